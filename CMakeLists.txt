@@ -1,0 +1,28 @@
+cmake_minimum_required(VERSION 3.25)
+project(keyspan VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_C_STANDARD 11)
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE RelWithDebInfo)
+endif()
+set(CMAKE_C_FLAGS_RELWITHDEBINFO "-O2 -g1")
+set(CMAKE_CXX_FLAGS_RELWITHDEBINFO "-O2 -g1")
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
+
+enable_testing()
+include(cmake/keyspan.cmake)
+
+# Each component describes itself in its own CMakeLists.txt.
+file(GLOB components CONFIGURE_DEPENDS
+  src/*/CMakeLists.txt examples/*/CMakeLists.txt tests/*/CMakeLists.txt bench/CMakeLists.txt
+  packaging/CMakeLists.txt)
+foreach(component ${components})
+  cmake_path(GET component PARENT_PATH directory)
+  add_subdirectory(${directory})
+endforeach()
