@@ -1,0 +1,176 @@
+#pragma once
+
+// Encodes structs that list their KS_FIELDS. Cereal walks the types; the two archives here share large
+// Bytes instead of copying them, and check every length against the input that is left. Enums are not
+// range-checked. Heavy to compile: include it from .cpp files.
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include <cereal/cereal.hpp>
+#include <cereal/types/array.hpp>
+#include <cereal/types/chrono.hpp>
+#include <cereal/types/deque.hpp>
+#include <cereal/types/list.hpp>
+#include <cereal/types/map.hpp>
+#include <cereal/types/optional.hpp>
+#include <cereal/types/set.hpp>
+#include <cereal/types/string.hpp>
+#include <cereal/types/utility.hpp>
+#include <cereal/types/variant.hpp>
+#include <cereal/types/vector.hpp>
+#include <cstring>
+#include <optional>
+#include <type_traits>
+
+#include "base/bytes.h"
+#include "base/fields.h"
+
+namespace keyspan {
+
+// Smaller Bytes are cheaper to copy than to share.
+inline constexpr size_t kShareThreshold = 512;
+
+class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassElision> {
+ public:
+  Encoder() : OutputArchive(this) {}
+
+  void write(const void* data, size_t size) {
+    if (size > sizeof(buffer_) - used_) return write_through(data, size);
+    if (size != 0) std::memcpy(buffer_ + used_, data, size);
+    used_ += size;
+  }
+  void write(const Bytes& bytes);
+  Bytes finish();
+
+ private:
+  void write_through(const void* data, size_t size);
+  void spill();
+
+  Bytes out_;
+  size_t used_ = 0;
+  char buffer_[2048];
+};
+
+// Throws cereal::Exception on malformed input.
+class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElision> {
+ public:
+  explicit Decoder(const Bytes& input);
+
+  void read(void* data, size_t size) {
+    if (size > chunk_.size()) return read_across(static_cast<char*>(data), size);
+    if (size != 0) std::memcpy(data, chunk_.data(), size);
+    chunk_.remove_prefix(size);
+  }
+  Bytes read_bytes(size_t size);
+  size_t left() const { return chunk_.size() + after_chunk_; }
+  void require(size_t size) const;
+
+ private:
+  void read_across(char* data, size_t size);
+  void next_chunk();
+
+  const Bytes& input_;
+  Bytes::ChunkIterator chunks_;
+  absl::string_view chunk_;  // the unread part of *chunks_
+  size_t after_chunk_ = 0;
+};
+
+template <class T>
+  requires std::is_arithmetic_v<T>
+void save(Encoder& out, const T& value) {
+  out.write(&value, sizeof(value));
+}
+template <class T>
+  requires std::is_arithmetic_v<T>
+void load(Decoder& in, T& value) {
+  std::conditional_t<std::is_same_v<T, bool>, uint8_t, T> raw;
+  in.read(&raw, sizeof(raw));
+  value = static_cast<T>(raw);
+}
+
+template <class T>
+void save(Encoder& out, const cereal::SizeTag<T>& tag) {
+  out(static_cast<uint32_t>(tag.size));
+}
+// Every element takes at least a byte, so a count cannot exceed the input that is left.
+template <class T>
+void load(Decoder& in, cereal::SizeTag<T>& tag) {
+  uint32_t size = 0;
+  in(size);
+  in.require(size);
+  tag.size = size;
+}
+
+template <class T>
+void save(Encoder& out, const cereal::BinaryData<T>& block) {
+  out.write(block.data, block.size);
+}
+template <class T>
+void load(Decoder& in, cereal::BinaryData<T>& block) {
+  in.read(block.data, block.size);
+}
+
+template <class Archive, class T>
+  requires std::is_same_v<Archive, Encoder> || std::is_same_v<Archive, Decoder>
+void serialize(Archive& archive, cereal::NameValuePair<T>& pair) {
+  archive(pair.value);
+}
+
+inline void save(Encoder& out, const Bytes& bytes) {
+  out(static_cast<uint64_t>(bytes.size()));
+  out.write(bytes);
+}
+inline void load(Decoder& in, Bytes& bytes) {
+  uint64_t size = 0;
+  in(size);
+  bytes = in.read_bytes(size);
+}
+
+template <class T, size_t N>
+void save(Encoder& out, const absl::InlinedVector<T, N>& items) {
+  out(cereal::make_size_tag(items.size()));
+  for (const T& item : items) out(item);
+}
+template <class T, size_t N>
+void load(Decoder& in, absl::InlinedVector<T, N>& items) {
+  size_t size = 0;
+  in(cereal::make_size_tag(size));
+  items.clear();
+  while (items.size() < size) in(items.emplace_back());
+}
+
+template <class T>
+void save(Encoder& out, const absl::btree_set<T>& items) {
+  cereal::set_detail::save(out, items);
+}
+template <class T>
+void load(Decoder& in, absl::btree_set<T>& items) {
+  cereal::set_detail::load(in, items);
+}
+
+template <class T>
+Bytes encode(const T& value) {
+  Encoder out;
+  out(value);
+  return out.finish();
+}
+
+// Empty unless `input` is exactly one well-formed T.
+template <class T>
+std::optional<T> decode(const Bytes& input) {
+  std::optional<T> value(std::in_place);
+  try {
+    Decoder in(input);
+    in(*value);
+    if (in.left() != 0) value.reset();
+  } catch (const cereal::Exception&) {
+    value.reset();
+  }
+  return value;
+}
+
+}  // namespace keyspan
+
+CEREAL_SETUP_ARCHIVE_TRAITS(keyspan::Decoder, keyspan::Encoder)

@@ -1,0 +1,1 @@
+keyspan_library(model ks_base)

@@ -1,0 +1,101 @@
+#pragma once
+
+// What the council has decided. Every node holds a copy, which only moves forward but may skip versions.
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "model/ids.h"
+#include "model/machine.h"
+#include "model/settings.h"
+
+namespace keyspan {
+
+struct PidRange {
+  uint32_t first = 0;
+  uint32_t count = 0;
+
+  bool contains(int64_t pid) const { return pid >= first && pid - first < count; }
+  bool operator==(const PidRange&) const = default;
+  KS_FIELDS(first, count)
+};
+
+// A node whose memory may still exist. It leaves the map when another agent takes its address, when it
+// has drained, or on an operator's word.
+struct Member {
+  Address address;
+  std::string name;
+  std::string domain;                        // copies of a shard go to different failure domains
+  Incarnation incarnation = kNoIncarnation;  // none while expelled
+  PidRange pids;
+  bool suspected = false;
+  bool draining = false;
+
+  bool operator==(const Member&) const = default;
+  KS_FIELDS(address, name, domain, incarnation, pids, suspected, draining)
+};
+
+// Head first, tail last.
+using Chain = absl::InlinedVector<NodeId, 3>;
+
+// A chain that the council has promised. `source`, a member of the active chain, seals its copy, sends it
+// to the new members and asks for activation. The old chain may be sealed from the moment a move is
+// published, so a move is never withdrawn: it is activated, or replaced by one with a higher epoch.
+struct Move {
+  Epoch epoch = 0;
+  Chain chain;
+  NodeId source = kNoNode;
+
+  bool operator==(const Move&) const = default;
+  KS_FIELDS(epoch, chain, source)
+};
+
+struct Placement {
+  Epoch epoch = 0;
+  Chain chain;  // empty before the shard's first chain, and while it is lost
+  std::optional<Move> move;
+  Epoch birth = 0;         // the members of this epoch's chain start the shard empty
+  bool lost = false;       // every copy is gone; calls fail until the shard is born again
+  MapVersion lost_at = 0;  // the version that last gave a lost shard a new birth, or 0
+
+  bool operator==(const Placement&) const = default;
+  KS_FIELDS(epoch, chain, move, birth, lost, lost_at)
+};
+
+struct ClusterMap {
+  MapVersion version = 0;  // 0 until the node has heard from the council
+  Settings settings;
+  Incarnation last_incarnation = kNoIncarnation;
+  absl::btree_map<NodeId, Member> members;
+  std::vector<Placement> shards;  // settings.shard_count() of them once version > 0
+
+  const Member* find(NodeId node) const {
+    auto found = members.find(node);
+    return found == members.end() ? nullptr : &found->second;
+  }
+
+  // Whether this map is new enough to know of the origin's admission.
+  bool knows(const Origin& origin) const { return origin.incarnation <= last_incarnation; }
+
+  // Requires knows(origin).
+  Standing standing(const Origin& origin) const {
+    const Member* member = find(origin.node);
+    if (member == nullptr || member->incarnation != origin.incarnation) return Standing::Expelled;
+    return member->suspected ? Standing::Suspected : Standing::Trusted;
+  }
+
+  bool operator==(const ClusterMap&) const = default;
+  KS_FIELDS(version, settings, last_incarnation, members, shards)
+};
+
+// What differs between a node's previous map and its present one.
+struct MapChange {
+  std::vector<ShardId> shards;
+  std::vector<NodeId> members;  // added, changed or removed
+};
+
+}  // namespace keyspan

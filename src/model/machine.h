@@ -1,0 +1,79 @@
+#pragma once
+
+// The contract between what a shard holds and what keeps it alive.
+//
+// An origin and a shard share a session: commands one way and notices the other, each delivered exactly
+// once and in order, through any failover. A notice arrives only after the step that made it is on every
+// copy. Sessions with different shards are not ordered against each other.
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "model/ids.h"
+#include "model/settings.h"
+
+namespace keyspan {
+
+enum class Standing : uint8_t {
+  Trusted,
+  Suspected,  // silent for a moment; it may be alive and acting
+  Expelled,   // its programs can no longer act; final
+};
+
+// The inputs that all copies of a shard share for one step, and the step's only output.
+class Step {
+ public:
+  virtual ~Step() = default;
+
+  // `to` is the keeper, or an origin that has sent this shard a command. Ignored if it is expelled.
+  virtual void notify(const Origin& to, Bytes notice) = 0;
+
+  WallTime wall;               // the head's
+  MapVersion map_version = 0;  // the head's
+  Origin keeper;               // a live origin, to which the shard may hand work that must get done
+};
+
+// What a shard starts from.
+struct Birth {
+  ShardId shard = 0;
+  Settings settings;
+  Epoch epoch = 0;         // differs at each birth of this shard, for ids that must not come back
+  MapVersion lost_at = 0;  // nonzero if an earlier state of this shard was lost
+};
+
+// A shard's state. Every copy takes the same steps and must reach the same state and notices: no clock,
+// no randomness, no iteration over hash tables. A restored copy must behave exactly like its original.
+class Machine {
+ public:
+  virtual ~Machine() = default;
+
+  // A malformed command must change nothing.
+  virtual void apply(const Origin& from, const Bytes& command, Step& step) = 0;
+
+  // Origins start out trusted. Nothing comes from one after it is expelled.
+  virtual void set_standing(const Origin& origin, Standing standing, Step& step) = 0;
+
+  virtual Bytes snapshot() const = 0;
+
+  // Called on a newly made machine.
+  virtual void restore(const Bytes& snapshot) = 0;
+};
+
+// A node's way to the shards, for one incarnation. Never calls back before it returns.
+class ShardPort {
+ public:
+  virtual ~ShardPort() = default;
+  virtual void submit(ShardId shard, Bytes command) = 0;
+};
+
+// A node's side of its sessions with one kind of shard.
+class ShardClient {
+ public:
+  virtual ~ShardClient() = default;
+  virtual void on_notice(ShardId shard, const Bytes& notice) = 0;
+
+  // The shard's state is gone, and the session with it: no command submitted so far will be answered.
+  // Comes again after each later submit, for as long as the shard stays lost.
+  virtual void on_shard_lost(ShardId shard) = 0;
+};
+
+}  // namespace keyspan

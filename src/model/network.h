@@ -1,0 +1,43 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "model/ids.h"
+
+namespace keyspan {
+
+// Each lane is a connection of its own, so that a call never waits behind pages or repair.
+enum class Lane : uint8_t { Council, Calls, Pages, Repair };
+inline constexpr size_t kLaneCount = 4;
+
+// Whom a datagram is for.
+enum class Topic : uint8_t { Council, Links };
+
+inline constexpr size_t kMaxFrame = size_t{4} << 20;
+inline constexpr size_t kMaxDatagram = 1200;
+
+// How protocol code reaches other agents. Peers are authenticated. No method calls back before it returns.
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  // Connects on demand. Frames arrive in order until the connection breaks; those in flight are then lost.
+  virtual void send(const Address& to, Lane lane, Bytes frame) = 0;
+
+  // Drops the outgoing connection and what it holds, so that the next frame skips TCP's back-off.
+  virtual void disconnect(const Address& to, Lane lane) = 0;
+
+  // May be lost, repeated, delayed or reordered, but never queues behind frames.
+  virtual void send_datagram(const Address& to, Topic topic, const Bytes& datagram) = 0;
+};
+
+class NetworkListener {
+ public:
+  virtual ~NetworkListener() = default;
+  virtual void on_frame(const Address& from, Lane lane, Bytes frame) = 0;
+  virtual void on_datagram(const Address& from, Topic topic, const Bytes& datagram) = 0;
+
+  // Frames sent to `peer` may have been lost. Not called for disconnect().
+  virtual void on_connection_lost(const Address& peer, Lane lane) = 0;
+};
+
+}  // namespace keyspan

@@ -1,0 +1,1 @@
+keyspan_library(os ks_base)

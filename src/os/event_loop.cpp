@@ -1,0 +1,94 @@
+#include "os/event_loop.h"
+
+#include <algorithm>
+#include <array>
+#include <ctime>
+
+namespace keyspan::os {
+
+Time SystemClock::now() const {
+  timespec reading{};
+  clock_gettime(CLOCK_BOOTTIME, &reading);
+  return Time(std::chrono::seconds(reading.tv_sec) + Duration(reading.tv_nsec));
+}
+
+WallTime SystemClock::wall() const { return std::chrono::system_clock::now(); }
+
+EventLoop::Watch& EventLoop::Watch::operator=(Watch&& other) noexcept {
+  std::swap(loop_, other.loop_);
+  std::swap(fd_, other.fd_);
+  std::swap(id_, other.id_);
+  return *this;
+}
+
+EventLoop::Watch::~Watch() {
+  if (loop_ == nullptr) return;
+  epoll_ctl(loop_->epoll_.get(), EPOLL_CTL_DEL, fd_, nullptr);
+  loop_->handlers_.erase(id_);
+}
+
+void EventLoop::Watch::set_events(uint32_t events) {
+  epoll_event event{events, {.u64 = id_}};
+  must(epoll_ctl(loop_->epoll_.get(), EPOLL_CTL_MOD, fd_, &event), "change a watched descriptor");
+}
+
+EventLoop::EventLoop() : epoll_(must(epoll_create1(EPOLL_CLOEXEC), "create an epoll descriptor")) {}
+
+EventLoop::Watch EventLoop::watch(int fd, uint32_t events, Handler handler) {
+  epoll_event event{events, {.u64 = ++last_watch_}};
+  must(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event), "watch a descriptor");
+  handlers_.emplace(last_watch_, std::make_shared<Handler>(std::move(handler)));
+  Watch watch;
+  watch.loop_ = this;
+  watch.fd_ = fd;
+  watch.id_ = last_watch_;
+  return watch;
+}
+
+void EventLoop::remove(Task& task) {
+  std::replace(tasks_.begin(), tasks_.end(), &task, static_cast<Task*>(nullptr));
+}
+
+void EventLoop::run() {
+  while (!stopped_) {
+    sleep();
+    poll_tasks();
+  }
+}
+
+bool EventLoop::poll_tasks() {
+  bool worked = false;
+  // NOLINTNEXTLINE(modernize-loop-convert): a task may add another.
+  for (size_t i = 0; i < tasks_.size(); ++i) worked |= tasks_[i] != nullptr && tasks_[i]->poll();
+  return worked;
+}
+
+bool EventLoop::sleep() {
+  std::erase(tasks_, nullptr);
+  Time deadline = kNever;
+  for (Task* task : tasks_) deadline = std::min(deadline, task->prepare_to_sleep());
+  asleep_ = true;
+  return dispatch(deadline);
+}
+
+bool EventLoop::dispatch(Time deadline) {
+  const Time now = clock_.now();
+  const Duration wait = std::clamp(deadline, now, now + 999ms) - now;
+  const timespec timeout{0, wait.count()};
+  std::array<epoll_event, 128> events;
+  const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout, nullptr);
+  if (count < 0 && errno != EINTR) must(count, "wait for events");
+  if (std::exchange(asleep_, false)) {
+    for (Task* task : tasks_) task->awake();
+  }
+  for (int i = 0; i < count; ++i) {
+    const uint64_t id = events[i].data.u64;
+    auto found = handlers_.find(id);
+    if (found == handlers_.end()) continue;
+    const std::shared_ptr<Handler> handler = found->second;  // it may end its own watch
+    (*handler)(events[i].events);
+  }
+  return count > 0;
+}
+
+}  // namespace keyspan::os

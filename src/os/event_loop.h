@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <sys/epoll.h>
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/time.h"
+#include "os/fd.h"
+
+namespace keyspan::os {
+
+class SystemClock final : public Clock {
+ public:
+  Time now() const override;
+  WallTime wall() const override;
+};
+
+// Work that the loop looks at on every turn, such as shared memory or a state machine's timers.
+class Task {
+ public:
+  virtual ~Task() = default;
+
+  // Does what is ready, in bounded time. True if there was anything.
+  virtual bool poll() = 0;
+
+  // The loop is about to sleep: returns when poll() is next due. A past time keeps the loop awake.
+  virtual Time prepare_to_sleep() = 0;
+
+  // The loop is running again, after prepare_to_sleep().
+  virtual void awake() {}
+};
+
+// The agent's one thread. A turn runs the handlers of ready descriptors, then each task in the order added.
+class EventLoop {
+ public:
+  using Handler = std::function<void(uint32_t events)>;
+
+  // Stops watching when destroyed, which a handler may do to itself. Destroy it before its descriptor.
+  class Watch {
+   public:
+    Watch() = default;
+    Watch(Watch&& other) noexcept { *this = std::move(other); }
+    Watch& operator=(Watch&& other) noexcept;
+    ~Watch();
+    void set_events(uint32_t events);
+
+   private:
+    friend class EventLoop;
+    EventLoop* loop_ = nullptr;
+    int fd_ = -1;
+    uint64_t id_ = 0;
+  };
+
+  EventLoop();
+
+  // `events` are epoll's, level-triggered unless they include EPOLLET.
+  [[nodiscard]] Watch watch(int fd, uint32_t events, Handler handler);
+
+  // Tasks may be added and removed during a turn.
+  void add(Task& task) { tasks_.push_back(&task); }
+  void remove(Task& task);
+
+  void run();
+  void stop() { stopped_ = true; }
+  const Clock& clock() const { return clock_; }
+
+ private:
+  bool dispatch(Time deadline);
+  bool poll_tasks();
+  bool sleep();
+
+  SystemClock clock_;
+  Fd epoll_;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<Handler>> handlers_;
+  uint64_t last_watch_ = 0;
+  std::vector<Task*> tasks_;  // null where one was removed during this turn
+  bool asleep_ = false;
+  bool stopped_ = false;
+};
+
+}  // namespace keyspan::os

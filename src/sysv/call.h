@@ -1,0 +1,128 @@
+#pragma once
+
+// A System V call once its arguments have been copied out of the program. Flags, commands and the
+// structures inside Bytes are those of the x86-64 Linux kernel.
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/fields.h"
+#include "model/ids.h"
+
+namespace keyspan::sysv {
+
+enum class Kind : uint8_t { Set, Queue, Segment };
+
+struct Credentials {
+  uint32_t uid = 0;  // effective
+  uint32_t gid = 0;
+  std::vector<uint32_t> groups;
+  bool cap_ipc_owner = false;
+  bool cap_ipc_lock = false;
+  bool cap_sys_admin = false;
+  bool cap_sys_resource = false;
+  bool may_lock_memory = true;  // RLIMIT_MEMLOCK is not zero
+
+  KS_FIELDS(uid, gid, groups, cap_ipc_owner, cap_ipc_lock, cap_sys_admin, cap_sys_resource, may_lock_memory)
+};
+
+// Names a list of SEM_UNDO adjustments. Chosen by the node, and never reused within an incarnation.
+using UndoList = uint64_t;
+
+struct Subject {
+  int32_t pid = 0;
+  int32_t tid = 0;
+  UndoList undo = 0;
+  Credentials credentials;
+
+  KS_FIELDS(pid, tid, undo, credentials)
+};
+
+// semget, msgget and shmget. `size` counts semaphores (sign-extended) or bytes.
+struct Get {
+  Kind kind = Kind::Set;
+  int32_t key = 0;
+  uint64_t size = 0;
+  int32_t flags = 0;
+
+  KS_FIELDS(kind, key, size, flags)
+};
+
+struct SemOp {
+  uint16_t number = 0;
+  int16_t change = 0;
+  int16_t flags = 0;
+
+  KS_FIELDS(number, change, flags)
+};
+
+// semop and semtimedop. A time-out is Caller::interrupt with EAGAIN.
+struct Operate {
+  int32_t id = 0;
+  absl::InlinedVector<SemOp, 4> ops;
+
+  KS_FIELDS(id, ops)
+};
+
+struct Send {
+  int32_t id = 0;
+  int64_t type = 0;
+  Bytes text;
+  int32_t flags = 0;
+
+  KS_FIELDS(id, type, text, flags)
+};
+
+// The result's data is the 8-byte type, then the text.
+struct Receive {
+  int32_t id = 0;
+  int64_t type = 0;
+  int64_t capacity = 0;
+  int32_t flags = 0;
+
+  KS_FIELDS(id, type, capacity, flags)
+};
+
+// semctl, msgctl and shmctl. `input` is what IPC_SET and SETALL read from the program. Only the set knows
+// how much SETALL reads: with no input it makes its checks, changes nothing, and returns the count.
+struct Control {
+  Kind kind = Kind::Set;
+  int32_t id = 0;
+  int32_t command = 0;
+  int32_t number = 0;  // semnum
+  int32_t value = 0;   // for SETVAL
+  Bytes input;
+
+  KS_FIELDS(kind, id, command, number, value, input)
+};
+
+// The home's part of shmat: checks permission and counts one mapping for this node. Result::segment is set.
+struct Attach {
+  int32_t id = 0;
+  int32_t flags = 0;
+
+  KS_FIELDS(id, flags)
+};
+
+// Changes this node's count of mappings, after shmdt, fork, exec, exit, munmap or mprotect. Sets lpid, and
+// atime or dtime by the sign. Only Subject::pid is used.
+struct CountMappings {
+  int32_t id = 0;
+  int32_t change = 0;
+
+  KS_FIELDS(id, change)
+};
+
+using Request = std::variant<Get, Operate, Send, Receive, Control, Attach, CountMappings>;
+
+struct Result {
+  int64_t value = 0;  // the call's return value, or -errno
+  Bytes data;         // exactly what the kernel would copy to the program's buffer
+  SegmentInfo segment;
+};
+
+}  // namespace keyspan::sysv
