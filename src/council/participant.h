@@ -1,0 +1,110 @@
+#pragma once
+
+// A node's part in the council: it holds a lease, follows the map, watches its chain partners, and votes
+// or leads when its turn comes. Every node runs one.
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "council/storage.h"
+#include "model/cluster_map.h"
+#include "model/network.h"
+
+namespace keyspan::council {
+
+struct Identity {
+  NodeId node = kNoNode;
+  Address address;
+  std::string name;
+  std::string domain;  // empty: the node is a failure domain of its own
+
+  bool operator==(const Identity&) const = default;
+  KS_FIELDS(node, address, name, domain)
+};
+
+struct Voter {
+  NodeId node = kNoNode;
+  Address address;
+
+  bool operator==(const Voter&) const = default;
+  KS_FIELDS(node, address)
+};
+
+// Called from within tick(), on_frame() and on_datagram(). It may call the Participant's requests.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  // map() has moved on. Comes before the admission or expulsion that the new map shows.
+  virtual void on_map_changed(const MapChange& change) = 0;
+
+  // Programs may run until `deadline`, on this node's clock. It may already have passed.
+  virtual void on_admitted(const Origin& origin, PidRange pids, Time deadline) = 0;
+  virtual void on_lease_extended(Time deadline) = 0;
+
+  // The incarnation is over. Kill its programs, then call programs_gone().
+  virtual void on_expelled(const std::string& reason) = 0;
+
+  // The council will not admit this node for now. It keeps asking. Called once for each new reason.
+  virtual void on_refused(const std::string& reason) = 0;
+
+  // The node is out of the map for good: it drained, or was forgotten or replaced, or its cluster was
+  // founded anew. Its shard copies are void, and only a new agent (a new NodeId) can join.
+  virtual void on_removed(const std::string& reason, bool drained) = 0;
+};
+
+struct Status {
+  std::optional<Address> leader;  // if it was heard from lately
+  std::vector<Voter> voters;
+  std::string waiting_for;  // in words, why the node is not admitted or has no council; else empty
+};
+
+class Participant {
+ public:
+  // `council` is the configured addresses, the same on every node. The references must outlive this.
+  Participant(Identity identity, std::vector<Address> council, const Settings& settings, const Clock& clock,
+              Network& network, Storage& storage, Listener& listener, uint64_t seed);
+  ~Participant();
+  Participant(const Participant&) = delete;
+  Participant& operator=(const Participant&) = delete;
+
+  // Frames of Lane::Council and datagrams of Topic::Council. Malformed ones are dropped.
+  void on_frame(const Address& from, const Bytes& frame);
+  void on_datagram(const Address& from, const Bytes& datagram);
+
+  // Ask again after every call into the Participant, and after each Storage completion. Cheap.
+  Time next_deadline() const;
+  void tick();
+
+  // The reference stays valid, and its contents change only just before on_map_changed().
+  const ClusterMap& map() const;
+  Status status() const;
+
+  // The requests below never call the listener, and are repeated until the council has answered.
+
+  // Every member of the shard's move of this epoch has its state: make that chain the active one.
+  void activate(ShardId shard, Epoch epoch);
+
+  // The programs of the last incarnation that on_admitted() named are all dead. The council expels it, if
+  // it has not already, and admits the node again. No on_expelled() follows for it.
+  void programs_gone();
+
+  // No path, direct or relayed, reaches `peer`. The council expels one of the two and moves its shards.
+  // Call it again, about once a second, for as long as that lasts.
+  void report_unreachable(NodeId peer);
+
+  // An operator's words.
+  void drain(NodeId node);   // move its shards away, expel it, then remove it
+  void forget(NodeId node);  // its memory is gone for good: remove it once it is expelled
+  void accept_loss();        // start the lost shards again, empty
+  void force_recovery();     // recover the council from the newest log among the voters that answer
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace keyspan::council
