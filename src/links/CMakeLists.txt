@@ -1,0 +1,1 @@
+keyspan_library(links ks_model)

@@ -1,0 +1,307 @@
+#include "links/links.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/probe.h"
+
+namespace keyspan::links {
+namespace {
+
+constexpr std::array kLanes{Lane::Calls, Lane::Pages, Lane::Repair};
+
+constexpr Duration kCheckEvery = 100ms;
+constexpr Duration kReportAfter = 200ms;  // most acknowledgements find a frame to ride on before this
+constexpr Offset kReportAbove = OutStream::kWindow / 8;
+constexpr Duration kProbeAfter = 500ms;
+constexpr Duration kSilence = 350ms;  // pings unanswered for this long mean that the path is down
+constexpr Duration kSlowProbe = 1s;   // for expelled peers, and for the direct path while relaying
+constexpr Duration kFirstPatience = 2s;
+constexpr Duration kLastPatience = 16s;
+constexpr Duration kUnreachableAfter = 10s;
+
+size_t index(Lane lane) { return static_cast<size_t>(lane); }
+
+}  // namespace
+
+struct Links::Frame {
+  NodeId from = kNoNode;
+  NodeId to = kNoNode;
+  NodeId relay = kNoNode;
+  Offset received = 0;
+  Piece piece;
+
+  KS_FIELDS(from, to, relay, received, piece.offset, piece.bytes)
+};
+
+// Tests a path, and acknowledges without TCP. The answer takes the same path back.
+struct Links::Ping {
+  NodeId from = kNoNode;
+  NodeId to = kNoNode;
+  NodeId relay = kNoNode;
+  bool is_answer = false;
+  std::array<Offset, kLaneCount> received{};
+
+  KS_FIELDS(from, to, relay, is_answer, received)
+};
+
+Links::Links(NodeId self, const ClusterMap& map, const Clock& clock, Network& network, Listener& listener,
+             uint64_t seed)
+    : self_(self), map_(map), clock_(clock), network_(network), listener_(listener), random_(seed) {}
+
+// A peer may be newer than this node's map, so only those seen to leave it are refused.
+Links::Peer* Links::find_or_add(NodeId id) {
+  if (auto found = peers_.find(id); found != peers_.end()) return &found->second;
+  return departed_.contains(id) ? nullptr : &(peers_[id] = {.id = id});
+}
+
+const Address* Links::address_of(NodeId id) const {
+  const Member* member = map_.find(id);
+  return member == nullptr ? nullptr : &member->address;
+}
+
+const Address* Links::next_hop(const Peer& peer) const {
+  return address_of(peer.relay == kNoNode ? peer.id : peer.relay);
+}
+
+void Links::send(NodeId to, Lane lane, const Bytes& message) {
+  Peer* peer = find_or_add(to);
+  if (peer == nullptr) return;
+  Channel& channel = peer->channels[index(lane)];
+  if (channel.out.all_acknowledged()) channel.moved_at = clock_.now();
+  channel.out.write(message);
+  mark_dirty(*peer, lane);
+  watch(*peer);
+}
+
+void Links::mark_dirty(Peer& peer, Lane lane) {
+  if (!std::exchange(peer.channels[index(lane)].dirty, true)) dirty_.emplace_back(peer.id, lane);
+}
+
+void Links::watch(Peer& peer) {
+  if (std::exchange(peer.watched, true)) return;
+  watched_.insert(peer.id);
+  if (next_check_ == kNever) next_check_ = clock_.now() + kCheckEvery;
+}
+
+void Links::flush() {
+  for (const auto& [id, lane] : dirty_) {
+    auto found = peers_.find(id);
+    if (found == peers_.end()) continue;
+    Peer& peer = found->second;
+    Channel& channel = peer.channels[index(lane)];
+    channel.dirty = false;
+    const Address* hop = next_hop(peer);
+    if (hop == nullptr || channel.broken) continue;
+
+    std::optional<Piece> piece = channel.out.take();
+    if (!piece && channel.report_by == Time::min()) piece.emplace();
+    for (; piece; piece = channel.out.take()) {
+      channel.reported = channel.in.received();
+      channel.report_by = kNever;
+      network_.send(*hop, lane, encode(Frame{self_, id, peer.relay, channel.reported, std::move(*piece)}));
+    }
+  }
+  dirty_.clear();
+}
+
+void Links::on_frame(const Address& /*from*/, Lane lane, Bytes bytes) {
+  std::optional<Frame> frame = decode<Frame>(bytes);
+  if (!frame) return;
+  if (frame->relay == self_) {
+    if (const Address* to = address_of(frame->to)) network_.send(*to, lane, std::move(bytes));
+    return;
+  }
+  Peer* peer = frame->to == self_ ? find_or_add(frame->from) : nullptr;
+  if (peer == nullptr) return;
+
+  acknowledge(*peer, lane, frame->received);
+  Channel& channel = peer->channels[index(lane)];
+  channel.in.accept(std::move(frame->piece),
+                    [&](Bytes message) { listener_.on_message(peer->id, std::move(message)); });
+  const Offset unreported = channel.in.received() - channel.reported;
+  if (unreported >= kReportAbove) {
+    channel.report_by = Time::min();
+    mark_dirty(*peer, lane);
+  } else if (unreported > 0 && channel.report_by == kNever) {
+    channel.report_by = clock_.now() + kReportAfter;
+    watch(*peer);
+  }
+}
+
+void Links::acknowledge(Peer& peer, Lane lane, Offset received) {
+  Channel& channel = peer.channels[index(lane)];
+  if (!channel.out.acknowledge(received)) return;
+  channel.moved_at = clock_.now();
+  channel.patience = {};
+  peer.unreachable_at = kNever;
+  if (!channel.out.all_acknowledged()) mark_dirty(peer, lane);
+}
+
+void Links::on_connection_lost(const Address& address, Lane lane) {
+  for (NodeId id : watched_) {
+    Peer& peer = peers_.at(id);
+    Channel& channel = peer.channels[index(lane)];
+    const Address* hop = next_hop(peer);
+    if (hop == nullptr || *hop != address || channel.out.all_acknowledged()) continue;
+    channel.broken = true;
+    probe(peer, clock_.now());
+  }
+}
+
+void Links::on_map(const MapChange& change) {
+  for (NodeId id : change.members) {
+    if (map_.find(id) == nullptr) {
+      departed_.insert(id);
+      watched_.erase(id);
+      peers_.erase(id);
+    } else if (auto found = peers_.find(id); found != peers_.end()) {
+      for (Lane lane : kLanes) mark_dirty(found->second, lane);  // its address may be news
+    }
+  }
+}
+
+void Links::tick() {
+  const Time now = clock_.now();
+  if (now < next_check_) return;
+  for (auto id = watched_.begin(); id != watched_.end();) {
+    Peer& peer = peers_.at(*id);
+    peer.watched = check(peer, now);
+    id = peer.watched ? std::next(id) : watched_.erase(id);
+  }
+  next_check_ = watched_.empty() ? kNever : now + kCheckEvery;
+}
+
+// False once the peer needs no more watching.
+bool Links::check(Peer& peer, Time now) {
+  bool busy = false;
+  bool stalled = false;
+  for (Lane lane : kLanes) {
+    Channel& channel = peer.channels[index(lane)];
+    if (channel.report_by <= now) {
+      channel.report_by = Time::min();
+      mark_dirty(peer, lane);
+    }
+    const bool waiting = !channel.out.all_acknowledged();
+    busy |= waiting || (channel.report_by != kNever && channel.report_by > now);
+    stalled |= channel.broken || (waiting && now - channel.moved_at >= kProbeAfter);
+  }
+  if (stalled) {
+    probe(peer, now);
+  } else {
+    peer.unanswered_since = peer.unreachable_at = kNever;
+  }
+  if (peer.relay != kNoNode && !stalled && now - peer.pinged_at >= kSlowProbe) {
+    peer.pinged_at = now;
+    send_ping({self_, peer.id});
+  }
+  return busy || stalled || peer.relay != kNoNode;
+}
+
+void Links::probe(Peer& peer, Time now) {
+  const Member* member = map_.find(peer.id);
+  if (member == nullptr) return;
+  const bool admitted = member->incarnation != kNoIncarnation;
+  if (now - peer.pinged_at < (admitted || !member->suspected ? kCheckEvery / 2 : kSlowProbe)) return;
+  peer.pinged_at = now;
+  peer.unanswered_since = std::min(peer.unanswered_since, now);
+  send_ping({self_, peer.id});
+  if (peer.relay != kNoNode) send_ping({self_, peer.id, peer.relay});
+
+  if (now - peer.unanswered_since >= kSilence) {
+    auto other = map_.members.lower_bound(NodeId{random_()} << 33);
+    if (other == map_.members.end()) other = map_.members.begin();
+    // Ids are unevenly spaced, so a few steps on give every member its chance.
+    for (auto steps = random_() % 8; steps > 0; --steps) {
+      if (++other == map_.members.end()) other = map_.members.begin();
+    }
+    if (other->first != self_ && other->first != peer.id) send_ping({self_, peer.id, other->first});
+  }
+
+  // This node's own map goes stale while it is cut off, so time without any answer at all is the
+  // council's to judge: it hears the report only from a node that reaches it.
+  if (!admitted || member->suspected) {
+    peer.unreachable_at = kNever;
+  } else if (peer.unreachable_at == kNever) {
+    peer.unreachable_at = now + kUnreachableAfter;
+  } else if (now >= peer.unreachable_at) {
+    KS_PROBE("links: a trusted peer was unreachable");
+    peer.unreachable_at = kNever;
+    listener_.on_unreachable(peer.id);
+  }
+}
+
+void Links::send_ping(const Ping& ping) {
+  const Address* hop = address_of(ping.relay == kNoNode || ping.relay == self_ ? ping.to : ping.relay);
+  if (hop != nullptr) network_.send_datagram(*hop, Topic::Links, encode(ping));
+}
+
+void Links::on_datagram(const Address& /*from*/, Topic /*topic*/, const Bytes& datagram) {
+  const std::optional<Ping> ping = decode<Ping>(datagram);
+  if (!ping) return;
+  if (ping->relay == self_) return send_ping(*ping);
+  Peer* peer = ping->to == self_ ? find_or_add(ping->from) : nullptr;
+  if (peer == nullptr) return;
+  if (ping->is_answer) return on_answer(*peer, *ping);
+
+  Ping answer{self_, peer->id, ping->relay, true};
+  for (Lane lane : kLanes) answer.received[index(lane)] = peer->channels[index(lane)].in.received();
+  send_ping(answer);
+}
+
+void Links::on_answer(Peer& peer, const Ping& answer) {
+  const Time now = clock_.now();
+  const bool was_silent = peer.unanswered_since != kNever && now - peer.unanswered_since >= kSilence;
+  for (Lane lane : kLanes) acknowledge(peer, lane, answer.received[index(lane)]);
+  if (answer.relay != peer.relay) {
+    if (answer.relay != kNoNode && !was_silent) return;
+    reroute(peer, answer.relay);
+  }
+  peer.unanswered_since = kNever;
+
+  for (Lane lane : kLanes) {
+    Channel& channel = peer.channels[index(lane)];
+    // After a silence TCP is deep in its back-off, and a new connection is quicker.
+    const bool stuck = was_silent || now - channel.moved_at >= std::max(channel.patience, kFirstPatience);
+    if (channel.out.all_acknowledged()) {
+      channel.broken = false;
+    } else if (channel.broken || stuck) {
+      channel.patience = std::clamp(channel.patience * 2, kFirstPatience, kLastPatience);
+      restart(peer, lane);
+    }
+  }
+}
+
+void Links::reroute(Peer& peer, NodeId relay) {
+  if (relay == kNoNode) {
+    KS_PROBE("links: back to the direct path");
+  } else {
+    KS_PROBE("links: relaying through a third node");
+  }
+  if (const Member* member = map_.find(peer.id)) {
+    const Member* third = map_.find(relay);
+    spdlog::info("reaching {} {}", member->name,
+                 third != nullptr ? "through " + third->name : "directly again");
+  }
+  peer.relay = relay;
+  for (Channel& channel : peer.channels) channel.broken = true;
+  watch(peer);
+}
+
+void Links::restart(Peer& peer, Lane lane) {
+  KS_PROBE("links: a stream was sent again");
+  Channel& channel = peer.channels[index(lane)];
+  // The connection to a relay carries other streams too, and is tested by them.
+  if (const Address* hop = next_hop(peer);
+      hop != nullptr && (peer.relay == kNoNode || channel.patience > kFirstPatience)) {
+    network_.disconnect(*hop, lane);
+  }
+  channel.broken = false;
+  channel.moved_at = clock_.now();
+  channel.out.rewind();
+  mark_dirty(peer, lane);
+}
+
+}  // namespace keyspan::links

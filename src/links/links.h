@@ -1,0 +1,98 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
+
+#include <array>
+#include <random>
+#include <vector>
+
+#include "links/stream.h"
+#include "model/cluster_map.h"
+#include "model/network.h"
+
+namespace keyspan::links {
+
+// Carries messages between two nodes once and in order on each lane, for as long as both are in the
+// cluster map: across broken connections, outages, and cuts that only a third node can bridge.
+class Links final : public NetworkListener {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_message(NodeId from, Bytes message) = 0;
+
+    // The council trusts `peer`, yet no path to it has worked for a long time. Repeated while that lasts.
+    virtual void on_unreachable(NodeId peer) = 0;
+  };
+
+  Links(NodeId self, const ClusterMap& map, const Clock& clock, Network& network, Listener& listener,
+        uint64_t seed);
+
+  // Any lane but the council's. Leaves at the next flush(), together with others for the same peer.
+  void send(NodeId to, Lane lane, const Bytes& message);
+  void flush();
+  bool needs_flush() const { return !dirty_.empty(); }
+
+  void on_frame(const Address& from, Lane lane, Bytes frame) override;
+  void on_datagram(const Address& from, Topic topic, const Bytes& datagram) override;
+  void on_connection_lost(const Address& address, Lane lane) override;
+  void on_map(const MapChange& change);
+
+  Time next_deadline() const { return next_check_; }
+  void tick();
+
+ private:
+  struct Frame;
+  struct Ping;
+
+  struct Channel {
+    OutStream out;
+    InStream in;
+    Offset reported = 0;      // what the peer was last told of `in`
+    Time report_by = kNever;  // when to tell it even if there is nothing to send
+    Time moved_at;            // when `out` last began to wait, made progress or was rewound
+    Duration patience{};      // how long it may stand still, though the peer answers, before a rewind
+    bool broken = false;      // bytes were lost; sends nothing until the peer answers a ping
+    bool dirty = false;
+  };
+
+  struct Peer {
+    NodeId id = kNoNode;
+    NodeId relay = kNoNode;
+    std::array<Channel, kLaneCount> channels;
+    Time pinged_at;
+    Time unanswered_since = kNever;  // the first ping that has had no answer
+    Time unreachable_at = kNever;    // when to tell the listener
+    bool watched = false;
+  };
+
+  Peer* find_or_add(NodeId id);
+  const Address* address_of(NodeId id) const;
+  const Address* next_hop(const Peer& peer) const;
+  void mark_dirty(Peer& peer, Lane lane);
+  void watch(Peer& peer);
+  bool check(Peer& peer, Time now);
+  void probe(Peer& peer, Time now);
+  void send_ping(const Ping& ping);
+  void on_answer(Peer& peer, const Ping& answer);
+  void acknowledge(Peer& peer, Lane lane, Offset received);
+  void reroute(Peer& peer, NodeId relay);
+  void restart(Peer& peer, Lane lane);
+
+  const NodeId self_;
+  const ClusterMap& map_;
+  const Clock& clock_;
+  Network& network_;
+  Listener& listener_;
+  std::minstd_rand random_;
+
+  absl::node_hash_map<NodeId, Peer> peers_;
+  absl::flat_hash_set<NodeId> departed_;
+  absl::btree_set<NodeId> watched_;  // peers that owe or are owed an acknowledgement, or are relayed
+  std::vector<std::pair<NodeId, Lane>> dirty_;
+  Time next_check_ = kNever;
+};
+
+}  // namespace keyspan::links

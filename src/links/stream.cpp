@@ -1,0 +1,65 @@
+#include "links/stream.h"
+
+#include "base/check.h"
+#include "base/codec.h"
+
+namespace keyspan::links {
+
+void OutStream::write(const Bytes& message) {
+  KS_CHECK(message.size() <= UINT32_MAX);
+  const auto length = static_cast<uint32_t>(message.size());
+  unsent_.Append(absl::string_view(reinterpret_cast<const char*>(&length), sizeof(length)));
+  unsent_.Append(message);
+}
+
+std::optional<Piece> OutStream::take() {
+  if (unsent_.empty() || in_flight_.size() >= kWindow) return std::nullopt;
+  Piece piece{acknowledged_ + in_flight_.size()};
+  if (unsent_.size() <= kMaxPiece) {
+    piece.bytes.swap(unsent_);
+  } else {
+    piece.bytes = unsent_.Subcord(0, kMaxPiece);
+    unsent_.RemovePrefix(kMaxPiece);
+  }
+  in_flight_.Append(piece.bytes);
+  return piece;
+}
+
+bool OutStream::acknowledge(Offset received) {
+  if (received <= acknowledged_ || received - acknowledged_ > in_flight_.size() + unsent_.size())
+    return false;
+  const size_t count = received - std::exchange(acknowledged_, received);
+  if (count < in_flight_.size()) {
+    in_flight_.RemovePrefix(count);
+  } else {
+    // After a rewind, the peer may turn out to have bytes that count as unsent.
+    if (count > in_flight_.size()) unsent_.RemovePrefix(count - in_flight_.size());
+    in_flight_.Clear();
+  }
+  return true;
+}
+
+void OutStream::rewind() { unsent_.Prepend(std::exchange(in_flight_, {})); }
+
+void InStream::accept(Piece piece, absl::FunctionRef<void(Bytes)> on_message) {
+  if (piece.offset > received_ || received_ - piece.offset >= piece.bytes.size()) return;
+  if (piece.offset < received_) piece.bytes.RemovePrefix(received_ - piece.offset);
+  received_ += piece.bytes.size();
+  partial_.Append(std::move(piece.bytes));
+
+  Decoder in(partial_);
+  while (in.left() >= length_.value_or(sizeof(uint32_t))) {
+    if (length_) {
+      on_message(in.read_bytes(*std::exchange(length_, std::nullopt)));
+    } else {
+      in(length_.emplace());
+    }
+  }
+  if (in.left() == 0) {
+    partial_.Clear();
+  } else {
+    partial_.RemovePrefix(partial_.size() - in.left());
+  }
+}
+
+}  // namespace keyspan::links

@@ -1,0 +1,1 @@
+keyspan_library(replication ks_model)

@@ -1,0 +1,107 @@
+#pragma once
+
+// What the parts of replication say to each other. Messages between two nodes on one lane arrive once and
+// in order while both live, so nothing here has a retry timer: a resend follows only a change of epoch.
+
+#include <absl/container/inlined_vector.h>
+
+#include <variant>
+
+#include "model/machine.h"
+#include "model/network.h"
+
+namespace keyspan::replication {
+
+// Numbers the commands of a session, or its notices, from 1.
+using Sequence = uint64_t;
+
+struct Command {
+  Sequence sequence = 0;      // 0 if this only carries the acknowledgement
+  Sequence acknowledged = 0;  // the origin has every notice up to here
+  Bytes body;
+
+  KS_FIELDS(sequence, acknowledged, body)
+};
+
+// One step of a shard, with everything that the head chose for it.
+struct Entry {
+  WallTime wall;
+  MapVersion map_version = 0;
+  Origin keeper;
+  Origin origin;
+  std::variant<Command, Standing> action;
+
+  KS_FIELDS(wall, map_version, keeper, origin, action)
+};
+
+// Caller to head.
+struct Submit {
+  ShardId shard = 0;
+  Epoch epoch = 0;
+  Origin origin;
+  Command command;
+
+  KS_FIELDS(shard, epoch, origin, command)
+};
+
+// Down the chain.
+struct Forward {
+  ShardId shard = 0;
+  Epoch epoch = 0;
+  Entry entry;
+
+  KS_FIELDS(shard, epoch, entry)
+};
+
+// Tail to caller. What a tail says is committed, so it holds whatever the epoch is by now.
+struct Delivery {
+  ShardId shard = 0;
+  Epoch birth = 0;
+  Origin to;
+  Sequence applied = 0;  // commands up to here need never be sent again
+  Sequence first = 0;    // of `notices`
+  absl::InlinedVector<Bytes, 1> notices;
+
+  KS_FIELDS(shard, birth, to, applied, first, notices)
+};
+
+// The source of a move to each other member of the promised chain.
+struct Copy {
+  ShardId shard = 0;
+  Epoch epoch = 0;
+  Epoch birth = 0;
+  MapVersion lost_at = 0;
+  Bytes snapshot;
+
+  KS_FIELDS(shard, epoch, birth, lost_at, snapshot)
+};
+
+struct Copied {
+  ShardId shard = 0;
+  Epoch epoch = 0;
+
+  KS_FIELDS(shard, epoch)
+};
+
+// Caller to the source of a move: someone waits for this shard, so copy it before the others.
+struct Hurry {
+  ShardId shard = 0;
+  Epoch epoch = 0;
+
+  KS_FIELDS(shard, epoch)
+};
+
+using Message = std::variant<Submit, Forward, Delivery, Copy, Copied, Hurry>;
+
+// Takes messages to nodes, this one included. Never calls back before it returns.
+class Post {
+ public:
+  virtual ~Post() = default;
+  virtual void send(NodeId to, Lane lane, Message message) = 0;
+};
+
+inline Lane lane_of(ShardId shard, const Settings& settings) {
+  return settings.holds_pages(shard) ? Lane::Pages : Lane::Calls;
+}
+
+}  // namespace keyspan::replication

@@ -1,0 +1,124 @@
+#include "replication/replica.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "base/probe.h"
+
+namespace keyspan::replication {
+namespace {
+
+// A command that makes no notice for its sender gets no answer either, which saves a packet. The sender
+// keeps it until some later delivery, so one is forced when it would keep too much.
+constexpr Sequence kMostUnanswered = 32;
+constexpr size_t kLargestUnanswered = 512;
+
+}  // namespace
+
+// Files a step's notices in their outboxes, and remembers who has news.
+class Replica::Stepper final : public Step {
+ public:
+  struct News {
+    Origin to;
+    size_t from = 0;  // index in the outbox
+    auto operator<=>(const News&) const = default;
+  };
+
+  Stepper(Sessions& sessions, const Entry& entry) : sessions_(sessions) {
+    wall = entry.wall;
+    map_version = entry.map_version;
+    keeper = entry.keeper;
+  }
+
+  void notify(const Origin& to, Bytes notice) override {
+    auto found = to == keeper ? sessions_.try_emplace(to).first : sessions_.find(to);
+    if (found == sessions_.end()) return;
+    news.push_back({to, found->second.outbox.size()});
+    found->second.outbox.push_back(std::move(notice));
+  }
+
+  absl::InlinedVector<News, 4> news;
+
+ private:
+  Sessions& sessions_;
+};
+
+Replica::Replica(const Birth& birth, const MachineFactory& make)
+    : shard_(birth.shard), birth_(birth.epoch), lost_at_(birth.lost_at), machine_(make(birth)) {}
+
+void Replica::apply(const Entry& entry, const Deliver* deliver) {
+  Stepper step(sessions_, entry);
+  if (const auto* command = std::get_if<Command>(&entry.action)) {
+    apply_command(entry.origin, *command, step);
+  } else {
+    apply_standing(entry.origin, std::get<Standing>(entry.action), step);
+  }
+  if (deliver == nullptr) return;
+
+  std::sort(step.news.begin(), step.news.end());
+  for (size_t i = 0; i < step.news.size(); ++i) {
+    const auto& [to, from] = step.news[i];
+    if (i == 0 || step.news[i - 1].to != to) (*deliver)(delivery(to, sessions_.at(to), from));
+  }
+}
+
+void Replica::apply_command(const Origin& origin, const Command& command, Stepper& step) {
+  Session& session = sessions_[origin];
+  if (command.acknowledged > session.acknowledged) {
+    const Sequence count = command.acknowledged - session.acknowledged;
+    KS_CHECK(count <= session.outbox.size());
+    session.outbox.erase(session.outbox.begin(), session.outbox.begin() + count);
+    session.acknowledged = command.acknowledged;
+  }
+  if (command.sequence == 0) return;
+  if (command.sequence % kMostUnanswered == 0 || command.body.size() > kLargestUnanswered) {
+    step.news.push_back({origin, session.outbox.size()});
+  }
+  if (command.sequence <= session.applied) {
+    KS_PROBE("replication: a command came again after it took effect");
+    return;
+  }
+  KS_CHECK(command.sequence == session.applied + 1);
+  session.applied = command.sequence;
+  machine_->apply(origin, command.body, step);
+}
+
+void Replica::apply_standing(const Origin& origin, Standing standing, Stepper& step) {
+  if (standing == Standing::Expelled) {
+    sessions_.erase(origin);
+  } else {
+    sessions_.at(origin).standing = standing;
+  }
+  machine_->set_standing(origin, standing, step);
+}
+
+void Replica::deliver_outboxes(Deliver deliver) const {
+  for (const auto& [origin, session] : sessions_) {
+    if (!session.outbox.empty()) deliver(delivery(origin, session, 0));
+  }
+}
+
+Delivery Replica::delivery(const Origin& to, const Session& session, size_t from) const {
+  return {shard_,
+          birth_,
+          to,
+          session.applied,
+          session.acknowledged + 1 + from,
+          {session.outbox.begin() + from, session.outbox.end()}};
+}
+
+Copy Replica::copy(Epoch epoch) const {
+  Encoder out;
+  out(sessions_, machine_->snapshot());
+  return {shard_, epoch, birth_, lost_at_, out.finish()};
+}
+
+void Replica::restore(const Bytes& snapshot) {
+  auto parts = decode<std::pair<Sessions, Bytes>>(snapshot);
+  KS_CHECK(parts);
+  sessions_ = std::move(parts->first);
+  machine_->restore(parts->second);
+}
+
+}  // namespace keyspan::replication

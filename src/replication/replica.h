@@ -1,0 +1,57 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "replication/messages.h"
+
+namespace keyspan::replication {
+
+using MachineFactory = std::function<std::unique_ptr<Machine>(const Birth&)>;
+
+// One copy of a shard: its machine, and the sessions that make each command take effect once and keep each
+// notice until its origin has it. Knows nothing of chains.
+class Replica {
+ public:
+  struct Session {
+    Sequence applied = 0;
+    Sequence acknowledged = 0;
+    std::vector<Bytes> outbox;  // the notices after `acknowledged`: the stored results
+    Standing standing = Standing::Trusted;
+
+    KS_FIELDS(applied, acknowledged, outbox, standing)
+  };
+  using Sessions = absl::btree_map<Origin, Session>;
+  using Deliver = absl::FunctionRef<void(Delivery)>;
+
+  Replica(const Birth& birth, const MachineFactory& make);
+
+  // Takes the step. Only the tail passes `deliver`.
+  void apply(const Entry& entry, const Deliver* deliver);
+
+  // What a new tail owes: the old one may have died before it spoke.
+  void deliver_outboxes(Deliver deliver) const;
+
+  const Sessions& sessions() const { return sessions_; }
+  Copy copy(Epoch epoch) const;
+  void restore(const Bytes& snapshot);
+
+ private:
+  class Stepper;
+
+  void apply_command(const Origin& origin, const Command& command, Stepper& step);
+  void apply_standing(const Origin& origin, Standing standing, Stepper& step);
+  Delivery delivery(const Origin& to, const Session& session, size_t from) const;
+
+  ShardId shard_;
+  Epoch birth_;
+  MapVersion lost_at_;
+  std::unique_ptr<Machine> machine_;
+  Sessions sessions_;
+};
+
+}  // namespace keyspan::replication

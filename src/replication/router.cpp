@@ -1,0 +1,141 @@
+#include "replication/router.h"
+
+#include "base/check.h"
+#include "base/probe.h"
+
+namespace keyspan::replication {
+namespace {
+
+// Acknowledgements only free a shard's memory, so they ride on the next command unless much is at stake.
+constexpr size_t kAcknowledgeAbove = 2048;
+constexpr size_t kNoticeOverhead = 64;
+constexpr Duration kAcknowledgeAfter = 50ms;
+
+}  // namespace
+
+void Router::begin(const Origin& self, ShardClient& objects, ShardClient& pages) {
+  KS_CHECK(sessions_.empty() && !map_.shards.empty());
+  self_ = self;
+  objects_ = &objects;
+  pages_ = &pages;
+  for (const Placement& placement : map_.shards) sessions_.push_back({placement.birth, placement.epoch});
+}
+
+void Router::end() {
+  sessions_.clear();
+  lost_.clear();
+  owed_acknowledgement_.clear();
+  acknowledge_at_ = kNever;
+}
+
+ShardClient& Router::client(ShardId shard) const {
+  return map_.settings.holds_pages(shard) ? *pages_ : *objects_;
+}
+
+void Router::submit(ShardId shard, Bytes command) {
+  KS_CHECK(shard < sessions_.size());
+  // The report of a loss covers every command before it, so none may slip into a new birth meanwhile.
+  if (map_.shards[shard].lost || lost_.contains(shard)) {
+    lost_.insert(shard);
+    return;
+  }
+  Session& session = sessions_[shard];
+  session.unconfirmed.push_back(command);
+  send(shard, session.confirmed + session.unconfirmed.size(), std::move(command));
+  hurry(shard);
+}
+
+void Router::send(ShardId shard, Sequence sequence, Bytes body) {
+  const Placement& placement = map_.shards[shard];
+  Session& session = sessions_[shard];
+  // Between a new map and on_map the session is behind, and this command would overtake the resent ones.
+  if (placement.chain.empty() || placement.epoch != session.epoch) return;
+  session.unacknowledged_bytes = 0;
+  post_.send(placement.chain.front(), lane_of(shard, map_.settings),
+             Submit{shard, placement.epoch, self_, {sequence, session.received, std::move(body)}});
+}
+
+void Router::hurry(ShardId shard) {
+  const std::optional<Move>& move = map_.shards[shard].move;
+  if (!move || !map_.settings.holds_pages(shard)) return;
+  if (std::exchange(sessions_[shard].hurried, move->epoch) == move->epoch) return;
+  post_.send(move->source, Lane::Calls, Hurry{shard, move->epoch});
+}
+
+void Router::on_delivery(Delivery delivery) {
+  const ShardId shard = delivery.shard;
+  const bool mine = delivery.to == self_ && shard < sessions_.size();
+  if (delivery.to.incarnation > self_.incarnation || (mine && delivery.birth > sessions_[shard].birth)) {
+    KS_PROBE("replication: a delivery waited for the map");
+    early_.push_back(std::move(delivery));
+    return;
+  }
+  if (!mine || delivery.birth != sessions_[shard].birth || map_.shards[shard].lost) return;
+
+  Session& session = sessions_[shard];
+  if (delivery.applied > session.confirmed) {
+    const Sequence count = delivery.applied - session.confirmed;
+    KS_CHECK(count <= session.unconfirmed.size());
+    session.unconfirmed.erase(session.unconfirmed.begin(), session.unconfirmed.begin() + count);
+    session.confirmed = delivery.applied;
+  }
+  KS_CHECK(delivery.first <= session.received + 1);
+  for (size_t i = session.received + 1 - delivery.first; i < delivery.notices.size(); ++i) {
+    ++session.received;
+    session.unacknowledged_bytes += delivery.notices[i].size() + kNoticeOverhead;
+    client(shard).on_notice(shard, delivery.notices[i]);
+  }
+  if (session.unacknowledged_bytes > kAcknowledgeAbove) {
+    owed_acknowledgement_.insert(shard);
+    if (acknowledge_at_ == kNever) acknowledge_at_ = clock_.now() + kAcknowledgeAfter;
+  }
+}
+
+void Router::on_map(const MapChange& change) {
+  if (sessions_.empty()) return;
+  for (ShardId shard : change.shards) follow_placement(shard);
+  catch_up();
+}
+
+void Router::follow_placement(ShardId shard) {
+  const Placement& placement = map_.shards[shard];
+  Session& session = sessions_[shard];
+  if (placement.lost || (placement.birth != session.birth && session.birth != 0)) {
+    if (session.confirmed + session.unconfirmed.size() + session.received > 0) {
+      KS_PROBE("replication: a session ended with its shard");
+      lost_.insert(shard);
+    }
+    session = {};
+  }
+  session.birth = placement.birth;
+  if (std::exchange(session.epoch, placement.epoch) != placement.epoch) {
+    Sequence sequence = session.confirmed;
+    for (const Bytes& command : session.unconfirmed) send(shard, ++sequence, command);
+  }
+  if (!session.unconfirmed.empty()) hurry(shard);
+}
+
+Time Router::next_deadline() const { return lost_.empty() ? acknowledge_at_ : Time::min(); }
+
+void Router::tick() {
+  if (!lost_.empty()) report_losses();
+  if (acknowledge_at_ == kNever || clock_.now() < acknowledge_at_) return;
+  acknowledge_at_ = kNever;
+  for (ShardId shard : std::exchange(owed_acknowledgement_, {})) {
+    if (sessions_[shard].unacknowledged_bytes > kAcknowledgeAbove) send(shard, 0, {});
+  }
+}
+
+void Router::report_losses() {
+  for (ShardId shard : absl::btree_set<ShardId>(lost_)) {
+    lost_.erase(shard);
+    client(shard).on_shard_lost(shard);
+  }
+}
+
+void Router::catch_up() {
+  report_losses();
+  for (Delivery& delivery : std::exchange(early_, {})) on_delivery(std::move(delivery));
+}
+
+}  // namespace keyspan::replication

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <vector>
+
+#include "model/cluster_map.h"
+#include "replication/messages.h"
+
+namespace keyspan::replication {
+
+// The calling side of every session: keeps each command until a tail confirms it, sends it again to each
+// new head, and hands on each notice once.
+class Router final : public ShardPort {
+ public:
+  Router(const ClusterMap& map, const Clock& clock, Post& post) : map_(map), clock_(clock), post_(post) {}
+
+  // Sessions belong to an incarnation. The map must already list the shards.
+  void begin(const Origin& self, ShardClient& objects, ShardClient& pages);
+  void end();
+
+  // Hands on what came before this node knew of its incarnation. Call it once the clients are ready.
+  void catch_up();
+
+  void submit(ShardId shard, Bytes command) override;
+  void on_delivery(Delivery delivery);
+  void on_map(const MapChange& change);
+
+  Time next_deadline() const;
+  void tick();
+
+ private:
+  struct Session {
+    Epoch birth = 0;
+    Epoch epoch = 0;    // under which `unconfirmed` was last sent
+    Epoch hurried = 0;  // the last move that was asked to hurry
+    Sequence confirmed = 0;
+    std::vector<Bytes> unconfirmed;  // the commands after `confirmed`
+    Sequence received = 0;
+    size_t unacknowledged_bytes = 0;
+  };
+
+  ShardClient& client(ShardId shard) const;
+  void follow_placement(ShardId shard);
+  void send(ShardId shard, Sequence sequence, Bytes body);
+  void hurry(ShardId shard);
+  void report_losses();
+
+  const ClusterMap& map_;
+  const Clock& clock_;
+  Post& post_;
+
+  Origin self_;  // the present or the last incarnation
+  ShardClient* objects_ = nullptr;
+  ShardClient* pages_ = nullptr;
+  std::vector<Session> sessions_;  // empty between incarnations
+  std::vector<Delivery> early_;    // for an incarnation or a birth that this node has not yet heard of
+  absl::btree_set<ShardId> lost_;  // to be reported
+  absl::btree_set<ShardId> owed_acknowledgement_;
+  Time acknowledge_at_ = kNever;
+};
+
+}  // namespace keyspan::replication

@@ -1,0 +1,222 @@
+#include "replication/shard_host.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/overloaded.h"
+#include "base/probe.h"
+
+namespace keyspan::replication {
+namespace {
+
+constexpr int kCopiesPerTurn = 64;
+
+}  // namespace
+
+ShardHost::ShardHost(NodeId self, const ClusterMap& map, const Clock& clock, Post& post, MachineFactory make,
+                     Activate activate)
+    : self_(self),
+      map_(map),
+      clock_(clock),
+      post_(post),
+      make_(std::move(make)),
+      activate_(std::move(activate)) {}
+
+void ShardHost::on_message(NodeId from, Message message) {
+  if (!shards_.empty() && std::visit([](const auto& any) { return any.shard; }, message) >= shards_.size())
+    return;
+  if (is_early(message)) {
+    KS_PROBE("replication: a message waited for the map");
+    early_.emplace_back(from, std::move(message));
+    return;
+  }
+  std::visit(Overloaded{
+                 [&](Submit& message) { submit(std::move(message)); },
+                 [&](Forward& message) {
+                   if (serving(message.shard, message.epoch) != nullptr)
+                     step(message.shard, std::move(message.entry));
+                 },
+                 [&](Copy& copy) { stage(from, copy); },
+                 [&](Copied& done) {
+                   if (copies_.copied(done.shard, done.epoch, from)) activate_(done.shard, done.epoch);
+                 },
+                 [&](Hurry& hurry) { copies_.hurry(hurry.shard, hurry.epoch); },
+                 [](Delivery&) {},
+             },
+             message);
+}
+
+bool ShardHost::is_early(const Message& message) const {
+  if (shards_.empty()) return true;
+  return std::visit(Overloaded{
+                        [&](const Submit& submit) {
+                          return submit.epoch > shards_[submit.shard].epoch || !map_.knows(submit.origin);
+                        },
+                        [&](const Forward& forward) { return forward.epoch > shards_[forward.shard].epoch; },
+                        [&](const Hurry& hurry) {
+                          const Placement& placement = map_.shards[hurry.shard];
+                          return hurry.epoch > (placement.move ? placement.move->epoch : placement.epoch);
+                        },
+                        [](const auto&) { return false; },
+                    },
+                    message);
+}
+
+// What is refused here is not lost: its caller sends it again when it learns of the next epoch.
+ShardHost::Shard* ShardHost::serving(ShardId id, Epoch epoch) {
+  Shard& shard = shards_[id];
+  if (shard.replica && shard.epoch == epoch && shard.sealed_for == 0) return &shard;
+  KS_PROBE("replication: a sealed or replaced chain refused a step");
+  return nullptr;
+}
+
+void ShardHost::submit(Submit submit) {
+  const Shard* shard = serving(submit.shard, submit.epoch);
+  if (shard == nullptr || !shard->head) return;
+  const Standing standing = map_.standing(submit.origin);
+  if (standing == Standing::Expelled) {
+    KS_PROBE("replication: an expelled origin was refused");
+    return;
+  }
+  order(submit.shard, submit.origin, std::move(submit.command));
+  if (standing == Standing::Suspected && shard->replica->sessions().at(submit.origin).standing != standing) {
+    order(submit.shard, submit.origin, standing);
+  }
+}
+
+void ShardHost::order(ShardId id, const Origin& origin, std::variant<Command, Standing> action) {
+  step(id, {clock_.wall(), map_.version, keeper_, origin, std::move(action)});
+}
+
+void ShardHost::step(ShardId id, Entry entry) {
+  Shard& shard = shards_[id];
+  if (shard.successor == kNoNode) {
+    const auto send = [this](Delivery delivery) { deliver(std::move(delivery)); };
+    const Replica::Deliver answer = send;
+    shard.replica->apply(entry, &answer);
+  } else {
+    shard.replica->apply(entry, nullptr);
+    post_.send(shard.successor, lane_of(id, map_.settings), Forward{id, shard.epoch, std::move(entry)});
+  }
+}
+
+void ShardHost::deliver(Delivery delivery) {
+  const NodeId to = delivery.to.node;
+  const Lane lane = lane_of(delivery.shard, map_.settings);
+  post_.send(to, lane, std::move(delivery));
+}
+
+void ShardHost::on_map(const MapChange& change) {
+  shards_.resize(map_.shards.size());
+  choose_keeper();
+  for (ShardId id : change.shards) follow_placement(id);
+  if (!change.members.empty()) {
+    for (size_t id = 0; id < shards_.size(); ++id) update_standings(id);
+  }
+  for (auto& [from, message] : std::exchange(early_, {})) on_message(from, std::move(message));
+}
+
+void ShardHost::choose_keeper() {
+  keeper_ = {};
+  const auto consider = [&](NodeId node, const Member& member) {
+    if (member.incarnation != kNoIncarnation) keeper_ = {member.incarnation, node};
+    return keeper_.node == node && !member.suspected;
+  };
+  if (const Member* self = map_.find(self_); self != nullptr && consider(self_, *self)) return;
+  for (const auto& [node, member] : map_.members) {
+    if (consider(node, member)) return;
+  }
+}
+
+// The head turns what the map says of each origin into steps. A later head's map is at least as new as the
+// one that caused such a step, so it refuses the expelled without a record of them.
+void ShardHost::update_standings(ShardId id) {
+  const Shard& shard = shards_[id];
+  if (!shard.head || shard.sealed_for != 0 || keeper_.node == kNoNode) return;
+  std::vector<std::pair<Origin, Standing>> changed;
+  for (const auto& [origin, session] : shard.replica->sessions()) {
+    KS_CHECK(map_.knows(origin));
+    const Standing standing = map_.standing(origin);
+    if (standing != session.standing) changed.emplace_back(origin, standing);
+  }
+  for (const auto& [origin, standing] : changed) order(id, origin, standing);
+}
+
+void ShardHost::follow_placement(ShardId id) {
+  const Placement& placement = map_.shards[id];
+  Shard& shard = shards_[id];
+  if (shard.epoch != placement.epoch || placement.chain.empty()) enter_epoch(id);
+
+  const Epoch next = placement.move ? placement.move->epoch : placement.epoch + 1;
+  shard.staged.erase(shard.staged.begin(), shard.staged.lower_bound(next));
+  if (placement.move && placement.move->source == self_) {
+    KS_CHECK(shard.replica);
+    copies_.add(id, next, map_.settings.holds_pages(id));
+  } else {
+    copies_.remove(id);
+  }
+}
+
+void ShardHost::enter_epoch(ShardId id) {
+  const Placement& placement = map_.shards[id];
+  const Chain& chain = placement.chain;
+  const auto* place = std::find(chain.begin(), chain.end(), self_);
+  Shard& shard = shards_[id];
+  const bool was_source = std::exchange(shard.sealed_for, 0) == placement.epoch;
+  shard.epoch = placement.epoch;
+  shard.head = place != chain.end() && place == chain.begin();
+  if (place == chain.end()) {
+    shard.replica.reset();
+    return;
+  }
+
+  if (placement.birth == placement.epoch) {
+    shard.replica =
+        std::make_unique<Replica>(Birth{id, map_.settings, placement.birth, placement.lost_at}, make_);
+  } else if (!was_source) {
+    shard.replica = std::move(shard.staged[placement.epoch]);
+  }
+  KS_CHECK(shard.replica);
+  shard.successor = place + 1 == chain.end() ? kNoNode : place[1];
+  if (shard.successor == kNoNode) {
+    shard.replica->deliver_outboxes([this](Delivery delivery) { deliver(std::move(delivery)); });
+  }
+  update_standings(id);
+}
+
+bool ShardHost::send_copies() {
+  int sent = 0;
+  for (; sent < kCopiesPerTurn && has_copies_to_send(); ++sent) seal_and_copy(*copies_.next());
+  return sent > 0;
+}
+
+// A step commits only by passing every member, so once any one of them is sealed, its copy holds all that
+// this epoch will ever commit.
+void ShardHost::seal_and_copy(ShardId id) {
+  const Move& move = *map_.shards[id].move;
+  Shard& shard = shards_[id];
+  shard.sealed_for = move.epoch;
+  const Copy copy = shard.replica->copy(move.epoch);
+  Chain targets;
+  for (NodeId member : move.chain) {
+    if (member == self_) continue;
+    targets.push_back(member);
+    post_.send(member, Lane::Repair, copy);
+  }
+  if (targets.empty()) activate_(id, move.epoch);
+  copies_.started(id, copy.snapshot.size(), std::move(targets));
+}
+
+void ShardHost::stage(NodeId source, const Copy& copy) {
+  const Placement& placement = map_.shards[copy.shard];
+  if (copy.epoch <= placement.epoch || (placement.move && copy.epoch < placement.move->epoch)) {
+    KS_PROBE("replication: a copy came for a move that was replaced");
+    return;
+  }
+  auto replica = std::make_unique<Replica>(Birth{copy.shard, map_.settings, copy.birth, copy.lost_at}, make_);
+  replica->restore(copy.snapshot);
+  shards_[copy.shard].staged[copy.epoch] = std::move(replica);
+  post_.send(source, Lane::Calls, Copied{copy.shard, copy.epoch});
+}
+
+}  // namespace keyspan::replication

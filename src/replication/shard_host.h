@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "model/cluster_map.h"
+#include "replication/copy_queue.h"
+#include "replication/replica.h"
+
+namespace keyspan::replication {
+
+// This node's places in chains: orders commands as a head, answers as a tail, and seals, sends and receives
+// copies as the cluster map says. It uses no time-outs, so a false suspicion costs only a move.
+class ShardHost {
+ public:
+  // Asks the council to activate a move whose copies are all in place.
+  using Activate = std::function<void(ShardId, Epoch)>;
+
+  ShardHost(NodeId self, const ClusterMap& map, const Clock& clock, Post& post, MachineFactory make,
+            Activate activate);
+
+  // Takes every message but Delivery.
+  void on_message(NodeId from, Message message);
+  void on_map(const MapChange& change);
+
+  // Starts copies whose turn has come, a bounded number at a time. True if it started any.
+  bool send_copies();
+  bool has_copies_to_send() const { return copies_.next().has_value(); }
+
+ private:
+  struct Shard {
+    Epoch epoch = 0;                   // of the placement that this node last acted on
+    std::unique_ptr<Replica> replica;  // null unless this node is in that chain
+    bool head = false;
+    NodeId successor = kNoNode;  // none at the tail
+    Epoch sealed_for = 0;        // the move for which the replica was last copied; it takes no more steps
+    std::map<Epoch, std::unique_ptr<Replica>> staged;  // copies for moves not yet seen active
+  };
+
+  bool is_early(const Message& message) const;
+  Shard* serving(ShardId id, Epoch epoch);
+  void submit(Submit submit);
+  void stage(NodeId source, const Copy& copy);
+  void follow_placement(ShardId id);
+  void enter_epoch(ShardId id);
+  void choose_keeper();
+  void update_standings(ShardId id);
+  void order(ShardId id, const Origin& origin, std::variant<Command, Standing> action);
+  void step(ShardId id, Entry entry);
+  void deliver(Delivery delivery);
+  void seal_and_copy(ShardId id);
+
+  const NodeId self_;
+  const ClusterMap& map_;
+  const Clock& clock_;
+  Post& post_;
+  const MachineFactory make_;
+  const Activate activate_;
+
+  std::vector<Shard> shards_;
+  CopyQueue copies_;
+  Origin keeper_;
+  std::vector<std::pair<NodeId, Message>> early_;  // from nodes whose map was ahead of this one's
+};
+
+}  // namespace keyspan::replication
