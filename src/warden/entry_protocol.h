@@ -1,0 +1,31 @@
+#pragma once
+
+// What `keyspan run` promises a program, and how it asks the agent to let the program in.
+// Needs no C++ runtime, so that the shim can include it.
+
+#include <cstdint>
+
+namespace keyspan::warden {
+
+// Paths in a program's mount namespace. LD_PRELOAD names kShimPath.
+inline constexpr char kNodeDirectory[] = "/run/keyspan";
+inline constexpr char kShimPath[] = "/run/keyspan/libkeyspan.so";
+
+// A System V system call reaches the kernel only with this as its sixth argument.
+inline constexpr uint64_t kShimCallMark = 0x6b65797370616e21;
+
+// Names in the node's run directory.
+inline constexpr char kEntrySocket[] = "entry.sock";
+inline constexpr char kLimitsDirectory[] = "limits";  // stand-ins for files of /proc/sys/kernel
+
+// entry.sock carries packets of one of these bytes and then text. Only root may connect.
+enum class EntryPacket : char {
+  Welcome = 'W',  // agent: the shim's real path, with descriptors of the node's init and of a cgroup
+  Ended = 'E',    // runner: the program has ended
+  Settled = 'S',  // agent: its undo and detaches are committed
+  Refused = 'R',  // agent: why the program may not enter, or was killed
+};
+
+inline constexpr int kMaxEntryPacket = 4200;
+
+}  // namespace keyspan::warden

@@ -1,0 +1,75 @@
+#pragma once
+
+// The agent's hold on one incarnation's programs: their namespaces, their way in, and their lease.
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/time.h"
+#include "model/cluster_map.h"
+#include "model/settings.h"
+#include "os/event_loop.h"
+
+namespace keyspan::warden {
+
+// Throws std::runtime_error, with the cause and the remedy on one line, if this machine cannot hold a node.
+void check_machine();
+
+// All are called from the event loop, never from inside a Warden's method, and must not destroy it.
+struct Hooks {
+  // The lease is about to end and the programs were frozen (true), or they run again (false).
+  std::function<void(bool frozen)> on_freeze;
+
+  // No program of this incarnation can act any more. Called once: after kill_programs(), or unasked if the
+  // warden died or was fenced. The incarnation must end.
+  std::function<void(const std::string& why)> on_programs_gone;
+
+  // A program started by `keyspan run` has ended. Call `done` once every death so far is committed. It
+  // may be called at once, after the Warden is destroyed, or never.
+  std::function<void(std::function<void()> done)> settle;
+};
+
+// Starts the warden process, the pid namespace's init, and `run_dir`/entry.sock.
+//
+// Make it on the event loop's thread, which it moves into the node's new IPC namespace. That namespace
+// holds one set (life_semaphore()) and has no room for another object.
+class Warden {
+ public:
+  // Throws if the namespaces cannot be made.
+  Warden(os::EventLoop& loop, const std::filesystem::path& run_dir, PidRange pids, const Settings& settings,
+         Time lease_end, Hooks hooks);
+
+  // Kills the programs that are left. Wait for on_programs_gone before closing their userfaultfds.
+  ~Warden();
+
+  // Programs may run until `lease_end`; frozen ones are thawed. An earlier time than before is ignored.
+  void extend_lease(Time lease_end);
+
+  // Kills every program, frozen or not. `keyspan run` prints `why`, such as "the node was expelled".
+  void kill_programs(const std::string& why);
+
+  // True from just before a freeze until just after the thaw. One load from memory.
+  bool frozen() const;
+
+  // The id of a real set of one semaphore, mode 0666, for noticing deaths. See entry_protocol.h for how the
+  // shim gets a call on it past the seccomp filter.
+  int life_semaphore() const;
+
+  // Descriptors as from /proc/PID/ns, owned by the Warden.
+  int pid_namespace() const;
+  int ipc_namespace() const;
+
+  // As the agent's pid namespace numbers them.
+  pid_t warden_pid() const;
+  pid_t init_pid() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace keyspan::warden
