@@ -1,0 +1,85 @@
+#pragma once
+
+// What the page cache needs of a node's real memory.
+//
+// The cache holds all rights and makes all decisions; a Memory only obeys. Filling a page does not let a
+// program touch it. Each process gains access through its own faults, and Memory reports every fault to
+// Cache::fault, even on a page that is filled: that is how the cache follows a scan, and how it knows
+// which pages may have been written. A forked child may inherit its parent's access.
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/fields.h"
+
+namespace keyspan::pages {
+
+inline constexpr size_t kPageSize = 4096;
+
+using SegmentId = uint64_t;  // SegmentInfo::id
+using PageIndex = uint64_t;  // from the start of the segment
+
+struct PageRange {
+  PageIndex first = 0;
+  uint64_t count = 0;
+
+  PageIndex end() const { return first + count; }
+  bool operator==(const PageRange&) const = default;
+  KS_FIELDS(first, count)
+};
+
+enum class Access : uint8_t { Read, Write };
+
+struct Fault {
+  SegmentId segment = 0;
+  PageIndex page = 0;
+  Access access = Access::Read;
+  uint32_t thread = 0;  // scans are followed, and progress is guaranteed, per thread
+  uint64_t cookie = 0;  // Memory's own, to find the process and mapping again
+};
+
+// Each method has taken effect when it returns, and none calls into the cache.
+class Memory {
+ public:
+  virtual ~Memory() = default;
+
+  // Stores whole pages, which were absent.
+  virtual void fill(SegmentId segment, PageIndex first, const Bytes& data) = 0;
+  virtual void fill_zeros(SegmentId segment, PageRange range) = 0;
+
+  // Ends a fault: gives its process `access` to the filled pages of `ranges`, then wakes the thread. The
+  // first range holds the faulting page; the others may be cut or ignored. Some of the pages may be mapped
+  // already, and the thread or its mapping may be gone. `access` can be Write after a read fault.
+  virtual void resume(const Fault& fault, std::span<const PageRange> ranges, Access access) = 0;
+
+  // Ends a fault on a lost page with SIGBUS. The page may come back, so a later access must fault again.
+  virtual void fail(const Fault& fault) = 0;
+
+  // Takes write access to filled pages from every process.
+  virtual void protect(SegmentId segment, PageRange range) = 0;
+
+  // Takes all access from every process, and makes the pages absent.
+  virtual void drop(SegmentId segment, PageRange range) = 0;
+
+  // Copies filled, protected pages.
+  virtual void copy(SegmentId segment, PageRange range, char* out) = 0;
+
+  // Shows filled pages that may be changing, until the next call. Often only 64 bytes a page are read.
+  virtual std::string_view peek(SegmentId segment, PageRange range) = 0;
+
+  // The segment is detached and the cache has no more use for its storage, until Cache::attach.
+  virtual void forget(SegmentId segment) = 0;
+
+  // Whether a resumed thread has had a processor since, or is gone. Asked only before a page is taken from
+  // a thread that keeps faulting on it. If unsure, say yes.
+  virtual bool has_run(uint32_t thread) = 0;
+
+  // Notices every process that has ended, and says whether their ends are committed: whoever sees a write
+  // made after a death must also see that death's undo. After a no, call Cache::on_deaths_committed.
+  virtual bool deaths_committed() = 0;
+};
+
+}  // namespace keyspan::pages

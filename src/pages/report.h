@@ -1,0 +1,40 @@
+#pragma once
+
+// What the page shards tell an operator.
+
+#include <vector>
+
+#include "model/ids.h"
+#include "pages/memory.h"
+
+namespace keyspan::pages {
+
+struct LostPages {
+  SegmentId segment = 0;
+  PageRange range;
+  Origin writer;  // had them out for writing when it was expelled
+
+  KS_FIELDS(segment, range, writer)
+};
+
+struct HotPage {
+  SegmentId segment = 0;
+  PageIndex page = 0;
+  uint32_t conflicts_per_second = 0;  // requests that had to take the page from another node
+  std::vector<NodeId> nodes;          // the latest contenders
+
+  KS_FIELDS(segment, page, conflicts_per_second, nodes)
+};
+
+struct Report {
+  uint64_t saved_pages = 0;  // that hold anything but zeros
+  uint64_t lost_pages = 0;
+  std::vector<LostPages> lost;  // in order; cut short if there are very many
+  std::vector<HotPage> hot;     // hottest first
+  uint32_t lost_shards = 0;     // that have lost every copy at some time, and the pages on them
+  uint32_t silent_shards = 0;   // that did not answer in time
+
+  KS_FIELDS(saved_pages, lost_pages, lost, hot, lost_shards, silent_shards)
+};
+
+}  // namespace keyspan::pages
