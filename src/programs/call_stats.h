@@ -1,0 +1,34 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <string_view>
+
+#include "base/time.h"
+
+namespace keyspan::programs {
+
+// Times from a call's arrival at the agent to its result, sleep included.
+struct Histogram {
+  // Bucket i counts times under 2^i microseconds that fit no earlier bucket. The last takes all the rest.
+  std::array<uint64_t, 28> buckets{};
+  uint64_t count = 0;
+  Duration total{};
+
+  void add(Duration time) {
+    const size_t bucket = std::bit_width(static_cast<uint64_t>(time / 1us));
+    ++buckets[std::min(bucket, buckets.size() - 1)];
+    ++count;
+    total += time;
+  }
+};
+
+inline constexpr std::array<std::string_view, 9> kCallNames = {
+    "semget", "msgget", "shmget", "semctl", "msgctl", "shmctl", "semop", "msgsnd", "msgrcv"};
+
+// In the order of kCallNames.
+using CallStats = std::array<Histogram, kCallNames.size()>;
+
+}  // namespace keyspan::programs

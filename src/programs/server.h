@@ -1,0 +1,109 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+#include <sys/types.h>
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+
+#include "model/cluster_map.h"
+#include "os/event_loop.h"
+#include "programs/call_stats.h"
+#include "sysv/caller.h"
+
+namespace keyspan::programs {
+
+// Descriptors of the node's namespaces, borrowed for the server's life.
+struct Namespaces {
+  int pid = -1;
+  int ipc = -1;
+};
+
+// Names one process for its whole life, across exec. Never reused by a server, and never 0.
+using ProcessId = uint64_t;
+
+// A thread of the node's programs, as the kernel describes it.
+struct Identity {
+  ProcessId process = 0;
+  pid_t host_pid = 0;
+  int pidfd = -1;  // borrowed; open until the process's on_exit has returned
+  sysv::Subject subject;
+};
+
+// Hears of every process that has been identified. Calls started here count towards Caller::settled().
+class ProcessObserver {
+ public:
+  virtual ~ProcessObserver() = default;
+
+  // The process's memory is gone, and it runs another program.
+  virtual void on_exec(ProcessId process) = 0;
+  virtual void on_exit(ProcessId process) = 0;
+};
+
+// A kill or sigqueue on its way to a process of another node.
+struct Signal {
+  int32_t target = 0;
+  int32_t number = 0;
+  bool queued = false;  // sigqueue, which carries `value`
+  uint64_t value = 0;
+  int32_t sender = 0;
+  uint32_t real_uid = 0;
+  uint32_t effective_uid = 0;
+  bool cap_kill = false;
+
+  KS_FIELDS(target, number, queued, value, sender, real_uid, effective_uid, cap_kill)
+};
+
+// Takes a signal to its target's node, and calls `done` exactly once with 0 or an errno.
+using SignalRouter = std::function<void(const Signal&, std::function<void(int error)> done)>;
+
+// Serves the programs of one incarnation: takes calls from their slots to the Caller, and follows their
+// lives. It adds itself to the loop as a task, and moves the calling thread into the node's IPC namespace.
+// The Caller must not deliver a result once the server is destroyed.
+class Server {
+ public:
+  // Listens on programs.sock in `run_dir`. Throws std::system_error.
+  Server(os::EventLoop& loop, sysv::Caller& caller, const Settings& settings,
+         const std::filesystem::path& run_dir, PidRange pids, Namespaces namespaces);
+  ~Server();
+
+  // The process that connected a Unix socket, with the credentials that it had at that moment. The server
+  // follows it from now on, and first reports an exec that it has not yet noticed. An error's message is one
+  // line for the program's user.
+  absl::StatusOr<Identity> identify_peer(int socket);
+
+  // The same for a thread that is known by its id in the agent's pid namespace, with its present credentials.
+  absl::StatusOr<Identity> identify_thread(pid_t host_tid);
+
+  void add_observer(ProcessObserver& observer);
+  void remove_observer(ProcessObserver& observer);
+
+  // Starts the exit step of every process whose end anyone could have seen. One system call if there is none.
+  void notice_deaths();
+
+  // notice_deaths(), then whether the homes have confirmed every exit step.
+  bool settled();
+
+  // notice_deaths(), then calls `done` once the homes have confirmed every exit step, at once if they have.
+  void when_settled(std::function<void()> done);
+
+  // Tell it of each freeze and thaw: the freezer disturbs a sleeping call just as SIGSTOP does.
+  void set_frozen(bool frozen);
+
+  // Without a router, pids of other nodes give ESRCH.
+  void set_signal_router(SignalRouter router);
+
+  // Sends a signal from another node to one of this node's processes. `done` gets 0 or an errno, unless the
+  // server is destroyed first.
+  void deliver(const Signal& signal, std::function<void(int error)> done);
+
+  const CallStats& stats() const;
+  size_t process_count() const;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace keyspan::programs

@@ -1,0 +1,64 @@
+#pragma once
+
+// The shim's own way to the kernel. Everything here is async-signal-safe and leaves errno alone.
+
+#include <sys/syscall.h>
+
+#include <cerrno>
+#include <csignal>
+#include <cstdint>
+
+// Marks a function that replaces libc's. Everything else in the shim is hidden.
+#define KS_EXPORT extern "C" __attribute__((visibility("default")))
+
+namespace keyspan::shim {
+
+inline constexpr uintptr_t kPageSize = 4096;
+
+inline long raw_words(long number, long a = 0, long b = 0, long c = 0, long d = 0, long e = 0, long f = 0) {
+  register long r10 asm("r10") = d;
+  register long r8 asm("r8") = e;
+  register long r9 asm("r9") = f;
+  asm volatile("syscall"
+               : "+a"(number)
+               : "D"(a), "S"(b), "d"(c), "r"(r10), "r"(r8), "r"(r9)
+               : "rcx", "r11", "memory");
+  return number;
+}
+
+// Makes a system call from integers and pointers. Returns its result, or -errno.
+template <class... Arguments>
+long raw(long number, Arguments... arguments) {
+  return raw_words(number, (long)arguments...);
+}
+
+inline bool failed(long result) { return result < 0 && result > -4096; }
+
+// Turns a result or -errno into libc's convention.
+inline long to_libc(long result) {
+  if (!failed(result)) return result;
+  errno = static_cast<int>(-result);
+  return -1;
+}
+
+// The kernel's signal set.
+using SignalSet = uint64_t;
+constexpr SignalSet signal_bit(int signal) { return SignalSet{1} << (signal - 1); }
+
+// Blocks every signal, glibc's own too, while it lives. Handlers that became due run in its destructor.
+class SignalsBlocked {
+ public:
+  SignalsBlocked() {
+    const SignalSet all = ~SignalSet{0};
+    raw(SYS_rt_sigprocmask, SIG_SETMASK, &all, &before_, sizeof(all));
+  }
+  SignalsBlocked(const SignalsBlocked&) = delete;
+  ~SignalsBlocked() { raw(SYS_rt_sigprocmask, SIG_SETMASK, &before_, nullptr, sizeof(before_)); }
+
+  SignalSet before() const { return before_; }
+
+ private:
+  SignalSet before_ = 0;
+};
+
+}  // namespace keyspan::shim

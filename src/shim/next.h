@@ -1,0 +1,36 @@
+#pragma once
+
+#include <dlfcn.h>
+
+#include <atomic>
+
+namespace keyspan::shim {
+
+// The libc function that one of the shim's replaces. Define it at namespace scope: it is then looked up when
+// the shim is loaded, since dlsym is not async-signal-safe, or at first use if another constructor comes
+// first.
+template <class Function>
+class Next {
+ public:
+  constexpr explicit Next(const char* name) : name_(name) {}
+
+  Function* get() {
+    Function* function = function_.load(std::memory_order_relaxed);
+    if (function == nullptr) {
+      function = reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name_));
+      function_.store(function, std::memory_order_relaxed);
+    }
+    return function;
+  }
+
+ private:
+  const char* name_;
+  std::atomic<Function*> function_ = nullptr;
+};
+
+}  // namespace keyspan::shim
+
+// Defines next_NAME, of the given function type: call it as next_NAME.get()(...).
+#define KS_NEXT(name, ...)                                         \
+  constinit ::keyspan::shim::Next<__VA_ARGS__> next_##name(#name); \
+  __attribute__((constructor)) void find_next_##name() { next_##name.get(); }
