@@ -220,15 +220,14 @@ void Links::probe(Peer& peer, Time now) {
     if (other->first != self_ && other->first != peer.id) send_ping({self_, peer.id, other->first});
   }
 
-  // This node's own map goes stale while it is cut off, so time without any answer at all is the
-  // council's to judge: it hears the report only from a node that reaches it.
+  // The map is stale if it is this node that is cut off, but then the council does not hear the report.
   if (!admitted || member->suspected) {
     peer.unreachable_at = kNever;
   } else if (peer.unreachable_at == kNever) {
     peer.unreachable_at = now + kUnreachableAfter;
   } else if (now >= peer.unreachable_at) {
     KS_PROBE("links: a trusted peer was unreachable");
-    peer.unreachable_at = kNever;
+    peer.unreachable_at = now + kSlowProbe;
     listener_.on_unreachable(peer.id);
   }
 }

@@ -49,10 +49,14 @@ void EventLoop::remove(Task& task) {
   std::replace(tasks_.begin(), tasks_.end(), &task, static_cast<Task*>(nullptr));
 }
 
-void EventLoop::run() {
+void EventLoop::run(Task& output) {
   while (!stopped_) {
-    sleep();
+    std::erase(tasks_, nullptr);
+    Time deadline = output.prepare_to_sleep();
+    for (Task* task : tasks_) deadline = std::min(deadline, task->prepare_to_sleep());
+    wait(deadline, true);
     poll_tasks();
+    output.poll();
   }
 }
 
@@ -63,22 +67,14 @@ bool EventLoop::poll_tasks() {
   return worked;
 }
 
-bool EventLoop::sleep() {
-  std::erase(tasks_, nullptr);
-  Time deadline = kNever;
-  for (Task* task : tasks_) deadline = std::min(deadline, task->prepare_to_sleep());
-  asleep_ = true;
-  return dispatch(deadline);
-}
-
-bool EventLoop::dispatch(Time deadline) {
+bool EventLoop::wait(Time deadline, bool asleep) {
   const Time now = clock_.now();
   const Duration wait = std::clamp(deadline, now, now + 999ms) - now;
   const timespec timeout{0, wait.count()};
   std::array<epoll_event, 128> events;
   const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout, nullptr);
   if (count < 0 && errno != EINTR) must(count, "wait for events");
-  if (std::exchange(asleep_, false)) {
+  if (asleep) {
     for (Task* task : tasks_) task->awake();
   }
   for (int i = 0; i < count; ++i) {

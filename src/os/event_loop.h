@@ -63,21 +63,20 @@ class EventLoop {
   void add(Task& task) { tasks_.push_back(&task); }
   void remove(Task& task);
 
-  void run();
+  // Runs until stop(). `output` ends every turn, so that what the turn produced leaves in it, in batches.
+  void run(Task& output);
   void stop() { stopped_ = true; }
   const Clock& clock() const { return clock_; }
 
  private:
-  bool dispatch(Time deadline);
+  bool wait(Time deadline, bool asleep);
   bool poll_tasks();
-  bool sleep();
 
   SystemClock clock_;
   Fd epoll_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Handler>> handlers_;
   uint64_t last_watch_ = 0;
   std::vector<Task*> tasks_;  // null where one was removed during this turn
-  bool asleep_ = false;
   bool stopped_ = false;
 };
 

@@ -1,0 +1,1 @@
+keyspan_library(transport ks_model ks_os OpenSSL::SSL absl::strings)

@@ -1,0 +1,110 @@
+#include "transport/connection.h"
+
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <cstring>
+
+#include "model/network.h"
+#include "transport/sockets.h"
+
+namespace keyspan::transport {
+namespace {
+
+// One read or write moves about this much, so that no connection holds up the loop.
+constexpr size_t kBatch = size_t{256} << 10;
+constexpr size_t kRecord = SSL3_RT_MAX_PLAIN_LENGTH;
+constexpr size_t kIdleBuffer = 2048;
+
+bool would_block() { return errno == EAGAIN || errno == EINTR; }
+
+}  // namespace
+
+Connection::Connection(os::Fd socket, const TlsContext& context, TlsSession::Role role)
+    : socket_(std::move(socket)), tls_(context, role) {
+  set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
+  // Reset on close: what is unsent is sent again on a new connection, and must not linger on this one.
+  const linger reset{1, 0};
+  setsockopt(fd(), SOL_SOCKET, SO_LINGER, &reset, sizeof(reset));
+  set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket_, IPPROTO_TCP, TCP_KEEPIDLE, 300);
+  if (role == TlsSession::Role::Client) tls_.decrypt({}, ciphertext_, [](std::string_view) {});
+}
+
+void Connection::queue(Bytes frame) {
+  queued_bytes_ += frame.size();
+  queue_.push_back(std::move(frame));
+}
+
+Connection::Failure Connection::write() {
+  if (sent_ == ciphertext_.size() && established()) encrypt_queued();
+  if (sent_ == ciphertext_.size()) return Failure::None;
+  const ssize_t count = ::send(fd(), ciphertext_.data() + sent_, ciphertext_.size() - sent_, MSG_NOSIGNAL);
+  if (count < 0) return would_block() ? Failure::None : Failure::Closed;
+  sent_ += count;
+  if (sent_ == ciphertext_.size()) {
+    sent_ = 0;
+    ciphertext_.clear();
+    if (queue_.empty() && ciphertext_.capacity() > kIdleBuffer) ciphertext_.shrink_to_fit();
+  }
+  return Failure::None;
+}
+
+void Connection::encrypt_queued() {
+  ciphertext_.reserve(std::min(queued_bytes_, kBatch) * 65 / 64 + 64);
+  char record[kRecord];
+  size_t used = 0;
+  const auto add = [&](std::string_view bytes) {
+    while (used + bytes.size() >= kRecord) {
+      bytes.remove_prefix(bytes.copy(record + used, kRecord - used));
+      tls_.encrypt({record, kRecord}, ciphertext_);
+      used = 0;
+    }
+    used += bytes.copy(record + used, bytes.size());
+  };
+  for (; !queue_.empty() && ciphertext_.size() < kBatch; queue_.pop_front()) {
+    const auto length = static_cast<uint32_t>(queue_.front().size());
+    add({reinterpret_cast<const char*>(&length), sizeof(length)});
+    for (absl::string_view chunk : queue_.front().Chunks()) add({chunk.data(), chunk.size()});
+    queued_bytes_ -= length;
+  }
+  if (used > 0) tls_.encrypt({record, used}, ciphertext_);
+}
+
+Connection::Failure Connection::read(absl::FunctionRef<void(Bytes)> on_frame) {
+  static thread_local char buffer[kBatch];
+  const ssize_t count = recv(fd(), buffer, sizeof(buffer), 0);
+  if (count <= 0) return count < 0 && would_block() ? Failure::None : Failure::Closed;
+  bool fits = true;
+  const bool valid =
+      tls_.decrypt({buffer, static_cast<size_t>(count)}, ciphertext_,
+                   [&](std::string_view plaintext) { fits = fits && assemble(plaintext, on_frame); });
+  if (!valid) return Failure::BadTls;
+  return fits ? Failure::None : Failure::Oversized;
+}
+
+bool Connection::assemble(std::string_view plaintext, absl::FunctionRef<void(Bytes)> on_frame) {
+  while (true) {
+    const size_t wanted = length_.value_or(sizeof(uint32_t));
+    std::string_view whole = plaintext.substr(0, wanted - partial_.size());
+    plaintext.remove_prefix(whole.size());
+    if (whole.size() < wanted) {
+      if (whole.empty()) return true;
+      partial_.reserve(wanted);
+      partial_.append(whole);
+      if (partial_.size() < wanted) return true;
+      whole = partial_;
+    }
+    if (length_) {
+      length_.reset();
+      on_frame(partial_.empty() ? copy_bytes(whole.data(), whole.size())
+                                : Bytes(std::exchange(partial_, {})));
+    } else {
+      std::memcpy(&length_.emplace(), whole.data(), whole.size());
+      partial_.clear();
+      if (*length_ > kMaxFrame) return false;
+    }
+  }
+}
+
+}  // namespace keyspan::transport

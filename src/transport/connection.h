@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "base/bytes.h"
+#include "os/fd.h"
+#include "transport/tls.h"
+
+namespace keyspan::transport {
+
+// Length-prefixed frames over TLS over one non-blocking TCP socket.
+class Connection {
+ public:
+  enum class Failure : uint8_t { None, Closed, BadTls, Oversized };
+
+  Connection(os::Fd socket, const TlsContext& context, TlsSession::Role role);
+
+  int fd() const { return socket_.get(); }
+  bool established() const { return tls_.established(); }
+  size_t queued_bytes() const { return queued_bytes_; }
+
+  void queue(Bytes frame);
+
+  // Sends a bounded amount of what is queued.
+  Failure write();
+  bool wants_write() const { return sent_ < ciphertext_.size() || (established() && !queue_.empty()); }
+
+  // Reads a bounded amount. `on_frame` may queue, but must not destroy the connection.
+  Failure read(absl::FunctionRef<void(Bytes)> on_frame);
+
+ private:
+  void encrypt_queued();
+  bool assemble(std::string_view plaintext, absl::FunctionRef<void(Bytes)> on_frame);
+
+  os::Fd socket_;
+  TlsSession tls_;
+
+  std::deque<Bytes> queue_;
+  size_t queued_bytes_ = 0;
+  std::string ciphertext_;  // what the socket has not yet taken starts at `sent_`
+  size_t sent_ = 0;
+
+  std::optional<uint32_t> length_;  // of the frame being read, once its prefix is whole
+  std::string partial_;
+};
+
+}  // namespace keyspan::transport

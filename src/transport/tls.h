@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <openssl/ssl.h>
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "transport/cluster_key.h"
+
+namespace keyspan::transport {
+
+// TLS 1.3 with a pre-shared key and a fresh key exchange. There are no certificates, so a handshake
+// succeeds only between two holders of the cluster key.
+class TlsContext {
+ public:
+  explicit TlsContext(const ClusterKey& key);
+  TlsContext(const TlsContext&) = delete;
+  TlsContext& operator=(const TlsContext&) = delete;
+
+ private:
+  friend class TlsSession;
+  static unsigned copy_key(SSL* ssl, unsigned char* out, unsigned room);
+
+  Secret key_;
+  std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> context_;
+};
+
+// One end of a TLS connection, apart from its socket: ciphertext goes in and out as plain memory, so that
+// many records share a system call and an idle connection holds no buffer.
+class TlsSession {
+ public:
+  enum class Role : uint8_t { Client, Server };
+
+  TlsSession(const TlsContext& context, Role role);
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
+
+  bool established() const { return SSL_is_init_finished(ssl_.get()) != 0; }
+
+  // Consumes all of `ciphertext`; a client starts its handshake with an empty one. Appends any reply to
+  // `reply`. False if the peer lacks the key, or broke or ended the protocol.
+  bool decrypt(std::string_view ciphertext, std::string& reply,
+               absl::FunctionRef<void(std::string_view)> on_plaintext);
+
+  // Requires established().
+  void encrypt(std::string_view plaintext, std::string& ciphertext);
+
+ private:
+  static BIO_METHOD* memory_method();
+
+  std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
+  std::string_view input_;
+  std::string* output_ = nullptr;
+};
+
+}  // namespace keyspan::transport

@@ -1,0 +1,273 @@
+#include "transport/transport.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "transport/sockets.h"
+
+namespace keyspan::transport {
+namespace {
+
+constexpr int kAcceptsPerTurn = 16;
+constexpr size_t kDatagramsPerRead = 64;
+constexpr int kDatagramReadsPerTurn = 16;
+constexpr int kDatagramBuffer = 8 << 20;  // a round of renewals from every node, several times over
+
+}  // namespace
+
+// The first frame each way. Its layout must never change, so that any two releases can refuse each other.
+struct Transport::Hello {
+  uint32_t version = 0;
+  Address address;
+  Lane lane = Lane::Council;
+
+  KS_FIELDS(version, address, lane)
+};
+
+struct Transport::Wire {
+  Wire(uint64_t id, os::Fd socket, const TlsContext& tls, TlsSession::Role role, const Address& remote)
+      : id(id),
+        connection(std::move(socket), tls, role),
+        accepted(role == TlsSession::Role::Server),
+        route(remote, Lane::Council) {}
+
+  uint64_t id;
+  Connection connection;
+  os::EventLoop::Watch watch;
+  bool accepted;
+  Route route;  // of an accepted wire: only its source until the hello
+  bool greeted = false;
+  bool dirty = false;
+  bool awaits_room = false;
+  bool closed = false;
+};
+
+Transport::Transport(os::EventLoop& loop, const Address& self, const ClusterKey& key)
+    : loop_(loop),
+      self_(self),
+      tls_(key),
+      cipher_(key, self),
+      tcp_(bound_socket(SOCK_STREAM, self)),
+      udp_(bound_socket(SOCK_DGRAM, self)) {
+  os::must(listen(tcp_.get(), SOMAXCONN), "cannot listen on " + to_string(self));
+  set_option(udp_, SOL_SOCKET, SO_RCVBUFFORCE, kDatagramBuffer);
+  set_option(udp_, SOL_SOCKET, SO_SNDBUFFORCE, kDatagramBuffer);
+  tcp_watch_ = loop.watch(tcp_.get(), EPOLLIN, [this](uint32_t) { accept_all(); });
+  udp_watch_ = loop.watch(udp_.get(), EPOLLIN, [this](uint32_t) { receive_datagrams(); });
+}
+
+Transport::~Transport() = default;
+
+Transport::Wire& Transport::add(os::Fd socket, TlsSession::Role role, const Address& remote) {
+  const uint64_t id = ++last_wire_;
+  Wire& wire = *(wires_[id] = std::make_unique<Wire>(id, std::move(socket), tls_, role, remote));
+  wire.watch =
+      loop_.watch(wire.connection.fd(), EPOLLIN, [this, &wire](uint32_t events) { on_ready(wire, events); });
+  handshakes_[id] = loop_.clock().now() + kHandshakeTime;
+  return wire;
+}
+
+Transport::Wire* Transport::connect(const Route& route) {
+  try {
+    os::Fd socket = bound_socket(SOCK_STREAM, {self_.ip, 0});
+    const sockaddr_in remote = to_sockaddr(route.first);
+    if (::connect(socket.get(), reinterpret_cast<const sockaddr*>(&remote), sizeof(remote)) < 0 &&
+        errno != EINPROGRESS) {
+      return nullptr;
+    }
+    Wire& wire = add(std::move(socket), TlsSession::Role::Client, route.first);
+    wire.route = route;
+    wire.connection.queue(encode(Hello{kProtocolVersion, self_, route.second}));
+    return routes_[route] = &wire;
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot connect to {}: {}", to_string(route.first), error.what());
+    return nullptr;
+  }
+}
+
+void Transport::accept_all() {
+  for (int i = 0; i < kAcceptsPerTurn; ++i) {
+    sockaddr_in remote{};
+    socklen_t size = sizeof(remote);
+    os::Fd socket(
+        accept4(tcp_.get(), reinterpret_cast<sockaddr*>(&remote), &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!socket) return;
+    if (handshakes_.size() >= kMaxHandshakes) {
+      for (const auto& [id, deadline] : handshakes_) {
+        if (!wires_.at(id)->accepted) continue;
+        close(*wires_.at(id), false);
+        break;
+      }
+    }
+    add(std::move(socket), TlsSession::Role::Server, from_sockaddr(remote));
+  }
+}
+
+void Transport::send(const Address& to, Lane lane, Bytes frame) {
+  KS_CHECK(frame.size() <= kMaxFrame);
+  const Route route{to, lane};
+  auto found = routes_.find(route);
+  Wire* wire = found != routes_.end() ? found->second : connect(route);
+  if (wire == nullptr) return lost_.push_back(route);
+  if (wire->connection.queued_bytes() > kMaxQueued) return close(*wire, true);
+  ++counters_.frames_sent;
+  counters_.bytes_sent += frame.size();
+  wire->connection.queue(std::move(frame));
+  mark_dirty(*wire);
+}
+
+void Transport::disconnect(const Address& to, Lane lane) {
+  if (auto found = routes_.find(Route{to, lane}); found != routes_.end()) close(*found->second, false);
+}
+
+void Transport::mark_dirty(Wire& wire) {
+  if (!wire.awaits_room && !std::exchange(wire.dirty, true)) dirty_.push_back(wire.id);
+}
+
+void Transport::on_ready(Wire& wire, uint32_t events) {
+  if ((events & ~EPOLLOUT) != 0) {
+    const Connection::Failure failure = wire.connection.read([&](Bytes frame) {
+      if (wire.closed) return;
+      if (!wire.greeted) return on_hello(wire, frame);
+      counters_.bytes_received += frame.size();
+      listener_->on_frame(wire.route.first, wire.route.second, std::move(frame));
+    });
+    if (failure == Connection::Failure::Oversized) refuse(wire.route.first, "it sent a frame over the limit");
+    if (failure == Connection::Failure::BadTls) {
+      wire.connection.write();  // the alert, so that an agent with the wrong key can say so too
+      refuse(wire.route.first, "TLS failed; do both sides have the same cluster key?");
+    }
+    if (failure != Connection::Failure::None) close(wire, true);
+  }
+  if (wire.closed) return;
+  if ((events & EPOLLOUT) != 0) {
+    write(wire);
+  } else if (wire.connection.wants_write()) {
+    mark_dirty(wire);
+  }
+}
+
+void Transport::on_hello(Wire& wire, const Bytes& frame) {
+  const std::optional<Hello> hello = decode<Hello>(frame);
+  if (!hello || static_cast<size_t>(hello->lane) >= kLaneCount) {
+    refuse(wire.route.first, "it is not a Keyspan agent");
+    return close(wire, true);
+  }
+  if (wire.accepted) wire.connection.queue(encode(Hello{kProtocolVersion, self_, hello->lane}));
+  if (hello->version != kProtocolVersion) {
+    refuse(hello->address,
+           fmt::format("it speaks protocol version {} and this agent {}; install the same release on both",
+                       hello->version, kProtocolVersion));
+    wire.connection.write();
+    return close(wire, true);
+  }
+  wire.greeted = true;
+  handshakes_.erase(wire.id);
+  if (!wire.accepted) return;
+
+  // Answering on the same connection lets TCP's acknowledgements ride on data. A peer dials again only
+  // after giving up its last connection.
+  wire.route = {hello->address, hello->lane};
+  if (auto old = routes_.find(wire.route); old != routes_.end() && old->second->accepted)
+    close(*old->second, true);
+  routes_.try_emplace(wire.route, &wire);
+}
+
+void Transport::write(Wire& wire) {
+  if (wire.connection.write() != Connection::Failure::None) return close(wire, true);
+  const bool more = wire.connection.wants_write();
+  if (std::exchange(wire.awaits_room, more) != more)
+    wire.watch.set_events(more ? EPOLLIN | EPOLLOUT : EPOLLIN);
+}
+
+void Transport::close(Wire& wire, bool report) {
+  if (std::exchange(wire.closed, true)) return;
+  if (auto found = routes_.find(wire.route); found != routes_.end() && found->second == &wire) {
+    routes_.erase(found);
+    if (report) lost_.push_back(wire.route);
+  }
+  wire.watch = {};
+  handshakes_.erase(wire.id);
+  closed_.push_back(std::move(wires_.extract(wire.id).mapped()));
+}
+
+bool Transport::flush() {
+  const bool busy = !dirty_.empty() || !lost_.empty();
+  for (uint64_t id : dirty_) {
+    auto found = wires_.find(id);
+    if (found == wires_.end()) continue;
+    found->second->dirty = false;
+    write(*found->second);
+  }
+  dirty_.clear();
+  while (!handshakes_.empty() && handshakes_.begin()->second <= loop_.clock().now()) {
+    close(*wires_.at(handshakes_.begin()->first), true);
+  }
+  closed_.clear();
+  for (const auto& [peer, lane] : std::exchange(lost_, {})) listener_->on_connection_lost(peer, lane);
+  return busy;
+}
+
+Time Transport::next_deadline() const {
+  if (!dirty_.empty() || !lost_.empty()) return Time::min();
+  return handshakes_.empty() ? kNever : handshakes_.begin()->second;
+}
+
+void Transport::send_datagram(const Address& to, Topic topic, const Bytes& datagram) {
+  KS_CHECK(datagram.size() <= kMaxDatagram);
+  char plaintext[1 + kMaxDatagram];
+  plaintext[0] = static_cast<char>(topic);
+  copy_out(datagram, plaintext + 1);
+  const std::string sealed = cipher_.seal(to, {plaintext, 1 + datagram.size()});
+  const sockaddr_in remote = to_sockaddr(to);
+  sendto(udp_.get(), sealed.data(), sealed.size(), 0, reinterpret_cast<const sockaddr*>(&remote),
+         sizeof(remote));
+}
+
+void Transport::receive_datagrams() {
+  struct Buffer {
+    sockaddr_in from;
+    iovec part;
+    char bytes[DatagramCipher::kOverhead + 1 + kMaxDatagram];
+  };
+  std::array<Buffer, kDatagramsPerRead> buffers;
+  std::array<mmsghdr, kDatagramsPerRead> messages;
+  for (int reads = 0; reads < kDatagramReadsPerTurn; ++reads) {
+    for (size_t i = 0; i < kDatagramsPerRead; ++i) {
+      Buffer& buffer = buffers[i];
+      buffer.part = {buffer.bytes, sizeof(buffer.bytes)};
+      messages[i] = {{&buffer.from, sizeof(buffer.from), &buffer.part, 1}};
+    }
+    const int count = recvmmsg(udp_.get(), messages.data(), messages.size(), 0, nullptr);
+    for (int i = 0; i < count; ++i) {
+      const Address from = from_sockaddr(buffers[i].from);
+      const std::optional<std::string> opened = cipher_.open(from, {buffers[i].bytes, messages[i].msg_len});
+      if (opened && !opened->empty()) {
+        listener_->on_datagram(from, static_cast<Topic>(opened->front()),
+                               copy_bytes(opened->data() + 1, opened->size() - 1));
+      } else if (!cipher_.knows(from)) {
+        refuse(from, "its datagrams are not sealed with this cluster's key and protocol version");
+      }
+    }
+    if (count < static_cast<int>(kDatagramsPerRead)) return;
+  }
+}
+
+// At most a line a second, so that strangers cannot fill the log.
+void Transport::refuse(const Address& from, std::string_view why) {
+  ++counters_.refused;
+  const Time now = loop_.clock().now();
+  if (now - warned_at_ < 1s) return;
+  warned_at_ = now;
+  spdlog::warn("refused {}: {}", to_string(from), why);
+}
+
+Transport::Counters Transport::counters() const {
+  Counters counters = counters_;
+  counters.connections = wires_.size();
+  return counters;
+}
+
+}  // namespace keyspan::transport

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <vector>
+
+#include "model/network.h"
+#include "os/event_loop.h"
+#include "transport/connection.h"
+#include "transport/datagram_cipher.h"
+
+namespace keyspan::transport {
+
+// The real network: one TLS connection for each peer and lane in use, and one UDP socket.
+class Transport final : public Network {
+ public:
+  // Connections that have not yet proved the key. Past this number the oldest is closed.
+  static constexpr size_t kMaxHandshakes = 1024;
+  static constexpr Duration kHandshakeTime = 10s;
+  // A connection with more than this waiting is closed, and counts as lost.
+  static constexpr size_t kMaxQueued = size_t{64} << 20;
+
+  struct Counters {
+    size_t connections = 0;
+    uint64_t frames_sent = 0;
+    uint64_t bytes_sent = 0;
+    uint64_t bytes_received = 0;
+    uint64_t refused = 0;  // connections and datagrams without the key, or of another protocol version
+  };
+
+  // Throws if it cannot listen on `self`. Nothing arrives before set_listener().
+  Transport(os::EventLoop& loop, const Address& self, const ClusterKey& key);
+  ~Transport() override;
+  void set_listener(NetworkListener& listener) { listener_ = &listener; }
+
+  void send(const Address& to, Lane lane, Bytes frame) override;
+  void disconnect(const Address& to, Lane lane) override;
+  void send_datagram(const Address& to, Topic topic, const Bytes& datagram) override;
+
+  // Writes what send() queued, and reports lost connections. True if there was anything to do.
+  bool flush();
+  Time next_deadline() const;
+
+  Counters counters() const;
+
+ private:
+  using Route = std::pair<Address, Lane>;
+  struct Hello;
+  struct Wire;
+
+  Wire& add(os::Fd socket, TlsSession::Role role, const Address& remote);
+  Wire* connect(const Route& route);
+  void accept_all();
+  void receive_datagrams();
+  void on_ready(Wire& wire, uint32_t events);
+  void on_hello(Wire& wire, const Bytes& frame);
+  void write(Wire& wire);
+  void mark_dirty(Wire& wire);
+  void close(Wire& wire, bool report);
+  void refuse(const Address& from, std::string_view why);
+
+  os::EventLoop& loop_;
+  const Address self_;
+  TlsContext tls_;
+  DatagramCipher cipher_;
+  NetworkListener* listener_ = nullptr;
+  os::Fd tcp_;
+  os::Fd udp_;
+  os::EventLoop::Watch tcp_watch_;
+  os::EventLoop::Watch udp_watch_;
+
+  uint64_t last_wire_ = 0;
+  absl::flat_hash_map<uint64_t, std::unique_ptr<Wire>> wires_;
+  absl::flat_hash_map<Route, Wire*> routes_;    // the wire that each route sends on
+  absl::btree_map<uint64_t, Time> handshakes_;  // deadlines, oldest first
+  std::vector<uint64_t> dirty_;
+  std::vector<std::unique_ptr<Wire>> closed_;  // kept until the handlers that may be using them have returned
+  std::vector<Route> lost_;
+  Counters counters_;
+  Time warned_at_;
+};
+
+}  // namespace keyspan::transport
