@@ -1,0 +1,93 @@
+"""Runs one scenario on one target."""
+
+import json
+import os
+import subprocess
+import tempfile
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from imaging_job import ImagingJob
+from localcluster import BIN, BareKernel, CommandFailed, LocalCluster, Machines, Word
+from peer import start_peer
+from scenarios import Scenario, Target
+
+Figures = dict[str, float]
+
+
+@dataclass(frozen=True)
+class Settings:
+    seconds: float
+    multiplier: float
+    megabytes: int
+    seed: int
+    peer: str
+    up_options: list[str]
+    timeout: float
+
+
+@dataclass(frozen=True)
+class Measurement:
+    figures: Figures
+    answer: str = ""  # Must be the same on every target.
+
+
+def measure(scenario: Scenario, target: Target, shards: int, settings: Settings) -> Measurement:
+    machines = LocalCluster(scenario.nodes, settings.up_options) if target == "keyspan" else BareKernel()
+    with tempfile.TemporaryDirectory(prefix="keyspan-bench-") as name, machines:
+        folder = Path(name)
+        if scenario.program == "imaging":
+            return _imaging(machines, scenario, settings, folder)
+        program = scenario.program if target == "keyspan" else scenario.reference_program or scenario.program
+        options: list[Word] = [program]
+        if target == "peer":
+            options += ["--peer-ports", *start_peer(machines, settings.peer, shards, folder)]
+        return Measurement(_sysv_bench(machines, scenario, settings, options))
+
+
+def _imaging(machines: Machines, scenario: Scenario, settings: Settings, folder: Path) -> Measurement:
+    workers = scenario.processes or len(os.sched_getaffinity(0))
+    # A trace takes about a millisecond, so the default of 5 seconds gives about 30 s of work.
+    receivers = max(1, round(160 * settings.seconds))
+    job = ImagingJob(workers=workers, model_mb=settings.megabytes, shots=16 * workers, receivers=receivers)
+    job.write_model(folder)
+    result = job.run(machines, folder, timeout=settings.timeout)
+    return Measurement({"total_s": result.total_s, "without_load_s": result.without_load_s}, result.image_sha256)
+
+
+def _sysv_bench(machines: Machines, scenario: Scenario, settings: Settings, options: list[Word]) -> Figures:
+    processes = 1 if options[0] == "tcp" else scenario.processes
+    command = [
+        BIN / "sysv-bench",
+        *options,
+        f"--nodes={machines.nodes}",
+        f"--processes={processes}",
+        f"--sets={scenario.sets}",
+        f"--queues={scenario.queues}",
+        f"--seconds={settings.seconds}",
+        f"--multiplier={settings.multiplier}",
+        f"--megabytes={settings.megabytes}",
+        f"--seed={settings.seed}",
+    ]
+    with tempfile.TemporaryFile() as output:
+        nodes = [
+            machines.start(node, [*command, f"--node={node}"], stdin=subprocess.DEVNULL, stdout=output)
+            for node in range(min(machines.nodes, processes))
+        ]
+        _await_success(nodes, time.monotonic() + settings.seconds + settings.timeout)
+        output.seek(0)
+        figures: Figures = json.load(output)["figures"]
+    return figures
+
+
+def _await_success(nodes: list[subprocess.Popen[str]], deadline: float) -> None:
+    """Fails as soon as any node does, since the others would wait for it for ever."""
+    while time.monotonic() < deadline:
+        statuses = [node.poll() for node in nodes]
+        if any(statuses):
+            raise CommandFailed(f"sysv-bench failed on nodes {[i for i, s in enumerate(statuses) if s]}")
+        if None not in statuses:
+            return
+        time.sleep(0.1)
+    raise CommandFailed("sysv-bench ran out of time")

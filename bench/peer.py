@@ -1,0 +1,43 @@
+"""The store that a rewrite would use: Redis or Valkey primaries, each with one replica."""
+
+import socket
+import subprocess
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+from localcluster import CommandFailed, Machines
+
+LOOPBACK = "127.0.0.1"
+SETTINGS = ["--bind", LOOPBACK, "--save", "", "--appendonly", "no", "--repl-diskless-sync-delay", "0"]
+
+
+def start_peer(machines: Machines, server: str, shards: int, folder: Path) -> list[int]:
+    """Starts servers that end with `machines`, and returns the primaries' ports."""
+    ports = _free_ports(2 * shards)
+    primaries, replicas = ports[:shards], ports[shards:]
+
+    def start(port: int, *role: str) -> None:
+        command = [server, "--port", str(port), "--dbfilename", f"{port}.rdb", *SETTINGS, *role]
+        _await_listener(machines.start(0, command, cwd=folder, stdout=subprocess.DEVNULL), port)
+
+    for primary, replica in zip(primaries, replicas):
+        start(primary)
+        start(replica, "--replicaof", LOOPBACK, str(primary))
+    return primaries
+
+
+def _free_ports(count: int) -> list[int]:
+    with ExitStack() as held:
+        return [held.enter_context(socket.create_server((LOOPBACK, 0))).getsockname()[1] for _ in range(count)]
+
+
+def _await_listener(server: subprocess.Popen[str], port: int) -> None:
+    deadline = time.monotonic() + 30
+    while server.poll() is None and time.monotonic() < deadline:
+        try:
+            socket.create_connection((LOOPBACK, port)).close()
+            return
+        except ConnectionRefusedError:
+            time.sleep(0.02)
+    raise CommandFailed("the peer did not start: install redis-server, or name a server with --peer")

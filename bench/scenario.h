@@ -1,0 +1,62 @@
+// A scenario is a function that every process of a run calls. Rank 0's figures are the result.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "bench/team.h"
+#include "bench/traffic.h"
+
+namespace keyspan::bench {
+
+struct Options {
+  int processes = 1;
+  double seconds = 5;
+  int sets = 2000;
+  int queues = 300;
+  double multiplier = 1;
+  size_t megabytes = 1024;
+  std::vector<int> peer_ports;  // Empty for System V.
+};
+
+struct Run {
+  const Options& options;
+  Team& team;
+  uint64_t seed;  // The same in every process.
+  Random random;  // Different in each.
+
+  bool leads() const { return team.rank() == 0; }
+  Duration length() const { return from_seconds(options.seconds); }
+  // The first of 2^20 keys for the scenario's objects. New keys give new placements in each run.
+  key_t first_key() const { return static_cast<key_t>((1U << 30) + seed % (1U << 29)); }
+};
+
+// A name ends in its unit.
+using Figures = std::map<std::string, double>;
+
+inline void add_latency(Figures& figures, const std::string& name, const Histogram& histogram) {
+  figures[name + "_p50_us"] = histogram.quantile_us(0.5);
+  figures[name + "_p99_us"] = histogram.quantile_us(0.99);
+  figures[name + "_max_us"] = histogram.quantile_us(1);
+}
+
+// calls.cpp
+Figures semop_flat_out(Run& run);
+Figures messages_flat_out(Run& run);
+Figures handoff(Run& run);
+Figures customer_mix(Run& run);
+
+// storms.cpp
+Figures create_race(Run& run);
+Figures open_storm(Run& run);
+
+// pages.cpp
+Figures page_bandwidth(Run& run);
+Figures page_miss(Run& run);
+Figures touched_pages(Run& run);
+
+// tcp.cpp
+Figures tcp_round_trip(Run& run);
+
+}  // namespace keyspan::bench

@@ -1,0 +1,39 @@
+"""What bench/run can measure, and what each measurement is compared with."""
+
+from dataclasses import dataclass
+from typing import Literal
+
+Target = Literal["keyspan", "peer", "kernel"]
+
+
+@dataclass(frozen=True)
+class Scenario:
+    about: str
+    program: str  # A scenario of sysv-bench, or "imaging".
+    processes: int
+    reference: Target
+    nodes: int = 8
+    sets: int = 2000
+    queues: int = 300
+    reference_program: str | None = None  # What the bare kernel runs, if that differs.
+    one_process_a_node: bool = False
+
+
+SCENARIOS = {
+    "semop": Scenario("latency of a 3-semaphore SEM_UNDO semop", "semop", 1, "peer"),
+    "msgsnd": Scenario("latency of a 256-byte msgsnd and msgrcv", "messages", 1, "peer"),
+    "handoff": Scenario("msgsnd to a blocked msgrcv on another node", "handoff", 2, "peer"),
+    "semop-64": Scenario("most semop/s, 64 processes", "semop", 64, "peer"),
+    "semop-900": Scenario("most semop/s, 900 processes", "semop", 900, "peer"),
+    "messages-64": Scenario("most messages/s, 64 processes", "messages", 64, "peer"),
+    "messages-900": Scenario("most messages/s, 900 processes", "messages", 900, "peer"),
+    "hot-set": Scenario("64 callers on one set", "semop", 64, "peer", sets=1),
+    "hot-queue": Scenario("64 callers on one queue", "messages", 64, "peer", queues=1),
+    "mix": Scenario("the customer's load, open loop", "mix", 900, "peer", nodes=150),
+    "create-race": Scenario("900 exclusive creates of one key", "create-race", 900, "kernel"),
+    "open-storm": Scenario("900 processes each open 2,300 objects", "open-storm", 900, "kernel"),
+    "pages": Scenario("fill, read and rewrite a segment", "pages", 8, "kernel", one_process_a_node=True),
+    "miss": Scenario("a random page miss, against a TCP round trip", "miss", 2, "kernel", reference_program="tcp"),
+    "touched": Scenario("pages that a process has already touched", "touched", 1, "kernel"),
+    "imaging": Scenario("the imaging job, with one worker a core", "imaging", 0, "kernel"),
+}
