@@ -1,0 +1,117 @@
+#include "agent/admin.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace keyspan::agent {
+namespace {
+
+using Json = AdminSocket::Json;
+
+const char* state_of(const Member& member) {
+  if (member.incarnation == kNoIncarnation) return "expelled";
+  if (member.suspected) return "suspected";
+  return member.draining ? "draining" : "up";
+}
+
+Json describe_nodes(const ClusterMap& map, const council::Status& council) {
+  absl::flat_hash_map<NodeId, std::pair<int, int>> load;  // heads, copies
+  for (const Placement& placement : map.shards) {
+    if (!placement.chain.empty()) ++load[placement.chain.front()].first;
+    for (NodeId node : placement.chain) ++load[node].second;
+  }
+  std::vector<std::pair<Address, NodeId>> order;
+  for (const auto& [node, member] : map.members) order.emplace_back(member.address, node);
+  std::sort(order.begin(), order.end());
+
+  Json nodes = Json::array();
+  for (const auto& [address, node] : order) {
+    const Member& member = map.members.at(node);
+    nodes.push_back({
+        {"name", member.name},
+        {"address", to_string(address)},
+        {"domain", member.domain},
+        {"state", state_of(member)},
+        {"incarnation", member.incarnation},
+        {"first_pid", member.pids.first},
+        {"pid_count", member.pids.count},
+        {"voter",
+         std::count(council.voters.begin(), council.voters.end(), council::Voter{node, address}) != 0},
+        {"leader", council.leader == address},
+        {"heads", load[node].first},
+        {"copies", load[node].second},
+    });
+  }
+  return nodes;
+}
+
+// A shard waits if its chain is broken, or not yet named, and no repair is under way.
+Json describe_shards(const ClusterMap& map) {
+  const auto silent = [&](NodeId node) {
+    const Member* member = map.find(node);
+    return member == nullptr || member->suspected;
+  };
+  int repairing = 0;
+  int waiting = 0;
+  int lost = 0;
+  for (const Placement& placement : map.shards) {
+    const Chain& chain = placement.chain;
+    if (placement.lost) {
+      ++lost;
+    } else if (placement.move && !silent(placement.move->source)) {
+      ++repairing;
+    } else if (placement.move || chain.empty() || std::any_of(chain.begin(), chain.end(), silent)) {
+      ++waiting;
+    }
+  }
+  return {{"total", map.shards.size()}, {"repairing", repairing}, {"waiting", waiting}, {"lost", lost}};
+}
+
+Json status(Agent& agent) {
+  node::Node& node = agent.node();
+  const ClusterMap& map = node.map();
+  const council::Status council = node.council().status();
+  const Member* self = map.find(node.id());
+  const warden::Warden* warden = agent.warden();
+  return {
+      {"name", self != nullptr ? Json(self->name) : Json()},
+      {"serving", agent.serving()},
+      {"frozen", warden != nullptr && warden->frozen()},
+      {"waiting_for", agent.refusal().empty() ? council.waiting_for : agent.refusal()},
+      {"agent_pid", getpid()},
+      {"warden_pid", warden != nullptr ? Json(warden->warden_pid()) : Json()},
+      {"map_version", map.version},
+      {"leader", council.leader ? Json(to_string(*council.leader)) : Json()},
+      {"nodes", describe_nodes(map, council)},
+      {"shards", describe_shards(map)},
+  };
+}
+
+NodeId named_node(const ClusterMap& map, const std::string& name) {
+  for (const auto& [node, member] : map.members) {
+    if (member.name == name || to_string(member.address) == name) return node;
+  }
+  throw std::runtime_error(fmt::format("no node is called {}: see `keyspan status`", Json(name).dump()));
+}
+
+}  // namespace
+
+void administer(Agent& agent, const Json& request, const AdminSocket::Reply& reply) {
+  const std::string command = request.at("command");
+  council::Participant& council = agent.node().council();
+  if (command == "drain") {
+    council.drain(named_node(council.map(), request.at("node")));
+  } else if (command == "forget") {
+    council.forget(named_node(council.map(), request.at("node")));
+  } else if (command == "accept-loss") {
+    council.accept_loss();
+  } else if (command == "force-recovery") {
+    council.force_recovery();
+  } else if (command != "status") {
+    throw std::runtime_error("unknown command " + Json(command).dump());
+  }
+  reply(status(agent));
+}
+
+}  // namespace keyspan::agent

@@ -1,0 +1,57 @@
+#include "agent/admin_socket.h"
+
+#include <sys/socket.h>
+
+#include "os/unix_socket.h"
+
+namespace keyspan::agent {
+
+AdminSocket::AdminSocket(os::EventLoop& loop, const std::filesystem::path& path, Handler handler)
+    : loop_(loop),
+      handler_(std::move(handler)),
+      socket_(os::listen_unix(path, SOCK_STREAM, 0600)),
+      watch_(loop.watch(socket_.get(), EPOLLIN, [this](uint32_t) { accept_one(); })) {}
+
+void AdminSocket::accept_one() {
+  os::Fd socket(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!socket) return;
+  if (clients_.size() >= kMaxClients) clients_.erase(clients_.begin());
+  const uint64_t id = ++last_client_;
+  Client& client = *(clients_[id] = std::make_unique<Client>());
+  client.socket = std::move(socket);
+  client.watch =
+      loop_.watch(client.socket.get(), EPOLLIN, [this, id](uint32_t events) { on_ready(id, events); });
+}
+
+void AdminSocket::on_ready(uint64_t id, uint32_t events) {
+  Client& client = *clients_.at(id);
+  if (client.asked) {
+    const ssize_t sent = (events & EPOLLOUT) != 0 ? send(client.socket.get(), client.buffer.data(),
+                                                         client.buffer.size(), MSG_NOSIGNAL)
+                                                  : -1;
+    if (sent < 0 || client.buffer.erase(0, sent).empty()) clients_.erase(id);
+    return;
+  }
+  char chunk[kMaxRequest];
+  const ssize_t count = recv(client.socket.get(), chunk, sizeof(chunk), 0);
+  if (count <= 0 || client.buffer.append(chunk, count).size() > kMaxRequest) {
+    clients_.erase(id);
+  } else if (client.buffer.find('\n') != std::string::npos) {
+    client.asked = true;
+    client.watch.set_events(0);
+    try {
+      handler_(Json::parse(client.buffer), [this, id](const Json& reply) { answer(id, reply); });
+    } catch (const std::exception& error) {
+      answer(id, {{"error", error.what()}});
+    }
+  }
+}
+
+void AdminSocket::answer(uint64_t id, const Json& reply) {
+  auto found = clients_.find(id);
+  if (found == clients_.end()) return;
+  found->second->buffer = reply.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+  found->second->watch.set_events(EPOLLOUT);
+}
+
+}  // namespace keyspan::agent

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "agent/config.h"
+#include "disk/record_file.h"
+#include "node/node.h"
+#include "os/event_loop.h"
+#include "pager/pager.h"
+#include "programs/server.h"
+#include "transport/transport.h"
+#include "warden/warden.h"
+
+namespace keyspan::agent {
+
+// Joins a Node to Linux: its network and disk, and for each incarnation a warden and its programs.
+class Agent final : public os::Task, node::Host {
+ public:
+  enum class Ending : uint8_t { Stopped, Removed };
+
+  Agent(os::EventLoop& loop, const Config& config, const node::Options& options);
+
+  // Serves until stop(), or until the cluster has no more use for this agent.
+  Ending run();
+
+  // Kills the node's programs, tells the council, and ends run().
+  void stop();
+
+  // Whether a program started now would be served.
+  bool serving() const { return warden_ && !warden_->frozen() && !killing_; }
+  const std::string& refusal() const { return refusal_; }
+
+  node::Node& node() { return node_; }
+  const transport::Transport& transport() const { return transport_; }
+  const warden::Warden* warden() const { return warden_.get(); }
+  programs::Server* server() { return server_.get(); }
+
+  bool poll() override;
+  Time prepare_to_sleep() override;
+
+ private:
+  void on_admitted(PidRange pids, Time lease_end) override;
+  void on_lease_extended(Time lease_end) override;
+  void on_expelled(const std::string& reason) override;
+  void on_refused(const std::string& reason) override;
+  void on_removed(const std::string& reason, bool drained) override;
+  void on_note(NodeId from, const Bytes& note) override;
+
+  void kill_programs(const std::string& why);
+  void end_incarnation();
+
+  os::EventLoop& loop_;
+  const std::filesystem::path run_dir_;
+  transport::Transport transport_;
+  disk::RecordFile disk_;
+  pager::Pager pager_;
+  node::Node node_;
+
+  std::unique_ptr<programs::Server> server_;
+  std::unique_ptr<warden::Warden> warden_;  // last, so that the programs die before what serves them
+  bool killing_ = false;
+  bool programs_gone_ = false;
+
+  std::string refusal_;
+  std::optional<Ending> ending_;
+  Time leave_at_ = kNever;
+};
+
+}  // namespace keyspan::agent

@@ -1,0 +1,155 @@
+#include "agent/config.h"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <climits>
+#include <functional>
+#include <map>
+#include <random>
+
+#include "transport/sockets.h"
+
+namespace keyspan::agent {
+namespace {
+
+// Stores a value, or returns what was expected in its place.
+using Setter = std::function<std::string(const toml::node&)>;
+
+template <class T>
+Setter text(T& field) {
+  return [&field](const toml::node& value) {
+    if (!value.is_string()) return "a string";
+    field = *value.value<std::string>();
+    return "";
+  };
+}
+
+Setter texts(std::vector<std::string>& field) {
+  return [&field](const toml::node& value) {
+    if (!value.is_array() || !value.is_homogeneous<std::string>()) return "a list of strings";
+    field.clear();
+    for (const toml::node& item : *value.as_array()) field.push_back(*item.value<std::string>());
+    return "";
+  };
+}
+
+Setter flag(bool& field) {
+  return [&field](const toml::node& value) {
+    if (!value.is_boolean()) return "true or false";
+    field = *value.value<bool>();
+    return "";
+  };
+}
+
+template <class T, class Unit = int64_t>
+Setter number(T& field, int64_t least, int64_t most, Unit unit = 1) {
+  return [=, &field](const toml::node& value) {
+    const std::optional<int64_t> number = value.value_exact<int64_t>();
+    if (!number || *number < least || *number > most)
+      return fmt::format("a whole number from {} to {}", least, most);
+    field = *number * unit;
+    return std::string();
+  };
+}
+
+std::map<std::string, Setter> setters(Config& config) {
+  Settings& settings = config.settings;
+  Limits& limits = settings.limits;
+  return {
+      {"council", texts(config.council)},
+      {"key_file", text(config.key_file)},
+      {"data_dir", text(config.data_dir)},
+      {"run_dir", text(config.run_dir)},
+      {"listen", text(config.listen)},
+      {"name", text(config.name)},
+      {"domain", text(config.domain)},
+      {"copies", number(settings.copies, 2, 3)},
+      {"lease_ms", number(settings.lease, 2000, 600'000, 1ms)},
+      {"pids_per_node", number(settings.pids_per_node, 1000, 1'000'000)},
+      {"pages.save_before_release", flag(settings.save_before_release)},
+      {"pages.cache_mb", number(config.cache.capacity, 16, int64_t{1} << 30, int64_t{1} << 20)},
+      {"limits.semmsl", number(limits.semmsl, 0, 65536)},
+      {"limits.semmns", number(limits.semmns, 0, INT_MAX)},
+      {"limits.semopm", number(limits.semopm, 0, 10'000)},
+      {"limits.semmni", number(limits.semmni, 0, 131'072)},
+      {"limits.msgmax", number(limits.msgmax, 0, 1 << 20)},
+      {"limits.msgmnb", number(limits.msgmnb, 0, INT_MAX)},
+      {"limits.msgmni", number(limits.msgmni, 0, 131'072)},
+      {"limits.shmmax", number(limits.shmmax, 0, INT64_MAX)},
+      {"limits.shmall", number(limits.shmall, 0, INT64_MAX)},
+      {"limits.shmmni", number(limits.shmmni, 0, 131'072)},
+  };
+}
+
+void read_table(const toml::table& table, const std::string& prefix,
+                const std::map<std::string, Setter>& known) {
+  for (const auto& [key, value] : table) {
+    const std::string name = prefix + std::string(key.str());
+    const std::string where = fmt::format("{}:{}", *value.source().path, value.source().begin.line);
+    const auto next = known.lower_bound(name + ".");
+    if (const auto setter = known.find(name); setter != known.end()) {
+      if (const std::string expected = setter->second(value); !expected.empty()) {
+        throw std::runtime_error(fmt::format("{}: {} must be {}", where, name, expected));
+      }
+    } else if (value.is_table() && next != known.end() && next->first.starts_with(name + ".")) {
+      read_table(*value.as_table(), name + ".", known);
+    } else {
+      throw std::runtime_error(fmt::format("{}: unknown key {}", where, name));
+    }
+  }
+}
+
+bool is_loopback(const Address& address) { return address.ip >> 24 == 127; }
+
+}  // namespace
+
+void read_config_file(const std::filesystem::path& file, Config& config) {
+  try {
+    read_table(toml::parse_file(file.string()), "", setters(config));
+  } catch (const toml::parse_error& error) {
+    throw std::runtime_error(
+        fmt::format("{}:{}: {}", file.string(), error.source().begin.line, error.description()));
+  }
+}
+
+node::Options node_options(const Config& config) {
+  if (config.council.empty() || config.key_file.empty() || config.data_dir.empty()) {
+    throw std::runtime_error(
+        "give --council, --key and --data, or council, key_file and data_dir in a --config file");
+  }
+  node::Options options{.settings = config.settings, .cache = config.cache};
+  for (const std::string& host : config.council) options.council.push_back(transport::resolve(host));
+  std::sort(options.council.begin(), options.council.end());
+  const Address& first = options.council.front();
+  if (std::adjacent_find(options.council.begin(), options.council.end()) != options.council.end()) {
+    throw std::runtime_error("the council names one address twice: list 3 or 5 different machines");
+  }
+  if (std::any_of(options.council.begin(), options.council.end(),
+                  [&](const Address& address) { return is_loopback(address) != is_loopback(first); })) {
+    throw std::runtime_error(
+        "a council name resolves to a loopback address here: fix /etc/hosts, or list IP addresses");
+  }
+  if (options.settings.copies == 0) options.settings.copies = options.council.size() == 1 ? 1 : 2;
+
+  std::random_device entropy;
+  std::uniform_int_distribution<uint64_t> draw(1);
+  char host[HOST_NAME_MAX + 1] = {};
+  gethostname(host, HOST_NAME_MAX);
+  options.seed = draw(entropy);
+  options.identity = {
+      .node = draw(entropy),
+      .address = config.listen.empty() ? Address{transport::local_ip_towards(first), first.port}
+                                       : transport::resolve(config.listen),
+      .name = config.name.empty() ? host : config.name,
+      .domain = config.domain,
+  };
+  if (options.identity.address.ip == 0) {
+    throw std::runtime_error("listen must be the address at which other nodes reach this one, not 0.0.0.0");
+  }
+  return options;
+}
+
+}  // namespace keyspan::agent

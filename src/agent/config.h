@@ -1,0 +1,30 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "node/node.h"
+
+namespace keyspan::agent {
+
+// What an administrator writes, on the command line or in the TOML file.
+struct Config {
+  std::vector<std::string> council;
+  std::filesystem::path key_file;
+  std::filesystem::path data_dir;
+  std::filesystem::path run_dir = "/run/keyspan";
+  std::string listen;  // empty: the address that reaches the council, and the council's port
+  std::string name;    // empty: the host name
+  std::string domain;
+  Settings settings{.copies = 0};  // 0: two, or one if the council is a single address
+  pages::CacheOptions cache;
+};
+
+// Overwrites what the file names. Throws, naming the key and its line, on anything unknown or out of range.
+void read_config_file(const std::filesystem::path& file, Config& config);
+
+// Resolves the addresses and fills in the defaults. Throws with the remedy.
+node::Options node_options(const Config& config);
+
+}  // namespace keyspan::agent

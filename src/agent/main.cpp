@@ -1,0 +1,101 @@
+// keyspand: the agent of one node.
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/resource.h>
+#include <sys/signalfd.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "agent/admin.h"
+
+namespace keyspan::agent {
+namespace {
+
+// The agent was taken out of its cluster; a new one can join.
+constexpr int kExitRemoved = 75;
+
+// Blocks them too, so call it before any thread starts.
+os::Fd stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  return os::Fd(os::must(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK), "cannot watch signals"));
+}
+
+os::Fd claim_run_dir(const std::filesystem::path& run_dir) {
+  std::filesystem::create_directories(run_dir);
+  std::filesystem::permissions(run_dir, std::filesystem::perms(0755));
+  os::Fd lock(os::must(open((run_dir / "agent.lock").c_str(), O_CREAT | O_RDWR | O_CLOEXEC, 0600),
+                       "cannot make a lock file"));
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    throw std::runtime_error(
+        fmt::format("another agent uses {}: stop it, or give this one its own --run-dir", run_dir.string()));
+  }
+  return lock;
+}
+
+// An agent holds descriptors for each peer, each process and each segment.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+int serve(const Config& config) {
+  const node::Options options = node_options(config);
+  warden::check_machine();
+  raise_descriptor_limit();
+  std::signal(SIGPIPE, SIG_IGN);
+  const os::Fd signals = stop_signals();
+  const os::Fd lock = claim_run_dir(config.run_dir);
+
+  os::EventLoop loop;
+  Agent agent(loop, config, options);
+  const AdminSocket admin(loop, config.run_dir / "admin.sock",
+                          [&](const AdminSocket::Json& request, const AdminSocket::Reply& reply) {
+                            administer(agent, request, reply);
+                          });
+  const os::EventLoop::Watch on_signal =
+      loop.watch(signals.get(), EPOLLIN | EPOLLET, [&](uint32_t) { agent.stop(); });
+  return agent.run() == Agent::Ending::Removed ? kExitRemoved : 0;
+}
+
+int parse_and_serve(int argc, char** argv) {
+  Config config;
+  CLI::App app("Keyspan's agent: makes this machine a node of a cluster.", "keyspand");
+  app.set_version_flag("--version", KEYSPAN_VERSION);
+  // Options take effect in this order, so the others override the file.
+  app.add_option_function<std::string>(
+      "--config", [&](const std::string& file) { read_config_file(file, config); }, "TOML file of settings");
+  app.add_option("--council", config.council, "HOST[:PORT] of 3 or 5 nodes, the same everywhere")
+      ->delimiter(',');
+  app.add_option("--key", config.key_file, "The cluster key, from `keyspan keygen`");
+  app.add_option("--data", config.data_dir, "Folder for the council's log");
+  app.add_option("--listen", config.listen,
+                 "This node's IP[:PORT] (default: the one that reaches the council)");
+  app.add_option("--run-dir", config.run_dir, "Folder for this node's sockets (default: /run/keyspan)");
+  app.add_option("--name", config.name, "This node's name (default: the host name)");
+  app.add_option("--domain", config.domain, "This node's failure domain, such as its rack");
+  CLI11_PARSE(app, argc, argv);
+  return serve(config);
+}
+
+}  // namespace
+}  // namespace keyspan::agent
+
+int main(int argc, char** argv) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("keyspand"));
+  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
+  try {
+    return keyspan::agent::parse_and_serve(argc, argv);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "keyspand: {}\n", error.what());
+    return 1;
+  }
+}
