@@ -10,7 +10,7 @@ namespace keyspan::os {
 namespace {
 
 // Calls bind or connect through a descriptor of the folder, since an address holds only 108 bytes.
-int at_path(decltype(&bind) call, const Fd& socket, const std::filesystem::path& path) {
+int at_path(decltype(&connect) call, const Fd& socket, const std::filesystem::path& path) {
   const Fd folder(open((path.parent_path() / ".").c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
   if (!folder || !socket) return -1;
   sockaddr_un address{AF_UNIX};
