@@ -18,8 +18,6 @@ TlsContext::TlsContext(const ClusterKey& key)
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
-  // No certificate is trusted, so a server that offers one in place of the key fails.
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
   SSL_CTX_set_psk_client_callback(context, [](SSL* ssl, const char*, char* identity, unsigned identity_room,
                                               unsigned char* out, unsigned room) {
     OPENSSL_strlcpy(identity, "keyspan", identity_room);
@@ -65,7 +63,13 @@ TlsSession::TlsSession(const TlsContext& context, Role role)
   KS_CHECK(ssl_ && bio != nullptr);
   BIO_set_data(bio, this);
   SSL_set_bio(ssl_.get(), bio, bio);
-  (role == Role::Client ? SSL_set_connect_state : SSL_set_accept_state)(ssl_.get());
+  if (role == Role::Server) {
+    SSL_set_accept_state(ssl_.get());
+  } else {
+    SSL_set_connect_state(ssl_.get());
+    // No certificate is trusted, so a server that offers one in place of the key fails.
+    SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
+  }
 }
 
 bool TlsSession::decrypt(std::string_view ciphertext, std::string& reply,

@@ -1,0 +1,21 @@
+# Repairing page shards without stalling misses
+
+## Problem
+Nothing may be confirmed on one machine, and a grant is a confirmation. After a crash, a 4 GB segment on
+4 nodes leaves 2 GB to copy, which takes over 30 s at 60 MB/s. Misses must resume in a second.
+
+## Options
+1. **Activate the directory first and fill in the data behind it.** Misses resume at once, but a chain member
+   can then be active and incomplete. The council would have to know that, choose sources by it, and keep old
+   copies until the fill ends. That is a second repair protocol for one kind of shard. Not built.
+2. **Many small shards, copied whole, in order of demand.** With 2,048 page shards, 4 GB is 2 MB a shard:
+   33 ms at 60 MB/s, by arithmetic.
+
+## Choice
+Option 2. A source copies object shards at once, then page shards with 4 MB in flight. A caller that waits
+for a moving shard tells its source (`Hurry`), and that shard goes next. A shard is sealed only when its turn
+comes, so a planned move (a join or a drain) stops each shard for one copy's time only.
+
+## Limits
+The wait grows with the data: 400 GB of segments make a shard 200 MB. And a program that touches every
+broken shard at once waits for the whole repair, since every shard is then urgent.
