@@ -1,0 +1,138 @@
+// Calls that bypass the C library's wrappers, and the views of IPC outside the twelve calls.
+#include <stdio.h>
+#include <sys/syscall.h>
+
+#include "harness/ipc.h"
+
+typedef long (*Gate)(long number, long a, long b, long c, long d, long e);
+
+static long through_syscall(long number, long a, long b, long c, long d, long e) {
+  return syscall(number, a, b, c, d, e);
+}
+
+static long through_instruction(long number, long a, long b, long c, long d, long e) {
+  register long fourth __asm__("r10") = d;
+  register long fifth __asm__("r8") = e;
+  long result;
+  __asm__ volatile("syscall"
+                   : "=a"(result)
+                   : "a"(number), "D"(a), "S"(b), "d"(c), "r"(fourth), "r"(fifth)
+                   : "rcx", "r11", "memory");
+  if (result >= 0) return result;
+  errno = (int)-result;
+  return -1;
+}
+
+// Party 1 goes through the gate, and the others see the effects through the wrappers.
+static void check_sets(Gate gate) {
+  int set = OK(AT(0, get_set(key(0), 1, kCreate)));
+  struct sembuf take = {0, -1, SEM_UNDO};
+  EQ(AT(1, gate(SYS_semget, key(0), 0, 0, 0, 0)), set);
+  FAILS(AT(1, gate(SYS_semtimedop, set, (long)&take, 1, (long)&(struct timespec){0, 1000}, 0)), EAGAIN);
+  on_signal(SIGUSR1, do_nothing);
+  Task task = SLEEPER(1, set, gate(SYS_semop, set, (long)&take, 1, 0, 0));
+  signal_task(task, SIGUSR1);
+  FAILS(join(task), EINTR);
+  task = SLEEPER(1, set, gate(SYS_semop, set, (long)&take, 1, 0, 0));
+  OK(AT(2, SEMOP(set, {0, 3})));
+  EQ(join(task), 0);
+  EQ(gate(SYS_semctl, set, 0, GETVAL, 0, 0), 3);
+}
+
+static void check_queues(Gate gate) {
+  int queue = OK(AT(1, remove_later(remove_queue, gate(SYS_msgget, key(0), kCreate, 0, 0, 0))));
+  EQ(msgget(key(0), 0), queue);
+  Task task = SPAWN(1, (OK(gate(SYS_msgrcv, queue, (long)&received, 9, 4, 0)), received.type++,
+                        gate(SYS_msgsnd, queue, (long)&received, 0, 0, 0)));
+  OK(AT(2, send_message(queue, 4, 9, 0)));
+  EQ(AT(0, receive_type(queue, 5, 0)), 5);
+  EQ(join(task), 0);
+  OK(AT(1, gate(SYS_msgctl, queue, IPC_RMID, 0, 0, 0)));
+  FAILS(msgget(key(0), 0), ENOENT);
+}
+
+static void check_segments(Gate gate) {
+  int segment = OK(AT(0, get_segment(key(0), PAGE, kCreate)));
+  EQ(AT(1, gate(SYS_shmget, key(0), 0, 0, 0, 0)), segment);
+  char* memory = me == 1 ? (char*)OK(gate(SYS_shmat, segment, 0, 0, 0, 0)) : attach(segment, 0);
+  AT(2, store(memory, 7));
+  AT(1, store(memory, load(memory) + 1));
+  EQ(load(memory), 8);
+  OK(AT(1, gate(SYS_shmdt, (long)memory, 0, 0, 0, 0)));
+  struct shmid_ds status = {0};
+  EQ(AT(1, (OK(gate(SYS_shmctl, segment, IPC_STAT, (long)&status, 0, 0)), status.shm_nattch)), 2);
+}
+
+CASE(syscall, sets) { check_sets(through_syscall); }
+CASE(syscall, queues) { check_queues(through_syscall); }
+CASE(syscall, segments) { check_segments(through_syscall); }
+CASE(inline, sets) { check_sets(through_instruction); }
+CASE(inline, queues) { check_queues(through_instruction); }
+CASE(inline, segments) { check_segments(through_instruction); }
+
+HELPER(serve_one_request) {
+  int set = OK(semget(argument, 0, 0)), queue = OK(msgget(argument, 0));
+  char* memory = attach(OK(shmget(argument, 0, 0)), 0);
+  OK(SEMOP(set, {0, -1, SEM_UNDO}));
+  store(memory + 1, load(memory) + OK(receive_type(queue, 0, 0)));
+  return send_message(queue, 9, 100, 0);
+}
+
+// conformance-static runs the whole suite as a static program; this is the short form.
+CASE(static, all_three_kinds) {
+  int set = OK(get_set(key(0), 1, kCreate)), queue = OK(get_queue(key(0), kCreate));
+  int segment = OK(get_segment(key(0), PAGE, kCreate));
+  Task task = SLEEPER(1, set, exec_helper("-static", "serve_one_request", key(0)));
+  char* memory = attach(segment, 0);
+  OK(AT(2, (store(memory, 20), OK(SEMOP(set, {0, 1})), send_message(queue, 3, 0, 0))));
+  EQ(reap(task), 0);
+  EQ(AT(0, receive(queue, 9, 100, IPC_NOWAIT)), 100);
+  CHECK(load(memory + 1) == 23 && value(set, 0) == 1 && attachments(segment) == kParties);
+}
+
+// Whether the output of a shell command has the text that `format` makes of `number`.
+static bool prints(const char* command, const char* format, int number) {
+  char wanted[64], line[512];
+  snprintf(wanted, sizeof wanted, format, number);
+  FILE* output = popen(command, "re");
+  CHECK(output);
+  bool found = false;
+  while (fgets(line, sizeof line, output)) found |= strstr(line, wanted) != NULL;
+  EQ(pclose(output), 0);
+  return found;
+}
+
+CASE_WITHIN(tools, ipcs_and_ipcrm, 120) {
+  OK(AT(0, get_set(key(0), 1, kCreate)));
+  OK(AT(1, get_queue(key(1), kCreate)));
+  OK(AT(2, get_segment(key(2), 1, kCreate)));
+  CHECK(prints("ipcs -s", "0x%08x", key(0)));
+  CHECK(prints("ipcs -q", "0x%08x", key(1)));
+  CHECK(prints("ipcs -m", "0x%08x", key(2)));
+  char command[128];
+  snprintf(command, sizeof command, "ipcrm -S %d -Q %d -M %d", key(0), key(1), key(2));
+  EQ(AT(1, system(command)), 0);
+  FAILS(semget(key(0), 0, 0), ENOENT);
+  FAILS(msgget(key(1), 0), ENOENT);
+  FAILS(shmget(key(2), 0, 0), ENOENT);
+}
+
+CASE(tools, ipcs_shows_limits) {
+  CHECK(prints("LC_ALL=C ipcs -l", "max size of message (bytes) = %d", kMaxText));
+  CHECK(prints("LC_ALL=C ipcs -l", "max ops per semop call = %d", 500));
+}
+
+CASE(tools, maps_name_the_key) {
+  attach(OK(get_segment(key(0), PAGE, kCreate)), 0);
+  char command[64], process[16] = {0};
+  OK(readlink("/proc/self", process, sizeof process - 1));
+  snprintf(command, sizeof command, "cat /proc/%s/maps", process);
+  CHECK(prints(command, "SYSV%08x", key(0)));
+}
+
+CASE(tools, ftok_agrees) {
+  key_t mine = ftok(own_path(), 'k');
+  EQ(AT(0, mine), mine);
+  EQ(mine >> 24, 'k');
+  FAILS(ftok("/no/such/file", 'k'), ENOENT);
+}
