@@ -63,7 +63,8 @@ int run_command(int argc, char** argv) {
       {"handoff", handoff},         {"mix", customer_mix},
       {"create-race", create_race}, {"open-storm", open_storm},
       {"pages", page_bandwidth},    {"miss", page_miss},
-      {"touched", touched_pages},   {"tcp", tcp_round_trip}};
+      {"touched", touched_pages},   {"costs", feature_costs},
+      {"sleepers", wake_sleepers},  {"tcp", tcp_round_trip}};
   Launch launch;
   Options& options = launch.options;
   CLI::App app("Start this on every node, with the same options but for --node. Node 0 prints the result.");

@@ -2,6 +2,7 @@
 
 import json
 import os
+import statistics
 import subprocess
 import tempfile
 import time
@@ -39,11 +40,22 @@ def measure(scenario: Scenario, target: Target, shards: int, settings: Settings)
         folder = Path(name)
         if scenario.program == "imaging":
             return _imaging(machines, scenario, settings, folder)
+        if scenario.program == "launch":
+            return _launch(machines)
         program = scenario.program if target == "keyspan" else scenario.reference_program or scenario.program
         options: list[Word] = [program]
         if target == "peer":
             options += ["--peer-ports", *start_peer(machines, settings.peer, shards, folder)]
         return Measurement(_sysv_bench(machines, scenario, settings, options))
+
+
+def _launch(machines: Machines) -> Measurement:
+    times = []
+    for i in range(30):
+        began = time.monotonic()
+        machines.run(i % machines.nodes, ["true"])
+        times.append(1000 * (time.monotonic() - began))
+    return Measurement({"launch_p50_ms": statistics.median(times), "launch_max_ms": max(times)})
 
 
 def _imaging(machines: Machines, scenario: Scenario, settings: Settings, folder: Path) -> Measurement:

@@ -29,7 +29,9 @@ def start_peer(machines: Machines, server: str, shards: int, folder: Path) -> li
 
 def _free_ports(count: int) -> list[int]:
     with ExitStack() as held:
-        return [held.enter_context(socket.create_server((LOOPBACK, 0))).getsockname()[1] for _ in range(count)]
+        sockets = [held.enter_context(socket.create_server((LOOPBACK, 0))) for _ in range(count)]
+        ports = [listener.getsockname()[1] for listener in sockets]
+    return ports
 
 
 def _await_listener(server: subprocess.Popen[str], port: int) -> None:

@@ -51,6 +51,10 @@ Figures customer_mix(Run& run);
 Figures create_race(Run& run);
 Figures open_storm(Run& run);
 
+// costs.cpp
+Figures feature_costs(Run& run);
+Figures wake_sleepers(Run& run);
+
 // pages.cpp
 Figures page_bandwidth(Run& run);
 Figures page_miss(Run& run);

@@ -9,7 +9,7 @@ Target = Literal["keyspan", "peer", "kernel"]
 @dataclass(frozen=True)
 class Scenario:
     about: str
-    program: str  # A scenario of sysv-bench, or "imaging".
+    program: str  # A scenario of sysv-bench, "launch" or "imaging".
     processes: int
     reference: Target
     nodes: int = 8
@@ -35,5 +35,8 @@ SCENARIOS = {
     "pages": Scenario("fill, read and rewrite a segment", "pages", 8, "kernel", one_process_a_node=True),
     "miss": Scenario("a random page miss, against a TCP round trip", "miss", 2, "kernel", reference_program="tcp"),
     "touched": Scenario("pages that a process has already touched", "touched", 1, "kernel"),
+    "costs": Scenario("other calls, at one size and at ten times that", "costs", 1, "kernel", sets=30000),
+    "sleepers": Scenario("waking 90 and 900 sleepers on one set", "sleepers", 901, "kernel"),
+    "launch": Scenario("starting a program that does nothing", "launch", 1, "kernel"),
     "imaging": Scenario("the imaging job, with one worker a core", "imaging", 0, "kernel"),
 }

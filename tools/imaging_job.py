@@ -65,7 +65,7 @@ class ImagingJob:
         """Runs the job on the model in `folder`, and leaves NAME.raw and NAME.png there."""
         workers = self._start_workers(machines)
         outputs = [f"--raw={name}.raw", f"--png={name}.png"]
-        command = [PROGRAM, "master", *self.sizes(), f"--workers={self.workers}", *outputs]
+        command: list[Word] = [PROGRAM, "master", *self.sizes(), f"--workers={self.workers}", *outputs]
         master = machines.start(0, command, cwd=folder, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE)
         summary = SUMMARY.search(_follow(master, workers, show, time.monotonic() + timeout))
         if master.wait(timeout=60) != 0 or summary is None:
