@@ -136,3 +136,15 @@ CASE(tools, ftok_agrees) {
   EQ(mine >> 24, 'k');
   FAILS(ftok("/no/such/file", 'k'), ENOENT);
 }
+
+CASE(tools, ipcmk) {
+  int id = 0;
+  ON(1) {
+    char line[128];
+    FILE* output = popen("ipcmk -S 7", "re");
+    CHECK(output && fgets(line, sizeof line, output) && strchr(line, ':'));
+    id = remove_later(remove_set, atoi(strchr(line, ':') + 1));
+    EQ(pclose(output), 0);
+  }
+  EQ(stat_set(AT(1, id)).sem_nsems, 7);
+}

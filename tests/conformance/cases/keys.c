@@ -222,3 +222,11 @@ CASE(keys, success_leaves_errno) {
   OK(shmdt(attach(OK(get_segment(key(0), 1, kCreate)), 0)));
   EQ(errno, EDOM);
 }
+
+CASE(keys, highest_slot_of_an_empty_table) {
+  struct msginfo usage;
+  dead_queue();
+  int highest = OK(msgctl(0, MSG_INFO, (struct msqid_ds*)&usage));
+  if (usage.msgpool > 0) skip("other queues exist");
+  EQ(highest, 0);
+}

@@ -196,3 +196,10 @@ CASE(messages, each_senders_order_is_kept) {
     EQ(size, next[received.type]++);
   }
 }
+
+CASE(messages, copy_examines_the_buffer_first) {
+  int empty = new_queue(), dead = dead_queue();
+  FAILS(msgrcv(empty, BAD_POINTER, 1, 0, MSG_COPY | IPC_NOWAIT), EFAULT);
+  FAILS(msgrcv(dead, BAD_POINTER, 1, 0, MSG_COPY | IPC_NOWAIT), EFAULT);
+  FAILS(msgrcv(empty, BAD_POINTER, 0, 0, MSG_COPY | IPC_NOWAIT), ENOMSG);
+}

@@ -235,3 +235,26 @@ CASE(process, exec_with_another_effective_group) {
   EQ(reap(SPAWN(1, (OK(setegid(kBob)), exec_helper("", "post_twice", set)))), 0);
   EQ(value(set, 0), 1);
 }
+
+static pid_t use_one_pid(void) {
+  pid_t child = vfork();
+  if (child == 0) _exit(0);
+  return waitpid(OK(child), NULL, 0);
+}
+
+CASE_WITHIN(process, pids_stay_unique_after_wrapping, 300) {
+  enum { kMaxForks = 40000 };
+  pid_t others[] = {AT(0, getpid()), AT(2, getpid()), SPAWN(0, hold()).pid, SPAWN(2, hold()).pid};
+  ON(1) {
+    // One lap: down once, then up past the start.
+    pid_t first = OK(use_one_pid()), previous = first;
+    int wraps = 0;
+    for (int forks = 0; wraps < 2 && (wraps == 0 || previous < first); forks++) {
+      if (forks == kMaxForks) skip("the range of pids is too large to go through");
+      pid_t pid = OK(use_one_pid());
+      for (int i = 0; i < 4; i++) CHECK(pid != others[i]);
+      wraps += pid < previous;
+      previous = pid;
+    }
+  }
+}

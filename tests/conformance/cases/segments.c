@@ -1,4 +1,5 @@
 // Creating, attaching, counting and removing segments.
+#include <pthread.h>
 #include <stdio.h>
 #include <sys/resource.h>
 
@@ -224,4 +225,26 @@ CASE(segments, lock) {
   EQ(stat_segment(segment).shm_perm.mode, 0666);
   FAILS(AS(2, kAlice, shmctl(segment, SHM_LOCK, NULL)), EPERM);
   OK(shmctl(segment, SHM_LOCK, NULL));
+}
+
+CASE(segments, a_split_counts_as_an_attach) {
+  int segment = new_segment(2 * PAGE);
+  char* memory = (char*)AT(1, attach(segment, 0));
+  AT(2, attach(segment, 0));
+  pid_t splitter = AT(1, (OK(mprotect(memory, PAGE, PROT_READ)), getpid()));
+  EQ(stat_segment(segment).shm_lpid, splitter);
+}
+
+static void* count_attachments(void* segment) { return (void*)attachments((int)(long)segment); }
+
+CASE(segments, threads_add_no_attachment) {
+  long segment = new_segment(PAGE);
+  attach(segment, 0);
+  meet();
+  pthread_t thread;
+  void* seen;
+  EQ(pthread_create(&thread, NULL, count_attachments, (void*)segment), 0);
+  EQ(pthread_join(thread, &seen), 0);
+  EQ(seen, kParties);
+  EQ(attachments(segment), kParties);
 }

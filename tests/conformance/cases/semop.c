@@ -219,3 +219,13 @@ CASE(semctl, fourth_argument) {
   EQ(semctl(set, 0, GETVAL, BAD_POINTER), 5);
   EQ(semctl(set, 0, GETVAL), 5);
 }
+
+CASE(semctl, zero_waiter_moves_only_at_a_zero) {
+  int set = new_set(3);
+  OK(AT(0, semctl(set, 0, SETALL, (unsigned short[]){0, 1, 1})));
+  SLEEPER(1, set, SEMOP(set, {0, 0}, {1, 0}));
+  OK(AT(2, SEMOP(set, {0, 1})));
+  CHECK(semctl(set, 0, GETZCNT) == 0 && semctl(set, 1, GETZCNT) == 1);
+  OK(AT(2, SEMOP(set, {2, -1})));
+  CHECK(semctl(set, 0, GETZCNT) == 1 && semctl(set, 1, GETZCNT) == 0);
+}
