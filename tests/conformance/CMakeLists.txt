@@ -11,6 +11,7 @@ target_link_options(conformance-static PRIVATE -static)
 add_dependencies(conformance conformance-static)
 
 add_test(NAME conformance.kernel COMMAND unshare --ipc $<TARGET_FILE:conformance>)
+add_test(NAME conformance.static.kernel COMMAND unshare --ipc $<TARGET_FILE:conformance-static>)
 if(EXISTS ${PROJECT_SOURCE_DIR}/src/cli)
   add_test(NAME conformance.cluster
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/on_cluster.sh $<TARGET_FILE:conformance>)

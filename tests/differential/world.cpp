@@ -216,6 +216,8 @@ void World::await_queued(int index, Results& results) {
     if (Clock::now() > deadline) throw std::runtime_error("a call neither ended nor slept");
     const std::optional<Process::Sleep> sleep = actor.process->sleep();
     if (!sleep) continue;
+    // Twice, since the node may pick up the first probe and the call together, in either order.
+    call_host(index % kNodes, probe);
     call_host(index % kNodes, probe);
     if (actor.process->sleep() == sleep) return;
   }

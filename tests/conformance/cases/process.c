@@ -86,7 +86,7 @@ CASE(process, vfork_adds_no_attachment) {
   ON(1) {
     static volatile long seen;
     OK(take_stakes(set, segment));
-    pid_t child = vfork();
+    pid_t child = vfork();  // NOLINT(bugprone-unsafe-functions): it is what the case is about.
     if (child == 0) {
       seen = attachments(segment);
       _exit(0);
@@ -237,7 +237,7 @@ CASE(process, exec_with_another_effective_group) {
 }
 
 static pid_t use_one_pid(void) {
-  pid_t child = vfork();
+  pid_t child = vfork();  // NOLINT(bugprone-unsafe-functions): the cheapest way to use a pid.
   if (child == 0) _exit(0);
   return waitpid(OK(child), NULL, 0);
 }

@@ -1,5 +1,6 @@
 #include "harness/task.h"
 
+#include <glob.h>
 #include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -93,16 +94,30 @@ Task await_holding(Task task) {
   return task;
 }
 
-// How often the task has gone to sleep, or -1 if it is not asleep now.
-static long sleep_count(const Progress* task) {
+// How often a thread has gone to sleep, or -1 if it is not asleep now.
+static long thread_sleep_count(const char* status_path) {
   static const char kField[] = "\nvoluntary_ctxt_switches:";
-  char path[64], text[8192] = {0};
-  snprintf(path, sizeof path, "/proc/%s/status", task->proc_name);
-  FILE* file = fopen(path, "re");
-  CHECK(file && fread(text, 1, sizeof text - 1, file) > 0);
+  char text[8192] = {0};
+  FILE* file = fopen(status_path, "re");
+  if (!file) return -1;
+  const char* field = fread(text, 1, sizeof text - 1, file) > 0 ? strstr(text, kField) : NULL;
   fclose(file);
-  const char* field = strstr(text, kField);
   return field && strstr(text, "State:\tS") ? atol(field + strlen(kField)) : -1;
+}
+
+// The same for all threads of a task together.
+static long sleep_count(const Progress* task) {
+  char pattern[64];
+  snprintf(pattern, sizeof pattern, "/proc/%s/task/*/status", task->proc_name);
+  glob_t threads;
+  EQ(glob(pattern, 0, NULL, &threads), 0);
+  long total = 0;
+  for (size_t i = 0; i < threads.gl_pathc && total >= 0; i++) {
+    long count = thread_sleep_count(threads.gl_pathv[i]);
+    total = count < 0 ? -1 : total + count;
+  }
+  globfree(&threads);
+  return total;
 }
 
 // Queues do not count their sleepers. A task that sleeps through a whole later call, made on the same node
