@@ -1,0 +1,166 @@
+#include "pager/futex_watch.h"
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+
+#include "pager/threads.h"
+
+namespace keyspan::pager {
+namespace {
+
+using pages::kPageSize;
+
+constexpr Duration kSlice = 100us;  // of searching, in one turn of the loop
+
+// The rest after a search, as a multiple of its cost.
+constexpr int kRestWithFutexes = 3;
+constexpr int kRestWithout = 100;
+constexpr Duration kFutexMemory = 5s;  // how long a sleeper counts as a sign of more
+
+constexpr Duration kLongestRetry = 1s;
+constexpr Duration kFirstPatience = 50us;
+constexpr Duration kLongestPatience = 10ms;
+
+bool waits_on_shared_futex(const Activity& activity) {
+  // A timed wait that was stopped and continued shows as restart_syscall, with its arguments as they were.
+  if (activity.call != SYS_futex && activity.call != SYS_restart_syscall) return false;
+  const uint32_t operation = activity.arguments[1] & ~FUTEX_CLOCK_REALTIME;
+  return (operation == FUTEX_WAIT || operation == FUTEX_WAIT_BITSET) && activity.arguments[0] % 4 == 0;
+}
+
+}  // namespace
+
+void FutexWatch::on_dropped(pages::SegmentId segment, pages::PageRange range) {
+  if (segments_.users(segment).empty()) return;
+  dropped_ = true;
+  retry_ = {};
+  next_search_ = earliest_search_;
+  const PageKey end{segment, range.end()};
+  for (auto it = pages_.lower_bound({segment, range.first}); it != pages_.end() && it->first < end; ++it) {
+    Page& page = it->second;
+    if (std::exchange(page.fetching, true)) continue;
+    fetches_.emplace(wiring_.now() + page.patience, it->first);
+    page.patience = std::clamp(page.patience * 2, kFirstPatience, kLongestPatience);
+  }
+}
+
+void FutexWatch::on_readable(pages::SegmentId segment, pages::PageIndex page) {
+  const auto found = pages_.find({segment, page});
+  if (found == pages_.end()) return;
+  Page& watched = found->second;
+  watched.fetching = false;
+  const SegmentFile& file = segments_.file(segment);
+  const size_t woken = absl::erase_if(watched.words, [&](const auto& entry) {
+    const auto [offset, expected] = entry.first;
+    uint32_t value = 0;
+    file.read(offset, sizeof(value), &value);
+    if (value != expected) file.wake_futex(offset);
+    return value != expected;
+  });
+  if (woken > 0) watched.patience = {};
+  if (watched.words.empty()) pages_.erase(found);
+}
+
+// The sleepers wake, look at their words, and get SIGBUS.
+void FutexWatch::on_lost(pages::SegmentId segment, pages::PageIndex page) {
+  const auto found = pages_.find({segment, page});
+  if (found == pages_.end()) return;
+  for (const auto& [word, search] : found->second.words) segments_.file(segment).wake_futex(word.first);
+  pages_.erase(found);
+}
+
+bool FutexWatch::poll() {
+  if (!searching_ && next_search_ == kNever && fetches_.empty()) return false;
+  const Time now = wiring_.now();
+  if (now < next_deadline()) return false;
+  while (!fetches_.empty() && fetches_.begin()->first <= now)
+    fetch(fetches_.extract(fetches_.begin()).mapped());
+  if (!searching_ && now >= next_search_) {
+    ++search_;
+    searching_ = true;
+    dropped_ = saw_running_ = false;
+    cost_ = {};
+    spaces_left_ = spaces_.ids();
+  }
+  if (searching_) search_some();
+  return true;
+}
+
+Time FutexWatch::next_deadline() const {
+  if (searching_) return Time();
+  return std::min(next_search_, fetches_.empty() ? kNever : fetches_.begin()->first);
+}
+
+void FutexWatch::search_some() {
+  const Time start = wiring_.now();
+  while (wiring_.now() - start < kSlice && !(threads_left_.empty() && spaces_left_.empty())) {
+    if (!threads_left_.empty()) {
+      const auto [id, thread] = threads_left_.back();
+      threads_left_.pop_back();
+      examine(id, thread);
+      continue;
+    }
+    const SpaceId id = spaces_left_.back();
+    spaces_left_.pop_back();
+    if (spaces_.find(id) == nullptr) continue;
+    for (pid_t thread : threads_of(spaces_.owner(id).host_pid)) threads_left_.emplace_back(id, thread);
+  }
+  // If the agent was preempted meanwhile, that is no cost of the search.
+  cost_ += std::min(wiring_.now() - start, 2 * kSlice);
+  if (threads_left_.empty() && spaces_left_.empty()) finish_search();
+}
+
+void FutexWatch::examine(SpaceId id, pid_t thread) {
+  Space* space = spaces_.find(id);
+  if (space == nullptr) return;
+  const Activity activity = activity_of(thread);
+  saw_running_ |= activity.running;
+  if (!waits_on_shared_futex(activity)) return;
+  const uint64_t address = activity.arguments[0];
+  const Mapping* mapping = space->layout().find(address);
+  if (mapping == nullptr) return;
+
+  last_found_ = wiring_.now();
+  const PageKey key{mapping->segment, mapping->page_at(address)};
+  const Word word{key.second * kPageSize + address % kPageSize, activity.arguments[2]};
+  Page& page = pages_[key];
+  const bool is_new = page.words.insert_or_assign(word, search_).second;
+  if (is_new && !std::exchange(page.fetching, true)) fetch(key);
+}
+
+void FutexWatch::finish_search() {
+  searching_ = false;
+  for (auto it = pages_.begin(); it != pages_.end();) {
+    absl::erase_if(it->second.words, [&](const auto& entry) { return entry.second != search_; });
+    it = it->second.words.empty() ? pages_.erase(it) : std::next(it);
+  }
+  const Time now = wiring_.now();
+  const Duration rest = cost_ * (now - last_found_ < kFutexMemory ? kRestWithFutexes : kRestWithout);
+  earliest_search_ = now + rest;
+  retry_ = dropped_ ? rest : std::max(rest, std::min(retry_ * 2, kLongestRetry));
+  next_search_ = dropped_ || saw_running_ ? now + retry_ : kNever;
+}
+
+void FutexWatch::fetch(const PageKey& key) {
+  if (!pages_.contains(key)) return;
+  if (!segments_.in_use(key.first)) {
+    pages_.erase(key);
+  } else if (wiring_.cache->right(key.first, key.second)) {
+    on_readable(key.first, key.second);
+  } else {
+    wiring_.cache->fault({.segment = key.first, .page = key.second});
+  }
+}
+
+void FutexWatch::end() {
+  pages_.clear();
+  fetches_.clear();
+  spaces_left_.clear();
+  threads_left_.clear();
+  searching_ = false;
+  next_search_ = kNever;
+}
+
+}  // namespace keyspan::pager

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "pager/spaces.h"
+
+namespace keyspan::pager {
+
+// Carries futex wake-ups between nodes.
+//
+// A FUTEX_WAKE reaches only its own kernel, and libc's futex calls cannot be intercepted. But a waker changes
+// the word first, and for that its node must take the page from this one. So after losing pages this node
+// looks for threads that sleep on a word in a segment, keeps a read copy of each such page, and wakes them
+// when the word is no longer what they expect. Idle sleepers on many nodes share the page, and move nothing.
+class FutexWatch {
+ public:
+  FutexWatch(Wiring& wiring, Segments& segments, Spaces& spaces)
+      : wiring_(wiring), segments_(segments), spaces_(spaces) {}
+
+  // None of these three calls the cache. The last two answer this object's own faults.
+  void on_dropped(pages::SegmentId segment, pages::PageRange range);
+  void on_readable(pages::SegmentId segment, pages::PageIndex page);
+  void on_lost(pages::SegmentId segment, pages::PageIndex page);
+
+  bool poll();
+  Time next_deadline() const;
+  void end();
+
+ private:
+  using PageKey = std::pair<pages::SegmentId, pages::PageIndex>;
+  using Word = std::pair<uint64_t, uint32_t>;  // offset in the segment, and the value that sleepers expect
+
+  struct Page {
+    absl::flat_hash_map<Word, uint64_t> words;  // with the search that last found a sleeper
+    Duration patience{0};                       // grows while the page changes and its words do not
+    bool fetching = false;
+  };
+
+  void search_some();
+  void examine(SpaceId id, pid_t thread);
+  void finish_search();
+  void fetch(const PageKey& key);
+
+  Wiring& wiring_;
+  Segments& segments_;
+  Spaces& spaces_;
+  absl::btree_map<PageKey, Page> pages_;
+  absl::btree_multimap<Time, PageKey> fetches_;
+
+  // The search visits every thread of every space, a few on each turn of the loop.
+  uint64_t search_ = 0;
+  bool searching_ = false;
+  std::vector<SpaceId> spaces_left_;
+  std::vector<std::pair<SpaceId, pid_t>> threads_left_;
+  Duration cost_{0};
+  bool dropped_ = false;      // since this search began
+  bool saw_running_ = false;  // such a thread may be about to sleep on a value that it read earlier
+  Time earliest_search_;
+  Time next_search_ = kNever;
+  Duration retry_{0};
+  Time last_found_;
+};
+
+}  // namespace keyspan::pager

@@ -1,0 +1,159 @@
+#include "pager/layout.h"
+
+#include <algorithm>
+
+namespace keyspan::pager {
+namespace {
+
+using pages::kPageSize;
+
+// The highest page boundary in [low, high] that passes a test which `low` passes, and which stays failed once
+// it fails.
+template <class Test>
+std::optional<uint64_t> last_passing(uint64_t low, uint64_t high, Test test) {
+  for (uint64_t guess = high; low < high; guess = high - (high - low) / kPageSize / 2 * kPageSize) {
+    const std::optional<bool> passed = test(guess);
+    if (!passed) return std::nullopt;
+    if (*passed) {
+      low = guess;
+    } else {
+      high = guess - kPageSize;
+    }
+  }
+  return low;
+}
+
+// The kernel's mappings within `run`. The last may have grown, up to `limit`.
+std::optional<std::vector<Mapping>> measure(Surveyor& kernel, const Mapping& run, uint64_t limit) {
+  std::vector<Mapping> found;
+  for (uint64_t start = run.start; start < run.end;) {
+    auto end = last_passing(start, limit, [&](uint64_t to) { return kernel.is_one_mapping(start, to); });
+    if (!end) return std::nullopt;
+    if (*end > start) {
+      found.push_back(run.slice(start, *end));
+    } else {
+      end = last_passing(start + kPageSize, run.end, [&](uint64_t to) -> std::optional<bool> {
+        const std::optional<bool> any = kernel.has_any_mapping(start, to);
+        return any ? std::optional(!*any) : std::nullopt;
+      });
+      if (!end) return std::nullopt;
+    }
+    start = *end;
+  }
+  return found;
+}
+
+}  // namespace
+
+Mapping Mapping::slice(uint64_t from, uint64_t to) const {
+  Mapping part = *this;
+  part.start = from;
+  part.end = to;
+  part.first = page_at(from);
+  return part;
+}
+
+void Layout::add(const Mapping& mapping) {
+  unmap(mapping.start, mapping.end);
+  insert(mapping);
+  record(mapping.segment, 1);
+}
+
+void Layout::unmap(uint64_t start, uint64_t end) {
+  for (const Mapping& mapping : overlapping(start, end)) {
+    erase(mapping);
+    for (auto [from, to] : {std::pair(mapping.start, start), std::pair(end, mapping.end)}) {
+      if (from >= to) continue;
+      insert(mapping.slice(from, to));
+      record(mapping.segment, 1);
+    }
+    record(mapping.segment, -1);
+  }
+}
+
+void Layout::alias(uint64_t from, uint64_t to, uint64_t length) {
+  // An old length of zero asks for a second view, whose length only a survey can tell.
+  const uint64_t end = from + std::max<uint64_t>(length, kPageSize);
+  for (const Mapping& mapping : overlapping(from, end)) {
+    Mapping moved = mapping.slice(std::max(mapping.start, from), std::min(mapping.end, end));
+    moved.start += to - from;
+    moved.end += to - from;
+    add(moved);
+  }
+}
+
+bool Layout::survey(Surveyor& kernel) {
+  for (auto next = mappings_.begin(); next != mappings_.end();) {
+    // Only neighbours that continue one another can have merged.
+    std::vector<Mapping> believed{next->second};
+    Mapping run = next->second;
+    for (++next; next != mappings_.end() && next->second == run.slice(run.end, next->second.end); ++next) {
+      believed.push_back(next->second);
+      run.end = next->second.end;
+    }
+    uint64_t limit = run.address_of(run.segment_pages);
+    if (next != mappings_.end()) limit = std::min(limit, next->first);
+
+    const auto found = measure(kernel, run, limit);
+    if (!found) return false;
+    if (*found == believed) continue;
+    for (const Mapping& mapping : believed) erase(mapping);
+    for (const Mapping& mapping : *found) insert(mapping);
+    record(run.segment, std::ssize(*found) - std::ssize(believed));
+    next = mappings_.lower_bound(run.end);
+  }
+  return true;
+}
+
+Layout Layout::fork() const {
+  Layout child = *this;
+  child.changes_.clear();
+  for (const auto& [segment, starts] : starts_) child.record(segment, starts.size());
+  return child;
+}
+
+const Mapping* Layout::find(uint64_t address) const {
+  const auto after = mappings_.upper_bound(address);
+  if (after == mappings_.begin()) return nullptr;
+  const Mapping& mapping = std::prev(after)->second;
+  return address < mapping.end ? &mapping : nullptr;
+}
+
+std::vector<pages::SegmentId> Layout::segments() const {
+  std::vector<pages::SegmentId> all;
+  all.reserve(starts_.size());
+  for (const auto& [segment, starts] : starts_) all.push_back(segment);
+  return all;
+}
+
+std::vector<Mapping> Layout::overlapping(uint64_t start, uint64_t end) const {
+  std::vector<Mapping> found;
+  if (const Mapping* first = find(start)) start = first->start;
+  for (auto it = mappings_.lower_bound(start); it != mappings_.end() && it->first < end; ++it) {
+    found.push_back(it->second);
+  }
+  return found;
+}
+
+void Layout::insert(const Mapping& mapping) {
+  mappings_.emplace(mapping.start, mapping);
+  starts_[mapping.segment].insert(mapping.start);
+}
+
+void Layout::erase(const Mapping& mapping) {
+  mappings_.erase(mapping.start);
+  const auto starts = starts_.find(mapping.segment);
+  starts->second.erase(mapping.start);
+  if (starts->second.empty()) starts_.erase(starts);
+}
+
+void Layout::record(pages::SegmentId segment, int32_t count) {
+  if (count == 0) return;
+  if (!changes_.empty() && changes_.back().segment == segment && (changes_.back().count > 0) == (count > 0)) {
+    changes_.back().count += count;
+  } else {
+    changes_.push_back({segment, count});
+  }
+}
+
+}  // namespace keyspan::pager

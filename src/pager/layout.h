@@ -1,0 +1,88 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "pages/memory.h"
+
+namespace keyspan::pager {
+
+// One kernel mapping of part of a segment: what shm_nattch counts.
+struct Mapping {
+  uint64_t start = 0;
+  uint64_t end = 0;
+  pages::SegmentId segment = 0;
+  pages::PageIndex first = 0;  // the page at `start`
+  uint64_t segment_pages = 0;
+  bool read_only = false;
+
+  pages::PageRange pages() const { return {first, (end - start) / pages::kPageSize}; }
+  pages::PageIndex page_at(uint64_t address) const { return first + (address - start) / pages::kPageSize; }
+  uint64_t address_of(pages::PageIndex page) const { return start + (page - first) * pages::kPageSize; }
+
+  // The same view of the segment, between other addresses.
+  Mapping slice(uint64_t from, uint64_t to) const;
+
+  bool operator==(const Mapping&) const = default;
+};
+
+// What the kernel can say about an address space. A question has no answer while the space is changing.
+class Surveyor {
+ public:
+  virtual ~Surveyor() = default;
+  virtual std::optional<bool> is_one_mapping(uint64_t start, uint64_t end) = 0;
+  virtual std::optional<bool> has_any_mapping(uint64_t start, uint64_t end) = 0;
+};
+
+// The segment mappings of one address space.
+class Layout {
+ public:
+  // Mappings made (positive) or removed, in the order in which Linux would count them.
+  struct Change {
+    pages::SegmentId segment = 0;
+    int32_t count = 0;
+    bool operator==(const Change&) const = default;
+  };
+
+  void add(const Mapping& mapping);
+  void unmap(uint64_t start, uint64_t end);
+
+  // Maps at `to` what is at `from`, as mremap does before it unmaps the original.
+  void alias(uint64_t from, uint64_t to, uint64_t length);
+
+  // Catches up with what the kernel reports no event for: splits, merges, growth in place, and
+  // MADV_DONTFORK's holes in a child. False if it has to be tried again.
+  bool survey(Surveyor& kernel);
+
+  // A child's layout, in which every mapping is new.
+  Layout fork() const;
+
+  const Mapping* find(uint64_t address) const;
+  bool maps(pages::SegmentId segment) const { return starts_.contains(segment); }
+  std::vector<pages::SegmentId> segments() const;
+
+  template <class Visit>
+  void for_each(pages::SegmentId segment, Visit visit) const {
+    const auto found = starts_.find(segment);
+    if (found == starts_.end()) return;
+    for (uint64_t start : found->second) visit(mappings_.at(start));
+  }
+
+  std::vector<Change> take_changes() { return std::exchange(changes_, {}); }
+
+ private:
+  std::vector<Mapping> overlapping(uint64_t start, uint64_t end) const;
+  void insert(const Mapping& mapping);
+  void erase(const Mapping& mapping);
+  void record(pages::SegmentId segment, int32_t count);
+
+  absl::btree_map<uint64_t, Mapping> mappings_;  // by start
+  absl::flat_hash_map<pages::SegmentId, absl::btree_set<uint64_t>> starts_;
+  std::vector<Change> changes_;
+};
+
+}  // namespace keyspan::pager

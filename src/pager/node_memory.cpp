@@ -1,0 +1,204 @@
+#include "pager/node_memory.h"
+
+#include <fmt/format.h>
+
+#include "pager/threads.h"
+
+namespace keyspan::pager {
+
+using pages::Access;
+using pages::Fault;
+using pages::kPageSize;
+using pages::PageRange;
+using pages::SegmentId;
+
+namespace {
+
+constexpr size_t kRevivalsPerSweep = 64;
+
+// A fault's cookie is its space's id above its page's number in that space. The futex watch's faults have
+// none.
+constexpr int kPageNumberBits = kAddressBits - 12;
+static_assert(kPageNumberBits + kSpaceIdBits <= 64);
+
+uint64_t cookie_for(const Space& space, uint64_t address) {
+  return space.id() << kPageNumberBits | address / kPageSize;
+}
+
+}  // namespace
+
+void NodeMemory::on_trap(Space& space, const Mapping& mapping, const Trap& trap) {
+  Fault fault{mapping.segment, mapping.page_at(trap.address), trap.access, trap.thread,
+              cookie_for(space, trap.address)};
+  if (mapping.read_only && trap.access == Access::Write) {
+    // The mapping is private, so the store goes to a copy.
+    spaces_.complain(space.id(),
+                     "a read-only attachment was made writable behind the shim's back; the pages "
+                     "written are now private copies");
+    space.userfault().unprotect(trap.address / kPageSize * kPageSize, kPageSize);
+    fault.access = Access::Read;
+  }
+
+  Thread& thread = threads_[trap.thread];
+  // A signal makes a waiting thread fault again, without pause if it is inside a system call.
+  if (thread.waiting && thread.waiting->cookie == fault.cookie && thread.waiting->segment == fault.segment &&
+      thread.waiting->access == fault.access && thread.attachment == segments_.attachment(fault.segment)) {
+    return;
+  }
+  thread.waiting = fault;
+  thread.attachment = segments_.attachment(fault.segment);
+  thread.repeating = fault.cookie == thread.recent[0] || fault.cookie == thread.recent[1];
+  thread.recent = {fault.cookie, thread.recent[0]};
+  wiring_.cache->fault(fault);
+}
+
+NodeMemory::Site NodeMemory::locate(const Fault& fault) {
+  Site site{.space = spaces_.find(fault.cookie >> kPageNumberBits),
+            .address = fault.cookie % (uint64_t{1} << kPageNumberBits) * kPageSize};
+  const Mapping* mapping = site.space == nullptr ? nullptr : site.space->layout().find(site.address);
+  if (mapping != nullptr && mapping->segment == fault.segment &&
+      mapping->page_at(site.address) == fault.page) {
+    site.mapping = mapping;
+  }
+  return site;
+}
+
+// Whatever went wrong, waking is safe: the thread then faults again.
+void NodeMemory::finish(const Fault& fault, const Site& site) {
+  if (fault.thread == 0) reviving_.erase(fault.cookie);
+  if (const auto found = threads_.find(fault.thread); found != threads_.end()) {
+    Thread& thread = found->second;
+    thread.waiting.reset();
+    thread.turns = thread.repeating ? turns_of(spaces_.host_thread(fault.thread)) : std::nullopt;
+  }
+  if (site.space != nullptr) site.space->userfault().wake(site.address, kPageSize);
+}
+
+void NodeMemory::resume(const Fault& fault, std::span<const PageRange> ranges, Access access) {
+  if (fault.cookie == 0) return futexes_.on_readable(fault.segment, fault.page);
+  const Site site = locate(fault);
+  if (site.mapping == nullptr) return finish(fault, site);
+
+  int error = site.space->grant(*site.mapping, fault.page, ranges.front(), access);
+  if (error == EFAULT) {
+    // Only an MADV_REMOVE that bypassed the shim takes a filled page away. Its zeros are the truth if this
+    // node may write the page.
+    if (access == Access::Read) return refuse(fault, site, "was removed by a madvise that bypassed the shim");
+    segments_.file(fault.segment).allocate({fault.page, 1});
+    error = site.space->grant(*site.mapping, fault.page, ranges.front(), access);
+  }
+  finish(fault, site);
+  if (error != 0) return;
+  for (const PageRange& range : ranges.subspan(1))
+    site.space->grant(*site.mapping, range.first, range, access);
+}
+
+void NodeMemory::fail(const Fault& fault) {
+  if (fault.cookie == 0) return futexes_.on_lost(fault.segment, fault.page);
+  refuse(fault, locate(fault),
+         "was lost with the machine that had its only current copy (see keyspan status)");
+}
+
+void NodeMemory::refuse(const Fault& fault, const Site& site, std::string_view why) {
+  if (site.mapping != nullptr && fault.thread != 0) {
+    // Nothing may be mapped there when poison() lifts the protection.
+    segments_.file(fault.segment).unmap({fault.page, 1});
+    spaces_.complain(site.space->id(),
+                     fmt::format("SIGBUS at {:#x}: page {} of shared memory segment {} {}", site.address,
+                                 fault.page, segments_.shmid(fault.segment), why));
+    site.space->poison(*site.mapping, fault.page);
+  }
+  finish(fault, site);
+}
+
+void NodeMemory::fill(SegmentId segment, pages::PageIndex first, const Bytes& data) {
+  segments_.file(segment).write(first, data);
+}
+
+void NodeMemory::fill_zeros(SegmentId segment, PageRange range) { segments_.file(segment).allocate(range); }
+
+void NodeMemory::protect(SegmentId segment, PageRange range) {
+  for (Space* space : segments_.users(segment)) {
+    // The kernel refuses during a fork, munmap or mremap, for as long as the program likes.
+    const PageRange refused = space->protect(segment, range);
+    if (refused.count == 0) continue;
+    segments_.file(segment).unmap(refused);
+    for (Space* other : segments_.users(segment)) other->on_dropped(segment, refused);
+  }
+}
+
+void NodeMemory::drop(SegmentId segment, PageRange range) {
+  segments_.file(segment).punch(range);
+  for (Space* space : segments_.users(segment)) space->on_dropped(segment, range);
+  futexes_.on_dropped(segment, range);
+}
+
+void NodeMemory::copy(SegmentId segment, PageRange range, char* out) {
+  segments_.file(segment).read(range.first * kPageSize, range.count * kPageSize, out);
+}
+
+std::string_view NodeMemory::peek(SegmentId segment, PageRange range) {
+  window_ = segments_.file(segment).view(range);
+  return window_.bytes();
+}
+
+void NodeMemory::forget(SegmentId segment) {
+  window_ = {};
+  segments_.forget(segment);
+}
+
+bool NodeMemory::has_run(uint32_t thread) {
+  const auto found = threads_.find(thread);
+  if (found == threads_.end() || !found->second.turns) return true;
+  const pid_t host = spaces_.host_thread(thread);
+  return turns_of(host) != found->second.turns || !activity_of(host).running;
+}
+
+bool NodeMemory::deaths_committed() {
+  if (wiring_.server == nullptr || wiring_.server->settled()) return true;
+  if (!std::exchange(awaiting_deaths_, true)) {
+    wiring_.server->when_settled([this] { deaths_settled_ = true; });
+  }
+  return false;
+}
+
+bool NodeMemory::poll() {
+  if (!std::exchange(deaths_settled_, false)) return false;
+  awaiting_deaths_ = false;
+  wiring_.cache->on_deaths_committed();
+  return true;
+}
+
+void NodeMemory::sweep() {
+  // The kernel can replace poison with a page, but cannot just remove it.
+  for (SpaceId id : spaces_.ids()) {
+    Space* space = spaces_.find(id);
+    if (space == nullptr || !space->has_poison()) continue;
+    std::vector<Fault> faults;
+    for (uint64_t address : space->some_poisoned(kRevivalsPerSweep)) {
+      const Mapping* mapping = space->layout().find(address);
+      if (mapping == nullptr) continue;
+      faults.push_back(
+          {mapping->segment, mapping->page_at(address), Access::Read, 0, cookie_for(*space, address)});
+    }
+    for (const Fault& fault : faults) {
+      if (reviving_.insert(fault.cookie).second) wiring_.cache->fault(fault);
+    }
+  }
+  absl::erase_if(reviving_,
+                 [&](uint64_t cookie) { return spaces_.find(cookie >> kPageNumberBits) == nullptr; });
+
+  absl::erase_if(threads_, [&](const auto& entry) {
+    if (spaces_.host_thread(entry.first) != 0) return false;
+    wiring_.cache->forget_thread(entry.first);
+    return true;
+  });
+}
+
+void NodeMemory::end() {
+  threads_.clear();
+  reviving_.clear();
+  awaiting_deaths_ = deaths_settled_ = false;
+}
+
+}  // namespace keyspan::pager

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+
+#include "pager/futex_watch.h"
+#include "pager/spaces.h"
+
+namespace keyspan::pager {
+
+// Takes programs' faults to the cache, and carries out what it decides.
+class NodeMemory final : public pages::Memory {
+ public:
+  NodeMemory(Wiring& wiring, Segments& segments, Spaces& spaces, FutexWatch& futexes)
+      : wiring_(wiring), segments_(segments), spaces_(spaces), futexes_(futexes) {}
+
+  void on_trap(Space& space, const Mapping& mapping, const Trap& trap);
+
+  // Asks again for poisoned pages, which may have been handed back, and forgets threads that have ended.
+  void sweep();
+  bool idle() const { return threads_.empty(); }
+  void end();
+
+  // Tells the cache when deaths_committed() has become true.
+  bool poll();
+  bool has_news() const { return deaths_settled_; }
+
+  void fill(pages::SegmentId segment, pages::PageIndex first, const Bytes& data) override;
+  void fill_zeros(pages::SegmentId segment, pages::PageRange range) override;
+  void resume(const pages::Fault& fault, std::span<const pages::PageRange> ranges,
+              pages::Access access) override;
+  void fail(const pages::Fault& fault) override;
+  void protect(pages::SegmentId segment, pages::PageRange range) override;
+  void drop(pages::SegmentId segment, pages::PageRange range) override;
+  void copy(pages::SegmentId segment, pages::PageRange range, char* out) override;
+  std::string_view peek(pages::SegmentId segment, pages::PageRange range) override;
+  void forget(pages::SegmentId segment) override;
+  bool has_run(uint32_t thread) override;
+  bool deaths_committed() override;
+
+ private:
+  struct Thread {
+    std::array<uint64_t, 2> recent{};  // cookies of its last faults: one instruction may need two pages
+    bool repeating = false;
+    std::optional<pages::Fault> waiting;  // with the cache
+    uint64_t attachment = 0;              // Segments::attachment at that time
+    std::optional<uint64_t> turns;        // when it was last resumed, if it was repeating
+  };
+
+  // Where a fault happened. `mapping` is null if the page is no longer mapped there.
+  struct Site {
+    Space* space = nullptr;
+    const Mapping* mapping = nullptr;
+    uint64_t address = 0;
+  };
+
+  Site locate(const pages::Fault& fault);
+  void finish(const pages::Fault& fault, const Site& site);
+  void refuse(const pages::Fault& fault, const Site& site, std::string_view why);
+
+  Wiring& wiring_;
+  Segments& segments_;
+  Spaces& spaces_;
+  FutexWatch& futexes_;
+  absl::flat_hash_map<uint32_t, Thread> threads_;
+  Window window_;
+  absl::flat_hash_set<uint64_t> reviving_;  // cookies of poisoned pages that have been asked for again
+  bool awaiting_deaths_ = false;
+  bool deaths_settled_ = false;
+};
+
+}  // namespace keyspan::pager

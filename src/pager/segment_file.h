@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "os/fd.h"
+#include "pages/memory.h"
+
+namespace keyspan::pager {
+
+// A view of some pages of a segment's memfd, in the agent.
+class Window {
+ public:
+  Window() = default;
+  Window(int fd, pages::PageRange range);
+  Window(Window&& other) noexcept { std::swap(bytes_, other.bytes_); }
+  Window& operator=(Window&& other) noexcept {
+    std::swap(bytes_, other.bytes_);
+    return *this;
+  }
+  ~Window();
+
+  std::string_view bytes() const { return bytes_; }
+
+ private:
+  std::string_view bytes_;
+};
+
+// The memfd that holds this node's pages of one segment. That a page is present in it means nothing: only the
+// cache knows which are valid. Failures throw std::system_error.
+class SegmentFile {
+ public:
+  SegmentFile(uint32_t key, uint64_t page_count);
+
+  // A descriptor for a program to map.
+  os::Fd open(bool writable) const;
+
+  void write(pages::PageIndex first, const Bytes& data);
+  void read(uint64_t offset, size_t size, void* out) const;
+  Window view(pages::PageRange range) const { return {fd_.get(), range}; }
+
+  // Absent pages become zeros.
+  void allocate(pages::PageRange range);
+
+  // Discards the pages, which unmaps them from every process.
+  void punch(pages::PageRange range);
+
+  // Unmaps the pages from every process and keeps their contents, with no help from any userfaultfd.
+  void unmap(pages::PageRange range);
+
+  // Wakes every local thread that waits on the futex at this offset.
+  void wake_futex(uint64_t offset) const;
+
+ private:
+  os::Fd fd_;
+  uint64_t page_count_;
+};
+
+}  // namespace keyspan::pager

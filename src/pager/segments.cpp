@@ -1,0 +1,52 @@
+#include "pager/segments.h"
+
+namespace keyspan::pager {
+
+void Segments::hold(const SegmentInfo& info, int32_t shmid, uint32_t key) {
+  if (!files_.contains(info.id)) files_.emplace(info.id, SegmentFile(key, page_count(info)));
+  const auto [use, first] = uses_.try_emplace(info.id, Use{.shmid = shmid, .attachment = ++attachments_});
+  ++use->second.holds;
+  if (first) wiring_.cache->attach(info);
+}
+
+void Segments::release(pages::SegmentId segment) {
+  --uses_.at(segment).holds;
+  maybe_unused_.push_back(segment);
+}
+
+void Segments::set_user(pages::SegmentId segment, Space& space, bool uses) {
+  auto& users = uses_.at(segment).users;
+  if (uses) {
+    users.insert(&space);
+  } else if (users.erase(&space) > 0) {
+    maybe_unused_.push_back(segment);
+  }
+}
+
+const absl::flat_hash_set<Space*>& Segments::users(pages::SegmentId segment) const {
+  static const absl::flat_hash_set<Space*> nobody;
+  const auto use = uses_.find(segment);
+  return use == uses_.end() ? nobody : use->second.users;
+}
+
+void Segments::count(int32_t shmid, int32_t change, int32_t pid) {
+  wiring_.caller->call({.pid = pid}, sysv::CountMappings{shmid, change}, *this);
+}
+
+bool Segments::detach_unused() {
+  const std::vector<pages::SegmentId> candidates = std::exchange(maybe_unused_, {});
+  for (pages::SegmentId segment : candidates) {
+    const auto use = uses_.find(segment);
+    if (use == uses_.end() || use->second.holds > 0 || !use->second.users.empty()) continue;
+    uses_.erase(use);
+    wiring_.cache->detach(segment);
+  }
+  return !candidates.empty();
+}
+
+void Segments::end() {
+  uses_.clear();
+  maybe_unused_.clear();
+}
+
+}  // namespace keyspan::pager

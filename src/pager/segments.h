@@ -1,0 +1,68 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <vector>
+
+#include "pager/segment_file.h"
+#include "pager/space.h"
+#include "pager/wiring.h"
+
+namespace keyspan::pager {
+
+// The segments that this node has pages of, who uses each, and what their homes have been told about that.
+class Segments final : private sysv::Waiter {
+ public:
+  explicit Segments(Wiring& wiring) : wiring_(wiring) {}
+
+  // The home has counted a mapping that a program is about to make. Keeps the segment attached until
+  // release(). Throws std::system_error if there is no room for its memfd.
+  void hold(const SegmentInfo& info, int32_t shmid, uint32_t key);
+  void release(pages::SegmentId segment);
+
+  // Notes whether a space maps the segment.
+  void set_user(pages::SegmentId segment, Space& space, bool uses);
+  const absl::flat_hash_set<Space*>& users(pages::SegmentId segment) const;
+  bool in_use(pages::SegmentId segment) const { return uses_.contains(segment); }
+  int32_t shmid(pages::SegmentId segment) const { return uses_.at(segment).shmid; }
+
+  // Differs each time the segment is attached to the cache, which forgets waiting faults in between.
+  uint64_t attachment(pages::SegmentId segment) const { return uses_.at(segment).attachment; }
+
+  // Tells a segment's home that process `pid` has made or removed mappings.
+  void count(int32_t shmid, int32_t change, int32_t pid);
+
+  SegmentFile& file(pages::SegmentId segment) { return files_.at(segment); }
+  void forget(pages::SegmentId segment) { files_.erase(segment); }
+
+  // Detaches from the cache what nobody uses. Separate, since a use may end while the cache is running.
+  bool detach_unused();
+  bool has_unused() const { return !maybe_unused_.empty(); }
+
+  // The incarnation has ended. The memfds stay until the cache lets them go.
+  void end();
+
+ private:
+  struct Use {
+    int32_t shmid = 0;
+    uint64_t attachment = 0;
+    uint32_t holds = 0;
+    absl::flat_hash_set<Space*> users;
+  };
+
+  void on_result(sysv::CallId, sysv::Result) override {}
+  bool can_claim(sysv::CallId) override { return false; }
+
+  Wiring& wiring_;
+  absl::flat_hash_map<pages::SegmentId, SegmentFile> files_;
+  absl::flat_hash_map<pages::SegmentId, Use> uses_;  // those attached to the cache
+  std::vector<pages::SegmentId> maybe_unused_;
+  uint64_t attachments_ = 0;
+};
+
+inline uint64_t page_count(const SegmentInfo& info) {
+  return (info.size + pages::kPageSize - 1) / pages::kPageSize;
+}
+
+}  // namespace keyspan::pager

@@ -1,0 +1,172 @@
+#include "pager/space.h"
+
+#include <sys/random.h>
+
+#include <array>
+
+#include "base/check.h"
+
+namespace keyspan::pager {
+
+using pages::Access;
+using pages::kPageSize;
+using pages::PageIndex;
+using pages::PageRange;
+
+namespace {
+
+PageRange page_numbers(uint64_t address, uint64_t length) {
+  return {address / kPageSize, length / kPageSize};
+}
+
+std::optional<bool> verdict(int error) {
+  if (error == EAGAIN || error == ESRCH) return std::nullopt;
+  return error == 0;
+}
+
+}  // namespace
+
+Space::Space(SpaceId id, Userfault userfault, uint64_t door) : userfault_(std::move(userfault)), door_(door) {
+  token_.space = id;
+  KS_CHECK(getrandom(&token_.secret, sizeof(token_.secret), 0) == sizeof(token_.secret));
+}
+
+std::unique_ptr<Space> Space::fork(SpaceId id, Userfault userfault) const {
+  auto child = std::make_unique<Space>(id, std::move(userfault), door_);
+  child->layout_ = layout_;
+  child->survey();  // before counting, so that MADV_DONTFORK ranges never show
+  child->layout_ = child->layout_.fork();
+  child->writable_ = writable_;
+  child->poisoned_ = poisoned_;
+  return child;
+}
+
+bool Space::alive() { return userfault_.probe(door_, kPageSize) != ESRCH; }
+
+int Space::guard(const Mapping& mapping) {
+  if (mapping.end <= mapping.start || mapping.end > uint64_t{1} << kAddressBits) return EINVAL;
+  // An unread event may be about what was at this address before.
+  if (userfault_.probe(door_, kPageSize) == EAGAIN) return EAGAIN;
+  if (const int error = userfault_.guard_segment(mapping.start, mapping.end - mapping.start)) return error;
+  layout_.add(mapping);
+  return 0;
+}
+
+std::optional<Bell> Space::bell_at(uint64_t address) const {
+  if (address - door_ >= kDoorSize) return std::nullopt;
+  return static_cast<Bell>((address - door_) / kPageSize);
+}
+
+void Space::answer(Bell bell) {
+  const uint64_t address = door_ + static_cast<uint64_t>(bell) * kPageSize;
+  const std::array<Token, kPageSize / sizeof(Token)> page{token_};
+  if (userfault_.fill(address, page.data()) != 0) userfault_.wake(address, kPageSize);
+}
+
+int Space::grant(const Mapping& mapping, PageIndex page, PageRange range, Access access) {
+  range = overlap(range, mapping.pages());
+  if (range.count == 0) return 0;
+  const uint64_t start = mapping.address_of(range.first);
+  const uint64_t end = mapping.address_of(range.end());
+  const uint64_t address = std::max(start, mapping.address_of(std::max(page, range.first)));
+  const bool writable = access == Access::Write && !mapping.read_only;
+  if (writable) {
+    writable_[mapping.segment].insert(range);
+    userfault_.unprotect(start, end - start);  // for those that are mapped already
+  }
+
+  const Userfault::Mapped first = userfault_.map(address, end - address, writable);
+  if (first.error == ENOENT && range.count > 1) {
+    wants_survey_ = true;
+    return grant(mapping, mapping.page_at(address), {mapping.page_at(address), 1}, access);
+  }
+  if (first.error != 0 && first.error != EEXIST) return first.error;
+  const uint64_t done = std::max<uint64_t>(first.length, kPageSize);
+  note_mapped(address, done);
+  map_rest(address + done, end, writable);
+  map_rest(start, address, writable);
+  return 0;
+}
+
+// The kernel stops at each page that is mapped already. Ever longer strides cross a run of them cheaply, and
+// a page that is skipped by mistake just faults later.
+void Space::map_rest(uint64_t start, uint64_t end, bool writable) {
+  for (uint64_t stride = kPageSize; start < end;) {
+    const Userfault::Mapped mapped = userfault_.map(start, end - start, writable);
+    if (mapped.error != 0 && mapped.error != EEXIST) return;
+    note_mapped(start, mapped.length);
+    stride = mapped.length > 0 ? kPageSize : stride * 2;
+    start += mapped.length + stride;
+  }
+}
+
+void Space::note_mapped(uint64_t start, uint64_t length) { poisoned_.erase(page_numbers(start, length)); }
+
+PageRange Space::protect(pages::SegmentId segment, PageRange range) {
+  const auto writable = writable_.find(segment);
+  if (writable == writable_.end()) return {};
+  range = writable->second.erase(range);
+  bool refused = false;
+  layout_.for_each(segment, [&](const Mapping& mapping) {
+    const PageRange part = overlap(range, mapping.pages());
+    if (part.count == 0 || mapping.read_only) return;
+    const int error = userfault_.protect(mapping.address_of(part.first), part.count * kPageSize);
+    refused |= error != 0 && error != ESRCH;
+  });
+  return refused ? range : PageRange{};
+}
+
+void Space::on_dropped(pages::SegmentId segment, PageRange range) {
+  if (const auto writable = writable_.find(segment); writable != writable_.end())
+    writable->second.erase(range);
+}
+
+bool Space::poison(const Mapping& mapping, PageIndex page) {
+  const uint64_t address = mapping.address_of(page);
+  // A page that was dropped while protected leaves a marker, which poison does not replace.
+  userfault_.unprotect(address, kPageSize);
+  if (userfault_.poison(address) != 0) return false;
+  poisoned_.insert(page_numbers(address, kPageSize));
+  return true;
+}
+
+std::vector<uint64_t> Space::some_poisoned(size_t limit) {
+  std::vector<uint64_t> addresses;
+  if (!poisoned_.next(next_poisoned_)) next_poisoned_ = 0;
+  while (addresses.size() < limit) {
+    const std::optional<uint64_t> page = poisoned_.next(next_poisoned_);
+    if (!page) break;
+    addresses.push_back(*page * kPageSize);
+    next_poisoned_ = *page + 1;
+  }
+  return addresses;
+}
+
+void Space::on_unmap(uint64_t start, uint64_t end) {
+  layout_.unmap(start, end);
+  poisoned_.erase(page_numbers(start, end - start));
+  absl::erase_if(writable_, [&](const auto& entry) { return !layout_.maps(entry.first); });
+  userfault_.wake(start, end - start);  // threads that waited for a page there now get SIGSEGV
+}
+
+void Space::on_remap(uint64_t from, uint64_t to, uint64_t length) {
+  layout_.alias(from, to, length);
+  const PageRange old = page_numbers(from, length);
+  while (const std::optional<uint64_t> page = poisoned_.next(old.first)) {
+    if (*page >= old.end()) break;
+    poisoned_.erase({*page, 1});
+    poisoned_.insert({*page - old.first + to / kPageSize, 1});
+  }
+  wants_survey_ = true;  // the event does not give the new length
+}
+
+std::optional<bool> Space::is_one_mapping(uint64_t start, uint64_t end) {
+  return verdict(userfault_.probe(start, end - start));
+}
+
+// Protecting is the only request that spans mappings, and too much protection only costs a fault.
+std::optional<bool> Space::has_any_mapping(uint64_t start, uint64_t end) {
+  return verdict(userfault_.protect(start, end - start));
+}
+
+}  // namespace keyspan::pager

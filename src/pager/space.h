@@ -1,0 +1,93 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <span>
+
+#include "pager/layout.h"
+#include "pager/page_set.h"
+#include "pager/protocol.h"
+#include "pager/userfault.h"
+
+namespace keyspan::pager {
+
+// Never 0. Ids wrap, but only after hundreds of millions of forks.
+using SpaceId = uint64_t;
+inline constexpr int kSpaceIdBits = 29;
+
+// Segments are mapped only below this, as they are unless a program asks for more.
+inline constexpr int kAddressBits = 47;
+
+// A thread that is stopped at a guarded address.
+struct Trap {
+  uint64_t address = 0;  // exact
+  uint32_t thread = 0;   // in the node's pid namespace
+  pages::Access access = pages::Access::Read;
+};
+
+// The page tables of one address space. Threads, and a child of vfork, share their process's.
+class Space final : private Surveyor {
+ public:
+  Space(SpaceId id, Userfault userfault, uint64_t door);
+
+  // The child that a fork event announces.
+  std::unique_ptr<Space> fork(SpaceId id, Userfault userfault) const;
+
+  SpaceId id() const { return token_.space; }
+  const Token& token() const { return token_; }
+  Userfault& userfault() { return userfault_; }
+  Layout& layout() { return layout_; }
+
+  // False after exec or exit, sooner than any other process can see either.
+  bool alive();
+
+  // Starts guarding a new attachment. Returns 0 or an errno.
+  int guard(const Mapping& mapping);
+
+  // Layout::survey. If the space is changing, wants_survey() stays true.
+  void survey() { wants_survey_ = !layout_.survey(*this); }
+  bool wants_survey() const { return wants_survey_; }
+  void ask_for_survey() { wants_survey_ = true; }
+
+  std::optional<Bell> bell_at(uint64_t address) const;
+  void answer(Bell bell);
+
+  // Maps `range` through `mapping`, starting from `page`. Only that page is sure to be tried, and the result
+  // is its errno, or 0.
+  int grant(const Mapping& mapping, pages::PageIndex page, pages::PageRange range, pages::Access access);
+
+  // Takes write access away. Returns the pages for which the kernel refused, usually none.
+  pages::PageRange protect(pages::SegmentId segment, pages::PageRange range);
+
+  // The pages have been unmapped from every process.
+  void on_dropped(pages::SegmentId segment, pages::PageRange range);
+
+  // Makes a page give SIGBUS, until it is granted through that mapping. Returns whether it does.
+  bool poison(const Mapping& mapping, pages::PageIndex page);
+
+  // Addresses of at most `limit` poisoned pages, a different part of them each time.
+  std::vector<uint64_t> some_poisoned(size_t limit);
+  bool has_poison() const { return !poisoned_.empty(); }
+
+  // Keep the layout, and what hangs on it, in step with the kernel's events.
+  void on_unmap(uint64_t start, uint64_t end);
+  void on_remap(uint64_t from, uint64_t to, uint64_t length);
+
+ private:
+  std::optional<bool> is_one_mapping(uint64_t start, uint64_t end) override;
+  std::optional<bool> has_any_mapping(uint64_t start, uint64_t end) override;
+  void map_rest(uint64_t start, uint64_t end, bool writable);
+  void note_mapped(uint64_t start, uint64_t length);
+
+  Token token_{};
+  Userfault userfault_;
+  uint64_t door_;
+  Layout layout_;
+  bool wants_survey_ = false;
+  absl::flat_hash_map<pages::SegmentId, PageSet> writable_;  // at least every page that can be written
+  PageSet poisoned_;                                         // by address / kPageSize
+  uint64_t next_poisoned_ = 0;
+};
+
+}  // namespace keyspan::pager

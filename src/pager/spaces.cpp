@@ -1,0 +1,251 @@
+#include "pager/spaces.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <array>
+
+#include "pager/threads.h"
+
+namespace keyspan::pager {
+namespace {
+
+using pages::kPageSize;
+
+constexpr size_t kEventsPerTurn = 32;
+constexpr int kMaxComplaints = 3;
+
+}  // namespace
+
+size_t descriptor_limit() {
+  rlimit limit{};
+  os::must(getrlimit(RLIMIT_NOFILE, &limit), "read the limit on descriptors");
+  return limit.rlim_cur;
+}
+
+Spaces::Spaces(Wiring& wiring, Segments& segments)
+    : wiring_(wiring), segments_(segments), max_spaces_(descriptor_limit() / 2) {}
+
+// Closing a userfaultfd would let a live program read zeros. The warden shares the agent's descriptors, and
+// keeps them open until the programs are dead.
+Spaces::~Spaces() {
+  for (auto& [id, entry] : entries_) entry.space->userfault().abandon();
+}
+
+int Spaces::add(const programs::Identity& who, Userfault userfault, uint64_t door) {
+  on_exec(who.process);
+  if (entries_.size() >= max_spaces_) return ENOMEM;
+  if (!pid_namespace_) {
+    pid_namespace_ = os::Fd(open(fmt::format("/proc/{}/ns/pid", who.host_pid).c_str(), O_RDONLY | O_CLOEXEC));
+    if (!pid_namespace_) return ENOMEM;
+  }
+  if (const int error = userfault.activate()) return error;
+  if (const int error = userfault.guard_door(door, kDoorSize)) return error;
+  bind(insert(std::make_unique<Space>(next_id(), std::move(userfault), door), {}), who);
+  return 0;
+}
+
+SpaceId Spaces::next_id() {
+  do {
+    last_id_ = (last_id_ + 1) % (SpaceId{1} << kSpaceIdBits);
+  } while (last_id_ == 0 || entries_.contains(last_id_));
+  return last_id_;
+}
+
+Spaces::Entry& Spaces::insert(std::unique_ptr<Space> space, const Owner& owner) {
+  const SpaceId id = space->id();
+  Entry& entry = entries_[id];
+  entry.space = std::move(space);
+  entry.owner = owner;
+  entry.watch = wiring_.loop.watch(entry.space->userfault().fd(), EPOLLIN, [this, id](uint32_t events) {
+    // A userfaultfd cannot be polled once the program has cleared O_NONBLOCK on its copy.
+    if ((events & EPOLLERR) != 0) fcntl(find(id)->userfault().fd(), F_SETFL, O_NONBLOCK);
+    read_events(id);
+  });
+  unwatched_.insert(id);
+  return entry;
+}
+
+void Spaces::bind(Entry& entry, const programs::Identity& who) {
+  if (!by_process_.emplace(who.process, entry.space->id()).second) return;
+  entry.owner = {who.process, who.host_pid, who.subject.pid, who.pidfd};
+}
+
+void Spaces::unbind(Entry& entry) {
+  by_process_.erase(entry.owner.process);
+  entry.owner = {.pid = entry.owner.pid};
+  unwatched_.insert(entry.space->id());
+}
+
+void Spaces::identify(SpaceId id, uint32_t thread) {
+  if (entries_.at(id).owner.process != 0) return;
+  const pid_t host = host_thread(thread);
+  if (host == 0) return;
+  const absl::StatusOr<programs::Identity> who = wiring_.server->identify_thread(host);
+  const auto entry = entries_.find(id);  // the server may have noticed an end meanwhile
+  if (who.ok() && entry != entries_.end()) bind(entry->second, *who);
+}
+
+int Spaces::attach(Space& space, const Mapping& mapping) {
+  if (const int error = space.guard(mapping)) return error;
+  Entry& entry = entries_.at(space.id());
+  std::vector<Layout::Change> changes = space.layout().take_changes();
+  --changes.back().count;
+  for (const auto& [segment, count] : changes) {
+    segments_.set_user(segment, space, space.layout().maps(segment));
+    if (count != 0) segments_.count(segments_.shmid(segment), count, entry.owner.pid);
+  }
+  return 0;
+}
+
+Space* Spaces::find(SpaceId id) {
+  const auto entry = entries_.find(id);
+  return entry == entries_.end() ? nullptr : entry->second.space.get();
+}
+
+Space* Spaces::find(const Token& token) {
+  Space* space = find(token.space);
+  return space != nullptr && space->token().secret == token.secret ? space : nullptr;
+}
+
+std::vector<SpaceId> Spaces::ids() const {
+  std::vector<SpaceId> all;
+  all.reserve(entries_.size());
+  for (const auto& [id, entry] : entries_) all.push_back(id);
+  return all;
+}
+
+pid_t Spaces::host_thread(uint32_t thread) const { return pager::host_thread(pid_namespace_.get(), thread); }
+
+void Spaces::complain(SpaceId id, const std::string& text) {
+  Entry& entry = entries_.at(id);
+  if (entry.complaints == kMaxComplaints) return;
+  ++entry.complaints;
+  spdlog::warn("process {}: {}", entry.owner.pid, text);
+  if (entry.owner.process != 0) tell(entry.owner.pidfd, text);
+}
+
+void Spaces::read_events(SpaceId id) {
+  Entry& entry = entries_.at(id);
+  std::array<uffd_msg, kEventsPerTurn> buffer;
+  const long count = entry.space->userfault().read(buffer);
+  if (count < 0) {
+    if (count == -EAGAIN) return;
+    // There is no descriptor for a child's userfaultfd. Its parent waits in fork until there is.
+    entry.muted = true;
+    entry.watch.set_events(0);
+    return;
+  }
+
+  // Once an event has been read the kernel stops refusing requests, so the layout must be right before the
+  // cache can make one.
+  const std::span events(buffer.data(), count);
+  for (const uffd_msg& event : events) apply(entry, event);
+  if (entry.space->wants_survey()) entry.space->survey();
+  publish(entry);
+
+  for (const uffd_msg& event : events) {
+    if (event.event != UFFD_EVENT_PAGEFAULT) continue;
+    const auto fault = event.arg.pagefault;
+    const bool write = (fault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0;
+    serve(id, {fault.address, fault.feat.ptid, write ? pages::Access::Write : pages::Access::Read});
+  }
+}
+
+void Spaces::apply(Entry& entry, const uffd_msg& event) {
+  Space& space = *entry.space;
+  switch (event.event) {
+    case UFFD_EVENT_FORK:
+      publish(insert(space.fork(next_id(), Userfault(os::Fd(event.arg.fork.ufd))), {.pid = entry.owner.pid}));
+      break;
+    case UFFD_EVENT_UNMAP:
+      space.on_unmap(event.arg.remove.start, event.arg.remove.end);
+      break;
+    case UFFD_EVENT_REMAP:
+      space.on_remap(event.arg.remap.from, event.arg.remap.to, event.arg.remap.len);
+      break;
+    default:
+      break;
+  }
+}
+
+void Spaces::serve(SpaceId id, const Trap& trap) {
+  if (find(id) != nullptr) identify(id, trap.thread);
+  Space* space = find(id);
+  if (space == nullptr) return;
+  const Mapping* mapping = space->layout().find(trap.address);
+  if (mapping != nullptr) return on_trap(*space, *mapping, trap);
+  if (const std::optional<Bell> bell = space->bell_at(trap.address)) return ring(id, *bell);
+
+  // A mapping has grown in place, or has gone since the fault.
+  space->survey();
+  publish(entries_.at(id));
+  space->userfault().wake(trap.address / kPageSize * kPageSize, kPageSize);
+}
+
+void Spaces::ring(SpaceId id, Bell bell) {
+  Entry& entry = entries_.at(id);
+  if (entry.owner.process != 0) unwatched_.erase(id);  // the shim enrolls with the server before it rings
+  if (bell == Bell::Recount) entry.space->survey();
+  publish(entry);
+  wiring_.server->when_settled([this, id, bell] {
+    if (Space* space = find(id)) space->answer(bell);
+  });
+}
+
+void Spaces::publish(Entry& entry) {
+  Space& space = *entry.space;
+  for (const auto& [segment, count] : space.layout().take_changes()) {
+    segments_.set_user(segment, space, space.layout().maps(segment));
+    segments_.count(segments_.shmid(segment), count, entry.owner.pid);
+  }
+}
+
+void Spaces::remove_if_dead(SpaceId id) {
+  const auto found = entries_.find(id);
+  if (found == entries_.end() || found->second.space->alive()) return;
+  Entry& entry = found->second;
+  entry.space->layout().unmap(0, UINT64_MAX);
+  publish(entry);
+  unbind(entry);
+  unwatched_.erase(id);
+  entries_.erase(found);
+  on_gone(id);
+}
+
+void Spaces::on_exec(programs::ProcessId process) {
+  const auto bound = by_process_.find(process);
+  if (bound == by_process_.end()) return;
+  const SpaceId id = bound->second;
+  unbind(entries_.at(id));
+  remove_if_dead(id);  // it lives on if another process shares it
+}
+
+void Spaces::on_exit(programs::ProcessId process) { on_exec(process); }
+
+void Spaces::on_notice() {
+  if (unwatched_.empty()) return;
+  for (SpaceId id : std::vector(unwatched_.begin(), unwatched_.end())) remove_if_dead(id);
+}
+
+void Spaces::sweep() {
+  for (SpaceId id : ids()) remove_if_dead(id);
+  for (auto& [id, entry] : entries_) {
+    if (std::exchange(entry.muted, false)) entry.watch.set_events(EPOLLIN);
+    if (entry.space->wants_survey()) entry.space->survey();
+    publish(entry);
+  }
+}
+
+void Spaces::end() {
+  for (auto& [id, entry] : entries_) {
+    if (entry.space->alive()) entry.space->userfault().abandon();  // killed, but not yet gone
+  }
+  entries_.clear();
+  by_process_.clear();
+  unwatched_.clear();
+  pid_namespace_ = {};
+}
+
+}  // namespace keyspan::pager

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
+#include <absl/status/statusor.h>
+
+#include <functional>
+
+#include "pager/segments.h"
+
+namespace keyspan::pager {
+
+// Follows every guarded address space through fork, exec and exit, and keeps shm_nattch in step with them.
+//
+// A fork event gives the child's userfaultfd before the child has a pid, so a space starts with no known
+// process, and learns it from its first fault. Nothing here calls the cache, except through on_trap.
+class Spaces final : public programs::ProcessObserver {
+ public:
+  // What is known of a space's process. Only `pid` is set before its first fault, and is then the parent's.
+  struct Owner {
+    programs::ProcessId process = 0;
+    pid_t host_pid = 0;
+    int32_t pid = 0;
+    int pidfd = -1;  // the server's
+  };
+
+  Spaces(Wiring& wiring, Segments& segments);
+  ~Spaces() override;
+
+  // A fault inside a segment mapping.
+  std::function<void(Space&, const Mapping&, const Trap&)> on_trap;
+  std::function<void(SpaceId)> on_gone;
+
+  // Takes charge of a process's address space. Returns 0 or an errno.
+  int add(const programs::Identity& who, Userfault userfault, uint64_t door);
+
+  // Guards a mapping that the home has counted already. Returns 0 or an errno.
+  int attach(Space& space, const Mapping& mapping);
+
+  Space* find(SpaceId id);
+  Space* find(const Token& token);
+  const Owner& owner(SpaceId id) const { return entries_.at(id).owner; }
+  std::vector<SpaceId> ids() const;
+  bool empty() const { return entries_.empty(); }
+
+  // The agent's id for a thread of the node's programs, or 0.
+  pid_t host_thread(uint32_t thread) const;
+
+  // Logs a line, and writes it to the process's standard error. Only the first few of each process.
+  void complain(SpaceId id, const std::string& text);
+
+  // Finds the ends that nobody reported, and retries what had to wait.
+  void sweep();
+
+  // The incarnation's programs are dead.
+  void end();
+
+  void on_exec(programs::ProcessId process) override;
+  void on_exit(programs::ProcessId process) override;
+  void on_notice() override;
+
+ private:
+  struct Entry {
+    std::unique_ptr<Space> space;
+    os::EventLoop::Watch watch;
+    Owner owner;
+    bool muted = false;
+    int complaints = 0;
+  };
+
+  SpaceId next_id();
+  Entry& insert(std::unique_ptr<Space> space, const Owner& owner);
+  void bind(Entry& entry, const programs::Identity& who);
+  void unbind(Entry& entry);
+  void identify(SpaceId id, uint32_t thread);
+  void read_events(SpaceId id);
+  void apply(Entry& entry, const uffd_msg& event);
+  void serve(SpaceId id, const Trap& trap);
+  void ring(SpaceId id, Bell bell);
+  void publish(Entry& entry);
+  void remove_if_dead(SpaceId id);
+
+  Wiring& wiring_;
+  Segments& segments_;
+  size_t max_spaces_;
+  os::Fd pid_namespace_;
+  SpaceId last_id_ = 0;
+  absl::node_hash_map<SpaceId, Entry> entries_;
+  absl::flat_hash_map<programs::ProcessId, SpaceId> by_process_;
+  absl::flat_hash_set<SpaceId> unwatched_;  // the server would not report their ends in time
+};
+
+// The agent's limit on open descriptors.
+size_t descriptor_limit();
+
+}  // namespace keyspan::pager

@@ -1,0 +1,35 @@
+#pragma once
+
+// What the pager asks of the kernel about programs' threads. Ids are those of the agent's pid namespace.
+
+#include <sys/types.h>
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace keyspan::pager {
+
+// The agent's id for a thread of another pid namespace, or 0 if it has gone.
+pid_t host_thread(int pid_namespace, uint32_t thread);
+
+std::vector<pid_t> threads_of(pid_t process);
+
+// What a thread is doing. One that has gone is neither running nor in a call.
+struct Activity {
+  bool running = false;
+  long call = -1;  // the system call that it sleeps in
+  std::array<uint64_t, 3> arguments{};
+};
+Activity activity_of(pid_t thread);
+
+// How many times the thread has been given a processor.
+std::optional<uint64_t> turns_of(pid_t thread);
+
+// Writes "keyspan: <text>" to a process's standard error, if that can be done. Waits a few milliseconds at
+// most.
+void tell(int pidfd, const std::string& text);
+
+}  // namespace keyspan::pager

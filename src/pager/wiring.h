@@ -1,0 +1,22 @@
+#pragma once
+
+#include "os/event_loop.h"
+#include "pages/cache.h"
+#include "programs/server.h"
+#include "sysv/caller.h"
+
+namespace keyspan::pager {
+
+// The rest of the agent, as the pager's parts see it.
+struct Wiring {
+  os::EventLoop& loop;
+  pages::Cache* cache = nullptr;
+
+  // Null between incarnations.
+  programs::Server* server = nullptr;
+  sysv::Caller* caller = nullptr;
+
+  Time now() const { return loop.clock().now(); }
+};
+
+}  // namespace keyspan::pager
