@@ -1,1 +1,0 @@
-keyspan_library(pager ks_os ks_pages ks_programs ks_sysv OpenSSL::Crypto Threads::Threads)
