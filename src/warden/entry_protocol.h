@@ -14,6 +14,9 @@ inline constexpr char kShimPath[] = "/run/keyspan/libkeyspan.so";
 // A System V system call reaches the kernel only with this as its sixth argument.
 inline constexpr uint64_t kShimCallMark = 0x6b65797370616e21;
 
+// The size of the one real set in a node's IPC namespace. Its id is 0.
+inline constexpr int kLifeSemaphores = 256;
+
 // Names in the node's run directory.
 inline constexpr char kEntrySocket[] = "entry.sock";
 inline constexpr char kLimitsDirectory[] = "limits";  // stand-ins for files of /proc/sys/kernel

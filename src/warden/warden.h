@@ -19,6 +19,9 @@ namespace keyspan::warden {
 // Throws std::runtime_error, with the cause and the remedy on one line, if this machine cannot hold a node.
 void check_machine();
 
+// The shim that belongs with the running program: ../lib/libkeyspan.so from its directory.
+std::filesystem::path shim_path();
+
 // All are called from the event loop, never from inside a Warden's method, and must not destroy it.
 struct Hooks {
   // The lease is about to end and the programs were frozen (true), or they run again (false).
@@ -55,7 +58,7 @@ class Warden {
   // True from just before a freeze until just after the thaw. One load from memory.
   bool frozen() const;
 
-  // The id of a real set of one semaphore, mode 0666, for noticing deaths. See entry_protocol.h for how the
+  // The id of a real set of kLifeSemaphores, mode 0666, for noticing deaths. See entry_protocol.h for how the
   // shim gets a call on it past the seccomp filter.
   int life_semaphore() const;
 

@@ -1,0 +1,17 @@
+#pragma once
+
+// Each subcommand of `keyspan` is a file with one function, listed here and in main.cpp. A subcommand fails
+// by throwing, with the cause and the remedy on one line.
+
+#include <CLI/CLI.hpp>
+
+namespace keyspan::cli {
+
+void add_run(CLI::App& keyspan, const std::vector<std::string>& after_dashes);
+void add_status(CLI::App& keyspan);
+void add_keygen(CLI::App& keyspan);
+void add_up(CLI::App& keyspan);
+void add_down(CLI::App& keyspan);
+void add_drill(CLI::App& keyspan);
+
+}  // namespace keyspan::cli

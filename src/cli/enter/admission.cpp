@@ -1,0 +1,74 @@
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/fsuid.h>
+#include <sys/stat.h>
+
+#include <chrono>
+#include <thread>
+
+#include "cli/enter/enter.h"
+#include "os/unix_socket.h"
+#include "warden/packet.h"
+
+namespace keyspan::enter {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kJoiningPatience = 20s;
+constexpr auto kRetryInterval = 20ms;
+
+std::runtime_error no_agent(std::string_view path) {
+  return std::runtime_error(
+      fmt::format("no agent is running at {:?}; start keyspand, or for a local cluster use `keyspan up` or "
+                  "`keyspan drill restart`",
+                  path));
+}
+
+// Opens it with the caller's own rights. What answers in there is believed, so only root may have made it.
+os::Fd open_run_dir(const char* path) {
+  setfsuid(getuid());
+  os::Fd directory(open(path, O_PATH | O_DIRECTORY | O_CLOEXEC));
+  const int error = errno;
+  setfsuid(0);
+  if (!directory && error == ENOENT) throw no_agent(path);
+  if (!directory)
+    throw std::system_error(error, std::generic_category(), fmt::format("cannot open {:?}", path));
+  struct stat status{};
+  if (fstat(directory.get(), &status) != 0 || status.st_uid != 0 ||
+      (status.st_mode & (S_IWGRP | S_IWOTH)) != 0) {
+    throw std::runtime_error(
+        fmt::format("{:?} is not an agent's directory: only root may be able to write to it", path));
+  }
+  return directory;
+}
+
+os::Fd connect_to_root(const os::Fd& directory, const char* name, int type) {
+  os::Fd socket = os::connect_unix(fmt::format("/proc/self/fd/{}/{}", directory.get(), name), type);
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  if (getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0 || peer.uid != 0) return {};
+  return socket;
+}
+
+}  // namespace
+
+Admission ask_to_enter(const char* run_dir) {
+  os::Fd directory = open_run_dir(run_dir);
+  const auto deadline = std::chrono::steady_clock::now() + kJoiningPatience;
+  do {
+    os::Fd agent = connect_to_root(directory, warden::kEntrySocket, SOCK_SEQPACKET);
+    if (std::optional<warden::Packet> answer = warden::receive_packet(agent.get())) {
+      if (answer->kind != warden::EntryPacket::Welcome)
+        throw std::runtime_error("cannot enter the node: " + answer->text);
+      auto& [init, cgroup] = answer->descriptors;
+      return {std::move(directory), std::move(agent), std::move(init), std::move(cgroup), answer->text};
+    }
+    if (!connect_to_root(directory, "admin.sock", SOCK_STREAM)) throw no_agent(run_dir);
+    std::this_thread::sleep_for(kRetryInterval);
+  } while (std::chrono::steady_clock::now() < deadline);
+  throw std::runtime_error(
+      "the node's agent is running but has not been admitted to the cluster; see `keyspan status`");
+}
+
+}  // namespace keyspan::enter

@@ -1,0 +1,49 @@
+#pragma once
+
+// keyspan-enter: the privileged step of `keyspan run`, installed setuid root.
+//
+//     keyspan-enter RUN_DIR STACK_LIMIT PROGRAM [ARGUMENT...]
+//
+// It trusts neither its arguments nor its environment, and gives up root before the program starts. A setuid
+// exec drops variables such as LD_LIBRARY_PATH and lowers the stack limit, so the caller puts kVariableShield
+// in front of each variable and passes the limit as an argument.
+
+#include <csignal>
+#include <string>
+
+#include "os/fd.h"
+
+namespace keyspan::enter {
+
+inline constexpr char kVariableShield = '_';
+
+// Exit statuses, as for env(1).
+inline constexpr int kExitKeyspanFailed = 125;
+inline constexpr int kExitCannotExecute = 126;
+inline constexpr int kExitNotFound = 127;
+
+// What a node's agent hands to a program that may enter.
+struct Admission {
+  os::Fd run_dir;
+  os::Fd agent;   // the connection to entry.sock
+  os::Fd init;    // a pidfd, which stands for the node's namespaces
+  os::Fd cgroup;  // a child of the caller's
+  std::string shim;
+};
+
+// Waits while the node is joining its cluster or frozen. Throws if there is no agent, or it refuses.
+Admission ask_to_enter(const char* run_dir);
+
+// Gives the calling process, already in the node's pid namespace, a mount namespace with the node's /proc,
+// and the node's directory and the shim at their fixed paths.
+void mount_node_view(const Admission& admission);
+
+// Keeps System V calls that escape the shim from the kernel. Needs CAP_SYS_ADMIN, in return for which
+// setuid programs keep working.
+void install_filter();
+
+// Stands in for `program` until it has ended and its undo is committed, then ends as it did. All signals
+// must be blocked.
+[[noreturn]] void supervise(pid_t program, const os::Fd& agent, const char* name);
+
+}  // namespace keyspan::enter

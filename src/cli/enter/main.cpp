@@ -1,0 +1,114 @@
+#include <fmt/format.h>
+#include <linux/sched.h>
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+
+#include <cstring>
+#include <vector>
+
+#include "cli/enter/enter.h"
+#include "warden/entry_protocol.h"
+#include "warden/pidfd.h"
+
+namespace keyspan::enter {
+namespace {
+
+struct Request {
+  const char* run_dir;
+  rlim_t stack_limit;
+  char** command;
+};
+
+// The caller's signal state, which the program inherits.
+struct Signals {
+  sigset_t mask;
+  sighandler_t on_child;
+};
+
+Signals block_all_signals() {
+  Signals callers{.on_child = std::signal(SIGCHLD, SIG_DFL)};
+  sigset_t all;
+  sigfillset(&all);
+  sigprocmask(SIG_SETMASK, &all, &callers.mask);
+  return callers;
+}
+
+void give_up_root() {
+  os::must(setresgid(getgid(), getgid(), getgid()), "cannot give up privileges");
+  os::must(setresuid(getuid(), getuid(), getuid()), "cannot give up privileges");
+}
+
+void restore_environment() {
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    if (**variable == kVariableShield) ++*variable;
+  }
+  const char* others = getenv("LD_PRELOAD");
+  if (others == nullptr) {
+    setenv("LD_PRELOAD", warden::kShimPath, 1);
+  } else if (strstr(others, warden::kShimPath) == nullptr) {
+    setenv("LD_PRELOAD", fmt::format("{}:{}", others, warden::kShimPath).c_str(), 1);
+  }
+}
+
+void restore_stack_limit(rlim_t soft) {
+  rlimit limit{};
+  getrlimit(RLIMIT_STACK, &limit);
+  limit.rlim_cur = std::min(soft, limit.rlim_max);
+  setrlimit(RLIMIT_STACK, &limit);
+}
+
+[[noreturn]] void become_program(const Request& request, const Admission& admission, const Signals& callers,
+                                 const os::Fd& supervisor) {
+  mount_node_view(admission);
+  install_filter();
+  give_up_root();
+
+  prctl(PR_SET_PDEATHSIG, SIGKILL);  // SIGKILL cannot be passed on in any other way
+  if (warden::has_ended(supervisor.get())) _exit(kExitKeyspanFailed);
+  restore_environment();
+  restore_stack_limit(request.stack_limit);
+  std::signal(SIGCHLD, callers.on_child);
+  sigprocmask(SIG_SETMASK, &callers.mask, nullptr);
+  execvp(request.command[0], request.command);
+  const int error = errno;
+  fmt::print(stderr, "keyspan: cannot run {:?}: {}\n", request.command[0], strerror(error));
+  _exit(error == ENOENT ? kExitNotFound : kExitCannotExecute);
+}
+
+[[noreturn]] void enter(const Request& request) {
+  if (geteuid() != 0) {
+    throw std::runtime_error(
+        "entering a node needs privilege; run as root, or make keyspan-enter setuid root, as the package "
+        "does");
+  }
+  const Admission admission = ask_to_enter(request.run_dir);
+  os::must(setns(admission.init.get(), CLONE_NEWPID | CLONE_NEWIPC),
+           "cannot enter the node (it has just stopped, or this is already a program of another node)");
+  const os::Fd supervisor(os::must(warden::open_pidfd(getpid()), "cannot open a pidfd"));
+  const Signals callers = block_all_signals();
+
+  // Born in its cgroup, the program has no moment at which a freeze would miss it.
+  clone_args arguments{.flags = CLONE_INTO_CGROUP,
+                       .exit_signal = SIGCHLD,
+                       .cgroup = static_cast<uint64_t>(admission.cgroup.get())};
+  const pid_t program =
+      os::must(syscall(SYS_clone3, &arguments, sizeof arguments), "cannot start a process on the node");
+  if (program == 0) become_program(request, admission, callers, supervisor);
+  give_up_root();
+  supervise(program, admission.agent, request.command[0]);
+}
+
+}  // namespace
+}  // namespace keyspan::enter
+
+int main(int argc, char** argv) {
+  try {
+    if (argc < 4) throw std::runtime_error("keyspan-enter is a part of `keyspan run`; use that instead");
+    keyspan::enter::enter(
+        {.run_dir = argv[1], .stack_limit = strtoull(argv[2], nullptr, 10), .command = argv + 3});
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "keyspan: {}\n", error.what());
+    return keyspan::enter::kExitKeyspanFailed;
+  }
+}

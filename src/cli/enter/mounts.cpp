@@ -1,0 +1,55 @@
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+
+#include "cli/enter/enter.h"
+#include "warden/entry_protocol.h"
+
+namespace keyspan::enter {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr unsigned long kInert = MS_NOSUID | MS_NODEV | MS_NOEXEC;
+
+void bind(const fs::path& source, const fs::path& target) {
+  os::must(mount(source.c_str(), target.c_str(), nullptr, MS_BIND, nullptr),
+           "cannot mount " + source.string());
+}
+
+// The machine's later mounts, such as an automounter's, still come in. Ours do not go out.
+void stop_propagation(const char* path) {
+  os::must(mount(nullptr, path, nullptr, MS_REC | MS_SLAVE, nullptr), "cannot make mounts private");
+}
+
+}  // namespace
+
+void mount_node_view(const Admission& admission) {
+  const os::Fd run_dir(
+      os::must(open_tree(admission.run_dir.get(), "", OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_EMPTY_PATH),
+               "cannot copy the mount of the node's directory"));
+  os::must(unshare(CLONE_NEWNS), "cannot make a mount namespace");
+  stop_propagation("/");
+
+  const mode_t callers_umask = umask(0);
+  mkdir(warden::kNodeDirectory, 0755);
+  umask(callers_umask);
+  os::must(move_mount(run_dir.get(), "", AT_FDCWD, warden::kNodeDirectory, MOVE_MOUNT_F_EMPTY_PATH),
+           "cannot mount the node's directory on /run/keyspan");
+  stop_propagation(warden::kNodeDirectory);
+  bind(admission.shim, warden::kShimPath);
+
+  // The kernel would show the sealed IPC namespace. With no /proc/sysvipc, ipcs asks by the calls instead.
+  os::must(mount("proc", "/proc", "proc", kInert, nullptr), "cannot mount /proc");
+  os::must(mount("none", "/proc/sysvipc", "tmpfs", kInert | MS_RDONLY, "mode=555"),
+           "cannot hide /proc/sysvipc");
+  for (const fs::directory_entry& limit :
+       fs::directory_iterator(fs::path(warden::kNodeDirectory) / warden::kLimitsDirectory)) {
+    bind(limit, "/proc/sys/kernel" / limit.path().filename());
+  }
+}
+
+}  // namespace keyspan::enter

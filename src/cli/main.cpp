@@ -1,0 +1,30 @@
+// keyspan: runs programs on a cluster, shows its state, and starts clusters on one machine.
+
+#include <fmt/format.h>
+
+#include "cli/commands.h"
+
+int main(int argc, char** argv) {
+  using namespace keyspan::cli;
+  CLI::App app("System V IPC across a cluster, for unmodified programs.", "keyspan");
+  app.set_version_flag("--version", KEYSPAN_VERSION);
+  app.require_subcommand(1);
+  // A program's arguments never meet the parser, which would split or expand some of them.
+  char** const end = argv + argc;
+  char** const dashes =
+      argc > 1 && argv[1] == std::string_view("run") ? std::find(argv, end, std::string_view("--")) : end;
+  add_run(app, {dashes == end ? end : dashes + 1, end});
+  for (const auto add : {add_status, add_keygen, add_up, add_down, add_drill}) add(app);
+  try {
+    app.parse(dashes - argv, argv);
+    return 0;
+  } catch (const CLI::Success& request) {
+    return app.exit(request);
+  } catch (const CLI::ParseError& error) {
+    fmt::print(stderr, "keyspan: {}; see --help\n", error.what());
+    return 2;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "keyspan: {}\n", error.what());
+    return 1;
+  }
+}

@@ -1,0 +1,1 @@
+keyspan_library(warden ks_os ks_model)

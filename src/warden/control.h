@@ -1,0 +1,56 @@
+#pragma once
+
+// The memory that the agent, the warden and init share. They also share one descriptor table, so a
+// descriptor means the same in all three. The agent owns every one that is named here.
+
+#include <sys/types.h>
+
+#include <array>
+#include <atomic>
+
+#include "base/time.h"
+#include "model/cluster_map.h"
+
+namespace keyspan::warden {
+
+inline constexpr size_t kMaxGroups = 1024;
+
+// A cgroup that holds programs.
+struct GroupSlot {
+  std::atomic<int> freeze_file = -1;  // its cgroup.freeze; -1 while the slot is free
+  std::atomic<int> directory = -1;
+};
+
+struct Control {
+  // Set by the agent before the warden starts.
+  PidRange pids;
+  Duration freeze_ahead{};  // how long before the lease's end the programs are frozen
+  int agent = -1;           // a pidfd
+  int wake_warden = -1;     // an eventfd
+  int wake_agent = -1;      // an eventfd
+  int pid_cursor = -1;      // /proc/sys/kernel/ns_last_pid
+  std::array<char, 32> group_name{};
+
+  // Set by the warden and init as they start, or give up.
+  std::atomic<pid_t> init_pid = 0;
+  int init = -1;                      // a pidfd
+  int node_proc = -1;                 // the root of the pid namespace's own /proc
+  const char* failed_step = nullptr;  // a literal: the three have one address layout
+  int failed_errno = 0;
+  std::atomic<bool> ready = false;
+
+  std::atomic<Time> lease_end;
+  std::atomic<Time> fence_at = kNever;  // when the kernel will kill the warden
+  std::atomic<uint32_t> runs = 0;       // how many `keyspan run` commands are inside
+  std::atomic<uint32_t> strays_killed = 0;
+
+  // The warden sets `frozen` before it reads a slot, and clears it after its last use of one. The agent
+  // changes a slot first and reads `frozen` second. So if the agent reads false, the next freeze sees the
+  // change, and nobody is using a descriptor that the agent took out.
+  std::atomic<bool> frozen = false;
+  std::array<GroupSlot, kMaxGroups> groups;
+};
+
+static_assert(std::atomic<Time>::is_always_lock_free);
+
+}  // namespace keyspan::warden

@@ -1,0 +1,98 @@
+#include "warden/entry_server.h"
+
+#include <fstream>
+
+#include "os/unix_socket.h"
+#include "warden/packet.h"
+#include "warden/pidfd.h"
+#include "warden/processes.h"
+#include "warden/warden.h"
+
+namespace keyspan::warden {
+
+namespace fs = std::filesystem;
+
+EntryServer::EntryServer(os::EventLoop& loop, const fs::path& run_dir, Control& control, Groups& groups,
+                         Settle settle)
+    : loop_(loop),
+      control_(control),
+      groups_(groups),
+      settle_(std::move(settle)),
+      socket_path_(run_dir / kEntrySocket),
+      shim_(shim_path()) {
+  const std::ofstream shim_mount_point(run_dir / fs::path(kShimPath).filename(), std::ios::app);
+
+  listener_ = os::listen_unix(socket_path_, SOCK_SEQPACKET, 0600);
+  // Edge-triggered, so that running out of descriptors does not make the loop spin.
+  listener_watch_ = loop.watch(listener_.get(), EPOLLIN | EPOLLET, [this](uint32_t) { accept_runner(); });
+}
+
+EntryServer::~EntryServer() { close("the agent is stopping"); }
+
+void EntryServer::welcome_waiting() {
+  for (const auto& [socket, runner] : runners_) welcome(*runner);
+}
+
+void EntryServer::close(std::string_view why) {
+  if (!listener_) return;
+  unlink(socket_path_.c_str());
+  listener_watch_ = {};
+  listener_ = {};
+  for (const auto& [socket, runner] : runners_) send_packet(socket, EntryPacket::Refused, why);
+  runners_.clear();
+}
+
+void EntryServer::accept_runner() {
+  os::Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!socket) return;
+  listener_watch_.set_events(EPOLLIN | EPOLLET);  // comes back on the next turn if more are waiting
+
+  auto runner = std::make_shared<Runner>();
+  try {
+    if (runners_.size() >= control_.pids.count / 2) {
+      throw std::runtime_error("the node has no pids to spare; raise pids_per_node, or use more nodes");
+    }
+    ucred peer{};
+    socklen_t size = sizeof peer;
+    os::must(getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size), "cannot identify the caller");
+    runner->group = groups_.hold_for(peer.pid);
+  } catch (const std::exception& error) {
+    send_packet(socket.get(), EntryPacket::Refused, error.what());
+    return;
+  }
+  const int key = socket.get();
+  runner->socket = std::move(socket);
+  runner->watch =
+      loop_.watch(key, EPOLLIN, [this, key](uint32_t) { on_readable(std::shared_ptr(runners_.at(key))); });
+  runners_[key] = runner;
+  if (control_.runs++ == 0) send_signal(control_.init, kWakeInit);
+  welcome(*runner);
+}
+
+void EntryServer::welcome(Runner& runner) {
+  if (runner.welcomed || control_.frozen) return;
+  runner.welcomed = true;
+  if (!send_packet(runner.socket.get(), EntryPacket::Welcome, shim_,
+                   std::array{control_.init, *runner.group})) {
+    shutdown(runner.socket.get(), SHUT_RDWR);
+  }
+}
+
+void EntryServer::on_readable(const std::shared_ptr<Runner>& runner) {
+  const std::optional<Packet> packet = receive_packet(runner->socket.get());
+  if (!packet || packet->kind != EntryPacket::Ended || std::exchange(runner->ended, true)) {
+    drop(*runner);
+    return;
+  }
+  runner->group.reset();
+  settle_([this, weak = std::weak_ptr(runner)] {
+    const std::shared_ptr<Runner> waiting = weak.lock();
+    if (!waiting || !listener_) return;
+    send_packet(waiting->socket.get(), EntryPacket::Settled);
+    drop(*waiting);
+  });
+}
+
+void EntryServer::drop(const Runner& runner) { control_.runs -= runners_.erase(runner.socket.get()); }
+
+}  // namespace keyspan::warden

@@ -1,0 +1,109 @@
+// Pid 1 of the node's namespace. It reaps orphans and keeps new pids inside the node's range.
+
+#include <sys/eventfd.h>
+#include <sys/mount.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "os/fd.h"
+#include "warden/pidfd.h"
+#include "warden/processes.h"
+
+namespace keyspan::warden {
+namespace {
+
+// The kernel has no lowest pid for a namespace, only a cursor, and no event when it moves. So init looks at
+// it again before the pids that are left could run out at this rate, and sooner while they are being taken.
+constexpr Duration kFastestPid = 4us;
+constexpr Duration kShortestNap = 500us;
+constexpr Duration kLongestNap = 100ms;
+constexpr uint32_t kBusyPids = 32;  // taken during one nap
+
+class PidCursor {
+ public:
+  explicit PidCursor(const Control& control) : file_(control.pid_cursor), pids_(control.pids) {}
+
+  bool set(uint32_t last_pid) {
+    std::array<char, 16> text;
+    const ssize_t size = std::to_chars(text.begin(), text.end(), last_pid).ptr - text.begin();
+    seen_ = last_pid;
+    return pwrite(file_, text.data(), size, 0) == size;
+  }
+
+  // Rewinds the cursor once it is past the middle of the range. Returns when to look again.
+  Duration tend() {
+    const uint32_t last_pid = get();
+    const bool busy = last_pid - seen_ >= kBusyPids;
+    seen_ = last_pid;
+    if (last_pid + 1 - pids_.first > pids_.count / 2) set(pids_.first - 1);
+    const int64_t left = int64_t{pids_.first} + pids_.count - last_pid;
+    nap_ = std::clamp(busy ? nap_ / 4 : nap_ * 2, kShortestNap,
+                      std::clamp(left * kFastestPid, kShortestNap, kLongestNap));
+    return nap_;
+  }
+
+ private:
+  uint32_t get() const {
+    std::array<char, 16> text;
+    const ssize_t size = pread(file_, text.data(), text.size(), 0);
+    uint32_t last_pid = 0;
+    std::from_chars(text.data(), text.data() + std::max<ssize_t>(size, 0), last_pid);
+    return last_pid;
+  }
+
+  int file_;
+  PidRange pids_;
+  uint32_t seen_ = 0;
+  Duration nap_ = kShortestNap;
+};
+
+// The /proc of the caller's pid namespace, mounted nowhere.
+int open_own_proc() {
+  const os::Fd context(fsopen("proc", FSOPEN_CLOEXEC));
+  if (!context || fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) return -1;
+  return fsmount(context.get(), FSMOUNT_CLOEXEC, 0);
+}
+
+}  // namespace
+
+void run_init(Control& control, int warden) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (has_ended(warden)) _exit(1);
+  close(warden);
+  prctl(PR_SET_NAME, "keyspan-init");
+  signal(SIGCHLD, SIG_DFL);
+
+  PidCursor cursor(control);
+  if (!cursor.set(control.pids.first + control.pids.count - 1) || !cursor.set(control.pids.first - 1)) {
+    give_up(control,
+            "the node's pids are above this machine's limit (set the sysctl kernel.pid_max to 4194304)");
+  }
+  control.node_proc = open_own_proc();
+  if (control.node_proc < 0)
+    give_up(control, "cannot mount the node's /proc (run as root, outside a container)");
+  control.ready = true;
+  eventfd_write(control.wake_agent, 1);
+
+  sigset_t wakers;
+  sigemptyset(&wakers);
+  sigaddset(&wakers, SIGCHLD);
+  sigaddset(&wakers, kWakeInit);
+  Duration since_census = 1s;
+  for (;;) {
+    while (waitpid(-1, nullptr, WNOHANG | __WALL) > 0) {
+    }
+    const Duration nap = cursor.tend();
+    bool empty = false;
+    if (since_census += nap; since_census >= 1s) {  // kill(-1) walks every process of the machine
+      since_census = 0s;
+      empty = control.runs == 0 && kill(-1, 0) != 0;
+    }
+    const timespec timeout{.tv_nsec = nap.count()};
+    sigtimedwait(&wakers, nullptr, empty ? nullptr : &timeout);
+  }
+}
+
+}  // namespace keyspan::warden

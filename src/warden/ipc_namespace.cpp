@@ -1,0 +1,63 @@
+#include "warden/ipc_namespace.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sched.h>
+#include <sys/sem.h>
+#include <sys/stat.h>
+
+#include "os/fd.h"
+#include "warden/entry_protocol.h"
+
+namespace keyspan::warden {
+namespace {
+
+namespace fs = std::filesystem;
+
+void write_limits(const fs::path& directory, const Limits& limits) {
+  const std::pair<const char*, std::string> files[] = {
+      {"sem", fmt::format("{}\t{}\t{}\t{}\n", limits.semmsl, limits.semmns, limits.semopm, limits.semmni)},
+      {"msgmax", fmt::format("{}\n", limits.msgmax)},
+      {"msgmnb", fmt::format("{}\n", limits.msgmnb)},
+      {"msgmni", fmt::format("{}\n", limits.msgmni)},
+      {"shmmax", fmt::format("{}\n", limits.shmmax)},
+      {"shmall", fmt::format("{}\n", limits.shmall)},
+      {"shmmni", fmt::format("{}\n", limits.shmmni)},
+  };
+  for (const auto& [name, text] : files) {
+    const fs::path path = directory / name;
+    const std::string failure = fmt::format("cannot write {:?}", path.string());
+    const os::Fd file(os::must(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644), failure));
+    os::must(write(file.get(), text.data(), text.size()), failure);
+  }
+}
+
+}  // namespace
+
+int enter_sealed_ipc_namespace() {
+  os::must(unshare(CLONE_NEWIPC), "cannot make an IPC namespace (run keyspand as root)");
+  const int set = os::must(semget(IPC_PRIVATE, kLifeSemaphores, 0666),
+                           "cannot make a semaphore (the kernel needs CONFIG_SYSVIPC)");
+  // The files under /proc/sys/kernel belong to the opener's namespace.
+  write_limits("/proc/sys/kernel", {.semmsl = 0,
+                                    .semmns = 0,
+                                    .semopm = 4,
+                                    .semmni = 0,
+                                    .msgmax = 0,
+                                    .msgmnb = 0,
+                                    .msgmni = 0,
+                                    .shmmax = 0,
+                                    .shmall = 0,
+                                    .shmmni = 0});
+  return set;
+}
+
+void publish_limits(const fs::path& run_dir, const Limits& limits) {
+  const fs::path directory = run_dir / kLimitsDirectory;
+  fs::create_directory(directory);
+  write_limits(directory, limits);
+  for (const auto& file : fs::directory_iterator(directory))
+    chmod(file.path().c_str(), 0644);  // whatever the umask
+}
+
+}  // namespace keyspan::warden

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <filesystem>
+
+#include "model/settings.h"
+
+namespace keyspan::warden {
+
+// Moves the calling thread into a new IPC namespace that holds one set of semaphores and has no room for
+// more, so that a call that escapes the shim cannot make a private object. Returns the set's id.
+int enter_sealed_ipc_namespace();
+
+// Writes the files that programs see in place of the sealed namespace's /proc/sys/kernel limits.
+void publish_limits(const std::filesystem::path& run_dir, const Limits& limits);
+
+}  // namespace keyspan::warden

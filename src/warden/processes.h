@@ -1,0 +1,35 @@
+#pragma once
+
+// The code that runs outside the agent, in processes cloned from it. They do not exec, which would end the
+// sharing of descriptors. The agent has other threads, whose locks they may have copied while held, so none
+// of this code allocates, logs or throws.
+
+#include <csignal>
+
+#include "warden/control.h"
+
+namespace keyspan::warden {
+
+// Tells init that programs are about to start.
+inline constexpr int kWakeInit = SIGUSR1;
+
+// Like fork(), but the child shares the descriptor table and raises no SIGCHLD.
+pid_t clone_sharing_descriptors(uint64_t more_flags, int& pidfd);
+
+// Records why the node cannot start, and ends the calling process.
+[[noreturn]] void give_up(Control& control, const char* step);
+
+[[noreturn]] void run_warden(Control& control);
+
+// `warden` is a pidfd, which init closes.
+[[noreturn]] void run_init(Control& control, int warden);
+
+// Makes the calls that a freeze interrupted start again at the thaw. Meant for a process of its own: it may
+// wait for ever on a thread that is stuck in the kernel, and its death releases every thread that it holds.
+void hide_freeze(const Control& control);
+
+// Kills the programs that have left the node's cgroups, since a freeze misses them. Returns how many of
+// them were still running.
+uint32_t kill_strays(const Control& control);
+
+}  // namespace keyspan::warden

@@ -1,0 +1,229 @@
+#include "warden/warden.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+#include <sys/mman.h>
+#include <sys/timerfd.h>
+#include <sys/wait.h>
+
+#include <random>
+
+#include "base/check.h"
+#include "warden/entry_server.h"
+#include "warden/groups.h"
+#include "warden/ipc_namespace.h"
+#include "warden/pidfd.h"
+#include "warden/process_record.h"
+#include "warden/processes.h"
+
+namespace keyspan::warden {
+namespace {
+
+namespace fs = std::filesystem;
+
+// How long init gets to end by itself before the cgroups are asked whether the programs are gone.
+constexpr time_t kKillingSeconds = 1;
+
+struct Unmap {
+  void operator()(Control* control) const { munmap(control, sizeof(Control)); }
+};
+
+std::unique_ptr<Control, Unmap> map_control() {
+  void* memory = mmap(nullptr, sizeof(Control), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) throw std::bad_alloc();
+  return std::unique_ptr<Control, Unmap>(new (memory) Control);
+}
+
+os::Fd open_file(const std::string& path, int flags) {
+  return os::Fd(os::must(open(path.c_str(), flags | O_CLOEXEC), "cannot open " + path));
+}
+
+os::Fd make_event() {
+  return os::Fd(os::must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd"));
+}
+
+void drain(const os::Fd& event) {
+  eventfd_t ignored = 0;
+  eventfd_read(event.get(), &ignored);
+}
+
+// The warden process and init, with the descriptors that they use.
+class Guards {
+ public:
+  explicit Guards(Control& control) : control_(control) {
+    control.agent = agent_.get();
+    control.wake_warden = wake_warden.get();
+    control.wake_agent = wake_agent.get();
+    control.pid_cursor = pid_cursor_.get();
+    int pidfd = -1;
+    warden_pid = os::must(clone_sharing_descriptors(0, pidfd), "cannot start the warden");
+    if (warden_pid == 0) run_warden(control);
+    warden = os::Fd(pidfd);
+  }
+
+  ~Guards() {
+    send_signal(control_.init, SIGKILL);
+    send_signal(warden.get(), SIGKILL);
+    siginfo_t ignored;
+    if (control_.init >= 0 && !programs_gone) has_ended(control_.init, kKillingSeconds * 1000ms);
+    waitid(P_PIDFD, warden.get(), &ignored, WEXITED | __WALL);
+    const os::Fd init(control_.init);
+    const os::Fd node_proc(control_.node_proc);
+  }
+
+  void wait_until_ready() const {
+    std::array<pollfd, 2> events{{{wake_agent.get(), POLLIN}, {warden.get(), POLLIN}}};
+    while (!control_.ready || control_.init_pid == 0) {
+      poll(events.data(), events.size(), -1);
+      drain(wake_agent);
+      if (events[1].revents == 0) continue;
+      if (control_.failed_step == nullptr) throw std::runtime_error("the warden was killed as it started");
+      throw std::system_error(control_.failed_errno, std::generic_category(), control_.failed_step);
+    }
+    eventfd_write(wake_agent.get(), 1);  // a freeze may have been among what was drained
+  }
+
+  os::Fd wake_warden = make_event();
+  os::Fd wake_agent = make_event();
+  os::Fd warden;  // a pidfd
+  pid_t warden_pid = 0;
+  bool programs_gone = false;
+
+ private:
+  Control& control_;
+  os::Fd agent_{os::must(open_pidfd(getpid()), "cannot open a pidfd")};
+  os::Fd pid_cursor_ = open_file("/proc/sys/kernel/ns_last_pid", O_RDWR);
+};
+
+}  // namespace
+
+class Warden::Impl {
+ public:
+  Impl(os::EventLoop& loop, const fs::path& run_dir, PidRange pids, const Settings& settings, Time lease_end,
+       Hooks hooks)
+      : loop_(loop), hooks_(std::move(hooks)), groups_(loop, *control_, run_dir) {
+    KS_CHECK(pids.first > 1 && pids.count > 0);
+    control_->pids = pids;
+    control_->freeze_ahead = settings.lease / 10;
+    control_->lease_end = lease_end;
+    std::random_device random;
+    fmt::format_to(control_->group_name.data(), "keyspan-{:08x}{:08x}", random(), random());
+
+    life_semaphore_ = enter_sealed_ipc_namespace();
+    publish_limits(run_dir, settings.limits);
+    guards_.emplace(*control_);
+    guards_->wait_until_ready();
+    record_process(run_dir / kWardenRecord, guards_->warden_pid);
+    record_process(run_dir / kInitRecord, control_->init_pid);
+    pid_namespace_ = open_file(fmt::format("/proc/{}/ns/pid", control_->init_pid.load()), O_RDONLY);
+    ipc_namespace_ = open_file("/proc/thread-self/ns/ipc", O_RDONLY);
+
+    entry_.emplace(loop, run_dir, *control_, groups_, [this](std::function<void()> done) {
+      // A program that died with the warden must hear why, not that all is well.
+      if (has_ended(guards_->warden.get())) on_guard_lost();
+      if (!why_killed_) hooks_.settle(std::move(done));
+    });
+    freeze_watch_ = loop.watch(control_->wake_agent, EPOLLIN, [this](uint32_t) { on_freeze_or_thaw(); });
+    warden_watch_ = loop.watch(guards_->warden.get(), EPOLLIN, [this](uint32_t) { on_guard_lost(); });
+    init_watch_ = loop.watch(control_->init, EPOLLIN, [this](uint32_t) {
+      on_guard_lost();
+      report_gone();
+    });
+  }
+
+ private:
+  friend class Warden;
+
+  void kill_programs(const std::string& why) {
+    if (why_killed_) return;
+    why_killed_ = why;
+    send_signal(control_->init, SIGKILL);
+    entry_->close(why);
+    warden_watch_ = {};
+
+    // Init ends only when every program has been reaped, which a stopped `keyspan run` does not do.
+    const itimerspec each_period{.it_interval = {kKillingSeconds, 0}, .it_value = {kKillingSeconds, 0}};
+    timerfd_settime(census_timer_.get(), 0, &each_period, nullptr);
+    census_watch_ = loop_.watch(census_timer_.get(), EPOLLIN, [this](uint32_t) {
+      drain(census_timer_);
+      if (!groups_.any_populated()) report_gone();
+    });
+  }
+
+  void on_guard_lost() {
+    if (why_killed_) return;
+    const bool fenced = control_->fence_at.load() <= loop_.clock().now();
+    const char* why = fenced ? "the node's lease ended before its warden could freeze the programs"
+                             : "the node's warden or init process died";
+    spdlog::error("programs killed: {}", why);
+    kill_programs(why);
+  }
+
+  void report_gone() {
+    init_watch_ = {};
+    census_watch_ = {};
+    freeze_watch_ = {};
+    guards_->programs_gone = true;
+    hooks_.on_programs_gone(*why_killed_);
+  }
+
+  void on_freeze_or_thaw() {
+    drain(guards_->wake_agent);
+    groups_.close_retired();
+    entry_->welcome_waiting();
+    if (const uint32_t strays = control_->strays_killed.exchange(0); strays > 0) {
+      spdlog::error("{} processes killed: they had left the node's cgroups, so they could not be frozen",
+                    strays);
+    }
+    const bool frozen = control_->frozen;
+    if (frozen == std::exchange(reported_frozen_, frozen)) return;
+    if (frozen) {
+      spdlog::warn("programs frozen: the council did not renew the node's lease in time");
+    } else {
+      spdlog::info("programs thawed: the lease was renewed");
+    }
+    if (hooks_.on_freeze) hooks_.on_freeze(frozen);
+  }
+
+  os::EventLoop& loop_;
+  Hooks hooks_;
+  std::unique_ptr<Control, Unmap> control_ = map_control();
+  Groups groups_;  // outlives the guards, which use its descriptors
+  std::optional<Guards> guards_;
+  std::optional<EntryServer> entry_;
+  int life_semaphore_ = -1;
+  os::Fd pid_namespace_;
+  os::Fd ipc_namespace_;
+  os::Fd census_timer_{
+      os::must(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK), "cannot make a timer")};
+  std::optional<std::string> why_killed_;
+  bool reported_frozen_ = false;
+  os::EventLoop::Watch freeze_watch_;
+  os::EventLoop::Watch warden_watch_;
+  os::EventLoop::Watch init_watch_;
+  os::EventLoop::Watch census_watch_;
+};
+
+Warden::Warden(os::EventLoop& loop, const fs::path& run_dir, PidRange pids, const Settings& settings,
+               Time lease_end, Hooks hooks)
+    : impl_(std::make_unique<Impl>(loop, run_dir, pids, settings, lease_end, std::move(hooks))) {}
+
+Warden::~Warden() = default;
+
+void Warden::extend_lease(Time lease_end) {
+  if (lease_end <= impl_->control_->lease_end.load()) return;
+  impl_->control_->lease_end = lease_end;
+  eventfd_write(impl_->control_->wake_warden, 1);
+}
+
+void Warden::kill_programs(const std::string& why) { impl_->kill_programs(why); }
+bool Warden::frozen() const { return impl_->control_->frozen; }
+int Warden::life_semaphore() const { return impl_->life_semaphore_; }
+int Warden::pid_namespace() const { return impl_->pid_namespace_.get(); }
+int Warden::ipc_namespace() const { return impl_->ipc_namespace_.get(); }
+pid_t Warden::warden_pid() const { return impl_->guards_->warden_pid; }
+pid_t Warden::init_pid() const { return impl_->control_->init_pid; }
+
+}  // namespace keyspan::warden

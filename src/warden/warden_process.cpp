@@ -1,0 +1,183 @@
+// The warden keeps one rule: at any moment either the programs are frozen, or a kernel timer is set to kill
+// it, and them with it, when the lease ends. It may be stopped or killed between any two lines.
+
+#include <linux/sched.h>
+#include <sched.h>
+#include <sys/eventfd.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "os/event_loop.h"
+#include "warden/lines.h"
+#include "warden/pidfd.h"
+#include "warden/processes.h"
+
+namespace keyspan::warden {
+namespace {
+
+constexpr int kPriority = 50;
+
+// A thaw waits this long for hide_freeze().
+constexpr auto kHidingPatience = 250ms;
+
+// Init's end is held up by a stopped `keyspan run`, long after every program has had its SIGKILL.
+constexpr auto kKillingPatience = 1000ms;
+
+timespec to_timespec(Duration span) { return {.tv_sec = span / 1s, .tv_nsec = (span % 1s).count()}; }
+
+// The clone holds a copy-on-write image of the agent's heap, which could come to double its cost.
+void drop_agent_memory() {
+  constexpr uintptr_t kLarge = 1 << 20;
+  const auto stack = reinterpret_cast<uintptr_t>(__builtin_frame_address(0));
+  const auto thread_block = reinterpret_cast<uintptr_t>(&errno);
+  for_each_line(AT_FDCWD, "/proc/self/maps", [&](std::string_view line) {
+    uintptr_t start = 0;
+    uintptr_t end = 0;
+    const char* dash = std::from_chars(line.begin(), line.end(), start, 16).ptr;
+    std::from_chars(dash + 1, line.end(), end, 16);
+    const auto holds = [&](uintptr_t address) { return start <= address && address < end; };
+    const bool anonymous = line.find(" rw-p 00000000 00:00 0 ") != std::string_view::npos;
+    if (anonymous && end - start >= kLarge && !holds(stack) && !holds(thread_block)) {
+      madvise(reinterpret_cast<void*>(start), end - start, MADV_DONTNEED);
+    }
+  });
+}
+
+void reap(int pidfd, int options) {
+  siginfo_t ignored;
+  waitid(P_PIDFD, pidfd, &ignored, WEXITED | __WALL | options);
+}
+
+class LeaseKeeper {
+ public:
+  explicit LeaseKeeper(Control& control) : control_(control) {
+    sigevent event{};
+    event.sigev_notify = SIGEV_SIGNAL;
+    event.sigev_signo = SIGKILL;
+    if (timer_create(CLOCK_BOOTTIME, &event, &fence_) != 0) give_up(control, "cannot make the fence's timer");
+  }
+
+  // Freezes or thaws as the lease demands. Returns how long that will stay right.
+  Duration enforce() {
+    const Time lease_end = control_.lease_end;
+    const Duration left = lease_end - control_.freeze_ahead - clock_.now();
+    if (left <= 0ns) {
+      if (!control_.frozen) freeze();
+      return 1h;
+    }
+    set_fence(lease_end);
+    if (control_.frozen) thaw();
+    return lease_end - control_.freeze_ahead - clock_.now();
+  }
+
+ private:
+  void set_fence(Time when) {
+    itimerspec setting{};
+    if (when != kNever) setting.it_value = to_timespec(when.time_since_epoch());
+    if (timer_settime(fence_, TIMER_ABSTIME, &setting, nullptr) != 0) _exit(1);
+    control_.fence_at = when;
+  }
+
+  // Once the write returns, no thread in the cgroup goes on in user mode. Threads may take any time to report
+  // "frozen", so that is not waited for.
+  void set_groups(char state) const {
+    for (const GroupSlot& group : control_.groups) {
+      const int file = group.freeze_file;
+      if (file >= 0 && pwrite(file, &state, 1, 0) != 1 && errno != ENODEV) _exit(1);  // ENODEV: removed
+    }
+  }
+
+  void freeze() {
+    control_.frozen = true;
+    set_groups('1');
+    uint32_t strays = kill_strays(control_);
+    control_.strays_killed += strays;
+    for (; strays > 0; strays = kill_strays(control_)) usleep(1000);  // bounded by the fence
+    set_fence(kNever);
+    eventfd_write(control_.wake_agent, 1);
+
+    hider_ = -1;
+    if (clone_sharing_descriptors(0, hider_) == 0) {
+      prctl(PR_SET_PDEATHSIG, SIGKILL);
+      hide_freeze(control_);
+      _exit(0);
+    }
+  }
+
+  void thaw() {
+    if (hider_ >= 0) {
+      const os::Fd hider(hider_);
+      if (!has_ended(hider.get(),
+                     std::min(kHidingPatience, ceil<std::chrono::milliseconds>(control_.freeze_ahead / 2)))) {
+        send_signal(hider.get(), SIGKILL);
+      }
+      reap(hider.get(), 0);
+    }
+    set_groups('0');
+    control_.frozen = false;
+    eventfd_write(control_.wake_agent, 1);
+  }
+
+  Control& control_;
+  os::SystemClock clock_;
+  timer_t fence_{};
+  int hider_ = -1;  // a pidfd
+};
+
+}  // namespace
+
+pid_t clone_sharing_descriptors(uint64_t more_flags, int& pidfd) {
+  clone_args arguments{.flags = CLONE_FILES | CLONE_PIDFD | more_flags,
+                       .pidfd = reinterpret_cast<uint64_t>(&pidfd)};
+  return syscall(SYS_clone3, &arguments, sizeof arguments);
+}
+
+void give_up(Control& control, const char* step) {
+  control.failed_errno = errno;
+  control.failed_step = step;
+  _exit(1);
+}
+
+void run_warden(Control& control) {
+  sigset_t all;
+  sigfillset(&all);
+  sigprocmask(SIG_SETMASK, &all, nullptr);
+  prctl(PR_SET_NAME, "keyspan-warden");
+  drop_agent_memory();
+
+  const sched_param priority{.sched_priority = kPriority};
+  if (sched_setscheduler(0, SCHED_FIFO, &priority) != 0) {
+    give_up(control, "the warden needs real-time priority (grant CAP_SYS_NICE and a real-time CPU budget)");
+  }
+  LeaseKeeper keeper(control);
+  keeper.enforce();
+
+  const int self = open_pidfd(getpid());
+  const pid_t init = clone_sharing_descriptors(CLONE_NEWPID, control.init);
+  if (init == 0) run_init(control, self);
+  if (init < 0) give_up(control, "cannot make a pid namespace (raise the sysctl user.max_pid_namespaces)");
+  control.init_pid = init;
+  eventfd_write(control.wake_agent, 1);
+
+  std::array<pollfd, 3> events{
+      {{control.wake_warden, POLLIN}, {control.agent, POLLIN}, {control.init, POLLIN}}};
+  while (events[1].revents == 0 && events[2].revents == 0) {
+    eventfd_t ignored = 0;
+    eventfd_read(control.wake_warden, &ignored);
+    // A suspended machine does not count this sleep, but does count the fence.
+    const timespec nap = to_timespec(std::max(keeper.enforce(), 0ns));
+    ppoll(events.data(), events.size(), &nap, nullptr);
+  }
+
+  // Outlive the programs: if the last userfaultfd closed first, they would read zeros from absent pages.
+  send_signal(control.init, SIGKILL);
+  has_ended(control.init, kKillingPatience);
+  reap(control.init, WNOHANG);
+  _exit(0);
+}
+
+}  // namespace keyspan::warden
