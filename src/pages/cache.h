@@ -83,8 +83,8 @@ class Cache final : public ShardClient {
   const CacheStats& stats() const;
 
  private:
-  class Impl;
-  std::unique_ptr<Impl> impl_;
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
 };
 
 }  // namespace keyspan::pages

@@ -67,7 +67,7 @@ class Memory {
   // Copies filled, protected pages.
   virtual void copy(SegmentId segment, PageRange range, char* out) = 0;
 
-  // Shows filled pages that may be changing, until the next call. Often only 64 bytes a page are read.
+  // Shows filled pages that may be changing, until the next call.
   virtual std::string_view peek(SegmentId segment, PageRange range) = 0;
 
   // The segment is detached and the cache has no more use for its storage, until Cache::attach.

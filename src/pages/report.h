@@ -37,4 +37,7 @@ struct Report {
   KS_FIELDS(saved_pages, lost_pages, lost, hot, lost_shards, silent_shards)
 };
 
+// Adds `part` to `whole`, puts the lists in order, joins neighbouring ranges and cuts the lists short.
+void merge(Report& whole, const Report& part);
+
 }  // namespace keyspan::pages

@@ -1,0 +1,1 @@
+keyspan_library(pages ks_model)

@@ -1,0 +1,179 @@
+#include "pages/cache.h"
+
+#include "base/check.h"
+#include "base/overloaded.h"
+#include "pages/errands.h"
+#include "pages/fetcher.h"
+
+namespace keyspan::pages {
+
+struct Cache::Parts {
+  Settings settings;
+  CacheOptions options;
+  const Clock& clock;
+  Memory& memory;
+  CacheStats stats{};
+  Errands errands{};
+  Outbox outbox{settings, memory};
+  Holdings holdings{settings, memory, stats};
+  Holds holds{options.hold, memory};
+  Saver saver{options, clock, memory, holdings, holds, outbox, stats};
+  Fetcher fetcher{options, clock, memory, holdings, holds, outbox, saver, stats};
+
+  // A holding lasts as long as any of its requests is open.
+  Holding& asking(const ExtentId& extent) {
+    Holding* holding = holdings.find(extent);
+    KS_CHECK(holding != nullptr);
+    return *holding;
+  }
+
+  void on_grant(const Grant& grant) {
+    Holding& holding = asking(grant.extent);
+    if (grant.access == Access::Write) outbox.on_write_grant(holding.shard, grant.number);
+    holdings.accept(holding, grant);
+    fetcher.retry_faults(holding, {});
+    saver.on_grant(holding, grant.access);
+  }
+
+  void on_refusal(const Refusal& refusal) {
+    Holding& holding = asking(refusal.extent);
+    holdings.answer(holding, refusal.skipped | refusal.lost);
+    fetcher.retry_faults(holding, refusal.lost);
+    if (holding.held.any()) saver.on_grant(holding, Access::Read);
+    holdings.tidy(holding);
+  }
+
+  // Ends a holding whose session is over. Its faults have been dealt with.
+  Return abandon(Holding& holding) {
+    holdings.answer(holding, holding.asked());
+    Return returned = saver.abandon(holding);
+    holdings.tidy(holding);
+    return returned;
+  }
+
+  template <class Errand>
+  void run_errand(const std::vector<ShardId>& shards, Errand command, Time deadline,
+                  std::function<void(Report)> done) {
+    command.token = errands.start(shards, deadline, std::move(done));
+    for (ShardId shard : shards) outbox.send(shard, command);
+  }
+};
+
+Cache::Cache(const Settings& settings, const Clock& clock, Memory& memory, const CacheOptions& options)
+    : parts_(new Parts{settings, options, clock, memory}) {
+  KS_CHECK(options.quiet > Duration::zero());
+}
+
+Cache::~Cache() = default;
+
+void Cache::begin(const Origin& self, ShardPort& port) { parts_->outbox.begin(self, port); }
+
+void Cache::end() {
+  std::vector<Return> held;
+  for (const ExtentId& extent : parts_->holdings.extents()) {
+    Holding& holding = *parts_->holdings.find(extent);
+    const bool at_risk = (holding.writable | holding.asked_to_write).any();
+    parts_->fetcher.forget_faults(holding);
+    Return returned = parts_->abandon(holding);
+    if (at_risk) held.push_back(std::move(returned));
+  }
+  parts_->holdings.detach_all();
+  parts_->outbox.end(held);
+  parts_->errands.clear();
+}
+
+void Cache::attach(const SegmentInfo& segment) { parts_->holdings.attach(segment); }
+
+void Cache::detach(SegmentId segment) {
+  for (const ExtentId& extent : parts_->holdings.extents(segment)) {
+    Holding& holding = *parts_->holdings.find(extent);
+    parts_->fetcher.forget_faults(holding);
+    if (holding.held.any()) parts_->saver.flush(holding);
+  }
+  parts_->holdings.detach(segment);
+}
+
+void Cache::fault(const Fault& fault) { parts_->fetcher.fault(fault); }
+
+void Cache::forget_thread(uint32_t thread) {
+  parts_->fetcher.forget_thread(thread);
+  parts_->holds.forget(thread);
+}
+
+std::optional<Access> Cache::right(SegmentId segment, PageIndex page) const {
+  const Holding* holding = parts_->holdings.find(ExtentId::of(segment, page));
+  if (holding == nullptr || !holding->held.has(place_of(page))) return std::nullopt;
+  return holding->writable.has(place_of(page)) ? Access::Write : Access::Read;
+}
+
+void Cache::zero(SegmentId segment, PageRange range, std::function<void()> done) {
+  parts_->run_errand(shards_of(parts_->settings, segment, range), Clear{0, segment, range}, kNever,
+                     [done = std::move(done)](const Report&) { done(); });
+}
+
+bool Cache::has_unsaved_writes() const {
+  return parts_->holdings.writable_pages() != 0 || !parts_->outbox.all_saved();
+}
+
+void Cache::save_writes(std::function<void()> done) {
+  parts_->saver.flush_all();
+  parts_->outbox.when_saved(std::move(done));
+}
+
+void Cache::free_segment(const SegmentInfo& segment, std::function<void()> done) {
+  parts_->run_errand(shards_of(parts_->settings, segment.id, {0, page_count(segment)}), Free{0, segment.id},
+                     kNever, [done = std::move(done)](const Report&) { done(); });
+}
+
+void Cache::inspect(Duration patience, std::function<void(Report)> done) {
+  parts_->run_errand(shards_of(parts_->settings, 0, {0, UINT64_MAX}), Inspect{},
+                     parts_->clock.now() + patience, std::move(done));
+}
+
+void Cache::on_deaths_committed() { parts_->outbox.on_deaths_committed(); }
+
+void Cache::on_notice(ShardId shard, const Bytes& bytes) {
+  const std::optional<Notice> notice = decode_notice(bytes);
+  KS_CHECK(notice.has_value());
+  Parts& parts = *parts_;
+  std::visit(Overloaded{
+                 [&](const Grant& grant) { parts.on_grant(grant); },
+                 [&](const Refusal& refusal) { parts.on_refusal(refusal); },
+                 [&](const Recall& recall) {
+                   if (Holding* holding = parts.holdings.find(recall.extent))
+                     parts.saver.on_recall(*holding, recall);
+                 },
+                 [&](const Saved&) { parts.outbox.on_saved(shard); },
+                 [&](const Done& done) { parts.errands.on_answer(shard, done.token, done.more, {}); },
+                 [&](const Findings& found) { parts.errands.on_answer(shard, found.token, 0, found.report); },
+             },
+             *notice);
+  parts.fetcher.feed_scans();
+}
+
+// Copies go too: nothing would tell this node when they went stale.
+void Cache::on_shard_lost(ShardId shard) {
+  for (const ExtentId& extent : parts_->holdings.extents()) {
+    Holding& holding = *parts_->holdings.find(extent);
+    if (holding.shard != shard) continue;
+    parts_->fetcher.retry_faults(holding, PageSet::all());
+    parts_->abandon(holding);
+  }
+  parts_->outbox.on_shard_lost(shard);
+  parts_->errands.on_shard_lost(shard);
+}
+
+Time Cache::next_deadline() const {
+  if (parts_->outbox.has_finished()) return {};
+  return std::min(parts_->saver.next_deadline(), parts_->errands.next_deadline());
+}
+
+void Cache::tick() {
+  parts_->saver.tick();
+  while (std::function<void()> done = parts_->outbox.take_finished()) done();
+  while (std::function<void()> done = parts_->errands.take_finished(parts_->clock.now())) done();
+}
+
+const CacheStats& Cache::stats() const { return parts_->stats; }
+
+}  // namespace keyspan::pages

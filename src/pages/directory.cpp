@@ -1,0 +1,148 @@
+#include "pages/directory.h"
+
+#include <map>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "base/probe.h"
+#include "pages/extent_record.h"
+#include "pages/heat.h"
+
+namespace keyspan::pages {
+namespace {
+
+class Directory final : public Machine {
+ public:
+  explicit Directory(const Birth& birth) { state_.lost_at = birth.lost_at; }
+
+  void apply(const Origin& from, const Bytes& bytes, Step& step) override {
+    if (is_retired(from)) return;
+    const std::optional<Command> command = decode_command(bytes);
+    if (command) std::visit([&](const auto& known) { run(from, known, step); }, *command);
+  }
+
+  void set_standing(const Origin& origin, Standing standing, Step& step) override {
+    if (standing == Standing::Expelled) expel(origin, step);
+  }
+
+  Bytes snapshot() const override { return encode(state_); }
+
+  void restore(const Bytes& snapshot) override {
+    std::optional<State> state = decode<State>(snapshot);
+    KS_CHECK(state.has_value());
+    state_ = std::move(*state);
+  }
+
+ private:
+  using Extents = std::map<ExtentId, ExtentRecord>;
+
+  struct State {
+    MapVersion lost_at = 0;
+    GrantNumber last_grant = 0;
+    Extents extents;  // an untouched extent has no record
+    Heat heat;
+    std::map<NodeId, Incarnation> retired;  // each node's last incarnation to have handed pages back
+
+    KS_FIELDS(lost_at, last_grant, extents, heat, retired)
+  };
+
+  bool is_retired(const Origin& origin) const {
+    auto found = state_.retired.find(origin.node);
+    return found != state_.retired.end() && origin.incarnation <= found->second;
+  }
+
+  ExtentRecord::Turn turn(const ExtentId& extent, Step& step) { return {extent, step, state_.last_grant}; }
+
+  // Ends a change to a record, and returns the one after it.
+  Extents::iterator advance(Extents::iterator extent, Step& step) {
+    extent->second.advance(turn(extent->first, step));
+    return extent->second.blank() ? state_.extents.erase(extent) : std::next(extent);
+  }
+
+  void expel(const Origin& origin, Step& step) {
+    for (auto extent = state_.extents.begin(); extent != state_.extents.end();
+         extent = advance(extent, step)) {
+      extent->second.expel(origin);
+    }
+  }
+
+  void run(const Origin& from, const Request& request, Step& step) {
+    const ExtentId& id = request.extent;
+    if (request.born < state_.lost_at) {
+      KS_PROBE("pages: request for a lost shard's pages");
+      step.notify(from, encode_notice(Refusal{id, {}, request.needed | request.guessed}));
+      return;
+    }
+    auto extent = state_.extents.try_emplace(id).first;
+    const PageSet contended = request.needed & extent->second.conflicts(from, request.access);
+    if (contended.any()) {
+      state_.heat.count_conflict(id.segment, id.first_page() + contended.next(0), from.node, step.wall);
+    }
+    extent->second.request(from, request, state_.heat.hot_pages(id, step.wall), turn(id, step));
+    advance(extent, step);
+  }
+
+  // Saved goes out before any new grant of the same pages, so a node never has two versions in doubt.
+  void run(const Origin& from, const Return& returned, Step& step) {
+    if (returned.rights.any()) step.notify(from, encode_notice(Saved{}));
+    auto extent = state_.extents.find(returned.extent);
+    if (extent == state_.extents.end()) return;
+    extent->second.take_back(from, returned);
+    advance(extent, step);
+  }
+
+  // A successor proves that the earlier incarnation was expelled, even if this shard has yet to be told.
+  void run(const Origin& from, const HandBack& handed, Step& step) {
+    if (handed.incarnation >= from.incarnation) return;
+    step.notify(from, encode_notice(Saved{}));
+    Incarnation& retired = state_.retired[from.node];
+    retired = std::max(retired, handed.incarnation);
+    auto extent = state_.extents.find(handed.extent);
+    if (extent == state_.extents.end()) return;
+    extent->second.expel({handed.incarnation, from.node});
+    extent->second.hand_back(from.node, handed);
+    advance(extent, step);
+  }
+
+  void run(const Origin& from, const Clear& clear, Step& step) {
+    auto extent = state_.extents.lower_bound(ExtentId::of(clear.segment, clear.range.first));
+    auto end = extent;
+    while (end != state_.extents.end() && end->first.segment == clear.segment &&
+           end->first.clip(clear.range).any()) {
+      ++end;
+    }
+    step.notify(from, encode_notice(Done{clear.token, static_cast<uint64_t>(std::distance(extent, end))}));
+    for (; extent != end; extent = advance(extent, step)) {
+      extent->second.clear(from, clear.token, extent->first.clip(clear.range));
+    }
+  }
+
+  // Needs no tombstone: a late Request makes a record that goes away when its sender returns the grant.
+  void run(const Origin& from, const Free& free, Step& step) {
+    auto extent = state_.extents.lower_bound({free.segment, 0});
+    while (extent != state_.extents.end() && extent->first.segment == free.segment) {
+      extent->second.dismiss_waiters(turn(extent->first, step));
+      extent = state_.extents.erase(extent);
+    }
+    state_.heat.forget(free.segment);
+    step.notify(from, encode_notice(Done{free.token}));
+  }
+
+  void run(const Origin& from, const Inspect& inspect, Step& step) {
+    Report all;
+    for (const auto& [id, record] : state_.extents) record.add_to(all, id);
+    state_.heat.add_to(all, step.wall);
+    all.lost_shards = state_.lost_at != 0 ? 1 : 0;
+    Findings findings{inspect.token};
+    merge(findings.report, all);
+    step.notify(from, encode_notice(std::move(findings)));
+  }
+
+  State state_;
+};
+
+}  // namespace
+
+std::unique_ptr<Machine> make_directory(const Birth& birth) { return std::make_unique<Directory>(birth); }
+
+}  // namespace keyspan::pages

@@ -1,0 +1,222 @@
+#include "pages/extent_record.h"
+
+#include "base/probe.h"
+
+namespace keyspan::pages {
+namespace {
+
+// Fewer pages than this may have arrived inside a much larger buffer, and are cheap to copy out of it.
+constexpr unsigned kFewPages = 16;
+
+PageSet pages_of(const absl::btree_map<Origin, PageSet>& holders, const Origin& origin) {
+  auto found = holders.find(origin);
+  return found == holders.end() ? PageSet() : found->second;
+}
+
+void remove(absl::btree_map<Origin, PageSet>& holders, const Origin& origin, const PageSet& pages) {
+  auto found = holders.find(origin);
+  if (found != holders.end() && (found->second -= pages).none()) holders.erase(found);
+}
+
+}  // namespace
+
+PageSet ExtentRecord::lent() const {
+  PageSet pages;
+  for (const Loan& loan : loans_) {
+    if (!loan.lost) pages |= loan.pages;
+  }
+  return pages;
+}
+
+PageSet ExtentRecord::lost() const {
+  PageSet pages;
+  for (const Loan& loan : loans_) {
+    if (loan.lost) pages |= loan.pages;
+  }
+  return pages;
+}
+
+PageSet ExtentRecord::copies_beside(const Origin& origin) const {
+  PageSet pages;
+  for (const auto& [holder, held] : copies_) {
+    if (holder != origin) pages |= held;
+  }
+  return pages;
+}
+
+PageSet ExtentRecord::conflicts(const Origin& from, Access access) const {
+  return access == Access::Read ? lent() : copies_beside(from);
+}
+
+void ExtentRecord::request(const Origin& from, const Request& request, const PageSet& hot, const Turn& turn) {
+  PageSet skipped;
+  if (request.guessed.any()) {
+    PageSet in_use = hot | conflicts(from, request.displace ? Access::Read : request.access);
+    for (const Waiter& waiter : queue_) in_use |= waiter.pages;
+    skipped = (request.guessed & in_use) - request.needed;
+  }
+  if (skipped.any()) turn.tell(from, Refusal{turn.extent, skipped, {}});
+  const Purpose purpose = request.access == Access::Read ? Purpose::Read : Purpose::Write;
+  queue_.push_back({from, purpose, (request.needed | request.guessed) - skipped});
+}
+
+void ExtentRecord::take_back(const Origin& from, const Return& returned) {
+  PageSet owned;
+  for (const Loan& loan : loans_) {
+    if (loan.writer == from) owned |= loan.pages;
+  }
+  store(returned.changed & owned, returned.data);
+  end_loans(returned.rights & owned);
+  const PageSet dropped = returned.dropped - (owned - returned.rights);
+  remove(copies_, from, dropped);
+  remove(asked_to_drop_, from, dropped);
+}
+
+void ExtentRecord::hand_back(NodeId from, const HandBack& handed) {
+  PageSet found;
+  PageSet seen;
+  for (const Loan& loan : loans_) {
+    if (!loan.lost || loan.writer != Origin{handed.incarnation, from}) continue;
+    found |= loan.pages;
+    // What the node offers for a grant that never reached it is from an earlier one, and may be stale.
+    if (loan.number <= handed.last_grant) {
+      seen |= loan.pages;
+    } else if ((loan.pages & handed.changed).any()) {
+      KS_PROBE("pages: handed back under an older grant");
+    }
+  }
+  if (found.any()) KS_PROBE("pages: lost pages handed back");
+  store(seen & handed.changed, handed.data);
+  end_loans(found);
+}
+
+void ExtentRecord::clear(const Origin& from, Token token, const PageSet& pages) {
+  queue_.push_back({from, Purpose::Clear, pages, token});
+}
+
+void ExtentRecord::expel(const Origin& origin) {
+  copies_.erase(origin);
+  asked_to_drop_.erase(origin);
+  std::erase_if(queue_, [&](const Waiter& waiter) { return waiter.origin == origin; });
+  for (Loan& loan : loans_) {
+    if (loan.writer != origin) continue;
+    KS_PROBE("pages: writer expelled");
+    loan.lost = true;
+    asked_to_save_ -= loan.pages;
+  }
+}
+
+void ExtentRecord::dismiss_waiters(const Turn& turn) {
+  for (const Waiter& waiter : queue_) {
+    if (waiter.purpose == Purpose::Clear) {
+      turn.tell(waiter.origin, Done{waiter.token});
+    } else {
+      turn.tell(waiter.origin, Refusal{turn.extent, {}, waiter.pages});
+    }
+  }
+  queue_.clear();
+}
+
+void ExtentRecord::advance(const Turn& turn) {
+  PageSet claimed;    // by a waiter further ahead
+  PageSet read_turn;  // just given to a reader: the readers behind it share its turn
+  for (Waiter& waiter : queue_) {
+    const PageSet gone = waiter.purpose == Purpose::Clear ? PageSet() : waiter.pages & lost();
+    if (gone.any()) turn.tell(waiter.origin, Refusal{turn.extent, {}, gone});
+    waiter.pages -= gone;
+
+    const bool reads = waiter.purpose == Purpose::Read;
+    PageSet ready = waiter.pages - (reads ? claimed - read_turn : claimed);
+    if (ready.any()) ready -= obstacles(waiter);
+    if (ready.any()) {
+      if ((ready & claimed).any()) KS_PROBE("pages: reader shares an earlier turn");
+      waiter.pages -= ready;
+      serve(waiter, ready, turn);
+      if (reads) read_turn |= ready;
+    }
+    claimed |= waiter.pages;
+  }
+  std::erase_if(queue_, [](const Waiter& waiter) { return waiter.pages.none(); });
+
+  claimed = {};
+  for (const Waiter& waiter : queue_) {
+    if (!claimed.covers(waiter.pages)) recall(waiter, waiter.pages - claimed, turn);
+    claimed |= waiter.pages;
+  }
+}
+
+PageSet ExtentRecord::obstacles(const Waiter& waiter) const {
+  if (waiter.purpose == Purpose::Clear) return copies_beside({});
+  const PageSet pages = lent() | pages_of(asked_to_drop_, waiter.origin);
+  return waiter.purpose == Purpose::Read ? pages : pages | copies_beside(waiter.origin);
+}
+
+void ExtentRecord::serve(const Waiter& waiter, const PageSet& pages, const Turn& turn) {
+  if (waiter.purpose == Purpose::Clear) {
+    store(pages, {});
+    end_loans(pages);
+    if (waiter.pages.none()) turn.tell(waiter.origin, Done{waiter.token});
+    return;
+  }
+  PageSet& held = copies_[waiter.origin];
+  const PageSet fresh = pages - held;
+  held |= pages;
+  Grant grant{turn.extent, Access::Read, 0, pages, fresh, saved_.select(fresh)};
+  if (waiter.purpose == Purpose::Write) {
+    grant.access = Access::Write;
+    grant.number = ++turn.last_grant;
+    loans_.push_back({waiter.origin, grant.number, pages});
+  }
+  turn.tell(waiter.origin, std::move(grant));
+}
+
+void ExtentRecord::recall(const Waiter& waiter, const PageSet& pages, const Turn& turn) {
+  if (waiter.purpose == Purpose::Read) {
+    for (const Loan& loan : loans_) {
+      const PageSet save = (loan.pages & pages) - asked_to_save_;
+      if (save.none()) continue;
+      asked_to_save_ |= save;
+      turn.tell(loan.writer, Recall{turn.extent, save, {}});
+    }
+    return;
+  }
+  for (const auto& [holder, held] : copies_) {
+    if (holder == waiter.origin && waiter.purpose == Purpose::Write) continue;
+    if ((held & pages).none()) continue;
+    PageSet& asked = asked_to_drop_[holder];
+    const PageSet drop = (held & pages) - asked;
+    asked |= drop;
+    if (drop.any()) turn.tell(holder, Recall{turn.extent, {}, drop});
+  }
+}
+
+// Saved pages are slices of the messages that brought them. Packing once as many have been replaced as
+// are left keeps dead storage below live storage, at a constant cost per page.
+void ExtentRecord::store(const PageSet& pages, const PageData& data) {
+  if (pages.none()) return;
+  garbage_ = pages.covers(saved_.pages) ? 0 : garbage_ + (pages & saved_.pages).count();
+  saved_.replace(pages, data.pages.count() < kFewPages ? data.packed() : data);
+  if (garbage_ > saved_.pages.count()) {
+    saved_ = saved_.packed();
+    garbage_ = 0;
+  }
+}
+
+void ExtentRecord::end_loans(const PageSet& pages) {
+  for (Loan& loan : loans_) loan.pages -= pages;
+  std::erase_if(loans_, [](const Loan& loan) { return loan.pages.none(); });
+  asked_to_save_ -= pages;
+}
+
+void ExtentRecord::add_to(Report& report, const ExtentId& extent) const {
+  report.saved_pages += saved_.pages.count();
+  for (const Loan& loan : loans_) {
+    if (!loan.lost) continue;
+    report.lost_pages += loan.pages.count();
+    loan.pages.for_each_run([&](unsigned first, unsigned end) {
+      report.lost.push_back({extent.segment, extent.range(first, end), loan.writer});
+    });
+  }
+}
+
+}  // namespace keyspan::pages

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "model/machine.h"
+#include "pages/protocol.h"
+
+namespace keyspan::pages {
+
+// A directory's record of one extent: the saved pages, who holds them and who waits for them. Each page
+// has many readers or one writer. Change it, then call advance().
+class ExtentRecord {
+ public:
+  // What one step needs beyond the record.
+  struct Turn {
+    ExtentId extent;
+    Step& step;
+    GrantNumber& last_grant;
+
+    void tell(const Origin& to, const Notice& notice) const { step.notify(to, encode_notice(notice)); }
+  };
+
+  // The pages that a request would have to take from another node.
+  PageSet conflicts(const Origin& from, Access access) const;
+
+  // No guess is granted in `hot`.
+  void request(const Origin& from, const Request& request, const PageSet& hot, const Turn& turn);
+  void take_back(const Origin& from, const Return& returned);
+  void hand_back(NodeId from, const HandBack& handed);
+  void clear(const Origin& from, Token token, const PageSet& pages);
+  void expel(const Origin& origin);
+
+  // Answers every waiter, before the record is freed.
+  void dismiss_waiters(const Turn& turn);
+
+  // Serves the waiters that can be served, and recalls what the first in line for each page needs.
+  void advance(const Turn& turn);
+
+  // Whether the record says no more than a missing one would.
+  bool blank() const { return saved_.pages.none() && copies_.empty() && loans_.empty() && queue_.empty(); }
+
+  void add_to(Report& report, const ExtentId& extent) const;
+
+  KS_FIELDS(saved_, garbage_, copies_, loans_, queue_, asked_to_save_, asked_to_drop_)
+
+ private:
+  // Pages out for writing under one grant.
+  struct Loan {
+    Origin writer;
+    GrantNumber number = 0;
+    PageSet pages;
+    bool lost = false;  // the writer was expelled
+
+    KS_FIELDS(writer, number, pages, lost)
+  };
+
+  enum class Purpose : uint8_t { Read, Write, Clear };
+
+  struct Waiter {
+    Origin origin;
+    Purpose purpose = Purpose::Read;
+    PageSet pages;
+    Token token = 0;  // of a Clear
+
+    KS_FIELDS(origin, purpose, pages, token)
+  };
+
+  using Holders = absl::btree_map<Origin, PageSet>;
+
+  PageSet lent() const;
+  PageSet lost() const;
+  PageSet copies_beside(const Origin& origin) const;
+  PageSet obstacles(const Waiter& waiter) const;
+  void serve(const Waiter& waiter, const PageSet& pages, const Turn& turn);
+  void recall(const Waiter& waiter, const PageSet& pages, const Turn& turn);
+  void store(const PageSet& pages, const PageData& data);
+  void end_loans(const PageSet& pages);
+
+  PageData saved_;
+  uint32_t garbage_ = 0;  // replaced pages that saved_ may still keep alive
+  Holders copies_;        // of readers and writers
+  std::vector<Loan> loans_;
+  std::vector<Waiter> queue_;  // oldest first
+  PageSet asked_to_save_;
+  Holders asked_to_drop_;
+};
+
+}  // namespace keyspan::pages

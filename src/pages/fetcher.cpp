@@ -1,0 +1,186 @@
+#include "pages/fetcher.h"
+
+#include "base/check.h"
+#include "base/probe.h"
+
+namespace keyspan::pages {
+namespace {
+
+constexpr Duration kThreadMemory = 10s;
+constexpr size_t kMaxRanges = 64;  // mapped for one fault
+
+// A scan must have written this many pages before it takes pages ahead of it from their readers,
+constexpr uint64_t kLengthToDisplace = 1;
+// and this many before the extents behind it are saved without waiting for them to go quiet.
+constexpr uint64_t kLengthToWriteBehind = 16 * uint64_t{kExtentPages};
+
+}  // namespace
+
+Fetcher::Fetcher(const CacheOptions& options, const Clock& clock, Memory& memory, Holdings& holdings,
+                 Holds& holds, Outbox& outbox, Saver& saver, CacheStats& stats)
+    : options_(options),
+      clock_(clock),
+      memory_(memory),
+      holdings_(holdings),
+      holds_(holds),
+      outbox_(outbox),
+      saver_(saver),
+      stats_(stats) {}
+
+void Fetcher::fault(const Fault& fault) {
+  ++stats_.faults;
+  const SegmentInfo* segment = holdings_.attached(fault.segment);
+  KS_CHECK(segment != nullptr);
+  if (fault.page >= page_count(*segment)) return memory_.fail(fault);
+
+  Holding& holding = holdings_.get(ExtentId::of(fault.segment, fault.page));
+  holdings_.touch(holding);
+  const unsigned place = place_of(fault.page);
+  const bool hit = holding.allowing(fault.access).has(place);
+  Scan& scan = follow(fault, hit || holding.asked().has(place));
+  Batch batch;
+  if (hit) {
+    resume(holding, fault);
+  } else {
+    ++stats_.misses;
+    holds_.missed(fault, clock_.now());
+    holding.faults.push_back(fault);
+    demand(batch, holding, fault.page, scan.length() > 0 ? scan.access() : fault.access);
+  }
+  if (!guess(batch, scan) && std::ranges::find(hungry_, fault.thread) == hungry_.end())
+    hungry_.push_back(fault.thread);
+  send(batch);
+
+  if (fault.access == Access::Write && !scan.strided() && scan.length() >= kLengthToWriteBehind) {
+    if (const Holding* behind = holdings_.find({fault.segment, holding.id.index - 2}))
+      saver_.write_behind(*behind);
+  }
+}
+
+Scan& Fetcher::follow(const Fault& fault, bool covered) {
+  const Time now = clock_.now();
+  if (now >= next_sweep_) {
+    std::erase_if(threads_, [&](const auto& entry) { return now - entry.second.last_fault > kThreadMemory; });
+    next_sweep_ = now + kThreadMemory;
+  }
+  Thread& thread = threads_[fault.thread];
+  thread.last_fault = now;
+  return thread.scans.follow(fault, covered);
+}
+
+void Fetcher::retry_faults(Holding& holding, const PageSet& lost) {
+  Batch batch;
+  for (const Fault& fault : std::exchange(holding.faults, {})) {
+    const unsigned place = place_of(fault.page);
+    if (lost.has(place)) {
+      ++stats_.lost_faults;
+      holds_.forget(fault.thread);
+      memory_.fail(fault);
+    } else if (holding.allowing(fault.access).has(place)) {
+      resume(holding, fault);
+      holds_.answered(fault, clock_.now());
+    } else {
+      holding.faults.push_back(fault);
+      demand(batch, holding, fault.page, fault.access);
+    }
+  }
+  send(batch);
+}
+
+void Fetcher::forget_faults(Holding& holding) {
+  for (const Fault& fault : std::exchange(holding.faults, {})) holds_.forget(fault.thread);
+}
+
+// Maps the whole run of usable pages around the fault, since a fault costs as much as mapping a hundred.
+void Fetcher::resume(Holding& holding, const Fault& fault) {
+  const unsigned place = place_of(fault.page);
+  const PageSet& behind = fault.access == Access::Read ? holding.held : holding.open;
+  const unsigned first = behind.run_start(place);
+  const unsigned end = holding.allowing(fault.access).run_end(place);
+  holdings_.expose(holding, PageSet::span(first, end), fault.access);
+  std::vector<PageRange> ranges{holding.id.range(first, end)};
+  if (auto thread = threads_.find(fault.thread); thread != threads_.end()) {
+    Scan& scan = thread->second.scans.all().back();
+    if (scan.segment() == fault.segment && scan.position() == fault.page) {
+      scan.mapped_to(ranges.front().end());
+      add_rows(scan, fault.access, ranges);
+    }
+  }
+  memory_.resume(fault, ranges, fault.access);
+}
+
+// Adds the scan's next rows, as far as they have arrived.
+void Fetcher::add_rows(const Scan& scan, Access access, std::vector<PageRange>& ranges) {
+  uint64_t pages = ranges.front().count;
+  for (uint64_t distance = 1; distance <= scan.rows_to_map(); ++distance) {
+    for (PageRange row = scan.row_ahead(distance); row.count != 0;) {
+      Holding* holding = holdings_.find(ExtentId::of(scan.segment(), row.first));
+      if (holding == nullptr || ranges.size() >= kMaxRanges || pages >= kExtentPages) return;
+      const PageSet part = holding->id.clip(row);
+      if (!holding->allowing(access).covers(part)) return;
+      holdings_.expose(*holding, part, access);
+      ranges.push_back({row.first, part.count()});
+      pages += part.count();
+      row = {row.first + part.count(), row.count - part.count()};
+    }
+  }
+}
+
+// A page that is already asked for is asked for again only if the answer does not do.
+void Fetcher::demand(Batch& batch, Holding& holding, PageIndex page, Access access) {
+  const PageSet pages = PageSet::of(place_of(page)) - holding.asked();
+  if (pages.any()) ask(batch, holding, pages, access).needed |= pages;
+}
+
+bool Fetcher::has_room(Access access) const {
+  return holdings_.asked_pages() * kPageSize < options_.bytes_in_flight &&
+         (access == Access::Read || outbox_.unsaved_bytes() < options_.bytes_in_flight);
+}
+
+// Returns false if the scan would have gone further, given room.
+bool Fetcher::guess(Batch& batch, Scan& scan) {
+  const SegmentInfo* segment = holdings_.attached(scan.segment());
+  if (segment == nullptr) return true;
+  const Access access = scan.access();
+  while (has_room(access)) {
+    const std::optional<PageRange> next = scan.next_guess(options_.capacity / kPageSize / 8);
+    if (!next) return true;
+    const PageIndex end = std::min(next->end(), page_count(*segment));
+    for (PageIndex page = next->first; page < end; page += kExtentPages - place_of(page)) {
+      Holding& holding = holdings_.get(ExtentId::of(segment->id, page));
+      const PageSet pages = holding.id.clip({page, end - page}) - holding.allowing(access) - holding.asked();
+      if (pages.none()) continue;
+      Request& request = ask(batch, holding, pages, access);
+      request.guessed |= pages;
+      request.displace = scan.length() >= kLengthToDisplace;
+    }
+  }
+  KS_PROBE("pages: scan waits for room in flight");
+  return false;
+}
+
+void Fetcher::feed_scans() {
+  for (size_t turns = hungry_.size(); turns > 0 && has_room(Access::Read); --turns) {
+    const uint32_t id = hungry_.front();
+    hungry_.pop_front();
+    auto thread = threads_.find(id);
+    if (thread == threads_.end()) continue;
+    Batch batch;
+    bool fed = true;
+    for (Scan& scan : thread->second.scans.all()) fed &= guess(batch, scan);
+    if (!fed) hungry_.push_back(id);
+    send(batch);
+  }
+}
+
+Request& Fetcher::ask(Batch& batch, Holding& holding, const PageSet& pages, Access access) {
+  holdings_.ask(holding, pages, access);
+  const MapVersion born = holdings_.attached(holding.id.segment)->born;
+  return batch.try_emplace({holding.id, access}, Request{holding.id, born, access}).first->second;
+}
+
+void Fetcher::send(const Batch& batch) {
+  for (const auto& [key, request] : batch) outbox_.send(holdings_.find(request.extent)->shard, request);
+}
+
+}  // namespace keyspan::pages

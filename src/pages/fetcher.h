@@ -1,0 +1,58 @@
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "pages/saver.h"
+#include "pages/scan.h"
+
+namespace keyspan::pages {
+
+// The half of a cache that gets pages: it answers faults, and asks ahead of the threads that scan.
+class Fetcher {
+ public:
+  Fetcher(const CacheOptions& options, const Clock& clock, Memory& memory, Holdings& holdings, Holds& holds,
+          Outbox& outbox, Saver& saver, CacheStats& stats);
+
+  void fault(const Fault& fault);
+
+  // The holding's rights or requests have changed. Faults on `lost` fail, and the others are tried again.
+  void retry_faults(Holding& holding, const PageSet& lost);
+  void forget_faults(Holding& holding);
+
+  // Goes on with the scans that had to wait for room in flight.
+  void feed_scans();
+  void forget_thread(uint32_t thread) { threads_.erase(thread); }
+
+ private:
+  struct Thread {
+    Scans scans;
+    Time last_fault;
+  };
+
+  // Requests being put together.
+  using Batch = std::map<std::pair<ExtentId, Access>, Request>;
+
+  Scan& follow(const Fault& fault, bool covered);
+  void resume(Holding& holding, const Fault& fault);
+  void add_rows(const Scan& scan, Access access, std::vector<PageRange>& ranges);
+  void demand(Batch& batch, Holding& holding, PageIndex page, Access access);
+  bool guess(Batch& batch, Scan& scan);
+  bool has_room(Access access) const;
+  Request& ask(Batch& batch, Holding& holding, const PageSet& pages, Access access);
+  void send(const Batch& batch);
+
+  const CacheOptions& options_;
+  const Clock& clock_;
+  Memory& memory_;
+  Holdings& holdings_;
+  Holds& holds_;
+  Outbox& outbox_;
+  Saver& saver_;
+  CacheStats& stats_;
+  std::map<uint32_t, Thread> threads_;
+  Time next_sweep_;
+  std::list<uint32_t> hungry_;  // threads with a scan that waits for room, in turn
+};
+
+}  // namespace keyspan::pages

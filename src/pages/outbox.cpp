@@ -1,0 +1,102 @@
+#include "pages/outbox.h"
+
+#include "base/check.h"
+#include "base/probe.h"
+
+namespace keyspan::pages {
+
+void Outbox::begin(const Origin& self, ShardPort& port) {
+  KS_CHECK(port_ == nullptr);
+  port_ = &port;
+  incarnation_ = self.incarnation;
+  for (const auto& [shard, session] : sessions_) {
+    for (const HandBack& handed : session.hand_backs) send(shard, handed);
+  }
+}
+
+void Outbox::end(const std::vector<Return>& held) {
+  std::map<ExtentId, HandBack> extents;
+  auto add = [&](const Return& returned) {
+    HandBack& handed = extents[returned.extent];
+    handed.changed |= returned.changed;
+    handed.data.replace(returned.changed, returned.data);
+  };
+  for (auto& [shard, session] : sessions_) {
+    for (const Unsaved& unsaved : session.unsaved) add(unsaved.returned);
+    session.unsaved.clear();
+  }
+  for (const Return& returned : held) add(returned);
+  for (auto& [extent, handed] : extents) {
+    Session& session = sessions_[shard_of(settings_, extent)];
+    handed.extent = extent;
+    handed.incarnation = incarnation_;
+    handed.last_grant = session.last_grant;
+    session.hand_backs.push_back(std::move(handed));
+  }
+  for (auto& [shard, session] : sessions_) session.last_grant = 0;
+  port_ = nullptr;
+  held_back_.clear();
+  unsaved_bytes_ = 0;
+  open_.clear();
+  waiters_.clear();
+}
+
+void Outbox::send(ShardId shard, const Command& command) {
+  KS_CHECK(port_ != nullptr);
+  if (auto queue = held_back_.find(shard); queue != held_back_.end()) {
+    queue->second.push_back(encode_command(command));
+  } else {
+    port_->submit(shard, encode_command(command));
+  }
+}
+
+void Outbox::give_back(ShardId shard, Return returned, Ticket ticket) {
+  if (returned.changed.any() && !memory_.deaths_committed()) {
+    KS_PROBE("pages: written page waits for a death");
+    held_back_.try_emplace(shard);
+  }
+  send(shard, returned);
+  if (returned.rights.none()) return;
+  open_.insert(ticket);
+  unsaved_bytes_ += returned.data.bytes.size();
+  sessions_[shard].unsaved.push_back({std::move(returned), ticket});
+}
+
+bool Outbox::has_finished() const {
+  return !waiters_.empty() && (open_.empty() || *open_.begin() > waiters_.begin()->first);
+}
+
+std::function<void()> Outbox::take_finished() {
+  return has_finished() ? std::move(waiters_.extract(waiters_.begin()).mapped()) : nullptr;
+}
+
+void Outbox::on_saved(ShardId shard) {
+  Session& session = sessions_[shard];
+  if (session.hand_backs.empty()) {
+    confirm_oldest(session);
+  } else {
+    session.hand_backs.pop_front();
+  }
+}
+
+void Outbox::confirm_oldest(Session& session) {
+  KS_CHECK(!session.unsaved.empty());
+  close_ticket(session.unsaved.front().ticket);
+  unsaved_bytes_ -= session.unsaved.front().returned.data.bytes.size();
+  session.unsaved.pop_front();
+}
+
+void Outbox::on_deaths_committed() {
+  for (auto& [shard, commands] : std::exchange(held_back_, {})) {
+    for (Bytes& command : commands) port_->submit(shard, std::move(command));
+  }
+}
+
+void Outbox::on_shard_lost(ShardId shard) {
+  held_back_.erase(shard);
+  Session& session = sessions_[shard];
+  while (!session.unsaved.empty()) confirm_oldest(session);
+  sessions_.erase(shard);
+}
+
+}  // namespace keyspan::pages

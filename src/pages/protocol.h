@@ -1,0 +1,141 @@
+#pragma once
+
+// What a cache and a directory say to each other. Their session is exactly-once and ordered, but a notice
+// can cross a command. Three rules make that harmless:
+// - A Return answers every Recall of its pages, whether or not it was sent because of one. A cache
+//   ignores a Recall of what it does not have.
+// - A directory grants a node no page that it has asked that node to drop.
+// - A cache has one Request open per page, and meanwhile drops its copy only when recalled.
+
+#include <optional>
+#include <variant>
+
+#include "pages/layout.h"
+#include "pages/page_data.h"
+#include "pages/report.h"
+
+namespace keyspan::pages {
+
+// Counts a shard's write grants.
+using GrantNumber = uint64_t;
+
+// Chosen by a cache, to match answers to its errands.
+using Token = uint64_t;
+
+// Each page is answered by one Grant or Refusal.
+struct Request {
+  ExtentId extent;
+  MapVersion born = 0;  // the segment's
+  Access access = Access::Read;
+  PageSet needed;         // a thread waits for these
+  PageSet guessed;        // skipped if another node writes them or waits for them, or if they are hot
+  bool displace = false;  // whether a guess to write may take pages from their readers
+
+  KS_FIELDS(extent, born, access, needed, guessed, displace)
+};
+
+// Answered by Saved if it gives back a write right.
+struct Return {
+  ExtentId extent;
+  PageSet rights;   // write rights given back
+  PageSet changed;  // those of them whose contents are in `data`
+  PageSet dropped;  // no copy is kept
+  PageData data;
+
+  KS_FIELDS(extent, rights, changed, dropped, data)
+};
+
+// All that an earlier incarnation of the sender wrote to an extent and may not have saved. Whatever else
+// it had out for writing is unchanged. Answered by Saved.
+struct HandBack {
+  ExtentId extent;
+  Incarnation incarnation = kNoIncarnation;
+  GrantNumber last_grant = 0;  // the last that it received from this shard
+  PageSet changed;
+  PageData data;
+
+  KS_FIELDS(extent, incarnation, last_grant, changed, data)
+};
+
+// Zeroes the shard's part of a range. Answered by Done.
+struct Clear {
+  Token token = 0;
+  SegmentId segment = 0;
+  PageRange range;
+
+  KS_FIELDS(token, segment, range)
+};
+
+// Answered by Done.
+struct Free {
+  Token token = 0;
+  SegmentId segment = 0;
+
+  KS_FIELDS(token, segment)
+};
+
+// Answered by Findings.
+struct Inspect {
+  Token token = 0;
+
+  KS_FIELDS(token)
+};
+
+using Command = std::variant<Request, Return, HandBack, Clear, Free, Inspect>;
+
+struct Grant {
+  ExtentId extent;
+  Access access = Access::Read;
+  GrantNumber number = 0;  // of a write grant
+  PageSet pages;
+  PageSet fresh;  // those that the node has no copy of; their contents are in `data`
+  PageData data;
+
+  KS_FIELDS(extent, access, number, pages, fresh, data)
+};
+
+struct Refusal {
+  ExtentId extent;
+  PageSet skipped;  // guesses
+  PageSet lost;
+
+  KS_FIELDS(extent, skipped, lost)
+};
+
+struct Recall {
+  ExtentId extent;
+  PageSet save;  // give back the write right
+  PageSet drop;  // give back everything
+
+  KS_FIELDS(extent, save, drop)
+};
+
+// Answers the oldest Return or HandBack that is waiting for it.
+struct Saved {
+  KS_NO_FIELDS
+};
+
+struct Done {
+  Token token = 0;
+  uint64_t more = 0;  // further Done notices that this one promises
+
+  KS_FIELDS(token, more)
+};
+
+struct Findings {
+  Token token = 0;
+  Report report;
+
+  KS_FIELDS(token, report)
+};
+
+using Notice = std::variant<Grant, Refusal, Recall, Saved, Done, Findings>;
+
+Bytes encode_command(const Command& command);
+Bytes encode_notice(const Notice& notice);
+
+// Empty if malformed.
+std::optional<Command> decode_command(const Bytes& bytes);
+std::optional<Notice> decode_notice(const Bytes& bytes);
+
+}  // namespace keyspan::pages

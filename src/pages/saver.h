@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+
+#include "pages/holdings.h"
+#include "pages/holds.h"
+#include "pages/outbox.h"
+#include "pages/quiet.h"
+
+namespace keyspan::pages {
+
+// The half of a cache that gives pages back: when they are recalled, have gone quiet, must be saved for
+// a release, belong to a detached segment, or do not fit. A method that is given a holding may destroy it.
+class Saver {
+ public:
+  Saver(const CacheOptions& options, const Clock& clock, Memory& memory, Holdings& holdings, Holds& holds,
+        Outbox& outbox, CacheStats& stats);
+
+  void on_grant(const Holding& holding, Access access);
+  void on_recall(Holding& holding, const Recall& recall);
+
+  // Queues the holding's write rights to be given back, and its copies too if its segment is detached.
+  void flush(const Holding& holding) { flush(holding, holding.writable); }
+  void flush_all();
+
+  // A long scan has finished writing the extent. It is saved now, unless it is written over and over.
+  void write_behind(const Holding& holding);
+
+  // Gives up everything of the holding without telling its shard, and returns what it would have said.
+  Return abandon(Holding& holding);
+
+  Time next_deadline() const;
+  void tick();
+
+ private:
+  // What a shard is waiting for.
+  struct Debt {
+    PageSet save;
+    PageSet drop;
+    Time since;
+  };
+
+  // What this node has decided to give back.
+  struct Chore {
+    PageSet save;
+    Outbox::Ticket ticket = 0;
+    Time since;
+  };
+
+  void flush(const Holding& holding, const PageSet& pages);
+  void pay(Holding& holding, Time now);
+  uint64_t do_chore(Holding& holding, Time now);
+  void end_chore(const ExtentId& extent);
+  void check_quiet(Time now);
+  void do_chores(Time now);
+  void evict(Time now);
+  bool overfull() const { return stats_.resident_pages > options_.capacity / kPageSize; }
+  void give_back(Holding& holding, const PageSet& save, const PageSet& drop);
+  void settle_accounts(const Holding& holding);
+
+  const CacheOptions& options_;
+  const Clock& clock_;
+  Holdings& holdings_;
+  Holds& holds_;
+  Outbox& outbox_;
+  CacheStats& stats_;
+  QuietWatch quiet_;
+  std::map<ExtentId, Debt> debts_;
+  std::map<ExtentId, Chore> chores_;
+  ExtentId last_chore_;  // chores are done round robin
+  Time debts_due_ = kNever;
+  Time chores_due_ = kNever;
+  Time eviction_due_;
+  size_t fruitless_evictions_ = 0;
+};
+
+}  // namespace keyspan::pages

@@ -1,0 +1,158 @@
+#include "pages/scan.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "pages/page_set.h"
+
+namespace keyspan::pages {
+namespace {
+
+constexpr size_t kMaxScans = 8;
+constexpr int64_t kSlack = 2;  // pages by which a fault may miss the pattern
+
+// A page asked for writing is lost if the node dies, so writing looks less far ahead.
+constexpr uint64_t kMaxReadAhead = 32 * uint64_t{kExtentPages};
+constexpr uint64_t kMaxWriteAhead = 8 * uint64_t{kExtentPages};
+constexpr uint64_t kMaxRowsAhead = 1024;
+
+int64_t distance(PageIndex from, PageIndex to) { return static_cast<int64_t>(to - from); }
+
+}  // namespace
+
+Scan::Scan(const Fault& fault)
+    : segment_(fault.segment),
+      origin_(fault.page),
+      last_(fault.page),
+      mapped_end_(fault.page + 1),
+      writes_(fault.access == Access::Write),
+      wrote_here_(writes_) {}
+
+std::optional<Scan> Scan::through(const Scan& first, const Scan& second, const Fault& fault) {
+  if (first.segment_ != fault.segment || second.segment_ != fault.segment) return std::nullopt;
+  if (first.strided() || second.strided()) return std::nullopt;
+  const int64_t before = distance(first.origin_, second.origin_);
+  const int64_t after = distance(second.origin_, fault.page);
+  if (before == 0 || after == 0 || std::abs(after - before) > 1) return std::nullopt;
+  Scan scan(fault);
+  scan.origin_ = first.origin_;
+  scan.stride_ = static_cast<double>(before + after) / 2;
+  scan.width_ = std::min(first.last_ - first.origin_, second.last_ - second.origin_) + 1;
+  scan.row_ = scan.asked_ = scan.depth_ = 2;
+  return scan;
+}
+
+bool Scan::follow(const Fault& fault, bool covered) {
+  if (fault.segment != segment_) return false;
+  if (!(strided() ? follow_rows(fault.page, covered) : follow_run(fault.page, covered))) return false;
+  const bool write = fault.access == Access::Write;
+  if (write && !writes_) {
+    writes_ = true;
+    asked_ = asked_in_row_ = 0;
+  }
+  if (fault.page != last_) {
+    writes_ = write || wrote_here_;
+    wrote_here_ = false;
+  }
+  wrote_here_ |= write;
+  last_ = fault.page;
+  return true;
+}
+
+bool Scan::follow_run(PageIndex page, bool covered) {
+  if (page < last_ || page > std::max(mapped_end_, last_ + 1) + kSlack) return false;
+  depth_ += page - last_;
+  if (!covered && page < asked_) {  // the guess was refused, or went back unused
+    depth_ = std::min(depth_, kMaxReadAhead) / 2;
+    asked_ = 0;
+  }
+  return true;
+}
+
+bool Scan::follow_rows(PageIndex page, bool covered) {
+  const auto estimate =
+      static_cast<int64_t>(std::floor(static_cast<double>(distance(origin_, page)) / stride_));
+  for (int64_t index = estimate + 1; index >= std::max<int64_t>(estimate, row_); --index) {
+    const int64_t offset = static_cast<int64_t>(page) - row_start(index);
+    const uint64_t moved = index - row_;
+    const int64_t slack = std::abs(stride_) > 2 * kSlack ? kSlack : 0;
+    const int64_t reach = moved == 0 ? std::max<int64_t>(width_, mapped_end_ - row_start(index)) : width_ - 1;
+    if (moved > std::min(depth_, kMaxRowsAhead) + 1 || offset < -slack || offset > reach + slack) continue;
+
+    if (moved != 0 && offset <= slack) stride_ = static_cast<double>(distance(origin_, page)) / index;
+    row_ = index;
+    depth_ += moved;
+    if (covered) return true;
+    if (moved == 0 && offset >= static_cast<int64_t>(width_)) {
+      width_ = offset + 1 + offset / 4;
+    } else if (row_ < asked_) {
+      depth_ = std::min(depth_, kMaxRowsAhead) / 2 + 1;
+    }
+    asked_ = asked_in_row_ = 0;
+    return true;
+  }
+  return false;
+}
+
+int64_t Scan::row_start(uint64_t index) const {
+  return static_cast<int64_t>(origin_) + std::llround(stride_ * static_cast<double>(index));
+}
+
+// A fractional stride is known only roughly, so its rows get a page of margin.
+PageRange Scan::row(uint64_t index) const {
+  const int64_t margin = stride_ == std::floor(stride_) ? 0 : 1;
+  const int64_t first = std::max<int64_t>(row_start(index) - margin, 0);
+  const int64_t end = std::max<int64_t>(row_start(index) + width_ + margin, 0);
+  return {static_cast<PageIndex>(first), static_cast<uint64_t>(end - first)};
+}
+
+std::optional<PageRange> Scan::next_guess(uint64_t limit) {
+  limit = std::min(limit, writes_ ? kMaxWriteAhead : kMaxReadAhead);
+  if (!strided()) {
+    const uint64_t window = depth_ == 0 ? 0 : std::min(writes_ ? depth_ + 1 : 2 * depth_ + 1, limit);
+    const PageIndex first = std::max(asked_, last_ + 1);
+    PageIndex end = last_ + 1 + window;
+    if (window >= 2 * uint64_t{kExtentPages}) end -= end % kExtentPages;
+    if (first >= end) return std::nullopt;
+    asked_ = std::min(end, first - first % kExtentPages + kExtentPages);
+    return PageRange{first, asked_ - first};
+  }
+  if (asked_ < row_) {
+    asked_ = row_;
+    asked_in_row_ = 0;
+  }
+  const PageRange whole = row(asked_);
+  if (asked_ == row_ && last_ > whole.first) asked_in_row_ = std::max(asked_in_row_, last_ - whole.first);
+  const uint64_t passed = last_ - std::min(last_, row(row_).first);
+  const uint64_t ahead = (asked_ - row_) * width_ + asked_in_row_;
+  if (asked_ - row_ > std::min(depth_, kMaxRowsAhead) || ahead >= passed + limit) return std::nullopt;
+  const uint64_t left = whole.count - std::min(asked_in_row_, whole.count);
+  const PageRange part{whole.first + asked_in_row_, std::min<uint64_t>({left, kExtentPages, limit})};
+  asked_in_row_ += part.count;
+  if (part.count == left) {
+    ++asked_;
+    asked_in_row_ = 0;
+  }
+  return part;
+}
+
+Scan& Scans::follow(const Fault& fault, bool covered) {
+  for (auto scan = scans_.rbegin(); scan != scans_.rend(); ++scan) {
+    if (!scan->follow(fault, covered)) continue;
+    std::rotate(std::prev(scan.base()), scan.base(), scans_.end());
+    return scans_.back();
+  }
+  for (size_t second = scans_.size(); second-- > 1;) {
+    for (size_t first = second; first-- > 0;) {
+      if (std::optional<Scan> rows = Scan::through(scans_[first], scans_[second], fault)) {
+        scans_.erase(scans_.begin() + second);
+        scans_.erase(scans_.begin() + first);
+        return scans_.emplace_back(*rows);
+      }
+    }
+  }
+  if (scans_.size() == kMaxScans) scans_.erase(scans_.begin());
+  return scans_.emplace_back(fault);
+}
+
+}  // namespace keyspan::pages

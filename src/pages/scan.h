@@ -1,0 +1,76 @@
+#pragma once
+
+// Guesses from a thread's faults which pages it will touch next.
+
+#include <optional>
+#include <vector>
+
+#include "pages/memory.h"
+
+namespace keyspan::pages {
+
+// One pattern of faults: a run of consecutive pages, or rows of equal width at a steady stride. It never
+// guesses much further ahead than it has been right, so wrong guesses cost a fraction of the useful work.
+class Scan {
+ public:
+  explicit Scan(const Fault& fault);
+
+  // The third row of a strided scan, if the fault is as far from `second` as that is from `first`.
+  static std::optional<Scan> through(const Scan& first, const Scan& second, const Fault& fault);
+
+  // Moves on to the fault, if it fits. `covered` says that its page was held or on its way.
+  bool follow(const Fault& fault, bool covered);
+
+  // The thread can reach this far without another fault.
+  void mapped_to(PageIndex end) { mapped_end_ = end; }
+
+  // The next pages to ask for, if the scan is not yet as far ahead as it wants, or `limit` pages.
+  std::optional<PageRange> next_guess(uint64_t limit);
+
+  // Rows after the present one that are worth mapping with it.
+  uint64_t rows_to_map() const { return strided() ? depth_ / 2 : 0; }
+  PageRange row_ahead(uint64_t distance) const { return row(row_ + distance); }
+
+  SegmentId segment() const { return segment_; }
+  PageIndex position() const { return last_; }
+  Access access() const { return writes_ ? Access::Write : Access::Read; }
+  bool strided() const { return stride_ != 0; }
+
+  // Pages passed since the pattern began or last failed.
+  uint64_t length() const { return strided() ? depth_ * width_ : depth_; }
+
+ private:
+  bool follow_run(PageIndex page, bool covered);
+  bool follow_rows(PageIndex page, bool covered);
+  int64_t row_start(uint64_t index) const;
+  PageRange row(uint64_t index) const;
+
+  SegmentId segment_;
+  PageIndex origin_;
+  PageIndex last_;
+  PageIndex mapped_end_;
+  bool writes_;         // the scan is writing, though each page may be read first
+  bool wrote_here_;     // there was a write fault since it last moved
+  uint64_t depth_ = 0;  // pages or rows that bore the pattern out
+  uint64_t asked_ = 0;  // the page or row at which guessing goes on
+
+  double stride_ = 0;  // pages from row to row, perhaps negative or fractional; 0 for a run
+  uint64_t width_ = 1;
+  uint64_t row_ = 0;
+  uint64_t asked_in_row_ = 0;
+};
+
+// The scans of one thread.
+class Scans {
+ public:
+  // The scan that the fault continues or starts.
+  Scan& follow(const Fault& fault, bool covered);
+
+  // Most recent last.
+  std::vector<Scan>& all() { return scans_; }
+
+ private:
+  std::vector<Scan> scans_;
+};
+
+}  // namespace keyspan::pages
