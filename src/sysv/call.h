@@ -15,6 +15,9 @@
 
 namespace keyspan::sysv {
 
+// Counted up by the Caller; never 0.
+using CallId = uint64_t;
+
 enum class Kind : uint8_t { Set, Queue, Segment };
 
 struct Credentials {
@@ -100,7 +103,8 @@ struct Control {
   KS_FIELDS(kind, id, command, number, value, input)
 };
 
-// The home's part of shmat: checks permission and counts one mapping for this node. Result::segment is set.
+// The home's part of shmat: checks permission and counts one mapping for this node. Result::segment is set,
+// and Result::value is the key, as an unsigned number.
 struct Attach {
   int32_t id = 0;
   int32_t flags = 0;

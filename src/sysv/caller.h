@@ -1,14 +1,19 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
 #include <functional>
+#include <map>
+#include <memory>
 
 #include "model/machine.h"
 #include "sysv/call.h"
+#include "sysv/listing.h"
+#include "sysv/protocol.h"
 
 namespace keyspan::sysv {
-
-// Counted up by the Caller; never 0.
-using CallId = uint64_t;
 
 // Whoever waits for calls on this node. It must outlive them. Its methods may start other calls.
 class Waiter {
@@ -31,7 +36,7 @@ class PageHooks {
   // Whether anything that this node's programs have written is not yet saved.
   virtual bool has_unsaved_writes() = 0;
 
-  // Calls `done`, later, once everything written so far is saved.
+  // Calls `done`, later, once everything written so far is saved. May wait for Caller::when_settled.
   virtual void save_writes(std::function<void()> done) = 0;
 
   // Frees a destroyed segment's pages everywhere, then calls `done`. Safe to repeat.
@@ -57,14 +62,99 @@ class Caller final : public ShardClient {
   // meantime wait here, so whoever has seen a process end also sees what its end did.
   bool settled() const;
 
-  // Calls `done` once settled(), at once if it is.
+  // Calls `done` once all that is unconfirmed now has been confirmed, at once if settled(). Later ends do not
+  // hold it up, so settled() may be false again by then.
   void when_settled(std::function<void()> done);
 
   // While the node's programs are frozen it claims nothing, and its sleepers keep their places.
   void set_frozen(bool frozen);
 
+  // Lists every object in the cluster. Costs one command to each object shard.
+  void inspect(std::function<void(Listing)> done);
+
   void on_notice(ShardId shard, const Bytes& notice) override;
   void on_shard_lost(ShardId shard) override;
+
+ private:
+  // A creation on its way through the census.
+  struct Creation {
+    Invoke invoke;
+    ShardId home = 0;
+    Admit admit;
+  };
+
+  struct Pending {
+    Waiter* waiter = nullptr;
+    std::optional<UndoList> list;  // none for CountMappings
+    Kind kind = Kind::Set;
+    int32_t object = 0;
+    std::optional<ShardId> shard;  // the one that owes it a notice
+    int interrupted = 0;
+    bool may_sleep = false;
+    bool asleep = false;
+    bool withdrawn = false;
+    std::unique_ptr<Creation> creation;  // for a Get that may create
+  };
+
+  struct ListUse {
+    uint32_t calls = 0;
+    absl::btree_set<ShardId> shards;  // where it may have adjustments
+    std::optional<EndUndo> end;
+  };
+
+  // A call that waits for this node's writes to be saved, or behind one that does on the same object.
+  struct Parked {
+    Invoke invoke;
+    bool ready = false;
+  };
+  using ObjectName = std::pair<Kind, int32_t>;
+
+  // One question to many shards. A lost shard gives no answer.
+  struct Gathering {
+    absl::btree_set<ShardId> awaited;
+    std::vector<Notice::Body> answers;
+    std::function<void(std::vector<Notice::Body>)> done;
+  };
+
+  void start(Invoke invoke);
+  void unpark(ObjectName object, CallId saved);
+  void send(Invoke invoke);
+  ShardId home_of(const Request& request);
+  void submit(Pending& pending, ShardId shard, const Command& command);
+  void update(CallId call, const Pending& pending, Update::Verb verb, uint64_t number);
+  void finish(CallId call, Result result);
+
+  void on_done(CallId call, Done done);
+  void on_offer(CallId call, const Offer& offer);
+  void on_permit_needed(CallId call, NeedPermit need);
+  void on_verdict(CallId call, Verdict verdict);
+  void return_with_permit(Pending& pending, int error);
+
+  void apply_undo(UndoList list);
+  void confirm(CallId end);
+  std::function<void()> while_alive(std::function<void()> action) const;
+
+  absl::btree_set<ShardId> all_shards() const;
+  void gather(CallId id, const Command& command, absl::btree_set<ShardId> shards,
+              std::function<void(std::vector<Notice::Body>)> done);
+  void survey(Kind kind, std::function<void(std::vector<Tally>)> done);
+  void heard_from(ShardId shard, CallId gathering, std::optional<Notice::Body> answer);
+
+  Settings settings_;
+  ShardPort& port_;
+  PageHooks& pages_;
+  CallId last_id_ = 0;  // also numbers gatherings, ends and what waits for them
+  uint32_t next_private_;
+  bool frozen_ = false;
+  absl::flat_hash_map<CallId, Pending> calls_;
+  absl::flat_hash_map<UndoList, ListUse> lists_;
+  std::map<ObjectName, std::deque<Parked>> parked_;
+  absl::btree_set<CallId> declined_;
+  absl::btree_set<CallId> unconfirmed_;  // ends of undo lists, and mapping counts
+  std::deque<std::pair<CallId, std::function<void()>>>
+      held_;  // each until the earlier of those are confirmed
+  std::map<CallId, Gathering> gatherings_;
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // the page layer outlives a Caller
 };
 
 }  // namespace keyspan::sysv

@@ -1,0 +1,1 @@
+keyspan_library(sysv ks_model xxhash)

@@ -1,0 +1,26 @@
+#pragma once
+
+// Where an object lives. id = sequence << kSlotBits | slot, and slot = local index * object shards + shard.
+
+#include "model/settings.h"
+#include "sysv/call.h"
+
+namespace keyspan::sysv {
+
+inline constexpr int kSlotBits = 18;
+inline constexpr uint32_t kSlotCount = 1U << kSlotBits;
+inline constexpr uint32_t kSequenceCount = 1U << (31 - kSlotBits);
+
+// The shard that keeps the cluster-wide totals.
+inline constexpr ShardId kCensusShard = 0;
+
+inline uint32_t slot_of(int32_t id) { return static_cast<uint32_t>(id) % kSlotCount; }
+
+// Also takes a slot, and gives some shard for an invalid id.
+inline ShardId shard_of_id(const Settings& settings, int32_t id) {
+  return slot_of(id) % settings.object_shards;
+}
+
+ShardId shard_of_key(const Settings& settings, Kind kind, int32_t key);
+
+}  // namespace keyspan::sysv

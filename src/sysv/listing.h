@@ -1,0 +1,96 @@
+#pragma once
+
+// What Caller::inspect reports. Each shard is read at a moment of its own.
+
+#include <vector>
+
+#include "sysv/call.h"
+
+namespace keyspan::sysv {
+
+// What every kind of object has.
+struct Header {
+  int32_t key = 0;
+  int32_t id = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  uint32_t cuid = 0;
+  uint32_t cgid = 0;
+  uint32_t mode = 0;
+  int64_t ctime = 0;
+  uint64_t calls = 0;  // since it was made
+
+  KS_FIELDS(key, id, uid, gid, cuid, cgid, mode, ctime, calls)
+};
+
+enum class Awaited : uint8_t { Increase, Zero, Message, Room };
+
+struct SleeperStatus {
+  Origin origin;
+  int32_t pid = 0;
+  int32_t tid = 0;
+  Awaited awaited = Awaited::Increase;
+  int64_t which = 0;     // the semaphore's number, or the message type
+  int32_t last_pid = 0;  // who last changed that semaphore, or last sent (Message) or received (Room)
+  int64_t since = 0;     // seconds, time of day
+  bool offered = false;  // the home is waiting for its node's claim
+
+  KS_FIELDS(origin, pid, tid, awaited, which, last_pid, since, offered)
+};
+
+// A nonzero SEM_UNDO adjustment: the sign of a lock's holder.
+struct Holder {
+  Origin origin;
+  int32_t pid = 0;
+  uint16_t number = 0;
+  int32_t adjustment = 0;
+
+  KS_FIELDS(origin, pid, number, adjustment)
+};
+
+struct SetStatus {
+  uint32_t count = 0;
+  int64_t otime = 0;
+  std::vector<Holder> holders;
+
+  KS_FIELDS(count, otime, holders)
+};
+
+struct QueueStatus {
+  uint64_t bytes = 0;
+  uint64_t messages = 0;
+  uint64_t capacity = 0;
+  int32_t lspid = 0;
+  int32_t lrpid = 0;
+  int64_t stime = 0;
+  int64_t rtime = 0;
+
+  KS_FIELDS(bytes, messages, capacity, lspid, lrpid, stime, rtime)
+};
+
+struct SegmentStatus {
+  SegmentInfo info;
+  int32_t cpid = 0;
+  int32_t lpid = 0;
+  uint64_t mappings = 0;
+  int64_t atime = 0;
+  int64_t dtime = 0;
+
+  KS_FIELDS(info, cpid, lpid, mappings, atime, dtime)
+};
+
+struct ObjectStatus {
+  Header header;
+  std::variant<SetStatus, QueueStatus, SegmentStatus> detail;
+  std::vector<SleeperStatus> sleepers;  // oldest first
+
+  Kind kind() const { return static_cast<Kind>(detail.index()); }
+  KS_FIELDS(header, detail, sleepers)
+};
+
+struct Listing {
+  std::vector<ObjectStatus> objects;  // by kind, then slot
+  uint32_t lost_shards = 0;
+};
+
+}  // namespace keyspan::sysv

@@ -1,0 +1,173 @@
+#pragma once
+
+// What a Caller and a table say to each other.
+
+#include <optional>
+#include <utility>
+
+#include "sysv/call.h"
+#include "sysv/listing.h"
+
+namespace keyspan::sysv {
+
+// A number from a counter that only rises, so it gives age as well as identity. Never 0.
+using Ticket = uint64_t;
+
+// What counts against the limits. Units are semaphores or pages.
+struct Usage {
+  uint64_t objects = 0;
+  uint64_t units = 0;
+
+  KS_FIELDS(objects, units)
+};
+
+// One shard's objects of one kind.
+struct Tally {
+  ShardId shard = 0;
+  Epoch birth = 0;
+  Ticket version = 0;           // no creation has a later ticket
+  std::vector<Ticket> pending;  // creations that wait for the census, ascending
+  Usage usage;
+  uint32_t highest_slot = 0;
+  uint64_t messages = 0;  // these two only in answer to a Survey
+  uint64_t message_bytes = 0;
+
+  KS_FIELDS(shard, birth, version, pending, usage, highest_slot, messages, message_bytes)
+};
+
+// The census's word on a creation.
+struct Permit {
+  Ticket ticket = 0;
+  int32_t error = 0;
+
+  KS_FIELDS(ticket, error)
+};
+
+// ---- Commands ----
+
+struct Invoke {
+  CallId id = 0;
+  Subject subject;
+  Request request;
+  int32_t interrupted = 0;  // if nonzero, the error that takes the place of sleep
+  std::optional<Permit> permit;
+
+  KS_FIELDS(id, subject, request, interrupted, permit)
+};
+
+// A node's word on a call that may be blocked.
+struct Update {
+  enum class Verb : uint8_t {
+    Interrupt,  // end it with error `number`, unless an offer that is open goes through
+    Claim,      // offer `number`
+    Decline,    // offer `number`: the node is frozen, so make no more until Resume
+    Resume,
+    Withdraw,  // the thread is dead or stopped
+  };
+
+  Kind kind = Kind::Set;
+  int32_t object = 0;
+  CallId call = 0;
+  Verb verb = Verb::Interrupt;
+  uint64_t number = 0;
+
+  KS_FIELDS(kind, object, call, verb, number)
+};
+
+// Answered with Done.
+struct EndUndo {
+  CallId call = 0;
+  UndoList list = 0;
+  int32_t pid = 0;
+
+  KS_FIELDS(call, list, pid)
+};
+
+// To the census. The first tally is that of the new object's home; after a recount the others follow.
+struct Admit {
+  CallId call = 0;
+  Kind kind = Kind::Set;
+  Ticket ticket = 0;
+  uint64_t units = 0;
+  std::vector<Tally> tallies;
+  bool recounted = false;
+
+  KS_FIELDS(call, kind, ticket, units, tallies, recounted)
+};
+
+struct Survey {
+  CallId call = 0;
+  Kind kind = Kind::Set;
+
+  KS_FIELDS(call, kind)
+};
+
+struct Inspect {
+  CallId call = 0;
+
+  KS_FIELDS(call)
+};
+
+struct Freed {
+  uint64_t segment = 0;
+
+  KS_FIELDS(segment)
+};
+
+using Command = std::variant<Invoke, Update, EndUndo, Admit, Survey, Inspect, Freed>;
+
+// ---- Notices ----
+
+struct Done {
+  int64_t value = 0;
+  Bytes data;
+  std::optional<SegmentInfo> segment;
+
+  KS_FIELDS(value, data, segment)
+};
+
+struct Asleep {
+  KS_NO_FIELDS
+};
+
+// A firm offer never lapses, so a node that claims it has the result, 0, at once. No Done follows.
+struct Offer {
+  Ticket number = 0;
+  bool firm = false;
+
+  KS_FIELDS(number, firm)
+};
+
+// The call would create an object. It is to ask the census, then come back with a Permit.
+struct NeedPermit {
+  Ticket ticket = 0;
+  uint64_t units = 0;
+  Tally tally;
+
+  KS_FIELDS(ticket, units, tally)
+};
+
+enum class Verdict : uint8_t { Granted, Refused, Recount };
+
+// To a keeper: free these pages, then say Freed.
+struct Free {
+  SegmentInfo segment;
+
+  KS_FIELDS(segment)
+};
+
+struct Notice {
+  using Body = std::variant<Done, Asleep, Offer, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>, Free>;
+
+  CallId call = 0;
+  Body body;
+
+  KS_FIELDS(call, body)
+};
+
+Bytes encode_command(const Command& command);
+Bytes encode_notice(const Notice& notice);
+std::optional<Command> decode_command(const Bytes& bytes);
+std::optional<Notice> decode_notice(const Bytes& bytes);
+
+}  // namespace keyspan::sysv

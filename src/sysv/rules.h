@@ -1,0 +1,42 @@
+#pragma once
+
+// What can be said of a request before its object is known.
+
+#include <optional>
+#include <span>
+
+#include "model/settings.h"
+#include "sysv/protocol.h"
+
+namespace keyspan::sysv {
+
+inline bool is_valid(Kind kind) { return kind <= Kind::Segment; }
+
+// The object that a request names. A Get has only a kind.
+struct Target {
+  Kind kind = Kind::Set;
+  int32_t id = 0;
+};
+Target target_of(const Request& request);
+
+// The error that Linux gives before it looks for the object, or 0.
+int argument_error(const Request& request, const Limits& limits);
+
+// The error that Linux gives for making this object, limits on the total aside, or 0.
+int creation_error(const Get& get, const Credentials& who, const Limits& limits);
+
+// What an object of this size counts against the limits.
+uint64_t units_of(Kind kind, uint64_t size);
+Usage allowance(Kind kind, const Limits& limits);
+
+// Whether the request can let another process go on, and so see what the caller has written.
+bool releases(const Request& request);
+
+enum class StatBySlot : uint8_t { No, Checked, Unchecked };
+StatBySlot stat_by_slot(const Control& control);
+
+// IPC_INFO and the three *_INFO, which are answered from the tallies of all shards.
+bool asks_for_info(const Control& control);
+Result info(const Control& control, const Limits& limits, std::span<const Tally> tallies);
+
+}  // namespace keyspan::sysv

@@ -1,0 +1,64 @@
+#include "sysv/segment.h"
+
+#include <cerrno>
+
+#include "sysv/permissions.h"
+
+namespace keyspan::sysv {
+
+void Segment::run(const Call& call, const Turn& turn) {
+  const Subject& subject = call.subject;
+  if (const auto* attach = std::get_if<Attach>(&call.request)) {
+    const uint32_t wanted = kRead | ((attach->flags & SHM_RDONLY) != 0 ? 0 : kWrite) |
+                            ((attach->flags & SHM_EXEC) != 0 ? kExecute : 0);
+    if (!permits(header, subject.credentials, wanted)) return turn.reply(call, -EACCES);
+    count(call.from, 1, subject.pid, turn);
+    turn.tell(call.from, call.id, Done{static_cast<uint32_t>(header.key), {}, info()});
+  } else if (const auto* mappings = std::get_if<CountMappings>(&call.request)) {
+    count(call.from, mappings->change, subject.pid, turn);
+    turn.reply(call, 0);
+  } else {
+    turn.reply(call, -lock(std::get<Control>(call.request), subject.credentials));
+  }
+}
+
+void Segment::drop_mappings(const Origin& origin, const Turn& turn) {
+  auto found = mappings_.find(origin);
+  if (found != mappings_.end()) count(origin, -found->second, status_.lpid, turn);
+}
+
+void Segment::describe(shmid_ds& out) const {
+  sysv::describe(header, out.shm_perm);
+  out.shm_segsz = size();
+  out.shm_atime = status_.atime;
+  out.shm_dtime = status_.dtime;
+  out.shm_ctime = header.ctime;
+  out.shm_cpid = status_.cpid;
+  out.shm_lpid = status_.lpid;
+  out.shm_nattch = status_.mappings;
+}
+
+int Segment::reconfigure(const shmid_ds& wanted, const Credentials&, const Turn& turn) {
+  return set_permissions(header, wanted.shm_perm, turn.now()) ? 0 : EINVAL;
+}
+
+void Segment::count(const Origin& origin, int64_t change, int32_t pid, const Turn& turn) {
+  if (change == 0) return;
+  (change > 0 ? status_.atime : status_.dtime) = turn.now();
+  status_.lpid = pid;
+  int64_t& own = mappings_[origin];
+  change = std::max(change, -own);  // an origin cannot take away another's
+  own += change;
+  status_.mappings += change;
+  if (own == 0) mappings_.erase(origin);
+}
+
+int Segment::lock(const Control& control, const Credentials& who) {
+  const bool locking = control.command == SHM_LOCK;
+  if (!locking && control.command != SHM_UNLOCK) return EINVAL;
+  if (!who.cap_ipc_lock && (!owns(header, who) || (locking && !who.may_lock_memory))) return EPERM;
+  header.mode = locking ? header.mode | SHM_LOCKED : header.mode & ~SHM_LOCKED;
+  return 0;
+}
+
+}  // namespace keyspan::sysv

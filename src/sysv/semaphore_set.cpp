@@ -1,0 +1,348 @@
+#include "sysv/semaphore_set.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <numeric>
+
+#include "base/check.h"
+#include "base/probe.h"
+#include "sysv/permissions.h"
+
+namespace keyspan::sysv {
+namespace {
+
+constexpr size_t kMaxLog = 4096;
+
+// Whether the undo of a dead node would take back all that the call does.
+bool reversible(std::span<const SemOp> ops) {
+  return alters(ops) && std::ranges::all_of(ops, [](const SemOp& op) {
+           return op.change == 0 || (op.flags & SEM_UNDO) != 0;
+         });
+}
+
+}  // namespace
+
+// ---- Calls ----
+
+bool SemaphoreSet::commutes(const Call& call) const {
+  if (!std::holds_alternative<Operate>(call.request) || log_.size() >= kMaxLog || refusal(call) != 0)
+    return false;
+  const std::span<const SemOp> ops = ops_of(call);
+  int64_t reach = 0;
+  for (const SemOp& op : ops) reach += std::abs(op.change);
+
+  absl::btree_map<uint16_t, int32_t> moved;
+  for (const SemOp& op : ops) {
+    auto stake = stakes_.find(op.number);
+    const bool contested = stake != stakes_.end();
+    const int32_t value = semaphores_.value(op.number) + (moved[op.number] += op.change);
+    if (op.change <= 0 && (contested || (op.change == 0 ? value != 0 : value < 0))) return false;
+    const int64_t slack = kMaxSemaphoreValue - (contested ? stake->second : 0);
+    if (value > slack || std::abs(semaphores_.adjustment(call, op.number)) + reach > slack) return false;
+  }
+  return true;
+}
+
+void SemaphoreSet::run(Call call, const Turn& turn) {
+  const auto* control = std::get_if<Control>(&call.request);
+  if (control == nullptr) return operate(std::move(call), turn);
+  switch (control->command) {
+    case SETVAL:
+      return turn.reply(call, set_value(call, *control, turn));
+    case SETALL:
+      return turn.reply(call, set_all(call, *control, turn));
+    case GETALL:
+    case GETVAL:
+    case GETPID:
+    case GETNCNT:
+    case GETZCNT:
+      return read(call, *control, turn);
+    default:
+      return turn.reply(call, -EINVAL);
+  }
+}
+
+void SemaphoreSet::apply_one(const Undo& undo, const Turn& turn) {
+  KS_CHECK(log_.empty());
+  if (auto changed = semaphores_.apply_one(undo)) {
+    otime_ = turn.now();
+    wake_after(*changed, turn);
+  }
+}
+
+void SemaphoreSet::describe(semid_ds& out) const {
+  sysv::describe(header, out.sem_perm);
+  out.sem_otime = otime_;
+  out.sem_ctime = header.ctime;
+  out.sem_nsems = size();
+}
+
+int SemaphoreSet::reconfigure(const semid_ds& wanted, const Credentials&, const Turn& turn) {
+  return set_permissions(header, wanted.sem_perm, turn.now()) ? 0 : EINVAL;
+}
+
+ObjectStatus SemaphoreSet::status() const {
+  ObjectStatus status{header, SetStatus{static_cast<uint32_t>(size()), otime_, semaphores_.holders()}, {}};
+  for (const auto& [ticket, blocked] : sleepers()) {
+    const SemOp& op = ops_of(blocked.call)[waits_.at(ticket).blocked_at];
+    const Awaited awaited = op.change == 0 ? Awaited::Zero : Awaited::Increase;
+    status.sleepers.push_back(status_of(blocked, awaited, op.number, semaphores_.last_pid(op.number)));
+  }
+  return status;
+}
+
+int SemaphoreSet::refusal(const Call& call) const {
+  const std::span<const SemOp> ops = ops_of(call);
+  if (std::ranges::any_of(ops, [&](const SemOp& op) { return op.number >= size(); })) return EFBIG;
+  return permits(header, call.subject.credentials, alters(ops) ? kWrite : kRead) ? 0 : EACCES;
+}
+
+void SemaphoreSet::operate(Call call, const Turn& turn) {
+  // Linux opens the list before any check, and a list's end sets sem_otime.
+  if (std::ranges::any_of(ops_of(call), [](const SemOp& op) { return (op.flags & SEM_UNDO) != 0; })) {
+    semaphores_.open_undo_list(call);
+  }
+  if (const int error = refusal(call)) return turn.reply(call, -error);
+
+  const Semaphores::Attempt attempt = semaphores_.attempt(call);
+  KS_CHECK(attempt.applied() || log_.empty());
+  if (attempt.error != 0) return turn.reply(call, -attempt.error);
+  if (attempt.blocked_at) {
+    if (call.interrupted != 0) return turn.reply(call, -int64_t{call.interrupted});
+    change_stakes(call, +1);
+    return line_up(add_sleeper(std::move(call), turn), *attempt.blocked_at);
+  }
+
+  if (log_.empty()) {
+    semaphores_.sign(call);
+    otime_ = turn.now();
+  } else {
+    KS_PROBE("sysv: a semop passes an open offer");
+    log_.push_back({0, 0, call});
+  }
+  wake_after(call, turn);
+  turn.reply(call, 0);
+}
+
+void SemaphoreSet::read(const Call& call, const Control& control, const Turn& turn) {
+  if (!permits(header, call.subject.credentials, kRead)) return turn.reply(call, -EACCES);
+  if (control.command == GETALL) {
+    return turn.reply(call, 0, copy_bytes(semaphores_.values().data(), size() * sizeof(uint16_t)));
+  }
+  if (control.number < 0 || std::cmp_greater_equal(control.number, size())) return turn.reply(call, -EINVAL);
+  if (control.command == GETVAL) return turn.reply(call, semaphores_.value(control.number));
+  if (control.command == GETPID) return turn.reply(call, semaphores_.last_pid(control.number));
+  turn.reply(call, count_sleepers(control.number, control.command == GETZCNT));
+}
+
+int64_t SemaphoreSet::set_value(const Call& call, const Control& control, const Turn& turn) {
+  if (control.number < 0 || std::cmp_greater_equal(control.number, size())) return -EINVAL;
+  if (!permits(header, call.subject.credentials, kWrite)) return -EACCES;
+  const uint16_t number = control.number;
+  semaphores_.set(number, control.value, call.subject.pid);
+  header.ctime = turn.now();
+  wake_after({&number, 1}, turn);
+  return 0;
+}
+
+int64_t SemaphoreSet::set_all(const Call& call, const Control& control, const Turn& turn) {
+  if (!permits(header, call.subject.credentials, kWrite)) return -EACCES;
+  if (control.input.empty()) return static_cast<int64_t>(size());
+  if (control.input.size() != size() * sizeof(uint16_t)) return -EINVAL;
+  std::vector<uint16_t> values(size());
+  copy_out(control.input, values.data());
+  if (std::ranges::max(values) > kMaxSemaphoreValue) return -ERANGE;
+  semaphores_.set_all(std::move(values), call.subject.pid);
+  header.ctime = turn.now();
+  std::vector<uint16_t> all(size());
+  std::iota(all.begin(), all.end(), 0);
+  wake_after(all, turn);
+  return 0;
+}
+
+int64_t SemaphoreSet::count_sleepers(uint16_t number, bool for_zero) {
+  int64_t count = 0;
+  for (const auto& [ticket, blocked] : sleepers()) {
+    uint32_t blocked_at = waits_.at(ticket).blocked_at;
+    // Linux tries every altering sleeper at every change. Here that work is put off until someone asks.
+    if (alters(ops_of(blocked.call))) {
+      const Semaphores::Attempt attempt = semaphores_.attempt(blocked.call);
+      if (attempt.applied()) semaphores_.revert(blocked.call);
+      blocked_at = attempt.blocked_at.value_or(blocked_at);
+    }
+    const SemOp& op = ops_of(blocked.call)[blocked_at];
+    if (op.number == number && (op.change == 0) == for_zero) ++count;
+  }
+  return count;
+}
+
+// ---- Waking. Waits for zero go first; then, again and again, the oldest altering sleeper that can end. ----
+
+void SemaphoreSet::line_up(Ticket ticket, uint32_t blocked_at) {
+  const std::span<const SemOp> ops = ops_of(sleeper(ticket).call);
+  const SemOp& blocking = ops[blocked_at];
+  auto unsettles = [&](const SemOp& op) {
+    return op.change > 0 || (op.flags & IPC_NOWAIT) != 0 || op.number == blocking.number;
+  };
+  Line line{blocking.number, blocking.change == 0 ? Need::ZeroToAlter : Need::Increase};
+  if (!alters(ops)) {
+    line = ops.size() == 1 ? Line{blocking.number, Need::Zero} : Line{0, Need::Zeros};
+  } else if (std::ranges::any_of(ops.first(blocked_at), unsettles)) {
+    line = {0, Need::Anything};
+  }
+  Wait& wait = waits_[ticket];
+  lines_.erase({wait.line, ticket});
+  wait = {line, blocked_at};
+  lines_.emplace(line, ticket);
+}
+
+void SemaphoreSet::change_stakes(const Call& call, int sign) {
+  for (const SemOp& op : ops_of(call)) {
+    if ((stakes_[op.number] += sign * (int64_t{std::abs(op.change)} + 1)) == 0) stakes_.erase(op.number);
+  }
+}
+
+void SemaphoreSet::wake_after(const Call& call, const Turn& turn) {
+  if (lines_.empty()) return;
+  Candidates candidates;
+  stir(call, candidates, turn);
+  wake(candidates, turn);
+}
+
+// After a change that is no semop, Linux tries the waits for several zeros if any semaphore is zero.
+void SemaphoreSet::wake_after(std::span<const uint16_t> changed, const Turn& turn) {
+  if (lines_.empty()) return;
+  Candidates candidates;
+  for (uint16_t number : changed) stir(number, candidates, turn);
+  if (std::ranges::find(semaphores_.values(), 0) != semaphores_.values().end())
+    try_line({0, Need::Zeros}, turn);
+  nominate({0, Need::Anything}, 0, candidates);
+  wake(candidates, turn);
+}
+
+void SemaphoreSet::wake(Candidates& candidates, const Turn& turn) {
+  while (!candidates.empty()) {
+    const auto [ticket, line] = *candidates.begin();
+    candidates.erase(candidates.begin());
+    const bool zero = semaphores_.value(line.first) == 0;
+    if (line.second == (zero ? Need::Increase : Need::ZeroToAlter))
+      continue;  // nobody else in this line can end
+    nominate(line, ticket + 1, candidates);
+    if (try_sleeper(ticket, turn)) stir(sleeper(ticket).call, candidates, turn);
+  }
+}
+
+// Offers to those whom the call's changes give their zeros, and nominates the others that it may have helped.
+void SemaphoreSet::stir(const Call& call, Candidates& candidates, const Turn& turn) {
+  if (!alters(ops_of(call))) return;
+  bool any_zero = false;
+  for (const SemOp& op : ops_of(call)) {
+    const bool zero = semaphores_.value(op.number) == 0;
+    if (zero || op.change > 0) stir(op.number, candidates, turn);
+    any_zero |= zero;
+  }
+  if (any_zero) try_line({0, Need::Zeros}, turn);
+  nominate({0, Need::Anything}, 0, candidates);
+}
+
+void SemaphoreSet::stir(uint16_t number, Candidates& candidates, const Turn& turn) {
+  if (semaphores_.value(number) != 0) return nominate({number, Need::Increase}, 0, candidates);
+  try_line({number, Need::Zero}, turn);
+  nominate({number, Need::ZeroToAlter}, 0, candidates);
+}
+
+void SemaphoreSet::nominate(Line line, Ticket from, Candidates& candidates) const {
+  auto next = lines_.lower_bound({line, from});
+  if (next != lines_.end() && next->first == line) candidates.emplace(next->second, line);
+}
+
+void SemaphoreSet::try_line(Line line, const Turn& turn) {
+  for (auto next = lines_.lower_bound({line, 0}); next != lines_.end() && next->first == line;) {
+    const Ticket ticket = next->second;
+    try_sleeper(ticket, turn);
+    next = lines_.upper_bound({line, ticket});
+  }
+}
+
+// Makes an offer if the sleeper's call can end, even in an error. True if its ops were applied.
+bool SemaphoreSet::try_sleeper(Ticket ticket, const Turn& turn) {
+  Sleeper& tried = sleeper(ticket);
+  if (!available(tried, turn)) return false;
+  const Semaphores::Attempt attempt = semaphores_.attempt(tried.call);
+  if (attempt.blocked_at) {
+    line_up(ticket, *attempt.blocked_at);
+    return false;
+  }
+  lines_.erase({waits_.at(ticket).line, ticket});
+  // No lapse can cancel the first offer, and if its node dies the undo takes it back: it can be firm.
+  make_offer(tried, log_.empty() && attempt.applied() && reversible(ops_of(tried.call)), turn);
+  log_.push_back({ticket, attempt.error, std::nullopt});
+  return attempt.applied();
+}
+
+// ---- Offers ----
+
+void SemaphoreSet::commit(const Turn& turn) {
+  for (; !log_.empty(); log_.pop_front()) {
+    const Entry& entry = log_.front();
+    if (!entry.answered && sleeper(entry.sleeper).stage != Stage::Claimed) return;
+    if (entry.error == 0) {
+      semaphores_.sign(entry.answered ? *entry.answered : sleeper(entry.sleeper).call);
+      otime_ = turn.now();
+    }
+    if (!entry.answered) finish(entry.sleeper, -entry.error, {}, turn);
+  }
+}
+
+void SemaphoreSet::on_claim(Ticket, const Turn& turn) { commit(turn); }
+
+void SemaphoreSet::on_lapse(const Turn& turn) {
+  auto lapsed = [&](const Entry& entry) { return !entry.answered && !sleeper(entry.sleeper).has_offer(); };
+  const size_t kept = std::ranges::find_if(log_, lapsed) - log_.begin();
+
+  std::deque<Call> replay;
+  std::vector<Ticket> cancelled;
+  for (; log_.size() > kept; log_.pop_back()) {
+    Entry& entry = log_.back();
+    if (entry.answered) {
+      semaphores_.revert(*entry.answered);
+      replay.push_front(std::move(*entry.answered));
+      continue;
+    }
+    Sleeper& loser = sleeper(entry.sleeper);
+    if (entry.error == 0) semaphores_.revert(loser.call);
+    if (loser.has_offer()) {
+      KS_PROBE("sysv: a lapse cancels a later semop offer");
+      loser.stage = Stage::Asleep;
+    }
+    lines_.emplace(waits_.at(entry.sleeper).line, entry.sleeper);
+    cancelled.push_back(entry.sleeper);
+  }
+
+  on_return(turn);
+  for (const Call& call : replay) {
+    KS_PROBE("sysv: a semop is replayed after a lapse");
+    const bool applied = semaphores_.attempt(call).applied();
+    KS_CHECK(applied);
+    log_.push_back({0, 0, call});
+    commit(turn);
+    wake_after(call, turn);
+  }
+  commit(turn);
+  for (Ticket ticket : cancelled) end_if_interrupted(ticket, turn);
+}
+
+void SemaphoreSet::on_return(const Turn& turn) {
+  std::vector<uint16_t> named;
+  named.reserve(stakes_.size());
+  for (auto [number, stake] : stakes_) named.push_back(number);
+  wake_after(named, turn);
+}
+
+void SemaphoreSet::on_leave(Ticket ticket) {
+  lines_.erase({waits_.at(ticket).line, ticket});
+  waits_.erase(ticket);
+  change_stakes(sleeper(ticket).call, -1);
+}
+
+}  // namespace keyspan::sysv

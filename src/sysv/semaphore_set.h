@@ -1,0 +1,108 @@
+#pragma once
+
+#include <sys/sem.h>
+
+#include <deque>
+
+#include "sysv/semaphores.h"
+#include "sysv/waiting_room.h"
+
+namespace keyspan::sysv {
+
+// A semaphore set and its sleepers.
+//
+// An offer is applied to the values at once and noted in a log, so that grants cascade as on Linux. While the
+// log is not empty the values are provisional, and only a semop that succeeds whatever becomes of the offers
+// may run. It joins the log, to be replayed if one lapses.
+class SemaphoreSet final : public WaitingRoom {
+ public:
+  using Description = semid_ds;
+  static constexpr Kind kKind = Kind::Set;
+
+  SemaphoreSet() = default;
+  explicit SemaphoreSet(size_t count) : semaphores_(count) {}
+
+  uint64_t size() const { return semaphores_.size(); }
+  bool has_offers() const { return !log_.empty(); }
+
+  // Whether the call may run though offers are open.
+  bool commutes(const Call& call) const;
+
+  // A semop, or a semctl that only sets have.
+  void run(Call call, const Turn& turn);
+
+  bool has_list(const Undo& undo) const { return semaphores_.has_list(undo); }
+
+  // Applies one list that `undo` names. Requires that no offer is open.
+  void apply_one(const Undo& undo, const Turn& turn);
+
+  void describe(semid_ds& out) const;
+  int reconfigure(const semid_ds& wanted, const Credentials& who, const Turn& turn);
+  ObjectStatus status() const;
+
+  Header header;
+
+  KS_FIELDS(static_cast<WaitingRoom&>(*this), header, semaphores_, otime_, waits_, lines_, stakes_, log_)
+
+ private:
+  // Sleepers stand in lines by what could let them finish, so that a change looks only at those it may help.
+  enum class Need : uint8_t {
+    Zero,         // a lone wait for zero
+    ZeroToAlter,  // an altering call that cannot end before this semaphore is zero
+    Increase,     // one that cannot end before this semaphore rises
+    Zeros,        // several waits for zero; all stand at semaphore 0
+    Anything,     // an earlier op may yet fail; all stand at semaphore 0
+  };
+  using Line = std::pair<uint16_t, Need>;
+  using Candidates = absl::btree_set<std::pair<Ticket, Line>>;
+
+  struct Wait {
+    Line line;
+    uint32_t blocked_at = 0;
+
+    KS_FIELDS(line, blocked_at)
+  };
+
+  // An open offer, or a call that has been answered since the first one.
+  struct Entry {
+    Ticket sleeper = 0;
+    int32_t error = 0;
+    std::optional<Call> answered;
+
+    KS_FIELDS(sleeper, error, answered)
+  };
+
+  void on_claim(Ticket ticket, const Turn& turn) override;
+  void on_lapse(const Turn& turn) override;
+  void on_return(const Turn& turn) override;
+  void on_leave(Ticket ticket) override;
+
+  int refusal(const Call& call) const;
+  void operate(Call call, const Turn& turn);
+  void read(const Call& call, const Control& control, const Turn& turn);
+  int64_t set_value(const Call& call, const Control& control, const Turn& turn);
+  int64_t set_all(const Call& call, const Control& control, const Turn& turn);
+  int64_t count_sleepers(uint16_t number, bool for_zero);
+
+  void line_up(Ticket ticket, uint32_t blocked_at);
+  void change_stakes(const Call& call, int sign);
+  void wake_after(const Call& call, const Turn& turn);
+  void wake_after(std::span<const uint16_t> changed, const Turn& turn);
+  void wake(Candidates& candidates, const Turn& turn);
+  void stir(const Call& call, Candidates& candidates, const Turn& turn);
+  void stir(uint16_t number, Candidates& candidates, const Turn& turn);
+  void nominate(Line line, Ticket from, Candidates& candidates) const;
+  void try_line(Line line, const Turn& turn);
+  bool try_sleeper(Ticket ticket, const Turn& turn);
+  void commit(const Turn& turn);
+
+  Semaphores semaphores_;
+  int64_t otime_ = 0;
+  absl::btree_map<Ticket, Wait> waits_;
+  absl::btree_set<std::pair<Line, Ticket>> lines_;  // sleepers with no offer
+  absl::btree_map<uint16_t, int64_t>
+      stakes_;             // for each semaphore that sleepers name, more than they can move it
+  std::deque<Entry> log_;  // starts with an offer that is not claimed
+};
+
+}  // namespace keyspan::sysv

@@ -1,0 +1,109 @@
+#include "sysv/semaphores.h"
+
+#include <sys/sem.h>
+
+#include <algorithm>
+#include <cerrno>
+
+namespace keyspan::sysv {
+
+bool alters(std::span<const SemOp> ops) {
+  return std::ranges::any_of(ops, [](const SemOp& op) { return op.change != 0; });
+}
+
+int32_t Semaphores::adjustment(const Call& call, uint16_t number) const {
+  auto list = lists_.find({call.from, call.subject.undo});
+  if (list == lists_.end()) return 0;
+  auto found = list->second.by_number.find(number);
+  return found == list->second.by_number.end() ? 0 : found->second;
+}
+
+std::vector<Holder> Semaphores::holders() const {
+  std::vector<Holder> holders;
+  for (const auto& [owner, list] : lists_) {
+    for (auto [number, adjustment] : list.by_number) {
+      if (adjustment != 0) holders.push_back({owner.first, list.pid, number, adjustment});
+    }
+  }
+  return holders;
+}
+
+void Semaphores::open_undo_list(const Call& call) {
+  lists_[{call.from, call.subject.undo}].pid = call.subject.pid;
+}
+
+Semaphores::Attempt Semaphores::attempt(const Call& call) {
+  const std::span<const SemOp> ops = ops_of(call);
+  for (uint32_t index = 0; index < ops.size(); ++index) {
+    const SemOp& op = ops[index];
+    const int32_t value = values_[op.number] + op.change;
+    Attempt outcome;
+    if (op.change == 0 ? value != 0 : value < 0) {
+      outcome = (op.flags & IPC_NOWAIT) != 0 ? Attempt{EAGAIN, std::nullopt} : Attempt{0, index};
+    } else if (value > kMaxSemaphoreValue) {
+      outcome.error = ERANGE;
+    } else if ((op.flags & SEM_UNDO) != 0) {
+      int16_t& adjustment = adjustment_cell(call, op.number);
+      if (std::in_range<int16_t>(adjustment - op.change)) {
+        adjustment -= op.change;
+      } else {
+        outcome.error = ERANGE;
+      }
+    }
+    if (!outcome.applied()) {
+      revert(call, ops.first(index));
+      return outcome;
+    }
+    values_[op.number] = value;
+  }
+  return {};
+}
+
+void Semaphores::sign(const Call& call) {
+  for (const SemOp& op : ops_of(call)) pids_[op.number] = call.subject.pid;
+}
+
+void Semaphores::set(uint16_t number, uint16_t value, int32_t pid) {
+  values_[number] = value;
+  pids_[number] = pid;
+  for (auto& [owner, list] : lists_) list.by_number.erase(number);
+}
+
+void Semaphores::set_all(std::vector<uint16_t> values, int32_t pid) {
+  values_ = std::move(values);
+  std::ranges::fill(pids_, pid);
+  for (auto& [owner, list] : lists_) list.by_number.clear();
+}
+
+std::optional<std::vector<uint16_t>> Semaphores::apply_one(const Undo& undo) {
+  auto list = find_list(undo);
+  if (list == lists_.end()) return std::nullopt;
+  std::vector<uint16_t> changed;
+  for (auto [number, adjustment] : list->second.by_number) {
+    if (adjustment == 0) continue;
+    values_[number] = std::clamp(values_[number] + adjustment, 0, kMaxSemaphoreValue);
+    pids_[number] = undo.list ? undo.pid : list->second.pid;
+    changed.push_back(number);
+  }
+  lists_.erase(list);
+  return changed;
+}
+
+Semaphores::Lists::const_iterator Semaphores::find_list(const Undo& undo) const {
+  if (undo.list) return lists_.find({undo.origin, *undo.list});
+  auto first = lists_.lower_bound({undo.origin, 0});
+  return first != lists_.end() && first->first.first == undo.origin ? first : lists_.end();
+}
+
+int16_t& Semaphores::adjustment_cell(const Call& call, uint16_t number) {
+  return lists_[{call.from, call.subject.undo}].by_number[number];
+}
+
+void Semaphores::revert(const Call& call, std::span<const SemOp> ops) {
+  for (const SemOp& op : ops) {
+    values_[op.number] -= op.change;
+    if ((op.flags & SEM_UNDO) != 0) adjustment_cell(call, op.number) += op.change;
+  }
+}
+
+}  // namespace keyspan::sysv

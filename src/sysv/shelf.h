@@ -1,0 +1,225 @@
+#pragma once
+
+#include <cerrno>
+#include <cstring>
+#include <deque>
+#include <map>
+
+#include "base/probe.h"
+#include "sysv/address.h"
+#include "sysv/message_queue.h"
+#include "sysv/permissions.h"
+#include "sysv/registry.h"
+#include "sysv/rules.h"
+#include "sysv/segment.h"
+#include "sysv/semaphore_set.h"
+
+namespace keyspan::sysv {
+
+// One shard's objects of one kind: finds a call's object, holds the call back while it could observe the
+// fate of an open offer, and does what is the same for all kinds (IPC_STAT, IPC_SET, IPC_RMID).
+template <class Object>
+class Shelf {
+ public:
+  using Factory = std::function<Object(const Call&, const Turn&)>;
+  using Undertaker = std::function<void(const Object&, const Turn&)>;
+
+  Shelf(const Birth& birth, Factory make, Undertaker bury = {})
+      : make_(std::move(make)), bury_(std::move(bury)), registry_(birth) {}
+
+  void call(Call call, const Turn& turn) {
+    if (std::holds_alternative<Get>(call.request)) return registry_.get(std::move(call), objects(turn), turn);
+    const int32_t id = target_of(call.request).id;
+    const auto* control = std::get_if<Control>(&call.request);
+    Entry* entry = find(id, control != nullptr && stat_by_slot(*control) != StatBySlot::No);
+    if (entry == nullptr) return turn.reply(call, -EINVAL);
+
+    ++entry->object.header.calls;
+    // A set has only so many sleepers to make offers to, so passing its backlog cannot starve it. A queue
+    // gains sleepers while offers are open. An undo has been confirmed already, so nothing may pass it.
+    const bool may_pass = entry->backlog.empty() || (kIsSet && entry->undos_waiting == 0);
+    if (!entry->object.has_offers() || (may_pass && entry->object.commutes(call))) {
+      run(*entry, std::move(call), turn);
+    } else {
+      KS_PROBE("sysv: a call waits behind an offer");
+      entry->backlog.emplace_back(std::move(call));
+    }
+    drain(*entry, turn);
+  }
+
+  void update(const Origin& from, const Update& update, const Turn& turn) {
+    Entry* entry = find(update.object, false);
+    if (entry == nullptr) return;
+    if (update.verb == Update::Verb::Interrupt) {
+      for (Task& task : entry->backlog) {
+        auto* call = std::get_if<Call>(&task);
+        if (call == nullptr || call->from != from || call->id != update.call) continue;
+        call->interrupted = static_cast<int32_t>(update.number);
+      }
+    }
+    entry->object.update(from, update, turn);
+    drain(*entry, turn);
+  }
+
+  void undo(const Undo& undo, const Turn& turn) {
+    for_each([&](Entry& entry) {
+      enqueue(entry, undo);
+      drain(entry, turn);
+    });
+  }
+
+  void set_standing(const Origin& origin, Standing standing, const Turn& turn) {
+    registry_.set_standing(origin, standing, objects(turn), turn);
+    const bool expelled = standing == Standing::Expelled;
+    for_each([&](Entry& entry) {
+      if constexpr (kIsSegment) {
+        if (expelled) entry.object.drop_mappings(origin, turn);
+      } else {
+        std::erase_if(entry.backlog, [&](const Task& task) {
+          return expelled && std::holds_alternative<Call>(task) && std::get<Call>(task).from == origin;
+        });
+        entry.object.set_standing(origin, standing, turn);
+      }
+      if constexpr (kIsSet) {
+        if (expelled) enqueue(entry, {origin, std::nullopt, 0});
+      }
+      drain(entry, turn);
+    });
+  }
+
+  Tally tally() const {
+    Tally tally = registry_.tally();
+    if constexpr (Object::kKind == Kind::Queue) {
+      for (const auto& [slot, entry] : entries_) {
+        tally.messages += entry.object.totals().messages;
+        tally.message_bytes += entry.object.totals().bytes;
+      }
+    }
+    return tally;
+  }
+
+  void list(std::vector<ObjectStatus>& out) const {
+    for (const auto& [slot, entry] : entries_) out.push_back(entry.object.status());
+  }
+
+  KS_FIELDS(registry_, entries_)
+
+ private:
+  static constexpr bool kIsSet = Object::kKind == Kind::Set;
+  static constexpr bool kIsSegment = Object::kKind == Kind::Segment;
+
+  using Description = typename Object::Description;
+  using Task = std::variant<Call, Undo>;
+
+  struct Entry {
+    Object object;
+    std::deque<Task> backlog;  // empty unless offers are open
+    uint32_t undos_waiting = 0;
+    bool removed = false;  // only within a step
+
+    KS_FIELDS(object, backlog, undos_waiting)
+  };
+
+  Registry::Objects objects(const Turn& turn) {
+    return {[this](uint32_t slot) {
+              const Object& object = entries_.at(slot).object;
+              return std::pair(&object.header, object.size());
+            },
+            [this, &turn](const Header& header, const Call& call) {
+              Object& object = entries_[slot_of(header.id)].object = make_(call, turn);
+              object.header = header;
+            }};
+  }
+
+  Entry* find(int32_t id, bool by_slot) {
+    auto found = entries_.find(slot_of(id));
+    return found != entries_.end() && (by_slot || found->second.object.header.id == id) ? &found->second
+                                                                                        : nullptr;
+  }
+
+  // `visit` may remove the entry.
+  void for_each(const std::function<void(Entry&)>& visit) {
+    for (auto at = entries_.begin(); at != entries_.end();) visit((at++)->second);
+  }
+
+  static void enqueue(Entry& entry, const Undo& undo) {
+    if (!entry.object.has_list(undo)) return;
+    entry.backlog.emplace_back(undo);
+    ++entry.undos_waiting;
+  }
+
+  // Runs what has waited, as far as it can, then deletes the entry if the object is gone.
+  void drain(Entry& entry, const Turn& turn) {
+    Object& object = entry.object;
+    while (!entry.backlog.empty() && !entry.removed) {
+      auto* call = std::get_if<Call>(&entry.backlog.front());
+      if (object.has_offers() && (call == nullptr || !object.commutes(*call))) break;
+      if (call != nullptr) {
+        run(entry, std::move(*call), turn);
+      } else if constexpr (kIsSet) {
+        const Undo& undo = std::get<Undo>(entry.backlog.front());
+        object.apply_one(undo, turn);
+        if (object.has_list(undo)) continue;
+        --entry.undos_waiting;
+      }
+      entry.backlog.pop_front();
+    }
+
+    if constexpr (kIsSegment) entry.removed = object.abandoned();
+    if (!entry.removed) return;
+    for (const Task& task : entry.backlog) {
+      if (const auto* late = std::get_if<Call>(&task)) turn.reply(*late, -EINVAL);
+    }
+    if (bury_) bury_(object, turn);
+    registry_.free_id(object.header.id, units_of(Object::kKind, object.size()));
+    entries_.erase(slot_of(object.header.id));
+  }
+
+  void run(Entry& entry, Call&& call, const Turn& turn) {
+    if (const auto* control = std::get_if<Control>(&call.request)) {
+      if (control->command == IPC_STAT || stat_by_slot(*control) != StatBySlot::No) {
+        return stat(entry.object, call, stat_by_slot(*control), turn);
+      }
+      if (control->command == IPC_SET || control->command == IPC_RMID) {
+        return turn.reply(call, -administer(entry, *control, call.subject.credentials, turn));
+      }
+    }
+    entry.object.run(std::move(call), turn);
+  }
+
+  static void stat(const Object& object, const Call& call, StatBySlot by_slot, const Turn& turn) {
+    if (by_slot != StatBySlot::Unchecked && !permits(object.header, call.subject.credentials, kRead)) {
+      return turn.reply(call, -EACCES);
+    }
+    Description description;
+    std::memset(&description, 0, sizeof(description));  // padding too: it leaves this process
+    object.describe(description);
+    turn.reply(call, by_slot == StatBySlot::No ? 0 : object.header.id, bytes_of(description));
+  }
+
+  int administer(Entry& entry, const Control& control, const Credentials& who, const Turn& turn) {
+    Object& object = entry.object;
+    if (!owns(object.header, who) && !who.cap_sys_admin) return EPERM;
+    if (control.command == IPC_SET) {
+      Description wanted{};
+      if (control.input.size() != sizeof(wanted)) return EFAULT;
+      copy_out(control.input, &wanted);
+      return object.reconfigure(wanted, who, turn);
+    }
+    registry_.free_key(object.header);
+    if constexpr (kIsSegment) {
+      object.header.mode |= SHM_DEST;
+    } else {
+      object.dismiss_sleepers(turn);
+      entry.removed = true;
+    }
+    return 0;
+  }
+
+  Factory make_;
+  Undertaker bury_;
+  Registry registry_;
+  std::map<uint32_t, Entry> entries_;  // by slot
+};
+
+}  // namespace keyspan::sysv

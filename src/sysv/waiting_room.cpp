@@ -1,0 +1,126 @@
+#include "sysv/waiting_room.h"
+
+#include <cerrno>
+
+#include "base/probe.h"
+
+namespace keyspan::sysv {
+
+void WaitingRoom::update(const Origin& from, const Update& update, const Turn& turn) {
+  auto found = tickets_.find({from, update.call});
+  if (found == tickets_.end()) return;
+  const Ticket ticket = found->second;
+  Sleeper& asked = sleeper(ticket);
+  const bool current = asked.stage == Stage::Offered && asked.offer.number == update.number;
+
+  switch (update.verb) {
+    case Update::Verb::Interrupt:
+      if (asked.call.interrupted == 0) asked.call.interrupted = static_cast<int32_t>(update.number);
+      if (asked.has_offer()) KS_PROBE("sysv: an interrupt crosses an offer");
+      return end_if_interrupted(ticket, turn);
+    case Update::Verb::Claim:
+      if (!current) {
+        KS_PROBE("sysv: a claim comes too late");
+        return;
+      }
+      asked.stage = Stage::Claimed;
+      return on_claim(ticket, turn);
+    case Update::Verb::Decline:
+      if (!current) return;
+      KS_PROBE("sysv: a frozen node declines");
+      asked.stage = Stage::Paused;
+      return on_lapse(turn);
+    case Update::Verb::Resume:
+      if (asked.stage != Stage::Paused) return;
+      asked.stage = Stage::Asleep;
+      return on_return(turn);
+    case Update::Verb::Withdraw:
+      KS_PROBE("sysv: a dead or stopped sleeper is withdrawn");
+      asked.call.interrupted = EINTR;
+      if (set_back(asked, Stage::Paused)) return on_lapse(turn);
+      return end_if_interrupted(ticket, turn);
+  }
+}
+
+void WaitingRoom::set_standing(const Origin& origin, Standing standing, const Turn& turn) {
+  std::vector<Ticket> affected;
+  for (auto at = tickets_.lower_bound({origin, 0}); at != tickets_.end() && at->first.first == origin; ++at) {
+    affected.push_back(at->second);
+  }
+  if (affected.empty()) return;
+  if (standing == Standing::Trusted) return on_return(turn);
+
+  bool lapsed = false;
+  for (Ticket ticket : affected) {
+    Sleeper& silent = sleeper(ticket);
+    const bool firm = silent.has_offer() && silent.offer.firm;
+    if (standing == Standing::Suspected) {
+      if (silent.stage == Stage::Offered && !firm) lapsed |= set_back(silent, Stage::Asleep);
+    } else if (firm) {
+      // The program may have acted on it. The origin's undo takes it back.
+      KS_PROBE("sysv: a firm offer outlives its node");
+      silent.stage = Stage::Claimed;
+      lapsed = true;
+    } else {
+      silent.call.interrupted = EINTR;
+      lapsed |= set_back(silent, Stage::Paused);
+    }
+  }
+  if (lapsed) {
+    KS_PROBE("sysv: a silent node's offer lapses");
+    on_lapse(turn);
+  }
+  for (Ticket ticket : affected) end_if_interrupted(ticket, turn);
+}
+
+void WaitingRoom::dismiss_sleepers(const Turn& turn) const {
+  for (const auto& [ticket, dismissed] : sleepers_) turn.reply(dismissed.call, -EIDRM);
+}
+
+bool WaitingRoom::available(const Sleeper& sleeper, const Turn& turn) {
+  return sleeper.stage == Stage::Asleep && !turn.suspects.contains(sleeper.call.from);
+}
+
+SleeperStatus WaitingRoom::status_of(const Sleeper& sleeper, Awaited awaited, int64_t which,
+                                     int32_t last_pid) {
+  const Call& call = sleeper.call;
+  return {call.from, call.subject.pid, call.subject.tid, awaited,
+          which,     last_pid,         sleeper.since,    sleeper.has_offer()};
+}
+
+Ticket WaitingRoom::add_sleeper(Call call, const Turn& turn) {
+  const Ticket ticket = next_ticket();
+  tickets_[{call.from, call.id}] = ticket;
+  turn.tell(call.from, call.id, Asleep{});
+  sleepers_.emplace_hint(sleepers_.end(), ticket, Sleeper{std::move(call), turn.now(), Stage::Asleep, {}});
+  return ticket;
+}
+
+void WaitingRoom::make_offer(Sleeper& sleeper, bool firm, const Turn& turn) {
+  sleeper.stage = Stage::Offered;
+  sleeper.offer = {next_ticket(), firm};
+  turn.tell(sleeper.call.from, sleeper.call.id, sleeper.offer);
+}
+
+void WaitingRoom::finish(Ticket ticket, int64_t value, Bytes data, const Turn& turn) {
+  on_leave(ticket);
+  const auto node = sleepers_.extract(ticket);
+  const Sleeper& leaving = node.mapped();
+  tickets_.erase({leaving.call.from, leaving.call.id});
+  const bool has_result = leaving.stage == Stage::Claimed && leaving.offer.firm;
+  if (!has_result) turn.reply(leaving.call, value, std::move(data));
+}
+
+void WaitingRoom::end_if_interrupted(Ticket ticket, const Turn& turn) {
+  auto found = sleepers_.find(ticket);
+  if (found == sleepers_.end() || found->second.has_offer() || found->second.call.interrupted == 0) return;
+  finish(ticket, -int64_t{found->second.call.interrupted}, {}, turn);
+}
+
+bool WaitingRoom::set_back(Sleeper& sleeper, Stage stage) {
+  const bool had_offer = sleeper.has_offer();
+  sleeper.stage = stage;
+  return had_offer;
+}
+
+}  // namespace keyspan::sysv

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+
+#include "sysv/turn.h"
+
+namespace keyspan::sysv {
+
+// What sets and queues share: their blocked calls, and the conversation with each one's node.
+//
+// A home cannot tell whether a blocked thread still lives. So it only offers to finish the call, and works on
+// from the assumption that the node will claim it. If the offer lapses instead, whatever was decided after it
+// is decided again.
+class WaitingRoom {
+ public:
+  void update(const Origin& from, const Update& update, const Turn& turn);
+  void set_standing(const Origin& origin, Standing standing, const Turn& turn);
+
+  // The object is being removed, and has no offer open that others must wait for.
+  void dismiss_sleepers(const Turn& turn) const;
+
+  KS_FIELDS(sleepers_, tickets_, last_ticket_)
+
+ protected:
+  enum class Stage : uint8_t { Asleep, Paused, Offered, Claimed };
+
+  struct Sleeper {
+    Call call;
+    int64_t since = 0;
+    Stage stage = Stage::Asleep;
+    Offer offer;
+
+    bool has_offer() const { return stage == Stage::Offered || stage == Stage::Claimed; }
+    KS_FIELDS(call, since, stage, offer)
+  };
+
+  ~WaitingRoom() = default;
+
+  // Some sleeper's offer has been claimed.
+  virtual void on_claim(Ticket ticket, const Turn& turn) = 0;
+
+  // Some sleepers have lost their offers. Ends with end_if_interrupted for each that has no new one.
+  virtual void on_lapse(const Turn& turn) = 0;
+
+  // Some sleepers that were passed over can take offers again.
+  virtual void on_return(const Turn& turn) = 0;
+
+  // The sleeper is about to be removed.
+  virtual void on_leave(Ticket ticket) = 0;
+
+  Ticket next_ticket() { return ++last_ticket_; }
+  Sleeper& sleeper(Ticket ticket) { return sleepers_.at(ticket); }
+  const std::map<Ticket, Sleeper>& sleepers() const { return sleepers_; }
+  static bool available(const Sleeper& sleeper, const Turn& turn);
+  static SleeperStatus status_of(const Sleeper& sleeper, Awaited awaited, int64_t which, int32_t last_pid);
+
+  Ticket add_sleeper(Call call, const Turn& turn);
+  void make_offer(Sleeper& sleeper, bool firm, const Turn& turn);
+  void finish(Ticket ticket, int64_t value, Bytes data, const Turn& turn);
+  void end_if_interrupted(Ticket ticket, const Turn& turn);
+
+ private:
+  // Takes away the sleeper's offer, if it has one, and says whether it did.
+  static bool set_back(Sleeper& sleeper, Stage stage);
+
+  std::map<Ticket, Sleeper> sleepers_;
+  absl::btree_map<std::pair<Origin, CallId>, Ticket> tickets_;
+  Ticket last_ticket_ = 0;
+};
+
+}  // namespace keyspan::sysv
