@@ -32,14 +32,14 @@ struct Cache::Parts {
     if (grant.access == Access::Write) outbox.on_write_grant(holding.shard, grant.number);
     holdings.accept(holding, grant);
     fetcher.retry_faults(holding, {});
-    saver.on_grant(holding, grant.access);
+    saver.on_answer(holding);
   }
 
   void on_refusal(const Refusal& refusal) {
     Holding& holding = asking(refusal.extent);
     holdings.answer(holding, refusal.skipped | refusal.lost);
     fetcher.retry_faults(holding, refusal.lost);
-    if (holding.held.any()) saver.on_grant(holding, Access::Read);
+    saver.on_answer(holding);
     holdings.tidy(holding);
   }
 

@@ -102,7 +102,7 @@ void Fetcher::resume(Holding& holding, const Fault& fault) {
   if (auto thread = threads_.find(fault.thread); thread != threads_.end()) {
     Scan& scan = thread->second.scans.all().back();
     if (scan.segment() == fault.segment && scan.position() == fault.page) {
-      scan.mapped_to(ranges.front().end());
+      scan.mapped(ranges.front());
       add_rows(scan, fault.access, ranges);
     }
   }

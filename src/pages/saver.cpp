@@ -23,9 +23,9 @@ Saver::Saver(const CacheOptions& options, const Clock& clock, Memory& memory, Ho
       stats_(stats),
       quiet_(options.quiet, memory) {}
 
-void Saver::on_grant(const Holding& holding, Access access) {
-  if (access == Access::Write) quiet_.watch(holding.id, clock_.now());
-  if (holdings_.attached(holding.id.segment) == nullptr) flush(holding);
+void Saver::on_answer(const Holding& holding) {
+  if (holding.writable.any()) quiet_.watch(holding.id, clock_.now());
+  if (holding.held.any() && holdings_.attached(holding.id.segment) == nullptr) flush(holding);
 }
 
 void Saver::on_recall(Holding& holding, const Recall& recall) {

@@ -16,7 +16,8 @@ class Saver {
   Saver(const CacheOptions& options, const Clock& clock, Memory& memory, Holdings& holdings, Holds& holds,
         Outbox& outbox, CacheStats& stats);
 
-  void on_grant(const Holding& holding, Access access);
+  // A request for the holding has been answered.
+  void on_answer(const Holding& holding);
   void on_recall(Holding& holding, const Recall& recall);
 
   // Queues the holding's write rights to be given back, and its copies too if its segment is detached.

@@ -24,7 +24,7 @@ Scan::Scan(const Fault& fault)
     : segment_(fault.segment),
       origin_(fault.page),
       last_(fault.page),
-      mapped_end_(fault.page + 1),
+      mapped_{fault.page, 1},
       writes_(fault.access == Access::Write),
       wrote_here_(writes_) {}
 
@@ -60,7 +60,7 @@ bool Scan::follow(const Fault& fault, bool covered) {
 }
 
 bool Scan::follow_run(PageIndex page, bool covered) {
-  if (page < last_ || page > std::max(mapped_end_, last_ + 1) + kSlack) return false;
+  if (page < last_ || page > std::max(mapped_.end(), last_ + 1) + kSlack) return false;
   depth_ += page - last_;
   if (!covered && page < asked_) {  // the guess was refused, or went back unused
     depth_ = std::min(depth_, kMaxReadAhead) / 2;
@@ -72,12 +72,15 @@ bool Scan::follow_run(PageIndex page, bool covered) {
 bool Scan::follow_rows(PageIndex page, bool covered) {
   const auto estimate =
       static_cast<int64_t>(std::floor(static_cast<double>(distance(origin_, page)) / stride_));
+  const auto rows_crossed = static_cast<uint64_t>(static_cast<double>(mapped_.count) / std::abs(stride_));
+  const uint64_t longest_move = std::min(depth_, kMaxRowsAhead) + rows_crossed + 1;
   for (int64_t index = estimate + 1; index >= std::max<int64_t>(estimate, row_); --index) {
     const int64_t offset = static_cast<int64_t>(page) - row_start(index);
     const uint64_t moved = index - row_;
     const int64_t slack = std::abs(stride_) > 2 * kSlack ? kSlack : 0;
-    const int64_t reach = moved == 0 ? std::max<int64_t>(width_, mapped_end_ - row_start(index)) : width_ - 1;
-    if (moved > std::min(depth_, kMaxRowsAhead) + 1 || offset < -slack || offset > reach + slack) continue;
+    const int64_t reach =
+        moved == 0 ? std::max<int64_t>(width_, mapped_.end() - row_start(index)) : width_ - 1;
+    if (moved > longest_move || offset < -slack || offset > reach + slack) continue;
 
     if (moved != 0 && offset <= slack) stride_ = static_cast<double>(distance(origin_, page)) / index;
     row_ = index;

@@ -21,8 +21,8 @@ class Scan {
   // Moves on to the fault, if it fits. `covered` says that its page was held or on its way.
   bool follow(const Fault& fault, bool covered);
 
-  // The thread can reach this far without another fault.
-  void mapped_to(PageIndex end) { mapped_end_ = end; }
+  // The thread can cross this range without another fault.
+  void mapped(PageRange range) { mapped_ = range; }
 
   // The next pages to ask for, if the scan is not yet as far ahead as it wants, or `limit` pages.
   std::optional<PageRange> next_guess(uint64_t limit);
@@ -48,7 +48,7 @@ class Scan {
   SegmentId segment_;
   PageIndex origin_;
   PageIndex last_;
-  PageIndex mapped_end_;
+  PageRange mapped_;
   bool writes_;         // the scan is writing, though each page may be read first
   bool wrote_here_;     // there was a write fault since it last moved
   uint64_t depth_ = 0;  // pages or rows that bore the pattern out

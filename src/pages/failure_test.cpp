@@ -1,0 +1,141 @@
+// What is saved when, and what survives which failure.
+
+#include "pages/test_cluster.h"
+
+namespace keyspan::pages {
+namespace {
+
+struct PageFailures : testing::Test {
+  TestCluster cluster{3};
+  SegmentId segment = cluster.add_segment(10'000);
+};
+
+TEST_F(PageFailures, AReaderOrAnIdleWriterLosesNothing) {
+  for (PageIndex page = 0; page < 1000; ++page) cluster.store(0, segment, page, page + 1);
+  EXPECT_EQ(cluster.load(1, segment, 5), 6);
+  cluster.run_for(200ms);
+  cluster.expel(0);
+  cluster.expel(1);
+  for (PageIndex page = 0; page < 3000; ++page)
+    ASSERT_EQ(cluster.load(2, segment, page), page < 1000 ? page + 1 : 0);
+  cluster.store(2, segment, 5, 1);
+}
+
+TEST_F(PageFailures, ASteadyWriterKeepsItsPageAndSavesItSoonAfterStopping) {
+  for (uint64_t value = 1; value < 100; ++value) {
+    cluster.store(0, segment, 7, value);
+    cluster.run_for(23ms);
+  }
+  EXPECT_EQ(cluster.nodes[0].cache.stats().faults, 1);
+  cluster.run_for(200ms - 23ms);
+  EXPECT_FALSE(cluster.nodes[0].cache.has_unsaved_writes());
+}
+
+TEST_F(PageFailures, OnlyThePageOutForWritingIsLostAndItComesBack) {
+  cluster.store(0, segment, 7, 1);
+  cluster.store(0, segment, 700, 2);
+  cluster.save(0);
+  cluster.store(0, segment, 7, 3);
+  const Origin writer = cluster.nodes[0].origin;
+  cluster.expel(0);
+  EXPECT_EQ(cluster.load(1, segment, 7), std::nullopt);
+  EXPECT_EQ(cluster.load(1, segment, 8), 0);
+  EXPECT_EQ(cluster.load(1, segment, 700), 2);
+  const Report report = cluster.inspect(1);
+  ASSERT_EQ(report.lost.size(), 1);
+  EXPECT_EQ(report.lost[0].range, (PageRange{7, 1}));
+  EXPECT_EQ(report.lost[0].writer, writer);
+
+  cluster.admit(0);
+  cluster.run_for(1ms);
+  EXPECT_EQ(cluster.load(1, segment, 7), 3);
+}
+
+TEST_F(PageFailures, AWriteAheadRisksNoMoreThanTheScanHasWritten) {
+  for (PageIndex page = 0; page < 40; ++page) cluster.store(0, segment, page, 1);
+  cluster.expel(0);
+  cluster.run_for(1ms);
+  EXPECT_LE(cluster.inspect(1).lost_pages, 2 * 40);
+}
+
+TEST_F(PageFailures, AWrittenPageStaysUntilDeathsAreCommitted) {
+  cluster.store(0, segment, 7, 1);
+  cluster.nodes[0].memory.committed = false;
+  FakeMemory& reader = cluster.nodes[1].memory;
+  reader.touch(cluster.nodes[1].cache, 1, segment, 7, Access::Read);
+  cluster.run_for(1s);
+  EXPECT_EQ(reader.state(1), FakeMemory::State::Waiting);
+  cluster.nodes[0].memory.committed = true;
+  cluster.nodes[0].cache.on_deaths_committed();
+  cluster.run_for(1ms);
+  EXPECT_EQ(cluster.load(1, segment, 7), 1);
+}
+
+TEST_F(PageFailures, SavingWaitsForAPageThatARecallHasAlreadyTaken) {
+  cluster.store(0, segment, 7, 1);
+  Cache& writer = cluster.nodes[0].cache;
+  cluster.nodes[0].memory.committed = false;
+  cluster.nodes[1].memory.touch(cluster.nodes[1].cache, 1, segment, 7, Access::Write);
+  cluster.run_for(5ms);
+  ASSERT_EQ(writer.right(segment, 7), std::nullopt);
+  bool saved = false;
+  writer.save_writes([&] { saved = true; });
+  cluster.run_for(5ms);
+  EXPECT_TRUE(writer.has_unsaved_writes());
+  EXPECT_FALSE(saved);
+  writer.on_deaths_committed();
+  cluster.run_for(5ms);
+  EXPECT_TRUE(saved);
+}
+
+TEST_F(PageFailures, TheLastDetachSavesEverything) {
+  for (PageIndex page = 0; page < 2000; ++page) cluster.store(0, segment, page, page + 1);
+  cluster.nodes[0].cache.detach(segment);
+  cluster.run_for(5ms);
+  EXPECT_EQ(cluster.nodes[0].memory.filled_pages(), 0);
+  cluster.expel(0);
+  for (PageIndex page = 0; page < 2000; ++page) ASSERT_EQ(cluster.load(1, segment, page), page + 1);
+}
+
+TEST_F(PageFailures, ALostShardsPagesNeverReadAsUntouched) {
+  cluster.store(0, segment, 7, 1);
+  EXPECT_EQ(cluster.load(1, segment, 7), 1);
+  cluster.lose_shard(shard_of(cluster.settings, {segment, 0}), 5);
+  EXPECT_EQ(cluster.load(1, segment, 7), std::nullopt);
+  EXPECT_EQ(cluster.load(2, segment, 8), std::nullopt);
+  EXPECT_EQ(cluster.load(2, segment, kExtentPages), 0);
+  EXPECT_EQ(cluster.inspect(0).lost_shards, 1);
+
+  const SegmentId later = cluster.add_segment(2000, 5);
+  for (PageIndex page = 0; page < 2000; page += 100) EXPECT_EQ(cluster.load(2, later, page), 0);
+}
+
+TEST_F(PageFailures, ZeroingReachesCopiesWritersAndLostPagesAndNothingElse) {
+  for (PageIndex page = 0; page < 1000; ++page) cluster.store(0, segment, page, 9);
+  EXPECT_EQ(cluster.load(1, segment, 300), 9);
+  cluster.store(2, segment, 400, 9);
+  cluster.expel(2);
+  cluster.await([&](auto done) { cluster.nodes[1].cache.zero(segment, {100, 800}, std::move(done)); });
+  cluster.admit(2);
+  for (size_t node = 0; node < 3; ++node) {
+    for (PageIndex page = 0; page < 1000; ++page) {
+      ASSERT_EQ(cluster.load(node, segment, page), page >= 100 && page < 900 ? 0 : 9) << page;
+    }
+  }
+}
+
+TEST(PageDirectory, AMalformedCommandChangesNothing) {
+  struct Silent : Step {
+    void notify(const Origin&, Bytes) override { ADD_FAILURE(); }
+  } step;
+  const std::unique_ptr<Machine> directory = make_directory({});
+  const Bytes before = directory->snapshot();
+  const PageSet page = PageSet::of(1);
+  directory->apply({1, 1}, Bytes("nonsense"), step);
+  directory->apply({1, 1}, encode_command(Return{{1, 0}, page, page, {}, {page, Bytes("short")}}), step);
+  directory->apply({1, 1}, encode_command(Request{{1, UINT64_MAX}, 0, Access::Read, page}), step);
+  EXPECT_TRUE(directory->snapshot() == before);
+}
+
+}  // namespace
+}  // namespace keyspan::pages

@@ -1,0 +1,142 @@
+#pragma once
+
+// A Memory for tests and the simulator. It checks that the cache keeps its side of the contract. Each
+// thread is a process of its own, with its own mappings.
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "base/check.h"
+#include "pages/cache.h"
+
+namespace keyspan::pages {
+
+class FakeMemory final : public Memory {
+ public:
+  enum class State : uint8_t { Running, Waiting, Failed };
+
+  // Tries one access. Returns the page's bytes, to be used at once; or null, and then the thread has
+  // faulted: try again once it is Running. It is Failed if it got SIGBUS.
+  char* touch(Cache& cache, uint32_t thread, SegmentId segment, PageIndex page, Access access) {
+    KS_CHECK(state(thread) != State::Waiting);
+    threads_[thread] = {State::Running, true};
+    if (auto found = pages_.find({segment, page}); found != pages_.end()) {
+      Page& stored = found->second;
+      if ((access == Access::Read ? stored.readers : stored.writers).contains(thread))
+        return stored.bytes.data();
+    }
+    threads_[thread].state = State::Waiting;
+    cache.fault({segment, page, access, thread});
+    return nullptr;
+  }
+
+  State state(uint32_t thread) const {
+    auto found = threads_.find(thread);
+    return found == threads_.end() ? State::Running : found->second.state;
+  }
+
+  // A fault of the thread may still be answered later, so its number must not be used again.
+  void end_thread(uint32_t thread) { threads_.erase(thread); }
+
+  size_t filled_pages() const { return pages_.size(); }
+
+  // What deaths_committed() says. Call Cache::on_deaths_committed after setting it again.
+  bool committed = true;
+
+  void fill(SegmentId segment, PageIndex first, const Bytes& data) override {
+    KS_CHECK(data.size() % kPageSize == 0);
+    for (size_t offset = 0; offset < data.size(); offset += kPageSize) {
+      add(segment, first + offset / kPageSize, std::string(data.Subcord(offset, kPageSize)));
+    }
+  }
+
+  void fill_zeros(SegmentId segment, PageRange range) override {
+    for (PageIndex page = range.first; page < range.end(); ++page)
+      add(segment, page, std::string(kPageSize, 0));
+  }
+
+  void resume(const Fault& fault, std::span<const PageRange> ranges, Access access) override {
+    KS_CHECK(ranges.front().first <= fault.page && fault.page < ranges.front().end());
+    for (PageRange range : ranges) {
+      for (PageIndex page = range.first; page < range.end(); ++page) {
+        Page& stored = filled(fault.segment, page);
+        stored.readers.insert(fault.thread);
+        if (access == Access::Write) stored.writers.insert(fault.thread);
+      }
+    }
+    wake(fault.thread, State::Running);
+  }
+
+  void fail(const Fault& fault) override { wake(fault.thread, State::Failed); }
+
+  void protect(SegmentId segment, PageRange range) override {
+    for (PageIndex page = range.first; page < range.end(); ++page) filled(segment, page).writers.clear();
+  }
+
+  void drop(SegmentId segment, PageRange range) override {
+    for (PageIndex page = range.first; page < range.end(); ++page)
+      KS_CHECK(pages_.erase({segment, page}) == 1);
+  }
+
+  void copy(SegmentId segment, PageRange range, char* out) override {
+    for (PageIndex page = range.first; page < range.end(); ++page) {
+      const Page& stored = filled(segment, page);
+      KS_CHECK(stored.writers.empty());
+      out += stored.bytes.copy(out, kPageSize);
+    }
+  }
+
+  std::string_view peek(SegmentId segment, PageRange range) override {
+    peeked_.clear();
+    for (PageIndex page = range.first; page < range.end(); ++page) peeked_ += filled(segment, page).bytes;
+    return peeked_;
+  }
+
+  void forget(SegmentId segment) override {
+    auto next = pages_.lower_bound({segment, 0});
+    KS_CHECK(next == pages_.end() || next->first.first != segment);
+  }
+
+  bool has_run(uint32_t thread) override {
+    auto found = threads_.find(thread);
+    return found == threads_.end() || found->second.has_run;
+  }
+
+  bool deaths_committed() override { return committed; }
+
+ private:
+  struct Page {
+    std::string bytes;
+    std::set<uint32_t> readers;
+    std::set<uint32_t> writers;
+  };
+
+  struct Thread {
+    State state = State::Running;
+    bool has_run = true;
+  };
+
+  void add(SegmentId segment, PageIndex page, std::string bytes) {
+    KS_CHECK(pages_.try_emplace({segment, page}, Page{std::move(bytes)}).second);
+  }
+
+  Page& filled(SegmentId segment, PageIndex page) {
+    auto found = pages_.find({segment, page});
+    KS_CHECK(found != pages_.end());
+    return found->second;
+  }
+
+  void wake(uint32_t thread, State state) {
+    auto found = threads_.find(thread);
+    if (found == threads_.end()) return;
+    KS_CHECK(found->second.state == State::Waiting);
+    found->second = {state, false};
+  }
+
+  std::map<std::pair<SegmentId, PageIndex>, Page> pages_;
+  std::map<uint32_t, Thread> threads_;
+  std::string peeked_;
+};
+
+}  // namespace keyspan::pages

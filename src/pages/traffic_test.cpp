@@ -1,0 +1,133 @@
+// How many waits and transfers each pattern of access takes, on simulated time.
+
+#include "pages/test_cluster.h"
+
+namespace keyspan::pages {
+namespace {
+
+constexpr uint64_t kPages = 16'384;
+
+struct PageTraffic : testing::Test {
+  void fill(size_t node, uint64_t salt) {
+    for (PageIndex page = 0; page < kPages; ++page) cluster.store(node, segment, page, page + salt);
+    cluster.save(node);
+  }
+  const CacheStats& stats(size_t node) { return cluster.nodes[node].cache.stats(); }
+
+  TestCluster cluster{3};
+  SegmentId segment = cluster.add_segment(kPages);
+};
+
+TEST_F(PageTraffic, FillingReadingAndRewritingRunAhead) {
+  fill(0, 1);
+  EXPECT_LT(stats(0).misses, 40);
+  for (PageIndex page = 0; page < kPages; ++page) ASSERT_EQ(cluster.load(1, segment, page), page + 1);
+  EXPECT_LT(stats(1).misses, 20);
+  fill(0, 2);
+  EXPECT_LT(stats(0).misses, 100);
+  EXPECT_EQ(stats(0).pages_fetched, 0) << "an upgrade needs no data";
+  for (PageIndex page = 0; page < kPages; ++page) ASSERT_EQ(cluster.load(1, segment, page), page + 2);
+  EXPECT_LT(cluster.largest_message, kExtentPages * kPageSize + 1000);
+}
+
+TEST_F(PageTraffic, ReadingEachPageBeforeWritingItRunsAhead) {
+  fill(0, 1);
+  for (PageIndex page = 0; page < kPages; ++page)
+    cluster.store(1, segment, page, *cluster.load(1, segment, page) + 1);
+  EXPECT_LT(stats(1).misses, 60);
+}
+
+TEST_F(PageTraffic, InterleavedScansEachRunAhead) {
+  fill(0, 1);
+  for (PageIndex page = 0; page < kPages / 4; ++page) {
+    for (PageIndex start : {0UL, 5000UL, 10'000UL})
+      ASSERT_EQ(cluster.load(1, segment, start + page), start + page + 1);
+  }
+  EXPECT_LT(stats(1).misses, 80);
+}
+
+struct Slab {
+  double stride;
+  uint64_t width;
+};
+struct SlabTraffic : PageTraffic, testing::WithParamInterface<Slab> {};
+
+TEST_P(SlabTraffic, RunsAheadAndFetchesLittleElse) {
+  fill(0, 1);
+  const auto [stride, width] = GetParam();
+  uint64_t touched = 0;
+  for (double row = stride > 0 ? 0 : kPages - width; row >= 0 && row + width <= kPages; row += stride) {
+    const auto first = static_cast<PageIndex>(row);
+    for (PageIndex page = first; page < first + width; ++page, ++touched) {
+      ASSERT_EQ(cluster.load(1, segment, page), page + 1);
+    }
+  }
+  EXPECT_LT(stats(1).misses, 50);
+  EXPECT_LT(stats(1).pages_fetched, touched * (stride == std::floor(stride) ? 2 : 4));
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, SlabTraffic,
+                         testing::Values(Slab{16, 1}, Slab{64, 16}, Slab{37.3, 3}, Slab{1024, 256},
+                                         Slab{256, 32}, Slab{-1, 1}, Slab{-50, 4}, Slab{2, 1}, Slab{5, 1}));
+
+TEST_F(PageTraffic, RandomMissesFetchLittleElse) {
+  fill(0, 1);
+  for (int i = 0; i < 1000; ++i) cluster.load(1, segment, cluster.below(kPages));
+  EXPECT_LT(stats(1).pages_fetched, 1200);
+}
+
+TEST_F(PageTraffic, AGuessTakesNothingFromAWriter) {
+  cluster.store(0, segment, 100, 1);
+  for (PageIndex page = 0; page < 100; ++page) cluster.store(1, segment, page, 1);
+  cluster.run_for(5ms);
+  EXPECT_EQ(stats(0).pages_recalled, 0);
+}
+
+TEST(PageCache, StaysWithinItsCapacity) {
+  TestCluster cluster(1, {.capacity = 2000 * kPageSize});
+  const SegmentId segment = cluster.add_segment(kPages);
+  for (PageIndex page = 0; page < kPages; ++page) cluster.store(0, segment, page, page + 1);
+  cluster.save(0);
+  for (PageIndex page = 0; page < kPages; ++page) ASSERT_EQ(cluster.load(0, segment, page), page + 1);
+  cluster.run_for(1ms);
+  EXPECT_LE(cluster.nodes[0].memory.filled_pages(), 2000);
+}
+
+TEST(PageCache, ASparseTerabyteCostsOnlyWhatIsTouched) {
+  TestCluster cluster(2);
+  const uint64_t pages = (uint64_t{1} << 40) / kPageSize;
+  const SegmentId segment = cluster.add_segment(pages);
+  cluster.store(0, segment, pages - 1, 1);
+  EXPECT_EQ(cluster.load(1, segment, pages - 1), 1);
+  EXPECT_EQ(cluster.load(1, segment, pages / 2), 0);
+  EXPECT_LT(cluster.snapshot_bytes(), 2 * kPageSize);
+  cluster.await([&](auto done) { cluster.nodes[1].cache.zero(segment, {0, pages}, std::move(done)); });
+  EXPECT_EQ(cluster.load(0, segment, pages - 1), 0);
+}
+
+// Every node runs an instruction that needs all of three pages, with no hold window and slow wake-ups.
+TEST(PageCache, AnInstructionOnSeveralContendedPagesMakesProgressOnEveryNode) {
+  TestCluster cluster(6, {.hold = 0us});
+  const SegmentId segment = cluster.add_segment(1000);
+  std::vector<int> done(cluster.nodes.size());
+  std::function<void(size_t)> attempt = [&](size_t index) {
+    cluster.at(cluster.now() + 300us, [&, index] { attempt(index); });
+    TestCluster::Node& node = cluster.nodes[index];
+    if (node.memory.state(1) == FakeMemory::State::Waiting) return;
+    const std::array<PageIndex, 3> pages = {10, 400, 950};
+    for (size_t i = 0; i < pages.size(); ++i) {
+      if (node.memory.touch(node.cache, 1, segment, pages[(i + index) % 3], Access::Write) == nullptr) return;
+    }
+    ++done[index];
+  };
+  for (size_t index = 0; index < done.size(); ++index) attempt(index);
+  cluster.run_for(1s);
+  EXPECT_GT(std::ranges::min(done), 20);
+
+  const Report report = cluster.inspect(0);
+  ASSERT_EQ(report.hot.size(), 3);
+  EXPECT_EQ(report.hot[0].nodes.size(), 6);
+}
+
+}  // namespace
+}  // namespace keyspan::pages
