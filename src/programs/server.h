@@ -39,6 +39,9 @@ class ProcessObserver {
   // The process's memory is gone, and it runs another program.
   virtual void on_exec(ProcessId process) = 0;
   virtual void on_exit(ProcessId process) = 0;
+
+  // Starts each Server::notice_deaths, for an observer that knows of processes that the server does not.
+  virtual void on_notice() {}
 };
 
 // A kill or sigqueue on its way to a process of another node.
@@ -59,7 +62,7 @@ struct Signal {
 using SignalRouter = std::function<void(const Signal&, std::function<void(int error)> done)>;
 
 // Serves the programs of one incarnation: takes calls from their slots to the Caller, and follows their
-// lives. It adds itself to the loop as a task, and moves the calling thread into the node's IPC namespace.
+// lives. It adds itself to the loop as a task. The calling thread must be in the node's IPC namespace.
 // The Caller must not deliver a result once the server is destroyed.
 class Server {
  public:

@@ -1,0 +1,57 @@
+#include "programs/credentials.h"
+
+#include <linux/capability.h>
+
+namespace keyspan::programs {
+namespace {
+
+constexpr int kPeerPidfd = 77;  // SO_PEERPIDFD, since Linux 6.5
+
+}  // namespace
+
+std::optional<Peer> peer_of(int socket) {
+  Peer peer;
+  int pidfd = -1;
+  socklen_t size = sizeof(pidfd);
+  if (getsockopt(socket, SOL_SOCKET, kPeerPidfd, &pidfd, &size) < 0) return std::nullopt;
+  peer.pidfd = os::Fd(pidfd);
+  size = sizeof(peer.ids);
+  if (getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer.ids, &size) < 0) return std::nullopt;
+  size = 0;
+  getsockopt(socket, SOL_SOCKET, SO_PEERGROUPS, nullptr, &size);  // asks for the size
+  peer.groups.resize(size / sizeof(uint32_t));
+  if (getsockopt(socket, SOL_SOCKET, SO_PEERGROUPS, peer.groups.data(), &size) < 0) return std::nullopt;
+  return peer;
+}
+
+Rights rights_of(pid_t host_tid, const proc::Status& status) {
+  // Anyone can have every capability in a user namespace of their own.
+  static const ino_t own_namespace = proc::namespace_of(getpid(), "user");
+  const bool counts = status.capabilities != 0 && proc::namespace_of(host_tid, "user") == own_namespace;
+  const auto has = [&](int capability) { return counts && (status.capabilities >> capability & 1) != 0; };
+  return {.credentials = {.uid = status.effective_uid,
+                          .gid = status.effective_gid,
+                          .groups = status.groups,
+                          .cap_ipc_owner = has(CAP_IPC_OWNER),
+                          .cap_ipc_lock = has(CAP_IPC_LOCK),
+                          .cap_sys_admin = has(CAP_SYS_ADMIN),
+                          .cap_sys_resource = has(CAP_SYS_RESOURCE)},
+          .real_uid = status.real_uid,
+          .cap_kill = has(CAP_KILL)};
+}
+
+Rights rights_of(pid_t host_tid, const proc::Status& status, const Peer& peer) {
+  proc::Status then = status;
+  then.effective_uid = peer.ids.uid;
+  then.effective_gid = peer.ids.gid;
+  then.groups = peer.groups;
+  const bool has_more = status.capabilities != 0 || status.real_uid != peer.ids.uid;
+  if (peer.ids.uid != 0 && has_more &&
+      (status.effective_uid != peer.ids.uid || proc::gained_privileges(host_tid))) {
+    then.capabilities = 0;
+    then.real_uid = peer.ids.uid;
+  }
+  return rights_of(host_tid, then);
+}
+
+}  // namespace keyspan::programs

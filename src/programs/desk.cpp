@@ -1,0 +1,266 @@
+#include "programs/desk.h"
+
+#include <sys/shm.h>
+#include <sys/syscall.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "base/check.h"
+#include "programs/request.h"
+
+namespace keyspan::programs {
+namespace {
+
+constexpr Duration kLongestTimeout = 24h * 365 * 100;
+
+bool exists(const Thread& thread) { return tgkill(thread.process.host_pid, thread.host_tid, 0) == 0; }
+
+bool send_wake_signal(const Thread& thread) {
+  siginfo_t info{.si_signo = kWakeSignal, .si_code = SI_QUEUE};
+  info.si_value.sival_int = kWakeValue;
+  return syscall(SYS_rt_tgsigqueueinfo, thread.process.host_pid, thread.host_tid, kWakeSignal, &info) == 0;
+}
+
+}  // namespace
+
+Desk::Desk(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, const Limits& limits,
+           const std::filesystem::path& doorbell)
+    : clock_(loop.clock()),
+      caller_(caller),
+      lives_(lives),
+      limits_(call_limits(limits)),
+      switchboard_(loop, doorbell) {}
+
+Thread* Desk::seat(Process& process, pid_t host_tid, int32_t tid, Rights rights) {
+  const Key key{process.id, host_tid};
+  dismiss(key);
+  sweep(4);  // faster than threads can come and go
+  if (threads_.size() >= kMaxSlots || slots_per_process_[process.id] >= kMaxSlotsPerProcess) return nullptr;
+  auto thread = std::make_unique<Thread>(process, host_tid, limits_.capacity);
+  const auto line = switchboard_.connect(rights.credentials.uid, *thread);
+  if (!line) return nullptr;
+  thread->line = *line;
+  thread->subject = {.pid = process.pid, .tid = tid, .credentials = std::move(rights.credentials)};
+  thread->real_uid = rights.real_uid;
+  thread->cap_kill = rights.cap_kill;
+  ++slots_per_process_[process.id];
+  return (threads_[key] = std::move(thread)).get();
+}
+
+Thread* Desk::find(const Key& key) {
+  const auto found = threads_.find(key);
+  return found == threads_.end() ? nullptr : found->second.get();
+}
+
+std::vector<Desk::Key> Desk::threads_of(ProcessId process) const {
+  std::vector<Key> keys;
+  for (auto it = threads_.lower_bound({process, 0}); it != threads_.end() && it->first.first == process;
+       ++it) {
+    keys.push_back(it->first);
+  }
+  return keys;
+}
+
+void Desk::dismiss(const Key& key) {
+  Thread* thread = find(key);
+  if (thread == nullptr) return;
+  const sysv::CallId call = thread->call ? thread->call->id : 0;
+  forget_call(*thread);
+  for (auto& entry : batch_) {
+    if (entry.first == thread) entry.first = nullptr;
+  }
+  thread->slot->closed.store(1);
+  switchboard_.disconnect(thread->line);
+  --slots_per_process_[key.first];
+  threads_.erase(key);
+  if (call != 0) caller_.interrupt(call, EINTR);
+}
+
+void Desk::dismiss_all(ProcessId process) {
+  for (const Key& key : threads_of(process)) dismiss(key);
+  slots_per_process_.erase(process);
+}
+
+void Desk::sweep(size_t count) {
+  for (count = std::min(count, threads_.size()); count > 0; --count) {
+    auto next = threads_.upper_bound(swept_);
+    if (next == threads_.end()) next = threads_.begin();
+    swept_ = next->first;
+    if (!exists(*next->second)) dismiss(swept_);
+  }
+}
+
+bool Desk::poll() {
+  marked_.clear();
+  switchboard_.collect(marked_);
+  if (marked_.empty() && deadlines_.empty()) return false;
+
+  // Whoever has seen a death and then called must find its effects, so look for deaths after the calls.
+  for (Thread* thread : marked_) batch_.emplace_back(thread, thread->slot->submitted.load());
+  if (!batch_.empty()) lives_.notice_deaths();
+  const Time now = clock_.now();
+  for (const auto& [thread, submitted] : batch_) {
+    if (thread != nullptr && !thread->call && std::exchange(thread->taken, submitted) != submitted) {
+      start(*thread, now);
+    }
+    if (thread != nullptr) attend(*thread, now);
+  }
+  batch_.clear();
+
+  bool worked = !marked_.empty();
+  while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
+    caller_.interrupt(deadlines_.extract(deadlines_.begin()).value().second, EAGAIN);
+    worked = true;
+  }
+  return worked;
+}
+
+Time Desk::prepare_to_sleep() {
+  if (!switchboard_.prepare_to_sleep()) return Time::min();
+  return deadlines_.empty() ? kNever : deadlines_.begin()->first;
+}
+
+void Desk::start(Thread& thread, Time now) {
+  Frame frame;
+  std::memcpy(&frame, &thread.slot->frame, sizeof(frame));
+  std::atomic_signal_fence(std::memory_order_seq_cst);  // from here on, only the copy is read
+  thread.call = Thread::Call{.serial = ++last_serial_, .op = frame.op, .start = now};
+  switch (frame.op) {
+    case Op::Kill:
+    case Op::Sigqueue:
+      return send_signal(thread, frame);
+    case Op::Stopped:
+      notice_stop(frame.id);
+      return finish(thread, 0);
+    case Op::Exec:
+      lives_.set_executing(thread.process, frame.number != 0);
+      return finish(thread, 0);
+    case Op::Clone:
+      lives_.adopt_children(thread.process, thread.host_tid);
+      return finish(thread, 0);
+    case Op::Unshare:
+      lives_.leave_undo_list(thread.process);
+      return caller_.when_settled([done = finish_later(thread)] { done(0); });
+    default:
+      return forward(thread, frame);
+  }
+}
+
+void Desk::forward(Thread& thread, const Frame& frame) {
+  std::optional<sysv::Request> request = to_request(frame, {thread.slot->data(), limits_.capacity}, limits_);
+  if (!request) return finish(thread, -EINVAL);
+  thread.subject.undo = thread.process.undo;
+  if (frame.op == Op::Shmctl && frame.flags == SHM_LOCK) {
+    thread.subject.credentials.may_lock_memory = proc::may_lock_memory(thread.process.host_pid);
+  }
+  Thread::Call& call = *thread.call;
+  call.id = caller_.call(thread.subject, std::move(*request), *this);
+  calls_[call.id] = &thread;
+  if (frame.timeout >= 0) {
+    call.deadline = call.start + std::min(Duration(frame.timeout), kLongestTimeout);
+    deadlines_.emplace(call.deadline, call.id);
+  }
+}
+
+void Desk::send_signal(Thread& thread, const Frame& frame) {
+  if (!route_signal_) return finish(thread, -ESRCH);
+  const Signal signal{.target = frame.id,
+                      .number = frame.number,
+                      .queued = frame.op == Op::Sigqueue,
+                      .value = static_cast<uint64_t>(frame.value),
+                      .sender = thread.process.pid,
+                      .real_uid = thread.real_uid,
+                      .effective_uid = thread.subject.credentials.uid,
+                      .cap_kill = thread.cap_kill};
+  // A signal can carry news of a death, like any call.
+  caller_.when_settled([route = route_signal_, signal, done = finish_later(thread)] { route(signal, done); });
+}
+
+std::function<void(int)> Desk::finish_later(const Thread& thread) {
+  return [self = std::weak_ptr(self_), key = Key{thread.process.id, thread.host_tid},
+          serial = thread.call->serial](int error) {
+    const auto desk = self.lock();
+    Thread* waiting = desk ? (*desk)->find(key) : nullptr;
+    if (waiting != nullptr && waiting->call && waiting->call->serial == serial)
+      (*desk)->finish(*waiting, -error);
+  };
+}
+
+void Desk::attend(Thread& thread, Time now) {
+  if (!thread.call || thread.slot->attention.load() == 0) return;
+  const uint32_t attention = thread.slot->attention.exchange(0);
+  if ((attention & kSignalled) != 0 || ((attention & kDisturbed) != 0 && now >= frozen_until_))
+    interrupt(thread);
+}
+
+void Desk::interrupt(Thread& thread) {
+  if (thread.call && thread.call->id != 0 && !std::exchange(thread.call->interrupted, true)) {
+    caller_.interrupt(thread.call->id, EINTR);
+  }
+}
+
+void Desk::notice_stop(int32_t pid) {
+  const Process* process = lives_.find_by_pid(pid);
+  const auto status = process != nullptr ? proc::status(process->host_pid) : std::nullopt;
+  if (!status) return;
+  const bool pending = (status->pending_signals >> (SIGSTOP - 1) & 1) != 0;
+  for (const Key& key : threads_of(process->id)) {
+    Thread& thread = *find(key);
+    if (pending || status->stopped || thread.probe.read() == proc::Condition::Stopped) interrupt(thread);
+  }
+}
+
+bool Desk::can_claim(sysv::CallId call) {
+  const auto found = calls_.find(call);
+  if (found == calls_.end()) return false;
+  Thread& thread = *found->second;
+  const proc::Condition condition = thread.probe.read();
+  if (condition == proc::Condition::Stopped) thread.call->interrupted = true;
+  // After an exec by another thread, the first thread's id names the new program.
+  const bool replaced = thread.host_tid == thread.process.host_pid && thread.process.memory.gone();
+  thread.call->replaced = replaced;
+  return condition == proc::Condition::Live && !replaced;
+}
+
+void Desk::on_result(sysv::CallId call, sysv::Result result) {
+  const auto found = calls_.find(call);
+  if (found == calls_.end()) return;
+  Thread& thread = *found->second;
+  const Time now = clock_.now();
+  stats_[static_cast<size_t>(thread.call->op)].add(now - thread.call->start);
+  if (result.value == -EINTR && !thread.call->interrupted) {
+    // Withdrawn because a debugger held the thread for a moment.
+    result.value = kResubmit;
+    if (thread.call->deadline != kNever) {
+      thread.slot->frame.timeout = std::max(thread.call->deadline - now, 0ns).count();
+    }
+  }
+  finish(thread, result.value, result.data);
+}
+
+void Desk::forget_call(Thread& thread) {
+  if (!thread.call) return;
+  calls_.erase(thread.call->id);
+  if (thread.call->deadline != kNever) deadlines_.erase({thread.call->deadline, thread.call->id});
+  thread.call.reset();
+}
+
+void Desk::finish(Thread& thread, int64_t value, const Bytes& data) {
+  // The wake signal would kill a new program that has taken over the thread's id.
+  const bool may_be_replaced =
+      thread.call->replaced || (thread.host_tid == thread.process.host_pid && thread.call->op != Op::Exec &&
+                                lives_.is_executing(thread.process));
+  forget_call(thread);
+  Slot& slot = *thread.slot;
+  slot.frame.result = value;
+  if (value >= 0) {  // a failed call's data stays, for a restart
+    KS_CHECK(data.size() <= limits_.capacity);
+    slot.frame.length = data.size();
+    copy_out(data, slot.data());
+  }
+  if (slot.progress.exchange(Progress::Done) != Progress::Sleeping) return;
+  if (may_be_replaced || !send_wake_signal(thread)) slot.progress.store(Progress::DoneWithoutSignal);
+}
+
+}  // namespace keyspan::programs

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "programs/thread.h"
+
+namespace keyspan::programs {
+
+// Keeps the threads' slots, takes their calls to the Caller, and hands back the results.
+class Desk final : public ProcessObserver, private sysv::Waiter {
+ public:
+  Desk(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, const Limits& limits,
+       const std::filesystem::path& doorbell);
+
+  // Gives a thread a new slot, in place of any that it had. Null if that would pass a limit.
+  Thread* seat(Process& process, pid_t host_tid, int32_t tid, Rights rights);
+  int bell_descriptor(const Thread& thread) const { return switchboard_.bell_descriptor(thread.line); }
+  const CallLimits& limits() const { return limits_; }
+
+  // As os::Task's.
+  bool poll();
+  Time prepare_to_sleep();
+  void awake() { switchboard_.awake(); }
+
+  // Looks at the next few slots, and frees those whose threads have ended.
+  void sweep(size_t count);
+
+  // Ends the sleeping calls of a process that has been sent SIGSTOP, which is then no waiter.
+  void notice_stop(int32_t pid);
+
+  void set_frozen(bool frozen) { frozen_until_ = frozen ? kNever : clock_.now() + kThawTime; }
+  void set_signal_router(SignalRouter router) { route_signal_ = std::move(router); }
+  const CallStats& stats() const { return stats_; }
+
+  void on_exec(ProcessId process) override { dismiss_all(process); }
+  void on_exit(ProcessId process) override { dismiss_all(process); }
+
+ private:
+  using Key = std::pair<ProcessId, pid_t>;  // and the host tid
+
+  // How long thawed threads have to report that they were disturbed.
+  static constexpr Duration kThawTime = 2s;
+
+  void on_result(sysv::CallId call, sysv::Result result) override;
+  bool can_claim(sysv::CallId call) override;
+
+  Thread* find(const Key& key);
+  std::vector<Key> threads_of(ProcessId process) const;
+  void dismiss(const Key& key);
+  void dismiss_all(ProcessId process);
+
+  void start(Thread& thread, Time now);
+  void forward(Thread& thread, const Frame& frame);
+  void send_signal(Thread& thread, const Frame& frame);
+  std::function<void(int error)> finish_later(const Thread& thread);
+  void attend(Thread& thread, Time now);
+  void interrupt(Thread& thread);
+  void forget_call(Thread& thread);
+  void finish(Thread& thread, int64_t value, const Bytes& data = {});
+
+  const Clock& clock_;
+  sysv::Caller& caller_;
+  Lives& lives_;
+  const CallLimits limits_;
+  Switchboard switchboard_;
+  SignalRouter route_signal_;
+
+  absl::btree_map<Key, std::unique_ptr<Thread>> threads_;
+  absl::flat_hash_map<ProcessId, size_t> slots_per_process_;
+  absl::flat_hash_map<sysv::CallId, Thread*> calls_;
+  absl::btree_set<std::pair<Time, sysv::CallId>> deadlines_;
+  std::vector<Thread*> marked_;                      // scratch for poll()
+  std::vector<std::pair<Thread*, uint32_t>> batch_;  // with Slot::submitted; null once dismissed
+  uint64_t last_serial_ = 0;
+  Key swept_;
+  Time frozen_until_;
+  CallStats stats_;
+  std::shared_ptr<Desk*> self_ = std::make_shared<Desk*>(this);  // for callbacks that may outlive it
+};
+
+}  // namespace keyspan::programs

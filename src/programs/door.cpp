@@ -1,0 +1,100 @@
+#include "programs/door.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+#include <cstring>
+
+#include "base/check.h"
+#include "os/unix_socket.h"
+
+namespace keyspan::programs {
+namespace {
+
+constexpr int kAcceptsPerTurn = 8;
+
+}  // namespace
+
+Door::Door(os::EventLoop& loop, const std::filesystem::path& path, Greeter greeter)
+    : loop_(loop),
+      greeter_(std::move(greeter)),
+      listener_(os::listen_unix(path, SOCK_SEQPACKET, 0666)),
+      watch_(loop.watch(listener_.get(), EPOLLIN, [this](uint32_t) { accept_some(); })) {}
+
+void Door::accept_some() {
+  for (int i = 0; i < kAcceptsPerTurn; ++i) {
+    os::Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!socket) {
+      if (errno == EAGAIN || errno == ECONNABORTED) return;
+      spdlog::warn("cannot accept a program's connection: {}", strerror(errno));
+      shut_ = true;
+      return watch_.set_events(0);
+    }
+    if (!try_to_greet(socket.get())) wait_for_hello(std::move(socket));
+  }
+}
+
+void Door::reopen() {
+  if (std::exchange(shut_, false)) watch_.set_events(EPOLLIN);
+}
+
+void Door::wait_for_hello(os::Fd socket) {
+  const int fd = socket.get();
+  ucred peer{};
+  socklen_t size = sizeof(peer);
+  if (getsockopt(fd, SOL_SOCKET, SO_PEERCRED, &peer, &size) < 0) return;
+  if (waiting_.size() >= kMaxWaiting || waiting_per_user_[peer.uid] >= kMaxWaitingPerUser) {
+    return refuse(fd, ENOMEM, "too many silent connections to the agent; end the programs that hold them");
+  }
+  ++waiting_per_user_[peer.uid];
+  waiting_[fd] = {peer.uid, std::move(socket), loop_.watch(fd, EPOLLIN, [this, fd](uint32_t) {
+                    if (!try_to_greet(fd)) return;
+                    const uint32_t uid = waiting_.at(fd).uid;
+                    if (--waiting_per_user_[uid] == 0) waiting_per_user_.erase(uid);
+                    waiting_.erase(fd);
+                  })};
+}
+
+// False if nothing has come yet.
+bool Door::try_to_greet(int socket) {
+  Hello hello;
+  const ssize_t size = recv(socket, &hello, sizeof(hello), MSG_TRUNC);
+  if (size < 0 && errno == EAGAIN) return false;
+  if (size != sizeof(hello) || hello.protocol != kSlotProtocol) {
+    refuse(socket, EPROTO, "this program's libkeyspan.so does not match the agent; start the program again");
+    return true;
+  }
+  try {
+    greeter_(socket, hello);
+  } catch (const std::system_error& error) {
+    spdlog::warn("refused a program: cannot {}", error.what());
+    refuse(socket, ENOMEM, fmt::format("the agent cannot {}", error.what()));
+  }
+  return true;
+}
+
+void Door::welcome(int socket, const Welcome& welcome, std::span<const int> descriptors) {
+  iovec part{const_cast<Welcome*>(&welcome), sizeof(welcome)};
+  msghdr message{.msg_iov = &part, .msg_iovlen = 1};
+  alignas(cmsghdr) char control[CMSG_SPACE(2 * sizeof(int))] = {};
+  if (!descriptors.empty()) {
+    KS_CHECK(descriptors.size() <= 2);
+    message.msg_control = control;
+    message.msg_controllen = CMSG_SPACE(descriptors.size_bytes());
+    cmsghdr* header = CMSG_FIRSTHDR(&message);
+    header->cmsg_len = CMSG_LEN(descriptors.size_bytes());
+    header->cmsg_level = SOL_SOCKET;
+    header->cmsg_type = SCM_RIGHTS;
+    std::memcpy(CMSG_DATA(header), descriptors.data(), descriptors.size_bytes());
+  }
+  sendmsg(socket, &message, MSG_NOSIGNAL);  // if the thread has gone, its slot goes with its process
+}
+
+void Door::refuse(int socket, int error, std::string_view why) {
+  Welcome refusal{.error = error};
+  why.copy(refusal.refusal, sizeof(refusal.refusal) - 1);
+  welcome(socket, refusal, {});
+}
+
+}  // namespace keyspan::programs

@@ -1,0 +1,167 @@
+#include "programs/lives.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/syscall.h>
+
+#include <cstring>
+
+namespace keyspan::programs {
+namespace {
+
+bool is_ready(const os::Fd& pidfd) {
+  pollfd wanted{pidfd.get(), POLLIN};
+  return poll(&wanted, 1, 0) > 0;
+}
+
+absl::Status ended() { return absl::NotFoundError("the process has ended"); }
+
+}  // namespace
+
+Lives::Lives(os::EventLoop& loop, sysv::Caller& caller, PidRange pids, int pid_namespace)
+    : loop_(loop), caller_(caller), pids_(pids), pid_namespace_(proc::namespace_of(pid_namespace)) {}
+
+absl::StatusOr<Process*> Lives::follow(pid_t host_tid, const proc::Status& status, os::Fd pidfd) {
+  if (proc::namespace_of(host_tid, "pid") != pid_namespace_)
+    return absl::FailedPreconditionError(kOutsideNamespace);
+  if (!pids_.contains(status.pid)) {
+    return absl::FailedPreconditionError(
+        fmt::format("pid {} is outside this node's range of {} from {}, so it may not be unique in the "
+                    "cluster; run fewer processes and threads here, or raise pids_per_node",
+                    status.pid, pids_.count, pids_.first));
+  }
+  if (!pidfd) pidfd = os::Fd(static_cast<int>(syscall(SYS_pidfd_open, status.host_pid, 0)));
+  if (!pidfd) return absl::UnavailableError(fmt::format("the agent cannot watch it: {}", strerror(errno)));
+  if (is_ready(pidfd)) return ended();
+
+  if (const Process* known = find_by_pid(status.pid); known != nullptr && is_ready(known->pidfd)) {
+    report_exit(known->id);  // its pid has been used again
+  }
+  Process* process = find_by_pid(status.pid);
+  if (process == nullptr) return &add(host_tid, status, std::move(pidfd));
+  if (process->memory.gone()) report_exec(*process, host_tid);
+  return process;
+}
+
+Process& Lives::add(pid_t host_tid, const proc::Status& status, os::Fd pidfd) {
+  const ProcessId id = ++last_id_;
+  os::EventLoop::Watch watch = loop_.watch(pidfd.get(), EPOLLIN, [this, id](uint32_t) { report_exit(id); });
+  const Process* sharer = nullptr;
+  if (const auto parent = proc::status(status.host_parent)) sharer = find_by_pid(parent->pid);
+  const bool shares = sharer != nullptr && sharer->may_share_undo && sharer->host_pid == status.host_parent &&
+                      proc::share_undo_list(host_tid, sharer->host_pid);
+  Process& process = processes_[id];
+  process = Process{.id = id,
+                    .host_pid = status.host_pid,
+                    .pid = status.pid,
+                    .undo = shares ? sharer->undo : id,
+                    .memory = proc::AddressSpace(host_tid),
+                    .pidfd = std::move(pidfd),
+                    .watch = std::move(watch)};
+  ++undo_users_[process.undo];
+  by_pid_[process.pid] = id;
+  by_semaphore_.emplace(exit_semaphore(process), id);
+  return process;
+}
+
+Process* Lives::find(ProcessId id) {
+  const auto found = processes_.find(id);
+  return found == processes_.end() ? nullptr : &found->second;
+}
+
+Process* Lives::find_by_pid(int32_t pid) {
+  const auto found = by_pid_.find(pid);
+  return found == by_pid_.end() ? nullptr : find(found->second);
+}
+
+void Lives::notice_deaths() {
+  if (std::exchange(noticing_, true)) return;  // an observer asks
+  for (ProcessObserver* observer : observers_) observer->on_notice();
+  std::vector<ProcessId> suspects(executing_.begin(), executing_.end());
+  for (const uint16_t semaphore : bell_.take()) {
+    for (auto it = by_semaphore_.lower_bound({semaphore, 0});
+         it != by_semaphore_.end() && it->first == semaphore; ++it) {
+      suspects.push_back(it->second);
+    }
+  }
+  // The bell rings only for an undo list's last user, and then on the semaphores of any that armed it.
+  if (!suspects.empty() && undo_users_.size() < processes_.size()) {
+    for (const auto& [id, process] : processes_) {
+      if (undo_users_[process.undo] > 1) suspects.push_back(id);
+    }
+  }
+  for (const ProcessId id : suspects) examine(id);
+  noticing_ = false;
+}
+
+void Lives::sweep(size_t count) {
+  for (count = std::min(count, size()); count > 0 && size() > 0; --count) {
+    const auto next = by_semaphore_.upper_bound(swept_);
+    swept_ = next == by_semaphore_.end() ? *by_semaphore_.begin() : *next;
+    if (find(swept_.second)->memory.gone()) examine(swept_.second);
+  }
+}
+
+void Lives::examine(ProcessId id) {
+  Process* process = find(id);
+  if (process == nullptr) return;
+  const bool memory_gone = process->memory.gone();  // first: an exit may begin at any moment
+  if (is_ready(process->pidfd) || proc::has_ended(process->host_pid)) return report_exit(id);
+  if (memory_gone) report_exec(*process, process->host_pid);
+}
+
+void Lives::report_exec(Process& process, pid_t host_tid) {
+  process.memory = proc::AddressSpace(host_tid);
+  process.image = 0;
+  executing_.erase(process.id);
+  for (ProcessObserver* observer : std::vector(observers_)) observer->on_exec(process.id);
+}
+
+void Lives::report_exit(ProcessId id) {
+  // Out of the tables first, in case an observer asks for deaths. The pidfd lasts until the end.
+  const auto node = processes_.extract(id);
+  const Process& process = node.mapped();
+  by_pid_.erase(process.pid);
+  by_semaphore_.erase({exit_semaphore(process), id});
+  executing_.erase(id);
+  for (ProcessObserver* observer : std::vector(observers_)) observer->on_exit(id);
+  release(process.undo, process.pid);
+}
+
+void Lives::release(sysv::UndoList list, int32_t pid) {
+  if (--undo_users_[list] > 0) return;
+  undo_users_.erase(list);
+  caller_.end_undo_list(list, pid);
+}
+
+void Lives::set_image(Process& process, uint64_t image) {
+  // The old memory outlives an exec if another process shares it or is reading it.
+  if (process.image != 0 && process.image != image) report_exec(process, process.host_pid);
+  process.image = image;
+}
+
+void Lives::set_executing(const Process& process, bool executing) {
+  if (executing) {
+    executing_.insert(process.id);
+  } else {
+    executing_.erase(process.id);
+  }
+}
+
+void Lives::adopt_children(Process& parent, pid_t host_tid) {
+  parent.may_share_undo = true;
+  for (const pid_t child : proc::children(parent.host_pid, host_tid)) {
+    if (!proc::share_undo_list(child, host_tid)) continue;
+    if (const auto status = proc::status(child)) std::ignore = follow(child, *status);
+  }
+}
+
+void Lives::leave_undo_list(Process& process) {
+  const auto status = proc::status(process.host_pid);
+  if (!status || status->threads > 1) return;  // the other threads keep the list
+  const sysv::UndoList old = std::exchange(process.undo, ++last_id_);
+  ++undo_users_[process.undo];
+  release(old, process.pid);
+}
+
+}  // namespace keyspan::programs

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include "programs/exit_bell.h"
+#include "programs/proc.h"
+#include "programs/server.h"
+
+namespace keyspan::programs {
+
+inline constexpr char kOutsideNamespace[] =
+    "this process is not in the node's pid namespace, so its pid may not be unique in the cluster; start it "
+    "with `keyspan run`, and not inside a pid namespace of its own";
+
+struct Process {
+  ProcessId id = 0;
+  pid_t host_pid = 0;
+  int32_t pid = 0;
+  sysv::UndoList undo = 0;
+  bool may_share_undo = false;  // with a child
+  uint64_t image = 0;           // Hello::image, once one has come
+  proc::AddressSpace memory;
+  os::Fd pidfd;
+  os::EventLoop::Watch watch;
+};
+
+// Follows the node's processes through exec and exit, and knows which of them share an undo list.
+class Lives {
+ public:
+  Lives(os::EventLoop& loop, sysv::Caller& caller, PidRange pids, int pid_namespace);
+
+  // Starts to follow the thread's process if it is new, and notices an exec. With a `pidfd`, makes sure that
+  // it is still that process.
+  absl::StatusOr<Process*> follow(pid_t host_tid, const proc::Status& status, os::Fd pidfd = {});
+
+  Process* find(ProcessId id);
+  Process* find_by_pid(int32_t pid);
+  size_t size() const { return processes_.size(); }
+  uint16_t exit_semaphore(const Process& process) const { return bell_.semaphore_for(process.pid); }
+
+  void add_observer(ProcessObserver& observer) { observers_.push_back(&observer); }
+  void remove_observer(ProcessObserver& observer) { std::erase(observers_, &observer); }
+
+  // Reports every exit, and every announced exec, that anyone could have seen.
+  void notice_deaths();
+
+  // Looks at the next few processes for an exec that was not announced.
+  void sweep(size_t count);
+
+  // What the shim announces. None of it can harm another process.
+  void set_image(Process& process, uint64_t image);
+  void set_executing(const Process& process, bool executing);
+  bool is_executing(const Process& process) const { return executing_.contains(process.id); }
+  void adopt_children(Process& parent, pid_t host_tid);
+  void leave_undo_list(Process& process);
+
+ private:
+  Process& add(pid_t host_tid, const proc::Status& status, os::Fd pidfd);
+  void examine(ProcessId id);
+  void report_exec(Process& process, pid_t host_tid);
+  void report_exit(ProcessId id);
+  void release(sysv::UndoList list, int32_t pid);
+
+  os::EventLoop& loop_;
+  sysv::Caller& caller_;
+  const PidRange pids_;
+  const ino_t pid_namespace_;
+  ExitBell bell_;
+
+  absl::node_hash_map<ProcessId, Process> processes_;
+  absl::flat_hash_map<int32_t, ProcessId> by_pid_;
+  absl::btree_set<std::pair<uint16_t, ProcessId>> by_semaphore_;
+  absl::btree_set<ProcessId> executing_;
+  absl::flat_hash_map<sysv::UndoList, uint32_t> undo_users_;
+  std::vector<ProcessObserver*> observers_;
+  uint64_t last_id_ = 0;  // of processes and of undo lists
+  std::pair<uint16_t, ProcessId> swept_;
+  bool noticing_ = false;
+};
+
+}  // namespace keyspan::programs

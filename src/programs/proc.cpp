@@ -1,0 +1,198 @@
+#include "programs/proc.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <dirent.h>
+#include <elf.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/kcmp.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <cstring>
+#include <memory>
+
+namespace keyspan::programs::proc {
+namespace {
+
+constexpr uint64_t kExitingFlag = 4;                             // the kernel's PF_EXITING
+constexpr unsigned long kPidFromNamespace = _IOR(0xb7, 6, int);  // NS_GET_PID_FROM_PIDNS, since Linux 6.11
+
+os::Fd open_file(const std::string& path) { return os::Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC)); }
+
+// Empty if the file cannot be read.
+std::string read_file(const std::string& path) {
+  const os::Fd file = open_file(path);
+  std::string text;
+  std::array<char, 4096> block;
+  for (ssize_t size = 0; (size = read(file.get(), block.data(), block.size())) > 0;) {
+    text.append(block.data(), size);
+  }
+  return text;
+}
+
+template <class Number>
+std::vector<Number> numbers(absl::string_view text) {
+  std::vector<Number> found;
+  for (absl::string_view word : absl::StrSplit(text, absl::ByAnyChar(" \t\n"), absl::SkipEmpty())) {
+    if (Number number = 0; absl::SimpleAtoi(word, &number)) found.push_back(number);
+  }
+  return found;
+}
+
+// Oldest first.
+std::vector<pid_t> threads(pid_t pid) {
+  std::vector<pid_t> found;
+  const std::unique_ptr<DIR, int (*)(DIR*)> folder(opendir(fmt::format("/proc/{}/task", pid).c_str()),
+                                                   closedir);
+  while (const dirent* entry = folder ? readdir(folder.get()) : nullptr) {
+    if (pid_t tid = 0; absl::SimpleAtoi(entry->d_name, &tid)) found.push_back(tid);
+  }
+  return found;
+}
+
+struct Stat {
+  char state = 'X';
+  uint64_t flags = kExitingFlag;
+  uint64_t pending_signals = 0;  // the thread's own, which include a fatal signal sent to its process
+};
+
+std::optional<Stat> read_stat(const os::Fd& file) {
+  std::array<char, 1024> buffer;
+  const ssize_t size = pread(file.get(), buffer.data(), buffer.size(), 0);
+  if (size <= 0) return std::nullopt;
+  absl::string_view text(buffer.data(), size);
+  text.remove_prefix(text.rfind(')') + 2);  // the name before it is the program's to choose
+  Stat stat{.state = text[0]};
+  int field = 3;  // as proc(5) numbers them
+  for (absl::string_view word : absl::StrSplit(text, ' ')) {
+    if (field == 9) std::ignore = absl::SimpleAtoi(word, &stat.flags);
+    if (field++ == 31 && absl::SimpleAtoi(word, &stat.pending_signals)) break;
+  }
+  return stat;
+}
+
+os::Fd open_stat(pid_t pid, pid_t tid) { return open_file(fmt::format("/proc/{}/task/{}/stat", pid, tid)); }
+
+bool is_exiting(pid_t pid, pid_t tid) {
+  const os::Fd file = open_stat(pid, tid);
+  if (!file) return errno == ENOENT || errno == ESRCH;
+  return (read_stat(file).value_or(Stat{}).flags & kExitingFlag) != 0;
+}
+
+}  // namespace
+
+std::optional<Status> status(pid_t tid) {
+  const std::string text = read_file(fmt::format("/proc/{0}/task/{0}/status", tid));
+  const auto field = [&](const char* label) -> absl::string_view {
+    const size_t start = text.find(label);
+    if (start == std::string::npos) return {};
+    const absl::string_view rest = absl::string_view(text).substr(start + std::strlen(label));
+    return rest.substr(0, rest.find('\n'));
+  };
+  const auto pids = numbers<pid_t>(field("\nNStgid:"));
+  const auto tids = numbers<pid_t>(field("\nNSpid:"));
+  const auto uids = numbers<uint32_t>(field("\nUid:"));
+  const auto gids = numbers<uint32_t>(field("\nGid:"));
+  if (pids.empty() || tids.empty() || uids.size() < 2 || gids.size() < 2) return std::nullopt;
+  Status status{.host_pid = pids.front(),
+                .pid = pids.back(),
+                .tid = tids.back(),
+                .real_uid = uids[0],
+                .effective_uid = uids[1],
+                .effective_gid = gids[1],
+                .groups = numbers<uint32_t>(field("\nGroups:")),
+                .stopped = !field("\nState:\tT").empty()};
+  if (!absl::SimpleAtoi(field("\nPPid:"), &status.host_parent) ||
+      !absl::SimpleAtoi(field("\nThreads:"), &status.threads) ||
+      !absl::SimpleHexAtoi(field("\nShdPnd:"), &status.pending_signals) ||
+      !absl::SimpleHexAtoi(field("\nCapEff:"), &status.capabilities)) {
+    return std::nullopt;
+  }
+  return status;
+}
+
+pid_t host_tid_of(int pid_namespace, int32_t node_tid) {
+  return ioctl(pid_namespace, kPidFromNamespace, node_tid);
+}
+
+pid_t living_thread(pid_t pid) {
+  if (!is_exiting(pid, pid)) return pid;
+  const std::vector<pid_t> all = threads(pid);
+  const auto found = std::ranges::find_if(all, [&](pid_t tid) { return !is_exiting(pid, tid); });
+  return found == all.end() ? pid : *found;
+}
+
+std::vector<pid_t> children(pid_t pid, pid_t tid) {
+  return numbers<pid_t>(read_file(fmt::format("/proc/{}/task/{}/children", pid, tid)));
+}
+
+ino_t namespace_of(int descriptor) {
+  struct stat facts{};
+  os::must(fstat(descriptor, &facts), "examine a namespace");
+  return facts.st_ino;
+}
+
+ino_t namespace_of(pid_t tid, const char* kind) {
+  struct stat facts{};
+  return stat(fmt::format("/proc/{}/ns/{}", tid, kind).c_str(), &facts) == 0 ? facts.st_ino : 0;
+}
+
+bool gained_privileges(pid_t tid) {
+  const std::string vector = read_file(fmt::format("/proc/{}/auxv", tid));
+  for (size_t at = 0; at + sizeof(Elf64_auxv_t) <= vector.size(); at += sizeof(Elf64_auxv_t)) {
+    Elf64_auxv_t entry;
+    std::memcpy(&entry, vector.data() + at, sizeof(entry));
+    if (entry.a_type == AT_SECURE) return entry.a_un.a_val != 0;
+  }
+  return true;
+}
+
+bool may_lock_memory(pid_t pid) {
+  const std::string limits = read_file(fmt::format("/proc/{}/limits", pid));
+  const absl::string_view label = "Max locked memory";
+  const size_t soft = limits.find_first_not_of(' ', limits.find(label.data()) + label.size());
+  return soft < limits.size() && limits[soft] != '0';
+}
+
+bool share_undo_list(pid_t one, pid_t other) {
+  return syscall(SYS_kcmp, one, other, KCMP_SYSVSEM, 0, 0) == 0;
+}
+
+bool has_ended(pid_t pid) {
+  if (!is_exiting(pid, pid)) return false;
+  const std::vector<pid_t> exiting = threads(pid);
+  if (!std::ranges::all_of(exiting, [&](pid_t tid) { return is_exiting(pid, tid); })) return false;
+  // Meanwhile one of them may have started another, or taken the first thread's place by exec.
+  const auto listed = [&](pid_t tid) { return std::ranges::find(exiting, tid) != exiting.end(); };
+  return std::ranges::all_of(threads(pid), listed) && is_exiting(pid, pid);
+}
+
+Condition ThreadProbe::read() {
+  std::optional<Stat> stat = stat_ ? read_stat(stat_) : std::nullopt;
+  if (!stat) {  // the first reading, or a new thread has the old one's id
+    stat_ = open_stat(pid_, tid_);
+    if (!stat_ && errno != ENOENT && errno != ESRCH) return Condition::Live;  // the agent's own shortage
+    stat = read_stat(stat_);
+  }
+  if (!stat || (stat->flags & kExitingFlag) != 0 || (stat->pending_signals >> (SIGKILL - 1) & 1) != 0) {
+    return Condition::Dying;
+  }
+  return stat->state == 'T' ? Condition::Stopped : stat->state == 't' ? Condition::Traced : Condition::Live;
+}
+
+AddressSpace::AddressSpace(pid_t tid) : memory_(open_file(fmt::format("/proc/{}/mem", tid))) {}
+
+bool AddressSpace::gone() const {
+  // While the memory exists this is an error, since the address is not the program's.
+  constexpr off_t kNoAddress = off_t{1} << 56;
+  char byte = 0;
+  return pread(memory_.get(), &byte, 1, kNoAddress) == 0;
+}
+
+}  // namespace keyspan::programs::proc

@@ -1,0 +1,82 @@
+#pragma once
+
+// What the kernel says of a process or thread. Pids are the agent's unless called node pids. Nothing here
+// takes a lock that the process could hold for long.
+
+#include <sys/types.h>
+
+#include <optional>
+#include <vector>
+
+#include "os/fd.h"
+#include "sysv/call.h"
+
+namespace keyspan::programs::proc {
+
+struct Status {
+  pid_t host_pid = 0;
+  pid_t host_parent = 0;
+  int32_t pid = 0;  // as the process sees them
+  int32_t tid = 0;
+  uint32_t real_uid = 0;
+  uint32_t effective_uid = 0;
+  uint32_t effective_gid = 0;
+  std::vector<uint32_t> groups;
+  uint64_t capabilities = 0;  // effective, in the thread's own user namespace
+  uint64_t pending_signals = 0;
+  uint32_t threads = 0;
+  bool stopped = false;
+};
+
+// Empty if the thread is gone.
+std::optional<Status> status(pid_t tid);
+
+// The thread that a pid namespace numbers `node_tid`, or -1.
+pid_t host_tid_of(int pid_namespace, int32_t node_tid);
+
+// The process's first thread, or another if that one has exited.
+pid_t living_thread(pid_t pid);
+
+std::vector<pid_t> children(pid_t pid, pid_t tid);
+
+// Names a namespace, by descriptor or as one of a thread's ("pid", "user"). 0 if the thread is gone.
+ino_t namespace_of(int descriptor);
+ino_t namespace_of(pid_t tid, const char* kind);
+
+// Whether the program gained privileges when it was executed. True if that cannot be told.
+bool gained_privileges(pid_t tid);
+
+bool may_lock_memory(pid_t pid);
+bool share_undo_list(pid_t one, pid_t other);
+
+// Whether every thread has begun to exit.
+bool has_ended(pid_t pid);
+
+enum class Condition : uint8_t { Live, Stopped, Traced, Dying };
+
+// Reads one thread's condition again and again, with one system call each time.
+class ThreadProbe {
+ public:
+  ThreadProbe(pid_t pid, pid_t tid) : pid_(pid), tid_(tid) {}
+  Condition read();
+
+ private:
+  pid_t pid_;
+  pid_t tid_;
+  os::Fd stat_;
+};
+
+// Stands for the address space that a thread had when this was made.
+class AddressSpace {
+ public:
+  AddressSpace() = default;
+  explicit AddressSpace(pid_t tid);
+
+  // True after exit or exec, unless another process shares the memory.
+  bool gone() const;
+
+ private:
+  os::Fd memory_;
+};
+
+}  // namespace keyspan::programs::proc

@@ -1,0 +1,165 @@
+#include "programs/server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "programs/courier.h"
+#include "programs/desk.h"
+#include "programs/door.h"
+
+namespace keyspan::programs {
+namespace {
+
+// What ends without a word (a thread, or a program that calls execve directly) is found by looking at a few
+// processes and slots at a time.
+constexpr Duration kSweepInterval = 100ms;
+constexpr size_t kSweepCount = 32;
+
+absl::Status ended() { return absl::NotFoundError("the process has ended"); }
+
+Identity identity(const Process& process, int32_t tid, sysv::Credentials credentials) {
+  return {process.id,
+          process.host_pid,
+          process.pidfd.get(),
+          {process.pid, tid, process.undo, std::move(credentials)}};
+}
+
+}  // namespace
+
+class Server::Parts final : public os::Task {
+ public:
+  Parts(os::EventLoop& loop, sysv::Caller& caller, const Settings& settings,
+        const std::filesystem::path& run_dir, PidRange pids, Namespaces namespaces)
+      : loop(loop),
+        caller(caller),
+        pids(pids),
+        lives(loop, caller, pids, namespaces.pid),
+        desk(loop, caller, lives, settings.limits, run_dir / kDoorbellName),
+        courier(loop, namespaces.pid),
+        pid_namespace_(namespaces.pid),
+        door_(loop, run_dir / kSocketName, [this](int socket, const Hello& hello) { greet(socket, hello); }) {
+    lives.add_observer(desk);
+    loop.add(*this);
+  }
+  ~Parts() override { loop.remove(*this); }
+
+  bool poll() override {
+    const bool worked = desk.poll();
+    if (const Time now = loop.clock().now(); now >= next_sweep_) {
+      next_sweep_ = now + kSweepInterval;
+      lives.sweep(kSweepCount);
+      desk.sweep(kSweepCount);
+      door_.reopen();
+    }
+    return worked;
+  }
+  Time prepare_to_sleep() override {
+    return std::min(desk.prepare_to_sleep(), lives.size() == 0 ? kNever : next_sweep_);
+  }
+  void awake() override { desk.awake(); }
+
+  os::EventLoop& loop;
+  sysv::Caller& caller;
+  const PidRange pids;
+  Lives lives;
+  Desk desk;
+  Courier courier;
+
+ private:
+  void greet(int socket, const Hello& hello);
+
+  const int pid_namespace_;
+  Door door_;
+  Time next_sweep_;
+};
+
+void Server::Parts::greet(int socket, const Hello& hello) {
+  std::optional<Peer> peer = peer_of(socket);
+  if (!peer) return;
+  const pid_t host_tid = proc::host_tid_of(pid_namespace_, hello.tid);
+  const std::optional<proc::Status> status = proc::status(host_tid);
+  if (!status || status->host_pid != peer->ids.pid) return Door::refuse(socket, EPERM, kOutsideNamespace);
+  Rights rights = rights_of(host_tid, *status, *peer);
+
+  const absl::StatusOr<Process*> followed = lives.follow(host_tid, *status, std::move(peer->pidfd));
+  if (!followed.ok()) {
+    const std::string why(followed.status().message());
+    if (!absl::IsNotFound(followed.status())) spdlog::warn("refused process {}: {}", peer->ids.pid, why);
+    return Door::refuse(socket, EPERM, why);
+  }
+  Process& process = **followed;
+  lives.set_image(process, hello.image);
+  Thread* thread = desk.seat(process, host_tid, status->tid, std::move(rights));
+  if (thread == nullptr) {
+    return Door::refuse(
+        socket, ENOMEM,
+        fmt::format("too many threads make System V calls; the most are {} in a process, {} of "
+                    "one user and {} on a node",
+                    kMaxSlotsPerProcess, kMaxSlotsPerUser, kMaxSlots));
+  }
+  const os::Fd slot = thread->slot.take_descriptor();
+  Door::welcome(socket,
+                {.slot = thread->line.index,
+                 .limits = desk.limits(),
+                 .first_pid = pids.first,
+                 .pid_count = pids.count,
+                 .exit_semaphore = lives.exit_semaphore(process)},
+                std::array{slot.get(), desk.bell_descriptor(*thread)});
+}
+
+Server::Server(os::EventLoop& loop, sysv::Caller& caller, const Settings& settings,
+               const std::filesystem::path& run_dir, PidRange pids, Namespaces namespaces)
+    : parts_(std::make_unique<Parts>(loop, caller, settings, run_dir, pids, namespaces)) {}
+
+Server::~Server() = default;
+
+absl::StatusOr<Identity> Server::identify_peer(int socket) {
+  std::optional<Peer> peer = peer_of(socket);
+  if (!peer) return ended();
+  const pid_t host_tid = proc::living_thread(peer->ids.pid);
+  const std::optional<proc::Status> status = proc::status(host_tid);
+  if (!status) return ended();
+  Rights rights = rights_of(host_tid, *status, *peer);
+  const absl::StatusOr<Process*> process = parts_->lives.follow(host_tid, *status, std::move(peer->pidfd));
+  if (!process.ok()) return process.status();
+  return identity(**process, status->pid, std::move(rights.credentials));
+}
+
+absl::StatusOr<Identity> Server::identify_thread(pid_t host_tid) {
+  const std::optional<proc::Status> status = proc::status(host_tid);
+  if (!status) return ended();
+  const absl::StatusOr<Process*> process = parts_->lives.follow(host_tid, *status);
+  if (!process.ok()) return process.status();
+  return identity(**process, status->tid, rights_of(host_tid, *status).credentials);
+}
+
+void Server::add_observer(ProcessObserver& observer) { parts_->lives.add_observer(observer); }
+void Server::remove_observer(ProcessObserver& observer) { parts_->lives.remove_observer(observer); }
+void Server::notice_deaths() { parts_->lives.notice_deaths(); }
+
+bool Server::settled() {
+  notice_deaths();
+  return parts_->caller.settled();
+}
+
+void Server::when_settled(std::function<void()> done) {
+  notice_deaths();
+  parts_->caller.when_settled(std::move(done));
+}
+
+void Server::set_frozen(bool frozen) { parts_->desk.set_frozen(frozen); }
+void Server::set_signal_router(SignalRouter router) { parts_->desk.set_signal_router(std::move(router)); }
+
+void Server::deliver(const Signal& signal, std::function<void(int error)> done) {
+  if (!parts_->pids.contains(signal.target)) return done(ESRCH);
+  parts_->courier.deliver(signal, [parts = parts_.get(), signal, done = std::move(done)](int error) {
+    if (error == 0 && signal.number == SIGSTOP) parts->desk.notice_stop(signal.target);
+    // The answer may be news of a death, so its undo goes first.
+    parts->lives.notice_deaths();
+    parts->caller.when_settled([done, error] { done(error); });
+  });
+}
+
+const CallStats& Server::stats() const { return parts_->desk.stats(); }
+size_t Server::process_count() const { return parts_->lives.size(); }
+
+}  // namespace keyspan::programs

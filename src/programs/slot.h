@@ -1,0 +1,131 @@
+#pragma once
+
+// What the shim and the agent share. Needs no C++ runtime.
+//
+// A thread connects once, sends a Hello, and gets a Welcome with two memfds: its Slot, and its user's Bell.
+// It maps them and closes every descriptor. To call, it fills the slot, marks it in the bell, and writes to
+// a FIFO if the agent is asleep. The agent wakes a sleeping thread with a signal that it takes by
+// sigtimedwait, so that one wait covers both the result and the program's own signals.
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+
+namespace keyspan::programs {
+
+inline constexpr uint32_t kSlotProtocol = 1;
+
+// Names in the node's run folder.
+inline constexpr char kSocketName[] = "programs.sock";
+inline constexpr char kDoorbellName[] = "programs.bell";
+
+inline constexpr size_t kMaxSlotsPerProcess = 4096;
+inline constexpr size_t kMaxSlotsPerUser = 8192;
+inline constexpr size_t kMaxSlots = 24576;
+
+// glibc keeps this signal for itself, so no program blocks it, waits for it or ignores it. The value tells
+// the agent's from glibc's.
+inline constexpr int kWakeSignal = 33;
+inline constexpr int kWakeValue = 0x6b737770;
+
+// A result that never reaches the program: submit the frame again.
+inline constexpr int64_t kResubmit = -514;
+
+enum class Op : uint32_t {
+  // In the order of kCallNames.
+  Semget,
+  Msgget,
+  Shmget,
+  Semctl,
+  Msgctl,
+  Shmctl,
+  Semop,
+  Msgsnd,
+  Msgrcv,
+
+  Kill,      // id: a pid of another node; number: the signal
+  Sigqueue,  // the same, with a value
+  Stopped,   // id: a pid of this node that was just sent SIGSTOP
+  Exec,      // number: 1 before execve, 0 after it has failed
+  Clone,     // before and after making a process with CLONE_SYSVSEM
+  Unshare,   // after unshare(CLONE_SYSVSEM)
+};
+
+// A call's scalar arguments and result. What it reads or writes through pointers follows as data.
+struct Frame {
+  Op op{};
+  int32_t id = 0;        // or the key
+  int32_t flags = 0;     // or the command
+  int32_t number = 0;    // of a semaphore
+  int64_t value = 0;     // a message's type, or for SETVAL
+  uint64_t size = 0;     // of a new object, or of a receive buffer
+  int64_t timeout = -1;  // nanoseconds left; negative for none
+  int64_t result = 0;    // or -errno
+  uint64_t length = 0;   // of the data: the call's, then the result's
+};
+
+enum class Progress : uint32_t {
+  Polling,   // the thread watches this word
+  Sleeping,  // the thread wants the wake signal, and stays until it has taken it
+  Done,
+  DoneWithoutSignal,  // the signal could not be sent
+};
+
+// Bits of Slot::attention.
+inline constexpr uint32_t kSignalled = 1;  // a signal must be handled: end the call if it sleeps
+inline constexpr uint32_t kDisturbed = 2;  // the thread was stopped or frozen, and runs again
+
+// The program may write anything here at any time. The agent copies what it needs, then checks the copy.
+struct alignas(64) Slot {
+  std::atomic<uint32_t> submitted;  // counts calls
+  std::atomic<uint32_t> attention;
+  std::atomic<Progress> progress;
+  std::atomic<uint32_t> closed;  // the agent has forgotten this slot's thread
+  Frame frame;
+
+  std::byte* data() { return reinterpret_cast<std::byte*>(this + 1); }
+};
+
+// Says which of one user's slots need a look. Each user has their own, so none can hide another's call.
+struct Bell {
+  static constexpr size_t kWords = kMaxSlotsPerUser / 64;
+
+  // Nonzero while the agent sleeps, and different for each sleep. Cleared by whoever has woken it.
+  alignas(64) std::atomic<uint32_t> asleep;
+  alignas(64) std::atomic<uint64_t> marked_words[kWords / 64];
+  std::atomic<uint64_t> marked_slots[kWords];
+
+  void mark(uint32_t slot) {
+    const uint32_t word = slot / 64;
+    marked_slots[word].fetch_or(uint64_t{1} << slot % 64);
+    marked_words[word / 64].fetch_or(uint64_t{1} << word % 64);
+  }
+};
+
+// The cluster's limits that decide how much of a program's memory a call reads.
+struct CallLimits {
+  uint32_t semopm = 0;
+  uint32_t msgmax = 0;
+  uint64_t capacity = 0;  // of a slot's data; enough for any call and any result
+};
+
+struct Hello {
+  uint32_t protocol = kSlotProtocol;
+  int32_t tid = 0;
+  uint64_t image = 0;  // nonzero, and changed by exec
+};
+
+struct Welcome {
+  int32_t error = 0;  // ENOMEM: out of slots; another errno: the process cannot be served
+  uint32_t slot = 0;  // its place in the bell
+  CallLimits limits;
+  uint32_t first_pid = 0;
+  uint32_t pid_count = 0;
+  uint16_t exit_semaphore = 0;  // see ExitBell
+  char refusal[256] = {};
+};
+
+// The real semaphore set that the warden leaves in the node's IPC namespace.
+inline constexpr int kExitBellId = 0;
+
+}  // namespace keyspan::programs

@@ -1,0 +1,91 @@
+#include "programs/switchboard.h"
+
+#include <sys/stat.h>
+
+#include <array>
+#include <bit>
+
+namespace keyspan::programs {
+namespace {
+
+// Clears the word, and calls `visit` with the place of each bit that was set.
+template <class Visit>
+void take_bits(std::atomic<uint64_t>& word, Visit visit) {
+  if (word.load(std::memory_order_relaxed) == 0) return;
+  for (uint64_t bits = word.exchange(0); bits != 0; bits &= bits - 1) visit(std::countr_zero(bits));
+}
+
+}  // namespace
+
+Switchboard::Switchboard(os::EventLoop& loop, const std::filesystem::path& doorbell) {
+  unlink(doorbell.c_str());
+  os::must(mkfifo(doorbell.c_str(), 0600), "create " + doorbell.string());
+  // Open for writing too, or it would report a hang-up between rings.
+  doorbell_ = os::Fd(os::must(open(doorbell.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC), "open the doorbell"));
+  os::must(fchmod(doorbell_.get(), 0622), "let every user ring the doorbell");
+  watch_ = loop.watch(doorbell_.get(), EPOLLIN, [this](uint32_t) {
+    std::array<char, 4096> rings;
+    std::ignore = read(doorbell_.get(), rings.data(), rings.size());
+  });
+}
+
+std::optional<Switchboard::Line> Switchboard::connect(uint32_t uid, Thread& thread) {
+  User& user = users_[uid];
+  if (user.free.empty()) {
+    if (user.threads.size() == kMaxSlotsPerUser) return std::nullopt;
+    user.free.push_back(user.threads.size());
+    user.threads.push_back(nullptr);
+  }
+  const uint32_t index = user.free.back();
+  user.free.pop_back();
+  user.threads[index] = &thread;
+  return Line{uid, index};
+}
+
+void Switchboard::disconnect(Line line) {
+  User& user = users_.at(line.uid);
+  user.threads[line.index] = nullptr;
+  user.free.push_back(line.index);
+  if (user.free.size() == user.threads.size()) users_.erase(line.uid);
+}
+
+void Switchboard::collect(std::vector<Thread*>& marked) {
+  for (auto& entry : users_) {
+    User& user = entry.second;
+    for (size_t top = 0; top < std::size(user.bell->marked_words); ++top) {
+      take_bits(user.bell->marked_words[top], [&](size_t place) {
+        const size_t word = top * 64 + place;
+        take_bits(user.bell->marked_slots[word], [&](size_t bit) {
+          const size_t index = word * 64 + bit;
+          if (index < user.threads.size() && user.threads[index] != nullptr)
+            marked.push_back(user.threads[index]);
+        });
+      });
+    }
+  }
+}
+
+bool Switchboard::any_marked() const {
+  for (const auto& [uid, user] : users_) {
+    for (const auto& word : user.bell->marked_words) {
+      if (word.load() != 0) return true;
+    }
+  }
+  return false;
+}
+
+bool Switchboard::prepare_to_sleep() {
+  if (any_marked()) return false;
+  // A program marks, then reads `asleep`. The agent does the reverse, so at least one sees the other.
+  sleeps_ += 2;
+  asleep_ = true;
+  for (auto& [uid, user] : users_) user.bell->asleep.store(sleeps_);
+  return !any_marked();
+}
+
+void Switchboard::awake() {
+  if (!std::exchange(asleep_, false)) return;
+  for (auto& [uid, user] : users_) user.bell->asleep.store(0, std::memory_order_relaxed);
+}
+
+}  // namespace keyspan::programs

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+
+#include "programs/credentials.h"
+#include "programs/lives.h"
+#include "programs/shared_memory.h"
+#include "programs/switchboard.h"
+
+namespace keyspan::programs {
+
+// A program's thread that has a slot.
+struct Thread {
+  // The agent's own record of the call in the slot.
+  struct Call {
+    uint64_t serial = 0;  // never reused by a server
+    sysv::CallId id = 0;  // 0 unless the Caller has it
+    Op op{};
+    Time start;
+    Time deadline = kNever;
+    bool interrupted = false;  // as Linux would have
+    bool replaced = false;     // another thread's exec has ended this one
+  };
+
+  Thread(Process& owner, pid_t tid, size_t capacity)
+      : process(owner),
+        host_tid(tid),
+        slot("keyspan-slot", sizeof(Slot) + capacity),
+        probe(owner.host_pid, tid) {}
+
+  Process& process;
+  const pid_t host_tid;
+  SharedMemory<Slot> slot;
+  proc::ThreadProbe probe;
+  Switchboard::Line line;
+  sysv::Subject subject;
+  uint32_t real_uid = 0;
+  bool cap_kill = false;
+  uint32_t taken = 0;  // Slot::submitted of the last call
+  std::optional<Call> call;
+};
+
+}  // namespace keyspan::programs

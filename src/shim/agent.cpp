@@ -1,0 +1,85 @@
+#include "shim/agent.h"
+
+#include <sys/socket.h>
+#include <sys/uio.h>
+#include <sys/un.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "shim/kernel.h"
+#include "warden/entry_protocol.h"
+
+namespace keyspan::shim {
+namespace {
+
+constexpr size_t kMostDescriptors = 4;
+
+iovec part(const char* text) { return {const_cast<char*>(text), std::strlen(text)}; }
+
+// Being stopped or frozen can interrupt a system call even while signals are blocked.
+template <class... Arguments>
+long persist(long number, Arguments... arguments) {
+  long result = -EINTR;
+  while (result == -EINTR) result = raw(number, arguments...);
+  return result;
+}
+
+}  // namespace
+
+void warn(const char* text, const char* more) {
+  const iovec line[] = {part("keyspan: "), part(text), part(more), part("\n")};
+  raw(SYS_writev, 2, line, std::size(line));
+}
+
+void die(const char* text, const char* more) {
+  warn(text, more);
+  for (;;) raw(SYS_exit_group, 125);
+}
+
+int connect_to_agent(const char* name) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  stpcpy(stpcpy(stpcpy(address.sun_path, warden::kNodeDirectory), "/"), name);
+  const long socket = raw(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0);
+  if (failed(socket)) return socket;
+  const long result = persist(SYS_connect, socket, &address, sizeof(address));
+  if (result == 0) return socket;
+  raw(SYS_close, socket);
+  if (result == -ENOMEM || result == -ENOBUFS || result == -ENFILE) return result;
+  die("no agent answers; check that keyspand is running, and start this program with `keyspan run`. Tried ",
+      address.sun_path);
+}
+
+long send_packet(int socket, const void* data, size_t size, int descriptor) {
+  iovec packet{const_cast<void*>(data), size};
+  msghdr message{.msg_iov = &packet, .msg_iovlen = 1};
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))] = {};
+  if (descriptor >= 0) {
+    message.msg_control = control;
+    message.msg_controllen = sizeof(control);
+    cmsghdr* header = CMSG_FIRSTHDR(&message);
+    header->cmsg_len = CMSG_LEN(sizeof(int));
+    header->cmsg_level = SOL_SOCKET;
+    header->cmsg_type = SCM_RIGHTS;
+    std::memcpy(CMSG_DATA(header), &descriptor, sizeof(int));
+  }
+  return persist(SYS_sendmsg, socket, &message, MSG_NOSIGNAL);
+}
+
+long receive_packet(int socket, void* data, size_t size, std::span<int> descriptors) {
+  std::ranges::fill(descriptors, -1);
+  iovec packet{data, size};
+  alignas(cmsghdr) char control[CMSG_SPACE(kMostDescriptors * sizeof(int))];
+  msghdr message{.msg_iov = &packet,
+                 .msg_iovlen = 1,
+                 .msg_control = control,
+                 .msg_controllen = CMSG_LEN(std::min(descriptors.size(), kMostDescriptors) * sizeof(int))};
+  const long result = persist(SYS_recvmsg, socket, &message, MSG_CMSG_CLOEXEC);
+  const cmsghdr* header = failed(result) ? nullptr : CMSG_FIRSTHDR(&message);
+  if (header != nullptr && header->cmsg_type == SCM_RIGHTS && !descriptors.empty()) {
+    std::memcpy(descriptors.data(), CMSG_DATA(header), header->cmsg_len - CMSG_LEN(0));
+  }
+  return result;
+}
+
+}  // namespace keyspan::shim

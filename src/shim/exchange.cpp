@@ -1,0 +1,182 @@
+#include "shim/exchange.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <cstring>
+#include <ctime>
+
+#include "shim/agent.h"
+#include "warden/entry_protocol.h"
+
+namespace keyspan::shim {
+namespace {
+
+using programs::kWakeSignal;
+using programs::Progress;
+
+constexpr int kFirstQueuedSignal = 32;
+constexpr int kMarkerCode = -0x4b53;
+
+// Only for a wake signal that could not be sent.
+constexpr timespec kLongestSleep{1, 0};
+constexpr timespec kNoWait{0, 0};
+
+constexpr int64_t kPollNanoseconds = 60'000;
+constexpr uint16_t kMostPollMisses = 8;
+
+int64_t nanoseconds() {
+  timespec now{};
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  return now.tv_sec * 1'000'000'000 + now.tv_nsec;
+}
+
+long take_signal(SignalSet set, siginfo_t& info, const timespec& timeout) {
+  return raw(SYS_rt_sigtimedwait, &set, &info, &timeout, sizeof(set));
+}
+
+bool queue_to_self(const siginfo_t& info) {
+  return raw(SYS_rt_tgsigqueueinfo, raw(SYS_getpid), raw(SYS_gettid), info.si_signo, &info) == 0;
+}
+
+bool is_wake_signal(const siginfo_t& info) {
+  return info.si_signo == kWakeSignal && info.si_code == SI_QUEUE &&
+         info.si_value.sival_int == programs::kWakeValue;
+}
+
+// Makes a signal that was taken pending again, ahead of any others of its number.
+void put_back(const siginfo_t& info) {
+  const siginfo_t marker{.si_signo = info.si_signo, .si_code = kMarkerCode};
+  const bool marked = info.si_signo >= kFirstQueuedSignal && queue_to_self(marker);
+  queue_to_self(info);
+  // Those ahead of the marker go round to the back.
+  for (siginfo_t other{}; marked && take_signal(signal_bit(info.si_signo), other, kNoWait) > 0;) {
+    if (other.si_code == kMarkerCode) break;
+    queue_to_self(other);
+  }
+}
+
+enum class Action : uint8_t { Ignore, Handle, StopOrKill };
+
+Action action_of(int signal) {
+  struct {
+    void (*handler)(int);
+    uint64_t flags, restorer, mask;
+  } action{};
+  raw(SYS_rt_sigaction, signal, nullptr, &action, sizeof(SignalSet));
+  if (action.handler != SIG_DFL) return action.handler == SIG_IGN ? Action::Ignore : Action::Handle;
+  const bool harmless = signal == SIGCHLD || signal == SIGCONT || signal == SIGURG || signal == SIGWINCH;
+  return harmless ? Action::Ignore : Action::StopOrKill;
+}
+
+void ring_doorbell() {
+  char path[sizeof(warden::kNodeDirectory) + sizeof(programs::kDoorbellName)];
+  stpcpy(stpcpy(stpcpy(path, warden::kNodeDirectory), "/"), programs::kDoorbellName);
+  // If this fails, as after chroot or with no descriptor free, the agent's next sweep finds the call.
+  const long doorbell = raw(SYS_open, path, O_WRONLY | O_NONBLOCK | O_CLOEXEC);
+  if (failed(doorbell)) return;
+  raw(SYS_write, doorbell, "", 1);
+  raw(SYS_close, doorbell);
+}
+
+}  // namespace
+
+void Exchange::run() {
+  slot_.attention.store(handler_due_ ? programs::kSignalled : 0, std::memory_order_relaxed);
+  slot_.progress.store(Progress::Polling, std::memory_order_relaxed);
+  slot_.submitted.fetch_add(1);
+  ring();
+  if (poll_briefly()) return;
+  Progress polling = Progress::Polling;
+  if (slot_.progress.compare_exchange_strong(polling, Progress::Sleeping)) sleep();
+}
+
+void Exchange::ring() {
+  seat_.bell->mark(seat_.index);
+  uint32_t sleep = seat_.bell->asleep.load();
+  if (sleep == 0) return;
+  ring_doorbell();
+  // Only now, so that no one else relies on a thread that was stopped before it rang.
+  seat_.bell->asleep.compare_exchange_strong(sleep, 0);
+}
+
+// Waking a thread costs more than a quick call does. So it polls while that pays, and after each miss it
+// skips twice as many calls before it tries again. True if the result has come.
+bool Exchange::poll_briefly() {
+  if (seat_.polls_to_skip > 0) {
+    --seat_.polls_to_skip;
+    return false;
+  }
+  for (const int64_t end = nanoseconds() + kPollNanoseconds; nanoseconds() < end; __builtin_ia32_pause()) {
+    if (slot_.progress.load(std::memory_order_acquire) != Progress::Polling) {
+      seat_.poll_misses /= 2;
+      return true;
+    }
+  }
+  seat_.poll_misses = std::min<uint16_t>(seat_.poll_misses + 1, kMostPollMisses);
+  seat_.polls_to_skip = (1 << seat_.poll_misses) / 2 - 1;
+  return false;
+}
+
+// While it sleeps here the kernel treats the thread as if the wanted signals were unblocked, so it picks the
+// same thread for a signal as it would in the real call.
+void Exchange::sleep() {
+  for (;;) {
+    siginfo_t info{};
+    const long taken = take_signal(wanted_, info, kLongestSleep);
+    if (taken > 0 && is_wake_signal(info)) {
+      if (slot_.progress.load() != Progress::Sleeping) return;
+    } else if (taken > 0) {
+      on_signal(info);
+    } else if (taken == -EINTR) {
+      ask_for_attention(programs::kDisturbed);
+    }
+    if (slot_.progress.load() == Progress::DoneWithoutSignal) return;
+    if (slot_.closed.load() != 0) die("the agent dropped a call under way; see its log");
+  }
+}
+
+void Exchange::on_signal(siginfo_t& info) {
+  const Action action = action_of(info.si_signo);
+  if (action == Action::Ignore) return;
+  ask_for_attention(programs::kSignalled);
+  const SignalSet signal = signal_bit(info.si_signo);
+  if (action == Action::StopOrKill) {
+    queue_to_self(info);
+    raw(SYS_rt_sigprocmask, SIG_UNBLOCK, &signal, nullptr, sizeof(signal));
+    raw(SYS_rt_sigprocmask, SIG_BLOCK, &signal, nullptr, sizeof(signal));
+    return;
+  }
+  handler_due_ = true;
+  if (info.si_signo == kWakeSignal) {
+    held_ = info;
+  } else {
+    put_back(info);
+    wanted_ &= ~signal;
+  }
+}
+
+void Exchange::ask_for_attention(uint32_t why) {
+  slot_.attention.fetch_or(why);
+  ring();
+}
+
+bool Exchange::handler_is_due() {
+  for (siginfo_t info{}; !handler_due_ && take_signal(wanted_, info, kNoWait) > 0;) on_signal(info);
+  return handler_due_;
+}
+
+Exchange::~Exchange() {
+  if (held_.si_signo != 0) queue_to_self(held_);
+}
+
+long tell_agent(const programs::Frame& frame) {
+  const SignalsBlocked blocked;
+  Seat* seat = take_seat();
+  if (seat == nullptr) return -ENOMEM;
+  seat->slot->frame = frame;
+  Exchange(*seat, blocked).run();
+  return seat->slot->frame.result;
+}
+
+}  // namespace keyspan::shim

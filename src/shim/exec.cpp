@@ -1,0 +1,150 @@
+// Every way to start a program. The new one gets the shim whatever its environment, and the agent hears of
+// an exec beforehand. libc's functions call each other directly, so each needs its own wrapper.
+
+#include <alloca.h>
+#include <fcntl.h>
+#include <spawn.h>
+#include <unistd.h>
+
+#include <cstdarg>
+#include <cstring>
+
+#include "shim/exchange.h"
+#include "shim/next.h"
+#include "shim/process.h"
+#include "warden/entry_protocol.h"
+
+namespace keyspan::shim {
+namespace {
+
+using Words = char* const*;
+using Spawn = int(pid_t*, const char*, const posix_spawn_file_actions_t*, const posix_spawnattr_t*, Words,
+                  Words);
+
+KS_NEXT(execvpe, int(const char*, Words, Words))
+KS_NEXT(posix_spawn, Spawn)
+KS_NEXT(posix_spawnp, Spawn)
+
+constexpr char kPreload[] = "LD_PRELOAD=";
+constexpr size_t kPreloadSize = sizeof(kPreload) - 1;
+
+// Calls `use` with an environment that preloads the shim. On the stack, because this may follow vfork.
+template <class Use>
+auto with_shim(Words environment, Use use) {
+  size_t count = 0;
+  const char* others = nullptr;  // the loader heeds the last
+  for (; environment != nullptr && environment[count] != nullptr; ++count) {
+    if (std::strncmp(environment[count], kPreload, kPreloadSize) == 0)
+      others = environment[count] + kPreloadSize;
+  }
+  if (others != nullptr && std::strstr(others, warden::kShimPath) != nullptr) return use(environment);
+
+  const size_t others_size = others == nullptr ? 0 : std::strlen(others);
+  char* preload = static_cast<char*>(alloca(sizeof(kPreload) + others_size + sizeof(warden::kShimPath)));
+  char* end = stpcpy(preload, kPreload);
+  if (others_size != 0) end = stpcpy(stpcpy(end, others), ":");
+  stpcpy(end, warden::kShimPath);
+
+  char** copy = static_cast<char**>(alloca((count + 2) * sizeof(char*)));
+  char** next = copy;
+  for (size_t i = 0; i < count; ++i) {
+    if (std::strncmp(environment[i], kPreload, kPreloadSize) != 0) *next++ = environment[i];
+  }
+  *next++ = preload;
+  *next = nullptr;
+  return use(copy);
+}
+
+// Runs `exec`, which returns only if it fails.
+template <class Exec>
+long announced(Words environment, Exec exec) {
+  const bool enrolled = is_enrolled();
+  if (enrolled) tell_agent({.op = programs::Op::Exec, .number = 1});
+  const long error = with_shim(environment, exec);
+  if (enrolled) tell_agent({.op = programs::Op::Exec, .number = 0});
+  return error;
+}
+
+int execute_path(const char* path, Words arguments, Words environment) {
+  return to_libc(execute(AT_FDCWD, path, arguments, environment, 0));
+}
+
+int search_and_execute(const char* file, Words arguments, Words environment) {
+  return announced(environment, [&](Words full) { return next_execvpe.get()(file, arguments, full); });
+}
+
+// For execl and its kin. With `has_environment`, one follows the null that ends the arguments.
+int execute_list(int (*exec)(const char*, Words, Words), const char* path, const char* first, va_list rest,
+                 bool has_environment) {
+  va_list counting;
+  va_copy(counting, rest);
+  size_t count = 0;
+  for (const char* word = first; word != nullptr; word = va_arg(counting, const char*)) ++count;
+  va_end(counting);
+  char** arguments = static_cast<char**>(alloca((count + 1) * sizeof(char*)));
+  arguments[0] = const_cast<char*>(first);
+  for (size_t i = 1; i <= count; ++i) arguments[i] = va_arg(rest, char*);
+  return exec(path, arguments, has_environment ? va_arg(rest, Words) : environ);
+}
+
+}  // namespace
+
+long execute(int folder, const char* path, Words arguments, Words environment, int flags) {
+  return announced(environment, [&](Words full) {
+    if (folder == AT_FDCWD && flags == 0) return raw(SYS_execve, path, arguments, full);
+    return raw(SYS_execveat, folder, path, arguments, full, flags);
+  });
+}
+
+KS_EXPORT int execve(const char* path, Words arguments, Words environment) noexcept {
+  return execute_path(path, arguments, environment);
+}
+
+KS_EXPORT int execv(const char* path, Words arguments) noexcept {
+  return execute_path(path, arguments, environ);
+}
+
+KS_EXPORT int execveat(int folder, const char* path, Words arguments, Words environment, int flags) noexcept {
+  return to_libc(execute(folder, path, arguments, environment, flags));
+}
+
+KS_EXPORT int fexecve(int file, Words arguments, Words environment) noexcept {
+  return to_libc(file < 0 ? -EINVAL : execute(file, "", arguments, environment, AT_EMPTY_PATH));
+}
+
+KS_EXPORT int execvpe(const char* file, Words arguments, Words environment) noexcept {
+  return search_and_execute(file, arguments, environment);
+}
+
+KS_EXPORT int execvp(const char* file, Words arguments) noexcept {
+  return search_and_execute(file, arguments, environ);
+}
+
+#define KS_EXEC_LIST(name, exec, has_environment)                              \
+  KS_EXPORT int name(const char* path, const char* first, ...) noexcept {      \
+    va_list rest;                                                              \
+    va_start(rest, first);                                                     \
+    const int result = execute_list(exec, path, first, rest, has_environment); \
+    va_end(rest);                                                              \
+    return result;                                                             \
+  }
+
+KS_EXEC_LIST(execl, execute_path, false)
+KS_EXEC_LIST(execle, execute_path, true)
+KS_EXEC_LIST(execlp, search_and_execute, false)
+
+KS_EXPORT int posix_spawn(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,
+                          const posix_spawnattr_t* attributes, Words arguments, Words environment) {
+  return with_shim(environment, [&](Words full) {
+    return next_posix_spawn.get()(pid, path, actions, attributes, arguments, full);
+  });
+}
+
+KS_EXPORT int posix_spawnp(pid_t* pid, const char* file, const posix_spawn_file_actions_t* actions,
+                           const posix_spawnattr_t* attributes, Words arguments, Words environment) {
+  return with_shim(environment, [&](Words full) {
+    return next_posix_spawnp.get()(pid, file, actions, attributes, arguments, full);
+  });
+}
+
+}  // namespace keyspan::shim

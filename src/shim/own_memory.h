@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstring>
+
+#include "shim/kernel.h"
+
+namespace keyspan::shim {
+
+// The program's memory as a system call sees it: a bad address is an error and not a crash. Before a copy,
+// the cheapest system call that touches memory tries each page.
+class OwnMemory {
+ public:
+  bool read(uintptr_t address, void* to, size_t size) const {
+    if (!each_page(address, size, can_read)) return false;
+    if (size != 0) std::memcpy(to, reinterpret_cast<const void*>(address), size);
+    return true;
+  }
+
+  bool write(uintptr_t address, const void* from, size_t size) const {
+    if (!each_page(address, size, can_write)) return false;
+    if (size != 0) std::memcpy(reinterpret_cast<void*>(address), from, size);
+    return true;
+  }
+
+ private:
+  // It reads the set before it refuses the unknown action.
+  static bool can_read(uintptr_t address) {
+    return address >= kPageSize &&
+           raw(SYS_rt_sigprocmask, -1, address & ~uintptr_t{7}, nullptr, sizeof(SignalSet)) != -EFAULT;
+  }
+
+  // Spoils one byte, which the copy then replaces.
+  static bool can_write(uintptr_t address) { return raw(SYS_rt_sigpending, address, 1) != -EFAULT; }
+
+  bool each_page(uintptr_t address, size_t size, bool (*usable)(uintptr_t)) const {
+    if (address + size < address) return false;
+    const uintptr_t stack_page = reinterpret_cast<uintptr_t>(this) / kPageSize;  // usable, and often the one
+    for (uintptr_t at = address; at < address + size; at = (at / kPageSize + 1) * kPageSize) {
+      if (at / kPageSize != stack_page && !usable(at)) return false;
+    }
+    return true;
+  }
+};
+
+}  // namespace keyspan::shim

@@ -1,0 +1,189 @@
+#include "shim/seat.h"
+
+#include <linux/capability.h>
+#include <sys/mman.h>
+#include <sys/sem.h>
+
+#include <algorithm>
+#include <bit>
+#include <ctime>
+
+#include "shim/agent.h"
+#include "shim/kernel.h"
+#include "warden/entry_protocol.h"
+
+namespace keyspan::shim {
+namespace {
+
+using programs::Bell;
+using programs::Slot;
+
+// The kernel empties this in a child of fork, however it was forked, and leaves the slots behind. A child
+// that shares the memory, as after vfork, differs by its tid.
+struct Seats {
+  std::atomic<uint64_t> image;
+  std::atomic<uint32_t> used;  // no seat at or after this place has ever been taken
+  std::atomic<uint32_t> swept;
+  Seat all[programs::kMaxSlotsPerProcess];
+};
+
+constinit std::atomic<Seats*> the_seats = nullptr;
+constinit thread_local uint32_t last_place = 0;  // only a hint
+
+Seats* seats() {
+  Seats* known = the_seats.load(std::memory_order_acquire);
+  if (known != nullptr) return known;
+  const long made =
+      raw(SYS_mmap, nullptr, sizeof(Seats), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (failed(made)) return nullptr;
+  raw(SYS_madvise, made, sizeof(Seats), MADV_WIPEONFORK);
+  if (!the_seats.compare_exchange_strong(known, reinterpret_cast<Seats*>(made))) {
+    raw(SYS_munmap, made, sizeof(Seats));
+  }
+  return the_seats.load();
+}
+
+// Asking the kernel at every call is cheap, and sees changes that no wrapper of setuid would. The digest only
+// says when to ask for a new slot: the agent learns the credentials from the kernel.
+uint64_t digest_credentials() {
+  uint64_t digest = 0;
+  const auto mix = [&](uint64_t value) { digest = std::rotl((digest ^ value) * 0x9e3779b97f4a7c15, 29) + 1; };
+  uid_t real = 0, effective = 0, saved = 0;
+  raw(SYS_getresuid, &real, &effective, &saved);
+  mix(uint64_t{real} << 32 | effective);
+  mix(raw(SYS_getegid));
+  gid_t groups[256];
+  const long count = raw(SYS_getgroups, std::size(groups), groups);
+  mix(failed(count) ? raw(SYS_getgroups, 0, nullptr) : count);
+  for (long i = 0; i < count; ++i) mix(groups[i]);  // NOLINT(clang-analyzer-core.CallAndMessage)
+  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
+  __user_cap_data_struct capabilities[2] = {};
+  raw(SYS_capget, &header, capabilities);
+  mix(capabilities[0].effective);
+  return digest;
+}
+
+void unmap(Seat& seat) {
+  if (seat.slot != nullptr) raw(SYS_munmap, seat.slot, sizeof(Slot) + seat.limits.capacity);
+  if (seat.bell != nullptr) raw(SYS_munmap, seat.bell, sizeof(Bell));
+  seat.slot = nullptr;
+  seat.bell = nullptr;
+}
+
+// Threads end without a word, so each newcomer clears up after a few.
+void sweep(Seats& seats, uint32_t count) {
+  const uint32_t used = seats.used.load();
+  for (count = std::min(count, used); count > 0; --count) {
+    Seat& seat = seats.all[seats.swept++ % used];
+    int32_t tid = seat.tid.load();
+    const auto ended = [&] { return raw(SYS_tkill, tid, 0) == -ESRCH; };
+    if (tid <= 0 || !ended() || !seat.tid.compare_exchange_strong(tid, -1)) continue;
+    unmap(seat);
+    seat.tid.store(0);
+  }
+}
+
+Seat* find_or_claim(Seats& seats, int32_t tid) {
+  if (seats.all[last_place].tid.load() == tid) return &seats.all[last_place];
+  for (uint32_t place = 0; place < seats.used.load(); ++place) {
+    if (seats.all[place].tid.load() == tid) return &seats.all[last_place = place];
+  }
+  sweep(seats, 4);
+  for (uint32_t place = 0; place < std::size(seats.all); ++place) {
+    if (int32_t free = 0; !seats.all[place].tid.compare_exchange_strong(free, tid)) continue;
+    for (uint32_t used = seats.used.load(); used <= place;) seats.used.compare_exchange_weak(used, place + 1);
+    return &seats.all[last_place = place];
+  }
+  warn("too many threads of this process make System V calls");
+  return nullptr;
+}
+
+uint64_t image_of(Seats& seats) {
+  timespec now{};
+  raw(SYS_clock_gettime, CLOCK_MONOTONIC, &now);
+  uint64_t none = 0;
+  seats.image.compare_exchange_strong(none, now.tv_sec * 1'000'000'000 + now.tv_nsec);
+  return seats.image.load();
+}
+
+// Closes the descriptor.
+template <class T>
+T* map(int descriptor, size_t size) {
+  if (descriptor < 0) return nullptr;
+  const long start = raw(SYS_mmap, nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+  raw(SYS_close, descriptor);
+  if (failed(start)) return nullptr;
+  raw(SYS_madvise, start, size, MADV_DONTFORK);
+  return reinterpret_cast<T*>(start);
+}
+
+bool ask_for_slot(Seat& seat, const programs::Hello& hello) {
+  unmap(seat);
+  const int socket = connect_to_agent(programs::kSocketName);
+  if (socket < 0) {
+    warn("a thread's first System V call needs three free descriptors; raise the limit with `ulimit -n`");
+    return false;
+  }
+  programs::Welcome welcome;
+  int descriptors[2];
+  send_packet(socket, &hello, sizeof(hello));  // a refusal may be waiting even if this fails
+  const long size = receive_packet(socket, &welcome, sizeof(welcome), descriptors);
+  raw(SYS_close, socket);
+  if (size != sizeof(welcome)) die("the agent hung up; see its log, and start this program again");
+  if (welcome.error != 0) {
+    if (welcome.error != ENOMEM) die(welcome.refusal);
+    warn(welcome.refusal);
+    return false;
+  }
+  seat.pid = raw(SYS_getpid);
+  seat.index = welcome.slot;
+  seat.limits = welcome.limits;
+  seat.first_pid = welcome.first_pid;
+  seat.pid_count = welcome.pid_count;
+  seat.exit_semaphore = welcome.exit_semaphore;
+  seat.slot = map<Slot>(descriptors[0], sizeof(Slot) + welcome.limits.capacity);
+  seat.bell = map<Bell>(descriptors[1], sizeof(Bell));
+  if (seat.slot == nullptr || seat.bell == nullptr) {
+    unmap(seat);
+    warn("a thread's first System V call needs three free descriptors and a little memory; see `ulimit -a`");
+    return false;
+  }
+  arm_exit_bell(seat);
+  return true;
+}
+
+}  // namespace
+
+Seat* take_seat() {
+  Seats* all = seats();
+  const int32_t tid = raw(SYS_gettid);
+  Seat* seat = all != nullptr ? find_or_claim(*all, tid) : nullptr;
+  if (seat == nullptr) return nullptr;
+  const uint64_t credentials = digest_credentials();
+  if (seat->slot != nullptr && seat->slot->closed.load() == 0 && seat->credentials == credentials)
+    return seat;
+  seat->credentials = credentials;
+  return ask_for_slot(*seat, {.tid = tid, .image = image_of(*all)}) ? seat : nullptr;
+}
+
+bool is_enrolled() {
+  const Seats* all = the_seats.load();
+  if (all == nullptr) return false;
+  const int32_t pid = raw(SYS_getpid);
+  return std::any_of(all->all, all->all + all->used.load(),
+                     [&](const Seat& seat) { return seat.pid == pid; });
+}
+
+void arm_exit_bell(const Seat& seat) {
+  constexpr short kUndo = SEM_UNDO | IPC_NOWAIT;
+  const sembuf ops[] = {
+      {0, 1, 0}, {0, -1, kUndo}, {seat.exit_semaphore, 1, 0}, {seat.exit_semaphore, -1, kUndo}};
+  raw(SYS_semop, programs::kExitBellId, ops, seat.exit_semaphore == 0 ? 2 : 4, 0, 0, warden::kShimCallMark);
+}
+
+long enroll() {
+  const SignalsBlocked blocked;
+  return take_seat() != nullptr ? 0 : -ENOMEM;
+}
+
+}  // namespace keyspan::shim

@@ -1,0 +1,33 @@
+#pragma once
+
+// Each calling thread's slot. Use these only while signals are blocked.
+
+#include "programs/slot.h"
+
+namespace keyspan::shim {
+
+struct Seat {
+  std::atomic<int32_t> tid;  // 0 if free; negative while its slot is being cleared away
+  int32_t pid;
+  uint64_t credentials;  // a digest of those that the slot was given for
+  programs::Slot* slot;  // null until the agent has given one
+  programs::Bell* bell;
+  uint32_t index;  // in the bell
+  programs::CallLimits limits;
+  uint32_t first_pid;  // the node's range
+  uint32_t pid_count;
+  uint16_t exit_semaphore;
+  uint16_t poll_misses;  // see poll_briefly
+  uint16_t polls_to_skip;
+};
+
+// The calling thread's seat, with a slot that carries its present credentials. Null if resources are short.
+Seat* take_seat();
+
+// Whether any thread of this process has a seat.
+bool is_enrolled();
+
+// Has the kernel tell the agent when the calling thread's undo list ends. See programs/exit_bell.h.
+void arm_exit_bell(const Seat& seat);
+
+}  // namespace keyspan::shim

@@ -1,0 +1,68 @@
+// syscall(2), by which programs reach the same calls without their wrappers.
+
+#include <fcntl.h>
+#include <sched.h>
+
+#include "shim/calls.h"
+#include "shim/kernel.h"
+#include "shim/next.h"
+#include "shim/process.h"
+
+namespace keyspan::shim {
+
+[[gnu::weak]] bool segment_syscall(long, const long (&)[6], long&) { return false; }
+
+namespace {
+
+KS_NEXT(syscall, long(long, long, long, long, long, long, long))
+
+template <class T>
+T* pointer(long word) {
+  return reinterpret_cast<T*>(word);
+}
+
+// False if the call is the kernel's alone.
+[[gnu::noinline]] bool intercept(const programs::SystemCall& call, long& result) {
+  const auto& [a, b, c, d, e, f] = call.arguments;
+  if (programs::is_marshalled(call.number)) {
+    result = perform(call);
+    return true;
+  }
+  switch (call.number) {
+    case SYS_kill:
+      result = send_signal(a, b);
+      return true;
+    case SYS_rt_sigqueueinfo:
+      result = queue_signal(a, b, pointer<siginfo_t>(c));
+      return true;
+    case SYS_unshare:
+      result = unshare_from_others(a);
+      return true;
+    case SYS_execve:
+      result = execute(AT_FDCWD, pointer<char>(a), pointer<char*>(b), pointer<char*>(c), 0);
+      return true;
+    case SYS_execveat:
+      result = execute(a, pointer<char>(b), pointer<char*>(c), pointer<char*>(d), e);
+      return true;
+    case SYS_clone:
+      announce_clone(a);
+      if (b != 0 || (a & CLONE_VM) != 0) return false;  // the child cannot return through these frames
+      result = raw(SYS_clone, a, b, c, d, e);
+      if (result > 0) announce_clone(a);
+      return true;
+    default:
+      return segment_syscall(call.number, call.arguments, result);
+  }
+}
+
+}  // namespace
+
+// Declared with its arguments spelled out, so that the last line can be a jump.
+KS_EXPORT long replacement(long number, long a, long b, long c, long d, long e, long f) asm("syscall");
+
+long replacement(long number, long a, long b, long c, long d, long e, long f) {
+  if (long result = 0; intercept({number, {a, b, c, d, e, f}}, result)) return to_libc(result);
+  return next_syscall.get()(number, a, b, c, d, e, f);
+}
+
+}  // namespace keyspan::shim
