@@ -39,6 +39,7 @@ bool Agent::poll() {
     if (loop_.clock().now() >= leave_at_) loop_.stop();
   }
   const bool worked = node_.poll();
+  remote_kill_.poll();
   return transport_.flush() || worked;
 }
 
@@ -69,6 +70,7 @@ void Agent::on_admitted(PidRange pids, Time lease_end) {
   server_ = std::make_unique<programs::Server>(
       loop_, *node_.caller(), settings, run_dir_, pids,
       programs::Namespaces{warden_->pid_namespace(), warden_->ipc_namespace()});
+  server_->set_signal_router(std::bind_front(&RemoteKill::send, &remote_kill_));
   pager_.begin(*server_, *node_.caller());
 }
 
@@ -92,7 +94,7 @@ void Agent::on_removed(const std::string& reason, bool drained) {
   kill_programs("the node left the cluster: " + reason);
 }
 
-void Agent::on_note(NodeId /*from*/, const Bytes& /*note*/) {}
+void Agent::on_note(NodeId from, const Bytes& note) { remote_kill_.on_note(from, note, server_.get()); }
 
 void Agent::kill_programs(const std::string& why) {
   if (warden_ && !std::exchange(killing_, true)) warden_->kill_programs(why);

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "agent/config.h"
+#include "agent/remote_kill.h"
 #include "disk/record_file.h"
 #include "node/node.h"
 #include "os/event_loop.h"
@@ -57,6 +58,7 @@ class Agent final : public os::Task, node::Host {
   disk::RecordFile disk_;
   pager::Pager pager_;
   node::Node node_;
+  RemoteKill remote_kill_{node_};
 
   std::unique_ptr<programs::Server> server_;
   std::unique_ptr<warden::Warden> warden_;  // last, so that the programs die before what serves them

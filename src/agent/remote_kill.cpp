@@ -1,0 +1,63 @@
+#include "agent/remote_kill.h"
+
+#include "base/codec.h"
+
+namespace keyspan::agent {
+namespace {
+
+struct Question {
+  uint64_t number = 0;
+  Incarnation incarnation = kNoIncarnation;  // a later one may give the pid to another process
+  programs::Signal signal;
+
+  KS_FIELDS(number, incarnation, signal)
+};
+
+struct Answer {
+  uint64_t number = 0;
+  int32_t error = 0;
+
+  KS_FIELDS(number, error)
+};
+
+using Note = std::variant<Question, Answer>;
+
+}  // namespace
+
+void RemoteKill::send(const programs::Signal& signal, std::function<void(int)> done) {
+  if (unanswered_.size() >= kMaxUnanswered) return done(EAGAIN);
+  for (const auto& [id, member] : node_.map().members) {
+    if (member.incarnation == kNoIncarnation || !member.pids.contains(signal.target)) continue;
+    unanswered_[++last_number_] = {{member.incarnation, id}, std::move(done)};
+    return node_.send_note(id, encode(Note(Question{last_number_, member.incarnation, signal})));
+  }
+  done(ESRCH);
+}
+
+void RemoteKill::on_note(NodeId from, const Bytes& note, programs::Server* server) {
+  const std::optional<Note> decoded = decode<Note>(note);
+  if (!decoded) return;
+  if (const auto* answer = std::get_if<Answer>(&*decoded)) {
+    if (auto entry = unanswered_.extract(answer->number)) entry.mapped().done(answer->error);
+    return;
+  }
+  const auto& question = std::get<Question>(*decoded);
+  auto reply = [this, from, number = question.number](int error) {
+    node_.send_note(from, encode(Note(Answer{number, error})));
+  };
+  const Member* self = node_.map().find(node_.id());
+  if (server == nullptr || self == nullptr || self->incarnation != question.incarnation) return reply(ESRCH);
+  server->deliver(question.signal, reply);
+}
+
+void RemoteKill::poll() {
+  const ClusterMap& map = node_.map();
+  if (std::exchange(checked_, map.version) == map.version) return;
+  std::vector<uint64_t> ended;
+  for (const auto& [number, signal] : unanswered_) {
+    if (map.standing(signal.target) == Standing::Expelled) ended.push_back(number);
+  }
+  for (const uint64_t number : ended) unanswered_.extract(number).mapped().done(ESRCH);
+}
+
+}  // namespace keyspan::agent
