@@ -71,6 +71,22 @@ TEST_F(PageFailures, AWrittenPageStaysUntilDeathsAreCommitted) {
   EXPECT_EQ(cluster.load(1, segment, 7), 1);
 }
 
+TEST_F(PageFailures, APageWrittenAfterASecondDeathWaitsForThatOneToo) {
+  TestCluster::Node& writer = cluster.nodes[0];
+  writer.memory.committed = false;
+  std::array<bool, 2> saved{};
+  for (size_t death = 0; death < saved.size(); ++death) {
+    cluster.store(0, segment, death * kExtentPages, 1);
+    writer.cache.save_writes([&saved, death] { saved[death] = true; });
+    cluster.run_for(5ms);
+  }
+  for (const std::array<bool, 2> expected : {std::array{true, false}, std::array{true, true}}) {
+    writer.cache.on_deaths_committed();
+    cluster.run_for(5ms);
+    EXPECT_EQ(saved, expected);
+  }
+}
+
 TEST_F(PageFailures, SavingWaitsForAPageThatARecallHasAlreadyTaken) {
   cluster.store(0, segment, 7, 1);
   Cache& writer = cluster.nodes[0].cache;

@@ -78,7 +78,8 @@ class Memory {
   virtual bool has_run(uint32_t thread) = 0;
 
   // Notices every process that has ended, and says whether their ends are committed: whoever sees a write
-  // made after a death must also see that death's undo. After a no, call Cache::on_deaths_committed.
+  // made after a death must also see that death's undo. After a no, call Cache::on_deaths_committed once
+  // those ends are committed; the cache does not ask again before that.
   virtual bool deaths_committed() = 0;
 };
 

@@ -35,7 +35,9 @@ void Outbox::end(const std::vector<Return>& held) {
   }
   for (auto& [shard, session] : sessions_) session.last_grant = 0;
   port_ = nullptr;
-  held_back_.clear();
+  awaiting_deaths_ = false;
+  first_wave_.clear();
+  second_wave_.clear();
   unsaved_bytes_ = 0;
   open_.clear();
   waiters_.clear();
@@ -43,17 +45,17 @@ void Outbox::end(const std::vector<Return>& held) {
 
 void Outbox::send(ShardId shard, const Command& command) {
   KS_CHECK(port_ != nullptr);
-  if (auto queue = held_back_.find(shard); queue != held_back_.end()) {
-    queue->second.push_back(encode_command(command));
-  } else {
-    port_->submit(shard, encode_command(command));
+  for (Queues* wave : {&second_wave_, &first_wave_}) {
+    auto queue = wave->find(shard);
+    if (queue != wave->end()) return queue->second.push_back(encode_command(command));
   }
+  port_->submit(shard, encode_command(command));
 }
 
 void Outbox::give_back(ShardId shard, Return returned, Ticket ticket) {
-  if (returned.changed.any() && !memory_.deaths_committed()) {
+  if (returned.changed.any() && (awaiting_deaths_ || !memory_.deaths_committed())) {
     KS_PROBE("pages: written page waits for a death");
-    held_back_.try_emplace(shard);
+    (std::exchange(awaiting_deaths_, true) ? second_wave_ : first_wave_).try_emplace(shard);
   }
   send(shard, returned);
   if (returned.rights.none()) return;
@@ -86,14 +88,22 @@ void Outbox::confirm_oldest(Session& session) {
   session.unsaved.pop_front();
 }
 
+// Two waves get every page out even if processes end so often that some death is always uncommitted.
 void Outbox::on_deaths_committed() {
-  for (auto& [shard, commands] : std::exchange(held_back_, {})) {
+  submit(std::exchange(first_wave_, std::exchange(second_wave_, {})));
+  awaiting_deaths_ = !first_wave_.empty() && !memory_.deaths_committed();
+  if (!awaiting_deaths_) submit(std::exchange(first_wave_, {}));
+}
+
+void Outbox::submit(Queues queues) {
+  for (auto& [shard, commands] : queues) {
     for (Bytes& command : commands) port_->submit(shard, std::move(command));
   }
 }
 
 void Outbox::on_shard_lost(ShardId shard) {
-  held_back_.erase(shard);
+  first_wave_.erase(shard);
+  second_wave_.erase(shard);
   Session& session = sessions_[shard];
   while (!session.unsaved.empty()) confirm_oldest(session);
   sessions_.erase(shard);

@@ -62,6 +62,9 @@ class Outbox {
     std::list<Unsaved> unsaved;
   };
 
+  using Queues = absl::btree_map<ShardId, std::vector<Bytes>>;
+
+  void submit(Queues queues);
   void confirm_oldest(Session& session);
 
   const Settings& settings_;
@@ -69,7 +72,9 @@ class Outbox {
   ShardPort* port_ = nullptr;
   Incarnation incarnation_ = kNoIncarnation;
   std::map<ShardId, Session> sessions_;
-  absl::btree_map<ShardId, std::vector<Bytes>> held_back_;
+  bool awaiting_deaths_ = false;
+  Queues first_wave_;   // goes once the deaths now awaited are committed
+  Queues second_wave_;  // may have seen later deaths, so Memory must be asked again
   uint64_t unsaved_bytes_ = 0;
   Ticket ticket_ = 0;
   absl::btree_multiset<Ticket> open_;

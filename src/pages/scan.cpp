@@ -14,7 +14,7 @@ constexpr int64_t kSlack = 2;  // pages by which a fault may miss the pattern
 // A page asked for writing is lost if the node dies, so writing looks less far ahead.
 constexpr uint64_t kMaxReadAhead = 32 * uint64_t{kExtentPages};
 constexpr uint64_t kMaxWriteAhead = 8 * uint64_t{kExtentPages};
-constexpr uint64_t kMaxRowsAhead = 1024;
+constexpr uint64_t kMaxRowsAhead = 1024;  // when they are so far apart that each may need its own request
 
 int64_t distance(PageIndex from, PageIndex to) { return static_cast<int64_t>(to - from); }
 
@@ -73,7 +73,7 @@ bool Scan::follow_rows(PageIndex page, bool covered) {
   const auto estimate =
       static_cast<int64_t>(std::floor(static_cast<double>(distance(origin_, page)) / stride_));
   const auto rows_crossed = static_cast<uint64_t>(static_cast<double>(mapped_.count) / std::abs(stride_));
-  const uint64_t longest_move = std::min(depth_, kMaxRowsAhead) + rows_crossed + 1;
+  const uint64_t longest_move = rows_ahead() + rows_crossed + 1;
   for (int64_t index = estimate + 1; index >= std::max<int64_t>(estimate, row_); --index) {
     const int64_t offset = static_cast<int64_t>(page) - row_start(index);
     const uint64_t moved = index - row_;
@@ -89,12 +89,16 @@ bool Scan::follow_rows(PageIndex page, bool covered) {
     if (moved == 0 && offset >= static_cast<int64_t>(width_)) {
       width_ = offset + 1 + offset / 4;
     } else if (row_ < asked_) {
-      depth_ = std::min(depth_, kMaxRowsAhead) / 2 + 1;
+      depth_ = rows_ahead() / 2 + 1;
     }
     asked_ = asked_in_row_ = 0;
     return true;
   }
   return false;
+}
+
+uint64_t Scan::rows_ahead() const {
+  return std::min(depth_, std::max(kMaxRowsAhead, static_cast<uint64_t>(kMaxReadAhead / std::abs(stride_))));
 }
 
 int64_t Scan::row_start(uint64_t index) const {
@@ -128,7 +132,7 @@ std::optional<PageRange> Scan::next_guess(uint64_t limit) {
   if (asked_ == row_ && last_ > whole.first) asked_in_row_ = std::max(asked_in_row_, last_ - whole.first);
   const uint64_t passed = last_ - std::min(last_, row(row_).first);
   const uint64_t ahead = (asked_ - row_) * width_ + asked_in_row_;
-  if (asked_ - row_ > std::min(depth_, kMaxRowsAhead) || ahead >= passed + limit) return std::nullopt;
+  if (asked_ - row_ > rows_ahead() || ahead >= passed + limit) return std::nullopt;
   const uint64_t left = whole.count - std::min(asked_in_row_, whole.count);
   const PageRange part{whole.first + asked_in_row_, std::min<uint64_t>({left, kExtentPages, limit})};
   asked_in_row_ += part.count;

@@ -42,6 +42,7 @@ class Scan {
  private:
   bool follow_run(PageIndex page, bool covered);
   bool follow_rows(PageIndex page, bool covered);
+  uint64_t rows_ahead() const;
   int64_t row_start(uint64_t index) const;
   PageRange row(uint64_t index) const;
 
