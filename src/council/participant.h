@@ -97,10 +97,13 @@ class Participant {
   void report_unreachable(NodeId peer);
 
   // An operator's words.
-  void drain(NodeId node);   // move its shards away, expel it, then remove it
+
+  // A draining node loses its shards and is not admitted again. It is removed once its incarnation has ended:
+  // its agent sees Member::draining, lets the programs end, saves their pages, and calls programs_gone().
+  void drain(NodeId node);
   void forget(NodeId node);  // its memory is gone for good: remove it once it is expelled
   void accept_loss();        // start the lost shards again, empty
-  void force_recovery();     // recover the council from the newest log among the voters that answer
+  void force_recovery();     // the voters and members that do not answer are gone: go on without them
 
  private:
   class Impl;

@@ -24,6 +24,9 @@ struct PidRange {
   KS_FIELDS(first, count)
 };
 
+// Why a member's last incarnation ended.
+enum class Expulsion : uint8_t { None, Silent, Unreachable, Replaced, Forgotten, ProgramsGone };
+
 // A node whose memory may still exist. It leaves the map when another agent takes its address, when it
 // has drained, or on an operator's word.
 struct Member {
@@ -34,9 +37,10 @@ struct Member {
   PidRange pids;
   bool suspected = false;
   bool draining = false;
+  Expulsion expulsion = Expulsion::None;
 
   bool operator==(const Member&) const = default;
-  KS_FIELDS(address, name, domain, incarnation, pids, suspected, draining)
+  KS_FIELDS(address, name, domain, incarnation, pids, suspected, draining, expulsion)
 };
 
 // Head first, tail last.
@@ -66,7 +70,11 @@ struct Placement {
   KS_FIELDS(epoch, chain, move, birth, lost, lost_at)
 };
 
+// Drawn at random each time the whole cluster starts.
+using ClusterId = uint64_t;
+
 struct ClusterMap {
+  ClusterId cluster = 0;
   MapVersion version = 0;  // 0 until the node has heard from the council
   Settings settings;
   Incarnation last_incarnation = kNoIncarnation;
@@ -89,7 +97,7 @@ struct ClusterMap {
   }
 
   bool operator==(const ClusterMap&) const = default;
-  KS_FIELDS(version, settings, last_incarnation, members, shards)
+  KS_FIELDS(cluster, version, settings, last_incarnation, members, shards)
 };
 
 // What differs between a node's previous map and its present one.

@@ -1,0 +1,1 @@
+keyspan_library(council ks_model)

@@ -1,0 +1,183 @@
+#include "council/layout.h"
+
+#include <algorithm>
+#include <string_view>
+
+#include "base/check.h"
+
+namespace keyspan::council {
+namespace {
+
+// How many partners a node should have. More make repair faster; fewer make it less likely that two
+// crashes at once take both copies of some shard.
+constexpr int kScatter = 4;
+
+}  // namespace
+
+Layout::Layout(const ClusterMap& map)
+    : map_(map), copies_(map.settings.copies), holders_(map.shards.size() * copies_, kEmpty) {
+  absl::flat_hash_map<std::string_view, int> domains;
+  for (const auto& [id, member] : map.members) {
+    if (member.suspected) continue;
+    const int index = static_cast<int>(nodes_.size());
+    const int domain =
+        member.domain.empty() ? index : domains.try_emplace(member.domain, index).first->second;
+    index_[id] = index;
+    nodes_.push_back({.id = id, .domain = domain, .draining = member.draining});
+    nodes_.back().load.resize(2 * copies_);
+    if (!member.draining) ++staying_;
+  }
+  shared_.resize(nodes_.size() * nodes_.size());
+  for (size_t shard = 0; shard < map.shards.size(); ++shard) {
+    const Placement& placement = map.shards[shard];
+    const Chain& chain = placement.move ? placement.move->chain : placement.chain;
+    for (size_t position = 0; position < chain.size(); ++position) {
+      const auto found = index_.find(chain[position]);
+      if (found != index_.end()) assign({static_cast<ShardId>(shard), position}, found->second);
+    }
+  }
+}
+
+Chain Layout::chain(ShardId shard) const {
+  Chain chain;
+  for (size_t position = 0; position < copies_; ++position) {
+    chain.push_back(nodes_.at(holder({shard, position})).id);
+  }
+  return chain;
+}
+
+size_t Layout::role(Seat seat) const {
+  return (map_.settings.holds_pages(seat.shard) ? copies_ : 0) + seat.position;
+}
+
+int Layout::fair_share(Seat seat, bool round_up) const {
+  const Settings& settings = map_.settings;
+  const int shards = settings.holds_pages(seat.shard) ? settings.page_shards : settings.object_shards;
+  const int nodes = std::max(staying_, 1);
+  return (shards + (round_up ? nodes - 1 : 0)) / nodes;
+}
+
+int Layout::position_of(ShardId shard, int node) const {
+  for (size_t position = 0; position < copies_; ++position) {
+    if (holder({shard, position}) == node) return static_cast<int>(position);
+  }
+  return kEmpty;
+}
+
+void Layout::assign(Seat seat, int node) {
+  count(seat, -1);
+  holders_[seat.shard * copies_ + seat.position] = node;
+  count(seat, +1);
+}
+
+void Layout::count(Seat seat, int step) {
+  const int node = holder(seat);
+  if (node == kEmpty) return;
+  nodes_[node].load[role(seat)] += step;
+  nodes_[node].seats += step;
+  for (size_t position = 0; position < copies_; ++position) {
+    const int other = holder({seat.shard, position});
+    if (position == seat.position || other == kEmpty) continue;
+    for (const auto& [a, b] : {std::pair(node, other), std::pair(other, node)}) {
+      uint16_t& shared = shared_[a * nodes_.size() + b];
+      nodes_[a].partners -= shared > 0 ? 1 : 0;
+      shared += step;
+      nodes_[a].partners += shared > 0 ? 1 : 0;
+    }
+  }
+}
+
+Layout::Cost Layout::cost(Seat seat, int node) const {
+  const Node& candidate = nodes_[node];
+  const Chain& active = map_.shards[seat.shard].chain;
+  Cost cost{.draining = candidate.draining,
+            .lacks_copy = std::ranges::find(active, candidate.id) == active.end(),
+            .load = candidate.load[role(seat)],
+            .seats = candidate.seats};
+  cost.full = cost.load >= fair_share(seat, true);
+  for (size_t position = 0; position < copies_; ++position) {
+    const int other = holder({seat.shard, position});
+    if (position == seat.position || other == kEmpty) continue;
+    cost.shares_domain |= nodes_[other].domain == candidate.domain;
+    cost.new_copyset |= shared_[other * nodes_.size() + node] == 0 &&
+                        std::max(nodes_[other].partners, candidate.partners) >= kScatter;
+  }
+  return cost;
+}
+
+// Among the nodes outside the seat's chain that pass the filter.
+template <class Filter>
+int Layout::cheapest(Seat seat, Filter filter) const {
+  int best = kEmpty;
+  Cost lowest;
+  for (int node = 0; node < std::ssize(nodes_); ++node) {
+    if (!filter(nodes_[node]) || position_of(seat.shard, node) != kEmpty) continue;
+    const Cost price = cost(seat, node);
+    if (best == kEmpty || price < lowest) std::tie(best, lowest) = std::pair(node, price);
+  }
+  return best;
+}
+
+void Layout::fill(ShardId shard) {
+  for (size_t position = 0; position < copies_; ++position) {
+    const Seat seat{shard, position};
+    if (holder(seat) != kEmpty) continue;
+    assign(seat, cheapest(seat, [](const Node&) { return true; }));
+    KS_CHECK(holder(seat) != kEmpty);
+  }
+}
+
+void Layout::improve(const std::vector<ShardId>& shards, const Hints& hints) {
+  std::vector<Seat> seats;
+  for (const ShardId shard : shards) {
+    const auto hint = hints.find(shard);
+    if (hint != hints.end()) grant(shard, hint->second);
+    for (size_t position = 0; position < copies_; ++position) {
+      const Seat seat{shard, position};
+      const bool wished_for = hint != hints.end() && hint->second.node == nodes_[holder(seat)].id;
+      if (!wished_for || nodes_[holder(seat)].draining) seats.push_back(seat);
+    }
+  }
+  for (const Seat seat : seats) evict_misfit(seat);
+  for (const Seat seat : seats) shed(seat, false);
+  for (const Seat seat : seats) shed(seat, true);
+}
+
+void Layout::grant(ShardId shard, const Hint& hint) {
+  const auto found = index_.find(hint.node);
+  if (found == index_.end() || nodes_[found->second].draining || hint.position >= copies_) return;
+  const Seat seat{shard, hint.position};
+  const int displaced = holder(seat);
+  const int position = position_of(shard, found->second);
+  assign(seat, kEmpty);
+  if (position != kEmpty) assign({shard, static_cast<size_t>(position)}, displaced);
+  assign(seat, found->second);
+}
+
+// Replaces a holder that is draining or shares a domain with the rest of its chain, if another would not.
+void Layout::evict_misfit(Seat seat) {
+  const auto misfit = [&](int node) {
+    const Cost price = cost(seat, node);
+    return std::pair(price.draining, price.shares_domain);
+  };
+  const auto present = misfit(holder(seat));
+  if (present == std::pair(false, false)) return;
+  const int other = cheapest(seat, [](const Node& node) { return !node.draining; });
+  if (other != kEmpty && misfit(other) < present) assign(seat, other);
+}
+
+// Hands the seat from a node with more than its share to one with less.
+void Layout::shed(Seat seat, bool allow_new_copyset) {
+  const size_t its_role = role(seat);
+  const int load = nodes_[holder(seat)].load[its_role];
+  if (load <= fair_share(seat, false)) return;
+  const int wanting_below = fair_share(seat, load > fair_share(seat, true));
+  const int other =
+      cheapest(seat, [&](const Node& node) { return !node.draining && node.load[its_role] < wanting_below; });
+  if (other == kEmpty) return;
+  const Cost price = cost(seat, other);
+  if (price.shares_domain && !cost(seat, holder(seat)).shares_domain) return;
+  if (allow_new_copyset || !price.new_copyset) assign(seat, other);
+}
+
+}  // namespace keyspan::council

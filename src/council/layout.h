@@ -1,0 +1,81 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "council/placement.h"
+
+namespace keyspan::council {
+
+// A scratch model of the chains that shards have or are moving to, with the arithmetic for choosing nodes.
+// A seat is one position in one shard's chain. Load is counted for each role: a kind of shard and a position.
+class Layout {
+ public:
+  // Seats of unreachable nodes start out empty.
+  explicit Layout(const ClusterMap& map);
+
+  bool can_fill_a_chain() const { return nodes_.size() >= copies_; }
+
+  // Fills the shard's empty seats. Requires can_fill_a_chain().
+  void fill(ShardId shard);
+
+  // Reseats as little of these shards as it takes to reach an even, well-separated layout.
+  void improve(const std::vector<ShardId>& shards, const Hints& hints);
+
+  Chain chain(ShardId shard) const;
+
+ private:
+  static constexpr int kEmpty = -1;
+
+  struct Node {
+    NodeId id = kNoNode;
+    int domain = 0;
+    bool draining = false;
+    int seats = 0;
+    int partners = 0;
+    absl::InlinedVector<int, 6> load;  // by role
+  };
+
+  struct Seat {
+    ShardId shard = 0;
+    size_t position = 0;
+  };
+
+  // What is wrong with a node for a seat, worst first.
+  struct Cost {
+    bool draining = false;
+    bool shares_domain = false;
+    bool lacks_copy = false;
+    bool full = false;
+    bool new_copyset = false;
+    int load = 0;
+    int seats = 0;
+
+    auto operator<=>(const Cost&) const = default;
+  };
+
+  int holder(Seat seat) const { return holders_[seat.shard * copies_ + seat.position]; }
+  size_t role(Seat seat) const;
+  int fair_share(Seat seat, bool round_up) const;
+  int position_of(ShardId shard, int node) const;
+  void assign(Seat seat, int node);
+  void count(Seat seat, int step);
+  Cost cost(Seat seat, int node) const;
+  template <class Filter>
+  int cheapest(Seat seat, Filter filter) const;
+
+  void grant(ShardId shard, const Hint& hint);
+  void evict_misfit(Seat seat);
+  void shed(Seat seat, bool allow_new_copyset);
+
+  const ClusterMap& map_;
+  size_t copies_;
+  std::vector<Node> nodes_;
+  absl::flat_hash_map<NodeId, int> index_;
+  int staying_ = 0;
+  std::vector<int> holders_;
+  std::vector<uint16_t> shared_;  // for each pair of nodes, the chains that hold both
+};
+
+}  // namespace keyspan::council

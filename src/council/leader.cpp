@@ -1,0 +1,241 @@
+#include "council/leader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace keyspan::council {
+namespace {
+
+// Shards are placed, and later rebalanced, once the members have stayed the same for this long. So nodes
+// that start together cause one layout, and one that is suspected now and then does not get shards back.
+constexpr Duration kCalmBeforeBirth = 300ms;
+constexpr Duration kCalmBeforeRebalance = 1500ms;
+constexpr Duration kMaxWaitForCalm = 20s;
+
+// Requests that arrive this close together share a delta.
+constexpr Duration kBatchTime = 5ms;
+constexpr Duration kSeatingInterval = 100ms;
+constexpr size_t kMaxRenewals = 16384;
+
+}  // namespace
+
+Leader::Leader(Context& context, Raft& raft, Ledger& ledger)
+    : context_(context),
+      raft_(raft),
+      ledger_(ledger),
+      term_(raft.term()),
+      roster_(context, raft, ledger),
+      membership_(context, raft, ledger, roster_),
+      publisher_(context, ledger),
+      seating_(context, raft, ledger, roster_),
+      seen_version_(ledger.map().version),
+      tick_at_(context.now()),
+      seating_at_(context.now()),
+      untidy_since_(context.now()),
+      members_changed_at_(context.now()) {
+  if (ledger.state().recovering()) recovery_.emplace(context, ledger, roster_);
+}
+
+void Leader::reply(Answer::Kind kind, const Address& to, NodeId node, std::string reason) {
+  Answer answer = roster_.answer(kind, node);
+  answer.reason = std::move(reason);
+  context_.post.send(to, std::move(answer));
+}
+
+const char* Leader::reason_for_removal(const Hello& hello) const {
+  if (hello.cluster == 0) return nullptr;
+  if (hello.cluster != map().cluster) return "the cluster has started anew without it";
+  if (hello.version > ledger_.state().resumed_from && hello.version < ledger_.state().resumed_at) {
+    return "the council was recovered from a log older than this node's map";
+  }
+  if (hello.version <= map().version && map().find(hello.node) == nullptr) {
+    return "the council has taken it off the map";
+  }
+  return nullptr;
+}
+
+void Leader::receive(const Address& from, const Hello& hello) {
+  if (const char* reason = recovery_ ? nullptr : reason_for_removal(hello)) {
+    membership_.forget(hello.node);
+    return reply(Answer::Kind::Removed, from, hello.node, reason);
+  }
+  const Contact* contact = roster_.hear(from, hello);
+  if (contact == nullptr) return;
+  const std::string& refusal = recovery_ ? recovery_->obstacle() : contact->refusal;
+  if (!recovery_) {
+    if (hello.silent_ward != kNoNode)
+      roster_.doubt(hello.silent_ward, "neither its watcher nor the leader hears it");
+    publisher_.catch_up(from, hello.node, hello.version);
+    if (hello.renew != kNoIncarnation && renewals_.size() < kMaxRenewals) {
+      renewals_.push_back({raft_.next_round(), hello.node, {hello.renew, hello.sent}, context_.now()});
+      return;
+    }
+  }
+  reply(refusal.empty() ? Answer::Kind::Plain : Answer::Kind::Refused, from, hello.node, refusal);
+}
+
+void Leader::receive(const Requests& requests) {
+  if (recovery_ || requests.cluster != map().cluster) return;
+  for (const Request& request : requests.requests) {
+    const auto [shard, epoch] = request.shard;
+    if (shard >= map().shards.size()) continue;
+    const Placement& placement = map().shards[shard];
+    switch (request.kind) {
+      case Request::Kind::Activate:
+        if (placement.move && placement.move->epoch == epoch) activations_.insert(request.shard);
+        break;
+      case Request::Kind::AcceptLoss:
+        if (placement.lost && placement.epoch == epoch) accepted_losses_.insert(request.shard);
+        break;
+      case Request::Kind::Drain:
+        membership_.drain(request.node);
+        break;
+      case Request::Kind::Forget:
+        membership_.forget(request.node);
+        break;
+      case Request::Kind::Unreachable:
+        membership_.report_unreachable(requests.from, request.node);
+        break;
+    }
+  }
+  decision_due_ |= !activations_.empty();
+}
+
+void Leader::receive(SurvivingMap survivor) {
+  if (recovery_) recovery_->offer(std::move(survivor.map));
+}
+
+void Leader::force() {
+  if (recovery_) recovery_->force();
+}
+
+Time Leader::next_deadline() const {
+  return decision_due_ && raft_.idle() ? std::min(tick_at_, decided_at_ + kBatchTime) : tick_at_;
+}
+
+void Leader::step() {
+  const Time now = context_.now();
+  if (std::exchange(seen_version_, map().version) != map().version) {
+    if (recovery_ || !proposed_.members.empty()) roster_.update();
+    recovery_.reset();
+    proposed_ = {};
+    publisher_.publish();
+  }
+  grant_leases();
+  if (now >= tick_at_) {
+    tick_at_ = now + kLeaderTick;
+    roster_.check();
+    decision_due_ = true;
+  }
+  if (!decision_due_ || !raft_.idle() || now < decided_at_ + kBatchTime) return;
+  decision_due_ = false;
+  decided_at_ = now;
+  if (recovery_) {
+    if (const std::optional<State> state = recovery_->decide()) raft_.propose(as_change(*state));
+    return;
+  }
+  if (now >= seating_at_) {
+    seating_at_ = now + kSeatingInterval;
+    seating_.review();
+    if (!raft_.leads() || !raft_.idle()) {
+      seating_at_ = now;
+      return;
+    }
+  }
+  decide();
+}
+
+// A renewal is granted after a round that began after it arrived. Any later leader takes office after that
+// round, and so counts the lease from a later moment than its holder does.
+void Leader::grant_leases() {
+  if (renewals_.empty()) return;
+  const uint64_t confirmed = raft_.confirmed_round();
+  for (; !renewals_.empty() && renewals_.front().round <= confirmed; renewals_.pop_front()) {
+    const Renewal& renewal = renewals_.front();
+    const Member* member = map().find(renewal.node);
+    if (member == nullptr) continue;
+    Contact& contact = *roster_.find(renewal.node);
+    const auto change = proposed_.members.find(renewal.node);
+    const bool being_expelled = change != proposed_.members.end() &&
+                                (!change->second || change->second->incarnation != member->incarnation);
+    Answer answer = roster_.answer(Answer::Kind::Plain, renewal.node);
+    if (member->incarnation == renewal.grant.incarnation && !being_expelled &&
+        membership_.in_favour(contact)) {
+      contact.leased_at = std::max(contact.leased_at, renewal.arrived);
+      answer.grant = renewal.grant;
+    }
+    context_.post.send(member->address, std::move(answer));
+  }
+}
+
+void Leader::decide() {
+  Delta delta{.version = map().version + 1, .last_incarnation = map().last_incarnation};
+  membership_.decide(delta);
+  const bool members_changed = std::ranges::any_of(delta.members, [&](const auto& change) {
+    const Member* before = map().find(change.first);
+    const std::optional<Member>& after = change.second;
+    return before == nullptr || !after || before->suspected != after->suspected ||
+           before->draining != after->draining;
+  });
+  place_shards(delta, members_changed);
+  if (delta.members.empty() && delta.shards.empty()) return;
+  raft_.propose(as_change(delta));
+  proposed_ = std::move(delta);
+}
+
+bool Leader::layout_is_due() const {
+  if (!untidy_since_) return false;
+  const Time now = context_.now();
+  if (now - *untidy_since_ >= kMaxWaitForCalm) return true;
+  if (map().shards.front().epoch == 0) return now - members_changed_at_ >= kCalmBeforeBirth;
+  // Repair goes first.
+  return now - members_changed_at_ >= kCalmBeforeRebalance &&
+         std::ranges::none_of(map().shards, [&](const Placement& placement) {
+           const Member* source = placement.move ? map().find(placement.move->source) : nullptr;
+           return source != nullptr && !source->suspected;
+         });
+}
+
+void Leader::place_shards(Delta& delta, bool members_changed) {
+  if (members_changed) {
+    members_changed_at_ = context_.now();
+    untidy_since_ = untidy_since_.value_or(context_.now());
+    repair_due_ = true;
+  }
+  const bool layout_due = layout_is_due();
+  if (!repair_due_ && !layout_due && activations_.empty() && accepted_losses_.empty()) return;
+
+  ClusterMap next = map();
+  apply(delta, next);
+  for (const auto [shard, epoch] : std::exchange(activations_, {})) activate(next, shard, epoch);
+  if (const size_t lost = mark_lost(next); lost > 0) {
+    spdlog::error("council: {} shards are lost: every node that held them has left the cluster", lost);
+  }
+  repair(next);
+  repair_due_ = false;
+
+  std::vector<ShardId> unborn;
+  for (const auto [shard, epoch] : std::exchange(accepted_losses_, {})) {
+    if (next.shards[shard].lost && next.shards[shard].epoch == epoch) unborn.push_back(shard);
+  }
+  if (layout_due && next.shards.front().epoch == 0) {
+    for (size_t shard = 0; shard < next.shards.size(); ++shard) unborn.push_back(shard);
+  }
+  give_birth(next, unborn);
+
+  if (layout_due) {
+    rebalance(next, hints_);
+    // Shards that are moving now may have to move again.
+    const bool moving =
+        std::ranges::any_of(next.shards, [](const Placement& each) { return each.move.has_value(); });
+    untidy_since_ = moving ? std::optional(context_.now()) : std::nullopt;
+    members_changed_at_ = context_.now();
+  }
+  for (const ShardId shard : difference(map(), next).shards)
+    delta.shards.emplace_back(shard, next.shards[shard]);
+}
+
+}  // namespace keyspan::council

@@ -1,0 +1,243 @@
+#include "council/membership.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <tuple>
+
+#include "base/probe.h"
+
+namespace keyspan::council {
+namespace {
+
+constexpr uint32_t kFirstPid = 1000;
+constexpr uint32_t kPidLimit = 4194304;
+
+// A complaint counts once it has been repeated for kComplaintAge, and lapses when it is not.
+constexpr Duration kComplaintAge = 1500ms;
+constexpr Duration kComplaintLapse = 2500ms;
+constexpr size_t kMaxComplaints = 4096;
+
+// How long after its lease a node that was expelled as unreachable stays out.
+constexpr Duration kShunTime = 10s;
+
+size_t pid_range_count(const Settings& settings) { return (kPidLimit - kFirstPid) / settings.pids_per_node; }
+
+std::string describe_difference(const Settings& ours, const Settings& theirs) {
+  std::vector<const char*> names;
+  if (ours.copies != theirs.copies) names.push_back("copies");
+  if (ours.lease != theirs.lease) names.push_back("lease");
+  if (ours.pids_per_node != theirs.pids_per_node) names.push_back("pids_per_node");
+  if (ours.save_before_release != theirs.save_before_release) names.push_back("save_before_release");
+  if (ours.object_shards != theirs.object_shards) names.push_back("object_shards");
+  if (ours.page_shards != theirs.page_shards) names.push_back("page_shards");
+  if (ours.limits != theirs.limits) names.push_back("limits");
+  return fmt::format("this node's settings differ from the cluster's ({}); give every node the same ones",
+                     fmt::join(names, ", "));
+}
+
+}  // namespace
+
+const char* describe(Expulsion expulsion) {
+  switch (expulsion) {
+    case Expulsion::Silent:
+      return "the council did not hear from it for a whole lease";
+    case Expulsion::Unreachable:
+      return "it and another node cannot reach each other, even through a third";
+    case Expulsion::Replaced:
+      return "a new agent has taken its address";
+    case Expulsion::Forgotten:
+      return "an operator told the council to forget it";
+    case Expulsion::ProgramsGone:
+      return "it reported that its programs are gone";
+    case Expulsion::None:
+      break;
+  }
+  return "the council ended its incarnation";
+}
+
+void Membership::drain(NodeId node) {
+  if (ledger_.map().find(node) != nullptr) to_drain_.insert(node);
+}
+
+void Membership::forget(NodeId node) {
+  if (ledger_.map().find(node) != nullptr) roster_.find(node)->forgotten = true;
+}
+
+void Membership::report_unreachable(NodeId reporter, NodeId peer) {
+  if (reporter == peer || complaints_.size() >= kMaxComplaints) return;
+  const Time now = context_.now();
+  complaints_.try_emplace({reporter, peer}, Complaint{now, now}).first->second.last = now;
+}
+
+bool Membership::in_favour(const Contact& contact) const {
+  return !contact.gone() && context_.now() >= contact.shunned_until;
+}
+
+void Membership::decide(Delta& delta) {
+  const ClusterMap& map = ledger_.map();
+  hold_expulsions_if_most_are_silent();
+  settle_complaints();
+  pid_range_taken_.clear();
+  auto member = map.members.begin();  // every member has a contact, in the same order
+  for (auto& [node, contact] : roster_.contacts()) {
+    if (member == map.members.end() || member->first != node) {
+      consider_applicant(node, contact, delta);
+      continue;
+    }
+    std::optional<Member> next = review(node, member->second, contact, delta);
+    if (next != member->second) delta.members[node] = std::move(next);
+    ++member;
+  }
+  to_drain_.clear();
+}
+
+// When most nodes are silent, the fault is more likely the network's or this node's than theirs. Those
+// that come back last get some time too.
+void Membership::hold_expulsions_if_most_are_silent() {
+  int balance = 0;
+  auto contact = roster_.contacts().begin();
+  for (const auto& [node, member] : ledger_.map().members) {
+    while (contact->first != node) ++contact;
+    if (member.incarnation == kNoIncarnation || contact->second.gone()) continue;
+    balance += contact->second.silent ? 1 : -1;
+  }
+  if (balance <= 0) return;
+  KS_PROBE("council: most nodes silent");
+  no_expulsion_until_ = context_.now() + ledger_.map().settings.lease;
+}
+
+// Of two nodes that both hear the leader but not each other, shuns the one in more such quarrels.
+void Membership::settle_complaints() {
+  const Time now = context_.now();
+  const auto in_good_standing = [&](NodeId node) {
+    const Member* member = ledger_.map().find(node);
+    return member != nullptr && !member->suspected && in_favour(*roster_.find(node));
+  };
+  absl::erase_if(complaints_, [&](const auto& each) {
+    return now - each.second.last > kComplaintLapse || !in_good_standing(each.first.first) ||
+           !in_good_standing(each.first.second);
+  });
+  const auto ripe = std::ranges::find_if(
+      complaints_, [](const auto& each) { return each.second.last - each.second.first >= kComplaintAge; });
+  if (ripe == complaints_.end()) return;
+
+  const auto blame = [&](NodeId node) {
+    const auto quarrels = std::ranges::count_if(
+        complaints_, [&](const auto& each) { return each.first.first == node || each.first.second == node; });
+    return std::tuple(node != context_.self.node, quarrels, !has_voter(raft_.log().voters(), node));
+  };
+  const auto [reporter, peer] = ripe->first;
+  const NodeId loser = blame(reporter) > blame(peer) ? reporter : peer;
+  KS_PROBE("council: unreachable node shunned");
+  spdlog::warn("council: {} cannot reach {}; {} will be expelled", ledger_.map().find(reporter)->name,
+               ledger_.map().find(peer)->name, ledger_.map().find(loser)->name);
+  roster_.find(loser)->shunned_until = now + ledger_.map().settings.lease + kShunTime;
+}
+
+void Membership::consider_applicant(NodeId node, Contact& contact, Delta& delta) {
+  if (!contact.responsive() || !contact.hello->application) return;
+  const Application& application = *contact.hello->application;
+  if (application.settings != ledger_.map().settings) {
+    if (contact.refusal.empty()) {
+      contact.refusal = describe_difference(ledger_.map().settings, application.settings);
+    }
+    return;
+  }
+  const bool address_taken =
+      roster_.has_member_at(contact.address) || std::ranges::any_of(delta.members, [&](const auto& other) {
+        return other.second && other.second->address == contact.address;
+      });
+  if (address_taken) return;
+  Member member{.address = contact.address, .name = application.name, .domain = application.domain};
+  admit(member, contact, delta);
+  if (member.incarnation == kNoIncarnation) return;
+  // Any Hello that is to replace this member must show that it came after this moment.
+  contact.known_since = context_.now();
+  delta.members[node] = std::move(member);
+}
+
+std::optional<Member> Membership::review(NodeId node, Member member, Contact& contact, Delta& delta) {
+  member.draining |= to_drain_.contains(node);
+
+  const bool suspected = contact.silent || !in_favour(contact) || (member.suspected && !contact.hello);
+  if (suspected && !member.suspected) {
+    spdlog::warn("council: {} is suspected: {}", member.name,
+                 contact.replaced    ? describe(Expulsion::Replaced)
+                 : contact.forgotten ? describe(Expulsion::Forgotten)
+                 : contact.silent    ? contact.doubt
+                                     : describe(Expulsion::Unreachable));
+  } else if (!suspected && member.suspected) {
+    spdlog::info("council: {} answers again", member.name);
+  }
+  member.suspected = suspected;
+
+  if (member.incarnation != kNoIncarnation) {
+    member.expulsion = grounds(member, contact);
+    if (member.expulsion == Expulsion::None) return member;
+    KS_PROBE("council: node expelled");
+    spdlog::warn("council: {} (incarnation {}) is expelled: {}", member.name, member.incarnation,
+                 describe(member.expulsion));
+    member.incarnation = kNoIncarnation;
+    member.pids = {};
+    return member;
+  }
+
+  const bool drained =
+      member.draining && !holds_shards(node) && (contact.silent || !has_voter(raft_.log().voters(), node));
+  // A voter that is still running leaves the council before it leaves the map.
+  const bool seated = !contact.replaced && !contact.silent && has_voter(raft_.log().voters(), node);
+  if (drained || (contact.gone() && !seated)) {
+    spdlog::info("council: {} leaves the map", member.name);
+    return std::nullopt;
+  }
+  if (!suspected && !member.draining && contact.hello && contact.hello->vacant) admit(member, contact, delta);
+  return member;
+}
+
+Expulsion Membership::grounds(const Member& member, const Contact& contact) const {
+  if (contact.hello && contact.hello->ended == member.incarnation) return Expulsion::ProgramsGone;
+  const Time now = context_.now();
+  if (now < contact.leased_at + ledger_.map().settings.lease + kLeaseMargin) return Expulsion::None;
+  if (contact.replaced) return Expulsion::Replaced;
+  if (contact.forgotten) return Expulsion::Forgotten;
+  if (now < contact.shunned_until) return Expulsion::Unreachable;
+  return contact.silent && now >= no_expulsion_until_ ? Expulsion::Silent : Expulsion::None;
+}
+
+// Ranges are handed out in rotation, so that a dead process's pid stays unused for as long as possible.
+void Membership::admit(Member& member, Contact& contact, Delta& delta) {
+  const Settings& settings = ledger_.map().settings;
+  const size_t ranges = pid_range_count(settings);
+  if (pid_range_taken_.empty()) {
+    pid_range_taken_.resize(ranges);
+    for (const auto& [node, other] : ledger_.map().members) {
+      if (other.pids.count > 0) pid_range_taken_[(other.pids.first - kFirstPid) / other.pids.count] = true;
+    }
+  }
+  for (size_t tried = 0; tried < ranges; ++tried) {
+    const size_t range = (delta.last_incarnation + tried) % ranges;
+    if (pid_range_taken_[range]) continue;
+    pid_range_taken_[range] = true;
+    member.incarnation = ++delta.last_incarnation;
+    member.pids = {static_cast<uint32_t>(kFirstPid + range * settings.pids_per_node), settings.pids_per_node};
+    member.expulsion = Expulsion::None;
+    contact.leased_at = context_.now();
+    contact.hello->vacant = false;
+    contact.refusal.clear();
+    spdlog::info("council: {} is admitted as incarnation {}", member.name, member.incarnation);
+    return;
+  }
+  contact.refusal =
+      fmt::format("all {} pid ranges are taken; restart the cluster with a smaller pids_per_node", ranges);
+}
+
+bool Membership::holds_shards(NodeId node) const {
+  const auto holds = [&](const Chain& chain) { return std::ranges::find(chain, node) != chain.end(); };
+  return std::ranges::any_of(ledger_.map().shards, [&](const Placement& placement) {
+    return holds(placement.chain) || (placement.move && holds(placement.move->chain));
+  });
+}
+
+}  // namespace keyspan::council

@@ -1,0 +1,139 @@
+#pragma once
+
+// Everything that participants say to each other. Any message may be lost, repeated or late.
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "council/raft_messages.h"
+#include "model/cluster_map.h"
+
+namespace keyspan::council {
+
+// A moment in one leader's tenure. A node that echoes it proves that it hears the leader, and that it was
+// alive after that moment.
+struct Stamp {
+  uint64_t tenure = 0;
+  Time at;
+
+  KS_FIELDS(tenure, at)
+};
+
+struct Application {
+  std::string name;
+  std::string domain;
+  Settings settings;
+
+  KS_FIELDS(name, domain, settings)
+};
+
+// From every node to the leader, a few times a second. It states all that the node wants.
+struct Hello {
+  NodeId node = kNoNode;
+  ClusterId cluster = 0;  // 0 until it has a map
+  MapVersion version = 0;
+  Time sent;  // on the node's clock
+  Stamp echo;
+  Incarnation renew = kNoIncarnation;
+  Incarnation ended = kNoIncarnation;  // the last one whose programs are all gone
+  bool vacant = false;                 // it runs no programs, and wants an incarnation
+  NodeId silent_ward = kNoNode;
+  std::optional<Application> application;  // until it has a map
+
+  KS_FIELDS(node, cluster, version, sent, echo, renew, ended, vacant, silent_ward, application)
+};
+
+struct Grant {
+  Incarnation incarnation = kNoIncarnation;
+  Time from;  // Hello::sent
+
+  KS_FIELDS(incarnation, from)
+};
+
+// From the leader: the reply to a Hello, or a call for one.
+struct Answer {
+  enum class Kind : uint8_t { Plain, Probe, SendMap, Refused, Removed };
+
+  Kind kind = Kind::Plain;
+  NodeId to = kNoNode;  // none: whoever is at the address
+  Term term = 0;
+  Stamp stamp;
+  ClusterId cluster = 0;
+  MapVersion version = 0;
+  Voters voters;
+  std::optional<Grant> grant;
+  std::string reason;
+
+  KS_FIELDS(kind, to, term, stamp, cluster, version, voters, grant, reason)
+};
+
+// The reply to a Hello from a node that does not lead.
+struct Redirect {
+  Address leader;
+
+  KS_FIELDS(leader)
+};
+
+// From a ward to its watcher.
+struct Beat {
+  NodeId node = kNoNode;
+
+  KS_FIELDS(node)
+};
+
+struct ShardEpoch {
+  ShardId shard = 0;
+  Epoch epoch = 0;
+
+  auto operator<=>(const ShardEpoch&) const = default;
+  KS_FIELDS(shard, epoch)
+};
+
+// One wish of a node or its operator. The map shows when it is settled.
+struct Request {
+  enum class Kind : uint8_t { Activate, AcceptLoss, Drain, Forget, Unreachable };
+
+  Kind kind = Kind::Activate;
+  ShardEpoch shard;
+  NodeId node = kNoNode;
+
+  auto operator<=>(const Request&) const = default;
+  KS_FIELDS(kind, shard, node)
+};
+
+struct Requests {
+  ClusterId cluster = 0;
+  NodeId from = kNoNode;
+  std::vector<Request> requests;
+
+  KS_FIELDS(cluster, from, requests)
+};
+
+// Committed changes to the map, on their way down a tree of members.
+struct MapNews {
+  ClusterId cluster = 0;
+  Bytes whole;                // a ClusterMap, or empty
+  std::vector<Bytes> deltas;  // each a Delta
+  std::vector<Address> pass_on;
+
+  KS_FIELDS(cluster, whole, deltas, pass_on)
+};
+
+// A survivor's map, for a recovered council whose log is older.
+struct SurvivingMap {
+  ClusterMap map;
+
+  KS_FIELDS(map)
+};
+
+// An operator's word that whoever does not answer is gone.
+struct Force {
+  KS_NO_FIELDS
+};
+
+using Message = std::variant<VoteRequest, VoteReply, Append, AppendReply, Hello, Answer, Redirect, Beat,
+                             Requests, MapNews, SurvivingMap, Force>;
+
+}  // namespace keyspan::council

@@ -1,0 +1,194 @@
+#include "council/participant.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "base/check.h"
+#include "base/overloaded.h"
+#include "council/leader.h"
+#include "council/tenant.h"
+
+namespace keyspan::council {
+namespace {
+
+// An operator's word is sent this many times, a beat apart, since nothing answers it.
+constexpr int kForceRepeats = 5;
+
+// Bounds one call's work. What is left makes the next deadline immediate.
+constexpr int kMaxLocalMessages = 64;
+
+}  // namespace
+
+// Routes messages among the parts, and runs them in order.
+class Participant::Impl {
+ public:
+  Impl(Identity identity, std::vector<Address> council, const Settings& settings, const Clock& clock,
+       Network& network, Storage& storage, Listener& listener, uint64_t seed)
+      : context_{identity,
+                 std::move(council),
+                 settings,
+                 AwakeClock(clock),
+                 Post(identity.address, network),
+                 std::mt19937_64(seed)},
+        raft_(context_, storage),
+        tenant_(context_, listener) {
+    KS_CHECK(!context_.configured.empty() && settings.copies > 0 && settings.pids_per_node > 0);
+  }
+
+  void receive(const Address& from, const Bytes& bytes) {
+    std::optional<Message> message = Post::parse(bytes);
+    if (!message) return;
+    context_.clock.advance();
+    route(from, std::move(*message));
+    settle();
+  }
+
+  void tick() {
+    context_.clock.advance();
+    settle();
+  }
+
+  Time next_deadline() const {
+    Time next = std::min(raft_.next_deadline(), tenant_.next_deadline());
+    if (leader_) next = std::min(next, leader_->next_deadline());
+    if (forces_left_ > 0) next = std::min(next, force_at_);
+    return context_.clock.to_real(context_.post.has_local() ? context_.now() : next);
+  }
+
+  Status status() const {
+    Status status{tenant_.leader(), tenant_.voters(), tenant_.obstacle()};
+    if (status.leader) return status;
+    status.waiting_for = raft_.obstacle();
+    if (status.waiting_for.empty()) {
+      std::vector<std::string> addresses;
+      for (const Address& address : tenant_.council_addresses()) addresses.push_back(to_string(address));
+      status.waiting_for = fmt::format("no council answers at {}", fmt::join(addresses, ", "));
+    }
+    return status;
+  }
+
+  void force_recovery() { forces_left_ = kForceRepeats; }
+  Tenant& tenant() { return tenant_; }
+
+ private:
+  void route(const Address& from, Message message) {
+    std::visit(Overloaded{
+                   [&](const VoteRequest& request) { raft_.receive(from, request); },
+                   [&](const VoteReply& reply) { raft_.receive(from, reply); },
+                   [&](Append& append) { raft_.receive(from, std::move(append)); },
+                   [&](const AppendReply& reply) { raft_.receive(from, reply); },
+                   [&](const Hello& hello) { on_hello(from, hello); },
+                   [&](const Answer& answer) {
+                     if (!has_voter(answer.voters, context_.self.node)) raft_.note_other_leader();
+                     tenant_.receive(from, answer);
+                   },
+                   [&](const Redirect& redirect) { tenant_.receive(redirect); },
+                   [&](const Beat& beat) { tenant_.receive(beat); },
+                   [&](const MapNews& news) { tenant_.receive(news); },
+                   [&](const Requests& requests) {
+                     if (leader_) leader_->receive(requests);
+                   },
+                   [&](SurvivingMap& survivor) {
+                     if (leader_) leader_->receive(std::move(survivor));
+                   },
+                   [&](const Force&) { leader_ ? leader_->force() : raft_.force(); },
+               },
+               message);
+  }
+
+  void on_hello(const Address& from, const Hello& hello) {
+    if (leader_) return leader_->receive(from, hello);
+    if (hello.cluster != 0) raft_.note_survivor();
+    const std::optional<Address> leader = tenant_.leader();
+    if (leader && leader != context_.self.address) context_.post.send(from, Redirect{*leader});
+  }
+
+  void settle() {
+    step();
+    for (int taken = 0; taken < kMaxLocalMessages && context_.post.has_local(); ++taken) {
+      route(context_.self.address, context_.post.take_local());
+      step();
+    }
+  }
+
+  void step() {
+    step_raft();
+    if (leader_) {
+      const Index before = raft_.log().last();
+      leader_->step();
+      if (raft_.log().last() != before || !raft_.leads()) step_raft();
+      // Without a working disk, a lone voter commits at once.
+      if (leader_ && raft_.log().last() != before && raft_.idle()) leader_->step();
+    }
+    tenant_.step();
+    if (forces_left_ > 0 && context_.now() >= force_at_) send_force();
+  }
+
+  void step_raft() {
+    raft_.step();
+    ledger_.catch_up(raft_, context_.now());
+    if (leader_ && (!raft_.leads() || leader_->term() != raft_.term())) leader_.reset();
+    if (!leader_ && raft_.leads()) leader_.emplace(context_, raft_, ledger_);
+  }
+
+  void send_force() {
+    --forces_left_;
+    force_at_ = context_.now() + kBeat;
+    std::vector<Address> addresses = tenant_.council_addresses();
+    addresses.push_back(context_.self.address);
+    for (const Voter& voter : raft_.log().voters()) addresses.push_back(voter.address);
+    for (const Address& address : addresses) context_.post.send(address, Force{});
+  }
+
+  Context context_;
+  Raft raft_;
+  Ledger ledger_;
+  std::optional<Leader> leader_;
+  Tenant tenant_;
+  int forces_left_ = 0;
+  Time force_at_ = kLongAgo;
+};
+
+Participant::Participant(Identity identity, std::vector<Address> council, const Settings& settings,
+                         const Clock& clock, Network& network, Storage& storage, Listener& listener,
+                         uint64_t seed)
+    : impl_(std::make_unique<Impl>(std::move(identity), std::move(council), settings, clock, network, storage,
+                                   listener, seed)) {}
+
+Participant::~Participant() = default;
+
+void Participant::on_frame(const Address& from, const Bytes& frame) { impl_->receive(from, frame); }
+void Participant::on_datagram(const Address& from, const Bytes& datagram) { impl_->receive(from, datagram); }
+Time Participant::next_deadline() const { return impl_->next_deadline(); }
+void Participant::tick() { impl_->tick(); }
+const ClusterMap& Participant::map() const { return impl_->tenant().map(); }
+Status Participant::status() const { return impl_->status(); }
+void Participant::programs_gone() { impl_->tenant().programs_gone(); }
+void Participant::force_recovery() { impl_->force_recovery(); }
+
+void Participant::activate(ShardId shard, Epoch epoch) {
+  impl_->tenant().request({.kind = Request::Kind::Activate, .shard = {shard, epoch}});
+}
+
+void Participant::report_unreachable(NodeId peer) {
+  impl_->tenant().request({.kind = Request::Kind::Unreachable, .node = peer});
+}
+
+void Participant::drain(NodeId node) {
+  impl_->tenant().request({.kind = Request::Kind::Drain, .node = node});
+}
+
+void Participant::forget(NodeId node) {
+  impl_->tenant().request({.kind = Request::Kind::Forget, .node = node});
+}
+
+void Participant::accept_loss() {
+  for (size_t shard = 0; shard < map().shards.size(); ++shard) {
+    const Placement& placement = map().shards[shard];
+    if (!placement.lost) continue;
+    impl_->tenant().request(
+        {.kind = Request::Kind::AcceptLoss, .shard = {static_cast<ShardId>(shard), placement.epoch}});
+  }
+}
+
+}  // namespace keyspan::council

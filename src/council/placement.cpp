@@ -1,0 +1,109 @@
+#include "council/placement.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "council/layout.h"
+
+namespace keyspan::council {
+namespace {
+
+bool reachable(const ClusterMap& map, NodeId node) {
+  const Member* member = map.find(node);
+  return member != nullptr && !member->suspected;
+}
+
+bool all_reachable(const ClusterMap& map, const Chain& chain) {
+  return std::ranges::all_of(chain, [&](NodeId node) { return reachable(map, node); });
+}
+
+bool holds(const Chain& chain, NodeId node) { return std::ranges::find(chain, node) != chain.end(); }
+
+Epoch next_epoch(const Placement& placement) {
+  return (placement.move ? placement.move->epoch : placement.epoch) + 1;
+}
+
+// Prefers a source that stays, which saves a copy. Requires a reachable member.
+void publish_move(const ClusterMap& map, Placement& placement, Chain chain) {
+  const NodeId source = std::ranges::max(
+      placement.chain, {}, [&](NodeId node) { return std::pair(reachable(map, node), holds(chain, node)); });
+  placement.move = Move{next_epoch(placement), std::move(chain), source};
+}
+
+bool needs_repair(const ClusterMap& map, const Placement& placement) {
+  const bool sound = placement.move
+                         ? all_reachable(map, placement.move->chain) && reachable(map, placement.move->source)
+                         : all_reachable(map, placement.chain);
+  return !sound && std::ranges::any_of(placement.chain, [&](NodeId node) { return reachable(map, node); });
+}
+
+}  // namespace
+
+void activate(ClusterMap& map, ShardId shard, Epoch epoch) {
+  Placement& placement = map.shards.at(shard);
+  if (!placement.move || placement.move->epoch != epoch) return;
+  // Activation frees the old copies, so the new ones must all still exist.
+  if (!std::ranges::all_of(placement.move->chain, [&](NodeId node) { return map.find(node); })) return;
+  placement.epoch = epoch;
+  placement.chain = std::move(placement.move->chain);
+  placement.move.reset();
+}
+
+size_t mark_lost(ClusterMap& map) {
+  size_t lost = 0;
+  for (Placement& placement : map.shards) {
+    if (placement.chain.empty()) continue;
+    if (std::ranges::any_of(placement.chain, [&](NodeId node) { return map.find(node); })) continue;
+    KS_PROBE("council: shard lost");
+    placement.epoch = next_epoch(placement);
+    placement.chain.clear();
+    placement.move.reset();
+    placement.lost = true;
+    ++lost;
+  }
+  return lost;
+}
+
+void give_birth(ClusterMap& map, const std::vector<ShardId>& shards) {
+  if (shards.empty()) return;
+  Layout layout(map);
+  if (!layout.can_fill_a_chain()) return;
+  for (const ShardId shard : shards) {
+    Placement& placement = map.shards[shard];
+    layout.fill(shard);
+    placement.chain = layout.chain(shard);
+    placement.birth = placement.epoch = next_epoch(placement);
+    if (std::exchange(placement.lost, false)) placement.lost_at = map.version;
+  }
+}
+
+void repair(ClusterMap& map) {
+  std::optional<Layout> layout;
+  for (size_t shard = 0; shard < map.shards.size(); ++shard) {
+    Placement& placement = map.shards[shard];
+    if (!needs_repair(map, placement)) continue;
+    if (!layout) layout.emplace(map);
+    if (!layout->can_fill_a_chain()) return;
+    if (placement.move) KS_PROBE("council: move replaced");
+    layout->fill(shard);
+    publish_move(map, placement, layout->chain(shard));
+  }
+}
+
+void rebalance(ClusterMap& map, const Hints& hints) {
+  Layout layout(map);
+  std::vector<ShardId> movable;
+  for (size_t shard = 0; shard < map.shards.size(); ++shard) {
+    const Placement& placement = map.shards[shard];
+    if (!placement.chain.empty() && !placement.move && all_reachable(map, placement.chain)) {
+      movable.push_back(shard);
+    }
+  }
+  layout.improve(movable, hints);
+  for (const ShardId shard : movable) {
+    Chain chain = layout.chain(shard);
+    if (chain != map.shards[shard].chain) publish_move(map, map.shards[shard], std::move(chain));
+  }
+}
+
+}  // namespace keyspan::council

@@ -1,0 +1,34 @@
+#pragma once
+
+// Where shards live. Each function edits the shards of a map whose members are already up to date.
+
+#include <absl/container/btree_map.h>
+
+#include "model/cluster_map.h"
+
+namespace keyspan::council {
+
+// A wish for one place in a shard's chain, which balancing grants and then leaves alone.
+struct Hint {
+  NodeId node = kNoNode;
+  size_t position = 0;  // 0 is the head, copies - 1 the tail
+};
+using Hints = absl::btree_map<ShardId, Hint>;
+
+// Makes the move of this epoch the active chain, if it is still the shard's move.
+void activate(ClusterMap& map, ShardId shard, Epoch epoch);
+
+// Marks the shards whose members have all left the map. Returns how many.
+size_t mark_lost(ClusterMap& map);
+
+// Starts a shard empty: one that never had a chain, or a lost one. Does nothing if nodes are too few.
+void give_birth(ClusterMap& map, const std::vector<ShardId>& shards);
+
+// Publishes a move for each shard that depends on a suspected or departed node, and can do without it.
+void repair(ClusterMap& map);
+
+// Publishes the moves that empty draining nodes, part copies that share a domain, and even out the load.
+// Shards that are moving or waiting are left alone.
+void rebalance(ClusterMap& map, const Hints& hints);
+
+}  // namespace keyspan::council

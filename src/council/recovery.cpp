@@ -1,0 +1,108 @@
+#include "council/recovery.h"
+
+#include <absl/container/btree_set.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+
+namespace keyspan::council {
+namespace {
+
+// Long enough for every survivor that can be reached to speak.
+constexpr Duration kRollCall = 1s;
+constexpr Duration kAskAgain = 500ms;
+
+// Versions jump to the next multiple of this, so that none is used twice even if some were lost.
+constexpr MapVersion kVersionJump = MapVersion{1} << 32;
+
+constexpr size_t kMaxNames = 8;
+
+}  // namespace
+
+bool Recovery::is_survivor(const Contact& contact) const {
+  const ClusterId ours = ledger_.map().cluster;
+  return contact.responsive() && contact.hello->cluster != 0 && (ours == 0 || contact.hello->cluster == ours);
+}
+
+void Recovery::offer(ClusterMap map) {
+  const ClusterId ours = ledger_.map().cluster;
+  const bool usable = (ours == 0 || map.cluster == ours) && map.shards.size() == map.settings.shard_count();
+  if (usable && map.version > offered_.version) offered_ = std::move(map);
+}
+
+std::optional<State> Recovery::decide() {
+  const ClusterMap& map = ledger_.map();
+  NodeId newest = kNoNode;
+  MapVersion newest_version = 0;
+  // After a forced election the log may not even name the members.
+  bool all_accounted_for = ledger_.state().recovery != Mandate::Forced;
+  for (const auto& [node, contact] : roster_.contacts()) {
+    if (is_survivor(contact) && contact.hello->version > newest_version) {
+      newest = node;
+      newest_version = contact.hello->version;
+    }
+    if (map.find(node) != nullptr && !contact.responsive() && !contact.gone()) all_accounted_for = false;
+  }
+  const bool waited = context_.now() - started_ >= kRollCall;
+  if (!all_accounted_for && !waited) return std::nullopt;
+  return newest == kNoNode ? reboot(waited) : resume(newest);
+}
+
+std::optional<State> Recovery::resume(NodeId newest) {
+  const ClusterMap& best = offered_.version > ledger_.map().version ? offered_ : ledger_.map();
+  const Contact& survivor = *roster_.find(newest);
+  if (survivor.hello->version > best.version) {
+    if (context_.now() >= ask_at_) {
+      context_.post.send(survivor.address, roster_.answer(Answer::Kind::SendMap, newest));
+      ask_at_ = context_.now() + kAskAgain;
+    }
+    return std::nullopt;
+  }
+  if (&best == &offered_) KS_PROBE("council: resumed from a survivor's map");
+  spdlog::info("council: the cluster lives on, and resumes from map version {}", best.version);
+  State state{.map = best, .resumed_from = best.version};
+  state.map.version = state.resumed_at = (best.version / kVersionJump + 1) * kVersionJump;
+  return state;
+}
+
+std::optional<State> Recovery::reboot(bool waited) {
+  const ClusterMap& map = ledger_.map();
+  absl::btree_set<NodeId> holders;
+  for (const Placement& placement : map.shards)
+    holders.insert(placement.chain.begin(), placement.chain.end());
+  std::vector<std::string> missing;
+  for (const NodeId node : holders) {
+    const Member* member = map.find(node);
+    if (member == nullptr) continue;
+    // One that answers without a map has never held anything.
+    const Contact& contact = *roster_.find(node);
+    if (!contact.gone() && !contact.responsive()) missing.push_back(member->name);
+  }
+  if (!missing.empty() && !forced_ && ledger_.state().recovery != Mandate::Forced) {
+    const size_t count = missing.size();
+    std::ranges::sort(missing);
+    missing.resize(std::min(count, kMaxNames));
+    if (waited) {
+      obstacle_ = fmt::format(
+          "the cluster waits for {} node(s) that may still hold objects ({}{}); start their agents, or force "
+          "a "
+          "recovery if they are gone",
+          count, fmt::join(missing, ", "), count > kMaxNames ? ", ..." : "");
+    }
+    return std::nullopt;
+  }
+  if (map.version != 0) {
+    KS_PROBE("council: whole cluster rebooted");
+    spdlog::info("council: the whole cluster has restarted, and starts with no objects");
+  }
+  State state;
+  state.map.cluster = context_.random() | 1;
+  state.map.version = map.version + 1;
+  state.map.settings = context_.settings;
+  state.map.shards.resize(context_.settings.shard_count());
+  return state;
+}
+
+}  // namespace keyspan::council

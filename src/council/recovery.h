@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "council/roster.h"
+
+namespace keyspan::council {
+
+// What a council does first when it has been founded or recovered: learn whether the cluster lives on.
+//
+// If any member survives, the cluster resumes from the newest map that the log or a survivor has. If every
+// node that held a shard has restarted, it is a reboot, and the cluster starts empty. Until one of the two
+// is known, nobody is admitted.
+class Recovery {
+ public:
+  Recovery(Context& context, const Ledger& ledger, Roster& roster)
+      : context_(context), ledger_(ledger), roster_(roster), started_(context.now()) {}
+
+  void offer(ClusterMap map);
+  void force() { forced_ = true; }
+
+  // The state to go on with, once it is known.
+  std::optional<State> decide();
+
+  // For applicants, in words. Empty while the wait is of no concern.
+  const std::string& obstacle() const { return obstacle_; }
+
+ private:
+  bool is_survivor(const Contact& contact) const;
+  std::optional<State> resume(NodeId newest);
+  std::optional<State> reboot(bool waited);
+
+  Context& context_;
+  const Ledger& ledger_;
+  Roster& roster_;
+  Time started_;
+  bool forced_ = false;
+  ClusterMap offered_;
+  Time ask_at_ = kLongAgo;
+  std::string obstacle_;
+};
+
+}  // namespace keyspan::council

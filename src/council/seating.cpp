@@ -1,0 +1,108 @@
+#include "council/seating.h"
+
+#include <spdlog/spdlog.h>
+
+#include <tuple>
+
+#include "base/probe.h"
+
+namespace keyspan::council {
+namespace {
+
+// Longer than a short cut, after which the voter is as good as before.
+constexpr Duration kVoterSilence = 1500ms;
+constexpr Duration kLearningTime = 10s;
+
+}  // namespace
+
+Seating::Fitness Seating::fitness(NodeId node, const Address& address) const {
+  const Member* member = ledger_.map().find(node);
+  const Contact* contact = roster_.find(node);
+  if ((member != nullptr && member->draining) || (contact != nullptr && contact->gone())) {
+    return Fitness::Leaving;
+  }
+  return context_.is_configured(address) ? Fitness::Configured : Fitness::Substitute;
+}
+
+Seating::Fitness Seating::fitness_of_voter(const Voter& voter) const {
+  const Contact* contact = roster_.find(voter.node);
+  if (raft_.silence(voter.node) > kVoterSilence || (contact != nullptr && contact->replaced)) {
+    return Fitness::Dead;
+  }
+  return fitness(voter.node, voter.address);
+}
+
+std::optional<Voter> Seating::best_candidate() const {
+  const ClusterMap& map = ledger_.map();
+  const Voters& voters = raft_.log().voters();
+  const auto shares_domain = [&](const Member* member) {
+    return member != nullptr && !member->domain.empty() &&
+           std::ranges::any_of(voters, [&](const Voter& voter) {
+             const Member* other = map.find(voter.node);
+             return other != nullptr && !other->suspected && other->domain == member->domain;
+           });
+  };
+  std::optional<Voter> best;
+  std::tuple<bool, Fitness, bool, bool> best_rank;
+  for (const auto& [node, contact] : roster_.contacts()) {
+    if (!contact.responsive() || has_voter(voters, node)) continue;
+    const Member* member = map.find(node);
+    // An agent that waits for its predecessor's lease to end can already vote.
+    const std::optional<Application>& application = contact.hello->application;
+    if (member == nullptr && !(application && application->settings == map.settings)) continue;
+    const Fitness fit = fitness(node, contact.address);
+    const std::tuple rank(node != slow_learner_, fit, learner_ && learner_->node == node,
+                          !shares_domain(member));
+    if (fit == Fitness::Leaving || (best && rank <= best_rank)) continue;
+    best = Voter{node, contact.address};
+    best_rank = rank;
+  }
+  return best;
+}
+
+void Seating::review() {
+  const Voters voters = raft_.log().voters();
+  const size_t seats = context_.configured.size();
+  const Voter worst = std::ranges::min(voters, {}, [&](const Voter& voter) {
+    return std::pair(fitness_of_voter(voter), voter.node == context_.self.node);
+  });
+  const Fitness worst_fitness = fitness_of_voter(worst);
+  if (voters.size() > seats) return unseat(worst);
+
+  std::optional<Voter> candidate;
+  if (voters.size() < seats || worst_fitness != Fitness::Configured) candidate = best_candidate();
+  if (candidate && voters.size() == seats && fitness(candidate->node, candidate->address) <= worst_fitness) {
+    candidate.reset();
+  }
+  if (std::exchange(learner_, candidate) != candidate) learning_since_ = context_.now();
+  raft_.set_learner(candidate);
+  if (!candidate) {
+    // A dead voter keeps its seat until there is another for it, since it may come back.
+    if (worst_fitness == Fitness::Leaving && voters.size() > 1) unseat(worst);
+    return;
+  }
+  if (!raft_.caught_up(candidate->node)) {
+    if (context_.now() - learning_since_ > kLearningTime) slow_learner_ = candidate->node;
+    return;
+  }
+
+  // Recovery goes by address, so no two voters may have the same one.
+  const auto predecessor = std::ranges::find(voters, candidate->address, &Voter::address);
+  if (predecessor != voters.end()) return unseat(*predecessor);
+  if (worst_fitness == Fitness::Dead && voters.size() == seats) return unseat(worst);
+  KS_PROBE("council: voter added");
+  spdlog::info("council: the agent at {} becomes a voter", to_string(candidate->address));
+  raft_.add_voter(*candidate);
+  learner_.reset();
+}
+
+void Seating::unseat(const Voter& voter) {
+  if (voter.node == context_.self.node) {
+    KS_PROBE("council: leader abdicated");
+    return raft_.abdicate();
+  }
+  spdlog::info("council: the voter at {} gives up its seat", to_string(voter.address));
+  raft_.remove_voter(voter.node);
+}
+
+}  // namespace keyspan::council

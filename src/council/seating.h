@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+
+#include "council/roster.h"
+
+namespace keyspan::council {
+
+// Keeps as many live voters as there are configured addresses, and at those addresses when it can.
+class Seating {
+ public:
+  Seating(Context& context, Raft& raft, const Ledger& ledger, Roster& roster)
+      : context_(context), raft_(raft), ledger_(ledger), roster_(roster) {}
+
+  // Takes at most one step. Requires an idle Raft, which may not lead afterwards.
+  void review();
+
+ private:
+  // From worst to best.
+  enum class Fitness : uint8_t { Dead, Leaving, Substitute, Configured };
+
+  Fitness fitness(NodeId node, const Address& address) const;
+  Fitness fitness_of_voter(const Voter& voter) const;
+  std::optional<Voter> best_candidate() const;
+  void unseat(const Voter& voter);
+
+  Context& context_;
+  Raft& raft_;
+  const Ledger& ledger_;
+  Roster& roster_;
+  std::optional<Voter> learner_;
+  Time learning_since_;
+  NodeId slow_learner_ = kNoNode;
+};
+
+}  // namespace keyspan::council

@@ -1,0 +1,268 @@
+#include "council/tenant.h"
+
+#include <spdlog/spdlog.h>
+
+#include "council/membership.h"
+#include "council/roster.h"
+
+namespace keyspan::council {
+namespace {
+
+// Between Hellos while one is unanswered or the node wants something, and at the very least.
+constexpr Duration kHelloRetry = 150ms;
+constexpr Duration kHelloGap = 10ms;
+
+constexpr Duration kLeaderMemory = 1s;
+constexpr Duration kRequestResend = 200ms;
+constexpr size_t kRequestsPerDatagram = 70;
+
+}  // namespace
+
+Tenant::Tenant(Context& context, Listener& listener)
+    : context_(context),
+      listener_(listener),
+      copy_(context.self.node),
+      hello_at_(context.now()),
+      beat_at_(context.now()) {}
+
+std::optional<Address> Tenant::leader() const {
+  return context_.now() - answered_at_ < kLeaderMemory ? leader_ : std::nullopt;
+}
+
+std::vector<Address> Tenant::council_addresses() const {
+  std::vector<Address> addresses = context_.configured;
+  for (const Voter& voter : voters_) {
+    if (!context_.is_configured(voter.address)) addresses.push_back(voter.address);
+  }
+  return addresses;
+}
+
+std::string Tenant::obstacle() const {
+  if (running_ != kNoIncarnation) return expelled_ ? "its expelled programs have yet to end" : "";
+  if (!refusal_.empty()) return refusal_;
+  return draining_ ? "it is draining" : "the council has yet to admit it";
+}
+
+// Hearing from the leader.
+
+bool Tenant::adopt_leader(const Address& from, const Answer& answer) {
+  if (answer.stamp.tenure == stamp_.tenure) {
+    stamp_.at = std::max(stamp_.at, answer.stamp.at);
+  } else {
+    // Terms start again when a council is founded anew, so a lower one wins once the higher is silent.
+    if (answer.term <= leader_term_ && leader()) return false;
+    stamp_ = answer.stamp;
+    leader_term_ = answer.term;
+    resend_at_ = context_.now();
+    hurry();
+  }
+  leader_ = from;
+  leader_version_ = answer.version;
+  voters_ = answer.voters;
+  answered_at_ = context_.now();
+  return true;
+}
+
+void Tenant::receive(const Address& from, const Answer& answer) {
+  if (removed_ || (answer.to != kNoNode && answer.to != context_.self.node)) return;
+  // Another cluster's leader is worth hearing only when this one's is lost.
+  const bool foreign = map().version != 0 && answer.cluster != map().cluster;
+  if (foreign && answer.stamp.tenure != stamp_.tenure && leader()) return;
+  if (answer.grant && !foreign) take_grant(*answer.grant);
+  if (!adopt_leader(from, answer)) return;
+
+  switch (answer.kind) {
+    case Answer::Kind::Probe:
+      return hurry();
+    case Answer::Kind::SendMap:
+      context_.post.send(from, SurvivingMap{map()});
+      return;
+    case Answer::Kind::Removed:
+      return leave(answer.reason);
+    case Answer::Kind::Refused:
+      if (std::exchange(refusal_, answer.reason) != answer.reason) listener_.on_refused(answer.reason);
+      break;
+    case Answer::Kind::Plain:
+      refusal_.clear();
+      break;
+  }
+  const bool was_waiting = std::exchange(unanswered_, 0) > 0;
+  if (was_waiting && is_content() && hello_at_ >= hello_sent_at_ + kHelloRetry) {
+    hello_at_ = hello_sent_at_ + std::max(renewal(), kHelloRetry);
+  }
+  if (!is_content()) hello_at_ = std::min(hello_at_, hello_sent_at_ + kHelloRetry);
+}
+
+void Tenant::receive(const Redirect& redirect) {
+  if (removed_ || leader_ == redirect.leader || context_.now() - answered_at_ < kHelloRetry) return;
+  leader_ = redirect.leader;
+  hurry();
+}
+
+void Tenant::take_grant(const Grant& grant) {
+  if (grant.incarnation == kNoIncarnation || grant.incarnation != lease_wanted()) return;
+  if (grant.from > context_.clock.real()) return;
+  const Time deadline = grant.from + map().settings.lease;
+  if (running_ == kNoIncarnation) {
+    running_ = grant.incarnation;
+    deadline_ = deadline;
+    listener_.on_admitted({running_, context_.self.node}, map().find(context_.self.node)->pids, deadline);
+  } else if (deadline > deadline_) {
+    deadline_ = deadline;
+    listener_.on_lease_extended(deadline);
+  }
+}
+
+// Following the map.
+
+void Tenant::receive(const MapNews& news) {
+  if (!news.pass_on.empty()) context_.post.spread(news, news.pass_on);
+  if (removed_) return;
+  const std::optional<MapChange> change = copy_.take(news);
+  if (copy_.has_gap()) hello_at_ = std::min(hello_at_, context_.now() + kBeat);
+  if (!change) return;
+  if (!change->members.empty()) {
+    watcher_ = watcher_of(map(), context_.self.node);
+    const NodeId ward = ward_of(map(), context_.self.node);
+    // A new ward may get this map a little later.
+    if (std::exchange(ward_, ward) != ward) ward_heard_at_ = context_.now() + kBeat;
+  }
+  listener_.on_map_changed(*change);
+  follow_own_record();
+}
+
+void Tenant::follow_own_record() {
+  const Member* self = map().find(context_.self.node);
+  if (self == nullptr) return leave("the council has taken it off the map");
+  draining_ = self->draining;
+  if (running_ != kNoIncarnation && self->incarnation != running_ && !std::exchange(expelled_, true)) {
+    listener_.on_expelled(describe(self->expulsion));
+  }
+  if (running_ == kNoIncarnation && lease_wanted() != kNoIncarnation) hurry();
+}
+
+void Tenant::leave(const std::string& reason) {
+  removed_ = true;
+  watcher_ = ward_ = kNoNode;
+  const bool drained = draining_ && running_ == kNoIncarnation;
+  if (running_ != kNoIncarnation && !std::exchange(expelled_, true)) listener_.on_expelled(reason);
+  listener_.on_removed(drained ? "it has drained" : reason, drained);
+}
+
+void Tenant::programs_gone() {
+  if (running_ == kNoIncarnation) return;
+  ended_ = std::exchange(running_, kNoIncarnation);
+  expelled_ = false;
+  hurry();
+}
+
+// Speaking to the leader.
+
+Incarnation Tenant::lease_wanted() const {
+  if (running_ != kNoIncarnation) return expelled_ ? kNoIncarnation : running_;
+  const Member* self = map().find(context_.self.node);
+  return self != nullptr && self->incarnation > ended_ ? self->incarnation : kNoIncarnation;
+}
+
+bool Tenant::is_content() const {
+  if (!refusal_.empty()) return true;
+  return running_ != kNoIncarnation && leader_version_ <= map().version && !copy_.has_gap();
+}
+
+void Tenant::hurry() {
+  hello_at_ = std::min(hello_at_, std::max(context_.now(), hello_sent_at_ + kHelloGap));
+}
+
+void Tenant::say_hello() {
+  const Time now = context_.now();
+  Hello hello{.node = context_.self.node,
+              .cluster = map().cluster,
+              .version = map().version,
+              .sent = context_.clock.real(),
+              .echo = stamp_,
+              .renew = lease_wanted(),
+              .ended = ended_,
+              .vacant = running_ == kNoIncarnation,
+              .silent_ward = now - ward_heard_at_ > kWardSilence ? ward_ : kNoNode};
+  if (map().version == 0) {
+    hello.application = Application{context_.self.name, context_.self.domain, context_.settings};
+  }
+  if (leader_) context_.post.send(*leader_, hello);
+  if (!leader_ || (unanswered_ > 1 && now - answered_at_ > kHelloRetry)) {
+    for (const Address& address : council_addresses()) {
+      if (address != leader_) context_.post.send(address, hello);
+    }
+  }
+  unanswered_ = std::min(unanswered_ + 1, 2);
+  hello_sent_at_ = now;
+  hello_at_ = now + kHelloRetry;
+}
+
+void Tenant::receive(const Beat& beat) {
+  if (beat.node == ward_) ward_heard_at_ = std::max(ward_heard_at_, context_.now());
+}
+
+void Tenant::watch() {
+  const Time now = context_.now();
+  beat_at_ = now + kBeat;
+  if (watcher_ != kNoNode) context_.post.send(map().find(watcher_)->address, Beat{context_.self.node});
+  const Duration silence = now - ward_heard_at_;
+  if (ward_ == kNoNode || silence <= kWardSilence) return;
+  // Once the leader has had time to look, the ward is evidently alive, and only the path here is broken.
+  if (silence < kLeaderMemory || now - hello_sent_at_ >= kHelloRetry) hurry();
+}
+
+void Tenant::request(const Request& request) {
+  if (requests_.insert(request).second) unsent_.push_back(request);
+}
+
+bool Tenant::is_settled(const Request& request) const {
+  const Member* member = map().find(request.node);
+  const auto [shard, epoch] = request.shard;
+  if (shard >= map().shards.size()) return true;
+  const Placement& placement = map().shards[shard];
+  switch (request.kind) {
+    case Request::Kind::Activate:
+      return placement.epoch >= epoch || (placement.move && placement.move->epoch > epoch);
+    case Request::Kind::AcceptLoss:
+      return placement.epoch != epoch;
+    case Request::Kind::Drain:
+      return member == nullptr || member->draining;
+    case Request::Kind::Forget:
+      return member == nullptr;
+    case Request::Kind::Unreachable:
+      break;  // its sender repeats it
+  }
+  return true;
+}
+
+void Tenant::send_requests() {
+  std::vector<Request> due = std::exchange(unsent_, {});
+  if (context_.now() >= resend_at_) {
+    resend_at_ = context_.now() + kRequestResend;
+    absl::erase_if(requests_, [&](const Request& request) { return is_settled(request); });
+    due.insert(due.end(), requests_.begin(), requests_.end());
+    std::ranges::sort(due);
+    due.erase(std::unique(due.begin(), due.end()), due.end());
+  }
+  if (!leader_) return;
+  for (auto next = due.begin(); next != due.end();) {
+    const auto end = next + std::min<ptrdiff_t>(due.end() - next, kRequestsPerDatagram);
+    context_.post.send(*leader_, Requests{map().cluster, context_.self.node, {next, end}});
+    next = end;
+  }
+}
+
+void Tenant::step() {
+  if (context_.now() >= beat_at_) watch();
+  if (removed_) return;
+  if (context_.now() >= hello_at_) say_hello();
+  if (!requests_.empty()) send_requests();
+}
+
+Time Tenant::next_deadline() const {
+  if (removed_) return beat_at_;
+  return unsent_.empty() ? std::min(beat_at_, hello_at_) : context_.now();
+}
+
+}  // namespace keyspan::council

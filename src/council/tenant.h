@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <optional>
+#include <string>
+
+#include "council/context.h"
+#include "council/map_copy.h"
+
+namespace keyspan::council {
+
+// The part of every node that deals with the leader: it joins, holds a lease, follows the map, watches its
+// ward and presses its requests.
+class Tenant {
+ public:
+  Tenant(Context& context, Listener& listener);
+
+  void receive(const Address& from, const Answer& answer);
+  void receive(const Redirect& redirect);
+  void receive(const Beat& beat);
+  void receive(const MapNews& news);
+
+  void step();
+  Time next_deadline() const;
+
+  void request(const Request& request);
+  void programs_gone();
+
+  const ClusterMap& map() const { return copy_.map(); }
+  std::optional<Address> leader() const;  // if it was heard lately
+  const Voters& voters() const { return voters_; }
+  // The addresses at which a council may be found.
+  std::vector<Address> council_addresses() const;
+  // Empty once admitted.
+  std::string obstacle() const;
+
+ private:
+  Duration renewal() const { return renewal_interval(context_.settings.lease); }
+  bool adopt_leader(const Address& from, const Answer& answer);
+  void take_grant(const Grant& grant);
+  void follow_own_record();
+  void leave(const std::string& reason);
+  Incarnation lease_wanted() const;
+  bool is_content() const;
+  void hurry();
+  void say_hello();
+  void watch();
+  bool is_settled(const Request& request) const;
+  void send_requests();
+
+  Context& context_;
+  Listener& listener_;
+  MapCopy copy_;
+
+  std::optional<Address> leader_;
+  Term leader_term_ = 0;
+  Stamp stamp_;
+  MapVersion leader_version_ = 0;
+  Voters voters_;
+  Time answered_at_ = kLongAgo;
+  Time hello_sent_at_ = kLongAgo;
+  Time hello_at_;
+  int unanswered_ = 0;
+
+  Incarnation running_ = kNoIncarnation;  // announced, and its programs are not known to be gone
+  Incarnation ended_ = kNoIncarnation;
+  bool expelled_ = false;  // running_ is over
+  Time deadline_;
+  bool draining_ = false;
+  bool removed_ = false;
+  std::string refusal_;
+
+  NodeId watcher_ = kNoNode;
+  NodeId ward_ = kNoNode;
+  Time ward_heard_at_;
+  Time beat_at_;
+
+  absl::btree_set<Request> requests_;
+  std::vector<Request> unsent_;
+  Time resend_at_;
+};
+
+}  // namespace keyspan::council

@@ -1,0 +1,1 @@
+keyspan_library(disk ks_os xxhash Threads::Threads)
