@@ -1,12 +1,17 @@
 #include "pager/segments.h"
 
+#include "pages/layout.h"
+
 namespace keyspan::pager {
 
-void Segments::hold(const SegmentInfo& info, int32_t shmid, uint32_t key) {
-  if (!files_.contains(info.id)) files_.emplace(info.id, SegmentFile(key, page_count(info)));
+os::Fd Segments::hold(const SegmentInfo& info, int32_t shmid, uint32_t key, bool writable) {
+  if (!files_.contains(info.id)) files_.emplace(info.id, SegmentFile(key, pages::page_count(info)));
   const auto [use, first] = uses_.try_emplace(info.id, Use{.shmid = shmid, .attachment = ++attachments_});
-  ++use->second.holds;
   if (first) wiring_.cache->attach(info);
+  maybe_unused_.push_back(info.id);  // in case opening fails
+  os::Fd memfd = file(info.id).open(writable);
+  hold(info.id);
+  return memfd;
 }
 
 void Segments::release(pages::SegmentId segment) {

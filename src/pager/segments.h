@@ -16,9 +16,10 @@ class Segments final : private sysv::Waiter {
  public:
   explicit Segments(Wiring& wiring) : wiring_(wiring) {}
 
-  // The home has counted a mapping that a program is about to make. Keeps the segment attached until
-  // release(). Throws std::system_error if there is no room for its memfd.
-  void hold(const SegmentInfo& info, int32_t shmid, uint32_t key);
+  // Keeps a segment attached until release(), and returns a descriptor for a program to map. Throws
+  // std::system_error, having held nothing.
+  os::Fd hold(const SegmentInfo& info, int32_t shmid, uint32_t key, bool writable);
+  void hold(pages::SegmentId segment) { ++uses_.at(segment).holds; }
   void release(pages::SegmentId segment);
 
   // Notes whether a space maps the segment.
@@ -60,9 +61,5 @@ class Segments final : private sysv::Waiter {
   std::vector<pages::SegmentId> maybe_unused_;
   uint64_t attachments_ = 0;
 };
-
-inline uint64_t page_count(const SegmentInfo& info) {
-  return (info.size + pages::kPageSize - 1) / pages::kPageSize;
-}
 
 }  // namespace keyspan::pager

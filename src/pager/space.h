@@ -6,8 +6,8 @@
 #include <span>
 
 #include "pager/layout.h"
-#include "pager/page_set.h"
 #include "pager/protocol.h"
+#include "pager/range_set.h"
 #include "pager/userfault.h"
 
 namespace keyspan::pager {
@@ -85,8 +85,8 @@ class Space final : private Surveyor {
   uint64_t door_;
   Layout layout_;
   bool wants_survey_ = false;
-  absl::flat_hash_map<pages::SegmentId, PageSet> writable_;  // at least every page that can be written
-  PageSet poisoned_;                                         // by address / kPageSize
+  absl::flat_hash_map<pages::SegmentId, RangeSet> writable_;  // at least every page that can be written
+  RangeSet poisoned_;                                         // by address / kPageSize
   uint64_t next_poisoned_ = 0;
 };
 

@@ -7,6 +7,7 @@
 #include <array>
 
 #include "pager/threads.h"
+#include "programs/proc.h"
 
 namespace keyspan::pager {
 namespace {
@@ -116,7 +117,9 @@ std::vector<SpaceId> Spaces::ids() const {
   return all;
 }
 
-pid_t Spaces::host_thread(uint32_t thread) const { return pager::host_thread(pid_namespace_.get(), thread); }
+pid_t Spaces::host_thread(uint32_t thread) const {
+  return std::max(0, programs::proc::host_tid_of(pid_namespace_.get(), thread));
+}
 
 void Spaces::complain(SpaceId id, const std::string& text) {
   Entry& entry = entries_.at(id);

@@ -4,7 +4,6 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/ioctl.h>
 #include <sys/syscall.h>
 
 #include <atomic>
@@ -19,7 +18,6 @@
 namespace keyspan::pager {
 namespace {
 
-constexpr unsigned long kPidFromNamespace = _IOR(0xb7, 0x6, int);  // NS_GET_PID_FROM_PIDNS
 constexpr int kMaxWriters = 16;
 
 std::vector<std::string> proc_fields(pid_t thread, const char* name) {
@@ -31,10 +29,6 @@ std::vector<std::string> proc_fields(pid_t thread, const char* name) {
 }
 
 }  // namespace
-
-pid_t host_thread(int pid_namespace, uint32_t thread) {
-  return std::max(0, ioctl(pid_namespace, kPidFromNamespace, thread));
-}
 
 std::vector<pid_t> threads_of(pid_t process) {
   std::vector<pid_t> threads;

@@ -12,9 +12,6 @@
 
 namespace keyspan::pager {
 
-// The agent's id for a thread of another pid namespace, or 0 if it has gone.
-pid_t host_thread(int pid_namespace, uint32_t thread);
-
 std::vector<pid_t> threads_of(pid_t process);
 
 // What a thread is doing. One that has gone is neither running nor in a call.

@@ -1,11 +1,11 @@
-#include "pager/page_set.h"
+#include "pager/range_set.h"
 
 namespace keyspan::pager {
 
 using pages::PageIndex;
 using pages::PageRange;
 
-void PageSet::insert(PageRange range) {
+void RangeSet::insert(PageRange range) {
   if (range.count == 0) return;
   PageIndex first = range.first;
   PageIndex end = range.end();
@@ -17,7 +17,7 @@ void PageSet::insert(PageRange range) {
   runs_[end] = first;
 }
 
-PageRange PageSet::erase(PageRange range) {
+PageRange RangeSet::erase(PageRange range) {
   auto run = runs_.upper_bound(range.first);
   if (range.count == 0 || run == runs_.end() || run->second >= range.end()) return {};
   const PageIndex first = run->second;
@@ -28,7 +28,7 @@ PageRange PageSet::erase(PageRange range) {
   return overlap(range, {first, end - first});
 }
 
-std::optional<PageIndex> PageSet::next(PageIndex page) const {
+std::optional<PageIndex> RangeSet::next(PageIndex page) const {
   const auto run = runs_.upper_bound(page);
   if (run == runs_.end()) return std::nullopt;
   return std::max(page, run->second);

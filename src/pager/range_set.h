@@ -16,7 +16,7 @@ inline pages::PageRange overlap(pages::PageRange a, pages::PageRange b) {
 }
 
 // A set of pages, stored as runs.
-class PageSet {
+class RangeSet {
  public:
   bool empty() const { return runs_.empty(); }
 

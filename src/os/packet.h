@@ -1,0 +1,19 @@
+#pragma once
+
+// Packets on a Unix socket, with descriptors. Neither function blocks.
+
+#include <cstddef>
+#include <span>
+
+#include "os/fd.h"
+
+namespace keyspan::os {
+
+inline constexpr size_t kMaxPacketDescriptors = 4;
+
+bool send_packet(int socket, const void* data, size_t size, std::span<const int> descriptors = {});
+
+// Returns the packet's whole size, 0 at the end, or -errno. Descriptors past `descriptors` are discarded.
+long receive_packet(int socket, void* data, size_t size, std::span<Fd> descriptors = {});
+
+}  // namespace keyspan::os

@@ -1,0 +1,183 @@
+#include "pager/attach_server.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/shm.h>
+#include <sys/socket.h>
+
+#include <cstring>
+
+#include "os/packet.h"
+#include "os/unix_socket.h"
+#include "pages/layout.h"
+
+namespace keyspan::pager {
+
+using pages::kPageSize;
+
+AttachServer::AttachServer(Wiring& wiring, Segments& segments, Spaces& spaces,
+                           const std::filesystem::path& run_dir)
+    : wiring_(wiring),
+      segments_(segments),
+      spaces_(spaces),
+      device_(os::must(open("/dev/userfaultfd", O_RDWR | O_CLOEXEC), "open /dev/userfaultfd")),
+      listener_(os::listen_unix(run_dir / kSocketName, SOCK_SEQPACKET, 0666)),
+      listening_(wiring.loop.watch(listener_.get(), EPOLLIN, [this](uint32_t) { accept_one(); })),
+      max_connections_(descriptor_limit() / 8) {}
+
+void AttachServer::accept_one() {
+  os::Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!socket) {
+    if (errno == EMFILE || errno == ENFILE) listening_.set_events(0);
+    return;
+  }
+  ucred peer{};
+  socklen_t size = sizeof(peer);
+  os::must(getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size), "identify a connection");
+
+  // No user can crowd the others out. The shim takes a hang-up before any answer to mean "try again".
+  const auto user = per_user_.find(peer.uid);
+  const size_t open = user == per_user_.end() ? 0 : user->second;
+  if (wiring_.server == nullptr || connections_.size() + open >= max_connections_) return;
+  ++per_user_[peer.uid];
+  const ConnectionId id = ++last_connection_;
+  Connection& connection = connections_[id];
+  connection.socket = std::move(socket);
+  connection.uid = peer.uid;
+  connection.watch =
+      wiring_.loop.watch(connection.socket.get(), EPOLLIN, [this, id](uint32_t) { receive(id); });
+}
+
+void AttachServer::receive(ConnectionId id) {
+  Connection& connection = connections_.at(id);
+  Request request{};
+  os::Fd descriptor;
+  const long size = os::receive_packet(connection.socket.get(), &request, sizeof(request), {&descriptor, 1});
+  if (size == -EAGAIN) return;
+  if (size != sizeof(request) || std::exchange(connection.busy, true)) return close(id);
+  handle(id, request, std::move(descriptor));
+}
+
+void AttachServer::handle(ConnectionId id, const Request& request, os::Fd descriptor) {
+  // This may notice ends, and so close connections.
+  const absl::StatusOr<programs::Identity> who =
+      wiring_.server->identify_peer(connections_.at(id).socket.get());
+  if (!connections_.contains(id)) return;
+  if (!who.ok()) return reply(id, -EPERM, -1, std::string(who.status().message()));
+
+  Connection& connection = connections_.at(id);
+  connection.pid = who->subject.pid;
+  if (request.verb == Verb::Device) return reply(id, 0, device_.get());
+  if (request.verb == Verb::Guard) {
+    return reply(id, -spaces_.add(*who, Userfault(std::move(descriptor)), request.address));
+  }
+
+  Space* space = spaces_.find(request.token);
+  if (space == nullptr) return close(id);
+  connection.space = space->id();
+  if (request.verb == Verb::Attach && !connection.promise) return attach(id, *who, request);
+  if (request.verb == Verb::Mapped && connection.promise) return mapped(id, *space, request.address);
+  if (request.verb == Verb::Zero) return zero(id, *space, request);
+  if (request.verb != Verb::Cancel) return close(id);
+  break_promise(connection);
+  wiring_.server->when_settled([this, id] { reply(id, 0); });
+}
+
+void AttachServer::attach(ConnectionId id, const programs::Identity& who, const Request& request) {
+  const sysv::Subject subject = who.subject;
+  wiring_.server->notice_deaths();  // the last detach of a removed segment may be among them
+  const sysv::CallId call = wiring_.caller->call(subject, sysv::Attach{request.id, request.flags}, *this);
+  calls_[call] = {id, request.id, subject.pid, (request.flags & SHM_RDONLY) != 0};
+}
+
+void AttachServer::on_result(sysv::CallId call_id, sysv::Result result) {
+  const auto node = calls_.extract(call_id);
+  if (node.empty()) return;
+  const Call& call = node.mapped();
+  if (result.value < 0) return reply(call.connection, result.value);
+
+  const auto connection = connections_.find(call.connection);
+  const uint64_t pages = pages::page_count(result.segment);
+  if (connection != connections_.end() && pages < (uint64_t{1} << kAddressBits) / kPageSize) {
+    try {
+      const os::Fd memfd = segments_.hold(result.segment, call.shmid, result.value, !call.read_only);
+      connection->second.promise = {call.shmid,
+                                    {.end = pages * kPageSize,
+                                     .segment = result.segment.id,
+                                     .segment_pages = pages,
+                                     .read_only = call.read_only}};
+      return reply(call.connection, pages * kPageSize, memfd.get());
+    } catch (const std::system_error& error) {
+      spdlog::warn("process {} cannot attach segment {}: {}", call.pid, call.shmid, error.what());
+    }
+  }
+  segments_.count(call.shmid, -1, call.pid);
+  reply(call.connection, -ENOMEM);
+}
+
+void AttachServer::mapped(ConnectionId id, Space& space, uint64_t address) {
+  Connection& connection = connections_.at(id);
+  Mapping mapping = connection.promise->mapping;
+  mapping.start += address;
+  mapping.end += address;
+  if (const int error = spaces_.attach(space, mapping)) return reply(id, -error);
+  connection.promise.reset();
+  segments_.release(mapping.segment);
+  wiring_.server->when_settled([this, id] { reply(id, 0); });  // SHM_REMAP may have detached something
+}
+
+void AttachServer::zero(ConnectionId id, Space& space, const Request& request) {
+  const Mapping* mapping = space.layout().find(request.address);
+  if (mapping == nullptr) return reply(id, 0);  // past the segment's end
+  if (mapping->read_only) return reply(id, -EACCES);
+  const pages::PageRange range =
+      overlap({mapping->page_at(request.address), request.length / kPageSize}, {0, mapping->segment_pages});
+  if (range.count == 0) return reply(id, 0);
+  const pages::SegmentId segment = mapping->segment;
+  segments_.hold(segment);
+  wiring_.cache->zero(segment, range, [this, id, segment] {
+    if (!segments_.in_use(segment)) return;
+    segments_.release(segment);
+    reply(id, 0);
+  });
+}
+
+void AttachServer::break_promise(Connection& connection) {
+  const std::optional<Promise> promise = std::exchange(connection.promise, std::nullopt);
+  if (!promise) return;
+  segments_.release(promise->mapping.segment);
+  segments_.count(promise->shmid, -1, connection.pid);
+}
+
+void AttachServer::reply(ConnectionId id, int64_t value, int descriptor, std::string_view reason) {
+  const auto connection = connections_.find(id);
+  if (connection == connections_.end()) return;
+  connection->second.busy = false;
+  Reply reply{.value = value};
+  reason.copy(reply.reason, sizeof(reply.reason) - 1);
+  const std::span descriptors(&descriptor, descriptor < 0 ? 0 : 1);
+  if (!os::send_packet(connection->second.socket.get(), &reply, sizeof(reply), descriptors)) close(id);
+}
+
+void AttachServer::close(ConnectionId id) {
+  Connection& connection = connections_.at(id);
+  break_promise(connection);
+  if (--per_user_[connection.uid] == 0) per_user_.erase(connection.uid);
+  connections_.erase(id);
+}
+
+void AttachServer::on_gone(SpaceId space) {
+  std::vector<ConnectionId> orphans;
+  for (const auto& [id, connection] : connections_) {
+    if (connection.space == space) orphans.push_back(id);
+  }
+  for (ConnectionId id : orphans) close(id);
+}
+
+void AttachServer::end() {
+  connections_.clear();
+  per_user_.clear();
+  calls_.clear();
+}
+
+}  // namespace keyspan::pager

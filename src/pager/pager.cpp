@@ -1,0 +1,80 @@
+#include "pager/pager.h"
+
+#include "base/check.h"
+#include "pager/attach_server.h"
+#include "pager/node_memory.h"
+
+namespace keyspan::pager {
+namespace {
+
+constexpr Duration kSweepPeriod = 100ms;
+
+}  // namespace
+
+struct Pager::Parts final : os::Task {
+  Parts(os::EventLoop& loop, const std::filesystem::path& run_dir)
+      : wiring{loop}, attach_server(wiring, segments, spaces, run_dir) {
+    spaces.on_trap = std::bind_front(&NodeMemory::on_trap, &memory);
+    spaces.on_gone = std::bind_front(&AttachServer::on_gone, &attach_server);
+    loop.add(*this);
+  }
+  ~Parts() override { wiring.loop.remove(*this); }
+
+  bool poll() override {
+    if (wiring.server == nullptr) return false;
+    if (const Time now = wiring.now(); now >= next_sweep) {
+      next_sweep = now + kSweepPeriod;
+      attach_server.sweep();
+      spaces.sweep();
+      memory.sweep();
+    }
+    bool worked = segments.detach_unused();
+    worked |= memory.poll();
+    worked |= futexes.poll();
+    return worked;
+  }
+
+  Time prepare_to_sleep() override {
+    if (wiring.server == nullptr) return kNever;
+    if (segments.has_unused() || memory.has_news()) return Time();
+    return std::min(futexes.next_deadline(), spaces.empty() ? kNever : next_sweep);
+  }
+
+  Wiring wiring;
+  Segments segments{wiring};
+  Spaces spaces{wiring, segments};
+  FutexWatch futexes{wiring, segments, spaces};
+  NodeMemory memory{wiring, segments, spaces, futexes};
+  AttachServer attach_server;
+  Time next_sweep;
+};
+
+Pager::Pager(os::EventLoop& loop, const std::filesystem::path& run_dir)
+    : parts_(std::make_unique<Parts>(loop, run_dir)) {}
+
+Pager::~Pager() = default;
+
+pages::Memory& Pager::memory() { return parts_->memory; }
+
+void Pager::bind(pages::Cache& cache) { parts_->wiring.cache = &cache; }
+
+void Pager::begin(programs::Server& server, sysv::Caller& caller) {
+  KS_CHECK(parts_->wiring.cache != nullptr && parts_->wiring.server == nullptr);
+  parts_->wiring.server = &server;
+  parts_->wiring.caller = &caller;
+  server.add_observer(parts_->spaces);
+}
+
+void Pager::end() {
+  if (parts_->wiring.server == nullptr) return;
+  parts_->wiring.server->remove_observer(parts_->spaces);
+  parts_->wiring.server = nullptr;
+  parts_->wiring.caller = nullptr;
+  parts_->attach_server.end();
+  parts_->memory.end();
+  parts_->futexes.end();
+  parts_->segments.end();
+  parts_->spaces.end();
+}
+
+}  // namespace keyspan::pager

@@ -1,0 +1,59 @@
+// shmat and shmdt.
+
+#include "shim/segment.h"
+
+#include <atomic>
+
+#include "pager/attach_steps.h"
+#include "shim/segment_door.h"
+#include "shim/segment_maps.h"
+
+namespace keyspan::shim {
+namespace {
+
+// Bounds shmdt's search for the pieces of an attachment.
+constinit std::atomic<uint64_t> longest = 0;
+
+}  // namespace
+
+long attach_segment(int id, const void* address, int flags) {
+  const auto wanted = reinterpret_cast<uintptr_t>(address);
+  if (const long error = pager::check_attach(id, wanted, flags)) return error;
+  PagerLink link;
+  if (link.guard() != 0) return -ENOMEM;
+  const pager::Attached attached = pager::attach(link, id, wanted, flags);
+  if (failed(attached.address)) return attached.address;
+  note_attachment(attached.address, attached.length);
+  for (uint64_t seen = longest;
+       attached.length > seen && !longest.compare_exchange_weak(seen, attached.length);) {
+  }
+  return attached.address;
+}
+
+// As in Linux, a piece belongs to the attachment if its offset is its distance from `address`.
+long detach_segment(const void* address) {
+  const auto base = reinterpret_cast<uintptr_t>(address);
+  if (base % kPageSize != 0 || !may_touch_segment(base, longest)) return -EINVAL;
+  const SignalsBlocked blocked;
+  std::optional<uint64_t> inode;
+  {
+    const SegmentMaps maps;
+    const uintptr_t end = range_end(base, longest);
+    for (auto piece = maps.first_in(base, end); piece; piece = maps.first_in(piece->end, end)) {
+      if (piece->start - base != piece->offset || piece->inode != inode.value_or(piece->inode)) continue;
+      inode = piece->inode;
+      raw(SYS_munmap, piece->start, piece->end - piece->start);
+    }
+  }
+  if (!inode) return -EINVAL;
+  ring(pager::Bell::Settle);
+  return 0;
+}
+
+KS_EXPORT void* shmat(int id, const void* address, int flags) noexcept {
+  return reinterpret_cast<void*>(to_libc(attach_segment(id, address, flags)));
+}
+
+KS_EXPORT int shmdt(const void* address) noexcept { return to_libc(detach_segment(address)); }
+
+}  // namespace keyspan::shim

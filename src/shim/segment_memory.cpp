@@ -1,0 +1,185 @@
+// The calls that change mappings. The pager hears of most changes from the kernel; these wrappers tell it of
+// the rest, and return only when shm_nattch is right on every node. They go straight to the kernel, because
+// allocators call them before dlsym can be used.
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cstdarg>
+
+#include "shim/segment.h"
+#include "shim/segment_door.h"
+#include "shim/segment_maps.h"
+#include "shim/segment_pins.h"
+
+namespace keyspan::shim {
+namespace {
+
+using pager::Bell;
+
+constexpr int kCollapse = 25;  // MADV_COLLAPSE
+
+uint64_t whole_pages(uint64_t length) { return (length + kPageSize - 1) / kPageSize * kPageSize; }
+
+// Makes a call whose first two arguments are a range.
+template <class... Rest>
+long change(Bell bell, long number, uintptr_t start, size_t length, Rest... rest) {
+  const bool concerned = touches_segment(start, length);
+  const long result = raw(number, start, length, rest...);
+  if (concerned) ring(bell);
+  return result;
+}
+
+long map(uintptr_t start, size_t length, int access, int flags, int fd, off_t offset) {
+  if ((flags & MAP_FIXED) == 0) return raw(SYS_mmap, start, length, access, flags, fd, offset);
+  return change(Bell::Settle, SYS_mmap, start, length, access, flags, fd, offset);
+}
+
+long remap(uintptr_t from, size_t length, size_t new_length, int flags, uintptr_t to) {
+  const bool moves_segment = touches_segment(from, std::max<size_t>(length, 1));
+  const bool covers_segment = (flags & MREMAP_FIXED) != 0 && touches_segment(to, new_length);
+  const long result = raw(SYS_mremap, from, length, new_length, flags, to);
+  if (moves_segment && !failed(result)) note_attachment(result, whole_pages(new_length));
+  if (moves_segment || covers_segment) ring(Bell::Recount);
+  return result;
+}
+
+std::optional<uintptr_t> first_read_only(uintptr_t start, uintptr_t end) {
+  const SegmentMaps maps;
+  for (auto piece = maps.first_in(start, end); piece; piece = maps.first_in(piece->end, end)) {
+    if (piece->read_only) return std::max(start, piece->start);
+  }
+  return std::nullopt;
+}
+
+// A read-only attachment is a private mapping, which the kernel would let the program make writable. Linux
+// changes what comes before it, and fails there.
+long protect(long number, uintptr_t start, size_t length, int access, int key) {
+  if ((access & PROT_WRITE) != 0 && may_touch_segment(start, length)) {
+    if (const std::optional<uintptr_t> stop = first_read_only(start, range_end(start, length))) {
+      const long error = change(Bell::Recount, number, start, *stop - start, access, key);
+      return error != 0 ? error : -EACCES;
+    }
+  }
+  return change(Bell::Recount, number, start, length, access, key);
+}
+
+// The kernel would only discard this node's copies.
+long remove_pages(uintptr_t start, uintptr_t end) {
+  long unmapped = 0;  // as in Linux, a hole is reported after the rest is done
+  while (start < end) {
+    const std::optional<SegmentMapping> piece = SegmentMaps().first_in(start, end);
+    const bool inside = piece && piece->start <= start;
+    const uintptr_t stop = !piece ? end : inside ? std::min(piece->end, end) : piece->start;
+    const long error =
+        inside ? PagerLink().ask({.verb = pager::Verb::Zero, .address = start, .length = stop - start}, -1,
+                                 nullptr)
+               : raw(SYS_madvise, start, stop - start, MADV_REMOVE);
+    if (error != 0 && (inside || error != -ENOMEM)) return error;
+    if (error != 0) unmapped = error;
+    start = stop;
+  }
+  return unmapped;
+}
+
+long advise(uintptr_t start, size_t length, int advice) {
+  const bool valid = start % kPageSize == 0 && start + whole_pages(length) > start;
+  if (advice == MADV_DONTNEED || advice == MADV_FREE || !valid || !touches_segment(start, length)) {
+    return raw(SYS_madvise, start, length, advice);
+  }
+  if (advice == MADV_REMOVE) return remove_pages(start, start + whole_pages(length));
+  if (advice == kCollapse) return -EINVAL;  // as when the kernel has no huge pages for shared memory
+  return change(Bell::Recount, SYS_madvise, start, length, advice);
+}
+
+std::optional<long> dispatch(long number, const long* a) {
+  const iovec single{reinterpret_cast<void*>(a[1]), static_cast<size_t>(a[2])};
+  const auto* parts = reinterpret_cast<const iovec*>(a[1]);
+  switch (number) {
+    case SYS_shmat:
+      return attach_segment(a[0], reinterpret_cast<void*>(a[1]), a[2]);
+    case SYS_shmdt:
+      return detach_segment(reinterpret_cast<void*>(a[0]));
+    case SYS_mmap:
+      return map(a[0], a[1], a[2], a[3], a[4], a[5]);
+    case SYS_munmap:
+      return change(Bell::Settle, number, a[0], a[1]);
+    case SYS_mremap:
+      return remap(a[0], a[1], a[2], a[3], a[4]);
+    case SYS_mprotect:
+    case SYS_pkey_mprotect:
+      return protect(number, a[0], a[1], a[2], a[3]);
+    case SYS_madvise:
+      return advise(a[0], a[1], a[2]);
+    case SYS_mlock:
+    case SYS_mlock2:
+    case SYS_munlock:
+      return change(Bell::Recount, number, a[0], a[1], a[2]);
+    case SYS_read:
+      return bounce_read(a[0], &single, 1, -1, 0);
+    case SYS_readv:
+      return bounce_read(a[0], parts, a[2], -1, 0);
+    case SYS_pread64:
+      return a[3] < 0 ? std::nullopt : bounce_read(a[0], &single, 1, a[3], 0);
+    case SYS_preadv:
+      return a[3] < 0 ? std::nullopt : bounce_read(a[0], parts, a[2], a[3], 0);
+    case SYS_preadv2:
+      return bounce_read(a[0], parts, a[2], a[3], a[5]);
+    case SYS_io_submit:
+      return submit_unless_pinning(a[0], a[1], reinterpret_cast<iocb**>(a[2]));
+    default:
+      return std::nullopt;
+  }
+}
+
+uintptr_t address(const void* pointer) { return reinterpret_cast<uintptr_t>(pointer); }
+
+}  // namespace
+
+bool segment_syscall(long number, const long (&arguments)[6], long& result) {
+  const std::optional<long> made = dispatch(number, arguments);
+  if (made) result = *made;
+  return made.has_value();
+}
+
+KS_EXPORT void* mmap(void* start, size_t length, int access, int flags, int fd, off_t offset) noexcept {
+  return reinterpret_cast<void*>(to_libc(map(address(start), length, access, flags, fd, offset)));
+}
+
+KS_EXPORT void* mmap64(void* start, size_t length, int access, int flags, int fd, off_t offset) noexcept {
+  return shim::mmap(start, length, access, flags, fd, offset);
+}
+
+KS_EXPORT int munmap(void* start, size_t length) noexcept {
+  return to_libc(change(Bell::Settle, SYS_munmap, address(start), length));
+}
+
+KS_EXPORT void* mremap(void* from, size_t length, size_t new_length, int flags, ...) noexcept {
+  va_list rest;
+  va_start(rest, flags);
+  void* to = (flags & (MREMAP_FIXED | MREMAP_DONTUNMAP)) != 0 ? va_arg(rest, void*) : nullptr;
+  va_end(rest);
+  return reinterpret_cast<void*>(to_libc(remap(address(from), length, new_length, flags, address(to))));
+}
+
+KS_EXPORT int mprotect(void* start, size_t length, int access) noexcept {
+  return to_libc(protect(SYS_mprotect, address(start), length, access, -1));
+}
+
+KS_EXPORT int pkey_mprotect(void* start, size_t length, int access, int key) noexcept {
+  return to_libc(protect(key == -1 ? SYS_mprotect : SYS_pkey_mprotect, address(start), length, access, key));
+}
+
+KS_EXPORT int madvise(void* start, size_t length, int advice) noexcept {
+  return to_libc(advise(address(start), length, advice));
+}
+
+KS_EXPORT int mlock(const void* start, size_t length) noexcept {
+  return to_libc(change(Bell::Recount, SYS_mlock, address(start), length));
+}
+
+KS_EXPORT int munlock(const void* start, size_t length) noexcept {
+  return to_libc(change(Bell::Recount, SYS_munlock, address(start), length));
+}
+
+}  // namespace keyspan::shim
