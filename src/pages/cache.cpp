@@ -61,7 +61,7 @@ struct Cache::Parts {
 
 Cache::Cache(const Settings& settings, const Clock& clock, Memory& memory, const CacheOptions& options)
     : parts_(new Parts{settings, options, clock, memory}) {
-  KS_CHECK(options.quiet > Duration::zero());
+  KS_CHECK(options.quiet > Duration::zero() && options.prompt_sweep > 0);
 }
 
 Cache::~Cache() = default;

@@ -14,6 +14,7 @@ struct CacheOptions {
   uint64_t capacity = uint64_t{8} << 30;  // bytes of pages; past it, clean ones are dropped
   Duration hold = 200us;                  // a page stays this long after the fault that fetched it
   Duration quiet = 80ms;                  // a page is saved within twice this of its last change
+  uint64_t prompt_sweep = 64 << 20;       // sweeps over more than this stretch `quiet` in proportion
   uint64_t bytes_in_flight = 16 << 20;    // for reading ahead, and again for saving
 };
 

@@ -15,7 +15,9 @@ PageSet pages_of(const absl::btree_map<Origin, PageSet>& holders, const Origin& 
 
 void remove(absl::btree_map<Origin, PageSet>& holders, const Origin& origin, const PageSet& pages) {
   auto found = holders.find(origin);
-  if (found != holders.end() && (found->second -= pages).none()) holders.erase(found);
+  if (found == holders.end()) return;
+  found->second -= pages;
+  if (found->second.none()) holders.erase(found);
 }
 
 }  // namespace

@@ -140,6 +140,33 @@ TEST_F(PageFailures, ZeroingReachesCopiesWritersAndLostPagesAndNothingElse) {
   }
 }
 
+// The first node's save went through, but it heard neither that nor its next grant.
+TEST(PageDirectory, APageHandedBackUnderAnOlderGrantDoesNotUndoALaterWrite) {
+  struct Last : Step {
+    void notify(const Origin&, Bytes bytes) override { notice = *decode_notice(bytes); }
+    Notice notice;
+  } step;
+  const std::unique_ptr<Machine> directory = make_directory({});
+  const ExtentId extent{1, 0};
+  const PageSet page = PageSet::of(1);
+  auto filled = [&](char byte) { return PageData{page, Bytes(std::string(kPageSize, byte))}; };
+  auto ask = [&](const Origin& from, Access access) {
+    directory->apply(from, encode_command(Request{extent, 0, access, page}), step);
+    return std::get<Grant>(step.notice);
+  };
+  const Origin first{1, 1};
+  const Origin second{2, 2};
+  const GrantNumber seen = ask(first, Access::Write).number;
+  directory->apply(first, encode_command(Return{extent, page, page, page, filled('a')}), step);
+  ask(second, Access::Write);
+  directory->apply(second, encode_command(Return{extent, page, page, page, filled('b')}), step);
+  ask(first, Access::Write);
+  directory->set_standing(first, Standing::Expelled, step);
+  directory->apply({3, 1}, encode_command(HandBack{extent, first.incarnation, seen, page, filled('a')}),
+                   step);
+  EXPECT_TRUE(ask(second, Access::Read).data.bytes == filled('b').bytes);
+}
+
 TEST(PageDirectory, AMalformedCommandChangesNothing) {
   struct Silent : Step {
     void notify(const Origin&, Bytes) override { ADD_FAILURE(); }

@@ -24,7 +24,7 @@ struct Holding {
   PageSet asked_to_write;
 
   std::vector<Fault> faults;    // waiting for a shard
-  Time saved_at = Time::min();  // when most of it was last saved
+  Time saved_at = Time::min();  // when this node last chose to save most of it
   std::list<ExtentId>::iterator age;
 
   PageSet asked() const { return asked_to_read | asked_to_write; }

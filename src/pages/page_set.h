@@ -50,7 +50,8 @@ class PageSet {
   unsigned run_end(unsigned page) const { return (all() - *this).next(page); }
   unsigned run_start(unsigned page) const {
     for (unsigned i = page / 64 + 1; i-- > 0;) {
-      if (uint64_t gaps = ~words_[i] & below(page, i)) return i * 64 + std::bit_width(gaps);
+      if (uint64_t gaps = ~words_[i] & below(page, i))
+        return i * 64 + static_cast<unsigned>(std::bit_width(gaps));
     }
     return 0;
   }

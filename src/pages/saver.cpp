@@ -8,7 +8,8 @@ namespace {
 // Each kind of work stops after about this much in one tick, so that faults and calls get their turn.
 constexpr uint64_t kPagesPerTick = 2 * uint64_t{kExtentPages};
 
-constexpr Duration kRewriteInterval = 2s;
+// An extent is being swept if it is written again this soon after it was saved, with no release between.
+constexpr Duration kLongestSweep = 10s;
 constexpr Duration kEvictionRetry = 10ms;
 
 }  // namespace
@@ -21,10 +22,12 @@ Saver::Saver(const CacheOptions& options, const Clock& clock, Memory& memory, Ho
       holds_(holds),
       outbox_(outbox),
       stats_(stats),
-      quiet_(options.quiet, memory) {}
+      quiet_(options, memory) {}
 
 void Saver::on_answer(const Holding& holding) {
-  if (holding.writable.any()) quiet_.watch(holding.id, clock_.now());
+  const Time now = clock_.now();
+  const bool swept = holding.saved_at > std::max(last_release_, now - kLongestSweep);
+  if (holding.writable.any()) quiet_.watch(holding.id, swept, now);
   if (holding.held.any() && holdings_.attached(holding.id.segment) == nullptr) flush(holding);
 }
 
@@ -60,11 +63,12 @@ void Saver::flush(const Holding& holding, const PageSet& pages) {
 }
 
 void Saver::flush_all() {
+  last_release_ = clock_.now();
   for (const ExtentId& extent : quiet_.extents()) flush(*holdings_.find(extent));
 }
 
 void Saver::write_behind(const Holding& holding) {
-  if (holding.writable.any() && clock_.now() >= holding.saved_at + kRewriteInterval) flush(holding);
+  if (holding.writable.any() && !quiet_.swept(holding.id)) flush(holding);
 }
 
 // Returns the work done, in pages.
@@ -91,10 +95,11 @@ void Saver::end_chore(const ExtentId& extent) {
 
 void Saver::give_back(Holding& holding, const PageSet& save, const PageSet& drop) {
   Return returned = holdings_.give_up(holding, save, drop);
-  if (returned.changed.count() > kExtentPages / 2) holding.saved_at = clock_.now();
+  auto chore = chores_.find(holding.id);
+  if (chore != chores_.end() && returned.changed.count() > kExtentPages / 2)
+    holding.saved_at = chore->second.since;
   if ((returned.rights | returned.dropped).any()) {
     // Whoever waits for a chore also waits for its pages when they leave for another reason.
-    auto chore = chores_.find(holding.id);
     outbox_.give_back(holding.shard, std::move(returned),
                       chore == chores_.end() ? outbox_.present_ticket() : chore->second.ticket);
   }

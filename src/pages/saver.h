@@ -24,7 +24,7 @@ class Saver {
   void flush(const Holding& holding) { flush(holding, holding.writable); }
   void flush_all();
 
-  // A long scan has finished writing the extent. It is saved now, unless it is written over and over.
+  // A long scan has finished writing the extent. It is saved now, unless it is being swept.
   void write_behind(const Holding& holding);
 
   // Gives up everything of the holding without telling its shard, and returns what it would have said.
@@ -72,6 +72,7 @@ class Saver {
   Time debts_due_ = kNever;
   Time chores_due_ = kNever;
   Time eviction_due_;
+  Time last_release_ = Time::min();
   size_t fruitless_evictions_ = 0;
 };
 

@@ -83,6 +83,27 @@ TEST_F(PageTraffic, AGuessTakesNothingFromAWriter) {
   EXPECT_EQ(stats(0).pages_recalled, 0);
 }
 
+TEST(PageCache, ALargeSweepSettlesWithoutDelayingOtherPages) {
+  TestCluster cluster(1, {.prompt_sweep = 4 << 20});
+  const SegmentId segment = cluster.add_segment(kPages + 5000);
+  const Cache& cache = cluster.nodes[0].cache;
+  uint64_t faults = 0;
+  for (uint64_t sweep = 1; sweep <= 6; ++sweep) {
+    if (sweep == 4) faults = cache.stats().faults;
+    for (PageIndex page = 0; page < kPages; ++page) {
+      cluster.store(0, segment, page, sweep);
+      if (page % kExtentPages == 0) cluster.run_for(8ms);
+    }
+  }
+  EXPECT_EQ(cache.stats().faults, faults);
+
+  cluster.store(0, segment, kPages + 4999, 1);
+  cluster.run_for(200ms);
+  EXPECT_EQ(cache.right(segment, kPages + 4999), Access::Read);
+  cluster.run_for(3s);
+  EXPECT_FALSE(cache.has_unsaved_writes());
+}
+
 TEST(PageCache, StaysWithinItsCapacity) {
   TestCluster cluster(1, {.capacity = 2000 * kPageSize});
   const SegmentId segment = cluster.add_segment(kPages);
