@@ -46,13 +46,16 @@ void Leader::reply(Answer::Kind kind, const Address& to, NodeId node, std::strin
 }
 
 const char* Leader::reason_for_removal(const Hello& hello) const {
-  if (hello.cluster == 0) return nullptr;
+  if (hello.cluster == 0) {
+    const bool departed = std::ranges::count(ledger_.state().departed, hello.node) > 0;
+    return departed ? kOffTheMap : nullptr;
+  }
   if (hello.cluster != map().cluster) return "the cluster has started anew without it";
   if (hello.version > ledger_.state().resumed_from && hello.version < ledger_.state().resumed_at) {
     return "the council was recovered from a log older than this node's map";
   }
   if (hello.version <= map().version && map().find(hello.node) == nullptr) {
-    return "the council has taken it off the map";
+    return kOffTheMap;
   }
   return nullptr;
 }

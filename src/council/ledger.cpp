@@ -10,6 +10,7 @@ namespace {
 
 using Change = std::variant<Delta, State>;
 
+constexpr size_t kMaxDeparted = 2048;
 constexpr size_t kMaxRecent = 256;
 constexpr size_t kMaxRecentBytes = size_t{1} << 20;
 
@@ -46,6 +47,10 @@ void Ledger::apply_entry(const Entry& entry, Time now) {
 
   const Delta& delta = std::get<Delta>(change);
   apply(delta, state_.map);
+  for (const auto& [node, member] : delta.members) {
+    if (!member) state_.departed.push_back(node);
+    if (state_.departed.size() > kMaxDeparted) state_.departed.pop_front();
+  }
   encoded_map_.Clear();
   recent_.push_back({encode(delta), now});
   recent_bytes_ += recent_.back().delta.size();

@@ -20,8 +20,11 @@ struct State {
   MapVersion resumed_from = 0;
   MapVersion resumed_at = 0;
 
+  // The latest nodes to leave the map. One that never got a map does not know that it had joined.
+  std::deque<NodeId> departed;
+
   bool recovering() const { return recovery != Mandate::Majority; }
-  KS_FIELDS(map, recovery, resumed_from, resumed_at)
+  KS_FIELDS(map, recovery, resumed_from, resumed_at, departed)
 };
 
 // A log entry's change either edits the map or replaces the whole state.

@@ -153,13 +153,12 @@ void Membership::consider_applicant(NodeId node, Contact& contact, Delta& delta)
   Member member{.address = contact.address, .name = application.name, .domain = application.domain};
   admit(member, contact, delta);
   if (member.incarnation == kNoIncarnation) return;
-  // Any Hello that is to replace this member must show that it came after this moment.
-  contact.known_since = context_.now();
   delta.members[node] = std::move(member);
 }
 
 std::optional<Member> Membership::review(NodeId node, Member member, Contact& contact, Delta& delta) {
   member.draining |= to_drain_.contains(node);
+  member.forgotten = contact.forgotten;
 
   const bool suspected = contact.silent || !in_favour(contact) || (member.suspected && !contact.hello);
   if (suspected && !member.suspected) {

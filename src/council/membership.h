@@ -51,6 +51,8 @@ class Membership {
   std::vector<bool> pid_range_taken_;  // made on demand, for one decision
 };
 
+// Reasons, for logs and for the node itself.
+inline constexpr const char* kOffTheMap = "the council has taken it off the map";
 const char* describe(Expulsion expulsion);
 
 }  // namespace keyspan::council

@@ -62,7 +62,7 @@ std::optional<State> Recovery::resume(NodeId newest) {
   }
   if (&best == &offered_) KS_PROBE("council: resumed from a survivor's map");
   spdlog::info("council: the cluster lives on, and resumes from map version {}", best.version);
-  State state{.map = best, .resumed_from = best.version};
+  State state{.map = best, .resumed_from = best.version, .departed = ledger_.state().departed};
   state.map.version = state.resumed_at = (best.version / kVersionJump + 1) * kVersionJump;
   return state;
 }

@@ -64,7 +64,8 @@ void Roster::update() {
                        .known_since = now,
                        .heard_at = now - renewal_interval(ledger_.map().settings.lease),
                        .silent = member.suspected,
-                       .leased_at = now};
+                       .leased_at = now,
+                       .forgotten = member.forgotten};
   }
 }
 

@@ -133,7 +133,7 @@ void Tenant::receive(const MapNews& news) {
 
 void Tenant::follow_own_record() {
   const Member* self = map().find(context_.self.node);
-  if (self == nullptr) return leave("the council has taken it off the map");
+  if (self == nullptr) return leave(kOffTheMap);
   draining_ = self->draining;
   if (running_ != kNoIncarnation && self->incarnation != running_ && !std::exchange(expelled_, true)) {
     listener_.on_expelled(describe(self->expulsion));
@@ -229,7 +229,7 @@ bool Tenant::is_settled(const Request& request) const {
     case Request::Kind::Drain:
       return member == nullptr || member->draining;
     case Request::Kind::Forget:
-      return member == nullptr;
+      return member == nullptr || member->forgotten;
     case Request::Kind::Unreachable:
       break;  // its sender repeats it
   }

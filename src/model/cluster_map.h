@@ -37,10 +37,11 @@ struct Member {
   PidRange pids;
   bool suspected = false;
   bool draining = false;
+  bool forgotten = false;  // by an operator: it leaves the map when its lease has ended
   Expulsion expulsion = Expulsion::None;
 
   bool operator==(const Member&) const = default;
-  KS_FIELDS(address, name, domain, incarnation, pids, suspected, draining, expulsion)
+  KS_FIELDS(address, name, domain, incarnation, pids, suspected, draining, forgotten, expulsion)
 };
 
 // Head first, tail last.
