@@ -131,8 +131,7 @@ void Desk::start(Thread& thread, Time now) {
     case Op::Sigqueue:
       return send_signal(thread, frame);
     case Op::Stopped:
-      notice_stop(frame.id);
-      return finish(thread, 0);
+      return notice_stop(frame.id, [done = finish_later(thread)] { done(0); });
     case Op::Exec:
       lives_.set_executing(thread.process, frame.number != 0);
       return finish(thread, 0);
@@ -200,14 +199,20 @@ void Desk::interrupt(Thread& thread) {
   }
 }
 
-void Desk::notice_stop(int32_t pid) {
+void Desk::notice_stop(int32_t pid, std::function<void()> done) {
+  const std::shared_ptr<void> stop(nullptr, [self = std::weak_ptr(self_), done = std::move(done)](void*) {
+    if (!self.expired()) done();
+  });
   const Process* process = lives_.find_by_pid(pid);
   const auto status = process != nullptr ? proc::status(process->host_pid) : std::nullopt;
   if (!status) return;
   const bool pending = (status->pending_signals >> (SIGSTOP - 1) & 1) != 0;
   for (const Key& key : threads_of(process->id)) {
     Thread& thread = *find(key);
-    if (pending || status->stopped || thread.probe.read() == proc::Condition::Stopped) interrupt(thread);
+    if (!thread.call || thread.call->id == 0 || thread.call->stop) continue;
+    if (!pending && !status->stopped && thread.probe.read() != proc::Condition::Stopped) continue;
+    thread.call->stop = stop;
+    interrupt(thread);
   }
 }
 
@@ -243,6 +248,7 @@ void Desk::forget_call(Thread& thread) {
   if (!thread.call) return;
   calls_.erase(thread.call->id);
   if (thread.call->deadline != kNever) deadlines_.erase({thread.call->deadline, thread.call->id});
+  const std::shared_ptr<void> stop = std::move(thread.call->stop);  // may finish another thread's call
   thread.call.reset();
 }
 

@@ -26,7 +26,8 @@ class Desk final : public ProcessObserver, private sysv::Waiter {
   void sweep(size_t count);
 
   // Ends the sleeping calls of a process that has been sent SIGSTOP, which is then no waiter.
-  void notice_stop(int32_t pid);
+  // Calls `done` once their homes have heard, unless the desk is destroyed first.
+  void notice_stop(int32_t pid, std::function<void()> done);
 
   void set_frozen(bool frozen) { frozen_until_ = frozen ? kNever : clock_.now() + kThawTime; }
   void set_signal_router(SignalRouter router) { route_signal_ = std::move(router); }

@@ -152,7 +152,7 @@ void Server::set_signal_router(SignalRouter router) { parts_->desk.set_signal_ro
 void Server::deliver(const Signal& signal, std::function<void(int error)> done) {
   if (!parts_->pids.contains(signal.target)) return done(ESRCH);
   parts_->courier.deliver(signal, [parts = parts_.get(), signal, done = std::move(done)](int error) {
-    if (error == 0 && signal.number == SIGSTOP) parts->desk.notice_stop(signal.target);
+    if (error == 0 && signal.number == SIGSTOP) return parts->desk.notice_stop(signal.target, [done] { done(0); });
     // The answer may be news of a death, so its undo goes first.
     parts->lives.notice_deaths();
     parts->caller.when_settled([done, error] { done(error); });

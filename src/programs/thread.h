@@ -20,6 +20,7 @@ struct Thread {
     Time deadline = kNever;
     bool interrupted = false;  // as Linux would have
     bool replaced = false;     // another thread's exec has ended this one
+    std::shared_ptr<void> stop;  // the last call to let go of it completes Desk::notice_stop
   };
 
   Thread(Process& owner, pid_t tid, size_t capacity)
