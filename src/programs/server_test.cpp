@@ -79,13 +79,13 @@ class ServerTest : public testing::Test, os::Task {
     server_.emplace(*loop_, home_.caller, home_.settings, folder_, pids, Namespaces{pid_namespace_.get()});
   }
 
+  struct TurnIsOver {};  // a loop that is stopped cannot run again
   bool poll() override {
     home_.run();
-    loop_->stop();
-    return true;
+    throw TurnIsOver();
   }
   Time prepare_to_sleep() override { return Time::min(); }
-  void turn() { loop_->run(*this); }
+  void turn() { EXPECT_THROW(loop_->run(*this), TurnIsOver); }
 
   os::Fd knock() { return os::connect_unix(folder_ / kSocketName, SOCK_SEQPACKET); }
 

@@ -7,11 +7,9 @@
 #include "shim/kernel.h"
 #include "shim/next.h"
 #include "shim/process.h"
+#include "shim/segment.h"
 
 namespace keyspan::shim {
-
-[[gnu::weak]] bool segment_syscall(long, const long (&)[6], long&) { return false; }
-
 namespace {
 
 KS_NEXT(syscall, long(long, long, long, long, long, long, long))
