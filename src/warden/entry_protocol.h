@@ -25,7 +25,7 @@ inline constexpr char kLimitsDirectory[] = "limits";  // stand-ins for files of 
 enum class EntryPacket : char {
   Welcome = 'W',  // agent: the shim's real path, with descriptors of the node's init and of a cgroup
   Ended = 'E',    // runner: the program has ended
-  Settled = 'S',  // agent: its undo and detaches are committed
+  Settled = 'S',  // agent: its undo and detaches are committed; any text is a likely reason for a SIGKILL
   Refused = 'R',  // agent: why the program may not enter, or was killed
 };
 

@@ -10,7 +10,14 @@
 
 namespace keyspan::warden {
 
+namespace {
+
 namespace fs = std::filesystem;
+
+constexpr char kStraysKilled[] =
+    "processes that had been moved out of the node's cgroups could not be frozen when its lease ran out";
+
+}  // namespace
 
 EntryServer::EntryServer(os::EventLoop& loop, const fs::path& run_dir, Control& control, Groups& groups,
                          Settle settle)
@@ -72,6 +79,7 @@ void EntryServer::accept_runner() {
 void EntryServer::welcome(Runner& runner) {
   if (runner.welcomed || control_.frozen) return;
   runner.welcomed = true;
+  runner.strays_before = control_.strays_killed;
   if (!send_packet(runner.socket.get(), EntryPacket::Welcome, shim_,
                    std::array{control_.init, *runner.group})) {
     shutdown(runner.socket.get(), SHUT_RDWR);
@@ -88,7 +96,8 @@ void EntryServer::on_readable(const std::shared_ptr<Runner>& runner) {
   settle_([this, weak = std::weak_ptr(runner)] {
     const std::shared_ptr<Runner> waiting = weak.lock();
     if (!waiting || !listener_) return;
-    send_packet(waiting->socket.get(), EntryPacket::Settled);
+    const bool strays = control_.strays_killed != waiting->strays_before;
+    send_packet(waiting->socket.get(), EntryPacket::Settled, strays ? kStraysKilled : "");
     drop(*waiting);
   });
 }

@@ -30,6 +30,7 @@ class EntryServer {
     os::Fd socket;
     os::EventLoop::Watch watch;
     Groups::Hold group;
+    uint32_t strays_before = 0;
     bool welcomed = false;
     bool ended = false;
   };

@@ -173,7 +173,8 @@ class Warden::Impl {
     drain(guards_->wake_agent);
     groups_.close_retired();
     entry_->welcome_waiting();
-    if (const uint32_t strays = control_->strays_killed.exchange(0); strays > 0) {
+    const uint32_t all_strays = control_->strays_killed;
+    if (const uint32_t strays = all_strays - std::exchange(reported_strays_, all_strays); strays > 0) {
       spdlog::error("{} processes killed: they had left the node's cgroups, so they could not be frozen",
                     strays);
     }
@@ -200,6 +201,7 @@ class Warden::Impl {
       os::must(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK), "cannot make a timer")};
   std::optional<std::string> why_killed_;
   bool reported_frozen_ = false;
+  uint32_t reported_strays_ = 0;
   os::EventLoop::Watch freeze_watch_;
   os::EventLoop::Watch warden_watch_;
   os::EventLoop::Watch init_watch_;

@@ -72,8 +72,8 @@ int relay_until_end(pid_t program) {
   }
 }
 
-// Returns why the node could not commit the program's end, or nothing if it did.
-std::optional<std::string> settle(const os::Fd& agent) {
+// Waits until the node has committed the program's end, or cannot.
+warden::Packet settle(const os::Fd& agent) {
   // This waits for as long as the cluster does, so let the user break it off.
   sigset_t interrupts;
   sigemptyset(&interrupts);
@@ -84,10 +84,8 @@ std::optional<std::string> settle(const os::Fd& agent) {
   sigprocmask(SIG_UNBLOCK, &interrupts, nullptr);
 
   warden::send_packet(agent.get(), warden::EntryPacket::Ended);
-  const std::optional<warden::Packet> answer = warden::receive_packet(agent.get());
-  if (!answer) return "the node's agent is gone";
-  if (answer->kind == warden::EntryPacket::Settled) return std::nullopt;
-  return answer->text;
+  return warden::receive_packet(agent.get())
+      .value_or(warden::Packet{.kind = warden::EntryPacket::Refused, .text = "the node's agent is gone"});
 }
 
 }  // namespace
@@ -98,9 +96,11 @@ void supervise(pid_t program, const os::Fd& agent, const char* name) {
   const auto say = [name](std::string_view what) {
     fputs(fmt::format("keyspan: {:?} {}\n", name, what).c_str(), stderr);
   };
-  if (const std::optional<std::string> trouble = settle(agent)) {
-    say((fatal_signal == SIGKILL ? "was killed: " : "ended, but its last writes to segments may be lost: ") +
-        *trouble);
+  const warden::Packet answer = settle(agent);
+  if (fatal_signal == SIGKILL && !answer.text.empty()) {
+    say("was killed: " + answer.text);
+  } else if (answer.kind != warden::EntryPacket::Settled) {
+    say("ended, but its last writes to segments may be lost: " + answer.text);
     if (status == 0) _exit(kExitKeyspanFailed);
   }
   if (fatal_signal == SIGSYS)

@@ -1,0 +1,23 @@
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
+
+from support import LoneNode  # noqa: E402
+
+
+@pytest.fixture
+def folder():
+    """A temporary folder that every user can reach."""
+    with tempfile.TemporaryDirectory(prefix="keyspan-") as name:
+        Path(name).chmod(0o755)
+        yield Path(name)
+
+
+@pytest.fixture
+def node(folder):
+    with LoneNode(folder / "run") as lone:
+        yield lone

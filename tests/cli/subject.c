@@ -1,0 +1,116 @@
+// Small programs for the tests to run on a node: subject MODE [ARGUMENT].
+
+#include <errno.h>
+#include <fcntl.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/epoll.h>
+#include <sys/mman.h>
+#include <sys/sem.h>
+#include <sys/shm.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <time.h>
+#include <unistd.h>
+
+static void say(const char* line) { dprintf(STDOUT_FILENO, "%s\n", line); }
+
+// Keeps storing CLOCK_BOOTTIME in the file, with no system call. Ends if `page` stops reading as nonzero.
+static int spin(const char* file, const volatile char* page) {
+  volatile int64_t* last_alive = mmap(NULL, 8, PROT_READ | PROT_WRITE, MAP_SHARED, open(file, O_RDWR), 0);
+  say("ready");
+  for (struct timespec now; *page != 0; *last_alive = now.tv_sec * 1000000000 + now.tv_nsec) {
+    clock_gettime(CLOCK_BOOTTIME, &now);
+  }
+  say("read a zero");
+  return 1;
+}
+
+static int spin_on_segment(const char* file) {
+  char* page = shmat(shmget(IPC_PRIVATE, 4096, 0600), NULL, 0);
+  *page = 1;
+  return spin(file, page);
+}
+
+static void on_continue(int signal) { say(strsignal(signal)); }
+
+// Sleeps in a call that the freezer interrupts, until standard input has a byte or SIGUSR1 comes.
+static int sleep_in(const char* call) {
+  signal(SIGCONT, on_continue);
+  sigset_t wanted;
+  sigemptyset(&wanted);
+  sigaddset(&wanted, SIGUSR1);
+  sigprocmask(SIG_BLOCK, &wanted, NULL);
+  const int epoll = epoll_create1(0);
+  struct epoll_event event = {.events = EPOLLIN};
+  epoll_ctl(epoll, EPOLL_CTL_ADD, STDIN_FILENO, &event);
+  const struct timeval hour = {.tv_sec = 3600};
+  setsockopt(STDIN_FILENO, SOL_SOCKET, SO_RCVTIMEO, &hour, sizeof hour);
+  say("ready");
+  long result = 0;
+  if (strcmp(call, "epoll_wait") == 0) result = epoll_wait(epoll, &event, 1, -1);
+  if (strcmp(call, "sigwaitinfo") == 0) result = sigwaitinfo(&wanted, NULL);
+  if (strcmp(call, "recv") == 0) result = recv(STDIN_FILENO, &event, 1, 0);
+  say(result > 0 ? "woken" : strerror(errno));
+  return 0;
+}
+
+static void* report_tid(void* unused) {
+  (void)unused;
+  return (void*)(intptr_t)gettid();
+}
+
+// Prints the lowest and highest of `count` new pids, taken by processes and threads in turn.
+static int take_pids(int count) {
+  long lowest = getpid();
+  long highest = lowest;
+  for (int i = 0; i < count; ++i) {
+    long pid = 0;
+    if (i / 5000 % 2 == 0) {
+      if ((pid = fork()) == 0) _exit(0);
+      waitpid(pid, NULL, 0);
+    } else {
+      pthread_t thread;
+      void* tid = NULL;
+      if (pthread_create(&thread, NULL, report_tid, NULL) == 0) pthread_join(thread, &tid);
+      pid = (intptr_t)tid;
+    }
+    if (pid < lowest) lowest = pid;
+    if (pid > highest) highest = pid;
+  }
+  printf("%ld %ld\n", lowest, highest);
+  return 0;
+}
+
+// Prints what a semget that bypasses libc returns.
+static int raw_semget(void) {
+  long result = SYS_semget;
+  __asm__ volatile("syscall" : "+a"(result) : "D"(IPC_PRIVATE), "S"(1), "d"(0600) : "rcx", "r11", "memory");
+  printf("%ld\n", result);
+  return 0;
+}
+
+// The set with key 1 has one semaphore.
+static int semaphore(const char* action) {
+  const int set = semget(1, 1, IPC_CREAT | 0666);
+  if (strcmp(action, "raise-with-undo") == 0 && semop(set, &(struct sembuf){0, 1, SEM_UNDO}, 1) != 0)
+    return 1;
+  printf("%d\n", semctl(set, 0, GETVAL));
+  return 0;
+}
+
+int main(int argc, char** argv) {
+  if (argc == 2 && strcmp(argv[1], "raw-semget") == 0) return raw_semget();
+  if (argc != 3) return 2;
+  if (strcmp(argv[1], "spin") == 0) return spin(argv[2], "x");
+  if (strcmp(argv[1], "spin-on-segment") == 0) return spin_on_segment(argv[2]);
+  if (strcmp(argv[1], "sleep-in") == 0) return sleep_in(argv[2]);
+  if (strcmp(argv[1], "take-pids") == 0) return take_pids(atoi(argv[2]));
+  if (strcmp(argv[1], "semaphore") == 0) return semaphore(argv[2]);
+  return 2;
+}

@@ -1,0 +1,119 @@
+import os
+import select
+import subprocess
+import time
+from pathlib import Path
+
+from localcluster import BIN, Machines, run_checked
+
+HELPERS = BIN.parent / "tests/cli/bin"
+SUBJECT = HELPERS / "subject"
+CGROUPS = next(path for path in map(Path, ["/sys/fs/cgroup", "/sys/fs/cgroup/unified"]) if (path / "cgroup.procs").exists())
+PIPES = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+PATIENCE = 60
+
+
+def keyspan(*arguments, **options):
+    return run_checked([BIN / "keyspan", *arguments], **options)
+
+
+def eventually(condition):
+    deadline = time.monotonic() + PATIENCE
+    while not (result := condition()):
+        assert time.monotonic() < deadline, "waited in vain"
+        time.sleep(0.01)
+    return result
+
+
+def read_line(stream):
+    """Takes nothing past the line's end, and does not wait for ever."""
+    line = b""
+    while not line.endswith(b"\n"):
+        assert select.select([stream], [], [], PATIENCE)[0], f"silence after {line!r}"
+        byte = os.read(stream.fileno(), 1)
+        assert byte, f"end of output after {line!r}"
+        line += byte
+    return line.decode().strip()
+
+
+def state(pid):
+    """The letter that ps shows, or None if there is no such process."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+    except (FileNotFoundError, ProcessLookupError):
+        return None
+
+
+def is_dead(pid):
+    return state(pid) in (None, "Z", "X")
+
+
+def program_of(runner):
+    """The machine's pid for the program that a `keyspan run` started."""
+    return int(eventually(Path(f"/proc/{runner.pid}/task/{runner.pid}/children").read_text))
+
+
+def cgroup_of(pid):
+    lines = Path(f"/proc/{pid}/cgroup").read_text().splitlines()
+    return CGROUPS / next(line[4:] for line in lines if line.startswith("0::"))
+
+
+def boot_time():
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+class Spinner:
+    """A program that makes no system calls, and shows when it last ran."""
+
+    def __init__(self, machines, node, folder, mode="spin"):
+        self._file = folder / f"spinner-{time.monotonic_ns()}"
+        self._file.write_bytes(bytes(8))
+        self.runner = machines.start(node, [SUBJECT, mode, self._file], **PIPES)
+        assert read_line(self.runner.stdout) == "ready"
+        self.pid = program_of(self.runner)
+
+    def last_alive(self):
+        return int.from_bytes(self._file.read_bytes(), "little") / 1e9
+
+    def wait_until_running(self):
+        now = boot_time()
+        eventually(lambda: self.last_alive() > now)
+
+    def wait_until_frozen(self):
+        eventually(lambda: "frozen 1" in (cgroup_of(self.pid) / "cgroup.events").read_text())
+
+    def last_words(self):
+        """What `keyspan run` said as the program was killed."""
+        output, errors = self.runner.communicate(timeout=PATIENCE)
+        assert (self.runner.returncode, output) == (-9, "")
+        return errors
+
+
+class LoneNode(Machines):
+    """A warden with no cluster behind it. See lone_warden.cpp."""
+
+    LEASE = 2.0
+    PIDS = range(100_000, 104_000)
+
+    def __init__(self, run_dir):
+        super().__init__(1)
+        self.run_dir = run_dir
+        self._events = []
+
+    def _up(self):
+        self.run_dir.mkdir(exist_ok=True)
+        command = [HELPERS / "lone_warden", self.run_dir, str(int(self.LEASE * 1000))]
+        self.agent = self._cleanup.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        self.warden_pid, self.init_pid = map(int, read_line(self.agent.stdout).split())
+
+    def command(self, node, program):
+        return [str(word) for word in [BIN / "keyspan", "run", "--run-dir", self.run_dir, "--", *program]]
+
+    def tell(self, command):
+        os.write(self.agent.stdin.fileno(), f"{command}\n".encode())
+        self.expect("ok")
+
+    def expect(self, event):
+        while event not in self._events:
+            self._events.append(read_line(self.agent.stdout))
+        self._events.remove(event)

@@ -1,0 +1,116 @@
+"""`keyspan drill` makes the faults that it names, and a node's programs are safe through each."""
+
+import os
+import signal
+import sys
+import time
+
+import pytest
+from localcluster import LocalCluster
+from support import *
+
+# Prints the pairs "sender receiver" between which a datagram gets through.
+REACH = """
+import socket, sys
+addresses = sys.argv[1:]
+sockets = [socket.socket(type=socket.SOCK_DGRAM) for _ in addresses]
+for each, address in zip(sockets, addresses):
+    each.bind((address, 9))
+    each.settimeout(0.1)
+for sender, each in enumerate(sockets):
+    for address in addresses:
+        each.sendto(bytes([sender]), (address, 9))
+for receiver, each in enumerate(sockets):
+    try:
+        while True:
+            print(each.recv(1)[0], receiver)
+    except TimeoutError:
+        pass
+"""
+
+
+@pytest.fixture
+def cluster():
+    with LocalCluster(4) as local:
+        local.hosts = [member["address"].partition(":")[0] for member in local.status()["nodes"]]
+        yield local
+
+
+def dead_links(cluster):
+    holder = (cluster.directory / "network.pid").read_text().split()[0]
+    lines = run_checked(["nsenter", f"--net=/proc/{holder}/ns/net", sys.executable, "-c", REACH, *cluster.hosts]).stdout
+    return {(a, b) for a in range(4) for b in range(4) if f"{a} {b}" not in lines.splitlines()}
+
+
+def both_ways(*pairs):
+    return {*pairs, *((b, a) for a, b in pairs)}
+
+
+def serves(cluster, node):
+    return cluster.run(node, [SUBJECT, "semaphore", "read"], check=False).stdout == "0\n"
+
+
+def test_cuts_drop_just_what_they_name(cluster):
+    everyone = {(a, b) for a in range(4) for b in range(4) if a != b}
+    for drill, dead in [
+        (["cut", "1,2"], both_ways((1, 0), (1, 3), (2, 0), (2, 3))),
+        (["cut", "1", "--from", "3"], both_ways((1, 3))),
+        (["cut", "2", "--one-way"], {(2, 0), (2, 1), (2, 3)}),
+        (["blackout"], everyone),
+    ]:
+        cluster.drill(*drill)
+        assert dead_links(cluster) == dead
+        cluster.drill("heal")
+        assert dead_links(cluster) == set()
+
+
+@pytest.mark.parametrize("node, options", [(3, []), (0, []), (1, ["--wipe"])])
+def test_a_crashed_node_is_silent_until_restarted(cluster, folder, node, options):
+    spinner = Spinner(cluster, node, folder)
+    cluster.drill("crash", node)
+    assert is_dead(spinner.pid)
+    cluster.drill("heal")
+    assert dead_links(cluster) == both_ways(*((node, other) for other in range(4)))
+    assert cluster.status()["local"][node]["agent_pid"] is None
+    assert "no agent" in cluster.run(node, ["true"], check=False).stderr
+    cluster.drill("restart", node, *options)
+    eventually(lambda: serves(cluster, node))
+
+
+def test_a_blackout_freezes_programs_and_kills_none(cluster, folder):
+    spinners = [Spinner(cluster, node, folder, "spin-on-segment") for node in [0, 3]]
+    cluster.drill("blackout")
+    for spinner in spinners:
+        spinner.wait_until_frozen()
+    time.sleep(2)
+    cluster.drill("heal")
+    for spinner in spinners:
+        spinner.wait_until_running()
+    assert "programs frozen" in (cluster.directory / "node3/log").read_text()
+
+
+@pytest.mark.parametrize("fault, remedy", [(["pause", 3], ["resume", 3]), (["cut", 3], ["heal"])])
+def test_an_expelled_node_kills_its_programs_and_comes_back(cluster, folder, fault, remedy):
+    spinner = Spinner(cluster, 3, folder, "spin-on-segment")
+    cluster.drill(*fault)
+    eventually(lambda: cluster.status()["nodes"][3]["state"] == "expelled")
+    expelled_by = boot_time()
+    cluster.drill(*remedy)
+    assert "expelled" in spinner.last_words()
+    assert spinner.last_alive() < expelled_by
+    eventually(lambda: serves(cluster, 3))
+
+
+@pytest.mark.parametrize(
+    "victim, blow", [("agent_pid", signal.SIGKILL), ("warden_pid", signal.SIGKILL), ("warden_pid", signal.SIGSTOP)]
+)
+def test_programs_are_dead_before_their_node_is_expelled(cluster, folder, victim, blow):
+    spinner = Spinner(cluster, 3, folder, "spin-on-segment")
+    before = cluster.status()["nodes"][3]
+    os.kill(before[victim], blow)
+    eventually(lambda: cluster.status()["nodes"][3]["incarnation"] != before["incarnation"])
+    expelled_by = boot_time()
+    assert "was killed" in spinner.last_words()
+    assert spinner.last_alive() < expelled_by
+    if victim == "warden_pid":
+        eventually(lambda: serves(cluster, 3))

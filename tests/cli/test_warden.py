@@ -1,0 +1,155 @@
+"""The freeze, the fence and the pid range, with the lease in the test's hands."""
+
+import os
+import select
+import signal
+import socket
+import subprocess
+import time
+
+import pytest
+from support import *
+
+# How late the fence's timer and the kill may be. The council's margin is no shorter.
+MARGIN = 0.25
+
+
+def test_programs_freeze_before_the_lease_ends_and_thaw_on_renewal(node, folder):
+    spinner = Spinner(node, 0, folder)
+    for _ in range(2):
+        node.tell("withhold-lease")
+        lease_end = boot_time() + node.LEASE
+        node.expect("frozen")
+        time.sleep(node.LEASE / 2)
+        assert spinner.last_alive() < lease_end
+        node.tell("renew-lease")
+        spinner.wait_until_running()
+
+
+@pytest.mark.parametrize("call", ["epoll_wait", "sigwaitinfo", "recv"])
+def test_a_sleeping_program_cannot_tell_that_it_was_frozen(node, call):
+    ours, theirs = socket.socketpair()
+    runner = node.start(0, [SUBJECT, "sleep-in", call], stdin=theirs, stdout=subprocess.PIPE)
+    assert read_line(runner.stdout) == "ready"
+    node.tell("withhold-lease")
+    node.expect("frozen")
+    node.tell("renew-lease")
+    node.expect("thawed")
+    assert not select.select([runner.stdout], [], [], 0.2)[0], read_line(runner.stdout)
+    ours.send(b"x")
+    runner.send_signal(signal.SIGUSR1)
+    assert read_line(runner.stdout) == "woken"
+
+
+def test_a_thaw_leaves_a_stopped_program_stopped(node, folder):
+    spinner = Spinner(node, 0, folder)
+    os.kill(spinner.pid, signal.SIGSTOP)
+    eventually(lambda: state(spinner.pid) == "T")
+    stopped_at = boot_time()
+    node.tell("withhold-lease")
+    node.expect("frozen")
+    node.tell("renew-lease")
+    node.expect("thawed")
+    time.sleep(0.2)
+    assert spinner.last_alive() < stopped_at
+    os.kill(spinner.pid, signal.SIGCONT)
+    spinner.wait_until_running()
+
+
+def test_no_program_starts_on_a_frozen_node(node, folder):
+    node.tell("withhold-lease")
+    node.expect("frozen")
+    runner = node.start(0, ["touch", folder / "started"])
+    time.sleep(0.5)
+    assert not (folder / "started").exists()
+    node.tell("renew-lease")
+    assert runner.wait(PATIENCE) == 0
+    assert (folder / "started").exists()
+
+
+def test_a_stopped_agent_means_a_freeze(node, folder):
+    spinner = Spinner(node, 0, folder)
+    node.agent.send_signal(signal.SIGSTOP)
+    try:
+        eventually(lambda: state(node.agent.pid) == "T")
+        lease_end = boot_time() + node.LEASE
+        spinner.wait_until_frozen()
+        assert spinner.last_alive() < lease_end
+    finally:
+        node.agent.send_signal(signal.SIGCONT)
+    spinner.wait_until_running()
+
+
+def test_a_stopped_warden_means_the_fence(node, folder):
+    spinners = [Spinner(node, 0, folder) for _ in range(4)]
+    os.kill(node.warden_pid, signal.SIGSTOP)
+    lease_end = boot_time() + node.LEASE
+    for spinner in spinners:
+        assert "lease ended" in spinner.last_words()
+        assert spinner.last_alive() < lease_end + MARGIN
+    node.expect("gone")
+
+
+@pytest.mark.parametrize("victim", ["warden_pid", "init_pid"])
+def test_programs_die_with_their_guards(node, folder, victim):
+    spinner = Spinner(node, 0, folder)
+    os.kill(getattr(node, victim), signal.SIGKILL)
+    assert "warden or init process died" in spinner.last_words()
+    node.expect("gone")
+
+
+def test_programs_die_with_the_agent_and_the_next_one_tidies_up(node, folder):
+    spinner = Spinner(node, 0, folder)
+    cgroup = cgroup_of(spinner.pid)
+    node.agent.kill()
+    assert "agent is gone" in spinner.last_words()
+    eventually(lambda: is_dead(node.warden_pid) and is_dead(node.init_pid))
+    with LoneNode(node.run_dir):
+        assert not cgroup.exists()
+
+
+def test_expulsion_kills_frozen_programs_and_says_why(node, folder):
+    spinner = Spinner(node, 0, folder)
+    node.tell("withhold-lease")
+    node.expect("frozen")
+    frozen_at = boot_time()
+    node.tell("expel")
+    assert "was killed: the node was expelled" in spinner.last_words()
+    assert spinner.last_alive() < frozen_at + MARGIN
+    node.expect("gone")
+
+
+def test_a_stopped_runner_does_not_hold_up_the_node(node, folder):
+    spinner = Spinner(node, 0, folder)
+    spinner.runner.send_signal(signal.SIGSTOP)
+    node.tell("expel")
+    node.expect("gone")
+    assert is_dead(spinner.pid)
+    spinner.runner.send_signal(signal.SIGCONT)
+    assert "expelled" in spinner.last_words()
+
+
+def test_a_program_moved_out_of_its_cgroup_is_killed_instead_of_frozen(node, folder):
+    stray, other = Spinner(node, 0, folder), Spinner(node, 0, folder)
+    (cgroup_of(os.getpid()) / "cgroup.procs").write_text(str(stray.pid))
+    node.tell("withhold-lease")
+    node.expect("frozen")
+    frozen_by = boot_time()
+    assert "could not be frozen" in stray.last_words()
+    assert stray.last_alive() < frozen_by
+    node.tell("renew-lease")
+    other.wait_until_running()
+
+
+def test_pids_stay_in_range_through_many_times_the_range(node):
+    runners = [node.start(0, [SUBJECT, "take-pids", 20_000], stdout=subprocess.PIPE) for _ in range(4)]
+    for runner in runners:
+        lowest, highest = map(int, runner.communicate(timeout=10 * PATIENCE)[0].split())
+        assert lowest in node.PIDS and highest in node.PIDS
+
+
+def test_orphans_live_on_and_are_reaped(node):
+    orphan = int(node.run(0, ["sh", "-c", "sleep 600 >/dev/null 2>&1 & echo $!"]).stdout)
+    assert node.run(0, ["cut", "-d ", "-f4", f"/proc/{orphan}/stat"]).stdout == "1\n"
+    node.run(0, ["sh", "-c", f"kill {orphan}"])
+    eventually(lambda: node.run(0, ["test", "-e", f"/proc/{orphan}"], check=False).returncode == 1)
