@@ -15,7 +15,7 @@ LINT_DEPS := packaging/deps/lint.txt
 TEST_DEPS := $(wildcard packaging/deps/test*.txt packaging/deps/bench*.txt)
 USER_DEPS := $(filter-out $(LINT_DEPS) $(TEST_DEPS),$(wildcard packaging/deps/*.txt))
 INSTALL_DEPS := packaging/install-deps
-PROGRAMS := keyspan keyspand shim imaging
+PROGRAMS := keyspan keyspand keyspan_shim imaging
 
 export KEYSPAN_BUILD := $(abspath $(BUILD))
 CONFIGURE := cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
