@@ -22,8 +22,8 @@ namespace {
 using os::must;
 using pages::kPageSize;
 
-// The largest folio that the kernel puts in a memfd.
-constexpr uint64_t kPipePages = 512;
+constexpr uint64_t kHugePages = 512;  // the largest folio that the kernel puts in a memfd
+constexpr uint64_t kPipePages = 256;  // the default of fs.pipe-max-size
 
 // Made once, while descriptors are plentiful: unmap() must not fail.
 struct Pipe {
@@ -38,9 +38,9 @@ struct Pipe {
   os::Fd out;
 };
 
-const Pipe& page_pipe() {
-  static const Pipe pipe;
-  return pipe;
+const auto& page_pipes() {
+  static const std::array<Pipe, kHugePages / kPipePages> pipes;
+  return pipes;
 }
 
 void splice_all(int from, off_t* from_offset, int to, off_t* to_offset, size_t size) {
@@ -69,7 +69,7 @@ SegmentFile::SegmentFile(uint32_t key, uint64_t page_count)
           memfd_create(fmt::format("{}{:08x}", kFilePrefix, key).c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING),
           "create a segment's memfd")),
       page_count_(page_count) {
-  page_pipe();
+  page_pipes();
   // With the default mode, a reader could reopen its descriptor for writing through /proc.
   must(fchmod(fd_.get(), 0600), "restrict a segment's memfd");
   must(ftruncate(fd_.get(), page_count * kPageSize), "size a segment's memfd");
@@ -120,17 +120,19 @@ void SegmentFile::unmap(pages::PageRange range) {
   // Punching part of a huge page would clear that part in place.
   struct stat status{};
   must(fstat(fd_.get(), &status), "examine a memfd");
-  const uint64_t folio = std::clamp<uint64_t>(status.st_blksize / kPageSize, 1, kPipePages);
+  const uint64_t folio = std::clamp<uint64_t>(status.st_blksize / kPageSize, 1, kHugePages);
   const pages::PageIndex end = std::min((range.end() + folio - 1) / folio * folio, page_count_);
 
-  const Pipe& pipe = page_pipe();
-  for (pages::PageIndex first = range.first / folio * folio; first < end; first += kPipePages) {
-    const pages::PageRange step{first, std::min(kPipePages, end - first)};
+  for (pages::PageIndex first = range.first / folio * folio; first < end; first += kHugePages) {
+    const pages::PageRange step{first, std::min(kHugePages, end - first)};
+    const auto share = [&](off_t offset) {
+      return std::min(kPipePages * kPageSize, step.end() * kPageSize - offset);
+    };
     off_t from = first * kPageSize;
     off_t to = from;
-    splice_all(fd_.get(), &from, pipe.in.get(), nullptr, step.count * kPageSize);
+    for (const Pipe& pipe : page_pipes()) splice_all(fd_.get(), &from, pipe.in.get(), nullptr, share(from));
     punch(step);
-    splice_all(pipe.out.get(), nullptr, fd_.get(), &to, step.count * kPageSize);
+    for (const Pipe& pipe : page_pipes()) splice_all(pipe.out.get(), nullptr, fd_.get(), &to, share(to));
   }
 }
 
