@@ -1,9 +1,11 @@
 #include "warden/entry_server.h"
 
+#include <sys/socket.h>
+
 #include <fstream>
 
 #include "os/unix_socket.h"
-#include "warden/packet.h"
+#include "warden/entry_packet.h"
 #include "warden/pidfd.h"
 #include "warden/processes.h"
 #include "warden/warden.h"

@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/fsuid.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 
 #include <chrono>
@@ -8,7 +9,7 @@
 
 #include "cli/enter/enter.h"
 #include "os/unix_socket.h"
-#include "warden/packet.h"
+#include "warden/entry_packet.h"
 
 namespace keyspan::enter {
 namespace {
@@ -58,7 +59,7 @@ Admission ask_to_enter(const char* run_dir) {
   const auto deadline = std::chrono::steady_clock::now() + kJoiningPatience;
   do {
     os::Fd agent = connect_to_root(directory, warden::kEntrySocket, SOCK_SEQPACKET);
-    if (std::optional<warden::Packet> answer = warden::receive_packet(agent.get())) {
+    if (std::optional<warden::Packet> answer = warden::await_packet(agent)) {
       if (answer->kind != warden::EntryPacket::Welcome)
         throw std::runtime_error("cannot enter the node: " + answer->text);
       auto& [init, cgroup] = answer->descriptors;

@@ -7,7 +7,7 @@
 #include <sys/wait.h>
 
 #include "cli/enter/enter.h"
-#include "warden/packet.h"
+#include "warden/entry_packet.h"
 
 namespace keyspan::enter {
 namespace {
@@ -84,8 +84,8 @@ warden::Packet settle(const os::Fd& agent) {
   sigprocmask(SIG_UNBLOCK, &interrupts, nullptr);
 
   warden::send_packet(agent.get(), warden::EntryPacket::Ended);
-  return warden::receive_packet(agent.get())
-      .value_or(warden::Packet{.kind = warden::EntryPacket::Refused, .text = "the node's agent is gone"});
+  return warden::await_packet(agent).value_or(
+      warden::Packet{.kind = warden::EntryPacket::Refused, .text = "the node's agent is gone"});
 }
 
 }  // namespace
