@@ -60,8 +60,7 @@ Spaces::Entry& Spaces::insert(std::unique_ptr<Space> space, const Owner& owner) 
   entry.space = std::move(space);
   entry.owner = owner;
   entry.watch = wiring_.loop.watch(entry.space->userfault().fd(), EPOLLIN, [this, id](uint32_t events) {
-    // A userfaultfd cannot be polled once the program has cleared O_NONBLOCK on its copy.
-    if ((events & EPOLLERR) != 0) fcntl(find(id)->userfault().fd(), F_SETFL, O_NONBLOCK);
+    if ((events & EPOLLERR) != 0) find(id)->userfault().stop_blocking();
     read_events(id);
   });
   unwatched_.insert(id);
@@ -136,6 +135,7 @@ void Spaces::read_events(SpaceId id) {
   if (count < 0) {
     if (count == -EAGAIN) return;
     // There is no descriptor for a child's userfaultfd. Its parent waits in fork until there is.
+    spdlog::warn("process {} waits in fork: {}", entry.owner.pid, strerror(-count));
     entry.muted = true;
     entry.watch.set_events(0);
     return;

@@ -1,5 +1,6 @@
 #include "pager/userfault.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
@@ -51,6 +52,7 @@ int Userfault::activate() {
       "anon_inode:[userfaultfd]") {
     return EBADF;
   }
+  from_program_ = true;
   uffdio_api api{.api = UFFD_API, .features = kFeatures};
   return control(UFFDIO_API, &api);
 }
@@ -107,10 +109,13 @@ void Userfault::wake(uint64_t address, uint64_t length) {
   control(UFFDIO_WAKE, &range);
 }
 
-// Not O_NONBLOCK, which the program could clear through its copy.
+void Userfault::stop_blocking() { fcntl(fd_.get(), F_SETFL, O_NONBLOCK); }
+
+// A program can clear O_NONBLOCK through its copy. The descriptor from a fork event does not support
+// RWF_NOWAIT, but no program has a copy of that.
 long Userfault::read(std::span<uffd_msg> messages) {
   const iovec buffer{messages.data(), messages.size_bytes()};
-  const ssize_t size = preadv2(fd_.get(), &buffer, 1, -1, RWF_NOWAIT);
+  const ssize_t size = preadv2(fd_.get(), &buffer, 1, -1, from_program_ ? RWF_NOWAIT : 0);
   return size < 0 ? -errno : size / static_cast<long>(sizeof(uffd_msg));
 }
 

@@ -16,7 +16,7 @@ namespace keyspan::pager {
 //   ESRCH   the address space is gone
 class Userfault {
  public:
-  explicit Userfault(os::Fd fd) : fd_(std::move(fd)) {}
+  explicit Userfault(os::Fd fd) : fd_(std::move(fd)) { stop_blocking(); }
 
   int fd() const { return fd_.get(); }
 
@@ -47,6 +47,9 @@ class Userfault {
 
   void wake(uint64_t address, uint64_t length);
 
+  // Polling gives EPOLLERR if the program has undone this.
+  void stop_blocking();
+
   // Returns how many messages were read, or -errno.
   long read(std::span<uffd_msg> messages);
 
@@ -57,6 +60,7 @@ class Userfault {
   int control(unsigned long request, void* argument);
 
   os::Fd fd_;
+  bool from_program_ = false;
 };
 
 }  // namespace keyspan::pager
