@@ -32,14 +32,14 @@ struct Cache::Parts {
     if (grant.access == Access::Write) outbox.on_write_grant(holding.shard, grant.number);
     holdings.accept(holding, grant);
     fetcher.retry_faults(holding, {});
-    saver.on_answer(holding);
+    saver.on_answer(holding, grant.pages);
   }
 
   void on_refusal(const Refusal& refusal) {
     Holding& holding = asking(refusal.extent);
     holdings.answer(holding, refusal.skipped | refusal.lost);
     fetcher.retry_faults(holding, refusal.lost);
-    saver.on_answer(holding);
+    saver.on_answer(holding, refusal.skipped | refusal.lost);
     holdings.tidy(holding);
   }
 
@@ -72,7 +72,7 @@ void Cache::end() {
   std::vector<Return> held;
   for (const ExtentId& extent : parts_->holdings.extents()) {
     Holding& holding = *parts_->holdings.find(extent);
-    const bool at_risk = (holding.writable | holding.asked_to_write).any();
+    const bool at_risk = parts_->holdings.at_risk().contains(extent);
     parts_->fetcher.forget_faults(holding);
     Return returned = parts_->abandon(holding);
     if (at_risk) held.push_back(std::move(returned));
@@ -112,10 +112,11 @@ void Cache::zero(SegmentId segment, PageRange range, std::function<void()> done)
 }
 
 bool Cache::has_unsaved_writes() const {
-  return parts_->holdings.writable_pages() != 0 || !parts_->outbox.all_saved();
+  return !parts_->holdings.at_risk().empty() || !parts_->outbox.all_saved();
 }
 
 void Cache::save_writes(std::function<void()> done) {
+  parts_->fetcher.pause_scans();
   parts_->saver.flush_all();
   parts_->outbox.when_saved(std::move(done));
 }

@@ -82,6 +82,13 @@ class Directory final : public Machine {
     advance(extent, step);
   }
 
+  void run(const Origin& from, const Withdraw& withdraw, Step& step) {
+    auto extent = state_.extents.find(withdraw.extent);
+    if (extent == state_.extents.end()) return;
+    extent->second.withdraw(from, withdraw.pages, turn(withdraw.extent, step));
+    advance(extent, step);
+  }
+
   // Saved goes out before any new grant of the same pages, so a node never has two versions in doubt.
   void run(const Origin& from, const Return& returned, Step& step) {
     if (returned.rights.any()) step.notify(from, encode_notice(Saved{}));

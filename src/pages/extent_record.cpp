@@ -62,6 +62,16 @@ void ExtentRecord::request(const Origin& from, const Request& request, const Pag
   queue_.push_back({from, purpose, (request.needed | request.guessed) - skipped});
 }
 
+void ExtentRecord::withdraw(const Origin& from, const PageSet& pages, const Turn& turn) {
+  PageSet skipped;
+  for (Waiter& waiter : queue_) {
+    if (waiter.origin != from || waiter.purpose != Purpose::Write) continue;
+    skipped |= waiter.pages & pages;
+    waiter.pages -= pages;
+  }
+  if (skipped.any()) turn.tell(from, Refusal{turn.extent, skipped, {}});
+}
+
 void ExtentRecord::take_back(const Origin& from, const Return& returned) {
   PageSet owned;
   for (const Loan& loan : loans_) {

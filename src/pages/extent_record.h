@@ -27,6 +27,7 @@ class ExtentRecord {
 
   // No guess is granted in `hot`.
   void request(const Origin& from, const Request& request, const PageSet& hot, const Turn& turn);
+  void withdraw(const Origin& from, const PageSet& pages, const Turn& turn);
   void take_back(const Origin& from, const Return& returned);
   void hand_back(NodeId from, const HandBack& handed);
   void clear(const Origin& from, Token token, const PageSet& pages);

@@ -58,6 +58,24 @@ TEST_F(PageFailures, AWriteAheadRisksNoMoreThanTheScanHasWritten) {
   EXPECT_LE(cluster.inspect(1).lost_pages, 2 * 40);
 }
 
+// Guesses are still on their way, and some wait for a reader that does not answer.
+TEST(PageRelease, ACrashAfterSavingLosesNothing) {
+  for (PageIndex length = 1; length < 700; length += length / 4 + 1) {
+    TestCluster cluster(3);
+    const SegmentId segment = cluster.add_segment(2000);
+    cluster.load(1, segment, length);
+    cluster.nodes[1].cache.end();
+    cluster.nodes[1].admitted = false;
+    for (PageIndex page = 0; page < length; ++page) cluster.store(0, segment, page, 1);
+    cluster.save(0);
+    cluster.run_for(1ms);
+    EXPECT_FALSE(cluster.nodes[0].cache.has_unsaved_writes());
+    cluster.expel(0);
+    cluster.run_for(1ms);
+    ASSERT_EQ(cluster.inspect(2).lost_pages, 0) << length;
+  }
+}
+
 TEST_F(PageFailures, AWrittenPageStaysUntilDeathsAreCommitted) {
   cluster.store(0, segment, 7, 1);
   cluster.nodes[0].memory.committed = false;

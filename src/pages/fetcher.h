@@ -22,6 +22,9 @@ class Fetcher {
 
   // Goes on with the scans that had to wait for room in flight.
   void feed_scans();
+
+  // No scan guesses again before its thread's next fault.
+  void pause_scans() { hungry_.clear(); }
   void forget_thread(uint32_t thread) { threads_.erase(thread); }
 
  private:

@@ -59,6 +59,7 @@ void Holdings::ask(Holding& holding, const PageSet& pages, Access access) {
   KS_CHECK((holding.asked() & pages).none());
   (access == Access::Read ? holding.asked_to_read : holding.asked_to_write) |= pages;
   asked_pages_ += pages.count();
+  update_risk(holding);
 }
 
 void Holdings::answer(Holding& holding, const PageSet& pages) {
@@ -66,10 +67,12 @@ void Holdings::answer(Holding& holding, const PageSet& pages) {
   holding.asked_to_read -= pages;
   holding.asked_to_write -= pages;
   asked_pages_ -= pages.count();
+  update_risk(holding);
 }
 
 void Holdings::accept(Holding& holding, const Grant& grant) {
   KS_CHECK(grant.fresh == grant.pages - holding.held);
+  if (grant.access == Access::Write) holding.writable |= grant.pages;
   answer(holding, grant.pages);
   grant.data.pages.for_each_run([&](unsigned first, unsigned end) {
     memory_.fill(holding.id.segment, holding.id.first_page() + first, grant.data.run(first, end));
@@ -78,10 +81,6 @@ void Holdings::accept(Holding& holding, const Grant& grant) {
   holding.unfilled |= grant.fresh - grant.data.pages;
   stats_.resident_pages += grant.fresh.count();
   stats_.pages_fetched += grant.data.pages.count();
-  if (grant.access == Access::Write) {
-    holding.writable |= grant.pages;
-    writable_pages_ += grant.pages.count();
-  }
   touch(holding);
 }
 
@@ -111,10 +110,18 @@ Return Holdings::give_up(Holding& holding, const PageSet& save, const PageSet& d
   holding.open -= returned.rights;
   holding.held -= returned.dropped;
   holding.unfilled -= returned.dropped;
-  writable_pages_ -= returned.rights.count();
+  update_risk(holding);
   stats_.resident_pages -= returned.dropped.count();
   stats_.pages_saved += returned.changed.count();
   return returned;
+}
+
+void Holdings::update_risk(const Holding& holding) {
+  if ((holding.writable | holding.asked_to_write).any()) {
+    at_risk_.insert(holding.id);
+  } else {
+    at_risk_.erase(holding.id);
+  }
 }
 
 void Holdings::tidy(Holding& holding) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <list>
 #include <map>
 #include <optional>
@@ -70,7 +72,9 @@ class Holdings {
   void tidy(Holding& holding);
 
   uint64_t asked_pages() const { return asked_pages_; }
-  uint64_t writable_pages() const { return writable_pages_; }
+
+  // The extents that have write rights or have asked for some: those in which a crash could lose a page.
+  const absl::btree_set<ExtentId>& at_risk() const { return at_risk_; }
 
  private:
   struct Segment {
@@ -80,6 +84,7 @@ class Holdings {
   };
 
   void tidy(SegmentId segment);
+  void update_risk(const Holding& holding);
 
   const Settings& settings_;
   Memory& memory_;
@@ -88,7 +93,7 @@ class Holdings {
   std::map<ExtentId, Holding> holdings_;
   std::list<ExtentId> by_age_;
   uint64_t asked_pages_ = 0;
-  uint64_t writable_pages_ = 0;
+  absl::btree_set<ExtentId> at_risk_;
 };
 
 }  // namespace keyspan::pages

@@ -34,6 +34,14 @@ struct Request {
   KS_FIELDS(extent, born, access, needed, guessed, displace)
 };
 
+// Has the sender's requests to write these pages refused, if they are still waiting.
+struct Withdraw {
+  ExtentId extent;
+  PageSet pages;
+
+  KS_FIELDS(extent, pages)
+};
+
 // Answered by Saved if it gives back a write right.
 struct Return {
   ExtentId extent;
@@ -81,7 +89,7 @@ struct Inspect {
   KS_FIELDS(token)
 };
 
-using Command = std::variant<Request, Return, HandBack, Clear, Free, Inspect>;
+using Command = std::variant<Request, Withdraw, Return, HandBack, Clear, Free, Inspect>;
 
 struct Grant {
   ExtentId extent;
@@ -96,7 +104,7 @@ struct Grant {
 
 struct Refusal {
   ExtentId extent;
-  PageSet skipped;  // guesses
+  PageSet skipped;  // guessed or withdrawn
   PageSet lost;
 
   KS_FIELDS(extent, skipped, lost)

@@ -50,11 +50,4 @@ PageSet QuietWatch::check(const Holding& holding, Time now) {
   return quiet;
 }
 
-std::vector<ExtentId> QuietWatch::extents() const {
-  std::vector<ExtentId> all;
-  all.reserve(watched_.size());
-  for (const auto& [extent, watched] : watched_) all.push_back(extent);
-  return all;
-}
-
 }  // namespace keyspan::pages

@@ -33,9 +33,6 @@ class QuietWatch {
   // The pages to give back: unused, or unchanged since the last check. Schedules the next one.
   PageSet check(const Holding& holding, Time now);
 
-  // The extents that have write rights, in order.
-  std::vector<ExtentId> extents() const;
-
  private:
   struct Watched {
     bool swept = false;

@@ -24,11 +24,16 @@ Saver::Saver(const CacheOptions& options, const Clock& clock, Memory& memory, Ho
       stats_(stats),
       quiet_(options, memory) {}
 
-void Saver::on_answer(const Holding& holding) {
+void Saver::on_answer(const Holding& holding, const PageSet& pages) {
   const Time now = clock_.now();
   const bool swept = holding.saved_at > std::max(last_release_, now - kLongestSweep);
   if (holding.writable.any()) quiet_.watch(holding.id, swept, now);
   if (holding.held.any() && holdings_.attached(holding.id.segment) == nullptr) flush(holding);
+  if (auto chore = chores_.find(holding.id); chore != chores_.end()) {
+    flush(holding, chore->second.withdrawn & pages);
+    chore->second.withdrawn -= pages;
+    settle_accounts(holding);
+  }
 }
 
 void Saver::on_recall(Holding& holding, const Recall& recall) {
@@ -57,14 +62,23 @@ void Saver::pay(Holding& holding, Time now) {
 void Saver::flush(const Holding& holding, const PageSet& pages) {
   const Time now = clock_.now();
   auto [chore, added] = chores_.try_emplace(holding.id);
-  if (added) chore->second = {{}, outbox_.open_ticket(), now};
+  if (added) chore->second = {.ticket = outbox_.open_ticket(), .since = now};
   chore->second.save |= pages;
   chores_due_ = std::min(chores_due_, now);
 }
 
 void Saver::flush_all() {
   last_release_ = clock_.now();
-  for (const ExtentId& extent : quiet_.extents()) flush(*holdings_.find(extent));
+  for (const ExtentId& extent : holdings_.at_risk()) {
+    const Holding& holding = *holdings_.find(extent);
+    flush(holding);
+    PageSet& withdrawn = chores_.at(extent).withdrawn;
+    PageSet guesses = holding.asked_to_write - withdrawn;
+    for (const Fault& fault : holding.faults) guesses -= PageSet::of(place_of(fault.page));
+    if (guesses.any()) outbox_.send(holding.shard, Withdraw{extent, guesses});
+    withdrawn |= guesses;
+    settle_accounts(holding);
+  }
 }
 
 void Saver::write_behind(const Holding& holding) {
@@ -84,8 +98,9 @@ uint64_t Saver::do_chore(Holding& holding, Time now) {
   chores_due_ = std::min(chores_due_, verdict.retry);
   const PageSet save = chore.save - verdict.kept;
   const ExtentId id = holding.id;
+  const bool finished = (verdict.kept | chore.withdrawn).none();
   give_back(holding, save, drop);
-  if (verdict.kept.none()) end_chore(id);
+  if (finished) end_chore(id);
   return (save | drop).count();
 }
 
@@ -121,8 +136,11 @@ void Saver::settle_accounts(const Holding& holding) {
     debt->second.drop &= holding.held;
     if ((debt->second.save | debt->second.drop).none()) debts_.erase(debt);
   }
-  if (auto chore = chores_.find(holding.id); chore != chores_.end()) chore->second.save &= holding.writable;
-  if (holding.held.none()) end_chore(holding.id);
+  if (auto chore = chores_.find(holding.id); chore != chores_.end()) {
+    chore->second.save &= holding.writable;
+    chore->second.withdrawn &= holding.asked_to_write;
+    if ((holding.held | chore->second.withdrawn).none()) end_chore(holding.id);
+  }
 }
 
 Time Saver::next_deadline() const {

@@ -17,11 +17,13 @@ class Saver {
         Outbox& outbox, CacheStats& stats);
 
   // A request for the holding has been answered.
-  void on_answer(const Holding& holding);
+  void on_answer(const Holding& holding, const PageSet& pages);
   void on_recall(Holding& holding, const Recall& recall);
 
   // Queues the holding's write rights to be given back, and its copies too if its segment is detached.
   void flush(const Holding& holding) { flush(holding, holding.writable); }
+
+  // Flushes every write right, and takes back the guesses to write that are still on their way.
   void flush_all();
 
   // A long scan has finished writing the extent. It is saved now, unless it is being swept.
@@ -44,6 +46,7 @@ class Saver {
   // What this node has decided to give back.
   struct Chore {
     PageSet save;
+    PageSet withdrawn;  // to be saved as well, if they are granted
     Outbox::Ticket ticket = 0;
     Time since;
   };
