@@ -140,6 +140,8 @@ void Desk::start(Thread& thread, Time now) {
       return finish(thread, 0);
     case Op::Unshare:
       lives_.leave_undo_list(thread.process);
+      [[fallthrough]];
+    case Op::Reaped:
       return caller_.when_settled([done = finish_later(thread)] { done(0); });
     default:
       return forward(thread, frame);

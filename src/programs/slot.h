@@ -45,7 +45,8 @@ enum class Op : uint32_t {
 
   Kill,      // id: a pid of another node; number: the signal
   Sigqueue,  // the same, with a value
-  Stopped,   // id: a pid of this node that was just sent SIGSTOP
+  Stopped,   // id: a pid of this node that was just sent SIGSTOP, or seen to stop
+  Reaped,    // a child has ended: answer once its exit step is confirmed
   Exec,      // number: 1 before execve, 0 after it has failed
   Clone,     // before and after making a process with CLONE_SYSVSEM
   Unshare,   // after unshare(CLONE_SYSVSEM)

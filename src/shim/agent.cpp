@@ -37,7 +37,7 @@ void die(const char* text, const char* more) {
   for (;;) raw(SYS_exit_group, 125);
 }
 
-int connect_to_agent(const char* name) {
+int try_to_connect(const char* name) {
   sockaddr_un address{.sun_family = AF_UNIX};
   stpcpy(stpcpy(stpcpy(address.sun_path, warden::kNodeDirectory), "/"), name);
   const long socket = raw(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0);
@@ -45,9 +45,14 @@ int connect_to_agent(const char* name) {
   const long result = persist(SYS_connect, socket, &address, sizeof(address));
   if (result == 0) return socket;
   raw(SYS_close, socket);
-  if (result == -ENOMEM || result == -ENOBUFS || result == -ENFILE) return result;
-  die("no agent answers; check that keyspand is running, and start this program with `keyspan run`. Tried ",
-      address.sun_path);
+  return result;
+}
+
+int connect_to_agent(const char* name) {
+  const int result = try_to_connect(name);
+  if (result >= 0 || result == -ENOMEM || result == -ENOBUFS || result == -EMFILE || result == -ENFILE) return result;
+  die("no agent answers; check that keyspand is running, and start this program with `keyspan run`. Looked in ",
+      warden::kNodeDirectory);
 }
 
 long send_packet(int socket, const void* data, size_t size, int descriptor) {

@@ -18,6 +18,9 @@ void warn(const char* text, const char* more = "");
 // descriptors or memory, and dies with cause and remedy if no agent listens.
 int connect_to_agent(const char* name);
 
+// The same, but it returns -errno in every case.
+int try_to_connect(const char* name);
+
 // Sends one packet, with `descriptor` unless it is negative. Returns the size sent, or -errno.
 long send_packet(int socket, const void* data, size_t size, int descriptor = -1);
 

@@ -15,7 +15,7 @@ namespace {
 using programs::SystemCall;
 
 long perform_blocked(const SystemCall& call, const SignalsBlocked& blocked) {
-  Seat* seat = take_seat();
+  Seat* seat = take_seat(Need::Essential);
   if (seat == nullptr) return -ENOMEM;
   OwnMemory memory;
   programs::Marshal marshal(call, seat->limits, memory, seat->slot->frame, seat->slot->data());

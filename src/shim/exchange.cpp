@@ -172,7 +172,7 @@ Exchange::~Exchange() {
 
 long tell_agent(const programs::Frame& frame) {
   const SignalsBlocked blocked;
-  Seat* seat = take_seat();
+  Seat* seat = take_seat(Need::Optional);
   if (seat == nullptr) return -ENOMEM;
   seat->slot->frame = frame;
   Exchange(*seat, blocked).run();

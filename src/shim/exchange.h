@@ -34,7 +34,7 @@ class Exchange {
   siginfo_t held_{};  // glibc's own use of the wake signal, for setuid; it sends one at a time
 };
 
-// Sends the agent a frame without data, and returns its result.
+// Sends the agent a frame without data, and returns its result, or -ENOMEM if it cannot be reached.
 long tell_agent(const programs::Frame& frame);
 
 }  // namespace keyspan::shim

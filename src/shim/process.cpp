@@ -22,7 +22,7 @@ KS_NEXT(clone, int(int (*)(void*), void*, int, void*, ...))
 bool is_elsewhere(pid_t pid) {
   if (pid <= 1 || pid == raw(SYS_getpid)) return false;
   const SignalsBlocked blocked;
-  const Seat* seat = take_seat();
+  const Seat* seat = take_seat(Need::Optional);
   return seat != nullptr && pid - seat->first_pid >= seat->pid_count;
 }
 
@@ -49,7 +49,7 @@ long unshare_from_others(int flags) {
   if (result == 0 && (flags & (CLONE_SYSVSEM | CLONE_NEWIPC)) != 0 && is_enrolled()) {
     tell_agent({.op = Op::Unshare});
     const SignalsBlocked blocked;
-    const Seat* seat = take_seat();
+    const Seat* seat = take_seat(Need::Optional);
     if (seat != nullptr) arm_exit_bell(*seat);
   }
   return result;

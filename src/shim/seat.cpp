@@ -18,6 +18,9 @@ namespace {
 using programs::Bell;
 using programs::Slot;
 
+constexpr char kShortage[] =
+    "a thread's first System V call needs three free descriptors and a little memory; see `ulimit -a`";
+
 // The kernel empties this in a child of fork, however it was forked, and leaves the slots behind. A child
 // that shares the memory, as after vfork, differs by its tid.
 struct Seats {
@@ -117,11 +120,12 @@ T* map(int descriptor, size_t size) {
   return reinterpret_cast<T*>(start);
 }
 
-bool ask_for_slot(Seat& seat, const programs::Hello& hello) {
+bool ask_for_slot(Seat& seat, const programs::Hello& hello, Need need) {
+  const bool essential = need == Need::Essential;
   unmap(seat);
-  const int socket = connect_to_agent(programs::kSocketName);
+  const int socket = (essential ? connect_to_agent : try_to_connect)(programs::kSocketName);
   if (socket < 0) {
-    warn("a thread's first System V call needs three free descriptors; raise the limit with `ulimit -n`");
+    if (essential) warn(kShortage);
     return false;
   }
   programs::Welcome welcome;
@@ -129,6 +133,7 @@ bool ask_for_slot(Seat& seat, const programs::Hello& hello) {
   send_packet(socket, &hello, sizeof(hello));  // a refusal may be waiting even if this fails
   const long size = receive_packet(socket, &welcome, sizeof(welcome), descriptors);
   raw(SYS_close, socket);
+  if (!essential && (size != sizeof(welcome) || welcome.error != 0)) return false;
   if (size != sizeof(welcome)) die("the agent hung up; see its log, and start this program again");
   if (welcome.error != 0) {
     if (welcome.error != ENOMEM) die(welcome.refusal);
@@ -145,7 +150,7 @@ bool ask_for_slot(Seat& seat, const programs::Hello& hello) {
   seat.bell = map<Bell>(descriptors[1], sizeof(Bell));
   if (seat.slot == nullptr || seat.bell == nullptr) {
     unmap(seat);
-    warn("a thread's first System V call needs three free descriptors and a little memory; see `ulimit -a`");
+    if (essential) warn(kShortage);
     return false;
   }
   arm_exit_bell(seat);
@@ -154,7 +159,7 @@ bool ask_for_slot(Seat& seat, const programs::Hello& hello) {
 
 }  // namespace
 
-Seat* take_seat() {
+Seat* take_seat(Need need) {
   Seats* all = seats();
   const int32_t tid = raw(SYS_gettid);
   Seat* seat = all != nullptr ? find_or_claim(*all, tid) : nullptr;
@@ -163,7 +168,7 @@ Seat* take_seat() {
   if (seat->slot != nullptr && seat->slot->closed.load() == 0 && seat->credentials == credentials)
     return seat;
   seat->credentials = credentials;
-  return ask_for_slot(*seat, {.tid = tid, .image = image_of(*all)}) ? seat : nullptr;
+  return ask_for_slot(*seat, {.tid = tid, .image = image_of(*all)}, need) ? seat : nullptr;
 }
 
 bool is_enrolled() {
@@ -183,7 +188,7 @@ void arm_exit_bell(const Seat& seat) {
 
 long enroll() {
   const SignalsBlocked blocked;
-  return take_seat() != nullptr ? 0 : -ENOMEM;
+  return take_seat(Need::Essential) != nullptr ? 0 : -ENOMEM;
 }
 
 }  // namespace keyspan::shim

@@ -21,8 +21,12 @@ struct Seat {
   uint16_t polls_to_skip;
 };
 
-// The calling thread's seat, with a slot that carries its present credentials. Null if resources are short.
-Seat* take_seat();
+// A System V call cannot do without the agent. kill and wait can, for instance after chroot.
+enum class Need : uint8_t { Essential, Optional };
+
+// The calling thread's seat, with a slot that carries its present credentials. Null if resources are short. If
+// the agent is absent or refuses, an essential need ends the process, and an optional one quietly gets null.
+Seat* take_seat(Need need);
 
 // Whether any thread of this process has a seat.
 bool is_enrolled();
