@@ -6,7 +6,7 @@
 
 #include <cstring>
 
-#include "base/check.h"
+#include "os/packet.h"
 #include "os/unix_socket.h"
 
 namespace keyspan::programs {
@@ -75,20 +75,8 @@ bool Door::try_to_greet(int socket) {
 }
 
 void Door::welcome(int socket, const Welcome& welcome, std::span<const int> descriptors) {
-  iovec part{const_cast<Welcome*>(&welcome), sizeof(welcome)};
-  msghdr message{.msg_iov = &part, .msg_iovlen = 1};
-  alignas(cmsghdr) char control[CMSG_SPACE(2 * sizeof(int))] = {};
-  if (!descriptors.empty()) {
-    KS_CHECK(descriptors.size() <= 2);
-    message.msg_control = control;
-    message.msg_controllen = CMSG_SPACE(descriptors.size_bytes());
-    cmsghdr* header = CMSG_FIRSTHDR(&message);
-    header->cmsg_len = CMSG_LEN(descriptors.size_bytes());
-    header->cmsg_level = SOL_SOCKET;
-    header->cmsg_type = SCM_RIGHTS;
-    std::memcpy(CMSG_DATA(header), descriptors.data(), descriptors.size_bytes());
-  }
-  sendmsg(socket, &message, MSG_NOSIGNAL);  // if the thread has gone, its slot goes with its process
+  // If the thread has gone, its slot goes with its process.
+  os::send_packet(socket, &welcome, sizeof(welcome), descriptors);
 }
 
 void Door::refuse(int socket, int error, std::string_view why) {

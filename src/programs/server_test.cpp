@@ -1,5 +1,5 @@
-// The server against a client that speaks the slot protocol by hand, well and badly. The shim's side is covered
-// by tests/conformance.
+// The server against a client that speaks the slot protocol by hand, well and badly. The shim's side is
+// covered by tests/conformance.
 
 #include "programs/server.h"
 
@@ -14,6 +14,7 @@
 #include <cstring>
 #include <random>
 
+#include "os/packet.h"
 #include "os/unix_socket.h"
 #include "programs/slot.h"
 #include "sysv/table.h"
@@ -48,7 +49,7 @@ struct LoneHome final : ShardPort, Step, sysv::PageHooks {
 
 struct Client {
   Welcome welcome;
-  os::Fd slot_file, bell_file;
+  std::array<os::Fd, 2> files;
   Slot* slot = nullptr;
   Bell* bell = nullptr;
 
@@ -92,17 +93,15 @@ class ServerTest : public testing::Test, os::Task {
   Client greet(const os::Fd& socket, Hello hello = {.tid = gettid(), .image = 1}) {
     send(socket.get(), &hello, sizeof(hello), 0);
     Client client;
-    iovec part{&client.welcome, sizeof(Welcome)};
-    alignas(cmsghdr) char control[CMSG_SPACE(2 * sizeof(int))];
-    msghdr message{.msg_iov = &part, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof(control)};
-    while (recvmsg(socket.get(), &message, MSG_DONTWAIT) < 0) turn();
+    std::array<os::Fd, 2> files;
+    while (os::receive_packet(socket.get(), &client.welcome, sizeof(Welcome), files) < 0) turn();
     if (client.welcome.error != 0) return client;
-    const int* files = reinterpret_cast<int*>(CMSG_DATA(CMSG_FIRSTHDR(&message)));
-    client.slot_file = os::Fd(files[0]);
-    client.bell_file = os::Fd(files[1]);
-    const auto map = [](int file, size_t size) { return mmap(nullptr, size, PROT_WRITE, MAP_SHARED, file, 0); };
-    client.slot = static_cast<Slot*>(map(files[0], sizeof(Slot) + client.welcome.limits.capacity));
-    client.bell = static_cast<Bell*>(map(files[1], sizeof(Bell)));
+    const auto map = [](int file, size_t size) {
+      return mmap(nullptr, size, PROT_WRITE, MAP_SHARED, file, 0);
+    };
+    client.slot = static_cast<Slot*>(map(files[0].get(), sizeof(Slot) + client.welcome.limits.capacity));
+    client.bell = static_cast<Bell*>(map(files[1].get(), sizeof(Bell)));
+    client.files = std::move(files);
     return client;
   }
 
@@ -165,8 +164,7 @@ TEST_F(ServerTest, RightsGainedAfterConnectingDoNotCount) {
 
 TEST_F(ServerTest, SharedMemoryCannotShrink) {
   const Client client = greet(knock());
-  EXPECT_EQ(ftruncate(client.slot_file.get(), 0), -1);
-  EXPECT_EQ(ftruncate(client.bell_file.get(), 0), -1);
+  for (const os::Fd& file : client.files) EXPECT_EQ(ftruncate(file.get(), 0), -1);
 }
 
 TEST_F(ServerTest, SilentConnectionsHoldNobodyUp) {
