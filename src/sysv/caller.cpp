@@ -104,7 +104,9 @@ void Caller::send(Invoke invoke) {
   const ShardId home = home_of(invoke.request);
   invoke.interrupted = pending.interrupted;
   if (may_create(invoke.request)) pending.creation = std::make_unique<Creation>(Creation{invoke, home, {}});
+  const CallId id = invoke.id;
   submit(pending, home, std::move(invoke));
+  if (pending.list && lists_.at(*pending.list).end) withdraw(id);
 }
 
 ShardId Caller::home_of(const Request& request) {
@@ -121,6 +123,11 @@ void Caller::submit(Pending& pending, ShardId shard, const Command& command) {
 
 void Caller::update(CallId call, const Pending& pending, Update::Verb verb, uint64_t number) {
   port_.submit(*pending.shard, encode_command(Update{pending.kind, pending.object, call, verb, number}));
+}
+
+void Caller::withdraw(CallId call) {
+  Pending& pending = calls_.at(call);
+  if (!std::exchange(pending.withdrawn, true)) update(call, pending, Update::Verb::Withdraw, 0);
 }
 
 void Caller::interrupt(CallId call, int error) {
@@ -172,19 +179,14 @@ void Caller::on_offer(CallId call, const Offer& offer) {
     declined_.insert(call);
     return update(call, calls_.at(call), Update::Verb::Decline, offer.number);
   }
-  const bool able = calls_.at(call).waiter->can_claim(call);
-  Pending& pending = calls_.at(call);  // only now: the waiter may have started calls
-  pending.withdrawn = !able;
-  update(call, pending, able ? Update::Verb::Claim : Update::Verb::Withdraw, offer.number);
-  if (able && offer.firm) finish(call, {});
+  if (!calls_.at(call).waiter->can_claim(call)) return withdraw(call);
+  update(call, calls_.at(call), Update::Verb::Claim, offer.number);
+  if (offer.firm) finish(call, {});
 }
 
 void Caller::on_shard_lost(ShardId shard) {
-  std::vector<CallId> waiting;
-  for (const auto& [call, pending] : calls_) {
-    if (pending.shard == shard) waiting.push_back(call);
-  }
-  std::ranges::sort(waiting);
+  const std::vector<CallId> waiting =
+      calls_where([&](const Pending& pending) { return pending.shard == shard; });
   std::vector<CallId> gatherings;
   gatherings.reserve(gatherings_.size());
   for (const auto& [id, gathering] : gatherings_) gatherings.push_back(id);
@@ -199,6 +201,15 @@ void Caller::on_shard_lost(ShardId shard) {
     }
   }
   for (CallId id : gatherings) heard_from(shard, id, std::nullopt);
+}
+
+std::vector<CallId> Caller::calls_where(const std::function<bool(const Pending&)>& wanted) const {
+  std::vector<CallId> found;
+  for (const auto& [call, pending] : calls_) {
+    if (wanted(pending)) found.push_back(call);
+  }
+  std::ranges::sort(found);
+  return found;
 }
 
 void Caller::finish(CallId call, Result result) {
@@ -263,6 +274,12 @@ void Caller::end_undo_list(UndoList list, int32_t pid) {
     const auto dead = std::ranges::stable_partition(line, live);
     for (Parked& parked : dead) send(std::move(parked.invoke));
     line.erase(dead.begin(), dead.end());
+  }
+
+  // The whole node waits for this end, so its calls must not wait for the offers made to others.
+  for (CallId call :
+       calls_where([&](const Pending& pending) { return pending.list == list && pending.shard; })) {
+    withdraw(call);
   }
 }
 

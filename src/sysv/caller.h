@@ -122,6 +122,8 @@ class Caller final : public ShardClient {
   ShardId home_of(const Request& request);
   void submit(Pending& pending, ShardId shard, const Command& command);
   void update(CallId call, const Pending& pending, Update::Verb verb, uint64_t number);
+  void withdraw(CallId call);
+  std::vector<CallId> calls_where(const std::function<bool(const Pending&)>& wanted) const;
   void finish(CallId call, Result result);
 
   void on_done(CallId call, Done done);

@@ -28,6 +28,7 @@ Bytes with_type(int64_t type, Bytes text) {
 // ---- Calls ----
 
 bool MessageQueue::commutes(const Call& call) const {
+  if (any_leaving()) return false;  // or a busy queue could put off an interrupt for ever
   if (const auto* receive = std::get_if<Receive>(&call.request)) return (receive->flags & MSG_COPY) == 0;
   if (!is_send(call)) return false;
   const Load after = held_ + Load::of(send_of(call).text);
@@ -114,10 +115,12 @@ void MessageQueue::receive(Call call, const Turn& turn) {
     auto [size, data] = take(*message, receive, {call.subject.pid, turn.now(), next_ticket()});
     turn.reply(call, size, std::move(data));
     invite_senders(turn);
-  } else if (!may_wait || call.interrupted != 0) {
-    turn.reply(call, may_wait ? -int64_t{call.interrupted} : -ENOMSG);
+  } else if (!may_wait) {
+    turn.reply(call, -ENOMSG);
   } else {
-    receivers_.insert(place_of(add_sleeper(std::move(call), turn)));
+    const Ticket receiver = add_sleeper(std::move(call), turn);
+    receivers_.insert(place_of(receiver));
+    end_if_interrupted(receiver, turn);
   }
 }
 
@@ -243,20 +246,24 @@ void MessageQueue::release_room(Ticket sender) {
   line_up_sender(sender);
 }
 
+void MessageQueue::invite(Ticket sender, const Turn& turn) {
+  Sleeper& waiting = sleeper(sender);
+  const Load load = Load::of(send_of(waiting.call).text);
+  reserved_ = reserved_ + load;
+  invited_.insert(sender);
+  senders_.erase(sender);
+  sender_sizes_.erase({load.bytes, sender});
+  make_offer(waiting, false, turn);
+}
+
 void MessageQueue::invite_senders(const Turn& turn) {
   auto smallest_fits = [&] { return fits(held_ + reserved_ + Load{1, sender_sizes_.begin()->first}); };
   for (auto at = senders_.begin(); at != senders_.end() && smallest_fits();) {
-    Sleeper& waiting = sleeper(*at);
-    const Load load = Load::of(send_of(waiting.call).text);
-    if (!available(waiting, turn) || !fits(held_ + reserved_ + load)) {
-      ++at;
-      continue;
-    }
-    reserved_ = reserved_ + load;
-    invited_.insert(*at);
-    sender_sizes_.erase({load.bytes, *at});
-    at = senders_.erase(at);
-    make_offer(waiting, false, turn);
+    const Ticket sender = *at;
+    const Sleeper& waiting = sleeper(sender);
+    if (available(waiting, turn) && fits(held_ + reserved_ + Load::of(send_of(waiting.call).text)))
+      invite(sender, turn);
+    at = senders_.upper_bound(sender);
   }
 }
 
@@ -310,6 +317,12 @@ void MessageQueue::on_return(const Turn& turn) {
   std::ranges::sort(oldest_first);
   for (Ticket receiver : oldest_first) match(receiver, turn);
   commit(turn);
+}
+
+// A sender that slept only out of courtesy must not fail: on Linux it would not have slept.
+void MessageQueue::on_last_chance(Ticket ticket, const Turn& turn) {
+  const Call& call = sleeper(ticket).call;
+  if (is_send(call) && fits(held_ + Load::of(send_of(call).text))) invite(ticket, turn);
 }
 
 void MessageQueue::on_leave(Ticket ticket) {

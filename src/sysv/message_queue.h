@@ -23,7 +23,7 @@ class MessageQueue final : public WaitingRoom {
   explicit MessageQueue(uint64_t capacity) : capacity_(capacity) {}
 
   uint64_t size() const { return 0; }
-  bool has_offers() const { return !deliveries_.empty(); }
+  bool has_offers() const override { return !deliveries_.empty(); }
 
   // Whether the call may run though offers are open.
   bool commutes(const Call& call) const;
@@ -81,6 +81,7 @@ class MessageQueue final : public WaitingRoom {
   void on_claim(Ticket ticket, const Turn& turn) override;
   void on_lapse(const Turn& turn) override;
   void on_return(const Turn& turn) override;
+  void on_last_chance(Ticket ticket, const Turn& turn) override;
   void on_leave(Ticket ticket) override;
 
   bool fits(const Load& load) const { return load.messages <= capacity_ && load.bytes <= capacity_; }
@@ -100,6 +101,7 @@ class MessageQueue final : public WaitingRoom {
 
   void line_up_sender(Ticket sender);
   void release_room(Ticket sender);
+  void invite(Ticket sender, const Turn& turn);
   void invite_senders(const Turn& turn);
 
   uint64_t capacity_ = 0;

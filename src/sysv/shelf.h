@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cerrno>
 #include <cstring>
 #include <deque>
@@ -50,11 +51,16 @@ class Shelf {
   void update(const Origin& from, const Update& update, const Turn& turn) {
     Entry* entry = find(update.object, false);
     if (entry == nullptr) return;
-    if (update.verb == Update::Verb::Interrupt) {
-      for (Task& task : entry->backlog) {
-        auto* call = std::get_if<Call>(&task);
-        if (call == nullptr || call->from != from || call->id != update.call) continue;
-        call->interrupted = static_cast<int32_t>(update.number);
+    if (update.verb == Update::Verb::Interrupt || update.verb == Update::Verb::Withdraw) {
+      auto task = std::ranges::find_if(entry->backlog, [&](const Task& waiting) {
+        const auto* call = std::get_if<Call>(&waiting);
+        return call != nullptr && call->from == from && call->id == update.call;
+      });
+      if (task != entry->backlog.end() && update.verb == Update::Verb::Interrupt) {
+        std::get<Call>(*task).interrupted = static_cast<int32_t>(update.number);
+      } else if (task != entry->backlog.end()) {
+        turn.reply(std::get<Call>(*task), -EINTR);
+        entry->backlog.erase(task);
       }
     }
     entry->object.update(from, update, turn);
@@ -151,6 +157,9 @@ class Shelf {
   // Runs what has waited, as far as it can, then deletes the entry if the object is gone.
   void drain(Entry& entry, const Turn& turn) {
     Object& object = entry.object;
+    if constexpr (!kIsSegment) {
+      if (!object.has_offers() && !entry.removed) object.release_interrupted(turn);
+    }
     while (!entry.backlog.empty() && !entry.removed) {
       auto* call = std::get_if<Call>(&entry.backlog.front());
       if (object.has_offers() && (call == nullptr || !object.commutes(*call))) break;

@@ -73,6 +73,10 @@ void WaitingRoom::set_standing(const Origin& origin, Standing standing, const Tu
   for (Ticket ticket : affected) end_if_interrupted(ticket, turn);
 }
 
+void WaitingRoom::release_interrupted(const Turn& turn) {
+  for (Ticket ticket : std::exchange(leaving_, {})) end_if_interrupted(ticket, turn);
+}
+
 void WaitingRoom::dismiss_sleepers(const Turn& turn) const {
   for (const auto& [ticket, dismissed] : sleepers_) turn.reply(dismissed.call, -EIDRM);
 }
@@ -114,7 +118,16 @@ void WaitingRoom::finish(Ticket ticket, int64_t value, Bytes data, const Turn& t
 void WaitingRoom::end_if_interrupted(Ticket ticket, const Turn& turn) {
   auto found = sleepers_.find(ticket);
   if (found == sleepers_.end() || found->second.has_offer() || found->second.call.interrupted == 0) return;
-  finish(ticket, -int64_t{found->second.call.interrupted}, {}, turn);
+  const Sleeper& interrupted = found->second;
+  if (available(interrupted, turn)) {
+    if (has_offers()) {
+      KS_PROBE("sysv: an interrupt waits for another sleeper's offer");
+      leaving_.insert(ticket);
+      return;
+    }
+    on_last_chance(ticket, turn);
+  }
+  if (!interrupted.has_offer()) finish(ticket, -int64_t{interrupted.call.interrupted}, {}, turn);
 }
 
 bool WaitingRoom::set_back(Sleeper& sleeper, Stage stage) {

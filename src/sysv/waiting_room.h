@@ -18,10 +18,16 @@ class WaitingRoom {
   void update(const Origin& from, const Update& update, const Turn& turn);
   void set_standing(const Origin& origin, Standing standing, const Turn& turn);
 
+  // Whether what some call sees could still depend on an open offer.
+  virtual bool has_offers() const = 0;
+
+  // Ends the interrupted calls that were kept in case a lapse brought them a grant. Requires !has_offers().
+  void release_interrupted(const Turn& turn);
+
   // The object is being removed, and has no offer open that others must wait for.
   void dismiss_sleepers(const Turn& turn) const;
 
-  KS_FIELDS(sleepers_, tickets_, last_ticket_)
+  KS_FIELDS(sleepers_, tickets_, leaving_, last_ticket_)
 
  protected:
   enum class Stage : uint8_t { Asleep, Paused, Offered, Claimed };
@@ -47,12 +53,16 @@ class WaitingRoom {
   // Some sleepers that were passed over can take offers again.
   virtual void on_return(const Turn& turn) = 0;
 
+  // An interrupted sleeper is about to fail, unless this makes it an offer.
+  virtual void on_last_chance(Ticket, const Turn&) {}
+
   // The sleeper is about to be removed.
   virtual void on_leave(Ticket ticket) = 0;
 
   Ticket next_ticket() { return ++last_ticket_; }
   Sleeper& sleeper(Ticket ticket) { return sleepers_.at(ticket); }
   const std::map<Ticket, Sleeper>& sleepers() const { return sleepers_; }
+  bool any_leaving() const { return !leaving_.empty(); }
   static bool available(const Sleeper& sleeper, const Turn& turn);
   static SleeperStatus status_of(const Sleeper& sleeper, Awaited awaited, int64_t which, int32_t last_pid);
 
@@ -67,6 +77,7 @@ class WaitingRoom {
 
   std::map<Ticket, Sleeper> sleepers_;
   absl::btree_map<std::pair<Origin, CallId>, Ticket> tickets_;
+  absl::btree_set<Ticket> leaving_;  // interrupted while offers were open
   Ticket last_ticket_ = 0;
 };
 

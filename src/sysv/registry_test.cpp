@@ -1,0 +1,175 @@
+// Keys, ids, limits, segments and lost shards.
+
+#include <algorithm>
+
+#include "sysv/test_cluster.h"
+
+namespace keyspan::sysv {
+namespace {
+
+Settings with_few_sets(uint32_t sets) {
+  Settings settings = TestCluster::few_shards();
+  settings.limits.semmni = sets;
+  settings.limits.semmns = 100;
+  return settings;
+}
+
+int32_t key_outside_census(const Settings& settings) {
+  int32_t key = 1;
+  while (shard_of_key(settings, Kind::Set, key) == kCensusShard) ++key;
+  return key;
+}
+
+TEST(Registry, ExclusiveCreationHasOneWinnerAndAsksTheCensusOnce) {
+  TestCluster c(with_few_sets(1));
+  c.check_snapshots = false;
+  const int32_t key = key_outside_census(c.settings);
+  std::vector<Thread*> racers;
+  for (int index = 0; index < 900; ++index) {
+    racers.push_back(&c.spawn(index % 4));
+    c.begin(*racers.back(), Get{Kind::Set, key, 1, IPC_CREAT | IPC_EXCL});
+  }
+  c.settle();
+  EXPECT_EQ(std::ranges::count(racers, -EEXIST, &Thread::value), 899);
+  EXPECT_EQ(std::ranges::count_if(racers, [](Thread* racer) { return racer->value() >= 0; }), 1);
+  EXPECT_EQ(c.commands_to[kCensusShard], 1);
+}
+
+TEST(Registry, LimitsAreExact) {
+  TestCluster c(with_few_sets(5));
+  std::vector<int32_t> ids;
+  for (int round = 0; round < 200; ++round) {
+    if (!ids.empty() && c.random() % 3 == 0) {
+      std::ranges::shuffle(ids, c.random);
+      EXPECT_EQ(c.call(1, control(Kind::Set, ids.back(), IPC_RMID)).value(), 0);
+      ids.pop_back();
+    } else if (ids.size() == 5) {
+      EXPECT_EQ(make(c, Kind::Set, 1), -ENOSPC);
+    } else {
+      EXPECT_EQ(make(c, Kind::Set, 101 - 20 * ids.size()), -ENOSPC);
+      ids.push_back(make(c, Kind::Set, 20));
+      EXPECT_GE(ids.back(), 0);
+    }
+  }
+}
+
+TEST(Registry, RacingCreatorsFillTheLimitExactly) {
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    TestCluster c(with_few_sets(7), seed);
+    std::vector<Thread*> racers;
+    for (int index = 0; index < 12; ++index) {
+      racers.push_back(&c.spawn(index % 4));
+      c.begin(*racers.back(), Get{Kind::Set, IPC_PRIVATE, 1, 0});
+    }
+    c.settle();
+    EXPECT_EQ(std::ranges::count(racers, -ENOSPC, &Thread::value), 5);
+  }
+}
+
+TEST(Registry, CreatorThatDiesAtAnyPointLeaksNothing) {
+  for (int delivered = 0; delivered < 6; ++delivered) {
+    TestCluster c(with_few_sets(1));
+    c.begin(c.spawn(1), Get{Kind::Set, 5, 1, IPC_CREAT | 0600});
+    for (int step = 0; step < delivered; ++step) c.deliver();
+    c.node(1).silent = true;
+    Thread& rival = c.call(2, Get{Kind::Set, 5, 1, IPC_CREAT | 0600});
+    c.set_standing(1, Standing::Suspected);
+    c.settle();
+    ASSERT_GE(rival.value(), 0);
+    c.set_standing(1, Standing::Expelled);
+    c.call(0, control(Kind::Set, *rival.value(), IPC_RMID));
+    EXPECT_GE(make(c, Kind::Set, 1), 0);
+  }
+}
+
+TEST(Registry, DeadIdsStayDead) {
+  TestCluster c;
+  c.check_snapshots = false;
+  std::set<int32_t> seen;
+  for (uint32_t round = 0; round < 2 * kSequenceCount + 10; ++round) {
+    const int32_t id = make(c, Kind::Queue, 0, 42);
+    ASSERT_TRUE(id >= 0 && seen.insert(id).second);
+    c.call(0, control(Kind::Queue, id, IPC_RMID));
+  }
+}
+
+TEST(Registry, InfoAndStatWalkEveryObject) {
+  TestCluster c;
+  std::set<int64_t> ids;
+  for (int key = 0; key < 10; ++key) ids.insert(make(c, Kind::Set, 3, key));
+  const Thread& info = c.call(1, control(Kind::Set, 0, SEM_INFO));
+  EXPECT_EQ(read_as<seminfo>(info.result->data).semusz, 10);
+  EXPECT_EQ(read_as<seminfo>(info.result->data).semaem, 30);
+  std::set<int64_t> walked;
+  for (int slot = 0; slot <= info.value(); ++slot)
+    walked.insert(*c.call(1, control(Kind::Set, slot, SEM_STAT)).value());
+  walked.erase(-EINVAL);
+  EXPECT_EQ(walked, ids);
+}
+
+TEST(Registry, LostShardIsLoudAndItsIdsDoNotComeBack) {
+  TestCluster c;
+  const int32_t key = key_outside_census(c.settings);
+  const int32_t id = make(c, Kind::Set, 1, key);
+  Thread& sleeper = c.call(1, Operate{id, {{0, -1, 0}}});
+  c.lose(shard_of_id(c.settings, id));
+  EXPECT_EQ(sleeper.value(), -EIDRM);
+  EXPECT_EQ(c.call(1, Operate{id, {{0, -1, 0}}}).value(), -EIO);
+  EXPECT_EQ(make(c, Kind::Set, 1, key), -EIO);
+  c.give_rebirth(shard_of_id(c.settings, id));
+  EXPECT_GE(make(c, Kind::Set, 1, key), 0);
+  EXPECT_EQ(c.call(1, control(Kind::Set, id, GETVAL)).value(), -EINVAL);
+}
+
+TEST(Registry, RebornCensusCountsAfresh) {
+  TestCluster c(with_few_sets(1));
+  make(c, Kind::Set, 1, key_outside_census(c.settings));
+  c.lose(kCensusShard);
+  for (int shard = 0; shard < 4; ++shard) EXPECT_EQ(make(c, Kind::Set, 1), -EIO);
+  c.give_rebirth(kCensusShard);
+  for (int shard = 0; shard < 4; ++shard) EXPECT_EQ(make(c, Kind::Set, 1), -ENOSPC);
+}
+
+TEST(Segments, LastMappingDestroysAndAKeeperFrees) {
+  TestCluster c;
+  const int32_t id = make(c, Kind::Segment, 5000, 9);
+  const SegmentInfo segment = c.call(1, Attach{id, 0}).result->segment;
+  EXPECT_EQ(segment.size, 5000);
+  c.call(2, Attach{id, SHM_RDONLY});
+  c.call(2, CountMappings{id, 2});
+  c.call(3, control(Kind::Segment, id, IPC_RMID));
+  EXPECT_EQ(c.call(3, Get{Kind::Segment, 9, 0, 0}).value(), -ENOENT);
+  const auto status = read_as<shmid_ds>(c.call(3, control(Kind::Segment, id, IPC_STAT)).result->data);
+  EXPECT_EQ(status.shm_nattch, 4);
+  EXPECT_EQ(status.shm_perm.mode, SHM_DEST | 0600);
+
+  c.call(1, CountMappings{id, -1});
+  EXPECT_TRUE(c.node(0).frees.empty());
+  c.set_standing(2, Standing::Expelled);
+  EXPECT_EQ(c.call(3, Attach{id, 0}).value(), -EINVAL);
+  EXPECT_EQ(c.node(0).frees.at(0).first, segment);
+
+  c.set_standing(0, Standing::Expelled);
+  c.settle();
+  c.node(1).frees.at(0).second();
+  c.settle();
+  c.set_standing(1, Standing::Expelled);
+  c.settle();
+  EXPECT_TRUE(c.node(3).frees.empty());
+}
+
+TEST(Table, MalformedCommandChangesNothing) {
+  struct Silent final : Step {
+    void notify(const Origin&, Bytes) override { ADD_FAILURE(); }
+  } step;
+  const auto table = make_table({0, TestCluster::few_shards(), 1, 0});
+  const Bytes before = table->snapshot();
+  const Bytes command = encode_command(Invoke{1, {}, Get{Kind::Set, 1, 1, IPC_CREAT}, 0, std::nullopt});
+  for (size_t size = 0; size < command.size(); ++size) table->apply({1, 1}, command.Subcord(0, size), step);
+  table->apply({1, 1}, encode_command(Admit{}), step);
+  table->apply({1, 1}, encode_command(Survey{1, Kind{7}}), step);
+  EXPECT_EQ(table->snapshot(), before);
+}
+
+}  // namespace
+}  // namespace keyspan::sysv
