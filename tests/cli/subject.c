@@ -37,7 +37,7 @@ static int spin_on_segment(const char* file) {
   return spin(file, page);
 }
 
-static void on_continue(int signal) { say(strsignal(signal)); }
+static void on_continue(int signal) { _exit(signal); }
 
 // Sleeps in a call that the freezer interrupts, until standard input has a byte or SIGUSR1 comes.
 static int sleep_in(const char* call) {
@@ -72,7 +72,8 @@ static int take_pids(int count) {
   for (int i = 0; i < count; ++i) {
     long pid = 0;
     if (i / 5000 % 2 == 0) {
-      if ((pid = fork()) == 0) _exit(0);
+      pid = fork();
+      if (pid == 0) _exit(0);
       waitpid(pid, NULL, 0);
     } else {
       pthread_t thread;
