@@ -64,6 +64,11 @@ int Layout::position_of(ShardId shard, int node) const {
   return kEmpty;
 }
 
+// How many chains hold both this shard's head and its tail.
+int Layout::popularity(ShardId shard) const {
+  return shared_[holder({shard, 0}) * nodes_.size() + holder({shard, copies_ - 1})];
+}
+
 void Layout::assign(Seat seat, int node) {
   count(seat, -1);
   holders_[seat.shard * copies_ + seat.position] = node;
@@ -94,13 +99,17 @@ Layout::Cost Layout::cost(Seat seat, int node) const {
             .lacks_copy = std::ranges::find(active, candidate.id) == active.end(),
             .load = candidate.load[role(seat)],
             .seats = candidate.seats};
-  cost.full = cost.load >= fair_share(seat, true);
+  cost.fullness = int{cost.load >= fair_share(seat, false)} + int{cost.load >= fair_share(seat, true)};
   for (size_t position = 0; position < copies_; ++position) {
     const int other = holder({seat.shard, position});
     if (position == seat.position || other == kEmpty) continue;
     cost.shares_domain |= nodes_[other].domain == candidate.domain;
-    cost.new_copyset |= shared_[other * nodes_.size() + node] == 0 &&
-                        std::max(nodes_[other].partners, candidate.partners) >= kScatter;
+    const bool room = std::max(nodes_[other].partners, candidate.partners) < kScatter;
+    const int shared = shared_[other * nodes_.size() + node];
+    cost.shared += shared;
+    cost.pairing = std::max(cost.pairing, shared > 0 ? Pairing::Existing
+                                          : room     ? Pairing::Wanted
+                                                     : Pairing::Surplus);
   }
   return cost;
 }
@@ -139,6 +148,8 @@ void Layout::improve(const std::vector<ShardId>& shards, const Hints& hints) {
     }
   }
   for (const Seat seat : seats) evict_misfit(seat);
+  // Taking seats from rare chains first undoes the scattering that a repair or a drain caused.
+  std::ranges::stable_sort(seats, {}, [&](Seat seat) { return popularity(seat.shard); });
   for (const Seat seat : seats) shed(seat, false);
   for (const Seat seat : seats) shed(seat, true);
 }
@@ -177,7 +188,7 @@ void Layout::shed(Seat seat, bool allow_new_copyset) {
   if (other == kEmpty) return;
   const Cost price = cost(seat, other);
   if (price.shares_domain && !cost(seat, holder(seat)).shares_domain) return;
-  if (allow_new_copyset || !price.new_copyset) assign(seat, other);
+  if (allow_new_copyset || price.pairing != Pairing::Surplus) assign(seat, other);
 }
 
 }  // namespace keyspan::council

@@ -42,13 +42,17 @@ class Layout {
     size_t position = 0;
   };
 
+  // What seating a node does to the set of distinct chains, best first.
+  enum class Pairing : uint8_t { Wanted, Existing, Surplus };
+
   // What is wrong with a node for a seat, worst first.
   struct Cost {
     bool draining = false;
     bool shares_domain = false;
     bool lacks_copy = false;
-    bool full = false;
-    bool new_copyset = false;
+    int fullness = 0;  // how many of its fair share, rounded down and rounded up, it has reached
+    Pairing pairing = Pairing::Wanted;
+    int shared = 0;  // chains that it already has with the others
     int load = 0;
     int seats = 0;
 
@@ -59,6 +63,7 @@ class Layout {
   size_t role(Seat seat) const;
   int fair_share(Seat seat, bool round_up) const;
   int position_of(ShardId shard, int node) const;
+  int popularity(ShardId shard) const;
   void assign(Seat seat, int node);
   void count(Seat seat, int step);
   Cost cost(Seat seat, int node) const;

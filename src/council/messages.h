@@ -39,10 +39,11 @@ struct Hello {
   Incarnation renew = kNoIncarnation;
   Incarnation ended = kNoIncarnation;  // the last one whose programs are all gone
   bool vacant = false;                 // it runs no programs, and wants an incarnation
+  bool stranded = false;  // its leader does not answer: whoever hears the leader may pass this on
   NodeId silent_ward = kNoNode;
   std::optional<Application> application;  // until it has a map
 
-  KS_FIELDS(node, cluster, version, sent, echo, renew, ended, vacant, silent_ward, application)
+  KS_FIELDS(node, cluster, version, sent, echo, renew, ended, vacant, stranded, silent_ward, application)
 };
 
 struct Grant {
@@ -133,7 +134,17 @@ struct Force {
   KS_NO_FIELDS
 };
 
+// A message between two nodes that have no direct path, on its way through a third.
+struct Relayed {
+  Address from;
+  Address to;
+  bool hears_directly = false;  // the sender has lately had a direct message from the recipient
+  Bytes message;
+
+  KS_FIELDS(from, to, hears_directly, message)
+};
+
 using Message = std::variant<VoteRequest, VoteReply, Append, AppendReply, Hello, Answer, Redirect, Beat,
-                             Requests, MapNews, SurvivingMap, Force>;
+                             Requests, MapNews, SurvivingMap, Force, Relayed>;
 
 }  // namespace keyspan::council

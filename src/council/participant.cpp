@@ -22,13 +22,13 @@ constexpr int kMaxLocalMessages = 64;
 // Routes messages among the parts, and runs them in order.
 class Participant::Impl {
  public:
-  Impl(Identity identity, std::vector<Address> council, const Settings& settings, const Clock& clock,
+  Impl(const Identity& identity, std::vector<Address> council, const Settings& settings, const Clock& clock,
        Network& network, Storage& storage, Listener& listener, uint64_t seed)
       : context_{identity,
                  std::move(council),
                  settings,
                  AwakeClock(clock),
-                 Post(identity.address, network),
+                 Post(identity.address, clock, network),
                  std::mt19937_64(seed)},
         raft_(context_, storage),
         tenant_(context_, listener) {
@@ -36,10 +36,10 @@ class Participant::Impl {
   }
 
   void receive(const Address& from, const Bytes& bytes) {
-    std::optional<Message> message = Post::parse(bytes);
-    if (!message) return;
+    auto letter = context_.post.open(from, bytes);
+    if (!letter) return;
     context_.clock.advance();
-    route(from, std::move(*message));
+    route(letter->first, std::move(letter->second));
     settle();
   }
 
@@ -92,6 +92,7 @@ class Participant::Impl {
                      if (leader_) leader_->receive(std::move(survivor));
                    },
                    [&](const Force&) { leader_ ? leader_->force() : raft_.force(); },
+                   [](const Relayed&) {},
                },
                message);
   }
@@ -100,7 +101,9 @@ class Participant::Impl {
     if (leader_) return leader_->receive(from, hello);
     if (hello.cluster != 0) raft_.note_survivor();
     const std::optional<Address> leader = tenant_.leader();
-    if (leader && leader != context_.self.address) context_.post.send(from, Redirect{*leader});
+    if (!leader || leader == context_.self.address || leader == from) return;
+    context_.post.send(from, Redirect{*leader});
+    if (hello.stranded && from != context_.self.address) context_.post.relay(from, *leader, hello);
   }
 
   void settle() {
@@ -149,11 +152,11 @@ class Participant::Impl {
   Time force_at_ = kLongAgo;
 };
 
-Participant::Participant(Identity identity, std::vector<Address> council, const Settings& settings,
+Participant::Participant(const Identity& identity, std::vector<Address> council, const Settings& settings,
                          const Clock& clock, Network& network, Storage& storage, Listener& listener,
                          uint64_t seed)
-    : impl_(std::make_unique<Impl>(std::move(identity), std::move(council), settings, clock, network, storage,
-                                   listener, seed)) {}
+    : impl_(std::make_unique<Impl>(identity, std::move(council), settings, clock, network, storage, listener,
+                                   seed)) {}
 
 Participant::~Participant() = default;
 

@@ -65,8 +65,8 @@ struct Status {
 class Participant {
  public:
   // `council` is the configured addresses, the same on every node. The references must outlive this.
-  Participant(Identity identity, std::vector<Address> council, const Settings& settings, const Clock& clock,
-              Network& network, Storage& storage, Listener& listener, uint64_t seed);
+  Participant(const Identity& identity, std::vector<Address> council, const Settings& settings,
+              const Clock& clock, Network& network, Storage& storage, Listener& listener, uint64_t seed);
   ~Participant();
   Participant(const Participant&) = delete;
   Participant& operator=(const Participant&) = delete;

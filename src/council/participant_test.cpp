@@ -137,6 +137,28 @@ TEST_P(Council, NodeThatCannotHearIsExpelledAndReturns) {
   EXPECT_EQ(cluster.agent(4).expulsions, 1);
 }
 
+TEST_P(Council, NodeCutOffFromTheLeaderAloneKeepsItsLease) {
+  TestCluster& cluster = boot();
+  const int leader = cluster.leader();
+  for (const int machine : {(leader + 1) % 3, 4}) {
+    const int64_t ways = cluster.draw(3);
+    if (ways != 0) cluster.cuts.emplace(leader, machine);
+    if (ways != 1) cluster.cuts.emplace(machine, leader);
+  }
+  cluster.run(5s);
+  ASSERT_TRUE(cluster.healthy());
+  const MapVersion version = cluster.agent(4).map().version;
+  cluster.run(20s);
+  EXPECT_EQ(cluster.agent(4).map().version, version);
+  EXPECT_EQ(cluster.expulsions(), 0);
+
+  cluster.heal();
+  cluster.run(5s);
+  const size_t sent = cluster.machines[4].messages_sent;
+  cluster.run(10s);
+  EXPECT_LE(cluster.machines[4].messages_sent - sent, 221U);  // beats and renewals, with no detour
+}
+
 TEST_P(Council, ProgramsGoneGivesANewIncarnationAtOnce) {
   TestCluster& cluster = boot();
   TestAgent& agent = cluster.agent(3);

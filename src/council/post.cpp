@@ -11,6 +11,9 @@ namespace {
 // Two levels reach 1,056 nodes.
 constexpr size_t kFanOut = 32;
 
+constexpr Duration kDetourTime = 2s;
+constexpr size_t kMaxDetours = 4096;
+
 }  // namespace
 
 size_t Post::send(const Address& to, Message message) {
@@ -20,12 +23,24 @@ size_t Post::send(const Address& to, Message message) {
   }
   Bytes bytes = encode(message);
   const size_t size = bytes.size();
-  if (size <= kMaxDatagram) {
+  if (const auto found = detours_.find(to); found != detours_.end()) {
+    const Detour& detour = found->second;
+    if (clock_.now() < detour.until) {
+      transmit(detour.via, encode(Message(Relayed{self_, to, hears_directly(detour), bytes})));
+    } else {
+      detours_.erase(found);
+    }
+  }
+  transmit(to, std::move(bytes));
+  return size;
+}
+
+void Post::transmit(const Address& to, Bytes bytes) {
+  if (bytes.size() <= kMaxDatagram) {
     network_.send_datagram(to, Topic::Council, bytes);
   } else {
     network_.send(to, Lane::Council, std::move(bytes));
   }
-  return size;
 }
 
 void Post::spread(MapNews news, const std::vector<Address>& recipients) {
@@ -47,6 +62,41 @@ Message Post::take_local() {
   return message;
 }
 
-std::optional<Message> Post::parse(const Bytes& bytes) { return decode<Message>(bytes); }
+void Post::relay(const Address& from, const Address& to, const Message& message) {
+  // With a broken path of its own, this node would be a poor way back.
+  if (const auto own = detours_.find(to); own != detours_.end() && clock_.now() < own->second.until) return;
+  transmit(to, encode(Message(Relayed{from, to, false, encode(message)})));
+}
+
+bool Post::hears_directly(const Detour& detour) const {
+  return clock_.now() - detour.heard_directly_at < kDetourTime / 2;
+}
+
+// A detour lapses once the direct path works both ways.
+void Post::note_detour(const Relayed& relayed, const Address& via) {
+  if (detours_.size() >= kMaxDetours) detours_.clear();
+  Detour& detour = detours_[relayed.from];
+  detour.via = via;
+  if (!relayed.hears_directly || !hears_directly(detour)) detour.until = clock_.now() + kDetourTime;
+}
+
+std::optional<std::pair<Address, Message>> Post::open(const Address& from, const Bytes& bytes) {
+  std::optional<Message> message = decode<Message>(bytes);
+  if (!message) return std::nullopt;
+  if (const auto found = detours_.find(from); found != detours_.end()) {
+    found->second.heard_directly_at = clock_.now();
+  }
+  const auto* relayed = std::get_if<Relayed>(&*message);
+  if (relayed == nullptr) return std::pair(from, std::move(*message));
+  if (relayed->to != self_) {
+    if (relayed->from == from) transmit(relayed->to, bytes);
+    return std::nullopt;
+  }
+  std::optional<Message> inner = decode<Message>(relayed->message);
+  if (!inner) return std::nullopt;
+  KS_PROBE("council: message relayed");
+  note_detour(*relayed, from);
+  return std::pair(relayed->from, std::move(*inner));
+}
 
 }  // namespace keyspan::council

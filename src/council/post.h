@@ -1,17 +1,22 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <deque>
 #include <optional>
 
 #include "council/messages.h"
+#include "council/timing.h"
 #include "model/network.h"
 
 namespace keyspan::council {
 
 // Carries messages: by datagram if they fit, by frame if not, and through a queue to this node itself.
+// To a peer that was heard only through a third node, a second copy goes back the same way.
 class Post {
  public:
-  Post(const Address& self, Network& network) : self_(self), network_(network) {}
+  Post(const Address& self, const Clock& clock, Network& network)
+      : self_(self), clock_(clock), network_(network) {}
 
   // Returns the size on the wire.
   size_t send(const Address& to, Message message);
@@ -25,11 +30,27 @@ class Post {
   bool has_local() const { return !local_.empty(); }
   Message take_local();
 
-  static std::optional<Message> parse(const Bytes& bytes);
+  // Passes on a message from `from`, which has no path to `to`.
+  void relay(const Address& from, const Address& to, const Message& message);
+
+  // Decodes what the network brought, and names its first sender. Nothing if it is malformed or for another.
+  std::optional<std::pair<Address, Message>> open(const Address& from, const Bytes& bytes);
 
  private:
+  struct Detour {
+    Address via;
+    Time until;
+    Time heard_directly_at = kLongAgo;
+  };
+
+  void transmit(const Address& to, Bytes bytes);
+  void note_detour(const Relayed& relayed, const Address& via);
+  bool hears_directly(const Detour& detour) const;
+
   Address self_;
+  const Clock& clock_;
   Network& network_;
+  absl::btree_map<Address, Detour> detours_;
   std::deque<Message> local_;
 };
 

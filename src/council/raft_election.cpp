@@ -190,7 +190,7 @@ std::string Raft::describe_obstacle() const {
         "the council waits for {}; start the agents there, or force a recovery if they are gone",
         fmt::join(silent, ", "));
   }
-  const bool most_blank = 2 * blank >= election_.replies.size();
+  const bool most_blank = 2 * blank >= (log_.blank() ? election_.replies.size() : log_.voters().size());
   if (most_blank && (log_.blank() ? context_.now() < survivor_until_ : !refused)) {
     return "half or more of the council's voters have lost their logs; force a recovery";
   }

@@ -142,11 +142,16 @@ void Roster::check(NodeId node, Contact& contact) {
   contact.probe_at = now + (contact.doubted_since ? kLeaderTick : long_gone ? 5 * kSlowProbe : kSlowProbe);
 }
 
-// A new agent at a configured address must hear of this council before it thinks of founding one.
+// A new agent at a configured address must hear of this council before it thinks of founding one. A voter
+// that is not yet a member, this leader included, may have no other way to find it.
 void Roster::call_configured_addresses() {
   if (context_.now() < call_at_) return;
   call_at_ = context_.now() + kSlowProbe;
-  for (const Address& address : context_.configured) {
+  std::vector<Address> addresses = context_.configured;
+  for (const Voter& voter : raft_.log().voters()) {
+    if (!context_.is_configured(voter.address)) addresses.push_back(voter.address);
+  }
+  for (const Address& address : addresses) {
     const auto member = member_at_.find(address);
     if (member != member_at_.end() && contacts_.at(member->second).responsive()) continue;
     context_.post.send(address, answer(Answer::Kind::Probe, kNoNode));

@@ -53,6 +53,7 @@ bool Tenant::adopt_leader(const Address& from, const Answer& answer) {
     if (answer.term <= leader_term_ && leader()) return false;
     stamp_ = answer.stamp;
     leader_term_ = answer.term;
+    unanswered_since_.reset();
     resend_at_ = context_.now();
     hurry();
   }
@@ -86,7 +87,7 @@ void Tenant::receive(const Address& from, const Answer& answer) {
       refusal_.clear();
       break;
   }
-  const bool was_waiting = std::exchange(unanswered_, 0) > 0;
+  const bool was_waiting = std::exchange(unanswered_since_, std::nullopt).has_value();
   if (was_waiting && is_content() && hello_at_ >= hello_sent_at_ + kHelloRetry) {
     hello_at_ = hello_sent_at_ + std::max(renewal(), kHelloRetry);
   }
@@ -188,12 +189,14 @@ void Tenant::say_hello() {
     hello.application = Application{context_.self.name, context_.self.domain, context_.settings};
   }
   if (leader_) context_.post.send(*leader_, hello);
-  if (!leader_ || (unanswered_ > 1 && now - answered_at_ > kHelloRetry)) {
+  unanswered_since_ = unanswered_since_.value_or(now);
+  hello.stranded = leader_ && now - *unanswered_since_ > kHelloRetry + kBeat;
+  if (!leader_ || hello.stranded) {
     for (const Address& address : council_addresses()) {
       if (address != leader_) context_.post.send(address, hello);
     }
   }
-  unanswered_ = std::min(unanswered_ + 1, 2);
+
   hello_sent_at_ = now;
   hello_at_ = now + kHelloRetry;
 }

@@ -61,7 +61,7 @@ class Tenant {
   Time answered_at_ = kLongAgo;
   Time hello_sent_at_ = kLongAgo;
   Time hello_at_;
-  int unanswered_ = 0;
+  std::optional<Time> unanswered_since_;
 
   Incarnation running_ = kNoIncarnation;  // announced, and its programs are not known to be gone
   Incarnation ended_ = kNoIncarnation;

@@ -1,0 +1,219 @@
+#include "council/placement.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+#include <random>
+#include <set>
+
+namespace keyspan::council {
+namespace {
+
+class Placing : public testing::Test {
+ protected:
+  void start(int nodes, uint8_t copies = 2) {
+    map_.settings.copies = copies;
+    map_.shards.resize(map_.settings.shard_count());
+    join(nodes);
+    std::vector<ShardId> all(map_.shards.size());
+    std::iota(all.begin(), all.end(), 0);
+    give_birth(map_, all);
+    settle();
+  }
+
+  void join(int nodes) {
+    for (int i = 0; i < nodes; ++i) {
+      const std::string domain = domains_ == 0 ? "" : std::to_string(map_.members.size() % domains_);
+      map_.members[random_()].domain = domain;
+    }
+  }
+
+  // Activates every move, and returns how many copies went to new nodes.
+  size_t finish_moves() {
+    size_t copies = 0;
+    for (size_t shard = 0; shard < map_.shards.size(); ++shard) {
+      const Placement& placement = map_.shards[shard];
+      if (!placement.move) continue;
+      for (const NodeId node : placement.move->chain) copies += 1 - std::ranges::count(placement.chain, node);
+      activate(map_, shard, placement.move->epoch);
+    }
+    return copies;
+  }
+
+  size_t settle() {
+    size_t copies = 0;
+    for (int round = 0; round < 4; ++round) {
+      const ClusterMap before = map_;
+      repair(map_);
+      rebalance(map_, hints_);
+      if (map_ == before) return copies;
+      copies += finish_moves();
+    }
+    ADD_FAILURE() << "the layout keeps changing";
+    return copies;
+  }
+
+  size_t copysets() const {
+    std::set<std::set<NodeId>> sets;
+    for (const Placement& placement : map_.shards)
+      sets.emplace(placement.chain.begin(), placement.chain.end());
+    return sets.size();
+  }
+
+  size_t seats_of(NodeId node) const {
+    return std::ranges::count_if(map_.shards,
+                                 [&](const Placement& each) { return std::ranges::count(each.chain, node); });
+  }
+
+  // The widest gap between two usable nodes' loads, over all roles.
+  int imbalance() const {
+    std::map<std::pair<bool, size_t>, std::map<NodeId, int>> loads;
+    for (size_t shard = 0; shard < map_.shards.size(); ++shard) {
+      const Chain& chain = map_.shards[shard].chain;
+      for (size_t at = 0; at < chain.size(); ++at) ++loads[{map_.settings.holds_pages(shard), at}][chain[at]];
+    }
+    int widest = 0;
+    for (auto& [role, load] : loads) {
+      std::set<int> values;
+      for (const auto& [node, member] : map_.members) {
+        if (!member.suspected && !member.draining) values.insert(load[node]);
+      }
+      widest = std::max(widest, *values.rbegin() - *values.begin());
+    }
+    return widest;
+  }
+
+  bool domains_differ() const {
+    return std::ranges::all_of(map_.shards, [&](const Placement& placement) {
+      std::set<std::string> domains;
+      for (const NodeId node : placement.chain) domains.insert(map_.find(node)->domain);
+      return domains.size() == placement.chain.size();
+    });
+  }
+
+  NodeId first() const { return map_.members.begin()->first; }
+
+  ClusterMap map_;
+  Hints hints_;
+  size_t domains_ = 0;
+  std::mt19937_64 random_{7};
+};
+
+class PlacingOn : public Placing, public testing::WithParamInterface<int> {
+ protected:
+  size_t share() const { return map_.shards.size() * map_.settings.copies / map_.members.size(); }
+};
+
+TEST_P(PlacingOn, IsEvenWithFewCopysets) {
+  start(GetParam());
+  EXPECT_LE(imbalance(), 1);
+  EXPECT_LE(copysets(), 3U * GetParam());
+}
+
+TEST_P(PlacingOn, AJoinMovesLittleMoreThanTheNewShare) {
+  start(GetParam());
+  join(1);
+  const size_t copies = settle();
+  EXPECT_LE(copies, share() + share() / 10 + 4);
+  EXPECT_LE(imbalance(), 1);
+}
+
+TEST_P(PlacingOn, ACrashAndAReturnEachMoveOneShare) {
+  start(GetParam());
+  const size_t seats = seats_of(first());
+  map_.members[first()].suspected = true;
+  repair(map_);
+  EXPECT_EQ(finish_moves(), seats);
+  EXPECT_EQ(seats_of(first()), 0U);
+  EXPECT_LE(settle(), seats / 10 + 4);
+  map_.members[first()].suspected = false;
+  EXPECT_LE(settle(), seats + seats / 10 + 4);
+  EXPECT_LE(imbalance(), 1);
+}
+
+TEST_P(PlacingOn, ADrainEmptiesTheNode) {
+  start(GetParam());
+  const size_t seats = seats_of(first());
+  map_.members[first()].draining = true;
+  EXPECT_LE(settle(), seats + seats / 10 + 4);
+  EXPECT_EQ(seats_of(first()), 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Nodes, PlacingOn, testing::Values(3, 8, 32, 150, 1000));
+
+TEST_F(Placing, GrowthKeepsCopysetsFew) {
+  start(3);
+  for (const int more : {5, 142}) {
+    join(more);
+    settle();
+  }
+  EXPECT_LE(copysets(), 4U * 150);
+}
+
+TEST_F(Placing, ARollingRestartKeepsCopysetsFew) {
+  start(150);
+  for (const auto& [node, member] : ClusterMap(map_).members) {
+    map_.members[node].draining = true;
+    settle();
+    map_.members.erase(node);
+    join(1);
+    settle();
+  }
+  EXPECT_LE(copysets(), 4U * 150);
+}
+
+TEST_F(Placing, CopiesGoToDifferentDomains) {
+  domains_ = 4;
+  start(30, 3);
+  EXPECT_TRUE(domains_differ());
+  EXPECT_LE(imbalance(), 2);
+  map_.members[first()].suspected = true;
+  settle();
+  EXPECT_TRUE(domains_differ());
+}
+
+TEST_F(Placing, CopiesShareADomainOnlyWhileThereIsNoOther) {
+  domains_ = 1;
+  start(3);
+  EXPECT_EQ(map_.shards[0].chain.size(), 2U);
+  map_.members[1].domain = "other";
+  settle();
+  EXPECT_TRUE(domains_differ());
+}
+
+TEST_F(Placing, WaitsRatherThanRunShort) {
+  start(2);
+  map_.members[first()].suspected = true;
+  EXPECT_EQ(settle(), 0U);
+  EXPECT_FALSE(map_.shards[0].move);
+}
+
+TEST_F(Placing, AMoveToAFailedTargetIsReplaced) {
+  start(4);
+  Placement& placement = map_.shards[0];
+  map_.members[placement.chain[0]].suspected = true;
+  repair(map_);
+  const Move failed = *placement.move;
+  map_.members[failed.chain[0]].suspected = true;
+  repair(map_);
+  EXPECT_GT(placement.move->epoch, failed.epoch);
+  EXPECT_EQ(placement.move->source, placement.chain[1]);
+  activate(map_, 0, failed.epoch);
+  EXPECT_TRUE(placement.move);
+}
+
+TEST_F(Placing, HintsAreGrantedAndKept) {
+  start(8);
+  const Chain chain = map_.shards[1].chain;
+  hints_ = {{0, {first(), 1}}, {1, {chain[1], 0}}};
+  settle();
+  EXPECT_EQ(map_.shards[1].chain[0], chain[1]);
+  join(30);
+  settle();
+  EXPECT_EQ(map_.shards[0].chain[1], hints_[0].node);
+  EXPECT_EQ(map_.shards[1].chain[0], chain[1]);
+}
+
+}  // namespace
+}  // namespace keyspan::council
