@@ -58,6 +58,7 @@ void EntryServer::accept_runner() {
 
   auto runner = std::make_shared<Runner>();
   try {
+    if (refusal_) throw std::runtime_error(*refusal_);
     if (runners_.size() >= control_.pids.count / 2) {
       throw std::runtime_error("the node has no pids to spare; raise pids_per_node, or use more nodes");
     }

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "os/event_loop.h"
 #include "warden/groups.h"
@@ -21,6 +22,8 @@ class EntryServer {
 
   // Call after a thaw.
   void welcome_waiting();
+
+  void refuse_new(std::string why) { refusal_ = std::move(why); }
 
   // Tells every runner why its program is being killed, and takes no more.
   void close(std::string_view why);
@@ -46,6 +49,7 @@ class EntryServer {
   Settle settle_;
   std::filesystem::path socket_path_;
   std::string shim_;
+  std::optional<std::string> refusal_;
   os::Fd listener_;
   os::EventLoop::Watch listener_watch_;
   std::map<int, std::shared_ptr<Runner>> runners_;  // by socket

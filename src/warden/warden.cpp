@@ -121,8 +121,9 @@ class Warden::Impl {
     ipc_namespace_ = open_file("/proc/thread-self/ns/ipc", O_RDONLY);
 
     entry_.emplace(loop, run_dir, *control_, groups_, [this](std::function<void()> done) {
-      // A program that died with the warden must hear why, not that all is well.
-      if (has_ended(guards_->warden.get())) on_guard_lost();
+      // A program that died with init must hear why, not that all is well. Init loses its memory before it
+      // kills the programs, but ends only after them.
+      if (faccessat(control_->node_proc, "1/exe", F_OK, 0) != 0) on_guard_lost();
       if (!why_killed_) hooks_.settle(std::move(done));
     });
     freeze_watch_ = loop.watch(control_->wake_agent, EPOLLIN, [this](uint32_t) { on_freeze_or_thaw(); });
@@ -221,6 +222,8 @@ void Warden::extend_lease(Time lease_end) {
 }
 
 void Warden::kill_programs(const std::string& why) { impl_->kill_programs(why); }
+void Warden::refuse_new_programs(const std::string& why) { impl_->entry_->refuse_new(why); }
+bool Warden::has_programs() const { return impl_->control_->runs > 0 || impl_->groups_.any_populated(); }
 bool Warden::frozen() const { return impl_->control_->frozen; }
 int Warden::life_semaphore() const { return impl_->life_semaphore_; }
 int Warden::pid_namespace() const { return impl_->pid_namespace_.get(); }

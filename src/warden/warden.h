@@ -55,6 +55,12 @@ class Warden {
   // Kills every program, frozen or not. `keyspan run` prints `why`, such as "the node was expelled".
   void kill_programs(const std::string& why);
 
+  // From now on `keyspan run` fails and prints `why`. Programs that are inside go on, and may fork.
+  void refuse_new_programs(const std::string& why);
+
+  // Whether any program is running, or any `keyspan run` still waits for its end to be committed.
+  bool has_programs() const;
+
   // True from just before a freeze until just after the thaw. One load from memory.
   bool frozen() const;
 

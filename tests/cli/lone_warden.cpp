@@ -51,6 +51,8 @@ class LoneWarden final : public os::Task {
     if (command == "hold-settling") holding_ = true;
     if (command == "settle") held_();
     if (command == "expel") warden_.kill_programs("the node was expelled");
+    if (command == "drain") warden_.refuse_new_programs("the node is draining");
+    if (command == "census") report(warden_.has_programs() ? "occupied" : "empty");
     report("ok");
   }
 

@@ -113,6 +113,10 @@ class LoneNode(Machines):
         os.write(self.agent.stdin.fileno(), f"{command}\n".encode())
         self.expect("ok")
 
+    def census(self):
+        self.tell("census")
+        return self._events.pop()
+
     def expect(self, event):
         while event not in self._events:
             self._events.append(read_line(self.agent.stdout))

@@ -153,3 +153,14 @@ def test_orphans_live_on_and_are_reaped(node):
     assert node.run(0, ["cut", "-d ", "-f4", f"/proc/{orphan}/stat"]).stdout == "1\n"
     node.run(0, ["sh", "-c", f"kill {orphan}"])
     eventually(lambda: node.run(0, ["test", "-e", f"/proc/{orphan}"], check=False).returncode == 1)
+
+
+def test_a_draining_node_takes_no_program_and_knows_when_the_last_has_gone(node):
+    runner = node.start(0, ["sh", "-c", "exec 3<&0; cat <&3 &"], **PIPES)
+    assert runner.wait(PATIENCE) == 0
+    node.tell("drain")
+    refused = node.run(0, ["true"], check=False)
+    assert refused.returncode == 125 and "draining" in refused.stderr
+    assert node.census() == "occupied"
+    runner.stdin.close()
+    eventually(lambda: node.census() == "empty")
