@@ -1,0 +1,156 @@
+#include "sim/agent.h"
+
+namespace keyspan::sim {
+namespace {
+
+constexpr Duration kFarewell = 50ms;
+constexpr int kMostIdleTurns = 10'000;
+
+}  // namespace
+
+Agent::Agent(Simulation& sim, Fabric& fabric, Hardware& hardware, const node::Options& options, Hooks hooks)
+    : sim_(sim),
+      fabric_(fabric),
+      hardware_(hardware),
+      id_(options.identity.node),
+      hooks_(std::move(hooks)),
+      ram_(sim) {
+  sim_.note("node{} starts as {:x}", machine(), id_);
+  sim_.set_speaker(machine());
+  fabric_.plug(machine(), *this);
+  node_.emplace(options, hardware.clock, static_cast<Network&>(*this), static_cast<Storage&>(*this), ram_,
+                static_cast<Host&>(*this));
+  wake_at(sim_.now());
+}
+
+void Agent::post(Action action) {
+  if (!alive()) return;
+  inbox_.push_back(std::move(action));
+  wake_at(sim_.now());
+}
+
+void Agent::set_stalled(bool stalled) {
+  stalled_ = stalled;
+  wake_at(sim_.now());
+}
+
+void Agent::wake_at(Instant when) {
+  if (when == kEndOfTime) return;
+  when += sim_.random().between(1us, 30us);
+  if (when >= next_turn_) return;
+  next_turn_ = when;
+  sim_.at(when, [this] {
+    if (sim_.now() != next_turn_) return;
+    next_turn_ = kEndOfTime;
+    if (alive() && !stalled_) take_turn();
+  });
+}
+
+void Agent::take_turn() {
+  sim_.set_speaker(machine());
+  bool worked = !inbox_.empty();
+  // A real turn also ends with input unread, so time-outs can fire before the news that would stop them.
+  size_t count = sim_.random().percent(10) ? sim_.random().below(inbox_.size() + 1) : inbox_.size();
+  for (; count > 0; --count) {
+    const Action action = std::move(inbox_.front());
+    inbox_.pop_front();
+    action();
+  }
+  worked |= node_->poll();
+  if (std::exchange(shown_version_, node_->map().version) != node_->map().version) on_map();
+
+  const Instant next = inbox_.empty() ? hardware_.clock.instant_of(node_->next_deadline()) : sim_.now();
+  idle_turns_ = worked || next > sim_.now() ? 0 : idle_turns_ + 1;
+  sim_.require(idle_turns_ < kMostIdleTurns, "node{} spins: its deadline stays in the past", machine());
+  wake_at(next);
+}
+
+void Agent::on_map() {
+  hooks_.on_map(node_->map());
+  const Member* self = node_->map().find(id_);
+  if (self == nullptr || !self->draining || programs() == nullptr) return;
+  sim_.after(sim_.random().spread(1ms, 10s), [present = programs()] { present->wind_up(); });
+}
+
+void Agent::stop() {
+  if (std::exchange(stopping_, true)) return;
+  if (Programs* present = programs()) present->end();
+  sim_.after(kFarewell, [this] { die(true); });
+}
+
+void Agent::die(bool powered) {
+  if (!alive()) return;
+  if (Programs* present = programs()) present->end();
+  fabric_.unplug(machine(), powered);
+  hardware_.disk.interrupt();
+  inbox_.clear();
+  node_.reset();
+}
+
+Programs* Agent::programs() const {
+  return incarnations_.empty() || incarnations_.back()->ended() ? nullptr : incarnations_.back().get();
+}
+
+void Agent::condemn(Incarnation incarnation) {
+  condemned_ = std::max(condemned_, incarnation);
+  if (Programs* present = programs(); present != nullptr && present->incarnation() <= condemned_) {
+    present->condemn();
+  }
+}
+
+void Agent::on_programs_gone() {
+  post([this] {
+    ram_.set_threads(nullptr);
+    node_->programs_gone();
+  });
+}
+
+void Agent::receive(std::function<void(NetworkListener&)> input) {
+  post([this, input = std::move(input)] { input(*node_); });
+}
+
+void Agent::send(const Address& to, Lane lane, Bytes frame) {
+  fabric_.send(machine(), machine_at(to), lane, std::move(frame));
+}
+
+void Agent::disconnect(const Address& to, Lane lane) { fabric_.disconnect(machine(), machine_at(to), lane); }
+
+void Agent::send_datagram(const Address& to, Topic topic, const Bytes& datagram) {
+  fabric_.send_datagram(machine(), machine_at(to), topic, datagram);
+}
+
+void Agent::write(Mode mode, std::vector<Bytes> records, std::function<void(bool)> done) {
+  hardware_.disk.write(mode, std::move(records), [this, done = std::move(done)](bool durable) {
+    post([done, durable] { done(durable); });
+  });
+}
+
+void Agent::on_admitted(PidRange pids, Time lease_end) {
+  if (stopping_) return;
+  const Incarnation incarnation = node_->map().find(id_)->incarnation;
+  sim_.note("node{} is admitted as incarnation {}", machine(), incarnation);
+  incarnations_.push_back(std::make_unique<Programs>(sim_, *this, hardware_.clock, incarnation, pids));
+  ram_.set_threads(programs());
+  programs()->warden().extend_lease(lease_end);
+  condemn(condemned_);
+}
+
+void Agent::on_lease_extended(Time lease_end) {
+  if (Programs* present = programs()) present->warden().extend_lease(lease_end);
+}
+
+void Agent::on_expelled(const std::string& reason) {
+  sim_.note("node{} hears that it was expelled: {}", machine(), reason);
+  if (Programs* present = programs())
+    sim_.after(sim_.random().spread(100us, 50ms), [present] { present->end(); });
+}
+
+void Agent::on_refused(const std::string& reason) { sim_.note("node{} is refused: {}", machine(), reason); }
+
+void Agent::on_removed(const std::string& reason, bool drained) {
+  sim_.note("node{} is removed: {}", machine(), reason);
+  hooks_.on_removed(reason, drained);
+  stop();
+}
+
+}  // namespace keyspan::sim

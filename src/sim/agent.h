@@ -1,0 +1,84 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "node/node.h"
+#include "sim/fabric.h"
+#include "sim/hardware.h"
+#include "sim/programs.h"
+
+namespace keyspan::sim {
+
+// One life of an agent process: the shipping Node, with simulated surroundings in place of Linux. It
+// outlives its death, so that events which name it stay harmless.
+class Agent final : public Endpoint, Network, council::Storage, node::Host {
+ public:
+  struct Hooks {
+    std::function<void(const ClusterMap&)> on_map;
+    std::function<void(const std::string& reason, bool drained)> on_removed;
+  };
+
+  Agent(Simulation& sim, Fabric& fabric, Hardware& hardware, const node::Options& options, Hooks hooks);
+
+  // Runs `action` in the agent's next turn, unless it is dead by then.
+  void post(Action action);
+
+  // Inputs pile up while it is stalled.
+  void set_stalled(bool stalled);
+
+  // As on SIGTERM: kills its programs, tells the council, and soon exits.
+  void stop();
+  void die(bool powered);
+
+  bool alive() const { return node_.has_value(); }
+  bool stopping() const { return stopping_; }
+  int machine() const { return hardware_.index; }
+  NodeId id() const { return id_; }
+  node::Node& node() { return *node_; }
+  Ram& ram() { return ram_; }
+
+  // Null unless an incarnation is under way.
+  Programs* programs() const;
+  void condemn(Incarnation incarnation);
+  void on_programs_gone();
+
+ private:
+  void wake_at(Instant when);
+  void take_turn();
+  void on_map();
+
+  void receive(std::function<void(NetworkListener&)> input) override;
+
+  void send(const Address& to, Lane lane, Bytes frame) override;
+  void disconnect(const Address& to, Lane lane) override;
+  void send_datagram(const Address& to, Topic topic, const Bytes& datagram) override;
+
+  std::vector<Bytes> load() override { return hardware_.disk.records(); }
+  void write(Mode mode, std::vector<Bytes> records, std::function<void(bool)> done) override;
+
+  void on_admitted(PidRange pids, Time lease_end) override;
+  void on_lease_extended(Time lease_end) override;
+  void on_expelled(const std::string& reason) override;
+  void on_refused(const std::string& reason) override;
+  void on_removed(const std::string& reason, bool drained) override;
+  void on_note(NodeId /*from*/, const Bytes& /*note*/) override {}
+
+  Simulation& sim_;
+  Fabric& fabric_;
+  Hardware& hardware_;
+  const NodeId id_;
+  const Hooks hooks_;
+  Ram ram_;
+  std::vector<std::unique_ptr<Programs>> incarnations_;
+  std::deque<Action> inbox_;
+  Instant next_turn_ = kEndOfTime;
+  int idle_turns_ = 0;
+  MapVersion shown_version_ = 0;
+  Incarnation condemned_ = kNoIncarnation;
+  bool stalled_ = false;
+  bool stopping_ = false;
+  std::optional<node::Node> node_;
+};
+
+}  // namespace keyspan::sim

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <deque>
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "model/network.h"
+#include "sim/simulation.h"
+
+namespace keyspan::sim {
+
+// Machines by their numbers.
+using Group = std::vector<int>;
+
+Address address_of(int machine);
+int machine_at(const Address& address);
+
+struct Weather {
+  Duration delay = 100us;  // one way
+  Duration jitter = 50us;
+  int64_t bytes_per_second = 1'000'000'000;  // for each lane of each machine
+  int datagram_loss = 0;                     // percent; a tenth as many are repeated, or come very late
+};
+
+struct Traffic {
+  uint64_t messages = 0;  // frames and datagrams, sent and received
+  uint64_t bytes = 0;
+};
+
+// An agent as the network sees it.
+class Endpoint {
+ public:
+  virtual ~Endpoint() = default;
+  virtual void receive(std::function<void(NetworkListener&)> input) = 0;
+};
+
+// The network between the machines: datagrams, and connections that behave like TCP's.
+class Fabric {
+ private:
+  struct Barrier {
+    std::vector<bool> from;
+    std::vector<bool> to;
+  };
+
+ public:
+  using Cut = std::list<Barrier>::iterator;
+
+  Fabric(Simulation& sim, int machines, const Weather& weather);
+
+  Weather& weather() { return weather_; }
+
+  void plug(int machine, Endpoint& agent);
+  // With power, the machine's kernel resets the agent's connections. Without, it says nothing.
+  void unplug(int machine, bool powered);
+
+  // Drops every packet from one group to the other, in that direction only.
+  Cut cut(const Group& from, const Group& to);
+  void heal(Cut cut) { barriers_.erase(cut); }
+  void reset_connections(int machine);
+
+  void send(int from, int to, Lane lane, Bytes frame);
+  void disconnect(int from, int to, Lane lane);
+  void send_datagram(int from, int to, Topic topic, const Bytes& datagram);
+
+  const Traffic& traffic(int machine) const { return ports_[machine].traffic; }
+  size_t connections(int machine) const { return ports_[machine].pipes.size(); }
+
+ private:
+  // One direction of a connection.
+  struct Pipe {
+    struct Frame {
+      Instant leaves;
+      Instant arrives;
+      Bytes bytes;
+    };
+    int from = 0;
+    int to = 0;
+    Lane lane = Lane::Council;
+    Instant opened;
+    Instant closed = kEndOfTime;  // frames that had left by then may still arrive
+    Endpoint* peer = nullptr;     // once the handshake is done
+    std::deque<Frame> frames;
+    int unacknowledged = 0;
+    Duration backoff{};
+  };
+  using PipeRef = std::shared_ptr<Pipe>;
+
+  struct Port {
+    Endpoint* agent = nullptr;
+    bool powered = false;
+    absl::btree_map<std::pair<int, Lane>, PipeRef> pipes;
+    std::array<Instant, kLaneCount> busy_until{};
+    Traffic traffic;
+  };
+
+  bool reaches(int from, int to) const;
+  Duration flight();
+  void count(int machine, const Bytes& bytes);
+  void pump(const PipeRef& pipe);
+  void close(int from, int to, Lane lane, bool tell);
+
+  Simulation& sim_;
+  Weather weather_;
+  std::vector<Port> ports_;
+  std::list<Barrier> barriers_;
+};
+
+}  // namespace keyspan::sim

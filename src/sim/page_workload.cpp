@@ -1,0 +1,186 @@
+// Workers load and store words of one segment. Every load gives the latest store, or SIGBUS. SIGBUS needs a
+// cause: a node that was expelled while it was writing, and has not come back with its memory.
+
+#include <cstring>
+#include <map>
+
+#include "base/probe.h"
+#include "sim/workload.h"
+
+namespace keyspan::sim {
+namespace {
+
+using pages::Access;
+using pages::kPageSize;
+using pages::PageIndex;
+
+constexpr std::array<size_t, 4> kOffsets{0, 1000, 2504, kPageSize - 8};
+constexpr Duration kSavedAfter = 1s;  // of calm: covers 200 ms of quiet and a slow network
+constexpr Duration kSweepEvery = 100ms;
+
+class PageWorkload final : public Workload {
+ public:
+  PageWorkload(Cluster& cluster, const Pace& pace)
+      : Workload(cluster, pace, cluster.sim().random().between(2, 5)),
+        writing_seats_(random_.between(1, seats())),
+        page_count_(random_.one_of({1, 3, 8, 40, 700})) {
+    sim_.every(kSweepEvery, [this] { sweep(); });
+  }
+
+  Task set_up(Process& process) override {
+    const sysv::Result segment =
+        co_await process.call(get(sysv::Kind::Segment, IPC_PRIVATE, page_count_ * kPageSize, kCreate));
+    const sysv::Result set = co_await process.call(get(sysv::Kind::Set, IPC_PRIVATE, 1, kCreate));
+    sim_.require(segment.value >= 0 && set.value >= 0, "pages: cannot create the objects");
+    id_ = static_cast<int32_t>(segment.value);
+    set_ = static_cast<int32_t>(set.value);
+  }
+
+  Task work(Process& process, int seat) override {
+    if (random_.percent(10)) co_await use_scratch(process);
+    const sysv::Result attached = co_await process.call(attach(id_));
+    if (attached.value < 0) co_return unexpected(process, "pages: shmat", attached);
+    const bool writes = seat < writing_seats_;
+    while (carries_on()) {
+      co_await think(process);
+      const Access access = writes && random_.percent(50) ? Access::Write : Access::Read;
+      // Most accesses go to a few pages, so that nodes contend. Some are scans, which ask for ranges.
+      PageIndex page =
+          random_.percent(60) ? random_.below(3) * (page_count_ / 3) : random_.below(page_count_);
+      for (int left = random_.percent(5) ? random_.between(2, 24) : 1; left > 0 && page < page_count_;
+           --left) {
+        co_await touch(process, attached.segment, page++, access);
+      }
+      if (writes && random_.percent(10)) co_await publish(process);
+    }
+  }
+
+  Task release(Process& /*process*/) override { co_return; }
+
+  Task audit(Process& process) override {
+    co_await process.sleep(kSavedAfter + 2 * kSweepEvery);
+    const sysv::Result attached = co_await process.call(attach(id_));
+    if (attached.value < 0) co_return unexpected(process, "pages: shmat", attached);
+    for (const auto& [page, words] : truth_) co_await touch(process, attached.segment, page, Access::Read);
+    // The attachments of the dead must go. The run fails if this never ends.
+    for (;; co_await process.sleep(kSweepEvery)) {
+      const sysv::Result status = co_await process.call(control(sysv::Kind::Segment, id_, IPC_STAT));
+      if (status.value < 0) co_return unexpected(process, "pages: IPC_STAT", status);
+      sim_.require(attachments_of(status) >= 1, "pages: shm_nattch misses a live attachment");
+      if (attachments_of(status) == 1) break;
+    }
+  }
+
+ private:
+  // An incarnation that may have pages out for writing.
+  struct Writer {
+    const Programs* programs = nullptr;
+    Instant last_write{};
+    std::vector<const Process*> trying;
+    std::set<PageIndex> pages;
+  };
+
+  Task touch(Process& process, SegmentInfo segment, PageIndex page, Access access) {
+    const Incarnation incarnation = process.programs().incarnation();
+    if (access == Access::Write) {
+      Writer& writer = writers_[incarnation];
+      writer.programs = &process.programs();
+      writer.last_write = sim_.now();
+      writer.trying.push_back(&process);
+      writer.pages.insert(page);
+    }
+    const Instant began = sim_.now();
+    char* bytes = co_await process.touch(segment, page, access);
+    if (access == Access::Write) {
+      writers_.at(incarnation).last_write = sim_.now();
+      std::erase(writers_.at(incarnation).trying, &process);
+    }
+    if (bytes == nullptr) co_return check_loss(process, page, began);
+
+    auto& words = truth_[page];
+    for (size_t i = 0; i < words.size(); ++i) {
+      uint64_t word = 0;
+      std::memcpy(&word, bytes + kOffsets[i], sizeof(word));
+      sim_.require(word == words[i], "pages: {} read {} in page {}, where the latest store was {}",
+                   process.name(), word, page, words[i]);
+    }
+    if (access == Access::Read) co_return;
+    const size_t i = random_.below(words.size());
+    words[i] = random_.percent(10) ? 0 : ++stores_;
+    std::memcpy(bytes + kOffsets[i], &words[i], sizeof(words[i]));
+    sim_.trace(Verbosity::Calls, "{} stores {} in page {}", process.name(), words[i], page);
+  }
+
+  void check_loss(const Process& process, PageIndex page, Instant began) const {
+    if (cluster_.audit().pages_lost() || cluster_.audit().objects_lost()) return;
+    bool has_cause = began < last_return_;
+    bool was_touched = has_cause;
+    for (const auto& [incarnation, writer] : writers_) {
+      if (cluster_.map().standing({incarnation, writer.programs->agent().id()}) != Standing::Expelled)
+        continue;
+      has_cause = true;
+      was_touched |= writer.pages.contains(page);
+    }
+    sim_.require(has_cause, "pages: {} got SIGBUS on page {}, which no expelled node had out for writing",
+                 process.name(), page);
+    KS_PROBE("sim: SIGBUS on a lost page");
+    if (!was_touched) KS_PROBE("sim: a page was lost that its writer had not asked for");
+  }
+
+  // A releasing call. Under the stronger policy, what the node wrote before it can no longer be lost.
+  Task publish(Process& process) {
+    const Instant began = sim_.now();
+    const sysv::Result result = co_await process.call(operate(set_, op(0, 1, SEM_UNDO)));
+    if (result.value != 0) co_return unexpected(process, "pages: a releasing semop", result);
+    const auto writer = writers_.find(process.programs().incarnation());
+    if (!cluster_.map().settings.save_before_release || writer == writers_.end()) co_return;
+    if (writer->second.trying.empty() && writer->second.last_write <= began) writers_.erase(writer);
+  }
+
+  // Forgets the writers that have had time to save their pages, or to hand them back.
+  void sweep() {
+    if (!cluster_.calm_for(kSavedAfter)) return;
+    std::erase_if(writers_, [&](const auto& entry) {
+      const Writer& writer = entry.second;
+      const auto is_recent = [&](const Process* process) {
+        return process->died_at() > sim_.now() - kSavedAfter;
+      };
+      const bool saved = writer.programs->agent().alive() && writer.last_write < sim_.now() - kSavedAfter &&
+                         std::ranges::none_of(writer.trying, is_recent);
+      if (saved && writer.programs->ended()) last_return_ = sim_.now();
+      return saved;
+    });
+  }
+
+  // A new segment reads as zeros, whatever was freed before it.
+  Task use_scratch(Process& process) {
+    const sysv::Result made =
+        co_await process.call(get(sysv::Kind::Segment, IPC_PRIVATE, 2 * kPageSize, kCreate));
+    if (made.value < 0) co_return unexpected(process, "pages: shmget", made);
+    const auto id = static_cast<int32_t>(made.value);
+    const sysv::Result attached = co_await process.call(attach(id));
+    if (attached.value < 0) co_return unexpected(process, "pages: shmat", attached);
+    const sysv::Result removed = co_await process.call(control(sysv::Kind::Segment, id, IPC_RMID));
+    if (removed.value < 0) co_return unexpected(process, "pages: IPC_RMID", removed);
+    char* bytes = co_await process.touch(attached.segment, random_.below(2), Access::Write);
+    sim_.require(bytes == nullptr ? cluster_.audit().pages_lost() : std::exchange(bytes[0], 1) == 0,
+                 "pages: a new segment does not read as zeros");
+  }
+
+  const int writing_seats_;
+  const PageIndex page_count_;
+  int32_t id_ = 0;
+  int32_t set_ = 0;
+  uint64_t stores_ = 0;
+  std::map<PageIndex, std::array<uint64_t, kOffsets.size()>> truth_;
+  std::map<Incarnation, Writer> writers_;
+  Instant last_return_{};  // an access that began before a hand-back may still fail
+};
+
+}  // namespace
+
+std::unique_ptr<Workload> make_page_workload(Cluster& cluster, const Pace& pace) {
+  return std::make_unique<PageWorkload>(cluster, pace);
+}
+
+}  // namespace keyspan::sim

@@ -1,0 +1,132 @@
+#include "sim/process.h"
+
+#include <cerrno>
+
+#include "base/check.h"
+#include "sim/agent.h"
+#include "sim/calls.h"
+
+namespace keyspan::sim {
+
+Process::Process(Simulation& sim, Programs& programs, int32_t pid, uint32_t serial)
+    : sim_(sim), programs_(programs), subject_{.pid = pid, .tid = pid, .undo = serial} {}
+
+std::string Process::name() const { return fmt::format("node{} pid {}", programs_.agent().machine(), pid()); }
+
+bool Process::can_act() const { return alive() && programs_.running(); }
+
+void Process::run(Routine main) {
+  main_ = std::move(main);
+  task_.emplace(run_and_exit());
+  step(0ns, [this] { task_->start(); });
+}
+
+Task Process::run_and_exit() {
+  co_await main_(*this);
+  exited_ = true;
+  kill();
+}
+
+// Everything that the program does passes through here, and waits while it is frozen or paused.
+void Process::step(Duration delay, Action action) {
+  sim_.after(delay + sim_.random().between(1us, 20us), [this, action = std::move(action)]() mutable {
+    if (can_act()) return action();
+    if (alive()) programs_.when_running([this, action = std::move(action)] { step(0ns, action); });
+  });
+}
+
+Pending<std::monostate> Process::sleep(Duration span) {
+  return Pending<std::monostate>([this, span](auto done) { step(span, [done] { done({}); }); });
+}
+
+Pending<sysv::Result> Process::call(sysv::Request request, Interruption interruption) {
+  return Pending<sysv::Result>([this, request = std::move(request), interruption](auto done) {
+    KS_CHECK(!on_return_);
+    on_return_ = std::move(done);
+    doing_ = sim_.traces(Verbosity::Events) ? describe(request) : "a call";
+    sim_.trace(Verbosity::Calls, "{} calls {}", name(), doing_);
+    programs_.tell_agent([this, request, interruption] { begin_call(request, interruption); });
+  });
+}
+
+void Process::begin_call(sysv::Request request, Interruption interruption) {
+  programs_.notice_deaths();
+  if (!alive()) return;
+  const auto* attach = std::get_if<sysv::Attach>(&request);
+  attaching_ = attach != nullptr ? std::optional(attach->id) : std::nullopt;
+  interrupted_ = false;
+  call_ = programs_.caller().call(subject_, std::move(request), *this);
+  if (interruption.error == 0) return;
+  step(interruption.after, [this, call = call_, error = interruption.error] {
+    programs_.tell_agent([this, call, error] {
+      if (call != call_) return;
+      interrupted_ = true;
+      programs_.caller().interrupt(call, error);
+    });
+  });
+}
+
+void Process::on_result(sysv::CallId call, sysv::Result result) {
+  sim_.require(call == std::exchange(call_, 0), "{} got a result for a call that it has not open", name());
+  sim_.require(result.value != -EINTR || interrupted_ || !alive(), "{} got an EINTR with no signal", name());
+  sim_.trace(Verbosity::Calls, "{} gets {} from {}", name(), result.value, doing_);
+  sim_.absorb(result.value);
+  if (attaching_ && result.value >= 0) {
+    programs_.map(result.segment);
+    attachments_.emplace_back(*attaching_, result.segment);
+    if (!alive()) on_death_noticed();
+  }
+  step(0ns, [this, result = std::move(result)] {
+    doing_.clear();
+    std::exchange(on_return_, nullptr)(result);
+  });
+}
+
+Pending<char*> Process::touch(const SegmentInfo& segment, pages::PageIndex page, pages::Access access) {
+  return Pending<char*>([this, fault = pages::Fault{segment.id, page, access, serial()}](auto done) {
+    step(0ns, [this, fault, done] { try_access(fault, done); });
+  });
+}
+
+void Process::try_access(pages::Fault fault, Pending<char*>::Done done) {
+  doing_.clear();
+  Agent& agent = programs_.agent();
+  if (char* bytes = agent.ram().access(serial(), fault.segment, fault.page, fault.access)) return done(bytes);
+
+  doing_ = "a page fault";
+  sim_.trace(Verbosity::Calls, "{} faults to {} page {} of {:x}", name(),
+             fault.access == pages::Access::Write ? "write" : "read", fault.page, fault.segment);
+  on_fault_end_ = [this, fault, done = std::move(done)](bool lost) {
+    woken_ = true;
+    // Now and then the thread waits long for a processor.
+    step(sim_.random().percent(2) ? sim_.random().spread(100us, 5ms) : 0ns, [=, this] {
+      woken_ = false;
+      if (lost) return done(nullptr);
+      try_access(fault, done);
+    });
+  };
+  programs_.tell_agent([this, &agent, fault] {
+    if (alive()) agent.node().cache().fault(fault);
+  });
+}
+
+void Process::end_fault(bool lost) {
+  sim_.require(on_fault_end_ != nullptr, "{} was woken from a fault that it has not open", name());
+  std::exchange(on_fault_end_, nullptr)(lost);
+}
+
+void Process::kill() {
+  if (!alive()) return;
+  sim_.trace(Verbosity::Calls, "{} ends", name());
+  died_at_ = sim_.now();
+  for (const auto& [id, segment] : attachments_) programs_.agent().ram().unmap(serial(), segment.id);
+  programs_.on_death(*this);
+}
+
+void Process::on_death_noticed() {
+  if (call_ != 0) programs_.caller().interrupt(call_, EINTR);
+  programs_.caller().end_undo_list(subject_.undo, pid());
+  for (const auto& [id, segment] : std::exchange(attachments_, {})) programs_.unmap(subject_, id, segment);
+}
+
+}  // namespace keyspan::sim

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <map>
+#include <variant>
+
+#include "pages/memory.h"
+#include "sim/simulation.h"
+#include "sim/task.h"
+#include "sysv/caller.h"
+
+namespace keyspan::sim {
+
+class Programs;
+
+// Ends a blocked call after a while, as a time-out (EAGAIN) or a signal (EINTR) does.
+struct Interruption {
+  Duration after = Duration::max();
+  int error = 0;
+};
+
+// A program with one thread. It outlives its death, so that checkers can ask when that was.
+class Process final : sysv::Waiter {
+ public:
+  using Routine = std::function<Task(Process&)>;
+
+  Process(Simulation& sim, Programs& programs, int32_t pid, uint32_t serial);
+
+  // Runs `main` in this process, which then exits.
+  void run(Routine main);
+
+  Pending<std::monostate> sleep(Duration span);
+
+  // A successful Attach also maps the segment, until the process ends.
+  Pending<sysv::Result> call(sysv::Request request, Interruption interruption = {});
+
+  // Ends with the page's bytes, good for this instant only, or with null for SIGBUS.
+  Pending<char*> touch(const SegmentInfo& segment, pages::PageIndex page, pages::Access access);
+
+  void kill();
+
+  bool alive() const { return died_at_ == kEndOfTime; }
+  bool exited() const { return exited_; }  // by reaching its end
+  Instant died_at() const { return died_at_; }
+  bool can_act() const;
+  int32_t pid() const { return subject_.pid; }
+  uint32_t serial() const { return subject_.undo; }
+  Programs& programs() const { return programs_; }
+  std::string name() const;
+
+  // What it waits for, for a report of a run that got stuck.
+  const std::string& doing() const { return doing_; }
+
+  // The rest is for Programs.
+  void end_fault(bool lost);
+  bool has_run() const { return !woken_; }
+  void on_death_noticed();
+
+ private:
+  Task run_and_exit();
+  void step(Duration delay, Action action);
+  void begin_call(sysv::Request request, Interruption interruption);
+  void try_access(pages::Fault fault, Pending<char*>::Done done);
+
+  void on_result(sysv::CallId call, sysv::Result result) override;
+  bool can_claim(sysv::CallId /*call*/) override { return alive(); }
+
+  Simulation& sim_;
+  Programs& programs_;
+  const sysv::Subject subject_;
+  Instant died_at_ = kEndOfTime;
+  bool exited_ = false;
+  Routine main_;
+  std::optional<Task> task_;
+  std::string doing_;
+
+  sysv::CallId call_ = 0;
+  bool interrupted_ = false;
+  std::optional<int32_t> attaching_;
+  Pending<sysv::Result>::Done on_return_;
+
+  std::vector<std::pair<int32_t, SegmentInfo>> attachments_;
+  std::function<void(bool lost)> on_fault_end_;
+  bool woken_ = false;
+};
+
+}  // namespace keyspan::sim

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+#include <string>
+
+#include "pages/memory.h"
+#include "sim/simulation.h"
+
+namespace keyspan::sim {
+
+// An agent's pages, and each thread's access to them. It holds the cache to the contract of pages::Memory.
+class Ram final : public pages::Memory {
+ public:
+  class Threads {
+   public:
+    virtual ~Threads() = default;
+    virtual bool exists(uint32_t thread) = 0;
+    virtual void end_fault(uint32_t thread, bool lost) = 0;
+    virtual bool has_run(uint32_t thread) = 0;
+    virtual bool deaths_committed() = 0;
+  };
+
+  explicit Ram(Simulation& sim) : sim_(sim) {}
+
+  // Null between incarnations.
+  void set_threads(Threads* threads) { threads_ = threads; }
+
+  // The page's bytes, or null if the access would fault.
+  char* access(uint32_t thread, pages::SegmentId segment, pages::PageIndex page, pages::Access access);
+  void unmap(uint32_t thread, pages::SegmentId segment);
+
+  void fill(pages::SegmentId segment, pages::PageIndex first, const Bytes& data) override;
+  void fill_zeros(pages::SegmentId segment, pages::PageRange range) override;
+  void resume(const pages::Fault& fault, std::span<const pages::PageRange> ranges,
+              pages::Access access) override;
+  void fail(const pages::Fault& fault) override;
+  void protect(pages::SegmentId segment, pages::PageRange range) override;
+  void drop(pages::SegmentId segment, pages::PageRange range) override;
+  void copy(pages::SegmentId segment, pages::PageRange range, char* out) override;
+  std::string_view peek(pages::SegmentId segment, pages::PageRange range) override;
+  void forget(pages::SegmentId segment) override;
+  bool has_run(uint32_t thread) override { return threads_ == nullptr || threads_->has_run(thread); }
+  bool deaths_committed() override { return threads_ == nullptr || threads_->deaths_committed(); }
+
+ private:
+  struct Page {
+    std::string bytes;
+    absl::btree_map<uint32_t, pages::Access> mapped;  // by thread
+  };
+
+  Page& add(pages::SegmentId segment, pages::PageIndex index);
+  Page& filled(pages::SegmentId segment, pages::PageIndex index);
+
+  Simulation& sim_;
+  Threads* threads_ = nullptr;
+  std::map<pages::SegmentId, std::map<pages::PageIndex, Page>> segments_;
+  std::string peeked_;
+};
+
+}  // namespace keyspan::sim

@@ -1,0 +1,24 @@
+#pragma once
+
+// The kinds of run. Each returns only if every check passed.
+
+#include <span>
+
+#include "sim/simulation.h"
+
+namespace keyspan::sim {
+
+// The seed picks the cluster, its settings, the workloads and the faults.
+void run_at_random(Simulation& sim);
+
+// One race, set up on purpose. The seed picks only the timing.
+struct Scenario {
+  const char* name;
+  void (*run)(Simulation&);
+};
+std::span<const Scenario> scenarios();
+
+// Start-up, a creation storm, load and one crash, with default settings. Prints the busiest node's traffic.
+void run_at_scale(Simulation& sim, int nodes);
+
+}  // namespace keyspan::sim

@@ -1,0 +1,142 @@
+#include "sim/crew.h"
+#include "sim/faults.h"
+#include "sim/runs.h"
+
+namespace keyspan::sim {
+namespace {
+
+constexpr Duration kWindow = 250ms;
+constexpr int kProcessesPerNode = 6;
+constexpr int kStormKeys = 2300;
+constexpr int kOpensPerProcess = 20;
+constexpr Duration kPatience = 60s;
+
+// Follows each node's traffic, and prints a row for each phase of the run.
+class Meter {
+ public:
+  explicit Meter(Cluster& cluster) : cluster_(cluster), nodes_(cluster.blueprint().machines) {
+    fmt::print("{:<16}{:>9} | {:^32} | {:^32} | {:>11}\n", "", "", "messages a node", "kB a node",
+               "connections");
+    fmt::print("{0:<16}{1:>9} | {2:>10}{3:>10}{4:>12} | {2:>10}{3:>10}{4:>12} | {3:>11}\n", "phase",
+               "seconds", "median", "worst", "peak/s");
+    cluster.sim().every(kWindow, [this] { sample(); });
+  }
+
+  void end_phase(const char* name) {
+    sample();
+    std::vector<uint64_t> messages;
+    std::vector<uint64_t> bytes;
+    size_t connections = 0;
+    for (int machine : cluster_.everyone()) {
+      Counts& node = nodes_[machine];
+      messages.push_back(node.at_sample.messages - node.at_phase.messages);
+      bytes.push_back(node.at_sample.bytes - node.at_phase.bytes);
+      node.at_phase = node.at_sample;
+      connections = std::max(connections, cluster_.fabric().connections(machine));
+    }
+    std::ranges::sort(messages);
+    std::ranges::sort(bytes);
+    const Instant now = cluster_.sim().now();
+    const size_t middle = nodes_.size() / 2;
+    fmt::print("{:<16}{:9.3f} | {:10}{:10}{:12} | {:10}{:10}{:12} | {:11}\n", name,
+               seconds(now - std::exchange(began_, now)), messages[middle], messages.back(),
+               peak_.messages * (1s / kWindow), bytes[middle] / 1000, bytes.back() / 1000,
+               peak_.bytes * (1s / kWindow) / 1000, connections);
+    peak_ = {};
+  }
+
+ private:
+  struct Counts {
+    Traffic at_phase;
+    Traffic at_sample;
+  };
+
+  void sample() {
+    for (int machine : cluster_.everyone()) {
+      const Traffic& now = cluster_.fabric().traffic(machine);
+      const Traffic before = std::exchange(nodes_[machine].at_sample, now);
+      peak_ = {std::max(peak_.messages, now.messages - before.messages),
+               std::max(peak_.bytes, now.bytes - before.bytes)};
+    }
+  }
+
+  Cluster& cluster_;
+  std::vector<Counts> nodes_;
+  Traffic peak_;  // in one window
+  Instant began_{};
+};
+
+struct Storm {
+  int winners = 0;
+  std::map<int32_t, int64_t> ids;
+};
+
+// All race for one key, and then each opens some of the job's objects.
+Task join_storm(Simulation& sim, Storm& storm, Process& process) {
+  const sysv::Result race = co_await process.call(get(sysv::Kind::Set, -1, 1, kCreate));
+  sim.require(race.value >= 0 || race.value == -EEXIST, "storm: an exclusive creation gave {}", race.value);
+  storm.winners += race.value >= 0 ? 1 : 0;
+  for (int i = 0; i < kOpensPerProcess; ++i) {
+    const auto key = static_cast<int32_t>(sim.random().between(1, kStormKeys));
+    const sysv::Result opened = co_await process.call(get(sysv::Kind::Set, key, 1, IPC_CREAT | 0600));
+    sim.require(opened.value >= 0 && storm.ids.try_emplace(key, opened.value).first->second == opened.value,
+                "storm: key {} gave {}", key, opened.value);
+  }
+}
+
+void run_storm(Cluster& cluster) {
+  Simulation& sim = cluster.sim();
+  Storm storm;
+  std::vector<Process*> processes;
+  for (int machine : cluster.everyone()) {
+    for (int i = 0; i < kProcessesPerNode; ++i) {
+      processes.push_back(&cluster.programs(machine)->spawn());
+      processes.back()->run([&](Process& process) { return join_storm(sim, storm, process); });
+    }
+  }
+  sim.require(sim.run_until([&] { return std::ranges::all_of(processes, &Process::exited); }, kPatience),
+              "storm: some calls were never answered");
+  sim.require(storm.winners == 1, "storm: an exclusive creation had {} winners", storm.winners);
+}
+
+}  // namespace
+
+void run_at_scale(Simulation& sim, int nodes) {
+  Cluster cluster(sim, {.machines = nodes,
+                        .voters = nodes < 10 ? 3 : 5,
+                        .weather = {.delay = 750us, .jitter = 400us, .bytes_per_second = 60'000'000}});
+  Meter meter(cluster);
+  cluster.boot(2s);
+  meter.end_phase("start-up");
+  sim.run_for(2s);
+  meter.end_phase("idle");
+  run_storm(cluster);
+  meter.end_phase("creation storm");
+
+  // A workload has 4.5 seats on average.
+  Crew crew(cluster);
+  for (int i = 0; i < nodes * kProcessesPerNode * 2 / 9; ++i) {
+    crew.add(i % 20 == 0  ? make_page_workload(cluster, crew.pace())
+             : i % 2 == 0 ? make_semaphore_workload(cluster, crew.pace())
+                          : make_message_workload(cluster, crew.pace()));
+  }
+  crew.pace().longest_pause = 20ms;
+  crew.start();
+  sim.run_for(1s);
+  meter.end_phase("load");
+
+  crew.pace().longest_pause = 1s;
+  const NodeId victim = cluster.map().shards.front().chain.front();
+  Faults faults(cluster);
+  faults.crash(cluster.audit().agent(victim).machine());
+  cluster.await_health(cluster.living(), kPatience);
+  meter.end_phase("crash: repair");
+  sim.require(
+      sim.run_until([&] { return cluster.map().find(victim)->incarnation == kNoIncarnation; }, kPatience),
+      "recovery: the crashed node was never expelled");
+  meter.end_phase("crash: expulsion");
+  crew.finish();
+  meter.end_phase("audit");
+}
+
+}  // namespace keyspan::sim
