@@ -270,10 +270,13 @@ void Caller::end_undo_list(UndoList list, int32_t pid) {
   // A save waits for this end, so the end cannot wait for a save. The emptied lines go when their saves are
   // done.
   for (auto& [object, line] : parked_) {
-    auto live = [&](const Parked& parked) { return parked.invoke.subject.undo != list; };
-    const auto dead = std::ranges::stable_partition(line, live);
-    for (Parked& parked : dead) send(std::move(parked.invoke));
-    line.erase(dead.begin(), dead.end());
+    for (Parked& parked : std::exchange(line, {})) {
+      if (parked.invoke.subject.undo == list) {
+        send(std::move(parked.invoke));
+      } else {
+        line.push_back(std::move(parked));
+      }
+    }
   }
 
   // The whole node waits for this end, so its calls must not wait for the offers made to others.

@@ -175,6 +175,22 @@ std::optional<Ticket> MessageQueue::first_receiver(int64_t type, const Turn& tur
   return first;
 }
 
+void MessageQueue::nominate(int64_t type, Candidates& candidates, const Turn& turn) {
+  if (type == 0 || !free_.select(Receive{.type = type})) return;
+  if (const std::optional<Ticket> receiver = first_receiver(type, turn)) candidates.emplace(*receiver, type);
+}
+
+// An older receiver has first choice of every message, so serving them oldest first replays history.
+void MessageQueue::serve(Candidates& candidates, const Turn& turn) {
+  while (!candidates.empty()) {
+    const auto [receiver, type] = *candidates.begin();
+    candidates.erase(candidates.begin());
+    if (receivers_.contains(place_of(receiver))) match(receiver, turn);
+    nominate(type, candidates, turn);
+  }
+  commit(turn);
+}
+
 // Finds a receiver in line what it would have got had it been served on time. One whose offer was cancelled
 // keeps its claim if there is something else for it.
 void MessageQueue::match(Ticket receiver, const Turn& turn) {
@@ -294,6 +310,7 @@ void MessageQueue::on_lapse(const Turn& turn) {
   }
   for (Ticket sender : cancelled) release_room(sender);
 
+  Candidates candidates;
   auto lapsed = [&](const Delivery& delivery) { return !sleeper(delivery.receiver).has_offer(); };
   const size_t kept = std::ranges::find_if(deliveries_, lapsed) - deliveries_.begin();
   for (; deliveries_.size() > kept; deliveries_.pop_back()) {
@@ -303,20 +320,18 @@ void MessageQueue::on_lapse(const Turn& turn) {
     if (delivery.error == 0) free_.insert(delivery.type, delivery.message);
     receivers_.insert(place_of(delivery.receiver));
     cancelled.push_back(delivery.receiver);
+    candidates.emplace(delivery.receiver, delivery.type);
+    nominate(delivery.type, candidates, turn);
   }
 
-  on_return(turn);
+  serve(candidates, turn);
   for (Ticket ticket : cancelled) end_if_interrupted(ticket, turn);
 }
 
-// An older receiver has first choice of every message, so serving them oldest first replays history.
 void MessageQueue::on_return(const Turn& turn) {
-  std::vector<Ticket> oldest_first;
-  oldest_first.reserve(receivers_.size());
-  for (const auto& [type, receiver] : receivers_) oldest_first.push_back(receiver);
-  std::ranges::sort(oldest_first);
-  for (Ticket receiver : oldest_first) match(receiver, turn);
-  commit(turn);
+  Candidates candidates;
+  for (const auto& [type, receiver] : receivers_) candidates.emplace(receiver, 0);
+  serve(candidates, turn);
 }
 
 // A sender that slept only out of courtesy must not fail: on Linux it would not have slept.

@@ -78,6 +78,9 @@ class MessageQueue final : public WaitingRoom {
     KS_FIELDS(pid, time, order)
   };
 
+  // Receivers to serve, each with the type of message whose next taker is to follow it, or 0.
+  using Candidates = absl::btree_set<std::pair<Ticket, int64_t>>;
+
   void on_claim(Ticket ticket, const Turn& turn) override;
   void on_lapse(const Turn& turn) override;
   void on_return(const Turn& turn) override;
@@ -94,6 +97,8 @@ class MessageQueue final : public WaitingRoom {
 
   std::pair<int64_t, Ticket> place_of(Ticket receiver);
   std::optional<Ticket> first_receiver(int64_t type, const Turn& turn);
+  void nominate(int64_t type, Candidates& candidates, const Turn& turn);
+  void serve(Candidates& candidates, const Turn& turn);
   void match(Ticket receiver, const Turn& turn);
   bool deliver(Ticket receiver, std::optional<Ticket> message, const Turn& turn);
   void close(const Delivery& delivery);

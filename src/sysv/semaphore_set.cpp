@@ -198,7 +198,9 @@ void SemaphoreSet::line_up(Ticket ticket, uint32_t blocked_at) {
 
 void SemaphoreSet::change_stakes(const Call& call, int sign) {
   for (const SemOp& op : ops_of(call)) {
-    if ((stakes_[op.number] += sign * (int64_t{std::abs(op.change)} + 1)) == 0) stakes_.erase(op.number);
+    int64_t& stake = stakes_[op.number];
+    stake += sign * (int64_t{std::abs(op.change)} + 1);
+    if (stake == 0) stakes_.erase(op.number);
   }
 }
 
