@@ -45,6 +45,9 @@ void Saver::on_recall(Holding& holding, const Recall& recall) {
   const Time now = clock_.now();
   Debt& debt = debts_.try_emplace(holding.id, Debt{.since = now}).first->second;
   debt.save |= save;
+  // One wrong guess to write has been found out, so the rest go back too, before each is recalled in turn.
+  const PageSet unused = holding.writable - holding.open;
+  if (((save | drop) & unused).any()) debt.save |= unused;
   debt.drop |= drop;
   pay(holding, now);
 }

@@ -16,6 +16,8 @@ constexpr uint64_t kMaxReadAhead = 32 * uint64_t{kExtentPages};
 constexpr uint64_t kMaxWriteAhead = 8 * uint64_t{kExtentPages};
 constexpr uint64_t kMaxRowsAhead = 1024;  // when they are so far apart that each may need its own request
 
+constexpr uint64_t kShortestSlab = 8;
+
 int64_t distance(PageIndex from, PageIndex to) { return static_cast<int64_t>(to - from); }
 
 }  // namespace
@@ -42,6 +44,12 @@ std::optional<Scan> Scan::through(const Scan& first, const Scan& second, const F
   return scan;
 }
 
+bool Scan::take_after(const Scan& earlier) {
+  if (earlier.segment_ != segment_ || earlier.strided() || earlier.depth_ < kShortestSlab) return false;
+  expected_end_ = origin_ + (earlier.mapped_.end() - earlier.origin_);
+  return true;
+}
+
 bool Scan::follow(const Fault& fault, bool covered) {
   if (fault.segment != segment_) return false;
   if (!(strided() ? follow_rows(fault.page, covered) : follow_run(fault.page, covered))) return false;
@@ -60,7 +68,8 @@ bool Scan::follow(const Fault& fault, bool covered) {
 }
 
 bool Scan::follow_run(PageIndex page, bool covered) {
-  if (page < last_ || page > std::max(mapped_.end(), last_ + 1) + kSlack) return false;
+  const uint64_t gap = std::min<uint64_t>(depth_ / 8, kExtentPages);  // a long run may skip a little
+  if (page < last_ || page > std::max(mapped_.end(), last_ + 1) + kSlack + gap) return false;
   depth_ += page - last_;
   if (!covered && page < asked_) {  // the guess was refused, or went back unused
     depth_ = std::min(depth_, kMaxReadAhead) / 2;
@@ -113,13 +122,24 @@ PageRange Scan::row(uint64_t index) const {
   return {static_cast<PageIndex>(first), static_cast<uint64_t>(end - first)};
 }
 
+// Whatever lies ahead when a run ends is wasted. So the window grows fast only until it hides a round trip,
+// or while the end is expected to be further on.
+PageIndex Scan::run_target(uint64_t limit) const {
+  constexpr uint64_t kAmple = 2 * uint64_t{kExtentPages};
+  const PageIndex next = last_ + 1;
+  if (depth_ == 0) return next;
+  const bool expected = last_ < expected_end_;
+  const uint64_t eager = (writes_ ? 1 : 2) * (expected ? 2 : 1) * depth_ + 1;
+  const uint64_t window = std::min({eager, expected ? eager : std::max(kAmple, depth_ / 2), limit});
+  const PageIndex end = window >= kAmple ? (next + window) / kExtentPages * kExtentPages : next + window;
+  return expected ? std::min(end, expected_end_) : end;
+}
+
 std::optional<PageRange> Scan::next_guess(uint64_t limit) {
   limit = std::min(limit, writes_ ? kMaxWriteAhead : kMaxReadAhead);
   if (!strided()) {
-    const uint64_t window = depth_ == 0 ? 0 : std::min(writes_ ? depth_ + 1 : 2 * depth_ + 1, limit);
     const PageIndex first = std::max(asked_, last_ + 1);
-    PageIndex end = last_ + 1 + window;
-    if (window >= 2 * uint64_t{kExtentPages}) end -= end % kExtentPages;
+    const PageIndex end = run_target(limit);
     if (first >= end) return std::nullopt;
     asked_ = std::min(end, first - first % kExtentPages + kExtentPages);
     return PageRange{first, asked_ - first};
@@ -158,8 +178,10 @@ Scan& Scans::follow(const Fault& fault, bool covered) {
       }
     }
   }
+  Scan run(fault);
+  for (auto earlier = scans_.rbegin(); earlier != scans_.rend() && !run.take_after(*earlier);) ++earlier;
   if (scans_.size() == kMaxScans) scans_.erase(scans_.begin());
-  return scans_.emplace_back(fault);
+  return scans_.emplace_back(run);
 }
 
 }  // namespace keyspan::pages

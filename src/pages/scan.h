@@ -18,6 +18,10 @@ class Scan {
   // The third row of a strided scan, if the fault is as far from `second` as that is from `first`.
   static std::optional<Scan> through(const Scan& first, const Scan& second, const Fault& fault);
 
+  // Work is often cut into equal slabs, so a new run is expected to be as long as an earlier one. Returns
+  // whether `earlier` says anything about it.
+  bool take_after(const Scan& earlier);
+
   // Moves on to the fault, if it fits. `covered` says that its page was held or on its way.
   bool follow(const Fault& fault, bool covered);
 
@@ -42,6 +46,7 @@ class Scan {
  private:
   bool follow_run(PageIndex page, bool covered);
   bool follow_rows(PageIndex page, bool covered);
+  PageIndex run_target(uint64_t limit) const;
   uint64_t rows_ahead() const;
   int64_t row_start(uint64_t index) const;
   PageRange row(uint64_t index) const;
@@ -54,6 +59,7 @@ class Scan {
   bool wrote_here_;     // there was a write fault since it last moved
   uint64_t depth_ = 0;  // pages or rows that bore the pattern out
   uint64_t asked_ = 0;  // the page or row at which guessing goes on
+  PageIndex expected_end_ = 0;
 
   double stride_ = 0;  // pages from row to row, perhaps negative or fractional; 0 for a run
   uint64_t width_ = 1;

@@ -20,9 +20,9 @@ struct PageTraffic : testing::Test {
 
 TEST_F(PageTraffic, FillingReadingAndRewritingRunAhead) {
   fill(0, 1);
-  EXPECT_LT(stats(0).misses, 40);
+  EXPECT_LT(stats(0).misses, 50);
   for (PageIndex page = 0; page < kPages; ++page) ASSERT_EQ(cluster.load(1, segment, page), page + 1);
-  EXPECT_LT(stats(1).misses, 20);
+  EXPECT_LT(stats(1).misses, 25);
   fill(0, 2);
   EXPECT_LT(stats(0).misses, 100);
   EXPECT_EQ(stats(0).pages_fetched, 0) << "an upgrade needs no data";
@@ -69,6 +69,22 @@ TEST_P(SlabTraffic, RunsAheadAndFetchesLittleElse) {
 INSTANTIATE_TEST_SUITE_P(Shapes, SlabTraffic,
                          testing::Values(Slab{16, 1}, Slab{64, 16}, Slab{37.3, 3}, Slab{1024, 256},
                                          Slab{256, 32}, Slab{-1, 1}, Slab{-50, 4}, Slab{2, 1}, Slab{5, 1}));
+
+TEST_F(PageTraffic, SlabsOfOneLengthWasteLittle) {
+  fill(0, 1);
+  constexpr uint64_t kSlab = 1500;
+  for (PageIndex first : {100UL, 9000UL, 3000UL, 14'000UL, 6100UL}) {
+    for (PageIndex page = first; page < first + kSlab; ++page)
+      ASSERT_EQ(cluster.load(1, segment, page), page + 1);
+  }
+  EXPECT_LT(stats(1).pages_fetched, 5 * kSlab * 6 / 5);
+}
+
+TEST_F(PageTraffic, ANeighboursUnusedGuessesComeBackTogether) {
+  for (PageIndex page = 0; page < 600; ++page) cluster.store(0, segment, page, 1);
+  for (PageIndex page = 800; page < 1500; ++page) cluster.store(1, segment, page, 1);
+  EXPECT_LT(stats(1).misses, 30);
+}
 
 TEST_F(PageTraffic, RandomMissesFetchLittleElse) {
   fill(0, 1);
