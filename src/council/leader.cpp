@@ -69,6 +69,10 @@ void Leader::receive(const Address& from, const Hello& hello) {
   if (contact == nullptr) return;
   const std::string& refusal = recovery_ ? recovery_->obstacle() : contact->refusal;
   if (!recovery_) {
+    // It was forgotten before a reboot, which it knows nothing of since it never had a map.
+    if (contact->gone() && map().find(hello.node) == nullptr) {
+      return reply(Answer::Kind::Removed, from, hello.node, kOffTheMap);
+    }
     if (hello.silent_ward != kNoNode)
       roster_.doubt(hello.silent_ward, "neither its watcher nor the leader hears it");
     publisher_.catch_up(from, hello.node, hello.version);
