@@ -9,6 +9,9 @@
 namespace keyspan::programs {
 namespace {
 
+// After this an announced exec is left to the sweep.
+constexpr Duration kLongestExec = 5s;
+
 bool is_ready(const os::Fd& pidfd) {
   pollfd wanted{pidfd.get(), POLLIN};
   return poll(&wanted, 1, 0) > 0;
@@ -77,7 +80,7 @@ Process* Lives::find_by_pid(int32_t pid) {
 void Lives::notice_deaths() {
   if (std::exchange(noticing_, true)) return;  // an observer asks
   for (ProcessObserver* observer : observers_) observer->on_notice();
-  std::vector<ProcessId> suspects(executing_.begin(), executing_.end());
+  std::vector<ProcessId> suspects;
   for (const uint16_t semaphore : bell_.take()) {
     for (auto it = by_semaphore_.lower_bound({semaphore, 0});
          it != by_semaphore_.end() && it->first == semaphore; ++it) {
@@ -90,11 +93,15 @@ void Lives::notice_deaths() {
       if (undo_users_[process.undo] > 1) suspects.push_back(id);
     }
   }
+  for (const auto& [id, since] : executing_) {
+    if (find(id)->memory.gone()) suspects.push_back(id);
+  }
   for (const ProcessId id : suspects) examine(id);
   noticing_ = false;
 }
 
 void Lives::sweep(size_t count) {
+  absl::erase_if(executing_, [&](const auto& entry) { return loop_.clock().now() - entry.second > kLongestExec; });
   for (count = std::min(count, size()); count > 0 && size() > 0; --count) {
     const auto next = by_semaphore_.upper_bound(swept_);
     swept_ = next == by_semaphore_.end() ? *by_semaphore_.begin() : *next;
@@ -142,7 +149,7 @@ void Lives::set_image(Process& process, uint64_t image) {
 
 void Lives::set_executing(const Process& process, bool executing) {
   if (executing) {
-    executing_.insert(process.id);
+    executing_[process.id] = loop_.clock().now();
   } else {
     executing_.erase(process.id);
   }

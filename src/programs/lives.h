@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
@@ -53,6 +54,7 @@ class Lives {
   void set_image(Process& process, uint64_t image);
   void set_executing(const Process& process, bool executing);
   bool is_executing(const Process& process) const { return executing_.contains(process.id); }
+  bool any_executing() const { return !executing_.empty(); }
   void adopt_children(Process& parent, pid_t host_tid);
   void leave_undo_list(Process& process);
 
@@ -72,7 +74,7 @@ class Lives {
   absl::node_hash_map<ProcessId, Process> processes_;
   absl::flat_hash_map<int32_t, ProcessId> by_pid_;
   absl::btree_set<std::pair<uint16_t, ProcessId>> by_semaphore_;
-  absl::btree_set<ProcessId> executing_;
+  absl::btree_map<ProcessId, Time> executing_;  // since when
   absl::flat_hash_map<sysv::UndoList, uint32_t> undo_users_;
   std::vector<ProcessObserver*> observers_;
   uint64_t last_id_ = 0;  // of processes and of undo lists

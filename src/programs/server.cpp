@@ -14,6 +14,9 @@ namespace {
 constexpr Duration kSweepInterval = 100ms;
 constexpr size_t kSweepCount = 32;
 
+// Nothing wakes the agent when an announced exec happens.
+constexpr Duration kExecInterval = 1ms;
+
 absl::Status ended() { return absl::NotFoundError("the process has ended"); }
 
 Identity identity(const Process& process, int32_t tid, sysv::Credentials credentials) {
@@ -44,6 +47,7 @@ class Server::Parts final : public os::Task {
 
   bool poll() override {
     const bool worked = desk.poll();
+    if (lives.any_executing()) lives.notice_deaths();
     if (const Time now = loop.clock().now(); now >= next_sweep_) {
       next_sweep_ = now + kSweepInterval;
       lives.sweep(kSweepCount);
@@ -53,7 +57,8 @@ class Server::Parts final : public os::Task {
     return worked;
   }
   Time prepare_to_sleep() override {
-    return std::min(desk.prepare_to_sleep(), lives.size() == 0 ? kNever : next_sweep_);
+    const Time next_look = lives.any_executing() ? loop.clock().now() + kExecInterval : next_sweep_;
+    return std::min(desk.prepare_to_sleep(), next_look);
   }
   void awake() override { desk.awake(); }
 

@@ -228,6 +228,11 @@ Results World::follow(const Results& expected) {
   const Step step = actors_[current_actor_].pending->step;
   if (!expected.contains(current_actor_)) await_queued(current_actor_, results);
   for (const auto& [index, result] : expected) collect(index, patience_, results);
+  // The tester saw this on a socket, outside the cluster. Other nodes know only once the process's own node
+  // has answered a call, and any call will do.
+  if (step.action == Action::kExit || step.action == Action::kExec) {
+    call_host(current_actor_ % kNodes, {.step = {.action = Action::kStat, .kind = Kind::kSet}, .id = 0});
+  }
   for (int index = 0; index < kActors; index++) {
     // IPC_SET sends a queue's sleeper round again.
     if (actors_[index].pending && step.action == Action::kSetOwner) await_queued(index, results);
