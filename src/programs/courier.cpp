@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/sched.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -35,6 +36,7 @@ long clone_and_call(clone_args& child, long real_uid, long effective_uid, long c
 int reap(const os::Fd& pidfd) {
   siginfo_t end{};
   waitid(P_PIDFD, pidfd.get(), &end, WEXITED | __WALL);
+  prctl(PR_SET_DUMPABLE, 1);  // its change of uid turned off the agent's core dumps too
   return end.si_code == CLD_EXITED ? end.si_status : EAGAIN;
 }
 

@@ -186,13 +186,12 @@ Condition ThreadProbe::read() {
   return stat->state == 'T' ? Condition::Stopped : stat->state == 't' ? Condition::Traced : Condition::Live;
 }
 
-AddressSpace::AddressSpace(pid_t tid) : memory_(open_file(fmt::format("/proc/{}/mem", tid))) {}
+AddressSpace::AddressSpace(pid_t tid) : map_(open_file(fmt::format("/proc/{}/pagemap", tid))) {}
 
 bool AddressSpace::gone() const {
-  // While the memory exists this is an error, since the address is not the program's.
-  constexpr off_t kNoAddress = off_t{1} << 56;
+  // While the memory exists, reading part of an entry is an error, found before any lock is taken.
   char byte = 0;
-  return pread(memory_.get(), &byte, 1, kNoAddress) == 0;
+  return pread(map_.get(), &byte, 1, 0) == 0;
 }
 
 }  // namespace keyspan::programs::proc

@@ -1,7 +1,6 @@
 #pragma once
 
-// What the kernel says of a process or thread. Pids are the agent's unless called node pids. Nothing here
-// takes a lock that the process could hold for long.
+// What the kernel says of a process or thread. Pids are the agent's unless called node pids.
 
 #include <sys/types.h>
 
@@ -76,7 +75,7 @@ class AddressSpace {
   bool gone() const;
 
  private:
-  os::Fd memory_;
+  os::Fd map_;
 };
 
 }  // namespace keyspan::programs::proc

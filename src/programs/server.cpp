@@ -137,6 +137,11 @@ absl::StatusOr<Identity> Server::identify_thread(pid_t host_tid) {
   return identity(**process, status->tid, rights_of(host_tid, *status).credentials);
 }
 
+bool Server::is_enrolled(ProcessId process) const {
+  const Process* known = parts_->lives.find(process);
+  return known != nullptr && known->image != 0;
+}
+
 void Server::add_observer(ProcessObserver& observer) { parts_->lives.add_observer(observer); }
 void Server::remove_observer(ProcessObserver& observer) { parts_->lives.remove_observer(observer); }
 void Server::notice_deaths() { parts_->lives.notice_deaths(); }

@@ -79,6 +79,9 @@ class Server {
   // The same for a thread that is known by its id in the agent's pid namespace, with its present credentials.
   absl::StatusOr<Identity> identify_thread(pid_t host_tid);
 
+  // Whether the process has asked for a slot since its last exec. Only then does notice_deaths() see its end.
+  bool is_enrolled(ProcessId process) const;
+
   void add_observer(ProcessObserver& observer);
   void remove_observer(ProcessObserver& observer);
 

@@ -1,6 +1,8 @@
 #include "shim/exchange.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
+#include <sys/single_threaded.h>
 
 #include <algorithm>
 #include <cstring>
@@ -29,6 +31,12 @@ int64_t nanoseconds() {
   timespec now{};
   clock_gettime(CLOCK_MONOTONIC, &now);
   return now.tv_sec * 1'000'000'000 + now.tv_nsec;
+}
+
+long count_pauses() {
+  rusage usage{};
+  raw(SYS_getrusage, RUSAGE_THREAD, &usage);
+  return usage.ru_nvcsw;
 }
 
 long take_signal(SignalSet set, siginfo_t& info, const timespec& timeout) {
@@ -123,12 +131,15 @@ bool Exchange::poll_briefly() {
 void Exchange::sleep() {
   for (;;) {
     siginfo_t info{};
+    // EINTR means a stop, or that another thread took the signal that woke this one. A stop is a second pause.
+    const bool alone = __libc_single_threaded != 0;
+    const long pauses = alone ? 0 : count_pauses();
     const long taken = take_signal(wanted_, info, kLongestSleep);
     if (taken > 0 && is_wake_signal(info)) {
       if (slot_.progress.load() != Progress::Sleeping) return;
     } else if (taken > 0) {
       on_signal(info);
-    } else if (taken == -EINTR) {
+    } else if (taken == -EINTR && (alone || count_pauses() - pauses > 1)) {
       ask_for_attention(programs::kDisturbed);
     }
     if (slot_.progress.load() == Progress::DoneWithoutSignal) return;

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <bit>
 #include <ctime>
+#include <utility>
 
 #include "shim/agent.h"
 #include "shim/kernel.h"
@@ -32,6 +33,7 @@ struct Seats {
 
 constinit std::atomic<Seats*> the_seats = nullptr;
 constinit thread_local uint32_t last_place = 0;  // only a hint
+constinit thread_local bool has_called = false;
 
 Seats* seats() {
   Seats* known = the_seats.load(std::memory_order_acquire);
@@ -164,6 +166,7 @@ Seat* take_seat(Need need) {
   const int32_t tid = raw(SYS_gettid);
   Seat* seat = all != nullptr ? find_or_claim(*all, tid) : nullptr;
   if (seat == nullptr) return nullptr;
+  if (!std::exchange(has_called, true)) unmap(*seat);  // it may be that of an earlier thread with this tid
   const uint64_t credentials = digest_credentials();
   if (seat->slot != nullptr && seat->slot->closed.load() == 0 && seat->credentials == credentials)
     return seat;
