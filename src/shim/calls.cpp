@@ -14,13 +14,13 @@ namespace {
 
 using programs::SystemCall;
 
-long perform_blocked(const SystemCall& call, const SignalsBlocked& blocked) {
+long perform_blocked(const SystemCall& call, SignalHold& signals) {
   Seat* seat = take_seat(Need::Essential);
   if (seat == nullptr) return -ENOMEM;
   OwnMemory memory;
   programs::Marshal marshal(call, seat->limits, memory, seat->slot->frame, seat->slot->data());
   if (const long error = marshal.pack(); error != 0) return error;
-  Exchange exchange(*seat, blocked);
+  Exchange exchange(*seat, signals);
   for (;;) {
     exchange.run();
     const long result = marshal.unpack();
@@ -44,8 +44,8 @@ long cancellable_call(long number, Arguments... arguments) {
   long result = 0;
   pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, &type);  // NOLINT(*-thread-canceltype-asynchronous)
   {
-    const SignalsBlocked blocked;
-    result = perform_blocked({number, {(long)arguments...}}, blocked);
+    SignalHold signals;
+    result = perform_blocked({number, {(long)arguments...}}, signals);
     pthread_setcanceltype(type, nullptr);
   }
   if (result == -EINTR) pthread_testcancel();
@@ -55,8 +55,8 @@ long cancellable_call(long number, Arguments... arguments) {
 }  // namespace
 
 long perform(const SystemCall& call) {
-  const SignalsBlocked blocked;
-  return perform_blocked(call, blocked);
+  SignalHold signals;
+  return perform_blocked(call, signals);
 }
 
 KS_EXPORT int semget(key_t key, int count, int flags) noexcept { return call(SYS_semget, key, count, flags); }

@@ -17,9 +17,6 @@ namespace {
 using programs::kWakeSignal;
 using programs::Progress;
 
-constexpr int kFirstQueuedSignal = 32;
-constexpr int kMarkerCode = -0x4b53;
-
 // Only for a wake signal that could not be sent.
 constexpr timespec kLongestSleep{1, 0};
 constexpr timespec kNoWait{0, 0};
@@ -43,38 +40,9 @@ long take_signal(SignalSet set, siginfo_t& info, const timespec& timeout) {
   return raw(SYS_rt_sigtimedwait, &set, &info, &timeout, sizeof(set));
 }
 
-bool queue_to_self(const siginfo_t& info) {
-  return raw(SYS_rt_tgsigqueueinfo, raw(SYS_getpid), raw(SYS_gettid), info.si_signo, &info) == 0;
-}
-
 bool is_wake_signal(const siginfo_t& info) {
   return info.si_signo == kWakeSignal && info.si_code == SI_QUEUE &&
          info.si_value.sival_int == programs::kWakeValue;
-}
-
-// Makes a signal that was taken pending again, ahead of any others of its number.
-void put_back(const siginfo_t& info) {
-  const siginfo_t marker{.si_signo = info.si_signo, .si_code = kMarkerCode};
-  const bool marked = info.si_signo >= kFirstQueuedSignal && queue_to_self(marker);
-  queue_to_self(info);
-  // Those ahead of the marker go round to the back.
-  for (siginfo_t other{}; marked && take_signal(signal_bit(info.si_signo), other, kNoWait) > 0;) {
-    if (other.si_code == kMarkerCode) break;
-    queue_to_self(other);
-  }
-}
-
-enum class Action : uint8_t { Ignore, Handle, StopOrKill };
-
-Action action_of(int signal) {
-  struct {
-    void (*handler)(int);
-    uint64_t flags, restorer, mask;
-  } action{};
-  raw(SYS_rt_sigaction, signal, nullptr, &action, sizeof(SignalSet));
-  if (action.handler != SIG_DFL) return action.handler == SIG_IGN ? Action::Ignore : Action::Handle;
-  const bool harmless = signal == SIGCHLD || signal == SIGCONT || signal == SIGURG || signal == SIGWINCH;
-  return harmless ? Action::Ignore : Action::StopOrKill;
 }
 
 void ring_doorbell() {
@@ -90,7 +58,7 @@ void ring_doorbell() {
 }  // namespace
 
 void Exchange::run() {
-  slot_.attention.store(handler_due_ ? programs::kSignalled : 0, std::memory_order_relaxed);
+  slot_.attention.store(signals_.handler_is_due() ? programs::kSignalled : 0, std::memory_order_relaxed);
   slot_.progress.store(Progress::Polling, std::memory_order_relaxed);
   slot_.submitted.fetch_add(1);
   ring();
@@ -131,10 +99,11 @@ bool Exchange::poll_briefly() {
 void Exchange::sleep() {
   for (;;) {
     siginfo_t info{};
-    // EINTR means a stop, or that another thread took the signal that woke this one. A stop is a second pause.
+    // EINTR means a stop, or that another thread took the signal that woke this one. A stop is a second
+    // pause.
     const bool alone = __libc_single_threaded != 0;
     const long pauses = alone ? 0 : count_pauses();
-    const long taken = take_signal(wanted_, info, kLongestSleep);
+    const long taken = take_signal(signals_.wanted() | signal_bit(kWakeSignal), info, kLongestSleep);
     if (taken > 0 && is_wake_signal(info)) {
       if (slot_.progress.load() != Progress::Sleeping) return;
     } else if (taken > 0) {
@@ -147,24 +116,8 @@ void Exchange::sleep() {
   }
 }
 
-void Exchange::on_signal(siginfo_t& info) {
-  const Action action = action_of(info.si_signo);
-  if (action == Action::Ignore) return;
-  ask_for_attention(programs::kSignalled);
-  const SignalSet signal = signal_bit(info.si_signo);
-  if (action == Action::StopOrKill) {
-    queue_to_self(info);
-    raw(SYS_rt_sigprocmask, SIG_UNBLOCK, &signal, nullptr, sizeof(signal));
-    raw(SYS_rt_sigprocmask, SIG_BLOCK, &signal, nullptr, sizeof(signal));
-    return;
-  }
-  handler_due_ = true;
-  if (info.si_signo == kWakeSignal) {
-    held_ = info;
-  } else {
-    put_back(info);
-    wanted_ &= ~signal;
-  }
+void Exchange::on_signal(const siginfo_t& info) {
+  signals_.accept(info, [this] { ask_for_attention(programs::kSignalled); });
 }
 
 void Exchange::ask_for_attention(uint32_t why) {
@@ -173,20 +126,17 @@ void Exchange::ask_for_attention(uint32_t why) {
 }
 
 bool Exchange::handler_is_due() {
-  for (siginfo_t info{}; !handler_due_ && take_signal(wanted_, info, kNoWait) > 0;) on_signal(info);
-  return handler_due_;
-}
-
-Exchange::~Exchange() {
-  if (held_.si_signo != 0) queue_to_self(held_);
+  siginfo_t info{};
+  while (!signals_.handler_is_due() && take_signal(signals_.wanted(), info, kNoWait) > 0) on_signal(info);
+  return signals_.handler_is_due();
 }
 
 long tell_agent(const programs::Frame& frame) {
-  const SignalsBlocked blocked;
+  SignalHold signals;
   Seat* seat = take_seat(Need::Optional);
   if (seat == nullptr) return -ENOMEM;
   seat->slot->frame = frame;
-  Exchange(*seat, blocked).run();
+  Exchange(*seat, signals).run();
   return seat->slot->frame.result;
 }
 

@@ -1,18 +1,14 @@
 #pragma once
 
-#include "shim/kernel.h"
 #include "shim/seat.h"
+#include "shim/signal_hold.h"
 
 namespace keyspan::shim {
 
-// Sees one call of the program through. Signals stay blocked throughout, so that a handler runs only once
-// the call is settled and its slot is free.
+// Sees one call of the program through.
 class Exchange {
  public:
-  Exchange(Seat& seat, const SignalsBlocked& blocked)
-      : seat_(seat), slot_(*seat.slot), wanted_(~blocked.before() | signal_bit(programs::kWakeSignal)) {}
-  Exchange(const Exchange&) = delete;
-  ~Exchange();
+  Exchange(Seat& seat, SignalHold& signals) : seat_(seat), slot_(*seat.slot), signals_(signals) {}
 
   // Submits the slot's frame, and returns when it holds a result.
   void run();
@@ -24,14 +20,12 @@ class Exchange {
   void ring();
   bool poll_briefly();
   void sleep();
-  void on_signal(siginfo_t& info);
+  void on_signal(const siginfo_t& info);
   void ask_for_attention(uint32_t why);
 
   Seat& seat_;
   programs::Slot& slot_;
-  SignalSet wanted_;  // what the program has not blocked, less what is being held for a handler
-  bool handler_due_ = false;
-  siginfo_t held_{};  // glibc's own use of the wake signal, for setuid; it sends one at a time
+  SignalHold& signals_;
 };
 
 // Sends the agent a frame without data, and returns its result, or -ENOMEM if it cannot be reached.

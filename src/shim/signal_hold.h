@@ -1,0 +1,49 @@
+#pragma once
+
+#include "shim/kernel.h"
+
+namespace keyspan::shim {
+
+// Blocks signals around a call, and keeps those that the call takes while it sleeps. Their handlers run in
+// its destructor, when the call is settled and its slot is free, so they may longjmp or make calls.
+class SignalHold {
+ public:
+  SignalHold() = default;
+  SignalHold(const SignalHold&) = delete;
+  ~SignalHold();
+
+  // What the program has not blocked, less what is being kept.
+  SignalSet wanted() const { return ~(blocked_.before() | kept_); }
+  bool handler_is_due() const { return kept_ != 0; }
+
+  // Deals with a signal that was taken from the kernel. Calls `interrupt` first, unless the signal is
+  // ignored.
+  template <class Interrupt>
+  void accept(const siginfo_t& info, Interrupt interrupt) {
+    const Action action = action_of(info.si_signo);
+    if (is_ignored(info.si_signo, action)) return;
+    interrupt();
+    act(info, action);
+  }
+
+ private:
+  struct Action {  // the kernel's
+    uintptr_t handler = 0;
+    uint64_t flags = 0;
+    uintptr_t restorer = 0;
+    SignalSet mask = 0;
+  };
+
+  static Action action_of(int signal);
+  static bool is_ignored(int signal, const Action& action);
+  void act(const siginfo_t& info, const Action& action);
+  void run_handler();
+
+  SignalsBlocked blocked_;
+  SignalSet kept_ = 0;
+  siginfo_t setuid_;     // glibc's own use of the wake signal, if kept; it sends one at a time
+  siginfo_t real_time_;  // for run_handler
+  Action real_time_action_;
+};
+
+}  // namespace keyspan::shim
