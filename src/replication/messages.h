@@ -53,16 +53,16 @@ struct Forward {
   KS_FIELDS(shard, epoch, entry)
 };
 
-// Tail to caller. What a tail says is committed, so it holds whatever the epoch is by now.
+// Tail to caller. What a tail says is committed, so it still holds in later epochs.
 struct Delivery {
   ShardId shard = 0;
-  Epoch birth = 0;
+  Epoch epoch = 0;
   Origin to;
   Sequence applied = 0;  // commands up to here need never be sent again
   Sequence first = 0;    // of `notices`
   absl::InlinedVector<Bytes, 1> notices;
 
-  KS_FIELDS(shard, birth, to, applied, first, notices)
+  KS_FIELDS(shard, epoch, to, applied, first, notices)
 };
 
 // The source of a move to each other member of the promised chain.

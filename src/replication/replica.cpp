@@ -100,12 +100,11 @@ void Replica::deliver_outboxes(Deliver deliver) const {
 }
 
 Delivery Replica::delivery(const Origin& to, const Session& session, size_t from) const {
-  return {shard_,
-          birth_,
-          to,
-          session.applied,
-          session.acknowledged + 1 + from,
-          {session.outbox.begin() + from, session.outbox.end()}};
+  return {.shard = shard_,
+          .to = to,
+          .applied = session.applied,
+          .first = session.acknowledged + 1 + from,
+          .notices = {session.outbox.begin() + from, session.outbox.end()}};
 }
 
 Copy Replica::copy(Epoch epoch) const {

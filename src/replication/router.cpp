@@ -65,12 +65,13 @@ void Router::hurry(ShardId shard) {
 void Router::on_delivery(Delivery delivery) {
   const ShardId shard = delivery.shard;
   const bool mine = delivery.to == self_ && shard < sessions_.size();
-  if (delivery.to.incarnation > self_.incarnation || (mine && delivery.birth > sessions_[shard].birth)) {
+  // A later epoch's notices wait too. Otherwise they would be acknowledged to a head that never made them.
+  if (delivery.to.incarnation > self_.incarnation || (mine && delivery.epoch > sessions_[shard].epoch)) {
     KS_PROBE("replication: a delivery waited for the map");
     early_.push_back(std::move(delivery));
     return;
   }
-  if (!mine || delivery.birth != sessions_[shard].birth || map_.shards[shard].lost) return;
+  if (!mine || delivery.epoch < sessions_[shard].birth || map_.shards[shard].lost) return;
 
   Session& session = sessions_[shard];
   if (delivery.applied > session.confirmed) {

@@ -54,7 +54,7 @@ class Router final : public ShardPort {
   ShardClient* objects_ = nullptr;
   ShardClient* pages_ = nullptr;
   std::vector<Session> sessions_;  // empty between incarnations
-  std::vector<Delivery> early_;    // for an incarnation or a birth that this node has not yet heard of
+  std::vector<Delivery> early_;    // for an incarnation or an epoch that this node has not yet heard of
   absl::btree_set<ShardId> lost_;  // to be reported
   absl::btree_set<ShardId> owed_acknowledgement_;
   Time acknowledge_at_ = kNever;

@@ -101,6 +101,7 @@ void ShardHost::step(ShardId id, Entry entry) {
 }
 
 void ShardHost::deliver(Delivery delivery) {
+  delivery.epoch = shards_[delivery.shard].epoch;
   const NodeId to = delivery.to.node;
   const Lane lane = lane_of(delivery.shard, map_.settings);
   post_.send(to, lane, std::move(delivery));

@@ -147,9 +147,9 @@ void Agent::on_expelled(const std::string& reason) {
 
 void Agent::on_refused(const std::string& reason) { sim_.note("node{} is refused: {}", machine(), reason); }
 
-void Agent::on_removed(const std::string& reason, bool drained) {
+void Agent::on_removed(const std::string& reason, bool /*drained*/) {
   sim_.note("node{} is removed: {}", machine(), reason);
-  hooks_.on_removed(reason, drained);
+  hooks_.on_removed(reason);
   stop();
 }
 

@@ -16,7 +16,7 @@ class Agent final : public Endpoint, Network, council::Storage, node::Host {
  public:
   struct Hooks {
     std::function<void(const ClusterMap&)> on_map;
-    std::function<void(const std::string& reason, bool drained)> on_removed;
+    std::function<void(const std::string& reason)> on_removed;
   };
 
   Agent(Simulation& sim, Fabric& fabric, Hardware& hardware, const node::Options& options, Hooks hooks);

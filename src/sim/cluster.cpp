@@ -7,7 +7,6 @@ namespace {
 
 constexpr Duration kWatchEvery = 50ms;
 constexpr Duration kBootPatience = 30s;
-constexpr Duration kRestartDelay = 1s;
 
 }  // namespace
 
@@ -42,10 +41,9 @@ void Cluster::start(int machine) {
   Agent::Hooks hooks{
       .on_map = [this](const ClusterMap& map) { audit_.on_map(map); },
       .on_removed =
-          [this, machine](const std::string& reason, bool drained) {
-            if (drained) return;
-            sim_.require(removals_allowed_, "council: node{} was removed: {}", machine, reason);
-            sim_.after(kRestartDelay, [this, machine] { start(machine); });
+          [this, machine](const std::string& reason) {
+            sim_.require(removable_.contains(agents_[machine]->id()), "council: node{} was removed: {}",
+                         machine, reason);
           },
   };
   agents_[machine] = &lives_.emplace_back(sim_, fabric_, hardware_[machine], options, std::move(hooks));

@@ -64,8 +64,8 @@ class Cluster {
   Instant calm_since() const { return calm_since_; }
   bool calm_for(Duration span) const { return calm_since_ <= sim_.now() - span; }
 
-  // Removal from the map is a failure, unless the node drained or this was called.
-  void allow_removals() { removals_allowed_ = true; }
+  // Removal from the map is a failure, unless this was called.
+  void allow_removal(NodeId id) { removable_.insert(id); }
 
  private:
   bool in(const Group& group, NodeId id) const;
@@ -80,7 +80,7 @@ class Cluster {
   std::vector<Agent*> agents_;  // the latest on each machine
   int troubles_ = 0;
   Instant calm_since_ = kEndOfTime;
-  bool removals_allowed_ = false;
+  std::set<NodeId> removable_;
 };
 
 }  // namespace keyspan::sim

@@ -44,6 +44,7 @@ Action Faults::stop_agent(int machine) {
 
 Action Faults::drain(int machine) {
   Agent* agent = cluster_.agent(machine);
+  cluster_.allow_removal(agent->id());
   cluster_.tell_council({machine}, [id = agent->id()](council::Participant& council) { council.drain(id); });
   return begin(fmt::format("node{} drains", machine), {machine}, [this, agent] {
     if (agent->stopping()) agent->die(true);
