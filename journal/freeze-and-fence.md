@@ -34,6 +34,13 @@ userfaultfd closes, absent pages read as zeros, so somebody must hold them all u
 
 Only the last was built.
 
+**The anchor.** We first thought that two holders of the descriptors were enough, and that killing both at once left
+a gap of microseconds that nobody would hit. A test said otherwise. With 16 programs waiting for a page, killing the
+agent and the warden together let programs read a zero, and print it, in 3 of 6 runs. A dying process closes its
+descriptors before it signals anyone, and that goes for init too. So init now starts one more holder, with the
+highest pid of the range. The kernel kills a namespace in the order of pids, so every program has its SIGKILL before
+the anchor does. The same test then passed 40 of 40 such runs.
+
 **Many cgroups, one warden.** Programs stay in their job's cgroup, so there is a child cgroup for each job, and the
 set changes while the warden runs. The two processes cannot share a lock, since either may be stopped while
 holding it. They use Dekker's order instead: the agent changes a slot and then reads `frozen`, and the warden sets
@@ -59,5 +66,5 @@ So a second after the kill, empty cgroups count too.
 
 - A call that is restarted after a freeze starts its time-out again.
 - A thread that a debugger already traces keeps its EINTR.
-- If the agent and the warden are killed at the same moment, the shared descriptors close just before the
-  programs get SIGKILL. A thread that waits for a page could read zeros in that gap.
+- A SIGKILL sent to the anchor together with the agent and the warden opens the gap again. A service manager should
+  therefore signal only the agent (`KillMode=process`); the others end by themselves.

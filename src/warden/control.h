@@ -22,6 +22,9 @@ struct GroupSlot {
 };
 
 struct Control {
+  // In the node's pid namespace. See start_anchor().
+  pid_t anchor_pid() const { return pids.first + pids.count - 1; }
+
   // Set by the agent before the warden starts.
   PidRange pids;
   Duration freeze_ahead{};  // how long before the lease's end the programs are frozen

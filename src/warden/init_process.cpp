@@ -1,5 +1,6 @@
 // Pid 1 of the node's namespace. It reaps orphans and keeps new pids inside the node's range.
 
+#include <linux/sched.h>
 #include <sys/eventfd.h>
 #include <sys/mount.h>
 #include <sys/prctl.h>
@@ -60,6 +61,24 @@ class PidCursor {
   Duration nap_ = kShortestNap;
 };
 
+// When the last descriptor of a userfaultfd closes, its programs read zeros from absent pages. The agent, the
+// warden and init all let go of their shared table before init's death kills anyone. The anchor is one more
+// holder, which the kernel kills last, because it goes through the namespace in the order of pids.
+bool start_anchor(pid_t pid) {
+  clone_args arguments{.flags = CLONE_FILES,
+                       .exit_signal = SIGCHLD,
+                       .set_tid = reinterpret_cast<uint64_t>(&pid),
+                       .set_tid_size = 1};
+  if (const long child = syscall(SYS_clone3, &arguments, sizeof arguments); child != 0) return child > 0;
+  prctl(PR_SET_NAME, "page-anchor");
+  for (;;) pause();
+}
+
+bool has_programs(const Control& control) {
+  return control.runs > 0 ||
+         std::ranges::any_of(control.groups, [](const GroupSlot& group) { return group.freeze_file >= 0; });
+}
+
 // The /proc of the caller's pid namespace, mounted nowhere.
 int open_own_proc() {
   const os::Fd context(fsopen("proc", FSOPEN_CLOEXEC));
@@ -77,7 +96,7 @@ void run_init(Control& control, int warden) {
   signal(SIGCHLD, SIG_DFL);
 
   PidCursor cursor(control);
-  if (!cursor.set(control.pids.first + control.pids.count - 1) || !cursor.set(control.pids.first - 1)) {
+  if (!start_anchor(control.anchor_pid()) || !cursor.set(control.pids.first - 1)) {
     give_up(control,
             "the node's pids are above this machine's limit (set the sysctl kernel.pid_max to 4194304)");
   }
@@ -91,18 +110,12 @@ void run_init(Control& control, int warden) {
   sigemptyset(&wakers);
   sigaddset(&wakers, SIGCHLD);
   sigaddset(&wakers, kWakeInit);
-  Duration since_census = 1s;
   for (;;) {
-    while (waitpid(-1, nullptr, WNOHANG | __WALL) > 0) {
+    for (pid_t child = 0; (child = waitpid(-1, nullptr, WNOHANG | __WALL)) > 0;) {
+      if (child == control.anchor_pid() && !start_anchor(child)) _exit(1);
     }
-    const Duration nap = cursor.tend();
-    bool empty = false;
-    if (since_census += nap; since_census >= 1s) {  // kill(-1) walks every process of the machine
-      since_census = 0s;
-      empty = control.runs == 0 && kill(-1, 0) != 0;
-    }
-    const timespec timeout{.tv_nsec = nap.count()};
-    sigtimedwait(&wakers, nullptr, empty ? nullptr : &timeout);
+    const timespec nap{.tv_nsec = cursor.tend().count()};
+    sigtimedwait(&wakers, nullptr, has_programs(control) ? &nap : nullptr);
   }
 }
 

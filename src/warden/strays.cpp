@@ -1,5 +1,7 @@
 #include <dirent.h>
 
+#include <cstdlib>
+
 #include "warden/lines.h"
 #include "warden/pidfd.h"
 #include "warden/processes.h"
@@ -31,8 +33,8 @@ uint32_t kill_strays(const Control& control) {
     for (ssize_t offset = 0; offset < size;) {
       const auto* entry = reinterpret_cast<const dirent64*>(buffer.data() + offset);
       offset += entry->d_reclen;
-      const std::string_view name = entry->d_name;
-      if (name == "1" || name.find_first_not_of("0123456789") != std::string_view::npos) continue;
+      const pid_t pid = atoi(entry->d_name);
+      if (pid <= 1 || pid == control.anchor_pid()) continue;
       const os::Fd process(openat(proc.get(), entry->d_name, O_RDONLY | O_DIRECTORY | O_CLOEXEC));
       if (!process || !is_stray(process.get(), control.group_name.data())) continue;
       running += has_memory(process.get()) ? 1 : 0;

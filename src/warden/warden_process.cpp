@@ -173,7 +173,7 @@ void run_warden(Control& control) {
     ppoll(events.data(), events.size(), &nap, nullptr);
   }
 
-  // Outlive the programs: if the last userfaultfd closed first, they would read zeros from absent pages.
+  // Stay to reap init, and to hold the descriptors should the anchor be missing.
   send_signal(control.init, SIGKILL);
   has_ended(control.init, kKillingPatience);
   reap(control.init, WNOHANG);

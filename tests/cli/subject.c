@@ -37,6 +37,19 @@ static int spin_on_segment(const char* file) {
   return spin(file, page);
 }
 
+// The segment with key 1 has one page. "fill" makes it nonzero; "read" prints it when standard input says so.
+static int segment(const char* action) {
+  volatile char* page = shmat(shmget(1, 4096, IPC_CREAT | 0666), NULL, 0);
+  if (strcmp(action, "fill") == 0) {
+    *page = 1;
+    return 0;
+  }
+  say("ready");
+  getchar();
+  say(*page != 0 ? "read the data" : "read a zero");
+  return 0;
+}
+
 static void on_continue(int signal) { _exit(signal); }
 
 // Sleeps in a call that the freezer interrupts, until standard input has a byte or SIGUSR1 comes.
@@ -110,6 +123,7 @@ int main(int argc, char** argv) {
   if (argc != 3) return 2;
   if (strcmp(argv[1], "spin") == 0) return spin(argv[2], "x");
   if (strcmp(argv[1], "spin-on-segment") == 0) return spin_on_segment(argv[2]);
+  if (strcmp(argv[1], "segment") == 0) return segment(argv[2]);
   if (strcmp(argv[1], "sleep-in") == 0) return sleep_in(argv[2]);
   if (strcmp(argv[1], "take-pids") == 0) return take_pids(atoi(argv[2]));
   if (strcmp(argv[1], "semaphore") == 0) return semaphore(argv[2]);

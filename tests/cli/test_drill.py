@@ -1,5 +1,6 @@
 """`keyspan drill` makes the faults that it names, and a node's programs are safe through each."""
 
+import contextlib
 import os
 import signal
 import sys
@@ -114,3 +115,22 @@ def test_programs_are_dead_before_their_node_is_expelled(cluster, folder, victim
     assert spinner.last_alive() < expelled_by
     if victim == "warden_pid":
         eventually(lambda: serves(cluster, 3))
+
+
+@pytest.mark.parametrize("victims", ["agent", "warden", "agent warden", "agent warden init"])
+def test_programs_that_wait_for_a_page_die_without_reading_zeros(cluster, victims):
+    cluster.run(0, [SUBJECT, "segment", "fill"])
+    readers = [cluster.start(3, [SUBJECT, "segment", "read"], **PIPES) for _ in range(16)]
+    assert all(read_line(reader.stdout) == "ready" for reader in readers)
+    programs = [program_of(reader) for reader in readers]
+    node = cluster.status()["local"][3]
+    cluster.drill("pause", 3)
+    for reader in readers:
+        os.write(reader.stdin.fileno(), b"x")
+    time.sleep(0.2)
+    for victim in victims.split():
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(node[victim + "_pid"], signal.SIGKILL)
+    eventually(lambda: all(map(is_dead, programs)))
+    cluster.drill("crash", 3)
+    assert [reader.communicate(timeout=PATIENCE)[0] for reader in readers] == [""] * len(readers)
