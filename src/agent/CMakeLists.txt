@@ -1,5 +1,6 @@
 find_package(tomlplusplus REQUIRED)
-keyspan_library(agent ks_disk ks_node ks_pager ks_programs ks_transport ks_warden nlohmann_json::nlohmann_json
+find_package(prometheus-cpp REQUIRED)
+keyspan_library(agent ks_admin ks_disk ks_node ks_pager ks_programs ks_transport ks_warden prometheus-cpp::pull
   tomlplusplus::tomlplusplus)
 add_executable(keyspand main.cpp)
 target_link_libraries(keyspand PRIVATE ks_agent)

@@ -4,10 +4,15 @@
 
 #include <algorithm>
 
+#include "agent/activity.h"
+#include "agent/inspection.h"
+
 namespace keyspan::agent {
 namespace {
 
-using Json = AdminSocket::Json;
+using Json = admin::Server::Json;
+
+constexpr Duration kPagePatience = 300ms;
 
 const char* state_of(const Member& member) {
   if (member.incarnation == kNoIncarnation) return "expelled";
@@ -29,6 +34,7 @@ Json describe_nodes(const ClusterMap& map, const council::Status& council) {
   for (const auto& [address, node] : order) {
     const Member& member = map.members.at(node);
     nodes.push_back({
+        {"id", fmt::format("{:016x}", node)},
         {"name", member.name},
         {"address", to_string(address)},
         {"domain", member.domain},
@@ -95,18 +101,43 @@ NodeId named_node(const ClusterMap& map, const std::string& name) {
   throw std::runtime_error(fmt::format("no node is called {}: see `keyspan status`", Json(name).dump()));
 }
 
+NodeId drainable(const ClusterMap& map, NodeId node) {
+  const auto stays = [&](const auto& entry) {
+    return entry.first != node && !entry.second.draining && !entry.second.suspected;
+  };
+  if (const auto left = std::ranges::count_if(map.members, stays); left < map.settings.copies) {
+    throw std::runtime_error(fmt::format("only {} nodes would be left to hold {} copies: add a node first",
+                                         left, map.settings.copies));
+  }
+  return node;
+}
+
+NodeId forgettable(const ClusterMap& map, NodeId node) {
+  if (!map.find(node)->suspected) throw std::runtime_error("that node is running: use `keyspan drain`");
+  return node;
+}
+
 }  // namespace
 
-void administer(Agent& agent, const Json& request, const AdminSocket::Reply& reply) {
+void administer(Agent& agent, const Json& request, const admin::Server::Reply& reply) {
   const std::string command = request.at("command");
-  council::Participant& council = agent.node().council();
+  node::Node& node = agent.node();
+  council::Participant& council = node.council();
+  if (command == "activity") return reply(activity(agent));
+  if (command == "roll-call") return agent.roll_call().ask(reply);
+  if (command == "objects" || command == "pages") {
+    if (!agent.serving()) throw std::runtime_error("this node is not serving: see `keyspan status`");
+    const auto send = [&node, reply](const auto& found) { reply(describe(found, node.map())); };
+    return command == "objects" ? node.caller()->inspect(send) : node.cache().inspect(kPagePatience, send);
+  }
+
   if (command == "drain") {
-    council.drain(named_node(council.map(), request.at("node")));
+    council.drain(drainable(council.map(), named_node(council.map(), request.at("node"))));
   } else if (command == "forget") {
-    council.forget(named_node(council.map(), request.at("node")));
+    council.forget(forgettable(council.map(), named_node(council.map(), request.at("node"))));
   } else if (command == "accept-loss") {
     council.accept_loss();
-  } else if (command == "force-recovery") {
+  } else if (command == "force-council") {
     council.force_recovery();
   } else if (command != "status") {
     throw std::runtime_error("unknown command " + Json(command).dump());

@@ -1,11 +1,11 @@
 #pragma once
 
-#include "agent/admin_socket.h"
+#include "admin/server.h"
 #include "agent/agent.h"
 
 namespace keyspan::agent {
 
 // Carries out one request from the admin socket, named by its "command".
-void administer(Agent& agent, const AdminSocket::Json& request, const AdminSocket::Reply& reply);
+void administer(Agent& agent, const admin::Server::Json& request, const admin::Server::Reply& reply);
 
 }  // namespace keyspan::agent

@@ -2,11 +2,21 @@
 
 #include <spdlog/spdlog.h>
 
+#include <fstream>
+
+#include "admin/client.h"
+#include "agent/activity.h"
+#include "agent/notes.h"
+
 namespace keyspan::agent {
 namespace {
 
 // Time for the council to hear that the programs are gone, so that their undo need not wait for the lease.
 constexpr Duration kFarewell = 50ms;
+
+// How long an agent that was told to stop tries to save its pages. A drain tries for as long as it takes.
+constexpr Duration kLastSave = 20s;
+constexpr Duration kDrainCheck = 100ms;
 
 }  // namespace
 
@@ -16,7 +26,9 @@ Agent::Agent(os::EventLoop& loop, const Config& config, const node::Options& opt
       transport_(loop, options.identity.address, transport::ClusterKey::read(config.key_file)),
       disk_(loop, config.data_dir),
       pager_(loop, run_dir_),
-      node_(options, loop.clock(), transport_, disk_, pager_.memory(), *this) {
+      node_(options, loop.clock(), transport_, disk_, pager_.memory(), *this),
+      roll_call_(node_, loop.clock(), [this] { return activity(*this); }) {
+  std::filesystem::remove(run_dir_ / admin::kDrainedFile);
   transport_.set_listener(node_);
   pager_.bind(node_.cache());
   spdlog::info("{} listens on {}", options.identity.name, to_string(options.identity.address));
@@ -33,19 +45,23 @@ void Agent::stop() {
 }
 
 bool Agent::poll() {
-  if (programs_gone_) end_incarnation();
+  const Time now = loop_.clock().now();
+  follow_drain(now);
+  if (now >= end_incarnation_at_) end_incarnation();
   if (ending_ && !warden_) {
-    leave_at_ = std::min(leave_at_, loop_.clock().now() + kFarewell);
-    if (loop_.clock().now() >= leave_at_) loop_.stop();
+    leave_at_ = std::min(leave_at_, now + kFarewell);
+    if (now >= leave_at_) loop_.stop();
   }
+  roll_call_.tick();
   const bool worked = node_.poll();
   remote_kill_.poll();
   return transport_.flush() || worked;
 }
 
 Time Agent::prepare_to_sleep() {
-  if (programs_gone_ || (ending_ && !warden_ && leave_at_ == kNever)) return Time::min();
-  return std::min({node_.next_deadline(), transport_.next_deadline(), leave_at_});
+  if (ending_ && !warden_ && leave_at_ == kNever) return Time::min();
+  return std::min({node_.next_deadline(), transport_.next_deadline(), roll_call_.next_deadline(),
+                   check_drain_at_, end_incarnation_at_, leave_at_});
 }
 
 void Agent::on_admitted(PidRange pids, Time lease_end) {
@@ -59,11 +75,7 @@ void Agent::on_admitted(PidRange pids, Time lease_end) {
             server_->set_frozen(frozen);
             node_.caller()->set_frozen(frozen);
           },
-      .on_programs_gone =
-          [this](const std::string& why) {
-            spdlog::warn("this node's programs are gone: {}", why);
-            programs_gone_ = killing_ = true;
-          },
+      .on_programs_gone = std::bind_front(&Agent::on_programs_gone, this),
       .settle = [this](std::function<void()> done) { server_->when_settled(std::move(done)); },
   };
   warden_ = std::make_unique<warden::Warden>(loop_, run_dir_, pids, settings, lease_end, std::move(hooks));
@@ -90,14 +102,54 @@ void Agent::on_refused(const std::string& reason) {
 
 void Agent::on_removed(const std::string& reason, bool drained) {
   spdlog::log(drained ? spdlog::level::info : spdlog::level::err, "out of the cluster: {}", reason);
+  if (drained) std::ofstream(run_dir_ / admin::kDrainedFile).flush();
   ending_ = ending_.value_or(drained ? Ending::Stopped : Ending::Removed);
   kill_programs("the node left the cluster: " + reason);
 }
 
-void Agent::on_note(NodeId from, const Bytes& note) { remote_kill_.on_note(from, note, server_.get()); }
+void Agent::on_note(NodeId from, const Bytes& note) {
+  if (note.empty()) return;
+  const Bytes body = note.Subcord(1, note.size());
+  switch (static_cast<Subject>(note[0])) {
+    case Subject::Kill:
+      return remote_kill_.on_note(from, body, server_.get());
+    case Subject::RollCall:
+      return roll_call_.on_note(from, body);
+  }
+}
 
 void Agent::kill_programs(const std::string& why) {
+  if (programs_gone_) end_incarnation_at_ = Time::min();  // gives up a last save
   if (warden_ && !std::exchange(killing_, true)) warden_->kill_programs(why);
+}
+
+// A draining node takes no new programs, and leaves once those that it has have ended by themselves.
+void Agent::follow_drain(Time now) {
+  if (!draining_) {
+    const Member* self = node_.map().find(node_.id());
+    if (self == nullptr || !self->draining) return;
+    draining_ = true;
+    spdlog::info("draining: this agent ends when its programs have");
+    if (warden_) warden_->refuse_new_programs("the node is draining; use another");
+    check_drain_at_ = now;
+  }
+  if (now < check_drain_at_) return;
+  if (warden_ && !warden_->has_programs()) kill_programs("the node has drained");
+  check_drain_at_ = warden_ && !killing_ ? now + kDrainCheck : kNever;
+}
+
+// A node that stays hands its unsaved pages back in its next incarnation. One that leaves must save them now.
+void Agent::on_programs_gone(const std::string& why) {
+  spdlog::warn("this node's programs are gone: {}", why);
+  killing_ = programs_gone_ = true;
+  const Member* self = node_.map().find(node_.id());
+  const bool may_save = self != nullptr && self->incarnation != kNoIncarnation;
+  if (!may_save || !(ending_ || draining_)) {
+    end_incarnation_at_ = Time::min();
+    return;
+  }
+  if (ending_) end_incarnation_at_ = loop_.clock().now() + kLastSave;
+  server_->when_settled([this] { node_.cache().save_writes([this] { end_incarnation_at_ = Time::min(); }); });
 }
 
 void Agent::end_incarnation() {
@@ -105,7 +157,8 @@ void Agent::end_incarnation() {
   server_.reset();
   warden_.reset();
   node_.programs_gone();
-  programs_gone_ = killing_ = false;
+  killing_ = programs_gone_ = false;
+  end_incarnation_at_ = kNever;
 }
 
 }  // namespace keyspan::agent

@@ -6,6 +6,7 @@
 
 #include "agent/config.h"
 #include "agent/remote_kill.h"
+#include "agent/roll_call.h"
 #include "disk/record_file.h"
 #include "node/node.h"
 #include "os/event_loop.h"
@@ -26,7 +27,7 @@ class Agent final : public os::Task, node::Host {
   // Serves until stop(), or until the cluster has no more use for this agent.
   Ending run();
 
-  // Kills the node's programs, tells the council, and ends run().
+  // Kills the node's programs, saves their pages, tells the council, and ends run().
   void stop();
 
   // Whether a program started now would be served.
@@ -36,6 +37,7 @@ class Agent final : public os::Task, node::Host {
   node::Node& node() { return node_; }
   const transport::Transport& transport() const { return transport_; }
   const warden::Warden* warden() const { return warden_.get(); }
+  RollCall& roll_call() { return roll_call_; }
   programs::Server* server() { return server_.get(); }
 
   bool poll() override;
@@ -50,6 +52,8 @@ class Agent final : public os::Task, node::Host {
   void on_note(NodeId from, const Bytes& note) override;
 
   void kill_programs(const std::string& why);
+  void follow_drain(Time now);
+  void on_programs_gone(const std::string& why);
   void end_incarnation();
 
   os::EventLoop& loop_;
@@ -59,11 +63,15 @@ class Agent final : public os::Task, node::Host {
   pager::Pager pager_;
   node::Node node_;
   RemoteKill remote_kill_{node_};
+  RollCall roll_call_;
 
   std::unique_ptr<programs::Server> server_;
   std::unique_ptr<warden::Warden> warden_;  // last, so that the programs die before what serves them
   bool killing_ = false;
   bool programs_gone_ = false;
+  bool draining_ = false;
+  Time check_drain_at_ = kNever;
+  Time end_incarnation_at_ = kNever;
 
   std::string refusal_;
   std::optional<Ending> ending_;

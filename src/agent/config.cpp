@@ -66,6 +66,7 @@ std::map<std::string, Setter> setters(Config& config) {
       {"listen", text(config.listen)},
       {"name", text(config.name)},
       {"domain", text(config.domain)},
+      {"metrics", text(config.metrics)},
       {"copies", number(settings.copies, 2, 3)},
       {"lease_ms", number(settings.lease, 2000, 600'000, 1ms)},
       {"pids_per_node", number(settings.pids_per_node, 1000, 1'000'000)},
@@ -142,7 +143,7 @@ node::Options node_options(const Config& config) {
   options.identity = {
       .node = draw(entropy),
       .address = config.listen.empty() ? Address{transport::local_ip_towards(first), first.port}
-                                       : transport::resolve(config.listen),
+                                       : transport::resolve(config.listen, first.port),
       .name = config.name.empty() ? host : config.name,
       .domain = config.domain,
   };
@@ -150,6 +151,14 @@ node::Options node_options(const Config& config) {
     throw std::runtime_error("listen must be the address at which other nodes reach this one, not 0.0.0.0");
   }
   return options;
+}
+
+std::optional<Address> metrics_address(const Config& config, const node::Options& options) {
+  if (config.metrics == "off") return std::nullopt;
+  const Address& own = options.identity.address;
+  const auto port = static_cast<uint16_t>(own.port + 1);
+  if (config.metrics.empty()) return Address{is_loopback(own) ? own.ip : INADDR_LOOPBACK, port};
+  return transport::resolve(config.metrics, port);
 }
 
 }  // namespace keyspan::agent

@@ -17,6 +17,7 @@ struct Config {
   std::string listen;  // empty: the address that reaches the council, and the council's port
   std::string name;    // empty: the host name
   std::string domain;
+  std::string metrics;             // "off", or an address; empty: loopback, on the port after the node's own
   Settings settings{.copies = 0};  // 0: two, or one if the council is a single address
   pages::CacheOptions cache;
 };
@@ -26,5 +27,8 @@ void read_config_file(const std::filesystem::path& file, Config& config);
 
 // Resolves the addresses and fills in the defaults. Throws with the remedy.
 node::Options node_options(const Config& config);
+
+// Where to serve Prometheus, if at all.
+std::optional<Address> metrics_address(const Config& config, const node::Options& options);
 
 }  // namespace keyspan::agent

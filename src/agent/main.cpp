@@ -10,6 +10,7 @@
 #include <csignal>
 
 #include "agent/admin.h"
+#include "agent/metrics.h"
 
 namespace keyspan::agent {
 namespace {
@@ -57,10 +58,12 @@ int serve(const Config& config) {
 
   os::EventLoop loop;
   Agent agent(loop, config, options);
-  const AdminSocket admin(loop, config.run_dir / "admin.sock",
-                          [&](const AdminSocket::Json& request, const AdminSocket::Reply& reply) {
-                            administer(agent, request, reply);
-                          });
+  const admin::Server admin(loop, config.run_dir / "admin.sock",
+                            [&](const admin::Server::Json& request, const admin::Server::Reply& reply) {
+                              administer(agent, request, reply);
+                            });
+  std::optional<Metrics> metrics;
+  if (const auto address = metrics_address(config, options)) metrics.emplace(*address, config.run_dir);
   const os::EventLoop::Watch on_signal =
       loop.watch(signals.get(), EPOLLIN | EPOLLET, [&](uint32_t) { agent.stop(); });
   return agent.run() == Agent::Ending::Removed ? kExitRemoved : 0;

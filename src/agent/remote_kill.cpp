@@ -1,5 +1,6 @@
 #include "agent/remote_kill.h"
 
+#include "agent/notes.h"
 #include "base/codec.h"
 
 namespace keyspan::agent {
@@ -29,7 +30,8 @@ void RemoteKill::send(const programs::Signal& signal, std::function<void(int)> d
   for (const auto& [id, member] : node_.map().members) {
     if (member.incarnation == kNoIncarnation || !member.pids.contains(signal.target)) continue;
     unanswered_[++last_number_] = {{member.incarnation, id}, std::move(done)};
-    return node_.send_note(id, encode(Note(Question{last_number_, member.incarnation, signal})));
+    return send_note(node_, id, Subject::Kill,
+                     encode(Note(Question{last_number_, member.incarnation, signal})));
   }
   done(ESRCH);
 }
@@ -43,7 +45,7 @@ void RemoteKill::on_note(NodeId from, const Bytes& note, programs::Server* serve
   }
   const auto& question = std::get<Question>(*decoded);
   auto reply = [this, from, number = question.number](int error) {
-    node_.send_note(from, encode(Note(Answer{number, error})));
+    send_note(node_, from, Subject::Kill, encode(Note(Answer{number, error})));
   };
   const Member* self = node_.map().find(node_.id());
   if (server == nullptr || self == nullptr || self->incarnation != question.incarnation) return reply(ESRCH);

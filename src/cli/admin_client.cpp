@@ -1,40 +1,8 @@
 #include "cli/admin_client.h"
 
 #include <fmt/format.h>
-#include <poll.h>
-#include <sys/socket.h>
-
-#include "os/unix_socket.h"
 
 namespace keyspan::cli {
-
-Json ask_agent(const std::filesystem::path& run_dir, const Json& request,
-               std::chrono::milliseconds patience) {
-  const os::Fd agent = os::connect_unix(run_dir / "admin.sock", SOCK_STREAM);
-  if (!agent && errno == EACCES) throw std::runtime_error("only root may ask an agent; use sudo");
-  if (!agent) {
-    throw std::runtime_error(fmt::format(
-        "no agent is running at {:?}; start keyspand, or name a local cluster with --dir", run_dir.string()));
-  }
-  const std::string line = request.dump() + '\n';
-  os::must(send(agent.get(), line.data(), line.size(), MSG_NOSIGNAL), "cannot ask the agent");
-
-  std::string text;
-  std::array<char, 65536> chunk;
-  while (!text.ends_with('\n')) {
-    pollfd readable{.fd = agent.get(), .events = POLLIN};
-    const ssize_t size =
-        poll(&readable, 1, patience.count()) > 0 ? recv(agent.get(), chunk.data(), chunk.size(), 0) : 0;
-    if (size <= 0) {
-      throw std::runtime_error(
-          fmt::format("the agent at {:?} did not answer; see its log", run_dir.string()));
-    }
-    text.append(chunk.data(), size);
-  }
-  Json answer = Json::parse(text);
-  if (answer.contains("error")) throw std::runtime_error(answer["error"].get<std::string>());
-  return answer;
-}
 
 std::optional<Json> try_status(const std::filesystem::path& run_dir, std::chrono::milliseconds patience) {
   try {
@@ -44,10 +12,25 @@ std::optional<Json> try_status(const std::filesystem::path& run_dir, std::chrono
   }
 }
 
+Json ask_objects(const std::filesystem::path& run_dir) {
+  const Json waiting = ask_agent(run_dir, {{"command", "status"}}).at("shards").at("waiting");
+  if (waiting != 0) {
+    throw std::runtime_error(fmt::format(
+        "calls on {} shards wait for nodes that are silent; see `keyspan status`", waiting.dump()));
+  }
+  return std::move(ask_agent(run_dir, {{"command", "objects"}}).at("objects"));
+}
+
 std::string printable(const Json& value) {
   if (!value.is_string()) return value.dump(-1, ' ', true);
   const std::string quoted = value.dump(-1, ' ', true);
   return quoted.substr(1, quoted.size() - 2);
 }
+
+std::string key_text(const Json& key) {
+  return fmt::format("{:#010x}", static_cast<uint32_t>(key.get<int32_t>()));
+}
+
+std::string node_text(const Json& name) { return name.is_null() ? "(gone)" : printable(name); }
 
 }  // namespace keyspan::cli

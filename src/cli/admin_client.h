@@ -1,22 +1,27 @@
 #pragma once
 
-#include <chrono>
-#include <filesystem>
-#include <nlohmann/json.hpp>
 #include <optional>
+
+#include "admin/client.h"
 
 namespace keyspan::cli {
 
-using Json = nlohmann::ordered_json;
-
-// One exchange with an agent's admin.sock. Throws if the agent is absent or silent, or answers with an error.
-Json ask_agent(const std::filesystem::path& run_dir, const Json& request,
-               std::chrono::milliseconds patience = std::chrono::seconds(10));
+using admin::ask_agent;
+using admin::Json;
 
 // The agent's status, if it answers in time.
 std::optional<Json> try_status(const std::filesystem::path& run_dir, std::chrono::milliseconds patience);
 
+// Every object of the cluster. Throws, as ask_agent does, and says why if a shard is not answering.
+Json ask_objects(const std::filesystem::path& run_dir);
+
 // Text from an agent, made safe to print on a terminal.
 std::string printable(const Json& value);
+
+// A key as ipcs shows it.
+std::string key_text(const Json& key);
+
+// A node's name, which is null once the node has left the cluster.
+std::string node_text(const Json& name);
 
 }  // namespace keyspan::cli

@@ -9,6 +9,10 @@ namespace keyspan::cli {
 
 void add_run(CLI::App& keyspan, const std::vector<std::string>& after_dashes);
 void add_status(CLI::App& keyspan);
+void add_top(CLI::App& keyspan);
+void add_blocked(CLI::App& keyspan);
+void add_drain(CLI::App& keyspan);
+void add_recover(CLI::App& keyspan);
 void add_keygen(CLI::App& keyspan);
 void add_up(CLI::App& keyspan);
 void add_down(CLI::App& keyspan);

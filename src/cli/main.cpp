@@ -14,7 +14,9 @@ int main(int argc, char** argv) {
   char** const dashes =
       argc > 1 && argv[1] == std::string_view("run") ? std::find(argv, end, std::string_view("--")) : end;
   add_run(app, {dashes == end ? end : dashes + 1, end});
-  for (const auto add : {add_status, add_keygen, add_up, add_down, add_drill}) add(app);
+  for (const auto add :
+       {add_status, add_top, add_blocked, add_drain, add_recover, add_keygen, add_up, add_down, add_drill})
+    add(app);
   try {
     app.parse(dashes - argv, argv);
     return 0;

@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/local_cluster.h"
+#include "cli/pages.h"
 #include "cli/table.h"
 #include "cli/target.h"
 
@@ -65,10 +66,13 @@ void print(const Json& status) {
                printable(node.at("domain"))});
   }
   table.print();
+  print_pages(status.at("pages"));
 }
 
 void show_status(const Options& options) {
-  Json status = options.target.ask({{"command", "status"}});
+  const std::filesystem::path agent = options.target.run_dir();
+  Json status = ask_agent(agent, {{"command", "status"}});
+  status["pages"] = ask_pages(agent);
   if (!options.target.cluster_dir.empty())
     add_local_processes(LocalCluster::open(options.target.cluster_dir), status);
   if (options.json) {
@@ -82,7 +86,8 @@ void show_status(const Options& options) {
 
 void add_status(CLI::App& keyspan) {
   auto options = std::make_shared<Options>();
-  CLI::App* command = keyspan.add_subcommand("status", "Show the cluster's nodes and shards");
+  CLI::App* command =
+      keyspan.add_subcommand("status", "Show the cluster's nodes, shards, and lost and hot pages");
   options->target.add_options(*command);
   command->add_flag("--json", options->json, "Print JSON");
   command->callback([options] { show_status(*options); });

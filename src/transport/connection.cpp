@@ -72,7 +72,7 @@ void Connection::encrypt_queued() {
 }
 
 Connection::Failure Connection::read(absl::FunctionRef<void(Bytes)> on_frame) {
-  static thread_local char buffer[kBatch];
+  char buffer[kBatch];
   const ssize_t count = recv(fd(), buffer, sizeof(buffer), 0);
   if (count <= 0) return count < 0 && would_block() ? Failure::None : Failure::Closed;
   bool fits = true;

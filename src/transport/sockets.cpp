@@ -16,9 +16,9 @@ Address from_sockaddr(const sockaddr_in& address) {
   return {ntohl(address.sin_addr.s_addr), ntohs(address.sin_port)};
 }
 
-Address resolve(const std::string& text) {
+Address resolve(const std::string& text, uint16_t default_port) {
   const size_t colon = text.rfind(':');
-  uint32_t port = kDefaultPort;
+  uint32_t port = default_port;
   if (colon != std::string::npos &&
       (!absl::SimpleAtoi(text.substr(colon + 1), &port) || port == 0 || port > 65535)) {
     throw std::runtime_error(fmt::format("bad port in the address \"{}\": write HOST or HOST:PORT", text));

@@ -18,7 +18,7 @@ sockaddr_in to_sockaddr(const Address& address);
 Address from_sockaddr(const sockaddr_in& address);
 
 // Turns HOST or HOST:PORT into an address. Throws if it cannot.
-Address resolve(const std::string& text);
+Address resolve(const std::string& text, uint16_t default_port = kDefaultPort);
 
 // The address from which this machine reaches `peer`. Sends nothing.
 uint32_t local_ip_towards(const Address& peer);

@@ -9,10 +9,10 @@
 
 #include "os/event_loop.h"
 
-namespace keyspan::agent {
+namespace keyspan::admin {
 
 // admin.sock: each connection brings one line of JSON and gets one back. Only root may connect.
-class AdminSocket {
+class Server {
  public:
   using Json = nlohmann::json;
   using Reply = std::function<void(const Json&)>;  // call it once, now or later; never after the socket's end
@@ -23,7 +23,7 @@ class AdminSocket {
   static constexpr size_t kMaxClients = 64;  // past it, the oldest is dropped
   static constexpr size_t kMaxRequest = 4096;
 
-  AdminSocket(os::EventLoop& loop, const std::filesystem::path& path, Handler handler);
+  Server(os::EventLoop& loop, const std::filesystem::path& path, Handler handler);
 
  private:
   struct Client {
@@ -45,4 +45,4 @@ class AdminSocket {
   uint64_t last_client_ = 0;
 };
 
-}  // namespace keyspan::agent
+}  // namespace keyspan::admin

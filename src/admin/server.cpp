@@ -1,18 +1,18 @@
-#include "agent/admin_socket.h"
+#include "admin/server.h"
 
 #include <sys/socket.h>
 
 #include "os/unix_socket.h"
 
-namespace keyspan::agent {
+namespace keyspan::admin {
 
-AdminSocket::AdminSocket(os::EventLoop& loop, const std::filesystem::path& path, Handler handler)
+Server::Server(os::EventLoop& loop, const std::filesystem::path& path, Handler handler)
     : loop_(loop),
       handler_(std::move(handler)),
       socket_(os::listen_unix(path, SOCK_STREAM, 0600)),
       watch_(loop.watch(socket_.get(), EPOLLIN, [this](uint32_t) { accept_one(); })) {}
 
-void AdminSocket::accept_one() {
+void Server::accept_one() {
   os::Fd socket(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (!socket) return;
   if (clients_.size() >= kMaxClients) clients_.erase(clients_.begin());
@@ -23,7 +23,7 @@ void AdminSocket::accept_one() {
       loop_.watch(client.socket.get(), EPOLLIN, [this, id](uint32_t events) { on_ready(id, events); });
 }
 
-void AdminSocket::on_ready(uint64_t id, uint32_t events) {
+void Server::on_ready(uint64_t id, uint32_t events) {
   Client& client = *clients_.at(id);
   if (client.asked) {
     const ssize_t sent = (events & EPOLLOUT) != 0 ? send(client.socket.get(), client.buffer.data(),
@@ -47,11 +47,11 @@ void AdminSocket::on_ready(uint64_t id, uint32_t events) {
   }
 }
 
-void AdminSocket::answer(uint64_t id, const Json& reply) {
+void Server::answer(uint64_t id, const Json& reply) {
   auto found = clients_.find(id);
   if (found == clients_.end()) return;
   found->second->buffer = reply.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
   found->second->watch.set_events(EPOLLOUT);
 }
 
-}  // namespace keyspan::agent
+}  // namespace keyspan::admin

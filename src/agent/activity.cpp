@@ -1,0 +1,57 @@
+#include "agent/activity.h"
+
+#include "agent/agent.h"
+
+namespace keyspan::agent {
+
+nlohmann::json activity(Agent& agent) {
+  const programs::Server* server = agent.server();
+  nlohmann::json calls;
+  for (size_t i = 0; i < programs::kCallNames.size(); ++i) {
+    const programs::Histogram times = server != nullptr ? server->stats()[i] : programs::Histogram{};
+    calls[std::string(programs::kCallNames[i])] = {
+        {"count", times.count},
+        {"seconds", std::chrono::duration<double>(times.total).count()},
+        {"buckets", times.buckets},
+    };
+  }
+  const pages::CacheStats& pages = agent.node().cache().stats();
+  const transport::Transport::Counters network = agent.transport().counters();
+  const ClusterMap& map = agent.node().map();
+  const auto count_nodes = [&](auto test) {
+    return std::ranges::count_if(map.members, [&](const auto& entry) { return test(entry.second); });
+  };
+  return {
+      {"calls", std::move(calls)},
+      {"counters",
+       {
+           {"page_faults", pages.faults},
+           {"page_misses", pages.misses},
+           {"pages_fetched", pages.pages_fetched},
+           {"pages_saved", pages.pages_saved},
+           {"pages_recalled", pages.pages_recalled},
+           {"pages_evicted", pages.pages_evicted},
+           {"lost_page_faults", pages.lost_faults},
+           {"frames_sent", network.frames_sent},
+           {"bytes_sent", network.bytes_sent},
+           {"bytes_received", network.bytes_received},
+           {"peers_refused", network.refused},
+       }},
+      {"gauges",
+       {
+           {"serving", agent.serving() ? 1 : 0},
+           {"processes", server != nullptr ? server->process_count() : 0},
+           {"resident_pages", pages.resident_pages},
+           {"connections", network.connections},
+           {"nodes", map.members.size()},
+           {"nodes_suspected", count_nodes([](const Member& member) { return member.suspected; })},
+           {"nodes_expelled",
+            count_nodes([](const Member& member) { return member.incarnation == kNoIncarnation; })},
+           {"shards_moving",
+            std::ranges::count_if(map.shards, [](const Placement& shard) { return shard.move.has_value(); })},
+           {"shards_lost", std::ranges::count_if(map.shards, &Placement::lost)},
+       }},
+  };
+}
+
+}  // namespace keyspan::agent

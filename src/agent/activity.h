@@ -1,0 +1,13 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+namespace keyspan::agent {
+
+class Agent;
+
+// This node's counters, as {"calls": {NAME: histogram}, "counters": {NAME: n}, "gauges": {NAME: n}}. A
+// histogram has "count", "seconds" and "buckets", of which number i holds times under 2^i microseconds.
+nlohmann::json activity(Agent& agent);
+
+}  // namespace keyspan::agent

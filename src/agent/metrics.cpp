@@ -1,0 +1,75 @@
+#include "agent/metrics.h"
+
+#include <fmt/format.h>
+#include <prometheus/exposer.h>
+#include <prometheus/metric_family.h>
+
+#include <cmath>
+#include <limits>
+
+#include "admin/client.h"
+
+namespace keyspan::agent {
+namespace {
+
+using prometheus::ClientMetric;
+using prometheus::MetricFamily;
+using prometheus::MetricType;
+
+ClientMetric call_times(const std::string& call, const admin::Json& times) {
+  ClientMetric metric{.label = {{"call", call}}};
+  metric.histogram.sample_count = times.at("count");
+  metric.histogram.sample_sum = times.at("seconds");
+  uint64_t total = 0;
+  for (const uint64_t count : times.at("buckets")) {
+    const int bucket = static_cast<int>(metric.histogram.bucket.size());
+    metric.histogram.bucket.push_back({total += count, std::ldexp(1e-6, bucket)});
+  }
+  metric.histogram.bucket.back().upper_bound = std::numeric_limits<double>::infinity();
+  return metric;
+}
+
+class Source final : public prometheus::Collectable {
+ public:
+  explicit Source(std::filesystem::path run_dir) : run_dir_(std::move(run_dir)) {}
+
+  // An agent that does not answer has no metrics, which Prometheus shows as such.
+  std::vector<MetricFamily> Collect() const override try {
+    const admin::Json activity = admin::ask_agent(run_dir_, {{"command", "activity"}});
+    std::vector<MetricFamily> families{{"keyspan_call_seconds",
+                                        "Time from a call's arrival to its result, sleep included",
+                                        MetricType::Histogram}};
+    for (const auto& [call, times] : activity.at("calls").items())
+      families[0].metric.push_back(call_times(call, times));
+    for (const auto& [name, value] : activity.at("counters").items()) {
+      families.push_back(
+          {fmt::format("keyspan_{}_total", name), "", MetricType::Counter, {{.counter = {value}}}});
+    }
+    for (const auto& [name, value] : activity.at("gauges").items()) {
+      families.push_back({"keyspan_" + name, "", MetricType::Gauge, {{.gauge = {value}}}});
+    }
+    return families;
+  } catch (const std::exception&) {
+    return {};
+  }
+
+ private:
+  std::filesystem::path run_dir_;
+};
+
+}  // namespace
+
+Metrics::Metrics(const Address& listen, const std::filesystem::path& run_dir)
+    : source_(std::make_shared<Source>(run_dir)) {
+  try {
+    exposer_ = std::make_unique<prometheus::Exposer>(to_string(listen), 1);
+  } catch (const std::exception&) {
+    throw std::runtime_error(
+        fmt::format("cannot serve metrics on {}: free that port, or set `metrics`", to_string(listen)));
+  }
+  exposer_->RegisterCollectable(source_);
+}
+
+Metrics::~Metrics() = default;
+
+}  // namespace keyspan::agent

@@ -1,0 +1,73 @@
+#include "cli/pages.h"
+
+#include <map>
+
+#include "cli/table.h"
+
+namespace keyspan::cli {
+namespace {
+
+constexpr auto kPatience = std::chrono::seconds(2);
+
+void name_segments(const Json& objects, Json& pages) {
+  std::map<uint64_t, const Json*> segments;
+  for (const Json& object : objects) {
+    if (object.contains("storage")) segments[object["storage"]] = &object;
+  }
+  for (const char* list : {"lost", "hot"}) {
+    for (Json& entry : pages.at(list)) {
+      const auto segment = segments.find(entry.at("storage"));
+      if (segment != segments.end())
+        entry.update({{"shmid", segment->second->at("id")}, {"key", segment->second->at("key")}});
+    }
+  }
+}
+
+Table::Row row_for(const Json& entry, std::initializer_list<std::string> rest) {
+  Table::Row row = entry.contains("shmid") ? Table::Row{printable(entry["shmid"]), key_text(entry["key"])}
+                                           : Table::Row{"?", "?"};
+  row.insert(row.end(), rest);
+  return row;
+}
+
+}  // namespace
+
+// Status is wanted most when something is broken, so whatever does not answer is left out.
+Json ask_pages(const std::filesystem::path& run_dir) {
+  Json pages;
+  try {
+    pages = ask_agent(run_dir, {{"command", "pages"}}, kPatience);
+    if (!pages.at("lost").empty() || !pages.at("hot").empty()) {
+      name_segments(ask_objects(run_dir), pages);
+    }
+    return pages;
+  } catch (const std::runtime_error&) {
+    return pages;
+  }
+}
+
+void print_pages(const Json& pages) {
+  if (pages.is_null()) return;
+  if (!pages.at("lost").empty()) {
+    fmt::print("\nLost pages: {}. They give SIGBUS until their writer returns with its memory.\n",
+               printable(pages.at("lost_pages")));
+    Table table({"SHMID", "KEY", "FIRST PAGE", "PAGES", "WRITER"});
+    for (const Json& lost : pages["lost"]) {
+      table.add(row_for(lost, {printable(lost.at("first_page")), printable(lost.at("pages")),
+                               node_text(lost.at("writer"))}));
+    }
+    table.print();
+  }
+  if (!pages.at("hot").empty()) {
+    fmt::print("\nHot pages:\n");
+    Table table({"SHMID", "KEY", "PAGE", "CONFLICTS/S", "NODES"});
+    for (const Json& hot : pages["hot"]) {
+      std::string nodes;
+      for (const Json& node : hot.at("nodes")) nodes += node_text(node) + " ";
+      table.add(row_for(hot, {printable(hot.at("page")), printable(hot.at("conflicts_per_second")), nodes}));
+    }
+    table.print();
+  }
+}
+
+}  // namespace keyspan::cli

@@ -1,0 +1,167 @@
+// keyspan top: rates, latencies, and the busiest objects, nodes and pages, between two samples.
+
+#include <unistd.h>
+
+#include <cmath>
+#include <map>
+#include <numeric>
+#include <thread>
+
+#include "cli/commands.h"
+#include "cli/pages.h"
+#include "cli/table.h"
+#include "cli/target.h"
+
+namespace keyspan::cli {
+namespace {
+
+constexpr size_t kRows = 10;
+
+struct Options {
+  Target target;
+  bool json = false;
+  bool once = false;
+  double interval = 1;
+};
+
+struct Sample {
+  explicit Sample(const std::filesystem::path& agent)
+      : nodes(ask_agent(agent, {{"command", "roll-call"}})), objects(ask_objects(agent)) {}
+
+  std::chrono::steady_clock::time_point time = std::chrono::steady_clock::now();
+  Json nodes;
+  Json objects;
+};
+
+// A counter that fell has started again.
+uint64_t rise(uint64_t before, uint64_t after) { return after >= before ? after - before : after; }
+
+// In microseconds. Bucket i spans 2^(i-1) to 2^i, and times are taken to be spread evenly inside it.
+Json percentile(const std::vector<uint64_t>& buckets, double fraction) {
+  double rank = std::reduce(buckets.begin(), buckets.end()) * fraction;
+  for (size_t i = 0; i < buckets.size(); rank -= buckets[i++]) {
+    if (buckets[i] > 0 && rank <= buckets[i])
+      return std::llround(std::ldexp(0.5 + 0.5 * rank / buckets[i], i));
+  }
+  return {};
+}
+
+Json busiest(std::vector<Json> rows) {
+  std::ranges::stable_sort(rows, std::greater(),
+                           [](const Json& row) { return row.at("calls_per_second").get<int64_t>(); });
+  rows.resize(std::min(rows.size(), kRows));
+  return rows;
+}
+
+Json compare(const Sample& before, const Sample& after) {
+  const double seconds = std::chrono::duration<double>(after.time - before.time).count();
+  const auto rate = [&](uint64_t count) { return std::llround(count / seconds); };
+
+  std::map<std::string, std::vector<uint64_t>> times;
+  std::vector<Json> nodes;
+  for (const auto& [name, node] : after.nodes.items()) {
+    if (!before.nodes.contains(name)) continue;
+    const Json& earlier = before.nodes[name];
+    uint64_t calls = 0;
+    for (const auto& [call, histogram] : node.at("calls").items()) {
+      const Json& buckets = histogram.at("buckets");
+      times[call].resize(buckets.size());
+      for (size_t i = 0; i < buckets.size(); ++i) {
+        const uint64_t count = rise(earlier.at("calls").at(call).at("buckets").at(i), buckets[i]);
+        times[call][i] += count;
+        calls += count;
+      }
+    }
+    const auto counted = [&, &node = node](const char* counter) {
+      return rate(rise(earlier.at("counters").at(counter), node.at("counters").at(counter)));
+    };
+    nodes.push_back({{"name", name},
+                     {"processes", node.at("gauges").at("processes")},
+                     {"calls_per_second", rate(calls)},
+                     {"page_misses_per_second", counted("page_misses")},
+                     {"bytes_sent_per_second", counted("bytes_sent")}});
+  }
+  Json calls = Json::object();
+  for (const auto& [call, buckets] : times) {
+    calls[call] = {{"per_second", rate(std::reduce(buckets.begin(), buckets.end()))},
+                   {"p50_us", percentile(buckets, 0.5)},
+                   {"p99_us", percentile(buckets, 0.99)}};
+  }
+
+  std::map<std::pair<std::string, int>, uint64_t> earlier_calls;
+  for (const Json& object : before.objects)
+    earlier_calls[{object.at("kind"), object.at("id")}] = object.at("calls");
+  std::vector<Json> objects;
+  for (const Json& object : after.objects) {
+    const uint64_t count = rise(earlier_calls[{object.at("kind"), object.at("id")}], object.at("calls"));
+    if (count == 0) continue;
+    objects.push_back({{"kind", object.at("kind")},
+                       {"id", object.at("id")},
+                       {"key", object.at("key")},
+                       {"calls_per_second", rate(count)},
+                       {"sleepers", object.value("sleepers", Json::array()).size()}});
+  }
+  return {{"seconds", seconds},
+          {"nodes_answering", nodes.size()},
+          {"calls", calls},
+          {"hot_objects", busiest(std::move(objects))},
+          {"busiest_nodes", busiest(std::move(nodes))}};
+}
+
+void print(const Json& top) {
+  fmt::print("{} nodes, over {:.1f} s. Times include sleep.\n\n", printable(top.at("nodes_answering")),
+             top.at("seconds").get<double>());
+  Table calls({"CALL", "PER SECOND", "P50 US", "P99 US"});
+  for (const auto& [call, row] : top.at("calls").items()) {
+    if (!row.at("p50_us").is_null())
+      calls.add(
+          {call, printable(row.at("per_second")), printable(row["p50_us"]), printable(row.at("p99_us"))});
+  }
+  Table objects({"OBJECT", "KEY", "CALLS/S", "SLEEPERS"});
+  for (const Json& row : top.at("hot_objects")) {
+    objects.add({printable(row.at("kind")) + " " + printable(row.at("id")), key_text(row.at("key")),
+                 printable(row.at("calls_per_second")), printable(row.at("sleepers"))});
+  }
+  Table nodes({"NODE", "PROCESSES", "CALLS/S", "PAGE MISSES/S", "BYTES SENT/S"});
+  for (const Json& row : top.at("busiest_nodes")) {
+    nodes.add({printable(row.at("name")), printable(row.at("processes")),
+               printable(row.at("calls_per_second")), printable(row.at("page_misses_per_second")),
+               printable(row.at("bytes_sent_per_second"))});
+  }
+  for (const Table* table : {&calls, &objects, &nodes}) {
+    if (table != &calls) fmt::print("\n");
+    table->print();
+  }
+  print_pages(top.at("pages"));
+}
+
+void show_top(const Options& options) {
+  const std::filesystem::path agent = options.target.run_dir();
+  const bool live = !options.once && !options.json && isatty(STDOUT_FILENO) != 0;
+  Sample before(agent);
+  do {
+    std::this_thread::sleep_for(std::chrono::duration<double>(options.interval));
+    Sample after(agent);
+    Json top = compare(before, after);
+    top["pages"] = ask_pages(agent);
+    before = std::move(after);
+    if (options.json) return fmt::print("{}\n", top.dump(2));
+    if (live) fmt::print("\033[H\033[J");
+    print(top);
+  } while (live);
+}
+
+}  // namespace
+
+void add_top(CLI::App& keyspan) {
+  auto options = std::make_shared<Options>();
+  CLI::App* command = keyspan.add_subcommand("top", "Show call rates, latencies, and hot objects and pages");
+  options->target.add_options(*command);
+  command->add_flag("--json", options->json, "Print one sample as JSON");
+  command->add_flag("--once", options->once, "Print one sample, even in a terminal");
+  command->add_option("--interval", options->interval, "Seconds that a sample covers (default: 1)")
+      ->check(CLI::Range(0.1, 3600.0));
+  command->callback([options] { show_top(*options); });
+}
+
+}  // namespace keyspan::cli
