@@ -178,6 +178,17 @@ TEST_F(Handover, LockPassesWithoutWaitingForTheClaim) {
   EXPECT_EQ(semctl(GETVAL).value(), 0);
 }
 
+TEST_F(Handover, DeadSleeperPassesNoTokenOn) {
+  c.call(1, Operate{set, {{0, -1, SEM_UNDO}, {1, +1, SEM_UNDO}}});
+  Thread& consumer = c.call(2, Operate{set, {{1, -1, 0}}});
+  c.node(1).silent = true;
+  semop(0, +1);
+  declare(Standing::Suspected);
+  EXPECT_EQ(semctl(GETVAL).value(), 1);
+  declare(Standing::Expelled);
+  EXPECT_EQ(consumer.value(), kBlocked);
+}
+
 TEST_F(Handover, ExpulsionAppliesUndoOnceAndDropsSleepers) {
   semop(0, +3);
   semop(1, -1, SEM_UNDO);

@@ -130,7 +130,8 @@ struct Asleep {
   KS_NO_FIELDS
 };
 
-// A firm offer never lapses, so a node that claims it has the result, 0, at once. No Done follows.
+// A firm offer stands until its node is expelled, so a node that claims it has the result, 0, at once.
+// No Done follows.
 struct Offer {
   Ticket number = 0;
   bool firm = false;

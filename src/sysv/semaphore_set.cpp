@@ -13,13 +13,6 @@ namespace {
 
 constexpr size_t kMaxLog = 4096;
 
-// Whether the undo of a dead node would take back all that the call does.
-bool reversible(std::span<const SemOp> ops) {
-  return alters(ops) && std::ranges::all_of(ops, [](const SemOp& op) {
-           return op.change == 0 || (op.flags & SEM_UNDO) != 0;
-         });
-}
-
 }  // namespace
 
 // ---- Calls ----
@@ -253,17 +246,17 @@ void SemaphoreSet::stir(uint16_t number, Candidates& candidates, const Turn& tur
   nominate({number, Need::ZeroToAlter}, 0, candidates);
 }
 
-void SemaphoreSet::nominate(Line line, Ticket from, Candidates& candidates) const {
+std::optional<Ticket> SemaphoreSet::first_in(Line line, Ticket from) const {
   auto next = lines_.lower_bound({line, from});
-  if (next != lines_.end() && next->first == line) candidates.emplace(next->second, line);
+  return next != lines_.end() && next->first == line ? std::optional(next->second) : std::nullopt;
+}
+
+void SemaphoreSet::nominate(Line line, Ticket from, Candidates& candidates) const {
+  if (const std::optional<Ticket> next = first_in(line, from)) candidates.emplace(*next, line);
 }
 
 void SemaphoreSet::try_line(Line line, const Turn& turn) {
-  for (auto next = lines_.lower_bound({line, 0}); next != lines_.end() && next->first == line;) {
-    const Ticket ticket = next->second;
-    try_sleeper(ticket, turn);
-    next = lines_.upper_bound({line, ticket});
-  }
+  for (auto next = first_in(line, 0); next; next = first_in(line, *next + 1)) try_sleeper(*next, turn);
 }
 
 // Makes an offer if the sleeper's call can end, even in an error. True if its ops were applied.
@@ -276,13 +269,26 @@ bool SemaphoreSet::try_sleeper(Ticket ticket, const Turn& turn) {
     return false;
   }
   lines_.erase({waits_.at(ticket).line, ticket});
-  // No lapse can cancel the first offer, and if its node dies the undo takes it back: it can be firm.
-  make_offer(tried, log_.empty() && attempt.applied() && reversible(ops_of(tried.call)), turn);
+  make_offer(tried, attempt.applied() && can_be_firm(ops_of(tried.call)), turn);
   log_.push_back({ticket, attempt.error, std::nullopt});
   return attempt.applied();
 }
 
 // ---- Offers ----
+
+// The program acts on a firm offer before the home hears the claim. So no other lapse may cancel it, and if
+// its node dies it must not matter whether it was taken: undo would reverse all of it, and it wakes nobody.
+bool SemaphoreSet::can_be_firm(std::span<const SemOp> ops) const {
+  auto occupied = [&](Line line) { return first_in(line, 0).has_value(); };
+  auto traceless = [&](const SemOp& op) {
+    if (op.change == 0) return true;
+    if ((op.flags & SEM_UNDO) == 0) return false;
+    if (op.change > 0) return !occupied({op.number, Need::Increase});
+    return !occupied({op.number, Need::Zero}) && !occupied({op.number, Need::ZeroToAlter});
+  };
+  return log_.empty() && alters(ops) && std::ranges::all_of(ops, traceless) && !occupied({0, Need::Zeros}) &&
+         !occupied({0, Need::Anything});
+}
 
 void SemaphoreSet::commit(const Turn& turn) {
   for (; !log_.empty(); log_.pop_front()) {

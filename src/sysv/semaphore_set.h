@@ -91,9 +91,11 @@ class SemaphoreSet final : public WaitingRoom {
   void wake(Candidates& candidates, const Turn& turn);
   void stir(const Call& call, Candidates& candidates, const Turn& turn);
   void stir(uint16_t number, Candidates& candidates, const Turn& turn);
+  std::optional<Ticket> first_in(Line line, Ticket from) const;
   void nominate(Line line, Ticket from, Candidates& candidates) const;
   void try_line(Line line, const Turn& turn);
   bool try_sleeper(Ticket ticket, const Turn& turn);
+  bool can_be_firm(std::span<const SemOp> ops) const;
   void commit(const Turn& turn);
 
   Semaphores semaphores_;

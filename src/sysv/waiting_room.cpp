@@ -53,17 +53,12 @@ void WaitingRoom::set_standing(const Origin& origin, Standing standing, const Tu
   bool lapsed = false;
   for (Ticket ticket : affected) {
     Sleeper& silent = sleeper(ticket);
-    const bool firm = silent.has_offer() && silent.offer.firm;
-    if (standing == Standing::Suspected) {
-      if (silent.stage == Stage::Offered && !firm) lapsed |= set_back(silent, Stage::Asleep);
-    } else if (firm) {
-      // The program may have acted on it. The origin's undo takes it back.
-      KS_PROBE("sysv: a firm offer outlives its node");
-      silent.stage = Stage::Claimed;
-      lapsed = true;
-    } else {
+    if (standing == Standing::Expelled) {
+      if (silent.has_offer() && silent.offer.firm) KS_PROBE("sysv: a firm offer outlives its node");
       silent.call.interrupted = EINTR;
       lapsed |= set_back(silent, Stage::Paused);
+    } else if (silent.stage == Stage::Offered && !silent.offer.firm) {
+      lapsed |= set_back(silent, Stage::Asleep);
     }
   }
   if (lapsed) {
