@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "pager/threads.h"
+#include "programs/proc.h"
 
 namespace keyspan::pager {
 namespace {
@@ -40,7 +41,7 @@ void FutexWatch::on_dropped(pages::SegmentId segment, pages::PageRange range) {
   const PageKey end{segment, range.end()};
   for (auto it = pages_.lower_bound({segment, range.first}); it != pages_.end() && it->first < end; ++it) {
     Page& page = it->second;
-    if (std::exchange(page.fetching, true)) continue;
+    if (!start_fetching(segment, page)) continue;
     fetches_.emplace(wiring_.now() + page.patience, it->first);
     page.patience = std::clamp(page.patience * 2, kFirstPatience, kLongestPatience);
   }
@@ -50,7 +51,7 @@ void FutexWatch::on_readable(pages::SegmentId segment, pages::PageIndex page) {
   const auto found = pages_.find({segment, page});
   if (found == pages_.end()) return;
   Page& watched = found->second;
-  watched.fetching = false;
+  watched.fetching = 0;
   const SegmentFile& file = segments_.file(segment);
   const size_t woken = absl::erase_if(watched.words, [&](const auto& entry) {
     const auto [offset, expected] = entry.first;
@@ -83,6 +84,7 @@ bool FutexWatch::poll() {
     dropped_ = saw_running_ = false;
     cost_ = {};
     spaces_left_ = spaces_.ids();
+    parents_listed_.clear();
   }
   if (searching_) search_some();
   return true;
@@ -102,14 +104,28 @@ void FutexWatch::search_some() {
       examine(id, thread);
       continue;
     }
-    const SpaceId id = spaces_left_.back();
+    list_threads(spaces_left_.back());
     spaces_left_.pop_back();
-    if (spaces_.find(id) == nullptr) continue;
-    for (pid_t thread : threads_of(spaces_.owner(id).host_pid)) threads_left_.emplace_back(id, thread);
   }
   // If the agent was preempted meanwhile, that is no cost of the search.
   cost_ += std::min(wiring_.now() - start, 2 * kSlice);
   if (threads_left_.empty() && spaces_left_.empty()) finish_search();
+}
+
+void FutexWatch::list_threads(SpaceId id) {
+  if (spaces_.find(id) == nullptr) return;
+  const Spaces::Owner& owner = spaces_.owner(id);
+  if (owner.host_pid != 0) {
+    for (pid_t thread : threads_of(owner.host_pid)) threads_left_.emplace_back(id, thread);
+    return;
+  }
+  // A child of a bare clone that has not faulted yet. Mistaking a sibling for it costs a spurious wake-up at
+  // most.
+  const pid_t parent = spaces_.host_thread(owner.pid);
+  if (!parents_listed_.insert(parent).second) return;
+  for (pid_t thread : threads_of(parent)) {
+    for (pid_t child : programs::proc::children(parent, thread)) threads_left_.emplace_back(id, child);
+  }
 }
 
 void FutexWatch::examine(SpaceId id, pid_t thread) {
@@ -127,7 +143,7 @@ void FutexWatch::examine(SpaceId id, pid_t thread) {
   const Word word{key.second * kPageSize + address % kPageSize, activity.arguments[2]};
   Page& page = pages_[key];
   const bool is_new = page.words.insert_or_assign(word, search_).second;
-  if (is_new && !std::exchange(page.fetching, true)) fetch(key);
+  if ((is_new || !wiring_.cache->right(key.first, key.second)) && start_fetching(key.first, page)) fetch(key);
 }
 
 void FutexWatch::finish_search() {
@@ -141,6 +157,12 @@ void FutexWatch::finish_search() {
   earliest_search_ = now + rest;
   retry_ = dropped_ ? rest : std::max(rest, std::min(retry_ * 2, kLongestRetry));
   next_search_ = dropped_ || saw_running_ ? now + retry_ : kNever;
+}
+
+// False if the page is on its way already.
+bool FutexWatch::start_fetching(pages::SegmentId segment, Page& page) {
+  const uint64_t attachment = segments_.attachment(segment);
+  return std::exchange(page.fetching, attachment) != attachment;
 }
 
 void FutexWatch::fetch(const PageKey& key) {

@@ -36,13 +36,15 @@ class FutexWatch {
   struct Page {
     absl::flat_hash_map<Word, uint64_t> words;  // with the search that last found a sleeper
     Duration patience{0};                       // grows while the page changes and its words do not
-    bool fetching = false;
+    uint64_t fetching = 0;  // Segments::attachment when it was asked for, if it has not come
   };
 
   void search_some();
   void examine(SpaceId id, pid_t thread);
   void finish_search();
+  bool start_fetching(pages::SegmentId segment, Page& page);
   void fetch(const PageKey& key);
+  void list_threads(SpaceId id);
 
   Wiring& wiring_;
   Segments& segments_;
@@ -55,6 +57,7 @@ class FutexWatch {
   bool searching_ = false;
   std::vector<SpaceId> spaces_left_;
   std::vector<std::pair<SpaceId, pid_t>> threads_left_;
+  absl::flat_hash_set<pid_t> parents_listed_;
   Duration cost_{0};
   bool dropped_ = false;      // since this search began
   bool saw_running_ = false;  // such a thread may be about to sleep on a value that it read earlier

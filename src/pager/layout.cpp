@@ -27,7 +27,11 @@ std::optional<uint64_t> last_passing(uint64_t low, uint64_t high, Test test) {
 std::optional<std::vector<Mapping>> measure(Surveyor& kernel, const Mapping& run, uint64_t limit) {
   std::vector<Mapping> found;
   for (uint64_t start = run.start; start < run.end;) {
-    auto end = last_passing(start, limit, [&](uint64_t to) { return kernel.is_one_mapping(start, to); });
+    const auto is_one = [&](uint64_t to) { return kernel.is_one_mapping(start, to); };
+    const uint64_t beyond = std::min(limit, run.end + kPageSize);
+    auto end = last_passing(start, run.end, is_one);
+    if (end == run.end) end = last_passing(run.end, beyond, is_one);
+    if (end == beyond) end = last_passing(beyond, limit, is_one);
     if (!end) return std::nullopt;
     if (*end > start) {
       found.push_back(run.slice(start, *end));
@@ -87,13 +91,11 @@ bool Layout::survey(Surveyor& kernel) {
     // Only neighbours that continue one another can have merged.
     std::vector<Mapping> believed{next->second};
     Mapping run = next->second;
-    for (++next; next != mappings_.end() && next->second == run.slice(run.end, next->second.end); ++next) {
+    for (++next; next != mappings_.end() && run.is_continued_by(next->second); ++next) {
       believed.push_back(next->second);
       run.end = next->second.end;
     }
-    uint64_t limit = run.address_of(run.segment_pages);
-    if (next != mappings_.end()) limit = std::min(limit, next->first);
-
+    const uint64_t limit = next == mappings_.end() ? uint64_t{1} << kAddressBits : next->first;
     const auto found = measure(kernel, run, limit);
     if (!found) return false;
     if (*found == believed) continue;
@@ -119,11 +121,16 @@ const Mapping* Layout::find(uint64_t address) const {
   return address < mapping.end ? &mapping : nullptr;
 }
 
-std::vector<pages::SegmentId> Layout::segments() const {
-  std::vector<pages::SegmentId> all;
-  all.reserve(starts_.size());
-  for (const auto& [segment, starts] : starts_) all.push_back(segment);
-  return all;
+std::vector<Mapping> Layout::runs() const {
+  std::vector<Mapping> joined;
+  for (const auto& [start, mapping] : mappings_) {
+    if (!joined.empty() && joined.back().is_continued_by(mapping)) {
+      joined.back().end = mapping.end;
+    } else {
+      joined.push_back(mapping);
+    }
+  }
+  return joined;
 }
 
 std::vector<Mapping> Layout::overlapping(uint64_t start, uint64_t end) const {
@@ -136,11 +143,13 @@ std::vector<Mapping> Layout::overlapping(uint64_t start, uint64_t end) const {
 }
 
 void Layout::insert(const Mapping& mapping) {
+  ++version_;
   mappings_.emplace(mapping.start, mapping);
   starts_[mapping.segment].insert(mapping.start);
 }
 
 void Layout::erase(const Mapping& mapping) {
+  ++version_;
   mappings_.erase(mapping.start);
   const auto starts = starts_.find(mapping.segment);
   starts->second.erase(mapping.start);

@@ -11,13 +11,16 @@
 
 namespace keyspan::pager {
 
+// Segments are mapped only below this, as they are unless a program asks for more.
+inline constexpr int kAddressBits = 47;
+
 // One kernel mapping of part of a segment: what shm_nattch counts.
 struct Mapping {
   uint64_t start = 0;
   uint64_t end = 0;
   pages::SegmentId segment = 0;
   pages::PageIndex first = 0;  // the page at `start`
-  uint64_t segment_pages = 0;
+  uint64_t segment_pages = 0;  // mremap can grow a mapping past them
   bool read_only = false;
 
   pages::PageRange pages() const { return {first, (end - start) / pages::kPageSize}; }
@@ -27,6 +30,7 @@ struct Mapping {
   // The same view of the segment, between other addresses.
   Mapping slice(uint64_t from, uint64_t to) const;
 
+  bool is_continued_by(const Mapping& next) const { return next == slice(end, next.end); }
   bool operator==(const Mapping&) const = default;
 };
 
@@ -63,7 +67,13 @@ class Layout {
 
   const Mapping* find(uint64_t address) const;
   bool maps(pages::SegmentId segment) const { return starts_.contains(segment); }
-  std::vector<pages::SegmentId> segments() const;
+  size_t size() const { return mappings_.size(); }
+
+  // Mappings that continue one another, joined. In order of address.
+  std::vector<Mapping> runs() const;
+
+  // Changes whenever runs() may.
+  uint64_t version() const { return version_; }
 
   template <class Visit>
   void for_each(pages::SegmentId segment, Visit visit) const {
@@ -83,6 +93,7 @@ class Layout {
   absl::btree_map<uint64_t, Mapping> mappings_;  // by start
   absl::flat_hash_map<pages::SegmentId, absl::btree_set<uint64_t>> starts_;
   std::vector<Change> changes_;
+  uint64_t version_ = 0;
 };
 
 }  // namespace keyspan::pager

@@ -101,8 +101,8 @@ void NodeMemory::fail(const Fault& fault) {
 
 void NodeMemory::refuse(const Fault& fault, const Site& site, std::string_view why) {
   if (site.mapping != nullptr && fault.thread != 0) {
-    // Nothing may be mapped there when poison() lifts the protection.
-    segments_.file(fault.segment).unmap({fault.page, 1});
+    // Poison needs an empty place, and a copy of a page whose shard is lost may still be there.
+    segments_.file(fault.segment).punch({fault.page, 1});
     spaces_.complain(site.space->id(),
                      fmt::format("SIGBUS at {:#x}: page {} of shared memory segment {} {}", site.address,
                                  fault.page, segments_.shmid(fault.segment), why));

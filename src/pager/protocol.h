@@ -16,19 +16,44 @@ inline constexpr char kSocketName[] = "pager.sock";
 // A segment's memfd is named this, followed by the key as 8 hex digits.
 inline constexpr char kFilePrefix[] = "/SYSV";
 
-// The door's pages, in order. A child of fork finds them empty.
-enum class Bell : uint8_t {
-  Settle,   // answered once the homes know of every change to the node's mappings
-  Recount,  // the same, after looking for mappings that were split or merged
-};
-inline constexpr uint64_t kDoorSize = uint64_t{2} * 4096;
-
-// Names an address space, and proves that the sender can read it. Each filled page of the door starts with
-// it.
+// Names an address space, and proves that the sender can read it.
 struct Token {
   uint64_t space;
   uint64_t secret;
 };
+
+// The first pages of the door.
+enum class Bell : uint8_t {
+  Settle,   // answered once the homes know of every change to the node's mappings
+  Recount,  // the same, after looking for mappings that were split or merged
+  Forked,   // the same, after finding the child that this thread has just made
+};
+inline constexpr uint64_t kBells = 3;
+
+// The other pages list the process's attachments in order of address, as they were when the page was touched.
+// The process discards them after a change, and a child of fork finds the whole door empty.
+struct alignas(4096) Listing {
+  struct Piece {
+    uint64_t start;
+    uint64_t end;
+    uint64_t segment;
+    uint64_t page : 63;  // of the segment, at `start`
+    uint64_t read_only : 1;
+  };
+  static constexpr uint64_t kPieces = 127;
+
+  Token token;
+  uint64_t version;  // pages of one version belong together
+  uint64_t total;    // pieces on all pages
+  Piece pieces[kPieces];
+};
+static_assert(sizeof(Listing) == 4096);
+
+inline constexpr uint64_t kListingPages = 66;
+inline constexpr uint64_t kMaxPieces = kListingPages * Listing::kPieces;
+inline constexpr uint64_t kMaxAttachments =
+    8192;  // in one process; the rest of the room is for munmap's splits
+inline constexpr uint64_t kDoorSize = (kBells + kListingPages) * sizeof(Listing);
 
 enum class Verb : uint32_t {
   Device,  // the reply carries /dev/userfaultfd

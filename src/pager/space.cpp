@@ -41,10 +41,12 @@ std::unique_ptr<Space> Space::fork(SpaceId id, Userfault userfault) const {
   return child;
 }
 
-bool Space::alive() { return userfault_.probe(door_, kPageSize) != ESRCH; }
+// Any address will do, and one that is not guarded is refused soonest.
+bool Space::alive() { return userfault_.probe(door_ - kPageSize, kPageSize) != ESRCH; }
 
 int Space::guard(const Mapping& mapping) {
   if (mapping.end <= mapping.start || mapping.end > uint64_t{1} << kAddressBits) return EINVAL;
+  if (layout_.size() >= kMaxAttachments) return ENOMEM;
   // An unread event may be about what was at this address before.
   if (userfault_.probe(door_, kPageSize) == EAGAIN) return EAGAIN;
   if (const int error = userfault_.guard_segment(mapping.start, mapping.end - mapping.start)) return error;
@@ -52,15 +54,24 @@ int Space::guard(const Mapping& mapping) {
   return 0;
 }
 
-std::optional<Bell> Space::bell_at(uint64_t address) const {
+std::optional<uint64_t> Space::door_page(uint64_t address) const {
   if (address - door_ >= kDoorSize) return std::nullopt;
-  return static_cast<Bell>((address - door_) / kPageSize);
+  return (address - door_) / kPageSize;
 }
 
-void Space::answer(Bell bell) {
-  const uint64_t address = door_ + static_cast<uint64_t>(bell) * kPageSize;
-  const std::array<Token, kPageSize / sizeof(Token)> page{token_};
-  if (userfault_.fill(address, page.data()) != 0) userfault_.wake(address, kPageSize);
+void Space::answer(uint64_t door_page) {
+  Listing listing{.token = token_, .version = layout_.version()};
+  if (door_page >= kBells) {
+    if (std::exchange(runs_version_, layout_.version()) != layout_.version()) runs_ = layout_.runs();
+    listing.total = runs_.size();
+    const uint64_t first = (door_page - kBells) * Listing::kPieces;
+    for (uint64_t i = 0; i < Listing::kPieces && first + i < runs_.size(); ++i) {
+      const Mapping& run = runs_[first + i];
+      listing.pieces[i] = {run.start, run.end, run.segment, run.first, run.read_only};
+    }
+  }
+  const uint64_t address = door_ + door_page * kPageSize;
+  if (userfault_.fill(address, &listing) != 0) userfault_.wake(address, kPageSize);
 }
 
 int Space::grant(const Mapping& mapping, PageIndex page, PageRange range, Access access) {

@@ -16,9 +16,6 @@ namespace keyspan::pager {
 using SpaceId = uint64_t;
 inline constexpr int kSpaceIdBits = 29;
 
-// Segments are mapped only below this, as they are unless a program asks for more.
-inline constexpr int kAddressBits = 47;
-
 // A thread that is stopped at a guarded address.
 struct Trap {
   uint64_t address = 0;  // exact
@@ -50,8 +47,11 @@ class Space final : private Surveyor {
   bool wants_survey() const { return wants_survey_; }
   void ask_for_survey() { wants_survey_ = true; }
 
-  std::optional<Bell> bell_at(uint64_t address) const;
-  void answer(Bell bell);
+  // Which page of the door holds an address.
+  std::optional<uint64_t> door_page(uint64_t address) const;
+
+  // Fills a page of the door, which lets its readers go on.
+  void answer(uint64_t door_page);
 
   // Maps `range` through `mapping`, starting from `page`. Only that page is sure to be tried, and the result
   // is its errno, or 0.
@@ -85,6 +85,8 @@ class Space final : private Surveyor {
   uint64_t door_;
   Layout layout_;
   bool wants_survey_ = false;
+  std::vector<Mapping> runs_;  // for the door, as of runs_version_
+  uint64_t runs_version_ = 0;
   absl::flat_hash_map<pages::SegmentId, RangeSet> writable_;  // at least every page that can be written
   RangeSet poisoned_;                                         // by address / kPageSize
   uint64_t next_poisoned_ = 0;

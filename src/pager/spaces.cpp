@@ -78,11 +78,8 @@ void Spaces::unbind(Entry& entry) {
   unwatched_.insert(entry.space->id());
 }
 
-void Spaces::identify(SpaceId id, uint32_t thread) {
-  if (entries_.at(id).owner.process != 0) return;
-  const pid_t host = host_thread(thread);
-  if (host == 0) return;
-  const absl::StatusOr<programs::Identity> who = wiring_.server->identify_thread(host);
+void Spaces::identify(SpaceId id, pid_t host_thread) {
+  const absl::StatusOr<programs::Identity> who = wiring_.server->identify_thread(host_thread);
   const auto entry = entries_.find(id);  // the server may have noticed an end meanwhile
   if (who.ok() && entry != entries_.end()) bind(entry->second, *who);
 }
@@ -174,12 +171,14 @@ void Spaces::apply(Entry& entry, const uffd_msg& event) {
 }
 
 void Spaces::serve(SpaceId id, const Trap& trap) {
-  if (find(id) != nullptr) identify(id, trap.thread);
+  if (find(id) != nullptr && owner(id).process == 0) identify(id, host_thread(trap.thread));
   Space* space = find(id);
   if (space == nullptr) return;
   const Mapping* mapping = space->layout().find(trap.address);
   if (mapping != nullptr) return on_trap(*space, *mapping, trap);
-  if (const std::optional<Bell> bell = space->bell_at(trap.address)) return ring(id, *bell);
+  if (const std::optional<uint64_t> page = space->door_page(trap.address)) {
+    return *page < kBells ? ring(id, static_cast<Bell>(*page), trap.thread) : space->answer(*page);
+  }
 
   // A mapping has grown in place, or has gone since the fault.
   space->survey();
@@ -187,13 +186,24 @@ void Spaces::serve(SpaceId id, const Trap& trap) {
   space->userfault().wake(trap.address / kPageSize * kPageSize, kPageSize);
 }
 
-void Spaces::ring(SpaceId id, Bell bell) {
+// A child can be killed before it has run at all, and shm_lpid must name it even then.
+void Spaces::identify_child(const Owner& parent, uint32_t thread) {
+  std::vector<SpaceId> candidates;
+  for (SpaceId id : unwatched_) {
+    if (owner(id).process == 0 && owner(id).pid == parent.pid) candidates.push_back(id);
+  }
+  if (candidates.size() != 1) return;
+  const std::vector<pid_t> children = programs::proc::children(parent.host_pid, host_thread(thread));
+  if (!children.empty()) identify(candidates.front(), children.back());
+}
+
+void Spaces::ring(SpaceId id, Bell bell, uint32_t thread) {
   Entry& entry = entries_.at(id);
-  if (entry.owner.process != 0) unwatched_.erase(id);  // the shim enrolls with the server before it rings
   if (bell == Bell::Recount) entry.space->survey();
   publish(entry);
+  if (bell == Bell::Forked) identify_child(entry.owner, thread);
   wiring_.server->when_settled([this, id, bell] {
-    if (Space* space = find(id)) space->answer(bell);
+    if (Space* space = find(id)) space->answer(static_cast<uint64_t>(bell));
   });
 }
 
@@ -235,6 +245,7 @@ void Spaces::on_notice() {
 void Spaces::sweep() {
   for (SpaceId id : ids()) remove_if_dead(id);
   for (auto& [id, entry] : entries_) {
+    if (wiring_.server->is_enrolled(entry.owner.process)) unwatched_.erase(id);
     if (std::exchange(entry.muted, false)) entry.watch.set_events(EPOLLIN);
     if (entry.space->wants_survey()) entry.space->survey();
     publish(entry);

@@ -14,10 +14,11 @@ namespace keyspan::pager {
 // Follows every guarded address space through fork, exec and exit, and keeps shm_nattch in step with them.
 //
 // A fork event gives the child's userfaultfd before the child has a pid, so a space starts with no known
-// process, and learns it from its first fault. Nothing here calls the cache, except through on_trap.
+// process, and learns it from its first fault or from its parent. Nothing here calls the cache, except
+// through on_trap.
 class Spaces final : public programs::ProcessObserver {
  public:
-  // What is known of a space's process. Only `pid` is set before its first fault, and is then the parent's.
+  // What is known of a space's process. Until it is identified only `pid` is set, and is the parent's.
   struct Owner {
     programs::ProcessId process = 0;
     pid_t host_pid = 0;
@@ -73,11 +74,12 @@ class Spaces final : public programs::ProcessObserver {
   Entry& insert(std::unique_ptr<Space> space, const Owner& owner);
   void bind(Entry& entry, const programs::Identity& who);
   void unbind(Entry& entry);
-  void identify(SpaceId id, uint32_t thread);
+  void identify(SpaceId id, pid_t host_thread);
   void read_events(SpaceId id);
   void apply(Entry& entry, const uffd_msg& event);
   void serve(SpaceId id, const Trap& trap);
-  void ring(SpaceId id, Bell bell);
+  void ring(SpaceId id, Bell bell, uint32_t thread);
+  void identify_child(const Owner& parent, uint32_t thread);
   void publish(Entry& entry);
   void remove_if_dead(SpaceId id);
 

@@ -6,7 +6,7 @@
 
 #include "pager/attach_steps.h"
 #include "shim/segment_door.h"
-#include "shim/segment_maps.h"
+#include "shim/segment_link.h"
 
 namespace keyspan::shim {
 namespace {
@@ -23,7 +23,7 @@ long attach_segment(int id, const void* address, int flags) {
   if (link.guard() != 0) return -ENOMEM;
   const pager::Attached attached = pager::attach(link, id, wanted, flags);
   if (failed(attached.address)) return attached.address;
-  note_attachment(attached.address, attached.length);
+  forget_listing();
   for (uint64_t seen = longest;
        attached.length > seen && !longest.compare_exchange_weak(seen, attached.length);) {
   }
@@ -33,19 +33,20 @@ long attach_segment(int id, const void* address, int flags) {
 // As in Linux, a piece belongs to the attachment if its offset is its distance from `address`.
 long detach_segment(const void* address) {
   const auto base = reinterpret_cast<uintptr_t>(address);
-  if (base % kPageSize != 0 || !may_touch_segment(base, longest)) return -EINVAL;
+  if (base % kPageSize != 0) return -EINVAL;
   const SignalsBlocked blocked;
-  std::optional<uint64_t> inode;
-  {
-    const SegmentMaps maps;
-    const uintptr_t end = range_end(base, longest);
-    for (auto piece = maps.first_in(base, end); piece; piece = maps.first_in(piece->end, end)) {
-      if (piece->start - base != piece->offset || piece->inode != inode.value_or(piece->inode)) continue;
-      inode = piece->inode;
-      raw(SYS_munmap, piece->start, piece->end - piece->start);
-    }
+  forget_listing();
+  std::optional<uint64_t> segment;
+  for (uintptr_t next = base; next - base < longest;) {
+    const std::optional<Piece> piece = first_piece(next, longest - (next - base));
+    if (!piece) break;
+    next = piece->end;
+    if (piece->start - base != piece->page * kPageSize || piece->segment != segment.value_or(piece->segment))
+      continue;
+    segment = piece->segment;
+    raw(SYS_munmap, piece->start, piece->end - piece->start);
   }
-  if (!inode) return -EINVAL;
+  if (!segment) return -EINVAL;
   ring(pager::Bell::Settle);
   return 0;
 }

@@ -3,84 +3,92 @@
 #include <pthread.h>
 
 #include <atomic>
-#include <ctime>
 
-#include "pager/attach_steps.h"
 #include "shim/agent.h"
-#include "shim/segment_maps.h"
+#include "shim/kernel.h"
 
 namespace keyspan::shim {
 namespace {
 
+using pager::kBells;
+using pager::Listing;
+
 constexpr int kDontNeedLocked = 24;  // MADV_DONTNEED that works after mlockall
 
 // The door replaces these pages, so it takes no address that the program might want for a segment.
-alignas(kPageSize) char door[pager::kDoorSize];
+volatile Listing door[kBells + pager::kListingPages];
 
 constinit std::atomic<bool> guarded = false;
-constinit std::atomic<long> guarding = 0;  // the pid at work on it; a child of fork may find its parent's
 
-pager::Token read_token(pager::Bell bell) {
-  const auto* token = reinterpret_cast<volatile pager::Token*>(door + static_cast<size_t>(bell) * kPageSize);
-  return {token->space, token->secret};
+void discard(uint64_t first) {
+  raw(SYS_madvise, &door[first], pager::kDoorSize - first * sizeof(Listing), kDontNeedLocked);
 }
 
-void pause_briefly() {
-  const timespec time{0, 200'000};
-  raw(SYS_nanosleep, &time, nullptr);
-}
+// Reads one version of the listing. Another thread may have any page of it filled anew at any moment.
+class Snapshot {
+ public:
+  uint64_t size() const { return size_; }
+  bool torn() const { return torn_; }
 
-// Whichever of the two returns from fork first, the child's attachments are counted by then.
-void after_fork() {
-  if (may_have_segments()) ring(pager::Bell::Settle);
-}
+  Piece at(uint64_t index) {
+    const volatile Listing& page = door[kBells + index / Listing::kPieces];
+    const volatile Piece& piece = page.pieces[index % Listing::kPieces];
+    torn_ |= page.version != version_;
+    const Piece copy{piece.start, piece.end, piece.segment, piece.page, piece.read_only};
+    torn_ |= page.version != version_;
+    return copy;
+  }
 
-__attribute__((constructor)) void watch_forks() { pthread_atfork(nullptr, after_fork, after_fork); }
+ private:
+  uint64_t version_ = door[kBells].version;
+  uint64_t size_ = door[kBells].total;
+  bool torn_ = door[kBells].version != version_;
+};
+
+// Whichever of the two returns from fork first, the child's attachments are counted by then. The child's
+// fault also tells the pager who it is.
+__attribute__((constructor)) void watch_forks() {
+  pthread_atfork(nullptr, [] { ring(pager::Bell::Forked); }, [] { ring(pager::Bell::Settle); });
+}
 
 }  // namespace
 
+uintptr_t door_address() { return reinterpret_cast<uintptr_t>(door); }
+bool is_guarded() { return guarded; }
+void set_guarded() { guarded = true; }
+
+pager::Token token() { return {door[kBells].token.space, door[kBells].token.secret}; }
+
 void ring(pager::Bell bell) {
   if (!guarded) return;
-  enroll();
-  raw(SYS_madvise, door + static_cast<size_t>(bell) * kPageSize, kPageSize, kDontNeedLocked);
-  read_token(bell);
+  discard(0);
+  [[maybe_unused]] const uint64_t answer = door[static_cast<size_t>(bell)].version;
+  if (bell == pager::Bell::Recount) forget_listing();  // another thread may have read it before the recount
 }
 
-long PagerLink::guard() {
-  if (const long error = enroll()) return error;
-  if (guarded) return 0;
-  const long self = raw(SYS_getpid);
-  while (guarding.exchange(self) == self) pause_briefly();
-  const long error = guarded ? 0 : pager::guard_space(*this, reinterpret_cast<uintptr_t>(door));
-  guarded = error == 0;
-  guarding = 0;
-  return error;
+void forget_listing() {
+  if (guarded) discard(kBells);
 }
 
-long PagerLink::ask(pager::Request request, int send, int* received) {
-  if (guarded) request.token = read_token(pager::Bell::Settle);
-  for (;; pause_briefly()) {
-    if (socket_ < 0) socket_ = connect_to_agent(pager::kSocketName);
-    if (socket_ < 0) return -ENOMEM;
-
-    pager::Reply reply{};
-    long size = send_packet(socket_, &request, sizeof(request), send);
-    if (size > 0)
-      size = receive_packet(socket_, &reply, sizeof(reply), {received, received == nullptr ? 0U : 1U});
-    if (size != sizeof(reply)) {
-      if (answered_) die("the agent hung up during a shared memory call; see its log");
-      hang_up();  // it has too many connections
-      continue;
+std::optional<Piece> first_piece(uintptr_t start, uint64_t length) {
+  if (!guarded || length == 0) return std::nullopt;
+  for (;; forget_listing()) {
+    Snapshot listing;
+    if (listing.size() > pager::kMaxPieces)
+      die("munmap has cut this process's attachments into too many pieces");
+    std::optional<Piece> found;
+    for (uint64_t low = 0, high = listing.size(); low < high;) {
+      const uint64_t middle = (low + high) / 2;
+      if (const Piece piece = listing.at(middle); piece.end > start) {
+        found = piece;
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
     }
-    answered_ = true;
-    if (reply.reason[0] != '\0') die(reply.reason);
-    if (reply.value != -EAGAIN) return reply.value;
+    if (listing.torn()) continue;
+    return found && (found->start <= start || found->start - start < length) ? found : std::nullopt;
   }
-}
-
-void PagerLink::hang_up() {
-  if (socket_ >= 0) raw(SYS_close, socket_);
-  socket_ = -1;
 }
 
 }  // namespace keyspan::shim

@@ -1,38 +1,38 @@
 #pragma once
 
-// This process's two channels to the pager; see pager/protocol.h.
+// The shim's side of the door; see pager/protocol.h. It needs no descriptor and no file, so it still works in
+// a process that has used up the first or left the second behind with chroot.
+
+#include <cstdint>
+#include <optional>
 
 #include "pager/protocol.h"
-#include "shim/kernel.h"
 
 namespace keyspan::shim {
 
-// Returns once the pager has done what the bell stands for. Does nothing before the first shmat.
+using Piece = pager::Listing::Piece;
+
+// Where the door is, or will be.
+uintptr_t door_address();
+
+// Whether the pager guards this address space. Until then there are no attachments, and no bell rings.
+bool is_guarded();
+void set_guarded();
+
+pager::Token token();
+
+// Returns once the pager has done what the bell stands for. Also forgets the listing.
 void ring(pager::Bell bell);
 
-// A connection for the length of one call, with signals blocked. It is the Target of pager/attach_steps.h.
-class PagerLink {
- public:
-  PagerLink() = default;
-  PagerLink(const PagerLink&) = delete;
-  ~PagerLink() { hang_up(); }
+// For after a change to the attachments, and before acting on one that a raw system call could have changed.
+void forget_listing();
 
-  // Puts the address space under guard, unless it is. Returns 0 or -errno.
-  long guard();
+// The first piece of an attachment that overlaps a range. Usually no more than a few loads.
+std::optional<Piece> first_piece(uintptr_t start, uint64_t length);
 
-  long ask(pager::Request request, int send, int* received);
-
-  template <class... Arguments>
-  long call(long number, Arguments... arguments) {
-    return raw(number, arguments...);
-  }
-
- private:
-  void hang_up();
-
-  SignalsBlocked blocked_;
-  int socket_ = -1;
-  bool answered_ = false;
-};
+inline bool touches_segment(uintptr_t start, uint64_t length) {
+  return first_piece(start, length).has_value();
+}
+inline bool has_segments() { return touches_segment(0, UINT64_MAX); }
 
 }  // namespace keyspan::shim

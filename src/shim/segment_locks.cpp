@@ -6,7 +6,7 @@
 #include "shim/agent.h"
 #include "shim/kernel.h"
 #include "shim/next.h"
-#include "shim/segment_maps.h"
+#include "shim/segment_door.h"
 
 namespace keyspan::shim {
 namespace {

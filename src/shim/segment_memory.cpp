@@ -9,7 +9,7 @@
 
 #include "shim/segment.h"
 #include "shim/segment_door.h"
-#include "shim/segment_maps.h"
+#include "shim/segment_link.h"
 #include "shim/segment_pins.h"
 
 namespace keyspan::shim {
@@ -39,15 +39,16 @@ long remap(uintptr_t from, size_t length, size_t new_length, int flags, uintptr_
   const bool moves_segment = touches_segment(from, std::max<size_t>(length, 1));
   const bool covers_segment = (flags & MREMAP_FIXED) != 0 && touches_segment(to, new_length);
   const long result = raw(SYS_mremap, from, length, new_length, flags, to);
-  if (moves_segment && !failed(result)) note_attachment(result, whole_pages(new_length));
   if (moves_segment || covers_segment) ring(Bell::Recount);
   return result;
 }
 
-std::optional<uintptr_t> first_read_only(uintptr_t start, uintptr_t end) {
-  const SegmentMaps maps;
-  for (auto piece = maps.first_in(start, end); piece; piece = maps.first_in(piece->end, end)) {
+std::optional<uintptr_t> first_read_only(uintptr_t start, size_t length) {
+  for (uintptr_t next = start; next - start < length;) {
+    const std::optional<Piece> piece = first_piece(next, length - (next - start));
+    if (!piece) break;
     if (piece->read_only) return std::max(start, piece->start);
+    next = piece->end;
   }
   return std::nullopt;
 }
@@ -55,8 +56,9 @@ std::optional<uintptr_t> first_read_only(uintptr_t start, uintptr_t end) {
 // A read-only attachment is a private mapping, which the kernel would let the program make writable. Linux
 // changes what comes before it, and fails there.
 long protect(long number, uintptr_t start, size_t length, int access, int key) {
-  if ((access & PROT_WRITE) != 0 && may_touch_segment(start, length)) {
-    if (const std::optional<uintptr_t> stop = first_read_only(start, range_end(start, length))) {
+  if ((access & PROT_WRITE) != 0 && first_read_only(start, length)) {
+    forget_listing();
+    if (const std::optional<uintptr_t> stop = first_read_only(start, length)) {
       const long error = change(Bell::Recount, number, start, *stop - start, access, key);
       return error != 0 ? error : -EACCES;
     }
@@ -66,14 +68,14 @@ long protect(long number, uintptr_t start, size_t length, int access, int key) {
 
 // The kernel would only discard this node's copies.
 long remove_pages(uintptr_t start, uintptr_t end) {
+  forget_listing();
   long unmapped = 0;  // as in Linux, a hole is reported after the rest is done
   while (start < end) {
-    const std::optional<SegmentMapping> piece = SegmentMaps().first_in(start, end);
+    const std::optional<Piece> piece = first_piece(start, end - start);
     const bool inside = piece && piece->start <= start;
     const uintptr_t stop = !piece ? end : inside ? std::min(piece->end, end) : piece->start;
     const long error =
-        inside ? PagerLink().ask({.verb = pager::Verb::Zero, .address = start, .length = stop - start}, -1,
-                                 nullptr)
+        inside ? PagerLink().ask({.verb = pager::Verb::Zero, .address = start, .length = stop - start})
                : raw(SYS_madvise, start, stop - start, MADV_REMOVE);
     if (error != 0 && (inside || error != -ENOMEM)) return error;
     if (error != 0) unmapped = error;

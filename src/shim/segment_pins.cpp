@@ -13,7 +13,7 @@
 #include "shim/agent.h"
 #include "shim/kernel.h"
 #include "shim/next.h"
-#include "shim/segment_maps.h"
+#include "shim/segment_door.h"
 
 extern "C" [[noreturn]] void __chk_fail();
 
@@ -65,7 +65,7 @@ long read_through(char* buffer, int fd, std::span<const iovec> parts, off_t offs
 
 std::optional<long> bounce_one(int fd, void* buffer, size_t size, off_t offset) {
   const iovec part{buffer, size};
-  return may_touch_segment(address(buffer), size) ? bounce_read(fd, &part, 1, offset, 0) : std::nullopt;
+  return touches_segment(address(buffer), size) ? bounce_read(fd, &part, 1, offset, 0) : std::nullopt;
 }
 
 bool refuse(const char* what) {
@@ -89,11 +89,10 @@ bool pins_segment(const iocb& block) {
 
 // libc's own threads make these reads, past the shim.
 bool pins_segment(const aiocb& block) {
-  return may_touch_segment(address(block.aio_buf), block.aio_nbytes) &&
-         pins_segment(iocb{.aio_lio_opcode = IOCB_CMD_PREAD,
-                           .aio_fildes = static_cast<uint32_t>(block.aio_fildes),
-                           .aio_buf = address(block.aio_buf),
-                           .aio_nbytes = block.aio_nbytes});
+  return has_segments() && pins_segment(iocb{.aio_lio_opcode = IOCB_CMD_PREAD,
+                                             .aio_fildes = static_cast<uint32_t>(block.aio_fildes),
+                                             .aio_buf = address(block.aio_buf),
+                                             .aio_nbytes = block.aio_nbytes});
 }
 
 // libibverbs is usually loaded late and privately, where RTLD_NEXT does not look.
@@ -112,13 +111,13 @@ void* register_unless_segment(const char* name, void* domain, void* start, size_
 }  // namespace
 
 std::optional<long> bounce_read(int fd, const iovec* parts, int count, off_t offset, int flags) {
-  if (!may_have_segments() || count <= 0 || count > IOV_MAX || !is_direct(fd)) return std::nullopt;
+  if (!has_segments() || count <= 0 || count > IOV_MAX || !is_direct(fd)) return std::nullopt;
   const std::span all(parts, count);
   size_t size = room_for({nullptr, all.size_bytes()});
   bool needed = false;
   for (const iovec& part : all) {
     size += room_for(part);
-    needed |= may_touch_segment(address(part.iov_base), part.iov_len);
+    needed |= touches_segment(address(part.iov_base), part.iov_len);
   }
   if (!needed) return std::nullopt;
 
@@ -131,7 +130,7 @@ std::optional<long> bounce_read(int fd, const iovec* parts, int count, off_t off
 }
 
 long submit_unless_pinning(aio_context_t context, long count, iocb** blocks) {
-  long safe = may_have_segments() ? 0 : count;
+  long safe = has_segments() ? 0 : count;
   while (safe < count && !pins_segment(*blocks[safe])) ++safe;
   return safe == 0 && count > 0 ? -EOPNOTSUPP : raw(SYS_io_submit, context, std::min(safe, count), blocks);
 }

@@ -11,7 +11,7 @@
 
 namespace keyspan::shim {
 
-// If this is a direct read into what may be a segment, makes it through private memory, and returns its
+// If this is a direct read into a segment, makes it through private memory, and returns its
 // result or -errno. An offset of -1 means the file's position.
 std::optional<long> bounce_read(int fd, const iovec* parts, int count, off_t offset, int flags);
 

@@ -1,0 +1,138 @@
+#include "pager/layout.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+#include <set>
+
+#include "pager/range_set.h"
+
+namespace keyspan::pager {
+namespace {
+
+using pages::kPageSize;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Change = Layout::Change;
+
+constexpr uint64_t at(uint64_t page) { return (1000 + page) * kPageSize; }
+
+Mapping mapping(uint64_t from, uint64_t to, pages::PageIndex first = 0) {
+  return {.start = at(from), .end = at(to), .segment = 7, .first = first, .segment_pages = 64};
+}
+
+struct FakeKernel : Surveyor {
+  std::optional<bool> is_one_mapping(uint64_t start, uint64_t end) override {
+    return ask([&](const Mapping& one) { return one.start <= start && end <= one.end; });
+  }
+  std::optional<bool> has_any_mapping(uint64_t start, uint64_t end) override {
+    return ask([&](const Mapping& one) { return one.start < end && start < one.end; });
+  }
+  std::optional<bool> ask(const std::function<bool(const Mapping&)>& test) {
+    if (answers_left-- <= 0) return std::nullopt;
+    return std::ranges::any_of(mappings, test);
+  }
+
+  std::vector<Mapping> mappings;
+  int answers_left = 10000;
+};
+
+std::vector<Mapping> all(const Layout& layout) {
+  std::vector<Mapping> found;
+  layout.for_each(7, [&](const Mapping& one) { found.push_back(one); });
+  return found;
+}
+
+Layout whole_segment() {
+  Layout layout;
+  layout.add(mapping(0, 64));
+  layout.take_changes();
+  return layout;
+}
+
+TEST(Layout, AHoleSplitsTwiceAndRemovesOnce) {
+  Layout layout = whole_segment();
+  layout.unmap(at(3), at(5));
+  EXPECT_THAT(all(layout), ElementsAre(mapping(0, 3), mapping(5, 64, 5)));
+  EXPECT_THAT(layout.take_changes(), ElementsAre(Change{7, 2}, Change{7, -1}));
+  EXPECT_EQ(layout.find(at(4)), nullptr);
+  EXPECT_EQ(layout.find(at(9) + 1)->page_at(at(9) + 1), 9);
+}
+
+TEST(Layout, AMovedPartKeepsItsPages) {
+  Layout layout = whole_segment();
+  layout.alias(at(60), at(100), 4 * kPageSize);
+  layout.unmap(at(60), at(64));
+  EXPECT_THAT(all(layout), ElementsAre(mapping(0, 60), mapping(100, 104, 60)));
+}
+
+TEST(Layout, AChildCountsEveryMapping) {
+  Layout layout = whole_segment();
+  layout.unmap(at(3), at(5));
+  EXPECT_THAT(layout.fork().take_changes(), ElementsAre(Change{7, 2}));
+}
+
+TEST(Layout, AnInterruptedSurveyChangesNothing) {
+  Layout layout = whole_segment();
+  FakeKernel kernel;
+  kernel.mappings = {mapping(0, 10), mapping(10, 64, 10)};
+  kernel.answers_left = 5;
+  EXPECT_FALSE(layout.survey(kernel));
+  EXPECT_THAT(all(layout), ElementsAre(mapping(0, 64)));
+  EXPECT_THAT(layout.take_changes(), IsEmpty());
+}
+
+TEST(Layout, ASurveyFindsMergesAndGrowth) {
+  Layout layout;
+  layout.add(mapping(0, 10));
+  layout.add(mapping(10, 20, 10));
+  layout.take_changes();
+  FakeKernel kernel;
+  kernel.mappings = {mapping(0, 90)};
+  EXPECT_TRUE(layout.survey(kernel));
+  EXPECT_EQ(all(layout), kernel.mappings);
+  EXPECT_THAT(layout.take_changes(), ElementsAre(Change{7, -1}));
+}
+
+TEST(Layout, ASurveyFindsAnySplitsAndHoles) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 500; ++round) {
+    FakeKernel kernel;
+    for (uint64_t page = 0, end = 0; page < 64; page = end) {
+      end = std::min<uint64_t>(64, page + 1 + random() % 30);
+      if (random() % 3 != 0) kernel.mappings.push_back(mapping(page, end, page));
+    }
+    Layout layout = whole_segment();
+    ASSERT_TRUE(layout.survey(kernel));
+    ASSERT_EQ(all(layout), kernel.mappings);
+    int count = 1;
+    for (const Change& change : layout.take_changes()) count += change.count;
+    ASSERT_EQ(count, kernel.mappings.size());
+  }
+}
+
+TEST(RangeSet, AgreesWithASetOfPages) {
+  std::mt19937 random(2);
+  RangeSet runs;
+  std::set<pages::PageIndex> members;
+  for (int round = 0; round < 5000; ++round) {
+    const pages::PageRange range{random() % 100, random() % 12};
+    if (random() % 2 == 0) {
+      runs.insert(range);
+      for (pages::PageIndex page = range.first; page < range.end(); ++page) members.insert(page);
+    } else {
+      const auto from = members.lower_bound(range.first);
+      const auto to = members.lower_bound(range.end());
+      const auto removed =
+          from == to ? pages::PageRange{} : pages::PageRange{*from, *std::prev(to) + 1 - *from};
+      ASSERT_EQ(runs.erase(range), removed);
+      members.erase(from, to);
+    }
+    const pages::PageIndex page = random() % 120;
+    const auto next = members.lower_bound(page);
+    ASSERT_EQ(runs.next(page), next == members.end() ? std::nullopt : std::optional(*next));
+  }
+}
+
+}  // namespace
+}  // namespace keyspan::pager

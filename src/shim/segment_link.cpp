@@ -1,0 +1,60 @@
+#include "shim/segment_link.h"
+
+#include <atomic>
+#include <ctime>
+
+#include "pager/attach_steps.h"
+#include "shim/agent.h"
+#include "shim/segment_door.h"
+
+namespace keyspan::shim {
+namespace {
+
+// A lock that holds its owner's pid, so that a child of fork does not wait for its parent's thread.
+constinit std::atomic<long> guarding = 0;
+
+void pause_briefly() {
+  const timespec time{0, 200'000};
+  raw(SYS_nanosleep, &time, nullptr);
+}
+
+}  // namespace
+
+long PagerLink::guard() {
+  if (const long error = enroll()) return error;
+  if (is_guarded()) return 0;
+  const long self = raw(SYS_getpid);
+  while (guarding.exchange(self) == self) pause_briefly();
+  const long error = is_guarded() ? 0 : pager::guard_space(*this, door_address());
+  if (error == 0) set_guarded();
+  guarding = 0;
+  return error;
+}
+
+long PagerLink::ask(pager::Request request, int send, int* received) {
+  if (is_guarded()) request.token = token();
+  const std::span descriptors(received, received == nullptr ? 0 : 1);
+  for (;; pause_briefly()) {
+    if (socket_ < 0) socket_ = connect_to_agent(pager::kSocketName);
+    if (socket_ < 0) return -ENOMEM;
+
+    pager::Reply reply{};
+    long size = send_packet(socket_, &request, sizeof(request), send);
+    if (size > 0) size = receive_packet(socket_, &reply, sizeof(reply), descriptors);
+    if (size != sizeof(reply)) {
+      if (answered_) die("the agent hung up during a shared memory call; see its log");
+      hang_up();  // it has too many connections
+      continue;
+    }
+    answered_ = true;
+    if (reply.reason[0] != '\0') die(reply.reason);
+    if (reply.value != -EAGAIN) return reply.value;
+  }
+}
+
+void PagerLink::hang_up() {
+  if (socket_ >= 0) raw(SYS_close, socket_);
+  socket_ = -1;
+}
+
+}  // namespace keyspan::shim

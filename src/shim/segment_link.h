@@ -1,0 +1,34 @@
+#pragma once
+
+#include "pager/protocol.h"
+#include "shim/kernel.h"
+
+namespace keyspan::shim {
+
+// A connection to the pager for the length of one call, with signals blocked. It is the Target of
+// pager/attach_steps.h.
+class PagerLink {
+ public:
+  PagerLink() = default;
+  PagerLink(const PagerLink&) = delete;
+  ~PagerLink() { hang_up(); }
+
+  // Puts the address space under guard, unless it is. Returns 0 or -errno.
+  long guard();
+
+  long ask(pager::Request request, int send = -1, int* received = nullptr);
+
+  template <class... Arguments>
+  long call(long number, Arguments... arguments) {
+    return raw(number, arguments...);
+  }
+
+ private:
+  void hang_up();
+
+  SignalsBlocked blocked_;
+  int socket_ = -1;
+  bool answered_ = false;
+};
+
+}  // namespace keyspan::shim

@@ -1,0 +1,11 @@
+add_executable(memory_puppet puppet.cpp)
+target_include_directories(memory_puppet PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_compile_options(memory_puppet PRIVATE -fno-sanitize=all)
+target_link_options(memory_puppet PRIVATE -fno-sanitize=all)
+
+file(GLOB suites CONFIGURE_DEPENDS test_*.py)
+foreach(suite ${suites})
+  string(REGEX REPLACE ".*/test_(.*)\\.py" "memory.\\1" name ${suite})
+  add_test(NAME ${name} COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${suite})
+  set_tests_properties(${name} PROPERTIES ENVIRONMENT KEYSPAN_BUILD=${PROJECT_BINARY_DIR})
+endforeach()

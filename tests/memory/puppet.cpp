@@ -1,0 +1,91 @@
+// Attaches a segment, then obeys one command a line and answers each with a number.
+// Usage: memory_puppet KEY [SHMAT_FLAGS]
+
+#include <linux/futex.h>
+#include <sys/mman.h>
+#include <sys/shm.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csetjmp>
+#include <functional>
+#include <iostream>
+#include <map>
+#include <string>
+#include <thread>
+
+#include "shim/kernel.h"
+
+namespace {
+
+using keyspan::shim::raw;
+
+constexpr long kPage = 4096;
+constexpr long kPages = 4096;
+
+sigjmp_buf recovery;
+char* base = nullptr;
+
+volatile int& word(long page) { return *reinterpret_cast<volatile int*>(base + page * kPage); }
+
+long store(long page, long value) {
+  word(page) = static_cast<int>(value);
+  return value;
+}
+
+long in_child(const std::function<long()>& action) {
+  if (fork() == 0) {
+    std::signal(SIGBUS, SIG_DFL);
+    _exit(static_cast<int>(action()));
+  }
+  int status = 0;
+  wait(&status);
+  return WIFSIGNALED(status) ? -WTERMSIG(status) : WEXITSTATUS(status);
+}
+
+const std::map<std::string, std::function<long(long page, long value)>> kCommands = {
+    {"load", [](long page, long) { return word(page); }},
+    {"store", store},
+    {"load-in-child", [](long page, long) { return in_child([=] { return word(page); }); }},
+    // The kernel reads the page. The answer is 0 or -errno.
+    {"send",
+     [](long page, long) { return std::min(0L, raw(SYS_write, memfd_create("sink", 0), &word(page), 4)); }},
+    // Keeps the page changing, so that it is never saved.
+    {"churn",
+     [](long page, long value) {
+       store(page, value);
+       std::thread([=] {
+         for (int i = 0;; usleep(1000)) (&word(page))[1] = ++i;
+       }).detach();
+       return value;
+     }},
+    {"sleep-while",
+     [](long page, long value) {
+       while (word(page) == value) raw(SYS_futex, &word(page), FUTEX_WAIT, value, nullptr);
+       return word(page);
+     }},
+    {"remove", [](long page, long) { return madvise(base + page * kPage, kPage, MADV_REMOVE); }},
+    {"raw-make-writable",
+     [](long page, long) { return raw(SYS_mprotect, &word(page), kPage, PROT_READ | PROT_WRITE); }},
+};
+
+}  // namespace
+
+int main(int count, char** arguments) {
+  const int id = shmget(std::stoi(arguments[1]), kPages * kPage, IPC_CREAT | 0666);
+  base = static_cast<char*>(shmat(id, nullptr, count > 2 ? std::stoi(arguments[2]) : 0));
+  if (base == MAP_FAILED) return 1;
+  std::signal(SIGBUS, [](int) { siglongjmp(recovery, 1); });
+  std::cout << std::unitbuf << id << '\n';
+
+  std::string command;
+  for (long page = 0, value = 0; std::cin >> command >> page >> value;) {
+    if (sigsetjmp(recovery, 1) == 0) {
+      const long answer = kCommands.at(command)(page, value);
+      std::cout << answer << '\n';
+    } else {
+      std::cout << -SIGBUS << '\n';
+    }
+  }
+  _exit(0);
+}

@@ -1,0 +1,48 @@
+"""Drives memory_puppet."""
+
+import select
+import subprocess
+import tempfile
+import time
+
+from localcluster import BIN
+
+KEY = 0x4B53
+
+
+class Puppet:
+    def __init__(self, cluster, node, flags=0):
+        self._errors = tempfile.TemporaryFile("w+")
+        self.process = cluster.start(
+            node,
+            [BIN / "memory_puppet", KEY, flags],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=self._errors,
+        )
+        self.id = self.answer()
+        assert self.id is not None, self.errors()
+
+    def tell(self, command, page, value=0):
+        print(command, page, value, file=self.process.stdin, flush=True)
+
+    def answer(self):
+        """None if the program has ended."""
+        assert select.select([self.process.stdout], [], [], 60)[0], "no answer"
+        line = self.process.stdout.readline()
+        return int(line) if line else None
+
+    def ask(self, command, page, value=0):
+        self.tell(command, page, value)
+        return self.answer()
+
+    def errors(self):
+        self._errors.seek(0)
+        return self._errors.read()
+
+
+def eventually(condition):
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.05)

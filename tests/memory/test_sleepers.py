@@ -1,0 +1,31 @@
+"""Threads asleep on a futex in a segment."""
+
+import time
+from pathlib import Path
+
+from puppet import Puppet, eventually
+
+
+def sleeps(puppet):
+    """How often the puppet has gone to sleep: each page that it lost and took back would add to it."""
+    pids = [puppet.process.pid]
+    while Path(f"/proc/{pids[-1]}/comm").read_text() != "memory_puppet\n":
+        pids += Path(f"/proc/{pids[-1]}/task/{pids[-1]}/children").read_text().split()
+    status = Path(f"/proc/{pids[-1]}/status").read_text()
+    return int(status.split("\nvoluntary_ctxt_switches:")[1].split()[0])
+
+
+def test_idle_sleepers_stay_asleep_and_all_wake(cluster):
+    sleepers = [Puppet(cluster, node) for node in range(4)]
+    waker = Puppet(cluster, 4)
+    for sleeper in sleepers:
+        sleeper.tell("sleep-while", 0, 0)
+
+    def undisturbed_for_a_second():
+        before = [sleeps(sleeper) for sleeper in sleepers]
+        time.sleep(1)
+        return before == [sleeps(sleeper) for sleeper in sleepers]
+
+    eventually(undisturbed_for_a_second)
+    assert waker.ask("store", 0, 7) == 7
+    assert [sleeper.answer() for sleeper in sleepers] == [7] * 4
