@@ -134,6 +134,7 @@ node::Options node_options(const Config& config) {
         "a council name resolves to a loopback address here: fix /etc/hosts, or list IP addresses");
   }
   if (options.settings.copies == 0) options.settings.copies = options.council.size() == 1 ? 1 : 2;
+  if (options.cache.capacity == 0) options.cache.capacity = sysconf(_SC_PHYS_PAGES) / 2 * pages::kPageSize;
 
   std::random_device entropy;
   std::uniform_int_distribution<uint64_t> draw(1);

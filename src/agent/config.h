@@ -19,7 +19,7 @@ struct Config {
   std::string domain;
   std::string metrics;             // "off", or an address; empty: loopback, on the port after the node's own
   Settings settings{.copies = 0};  // 0: two, or one if the council is a single address
-  pages::CacheOptions cache;
+  pages::CacheOptions cache{.capacity = 0};  // 0: half of the machine's memory
 };
 
 // Overwrites what the file names. Throws, naming the key and its line, on anything unknown or out of range.
