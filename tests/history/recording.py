@@ -1,0 +1,171 @@
+#!/usr/bin/python3
+"""Runs history-record on a local cluster, logs the faults put into it, and has history-check judge.
+
+As a program it records one run, for example:  recording.py --nodes 8 --seconds 10 --crash 3 -- --load 1
+"""
+
+import argparse
+import json
+import select
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
+from localcluster import BIN, BareKernel, CommandFailed, LocalCluster, Machines, Word, run_checked
+
+PATIENCE = 90  # seconds; only a hang should ever reach it
+
+
+def wait_for(what: str, condition: Callable[[], Any], pause: float = 0.05) -> Any:
+    deadline = time.monotonic() + PATIENCE
+    while not (result := condition()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {PATIENCE} s for {what}")
+        time.sleep(pause)
+    return result
+
+
+def status_from(cluster: LocalCluster, node: int) -> Any:
+    """The cluster as one node sees it, or None if its agent does not answer."""
+    done = cluster.keyspan("status", "--json", "--node", node, check=False)
+    return json.loads(done.stdout) if done.returncode == 0 else None
+
+
+def members(status: Any) -> dict[int, Any]:
+    return {member["index"]: member for member in status["nodes"]}
+
+
+def leader(cluster: LocalCluster, seen_from: int = 0) -> int:
+    def leaders() -> list[int]:
+        return [node for node, member in members(status_from(cluster, seen_from)).items() if member["leader"]]
+
+    return int(wait_for("a leader", leaders)[0])
+
+
+def is_whole(cluster: LocalCluster, up: Sequence[int]) -> bool:
+    """Whether exactly these nodes are members, each serves, and every shard has all its copies."""
+    for node in up:
+        status = status_from(cluster, node)
+        if not status or not status["serving"] or status["frozen"]:
+            return False
+        states = {index: member["state"] for index, member in members(status).items()}
+        if {index: state for index, state in states.items() if state != "expelled"} != dict.fromkeys(up, "up"):
+            return False
+        if any(status["shards"][state] for state in ("repairing", "waiting", "lost")):
+            return False
+    return True
+
+
+class Recording:
+    """One recorded run. `options` go to history-record, and everything is written to `folder`."""
+
+    def __init__(self, machines: Machines, folder: Path, options: Sequence[Word] = (), holders: Sequence[int] = ()):
+        self.machines = machines
+        self.folder = folder
+        self._holders = holders
+        self._options: list[Word] = ["--nodes", machines.nodes, "--one-clock", "--out", folder / "records", *options]
+        if holders:
+            self._options += ["--holders", ",".join(map(str, holders))]
+        self._recorders: dict[int, subprocess.Popen[str]] = {}
+        self._lives = [0] * machines.nodes
+        self._fault_log = folder / "faults.txt"
+        self._fault_log.write_text("")
+
+    def _command(self, step: str, node: int) -> list[Word]:
+        return [BIN / "history-record", step, *self._options, "--node", node, "--life", self._lives[node]]
+
+    def begin(self) -> None:
+        """Makes the objects. Returns when every node's processes run and the holders hold."""
+        self.machines.run(0, self._command("setup", 0))
+        self.start(*range(self.machines.nodes))
+
+    def start(self, *nodes: int) -> None:
+        """Starts the load on nodes that have none."""
+        for node in nodes:
+            assert node not in self._recorders or not self.runs(node)
+            command = self._command("run", node)
+            self._recorders[node] = self.machines.start(node, command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE)
+            self._lives[node] += 1
+        for node in nodes:
+            self._await_lines(node, 2 if node in self._holders else 1)
+
+    def _await_lines(self, node: int, count: int) -> None:
+        output = self._recorders[node].stdout
+        assert output is not None
+        with open(output.fileno(), "rb", buffering=0, closefd=False) as pipe:
+            for _ in range(count):
+                if not select.select([pipe], [], [], PATIENCE)[0] or not pipe.readline():
+                    raise CommandFailed(f"the load on node {node} did not start")
+
+    def runs(self, node: int) -> bool:
+        return self._recorders[node].poll() is None
+
+    @contextmanager
+    def fault(self, kind: str, *nodes: int) -> Iterator[None]:
+        """Logs that a fault took effect while the block ran."""
+        begin = time.monotonic()
+        yield
+        with self._fault_log.open("a") as log:
+            print(f"{begin:.6f}..{time.monotonic():.6f} {kind} {','.join(map(str, nodes))}", file=log)
+
+    def note(self, kind: str, *nodes: int) -> None:
+        with self.fault(kind, *nodes):
+            pass
+
+    def end(self, audit_on: int = 0) -> None:
+        """Stops the load and reads back every object. A process that hangs is left for the checker."""
+        for recorder in self._recorders.values():
+            recorder.terminate()
+        try:
+            wait_for("the load to stop", lambda: not any(map(self.runs, self._recorders)))
+        except TimeoutError:
+            return
+        self.machines.run(audit_on, self._command("audit", audit_on), timeout=PATIENCE)
+
+    def check(self, *options: Word) -> Any:
+        """The checker's report, with its printed form under "text"."""
+        report = self.folder / "report.json"
+        command: list[Word] = [BIN / "history-check", self.folder, "--faults", self._fault_log, "--json", report]
+        done = run_checked([*command, *options], check=False, timeout=600)
+        if done.returncode not in (0, 1):
+            raise CommandFailed(f"history-check: status {done.returncode}\n{done.stderr}")
+        return json.loads(report.read_text()) | {"text": done.stdout}
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--nodes", type=int, default=4)
+    parser.add_argument("--seconds", type=float, default=5, help="of load, and as long again after a crash")
+    parser.add_argument("--bare-kernel", action="store_true", help="instead of a cluster")
+    parser.add_argument("--crash", type=int, metavar="NODE", help="it holds a set with SEM_UNDO when it dies")
+    parser.add_argument("--keep", type=Path, metavar="FOLDER", help="a new folder for the records")
+    parser.add_argument("record_options", nargs="*", help="for history-record, after --")
+    options = parser.parse_args()
+    if options.bare_kernel and options.crash is not None:
+        parser.error("--crash needs a cluster")
+    machines = BareKernel(options.nodes) if options.bare_kernel else LocalCluster(options.nodes)
+    victims = [] if options.crash is None else [options.crash]
+    with tempfile.TemporaryDirectory() as scratch, machines:
+        if options.keep:
+            options.keep.mkdir()
+        recording = Recording(machines, options.keep or Path(scratch), options.record_options, victims)
+        recording.begin()
+        time.sleep(options.seconds)
+        if isinstance(machines, LocalCluster) and victims:
+            with recording.fault("crash", *victims):
+                machines.drill("crash", *victims)
+            time.sleep(options.seconds)
+        recording.end(audit_on=int(options.crash == 0))
+        report = recording.check()
+    print(report["text"], end="")
+    return int(bool(report["violations"]))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
