@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <string_view>
+#include <tuple>
 
 #include "base/check.h"
 
@@ -149,7 +150,8 @@ void Layout::improve(const std::vector<ShardId>& shards, const Hints& hints) {
   }
   for (const Seat seat : seats) evict_misfit(seat);
   // Taking seats from rare chains first undoes the scattering that a repair or a drain caused.
-  std::ranges::stable_sort(seats, {}, [&](Seat seat) { return popularity(seat.shard); });
+  std::ranges::sort(seats, {},
+                    [&](Seat seat) { return std::tuple(popularity(seat.shard), seat.shard, seat.position); });
   for (const Seat seat : seats) shed(seat, false);
   for (const Seat seat : seats) shed(seat, true);
 }

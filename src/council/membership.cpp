@@ -183,15 +183,14 @@ std::optional<Member> Membership::review(NodeId node, Member member, Contact& co
     return member;
   }
 
-  const bool drained =
-      member.draining && !holds_shards(node) && (contact.silent || !has_voter(raft_.log().voters(), node));
+  const bool drained = contact.hello && contact.hello->retired && !holds_shards(node);
   // A voter that is still running leaves the council before it leaves the map.
   const bool seated = !contact.replaced && !contact.silent && has_voter(raft_.log().voters(), node);
-  if (drained || (contact.gone() && !seated)) {
+  if ((drained || contact.gone()) && !seated) {
     spdlog::info("council: {} leaves the map", member.name);
     return std::nullopt;
   }
-  if (!suspected && !member.draining && contact.hello && contact.hello->vacant) admit(member, contact, delta);
+  if (!suspected && contact.hello && contact.hello->vacant) admit(member, contact, delta);
   return member;
 }
 

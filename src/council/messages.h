@@ -39,11 +39,13 @@ struct Hello {
   Incarnation renew = kNoIncarnation;
   Incarnation ended = kNoIncarnation;  // the last one whose programs are all gone
   bool vacant = false;                 // it runs no programs, and wants an incarnation
+  bool retired = false;                // it has drained, and wants no other
   bool stranded = false;  // its leader does not answer: whoever hears the leader may pass this on
   NodeId silent_ward = kNoNode;
   std::optional<Application> application;  // until it has a map
 
-  KS_FIELDS(node, cluster, version, sent, echo, renew, ended, vacant, stranded, silent_ward, application)
+  KS_FIELDS(node, cluster, version, sent, echo, renew, ended, vacant, retired, stranded, silent_ward,
+            application)
 };
 
 struct Grant {

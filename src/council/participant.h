@@ -98,8 +98,9 @@ class Participant {
 
   // An operator's words.
 
-  // A draining node loses its shards and is not admitted again. It is removed once its incarnation has ended:
-  // its agent sees Member::draining, lets the programs end, saves their pages, and calls programs_gone().
+  // A draining node loses its shards. It is removed once its agent has seen Member::draining, let the
+  // programs end, saved their pages, and called programs_gone(). If it is expelled first, it is admitted
+  // again.
   void drain(NodeId node);
   void forget(NodeId node);  // its memory is gone for good: remove it once it is expelled
   void accept_loss();        // start the lost shards again, empty

@@ -295,6 +295,16 @@ TEST_P(Council, DrainRetiresEvenTheLeader) {
   EXPECT_EQ(cluster.expulsions(), 0);
 }
 
+TEST_P(Council, NodeExpelledWhileDrainingComesBackBeforeItLeaves) {
+  TestCluster& cluster = boot();
+  const Incarnation last = cluster.agent(0).map().last_incarnation;
+  cluster.pause(4, 6s);
+  cluster.agent(0).participant->drain(cluster.agent(4).id);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.agent(4).removed; }, 10s));
+  EXPECT_TRUE(cluster.agent(4).drained);
+  EXPECT_EQ(cluster.agent(0).map().last_incarnation, last + 1);
+}
+
 TEST_P(Council, ShardsOfSilentNodesWaitUntilTheyAreForgotten) {
   TestCluster& cluster = boot({.nodes = 7});
   const ClusterMap& map = cluster.agent(cluster.leader()).map();

@@ -15,7 +15,7 @@ constexpr Duration kApplicantMemory = 3s;
 constexpr size_t kMaxContacts = 16384;
 
 template <class Iterator>
-NodeId next_unsuspected(Iterator from, Iterator begin, Iterator end, NodeId node) {
+NodeId next_unsuspected(const Iterator& from, const Iterator& begin, const Iterator& end, NodeId node) {
   const auto fits = [&](const auto& member) { return !member.second.suspected && member.first != node; };
   Iterator found = std::find_if(from, end, fits);
   if (found == end) found = std::find_if(begin, end, fits);

@@ -40,7 +40,7 @@ std::vector<Address> Tenant::council_addresses() const {
 std::string Tenant::obstacle() const {
   if (running_ != kNoIncarnation) return expelled_ ? "its expelled programs have yet to end" : "";
   if (!refusal_.empty()) return refusal_;
-  return draining_ ? "it is draining" : "the council has yet to admit it";
+  return retired_ ? "it is draining" : "the council has yet to admit it";
 }
 
 // Hearing from the leader.
@@ -135,7 +135,7 @@ void Tenant::receive(const MapNews& news) {
 void Tenant::follow_own_record() {
   const Member* self = map().find(context_.self.node);
   if (self == nullptr) return leave(kOffTheMap);
-  draining_ = self->draining;
+
   if (running_ != kNoIncarnation && self->incarnation != running_ && !std::exchange(expelled_, true)) {
     listener_.on_expelled(describe(self->expulsion));
   }
@@ -145,13 +145,15 @@ void Tenant::follow_own_record() {
 void Tenant::leave(const std::string& reason) {
   removed_ = true;
   watcher_ = ward_ = kNoNode;
-  const bool drained = draining_ && running_ == kNoIncarnation;
+
   if (running_ != kNoIncarnation && !std::exchange(expelled_, true)) listener_.on_expelled(reason);
-  listener_.on_removed(drained ? "it has drained" : reason, drained);
+  listener_.on_removed(retired_ ? "it has drained" : reason, retired_);
 }
 
 void Tenant::programs_gone() {
   if (running_ == kNoIncarnation) return;
+  // An expelled node may still have pages to hand back, and needs another incarnation for that.
+  retired_ = !expelled_ && map().find(context_.self.node)->draining;
   ended_ = std::exchange(running_, kNoIncarnation);
   expelled_ = false;
   hurry();
@@ -161,6 +163,7 @@ void Tenant::programs_gone() {
 
 Incarnation Tenant::lease_wanted() const {
   if (running_ != kNoIncarnation) return expelled_ ? kNoIncarnation : running_;
+  if (retired_) return kNoIncarnation;
   const Member* self = map().find(context_.self.node);
   return self != nullptr && self->incarnation > ended_ ? self->incarnation : kNoIncarnation;
 }
@@ -183,7 +186,8 @@ void Tenant::say_hello() {
               .echo = stamp_,
               .renew = lease_wanted(),
               .ended = ended_,
-              .vacant = running_ == kNoIncarnation,
+              .vacant = running_ == kNoIncarnation && !retired_,
+              .retired = retired_,
               .silent_ward = now - ward_heard_at_ > kWardSilence ? ward_ : kNoNode};
   if (map().version == 0) {
     hello.application = Application{context_.self.name, context_.self.domain, context_.settings};
@@ -195,6 +199,11 @@ void Tenant::say_hello() {
     for (const Address& address : council_addresses()) {
       if (address != leader_) context_.post.send(address, hello);
     }
+  }
+  if (hello.stranded && map().version != 0) {
+    // The voters that it knows of may all have been replaced.
+    const Member* any = map().find(watcher_of(map(), context_.random()));
+    if (any != nullptr && any->address != leader_) context_.post.send(any->address, hello);
   }
 
   hello_sent_at_ = now;
@@ -220,6 +229,7 @@ void Tenant::request(const Request& request) {
 }
 
 bool Tenant::is_settled(const Request& request) const {
+  if (map().version == 0) return request.node != context_.self.node;
   const Member* member = map().find(request.node);
   const auto [shard, epoch] = request.shard;
   if (shard >= map().shards.size()) return true;

@@ -67,7 +67,7 @@ class Tenant {
   Incarnation ended_ = kNoIncarnation;
   bool expelled_ = false;  // running_ is over
   Time deadline_;
-  bool draining_ = false;
+  bool retired_ = false;
   bool removed_ = false;
   std::string refusal_;
 
