@@ -38,13 +38,15 @@ struct Links::Frame {
 
 // Tests a path, and acknowledges without TCP. The answer takes the same path back.
 struct Links::Ping {
+  enum class Kind : uint8_t { Question, Answer, Receipt };
+
   NodeId from = kNoNode;
   NodeId to = kNoNode;
   NodeId relay = kNoNode;
-  bool is_answer = false;
+  Kind kind = Kind::Question;
   std::array<Offset, kLaneCount> received{};
 
-  KS_FIELDS(from, to, relay, is_answer, received)
+  KS_FIELDS(from, to, relay, kind, received)
 };
 
 Links::Links(NodeId self, const ClusterMap& map, const Clock& clock, Network& network, Listener& listener,
@@ -122,7 +124,7 @@ void Links::on_frame(const Address& /*from*/, Lane lane, Bytes bytes) {
   channel.in.accept(std::move(frame->piece),
                     [&](Bytes message) { listener_.on_message(peer->id, std::move(message)); });
   const Offset unreported = channel.in.received() - channel.reported;
-  if (unreported >= kReportAbove) {
+  if (unreported >= kReportAbove || (unreported > 0 && KS_BAD_LUCK("links: an early acknowledgement"))) {
     channel.report_by = Time::min();
     mark_dirty(*peer, lane);
   } else if (unreported > 0 && channel.report_by == kNever) {
@@ -180,12 +182,10 @@ bool Links::check(Peer& peer, Time now) {
   bool stalled = false;
   for (Lane lane : kLanes) {
     Channel& channel = peer.channels[index(lane)];
-    if (channel.report_by <= now) {
-      channel.report_by = Time::min();
-      mark_dirty(peer, lane);
-    }
+    // Not by TCP: if the path is down, that would put a connection in back-off with nobody watching it.
+    if (channel.report_by <= now) report(peer, {self_, peer.id, peer.relay, Ping::Kind::Receipt});
     const bool waiting = !channel.out.all_acknowledged();
-    busy |= waiting || (channel.report_by != kNever && channel.report_by > now);
+    busy |= waiting || channel.report_by != kNever;
     stalled |= channel.broken || (waiting && now - channel.moved_at >= kProbeAfter);
   }
   if (stalled) {
@@ -243,17 +243,25 @@ void Links::on_datagram(const Address& /*from*/, Topic /*topic*/, const Bytes& d
   if (ping->relay == self_) return send_ping(*ping);
   Peer* peer = ping->to == self_ ? find_or_add(ping->from) : nullptr;
   if (peer == nullptr) return;
-  if (ping->is_answer) return on_answer(*peer, *ping);
+  if (ping->kind == Ping::Kind::Question)
+    return report(*peer, {self_, peer->id, ping->relay, Ping::Kind::Answer});
+  for (Lane lane : kLanes) acknowledge(*peer, lane, ping->received[index(lane)]);
+  if (ping->kind == Ping::Kind::Answer) on_answer(*peer, *ping);
+}
 
-  Ping answer{self_, peer->id, ping->relay, true};
-  for (Lane lane : kLanes) answer.received[index(lane)] = peer->channels[index(lane)].in.received();
-  send_ping(answer);
+// If it is lost, the peer will ask.
+void Links::report(Peer& peer, Ping ping) {
+  for (Lane lane : kLanes) {
+    Channel& channel = peer.channels[index(lane)];
+    ping.received[index(lane)] = channel.reported = channel.in.received();
+    channel.report_by = kNever;
+  }
+  send_ping(ping);
 }
 
 void Links::on_answer(Peer& peer, const Ping& answer) {
   const Time now = clock_.now();
   const bool was_silent = peer.unanswered_since != kNever && now - peer.unanswered_since >= kSilence;
-  for (Lane lane : kLanes) acknowledge(peer, lane, answer.received[index(lane)]);
   if (answer.relay != peer.relay) {
     if (answer.relay != kNoNode && !was_silent) return;
     reroute(peer, answer.relay);
@@ -265,6 +273,8 @@ void Links::on_answer(Peer& peer, const Ping& answer) {
     // After a silence TCP is deep in its back-off, and a new connection is quicker.
     const bool stuck = was_silent || now - channel.moved_at >= std::max(channel.patience, kFirstPatience);
     if (channel.out.all_acknowledged()) {
+      const Address* address = address_of(peer.id);
+      if (address != nullptr && (was_silent || channel.broken)) network_.disconnect(*address, lane);
       channel.broken = false;
     } else if (channel.broken || stuck) {
       channel.patience = std::clamp(channel.patience * 2, kFirstPatience, kLastPatience);

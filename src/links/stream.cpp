@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/probe.h"
 
 namespace keyspan::links {
 
@@ -15,11 +16,12 @@ void OutStream::write(const Bytes& message) {
 std::optional<Piece> OutStream::take() {
   if (unsent_.empty() || in_flight_.size() >= kWindow) return std::nullopt;
   Piece piece{acknowledged_ + in_flight_.size()};
-  if (unsent_.size() <= kMaxPiece) {
+  const size_t most = KS_BAD_LUCK("links: a message is cut in two") ? unsent_.size() / 2 + 1 : kMaxPiece;
+  if (unsent_.size() <= most) {
     piece.bytes.swap(unsent_);
   } else {
-    piece.bytes = unsent_.Subcord(0, kMaxPiece);
-    unsent_.RemovePrefix(kMaxPiece);
+    piece.bytes = unsent_.Subcord(0, most);
+    unsent_.RemovePrefix(most);
   }
   in_flight_.Append(piece.bytes);
   return piece;

@@ -72,7 +72,8 @@ void Replica::apply_command(const Origin& origin, const Command& command, Steppe
     session.acknowledged = command.acknowledged;
   }
   if (command.sequence == 0) return;
-  if (command.sequence % kMostUnanswered == 0 || command.body.size() > kLargestUnanswered) {
+  if (command.sequence % kMostUnanswered == 0 || command.body.size() > kLargestUnanswered ||
+      KS_BAD_LUCK("replication: an empty answer")) {
     step.news.push_back({origin, session.outbox.size()});
   }
   if (command.sequence <= session.applied) {

@@ -83,7 +83,9 @@ void Router::on_delivery(Delivery delivery) {
   KS_CHECK(delivery.first <= session.received + 1);
   for (size_t i = session.received + 1 - delivery.first; i < delivery.notices.size(); ++i) {
     ++session.received;
-    session.unacknowledged_bytes += delivery.notices[i].size() + kNoticeOverhead;
+    session.unacknowledged_bytes +=
+        delivery.notices[i].size() +
+        (KS_BAD_LUCK("replication: a notice counts as large") ? kAcknowledgeAbove : kNoticeOverhead);
     client(shard).on_notice(shard, delivery.notices[i]);
   }
   if (session.unacknowledged_bytes > kAcknowledgeAbove) {

@@ -186,6 +186,7 @@ void ShardHost::enter_epoch(ShardId id) {
 }
 
 bool ShardHost::send_copies() {
+  if (has_copies_to_send() && KS_BAD_LUCK("replication: a copy waits a turn")) return false;
   int sent = 0;
   for (; sent < kCopiesPerTurn && has_copies_to_send(); ++sent) seal_and_copy(*copies_.next());
   return sent > 0;
@@ -205,7 +206,8 @@ void ShardHost::seal_and_copy(ShardId id) {
     post_.send(member, Lane::Repair, copy);
   }
   if (targets.empty()) activate_(id, move.epoch);
-  copies_.started(id, copy.snapshot.size(), std::move(targets));
+  copies_.started(id, KS_BAD_LUCK("replication: a copy fills the window") ? kMaxFrame : copy.snapshot.size(),
+                  std::move(targets));
 }
 
 void ShardHost::stage(NodeId source, const Copy& copy) {

@@ -67,6 +67,10 @@ void Agent::take_turn() {
 
 void Agent::on_map() {
   hooks_.on_map(node_->map());
+  follow_drain();
+}
+
+void Agent::follow_drain() {
   const Member* self = node_->map().find(id_);
   if (self == nullptr || !self->draining || programs() == nullptr) return;
   sim_.after(sim_.random().spread(1ms, 10s), [present = programs()] { present->wind_up(); });
@@ -133,6 +137,7 @@ void Agent::on_admitted(PidRange pids, Time lease_end) {
   ram_.set_threads(programs());
   programs()->warden().extend_lease(lease_end);
   condemn(condemned_);
+  follow_drain();
 }
 
 void Agent::on_lease_extended(Time lease_end) {

@@ -47,6 +47,7 @@ class Agent final : public Endpoint, Network, council::Storage, node::Host {
   void wake_at(Instant when);
   void take_turn();
   void on_map();
+  void follow_drain();
 
   void receive(std::function<void(NetworkListener&)> input) override;
 

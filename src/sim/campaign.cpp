@@ -8,6 +8,7 @@
 #include <atomic>
 #include <cstring>
 #include <map>
+#include <span>
 
 #include "base/check.h"
 #include "base/probe.h"

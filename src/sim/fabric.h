@@ -44,6 +44,7 @@ class Fabric {
   struct Barrier {
     std::vector<bool> from;
     std::vector<bool> to;
+    bool spares_datagrams = false;
   };
 
  public:
@@ -58,7 +59,7 @@ class Fabric {
   void unplug(int machine, bool powered);
 
   // Drops every packet from one group to the other, in that direction only.
-  Cut cut(const Group& from, const Group& to);
+  Cut cut(const Group& from, const Group& to, bool spares_datagrams = false);
   void heal(Cut cut) { barriers_.erase(cut); }
   void reset_connections(int machine);
 
@@ -97,7 +98,7 @@ class Fabric {
     Traffic traffic;
   };
 
-  bool reaches(int from, int to) const;
+  bool reaches(int from, int to, bool by_datagram = false) const;
   Duration flight();
   void count(int machine, const Bytes& bytes);
   void pump(const PipeRef& pipe);

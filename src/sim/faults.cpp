@@ -115,6 +115,14 @@ Action Faults::cut(const Group& from, const Group& to, bool both_ways) {
                at_risk_from_network(ends), sever(from, to, both_ways));
 }
 
+Action Faults::block_connections(int machine) {
+  Fabric& fabric = cluster_.fabric();
+  const Fabric::Cut cut = fabric.cut(cluster_.except({machine}), {machine}, true);
+  // The council expels one node of each pair that cannot talk, and may pick either.
+  return begin(fmt::format("no connection reaches node{}", machine),
+               at_risk_from_network(cluster_.everyone()), [&fabric, cut] { fabric.heal(cut); });
+}
+
 Action Faults::blip(int machine) {
   return begin(fmt::format("node{} is cut off briefly", machine), at_risk_from_network({}),
                sever({machine}, cluster_.except({machine}), true));

@@ -21,7 +21,8 @@ void name_seed_on_abort(uint64_t seed) {
 
 std::vector<Scenario> find_kinds(const std::string& name) {
   if (name == "random") return {{"random", run_at_random}};
-  std::vector<Scenario> kinds(scenarios().begin(), scenarios().end());
+  std::vector<Scenario> kinds = call_scenarios();
+  std::ranges::copy(lease_scenarios(), std::back_inserter(kinds));
   std::erase_if(kinds, [&](const Scenario& kind) { return name != "all" && name != kind.name; });
   return kinds;
 }
@@ -63,7 +64,7 @@ int run(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
 
   if (list) {
-    for (const Scenario& kind : scenarios()) fmt::print("{}\n", kind.name);
+    for (const Scenario& kind : find_kinds("all")) fmt::print("{}\n", kind.name);
     return 0;
   }
   campaign.kinds = find_kinds(scenario);

@@ -11,6 +11,14 @@ constexpr size_t kMostShardsTraced = 64;
 }  // namespace
 
 void MapAudit::on_map(const ClusterMap& map) {
+  if (map.cluster != newest_.cluster) {
+    for (const auto& [id, member] : newest_.members) {
+      sim_.require(!agent(id).alive(), "council: the cluster started anew while node{} lived",
+                   agent(id).machine());
+    }
+    newest_ = {};
+    recent_.clear();
+  }
   if (const auto seen = recent_.find(map.version); seen != recent_.end()) {
     sim_.require(seen->second == map, "council: two nodes differ on version {} of the map", map.version);
   }

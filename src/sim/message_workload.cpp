@@ -21,7 +21,9 @@ class MessageWorkload final : public Workload {
       : Workload(cluster, pace, cluster.sim().random().between(3, 7)),
         senders_(random_.between(1, seats() - 1)),
         longest_(random_.one_of({16, 16, 200, 3000})),
-        types_(random_.between(1, kTypes)) {}
+        types_(random_.between(1, kTypes)) {
+    sim_.every(kSettling / 4, [this] { note_sleepers(); });
+  }
 
   Task set_up(Process& process) override {
     const sysv::Result made = co_await process.call(get(sysv::Kind::Queue, IPC_PRIVATE, 0, kCreate));
@@ -133,6 +135,15 @@ class MessageWorkload final : public Workload {
       if (&receive->receiver->programs() == &process.programs() && receive->began < began) {
         receive->asleep_by = std::min(receive->asleep_by, sim_.now());
       }
+    }
+  }
+
+  // So does a spell of calm.
+  void note_sleepers() {
+    if (!cluster_.calm_for(kSettling)) return;
+    for (Receive* receive : open_) {
+      if (receive->began < sim_.now() - kSettling)
+        receive->asleep_by = std::min(receive->asleep_by, sim_.now());
     }
   }
 

@@ -8,6 +8,7 @@ namespace keyspan::sim {
 namespace {
 
 constexpr Duration kRecoveryPatience = 90s;
+constexpr Duration kVoterNews = 2s;
 
 }  // namespace
 
@@ -20,12 +21,29 @@ Nemesis::Nemesis(Cluster& cluster, Crew& crew)
       lease_(cluster.blueprint().settings.lease),
       reckless_(random_.percent(10)) {
   using N = Nemesis;
-  const std::array all{
-      &N::crash,           &N::crash,    &N::crash,         &N::crash_twice,  &N::crash_in_turn,
-      &N::drain,           &N::join,     &N::stall,         &N::stall,        &N::hurt_warden,
-      &N::isolate,         &N::isolate,  &N::isolate_chain, &N::cut_pair,     &N::cut_one_way,
-      &N::cut_at_random,   &N::blip,     &N::outage,        &N::foul_weather, &N::reset_connections,
-      &N::jump_wall_clock, &N::fill_disk};
+  const std::array all{&N::crash,
+                       &N::crash,
+                       &N::crash,
+                       &N::crash_twice,
+                       &N::crash_in_turn,
+                       &N::drain,
+                       &N::join,
+                       &N::stall,
+                       &N::stall,
+                       &N::hurt_warden,
+                       &N::isolate,
+                       &N::isolate,
+                       &N::isolate_chain,
+                       &N::cut_pair,
+                       &N::cut_one_way,
+                       &N::cut_at_random,
+                       &N::blip,
+                       &N::outage,
+                       &N::foul_weather,
+                       &N::reset_connections,
+                       &N::jump_wall_clock,
+                       &N::fill_disk,
+                       &N::block_connections};
   for (int kinds = random_.between(1, 6); kinds > 0; --kinds) repertoire_.push_back(random_.pick(all));
   if (reckless_) repertoire_.push_back(&N::crash_twice);
 }
@@ -73,10 +91,22 @@ bool Nemesis::can_spare(int machine) const {
   return cluster_.holds_every_shard(rest) && cluster_.holds_quorum(rest);
 }
 
+// A suspected voter may be losing its seat at this moment. One disk could then be half the council's logs,
+// and that rightly needs an operator.
+bool Nemesis::can_lose_disk(int machine) const {
+  Group rest = cluster_.living();
+  std::erase_if(rest, [&](int other) {
+    const Member* member = cluster_.map().find(cluster_.agent(other)->id());
+    return other == machine || member == nullptr || member->suspected;
+  });
+  return !reckless_ && cluster_.holds_quorum(rest);
+}
+
 void Nemesis::take_down(int machine) {
   if (!can_spare(machine)) return;
-  const DiskFate disk =
-      reckless_ ? DiskFate::Kept : random_.one_of({DiskFate::Kept, DiskFate::Empty, DiskFate::Old});
+  const DiskFate disk = can_lose_disk(machine)
+                            ? random_.one_of({DiskFate::Kept, DiskFate::Empty, DiskFate::Old})
+                            : DiskFate::Kept;
   const int way = random_.below(6);
   hold(way == 0   ? faults_.kill_agent(machine)
        : way == 1 ? faults_.stop_agent(machine)
@@ -114,6 +144,7 @@ void Nemesis::drain() {
   const int machine = victim();
   const int enough = std::max<int>(cluster_.blueprint().voters, cluster_.blueprint().settings.copies);
   if (!draining_.empty() || std::ssize(cluster_.living()) <= enough || !can_spare(machine)) return;
+  if (cluster_.programs(machine) == nullptr) return;
   draining_.push_back(machine);
   const Agent* agent = cluster_.agent(machine);
   sim_.every(200ms, [this, agent, end = faults_.drain(machine)]() mutable {
@@ -173,6 +204,8 @@ void Nemesis::cut_at_random() {
   }
 }
 
+void Nemesis::block_connections() { hold(faults_.block_connections(victim()), random_.spread(500ms, 30s)); }
+
 void Nemesis::blip() {
   const Duration span = random_.between(10ms, lease_ / 3);
   hold(faults_.blip(victim()), span);
@@ -202,6 +235,10 @@ void Nemesis::fill_disk() {
 Group Nemesis::choose_abandoned() {
   Group abandoned;
   if (reckless_ || !draining_.empty() || random_.percent(60)) return abandoned;
+  // News of who votes lags. A council that still leads after a while has its quorum among those that it
+  // names.
+  sim_.run_for(kVoterNews);
+  if (cluster_.leader() < 0) return abandoned;
   for (const Active& fault : active_) {
     Group more = abandoned;
     more.insert(more.end(), fault.confined_to.begin(), fault.confined_to.end());

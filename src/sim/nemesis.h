@@ -30,6 +30,7 @@ class Nemesis {
   void wait(Duration span);
   int victim();
   bool can_spare(int machine) const;
+  bool can_lose_disk(int machine) const;
   void take_down(int machine);
   Group choose_abandoned();
 
@@ -45,6 +46,7 @@ class Nemesis {
   void cut_pair();
   void cut_one_way();
   void cut_at_random();
+  void block_connections();
   void blip();
   void outage();
   void foul_weather();

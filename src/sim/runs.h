@@ -2,7 +2,7 @@
 
 // The kinds of run. Each returns only if every check passed.
 
-#include <span>
+#include <vector>
 
 #include "sim/simulation.h"
 
@@ -16,7 +16,8 @@ struct Scenario {
   const char* name;
   void (*run)(Simulation&);
 };
-std::span<const Scenario> scenarios();
+std::vector<Scenario> call_scenarios();
+std::vector<Scenario> lease_scenarios();
 
 // Start-up, a creation storm, load and one crash, with default settings. Prints the busiest node's traffic.
 void run_at_scale(Simulation& sim, int nodes);
