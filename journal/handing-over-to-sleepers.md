@@ -50,8 +50,12 @@ removal waits like any other call. That is also less code.
 `twin_test.cpp` checks overlapping random calls for linearizability against a naive model. Its first runs failed:
 - A signal ended a sleeper with EINTR although a post had already returned. The grant had gone to a stopped thread
   ahead of it, and came back too late. An interrupt now waits for the open offers. This and the next item made 30 of
-  2,000 seeds fail; after the fixes 32,000 fresh runs passed.
+  2,000 seeds fail.
 - A sender that had slept only to leave invited senders their room got EINTR. It is now invited first.
+- An undo that waits behind an offer is confirmed at once, so a later signal could overtake it and end a sleeper that
+  the undo would have served. That showed in one run of 16,000 or fewer, by three routes; patching the first left the
+  other two. Now every interrupted sleeper leaves at one place, when no offer is open and no undo waits. 96,000 runs
+  of sets and 96,000 of queues then passed, the failing seeds among them.
 - The home counts a stopped thread in GETNCNT until its node reports the stop. That remains; the test does not ask
   for counts meanwhile.
 

@@ -127,6 +127,21 @@ TEST_F(Handover, SignalCannotUndoAGrantThatAStoppedThreadDelayed) {
   EXPECT_EQ(waiter.value(), 0);
 }
 
+TEST_F(Handover, SignalCannotPassAConfirmedUndo) {
+  Thread& holder = c.call(0, Operate{set, {{1, +1, SEM_UNDO}}});
+  Thread& waiter = c.call(2, Operate{set, {{1, 0, 0}}});
+  semop(1, -1);
+  c.node(1).silent = true;
+  semop(0, +1);
+  c.exit(holder);
+  c.settle();
+  c.interrupt(waiter, EINTR);
+  c.settle();
+  c.node(1).silent = false;
+  c.settle();
+  EXPECT_EQ(waiter.value(), 0);
+}
+
 TEST_F(Handover, DeathIsCommittedWhileAnotherNodeHoldsAnOffer) {
   semop(1, -1, SEM_UNDO);
   Thread& asleep = semop(2, -1);

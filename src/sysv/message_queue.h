@@ -23,7 +23,7 @@ class MessageQueue final : public WaitingRoom {
   explicit MessageQueue(uint64_t capacity) : capacity_(capacity) {}
 
   uint64_t size() const { return 0; }
-  bool has_offers() const override { return !deliveries_.empty(); }
+  bool has_offers() const { return !deliveries_.empty(); }
 
   // Whether the call may run though offers are open.
   bool commutes(const Call& call) const;

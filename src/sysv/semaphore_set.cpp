@@ -101,9 +101,10 @@ void SemaphoreSet::operate(Call call, const Turn& turn) {
   KS_CHECK(attempt.applied() || log_.empty());
   if (attempt.error != 0) return turn.reply(call, -attempt.error);
   if (attempt.blocked_at) {
-    if (call.interrupted != 0) return turn.reply(call, -int64_t{call.interrupted});
     change_stakes(call, +1);
-    return line_up(add_sleeper(std::move(call), turn), *attempt.blocked_at);
+    const Ticket ticket = add_sleeper(std::move(call), turn);
+    line_up(ticket, *attempt.blocked_at);
+    return end_if_interrupted(ticket, turn);
   }
 
   if (log_.empty()) {

@@ -23,7 +23,7 @@ class SemaphoreSet final : public WaitingRoom {
   explicit SemaphoreSet(size_t count) : semaphores_(count) {}
 
   uint64_t size() const { return semaphores_.size(); }
-  bool has_offers() const override { return !log_.empty(); }
+  bool has_offers() const { return !log_.empty(); }
 
   // Whether the call may run though offers are open.
   bool commutes(const Call& call) const;

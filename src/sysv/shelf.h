@@ -157,10 +157,11 @@ class Shelf {
   // Runs what has waited, as far as it can, then deletes the entry if the object is gone.
   void drain(Entry& entry, const Turn& turn) {
     Object& object = entry.object;
-    if constexpr (!kIsSegment) {
-      if (!object.has_offers() && !entry.removed) object.release_interrupted(turn);
-    }
-    while (!entry.backlog.empty() && !entry.removed) {
+    while (!entry.removed) {
+      if constexpr (!kIsSegment) {
+        if (!object.has_offers() && entry.undos_waiting == 0) object.release_interrupted(turn);
+      }
+      if (entry.backlog.empty()) break;
       auto* call = std::get_if<Call>(&entry.backlog.front());
       if (object.has_offers() && (call == nullptr || !object.commutes(*call))) break;
       if (call != nullptr) {

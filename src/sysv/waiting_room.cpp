@@ -69,7 +69,13 @@ void WaitingRoom::set_standing(const Origin& origin, Standing standing, const Tu
 }
 
 void WaitingRoom::release_interrupted(const Turn& turn) {
-  for (Ticket ticket : std::exchange(leaving_, {})) end_if_interrupted(ticket, turn);
+  for (Ticket ticket : std::exchange(leaving_, {})) {
+    auto found = sleepers_.find(ticket);
+    if (found == sleepers_.end()) continue;
+    const Sleeper& interrupted = found->second;
+    if (available(interrupted, turn)) on_last_chance(ticket, turn);
+    if (!interrupted.has_offer()) finish(ticket, -int64_t{interrupted.call.interrupted}, {}, turn);
+  }
 }
 
 void WaitingRoom::dismiss_sleepers(const Turn& turn) const {
@@ -113,16 +119,11 @@ void WaitingRoom::finish(Ticket ticket, int64_t value, Bytes data, const Turn& t
 void WaitingRoom::end_if_interrupted(Ticket ticket, const Turn& turn) {
   auto found = sleepers_.find(ticket);
   if (found == sleepers_.end() || found->second.has_offer() || found->second.call.interrupted == 0) return;
-  const Sleeper& interrupted = found->second;
-  if (available(interrupted, turn)) {
-    if (has_offers()) {
-      KS_PROBE("sysv: an interrupt waits for another sleeper's offer");
-      leaving_.insert(ticket);
-      return;
-    }
-    on_last_chance(ticket, turn);
+  if (available(found->second, turn)) {
+    leaving_.insert(ticket);
+  } else {
+    finish(ticket, -int64_t{found->second.call.interrupted}, {}, turn);
   }
-  if (!interrupted.has_offer()) finish(ticket, -int64_t{interrupted.call.interrupted}, {}, turn);
 }
 
 bool WaitingRoom::set_back(Sleeper& sleeper, Stage stage) {

@@ -18,10 +18,8 @@ class WaitingRoom {
   void update(const Origin& from, const Update& update, const Turn& turn);
   void set_standing(const Origin& origin, Standing standing, const Turn& turn);
 
-  // Whether what some call sees could still depend on an open offer.
-  virtual bool has_offers() const = 0;
-
-  // Ends the interrupted calls that were kept in case a lapse brought them a grant. Requires !has_offers().
+  // Ends the interrupted calls. Until no offer is open and no undo waits, one may yet turn out to have been
+  // granted before its signal.
   void release_interrupted(const Turn& turn);
 
   // The object is being removed, and has no offer open that others must wait for.
@@ -69,6 +67,8 @@ class WaitingRoom {
   Ticket add_sleeper(Call call, const Turn& turn);
   void make_offer(Sleeper& sleeper, bool firm, const Turn& turn);
   void finish(Ticket ticket, int64_t value, Bytes data, const Turn& turn);
+
+  // At once if it can take no offer, and otherwise at release_interrupted.
   void end_if_interrupted(Ticket ticket, const Turn& turn);
 
  private:
@@ -77,7 +77,7 @@ class WaitingRoom {
 
   std::map<Ticket, Sleeper> sleepers_;
   absl::btree_map<std::pair<Origin, CallId>, Ticket> tickets_;
-  absl::btree_set<Ticket> leaving_;  // interrupted while offers were open
+  absl::btree_set<Ticket> leaving_;  // interrupted
   Ticket last_ticket_ = 0;
 };
 
