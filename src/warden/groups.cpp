@@ -31,8 +31,10 @@ fs::path cgroup_of(pid_t pid) {
 // Reading the file also clears its event.
 bool is_populated(const os::Fd& events_file) {
   std::array<char, 64> text{};
-  return pread(events_file.get(), text.data(), text.size() - 1, 0) > 0 &&
-         std::string_view(text.data()).starts_with("populated 1");
+  if (!events_file || pread(events_file.get(), text.data(), text.size() - 1, 0) <= 0) {
+    return errno != ENODEV && errno != ENOENT;  // these mean that it was removed
+  }
+  return std::string_view(text.data()).starts_with("populated 1");
 }
 
 bool remove_cgroup(const fs::path& path) { return rmdir(path.c_str()) == 0 || errno == ENOENT; }
@@ -80,9 +82,11 @@ Groups::Hold Groups::hold_for(pid_t runner) {
           }};
 }
 
+// Through a descriptor of its own, so as not to take the event that removes an emptied cgroup.
 bool Groups::any_populated() const {
-  return std::ranges::any_of(groups_,
-                             [](const auto& entry) { return is_populated(entry.second->events_file); });
+  return std::ranges::any_of(groups_, [](const auto& entry) {
+    return is_populated(os::Fd(openat(entry.second->directory.get(), "cgroup.events", O_RDONLY | O_CLOEXEC)));
+  });
 }
 
 std::unique_ptr<Groups::Group> Groups::make(const fs::path& path) {

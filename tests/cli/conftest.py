@@ -21,3 +21,4 @@ def folder():
 def node(folder):
     with LoneNode(folder / "run") as lone:
         yield lone
+    assert not list((folder / "run/cgroups").iterdir()), "a cgroup was left behind"

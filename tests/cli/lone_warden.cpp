@@ -45,7 +45,7 @@ class LoneWarden final : public os::Task {
 
   void obey() {
     std::string command;
-    if (!std::getline(std::cin, command)) loop_.stop();
+    if (!std::getline(std::cin, command)) return loop_.stop();
     if (command == "withhold-lease") renewing_ = false;
     if (command == "renew-lease") renewing_ = true;
     if (command == "hold-settling") holding_ = true;

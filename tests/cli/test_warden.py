@@ -164,3 +164,4 @@ def test_a_draining_node_takes_no_program_and_knows_when_the_last_has_gone(node)
     assert node.census() == "occupied"
     runner.stdin.close()
     eventually(lambda: node.census() == "empty")
+    eventually(lambda: not list((node.run_dir / "cgroups").iterdir()))
