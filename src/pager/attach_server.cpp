@@ -59,23 +59,21 @@ void AttachServer::receive(ConnectionId id) {
 }
 
 void AttachServer::handle(ConnectionId id, const Request& request, os::Fd descriptor) {
-  // This may notice ends, and so close connections.
-  const absl::StatusOr<programs::Identity> who =
-      wiring_.server->identify_peer(connections_.at(id).socket.get());
-  if (!connections_.contains(id)) return;
-  if (!who.ok()) return reply(id, -EPERM, -1, std::string(who.status().message()));
-
-  Connection& connection = connections_.at(id);
-  connection.pid = who->subject.pid;
-  if (request.verb == Verb::Device) return reply(id, 0, device_.get());
+  if (request.verb == Verb::Device) {
+    if (identify(id)) reply(id, 0, device_.get());
+    return;
+  }
   if (request.verb == Verb::Guard) {
-    return reply(id, -spaces_.add(*who, Userfault(std::move(descriptor)), request.address));
+    const std::optional<programs::Identity> who = identify(id);
+    if (who) reply(id, -spaces_.add(*who, Userfault(std::move(descriptor)), request.address));
+    return;
   }
 
+  Connection& connection = connections_.at(id);
   Space* space = spaces_.find(request.token);
   if (space == nullptr) return close(id);
   connection.space = space->id();
-  if (request.verb == Verb::Attach && !connection.promise) return attach(id, *who, request);
+  if (request.verb == Verb::Attach && !connection.promise) return attach(id, request);
   if (request.verb == Verb::Mapped && connection.promise) return mapped(id, *space, request.address);
   if (request.verb == Verb::Zero) return zero(id, *space, request);
   if (request.verb != Verb::Cancel) return close(id);
@@ -83,8 +81,19 @@ void AttachServer::handle(ConnectionId id, const Request& request, os::Fd descri
   wiring_.server->when_settled([this, id] { reply(id, 0); });
 }
 
-void AttachServer::attach(ConnectionId id, const programs::Identity& who, const Request& request) {
-  const sysv::Subject subject = who.subject;
+// Refuses the request if it returns nothing. The server may notice ends here, which can close any connection.
+std::optional<programs::Identity> AttachServer::identify(ConnectionId id) {
+  absl::StatusOr<programs::Identity> who = wiring_.server->identify_peer(connections_.at(id).socket.get());
+  if (!who.ok()) reply(id, -EPERM, -1, std::string(who.status().message()));
+  if (!who.ok() || !connections_.contains(id)) return std::nullopt;
+  connections_.at(id).pid = who->subject.pid;
+  return *std::move(who);
+}
+
+void AttachServer::attach(ConnectionId id, const Request& request) {
+  const std::optional<programs::Identity> who = identify(id);
+  if (!who) return;
+  const sysv::Subject& subject = who->subject;
   wiring_.server->notice_deaths();  // the last detach of a removed segment may be among them
   const sysv::CallId call = wiring_.caller->call(subject, sysv::Attach{request.id, request.flags}, *this);
   calls_[call] = {id, request.id, subject.pid, (request.flags & SHM_RDONLY) != 0};

@@ -51,7 +51,8 @@ class AttachServer final : private sysv::Waiter {
   void accept_one();
   void receive(ConnectionId id);
   void handle(ConnectionId id, const Request& request, os::Fd descriptor);
-  void attach(ConnectionId id, const programs::Identity& who, const Request& request);
+  std::optional<programs::Identity> identify(ConnectionId id);
+  void attach(ConnectionId id, const Request& request);
   void mapped(ConnectionId id, Space& space, uint64_t address);
   void zero(ConnectionId id, Space& space, const Request& request);
   void break_promise(Connection& connection);

@@ -10,7 +10,7 @@ CASE(mappings, child_killed_at_birth) {
   attach(segment, 0);
   ON(1) for (int round = 0; round < 50; round++) {
     pid_t child = OK(round % 2 ? fork() : _Fork());
-    while (child == 0) pause();
+    if (child == 0) _exit(pause());
     OK(kill(child, SIGKILL));
     OK(waitpid(child, NULL, 0));
     EQ(attachments(segment), kParties);

@@ -64,6 +64,30 @@ CASE_WITHIN(memory_races, forks, 120) {
   EQ(attachments(segment), kParties);
 }
 
+// Party 1 is nearly always inside a slow fork, with another thread writing, when the others take its pages.
+CASE_WITHIN(memory_races, pages_taken_during_a_fork, 120) {
+  const long ballast_size = 16384 * PAGE;
+  int segment;
+  Adder adder = {new_counters(&segment)};
+  char* ballast = attach(new_segment(ballast_size), 0);
+  atomic_int* finished = (atomic_int*)attach(new_segment(PAGE), 0);
+  ON(1) {
+    for (long at = 0; at < ballast_size; at += PAGE) load(ballast + at);
+    start_adding(&adder);
+  }
+  while (me == 1 && *finished < kParties - 1) OK(fork_and_wait());
+  for (; me != 1 && adder.additions < kRounds; adder.additions++) {
+    atomic_fetch_add(&adder.counters[0], 1);
+    usleep(3000);
+  }
+  ++*finished;
+  adder.stop = true;
+  if (me == 1) EQ(pthread_join(adder.thread, NULL), 0);
+  atomic_fetch_add(&adder.counters[1], adder.additions);
+  meet();
+  EQ(adder.counters[0], adder.counters[1]);
+}
+
 CASE_WITHIN(memory_races, views_come_move_and_go, 120) {
   int segment;
   Adder adder = {new_counters(&segment)};
