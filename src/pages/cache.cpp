@@ -116,7 +116,7 @@ bool Cache::has_unsaved_writes() const {
 }
 
 void Cache::save_writes(std::function<void()> done) {
-  parts_->fetcher.pause_scans();
+  parts_->fetcher.end_writing();
   parts_->saver.flush_all();
   parts_->outbox.when_saved(std::move(done));
 }

@@ -76,6 +76,18 @@ TEST(PageRelease, ACrashAfterSavingLosesNothing) {
   }
 }
 
+TEST_F(PageFailures, ReadingOnFromAFinishedWriteRisksNothing) {
+  for (const bool releases : {true, false}) {
+    const PageIndex first = releases ? 0 : 5000;
+    for (PageIndex page = first; page < first + 4; ++page) cluster.store(0, segment, page, 1);
+    releases ? cluster.save(0) : cluster.run_for(200ms);
+    for (PageIndex page = first + 4; page < first + 100; ++page) {
+      cluster.load(0, segment, page);
+      ASSERT_FALSE(cluster.nodes[0].cache.has_unsaved_writes()) << page;
+    }
+  }
+}
+
 TEST_F(PageFailures, AWrittenPageStaysUntilDeathsAreCommitted) {
   cluster.store(0, segment, 7, 1);
   cluster.nodes[0].memory.committed = false;

@@ -65,7 +65,15 @@ Scan& Fetcher::follow(const Fault& fault, bool covered) {
   }
   Thread& thread = threads_[fault.thread];
   thread.last_fault = now;
-  return thread.scans.follow(fault, covered);
+  forget_old_writes(thread.scans);
+  Scan& scan = thread.scans.follow(fault, covered);
+  if (fault.access == Access::Write) scan.wrote(now);
+  return scan;
+}
+
+void Fetcher::forget_old_writes(Scans& scans) const {
+  const Time since = std::max(released_at_, clock_.now() - options_.quiet);
+  for (Scan& scan : scans.all()) scan.forget_writes_before(since);
 }
 
 void Fetcher::retry_faults(Holding& holding, const PageSet& lost) {
@@ -167,6 +175,7 @@ void Fetcher::feed_scans() {
     if (thread == threads_.end()) continue;
     Batch batch;
     bool fed = true;
+    forget_old_writes(thread->second.scans);
     for (Scan& scan : thread->second.scans.all()) fed &= guess(batch, scan);
     if (!fed) hungry_.push_back(id);
     send(batch);

@@ -23,8 +23,8 @@ class Fetcher {
   // Goes on with the scans that had to wait for room in flight.
   void feed_scans();
 
-  // No scan guesses again before its thread's next fault.
-  void pause_scans() { hungry_.clear(); }
+  // The node is saving its work, so no scan may ask to write again before it has written again.
+  void end_writing() { released_at_ = clock_.now(); }
   void forget_thread(uint32_t thread) { threads_.erase(thread); }
 
  private:
@@ -37,6 +37,7 @@ class Fetcher {
   using Batch = std::map<std::pair<ExtentId, Access>, Request>;
 
   Scan& follow(const Fault& fault, bool covered);
+  void forget_old_writes(Scans& scans) const;
   void resume(Holding& holding, const Fault& fault);
   void add_rows(const Scan& scan, Access access, std::vector<PageRange>& ranges);
   void demand(Batch& batch, Holding& holding, PageIndex page, Access access);
@@ -55,6 +56,7 @@ class Fetcher {
   CacheStats& stats_;
   std::map<uint32_t, Thread> threads_;
   Time next_sweep_;
+  Time released_at_;
   std::list<uint32_t> hungry_;  // threads with a scan that waits for room, in turn
 };
 

@@ -64,7 +64,14 @@ bool Scan::follow(const Fault& fault, bool covered) {
   }
   wrote_here_ |= write;
   last_ = fault.page;
+  paused_ = false;
   return true;
+}
+
+void Scan::forget_writes_before(Time time) {
+  if (!writes_ || wrote_at_ > time) return;
+  writes_ = wrote_here_ = false;
+  paused_ = true;
 }
 
 bool Scan::follow_run(PageIndex page, bool covered) {
@@ -136,6 +143,7 @@ PageIndex Scan::run_target(uint64_t limit) const {
 }
 
 std::optional<PageRange> Scan::next_guess(uint64_t limit) {
+  if (paused_) return std::nullopt;
   limit = std::min(limit, writes_ ? kMaxWriteAhead : kMaxReadAhead);
   if (!strided()) {
     const PageIndex first = std::max(asked_, last_ + 1);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/time.h"
 #include "pages/memory.h"
 
 namespace keyspan::pages {
@@ -24,6 +25,11 @@ class Scan {
 
   // Moves on to the fault, if it fits. `covered` says that its page was held or on its way.
   bool follow(const Fault& fault, bool covered);
+
+  // Stops a scan that has not written since `time` from guessing until its next fault, and from asking for
+  // write rights until its next write: a node that only reads must put nothing at risk.
+  void forget_writes_before(Time time);
+  void wrote(Time now) { wrote_at_ = now; }
 
   // The thread can cross this range without another fault.
   void mapped(PageRange range) { mapped_ = range; }
@@ -57,6 +63,8 @@ class Scan {
   PageRange mapped_;
   bool writes_;         // the scan is writing, though each page may be read first
   bool wrote_here_;     // there was a write fault since it last moved
+  Time wrote_at_;
+  bool paused_ = false;
   uint64_t depth_ = 0;  // pages or rows that bore the pattern out
   uint64_t asked_ = 0;  // the page or row at which guessing goes on
   PageIndex expected_end_ = 0;
