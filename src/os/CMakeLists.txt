@@ -1,1 +1,1 @@
-keyspan_library(os ks_base)
+keyspan_library(os ks_base Threads::Threads)

@@ -13,6 +13,8 @@ namespace {
 
 // One read or write moves about this much, so that no connection holds up the loop.
 constexpr size_t kBatch = size_t{256} << 10;
+constexpr size_t kBulk = size_t{64} << 10;
+constexpr int kBulkRounds = 4;
 constexpr size_t kRecord = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr size_t kIdleBuffer = 2048;
 
@@ -40,6 +42,7 @@ Connection::Failure Connection::write() {
   if (sent_ == ciphertext_.size() && established()) encrypt_queued();
   if (sent_ == ciphertext_.size()) return Failure::None;
   const ssize_t count = ::send(fd(), ciphertext_.data() + sent_, ciphertext_.size() - sent_, MSG_NOSIGNAL);
+  write_blocked_ = count < static_cast<ssize_t>(ciphertext_.size() - sent_);
   if (count < 0) return would_block() ? Failure::None : Failure::Closed;
   sent_ += count;
   if (sent_ == ciphertext_.size()) {
@@ -71,9 +74,26 @@ void Connection::encrypt_queued() {
   if (used > 0) tls_.encrypt({record, used}, ciphertext_);
 }
 
+bool Connection::has_bulk() const { return more_to_read_ || (queued_bytes_ >= kBulk && !write_blocked_); }
+
+Connection::Failure Connection::move_bulk(std::vector<Bytes>& received) {
+  for (int round = 0; round < kBulkRounds; ++round) {
+    Failure failure = read(kBatch, [&](Bytes frame) { received.push_back(std::move(frame)); });
+    if (failure == Failure::None) failure = write();
+    if (failure != Failure::None) return failure;
+    if (!more_to_read_ && (write_blocked_ || !wants_write())) break;
+  }
+  return Failure::None;
+}
+
 Connection::Failure Connection::read(absl::FunctionRef<void(Bytes)> on_frame) {
+  return read(kBulk, on_frame);
+}
+
+Connection::Failure Connection::read(size_t limit, absl::FunctionRef<void(Bytes)> on_frame) {
   char buffer[kBatch];
-  const ssize_t count = recv(fd(), buffer, sizeof(buffer), 0);
+  const ssize_t count = recv(fd(), buffer, limit, 0);
+  more_to_read_ = count >= static_cast<ssize_t>(kBulk);
   if (count <= 0) return count < 0 && would_block() ? Failure::None : Failure::Closed;
   bool fits = true;
   const bool valid =

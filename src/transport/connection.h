@@ -5,6 +5,7 @@
 #include <deque>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
 #include "os/fd.h"
@@ -29,10 +30,17 @@ class Connection {
   Failure write();
   bool wants_write() const { return sent_ < ciphertext_.size() || (established() && !queue_.empty()); }
 
-  // Reads a bounded amount. `on_frame` may queue, but must not destroy the connection.
+  // Reads a small amount. `on_frame` may queue, but must not destroy the connection.
   Failure read(absl::FunctionRef<void(Bytes)> on_frame);
 
+  // Whether so much is waiting, either way, that it is worth handing the connection to another thread.
+  bool has_bulk() const;
+
+  // Reads and writes until the socket would block, or for about a millisecond.
+  Failure move_bulk(std::vector<Bytes>& received);
+
  private:
+  Failure read(size_t limit, absl::FunctionRef<void(Bytes)> on_frame);
   void encrypt_queued();
   bool assemble(std::string_view plaintext, absl::FunctionRef<void(Bytes)> on_frame);
 
@@ -43,9 +51,11 @@ class Connection {
   size_t queued_bytes_ = 0;
   std::string ciphertext_;  // what the socket has not yet taken starts at `sent_`
   size_t sent_ = 0;
+  bool write_blocked_ = false;
 
   std::optional<uint32_t> length_;  // of the frame being read, once its prefix is whole
   std::string partial_;
+  bool more_to_read_ = false;  // the last read was large
 };
 
 }  // namespace keyspan::transport

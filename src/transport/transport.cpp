@@ -42,6 +42,13 @@ struct Transport::Wire {
   bool dirty = false;
   bool awaits_room = false;
   bool closed = false;
+
+  // While a worker has the connection, the loop leaves it alone, and `received` and `failure` too.
+  bool lent = false;
+  std::vector<Bytes> received;
+  Connection::Failure failure = Connection::Failure::None;
+  std::vector<Bytes> deferred;  // sent meanwhile
+  size_t backlog = 0;           // bytes queued at lending, and deferred since
 };
 
 Transport::Transport(os::EventLoop& loop, const Address& self, const ClusterKey& key)
@@ -50,7 +57,8 @@ Transport::Transport(os::EventLoop& loop, const Address& self, const ClusterKey&
       tls_(key),
       cipher_(key, self),
       tcp_(bound_socket(SOCK_STREAM, self)),
-      udp_(bound_socket(SOCK_DGRAM, self)) {
+      udp_(bound_socket(SOCK_DGRAM, self)),
+      workers_(loop, os::Workers::worthwhile()) {
   os::must(listen(tcp_.get(), SOMAXCONN), "cannot listen on " + to_string(self));
   set_option(udp_, SOL_SOCKET, SO_RCVBUFFORCE, kDatagramBuffer);
   set_option(udp_, SOL_SOCKET, SO_SNDBUFFORCE, kDatagramBuffer);
@@ -62,7 +70,7 @@ Transport::~Transport() = default;
 
 Transport::Wire& Transport::add(os::Fd socket, TlsSession::Role role, const Address& remote) {
   const uint64_t id = ++last_wire_;
-  Wire& wire = *(wires_[id] = std::make_unique<Wire>(id, std::move(socket), tls_, role, remote));
+  Wire& wire = *(wires_[id] = std::make_shared<Wire>(id, std::move(socket), tls_, role, remote));
   wire.watch =
       loop_.watch(wire.connection.fd(), EPOLLIN, [this, &wire](uint32_t events) { on_ready(wire, events); });
   handshakes_[id] = loop_.clock().now() + kHandshakeTime;
@@ -111,9 +119,13 @@ void Transport::send(const Address& to, Lane lane, Bytes frame) {
   auto found = routes_.find(route);
   Wire* wire = found != routes_.end() ? found->second : connect(route);
   if (wire == nullptr) return lost_.push_back(route);
-  if (wire->connection.queued_bytes() > kMaxQueued) return close(*wire, true);
+  if ((wire->lent ? wire->backlog : wire->connection.queued_bytes()) > kMaxQueued) return close(*wire, true);
   ++counters_.frames_sent;
   counters_.bytes_sent += frame.size();
+  if (wire->lent) {
+    wire->backlog += frame.size();
+    return wire->deferred.push_back(std::move(frame));
+  }
   wire->connection.queue(std::move(frame));
   mark_dirty(*wire);
 }
@@ -127,26 +139,57 @@ void Transport::mark_dirty(Wire& wire) {
 }
 
 void Transport::on_ready(Wire& wire, uint32_t events) {
+  if (wire.lent) return;
   if ((events & ~EPOLLOUT) != 0) {
-    const Connection::Failure failure = wire.connection.read([&](Bytes frame) {
-      if (wire.closed) return;
-      if (!wire.greeted) return on_hello(wire, frame);
-      counters_.bytes_received += frame.size();
-      listener_->on_frame(wire.route.first, wire.route.second, std::move(frame));
-    });
-    if (failure == Connection::Failure::Oversized) refuse(wire.route.first, "it sent a frame over the limit");
-    if (failure == Connection::Failure::BadTls) {
-      wire.connection.write();  // the alert, so that an agent with the wrong key can say so too
-      refuse(wire.route.first, "TLS failed; do both sides have the same cluster key?");
-    }
-    if (failure != Connection::Failure::None) close(wire, true);
+    on_failure(wire, wire.connection.read([&](Bytes frame) { on_frame(wire, std::move(frame)); }));
   }
-  if (wire.closed) return;
+  if (wire.closed || lend(wire)) return;
   if ((events & EPOLLOUT) != 0) {
     write(wire);
   } else if (wire.connection.wants_write()) {
     mark_dirty(wire);
   }
+}
+
+void Transport::on_frame(Wire& wire, Bytes frame) {
+  if (wire.closed) return;
+  if (!wire.greeted) return on_hello(wire, frame);
+  counters_.bytes_received += frame.size();
+  listener_->on_frame(wire.route.first, wire.route.second, std::move(frame));
+}
+
+void Transport::on_failure(Wire& wire, Connection::Failure failure) {
+  if (failure == Connection::Failure::Oversized) refuse(wire.route.first, "it sent a frame over the limit");
+  if (failure == Connection::Failure::BadTls) {
+    wire.connection.write();  // the alert, so that an agent with the wrong key can say so too
+    refuse(wire.route.first, "TLS failed; do both sides have the same cluster key?");
+  }
+  if (failure != Connection::Failure::None) close(wire, true);
+}
+
+// Calls and the council must not queue for a worker behind pages.
+bool Transport::lend(Wire& wire) {
+  const bool bulk_lane = wire.route.second == Lane::Pages || wire.route.second == Lane::Repair;
+  if (!bulk_lane || !wire.greeted || !workers_.available() || !wire.connection.has_bulk()) return false;
+  wire.lent = true;
+  wire.backlog = wire.connection.queued_bytes();
+  wire.watch.set_events(EPOLLONESHOT);  // a hang-up cannot be masked, but is then reported only once
+  workers_.run([&wire] { wire.failure = wire.connection.move_bulk(wire.received); },
+               [this, kept = wires_.at(wire.id)] { take_back(*kept); });
+  return true;
+}
+
+void Transport::take_back(Wire& wire) {
+  wire.lent = false;
+  for (Bytes& frame : std::exchange(wire.deferred, {})) wire.connection.queue(std::move(frame));
+  std::vector<Bytes> received = std::exchange(wire.received, {});
+  const Connection::Failure failure = wire.failure;
+  if (!wire.closed && (failure != Connection::Failure::None || !lend(wire))) {
+    wire.awaits_room = wire.connection.wants_write();
+    wire.watch.set_events(wire.awaits_room ? EPOLLIN | EPOLLOUT : EPOLLIN);
+  }
+  for (Bytes& frame : received) on_frame(wire, std::move(frame));
+  on_failure(wire, failure);
 }
 
 void Transport::on_hello(Wire& wire, const Bytes& frame) {
@@ -176,6 +219,7 @@ void Transport::on_hello(Wire& wire, const Bytes& frame) {
 }
 
 void Transport::write(Wire& wire) {
+  if (wire.lent || lend(wire)) return;
   if (wire.connection.write() != Connection::Failure::None) return close(wire, true);
   const bool more = wire.connection.wants_write();
   if (std::exchange(wire.awaits_room, more) != more)

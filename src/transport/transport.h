@@ -8,12 +8,14 @@
 
 #include "model/network.h"
 #include "os/event_loop.h"
+#include "os/workers.h"
 #include "transport/connection.h"
 #include "transport/datagram_cipher.h"
 
 namespace keyspan::transport {
 
-// The real network: one TLS connection for each peer and lane in use, and one UDP socket.
+// The real network: one TLS connection for each peer and lane in use, and one UDP socket. A
+// connection with much to carry is lent to a worker thread for a while; small frames never change threads.
 class Transport final : public Network {
  public:
   // Connections that have not yet proved the key. Past this number the oldest is closed.
@@ -55,6 +57,10 @@ class Transport final : public Network {
   void accept_all();
   void receive_datagrams();
   void on_ready(Wire& wire, uint32_t events);
+  void on_frame(Wire& wire, Bytes frame);
+  void on_failure(Wire& wire, Connection::Failure failure);
+  bool lend(Wire& wire);
+  void take_back(Wire& wire);
   void on_hello(Wire& wire, const Bytes& frame);
   void write(Wire& wire);
   void mark_dirty(Wire& wire);
@@ -72,14 +78,15 @@ class Transport final : public Network {
   os::EventLoop::Watch udp_watch_;
 
   uint64_t last_wire_ = 0;
-  absl::flat_hash_map<uint64_t, std::unique_ptr<Wire>> wires_;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<Wire>> wires_;
   absl::flat_hash_map<Route, Wire*> routes_;    // the wire that each route sends on
   absl::btree_map<uint64_t, Time> handshakes_;  // deadlines, oldest first
   std::vector<uint64_t> dirty_;
-  std::vector<std::unique_ptr<Wire>> closed_;  // kept until the handlers that may be using them have returned
+  std::vector<std::shared_ptr<Wire>> closed_;  // kept until the handlers that may be using them have returned
   std::vector<Route> lost_;
   Counters counters_;
   Time warned_at_;
+  os::Workers workers_;  // last, so that it stops first
 };
 
 }  // namespace keyspan::transport

@@ -81,6 +81,33 @@ TEST(Transport, CarriesFramesOfEverySizeInOrderAndAnswersOnTheSameConnection) {
   EXPECT_EQ(b.transport.counters().connections, 1U);
 }
 
+// Bulk goes through worker threads, both ways at once, while more frames are queued behind it.
+TEST(Transport, KeepsBulkAndSmallFramesInOrderAndNoticesALostPeer) {
+  os::EventLoop loop;
+  End a(loop, kKey);
+  End b(loop, kKey);
+  std::mt19937 random(1);
+  std::vector<std::string> sent;
+  size_t echoed = 0;
+  bool dropped = false;
+  ASSERT_TRUE(run(loop, a, b, [&] {
+    if (sent.size() < 600 && sent.size() < a.frames.size() + 40) {
+      sent.emplace_back(random() % (random() % 2 == 0 ? 100 : 300'000), static_cast<char>(sent.size()));
+      a.transport.send(b.address, Lane::Pages, Bytes(sent.back()));
+    }
+    while (echoed < b.frames.size()) b.transport.send(a.address, Lane::Pages, Bytes(b.frames[echoed++]));
+    if (a.frames.size() == 600 && !std::exchange(dropped, true)) {
+      a.transport.send(b.address, Lane::Pages, Bytes(std::string(kMaxFrame, 'x')));
+      a.transport.flush();
+      a.transport.disconnect(b.address, Lane::Pages);
+    }
+    return b.losses > 0;
+  }));
+  a.frames.resize(600);
+  EXPECT_TRUE(a.frames == sent);
+  EXPECT_EQ(a.losses, 0);
+}
+
 TEST(Transport, GivesNothingToAPeerWithAnotherKey) {
   os::EventLoop loop;
   End a(loop, kKey);

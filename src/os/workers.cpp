@@ -1,0 +1,70 @@
+#include "os/workers.h"
+
+#include <sched.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace keyspan::os {
+
+size_t Workers::worthwhile() {
+  constexpr int kMost = 4;
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? std::min(CPU_COUNT(&cores) / 2, kMost) : kMost;
+}
+
+Workers::Workers(EventLoop& loop, size_t most_threads)
+    : most_threads_(most_threads),
+      bell_(must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "create an eventfd")),
+      watch_(loop.watch(bell_.get(), EPOLLIN | EPOLLET, [this](uint32_t) { finish_jobs(); })) {}
+
+Workers::~Workers() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  changed_.notify_all();
+  for (std::thread& thread : threads_) thread.join();
+}
+
+void Workers::run(std::function<void()> work, std::function<void()> done) {
+  KS_CHECK(available());
+  ++unfinished_;
+  if (threads_.size() < std::min(unfinished_, most_threads_)) threads_.emplace_back([this] { serve(); });
+  {
+    const std::lock_guard lock(mutex_);
+    waiting_.push_back({std::move(work), std::move(done)});
+  }
+  changed_.notify_one();
+}
+
+void Workers::serve() {
+  std::unique_lock lock(mutex_);
+  while (true) {
+    changed_.wait(lock, [this] { return stopping_ || !waiting_.empty(); });
+    if (stopping_) return;
+    Job job = std::move(waiting_.front());
+    waiting_.pop_front();
+    lock.unlock();
+    job.work();
+    lock.lock();
+    finished_.push_back(std::move(job));
+    lock.unlock();
+    eventfd_write(bell_.get(), 1);
+    lock.lock();
+  }
+}
+
+void Workers::finish_jobs() {
+  std::vector<Job> jobs;
+  {
+    const std::lock_guard lock(mutex_);
+    jobs.swap(finished_);
+  }
+  unfinished_ -= jobs.size();
+  for (const Job& job : jobs) job.done();
+}
+
+}  // namespace keyspan::os

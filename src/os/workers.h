@@ -1,0 +1,54 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "os/event_loop.h"
+
+namespace keyspan::os {
+
+// Threads that take bulk copying and ciphering off the event loop. Each starts when first needed. All
+// methods are for the loop's thread.
+class Workers {
+ public:
+  // A fair share of this machine for page traffic: none on a single core, where a hand-over only costs.
+  static size_t worthwhile();
+
+  Workers(EventLoop& loop, size_t most_threads);
+
+  // Waits for the work that has begun, and drops the rest.
+  ~Workers();
+
+  bool available() const { return most_threads_ > 0; }
+
+  // Runs `work` on a worker, then `done` on the loop, where both are destroyed. Work begins in the order
+  // given, and must not throw.
+  void run(std::function<void()> work, std::function<void()> done);
+
+ private:
+  struct Job {
+    std::function<void()> work;
+    std::function<void()> done;
+  };
+
+  void serve();
+  void finish_jobs();
+
+  const size_t most_threads_;
+  Fd bell_;
+  EventLoop::Watch watch_;
+  size_t unfinished_ = 0;
+  std::vector<std::thread> threads_;
+
+  std::mutex mutex_;  // guards the members below
+  std::condition_variable changed_;
+  std::deque<Job> waiting_;
+  std::vector<Job> finished_;
+  bool stopping_ = false;
+};
+
+}  // namespace keyspan::os
