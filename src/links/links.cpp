@@ -180,18 +180,21 @@ void Links::tick() {
 bool Links::check(Peer& peer, Time now) {
   bool busy = false;
   bool stalled = false;
+  bool retrying = false;
   for (Lane lane : kLanes) {
     Channel& channel = peer.channels[index(lane)];
     // Not by TCP: if the path is down, that would put a connection in back-off with nobody watching it.
     if (channel.report_by <= now) report(peer, {self_, peer.id, peer.relay, Ping::Kind::Receipt});
     const bool waiting = !channel.out.all_acknowledged();
     busy |= waiting || channel.report_by != kNever;
+    retrying |= waiting && channel.patience > 0s;
     stalled |= channel.broken || (waiting && now - channel.moved_at >= kProbeAfter);
   }
   if (stalled) {
     probe(peer, now);
   } else {
-    peer.unanswered_since = peer.unreachable_at = kNever;
+    peer.unanswered_since = kNever;
+    if (!retrying) peer.unreachable_at = kNever;
   }
   if (peer.relay != kNoNode && !stalled && now - peer.pinged_at >= kSlowProbe) {
     peer.pinged_at = now;
@@ -229,6 +232,8 @@ void Links::probe(Peer& peer, Time now) {
     KS_PROBE("links: a trusted peer was unreachable");
     peer.unreachable_at = now + kSlowProbe;
     listener_.on_unreachable(peer.id);
+    // The next report may cost a node its programs, so it must rest on a fresh attempt.
+    for (Channel& channel : peer.channels) channel.broken |= !channel.out.all_acknowledged();
   }
 }
 

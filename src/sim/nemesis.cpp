@@ -8,6 +8,7 @@ namespace keyspan::sim {
 namespace {
 
 constexpr Duration kRecoveryPatience = 90s;
+constexpr Duration kAfterEffects = 1500ms;
 constexpr Duration kVoterNews = 2s;
 
 }  // namespace
@@ -254,8 +255,8 @@ Group Nemesis::choose_abandoned() {
 }
 
 Group Nemesis::relent() {
-  relented_ = true;
   const Group abandoned = choose_abandoned();
+  relented_ = true;
   const auto is_abandoned = [&](int machine) { return std::ranges::count(abandoned, machine) > 0; };
   sim_.note("the faults end, except on nodes {}", abandoned);
   if (!abandoned.empty()) KS_PROBE("sim: only a core was healed");
@@ -274,6 +275,9 @@ Group Nemesis::relent() {
     }
   });
   crew_.confine_to(core);
+  // A decision that the faults caused may still be on its way.
+  cluster_.await_health(core, kRecoveryPatience);
+  sim_.run_for(kAfterEffects);
   cluster_.await_health(core, kRecoveryPatience);
   return core;
 }

@@ -59,7 +59,6 @@ void run_at_random(Simulation& sim) {
   nemesis.rage();
   sim.set_bad_luck(false);
   nemesis.relent();
-  sim.run_for(500ms);
   crew.finish();
 }
 

@@ -1,0 +1,137 @@
+#!/usr/bin/python3
+"""Shows that a checker can fail: plants one bug at a time in a copy of the tree, and runs the checker.
+
+The checker must pass on the untouched copy and fail on each bug. By default it is the simulator. Any other
+command runs in the copy, with KEYSPAN_BUILD set to the copy's build folder:
+
+  planted_bugs.py --targets all --bugs no-claim -- tests/history/recording.py --nodes 5 --crash 3
+"""
+
+import argparse
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[1]
+SIMULATOR = ["build/bin/keyspan-sim", "--seeds", "1..3000", "--jobs", "4", "--stop-after", "1"]
+
+
+@dataclass(frozen=True)
+class Bug:
+    file: str
+    right: str  # occurs exactly once in the file
+    wrong: str
+
+
+BUGS = {
+    "no-stored-result": Bug(
+        "src/replication/replica.cpp",
+        "if (command.sequence <= session.applied) {",
+        "if (command.sequence <= session.applied) {"
+        " Sessions nobody; Stepper unheard(nobody, {}); machine_->apply(origin, command.body, unheard);",
+    ),
+    "undo-applied-twice": Bug(
+        "src/sysv/semaphores.cpp",
+        "values_[number] + adjustment,",
+        "values_[number] + adjustment * (undo.list ? 1 : 2),",
+    ),
+    "no-fence": Bug(
+        "src/council/membership.cpp",
+        "now < contact.leased_at + ledger_.map().settings.lease + kLeaseMargin",
+        "now < contact.leased_at + ledger_.map().settings.lease * 2 / 3",
+    ),
+    "no-claim": Bug(
+        "src/sysv/waiting_room.cpp",
+        "sleeper.stage = Stage::Offered;",
+        "sleeper.stage = firm ? Stage::Offered : Stage::Claimed;",
+    ),
+    "skipped-invalidation": Bug(
+        "src/pages/extent_record.cpp",
+        "pages : pages | copies_beside(waiter.origin);",
+        "pages : pages;",
+    ),
+    "no-seal": Bug(
+        "src/replication/shard_host.cpp",
+        "shard.epoch == epoch && shard.sealed_for == 0",
+        "shard.epoch == epoch",
+    ),
+    "new-leader-forgets-leases": Bug(
+        "src/council/roster.cpp",
+        ".silent = member.suspected,\n                       .leased_at = now,",
+        ".silent = member.suspected, .leased_at = kLongAgo,",
+    ),
+    "lost-page-reads-stale": Bug("src/pages/extent_record.cpp", "loan.lost = true;", "loan.pages = {};"),
+    "no-save-before-release": Bug("src/node/node.h", "return cache_.has_unsaved_writes();", "return false;"),
+}
+
+
+def planted(name: str) -> str:
+    bug = BUGS[name]
+    source = (ROOT / bug.file).read_text()
+    if source.count(bug.right) != 1:
+        sys.exit(f"{name} no longer fits {bug.file}; update it in {__file__}")
+    return source.replace(bug.right, bug.wrong)
+
+
+def copy_tree(copy: Path) -> None:
+    shutil.copytree(ROOT, copy, ignore=lambda folder, _: [".git", "build"] if Path(folder) == ROOT else [])
+    subprocess.run(["cmake", "-S", ".", "-B", "build", "-G", "Ninja"], cwd=copy, check=True, stdout=subprocess.DEVNULL)
+
+
+def judge(copy: Path, options: argparse.Namespace) -> tuple[bool, str]:
+    """Builds the copy and runs the checker: whether it passed, and the line that says why not."""
+    build = subprocess.run(
+        ["ninja", "-C", "build", f"-j{options.jobs}", *options.targets], cwd=copy, capture_output=True, text=True
+    )
+    if build.returncode != 0:
+        sys.exit(build.stdout)
+    run = subprocess.run(
+        options.command or SIMULATOR,
+        cwd=copy,
+        env=os.environ | {"KEYSPAN_BUILD": str(copy / "build")},
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+    )
+    lines = run.stdout.splitlines() or [""]
+    return run.returncode == 0, next((line for line in lines if options.evidence in line), lines[-1])
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--bugs", nargs="+", choices=BUGS, default=list(BUGS), metavar="BUG", help=", ".join(BUGS))
+    parser.add_argument("--targets", nargs="+", default=["keyspan-sim"], help="what to build")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="for the build")
+    parser.add_argument("--evidence", default="FAILED", help="show the checker's first line that has this text")
+    parser.add_argument("--dry-run", action="store_true", help="only check that each bug still fits the source")
+    parser.add_argument("command", nargs="*", help="the checker")
+    options = parser.parse_args()
+
+    sources = {name: planted(name) for name in options.bugs}
+    if options.dry_run:
+        return 0
+    with tempfile.TemporaryDirectory(prefix="keyspan-planted-") as folder:
+        copy = Path(folder) / "tree"
+        Path(folder).chmod(0o755)  # some checkers run programs as other users
+        copy_tree(copy)
+        passed, line = judge(copy, options)
+        if not passed:
+            sys.exit(f"the checker fails with no bug planted: {line}")
+        missed = 0
+        for name, source in sources.items():
+            file = copy / BUGS[name].file
+            original = file.read_text()
+            file.write_text(source)
+            passed, line = judge(copy, options)
+            file.write_text(original)
+            print(f"{name}: {'MISSED' if passed else 'caught'}: {line}", flush=True)
+            missed += passed
+    return 1 if missed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
