@@ -7,6 +7,7 @@ As a program it records one run, for example:  recording.py --nodes 8 --seconds 
 import argparse
 import json
 import select
+import socket
 import subprocess
 import sys
 import tempfile
@@ -20,6 +21,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
 from localcluster import BIN, BareKernel, CommandFailed, LocalCluster, Machines, Word, run_checked
 
 PATIENCE = 90  # seconds; only a hang should ever reach it
+FIRST_SET_KEY = 0x4B530010
 
 
 def wait_for(what: str, condition: Callable[[], Any], pause: float = 0.05) -> Any:
@@ -38,12 +40,30 @@ def status_from(cluster: LocalCluster, node: int) -> Any:
 
 
 def members(status: Any) -> dict[int, Any]:
-    return {member["index"]: member for member in status["nodes"]}
+    return {int(member["name"].removeprefix("node")): member for member in status["nodes"]}
+
+
+def ask(cluster: LocalCluster, node: int, command: str) -> Any:
+    """One question to an agent. Unlike `keyspan status`, it does not go on to ask every page shard."""
+    with socket.socket(socket.AF_UNIX) as admin:
+        admin.settimeout(PATIENCE)
+        admin.connect(str(cluster.directory / f"node{node}/run/admin.sock"))
+        admin.sendall(json.dumps({"command": command}).encode() + b"\n")
+        return json.loads(admin.makefile().readline())
+
+
+def chains_of_sets(cluster: LocalCluster) -> dict[int, list[int]]:
+    """For each semaphore set's key, the nodes that hold it: its home first."""
+    return {
+        found["key"]: [int(name.removeprefix("node")) for name in found["chain"]]
+        for found in ask(cluster, 0, "objects")["objects"]
+        if found["kind"] == "set"
+    }
 
 
 def leader(cluster: LocalCluster, seen_from: int = 0) -> int:
     def leaders() -> list[int]:
-        return [node for node, member in members(status_from(cluster, seen_from)).items() if member["leader"]]
+        return [node for node, member in members(ask(cluster, seen_from, "status")).items() if member["leader"]]
 
     return int(wait_for("a leader", leaders)[0])
 
@@ -51,8 +71,8 @@ def leader(cluster: LocalCluster, seen_from: int = 0) -> int:
 def is_whole(cluster: LocalCluster, up: Sequence[int]) -> bool:
     """Whether exactly these nodes are members, each serves, and every shard has all its copies."""
     for node in up:
-        status = status_from(cluster, node)
-        if not status or not status["serving"] or status["frozen"]:
+        status = ask(cluster, node, "status")
+        if not status["serving"] or status["frozen"]:
             return False
         states = {index: member["state"] for index, member in members(status).items()}
         if {index: state for index, state in states.items() if state != "expelled"} != dict.fromkeys(up, "up"):
@@ -68,21 +88,23 @@ class Recording:
     def __init__(self, machines: Machines, folder: Path, options: Sequence[Word] = (), holders: Sequence[int] = ()):
         self.machines = machines
         self.folder = folder
-        self._holders = holders
+        self.holders = list(holders)  # which nodes they are may change until the load starts
         self._options: list[Word] = ["--nodes", machines.nodes, "--one-clock", "--out", folder / "records", *options]
-        if holders:
-            self._options += ["--holders", ",".join(map(str, holders))]
         self._recorders: dict[int, subprocess.Popen[str]] = {}
         self._lives = [0] * machines.nodes
         self._fault_log = folder / "faults.txt"
         self._fault_log.write_text("")
 
     def _command(self, step: str, node: int) -> list[Word]:
-        return [BIN / "history-record", step, *self._options, "--node", node, "--life", self._lives[node]]
+        holders = [f"--holders={holder}" for holder in self.holders]
+        return [BIN / "history-record", step, *self._options, *holders, "--node", node, "--life", self._lives[node]]
+
+    def set_up(self) -> None:
+        self.machines.run(0, self._command("setup", 0))
 
     def begin(self) -> None:
         """Makes the objects. Returns when every node's processes run and the holders hold."""
-        self.machines.run(0, self._command("setup", 0))
+        self.set_up()
         self.start(*range(self.machines.nodes))
 
     def start(self, *nodes: int) -> None:
@@ -93,7 +115,7 @@ class Recording:
             self._recorders[node] = self.machines.start(node, command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE)
             self._lives[node] += 1
         for node in nodes:
-            self._await_lines(node, 2 if node in self._holders else 1)
+            self._await_lines(node, 2 if node in self.holders else 1)
 
     def _await_lines(self, node: int, count: int) -> None:
         output = self._recorders[node].stdout

@@ -17,6 +17,7 @@ struct DeadNode {
 std::vector<DeadNode> dead_nodes(const History& history) {
   std::map<std::pair<uint32_t, uint32_t>, DeadNode> lives;
   for (const Process& process : history.processes) {
+    if (process.header.role == Role::Auditor) continue;
     DeadNode& node = lives[{process.header.node, process.header.life}];
     node.processes.push_back(&process);
     node.last_sign_of_life = std::max(node.last_sign_of_life, process.last_sign_of_life());

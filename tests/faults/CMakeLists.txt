@@ -1,0 +1,11 @@
+# One ctest test for each test function, so that they run in parallel.
+file(GLOB files CONFIGURE_DEPENDS *_test.py)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${files})
+foreach(file ${files})
+  file(STRINGS ${file} functions REGEX "^def test_")
+  foreach(function ${functions})
+    string(REGEX REPLACE "^def test_([a-z0-9_]+).*" "\\1" name "${function}")
+    add_test(NAME faults.${name} COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${file}::test_${name})
+    set_tests_properties(faults.${name} PROPERTIES ENVIRONMENT KEYSPAN_BUILD=${PROJECT_BINARY_DIR} TIMEOUT 900)
+  endforeach()
+endforeach()

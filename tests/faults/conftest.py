@@ -1,0 +1,162 @@
+"""Gives each test a real local cluster under recorded load. See README.md."""
+
+import os
+import shutil
+import sys
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "history"))
+from recording import BIN, LocalCluster, Recording, is_whole, leader, members, status_from, wait_for
+
+LOAD = float(os.environ.get("KEYSPAN_FAULT_LOAD", "0.02"))
+SETS = max(24, round(2000 * min(LOAD, 1)) // 2)
+PAGE_SPACING = 5  # as in the recorder
+
+
+class Scenario(Recording):
+    """A recording that knows which nodes should be up. Its faults wait for states, never for a set time."""
+
+    def __init__(self, cluster, folder, holders, sleepers, check_options):
+        workers = max(3, round(900 * LOAD / cluster.nodes))
+        options = ["--load", LOAD, "--page-load", max(LOAD, 0.15), "--sets", SETS, "--workers", workers]
+        super().__init__(cluster, folder, [*options, "--sleepers", sleepers], holders)
+        self.cluster = cluster
+        self.sets = SETS
+        self.up = list(range(cluster.nodes))
+        self._check_options = check_options
+
+    def work(self, seconds=1.5):
+        time.sleep(seconds)
+
+    def witness(self, *but):
+        return next(node for node in self.up if node not in but)
+
+    def status(self, *not_from):
+        return wait_for("a status", lambda: status_from(self.cluster, self.witness(*not_from)))
+
+    def leader(self):
+        return leader(self.cluster, self.witness())
+
+    def pid(self, node, process):
+        return self.status()["local"][node][f"{process}_pid"]
+
+    def incarnations(self):
+        return {node: member["incarnation"] for node, member in members(self.status()).items()}
+
+    def crash(self, node):
+        with self.fault("crash", node):
+            self.cluster.drill("crash", node)
+        self.up.remove(node)
+
+    def isolate(self, node, how):
+        """Silences a node by calling `how`, and returns once the council has expelled it."""
+        with self.fault("isolate", node):
+            how()
+        self.up.remove(node)
+        self.await_expulsion(node)
+
+    def await_expulsion(self, *nodes):
+        def expelled():
+            found = members(self.status(*nodes))
+            return all(node not in found or found[node]["state"] == "expelled" for node in nodes)
+
+        wait_for(f"the expulsion of {nodes}", expelled)
+
+    def restart(self, node, *options):
+        self.note("disturb", node)
+        self.cluster.drill("restart", node, *options)
+
+    def heal(self):
+        with self.fault("heal"):
+            self.cluster.drill("heal")
+
+    def rejoin(self, *nodes):
+        """Waits for nodes whose programs have ended to serve again, and gives them load."""
+        self.up = sorted({*self.up, *nodes})
+        wait_for(f"the old programs of {nodes} to end", lambda: not any(map(self.runs, nodes)))
+        self.await_whole()
+        self.start(*nodes)
+
+    def await_whole(self):
+        wait_for(f"a whole cluster of {self.up}", lambda: is_whole(self.cluster, self.up), pause=0.1)
+        self.note("calm")
+
+    def await_voters(self, count=3):
+        def voters():
+            return [node for node, member in members(self.status()).items() if member["voter"]]
+
+        wait_for(f"{count} live voters", lambda: len(found := voters()) == count and set(found) <= set(self.up))
+
+    def verdict(self, killed=None, lost_pages=None):
+        """Ends the run. `killed` is the nodes that must, and alone may, have lost programs."""
+        self.await_whole()
+        self.work()
+        self.end(audit_on=self.witness())
+        report = self.check(*self._check_options)
+        print(report["text"])
+        assert not report["violations"], "see the checker's report in the captured output"
+        assert report["semops_per_s"] > 0 and report["messages_per_s"] > 0
+        if killed is not None:
+            assert report["nodes_that_lost_programs"] == sorted(killed)
+        named = [
+            page
+            for lost in self.status()["pages"]["lost"]
+            for page in range(lost["first_page"], lost["first_page"] + lost["pages"])
+        ]
+        assert named == [page * PAGE_SPACING for page in report["pages_lost_at_the_end"]]
+        if lost_pages is not None:
+            assert len(named) == lost_pages
+        return report
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item, call):
+    failed = (yield).get_result().failed
+    item.failed = failed or getattr(item, "failed", False)
+
+
+@pytest.fixture
+def make_cluster(request, tmp_path):
+    """Keeps the logs and records of a failed test in build/faults."""
+    clusters = []
+
+    def make(nodes=5, config=""):
+        (tmp_path / "config.toml").write_text(config)
+        clusters.append(stack.enter_context(LocalCluster(nodes, ["--config", tmp_path / "config.toml"])))
+        return clusters[-1]
+
+    with ExitStack() as stack:
+        yield make
+        if request.node.failed:
+            kept = BIN.parent / "faults" / request.node.name
+            shutil.rmtree(kept, ignore_errors=True)
+            shutil.copytree(tmp_path, kept)
+            for cluster in clusters:
+                (kept / "status.json").write_text(cluster.keyspan("status", "--json", check=False).stdout)
+                for log in cluster.directory.glob("node*/log"):
+                    shutil.copy(log, kept / f"{log.parent.name}.log")
+            print(f"logs and records are in {kept}")
+    shutil.rmtree(tmp_path)
+
+
+@pytest.fixture
+def scenario(make_cluster, tmp_path):
+    """By default every node holds a gate and spins on a mapped page, and the load is running."""
+
+    def make(nodes=5, config="", holders=None, sleepers=2, begin=True):
+        # Generous bounds: how soon a page is saved or a sleeper woken is for bench/failover to say.
+        check_options = ["--save-ms", 3000, "--wake-ms", 10000]
+        if "save_before_release = false" in config:
+            check_options.append("--no-save-before-release")
+        cluster = make_cluster(nodes, config)
+        made = Scenario(cluster, tmp_path, range(nodes) if holders is None else holders, sleepers, check_options)
+        if begin:
+            made.begin()
+            made.work()
+        return made
+
+    return make

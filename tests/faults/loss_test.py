@@ -1,0 +1,89 @@
+"""What cannot survive is reported, and never answered from an old or empty copy."""
+
+import errno
+import signal
+import subprocess
+import sys
+
+from recording import chains_of_sets, is_whole, members, status_from, wait_for
+
+PRELUDE = """
+import ctypes, sys
+libc = ctypes.CDLL(None, use_errno=True)
+libc.shmat.restype = ctypes.POINTER(ctypes.c_uint64)
+def attach(flags=0): return libc.shmat(libc.shmget(7, 1 << 20, flags | 0o600), None, 0)
+"""
+FINISHED, READ, BUSY = (page * 512 for page in (10, 50, 90))
+
+
+def python(program):
+    return [sys.executable, "-c", PRELUDE + program]
+
+
+def test_a_lost_page_is_named_and_handed_back(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=4)
+    cluster.run(0, python(f"w = attach(0o1000); w[{FINISHED}] = w[{READ}] = w[{BUSY}] = 1"))
+    progress = tmp_path / "progress"
+    progress.write_bytes(bytes(8))
+    writer = cluster.start(
+        3,
+        python(f"""
+import mmap, os
+progress = memoryview(mmap.mmap(os.open("{progress}", os.O_RDWR), 8)).cast("Q")
+w = attach()
+w[{FINISHED}] = w[{READ}] + 1
+assert libc.semop(libc.semget(0, 1, 0o600), (ctypes.c_short * 3)(0, 1, 0), 1) == 0
+while True:
+    w[{BUSY}] += 1
+    progress[0] = w[{BUSY}]
+"""),
+    )
+
+    def written():
+        return int.from_bytes(progress.read_bytes(), "little")
+
+    def read(word):
+        return cluster.run(0, python(f"print(attach()[{word}])"), check=False)
+
+    wait_for("the writer", lambda: written() > 1000)
+    cluster.drill("cut", 3)
+    wait_for("the expulsion", lambda: is_whole(cluster, [0, 1, 2]))
+    lost = status_from(cluster, 0)["pages"]["lost"]
+    assert [(found["first_page"], found["pages"], found["writer"]) for found in lost] == [(90, 1, "node3")]
+    assert "node3" in cluster.keyspan("status", "--node", 0).stdout.lower().rpartition("lost")[2]
+    assert (read(FINISHED).stdout, read(READ).stdout) == ("2\n", "1\n")
+    refused = read(BUSY)
+    assert refused.returncode in (-signal.SIGBUS, 128 + signal.SIGBUS) and "lost" in refused.stderr
+
+    cluster.drill("heal")
+    assert writer.wait(timeout=90) != 0
+    wait_for("the page", lambda: not status_from(cluster, 0)["pages"]["lost"])
+    assert int(read(BUSY).stdout) - written() in (0, 1)
+
+
+def test_a_shard_that_loses_both_copies_never_starts_again_in_silence(make_cluster):
+    cluster = make_cluster(nodes=6)
+    keys = range(1, 201)
+    cluster.run(0, python(f"for k in {keys}: assert libc.semctl(libc.semget(k, 1, 0o1600), 0, 16, k) == 0"))
+    chains = chains_of_sets(cluster)
+    victims = next(chain for chain in chains.values() if sum(node < 3 for node in chain) < 2)
+    witness = next(node for node in range(6) if node not in victims)
+    cluster.drill("cut", ",".join(map(str, victims)))  # so that neither outlives the other to some purpose
+    for node in victims:
+        cluster.drill("crash", node)
+    cluster.drill("heal")
+    for node in victims:
+        cluster.drill("restart", node)
+
+    def settled():
+        status = status_from(cluster, witness)
+        return status["shards"]["lost"] > 0 and all(node["state"] == "up" for node in members(status).values())
+
+    wait_for("the loss to be reported", settled)
+    reopen = f"""
+for k in {keys}:
+    found = libc.semget(k, 1, 0o1600)
+    print(libc.semctl(found, 0, 12) if found >= 0 else -ctypes.get_errno())
+"""
+    values = cluster.run(witness, python(reopen), stdin=subprocess.DEVNULL).stdout.split()
+    assert list(map(int, values)) == [-errno.EIO if set(chains[k]) == set(victims) else k for k in keys]
