@@ -202,8 +202,19 @@ void Spaces::ring(SpaceId id, Bell bell, uint32_t thread) {
   if (bell == Bell::Recount) entry.space->survey();
   publish(entry);
   if (bell == Bell::Forked) identify_child(entry.owner, thread);
-  wiring_.server->when_settled([this, id, bell] {
-    if (Space* space = find(id)) space->answer(static_cast<uint64_t>(bell));
+  answer_when_settled(id, bell);
+}
+
+// Signals can make a waiting thread ring again and again, so each bell has at most one wait.
+void Spaces::answer_when_settled(SpaceId id, Bell bell) {
+  const auto page = static_cast<uint64_t>(bell);
+  const auto entry = entries_.find(id);
+  if (entry == entries_.end() || entry->second.rings[page]++ > 0) return;
+  wiring_.server->when_settled([this, id, bell, page] {
+    const auto found = entries_.find(id);
+    if (found == entries_.end()) return;
+    if (std::exchange(found->second.rings[page], 0) > 1) return answer_when_settled(id, bell);
+    found->second.space->answer(page);
   });
 }
 

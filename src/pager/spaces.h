@@ -5,6 +5,7 @@
 #include <absl/container/node_hash_map.h>
 #include <absl/status/statusor.h>
 
+#include <array>
 #include <functional>
 
 #include "pager/segments.h"
@@ -66,6 +67,7 @@ class Spaces final : public programs::ProcessObserver {
     std::unique_ptr<Space> space;
     os::EventLoop::Watch watch;
     Owner owner;
+    std::array<uint64_t, kBells> rings{};  // since the wait for each bell began
     bool muted = false;
     int complaints = 0;
   };
@@ -80,6 +82,7 @@ class Spaces final : public programs::ProcessObserver {
   void serve(SpaceId id, const Trap& trap);
   void ring(SpaceId id, Bell bell, uint32_t thread);
   void identify_child(const Owner& parent, uint32_t thread);
+  void answer_when_settled(SpaceId id, Bell bell);
   void publish(Entry& entry);
   void remove_if_dead(SpaceId id);
 

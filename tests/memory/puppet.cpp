@@ -65,6 +65,7 @@ const std::map<std::string, std::function<long(long page, long value)>> kCommand
        return word(page);
      }},
     {"remove", [](long page, long) { return madvise(base + page * kPage, kPage, MADV_REMOVE); }},
+    {"raw-remove", [](long page, long) { return raw(SYS_madvise, &word(page), kPage, MADV_REMOVE); }},
     {"raw-make-writable",
      [](long page, long) { return raw(SYS_mprotect, &word(page), kPage, PROT_READ | PROT_WRITE); }},
 };

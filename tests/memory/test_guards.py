@@ -1,5 +1,6 @@
 """The pager against programs that do not follow its protocol."""
 
+import signal
 import subprocess
 
 from puppet import Puppet
@@ -51,3 +52,12 @@ def test_a_read_only_attachment_cannot_change_the_segment(cluster):
             assert "read-only attachment" in reader.errors()
     for other in (writer, Puppet(cluster, 1)):
         assert [other.ask("load", 0), other.ask("load", 3000)] == [5, 0]
+
+
+def test_a_copy_removed_behind_the_shim_does_not_read_as_zeros(cluster):
+    writer, reader = Puppet(cluster, 0), Puppet(cluster, 1)
+    assert writer.ask("store", 0, 5) == 5
+    assert reader.ask("load", 0) == 5
+    assert reader.ask("raw-remove", 0) == 0
+    assert reader.ask("load", 0) == -signal.SIGBUS
+    assert writer.ask("load", 0) == 5
