@@ -39,10 +39,15 @@ on machines that are merely cut off, so the cluster waits, names the machines, a
 | A recovered leader never joined its own cluster | it was not at a configured address, so nothing told its own member half where the leader was | the leader also calls the voters |
 | An applicant asked to join for ever | it was forgotten before a reboot and had never had a map | it is told that it is out |
 | Status said "electing" when an operator was needed | blank logs were counted against those asked, not against the voters | one count for both |
+| Two committed histories, caught by an invariant (1 seed in about 10,000) | a dead or draining voter was removed before its successor was added; with two voters, one old disk hid a change of voters | add first, and never go from three to two |
+
+The last was a wrong guess worth recording. Removing first tolerates as many crashes as adding first, and keeps
+addresses unique, so it looked free. But recovery relies on two of the *old* voters having stored each change, and a
+step from two voters to three is committed by one of them and the newcomer.
 
 ## Limits
 - If every configured address is wiped *and* cut off from a council that has moved to substitutes, they found a
   second cluster. Nothing tells that case from a first start.
-- A voter is replaced in two steps. For the few milliseconds between them, three voters are two, and one blank disk
-  among those needs an operator. A one-step swap at the same address looked safe, since the old voter is dead, but a
-  vote that it cast before dying may still be in flight.
+- A voter is replaced in two steps. Between them there are four voters, one of them dead, so the newcomer's crash in
+  those milliseconds stops the council until both addresses have agents again. A one-step swap at the same address
+  looked safe, since the old voter is dead, but a vote that it cast before dying may still be in flight.

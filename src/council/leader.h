@@ -53,9 +53,9 @@ class Leader {
   Ledger& ledger_;
   Term term_;
   Roster roster_;
+  Seating seating_;
   Membership membership_;
   Publisher publisher_;
-  Seating seating_;
   std::optional<Recovery> recovery_;
 
   MapVersion seen_version_;

@@ -184,9 +184,11 @@ std::optional<Member> Membership::review(NodeId node, Member member, Contact& co
   }
 
   const bool drained = contact.hello && contact.hello->retired && !holds_shards(node);
-  // A voter that is still running leaves the council before it leaves the map.
-  const bool seated = !contact.replaced && !contact.silent && has_voter(raft_.log().voters(), node);
-  if ((drained || contact.gone()) && !seated) {
+  // Its agent stops when it leaves the map, which must not cost the council its leader or its quorum.
+  const auto can_stop = [&] {
+    return contact.replaced || contact.silent || (node != context_.self.node && seating_.can_spare(node));
+  };
+  if ((drained || contact.gone()) && can_stop()) {
     spdlog::info("council: {} leaves the map", member.name);
     return std::nullopt;
   }

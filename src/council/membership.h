@@ -8,14 +8,15 @@
 
 #include "council/delta.h"
 #include "council/roster.h"
+#include "council/seating.h"
 
 namespace keyspan::council {
 
 // The leader's decisions about members: who joins, is admitted, suspected, expelled and removed.
 class Membership {
  public:
-  Membership(Context& context, const Raft& raft, const Ledger& ledger, Roster& roster)
-      : context_(context), raft_(raft), ledger_(ledger), roster_(roster) {}
+  Membership(Context& context, const Raft& raft, const Ledger& ledger, Roster& roster, const Seating& seating)
+      : context_(context), raft_(raft), ledger_(ledger), roster_(roster), seating_(seating) {}
 
   void drain(NodeId node);
   void forget(NodeId node);
@@ -45,6 +46,7 @@ class Membership {
   const Raft& raft_;
   const Ledger& ledger_;
   Roster& roster_;
+  const Seating& seating_;
   absl::btree_set<NodeId> to_drain_;
   absl::btree_map<std::pair<NodeId, NodeId>, Complaint> complaints_;  // by reporter and peer
   Time no_expulsion_until_ = kLongAgo;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "council/cluster_test.h"
+#include "council/context.h"
 
 namespace keyspan::council {
 namespace {
@@ -254,6 +255,21 @@ TEST_P(Council, OldDisksLoseToASurvivorsMap) {
   cluster.agent(4).participant->accept_loss();
   EXPECT_TRUE(cluster.settles());
   EXPECT_EQ(cluster.expulsions(), 0);
+}
+
+TEST_P(Council, ThreeVotersNeverBecomeTwo) {
+  TestCluster& cluster = boot({.nodes = 3});
+  const auto stays_whole_until = [&](const std::function<bool()>& done) {
+    EXPECT_TRUE(cluster.run_until([&] {
+      EXPECT_EQ(voter_addresses(cluster.agent(0)).size(), 3U);
+      return done();
+    }));
+  };
+  cluster.agent(0).participant->drain(cluster.agent(2).id);
+  stays_whole_until([&] { return cluster.agent(2).removed; });
+  cluster.restart(2);
+  stays_whole_until(
+      [&] { return has_voter(cluster.agent(0).participant->status().voters, cluster.agent(2).id); });
 }
 
 TEST_P(Council, RestartOfEveryNodeIsACleanReboot) {

@@ -101,6 +101,7 @@ class Raft {
   void count_votes(bool time_is_up);
   std::optional<Mandate> mandate(bool time_is_up) const;
   std::string describe_obstacle() const;
+  bool logs_suffice() const;
   bool may_lead(const Position& candidate, bool forced) const;
   void take_office(Mandate mandate);
 

@@ -119,23 +119,30 @@ void Raft::receive(const Address& from, const VoteReply& reply) {
   count_votes(false);
 }
 
+// A committed entry is on most of the voters' disks, so it survives while fewer than half are blank.
+bool Raft::logs_suffice() const {
+  int balance = 0;
+  for (const auto& [address, reply] : election_.replies) {
+    if (std::ranges::count(log_.voters(), address, &Voter::address) > 0)
+      balance += reply && reply->blank ? -1 : 1;
+  }
+  return balance > 0;
+}
+
 std::optional<Mandate> Raft::mandate(bool time_is_up) const {
   size_t by_voters = 0;
   size_t granted = 0;
   size_t refused = 0;
-  size_t blank = 0;
   for (const auto& [address, reply] : election_.replies) {
     if (!reply) continue;
     ++(reply->granted ? granted : refused);
     if (reply->granted && has_voter(log_.voters(), reply->voter)) ++by_voters;
-    if (reply->blank) ++blank;
   }
   const bool is_voter = !log_.inherited() && has_voter(log_.voters(), context_.self.node);
   if (is_voter && by_voters >= quorum()) return Mandate::Majority;
 
   const bool unanimous = granted == election_.replies.size();
-  // A committed entry is on a majority of the disks, so it survives while fewer than half are blank.
-  const bool nothing_lost = log_.blank() ? !election_.forced : 2 * blank < log_.voters().size();
+  const bool nothing_lost = log_.blank() ? !election_.forced : logs_suffice();
   if (unanimous && nothing_lost) return Mandate::Unanimous;
   if (election_.forced && refused == 0 && (unanimous || time_is_up)) return Mandate::Forced;
   return std::nullopt;
@@ -190,8 +197,8 @@ std::string Raft::describe_obstacle() const {
         "the council waits for {}; start the agents there, or force a recovery if they are gone",
         fmt::join(silent, ", "));
   }
-  const bool most_blank = 2 * blank >= (log_.blank() ? election_.replies.size() : log_.voters().size());
-  if (most_blank && (log_.blank() ? context_.now() < survivor_until_ : !refused)) {
+  if (log_.blank() ? blank == election_.replies.size() && context_.now() < survivor_until_
+                   : !refused && !logs_suffice()) {
     return "half or more of the council's voters have lost their logs; force a recovery";
   }
   return "the council is electing a leader";

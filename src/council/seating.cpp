@@ -12,6 +12,7 @@ namespace {
 // Longer than a short cut, after which the voter is as good as before.
 constexpr Duration kVoterSilence = 1500ms;
 constexpr Duration kLearningTime = 10s;
+constexpr size_t kFewestForRecovery = 3;
 
 }  // namespace
 
@@ -29,7 +30,18 @@ Seating::Fitness Seating::fitness_of_voter(const Voter& voter) const {
   if (raft_.silence(voter.node) > kVoterSilence || (contact != nullptr && contact->replaced)) {
     return Fitness::Dead;
   }
+  if (raft_.silence(voter.node) > kWardSilence || (contact != nullptr && contact->silent))
+    return Fitness::Ailing;
   return fitness(voter.node, voter.address);
+}
+
+bool Seating::can_spare(NodeId node) const {
+  const Voters& voters = raft_.log().voters();
+  if (!has_voter(voters, node)) return true;
+  const auto staying = std::ranges::count_if(voters, [&](const Voter& voter) {
+    return voter.node != node && fitness_of_voter(voter) > Fitness::Leaving;
+  });
+  return 2 * staying > std::ssize(voters);
 }
 
 std::optional<Voter> Seating::best_candidate() const {
@@ -64,13 +76,16 @@ void Seating::review() {
   const Voters voters = raft_.log().voters();
   const size_t seats = context_.configured.size();
   const Voter worst = std::ranges::min(voters, {}, [&](const Voter& voter) {
-    return std::pair(fitness_of_voter(voter), voter.node == context_.self.node);
+    const bool superseded = std::ranges::count(voters, voter.address, &Voter::address) > 1;
+    return std::tuple(fitness_of_voter(voter), !superseded, voter.node == context_.self.node);
   });
   const Fitness worst_fitness = fitness_of_voter(worst);
   if (voters.size() > seats) return unseat(worst);
 
   std::optional<Voter> candidate;
-  if (voters.size() < seats || worst_fitness != Fitness::Configured) candidate = best_candidate();
+  // While a voter ails, one more would only raise the quorum. It will soon be well or dead.
+  const bool vacancy = voters.size() < seats || worst_fitness != Fitness::Configured;
+  if (vacancy && worst_fitness != Fitness::Ailing) candidate = best_candidate();
   if (candidate && voters.size() == seats && fitness(candidate->node, candidate->address) <= worst_fitness) {
     candidate.reset();
   }
@@ -78,7 +93,9 @@ void Seating::review() {
   raft_.set_learner(candidate);
   if (!candidate) {
     // A dead voter keeps its seat until there is another for it, since it may come back.
-    if (worst_fitness == Fitness::Leaving && voters.size() > 1) unseat(worst);
+    if (worst_fitness == Fitness::Leaving && voters.size() > kFewestForRecovery) return unseat(worst);
+    const Voter self{context_.self.node, context_.self.address};
+    if (fitness(self.node, self.address) == Fitness::Leaving && can_spare(self.node)) unseat(self);
     return;
   }
   if (!raft_.caught_up(candidate->node)) {
@@ -86,10 +103,6 @@ void Seating::review() {
     return;
   }
 
-  // Recovery goes by address, so no two voters may have the same one.
-  const auto predecessor = std::ranges::find(voters, candidate->address, &Voter::address);
-  if (predecessor != voters.end()) return unseat(*predecessor);
-  if (worst_fitness == Fitness::Dead && voters.size() == seats) return unseat(worst);
   KS_PROBE("council: voter added");
   spdlog::info("council: the agent at {} becomes a voter", to_string(candidate->address));
   raft_.add_voter(*candidate);

@@ -7,6 +7,9 @@
 namespace keyspan::council {
 
 // Keeps as many live voters as there are configured addresses, and at those addresses when it can.
+//
+// A new voter is added before an old one goes, and three never become two. So two of the old voters store
+// each change of voters, and one bad disk cannot hide it from a recovery.
 class Seating {
  public:
   Seating(Context& context, Raft& raft, const Ledger& ledger, Roster& roster)
@@ -15,9 +18,12 @@ class Seating {
   // Takes at most one step. Requires an idle Raft, which may not lead afterwards.
   void review();
 
+  // Whether the council can do without this node, if it stops now.
+  bool can_spare(NodeId node) const;
+
  private:
   // From worst to best.
-  enum class Fitness : uint8_t { Dead, Leaving, Substitute, Configured };
+  enum class Fitness : uint8_t { Dead, Ailing, Leaving, Substitute, Configured };
 
   Fitness fitness(NodeId node, const Address& address) const;
   Fitness fitness_of_voter(const Voter& voter) const;
