@@ -128,6 +128,10 @@ class Recording:
     def runs(self, node: int) -> bool:
         return self._recorders[node].poll() is None
 
+    def kill_programs(self, node: int) -> None:
+        """SIGKILL passes from `keyspan run` to the recorder, and from that to its processes."""
+        self._recorders[node].kill()
+
     @contextmanager
     def fault(self, kind: str, *nodes: int) -> Iterator[None]:
         """Logs that a fault took effect while the block ran."""

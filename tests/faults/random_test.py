@@ -1,0 +1,64 @@
+"""One fault after another, each lasting about as long as suspicion or a lease takes, where the races are."""
+
+import os
+import random
+
+from recording import wait_for
+
+SEED = int(os.environ.get("KEYSPAN_FAULT_SEED", "1"))
+STEPS = int(os.environ.get("KEYSPAN_FAULT_STEPS", "5"))
+
+
+def put_fault(run, draw):
+    drill = run.cluster.drill
+    victim = run.leader() if draw.random() < 0.4 else draw.choice(run.up)
+    other = draw.choice([node for node in run.up if node != victim])
+    rest = ",".join(str(node) for node in run.up if node != victim)
+    seconds = draw.uniform(*draw.choice([(0.1, 0.6), (0.1, 4), (2.6, 3.4)]))
+    kind = draw.choice(["crash", "kill", "pause", "cut", "mute", "deaf", "pair", "minority", "blackout", "flap"])
+    print(f"{kind} {victim} (and {other}) for {seconds:.2f} s")
+    if kind == "crash":
+        run.crash(victim)
+        run.work(seconds)
+        run.restart(victim, *draw.choice([[], ["--wipe"]]))
+        run.rejoin(victim)
+        run.await_voters()
+        return
+    if kind == "kill":  # the programs alone, in the middle of their calls
+        with run.fault("endanger", victim):
+            run.kill_programs(victim)
+        run.rejoin(victim)
+        return
+
+    before = run.incarnations()
+    start = {
+        "pause": ["pause", victim],
+        "cut": ["cut", victim],
+        "flap": ["cut", victim],
+        "mute": ["cut", victim, "--one-way"],
+        "deaf": ["cut", rest, "--one-way"],
+        "pair": ["cut", victim, "--from", other],
+        "minority": ["cut", f"{victim},{other}"],
+        "blackout": ["blackout"],
+    }[kind]
+    at_risk = {"pair": [], "blackout": [], "minority": [victim, other]}.get(kind, [victim])
+    with run.fault("endanger", *at_risk):
+        for _ in range(5 if kind == "flap" else 1):
+            drill(*start)
+            run.work(seconds / 5 if kind == "flap" else seconds)
+            drill(*(["resume", victim] if kind == "pause" else ["heal"]))
+            run.work(draw.uniform(0, 0.4))
+    run.await_whole()
+    expelled = [node for node, incarnation in run.incarnations().items() if incarnation != before[node]]
+    assert set(expelled) <= set(at_risk)
+    run.rejoin(*expelled)
+
+
+def test_random_faults(scenario):
+    draw = random.Random(SEED)
+    run = scenario(nodes=5)
+    for _ in range(STEPS):
+        put_fault(run, draw)
+        run.work(draw.uniform(0, 1))
+    wait_for("load on every node", lambda: all(map(run.runs, run.up)))
+    run.verdict()
