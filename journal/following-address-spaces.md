@@ -23,8 +23,8 @@ Two wrong turns came first.
   conformance cases of the time passed, but reading the code again showed that a process with no free descriptor would
   die in `munmap`, and one inside a chroot would die in `fork`. `mappings.no_descriptors_left` and
   `mappings.after_chroot` now cover both.
-- A child was identified only by its own first fault. On a loaded machine a conformance case killed the child before it
-  had run, and `shm_lpid` was wrong. Now the parent rings too, and the agent takes that thread's newest child.
+- A child was identified only by its own first fault. On a loaded machine a conformance case that kills a new child
+  found the wrong status, most likely because the child had not yet run and so had no pid for `shm_lpid`. Now the parent rings too, and the agent takes that thread's newest child.
 
 ## Asking the kernel about mappings
 `/proc/PID/maps` needs a pid, which a new child lacks, and shows the wrong memory after an exec. The userfaultfd
@@ -33,7 +33,7 @@ in one guarded mapping (anything but ENOENT) and whether the address space still
 every split and hole, and the same probe finds the ends of processes that never made a call.
 
 ## Measured
-On a 32-core machine at a load of 20 to 55, with a remote home. Medians from a small program, one run each.
+On a 32-core machine at a load of 20 to 55, with a remote home. From a small program: medians of one run, and the reading speed of two.
 
 | | bare kernel | Keyspan |
 |---|---|---|
@@ -43,7 +43,7 @@ On a 32-core machine at a load of 20 to 55, with a remote home. Medians from a s
 | reading 1 GB through a second attachment | 2.8 GB/s | 4.6 to 5.6 GB/s |
 
 The slow fork is the kernel copying page tables, which it skips for an unguarded shared mapping. The agent does not
-wait for it: during nine such forks none of its system calls took 15 ms. Discarding the parent's page tables before
+wait for it: during nine such forks none of its system calls took 15 ms, idle waits aside. Discarding the parent's page tables before
 a fork would make the fork fast, but parent and child would then fault everything in again through the agent. That
 was not tried.
 
