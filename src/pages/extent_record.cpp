@@ -53,7 +53,7 @@ PageSet ExtentRecord::conflicts(const Origin& from, Access access) const {
 void ExtentRecord::request(const Origin& from, const Request& request, const PageSet& hot, const Turn& turn) {
   PageSet skipped;
   if (request.guessed.any()) {
-    PageSet in_use = hot | conflicts(from, request.displace ? Access::Read : request.access);
+    PageSet in_use = hot | lent();
     for (const Waiter& waiter : queue_) in_use |= waiter.pages;
     skipped = (request.guessed & in_use) - request.needed;
   }

@@ -76,6 +76,25 @@ TEST(PageRelease, ACrashAfterSavingLosesNothing) {
   }
 }
 
+TEST_F(PageFailures, AShortOrSlowPatternOfWritesRisksOnlyItsOwnPages) {
+  uint64_t written = 0;
+  auto write = [&](PageIndex first, PageIndex stride, uint64_t count, Duration pause) {
+    for (uint64_t i = 0; i < count; ++i) {
+      cluster.store(0, segment, first + i * stride, 1);
+      cluster.run_for(pause);
+      ASSERT_NE(cluster.nodes[0].cache.right(segment, first + (i + 1) * stride), Access::Write) << first;
+    }
+    written += pause < 200ms ? count : 0;
+  };
+  write(0, 35, 50, 200ms);
+  write(2000, 1, 50, 200ms);
+  write(3000, 1, 7, 1ms);
+  write(4000, 5, 31, 1ms);
+  cluster.expel(0);
+  cluster.run_for(1ms);
+  EXPECT_EQ(cluster.inspect(1).lost_pages, written);
+}
+
 TEST_F(PageFailures, ReadingOnFromAFinishedWriteRisksNothing) {
   for (const bool releases : {true, false}) {
     const PageIndex first = releases ? 0 : 5000;

@@ -9,9 +9,8 @@ namespace {
 constexpr Duration kThreadMemory = 10s;
 constexpr size_t kMaxRanges = 64;  // mapped for one fault
 
-// A scan must have written this many pages before it takes pages ahead of it from their readers,
-constexpr uint64_t kLengthToDisplace = 1;
-// and this many before the extents behind it are saved without waiting for them to go quiet.
+// A scan must have written this many pages before the extents behind it are saved without waiting for them to
+// go quiet.
 constexpr uint64_t kLengthToWriteBehind = 16 * uint64_t{kExtentPages};
 
 }  // namespace
@@ -45,7 +44,7 @@ void Fetcher::fault(const Fault& fault) {
     ++stats_.misses;
     holds_.missed(fault, clock_.now());
     holding.faults.push_back(fault);
-    demand(batch, holding, fault.page, scan.length() > 0 ? scan.access() : fault.access);
+    demand(batch, holding, fault.page, std::max(scan.access(), fault.access));
   }
   if (!guess(batch, scan) && std::ranges::find(hungry_, fault.thread) == hungry_.end())
     hungry_.push_back(fault.thread);
@@ -67,7 +66,7 @@ Scan& Fetcher::follow(const Fault& fault, bool covered) {
   thread.last_fault = now;
   forget_old_writes(thread.scans);
   Scan& scan = thread.scans.follow(fault, covered);
-  if (fault.access == Access::Write) scan.wrote(now);
+  scan.active(now, released_at_);
   return scan;
 }
 
@@ -110,6 +109,7 @@ void Fetcher::resume(Holding& holding, const Fault& fault) {
   if (auto thread = threads_.find(fault.thread); thread != threads_.end()) {
     Scan& scan = thread->second.scans.all().back();
     if (scan.segment() == fault.segment && scan.position() == fault.page) {
+      scan.active(clock_.now(), released_at_);
       scan.mapped(ranges.front());
       add_rows(scan, fault.access, ranges);
     }
@@ -158,9 +158,7 @@ bool Fetcher::guess(Batch& batch, Scan& scan) {
       Holding& holding = holdings_.get(ExtentId::of(segment->id, page));
       const PageSet pages = holding.id.clip({page, end - page}) - holding.allowing(access) - holding.asked();
       if (pages.none()) continue;
-      Request& request = ask(batch, holding, pages, access);
-      request.guessed |= pages;
-      request.displace = scan.length() >= kLengthToDisplace;
+      ask(batch, holding, pages, access).guessed |= pages;
     }
   }
   KS_PROBE("pages: scan waits for room in flight");

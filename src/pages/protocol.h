@@ -27,11 +27,10 @@ struct Request {
   ExtentId extent;
   MapVersion born = 0;  // the segment's
   Access access = Access::Read;
-  PageSet needed;         // a thread waits for these
-  PageSet guessed;        // skipped if another node writes them or waits for them, or if they are hot
-  bool displace = false;  // whether a guess to write may take pages from their readers
+  PageSet needed;   // a thread waits for these
+  PageSet guessed;  // skipped if another node writes them or waits for them, or if they are hot
 
-  KS_FIELDS(extent, born, access, needed, guessed, displace)
+  KS_FIELDS(extent, born, access, needed, guessed)
 };
 
 // Has the sender's requests to write these pages refused, if they are still waiting.

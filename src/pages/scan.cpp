@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "pages/page_set.h"
 
@@ -11,7 +12,6 @@ namespace {
 constexpr size_t kMaxScans = 8;
 constexpr int64_t kSlack = 2;  // pages by which a fault may miss the pattern
 
-// A page asked for writing is lost if the node dies, so writing looks less far ahead.
 constexpr uint64_t kMaxReadAhead = 32 * uint64_t{kExtentPages};
 constexpr uint64_t kMaxWriteAhead = 8 * uint64_t{kExtentPages};
 constexpr uint64_t kMaxRowsAhead = 1024;  // when they are so far apart that each may need its own request
@@ -23,12 +23,9 @@ int64_t distance(PageIndex from, PageIndex to) { return static_cast<int64_t>(to 
 }  // namespace
 
 Scan::Scan(const Fault& fault)
-    : segment_(fault.segment),
-      origin_(fault.page),
-      last_(fault.page),
-      mapped_{fault.page, 1},
-      writes_(fault.access == Access::Write),
-      wrote_here_(writes_) {}
+    : segment_(fault.segment), origin_(fault.page), last_(fault.page), mapped_{fault.page, 1} {
+  note_access(fault, 0);
+}
 
 std::optional<Scan> Scan::through(const Scan& first, const Scan& second, const Fault& fault) {
   if (first.segment_ != fault.segment || second.segment_ != fault.segment) return std::nullopt;
@@ -52,25 +49,35 @@ bool Scan::take_after(const Scan& earlier) {
 
 bool Scan::follow(const Fault& fault, bool covered) {
   if (fault.segment != segment_) return false;
+  const uint64_t before = progress(last_);
   if (!(strided() ? follow_rows(fault.page, covered) : follow_run(fault.page, covered))) return false;
-  const bool write = fault.access == Access::Write;
-  if (write && !writes_) {
-    writes_ = true;
-    asked_ = asked_in_row_ = 0;
-  }
-  if (fault.page != last_) {
-    writes_ = write || wrote_here_;
-    wrote_here_ = false;
-  }
-  wrote_here_ |= write;
+  note_access(fault, std::max(progress(fault.page), before) - before);
   last_ = fault.page;
   paused_ = false;
   return true;
 }
 
+// Pages from the scan's start to `page`, which is in its present row.
+uint64_t Scan::progress(PageIndex page) const {
+  if (!strided()) return page - origin_;
+  return row_ * width_ + std::max<int64_t>(static_cast<int64_t>(page) - row_start(row_), 0);
+}
+
+void Scan::note_access(const Fault& fault, uint64_t pages_passed) {
+  if (fault.page != last_) {
+    if (!std::exchange(writing_.here, false)) writing_ = {};
+    if (writing_.proven()) writing_.pages += pages_passed;
+  }
+  if (fault.access == Access::Read || std::exchange(writing_.here, true) || writing_.proven()) return;
+  writing_.consecutive = fault.page == writing_.last + 1 ? writing_.consecutive + 1 : 1;
+  writing_.last = fault.page;
+  ++writing_.pages;
+  if (writing_.proven()) asked_ = asked_in_row_ = 0;
+}
+
 void Scan::forget_writes_before(Time time) {
-  if (!writes_ || wrote_at_ > time) return;
-  writes_ = wrote_here_ = false;
+  if (writing_.pages == 0 || writing_.at > time) return;
+  writing_ = {};
   paused_ = true;
 }
 
@@ -136,7 +143,7 @@ PageIndex Scan::run_target(uint64_t limit) const {
   const PageIndex next = last_ + 1;
   if (depth_ == 0) return next;
   const bool expected = last_ < expected_end_;
-  const uint64_t eager = (writes_ ? 1 : 2) * (expected ? 2 : 1) * depth_ + 1;
+  const uint64_t eager = depth_ * (expected ? 4 : 2) + 1;
   const uint64_t window = std::min({eager, expected ? eager : std::max(kAmple, depth_ / 2), limit});
   const PageIndex end = window >= kAmple ? (next + window) / kExtentPages * kExtentPages : next + window;
   return expected ? std::min(end, expected_end_) : end;
@@ -144,7 +151,7 @@ PageIndex Scan::run_target(uint64_t limit) const {
 
 std::optional<PageRange> Scan::next_guess(uint64_t limit) {
   if (paused_) return std::nullopt;
-  limit = std::min(limit, writes_ ? kMaxWriteAhead : kMaxReadAhead);
+  limit = std::min(limit, writing_.proven() ? std::min(writing_.pages, kMaxWriteAhead) : kMaxReadAhead);
   if (!strided()) {
     const PageIndex first = std::max(asked_, last_ + 1);
     const PageIndex end = run_target(limit);

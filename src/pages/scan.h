@@ -27,9 +27,13 @@ class Scan {
   bool follow(const Fault& fault, bool covered);
 
   // Stops a scan that has not written since `time` from guessing until its next fault, and from asking for
-  // write rights until its next write: a node that only reads must put nothing at risk.
+  // write rights until it has written afresh: a node that only reads must put nothing at risk.
   void forget_writes_before(Time time);
-  void wrote(Time now) { wrote_at_ = now; }
+
+  // The scan's fault was made or answered now. Time spent waiting for a shard is no pause in its writing.
+  void active(Time now, Time released) {
+    if (writing_.here || writing_.at > released) writing_.at = now;
+  }
 
   // The thread can cross this range without another fault.
   void mapped(PageRange range) { mapped_ = range; }
@@ -43,13 +47,30 @@ class Scan {
 
   SegmentId segment() const { return segment_; }
   PageIndex position() const { return last_; }
-  Access access() const { return writes_ ? Access::Write : Access::Read; }
+  Access access() const { return writing_.proven() ? Access::Write : Access::Read; }
   bool strided() const { return stride_ != 0; }
 
   // Pages passed since the pattern began or last failed.
   uint64_t length() const { return strided() ? depth_ * width_ : depth_; }
 
  private:
+  // An unbroken spell of writing, though each page may be read first. A page asked for writing is lost if
+  // the node dies, so a scan asks ahead only on strong evidence, and for no more pages than it has written.
+  struct Writing {
+    static constexpr uint64_t kConsecutive = 8;  // pages that prove it
+    static constexpr uint64_t kScattered = 32;   // or these, in any other pattern
+
+    uint64_t pages = 0;
+    uint64_t consecutive = 0;
+    PageIndex last = 0;
+    bool here = false;  // there was a write fault since the scan last moved
+    Time at;
+
+    bool proven() const { return consecutive >= kConsecutive || pages >= kScattered; }
+  };
+
+  void note_access(const Fault& fault, uint64_t pages_passed);
+  uint64_t progress(PageIndex page) const;
   bool follow_run(PageIndex page, bool covered);
   bool follow_rows(PageIndex page, bool covered);
   PageIndex run_target(uint64_t limit) const;
@@ -61,9 +82,7 @@ class Scan {
   PageIndex origin_;
   PageIndex last_;
   PageRange mapped_;
-  bool writes_;         // the scan is writing, though each page may be read first
-  bool wrote_here_;     // there was a write fault since it last moved
-  Time wrote_at_;
+  Writing writing_;
   bool paused_ = false;
   uint64_t depth_ = 0;  // pages or rows that bore the pattern out
   uint64_t asked_ = 0;  // the page or row at which guessing goes on

@@ -66,6 +66,14 @@ TEST_P(SlabTraffic, RunsAheadAndFetchesLittleElse) {
   EXPECT_LT(stats(1).pages_fetched, touched * (stride == std::floor(stride) ? 2 : 4));
 }
 
+TEST_P(SlabTraffic, WritingRunsAhead) {
+  const auto [stride, width] = GetParam();
+  for (double row = stride > 0 ? 0 : kPages - width; row >= 0 && row + width <= kPages; row += stride) {
+    for (uint64_t i = 0; i < width; ++i) cluster.store(0, segment, static_cast<PageIndex>(row) + i, 1);
+  }
+  EXPECT_LT(stats(0).misses, 100);
+}
+
 INSTANTIATE_TEST_SUITE_P(Shapes, SlabTraffic,
                          testing::Values(Slab{16, 1}, Slab{64, 16}, Slab{37.3, 3}, Slab{1024, 256},
                                          Slab{256, 32}, Slab{-1, 1}, Slab{-50, 4}, Slab{2, 1}, Slab{5, 1}));
