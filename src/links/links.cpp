@@ -31,9 +31,10 @@ struct Links::Frame {
   NodeId to = kNoNode;
   NodeId relay = kNoNode;
   Offset received = 0;
+  bool reconnect = false;  // asks the relay to drop its onward connection, which may be in back-off
   Piece piece;
 
-  KS_FIELDS(from, to, relay, received, piece.offset, piece.bytes)
+  KS_FIELDS(from, to, relay, received, reconnect, piece.offset, piece.bytes)
 };
 
 // Tests a path, and acknowledges without TCP. The answer takes the same path back.
@@ -103,7 +104,9 @@ void Links::flush() {
     for (; piece; piece = channel.out.take()) {
       channel.reported = channel.in.received();
       channel.report_by = kNever;
-      network_.send(*hop, lane, encode(Frame{self_, id, peer.relay, channel.reported, std::move(*piece)}));
+      const bool reconnect = std::exchange(channel.doubts_relay, false);
+      network_.send(*hop, lane,
+                    encode(Frame{self_, id, peer.relay, channel.reported, reconnect, std::move(*piece)}));
     }
   }
   dirty_.clear();
@@ -113,8 +116,14 @@ void Links::on_frame(const Address& /*from*/, Lane lane, Bytes bytes) {
   std::optional<Frame> frame = decode<Frame>(bytes);
   if (!frame) return;
   if (frame->relay == self_) {
-    if (const Address* to = address_of(frame->to)) network_.send(*to, lane, std::move(bytes));
-    return;
+    const Address* to = address_of(frame->to);
+    if (to == nullptr) return;
+    if (frame->reconnect) {
+      KS_PROBE("links: a relay was asked to reconnect");
+      network_.disconnect(*to, lane);
+      on_connection_lost(*to, lane);
+    }
+    return network_.send(*to, lane, std::move(bytes));
   }
   Peer* peer = frame->to == self_ ? find_or_add(frame->from) : nullptr;
   if (peer == nullptr) return;
@@ -176,10 +185,13 @@ void Links::tick() {
   next_check_ = watched_.empty() ? kNever : now + kCheckEvery;
 }
 
+bool Links::is_silent(const Peer& peer, Time now) { return peer.unanswered_since <= now - kSilence; }
+
 // False once the peer needs no more watching.
 bool Links::check(Peer& peer, Time now) {
   bool busy = false;
-  bool stalled = false;
+  // Only an answer ends a silence, since only then are the connections renewed.
+  bool stalled = is_silent(peer, now);
   bool retrying = false;
   for (Lane lane : kLanes) {
     Channel& channel = peer.channels[index(lane)];
@@ -213,7 +225,7 @@ void Links::probe(Peer& peer, Time now) {
   send_ping({self_, peer.id});
   if (peer.relay != kNoNode) send_ping({self_, peer.id, peer.relay});
 
-  if (now - peer.unanswered_since >= kSilence) {
+  if (is_silent(peer, now)) {
     auto other = map_.members.lower_bound(NodeId{random_()} << 33);
     if (other == map_.members.end()) other = map_.members.begin();
     // Ids are unevenly spaced, so a few steps on give every member its chance.
@@ -266,9 +278,14 @@ void Links::report(Peer& peer, Ping ping) {
 
 void Links::on_answer(Peer& peer, const Ping& answer) {
   const Time now = clock_.now();
-  const bool was_silent = peer.unanswered_since != kNever && now - peer.unanswered_since >= kSilence;
+  const bool was_silent = is_silent(peer, now);
   if (answer.relay != peer.relay) {
-    if (answer.relay != kNoNode && !was_silent) return;
+    if (answer.relay != kNoNode) {
+      if (!was_silent) return;
+      // When a cut heals, a relayed answer may beat the direct one. Give that one more round.
+      if (peer.relay_answered_at < peer.unanswered_since) peer.relay_answered_at = now;
+      if (now - peer.relay_answered_at < kCheckEvery / 2) return;
+    }
     reroute(peer, answer.relay);
   }
   peer.unanswered_since = kNever;
@@ -312,6 +329,7 @@ void Links::restart(Peer& peer, Lane lane) {
       hop != nullptr && (peer.relay == kNoNode || channel.patience > kFirstPatience)) {
     network_.disconnect(*hop, lane);
   }
+  channel.doubts_relay = peer.relay != kNoNode && channel.patience > kFirstPatience;
   channel.broken = false;
   channel.moved_at = clock_.now();
   channel.out.rewind();

@@ -55,6 +55,7 @@ class Links final : public NetworkListener {
     Time moved_at;            // when `out` last began to wait, made progress or was rewound
     Duration patience{};      // how long it may stand still, though the peer answers, before a rewind
     bool broken = false;      // bytes were lost; sends nothing until the peer answers a ping
+    bool doubts_relay = false;
     bool dirty = false;
   };
 
@@ -64,6 +65,7 @@ class Links final : public NetworkListener {
     std::array<Channel, kLaneCount> channels;
     Time pinged_at;
     Time unanswered_since = kNever;  // the first ping that has had no answer
+    Time relay_answered_at;          // the first time in the present silence
     Time unreachable_at = kNever;    // when to tell the listener
     bool watched = false;
   };
@@ -73,6 +75,7 @@ class Links final : public NetworkListener {
   const Address* next_hop(const Peer& peer) const;
   void mark_dirty(Peer& peer, Lane lane);
   void watch(Peer& peer);
+  static bool is_silent(const Peer& peer, Time now);
   bool check(Peer& peer, Time now);
   void probe(Peer& peer, Time now);
   void send_ping(const Ping& ping);

@@ -116,7 +116,8 @@ void write_waits_for_a_stalled_reader(Simulation& sim) {
   s.expect(s.load(reader, segment) == 0);
   sim.after(sim.random().between(1s, 5s), s.faults.stall_agent(machine_of(reader)));
   s.store(writer, segment, 1);
-  s.expect(s.is_expelled(reader) || s.load(reader, segment) == 1);
+  s.await([&] { return reader.can_act() || !reader.alive(); });
+  s.expect(!reader.alive() || s.load(reader, segment) == 1);
 }
 
 void lost_page_is_handed_back(Simulation& sim) {
