@@ -57,6 +57,10 @@ class Participant::Impl {
 
   Status status() const {
     Status status{tenant_.leader(), tenant_.voters(), tenant_.obstacle()};
+    // A voter's log is ahead of the leader's answers. That of a former voter is behind them.
+    if (has_voter(status.voters, context_.self.node) && has_voter(raft_.log().voters(), context_.self.node)) {
+      status.voters = raft_.log().voters();
+    }
     if (status.leader) return status;
     status.waiting_for = raft_.obstacle();
     if (status.waiting_for.empty()) {
