@@ -42,7 +42,7 @@ Faults::Faults(std::istream& log) {
       throw std::runtime_error("expected TIME[..TIME] KIND [NODE,...] in the fault log, not: " + line);
     faults_.push_back(*fault);
   }
-  std::ranges::stable_sort(faults_, {}, &Fault::begin);
+  std::ranges::sort(faults_, {}, [](const Fault& fault) { return std::pair(fault.begin, !fault.is_calm()); });
 }
 
 Nanos Faults::death(uint32_t node, Nanos began) const {

@@ -131,7 +131,8 @@ void Order::report_cycle(const std::vector<uint32_t>& unmet, Findings& findings)
       evidence += kIndent + describe(step);
       ++shown;
     }
-    if ((later = step) == id) break;
+    later = step;
+    if (later == id) break;
   }
   findings.add("P0 no single order explains the results", evidence);
 }

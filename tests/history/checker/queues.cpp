@@ -179,6 +179,8 @@ class Queue {
   void check_full() {
     std::vector<Nanos> ins;
     std::vector<Nanos> outs;
+    ins.reserve(messages_.size());
+    outs.reserve(receives_.size());
     for (const Message& message : messages_) ins.push_back(order_[message.send].start);
     for (const EventId id : receives_) outs.push_back(order_[id].end);
     std::ranges::sort(ins);

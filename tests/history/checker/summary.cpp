@@ -12,7 +12,7 @@ using Json = nlohmann::ordered_json;
 constexpr Nanos kWindow = 5 * kSecond;
 constexpr Nanos kStall = 150 * kMillisecond;
 
-double milliseconds(Nanos time) { return static_cast<double>(time / 1000) / 1000; }
+double milliseconds(Nanos time) { return std::round(static_cast<double>(time) / 1000) / 1000; }
 
 Json percentile(std::vector<Nanos>& times, int percent) {
   if (times.empty()) return {};
