@@ -98,7 +98,7 @@ class Scenario(Recording):
         self.end(audit_on=self.witness())
         report = self.check(*self._check_options)
         print(report["text"])
-        assert not report["violations"], "see the checker's report in the captured output"
+        assert not report["violations"], "; ".join(report["violations"])
         assert report["semops_per_s"] > 0 and report["messages_per_s"] > 0
         if killed is not None:
             assert report["nodes_that_lost_programs"] == sorted(killed)
