@@ -94,6 +94,21 @@ TEST_F(PageTraffic, ANeighboursUnusedGuessesComeBackTogether) {
   EXPECT_LT(stats(1).misses, 30);
 }
 
+// Two nodes take turns to add to tiles of 24 pages, with a release after each.
+TEST_F(PageTraffic, AHabitOfShortSpellsNeedsFewWaits) {
+  constexpr uint64_t kTurns = 100;
+  for (uint64_t turn = 0; turn < 2 * kTurns; ++turn) {
+    const size_t node = turn % 2;
+    const PageIndex first = 24 * cluster.below(12);
+    for (PageIndex page = first; page < first + 24; ++page) {
+      cluster.store(node, segment, page, *cluster.load(node, segment, page) + 1);
+    }
+    cluster.save(node);
+  }
+  EXPECT_LT(stats(0).misses, 7 * kTurns);
+  EXPECT_LT(stats(0).pages_saved, 2 * 24 * kTurns);
+}
+
 TEST_F(PageTraffic, RandomMissesFetchLittleElse) {
   fill(0, 1);
   for (int i = 0; i < 1000; ++i) cluster.load(1, segment, cluster.below(kPages));
