@@ -30,6 +30,17 @@ PageSet ExtentRecord::lent() const {
   return pages;
 }
 
+// A scan that has run into a writer's pages is taking over that writer's work, and would otherwise recall it
+// one page at a time. Other writers are left alone.
+PageSet ExtentRecord::lent_to_bystanders(const PageSet& needed) const {
+  auto met = std::ranges::find_if(loans_, [&](const Loan& loan) { return (loan.pages & needed).any(); });
+  PageSet pages;
+  for (const Loan& loan : loans_) {
+    if (!loan.lost && (met == loans_.end() || loan.writer != met->writer)) pages |= loan.pages;
+  }
+  return pages;
+}
+
 PageSet ExtentRecord::lost() const {
   PageSet pages;
   for (const Loan& loan : loans_) {
@@ -53,7 +64,7 @@ PageSet ExtentRecord::conflicts(const Origin& from, Access access) const {
 void ExtentRecord::request(const Origin& from, const Request& request, const PageSet& hot, const Turn& turn) {
   PageSet skipped;
   if (request.guessed.any()) {
-    PageSet in_use = hot | lent();
+    PageSet in_use = hot | lent_to_bystanders(request.needed);
     for (const Waiter& waiter : queue_) in_use |= waiter.pages;
     skipped = (request.guessed & in_use) - request.needed;
   }

@@ -71,6 +71,7 @@ class ExtentRecord {
   using Holders = absl::btree_map<Origin, PageSet>;
 
   PageSet lent() const;
+  PageSet lent_to_bystanders(const PageSet& needed) const;
   PageSet lost() const;
   PageSet copies_beside(const Origin& origin) const;
   PageSet obstacles(const Waiter& waiter) const;

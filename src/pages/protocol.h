@@ -28,7 +28,7 @@ struct Request {
   MapVersion born = 0;  // the segment's
   Access access = Access::Read;
   PageSet needed;   // a thread waits for these
-  PageSet guessed;  // skipped if another node writes them or waits for them, or if they are hot
+  PageSet guessed;  // skipped if hot, waited for, or being written by a node that has none of those
 
   KS_FIELDS(extent, born, access, needed, guessed)
 };

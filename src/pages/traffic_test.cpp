@@ -109,6 +109,12 @@ TEST_F(PageTraffic, AHabitOfShortSpellsNeedsFewWaits) {
   EXPECT_LT(stats(0).pages_saved, 2 * 24 * kTurns);
 }
 
+TEST_F(PageTraffic, AScanTakesOverAnotherNodesUnsavedRunInBatches) {
+  for (PageIndex page = 0; page < 200; ++page) cluster.store(0, segment, page, 1);
+  for (PageIndex page = 0; page < 200; ++page) ASSERT_EQ(cluster.load(1, segment, page), 1);
+  EXPECT_LT(stats(1).misses, 15);
+}
+
 TEST_F(PageTraffic, RandomMissesFetchLittleElse) {
   fill(0, 1);
   for (int i = 0; i < 1000; ++i) cluster.load(1, segment, cluster.below(kPages));
