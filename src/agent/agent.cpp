@@ -68,6 +68,7 @@ void Agent::on_admitted(PidRange pids, Time lease_end) {
   if (ending_) return;
   spdlog::info("admitted, with pids {} to {}", pids.first, pids.first + pids.count - 1);
   refusal_.clear();
+  draining_ = false;  // a drain that an expulsion cut short starts again
   const Settings& settings = node_.map().settings;
   warden::Hooks hooks{
       .on_freeze =

@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "sysv/address.h"
+
 namespace keyspan::agent {
 namespace {
 
@@ -29,6 +31,9 @@ Json describe(const sysv::ObjectStatus& object, const ClusterMap& map) {
       {"key", object.header.key},
       {"calls", object.header.calls},
   };
+  for (NodeId node : map.shards[sysv::shard_of_id(map.settings, object.header.id)].chain) {
+    json["chain"].push_back(name_of(node, map));
+  }
   for (const sysv::SleeperStatus& sleeper : object.sleepers) {
     json["sleepers"].push_back({
         {"pid", sleeper.pid},
