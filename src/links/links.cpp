@@ -98,6 +98,7 @@ void Links::flush() {
     channel.dirty = false;
     const Address* hop = next_hop(peer);
     if (hop == nullptr || channel.broken) continue;
+    if (peer.relay == kNoNode) peer.address = *hop;
 
     std::optional<Piece> piece = channel.out.take();
     if (!piece && channel.report_by == Time::min()) piece.emplace();
@@ -167,7 +168,10 @@ void Links::on_map(const MapChange& change) {
     if (map_.find(id) == nullptr) {
       departed_.insert(id);
       watched_.erase(id);
-      peers_.erase(id);
+      // Connections to a dead agent sit in back-off, and would stall the next one at its address.
+      if (auto peer = peers_.extract(id); peer && peer.mapped().address) {
+        for (Lane lane : kLanes) network_.disconnect(*peer.mapped().address, lane);
+      }
     } else if (auto found = peers_.find(id); found != peers_.end()) {
       for (Lane lane : kLanes) mark_dirty(found->second, lane);  // its address may be news
     }

@@ -5,6 +5,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <array>
+#include <optional>
 #include <random>
 #include <vector>
 
@@ -62,6 +63,7 @@ class Links final : public NetworkListener {
   struct Peer {
     NodeId id = kNoNode;
     NodeId relay = kNoNode;
+    std::optional<Address> address;  // once something was sent there
     std::array<Channel, kLaneCount> channels;
     Time pinged_at;
     Time unanswered_since = kNever;  // the first ping that has had no answer

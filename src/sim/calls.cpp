@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/overloaded.h"
 
@@ -74,6 +76,18 @@ uint64_t attachments_of(const sysv::Result& result) {
   KS_CHECK(result.data.size() == sizeof(status));
   copy_out(result.data, &status);
   return status.shm_nattch;
+}
+
+bool may_sleep(const sysv::Request& request) {
+  const auto waits = [](const auto& call) { return (call.flags & IPC_NOWAIT) == 0; };
+  const auto blocks = [&](const sysv::SemOp& op) { return op.change <= 0 && waits(op); };
+  return std::visit(Overloaded{
+                        [&](const sysv::Operate& call) { return std::ranges::any_of(call.ops, blocks); },
+                        [&](const sysv::Send& call) { return waits(call); },
+                        [&](const sysv::Receive& call) { return waits(call); },
+                        [](const auto&) { return false; },
+                    },
+                    request);
 }
 
 std::string describe(const sysv::Request& request) {

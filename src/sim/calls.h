@@ -42,6 +42,7 @@ std::vector<uint16_t> values_of(const sysv::Result& result);
 // Of a segment's IPC_STAT.
 uint64_t attachments_of(const sysv::Result& result);
 
+bool may_sleep(const sysv::Request& request);
 std::string describe(const sysv::Request& request);
 
 }  // namespace keyspan::sim

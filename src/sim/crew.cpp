@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kFillEvery = 50ms;
 constexpr Duration kPatience = 60s;
+constexpr Duration kLongestStall = 3s;  // once every fault has ended and the cluster is whole
 
 }  // namespace
 
@@ -14,7 +15,10 @@ void Crew::start() {
     for (int number = 0; number < workload->seats(); ++number) seats_.push_back({workload.get(), number});
   }
   fill_seats();
-  sim_.every(kFillEvery, [this] { fill_seats(); });
+  sim_.every(kFillEvery, [this] {
+    fill_seats();
+    check_stalls();
+  });
 }
 
 Programs* Crew::somewhere() {
@@ -34,6 +38,17 @@ void Crew::fill_seats() {
     if (programs == nullptr) continue;
     seat.worker = &programs->spawn();
     seat.worker->run([seat](Process& process) { return seat.workload->work(process, seat.number); });
+  }
+}
+
+void Crew::check_stalls() const {
+  if (!cluster_.calm_for(kLongestStall)) return;
+  for (const Seat& seat : seats_) {
+    const Process* worker = seat.worker;
+    if (worker == nullptr || !worker->alive() || worker->held_up_since() > sim_.now() - kLongestStall)
+      continue;
+    sim_.fail(
+        fmt::format("progress: {} is held up in {}, in a healthy cluster", worker->name(), worker->doing()));
   }
 }
 

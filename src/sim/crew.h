@@ -30,6 +30,7 @@ class Crew {
 
   Programs* somewhere();
   void fill_seats();
+  void check_stalls() const;
   void run_for_each(Task (Workload::*routine)(Process&), const char* what);
   void await_ends(const std::vector<Process*>& processes, const char* what);
 

@@ -3,6 +3,12 @@
 #include <fmt/ranges.h>
 
 namespace keyspan::sim {
+namespace {
+
+// Nothing tells a node that a firewall has opened. It finds out at its next attempt, within this time.
+constexpr Duration kLongestRetry = 10s;
+
+}  // namespace
 
 Action Faults::begin(const std::string& name, const Group& at_risk, Action end) {
   sim_.note("FAULT: {}", name);
@@ -120,7 +126,11 @@ Action Faults::block_connections(int machine) {
   const Fabric::Cut cut = fabric.cut(cluster_.except({machine}), {machine}, true);
   // The council expels one node of each pair that cannot talk, and may pick either.
   return begin(fmt::format("no connection reaches node{}", machine),
-               at_risk_from_network(cluster_.everyone()), [&fabric, cut] { fabric.heal(cut); });
+               at_risk_from_network(cluster_.everyone()), [this, &fabric, cut] {
+                 fabric.heal(cut);
+                 cluster_.begin_trouble();
+                 sim_.after(kLongestRetry, [this] { cluster_.end_trouble(); });
+               });
 }
 
 Action Faults::blip(int machine) {

@@ -67,7 +67,10 @@ class MessageWorkload final : public Workload {
   }
 
   Task audit(Process& /*process*/) override {
-    for (const Receive& receive : receives_) check_choice(receive);
+    for (const Receive& receive : receives_) {
+      check_choice(receive);
+      check_wake_up(receive);
+    }
     if (!gone()) check_losses();
     co_return;
   }
@@ -90,6 +93,7 @@ class MessageWorkload final : public Workload {
     int64_t wanted;
     Instant began;
     Instant asleep_by = kEndOfTime;  // when it was known to have reached the queue
+    Instant still_asleep{};          // the last time, after a spell of calm, at which it had not returned
     Instant returned = kEndOfTime;
     const Message* message = nullptr;
     bool found_none = false;
@@ -142,8 +146,9 @@ class MessageWorkload final : public Workload {
   void note_sleepers() {
     if (!cluster_.calm_for(kSettling)) return;
     for (Receive* receive : open_) {
-      if (receive->began < sim_.now() - kSettling)
-        receive->asleep_by = std::min(receive->asleep_by, sim_.now());
+      if (receive->began > sim_.now() - kSettling || !receive->receiver->alive()) continue;
+      receive->asleep_by = std::min(receive->asleep_by, sim_.now());
+      receive->still_asleep = sim_.now();
     }
   }
 
@@ -179,6 +184,16 @@ class MessageWorkload final : public Workload {
           by_type ? other.type < got->type && other.sent < std::max(receive.began, got->began)
                   : other.sent < got->began;
       sim_.require(!passed_over, "messages: message {:.8} overtook {:.8}", got->text, other.text);
+    }
+  }
+
+  void check_wake_up(const Receive& receive) const {
+    for (const Message& message : messages_) {
+      if (message.began > receive.still_asleep) break;
+      const bool waited = message.sent < receive.still_asleep - kSettling && message.taken_by != nullptr &&
+                          message.taken_by->began > receive.still_asleep;
+      sim_.require(!waited || !selects(receive.wanted, message.type),
+                   "messages: {} slept while message {:.8} waited", receive.receiver->name(), message.text);
     }
   }
 

@@ -16,6 +16,7 @@ using pages::PageIndex;
 
 constexpr std::array<size_t, 4> kOffsets{0, 1000, 2504, kPageSize - 8};
 constexpr Duration kSavedAfter = 1s;  // of calm: covers 200 ms of quiet and a slow network
+constexpr size_t kShortestSweep = 8;  // a writer of this many pages may have been given the next ones too
 constexpr Duration kSweepEvery = 100ms;
 
 class PageWorkload final : public Workload {
@@ -118,7 +119,7 @@ class PageWorkload final : public Workload {
     for (const auto& [incarnation, writer] : writers_) {
       if (cluster_.map().standing({incarnation, writer.programs->agent().id()}) != Standing::Expelled)
         continue;
-      has_cause = true;
+      has_cause |= writer.pages.contains(page) || writer.pages.size() >= kShortestSweep;
       was_touched |= writer.pages.contains(page);
     }
     sim_.require(has_cause, "pages: {} got SIGBUS on page {}, which no expelled node had out for writing",

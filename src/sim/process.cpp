@@ -44,6 +44,7 @@ Pending<sysv::Result> Process::call(sysv::Request request, Interruption interrup
     KS_CHECK(!on_return_);
     on_return_ = std::move(done);
     doing_ = sim_.traces(Verbosity::Events) ? describe(request) : "a call";
+    if (!may_sleep(request)) held_up_since_ = sim_.now();
     sim_.trace(Verbosity::Calls, "{} calls {}", name(), doing_);
     programs_.tell_agent([this, request, interruption] { begin_call(request, interruption); });
   });
@@ -71,6 +72,7 @@ void Process::on_result(sysv::CallId call, sysv::Result result) {
   sim_.require(result.value != -EINTR || interrupted_ || !alive(), "{} got an EINTR with no signal", name());
   sim_.trace(Verbosity::Calls, "{} gets {} from {}", name(), result.value, doing_);
   sim_.absorb(result.value);
+  held_up_since_ = kEndOfTime;
   if (attaching_ && result.value >= 0) {
     programs_.map(result.segment);
     attachments_.emplace_back(*attaching_, result.segment);
@@ -94,10 +96,12 @@ void Process::try_access(pages::Fault fault, Pending<char*>::Done done) {
   if (char* bytes = agent.ram().access(serial(), fault.segment, fault.page, fault.access)) return done(bytes);
 
   doing_ = "a page fault";
+  held_up_since_ = sim_.now();
   sim_.trace(Verbosity::Calls, "{} faults to {} page {} of {:x}", name(),
              fault.access == pages::Access::Write ? "write" : "read", fault.page, fault.segment);
   on_fault_end_ = [this, fault, done = std::move(done)](bool lost) {
     woken_ = true;
+    held_up_since_ = kEndOfTime;
     // Now and then the thread waits long for a processor.
     step(sim_.random().percent(2) ? sim_.random().spread(100us, 5ms) : 0ns, [=, this] {
       woken_ = false;

@@ -50,6 +50,9 @@ class Process final : sysv::Waiter {
   // What it waits for, for a report of a run that got stuck.
   const std::string& doing() const { return doing_; }
 
+  // Since when it has been in a fault, or in a call that never sleeps; kEndOfTime if it is not.
+  Instant held_up_since() const { return held_up_since_; }
+
   // The rest is for Programs.
   void end_fault(bool lost);
   bool has_run() const { return !woken_; }
@@ -72,6 +75,7 @@ class Process final : sysv::Waiter {
   Routine main_;
   std::optional<Task> task_;
   std::string doing_;
+  Instant held_up_since_ = kEndOfTime;
 
   sysv::CallId call_ = 0;
   bool interrupted_ = false;
