@@ -45,9 +45,9 @@ BUGS = {
         "now < contact.leased_at + ledger_.map().settings.lease * 2 / 3",
     ),
     "no-claim": Bug(
-        "src/sysv/waiting_room.cpp",
-        "sleeper.stage = Stage::Offered;",
-        "sleeper.stage = firm ? Stage::Offered : Stage::Claimed;",
+        "src/sysv/message_queue.cpp",
+        "deliveries_.push_back(delivery);",
+        "deliveries_.push_back(delivery); waiting.stage = Stage::Claimed; commit(turn);",
     ),
     "skipped-invalidation": Bug(
         "src/pages/extent_record.cpp",

@@ -92,8 +92,7 @@ bool Nemesis::can_spare(int machine) const {
   return cluster_.holds_every_shard(rest) && cluster_.holds_quorum(rest);
 }
 
-// A suspected voter may be losing its seat at this moment. One disk could then be half the council's logs,
-// and that rightly needs an operator.
+// A suspected voter may be losing its seat at this moment, so it does not count.
 bool Nemesis::can_lose_disk(int machine) const {
   Group rest = cluster_.living();
   std::erase_if(rest, [&](int other) {
@@ -108,6 +107,8 @@ void Nemesis::take_down(int machine) {
   const DiskFate disk = can_lose_disk(machine)
                             ? random_.one_of({DiskFate::Kept, DiskFate::Empty, DiskFate::Old})
                             : DiskFate::Kept;
+  if (cluster_.calm_for(0ns)) spoiled_disks_ = 0;
+  spoiled_disks_ += disk == DiskFate::Kept ? 0 : 1;
   const int way = random_.below(6);
   hold(way == 0   ? faults_.kill_agent(machine)
        : way == 1 ? faults_.stop_agent(machine)
@@ -254,6 +255,18 @@ Group Nemesis::choose_abandoned() {
   return abandoned;
 }
 
+// A voter can die just as it is seated, so two spoiled disks may be half the council's logs.
+void Nemesis::operate(int machine) {
+  if (std::ranges::any_of(cluster_.map().shards, &Placement::lost)) {
+    cluster_.tell_council({machine}, [](council::Participant& council) { council.accept_loss(); });
+  }
+  Agent* agent = cluster_.agent(machine);
+  if (spoiled_disks_ < 2 || agent == nullptr) return;
+  if (agent->node().council().status().waiting_for.find("lost their logs") == std::string::npos) return;
+  KS_PROBE("sim: the council needed an operator");
+  cluster_.tell_council({machine}, [](council::Participant& council) { council.force_recovery(); });
+}
+
 Group Nemesis::relent() {
   const Group abandoned = choose_abandoned();
   relented_ = true;
@@ -268,12 +281,7 @@ Group Nemesis::relent() {
 
   Group core = cluster_.living();
   std::erase_if(core, is_abandoned);
-  sim_.every(1s, [this, core] {
-    if (std::ranges::any_of(cluster_.map().shards, &Placement::lost)) {
-      cluster_.tell_council({random_.pick(core)},
-                            [](council::Participant& council) { council.accept_loss(); });
-    }
-  });
+  sim_.every(1s, [this, core] { operate(random_.pick(core)); });
   crew_.confine_to(core);
   // A decision that the faults caused may still be on its way.
   cluster_.await_health(core, kRecoveryPatience);

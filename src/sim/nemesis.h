@@ -33,6 +33,7 @@ class Nemesis {
   bool can_lose_disk(int machine) const;
   void take_down(int machine);
   Group choose_abandoned();
+  void operate(int machine);
 
   void crash();
   void crash_twice();
@@ -64,6 +65,7 @@ class Nemesis {
   std::vector<Strike> repertoire_;
   std::list<Active> active_;
   Group draining_;
+  int spoiled_disks_ = 0;  // since the last calm
   bool relented_ = false;
 };
 
