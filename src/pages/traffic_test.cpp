@@ -106,7 +106,7 @@ TEST_F(PageTraffic, AHabitOfShortSpellsNeedsFewWaits) {
     cluster.save(node);
   }
   EXPECT_LT(stats(0).misses, 7 * kTurns);
-  EXPECT_LT(stats(0).pages_saved, 2 * 24 * kTurns);
+  EXPECT_LT(stats(0).pages_saved, kTurns * 24 * 2);
 }
 
 TEST_F(PageTraffic, AScanTakesOverAnotherNodesUnsavedRunInBatches) {
