@@ -30,6 +30,7 @@ int run(int argc, char** argv) {
   std::vector<std::filesystem::path> folders;
   std::string fault_log;
   std::string json_file;
+  Nanos window = 5 * kSecond;
   bool dump = false;
   CLI::App app("Checks a recorded run against Keyspan's promises, and reports the stalls around each fault");
   app.add_option("FOLDERS", folders, "With *.history files in or below them")
@@ -41,6 +42,7 @@ int run(int argc, char** argv) {
   add_milliseconds(app, "--save-ms", assumed.save_within, "A page left alone this long must not be lost");
   add_milliseconds(app, "--wake-ms", assumed.wake_within, "A sleeper must not miss its turn for this long");
   app.add_flag("!--no-save-before-release", assumed.save_before_release, "The cluster has that setting off");
+  add_milliseconds(app, "--window-ms", window, "Report the calls of this long after each fault");
   app.add_option("--json", json_file, "Also write the report to this file");
   app.add_flag("--dump", dump, "Print every recorded call instead");
   try {
@@ -56,7 +58,7 @@ int run(int argc, char** argv) {
     return 0;
   }
   const Findings findings = check(history);
-  const nlohmann::ordered_json summary = summarize(history, findings);
+  const nlohmann::ordered_json summary = summarize(history, findings, window);
   print_summary(summary);
   if (!json_file.empty() && !(std::ofstream(json_file) << summary << std::flush)) {
     throw std::runtime_error("cannot write " + json_file);

@@ -9,7 +9,7 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr Nanos kWindow = 5 * kSecond;
+constexpr Nanos kLongestWarmUp = 5 * kSecond;
 constexpr Nanos kStall = 150 * kMillisecond;
 
 double milliseconds(Nanos time) { return std::round(static_cast<double>(time) / 1000) / 1000; }
@@ -88,17 +88,17 @@ Json describe_window(const History& history, Nanos from, Nanos to) {
 }
 
 // The first window is the calm before the first fault, less the start-up.
-Json describe_windows(const History& history, Nanos all_began, Nanos ended) {
+Json describe_windows(const History& history, Nanos all_began, Nanos ended, Nanos window) {
   std::vector<Fault> faults = history.faults.all();
   std::erase_if(faults, [](const Fault& fault) { return fault.is_repair(); });
   const Nanos calm_until = faults.empty() ? ended : faults.front().begin;
-  const Nanos warm = all_began + std::clamp<Nanos>((calm_until - all_began) / 3, 0, kWindow);
+  const Nanos warm = all_began + std::clamp<Nanos>((calm_until - all_began) / 3, 0, kLongestWarmUp);
   Json windows = Json::array();
   windows.push_back(
       {{"after", "no fault"}, {"kinds", describe_window(history, warm, calm_until - kMillisecond)}});
   for (size_t i = 0; i < faults.size(); ++i) {
     const Fault& fault = faults[i];
-    const Nanos until = std::min(fault.begin + kWindow, i + 1 < faults.size() ? faults[i + 1].begin : kNever);
+    const Nanos until = std::min(fault.begin + window, i + 1 < faults.size() ? faults[i + 1].begin : kNever);
     windows.push_back({{"after", fmt::format("{} {} at {:.3f}", fault.kind, fmt::join(fault.nodes, ","),
                                              static_cast<double>(fault.begin) / kSecond)},
                        {"kinds", describe_window(history, fault.begin, until)}});
@@ -122,7 +122,7 @@ void print_window(const Json& window) {
 
 }  // namespace
 
-Json summarize(const History& history, const Findings& findings) {
+Json summarize(const History& history, const Findings& findings, Nanos window) {
   Nanos began = kNever;
   Nanos all_began = 0;
   Nanos ended = 0;
@@ -166,7 +166,7 @@ Json summarize(const History& history, const Findings& findings) {
           {"pages_that_gave_sigbus", lost_at_some_time},
           {"pages_lost_at_the_end", lost_at_audit},
           {"sleepers_through_a_gate", gates_passed},
-          {"windows", describe_windows(history, all_began, ended)},
+          {"windows", describe_windows(history, all_began, ended, window)},
           {"violations", violations}};
 }
 

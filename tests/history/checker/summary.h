@@ -7,7 +7,8 @@
 
 namespace history {
 
-nlohmann::ordered_json summarize(const History& history, const Findings& findings);
+// Calls are timed for `window` after each fault.
+nlohmann::ordered_json summarize(const History& history, const Findings& findings, Nanos window);
 void print_summary(const nlohmann::ordered_json& summary);
 
 }  // namespace history
