@@ -72,6 +72,10 @@ std::optional<State> Recovery::reboot(bool waited) {
   absl::btree_set<NodeId> holders;
   for (const Placement& placement : map.shards)
     holders.insert(placement.chain.begin(), placement.chain.end());
+  // One that holds no shard may still hold a lease, and have programs that see the old cluster's pages.
+  for (const auto& [node, member] : map.members) {
+    if (member.incarnation != kNoIncarnation) holders.insert(node);
+  }
   std::vector<std::string> missing;
   for (const NodeId node : holders) {
     const Member* member = map.find(node);

@@ -45,9 +45,10 @@ struct Links::Ping {
   NodeId to = kNoNode;
   NodeId relay = kNoNode;
   Kind kind = Kind::Question;
+  Time asked_at;  // on the asker's clock
   std::array<Offset, kLaneCount> received{};
 
-  KS_FIELDS(from, to, relay, kind, received)
+  KS_FIELDS(from, to, relay, kind, asked_at, received)
 };
 
 Links::Links(NodeId self, const ClusterMap& map, const Clock& clock, Network& network, Listener& listener,
@@ -100,9 +101,7 @@ void Links::flush() {
     if (hop == nullptr || channel.broken) continue;
     if (peer.relay == kNoNode) peer.address = *hop;
 
-    std::optional<Piece> piece = channel.out.take();
-    if (!piece && channel.report_by == Time::min()) piece.emplace();
-    for (; piece; piece = channel.out.take()) {
+    while (std::optional<Piece> piece = channel.out.take()) {
       channel.reported = channel.in.received();
       channel.report_by = kNever;
       const bool reconnect = std::exchange(channel.doubts_relay, false);
@@ -135,8 +134,7 @@ void Links::on_frame(const Address& /*from*/, Lane lane, Bytes bytes) {
                     [&](Bytes message) { listener_.on_message(peer->id, std::move(message)); });
   const Offset unreported = channel.in.received() - channel.reported;
   if (unreported >= kReportAbove || (unreported > 0 && KS_BAD_LUCK("links: an early acknowledgement"))) {
-    channel.report_by = Time::min();
-    mark_dirty(*peer, lane);
+    send_receipt(*peer);
   } else if (unreported > 0 && channel.report_by == kNever) {
     channel.report_by = clock_.now() + kReportAfter;
     watch(*peer);
@@ -199,8 +197,7 @@ bool Links::check(Peer& peer, Time now) {
   bool retrying = false;
   for (Lane lane : kLanes) {
     Channel& channel = peer.channels[index(lane)];
-    // Not by TCP: if the path is down, that would put a connection in back-off with nobody watching it.
-    if (channel.report_by <= now) report(peer, {self_, peer.id, peer.relay, Ping::Kind::Receipt});
+    if (channel.report_by <= now) send_receipt(peer);
     const bool waiting = !channel.out.all_acknowledged();
     busy |= waiting || channel.report_by != kNever;
     retrying |= waiting && channel.patience > 0s;
@@ -226,8 +223,8 @@ void Links::probe(Peer& peer, Time now) {
   if (now - peer.pinged_at < (admitted || !member->suspected ? kCheckEvery / 2 : kSlowProbe)) return;
   peer.pinged_at = now;
   peer.unanswered_since = std::min(peer.unanswered_since, now);
-  send_ping({self_, peer.id});
-  if (peer.relay != kNoNode) send_ping({self_, peer.id, peer.relay});
+  send_ping({self_, peer.id, kNoNode, Ping::Kind::Question, now});
+  if (peer.relay != kNoNode) send_ping({self_, peer.id, peer.relay, Ping::Kind::Question, now});
 
   if (is_silent(peer, now)) {
     auto other = map_.members.lower_bound(NodeId{random_()} << 33);
@@ -265,10 +262,13 @@ void Links::on_datagram(const Address& /*from*/, Topic /*topic*/, const Bytes& d
   Peer* peer = ping->to == self_ ? find_or_add(ping->from) : nullptr;
   if (peer == nullptr) return;
   if (ping->kind == Ping::Kind::Question)
-    return report(*peer, {self_, peer->id, ping->relay, Ping::Kind::Answer});
+    return report(*peer, {self_, peer->id, ping->relay, Ping::Kind::Answer, ping->asked_at});
   for (Lane lane : kLanes) acknowledge(*peer, lane, ping->received[index(lane)]);
   if (ping->kind == Ping::Kind::Answer) on_answer(*peer, *ping);
 }
+
+// Not by TCP: if the path is down, that would put a connection in back-off with nobody watching it.
+void Links::send_receipt(Peer& peer) { report(peer, {self_, peer.id, peer.relay, Ping::Kind::Receipt}); }
 
 // If it is lost, the peer will ask.
 void Links::report(Peer& peer, Ping ping) {
@@ -283,6 +283,8 @@ void Links::report(Peer& peer, Ping ping) {
 void Links::on_answer(Peer& peer, const Ping& answer) {
   const Time now = clock_.now();
   const bool was_silent = is_silent(peer, now);
+  // A slow peer answers the first ping first. An answer to a later one shows that the path dropped packets.
+  const bool was_down = was_silent || answer.asked_at > peer.unanswered_since;
   if (answer.relay != peer.relay) {
     if (answer.relay != kNoNode) {
       if (!was_silent) return;
@@ -297,10 +299,10 @@ void Links::on_answer(Peer& peer, const Ping& answer) {
   for (Lane lane : kLanes) {
     Channel& channel = peer.channels[index(lane)];
     // After a silence TCP is deep in its back-off, and a new connection is quicker.
-    const bool stuck = was_silent || now - channel.moved_at >= std::max(channel.patience, kFirstPatience);
+    const bool stuck = was_down || now - channel.moved_at >= std::max(channel.patience, kFirstPatience);
     if (channel.out.all_acknowledged()) {
       const Address* address = address_of(peer.id);
-      if (address != nullptr && (was_silent || channel.broken)) network_.disconnect(*address, lane);
+      if (address != nullptr && (was_down || channel.broken)) network_.disconnect(*address, lane);
       channel.broken = false;
     } else if (channel.broken || stuck) {
       channel.patience = std::clamp(channel.patience * 2, kFirstPatience, kLastPatience);

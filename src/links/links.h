@@ -81,6 +81,7 @@ class Links final : public NetworkListener {
   bool check(Peer& peer, Time now);
   void probe(Peer& peer, Time now);
   void send_ping(const Ping& ping);
+  void send_receipt(Peer& peer);
   void report(Peer& peer, Ping ping);
   void on_answer(Peer& peer, const Ping& answer);
   void acknowledge(Peer& peer, Lane lane, Offset received);

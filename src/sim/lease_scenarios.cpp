@@ -108,6 +108,18 @@ void reboot_starts_empty(Simulation& sim) {
   s.expect(s.call(s.stranger(), get(sysv::Kind::Set, 7, 1, 0)).value == -ENOENT);
 }
 
+// The survivor holds no shard, but its programs have seen the old cluster.
+void reboot_waits_for_a_leased_node(Simulation& sim) {
+  Stage s(sim);
+  Process& survivor = s.stranger();
+  const int32_t set = s.make_set(survivor, 1);
+  const Action heal = s.faults.isolate({machine_of(survivor)});
+  for (int machine : s.cluster.except({machine_of(survivor)})) s.faults.crash(machine)();
+  sim.run_for(10s);
+  heal();
+  s.expect(s.call(survivor, get_value(set, 0)).value < 0 && s.cluster.audit().objects_lost());
+}
+
 // The reader's mapping outlives its agent's attention.
 void write_waits_for_a_stalled_reader(Simulation& sim) {
   Stage s(sim);
@@ -182,6 +194,7 @@ std::vector<Scenario> lease_scenarios() {
       {"whole-council-restarts", whole_council_restarts},
       {"lost-council-needs-an-operator", lost_council_needs_an_operator},
       {"reboot-starts-empty", reboot_starts_empty},
+      {"reboot-waits-for-a-leased-node", reboot_waits_for_a_leased_node},
       {"write-waits-for-a-stalled-reader", write_waits_for_a_stalled_reader},
       {"lost-page-is-handed-back", lost_page_is_handed_back},
       {"idle-writer-loses-nothing", idle_writer_loses_nothing},

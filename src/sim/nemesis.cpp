@@ -88,7 +88,11 @@ bool Nemesis::can_spare(int machine) const {
   Group rest = cluster_.living();
   if (std::erase(rest, machine) == 0) return false;
   for (int leaving : draining_) std::erase(rest, leaving);
-  if (reckless_) return std::ranges::count_if(rest, [&](int other) { return cluster_.programs(other); }) > 0;
+  const auto is_admitted = [&](int other) {
+    const Member* member = cluster_.map().find(cluster_.agent(other)->id());
+    return member != nullptr && member->incarnation != kNoIncarnation && cluster_.programs(other) != nullptr;
+  };
+  if (reckless_) return std::ranges::any_of(rest, is_admitted);  // or it would be a reboot
   return cluster_.holds_every_shard(rest) && cluster_.holds_quorum(rest);
 }
 
@@ -199,7 +203,7 @@ void Nemesis::cut_one_way() {
 
 void Nemesis::cut_at_random() {
   const Duration span = random_.spread(500ms, 20s);
-  for (int cuts = random_.between(2, 2 * cluster_.blueprint().machines); cuts > 0; --cuts) {
+  for (int cuts = random_.between(2, int64_t{2} * cluster_.blueprint().machines); cuts > 0; --cuts) {
     const Group one{victim()};
     const Group other{victim()};
     hold(faults_.cut(one, other, random_.percent(50)), span, one);

@@ -16,7 +16,7 @@ using pages::PageIndex;
 
 constexpr std::array<size_t, 4> kOffsets{0, 1000, 2504, kPageSize - 8};
 constexpr Duration kSavedAfter = 1s;  // of calm: covers 200 ms of quiet and a slow network
-constexpr size_t kShortestSweep = 8;  // a writer of this many pages may have been given the next ones too
+constexpr size_t kShortestSweep = 8;
 constexpr Duration kSweepEvery = 100ms;
 
 class PageWorkload final : public Workload {
@@ -89,6 +89,7 @@ class PageWorkload final : public Workload {
       writer.last_write = sim_.now();
       writer.trying.push_back(&process);
       writer.pages.insert(page);
+      if (writer.pages.size() >= kShortestSweep) sweepers_.insert(incarnation);
     }
     const Instant began = sim_.now();
     char* bytes = co_await process.touch(segment, page, access);
@@ -119,7 +120,8 @@ class PageWorkload final : public Workload {
     for (const auto& [incarnation, writer] : writers_) {
       if (cluster_.map().standing({incarnation, writer.programs->agent().id()}) != Standing::Expelled)
         continue;
-      has_cause |= writer.pages.contains(page) || writer.pages.size() >= kShortestSweep;
+      has_cause |=
+          writer.pages.contains(page) || (writer.pages.size() > 1 && sweepers_.contains(incarnation));
       was_touched |= writer.pages.contains(page);
     }
     sim_.require(has_cause, "pages: {} got SIGBUS on page {}, which no expelled node had out for writing",
@@ -175,7 +177,8 @@ class PageWorkload final : public Workload {
   uint64_t stores_ = 0;
   std::map<PageIndex, std::array<uint64_t, kOffsets.size()>> truth_;
   std::map<Incarnation, Writer> writers_;
-  Instant last_return_{};  // an access that began before a hand-back may still fail
+  std::set<Incarnation> sweepers_;  // each later spell of their writing may be given the next pages too
+  Instant last_return_{};           // an access that began before a hand-back may still fail
 };
 
 }  // namespace

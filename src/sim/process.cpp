@@ -36,7 +36,7 @@ void Process::step(Duration delay, Action action) {
 }
 
 Pending<std::monostate> Process::sleep(Duration span) {
-  return Pending<std::monostate>([this, span](auto done) { step(span, [done] { done({}); }); });
+  return Pending<std::monostate>([this, span](const auto& done) { step(span, [done] { done({}); }); });
 }
 
 Pending<sysv::Result> Process::call(sysv::Request request, Interruption interruption) {
@@ -85,7 +85,7 @@ void Process::on_result(sysv::CallId call, sysv::Result result) {
 }
 
 Pending<char*> Process::touch(const SegmentInfo& segment, pages::PageIndex page, pages::Access access) {
-  return Pending<char*>([this, fault = pages::Fault{segment.id, page, access, serial()}](auto done) {
+  return Pending<char*>([this, fault = pages::Fault{segment.id, page, access, serial()}](const auto& done) {
     step(0ns, [this, fault, done] { try_access(fault, done); });
   });
 }
