@@ -66,7 +66,7 @@ class Player {
       while (!stopping()) calls_.receive(queue, 1 + below(kTypes), 0);
       return;
     }
-    const uint32_t gate = plan_.sets + rank % plan_.gates;
+    const uint32_t gate = plan_.sets + (rank + 1) % plan_.gates;  // if every node has one, not its own
     while (!stopping() && calls_.inspect(gate, 0).tickets[0] == 0) sleep_until(now() + 200 * kMillisecond);
     while (!stopping()) {
       const uint32_t locks = 1 + below(kAllLocks);
