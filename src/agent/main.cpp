@@ -1,10 +1,12 @@
 // keyspand: the agent of one node.
 
+#include <linux/sched.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
+#include <sys/syscall.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
@@ -48,10 +50,29 @@ void raise_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// Programs wait for the agent, so when it wakes it should take a core from them at once. A short slice makes
+// the scheduler do that, and the weight keeps a fair share for it among many busy programs. Its
+// threads and children inherit neither.
+void raise_priority() {
+  struct {
+    uint32_t size, policy;
+    uint64_t flags;
+    int32_t nice;
+    uint32_t priority;
+    uint64_t slice, deadline, period;
+  } attributes{.size = sizeof(attributes),
+               .policy = SCHED_OTHER,
+               .flags = SCHED_FLAG_RESET_ON_FORK,
+               .nice = -15,
+               .slice = 200'000};
+  os::must(syscall(SYS_sched_setattr, 0, &attributes, 0), "cannot raise the agent's priority");
+}
+
 int serve(const Config& config) {
   const node::Options options = node_options(config);
   warden::check_machine();
   raise_descriptor_limit();
+  raise_priority();
   std::signal(SIGPIPE, SIG_IGN);
   const os::Fd signals = stop_signals();
   const os::Fd lock = claim_run_dir(config.run_dir);

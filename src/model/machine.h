@@ -27,6 +27,10 @@ class Step {
   // `to` is the keeper, or an origin that has sent this shard a command. Ignored if it is expelled.
   virtual void notify(const Origin& to, Bytes notice) = 0;
 
+  // Like notify, but the head also shows the notice at once, through ShardClient::on_preview. The notice
+  // itself then waits for the next one, or for a failover, so the preview must be enough to act on.
+  virtual void notify_early(const Origin& to, Bytes notice) { notify(to, std::move(notice)); }
+
   WallTime wall;               // the head's
   MapVersion map_version = 0;  // the head's
   Origin keeper;               // a live origin, to which the shard may hand work that must get done
@@ -70,6 +74,9 @@ class ShardClient {
  public:
   virtual ~ShardClient() = default;
   virtual void on_notice(ShardId shard, const Bytes& notice) = 0;
+
+  // A notice from a step that is not committed, and may never be. It may overtake other notices.
+  virtual void on_preview(ShardId /*shard*/, const Bytes& /*notice*/) {}
 
   // The shard's state is gone, and the session with it: no command submitted so far will be answered.
   // Comes again after each later submit, for as long as the shard stays lost.

@@ -58,6 +58,7 @@ Time Node::next_deadline() const {
 void Node::on_map_changed(const MapChange& change) {
   links_.on_map(change);
   shards_.on_map(change);
+  serving_ = Pace::Calm;
   router_.on_map(change);
 }
 
@@ -78,9 +79,20 @@ void Node::programs_gone() {
   council_.programs_gone();
 }
 
-void Node::send(NodeId to, Lane lane, replication::Message message) { post(to, lane, std::move(message)); }
+void Node::send(NodeId to, Lane lane, replication::Message message) {
+  Pace pace = serving_;
+  if (std::holds_alternative<replication::Submit>(message)) {
+    pace = eagerness_.on_command(clock_.now());
+  } else if (std::holds_alternative<replication::Preview>(message) && pace == Pace::Calm) {
+    pace = serving_ = Pace::Claim;  // the step's Forward follows
+    eagerness_.expect(pace, clock_.now());
+  } else if (std::holds_alternative<replication::Delivery>(message) && pace == Pace::Claim) {
+    pace = Pace::Calm;
+  }
+  post(to, lane, {std::move(message), pace});
+}
 
-void Node::send_note(NodeId to, Bytes note) { post(to, Lane::Calls, std::move(note)); }
+void Node::send_note(NodeId to, Bytes note) { post(to, Lane::Calls, {std::move(note)}); }
 
 void Node::post(NodeId to, Lane lane, Letter letter) {
   if (to == id_) {
@@ -95,13 +107,21 @@ void Node::on_message(NodeId from, Bytes message) {
 }
 
 void Node::open(NodeId from, Letter letter) {
-  auto* message = std::get_if<replication::Message>(&letter);
+  const Time now = clock_.now();
+  if (from != id_) eagerness_.on_arrival(now);
+  eagerness_.expect(letter.pace, now);
+  auto* message = std::get_if<replication::Message>(&letter.body);
   if (message == nullptr) {
-    host_.on_note(from, std::get<Bytes>(letter));
+    host_.on_note(from, std::get<Bytes>(letter.body));
   } else if (auto* delivery = std::get_if<replication::Delivery>(message)) {
+    eagerness_.on_answer(now);
     router_.on_delivery(std::move(*delivery));
+  } else if (const auto* preview = std::get_if<replication::Preview>(message)) {
+    router_.on_preview(*preview);
   } else {
+    serving_ = letter.pace;
     shards_.on_message(from, std::move(*message));
+    serving_ = Pace::Calm;
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "council/participant.h"
 #include "links/links.h"
+#include "node/eagerness.h"
 #include "pages/cache.h"
 #include "replication/router.h"
 #include "replication/shard_host.h"
@@ -57,6 +58,9 @@ class Node final : public NetworkListener,
   bool poll();
   Time next_deadline() const;
 
+  // Until then, a program somewhere is likely to be waiting on how fast this node answers.
+  Time eager_until() const { return eagerness_.until(); }
+
   // Ends the incarnation, whose programs are all dead, and asks for a new one. Open calls get no result.
   void programs_gone();
 
@@ -74,7 +78,12 @@ class Node final : public NetworkListener,
   void on_connection_lost(const Address& peer, Lane lane) override;
 
  private:
-  using Letter = std::variant<replication::Message, Bytes>;  // Bytes: a note
+  struct Letter {
+    std::variant<replication::Message, Bytes> body;  // Bytes: a note
+    Pace pace = Pace::Calm;
+
+    KS_FIELDS(body, pace)
+  };
 
   void post(NodeId to, Lane lane, Letter letter);
   void open(NodeId from, Letter letter);
@@ -107,6 +116,8 @@ class Node final : public NetworkListener,
   pages::Cache cache_;
   std::optional<sysv::Caller> caller_;
   std::vector<Letter> to_self_;
+  Eagerness eagerness_;
+  Pace serving_ = Pace::Calm;  // of the step that a shard is taking
 };
 
 }  // namespace keyspan::node

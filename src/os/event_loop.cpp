@@ -1,5 +1,7 @@
 #include "os/event_loop.h"
 
+#include <sched.h>
+
 #include <algorithm>
 #include <array>
 #include <ctime>
@@ -52,12 +54,19 @@ void EventLoop::remove(Task& task) {
 void EventLoop::run(Task& output) {
   while (!stopped_) {
     std::erase(tasks_, nullptr);
-    Time deadline = output.prepare_to_sleep();
-    for (Task* task : tasks_) deadline = std::min(deadline, task->prepare_to_sleep());
-    wait(deadline, true);
-    poll_tasks();
-    output.poll();
+    const Time now = clock_.now();
+    polling_ = now < poll_until_ && spare_cores_.any(now);
+    bool worked = polling_ ? wait(now, false) : wait(prepare_to_sleep(output), true);
+    worked |= poll_tasks();
+    worked |= output.poll();
+    if (polling_ && !worked) sched_yield();
   }
+}
+
+Time EventLoop::prepare_to_sleep(Task& output) {
+  Time deadline = output.prepare_to_sleep();
+  for (Task* task : tasks_) deadline = std::min(deadline, task->prepare_to_sleep());
+  return deadline;
 }
 
 bool EventLoop::poll_tasks() {

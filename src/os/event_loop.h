@@ -9,6 +9,7 @@
 
 #include "base/time.h"
 #include "os/fd.h"
+#include "os/spare_cores.h"
 
 namespace keyspan::os {
 
@@ -65,18 +66,27 @@ class EventLoop {
 
   // Runs until stop(). `output` ends every turn, so that what the turn produced leaves in it, in batches.
   void run(Task& output);
+
+  // Until then the loop polls instead of sleeping, whenever the machine has a core to spare.
+  void poll_until(Time time) { poll_until_ = time; }
+  bool polling() const { return polling_; }  // in this turn
+
   void stop() { stopped_ = true; }
   const Clock& clock() const { return clock_; }
 
  private:
   bool wait(Time deadline, bool asleep);
   bool poll_tasks();
+  Time prepare_to_sleep(Task& output);
 
   SystemClock clock_;
   Fd epoll_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Handler>> handlers_;
   uint64_t last_watch_ = 0;
   std::vector<Task*> tasks_;  // null where one was removed during this turn
+  SpareCores spare_cores_;
+  Time poll_until_;
+  bool polling_ = false;
   bool stopped_ = false;
 };
 

@@ -26,7 +26,8 @@ bool send_wake_signal(const Thread& thread) {
 
 Desk::Desk(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, const Limits& limits,
            const std::filesystem::path& doorbell)
-    : clock_(loop.clock()),
+    : loop_(loop),
+      clock_(loop.clock()),
       caller_(caller),
       lives_(lives),
       limits_(call_limits(limits)),
@@ -92,6 +93,10 @@ void Desk::sweep(size_t count) {
 }
 
 bool Desk::poll() {
+  if (loop_.polling()) {
+    switchboard_.set_polling(true);
+    rouse_claimants();
+  }
   marked_.clear();
   switchboard_.collect(marked_);
   if (marked_.empty() && deadlines_.empty()) return false;
@@ -116,7 +121,23 @@ bool Desk::poll() {
   return worked;
 }
 
+// Their results are a round trip away, which is about as long as it takes a thread to wake.
+void Desk::rouse_claimants() {
+  for (const sysv::CallId call : claimed_) {
+    const auto found = calls_.find(call);
+    if (found == calls_.end() || !may_signal(*found->second)) continue;
+    const Thread& thread = *found->second;
+    Progress sleeping = Progress::Sleeping;
+    if (thread.slot->progress.compare_exchange_strong(sleeping, Progress::Polling) &&
+        !send_wake_signal(thread)) {
+      thread.slot->progress.store(Progress::Sleeping);
+    }
+  }
+  claimed_.clear();
+}
+
 Time Desk::prepare_to_sleep() {
+  claimed_.clear();
   if (!switchboard_.prepare_to_sleep()) return Time::min();
   return deadlines_.empty() ? kNever : deadlines_.begin()->first;
 }
@@ -227,7 +248,9 @@ bool Desk::can_claim(sysv::CallId call) {
   // After an exec by another thread, the first thread's id names the new program.
   const bool replaced = thread.host_tid == thread.process.host_pid && thread.process.memory.gone();
   thread.call->replaced = replaced;
-  return condition == proc::Condition::Live && !replaced;
+  if (condition != proc::Condition::Live || replaced) return false;
+  claimed_.push_back(call);
+  return true;
 }
 
 void Desk::on_result(sysv::CallId call, sysv::Result result) {
@@ -254,11 +277,14 @@ void Desk::forget_call(Thread& thread) {
   thread.call.reset();
 }
 
+// The wake signal would kill a new program that has taken over the thread's id.
+bool Desk::may_signal(const Thread& thread) const {
+  return !thread.call->replaced && (thread.host_tid != thread.process.host_pid ||
+                                    thread.call->op == Op::Exec || !lives_.is_executing(thread.process));
+}
+
 void Desk::finish(Thread& thread, int64_t value, const Bytes& data) {
-  // The wake signal would kill a new program that has taken over the thread's id.
-  const bool may_be_replaced =
-      thread.call->replaced || (thread.host_tid == thread.process.host_pid && thread.call->op != Op::Exec &&
-                                lives_.is_executing(thread.process));
+  const bool may_be_replaced = !may_signal(thread);
   forget_call(thread);
   Slot& slot = *thread.slot;
   slot.frame.result = value;

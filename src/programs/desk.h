@@ -56,9 +56,12 @@ class Desk final : public ProcessObserver, private sysv::Waiter {
   std::function<void(int error)> finish_later(const Thread& thread);
   void attend(Thread& thread, Time now);
   void interrupt(Thread& thread);
+  bool may_signal(const Thread& thread) const;
+  void rouse_claimants();
   void forget_call(Thread& thread);
   void finish(Thread& thread, int64_t value, const Bytes& data = {});
 
+  const os::EventLoop& loop_;
   const Clock& clock_;
   sysv::Caller& caller_;
   Lives& lives_;
@@ -72,6 +75,7 @@ class Desk final : public ProcessObserver, private sysv::Waiter {
   absl::btree_set<std::pair<Time, sysv::CallId>> deadlines_;
   std::vector<Thread*> marked_;                      // scratch for poll()
   std::vector<std::pair<Thread*, uint32_t>> batch_;  // with Slot::submitted; null once dismissed
+  std::vector<sysv::CallId> claimed_;                // since the loop last slept
   uint64_t last_serial_ = 0;
   Key swept_;
   Time frozen_until_;

@@ -66,7 +66,7 @@ struct Frame {
 };
 
 enum class Progress : uint32_t {
-  Polling,   // the thread watches this word
+  Polling,   // the thread watches this word; the agent may set it, with a wake signal, just before a result
   Sleeping,  // the thread wants the wake signal, and stays until it has taken it
   Done,
   DoneWithoutSignal,  // the signal could not be sent
@@ -93,6 +93,8 @@ struct Bell {
 
   // Nonzero while the agent sleeps, and different for each sleep. Cleared by whoever has woken it.
   alignas(64) std::atomic<uint32_t> asleep;
+  std::atomic<uint32_t>
+      polling;  // the agent expects quick answers and has cores to spare, so threads may poll too
   alignas(64) std::atomic<uint64_t> marked_words[kWords / 64];
   std::atomic<uint64_t> marked_slots[kWords];
 

@@ -75,12 +75,20 @@ bool Switchboard::any_marked() const {
 }
 
 bool Switchboard::prepare_to_sleep() {
+  set_polling(false);
   if (any_marked()) return false;
   // A program marks, then reads `asleep`. The agent does the reverse, so at least one sees the other.
   sleeps_ += 2;
   asleep_ = true;
   for (auto& [uid, user] : users_) user.bell->asleep.store(sleeps_);
   return !any_marked();
+}
+
+void Switchboard::set_polling(bool polling) {
+  for (auto& [uid, user] : users_) {
+    std::atomic<uint32_t>& word = user.bell->polling;
+    if ((word.load(std::memory_order_relaxed) != 0) != polling) word.store(polling ? 1 : 0);
+  }
 }
 
 void Switchboard::awake() {

@@ -35,6 +35,9 @@ class Switchboard {
   bool prepare_to_sleep();
   void awake();
 
+  // Tells threads whether to poll for their results.
+  void set_polling(bool polling);
+
  private:
   struct User {
     SharedMemory<Bell> bell{"keyspan-bell", sizeof(Bell)};

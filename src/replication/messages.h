@@ -65,6 +65,15 @@ struct Delivery {
   KS_FIELDS(shard, epoch, to, applied, first, notices)
 };
 
+// Head to caller: see Step::notify_early.
+struct Preview {
+  ShardId shard = 0;
+  Origin to;
+  Bytes notice;
+
+  KS_FIELDS(shard, to, notice)
+};
+
 // The source of a move to each other member of the promised chain.
 struct Copy {
   ShardId shard = 0;
@@ -91,7 +100,7 @@ struct Hurry {
   KS_FIELDS(shard, epoch)
 };
 
-using Message = std::variant<Submit, Forward, Delivery, Copy, Copied, Hurry>;
+using Message = std::variant<Submit, Forward, Delivery, Copy, Copied, Hurry, Preview>;
 
 // Takes messages to nodes, this one included. Never calls back before it returns.
 class Post {

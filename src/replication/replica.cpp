@@ -25,42 +25,64 @@ class Replica::Stepper final : public Step {
     auto operator<=>(const News&) const = default;
   };
 
-  Stepper(Sessions& sessions, const Entry& entry) : sessions_(sessions) {
+  Stepper(ShardId shard, Sessions& sessions, const Entry& entry) : shard_(shard), sessions_(sessions) {
     wall = entry.wall;
     map_version = entry.map_version;
     keeper = entry.keeper;
   }
 
   void notify(const Origin& to, Bytes notice) override {
-    auto found = to == keeper ? sessions_.try_emplace(to).first : sessions_.find(to);
-    if (found == sessions_.end()) return;
-    news.push_back({to, found->second.outbox.size()});
-    found->second.outbox.push_back(std::move(notice));
+    Session* session = find(to);
+    if (session == nullptr) return;
+    announce(to, *session);
+    session->outbox.push_back(std::move(notice));
+  }
+
+  void notify_early(const Origin& to, Bytes notice) override {
+    Session* session = find(to);
+    if (session == nullptr) return;
+    previews.push_back({shard_, to, notice});
+    session->outbox.push_back(std::move(notice));
+    ++session->held;
+  }
+
+  // Has the tail deliver what is held, and whatever this step adds.
+  void announce(const Origin& to, Session& session) {
+    const size_t size = session.outbox.size();
+    news.push_back({to, size - std::min<size_t>(std::exchange(session.held, 0), size)});
   }
 
   absl::InlinedVector<News, 4> news;
+  Previews previews;
 
  private:
+  Session* find(const Origin& to) {
+    auto found = to == keeper ? sessions_.try_emplace(to).first : sessions_.find(to);
+    return found == sessions_.end() ? nullptr : &found->second;
+  }
+
+  ShardId shard_;
   Sessions& sessions_;
 };
 
 Replica::Replica(const Birth& birth, const MachineFactory& make)
     : shard_(birth.shard), birth_(birth.epoch), lost_at_(birth.lost_at), machine_(make(birth)) {}
 
-void Replica::apply(const Entry& entry, const Deliver* deliver) {
-  Stepper step(sessions_, entry);
+Replica::Previews Replica::apply(const Entry& entry, const Deliver* deliver) {
+  Stepper step(shard_, sessions_, entry);
   if (const auto* command = std::get_if<Command>(&entry.action)) {
     apply_command(entry.origin, *command, step);
   } else {
     apply_standing(entry.origin, std::get<Standing>(entry.action), step);
   }
-  if (deliver == nullptr) return;
+  if (deliver == nullptr) return std::move(step.previews);
 
   std::sort(step.news.begin(), step.news.end());
   for (size_t i = 0; i < step.news.size(); ++i) {
     const auto& [to, from] = step.news[i];
     if (i == 0 || step.news[i - 1].to != to) (*deliver)(delivery(to, sessions_.at(to), from));
   }
+  return std::move(step.previews);
 }
 
 void Replica::apply_command(const Origin& origin, const Command& command, Stepper& step) {
@@ -74,7 +96,7 @@ void Replica::apply_command(const Origin& origin, const Command& command, Steppe
   if (command.sequence == 0) return;
   if (command.sequence % kMostUnanswered == 0 || command.body.size() > kLargestUnanswered ||
       KS_BAD_LUCK("replication: an empty answer")) {
-    step.news.push_back({origin, session.outbox.size()});
+    step.announce(origin, session);
   }
   if (command.sequence <= session.applied) {
     KS_PROBE("replication: a command came again after it took effect");

@@ -21,17 +21,19 @@ class Replica {
     Sequence applied = 0;
     Sequence acknowledged = 0;
     std::vector<Bytes> outbox;  // the notices after `acknowledged`: the stored results
+    uint32_t held = 0;          // at most this many, at the outbox's end, have only been previewed
     Standing standing = Standing::Trusted;
 
-    KS_FIELDS(applied, acknowledged, outbox, standing)
+    KS_FIELDS(applied, acknowledged, outbox, held, standing)
   };
   using Sessions = absl::btree_map<Origin, Session>;
   using Deliver = absl::FunctionRef<void(Delivery)>;
+  using Previews = absl::InlinedVector<Preview, 1>;
 
   Replica(const Birth& birth, const MachineFactory& make);
 
-  // Takes the step. Only the tail passes `deliver`.
-  void apply(const Entry& entry, const Deliver* deliver);
+  // Takes the step. Only the tail passes `deliver`, and only the head sends the previews.
+  Previews apply(const Entry& entry, const Deliver* deliver);
 
   // What a new tail owes: the old one may have died before it spoke.
   void deliver_outboxes(Deliver deliver) const;

@@ -94,6 +94,11 @@ void Router::on_delivery(Delivery delivery) {
   }
 }
 
+void Router::on_preview(const Preview& preview) {
+  if (preview.to == self_ && preview.shard < sessions_.size())
+    client(preview.shard).on_preview(preview.shard, preview.notice);
+}
+
 void Router::on_map(const MapChange& change) {
   if (sessions_.empty()) return;
   for (ShardId shard : change.shards) follow_placement(shard);

@@ -42,6 +42,7 @@ void ShardHost::on_message(NodeId from, Message message) {
                  },
                  [&](Hurry& hurry) { copies_.hurry(hurry.shard, hurry.epoch); },
                  [](Delivery&) {},
+                 [](Preview&) {},
              },
              message);
 }
@@ -90,14 +91,15 @@ void ShardHost::order(ShardId id, const Origin& origin, std::variant<Command, St
 
 void ShardHost::step(ShardId id, Entry entry) {
   Shard& shard = shards_[id];
-  if (shard.successor == kNoNode) {
-    const auto send = [this](Delivery delivery) { deliver(std::move(delivery)); };
-    const Replica::Deliver answer = send;
-    shard.replica->apply(entry, &answer);
-  } else {
-    shard.replica->apply(entry, nullptr);
-    post_.send(shard.successor, lane_of(id, map_.settings), Forward{id, shard.epoch, std::move(entry)});
+  const bool tail = shard.successor == kNoNode;
+  const Lane lane = lane_of(id, map_.settings);
+  const auto send = [this](Delivery delivery) { deliver(std::move(delivery)); };
+  const Replica::Deliver answer = send;
+  for (Preview& preview : shard.replica->apply(entry, tail ? &answer : nullptr)) {
+    const NodeId to = preview.to.node;
+    if (shard.head) post_.send(to, lane, std::move(preview));
   }
+  if (!tail) post_.send(shard.successor, lane, Forward{id, shard.epoch, std::move(entry)});
 }
 
 void ShardHost::deliver(Delivery delivery) {

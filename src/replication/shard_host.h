@@ -21,7 +21,7 @@ class ShardHost {
   ShardHost(NodeId self, const ClusterMap& map, const Clock& clock, Post& post, MachineFactory make,
             Activate activate);
 
-  // Takes every message but Delivery.
+  // Takes every message but Delivery and Preview.
   void on_message(NodeId from, Message message);
   void on_map(const MapChange& change);
 

@@ -4,7 +4,6 @@
 #include <sys/resource.h>
 #include <sys/single_threaded.h>
 
-#include <algorithm>
 #include <cstring>
 #include <ctime>
 
@@ -21,8 +20,7 @@ using programs::Progress;
 constexpr timespec kLongestSleep{1, 0};
 constexpr timespec kNoWait{0, 0};
 
-constexpr int64_t kPollNanoseconds = 60'000;
-constexpr uint16_t kMostPollMisses = 8;
+constexpr int64_t kPollNanoseconds = 200'000;
 
 int64_t nanoseconds() {
   timespec now{};
@@ -62,9 +60,12 @@ void Exchange::run() {
   slot_.progress.store(Progress::Polling, std::memory_order_relaxed);
   slot_.submitted.fetch_add(1);
   ring();
-  if (poll_briefly()) return;
-  Progress polling = Progress::Polling;
-  if (slot_.progress.compare_exchange_strong(polling, Progress::Sleeping)) sleep();
+  while (!poll_briefly()) {
+    Progress polling = Progress::Polling;
+    if (!slot_.progress.compare_exchange_strong(polling, Progress::Sleeping)) return;
+    sleep();
+    if (slot_.progress.load() != Progress::Polling) return;
+  }
 }
 
 void Exchange::ring() {
@@ -76,21 +77,18 @@ void Exchange::ring() {
   seat_.bell->asleep.compare_exchange_strong(sleep, 0);
 }
 
-// Waking a thread costs more than a quick call does. So it polls while that pays, and after each miss it
-// skips twice as many calls before it tries again. True if the result has come.
+// Waking a thread costs more than a quick call does. True if the result has come.
 bool Exchange::poll_briefly() {
-  if (seat_.polls_to_skip > 0) {
-    --seat_.polls_to_skip;
-    return false;
-  }
-  for (const int64_t end = nanoseconds() + kPollNanoseconds; nanoseconds() < end; __builtin_ia32_pause()) {
+  const auto allowed = [&] { return seat_.bell->polling.load(std::memory_order_relaxed) != 0; };
+  if (!allowed() || !seat_.polls.take_chance()) return false;
+  for (const int64_t end = nanoseconds() + kPollNanoseconds; nanoseconds() < end; raw(SYS_sched_yield)) {
     if (slot_.progress.load(std::memory_order_acquire) != Progress::Polling) {
-      seat_.poll_misses /= 2;
+      seat_.polls.on_hit();
       return true;
     }
+    if (!allowed()) return false;
   }
-  seat_.poll_misses = std::min<uint16_t>(seat_.poll_misses + 1, kMostPollMisses);
-  seat_.polls_to_skip = (1 << seat_.poll_misses) / 2 - 1;
+  seat_.polls.on_miss();
   return false;
 }
 

@@ -2,6 +2,7 @@
 
 // Each calling thread's slot. Use these only while signals are blocked.
 
+#include "base/back_off.h"
 #include "programs/slot.h"
 
 namespace keyspan::shim {
@@ -17,15 +18,15 @@ struct Seat {
   uint32_t first_pid;  // the node's range
   uint32_t pid_count;
   uint16_t exit_semaphore;
-  uint16_t poll_misses;  // see poll_briefly
-  uint16_t polls_to_skip;
+  BackOff polls;
 };
 
 // A System V call cannot do without the agent. kill and wait can, for instance after chroot.
 enum class Need : uint8_t { Essential, Optional };
 
-// The calling thread's seat, with a slot that carries its present credentials. Null if resources are short. If
-// the agent is absent or refuses, an essential need ends the process, and an optional one quietly gets null.
+// The calling thread's seat, with a slot that carries its present credentials. Null if resources are short.
+// If the agent is absent or refuses, an essential need ends the process, and an optional one quietly gets
+// null.
 Seat* take_seat(Need need);
 
 // Whether any thread of this process has a seat.

@@ -121,26 +121,27 @@ void Caller::submit(Pending& pending, ShardId shard, const Command& command) {
   port_.submit(shard, encode_command(command));
 }
 
-void Caller::update(CallId call, const Pending& pending, Update::Verb verb, uint64_t number) {
-  port_.submit(*pending.shard, encode_command(Update{pending.kind, pending.object, call, verb, number}));
+void Caller::update(CallId call, const Pending& pending, Update::Verb verb) {
+  port_.submit(*pending.shard, encode_command(Update{pending.kind, pending.object, call, verb,
+                                                     pending.interrupted, pending.offer}));
 }
 
 void Caller::withdraw(CallId call) {
   Pending& pending = calls_.at(call);
-  if (!std::exchange(pending.withdrawn, true)) update(call, pending, Update::Verb::Withdraw, 0);
+  if (!std::exchange(pending.withdrawn, true)) update(call, pending, Update::Verb::Withdraw);
 }
 
 void Caller::interrupt(CallId call, int error) {
   auto found = calls_.find(call);
   if (found == calls_.end() || !found->second.may_sleep || found->second.interrupted != 0) return;
   found->second.interrupted = error;
-  if (found->second.shard) update(call, found->second, Update::Verb::Interrupt, error);
+  if (found->second.shard) update(call, found->second, Update::Verb::Interrupt);
 }
 
 void Caller::set_frozen(bool frozen) {
   frozen_ = frozen;
   if (frozen) return;
-  for (CallId call : std::exchange(declined_, {})) update(call, calls_.at(call), Update::Verb::Resume, 0);
+  for (CallId call : std::exchange(declined_, {})) update(call, calls_.at(call), Update::Verb::Resume);
 }
 
 // ---- Notices ----
@@ -174,13 +175,13 @@ void Caller::on_done(CallId call, Done done) {
 }
 
 void Caller::on_offer(CallId call, const Offer& offer) {
-  if (calls_.at(call).withdrawn) return;
+  if (calls_.at(call).withdrawn || std::exchange(calls_.at(call).offer, offer.id) == offer.id) return;
   if (frozen_) {
     declined_.insert(call);
-    return update(call, calls_.at(call), Update::Verb::Decline, offer.number);
+    return update(call, calls_.at(call), Update::Verb::Decline);
   }
   if (!calls_.at(call).waiter->can_claim(call)) return withdraw(call);
-  update(call, calls_.at(call), Update::Verb::Claim, offer.number);
+  update(call, calls_.at(call), Update::Verb::Claim);
   if (offer.firm) finish(call, {});
 }
 

@@ -73,6 +73,7 @@ class Caller final : public ShardClient {
   void inspect(std::function<void(Listing)> done);
 
   void on_notice(ShardId shard, const Bytes& notice) override;
+  void on_preview(ShardId shard, const Bytes& notice) override { on_notice(shard, notice); }
   void on_shard_lost(ShardId shard) override;
 
  private:
@@ -90,6 +91,7 @@ class Caller final : public ShardClient {
     int32_t object = 0;
     std::optional<ShardId> shard;  // the one that owes it a notice
     int interrupted = 0;
+    OfferId offer;  // the last one answered
     bool may_sleep = false;
     bool asleep = false;
     bool withdrawn = false;
@@ -121,7 +123,7 @@ class Caller final : public ShardClient {
   void send(Invoke invoke);
   ShardId home_of(const Request& request);
   void submit(Pending& pending, ShardId shard, const Command& command);
-  void update(CallId call, const Pending& pending, Update::Verb verb, uint64_t number);
+  void update(CallId call, const Pending& pending, Update::Verb verb);
   void withdraw(CallId call);
   std::vector<CallId> calls_where(const std::function<bool(const Pending&)>& wanted) const;
   void finish(CallId call, Result result);

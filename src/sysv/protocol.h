@@ -43,6 +43,16 @@ struct Permit {
   KS_FIELDS(ticket, error)
 };
 
+// A head may show an offer and then fail before it commits, and the next head may use the same number for
+// another. That one has a newer map.
+struct OfferId {
+  MapVersion map_version = 0;
+  Ticket number = 0;
+
+  bool operator==(const OfferId&) const = default;
+  KS_FIELDS(map_version, number)
+};
+
 // ---- Commands ----
 
 struct Invoke {
@@ -58,9 +68,9 @@ struct Invoke {
 // A node's word on a call that may be blocked.
 struct Update {
   enum class Verb : uint8_t {
-    Interrupt,  // end it with error `number`, unless an offer that is open goes through
-    Claim,      // offer `number`
-    Decline,    // offer `number`: the node is frozen, so make no more until Resume
+    Interrupt,  // end it with `error`, unless an offer that is open goes through
+    Claim,
+    Decline,  // the node is frozen, so make no more until Resume
     Resume,
     Withdraw,  // the thread is dead or stopped
   };
@@ -69,9 +79,10 @@ struct Update {
   int32_t object = 0;
   CallId call = 0;
   Verb verb = Verb::Interrupt;
-  uint64_t number = 0;
+  int32_t error = 0;
+  OfferId offer;  // claimed or declined
 
-  KS_FIELDS(kind, object, call, verb, number)
+  KS_FIELDS(kind, object, call, verb, error, offer)
 };
 
 // Answered with Done.
@@ -131,12 +142,12 @@ struct Asleep {
 };
 
 // A firm offer stands until its node is expelled, so a node that claims it has the result, 0, at once.
-// No Done follows.
+// No Done follows. Any other offer is previewed, so that the claim overlaps its replication.
 struct Offer {
-  Ticket number = 0;
+  OfferId id;
   bool firm = false;
 
-  KS_FIELDS(number, firm)
+  KS_FIELDS(id, firm)
 };
 
 // The call would create an object. It is to ask the census, then come back with a Permit.

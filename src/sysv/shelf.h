@@ -57,7 +57,7 @@ class Shelf {
         return call != nullptr && call->from == from && call->id == update.call;
       });
       if (task != entry->backlog.end() && update.verb == Update::Verb::Interrupt) {
-        std::get<Call>(*task).interrupted = static_cast<int32_t>(update.number);
+        std::get<Call>(*task).interrupted = update.error;
       } else if (task != entry->backlog.end()) {
         turn.reply(std::get<Call>(*task), -EINTR);
         entry->backlog.erase(task);

@@ -11,11 +11,11 @@ void WaitingRoom::update(const Origin& from, const Update& update, const Turn& t
   if (found == tickets_.end()) return;
   const Ticket ticket = found->second;
   Sleeper& asked = sleeper(ticket);
-  const bool current = asked.stage == Stage::Offered && asked.offer.number == update.number;
+  const bool current = asked.stage == Stage::Offered && asked.offer.id == update.offer;
 
   switch (update.verb) {
     case Update::Verb::Interrupt:
-      if (asked.call.interrupted == 0) asked.call.interrupted = static_cast<int32_t>(update.number);
+      if (asked.call.interrupted == 0) asked.call.interrupted = update.error;
       if (asked.has_offer()) KS_PROBE("sysv: an interrupt crosses an offer");
       return end_if_interrupted(ticket, turn);
     case Update::Verb::Claim:
@@ -103,8 +103,9 @@ Ticket WaitingRoom::add_sleeper(Call call, const Turn& turn) {
 
 void WaitingRoom::make_offer(Sleeper& sleeper, bool firm, const Turn& turn) {
   sleeper.stage = Stage::Offered;
-  sleeper.offer = {next_ticket(), firm};
-  turn.tell(sleeper.call.from, sleeper.call.id, sleeper.offer);
+  sleeper.offer = {{turn.step.map_version, next_ticket()}, firm};
+  if (firm) return turn.tell(sleeper.call.from, sleeper.call.id, sleeper.offer);
+  turn.step.notify_early(sleeper.call.from, encode_notice({sleeper.call.id, sleeper.offer}));
 }
 
 void WaitingRoom::finish(Ticket ticket, int64_t value, Bytes data, const Turn& turn) {
