@@ -39,3 +39,7 @@ Relaying fell out of it: a link that changes its route rewinds to the last ackno
 A command that makes no notice needs no answer: a semop that goes to sleep, or the return of a read copy.
 The caller just keeps it until a later delivery confirms it. One answer in 32 is forced, and one for every
 large command, to bound what the caller keeps.
+
+## Corrected later
+A tail's delivery was first accepted whatever its epoch, since it is committed. The simulator showed why that is not
+enough: the caller then acknowledges it to a head of the old epoch. Such deliveries now wait for the map.

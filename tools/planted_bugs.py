@@ -17,7 +17,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
-SIMULATOR = ["build/bin/keyspan-sim", "--seeds", "1..3000", "--jobs", "4", "--stop-after", "1"]
+SIMULATE = "build/bin/keyspan-sim --jobs 4 --stop-after 1"
+SIMULATOR = ["sh", "-c", f"{SIMULATE} --seeds 1..2000 && {SIMULATE} --scenario all --seeds 1..5"]
 
 
 @dataclass(frozen=True)

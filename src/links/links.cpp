@@ -104,9 +104,9 @@ void Links::flush() {
     while (std::optional<Piece> piece = channel.out.take()) {
       channel.reported = channel.in.received();
       channel.report_by = kNever;
-      const bool reconnect = std::exchange(channel.doubts_relay, false);
+      const bool doubts = std::exchange(channel.doubts_relay, false);
       network_.send(*hop, lane,
-                    encode(Frame{self_, id, peer.relay, channel.reported, reconnect, std::move(*piece)}));
+                    encode(Frame{self_, id, peer.relay, channel.reported, doubts, std::move(*piece)}));
     }
   }
   dirty_.clear();
@@ -120,8 +120,7 @@ void Links::on_frame(const Address& /*from*/, Lane lane, Bytes bytes) {
     if (to == nullptr) return;
     if (frame->reconnect) {
       KS_PROBE("links: a relay was asked to reconnect");
-      network_.disconnect(*to, lane);
-      on_connection_lost(*to, lane);
+      reconnect(*to, lane);
     }
     return network_.send(*to, lane, std::move(bytes));
   }
@@ -201,7 +200,7 @@ bool Links::check(Peer& peer, Time now) {
     const bool waiting = !channel.out.all_acknowledged();
     busy |= waiting || channel.report_by != kNever;
     retrying |= waiting && channel.patience > 0s;
-    stalled |= channel.broken || (waiting && now - channel.moved_at >= kProbeAfter);
+    stalled |= channel.broken || channel.stale || (waiting && now - channel.moved_at >= kProbeAfter);
   }
   if (stalled) {
     probe(peer, now);
@@ -246,7 +245,7 @@ void Links::probe(Peer& peer, Time now) {
     peer.unreachable_at = now + kSlowProbe;
     listener_.on_unreachable(peer.id);
     // The next report may cost a node its programs, so it must rest on a fresh attempt.
-    for (Channel& channel : peer.channels) channel.broken |= !channel.out.all_acknowledged();
+    for (Channel& channel : peer.channels) channel.stale |= !channel.out.all_acknowledged();
   }
 }
 
@@ -299,16 +298,24 @@ void Links::on_answer(Peer& peer, const Ping& answer) {
   for (Lane lane : kLanes) {
     Channel& channel = peer.channels[index(lane)];
     // After a silence TCP is deep in its back-off, and a new connection is quicker.
-    const bool stuck = was_down || now - channel.moved_at >= std::max(channel.patience, kFirstPatience);
+    const bool stale = std::exchange(channel.stale, false) || was_down;
     if (channel.out.all_acknowledged()) {
-      const Address* address = address_of(peer.id);
-      if (address != nullptr && (was_down || channel.broken)) network_.disconnect(*address, lane);
+      if (const Address* address = address_of(peer.id); address != nullptr && stale)
+        reconnect(*address, lane);
       channel.broken = false;
-    } else if (channel.broken || stuck) {
-      channel.patience = std::clamp(channel.patience * 2, kFirstPatience, kLastPatience);
-      restart(peer, lane);
+      continue;
     }
+    const bool overdue = now - channel.moved_at >= std::max(channel.patience, kFirstPatience);
+    if (!channel.broken && !stale && !overdue) continue;
+    channel.patience = std::clamp(channel.patience * (overdue ? 2 : 1), kFirstPatience, kLastPatience);
+    restart(peer, lane, stale || overdue);
   }
+}
+
+// Other streams may share the connection, through a relay.
+void Links::reconnect(const Address& address, Lane lane) {
+  network_.disconnect(address, lane);
+  on_connection_lost(address, lane);
 }
 
 void Links::reroute(Peer& peer, NodeId relay) {
@@ -323,19 +330,19 @@ void Links::reroute(Peer& peer, NodeId relay) {
                  third != nullptr ? "through " + third->name : "directly again");
   }
   peer.relay = relay;
-  for (Channel& channel : peer.channels) channel.broken = true;
+  for (Channel& channel : peer.channels) channel.broken = channel.stale = true;
   watch(peer);
 }
 
-void Links::restart(Peer& peer, Lane lane) {
+void Links::restart(Peer& peer, Lane lane, bool new_connection) {
   KS_PROBE("links: a stream was sent again");
   Channel& channel = peer.channels[index(lane)];
   // The connection to a relay carries other streams too, and is tested by them.
   if (const Address* hop = next_hop(peer);
-      hop != nullptr && (peer.relay == kNoNode || channel.patience > kFirstPatience)) {
-    network_.disconnect(*hop, lane);
+      new_connection && hop != nullptr && (peer.relay == kNoNode || channel.patience > kFirstPatience)) {
+    reconnect(*hop, lane);
   }
-  channel.doubts_relay = peer.relay != kNoNode && channel.patience > kFirstPatience;
+  channel.doubts_relay = new_connection && peer.relay != kNoNode && channel.patience > kFirstPatience;
   channel.broken = false;
   channel.moved_at = clock_.now();
   channel.out.rewind();

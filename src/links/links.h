@@ -56,6 +56,7 @@ class Links final : public NetworkListener {
     Time moved_at;            // when `out` last began to wait, made progress or was rewound
     Duration patience{};      // how long it may stand still, though the peer answers, before a rewind
     bool broken = false;      // bytes were lost; sends nothing until the peer answers a ping
+    bool stale = false;       // its connection is to be replaced when the peer answers
     bool doubts_relay = false;
     bool dirty = false;
   };
@@ -86,7 +87,8 @@ class Links final : public NetworkListener {
   void on_answer(Peer& peer, const Ping& answer);
   void acknowledge(Peer& peer, Lane lane, Offset received);
   void reroute(Peer& peer, NodeId relay);
-  void restart(Peer& peer, Lane lane);
+  void restart(Peer& peer, Lane lane, bool new_connection);
+  void reconnect(const Address& address, Lane lane);
 
   const NodeId self_;
   const ClusterMap& map_;

@@ -1,0 +1,94 @@
+# A seeded simulator of whole clusters
+
+## Problem
+The promises are about rare orders of events: a crash between a commit and its answer, a lease that ends as a cut
+heals. A real cluster shows one such order every few seconds and cannot repeat it. Each layer's own random tests
+passed, but none of them ran the layers together.
+
+## Choices
+**The seam is `node::Node`.** Everything above the sockets runs unchanged. The price is a model of the warden and of
+the program server, about 400 lines that can drift from the real ones. Faking system calls under the whole agent
+would avoid that, but cannot give userfaultfd or a cgroup freeze. It was not tried.
+
+**Invariants with knowledge of true time, not a search for a linearization.** One thread knows the real order of
+every store, so a load has exactly one right answer. For calls, workloads are shaped so that a wrong answer shows:
+sums that must stay constant, numbered messages, a lock's owner checked against who can run. A search would accept
+any workload, but each call left open by a crash doubles it. The history checker does that job on real clusters.
+
+**A process for each seed.** A broken `KS_CHECK`, a hang or a leak then costs one seed, and no state passes between
+seeds. A seed takes about 40 ms of a busy 32-core machine and covers about 18 simulated seconds.
+
+**Faults say whom they may get expelled.** Any other expulsion fails the run. Likewise nine runs in ten never destroy
+a last copy, so in them no loss has an excuse.
+
+**Calm is checked as strictly as trouble.** At first the only demand for progress came at the end, with a minute to
+spare. The checks that a returned node hands its pages back within 1 s, and that no receiver sleeps for 1 s beside its
+message, found most of the bugs below.
+
+## What it found
+| Where | Bug | Seeds that showed it |
+|---|---|---|
+| replication | A caller acknowledged a new tail's notices to the old head, which had never made them and stopped on its invariant. Notices of a later epoch now wait for the map. | 26 in 3,000 |
+| council | The cluster was founded anew, in silence, while a stalled member with no shards was still admitted. | 1 in 53,000 |
+| council | A node cut from the leader alone knew of no live voter to relay through, and stayed expelled for good. | 1 in 10,000 |
+| council | A draining node that was expelled left the map before it could hand its pages back. | 1 in 3,000 |
+| council | A new leader seated a fourth voter beside a dead one and then abdicated, so the next crash cost the quorum. | 1 in 10,000 |
+| pages | A read continued an old write scan and took write rights, so a reader's crash lost finished work. | about 1 in 2,000 |
+| links | Each retry reset the time at which a peer counts as unreachable. A node behind a TCP-only block held writers up for over a minute. | 2 in 100 of one scenario |
+| links | A complaint could get a node expelled just after a block had ended, without a fresh attempt. | 1 in 10,000 |
+| links | Five ways to wait 2 s on a connection in TCP's back-off after a cut had healed (below). | from 1 in 1,000 to 1 in 50,000 |
+| links | Replacing the connection to a relay silently lost the frames of the other streams on it, and each reset doubled their wait. | 1 in some thousands |
+
+The five: a bare acknowledgement, timed or prompt, put an unwatched connection in back-off (both go by datagram
+now); a late acknowledgement made a stream forget a silence; a new agent inherited the
+connection to its dead predecessor; a cut that cost only one or two pings did not count as a silence. Reading the same
+traces showed that a relay's onward connection could be stuck as well.
+
+No seed showed a wrong value, a lost or doubled message or a stale read.
+
+## Where the simulator was wrong
+- It drained nodes that were not yet members, and left a brief cut on for 2 s too long.
+- It took the voters from a node's last news, and so sometimes destroyed a quorum that it meant to spare.
+- One scenario waited for a load by a reader that was being expelled. It now waits to see whether the reader lives.
+- After a TCP-only block ends, nothing tells a node so. The 10 s until its next attempt now count as part of the fault.
+- The check on lost pages was tightened to "only pages that the node wrote, unless it wrote 8". Write-ahead then
+  gained a rule for threads that have swept before, and the check follows that rule as docs/guarantees.md states it.
+
+One finding stands as a limit. If a node dies just as it is seated beside a dead voter, two of four voters are dead.
+The council recovers when they return, and needs an operator if both come back with empty disks.
+
+## Can it fail?
+`tools/planted_bugs.py`, with the first failing seed that the random runs reported:
+
+| Planted bug | Seed | What it said |
+|---|---|---|
+| no stored result | 3 | a process got a lock that another holds |
+| undo applied twice | 2 | a lock was given back twice |
+| no fence | 2 | a node was expelled while its programs could act |
+| no claim | 1,049 | a message was sent and never arrived |
+| a skipped invalidation | 3 | a read of 0 where the latest store was 13 |
+| no seal before a copy | 6 | an invariant in `replica.cpp` |
+| a new leader forgets leases | 3 | a node was expelled while its programs could act |
+| a lost page is served from its saved copy | 3 | a read of 114 where the latest store was 118 |
+| no save before a release | 52 | SIGBUS on a page that no expelled node had out |
+
+"No claim" is slow to show, since a dead receiver is blamed only when it is known to have been asleep. The tool
+therefore runs the named scenarios too, one of which is that very race.
+
+## 1,000 nodes
+`keyspan-sim --nodes 1000` at 596f40d: 3,072 shards, 5 voters, about 6,000 processes, a round trip of about 2 ms and
+60 MB/s a lane. It took 62 s of processor time. Messages are frames and datagrams, sent plus received. Peaks are over
+250 ms. Processor time is not modelled, so the durations are lower bounds.
+
+| Phase | Seconds | Messages: median node | Worst node | Peak a second | kB: median | Worst | Peak a second |
+|---|---|---|---|---|---|---|---|
+| start-up, spread over 2 s | 2.40 | 69 | 12,647 | 23,684 | 121 | 24,743 | 52,054 |
+| the next 2 s, with no programs | 2.00 | 89 | 8,389 | 8,088 | 124 | 3,813 | 15,244 |
+| one exclusive creation by all, then 20 opens each | 0.28 | 720 | 3,528 | 12,404 | 122 | 1,948 | 7,417 |
+| load, with pauses of 0.2 to 20 ms | 1.04 | 3,585 | 11,848 | 13,164 | 880 | 6,954 | 7,270 |
+| a crash under light load, until repaired | 0.30 | 107 | 1,173 | 4,632 | 19 | 678 | 2,681 |
+| until its expulsion | 2.75 | 604 | 13,059 | 8,284 | 104 | 1,532 | 927 |
+
+Two things grow with the cluster. At rest the busiest node handles about 4,200 messages a second, against 800 at 150
+nodes, which fits a leader's renewals. And the storm leaves one node with about 1,000 connections, as a key that every
+node asks for must.
