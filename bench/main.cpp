@@ -58,13 +58,19 @@ int run_node(const Launch& launch, Scenario scenario) {
 }
 
 int run_command(int argc, char** argv) {
-  const std::map<std::string, Scenario> scenarios = {
-      {"semop", semop_flat_out},    {"messages", messages_flat_out},
-      {"handoff", handoff},         {"mix", customer_mix},
-      {"create-race", create_race}, {"open-storm", open_storm},
-      {"pages", page_bandwidth},    {"miss", page_miss},
-      {"touched", touched_pages},   {"costs", feature_costs},
-      {"sleepers", wake_sleepers},  {"tcp", tcp_round_trip}};
+  const std::map<std::string, Scenario> scenarios = {{"semop", semop_flat_out},
+                                                     {"messages", messages_flat_out},
+                                                     {"handoff", handoff},
+                                                     {"mix", customer_mix},
+                                                     {"create-race", create_race},
+                                                     {"open-storm", open_storm},
+                                                     {"pages", page_bandwidth},
+                                                     {"miss", page_miss},
+                                                     {"touched", touched_pages},
+                                                     {"costs", feature_costs},
+                                                     {"sleepers", wake_sleepers},
+                                                     {"tcp", tcp_round_trip},
+                                                     {"hot", hot_pages}};
   Launch launch;
   Options& options = launch.options;
   CLI::App app("Start this on every node, with the same options but for --node. Node 0 prints the result.");
@@ -85,6 +91,11 @@ int run_command(int argc, char** argv) {
   add("--multiplier", options.multiplier, 0.001, 1000,
       "Load of the mix; 1 is 60,000 semop/s and 40,000 messages/s");
   add("--megabytes", options.megabytes, 1, 1 << 20, "Size of the segment");
+  app.add_option("--pattern", options.pattern,
+                 "For hot: counters, table, tickets, spin-lock, seqlock or sums");
+  add("--gap-us", options.gap_us, 0, 1e6, "For hot: work between accesses; 0 is flat out");
+  app.add_flag("--busy", options.busy, "For hot: that work spins, where otherwise it sleeps");
+  add("--stay", options.stay, 1, 1e9, "For hot: accesses before a process picks a page anew");
   add("--key", launch.key, 1, 1 << 29, "First key of the meeting queues; change it after a failed run");
   CLI11_PARSE(app, argc, argv);
   if (launch.node >= launch.nodes) throw std::invalid_argument("--node must be less than --nodes");

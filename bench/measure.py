@@ -2,6 +2,7 @@
 
 import json
 import os
+import socket
 import statistics
 import subprocess
 import tempfile
@@ -15,6 +16,10 @@ from peer import start_peer
 from scenarios import Scenario, Target
 
 Figures = dict[str, float]
+
+# As in hot.cpp.
+HOT_PAGES = 4
+HOT_WARM_UP = 0.5
 
 
 @dataclass(frozen=True)
@@ -46,7 +51,18 @@ def measure(scenario: Scenario, target: Target, shards: int, settings: Settings)
         options: list[Word] = [program]
         if target == "peer":
             options += ["--peer-ports", *start_peer(machines, settings.peer, shards, folder)]
-        return Measurement(_sysv_bench(machines, scenario, settings, options))
+        figures = _sysv_bench(machines, scenario, settings, [*options, *scenario.options])
+        if scenario.program == "hot" and isinstance(machines, LocalCluster):
+            figures["moves_a_page_a_second"] = _page_moves(machines) / HOT_PAGES / (settings.seconds + HOT_WARM_UP)
+        return Measurement(figures)
+
+
+def _page_moves(cluster: LocalCluster) -> int:
+    with socket.socket(socket.AF_UNIX) as agent:
+        agent.connect(str(cluster.directory / "node0/run/admin.sock"))
+        agent.sendall(b'{"command": "roll-call"}\n')
+        nodes = json.loads(agent.makefile().readline())
+    return sum(node["counters"]["page_moves"] for node in nodes.values())
 
 
 def _launch(machines: Machines) -> Measurement:

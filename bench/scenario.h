@@ -17,6 +17,10 @@ struct Options {
   int queues = 300;
   double multiplier = 1;
   size_t megabytes = 1024;
+  std::string pattern = "tickets";
+  int gap_us = 1000;
+  bool busy = false;
+  int stay = 1;
   std::vector<int> peer_ports;  // Empty for System V.
 };
 
@@ -59,6 +63,9 @@ Figures wake_sleepers(Run& run);
 Figures page_bandwidth(Run& run);
 Figures page_miss(Run& run);
 Figures touched_pages(Run& run);
+
+// hot.cpp
+Figures hot_pages(Run& run);
 
 // tcp.cpp
 Figures tcp_round_trip(Run& run);

@@ -17,6 +17,7 @@ class Scenario:
     queues: int = 300
     reference_program: str | None = None  # What the bare kernel runs, if that differs.
     one_process_a_node: bool = False
+    options: tuple[str, ...] = ()  # More arguments for sysv-bench.
 
 
 SCENARIOS = {
@@ -40,3 +41,22 @@ SCENARIOS = {
     "launch": Scenario("starting a program that does nothing", "launch", 1, "kernel"),
     "imaging": Scenario("the imaging job, with one worker a core", "imaging", 0, "kernel"),
 }
+
+_HOT_PATTERNS = {
+    "counters": "progress counters side by side",
+    "tickets": "atomic tickets",
+    "spin-lock": "spin locks",
+    "table": "status tables that everyone polls",
+    "sums": "whole-page sums under a semaphore",
+    "seqlock": "seqlocks",
+}
+_HOT_PACES = {
+    "": ("1 ms apart", ()),
+    "-flat": ("flat out", ("--gap-us=0",)),
+    "-burst": ("flat out, 1,000 in a row", ("--gap-us=0", "--stay=1000")),
+}
+for _pattern, _what in _HOT_PATTERNS.items():
+    for _suffix, (_pace, _options) in _HOT_PACES.items():
+        SCENARIOS[f"hot-{_pattern}{_suffix}"] = Scenario(
+            f"4 pages of {_what}, {_pace}", "hot", 33, "kernel", nodes=32, options=(f"--pattern={_pattern}", *_options)
+        )

@@ -30,6 +30,7 @@ nlohmann::json activity(Agent& agent) {
            {"pages_fetched", pages.pages_fetched},
            {"pages_saved", pages.pages_saved},
            {"pages_recalled", pages.pages_recalled},
+           {"page_moves", pages.moves},
            {"pages_evicted", pages.pages_evicted},
            {"lost_page_faults", pages.lost_faults},
            {"frames_sent", network.frames_sent},

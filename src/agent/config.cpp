@@ -72,6 +72,8 @@ std::map<std::string, Setter> setters(Config& config) {
       {"pids_per_node", number(settings.pids_per_node, 1000, 1'000'000)},
       {"pages.save_before_release", flag(settings.save_before_release)},
       {"pages.cache_mb", number(config.cache.capacity, 16, int64_t{1} << 30, int64_t{1} << 20)},
+      {"pages.hold_us", number(config.cache.hold, 0, 50'000, 1us)},
+      {"pages.pin", flag(config.cache.pin)},
       {"limits.semmsl", number(limits.semmsl, 0, 65536)},
       {"limits.semmns", number(limits.semmns, 0, INT_MAX)},
       {"limits.semopm", number(limits.semopm, 0, 10'000)},

@@ -30,6 +30,7 @@ struct Cache::Parts {
   void on_grant(const Grant& grant) {
     Holding& holding = asking(grant.extent);
     if (grant.access == Access::Write) outbox.on_write_grant(holding.shard, grant.number);
+    if (grant.access == Access::Write && grant.pages.count() == 1) ++stats.moves;
     holdings.accept(holding, grant);
     fetcher.retry_faults(holding, {});
     saver.on_answer(holding, grant.pages);

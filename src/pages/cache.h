@@ -14,6 +14,7 @@ struct CacheOptions {
   uint64_t capacity = uint64_t{8} << 30;  // bytes of pages; past it, clean ones are dropped
   Duration hold = 200us;                  // a page stays this long after the fault that fetched it
   Duration quiet = 80ms;                  // a page is saved within twice this of its last change
+  bool pin = true;                        // threads may visit a hot page at its shard
   uint64_t prompt_sweep = 64 << 20;       // sweeps over more than this stretch `quiet` in proportion
   uint64_t bytes_in_flight = 16 << 20;    // for reading ahead, and again for saving
 };
@@ -24,6 +25,7 @@ struct CacheStats {
   uint64_t pages_fetched = 0;
   uint64_t pages_saved = 0;
   uint64_t pages_recalled = 0;
+  uint64_t moves = 0;  // write rights granted one page at a time
   uint64_t pages_evicted = 0;
   uint64_t lost_faults = 0;
   uint64_t resident_pages = 0;  // now
