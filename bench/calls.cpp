@@ -1,4 +1,6 @@
 // Scenarios of semaphore and message calls, for System V or the peer.
+#include <numeric>
+
 #include "bench/check.h"
 #include "bench/scenario.h"
 #include "bench/workload.h"
@@ -11,9 +13,16 @@ constexpr double kSemopsPerSecond = 60000;
 constexpr double kMessagesPerSecond = 40000;
 
 Workload make_workload(Run& run, int sets, int queues) {
-  const std::vector<int>& ports = run.options.peer_ports;
-  return {run, ports.empty() ? make_sysv_store(run.first_key(), sets, queues) : make_peer_store(ports), sets,
-          queues};
+  const Options& options = run.options;
+  if (!options.peer_ports.empty())
+    return {run, make_peer_store(options.peer_ports, options.safe_pops), sets, queues};
+  std::vector<key_t> keys = options.keys;
+  if (keys.empty()) {
+    keys.resize(sets + queues);
+    std::iota(keys.begin(), keys.end(), run.first_key());
+  }
+  if (std::ssize(keys) != sets + queues) throw std::invalid_argument("--keys needs one key for each object");
+  return {run, make_sysv_store(std::move(keys), sets), sets, queues};
 }
 
 // Sends, then receives the same type from the same queue. The receive may get another process's
@@ -31,7 +40,7 @@ Figures conclude(Run& run, Workload& workload, Time start, Tally tally,
   tally.maxima["elapsed"] = std::max(Clock::now() - start, run.length()).count();
   Tally all = run.team.total(std::move(tally));
   workload.audit();
-  Figures figures;
+  Figures figures{{"start_wall_s", to_seconds(wall_clock() - (Clock::now() - start))}};
   for (const auto& [name, histogram] : all.latencies) add_latency(figures, name, histogram);
   for (const auto& [name, sum] : all.sums) figures[name] = static_cast<double>(sum);
   for (const std::string& name : counted) {

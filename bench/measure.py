@@ -7,9 +7,11 @@ import statistics
 import subprocess
 import tempfile
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
+from agents import AgentMeter, remote_keys
 from imaging_job import ImagingJob
 from localcluster import BIN, BareKernel, CommandFailed, LocalCluster, Machines, Word
 from peer import start_peer
@@ -47,8 +49,14 @@ def measure(scenario: Scenario, target: Target, shards: int, settings: Settings)
             return _imaging(machines, scenario, settings, folder)
         if scenario.program == "launch":
             return _launch(machines)
+        if scenario.program == "idle":
+            return _idle(machines, settings)
         program = scenario.program if target == "keyspan" else scenario.reference_program or scenario.program
-        options: list[Word] = [program]
+        options: list[Word] = [program, *scenario.options]
+        # Three nodes, as in a quick run, leave two callers no remote chain.
+        if isinstance(machines, LocalCluster) and scenario.remote_home and scenario.nodes >= 2 * scenario.processes + 4:
+            sets, queues = (scenario.sets, 0) if program == "semop" else (0, scenario.queues)
+            options += ["--keys", *remote_keys(machines, scenario.processes, sets, queues, settings.seed)]
         if target == "peer":
             options += ["--peer-ports", *start_peer(machines, settings.peer, shards, folder)]
         figures = _sysv_bench(machines, scenario, settings, [*options, *scenario.options])
@@ -63,6 +71,18 @@ def _page_moves(cluster: LocalCluster) -> int:
         agent.sendall(b'{"command": "roll-call"}\n')
         nodes = json.loads(agent.makefile().readline())
     return sum(node["counters"]["page_moves"] for node in nodes.values())
+
+
+def _idle(machines: Machines, settings: Settings) -> Measurement:
+    if not isinstance(machines, LocalCluster):
+        raise CommandFailed("only Keyspan has agents")
+    meter = AgentMeter(machines)
+    time.sleep(settings.seconds)  # Start-up is not idleness.
+    start = time.time()
+    meter.sample()
+    time.sleep(settings.seconds)
+    meter.sample()
+    return Measurement(meter.figures(start, time.time() - start))
 
 
 def _launch(machines: Machines) -> Measurement:
@@ -98,18 +118,20 @@ def _sysv_bench(machines: Machines, scenario: Scenario, settings: Settings, opti
         f"--megabytes={settings.megabytes}",
         f"--seed={settings.seed}",
     ]
+    meter = AgentMeter(machines) if isinstance(machines, LocalCluster) else None
     with tempfile.TemporaryFile() as output:
         nodes = [
             machines.start(node, [*command, f"--node={node}"], stdin=subprocess.DEVNULL, stdout=output)
             for node in range(min(machines.nodes, processes))
         ]
-        _await_success(nodes, time.monotonic() + settings.seconds + settings.timeout)
+        _await_success(nodes, time.monotonic() + settings.seconds + settings.timeout, meter.sample if meter else None)
         output.seek(0)
         figures: Figures = json.load(output)["figures"]
-    return figures
+    start = figures.pop("start_wall_s", None)
+    return figures | (meter.figures(start, settings.seconds) if meter and start else {})
 
 
-def _await_success(nodes: list[subprocess.Popen[str]], deadline: float) -> None:
+def _await_success(nodes: list[subprocess.Popen[str]], deadline: float, meanwhile: Callable[[], None] | None) -> None:
     """Fails as soon as any node does, since the others would wait for it for ever."""
     while time.monotonic() < deadline:
         statuses = [node.poll() for node in nodes]
@@ -117,5 +139,7 @@ def _await_success(nodes: list[subprocess.Popen[str]], deadline: float) -> None:
             raise CommandFailed(f"sysv-bench failed on nodes {[i for i, s in enumerate(statuses) if s]}")
         if None not in statuses:
             return
+        if meanwhile:
+            meanwhile()
         time.sleep(0.1)
     raise CommandFailed("sysv-bench ran out of time")

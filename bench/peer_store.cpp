@@ -40,6 +40,18 @@ class Connection {
     return reply;
   }
 
+  // Valkey's WAIT does not cover a command that had to block, but it does cover another write after it.
+  template <typename... Arguments>
+  Reply write_and_touch(const char* format, Arguments... arguments) {
+    redisAppendCommand(context_.get(), format, arguments...);
+    redisAppendCommand(context_.get(), "SET touched 1");
+    redisAppendCommand(context_.get(), "WAIT 1 0");
+    Reply reply = next_reply();
+    next_reply();
+    expect(next_reply()->integer == 1, "the replica confirms");
+    return reply;
+  }
+
  private:
   Reply next_reply() {
     void* raw = nullptr;
@@ -55,7 +67,7 @@ class Connection {
 // A set is a hash, and a queue is one list for each type.
 class PeerStore : public Store {
  public:
-  explicit PeerStore(const std::vector<int>& ports) {
+  PeerStore(const std::vector<int>& ports, bool safe_pops) : safe_pops_(safe_pops) {
     for (int port : ports) script_ = shards_.emplace_back(port).read("SCRIPT LOAD %s", kAdjustScript)->str;
   }
 
@@ -88,7 +100,9 @@ class PeerStore : public Store {
   }
 
   Letter receive(int queue, uint64_t type) override {
-    Reply reply = shard(queue).write("BLPOP q%d:%lu 0", queue, type);
+    const char* pop = "BLPOP q%d:%lu 0";
+    Reply reply =
+        safe_pops_ ? shard(queue).write_and_touch(pop, queue, type) : shard(queue).write(pop, queue, type);
     expect(reply->elements == 2 && reply->element[1]->len == sizeof(Letter), "a message keeps its size");
     Letter letter{};
     std::memcpy(&letter, reply->element[1]->str, sizeof letter);
@@ -100,12 +114,13 @@ class PeerStore : public Store {
 
   std::vector<Connection> shards_;
   std::string script_;
+  bool safe_pops_;
 };
 
 }  // namespace
 
-std::unique_ptr<Store> make_peer_store(const std::vector<int>& ports) {
-  return std::make_unique<PeerStore>(ports);
+std::unique_ptr<Store> make_peer_store(const std::vector<int>& ports, bool safe_pops) {
+  return std::make_unique<PeerStore>(ports, safe_pops);
 }
 
 }  // namespace keyspan::bench

@@ -9,7 +9,7 @@ Target = Literal["keyspan", "peer", "kernel"]
 @dataclass(frozen=True)
 class Scenario:
     about: str
-    program: str  # A scenario of sysv-bench, "launch" or "imaging".
+    program: str  # A scenario of sysv-bench, "idle", "launch" or "imaging".
     processes: int
     reference: Target
     nodes: int = 8
@@ -17,13 +17,27 @@ class Scenario:
     queues: int = 300
     reference_program: str | None = None  # What the bare kernel runs, if that differs.
     one_process_a_node: bool = False
-    options: tuple[str, ...] = ()  # More arguments for sysv-bench.
+    remote_home: bool = False  # No caller's node holds a copy of any object.
+    options: tuple[str, ...] = ()  # For sysv-bench.
+
+    def headline(self) -> str:
+        """A pattern for the names of the figures that matter most."""
+        if self.reference != "peer":
+            return ""
+        if self.program == "mix":
+            return "(semop|msgsnd|msgrcv)_p|dropped|agent"
+        return "_p50|_p99" if self.processes <= 2 else "_per_s"
 
 
 SCENARIOS = {
-    "semop": Scenario("latency of a 3-semaphore SEM_UNDO semop", "semop", 1, "peer"),
-    "msgsnd": Scenario("latency of a 256-byte msgsnd and msgrcv", "messages", 1, "peer"),
-    "handoff": Scenario("msgsnd to a blocked msgrcv on another node", "handoff", 2, "peer"),
+    "semop": Scenario("latency of a 3-semaphore SEM_UNDO semop", "semop", 1, "peer", remote_home=True),
+    "msgsnd": Scenario("latency of a 256-byte msgsnd and msgrcv", "messages", 1, "peer", remote_home=True),
+    "handoff": Scenario("msgsnd to a blocked msgrcv on another node", "handoff", 2, "peer", remote_home=True),
+    "handoff-safe": Scenario(
+        "the same, with the peer made to replicate it", "handoff", 2, "peer", remote_home=True, options=("--safe-pops",)
+    ),
+    "own-sets": Scenario("8 callers, each on its own sets", "semop", 8, "peer", options=("--own-objects",)),
+    "own-queues": Scenario("8 callers, each on its own queues", "messages", 8, "peer", options=("--own-objects",)),
     "semop-64": Scenario("most semop/s, 64 processes", "semop", 64, "peer"),
     "semop-900": Scenario("most semop/s, 900 processes", "semop", 900, "peer"),
     "messages-64": Scenario("most messages/s, 64 processes", "messages", 64, "peer"),
@@ -31,6 +45,7 @@ SCENARIOS = {
     "hot-set": Scenario("64 callers on one set", "semop", 64, "peer", sets=1),
     "hot-queue": Scenario("64 callers on one queue", "messages", 64, "peer", queues=1),
     "mix": Scenario("the customer's load, open loop", "mix", 900, "peer", nodes=150),
+    "idle": Scenario("an idle agent's cost", "idle", 0, "keyspan", nodes=150),
     "create-race": Scenario("900 exclusive creates of one key", "create-race", 900, "kernel"),
     "open-storm": Scenario("900 processes each open 2,300 objects", "open-storm", 900, "kernel"),
     "pages": Scenario("fill, read and rewrite a segment", "pages", 8, "kernel", one_process_a_node=True),

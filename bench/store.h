@@ -53,9 +53,9 @@ class Store {
   virtual Letter receive(int queue, uint64_t type) = 0;
 };
 
-// Uses the keys from `first_key` on.
-std::unique_ptr<Store> make_sysv_store(key_t first_key, int sets, int queues);
+// The first `sets` keys name sets, and the rest queues.
+std::unique_ptr<Store> make_sysv_store(std::vector<key_t> keys, int sets);
 // Redis or Valkey primaries on loopback, each with one replica. Objects are spread over them.
-std::unique_ptr<Store> make_peer_store(const std::vector<int>& ports);
+std::unique_ptr<Store> make_peer_store(const std::vector<int>& ports, bool safe_pops);
 
 }  // namespace keyspan::bench

@@ -16,7 +16,8 @@ struct Envelope {
 
 class SysvStore : public Store {
  public:
-  SysvStore(key_t first_key, int sets, int queues) : first_key_(first_key), sets_(sets), queues_(queues) {}
+  SysvStore(std::vector<key_t> keys, int sets)
+      : keys_(std::move(keys)), sets_(sets), queues_(keys_.size() - sets) {}
 
   void create_set(int set) override {
     int id = checked(semget(set_key(set), kCountersPerSet, IPC_CREAT | IPC_EXCL | 0600), "semget");
@@ -73,18 +74,18 @@ class SysvStore : public Store {
   }
 
  private:
-  key_t set_key(size_t set) const { return first_key_ + set; }
-  key_t queue_key(size_t queue) const { return first_key_ + sets_.size() + queue; }
+  key_t set_key(size_t set) const { return keys_[set]; }
+  key_t queue_key(size_t queue) const { return keys_[sets_.size() + queue]; }
 
-  key_t first_key_;
+  std::vector<key_t> keys_;
   std::vector<int> sets_;
   std::vector<int> queues_;
 };
 
 }  // namespace
 
-std::unique_ptr<Store> make_sysv_store(key_t first_key, int sets, int queues) {
-  return std::make_unique<SysvStore>(first_key, sets, queues);
+std::unique_ptr<Store> make_sysv_store(std::vector<key_t> keys, int sets) {
+  return std::make_unique<SysvStore>(std::move(keys), sets);
 }
 
 }  // namespace keyspan::bench

@@ -41,6 +41,12 @@ Workload::Workload(Run& run, std::unique_ptr<Store> store, int sets, int queues)
   store_->open_all();
 }
 
+int Workload::own(int drawn, int count) const {
+  if (!run_.options.own_objects) return drawn;
+  const int share = std::max(count / run_.team.size(), 1);
+  return (drawn % share * run_.team.size() + run_.team.rank()) % count;
+}
+
 void Workload::semop() {
   if (held_.size() == kMostHeld) {
     store_->adjust(held_.front(), +1);
@@ -48,13 +54,13 @@ void Workload::semop() {
     return;
   }
   int first = static_cast<int>(run_.random() % kCountersPerSet);
-  held_.push_back(
-      {pick_set_(run_.random), {first, (first + 1) % kCountersPerSet, (first + 3) % kCountersPerSet}});
+  held_.push_back({own(pick_set_(run_.random), sets_),
+                   {first, (first + 1) % kCountersPerSet, (first + 3) % kCountersPerSet}});
   store_->adjust(held_.back(), -1);
 }
 
 Letter Workload::send() {
-  int queue = pick_queue_(run_.random);
+  int queue = own(pick_queue_(run_.random), queues_);
   return send(queue, 1 + run_.random() % kTypes);
 }
 

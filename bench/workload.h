@@ -29,6 +29,9 @@ class Workload {
   void audit();
 
  private:
+  // With --own-objects, folds a draw into this process's share.
+  int own(int drawn, int count) const;
+
   Run& run_;
   std::unique_ptr<Store> store_;
   int sets_;

@@ -1,0 +1,71 @@
+"""What only a Keyspan cluster can tell: where its objects live, and what its agents cost."""
+
+import json
+import os
+import socket
+import statistics
+import sys
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from localcluster import CommandFailed, LocalCluster
+
+CREATE_OBJECTS = """
+import ctypes, sys
+libc = ctypes.CDLL(None)
+for key in range(int(sys.argv[1]), int(sys.argv[2])):
+    assert libc.semget(key, 1, 0o1600) >= 0 and libc.msgget(key, 0o1600) >= 0
+"""
+
+
+def remote_keys(cluster: LocalCluster, callers: int, sets: int, queues: int, seed: int) -> list[int]:
+    """Keys for sets and then queues, of which the first `callers` nodes hold no copy."""
+    first = (1 << 30) + seed % (1 << 29)
+    cluster.run(0, [sys.executable, "-c", CREATE_OBJECTS, first, first + 5 * max(sets, queues) + 100])
+    with socket.socket(socket.AF_UNIX) as admin:
+        admin.connect(str(cluster.directory / "node0/run/admin.sock"))
+        admin.sendall(b'{"command": "objects"}\n')
+        objects = json.loads(admin.makefile().readline())["objects"]
+    cluster.run(0, ["ipcrm", "--all"])
+    near = {f"node{node}" for node in range(callers)}
+    keys: list[int] = []
+    for kind, count in ("set", sets), ("queue", queues):
+        far = sorted(found["key"] for found in objects if found["kind"] == kind and near.isdisjoint(found["chain"]))
+        if len(far) < count:
+            raise CommandFailed("too few objects have a remote home; use more nodes")
+        keys += far[:count]
+    return keys
+
+
+@dataclass(frozen=True)
+class Sample:
+    wall: float
+    cpu: list[float]  # Seconds used by each agent.
+
+
+class AgentMeter:
+    """Follows the CPU time and the memory of a cluster's agents."""
+
+    def __init__(self, cluster: LocalCluster) -> None:
+        records = (cluster.directory / f"node{node}/agent.pid" for node in range(cluster.nodes))
+        self._pids = [int(record.read_text().split()[0]) for record in records]
+        self._samples: list[Sample] = []
+
+    def sample(self) -> None:
+        # This is clock_getcpuclockid, which Python lacks.
+        self._samples.append(Sample(time.time(), [time.clock_gettime(~pid << 3 | 2) for pid in self._pids]))
+
+    def figures(self, start: float, seconds: float) -> dict[str, float]:
+        """From the samples in that span of wall time, if there are enough."""
+        inside = [sample for sample in self._samples if start <= sample.wall <= start + seconds]
+        if len(inside) < 2:
+            return {}
+        first, last = inside[0], inside[-1]
+        shares = [100 * (end - begin) / (last.wall - first.wall) for begin, end in zip(first.cpu, last.cpu)]
+        pages = max(int(Path(f"/proc/{pid}/statm").read_text().split()[1]) for pid in self._pids)
+        return {
+            "agent_cpu_mean_percent": statistics.mean(shares),
+            "agent_cpu_max_percent": max(shares),
+            "agent_memory_max_mb": pages * os.sysconf("SC_PAGE_SIZE") / 1e6,
+        }
