@@ -52,7 +52,7 @@ def measure(scenario: Scenario, target: Target, shards: int, settings: Settings)
         if scenario.program == "idle":
             return _idle(machines, settings)
         program = scenario.program if target == "keyspan" else scenario.reference_program or scenario.program
-        options: list[Word] = [program, *scenario.options]
+        options: list[Word] = [program]
         # Three nodes, as in a quick run, leave two callers no remote chain.
         if isinstance(machines, LocalCluster) and scenario.remote_home and scenario.nodes >= 2 * scenario.processes + 4:
             sets, queues = (scenario.sets, 0) if program == "semop" else (0, scenario.queues)
