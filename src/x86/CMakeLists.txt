@@ -1,0 +1,1 @@
+keyspan_library(x86 ks_base fmt::fmt Zydis)

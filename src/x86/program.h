@@ -1,0 +1,137 @@
+#pragma once
+
+// A short stretch of a thread's machine code, in a form that any node can run on one page. It means the same
+// on every processor and with every version of the decoder, so the copies of a shard cannot disagree.
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/fields.h"
+
+namespace keyspan::x86 {
+
+inline constexpr size_t kPageSize = 4096;
+inline constexpr size_t kMaxInstructions = 48;
+inline constexpr size_t kMaxVectors = 8;
+
+// In place of a register's number, or of an instruction's.
+inline constexpr uint8_t kNone = 0xff;
+
+// The first general registers, in the processor's own order.
+enum : uint8_t { kRax, kRcx, kRdx, kRbx, kRsp };
+
+enum class Operation : uint8_t {
+  Nothing,
+  Move,
+  MoveSigned,
+  MoveIf,
+  SetIf,
+  LoadAddress,
+  Add,
+  AddWithCarry,
+  Subtract,
+  SubtractWithBorrow,
+  Compare,
+  Increment,
+  Decrement,
+  Negate,
+  And,
+  Or,
+  Xor,
+  Test,
+  Not,
+  Multiply,
+  MultiplyByImmediate,
+  ShiftLeft,
+  ShiftRight,
+  ShiftRightSigned,
+  BitTest,
+  BitSet,
+  BitReset,
+  BitFlip,
+  Exchange,
+  ExchangeAdd,
+  CompareExchange,
+  CompareExchangePair,
+  Jump,
+  JumpIf,
+  MoveVector,
+};
+
+struct Operand {
+  enum class Kind : uint8_t { None, Register, HighByte, Immediate, Memory, Vector };
+
+  Kind kind = Kind::None;
+  uint8_t number = 0;  // of a general register, or a place in Registers::vectors
+  uint8_t size = 0;    // bytes
+
+  KS_FIELDS(kind, number, size)
+};
+
+struct Instruction {
+  Operation operation = Operation::Nothing;
+  Operand target;
+  Operand source;
+  uint8_t condition = 0;  // as the processor encodes it
+  uint8_t cleared = 0;    // a vector that is loaded is first zeroed up to this byte
+  bool aligned = false;   // the address must be a multiple of the size
+
+  uint8_t base = kNone;
+  uint8_t index = kNone;
+  uint8_t scale = 0;
+  int32_t displacement = 0;
+  int64_t immediate = 0;  // also a jump's distance, and where in a vector a move starts
+
+  uint8_t length = 0;
+  uint8_t next = kNone;   // the instruction that follows, if the program has it
+  uint8_t taken = kNone;  // the same for a jump's destination
+
+  // Null unless it touches memory.
+  const Operand* memory() const;
+  bool stores() const;
+
+  KS_FIELDS(operation, target, source, condition, cleared, aligned, base, index, scale, displacement,
+            immediate, length, next, taken)
+};
+
+// It starts at its first instruction.
+using Program = std::vector<Instruction>;
+
+using Vector = std::array<uint8_t, 64>;
+
+struct Registers {
+  std::array<uint64_t, 16> general{};
+  uint64_t flags = 0;
+  uint64_t rip = 0;
+  std::vector<Vector> vectors;  // only those that the program uses
+
+  bool operator==(const Registers&) const = default;
+  KS_FIELDS(general, flags, rip, vectors)
+};
+
+// Whether run() may be given these.
+bool well_formed(const Program& program, const Registers& registers);
+bool stores(const Program& program);
+
+// Where in the page at `page_address` an instruction's memory operand lies. Empty if any of it lies outside,
+// or if the processor would refuse its alignment.
+std::optional<size_t> place_in_page(const Instruction& instruction, const Registers& registers,
+                                    uint64_t page_address);
+
+struct Effect {
+  bool stored = false;
+  bool changed = false;  // the page differs from what it was
+  bool looping = false;  // the thread would have gone on for long
+
+  KS_FIELDS(stored, changed, looping)
+};
+
+// Runs the program until it leads to an instruction that it does not have, or to one that touches anything
+// but `page`, or until it has run long enough. The thread can go on from `registers`.
+Effect run(const Program& program, Registers& registers, uint64_t page_address,
+           std::span<char, kPageSize> page);
+
+}  // namespace keyspan::x86

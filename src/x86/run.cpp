@@ -1,0 +1,334 @@
+// The interpreter. Flags that the processor's manual leaves undefined get some fixed value.
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <utility>
+
+#include "x86/program.h"
+
+namespace keyspan::x86 {
+namespace {
+
+using Kind = Operand::Kind;
+using enum Operation;
+
+// Past the first limit a loop is left at its start, where it holds no lock. Past the second, anywhere.
+constexpr unsigned kEnoughSteps = 1024;
+constexpr unsigned kMostSteps = 4096;
+
+constexpr uint64_t kCarry = 1 << 0;
+constexpr uint64_t kParity = 1 << 2;
+constexpr uint64_t kAdjust = 1 << 4;
+constexpr uint64_t kZero = 1 << 6;
+constexpr uint64_t kSign = 1 << 7;
+constexpr uint64_t kOverflow = 1 << 11;
+
+uint64_t truncate(uint64_t value, size_t size) { return value & (UINT64_MAX >> (64 - 8 * size)); }
+
+int64_t extend_sign(uint64_t value, size_t size) {
+  return static_cast<int64_t>(value << (64 - 8 * size)) >> (64 - 8 * size);
+}
+
+bool is_negative(uint64_t value, size_t size) { return extend_sign(value, size) < 0; }
+
+uint64_t address_of(const Instruction& instruction, const Registers& registers) {
+  auto address = static_cast<uint64_t>(int64_t{instruction.displacement});
+  if (instruction.base != kNone) address += registers.general[instruction.base];
+  if (instruction.index != kNone) address += registers.general[instruction.index] * instruction.scale;
+  return address;
+}
+
+// Carries out one instruction, whose memory operand is at `memory`.
+class Executor {
+ public:
+  Executor(const Instruction& instruction, Registers& registers, char* memory)
+      : instruction_(instruction),
+        target_(instruction.target),
+        source_(instruction.source),
+        size_(instruction.target.size),
+        registers_(registers),
+        memory_(memory) {}
+
+  // Returns whether it jumps.
+  bool execute() {
+    switch (instruction_.operation) {
+      case Nothing:
+        return false;
+      case Jump:
+        return true;
+      case JumpIf:
+        return condition_holds();
+      case MoveVector:
+        move_vector();
+        return false;
+      case CompareExchangePair:
+        compare_exchange_pair();
+        return false;
+      default:
+        if (const std::optional<uint64_t> result = compute(read(target_), read(source_)))
+          write(target_, *result);
+        return false;
+    }
+  }
+
+ private:
+  // The target's new value, if it gets one.
+  std::optional<uint64_t> compute(uint64_t left, uint64_t right) {
+    const uint64_t carry = flag(kCarry) ? 1 : 0;
+    const uint64_t bit = uint64_t{1} << (right % (8 * size_));
+    switch (instruction_.operation) {
+      case Move:
+        return right;
+      case MoveSigned:
+        return extend_sign(right, source_.size);
+      case MoveIf:
+        return condition_holds() ? right : left;
+      case SetIf:
+        return condition_holds() ? 1 : 0;
+      case LoadAddress:
+        return address_of(instruction_, registers_);
+      case Add:
+        return add(left, right, 0);
+      case AddWithCarry:
+        return add(left, right, carry);
+      case Subtract:
+        return subtract(left, right, 0);
+      case SubtractWithBorrow:
+        return subtract(left, right, carry);
+      case Compare:
+        subtract(left, right, 0);
+        return std::nullopt;
+      case Increment:
+        return with_carry(add(left, 1, 0), carry != 0);
+      case Decrement:
+        return with_carry(subtract(left, 1, 0), carry != 0);
+      case Negate:
+        return subtract(0, left, 0);
+      case And:
+        return set_flags(left & right);
+      case Or:
+        return set_flags(left | right);
+      case Xor:
+        return set_flags(left ^ right);
+      case Test:
+        set_flags(left & right);
+        return std::nullopt;
+      case Not:
+        return ~left;
+      case Multiply:
+        return multiply(left, right);
+      case MultiplyByImmediate:
+        return multiply(right, instruction_.immediate);
+      case ShiftLeft:
+      case ShiftRight:
+      case ShiftRightSigned:
+        return shift(left, right % (8 * size_));
+      case BitTest:
+        set(kCarry, (left & bit) != 0);
+        return std::nullopt;
+      case BitSet:
+        return with_carry(left | bit, (left & bit) != 0);
+      case BitReset:
+        return with_carry(left & ~bit, (left & bit) != 0);
+      case BitFlip:
+        return with_carry(left ^ bit, (left & bit) != 0);
+      case Exchange:
+        write(source_, left);
+        return right;
+      case ExchangeAdd:
+        write(source_, left);
+        return add(left, right, 0);
+      case CompareExchange:
+        return compare_exchange(left, right);
+      default:
+        return std::nullopt;
+    }
+  }
+
+  uint64_t read(const Operand& operand) const {
+    uint64_t value = 0;
+    if (operand.kind == Kind::None) return value;
+    if (operand.kind == Kind::Memory) {
+      std::memcpy(&value, memory_, operand.size);
+    } else if (operand.kind == Kind::Immediate) {
+      value = instruction_.immediate;
+    } else {
+      value = registers_.general[operand.number] >> (operand.kind == Kind::HighByte ? 8 : 0);
+    }
+    return truncate(value, operand.size);
+  }
+
+  void write(const Operand& operand, uint64_t value) {
+    if (operand.kind == Kind::Memory) std::memcpy(memory_, &value, operand.size);
+    if (operand.kind != Kind::Register && operand.kind != Kind::HighByte) return;
+    const int shift = operand.kind == Kind::HighByte ? 8 : 0;
+    const uint64_t kept = operand.size >= 4 ? 0 : ~(truncate(UINT64_MAX, operand.size) << shift);
+    uint64_t& whole = registers_.general[operand.number];
+    whole = (whole & kept) | truncate(value, operand.size) << shift;
+  }
+
+  bool flag(uint64_t mask) const { return (registers_.flags & mask) != 0; }
+  void set(uint64_t mask, bool on) { registers_.flags = (registers_.flags & ~mask) | (on ? mask : 0); }
+
+  uint64_t with_carry(uint64_t result, bool carry) {
+    set(kCarry, carry);
+    return result;
+  }
+
+  // As a logical operation does.
+  uint64_t set_flags(uint64_t result) {
+    result = truncate(result, size_);
+    set(kCarry | kAdjust | kOverflow, false);
+    set(kParity, std::popcount(result & 0xff) % 2 == 0);
+    set(kZero, result == 0);
+    set(kSign, is_negative(result, size_));
+    return result;
+  }
+
+  // `carries` has a bit for each place that carried or borrowed.
+  uint64_t set_arithmetic_flags(uint64_t result, uint64_t carries) {
+    set_flags(result);
+    set(kCarry, is_negative(carries, size_));
+    set(kAdjust, (carries & 8) != 0);
+    set(kOverflow, is_negative(carries ^ carries << 1, size_));
+    return result;
+  }
+
+  uint64_t add(uint64_t left, uint64_t right, uint64_t carry) {
+    const uint64_t sum = left + right + carry;
+    return set_arithmetic_flags(sum, (left & right) | ((left | right) & ~sum));
+  }
+
+  uint64_t subtract(uint64_t left, uint64_t right, uint64_t borrow) {
+    const uint64_t difference = left - right - borrow;
+    return set_arithmetic_flags(difference, (~left & right) | ((~left | right) & difference));
+  }
+
+  uint64_t multiply(uint64_t left, uint64_t right) {
+    int64_t product = 0;
+    const bool overflow =
+        __builtin_mul_overflow(extend_sign(left, size_), extend_sign(right, size_), &product);
+    set(kCarry | kOverflow, overflow || product != extend_sign(product, size_));
+    return product;
+  }
+
+  uint64_t shift(uint64_t value, uint64_t count) {
+    if (count == 0) return value;
+    if (instruction_.operation == ShiftLeft) {
+      const bool last_out = is_negative(value << (count - 1), size_);
+      const uint64_t result = set_flags(value << count);
+      set(kOverflow, last_out != flag(kSign));
+      return with_carry(result, last_out);
+    }
+    const bool is_signed = instruction_.operation == ShiftRightSigned;
+    const uint64_t result =
+        set_flags(is_signed ? static_cast<uint64_t>(extend_sign(value, size_) >> count) : value >> count);
+    set(kOverflow, !is_signed && is_negative(value, size_));
+    return with_carry(result, (value >> (count - 1) & 1) != 0);
+  }
+
+  uint64_t compare_exchange(uint64_t found, uint64_t wanted) {
+    const Operand accumulator{Kind::Register, kRax, target_.size};
+    subtract(read(accumulator), found, 0);
+    if (flag(kZero)) return wanted;
+    write(accumulator, found);
+    return found;
+  }
+
+  void compare_exchange_pair() {
+    const auto half = static_cast<uint8_t>(size_ / 2);
+    const auto general = [&](uint8_t number) { return Operand{Kind::Register, number, half}; };
+    uint64_t low = 0;
+    uint64_t high = 0;
+    std::memcpy(&low, memory_, half);
+    std::memcpy(&high, memory_ + half, half);
+    set(kZero, low == read(general(kRax)) && high == read(general(kRdx)));
+    if (flag(kZero)) {
+      std::memcpy(memory_, &registers_.general[kRbx], half);
+      std::memcpy(memory_ + half, &registers_.general[kRcx], half);
+    } else {
+      write(general(kRax), low);
+      write(general(kRdx), high);
+    }
+  }
+
+  void move_vector() {
+    const auto start = static_cast<size_t>(instruction_.immediate);
+    if (target_.kind == Kind::Memory) {
+      std::memcpy(memory_, &registers_.vectors[source_.number][start], size_);
+    } else {
+      Vector& vector = registers_.vectors[target_.number];
+      std::fill_n(vector.begin(), instruction_.cleared, 0);
+      std::memcpy(&vector[start], memory_, source_.size);
+    }
+  }
+
+  bool condition_holds() const {
+    const bool less = flag(kSign) != flag(kOverflow);
+    const std::array<bool, 8> conditions = {flag(kOverflow), flag(kCarry),  flag(kZero), flag(kCarry | kZero),
+                                            flag(kSign),     flag(kParity), less,        less || flag(kZero)};
+    return conditions[instruction_.condition / 2 % 8] != (instruction_.condition % 2 != 0);
+  }
+
+  const Instruction& instruction_;
+  const Operand& target_;
+  const Operand& source_;
+  const size_t size_;
+  Registers& registers_;
+  char* memory_;
+};
+
+}  // namespace
+
+std::optional<size_t> place_in_page(const Instruction& instruction, const Registers& registers,
+                                    uint64_t page_address) {
+  const Operand* memory = instruction.memory();
+  if (memory == nullptr) return std::nullopt;
+  uint64_t address = address_of(instruction, registers);
+  // A bit's number in a register reaches beyond the operand, either way.
+  if (instruction.operation >= BitTest && instruction.operation <= BitFlip &&
+      instruction.source.kind == Kind::Register) {
+    const int64_t byte = extend_sign(registers.general[instruction.source.number], memory->size) >> 3;
+    address += static_cast<uint64_t>(byte) & ~uint64_t{memory->size - 1U};
+  }
+  const uint64_t place = address - page_address;
+  if (place > kPageSize - memory->size || (instruction.aligned && place % memory->size != 0))
+    return std::nullopt;
+  return place;
+}
+
+Effect run(const Program& program, Registers& registers, uint64_t page_address,
+           std::span<char, kPageSize> page) {
+  Effect effect;
+  std::array<char, kPageSize> before;
+  std::array<uint64_t, 16> at_start = registers.general;
+  bool changed_this_lap = false;
+  unsigned steps = 0;
+  for (uint8_t next = 0; next != kNone;) {
+    const Instruction& instruction = program[next];
+    const std::optional<size_t> place = place_in_page(instruction, registers, page_address);
+    if (instruction.memory() != nullptr && !place) break;
+    char* memory = &page[place.value_or(0)];
+    const size_t stored = instruction.stores() ? instruction.memory()->size : 0;
+    if (stored != 0 && !std::exchange(effect.stored, true)) std::ranges::copy(page, before.begin());
+    Vector old;
+    std::memcpy(old.data(), memory, stored);
+
+    const bool jumps = Executor(instruction, registers, memory).execute();
+    registers.rip += instruction.length + (jumps ? static_cast<uint64_t>(instruction.immediate) : 0);
+    next = jumps ? instruction.taken : instruction.next;
+    changed_this_lap |= std::memcmp(old.data(), memory, stored) != 0;
+
+    effect.looping = ++steps >= (next == 0 ? kEnoughSteps : kMostSteps);
+    if (effect.looping) break;
+    if (next != 0) continue;
+    // A lap that changed nothing is a wait for another thread, which cannot come while this one is here.
+    if (std::exchange(at_start, registers.general) == registers.general && !changed_this_lap) break;
+    changed_this_lap = false;
+  }
+  effect.changed = effect.stored && !std::ranges::equal(page, before);
+  return effect;
+}
+
+}  // namespace keyspan::x86

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "x86/program.h"
+
+namespace keyspan::x86 {
+
+// A thread's vector registers, as this machine's XSAVE instruction and ptrace lay them out.
+class SavedVectors {
+ public:
+  // Of the whole area.
+  static size_t size();
+
+  explicit SavedVectors(std::span<uint8_t> area) : area_(area) {}
+
+  // Whether the machine has that much of that register.
+  bool has(unsigned number, size_t bytes) const;
+
+  // The bytes that the machine does not have read as zeros, and are not written.
+  Vector get(unsigned number) const;
+  void set(unsigned number, const Vector& value);
+
+ private:
+  std::span<uint8_t> area_;
+};
+
+}  // namespace keyspan::x86

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string_view>
+
+#include "x86/program.h"
+
+namespace keyspan::x86 {
+
+// Some of a process's machine code.
+struct Code {
+  uint64_t address = 0;
+  std::string_view bytes;
+};
+
+struct Translation {
+  Program program;               // empty if the first instruction is unknown, or touches no memory
+  std::vector<uint8_t> vectors;  // the processor's numbers for Registers::vectors
+};
+
+// Translates the instruction at `rip`, and what may follow it as far as that leads to more memory accesses.
+// The program ends before an unknown instruction, and before any store unless it `may_store`.
+Translation translate(const Code& code, uint64_t rip, bool may_store);
+
+// One instruction by itself. A vector register that it names is added to `vectors`.
+std::optional<Instruction> translate_one(const Code& code, uint64_t rip, std::vector<uint8_t>& vectors);
+
+}  // namespace keyspan::x86
