@@ -22,9 +22,9 @@ include(cmake/keyspan.cmake)
 
 # Each component describes itself in its own CMakeLists.txt.
 file(GLOB components CONFIGURE_DEPENDS
-  src/*/CMakeLists.txt examples/*/CMakeLists.txt tests/*/CMakeLists.txt bench/CMakeLists.txt
-  packaging/CMakeLists.txt)
+  src/*/CMakeLists.txt examples/*/CMakeLists.txt tests/*/CMakeLists.txt bench/CMakeLists.txt)
 foreach(component ${components})
   cmake_path(GET component PARENT_PATH directory)
   add_subdirectory(${directory})
 endforeach()
+add_subdirectory(packaging)

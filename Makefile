@@ -1,11 +1,14 @@
 # make             builds Keyspan and the imaging example into build/bin
 # make demo        runs the imaging job on 8 local nodes and on the bare kernel, and compares the images
+# make deb         builds the Debian package, in build/
+# make install     installs under PREFIX (/usr/local), with settings in /etc/keyspan
 # make everything  also builds the tests and benchmarks
 # make test        runs the tests (TESTS=REGEX picks some)
 # make lint        checks format, clang-tidy, Python types and shell scripts
 # make deps        installs the Debian packages for all of these; each target installs its own when it must
 
 BUILD ?= build
+PREFIX ?= /usr/local
 CORES := $(shell nproc)
 
 # A compiler may take 1 GB.
@@ -20,7 +23,7 @@ PROGRAMS := keyspan keyspand keyspan_shim imaging
 export KEYSPAN_BUILD := $(abspath $(BUILD))
 CONFIGURE := cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 
-.PHONY: programs demo everything test lint deps clean
+.PHONY: programs demo deb install everything test lint deps clean
 .NOTPARALLEL:
 
 programs:
@@ -30,6 +33,13 @@ programs:
 
 demo: programs
 	tools/demo
+
+deb: programs
+	@$(INSTALL_DEPS) packaging/deps/test-deb.txt
+	cd $(BUILD) && cpack
+
+install: programs
+	cmake --install $(BUILD) --prefix $(PREFIX)
 
 everything:
 	@$(INSTALL_DEPS) $(USER_DEPS) $(TEST_DEPS)

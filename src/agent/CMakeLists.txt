@@ -3,5 +3,5 @@ find_package(prometheus-cpp REQUIRED)
 keyspan_library(agent ks_admin ks_disk ks_node ks_pager ks_programs ks_transport ks_warden prometheus-cpp::pull
   tomlplusplus::tomlplusplus)
 add_executable(keyspand main.cpp)
-target_link_libraries(keyspand PRIVATE ks_agent)
+target_link_libraries(keyspand PRIVATE ks_agent systemd)
 target_compile_definitions(keyspand PRIVATE KEYSPAN_VERSION="${PROJECT_VERSION}")

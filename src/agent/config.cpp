@@ -6,6 +6,8 @@
 
 #include <algorithm>
 #include <climits>
+#include <cstring>
+#include <fstream>
 #include <functional>
 #include <map>
 #include <random>
@@ -21,7 +23,7 @@ using Setter = std::function<std::string(const toml::node&)>;
 template <class T>
 Setter text(T& field) {
   return [&field](const toml::node& value) {
-    if (!value.is_string()) return "a string";
+    if (!value.is_string()) return "a string, in quotes";
     field = *value.value<std::string>();
     return "";
   };
@@ -95,14 +97,29 @@ void read_table(const toml::table& table, const std::string& prefix,
     const auto next = known.lower_bound(name + ".");
     if (const auto setter = known.find(name); setter != known.end()) {
       if (const std::string expected = setter->second(value); !expected.empty()) {
-        throw std::runtime_error(fmt::format("{}: {} must be {}", where, name, expected));
+        throw ConfigError(fmt::format("{}: {} must be {}", where, name, expected));
       }
     } else if (value.is_table() && next != known.end() && next->first.starts_with(name + ".")) {
       read_table(*value.as_table(), name + ".", known);
     } else {
-      throw std::runtime_error(fmt::format("{}: unknown key {}", where, name));
+      throw ConfigError(fmt::format("{}: unknown key {:?}", where, name));
     }
   }
+}
+
+// These travel in a datagram, and go into other nodes' logs.
+void check_label(std::string_view key, const std::string& label) {
+  constexpr size_t kLongest = 64;
+  if (label.size() > kLongest || !std::ranges::all_of(label, [](char c) { return c > ' ' && c <= '~'; })) {
+    throw ConfigError(fmt::format("{} must be at most {} ASCII characters, with no space", key, kLongest));
+  }
+}
+
+// Not a ConfigError: a name service may be late at boot.
+Address resolve(std::string_view key, const std::string& text, uint16_t port = transport::kDefaultPort) try {
+  return transport::resolve(text, port);
+} catch (const std::runtime_error& error) {
+  throw std::runtime_error(fmt::format("{}: {}", key, error.what()));
 }
 
 bool is_loopback(const Address& address) { return address.ip >> 24 == 127; }
@@ -110,29 +127,40 @@ bool is_loopback(const Address& address) { return address.ip >> 24 == 127; }
 }  // namespace
 
 void read_config_file(const std::filesystem::path& file, Config& config) {
+  std::ifstream in(file);
+  if (!in || is_directory(file)) {
+    throw ConfigError(fmt::format("cannot read {}: {}", file.string(), strerror(in ? EISDIR : errno)));
+  }
+  // Read whole, because toml++ seeks, which a pipe cannot.
+  const std::string contents(std::istreambuf_iterator<char>(in), {});
   try {
-    read_table(toml::parse_file(file.string()), "", setters(config));
+    read_table(toml::parse(contents, file.string()), "", setters(config));
   } catch (const toml::parse_error& error) {
-    throw std::runtime_error(
+    throw ConfigError(
         fmt::format("{}:{}: {}", file.string(), error.source().begin.line, error.description()));
   }
 }
 
 node::Options node_options(const Config& config) {
   if (config.council.empty() || config.key_file.empty() || config.data_dir.empty()) {
-    throw std::runtime_error(
+    throw ConfigError(
         "give --council, --key and --data, or council, key_file and data_dir in a --config file");
   }
+  if (const size_t voters = config.council.size(); voters % 2 == 0 || voters > 5) {
+    throw ConfigError(fmt::format("council must list 3 or 5 machines (or 1, for a trial), not {}", voters));
+  }
+  check_label("name", config.name);
+  check_label("domain", config.domain);
   node::Options options{.settings = config.settings, .cache = config.cache};
-  for (const std::string& host : config.council) options.council.push_back(transport::resolve(host));
+  for (const std::string& host : config.council) options.council.push_back(resolve("council", host));
   std::sort(options.council.begin(), options.council.end());
   const Address& first = options.council.front();
   if (std::adjacent_find(options.council.begin(), options.council.end()) != options.council.end()) {
-    throw std::runtime_error("the council names one address twice: list 3 or 5 different machines");
+    throw ConfigError("the council names one address twice: list 3 or 5 different machines");
   }
   if (std::any_of(options.council.begin(), options.council.end(),
                   [&](const Address& address) { return is_loopback(address) != is_loopback(first); })) {
-    throw std::runtime_error(
+    throw ConfigError(
         "a council name resolves to a loopback address here: fix /etc/hosts, or list IP addresses");
   }
   if (options.settings.copies == 0) options.settings.copies = options.council.size() == 1 ? 1 : 2;
@@ -146,12 +174,12 @@ node::Options node_options(const Config& config) {
   options.identity = {
       .node = draw(entropy),
       .address = config.listen.empty() ? Address{transport::local_ip_towards(first), first.port}
-                                       : transport::resolve(config.listen, first.port),
+                                       : resolve("listen", config.listen, first.port),
       .name = config.name.empty() ? host : config.name,
       .domain = config.domain,
   };
   if (options.identity.address.ip == 0) {
-    throw std::runtime_error("listen must be the address at which other nodes reach this one, not 0.0.0.0");
+    throw ConfigError("listen must be the address at which other nodes reach this one, not 0.0.0.0");
   }
   return options;
 }
@@ -161,7 +189,7 @@ std::optional<Address> metrics_address(const Config& config, const node::Options
   const Address& own = options.identity.address;
   const auto port = static_cast<uint16_t>(own.port + 1);
   if (config.metrics.empty()) return Address{is_loopback(own) ? own.ip : INADDR_LOOPBACK, port};
-  return transport::resolve(config.metrics, port);
+  return resolve("metrics", config.metrics, port);
 }
 
 }  // namespace keyspan::agent

@@ -8,6 +8,11 @@
 
 namespace keyspan::agent {
 
+// A mistake that starting again cannot cure.
+struct ConfigError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 // What an administrator writes, on the command line or in the TOML file.
 struct Config {
   std::vector<std::string> council;

@@ -7,6 +7,8 @@
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/syscall.h>
+#include <sysexits.h>
+#include <systemd/sd-daemon.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
@@ -87,6 +89,7 @@ int serve(const Config& config) {
   if (const auto address = metrics_address(config, options)) metrics.emplace(*address, config.run_dir);
   const os::EventLoop::Watch on_signal =
       loop.watch(signals.get(), EPOLLIN | EPOLLET, [&](uint32_t) { agent.stop(); });
+  sd_notify(1, "READY=1");  // `keyspan run` now waits for admission instead of failing
   return agent.run() == Agent::Ending::Removed ? kExitRemoved : 0;
 }
 
@@ -120,6 +123,6 @@ int main(int argc, char** argv) {
     return keyspan::agent::parse_and_serve(argc, argv);
   } catch (const std::exception& error) {
     fmt::print(stderr, "keyspand: {}\n", error.what());
-    return 1;
+    return dynamic_cast<const keyspan::agent::ConfigError*>(&error) != nullptr ? EX_CONFIG : 1;
   }
 }

@@ -8,6 +8,8 @@
 namespace keyspan::cli {
 
 void add_run(CLI::App& keyspan, const std::vector<std::string>& after_dashes);
+void add_login(CLI::App& keyspan, const std::vector<std::string>& after_dashes);
+void add_doctor(CLI::App& keyspan);
 void add_status(CLI::App& keyspan);
 void add_top(CLI::App& keyspan);
 void add_blocked(CLI::App& keyspan);
@@ -15,6 +17,7 @@ void add_drain(CLI::App& keyspan);
 void add_recover(CLI::App& keyspan);
 void add_keygen(CLI::App& keyspan);
 void add_up(CLI::App& keyspan);
+void add_grow(CLI::App& keyspan);
 void add_down(CLI::App& keyspan);
 void add_drill(CLI::App& keyspan);
 

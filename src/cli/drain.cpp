@@ -12,10 +12,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// With --shards-only: shards that stand still for so long have nowhere to go, as when every node is stopping.
+constexpr auto kStallPatience = 30s;
+
 struct Options {
   Target target;
   std::string name;
   bool no_wait = false;
+  bool shards_only = false;
 };
 
 const Json* find_node(const Json& status, const std::string& name) {
@@ -40,6 +44,8 @@ void drain(const Options& options) {
   if (options.no_wait) return;
 
   std::string said;
+  Json copies;
+  auto moved_at = std::chrono::steady_clock::now();
   for (int turn = 1;; ++turn) {
     std::this_thread::sleep_for(100ms);
     try {
@@ -51,6 +57,15 @@ void drain(const Options& options) {
     }
     const Json* node = find_node(status, name);
     if (node == nullptr || node->at("id") != id) break;
+    if (options.shards_only) {
+      const auto now = std::chrono::steady_clock::now();
+      if (std::exchange(copies, node->at("copies")) != node->at("copies")) moved_at = now;
+      if (copies == 0) return fmt::print("{} holds no shard\n", printable(name));
+      if (now - moved_at > kStallPatience) {
+        throw std::runtime_error(
+            fmt::format("{} shards are not moving; see `keyspan status`", copies.dump()));
+      }
+    }
     const std::string need = node->at("copies") != 0 ? "its shards to move" : "its programs to end";
     if (turn % 20 == 0 && std::exchange(said, need) != need) fmt::print(stderr, "waiting for {}\n", need);
   }
@@ -66,6 +81,10 @@ void add_drain(CLI::App& keyspan) {
   options->target.add_options(*command);
   command->add_option("name", options->name, "The node's name or address (default: this node)");
   command->add_flag("--no-wait", options->no_wait, "Return once the drain has been asked for");
+  command
+      ->add_flag("--shards-only", options->shards_only,
+                 "Return once its shards have moved, though programs still run")
+      ->excludes("--no-wait");
   command->callback([options] { drain(*options); });
 }
 

@@ -46,8 +46,7 @@ void restart(const LocalCluster& cluster, const Options& options) {
   for (const auto deadline = std::chrono::steady_clock::now() + 60s;
        !try_status(cluster.run_dir(node), 1s);) {
     if (!cluster.agent(node) || std::chrono::steady_clock::now() > deadline) {
-      throw std::runtime_error(
-          fmt::format("node {} did not start; see {:?}", node, cluster.log_file(node).string()));
+      throw std::runtime_error(fmt::format("node {} did not start: {}", node, cluster.last_words(node)));
     }
     std::this_thread::sleep_for(5ms);
   }

@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sched.h>
-#include <spawn.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <csignal>
@@ -13,6 +13,7 @@
 
 #include "cli/admin_client.h"
 #include "cli/files.h"
+#include "cli/keeper.h"
 #include "cli/local_network.h"
 #include "warden/groups.h"
 #include "warden/pidfd.h"
@@ -26,7 +27,6 @@ using warden::LiveProcess;
 constexpr char kManifest[] = "cluster.json";
 constexpr char kKey[] = "cluster.key";
 constexpr char kNetworkRecord[] = "network.pid";
-constexpr char kAgentRecord[] = "agent.pid";
 constexpr char kConfig[] = "config.toml";
 constexpr auto kDyingPatience = 30s;
 
@@ -48,30 +48,9 @@ void await_end(const LiveProcess& process) {
   }
 }
 
-pid_t spawn_daemon(std::vector<std::string> words, const fs::path& directory, const fs::path& log) {
-  posix_spawn_file_actions_t files;
-  posix_spawn_file_actions_init(&files);
-  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644);
-  posix_spawn_file_actions_adddup2(&files, STDOUT_FILENO, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
-  posix_spawn_file_actions_addchdir_np(&files, directory.c_str());
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
-
-  pid_t pid = 0;
-  const int error =
-      posix_spawn(&pid, words[0].c_str(), &files, &attributes, pointers_to(words).data(), environ);
-  posix_spawn_file_actions_destroy(&files);
-  posix_spawnattr_destroy(&attributes);
-  if (error != 0) throw std::system_error(error, std::generic_category(), "cannot start " + words[0]);
-  return pid;
-}
-
 }  // namespace
 
-LocalCluster LocalCluster::create(const fs::path& dir, int nodes, int voters, const std::string& config) {
+LocalCluster LocalCluster::create(const fs::path& dir, const Shape& shape, const std::string& config) {
   umask(022);  // any user may run programs
   if (exists(dir)) {
     const LocalCluster old = open(dir);
@@ -83,7 +62,7 @@ LocalCluster LocalCluster::create(const fs::path& dir, int nodes, int voters, co
     old.remove_files();
   }
   const bool made_dir = fs::create_directories(dir);
-  const LocalCluster cluster(dir, nodes, voters, made_dir);
+  const LocalCluster cluster(dir, shape, made_dir);
   for (const fs::path& file : cluster.files()) {
     if (fs::exists(fs::symlink_status(file))) {
       throw std::runtime_error(fmt::format("{:?} is in the way; give --dir an empty folder", file.string()));
@@ -91,14 +70,42 @@ LocalCluster LocalCluster::create(const fs::path& dir, int nodes, int voters, co
   }
   // Only one of several racing commands can make the key.
   write_new_key(dir / kKey);
-  write_file(dir / kManifest,
-             Json{{"nodes", nodes}, {"voters", voters}, {"made_dir", made_dir}}.dump() + '\n');
-  for (int node = 0; node < nodes; ++node) {
+  cluster.write_manifest();
+  for (int node = 0; node < shape.nodes; ++node) {
     fs::create_directory(cluster.node_dir(node));
     write_file(cluster.node_dir(node) / kConfig, config);
   }
   warden::record_process(dir / kNetworkRecord, make_network());
   return cluster;
+}
+
+LocalCluster LocalCluster::grow(const fs::path& dir) {
+  umask(022);
+  const os::Fd lock(::open(dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  flock(lock.get(), LOCK_EX);
+  LocalCluster cluster = open(dir);
+  cluster.enter_network();
+  const int node = cluster.shape_.nodes++;
+  if (node >= kMaxNodes)
+    throw std::runtime_error(fmt::format("a local cluster has at most {} nodes", kMaxNodes));
+  if (!fs::create_directory(cluster.node_dir(node))) {
+    throw std::runtime_error(fmt::format("{:?} is in the way; move it", cluster.node_dir(node).string()));
+  }
+  cluster.write_manifest();
+  fs::copy_file(cluster.node_dir(0) / kConfig, cluster.node_dir(node) / kConfig);
+  return cluster;
+}
+
+// In one step, since other commands may be reading it.
+void LocalCluster::write_manifest() const {
+  const Json manifest{{"nodes", shape_.nodes},
+                      {"voters", shape_.voters},
+                      {"domains", shape_.domains},
+                      {"made_dir", made_dir_}};
+  const fs::path scratch = node_dir(0) / kManifest;
+  fs::create_directory(node_dir(0));
+  write_file(scratch, manifest.dump() + '\n');
+  fs::rename(scratch, dir_ / kManifest);
 }
 
 bool LocalCluster::exists(const fs::path& dir) { return fs::exists(dir / kManifest); }
@@ -114,19 +121,28 @@ LocalCluster LocalCluster::open(const fs::path& dir) {
     throw std::runtime_error(
         fmt::format("there is no cluster in {:?}; start one with `keyspan up`", dir.string()));
   }
-  return {dir, manifest.at("nodes"), manifest.at("voters"), manifest.at("made_dir")};
+  return {dir,
+          {manifest.at("nodes"), manifest.at("voters"), manifest.value("domains", 0)},
+          manifest.at("made_dir")};
 }
 
 int LocalCluster::checked(int node) const {
-  if (node < 0 || node >= nodes_) {
+  if (node < 0 || node >= shape_.nodes) {
     throw std::runtime_error(
-        fmt::format("there is no node {}; this cluster has nodes 0 to {}", node, nodes_ - 1));
+        fmt::format("there is no node {}; this cluster has nodes 0 to {}", node, shape_.nodes - 1));
   }
   return node;
 }
 
 std::string LocalCluster::name(int node) { return fmt::format("node{}", node); }
 std::string LocalCluster::ip(int node) { return fmt::format("127.1.{}.{}", node / 100, node % 100 + 100); }
+
+std::string LocalCluster::last_words(int node) const {
+  std::ifstream log(log_file(node));
+  std::string last;
+  for (std::string line; std::getline(log, line);) last = line;
+  return last;
+}
 
 LiveProcess LocalCluster::agent(int node) const {
   return warden::find_process(node_dir(node) / kAgentRecord);
@@ -145,18 +161,31 @@ void LocalCluster::enter_network() const {
 }
 
 void LocalCluster::start_agent(int node) const {
-  std::vector<std::string> council(voters_);
-  for (int voter = 0; voter < voters_; ++voter) council[voter] = ip(voter);
-  const pid_t pid =
-      spawn_daemon({sibling_program("keyspand"), "--name", name(node), "--listen", ip(node), "--council",
-                    fmt::format("{}", fmt::join(council, ",")), "--key", fs::path("..") / kKey, "--data",
-                    data_dir(node).filename(), "--run-dir", run_dir(node).filename(), "--config", kConfig},
-                   node_dir(node), log_file(node));
-  warden::record_process(node_dir(node) / kAgentRecord, pid);
+  std::vector<std::string> council(shape_.voters);
+  for (int voter = 0; voter < shape_.voters; ++voter) council[voter] = ip(voter);
+  const std::string domain = shape_.domains == 0 ? "" : fmt::format("rack{}", node % shape_.domains);
+  std::vector<std::string> command{sibling_program("keyspand"),
+                                   "--name",
+                                   name(node),
+                                   "--listen",
+                                   ip(node),
+                                   "--council",
+                                   fmt::format("{}", fmt::join(council, ",")),
+                                   "--key",
+                                   fs::path("..") / kKey,
+                                   "--data",
+                                   data_dir(node).filename(),
+                                   "--run-dir",
+                                   run_dir(node).filename(),
+                                   "--config",
+                                   kConfig};
+  if (!domain.empty()) command.insert(command.end(), {"--domain", domain});
+  start_keeper(command, node_dir(node), log_file(node));
 }
 
 void LocalCluster::kill_nodes(const std::vector<int>& nodes) const {
-  // Agents go first, so that none starts another warden. Wardens go last: they hold the programs' pages.
+  // Each goes before what it might start again. Wardens go last: they hold the programs' pages.
+  for (const int node : nodes) stop_keeper(node_dir(node));
   for (const int node : nodes) send_kill(agent(node));
   for (const int node : nodes) await_end(agent(node));
   for (const int node : nodes) send_kill(init(node));
@@ -179,7 +208,7 @@ void LocalCluster::kill_nodes(const std::vector<int>& nodes) const {
 }
 
 void LocalCluster::stop() const {
-  std::vector<int> all(nodes_);
+  std::vector<int> all(shape_.nodes);
   std::iota(all.begin(), all.end(), 0);
   kill_nodes(all);
   const LiveProcess holder = warden::find_process(dir_ / kNetworkRecord);
@@ -195,7 +224,7 @@ void LocalCluster::remove_files() const {
 
 std::vector<fs::path> LocalCluster::files() const {
   std::vector<fs::path> files{dir_ / kKey, dir_ / kNetworkRecord};
-  for (int node = 0; node < nodes_; ++node) files.push_back(node_dir(node));
+  for (int node = 0; node < shape_.nodes; ++node) files.push_back(node_dir(node));
   return files;
 }
 

@@ -11,11 +11,14 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   // A program's arguments never meet the parser, which would split or expand some of them.
   char** const end = argv + argc;
+  const std::string_view first = argc > 1 ? argv[1] : "";
   char** const dashes =
-      argc > 1 && argv[1] == std::string_view("run") ? std::find(argv, end, std::string_view("--")) : end;
-  add_run(app, {dashes == end ? end : dashes + 1, end});
-  for (const auto add :
-       {add_status, add_top, add_blocked, add_drain, add_recover, add_keygen, add_up, add_down, add_drill})
+      first == "run" || first == "login" ? std::find(argv, end, std::string_view("--")) : end;
+  const std::vector<std::string> program(dashes == end ? end : dashes + 1, end);
+  add_run(app, program);
+  add_login(app, program);
+  for (const auto add : {add_status, add_top, add_blocked, add_doctor, add_drain, add_recover, add_keygen,
+                         add_up, add_grow, add_down, add_drill})
     add(app);
   try {
     app.parse(dashes - argv, argv);

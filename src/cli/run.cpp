@@ -1,5 +1,9 @@
+// keyspan run, and keyspan login, which is how an ssh session's shell starts.
+
 #include <fmt/format.h>
 #include <sys/resource.h>
+
+#include <functional>
 
 #include "cli/commands.h"
 #include "cli/enter/enter.h"
@@ -9,22 +13,16 @@
 namespace keyspan::cli {
 namespace {
 
-struct Options {
-  Target target;
-  std::vector<std::string> command;
-};
+using Words = std::vector<std::string>;
 
-void exec_enter(const Options& options) {
-  if (options.command.empty())
-    throw std::runtime_error("name a program: keyspan run [OPTIONS] -- PROGRAM [ARGUMENT...]");
-  if (!options.target.cluster_dir.empty() && !options.target.node)
-    throw std::runtime_error("say which node, with --node");
+// `command` is the file to run, then its argv.
+void exec_enter(std::string_view mode, const Target& target, const Words& command) {
   rlimit stack{};
   getrlimit(RLIMIT_STACK, &stack);
-  std::vector<std::string> words{sibling_program("keyspan-enter"), options.target.run_dir(),
-                                 std::to_string(stack.rlim_cur)};
-  words.insert(words.end(), options.command.begin(), options.command.end());
-  std::vector<std::string> variables;
+  Words words{sibling_program("keyspan-enter"), std::string(mode), target.run_dir(),
+              std::to_string(stack.rlim_cur)};
+  words.insert(words.end(), command.begin(), command.end());
+  Words variables;
   for (char** variable = environ; *variable != nullptr; ++variable) {
     variables.push_back(enter::kVariableShield + std::string(*variable));
   }
@@ -32,21 +30,52 @@ void exec_enter(const Options& options) {
   os::must(execve(words[0].c_str(), pointers_to(words).data(), pointers_to(variables).data()), failure);
 }
 
-}  // namespace
+void run(const Target& target, Words command) {
+  if (command.empty())
+    throw std::runtime_error("name a program: keyspan run [OPTIONS] -- PROGRAM [ARGUMENT...]");
+  if (!target.cluster_dir.empty() && !target.node) throw std::runtime_error("say which node, with --node");
+  command.insert(command.begin(), std::string(command[0]));
+  exec_enter(enter::kOnNode, target, command);
+}
 
-void add_run(CLI::App& keyspan, const std::vector<std::string>& after_dashes) {
-  auto options = std::make_shared<Options>(Options{.command = after_dashes});
-  CLI::App* command = keyspan.add_subcommand(
-      "run", "Run a program on a node: keyspan run [OPTIONS] -- PROGRAM [ARGUMENT...]");
-  options->target.add_options(*command);
-  command->callback([options] {
+// Whether a shell was asked for one scp, sftp or rsync server and nothing else.
+bool only_copies_files(const Words& shell) {
+  if (shell.size() != 4 || shell[2] != "-c" || shell[3].find_first_of(";&|`(\n") != std::string::npos)
+    return false;
+  const std::string_view line = shell[3];
+  return line.starts_with("scp ") || line.starts_with("rsync --server ") ||
+         line.substr(0, line.find(' ')).ends_with("/sftp-server");
+}
+
+// A copy stays off the node, so that it is never frozen or killed and holds up no drain.
+void login(const Words& shell) {
+  if (shell.size() < 2) throw std::runtime_error("`keyspan login` is for sshd; see keyspan(1)");
+  exec_enter(only_copies_files(shell) ? enter::kOffNode : enter::kOnNodeIfServing, {}, shell);
+}
+
+void set_action(CLI::App& command, std::function<void()> action) {
+  command.callback([action = std::move(action)] {
     try {
-      exec_enter(*options);
+      action();
     } catch (const std::exception& error) {
       fmt::print(stderr, "keyspan: {}\n", error.what());
       std::exit(enter::kExitKeyspanFailed);  // lower statuses belong to the program
     }
   });
+}
+
+}  // namespace
+
+void add_run(CLI::App& keyspan, const Words& after_dashes) {
+  auto target = std::make_shared<Target>();
+  CLI::App* command = keyspan.add_subcommand(
+      "run", "Run a program on a node: keyspan run [OPTIONS] -- PROGRAM [ARGUMENT...]");
+  target->add_options(*command);
+  set_action(*command, [target, after_dashes] { run(*target, after_dashes); });
+}
+
+void add_login(CLI::App& keyspan, const Words& after_dashes) {
+  set_action(*keyspan.add_subcommand("login")->group(""), [after_dashes] { login(after_dashes); });
 }
 
 }  // namespace keyspan::cli

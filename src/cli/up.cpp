@@ -17,6 +17,7 @@ using Clock = std::chrono::steady_clock;
 struct Options {
   int nodes = 0;
   int voters = 0;
+  int domains = 0;
   std::filesystem::path dir;
   std::string config_file;
 };
@@ -50,13 +51,11 @@ std::string waits_for(const std::optional<Json>& status, int nodes) {
   return "";
 }
 
-void check_agents_live(const LocalCluster& cluster) {
-  for (int node = 0; node < cluster.size(); ++node) {
+void check_agents_live(const LocalCluster& cluster, int first) {
+  for (int node = first; node < cluster.size(); ++node) {
     if (cluster.agent(node)) continue;
-    std::ifstream log(cluster.log_file(node));
-    std::string last_words;
-    for (std::string line; std::getline(log, line);) last_words = line;
-    throw std::runtime_error(fmt::format("node {} stopped as it started: {}", node, last_words));
+    throw std::runtime_error(
+        fmt::format("node {} stopped as it started: {}", node, cluster.last_words(node)));
   }
 }
 
@@ -68,7 +67,7 @@ void await_service(const LocalCluster& cluster) {
       ++node;
       continue;
     }
-    check_agents_live(cluster);
+    check_agents_live(cluster, 0);
     if (Clock::now() > deadline) {
       throw std::runtime_error(
           fmt::format("node {} still waits for {}; see {:?}", node, need, cluster.log_file(node).string()));
@@ -82,8 +81,8 @@ void up(Options options) {
   if (options.voters > options.nodes)
     throw std::runtime_error("the council cannot be larger than the cluster");
   warden::check_machine();
-  const LocalCluster cluster =
-      LocalCluster::create(options.dir, options.nodes, options.voters, config_text(options));
+  const LocalCluster cluster = LocalCluster::create(
+      options.dir, {options.nodes, options.voters, options.domains}, config_text(options));
   try {
     for (int node = 0; node < cluster.size(); ++node) cluster.start_agent(node);
     await_service(cluster);
@@ -95,7 +94,31 @@ void up(Options options) {
              options.dir.string());
 }
 
+// The node takes its share of the shards afterwards, in the background.
+void grow(const std::filesystem::path& dir) {
+  const LocalCluster cluster = LocalCluster::grow(dir);
+  const int node = cluster.size() - 1;
+  cluster.start_agent(node);
+  for (const Clock::time_point deadline = Clock::now() + 60s;; std::this_thread::sleep_for(10ms)) {
+    const std::optional<Json> status = try_status(cluster.run_dir(node), 5s);
+    if (status && status->at("serving")) break;
+    check_agents_live(cluster, node);
+    if (Clock::now() > deadline) {
+      throw std::runtime_error(fmt::format("node {} still waits for {}", node, waits_for(status, 0)));
+    }
+  }
+  fmt::print("node {} has joined\n", node);
+}
+
 }  // namespace
+
+void add_grow(CLI::App& keyspan) {
+  auto dir = std::make_shared<std::filesystem::path>();
+  CLI::App* command =
+      keyspan.add_subcommand("grow", "Add a node to a local cluster, and return when it serves");
+  command->add_option("--dir", *dir, "The cluster's folder")->required();
+  command->callback([dir] { grow(*dir); });
+}
 
 void add_up(CLI::App& keyspan) {
   auto options = std::make_shared<Options>();
@@ -111,6 +134,8 @@ void add_up(CLI::App& keyspan) {
       ->add_option("--voters", options->voters,
                    "The council's size (default: 1 below 3 nodes, 3 below 16, else 5)")
       ->check(CLI::IsMember({1, 3, 5}));
+  command->add_option("--domains", options->domains, "Deal the nodes into so many failure domains")
+      ->check(CLI::Range(1, LocalCluster::kMaxNodes));
   command->callback([options] { up(*options); });
 }
 

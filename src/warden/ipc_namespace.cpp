@@ -32,13 +32,8 @@ void write_limits(const fs::path& directory, const Limits& limits) {
   }
 }
 
-}  // namespace
-
-int enter_sealed_ipc_namespace() {
-  os::must(unshare(CLONE_NEWIPC), "cannot make an IPC namespace (run keyspand as root)");
-  const int set = os::must(semget(IPC_PRIVATE, kLifeSemaphores, 0666),
-                           "cannot make a semaphore (the kernel needs CONFIG_SYSVIPC)");
-  // The files under /proc/sys/kernel belong to the opener's namespace.
+// The files under /proc/sys/kernel belong to the opener's namespace.
+void leave_no_room() {
   write_limits("/proc/sys/kernel", {.semmsl = 0,
                                     .semmns = 0,
                                     .semopm = 4,
@@ -49,7 +44,21 @@ int enter_sealed_ipc_namespace() {
                                     .shmmax = 0,
                                     .shmall = 0,
                                     .shmmni = 0});
+}
+
+}  // namespace
+
+int enter_sealed_ipc_namespace() {
+  os::must(unshare(CLONE_NEWIPC), "cannot make an IPC namespace (run keyspand as root)");
+  const int set = os::must(semget(IPC_PRIVATE, kLifeSemaphores, 0666),
+                           "cannot make a semaphore (the kernel needs CONFIG_SYSVIPC)");
+  leave_no_room();
   return set;
+}
+
+void enter_empty_ipc_namespace() {
+  os::must(unshare(CLONE_NEWIPC), "cannot make an IPC namespace");
+  leave_no_room();
 }
 
 void publish_limits(const fs::path& run_dir, const Limits& limits) {

@@ -10,6 +10,9 @@ namespace keyspan::warden {
 // more, so that a call that escapes the shim cannot make a private object. Returns the set's id.
 int enter_sealed_ipc_namespace();
 
+// The same, without the set.
+void enter_empty_ipc_namespace();
+
 // Writes the files that programs see in place of the sealed namespace's /proc/sys/kernel limits.
 void publish_limits(const std::filesystem::path& run_dir, const Limits& limits);
 

@@ -1,9 +1,13 @@
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/capability.h>
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
 #include <sys/syscall.h>
 #include <sys/utsname.h>
 
 #include <cstring>
+#include <fstream>
 
 #include "warden/groups.h"
 #include "warden/warden.h"
@@ -30,14 +34,71 @@ void check_privileges() {
   }
 }
 
-// The pager's PROCMAP_QUERY is the newest feature in use.
-void check_kernel_version() {
+bool kernel_is_at_least(const char* version) {
   utsname system{};
   uname(&system);
-  require(strverscmp(system.release, "6.11") >= 0,
-          fmt::format("Linux {} is too old; use 6.11 or later (on Debian 12, from bookworm-backports)",
-                      system.release));
+  return strverscmp(system.release, version) >= 0;
 }
+
+// The pager's PROCMAP_QUERY is the newest feature in use.
+void check_kernel_version() {
+  require(kernel_is_at_least("6.11"),
+          "Linux is too old; use 6.11 or later (on Debian 12, from bookworm-backports)");
+}
+
+void check_namespaces() {
+  require(syscall(SYS_clone3, nullptr, 0) < 0 && errno == EINVAL,
+          "clone3 is filtered out; run keyspand with no seccomp profile");
+  require(access("/proc/self/ns/pid", F_OK) == 0 && access("/proc/sys/kernel/sem", F_OK) == 0,
+          "namespaces are missing; use a kernel with CONFIG_PID_NS, CONFIG_IPC_NS and CONFIG_SYSVIPC");
+  require(
+      access("/proc/sys/kernel/ns_last_pid", W_OK) == 0,
+      "/proc/sys/kernel/ns_last_pid cannot be written; use a kernel with CONFIG_CHECKPOINT_RESTORE and mount "
+      "/proc/sys read-write");
+}
+
+// From Linux 6.14 each pid namespace has a limit of its own.
+void check_pid_limit() {
+  long limit = 0;
+  std::ifstream("/proc/sys/kernel/pid_max") >> limit;
+  require(limit >= 4194304 || kernel_is_at_least("6.14"),
+          "the cluster's pids do not fit; set the sysctl kernel.pid_max to 4194304");
+}
+
+void check_seccomp() {
+  require(access("/proc/sys/kernel/seccomp/actions_avail", F_OK) == 0,
+          "raw system calls cannot be caught; use a kernel with CONFIG_SECCOMP_FILTER");
+}
+
+void check_userfaultfd() {
+  const os::Fd device(open("/dev/userfaultfd", O_RDWR | O_CLOEXEC));
+  require(bool(device),
+          "/dev/userfaultfd cannot be opened, so pages cannot be guarded; use a kernel with "
+          "CONFIG_USERFAULTFD, as root");
+  const os::Fd faults(ioctl(device.get(), USERFAULTFD_IOC_NEW, O_CLOEXEC));
+  uffdio_api api{.api = UFFD_API, .features = UFFD_FEATURE_MINOR_SHMEM | UFFD_FEATURE_WP_HUGETLBFS_SHMEM};
+  require(ioctl(faults.get(), UFFDIO_API, &api) == 0,
+          "userfaultfd cannot write-protect shared memory; use a kernel with CONFIG_PTE_MARKER_UFFD_WP");
+}
+
+void check_cgroups() {
+  const std::filesystem::path cgroups = cgroup_root();
+  require(
+      access(cgroups.c_str(), W_OK) == 0,
+      fmt::format("{} is read-only, so programs cannot be frozen; mount it read-write", cgroups.string()));
+}
+
+void check_shim() {
+  require(exists(shim_path()),
+          fmt::format("the shim {} is missing; run `make`, or install Keyspan again", shim_path().string()));
+}
+
+constexpr Requirement kRequirements[] = {
+    {"privileges", check_privileges}, {"kernel", check_kernel_version},
+    {"namespaces", check_namespaces}, {"pids", check_pid_limit},
+    {"seccomp", check_seccomp},       {"userfaultfd", check_userfaultfd},
+    {"cgroups", check_cgroups},       {"shim", check_shim},
+};
 
 }  // namespace
 
@@ -45,23 +106,10 @@ std::filesystem::path shim_path() {
   return std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path() / "lib/libkeyspan.so";
 }
 
+std::span<const Requirement> requirements() { return kRequirements; }
+
 void check_machine() {
-  check_privileges();
-  check_kernel_version();
-  require(syscall(SYS_clone3, nullptr, 0) < 0 && errno == EINVAL,
-          "clone3 is filtered out; run keyspand with no seccomp profile");
-  require(
-      access("/proc/sys/kernel/ns_last_pid", W_OK) == 0,
-      "/proc/sys/kernel/ns_last_pid cannot be written; use a kernel with CONFIG_CHECKPOINT_RESTORE and mount "
-      "/proc/sys read-write");
-  require(access("/dev/userfaultfd", R_OK | W_OK) == 0,
-          "/dev/userfaultfd is missing, so pages cannot be guarded; use a kernel with CONFIG_USERFAULTFD");
-  const std::filesystem::path cgroups = cgroup_root();
-  require(
-      access(cgroups.c_str(), W_OK) == 0,
-      fmt::format("{} is read-only, so programs cannot be frozen; mount it read-write", cgroups.string()));
-  require(exists(shim_path()),
-          fmt::format("the shim {} is missing; run `make`, or install Keyspan again", shim_path().string()));
+  for (const Requirement& requirement : kRequirements) requirement.check();
 }
 
 }  // namespace keyspan::warden

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 
 #include "base/time.h"
@@ -16,7 +17,15 @@
 
 namespace keyspan::warden {
 
-// Throws std::runtime_error, with the cause and the remedy on one line, if this machine cannot hold a node.
+// Something that a node needs of its machine. `check` throws the cause and the remedy, on one line.
+struct Requirement {
+  const char* name;
+  void (*check)();
+};
+
+std::span<const Requirement> requirements();
+
+// Throws as the first requirement that is not met does.
 void check_machine();
 
 // The shim that belongs with the running program: ../lib/libkeyspan.so from its directory.

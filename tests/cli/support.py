@@ -17,8 +17,8 @@ def keyspan(*arguments, **options):
     return run_checked([BIN / "keyspan", *arguments], **options)
 
 
-def eventually(condition):
-    deadline = time.monotonic() + PATIENCE
+def eventually(condition, patience=PATIENCE):
+    deadline = time.monotonic() + patience
     while not (result := condition()):
         assert time.monotonic() < deadline, "waited in vain"
         time.sleep(0.01)

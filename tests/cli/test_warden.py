@@ -133,10 +133,11 @@ def test_a_program_moved_out_of_its_cgroup_is_killed_instead_of_frozen(node, fol
     stray, other = Spinner(node, 0, folder), Spinner(node, 0, folder)
     (cgroup_of(os.getpid()) / "cgroup.procs").write_text(str(stray.pid))
     node.tell("withhold-lease")
+    lease_end = boot_time() + node.LEASE
     node.expect("frozen")
     frozen_by = boot_time()
     assert "could not be frozen" in stray.last_words()
-    assert stray.last_alive() < frozen_by
+    assert stray.last_alive() < min(frozen_by, lease_end)
     node.tell("renew-lease")
     other.wait_until_running()
 

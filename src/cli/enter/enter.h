@@ -2,7 +2,7 @@
 
 // keyspan-enter: the privileged step of `keyspan run`, installed setuid root.
 //
-//     keyspan-enter RUN_DIR STACK_LIMIT PROGRAM [ARGUMENT...]
+//     keyspan-enter MODE RUN_DIR STACK_LIMIT PROGRAM ARGV0 [ARGUMENT...]
 //
 // It trusts neither its arguments nor its environment, and gives up root before the program starts. A setuid
 // exec drops variables such as LD_LIBRARY_PATH and lowers the stack limit, so the caller puts kVariableShield
@@ -16,6 +16,11 @@
 namespace keyspan::enter {
 
 inline constexpr char kVariableShield = '_';
+
+// The modes. A program that starts off the node gets an IPC namespace in which no object can be made.
+inline constexpr std::string_view kOnNode = "on-node";
+inline constexpr std::string_view kOnNodeIfServing = "on-node-if-serving";
+inline constexpr std::string_view kOffNode = "off-node";
 
 // Exit statuses, as for env(1).
 inline constexpr int kExitKeyspanFailed = 125;

@@ -9,15 +9,17 @@
 
 #include "cli/enter/enter.h"
 #include "warden/entry_protocol.h"
+#include "warden/ipc_namespace.h"
 #include "warden/pidfd.h"
 
 namespace keyspan::enter {
 namespace {
 
 struct Request {
+  std::string_view mode;
   const char* run_dir;
   rlim_t stack_limit;
-  char** command;
+  char** command;  // the file to run, then its argv
 };
 
 // The caller's signal state, which the program inherits.
@@ -43,6 +45,9 @@ void restore_environment() {
   for (char** variable = environ; *variable != nullptr; ++variable) {
     if (**variable == kVariableShield) ++*variable;
   }
+}
+
+void preload_shim() {
   const char* others = getenv("LD_PRELOAD");
   if (others == nullptr) {
     setenv("LD_PRELOAD", warden::kShimPath, 1);
@@ -58,6 +63,32 @@ void restore_stack_limit(rlim_t soft) {
   setrlimit(RLIMIT_STACK, &limit);
 }
 
+[[noreturn]] void execute(const Request& request) {
+  restore_stack_limit(request.stack_limit);
+  execvp(request.command[0], request.command + 1);
+  const int error = errno;
+  fmt::print(stderr, "keyspan: cannot run {:?}: {}\n", request.command[0], strerror(error));
+  _exit(error == ENOENT ? kExitNotFound : kExitCannotExecute);
+}
+
+[[noreturn]] void run_off_node(const Request& request) {
+  warden::enter_empty_ipc_namespace();
+  give_up_root();
+  restore_environment();
+  execute(request);
+}
+
+Admission admission_or_off_node(const Request& request) {
+  if (request.mode == kOffNode) run_off_node(request);
+  try {
+    return ask_to_enter(request.run_dir);
+  } catch (const std::exception& error) {
+    if (request.mode != kOnNodeIfServing) throw;
+    fmt::print(stderr, "keyspan: System V IPC will fail in this session: {}\n", error.what());
+  }
+  run_off_node(request);
+}
+
 [[noreturn]] void become_program(const Request& request, const Admission& admission, const Signals& callers,
                                  const os::Fd& supervisor) {
   mount_node_view(admission);
@@ -67,13 +98,10 @@ void restore_stack_limit(rlim_t soft) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);  // SIGKILL cannot be passed on in any other way
   if (warden::has_ended(supervisor.get())) _exit(kExitKeyspanFailed);
   restore_environment();
-  restore_stack_limit(request.stack_limit);
+  preload_shim();
   std::signal(SIGCHLD, callers.on_child);
   sigprocmask(SIG_SETMASK, &callers.mask, nullptr);
-  execvp(request.command[0], request.command);
-  const int error = errno;
-  fmt::print(stderr, "keyspan: cannot run {:?}: {}\n", request.command[0], strerror(error));
-  _exit(error == ENOENT ? kExitNotFound : kExitCannotExecute);
+  execute(request);
 }
 
 [[noreturn]] void enter(const Request& request) {
@@ -82,7 +110,7 @@ void restore_stack_limit(rlim_t soft) {
         "entering a node needs privilege; run as root, or make keyspan-enter setuid root, as the package "
         "does");
   }
-  const Admission admission = ask_to_enter(request.run_dir);
+  const Admission admission = admission_or_off_node(request);
   os::must(setns(admission.init.get(), CLONE_NEWPID | CLONE_NEWIPC),
            "cannot enter the node (it has just stopped, or this is already a program of another node)");
   const os::Fd supervisor(os::must(warden::open_pidfd(getpid()), "cannot open a pidfd"));
@@ -104,9 +132,11 @@ void restore_stack_limit(rlim_t soft) {
 
 int main(int argc, char** argv) {
   try {
-    if (argc < 4) throw std::runtime_error("keyspan-enter is a part of `keyspan run`; use that instead");
-    keyspan::enter::enter(
-        {.run_dir = argv[1], .stack_limit = strtoull(argv[2], nullptr, 10), .command = argv + 3});
+    if (argc < 6) throw std::runtime_error("keyspan-enter is a part of `keyspan run`; use that instead");
+    keyspan::enter::enter({.mode = argv[1],
+                           .run_dir = argv[2],
+                           .stack_limit = strtoull(argv[3], nullptr, 10),
+                           .command = argv + 4});
   } catch (const std::exception& error) {
     fmt::print(stderr, "keyspan: {}\n", error.what());
     return keyspan::enter::kExitKeyspanFailed;

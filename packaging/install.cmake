@@ -1,0 +1,16 @@
+# The files that depend on the prefix, which is known only when installing.
+foreach(template keyspan.service sshd.conf)
+  configure_file(${source}/${template} ${scratch}/${template} @ONLY)
+endforeach()
+file(INSTALL ${scratch}/sshd.conf DESTINATION ${CMAKE_INSTALL_PREFIX}/share/keyspan)
+file(INSTALL ${scratch}/keyspan.service DESTINATION ${CMAKE_INSTALL_PREFIX}/lib/systemd/system)
+
+foreach(page keyspan.1 keyspan.toml.5 keyspand.8)
+  string(REGEX MATCH ".$" section ${page})
+  execute_process(COMMAND gzip -9nc ${source}/man/${page} OUTPUT_FILE ${scratch}/${page}.gz COMMAND_ERROR_IS_FATAL ANY)
+  file(INSTALL ${scratch}/${page}.gz DESTINATION ${CMAKE_INSTALL_PREFIX}/share/man/man${section})
+endforeach()
+
+if(NOT EXISTS $ENV{DESTDIR}/etc/keyspan/keyspan.toml)
+  file(INSTALL ${source}/keyspan.toml DESTINATION /etc/keyspan)
+endif()

@@ -1,0 +1,100 @@
+"""`keyspan doctor`, inside a local cluster's private network."""
+
+import hmac
+import json
+import struct
+from contextlib import contextmanager
+
+import pytest
+from localcluster import LocalCluster, stop
+from support import *
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with LocalCluster(3) as local:
+        yield local
+
+
+def in_network(cluster):
+    return ["nsenter", f"--net=/proc/{(cluster.directory / 'network.pid').read_text().split()[0]}/ns/net"]
+
+
+def settings(cluster, folder, **changes):
+    values = dict(
+        council=["127.1.0.100", "127.1.0.101", "127.1.0.102"],
+        listen="127.2.0.1",
+        key_file=str(cluster.directory / "cluster.key"),
+        data_dir=str(folder / "data"),
+        run_dir=str(folder / "run"),
+    )
+    (folder / "keyspan.toml").write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in (values | changes).items()))
+    return folder / "keyspan.toml"
+
+
+def doctor(cluster, config, *wrapper):
+    """The findings, as {check: "result: message"}."""
+    done = run_checked([*in_network(cluster), *wrapper, BIN / "keyspan", "doctor", "--json", "--config", config], check=False)
+    report = json.loads(done.stdout)
+    found = {each["check"]: f"{each['result']}: {each['message']}" for each in report["checks"]}
+    assert done.returncode == (not report["healthy"]) == any(text.startswith("problem") for text in found.values())
+    return found
+
+
+def test_a_running_node_and_one_that_is_ready_to_start(cluster, folder):
+    running = doctor(cluster, settings(cluster, folder, listen="127.1.0.100", run_dir=str(cluster.directory / "node0/run")))
+    assert {running[check] for check in ["kernel", "key", "agent", "members", "peer 127.1.0.102:7460"]} == {"ok: "}
+    ready = doctor(cluster, settings(cluster, folder))
+    assert ready["ports"] == ready["peer 127.1.0.100:7460"] == "ok: " and "systemctl start" in ready["agent"]
+
+
+def test_mistakes_in_the_settings(cluster, folder):
+    assert 'unknown key "leese_ms"' in doctor(cluster, settings(cluster, folder, leese_ms=1))["settings"]
+    assert "free that port" in doctor(cluster, settings(cluster, folder, listen="127.1.0.101"))["ports"]
+    assert "keyspan keygen" in doctor(cluster, settings(cluster, folder, key_file=str(folder / "key")))["key"]
+    keyspan("keygen", folder / "key")
+    assert "copy one key file" in doctor(cluster, settings(cluster, folder, key_file=str(folder / "key")))["peer 127.1.0.100:7460"]
+
+
+def test_peers_that_are_down_or_behind_a_firewall(cluster, folder):
+    rules = "add table ip wall; add chain ip wall in { type filter hook input priority 0; }; add rule ip wall in ip daddr 127.3.0.2 drop"
+    run_checked([*in_network(cluster), "nft", rules])
+    found = doctor(cluster, settings(cluster, folder, council=["127.1.0.100", "127.3.0.1", "127.3.0.2"]))
+    assert "no agent listens there" in found["peer 127.3.0.1:7460"]
+    assert "open TCP and UDP port 7460" in found["peer 127.3.0.2:7460"]
+
+
+def test_several_faults_of_the_machine_are_all_named(cluster, folder):
+    hide = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /sys/fs/cgroup && mount -t tmpfs none /dev && exec "$@"', "-"]
+    limit = ["prlimit", "--rtprio=0", "setpriv", "--bounding-set", "-sys_nice"]
+    found = doctor(cluster, settings(cluster, folder), *hide, *limit)
+    for check, remedy in dict(privileges="CAP_SYS_NICE", timers="real-time", cgroups="boot with", userfaultfd="CONFIG_").items():
+        assert found[check].startswith("problem") and remedy in found[check]
+
+
+@contextmanager
+def other_release(cluster, *role):
+    """OpenSSL's test tool stands in for its agent: it holds the key, and greets with version 99."""
+    secret = hmac.digest(bytes.fromhex((cluster.directory / "cluster.key").read_text()), b"tls", "sha256")
+    hello = struct.pack("<IIHB", 99, 0x7F040001, 7460, 0)
+    peer = subprocess.Popen([*in_network(cluster), "openssl", *role, "-psk", secret.hex(), "-psk_identity", "keyspan"], **PIPES)
+    try:
+        os.write(peer.stdin.fileno(), struct.pack("<I", len(hello)) + hello)
+        yield peer
+    finally:
+        stop(peer)
+
+
+def test_doctor_names_a_peer_of_another_release(cluster, folder):
+    with other_release(cluster, "s_server", "-nocert", "-accept", "127.4.0.1:7460") as peer:
+        while read_line(peer.stdout) != "ACCEPT":
+            pass
+        found = doctor(cluster, settings(cluster, folder, council=["127.4.0.1"]))
+    assert "protocol version 99" in found["peer 127.4.0.1:7460"]
+
+
+def test_an_agent_refuses_a_peer_of_another_release():
+    with LocalCluster(1) as cluster, other_release(cluster, "s_client", "-connect", "127.1.0.100:7460") as peer:
+        peer.wait(PATIENCE)
+        log = (cluster.directory / "node0/log").read_text()
+        assert "refused 127.4.0.1:7460: it speaks protocol version 99" in log and "install the same release" in log

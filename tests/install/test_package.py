@@ -1,0 +1,223 @@
+"""The Debian package on a machine that runs systemd, sshd, Slurm and Open MPI."""
+
+import json
+import re
+
+import pytest
+from guest import Guest
+from localcluster import BIN, ROOT, run_checked
+from support import PIPES, eventually, read_line
+
+SSH = "-o BatchMode=yes -o StrictHostKeyChecking=no -o LogLevel=ERROR"
+PERL = "perl -MIPC::SysV=IPC_CREAT,shmat,memwrite -e"
+ELSEWHERE = "keyspan run --run-dir /run/peer2 --"
+
+
+@pytest.fixture(scope="module")
+def guest(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("deb")
+    run_checked(["cpack", "-B", folder], cwd=BIN.parent, timeout=600)
+    (package,) = folder.glob("keyspan_*.deb")
+    with Guest() as machine:
+        machine.write("/srv/keyspan.deb", package.read_bytes())
+        machine.sh("dpkg --install /srv/keyspan.deb")
+        machine.unconfigured = machine.sh("systemctl start keyspan", check=False), unit(machine, "ExecMainStatus"), unit(machine, "ActiveState")
+        machine.start_cluster()
+        machine.sh(f"{ELSEWHERE} {PERL} 'msgget(0xc1c1, IPC_CREAT | 0666) // die'; {PERL} 'msgget(0xb0b0, IPC_CREAT | 0666) // die'")
+        yield machine
+
+
+@pytest.fixture(autouse=True)
+def agent_runs(guest):
+    guest.sh("systemctl start keyspan")
+    guest.await_rest()
+
+
+def unit(guest, name):
+    return guest.sh(f"systemctl show --value -p {name} keyspan").stdout.strip()
+
+
+def sees(listing):
+    """Whose queue an `ipcs` shows."""
+    return {owner for owner, key in [("cluster", "0x0000c1c1"), ("host", "0x0000b0b0")] if key in listing}
+
+
+def test_the_imaging_job(guest):
+    guest.check_imaging("/usr")
+
+
+def test_a_user_gains_nothing(guest):
+    show = "sh -c 'grep -E \"^(Uid|Gid|Groups|Cap...|NoNewPrivs):\" /proc/self/status; cat /proc/self/limits'"
+    script = "ulimit -n 300 -u 500; ulimit -Ss $(ulimit -Hs); {} " + show
+    assert guest.sh(script.format("keyspan run --"), user=True).stdout == guest.sh(script.format(""), user=True).stdout
+    assert guest.sh("find /usr/lib/keyspan -type f -perm /6022").stdout == "/usr/lib/keyspan/bin/keyspan-enter\n"
+    assert "only root" in guest.sh("keyspan drain", user=True, check=False).stderr
+
+
+def test_the_manual_and_completion_cover_every_command_and_key(guest):
+    commands = re.findall(r"^  ([a-z]+) ", guest.sh("keyspan --help").stdout, re.MULTILINE)
+    keys = re.findall(r'^      \{"([a-z_.]+)", ', (ROOT / "src/agent/config.cpp").read_text(), re.MULTILINE)
+    assert len(commands) > 10 and len(keys) > 20
+    manual = (ROOT / "docs/operate.md").read_text()
+    for page, names in [("keyspan", commands), ("keyspan.toml", keys), ("keyspand", ["75"])]:
+        shown = guest.sh(f"MANWIDTH=200 man --warnings {page}")
+        assert shown.stderr == ""
+        assert [name for name in names if name not in shown.stdout or name.split(".")[-1] not in manual] == []
+
+    def complete(*words):
+        script = f"""set +e; . /usr/share/bash-completion/completions/{words[0]}
+            COMP_WORDS=({" ".join(words)}); COMP_CWORD={len(words) - 1}
+            _keyspan {words[0]} {words[-1]} {words[-2]}; echo "${{COMPREPLY[@]}}" """
+        return guest.sh(script).stdout.split()
+
+    assert complete("keyspan", "dr") == ["drain", "drill"]
+    assert complete("keyspan", "doctor", "--j") == ["--json"]
+    assert complete("keyspan", "drill", "--dir", "d", "restart", "--w") == ["--wipe"]
+    assert complete("keyspand", "--cou") == ["--council"]
+
+
+def test_doctor_finds_a_healthy_node(guest):
+    checks = {each["check"]: each["result"] for each in json.loads(guest.sh("keyspan doctor --json").stdout)["checks"]}
+    assert {checks[name] for name in ["setuid", "settings", "agent", "members", "peer 127.0.0.4:7460"]} == {"ok"}
+
+
+class TestUnit:
+    def test_it_is_valid_and_does_not_loop_on_bad_settings(self, guest):
+        assert "keyspan" not in guest.sh("systemd-analyze verify /usr/lib/systemd/system/keyspan.service").stderr
+        start, status, state = guest.unconfigured
+        assert (start.returncode, status, state) == (1, "78", "failed")
+
+    def test_a_stop_moves_the_shards_and_saves_the_pages(self, guest):
+        write = "$at = shmat(shmget(5, 4096, IPC_CREAT | 0666), undef, 0); $| = 1; memwrite($at, kept, 0, 4); print qq(\\n); memwrite($at, $i++, 8, 8) while 1"
+        with guest.start(f"exec keyspan run -- {PERL} '{write}'", user=True, **PIPES) as writer:
+            read_line(writer.stdout)
+            guest.sh("systemctl stop keyspan")
+            assert "agent was stopped" in writer.communicate(timeout=60)[1]
+        assert unit(guest, "Result") == "success"
+        eventually(lambda: "guest holds no shard" in guest.sh("journalctl -u keyspan").stdout)
+        assert guest.sh(f"{ELSEWHERE} {PERL} 'shmread(shmget(5, 0, 0), $text, 0, 4) or die; print $text'").stdout == "kept"
+
+    def test_it_stays_down_after_a_drain(self, guest):
+        guest.sh("keyspan drain")
+        eventually(lambda: unit(guest, "ActiveState") == "inactive")
+        assert (unit(guest, "SubState"), unit(guest, "Result")) == ("dead", "success")
+
+    def test_it_starts_again_when_turned_out_or_killed(self, guest):
+        first = unit(guest, "MainPID")
+        guest.sh(f"kill -STOP {first}")
+        eventually(lambda: guest.status()["nodes"][0]["state"] == "expelled")
+        guest.sh("keyspan recover --run-dir /run/peer2 forget guest")
+        guest.await_rest(3)
+        guest.sh(f"kill -CONT {first}")
+        guest.await_rest()
+        assert "status=75" in guest.sh("journalctl -u keyspan").stdout
+        second = unit(guest, "MainPID")
+        guest.sh(f"kill -KILL {second}")
+        eventually(lambda: unit(guest, "MainPID") not in [first, second, "0"] and unit(guest, "ActiveState") == "active")
+        assert sees(guest.sh("keyspan run -- ipcs").stdout) == {"cluster"}
+
+
+class TestSsh:
+    @pytest.fixture(scope="class", autouse=True)
+    def sshd(self, guest):
+        keys = "rm -rf ~/.ssh; ssh-keygen -q -t ed25519 -N '' -f ~/.ssh/id_ed25519; cp ~/.ssh/id_ed25519.pub ~/.ssh/authorized_keys"
+        guest.sh(keys, user=True)
+        guest.sh(f"""{keys}; ssh-keygen -A
+            ln -s /usr/share/keyspan/sshd.conf /etc/ssh/sshd_config.d/keyspan.conf
+            systemctl start ssh""")
+
+    @staticmethod
+    def check_copies(guest):
+        done = guest.sh(f"""
+            head -c 1M /dev/urandom >file; rm -f copy?
+            scp {SSH} file localhost:copy1; scp {SSH} -O file localhost:copy2
+            echo put file copy3 | sftp {SSH} -b - localhost
+            for copy in copy{{1,2,3}}; do cmp file $copy; done""", user=True)
+        assert done.stderr == ""
+
+    def test_commands_and_logins_land_in_keyspan(self, guest):
+        done = guest.sh(f"ssh {SSH} localhost 'ipcs; exit 7'", user=True, check=False)
+        assert (sees(done.stdout), done.returncode, done.stderr) == ({"cluster"}, 7, "")
+        login = guest.sh(f"ssh {SSH} -tt localhost", user=True, input="ipcs; shopt login_shell; set -o | grep monitor; exit\n").stdout
+        assert sees(login) == {"cluster"} and re.search(r"login_shell\s+on", login) and re.search(r"monitor\s+on", login)
+        self.check_copies(guest)
+
+    def test_the_imaging_job_with_workers_started_by_ssh(self, guest):
+        guest.check_imaging("/usr", f"ssh {SSH} -n localhost")
+
+    def test_start_up_files_are_inside_too(self, guest):
+        script = f"mv .bashrc saved; echo ipcs >.bashrc; ssh {SSH} localhost true; mv saved .bashrc"
+        assert sees(guest.sh(script, user=True).stdout) == {"cluster"}
+
+    def test_a_key_for_one_command_stays_so(self, guest):
+        done = guest.sh(f"""
+            ssh-keygen -q -t ed25519 -N '' -f narrow
+            echo 'command="echo only this"' "$(cat narrow.pub)" >>.ssh/authorized_keys
+            ssh {SSH} -o IdentitiesOnly=yes -i narrow localhost echo anything""", user=True)
+        assert done.stdout == "only this\n"
+
+    def test_with_the_agent_down_all_get_in_but_no_user_gets_the_hosts_objects(self, guest):
+        guest.sh("systemctl stop keyspan")
+        done = guest.sh(f"ssh {SSH} localhost 'echo in; ipcs; ipcmk -Q || ipcmk -S 1 || ipcmk -M 4096'", user=True, check=False)
+        assert done.stdout.startswith("in\n") and sees(done.stdout) == set() and done.returncode == 1
+        assert "System V IPC will fail in this session: no agent is running" in done.stderr
+        self.check_copies(guest)
+        assert sees(guest.sh(f"ssh {SSH} root@localhost ipcs").stdout) == {"host"}
+
+
+SLURM = """
+ClusterName=test
+SlurmctldHost=guest(127.0.0.1)
+SlurmUser=root
+StateSaveLocation=/var/lib/slurm/slurmctld
+SlurmdSpoolDir=/var/lib/slurm/slurmd
+ProctrackType=proctrack/linuxproc
+SelectType=select/cons_tres
+SlurmdParameters=config_overrides
+CommunicationParameters=NoCtldInAddrAny,NoInAddrAny
+NodeName=guest NodeAddr=127.0.0.1 CPUs=4
+PartitionName=all Nodes=guest Default=YES
+"""
+
+
+def received(guest, count):
+    take = f"for (1..{count}) {{ msgrcv(msgget(0xc1c1, 0), $text, 99, 0, 04000) or die; print substr($text, 8), qq(\\n) }}"
+    return sorted(guest.sh(f"{ELSEWHERE} {PERL} '{take}'").stdout.splitlines())
+
+
+def test_as_the_task_of_srun(guest):
+    guest.write("/etc/slurm/slurm.conf", SLURM)
+    # Slurm resolves no name on a machine whose only address is 127.0.0.1.
+    guest.sh("ip address add 127.0.1.1/8 dev lo; systemctl start munge slurmctld slurmd")
+    eventually(lambda: guest.sh("sinfo -h -o %t", check=False).stdout == "idle\n")
+    send = "msgsnd(msgget(0xc1c1, 0), pack(q(l! a*), 1, getpwuid($>) . $ENV{SLURM_PROCID}), 0) or die"
+    guest.sh(f"srun -n 3 keyspan run -- {PERL} '{send}'", user=True)
+    assert received(guest, 3) == ["geo0", "geo1", "geo2"]
+    assert guest.sh("srun keyspan run -- sh -c 'exit 9'", user=True, check=False).returncode == 9
+
+    with guest.start("exec srun -n 2 keyspan run -- sh -c 'echo ready; exec sleep 777'", user=True, **PIPES) as job:
+        assert [read_line(job.stdout) for _ in range(2)] == ["ready"] * 2
+        guest.sh("scancel --me", user=True)
+        assert job.wait(120) != 0
+    eventually(lambda: "sleep\x00777" not in guest.sh("cat /proc/[0-9]*/cmdline", check=False).stdout)
+
+
+def test_as_the_task_of_mpirun(guest):
+    guest.write("/home/geo/ranks.py", f"""
+import subprocess
+from mpi4py.MPI import COMM_WORLD as world
+total = sum(world.allreduce([world.rank] * 100_000))
+subprocess.run(["perl", "-e", f"msgsnd(msgget(0xc1c1, 0), pack(q(l! a*), 1, q({{world.rank}} {{total}})), 0) or die"], check=True)
+""")
+    guest.sh("mpirun --oversubscribe -n 3 keyspan run -- python3 ranks.py", user=True)
+    assert received(guest, 3) == ["0 300000", "1 300000", "2 300000"]
+
+
+def test_upgrading_and_removing(guest):
+    assert "keyspan drain" in guest.sh("dpkg --install /srv/keyspan.deb", check=False).stderr
+    guest.sh("keyspan drain")
+    eventually(lambda: unit(guest, "ActiveState") == "inactive")
+    guest.sh("dpkg --install /srv/keyspan.deb; systemctl start keyspan")
+    assert sees(guest.sh("keyspan run -- ipcs").stdout) == {"cluster"}
+    guest.sh("dpkg --purge keyspan")
+    assert guest.sh("find /etc /usr/bin /usr/sbin /usr/lib /usr/share /var/lib -maxdepth 4 -name '*keyspan*'").stdout == ""
