@@ -99,7 +99,11 @@ void Links::flush() {
     channel.dirty = false;
     const Address* hop = next_hop(peer);
     if (hop == nullptr || channel.broken) continue;
-    if (peer.relay == kNoNode) peer.address = *hop;
+    if (peer.relay == kNoNode) {
+      peer.address = *hop;
+    } else {
+      note_sharing(peer.relay, lane);
+    }
 
     while (std::optional<Piece> piece = channel.out.take()) {
       channel.reported = channel.in.received();
@@ -122,6 +126,7 @@ void Links::on_frame(const Address& /*from*/, Lane lane, Bytes bytes) {
       KS_PROBE("links: a relay was asked to reconnect");
       reconnect(*to, lane);
     }
+    note_sharing(frame->to, lane);
     return network_.send(*to, lane, std::move(bytes));
   }
   Peer* peer = frame->to == self_ ? find_or_add(frame->from) : nullptr;
@@ -138,6 +143,11 @@ void Links::on_frame(const Address& /*from*/, Lane lane, Bytes bytes) {
     channel.report_by = clock_.now() + kReportAfter;
     watch(*peer);
   }
+}
+
+// Another stream's frames may put the connection to `hop` in back-off while its own stream is idle.
+void Links::note_sharing(NodeId hop, Lane lane) {
+  if (Peer* peer = find_or_add(hop)) peer->channels[index(lane)].shared = true;
 }
 
 void Links::acknowledge(Peer& peer, Lane lane, Offset received) {
@@ -305,7 +315,9 @@ void Links::on_answer(Peer& peer, const Ping& answer) {
       channel.broken = false;
       continue;
     }
-    const bool overdue = now - channel.moved_at >= std::max(channel.patience, kFirstPatience);
+    const Duration patience = channel.shared ? kProbeAfter : kFirstPatience;
+    const bool overdue = now - channel.moved_at >= std::max(channel.patience, patience);
+    if (overdue) channel.shared = false;
     if (!channel.broken && !stale && !overdue) continue;
     channel.patience = std::clamp(channel.patience * (overdue ? 2 : 1), kFirstPatience, kLastPatience);
     restart(peer, lane, stale || overdue);

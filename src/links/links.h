@@ -57,6 +57,7 @@ class Links final : public NetworkListener {
     Duration patience{};      // how long it may stand still, though the peer answers, before a rewind
     bool broken = false;      // bytes were lost; sends nothing until the peer answers a ping
     bool stale = false;       // its connection is to be replaced when the peer answers
+    bool shared = false;      // its connection has carried relayed frames
     bool doubts_relay = false;
     bool dirty = false;
   };
@@ -85,6 +86,7 @@ class Links final : public NetworkListener {
   void send_receipt(Peer& peer);
   void report(Peer& peer, Ping ping);
   void on_answer(Peer& peer, const Ping& answer);
+  void note_sharing(NodeId hop, Lane lane);
   void acknowledge(Peer& peer, Lane lane, Offset received);
   void reroute(Peer& peer, NodeId relay);
   void restart(Peer& peer, Lane lane, bool new_connection);
