@@ -10,11 +10,12 @@ Server::Server(os::EventLoop& loop, const std::filesystem::path& path, Handler h
     : loop_(loop),
       handler_(std::move(handler)),
       socket_(os::listen_unix(path, SOCK_STREAM, 0600)),
-      watch_(loop.watch(socket_.get(), EPOLLIN, [this](uint32_t) { accept_one(); })) {}
+      watch_(loop.watch(socket_.get(), EPOLLIN | EPOLLET, [this](uint32_t) { accept_one(); })) {}
 
 void Server::accept_one() {
   os::Fd socket(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  if (!socket) return;
+  if (!socket) return;  // with no descriptor free, the next connection brings another try
+  watch_.set_events(EPOLLIN | EPOLLET);
   if (clients_.size() >= kMaxClients) clients_.erase(clients_.begin());
   const uint64_t id = ++last_client_;
   Client& client = *(clients_[id] = std::make_unique<Client>());

@@ -4,8 +4,10 @@
 
 #include <array>
 #include <cstring>
+#include <optional>
 
 #include "base/check.h"
+#include "os/foreign.h"
 
 namespace keyspan::os {
 namespace {
@@ -38,13 +40,19 @@ long receive_packet(int socket, void* data, size_t size, std::span<Fd> descripto
                  .msg_iovlen = 1,
                  .msg_control = rights.data(),
                  .msg_controllen = CMSG_LEN(descriptors.size() * sizeof(int))};
-  const ssize_t received = recvmsg(socket, &message, MSG_CMSG_CLOEXEC | MSG_DONTWAIT | MSG_TRUNC);
+  const ssize_t received = recvmsg(socket, &message, MSG_CMSG_CLOEXEC | MSG_DONTWAIT | MSG_TRUNC | MSG_PEEK);
   if (received < 0) return -errno;
   if (const cmsghdr* header = CMSG_FIRSTHDR(&message); header != nullptr && header->cmsg_type == SCM_RIGHTS) {
     const auto* numbers = reinterpret_cast<const int*>(CMSG_DATA(header));
     for (size_t i = 0; i < (header->cmsg_len - CMSG_LEN(0)) / sizeof(int); ++i)
       descriptors[i] = Fd(numbers[i]);
   }
+  // Taking the packet closes the descriptors that did not fit.
+  std::optional<Impatience> impatience;
+  if ((message.msg_flags & MSG_CTRUNC) != 0) impatience.emplace();
+  // A hang-up since the first look is reported ahead of the packet.
+  if (recv(socket, nullptr, 0, MSG_DONTWAIT) < 0 && errno == ECONNRESET)
+    recv(socket, nullptr, 0, MSG_DONTWAIT);
   return received;
 }
 

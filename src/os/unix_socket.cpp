@@ -27,7 +27,7 @@ Fd listen_unix(const std::filesystem::path& path, int type, mode_t mode) {
   unlink(path.c_str());
   must(at_path(bind, listener, path), failure);
   must(chmod(path.c_str(), mode), failure);
-  must(listen(listener.get(), SOMAXCONN), failure);
+  if (type != SOCK_DGRAM) must(listen(listener.get(), SOMAXCONN), failure);
   return listener;
 }
 

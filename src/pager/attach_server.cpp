@@ -1,7 +1,7 @@
 #include "pager/attach_server.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 #include <sys/shm.h>
 #include <sys/socket.h>
 
@@ -23,10 +23,10 @@ AttachServer::AttachServer(Wiring& wiring, Segments& segments, Spaces& spaces,
       device_(os::must(open("/dev/userfaultfd", O_RDWR | O_CLOEXEC), "open /dev/userfaultfd")),
       listener_(os::listen_unix(run_dir / kSocketName, SOCK_SEQPACKET, 0666)),
       listening_(wiring.loop.watch(listener_.get(), EPOLLIN, [this](uint32_t) { accept_one(); })),
-      max_connections_(descriptor_limit() / 8) {}
+      max_connections_(std::min<size_t>(descriptor_limit() / 8, 4096)) {}
 
 void AttachServer::accept_one() {
-  os::Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  os::ForeignFd socket(os::Fd(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)));
   if (!socket) {
     if (errno == EMFILE || errno == ENFILE) listening_.set_events(0);
     return;
@@ -51,19 +51,21 @@ void AttachServer::accept_one() {
 void AttachServer::receive(ConnectionId id) {
   Connection& connection = connections_.at(id);
   Request request{};
-  os::Fd descriptor;
-  const long size = os::receive_packet(connection.socket.get(), &request, sizeof(request), {&descriptor, 1});
+  os::ForeignFd descriptor;
+  const long size = os::receive_packet(connection.socket.get(), &request, sizeof(request),
+                                       {static_cast<os::Fd*>(&descriptor), 1});
   if (size == -EAGAIN) return;
   if (size != sizeof(request) || std::exchange(connection.busy, true)) return close(id);
-  handle(id, request, std::move(descriptor));
+  handle(id, request, descriptor);
 }
 
-void AttachServer::handle(ConnectionId id, const Request& request, os::Fd descriptor) {
+void AttachServer::handle(ConnectionId id, const Request& request, os::Fd& descriptor) {
   if (request.verb == Verb::Device) {
     if (identify(id)) reply(id, 0, device_.get());
     return;
   }
   if (request.verb == Verb::Guard) {
+    if (!is_userfault(descriptor)) return reply(id, -EBADF);
     const std::optional<programs::Identity> who = identify(id);
     if (who) reply(id, -spaces_.add(*who, Userfault(std::move(descriptor)), request.address));
     return;
@@ -117,7 +119,8 @@ void AttachServer::on_result(sysv::CallId call_id, sysv::Result result) {
                                      .read_only = call.read_only}};
       return reply(call.connection, pages * kPageSize, memfd.get());
     } catch (const std::system_error& error) {
-      spdlog::warn("process {} cannot attach segment {}: {}", call.pid, call.shmid, error.what());
+      os::warn_sparingly(
+          fmt::format("process {} cannot attach segment {}: {}", call.pid, call.shmid, error.what()));
     }
   }
   segments_.count(call.shmid, -1, call.pid);

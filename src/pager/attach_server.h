@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "os/foreign.h"
 #include "pager/spaces.h"
 
 namespace keyspan::pager {
@@ -32,7 +33,7 @@ class AttachServer final : private sysv::Waiter {
   };
 
   struct Connection {
-    os::Fd socket;
+    os::ForeignFd socket;
     os::EventLoop::Watch watch;
     uint32_t uid = 0;
     int32_t pid = 0;
@@ -50,7 +51,7 @@ class AttachServer final : private sysv::Waiter {
 
   void accept_one();
   void receive(ConnectionId id);
-  void handle(ConnectionId id, const Request& request, os::Fd descriptor);
+  void handle(ConnectionId id, const Request& request, os::Fd& descriptor);
   std::optional<programs::Identity> identify(ConnectionId id);
   void attach(ConnectionId id, const Request& request);
   void mapped(ConnectionId id, Space& space, uint64_t address);
@@ -66,7 +67,7 @@ class AttachServer final : private sysv::Waiter {
   Segments& segments_;
   Spaces& spaces_;
   os::Fd device_;
-  os::Fd listener_;
+  os::ForeignFd listener_;
   os::EventLoop::Watch listening_;
   size_t max_connections_;
   ConnectionId last_connection_ = 0;

@@ -8,10 +8,10 @@ namespace {
 using pages::kPageSize;
 
 // The highest page boundary in [low, high] that passes a test which `low` passes, and which stays failed once
-// it fails.
+// it fails. It tries `high`, then gallops up from `low`, so that many small mappings cost a few tests each.
 template <class Test>
 std::optional<uint64_t> last_passing(uint64_t low, uint64_t high, Test test) {
-  for (uint64_t guess = high; low < high; guess = high - (high - low) / kPageSize / 2 * kPageSize) {
+  for (uint64_t guess = high, stride = kPageSize; low < high; stride = std::min(2 * stride, high - low)) {
     const std::optional<bool> passed = test(guess);
     if (!passed) return std::nullopt;
     if (*passed) {
@@ -19,6 +19,7 @@ std::optional<uint64_t> last_passing(uint64_t low, uint64_t high, Test test) {
     } else {
       high = guess - kPageSize;
     }
+    guess = std::min(low + stride, high - (high - low) / kPageSize / 2 * kPageSize);
   }
   return low;
 }

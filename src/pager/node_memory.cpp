@@ -82,7 +82,8 @@ void NodeMemory::resume(const Fault& fault, std::span<const PageRange> ranges, A
   int error = site.space->grant(*site.mapping, fault.page, ranges.front(), access);
   if (error == EFAULT) {
     // Only an MADV_REMOVE that bypassed the shim takes a filled page away. Its zeros are the truth if this
-    // node may write the page.
+    // node may write the page. The file is left alone otherwise, as the program may have mapped some other
+    // one.
     if (access == Access::Read) return refuse(fault, site, "was removed by a madvise that bypassed the shim");
     segments_.file(fault.segment).allocate({fault.page, 1});
     error = site.space->grant(*site.mapping, fault.page, ranges.front(), access);
@@ -95,14 +96,14 @@ void NodeMemory::resume(const Fault& fault, std::span<const PageRange> ranges, A
 
 void NodeMemory::fail(const Fault& fault) {
   if (fault.cookie == 0) return futexes_.on_lost(fault.segment, fault.page);
-  refuse(fault, locate(fault),
-         "was lost with the machine that had its only current copy (see keyspan status)");
+  const Site site = locate(fault);
+  // Poison needs an empty place, and a copy of a page whose shard is lost may still be there.
+  if (site.mapping != nullptr && fault.thread != 0) segments_.file(fault.segment).punch({fault.page, 1});
+  refuse(fault, site, "was lost with the machine that had its only current copy (see keyspan status)");
 }
 
 void NodeMemory::refuse(const Fault& fault, const Site& site, std::string_view why) {
   if (site.mapping != nullptr && fault.thread != 0) {
-    // Poison needs an empty place, and a copy of a page whose shard is lost may still be there.
-    segments_.file(fault.segment).punch({fault.page, 1});
     spaces_.complain(site.space->id(),
                      fmt::format("SIGBUS at {:#x}: page {} of shared memory segment {} {}", site.address,
                                  fault.page, segments_.shmid(fault.segment), why));

@@ -4,8 +4,10 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <array>
 
+#include "os/foreign.h"
 #include "pager/threads.h"
 #include "programs/proc.h"
 
@@ -16,6 +18,9 @@ using pages::kPageSize;
 
 constexpr size_t kEventsPerTurn = 32;
 constexpr int kMaxComplaints = 3;
+
+// Of one process. It needs a second only if another process keeps its old memory through an exec.
+constexpr int kMaxGuards = 8;
 
 }  // namespace
 
@@ -36,15 +41,23 @@ Spaces::~Spaces() {
 
 int Spaces::add(const programs::Identity& who, Userfault userfault, uint64_t door) {
   on_exec(who.process);
-  if (entries_.size() >= max_spaces_) return ENOMEM;
+  const Maker maker{who.subject.credentials.uid, who.process};
+  if (!has_room(maker)) return ENOMEM;
   if (!pid_namespace_) {
     pid_namespace_ = os::Fd(open(fmt::format("/proc/{}/ns/pid", who.host_pid).c_str(), O_RDONLY | O_CLOEXEC));
     if (!pid_namespace_) return ENOMEM;
   }
   if (const int error = userfault.activate()) return error;
   if (const int error = userfault.guard_door(door, kDoorSize)) return error;
-  bind(insert(std::make_unique<Space>(next_id(), std::move(userfault), door), {}), who);
+  bind(insert(std::make_unique<Space>(next_id(), std::move(userfault), door), {}, maker), who);
   return 0;
+}
+
+// A user gets at most half of what the others leave.
+bool Spaces::has_room(const Maker& maker) {
+  const auto is_own = [&](SpaceId id) { return entries_.at(id).maker.process == maker.process; };
+  return entries_.size() + per_user_[maker.uid] < max_spaces_ &&
+         std::ranges::count_if(unwatched_, is_own) < kMaxGuards;
 }
 
 SpaceId Spaces::next_id() {
@@ -54,11 +67,13 @@ SpaceId Spaces::next_id() {
   return last_id_;
 }
 
-Spaces::Entry& Spaces::insert(std::unique_ptr<Space> space, const Owner& owner) {
+Spaces::Entry& Spaces::insert(std::unique_ptr<Space> space, const Owner& owner, Maker maker) {
   const SpaceId id = space->id();
   Entry& entry = entries_[id];
   entry.space = std::move(space);
   entry.owner = owner;
+  entry.maker = maker;
+  ++per_user_[maker.uid];
   entry.watch = wiring_.loop.watch(entry.space->userfault().fd(), EPOLLIN, [this, id](uint32_t events) {
     if ((events & EPOLLERR) != 0) find(id)->userfault().stop_blocking();
     read_events(id);
@@ -128,11 +143,13 @@ void Spaces::complain(SpaceId id, const std::string& text) {
 void Spaces::read_events(SpaceId id) {
   Entry& entry = entries_.at(id);
   std::array<uffd_msg, kEventsPerTurn> buffer;
-  const long count = entry.space->userfault().read(buffer);
+  // Any event may be a fork, whose child cannot be turned away.
+  const bool too_many = per_user_[entry.maker.uid] >= max_spaces_ / 4 * 3;
+  const long count = too_many ? -EMFILE : entry.space->userfault().read(buffer);
   if (count < 0) {
     if (count == -EAGAIN) return;
     // There is no descriptor for a child's userfaultfd. Its parent waits in fork until there is.
-    spdlog::warn("process {} waits in fork: {}", entry.owner.pid, strerror(-count));
+    os::warn_sparingly(fmt::format("process {} waits in fork: {}", entry.owner.pid, strerror(-count)));
     entry.muted = true;
     entry.watch.set_events(0);
     return;
@@ -142,7 +159,8 @@ void Spaces::read_events(SpaceId id) {
   // cache can make one.
   const std::span events(buffer.data(), count);
   for (const uffd_msg& event : events) apply(entry, event);
-  if (entry.space->wants_survey()) entry.space->survey();
+  entry.surveyed = false;
+  if (entry.space->wants_survey()) survey_once(entry);
   publish(entry);
 
   for (const uffd_msg& event : events) {
@@ -153,11 +171,16 @@ void Spaces::read_events(SpaceId id) {
   }
 }
 
+void Spaces::survey_once(Entry& entry) {
+  if (!std::exchange(entry.surveyed, true)) entry.space->survey();
+}
+
 void Spaces::apply(Entry& entry, const uffd_msg& event) {
   Space& space = *entry.space;
   switch (event.event) {
     case UFFD_EVENT_FORK:
-      publish(insert(space.fork(next_id(), Userfault(os::Fd(event.arg.fork.ufd))), {.pid = entry.owner.pid}));
+      publish(insert(space.fork(next_id(), Userfault(os::Fd(event.arg.fork.ufd))), {.pid = entry.owner.pid},
+                     {entry.maker.uid}));
       break;
     case UFFD_EVENT_UNMAP:
       space.on_unmap(event.arg.remove.start, event.arg.remove.end);
@@ -181,7 +204,7 @@ void Spaces::serve(SpaceId id, const Trap& trap) {
   }
 
   // A mapping has grown in place, or has gone since the fault.
-  space->survey();
+  survey_once(entries_.at(id));
   publish(entries_.at(id));
   space->userfault().wake(trap.address / kPageSize * kPageSize, kPageSize);
 }
@@ -199,7 +222,7 @@ void Spaces::identify_child(const Owner& parent, uint32_t thread) {
 
 void Spaces::ring(SpaceId id, Bell bell, uint32_t thread) {
   Entry& entry = entries_.at(id);
-  if (bell == Bell::Recount) entry.space->survey();
+  if (bell == Bell::Recount) survey_once(entry);
   publish(entry);
   if (bell == Bell::Forked) identify_child(entry.owner, thread);
   answer_when_settled(id, bell);
@@ -234,6 +257,7 @@ void Spaces::remove_if_dead(SpaceId id) {
   publish(entry);
   unbind(entry);
   unwatched_.erase(id);
+  if (--per_user_[entry.maker.uid] == 0) per_user_.erase(entry.maker.uid);
   entries_.erase(found);
   on_gone(id);
 }
@@ -269,6 +293,7 @@ void Spaces::end() {
   }
   entries_.clear();
   by_process_.clear();
+  per_user_.clear();
   unwatched_.clear();
   pid_namespace_ = {};
 }

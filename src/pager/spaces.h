@@ -63,17 +63,27 @@ class Spaces final : public programs::ProcessObserver {
   void on_notice() override;
 
  private:
+  // Who asked for a guard. The children of its space count against the same user.
+  struct Maker {
+    uint32_t uid = 0;
+    programs::ProcessId process = 0;
+  };
+
   struct Entry {
     std::unique_ptr<Space> space;
     os::EventLoop::Watch watch;
     Owner owner;
+    Maker maker;
     std::array<uint64_t, kBells> rings{};  // since the wait for each bell began
     bool muted = false;
+    bool surveyed = false;  // since its events were last read
     int complaints = 0;
   };
 
   SpaceId next_id();
-  Entry& insert(std::unique_ptr<Space> space, const Owner& owner);
+  Entry& insert(std::unique_ptr<Space> space, const Owner& owner, Maker maker);
+  bool has_room(const Maker& maker);
+  void survey_once(Entry& entry);
   void bind(Entry& entry, const programs::Identity& who);
   void unbind(Entry& entry);
   void identify(SpaceId id, pid_t host_thread);
@@ -93,6 +103,7 @@ class Spaces final : public programs::ProcessObserver {
   SpaceId last_id_ = 0;
   absl::node_hash_map<SpaceId, Entry> entries_;
   absl::flat_hash_map<programs::ProcessId, SpaceId> by_process_;
+  absl::flat_hash_map<uint32_t, size_t> per_user_;
   absl::flat_hash_set<SpaceId> unwatched_;  // the server would not report their ends in time
 };
 

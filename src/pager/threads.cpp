@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/capability.h>
 #include <sys/syscall.h>
 
 #include <atomic>
@@ -68,7 +69,11 @@ void tell(int pidfd, const std::string& text) {
     sigfillset(&all);
     pthread_sigmask(SIG_BLOCK, &all, nullptr);
     const os::Fd stream(syscall(SYS_pidfd_getfd, process.get(), STDERR_FILENO, 0));
-    if (stream) std::ignore = write(stream.get(), line.data(), line.size());
+    // The program chose the file, so this thread gives up root's capabilities before it writes there.
+    __user_cap_header_struct thread{_LINUX_CAPABILITY_VERSION_3};
+    std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> none{};
+    if (stream && syscall(SYS_capset, &thread, none.data()) == 0)
+      std::ignore = write(stream.get(), line.data(), line.size());
     --writers;
   });
   const std::future<void> written = task.get_future();

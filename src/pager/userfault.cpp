@@ -42,16 +42,17 @@ uint64_t unreadable_address() {
 
 }  // namespace
 
+bool is_userfault(const os::Fd& descriptor) {
+  std::error_code ignored;
+  return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor.get()), ignored) ==
+         "anon_inode:[userfaultfd]";
+}
+
 int Userfault::control(unsigned long request, void* argument) {
   return ioctl(fd_.get(), request, argument) == 0 ? 0 : errno;
 }
 
 int Userfault::activate() {
-  std::error_code ignored;
-  if (std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd()), ignored) !=
-      "anon_inode:[userfaultfd]") {
-    return EBADF;
-  }
   from_program_ = true;
   uffdio_api api{.api = UFFD_API, .features = kFeatures};
   return control(UFFDIO_API, &api);

@@ -9,6 +9,8 @@
 
 namespace keyspan::pager {
 
+bool is_userfault(const os::Fd& descriptor);
+
 // The pager's end of one address space's userfaultfd. The program may hold a copy and do anything with it, so
 // nothing here blocks on the descriptor or throws. Methods return 0 or an errno, of which three are usual:
 //   EAGAIN  a fork, munmap or mremap is under way, and its event must be read first
@@ -20,7 +22,7 @@ class Userfault {
 
   int fd() const { return fd_.get(); }
 
-  // Checks that a descriptor from a program is a new userfaultfd, and turns on its events.
+  // Turns on the events of a program's userfaultfd, which must be new.
   int activate();
 
   int guard_segment(uint64_t address, uint64_t length);

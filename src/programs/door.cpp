@@ -1,7 +1,6 @@
 #include "programs/door.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
 #include <cstring>
@@ -24,10 +23,10 @@ Door::Door(os::EventLoop& loop, const std::filesystem::path& path, Greeter greet
 
 void Door::accept_some() {
   for (int i = 0; i < kAcceptsPerTurn; ++i) {
-    os::Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    os::ForeignFd socket(os::Fd(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)));
     if (!socket) {
       if (errno == EAGAIN || errno == ECONNABORTED) return;
-      spdlog::warn("cannot accept a program's connection: {}", strerror(errno));
+      os::warn_sparingly(fmt::format("cannot accept a program's connection: {}", strerror(errno)));
       shut_ = true;
       return watch_.set_events(0);
     }
@@ -39,7 +38,7 @@ void Door::reopen() {
   if (std::exchange(shut_, false)) watch_.set_events(EPOLLIN);
 }
 
-void Door::wait_for_hello(os::Fd socket) {
+void Door::wait_for_hello(os::ForeignFd socket) {
   const int fd = socket.get();
   ucred peer{};
   socklen_t size = sizeof(peer);
@@ -59,8 +58,8 @@ void Door::wait_for_hello(os::Fd socket) {
 // False if nothing has come yet.
 bool Door::try_to_greet(int socket) {
   Hello hello;
-  const ssize_t size = recv(socket, &hello, sizeof(hello), MSG_TRUNC);
-  if (size < 0 && errno == EAGAIN) return false;
+  const long size = os::receive_packet(socket, &hello, sizeof(hello));
+  if (size == -EAGAIN) return false;
   if (size != sizeof(hello) || hello.protocol != kSlotProtocol) {
     refuse(socket, EPROTO, "this program's libkeyspan.so does not match the agent; start the program again");
     return true;
@@ -68,7 +67,7 @@ bool Door::try_to_greet(int socket) {
   try {
     greeter_(socket, hello);
   } catch (const std::system_error& error) {
-    spdlog::warn("refused a program: cannot {}", error.what());
+    os::warn_sparingly(fmt::format("refused a program: cannot {}", error.what()));
     refuse(socket, ENOMEM, fmt::format("the agent cannot {}", error.what()));
   }
   return true;

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "os/event_loop.h"
+#include "os/foreign.h"
 #include "programs/slot.h"
 
 namespace keyspan::programs {
@@ -32,17 +33,17 @@ class Door {
  private:
   struct Visitor {
     uint32_t uid = 0;
-    os::Fd socket;
+    os::ForeignFd socket;
     os::EventLoop::Watch watch;
   };
 
   void accept_some();
-  void wait_for_hello(os::Fd socket);
+  void wait_for_hello(os::ForeignFd socket);
   bool try_to_greet(int socket);
 
   os::EventLoop& loop_;
   Greeter greeter_;
-  os::Fd listener_;
+  os::ForeignFd listener_;
   os::EventLoop::Watch watch_;
   bool shut_ = false;
   absl::node_hash_map<int, Visitor> waiting_;

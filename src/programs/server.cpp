@@ -1,6 +1,6 @@
 #include "programs/server.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 
 #include "programs/courier.h"
 #include "programs/desk.h"
@@ -88,7 +88,8 @@ void Server::Parts::greet(int socket, const Hello& hello) {
   const absl::StatusOr<Process*> followed = lives.follow(host_tid, *status, std::move(peer->pidfd));
   if (!followed.ok()) {
     const std::string why(followed.status().message());
-    if (!absl::IsNotFound(followed.status())) spdlog::warn("refused process {}: {}", peer->ids.pid, why);
+    if (!absl::IsNotFound(followed.status()))
+      os::warn_sparingly(fmt::format("refused process {}: {}", peer->ids.pid, why));
     return Door::refuse(socket, EPERM, why);
   }
   Process& process = **followed;
@@ -162,7 +163,8 @@ void Server::set_signal_router(SignalRouter router) { parts_->desk.set_signal_ro
 void Server::deliver(const Signal& signal, std::function<void(int error)> done) {
   if (!parts_->pids.contains(signal.target)) return done(ESRCH);
   parts_->courier.deliver(signal, [parts = parts_.get(), signal, done = std::move(done)](int error) {
-    if (error == 0 && signal.number == SIGSTOP) return parts->desk.notice_stop(signal.target, [done] { done(0); });
+    if (error == 0 && signal.number == SIGSTOP)
+      return parts->desk.notice_stop(signal.target, [done] { done(0); });
     // The answer may be news of a death, so its undo goes first.
     parts->lives.notice_deaths();
     parts->caller.when_settled([done, error] { done(error); });

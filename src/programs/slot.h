@@ -3,8 +3,8 @@
 // What the shim and the agent share. Needs no C++ runtime.
 //
 // A thread connects once, sends a Hello, and gets a Welcome with two memfds: its Slot, and its user's Bell.
-// It maps them and closes every descriptor. To call, it fills the slot, marks it in the bell, and writes to
-// a FIFO if the agent is asleep. The agent wakes a sleeping thread with a signal that it takes by
+// It maps them and closes every descriptor. To call, it fills the slot, marks it in the bell, and sends a
+// datagram if the agent is asleep. The agent wakes a sleeping thread with a signal that it takes by
 // sigtimedwait, so that one wait covers both the result and the program's own signals.
 
 #include <atomic>

@@ -1,9 +1,11 @@
 #include "programs/switchboard.h"
 
-#include <sys/stat.h>
+#include <sys/socket.h>
 
-#include <array>
 #include <bit>
+
+#include "os/packet.h"
+#include "os/unix_socket.h"
 
 namespace keyspan::programs {
 namespace {
@@ -17,17 +19,11 @@ void take_bits(std::atomic<uint64_t>& word, Visit visit) {
 
 }  // namespace
 
-Switchboard::Switchboard(os::EventLoop& loop, const std::filesystem::path& doorbell) {
-  unlink(doorbell.c_str());
-  os::must(mkfifo(doorbell.c_str(), 0600), "create " + doorbell.string());
-  // Open for writing too, or it would report a hang-up between rings.
-  doorbell_ = os::Fd(os::must(open(doorbell.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC), "open the doorbell"));
-  os::must(fchmod(doorbell_.get(), 0622), "let every user ring the doorbell");
-  watch_ = loop.watch(doorbell_.get(), EPOLLIN, [this](uint32_t) {
-    std::array<char, 4096> rings;
-    std::ignore = read(doorbell_.get(), rings.data(), rings.size());
-  });
-}
+// Not a FIFO: a writer whose buffer faults would hold its lock, and the agent would wait for that.
+Switchboard::Switchboard(os::EventLoop& loop, const std::filesystem::path& doorbell)
+    : doorbell_(os::listen_unix(doorbell, SOCK_DGRAM, 0666)),
+      watch_(loop.watch(doorbell_.get(), EPOLLIN,
+                        [this](uint32_t) { os::receive_packet(doorbell_.get(), nullptr, 0); })) {}
 
 std::optional<Switchboard::Line> Switchboard::connect(uint32_t uid, Thread& thread) {
   User& user = users_[uid];

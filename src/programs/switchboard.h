@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "os/event_loop.h"
+#include "os/foreign.h"
 #include "programs/shared_memory.h"
 #include "programs/slot.h"
 
@@ -48,7 +49,7 @@ class Switchboard {
   bool any_marked() const;
 
   absl::node_hash_map<uint32_t, User> users_;
-  os::Fd doorbell_;
+  os::ForeignFd doorbell_;
   os::EventLoop::Watch watch_;
   uint32_t sleeps_ = 1;  // always odd
   bool asleep_ = false;

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/resource.h>
 #include <sys/single_threaded.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 
 #include <cstring>
 #include <ctime>
@@ -44,13 +46,13 @@ bool is_wake_signal(const siginfo_t& info) {
 }
 
 void ring_doorbell() {
-  char path[sizeof(warden::kNodeDirectory) + sizeof(programs::kDoorbellName)];
-  stpcpy(stpcpy(stpcpy(path, warden::kNodeDirectory), "/"), programs::kDoorbellName);
+  sockaddr_un address{.sun_family = AF_UNIX};
+  stpcpy(stpcpy(stpcpy(address.sun_path, warden::kNodeDirectory), "/"), programs::kDoorbellName);
   // If this fails, as after chroot or with no descriptor free, the agent's next sweep finds the call.
-  const long doorbell = raw(SYS_open, path, O_WRONLY | O_NONBLOCK | O_CLOEXEC);
-  if (failed(doorbell)) return;
-  raw(SYS_write, doorbell, "", 1);
-  raw(SYS_close, doorbell);
+  const long socket = raw(SYS_socket, AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  if (failed(socket)) return;
+  raw(SYS_sendto, socket, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL, &address, sizeof(address));
+  raw(SYS_close, socket);
 }
 
 }  // namespace

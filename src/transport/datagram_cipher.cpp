@@ -70,13 +70,17 @@ std::optional<std::string> DatagramCipher::open(const Address& from, std::string
   auto known = senders_.find(from);
   const bool is_known = known != senders_.end() && known->second.salt == header.salt;
   Sender& sender = is_known ? known->second : restarted = make_sender(header.salt, false);
+  if (const auto old = displaced_.find(header.salt); !is_known && old != displaced_.end())
+    sender.counter = old->second;
   std::string plaintext(sealed.size(), '\0');
   if (header.counter <= sender.counter ||
       !transform(sender.cipher.get(), header, from, self_, sealed, plaintext.data())) {
     return std::nullopt;
   }
   sender.counter = header.counter;
-  if (!is_known) senders_[from] = std::move(restarted);
+  if (is_known) return plaintext;
+  if (known != senders_.end()) displaced_[known->second.salt] = known->second.counter;
+  senders_[from] = std::move(restarted);
   return plaintext;
 }
 

@@ -43,7 +43,8 @@ class DatagramCipher {
   ClusterKey key_;
   Address self_;
   Sender own_;
-  absl::flat_hash_map<Address, Sender> senders_;  // only those that have proved the key
+  absl::flat_hash_map<Address, Sender> senders_;   // only those that have proved the key
+  absl::flat_hash_map<Salt, uint64_t> displaced_;  // the last counters of earlier agents at their addresses
 };
 
 }  // namespace keyspan::transport

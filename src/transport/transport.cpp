@@ -62,7 +62,8 @@ Transport::Transport(os::EventLoop& loop, const Address& self, const ClusterKey&
   os::must(listen(tcp_.get(), SOMAXCONN), "cannot listen on " + to_string(self));
   set_option(udp_, SOL_SOCKET, SO_RCVBUFFORCE, kDatagramBuffer);
   set_option(udp_, SOL_SOCKET, SO_SNDBUFFORCE, kDatagramBuffer);
-  tcp_watch_ = loop.watch(tcp_.get(), EPOLLIN, [this](uint32_t) { accept_all(); });
+  // Edge-triggered, so that running out of descriptors does not make the loop spin.
+  tcp_watch_ = loop.watch(tcp_.get(), EPOLLIN | EPOLLET, [this](uint32_t) { accept_all(); });
   udp_watch_ = loop.watch(udp_.get(), EPOLLIN, [this](uint32_t) { receive_datagrams(); });
 }
 
@@ -102,15 +103,23 @@ void Transport::accept_all() {
     os::Fd socket(
         accept4(tcp_.get(), reinterpret_cast<sockaddr*>(&remote), &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket) return;
-    if (handshakes_.size() >= kMaxHandshakes) {
-      for (const auto& [id, deadline] : handshakes_) {
-        if (!wires_.at(id)->accepted) continue;
-        close(*wires_.at(id), false);
-        break;
-      }
-    }
+    if (handshakes_.size() >= kMaxHandshakes) make_room_for(from_sockaddr(remote));
     add(std::move(socket), TlsSession::Role::Server, from_sockaddr(remote));
   }
+  tcp_watch_.set_events(EPOLLIN | EPOLLET);  // comes back on the next turn if more are waiting
+}
+
+void Transport::make_room_for(const Address& source) {
+  Wire* oldest = nullptr;
+  std::vector<Wire*> own;
+  for (const auto& [id, deadline] : handshakes_) {
+    Wire& wire = *wires_.at(id);
+    if (!wire.accepted) continue;
+    if (oldest == nullptr) oldest = &wire;
+    if (wire.route.first.ip == source.ip) own.push_back(&wire);
+    if (own.size() > 2 * kLaneCount) return close(*own.front(), false);  // more than any agent needs
+  }
+  if (oldest != nullptr) close(*oldest, false);
 }
 
 void Transport::send(const Address& to, Lane lane, Bytes frame) {

@@ -18,7 +18,8 @@ namespace keyspan::transport {
 // connection with much to carry is lent to a worker thread for a while; small frames never change threads.
 class Transport final : public Network {
  public:
-  // Connections that have not yet proved the key. Past this number the oldest is closed.
+  // Connections that have not yet proved the key. Past this number the oldest is closed, or the newcomer's
+  // own oldest if it has many.
   static constexpr size_t kMaxHandshakes = 1024;
   static constexpr Duration kHandshakeTime = 10s;
   // A connection with more than this waiting is closed, and counts as lost.
@@ -55,6 +56,7 @@ class Transport final : public Network {
   Wire& add(os::Fd socket, TlsSession::Role role, const Address& remote);
   Wire* connect(const Route& route);
   void accept_all();
+  void make_room_for(const Address& source);
   void receive_datagrams();
   void on_ready(Wire& wire, uint32_t events);
   void on_frame(Wire& wire, Bytes frame);

@@ -136,6 +136,11 @@ TEST(DatagramCipher, RefusesChangedRepeatedAndMisdirectedDatagrams) {
   EXPECT_FALSE(DatagramCipher(kKey, {3, 1}).open(a, sealed));
   EXPECT_EQ(receiver.open(a, sealed), "lease");
   EXPECT_FALSE(receiver.open(a, sealed));
+
+  const std::string after_restart = DatagramCipher(kKey, a).seal(b, "again");
+  EXPECT_EQ(receiver.open(a, after_restart), "again");
+  EXPECT_FALSE(receiver.open(a, sealed));
+  EXPECT_FALSE(receiver.open(a, after_restart));
 }
 
 TEST(Resolve, TakesAnOptionalPortAndRefusesABadOne) {

@@ -1,0 +1,33 @@
+#pragma once
+
+// Defences against what a local user can send to the agent.
+
+#include <string_view>
+
+#include "os/fd.h"
+
+namespace keyspan::os {
+
+// The last close of a file can sleep for as long as its maker likes, as with SO_LINGER. While this exists,
+// signals cut such sleeps of the calling thread short.
+class Impatience {
+ public:
+  Impatience();
+  Impatience(const Impatience&) = delete;
+  ~Impatience();
+};
+
+// A descriptor that came from a user, or a socket in which one may wait unread.
+class ForeignFd : public Fd {
+ public:
+  ForeignFd() = default;
+  explicit ForeignFd(Fd fd) : Fd(std::move(fd)) {}
+  ForeignFd(ForeignFd&&) = default;
+  ForeignFd& operator=(ForeignFd&&) = default;
+  ~ForeignFd();
+};
+
+// For warnings that a user can cause at will: at most one a second is logged.
+void warn_sparingly(std::string_view text);
+
+}  // namespace keyspan::os

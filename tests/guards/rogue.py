@@ -1,0 +1,264 @@
+"""rogue.py UID: becomes that user, then evaluates one expression a line and prints each value.
+
+Its functions speak to the agent directly, as src/programs/slot.h and src/pager/protocol.h describe.
+"""
+
+import contextlib
+import ctypes
+import errno
+import fcntl
+import mmap
+import os
+import random
+import resource
+import socket
+import struct
+import sys
+import threading
+import time
+
+PAGE = 4096
+IPC_RMID, SHM_RDONLY = 0, 0o10000
+DEVICE, GUARD, ATTACH, MAPPED, CANCEL, ZERO = range(6)
+PRIVATE = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | 0x4000  # MAP_NORESERVE
+READ_WRITE = mmap.PROT_READ | mmap.PROT_WRITE
+DOOR_SIZE, FIRST_LISTING = 69 * PAGE, 3 * PAGE
+
+libc = ctypes.CDLL(None, use_errno=True)
+kept = []
+
+
+def c(name, *arguments):
+    """Calls libc, and so the shim. Returns the result or -errno."""
+    function = getattr(libc, name)
+    function.restype = ctypes.c_long if name in ("shmat", "mmap", "mremap", "syscall") else ctypes.c_int
+    result = function(*[ctypes.c_long(a) if isinstance(a, int) else a for a in arguments])
+    return -ctypes.get_errno() if result == -1 else result
+
+
+def kernel(name, *arguments):
+    """Calls libc's own function, behind the shim's back."""
+    function = getattr(ctypes.CDLL("libc.so.6", use_errno=True), name)
+    function.restype = ctypes.c_long if name in ("mmap", "mremap") else ctypes.c_int
+    result = function(*[ctypes.c_long(a) if isinstance(a, int) else a for a in arguments])
+    return -ctypes.get_errno() if result == -1 else result
+
+
+def error_of(action):
+    try:
+        action()
+    except OSError as error:
+        return errno.errorcode[error.errno]
+    return None
+
+
+def load(address):
+    return ctypes.c_int.from_address(address).value
+
+
+def store(address, value):
+    ctypes.c_int.from_address(address).value = value
+    return value
+
+
+def work():
+    """What an honest program does."""
+    queue, segment = c("msgget", 0, 0o600), c("shmget", 0, PAGE, 0o600)
+    address = c("shmat", segment, 0, 0)
+    assert min(queue, segment, address) >= 0, (queue, segment, address)
+    assert c("msgsnd", queue, struct.pack("qi", 1, 77), 4, 0) == 0
+    assert c("msgrcv", queue, address, 4, 0, 0) == 4
+    right = load(address + 8) == 77
+    return right and c("shmdt", address) == c("msgctl", queue, IPC_RMID, 0) == c("shmctl", segment, IPC_RMID, 0) == 0
+
+
+def connect(name, kind=socket.SOCK_SEQPACKET):
+    peer = socket.socket(socket.AF_UNIX, kind)
+    peer.connect(f"/run/keyspan/{name}")
+    return peer
+
+
+def hold_connections(name, count):
+    kept.extend(connect(name) for _ in range(count))
+
+
+def hello(thread):
+    """Asks for a slot, and returns the errno."""
+    with connect("programs.sock") as peer:
+        peer.send(struct.pack("IiQ", 1, thread, 1))
+        return struct.unpack_from("i", peer.recv(1024))[0]
+
+
+def take_slots(count):
+    """Returns how many of that many new threads got one."""
+    threading.stack_size(1 << 16)
+    threads = [threading.Thread(target=time.sleep, args=[600], daemon=True) for _ in range(count)]
+    for thread in threads:
+        thread.start()
+    return sum(hello(thread.native_id) == 0 for thread in threads)
+
+
+def lingering_socket():
+    """A socket of our own whose last close waits 20 s for unsent data."""
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        sender = socket.create_connection(server.getsockname())
+        kept.append(server.accept())
+    sender.setblocking(False)
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            sender.send(bytes(1 << 16))
+    sender.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 20))
+    return sender
+
+
+def send_lingering(name, kind, packets):
+    """Sends each packet with two such sockets, and keeps no copy of them."""
+    peer = connect(name, kind)
+    kept.append(peer)
+    for packet in packets:
+        with lingering_socket() as first, lingering_socket() as second:
+            socket.send_fds(peer, [packet], [first.fileno(), second.fileno()])
+
+
+def request(verb, id=0, flags=0, address=0, length=0, token=bytes(16)):
+    return struct.pack("IiiIQQ", verb, id, flags, 0, address, length) + token
+
+
+class Pager:
+    """One connection to the pager."""
+
+    def __init__(self):
+        self.peer = connect("pager.sock")
+        self.token = bytes(16)
+
+    def ask(self, verb, send=(), **fields):
+        """The reply's value and descriptor. No value means that the agent hung up."""
+        try:
+            socket.send_fds(self.peer, [request(verb, token=self.token, **fields)], send)
+            reply, descriptors, _, _ = socket.recv_fds(self.peer, 256, 1)
+        except ConnectionError:
+            return None, None
+        return struct.unpack_from("q", reply)[0] if reply else None, descriptors[0] if descriptors else None
+
+    def new_userfault(self):
+        device = self.ask(DEVICE)[1]
+        userfault = fcntl.ioctl(device, 0xAA00, os.O_CLOEXEC)
+        os.close(device)
+        return userfault
+
+    def guard(self):
+        """Returns 0 or -errno."""
+        self.door = kernel("mmap", 0, DOOR_SIZE, mmap.PROT_READ, PRIVATE, -1, 0)
+        userfault = self.new_userfault()
+        error = self.ask(GUARD, [userfault], address=self.door)[0]
+        os.close(userfault)
+        return error
+
+    def enter(self):
+        assert self.guard() == 0
+        self.token = ctypes.string_at(self.door + FIRST_LISTING, 16)
+        kept.append(self)
+        return self
+
+
+def guard_until_refused():
+    pager = Pager()
+    count = 0
+    while (error := pager.guard()) == 0:
+        count += 1
+    return count, error
+
+
+def descriptor_of(segment, flags):
+    """The segment's memfd, or -errno."""
+    value, descriptor = Pager().enter().ask(ATTACH, id=segment, flags=flags)
+    return value if value < 0 else descriptor
+
+
+def attach_a_decoy(segment):
+    """Tells the pager that a segment is mapped where an empty file of our own is, and reads there."""
+    pager = Pager().enter()
+    size = pager.ask(ATTACH, id=segment, flags=SHM_RDONLY)[0]
+    decoy = os.memfd_create("decoy")
+    os.ftruncate(decoy, size)
+    address = kernel("mmap", 0, size, mmap.PROT_READ, mmap.MAP_SHARED, decoy, 0)
+    assert pager.ask(MAPPED, address=address)[0] == 0
+    return kernel("write", os.pipe()[1], address, 4)
+
+
+def stalled_buffer():
+    """Two pages. Reading the second, even inside a system call, waits for ever."""
+    userfault = Pager().new_userfault()
+    address = kernel("mmap", 0, 2 * PAGE, READ_WRITE, PRIVATE, -1, 0)
+    store(address, 1)
+    fcntl.ioctl(userfault, 0xC018AA3F, struct.pack("QQQ", 0xAA, 0, 0))  # UFFDIO_API
+    fcntl.ioctl(userfault, 0xC020AA00, struct.pack("QQQQ", address, 2 * PAGE, 1, 0))  # UFFDIO_REGISTER
+    return address
+
+
+def stall_a_write(descriptor):
+    """Leaves a thread in the middle of a write, with whatever locks the kernel takes for it."""
+    threading.Thread(target=kernel, args=["write", descriptor, stalled_buffer(), 2 * PAGE], daemon=True).start()
+    time.sleep(0.2)
+
+
+def shred(pages):
+    """Cuts an attachment into that many mappings, and has the pager count them again and again."""
+    segment = c("shmget", 0, pages * PAGE, 0o600)
+    pager = Pager().enter()
+    size, descriptor = pager.ask(ATTACH, id=segment)
+    address = kernel("mmap", 0, size, READ_WRITE, mmap.MAP_SHARED, descriptor, 0)
+    assert pager.ask(MAPPED, address=address)[0] == 0
+    for page in range(0, pages, 2):
+        assert kernel("mprotect", address + page * PAGE, PAGE, mmap.PROT_READ) == 0
+    threads = [threading.Thread(target=kernel, args=["access", pager.door + PAGE, 0]) for _ in range(32)]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+
+
+def random_requests(seed, count):
+    """Requests with a true token and wild arguments, between changes to the mappings."""
+    draw = random.Random(seed)
+    segments = [c("shmget", 0, size, 0o600) for size in (1, 9 * PAGE, 1 << 30, 1 << 46, 1 << 62)]
+    pager = Pager().enter()
+    area = kernel("mmap", 0, 64 * PAGE, 0, PRIVATE, -1, 0)
+    sink = os.memfd_create("sink")
+    answered = 0
+
+    def place():
+        return area + draw.randrange(32) * PAGE
+
+    def wild():
+        return draw.choice([0, 1, PAGE, 9 * PAGE, place(), pager.door, 1 << 47, (1 << 64) - PAGE, draw.getrandbits(64)])
+
+    for _ in range(count):
+        verb = draw.choice([ATTACH, ATTACH, MAPPED, MAPPED, CANCEL, ZERO, ZERO, 6])
+        address = draw.choice([place(), place(), wild()])
+        flags = draw.choice([0, SHM_RDONLY, draw.getrandbits(31)])
+        value, descriptor = pager.ask(verb, id=draw.choice(segments), flags=flags, address=address, length=wild())
+        answered += value is not None
+        if value is None:
+            pager.peer = connect("pager.sock")
+        if descriptor is not None:
+            address = place()
+            sharing = draw.choice([mmap.MAP_SHARED, mmap.MAP_PRIVATE]) | 0x10  # MAP_FIXED
+            kernel("mmap", address, draw.randrange(1, 16) * PAGE, READ_WRITE, sharing, descriptor, 0)
+            os.close(descriptor)
+            pager.ask(MAPPED, address=address)
+        kernel("mremap", place(), draw.randrange(4) * PAGE, draw.randrange(1, 16) * PAGE, 3, place())
+        kernel("pwrite", sink, place(), 4, 0)
+        kernel("pread", sink, place(), 4, 0)
+    return answered
+
+
+if __name__ == "__main__":
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    socket.getaddrinfo("127.0.0.1", 0)  # imports a codec, while the library can still be read
+    os.setgroups([])
+    os.setgid(int(sys.argv[1]))
+    os.setuid(int(sys.argv[1]))
+    for line in sys.stdin:
+        print(repr(eval(line)), flush=True)
+    os._exit(0)
