@@ -10,6 +10,7 @@ elseif(KEYSPAN_SANITIZE STREQUAL "thread")
 elseif(KEYSPAN_SANITIZE)
   message(FATAL_ERROR "KEYSPAN_SANITIZE must be address or thread")
 endif()
+target_compile_definitions(ks_warden PRIVATE KEYSPAN_SANITIZED=$<IF:$<BOOL:${KEYSPAN_SANITIZE}>,true,false>)
 if(sanitizers)
   target_compile_options(ks_base PUBLIC ${sanitizers} -fno-sanitize-recover=all -fno-omit-frame-pointer -O1)
   # Debian's Abseil was built by GCC 12, whose library also warns of its own std::stable_sort under Clang.

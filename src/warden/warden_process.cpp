@@ -31,6 +31,7 @@ timespec to_timespec(Duration span) { return {.tv_sec = span / 1s, .tv_nsec = (s
 
 // The clone holds a copy-on-write image of the agent's heap, which could come to double its cost.
 void drop_agent_memory() {
+  if (KEYSPAN_SANITIZED) return;  // a sanitizer keeps its own state in such mappings
   constexpr uintptr_t kLarge = 1 << 20;
   const auto stack = reinterpret_cast<uintptr_t>(__builtin_frame_address(0));
   const auto thread_block = reinterpret_cast<uintptr_t>(&errno);
