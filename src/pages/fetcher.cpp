@@ -6,8 +6,8 @@
 namespace keyspan::pages {
 namespace {
 
-constexpr Duration kThreadMemory = 10s;
-constexpr size_t kMaxRanges = 64;  // mapped for one fault
+constexpr Duration kThreadMemory = 10min;  // a habit must outlast the computing between two uses
+constexpr size_t kMaxRanges = 64;          // mapped for one fault
 
 // A scan must have written this many pages before the extents behind it are saved without waiting for them to
 // go quiet.
@@ -36,7 +36,13 @@ void Fetcher::fault(const Fault& fault) {
   holdings_.touch(holding);
   const unsigned place = place_of(fault.page);
   const bool hit = holding.allowing(fault.access).has(place);
-  Scan& scan = follow(fault, hit || holding.asked().has(place));
+  Thread& thread = thread_of(fault);
+  const std::optional<PageRange> habit = habits_.follow(fault, holding.held.has(place), clock_.now());
+  // A fault that only measures a run tells a scan nothing.
+  if (hit && std::exchange(thread.stop, {}) == std::pair(fault.segment, fault.page) &&
+      fault.access == Access::Write)
+    return resume(holding, fault);
+  Scan* scan = habit ? nullptr : &follow(thread, fault, hit || holding.asked().has(place));
   Batch batch;
   if (hit) {
     resume(holding, fault);
@@ -44,30 +50,56 @@ void Fetcher::fault(const Fault& fault) {
     ++stats_.misses;
     holds_.missed(fault, clock_.now());
     holding.faults.push_back(fault);
-    demand(batch, holding, fault.page, std::max(scan.access(), fault.access));
+    demand(batch, holding, fault.page, habit ? fault.access : std::max(scan->access(), fault.access));
   }
-  if (!guess(batch, scan) && std::ranges::find(hungry_, fault.thread) == hungry_.end())
+  if (habit) {
+    if (!hit) guess(batch, *segment, *habit, fault.access);
+    return send(batch);
+  }
+  if (!guess(batch, *scan) && std::ranges::find(hungry_, fault.thread) == hungry_.end())
     hungry_.push_back(fault.thread);
   send(batch);
 
-  if (fault.access == Access::Write && !scan.strided() && scan.length() >= kLengthToWriteBehind) {
+  if (fault.access == Access::Write && !scan->strided() && scan->length() >= kLengthToWriteBehind) {
     if (const Holding* behind = holdings_.find({fault.segment, holding.id.index - 2}))
       saver_.write_behind(*behind);
   }
 }
 
-Scan& Fetcher::follow(const Fault& fault, bool covered) {
+Fetcher::Thread& Fetcher::thread_of(const Fault& fault) {
   const Time now = clock_.now();
   if (now >= next_sweep_) {
-    std::erase_if(threads_, [&](const auto& entry) { return now - entry.second.last_fault > kThreadMemory; });
+    for (auto next = threads_.begin(); next != threads_.end();) {
+      const auto& [id, thread] = *next++;
+      if (now - thread.last_fault > kThreadMemory) forget_thread(id);
+    }
     next_sweep_ = now + kThreadMemory;
   }
   Thread& thread = threads_[fault.thread];
   thread.last_fault = now;
+  return thread;
+}
+
+void Fetcher::forget_thread(uint32_t thread) {
+  habits_.forget(thread);
+  threads_.erase(thread);
+}
+
+Scan& Fetcher::follow(Thread& thread, const Fault& fault, bool covered) {
   forget_old_writes(thread.scans);
   Scan& scan = thread.scans.follow(fault, covered);
-  scan.active(now, released_at_);
+  scan.active(clock_.now(), released_at_);
   return scan;
+}
+
+void Fetcher::end_writing() {
+  released_at_ = clock_.now();
+  for (const auto& [segment, range] : habits_.release()) {
+    for (PageIndex page = range.first; page < range.end(); page += kExtentPages - place_of(page)) {
+      if (const Holding* holding = holdings_.find(ExtentId::of(segment, page)))
+        saver_.pass_on(*holding, holding->id.clip(range));
+    }
+  }
 }
 
 void Fetcher::forget_old_writes(Scans& scans) const {
@@ -82,6 +114,7 @@ void Fetcher::retry_faults(Holding& holding, const PageSet& lost) {
     if (lost.has(place)) {
       ++stats_.lost_faults;
       holds_.forget(fault.thread);
+      habits_.forget(fault.thread);
       memory_.fail(fault);
     } else if (holding.allowing(fault.access).has(place)) {
       resume(holding, fault);
@@ -95,7 +128,10 @@ void Fetcher::retry_faults(Holding& holding, const PageSet& lost) {
 }
 
 void Fetcher::forget_faults(Holding& holding) {
-  for (const Fault& fault : std::exchange(holding.faults, {})) holds_.forget(fault.thread);
+  for (const Fault& fault : std::exchange(holding.faults, {})) {
+    holds_.forget(fault.thread);
+    habits_.forget(fault.thread);
+  }
 }
 
 // Maps the whole run of usable pages around the fault, since a fault costs as much as mapping a hundred.
@@ -103,15 +139,19 @@ void Fetcher::resume(Holding& holding, const Fault& fault) {
   const unsigned place = place_of(fault.page);
   const PageSet& behind = fault.access == Access::Read ? holding.held : holding.open;
   const unsigned first = behind.run_start(place);
-  const unsigned end = holding.allowing(fault.access).run_end(place);
+  const unsigned usable = holding.allowing(fault.access).run_end(place);
+  const unsigned end =
+      std::min<PageIndex>(usable, habits_.resume(fault, clock_.now()) - holding.id.first_page());
   holdings_.expose(holding, PageSet::span(first, end), fault.access);
   std::vector<PageRange> ranges{holding.id.range(first, end)};
-  if (auto thread = threads_.find(fault.thread); thread != threads_.end()) {
-    Scan& scan = thread->second.scans.all().back();
-    if (scan.segment() == fault.segment && scan.position() == fault.page) {
-      scan.active(clock_.now(), released_at_);
-      scan.mapped(ranges.front());
-      add_rows(scan, fault.access, ranges);
+  if (auto found = threads_.find(fault.thread); found != threads_.end()) {
+    Thread& thread = found->second;
+    if (end < usable) thread.stop = {fault.segment, ranges.front().end()};
+    Scan* scan = thread.scans.all().empty() ? nullptr : &thread.scans.all().back();
+    if (scan != nullptr && scan->segment() == fault.segment && scan->position() == fault.page) {
+      scan->active(clock_.now(), released_at_);
+      scan->mapped(holding.id.range(first, usable));
+      add_rows(*scan, fault.access, ranges);
     }
   }
   memory_.resume(fault, ranges, fault.access);
@@ -153,16 +193,19 @@ bool Fetcher::guess(Batch& batch, Scan& scan) {
   while (has_room(access)) {
     const std::optional<PageRange> next = scan.next_guess(options_.capacity / kPageSize / 8);
     if (!next) return true;
-    const PageIndex end = std::min(next->end(), page_count(*segment));
-    for (PageIndex page = next->first; page < end; page += kExtentPages - place_of(page)) {
-      Holding& holding = holdings_.get(ExtentId::of(segment->id, page));
-      const PageSet pages = holding.id.clip({page, end - page}) - holding.allowing(access) - holding.asked();
-      if (pages.none()) continue;
-      ask(batch, holding, pages, access).guessed |= pages;
-    }
+    guess(batch, *segment, *next, access);
   }
   KS_PROBE("pages: scan waits for room in flight");
   return false;
+}
+
+void Fetcher::guess(Batch& batch, const SegmentInfo& segment, PageRange range, Access access) {
+  const PageIndex end = std::min(range.end(), page_count(segment));
+  for (PageIndex page = range.first; page < end; page += kExtentPages - place_of(page)) {
+    Holding& holding = holdings_.get(ExtentId::of(segment.id, page));
+    const PageSet pages = holding.id.clip({page, end - page}) - holding.allowing(access) - holding.asked();
+    if (pages.any()) ask(batch, holding, pages, access).guessed |= pages;
+  }
 }
 
 void Fetcher::feed_scans() {

@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 
+#include "pages/habits.h"
 #include "pages/saver.h"
 #include "pages/scan.h"
 
@@ -24,24 +25,27 @@ class Fetcher {
   void feed_scans();
 
   // The node is saving its work, so no scan may ask to write again before it has written again.
-  void end_writing() { released_at_ = clock_.now(); }
-  void forget_thread(uint32_t thread) { threads_.erase(thread); }
+  void end_writing();
+  void forget_thread(uint32_t thread);
 
  private:
   struct Thread {
     Scans scans;
     Time last_fault;
+    std::optional<std::pair<SegmentId, PageIndex>> stop;  // a usable page that was left unmapped for Habits
   };
 
   // Requests being put together.
   using Batch = std::map<std::pair<ExtentId, Access>, Request>;
 
-  Scan& follow(const Fault& fault, bool covered);
+  Thread& thread_of(const Fault& fault);
+  Scan& follow(Thread& thread, const Fault& fault, bool covered);
   void forget_old_writes(Scans& scans) const;
   void resume(Holding& holding, const Fault& fault);
   void add_rows(const Scan& scan, Access access, std::vector<PageRange>& ranges);
   void demand(Batch& batch, Holding& holding, PageIndex page, Access access);
   bool guess(Batch& batch, Scan& scan);
+  void guess(Batch& batch, const SegmentInfo& segment, PageRange range, Access access);
   bool has_room(Access access) const;
   Request& ask(Batch& batch, Holding& holding, const PageSet& pages, Access access);
   void send(const Batch& batch);
@@ -54,6 +58,7 @@ class Fetcher {
   Outbox& outbox_;
   Saver& saver_;
   CacheStats& stats_;
+  Habits habits_{options_.quiet};
   std::map<uint32_t, Thread> threads_;
   Time next_sweep_;
   Time released_at_;

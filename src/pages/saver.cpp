@@ -84,6 +84,13 @@ void Saver::flush_all() {
   }
 }
 
+void Saver::pass_on(const Holding& holding, const PageSet& pages) {
+  const PageSet writable = pages & holding.writable;
+  if (writable.none()) return;
+  flush(holding, writable);
+  chores_.at(holding.id).drop |= writable;
+}
+
 void Saver::write_behind(const Holding& holding) {
   if (holding.writable.any() && !quiet_.swept(holding.id)) flush(holding);
 }
@@ -100,6 +107,7 @@ uint64_t Saver::do_chore(Holding& holding, Time now) {
   }
   chores_due_ = std::min(chores_due_, verdict.retry);
   const PageSet save = chore.save - verdict.kept;
+  drop |= chore.drop & save;
   const ExtentId id = holding.id;
   const bool finished = (verdict.kept | chore.withdrawn).none();
   give_back(holding, save, drop);
@@ -141,6 +149,7 @@ void Saver::settle_accounts(const Holding& holding) {
   }
   if (auto chore = chores_.find(holding.id); chore != chores_.end()) {
     chore->second.save &= holding.writable;
+    chore->second.drop &= holding.writable;
     chore->second.withdrawn &= holding.asked_to_write;
     if ((holding.held | chore->second.withdrawn).none()) end_chore(holding.id);
   }

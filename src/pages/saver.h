@@ -26,6 +26,9 @@ class Saver {
   // Flushes every write right, and takes back the guesses to write that are still on their way.
   void flush_all();
 
+  // Flushes those of the pages that are writable, and keeps no copy of them.
+  void pass_on(const Holding& holding, const PageSet& pages);
+
   // A long scan has finished writing the extent. It is saved now, unless it is being swept.
   void write_behind(const Holding& holding);
 
@@ -46,6 +49,7 @@ class Saver {
   // What this node has decided to give back.
   struct Chore {
     PageSet save;
+    PageSet drop;       // those of `save` of which no copy is to be kept
     PageSet withdrawn;  // to be saved as well, if they are granted
     Outbox::Ticket ticket = 0;
     Time since;

@@ -34,7 +34,6 @@ std::optional<Scan> Scan::through(const Scan& first, const Scan& second, const F
   const int64_t after = distance(second.origin_, fault.page);
   if (before == 0 || after == 0 || std::abs(after - before) > 1) return std::nullopt;
   Scan scan(fault);
-  scan.take_habit(second);
   scan.origin_ = first.origin_;
   scan.stride_ = static_cast<double>(before + after) / 2;
   scan.width_ = std::min(first.last_ - first.origin_, second.last_ - second.origin_) + 1;
@@ -64,25 +63,13 @@ uint64_t Scan::progress(PageIndex page) const {
   return row_ * width_ + std::max<int64_t>(static_cast<int64_t>(page) - row_start(row_), 0);
 }
 
-// Where a spell ended is known only to within the last range mapped. So a habit that was enough shrinks a
-// little, until it is not.
-uint64_t Scan::habit() const {
-  if (writing_.pages == 0) return writing_.habit;
-  if (!writing_.proven()) return 0;
-  if (strided()) return writing_.habit * 15 / 16;
-  const uint64_t reached = last_ + 1 - writing_.first;
-  const uint64_t length = std::max(reached + reached / 4, writing_.habit * 15 / 16);
-  return length >= Writing::kConsecutive && length <= Writing::kLongestHabit ? length : 0;
-}
-
 void Scan::note_access(const Fault& fault, uint64_t pages_passed) {
   if (fault.page != last_) {
-    if (!std::exchange(writing_.here, false)) writing_ = {.habit = habit()};
+    if (!std::exchange(writing_.here, false)) writing_ = {};
     if (writing_.proven()) writing_.pages += pages_passed;
   }
   if (fault.access == Access::Read || std::exchange(writing_.here, true) || writing_.proven()) return;
   writing_.consecutive = fault.page == writing_.last + 1 ? writing_.consecutive + 1 : 1;
-  if (writing_.consecutive == 1) writing_.first = fault.page;
   writing_.last = fault.page;
   ++writing_.pages;
   if (writing_.proven()) asked_ = asked_in_row_ = 0;
@@ -90,7 +77,7 @@ void Scan::note_access(const Fault& fault, uint64_t pages_passed) {
 
 void Scan::forget_writes_before(Time time) {
   if (writing_.pages == 0 || writing_.at > time) return;
-  writing_ = {.habit = habit()};
+  writing_ = {};
   paused_ = true;
 }
 
@@ -155,7 +142,6 @@ PageIndex Scan::run_target(uint64_t limit) const {
   constexpr uint64_t kAmple = 2 * uint64_t{kExtentPages};
   const PageIndex next = last_ + 1;
   if (depth_ == 0) return next;
-  if (writing_.proven() && last_ < writing_.first + writing_.habit) return writing_.first + writing_.habit;
   const bool expected = last_ < expected_end_;
   const uint64_t eager = depth_ * (expected ? 4 : 2) + 1;
   const uint64_t window = std::min({eager, expected ? eager : std::max(kAmple, depth_ / 2), limit});
@@ -208,8 +194,6 @@ Scan& Scans::follow(const Fault& fault, bool covered) {
     }
   }
   Scan run(fault);
-  auto last = std::ranges::find(scans_.rbegin(), scans_.rend(), fault.segment, &Scan::segment);
-  if (last != scans_.rend()) run.take_habit(*last);
   for (auto earlier = scans_.rbegin(); earlier != scans_.rend() && !run.take_after(*earlier);) ++earlier;
   if (scans_.size() == kMaxScans) scans_.erase(scans_.begin());
   return scans_.emplace_back(run);

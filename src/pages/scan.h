@@ -23,8 +23,6 @@ class Scan {
   // whether `earlier` says anything about it.
   bool take_after(const Scan& earlier);
 
-  void take_habit(const Scan& earlier) { writing_.habit = earlier.habit(); }
-
   // Moves on to the fault, if it fits. `covered` says that its page was held or on its way.
   bool follow(const Fault& fault, bool covered);
 
@@ -57,26 +55,20 @@ class Scan {
 
  private:
   // An unbroken spell of writing, though each page may be read first. A page asked for writing is lost if
-  // the node dies, so a scan asks ahead only on strong evidence, and for no more pages than it has written,
-  // or than it is in the habit of writing.
+  // the node dies, so a scan asks ahead only on strong evidence, and for no more pages than it has written.
   struct Writing {
     static constexpr uint64_t kConsecutive = 8;  // pages that prove it
     static constexpr uint64_t kScattered = 32;   // or these, in any other pattern
 
-    static constexpr uint64_t kLongestHabit = 64;
-
-    uint64_t habit = 0;  // the length of the thread's last spell, if that was a short proven run
-    PageIndex first = 0;  // of the consecutive pages
     uint64_t pages = 0;
     uint64_t consecutive = 0;
     PageIndex last = 0;
     bool here = false;  // there was a write fault since the scan last moved
     Time at;
 
-    bool proven() const { return consecutive >= (habit != 0 ? 2 : kConsecutive) || pages >= kScattered; }
+    bool proven() const { return consecutive >= kConsecutive || pages >= kScattered; }
   };
 
-  uint64_t habit() const;
   void note_access(const Fault& fault, uint64_t pages_passed);
   uint64_t progress(PageIndex page) const;
   bool follow_run(PageIndex page, bool covered);

@@ -94,19 +94,70 @@ TEST_F(PageTraffic, ANeighboursUnusedGuessesComeBackTogether) {
   EXPECT_LT(stats(1).misses, 30);
 }
 
-// Two nodes take turns to add to tiles of 24 pages, with a release after each.
-TEST_F(PageTraffic, AHabitOfShortSpellsNeedsFewWaits) {
-  constexpr uint64_t kTurns = 100;
-  for (uint64_t turn = 0; turn < 2 * kTurns; ++turn) {
-    const size_t node = turn % 2;
-    const PageIndex first = 24 * cluster.below(12);
-    for (PageIndex page = first; page < first + 24; ++page) {
-      cluster.store(node, segment, page, *cluster.load(node, segment, page) + 1);
+// Adds to a run of pages and releases, as under a lock.
+struct TileTraffic : PageTraffic {
+  void add(size_t node, PageIndex first, uint64_t length, uint32_t thread = 1) {
+    for (PageIndex page = first; page < first + length; ++page) {
+      ASSERT_EQ(*cluster.access(node, segment, page, Access::Read, thread), sums[page]);
+      *cluster.access(node, segment, page, Access::Write, thread) = ++sums[page];
     }
     cluster.save(node);
   }
-  EXPECT_LT(stats(0).misses, 7 * kTurns);
-  EXPECT_LT(stats(0).pages_saved, kTurns * 24 * 2);
+
+  std::map<PageIndex, char> sums;
+};
+
+// Tiles are 6 pages, and 4 are locked together. They lie in one extent, so that each request has one answer.
+TEST_F(TileTraffic, AHabitNeedsThreeWaitsAndTouchesNothingElse) {
+  constexpr uint64_t kTurns = 300;
+  auto take_turns = [&] {
+    for (uint64_t turn = 0; turn < 3 * kTurns; ++turn) add(turn % 3, 6 * cluster.below(39), 24);
+  };
+  take_turns();
+  const CacheStats before = stats(0);
+  take_turns();
+  EXPECT_LE(stats(0).misses - before.misses, 3 * kTurns + kTurns / 8)
+      << "one copy in 16 is kept, and recalled";
+  EXPECT_EQ(stats(0).pages_saved - before.pages_saved, 24 * kTurns);
+  EXPECT_LE(stats(0).pages_fetched - before.pages_fetched, 24 * kTurns);
+  EXPECT_LT(stats(0).pages_recalled - before.pages_recalled, 24 * kTurns / 4);
+}
+
+TEST_F(TileTraffic, RunsOfManyLengthsNeedFewWaits) {
+  constexpr uint64_t kTurns = 300;
+  for (uint64_t turn = 0; turn < 2 * kTurns; ++turn) add(turn % 2, cluster.below(500), 8 + cluster.below(57));
+  EXPECT_LT(stats(0).misses, 10 * kTurns);
+}
+
+TEST_F(TileTraffic, TilesThatNobodyElseWritesStopBeingFetched) {
+  for (uint64_t turn = 0; turn < 200; ++turn) add(0, 100 * (turn % 4), 24);
+  const uint64_t fetched = stats(0).pages_fetched;
+  for (uint64_t turn = 0; turn < 20; ++turn) add(0, 100 * (turn % 4), 24);
+  EXPECT_EQ(stats(0).pages_fetched, fetched);
+}
+
+TEST_F(TileTraffic, AHabitRisksNothingBeforeItsSecondPage) {
+  for (int turn = 0; turn < 3; ++turn) add(0, 0, 24);
+  cluster.load(0, segment, 1000);
+  EXPECT_FALSE(cluster.nodes[0].cache.has_unsaved_writes());
+  cluster.store(0, segment, 1000, 1);
+  EXPECT_EQ(cluster.nodes[0].cache.right(segment, 1001), Access::Read);
+  cluster.store(0, segment, 1001, 1);
+  cluster.expel(0);
+  cluster.run_for(1ms);
+  EXPECT_EQ(cluster.inspect(1).lost_pages, 24);
+}
+
+TEST_F(TileTraffic, AnotherThreadsReleaseBreaksNoHabit) {
+  add(0, 0, 24);
+  for (PageIndex page = 100; page < 124; ++page) {
+    cluster.store(0, segment, page, 0);
+    if (page == 110) add(0, 5000, 1, 2);
+  }
+  cluster.save(0);
+  const uint64_t misses = stats(0).misses;
+  add(0, 200, 24);
+  EXPECT_EQ(stats(0).misses - misses, 3);
 }
 
 TEST_F(PageTraffic, AScanTakesOverAnotherNodesUnsavedRunInBatches) {

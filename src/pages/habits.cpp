@@ -1,0 +1,92 @@
+#include "pages/habits.h"
+
+#include <limits>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace keyspan::pages {
+namespace {
+
+// A run that had to be fetched may have come from another writer, or only from the node's own last spell.
+// Keeping one in this many finds out: if nobody recalls it, it is never fetched again.
+constexpr uint64_t kKeepOneIn = 16;
+
+}  // namespace
+
+bool Habits::goes_on(const Spell& spell, const Fault& fault, Time now) const {
+  if (now - spell.at >= pause_) return false;
+  if (!spell.interrupted || spell.written) return true;
+  return fault.page + 1 >= spell.first + spell.length && fault.page < spell.first + spell.habit;
+}
+
+std::optional<PageRange> Habits::follow(const Fault& fault, bool held, Time now) {
+  const Key key(fault.thread, fault.segment);
+  Spell& spell = spells_[key];
+  if (open_.insert(key).second || !goes_on(spell, fault, now)) {
+    spell = {.habit = spell.lesson(), .first = fault.page, .fetched = !held};
+  }
+  spell.waiting = fault.access;
+  spell.at = now;
+
+  const bool writes = fault.access == Access::Write;
+  const uint64_t offset = fault.page - spell.first;  // huge for an earlier page
+  spell.is_run &= offset < kLongest && (!writes || offset <= spell.mapped);
+  if (!spell.is_run) return std::nullopt;
+  if (!writes) {
+    if (offset >= spell.habit) return std::nullopt;
+    return PageRange{fault.page, spell.habit - offset};
+  }
+
+  // A page asked for writing is lost if the node dies, so a guess takes two pages in a row.
+  const std::optional<PageIndex> before = std::exchange(spell.written, fault.page);
+  spell.length = std::max(spell.length, offset + 1);
+  if (spell.habit == 0) return std::nullopt;
+  if (!before || *before + 1 != fault.page) return PageRange{fault.page, 1};
+  return PageRange{fault.page, std::min(spell.habit - offset % spell.habit, kLongest - offset)};
+}
+
+PageIndex Habits::resume(const Fault& fault, Time now) {
+  constexpr PageIndex kNoStop = std::numeric_limits<PageIndex>::max();
+  auto found = spells_.find({fault.thread, fault.segment});
+  if (found == spells_.end()) return kNoStop;
+  Spell& spell = found->second;
+  spell.waiting.reset();
+  spell.at = now;
+  const uint64_t offset = fault.page - spell.first;
+  if (fault.access == Access::Read || !spell.is_run || offset >= kLongest) return kNoStop;
+
+  // A run that is expected needs only show that it reached the shortest habit's last page, and its own.
+  uint64_t stop = offset + 1;
+  if (offset > 0 && spell.habit != 0) stop = std::max(stop, (stop < kShortest ? kShortest : spell.habit) - 1);
+  spell.mapped = std::max(spell.mapped, stop);
+  return spell.first + stop;
+}
+
+std::vector<Habits::Run> Habits::release() {
+  std::vector<Run> moving;
+  for (auto key = open_.begin(); key != open_.end();) {
+    Spell& spell = spells_.at(*key);
+    if (spell.waiting != Access::Write) spell.written.reset();
+    const bool unfinished = spell.is_run && spell.length < spell.habit;
+    if (spell.waiting || (unfinished && !std::exchange(spell.interrupted, true))) {
+      ++key;
+      continue;
+    }
+    if (spell.fetched && spell.lesson() != 0 && ++fetched_runs_ % kKeepOneIn != 0) {
+      KS_PROBE("pages: a run is passed on with no copy kept");
+      moving.push_back({key->second, {spell.first, spell.length}});
+    }
+    key = open_.erase(key);
+  }
+  return moving;
+}
+
+void Habits::forget(uint32_t thread) {
+  for (auto spell = spells_.lower_bound({thread, 0}); spell != spells_.end() && spell->first.first == thread;
+       spell = spells_.erase(spell)) {
+    open_.erase(spell->first);
+  }
+}
+
+}  // namespace keyspan::pages
