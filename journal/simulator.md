@@ -37,7 +37,9 @@ message, found most of the bugs below.
 | links | Each retry reset the time at which a peer counts as unreachable. A node behind a TCP-only block held writers up for over a minute. | 2 in 100 of one scenario |
 | links | A complaint could get a node expelled just after a block had ended, without a fresh attempt. | 1 in 10,000 |
 | links | Five ways to wait 2 s on a connection in TCP's back-off after a cut had healed (below). | from 1 in 1,000 to 1 in 50,000 |
-| links | Replacing the connection to a relay silently lost the frames of the other streams on it, and each reset doubled their wait. | 1 in some thousands |
+| links | Replacing the connection to a relay silently lost the frames of the other streams on it, and each reset doubled their wait. | seed 3,897 of a run that was cut short |
+| links | A relay's own stream waited 2 s on a connection that relayed frames had put in back-off. | 1 in 100,000 |
+| council | Renewals found a way round a one-way cut but requests did not, so a move was never activated. | 1 in 100,000 |
 
 The five: a bare acknowledgement, timed or prompt, put an unwatched connection in back-off (both go by datagram
 now); a late acknowledgement made a stream forget a silence; a new agent inherited the
@@ -45,6 +47,16 @@ connection to its dead predecessor; a cut that cost only one or two pings did no
 traces showed that a relay's onward connection could be stuck as well.
 
 No seed showed a wrong value, a lost or doubled message or a stale read.
+
+## 100,000 seeds
+`keyspan-sim --seeds 1..100000 --jobs 12 --probes` on the code of faf177c: 499 simulated hours in 443 s. **Two seeds
+failed**, 44661 and 91643: the last two rows above. Both are about progress. They were fixed afterwards, and the
+100,000 were not run again. Two earlier attempts were cut short to fix what they found: five failures in about 53,000
+seeds, then one. One of those five, a 2 s stall after a cut, was not traced to its cause.
+
+68 of 70 probes were reached. The rarest: a forced recovery of the council (7 runs), a hand-back under an older grant
+(79), a relay asked to reconnect (163). The other two, a reboot of the whole cluster and a council that resumes from a
+survivor's map, are reached by named scenarios.
 
 ## Where the simulator was wrong
 - It drained nodes that were not yet members, and left a brief cut on for 2 s too long.
@@ -73,7 +85,7 @@ The council recovers when they return, and needs an operator if both come back w
 | no save before a release | 52 | SIGBUS on a page that no expelled node had out |
 
 "No claim" is slow to show, since a dead receiver is blamed only when it is known to have been asleep. The tool
-therefore runs the named scenarios too, one of which is that very race.
+now runs the named scenarios too, one of which is that very race.
 
 ## 1,000 nodes
 `keyspan-sim --nodes 1000` at 596f40d: 3,072 shards, 5 voters, about 6,000 processes, a round trip of about 2 ms and

@@ -89,9 +89,7 @@ class Participant::Impl {
                    [&](const Redirect& redirect) { tenant_.receive(redirect); },
                    [&](const Beat& beat) { tenant_.receive(beat); },
                    [&](const MapNews& news) { tenant_.receive(news); },
-                   [&](const Requests& requests) {
-                     if (leader_) leader_->receive(requests);
-                   },
+                   [&](const Requests& requests) { on_requests(from, requests); },
                    [&](SurvivingMap& survivor) {
                      if (leader_) leader_->receive(std::move(survivor));
                    },
@@ -108,6 +106,14 @@ class Participant::Impl {
     if (!leader || leader == context_.self.address || leader == from) return;
     context_.post.send(from, Redirect{*leader});
     if (hello.stranded && from != context_.self.address) context_.post.relay(from, *leader, hello);
+  }
+
+  void on_requests(const Address& from, const Requests& requests) {
+    if (leader_) return leader_->receive(requests);
+    const std::optional<Address> leader = tenant_.leader();
+    const Address& self = context_.self.address;
+    if (leader && leader != self && leader != from && from != self)
+      context_.post.relay(from, *leader, requests);
   }
 
   void settle() {

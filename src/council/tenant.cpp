@@ -195,6 +195,7 @@ void Tenant::say_hello() {
   if (leader_) context_.post.send(*leader_, hello);
   unanswered_since_ = unanswered_since_.value_or(now);
   hello.stranded = leader_ && now - *unanswered_since_ > kHelloRetry + kBeat;
+  if (hello.stranded) stranded_at_ = now;
   if (!leader_ || hello.stranded) {
     for (const Address& address : council_addresses()) {
       if (address != leader_) context_.post.send(address, hello);
@@ -261,8 +262,14 @@ void Tenant::send_requests() {
   if (!leader_) return;
   for (auto next = due.begin(); next != due.end();) {
     const auto end = next + std::min<ptrdiff_t>(due.end() - next, kRequestsPerDatagram);
-    context_.post.send(*leader_, Requests{map().cluster, context_.self.node, {next, end}});
+    const Requests requests{map().cluster, context_.self.node, {next, end}};
     next = end;
+    context_.post.send(*leader_, requests);
+    // The path by which the leader's answers come may not work the other way.
+    if (context_.now() - stranded_at_ > kLeaderMemory) continue;
+    for (const Address& address : council_addresses()) {
+      if (address != leader_) context_.post.send(address, requests);
+    }
   }
 }
 

@@ -79,6 +79,7 @@ class Tenant {
   absl::btree_set<Request> requests_;
   std::vector<Request> unsent_;
   Time resend_at_;
+  Time stranded_at_ = kLongAgo;
 };
 
 }  // namespace keyspan::council
