@@ -105,3 +105,30 @@ def test_a_disk_of_unknown_format_is_refused_and_kept():
         disk.write_text("keyspan council log, format 99\n")
         assert "has a format that this keyspand does not know" in cluster.keyspan("drill", "restart", 2, check=False).stderr
         assert disk.read_text() == "keyspan council log, format 99\n"
+
+
+def stop_as_the_unit_does(cluster, nodes):
+    agents = cluster.status()["local"]
+    script = '"$0" drain --dir "$1" --node $2 --shards-only; kill $3'
+    stops = [subprocess.Popen(["sh", "-c", script, BIN / "keyspan", cluster.directory, str(node), str(agents[node]["agent_pid"])]) for node in nodes]
+    for each in stops:
+        each.wait(3 * PATIENCE)
+    eventually(lambda: all(is_dead(agents[node]["agent_pid"]) for node in nodes))
+
+
+def test_most_nodes_can_stop_at_once_and_then_all_of_them():
+    with LocalCluster(7) as cluster:
+        cluster.run(0, [*PERL, SEND])
+        for node in range(4):
+            cluster.start(node, ["sh", "-c", "echo; exec cat"], **PIPES).stdout.readline()
+        stop_as_the_unit_does(cluster, range(4))
+        cluster.run(5, [*PERL, RECEIVE])
+        for node in range(4):
+            cluster.drill("restart", node)
+            cluster.run(node, ["true"])
+
+        stop_as_the_unit_does(cluster, range(7))
+        for node in range(7):
+            cluster.drill("restart", node)
+        cluster.run(6, [*PERL, SEND])
+        cluster.run(0, [*PERL, RECEIVE])

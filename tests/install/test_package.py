@@ -145,6 +145,10 @@ class TestSsh:
     def test_the_imaging_job_with_workers_started_by_ssh(self, guest):
         guest.check_imaging("/usr", f"ssh {SSH} -n localhost")
 
+    def test_keyspan_run_works_inside_a_session(self, guest):
+        done = guest.sh(f"ssh {SSH} localhost keyspan run -- ipcs", user=True)
+        assert (sees(done.stdout), done.stderr) == ({"cluster"}, "")
+
     def test_start_up_files_are_inside_too(self, guest):
         script = f"mv .bashrc saved; echo ipcs >.bashrc; ssh {SSH} localhost true; mv saved .bashrc"
         assert sees(guest.sh(script, user=True).stdout) == {"cluster"}
@@ -185,15 +189,25 @@ def received(guest, count):
     return sorted(guest.sh(f"{ELSEWHERE} {PERL} '{take}'").stdout.splitlines())
 
 
-def test_as_the_task_of_srun(guest):
+@pytest.fixture
+def slurm(guest):
     guest.write("/etc/slurm/slurm.conf", SLURM)
+    guest.write("/etc/slurm/cgroup.conf", "CgroupPlugin=cgroup/v1\n")  # Unused, but v2's refuses a host with both.
     # Slurm resolves no name on a machine whose only address is 127.0.0.1.
     guest.sh("ip address add 127.0.1.1/8 dev lo; systemctl start munge slurmctld slurmd")
     eventually(lambda: guest.sh("sinfo -h -o %t", check=False).stdout == "idle\n")
+    yield
+    guest.sh("systemctl stop slurmd slurmctld; ip address delete 127.0.1.1/8 dev lo")
+
+
+def test_as_the_task_of_srun(guest, slurm):
     send = "msgsnd(msgget(0xc1c1, 0), pack(q(l! a*), 1, getpwuid($>) . $ENV{SLURM_PROCID}), 0) or die"
     guest.sh(f"srun -n 3 keyspan run -- {PERL} '{send}'", user=True)
     assert received(guest, 3) == ["geo0", "geo1", "geo2"]
     assert guest.sh("srun keyspan run -- sh -c 'exit 9'", user=True, check=False).returncode == 9
+
+    submitted_inside = guest.sh("keyspan run -- srun keyspan run -- ipcs", user=True)
+    assert (sees(submitted_inside.stdout), submitted_inside.stderr) == ({"cluster"}, "")
 
     with guest.start("exec srun -n 2 keyspan run -- sh -c 'echo ready; exec sleep 777'", user=True, **PIPES) as job:
         assert [read_line(job.stdout) for _ in range(2)] == ["ready"] * 2

@@ -12,6 +12,15 @@
 
 enum { kExitKeyspanFailed = 125, kOwnWords = 4 };
 
+// Not unsetenv: bash has its own, which does nothing before main.
+static void forget_preload(void) {
+  char** kept = environ;
+  for (char** variable = environ; *variable != NULL; ++variable) {
+    if (strncmp(*variable, "LD_PRELOAD=", strlen("LD_PRELOAD=")) != 0) *kept++ = *variable;
+  }
+  *kept = NULL;
+}
+
 __attribute__((constructor)) static void log_in(int argc, char** argv) {
   Dl_info self;
   char* keyspan = NULL;
@@ -21,7 +30,7 @@ __attribute__((constructor)) static void log_in(int argc, char** argv) {
       asprintf(&keyspan, "%s/../bin/keyspan", dirname(strdupa(self.dli_fname))) > 0) {
     char* const own[kOwnWords] = {keyspan, "login", "--", shell};
     for (int i = 0; i < kOwnWords + argc; ++i) words[i] = i < kOwnWords ? own[i] : argv[i - kOwnWords];
-    unsetenv("LD_PRELOAD");
+    forget_preload();
     execv(keyspan, words);
   }
   err(kExitKeyspanFailed, "cannot log in through Keyspan");
