@@ -112,6 +112,7 @@ void AttachServer::on_result(sysv::CallId call_id, sysv::Result result) {
   if (connection != connections_.end() && pages < (uint64_t{1} << kAddressBits) / kPageSize) {
     try {
       const os::Fd memfd = segments_.hold(result.segment, call.shmid, result.value, !call.read_only);
+      if (!call.read_only) segments_.file(result.segment.id).add_writer(connection->second.uid);
       connection->second.promise = {call.shmid,
                                     {.end = pages * kPageSize,
                                      .segment = result.segment.id,

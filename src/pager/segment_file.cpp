@@ -84,6 +84,7 @@ os::Fd SegmentFile::open(bool writable) const {
 }
 
 void SegmentFile::write(pages::PageIndex first, const Bytes& data) {
+  const LockWatch watch(writers_);
   off_t offset = first * kPageSize;
   absl::InlinedVector<iovec, 16> batch;
   ssize_t size = 0;
@@ -105,11 +106,13 @@ void SegmentFile::read(uint64_t offset, size_t size, void* out) const {
 }
 
 void SegmentFile::allocate(pages::PageRange range) {
+  const LockWatch watch(writers_);
   must(fallocate(fd_.get(), 0, range.first * kPageSize, range.count * kPageSize),
        "allocate a segment's pages");
 }
 
 void SegmentFile::punch(pages::PageRange range) {
+  const LockWatch watch(writers_);
   must(fallocate(fd_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, range.first * kPageSize,
                  range.count * kPageSize),
        "discard a segment's pages");
@@ -132,6 +135,7 @@ void SegmentFile::unmap(pages::PageRange range) {
     off_t to = from;
     for (const Pipe& pipe : page_pipes()) splice_all(fd_.get(), &from, pipe.in.get(), nullptr, share(from));
     punch(step);
+    const LockWatch watch(writers_);
     for (const Pipe& pipe : page_pipes()) splice_all(pipe.out.get(), nullptr, fd_.get(), &to, share(to));
   }
 }

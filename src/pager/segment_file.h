@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "os/fd.h"
+#include "pager/lock_watch.h"
 #include "pages/memory.h"
 
 namespace keyspan::pager {
@@ -34,6 +35,7 @@ class SegmentFile {
 
   // A descriptor for a program to map.
   os::Fd open(bool writable) const;
+  void add_writer(uint32_t uid) { writers_.insert(uid); }
 
   void write(pages::PageIndex first, const Bytes& data);
   void read(uint64_t offset, size_t size, void* out) const;
@@ -54,6 +56,7 @@ class SegmentFile {
  private:
   os::Fd fd_;
   uint64_t page_count_;
+  Users writers_;
 };
 
 }  // namespace keyspan::pager

@@ -11,6 +11,7 @@ import mmap
 import os
 import random
 import resource
+import signal
 import socket
 import struct
 import sys
@@ -196,10 +197,14 @@ def stalled_buffer():
     return address
 
 
-def stall_a_write(descriptor):
+def stall_a_write(descriptor, spin=False):
     """Leaves a thread in the middle of a write, with whatever locks the kernel takes for it."""
-    threading.Thread(target=kernel, args=["write", descriptor, stalled_buffer(), 2 * PAGE], daemon=True).start()
+    thread = threading.Thread(target=kernel, args=["write", descriptor, stalled_buffer(), 2 * PAGE], daemon=True)
+    thread.start()
     time.sleep(0.2)
+    if spin:  # with a signal pending, the kernel retries the fault without sleeping
+        signal.signal(signal.SIGUSR1, lambda *_: None)
+        signal.pthread_kill(thread.ident, signal.SIGUSR1)
 
 
 def shred(pages):

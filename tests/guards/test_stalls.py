@@ -33,6 +33,25 @@ def test_a_stalled_ring_of_the_doorbell(site):
     site.assert_unharmed()
 
 
+def test_a_stalled_write_to_a_segments_file(site):
+    segment = site.rogue("c('shmget', 0, 16 * PAGE, 0o666)")
+    address = site.bystander(f"c('shmat', {segment}, 0, 0)")
+    site.rogue(f"stall_a_write(descriptor_of({segment}, 0))")
+    assert site.bystander(f"store({address} + 9 * PAGE, 5)") == 5
+    assert site.rogue.process.wait(60) == -signal.SIGKILL
+    assert "of user 61002" in site.log()
+    site.assert_unharmed()
+
+
+def test_a_stalled_write_that_keeps_running(site):
+    segment = site.rogue("c('shmget', 0, 16 * PAGE, 0o600)")
+    address = site.rogue(f"c('shmat', {segment}, 0, 0)")
+    site.rogue(f"stall_a_write(descriptor_of({segment}, 0), spin=True)")
+    site.rogue.begin(f"store({address} + 9 * PAGE, 5)")
+    assert site.rogue.process.wait(60) == -signal.SIGKILL
+    site.assert_unharmed()
+
+
 def test_an_attachment_in_shreds(site):
     site.rogue.begin("shred(60000)")
     time.sleep(2 * PAST_THE_LEASE)
