@@ -29,7 +29,7 @@ SIGBUS for pages that the dead node had never written. In one, a process had wri
 apart, in random order; that looked like a strided scan, and the crash took the next two. In another, one write every
 2 s at a stride of 35 pages lost four more. The pages really were out for writing, so a checker that trusted the
 directory would have passed them. This one asks what the *program* wrote. Write-ahead now needs a long, unbroken
-spell, and the next 24 random runs, of 15 faults each, were clean. A crash in mid-sweep can still take untouched
+spell, and the next 30 random runs, of 15 faults each, were clean. A crash in mid-sweep can still take untouched
 neighbours. The recorder has no sweeps, so it does not measure that.
 
 No run on unplanted code has shown a wrong value, a lost or repeated message, or a wrong undo.
@@ -41,13 +41,13 @@ On a five-node cluster at 0.1x, under a leader's crash and two cuts:
 |---|---|
 | no stored result | impossible semaphore values; in a second run, the scenario timed out before the checker ran |
 | undo applied twice | impossible values; a `semop` or undo repeated; a cycle |
-| no fence | stale reads; SIGBUS while the writer still ran |
+| no fence | an undo while its process still ran; stale reads; the SIGBUS rule |
 | no claim | a message went to a dead receiver |
 | skipped invalidation | stale reads; lost writes; a cycle |
 | no seal | the scenario timed out before the checker ran |
 | a new leader forgets leases | the SIGBUS rule |
 | no save before release | the SIGBUS rule |
-| a lost page reads as its saved copy | **missed** at first |
+| a lost page reads as its saved copy | lost writes; a cycle (**missed** at first) |
 
 ## What was wrong in the tests
 - The first planted-bug run "caught" the missing fence by the SIGBUS rule alone, in a tree that still had the

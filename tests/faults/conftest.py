@@ -13,6 +13,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "history"))
 from recording import BIN, LocalCluster, Recording, is_whole, leader, members, status_from, wait_for
 
 LOAD = float(os.environ.get("KEYSPAN_FAULT_LOAD", "0.02"))
+PAGE_LOAD = float(os.environ.get("KEYSPAN_FAULT_PAGE_LOAD", max(LOAD, 0.15)))
 SETS = max(24, round(2000 * min(LOAD, 1)) // 2)
 PAGE_SPACING = 5  # as in the recorder
 
@@ -22,7 +23,7 @@ class Scenario(Recording):
 
     def __init__(self, cluster, folder, holders, sleepers, check_options):
         workers = max(3, round(900 * LOAD / cluster.nodes))
-        options = ["--load", LOAD, "--page-load", max(LOAD, 0.15), "--sets", SETS, "--workers", workers]
+        options = ["--load", LOAD, "--page-load", PAGE_LOAD, "--sets", SETS, "--workers", workers]
         super().__init__(cluster, folder, [*options, "--sleepers", sleepers], holders)
         self.cluster = cluster
         self.sets = SETS
