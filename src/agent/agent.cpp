@@ -122,7 +122,9 @@ void Agent::on_note(NodeId from, const Bytes& note) {
 
 void Agent::kill_programs(const std::string& why) {
   if (programs_gone_) end_incarnation_at_ = Time::min();  // gives up a last save
-  if (warden_ && !std::exchange(killing_, true)) warden_->kill_programs(why);
+  if (!warden_ || std::exchange(killing_, true)) return;
+  warden_->kill_programs(why);
+  pager_.abandon_visits();
 }
 
 // A draining node takes no new programs, and leaves once those that it has have ended by themselves.

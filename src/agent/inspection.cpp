@@ -88,6 +88,7 @@ Json describe(const pages::Report& report, const ClusterMap& map) {
         {"page", page.page},
         {"conflicts_per_second", page.conflicts_per_second},
         {"nodes", std::move(nodes)},
+        {"pinned", page.pinned},
     });
   }
   return {

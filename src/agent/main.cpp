@@ -26,6 +26,9 @@ constexpr int kExitRemoved = 75;
 os::Fd stop_signals() {
   sigset_t signals;
   sigemptyset(&signals);
+  sigaddset(&signals, SIGCHLD);  // the pager watches for this one
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  sigemptyset(&signals);
   sigaddset(&signals, SIGTERM);
   sigaddset(&signals, SIGINT);
   sigprocmask(SIG_BLOCK, &signals, nullptr);

@@ -60,11 +60,12 @@ void print_pages(const Json& pages) {
   }
   if (!pages.at("hot").empty()) {
     fmt::print("\nHot pages:\n");
-    Table table({"SHMID", "KEY", "PAGE", "CONFLICTS/S", "NODES"});
+    Table table({"SHMID", "KEY", "PAGE", "CONFLICTS/S", "MODE", "NODES"});
     for (const Json& hot : pages["hot"]) {
       std::string nodes;
       for (const Json& node : hot.at("nodes")) nodes += node_text(node) + " ";
-      table.add(row_for(hot, {printable(hot.at("page")), printable(hot.at("conflicts_per_second")), nodes}));
+      table.add(row_for(hot, {printable(hot.at("page")), printable(hot.at("conflicts_per_second")),
+                              hot.at("pinned") ? "pinned" : "moving", nodes}));
     }
     table.print();
   }

@@ -16,6 +16,9 @@ namespace {
 
 constexpr size_t kRevivalsPerSweep = 64;
 
+// An access that crosses into a second page needs both at once, with no attempt at a visit in between.
+constexpr Duration kTimeToFetch = 20ms;
+
 // A fault's cookie is its space's id above its page's number in that space. The futex watch's faults have
 // none.
 constexpr int kPageNumberBits = kAddressBits - 12;
@@ -39,12 +42,14 @@ void NodeMemory::on_trap(Space& space, const Mapping& mapping, const Trap& trap)
     fault.access = Access::Read;
   }
 
+  visits_.cancel(trap.thread);
   Thread& thread = threads_[trap.thread];
   // A signal makes a waiting thread fault again, without pause if it is inside a system call.
   if (thread.waiting && thread.waiting->cookie == fault.cookie && thread.waiting->segment == fault.segment &&
       thread.waiting->access == fault.access && thread.attachment == segments_.attachment(fault.segment)) {
     return;
   }
+  fault.may_visit = wiring_.now() >= thread.visits_from && fault.access == trap.access;
   thread.waiting = fault;
   thread.attachment = segments_.attachment(fault.segment);
   thread.repeating = fault.cookie == thread.recent[0] || fault.cookie == thread.recent[1];
@@ -92,6 +97,22 @@ void NodeMemory::resume(const Fault& fault, std::span<const PageRange> ranges, A
   if (error != 0) return;
   for (const PageRange& range : ranges.subspan(1))
     site.space->grant(*site.mapping, range.first, range, access);
+}
+
+void NodeMemory::start_visit(Fault fault) {
+  const Site site = locate(fault);
+  if (site.mapping == nullptr) return finish(fault, site);
+  if (visits_.begin(fault, spaces_.host_thread(fault.thread), site.space->id(), *site.mapping, site.address))
+    return;
+  fault.may_visit = false;
+  wiring_.cache->fault(fault);
+}
+
+// Stopping the thread took it out of its fault, so there is nothing to wake.
+void NodeMemory::on_visit_end(uint32_t id, bool needs_page) {
+  Thread& thread = threads_[id];
+  thread.waiting.reset();
+  if (needs_page) thread.visits_from = wiring_.now() + kTimeToFetch;
 }
 
 void NodeMemory::fail(const Fault& fault) {
@@ -164,13 +185,17 @@ bool NodeMemory::deaths_committed() {
 }
 
 bool NodeMemory::poll() {
-  if (!std::exchange(deaths_settled_, false)) return false;
+  const bool worked = !to_visit_.empty();
+  for (const Fault& fault : std::exchange(to_visit_, {})) start_visit(fault);
+  if (!std::exchange(deaths_settled_, false)) return worked;
   awaiting_deaths_ = false;
   wiring_.cache->on_deaths_committed();
   return true;
 }
 
 void NodeMemory::sweep() {
+  visits_.sweep();
+
   // The kernel can replace poison with a page, but cannot just remove it.
   for (SpaceId id : spaces_.ids()) {
     Space* space = spaces_.find(id);
@@ -197,6 +222,8 @@ void NodeMemory::sweep() {
 }
 
 void NodeMemory::end() {
+  visits_.end();
+  to_visit_.clear();
   threads_.clear();
   reviving_.clear();
   awaiting_deaths_ = deaths_settled_ = false;

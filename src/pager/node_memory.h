@@ -6,6 +6,7 @@
 
 #include "pager/futex_watch.h"
 #include "pager/spaces.h"
+#include "pager/visits.h"
 
 namespace keyspan::pager {
 
@@ -13,7 +14,11 @@ namespace keyspan::pager {
 class NodeMemory final : public pages::Memory {
  public:
   NodeMemory(Wiring& wiring, Segments& segments, Spaces& spaces, FutexWatch& futexes)
-      : wiring_(wiring), segments_(segments), spaces_(spaces), futexes_(futexes) {}
+      : wiring_(wiring),
+        segments_(segments),
+        spaces_(spaces),
+        futexes_(futexes),
+        visits_(wiring, std::bind_front(&NodeMemory::on_visit_end, this)) {}
 
   void on_trap(Space& space, const Mapping& mapping, const Trap& trap);
 
@@ -22,15 +27,21 @@ class NodeMemory final : public pages::Memory {
   bool idle() const { return threads_.empty(); }
   void end();
 
-  // Tells the cache when deaths_committed() has become true.
+  void abandon_visits() { visits_.abandon(); }
+
+  // Starts visits, and tells the cache when deaths_committed() has become true.
   bool poll();
-  bool has_news() const { return deaths_settled_; }
+  bool has_news() const { return deaths_settled_ || !to_visit_.empty(); }
 
   void fill(pages::SegmentId segment, pages::PageIndex first, const Bytes& data) override;
   void fill_zeros(pages::SegmentId segment, pages::PageRange range) override;
   void resume(const pages::Fault& fault, std::span<const pages::PageRange> ranges,
               pages::Access access) override;
   void fail(const pages::Fault& fault) override;
+  void begin_visit(const pages::Fault& fault) override { to_visit_.push_back(fault); }
+  void end_visit(const pages::Fault& fault, const std::optional<x86::Registers>& registers) override {
+    visits_.finish(fault, registers);
+  }
   void protect(pages::SegmentId segment, pages::PageRange range) override;
   void drop(pages::SegmentId segment, pages::PageRange range) override;
   void copy(pages::SegmentId segment, pages::PageRange range, char* out) override;
@@ -46,6 +57,7 @@ class NodeMemory final : public pages::Memory {
     std::optional<pages::Fault> waiting;  // with the cache
     uint64_t attachment = 0;              // Segments::attachment at that time
     std::optional<uint64_t> turns;        // when it was last resumed, if it was repeating
+    Time visits_from;                     // until then its faults need their pages
   };
 
   // Where a fault happened. `mapping` is null if the page is no longer mapped there.
@@ -57,12 +69,16 @@ class NodeMemory final : public pages::Memory {
 
   Site locate(const pages::Fault& fault);
   void finish(const pages::Fault& fault, const Site& site);
+  void start_visit(pages::Fault fault);
+  void on_visit_end(uint32_t id, bool needs_page);
   void refuse(const pages::Fault& fault, const Site& site, std::string_view why);
 
   Wiring& wiring_;
   Segments& segments_;
   Spaces& spaces_;
   FutexWatch& futexes_;
+  Visits visits_;
+  std::vector<pages::Fault> to_visit_;
   absl::flat_hash_map<uint32_t, Thread> threads_;
   Window window_;
   absl::flat_hash_set<uint64_t> reviving_;  // cookies of poisoned pages that have been asked for again

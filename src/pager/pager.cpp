@@ -65,6 +65,8 @@ void Pager::begin(programs::Server& server, sysv::Caller& caller) {
   server.add_observer(parts_->spaces);
 }
 
+void Pager::abandon_visits() { parts_->memory.abandon_visits(); }
+
 void Pager::end() {
   if (parts_->wiring.server == nullptr) return;
   parts_->wiring.server->remove_observer(parts_->spaces);

@@ -35,6 +35,9 @@ class Pager {
   // Serves one incarnation's programs. Both objects must last until end().
   void begin(programs::Server& server, sysv::Caller& caller);
 
+  // The incarnation's programs are being killed. Soon none waits any longer for a pinned page's answer.
+  void abandon_visits();
+
   // The incarnation's programs are all dead. Forgets them, but keeps the pages, which the cache may hand
   // back.
   void end();

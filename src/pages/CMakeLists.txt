@@ -1,1 +1,1 @@
-keyspan_library(pages ks_model)
+keyspan_library(pages ks_model ks_x86)

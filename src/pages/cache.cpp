@@ -4,6 +4,7 @@
 #include "base/overloaded.h"
 #include "pages/errands.h"
 #include "pages/fetcher.h"
+#include "pages/visitor.h"
 
 namespace keyspan::pages {
 
@@ -19,6 +20,7 @@ struct Cache::Parts {
   Holds holds{options.hold, memory};
   Saver saver{options, clock, memory, holdings, holds, outbox, stats};
   Fetcher fetcher{options, clock, memory, holdings, holds, outbox, saver, stats};
+  Visitor visitor{options, clock, memory, holdings, holds, outbox, stats};
 
   // A holding lasts as long as any of its requests is open.
   Holding& asking(const ExtentId& extent) {
@@ -38,9 +40,11 @@ struct Cache::Parts {
 
   void on_refusal(const Refusal& refusal) {
     Holding& holding = asking(refusal.extent);
-    holdings.answer(holding, refusal.skipped | refusal.lost);
+    const PageSet pages = refusal.skipped | refusal.lost | refusal.pinned;
+    holdings.answer(holding, pages);
+    visitor.on_pinned(holding, refusal.pinned);
     fetcher.retry_faults(holding, refusal.lost);
-    saver.on_answer(holding, refusal.skipped | refusal.lost);
+    saver.on_answer(holding, pages);
     holdings.tidy(holding);
   }
 
@@ -81,6 +85,7 @@ void Cache::end() {
   parts_->holdings.detach_all();
   parts_->outbox.end(held);
   parts_->errands.clear();
+  parts_->visitor.clear();
 }
 
 void Cache::attach(const SegmentInfo& segment) { parts_->holdings.attach(segment); }
@@ -94,7 +99,14 @@ void Cache::detach(SegmentId segment) {
   parts_->holdings.detach(segment);
 }
 
-void Cache::fault(const Fault& fault) { parts_->fetcher.fault(fault); }
+void Cache::fault(Fault fault) {
+  if (!parts_->visitor.divert(fault)) parts_->fetcher.fault(fault);
+}
+
+void Cache::visit(const Fault& fault, Journey journey) {
+  const ShardId shard = shard_of(parts_->settings, ExtentId::of(fault.segment, fault.page));
+  parts_->visitor.send(shard, fault, std::move(journey));
+}
 
 void Cache::forget_thread(uint32_t thread) {
   parts_->fetcher.forget_thread(thread);
@@ -145,6 +157,7 @@ void Cache::on_notice(ShardId shard, const Bytes& bytes) {
                    if (Holding* holding = parts.holdings.find(recall.extent))
                      parts.saver.on_recall(*holding, recall);
                  },
+                 [&](const Visited& visited) { parts.visitor.on_visited(visited); },
                  [&](const Saved&) { parts.outbox.on_saved(shard); },
                  [&](const Done& done) { parts.errands.on_answer(shard, done.token, done.more, {}); },
                  [&](const Findings& found) { parts.errands.on_answer(shard, found.token, 0, found.report); },
@@ -163,6 +176,7 @@ void Cache::on_shard_lost(ShardId shard) {
   }
   parts_->outbox.on_shard_lost(shard);
   parts_->errands.on_shard_lost(shard);
+  parts_->visitor.on_shard_lost(shard);
 }
 
 Time Cache::next_deadline() const {

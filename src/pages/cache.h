@@ -22,6 +22,7 @@ struct CacheOptions {
 struct CacheStats {
   uint64_t faults = 0;
   uint64_t misses = 0;  // faults that had to wait for a shard
+  uint64_t visits = 0;  // faults that were sent to a pinned page
   uint64_t pages_fetched = 0;
   uint64_t pages_saved = 0;
   uint64_t pages_recalled = 0;
@@ -51,8 +52,12 @@ class Cache final : public ShardClient {
   void attach(const SegmentInfo& segment);
   void detach(SegmentId segment);
 
-  // Answered by Memory::resume or Memory::fail, perhaps before it returns. The segment is attached.
-  void fault(const Fault& fault);
+  // Answered by Memory::resume, fail or begin_visit, perhaps before it returns. The segment is attached.
+  void fault(Fault fault);
+
+  // Follows Memory::begin_visit, and is answered by Memory::end_visit. Until then the thread must not run,
+  // and its process must not be seen to end.
+  void visit(const Fault& fault, Journey journey);
 
   // The thread has ended. Optional: it frees what the cache remembers of its faults.
   void forget_thread(uint32_t thread);

@@ -1,6 +1,7 @@
 #include "pages/directory.h"
 
 #include <map>
+#include <set>
 
 #include "base/check.h"
 #include "base/codec.h"
@@ -22,7 +23,9 @@ class Directory final : public Machine {
   }
 
   void set_standing(const Origin& origin, Standing standing, Step& step) override {
+    state_.suspects.erase(origin);
     if (standing == Standing::Expelled) expel(origin, step);
+    if (standing == Standing::Suspected) suspect(origin, step);
   }
 
   Bytes snapshot() const override { return encode(state_); }
@@ -42,8 +45,9 @@ class Directory final : public Machine {
     Extents extents;  // an untouched extent has no record
     Heat heat;
     std::map<NodeId, Incarnation> retired;  // each node's last incarnation to have handed pages back
+    std::set<Origin> suspects;
 
-    KS_FIELDS(lost_at, last_grant, extents, heat, retired)
+    KS_FIELDS(lost_at, last_grant, extents, heat, retired, suspects)
   };
 
   bool is_retired(const Origin& origin) const {
@@ -51,7 +55,9 @@ class Directory final : public Machine {
     return found != state_.retired.end() && origin.incarnation <= found->second;
   }
 
-  ExtentRecord::Turn turn(const ExtentId& extent, Step& step) { return {extent, step, state_.last_grant}; }
+  ExtentRecord::Turn turn(const ExtentId& extent, Step& step) {
+    return {extent, step, state_.last_grant, state_.heat};
+  }
 
   // Ends a change to a record, and returns the one after it.
   Extents::iterator advance(Extents::iterator extent, Step& step) {
@@ -66,7 +72,31 @@ class Directory final : public Machine {
     }
   }
 
-  void run(const Origin& from, const Request& request, Step& step) {
+  // Another shard may hear of an expulsion first, and pass on the node's locks. A store of the old holder
+  // must not land here after that, so visits end with the suspicion, which comes seconds earlier.
+  void suspect(const Origin& origin, Step& step) {
+    state_.suspects.insert(origin);
+    for (auto extent = state_.extents.begin(); extent != state_.extents.end();
+         extent = advance(extent, step)) {
+      extent->second.decline_visits(origin, turn(extent->first, step));
+    }
+  }
+
+  void run(const Origin& from, const Visit& visit, Step& step) {
+    const ExtentId id = ExtentId::of(visit.segment, visit.page);
+    if (state_.suspects.contains(from) ||
+        !state_.heat.pinned_pages(id, step.wall).has(place_of(visit.page))) {
+      KS_PROBE("pages: a visit is declined");
+      step.notify(from, encode_notice(Visited{visit.token}));
+      return;
+    }
+    auto extent = state_.extents.try_emplace(id).first;
+    extent->second.visit(from, visit);
+    advance(extent, step);
+  }
+
+  void run(const Origin& from, Request request, Step& step) {
+    if (state_.suspects.contains(from)) request.visitable = {};
     const ExtentId& id = request.extent;
     if (request.born < state_.lost_at) {
       KS_PROBE("pages: request for a lost shard's pages");
@@ -76,9 +106,15 @@ class Directory final : public Machine {
     auto extent = state_.extents.try_emplace(id).first;
     const PageSet contended = request.needed & extent->second.conflicts(from, request.access);
     if (contended.any()) {
-      state_.heat.count_conflict(id.segment, id.first_page() + contended.next(0), from.node, step.wall);
+      // A page that comes with guesses is part of a run, which is better moved.
+      const bool may_pin = request.visitable.has(contended.next(0)) && request.guessed.none();
+      state_.heat.count_conflict(id.segment, id.first_page() + contended.next(0), from.node, may_pin,
+                                 step.wall);
     }
+    state_.heat.count_moves(id, request.needed - request.visitable, step.wall);
+    const PageSet pinned = state_.heat.pinned_pages(id, step.wall);
     extent->second.request(from, request, state_.heat.hot_pages(id, step.wall), turn(id, step));
+    if (pinned.any()) extent->second.turn_away(pinned, turn(id, step));
     advance(extent, step);
   }
 

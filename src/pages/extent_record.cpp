@@ -70,7 +70,36 @@ void ExtentRecord::request(const Origin& from, const Request& request, const Pag
   }
   if (skipped.any()) turn.tell(from, Refusal{turn.extent, skipped, {}});
   const Purpose purpose = request.access == Access::Read ? Purpose::Read : Purpose::Write;
-  queue_.push_back({from, purpose, (request.needed | request.guessed) - skipped});
+  queue_.push_back({from, purpose, (request.needed | request.guessed) - skipped, 0, request.visitable});
+}
+
+void ExtentRecord::visit(const Origin& from, const Visit& visit) {
+  const Purpose purpose = x86::stores(visit.journey.program) ? Purpose::VisitToWrite : Purpose::VisitToRead;
+  queue_.push_back(
+      {.origin = from, .purpose = purpose, .pages = PageSet::of(place_of(visit.page)), .visit = visit});
+}
+
+void ExtentRecord::turn_away(const PageSet& pinned, const Turn& turn) {
+  const PageSet kept = pinned - lost();
+  for (Waiter& waiter : queue_) {
+    const PageSet pages = waiter.pages & waiter.visitable & kept;
+    if (pages.any()) turn.tell(waiter.origin, Refusal{.extent = turn.extent, .pinned = pages});
+    waiter.pages -= pages;
+  }
+}
+
+void ExtentRecord::decline_visits(const Origin& from, const Turn& turn) {
+  for (Waiter& waiter : queue_) {
+    if (waiter.origin != from || !waiter.visit) continue;
+    turn.tell(from, Visited{waiter.visit->token});
+    waiter.pages = {};
+  }
+}
+
+// A visitor learns of the loss when it asks for the page.
+void ExtentRecord::refuse_as_lost(const Waiter& waiter, const PageSet& pages, const Turn& turn) {
+  turn.tell(waiter.origin,
+            waiter.visit ? Notice(Visited{waiter.visit->token}) : Notice(Refusal{turn.extent, {}, pages}));
 }
 
 void ExtentRecord::withdraw(const Origin& from, const PageSet& pages, const Turn& turn) {
@@ -134,7 +163,7 @@ void ExtentRecord::dismiss_waiters(const Turn& turn) {
     if (waiter.purpose == Purpose::Clear) {
       turn.tell(waiter.origin, Done{waiter.token});
     } else {
-      turn.tell(waiter.origin, Refusal{turn.extent, {}, waiter.pages});
+      refuse_as_lost(waiter, waiter.pages, turn);
     }
   }
   queue_.clear();
@@ -145,13 +174,15 @@ void ExtentRecord::advance(const Turn& turn) {
   PageSet read_turn;  // just given to a reader: the readers behind it share its turn
   for (Waiter& waiter : queue_) {
     const PageSet gone = waiter.purpose == Purpose::Clear ? PageSet() : waiter.pages & lost();
-    if (gone.any()) turn.tell(waiter.origin, Refusal{turn.extent, {}, gone});
+    if (gone.any()) refuse_as_lost(waiter, gone, turn);
     waiter.pages -= gone;
 
     const bool reads = waiter.purpose == Purpose::Read;
     PageSet ready = waiter.pages - (reads ? claimed - read_turn : claimed);
     if (ready.any()) ready -= obstacles(waiter);
-    if (ready.any()) {
+    if (ready.any() && waiter.visit) {
+      serve_visits(ready, turn);
+    } else if (ready.any()) {
       if ((ready & claimed).any()) KS_PROBE("pages: reader shares an earlier turn");
       waiter.pages -= ready;
       serve(waiter, ready, turn);
@@ -169,7 +200,8 @@ void ExtentRecord::advance(const Turn& turn) {
 }
 
 PageSet ExtentRecord::obstacles(const Waiter& waiter) const {
-  if (waiter.purpose == Purpose::Clear) return copies_beside({});
+  if (waiter.purpose == Purpose::VisitToRead) return lent();
+  if (waiter.purpose == Purpose::Clear || waiter.purpose == Purpose::VisitToWrite) return copies_beside({});
   const PageSet pages = lent() | pages_of(asked_to_drop_, waiter.origin);
   return waiter.purpose == Purpose::Read ? pages : pages | copies_beside(waiter.origin);
 }
@@ -193,8 +225,26 @@ void ExtentRecord::serve(const Waiter& waiter, const PageSet& pages, const Turn&
   turn.tell(waiter.origin, std::move(grant));
 }
 
+// Visits take no time, so all that wait for a page share the turn of the first.
+void ExtentRecord::serve_visits(const PageSet& page, const Turn& turn) {
+  const unsigned place = page.next(0);
+  std::array<char, kPageSize> bytes{};
+  if (saved_.pages.has(place)) copy_out(saved_.run(place, place + 1), bytes.data());
+  bool changed = false;
+  for (Waiter& waiter : queue_) {
+    if (!waiter.visit || waiter.pages != page || obstacles(waiter).has(place)) continue;
+    waiter.pages = {};
+    auto& [token, segment, index, eager, journey] = *waiter.visit;
+    const x86::Effect effect = x86::run(journey.program, journey.registers, journey.page_address, bytes);
+    changed |= effect.changed;
+    turn.heat.count_visit(segment, index, waiter.origin, effect.stored, eager, turn.step.wall);
+    turn.tell(waiter.origin, Visited{token, std::move(journey.registers), effect});
+  }
+  if (changed) store(page, {page, copy_bytes(bytes.data(), bytes.size())});
+}
+
 void ExtentRecord::recall(const Waiter& waiter, const PageSet& pages, const Turn& turn) {
-  if (waiter.purpose == Purpose::Read) {
+  if (waiter.purpose == Purpose::Read || waiter.purpose == Purpose::VisitToRead) {
     for (const Loan& loan : loans_) {
       const PageSet save = (loan.pages & pages) - asked_to_save_;
       if (save.none()) continue;

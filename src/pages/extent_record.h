@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "model/machine.h"
+#include "pages/heat.h"
 #include "pages/protocol.h"
 
 namespace keyspan::pages {
@@ -18,6 +19,7 @@ class ExtentRecord {
     ExtentId extent;
     Step& step;
     GrantNumber& last_grant;
+    Heat& heat;
 
     void tell(const Origin& to, const Notice& notice) const { step.notify(to, encode_notice(notice)); }
   };
@@ -27,6 +29,11 @@ class ExtentRecord {
 
   // No guess is granted in `hot`.
   void request(const Origin& from, const Request& request, const PageSet& hot, const Turn& turn);
+  void visit(const Origin& from, const Visit& visit);
+
+  // Sends the waiters that can visit these pages to do that.
+  void turn_away(const PageSet& pinned, const Turn& turn);
+  void decline_visits(const Origin& from, const Turn& turn);
   void withdraw(const Origin& from, const PageSet& pages, const Turn& turn);
   void take_back(const Origin& from, const Return& returned);
   void hand_back(NodeId from, const HandBack& handed);
@@ -57,15 +64,17 @@ class ExtentRecord {
     KS_FIELDS(writer, number, pages, lost)
   };
 
-  enum class Purpose : uint8_t { Read, Write, Clear };
+  enum class Purpose : uint8_t { Read, Write, Clear, VisitToRead, VisitToWrite };
 
   struct Waiter {
     Origin origin;
     Purpose purpose = Purpose::Read;
     PageSet pages;
     Token token = 0;  // of a Clear
+    PageSet visitable;
+    std::optional<Visit> visit;
 
-    KS_FIELDS(origin, purpose, pages, token)
+    KS_FIELDS(origin, purpose, pages, token, visitable, visit)
   };
 
   using Holders = absl::btree_map<Origin, PageSet>;
@@ -76,6 +85,8 @@ class ExtentRecord {
   PageSet copies_beside(const Origin& origin) const;
   PageSet obstacles(const Waiter& waiter) const;
   void serve(const Waiter& waiter, const PageSet& pages, const Turn& turn);
+  void serve_visits(const PageSet& page, const Turn& turn);
+  static void refuse_as_lost(const Waiter& waiter, const PageSet& pages, const Turn& turn);
   void recall(const Waiter& waiter, const PageSet& pages, const Turn& turn);
   void store(const PageSet& pages, const PageData& data);
   void end_loans(const PageSet& pages);

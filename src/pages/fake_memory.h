@@ -27,7 +27,7 @@ class FakeMemory final : public Memory {
         return stored.bytes.data();
     }
     threads_[thread].state = State::Waiting;
-    cache.fault({segment, page, access, thread});
+    cache.fault({segment, page, access, thread, 0, on_begin_visit != nullptr});
     return nullptr;
   }
 
@@ -43,6 +43,10 @@ class FakeMemory final : public Memory {
 
   // What deaths_committed() says. Call Cache::on_deaths_committed after setting it again.
   bool committed = true;
+
+  // Faults may visit only if these are set.
+  std::function<void(const Fault&)> on_begin_visit;
+  std::function<void(const Fault&, const std::optional<x86::Registers>&)> on_end_visit;
 
   void fill(SegmentId segment, PageIndex first, const Bytes& data) override {
     KS_CHECK(data.size() % kPageSize == 0);
@@ -69,6 +73,12 @@ class FakeMemory final : public Memory {
   }
 
   void fail(const Fault& fault) override { wake(fault.thread, State::Failed); }
+
+  void begin_visit(const Fault& fault) override { on_begin_visit(fault); }
+  void end_visit(const Fault& fault, const std::optional<x86::Registers>& registers) override {
+    wake(fault.thread, State::Running);
+    on_end_visit(fault, registers);
+  }
 
   void protect(SegmentId segment, PageRange range) override {
     for (PageIndex page = range.first; page < range.end(); ++page) filled(segment, page).writers.clear();

@@ -229,8 +229,15 @@ Request& Fetcher::ask(Batch& batch, Holding& holding, const PageSet& pages, Acce
   return batch.try_emplace({holding.id, access}, Request{holding.id, born, access}).first->second;
 }
 
-void Fetcher::send(const Batch& batch) {
-  for (const auto& [key, request] : batch) outbox_.send(holdings_.find(request.extent)->shard, request);
+void Fetcher::send(Batch& batch) {
+  for (auto& [key, request] : batch) {
+    const Holding& holding = *holdings_.find(request.extent);
+    request.visitable = request.needed;
+    for (const Fault& fault : holding.faults) {
+      if (!fault.may_visit) request.visitable -= PageSet::of(place_of(fault.page));
+    }
+    outbox_.send(holding.shard, request);
+  }
 }
 
 }  // namespace keyspan::pages

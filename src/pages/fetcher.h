@@ -48,7 +48,7 @@ class Fetcher {
   void guess(Batch& batch, const SegmentInfo& segment, PageRange range, Access access);
   bool has_room(Access access) const;
   Request& ask(Batch& batch, Holding& holding, const PageSet& pages, Access access);
-  void send(const Batch& batch);
+  void send(Batch& batch);
 
   const CacheOptions& options_;
   const Clock& clock_;

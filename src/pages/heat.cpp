@@ -2,13 +2,29 @@
 
 #include <algorithm>
 
+#include "base/probe.h"
+
 namespace keyspan::pages {
 namespace {
 
-constexpr size_t kMaxEntries = 16;
+constexpr size_t kMaxEntries = 64;
 constexpr size_t kMaxNodes = 32;
 constexpr uint32_t kHotRate = 50;      // conflicts a second
 constexpr uint32_t kReportedRate = 4;  // a page that was handed on once or twice is not news
+
+// Credit is counted in visits.
+constexpr int64_t kMiss = 4;
+constexpr int64_t kMove = 8;
+constexpr int64_t kToPin = 32;
+constexpr int64_t kMostCredit = 256;
+
+// Time costs one visit this often. So pinning takes over 60 conflicts a second, and lasts down to 30.
+constexpr Duration kTickUnpinned = 4ms;
+constexpr Duration kTickPinned = 10ms;
+
+constexpr Duration kShortestRest = 250ms;
+constexpr Duration kLongestRest = 16s;
+constexpr Duration kSuccess = 1s;  // a pin that lasted this long was no mistake
 
 int64_t second_of(WallTime time) {
   return std::chrono::floor<std::chrono::seconds>(time).time_since_epoch().count();
@@ -21,26 +37,82 @@ uint32_t Heat::Entry::rate(int64_t now) const {
   return now == second + 1 ? current : 0;
 }
 
-void Heat::count_conflict(SegmentId segment, PageIndex page, NodeId node, WallTime now) {
-  const int64_t second = second_of(now);
+void Heat::Entry::count(NodeId node, WallTime now) {
+  if (second != second_of(now)) {
+    previous = rate(second_of(now));
+    if (previous == 0) nodes.clear();
+    current = 0;
+    second = second_of(now);
+  }
+  ++current;
+  std::erase(nodes, node);
+  if (nodes.size() == kMaxNodes) nodes.erase(nodes.begin());
+  nodes.push_back(node);
+}
+
+void Heat::Entry::charge(int64_t amount, WallTime now) {
+  // The clock may have jumped back, or be another head's.
+  since = std::min(since, now);
+  charged_at = std::min(charged_at, now);
+  const Duration tick = pinned ? kTickPinned : kTickUnpinned;
+  const int64_t ticks = (now - charged_at) / tick;
+  const bool ran_out = ticks >= credit;
+  const WallTime ended = ran_out ? charged_at + credit * tick : now;
+  charged_at += ticks * tick;
+  credit = std::clamp(std::max<int64_t>(credit - ticks, 0) - amount, int64_t{0}, kMostCredit);
+  if (!pinned || (credit > 0 && !ran_out)) return;
+
+  KS_PROBE("pages: a page is unpinned");
+  rest = ended - since >= kSuccess ? Duration::zero() : std::clamp(2 * rest, kShortestRest, kLongestRest);
+  pinned = false;
+  since = ended;
+  credit = 0;
+  holders.clear();
+}
+
+Heat::Entry* Heat::find(SegmentId segment, PageIndex page) {
   auto entry =
       std::ranges::find_if(entries_, [&](const Entry& e) { return e.segment == segment && e.page == page; });
-  if (entry == entries_.end()) {
+  return entry == entries_.end() ? nullptr : &*entry;
+}
+
+void Heat::count_conflict(SegmentId segment, PageIndex page, NodeId node, bool may_pin, WallTime now) {
+  Entry* entry = find(segment, page);
+  if (entry == nullptr) {
     if (entries_.size() == kMaxEntries) {
-      entries_.erase(std::ranges::min_element(entries_, {}, [&](const Entry& e) { return e.rate(second); }));
+      entries_.erase(
+          std::ranges::min_element(entries_, {}, [&](const Entry& e) { return e.rate(second_of(now)); }));
     }
-    entry = entries_.insert(entries_.end(), {segment, page, second});
+    entry = &entries_.emplace_back(Entry{segment, page});
   }
-  if (entry->second != second) {
-    entry->previous = entry->rate(second);
-    if (entry->previous == 0) entry->nodes.clear();
-    entry->current = 0;
-    entry->second = second;
+  entry->count(node, now);
+  if (entry->pinned || !may_pin) return;
+  entry->charge(-kMiss, now);
+  if (now < entry->since + entry->rest) return;
+  if (entry->credit < kToPin) return;
+  KS_PROBE("pages: a page is pinned");
+  entry->pinned = true;
+  entry->since = now;
+  entry->credit = kToPin;
+}
+
+void Heat::count_visit(SegmentId segment, PageIndex page, const Origin& from, bool stored, bool eager,
+                       WallTime now) {
+  Entry* entry = find(segment, page);
+  if (entry == nullptr || !entry->pinned) return;
+  bool miss = entry->holders.insert(from.incarnation).second;
+  if (stored && entry->holders.size() > 1) {
+    miss = true;
+    entry->holders = {from.incarnation};
   }
-  ++entry->current;
-  std::erase(entry->nodes, node);
-  if (entry->nodes.size() == kMaxNodes) entry->nodes.erase(entry->nodes.begin());
-  entry->nodes.push_back(node);
+  if (miss) entry->count(from.node, now);
+  entry->charge(miss && !eager ? 1 - kMiss : 1, now);
+}
+
+void Heat::count_moves(const ExtentId& extent, const PageSet& pages, WallTime now) {
+  for (Entry& entry : entries_) {
+    if (entry.pinned && entry.is_in(extent) && pages.has(place_of(entry.page))) entry.charge(kMove, now);
+  }
 }
 
 void Heat::forget(SegmentId segment) {
@@ -50,9 +122,18 @@ void Heat::forget(SegmentId segment) {
 PageSet Heat::hot_pages(const ExtentId& extent, WallTime now) const {
   PageSet pages;
   for (const Entry& entry : entries_) {
-    if (ExtentId::of(entry.segment, entry.page) == extent && entry.rate(second_of(now)) >= kHotRate) {
+    if (entry.is_in(extent) && (entry.pinned || entry.rate(second_of(now)) >= kHotRate))
       pages |= PageSet::of(place_of(entry.page));
-    }
+  }
+  return pages;
+}
+
+PageSet Heat::pinned_pages(const ExtentId& extent, WallTime now) {
+  PageSet pages;
+  for (Entry& entry : entries_) {
+    if (!entry.pinned || !entry.is_in(extent)) continue;
+    entry.charge(0, now);
+    if (entry.pinned) pages |= PageSet::of(place_of(entry.page));
   }
   return pages;
 }
@@ -60,7 +141,8 @@ PageSet Heat::hot_pages(const ExtentId& extent, WallTime now) const {
 void Heat::add_to(Report& report, WallTime now) const {
   for (const Entry& entry : entries_) {
     const uint32_t rate = entry.rate(second_of(now));
-    if (rate >= kReportedRate) report.hot.push_back({entry.segment, entry.page, rate, entry.nodes});
+    if (rate >= kReportedRate)
+      report.hot.push_back({entry.segment, entry.page, rate, entry.nodes, entry.pinned});
   }
 }
 

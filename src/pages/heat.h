@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <vector>
 
 #include "base/time.h"
@@ -8,13 +10,27 @@
 
 namespace keyspan::pages {
 
-// The few pages of a shard that nodes take from each other most often. Only heuristics and reports use it.
+// The few pages of a shard that nodes take from each other most often, and which of them are pinned. No
+// answer is wrong: it decides only where accesses run, and what reports say.
+//
+// A page that is asked for often is pinned, with a little credit. Each visit spends credit, and so do time
+// and moves. A visit that would have been a miss earns more than it spends. The page is unpinned when the
+// credit is gone, and if that came soon, it is left alone for twice as long as the last time.
 class Heat {
  public:
-  void count_conflict(SegmentId segment, PageIndex page, NodeId node, WallTime now);
+  // A request has to take the page from another node. `may_pin` if its thread could visit instead.
+  void count_conflict(SegmentId segment, PageIndex page, NodeId node, bool may_pin, WallTime now);
+
+  // An `eager` visit follows its thread's last so closely that one move would have served both.
+  void count_visit(SegmentId segment, PageIndex page, const Origin& from, bool stored, bool eager,
+                   WallTime now);
+
+  // Some of the pinned `pages` move all the same.
+  void count_moves(const ExtentId& extent, const PageSet& pages, WallTime now);
   void forget(SegmentId segment);
 
   PageSet hot_pages(const ExtentId& extent, WallTime now) const;
+  PageSet pinned_pages(const ExtentId& extent, WallTime now);
   void add_to(Report& report, WallTime now) const;
 
   KS_FIELDS(entries_)
@@ -28,9 +44,22 @@ class Heat {
     uint32_t previous = 0;  // and in the one before
     std::vector<NodeId> nodes;
 
+    bool pinned = false;
+    WallTime since;                        // it was pinned or unpinned
+    WallTime charged_at;                   // `credit` is as of then
+    int64_t credit = 0;                    // while it is not pinned: towards pinning it
+    Duration rest{};                       // after `since`, before it may be pinned again
+    absl::btree_set<Incarnation> holders;  // would have copies, if it were not pinned
+
+    bool is_in(const ExtentId& extent) const { return ExtentId::of(segment, page) == extent; }
     uint32_t rate(int64_t now) const;
-    KS_FIELDS(segment, page, second, current, previous, nodes)
+    void count(NodeId node, WallTime now);
+    void charge(int64_t amount, WallTime now);
+    KS_FIELDS(segment, page, second, current, previous, nodes, pinned, since, charged_at, credit, rest,
+              holders)
   };
+
+  Entry* find(SegmentId segment, PageIndex page);
 
   std::vector<Entry> entries_;
 };

@@ -9,11 +9,13 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 
 #include "base/bytes.h"
 #include "base/fields.h"
+#include "x86/program.h"
 
 namespace keyspan::pages {
 
@@ -37,8 +39,18 @@ struct Fault {
   SegmentId segment = 0;
   PageIndex page = 0;
   Access access = Access::Read;
-  uint32_t thread = 0;  // scans are followed, and progress is guaranteed, per thread
-  uint64_t cookie = 0;  // Memory's own, to find the process and mapping again
+  uint32_t thread = 0;     // scans are followed, and progress is guaranteed, per thread
+  uint64_t cookie = 0;     // Memory's own, to find the process and mapping again
+  bool may_visit = false;  // if the page is pinned, Memory can try to send the thread to it
+};
+
+// A thread on its way to a pinned page: its next instructions run at the page's shard, all in one step.
+struct Journey {
+  x86::Program program;
+  x86::Registers registers;
+  uint64_t page_address = 0;  // in its process
+
+  KS_FIELDS(program, registers, page_address)
 };
 
 // Each method has taken effect when it returns, and none calls into the cache.
@@ -57,6 +69,14 @@ class Memory {
 
   // Ends a fault on a lost page with SIGBUS. The page may come back, so a later access must fault again.
   virtual void fail(const Fault& fault) = 0;
+
+  // The fault's page is pinned at its shard. Later, either stop the thread and call Cache::visit, or report
+  // the fault again without `may_visit`, or wake the thread.
+  virtual void begin_visit(const Fault& fault) = 0;
+
+  // Answers Cache::visit: lets the thread go on from `registers`. Without them, nothing was done, and the
+  // thread tries its access again.
+  virtual void end_visit(const Fault& fault, const std::optional<x86::Registers>& registers) = 0;
 
   // Takes write access to filled pages from every process.
   virtual void protect(SegmentId segment, PageRange range) = 0;

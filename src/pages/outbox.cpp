@@ -52,11 +52,19 @@ void Outbox::send(ShardId shard, const Command& command) {
   port_->submit(shard, encode_command(command));
 }
 
+void Outbox::wait_for_deaths(ShardId shard) {
+  if (!awaiting_deaths_ && memory_.deaths_committed()) return;
+  KS_PROBE("pages: written page waits for a death");
+  (std::exchange(awaiting_deaths_, true) ? second_wave_ : first_wave_).try_emplace(shard);
+}
+
+void Outbox::send_after_deaths(ShardId shard, const Command& command) {
+  wait_for_deaths(shard);
+  send(shard, command);
+}
+
 void Outbox::give_back(ShardId shard, Return returned, Ticket ticket) {
-  if (returned.changed.any() && (awaiting_deaths_ || !memory_.deaths_committed())) {
-    KS_PROBE("pages: written page waits for a death");
-    (std::exchange(awaiting_deaths_, true) ? second_wave_ : first_wave_).try_emplace(shard);
-  }
+  if (returned.changed.any()) wait_for_deaths(shard);
   send(shard, returned);
   if (returned.rights.none()) return;
   open_.insert(ticket);

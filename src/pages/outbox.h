@@ -30,6 +30,9 @@ class Outbox {
 
   void send(ShardId shard, const Command& command);
 
+  // For a command that shows others a write.
+  void send_after_deaths(ShardId shard, const Command& command);
+
   // The pages stay unsaved under `ticket` until the shard confirms them.
   void give_back(ShardId shard, Return returned, Ticket ticket);
 
@@ -64,6 +67,7 @@ class Outbox {
 
   using Queues = absl::btree_map<ShardId, std::vector<Bytes>>;
 
+  void wait_for_deaths(ShardId shard);
   void submit(Queues queues);
   void confirm_oldest(Session& session);
 

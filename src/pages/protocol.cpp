@@ -17,7 +17,10 @@ bool valid(const PageData& data, const PageSet& within) {
 bool valid(const Command& command) {
   return std::visit(
       Overloaded{
-          [](const Request& c) { return valid(c.extent) && valid(c.access); },
+          [](const Request& c) { return valid(c.extent) && valid(c.access) && c.needed.covers(c.visitable); },
+          [](const Visit& c) {
+            return c.page < kMaxPages && x86::well_formed(c.journey.program, c.journey.registers);
+          },
           [](const Return& c) {
             return valid(c.extent) && c.rights.covers(c.changed) && valid(c.data, c.changed);
           },

@@ -6,6 +6,10 @@
 //   ignores a Recall of what it does not have.
 // - A directory grants a node no page that it has asked that node to drop.
 // - A cache has one Request open per page, and meanwhile drops its copy only when recalled.
+//
+// A hot page may be pinned: its shard then asks threads to visit it instead of fetching it. A Visit waits in
+// the page's queue and recalls copies like a Request, so the two mix freely, and no one need agree on when a
+// page was pinned.
 
 #include <optional>
 #include <variant>
@@ -27,10 +31,22 @@ struct Request {
   ExtentId extent;
   MapVersion born = 0;  // the segment's
   Access access = Access::Read;
-  PageSet needed;   // a thread waits for these
-  PageSet guessed;  // skipped if hot, waited for, or being written by a node that has none of those
+  PageSet needed;     // a thread waits for these
+  PageSet guessed;    // skipped if hot, waited for, or being written by a node that has none of those
+  PageSet visitable;  // needed, but only by threads that can visit them if they are pinned
 
-  KS_FIELDS(extent, born, access, needed, guessed)
+  KS_FIELDS(extent, born, access, needed, guessed, visitable)
+};
+
+// Runs a thread's instructions on a pinned page. Answered by Visited.
+struct Visit {
+  Token token = 0;
+  SegmentId segment = 0;
+  PageIndex page = 0;
+  bool eager = false;  // it closely follows the thread's last visit
+  Journey journey;
+
+  KS_FIELDS(token, segment, page, eager, journey)
 };
 
 // Has the sender's requests to write these pages refused, if they are still waiting.
@@ -88,7 +104,7 @@ struct Inspect {
   KS_FIELDS(token)
 };
 
-using Command = std::variant<Request, Withdraw, Return, HandBack, Clear, Free, Inspect>;
+using Command = std::variant<Request, Withdraw, Return, HandBack, Clear, Free, Inspect, Visit>;
 
 struct Grant {
   ExtentId extent;
@@ -105,8 +121,17 @@ struct Refusal {
   ExtentId extent;
   PageSet skipped;  // guessed or withdrawn
   PageSet lost;
+  PageSet pinned;
 
-  KS_FIELDS(extent, skipped, lost)
+  KS_FIELDS(extent, skipped, lost, pinned)
+};
+
+struct Visited {
+  Token token = 0;
+  std::optional<x86::Registers> registers;  // empty if the visit was declined
+  x86::Effect effect;
+
+  KS_FIELDS(token, registers, effect)
 };
 
 struct Recall {
@@ -136,7 +161,7 @@ struct Findings {
   KS_FIELDS(token, report)
 };
 
-using Notice = std::variant<Grant, Refusal, Recall, Saved, Done, Findings>;
+using Notice = std::variant<Grant, Refusal, Recall, Saved, Done, Findings, Visited>;
 
 Bytes encode_command(const Command& command);
 Bytes encode_notice(const Notice& notice);

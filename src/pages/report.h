@@ -22,8 +22,9 @@ struct HotPage {
   PageIndex page = 0;
   uint32_t conflicts_per_second = 0;  // requests that had to take the page from another node
   std::vector<NodeId> nodes;          // the latest contenders
+  bool pinned = false;                // then the conflicts are those that it would have had
 
-  KS_FIELDS(segment, page, conflicts_per_second, nodes)
+  KS_FIELDS(segment, page, conflicts_per_second, nodes, pinned)
 };
 
 struct Report {

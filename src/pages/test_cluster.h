@@ -69,6 +69,15 @@ class TestCluster : public Clock {
     }
   }
 
+  // Short of expulsion.
+  void set_standing(size_t index, Standing standing) {
+    for (const auto& [id, unused] : shards_) {
+      step(id, [&](Machine& machine, Step& output) {
+        machine.set_standing(nodes[index].origin, standing, output);
+      });
+    }
+  }
+
   void lose_shard(ShardId shard, MapVersion version) {
     rebirth(shard, version);
     for (Node& node : nodes) {

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/probe.h"
+#include "pages/test_journeys.h"
 #include "sim/workload.h"
 
 namespace keyspan::sim {
@@ -15,6 +16,7 @@ using pages::kPageSize;
 using pages::PageIndex;
 
 constexpr std::array<size_t, 4> kOffsets{0, 1000, 2504, kPageSize - 8};
+constexpr int32_t kCounterOffset = 8;
 constexpr Duration kSavedAfter = 1s;  // of calm: covers 200 ms of quiet and a slow network
 constexpr size_t kShortestSweep = 8;
 constexpr Duration kSweepEvery = 100ms;
@@ -24,7 +26,8 @@ class PageWorkload final : public Workload {
   PageWorkload(Cluster& cluster, const Pace& pace)
       : Workload(cluster, pace, cluster.sim().random().between(2, 5)),
         writing_seats_(random_.between(1, seats())),
-        page_count_(random_.one_of({1, 3, 8, 40, 700})) {
+        page_count_(random_.one_of({1, 3, 8, 40, 700})),
+        hammering_(random_.one_of({0, 10, 60})) {
     sim_.every(kSweepEvery, [this] { sweep(); });
   }
 
@@ -52,6 +55,12 @@ class PageWorkload final : public Workload {
            --left) {
         co_await touch(process, attached.segment, page++, access);
       }
+      // Some pages are hammered, so that they are pinned while others go on asking for them.
+      for (int left = random_.percent(hammering_) ? random_.between(5, 60) : 0; left > 0; --left) {
+        co_await count(process, attached.segment, random_.below(2) * (page_count_ / 3),
+                       writes && random_.percent(50));
+        co_await process.sleep(random_.spread(10us, 2ms));
+      }
       if (writes && random_.percent(10)) co_await publish(process);
     }
   }
@@ -63,6 +72,7 @@ class PageWorkload final : public Workload {
     const sysv::Result attached = co_await process.call(attach(id_));
     if (attached.value < 0) co_return unexpected(process, "pages: shmat", attached);
     for (const auto& [page, words] : truth_) co_await touch(process, attached.segment, page, Access::Read);
+    for (const auto& [page, counter] : counters_) co_await count(process, attached.segment, page, false);
     // The attachments of the dead must go. The run fails if this never ends.
     for (;; co_await process.sleep(kSweepEvery)) {
       const sysv::Result status = co_await process.call(control(sysv::Kind::Segment, id_, IPC_STAT));
@@ -81,22 +91,53 @@ class PageWorkload final : public Workload {
     std::set<PageIndex> pages;
   };
 
-  Task touch(Process& process, SegmentInfo segment, PageIndex page, Access access) {
-    const Incarnation incarnation = process.programs().incarnation();
-    if (access == Access::Write) {
-      Writer& writer = writers_[incarnation];
-      writer.programs = &process.programs();
-      writer.last_write = sim_.now();
-      writer.trying.push_back(&process);
-      writer.pages.insert(page);
-      if (writer.pages.size() >= kShortestSweep) sweepers_.insert(incarnation);
+  struct Counter {
+    uint64_t begun = 0;    // additions
+    uint64_t reached = 0;  // the highest value that a finished access has shown
+    std::set<uint64_t> drawn;
+  };
+
+  void begin_write(const Process& process, PageIndex page) {
+    Writer& writer = writers_[process.programs().incarnation()];
+    writer.programs = &process.programs();
+    writer.last_write = sim_.now();
+    writer.trying.push_back(&process);
+    writer.pages.insert(page);
+    if (writer.pages.size() >= kShortestSweep) sweepers_.insert(process.programs().incarnation());
+  }
+
+  void end_write(const Process& process) {
+    Writer& writer = writers_.at(process.programs().incarnation());
+    writer.last_write = sim_.now();
+    std::erase(writer.trying, &process);
+  }
+
+  // A visit takes effect at some moment between its start and its end, and only once.
+  Task count(Process& process, SegmentInfo segment, PageIndex page, bool adds) {
+    Counter& counter = counters_[page];
+    const Instant began = sim_.now();
+    const uint64_t least = counter.reached;
+    if (adds) {
+      ++counter.begun;
+      begin_write(process, page);
     }
+    pages::Journey journey = pages::fetch_and_add(kCounterOffset, adds ? 1 : 0);
+    const Process::Outcome outcome = co_await process.execute(segment, page, std::move(journey));
+    if (adds) end_write(process);
+    if (!outcome) co_return check_loss(process, page, began);
+    const uint64_t found = outcome->general[0];
+    const uint64_t left = found + (adds ? 1 : 0);
+    sim_.require(found >= least && left <= counter.begun && (!adds || counter.drawn.insert(found).second),
+                 "pages: {} found {} in the counter of page {}, which was at least {} and at most {}",
+                 process.name(), found, page, least, counter.begun);
+    counter.reached = std::max(counter.reached, left);
+  }
+
+  Task touch(Process& process, SegmentInfo segment, PageIndex page, Access access) {
+    if (access == Access::Write) begin_write(process, page);
     const Instant began = sim_.now();
     char* bytes = co_await process.touch(segment, page, access);
-    if (access == Access::Write) {
-      writers_.at(incarnation).last_write = sim_.now();
-      std::erase(writers_.at(incarnation).trying, &process);
-    }
+    if (access == Access::Write) end_write(process);
     if (bytes == nullptr) co_return check_loss(process, page, began);
 
     auto& words = truth_[page];
@@ -172,10 +213,12 @@ class PageWorkload final : public Workload {
 
   const int writing_seats_;
   const PageIndex page_count_;
+  const int hammering_;  // percent
   int32_t id_ = 0;
   int32_t set_ = 0;
   uint64_t stores_ = 0;
   std::map<PageIndex, std::array<uint64_t, kOffsets.size()>> truth_;
+  std::map<PageIndex, Counter> counters_;
   std::map<Incarnation, Writer> writers_;
   std::set<Incarnation> sweepers_;  // each later spell of their writing may be given the next pages too
   Instant last_return_{};           // an access that began before a hand-back may still fail

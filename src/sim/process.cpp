@@ -3,6 +3,8 @@
 #include <cerrno>
 
 #include "base/check.h"
+#include "base/probe.h"
+#include "pages/test_journeys.h"
 #include "sim/agent.h"
 #include "sim/calls.h"
 
@@ -90,6 +92,37 @@ Pending<char*> Process::touch(const SegmentInfo& segment, pages::PageIndex page,
   });
 }
 
+Pending<Process::Outcome> Process::execute(const SegmentInfo& segment, pages::PageIndex page,
+                                           pages::Journey journey) {
+  const pages::Access access = x86::stores(journey.program) ? pages::Access::Write : pages::Access::Read;
+  journey_ = std::move(journey);
+  return Pending<Outcome>(
+      [this, fault = pages::Fault{segment.id, page, access, serial(), 0, true}](auto done) {
+        step(0ns, [this, fault, done] {
+          try_access(fault, [this, done](char* bytes) {
+            done(bytes != nullptr ? pages::run_here(journey_, bytes) : std::exchange(visited_, {}));
+          });
+        });
+      });
+}
+
+// Now and then the thread cannot be stopped, as when a debugger has it.
+void Process::begin_visit(pages::Fault fault) {
+  programs_.tell_agent([this, fault]() mutable {
+    if (!alive()) return;
+    pages::Cache& cache = programs_.agent().node().cache();
+    fault.may_visit = !sim_.random().percent(3);
+    fault.may_visit ? cache.visit(fault, journey_) : cache.fault(fault);
+  });
+}
+
+void Process::end_visit(const Outcome& outcome) {
+  if (!alive()) return;
+  if (outcome) KS_PROBE("sim: a thread visited a pinned page");
+  visited_ = outcome;
+  end_fault(false);
+}
+
 void Process::try_access(pages::Fault fault, Pending<char*>::Done done) {
   doing_.clear();
   Agent& agent = programs_.agent();
@@ -105,7 +138,7 @@ void Process::try_access(pages::Fault fault, Pending<char*>::Done done) {
     // Now and then the thread waits long for a processor.
     step(sim_.random().percent(2) ? sim_.random().spread(100us, 5ms) : 0ns, [=, this] {
       woken_ = false;
-      if (lost) return done(nullptr);
+      if (lost || visited_) return done(nullptr);
       try_access(fault, done);
     });
   };

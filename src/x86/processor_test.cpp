@@ -168,7 +168,8 @@ class Processor : public testing::Test {
   // False if the bytes are no use.
   bool check(std::string bytes) {
     std::vector<uint8_t> numbers;
-    const std::optional<Instruction> instruction = translate_one({0, bytes}, 0, numbers);
+    const auto rip = reinterpret_cast<uint64_t>(code_);
+    const std::optional<Instruction> instruction = translate_one({rip, bytes}, rip, numbers);
     if (!instruction || instruction->operation == Operation::Jump ||
         instruction->operation == Operation::JumpIf)
       return false;
@@ -190,7 +191,7 @@ class Processor : public testing::Test {
     SavedVectors vectors(area_);
     for (uint8_t number : numbers) {
       const bool extended = head.encoding == ZYDIS_INSTRUCTION_ENCODING_EVEX;
-      if (!vectors.has(number, extended ? 64 : 32)) return false;
+      if (!(extended ? __builtin_cpu_supports("avx512bw") : __builtin_cpu_supports("avx"))) return false;
       Vector vector;
       std::ranges::generate(vector, std::ref(random_));
       vectors.set(number, vector);

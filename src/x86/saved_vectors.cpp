@@ -52,12 +52,6 @@ size_t SavedVectors::size() {
   return size;
 }
 
-bool SavedVectors::has(unsigned number, size_t bytes) const {
-  return !area_.empty() && std::ranges::any_of(slices(), [&](const Slice& slice) {
-    return slice.holds(number) && slice.first_byte + slice.size >= bytes;
-  });
-}
-
 Vector SavedVectors::get(unsigned number) const {
   Vector value{};
   for (const Slice& slice : slices()) {

@@ -12,9 +12,6 @@ class SavedVectors {
 
   explicit SavedVectors(std::span<uint8_t> area) : area_(area) {}
 
-  // Whether the machine has that much of that register.
-  bool has(unsigned number, size_t bytes) const;
-
   // The bytes that the machine does not have read as zeros, and are not written.
   Vector get(unsigned number) const;
   void set(unsigned number, const Vector& value);

@@ -121,7 +121,7 @@ bool set_general(const ZydisDecodedOperand& from, Operand& to, Instruction& inst
   return to.number != kNone;
 }
 
-bool translate_general(const Decoded& decoded, Instruction& instruction) {
+bool translate_general(const Decoded& decoded, uint64_t rip, Instruction& instruction) {
   const auto& [head, operands] = decoded;
   size_t count = head.mnemonic == ZYDIS_MNEMONIC_CDQE ? 2 : head.operand_count_visible;
   instruction.condition = head.opcode & 0x0f;
@@ -135,6 +135,12 @@ bool translate_general(const Decoded& decoded, Instruction& instruction) {
       return operands[0].type == ZYDIS_OPERAND_TYPE_IMMEDIATE &&
              (head.attributes & ZYDIS_ATTRIB_HAS_OPERANDSIZE) == 0;
     case LoadAddress:
+      if (operands[1].mem.base == ZYDIS_REGISTER_RIP) {
+        instruction.operation = Move;
+        instruction.source = {Kind::Immediate, 0, 8};
+        instruction.immediate = static_cast<int64_t>(rip + head.length + operands[1].mem.disp.value);
+        return set_general(operands[0], instruction.target, instruction);
+      }
       return set_general(operands[0], instruction.target, instruction) &&
              set_address(operands[1], instruction);
     case MoveSigned:
@@ -243,7 +249,7 @@ std::optional<Instruction> translate_one(const Code& code, uint64_t rip, std::ve
     known = translate_vector(decoded, *move, instruction, vectors);
   } else if (const std::optional<Operation> operation = general_operation(head)) {
     instruction.operation = *operation;
-    known = translate_general(decoded, instruction);
+    known = translate_general(decoded, rip, instruction);
   }
   return known ? std::optional(instruction) : std::nullopt;
 }

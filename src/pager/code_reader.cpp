@@ -1,0 +1,103 @@
+#include "pager/code_reader.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/ioctl.h>
+
+#include <array>
+#include <charconv>
+
+namespace keyspan::pager {
+namespace {
+
+using pages::kPageSize;
+
+constexpr size_t kMaxThreads = 256;
+constexpr size_t kMaxKnown = 4096;
+
+// Of code around the faulting instruction.
+constexpr uint64_t kBytesBefore = 192;
+constexpr uint64_t kBytesAfter = 320;
+
+// PROCMAP_QUERY, which is newer than Debian 12's headers.
+struct MappingQuery {
+  uint64_t size = sizeof(MappingQuery);
+  uint64_t wanted_flags = 0;
+  uint64_t address = 0;
+  std::array<uint64_t, 10> answer{};
+};
+constexpr unsigned long kQueryMapping = _IOWR('f', 17, MappingQuery);
+constexpr uint64_t kWritable = 2;
+
+bool is_writable(const os::Fd& maps, uint64_t address) {
+  MappingQuery query{.wanted_flags = kWritable, .address = address};
+  return ioctl(maps.get(), kQueryMapping, &query) == 0;
+}
+
+// The file reads "-1 SP PC" for a thread that sleeps outside any system call.
+std::optional<uint64_t> rip_outside_call(const os::Fd& syscall) {
+  std::array<char, 256> buffer;
+  const ssize_t size = pread(syscall.get(), buffer.data(), buffer.size(), 0);
+  const std::string_view line(buffer.data(), std::max<ssize_t>(size, 0));
+  if (!line.starts_with("-1 0x")) return std::nullopt;
+  uint64_t rip = 0;
+  std::from_chars(line.begin() + line.rfind('x') + 1, line.end(), rip, 16);
+  return rip;
+}
+
+}  // namespace
+
+std::optional<CodeReader::Reading> CodeReader::read(SpaceId space, pid_t thread, const Mapping& mapping,
+                                                    uint64_t address, pages::Access access) {
+  const Files& files = files_of(space, thread);
+  const std::optional<uint64_t> rip = rip_outside_call(files.syscall);
+  if (!rip) return std::nullopt;
+
+  // Only this page is known to be executable and in memory. Unlike process_vm_readv, a read of the file
+  // never waits for a userfaultfd.
+  const uint64_t place = *rip % kPageSize;
+  const uint64_t start = *rip - std::min(place, kBytesBefore);
+  std::array<char, kBytesBefore + kBytesAfter> buffer;
+  const ssize_t size =
+      pread(files.memory.get(), buffer.data(), *rip + std::min(kPageSize - place, kBytesAfter) - start,
+            static_cast<off_t>(start));
+  if (size <= 0) return std::nullopt;
+
+  const x86::Code code{start, {buffer.data(), static_cast<size_t>(size)}};
+  auto translation = translate(code, *rip, !mapping.read_only);
+  if (access == pages::Access::Read && x86::stores(translation->program) && !is_writable(files.maps, address))
+    translation = translate(code, *rip, false);
+  if (translation->program.empty()) return std::nullopt;
+  return Reading{*rip, std::move(translation)};
+}
+
+CodeReader::Files& CodeReader::files_of(SpaceId space, pid_t thread) {
+  if (threads_.size() >= kMaxThreads && !threads_.contains({space, thread})) threads_.erase(threads_.begin());
+  Files& files = threads_[{space, thread}];
+  if (!files.maps) {
+    const auto open_file = [&](const char* name) {
+      return os::Fd(open(fmt::format("/proc/{}/{}", thread, name).c_str(), O_RDONLY | O_CLOEXEC));
+    };
+    files = {open_file("syscall"), open_file("mem"), open_file("maps")};
+  }
+  files.used = true;
+  return files;
+}
+
+std::shared_ptr<const x86::Translation> CodeReader::translate(const x86::Code& code, uint64_t rip,
+                                                              bool may_store) {
+  if (known_.size() >= kMaxKnown) known_.clear();
+  Known& known = known_[{rip, may_store}];
+  if (known.code != code.bytes) {
+    known = {std::string(code.bytes),
+             std::make_shared<x86::Translation>(x86::translate(code, rip, may_store))};
+  }
+  return known.translation;
+}
+
+void CodeReader::sweep() {
+  absl::erase_if(threads_, [](const auto& entry) { return !entry.second.used; });
+  for (auto& [key, files] : threads_) files.used = false;
+}
+
+}  // namespace keyspan::pager

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <string>
+
+#include "os/fd.h"
+#include "pager/space.h"
+#include "x86/translate.h"
+
+namespace keyspan::pager {
+
+// Finds out what a faulting thread is about to do, without disturbing it.
+class CodeReader {
+ public:
+  struct Reading {
+    uint64_t rip = 0;
+    std::shared_ptr<const x86::Translation> translation;
+  };
+
+  // Empty unless the thread sleeps at an instruction that can be translated, and not in a system call. The
+  // translation stores only if the program may write the page at `address`.
+  std::optional<Reading> read(SpaceId space, pid_t thread, const Mapping& mapping, uint64_t address,
+                              pages::Access access);
+
+  // Closes the files of threads that have not been read since the last sweep.
+  void sweep();
+  void end() { threads_.clear(); }
+
+ private:
+  // In /proc.
+  struct Files {
+    os::Fd syscall;
+    os::Fd memory;
+    os::Fd maps;
+    bool used = false;
+  };
+
+  struct Known {
+    std::string code;
+    std::shared_ptr<const x86::Translation> translation;
+  };
+
+  Files& files_of(SpaceId space, pid_t thread);
+  std::shared_ptr<const x86::Translation> translate(const x86::Code& code, uint64_t rip, bool may_store);
+
+  absl::flat_hash_map<std::pair<SpaceId, pid_t>, Files> threads_;
+  absl::flat_hash_map<std::pair<uint64_t, bool>, Known> known_;  // by rip, and whether it may store
+};
+
+}  // namespace keyspan::pager

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <sys/types.h>
+
+#include <functional>
+
+#include "os/event_loop.h"
+
+namespace keyspan::pager {
+
+// Holds programs' threads still for a moment, with ptrace. Their signals stay pending meanwhile, and one that
+// is killed stops again before anything can show that it has ended. Ids are those of the agent's pid
+// namespace. Every thread of the agent must block SIGCHLD.
+class ThreadStops {
+ public:
+  // `on_stop` answers stop(). The thread is `held` unless a signal came first, and is then on its way again.
+  ThreadStops(os::EventLoop& loop, std::function<void(pid_t thread, bool held)> on_stop);
+
+  // False if the thread is gone, or has a tracer.
+  bool stop(pid_t thread);
+
+  // May come before on_stop, which is then not called.
+  void release(pid_t thread);
+
+  // Lets the threads that have been killed finish dying.
+  void release_dying();
+
+ private:
+  enum class State : uint8_t { Stopping, Held, Dying };
+
+  void on_signal();
+  void on_status(pid_t thread, int status);
+
+  std::function<void(pid_t, bool)> on_stop_;
+  absl::flat_hash_map<pid_t, State> threads_;
+  os::Fd signals_;
+  os::EventLoop::Watch watch_;
+};
+
+}  // namespace keyspan::pager

@@ -1,0 +1,122 @@
+#include "pager/visits.h"
+
+#include <elf.h>
+#include <sys/ptrace.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+
+#include "os/ptrace.h"
+#include "x86/saved_vectors.h"
+
+namespace keyspan::pager {
+namespace {
+
+using Saved = user_regs_struct;
+
+constexpr std::array kGeneral = {&Saved::rax, &Saved::rcx, &Saved::rdx, &Saved::rbx, &Saved::rsp, &Saved::rbp,
+                                 &Saved::rsi, &Saved::rdi, &Saved::r8,  &Saved::r9,  &Saved::r10, &Saved::r11,
+                                 &Saved::r12, &Saved::r13, &Saved::r14, &Saved::r15};
+
+constexpr uint64_t k64BitCode = 0x33;
+constexpr uint64_t kSingleStepFlag = 1 << 8;
+constexpr uint64_t kResumeFlag = 1 << 16;  // set by the fault, for the instruction that is now done
+constexpr uint64_t kAlignmentCheckFlag = 1 << 18;
+
+}  // namespace
+
+Visits::Visits(Wiring& wiring, std::function<void(uint32_t, bool)> on_end)
+    : wiring_(wiring),
+      on_end_(std::move(on_end)),
+      stops_(wiring.loop, std::bind_front(&Visits::on_stop, this)) {}
+
+bool Visits::begin(const pages::Fault& fault, pid_t host_thread, SpaceId space, const Mapping& mapping,
+                   uint64_t address) {
+  if (visits_.contains(fault.thread)) return false;
+  std::optional<CodeReader::Reading> code = code_.read(space, host_thread, mapping, address, fault.access);
+  if (!code || !stops_.stop(host_thread)) return false;
+  visits_[fault.thread] = {fault, host_thread, address, std::move(*code)};
+  return true;
+}
+
+void Visits::on_stop(pid_t host_thread, bool held) {
+  Visit& visit = std::ranges::find(visits_, host_thread, [](const auto& entry) {
+                   return entry.second.host_thread;
+                 })->second;
+  if (!held || ptrace(PTRACE_GETREGS, host_thread, 0, &visit.registers) != 0)
+    return let_go(visit.fault.thread, false);
+  // A signal may have taken the thread elsewhere just before it was stopped.
+  if (static_cast<int64_t>(visit.registers.orig_rax) >= 0 || visit.registers.rip != visit.code.rip) {
+    os::restart_interrupted_call(host_thread);
+    return let_go(visit.fault.thread, false);
+  }
+  std::optional<pages::Journey> journey = pack(visit);
+  if (!journey) return let_go(visit.fault.thread, true);
+  visit.sent = true;
+  wiring_.cache->visit(visit.fault, std::move(*journey));
+}
+
+std::optional<pages::Journey> Visits::pack(Visit& visit) {
+  const Saved& saved = visit.registers;
+  if (saved.cs != k64BitCode || (saved.eflags & (kSingleStepFlag | kAlignmentCheckFlag)) != 0)
+    return std::nullopt;
+  const auto& [program, vectors] = *visit.code.translation;
+  x86::Registers registers{.flags = saved.eflags & ~kResumeFlag, .rip = saved.rip};
+  for (size_t i = 0; i < kGeneral.size(); ++i) registers.general[i] = saved.*kGeneral[i];
+  if (!x86::place_in_page(program.front(), registers, visit.page_address)) return std::nullopt;
+
+  if (!vectors.empty()) {
+    visit.vector_area.resize(x86::SavedVectors::size());
+    iovec area{visit.vector_area.data(), visit.vector_area.size()};
+    if (ptrace(PTRACE_GETREGSET, visit.host_thread, NT_X86_XSTATE, &area) != 0) return std::nullopt;
+    for (uint8_t number : vectors)
+      registers.vectors.push_back(x86::SavedVectors(visit.vector_area).get(number));
+  }
+  return pages::Journey{program, std::move(registers), visit.page_address};
+}
+
+// These calls fail only for a thread that has been killed.
+void Visits::unpack(Visit& visit, const x86::Registers& registers) {
+  Saved& saved = visit.registers;
+  for (size_t i = 0; i < kGeneral.size(); ++i) saved.*kGeneral[i] = registers.general[i];
+  saved.eflags = registers.flags;
+  saved.rip = registers.rip;
+  ptrace(PTRACE_SETREGS, visit.host_thread, 0, &saved);
+
+  const std::vector<uint8_t>& vectors = visit.code.translation->vectors;
+  if (vectors.empty()) return;
+  x86::SavedVectors saved_vectors(visit.vector_area);
+  for (size_t i = 0; i < vectors.size(); ++i) saved_vectors.set(vectors[i], registers.vectors.at(i));
+  iovec area{visit.vector_area.data(), visit.vector_area.size()};
+  ptrace(PTRACE_SETREGSET, visit.host_thread, NT_X86_XSTATE, &area);
+}
+
+void Visits::finish(const pages::Fault& fault, const std::optional<x86::Registers>& registers) {
+  const auto found = visits_.find(fault.thread);
+  if (found == visits_.end()) return;
+  if (registers) unpack(found->second, *registers);
+  let_go(fault.thread, false);
+}
+
+void Visits::cancel(uint32_t thread) {
+  const auto found = visits_.find(thread);
+  if (found != visits_.end() && !found->second.sent) let_go(thread, true);
+}
+
+void Visits::let_go(uint32_t thread, bool needs_page) {
+  stops_.release(visits_.extract(thread).mapped().host_thread);
+  on_end_(thread, needs_page);
+}
+
+void Visits::sweep() {
+  code_.sweep();
+  if (wiring_.now() >= abandon_at_) stops_.release_dying();
+}
+
+void Visits::end() {
+  for (const auto& [thread, visit] : std::exchange(visits_, {})) stops_.release(visit.host_thread);
+  code_.end();
+  abandon_at_ = kNever;
+}
+
+}  // namespace keyspan::pager

@@ -1,0 +1,286 @@
+// Threads add to counters in a few pages, by a visit where the page is pinned.
+
+#include <cstdlib>
+
+#include "pages/test_cluster.h"
+#include "pages/test_journeys.h"
+
+namespace keyspan::pages {
+namespace {
+
+using State = FakeMemory::State;
+
+// Checks that the accesses to each counter are those of one true memory.
+class Crowd {
+ public:
+  struct Habit {
+    Duration gap = 1ms;  // between accesses, at most
+    PageIndex pages = 1;
+    unsigned write_percent = 50;
+    unsigned unfit_percent = 0;  // of visits turn out to need the page
+  };
+
+  explicit Crowd(TestCluster& cluster) : segment(cluster.add_segment(kExtentPages)), cluster_(cluster) {
+    for (TestCluster::Node& node : cluster.nodes) {
+      node.memory.on_begin_visit = [this](const Fault& fault) {
+        cluster_.at(cluster_.now() + 30us, [this, fault] { begin_visit(fault); });
+      };
+      node.memory.on_end_visit = [this](const Fault& fault, const std::optional<x86::Registers>& registers) {
+        if (registers && threads_.contains(fault.thread)) finish(threads_[fault.thread], *registers);
+      };
+    }
+  }
+
+  void start(size_t node, const Habit& habit) {
+    threads_[++last_thread_] = {node, habit};
+    schedule(last_thread_, 0us);
+  }
+
+  // They may be in the middle of an access.
+  void kill(size_t node) {
+    std::erase_if(threads_, [&](const auto& entry) {
+      if (entry.second.node == node) cluster_.nodes[node].memory.end_thread(entry.first);
+      return entry.second.node == node;
+    });
+  }
+
+  // Every access must end.
+  void stop() {
+    stopping_ = true;
+    ASSERT_TRUE(cluster_.run_until([&] { return threads_.empty(); }));
+    stopping_ = false;
+  }
+
+  uint64_t total(uint64_t CacheStats::* counter) const {
+    uint64_t sum = 0;
+    for (const TestCluster::Node& node : cluster_.nodes) sum += node.cache.stats().*counter;
+    return sum;
+  }
+
+  // How much a statistic grows in that time.
+  uint64_t growth(uint64_t CacheStats::* counter, Duration time) {
+    const uint64_t before = total(counter);
+    cluster_.run_for(time);
+    return total(counter) - before;
+  }
+
+  struct Counter {
+    uint64_t begun = 0;
+    uint64_t reached = 0;
+    std::set<uint64_t> drawn;
+  };
+
+  const SegmentId segment;
+  std::map<PageIndex, Counter> counters;
+  uint64_t bus_errors = 0;
+
+ private:
+  struct Thread {
+    size_t node = 0;
+    Habit habit;
+    bool busy = false;
+    Time idle_until;
+    PageIndex page = 0;
+    uint64_t amount = 0;
+    uint64_t least = 0;
+  };
+
+  void schedule(uint32_t id, Duration delay) {
+    cluster_.at(cluster_.now() + delay, [this, id] { act(id); });
+  }
+
+  void act(uint32_t id) {
+    if (!threads_.contains(id)) return;
+    Thread& thread = threads_[id];
+    TestCluster::Node& node = cluster_.nodes[thread.node];
+    schedule(id, 40us);
+    if (node.memory.state(id) == State::Waiting || cluster_.now() < thread.idle_until) return;
+    if (node.memory.state(id) == State::Failed) {
+      ++bus_errors;
+      thread.busy = false;
+    }
+    if (!thread.busy) {
+      if (stopping_) return void(threads_.erase(id));
+      thread.busy = true;
+      thread.page = cluster_.below(thread.habit.pages);
+      thread.amount = cluster_.below(100) < thread.habit.write_percent ? 1 : 0;
+      thread.least = counters[thread.page].reached;
+      counters[thread.page].begun += thread.amount;
+    }
+    const Access access = thread.amount != 0 ? Access::Write : Access::Read;
+    if (char* bytes = node.memory.touch(node.cache, id, segment, thread.page, access))
+      finish(thread, run_here(fetch_and_add(0, thread.amount), bytes));
+  }
+
+  void begin_visit(Fault fault) {
+    if (!threads_.contains(fault.thread)) return;
+    const Thread& thread = threads_[fault.thread];
+    Cache& cache = cluster_.nodes[thread.node].cache;
+    fault.may_visit = cluster_.below(100) >= thread.habit.unfit_percent;
+    fault.may_visit ? cache.visit(fault, fetch_and_add(0, thread.amount)) : cache.fault(fault);
+  }
+
+  void finish(Thread& thread, const x86::Registers& registers) {
+    Counter& counter = counters[thread.page];
+    const uint64_t found = registers.general[0];
+    ASSERT_GE(found, thread.least) << "stale";
+    ASSERT_LE(found + thread.amount, counter.begun) << "an addition took effect twice";
+    ASSERT_TRUE(thread.amount == 0 || counter.drawn.insert(found).second) << "an addition was lost";
+    counter.reached = std::max(counter.reached, found + thread.amount);
+    thread.busy = false;
+    thread.idle_until =
+        cluster_.now() + thread.habit.gap / 2 + Duration(cluster_.below(thread.habit.gap.count() / 2 + 1));
+  }
+
+  TestCluster& cluster_;
+  std::map<uint32_t, Thread> threads_;
+  uint32_t last_thread_ = 1;
+  bool stopping_ = false;
+};
+
+class Pinning : public testing::Test {
+ protected:
+  void start_all(const Crowd::Habit& habit) {
+    for (size_t node = 0; node < cluster_.nodes.size(); ++node) crowd_.start(node, habit);
+    cluster_.run_for(100ms);
+  }
+
+  TestCluster cluster_{6};
+  Crowd crowd_{cluster_};
+};
+
+TEST_F(Pinning, AContendedPageStopsMovingAndIsReported) {
+  start_all({});
+  EXPECT_EQ(crowd_.growth(&CacheStats::misses, 1s), 0);
+  const Report report = cluster_.inspect(0);
+  ASSERT_EQ(report.hot.size(), 1);
+  EXPECT_TRUE(report.hot[0].pinned);
+  EXPECT_EQ(report.hot[0].nodes.size(), 6);
+  crowd_.stop();
+  EXPECT_EQ(crowd_.counters[0].reached, crowd_.counters[0].begun);
+}
+
+TEST_F(Pinning, APinnedPageSurvivesItsWriters) {
+  start_all({});
+  for (size_t node = 1; node < 5; ++node) {
+    crowd_.kill(node);
+    cluster_.expel(node);
+    cluster_.run_for(3ms);
+  }
+  cluster_.run_for(100ms);
+  EXPECT_EQ(crowd_.bus_errors, 0);
+  EXPECT_EQ(cluster_.inspect(0).lost_pages, 0);
+}
+
+TEST_F(Pinning, APageThatOneNodeIsLeftWithGoesBackToIt) {
+  start_all({});
+  for (size_t node = 1; node < 6; ++node) crowd_.kill(node);
+  cluster_.run_for(400ms);
+  EXPECT_EQ(crowd_.growth(&CacheStats::visits, 1s), 0);
+}
+
+TEST_F(Pinning, APageThatIsOnlyReadIsCopiedAgain) {
+  start_all({});
+  crowd_.stop();
+  start_all({.write_percent = 0});
+  EXPECT_EQ(crowd_.growth(&CacheStats::faults, 1s), 0);
+}
+
+TEST_F(Pinning, BurstsMoveThePageAndAreTriedEverLessOften) {
+  start_all({.gap = 0us, .write_percent = 100});
+  const uint64_t early = crowd_.growth(&CacheStats::visits, 2s);
+  EXPECT_GT(early, 0);
+  EXPECT_LT(early, 300);
+  EXPECT_LT(crowd_.growth(&CacheStats::visits, 2s), early / 2);
+}
+
+TEST_F(Pinning, AStoreWaitsForKnownDeaths) {
+  start_all({.write_percent = 0});
+  crowd_.start(0, {.write_percent = 100});
+  cluster_.run_for(100ms);
+  ASSERT_GT(crowd_.growth(&CacheStats::visits, 5ms), 0);
+  cluster_.nodes[0].memory.committed = false;
+  cluster_.run_for(3ms);
+  const uint64_t before = crowd_.counters[0].reached;
+  cluster_.run_for(5ms);
+  EXPECT_EQ(crowd_.counters[0].reached, before);
+  cluster_.nodes[0].memory.committed = true;
+  cluster_.nodes[0].cache.on_deaths_committed();
+  cluster_.run_for(5ms);
+  EXPECT_GT(crowd_.counters[0].reached, before);
+}
+
+TEST_F(Pinning, ASuspectDoesNotVisit) {
+  start_all({});
+  cluster_.set_standing(0, Standing::Suspected);
+  cluster_.run_for(20ms);
+  const CacheStats before = cluster_.nodes[0].cache.stats();
+  cluster_.run_for(20ms);
+  EXPECT_EQ(cluster_.nodes[0].cache.stats().visits, before.visits);
+  EXPECT_GT(cluster_.nodes[0].cache.stats().misses, before.misses);
+}
+
+TEST_F(Pinning, AVisitToALostShardEndsInABusError) {
+  start_all({});
+  cluster_.lose_shard(shard_of(cluster_.settings, {crowd_.segment, 0}), 5);
+  crowd_.stop();
+  EXPECT_GT(crowd_.bus_errors, 0);
+}
+
+// Threads come and go with new habits, so that pages change mode, while nodes are expelled, suspected and
+// detached. KEYSPAN_SEEDS sets how many seeds run.
+TEST(RandomPinning, EveryAccessSeesTheOneTrueMemory) {
+  const char* wanted = std::getenv("KEYSPAN_SEEDS");
+  uint64_t visits = 0;
+  for (uint64_t seed = 1; seed <= (wanted == nullptr ? 40 : std::stoull(wanted)) && !HasFailure(); ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    TestCluster cluster(3 + seed % 4, {.hold = seed % 2 == 0 ? 0us : 200us}, seed, 1);
+    cluster.stragglers = true;
+    Crowd crowd(cluster);
+    for (int round = 0; round < 150; ++round) {
+      const size_t index = cluster.below(cluster.nodes.size());
+      TestCluster::Node& node = cluster.nodes[index];
+      node.memory.committed = true;
+      node.cache.on_deaths_committed();
+      cluster.set_standing(index, cluster.below(10) == 0 ? Standing::Suspected : Standing::Trusted);
+      crowd.kill(index);
+      const uint64_t fault = cluster.below(10);
+      if (fault == 0 && seed % 3 != 0) {
+        cluster.expel(index);
+        cluster.run_for(Duration(cluster.below(3'000'000)));
+        cluster.admit(index);
+      } else if (fault == 1) {
+        node.cache.detach(crowd.segment);
+        node.cache.attach(cluster.segments.front());
+      } else if (fault == 2) {
+        node.memory.committed = false;
+      } else if (fault == 3) {
+        cluster.recopy(1);
+      }
+      for (uint64_t left = cluster.below(3); left > 0; --left) {
+        crowd.start(index, {.gap = cluster.below(8) == 0 ? 0us : 1ms,
+                            .pages = 1 + cluster.below(3),
+                            .write_percent = static_cast<unsigned>(cluster.below(100)),
+                            .unfit_percent = cluster.below(4) == 0 ? 20U : 0U});
+      }
+      cluster.run_for(Duration(cluster.below(10'000'000)));
+    }
+    for (TestCluster::Node& node : cluster.nodes) {
+      node.memory.committed = true;
+      node.cache.on_deaths_committed();
+    }
+    crowd.stop();
+    cluster.run_for(1s);
+    ASSERT_TRUE(seed % 3 != 0 || crowd.bus_errors == 0);
+    cluster.nodes[0].memory.on_begin_visit = nullptr;
+    for (const auto& [page, counter] : crowd.counters) {
+      const std::optional<uint64_t> value = cluster.load(0, crowd.segment, page);
+      ASSERT_TRUE(value >= counter.reached && value <= counter.begun);
+    }
+    visits += crowd.total(&CacheStats::visits);
+  }
+  EXPECT_GT(visits, 1000);
+}
+
+}  // namespace
+}  // namespace keyspan::pages
