@@ -2,6 +2,7 @@
 
 #include <sched.h>
 #include <sys/eventfd.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 
@@ -32,7 +33,13 @@ Workers::~Workers() {
 void Workers::run(std::function<void()> work, std::function<void()> done) {
   KS_CHECK(available());
   ++unfinished_;
-  if (threads_.size() < std::min(unfinished_, most_threads_)) threads_.emplace_back([this] { serve(); });
+  if (threads_.size() < std::min(unfinished_, most_threads_)) {
+    // The loop waits for its workers, so they get its priority, which a new thread need not inherit.
+    threads_.emplace_back([this, nice = getpriority(PRIO_PROCESS, 0)] {
+      setpriority(PRIO_PROCESS, 0, nice);
+      serve();
+    });
+  }
   {
     const std::lock_guard lock(mutex_);
     waiting_.push_back({std::move(work), std::move(done)});

@@ -84,6 +84,7 @@ void NodeMemory::resume(const Fault& fault, std::span<const PageRange> ranges, A
   const Site site = locate(fault);
   if (site.mapping == nullptr) return finish(fault, site);
 
+  for (const PageRange& range : ranges) segments_.file(fault.segment).await(range);
   int error = site.space->grant(*site.mapping, fault.page, ranges.front(), access);
   if (error == EFAULT) {
     // Only an MADV_REMOVE that bypassed the shim takes a filled page away. Its zeros are the truth if this

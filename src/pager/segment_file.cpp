@@ -11,7 +11,9 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <climits>
+#include <mutex>
 
 #include "base/check.h"
 #include "pager/protocol.h"
@@ -24,6 +26,9 @@ using pages::kPageSize;
 
 constexpr uint64_t kHugePages = 512;  // the largest folio that the kernel puts in a memfd
 constexpr uint64_t kPipePages = 256;  // the default of fs.pipe-max-size
+
+constexpr uint64_t kShortestBackgroundFill = 48;  // pages; fewer take less time than waking a thread
+constexpr size_t kMostFills = 64;                 // past this, the caller does its own
 
 // Made once, while descriptors are plentiful: unmap() must not fail.
 struct Pipe {
@@ -51,7 +56,56 @@ void splice_all(int from, off_t* from_offset, int to, off_t* to_offset, size_t s
   }
 }
 
+void store(int fd, pages::PageIndex first, const Bytes& data) {
+  off_t offset = first * kPageSize;
+  absl::InlinedVector<iovec, 16> batch;
+  ssize_t size = 0;
+  const auto flush = [&] {
+    KS_CHECK(must(pwritev(fd, batch.data(), batch.size(), offset), "store a segment's pages") == size);
+    offset += std::exchange(size, 0);
+    batch.clear();
+  };
+  for (absl::string_view chunk : data.Chunks()) {
+    batch.push_back({const_cast<char*>(chunk.data()), chunk.size()});
+    size += chunk.size();
+    if (batch.size() == IOV_MAX) flush();
+  }
+  if (!batch.empty()) flush();
+}
+
 }  // namespace
+
+// The agent's threads queue here for the file's lock, so one that waits in the kernel waits for a program.
+struct SegmentFile::Inode {
+  // Without the gate, a worker with many fills would take the mutex again before the loop woke.
+  std::unique_lock<std::mutex> take_turn() {
+    const std::lock_guard waiting(gate);
+    return std::unique_lock(mutex);
+  }
+
+  os::Fd fd;
+  std::mutex gate;
+  std::mutex mutex;
+};
+
+// Done once, by whichever thread comes to it first.
+struct SegmentFile::Fill {
+  void finish(Inode& inode) {
+    const auto turn = inode.take_turn();
+    if (finished) return;
+    if (data.empty()) {
+      must(fallocate(inode.fd.get(), 0, range.first * kPageSize, range.count * kPageSize), "allocate a segment's pages");
+    } else {
+      store(inode.fd.get(), range.first, data);
+    }
+    data.Clear();
+    finished = true;
+  }
+
+  const pages::PageRange range;
+  Bytes data;  // empty for zeros
+  std::atomic<bool> finished = false;
+};
 
 Window::Window(int fd, pages::PageRange range) {
   const size_t size = range.count * kPageSize;
@@ -64,65 +118,91 @@ Window::~Window() {
   if (!bytes_.empty()) munmap(const_cast<char*>(bytes_.data()), bytes_.size());
 }
 
-SegmentFile::SegmentFile(uint32_t key, uint64_t page_count)
-    : fd_(must(
-          memfd_create(fmt::format("{}{:08x}", kFilePrefix, key).c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING),
-          "create a segment's memfd")),
-      page_count_(page_count) {
+SegmentFile::SegmentFile(uint32_t key, uint64_t page_count, os::Workers* workers)
+    : inode_(std::make_shared<Inode>()), page_count_(page_count), workers_(workers) {
+  inode_->fd = os::Fd(must(memfd_create(fmt::format("{}{:08x}", kFilePrefix, key).c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING),
+          "create a segment's memfd"));
   page_pipes();
   // With the default mode, a reader could reopen its descriptor for writing through /proc.
-  must(fchmod(fd_.get(), 0600), "restrict a segment's memfd");
-  must(ftruncate(fd_.get(), page_count * kPageSize), "size a segment's memfd");
-  must(fcntl(fd_.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL), "seal a segment's memfd");
+  must(fchmod(inode_->fd.get(), 0600), "restrict a segment's memfd");
+  must(ftruncate(inode_->fd.get(), page_count * kPageSize), "size a segment's memfd");
+  must(fcntl(inode_->fd.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL), "seal a segment's memfd");
+}
+
+// Freeing a gigabyte takes about as long as a node may stay silent.
+SegmentFile::~SegmentFile() {
+  for (const auto& fill : fills_) fill->finished = true;
+  if (inode_ == nullptr || !has_workers() || page_count_ <= kHugePages) return;
+  workers_->run([inode = std::move(inode_)] {
+    const auto turn = inode->take_turn();
+    inode->fd = os::Fd();
+  }, [] {});
 }
 
 // A new open file each time: the kernel then never merges two attachments, and the program's flags stay its
 // own.
 os::Fd SegmentFile::open(bool writable) const {
-  const std::string path = fmt::format("/proc/self/fd/{}", fd_.get());
+  const std::string path = fmt::format("/proc/self/fd/{}", inode_->fd.get());
   return os::Fd(must(::open(path.c_str(), (writable ? O_RDWR : O_RDONLY) | O_CLOEXEC), "reopen a memfd"));
 }
 
 void SegmentFile::write(pages::PageIndex first, const Bytes& data) {
-  const LockWatch watch(writers_);
-  off_t offset = first * kPageSize;
-  absl::InlinedVector<iovec, 16> batch;
-  ssize_t size = 0;
-  const auto flush = [&] {
-    KS_CHECK(must(pwritev(fd_.get(), batch.data(), batch.size(), offset), "store a segment's pages") == size);
-    offset += std::exchange(size, 0);
-    batch.clear();
-  };
-  for (absl::string_view chunk : data.Chunks()) {
-    batch.push_back({const_cast<char*>(chunk.data()), chunk.size()});
-    size += chunk.size();
-    if (batch.size() == IOV_MAX) flush();
+  if (!data.empty()) fill({first, data.size() / kPageSize}, data);
+}
+
+void SegmentFile::allocate(pages::PageRange range) { fill(range, {}); }
+
+void SegmentFile::fill(pages::PageRange range, const Bytes& data) {
+  await(range);
+  std::erase_if(fills_, [](const auto& fill) { return fill->finished.load(); });
+  if (!has_workers() || range.count < kShortestBackgroundFill || fills_.size() >= kMostFills) {
+    const LockWatch watch(writers_);
+    return Fill{range, data}.finish(*inode_);
   }
-  if (!batch.empty()) flush();
+  fills_.emplace_back(new Fill{range, data});
+  workers_->run([inode = inode_, fill = fills_.back()] {
+    try {
+      fill->finish(*inode);
+    } catch (const std::system_error&) {
+      return;  // the loop tries again when it needs the pages, and reports the failure
+    }
+  }, [] {});
+}
+
+void SegmentFile::await(pages::PageRange range) const {
+  for (const auto& fill : fills_) {
+    if (fill->finished || range.first >= fill->range.end() || fill->range.first >= range.end()) continue;
+    const LockWatch watch(writers_);
+    fill->finish(*inode_);
+  }
+}
+
+Window SegmentFile::view(pages::PageRange range) const {
+  await(range);
+  return {inode_->fd.get(), range};
 }
 
 void SegmentFile::read(uint64_t offset, size_t size, void* out) const {
-  KS_CHECK(must(pread(fd_.get(), out, size, offset), "read a segment's pages") == static_cast<ssize_t>(size));
-}
-
-void SegmentFile::allocate(pages::PageRange range) {
-  const LockWatch watch(writers_);
-  must(fallocate(fd_.get(), 0, range.first * kPageSize, range.count * kPageSize),
-       "allocate a segment's pages");
+  await({offset / kPageSize, (offset % kPageSize + size + kPageSize - 1) / kPageSize});
+  KS_CHECK(must(pread(inode_->fd.get(), out, size, offset), "read a segment's pages") ==
+           static_cast<ssize_t>(size));
 }
 
 void SegmentFile::punch(pages::PageRange range) {
+  await(range);
   const LockWatch watch(writers_);
-  must(fallocate(fd_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, range.first * kPageSize,
+  const auto turn = inode_->take_turn();
+  must(fallocate(inode_->fd.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, range.first * kPageSize,
                  range.count * kPageSize),
        "discard a segment's pages");
 }
 
 // A pipe holds references to the pages, not copies, so it has every store that landed before the punch.
 void SegmentFile::unmap(pages::PageRange range) {
+  await({0, page_count_});
   // Punching part of a huge page would clear that part in place.
   struct stat status{};
-  must(fstat(fd_.get(), &status), "examine a memfd");
+  must(fstat(inode_->fd.get(), &status), "examine a memfd");
   const uint64_t folio = std::clamp<uint64_t>(status.st_blksize / kPageSize, 1, kHugePages);
   const pages::PageIndex end = std::min((range.end() + folio - 1) / folio * folio, page_count_);
 
@@ -133,10 +213,11 @@ void SegmentFile::unmap(pages::PageRange range) {
     };
     off_t from = first * kPageSize;
     off_t to = from;
-    for (const Pipe& pipe : page_pipes()) splice_all(fd_.get(), &from, pipe.in.get(), nullptr, share(from));
+    for (const Pipe& pipe : page_pipes()) splice_all(inode_->fd.get(), &from, pipe.in.get(), nullptr, share(from));
     punch(step);
     const LockWatch watch(writers_);
-    for (const Pipe& pipe : page_pipes()) splice_all(pipe.out.get(), nullptr, fd_.get(), &to, share(to));
+    const auto turn = inode_->take_turn();
+    for (const Pipe& pipe : page_pipes()) splice_all(pipe.out.get(), nullptr, inode_->fd.get(), &to, share(to));
   }
 }
 

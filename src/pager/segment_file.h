@@ -1,9 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string_view>
+#include <vector>
 
 #include "os/fd.h"
+#include "os/workers.h"
 #include "pager/lock_watch.h"
 #include "pages/memory.h"
 
@@ -29,9 +32,14 @@ class Window {
 
 // The memfd that holds this node's pages of one segment. That a page is present in it means nothing: only the
 // cache knows which are valid. Failures throw std::system_error.
+//
+// Given workers, it fills large ranges in the background. Every method waits for the fills that it could
+// observe, but mapping a page into a program takes a call of await() first.
 class SegmentFile {
  public:
-  SegmentFile(uint32_t key, uint64_t page_count);
+  SegmentFile(uint32_t key, uint64_t page_count, os::Workers* workers = nullptr);
+  SegmentFile(SegmentFile&&) = default;
+  ~SegmentFile();
 
   // A descriptor for a program to map.
   os::Fd open(bool writable) const;
@@ -39,10 +47,13 @@ class SegmentFile {
 
   void write(pages::PageIndex first, const Bytes& data);
   void read(uint64_t offset, size_t size, void* out) const;
-  Window view(pages::PageRange range) const { return {fd_.get(), range}; }
+  Window view(pages::PageRange range) const;
 
   // Absent pages become zeros.
   void allocate(pages::PageRange range);
+
+  // Returns once earlier calls of write() and allocate() have taken effect on the range.
+  void await(pages::PageRange range) const;
 
   // Discards the pages, which unmaps them from every process.
   void punch(pages::PageRange range);
@@ -54,9 +65,17 @@ class SegmentFile {
   void wake_futex(uint64_t offset) const;
 
  private:
-  os::Fd fd_;
+  struct Inode;
+  struct Fill;
+
+  bool has_workers() const { return workers_ != nullptr && workers_->available(); }
+  void fill(pages::PageRange range, const Bytes& data);
+
+  std::shared_ptr<Inode> inode_;
   uint64_t page_count_;
   Users writers_;
+  os::Workers* workers_;
+  std::vector<std::shared_ptr<Fill>> fills_;  // some may have finished
 };
 
 }  // namespace keyspan::pager

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 
+#include <random>
 #include <string>
 
 namespace keyspan::pager {
@@ -21,6 +22,39 @@ TEST(SegmentFile, UnmappingKeepsEveryByte) {
 
   file.unmap({5, kPages - 5});
   EXPECT_TRUE(file.view({0, kPages}).bytes() == data);
+}
+
+TEST(SegmentFile, BackgroundFillsTakeEffectInOrder) {
+  constexpr uint64_t kPages = 1024;
+  os::EventLoop loop;
+  os::Workers workers(loop, 2);
+  SegmentFile file(1, kPages, &workers);
+  std::string truth(kPages * kPageSize, 0);
+  std::mt19937 random(1);
+  for (int step = 0; step < 2000; ++step) {
+    const uint64_t count = 1 + random() % 200;
+    const pages::PageRange range{random() % (kPages - count), count};
+    const size_t offset = range.first * kPageSize;
+    std::string bytes(count * kPageSize, 0);
+    switch (random() % 6) {
+      case 0:
+        file.punch(range);
+        truth.replace(offset, bytes.size(), bytes);
+        break;
+      case 1:
+        file.allocate(range);
+        break;
+      case 2:
+        file.read(offset, bytes.size(), bytes.data());
+        ASSERT_EQ(truth.compare(offset, bytes.size(), bytes), 0) << step;
+        break;
+      default:
+        bytes.assign(bytes.size(), static_cast<char>(step));
+        file.write(range.first, Bytes(bytes));
+        truth.replace(offset, bytes.size(), bytes);
+    }
+  }
+  EXPECT_TRUE(file.view({0, kPages}).bytes() == truth);
 }
 
 TEST(SegmentFile, AProgramCannotResizeItOrWriteThroughAReadOnlyDescriptor) {

@@ -5,7 +5,7 @@
 namespace keyspan::pager {
 
 os::Fd Segments::hold(const SegmentInfo& info, int32_t shmid, uint32_t key, bool writable) {
-  if (!files_.contains(info.id)) files_.emplace(info.id, SegmentFile(key, pages::page_count(info)));
+  if (!files_.contains(info.id)) files_.emplace(info.id, SegmentFile(key, pages::page_count(info), &filler_));
   const auto [use, first] = uses_.try_emplace(info.id, Use{.shmid = shmid, .attachment = ++attachments_});
   if (first) wiring_.cache->attach(info);
   maybe_unused_.push_back(info.id);  // in case opening fails

@@ -56,6 +56,8 @@ class Segments final : private sysv::Waiter {
   bool can_claim(sysv::CallId) override { return false; }
 
   Wiring& wiring_;
+  os::Workers filler_{wiring_.loop,
+                      std::min<size_t>(os::Workers::worthwhile(), 1)};  // a memfd takes one write at a time
   absl::flat_hash_map<pages::SegmentId, SegmentFile> files_;
   absl::flat_hash_map<pages::SegmentId, Use> uses_;  // those attached to the cache
   std::vector<pages::SegmentId> maybe_unused_;

@@ -79,6 +79,8 @@ void Holdings::accept(Holding& holding, const Grant& grant) {
   });
   holding.held |= grant.fresh;
   holding.unfilled |= grant.fresh - grant.data.pages;
+  // Only a long spell of writing asks for this much, and Memory may be able to work ahead of it.
+  if (grant.access == Access::Write && grant.pages == PageSet::all()) fill_zeros(holding, grant.pages);
   stats_.resident_pages += grant.fresh.count();
   stats_.pages_fetched += grant.data.pages.count();
   touch(holding);
@@ -86,11 +88,15 @@ void Holdings::accept(Holding& holding, const Grant& grant) {
 
 void Holdings::expose(Holding& holding, const PageSet& pages, Access access) {
   KS_CHECK(holding.allowing(access).covers(pages));
+  fill_zeros(holding, pages);
+  if (access == Access::Write) holding.open |= pages;
+}
+
+void Holdings::fill_zeros(Holding& holding, const PageSet& pages) {
   (pages & holding.unfilled).for_each_run([&](unsigned first, unsigned end) {
     memory_.fill_zeros(holding.id.segment, holding.id.range(first, end));
   });
   holding.unfilled -= pages;
-  if (access == Access::Write) holding.open |= pages;
 }
 
 Return Holdings::give_up(Holding& holding, const PageSet& save, const PageSet& drop) {

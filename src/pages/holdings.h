@@ -83,6 +83,7 @@ class Holdings {
     size_t holdings = 0;
   };
 
+  void fill_zeros(Holding& holding, const PageSet& pages);
   void tidy(SegmentId segment);
   void update_risk(const Holding& holding);
 
