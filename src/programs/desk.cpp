@@ -233,7 +233,8 @@ void Desk::notice_stop(int32_t pid, std::function<void()> done) {
   for (const Key& key : threads_of(process->id)) {
     Thread& thread = *find(key);
     if (!thread.call || thread.call->id == 0 || thread.call->stop) continue;
-    if (!pending && !status->stopped && thread.probe.read() != proc::Condition::Stopped) continue;
+    // A traced thread's stop shows as a stop for its tracer.
+    if (!pending && !status->stopped && thread.probe.read() == proc::Condition::Live) continue;
     thread.call->stop = stop;
     interrupt(thread);
   }

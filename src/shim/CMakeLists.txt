@@ -3,8 +3,21 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "_test\\.cpp$")
 add_library(keyspan_shim SHARED ${sources})
 target_include_directories(keyspan_shim PRIVATE ${PROJECT_SOURCE_DIR}/src)
-target_compile_options(keyspan_shim PRIVATE -fno-exceptions -fno-rtti -fno-threadsafe-statics -fno-sanitize=all
+set(shim_options -fno-exceptions -fno-rtti -fno-threadsafe-statics -fno-sanitize=all
   -ftls-model=initial-exec -U_FORTIFY_SOURCE)
-target_link_options(keyspan_shim PRIVATE -fno-sanitize=all -nodefaultlibs LINKER:-z,now LINKER:--no-undefined)
+target_compile_options(keyspan_shim PRIVATE ${shim_options})
+target_link_options(keyspan_shim PRIVATE -fno-sanitize=all -nodefaultlibs LINKER:-z,now LINKER:--no-undefined
+  LINKER:--entry=keyspan_visit)
 target_link_libraries(keyspan_shim PRIVATE c gcc)
 set_target_properties(keyspan_shim PROPERTIES OUTPUT_NAME keyspan LINKER_LANGUAGE C CXX_VISIBILITY_PRESET hidden)
+
+# The resident shim: the same code without libc, as a flat image that the tracer copies into a program.
+add_executable(resident_shim ${sources} resident/libc.cpp)
+target_include_directories(resident_shim PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_compile_options(resident_shim PRIVATE ${shim_options} -ffunction-sections -fdata-sections
+  -fno-stack-protector -fno-asynchronous-unwind-tables -fno-tree-loop-distribute-patterns)
+set(layout ${CMAKE_CURRENT_SOURCE_DIR}/resident/layout.ld)
+target_link_options(resident_shim PRIVATE -fno-sanitize=all -fuse-ld=bfd -nostdlib -static-pie -T${layout}
+  LINKER:--gc-sections LINKER:--build-id=none)
+set_target_properties(resident_shim PROPERTIES LINKER_LANGUAGE C CXX_VISIBILITY_PRESET hidden
+  LINK_DEPENDS ${layout} RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR} EXPORT_COMPILE_COMMANDS OFF)

@@ -59,6 +59,11 @@ long perform(const SystemCall& call) {
   return perform_blocked(call, signals);
 }
 
+long perform_for_tracer(Visit& visit) {
+  SignalHold signals(visit.signal_mask, visit.signal);
+  return perform_blocked(visit.call, signals);
+}
+
 KS_EXPORT int semget(key_t key, int count, int flags) noexcept { return call(SYS_semget, key, count, flags); }
 
 KS_EXPORT int semop(int id, sembuf* ops, size_t count) noexcept { return call(SYS_semop, id, ops, count); }

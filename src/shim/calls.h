@@ -1,10 +1,14 @@
 #pragma once
 
 #include "programs/marshal.h"
+#include "shim/visit.h"
 
 namespace keyspan::shim {
 
 // Makes a call for which programs::is_marshalled holds. Returns its value or -errno.
 long perform(const programs::SystemCall& call);
+
+// The same, in a thread whose signals the tracer has blocked. No handler runs until the tracer unblocks them.
+long perform_for_tracer(Visit& visit);
 
 }  // namespace keyspan::shim

@@ -1,19 +1,34 @@
-// ftok, without the device number, which differs between machines for one file on a shared file system.
+#include "shim/ftok.h"
 
 #include <sys/ipc.h>
 #include <sys/stat.h>
 
+#include <atomic>
+
+#include "shim/agent.h"
 #include "shim/kernel.h"
 
 namespace keyspan::shim {
+namespace {
 
-// The eight bits that libc takes from the device come from the inode's upper part instead.
+// Recent keys, each with the byte of the device number that libc would have put into it.
+constinit std::atomic<uint64_t> recent[61] = {};
+
+void warn_of_collision(uint32_t key, uint8_t device, const char* path) {
+  const uint64_t entry = uint64_t{key} << 32 | 0x100 | device;
+  const uint64_t earlier = recent[key % std::size(recent)].exchange(entry);
+  if (earlier != 0 && earlier >> 32 == key && earlier != entry)
+    warn("ftok has given one key to two files with the same inode number on different file systems: ", path);
+}
+
+}  // namespace
+
 KS_EXPORT key_t ftok(const char* path, int project) noexcept {
   struct stat file{};
   if (to_libc(raw(SYS_stat, path, &file)) < 0) return -1;
-  uint32_t upper = 0;
-  for (uint64_t rest = file.st_ino >> 16; rest != 0; rest >>= 8) upper ^= rest & 0xff;
-  return static_cast<key_t>((file.st_ino & 0xffff) | upper << 16 | (project & 0xffU) << 24);
+  const uint32_t key = (file.st_ino & 0xffff) | ftok_device(file.st_ino) << 16 | (project & 0xffU) << 24;
+  warn_of_collision(key, file.st_dev, path);
+  return static_cast<key_t>(key);
 }
 
 }  // namespace keyspan::shim

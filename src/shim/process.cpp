@@ -6,6 +6,7 @@
 
 #include <cstdarg>
 
+#include "shim/agent.h"
 #include "shim/exchange.h"
 #include "shim/next.h"
 #include "shim/own_memory.h"
@@ -29,6 +30,10 @@ bool is_elsewhere(pid_t pid) {
 }  // namespace
 
 long send_signal(pid_t pid, int signal) {
+  if (pid == kOutsideParent) {
+    if (signal != 0) warn("this program's parent is outside the cluster, and cannot be sent a signal");
+    return signal == 0 ? 0 : -EPERM;
+  }
   if (is_elsewhere(pid)) return tell_agent({.op = Op::Kill, .id = pid, .number = signal});
   const long result = raw(SYS_kill, pid, signal);
   if (result == 0 && signal == SIGSTOP && pid > 1) tell_agent({.op = Op::Stopped, .id = pid});
@@ -59,7 +64,14 @@ void announce_clone(unsigned long flags) {
   if ((flags & (CLONE_SYSVSEM | CLONE_THREAD)) == CLONE_SYSVSEM) tell_agent({.op = Op::Clone});
 }
 
+void settle(pid_t child, bool stopped) { tell_agent({.op = stopped ? Op::Stopped : Op::Reaped, .id = child}); }
+
 KS_EXPORT int kill(pid_t pid, int signal) noexcept { return to_libc(send_signal(pid, signal)); }
+
+KS_EXPORT pid_t getppid() noexcept {
+  const pid_t parent = raw(SYS_getppid);
+  return parent != 0 ? parent : kOutsideParent;
+}
 
 KS_EXPORT int sigqueue(pid_t pid, int signal, const sigval value) noexcept {
   siginfo_t info{.si_signo = signal, .si_code = SI_QUEUE};

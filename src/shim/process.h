@@ -6,12 +6,19 @@
 
 namespace keyspan::shim {
 
+// What getppid gives for a parent outside the node. The kernel's 0 would mean the process group to kill, and
+// any message to msgrcv. No process has this pid.
+inline constexpr pid_t kOutsideParent = 1 << 22;
+
 long send_signal(pid_t pid, int signal);
 long queue_signal(pid_t pid, int signal, const siginfo_t* info);
 long unshare_from_others(int flags);
 
 // Call with a clone's flags before it, and again in the parent after it.
 void announce_clone(unsigned long flags);
+
+// For a process that has seen another end, or its child stop: returns once the homes know of it too.
+void settle(pid_t child = 0, bool stopped = false);
 
 // execveat, which keeps the shim loaded.
 long execute(int folder, const char* path, char* const arguments[], char* const environment[], int flags);

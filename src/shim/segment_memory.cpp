@@ -2,11 +2,15 @@
 // the rest, and return only when shm_nattch is right on every node. They go straight to the kernel, because
 // allocators call them before dlsym can be used.
 
+#include <linux/futex.h>
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdarg>
 
+#include "shim/agent.h"
+#include "shim/foreign_writes.h"
 #include "shim/segment.h"
 #include "shim/segment_door.h"
 #include "shim/segment_link.h"
@@ -94,6 +98,14 @@ long advise(uintptr_t start, size_t length, int advice) {
   return change(Bell::Recount, SYS_madvise, start, length, advice);
 }
 
+// libc's own wake-ups always follow a change of the word. Nothing says whether a program's do.
+void warn_of_bare_wake(uintptr_t word, int operation) {
+  static constinit std::atomic<bool> warned = false;
+  if (operation != FUTEX_WAKE && operation != FUTEX_WAKE_BITSET) return;
+  if (warned || !touches_segment(word, sizeof(uint32_t)) || warned.exchange(true)) return;
+  warn("FUTEX_WAKE on shared memory wakes sleepers on other machines only if the futex's value has changed");
+}
+
 std::optional<long> dispatch(long number, const long* a) {
   const iovec single{reinterpret_cast<void*>(a[1]), static_cast<size_t>(a[2])};
   const auto* parts = reinterpret_cast<const iovec*>(a[1]);
@@ -127,6 +139,12 @@ std::optional<long> dispatch(long number, const long* a) {
       return a[3] < 0 ? std::nullopt : bounce_read(a[0], parts, a[2], a[3], 0);
     case SYS_preadv2:
       return bounce_read(a[0], parts, a[2], a[3], a[5]);
+    case SYS_process_vm_writev:
+      if (refuses_foreign_write(a[0], reinterpret_cast<const iovec*>(a[3]), a[4])) return -EFAULT;
+      return std::nullopt;
+    case SYS_futex:
+      warn_of_bare_wake(a[0], a[1]);
+      return std::nullopt;
     case SYS_io_submit:
       return submit_unless_pinning(a[0], a[1], reinterpret_cast<iocb**>(a[2]));
     default:

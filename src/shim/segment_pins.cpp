@@ -2,17 +2,21 @@
 
 #include <aio.h>
 #include <fcntl.h>
+#include <sys/ipc.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <climits>
+#include <cstdio>
 #include <cstring>
 #include <span>
 
 #include "shim/agent.h"
 #include "shim/kernel.h"
 #include "shim/next.h"
+#include "shim/process.h"
 #include "shim/segment_door.h"
 
 extern "C" [[noreturn]] void __chk_fail();
@@ -27,6 +31,8 @@ KS_NEXT(pread, ssize_t(int, void*, size_t, off_t))
 KS_NEXT(readv, ssize_t(int, const iovec*, int))
 KS_NEXT(preadv, ssize_t(int, const iovec*, int, off_t))
 KS_NEXT(preadv2, ssize_t(int, const iovec*, int, off_t, int))
+KS_NEXT(fread, size_t(void*, size_t, size_t, FILE*))
+KS_NEXT(fread_unlocked, size_t(void*, size_t, size_t, FILE*))
 KS_NEXT(aio_read, int(aiocb*))
 KS_NEXT(lio_listio, int(int, aiocb* const*, int, sigevent*))
 
@@ -36,6 +42,17 @@ uintptr_t address(const volatile void* pointer) { return reinterpret_cast<uintpt
 bool is_direct(int fd) {
   const long flags = raw(SYS_fcntl, fd, F_GETFL);
   return flags >= 0 && (flags & O_DIRECT) != 0;
+}
+
+bool is_pipe(int fd) {
+  struct stat status{};
+  return raw(SYS_fstat, fd, &status) == 0 && (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode));
+}
+
+// fread hands a large buffer straight to the kernel, past the shim. Any System V call that is made past the
+// shim brings the tracer, which guards every read from then on.
+void guard_stream(FILE* stream, const void* buffer, size_t size) {
+  if (touches_segment(address(buffer), size) && is_direct(stream->_fileno)) raw(SYS_msgctl, -1, IPC_STAT);
 }
 
 // Whole pages, in which a part has the same alignment as its original.
@@ -137,7 +154,10 @@ long submit_unless_pinning(aio_context_t context, long count, iocb** blocks) {
 
 KS_EXPORT ssize_t read(int fd, void* buffer, size_t size) {
   const std::optional<long> bounced = bounce_one(fd, buffer, size, -1);
-  return bounced ? to_libc(*bounced) : next_read.get()(fd, buffer, size);
+  if (bounced) return to_libc(*bounced);
+  const ssize_t count = next_read.get()(fd, buffer, size);
+  if (count == 0 && size != 0 && is_pipe(fd)) settle();  // the writer may have ended
+  return count;
 }
 
 KS_EXPORT ssize_t pread(int fd, void* buffer, size_t size, off_t offset) {
@@ -168,6 +188,21 @@ KS_EXPORT ssize_t __read_chk(int fd, void* buffer, size_t size, size_t capacity)
 KS_EXPORT ssize_t __pread_chk(int fd, void* buffer, size_t size, off_t offset, size_t capacity) {
   if (size > capacity) __chk_fail();
   return shim::pread(fd, buffer, size, offset);
+}
+
+KS_EXPORT size_t fread(void* buffer, size_t size, size_t count, FILE* stream) {
+  guard_stream(stream, buffer, size * count);
+  return next_fread.get()(buffer, size, count, stream);
+}
+
+KS_EXPORT size_t fread_unlocked(void* buffer, size_t size, size_t count, FILE* stream) {
+  guard_stream(stream, buffer, size * count);
+  return next_fread_unlocked.get()(buffer, size, count, stream);
+}
+
+KS_EXPORT size_t __fread_chk(void* buffer, size_t capacity, size_t size, size_t count, FILE* stream) {
+  if (size != 0 && count > capacity / size) __chk_fail();
+  return shim::fread(buffer, size, count, stream);
 }
 
 KS_EXPORT int aio_read(aiocb* block) noexcept {

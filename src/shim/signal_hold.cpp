@@ -44,6 +44,9 @@ void SignalHold::act(const siginfo_t& info, const Action& action) {
   kept_ |= signal;
   if (info.si_signo == kWakeSignal) {
     setuid_ = info;
+  } else if ((signal & kRealTime) != 0 && for_tracer_ != nullptr) {
+    *for_tracer_ = info;
+    kept_ |= kRealTime;
   } else if ((signal & kRealTime) != 0 && (action.flags & (SA_ONSTACK | SA_RESETHAND)) == 0) {
     // Put back, it would queue behind later ones of its number.
     real_time_ = info;

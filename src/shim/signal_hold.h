@@ -9,11 +9,14 @@ namespace keyspan::shim {
 class SignalHold {
  public:
   SignalHold() = default;
+  // For a thread whose signals the tracer has blocked. No handler runs here: a real-time signal is left in
+  // `for_tracer`, and any other stays pending.
+  SignalHold(SignalSet program_mask, siginfo_t& for_tracer) : program_mask_(program_mask), for_tracer_(&for_tracer) {}
   SignalHold(const SignalHold&) = delete;
   ~SignalHold();
 
   // What the program has not blocked, less what is being kept.
-  SignalSet wanted() const { return ~(blocked_.before() | kept_); }
+  SignalSet wanted() const { return ~(program_mask_ | kept_); }
   bool handler_is_due() const { return kept_ != 0; }
 
   // Deals with a signal that was taken from the kernel. Calls `interrupt` first, unless the signal is
@@ -40,6 +43,8 @@ class SignalHold {
   void run_handler();
 
   SignalsBlocked blocked_;
+  SignalSet program_mask_ = blocked_.before();
+  siginfo_t* for_tracer_ = nullptr;
   SignalSet kept_ = 0;
   siginfo_t setuid_;     // glibc's own use of the wake signal, if kept; it sends one at a time
   siginfo_t real_time_;  // for run_handler

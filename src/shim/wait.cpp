@@ -5,8 +5,9 @@
 
 #include <cstdio>
 
-#include "shim/exchange.h"
+#include "shim/kernel.h"
 #include "shim/next.h"
+#include "shim/process.h"
 
 namespace keyspan::shim {
 namespace {
@@ -15,10 +16,6 @@ KS_NEXT(wait4, pid_t(pid_t, int*, int, rusage*))
 KS_NEXT(waitid, int(idtype_t, id_t, siginfo_t*, int))
 KS_NEXT(system, int(const char*))
 KS_NEXT(pclose, int(FILE*))
-
-void settle(pid_t child = 0, bool stopped = false) {
-  tell_agent({.op = stopped ? programs::Op::Stopped : programs::Op::Reaped, .id = child});
-}
 
 pid_t wait_and_settle(pid_t pid, int* status, int options, rusage* usage) {
   int own_status = 0;

@@ -3,32 +3,15 @@
 // changed.
 
 #include <sys/ptrace.h>
-#include <sys/syscall.h>
-#include <sys/user.h>
 #include <sys/wait.h>
 
 #include <charconv>
 
+#include "os/ptrace.h"
 #include "warden/lines.h"
 #include "warden/processes.h"
 
 namespace keyspan::warden {
-namespace {
-
-// The kernel's own ERESTARTNOHAND: start the call again, unless a handler runs, which makes it EINTR.
-constexpr int64_t kRestartUnlessHandled = -514;
-
-void restart_interrupted_call(pid_t thread) {
-  user_regs_struct registers{};
-  if (ptrace(PTRACE_GETREGS, thread, 0, &registers) != 0) return;
-  const auto call = static_cast<int64_t>(registers.orig_rax);
-  // close() has taken effect even when it fails.
-  if (call < 0 || call == SYS_close || static_cast<int64_t>(registers.rax) != -EINTR) return;
-  registers.rax = kRestartUnlessHandled;
-  ptrace(PTRACE_SETREGS, thread, 0, &registers);
-}
-
-}  // namespace
 
 void hide_freeze(const Control& control) {
   for (const GroupSlot& group : control.groups) {
@@ -44,7 +27,7 @@ void hide_freeze(const Control& control) {
     if (!WIFSTOPPED(status)) continue;
     const bool for_signal = status >> 16 == 0;
     const bool only_frozen = !for_signal && WSTOPSIG(status) == SIGTRAP;  // SIGSTOP's own EINTR stays
-    if (only_frozen) restart_interrupted_call(thread);
+    if (only_frozen) os::restart_interrupted_call(thread);
     ptrace(PTRACE_DETACH, thread, 0, for_signal ? WSTOPSIG(status) : 0);
   }
 }

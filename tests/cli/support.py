@@ -1,3 +1,4 @@
+import contextlib
 import os
 import select
 import subprocess
@@ -50,7 +51,13 @@ def is_dead(pid):
 
 def program_of(runner):
     """The machine's pid for the program that a `keyspan run` started."""
-    return int(eventually(Path(f"/proc/{runner.pid}/task/{runner.pid}/children").read_text))
+
+    def on_the_node():  # its helpers' parents are children for a moment too, but stay in the machine's namespace
+        children = Path(f"/proc/{runner.pid}/task/{runner.pid}/children").read_text().split()
+        with contextlib.suppress(OSError):
+            return [pid for pid in children if os.readlink(f"/proc/{pid}/ns/pid") != os.readlink("/proc/self/ns/pid")]
+
+    return int(eventually(on_the_node)[0])
 
 
 def cgroup_of(pid):

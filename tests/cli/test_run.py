@@ -136,7 +136,8 @@ def test_mounts_do_not_leak_where_they_are_shared(node):
 
 
 def test_a_call_that_escapes_the_shim_makes_no_private_object(node):
-    assert int(node.run(0, [SUBJECT, "raw-semget"]).stdout) < 0
+    escaped = node.run(0, [SUBJECT, "raw-semget"], check=False)  # goes to an agent, and this node has none
+    assert escaped.returncode == 125 and "no agent" in escaped.stderr
     past_the_filter = ["nsenter", f"--ipc=/proc/{node.init_pid}/ns/ipc", "ipcmk"]
     for kind in [["-Q"], ["-S", "1"], ["-M", "4096"]]:
         assert "failed" in run_checked([*past_the_filter, *kind], check=False).stderr
@@ -148,7 +149,7 @@ def test_a_32_bit_program_is_stopped_with_a_message(node):
     except OSError:
         pytest.skip("this kernel runs no 32-bit programs")
     done = node.run(0, [HELPERS / "subject32"], check=False)
-    assert done.returncode == -signal.SIGSYS and "32-bit" in done.stderr
+    assert done.returncode == -signal.SIGKILL and "32-bit" in done.stderr
 
 
 def test_the_program_stays_inside_its_jobs_cgroup_and_leaves_it_removable(node):

@@ -15,4 +15,6 @@ add_test(NAME conformance.static.kernel COMMAND unshare --ipc $<TARGET_FILE:conf
 if(EXISTS ${PROJECT_SOURCE_DIR}/src/cli)
   add_test(NAME conformance.cluster
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/on_cluster.sh $<TARGET_FILE:conformance>)
+  add_test(NAME conformance.static.cluster
+    COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/on_cluster.sh $<TARGET_FILE:conformance-static>)
 endif()

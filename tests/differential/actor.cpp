@@ -1,5 +1,6 @@
 #include "differential/actor.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/msg.h>
 #include <sys/shm.h>
@@ -151,6 +152,7 @@ class Actor {
       : socket_path_(std::move(socket_path)), connection_(connection) {}
 
   [[noreturn]] void serve() {
+    hold_lifeline();
     Reply reply = connection_ < 0 ? join() : warm_up();
     Request request;
     while (send(connection_, &reply, sizeof reply, MSG_NOSIGNAL) > 0 &&
@@ -166,6 +168,16 @@ class Actor {
     size_t size = 0;
     bool writable = false;
   };
+
+  static constexpr int kLifeline = 100;
+
+  // Makes this process the only writer of a new pipe.
+  static void hold_lifeline() {
+    std::array<int, 2> ends{};
+    checked(pipe(ends.data()), "pipe");
+    checked(dup3(ends[1], kLifeline, O_CLOEXEC), "dup3");
+    for (int end : ends) close(end);
+  }
 
   // Gets any set-up of a first call done, so that a later sleep belongs to the call itself.
   static Reply warm_up() {
@@ -187,6 +199,7 @@ class Actor {
   Reply fork_actor() {
     if (checked(fork(), "fork") > 0) return {};
     close(connection_);
+    hold_lifeline();
     return join();
   }
 
@@ -253,6 +266,14 @@ class Actor {
         return exec_self();
       case Action::kFork:
         return fork_actor();
+      case Action::kWatch:
+        return outcome(watched_ = open(fmt::format("/proc/{}/fd/{}", request.id, kLifeline).c_str(), O_RDONLY | O_CLOEXEC));
+      case Action::kAwaitEnd: {
+        char byte = 0;
+        const Reply reply = outcome(read(watched_, &byte, 1));
+        close(watched_);
+        return reply;
+      }
       default:
         _exit(0);
     }
@@ -260,6 +281,7 @@ class Actor {
 
   std::string socket_path_;
   int connection_;
+  int watched_ = -1;
   std::array<View, kViews> views_;
 };
 

@@ -35,6 +35,8 @@ class Process {
   std::optional<Sleep> sleep() const;
   bool stopped() const;
 
+  pid_t own_pid = 0;  // As it sees itself.
+
  private:
   std::string read_proc(const char* name) const;
 

@@ -41,6 +41,9 @@ enum class Action {
   kExit,  // SIGKILL if it is asleep.
   kSignal,
   kStopAndContinue,
+  // For hosts only.
+  kWatch,     // Opens the pipe that an actor holds until its exit or exec.
+  kAwaitEnd,  // Reads that pipe to its end.
 };
 constexpr std::array<std::string_view, 20> kActionNames = {
     "get",   "stat",  "set",  "remove", "control", "semop", "getall", "setall", "msgsnd", "msgrcv",

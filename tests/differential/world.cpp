@@ -84,7 +84,8 @@ std::unique_ptr<Process> World::accept_actor(const std::string& name) {
   if (!await_readable(listener_, kHousekeepingLimit)) throw std::runtime_error("an actor did not start");
   auto process =
       std::make_unique<Process>(checked(accept4(listener_, nullptr, nullptr, SOCK_CLOEXEC), "accept"));
-  process_names_[await_reply(*process).value] = name;
+  process->own_pid = await_reply(*process).value;
+  process_names_[process->own_pid] = name;
   return process;
 }
 
@@ -142,6 +143,8 @@ void World::begin(const Step& step) {
   }
   const Process& process = *actor.process;
   const Request request = {step, id_of(step), key_base_};
+  ending_ = step.action == Action::kExit || step.action == Action::kExec;
+  if (ending_) call_host(step.actor % kNodes, {.step = {.action = Action::kWatch}, .id = process.own_pid});
   if (step.action == Action::kSignal) {
     process.signal(SIGUSR1);
   } else if (step.action == Action::kStopAndContinue) {
@@ -203,7 +206,16 @@ Results World::observe() {
       if (collect(index, asleep ? 0s : kPollInterval, results) || !asleep) quiet = false;
     }
   }
+  await_end();
   return results;
+}
+
+// The tester's own sockets are outside the cluster. So a process on the actor's node sees the exit or exec, as
+// the end of a pipe, and makes no System V call. The next step may ask any node.
+void World::await_end() {
+  if (!std::exchange(ending_, false)) return;
+  const Reply reply = call_host(current_actor_ % kNodes, {.step = {.action = Action::kAwaitEnd}});
+  if (reply.value != 0) throw std::runtime_error("a host could not read an actor's pipe");
 }
 
 // A thread can be asleep while its call is still on the way. But a later call through the same node to the
@@ -228,11 +240,7 @@ Results World::follow(const Results& expected) {
   const Step step = actors_[current_actor_].pending->step;
   if (!expected.contains(current_actor_)) await_queued(current_actor_, results);
   for (const auto& [index, result] : expected) collect(index, patience_, results);
-  // The tester saw this on a socket, outside the cluster. Other nodes know only once the process's own node
-  // has answered a call, and any call will do.
-  if (step.action == Action::kExit || step.action == Action::kExec) {
-    call_host(current_actor_ % kNodes, {.step = {.action = Action::kStat, .kind = Kind::kSet}, .id = 0});
-  }
+  await_end();
   for (int index = 0; index < kActors; index++) {
     // IPC_SET sends a queue's sleeper round again.
     if (actors_[index].pending && step.action == Action::kSetOwner) await_queued(index, results);

@@ -46,6 +46,7 @@ class World {
   void start_actor(int actor, const Process& parent);
   Reply call_host(int node, const Request& request);
   void await_queued(int actor, Results& results);
+  void await_end();
   bool collect(int actor, Duration limit, Results& results);
   std::string translate(const Step& step, const Reply& reply);
   int id_of(const Step& step) const;
@@ -60,6 +61,7 @@ class World {
 
   std::array<ActorState, kActors> actors_;
   int current_actor_ = 0;
+  bool ending_ = false;  // By exit or exec, while its host watches.
   std::map<std::pair<Kind, int>, int> variables_;
   std::array<std::vector<int>, kKinds> ids_;  // In order of appearance.
   std::map<pid_t, std::string> process_names_;

@@ -90,9 +90,9 @@ Admission admission_or_off_node(const Request& request) {
 }
 
 [[noreturn]] void become_program(const Request& request, const Admission& admission, const Signals& callers,
-                                 const os::Fd& supervisor) {
+                                 const os::Fd& supervisor, const os::Fd& tracer) {
   mount_node_view(admission);
-  install_filter();
+  install_filter(tracer);
   give_up_root();
 
   prctl(PR_SET_PDEATHSIG, SIGKILL);  // SIGKILL cannot be passed on in any other way
@@ -111,10 +111,12 @@ Admission admission_or_off_node(const Request& request) {
         "does");
   }
   const Admission admission = admission_or_off_node(request);
+  const Signals callers = block_all_signals();
+  const os::Fd tracer = start_tracer(admission);
+  const os::Fd witness = start_witness();
   os::must(setns(admission.init.get(), CLONE_NEWPID | CLONE_NEWIPC),
            "cannot enter the node (it has just stopped, or this is already a program of another node)");
   const os::Fd supervisor(os::must(warden::open_pidfd(getpid()), "cannot open a pidfd"));
-  const Signals callers = block_all_signals();
 
   // Born in its cgroup, the program has no moment at which a freeze would miss it.
   clone_args arguments{.flags = CLONE_INTO_CGROUP,
@@ -122,9 +124,9 @@ Admission admission_or_off_node(const Request& request) {
                        .cgroup = static_cast<uint64_t>(admission.cgroup.get())};
   const pid_t program =
       os::must(syscall(SYS_clone3, &arguments, sizeof arguments), "cannot start a process on the node");
-  if (program == 0) become_program(request, admission, callers, supervisor);
+  if (program == 0) become_program(request, admission, callers, supervisor, tracer);
   give_up_root();
-  supervise(program, admission.agent, request.command[0]);
+  supervise(program, admission.agent, witness, request.command[0]);
 }
 
 }  // namespace

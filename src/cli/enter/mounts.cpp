@@ -15,7 +15,7 @@ namespace fs = std::filesystem;
 
 constexpr unsigned long kInert = MS_NOSUID | MS_NODEV | MS_NOEXEC;
 
-void bind(const fs::path& source, const fs::path& target) {
+void bind_mount(const fs::path& source, const fs::path& target) {
   os::must(mount(source.c_str(), target.c_str(), nullptr, MS_BIND, nullptr),
            "cannot mount " + source.string());
 }
@@ -40,7 +40,7 @@ void mount_node_view(const Admission& admission) {
   os::must(move_mount(run_dir.get(), "", AT_FDCWD, warden::kNodeDirectory, MOVE_MOUNT_F_EMPTY_PATH),
            "cannot mount the node's directory on /run/keyspan");
   stop_propagation(warden::kNodeDirectory);
-  bind(admission.shim, warden::kShimPath);
+  bind_mount(admission.shim, warden::kShimPath);
 
   // The kernel would show the sealed IPC namespace. With no /proc/sysvipc, ipcs asks by the calls instead.
   os::must(mount("proc", "/proc", "proc", kInert, nullptr), "cannot mount /proc");
@@ -48,7 +48,7 @@ void mount_node_view(const Admission& admission) {
            "cannot hide /proc/sysvipc");
   for (const fs::directory_entry& limit :
        fs::directory_iterator(fs::path(warden::kNodeDirectory) / warden::kLimitsDirectory)) {
-    bind(limit, "/proc/sys/kernel" / limit.path().filename());
+    bind_mount(limit, "/proc/sys/kernel" / limit.path().filename());
   }
 }
 

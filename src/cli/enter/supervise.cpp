@@ -2,8 +2,10 @@
 // this process, so it passes signals down and stops and deaths up.
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/prctl.h>
-#include <sys/stat.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include "cli/enter/enter.h"
@@ -12,25 +14,18 @@
 namespace keyspan::enter {
 namespace {
 
+constexpr int kWitnessPatienceMs = 100;
+
 bool stops(int signal) { return signal == SIGTSTP || signal == SIGTTIN || signal == SIGTTOU; }
 
-ino_t pid_namespace(pid_t process) {
-  struct stat status{};
-  return stat(fmt::format("/proc/{}/ns/pid", process).c_str(), &status) == 0 ? status.st_ino : 0;
-}
-
-// Whether the signal is known to have gone to the whole process group.
-bool program_has_it_too(const siginfo_t& info, pid_t program) {
-  const int signal = info.si_signo;
-  if (info.si_code == SI_KERNEL) {
-    // A terminal signals its foreground group, but tells only the session's leader of a hang-up.
-    if (signal == SIGHUP || signal == SIGCONT) return getsid(0) != getpid();
-    return stops(signal) || signal == SIGINT || signal == SIGQUIT || signal == SIGWINCH;
-  }
-  // From inside the node, this process can be reached only as a member of the group.
-  if (info.si_code != SI_USER) return false;
-  const ino_t sender = pid_namespace(info.si_pid);
-  return info.si_pid == program || (sender != 0 && sender == pid_namespace(program));
+// The kernel signals a group's newest members first, so the witness has its copy by the time that we do.
+bool program_has_it_too(const siginfo_t& info, pid_t program, const os::Fd& witness, pid_t witness_pid) {
+  if (info.si_code != SI_USER && info.si_code != SI_KERNEL) return false;
+  bool for_group = false;
+  send(witness.get(), &info.si_signo, sizeof info.si_signo, MSG_NOSIGNAL);
+  // SIGSTOP for the group, then SIGCONT for us alone, leaves it stopped.
+  if (pollfd answer{witness.get(), POLLIN}; poll(&answer, 1, kWitnessPatienceMs) == 0) sigqueue(witness_pid, SIGCONT, {});
+  return recv(witness.get(), &for_group, sizeof for_group, 0) > 0 && for_group && getpgid(program) == getpgrp();
 }
 
 // Takes the signal's default action.
@@ -44,20 +39,22 @@ void suffer(int signal) {
   sigprocmask(SIG_BLOCK, &only, nullptr);
 }
 
-int relay_until_end(pid_t program) {
+int relay_until_end(pid_t program, const os::Fd& witness) {
   sigset_t all;
   sigfillset(&all);
   // A stop that was aimed at the program alone is not copied: the SIGCONT would be too, and this would sleep
   // on.
   int asked_to_stop = 0;
   bool stopped = false;
+  pid_t witness_pid = getpid();
+  recv(witness.get(), &witness_pid, sizeof witness_pid, 0);
   for (;;) {
     siginfo_t info{};
     const int signal = sigwaitinfo(&all, &info);
     if (signal < 0) continue;
     if (stops(signal)) asked_to_stop = signal;
     if (signal == SIGCONT) asked_to_stop = 0;
-    if (signal != SIGCHLD && !program_has_it_too(info, program)) {
+    if (signal != SIGCHLD && !program_has_it_too(info, program, witness, witness_pid)) {
       if (info.si_code == SI_QUEUE) {
         sigqueue(program, signal, info.si_value);
       } else {
@@ -90,8 +87,23 @@ warden::Packet settle(const os::Fd& agent) {
 
 }  // namespace
 
-void supervise(pid_t program, const os::Fd& agent, const char* name) {
-  const int status = relay_until_end(program);
+os::Fd start_witness() {
+  return start_helper("keyspan-witness", -1, [](int socket) {
+    if (setresuid(getuid(), getuid(), getuid()) != 0) return;
+    const pid_t self = getpid();
+    send(socket, &self, sizeof self, MSG_NOSIGNAL);
+    for (int signal = 0; recv(socket, &signal, sizeof signal, 0) > 0;) {
+      const uint64_t only = uint64_t{1} << (signal - 1);
+      const timespec no_wait{};
+      siginfo_t info{};
+      const bool has_it = syscall(SYS_rt_sigtimedwait, &only, &info, &no_wait, sizeof only) > 0 && info.si_code != SI_QUEUE;
+      send(socket, &has_it, sizeof has_it, MSG_NOSIGNAL);
+    }
+  });
+}
+
+void supervise(pid_t program, const os::Fd& agent, const os::Fd& witness, const char* name) {
+  const int status = relay_until_end(program, witness);
   const int fatal_signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
   const auto say = [name](std::string_view what) {
     fputs(fmt::format("keyspan: {:?} {}\n", name, what).c_str(), stderr);
@@ -103,8 +115,6 @@ void supervise(pid_t program, const os::Fd& agent, const char* name) {
     say("ended, but its last writes to segments may be lost: " + answer.text);
     if (status == 0) _exit(kExitKeyspanFailed);
   }
-  if (fatal_signal == SIGSYS)
-    say("made a forbidden system call; 32-bit programs cannot run on Keyspan, so build it for x86-64");
   if (fatal_signal != 0) {
     prctl(PR_SET_DUMPABLE, 0);  // our core would overwrite the program's
     suffer(fatal_signal);

@@ -1,0 +1,44 @@
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <array>
+
+#include "cli/enter/enter.h"
+
+namespace keyspan::enter {
+namespace {
+
+void close_all_but(int one, int other) {
+  const auto [low, high] = std::minmax(one, other);
+  for (int descriptor = 0; descriptor < high; ++descriptor) {
+    if (descriptor != low) close(descriptor);
+  }
+  close_range(high + 1, ~0U, 0);
+}
+
+}  // namespace
+
+os::Fd start_helper(const char* name, int keep, const std::function<void(int socket)>& work) {
+  constexpr char kFailure[] = "cannot start a helper process";
+  std::array<int, 2> ends{};
+  os::must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), kFailure);
+  os::Fd ours(ends[0]);
+  const os::Fd theirs(ends[1]);
+  const pid_t middle = os::must(fork(), kFailure);
+  if (middle == 0) {
+    close_all_but(theirs.get(), keep);
+    prctl(PR_SET_NAME, name);
+    if (chdir("/") != 0) _exit(errno);
+    const pid_t helper = fork();
+    if (helper == 0) work(theirs.get());
+    _exit(helper < 0 ? errno : 0);
+  }
+  int status = 0;
+  waitpid(middle, &status, 0);
+  if (status != 0) throw std::system_error(WEXITSTATUS(status), std::generic_category(), kFailure);
+  return ours;
+}
+
+}  // namespace keyspan::enter

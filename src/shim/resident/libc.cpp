@@ -1,0 +1,46 @@
+// The little of libc that the shim needs on the way from keyspan_visit, for the copy that runs without it.
+
+#include <cstddef>
+#include <ctime>
+
+#include "shim/kernel.h"
+
+extern "C" {
+
+char __libc_single_threaded = 0;
+
+void* memcpy(void* to, const void* from, size_t size) {
+  void* next = to;
+  asm volatile("rep movsb" : "+D"(next), "+S"(from), "+c"(size) : : "memory");
+  return to;
+}
+
+void* memset(void* to, int byte, size_t size) {
+  void* next = to;
+  asm volatile("rep stosb" : "+D"(next), "+c"(size) : "a"(byte) : "memory");
+  return to;
+}
+
+size_t strlen(const char* text) {
+  size_t length = 0;
+  while (text[length] != '\0') ++length;
+  return length;
+}
+
+char* stpcpy(char* to, const char* from) {
+  while ((*to = *from++) != '\0') ++to;
+  return to;
+}
+
+char* strcpy(char* to, const char* from) {
+  stpcpy(to, from);
+  return to;
+}
+
+int __getpagesize() { return keyspan::shim::kPageSize; }
+
+int clock_gettime(clockid_t clock, timespec* time) { return keyspan::shim::raw(SYS_clock_gettime, clock, time); }
+
+// Only a signal's handler would get the context, and the resident shim runs none.
+int getcontext(ucontext_t*) { __builtin_trap(); }
+}

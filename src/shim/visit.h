@@ -1,0 +1,40 @@
+#pragma once
+
+// How the tracer has the shim deal with a system call that did not come through libc. It stops the thread,
+// blocks its signals, and starts it at the shim's ELF entry point, on a stack of its own, with the address of
+// a Visit as the argument. The shim ends with kLeaveCall, and the tracer puts everything back.
+
+#include <sys/syscall.h>
+
+#include <csignal>
+#include <cstdint>
+
+#include "programs/marshal.h"
+
+namespace keyspan::shim {
+
+struct Visit {
+  enum class Moment : uint32_t { Before, After };
+
+  programs::SystemCall call;
+  Moment moment = Moment::Before;
+  long result = 0;           // after the call: the kernel's
+  uint64_t signal_mask = 0;  // the program's
+  siginfo_t signal{};  // a real-time signal that the shim took, and the tracer must deliver
+};
+
+// Linux has never implemented this call. Its arguments are whether the shim has a result, the result, the
+// number of Visit::signal and, as the sixth, warden::kShimCallMark. Without a result, the program's call goes on to the kernel.
+inline constexpr long kLeaveCall = SYS_tuxcall;
+
+// The start of the resident shim's image. Offsets are from this header.
+struct ResidentHeader {
+  uint32_t entry;
+  uint32_t code_size;  // in whole pages
+  uint32_t size;       // with the data that starts as zeros
+};
+
+// The resident shim's thread-local variables fit in this many bytes on each side of the thread pointer.
+inline constexpr uint64_t kResidentThreadBytes = 256;
+
+}  // namespace keyspan::shim

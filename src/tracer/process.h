@@ -1,0 +1,38 @@
+#pragma once
+
+// What the tracer finds out about a process, and how it reaches its memory. Ids are the tracer's own.
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+namespace keyspan::tracer {
+
+// Where the preloaded shim is in a process.
+struct LoadedShim {
+  uint64_t code_start = 0;
+  uint64_t code_end = 0;
+  uint64_t entry = 0;
+};
+
+std::optional<LoadedShim> find_shim(pid_t thread);
+
+// Whether the program's file has code that makes a System V call, or names one of libc's.
+bool uses_system_v(pid_t thread);
+
+std::vector<pid_t> threads_of(pid_t thread);
+bool share_memory(pid_t one, pid_t other);
+bool is_direct(pid_t thread, int descriptor);
+bool is_pipe(pid_t thread, int descriptor);
+
+// Neither waits for a segment's page: they fail.
+bool peek(pid_t thread, uint64_t address, void* to, size_t size);
+bool poke(pid_t thread, uint64_t address, const void* from, size_t size);
+
+// Writes one line to the process's standard error, unless that is full.
+void tell(pid_t thread, std::string_view text);
+
+}  // namespace keyspan::tracer

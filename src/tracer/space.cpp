@@ -1,0 +1,67 @@
+#include "tracer/space.h"
+
+#include <sys/mman.h>
+
+#include "shim/visit.h"
+
+asm(".pushsection .rodata\n"
+    ".balign 16\n"
+    "resident_shim: .incbin \"" KEYSPAN_RESIDENT_SHIM
+    "\"\n"
+    "resident_shim_end:\n"
+    ".popsection");
+extern "C" const keyspan::shim::ResidentHeader resident_shim;
+extern "C" const char resident_shim_end[];
+
+namespace keyspan::tracer {
+namespace {
+
+programs::SystemCall map(long size) {
+  return {SYS_mmap, {0, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0}};
+}
+
+}  // namespace
+
+Space::Space(pid_t thread) {
+  if (const std::optional<LoadedShim> shim = find_shim(thread)) {
+    shim_ = *shim;
+    preloaded_ = true;
+  }
+}
+
+Space Space::forked() const {
+  Space copy = *this;
+  copy.free_stacks_ = stacks_;
+  return copy;
+}
+
+std::optional<programs::SystemCall> Space::next_step(bool needs_stack) const {
+  if (shim_.entry != 0) return needs_stack ? std::optional(map(kStackSize)) : std::nullopt;
+  if (image_ == 0) return map(resident_shim.size);
+  return programs::SystemCall{SYS_mprotect,
+                              {static_cast<long>(image_), resident_shim.code_size, PROT_READ | PROT_EXEC}};
+}
+
+bool Space::finish_step(pid_t thread, const programs::SystemCall& step, long result) {
+  if (result < 0) return false;
+  if (step.number == SYS_mprotect) {
+    shim_ = {image_, image_ + resident_shim.code_size, image_ + resident_shim.entry};
+  } else if (image_ == 0 && !preloaded_) {
+    const auto* start = reinterpret_cast<const char*>(&resident_shim);
+    if (!poke(thread, result, start, resident_shim_end - start)) return false;
+    image_ = result;
+  } else {  // an image that lost a race with another thread's is large enough for a stack too
+    stacks_.push_back(result + kStackSize);
+    give_back(stacks_.back());
+  }
+  return true;
+}
+
+uint64_t Space::take_stack() {
+  if (free_stacks_.empty()) return 0;
+  const uint64_t stack = free_stacks_.back();
+  free_stacks_.pop_back();
+  return stack;
+}
+
+}  // namespace keyspan::tracer

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "programs/marshal.h"
+#include "tracer/process.h"
+
+namespace keyspan::tracer {
+
+// A traced address space, and what the tracer has put into it: the resident shim, unless the loader has
+// brought the shim already, and stacks for it to run on.
+class Space {
+ public:
+  static constexpr uint64_t kStackSize = 64 << 10;
+
+  explicit Space(pid_t thread);
+
+  // The copy that a child of fork has.
+  Space forked() const;
+
+  bool is_resident() const { return !preloaded_; }
+  bool is_in_shim(uint64_t address) const { return address >= shim_.code_start && address < shim_.code_end; }
+  uint64_t entry() const { return shim_.entry; }
+
+  // The preloaded shim attaches segments unseen.
+  bool may_have_segments() const { return preloaded_ || attached_; }
+  void note_attach() { attached_ = true; }
+
+  // A system call that some thread must make before the shim can run, if there is one.
+  std::optional<programs::SystemCall> next_step(bool needs_stack) const;
+
+  // Takes the result of such a call. False if the shim cannot be set up.
+  bool finish_step(pid_t thread, const programs::SystemCall& step, long result);
+
+  // Stacks are named by their tops. 0 if none is free.
+  uint64_t take_stack();
+  void give_back(uint64_t stack) { free_stacks_.push_back(stack); }
+
+ private:
+  LoadedShim shim_;
+  bool preloaded_ = false;
+  bool attached_ = false;
+  uint64_t image_ = 0;  // where the resident shim has been copied to
+  std::vector<uint64_t> stacks_;
+  std::vector<uint64_t> free_stacks_;
+};
+
+}  // namespace keyspan::tracer

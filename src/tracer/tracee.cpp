@@ -1,0 +1,215 @@
+#include "tracer/tracee.h"
+
+#include <elf.h>
+#include <linux/audit.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <utility>
+
+#include "os/ptrace.h"
+#include "tracer/concerns.h"
+#include "tracer/own_libc.h"
+
+namespace keyspan::tracer {
+namespace {
+
+using programs::SystemCall;
+using shim::Visit;
+
+constexpr uint64_t kNoCall = -1;
+constexpr uint64_t kInstructionSize = 2;  // of `syscall`
+constexpr uint64_t kDirectionFlag = 0x400;
+constexpr int kCarrier = SIGSTKFLT;
+constexpr size_t kLargestVectorState = 16 << 10;
+
+// The top of a stack.
+struct alignas(64) StackTop {
+  Visit visit;
+  alignas(64) std::byte thread_variables[shim::kResidentThreadBytes];
+  uint64_t thread_pointer;  // points to itself
+  std::byte rest[shim::kResidentThreadBytes];
+};
+
+SystemCall call_in(const user_regs_struct& r) {
+  const auto word = [](uint64_t value) { return static_cast<long>(value); };
+  return {word(r.orig_rax), {word(r.rdi), word(r.rsi), word(r.rdx), word(r.r10), word(r.r8), word(r.r9)}};
+}
+
+user_regs_struct with_call(user_regs_struct r, const SystemCall& call) {
+  const auto& [a, b, c, d, e, f] = call.arguments;
+  std::tie(r.orig_rax, r.rdi, r.rsi, r.rdx, r.r10, r.r8, r.r9) = std::tie(call.number, a, b, c, d, e, f);
+  return r;
+}
+
+user_regs_struct with_result(user_regs_struct r, long result) {
+  r.orig_rax = kNoCall;
+  r.rax = result;
+  return r;
+}
+
+}  // namespace
+
+Tracee::~Tracee() {
+  if (stack_ != 0) space_->give_back(stack_);
+}
+
+user_regs_struct Tracee::registers() const {
+  user_regs_struct registers{.orig_rax = kNoCall};
+  ptrace(PTRACE_GETREGS, thread_, 0, &registers);
+  return registers;
+}
+
+void Tracee::set(const user_regs_struct& registers) const { ptrace(PTRACE_SETREGS, thread_, 0, &registers); }
+
+void Tracee::set_signal_mask(uint64_t mask) const { ptrace(PTRACE_SETSIGMASK, thread_, sizeof(mask), &mask); }
+
+void Tracee::resume(int signal) const { ptrace(saved_ ? PTRACE_CONT : PTRACE_SYSCALL, thread_, 0, signal); }
+
+bool Tracee::is_cloning() const {
+  return call_.number == SYS_fork || call_.number == SYS_vfork || call_.number == SYS_clone ||
+         call_.number == SYS_clone3;
+}
+
+void Tracee::inherit(const Tracee& parent) {
+  newborn_ = parent.visit_after_ && space_ != parent.space_;
+  if (!newborn_) return;
+  call_ = parent.call_;
+  stack_ = space_->take_stack();
+}
+
+void Tracee::on_system_call() {
+  __ptrace_syscall_info info{};
+  ptrace(PTRACE_GET_SYSCALL_INFO, thread_, sizeof(info), &info);
+  if (info.op == PTRACE_SYSCALL_INFO_EXIT) return on_exit(info.exit.rval);
+  // The filter deals with 32-bit calls.
+  if (info.op == PTRACE_SYSCALL_INFO_ENTRY && info.arch == AUDIT_ARCH_X86_64) on_entry();
+}
+
+// This stop comes before the filter, and no signal can end it, so the call is seen exactly once.
+void Tracee::on_entry() {
+  const user_regs_struct at_entry = registers();
+  if (space_->is_in_shim(at_entry.rip)) return;
+  call_ = call_in(at_entry);
+  const Concern concern = concern_of(thread_, call_, space_->may_have_segments());
+  if (!concern.before && !concern.after) return;
+
+  if (stack_ == 0) stack_ = space_->take_stack();
+  if (const std::optional<SystemCall> step = space_->next_step(stack_ == 0)) {
+    before_step_ = at_entry;
+    return set(with_call(at_entry, *step));
+  }
+  if (call_.number == SYS_shmat) space_->note_attach();
+  visit_after_ = concern.after;
+  if (concern.before) visit(Visit::Moment::Before, 0);
+}
+
+void Tracee::on_exit(long result) {
+  if (before_step_) {
+    user_regs_struct again = with_result(*before_step_, call_.number);
+    again.rip -= kInstructionSize;
+    if (!space_->finish_step(thread_, call_in(registers()), result)) {
+      tell(thread_, "there is no memory for Keyspan's code in this program; see `ulimit -v`");
+      again = with_result(*before_step_, -ENOMEM);
+    }
+    set(again);
+    before_step_.reset();
+  } else if (std::exchange(visit_after_, false) && has_news(thread_, call_, result)) {
+    visit(Visit::Moment::After, result);
+  } else if (space_->is_resident() && steers_libc(call_.number)) {
+    steer_libc(thread_, registers());
+  }
+  call_.number = -1;
+}
+
+void Tracee::visit(Visit::Moment moment, long result) {
+  Saved& saved = saved_.emplace(Saved{registers(), 0, std::vector<std::byte>(kLargestVectorState)});
+  iovec state{saved.vector_state.data(), saved.vector_state.size()};
+  ptrace(PTRACE_GETREGSET, thread_, NT_X86_XSTATE, &state);
+  saved.vector_state.resize(state.iov_len);
+  ptrace(PTRACE_GETSIGMASK, thread_, sizeof(saved.signal_mask), &saved.signal_mask);
+  set_signal_mask(~uint64_t{0});
+
+  const uint64_t address = stack_ - sizeof(StackTop);
+  StackTop top{.visit = {call_, moment, result, saved.signal_mask},
+               .thread_pointer = address + offsetof(StackTop, thread_pointer)};
+  const iovec from{&top, std::exchange(stack_is_new_, false) ? sizeof(top) : sizeof(top.visit)};
+  const iovec to{reinterpret_cast<void*>(address), from.iov_len};
+  if (process_vm_writev(thread_, &from, 1, &to, 1, 0) < 0 && errno != ESRCH) {
+    tell(thread_, "this program has unmapped the memory that Keyspan put into it");
+    kill(thread_, SIGKILL);
+  }
+
+  user_regs_struct start = with_result(saved.registers, 0);
+  start.rip = space_->entry();
+  start.rdi = address;
+  start.rsp = address - sizeof(uint64_t);  // as after a call
+  start.eflags &= ~kDirectionFlag;
+  if (space_->is_resident()) start.fs_base = top.thread_pointer;
+  set(start);
+}
+
+void Tracee::on_seccomp() {
+  const user_regs_struct leaving = registers();
+  // A filter of the program's own has asked for a tracer that it does not have.
+  if (!saved_ || leaving.orig_rax != shim::kLeaveCall) return set(with_result(leaving, -ENOSYS));
+
+  const bool has_result = leaving.rdi != 0;
+  iovec state{saved_->vector_state.data(), saved_->vector_state.size()};
+  ptrace(PTRACE_SETREGSET, thread_, NT_X86_XSTATE, &state);
+  if (leaving.rdx != 0) {
+    carry_signal(saved_->signal_mask);
+  } else {
+    set_signal_mask(saved_->signal_mask);
+  }
+  set(has_result ? with_result(saved_->registers, leaving.rsi) : saved_->registers);
+  if (has_result) visit_after_ = false;
+  saved_.reset();
+}
+
+// Sent again, the signal would queue behind later ones of its number. So the thread gets one that nobody uses,
+// and on_signal makes the exchange.
+void Tracee::carry_signal(uint64_t signal_mask) {
+  carried_ = {.signal_mask = signal_mask};
+  peek(thread_, stack_ - sizeof(StackTop) + offsetof(Visit, signal), &carried_->signal, sizeof(siginfo_t));
+  set_signal_mask(~(uint64_t{1} << (kCarrier - 1)));
+  syscall(SYS_tkill, thread_, kCarrier);
+}
+
+// A call that was waiting in the filter when the tracer attached has had no effect.
+void Tracee::restart_held_call() const {
+  user_regs_struct now = registers();
+  if (!is_system_v(now.orig_rax) || static_cast<int64_t>(now.rax) != os::kRestartIfAsked) return;
+  now.rax = os::kRestartAlways;
+  set(now);
+}
+
+void Tracee::on_group_stop() {
+  listening_ = true;
+  ptrace(PTRACE_LISTEN, thread_, 0, 0);
+}
+
+void Tracee::on_interrupt() {
+  const bool was_stopped = std::exchange(listening_, false);
+  if (std::exchange(newborn_, false)) return visit(Visit::Moment::After, 0);
+  restart_held_call();
+  if (!was_stopped) os::restart_interrupted_call(thread_);
+}
+
+// A traced thread is woken even by a signal that it ignores. A stop's EINTR is Linux's own, and stays.
+int Tracee::on_signal(int signal) {
+  if (signal == kCarrier && carried_) {
+    const Carried carried = *std::exchange(carried_, std::nullopt);
+    set_signal_mask(carried.signal_mask);
+    ptrace(PTRACE_SETSIGINFO, thread_, 0, &carried.signal);
+    return carried.signal.si_signo;
+  }
+  restart_held_call();
+  const bool job_control =
+      signal == SIGSTOP || signal == SIGTSTP || signal == SIGTTIN || signal == SIGTTOU || signal == SIGCONT;
+  if (!job_control) os::restart_interrupted_call(thread_);
+  return signal;
+}
+
+}  // namespace keyspan::tracer

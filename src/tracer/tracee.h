@@ -1,0 +1,72 @@
+#pragma once
+
+#include <sys/user.h>
+
+#include <memory>
+
+#include "shim/visit.h"
+#include "tracer/space.h"
+
+namespace keyspan::tracer {
+
+// One traced thread. It stops at each system call, except while it visits the shim. The methods are for a
+// thread that is stopped, and do nothing harmful if it has just been killed.
+class Tracee {
+ public:
+  Tracee(pid_t thread, std::shared_ptr<Space> space) : thread_(thread), space_(std::move(space)) {}
+  Tracee(const Tracee&) = delete;
+  ~Tracee();
+
+  const std::shared_ptr<Space>& space() const { return space_; }
+
+  // Whether its last system call may have made a child that the kernel has not yet reported.
+  bool is_cloning() const;
+
+  // For a new thread or process, before its first stop.
+  void inherit(const Tracee& parent);
+
+  void on_system_call();
+  void on_seccomp();
+  void on_interrupt();
+  void on_group_stop();
+  int on_signal(int signal);  // returns the signal to deliver
+  void resume(int signal = 0) const;
+
+ private:
+  // What a visit must put back.
+  struct Saved {
+    user_regs_struct registers;
+    uint64_t signal_mask;
+    std::vector<std::byte> vector_state;
+  };
+
+  // A signal that the shim took from the front of its queue.
+  struct Carried {
+    siginfo_t signal;
+    uint64_t signal_mask;
+  };
+
+  void set_signal_mask(uint64_t mask) const;
+  void carry_signal(uint64_t signal_mask);
+  user_regs_struct registers() const;
+  void set(const user_regs_struct& registers) const;
+  void on_entry();
+  void on_exit(long result);
+  void visit(shim::Visit::Moment moment, long result);
+  void restart_held_call() const;
+
+  const pid_t thread_;
+  const std::shared_ptr<Space> space_;
+  uint64_t stack_ = 0;
+  bool stack_is_new_ = true;
+
+  programs::SystemCall call_{.number = -1};  // the program's, from its entry to its exit
+  bool visit_after_ = false;
+  bool newborn_ = false;                           // a child of fork, which must visit before it runs
+  bool listening_ = false;  // stopped by a signal
+  std::optional<user_regs_struct> before_step_;    // while it makes one of Space's calls in place of its own
+  std::optional<Saved> saved_;                     // while it visits
+  std::optional<Carried> carried_;
+};
+
+}  // namespace keyspan::tracer

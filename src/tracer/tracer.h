@@ -1,0 +1,16 @@
+#pragma once
+
+// Serves the programs whose System V calls do not come through the preloaded shim: static ones, those whose
+// loader ignores LD_PRELOAD, and inline system calls. It traces them, and steers each such call into the
+// shim's own code; see shim/visit.h. Other programs are never traced.
+
+#include "os/fd.h"
+
+namespace keyspan::tracer {
+
+// Runs until the last process under a seccomp filter has ended. The filter must notify `listener` of System V
+// calls, of 32-bit calls and of arch_prctl(ARCH_SET_FS), with killable waits, and trace shim::kLeaveCall.
+// `cgroup_events` is that file of the programs' cgroup. Needs CAP_SYS_PTRACE. Throws std::system_error.
+void serve(const os::Fd& listener, const os::Fd& cgroup_events);
+
+}  // namespace keyspan::tracer
