@@ -2,7 +2,6 @@
 
 import json
 import os
-import socket
 import statistics
 import subprocess
 import tempfile
@@ -66,10 +65,7 @@ def measure(scenario: Scenario, target: Target, shards: int, settings: Settings)
 
 
 def _page_moves(cluster: LocalCluster) -> int:
-    with socket.socket(socket.AF_UNIX) as agent:
-        agent.connect(str(cluster.directory / "node0/run/admin.sock"))
-        agent.sendall(b'{"command": "roll-call"}\n')
-        nodes = json.loads(agent.makefile().readline())
+    nodes = cluster.ask_agent(0, "roll-call")
     return sum(node["counters"]["page_moves"] for node in nodes.values())
 
 

@@ -12,6 +12,7 @@ import abc
 import json
 import os
 import shutil
+import socket
 import subprocess
 import tempfile
 from collections.abc import Sequence
@@ -141,6 +142,14 @@ class LocalCluster(Machines):
     def drill(self, *arguments: Word) -> None:
         """Injects a fault: drill("crash", 3), drill("cut", "1,2"), drill("heal")."""
         self.keyspan("drill", *arguments)
+
+    def ask_agent(self, node: int, command: str) -> Any:
+        """One agent's answer on its admin socket."""
+        with socket.socket(socket.AF_UNIX) as agent:
+            agent.settimeout(60)
+            agent.connect(str(self.directory / f"node{node}/run/admin.sock"))
+            agent.sendall(json.dumps({"command": command}).encode() + b"\n")
+            return json.loads(agent.makefile().readline())
 
     def status(self) -> Any:
         """The parsed output of `keyspan status --json`."""

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <csignal>
+
 #include "pager/threads.h"
 
 namespace keyspan::pager {
@@ -103,8 +105,10 @@ void NodeMemory::resume(const Fault& fault, std::span<const PageRange> ranges, A
 void NodeMemory::start_visit(Fault fault) {
   const Site site = locate(fault);
   if (site.mapping == nullptr) return finish(fault, site);
-  if (visits_.begin(fault, spaces_.host_thread(fault.thread), site.space->id(), *site.mapping, site.address))
-    return;
+  // In a pid namespace of its own making, a thread can have the id of another user's.
+  const pid_t thread = spaces_.host_thread(fault.thread);
+  const bool is_its_own = tgkill(spaces_.owner(site.space->id()).host_pid, thread, 0) == 0;
+  if (is_its_own && visits_.begin(fault, thread, site.space->id(), *site.mapping, site.address)) return;
   fault.may_visit = false;
   wiring_.cache->fault(fault);
 }

@@ -1,7 +1,9 @@
-add_executable(memory_puppet puppet.cpp)
-target_include_directories(memory_puppet PRIVATE ${PROJECT_SOURCE_DIR}/src)
-target_compile_options(memory_puppet PRIVATE -fno-sanitize=all)
-target_link_options(memory_puppet PRIVATE -fno-sanitize=all)
+foreach(program puppet visitor)
+  add_executable(memory_${program} ${program}.cpp)
+  target_include_directories(memory_${program} PRIVATE ${PROJECT_SOURCE_DIR}/src)
+  target_compile_options(memory_${program} PRIVATE -fno-sanitize=all)
+  target_link_options(memory_${program} PRIVATE -fno-sanitize=all)
+endforeach()
 
 file(GLOB suites CONFIGURE_DEPENDS test_*.py)
 foreach(suite ${suites})

@@ -1,0 +1,74 @@
+"""Real threads on a pinned page. Each addition to its counter must take effect exactly once."""
+
+import subprocess
+
+import pytest
+from localcluster import BIN
+from puppet import eventually
+
+VISITOR = BIN / "memory_visitor"
+
+
+def start(cluster, node, mode):
+    return cluster.start(node, [VISITOR, mode], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+
+
+def finish(cluster, programs):
+    for program in programs:
+        program.stdin.close()
+    assert [program.wait(timeout=60) for program in programs] == [0] * len(programs)
+    added = sum(int(program.stdout.read()) for program in programs)
+    assert int(cluster.run(0, [VISITOR, "total"]).stdout) == added
+
+
+def await_visits(cluster, node, count):
+    def visits():
+        return cluster.ask_agent(node, "activity")["counters"]["page_visits"]
+
+    goal = visits() + count
+    eventually(lambda: visits() >= goal)
+
+
+@pytest.fixture
+def crowd(cluster):
+    cluster.run(0, [VISITOR, "set-up"])
+    return [start(cluster, node, "steady") for node in range(3)]
+
+
+@pytest.mark.parametrize("mode", "threads signals stops kills debugger awkward read-only vectors".split())
+def test_a_visit_is_invisible(cluster, crowd, mode):
+    program = start(cluster, 3, mode)
+    await_visits(cluster, 3, 1000)
+    finish(cluster, [*crowd, program])
+
+
+def test_a_mutex_in_a_pinned_page_wakes_its_sleepers(cluster, crowd):
+    lockers = [start(cluster, node, "mutex") for node in [2, 3, 3, 4, 4]]
+    await_visits(cluster, 4, 500)
+    finish(cluster, [*crowd, *lockers])
+
+
+def test_status_marks_a_pinned_page(cluster, crowd):
+    eventually(lambda: any(page["pinned"] and len(page["nodes"]) == 3 for page in cluster.status()["pages"]["hot"]))
+    eventually(lambda: "pinned" in cluster.keyspan("status").stdout)
+    finish(cluster, crowd)
+
+
+def test_visitors_outlast_a_freeze(cluster, crowd):
+    await_visits(cluster, 0, 200)
+    cluster.drill("blackout")
+    eventually(lambda: all(cluster.ask_agent(node, "status")["frozen"] for node in range(3)))
+    cluster.drill("heal")
+    await_visits(cluster, 0, 200)
+    finish(cluster, crowd)
+
+
+def test_a_node_with_a_visit_in_flight_is_expelled_and_rejoins(cluster, crowd):
+    await_visits(cluster, 2, 200)
+    before = cluster.ask_agent(2, "activity")["counters"]["page_visits"]
+    cluster.drill("cut", "2")
+    eventually(lambda: any(node["state"] == "expelled" for node in cluster.status()["nodes"]))
+    cluster.drill("heal")
+    assert crowd[2].wait(timeout=60) != 0
+    eventually(lambda: cluster.run(2, [VISITOR, "total"], check=False).returncode == 0)
+    assert int(cluster.run(2, [VISITOR, "total"]).stdout) >= before
