@@ -107,7 +107,7 @@ void read_table(const toml::table& table, const std::string& prefix,
   }
 }
 
-// These travel in a datagram, and go into other nodes' logs.
+// These go into the map, and into other nodes' logs.
 void check_label(std::string_view key, const std::string& label) {
   constexpr size_t kLongest = 64;
   if (label.size() > kLongest || !std::ranges::all_of(label, [](char c) { return c > ' ' && c <= '~'; })) {

@@ -1,4 +1,4 @@
-// keyspan run, and keyspan login, which is how an ssh session's shell starts.
+// keyspan run, and keyspan login, through which login/hook.c starts a process again.
 
 #include <fmt/format.h>
 #include <sys/resource.h>

@@ -2,8 +2,6 @@
 
 #include <sys/socket.h>
 
-#include <fstream>
-
 #include "os/unix_socket.h"
 #include "warden/entry_packet.h"
 #include "warden/pidfd.h"
@@ -29,7 +27,11 @@ EntryServer::EntryServer(os::EventLoop& loop, const fs::path& run_dir, Control& 
       settle_(std::move(settle)),
       socket_path_(run_dir / kEntrySocket),
       shim_(shim_path()) {
-  const std::ofstream shim_mount_point(run_dir / fs::path(kShimPath).filename(), std::ios::app);
+  // Inside the node the shim is mounted over this link. Outside, it brings in a program that was handed an
+  // insider's environment, as a batch system's tasks are.
+  const fs::path preloaded = run_dir / fs::path(kShimPath).filename();
+  fs::remove(preloaded);
+  fs::create_symlink(shim_path().replace_filename("libkeyspan-login.so"), preloaded);
 
   listener_ = os::listen_unix(socket_path_, SOCK_SEQPACKET, 0600);
   // Edge-triggered, so that running out of descriptors does not make the loop spin.

@@ -132,7 +132,8 @@ class TestSsh:
             head -c 1M /dev/urandom >file; rm -f copy?
             scp {SSH} file localhost:copy1; scp {SSH} -O file localhost:copy2
             echo put file copy3 | sftp {SSH} -b - localhost
-            for copy in copy{{1,2,3}}; do cmp file $copy; done""", user=True)
+            rsync -e "ssh {SSH}" file localhost:copy4
+            for copy in copy{{1,2,3,4}}; do cmp file $copy; done""", user=True)
         assert done.stderr == ""
 
     def test_commands_and_logins_land_in_keyspan(self, guest):
@@ -206,8 +207,11 @@ def test_as_the_task_of_srun(guest, slurm):
     assert received(guest, 3) == ["geo0", "geo1", "geo2"]
     assert guest.sh("srun keyspan run -- sh -c 'exit 9'", user=True, check=False).returncode == 9
 
-    submitted_inside = guest.sh("keyspan run -- srun keyspan run -- ipcs", user=True)
-    assert (sees(submitted_inside.stdout), submitted_inside.stderr) == ({"cluster"}, "")
+    for task in ["keyspan run -- ipcs", "ipcs"]:
+        submitted_inside = guest.sh(f"keyspan run -- srun {task}", user=True)
+        assert (sees(submitted_inside.stdout), submitted_inside.stderr) == ({"cluster"}, "")
+    preload = guest.sh("LD_PRELOAD=libm.so.6 keyspan run -- srun printenv LD_PRELOAD", user=True).stdout
+    assert preload == "libm.so.6:/run/keyspan/libkeyspan.so\n"
 
     with guest.start("exec srun -n 2 keyspan run -- sh -c 'echo ready; exec sleep 777'", user=True, **PIPES) as job:
         assert [read_line(job.stdout) for _ in range(2)] == ["ready"] * 2

@@ -40,7 +40,11 @@ void mount_node_view(const Admission& admission) {
   os::must(move_mount(run_dir.get(), "", AT_FDCWD, warden::kNodeDirectory, MOVE_MOUNT_F_EMPTY_PATH),
            "cannot mount the node's directory on /run/keyspan");
   stop_propagation(warden::kNodeDirectory);
-  bind_mount(admission.shim, warden::kShimPath);
+  // Unlike mount(2), this covers a symbolic link instead of following it.
+  const os::Fd shim(os::must(open_tree(AT_FDCWD, admission.shim.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC),
+                             "cannot open " + admission.shim));
+  os::must(move_mount(shim.get(), "", AT_FDCWD, warden::kShimPath, MOVE_MOUNT_F_EMPTY_PATH),
+           "cannot mount the shim");
 
   // The kernel would show the sealed IPC namespace. With no /proc/sysvipc, ipcs asks by the calls instead.
   os::must(mount("proc", "/proc", "proc", kInert, nullptr), "cannot mount /proc");

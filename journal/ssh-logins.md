@@ -1,0 +1,41 @@
+# Bringing ssh logins into Keyspan
+
+## The problem
+
+Legacy suites start their workers with `ssh host worker`. Such a worker is outside Keyspan, and `semget` with
+`IPC_CREAT` succeeds on the host's own kernel. The job then hangs or computes with private objects, and nothing says so.
+The cure must keep scp and sftp, and must not lock anyone out when the agent is down.
+
+## Options
+
+Only the last was built. The others were turned down on reading how sshd works.
+
+| Option | Verdict |
+|---|---|
+| `ForceCommand keyspan …` | It overrides `command="…"` in authorized_keys, so a key meant for one command could run any. The user's shell also starts first, and reads `.bashrc` outside Keyspan |
+| a PAM session module | It runs in sshd's root process, which would itself have to take the node's namespaces, cgroup and filter. No process would be left outside to commit the session's end |
+| a wrapper as login shell | Every account in the site's directory would have to change |
+| **`SetEnv LD_PRELOAD=` a hook that starts the shell again through `keyspan login`** | One line. It acts after sshd has chosen the command and before the shell reads anything; chosen |
+
+The hook passes on the same file and the same argv[0], so a login shell stays one and `rbash` stays restricted.
+
+## When the node is not serving
+
+Refusing the session would lock users out of their files, and administrators who use sudo out of the machine.
+So the session starts, with a warning, in a new IPC namespace whose limits are zero. A seccomp filter would give a
+clearer errno, but it is inherited for ever, and a later `keyspan run` from that session could not lift it.
+
+File transfers always go there, so that they are never frozen and hold up no drain. They are recognised from the command's
+text. A wrong guess is safe, because both places are away from the host's objects.
+
+## What went wrong
+
+- The first hook called `unsetenv("LD_PRELOAD")`. bash exports its own `unsetenv`, which does nothing before `main`, so the hook ran
+  again inside `keyspan`, and scp landed on the node. All logins worked; only an unexpected warning in the scp test showed it.
+- `srun` from inside Keyspan copies `LD_PRELOAD=/run/keyspan/libkeyspan.so` to tasks that start outside. That path was an
+  empty mount point there, so the loader complained and the task went on with the host's objects. It is now a link to the
+  hook, and inside a node the shim is mounted over the link itself.
+
+## What remains
+
+A statically linked login shell does not load the hook, and gets the host's objects with no warning.
