@@ -6,8 +6,8 @@ target_compile_definitions(keyspan PRIVATE KEYSPAN_VERSION="${PROJECT_VERSION}")
 file(GLOB sources CONFIGURE_DEPENDS enter/*.cpp)
 add_executable(keyspan-enter ${sources})
 target_link_libraries(keyspan-enter PRIVATE ks_tracer ks_warden seccomp)
-target_compile_options(keyspan-enter PRIVATE ks_tracer -fstack-protector-strong)
-target_link_options(keyspan-enter PRIVATE ks_tracer LINKER:-z,relro,-z,now)
+target_compile_options(keyspan-enter PRIVATE -fstack-protector-strong)
+target_link_options(keyspan-enter PRIVATE LINKER:-z,relro,-z,now)
 
 # Apart from `keyspan`, so that starting a program does not load TLS and TOML libraries.
 file(GLOB sources CONFIGURE_DEPENDS doctor/*.cpp)
