@@ -159,7 +159,6 @@ void Caller::on_notice(ShardId shard, const Bytes& notice) {
   if (!calls_.contains(call)) return heard_from(shard, call, std::move(decoded->body));
   std::visit(Overloaded{
                  [&](Done& done) { on_done(call, std::move(done)); },
-                 [&](Asleep&) { calls_.at(call).asleep = true; },
                  [&](Offer& offer) { on_offer(call, offer); },
                  [&](NeedPermit& need) { on_permit_needed(call, std::move(need)); },
                  [&](Verdict& verdict) { on_verdict(call, verdict); },
@@ -198,7 +197,7 @@ void Caller::on_shard_lost(ShardId shard) {
     if (pending.creation != nullptr && pending.creation->home != shard) {
       return_with_permit(pending, EIO);  // the home holds the key for it
     } else {
-      finish(call, {pending.asleep ? -EIDRM : -EIO, {}, {}});
+      finish(call, {-EIO, {}, {}});
     }
   }
   for (CallId id : gatherings) heard_from(shard, id, std::nullopt);

@@ -93,7 +93,6 @@ class Caller final : public ShardClient {
     int interrupted = 0;
     OfferId offer;  // the last one answered
     bool may_sleep = false;
-    bool asleep = false;
     bool withdrawn = false;
     std::unique_ptr<Creation> creation;  // for a Get that may create
   };

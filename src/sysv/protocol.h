@@ -137,10 +137,6 @@ struct Done {
   KS_FIELDS(value, data, segment)
 };
 
-struct Asleep {
-  KS_NO_FIELDS
-};
-
 // A firm offer stands until its node is expelled, so a node that claims it has the result, 0, at once.
 // No Done follows. Any other offer is previewed, so that the claim overlaps its replication.
 struct Offer {
@@ -169,7 +165,7 @@ struct Free {
 };
 
 struct Notice {
-  using Body = std::variant<Done, Asleep, Offer, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>, Free>;
+  using Body = std::variant<Done, Offer, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>, Free>;
 
   CallId call = 0;
   Body body;

@@ -113,7 +113,7 @@ TEST(Registry, LostShardIsLoudAndItsIdsDoNotComeBack) {
   const int32_t id = make(c, Kind::Set, 1, key);
   Thread& sleeper = c.call(1, Operate{id, {{0, -1, 0}}});
   c.lose(shard_of_id(c.settings, id));
-  EXPECT_EQ(sleeper.value(), -EIDRM);
+  EXPECT_EQ(sleeper.value(), -EIO);
   EXPECT_EQ(c.call(1, Operate{id, {{0, -1, 0}}}).value(), -EIO);
   EXPECT_EQ(make(c, Kind::Set, 1, key), -EIO);
   c.give_rebirth(shard_of_id(c.settings, id));

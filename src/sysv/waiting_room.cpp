@@ -96,7 +96,6 @@ SleeperStatus WaitingRoom::status_of(const Sleeper& sleeper, Awaited awaited, in
 Ticket WaitingRoom::add_sleeper(Call call, const Turn& turn) {
   const Ticket ticket = next_ticket();
   tickets_[{call.from, call.id}] = ticket;
-  turn.tell(call.from, call.id, Asleep{});
   sleepers_.emplace_hint(sleepers_.end(), ticket, Sleeper{std::move(call), turn.now(), Stage::Asleep, {}});
   return ticket;
 }
@@ -104,7 +103,9 @@ Ticket WaitingRoom::add_sleeper(Call call, const Turn& turn) {
 void WaitingRoom::make_offer(Sleeper& sleeper, bool firm, const Turn& turn) {
   sleeper.stage = Stage::Offered;
   sleeper.offer = {{turn.step.map_version, next_ticket()}, firm};
-  if (firm) return turn.tell(sleeper.call.from, sleeper.call.id, sleeper.offer);
+  // A preview costs the head a packet. Senders sleep when a queue is overloaded, and then packets are scarce.
+  const bool sends = std::holds_alternative<Send>(sleeper.call.request);
+  if (firm || sends) return turn.tell(sleeper.call.from, sleeper.call.id, sleeper.offer);
   turn.step.notify_early(sleeper.call.from, encode_notice({sleeper.call.id, sleeper.offer}));
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
+#include <linux/tcp.h>
 #include <netdb.h>
 
 #include <memory>
@@ -53,6 +54,13 @@ os::Fd bound_socket(int type, const Address& address) {
   const std::string failure = "cannot listen on " + to_string(address);
   os::must(bind(socket.get(), reinterpret_cast<const sockaddr*>(&local), sizeof(local)), failure);
   return socket;
+}
+
+Duration least_round_trip(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::microseconds(info.tcpi_min_rtt);
 }
 
 void set_option(const os::Fd& socket, int level, int option, int value) {

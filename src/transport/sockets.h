@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "base/time.h"
 #include "model/ids.h"
 #include "os/fd.h"
 
@@ -25,6 +26,9 @@ uint32_t local_ip_towards(const Address& peer);
 
 // A non-blocking socket of the given type, bound to `address`. Throws if it cannot.
 os::Fd bound_socket(int type, const Address& address);
+
+// The shortest that TCP has seen on this connection.
+Duration least_round_trip(int socket);
 
 void set_option(const os::Fd& socket, int level, int option, int value);
 

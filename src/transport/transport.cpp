@@ -15,6 +15,12 @@ constexpr size_t kDatagramsPerRead = 64;
 constexpr int kDatagramReadsPerTurn = 16;
 constexpr int kDatagramBuffer = 8 << 20;  // a round of renewals from every node, several times over
 
+// A busy shard's head would send its tail a packet for every call, and packets are what limits both. Where
+// the round trip is long, a small part of it spent on gathering them is cheap.
+Duration write_gap(Duration round_trip) {
+  return round_trip < 200us ? 0ns : std::min<Duration>(round_trip / 4, 400us);
+}
+
 }  // namespace
 
 // The first frame each way. Its layout must never change, so that any two releases can refuse each other.
@@ -42,6 +48,8 @@ struct Transport::Wire {
   bool dirty = false;
   bool awaits_room = false;
   bool closed = false;
+  Duration write_gap{};  // the least time between two writes
+  Time next_write;
 
   // While a worker has the connection, the loop leaves it alone, and `received` and `failure` too.
   bool lent = false;
@@ -216,6 +224,7 @@ void Transport::on_hello(Wire& wire, const Bytes& frame) {
     return close(wire, true);
   }
   wire.greeted = true;
+  if (hello->lane == Lane::Calls) wire.write_gap = write_gap(least_round_trip(wire.connection.fd()));
   handshakes_.erase(wire.id);
   if (!wire.accepted) return;
 
@@ -248,14 +257,23 @@ void Transport::close(Wire& wire, bool report) {
 
 bool Transport::flush() {
   const bool busy = !dirty_.empty() || !lost_.empty();
+  const Time now = loop_.clock().now();
+  while (!held_.empty() && held_.begin()->first <= now)
+    dirty_.push_back(held_.extract(held_.begin()).value().second);
   for (uint64_t id : dirty_) {
     auto found = wires_.find(id);
     if (found == wires_.end()) continue;
-    found->second->dirty = false;
-    write(*found->second);
+    Wire& wire = *found->second;
+    if (now < wire.next_write) {
+      held_.emplace(wire.next_write, id);
+    } else {
+      wire.dirty = false;
+      wire.next_write = now + wire.write_gap;
+      write(wire);
+    }
   }
   dirty_.clear();
-  while (!handshakes_.empty() && handshakes_.begin()->second <= loop_.clock().now()) {
+  while (!handshakes_.empty() && handshakes_.begin()->second <= now) {
     close(*wires_.at(handshakes_.begin()->first), true);
   }
   closed_.clear();
@@ -265,7 +283,8 @@ bool Transport::flush() {
 
 Time Transport::next_deadline() const {
   if (!dirty_.empty() || !lost_.empty()) return Time::min();
-  return handshakes_.empty() ? kNever : handshakes_.begin()->second;
+  return std::min(held_.empty() ? kNever : held_.begin()->first,
+                  handshakes_.empty() ? kNever : handshakes_.begin()->second);
 }
 
 void Transport::send_datagram(const Address& to, Topic topic, const Bytes& datagram) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
@@ -84,6 +85,7 @@ class Transport final : public Network {
   absl::flat_hash_map<Route, Wire*> routes_;    // the wire that each route sends on
   absl::btree_map<uint64_t, Time> handshakes_;  // deadlines, oldest first
   std::vector<uint64_t> dirty_;
+  absl::btree_set<std::pair<Time, uint64_t>> held_;  // dirty wires that wrote a moment ago
   std::vector<std::shared_ptr<Wire>> closed_;  // kept until the handlers that may be using them have returned
   std::vector<Route> lost_;
   Counters counters_;
