@@ -32,7 +32,9 @@ directory would have passed them. This one asks what the *program* wrote. Write-
 spell, and the next 30 random runs, of 15 faults each, were clean. A crash in mid-sweep can still take untouched
 neighbours. The recorder has no sweeps, so it does not measure that.
 
-No run on unplanted code has shown a wrong value, a lost or repeated message, or a wrong undo.
+No run on unplanted code has shown a wrong value, a lost or repeated message, or a wrong undo. That includes all 30
+scenarios and six more random runs at 28b3271 with pages hot enough to be pinned, as `keyspan status` showed at that
+page load.
 
 ## Planted bugs
 On a five-node cluster at 0.1x, under a leader's crash and two cuts:

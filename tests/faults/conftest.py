@@ -21,9 +21,9 @@ PAGE_SPACING = 5  # as in the recorder
 class Scenario(Recording):
     """A recording that knows which nodes should be up. Its faults wait for states, never for a set time."""
 
-    def __init__(self, cluster, folder, holders, sleepers, check_options):
+    def __init__(self, cluster, folder, holders, sleepers, page_load, check_options):
         workers = max(3, round(900 * LOAD / cluster.nodes))
-        options = ["--load", LOAD, "--page-load", PAGE_LOAD, "--sets", SETS, "--workers", workers]
+        options = ["--load", LOAD, "--page-load", page_load, "--sets", SETS, "--workers", workers]
         super().__init__(cluster, folder, [*options, "--sleepers", sleepers], holders)
         self.cluster = cluster
         self.sets = SETS
@@ -148,13 +148,14 @@ def make_cluster(request, tmp_path):
 def scenario(make_cluster, tmp_path):
     """By default every node holds a gate and spins on a mapped page, and the load is running."""
 
-    def make(nodes=5, config="", holders=None, sleepers=2, begin=True):
+    def make(nodes=5, config="", holders=None, sleepers=2, page_load=PAGE_LOAD, begin=True):
         # Generous bounds: how soon a page is saved or a sleeper woken is for bench/failover to say.
         check_options = ["--save-ms", 3000, "--wake-ms", 10000]
         if "save_before_release = false" in config:
             check_options.append("--no-save-before-release")
         cluster = make_cluster(nodes, config)
-        made = Scenario(cluster, tmp_path, range(nodes) if holders is None else holders, sleepers, check_options)
+        holders = range(nodes) if holders is None else holders
+        made = Scenario(cluster, tmp_path, holders, sleepers, page_load, check_options)
         if begin:
             made.begin()
             made.work()

@@ -3,6 +3,7 @@
 import os
 import random
 
+import pytest
 from recording import wait_for
 
 SEED = int(os.environ.get("KEYSPAN_FAULT_SEED", "1"))
@@ -54,9 +55,10 @@ def put_fault(run, draw):
     run.rejoin(*expelled)
 
 
-def test_random_faults(scenario):
+@pytest.mark.parametrize("pages", [{}, {"page_load": 4}], ids=["usual_pages", "pages_hot_enough_to_pin"])
+def test_random_faults(scenario, pages):
     draw = random.Random(SEED)
-    run = scenario(nodes=5)
+    run = scenario(nodes=5, **pages)
     for _ in range(STEPS):
         put_fault(run, draw)
         run.work(draw.uniform(0, 1))
