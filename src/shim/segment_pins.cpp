@@ -33,6 +33,7 @@ KS_NEXT(preadv, ssize_t(int, const iovec*, int, off_t))
 KS_NEXT(preadv2, ssize_t(int, const iovec*, int, off_t, int))
 KS_NEXT(fread, size_t(void*, size_t, size_t, FILE*))
 KS_NEXT(fread_unlocked, size_t(void*, size_t, size_t, FILE*))
+KS_NEXT(msgctl, int(int, int, void*))
 KS_NEXT(aio_read, int(aiocb*))
 KS_NEXT(lio_listio, int(int, aiocb* const*, int, sigevent*))
 
@@ -52,7 +53,11 @@ bool is_pipe(int fd) {
 // fread hands a large buffer straight to the kernel, past the shim. Any System V call that is made past the
 // shim brings the tracer, which guards every read from then on.
 void guard_stream(FILE* stream, const void* buffer, size_t size) {
-  if (touches_segment(address(buffer), size) && is_direct(stream->_fileno)) raw(SYS_msgctl, -1, IPC_STAT);
+  if (touches_segment(address(buffer), size) && is_direct(stream->_fileno)) {
+    const int error = errno;
+    next_msgctl.get()(-1, IPC_STAT, nullptr);
+    errno = error;
+  }
 }
 
 // Whole pages, in which a part has the same alignment as its original.

@@ -1,0 +1,122 @@
+// Does one thing that gets past the shim, and prints the outcome. Usage: escapee ACTION [ARGUMENT]
+#include <errno.h>
+#include <fcntl.h>
+#include <linux/futex.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/epoll.h>
+#include <sys/sem.h>
+#include <sys/shm.h>
+#include <sys/syscall.h>
+#include <sys/time.h>
+#include <sys/uio.h>
+#include <time.h>
+#include <unistd.h>
+
+enum { kPage = 4096 };
+
+static long inline_semop(long set, long change) {
+  struct sembuf op = {0, (short)change, 0};
+  long result = SYS_semop;
+  __asm__ volatile("syscall" : "+a"(result) : "D"(set), "S"(&op), "d"(1L) : "rcx", "r11", "memory");
+  return result;
+}
+
+static volatile sig_atomic_t signals;
+
+static void count(int signal) { signals += signal != 0; }
+
+static char* attach(key_t key) { return shmat(shmget(key, kPage, IPC_CREAT | 0600), NULL, 0); }
+
+// Posts under a timer whose handler does not ask for restarts. A call that need not sleep never gives EINTR.
+static void post_under_signals(int posts) {
+  const int set = semget(IPC_PRIVATE, 1, 0600);
+  int failures = inline_semop(set, 0) != 0;
+  sigaction(SIGALRM, &(struct sigaction){.sa_handler = count}, NULL);
+  setitimer(ITIMER_REAL, &(struct itimerval){{0, 1000}, {0, 1000}}, NULL);
+  for (int i = 0; i < posts; i++) failures += inline_semop(set, 1) != 0;
+  setitimer(ITIMER_REAL, &(struct itimerval){0}, NULL);
+  printf("%d %d %d\n", failures, semctl(set, 0, GETVAL), signals);
+}
+
+// Microseconds for each of a libc call and a system call that is no concern of Keyspan's.
+static void time_calls(int calls) {
+  const int set = semget(IPC_PRIVATE, 1, 0600);
+  for (int plain = 0; plain < 2; plain++) {
+    struct timespec start, end;
+    clock_gettime(CLOCK_MONOTONIC, &start);
+    for (int i = 0; i < calls; i++) {
+      if (plain ? getpid() < 0 : semop(set, &(struct sembuf){0, i % 2 ? -1 : 1, 0}, 1) != 0) exit(1);
+    }
+    clock_gettime(CLOCK_MONOTONIC, &end);
+    printf("%.1f\n", ((end.tv_sec - start.tv_sec) * 1e6 + (end.tv_nsec - start.tv_nsec) / 1e3) / calls);
+  }
+}
+
+// Reads its own file into half a page with fread, and prints how many reads lost data.
+static void read_directly(key_t key) {
+  static char expected[kPage / 2];
+  char* memory = attach(key);
+  FILE* direct = fdopen(open("/proc/self/exe", O_RDONLY | O_DIRECT), "r");
+  if (!direct || read(open("/proc/self/exe", O_RDONLY), expected, sizeof expected) < 0) exit(77);
+  setvbuf(direct, NULL, _IONBF, 0);
+  int lost = 0;
+  for (int round = 0; round < 200; round++) {
+    memset(memory, 0, sizeof expected);
+    lseek(fileno(direct), 0, SEEK_SET);
+    lost += fread(memory, sizeof expected, 1, direct) != 1 || memcmp(memory, expected, sizeof expected) != 0;
+  }
+  printf("%d\n", lost);
+}
+
+static void write_from_outside(key_t key) {
+  char source = 5, private = 0;
+  char* targets[] = {&private, attach(key)};
+  for (int i = 0; i < 2; i++) {
+    const long result =
+        process_vm_writev(getpid(), &(struct iovec){&source, 1}, 1, &(struct iovec){targets[i], 1}, 1, 0);
+    printf("%ld %d\n", result, *targets[i]);
+  }
+}
+
+// Waits for standard input in a call that the kernel does not restart, with SIGUSR1 ignored.
+static void wait_in_epoll(void) {
+  struct epoll_event event = {.events = EPOLLIN};
+  const int watcher = epoll_create1(0);
+  epoll_ctl(watcher, EPOLL_CTL_ADD, STDIN_FILENO, &event);
+  signal(SIGUSR1, SIG_IGN);
+  puts("ready");
+  printf("%d\n", epoll_wait(watcher, &event, 1, -1));
+}
+
+// Real-time signals queue, so each delivery counts.
+static void count_signals(void) {
+  signal(SIGRTMIN, count);
+  signal(SIGRTMIN + 1, _exit);
+  puts("ready");
+  for (int shown = 0;; usleep(1000)) {
+    if (signals != shown) printf("%d\n", shown = signals);
+  }
+}
+
+int main(int argc, char** argv) {
+  setlinebuf(stdout);
+  const char *action = argc > 1 ? argv[1] : "", *argument = argc > 2 ? argv[2] : "0";
+  const int number = atoi(argument);
+  if (!strcmp(action, "post")) post_under_signals(number);
+  if (!strcmp(action, "time")) time_calls(number);
+  if (!strcmp(action, "read")) read_directly(number);
+  if (!strcmp(action, "write")) write_from_outside(number);
+  if (!strcmp(action, "epoll")) wait_in_epoll();
+  if (!strcmp(action, "count")) count_signals();
+  if (!strcmp(action, "wake")) syscall(SYS_futex, attach(number), FUTEX_WAKE, 1);
+  if (!strcmp(action, "parent")) printf("%d\n", kill(getppid(), SIGTERM) == 0 ? 0 : errno);
+  if (!strcmp(action, "semget")) printf("%d\n", semget(number, 1, IPC_CREAT | 0600));
+  if (!strcmp(action, "steal")) {
+    for (volatile char* memory = attach(number);; usleep(50)) memory[kPage - 1]++;
+  }
+  for (int i = 2; i < argc && !strcmp(action, "ftok"); i++) printf("%d\n", ftok(argv[i], 'k'));
+  return 0;
+}

@@ -1,0 +1,104 @@
+"""Programs that get past the shim, and the guards that keep a difference from being silent."""
+
+import errno
+import os
+import shutil
+import signal
+import subprocess
+import time
+
+import pytest
+from localcluster import BIN, LocalCluster
+
+DYNAMIC, STATIC = (BIN.parent / "tests/clients" / name for name in ["escapee", "escapee-static"])
+PIPES = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+both_ways = pytest.mark.parametrize("program", [DYNAMIC, STATIC], ids=["dynamic", "static"])
+
+
+@both_ways
+def test_inline_calls_are_exact_under_signals(cluster, program):
+    failures, value, signals = map(int, cluster.run(0, [program, "post", 10000]).stdout.split())
+    assert (failures, value) == (0, 10000) and signals > 0
+
+
+def test_a_set_user_id_program_acts_as_its_owner(cluster, key):
+    program = shutil.copy(DYNAMIC, cluster.directory.parent)
+    os.chown(program, 61001, 0)
+    os.chmod(program, 0o4755)
+    if os.statvfs(program).f_flag & os.ST_NOSUID:
+        pytest.skip("the temporary folder is mounted nosuid")
+    made = cluster.run(0, ["setpriv", "--reuid=61002", program, "semget", key]).stdout.strip()
+    assert "cuid=61001" in cluster.run(1, ["ipcs", "-s", "-i", made]).stdout
+
+
+def test_programs_that_need_no_tracer_have_none(cluster):
+    script = f"{STATIC} post 1 && ipcs >/dev/null && echo done; read line"
+    runner = cluster.start(0, ["sh", "-c", script], **PIPES)
+    runner.stdout.readline(), runner.stdout.readline()
+    shell = open(f"/proc/{runner.pid}/task/{runner.pid}/children").read().strip()
+    assert "TracerPid:\t0\n" in open(f"/proc/{shell}/status").read()
+
+
+@both_ways
+def test_direct_reads_inside_libc_lose_nothing(cluster, key, program):
+    thief = cluster.start(1, [DYNAMIC, "steal", key])
+    done = cluster.run(0, [program, "read", key], check=False)
+    thief.kill()
+    if done.returncode == 77:
+        pytest.skip("the build's file system has no direct I/O")
+    assert done.stdout == "0\n"
+
+
+@both_ways
+def test_process_vm_writev_is_refused_only_for_a_segment(cluster, key, program):
+    done = cluster.run(0, [program, "write", key])
+    assert done.stdout == "1 5\n-1 0\n" and "process_vm_writev" in done.stderr
+
+
+def test_a_direct_futex_wake_is_warned_of(cluster, key):
+    assert "FUTEX_WAKE" in cluster.run(0, [DYNAMIC, "wake", key]).stderr
+
+
+@both_ways
+def test_a_signal_for_the_parent_does_not_hit_the_process_group(cluster, program):
+    done = cluster.run(0, [program, "parent"], start_new_session=True)
+    assert int(done.stdout) == errno.EPERM and "parent" in done.stderr
+
+
+def test_a_signal_arrives_once_however_it_is_sent(cluster):
+    runner = cluster.start(0, [DYNAMIC, "count"], start_new_session=True, **PIPES)
+    assert runner.stdout.readline() == "ready\n"
+    for count, send in enumerate([os.killpg, os.kill] * 10, start=1):
+        send(runner.pid, signal.SIGRTMIN)
+        assert int(runner.stdout.readline()) == count
+    runner.send_signal(signal.SIGRTMIN + 1)
+    assert runner.stdout.read() == ""
+
+
+@both_ways
+def test_ftok_ignores_the_device(cluster, tmp_path, program):
+    """Two fresh file systems stand for one shared one: the same inode number, under two device numbers."""
+    script = f'mkdir "$0" && mount -t tmpfs none "$0" && touch "$0/file" && stat -c "%d %i" "$0/file" && {program} ftok "$0/file" && read line'
+    runners = [cluster.start(node, ["sh", "-c", script, tmp_path / str(node)], **PIPES) for node in (0, 1)]
+    (device, inode), (other_device, other_inode) = (runner.stdout.readline().split() for runner in runners)
+    assert device != other_device and inode == other_inode
+    assert {int(runner.stdout.readline()) for runner in runners} == {ord("k") << 24 | int(inode)}
+
+
+def test_ftok_warns_when_two_files_get_one_key(cluster, tmp_path):
+    script = f"mkdir a b && mount -t tmpfs none a && mount -t tmpfs none b && {DYNAMIC} ftok a a b"
+    done = cluster.run(0, ["sh", "-c", script], cwd=tmp_path)
+    assert done.stderr.count("ftok") == 1 and done.stderr.endswith(": b\n")
+
+
+def test_a_traced_program_notices_no_freeze_and_no_ignored_signal():
+    with LocalCluster(nodes=3) as cluster:
+        runner = cluster.start(0, [STATIC, "epoll"], **PIPES)
+        assert runner.stdout.readline() == "ready\n"
+        time.sleep(0.2)
+        runner.send_signal(signal.SIGUSR1)
+        cluster.drill("blackout")
+        time.sleep(4)  # longer than the lease
+        cluster.drill("heal")
+        cluster.run(0, ["true"])
+        assert runner.communicate("\n", timeout=60)[0] == "1\n"
