@@ -29,6 +29,13 @@ The first guess was that ordering each node's calls behind its own deaths was en
   tester now makes one call through the dead process's node first, which still fails if the bell is late. After that:
   no mismatch in 201,547 calls.
 
+That made the tester weaker than the requirement, which is that the undo is in effect when the pipe reads EOF. A reader
+could see EOF, tell another node by TCP, and that node could miss the undo. So the shim's `read` now waits for the homes
+when it finds the end of a pipe or socket, as `wait` does. The tester's extra call is gone: a process on the dead one's
+node reads such a pipe, makes no System V call, and the next step goes to any node. Running the undo before a voluntary
+exit was rejected, because stdio is flushed after the last hook, so a lock would be released before the data it guards
+was written.
+
 ## Exec
 The kernel gives no event. An open `/proc/PID/pagemap` stands for one address space, and reads as empty once that is
 gone. `/proc/PID/mem` does too and was used first, but it takes the program's memory lock. The shim announces an

@@ -3,6 +3,7 @@
 #include "shim/process.h"
 
 #include <sched.h>
+#include <sys/stat.h>
 
 #include <cstdarg>
 
@@ -52,6 +53,9 @@ long queue_signal(pid_t pid, int signal, const siginfo_t* info) {
 long unshare_from_others(int flags) {
   const long result = raw(SYS_unshare, flags);
   if (result == 0 && (flags & (CLONE_SYSVSEM | CLONE_NEWIPC)) != 0 && is_enrolled()) {
+    // The folder has two links of its own, and one for each thread.
+    if (struct stat threads{}; raw(SYS_stat, "/proc/self/task", &threads) == 0 && threads.st_nlink > 3)
+      warn("a thread cannot leave its process's SEM_UNDO list; its adjustments last until the process ends");
     tell_agent({.op = Op::Unshare});
     const SignalsBlocked blocked;
     const Seat* seat = take_seat(Need::Optional);
@@ -60,11 +64,19 @@ long unshare_from_others(int flags) {
   return result;
 }
 
+uint64_t clone_flags(const programs::SystemCall& call) {
+  uint64_t flags = call.number == SYS_clone ? call.arguments[0] : 0;
+  if (call.number == SYS_clone3) OwnMemory().read(call.arguments[0], &flags, sizeof(flags));
+  return flags;
+}
+
 void announce_clone(unsigned long flags) {
   if ((flags & (CLONE_SYSVSEM | CLONE_THREAD)) == CLONE_SYSVSEM) tell_agent({.op = Op::Clone});
 }
 
-void settle(pid_t child, bool stopped) { tell_agent({.op = stopped ? Op::Stopped : Op::Reaped, .id = child}); }
+void settle(pid_t child, bool stopped) {
+  tell_agent({.op = stopped ? Op::Stopped : Op::Reaped, .id = child});
+}
 
 KS_EXPORT int kill(pid_t pid, int signal) noexcept { return to_libc(send_signal(pid, signal)); }
 

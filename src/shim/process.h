@@ -4,6 +4,8 @@
 
 #include <csignal>
 
+#include "programs/marshal.h"
+
 namespace keyspan::shim {
 
 // What getppid gives for a parent outside the node. The kernel's 0 would mean the process group to kill, and
@@ -13,6 +15,9 @@ inline constexpr pid_t kOutsideParent = 1 << 22;
 long send_signal(pid_t pid, int signal);
 long queue_signal(pid_t pid, int signal, const siginfo_t* info);
 long unshare_from_others(int flags);
+
+// Of clone or clone3; 0 for any other call.
+uint64_t clone_flags(const programs::SystemCall& call);
 
 // Call with a clone's flags before it, and again in the parent after it.
 void announce_clone(unsigned long flags);

@@ -48,6 +48,9 @@ T* pointer(long word) {
       result = raw(SYS_clone, a, b, c, d, e);
       if (result > 0) announce_clone(a);
       return true;
+    case SYS_clone3:
+      announce_clone(clone_flags(call));
+      return false;  // the agent finds a child that shares the undo list at that child's first call
     default:
       return segment_syscall(call.number, call.arguments, result);
   }

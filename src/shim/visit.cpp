@@ -1,7 +1,7 @@
 #include "shim/visit.h"
 
 #include <linux/futex.h>
-#include <linux/sched.h>
+#include <sched.h>
 #include <sys/wait.h>
 
 #include "shim/agent.h"
@@ -25,12 +25,6 @@ T read_or_zero(uintptr_t address) {
   T value{};
   OwnMemory().read(address, &value, sizeof(value));
   return value;
-}
-
-uint64_t clone_flags(const SystemCall& call) {
-  if (call.number == SYS_clone) return call.arguments[0];
-  if (call.number == SYS_clone3) return read_or_zero<uint64_t>(call.arguments[0]);
-  return 0;
 }
 
 void announce_exec(bool starting) {
@@ -57,7 +51,8 @@ std::optional<long> before(Visit& visit) {
       announce_clone(clone_flags(call));
       return std::nullopt;
     case SYS_futex:
-      if (const long operation = b & FUTEX_CMD_MASK; operation == FUTEX_WAIT || operation == FUTEX_WAIT_BITSET)
+      if (const long operation = b & FUTEX_CMD_MASK;
+          operation == FUTEX_WAIT || operation == FUTEX_WAIT_BITSET)
         return wait_for_robust_mutex(call);
       if (touches_segment(a, sizeof(uint32_t)))
         die("a priority-inheriting mutex in shared memory cannot work across machines; use a plain one");

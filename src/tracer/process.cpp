@@ -10,7 +10,6 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
-#include <array>
 #include <cstring>
 #include <filesystem>
 #include <fstream>
@@ -45,12 +44,12 @@ bool has_call_site(std::string_view code) {
   return false;
 }
 
-bool names_call(std::string_view file) {
-  constexpr std::array kNames{"semget\0"sv, "semop\0"sv, "msgget\0"sv, "msgsnd\0"sv, "msgrcv\0"sv,
-                              "shmget\0"sv, "shmat\0"sv, "ftok\0"sv};
-  return std::ranges::any_of(kNames, [&](std::string_view name) {
-    return memmem(file.data(), file.size(), name.data(), name.size()) != nullptr;
-  });
+bool has_loader(pid_t thread) {
+  std::ifstream vector(path_of(thread, "auxv"));
+  for (Elf64_auxv_t entry{}; vector.read(reinterpret_cast<char*>(&entry), sizeof(entry));) {
+    if (entry.a_type == AT_BASE) return entry.a_un.a_val != 0;
+  }
+  return false;
 }
 
 }  // namespace
@@ -65,20 +64,21 @@ std::optional<LoadedShim> find_shim(pid_t thread) {
     const uint64_t end = strtoull(rest + 1, &rest, 16);
     if (base == 0) base = start;
     Elf64_Ehdr header{};
-    if (std::string_view(rest).starts_with(" r-x") && peek(thread, base, &header, sizeof(header)) && header.e_entry != 0)
-      return LoadedShim{start, end, base + header.e_entry};
+    if (std::string_view(rest).starts_with(" r-x") && peek(thread, base, &header, sizeof(header)))
+      return LoadedShim{start, end, header.e_entry == 0 ? 0 : base + header.e_entry};
   }
   return std::nullopt;
 }
 
-bool uses_system_v(pid_t thread) {
+bool may_use_system_v(pid_t thread) {
+  if (has_loader(thread)) return true;
   const os::Fd file = open_file(thread, "exe", O_RDONLY);
   struct stat status{};
   if (fstat(file.get(), &status) != 0) return true;  // root may not read it, as on NFS
   void* start = mmap(nullptr, status.st_size, PROT_READ, MAP_PRIVATE, file.get(), 0);
   if (start == MAP_FAILED) return true;
   const std::string_view contents(static_cast<const char*>(start), status.st_size);
-  const bool uses = has_call_site(contents) || names_call(contents);
+  const bool uses = has_call_site(contents);
   munmap(start, status.st_size);
   return uses;
 }

@@ -20,8 +20,8 @@ struct LoadedShim {
 
 std::optional<LoadedShim> find_shim(pid_t thread);
 
-// Whether the program's file has code that makes a System V call, or names one of libc's.
-bool uses_system_v(pid_t thread);
+// A static program may if it has code for such a call. A dynamic one can always load some.
+bool may_use_system_v(pid_t thread);
 
 std::vector<pid_t> threads_of(pid_t thread);
 bool share_memory(pid_t one, pid_t other);

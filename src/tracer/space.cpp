@@ -23,7 +23,7 @@ programs::SystemCall map(long size) {
 }  // namespace
 
 Space::Space(pid_t thread) {
-  if (const std::optional<LoadedShim> shim = find_shim(thread)) {
+  if (const std::optional<LoadedShim> shim = find_shim(thread); shim && shim->entry != 0) {
     shim_ = *shim;
     preloaded_ = true;
   }

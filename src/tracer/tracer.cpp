@@ -87,7 +87,7 @@ void Tracer::on_notification() {
   } else if (!is_system_v(call.data.nr)) {
     // Every libc sets the thread pointer as it starts: after the loader has mapped the shim, and before any
     // signal has a handler that could interrupt this wait.
-    if (!tracees_.contains(thread) && !find_shim(thread) && uses_system_v(thread)) attach(thread, 0s);
+    if (!tracees_.contains(thread) && !find_shim(thread) && may_use_system_v(thread)) attach(thread, 0s);
     answer(call, 0, SECCOMP_USER_NOTIF_FLAG_CONTINUE);
   } else if (attach(thread, kSeizePatience)) {
     answer(call, os::kRestartAlways);
