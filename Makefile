@@ -4,6 +4,7 @@
 # make install     installs under PREFIX (/usr/local), with settings in /etc/keyspan
 # make everything  also builds the tests and benchmarks
 # make test        runs the tests (TESTS=REGEX picks some)
+# make sanitize    runs tests and fuzzers under ASan, UBSan and TSan (make fuzz: the part that CI runs)
 # make lint        checks format, clang-tidy, Python types and shell scripts
 # make deps        installs the Debian packages for all of these; each target installs its own when it must
 
@@ -23,7 +24,7 @@ PROGRAMS := keyspan keyspand keyspan_shim imaging
 export KEYSPAN_BUILD := $(abspath $(BUILD))
 CONFIGURE := cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 
-.PHONY: programs demo deb install everything test lint deps clean
+.PHONY: programs demo deb install everything test sanitize fuzz lint deps clean
 .NOTPARALLEL:
 
 programs:
@@ -49,6 +50,13 @@ everything:
 # Most tests run several nodes, so each is given two cores.
 test: everything
 	ctest --test-dir $(BUILD) -j $$(( ($(CORES) + 1) / 2 )) --output-on-failure --no-tests=error $(if $(TESTS),-R '$(TESTS)')
+
+sanitize:
+	tools/sanitize address
+	tools/sanitize thread
+
+fuzz:
+	tools/sanitize address quick
 
 lint:
 	@$(INSTALL_DEPS) $(USER_DEPS) $(TEST_DEPS) $(LINT_DEPS)

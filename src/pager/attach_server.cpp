@@ -146,9 +146,14 @@ void AttachServer::zero(ConnectionId id, Space& space, const Request& request) {
   const pages::PageRange range =
       overlap({mapping->page_at(request.address), request.length / kPageSize}, {0, mapping->segment_pages});
   if (range.count == 0) return reply(id, 0);
+  // Each may go to every page shard, and outlives its connection.
+  const uint32_t uid = connections_.at(id).uid;
+  if (zeroing_.count(uid) >= kMaxZeroingPerUser) return reply(id, -EAGAIN);
+  zeroing_.insert(uid);
   const pages::SegmentId segment = mapping->segment;
   segments_.hold(segment);
-  wiring_.cache->zero(segment, range, [this, id, segment] {
+  wiring_.cache->zero(segment, range, [this, id, uid, segment] {
+    zeroing_.extract(uid);
     if (!segments_.in_use(segment)) return;
     segments_.release(segment);
     reply(id, 0);
@@ -191,6 +196,7 @@ void AttachServer::end() {
   connections_.clear();
   per_user_.clear();
   calls_.clear();
+  zeroing_.clear();
 }
 
 }  // namespace keyspan::pager

@@ -4,6 +4,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <filesystem>
+#include <set>
 
 #include "os/foreign.h"
 #include "pager/spaces.h"
@@ -25,6 +26,8 @@ class AttachServer final : private sysv::Waiter {
 
  private:
   using ConnectionId = uint64_t;
+
+  static constexpr size_t kMaxZeroingPerUser = 4;
 
   // A mapping that the home has counted, and the program has yet to make.
   struct Promise {
@@ -74,6 +77,7 @@ class AttachServer final : private sysv::Waiter {
   absl::node_hash_map<ConnectionId, Connection> connections_;
   absl::flat_hash_map<uint32_t, size_t> per_user_;
   absl::flat_hash_map<sysv::CallId, Call> calls_;
+  std::multiset<uint32_t> zeroing_;  // the user of each Zero under way
 };
 
 }  // namespace keyspan::pager

@@ -47,7 +47,7 @@ come_back:
   .endr
   mov rsp, [rip + saved + 136]
   pushfq
-  pop [rip + saved + 128]
+  pop qword ptr [rip + saved + 128]
   pop rsi
   mov eax, 0xe6
   xor edx, edx

@@ -58,6 +58,11 @@ def test_an_attachment_in_shreds(site):
     site.assert_unharmed()
 
 
+def test_a_flood_of_abandoned_requests(site):
+    site.rogue("flood_and_run(6)")
+    site.assert_unharmed()
+
+
 @pytest.mark.parametrize("seed", [1, 2])
 def test_wild_requests_to_the_pager(site, seed):
     assert site.rogue(f"random_requests({seed}, 1500)") > 300
