@@ -255,9 +255,13 @@ def random_requests(seed, count):
     draw = random.Random(seed)
     segments = [c("shmget", 0, size, 0o600) for size in (1, 9 * PAGE, 1 << 30, 1 << 46, 1 << 62)]
     pager = Pager().enter()
-    area = kernel("mmap", 0, 64 * PAGE, 0, PRIVATE, -1, 0)
-    sink = os.memfd_create("sink")
+    area = 1 << 40  # far from anything that the interpreter maps
     answered = 0
+
+    def touch(call, address):
+        with open(os.memfd_create("sink"), "wb") as sink:
+            sink.truncate(4)
+            kernel(call, sink.fileno(), address, 4, 0)
 
     def place():
         return area + draw.randrange(32) * PAGE
@@ -280,8 +284,10 @@ def random_requests(seed, count):
             os.close(descriptor)
             pager.ask(MAPPED, address=address)
         kernel("mremap", place(), draw.randrange(4) * PAGE, draw.randrange(1, 16) * PAGE, 3, place())
-        kernel("pwrite", sink, place(), 4, 0)
-        kernel("pread", sink, place(), 4, 0)
+        for call in ("pwrite", "pread"):  # a fault on a mapping that was lied about may never end
+            toucher = threading.Thread(target=touch, args=[call, place()], daemon=True)
+            toucher.start()
+            toucher.join(0.02)
     return answered
 
 
