@@ -15,7 +15,9 @@ set_target_properties(keyspan_shim PROPERTIES OUTPUT_NAME keyspan LINKER_LANGUAG
 add_executable(resident_shim ${sources} resident/libc.cpp)
 target_include_directories(resident_shim PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_compile_options(resident_shim PRIVATE ${shim_options} -ffunction-sections -fdata-sections
-  -fno-stack-protector -fno-asynchronous-unwind-tables -fno-tree-loop-distribute-patterns)
+  -fno-stack-protector -fno-asynchronous-unwind-tables)
+# Or these functions would be compiled into calls to themselves.
+set_source_files_properties(resident/libc.cpp PROPERTIES COMPILE_OPTIONS -fno-builtin)
 set(layout ${CMAKE_CURRENT_SOURCE_DIR}/resident/layout.ld)
 target_link_options(resident_shim PRIVATE -fno-sanitize=all -fuse-ld=bfd -nostdlib -static-pie -T${layout}
   LINKER:--gc-sections LINKER:--build-id=none)
