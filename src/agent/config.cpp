@@ -142,10 +142,13 @@ void read_config_file(const std::filesystem::path& file, Config& config) {
 }
 
 node::Options node_options(const Config& config) {
-  if (config.council.empty() || config.key_file.empty() || config.data_dir.empty()) {
-    throw ConfigError(
-        "give --council, --key and --data, or council, key_file and data_dir in a --config file");
-  }
+  const auto require = [](bool given, const char* key, const char* option) {
+    if (!given)
+      throw ConfigError(fmt::format("{} is not set: add it to the settings file, or give {}", key, option));
+  };
+  require(!config.council.empty(), "council", "--council");
+  require(!config.key_file.empty(), "key_file", "--key");
+  require(!config.data_dir.empty(), "data_dir", "--data");
   if (const size_t voters = config.council.size(); voters % 2 == 0 || voters > 5) {
     throw ConfigError(fmt::format("council must list 3 or 5 machines (or 1, for a trial), not {}", voters));
   }

@@ -97,7 +97,7 @@ TEST(Config, AMistakeIsNamedWithItsLine) {
 TEST(Config, ValuesThatCannotWorkAreNamed) {
   const std::string long_name = "name = '" + std::string(2000, 'x') + "'";
   const std::tuple<std::string_view, std::string_view, const char*> cases[] = {
-      {"", "", "give --council"},
+      {"", "", "council is not set"},
       {"council = ['127.0.0.1', '127.0.0.2']", "", "council must list 3 or 5"},
       {"council = ['127.0.0.1', '127.0.0.2', '127.0.0.1:7460']", "", "one address twice"},
       {"council = ['127.0.0.1:70000']", "", "council: bad port"},
