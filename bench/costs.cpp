@@ -140,7 +140,8 @@ void time_passing(Run& run, int sleepers, Figures& figures) {
     });
     checked(semctl(set, 0, SETVAL, 2 * sleepers), "semctl SETVAL");
     std::this_thread::sleep_for(kTimeToFallAsleep);
-    figures[fmt::format("send_past_{}_us", sleepers)] = median_us(101, [&] { checked(msgsnd(queue, &type, 0, 0), "msgsnd"); });
+    figures[fmt::format("send_past_{}_us", sleepers)] =
+        median_us(101, [&] { checked(msgsnd(queue, &type, 0, 0), "msgsnd"); });
     type = 1;
     for (int i = 0; i < sleepers; ++i) checked(msgsnd(queue, &type, 0, 0), "msgsnd");
   } else if (run.team.rank() <= sleepers) {

@@ -166,7 +166,6 @@ node::Options node_options(const Config& config) {
     throw ConfigError(
         "a council name resolves to a loopback address here: fix /etc/hosts, or list IP addresses");
   }
-  if (options.settings.copies == 0) options.settings.copies = options.council.size() == 1 ? 1 : 2;
   if (options.cache.capacity == 0) options.cache.capacity = sysconf(_SC_PHYS_PAGES) / 2 * pages::kPageSize;
 
   std::random_device entropy;
@@ -183,6 +182,14 @@ node::Options node_options(const Config& config) {
   };
   if (options.identity.address.ip == 0) {
     throw ConfigError("listen must be the address at which other nodes reach this one, not 0.0.0.0");
+  }
+  if (options.settings.copies == 0) {
+    if (options.council.size() == 1 && first != options.identity.address) {
+      throw std::runtime_error(
+          "a council of one address makes a one-node cluster, which keeps one copy: list 3 or 5 machines, or "
+          "set copies = 2 on every node");
+    }
+    options.settings.copies = options.council.size() == 1 ? 1 : 2;
   }
   return options;
 }

@@ -23,7 +23,7 @@ struct Config {
   std::string name;    // empty: the host name
   std::string domain;
   std::string metrics;             // "off", or an address; empty: loopback, on the port after the node's own
-  Settings settings{.copies = 0};  // 0: two, or one if the council is a single address
+  Settings settings{.copies = 0};  // 0: two, or one if this node alone is the council
   pages::CacheOptions cache{.capacity = 0};  // 0: half of the machine's memory
 };
 

@@ -56,6 +56,7 @@ TEST(Config, DefaultsAreSafe) {
   EXPECT_GT(got.cache.capacity, 0U);
   EXPECT_EQ(to_string(got.council.front()), "127.0.0.1:7460");
   EXPECT_EQ(options("council = ['127.0.0.1']").settings.copies, 1);
+  EXPECT_ANY_THROW(options("council = ['127.0.0.1']\nlisten = '127.0.0.2'"));
 }
 
 TEST(Config, MetricsStayOnLoopbackUnlessAsked) {

@@ -75,7 +75,8 @@ class Watcher {
     std::unique_lock lock(mutex_);
     std::condition_variable_any nap;
     while (!nap.wait_for(lock, stop, kLookEvery, [&] { return stop.stop_requested(); })) {
-      if (writers_ == nullptr || ++looks_ < 2 || std::ranges::none_of(threads_of(getpid()), awaits_lock)) continue;
+      if (writers_ == nullptr || ++looks_ < 2 || std::ranges::none_of(threads_of(getpid()), awaits_lock))
+        continue;
       const Users writers = *writers_;
       const bool hides = looks_ > kLooksToHide;
       lock.unlock();

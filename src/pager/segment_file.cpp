@@ -94,7 +94,8 @@ struct SegmentFile::Fill {
     const auto turn = inode.take_turn();
     if (finished) return;
     if (data.empty()) {
-      must(fallocate(inode.fd.get(), 0, range.first * kPageSize, range.count * kPageSize), "allocate a segment's pages");
+      must(fallocate(inode.fd.get(), 0, range.first * kPageSize, range.count * kPageSize),
+           "allocate a segment's pages");
     } else {
       store(inode.fd.get(), range.first, data);
     }
@@ -120,23 +121,27 @@ Window::~Window() {
 
 SegmentFile::SegmentFile(uint32_t key, uint64_t page_count, os::Workers* workers)
     : inode_(std::make_shared<Inode>()), page_count_(page_count), workers_(workers) {
-  inode_->fd = os::Fd(must(memfd_create(fmt::format("{}{:08x}", kFilePrefix, key).c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING),
-          "create a segment's memfd"));
+  inode_->fd = os::Fd(
+      must(memfd_create(fmt::format("{}{:08x}", kFilePrefix, key).c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING),
+           "create a segment's memfd"));
   page_pipes();
   // With the default mode, a reader could reopen its descriptor for writing through /proc.
   must(fchmod(inode_->fd.get(), 0600), "restrict a segment's memfd");
   must(ftruncate(inode_->fd.get(), page_count * kPageSize), "size a segment's memfd");
-  must(fcntl(inode_->fd.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL), "seal a segment's memfd");
+  must(fcntl(inode_->fd.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL),
+       "seal a segment's memfd");
 }
 
 // Freeing a gigabyte takes about as long as a node may stay silent.
 SegmentFile::~SegmentFile() {
   for (const auto& fill : fills_) fill->finished = true;
   if (inode_ == nullptr || !has_workers() || page_count_ <= kHugePages) return;
-  workers_->run([inode = std::move(inode_)] {
-    const auto turn = inode->take_turn();
-    inode->fd = os::Fd();
-  }, [] {});
+  workers_->run(
+      [inode = std::move(inode_)] {
+        const auto turn = inode->take_turn();
+        inode->fd = os::Fd();
+      },
+      [] {});
 }
 
 // A new open file each time: the kernel then never merges two attachments, and the program's flags stay its
@@ -160,13 +165,15 @@ void SegmentFile::fill(pages::PageRange range, const Bytes& data) {
     return Fill{range, data}.finish(*inode_);
   }
   fills_.emplace_back(new Fill{range, data});
-  workers_->run([inode = inode_, fill = fills_.back()] {
-    try {
-      fill->finish(*inode);
-    } catch (const std::system_error&) {
-      return;  // the loop tries again when it needs the pages, and reports the failure
-    }
-  }, [] {});
+  workers_->run(
+      [inode = inode_, fill = fills_.back()] {
+        try {
+          fill->finish(*inode);
+        } catch (const std::system_error&) {
+          return;  // the loop tries again when it needs the pages, and reports the failure
+        }
+      },
+      [] {});
 }
 
 void SegmentFile::await(pages::PageRange range) const {
@@ -213,11 +220,13 @@ void SegmentFile::unmap(pages::PageRange range) {
     };
     off_t from = first * kPageSize;
     off_t to = from;
-    for (const Pipe& pipe : page_pipes()) splice_all(inode_->fd.get(), &from, pipe.in.get(), nullptr, share(from));
+    for (const Pipe& pipe : page_pipes())
+      splice_all(inode_->fd.get(), &from, pipe.in.get(), nullptr, share(from));
     punch(step);
     const LockWatch watch(writers_);
     const auto turn = inode_->take_turn();
-    for (const Pipe& pipe : page_pipes()) splice_all(pipe.out.get(), nullptr, inode_->fd.get(), &to, share(to));
+    for (const Pipe& pipe : page_pipes())
+      splice_all(pipe.out.get(), nullptr, inode_->fd.get(), &to, share(to));
   }
 }
 

@@ -15,7 +15,9 @@ constexpr Duration kLongestTimeout = 24h * 365 * 100;
 
 bool exists(const Thread& thread) { return tgkill(thread.process.host_pid, thread.host_tid, 0) == 0; }
 
-Waker::Target target_of(const Thread& thread) { return {thread.process.host_pid, thread.host_tid, thread.process.id}; }
+Waker::Target target_of(const Thread& thread) {
+  return {thread.process.host_pid, thread.host_tid, thread.process.id};
+}
 
 }  // namespace
 
@@ -27,7 +29,7 @@ Desk::Desk(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, const Limits
       lives_(lives),
       limits_(call_limits(limits)),
       switchboard_(loop, doorbell),
- waker_(loop, std::bind_front(&Desk::on_wake_failed, this)) {}
+      waker_(loop, std::bind_front(&Desk::on_wake_failed, this)) {}
 
 Thread* Desk::seat(Process& process, pid_t host_tid, int32_t tid, Rights rights) {
   const Key key{process.id, host_tid};

@@ -101,7 +101,8 @@ void Lives::notice_deaths() {
 }
 
 void Lives::sweep(size_t count) {
-  absl::erase_if(executing_, [&](const auto& entry) { return loop_.clock().now() - entry.second > kLongestExec; });
+  absl::erase_if(executing_,
+                 [&](const auto& entry) { return loop_.clock().now() - entry.second > kLongestExec; });
   for (count = std::min(count, size()); count > 0 && size() > 0; --count) {
     const auto next = by_semaphore_.upper_bound(swept_);
     swept_ = next == by_semaphore_.end() ? *by_semaphore_.begin() : *next;

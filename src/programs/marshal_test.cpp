@@ -94,7 +94,8 @@ TEST_F(MarshalTest, AReceiveBufferIsExaminedOnlyForAMessage) {
 TEST_F(MarshalTest, TheAgentAcceptsWhateverPackAccepts) {
   const long numbers[] = {SYS_semget, SYS_semop,  SYS_semtimedop, SYS_semctl, SYS_msgget,
                           SYS_msgsnd, SYS_msgrcv, SYS_msgctl,     SYS_shmget, SYS_shmctl};
-  const long words[] = {0, 1, 2, -1, 500, 8192, SETALL, MSG_COPY | IPC_NOWAIT, put(0, 5L), INT64_MAX, INT64_MIN};
+  const long words[] = {0,          1,         2,        -1, 500, 8192, SETALL, MSG_COPY | IPC_NOWAIT,
+                        put(0, 5L), INT64_MAX, INT64_MIN};
   std::mt19937 random(1);
   int accepted = 0;
   for (int i = 0; i < 50000; ++i) {

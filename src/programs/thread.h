@@ -18,8 +18,8 @@ struct Thread {
     Op op{};
     Time start;
     Time deadline = kNever;
-    bool interrupted = false;  // as Linux would have
-    bool replaced = false;     // another thread's exec has ended this one
+    bool interrupted = false;    // as Linux would have
+    bool replaced = false;       // another thread's exec has ended this one
     std::shared_ptr<void> stop;  // the last call to let go of it completes Desk::notice_stop
   };
 

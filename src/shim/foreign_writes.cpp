@@ -73,8 +73,8 @@ bool refuses_foreign_write(pid_t target, const iovec* parts, unsigned long count
   return refused;
 }
 
-KS_EXPORT ssize_t process_vm_writev(pid_t target, const iovec* from, unsigned long from_count, const iovec* to,
-                                    unsigned long to_count, unsigned long flags) noexcept {
+KS_EXPORT ssize_t process_vm_writev(pid_t target, const iovec* from, unsigned long from_count,
+                                    const iovec* to, unsigned long to_count, unsigned long flags) noexcept {
   if (refuses_foreign_write(target, to, to_count)) return to_libc(-EFAULT);
   return to_libc(raw(SYS_process_vm_writev, target, from, from_count, to, to_count, flags));
 }

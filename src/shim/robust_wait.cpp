@@ -20,7 +20,8 @@ bool is_taking(uintptr_t word) {
   uintptr_t address = 0;
   size_t size = 0;
   robust_list_head head{};
-  return raw(SYS_get_robust_list, 0, &address, &size) == 0 && OwnMemory().read(address, &head, sizeof(head)) &&
+  return raw(SYS_get_robust_list, 0, &address, &size) == 0 &&
+         OwnMemory().read(address, &head, sizeof(head)) &&
          reinterpret_cast<uintptr_t>(head.list_op_pending) + head.futex_offset == word;
 }
 

@@ -11,7 +11,8 @@ class SignalHold {
   SignalHold() = default;
   // For a thread whose signals the tracer has blocked. No handler runs here: a real-time signal is left in
   // `for_tracer`, and any other stays pending.
-  SignalHold(SignalSet program_mask, siginfo_t& for_tracer) : program_mask_(program_mask), for_tracer_(&for_tracer) {}
+  SignalHold(SignalSet program_mask, siginfo_t& for_tracer)
+      : program_mask_(program_mask), for_tracer_(&for_tracer) {}
   SignalHold(const SignalHold&) = delete;
   ~SignalHold();
 

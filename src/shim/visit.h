@@ -20,11 +20,12 @@ struct Visit {
   Moment moment = Moment::Before;
   long result = 0;           // after the call: the kernel's
   uint64_t signal_mask = 0;  // the program's
-  siginfo_t signal{};  // a real-time signal that the shim took, and the tracer must deliver
+  siginfo_t signal{};        // a real-time signal that the shim took, and the tracer must deliver
 };
 
 // Linux has never implemented this call. Its arguments are whether the shim has a result, the result, the
-// number of Visit::signal and, as the sixth, warden::kShimCallMark. Without a result, the program's call goes on to the kernel.
+// number of Visit::signal and, as the sixth, warden::kShimCallMark. Without a result, the program's call goes
+// on to the kernel.
 inline constexpr long kLeaveCall = SYS_tuxcall;
 
 // The start of the resident shim's image. Offsets are from this header.

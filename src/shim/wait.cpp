@@ -31,9 +31,13 @@ KS_EXPORT pid_t wait4(pid_t pid, int* status, int options, rusage* usage) noexce
   return wait_and_settle(pid, status, options, usage);
 }
 
-KS_EXPORT pid_t wait3(int* status, int options, rusage* usage) noexcept { return wait_and_settle(-1, status, options, usage); }
+KS_EXPORT pid_t wait3(int* status, int options, rusage* usage) noexcept {
+  return wait_and_settle(-1, status, options, usage);
+}
 
-KS_EXPORT pid_t waitpid(pid_t pid, int* status, int options) { return wait_and_settle(pid, status, options, nullptr); }
+KS_EXPORT pid_t waitpid(pid_t pid, int* status, int options) {
+  return wait_and_settle(pid, status, options, nullptr);
+}
 
 KS_EXPORT pid_t wait(int* status) { return wait_and_settle(-1, status, 0, nullptr); }
 

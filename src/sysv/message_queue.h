@@ -120,7 +120,7 @@ class MessageQueue final : public WaitingRoom {
   TypeIndex in_doubt_;  // deliveries, by their message's type
   std::deque<Delivery> deliveries_;
   absl::btree_set<std::pair<int64_t, Ticket>> receivers_;  // with no offer, by the one type they want, or 0
-  absl::btree_set<std::pair<int64_t, Ticket>> reaches_;  // those under 0, by the highest type they may take
+  absl::btree_set<std::pair<int64_t, Ticket>> reaches_;    // those under 0, by the highest type they may take
   absl::btree_set<Ticket> senders_;                        // with no offer
   absl::btree_set<std::pair<uint64_t, Ticket>> sender_sizes_;
   absl::btree_set<Ticket> invited_;

@@ -42,7 +42,8 @@ class SemaphoreSet final : public WaitingRoom {
 
   Header header;
 
-  KS_FIELDS(static_cast<WaitingRoom&>(*this), header, semaphores_, otime_, waits_, lines_, wants_, stakes_, log_)
+  KS_FIELDS(static_cast<WaitingRoom&>(*this), header, semaphores_, otime_, waits_, lines_, wants_, stakes_,
+            log_)
 
  private:
   // Sleepers stand in lines by what could let them finish, so that a change looks only at those it may help.
@@ -106,7 +107,8 @@ class SemaphoreSet final : public WaitingRoom {
   int64_t otime_ = 0;
   absl::btree_map<Ticket, Wait> waits_;
   absl::btree_set<std::pair<Line, Ticket>> lines_;  // sleepers with no offer
-  absl::btree_set<std::pair<std::pair<uint16_t, int32_t>, Ticket>> wants_;  // those of Need::Increase, by semaphore and amount
+  absl::btree_set<std::pair<std::pair<uint16_t, int32_t>, Ticket>>
+      wants_;  // those of Need::Increase, by semaphore and amount
   absl::btree_map<uint16_t, int64_t>
       stakes_;             // for each semaphore that sleepers name, more than they can move it
   std::deque<Entry> log_;  // starts with an offer that is not claimed

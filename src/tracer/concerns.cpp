@@ -41,7 +41,8 @@ bool may_disturb_segments(pid_t thread, const programs::SystemCall& call) {
       return is_direct(thread, argument[0]);
     case SYS_futex: {
       const int operation = argument[1] & FUTEX_CMD_MASK;
-      const bool may_be_robust = (argument[1] & FUTEX_PRIVATE_FLAG) == 0 && (argument[2] & FUTEX_WAITERS) != 0;
+      const bool may_be_robust =
+          (argument[1] & FUTEX_PRIVATE_FLAG) == 0 && (argument[2] & FUTEX_WAITERS) != 0;
       if (operation == FUTEX_WAIT || operation == FUTEX_WAIT_BITSET) return may_be_robust;
       return operation == FUTEX_LOCK_PI || operation == kLockPi2 || operation == FUTEX_WAIT_REQUEUE_PI;
     }

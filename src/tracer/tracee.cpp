@@ -168,8 +168,8 @@ void Tracee::on_seccomp() {
   saved_.reset();
 }
 
-// Sent again, the signal would queue behind later ones of its number. So the thread gets one that nobody uses,
-// and on_signal makes the exchange.
+// Sent again, the signal would queue behind later ones of its number. So the thread gets one that nobody
+// uses, and on_signal makes the exchange.
 void Tracee::carry_signal(uint64_t signal_mask) {
   carried_ = {.signal_mask = signal_mask};
   peek(thread_, stack_ - sizeof(StackTop) + offsetof(Visit, signal), &carried_->signal, sizeof(siginfo_t));

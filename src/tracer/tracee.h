@@ -62,10 +62,10 @@ class Tracee {
 
   programs::SystemCall call_{.number = -1};  // the program's, from its entry to its exit
   bool visit_after_ = false;
-  bool newborn_ = false;                           // a child of fork, which must visit before it runs
-  bool listening_ = false;  // stopped by a signal
-  std::optional<user_regs_struct> before_step_;    // while it makes one of Space's calls in place of its own
-  std::optional<Saved> saved_;                     // while it visits
+  bool newborn_ = false;                         // a child of fork, which must visit before it runs
+  bool listening_ = false;                       // stopped by a signal
+  std::optional<user_regs_struct> before_step_;  // while it makes one of Space's calls in place of its own
+  std::optional<Saved> saved_;                   // while it visits
   std::optional<Carried> carried_;
 };
 

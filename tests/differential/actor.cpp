@@ -267,7 +267,8 @@ class Actor {
       case Action::kFork:
         return fork_actor();
       case Action::kWatch:
-        return outcome(watched_ = open(fmt::format("/proc/{}/fd/{}", request.id, kLifeline).c_str(), O_RDONLY | O_CLOEXEC));
+        return outcome(watched_ = open(fmt::format("/proc/{}/fd/{}", request.id, kLifeline).c_str(),
+                                       O_RDONLY | O_CLOEXEC));
       case Action::kAwaitEnd: {
         char byte = 0;
         const Reply reply = outcome(read(watched_, &byte, 1));

@@ -210,8 +210,8 @@ Results World::observe() {
   return results;
 }
 
-// The tester's own sockets are outside the cluster. So a process on the actor's node sees the exit or exec, as
-// the end of a pipe, and makes no System V call. The next step may ask any node.
+// The tester's own sockets are outside the cluster. So a process on the actor's node sees the exit or exec,
+// as the end of a pipe, and makes no System V call. The next step may ask any node.
 void World::await_end() {
   if (!std::exchange(ending_, false)) return;
   const Reply reply = call_host(current_actor_ % kNodes, {.step = {.action = Action::kAwaitEnd}});

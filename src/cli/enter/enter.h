@@ -44,8 +44,8 @@ Admission ask_to_enter(const char* run_dir);
 // and the node's directory and the shim at their fixed paths.
 void mount_node_view(const Admission& admission);
 
-// Runs `work` in a process that is not the caller's child, with no descriptor but `keep` and a socket. Returns
-// the socket's other end. All signals must be blocked, and stay so in the helper.
+// Runs `work` in a process that is not the caller's child, with no descriptor but `keep` and a socket.
+// Returns the socket's other end. All signals must be blocked, and stay so in the helper.
 os::Fd start_helper(const char* name, int keep, const std::function<void(int socket)>& work);
 
 // Starts the tracer, which stays root and outside the node for as long as the program or any descendant

@@ -83,7 +83,8 @@ void install_filter(const os::Fd& tracer) {
     throw std::runtime_error("another program already listens to this one's system calls through seccomp");
   }
   os::must(listener.get(), kFailure);
-  os::must(os::send_packet(tracer.get(), "", 1, std::array{listener.get()}) ? 0 : -1, "cannot reach the tracer");
+  os::must(os::send_packet(tracer.get(), "", 1, std::array{listener.get()}) ? 0 : -1,
+           "cannot reach the tracer");
 }
 
 }  // namespace keyspan::enter

@@ -24,8 +24,10 @@ bool program_has_it_too(const siginfo_t& info, pid_t program, const os::Fd& witn
   bool for_group = false;
   send(witness.get(), &info.si_signo, sizeof info.si_signo, MSG_NOSIGNAL);
   // SIGSTOP for the group, then SIGCONT for us alone, leaves it stopped.
-  if (pollfd answer{witness.get(), POLLIN}; poll(&answer, 1, kWitnessPatienceMs) == 0) sigqueue(witness_pid, SIGCONT, {});
-  return recv(witness.get(), &for_group, sizeof for_group, 0) > 0 && for_group && getpgid(program) == getpgrp();
+  if (pollfd answer{witness.get(), POLLIN}; poll(&answer, 1, kWitnessPatienceMs) == 0)
+    sigqueue(witness_pid, SIGCONT, {});
+  return recv(witness.get(), &for_group, sizeof for_group, 0) > 0 && for_group &&
+         getpgid(program) == getpgrp();
 }
 
 // Takes the signal's default action.
@@ -96,7 +98,8 @@ os::Fd start_witness() {
       const uint64_t only = uint64_t{1} << (signal - 1);
       const timespec no_wait{};
       siginfo_t info{};
-      const bool has_it = syscall(SYS_rt_sigtimedwait, &only, &info, &no_wait, sizeof only) > 0 && info.si_code != SI_QUEUE;
+      const bool has_it =
+          syscall(SYS_rt_sigtimedwait, &only, &info, &no_wait, sizeof only) > 0 && info.si_code != SI_QUEUE;
       send(socket, &has_it, sizeof has_it, MSG_NOSIGNAL);
     }
   });

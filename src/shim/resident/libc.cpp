@@ -39,7 +39,9 @@ char* strcpy(char* to, const char* from) {
 
 int __getpagesize() { return keyspan::shim::kPageSize; }
 
-int clock_gettime(clockid_t clock, timespec* time) { return keyspan::shim::raw(SYS_clock_gettime, clock, time); }
+int clock_gettime(clockid_t clock, timespec* time) {
+  return keyspan::shim::raw(SYS_clock_gettime, clock, time);
+}
 
 // Only a signal's handler would get the context, and the resident shim runs none.
 int getcontext(ucontext_t*) { __builtin_trap(); }
