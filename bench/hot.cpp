@@ -131,7 +131,7 @@ Figures hot_pages(Run& run) {
   const int semaphores = checked(semget(run.first_key(), kHotPages, IPC_CREAT | 0600), "semget");
   for (size_t page = 0; run.leads() && page < kHotPages; ++page)
     checked(semctl(semaphores, static_cast<int>(page), SETVAL, 1), "semctl SETVAL");
-  Page* pages = attach(run, run.first_key(), kHotPages);
+  const Pages pages{attach(run, run.first_key(), kHotPages * run.options.stride), run.options.stride};
   const std::unique_ptr<Pattern> pattern = make_pattern(run.options.pattern, run, pages, semaphores);
   Bystander bystander(run);
   Tally tally;

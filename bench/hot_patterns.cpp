@@ -34,7 +34,7 @@ class Watermarks {
 // Progress counters side by side. A reader looks at one of them.
 class Counters : public Pattern {
  public:
-  Counters(Run& run, Page* pages) : run_(run), pages_(pages), slots_(run.team.size()) {
+  Counters(Run& run, Pages pages) : run_(run), pages_(pages), slots_(run.team.size()) {
     if (slots_ > Page::kWords) throw std::invalid_argument("this pattern takes at most 512 processes");
   }
 
@@ -63,7 +63,7 @@ class Counters : public Pattern {
 
  private:
   Run& run_;
-  Page* pages_;
+  Pages pages_;
   size_t slots_;
   std::array<uint64_t, kHotPages> written_{};
   std::array<Page, kHotPages> seen_{};
@@ -82,7 +82,7 @@ class Table final : public Counters {
 
 class Tickets final : public Pattern {
  public:
-  explicit Tickets(Page* pages) : pages_(pages) {}
+  explicit Tickets(Pages pages) : pages_(pages) {}
 
   void write(size_t page) override {
     const uint64_t ticket = Word(pages_[page].words[0]).fetch_add(1);
@@ -104,7 +104,7 @@ class Tickets final : public Pattern {
   }
 
  private:
-  Page* pages_;
+  Pages pages_;
   Watermarks next_;
   uint64_t drawn_ = 0;
 };
@@ -112,7 +112,7 @@ class Tickets final : public Pattern {
 // A test-and-test-and-set lock, beside the two words that it keeps equal.
 class SpinLock final : public Pattern {
  public:
-  explicit SpinLock(Page* pages) : pages_(pages) {}
+  explicit SpinLock(Pages pages) : pages_(pages) {}
 
   void write(size_t page) override { add(page, 1); }
   void read(size_t page) override { add(page, 0); }
@@ -134,14 +134,14 @@ class SpinLock final : public Pattern {
     counts_.see(page, first);
   }
 
-  Page* pages_;
+  Pages pages_;
   Watermarks counts_;
 };
 
 // Writers make the sequence odd, rewrite four words and make it even. Readers retry if it moved.
 class Seqlock final : public Pattern {
  public:
-  explicit Seqlock(Page* pages) : pages_(pages) {}
+  explicit Seqlock(Pages pages) : pages_(pages) {}
 
   unsigned write_odds() const override { return 8; }
 
@@ -172,14 +172,14 @@ class Seqlock final : public Pattern {
  private:
   static constexpr size_t kFields = 4;
 
-  Page* pages_;
+  Pages pages_;
   Watermarks versions_;
 };
 
 // A private page is added to a shared one, under a semaphore.
 class Sums final : public Pattern {
  public:
-  Sums(Page* pages, int semaphores) : pages_(pages), semaphores_(semaphores) {
+  Sums(Pages pages, int semaphores) : pages_(pages), semaphores_(semaphores) {
     std::iota(std::begin(addend_.words), std::end(addend_.words), 1);
   }
 
@@ -206,14 +206,14 @@ class Sums final : public Pattern {
   }
 
   Page addend_;
-  Page* pages_;
+  Pages pages_;
   int semaphores_;
   Watermarks counts_;
 };
 
 }  // namespace
 
-std::unique_ptr<Pattern> make_pattern(const std::string& name, Run& run, Page* pages, int semaphores) {
+std::unique_ptr<Pattern> make_pattern(const std::string& name, Run& run, Pages pages, int semaphores) {
   if (name == "counters") return std::make_unique<Counters>(run, pages);
   if (name == "table") return std::make_unique<Table>(run, pages);
   if (name == "tickets") return std::make_unique<Tickets>(pages);

@@ -17,6 +17,14 @@ struct alignas(4096) Page {
   uint64_t words[kWords];
 };
 
+// The hot pages, `stride` pages apart.
+struct Pages {
+  Page* first = nullptr;
+  size_t stride = 1;
+
+  Page& operator[](size_t page) const { return first[page * stride]; }
+};
+
 // One process's part in a pattern. A read or a write is one useful access, however many instructions it has.
 class Pattern {
  public:
@@ -39,6 +47,6 @@ class Pattern {
 };
 
 // `semaphores` is a set with one semaphore of value 1 for each page.
-std::unique_ptr<Pattern> make_pattern(const std::string& name, Run& run, Page* pages, int semaphores);
+std::unique_ptr<Pattern> make_pattern(const std::string& name, Run& run, Pages pages, int semaphores);
 
 }  // namespace keyspan::bench

@@ -100,6 +100,7 @@ int run_command(int argc, char** argv) {
   add("--gap-us", options.gap_us, 0, 1e6, "For hot: work between accesses; 0 is flat out");
   app.add_flag("--busy", options.busy, "For hot: that work spins, where otherwise it sleeps");
   add("--stay", options.stay, 1, 1e9, "For hot: accesses before a process picks a page anew");
+  add("--stride", options.stride, 1, 1 << 20, "For hot: pages from one hot page to the next");
   add("--key", launch.key, 1, 1 << 29, "First key of the meeting queues; change it after a failed run");
   CLI11_PARSE(app, argc, argv);
   if (launch.node >= launch.nodes) throw std::invalid_argument("--node must be less than --nodes");

@@ -21,6 +21,7 @@ struct Options {
   int gap_us = 1000;
   bool busy = false;
   int stay = 1;
+  size_t stride = 1;
   std::vector<key_t> keys;  // Of the sets, then the queues. Empty to use first_key() and those after it.
   bool own_objects = false;
   bool safe_pops = false;

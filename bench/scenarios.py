@@ -67,6 +67,7 @@ _HOT_PATTERNS = {
 }
 _HOT_PACES = {
     "": ("1 ms apart", ()),
+    "-apart": ("1 MB and 1 ms apart", ("--stride=256",)),
     "-flat": ("flat out", ("--gap-us=0",)),
     "-burst": ("flat out, 1,000 in a row", ("--gap-us=0", "--stay=1000")),
 }

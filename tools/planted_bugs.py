@@ -66,6 +66,14 @@ BUGS = {
         ".silent = member.suspected, .leased_at = kLongAgo,",
     ),
     "lost-page-reads-stale": Bug("src/pages/extent_record.cpp", "loan.lost = true;", "loan.pages = {};"),
+    "visit-leaves-copies": Bug(
+        "src/pages/extent_record.cpp",
+        "if (waiter.purpose == Purpose::VisitToRead) return lent();",
+        "if (waiter.visit) return lent();",
+    ),
+    "visit-ignores-a-writer": Bug(
+        "src/pages/extent_record.cpp", "Purpose::VisitToRead) return lent();", "Purpose::VisitToRead) return {};"
+    ),
     "no-save-before-release": Bug("src/node/node.h", "return cache_.has_unsaved_writes();", "return false;"),
 }
 

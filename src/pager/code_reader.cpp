@@ -48,7 +48,7 @@ std::optional<uint64_t> rip_outside_call(const os::Fd& syscall) {
 }  // namespace
 
 std::optional<CodeReader::Reading> CodeReader::read(SpaceId space, pid_t thread, const Mapping& mapping,
-                                                    uint64_t address, pages::Access access) {
+                                                    uint64_t address) {
   const Files& files = files_of(space, thread);
   const std::optional<uint64_t> rip = rip_outside_call(files.syscall);
   if (!rip) return std::nullopt;
@@ -65,7 +65,7 @@ std::optional<CodeReader::Reading> CodeReader::read(SpaceId space, pid_t thread,
 
   const x86::Code code{start, {buffer.data(), static_cast<size_t>(size)}};
   auto translation = translate(code, *rip, !mapping.read_only);
-  if (access == pages::Access::Read && x86::stores(translation->program) && !is_writable(files.maps, address))
+  if (x86::stores(translation->program) && !is_writable(files.maps, address))
     translation = translate(code, *rip, false);
   if (translation->program.empty()) return std::nullopt;
   return Reading{*rip, std::move(translation)};

@@ -21,8 +21,7 @@ class CodeReader {
 
   // Empty unless the thread sleeps at an instruction that can be translated, and not in a system call. The
   // translation stores only if the program may write the page at `address`.
-  std::optional<Reading> read(SpaceId space, pid_t thread, const Mapping& mapping, uint64_t address,
-                              pages::Access access);
+  std::optional<Reading> read(SpaceId space, pid_t thread, const Mapping& mapping, uint64_t address);
 
   // Closes the files of threads that have not been read since the last sweep.
   void sweep();

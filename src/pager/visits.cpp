@@ -33,7 +33,7 @@ Visits::Visits(Wiring& wiring, std::function<void(uint32_t, bool)> on_end)
 bool Visits::begin(const pages::Fault& fault, pid_t host_thread, SpaceId space, const Mapping& mapping,
                    uint64_t address) {
   if (visits_.contains(fault.thread)) return false;
-  std::optional<CodeReader::Reading> code = code_.read(space, host_thread, mapping, address, fault.access);
+  std::optional<CodeReader::Reading> code = code_.read(space, host_thread, mapping, address);
   if (!code || !stops_.stop(host_thread)) return false;
   visits_[fault.thread] = {fault, host_thread, address, std::move(*code)};
   return true;

@@ -56,10 +56,11 @@ class PageWorkload final : public Workload {
         co_await touch(process, attached.segment, page++, access);
       }
       // Some pages are hammered, so that they are pinned while others go on asking for them.
+      const Duration pause = random_.percent(20) ? 30us : 2ms;
+      const PageIndex hot = random_.below(2) * (page_count_ / 3);
       for (int left = random_.percent(hammering_) ? random_.between(5, 60) : 0; left > 0; --left) {
-        co_await count(process, attached.segment, random_.below(2) * (page_count_ / 3),
-                       writes && random_.percent(50));
-        co_await process.sleep(random_.spread(10us, 2ms));
+        co_await count(process, attached.segment, hot, writes && random_.percent(50));
+        co_await process.sleep(random_.spread(10us, pause));
       }
       if (writes && random_.percent(10)) co_await publish(process);
     }

@@ -99,8 +99,9 @@ class Player {
   // Store buffering (0 and 1), independent reads of independent writes (2 and 3), message passing
   // (0, then 2) and coherence (successive ticks). A forbidden outcome is a cycle for the checker.
   void litmus() {
+    const Nanos tick = (load_.pages < 1 ? 20 : 5) * kMillisecond;  // the faster pace gets the pages pinned
     while (!stopping()) {
-      const uint32_t page = first_page_of_round(next_tick(20 * kMillisecond)) + kHotPages;
+      const uint32_t page = first_page_of_round(next_tick(tick)) + kHotPages;
       const Word x{page, 0};
       const Word y{page + 1, 0};
       const Word data{page + 2, 0};
