@@ -97,7 +97,7 @@ Pending<Process::Outcome> Process::execute(const SegmentInfo& segment, pages::Pa
   const pages::Access access = x86::stores(journey.program) ? pages::Access::Write : pages::Access::Read;
   journey_ = std::move(journey);
   return Pending<Outcome>(
-      [this, fault = pages::Fault{segment.id, page, access, serial(), 0, true}](auto done) {
+      [this, fault = pages::Fault{segment.id, page, access, serial(), 0, true}](const auto& done) {
         step(0ns, [this, fault, done] {
           try_access(fault, [this, done](char* bytes) {
             done(bytes != nullptr ? pages::run_here(journey_, bytes) : std::exchange(visited_, {}));
