@@ -40,9 +40,21 @@ class Measurement:
     answer: str = ""  # Must be the same on every target.
 
 
+def _machines(scenario: Scenario, target: Target, settings: Settings, folder: Path) -> Machines:
+    if target != "keyspan":
+        return BareKernel()
+    if scenario.cached_share is None:
+        return LocalCluster(scenario.nodes, settings.up_options)
+    config = folder / "capped.toml"
+    config.write_text(f"[pages]\ncache_mb = {max(16, round(settings.megabytes * scenario.cached_share))}\n")
+    return LocalCluster(scenario.nodes, [*settings.up_options, f"--config={config}"])
+
+
 def measure(scenario: Scenario, target: Target, shards: int, settings: Settings) -> Measurement:
-    machines = LocalCluster(scenario.nodes, settings.up_options) if target == "keyspan" else BareKernel()
-    with tempfile.TemporaryDirectory(prefix="keyspan-bench-") as name, machines:
+    with (
+        tempfile.TemporaryDirectory(prefix="keyspan-bench-") as name,
+        _machines(scenario, target, settings, Path(name)) as machines,
+    ):
         folder = Path(name)
         if scenario.program == "imaging":
             return _imaging(machines, scenario, settings, folder)

@@ -19,6 +19,7 @@ class Scenario:
     one_process_a_node: bool = False
     remote_home: bool = False  # No caller's node holds a copy of any object.
     options: tuple[str, ...] = ()  # For sysv-bench.
+    cached_share: float | None = None  # Of the segment, that fits in a node's page cache.
 
     def headline(self) -> str:
         """A pattern for the names of the figures that matter most."""
@@ -49,6 +50,9 @@ SCENARIOS = {
     "create-race": Scenario("900 exclusive creates of one key", "create-race", 900, "kernel"),
     "open-storm": Scenario("900 processes each open 2,300 objects", "open-storm", 900, "kernel"),
     "pages": Scenario("fill, read and rewrite a segment", "pages", 8, "kernel", one_process_a_node=True),
+    "pages-capped": Scenario(
+        "the same, four times as large as the page cache", "pages", 8, "kernel", one_process_a_node=True, cached_share=0.25
+    ),
     "miss": Scenario("a random page miss, against a TCP round trip", "miss", 2, "kernel", reference_program="tcp"),
     "touched": Scenario("pages that a process has already touched", "touched", 1, "kernel"),
     "costs": Scenario("other calls, at one size and at ten times that", "costs", 1, "kernel", sets=30000),

@@ -132,18 +132,6 @@ SegmentFile::SegmentFile(uint32_t key, uint64_t page_count, os::Workers* workers
        "seal a segment's memfd");
 }
 
-// Freeing a gigabyte takes about as long as a node may stay silent.
-SegmentFile::~SegmentFile() {
-  for (const auto& fill : fills_) fill->finished = true;
-  if (inode_ == nullptr || !has_workers() || page_count_ <= kHugePages) return;
-  workers_->run(
-      [inode = std::move(inode_)] {
-        const auto turn = inode->take_turn();
-        inode->fd = os::Fd();
-      },
-      [] {});
-}
-
 // A new open file each time: the kernel then never merges two attachments, and the program's flags stay its
 // own.
 os::Fd SegmentFile::open(bool writable) const {

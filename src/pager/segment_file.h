@@ -38,8 +38,6 @@ class Window {
 class SegmentFile {
  public:
   SegmentFile(uint32_t key, uint64_t page_count, os::Workers* workers = nullptr);
-  SegmentFile(SegmentFile&&) = default;
-  ~SegmentFile();
 
   // A descriptor for a program to map.
   os::Fd open(bool writable) const;

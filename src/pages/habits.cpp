@@ -40,7 +40,10 @@ std::optional<PageRange> Habits::follow(const Fault& fault, bool held, Time now)
 
   // A page asked for writing is lost if the node dies, so a guess takes two pages in a row.
   const std::optional<PageIndex> before = std::exchange(spell.written, fault.page);
-  spell.length = std::max(spell.length, offset + 1);
+  if (offset >= spell.length) {
+    spell.length = offset + 1;
+    spell.interrupted = false;
+  }
   if (spell.habit == 0) return std::nullopt;
   if (!before || *before + 1 != fault.page) return PageRange{fault.page, 1};
   return PageRange{fault.page, std::min(spell.habit - offset % spell.habit, kLongest - offset)};

@@ -52,7 +52,7 @@ class Habits {
     uint64_t mapped = 0;  // up to the last page that may be written
     bool is_run = true;
     bool fetched = false;      // the node had no copy of the first page
-    bool interrupted = false;  // it has outlasted a release, as that seemed to be another thread's
+    bool interrupted = false;  // since its last new page, by a release that seemed to be another thread's
     std::optional<Access> waiting;
     std::optional<PageIndex> written;  // the page of the last write fault since any release
     Time at;

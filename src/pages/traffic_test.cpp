@@ -152,7 +152,7 @@ TEST_F(TileTraffic, AnotherThreadsReleaseBreaksNoHabit) {
   add(0, 0, 24);
   for (PageIndex page = 100; page < 124; ++page) {
     cluster.store(0, segment, page, 0);
-    if (page == 110) add(0, 5000, 1, 2);
+    if (page % 5 == 0) add(0, 5000, 1, 2);
   }
   cluster.save(0);
   const uint64_t misses = stats(0).misses;
