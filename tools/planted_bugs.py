@@ -42,8 +42,8 @@ BUGS = {
     ),
     "no-fence": Bug(
         "src/council/membership.cpp",
-        "now < contact.leased_at + ledger_.map().settings.lease + kLeaseMargin",
-        "now < contact.leased_at + ledger_.map().settings.lease * 2 / 3",
+        "now < contact.leased_at + lease + lease_margin(lease)",
+        "now < contact.leased_at + lease * 2 / 3",
     ),
     "no-claim": Bug(
         "src/sysv/message_queue.cpp",

@@ -201,7 +201,7 @@ void TestCluster::check_lease(const ClusterMap& map, Incarnation incarnation) {
   const Lease& lease = leases_.at({map.cluster, incarnation});
   const Origin origin{incarnation, lease.node};
   if (map.knows(origin) && map.standing(origin) == Standing::Expelled) {
-    EXPECT_LT(lease.until + kLeaseMargin, now)
+    EXPECT_LT(lease.until + lease_margin(map.settings.lease), now)
         << "incarnation " << incarnation << " was expelled while leased";
   }
 }

@@ -80,10 +80,14 @@ void Membership::decide(Delta& delta) {
   hold_expulsions_if_most_are_silent();
   settle_complaints();
   pid_range_taken_.clear();
+  // Every delta goes to every member, so a crowd is let in by the batch.
+  const bool door_is_open = roster_.contacts().size() <= kCrowd || context_.now() >= door_opens_at_;
+  if (door_is_open)
+    door_opens_at_ = context_.now() + retry_interval(roster_.contacts().size(), map.settings.lease) / 2;
   auto member = map.members.begin();  // every member has a contact, in the same order
   for (auto& [node, contact] : roster_.contacts()) {
     if (member == map.members.end() || member->first != node) {
-      consider_applicant(node, contact, delta);
+      if (door_is_open) consider_applicant(node, contact, delta);
       continue;
     }
     std::optional<Member> next = review(node, member->second, contact, delta);
@@ -199,7 +203,8 @@ std::optional<Member> Membership::review(NodeId node, Member member, Contact& co
 Expulsion Membership::grounds(const Member& member, const Contact& contact) const {
   if (contact.hello && contact.hello->ended == member.incarnation) return Expulsion::ProgramsGone;
   const Time now = context_.now();
-  if (now < contact.leased_at + ledger_.map().settings.lease + kLeaseMargin) return Expulsion::None;
+  const Duration lease = ledger_.map().settings.lease;
+  if (now < contact.leased_at + lease + lease_margin(lease)) return Expulsion::None;
   if (contact.replaced) return Expulsion::Replaced;
   if (contact.forgotten) return Expulsion::Forgotten;
   if (now < contact.shunned_until) return Expulsion::Unreachable;

@@ -50,6 +50,7 @@ class Membership {
   absl::btree_set<NodeId> to_drain_;
   absl::btree_map<std::pair<NodeId, NodeId>, Complaint> complaints_;  // by reporter and peer
   Time no_expulsion_until_ = kLongAgo;
+  Time door_opens_at_ = kLongAgo;
   std::vector<bool> pid_range_taken_;  // made on demand, for one decision
 };
 

@@ -65,11 +65,12 @@ struct Answer {
   Stamp stamp;
   ClusterId cluster = 0;
   MapVersion version = 0;
+  uint32_t nodes = 0;  // members and applicants
   Voters voters;
   std::optional<Grant> grant;
   std::string reason;
 
-  KS_FIELDS(kind, to, term, stamp, cluster, version, voters, grant, reason)
+  KS_FIELDS(kind, to, term, stamp, cluster, version, nodes, voters, grant, reason)
 };
 
 // The reply to a Hello from a node that does not lead.

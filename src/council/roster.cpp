@@ -45,6 +45,7 @@ Answer Roster::answer(Answer::Kind kind, NodeId to) const {
           .stamp = {tenure_, context_.now()},
           .cluster = ledger_.map().cluster,
           .version = ledger_.map().version,
+          .nodes = static_cast<uint32_t>(std::max(most_contacts_, contacts_.size())),
           .voters = raft_.log().voters()};
 }
 
@@ -73,13 +74,17 @@ Contact* Roster::hear(const Address& from, const Hello& hello) {
   const Time now = context_.now();
   const Duration max_age = 2 * renewal_interval(context_.settings.lease) + kRenewalGrace;
   if (hello.echo.tenure != tenure_ || hello.echo.at < now - max_age) {
-    context_.post.send(from, answer(Answer::Kind::Probe, hello.node));
+    // It may be late because this node is behind, and a probe would only put another at the back of the
+    // queue.
+    const bool maybe_behind = hello.echo.tenure == tenure_ && most_contacts_ > kCrowd;
+    context_.post.send(from, answer(maybe_behind ? Answer::Kind::Plain : Answer::Kind::Probe, hello.node));
     return nullptr;
   }
   if (contacts_.size() >= kMaxContacts && !contacts_.contains(hello.node)) return nullptr;
   Contact& contact =
       contacts_.try_emplace(hello.node, Contact{.address = from, .known_since = now, .leased_at = now})
           .first->second;
+  most_contacts_ = std::max(most_contacts_, contacts_.size());
   if (contact.address != from || (contact.hello && hello.sent < contact.hello->sent)) return nullptr;
   contact.hello = hello;
   contact.heard_at = now;
@@ -113,13 +118,18 @@ void Roster::check() {
   const Time now = context_.now();
   const ClusterMap& map = ledger_.map();
   const Duration overdue = renewal_interval(context_.settings.lease) + kRenewalGrace;
+  // When many renewals are late at once, probing them all would bury the answers.
+  auto room = static_cast<ptrdiff_t>(std::max(kCrowd, contacts_.size() / 8)) -
+              std::ranges::count_if(contacts_,
+                                    [](const auto& each) { return each.second.doubted_since.has_value(); });
   for (auto next = contacts_.begin(); next != contacts_.end();) {
     auto& [node, contact] = *next;
     if (now - contact.heard_at > kApplicantMemory && map.find(node) == nullptr) {
       next = contacts_.erase(next);
       continue;
     }
-    if (now - contact.heard_at > overdue) doubt(node, "its renewals stopped");
+    const bool is_late = now - contact.heard_at > overdue && !contact.silent && !contact.doubted_since;
+    if (is_late && room-- > 0) doubt(node, "its renewals stopped");
     check(node, contact);
     ++next;
   }
@@ -139,7 +149,8 @@ void Roster::check(NodeId node, Contact& contact) {
   context_.post.send(contact.address, answer(Answer::Kind::Probe, node));
   // A node that comes back speaks first, so probes of one that stays away can be rare.
   const bool long_gone = now - contact.heard_at > kApplicantMemory;
-  contact.probe_at = now + (contact.doubted_since ? kLeaderTick : long_gone ? 5 * kSlowProbe : kSlowProbe);
+  const Duration slow = kSlowProbe + retry_interval(contacts_.size(), context_.settings.lease) - kQuickRetry;
+  contact.probe_at = now + (contact.doubted_since ? kLeaderTick : long_gone ? 5 * slow : slow);
 }
 
 // A new agent at a configured address must hear of this council before it thinks of founding one. A voter

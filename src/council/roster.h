@@ -64,6 +64,7 @@ class Roster {
   uint64_t tenure_;
   absl::btree_map<NodeId, Contact> contacts_;
   absl::btree_map<Address, NodeId> member_at_;
+  size_t most_contacts_ = 0;
   Time call_at_ = kLongAgo;
 };
 

@@ -8,9 +8,8 @@
 namespace keyspan::council {
 namespace {
 
-// Between Hellos while one is unanswered or the node wants something, and at the very least.
-constexpr Duration kHelloRetry = 150ms;
-constexpr Duration kHelloGap = 10ms;
+constexpr Duration kHelloGap = 10ms;  // between Hellos, at the very least
+constexpr Duration kLongestSearchGap = 1s;
 
 constexpr Duration kLeaderMemory = 1s;
 constexpr Duration kRequestResend = 200ms;
@@ -22,6 +21,7 @@ Tenant::Tenant(Context& context, Listener& listener)
     : context_(context),
       listener_(listener),
       copy_(context.self.node),
+      started_(context.now()),
       hello_at_(context.now()),
       beat_at_(context.now()) {}
 
@@ -43,6 +43,15 @@ std::string Tenant::obstacle() const {
   return retired_ ? "it is draining" : "the council has yet to admit it";
 }
 
+// Between Hellos while one is unanswered or the node wants something.
+Duration Tenant::retry() const {
+  const Duration interval = retry_interval(nodes_, context_.settings.lease);
+  if (map().version != 0) return interval;
+  // While they are all still outside, nobody knows how many are asking.
+  return std::max(interval,
+                  std::min((context_.now() - started_) / 2, leader() ? renewal() : kLongestSearchGap));
+}
+
 // Hearing from the leader.
 
 bool Tenant::adopt_leader(const Address& from, const Answer& answer) {
@@ -59,6 +68,7 @@ bool Tenant::adopt_leader(const Address& from, const Answer& answer) {
   }
   leader_ = from;
   leader_version_ = answer.version;
+  nodes_ = std::max<size_t>(answer.nodes, 1);
   voters_ = answer.voters;
   answered_at_ = context_.now();
   return true;
@@ -68,7 +78,13 @@ void Tenant::receive(const Address& from, const Answer& answer) {
   if (removed_ || (answer.to != kNoNode && answer.to != context_.self.node)) return;
   // Another cluster's leader is worth hearing only when this one's is lost.
   const bool foreign = map().version != 0 && answer.cluster != map().cluster;
-  if (foreign && answer.stamp.tenure != stamp_.tenure && leader()) return;
+  if (foreign && answer.stamp.tenure != stamp_.tenure && leader()) {
+    if (answer.cluster != 0 && std::exchange(rival_, answer.cluster) != answer.cluster) {
+      spdlog::error("council: {} leads another cluster with the same addresses and key; stop one of the two",
+                    to_string(from));
+    }
+    return;
+  }
   if (answer.grant && !foreign) take_grant(*answer.grant);
   if (!adopt_leader(from, answer)) return;
 
@@ -88,14 +104,14 @@ void Tenant::receive(const Address& from, const Answer& answer) {
       break;
   }
   const bool was_waiting = std::exchange(unanswered_since_, std::nullopt).has_value();
-  if (was_waiting && is_content() && hello_at_ >= hello_sent_at_ + kHelloRetry) {
-    hello_at_ = hello_sent_at_ + std::max(renewal(), kHelloRetry);
+  if (was_waiting && is_content() && hello_at_ >= hello_sent_at_ + kQuickRetry) {
+    hello_at_ = hello_sent_at_ + std::max(renewal(), kQuickRetry);
   }
-  if (!is_content()) hello_at_ = std::min(hello_at_, hello_sent_at_ + kHelloRetry);
+  if (!is_content()) hello_at_ = std::min(hello_at_, hello_sent_at_ + retry());
 }
 
 void Tenant::receive(const Redirect& redirect) {
-  if (removed_ || leader_ == redirect.leader || context_.now() - answered_at_ < kHelloRetry) return;
+  if (removed_ || leader_ == redirect.leader || context_.now() - answered_at_ < kQuickRetry) return;
   leader_ = redirect.leader;
   hurry();
 }
@@ -120,13 +136,14 @@ void Tenant::receive(const MapNews& news) {
   if (!news.pass_on.empty()) context_.post.spread(news, news.pass_on);
   if (removed_) return;
   const std::optional<MapChange> change = copy_.take(news);
-  if (copy_.has_gap()) hello_at_ = std::min(hello_at_, context_.now() + kBeat);
+  if (copy_.has_gap()) hello_at_ = std::min(hello_at_, context_.now() + retry() / 3);
   if (!change) return;
   if (!change->members.empty()) {
     watcher_ = watcher_of(map(), context_.self.node);
     const NodeId ward = ward_of(map(), context_.self.node);
     // A new ward may get this map a little later.
-    if (std::exchange(ward_, ward) != ward) ward_heard_at_ = context_.now() + kBeat;
+    if (std::exchange(ward_, ward) != ward)
+      ward_heard_at_ = context_.now() + kBeat + 2 * (retry() - kQuickRetry);
   }
   listener_.on_map_changed(*change);
   follow_own_record();
@@ -194,21 +211,25 @@ void Tenant::say_hello() {
   }
   if (leader_) context_.post.send(*leader_, hello);
   unanswered_since_ = unanswered_since_.value_or(now);
-  hello.stranded = leader_ && now - *unanswered_since_ > kHelloRetry + kBeat;
+  hello.stranded = leader_ && now - *unanswered_since_ > kQuickRetry + kBeat;
   if (hello.stranded) stranded_at_ = now;
   if (!leader_ || hello.stranded) {
-    for (const Address& address : council_addresses()) {
-      if (address != leader_) context_.post.send(address, hello);
-    }
-  }
-  if (hello.stranded && map().version != 0) {
-    // The voters that it knows of may all have been replaced.
-    const Member* any = map().find(watcher_of(map(), context_.random()));
-    if (any != nullptr && any->address != leader_) context_.post.send(any->address, hello);
+    for (const Address& address : go_betweens()) context_.post.send(address, hello);
   }
 
   hello_sent_at_ = now;
-  hello_at_ = now + kHelloRetry;
+  hello_at_ = now + retry();
+}
+
+// Those who may know of a leader, or have a path to it.
+std::vector<Address> Tenant::go_betweens() {
+  std::vector<Address> addresses = council_addresses();
+  // The voters that it knows of may all have been replaced.
+  if (const Member* any = map().find(watcher_of(map(), context_.random()))) addresses.push_back(any->address);
+  std::erase(addresses, leader_);
+  if (nodes_ <= kCrowd || addresses.empty()) return addresses;
+  // Each passes its copy on, which multiplies the load just when the leader is behind.
+  return {addresses[(context_.self.node + detours_tried_++) % addresses.size()]};
 }
 
 void Tenant::receive(const Beat& beat) {
@@ -222,7 +243,10 @@ void Tenant::watch() {
   const Duration silence = now - ward_heard_at_;
   if (ward_ == kNoNode || silence <= kWardSilence) return;
   // Once the leader has had time to look, the ward is evidently alive, and only the path here is broken.
-  if (silence < kLeaderMemory || now - hello_sent_at_ >= kHelloRetry) hurry();
+  const Duration gap = silence < kLeaderMemory ? retry() - kQuickRetry : retry();
+  if (now - ward_reported_at_ < gap && ward_reported_at_ > ward_heard_at_) return;
+  ward_reported_at_ = now;
+  hurry();
 }
 
 void Tenant::request(const Request& request) {
@@ -267,9 +291,7 @@ void Tenant::send_requests() {
     context_.post.send(*leader_, requests);
     // The path by which the leader's answers come may not work the other way.
     if (context_.now() - stranded_at_ > kLeaderMemory) continue;
-    for (const Address& address : council_addresses()) {
-      if (address != leader_) context_.post.send(address, requests);
-    }
+    for (const Address& address : go_betweens()) context_.post.send(address, requests);
   }
 }
 

@@ -37,6 +37,7 @@ class Tenant {
 
  private:
   Duration renewal() const { return renewal_interval(context_.settings.lease); }
+  Duration retry() const;
   bool adopt_leader(const Address& from, const Answer& answer);
   void take_grant(const Grant& grant);
   void follow_own_record();
@@ -45,6 +46,7 @@ class Tenant {
   bool is_content() const;
   void hurry();
   void say_hello();
+  std::vector<Address> go_betweens();
   void watch();
   bool is_settled(const Request& request) const;
   void send_requests();
@@ -52,11 +54,15 @@ class Tenant {
   Context& context_;
   Listener& listener_;
   MapCopy copy_;
+  Time started_;
 
   std::optional<Address> leader_;
   Term leader_term_ = 0;
   Stamp stamp_;
+  ClusterId rival_ = 0;  // the last that was reported
   MapVersion leader_version_ = 0;
+  size_t nodes_ = 0;  // as the leader counts them
+  size_t detours_tried_ = 0;
   Voters voters_;
   Time answered_at_ = kLongAgo;
   Time hello_sent_at_ = kLongAgo;
@@ -74,6 +80,7 @@ class Tenant {
   NodeId watcher_ = kNoNode;
   NodeId ward_ = kNoNode;
   Time ward_heard_at_;
+  Time ward_reported_at_ = kLongAgo;
   Time beat_at_;
 
   absl::btree_set<Request> requests_;

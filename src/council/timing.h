@@ -19,10 +19,22 @@ inline constexpr Duration kProbeTime = 75ms;
 // A voter stands for election after 1 to 1.5 times this long without a leader.
 inline constexpr Duration kElectionTimeout = 300ms;
 
-// How much later than its deadline a node's fence may act.
-inline constexpr Duration kLeaseMargin = 250ms;
+// How much later than its deadline a node's fence may act, and how far two clocks may drift apart in a lease.
+// Linux slews a clock by 500 parts in a million at most; this allows for twice that on each.
+inline Duration lease_margin(Duration lease) { return 250ms + lease / 500; }
 
 inline Duration renewal_interval(Duration lease) { return std::min<Duration>(lease / 6, 500ms); }
+
+// Above this many nodes, what all of them might send to the leader at once must be rationed.
+inline constexpr size_t kCrowd = 64;
+
+// Between two tries of a node or of the leader. A leader that falls behind leaves everyone unanswered, so in
+// a large cluster the retries must come no faster than the renewals do, or it would never catch up.
+inline constexpr Duration kQuickRetry = 150ms;
+inline Duration retry_interval(size_t nodes, Duration lease) {
+  return std::clamp<Duration>(static_cast<int64_t>(nodes) * 750us, kQuickRetry,
+                              std::max(kQuickRetry, renewal_interval(lease)));
+}
 
 // A clock that stands still while this node is stalled, so that its own stall is never taken for another
 // node's silence. It is never faster than the real clock, so a lease that has ended on it has really ended.

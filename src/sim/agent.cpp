@@ -4,6 +4,8 @@ namespace keyspan::sim {
 namespace {
 
 constexpr Duration kFarewell = 50ms;
+constexpr size_t kInputsPerBusyTurn = 64;
+constexpr size_t kSocketBuffer = 16384;  // datagrams
 constexpr int kMostIdleTurns = 10'000;
 
 }  // namespace
@@ -36,7 +38,7 @@ void Agent::set_stalled(bool stalled) {
 
 void Agent::wake_at(Instant when) {
   if (when == kEndOfTime) return;
-  when += sim_.random().between(1us, 30us);
+  when = std::max(when, busy_until_) + sim_.random().between(1us, 30us);
   if (when >= next_turn_) return;
   next_turn_ = when;
   sim_.at(when, [this] {
@@ -51,6 +53,8 @@ void Agent::take_turn() {
   bool worked = !inbox_.empty();
   // A real turn also ends with input unread, so time-outs can fire before the news that would stop them.
   size_t count = sim_.random().percent(10) ? sim_.random().below(inbox_.size() + 1) : inbox_.size();
+  if (hardware_.packet_cost > 0ns) count = std::min(count, kInputsPerBusyTurn);
+  busy_until_ = sim_.now();
   for (; count > 0; --count) {
     const Action action = std::move(inbox_.front());
     inbox_.pop_front();
@@ -110,16 +114,23 @@ void Agent::on_programs_gone() {
 }
 
 void Agent::receive(std::function<void(NetworkListener&)> input) {
-  post([this, input = std::move(input)] { input(*node_); });
+  post([this, input = std::move(input)] {
+    busy_until_ += hardware_.packet_cost;
+    input(*node_);
+  });
 }
 
+bool Agent::has_room_for_datagram() const { return inbox_.size() < kSocketBuffer; }
+
 void Agent::send(const Address& to, Lane lane, Bytes frame) {
+  busy_until_ += hardware_.packet_cost;
   fabric_.send(machine(), machine_at(to), lane, std::move(frame));
 }
 
 void Agent::disconnect(const Address& to, Lane lane) { fabric_.disconnect(machine(), machine_at(to), lane); }
 
 void Agent::send_datagram(const Address& to, Topic topic, const Bytes& datagram) {
+  busy_until_ += hardware_.packet_cost;
   fabric_.send_datagram(machine(), machine_at(to), topic, datagram);
 }
 

@@ -50,6 +50,7 @@ class Agent final : public Endpoint, Network, council::Storage, node::Host {
   void follow_drain();
 
   void receive(std::function<void(NetworkListener&)> input) override;
+  bool has_room_for_datagram() const override;
 
   void send(const Address& to, Lane lane, Bytes frame) override;
   void disconnect(const Address& to, Lane lane) override;
@@ -74,6 +75,7 @@ class Agent final : public Endpoint, Network, council::Storage, node::Host {
   std::vector<std::unique_ptr<Programs>> incarnations_;
   std::deque<Action> inbox_;
   Instant next_turn_ = kEndOfTime;
+  Instant busy_until_{};
   int idle_turns_ = 0;
   MapVersion shown_version_ = 0;
   Incarnation condemned_ = kNoIncarnation;

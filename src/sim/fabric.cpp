@@ -148,7 +148,7 @@ void Fabric::send_datagram(int from, int to, Topic topic, const Bytes& datagram)
   for (int copies = is_odd() ? 2 : 1; copies > 0; --copies) {
     sim_.after(is_odd() ? random.spread(1ms, 8s) : flight(), [=, this] {
       Endpoint* agent = ports_[to].agent;
-      if (agent == nullptr) return;
+      if (agent == nullptr || !agent->has_room_for_datagram()) return;
       count(to, datagram);
       sim_.trace(Verbosity::Packets, "node{} > node{}: a {} datagram of {} bytes", from, to,
                  topic == Topic::Council ? "council" : "links", datagram.size());

@@ -36,6 +36,7 @@ class Endpoint {
  public:
   virtual ~Endpoint() = default;
   virtual void receive(std::function<void(NetworkListener&)> input) = 0;
+  virtual bool has_room_for_datagram() const = 0;
 };
 
 // The network between the machines: datagrams, and connections that behave like TCP's.

@@ -68,6 +68,7 @@ struct Hardware {
   const int index;
   DriftingClock clock;
   Disk disk;
+  Duration packet_cost{};  // the agent's processor time for each packet that it sends or receives
 };
 
 }  // namespace keyspan::sim

@@ -21,8 +21,11 @@ void name_seed_on_abort(uint64_t seed) {
 
 std::vector<Scenario> find_kinds(const std::string& name) {
   if (name == "random") return {{"random", run_at_random}};
-  std::vector<Scenario> kinds = call_scenarios();
-  std::ranges::copy(lease_scenarios(), std::back_inserter(kinds));
+  std::vector<Scenario> kinds;
+  for (const auto group :
+       {sleeper_scenarios, failover_scenarios, lease_scenarios, council_scenarios, page_scenarios}) {
+    std::ranges::copy(group(), std::back_inserter(kinds));
+  }
   std::erase_if(kinds, [&](const Scenario& kind) { return name != "all" && name != kind.name; });
   return kinds;
 }
@@ -34,6 +37,7 @@ int run(int argc, char** argv) {
   std::string scenario = "random";
   int verbosity = 0;
   int nodes = 0;
+  int packet_us = 0;
   bool list = false;
   app.add_option("--seed", seed, "Run one seed in this process");
   app.add_flag("-v,--trace", verbosity,
@@ -58,9 +62,13 @@ int run(int argc, char** argv) {
   app.add_flag("--twice", campaign.twice, "Check that each seed replays exactly")->needs(seeds);
   auto* named = app.add_option("--scenario", scenario, "A named race, 'all' of them, or 'random'");
   app.add_flag("--list", list, "Name the scenarios");
-  app.add_option("--nodes", nodes, "Measure traffic on a cluster of this size")
-      ->check(CLI::Range(4, 1000))
-      ->excludes(seeds, named);
+  auto* sized = app.add_option("--nodes", nodes, "Measure traffic on a cluster of this size")
+                    ->check(CLI::Range(4, 1000))
+                    ->excludes(seeds, named);
+  app.add_option("--packet-us", packet_us,
+                 "Try only the council, with this much processor time for each packet")
+      ->check(CLI::Range(1, 1000))
+      ->needs(sized);
   CLI11_PARSE(app, argc, argv);
 
   if (list) {
@@ -77,7 +85,9 @@ int run(int argc, char** argv) {
 
   name_seed_on_abort(seed);
   Simulation sim(seed, static_cast<Verbosity>(std::min(verbosity, static_cast<int>(Verbosity::Packets))));
-  if (nodes > 0) {
+  if (packet_us > 0) {
+    run_council_at_scale(sim, nodes, packet_us * 1us);
+  } else if (nodes > 0) {
     run_at_scale(sim, nodes);
   } else {
     campaign.kinds.front().run(sim);

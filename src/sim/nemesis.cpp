@@ -111,13 +111,13 @@ void Nemesis::take_down(int machine) {
   const DiskFate disk = can_lose_disk(machine)
                             ? random_.one_of({DiskFate::Kept, DiskFate::Empty, DiskFate::Old})
                             : DiskFate::Kept;
-  if (cluster_.calm_for(0ns)) spoiled_disks_ = 0;
-  spoiled_disks_ += disk == DiskFate::Kept ? 0 : 1;
+  if (cluster_.calm_for(0ns)) lost_logs_ = 0;
   const int way = random_.below(6);
   hold(way == 0   ? faults_.kill_agent(machine)
        : way == 1 ? faults_.stop_agent(machine)
                   : faults_.crash(machine, disk),
        {machine});
+  if (disk != DiskFate::Kept && cluster_.hardware(machine).disk.records().empty()) ++lost_logs_;
 }
 
 void Nemesis::crash() { take_down(victim()); }
@@ -259,13 +259,13 @@ Group Nemesis::choose_abandoned() {
   return abandoned;
 }
 
-// A voter can die just as it is seated, so two spoiled disks may be half the council's logs.
+// A voter can die just as it is seated, so two empty disks may be half the council's logs.
 void Nemesis::operate(int machine) {
   if (std::ranges::any_of(cluster_.map().shards, &Placement::lost)) {
     cluster_.tell_council({machine}, [](council::Participant& council) { council.accept_loss(); });
   }
   Agent* agent = cluster_.agent(machine);
-  if (spoiled_disks_ < 2 || agent == nullptr) return;
+  if (lost_logs_ < 2 || agent == nullptr) return;
   if (agent->node().council().status().waiting_for.find("lost their logs") == std::string::npos) return;
   KS_PROBE("sim: the council needed an operator");
   cluster_.tell_council({machine}, [](council::Participant& council) { council.force_recovery(); });

@@ -65,7 +65,7 @@ class Nemesis {
   std::vector<Strike> repertoire_;
   std::list<Active> active_;
   Group draining_;
-  int spoiled_disks_ = 0;  // since the last calm
+  int lost_logs_ = 0;  // since the last calm
   bool relented_ = false;
 };
 

@@ -104,7 +104,7 @@ class PageWorkload final : public Workload {
     writer.last_write = sim_.now();
     writer.trying.push_back(&process);
     writer.pages.insert(page);
-    if (writer.pages.size() >= kShortestSweep) sweepers_.insert(process.programs().incarnation());
+    ever_written_[process.programs().incarnation()].insert(page);
   }
 
   void end_write(const Process& process) {
@@ -155,6 +155,14 @@ class PageWorkload final : public Workload {
     sim_.trace(Verbosity::Calls, "{} stores {} in page {}", process.name(), words[i], page);
   }
 
+  // Write rights are taken only ahead of a sweep, and no further than the node has ever written.
+  bool is_just_ahead(Incarnation incarnation, const Writer& writer, PageIndex page) const {
+    const size_t reach = ever_written_.at(incarnation).size();
+    const auto after = writer.pages.lower_bound(page);
+    return reach >= kShortestSweep && writer.pages.size() > 1 && after != writer.pages.begin() &&
+           page - *std::prev(after) <= reach;
+  }
+
   void check_loss(const Process& process, PageIndex page, Instant began) const {
     if (cluster_.audit().pages_lost() || cluster_.audit().objects_lost()) return;
     bool has_cause = began < last_return_;
@@ -162,8 +170,7 @@ class PageWorkload final : public Workload {
     for (const auto& [incarnation, writer] : writers_) {
       if (cluster_.map().standing({incarnation, writer.programs->agent().id()}) != Standing::Expelled)
         continue;
-      has_cause |=
-          writer.pages.contains(page) || (writer.pages.size() > 1 && sweepers_.contains(incarnation));
+      has_cause |= writer.pages.contains(page) || is_just_ahead(incarnation, writer, page);
       was_touched |= writer.pages.contains(page);
     }
     sim_.require(has_cause, "pages: {} got SIGBUS on page {}, which no expelled node had out for writing",
@@ -221,8 +228,8 @@ class PageWorkload final : public Workload {
   std::map<PageIndex, std::array<uint64_t, kOffsets.size()>> truth_;
   std::map<PageIndex, Counter> counters_;
   std::map<Incarnation, Writer> writers_;
-  std::set<Incarnation> sweepers_;  // each later spell of their writing may be given the next pages too
-  Instant last_return_{};           // an access that began before a hand-back may still fail
+  std::map<Incarnation, std::set<PageIndex>> ever_written_;
+  Instant last_return_{};  // an access that began before a hand-back may still fail
 };
 
 }  // namespace

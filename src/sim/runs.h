@@ -16,10 +16,17 @@ struct Scenario {
   const char* name;
   void (*run)(Simulation&);
 };
-std::vector<Scenario> call_scenarios();
+std::vector<Scenario> council_scenarios();
+std::vector<Scenario> failover_scenarios();
 std::vector<Scenario> lease_scenarios();
+std::vector<Scenario> page_scenarios();
+std::vector<Scenario> sleeper_scenarios();
 
 // Start-up, a creation storm, load and one crash, with default settings. Prints the busiest node's traffic.
 void run_at_scale(Simulation& sim, int nodes);
+
+// Start-up, rest, and a leader that stalls and then crashes, on machines that spend `packet_cost` on each
+// packet. No programs run, and no healthy node may be expelled.
+void run_council_at_scale(Simulation& sim, int nodes, Duration packet_cost);
 
 }  // namespace keyspan::sim

@@ -1,70 +1,15 @@
 #include "sim/crew.h"
 #include "sim/faults.h"
+#include "sim/meter.h"
 #include "sim/runs.h"
 
 namespace keyspan::sim {
 namespace {
 
-constexpr Duration kWindow = 250ms;
 constexpr int kProcessesPerNode = 6;
 constexpr int kStormKeys = 2300;
 constexpr int kOpensPerProcess = 20;
 constexpr Duration kPatience = 60s;
-
-// Follows each node's traffic, and prints a row for each phase of the run.
-class Meter {
- public:
-  explicit Meter(Cluster& cluster) : cluster_(cluster), nodes_(cluster.blueprint().machines) {
-    fmt::print("{:<16}{:>9} | {:^32} | {:^32} | {:>11}\n", "", "", "messages a node", "kB a node",
-               "connections");
-    fmt::print("{0:<16}{1:>9} | {2:>10}{3:>10}{4:>12} | {2:>10}{3:>10}{4:>12} | {3:>11}\n", "phase",
-               "seconds", "median", "worst", "peak/s");
-    cluster.sim().every(kWindow, [this] { sample(); });
-  }
-
-  void end_phase(const char* name) {
-    sample();
-    std::vector<uint64_t> messages;
-    std::vector<uint64_t> bytes;
-    size_t connections = 0;
-    for (int machine : cluster_.everyone()) {
-      Counts& node = nodes_[machine];
-      messages.push_back(node.at_sample.messages - node.at_phase.messages);
-      bytes.push_back(node.at_sample.bytes - node.at_phase.bytes);
-      node.at_phase = node.at_sample;
-      connections = std::max(connections, cluster_.fabric().connections(machine));
-    }
-    std::ranges::sort(messages);
-    std::ranges::sort(bytes);
-    const Instant now = cluster_.sim().now();
-    const size_t middle = nodes_.size() / 2;
-    fmt::print("{:<16}{:9.3f} | {:10}{:10}{:12} | {:10}{:10}{:12} | {:11}\n", name,
-               seconds(now - std::exchange(began_, now)), messages[middle], messages.back(),
-               peak_.messages * (1s / kWindow), bytes[middle] / 1000, bytes.back() / 1000,
-               peak_.bytes * (1s / kWindow) / 1000, connections);
-    peak_ = {};
-  }
-
- private:
-  struct Counts {
-    Traffic at_phase;
-    Traffic at_sample;
-  };
-
-  void sample() {
-    for (int machine : cluster_.everyone()) {
-      const Traffic& now = cluster_.fabric().traffic(machine);
-      const Traffic before = std::exchange(nodes_[machine].at_sample, now);
-      peak_ = {std::max(peak_.messages, now.messages - before.messages),
-               std::max(peak_.bytes, now.bytes - before.bytes)};
-    }
-  }
-
-  Cluster& cluster_;
-  std::vector<Counts> nodes_;
-  Traffic peak_;  // in one window
-  Instant began_{};
-};
 
 struct Storm {
   int winners = 0;
@@ -99,12 +44,37 @@ void run_storm(Cluster& cluster) {
   sim.require(storm.winners == 1, "storm: an exclusive creation had {} winners", storm.winners);
 }
 
+Blueprint small_machines(int nodes) {
+  return {.machines = nodes,
+          .voters = nodes < 10 ? 3 : 5,
+          .weather = {.delay = 750us, .jitter = 400us, .bytes_per_second = 60'000'000}};
+}
+
 }  // namespace
 
+void run_council_at_scale(Simulation& sim, int nodes, Duration packet_cost) {
+  Cluster cluster(sim, small_machines(nodes));
+  for (int machine : cluster.everyone()) cluster.hardware(machine).packet_cost = packet_cost;
+  Meter meter(cluster);
+  const auto settle = [&](const char* phase) {
+    sim.run_for(cluster.map().settings.lease);
+    cluster.await_health(cluster.living(), kPatience);
+    meter.end_phase(phase);
+  };
+  cluster.boot(2s);
+  meter.end_phase("start-up");
+  settle("settling");
+  settle("idle");
+  Faults faults(cluster);
+  sim.after(200ms, faults.stall_agent(cluster.leader()));
+  settle("leader stalls");
+  faults.crash(cluster.leader());
+  settle("leader crashes");
+  settle("afterwards");
+}
+
 void run_at_scale(Simulation& sim, int nodes) {
-  Cluster cluster(sim, {.machines = nodes,
-                        .voters = nodes < 10 ? 3 : 5,
-                        .weather = {.delay = 750us, .jitter = 400us, .bytes_per_second = 60'000'000}});
+  Cluster cluster(sim, small_machines(nodes));
   Meter meter(cluster);
   cluster.boot(2s);
   meter.end_phase("start-up");

@@ -5,16 +5,17 @@
 namespace keyspan::sim {
 namespace {
 
-Blueprint draw_blueprint(Random& random, bool save_before_release) {
-  return {.machines = 10,
-          .settings = {.save_before_release = save_before_release, .object_shards = 1, .page_shards = 1},
+Blueprint draw_blueprint(Random& random, Settings settings, int machines) {
+  settings.object_shards = settings.page_shards = 1;
+  return {.machines = machines,
+          .settings = settings,
           .weather = {.delay = random.spread(20us, 2ms), .jitter = random.spread(5us, 1ms)}};
 }
 
 }  // namespace
 
-Stage::Stage(Simulation& sim, bool save_before_release)
-    : sim(sim), cluster(sim, draw_blueprint(sim.random(), save_before_release)), faults(cluster) {
+Stage::Stage(Simulation& sim, const Settings& settings, int machines)
+    : sim(sim), cluster(sim, draw_blueprint(sim.random(), settings, machines)), faults(cluster) {
   cluster.boot(100ms);
   await([&] { return cluster.calm_for(2s); });
   sim.run_for(sim.random().between(0s, 1s));

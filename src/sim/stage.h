@@ -13,7 +13,7 @@ class Stage {
   using Where = std::source_location;
   using Answer = std::shared_ptr<std::optional<sysv::Result>>;
 
-  explicit Stage(Simulation& sim, bool save_before_release = true);
+  explicit Stage(Simulation& sim, const Settings& settings = {}, int machines = 10);
 
   Simulation& sim;
   Cluster cluster;

@@ -1,0 +1,88 @@
+// Voters that restart, and what the cluster makes of their disks.
+
+#include "sim/runs.h"
+#include "sim/stage.h"
+
+namespace keyspan::sim {
+namespace {
+
+void voters_return_with_old_disks(Simulation& sim) {
+  Stage s(sim);
+  Process& caller = s.stranger();
+  const int32_t set = s.make_set(caller, 3);
+  for (int voter : {0, 1, 2}) {
+    s.faults.crash(voter, sim.random().one_of({DiskFate::Old, DiskFate::Empty}))();
+    s.await([&] { return s.cluster.calm_for(1s); });
+  }
+  s.expect(s.call(caller, get_value(set, 0)).value == 3);
+}
+
+void whole_council_restarts(Simulation& sim) {
+  Stage s(sim);
+  Process &holder = s.stranger(), &other = s.stranger();
+  const int32_t set = s.make_set(other, 1);
+  s.call(holder, operate(set, op(0, -1, SEM_UNDO)));
+  const bool keeps_a_copy = s.head() > 2 || s.tail() > 2;
+  for (int voter : {0, 1, 2}) sim.after(sim.random().spread(1ms, 10s), s.faults.crash(voter));
+  s.await([&] { return s.cluster.living().size() == s.cluster.everyone().size() && holder.can_act(); });
+  s.expect(!keeps_a_copy || s.call(other, get_value(set, 0)).value == 0);
+}
+
+void lost_council_needs_an_operator(Simulation& sim) {
+  Stage s(sim);
+  Process& caller = s.stranger();
+  const int32_t set = s.make_set(caller, 3);
+  const bool keeps_a_copy = s.head() > 2 || s.tail() > 2;
+  for (int voter : {0, 1, 2}) sim.after(1s, s.faults.crash(voter, DiskFate::Empty));
+  sim.run_for(15s);
+  s.expect(caller.alive() && !caller.can_act());
+  s.cluster.tell_council({machine_of(caller)},
+                         [](council::Participant& council) { council.force_recovery(); });
+  s.await([&] { return caller.can_act(); });
+  s.expect(!keeps_a_copy || s.call(caller, get_value(set, 0)).value == 3);
+}
+
+// The new agents are back before any survivor's renewal is due, and must not take this for a first start.
+void wiped_council_returns_at_once(Simulation& sim) {
+  Stage s(sim, {}, 4);
+  Process& survivor = s.spawn(3);
+  for (int voter : {0, 1, 2}) s.faults.crash(voter, DiskFate::Empty)();
+  sim.run_for(10s);
+  s.expect(survivor.alive() && s.cluster.leader() < 0);
+}
+
+void reboot_starts_empty(Simulation& sim) {
+  Stage s(sim);
+  s.call(s.stranger(), get(sysv::Kind::Set, 7, 1, kCreate));
+  for (int machine : s.cluster.everyone()) sim.after(sim.random().between(0s, 5s), s.faults.crash(machine));
+  sim.run_for(5s);
+  s.await([&] { return s.cluster.calm_for(1s); });
+  s.expect(s.call(s.stranger(), get(sysv::Kind::Set, 7, 1, 0)).value == -ENOENT);
+}
+
+// The survivor holds no shard, but its programs have seen the old cluster.
+void reboot_waits_for_a_leased_node(Simulation& sim) {
+  Stage s(sim);
+  Process& survivor = s.stranger();
+  const int32_t set = s.make_set(survivor, 1);
+  const Action heal = s.faults.isolate({machine_of(survivor)});
+  for (int machine : s.cluster.except({machine_of(survivor)})) s.faults.crash(machine)();
+  sim.run_for(10s);
+  heal();
+  s.expect(s.call(survivor, get_value(set, 0)).value < 0 && s.cluster.audit().objects_lost());
+}
+
+}  // namespace
+
+std::vector<Scenario> council_scenarios() {
+  return {
+      {"voters-return-with-old-disks", voters_return_with_old_disks},
+      {"whole-council-restarts", whole_council_restarts},
+      {"lost-council-needs-an-operator", lost_council_needs_an_operator},
+      {"wiped-council-returns-at-once", wiped_council_returns_at_once},
+      {"reboot-starts-empty", reboot_starts_empty},
+      {"reboot-waits-for-a-leased-node", reboot_waits_for_a_leased_node},
+  };
+}
+
+}  // namespace keyspan::sim

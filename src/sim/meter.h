@@ -1,0 +1,31 @@
+#pragma once
+
+#include <vector>
+
+#include "sim/cluster.h"
+
+namespace keyspan::sim {
+
+// Follows each node's traffic, and prints a row for each phase of a run.
+class Meter {
+ public:
+  explicit Meter(Cluster& cluster);
+
+  void end_phase(const char* name);
+
+ private:
+  struct Counts {
+    Traffic at_phase;
+    Traffic at_sample;
+  };
+
+  void sample();
+
+  Cluster& cluster_;
+  std::vector<Counts> nodes_;
+  Traffic peak_;  // in one window
+  size_t most_suspected_ = 0;
+  Instant began_{};
+};
+
+}  // namespace keyspan::sim

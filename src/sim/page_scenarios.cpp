@@ -1,0 +1,85 @@
+// Races between page rights and the failure of their holders.
+
+#include "sim/runs.h"
+#include "sim/stage.h"
+
+namespace keyspan::sim {
+namespace {
+
+// The reader's mapping outlives its agent's attention. A short stall costs it nothing.
+void write_waits_for_a_stalled_reader(Simulation& sim) {
+  Stage s(sim);
+  Process &reader = s.stranger(), &writer = s.stranger();
+  const SegmentInfo segment = s.share({&reader, &writer});
+  s.expect(s.load(reader, segment) == 0);
+  const Duration stall = sim.random().between(1s, 5s);
+  const Instant resumes = sim.now() + stall;
+  sim.after(stall, s.faults.stall_agent(machine_of(reader)));
+  s.store(writer, segment, 1);
+  s.expect(sim.now() >= resumes || (s.is_expelled(reader) && !reader.can_act()));
+  s.await([&] { return reader.can_act() || !reader.alive(); });
+  s.expect(reader.alive() ? s.load(reader, segment) == 1 : stall > 2s);
+}
+
+void lost_page_is_handed_back(Simulation& sim) {
+  Stage s(sim);
+  Process &writer = s.stranger(), &reader = s.stranger();
+  const SegmentInfo segment = s.share({&writer, &reader});
+  s.store(writer, segment, 1);
+  const Action heal = s.faults.isolate({machine_of(writer)});
+  s.expect(s.load(reader, segment) == -1);
+  heal();
+  s.await([&] { return s.cluster.calm_for(1s); });
+  s.expect(s.load(reader, segment) == 1);
+}
+
+void idle_writer_loses_nothing(Simulation& sim) {
+  Stage s(sim, {.save_before_release = false});
+  Process &writer = s.stranger(), &reader = s.stranger();
+  const SegmentInfo segment = s.share({&writer, &reader});
+  s.store(writer, segment, 1);
+  sim.run_for(200ms);
+  s.faults.crash(machine_of(writer));
+  s.expect(s.load(reader, segment) == 1);
+}
+
+void released_work_is_never_lost(Simulation& sim) {
+  Stage s(sim);
+  Process &writer = s.stranger(), &reader = s.stranger();
+  const SegmentInfo segment = s.share({&writer, &reader});
+  const int32_t queue = s.make_queue(reader);
+  const Stage::Answer answer = s.begin_to_sleep(reader, receive(queue, 0));
+  s.store(writer, segment, 1);
+  s.begin(writer, send(queue, 1, "done"));
+  s.finish(answer);
+  s.faults.crash(machine_of(writer));
+  s.expect(s.load(reader, segment) == 1);
+}
+
+void lost_shard_never_reads_as_zeros(Simulation& sim) {
+  Stage s(sim);
+  Process &writer = s.stranger(), &reader = s.stranger();
+  const SegmentInfo segment = s.share({&writer, &reader});
+  s.store(writer, segment, 1);
+  sim.run_for(1s);
+  const Chain chain = s.cluster.map().shards.back().chain;
+  for (NodeId id : chain) sim.after(1s, s.faults.crash(s.cluster.audit().agent(id).machine()));
+  s.expect(s.load(reader, segment) == -1);
+  s.cluster.tell_council({machine_of(reader)}, [](council::Participant& council) { council.accept_loss(); });
+  s.await([&] { return s.cluster.calm_for(1s); });
+  s.expect(s.load(reader, segment) == -1);
+}
+
+}  // namespace
+
+std::vector<Scenario> page_scenarios() {
+  return {
+      {"write-waits-for-a-stalled-reader", write_waits_for_a_stalled_reader},
+      {"lost-page-is-handed-back", lost_page_is_handed_back},
+      {"idle-writer-loses-nothing", idle_writer_loses_nothing},
+      {"released-work-is-never-lost", released_work_is_never_lost},
+      {"lost-shard-never-reads-as-zeros", lost_shard_never_reads_as_zeros},
+  };
+}
+
+}  // namespace keyspan::sim

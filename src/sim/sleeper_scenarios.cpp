@@ -1,0 +1,132 @@
+// Races between blocked calls and the offers that end them.
+
+#include "sim/runs.h"
+#include "sim/stage.h"
+
+namespace keyspan::sim {
+namespace {
+
+void dead_receiver_swallows_nothing(Simulation& sim) {
+  Stage s(sim);
+  Process &dead = s.stranger(), &live = s.stranger(), &sender = s.stranger();
+  const int32_t queue = s.make_queue(sender);
+  s.begin_to_sleep(dead, receive(queue, 0));
+  const Stage::Answer answer = s.begin_to_sleep(live, receive(queue, 0));
+  s.faults.crash(machine_of(dead));
+  s.call(sender, send(queue, 1, "first"));
+  s.call(sender, send(queue, 1, "second"));
+  s.expect(text_of(s.finish(answer)) == "first");
+  s.expect(text_of(s.call(live, receive(queue, 0))) == "second");
+}
+
+void dead_sleeper_takes_no_units(Simulation& sim) {
+  Stage s(sim);
+  Process &dead = s.stranger(), &live = s.stranger(), &poster = s.stranger();
+  const int32_t set = s.make_set(poster, 0);
+  s.begin_to_sleep(dead, operate(set, op(0, -1)));
+  const Stage::Answer answer = s.begin_to_sleep(live, operate(set, op(0, -1)));
+  s.faults.crash(machine_of(dead));
+  s.call(poster, operate(set, op(0, 1)));
+  s.expect(s.finish(answer).value == 0);
+  s.await([&] { return s.is_expelled(dead); });
+  s.expect(s.call(poster, get_value(set, 0)).value == 0);
+}
+
+void suspected_sleeper_keeps_its_place(Simulation& sim) {
+  Stage s(sim);
+  Process &first = s.stranger(), &second = s.stranger(), &sender = s.stranger();
+  const int32_t queue = s.make_queue(sender);
+  const Stage::Answer answer = s.begin_to_sleep(first, receive(queue, 0));
+  s.begin_to_sleep(second, receive(queue, 0));
+  const Action heal = s.faults.blip(machine_of(first));
+  s.await([&] { return s.cluster.map().find(first.programs().agent().id())->suspected; });
+  heal();
+  s.await([&] { return s.cluster.calm_for(1s); });
+  s.call(sender, send(queue, 1, "text"));
+  s.expect(text_of(s.finish(answer)) == "text");
+}
+
+// The sleeper's node is slow to claim, but not slow enough to be suspected.
+void newcomer_cannot_steal_an_offer(Simulation& sim) {
+  Stage s(sim);
+  Process &sleeper = s.stranger(), &poster = s.stranger();
+  const int32_t set = s.make_set(poster, 0);
+  const Stage::Answer answer = s.begin_to_sleep(sleeper, operate(set, op(0, -1)));
+  sim.after(80ms, s.faults.stall_agent(machine_of(sleeper)));
+  s.call(poster, operate(set, op(0, 1)));
+  s.expect(s.call(poster, operate(set, op(0, -1, IPC_NOWAIT))).value == -EAGAIN);
+  s.expect(s.finish(answer).value == 0);
+}
+
+void removal_awards_open_offers(Simulation& sim) {
+  Stage s(sim);
+  Process &sleeper = s.stranger(), &sender = s.stranger();
+  const int32_t queue = s.make_queue(sender);
+  const Stage::Answer answer = s.begin_to_sleep(sleeper, receive(queue, 0));
+  sim.after(80ms, s.faults.stall_agent(machine_of(sleeper)));
+  s.call(sender, send(queue, 1, "text"));
+  s.call(sender, control(sysv::Kind::Queue, queue, IPC_RMID));
+  s.expect(text_of(s.finish(answer)) == "text");
+}
+
+void interrupted_call_happened_or_did_not(Simulation& sim) {
+  Stage s(sim);
+  Process &sleeper = s.stranger(), &sender = s.stranger();
+  const int32_t queue = s.make_queue(sender);
+  const Stage::Answer answer = s.begin(sleeper, receive(queue, 0), {100ms, EINTR});
+  sim.run_for(100ms - sim.random().spread(10us, 10ms));
+  s.call(sender, send(queue, 1, "text"));
+  const bool interrupted = s.finish(answer).value == -EINTR;
+  s.expect(s.call(sender, receive(queue, 0, IPC_NOWAIT)).value == (interrupted ? 4 : -ENOMSG));
+}
+
+// The lock goes to a sleeper that is already dead. That may delay others, but only until the expulsion.
+void firm_offer_to_a_dead_node_is_taken_back(Simulation& sim) {
+  Stage s(sim);
+  Process &dead = s.stranger(), &live = s.stranger(), &poster = s.stranger();
+  const auto set = static_cast<int32_t>(s.call(poster, get(sysv::Kind::Set, IPC_PRIVATE, 2, kCreate)).value);
+  s.begin_to_sleep(dead, operate(set, op(0, -1, SEM_UNDO)));
+  const Stage::Answer answer = s.begin_to_sleep(live, operate(set, op(0, -1, SEM_UNDO)));
+  s.faults.crash(machine_of(dead));
+  const Instant deadline = sim.now() + s.cluster.map().settings.lease + 500ms;
+  s.call(poster, operate(set, op(0, 1)));
+  s.expect(s.call(poster, operate(set, op(1, 1))).value == 0 && !s.is_expelled(dead));
+  s.expect(s.call(poster, get_value(set, 1)).value == 1 && s.finish(answer).value == 0);
+  s.expect(sim.now() < deadline && s.call(poster, get_value(set, 0)).value == 0);
+}
+
+// The head shows an offer that its tail never hears of, and dies. The claim must take nothing under the next
+// head, where the two sends may come in the other order.
+void previewed_offer_dies_with_its_head(Simulation& sim) {
+  Stage s(sim);
+  Process &receiver = s.stranger(), &one = s.stranger(), &other = s.stranger();
+  const int32_t queue = s.make_queue(one);
+  const Stage::Answer answer = s.begin_to_sleep(receiver, receive(queue, 0));
+  const Action heal = s.faults.cut({s.head()}, {s.tail()}, true);
+  const std::array sent{s.begin(one, send(queue, 1, "one")), s.begin(other, send(queue, 1, "other"))};
+  sim.run_for(30ms);
+  s.expect(!*answer && !*sent[0] && !*sent[1]);
+  s.faults.crash(s.head());
+  heal();
+  const std::set texts{text_of(s.finish(answer)), text_of(s.call(receiver, receive(queue, 0)))};
+  s.expect(texts == std::set<std::string>{"one", "other"});
+  s.expect(s.finish(sent[0]).value == 0 && s.finish(sent[1]).value == 0);
+  s.expect(s.call(receiver, receive(queue, 0, IPC_NOWAIT)).value == -ENOMSG);
+}
+
+}  // namespace
+
+std::vector<Scenario> sleeper_scenarios() {
+  return {
+      {"dead-receiver-swallows-nothing", dead_receiver_swallows_nothing},
+      {"dead-sleeper-takes-no-units", dead_sleeper_takes_no_units},
+      {"suspected-sleeper-keeps-its-place", suspected_sleeper_keeps_its_place},
+      {"newcomer-cannot-steal-an-offer", newcomer_cannot_steal_an_offer},
+      {"removal-awards-open-offers", removal_awards_open_offers},
+      {"interrupted-call-happened-or-did-not", interrupted_call_happened_or_did_not},
+      {"firm-offer-to-a-dead-node-is-taken-back", firm_offer_to_a_dead_node_is_taken_back},
+      {"previewed-offer-dies-with-its-head", previewed_offer_dies_with_its_head},
+  };
+}
+
+}  // namespace keyspan::sim
