@@ -44,9 +44,8 @@ argument, and both are restored after root is given up.
 
 A process cannot move itself into a pid namespace, so the runner stays outside as the program's parent.
 
-- The program's getppid() and getpgrp() are 0.
-- A signal that another process sends to the whole process group arrives twice: directly, and through the runner.
-  Signals from the terminal, and from inside the node, arrive once.
+- The kernel gives the program 0 for getppid() and getpgrp(). The shim replaces the first.
+- A signal for the whole process group came twice, until the witness in [tracing-static-programs.md](tracing-static-programs.md).
 - SIGSTOP sent to the runner alone does not reach the program.
 - The runner holds the program's pipes until its end is committed, so a program that closes its output early gives
   its reader no end of file until then.

@@ -46,3 +46,9 @@ A signal sent by the agent has `si_pid` 0, because the agent is outside the pid 
 `si_pid`. So the agent clones a short-lived process into the namespace, with the sender's pid (`set_tid`) and user
 ids, and the kernel makes its own permission check. That process would swallow a quick reply, so the shim routes
 `kill` by the node's pid range and not by trying the kernel first.
+
+## A child that is killed before it runs
+`segments.fork_and_exit_leave_marks` once failed 8 of 30 runs. The case kills a child of fork, and expects `shm_lpid` to
+name it. A fork event does not say who the child is, and the pager learned that only from the child's first fault, so
+a child killed before it ran left its parent's pid. The parent's return from `fork` now identifies the child. With that
+step the case passed 400 of 400 runs; with only that step removed it failed 7 of 90, at that check.

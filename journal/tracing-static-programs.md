@@ -54,7 +54,16 @@ worse. A process that meets both files is warned.
   mounted. The conformance cases that were run still passed, on the tracer alone.
 - The shim summons the tracer for an O_DIRECT `fread` by making a bare System V call. Made from the shim's own code,
   which the tracer skips, it restarted for ever. It now goes through libc.
+- A later static run hung in `a_signal_prefers_the_sleeping_main_thread`. Linux had woken the main thread, but any thread
+  that leaves a ptrace stop looks at the process's pending signals, and the sender took it. The tracer now passes such a
+  signal back.
 
 ## A signal for the process group
 `keyspan run` and its program share a group, and nothing in a signal says whether it was for the group, so the program
 got it twice. A third member that blocks everything is now asked whether it has the signal too.
+
+## Cost
+At a load of about 80 on 32 cores, a static `semop` took 217 µs against 117 µs through the shim, and any other system
+call 25 µs against 0.2. Untraced programs pay too, because each start waits for the tracer to be scheduled. In one run
+each, against a build from before the tracer and half an hour of other changes, starting `/bin/true` from a shell took
+3.1 ms against 1.3, and `keyspan run -- true`, which also forks two helpers, 23 ms against 11.

@@ -12,12 +12,14 @@ target_link_libraries(keyspan_shim PRIVATE c gcc)
 set_target_properties(keyspan_shim PROPERTIES OUTPUT_NAME keyspan LINKER_LANGUAGE C CXX_VISIBILITY_PRESET hidden)
 
 # The resident shim: the same code without libc, as a flat image that the tracer copies into a program.
-add_executable(resident_shim ${sources} resident/libc.cpp)
+add_library(resident_libc OBJECT resident/libc.cpp)
+target_include_directories(resident_libc PRIVATE ${PROJECT_SOURCE_DIR}/src)
+# With builtins, these functions would be compiled into calls to themselves.
+target_compile_options(resident_libc PRIVATE ${shim_options} -fno-builtin -fno-stack-protector -fvisibility=hidden)
+add_executable(resident_shim ${sources} $<TARGET_OBJECTS:resident_libc>)
 target_include_directories(resident_shim PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_compile_options(resident_shim PRIVATE ${shim_options} -ffunction-sections -fdata-sections
   -fno-stack-protector -fno-asynchronous-unwind-tables)
-# Or these functions would be compiled into calls to themselves.
-set_source_files_properties(resident/libc.cpp PROPERTIES COMPILE_OPTIONS -fno-builtin)
 set(layout ${CMAKE_CURRENT_SOURCE_DIR}/resident/layout.ld)
 target_link_options(resident_shim PRIVATE -fno-sanitize=all -fuse-ld=bfd -nostdlib -static-pie -T${layout}
   LINKER:--gc-sections LINKER:--build-id=none)

@@ -93,6 +93,14 @@ std::vector<pid_t> threads_of(pid_t thread) {
   return threads;
 }
 
+pid_t first_thread(pid_t thread) {
+  std::ifstream status(path_of(thread, "status"));
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("Tgid:")) return std::stoi(line.substr(line.find('\t')));
+  }
+  return 0;
+}
+
 bool share_memory(pid_t one, pid_t other) { return syscall(SYS_kcmp, one, other, KCMP_VM, 0, 0) == 0; }
 
 bool is_direct(pid_t thread, int descriptor) {

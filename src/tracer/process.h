@@ -24,6 +24,7 @@ std::optional<LoadedShim> find_shim(pid_t thread);
 bool may_use_system_v(pid_t thread);
 
 std::vector<pid_t> threads_of(pid_t thread);
+pid_t first_thread(pid_t thread);  // of its process; 0 if it is gone
 bool share_memory(pid_t one, pid_t other);
 bool is_direct(pid_t thread, int descriptor);
 bool is_pipe(pid_t thread, int descriptor);

@@ -5,6 +5,8 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <csignal>
 #include <utility>
 
@@ -47,6 +49,12 @@ user_regs_struct with_result(user_regs_struct r, long result) {
   r.orig_rax = kNoCall;
   r.rax = result;
   return r;
+}
+
+siginfo_t info_of(pid_t thread) {
+  siginfo_t info{};
+  ptrace(PTRACE_GETSIGINFO, thread, 0, &info);
+  return info;
 }
 
 }  // namespace
@@ -92,6 +100,7 @@ void Tracee::on_entry() {
   const user_regs_struct at_entry = registers();
   if (space_->is_in_shim(at_entry.rip)) return;
   call_ = call_in(at_entry);
+  took_signal_ = false;
   const Concern concern = concern_of(thread_, call_, space_->may_have_segments());
   if (!concern.before && !concern.after) return;
 
@@ -165,6 +174,7 @@ void Tracee::on_seccomp() {
   }
   set(has_result ? with_result(saved_->registers, leaving.rsi) : saved_->registers);
   if (has_result) visit_after_ = false;
+  took_signal_ = has_result && static_cast<long>(leaving.rsi) == -EINTR;
   saved_.reset();
 }
 
@@ -197,6 +207,18 @@ void Tracee::on_interrupt() {
   if (!was_stopped) os::restart_interrupted_call(thread_);
 }
 
+bool Tracee::pass_signal_back(int signal, Tracee& first) const {
+  // The kernel never aims these at one thread by itself.
+  constexpr std::array kForProcess{SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGTERM, SIGWINCH};
+  const bool first_wants_it =
+      first.saved_ && is_system_v(first.call_.number) && (first.saved_->signal_mask >> (signal - 1) & 1) == 0;
+  if (!first_wants_it || saved_ || took_signal_ || std::ranges::count(kForProcess, signal) == 0) return false;
+  const siginfo_t info = info_of(thread_);
+  if (info.si_code != SI_USER && info.si_code != SI_KERNEL) return false;
+  first.passed_back_.try_emplace(signal, info);
+  return syscall(SYS_tkill, first.thread_, signal) == 0;
+}
+
 // A traced thread is woken even by a signal that it ignores. A stop's EINTR is Linux's own, and stays.
 int Tracee::on_signal(int signal) {
   if (signal == kCarrier && carried_) {
@@ -205,6 +227,8 @@ int Tracee::on_signal(int signal) {
     ptrace(PTRACE_SETSIGINFO, thread_, 0, &carried.signal);
     return carried.signal.si_signo;
   }
+  if (const auto original = passed_back_.extract(signal); original && info_of(thread_).si_code == SI_TKILL)
+    ptrace(PTRACE_SETSIGINFO, thread_, 0, &original.mapped());
   restart_held_call();
   const bool job_control =
       signal == SIGSTOP || signal == SIGTSTP || signal == SIGTTIN || signal == SIGTTOU || signal == SIGCONT;

@@ -2,6 +2,7 @@
 
 #include <sys/user.h>
 
+#include <map>
 #include <memory>
 
 #include "shim/visit.h"
@@ -30,6 +31,11 @@ class Tracee {
   void on_interrupt();
   void on_group_stop();
   int on_signal(int signal);  // returns the signal to deliver
+
+  // Linux gives a signal for the process to its first thread, but another that leaves a ptrace stop can get
+  // there first. True if this thread's signal has gone back to `first`, which is in a System V call.
+  bool pass_signal_back(int signal, Tracee& first) const;
+
   void resume(int signal = 0) const;
 
  private:
@@ -67,6 +73,8 @@ class Tracee {
   std::optional<user_regs_struct> before_step_;  // while it makes one of Space's calls in place of its own
   std::optional<Saved> saved_;                   // while it visits
   std::optional<Carried> carried_;
+  std::map<int, siginfo_t> passed_back_;  // as they were first sent
+  bool took_signal_ = false;              // in its last call
 };
 
 }  // namespace keyspan::tracer

@@ -51,6 +51,7 @@ class Tracer {
   bool attach(pid_t thread, Clock::duration patience);
   void adopt(pid_t child, const Tracee& parent, bool shares_memory);
   void on_stop(pid_t thread, Tracee& tracee, int status);
+  void on_signal(pid_t thread, Tracee& tracee, int signal);
   void on_end(pid_t thread);
 
   const int listener_;
@@ -173,10 +174,17 @@ void Tracer::on_stop(pid_t thread, Tracee& tracee, int status) {
       tracee.on_interrupt();
       break;
     default:
-      if (signal != kSystemCallStop) return tracee.resume(tracee.on_signal(signal));
+      if (signal != kSystemCallStop) return on_signal(thread, tracee, signal);
       tracee.on_system_call();
   }
   tracee.resume();
+}
+
+void Tracer::on_signal(pid_t thread, Tracee& tracee, int signal) {
+  const int delivered = tracee.on_signal(signal);
+  const auto first = tracees_.find(first_thread(thread));
+  const bool passed = first != tracees_.end() && tracee.pass_signal_back(delivered, first->second);
+  tracee.resume(passed ? 0 : delivered);
 }
 
 os::Fd watch_children() {
