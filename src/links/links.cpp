@@ -147,7 +147,7 @@ void Links::on_frame(const Address& /*from*/, Lane lane, Bytes bytes) {
 
 // Another stream's frames may put the connection to `hop` in back-off while its own stream is idle.
 void Links::note_sharing(NodeId hop, Lane lane) {
-  if (Peer* peer = find_or_add(hop)) peer->channels[index(lane)].shared = true;
+  if (Peer* peer = find_or_add(hop)) peer->channels[index(lane)].suspect = true;
 }
 
 void Links::acknowledge(Peer& peer, Lane lane, Offset received) {
@@ -188,8 +188,11 @@ void Links::on_map(const MapChange& change) {
 void Links::tick() {
   const Time now = clock_.now();
   if (now < next_check_) return;
+  // A cut that came and went while this node was stalled has cost it no ping.
+  const bool overslept = now - next_check_ >= kSilence;
   for (auto id = watched_.begin(); id != watched_.end();) {
     Peer& peer = peers_.at(*id);
+    for (Channel& channel : peer.channels) channel.suspect |= overslept;
     peer.watched = check(peer, now);
     id = peer.watched ? std::next(id) : watched_.erase(id);
   }
@@ -315,9 +318,9 @@ void Links::on_answer(Peer& peer, const Ping& answer) {
       channel.broken = false;
       continue;
     }
-    const Duration patience = channel.shared ? kProbeAfter : kFirstPatience;
+    const Duration patience = channel.suspect ? kProbeAfter : kFirstPatience;
     const bool overdue = now - channel.moved_at >= std::max(channel.patience, patience);
-    if (overdue) channel.shared = false;
+    if (overdue) channel.suspect = false;
     if (!channel.broken && !stale && !overdue) continue;
     channel.patience = std::clamp(channel.patience * (overdue ? 2 : 1), kFirstPatience, kLastPatience);
     restart(peer, lane, stale || overdue);

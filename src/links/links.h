@@ -57,7 +57,7 @@ class Links final : public NetworkListener {
     Duration patience{};      // how long it may stand still, though the peer answers, before a rewind
     bool broken = false;      // bytes were lost; sends nothing until the peer answers a ping
     bool stale = false;       // its connection is to be replaced when the peer answers
-    bool shared = false;      // its connection has carried relayed frames
+    bool suspect = false;     // its connection may have gone into back-off while nobody was pinging
     bool doubts_relay = false;
     bool dirty = false;
   };

@@ -155,12 +155,15 @@ class PageWorkload final : public Workload {
     sim_.trace(Verbosity::Calls, "{} stores {} in page {}", process.name(), words[i], page);
   }
 
-  // Write rights are taken only ahead of a sweep, and no further than the node has ever written.
+  // Write rights are taken only ahead of a sweep, and no further than the node has ever written. The busy
+  // pages are evenly spaced, so a sweep from one of them may look like a row of a strided one.
   bool is_just_ahead(Incarnation incarnation, const Writer& writer, PageIndex page) const {
     const size_t reach = ever_written_.at(incarnation).size();
-    const auto after = writer.pages.lower_bound(page);
-    return reach >= kShortestSweep && writer.pages.size() > 1 && after != writer.pages.begin() &&
-           page - *std::prev(after) <= reach;
+    if (reach < kShortestSweep || writer.pages.size() < 2) return false;
+    const PageIndex stride = page_count_ / 3;
+    return std::ranges::any_of(writer.pages, [&](PageIndex written) {
+      return (page % stride + stride - written % stride) % stride <= reach;
+    });
   }
 
   void check_loss(const Process& process, PageIndex page, Instant began) const {
