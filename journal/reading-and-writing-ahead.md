@@ -26,12 +26,15 @@ The last rule hurt the imaging job, which adds to 24-page tiles under a lock: 10
 spell was 8 to 64 pages now needs only two pages in a row, which gives 5.3. On a machine with a load average of 37 to
 55, a lock-bound job (8 nodes, 32 workers, 16 receivers) still took 8.6 and 8.9 s, against 7.6 and 7.9 s with the
 unsafe first rule. Safety wins that trade. A threshold of 64 pages was proposed, and would have made every tile 24 waits.
+[tiles-under-a-lock.md](tiles-under-a-lock.md) replaced this habit with an exact one.
+
+The raised bounds were checked later, by putting the fast ramp back. A first scan of 64 MB waits 23 times against 13,
+and five slabs of 1,500 pages fetch 8,548 against 9,500. So the trade is real, and hides nothing: ten round trips once
+a thread, for 3.7 MB. The first fill waits 43 times against 42, so today its bound owes nothing to the ramp.
 
 No design has neither risk nor a round trip a page: a page that can be written without asking may have been written.
 
 ## Not done
-- A tile's last writer keeps a copy, so the next writer waits for a recall. Dropping such copies when they are saved
-  would nearly halve the hops.
 - A release by any process ends every spell on its node. A long write beside a process that releases every
   millisecond falls back to a round trip a page.
 - 150 nodes reading one model were not measured. They should fan out over the shards as each source's queue staggers

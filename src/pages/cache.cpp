@@ -96,6 +96,7 @@ void Cache::detach(SegmentId segment) {
     parts_->fetcher.forget_faults(holding);
     if (holding.held.any()) parts_->saver.flush(holding);
   }
+  parts_->fetcher.forget_segment(segment);
   parts_->holdings.detach(segment);
 }
 

@@ -81,7 +81,7 @@ Fetcher::Thread& Fetcher::thread_of(const Fault& fault) {
 }
 
 void Fetcher::forget_thread(uint32_t thread) {
-  habits_.forget(thread);
+  habits_.forget_thread(thread);
   threads_.erase(thread);
 }
 
@@ -114,7 +114,7 @@ void Fetcher::retry_faults(Holding& holding, const PageSet& lost) {
     if (lost.has(place)) {
       ++stats_.lost_faults;
       holds_.forget(fault.thread);
-      habits_.forget(fault.thread);
+      habits_.forget_thread(fault.thread);
       memory_.fail(fault);
     } else if (holding.allowing(fault.access).has(place)) {
       resume(holding, fault);
@@ -130,7 +130,7 @@ void Fetcher::retry_faults(Holding& holding, const PageSet& lost) {
 void Fetcher::forget_faults(Holding& holding) {
   for (const Fault& fault : std::exchange(holding.faults, {})) {
     holds_.forget(fault.thread);
-    habits_.forget(fault.thread);
+    habits_.forget_thread(fault.thread);
   }
 }
 

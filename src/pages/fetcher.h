@@ -27,6 +27,7 @@ class Fetcher {
   // The node is saving its work, so no scan may ask to write again before it has written again.
   void end_writing();
   void forget_thread(uint32_t thread);
+  void forget_segment(SegmentId segment) { habits_.forget_segment(segment); }
 
  private:
   struct Thread {

@@ -26,7 +26,7 @@ std::optional<PageRange> Habits::follow(const Fault& fault, bool held, Time now)
   if (open_.insert(key).second || !goes_on(spell, fault, now)) {
     spell = {.habit = spell.lesson(), .first = fault.page, .fetched = !held};
   }
-  spell.waiting = fault.access;
+  spell.waiting = true;
   spell.at = now;
 
   const bool writes = fault.access == Access::Write;
@@ -38,14 +38,13 @@ std::optional<PageRange> Habits::follow(const Fault& fault, bool held, Time now)
     return PageRange{fault.page, spell.habit - offset};
   }
 
-  // A page asked for writing is lost if the node dies, so a guess takes two pages in a row.
-  const std::optional<PageIndex> before = std::exchange(spell.written, fault.page);
   if (offset >= spell.length) {
     spell.length = offset + 1;
     spell.interrupted = false;
   }
   if (spell.habit == 0) return std::nullopt;
-  if (!before || *before + 1 != fault.page) return PageRange{fault.page, 1};
+  // A page asked for writing is lost if the node dies, so a guess takes two pages in a row.
+  if (!spell.written || *spell.written + 1 != fault.page) return PageRange{fault.page, 1};
   return PageRange{fault.page, std::min(spell.habit - offset % spell.habit, kLongest - offset)};
 }
 
@@ -54,10 +53,12 @@ PageIndex Habits::resume(const Fault& fault, Time now) {
   auto found = spells_.find({fault.thread, fault.segment});
   if (found == spells_.end()) return kNoStop;
   Spell& spell = found->second;
-  spell.waiting.reset();
+  spell.waiting = false;
   spell.at = now;
   const uint64_t offset = fault.page - spell.first;
   if (fault.access == Access::Read || !spell.is_run || offset >= kLongest) return kNoStop;
+
+  spell.written = fault.page;
 
   // A run that is expected needs only show that it reached the shortest habit's last page, and its own.
   uint64_t stop = offset + 1;
@@ -70,7 +71,7 @@ std::vector<Habits::Run> Habits::release() {
   std::vector<Run> moving;
   for (auto key = open_.begin(); key != open_.end();) {
     Spell& spell = spells_.at(*key);
-    if (spell.waiting != Access::Write) spell.written.reset();
+    spell.written.reset();
     const bool unfinished = spell.is_run && spell.length < spell.habit;
     if (spell.waiting || (unfinished && !std::exchange(spell.interrupted, true))) {
       ++key;
@@ -85,7 +86,12 @@ std::vector<Habits::Run> Habits::release() {
   return moving;
 }
 
-void Habits::forget(uint32_t thread) {
+void Habits::forget_segment(SegmentId segment) {
+  std::erase_if(spells_, [&](const auto& entry) { return entry.first.second == segment; });
+  absl::erase_if(open_, [&](const Key& key) { return key.second == segment; });
+}
+
+void Habits::forget_thread(uint32_t thread) {
   for (auto spell = spells_.lower_bound({thread, 0}); spell != spells_.end() && spell->first.first == thread;
        spell = spells_.erase(spell)) {
     open_.erase(spell->first);

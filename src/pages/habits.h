@@ -39,7 +39,8 @@ class Habits {
   // The node is saving its work. Returns the finished runs that another node will probably write next.
   std::vector<Run> release();
 
-  void forget(uint32_t thread);
+  void forget_thread(uint32_t thread);
+  void forget_segment(SegmentId segment);
 
  private:
   using Key = std::pair<uint32_t, SegmentId>;
@@ -53,8 +54,8 @@ class Habits {
     bool is_run = true;
     bool fetched = false;      // the node had no copy of the first page
     bool interrupted = false;  // since its last new page, by a release that seemed to be another thread's
-    std::optional<Access> waiting;
-    std::optional<PageIndex> written;  // the page of the last write fault since any release
+    bool waiting = false;
+    std::optional<PageIndex> written;  // the last write fault answered since any release
     Time at;
 
     uint64_t lesson() const { return is_run && length >= kShortest ? length : 0; }
