@@ -14,10 +14,10 @@ test of these passed at the first try. All that failed was in the pager, or was 
 | Found | Seen | Fix |
 |---|---|---|
 | A reader says that a segment is mapped where an empty file of its own is. `UFFDIO_CONTINUE` fails, the pager concludes that the page was removed, and punches it out of the real file. | Other users got SIGBUS, even for a page written on that node | Punch only when the shard says that the page is lost |
-| A fault names its thread in the thread's own pid namespace, where a user can choose any number | The agent took the fault for another user's process. With pinned pages it would have traced that process. | An address space binds only to a process of the user who made it, and only that process's threads are traced |
+| A fault names its thread in the thread's own pid namespace, where a user can choose any number | The agent took the fault for another user's process. With pinned pages it would have traced that process. | The stopped thread must map that very page. Our first fix, binding a space only to its maker's uid, gave a wrong `shm_lpid` after `seteuid` and `fork`, and the differential tester caught it. The false name remains possible. |
 | A `write` to a segment's memfd, from a buffer that never arrives, holds the inode's lock | The agent never came back. We had believed that the lease would end this, but the warden only freezes. | Below |
 | Closing a passed socket that has `SO_LINGER` sleeps, and so does closing a Unix socket in which one is queued | The test hung | A timer's signal cuts the sleep short |
-| A FIFO's writer holds its mutex while its buffer faults, and the doorbell was a FIFO | Reasoned, not tried | A datagram socket, which copies before it locks |
+| A FIFO's writer holds its mutex while its buffer faults, and the doorbell was a FIFO | Reasoned, not tried | A datagram socket, which copies before it locks. A ring now costs 9.3 µs of CPU, not 3.4. |
 | One process can guard itself any number of times | Another user's `shmat` gave ENOMEM | 8 for a process, and a share for each user |
 | Counting 60,000 one-page mappings took a bisection each, once for each of 32 faults | No answer to a bystander in a minute | Gallop, and count once for a batch of events |
 | `MADV_REMOVE` requests outlive their connections, and each may go to 2,048 shards | A flood of 6 s made its test take 24 s | 4 for a user; the test takes 10 s |

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/ioctl.h>
+#include <sys/sysmacros.h>
 
 #include <array>
 #include <charconv>
@@ -24,7 +25,13 @@ struct MappingQuery {
   uint64_t size = sizeof(MappingQuery);
   uint64_t wanted_flags = 0;
   uint64_t address = 0;
-  std::array<uint64_t, 10> answer{};
+  uint64_t start = 0;
+  std::array<uint64_t, 3> end_flags_and_page_size{};
+  uint64_t offset = 0;
+  uint64_t inode = 0;
+  uint32_t device_major = 0;
+  uint32_t device_minor = 0;
+  std::array<uint64_t, 3> names{};
 };
 constexpr unsigned long kQueryMapping = _IOWR('f', 17, MappingQuery);
 constexpr uint64_t kWritable = 2;
@@ -46,6 +53,14 @@ std::optional<uint64_t> rip_outside_call(const os::Fd& syscall) {
 }
 
 }  // namespace
+
+bool maps_page(pid_t thread, uint64_t address, const FileId& file, pages::PageIndex page) {
+  const os::Fd maps(open(fmt::format("/proc/{}/maps", thread).c_str(), O_RDONLY | O_CLOEXEC));
+  MappingQuery query{.address = address};
+  return ioctl(maps.get(), kQueryMapping, &query) == 0 && query.inode == file.inode &&
+         makedev(query.device_major, query.device_minor) == file.device &&
+         (query.offset + address - query.start) / kPageSize == page;
+}
 
 std::optional<CodeReader::Reading> CodeReader::read(SpaceId space, pid_t thread, const Mapping& mapping,
                                                     uint64_t address) {

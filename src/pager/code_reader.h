@@ -6,10 +6,14 @@
 #include <string>
 
 #include "os/fd.h"
+#include "pager/segment_file.h"
 #include "pager/space.h"
 #include "x86/translate.h"
 
 namespace keyspan::pager {
+
+// Whether the memory that the thread has now shows that page of the file at `address`.
+bool maps_page(pid_t thread, uint64_t address, const FileId& file, pages::PageIndex page);
 
 // Finds out what a faulting thread is about to do, without disturbing it.
 class CodeReader {

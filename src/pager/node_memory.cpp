@@ -108,7 +108,9 @@ void NodeMemory::start_visit(Fault fault) {
   // In a pid namespace of its own making, a thread can have the id of another user's.
   const pid_t thread = spaces_.host_thread(fault.thread);
   const bool is_its_own = tgkill(spaces_.owner(site.space->id()).host_pid, thread, 0) == 0;
-  if (is_its_own && visits_.begin(fault, thread, site.space->id(), *site.mapping, site.address)) return;
+  if (is_its_own && visits_.begin(fault, thread, site.space->id(), *site.mapping, site.address,
+                                  segments_.file(fault.segment).id()))
+    return;
   fault.may_visit = false;
   wiring_.cache->fault(fault);
 }

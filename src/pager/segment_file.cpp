@@ -130,6 +130,9 @@ SegmentFile::SegmentFile(uint32_t key, uint64_t page_count, os::Workers* workers
   must(ftruncate(inode_->fd.get(), page_count * kPageSize), "size a segment's memfd");
   must(fcntl(inode_->fd.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL),
        "seal a segment's memfd");
+  struct stat status{};
+  must(fstat(inode_->fd.get(), &status), "examine a memfd");
+  id_ = {status.st_dev, status.st_ino};
 }
 
 // A new open file each time: the kernel then never merges two attachments, and the program's flags stay its

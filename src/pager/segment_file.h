@@ -12,6 +12,11 @@
 
 namespace keyspan::pager {
 
+struct FileId {
+  dev_t device = 0;
+  ino_t inode = 0;
+};
+
 // A view of some pages of a segment's memfd, in the agent.
 class Window {
  public:
@@ -41,6 +46,7 @@ class SegmentFile {
 
   // A descriptor for a program to map.
   os::Fd open(bool writable) const;
+  FileId id() const { return id_; }
   void add_writer(uint32_t uid) { writers_.insert(uid); }
 
   void write(pages::PageIndex first, const Bytes& data);
@@ -70,6 +76,7 @@ class SegmentFile {
   void fill(pages::PageRange range, const Bytes& data);
 
   std::shared_ptr<Inode> inode_;
+  FileId id_;
   uint64_t page_count_;
   Users writers_;
   os::Workers* workers_;

@@ -96,11 +96,7 @@ void Spaces::unbind(Entry& entry) {
 void Spaces::identify(SpaceId id, pid_t host_thread) {
   const absl::StatusOr<programs::Identity> who = wiring_.server->identify_thread(host_thread);
   const auto entry = entries_.find(id);  // the server may have noticed an end meanwhile
-  if (!who.ok() || entry == entries_.end()) return;
-  // A fault gives a thread's id in its own pid namespace, where a user can choose it to name another's
-  // process.
-  const uint32_t maker = entry->second.maker.uid;
-  if (maker == 0 || maker == who->subject.credentials.uid) bind(entry->second, *who);
+  if (who.ok() && entry != entries_.end()) bind(entry->second, *who);
 }
 
 int Spaces::attach(Space& space, const Mapping& mapping) {

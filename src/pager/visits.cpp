@@ -31,11 +31,11 @@ Visits::Visits(Wiring& wiring, std::function<void(uint32_t, bool)> on_end)
       stops_(wiring.loop, std::bind_front(&Visits::on_stop, this)) {}
 
 bool Visits::begin(const pages::Fault& fault, pid_t host_thread, SpaceId space, const Mapping& mapping,
-                   uint64_t address) {
+                   uint64_t address, const FileId& file) {
   if (visits_.contains(fault.thread)) return false;
   std::optional<CodeReader::Reading> code = code_.read(space, host_thread, mapping, address);
   if (!code || !stops_.stop(host_thread)) return false;
-  visits_[fault.thread] = {fault, host_thread, address, std::move(*code)};
+  visits_[fault.thread] = {fault, host_thread, address, std::move(*code), file};
   return true;
 }
 
@@ -50,6 +50,9 @@ void Visits::on_stop(pid_t host_thread, bool held) {
     os::restart_interrupted_call(host_thread);
     return let_go(visit.fault.thread, false);
   }
+  // The fault may have named a thread that never made it, or one that has since run a set-user-ID program.
+  if (!maps_page(host_thread, visit.page_address, visit.file, visit.fault.page))
+    return let_go(visit.fault.thread, true);
   std::optional<pages::Journey> journey = pack(visit);
   if (!journey) return let_go(visit.fault.thread, true);
   visit.sent = true;

@@ -18,7 +18,7 @@ class Visits {
 
   // False if the thread cannot visit, and then it has not been touched. `address` is the page's.
   bool begin(const pages::Fault& fault, pid_t host_thread, SpaceId space, const Mapping& mapping,
-             uint64_t address);
+             uint64_t address, const FileId& file);
   void finish(const pages::Fault& fault, const std::optional<x86::Registers>& registers);
 
   // The thread has faulted again. If it was meant to stop, the kernel is making the access and it will not.
@@ -37,6 +37,7 @@ class Visits {
     pid_t host_thread = 0;
     uint64_t page_address = 0;
     CodeReader::Reading code;
+    FileId file;
     bool sent = false;
     user_regs_struct registers{};
     std::vector<uint8_t> vector_area;  // only if the code uses vectors

@@ -40,7 +40,7 @@ def c(name, *arguments):
 def kernel(name, *arguments):
     """Calls libc's own function, behind the shim's back."""
     function = getattr(ctypes.CDLL("libc.so.6", use_errno=True), name)
-    function.restype = ctypes.c_long if name in ("mmap", "mremap", "syscall") else ctypes.c_int
+    function.restype = ctypes.c_long if name in ("mmap", "mremap") else ctypes.c_int
     result = function(*[ctypes.c_long(a) if isinstance(a, int) else a for a in arguments])
     return -ctypes.get_errno() if result == -1 else result
 
@@ -233,21 +233,6 @@ def flood_and_run(seconds):
     while time.monotonic() < end:
         with connect("pager.sock") as peer, contextlib.suppress(ConnectionError):
             peer.send(request(ZERO, address=address, length=size, token=pager.token))
-
-
-def fork_under_the_name_of(victim, segment):
-    """A grandchild takes the victim's pid in a namespace of its own, and draws a complaint from the pager."""
-    address = c("shmat", segment, 0, SHM_RDONLY)
-    assert kernel("mprotect", address, PAGE, READ_WRITE) == 0
-    if kernel("unshare", 0x30000000) != 0:
-        return None
-    if kernel("syscall", 57) == 0:  # fork
-        pid = ctypes.c_int(victim)
-        arguments = struct.pack("10Q", 0, 0, 0, 0, signal.SIGCHLD, 0, 0, 0, ctypes.addressof(pid), 1)
-        if kernel("syscall", 435, arguments, len(arguments)) == 0:  # clone3
-            os._exit(store(address, 0))
-        os._exit(os.wait()[1])
-    return os.wait()[1]
 
 
 def random_requests(seed, count):

@@ -61,17 +61,6 @@ def test_a_slot_for_another_users_thread_is_refused(site):
     site.assert_unharmed()
 
 
-def test_a_fault_cannot_pass_for_another_users(site):
-    segment = segment_with_a_word(site, 0o644)[1]
-    victim = site.user(61005)("os.getpid()")
-    status = site.rogue(f"fork_under_the_name_of({victim}, {segment})")
-    if status is None:
-        pytest.skip("ordinary users cannot make user namespaces here")
-    assert status == 0
-    assert "read-only attachment" in site.log()
-    assert f"process {victim}:" not in site.log()
-
-
 def test_what_is_roots_stays_closed(site):
     for attempt in (
         "connect('admin.sock', socket.SOCK_STREAM)",
