@@ -44,8 +44,10 @@ background filling arrived between the two commits too. Separate machines were n
 - Measuring page by page at first slowed long writes: a scan took each extra fault as a cue to ask for one page more,
   and a 64 MB rewrite waited 154 times, over the test's bound of 100. Scans no longer see those faults.
 - The cache is not told which thread released. A run that is short of its habit is taken to have been cut by another
-  thread, and goes on. At first it could survive that only once. On a busy machine, about 4% of bands were then
-  learned afresh; that this was the cause is a guess.
+  thread, and goes on. In a real job, 4% of later bands still took 15 faults or more. The first guess, that a run
+  was cut twice, changed little (3.3%). A trace then suggested two more causes: a release that took the last page just
+  before it was written, and two adjacent bands that were then learned as one. With both handled it is 2.8%, of which
+  two fifths follow a thread's first band. The rest are unexplained.
 
 ## What is left
 A thread's first band takes five times as long as its later ones. With 20 bands a worker, that was 22% of the time

@@ -14,8 +14,11 @@ constexpr uint64_t kKeepOneIn = 16;
 
 }  // namespace
 
-bool Habits::goes_on(const Spell& spell, const Fault& fault, Time now) const {
+bool Habits::goes_on(const Spell& spell, bool open, const Fault& fault, Time now) const {
   if (now - spell.at >= pause_) return false;
+  // Another thread's release may have taken the last page before this one could write it.
+  if (!open)
+    return spell.habit != 0 && spell.length == spell.habit && fault.page + 1 == spell.first + spell.length;
   if (!spell.interrupted || spell.written) return true;
   return fault.page + 1 >= spell.first + spell.length && fault.page < spell.first + spell.habit;
 }
@@ -23,7 +26,8 @@ bool Habits::goes_on(const Spell& spell, const Fault& fault, Time now) const {
 std::optional<PageRange> Habits::follow(const Fault& fault, bool held, Time now) {
   const Key key(fault.thread, fault.segment);
   Spell& spell = spells_[key];
-  if (open_.insert(key).second || !goes_on(spell, fault, now)) {
+  const bool open = !open_.insert(key).second;
+  if (!goes_on(spell, open, fault, now)) {
     spell = {.habit = spell.lesson(), .first = fault.page, .fetched = !held};
   }
   spell.waiting = true;
@@ -74,6 +78,7 @@ std::vector<Habits::Run> Habits::release() {
     spell.written.reset();
     const bool unfinished = spell.is_run && spell.length < spell.habit;
     if (spell.waiting || (unfinished && !std::exchange(spell.interrupted, true))) {
+      spell.may_be_two |= !spell.waiting;
       ++key;
       continue;
     }

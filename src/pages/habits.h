@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <vector>
@@ -54,14 +55,18 @@ class Habits {
     bool is_run = true;
     bool fetched = false;      // the node had no copy of the first page
     bool interrupted = false;  // since its last new page, by a release that seemed to be another thread's
+    bool may_be_two = false;   // if it was the thread's own, and its next run was adjacent
     bool waiting = false;
     std::optional<PageIndex> written;  // the last write fault answered since any release
     Time at;
 
-    uint64_t lesson() const { return is_run && length >= kShortest ? length : 0; }
+    uint64_t lesson() const {
+      if (!is_run || length < kShortest) return 0;
+      return may_be_two ? std::min(length, habit) : length;
+    }
   };
 
-  bool goes_on(const Spell& spell, const Fault& fault, Time now) const;
+  bool goes_on(const Spell& spell, bool open, const Fault& fault, Time now) const;
 
   Duration pause_;
   std::map<Key, Spell> spells_;  // the latest of each

@@ -154,6 +154,8 @@ TEST_F(TileTraffic, AnotherThreadsReleaseBreaksNoHabit) {
     cluster.store(0, segment, page, 0);
     if (page % 5 == 0) add(0, 5000, 1, 2);
   }
+  add(0, 5000, 1, 2);
+  cluster.store(0, segment, 123, 0);
   cluster.save(0);
   const uint64_t misses = stats(0).misses;
   add(0, 200, 24);
