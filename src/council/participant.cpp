@@ -14,6 +14,8 @@ namespace {
 // An operator's word is sent this many times, a beat apart, since nothing answers it.
 constexpr int kForceRepeats = 5;
 
+constexpr Duration kRelayGap = 20ms;
+
 // Bounds one call's work. What is left makes the next deadline immediate.
 constexpr int kMaxLocalMessages = 64;
 
@@ -105,7 +107,10 @@ class Participant::Impl {
     const std::optional<Address> leader = tenant_.leader();
     if (!leader || leader == context_.self.address || leader == from) return;
     context_.post.send(from, Redirect{*leader});
-    if (hello.stranded && from != context_.self.address) context_.post.relay(from, *leader, hello);
+    if (!hello.stranded || from == context_.self.address || context_.now() < relay_at_) return;
+    context_.post.relay(from, *leader, hello);
+    // When a whole crowd goes unanswered, the leader needs fewer messages, not another path.
+    if (tenant_.is_in_crowd()) relay_at_ = context_.now() + kRelayGap;
   }
 
   void on_requests(const Address& from, const Requests& requests) {
@@ -160,6 +165,7 @@ class Participant::Impl {
   Tenant tenant_;
   int forces_left_ = 0;
   Time force_at_ = kLongAgo;
+  Time relay_at_ = kLongAgo;
 };
 
 Participant::Participant(const Identity& identity, std::vector<Address> council, const Settings& settings,

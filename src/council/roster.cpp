@@ -74,10 +74,10 @@ Contact* Roster::hear(const Address& from, const Hello& hello) {
   const Time now = context_.now();
   const Duration max_age = 2 * renewal_interval(context_.settings.lease) + kRenewalGrace;
   if (hello.echo.tenure != tenure_ || hello.echo.at < now - max_age) {
-    // It may be late because this node is behind, and a probe would only put another at the back of the
-    // queue.
-    const bool maybe_behind = hello.echo.tenure == tenure_ && most_contacts_ > kCrowd;
-    context_.post.send(from, answer(maybe_behind ? Answer::Kind::Plain : Answer::Kind::Probe, hello.node));
+    // A node that learns of a new leader speaks again unasked. In a crowd a late Hello may mean that this
+    // node is behind, and a probe would only put another at the back of the queue.
+    const bool probe = hello.echo.tenure == tenure_ && most_contacts_ <= kCrowd;
+    context_.post.send(from, answer(probe ? Answer::Kind::Probe : Answer::Kind::Plain, hello.node));
     return nullptr;
   }
   if (contacts_.size() >= kMaxContacts && !contacts_.contains(hello.node)) return nullptr;

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kHelloGap = 10ms;  // between Hellos, at the very least
 constexpr Duration kLongestSearchGap = 1s;
+constexpr Duration kApplicantPatience = 3s;
 
 constexpr Duration kLeaderMemory = 1s;
 constexpr Duration kRequestResend = 200ms;
@@ -211,9 +212,12 @@ void Tenant::say_hello() {
   }
   if (leader_) context_.post.send(*leader_, hello);
   unanswered_since_ = unanswered_since_.value_or(now);
-  hello.stranded = leader_ && now - *unanswered_since_ > kQuickRetry + kBeat;
+  const Duration waited = now - *unanswered_since_;
+  const bool lost = !leader_ || waited > kQuickRetry + kBeat;
+  // An applicant has no lease at stake, and its leader is most likely busy with the others.
+  hello.stranded = leader_ && lost && (map().version != 0 || waited > kApplicantPatience);
   if (hello.stranded) stranded_at_ = now;
-  if (!leader_ || hello.stranded) {
+  if (lost) {
     for (const Address& address : go_betweens()) context_.post.send(address, hello);
   }
 
@@ -227,7 +231,7 @@ std::vector<Address> Tenant::go_betweens() {
   // The voters that it knows of may all have been replaced.
   if (const Member* any = map().find(watcher_of(map(), context_.random()))) addresses.push_back(any->address);
   std::erase(addresses, leader_);
-  if (nodes_ <= kCrowd || addresses.empty()) return addresses;
+  if (!is_in_crowd() || addresses.empty()) return addresses;
   // Each passes its copy on, which multiplies the load just when the leader is behind.
   return {addresses[(context_.self.node + detours_tried_++) % addresses.size()]};
 }

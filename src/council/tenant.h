@@ -30,6 +30,7 @@ class Tenant {
   const ClusterMap& map() const { return copy_.map(); }
   std::optional<Address> leader() const;  // if it was heard lately
   const Voters& voters() const { return voters_; }
+  bool is_in_crowd() const { return nodes_ > kCrowd; }
   // The addresses at which a council may be found.
   std::vector<Address> council_addresses() const;
   // Empty once admitted.

@@ -25,8 +25,8 @@ std::vector<Scenario> sleeper_scenarios();
 // Start-up, a creation storm, load and one crash, with default settings. Prints the busiest node's traffic.
 void run_at_scale(Simulation& sim, int nodes);
 
-// Start-up, rest, and a leader that stalls and then crashes, on machines that spend `packet_cost` on each
-// packet. No programs run, and no healthy node may be expelled.
+// Start-up, rest, and a leader that stalls, loses some paths and crashes, on machines that spend
+// `packet_cost` on each packet. No programs run, and no healthy node may be expelled.
 void run_council_at_scale(Simulation& sim, int nodes, Duration packet_cost);
 
 }  // namespace keyspan::sim

@@ -68,6 +68,12 @@ void run_council_at_scale(Simulation& sim, int nodes, Duration packet_cost) {
   Faults faults(cluster);
   sim.after(200ms, faults.stall_agent(cluster.leader()));
   settle("leader stalls");
+  const Group strangers{nodes - 3, nodes - 2, nodes - 1};
+  const Action heal = faults.cut(strangers, {cluster.leader()}, true);
+  cluster.audit().withdraw_excuses();
+  settle("3 cut from it");
+  settle("still cut");
+  heal();
   faults.crash(cluster.leader());
   settle("leader crashes");
   settle("afterwards");
