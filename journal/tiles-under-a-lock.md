@@ -48,6 +48,9 @@ background filling arrived between the two commits too. Separate machines were n
   was cut twice, changed little (3.3%). A trace then suggested two more causes: a release that took the last page just
   before it was written, and two adjacent bands that were then learned as one. With both handled it is 2.8%, of which
   two fifths follow a thread's first band. The rest are unexplained.
+- A band's 96 KB is enough to be handed to a transport worker on every hop, which looked wasteful. With the threshold
+  raised from 64 to 128 KB, a 16-node job on a busy machine was 8% to 15% slower in each of four alternated pairs. It
+  went back. Why was not established.
 
 ## What is left
 A thread's first band takes five times as long as its later ones. With 20 bands a worker, that was 22% of the time

@@ -13,7 +13,7 @@ namespace {
 
 // One read or write moves about this much, so that no connection holds up the loop.
 constexpr size_t kBatch = size_t{256} << 10;
-constexpr size_t kBulk = size_t{128} << 10;  // less is ciphered sooner than a worker wakes
+constexpr size_t kBulk = size_t{64} << 10;
 constexpr int kBulkRounds = 4;
 constexpr size_t kRecord = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr size_t kIdleBuffer = 2048;
