@@ -22,18 +22,36 @@ The agents used 13% to 20% more processor time.
 glibc's tunables cut an agent's page faults from 160,000-315,000 to 60,000-100,000, but not its processor time. At a
 load average of 86, first reads were about a quarter faster and first fills about 30% slower, in two pairs.
 
-## Where it stands
-One run each, at a load average of about 15:
+## Attempt 3: filling the memfd on a worker (kept)
+After attempt 1 the loop spent over half of its time in the memfd. `SegmentFile` now queues any fill of 48 pages or
+more for one worker. Whoever needs those pages first does the fill itself or waits for it, so the cache still sees
+every call take effect at once. Workers also run at the loop's priority. `bench/run pages`, 4 nodes, 1 GB, on a quiet
+machine with 32 cores, three alternated runs each:
 
 | | first fill | first read | rewrite | strided |
 |---|---|---|---|---|
-| 4 nodes, 4 GB | 0.95 | 0.85 | 1.12 | 0.61 |
-| 9 nodes, 1 GB (8 readers) | 1.06 | 0.86 | 0.78 | 0.45 |
+| on the loop | 0.73-0.82 | 0.95-1.02 | 0.80-0.93 | 0.56-0.62 |
+| on a worker | 0.84-0.92 | 1.36-1.47 | 0.84-0.87 | 0.59-0.69 |
 
-Most of these miss the target. The loop's thread now spends over half of its time in the memfd: pwritev, fallocate
-and pread, one 4 KB page at a time inside the kernel. On this guest the bare kernel's own first fill runs at about
-1 GB/s. The next step is to fill pages on a worker too. Strided slabs make four times as many requests; whether that is
-why they are slower was not established.
+The imaging job with a 1 GB model did not gain beyond its noise: 4.0-4.6 s before, and 4.1 s after.
+
+## Where it stands
+Only the first read meets the target. Profiles of the rest, on a busy machine:
+
+- **First fill.** The writer's loop is 77% busy: a quarter each in userfaultfd calls and in faults on the fresh heap
+  that pages are copied to, and a fifth in that copy. A third of the receivers' workers' time is such faults too.
+- **Rewrite.** No thread is saturated. A reader spends about 0.3 s a GB discarding its copies, and each write right
+  waits for that, on a connection that also carries the saves.
+- **Strided.** In the test cluster a pass of 256 rows waits about 22 times and fetches nothing twice, so the guesses
+  are not the cause. Each 256 KB pays for its own request, fill and fault.
+
+Huge pages in the memfd would cut most of these. They were not tried: this kernel has them off for shared memory, and
+one stray write would cost 2 MB.
+
+`fork` and `wait` take 259 ms with 4 GB mapped and 49 ms with a tenth of that, against 1 to 3 ms on the bare kernel
+(`bench/run costs`, one run on a busy machine). Linux copies the page tables of a mapping that userfaultfd protects.
+Unmapping first would make the parent fault everything in again, which costs more. Having the child attach afresh
+was not tried.
 
 A random miss took 69 µs at the median, against 13 µs for a TCP round trip in the same run; an earlier run gave 291
 against 80. Both miss the target of 2.5 round trips. The second pair includes waking idle cores and the first probably
