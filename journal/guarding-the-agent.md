@@ -49,4 +49,15 @@ close is enough. It does nothing for a FUSE file, whose flush gives way only to 
 
 ## Fuzzers and sanitizers
 
-RESULTS
+Six libFuzzer targets ran for 6 and then 5 minutes each, at low priority on a busy machine, and found nothing: 3.2
+million inputs for the message decoders, 3.1 million for the disk log, 1.5 million for links, 296,000 for the shard
+machines, 177,000 for slots and 77,000 for connections. The last three are too few to prove much. Random bytes seldom
+have a command's exact length, so the shard target now pads or cuts them to it, which took it from 4,400 edges to 7,900
+(the code grew a little between the runs). Council and replication messages are only decoded, not acted on. A pager
+request is a fixed structure whose meaning depends on a live address space, so `tests/guards` sends random ones to a
+real agent instead.
+
+ASan and UBSan reported nothing in unit tests, the simulator, conformance or faults. The warden crashed under ASan at
+first, because it discards the agent's large mappings, and the sanitizer's state is among them. TSan's only races were
+at the end of a `Cord` shared between threads, whose count is changed inside Debian's uninstrumented library. Those are
+suppressed, which would also hide a true use after free of one; ASan would see that.
