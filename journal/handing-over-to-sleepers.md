@@ -81,5 +81,6 @@ asked. Microseconds per operation, Caller and table together, through the in-mem
 | pass over n stopped receivers, each: matching all receivers again | 3.4 | 22.7 | 306 |
 | the same, matching only those that the lapse concerns | 3.8 | 4.5 | 5.2 |
 
-Still linear in the sleepers, as on Linux: sleepers that want more than there is, and those with an earlier op that
-may yet fail. Receivers with a negative or excluded type that match nothing are also passed one by one.
+Still linear in the sleepers, as on Linux: those with an earlier op that may yet fail, and receivers that exclude
+the type sent. Sleepers that want more than there is, or lower types, are passed one by one only on the way to a
+later sleeper that can be served.

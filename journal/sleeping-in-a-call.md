@@ -54,6 +54,7 @@ The agent's doorbell is a FIFO, opened, written and closed, and only when the ag
 system call, but allows 128 instances a user, and one machine must hold 150 nodes.
 
 ## Polling first
-`Exchange::poll_briefly` spins for up to 60 µs and backs off after misses. Three alternating runs of a `semop` on
+The first `Exchange::poll_briefly` spun for up to 60 µs and backed off after misses. Three alternating runs of a `semop` on
 three nodes gave medians of 42, 72 and 84 µs with it, and 58, 36 and 41 µs without. The load was above 90, so this
-shows only that polling does not help on saturated cores. The 60 µs is a guess.
+shows only that polling does not help on saturated cores. The 60 µs was a guess, and too short:
+see [polling-and-previews.md](polling-and-previews.md).

@@ -11,11 +11,13 @@
 namespace keyspan::replication {
 namespace {
 
-// Appends each command to a text and answers with all of it. Tells the keeper of each expulsion.
+// Appends each command to a text and answers with all of it, early for a "?". Tells the keeper of each
+// expulsion.
 class Log final : public Machine {
  public:
   void apply(const Origin& from, const Bytes& command, Step& step) override {
     text_.Append(command);
+    if (command == "?") return step.notify_early(from, text_);
     step.notify(from, text_);
   }
   void set_standing(const Origin&, Standing standing, Step& step) override {
@@ -46,6 +48,9 @@ class ReplicationTest : public testing::Test, Clock {
 
     void send(NodeId to, Lane, Message message) override { test.wire_.push_back({id, to, encode(message)}); }
     void on_notice(ShardId, const Bytes& notice) override { heard.emplace_back(notice); }
+    void on_preview(ShardId, const Bytes& notice) override {
+      heard.push_back("preview " + std::string(notice));
+    }
     void on_shard_lost(ShardId) override { heard.emplace_back("lost"); }
 
     ReplicationTest& test;
@@ -99,6 +104,8 @@ class ReplicationTest : public testing::Test, Clock {
     Message message = *decode<Message>(packet.bytes);
     if (auto* delivery = std::get_if<Delivery>(&message))
       return peers_.at(packet.to).router.on_delivery(*delivery);
+    if (auto* preview = std::get_if<Preview>(&message))
+      return peers_.at(packet.to).router.on_preview(*preview);
     peers_.at(packet.to).host.on_message(packet.from, message);
   }
 
@@ -134,6 +141,29 @@ TEST_F(ReplicationTest, ACallTakesThreeHops) {
   for (int hop = 0; hop < 3; ++hop) step();
   EXPECT_EQ(heard(), Texts{"a"});
   EXPECT_TRUE(wire_.empty());
+}
+
+TEST_F(ReplicationTest, APreviewSkipsTheTailAndItsNoticeRidesOnTheNext) {
+  held_ = {2};
+  call("?");
+  run();
+  EXPECT_EQ(heard(), Texts{"preview ?"});
+  held_.clear();
+  run();
+  EXPECT_EQ(heard(), Texts{"preview ?"});
+  call("a");
+  run();
+  EXPECT_EQ(heard(), (Texts{"preview ?", "?", "?a"}));
+}
+
+TEST_F(ReplicationTest, ANewTailMakesUpForAPreviewThatDiedWithTheHead) {
+  call("?");
+  step();
+  step(1);  // the Forward
+  held_ = {1};
+  propose(2, {2, 3}, 2);
+  activate();
+  EXPECT_EQ(heard(), Texts{"?"});
 }
 
 TEST_F(ReplicationTest, NothingIsConfirmedOnOneCopy) {

@@ -27,6 +27,23 @@ class Handover : public testing::Test {
   int32_t set = make(c, Kind::Set, 2);
 };
 
+TEST_F(Handover, ClaimOfAnEarlierHeadsPreviewTakesNothing) {
+  Thread& sleeper = receive(1);
+  c.node(1).silent = true;
+  send("a");
+  const ShardId shard = shard_of_id(c.settings, queue);
+  Notice preview = *decode_notice(c.node(1).notices.at(shard).front());
+  --std::get<Offer>(preview.body).id.map_version;
+  const auto committed = std::exchange(c.node(1).notices, {});
+  c.node(1).silent = false;
+  c.node(1).caller.on_preview(shard, encode_notice(preview));
+  c.settle();
+  EXPECT_EQ(sleeper.value(), kBlocked);
+  c.node(1).notices = committed;
+  c.settle();
+  EXPECT_EQ(sleeper.value(), 1);
+}
+
 TEST_F(Handover, DeadReceiverSwallowsNothingAndOrderHolds) {
   receive(1);
   Thread& second = receive(2);
