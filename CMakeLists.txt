@@ -17,7 +17,7 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
 # GCC 12 sees uninitialised reads in every move of an empty absl::InlinedVector; Clang's warning still runs, in clang-tidy.
 add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-uninitialized> $<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-maybe-uninitialized>)
 
-enable_testing()
+include(cmake/tests.cmake)
 include(cmake/keyspan.cmake)
 
 # Each component describes itself in its own CMakeLists.txt.

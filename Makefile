@@ -15,10 +15,8 @@ CORES := $(shell nproc)
 # A compiler may take 1 GB.
 JOBS ?= $(shell awk '/^MemAvailable/ { n = int($$2 / 1000000); print (n < 1 ? 1 : n < $(CORES) ? n : $(CORES)) }' /proc/meminfo)
 
-LINT_DEPS := packaging/deps/lint.txt
-TEST_DEPS := $(wildcard packaging/deps/test*.txt packaging/deps/bench*.txt)
-USER_DEPS := $(filter-out $(LINT_DEPS) $(TEST_DEPS),$(wildcard packaging/deps/*.txt))
-INSTALL_DEPS := packaging/install-deps
+# $(call need,LIST...) installs what is missing of those lists in packaging/deps.
+need = @packaging/install-deps $(1:%=packaging/deps/%.txt)
 PROGRAMS := keyspan keyspand keyspan_shim imaging
 
 export KEYSPAN_BUILD := $(abspath $(BUILD))
@@ -28,7 +26,7 @@ CONFIGURE := cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS
 .NOTPARALLEL:
 
 programs:
-	@$(INSTALL_DEPS) $(USER_DEPS)
+	$(call need,build)
 	$(CONFIGURE)
 	cmake --build $(BUILD) -j $(JOBS) --target $(PROGRAMS)
 
@@ -36,35 +34,36 @@ demo: programs
 	tools/demo
 
 deb: programs
-	@$(INSTALL_DEPS) packaging/deps/test-deb.txt
+	$(call need,deb)
 	cd $(BUILD) && cpack
 
 install: programs
 	cmake --install $(BUILD) --prefix $(PREFIX)
 
 everything:
-	@$(INSTALL_DEPS) $(USER_DEPS) $(TEST_DEPS)
+	$(call need,build deb test)
 	$(CONFIGURE)
 	cmake --build $(BUILD) -j $(JOBS)
 
-# Most tests run several nodes, so each is given two cores.
 test: everything
-	ctest --test-dir $(BUILD) -j $$(( ($(CORES) + 1) / 2 )) --output-on-failure --no-tests=error $(if $(TESTS),-R '$(TESTS)')
+	ctest --test-dir $(BUILD) -j $(CORES) --output-on-failure --no-tests=error $(if $(TESTS),-R '$(TESTS)')
 
 sanitize:
+	$(call need,sanitize)
 	tools/sanitize address
 	tools/sanitize thread
 
 fuzz:
+	$(call need,sanitize)
 	tools/sanitize address quick
 
 lint:
-	@$(INSTALL_DEPS) $(USER_DEPS) $(TEST_DEPS) $(LINT_DEPS)
+	$(call need,build test lint)
 	$(CONFIGURE)
 	.ci/lint $(BUILD) $(JOBS)
 
 deps:
-	$(INSTALL_DEPS) $(USER_DEPS) $(TEST_DEPS) $(LINT_DEPS)
+	$(call need,build deb test lint sanitize)
 
 clean:
 	rm -rf $(BUILD)

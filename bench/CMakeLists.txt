@@ -6,6 +6,4 @@ add_executable(sysv-bench main.cpp)
 target_link_libraries(sysv-bench PRIVATE ks_bench CLI11::CLI11)
 
 # Every scenario's own checks must pass where the answers are known to be right.
-add_test(NAME bench.self_check
-  COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run all --quick --on kernel peer)
-set_tests_properties(bench.self_check PROPERTIES ENVIRONMENT KEYSPAN_BUILD=${PROJECT_BINARY_DIR})
+keyspan_test(bench.self_check CORES 4 COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run all --quick --on kernel peer)

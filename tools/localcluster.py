@@ -15,7 +15,8 @@ import shutil
 import socket
 import subprocess
 import tempfile
-from collections.abc import Sequence
+import time
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, Self
@@ -39,6 +40,16 @@ def run_checked(
     if check and done.returncode != 0:
         raise CommandFailed(f"{' '.join(words)}: status {done.returncode}\n{done.stderr}".rstrip())
     return done
+
+
+def eventually(condition: Callable[[], Any], patience: float = 60, pause: float = 0.01, what: str = "a state") -> Any:
+    """Calls `condition` until it returns something true, and returns that."""
+    deadline = time.monotonic() + patience
+    while not (result := condition()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {patience} s for {what}")
+        time.sleep(pause)
+    return result
 
 
 def stop(process: subprocess.Popen[str]) -> None:

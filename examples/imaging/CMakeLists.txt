@@ -5,7 +5,4 @@ target_compile_definitions(imaging PRIVATE _GNU_SOURCE)
 target_compile_options(imaging PRIVATE -O3 -ffp-contract=off -fno-math-errno -fwrapv)
 target_link_libraries(imaging PRIVATE PNG::PNG m)
 
-add_test(NAME imaging.bare_kernel
-  COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/imaging_test.py)
-set_tests_properties(imaging.bare_kernel PROPERTIES
-  ENVIRONMENT "KEYSPAN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}/tools")
+keyspan_test(imaging.bare_kernel CORES 4 COMMAND ${PYTEST} ${CMAKE_CURRENT_SOURCE_DIR}/imaging_test.py)

@@ -1,12 +1,8 @@
-import sys
 import tempfile
 from pathlib import Path
 
 import pytest
-
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
-
-from support import LoneNode  # noqa: E402
+from support import LoneNode
 
 
 @pytest.fixture

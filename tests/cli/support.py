@@ -5,7 +5,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from localcluster import BIN, Machines, run_checked
+from localcluster import BIN, Machines, eventually, run_checked
 
 HELPERS = BIN.parent / "tests/cli/bin"
 SUBJECT = HELPERS / "subject"
@@ -16,14 +16,6 @@ PATIENCE = 60
 
 def keyspan(*arguments, **options):
     return run_checked([BIN / "keyspan", *arguments], **options)
-
-
-def eventually(condition, patience=PATIENCE):
-    deadline = time.monotonic() + patience
-    while not (result := condition()):
-        assert time.monotonic() < deadline, "waited in vain"
-        time.sleep(0.01)
-    return result
 
 
 def read_line(stream):

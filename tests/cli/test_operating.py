@@ -5,8 +5,7 @@ import subprocess
 import sys
 
 import pytest
-from localcluster import LocalCluster, run_checked
-from support import eventually
+from localcluster import LocalCluster, eventually, run_checked
 
 PERL = ["perl", "-MIPC::SysV=IPC_CREAT,SEM_UNDO", "-e"]
 TAKE = "$| = 1; semop(semget(7, 2, 0), pack('s!3', 1, -1, SEM_UNDO)) or die; print qq($$\\n); <STDIN>"

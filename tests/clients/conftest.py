@@ -1,12 +1,7 @@
 import random
-import sys
-from pathlib import Path
 
 import pytest
-
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
-
-from localcluster import LocalCluster  # noqa: E402
+from localcluster import LocalCluster
 
 
 @pytest.fixture(scope="module")

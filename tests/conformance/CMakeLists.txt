@@ -10,11 +10,8 @@ add_executable(conformance-static $<TARGET_OBJECTS:conformance_objects>)
 target_link_options(conformance-static PRIVATE -static)
 add_dependencies(conformance conformance-static)
 
-add_test(NAME conformance.kernel COMMAND unshare --ipc $<TARGET_FILE:conformance>)
-add_test(NAME conformance.static.kernel COMMAND unshare --ipc $<TARGET_FILE:conformance-static>)
-if(EXISTS ${PROJECT_SOURCE_DIR}/src/cli)
-  add_test(NAME conformance.cluster
-    COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/on_cluster.sh $<TARGET_FILE:conformance>)
-  add_test(NAME conformance.static.cluster
-    COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/on_cluster.sh $<TARGET_FILE:conformance-static>)
-endif()
+foreach(program conformance conformance-static)
+  string(REPLACE - . name ${program})
+  keyspan_test(${name}.kernel CORES 2 COMMAND unshare --ipc $<TARGET_FILE:${program}>)
+  keyspan_test(${name}.cluster CORES 4 COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/on_cluster.sh $<TARGET_FILE:${program}>)
+endforeach()

@@ -8,10 +8,8 @@ add_library(planted_bugs MODULE planted_bugs.c)
 target_compile_definitions(planted_bugs PRIVATE _GNU_SOURCE)
 add_dependencies(differential planted_bugs)
 
-add_test(NAME differential.kernel COMMAND differential --calls 30000)
-add_test(NAME differential.planted_bugs
+keyspan_test(differential.kernel CORES 2 COMMAND differential --calls 30000)
+keyspan_test(differential.planted_bugs CORES 2
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/planted_bugs.sh $<TARGET_FILE:differential> $<TARGET_FILE:planted_bugs>)
-if(EXISTS ${PROJECT_SOURCE_DIR}/src/cli)
-  add_test(NAME differential.quick
-    COMMAND ${PROJECT_SOURCE_DIR}/tests/conformance/on_cluster.sh $<TARGET_FILE:differential> --calls 30000)
-endif()
+keyspan_test(differential.quick CORES 4
+  COMMAND ${PROJECT_SOURCE_DIR}/tests/conformance/on_cluster.sh $<TARGET_FILE:differential> --calls 30000)

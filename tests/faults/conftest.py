@@ -2,14 +2,10 @@
 
 import os
 import shutil
-import sys
 import time
 from contextlib import ExitStack
-from pathlib import Path
 
 import pytest
-
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "history"))
 from recording import BIN, LocalCluster, Recording, is_whole, leader, members, status_from, wait_for
 
 LOAD = float(os.environ.get("KEYSPAN_FAULT_LOAD", "0.02"))

@@ -5,7 +5,7 @@ foreach(source ${sources})
   if(KEYSPAN_SANITIZE STREQUAL "address")
     add_executable(fuzz-${name} ${source})
     target_link_options(fuzz-${name} PRIVATE -fsanitize=fuzzer)
-    add_test(NAME fuzz.${name}
+    keyspan_test(fuzz.${name} CORES 1
       COMMAND fuzz-${name} -seed=1 -max_total_time=15 -max_len=2048 -len_control=0 -malloc_limit_mb=64)
   else()
     add_library(fuzz-${name} OBJECT ${source})

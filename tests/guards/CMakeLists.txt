@@ -1,6 +1,1 @@
-file(GLOB suites CONFIGURE_DEPENDS test_*.py)
-foreach(suite ${suites})
-  string(REGEX REPLACE ".*/test_(.*)\\.py" "guards.\\1" name ${suite})
-  add_test(NAME ${name} COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${suite})
-  set_tests_properties(${name} PROPERTIES ENVIRONMENT KEYSPAN_BUILD=${PROJECT_BINARY_DIR})
-endforeach()
+keyspan_pytests(guards)

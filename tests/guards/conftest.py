@@ -2,14 +2,10 @@ import ast
 import re
 import select
 import subprocess
-import sys
 from pathlib import Path
 
 import pytest
-
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
-
-from localcluster import LocalCluster  # noqa: E402
+from localcluster import LocalCluster
 
 HERE = Path(__file__).resolve().parent
 PATIENCE = 120

@@ -14,13 +14,9 @@ target_link_libraries(history_checker PUBLIC absl::flat_hash_map absl::strings f
 add_executable(history-check checker/main.cpp)
 target_link_libraries(history-check PRIVATE history_checker CLI11::CLI11)
 
-add_executable(history_test checker/checks_test.cpp)
-target_link_libraries(history_test PRIVATE history_checker GTest::gmock_main)
-set_target_properties(history_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
-add_test(NAME unit.history COMMAND history_test)
+keyspan_unit_test(history history_checker checker/checks_test.cpp)
 
 set(recording /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/recording.py)
-add_test(NAME history.bare_kernel COMMAND ${recording} --bare-kernel --seconds 2 -- --sets 20 --sleepers 4)
-add_test(NAME history.sampled
+keyspan_test(history.bare_kernel CORES 2 COMMAND ${recording} --bare-kernel --seconds 2 -- --sets 20 --sleepers 4)
+keyspan_test(history.sampled CORES 4
   COMMAND ${recording} --seconds 3 --crash 3 -- --load 0.05 --page-load 0.2 --sets 100 --sample 4 --sleepers 4)
-set_tests_properties(history.bare_kernel history.sampled PROPERTIES ENVIRONMENT KEYSPAN_BUILD=${PROJECT_BINARY_DIR})

@@ -18,19 +18,14 @@ from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
-from localcluster import BIN, BareKernel, CommandFailed, LocalCluster, Machines, Word, run_checked
+from localcluster import BIN, BareKernel, CommandFailed, LocalCluster, Machines, Word, eventually, run_checked
 
 PATIENCE = 90  # seconds; only a hang should ever reach it
 FIRST_SET_KEY = 0x4B530010
 
 
 def wait_for(what: str, condition: Callable[[], Any], pause: float = 0.05) -> Any:
-    deadline = time.monotonic() + PATIENCE
-    while not (result := condition()):
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"waited {PATIENCE} s for {what}")
-        time.sleep(pause)
-    return result
+    return eventually(condition, PATIENCE, pause, what)
 
 
 def status_from(cluster: LocalCluster, node: int) -> Any:

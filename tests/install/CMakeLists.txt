@@ -1,6 +1,3 @@
-file(GLOB suites CONFIGURE_DEPENDS test_*.py)
-foreach(suite ${suites})
-  string(REGEX REPLACE ".*/test_(.*)\\.py" "install.\\1" name ${suite})
-  add_test(NAME ${name} COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${suite})
-  set_tests_properties(${name} PROPERTIES ENVIRONMENT KEYSPAN_BUILD=${PROJECT_BINARY_DIR} RESOURCE_LOCK cpack TIMEOUT 3600)
-endforeach()
+keyspan_pytests(install)
+# It compiles Keyspan again, on every core.
+set_tests_properties(install.clone PROPERTIES RUN_SERIAL ON TIMEOUT 3600)

@@ -8,8 +8,8 @@ import tempfile
 from pathlib import Path
 
 from imaging_job import SUMMARY
-from localcluster import ROOT, run_checked
-from support import cgroup_of, eventually
+from localcluster import ROOT, eventually, run_checked
+from support import cgroup_of
 
 USER = ["setpriv", "--reuid=geo", "--regid=geo", "--init-groups", "env", "-C", "/home/geo", "HOME=/home/geo", "USER=geo"]
 COUNCIL = 'council = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]'

@@ -5,8 +5,8 @@ import re
 
 import pytest
 from guest import Guest
-from localcluster import BIN, ROOT, run_checked
-from support import PIPES, eventually, read_line
+from localcluster import BIN, ROOT, eventually, run_checked
+from support import PIPES, read_line
 
 SSH = "-o BatchMode=yes -o StrictHostKeyChecking=no -o LogLevel=ERROR"
 PERL = "perl -MIPC::SysV=IPC_CREAT,shmat,memwrite -e"
@@ -221,7 +221,7 @@ def test_as_the_task_of_srun(guest, slurm):
 
 
 def test_as_the_task_of_mpirun(guest):
-    guest.write("/home/geo/ranks.py", f"""
+    guest.write("/home/geo/ranks.py", """
 import subprocess
 from mpi4py.MPI import COMM_WORLD as world
 total = sum(world.allreduce([world.rank] * 100_000))

@@ -3,7 +3,6 @@
 import select
 import subprocess
 import tempfile
-import time
 
 from localcluster import BIN
 
@@ -39,10 +38,3 @@ class Puppet:
     def errors(self):
         self._errors.seek(0)
         return self._errors.read()
-
-
-def eventually(condition):
-    deadline = time.monotonic() + 60
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.05)

@@ -4,7 +4,8 @@ import errno
 import os
 import signal
 
-from puppet import Puppet, eventually
+from localcluster import eventually
+from puppet import Puppet
 
 BUS = -signal.SIGBUS
 

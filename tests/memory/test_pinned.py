@@ -3,8 +3,7 @@
 import subprocess
 
 import pytest
-from localcluster import BIN
-from puppet import eventually
+from localcluster import BIN, eventually
 
 VISITOR = BIN / "memory_visitor"
 

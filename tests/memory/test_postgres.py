@@ -3,8 +3,7 @@
 import shutil
 from pathlib import Path
 
-from localcluster import run_checked
-from puppet import eventually
+from localcluster import eventually, run_checked
 
 BIN = max(Path("/usr/lib/postgresql").glob("*/bin"))
 AS_POSTGRES = ["setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups"]

@@ -3,7 +3,8 @@
 import time
 from pathlib import Path
 
-from puppet import Puppet, eventually
+from localcluster import eventually
+from puppet import Puppet
 
 
 def sleeps(puppet):
