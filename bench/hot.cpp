@@ -29,7 +29,7 @@ Page* attach(Run& run, key_t key, size_t pages) {
 
 class Bystander {
  public:
-  explicit Bystander(Run& run) : order_(kColdPagesPerProbe * (2 * run.length() / kProbeEvery + 2)) {
+  explicit Bystander(Run& run) : order_(kColdPagesPerProbe * (2 * (kWarmUp + run.length()) / kProbeEvery + 2)) {
     cold_ = attach(run, run.first_key() + 1, order_.size());
     std::iota(order_.begin(), order_.end(), 0);
     if (run.team.rank() == 1) {
@@ -51,6 +51,7 @@ class Bystander {
       const Time read = Clock::now();
       sembuf is_zero{0, 0, 0};
       checked(semop(sets[next_ % sets.size()], &is_zero, 1), "semop");
+      if (began < start + kWarmUp) return;  // connections are still being made
       tally.latencies["semop" + phase].record(Clock::now() - read);
       tally.latencies["miss" + phase].record(read - began);
     });
@@ -138,14 +139,14 @@ Figures hot_pages(Run& run) {
 
   Time start = run.team.start_together();
   if (run.leads()) {
-    bystander.probe(start + kWarmUp, start + kWarmUp + run.length(), "_usual", tally);
+    bystander.probe(start, start + kWarmUp + run.length(), "_usual", tally);
   } else if (run.options.gap_us > 0) {
     closed_loop(start + kWarmUp + run.length(), [&](Time) { work(run.options); });
   }
 
   start = run.team.start_together();
   if (run.leads()) {
-    bystander.probe(start + kWarmUp, start + kWarmUp + run.length(), "_meanwhile", tally);
+    bystander.probe(start, start + kWarmUp + run.length(), "_meanwhile", tally);
   } else {
     contend(run, *pattern, start, tally);
   }
