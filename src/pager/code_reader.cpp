@@ -64,7 +64,7 @@ bool maps_page(pid_t thread, uint64_t address, const FileId& file, pages::PageIn
 
 std::optional<CodeReader::Reading> CodeReader::read(SpaceId space, pid_t thread, const Mapping& mapping,
                                                     uint64_t address) {
-  const Files& files = files_of(space, thread);
+  Files& files = files_of(space, thread);
   const std::optional<uint64_t> rip = rip_outside_call(files.syscall);
   if (!rip) return std::nullopt;
 
@@ -83,7 +83,20 @@ std::optional<CodeReader::Reading> CodeReader::read(SpaceId space, pid_t thread,
   if (x86::stores(translation->program) && !is_writable(files.maps, address))
     translation = translate(code, *rip, false);
   if (translation->program.empty()) return std::nullopt;
-  return Reading{*rip, std::move(translation)};
+  return Reading{*rip, std::move(translation), worked_since_last(files)};
+}
+
+// Unlike the time on the clock, this does not grow when the machine is slow to wake the thread.
+Duration CodeReader::worked_since_last(Files& files) {
+  constexpr int64_t kTurnsOfAVisit = 2;  // to stop, and to go on
+  std::array<char, 80> buffer{};
+  if (pread(files.schedstat.get(), buffer.data(), buffer.size() - 1, 0) <= 0) return Duration::max();
+  char* next = buffer.data();
+  std::array<int64_t, 3> fields{};
+  for (int64_t& field : fields) field = std::strtoll(next, &next, 10);
+  const auto [run_time, waited, turns] = fields;
+  const Duration worked(run_time - std::exchange(files.run_time, run_time));
+  return turns - std::exchange(files.turns, turns) == kTurnsOfAVisit ? worked : Duration::max();
 }
 
 CodeReader::Files& CodeReader::files_of(SpaceId space, pid_t thread) {
@@ -93,7 +106,7 @@ CodeReader::Files& CodeReader::files_of(SpaceId space, pid_t thread) {
     const auto open_file = [&](const char* name) {
       return os::Fd(open(fmt::format("/proc/{}/{}", thread, name).c_str(), O_RDONLY | O_CLOEXEC));
     };
-    files = {open_file("syscall"), open_file("mem"), open_file("maps")};
+    files = {open_file("syscall"), open_file("mem"), open_file("maps"), open_file("schedstat")};
   }
   files.used = true;
   return files;

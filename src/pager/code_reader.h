@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "base/time.h"
 #include "os/fd.h"
 #include "pager/segment_file.h"
 #include "pager/space.h"
@@ -21,6 +22,7 @@ class CodeReader {
   struct Reading {
     uint64_t rip = 0;
     std::shared_ptr<const x86::Translation> translation;
+    Duration worked = Duration::max();  // since its last visit, if it has done nothing but run
   };
 
   // Empty unless the thread sleeps at an instruction that can be translated, and not in a system call. The
@@ -37,6 +39,9 @@ class CodeReader {
     os::Fd syscall;
     os::Fd memory;
     os::Fd maps;
+    os::Fd schedstat;
+    int64_t run_time = 0;  // at the last reading
+    int64_t turns = 0;
     bool used = false;
   };
 
@@ -45,6 +50,7 @@ class CodeReader {
     std::shared_ptr<const x86::Translation> translation;
   };
 
+  static Duration worked_since_last(Files& files);
   Files& files_of(SpaceId space, pid_t thread);
   std::shared_ptr<const x86::Translation> translate(const x86::Code& code, uint64_t rip, bool may_store);
 

@@ -56,7 +56,7 @@ void Visits::on_stop(pid_t host_thread, bool held) {
   std::optional<pages::Journey> journey = pack(visit);
   if (!journey) return let_go(visit.fault.thread, true);
   visit.sent = true;
-  wiring_.cache->visit(visit.fault, std::move(*journey));
+  wiring_.cache->visit(visit.fault, std::move(*journey), visit.code.worked);
 }
 
 std::optional<pages::Journey> Visits::pack(Visit& visit) {

@@ -104,9 +104,9 @@ void Cache::fault(Fault fault) {
   if (!parts_->visitor.divert(fault)) parts_->fetcher.fault(fault);
 }
 
-void Cache::visit(const Fault& fault, Journey journey) {
+void Cache::visit(const Fault& fault, Journey journey, Duration worked) {
   const ShardId shard = shard_of(parts_->settings, ExtentId::of(fault.segment, fault.page));
-  parts_->visitor.send(shard, fault, std::move(journey));
+  parts_->visitor.send(shard, fault, std::move(journey), worked);
 }
 
 void Cache::forget_thread(uint32_t thread) {

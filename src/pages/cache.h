@@ -57,7 +57,8 @@ class Cache final : public ShardClient {
 
   // Follows Memory::begin_visit, and is answered by Memory::end_visit. Until then the thread must not run,
   // and its process must not be seen to end.
-  void visit(const Fault& fault, Journey journey);
+  // If the thread has not slept since its last visit, `worked` is the processor time that it has used.
+  void visit(const Fault& fault, Journey journey, Duration worked = Duration::max());
 
   // The thread has ended. Optional: it frees what the cache remembers of its faults.
   void forget_thread(uint32_t thread);

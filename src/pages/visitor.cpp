@@ -12,6 +12,11 @@ constexpr Duration kMemory = 1s;
 // row is in a burst, and takes the page.
 constexpr Duration kEager = 250us;
 constexpr unsigned kBurst = 12;
+constexpr Duration kLongestPause =
+    800us;  // within a burst, counting the time to wake the thread and the agent
+
+// A thread that looks at one word this many times more is waiting, and the page would be no use to it.
+constexpr unsigned kWaiting = 4;
 
 }  // namespace
 
@@ -36,8 +41,8 @@ bool Visitor::divert(Fault& fault) {
   if (holding != nullptr && holding->allowing(fault.access).has(place_of(fault.page))) return false;
 
   Trail& trail = trails_[fault.thread];
-  trail.eager = trail.page == page && now < trail.ended + kEager;
-  if (trail.eager && trail.streak >= kBurst) {
+  trail.away = trail.page == page ? now - trail.ended : Duration::max();
+  if (trail.away < kLongestPause && trail.streak >= kBurst) {
     KS_PROBE("pages: a burst takes a pinned page");
     trail.streak = 0;
     fault.may_visit = false;
@@ -68,17 +73,19 @@ void Visitor::on_pinned(Holding& holding, const PageSet& pages) {
   });
 }
 
-void Visitor::send(ShardId shard, const Fault& fault, Journey journey) {
+void Visitor::send(ShardId shard, const Fault& fault, Journey journey, Duration worked) {
   KS_CHECK(x86::well_formed(journey.program, journey.registers));
   const size_t place =
       x86::place_in_page(journey.program.front(), journey.registers, journey.page_address).value_or(0);
   Trail& trail = trails_[fault.thread];
-  // A thread that looks at one word again and again is waiting, and the page would be no use to it.
-  const bool eager = trail.eager && (trail.changed || trail.place != place);
+  const bool same_page = trail.away != Duration::max();
+  const unsigned looks = same_page && !trail.changed && trail.place == place ? trail.looks + 1 : 0;
+  const bool eager = same_page && std::min(trail.away, worked) < kEager && looks < kWaiting;
   trail = {.page = {fault.segment, fault.page},
            .place = place,
            .ended = clock_.now(),
-           .streak = eager ? trail.streak + 1 : 0};
+           .looks = looks,
+           .streak = eager ? trail.streak + 1 : (same_page ? trail.streak / 2 : 0)};
 
   ++stats_.visits;
   open_[++last_token_] = {fault, shard};

@@ -21,7 +21,7 @@ class Visitor {
   // The shard will not send these pages. The faults that may visit them do so.
   void on_pinned(Holding& holding, const PageSet& pages);
 
-  void send(ShardId shard, const Fault& fault, Journey journey);
+  void send(ShardId shard, const Fault& fault, Journey journey, Duration worked);
   void on_visited(const Visited& visited);
   void on_shard_lost(ShardId shard);
   void clear();
@@ -40,8 +40,9 @@ class Visitor {
     size_t place = 0;
     Time ended;
     bool changed = false;
-    unsigned streak = 0;  // eager visits in a row
-    bool eager = false;   // the fault that it now has followed closely
+    unsigned looks = 0;               // earlier visits in a row that began at that place and changed nothing
+    unsigned streak = 0;              // eager visits to the page, nearly in a row
+    Duration away = Duration::max();  // until its present fault, if that is on the same page
   };
 
   void sweep(Time now);
