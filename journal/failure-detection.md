@@ -33,7 +33,32 @@ until another node's status shows the change, with no programs running.
 No other node was suspected. An idle agent took 0.35% of a core at both sizes. The leader took 0.7% at 8 nodes and
 2.9% at 150, so it misses the 1% target there.
 
+## A leader that falls behind
+The table counts only the quiet state. On small rented machines a packet costs about 60 µs of processor time, so
+the simulator was made to charge that (`--nodes 1000 --packet-us 60`, with room for 16,384 waiting datagrams).
+**A thousand nodes then never started**, in 6 seeds of 6, and 600 took 16 s. Every remedy for a lost packet made more
+work for a leader that was merely slow: an unanswered node asked again every 150 ms, then also through every voter,
+each of whom passed its copy on and so doubled the answers, and a late renewal drew a probe, which drew a renewal.
+
+| Above 64 nodes | 1,000 nodes start in | Packets at the leader | At 100 µs a packet |
+|---|---|---|---|
+| as it was | never | | |
+| retries no faster than renewals; one go-between at a time; an eighth of the nodes probed at once; admissions in batches | 3.3 to 4.2 s | 13,000 to 43,000 | never starts |
+| also no probe for a late renewal, and applicants that slow down | 4.3 s | 44,000 | never starts |
+| also no relay for an applicant's first 3 s, and 50 relays a second a node | 3.2 s | 13,500 | 3.3 s |
+
+The second row is six seeds and the others one; the nodes themselves start over 2 s. The third row was a guess and
+gained nothing by itself. Counting the leader's packets by kind then showed that most were relayed copies. At 140 µs
+the start still fails.
+
+The quiet load is unchanged: 4,200 packets a second at 1,000 nodes, a quarter of such a core, and the 1% target at 150
+nodes is still missed. Longer gaps between renewals would save a third at most, out of the time that a node has to
+ride out a cut. Gathering renewals up a tree would remove the load, but would make each lease depend on a third node.
+Neither was built.
+
 ## Wrong guesses
+- The margin after a lease was a fixed 250 ms, though the lease may be set to ten minutes. With a stalled warden and
+  clocks 500 ppm fast or slow, 16 runs in 100 expelled a node whose programs still ran. It now grows by lease / 500.
 - At first a node that had lost only its path to the leader was expelled, though it reached everyone else. Now its
   unanswered renewals also go to the voters, who pass them on, and replies return the same way.
 - That fallback first started when the node had heard nothing from the leader. In a one-way cut it hears the

@@ -51,6 +51,21 @@ void wiped_council_returns_at_once(Simulation& sim) {
   s.expect(survivor.alive() && s.cluster.leader() < 0);
 }
 
+// Two of four voters are then dead. That may cost the quorum until they return, but nothing more.
+void newcomer_dies_as_it_is_seated(Simulation& sim) {
+  Stage s(sim);
+  const int leader = s.cluster.leader();
+  Process& caller = s.spawn(leader);
+  const int32_t set = s.make_set(caller, 3);
+  const auto voters = [&] { return s.cluster.agent(leader)->node().council().status().voters; };
+  sim.after(10s, s.faults.crash((leader + 1) % 3));
+  s.await([&] { return voters().size() == 4; });
+  sim.after(10s, s.faults.crash(machine_at(voters().back().address)));
+  sim.run_for(10s);
+  s.await_health();
+  s.expect(caller.alive() && s.call(caller, get_value(set, 0)).value == 3);
+}
+
 void reboot_starts_empty(Simulation& sim) {
   Stage s(sim);
   s.call(s.stranger(), get(sysv::Kind::Set, 7, 1, kCreate));
@@ -80,6 +95,7 @@ std::vector<Scenario> council_scenarios() {
       {"whole-council-restarts", whole_council_restarts},
       {"lost-council-needs-an-operator", lost_council_needs_an_operator},
       {"wiped-council-returns-at-once", wiped_council_returns_at_once},
+      {"newcomer-dies-as-it-is-seated", newcomer_dies_as_it_is_seated},
       {"reboot-starts-empty", reboot_starts_empty},
       {"reboot-waits-for-a-leased-node", reboot_waits_for_a_leased_node},
   };

@@ -9,7 +9,6 @@ namespace {
 
 constexpr Duration kRecoveryPatience = 90s;
 constexpr Duration kAfterEffects = 1500ms;
-constexpr Duration kVoterNews = 2s;
 
 }  // namespace
 
@@ -96,21 +95,10 @@ bool Nemesis::can_spare(int machine) const {
   return cluster_.holds_every_shard(rest) && cluster_.holds_quorum(rest);
 }
 
-// A suspected voter may be losing its seat at this moment, so it does not count.
-bool Nemesis::can_lose_disk(int machine) const {
-  Group rest = cluster_.living();
-  std::erase_if(rest, [&](int other) {
-    const Member* member = cluster_.map().find(cluster_.agent(other)->id());
-    return other == machine || member == nullptr || member->suspected;
-  });
-  return !reckless_ && cluster_.holds_quorum(rest);
-}
-
 void Nemesis::take_down(int machine) {
   if (!can_spare(machine)) return;
-  const DiskFate disk = can_lose_disk(machine)
-                            ? random_.one_of({DiskFate::Kept, DiskFate::Empty, DiskFate::Old})
-                            : DiskFate::Kept;
+  const DiskFate disk =
+      reckless_ ? DiskFate::Kept : random_.one_of({DiskFate::Kept, DiskFate::Empty, DiskFate::Old});
   if (cluster_.calm_for(0ns)) lost_logs_ = 0;
   const int way = random_.below(6);
   hold(way == 0   ? faults_.kill_agent(machine)
@@ -241,10 +229,6 @@ void Nemesis::fill_disk() {
 Group Nemesis::choose_abandoned() {
   Group abandoned;
   if (reckless_ || !draining_.empty() || random_.percent(60)) return abandoned;
-  // News of who votes lags. A council that still leads after a while has its quorum among those that it
-  // names.
-  sim_.run_for(kVoterNews);
-  if (cluster_.leader() < 0) return abandoned;
   for (const Active& fault : active_) {
     Group more = abandoned;
     more.insert(more.end(), fault.confined_to.begin(), fault.confined_to.end());

@@ -30,7 +30,6 @@ class Nemesis {
   void wait(Duration span);
   int victim();
   bool can_spare(int machine) const;
-  bool can_lose_disk(int machine) const;
   void take_down(int machine);
   Group choose_abandoned();
   void operate(int machine);
