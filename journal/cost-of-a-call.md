@@ -54,6 +54,8 @@ The open storm, 2.07 million calls, took 13.6 s on the third guest against a tar
 throughput above, so the same attempts apply. Sharing one request among identical `semget` calls was considered and
 not built: a creator and a later opener can get different answers from the same arguments.
 
+Idle, on a busy guest, 150 agents took 0.5% of a core each and at most 24 MB. The busiest took 3.2%.
+
 ## Moving a shard to its user
 A head asked the council to hand its shard to any node that sent three quarters of its last 64 commands.
 
@@ -64,9 +66,14 @@ A head asked the council to hand its shard to any node that sent three quarters 
 | one caller for 3 s, then 64 on all nodes: the first phase | 11,000 | 10,000 |
 | the second phase | 101,000 | 90,000 |
 
-On saturated cores fixed placement was measured, but the run with moves hit its time limit, so there is no comparison.
+| 8 cores of an overloaded guest; three alternating runs of 5 s; messages a second | fixed | moving |
+|---|---|---|
+| 8 callers, each on its own queues | 5,400 to 6,400 | 5,900 to 6,300 |
+| 64 callers on shared queues | 12,700 to 13,900 | 14,700 to 15,600 |
 
-Moving wins when one node owns an object and calls it flat out. Placement stays fixed all the same. The customer's
+The last row is unexplained: shared queues should ask for no move, and the moves were not counted.
+
+Moving wins when one node owns an object and calls it flat out on idle cores. Placement stays fixed all the same. The customer's
 sets are shared by every node, and a queue has senders elsewhere. A phase in which one process sets things up draws
 shards to its node, just before everyone needs them. And every moved shard may add a pair of nodes whose loss
 together loses objects: up to 1,024 pairs beside the 300 or so that 150 nodes have now.
