@@ -26,7 +26,8 @@ struct MappingQuery {
   uint64_t wanted_flags = 0;
   uint64_t address = 0;
   uint64_t start = 0;
-  std::array<uint64_t, 3> end_flags_and_page_size{};
+  uint64_t end = 0;
+  std::array<uint64_t, 2> flags_and_page_size{};
   uint64_t offset = 0;
   uint64_t inode = 0;
   uint32_t device_major = 0;
@@ -39,6 +40,15 @@ constexpr uint64_t kWritable = 2;
 bool is_writable(const os::Fd& maps, uint64_t address) {
   MappingQuery query{.wanted_flags = kWritable, .address = address};
   return ioctl(maps.get(), kQueryMapping, &query) == 0;
+}
+
+// A neighbouring page is known to be executable only if it is in the same mapping.
+std::pair<uint64_t, uint64_t> code_around(const os::Fd& maps, uint64_t rip) {
+  const uint64_t page = rip / kPageSize * kPageSize;
+  MappingQuery query{.address = rip, .start = page, .end = page + kPageSize};
+  if (rip - query.start < kBytesBefore || query.end - rip < kBytesAfter)
+    ioctl(maps.get(), kQueryMapping, &query);
+  return {rip - std::min(rip - query.start, kBytesBefore), rip + std::min(query.end - rip, kBytesAfter)};
 }
 
 // The file reads "-1 SP PC" for a thread that sleeps outside any system call.
@@ -68,14 +78,10 @@ std::optional<CodeReader::Reading> CodeReader::read(SpaceId space, pid_t thread,
   const std::optional<uint64_t> rip = rip_outside_call(files.syscall);
   if (!rip) return std::nullopt;
 
-  // Only this page is known to be executable and in memory. Unlike process_vm_readv, a read of the file
-  // never waits for a userfaultfd.
-  const uint64_t place = *rip % kPageSize;
-  const uint64_t start = *rip - std::min(place, kBytesBefore);
+  // Unlike process_vm_readv, a read of this file never waits for a userfaultfd.
+  const auto [start, end] = code_around(files.maps, *rip);
   std::array<char, kBytesBefore + kBytesAfter> buffer;
-  const ssize_t size =
-      pread(files.memory.get(), buffer.data(), *rip + std::min(kPageSize - place, kBytesAfter) - start,
-            static_cast<off_t>(start));
+  const ssize_t size = pread(files.memory.get(), buffer.data(), end - start, static_cast<off_t>(start));
   if (size <= 0) return std::nullopt;
 
   const x86::Code code{start, {buffer.data(), static_cast<size_t>(size)}};

@@ -80,12 +80,12 @@ void Visitor::send(ShardId shard, const Fault& fault, Journey journey, Duration 
   Trail& trail = trails_[fault.thread];
   const bool same_page = trail.away != Duration::max();
   const unsigned looks = same_page && !trail.changed && trail.place == place ? trail.looks + 1 : 0;
-  const bool eager = same_page && std::min(trail.away, worked) < kEager && looks < kWaiting;
+  const bool eager = same_page && std::min(trail.away, worked) < kEager;
   trail = {.page = {fault.segment, fault.page},
            .place = place,
            .ended = clock_.now(),
            .looks = looks,
-           .streak = eager ? trail.streak + 1 : (same_page ? trail.streak / 2 : 0)};
+           .streak = eager && looks < kWaiting ? trail.streak + 1 : (same_page ? trail.streak / 2 : 0)};
 
   ++stats_.visits;
   open_[++last_token_] = {fault, shard};
