@@ -9,7 +9,7 @@
 #include "cli/commands.h"
 #include "cli/local_cluster.h"
 #include "cli/local_network.h"
-#include "warden/pidfd.h"
+#include "os/pidfd.h"
 
 namespace keyspan::cli {
 namespace {
@@ -27,7 +27,7 @@ void signal_agent(const LocalCluster& cluster, int node, int signal) {
   const warden::LiveProcess agent = cluster.agent(cluster.checked(node));
   if (!agent)
     throw std::runtime_error(fmt::format("node {0} is not running; use `keyspan drill restart {0}`", node));
-  os::must(warden::send_signal(agent.pidfd.get(), signal), "cannot signal the agent");
+  os::must(os::send_signal(agent.pidfd.get(), signal), "cannot signal the agent");
 }
 
 // Unplugged first, so that the resets of its closing sockets reach nobody.

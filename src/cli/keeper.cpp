@@ -11,7 +11,7 @@
 
 #include "base/time.h"
 #include "cli/files.h"
-#include "warden/pidfd.h"
+#include "os/pidfd.h"
 #include "warden/process_record.h"
 
 namespace keyspan::cli {
@@ -79,11 +79,11 @@ void start_keeper(std::vector<std::string> agent, const fs::path& node_dir, cons
 void stop_keeper(const fs::path& node_dir) {
   const warden::LiveProcess keeper = warden::find_process(node_dir / kKeeperRecord);
   if (!keeper) return;
-  if (warden::send_signal(keeper.pidfd.get(), SIGTERM) != 0 && errno == EPERM) {
+  if (os::send_signal(keeper.pidfd.get(), SIGTERM) != 0 && errno == EPERM) {
     throw std::runtime_error("only root may stop a node; use sudo");
   }
-  warden::send_signal(keeper.pidfd.get(), SIGCONT);
-  warden::has_ended(keeper.pidfd.get(), 30s);
+  os::send_signal(keeper.pidfd.get(), SIGCONT);
+  os::has_ended(keeper.pidfd.get(), 30s);
 }
 
 }  // namespace keyspan::cli

@@ -15,8 +15,8 @@
 #include "cli/files.h"
 #include "cli/keeper.h"
 #include "cli/local_network.h"
+#include "os/pidfd.h"
 #include "warden/groups.h"
-#include "warden/pidfd.h"
 
 namespace keyspan::cli {
 namespace {
@@ -37,13 +37,13 @@ void write_file(const fs::path& file, const std::string& text) {
 }
 
 void send_kill(const LiveProcess& process) {
-  if (process && warden::send_signal(process.pidfd.get(), SIGKILL) != 0 && errno == EPERM) {
+  if (process && os::send_signal(process.pidfd.get(), SIGKILL) != 0 && errno == EPERM) {
     throw std::runtime_error("only root may stop a node; use sudo");
   }
 }
 
 void await_end(const LiveProcess& process) {
-  if (process && !warden::has_ended(process.pidfd.get(), kDyingPatience)) {
+  if (process && !os::has_ended(process.pidfd.get(), kDyingPatience)) {
     throw std::runtime_error(fmt::format("process {} was killed but has not ended; try again", process.pid));
   }
 }
@@ -201,7 +201,7 @@ void LocalCluster::kill_nodes(const std::vector<int>& nodes) const {
   }
   // An init whose programs are dead ends once their parents have noticed, which a stopped parent does not.
   for (const int node : nodes) {
-    if (const LiveProcess process = init(node)) warden::has_ended(process.pidfd.get(), 1s);
+    if (const LiveProcess process = init(node)) os::has_ended(process.pidfd.get(), 1s);
     send_kill(warden(node));
   }
   for (const int node : nodes) await_end(warden(node));

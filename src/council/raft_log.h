@@ -33,7 +33,6 @@ class RaftLog {
 
   // The newest set of voters, committed or not, and the entry that named it.
   const Voters& voters() const { return voters_at(last()); }
-  Index voters_index() const { return voters_index_; }
 
   void append(Entry entry);
   void truncate_after(Index index);

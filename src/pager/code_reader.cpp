@@ -8,6 +8,8 @@
 #include <array>
 #include <charconv>
 
+#include "os/proc.h"
+
 namespace keyspan::pager {
 namespace {
 
@@ -65,7 +67,7 @@ std::optional<uint64_t> rip_outside_call(const os::Fd& syscall) {
 }  // namespace
 
 bool maps_page(pid_t thread, uint64_t address, const FileId& file, pages::PageIndex page) {
-  const os::Fd maps(open(fmt::format("/proc/{}/maps", thread).c_str(), O_RDONLY | O_CLOEXEC));
+  const os::Fd maps = os::open_proc(thread, "maps");
   MappingQuery query{.address = address};
   return ioctl(maps.get(), kQueryMapping, &query) == 0 && query.inode == file.inode &&
          makedev(query.device_major, query.device_minor) == file.device &&
@@ -109,10 +111,8 @@ CodeReader::Files& CodeReader::files_of(SpaceId space, pid_t thread) {
   if (threads_.size() >= kMaxThreads && !threads_.contains({space, thread})) threads_.erase(threads_.begin());
   Files& files = threads_[{space, thread}];
   if (!files.maps) {
-    const auto open_file = [&](const char* name) {
-      return os::Fd(open(fmt::format("/proc/{}/{}", thread, name).c_str(), O_RDONLY | O_CLOEXEC));
-    };
-    files = {open_file("syscall"), open_file("mem"), open_file("maps"), open_file("schedstat")};
+    files = {os::open_proc(thread, "syscall"), os::open_proc(thread, "mem"), os::open_proc(thread, "maps"),
+             os::open_proc(thread, "schedstat")};
   }
   files.used = true;
   return files;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "os/proc.h"
 #include "pager/threads.h"
 #include "programs/proc.h"
 
@@ -116,14 +117,14 @@ void FutexWatch::list_threads(SpaceId id) {
   if (spaces_.find(id) == nullptr) return;
   const Spaces::Owner& owner = spaces_.owner(id);
   if (owner.host_pid != 0) {
-    for (pid_t thread : threads_of(owner.host_pid)) threads_left_.emplace_back(id, thread);
+    for (pid_t thread : os::threads_of(owner.host_pid)) threads_left_.emplace_back(id, thread);
     return;
   }
   // A child of a bare clone that has not faulted yet. Mistaking a sibling for it costs a spurious wake-up at
   // most.
   const pid_t parent = spaces_.host_thread(owner.pid);
   if (!parents_listed_.insert(parent).second) return;
-  for (pid_t thread : threads_of(parent)) {
+  for (pid_t thread : os::threads_of(parent)) {
     for (pid_t child : programs::proc::children(parent, thread)) threads_left_.emplace_back(id, child);
   }
 }

@@ -12,7 +12,7 @@
 #include <thread>
 
 #include "base/time.h"
-#include "pager/threads.h"
+#include "os/proc.h"
 #include "programs/proc.h"
 
 namespace keyspan::pager {
@@ -53,7 +53,7 @@ void kill_holders(const Users& writers, pid_t agent, bool whole_node) {
       return is_inside(thread, "shmem_file_write_iter") ||
              (whole_node && programs::proc::namespace_of(thread, "ipc") == node);
     };
-    if (std::ranges::any_of(threads_of(pid), is_suspect) && kill(pid, SIGKILL) == 0) {
+    if (std::ranges::any_of(os::threads_of(pid), is_suspect) && kill(pid, SIGKILL) == 0) {
       spdlog::error(
           "killed process {} of user {}, who is suspected of blocking the agent by writing to a segment's "
           "file",
@@ -75,7 +75,7 @@ class Watcher {
     std::unique_lock lock(mutex_);
     std::condition_variable_any nap;
     while (!nap.wait_for(lock, stop, kLookEvery, [&] { return stop.stop_requested(); })) {
-      if (writers_ == nullptr || ++looks_ < 2 || std::ranges::none_of(threads_of(getpid()), awaits_lock))
+      if (writers_ == nullptr || ++looks_ < 2 || std::ranges::none_of(os::threads_of(getpid()), awaits_lock))
         continue;
       const Users writers = *writers_;
       const bool hides = looks_ > kLooksToHide;

@@ -45,7 +45,6 @@ class Space final : private Surveyor {
   // Layout::survey. If the space is changing, wants_survey() stays true.
   void survey() { wants_survey_ = !layout_.survey(*this); }
   bool wants_survey() const { return wants_survey_; }
-  void ask_for_survey() { wants_survey_ = true; }
 
   // Which page of the door holds an address.
   std::optional<uint64_t> door_page(uint64_t address) const;

@@ -2,19 +2,15 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <fcntl.h>
-#include <fmt/format.h>
-#include <linux/capability.h>
-#include <sys/syscall.h>
 
 #include <atomic>
 #include <csignal>
-#include <filesystem>
 #include <future>
 #include <thread>
 
 #include "base/time.h"
-#include "os/fd.h"
+#include "os/pidfd.h"
+#include "os/proc.h"
 
 namespace keyspan::pager {
 namespace {
@@ -22,7 +18,7 @@ namespace {
 constexpr int kMaxWriters = 16;
 
 std::vector<std::string> proc_fields(pid_t thread, const char* name) {
-  const os::Fd file(open(fmt::format("/proc/{}/{}", thread, name).c_str(), O_RDONLY | O_CLOEXEC));
+  const os::Fd file = os::open_proc(thread, name);
   std::array<char, 256> text;
   const ssize_t size = file ? read(file.get(), text.data(), text.size()) : -1;
   if (size <= 0) return {};
@@ -30,17 +26,6 @@ std::vector<std::string> proc_fields(pid_t thread, const char* name) {
 }
 
 }  // namespace
-
-std::vector<pid_t> threads_of(pid_t process) {
-  std::vector<pid_t> threads;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", process), error), end;
-       !error && entry != end; entry.increment(error)) {
-    if (pid_t thread = 0; absl::SimpleAtoi(entry->path().filename().native(), &thread))
-      threads.push_back(thread);
-  }
-  return threads;
-}
 
 Activity activity_of(pid_t thread) {
   const std::vector<std::string> fields = proc_fields(thread, "syscall");
@@ -64,16 +49,11 @@ std::optional<uint64_t> turns_of(pid_t thread) {
 void tell(int pidfd, const std::string& text) {
   static std::atomic<int> writers = 0;
   if (writers >= kMaxWriters) return;
-  std::packaged_task<void()> task([process = os::Fd(dup(pidfd)), line = "keyspan: " + text + "\n"] {
+  std::packaged_task<void()> task([process = os::Fd(dup(pidfd)), text] {
     sigset_t all;
     sigfillset(&all);
     pthread_sigmask(SIG_BLOCK, &all, nullptr);
-    const os::Fd stream(syscall(SYS_pidfd_getfd, process.get(), STDERR_FILENO, 0));
-    // The program chose the file, so this thread gives up root's capabilities before it writes there.
-    __user_cap_header_struct thread{_LINUX_CAPABILITY_VERSION_3};
-    std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> none{};
-    if (stream && syscall(SYS_capset, &thread, none.data()) == 0)
-      std::ignore = write(stream.get(), line.data(), line.size());
+    os::tell(process.get(), text, os::IfFull::Wait);
     --writers;
   });
   const std::future<void> written = task.get_future();

@@ -8,11 +8,8 @@
 #include <cstdint>
 #include <optional>
 #include <string>
-#include <vector>
 
 namespace keyspan::pager {
-
-std::vector<pid_t> threads_of(pid_t process);
 
 // What a thread is doing. One that has gone is neither running nor in a call.
 struct Activity {

@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 
 #include "base/check.h"
+#include "os/pidfd.h"
 
 namespace keyspan::programs {
 namespace {
@@ -50,7 +51,7 @@ Courier::Courier(os::EventLoop& loop, int pid_namespace)
 
 Courier::~Courier() {
   for (const auto& [pid, sender] : senders_) {
-    syscall(SYS_pidfd_send_signal, sender.pidfd.get(), SIGKILL, nullptr, 0);
+    os::send_signal(sender.pidfd.get(), SIGKILL);
     reap(sender.pidfd);
   }
 }

@@ -1,21 +1,16 @@
 #include "programs/lives.h"
 
 #include <fmt/format.h>
-#include <poll.h>
-#include <sys/syscall.h>
 
 #include <cstring>
+
+#include "os/pidfd.h"
 
 namespace keyspan::programs {
 namespace {
 
 // After this an announced exec is left to the sweep.
 constexpr Duration kLongestExec = 5s;
-
-bool is_ready(const os::Fd& pidfd) {
-  pollfd wanted{pidfd.get(), POLLIN};
-  return poll(&wanted, 1, 0) > 0;
-}
 
 absl::Status ended() { return absl::NotFoundError("the process has ended"); }
 
@@ -33,11 +28,11 @@ absl::StatusOr<Process*> Lives::follow(pid_t host_tid, const proc::Status& statu
                     "cluster; run fewer processes and threads here, or raise pids_per_node",
                     status.pid, pids_.count, pids_.first));
   }
-  if (!pidfd) pidfd = os::Fd(static_cast<int>(syscall(SYS_pidfd_open, status.host_pid, 0)));
+  if (!pidfd) pidfd = os::Fd(os::open_pidfd(status.host_pid));
   if (!pidfd) return absl::UnavailableError(fmt::format("the agent cannot watch it: {}", strerror(errno)));
-  if (is_ready(pidfd)) return ended();
+  if (os::has_ended(pidfd.get())) return ended();
 
-  if (const Process* known = find_by_pid(status.pid); known != nullptr && is_ready(known->pidfd)) {
+  if (const Process* known = find_by_pid(status.pid); known != nullptr && os::has_ended(known->pidfd.get())) {
     report_exit(known->id);  // its pid has been used again
   }
   Process* process = find_by_pid(status.pid);
@@ -114,7 +109,7 @@ void Lives::examine(ProcessId id) {
   Process* process = find(id);
   if (process == nullptr) return;
   const bool memory_gone = process->memory.gone();  // first: an exit may begin at any moment
-  if (is_ready(process->pidfd) || proc::has_ended(process->host_pid)) return report_exit(id);
+  if (os::has_ended(process->pidfd.get()) || proc::has_ended(process->host_pid)) return report_exit(id);
   if (memory_gone) report_exec(*process, process->host_pid);
 }
 

@@ -2,9 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <dirent.h>
 #include <elf.h>
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/kcmp.h>
 #include <sys/ioctl.h>
@@ -15,7 +13,8 @@
 #include <array>
 #include <csignal>
 #include <cstring>
-#include <memory>
+
+#include "os/proc.h"
 
 namespace keyspan::programs::proc {
 namespace {
@@ -23,35 +22,11 @@ namespace {
 constexpr uint64_t kExitingFlag = 4;                             // the kernel's PF_EXITING
 constexpr unsigned long kPidFromNamespace = _IOR(0xb7, 6, int);  // NS_GET_PID_FROM_PIDNS, since Linux 6.11
 
-os::Fd open_file(const std::string& path) { return os::Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC)); }
-
-// Empty if the file cannot be read.
-std::string read_file(const std::string& path) {
-  const os::Fd file = open_file(path);
-  std::string text;
-  std::array<char, 4096> block;
-  for (ssize_t size = 0; (size = read(file.get(), block.data(), block.size())) > 0;) {
-    text.append(block.data(), size);
-  }
-  return text;
-}
-
 template <class Number>
 std::vector<Number> numbers(absl::string_view text) {
   std::vector<Number> found;
   for (absl::string_view word : absl::StrSplit(text, absl::ByAnyChar(" \t\n"), absl::SkipEmpty())) {
     if (Number number = 0; absl::SimpleAtoi(word, &number)) found.push_back(number);
-  }
-  return found;
-}
-
-// Oldest first.
-std::vector<pid_t> threads(pid_t pid) {
-  std::vector<pid_t> found;
-  const std::unique_ptr<DIR, int (*)(DIR*)> folder(opendir(fmt::format("/proc/{}/task", pid).c_str()),
-                                                   closedir);
-  while (const dirent* entry = folder ? readdir(folder.get()) : nullptr) {
-    if (pid_t tid = 0; absl::SimpleAtoi(entry->d_name, &tid)) found.push_back(tid);
   }
   return found;
 }
@@ -77,7 +52,7 @@ std::optional<Stat> read_stat(const os::Fd& file) {
   return stat;
 }
 
-os::Fd open_stat(pid_t pid, pid_t tid) { return open_file(fmt::format("/proc/{}/task/{}/stat", pid, tid)); }
+os::Fd open_stat(pid_t pid, pid_t tid) { return os::open_proc(pid, fmt::format("task/{}/stat", tid)); }
 
 bool is_exiting(pid_t pid, pid_t tid) {
   const os::Fd file = open_stat(pid, tid);
@@ -88,7 +63,7 @@ bool is_exiting(pid_t pid, pid_t tid) {
 }  // namespace
 
 std::optional<Status> status(pid_t tid) {
-  const std::string text = read_file(fmt::format("/proc/{0}/task/{0}/status", tid));
+  const std::string text = os::read_proc(tid, fmt::format("task/{}/status", tid));
   const auto field = [&](const char* label) -> absl::string_view {
     const size_t start = text.find(label);
     if (start == std::string::npos) return {};
@@ -123,13 +98,13 @@ pid_t host_tid_of(int pid_namespace, int32_t node_tid) {
 
 pid_t living_thread(pid_t pid) {
   if (!is_exiting(pid, pid)) return pid;
-  const std::vector<pid_t> all = threads(pid);
+  const std::vector<pid_t> all = os::threads_of(pid);
   const auto found = std::ranges::find_if(all, [&](pid_t tid) { return !is_exiting(pid, tid); });
   return found == all.end() ? pid : *found;
 }
 
 std::vector<pid_t> children(pid_t pid, pid_t tid) {
-  return numbers<pid_t>(read_file(fmt::format("/proc/{}/task/{}/children", pid, tid)));
+  return numbers<pid_t>(os::read_proc(pid, fmt::format("task/{}/children", tid)));
 }
 
 ino_t namespace_of(int descriptor) {
@@ -143,18 +118,10 @@ ino_t namespace_of(pid_t tid, const char* kind) {
   return stat(fmt::format("/proc/{}/ns/{}", tid, kind).c_str(), &facts) == 0 ? facts.st_ino : 0;
 }
 
-bool gained_privileges(pid_t tid) {
-  const std::string vector = read_file(fmt::format("/proc/{}/auxv", tid));
-  for (size_t at = 0; at + sizeof(Elf64_auxv_t) <= vector.size(); at += sizeof(Elf64_auxv_t)) {
-    Elf64_auxv_t entry;
-    std::memcpy(&entry, vector.data() + at, sizeof(entry));
-    if (entry.a_type == AT_SECURE) return entry.a_un.a_val != 0;
-  }
-  return true;
-}
+bool gained_privileges(pid_t tid) { return os::auxiliary_value(tid, AT_SECURE).value_or(1) != 0; }
 
 bool may_lock_memory(pid_t pid) {
-  const std::string limits = read_file(fmt::format("/proc/{}/limits", pid));
+  const std::string limits = os::read_proc(pid, "limits");
   const absl::string_view label = "Max locked memory";
   const size_t soft = limits.find_first_not_of(' ', limits.find(label.data()) + label.size());
   return soft < limits.size() && limits[soft] != '0';
@@ -166,11 +133,11 @@ bool share_undo_list(pid_t one, pid_t other) {
 
 bool has_ended(pid_t pid) {
   if (!is_exiting(pid, pid)) return false;
-  const std::vector<pid_t> exiting = threads(pid);
+  const std::vector<pid_t> exiting = os::threads_of(pid);
   if (!std::ranges::all_of(exiting, [&](pid_t tid) { return is_exiting(pid, tid); })) return false;
   // Meanwhile one of them may have started another, or taken the first thread's place by exec.
   const auto listed = [&](pid_t tid) { return std::ranges::find(exiting, tid) != exiting.end(); };
-  return std::ranges::all_of(threads(pid), listed) && is_exiting(pid, pid);
+  return std::ranges::all_of(os::threads_of(pid), listed) && is_exiting(pid, pid);
 }
 
 Condition ThreadProbe::read() {
@@ -186,7 +153,7 @@ Condition ThreadProbe::read() {
   return stat->state == 'T' ? Condition::Stopped : stat->state == 't' ? Condition::Traced : Condition::Live;
 }
 
-AddressSpace::AddressSpace(pid_t tid) : map_(open_file(fmt::format("/proc/{}/pagemap", tid))) {}
+AddressSpace::AddressSpace(pid_t tid) : map_(os::open_proc(tid, "pagemap")) {}
 
 bool AddressSpace::gone() const {
   // While the memory exists, reading part of an entry is an error, found before any lock is taken.

@@ -4,17 +4,16 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/kcmp.h>
-#include <poll.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
 #include <cstring>
-#include <filesystem>
 #include <fstream>
 
-#include "os/fd.h"
+#include "os/pidfd.h"
+#include "os/proc.h"
 #include "tracer/concerns.h"
 
 namespace keyspan::tracer {
@@ -26,10 +25,6 @@ constexpr int kThreadPidfd = O_EXCL;  // PIDFD_THREAD, since Linux 6.9
 
 std::string path_of(pid_t thread, std::string_view name) { return fmt::format("/proc/{}/{}", thread, name); }
 
-os::Fd open_file(pid_t thread, std::string_view name, int access) {
-  return os::Fd(open(path_of(thread, name).c_str(), access | O_CLOEXEC));
-}
-
 // Looks for `mov $number, %eax`, with a `syscall` soon after it.
 bool has_call_site(std::string_view code) {
   constexpr auto kSystemCall = "\x0f\x05"sv;
@@ -40,14 +35,6 @@ bool has_call_site(std::string_view code) {
       std::memcpy(&number, &code[move + 1], sizeof(number));
       if (code[move] == '\xb8' && is_system_v(number)) return true;
     }
-  }
-  return false;
-}
-
-bool has_loader(pid_t thread) {
-  std::ifstream vector(path_of(thread, "auxv"));
-  for (Elf64_auxv_t entry{}; vector.read(reinterpret_cast<char*>(&entry), sizeof(entry));) {
-    if (entry.a_type == AT_BASE) return entry.a_un.a_val != 0;
   }
   return false;
 }
@@ -71,8 +58,8 @@ std::optional<LoadedShim> find_shim(pid_t thread) {
 }
 
 bool may_use_system_v(pid_t thread) {
-  if (has_loader(thread)) return true;
-  const os::Fd file = open_file(thread, "exe", O_RDONLY);
+  if (os::auxiliary_value(thread, AT_BASE).value_or(0) != 0) return true;  // it has a loader
+  const os::Fd file = os::open_proc(thread, "exe");
   struct stat status{};
   if (fstat(file.get(), &status) != 0) return true;  // root may not read it, as on NFS
   void* start = mmap(nullptr, status.st_size, PROT_READ, MAP_PRIVATE, file.get(), 0);
@@ -81,16 +68,6 @@ bool may_use_system_v(pid_t thread) {
   const bool uses = has_call_site(contents);
   munmap(start, status.st_size);
   return uses;
-}
-
-std::vector<pid_t> threads_of(pid_t thread) {
-  std::vector<pid_t> threads;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(path_of(thread, "task"), error), end; !error && entry != end;
-       entry.increment(error)) {
-    threads.push_back(std::stoi(entry->path().filename()));
-  }
-  return threads;
 }
 
 pid_t first_thread(pid_t thread) {
@@ -118,19 +95,16 @@ bool is_pipe(pid_t thread, int descriptor) {
 }
 
 bool peek(pid_t thread, uint64_t address, void* to, size_t size) {
-  return pread(open_file(thread, "mem", O_RDONLY).get(), to, size, address) == static_cast<ssize_t>(size);
+  return pread(os::open_proc(thread, "mem").get(), to, size, address) == static_cast<ssize_t>(size);
 }
 
 bool poke(pid_t thread, uint64_t address, const void* from, size_t size) {
-  return pwrite(open_file(thread, "mem", O_WRONLY).get(), from, size, address) == static_cast<ssize_t>(size);
+  return pwrite(os::open_proc(thread, "mem", O_WRONLY).get(), from, size, address) ==
+         static_cast<ssize_t>(size);
 }
 
 void tell(pid_t thread, std::string_view text) {
-  const os::Fd pidfd(syscall(SYS_pidfd_open, thread, kThreadPidfd));
-  const os::Fd stream(syscall(SYS_pidfd_getfd, pidfd.get(), STDERR_FILENO, 0));
-  const std::string line = fmt::format("keyspan: {}\n", text);
-  pollfd room{stream.get(), POLLOUT};
-  if (poll(&room, 1, 0) > 0) std::ignore = write(stream.get(), line.data(), line.size());
+  os::tell(os::Fd(os::open_pidfd(thread, kThreadPidfd)).get(), text, os::IfFull::Drop);
 }
 
 }  // namespace keyspan::tracer

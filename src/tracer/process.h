@@ -7,7 +7,6 @@
 #include <cstdint>
 #include <optional>
 #include <string_view>
-#include <vector>
 
 namespace keyspan::tracer {
 
@@ -23,7 +22,6 @@ std::optional<LoadedShim> find_shim(pid_t thread);
 // A static program may if it has code for such a call. A dynamic one can always load some.
 bool may_use_system_v(pid_t thread);
 
-std::vector<pid_t> threads_of(pid_t thread);
 pid_t first_thread(pid_t thread);  // of its process; 0 if it is gone
 bool share_memory(pid_t one, pid_t other);
 bool is_direct(pid_t thread, int descriptor);

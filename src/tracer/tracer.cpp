@@ -13,6 +13,7 @@
 #include <map>
 #include <thread>
 
+#include "os/proc.h"
 #include "os/ptrace.h"
 #include "tracer/concerns.h"
 #include "tracer/tracee.h"
@@ -103,12 +104,12 @@ void Tracer::on_notification() {
 bool Tracer::attach(pid_t thread, Clock::duration patience) {
   if (!tracees_.contains(thread) && !unclaimed_.contains(thread)) {
     if (!seize(thread, patience)) return false;
-    const std::vector<pid_t> threads = threads_of(thread);
+    const std::vector<pid_t> threads = os::threads_of(thread);
     const auto known = std::ranges::find_if(threads, [&](pid_t other) { return tracees_.contains(other); });
     const auto space = known != threads.end() ? tracees_.at(*known).space() : std::make_shared<Space>(thread);
     tracees_.try_emplace(thread, thread, space);
     for (bool more = true; std::exchange(more, false);) {
-      for (const pid_t other : threads_of(thread)) {
+      for (const pid_t other : os::threads_of(thread)) {
         if (tracees_.contains(other) || !seize(other, 0s)) continue;
         ptrace(PTRACE_INTERRUPT, other, 0, 0);
         tracees_.try_emplace(other, other, space);

@@ -2,9 +2,9 @@
 
 #include <sys/socket.h>
 
+#include "os/pidfd.h"
 #include "os/unix_socket.h"
 #include "warden/entry_packet.h"
-#include "warden/pidfd.h"
 #include "warden/processes.h"
 #include "warden/warden.h"
 
@@ -77,7 +77,7 @@ void EntryServer::accept_runner() {
   runner->watch =
       loop_.watch(key, EPOLLIN, [this, key](uint32_t) { on_readable(std::shared_ptr(runners_.at(key))); });
   runners_[key] = runner;
-  if (control_.runs++ == 0) send_signal(control_.init, kWakeInit);
+  if (control_.runs++ == 0) os::send_signal(control_.init, kWakeInit);
   welcome(*runner);
 }
 

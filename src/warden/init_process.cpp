@@ -10,7 +10,7 @@
 #include <charconv>
 
 #include "os/fd.h"
-#include "warden/pidfd.h"
+#include "os/pidfd.h"
 #include "warden/processes.h"
 
 namespace keyspan::warden {
@@ -90,7 +90,7 @@ int open_own_proc() {
 
 void run_init(Control& control, int warden) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (has_ended(warden)) _exit(1);
+  if (os::has_ended(warden)) _exit(1);
   close(warden);
   prctl(PR_SET_NAME, "keyspan-init");
   signal(SIGCHLD, SIG_DFL);

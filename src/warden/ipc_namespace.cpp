@@ -48,12 +48,11 @@ void leave_no_room() {
 
 }  // namespace
 
-int enter_sealed_ipc_namespace() {
+void enter_sealed_ipc_namespace() {
   os::must(unshare(CLONE_NEWIPC), "cannot make an IPC namespace (run keyspand as root)");
-  const int set = os::must(semget(IPC_PRIVATE, kLifeSemaphores, 0666),
-                           "cannot make a semaphore (the kernel needs CONFIG_SYSVIPC)");
+  os::must(semget(IPC_PRIVATE, kLifeSemaphores, 0666),
+           "cannot make a semaphore (the kernel needs CONFIG_SYSVIPC)");
   leave_no_room();
-  return set;
 }
 
 void enter_empty_ipc_namespace() {

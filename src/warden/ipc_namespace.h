@@ -7,8 +7,8 @@
 namespace keyspan::warden {
 
 // Moves the calling thread into a new IPC namespace that holds one set of semaphores and has no room for
-// more, so that a call that escapes the shim cannot make a private object. Returns the set's id.
-int enter_sealed_ipc_namespace();
+// more, so that a call that escapes the shim cannot make a private object.
+void enter_sealed_ipc_namespace();
 
 // The same, without the set.
 void enter_empty_ipc_namespace();

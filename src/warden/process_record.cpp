@@ -5,7 +5,7 @@
 #include <fstream>
 #include <sstream>
 
-#include "warden/pidfd.h"
+#include "os/pidfd.h"
 
 namespace keyspan::warden {
 namespace {
@@ -38,8 +38,8 @@ LiveProcess find_process(const std::filesystem::path& file) {
   const std::string recorded = first_line(file);
   pid_t pid = 0;
   std::istringstream(recorded) >> pid;
-  os::Fd pidfd(open_pidfd(pid));
-  if (!pidfd || identity(pid) != recorded || has_ended(pidfd.get())) return {};
+  os::Fd pidfd(os::open_pidfd(pid));
+  if (!pidfd || identity(pid) != recorded || os::has_ended(pidfd.get())) return {};
   return {pid, std::move(pidfd)};
 }
 

@@ -2,8 +2,8 @@
 
 #include <cstdlib>
 
+#include "os/pidfd.h"
 #include "warden/lines.h"
-#include "warden/pidfd.h"
 #include "warden/processes.h"
 
 namespace keyspan::warden {
@@ -38,7 +38,7 @@ uint32_t kill_strays(const Control& control) {
       const os::Fd process(openat(proc.get(), entry->d_name, O_RDONLY | O_DIRECTORY | O_CLOEXEC));
       if (!process || !is_stray(process.get(), control.group_name.data())) continue;
       running += has_memory(process.get()) ? 1 : 0;
-      send_signal(process.get(), SIGKILL);
+      os::send_signal(process.get(), SIGKILL);
     }
   }
   return running;

@@ -11,10 +11,10 @@
 #include <random>
 
 #include "base/check.h"
+#include "os/pidfd.h"
 #include "warden/entry_server.h"
 #include "warden/groups.h"
 #include "warden/ipc_namespace.h"
-#include "warden/pidfd.h"
 #include "warden/process_record.h"
 #include "warden/processes.h"
 
@@ -64,10 +64,10 @@ class Guards {
   }
 
   ~Guards() {
-    send_signal(control_.init, SIGKILL);
-    send_signal(warden.get(), SIGKILL);
+    os::send_signal(control_.init, SIGKILL);
+    os::send_signal(warden.get(), SIGKILL);
     siginfo_t ignored;
-    if (control_.init >= 0 && !programs_gone) has_ended(control_.init, kKillingSeconds * 1000ms);
+    if (control_.init >= 0 && !programs_gone) os::has_ended(control_.init, kKillingSeconds * 1000ms);
     waitid(P_PIDFD, warden.get(), &ignored, WEXITED | __WALL);
     const os::Fd init(control_.init);
     const os::Fd node_proc(control_.node_proc);
@@ -93,7 +93,7 @@ class Guards {
 
  private:
   Control& control_;
-  os::Fd agent_{os::must(open_pidfd(getpid()), "cannot open a pidfd")};
+  os::Fd agent_{os::must(os::open_pidfd(getpid()), "cannot open a pidfd")};
   os::Fd pid_cursor_ = open_file("/proc/sys/kernel/ns_last_pid", O_RDWR);
 };
 
@@ -111,7 +111,7 @@ class Warden::Impl {
     std::random_device random;
     fmt::format_to(control_->group_name.data(), "keyspan-{:08x}{:08x}", random(), random());
 
-    life_semaphore_ = enter_sealed_ipc_namespace();
+    enter_sealed_ipc_namespace();
     publish_limits(run_dir, settings.limits);
     guards_.emplace(*control_);
     guards_->wait_until_ready();
@@ -140,7 +140,7 @@ class Warden::Impl {
   void kill_programs(const std::string& why) {
     if (why_killed_) return;
     why_killed_ = why;
-    send_signal(control_->init, SIGKILL);
+    os::send_signal(control_->init, SIGKILL);
     entry_->close(why);
     warden_watch_ = {};
 
@@ -195,7 +195,6 @@ class Warden::Impl {
   Groups groups_;  // outlives the guards, which use its descriptors
   std::optional<Guards> guards_;
   std::optional<EntryServer> entry_;
-  int life_semaphore_ = -1;
   os::Fd pid_namespace_;
   os::Fd ipc_namespace_;
   os::Fd census_timer_{
@@ -225,7 +224,6 @@ void Warden::kill_programs(const std::string& why) { impl_->kill_programs(why); 
 void Warden::refuse_new_programs(const std::string& why) { impl_->entry_->refuse_new(why); }
 bool Warden::has_programs() const { return impl_->control_->runs > 0 || impl_->groups_.any_populated(); }
 bool Warden::frozen() const { return impl_->control_->frozen; }
-int Warden::life_semaphore() const { return impl_->life_semaphore_; }
 int Warden::pid_namespace() const { return impl_->pid_namespace_.get(); }
 int Warden::ipc_namespace() const { return impl_->ipc_namespace_.get(); }
 pid_t Warden::warden_pid() const { return impl_->guards_->warden_pid; }

@@ -48,7 +48,7 @@ struct Hooks {
 // Starts the warden process, the pid namespace's init, and `run_dir`/entry.sock.
 //
 // Make it on the event loop's thread, which it moves into the node's new IPC namespace. That namespace
-// holds one set (life_semaphore()) and has no room for another object.
+// holds one set (programs/exit_bell.h) and has no room for another object.
 class Warden {
  public:
   // Throws if the namespaces cannot be made.
@@ -72,10 +72,6 @@ class Warden {
 
   // True from just before a freeze until just after the thaw. One load from memory.
   bool frozen() const;
-
-  // The id of a real set of kLifeSemaphores, mode 0666, for noticing deaths. See entry_protocol.h for how the
-  // shim gets a call on it past the seccomp filter.
-  int life_semaphore() const;
 
   // Descriptors as from /proc/PID/ns, owned by the Warden.
   int pid_namespace() const;

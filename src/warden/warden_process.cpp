@@ -12,8 +12,8 @@
 #include <charconv>
 
 #include "os/event_loop.h"
+#include "os/pidfd.h"
 #include "warden/lines.h"
-#include "warden/pidfd.h"
 #include "warden/processes.h"
 
 namespace keyspan::warden {
@@ -112,9 +112,9 @@ class LeaseKeeper {
   void thaw() {
     if (hider_ >= 0) {
       const os::Fd hider(hider_);
-      if (!has_ended(hider.get(),
-                     std::min(kHidingPatience, ceil<std::chrono::milliseconds>(control_.freeze_ahead / 2)))) {
-        send_signal(hider.get(), SIGKILL);
+      if (!os::has_ended(hider.get(), std::min(kHidingPatience,
+                                               ceil<std::chrono::milliseconds>(control_.freeze_ahead / 2)))) {
+        os::send_signal(hider.get(), SIGKILL);
       }
       reap(hider.get(), 0);
     }
@@ -157,7 +157,7 @@ void run_warden(Control& control) {
   LeaseKeeper keeper(control);
   keeper.enforce();
 
-  const int self = open_pidfd(getpid());
+  const int self = os::open_pidfd(getpid());
   const pid_t init = clone_sharing_descriptors(CLONE_NEWPID, control.init);
   if (init == 0) run_init(control, self);
   if (init < 0) give_up(control, "cannot make a pid namespace (raise the sysctl user.max_pid_namespaces)");
@@ -175,8 +175,8 @@ void run_warden(Control& control) {
   }
 
   // Stay to reap init, and to hold the descriptors should the anchor be missing.
-  send_signal(control.init, SIGKILL);
-  has_ended(control.init, kKillingPatience);
+  os::send_signal(control.init, SIGKILL);
+  os::has_ended(control.init, kKillingPatience);
   reap(control.init, WNOHANG);
   _exit(0);
 }

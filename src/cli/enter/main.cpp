@@ -8,9 +8,9 @@
 #include <vector>
 
 #include "cli/enter/enter.h"
+#include "os/pidfd.h"
 #include "warden/entry_protocol.h"
 #include "warden/ipc_namespace.h"
-#include "warden/pidfd.h"
 
 namespace keyspan::enter {
 namespace {
@@ -96,7 +96,7 @@ Admission admission_or_off_node(const Request& request) {
   give_up_root();
 
   prctl(PR_SET_PDEATHSIG, SIGKILL);  // SIGKILL cannot be passed on in any other way
-  if (warden::has_ended(supervisor.get())) _exit(kExitKeyspanFailed);
+  if (os::has_ended(supervisor.get())) _exit(kExitKeyspanFailed);
   restore_environment();
   preload_shim();
   std::signal(SIGCHLD, callers.on_child);
@@ -116,7 +116,7 @@ Admission admission_or_off_node(const Request& request) {
   const os::Fd witness = start_witness();
   os::must(setns(admission.init.get(), CLONE_NEWPID | CLONE_NEWIPC),
            "cannot enter the node (it has just stopped, or this is already a program of another node)");
-  const os::Fd supervisor(os::must(warden::open_pidfd(getpid()), "cannot open a pidfd"));
+  const os::Fd supervisor(os::must(os::open_pidfd(getpid()), "cannot open a pidfd"));
 
   // Born in its cgroup, the program has no moment at which a freeze would miss it.
   clone_args arguments{.flags = CLONE_INTO_CGROUP,

@@ -7,10 +7,11 @@
 #include <unistd.h>
 
 #include <chrono>
+#include <string_view>
 
-namespace keyspan::warden {
+namespace keyspan::os {
 
-inline int open_pidfd(pid_t pid) { return syscall(SYS_pidfd_open, pid, 0); }
+inline int open_pidfd(pid_t pid, int flags = 0) { return syscall(SYS_pidfd_open, pid, flags); }
 
 inline int send_signal(int pidfd, int signal) {
   return syscall(SYS_pidfd_send_signal, pidfd, signal, nullptr, 0);
@@ -22,4 +23,9 @@ inline bool has_ended(int pidfd, std::chrono::milliseconds patience = {}) {
   return poll(&process, 1, patience.count()) > 0;
 }
 
-}  // namespace keyspan::warden
+enum class IfFull { Drop, Wait };
+
+// Writes "keyspan: <text>" to the process's standard error, if that can be done.
+void tell(int pidfd, std::string_view text, IfFull if_full);
+
+}  // namespace keyspan::os

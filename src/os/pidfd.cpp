@@ -1,0 +1,29 @@
+#include "os/pidfd.h"
+
+#include <fmt/format.h>
+#include <linux/capability.h>
+
+#include <array>
+
+#include "os/fd.h"
+
+namespace keyspan::os {
+
+void tell(int pidfd, std::string_view text, IfFull if_full) {
+  const Fd stream(syscall(SYS_pidfd_getfd, pidfd, STDERR_FILENO, 0));
+  pollfd room{stream.get(), POLLOUT};
+  if (!stream || (if_full == IfFull::Drop && poll(&room, 1, 0) <= 0)) return;
+
+  // The program chose the file, so this thread writes there without root's capabilities.
+  __user_cap_header_struct thread{_LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> held{};
+  if (syscall(SYS_capget, &thread, held.data()) != 0) return;
+  auto lowered = held;
+  for (auto& word : lowered) word.effective = 0;
+  if (syscall(SYS_capset, &thread, lowered.data()) != 0) return;
+  const std::string line = fmt::format("keyspan: {}\n", text);
+  std::ignore = write(stream.get(), line.data(), line.size());
+  syscall(SYS_capset, &thread, held.data());
+}
+
+}  // namespace keyspan::os
