@@ -5,5 +5,14 @@ target_include_directories(ks_bench PUBLIC ${PROJECT_SOURCE_DIR})
 add_executable(sysv-bench main.cpp)
 target_link_libraries(sysv-bench PRIVATE ks_bench CLI11::CLI11)
 
+add_library(static_calls OBJECT static_calls.c)
+target_compile_definitions(static_calls PRIVATE _GNU_SOURCE)
+target_compile_options(static_calls PRIVATE -fno-sanitize=all)
+foreach(linking dynamic static)
+  add_executable(calls-${linking} $<TARGET_OBJECTS:static_calls>)
+  add_dependencies(sysv-bench calls-${linking})
+endforeach()
+target_link_options(calls-static PRIVATE -static -fno-sanitize=all)
+
 # Every scenario's own checks must pass where the answers are known to be right.
 keyspan_test(bench.self_check CORES 4 COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run all --quick --on kernel peer)

@@ -60,6 +60,8 @@ def measure(scenario: Scenario, target: Target, shards: int, settings: Settings)
             return _imaging(machines, scenario, settings, folder)
         if scenario.program == "launch":
             return _launch(machines)
+        if scenario.program == "static":
+            return _static(machines)
         if scenario.program == "idle":
             return _idle(machines, settings)
         program = scenario.program if target == "keyspan" else scenario.reference_program or scenario.program
@@ -100,6 +102,14 @@ def _launch(machines: Machines) -> Measurement:
         machines.run(i % machines.nodes, ["true"])
         times.append(1000 * (time.monotonic() - began))
     return Measurement({"launch_p50_ms": statistics.median(times), "launch_max_ms": max(times)})
+
+
+def _static(machines: Machines) -> Measurement:
+    figures: Figures = {}
+    for linking in ["dynamic", "static"]:
+        times = json.loads(machines.run(0, [BIN / f"calls-{linking}"]).stdout)
+        figures |= {f"{linking}_{name}": value for name, value in times.items()}
+    return Measurement(figures)
 
 
 def _imaging(machines: Machines, scenario: Scenario, settings: Settings, folder: Path) -> Measurement:

@@ -9,7 +9,7 @@ Target = Literal["keyspan", "peer", "kernel"]
 @dataclass(frozen=True)
 class Scenario:
     about: str
-    program: str  # A scenario of sysv-bench, "idle", "launch" or "imaging".
+    program: str  # A scenario of sysv-bench, "idle", "launch", "static" or "imaging".
     processes: int
     reference: Target
     nodes: int = 8
@@ -58,6 +58,7 @@ SCENARIOS = {
     "costs": Scenario("other calls, at one size and at ten times that", "costs", 1, "kernel", sets=30000),
     "sleepers": Scenario("waking 90 and 900 sleepers on one set", "sleepers", 901, "kernel"),
     "launch": Scenario("starting a program that does nothing", "launch", 1, "kernel"),
+    "static": Scenario("calls of one program, linked dynamically and statically", "static", 1, "kernel"),
     "imaging": Scenario("the imaging job, with one worker a core", "imaging", 0, "kernel"),
 }
 
