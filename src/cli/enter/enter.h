@@ -44,13 +44,19 @@ Admission ask_to_enter(const char* run_dir);
 // and the node's directory and the shim at their fixed paths.
 void mount_node_view(const Admission& admission);
 
-// Runs `work` in a process that is not the caller's child, with no descriptor but `keep` and a socket.
-// Returns the socket's other end. All signals must be blocked, and stay so in the helper.
-os::Fd start_helper(const char* name, int keep, const std::function<void(int socket)>& work);
+struct Helper {
+  os::Fd socket;
+  pid_t pid = 0;
+  os::Fd pidfd;
+};
+
+// Runs `work` in a process that is not the caller's child, with no descriptor but `keep` and the other end of
+// its socket. All signals must be blocked, and stay so in the helper.
+Helper start_helper(const char* name, int keep, const std::function<void(int socket)>& work);
 
 // Starts the tracer, which stays root and outside the node for as long as the program or any descendant
-// lives. Returns a socket to it, for install_filter.
-os::Fd start_tracer(const Admission& admission);
+// lives. Its socket is for install_filter.
+Helper start_tracer(const Admission& admission);
 
 // Sends the System V calls that escape the shim to the tracer. Needs CAP_SYS_ADMIN, in return for which
 // setuid programs keep working.
@@ -58,10 +64,11 @@ void install_filter(const os::Fd& tracer);
 
 // Starts a helper in the caller's process group, by which supervise tells a signal for the group, which the
 // program has too, from one for the caller alone.
-os::Fd start_witness();
+Helper start_witness();
 
 // Stands in for `program` until it has ended and its undo is committed, then ends as it did. All signals
 // must be blocked.
-[[noreturn]] void supervise(pid_t program, const os::Fd& agent, const os::Fd& witness, const char* name);
+[[noreturn]] void supervise(pid_t program, const Admission& admission, const Helper& tracer,
+                            const Helper& witness, const char* name);
 
 }  // namespace keyspan::enter

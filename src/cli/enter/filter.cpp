@@ -58,7 +58,7 @@ int load(scmp_filter_ctx filter) {
 
 }  // namespace
 
-os::Fd start_tracer(const Admission& admission) {
+Helper start_tracer(const Admission& admission) {
   const os::Fd events(openat(admission.cgroup.get(), "cgroup.events", O_RDONLY | O_CLOEXEC));
   os::must(events.get(), "cannot open the program's cgroup.events");
   return start_helper("keyspan-tracer", events.get(), [&](int socket) {

@@ -6,6 +6,8 @@
 #include <array>
 
 #include "cli/enter/enter.h"
+#include "os/packet.h"
+#include "os/pidfd.h"
 
 namespace keyspan::enter {
 namespace {
@@ -20,11 +22,11 @@ void close_all_but(int one, int other) {
 
 }  // namespace
 
-os::Fd start_helper(const char* name, int keep, const std::function<void(int socket)>& work) {
+Helper start_helper(const char* name, int keep, const std::function<void(int socket)>& work) {
   constexpr char kFailure[] = "cannot start a helper process";
   std::array<int, 2> ends{};
   os::must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), kFailure);
-  os::Fd ours(ends[0]);
+  Helper made{.socket = os::Fd(ends[0])};
   const os::Fd theirs(ends[1]);
   const pid_t middle = os::must(fork(), kFailure);
   if (middle == 0) {
@@ -32,13 +34,20 @@ os::Fd start_helper(const char* name, int keep, const std::function<void(int soc
     prctl(PR_SET_NAME, name);
     if (chdir("/") != 0) _exit(errno);
     const pid_t helper = fork();
-    if (helper == 0) work(theirs.get());
-    _exit(helper < 0 ? errno : 0);
+    if (helper == 0) {
+      work(theirs.get());
+      _exit(0);
+    }
+    const int pidfd = helper < 0 ? -1 : os::open_pidfd(helper);
+    _exit(pidfd >= 0 && os::send_packet(theirs.get(), &helper, sizeof helper, {&pidfd, 1}) ? 0 : errno);
   }
   int status = 0;
   waitpid(middle, &status, 0);
   if (status != 0) throw std::system_error(WEXITSTATUS(status), std::generic_category(), kFailure);
-  return ours;
+  if (const long size = os::receive_packet(made.socket.get(), &made.pid, sizeof made.pid, {&made.pidfd, 1});
+      size < 0)
+    throw std::system_error(-size, std::generic_category(), kFailure);
+  return made;
 }
 
 }  // namespace keyspan::enter

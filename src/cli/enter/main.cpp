@@ -112,8 +112,8 @@ Admission admission_or_off_node(const Request& request) {
   }
   const Admission admission = admission_or_off_node(request);
   const Signals callers = block_all_signals();
-  const os::Fd tracer = start_tracer(admission);
-  const os::Fd witness = start_witness();
+  const Helper tracer = start_tracer(admission);
+  const Helper witness = start_witness();
   os::must(setns(admission.init.get(), CLONE_NEWPID | CLONE_NEWIPC),
            "cannot enter the node (it has just stopped, or this is already a program of another node)");
   const os::Fd supervisor(os::must(os::open_pidfd(getpid()), "cannot open a pidfd"));
@@ -124,9 +124,9 @@ Admission admission_or_off_node(const Request& request) {
                        .cgroup = static_cast<uint64_t>(admission.cgroup.get())};
   const pid_t program =
       os::must(syscall(SYS_clone3, &arguments, sizeof arguments), "cannot start a process on the node");
-  if (program == 0) become_program(request, admission, callers, supervisor, tracer);
+  if (program == 0) become_program(request, admission, callers, supervisor, tracer.socket);
   give_up_root();
-  supervise(program, admission.agent, witness, request.command[0]);
+  supervise(program, admission, tracer, witness, request.command[0]);
 }
 
 }  // namespace

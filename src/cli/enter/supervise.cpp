@@ -1,6 +1,7 @@
 // The program is this process's child, in the same process group. Whoever started `keyspan run` knows only
 // this process, so it passes signals down and stops and deaths up.
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/prctl.h>
@@ -8,25 +9,29 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <array>
+
 #include "cli/enter/enter.h"
+#include "os/pidfd.h"
 #include "warden/entry_packet.h"
 
 namespace keyspan::enter {
 namespace {
 
 constexpr int kWitnessPatienceMs = 100;
+constexpr std::chrono::seconds kExitPatience{2};
 
 bool stops(int signal) { return signal == SIGTSTP || signal == SIGTTIN || signal == SIGTTOU; }
 
 // The kernel signals a group's newest members first, so the witness has its copy by the time that we do.
-bool program_has_it_too(const siginfo_t& info, pid_t program, const os::Fd& witness, pid_t witness_pid) {
+bool program_has_it_too(const siginfo_t& info, pid_t program, const Helper& witness) {
   if (info.si_code != SI_USER && info.si_code != SI_KERNEL) return false;
   bool for_group = false;
-  send(witness.get(), &info.si_signo, sizeof info.si_signo, MSG_NOSIGNAL);
+  send(witness.socket.get(), &info.si_signo, sizeof info.si_signo, MSG_NOSIGNAL);
   // SIGSTOP for the group, then SIGCONT for us alone, leaves it stopped.
-  if (pollfd answer{witness.get(), POLLIN}; poll(&answer, 1, kWitnessPatienceMs) == 0)
-    sigqueue(witness_pid, SIGCONT, {});
-  return recv(witness.get(), &for_group, sizeof for_group, 0) > 0 && for_group &&
+  if (pollfd answer{witness.socket.get(), POLLIN}; poll(&answer, 1, kWitnessPatienceMs) == 0)
+    sigqueue(witness.pid, SIGCONT, {});
+  return recv(witness.socket.get(), &for_group, sizeof for_group, 0) > 0 && for_group &&
          getpgid(program) == getpgrp();
 }
 
@@ -41,22 +46,20 @@ void suffer(int signal) {
   sigprocmask(SIG_BLOCK, &only, nullptr);
 }
 
-int relay_until_end(pid_t program, const os::Fd& witness) {
+int relay_until_end(pid_t program, const Helper& witness) {
   sigset_t all;
   sigfillset(&all);
   // A stop that was aimed at the program alone is not copied: the SIGCONT would be too, and this would sleep
   // on.
   int asked_to_stop = 0;
   bool stopped = false;
-  pid_t witness_pid = getpid();
-  recv(witness.get(), &witness_pid, sizeof witness_pid, 0);
   for (;;) {
     siginfo_t info{};
     const int signal = sigwaitinfo(&all, &info);
     if (signal < 0) continue;
     if (stops(signal)) asked_to_stop = signal;
     if (signal == SIGCONT) asked_to_stop = 0;
-    if (signal != SIGCHLD && !program_has_it_too(info, program, witness, witness_pid)) {
+    if (signal != SIGCHLD && !program_has_it_too(info, program, witness)) {
       if (info.si_code == SI_QUEUE) {
         sigqueue(program, signal, info.si_value);
       } else {
@@ -87,13 +90,26 @@ warden::Packet settle(const os::Fd& agent) {
       warden::Packet{.kind = warden::EntryPacket::Refused, .text = "the node's agent is gone"});
 }
 
+bool has_processes(const os::Fd& cgroup) {
+  const os::Fd events(openat(cgroup.get(), "cgroup.events", O_RDONLY | O_CLOEXEC));
+  std::array<char, 128> text{};
+  return read(events.get(), text.data(), text.size() - 1) > 0 &&
+         std::string_view(text.data()).starts_with("populated 1");
+}
+
+// The helpers are in the cgroup of the caller's job, which a scheduler may remove as soon as we have ended.
+void dismiss(const Helper& tracer, const Helper& witness, const os::Fd& program_cgroup) {
+  os::send_signal(witness.pidfd.get(), SIGKILL);
+  shutdown(tracer.socket.get(), SHUT_WR);  // it may still be waiting for a filter
+  if (!has_processes(program_cgroup)) os::has_ended(tracer.pidfd.get(), kExitPatience);
+  os::has_ended(witness.pidfd.get(), kExitPatience);
+}
+
 }  // namespace
 
-os::Fd start_witness() {
+Helper start_witness() {
   return start_helper("keyspan-witness", -1, [](int socket) {
     if (setresuid(getuid(), getuid(), getuid()) != 0) return;
-    const pid_t self = getpid();
-    send(socket, &self, sizeof self, MSG_NOSIGNAL);
     for (int signal = 0; recv(socket, &signal, sizeof signal, 0) > 0;) {
       const uint64_t only = uint64_t{1} << (signal - 1);
       const timespec no_wait{};
@@ -105,13 +121,15 @@ os::Fd start_witness() {
   });
 }
 
-void supervise(pid_t program, const os::Fd& agent, const os::Fd& witness, const char* name) {
+void supervise(pid_t program, const Admission& admission, const Helper& tracer, const Helper& witness,
+               const char* name) {
   const int status = relay_until_end(program, witness);
   const int fatal_signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
   const auto say = [name](std::string_view what) {
     fputs(fmt::format("keyspan: {:?} {}\n", name, what).c_str(), stderr);
   };
-  const warden::Packet answer = settle(agent);
+  const warden::Packet answer = settle(admission.agent);
+  dismiss(tracer, witness, admission.cgroup);
   if (fatal_signal == SIGKILL && !answer.text.empty()) {
     say("was killed: " + answer.text);
   } else if (answer.kind != warden::EntryPacket::Settled) {
