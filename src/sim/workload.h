@@ -55,7 +55,7 @@ class Workload {
   bool gone_ = false;
 };
 
-// Each checks the promises that docs/testing.md lists for it. `number` tells their keys apart.
+// Each checks the promises that src/sim/README.md lists for it. `number` tells their keys apart.
 std::unique_ptr<Workload> make_key_workload(Cluster& cluster, const Pace& pace, int number);
 std::unique_ptr<Workload> make_semaphore_workload(Cluster& cluster, const Pace& pace);
 std::unique_ptr<Workload> make_message_workload(Cluster& cluster, const Pace& pace);
