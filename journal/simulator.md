@@ -78,15 +78,16 @@ putting the old check back and running seeds 6,001 to 46,000.
 | The 10 s after a TCP-only block count as part of the fault | It demanded more than is promised, but what it saw is real: 11 of the 40,000 seeds fail it, each within 4 s of such a block's end, and all pass with the 10 s. | Kept, and the wait is stated in docs/guarantees.md. The back-off stays: without it a slow handshake would be cut short for ever. |
 | The lost-page check follows the habit rule | Yes: write-ahead is part of the design. But the new check was far looser than the rule. After one sweep, a node's crash excused *any* page of the segment. | Tightened: the page must lie just ahead of one that the node wrote, or as far along another row. A first version without rows failed one seed in 8,000, on a strided scan that keeps the rule. |
 | The operator may force a recovery after two spoiled disks | Yes: with half the logs gone, the design asks for an operator. But it also counted old disks, which give no such right. | Tightened to disks that are really empty. |
-| Disk damage, and leaving nodes broken, need a settled quorum | No. The first hid a council of two, in which one disk was half the logs, and the second a stale list of voters. The council has since been cured of both. | Both old rules are back, and no seed fails by them. |
+| Disk damage, and leaving nodes broken, need a settled quorum | No. The first hid a council of two, in which one disk was half the logs, and the second a stale list of voters. The council has since been cured of both. | Both old rules are back, and none of the 40,000 fails by them. |
 | The stalled-reader scenario waits to see whether the reader lives | Yes: a frozen reader that is about to be expelled never finishes its load. But neither version checked that the write had waited. | It now demands that, and that a stall under 2 s kills nobody. |
 
-The same review read the council, replication, links and the offers, and found three bugs:
+The same review read the council, replication, links and the offers, and found four bugs:
 
 | Where | Bug | Shown by |
 |---|---|---|
 | council | With a lease of minutes, clock drift outran the fixed margin, and a node was expelled while its programs ran. | `long-lease-outlasts-clock-drift`, 16 seeds in 100 |
 | council | A leader that fell behind was buried by retries, so 1,000 slow machines never started ([failure-detection.md](failure-detection.md)). | `--nodes 1000 --packet-us 60`, 6 in 6 |
+| council | A new agent cut from the leader never joined, if the voters too reached the leader only through others. They now name such a node. | 1 seed in 30,000; `applicant-finds-a-way-round`, 100 in 100 |
 | links | An agent that was stalled through a whole cut lost no ping, and waited 2 s on a connection in back-off. | seed 1508 at the time; `agent-stalls-through-a-cut`, 50 in 50 |
 
 The last has the symptom of the 2 s stall that was never traced. That seed was not kept, so it may not be the same.

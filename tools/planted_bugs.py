@@ -33,7 +33,7 @@ BUGS = {
         "src/replication/replica.cpp",
         "if (command.sequence <= session.applied) {",
         "if (command.sequence <= session.applied) {"
-        " Sessions nobody; Stepper unheard(nobody, {}); machine_->apply(origin, command.body, unheard);",
+        " Sessions nobody; Stepper unheard(shard_, nobody, {}); machine_->apply(origin, command.body, unheard);",
     ),
     "undo-applied-twice": Bug(
         "src/sysv/semaphores.cpp",

@@ -76,8 +76,9 @@ struct Answer {
 // The reply to a Hello from a node that does not lead.
 struct Redirect {
   Address leader;
+  std::optional<Address> via;  // whom to ask instead, if this node has no direct path to the leader
 
-  KS_FIELDS(leader)
+  KS_FIELDS(leader, via)
 };
 
 // From a ward to its watcher.

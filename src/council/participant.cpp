@@ -106,7 +106,7 @@ class Participant::Impl {
     if (hello.cluster != 0) raft_.note_survivor();
     const std::optional<Address> leader = tenant_.leader();
     if (!leader || leader == context_.self.address || leader == from) return;
-    context_.post.send(from, Redirect{*leader});
+    context_.post.send(from, Redirect{*leader, context_.post.detour(*leader)});
     if (!hello.stranded || from == context_.self.address || context_.now() < relay_at_) return;
     context_.post.relay(from, *leader, hello);
     // When a whole crowd goes unanswered, the leader needs fewer messages, not another path.

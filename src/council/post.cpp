@@ -62,9 +62,15 @@ Message Post::take_local() {
   return message;
 }
 
+std::optional<Address> Post::detour(const Address& to) const {
+  const auto found = detours_.find(to);
+  if (found == detours_.end() || clock_.now() >= found->second.until) return std::nullopt;
+  return found->second.via;
+}
+
 void Post::relay(const Address& from, const Address& to, const Message& message) {
   // With a broken path of its own, this node would be a poor way back.
-  if (const auto own = detours_.find(to); own != detours_.end() && clock_.now() < own->second.until) return;
+  if (detour(to)) return;
   transmit(to, encode(Message(Relayed{from, to, false, encode(message)})));
 }
 

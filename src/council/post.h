@@ -30,6 +30,9 @@ class Post {
   bool has_local() const { return !local_.empty(); }
   Message take_local();
 
+  // The third node through which `to` is reached, if the direct path is broken.
+  std::optional<Address> detour(const Address& to) const;
+
   // Passes on a message from `from`, which has no path to `to`.
   void relay(const Address& from, const Address& to, const Message& message);
 

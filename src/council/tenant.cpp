@@ -112,6 +112,7 @@ void Tenant::receive(const Address& from, const Answer& answer) {
 }
 
 void Tenant::receive(const Redirect& redirect) {
+  if (redirect.via && redirect.via != context_.self.address) suggested_ = redirect.via;
   if (removed_ || leader_ == redirect.leader || context_.now() - answered_at_ < kQuickRetry) return;
   leader_ = redirect.leader;
   hurry();
@@ -230,6 +231,7 @@ std::vector<Address> Tenant::go_betweens() {
   std::vector<Address> addresses = council_addresses();
   // The voters that it knows of may all have been replaced.
   if (const Member* any = map().find(watcher_of(map(), context_.random()))) addresses.push_back(any->address);
+  if (suggested_ && map().version == 0) addresses.push_back(*suggested_);
   std::erase(addresses, leader_);
   if (!is_in_crowd() || addresses.empty()) return addresses;
   // Each passes its copy on, which multiplies the load just when the leader is behind.

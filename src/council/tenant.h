@@ -58,6 +58,7 @@ class Tenant {
   Time started_;
 
   std::optional<Address> leader_;
+  std::optional<Address> suggested_;  // as a go-between
   Term leader_term_ = 0;
   Stamp stamp_;
   ClusterId rival_ = 0;  // the last that was reported

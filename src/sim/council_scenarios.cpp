@@ -66,6 +66,22 @@ void newcomer_dies_as_it_is_seated(Simulation& sim) {
   s.expect(caller.alive() && s.call(caller, get_value(set, 0)).value == 3);
 }
 
+// A new agent knows only the voters, and those reach the leader only through others themselves.
+void applicant_finds_a_way_round(Simulation& sim) {
+  Stage s(sim);
+  const int leader = s.cluster.leader();
+  const Group one{(leader + 1) % 3};
+  const Group other{(leader + 2) % 3};
+  const int applicant = machine_of(s.stranger());
+  s.faults.cut(one, other, true);
+  s.faults.cut({leader}, one, false);
+  sim.run_for(3s);
+  s.faults.cut({leader}, other, false);
+  s.faults.cut({leader}, {applicant}, true);
+  s.faults.crash(applicant)();
+  s.await([&] { return s.cluster.programs(applicant) != nullptr; });
+}
+
 void reboot_starts_empty(Simulation& sim) {
   Stage s(sim);
   s.call(s.stranger(), get(sysv::Kind::Set, 7, 1, kCreate));
@@ -96,6 +112,7 @@ std::vector<Scenario> council_scenarios() {
       {"lost-council-needs-an-operator", lost_council_needs_an_operator},
       {"wiped-council-returns-at-once", wiped_council_returns_at_once},
       {"newcomer-dies-as-it-is-seated", newcomer_dies_as_it_is_seated},
+      {"applicant-finds-a-way-round", applicant_finds_a_way_round},
       {"reboot-starts-empty", reboot_starts_empty},
       {"reboot-waits-for-a-leased-node", reboot_waits_for_a_leased_node},
   };
