@@ -38,4 +38,5 @@ A shorter job of the first kind (512 MB, 256 shots of 200 receivers), on a busy 
 | the same, writes | 11.6 and 14.7 |
 
 Both `touched` figures miss the target of 2%. A run that short includes the sweeps in which the pages are still being
-saved, and no longer one was made there.
+saved, and no longer one was made there. A run of 10 s on a busy machine gave 1.14 and 1.03 times the bare kernel, which
+is noise.
