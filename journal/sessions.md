@@ -43,3 +43,14 @@ large command, to bound what the caller keeps.
 ## Corrected later
 A tail's delivery was first accepted whatever its epoch, since it is committed. The simulator showed why that is not
 enough: the caller then acknowledges it to a head of the old epoch. Such deliveries now wait for the map.
+
+## A wrong assumption: expulsion as one step for each shard
+Each shard refuses an expelled node from its own step on, and that looked enough. A reading of the code found a
+history that one machine cannot give: a node dies with a `msgsnd` in flight; one shard applies its undo; a survivor
+gets the lock and finds the queue empty; then the queue's head, whose map is a few milliseconds behind, takes the
+message. 100,000 simulated seeds had not shown it, as no workload compares a set with a queue. A unit test does.
+
+Expelling in two phases (every shard refuses, then any undoes) would make each undo wait for the slowest of 3,072
+shards, or for ever behind one that is unreachable. Instead the map version of the last expulsion travels with
+answers and commands, like a Lamport clock, and a head holds a command until its own map has got that far. It
+costs 8 bytes a message, and a wait only in the milliseconds after an expulsion.

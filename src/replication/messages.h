@@ -15,12 +15,16 @@ namespace keyspan::replication {
 // Numbers the commands of a session, or its notices, from 1.
 using Sequence = uint64_t;
 
+// Shards hear of an expulsion one by one. So that nobody sees a dead node's undo on one shard and then its
+// last call arrive on another, commands and deliveries carry a horizon: the newest map version whose
+// expulsions their sender may have seen. A head takes no command until its own map has reached that.
 struct Command {
   Sequence sequence = 0;      // 0 if this only carries the acknowledgement
   Sequence acknowledged = 0;  // the origin has every notice up to here
   Bytes body;
+  MapVersion horizon = 0;
 
-  KS_FIELDS(sequence, acknowledged, body)
+  KS_FIELDS(sequence, acknowledged, body, horizon)
 };
 
 // One step of a shard, with everything that the head chose for it.
@@ -61,8 +65,9 @@ struct Delivery {
   Sequence applied = 0;  // commands up to here need never be sent again
   Sequence first = 0;    // of `notices`
   absl::InlinedVector<Bytes, 1> notices;
+  MapVersion horizon = 0;
 
-  KS_FIELDS(shard, epoch, to, applied, first, notices)
+  KS_FIELDS(shard, epoch, to, applied, first, notices, horizon)
 };
 
 // Head to caller: see Step::notify_early.

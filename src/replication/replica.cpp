@@ -86,6 +86,7 @@ Replica::Previews Replica::apply(const Entry& entry, const Deliver* deliver) {
 }
 
 void Replica::apply_command(const Origin& origin, const Command& command, Stepper& step) {
+  horizon_ = std::max(horizon_, command.horizon);
   Session& session = sessions_[origin];
   if (command.acknowledged > session.acknowledged) {
     const Sequence count = command.acknowledged - session.acknowledged;
@@ -110,6 +111,7 @@ void Replica::apply_command(const Origin& origin, const Command& command, Steppe
 void Replica::apply_standing(const Origin& origin, Standing standing, Stepper& step) {
   if (standing == Standing::Expelled) {
     sessions_.erase(origin);
+    horizon_ = std::max(horizon_, step.map_version);
   } else {
     sessions_.at(origin).standing = standing;
   }
@@ -127,20 +129,21 @@ Delivery Replica::delivery(const Origin& to, const Session& session, size_t from
           .to = to,
           .applied = session.applied,
           .first = session.acknowledged + 1 + from,
-          .notices = {session.outbox.begin() + from, session.outbox.end()}};
+          .notices = {session.outbox.begin() + from, session.outbox.end()},
+          .horizon = horizon_};
 }
 
 Copy Replica::copy(Epoch epoch) const {
   Encoder out;
-  out(sessions_, machine_->snapshot());
+  out(sessions_, horizon_, machine_->snapshot());
   return {shard_, epoch, birth_, lost_at_, out.finish()};
 }
 
 void Replica::restore(const Bytes& snapshot) {
-  auto parts = decode<std::pair<Sessions, Bytes>>(snapshot);
-  KS_CHECK(parts);
-  sessions_ = std::move(parts->first);
-  machine_->restore(parts->second);
+  Decoder in(snapshot);
+  Bytes machine;
+  in(sessions_, horizon_, machine);
+  machine_->restore(machine);
 }
 
 }  // namespace keyspan::replication

@@ -54,6 +54,7 @@ class Replica {
   MapVersion lost_at_;
   std::unique_ptr<Machine> machine_;
   Sessions sessions_;
+  MapVersion horizon_ = 0;
 };
 
 }  // namespace keyspan::replication

@@ -34,7 +34,7 @@ class Log final : public Machine {
 
 using Texts = std::vector<std::string>;
 
-// One shard on the chain 1, 2. Node 3 is a spare and node 4 calls. The test plays the council.
+// Shard 0 is on the chain 1, 2, and shard 1 on 3, 2. Node 4 calls. The test plays the council.
 class ReplicationTest : public testing::Test, Clock {
  protected:
   struct Peer : Post, ShardClient {
@@ -63,7 +63,7 @@ class ReplicationTest : public testing::Test, Clock {
 
   ReplicationTest() {
     map_.last_incarnation = 4;
-    map_.shards = {{.epoch = 1, .chain = {1, 2}, .birth = 1}};
+    map_.shards = {{.epoch = 1, .chain = {1, 2}, .birth = 1}, {.epoch = 1, .chain = {3, 2}, .birth = 1}};
     for (Incarnation id = 1; id <= 4; ++id) {
       map_.members[id].incarnation = id;
       peers_.try_emplace(id, *this, id);
@@ -80,8 +80,8 @@ class ReplicationTest : public testing::Test, Clock {
     for (NodeId id : to) {
       Peer& peer = peers_.at(id);
       peer.map = map_;
-      peer.host.on_map({{0}, {1, 2, 3, 4}});
-      peer.router.on_map({{0}, {1, 2, 3, 4}});
+      peer.host.on_map({{0, 1}, {1, 2, 3, 4}});
+      peer.router.on_map({{0, 1}, {1, 2, 3, 4}});
       peer.host.send_copies();
     }
     run();
@@ -230,6 +230,23 @@ TEST_F(ReplicationTest, AnExpulsionIsOneStepAcrossAFailoverAndRefusesTheOriginAf
   EXPECT_EQ(heard(1), Texts{"a!"});
   EXPECT_EQ(heard(3), Texts{"a!c"});
   EXPECT_EQ(heard(4), Texts{"a"});
+}
+
+TEST_F(ReplicationTest, WhoeverHasSeenAnExpulsionCannotSeeTheExpelledActAfterwards) {
+  call("a");
+  run();
+  peers_.at(4).router.submit(1, Bytes("late"));
+  const Packet late = wire_.back();
+  wire_.pop_back();
+  map_.members[4].incarnation = kNoIncarnation;
+  publish({1});  // shard 0's head; its step tells node 1, the keeper
+  peers_.at(1).router.submit(1, Bytes("x"));
+  run();
+  wire_.push_back(late);
+  run();
+  peers_.at(1).router.submit(1, Bytes("y"));
+  publish();
+  EXPECT_EQ(heard(1), (Texts{"a!", "late!x", "late!xy"}));
 }
 
 TEST_F(ReplicationTest, ALostShardIsReportedUntilItIsBornAgain) {

@@ -52,7 +52,7 @@ void Router::send(ShardId shard, Sequence sequence, Bytes body) {
   if (placement.chain.empty() || placement.epoch != session.epoch) return;
   session.unacknowledged_bytes = 0;
   post_.send(placement.chain.front(), lane_of(shard, map_.settings),
-             Submit{shard, placement.epoch, self_, {sequence, session.received, std::move(body)}});
+             Submit{shard, placement.epoch, self_, {sequence, session.received, std::move(body), horizon_}});
 }
 
 void Router::hurry(ShardId shard) {
@@ -74,6 +74,7 @@ void Router::on_delivery(Delivery delivery) {
   if (!mine || delivery.epoch < sessions_[shard].birth || map_.shards[shard].lost) return;
 
   Session& session = sessions_[shard];
+  horizon_ = std::max(horizon_, delivery.horizon);
   if (delivery.applied > session.confirmed) {
     const Sequence count = delivery.applied - session.confirmed;
     KS_CHECK(count <= session.unconfirmed.size());

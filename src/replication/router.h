@@ -54,6 +54,7 @@ class Router final : public ShardPort {
   Origin self_;  // the present or the last incarnation
   ShardClient* objects_ = nullptr;
   ShardClient* pages_ = nullptr;
+  MapVersion horizon_ = 0;
   std::vector<Session> sessions_;  // empty between incarnations
   std::vector<Delivery> early_;    // for an incarnation or an epoch that this node has not yet heard of
   absl::btree_set<ShardId> lost_;  // to be reported

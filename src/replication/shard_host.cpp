@@ -51,7 +51,8 @@ bool ShardHost::is_early(const Message& message) const {
   if (shards_.empty()) return true;
   return std::visit(Overloaded{
                         [&](const Submit& submit) {
-                          return submit.epoch > shards_[submit.shard].epoch || !map_.knows(submit.origin);
+                          return submit.epoch > shards_[submit.shard].epoch || !map_.knows(submit.origin) ||
+                                 submit.command.horizon > map_.version;
                         },
                         [&](const Forward& forward) { return forward.epoch > shards_[forward.shard].epoch; },
                         [&](const Hurry& hurry) {
