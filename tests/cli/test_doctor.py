@@ -89,7 +89,7 @@ def test_doctor_names_a_peer_of_another_release(cluster, folder):
     with other_release(cluster, "s_server", "-nocert", "-accept", "127.4.0.1:7460") as peer:
         while read_line(peer.stdout) != "ACCEPT":
             pass
-        found = doctor(cluster, settings(cluster, folder, council=["127.4.0.1"]))
+        found = doctor(cluster, settings(cluster, folder, council=["127.4.0.1"], copies=2))
     assert "protocol version 99" in found["peer 127.4.0.1:7460"]
 
 

@@ -225,7 +225,7 @@ def test_as_the_task_of_mpirun(guest):
 import subprocess
 from mpi4py.MPI import COMM_WORLD as world
 total = sum(world.allreduce([world.rank] * 100_000))
-subprocess.run(["perl", "-e", f"msgsnd(msgget(0xc1c1, 0), pack(q(l! a*), 1, q({{world.rank}} {{total}})), 0) or die"], check=True)
+subprocess.run(["perl", "-e", f"msgsnd(msgget(0xc1c1, 0), pack(q(l! a*), 1, q({world.rank} {total})), 0) or die"], check=True)
 """)
     guest.sh("mpirun --oversubscribe -n 3 keyspan run -- python3 ranks.py", user=True)
     assert received(guest, 3) == ["0 300000", "1 300000", "2 300000"]
