@@ -38,4 +38,5 @@ text. A wrong guess is safe, because both places are away from the host's object
 
 ## What remains
 
-A statically linked login shell does not load the hook, and gets the host's objects with no warning.
+A statically linked login shell does not load the hook, and gets the host's objects with no warning in the session.
+`keyspan doctor` names such shells, from the accounts and from `/etc/shells`.

@@ -49,6 +49,25 @@ The device cannot be part of the key, so equal inode numbers on two file systems
 the file's name or the file system's type would each give one shared file two keys in some ordinary set-up, which is
 worse. A process that meets both files is warned.
 
+A later look found where collisions are likely and splitting is not: tmpfs numbers its inodes from 1, and every ext4 root
+is inode 2. Those now mix in a hash of the mount point, unless `/var/lib/nfs/etab` exports it. The type and source of a
+network file system were turned down again: a head node that serves `/home` sees ext4 where its clients see NFS, and a
+master there would get other keys than its workers.
+
+## Reads that the shim cannot see
+An inline O_DIRECT read into a segment lost data without a word. Options:
+
+| Option | Verdict |
+|---|---|
+| The agent waits until no thread is inside a read | A look at every thread for each page that leaves. Not built. |
+| Trace from any O_DIRECT open | Slows `dd` and databases that have no segment. Not built. |
+| **Trace a process that has both such a file and a segment** | Chosen. The filter reports the open, and the shim looks at the descriptors after `shmat`. |
+
+The filter's wait can be interrupted, so the shim repeats an O_DIRECT `open` that gives EINTR. One thread's open can still
+slip past another's first `shmat` if the two overlap. FUSE hides `direct_io` from the reader, so every read from FUSE into a
+segment goes through a private buffer. `VmPin` was not used: it says neither which pages are pinned nor counts every
+driver's, and any MPI job on InfiniBand would be warned.
+
 ## What went wrong
 - Including `<functional>` in a header turned a local `bind(...)` into `std::bind`, and the shim was silently not
   mounted. The conformance cases that were run still passed, on the tracer alone.

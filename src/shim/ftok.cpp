@@ -26,7 +26,10 @@ void warn_of_collision(uint32_t key, uint8_t device, const char* path) {
 KS_EXPORT key_t ftok(const char* path, int project) noexcept {
   struct stat file{};
   if (to_libc(raw(SYS_stat, path, &file)) < 0) return -1;
-  const uint32_t key = (file.st_ino & 0xffff) | ftok_device(file.st_ino) << 16 | (project & 0xffU) << 24;
+  const int error = errno;
+  const uint8_t device = ftok_device(file, "/proc/thread-self/mountinfo");
+  errno = error;
+  const uint32_t key = (file.st_ino & 0xffff) | device << 16 | (project & 0xffU) << 24;
   warn_of_collision(key, file.st_dev, path);
   return static_cast<key_t>(key);
 }

@@ -2,7 +2,6 @@
 
 #include <aio.h>
 #include <fcntl.h>
-#include <sys/ipc.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -14,6 +13,7 @@
 #include <span>
 
 #include "shim/agent.h"
+#include "shim/direct_files.h"
 #include "shim/kernel.h"
 #include "shim/next.h"
 #include "shim/process.h"
@@ -33,31 +33,19 @@ KS_NEXT(preadv, ssize_t(int, const iovec*, int, off_t))
 KS_NEXT(preadv2, ssize_t(int, const iovec*, int, off_t, int))
 KS_NEXT(fread, size_t(void*, size_t, size_t, FILE*))
 KS_NEXT(fread_unlocked, size_t(void*, size_t, size_t, FILE*))
-KS_NEXT(msgctl, int(int, int, void*))
 KS_NEXT(aio_read, int(aiocb*))
 KS_NEXT(lio_listio, int(int, aiocb* const*, int, sigevent*))
 
 uintptr_t address(const volatile void* pointer) { return reinterpret_cast<uintptr_t>(pointer); }
-
-// On a pipe, O_DIRECT means something else and pins nothing, but bouncing does no harm there.
-bool is_direct(int fd) {
-  const long flags = raw(SYS_fcntl, fd, F_GETFL);
-  return flags >= 0 && (flags & O_DIRECT) != 0;
-}
 
 bool is_pipe(int fd) {
   struct stat status{};
   return raw(SYS_fstat, fd, &status) == 0 && (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode));
 }
 
-// fread hands a large buffer straight to the kernel, past the shim. Any System V call that is made past the
-// shim brings the tracer, which guards every read from then on.
+// fread hands a large buffer straight to the kernel, past the shim.
 void guard_stream(FILE* stream, const void* buffer, size_t size) {
-  if (touches_segment(address(buffer), size) && is_direct(stream->_fileno)) {
-    const int error = errno;
-    next_msgctl.get()(-1, IPC_STAT, nullptr);
-    errno = error;
-  }
+  if (touches_segment(address(buffer), size) && may_pin(stream->_fileno)) summon_tracer();
 }
 
 // Whole pages, in which a part has the same alignment as its original.
@@ -133,7 +121,7 @@ void* register_unless_segment(const char* name, void* domain, void* start, size_
 }  // namespace
 
 std::optional<long> bounce_read(int fd, const iovec* parts, int count, off_t offset, int flags) {
-  if (!has_segments() || count <= 0 || count > IOV_MAX || !is_direct(fd)) return std::nullopt;
+  if (!has_segments() || count <= 0 || count > IOV_MAX || !may_pin(fd)) return std::nullopt;
   const std::span all(parts, count);
   size_t size = room_for({nullptr, all.size_bytes()});
   bool needed = false;

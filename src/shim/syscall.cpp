@@ -4,6 +4,7 @@
 #include <sched.h>
 
 #include "shim/calls.h"
+#include "shim/direct_files.h"
 #include "shim/kernel.h"
 #include "shim/next.h"
 #include "shim/process.h"
@@ -32,6 +33,10 @@ T* pointer(long word) {
       return true;
     case SYS_rt_sigqueueinfo:
       result = queue_signal(a, b, pointer<siginfo_t>(c));
+      return true;
+    case SYS_shmat:
+      segment_syscall(call.number, call.arguments, result);
+      if (!failed(result)) guard_direct_files();
       return true;
     case SYS_unshare:
       result = unshare_from_others(a);

@@ -1,5 +1,6 @@
 #include "tracer/concerns.h"
 
+#include <fcntl.h>
 #include <linux/futex.h>
 #include <linux/sched.h>
 #include <sys/mman.h>
@@ -38,7 +39,7 @@ bool may_disturb_segments(pid_t thread, const programs::SystemCall& call) {
     case SYS_pread64:
     case SYS_preadv:
     case SYS_preadv2:
-      return is_direct(thread, argument[0]);
+      return is_direct(thread, argument[0]) || is_on_fuse(thread, argument[0]);
     case SYS_futex: {
       const int operation = argument[1] & FUTEX_CMD_MASK;
       const bool may_be_robust =
@@ -52,6 +53,13 @@ bool may_disturb_segments(pid_t thread, const programs::SystemCall& call) {
 }
 
 }  // namespace
+
+bool opens_directly(const programs::SystemCall& call) {
+  const long* argument = call.arguments;
+  if (call.number == SYS_fcntl) return argument[1] == F_SETFL && (argument[2] & O_DIRECT) != 0;
+  return (call.number == SYS_open || call.number == SYS_openat) &&
+         (argument[call.number == SYS_open ? 1 : 2] & (O_DIRECT | O_WRONLY)) == O_DIRECT;
+}
 
 Concern concern_of(pid_t thread, const programs::SystemCall& call, bool may_have_segments) {
   switch (call.number) {

@@ -12,6 +12,9 @@ constexpr bool is_system_v(long number) {
   return programs::is_marshalled(number) || number == SYS_shmat || number == SYS_shmdt;
 }
 
+// Whether the call makes a descriptor for O_DIRECT reads. The filter reports these too.
+bool opens_directly(const programs::SystemCall& call);
+
 struct Concern {
   bool before = false;
   bool after = false;  // if has_news() says so

@@ -1,5 +1,6 @@
 #include "tracer/own_libc.h"
 
+#include <fmt/format.h>
 #include <sys/ptrace.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -48,7 +49,7 @@ void steer_libc(pid_t thread, user_regs_struct registers) {
   const uint64_t buffer = registers.orig_rax == SYS_stat ? registers.rsi : registers.rdx;
   struct stat file{};
   if (!is_called_by_ftok(thread, registers.rsp, buffer) || !peek(thread, buffer, &file, sizeof(file))) return;
-  file.st_dev = shim::ftok_device(file.st_ino);
+  file.st_dev = shim::ftok_device(file, fmt::format("/proc/{}/mountinfo", thread).c_str());
   poke(thread, buffer, &file, sizeof(file));
 }
 

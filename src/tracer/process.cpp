@@ -4,40 +4,22 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/kcmp.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
-#include <algorithm>
-#include <cstring>
 #include <fstream>
 
 #include "os/pidfd.h"
 #include "os/proc.h"
-#include "tracer/concerns.h"
+#include "pager/protocol.h"
+#include "shim/mounts.h"
 
 namespace keyspan::tracer {
 namespace {
 
-using namespace std::string_view_literals;
-
 constexpr int kThreadPidfd = O_EXCL;  // PIDFD_THREAD, since Linux 6.9
 
 std::string path_of(pid_t thread, std::string_view name) { return fmt::format("/proc/{}/{}", thread, name); }
-
-// Looks for `mov $number, %eax`, with a `syscall` soon after it.
-bool has_call_site(std::string_view code) {
-  constexpr auto kSystemCall = "\x0f\x05"sv;
-  constexpr size_t kReach = 48;
-  for (size_t at = code.find(kSystemCall); at != code.npos; at = code.find(kSystemCall, at + 1)) {
-    for (size_t move = at - std::min(at, kReach); move + 5 <= at; ++move) {
-      uint32_t number = 0;
-      std::memcpy(&number, &code[move + 1], sizeof(number));
-      if (code[move] == '\xb8' && is_system_v(number)) return true;
-    }
-  }
-  return false;
-}
 
 }  // namespace
 
@@ -57,17 +39,10 @@ std::optional<LoadedShim> find_shim(pid_t thread) {
   return std::nullopt;
 }
 
-bool may_use_system_v(pid_t thread) {
-  if (os::auxiliary_value(thread, AT_BASE).value_or(0) != 0) return true;  // it has a loader
-  const os::Fd file = os::open_proc(thread, "exe");
-  struct stat status{};
-  if (fstat(file.get(), &status) != 0) return true;  // root may not read it, as on NFS
-  void* start = mmap(nullptr, status.st_size, PROT_READ, MAP_PRIVATE, file.get(), 0);
-  if (start == MAP_FAILED) return true;
-  const std::string_view contents(static_cast<const char*>(start), status.st_size);
-  const bool uses = has_call_site(contents);
-  munmap(start, status.st_size);
-  return uses;
+bool has_segment(pid_t thread) {
+  const std::string name = fmt::format("/memfd:{}", pager::kFilePrefix);
+  return shim::any_line(path_of(thread, "maps").c_str(),
+                        [&](std::string_view line) { return line.find(name) != line.npos; });
 }
 
 pid_t first_thread(pid_t thread) {
@@ -86,6 +61,17 @@ bool is_direct(pid_t thread, int descriptor) {
     if (int flags = 0; word == "flags:" && facts >> std::oct >> flags) return (flags & O_DIRECT) != 0;
   }
   return false;
+}
+
+// It asks the file system nothing, because a FUSE server may be waiting for this tracer.
+bool is_on_fuse(pid_t thread, int descriptor) {
+  struct statx file{};
+  if (statx(AT_FDCWD, fmt::format("/proc/{}/fd/{}", thread, descriptor).c_str(), AT_STATX_DONT_SYNC, 0,
+            &file) != 0)
+    return false;
+  if (file.stx_dev_major != 0 || S_ISFIFO(file.stx_mode) || S_ISSOCK(file.stx_mode)) return false;
+  const auto mount = shim::find_mount(path_of(thread, "mountinfo").c_str(), makedev(0, file.stx_dev_minor));
+  return mount && std::string_view(mount->type).starts_with("fuse");
 }
 
 bool is_pipe(pid_t thread, int descriptor) {

@@ -19,12 +19,11 @@ struct LoadedShim {
 
 std::optional<LoadedShim> find_shim(pid_t thread);
 
-// A static program may if it has code for such a call. A dynamic one can always load some.
-bool may_use_system_v(pid_t thread);
-
+bool has_segment(pid_t thread);
 pid_t first_thread(pid_t thread);  // of its process; 0 if it is gone
 bool share_memory(pid_t one, pid_t other);
 bool is_direct(pid_t thread, int descriptor);
+bool is_on_fuse(pid_t thread, int descriptor);
 bool is_pipe(pid_t thread, int descriptor);
 
 // Neither waits for a segment's page: they fail.

@@ -12,6 +12,7 @@
 
 #include "os/ptrace.h"
 #include "tracer/concerns.h"
+#include "tracer/executable.h"
 #include "tracer/own_libc.h"
 
 namespace keyspan::tracer {
@@ -109,7 +110,14 @@ void Tracee::on_entry() {
     before_step_ = at_entry;
     return set(with_call(at_entry, *step));
   }
-  if (call_.number == SYS_shmat) space_->note_attach();
+  if (call_.number == SYS_shmat) {
+    if (!space_->may_have_segments() && may_make_robust_mutexes(thread_)) {
+      tell(thread_,
+           "this program can make robust mutexes; in shared memory, pthread_mutex_trylock on one may never "
+           "report a dead owner. Use pthread_mutex_lock, or a semaphore with SEM_UNDO.");
+    }
+    space_->note_attach();
+  }
   visit_after_ = concern.after;
   if (concern.before) visit(Visit::Moment::Before, 0);
 }
@@ -190,7 +198,8 @@ void Tracee::carry_signal(uint64_t signal_mask) {
 // A call that was waiting in the filter when the tracer attached has had no effect.
 void Tracee::restart_held_call() const {
   user_regs_struct now = registers();
-  if (!is_system_v(now.orig_rax) || static_cast<int64_t>(now.rax) != os::kRestartIfAsked) return;
+  const bool is_held = is_system_v(now.orig_rax) || opens_directly(call_in(now));
+  if (!is_held || static_cast<int64_t>(now.rax) != os::kRestartIfAsked) return;
   now.rax = os::kRestartAlways;
   set(now);
 }

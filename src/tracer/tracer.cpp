@@ -16,6 +16,7 @@
 #include "os/proc.h"
 #include "os/ptrace.h"
 #include "tracer/concerns.h"
+#include "tracer/executable.h"
 #include "tracer/tracee.h"
 
 namespace keyspan::tracer {
@@ -49,6 +50,7 @@ class Tracer {
 
  private:
   void answer(const seccomp_notif& call, int64_t error, uint32_t flags = 0) const;
+  void on_direct_file(const seccomp_notif& call);
   bool attach(pid_t thread, Clock::duration patience);
   void adopt(pid_t child, const Tracee& parent, bool shares_memory);
   void on_stop(pid_t thread, Tracee& tracee, int status);
@@ -86,11 +88,13 @@ void Tracer::on_notification() {
   if (call.data.arch != AUDIT_ARCH_X86_64 || (call.data.nr & __X32_SYSCALL_BIT) != 0) {
     tell(thread, "32-bit programs cannot run on Keyspan, so this one is killed; build it for x86-64");
     kill(thread, SIGKILL);
-  } else if (!is_system_v(call.data.nr)) {
+  } else if (call.data.nr == SYS_arch_prctl) {
     // Every libc sets the thread pointer as it starts: after the loader has mapped the shim, and before any
     // signal has a handler that could interrupt this wait.
     if (!tracees_.contains(thread) && !find_shim(thread) && may_use_system_v(thread)) attach(thread, 0s);
     answer(call, 0, SECCOMP_USER_NOTIF_FLAG_CONTINUE);
+  } else if (!is_system_v(call.data.nr)) {
+    on_direct_file(call);
   } else if (attach(thread, kSeizePatience)) {
     answer(call, os::kRestartAlways);
   } else {
@@ -98,6 +102,16 @@ void Tracer::on_notification() {
          "a System V call from a static program or an inline instruction cannot be served under a debugger");
     answer(call, -ENOSYS);
   }
+}
+
+// See shim/direct_files.h. A thread that is attached here comes back with the same call.
+void Tracer::on_direct_file(const seccomp_notif& call) {
+  const pid_t thread = call.pid;
+  if (!tracees_.contains(thread) && has_segment(thread)) {
+    if (attach(thread, kSeizePatience)) return answer(call, os::kRestartAlways);
+    tell(thread, "under a debugger, an inline O_DIRECT read into shared memory can lose data");
+  }
+  answer(call, 0, SECCOMP_USER_NOTIF_FLAG_CONTINUE);
 }
 
 // Traces all threads of the process, and stops each so that it can be resumed to its next system call.

@@ -72,6 +72,13 @@ def test_several_faults_of_the_machine_are_all_named(cluster, folder):
         assert found[check].startswith("problem") and remedy in found[check]
 
 
+def test_a_static_login_shell_is_named(cluster, folder):
+    (folder / "shells").write_text("/bin/sh\n/sbin/ldconfig\n")  # the second is static wherever glibc is
+    listed = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/shells && exec "$@"', folder / "shells"]
+    found = doctor(cluster, settings(cluster, folder), *listed)["login shells"]
+    assert found.startswith("warning") and "/sbin/ldconfig" in found and "/bin/sh" not in found
+
+
 @contextmanager
 def other_release(cluster, *role):
     """OpenSSL's test tool stands in for its agent: it holds the key, and greets with version 99."""

@@ -8,4 +8,12 @@ foreach(name escapee escapee-static)
 endforeach()
 target_link_options(escapee-static PRIVATE -static)
 
+foreach(call semget ftok getpid)
+  add_executable(raw-${call} raw_caller.c)
+  target_compile_definitions(raw-${call} PRIVATE CALLS_${call})
+  target_compile_options(raw-${call} PRIVATE -fno-sanitize=all)
+  target_link_options(raw-${call} PRIVATE -fno-sanitize=all -static)
+  set_target_properties(raw-${call} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+endforeach()
+
 keyspan_pytests(clients)

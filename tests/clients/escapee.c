@@ -71,6 +71,45 @@ static void read_directly(key_t key) {
   printf("%d\n", lost);
 }
 
+static long inline_read(long fd, void* buffer, long size) {
+  long result = SYS_read;
+  __asm__ volatile("syscall" : "+a"(result) : "D"(fd), "S"(buffer), "d"(size) : "rcx", "r11", "memory");
+  return result;
+}
+
+// The same with inline reads, of a file that becomes direct before the attach, after it, or by fcntl. With
+// "plain", the reads are libc's, of a copy of the program that is called "fuse/file".
+static void read_unseen(key_t key, const char* how) {
+  static char expected[kPage / 2];
+  const int plain = !strcmp(how, "plain");
+  int fd = strcmp(how, "before") ? -1 : open("/proc/self/exe", O_RDONLY | O_DIRECT);
+  char* memory = attach(key);
+  if (!strcmp(how, "after")) fd = open("/proc/self/exe", O_RDONLY | O_DIRECT);
+  if (!strcmp(how, "fcntl") && fcntl(fd = open("/proc/self/exe", O_RDONLY), F_SETFL, O_DIRECT) != 0) exit(77);
+  if (plain) fd = open("fuse/file", O_RDONLY);
+  if (fd < 0 || read(open("/proc/self/exe", O_RDONLY), expected, sizeof expected) < 0) exit(77);
+  while (((volatile char*)memory)[kPage - 1] == 0) usleep(1000);  // until the thief is at work
+  int lost = 0;
+  for (int round = 0; round < 200; round++) {
+    memset(memory, 0, sizeof expected);
+    lseek(fd, 0, SEEK_SET);
+    const long count = plain ? read(fd, memory, sizeof expected) : inline_read(fd, memory, sizeof expected);
+    lost += count != sizeof expected || memcmp(memory, expected, sizeof expected) != 0;
+  }
+  printf("%d\n", lost);
+}
+
+// Opens a file for O_DIRECT under a timer whose handler does not ask for restarts.
+static void open_under_signals(int opens) {
+  if (open("/proc/self/exe", O_RDONLY | O_DIRECT) < 0) exit(77);
+  sigaction(SIGALRM, &(struct sigaction){.sa_handler = count}, NULL);
+  setitimer(ITIMER_REAL, &(struct itimerval){{0, 1000}, {0, 1000}}, NULL);
+  int failures = 0;
+  for (int i = 0; i < opens; i++) failures += close(open("/proc/self/exe", O_RDONLY | O_DIRECT)) != 0;
+  setitimer(ITIMER_REAL, &(struct itimerval){0}, NULL);
+  printf("%d\n", failures);
+}
+
 static void write_from_outside(key_t key) {
   char source = 5, private = 0;
   char* targets[] = {&private, attach(key)};
@@ -108,6 +147,8 @@ int main(int argc, char** argv) {
   if (!strcmp(action, "post")) post_under_signals(number);
   if (!strcmp(action, "time")) time_calls(number);
   if (!strcmp(action, "read")) read_directly(number);
+  if (!strcmp(action, "unseen") && argc > 3) read_unseen(number, argv[3]);
+  if (!strcmp(action, "open")) open_under_signals(number);
   if (!strcmp(action, "write")) write_from_outside(number);
   if (!strcmp(action, "epoll")) wait_in_epoll();
   if (!strcmp(action, "count")) count_signals();

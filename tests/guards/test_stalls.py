@@ -65,5 +65,5 @@ def test_a_flood_of_abandoned_requests(site):
 
 @pytest.mark.parametrize("seed", [1, 2])
 def test_wild_requests_to_the_pager(site, seed):
-    assert site.rogue(f"random_requests({seed}, 400)") > 150
+    assert site.rogue(f"random_requests({seed}, 1500)") > 560
     site.assert_unharmed()

@@ -1,4 +1,6 @@
+#include <elf.h>
 #include <fmt/format.h>
+#include <pwd.h>
 #include <sched.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -6,7 +8,10 @@
 #include <sys/timex.h>
 
 #include <cmath>
+#include <cstring>
+#include <fstream>
 #include <future>
+#include <set>
 #include <thread>
 
 #include "cli/doctor/doctor.h"
@@ -29,6 +34,36 @@ void check_setuid() {
   }
   if (statvfs(path.c_str(), &system) == 0 && (system.f_flag & ST_NOSUID) != 0) {
     throw Warning(fmt::format("only root can run programs; move {} off its nosuid file system", path));
+  }
+}
+
+bool is_static_program(const std::string& path) {
+  std::ifstream file(path, std::ios::binary);
+  Elf64_Ehdr header{};
+  if (!file.read(reinterpret_cast<char*>(&header), sizeof header) ||
+      memcmp(header.e_ident, ELFMAG, SELFMAG) != 0)
+    return false;
+  file.seekg(static_cast<std::streamoff>(header.e_phoff));
+  Elf64_Phdr part{};
+  for (int i = 0; i < header.e_phnum && file.read(reinterpret_cast<char*>(&part), sizeof part); ++i) {
+    if (part.p_type == PT_INTERP) return false;
+  }
+  return true;
+}
+
+// A directory service may list no accounts, so /etc/shells counts too.
+void check_login_shells() {
+  std::set<std::string> shells;
+  while (const passwd* account = getpwent()) {
+    if (account->pw_uid != 0) shells.insert(account->pw_shell);
+  }
+  while (const char* shell = getusershell()) shells.insert(shell);
+  std::erase_if(shells, std::not_fn(is_static_program));
+  if (!shells.empty()) {
+    throw Warning(
+        fmt::format("an ssh session whose shell is {} stays outside Keyspan and gets this machine's own "
+                    "objects; give its users a dynamically linked shell",
+                    fmt::join(shells, " or ")));
   }
 }
 
@@ -97,6 +132,7 @@ void check_wall_clock() {
 void examine_machine(Report& report) {
   for (const auto& [name, check] : warden::requirements()) report.check(name, check);
   report.check("setuid", check_setuid);
+  report.check("login shells", check_login_shells);
   report.check("descriptors", check_descriptors);
   report.check("timers", [] { std::async(std::launch::async, check_timers).get(); });
   report.check("clock rate", check_clock_rate);

@@ -37,6 +37,10 @@ void add_rules(scmp_filter_ctx filter) {
     if (tracer::is_system_v(call)) add(SCMP_ACT_NOTIFY, call, {5, SCMP_CMP_NE, warden::kShimCallMark});
   }
   add(SCMP_ACT_NOTIFY, SYS_arch_prctl, {0, SCMP_CMP_EQ, ARCH_SET_FS});
+  add(SCMP_ACT_NOTIFY, SYS_open, {1, SCMP_CMP_MASKED_EQ, O_DIRECT | O_WRONLY, O_DIRECT});
+  add(SCMP_ACT_NOTIFY, SYS_openat, {2, SCMP_CMP_MASKED_EQ, O_DIRECT | O_WRONLY, O_DIRECT});
+  const scmp_arg_cmp sets_direct[] = {{1, SCMP_CMP_EQ, F_SETFL}, {2, SCMP_CMP_MASKED_EQ, O_DIRECT, O_DIRECT}};
+  check(seccomp_rule_add_array(filter, SCMP_ACT_NOTIFY, SYS_fcntl, std::size(sets_direct), sets_direct));
   add(SCMP_ACT_TRACE(0), shim::kLeaveCall, {5, SCMP_CMP_EQ, warden::kShimCallMark});
 
   // A ring can pin a segment's pages, and then writes to them unseen.
