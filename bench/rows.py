@@ -21,7 +21,7 @@ _COSTS = (
 )
 
 ROWS = {
-    "imaging": Row("job", "imaging", "total_s without_load_s"),
+    "imaging": Row("job", "imaging --seconds 4", "total_s without_load_s"),
     "semop": Row("latency", f"semop {_ONE}", "semop_p50_us semop_p99_us"),
     "msgsnd": Row("latency", f"msgsnd {_ONE}", "msgsnd_p50_us msgsnd_p99_us"),
     "handoff": Row("latency", f"handoff {_ONE}", "handoff_p50_us"),
@@ -41,7 +41,7 @@ ROWS = {
     "open-storm": Row("storms", "open-storm", "storm_s", False),
     "pages": Row("memory", "pages --megabytes 4096", _PAGES, False),
     "miss": Row("memory", "miss --seconds 1", "trip_p50_us"),
-    "touched": Row("memory", "touched --seconds 2", "read_gb_per_s write_gb_per_s"),
+    "touched": Row("memory", "touched --seconds 4 --megabytes 256", "read_gb_per_s write_gb_per_s"),
     "pages-small": Row("features", "pages --megabytes 409", _PAGES, False),
     "pages-capped": Row("features", "pages-capped", _PAGES, False),
     "costs": Row("features", "costs --megabytes 4096", _COSTS),
