@@ -18,6 +18,7 @@ PEERS = [2, 3, 4]
 
 class Guest:
     def __enter__(self):
+        os.umask(0o022)  # The guest inherits it, for the files of a whole system.
         self._folder = tempfile.mkdtemp(prefix="keyspan-guest-")
         self._cgroup = cgroup_of(os.getpid()) / Path(self._folder).name
         self._cgroup.mkdir()
