@@ -85,7 +85,10 @@ static void read_unseen(key_t key, const char* how) {
   int fd = strcmp(how, "before") ? -1 : open("/proc/self/exe", O_RDONLY | O_DIRECT);
   char* memory = attach(key);
   if (!strcmp(how, "after")) fd = open("/proc/self/exe", O_RDONLY | O_DIRECT);
-  if (!strcmp(how, "fcntl") && fcntl(fd = open("/proc/self/exe", O_RDONLY), F_SETFL, O_DIRECT) != 0) exit(77);
+  if (!strcmp(how, "fcntl")) {
+    fd = open("/proc/self/exe", O_RDONLY);
+    if (fcntl(fd, F_SETFL, O_DIRECT) != 0) exit(77);
+  }
   if (plain) fd = open("fuse/file", O_RDONLY);
   if (fd < 0 || read(open("/proc/self/exe", O_RDONLY), expected, sizeof expected) < 0) exit(77);
   while (((volatile char*)memory)[kPage - 1] == 0) usleep(1000);  // until the thief is at work

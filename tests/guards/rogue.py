@@ -276,6 +276,42 @@ def random_requests(seed, count):
     return answered
 
 
+def wait_in_a_fault():
+    """Returns the id of a thread that sleeps for ever in a load."""
+    thread = threading.Thread(target=kernel, args=["atoi", stalled_buffer() + PAGE], daemon=True)
+    thread.start()
+    return thread.native_id
+
+
+def switches(thread):
+    """How often it has gone to sleep."""
+    with open(f"/proc/{thread}/status") as status:
+        return next(int(line.split()[1]) for line in status if line.startswith("voluntary"))
+
+
+def hammer(address, seconds):
+    end = time.monotonic() + seconds
+    while time.monotonic() < end:
+        store(address, 1)
+        time.sleep(0.0002)
+
+
+def hammer_as(thread, address, seconds):
+    """Does so in a child that has this thread id in a pid namespace of its own. Returns its exit status."""
+    if (outer := os.fork()) == 0:
+        if kernel("unshare", 0x30000000) != 0:  # new user and pid namespaces
+            os._exit(77)
+        if kernel("_Fork") == 0:
+            wanted = ctypes.c_int(thread)
+            arguments = struct.pack("10Q", 0, 0, 0, 0, signal.SIGCHLD, 0, 0, 0, ctypes.addressof(wanted), 1)
+            if kernel("syscall", 435, arguments, len(arguments)) == 0:  # clone3
+                signal.alarm(seconds + 20)  # a fault that is credited to another thread never ends
+                hammer(address, seconds)
+                os._exit(os.getpid() != thread)
+        os._exit(os.waitstatus_to_exitcode(os.wait()[1]))
+    return os.waitstatus_to_exitcode(os.waitpid(outer, 0)[1])
+
+
 if __name__ == "__main__":
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     socket.getaddrinfo("127.0.0.1", 0)  # imports a codec, while the library can still be read

@@ -3,6 +3,7 @@
 import errno
 
 import pytest
+from localcluster import eventually
 
 
 def segment_with_a_word(site, mode, node=0):
@@ -58,6 +59,22 @@ def test_a_user_namespace_gives_no_rights(site):
 
 def test_a_slot_for_another_users_thread_is_refused(site):
     assert site.rogue(f"hello({site.bystander('os.getpid()')})") == errno.EPERM
+    site.assert_unharmed()
+
+
+def test_a_forged_thread_id_gets_no_other_users_thread_stopped(site):
+    victim = site.bystander("wait_in_a_fault()")
+    segment = site.rogue("c('shmget', 0, PAGE, 0o600)")
+    for node in (1, 2):  # so that the page is pinned, and faults on it stop their thread
+        site.user(61002, node).begin(f"hammer(c('shmat', {segment}, 0, 0), 600)")
+    site.bystander("kernel('prctl', 4, 1)")  # PR_SET_DUMPABLE, so that it may read its own /proc files
+    eventually(lambda: site.bystander(f"open('/proc/{victim}/syscall').read()").startswith("-1 "))
+    before = site.bystander(f"switches({victim})")
+    status = site.rogue(f"hammer_as({victim}, c('shmat', {segment}, 0, 0), 4)")
+    if status == 77:
+        pytest.skip("ordinary users cannot make user namespaces here")
+    assert site.bystander(f"switches({victim})") == before
+    assert status == 0
     site.assert_unharmed()
 
 
