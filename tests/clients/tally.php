@@ -1,10 +1,10 @@
 <?php
 [, $key, $role, $rounds] = $argv;
 $lock = sem_get($key, 1);
-sem_acquire($lock);  // shm_attach looks, then creates, so two at once can fail on one machine too
+sem_acquire($lock);  // PHP looks, then creates exclusively, so two at once can fail on one machine too
 $memory = shm_attach($key, 65536);
-sem_release($lock);
 $queue = msg_get_queue($key);
+sem_release($lock);
 
 if ($role === 'add') {
     for ($round = 1; $round <= $rounds; $round++) {
