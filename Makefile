@@ -33,12 +33,13 @@ programs:
 demo: programs
 	tools/demo
 
+# CMake makes folders under the umask, and every user must be able to enter them.
 deb: programs
 	$(call need,deb)
-	cd $(BUILD) && cpack
+	umask 022 && cd $(BUILD) && cpack
 
 install: programs
-	cmake --install $(BUILD) --prefix $(PREFIX)
+	umask 022 && cmake --install $(BUILD) --prefix $(PREFIX)
 
 everything:
 	$(call need,build deb test)

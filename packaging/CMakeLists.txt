@@ -2,7 +2,6 @@
 # private folder. Only `keyspan` and `keyspand` are linked into the PATH.
 set(home lib/keyspan)
 set(executable OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE WORLD_READ WORLD_EXECUTE)
-set(CMAKE_INSTALL_DEFAULT_DIRECTORY_PERMISSIONS ${executable})
 install(TARGETS keyspan keyspand keyspan-doctor imaging DESTINATION ${home}/bin)
 install(TARGETS keyspan-enter DESTINATION ${home}/bin PERMISSIONS ${executable} SETUID)
 install(TARGETS keyspan_shim keyspan_login DESTINATION ${home}/lib)
@@ -24,7 +23,6 @@ install(CODE "
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)
-set(CPACK_INSTALL_DEFAULT_DIRECTORY_PERMISSIONS ${executable})
 set(CPACK_PACKAGE_CONTACT "The Keyspan project <root@localhost>")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "System V IPC across a cluster, for unmodified programs")
 set(CPACK_PACKAGE_DESCRIPTION "One key means the same semaphore set, message queue or shared memory segment

@@ -16,7 +16,7 @@ ELSEWHERE = "keyspan run --run-dir /run/peer2 --"
 @pytest.fixture(scope="module")
 def guest(tmp_path_factory):
     folder = tmp_path_factory.mktemp("deb")
-    run_checked(["cpack", "-B", folder], cwd=BIN.parent, timeout=600)
+    run_checked(["cpack", "-B", folder], cwd=BIN.parent, umask=0o022, timeout=600)
     (package,) = folder.glob("keyspan_*.deb")
     with Guest() as machine:
         machine.write("/srv/keyspan.deb", package.read_bytes())
