@@ -29,7 +29,8 @@ Page* attach(Run& run, key_t key, size_t pages) {
 
 class Bystander {
  public:
-  explicit Bystander(Run& run) : order_(kColdPagesPerProbe * (2 * (kWarmUp + run.length()) / kProbeEvery + 2)) {
+  explicit Bystander(Run& run)
+      : order_(kColdPagesPerProbe * (2 * (kWarmUp + run.length()) / kProbeEvery + 2)) {
     cold_ = attach(run, run.first_key() + 1, order_.size());
     std::iota(order_.begin(), order_.end(), 0);
     if (run.team.rank() == 1) {
