@@ -30,3 +30,16 @@ needs none of it.
 Cereal's own archives resize a vector to whatever length the input claims. Two small archives replace them:
 they check each length against the input that is left, and pass large fields as shared `absl::Cord` slices,
 so that a page is not copied at each layer that wraps it.
+
+## A storm of handshakes
+With 400 real agents on one machine, a creation race never finished. One node was suspected once a second for four
+minutes, its silences grew to 3 s, and it was expelled. The simulator had passed at 1,000, because it has no TLS.
+A profile put 81% of that agent's time in libcrypto. A hot shard's home gets a connection from every node at once. It
+did all the handshakes in one turn of its loop and answered no pings, so its peers took the path for broken and
+dialled again.
+
+- OpenSSL took its key exchange from the machine's settings, which preferred P-384: 5.2 ms a handshake for both
+  ends. Keyspan now names X25519: 0.46 ms.
+- That alone only moves the cliff, so handshakes wait in a line that gets 1 ms of each turn.
+
+With both, the same race ends in 14 s, start-up included, and no node was suspected twice.

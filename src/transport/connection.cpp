@@ -30,7 +30,10 @@ Connection::Connection(os::Fd socket, const TlsContext& context, TlsSession::Rol
   setsockopt(fd(), SOL_SOCKET, SO_LINGER, &reset, sizeof(reset));
   set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket_, IPPROTO_TCP, TCP_KEEPIDLE, 300);
-  if (role == TlsSession::Role::Client) tls_.decrypt({}, ciphertext_, [](std::string_view) {});
+}
+
+void Connection::open_handshake() {
+  tls_.decrypt({}, ciphertext_, [](std::string_view) {});
 }
 
 void Connection::queue(Bytes frame) {

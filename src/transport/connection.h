@@ -24,6 +24,9 @@ class Connection {
   bool established() const { return tls_.established(); }
   size_t queued_bytes() const { return queued_bytes_; }
 
+  // A client calls this once, before it reads.
+  void open_handshake();
+
   void queue(Bytes frame);
 
   // Sends a bounded amount of what is queued.

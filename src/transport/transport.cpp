@@ -10,6 +10,7 @@
 namespace keyspan::transport {
 namespace {
 
+constexpr Duration kHandshakeSlice = 1ms;
 constexpr int kAcceptsPerTurn = 16;
 constexpr size_t kDatagramsPerRead = 64;
 constexpr int kDatagramReadsPerTurn = 16;
@@ -43,7 +44,9 @@ struct Transport::Wire {
   Connection connection;
   os::EventLoop::Watch watch;
   bool accepted;
-  Route route;  // of an accepted wire: only its source until the hello
+  Route route;           // of an accepted wire: only its source until the hello
+  bool opened = false;   // a client has begun its handshake
+  bool shaking = false;  // it is in `shaking_`, and its socket is not watched
   bool greeted = false;
   bool dirty = false;
   bool awaits_room = false;
@@ -97,6 +100,7 @@ Transport::Wire* Transport::connect(const Route& route) {
     Wire& wire = add(std::move(socket), TlsSession::Role::Client, route.first);
     wire.route = route;
     wire.connection.queue(encode(Hello{kProtocolVersion, self_, route.second}));
+    queue_handshake(wire);
     return routes_[route] = &wire;
   } catch (const std::system_error& error) {
     spdlog::warn("cannot connect to {}: {}", to_string(route.first), error.what());
@@ -155,10 +159,41 @@ void Transport::mark_dirty(Wire& wire) {
   if (!wire.awaits_room && !std::exchange(wire.dirty, true)) dirty_.push_back(wire.id);
 }
 
+// A handshake costs as much as a hundred calls, and a busy shard's new home gets one from every node at once.
+// They wait in line, or the agent would look dead, and its peers would all dial again.
+void Transport::queue_handshake(Wire& wire) {
+  wire.shaking = true;
+  wire.watch.set_events(EPOLLONESHOT);
+  shaking_.push_back(wire.id);
+}
+
+void Transport::shake_hands() {
+  for (const Time end = loop_.clock().now() + kHandshakeSlice;
+       !shaking_.empty() && loop_.clock().now() < end;) {
+    const auto found = wires_.find(shaking_.front());
+    shaking_.pop_front();
+    if (found == wires_.end()) continue;
+    Wire& wire = *found->second;
+    wire.shaking = wire.awaits_room = false;
+    wire.watch.set_events(EPOLLIN);
+    if (!wire.accepted && !std::exchange(wire.opened, true)) {
+      wire.connection.open_handshake();
+    } else {
+      read(wire);
+    }
+    if (!wire.closed) write(wire);
+  }
+}
+
+void Transport::read(Wire& wire) {
+  on_failure(wire, wire.connection.read([&](Bytes frame) { on_frame(wire, std::move(frame)); }));
+}
+
 void Transport::on_ready(Wire& wire, uint32_t events) {
-  if (wire.lent) return;
+  if (wire.lent || wire.shaking) return;
   if ((events & ~EPOLLOUT) != 0) {
-    on_failure(wire, wire.connection.read([&](Bytes frame) { on_frame(wire, std::move(frame)); }));
+    if (!wire.connection.established()) return queue_handshake(wire);
+    read(wire);
   }
   if (wire.closed || lend(wire)) return;
   if ((events & EPOLLOUT) != 0) {
@@ -237,7 +272,7 @@ void Transport::on_hello(Wire& wire, const Bytes& frame) {
 }
 
 void Transport::write(Wire& wire) {
-  if (wire.lent || lend(wire)) return;
+  if (wire.lent || wire.shaking || lend(wire)) return;
   if (wire.connection.write() != Connection::Failure::None) return close(wire, true);
   const bool more = wire.connection.wants_write();
   if (std::exchange(wire.awaits_room, more) != more)
@@ -256,7 +291,8 @@ void Transport::close(Wire& wire, bool report) {
 }
 
 bool Transport::flush() {
-  const bool busy = !dirty_.empty() || !lost_.empty();
+  const bool busy = !dirty_.empty() || !lost_.empty() || !shaking_.empty();
+  if (!shaking_.empty()) shake_hands();
   const Time now = loop_.clock().now();
   while (!held_.empty() && held_.begin()->first <= now)
     dirty_.push_back(held_.extract(held_.begin()).value().second);
@@ -282,7 +318,7 @@ bool Transport::flush() {
 }
 
 Time Transport::next_deadline() const {
-  if (!dirty_.empty() || !lost_.empty()) return Time::min();
+  if (!dirty_.empty() || !lost_.empty() || !shaking_.empty()) return Time::min();
   return std::min(held_.empty() ? kNever : held_.begin()->first,
                   handshakes_.empty() ? kNever : handshakes_.begin()->second);
 }

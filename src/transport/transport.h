@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -59,6 +60,9 @@ class Transport final : public Network {
   void accept_all();
   void make_room_for(const Address& source);
   void receive_datagrams();
+  void queue_handshake(Wire& wire);
+  void shake_hands();
+  void read(Wire& wire);
   void on_ready(Wire& wire, uint32_t events);
   void on_frame(Wire& wire, Bytes frame);
   void on_failure(Wire& wire, Connection::Failure failure);
@@ -84,6 +88,7 @@ class Transport final : public Network {
   absl::flat_hash_map<uint64_t, std::shared_ptr<Wire>> wires_;
   absl::flat_hash_map<Route, Wire*> routes_;    // the wire that each route sends on
   absl::btree_map<uint64_t, Time> handshakes_;  // deadlines, oldest first
+  std::deque<uint64_t> shaking_;                // wires whose handshake waits for processor time
   std::vector<uint64_t> dirty_;
   absl::btree_set<std::pair<Time, uint64_t>> held_;  // dirty wires that wrote a moment ago
   std::vector<std::shared_ptr<Wire>> closed_;  // kept until the handlers that may be using them have returned

@@ -56,6 +56,7 @@ os::Fd connect_to(const Address& peer) {
 // Greets the peer as an agent would, but from port 0, so that it takes no agent's place there.
 void probe(const transport::TlsContext& tls, const Address& self, const Address& peer) {
   Connection connection(connect_to(peer), tls, transport::TlsSession::Role::Client);
+  connection.open_handshake();
   connection.queue(encode(Hello{transport::kProtocolVersion, {self.ip, 0}}));
   std::optional<Hello> answer;
   Connection::Failure failure = Connection::Failure::None;
