@@ -3,7 +3,8 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "_test\\.cpp$")
 add_library(keyspan_shim SHARED ${sources})
 target_include_directories(keyspan_shim PRIVATE ${PROJECT_SOURCE_DIR}/src)
-set(shim_options -fno-exceptions -fno-rtti -fno-threadsafe-statics -fno-sanitize=all
+# Unoptimised, the standard headers leave calls into libstdc++.
+set(shim_options -O2 -fno-exceptions -fno-rtti -fno-threadsafe-statics -fno-sanitize=all
   -ftls-model=initial-exec -U_FORTIFY_SOURCE)
 target_compile_options(keyspan_shim PRIVATE ${shim_options})
 target_link_options(keyspan_shim PRIVATE -fno-sanitize=all -nodefaultlibs LINKER:-z,now LINKER:--no-undefined
