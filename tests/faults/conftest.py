@@ -1,5 +1,6 @@
 """Gives each test a real local cluster under recorded load. See README.md."""
 
+import json
 import os
 import shutil
 import time
@@ -10,6 +11,7 @@ from recording import BIN, LocalCluster, Recording, is_whole, leader, members, s
 
 LOAD = float(os.environ.get("KEYSPAN_FAULT_LOAD", "0.02"))
 PAGE_LOAD = float(os.environ.get("KEYSPAN_FAULT_PAGE_LOAD", max(LOAD, 0.15)))
+SAVE_MS = int(os.environ.get("KEYSPAN_FAULT_SAVE_MS", "3000"))  # 200 on a machine with cores to spare
 SETS = max(24, round(2000 * min(LOAD, 1)) // 2)
 PAGE_SPACING = 5  # as in the recorder
 
@@ -82,7 +84,9 @@ class Scenario(Recording):
         wait_for(f"a whole cluster of {self.up}", lambda: is_whole(self.cluster, self.up), pause=0.1)
         self.note("calm")
 
-    def await_voters(self, count=3):
+    def await_voters(self):
+        count = json.loads((self.cluster.directory / "cluster.json").read_text())["voters"]
+
         def voters():
             return [node for node, member in members(self.status()).items() if member["voter"]]
 
@@ -146,7 +150,7 @@ def scenario(make_cluster, tmp_path):
 
     def make(nodes=5, config="", holders=None, sleepers=2, page_load=PAGE_LOAD, begin=True):
         # Generous bounds: how soon a page is saved or a sleeper woken is for bench/failover to say.
-        check_options = ["--save-ms", 3000, "--wake-ms", 10000]
+        check_options = ["--save-ms", SAVE_MS, "--wake-ms", 10000]
         if "save_before_release = false" in config:
             check_options.append("--no-save-before-release")
         cluster = make_cluster(nodes, config)

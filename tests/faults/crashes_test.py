@@ -75,3 +75,15 @@ def test_every_node_crashes_in_turn(scenario):
         run.await_voters()
         run.work(0.5)
     run.verdict(killed=range(4))
+
+
+def test_two_holders_of_three_copies_crash_together(scenario):
+    run = scenario(nodes=6, config="copies = 3\n")
+    pairs = (pair for chain in chains_of_sets(run.cluster).values() for pair in (chain[:2], chain[1:]))
+    victims = next(pair for pair in pairs if sum(node < 3 for node in pair) < 2)
+    with run.fault("endanger", *victims):
+        run.cluster.drill("cut", ",".join(map(str, victims)))  # so that neither helps to repair the other's shards
+    for node in victims:
+        run.crash(node)
+    run.await_expulsion(*victims)
+    run.verdict(killed=victims)

@@ -8,6 +8,7 @@ from recording import wait_for
 
 SEED = int(os.environ.get("KEYSPAN_FAULT_SEED", "1"))
 STEPS = int(os.environ.get("KEYSPAN_FAULT_STEPS", "5"))
+NODES = int(os.environ.get("KEYSPAN_FAULT_NODES", "5"))
 
 
 def put_fault(run, draw):
@@ -58,7 +59,7 @@ def put_fault(run, draw):
 @pytest.mark.parametrize("pages", [{}, {"page_load": 4}], ids=["usual_pages", "pages_hot_enough_to_pin"])
 def test_random_faults(scenario, pages):
     draw = random.Random(SEED)
-    run = scenario(nodes=5, **pages)
+    run = scenario(nodes=NODES, **pages)
     for _ in range(STEPS):
         put_fault(run, draw)
         run.work(draw.uniform(0, 1))

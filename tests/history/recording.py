@@ -123,6 +123,10 @@ class Recording:
     def runs(self, node: int) -> bool:
         return self._recorders[node].poll() is None
 
+    def stop_programs(self, node: int) -> None:
+        """Asks a node's processes to finish their calls and end."""
+        self._recorders[node].terminate()
+
     def kill_programs(self, node: int) -> None:
         """SIGKILL passes from `keyspan run` to the recorder, and from that to its processes."""
         self._recorders[node].kill()

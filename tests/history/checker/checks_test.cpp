@@ -133,6 +133,17 @@ TEST_F(DeadHolder, UndoneWhileItStillRuns) {
   rejects("P2 undo before its process stopped");
 }
 
+TEST_F(DeadHolder, ItsLastSendArrivesAfterItsUndo) {
+  call(0, 590, kInFlight, Kind::Send, 1, 7);
+  refuse(1, 3000, 3001, Kind::Receive, 0, ENOMSG);
+  take(1, 4000, 2);
+  give(1, 4010);
+  receive(2, 5000, 7);
+  accepts();
+  refuse(1, 4020, 4021, Kind::Receive, 0, ENOMSG);
+  rejects("P3 a waiting message was overlooked");
+}
+
 TEST_F(DeadHolder, ASleeperIsNotWoken) {
   faults("0.6 crash 0\n5 calm");
   inspect(2, 5000, 0, 1, 1);

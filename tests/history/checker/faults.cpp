@@ -52,10 +52,11 @@ Nanos Faults::death(uint32_t node, Nanos began) const {
   return kNever;
 }
 
-bool Faults::may_have_killed(uint32_t node, Nanos began) const {
-  return std::ranges::any_of(faults_, [&](const Fault& fault) {
+const Fault* Faults::first_danger(uint32_t node, Nanos began) const {
+  const auto first = std::ranges::find_if(faults_, [&](const Fault& fault) {
     return (fault.is_fatal() || fault.kind == "endanger") && fault.names(node) && fault.end >= began;
   });
+  return first == faults_.end() ? nullptr : &*first;
 }
 
 Nanos Faults::longest_calm(Nanos from, Nanos to) const {

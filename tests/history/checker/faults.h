@@ -34,8 +34,9 @@ class Faults {
   // From when a process that began on `node` at `began` can affect no other machine, or kNever.
   Nanos death(uint32_t node, Nanos began) const;
 
-  // Whether a fault may have ended such a process.
-  bool may_have_killed(uint32_t node, Nanos began) const;
+  // The first fault that may have ended such a process, or null.
+  const Fault* first_danger(uint32_t node, Nanos began) const;
+  bool may_have_killed(uint32_t node, Nanos began) const { return first_danger(node, began) != nullptr; }
 
   // The longest time within [from, to] in which the cluster was undisturbed.
   Nanos longest_calm(Nanos from, Nanos to) const;

@@ -8,12 +8,19 @@
 namespace history {
 namespace {
 
+// A lock whose holder died.
+struct Abandoned {
+  uint64_t ticket;  // 0 if unknown
+  Nanos start;
+  const Process* undone;  // null if it may have given the lock back itself
+};
+
 struct Lock {
   Register state;
   Spans possibly_held;
-  std::vector<uint64_t> tickets;                      // that their holders learnt
-  std::vector<std::pair<uint64_t, Nanos>> seen;       // a version, and by when it was reached
-  std::vector<std::pair<uint64_t, Nanos>> abandoned;  // by a dead holder: its ticket (0 if unknown) and start
+  std::vector<uint64_t> tickets;                 // that their holders learnt
+  std::vector<std::pair<uint64_t, Nanos>> seen;  // a version, and by when it was reached
+  std::vector<Abandoned> abandoned;
 };
 
 // One successful or unfinished acquire, and what followed it in its process.
@@ -98,7 +105,7 @@ class Locks {
         lock.tickets.push_back(ticket);
       }
       if (order_[back].end == kNever) {
-        lock.abandoned.emplace_back(ticket, acquire.start);
+        lock.abandoned.push_back({ticket, acquire.start, tenure.release ? nullptr : acquire.process});
       } else {
         lock.possibly_held.add(acquire.start, order_[back].end);
       }
@@ -115,10 +122,12 @@ class Locks {
     std::ranges::sort(lock.tickets);
     uint64_t last_unclaimed = lock.seen.empty() ? 0 : (lock.seen.back().first + 1) / 2;
     while (last_unclaimed > 0 && std::ranges::binary_search(lock.tickets, last_unclaimed)) --last_unclaimed;
-    for (const auto& [known, start] : lock.abandoned) {
+    for (const auto& [known, start, undone] : lock.abandoned) {
       const uint64_t ticket = known != 0 ? known : last_unclaimed;
       const auto later = std::ranges::lower_bound(lock.seen, std::pair(2 * ticket, Nanos{0}));
-      lock.possibly_held.add(start, later == lock.seen.end() ? kNever : later->second);
+      const Nanos free_by = later == lock.seen.end() ? kNever : later->second;
+      lock.possibly_held.add(start, free_by);
+      if (known != 0 && undone != nullptr) order_.note_undo_seen(*undone, free_by);
     }
   }
 

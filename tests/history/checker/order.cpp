@@ -37,6 +37,7 @@ Order::Order(const History& history) : history_(history) {
           {record.start, record.returned() ? record.end + history.assumed.skew : kNever, &process, &record});
       if (previous) before(*previous, id);
       if (record.returned()) previous = id;
+      if (!record.returned() && record.kind == Kind::Send) sends_in_flight_.push_back(id);
     }
     if (previous) last_returned_[&process] = *previous;
   }
@@ -52,6 +53,17 @@ EventId Order::after_death(const Process& process) {
 EventId Order::unknown_call(Nanos start) {
   events_.push_back({.start = start});
   return events_.size() - 1;
+}
+
+void Order::note_undo_seen(const Process& process, Nanos by) {
+  const Header& dead = process.header;
+  const Fault* cause = history_.faults.first_danger(dead.node, dead.began);
+  if (cause == nullptr || !cause->is_fatal()) return;
+  for (const EventId id : sends_in_flight_) {
+    Event& send = events_[id];
+    const Header& sender = send.process->header;
+    if (sender.node == dead.node && sender.life == dead.life) send.end = std::min(send.end, by);
+  }
 }
 
 Nanos Order::gave_up_after(EventId id) const {

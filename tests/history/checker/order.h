@@ -41,6 +41,10 @@ class Order {
   EventId after_death(const Process& process);
   EventId unknown_call(Nanos start);
 
+  // Someone had seen the process's undo by then. If its whole node died, the sends that were in flight there
+  // had happened by then or never did.
+  void note_undo_seen(const Process& process, Nanos by);
+
   // A sleeper that gave up saw, at some moment from this one to its end, that it could not go on.
   Nanos gave_up_after(EventId id) const;
 
@@ -53,6 +57,7 @@ class Order {
   std::vector<Event> events_;
   EventId calls_ = 0;
   std::map<const Process*, EventId> last_returned_;
+  std::vector<EventId> sends_in_flight_;
   std::vector<std::pair<EventId, EventId>> edges_;
 };
 

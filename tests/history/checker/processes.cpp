@@ -94,7 +94,7 @@ Findings check(const History& history) {
   Order order(history);
   check_processes(history, findings);
   check_keys(order, findings);
-  check_locks(order, findings);
+  check_locks(order, findings);  // tells check_queues when undos were seen
   check_queues(history, order, findings);
   check_memory(order, findings);
   check_lost_pages(history, findings);

@@ -1,0 +1,39 @@
+"""Nodes are retired on purpose, under load. Not even one page may be lost."""
+
+import os
+import signal
+
+from recording import members, wait_for
+
+
+def come_back(run, node):
+    wait_for("the agent to end", lambda: run.pid(node, "agent") is None)
+    run.restart(node)
+    run.rejoin(node)
+    run.await_voters()
+
+
+def test_each_node_is_drained_in_turn(scenario):
+    run = scenario(nodes=4)
+    for node in range(4):
+        run.note("disturb", node)
+        run.cluster.keyspan("drain", "--node", node, "--no-wait")
+        run.up.remove(node)
+        wait_for("its shards to move", lambda: members(run.status())[node]["copies"] == 0)
+        assert run.runs(node)
+        run.stop_programs(node)
+        come_back(run, node)
+    assert not run.verdict(killed=[], lost_pages=0)["pages_that_gave_sigbus"]
+
+
+def test_each_node_is_stopped_in_turn_as_its_unit_does(scenario):
+    run = scenario(nodes=4)
+    for node in range(4):
+        agent = run.pid(node, "agent")
+        with run.fault("endanger", node):
+            run.cluster.keyspan("drain", "--node", node, "--shards-only")
+            os.kill(agent, signal.SIGTERM)
+            run.up.remove(node)
+            wait_for("its programs to end", lambda: not run.runs(node))
+        come_back(run, node)
+    assert not run.verdict(killed=range(4), lost_pages=0)["pages_that_gave_sigbus"]
