@@ -1,7 +1,7 @@
 """Nodes lose power."""
 
 import pytest
-from recording import FIRST_SET_KEY, chains_of_sets, members, wait_for
+from recording import FIRST_SET_KEY, ask, chains_of_sets, members, wait_for
 
 
 @pytest.mark.parametrize("place", ["home", "tail", "leader"])
@@ -87,3 +87,17 @@ def test_two_holders_of_three_copies_crash_together(scenario):
         run.crash(node)
     run.await_expulsion(*victims)
     run.verdict(killed=victims)
+
+
+def test_most_of_the_council_crashes_and_restarts(scenario):
+    run = scenario(config="copies = 3\n")
+    with run.fault("endanger", 0, 1):
+        run.cluster.drill("cut", "0,1")
+    for voter in (0, 1):
+        run.crash(voter)
+    run.heal()
+    wait_for("the others to freeze", lambda: all(ask(run.cluster, node, "status")["frozen"] for node in run.up))
+    for voter in (0, 1):
+        run.restart(voter)
+    run.rejoin(0, 1)
+    run.verdict(killed=[0, 1])

@@ -71,7 +71,7 @@ def test_a_page_that_was_left_alone_is_not_lost(make_cluster, tmp_path):
     assert max(ages_ms, default=0) < SAVE_MS
 
 
-# Adds to its own word of a page that others use too. `log` holds the last value that it stored.
+# Adds to its own word of a page. `log` holds the last value that it stored.
 COUNTER = """
 import mmap, os, time
 w, word = attach(0o1000), int(sys.argv[2])
@@ -79,7 +79,7 @@ log = memoryview(mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 8)).cast("Q")
 while True:
     w[word] = log[0] + 1
     log[0] += 1
-    time.sleep(0.001)
+    time.sleep(float(sys.argv[3]))
 """
 
 
@@ -88,7 +88,7 @@ def crash_a_visitor(cluster, tmp_path, victim, page):
     logs = [tmp_path / f"log{node}" for node in range(3)]
     for log in logs:
         log.write_bytes(bytes(8))
-    counters = [cluster.start(node, [*python(COUNTER), logs[node], page * 512 + node]) for node in range(3)]
+    counters = [cluster.start(node, [*python(COUNTER), logs[node], page * 512 + node, 0.001]) for node in range(3)]
     others = [node for node in range(3) if node != victim]
 
     def counted():

@@ -87,3 +87,8 @@ for k in {keys}:
 """
     values = cluster.run(witness, python(reopen), stdin=subprocess.DEVNULL).stdout.split()
     assert list(map(int, values)) == [-errno.EIO if set(chains[k]) == set(victims) else k for k in keys]
+
+    cluster.keyspan("recover", "--node", witness, "accept-loss")
+    wait_for("a whole cluster", lambda: is_whole(cluster, range(6)))
+    values = cluster.run(witness, python(reopen), stdin=subprocess.DEVNULL).stdout.split()
+    assert list(map(int, values)) == [0 if set(chains[k]) == set(victims) else k for k in keys]

@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 import pytest
-from recording import wait_for
+from recording import ask, wait_for
 
 VICTIM = 3
 
@@ -27,6 +27,20 @@ def test_the_agent_stops_for_less_than_its_lease(scenario):
         run.work(1)
         run.cluster.drill("resume", VICTIM)
     run.verdict(killed=[], lost_pages=0)
+
+
+def test_most_of_the_council_stops(scenario):
+    run = scenario()
+    before = run.incarnations()
+    with run.fault("disturb", 0, 1):
+        for voter in (0, 1):
+            run.cluster.drill("pause", voter)
+        wait_for("the others to freeze", lambda: all(ask(run.cluster, node, "status")["frozen"] for node in (2, 3, 4)))
+        run.work(2)
+        for voter in (0, 1):
+            run.cluster.drill("resume", voter)
+    run.verdict(killed=[], lost_pages=0)
+    assert run.incarnations() == before
 
 
 def test_only_the_agent_is_killed(scenario):

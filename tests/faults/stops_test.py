@@ -3,6 +3,8 @@
 import os
 import signal
 
+from exposure_test import COUNTER
+from loss_test import python
 from recording import members, wait_for
 
 
@@ -30,10 +32,16 @@ def test_each_node_is_stopped_in_turn_as_its_unit_does(scenario):
     run = scenario(nodes=4)
     for node in range(4):
         agent = run.pid(node, "agent")
+        log = run.folder / f"log{node}"
+        log.write_bytes(bytes(8))
+        run.cluster.start(node, [*python(COUNTER), log, node, 0])  # the load itself seldom has unsaved pages
+        wait_for("the writer", lambda: any(log.read_bytes()))
         with run.fault("endanger", node):
             run.cluster.keyspan("drain", "--node", node, "--shards-only")
             os.kill(agent, signal.SIGTERM)
             run.up.remove(node)
             wait_for("its programs to end", lambda: not run.runs(node))
         come_back(run, node)
+        word = run.cluster.run(run.witness(node), python(f"print(attach()[{node}])")).stdout
+        assert int(word) - int.from_bytes(log.read_bytes(), "little") in (0, 1)
     assert not run.verdict(killed=range(4), lost_pages=0)["pages_that_gave_sigbus"]
