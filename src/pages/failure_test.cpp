@@ -58,6 +58,16 @@ TEST_F(PageFailures, AWriteAheadRisksNoMoreThanTheScanHasWritten) {
   EXPECT_LE(cluster.inspect(1).lost_pages, 2 * 40);
 }
 
+TEST_F(PageFailures, TwoStrayFaultsDoNotMakeASweepRiskOtherRows) {
+  cluster.load(0, segment, 489);
+  cluster.load(0, segment, 466);
+  for (PageIndex page = 442; page < 456; ++page) cluster.store(0, segment, page, 1);
+  cluster.expel(0);
+  cluster.run_for(1ms);
+  EXPECT_LE(cluster.inspect(1).lost_pages, 2 * 14);
+  for (PageIndex page = 300; page < 442; ++page) ASSERT_EQ(cluster.load(1, segment, page), 0) << page;
+}
+
 // Guesses are still on their way, and some wait for a reader that does not answer.
 TEST(PageRelease, ACrashAfterSavingLosesNothing) {
   for (PageIndex length = 1; length < 700; length += length / 4 + 1) {

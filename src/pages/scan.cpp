@@ -49,8 +49,12 @@ bool Scan::take_after(const Scan& earlier) {
 
 bool Scan::follow(const Fault& fault, bool covered) {
   if (fault.segment != segment_) return false;
-  const uint64_t before = progress(last_);
+  uint64_t before = progress(last_);
+  const uint64_t row_before = row_;
+  const uint64_t width_before = width_;
   if (!(strided() ? follow_rows(fault.page, covered) : follow_run(fault.page, covered))) return false;
+  before += row_before * (width_ - width_before);  // wider rows behind it are no progress
+  writing_.crossed_rows |= row_ != row_before && writing_.here;
   note_access(fault, std::max(progress(fault.page), before) - before);
   last_ = fault.page;
   paused_ = false;
@@ -163,13 +167,16 @@ std::optional<PageRange> Scan::next_guess(uint64_t limit) {
     asked_ = row_;
     asked_in_row_ = 0;
   }
+  // Any three faults can look like rows, so write rights stay in this row until the writing has crossed one.
+  if (writing_.proven() && !writing_.crossed_rows && asked_ > row_) return std::nullopt;
   const PageRange whole = row(asked_);
   if (asked_ == row_ && last_ > whole.first) asked_in_row_ = std::max(asked_in_row_, last_ - whole.first);
   const uint64_t passed = last_ - std::min(last_, row(row_).first);
   const uint64_t ahead = (asked_ - row_) * width_ + asked_in_row_;
   if (asked_ - row_ > rows_ahead() || ahead >= passed + limit) return std::nullopt;
   const uint64_t left = whole.count - std::min(asked_in_row_, whole.count);
-  const PageRange part{whole.first + asked_in_row_, std::min<uint64_t>({left, kExtentPages, limit})};
+  const uint64_t room = writing_.proven() ? std::min(limit, passed + limit - ahead) : limit;
+  const PageRange part{whole.first + asked_in_row_, std::min<uint64_t>({left, kExtentPages, room})};
   asked_in_row_ += part.count;
   if (part.count == left) {
     ++asked_;

@@ -64,6 +64,7 @@ class Scan {
     uint64_t consecutive = 0;
     PageIndex last = 0;
     bool here = false;  // there was a write fault since the scan last moved
+    bool crossed_rows = false;
     Time at;
 
     bool proven() const { return consecutive >= kConsecutive || pages >= kScattered; }
