@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <array>
 #include <ctime>
+#include <sys/timerfd.h>
+
+#include "os/porter.h"
 
 namespace keyspan::os {
 
@@ -55,10 +58,16 @@ void EventLoop::run(Task& output) {
   while (!stopped_) {
     std::erase(tasks_, nullptr);
     const Time now = clock_.now();
-    polling_ = now < poll_until_ && spare_cores_.any(now);
+    static const bool may_poll = !getenv("KS_NOPOLL");
+    polling_ = may_poll && now < poll_until_ && spare_cores_.any(now);
     bool worked = polling_ ? wait(now, false) : wait(prepare_to_sleep(output), true);
     worked |= poll_tasks();
     worked |= output.poll();
+    static const int help = getenv("KS_HELP") ? atoi(getenv("KS_HELP")) : 0;
+    static int busy = 0;
+    busy = worked && polling_ ? std::min(busy + 1, 64) : std::max(busy - 1, 0);
+    signal_porter.wanted = (help & 1) && busy > 16;
+    send_porter.wanted = (help & 2) && busy > 16;
     if (polling_ && !worked) sched_yield();
   }
 }
@@ -81,7 +90,17 @@ bool EventLoop::wait(Time deadline, bool asleep) {
   const Duration wait = std::clamp(deadline, now, now + 999ms) - now;
   const timespec timeout{0, wait.count()};
   std::array<epoll_event, 128> events;
-  const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout, nullptr);
+  static const bool use_timer = getenv("KS_TFD");
+  static const int timer = timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC);
+  static Time armed = kNever;
+  static Watch* const timer_watch = new Watch(watch(timer, EPOLLIN | EPOLLET, [](uint32_t) { armed = kNever; }));
+  const bool timed = use_timer && timer_watch && wait > 0ns;
+  if (timed && now + wait < armed) {
+    armed = now + wait;
+    const itimerspec when{{}, timeout};
+    timerfd_settime(timer, 0, &when, nullptr);
+  }
+  const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(), timed ? nullptr : &timeout, nullptr);
   if (count < 0 && errno != EINTR) must(count, "wait for events");
   if (asleep) {
     for (Task* task : tasks_) task->awake();

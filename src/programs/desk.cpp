@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "os/porter.h"
 #include "programs/request.h"
 
 namespace keyspan::programs {
@@ -19,6 +20,14 @@ bool exists(const Thread& thread) { return tgkill(thread.process.host_pid, threa
 bool send_wake_signal(const Thread& thread) {
   siginfo_t info{.si_signo = kWakeSignal, .si_code = SI_QUEUE};
   info.si_value.sival_int = kWakeValue;
+  if (os::signal_porter.wanted) {
+    os::signal_porter.run([pid = thread.process.host_pid, tid = thread.host_tid] {
+      siginfo_t info{.si_signo = kWakeSignal, .si_code = SI_QUEUE};
+      info.si_value.sival_int = kWakeValue;
+      syscall(SYS_rt_tgsigqueueinfo, pid, tid, kWakeSignal, &info);
+    });
+    return true;
+  }
   return syscall(SYS_rt_tgsigqueueinfo, thread.process.host_pid, thread.host_tid, kWakeSignal, &info) == 0;
 }
 

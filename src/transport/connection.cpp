@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "model/network.h"
+#include "os/porter.h"
 #include "transport/sockets.h"
 
 namespace keyspan::transport {
@@ -28,6 +29,7 @@ Connection::Connection(os::Fd socket, const TlsContext& context, TlsSession::Rol
   // Reset on close: what is unsent is sent again on a new connection, and must not linger on this one.
   const linger reset{1, 0};
   setsockopt(fd(), SOL_SOCKET, SO_LINGER, &reset, sizeof(reset));
+  if (const char* cc = getenv("KS_CC")) setsockopt(fd(), IPPROTO_TCP, TCP_CONGESTION, cc, strlen(cc));
   set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket_, IPPROTO_TCP, TCP_KEEPIDLE, 300);
   if (role == TlsSession::Role::Client) tls_.decrypt({}, ciphertext_, [](std::string_view) {});
@@ -41,6 +43,13 @@ void Connection::queue(Bytes frame) {
 Connection::Failure Connection::write() {
   if (sent_ == ciphertext_.size() && established()) encrypt_queued();
   if (sent_ == ciphertext_.size()) return Failure::None;
+  if (os::send_porter.wanted && sent_ == 0 && ciphertext_.size() < 8192) {
+    os::send_porter.run([fd = fd(), bytes = std::exchange(ciphertext_, {})] {
+      if (::send(fd, bytes.data(), bytes.size(), MSG_NOSIGNAL) != std::ssize(bytes)) shutdown(fd, SHUT_RDWR);
+    });
+    return Failure::None;
+  }
+  os::send_porter.drain();
   const ssize_t count = ::send(fd(), ciphertext_.data() + sent_, ciphertext_.size() - sent_, MSG_NOSIGNAL);
   write_blocked_ = count < static_cast<ssize_t>(ciphertext_.size() - sent_);
   if (count < 0) return would_block() ? Failure::None : Failure::Closed;
