@@ -14,28 +14,25 @@ from localcluster import CommandFailed, LocalCluster
 CREATE_OBJECTS = """
 import ctypes, sys
 libc = ctypes.CDLL(None)
-for key in range(int(sys.argv[1]), int(sys.argv[2])):
-    assert libc.semget(key, 1, 0o1600) >= 0 and libc.msgget(key, 0o1600) >= 0
+for key in range(int(sys.argv[2]), int(sys.argv[3])):
+    assert (libc.semget(key, 1, 0o1600) if sys.argv[1] == "set" else libc.msgget(key, 0o1600)) >= 0
 """
 
 
-def remote_keys(cluster: LocalCluster, callers: int, sets: int, queues: int, seed: int) -> list[int]:
-    """Keys for sets and then queues, of which the first `callers` nodes hold no copy."""
+def remote_keys(cluster: LocalCluster, callers: int, kind: str, count: int, seed: int) -> list[int]:
+    """Keys of sets or queues that the first `callers` nodes would hold no copy of."""
     first = (1 << 30) + seed % (1 << 29)
-    cluster.run(0, [sys.executable, "-c", CREATE_OBJECTS, first, first + 5 * max(sets, queues) + 100])
+    cluster.run(0, [sys.executable, "-c", CREATE_OBJECTS, kind, first, first + count * (callers + 1) + 100])
     with socket.socket(socket.AF_UNIX) as admin:
         admin.connect(str(cluster.directory / "node0/run/admin.sock"))
         admin.sendall(b'{"command": "objects"}\n')
         objects = json.loads(admin.makefile().readline())["objects"]
     cluster.run(0, ["ipcrm", "--all"])
     near = {f"node{node}" for node in range(callers)}
-    keys: list[int] = []
-    for kind, count in ("set", sets), ("queue", queues):
-        far = sorted(found["key"] for found in objects if found["kind"] == kind and near.isdisjoint(found["chain"]))
-        if len(far) < count:
-            raise CommandFailed("too few objects have a remote home; use more nodes")
-        keys += far[:count]
-    return keys
+    keys = sorted(found["key"] for found in objects if near.isdisjoint(found["chain"]))
+    if len(keys) < count:
+        raise CommandFailed("too few objects have a remote home; use more nodes")
+    return keys[:count]
 
 
 @dataclass(frozen=True)

@@ -122,6 +122,39 @@ double time_wake(Run& run, int sleepers) {
   return to_seconds(Duration(all.maxima["woken"] - all.maxima["released"])) * 1e6;
 }
 
+// The sleepers want more than rank 0's posts give, and then lower types than its messages have.
+void time_passing(Run& run, int sleepers, Figures& figures) {
+  constexpr auto kTimeToFallAsleep = std::chrono::milliseconds(200);
+  int set = checked(semget(run.first_key() + sleepers, 1, IPC_CREAT | 0600), "semget");
+  int queue = checked(msgget(run.first_key() + sleepers, IPC_CREAT | 0600), "msgget");
+  run.team.barrier();
+  long type = 2;
+  if (run.leads()) {
+    std::this_thread::sleep_for(kTimeToFallAsleep);
+    short change = -1;
+    figures[fmt::format("post_past_{}_us", sleepers)] = median_us(101, [&] {
+      for (int i = 0; i < 2; ++i) {
+        sembuf op{0, change = static_cast<short>(-change), 0};
+        checked(semop(set, &op, 1), "semop");
+      }
+    });
+    checked(semctl(set, 0, SETVAL, 2 * sleepers), "semctl SETVAL");
+    std::this_thread::sleep_for(kTimeToFallAsleep);
+    figures[fmt::format("send_past_{}_us", sleepers)] = median_us(101, [&] { checked(msgsnd(queue, &type, 0, 0), "msgsnd"); });
+    type = 1;
+    for (int i = 0; i < sleepers; ++i) checked(msgsnd(queue, &type, 0, 0), "msgsnd");
+  } else if (run.team.rank() <= sleepers) {
+    sembuf take{0, -2, 0};
+    checked(semop(set, &take, 1), "semop");
+    checked(msgrcv(queue, &type, 0, -1, 0), "msgrcv");
+    expect(type == 1, "a receiver gets no type above its bound");
+  }
+  run.team.barrier();
+  if (!run.leads()) return;
+  checked(semctl(set, 0, IPC_RMID), "semctl IPC_RMID");
+  checked(msgctl(queue, IPC_RMID, nullptr), "msgctl IPC_RMID");
+}
+
 }  // namespace
 
 Figures feature_costs(Run& run) {
@@ -145,6 +178,8 @@ Figures wake_sleepers(Run& run) {
   for (int divisor : {10, 1}) {
     int sleepers = (run.team.size() - 1) / divisor;
     figures[fmt::format("wake_{}_us", sleepers)] = time_wake(run, sleepers);
+    run.team.barrier();
+    time_passing(run, sleepers, figures);
   }
   return figures;
 }

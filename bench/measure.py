@@ -54,8 +54,8 @@ def measure(scenario: Scenario, target: Target, shards: int, settings: Settings)
         options: list[Word] = [program]
         # Three nodes, as in a quick run, leave two callers no remote chain.
         if isinstance(machines, LocalCluster) and scenario.remote_home and scenario.nodes >= 2 * scenario.processes + 4:
-            sets, queues = (scenario.sets, 0) if program == "semop" else (0, scenario.queues)
-            options += ["--keys", *remote_keys(machines, scenario.processes, sets, queues, settings.seed)]
+            kind, count = ("set", scenario.sets) if program == "semop" else ("queue", scenario.queues)
+            options += ["--keys", *remote_keys(machines, scenario.processes, kind, count, settings.seed)]
         if target == "peer":
             options += ["--peer-ports", *start_peer(machines, settings.peer, shards, folder)]
         figures = _sysv_bench(machines, scenario, settings, [*options, *scenario.options])

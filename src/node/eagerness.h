@@ -11,7 +11,8 @@ namespace keyspan::node {
 // What a message says of the next one.
 enum class Pace : uint8_t {
   Calm,
-  Claim,  // an offer has been made, and its claim is about to come by
+  Offer,  // its claim is about to come by
+  Claim,  // that claim, or its result
   Eager,  // its program calls again as soon as it has an answer
 };
 
@@ -24,7 +25,7 @@ class Eagerness {
     streak_ = now - answered_at_ < kAtOnce ? std::min(streak_ + 1, kStreak * 2) : streak_ / 2;
     commanded_at_ = now;
     if (streak_ < kStreak) return Pace::Calm;
-    expect(Pace::Eager, now);
+    note(Pace::Eager, now);
     return Pace::Eager;
   }
 
@@ -33,9 +34,11 @@ class Eagerness {
     if (now - commanded_at_ > kLinger) streak_ /= 2;
   }
 
-  // Any message from another node.
-  void on_arrival(Time now) {
-    if (claim_until_ == Time()) return;
+  // For a message of this pace.
+  void note(Pace pace, Time now) {
+    if (pace == Pace::Eager) eager_until_ = now + kLinger;
+    if (pace == Pace::Offer && now > claim_until_ && claims_.take_chance()) claim_until_ = now + kClaimTime;
+    if (pace != Pace::Claim || claim_until_ == Time()) return;
     if (now <= std::exchange(claim_until_, Time())) {
       claims_.on_hit();
     } else {
@@ -43,15 +46,11 @@ class Eagerness {
     }
   }
 
-  void expect(Pace pace, Time now) {
-    if (pace == Pace::Eager) eager_until_ = now + kLinger;
-    if (pace == Pace::Claim && claims_.take_chance()) claim_until_ = now + kAtOnce;
-  }
-
   Time until() const { return std::max(eager_until_, claim_until_); }
 
  private:
   static constexpr Duration kAtOnce = 250us;  // room to wake a thread and then an agent
+  static constexpr Duration kClaimTime = 400us;
   static constexpr int kStreak = 12;
   static constexpr Duration kLinger = 1ms;
 

@@ -82,11 +82,11 @@ void Node::programs_gone() {
 void Node::send(NodeId to, Lane lane, replication::Message message) {
   Pace pace = serving_;
   if (std::holds_alternative<replication::Submit>(message)) {
-    pace = eagerness_.on_command(clock_.now());
-  } else if (std::holds_alternative<replication::Preview>(message) && pace == Pace::Calm) {
-    pace = serving_ = Pace::Claim;  // the step's Forward follows
-    eagerness_.expect(pace, clock_.now());
-  } else if (std::holds_alternative<replication::Delivery>(message) && pace == Pace::Claim) {
+    pace = serving_ == Pace::Offer ? Pace::Claim : eagerness_.on_command(clock_.now());
+  } else if (std::holds_alternative<replication::Preview>(message) && pace != Pace::Eager) {
+    pace = serving_ = Pace::Offer;  // the step's Forward follows
+    eagerness_.note(pace, clock_.now());
+  } else if (std::holds_alternative<replication::Delivery>(message) && pace == Pace::Offer) {
     pace = Pace::Calm;
   }
   post(to, lane, {std::move(message), pace});
@@ -108,21 +108,23 @@ void Node::on_message(NodeId from, Bytes message) {
 
 void Node::open(NodeId from, Letter letter) {
   const Time now = clock_.now();
-  if (from != id_) eagerness_.on_arrival(now);
-  eagerness_.expect(letter.pace, now);
   auto* message = std::get_if<replication::Message>(&letter.body);
-  if (message == nullptr) {
-    host_.on_note(from, std::get<Bytes>(letter.body));
-  } else if (auto* delivery = std::get_if<replication::Delivery>(message)) {
+  if (message == nullptr) return host_.on_note(from, std::get<Bytes>(letter.body));
+  // A claim's own node waits on, for the result.
+  if (from != id_ || letter.pace != Pace::Claim || std::holds_alternative<replication::Delivery>(*message)) {
+    eagerness_.note(letter.pace, now);
+  }
+  if (auto* delivery = std::get_if<replication::Delivery>(message)) {
     eagerness_.on_answer(now);
-    router_.on_delivery(std::move(*delivery));
-  } else if (const auto* preview = std::get_if<replication::Preview>(message)) {
+    return router_.on_delivery(std::move(*delivery));
+  }
+  serving_ = letter.pace;
+  if (const auto* preview = std::get_if<replication::Preview>(message)) {
     router_.on_preview(*preview);
   } else {
-    serving_ = letter.pace;
     shards_.on_message(from, std::move(*message));
-    serving_ = Pace::Calm;
   }
+  serving_ = Pace::Calm;
 }
 
 void Node::on_frame(const Address& from, Lane lane, Bytes frame) {

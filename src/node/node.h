@@ -117,7 +117,7 @@ class Node final : public NetworkListener,
   std::optional<sysv::Caller> caller_;
   std::vector<Letter> to_self_;
   Eagerness eagerness_;
-  Pace serving_ = Pace::Calm;  // of the step that a shard is taking
+  Pace serving_ = Pace::Calm;  // of the message being handled
 };
 
 }  // namespace keyspan::node

@@ -69,6 +69,7 @@ class EventLoop {
 
   // Until then the loop polls instead of sleeping, whenever the machine has a core to spare.
   void poll_until(Time time) { poll_until_ = time; }
+  bool has_spare_core() { return spare_cores_.any(clock_.now()); }
   bool polling() const { return polling_; }  // in this turn
 
   void stop() { stopped_ = true; }

@@ -1,7 +1,6 @@
 #include "programs/desk.h"
 
 #include <sys/shm.h>
-#include <sys/syscall.h>
 
 #include <csignal>
 #include <cstring>
@@ -16,11 +15,7 @@ constexpr Duration kLongestTimeout = 24h * 365 * 100;
 
 bool exists(const Thread& thread) { return tgkill(thread.process.host_pid, thread.host_tid, 0) == 0; }
 
-bool send_wake_signal(const Thread& thread) {
-  siginfo_t info{.si_signo = kWakeSignal, .si_code = SI_QUEUE};
-  info.si_value.sival_int = kWakeValue;
-  return syscall(SYS_rt_tgsigqueueinfo, thread.process.host_pid, thread.host_tid, kWakeSignal, &info) == 0;
-}
+Waker::Target target_of(const Thread& thread) { return {thread.process.host_pid, thread.host_tid, thread.process.id}; }
 
 }  // namespace
 
@@ -31,7 +26,8 @@ Desk::Desk(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, const Limits
       caller_(caller),
       lives_(lives),
       limits_(call_limits(limits)),
-      switchboard_(loop, doorbell) {}
+      switchboard_(loop, doorbell),
+ waker_(loop, std::bind_front(&Desk::on_wake_failed, this)) {}
 
 Thread* Desk::seat(Process& process, pid_t host_tid, int32_t tid, Rights rights) {
   const Key key{process.id, host_tid};
@@ -93,6 +89,7 @@ void Desk::sweep(size_t count) {
 }
 
 bool Desk::poll() {
+  waker_.flush();
   if (loop_.polling()) {
     switchboard_.set_polling(true);
     rouse_claimants();
@@ -129,7 +126,7 @@ void Desk::rouse_claimants() {
     const Thread& thread = *found->second;
     Progress sleeping = Progress::Sleeping;
     if (thread.slot->progress.compare_exchange_strong(sleeping, Progress::Polling) &&
-        !send_wake_signal(thread)) {
+        !Waker::wake_now(target_of(thread))) {
       thread.slot->progress.store(Progress::Sleeping);
     }
   }
@@ -137,6 +134,7 @@ void Desk::rouse_claimants() {
 }
 
 Time Desk::prepare_to_sleep() {
+  waker_.flush();
   claimed_.clear();
   if (!switchboard_.prepare_to_sleep()) return Time::min();
   return deadlines_.empty() ? kNever : deadlines_.begin()->first;
@@ -155,7 +153,7 @@ void Desk::start(Thread& thread, Time now) {
       return notice_stop(frame.id, [done = finish_later(thread)] { done(0); });
     case Op::Exec:
       lives_.set_executing(thread.process, frame.number != 0);
-      return finish(thread, 0);
+      return waker_.when_sent([done = finish_later(thread)] { done(0); });
     case Op::Clone:
       lives_.adopt_children(thread.process, thread.host_tid);
       return finish(thread, 0);
@@ -295,7 +293,14 @@ void Desk::finish(Thread& thread, int64_t value, const Bytes& data) {
     copy_out(data, slot.data());
   }
   if (slot.progress.exchange(Progress::Done) != Progress::Sleeping) return;
-  if (may_be_replaced || !send_wake_signal(thread)) slot.progress.store(Progress::DoneWithoutSignal);
+  if (may_be_replaced) return slot.progress.store(Progress::DoneWithoutSignal);
+  waker_.wake(target_of(thread));
+}
+
+void Desk::on_wake_failed(const Waker::Target& target) {
+  Thread* thread = find({target.name, target.host_tid});
+  Progress done = Progress::Done;
+  if (thread != nullptr) thread->slot->progress.compare_exchange_strong(done, Progress::DoneWithoutSignal);
 }
 
 }  // namespace keyspan::programs

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "programs/thread.h"
+#include "programs/waker.h"
 
 namespace keyspan::programs {
 
@@ -58,6 +59,7 @@ class Desk final : public ProcessObserver, private sysv::Waiter {
   void interrupt(Thread& thread);
   bool may_signal(const Thread& thread) const;
   void rouse_claimants();
+  void on_wake_failed(const Waker::Target& target);
   void forget_call(Thread& thread);
   void finish(Thread& thread, int64_t value, const Bytes& data = {});
 
@@ -67,6 +69,7 @@ class Desk final : public ProcessObserver, private sysv::Waiter {
   Lives& lives_;
   const CallLimits limits_;
   Switchboard switchboard_;
+  Waker waker_;
   SignalRouter route_signal_;
 
   absl::btree_map<Key, std::unique_ptr<Thread>> threads_;

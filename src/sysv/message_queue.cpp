@@ -17,6 +17,10 @@ bool too_big(const Bytes& text, const Receive& receive) {
   return std::cmp_greater(text.size(), receive.capacity) && (receive.flags & MSG_NOERROR) == 0;
 }
 
+int64_t highest_type(const Receive& receive) {
+  return receive.type < 0 && receive.type != INT64_MIN ? -receive.type : INT64_MAX;
+}
+
 Bytes with_type(int64_t type, Bytes text) {
   Bytes data = bytes_of(type);
   data.Append(std::move(text));
@@ -119,7 +123,7 @@ void MessageQueue::receive(Call call, const Turn& turn) {
     turn.reply(call, -ENOMSG);
   } else {
     const Ticket receiver = add_sleeper(std::move(call), turn);
-    receivers_.insert(place_of(receiver));
+    line_up_receiver(receiver);
     end_if_interrupted(receiver, turn);
   }
 }
@@ -163,9 +167,21 @@ std::pair<int64_t, Ticket> MessageQueue::place_of(Ticket receiver) {
   return {receive.type > 0 && (receive.flags & MSG_EXCEPT) == 0 ? receive.type : 0, receiver};
 }
 
+void MessageQueue::line_up_receiver(Ticket receiver) {
+  const std::pair<int64_t, Ticket> place = place_of(receiver);
+  receivers_.insert(place);
+  if (place.first == 0) reaches_.emplace(highest_type(receive_of(sleeper(receiver).call)), receiver);
+}
+
+void MessageQueue::step_out(Ticket receiver) {
+  receivers_.erase(place_of(receiver));
+  reaches_.erase({highest_type(receive_of(sleeper(receiver).call)), receiver});
+}
+
 std::optional<Ticket> MessageQueue::first_receiver(int64_t type, const Turn& turn) {
   std::optional<Ticket> first;
   for (int64_t line : {type, int64_t{0}}) {
+    if (line == 0 && (reaches_.empty() || reaches_.rbegin()->first < type)) break;
     for (auto at = receivers_.lower_bound({line, 0}); at != receivers_.end() && at->first == line; ++at) {
       if (first && *first < at->second) break;
       const Sleeper& waiting = sleeper(at->second);
@@ -220,7 +236,7 @@ bool MessageQueue::deliver(Ticket receiver, std::optional<Ticket> message, const
       offered_ = offered_ + Load::of(offered.text);
     }
   }
-  receivers_.erase(place_of(receiver));
+  step_out(receiver);
   if (!waiting.has_offer()) make_offer(waiting, false, turn);
   deliveries_.push_back(delivery);
   return delivery.error == 0;
@@ -318,7 +334,7 @@ void MessageQueue::on_lapse(const Turn& turn) {
     if (!lapsed(delivery)) KS_PROBE("sysv: a lapse cancels a later message offer");
     close(delivery);
     if (delivery.error == 0) free_.insert(delivery.type, delivery.message);
-    receivers_.insert(place_of(delivery.receiver));
+    line_up_receiver(delivery.receiver);
     cancelled.push_back(delivery.receiver);
     candidates.emplace(delivery.receiver, delivery.type);
     nominate(delivery.type, candidates, turn);
@@ -346,7 +362,7 @@ void MessageQueue::on_leave(Ticket ticket) {
     senders_.erase(ticket);
     sender_sizes_.erase({send_of(call).text.size(), ticket});
   } else {
-    receivers_.erase(place_of(ticket));
+    step_out(ticket);
   }
 }
 

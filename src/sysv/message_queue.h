@@ -38,7 +38,7 @@ class MessageQueue final : public WaitingRoom {
   Header header;
 
   KS_FIELDS(static_cast<WaitingRoom&>(*this), header, capacity_, messages_, held_, offered_, reserved_, free_,
-            in_doubt_, deliveries_, receivers_, senders_, sender_sizes_, invited_, sent_, received_)
+            in_doubt_, deliveries_, receivers_, reaches_, senders_, sender_sizes_, invited_, sent_, received_)
 
  private:
   struct Message {
@@ -96,6 +96,8 @@ class MessageQueue final : public WaitingRoom {
   std::pair<int64_t, Bytes> take(Ticket message, const Receive& receive, const Stamp& stamp);
 
   std::pair<int64_t, Ticket> place_of(Ticket receiver);
+  void line_up_receiver(Ticket receiver);
+  void step_out(Ticket receiver);
   std::optional<Ticket> first_receiver(int64_t type, const Turn& turn);
   void nominate(int64_t type, Candidates& candidates, const Turn& turn);
   void serve(Candidates& candidates, const Turn& turn);
@@ -118,6 +120,7 @@ class MessageQueue final : public WaitingRoom {
   TypeIndex in_doubt_;  // deliveries, by their message's type
   std::deque<Delivery> deliveries_;
   absl::btree_set<std::pair<int64_t, Ticket>> receivers_;  // with no offer, by the one type they want, or 0
+  absl::btree_set<std::pair<int64_t, Ticket>> reaches_;  // those under 0, by the highest type they may take
   absl::btree_set<Ticket> senders_;                        // with no offer
   absl::btree_set<std::pair<uint64_t, Ticket>> sender_sizes_;
   absl::btree_set<Ticket> invited_;

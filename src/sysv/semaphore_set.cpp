@@ -185,9 +185,28 @@ void SemaphoreSet::line_up(Ticket ticket, uint32_t blocked_at) {
     line = {0, Need::Anything};
   }
   Wait& wait = waits_[ticket];
+  step_out(ticket);
+  wait = {line, blocked_at, -blocking.change};
+  step_in(ticket);
+}
+
+void SemaphoreSet::step_in(Ticket ticket) {
+  const Wait& wait = waits_.at(ticket);
+  lines_.emplace(wait.line, ticket);
+  if (wait.line.second == Need::Increase) wants_.insert({{wait.line.first, wait.want}, ticket});
+}
+
+void SemaphoreSet::step_out(Ticket ticket) {
+  const Wait& wait = waits_.at(ticket);
   lines_.erase({wait.line, ticket});
-  wait = {line, blocked_at};
-  lines_.emplace(line, ticket);
+  wants_.erase({{wait.line.first, wait.want}, ticket});
+}
+
+bool SemaphoreSet::may_end_some(Line line) const {
+  const int32_t value = semaphores_.value(line.first);
+  if (line.second != Need::Increase) return line.second != Need::ZeroToAlter || value == 0;
+  const auto least = wants_.lower_bound({{line.first, 0}, 0});
+  return least != wants_.end() && least->first <= std::pair(line.first, value);
 }
 
 void SemaphoreSet::change_stakes(const Call& call, int sign) {
@@ -220,9 +239,7 @@ void SemaphoreSet::wake(Candidates& candidates, const Turn& turn) {
   while (!candidates.empty()) {
     const auto [ticket, line] = *candidates.begin();
     candidates.erase(candidates.begin());
-    const bool zero = semaphores_.value(line.first) == 0;
-    if (line.second == (zero ? Need::Increase : Need::ZeroToAlter))
-      continue;  // nobody else in this line can end
+    if (!may_end_some(line)) continue;
     nominate(line, ticket + 1, candidates);
     if (try_sleeper(ticket, turn)) stir(sleeper(ticket).call, candidates, turn);
   }
@@ -269,7 +286,7 @@ bool SemaphoreSet::try_sleeper(Ticket ticket, const Turn& turn) {
     line_up(ticket, *attempt.blocked_at);
     return false;
   }
-  lines_.erase({waits_.at(ticket).line, ticket});
+  step_out(ticket);
   make_offer(tried, attempt.applied() && can_be_firm(ops_of(tried.call)), turn);
   log_.push_back({ticket, attempt.error, std::nullopt});
   return attempt.applied();
@@ -324,7 +341,7 @@ void SemaphoreSet::on_lapse(const Turn& turn) {
       KS_PROBE("sysv: a lapse cancels a later semop offer");
       loser.stage = Stage::Asleep;
     }
-    lines_.emplace(waits_.at(entry.sleeper).line, entry.sleeper);
+    step_in(entry.sleeper);
     cancelled.push_back(entry.sleeper);
   }
 
@@ -349,7 +366,7 @@ void SemaphoreSet::on_return(const Turn& turn) {
 }
 
 void SemaphoreSet::on_leave(Ticket ticket) {
-  lines_.erase({waits_.at(ticket).line, ticket});
+  step_out(ticket);
   waits_.erase(ticket);
   change_stakes(sleeper(ticket).call, -1);
 }

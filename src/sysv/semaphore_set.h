@@ -42,7 +42,7 @@ class SemaphoreSet final : public WaitingRoom {
 
   Header header;
 
-  KS_FIELDS(static_cast<WaitingRoom&>(*this), header, semaphores_, otime_, waits_, lines_, stakes_, log_)
+  KS_FIELDS(static_cast<WaitingRoom&>(*this), header, semaphores_, otime_, waits_, lines_, wants_, stakes_, log_)
 
  private:
   // Sleepers stand in lines by what could let them finish, so that a change looks only at those it may help.
@@ -59,8 +59,9 @@ class SemaphoreSet final : public WaitingRoom {
   struct Wait {
     Line line;
     uint32_t blocked_at = 0;
+    int32_t want = 0;  // what the blocking op takes
 
-    KS_FIELDS(line, blocked_at)
+    KS_FIELDS(line, blocked_at, want)
   };
 
   // An open offer, or a call that has been answered since the first one.
@@ -85,6 +86,9 @@ class SemaphoreSet final : public WaitingRoom {
   int64_t count_sleepers(uint16_t number, bool for_zero);
 
   void line_up(Ticket ticket, uint32_t blocked_at);
+  void step_in(Ticket ticket);
+  void step_out(Ticket ticket);
+  bool may_end_some(Line line) const;
   void change_stakes(const Call& call, int sign);
   void wake_after(const Call& call, const Turn& turn);
   void wake_after(std::span<const uint16_t> changed, const Turn& turn);
@@ -102,6 +106,7 @@ class SemaphoreSet final : public WaitingRoom {
   int64_t otime_ = 0;
   absl::btree_map<Ticket, Wait> waits_;
   absl::btree_set<std::pair<Line, Ticket>> lines_;  // sleepers with no offer
+  absl::btree_set<std::pair<std::pair<uint16_t, int32_t>, Ticket>> wants_;  // those of Need::Increase, by semaphore and amount
   absl::btree_map<uint16_t, int64_t>
       stakes_;             // for each semaphore that sleepers name, more than they can move it
   std::deque<Entry> log_;  // starts with an offer that is not claimed
