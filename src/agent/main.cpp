@@ -77,7 +77,7 @@ int serve(const Config& config) {
   const node::Options options = node_options(config);
   warden::check_machine();
   raise_descriptor_limit();
-  raise_priority();
+  if (!getenv("KS_NOPRIO")) raise_priority();
   std::signal(SIGPIPE, SIG_IGN);
   const os::Fd signals = stop_signals();
   const os::Fd lock = claim_run_dir(config.run_dir);

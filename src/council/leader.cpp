@@ -103,6 +103,10 @@ void Leader::receive(const Requests& requests) {
       case Request::Kind::Forget:
         membership_.forget(request.node);
         break;
+      case Request::Kind::Follow:
+        hints_[shard] = {request.node, 0};
+        untidy_since_ = untidy_since_.value_or(context_.now());
+        break;
       case Request::Kind::Unreachable:
         membership_.report_unreachable(requests.from, request.node);
         break;

@@ -183,6 +183,10 @@ void Participant::activate(ShardId shard, Epoch epoch) {
   impl_->tenant().request({.kind = Request::Kind::Activate, .shard = {shard, epoch}});
 }
 
+void Participant::wish_for_head(ShardId shard, NodeId node) {
+  impl_->tenant().request({.kind = Request::Kind::Follow, .shard = {shard, 0}, .node = node});
+}
+
 void Participant::report_unreachable(NodeId peer) {
   impl_->tenant().request({.kind = Request::Kind::Unreachable, .node = peer});
 }

@@ -95,6 +95,7 @@ class Participant {
   // No path, direct or relayed, reaches `peer`. The council expels one of the two and moves its shards.
   // Call it again, about once a second, for as long as that lasts.
   void report_unreachable(NodeId peer);
+  void wish_for_head(ShardId shard, NodeId node);
 
   // An operator's words.
 

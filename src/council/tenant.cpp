@@ -244,6 +244,7 @@ bool Tenant::is_settled(const Request& request) const {
       return member == nullptr || member->draining;
     case Request::Kind::Forget:
       return member == nullptr || member->forgotten;
+    case Request::Kind::Follow:
     case Request::Kind::Unreachable:
       break;  // its sender repeats it
   }

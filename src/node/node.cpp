@@ -118,7 +118,20 @@ void Node::open(NodeId from, Letter letter) {
     eagerness_.on_answer(now);
     return router_.on_delivery(std::move(*delivery));
   }
-  serving_ = letter.pace;
+    // A head asks for its shard to go to a node that sent it three quarters of its last 64 commands.
+    static const bool follow = getenv("KS_MOVE");
+    if (const auto* submit = std::get_if<replication::Submit>(message); follow && submit && submit->shard < 1024) {
+      static struct { NodeId favourite; int lead, seen; } votes[1024];
+      auto& vote = votes[submit->shard];
+      if (vote.lead == 0) vote.favourite = from;
+      vote.lead += vote.favourite == from ? 1 : -1;
+      if (++vote.seen == 64) {
+        const Chain& chain = map().shards[submit->shard].chain;
+        if (vote.lead >= 32 && std::ranges::count(chain, vote.favourite) == 0) council_.wish_for_head(submit->shard, vote.favourite);
+        vote = {};
+      }
+    }
+    serving_ = letter.pace;
   if (const auto* preview = std::get_if<replication::Preview>(message)) {
     router_.on_preview(*preview);
   } else {

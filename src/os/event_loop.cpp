@@ -55,7 +55,8 @@ void EventLoop::run(Task& output) {
   while (!stopped_) {
     std::erase(tasks_, nullptr);
     const Time now = clock_.now();
-    polling_ = now < poll_until_ && spare_cores_.any(now);
+    static const bool may_poll = !getenv("KS_NOPOLL");
+    polling_ = may_poll && now < poll_until_ && spare_cores_.any(now);
     bool worked = polling_ ? wait(now, false) : wait(prepare_to_sleep(output), true);
     worked |= poll_tasks();
     worked |= output.poll();

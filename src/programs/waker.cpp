@@ -27,8 +27,9 @@ void Waker::wake(const Target& target) {
 }
 
 void Waker::flush() {
+  static const bool no_help = getenv("KS_NOHELP");
   since_flush_ = 0;
-  if (deferred_.size() < kSmallestBatch || !loop_.has_spare_core()) {
+  if (deferred_.size() < kSmallestBatch || no_help || !loop_.has_spare_core()) {
     for (const Target& target : deferred_) {
       if (!wake_now(target)) on_failure_(target);
     }

@@ -28,6 +28,7 @@ Connection::Connection(os::Fd socket, const TlsContext& context, TlsSession::Rol
   // Reset on close: what is unsent is sent again on a new connection, and must not linger on this one.
   const linger reset{1, 0};
   setsockopt(fd(), SOL_SOCKET, SO_LINGER, &reset, sizeof(reset));
+  if (getenv("KS_ACK")) setsockopt(fd(), IPPROTO_TCP, TCP_CONGESTION, "cubic", 5);
   set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket_, IPPROTO_TCP, TCP_KEEPIDLE, 300);
   if (role == TlsSession::Role::Client) tls_.decrypt({}, ciphertext_, [](std::string_view) {});
@@ -45,6 +46,7 @@ Connection::Failure Connection::write() {
   write_blocked_ = count < static_cast<ssize_t>(ciphertext_.size() - sent_);
   if (count < 0) return would_block() ? Failure::None : Failure::Closed;
   sent_ += count;
+  unacknowledged_ = 0;
   if (sent_ == ciphertext_.size()) {
     sent_ = 0;
     ciphertext_.clear();
@@ -87,7 +89,15 @@ Connection::Failure Connection::move_bulk(std::vector<Bytes>& received) {
 }
 
 Connection::Failure Connection::read(absl::FunctionRef<void(Bytes)> on_frame) {
-  return read(kBulk, on_frame);
+  static const bool lazy = getenv("KS_ACK");
+  if (!lazy) return read(kBulk, on_frame);
+  set_option(socket_, IPPROTO_TCP, TCP_QUICKACK, 0);
+  const Failure failure = read(kBulk, [&](Bytes frame) { ++unacknowledged_; on_frame(std::move(frame)); });
+  if (unacknowledged_ >= 5) {
+    unacknowledged_ = 0;
+    set_option(socket_, IPPROTO_TCP, TCP_QUICKACK, 1);
+  }
+  return failure;
 }
 
 Connection::Failure Connection::read(size_t limit, absl::FunctionRef<void(Bytes)> on_frame) {

@@ -51,6 +51,7 @@ class Connection {
   size_t queued_bytes_ = 0;
   std::string ciphertext_;  // what the socket has not yet taken starts at `sent_`
   size_t sent_ = 0;
+  int unacknowledged_ = 0;
   bool write_blocked_ = false;
 
   std::optional<uint32_t> length_;  // of the frame being read, once its prefix is whole
