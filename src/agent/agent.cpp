@@ -54,7 +54,7 @@ bool Agent::poll() {
   }
   roll_call_.tick();
   const bool worked = node_.poll();
-  loop_.poll_until(node_.eager_until());
+  loop_.poll_until(std::max(node_.eager_until(), pager_.eager_until()));
   remote_kill_.poll();
   return transport_.flush() || worked;
 }

@@ -27,6 +27,7 @@ class NodeMemory final : public pages::Memory {
   bool idle() const { return threads_.empty(); }
   void end();
 
+  Time eager_until() const { return visits_.eager_until(); }
   void abandon_visits() { visits_.abandon(); }
 
   // Starts visits, and tells the cache when deaths_committed() has become true.

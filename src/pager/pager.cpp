@@ -65,6 +65,8 @@ void Pager::begin(programs::Server& server, sysv::Caller& caller) {
   server.add_observer(parts_->spaces);
 }
 
+Time Pager::eager_until() const { return parts_->memory.eager_until(); }
+
 void Pager::abandon_visits() { parts_->memory.abandon_visits(); }
 
 void Pager::end() {

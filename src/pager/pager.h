@@ -35,6 +35,9 @@ class Pager {
   // Serves one incarnation's programs. Both objects must last until end().
   void begin(programs::Server& server, sysv::Caller& caller);
 
+  // Until then a visit's next step is so near that the loop should poll for it.
+  Time eager_until() const;
+
   // The incarnation's programs are being killed. Soon none waits any longer for a pinned page's answer.
   void abandon_visits();
 

@@ -36,6 +36,7 @@ bool Visits::begin(const pages::Fault& fault, pid_t host_thread, SpaceId space, 
   std::optional<CodeReader::Reading> code = code_.read(space, host_thread, mapping, address);
   if (!code || !stops_.stop(host_thread)) return false;
   visits_[fault.thread] = {fault, host_thread, address, std::move(*code)};
+  eager_until_ = wiring_.now() + 400us;
   return true;
 }
 

@@ -26,6 +26,7 @@ class Visits {
 
   // The node's programs are being killed, and their visits may never be answered.
   void abandon() { abandon_at_ = wiring_.now() + kPatience; }
+  Time eager_until() const { return visits_.empty() ? Time() : eager_until_; }
   void sweep();
   void end();
 
@@ -52,6 +53,7 @@ class Visits {
   CodeReader code_;
   ThreadStops stops_;
   absl::flat_hash_map<uint32_t, Visit> visits_;  // by Fault::thread
+  Time eager_until_;
   Time abandon_at_ = kNever;
 };
 
