@@ -34,6 +34,12 @@ program of the test's own. Files are in `tests/faults` unless a folder is named.
 
 ## What it found
 
+- **A breach of the bound on a sweep's loss.** Simulator seed 92956, alone among 100,000, gave SIGBUS on a page that no
+  dead node had been near. A thread had touched pages 489 and 466 for unrelated reasons, and then wrote 442 to 455. The
+  scan took that for rows 23.5 pages apart, and asked for write rights in the next two rows. Each widening of the row
+  also counted as progress in the rows behind it, so 14 writes counted as 32. Replayed as a unit test, a crash lost 56
+  pages where the bound is 28. No data was stale. Since 112395c, write rights stay in the present row until the writing
+  has crossed one. The new real-cluster tests of that bound had all passed, because their sweeps have no stray faults.
 - **The manual understated a sweep's loss.** A writer of every third page made 129 writes and lost 442 pages. It had
   write rights to the pages between them, which a sweep counts as passed. The manual now says so. The new test's first
   bound counted pages written, and was changed to pages passed before it had ever failed.
