@@ -42,6 +42,7 @@ Agent::Ending Agent::run() {
 void Agent::stop() {
   ending_ = ending_.value_or(Ending::Stopped);
   kill_programs("the node's agent was stopped");
+  limit_last_save(loop_.clock().now() + kLastSave);
 }
 
 bool Agent::poll() {
@@ -95,6 +96,7 @@ void Agent::on_lease_extended(Time lease_end) {
 void Agent::on_expelled(const std::string& reason) {
   spdlog::error("expelled: {}", reason);
   kill_programs("the node was expelled: " + reason);
+  limit_last_save(Time::min());
 }
 
 void Agent::on_refused(const std::string& reason) {
@@ -107,6 +109,7 @@ void Agent::on_removed(const std::string& reason, bool drained) {
   if (drained) std::ofstream(run_dir_ / admin::kDrainedFile).flush();
   ending_ = ending_.value_or(drained ? Ending::Stopped : Ending::Removed);
   kill_programs("the node left the cluster: " + reason);
+  limit_last_save(Time::min());
 }
 
 void Agent::on_note(NodeId from, const Bytes& note) {
@@ -121,10 +124,13 @@ void Agent::on_note(NodeId from, const Bytes& note) {
 }
 
 void Agent::kill_programs(const std::string& why) {
-  if (programs_gone_) end_incarnation_at_ = Time::min();  // gives up a last save
   if (!warden_ || std::exchange(killing_, true)) return;
   warden_->kill_programs(why);
   pager_.abandon_visits();
+}
+
+void Agent::limit_last_save(Time end) {
+  if (programs_gone_) end_incarnation_at_ = std::min(end_incarnation_at_, end);
 }
 
 // A draining node takes no new programs, and leaves once those that it has have ended by themselves.
@@ -152,7 +158,7 @@ void Agent::on_programs_gone(const std::string& why) {
     end_incarnation_at_ = Time::min();
     return;
   }
-  if (ending_) end_incarnation_at_ = loop_.clock().now() + kLastSave;
+  if (ending_) limit_last_save(loop_.clock().now() + kLastSave);
   server_->when_settled([this] { node_.cache().save_writes([this] { end_incarnation_at_ = Time::min(); }); });
 }
 

@@ -52,6 +52,7 @@ class Agent final : public os::Task, node::Host {
   void on_note(NodeId from, const Bytes& note) override;
 
   void kill_programs(const std::string& why);
+  void limit_last_save(Time end);
   void follow_drain(Time now);
   void on_programs_gone(const std::string& why);
   void end_incarnation();
