@@ -17,6 +17,7 @@ struct Scenario {
   void (*run)(Simulation&);
 };
 std::vector<Scenario> council_scenarios();
+std::vector<Scenario> crowd_scenarios();
 std::vector<Scenario> failover_scenarios();
 std::vector<Scenario> lease_scenarios();
 std::vector<Scenario> page_scenarios();

@@ -289,8 +289,13 @@ void MessageQueue::invite(Ticket sender, const Turn& turn) {
 }
 
 void MessageQueue::invite_senders(const Turn& turn) {
-  auto smallest_fits = [&] { return fits(held_ + reserved_ + Load{1, sender_sizes_.begin()->first}); };
-  for (auto at = senders_.begin(); at != senders_.end() && smallest_fits();) {
+  static const uint64_t share = getenv("SHARE") ? atoi(getenv("SHARE")) : 8;
+  static const uint64_t half = getenv("HALF") ? atoi(getenv("HALF")) : 2;
+  auto may_invite = [&] {
+    return !senders_.empty() && fits(held_ + reserved_ + Load{1, sender_sizes_.begin()->first}) &&
+           (fits(reserved_ * share + Load{1, 1}) || fits((held_ + reserved_) * half));
+  };
+  for (auto at = senders_.begin(); at != senders_.end() && may_invite();) {
     const Ticket sender = *at;
     const Sleeper& waiting = sleeper(sender);
     if (available(waiting, turn) && fits(held_ + reserved_ + Load::of(send_of(waiting.call).text)))

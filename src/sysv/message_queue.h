@@ -55,6 +55,7 @@ class MessageQueue final : public WaitingRoom {
     static Load of(const Bytes& text) { return {1, text.size()}; }
     Load operator+(const Load& other) const { return {messages + other.messages, bytes + other.bytes}; }
     Load operator-(const Load& other) const { return {messages - other.messages, bytes - other.bytes}; }
+    Load operator*(uint64_t factor) const { return {messages * factor, bytes * factor}; }
     KS_FIELDS(messages, bytes)
   };
 
