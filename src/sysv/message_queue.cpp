@@ -9,6 +9,9 @@
 namespace keyspan::sysv {
 namespace {
 
+// Blocked senders are offered one part in this many of a queue's room, and more only while it is half empty.
+constexpr uint64_t kSleepersShare = 8;
+
 const Send& send_of(const Call& call) { return std::get<Send>(call.request); }
 const Receive& receive_of(const Call& call) { return std::get<Receive>(call.request); }
 bool is_send(const Call& call) { return std::holds_alternative<Send>(call.request); }
@@ -93,7 +96,7 @@ ObjectStatus MessageQueue::status() const {
 void MessageQueue::send(Call call, const Turn& turn) {
   const Send& send = send_of(call);
   const int error = (send.flags & IPC_NOWAIT) != 0 ? EAGAIN : call.interrupted;
-  // One that can wait leaves the invited senders their room, or they would lose nearly every race.
+  // It may pass blocked senders, as on Linux. But if it can wait, it leaves the invited ones their room.
   if (fits(held_ + Load::of(send.text) + (error == 0 ? reserved_ : Load{}))) {
     store(call, turn);
     return turn.reply(call, 0);
@@ -288,14 +291,15 @@ void MessageQueue::invite(Ticket sender, const Turn& turn) {
   make_offer(waiting, false, turn);
 }
 
+// An invitation keeps room empty for a round trip, and its message costs half as many packets again. If the
+// sleepers had all the room, every newcomer would have to join them, and the queue would never catch up.
+bool MessageQueue::has_room_to_offer() const {
+  return !senders_.empty() && fits(held_ + reserved_ + Load{1, sender_sizes_.begin()->first}) &&
+         (fits(reserved_ * kSleepersShare + Load{1, 1}) || fits((held_ + reserved_) * 2));
+}
+
 void MessageQueue::invite_senders(const Turn& turn) {
-  static const uint64_t share = getenv("SHARE") ? atoi(getenv("SHARE")) : 8;
-  static const uint64_t half = getenv("HALF") ? atoi(getenv("HALF")) : 2;
-  auto may_invite = [&] {
-    return !senders_.empty() && fits(held_ + reserved_ + Load{1, sender_sizes_.begin()->first}) &&
-           (fits(reserved_ * share + Load{1, 1}) || fits((held_ + reserved_) * half));
-  };
-  for (auto at = senders_.begin(); at != senders_.end() && may_invite();) {
+  for (auto at = senders_.begin(); at != senders_.end() && has_room_to_offer();) {
     const Ticket sender = *at;
     const Sleeper& waiting = sleeper(sender);
     if (available(waiting, turn) && fits(held_ + reserved_ + Load::of(send_of(waiting.call).text)))

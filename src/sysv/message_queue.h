@@ -110,6 +110,7 @@ class MessageQueue final : public WaitingRoom {
   void line_up_sender(Ticket sender);
   void release_room(Ticket sender);
   void invite(Ticket sender, const Turn& turn);
+  bool has_room_to_offer() const;
   void invite_senders(const Turn& turn);
 
   uint64_t capacity_ = 0;
