@@ -45,9 +45,36 @@ The last was a wrong guess worth recording. Removing first tolerates as many cra
 addresses unique, so it looked free. But recovery relies on two of the *old* voters having stored each change, and a
 step from two voters to three is committed by one of them and the newcomer.
 
+## One list of addresses, one council
+Other nodes take the seats of configured machines that are down. So the voters could stop meeting the configured list,
+and three reinstalled machines behind a cut founded a second cluster. Three simulator scenarios show it
+(`wiped-council-stops-the-old-cluster` and two named `restored-council-…`); all failed before the change.
+
+| Option | Empty folders | Old folders | Users lose |
+|---|---|---|---|
+| founding by a one-time command | closed | open: an old log needs no founding | the released install steps |
+| no substitutes | closed | closed | the cluster stops at the second listed machine of three |
+| any listed machine may vouch for the running council | open | open | |
+| **every quorum holds a listed machine, and a recovery needs all of them** | closed | closed | see below |
+
+None but the last was built. The third was my first idea. It fails because a frozen old council and a new one can each
+win a different listed machine. So the right to vouch must be handed on without a gap: a listed machine is seated only
+after a round that an earlier one confirmed once the newcomer had taken up the log. When the last of them dies, only a
+recovery can go on, and a machine that serves another council refuses that. Some loss is forced: if three empty
+folders may found a cluster, the old one cannot be allowed to run without all three.
+
+Two smaller holes were left, and each has its rule.
+- The old cluster's leases outlive its council. A cluster that starts empty now waits one lease. `keyspan up` has a new
+  key and its own network, so it passes `--first-start`.
+- Old logs and one node that was cut off long ago agreed with each other, and thawed that node after its expulsion.
+  A recovered council now resumes only when at least half of the leased members are accounted for.
+
+The price: programs freeze when the last listed machine goes down, and a recovery waits for a listed machine that is
+down. `force-council` ends both waits. The log's format did not change.
+
 ## Limits
-- If every configured address is wiped *and* cut off from a council that has moved to substitutes, they found a
-  second cluster. Nothing tells that case from a first start.
+- Most voters with old folders, most of an old map's members behind one cut, and a cluster that has since grown elsewhere:
+  the council then resumes from that old map.
 - A voter is replaced in two steps. Between them there are four voters, one of them dead, so the newcomer's crash in
   those milliseconds stops the council until both addresses have agents again. A one-step swap at the same address
   looked safe, since the old voter is dead, but a vote that it cast before dying may still be in flight.

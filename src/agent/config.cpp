@@ -179,6 +179,7 @@ node::Options node_options(const Config& config) {
                                        : resolve("listen", config.listen, first.port),
       .name = config.name.empty() ? host : config.name,
       .domain = config.domain,
+      .first_start = config.first_start,
   };
   if (options.identity.address.ip == 0) {
     throw ConfigError("listen must be the address at which other nodes reach this one, not 0.0.0.0");

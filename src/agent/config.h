@@ -22,6 +22,7 @@ struct Config {
   std::string listen;  // empty: the address that reaches the council, and the council's port
   std::string name;    // empty: the host name
   std::string domain;
+  bool first_start = false;
   std::string metrics;             // "off", or an address; empty: loopback, on the port after the node's own
   Settings settings{.copies = 0};  // 0: two, or one if this node alone is the council
   pages::CacheOptions cache{.capacity = 0};  // 0: half of the machine's memory

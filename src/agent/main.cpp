@@ -112,6 +112,8 @@ int parse_and_serve(int argc, char** argv) {
   app.add_option("--run-dir", config.run_dir, "Folder for this node's sockets (default: /run/keyspan)");
   app.add_option("--name", config.name, "This node's name (default: the host name)");
   app.add_option("--domain", config.domain, "This node's failure domain, such as its rack");
+  app.add_flag("--first-start", config.first_start,
+               "No cluster has had this key and council: do not wait for an earlier one's leases to end");
   CLI11_PARSE(app, argc, argv);
   return serve(config);
 }

@@ -160,7 +160,7 @@ void LocalCluster::enter_network() const {
   os::must(setns(holder.pidfd.get(), CLONE_NEWNET), "cannot enter the cluster's network (use sudo)");
 }
 
-void LocalCluster::start_agent(int node) const {
+void LocalCluster::start_agent(int node, bool first_start) const {
   std::vector<std::string> council(shape_.voters);
   for (int voter = 0; voter < shape_.voters; ++voter) council[voter] = ip(voter);
   const std::string domain = shape_.domains == 0 ? "" : fmt::format("rack{}", node % shape_.domains);
@@ -180,6 +180,7 @@ void LocalCluster::start_agent(int node) const {
                                    "--config",
                                    kConfig};
   if (!domain.empty()) command.insert(command.end(), {"--domain", domain});
+  if (first_start) command.emplace_back("--first-start");
   start_keeper(command, node_dir(node), log_file(node));
 }
 

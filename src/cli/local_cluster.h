@@ -58,7 +58,7 @@ class LocalCluster {
   void enter_network() const;
 
   // Requires the caller to be in that namespace. An agent that the cluster turns out is started again.
-  void start_agent(int node) const;
+  void start_agent(int node, bool first_start = false) const;
 
   // Kills the nodes' processes and programs at once, waits for their end, and removes their cgroups.
   void kill_nodes(const std::vector<int>& nodes) const;

@@ -84,7 +84,7 @@ void up(Options options) {
   const LocalCluster cluster = LocalCluster::create(
       options.dir, {options.nodes, options.voters, options.domains}, config_text(options));
   try {
-    for (int node = 0; node < cluster.size(); ++node) cluster.start_agent(node);
+    for (int node = 0; node < cluster.size(); ++node) cluster.start_agent(node, true);
     await_service(cluster);
   } catch (const std::exception&) {
     cluster.stop();  // the logs stay until `down` or the next `up`

@@ -20,8 +20,9 @@ TestAgent::TestAgent(TestCluster& cluster, int machine)
   for (int voter = 0; voter < options.voters; ++voter) council[voter] = TestCluster::address(voter);
   const std::string domain = options.domains == 0 ? "" : fmt::format("rack{}", machine % options.domains);
   participant = std::make_unique<Participant>(
-      Identity{id, TestCluster::address(machine), fmt::format("node{}", machine), domain}, council,
-      cluster.machines[machine].settings, *this, *this, *this, *this, cluster.random());
+      Identity{id, TestCluster::address(machine), fmt::format("node{}", machine), domain,
+               cluster.newest_.empty()},
+      council, cluster.machines[machine].settings, *this, *this, *this, *this, cluster.random());
 }
 
 Time TestAgent::now() const { return cluster_.now + clock_offset_; }

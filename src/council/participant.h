@@ -19,10 +19,8 @@ struct Identity {
   NodeId node = kNoNode;
   Address address;
   std::string name;
-  std::string domain;  // empty: the node is a failure domain of its own
-
-  bool operator==(const Identity&) const = default;
-  KS_FIELDS(node, address, name, domain)
+  std::string domain;        // empty: the node is a failure domain of its own
+  bool first_start = false;  // its operator's word that no cluster has had this council before
 };
 
 struct Voter {

@@ -65,6 +65,7 @@ void expect_failover(TestCluster& cluster, int victim, Duration moves_within, Du
 TEST_P(Council, OneNodeServesAndReboots) {
   TestCluster& cluster = boot({.nodes = 1, .voters = 1, .settings = {.copies = 1}});
   cluster.restart(0);
+  EXPECT_FALSE(cluster.settles(3s));
   EXPECT_TRUE(cluster.settles(2s));
 }
 
@@ -189,11 +190,17 @@ TEST_P(Council, OnlyALastingQuarrelExpelsOneOfThePair) {
 
 TEST_P(Council, LostVotersAreReplacedAndNewcomersStillJoin) {
   TestCluster& cluster = boot({.nodes = 8});
-  for (const int machine : {0, 1, 2}) {
+  for (const int machine : {0, 1}) {
     cluster.crash(machine);
     ASSERT_TRUE(cluster.settles());
   }
   EXPECT_EQ(voter_addresses(cluster.agent(7)).size(), 3U);
+  cluster.agent(2).participant->drain(cluster.agent(2).id);
+  cluster.run(10s);
+  EXPECT_FALSE(cluster.agent(2).removed) << "the last configured voter left";
+  cluster.crash(2);
+  cluster.run(10s);
+  EXPECT_FALSE(cluster.agent(7).participant->status().leader);
   const ClusterId id = cluster.agent(7).map().cluster;
   for (const int machine : {0, 1, 2}) cluster.restart(machine, true);
   ASSERT_TRUE(cluster.settles());
@@ -202,6 +209,21 @@ TEST_P(Council, LostVotersAreReplacedAndNewcomersStillJoin) {
   EXPECT_THAT(
       voter_addresses(cluster.agent(7)),
       testing::ElementsAre(TestCluster::address(0), TestCluster::address(1), TestCluster::address(2)));
+}
+
+TEST_P(Council, SubstitutesGoOnAloneOnlyOnAnOperatorsWord) {
+  TestCluster& cluster = boot({.nodes = 8});
+  for (const int machine : {0, 1, 2}) {
+    ASSERT_TRUE(cluster.settles());
+    cluster.crash(machine);
+    cluster.run(5s);
+  }
+  EXPECT_FALSE(cluster.settles());
+  cluster.agent(7).participant->force_recovery();
+  ASSERT_TRUE(cluster.settles());
+  cluster.crash(cluster.leader());
+  EXPECT_TRUE(cluster.settles());
+  EXPECT_EQ(cluster.expulsions(), 0);
 }
 
 TEST_P(Council, EveryNodeCrashesInTurn) {

@@ -115,11 +115,15 @@ void Raft::acknowledge(AppendReply::Result result) {
 template <class Value, class Read>
 Value Raft::reached_by_quorum(Value own, Read read) const {
   absl::InlinedVector<Value, 8> values;
+  std::optional<Value> configured;
   for (const Voter& voter : log_.voters()) {
     values.push_back(voter.node == context_.self.node ? own : std::invoke(read, peers_.at(voter.node)));
+    if (context_.is_configured(voter.address))
+      configured = std::max(configured, std::optional(values.back()));
   }
   std::ranges::sort(values, std::greater());
-  return values[quorum() - 1];
+  const Value by_most = values[quorum() - 1];
+  return std::min(by_most, configured.value_or(by_most));
 }
 
 uint64_t Raft::confirmed_round() const { return reached_by_quorum(round_, &Peer::round); }
@@ -135,7 +139,8 @@ void Raft::lead() {
 
   if (now - reached_by_quorum(now, &Peer::heard_at) > kQuorumTimeout) {
     KS_PROBE("council: leader lost its quorum");
-    spdlog::warn("council: {} stops leading: most voters are silent", context_.self.name);
+    spdlog::warn("council: {} stops leading: most voters are silent, or all that `council` lists",
+                 context_.self.name);
     return follow(term_);
   }
   ++round_;
@@ -186,6 +191,7 @@ void Raft::receive(const Address& /*from*/, const AppendReply& reply) {
   peer.durable = std::max(peer.durable, reply.durable);
   if (reply.result == AppendReply::Result::Matched) {
     if (reply.matched <= peer.matched) return;
+    if (peer.matched == 0) peer.first_round = next_round();
     peer.matched = peer.resume = reply.matched;
     peer.needs_snapshot = false;
     peer.frames_unanswered = 0;
@@ -226,7 +232,9 @@ void Raft::set_learner(const std::optional<Voter>& learner) {
 
 bool Raft::caught_up(NodeId node) const {
   const Peer& peer = peers_.at(node);
-  return peer.durable > 0 && peer.matched >= commit_ && silence(node) <= 2 * kBeat;
+  // Once seated it may stand for the configured addresses, so one of those must have outlasted its arrival.
+  return peer.durable > 0 && peer.matched >= commit_ && silence(node) <= 2 * kBeat &&
+         confirmed_round() >= peer.first_round;
 }
 
 Duration Raft::silence(NodeId node) const {

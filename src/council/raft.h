@@ -16,6 +16,9 @@ namespace keyspan::council {
 // candidate needs the vote of whoever now runs at *every* voter's address. Each compares the candidate's
 // log with its own, so the newest log of all wins, and the votes fence off every older leader.
 //
+// That election also needs every *configured* address, and every quorum holds a voter at one of them. So the
+// two always meet, whatever the disks say, and one list of addresses never has two working councils.
+//
 // Elections are in raft_election.cpp, replication in raft.cpp.
 class Raft {
  public:
@@ -87,10 +90,13 @@ class Raft {
     Time resend_at;
     int frames_unanswered = 0;
     uint64_t round = 0;
+    uint64_t first_round = 0;  // the first to begin after it took up this log
     Time heard_at;
   };
 
   size_t quorum() const { return log_.voters().size() / 2 + 1; }
+  // False only after an operator has declared all those machines gone.
+  bool has_configured_voter() const;
   template <class Value, class Read>
   Value reached_by_quorum(Value own, Read read) const;
 

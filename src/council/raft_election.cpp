@@ -73,9 +73,7 @@ void Raft::canvass(bool trial) {
   election_.trial = trial;
   election_.replies.clear();
   for (const Voter& voter : log_.voters()) election_.replies[voter.address];
-  if (log_.blank() || election_.forced) {
-    for (const Address& address : context_.configured) election_.replies[address];
-  }
+  for (const Address& address : context_.configured) election_.replies[address];
 
   const Position last = log_.position(log_.last());
   const VoteRequest request{election_.ballot,   trial, election_.forced, term_ + (trial ? 1 : 0),
@@ -129,17 +127,25 @@ bool Raft::logs_suffice() const {
   return balance > 0;
 }
 
+bool Raft::has_configured_voter() const {
+  return std::ranges::any_of(log_.voters(),
+                             [&](const Voter& voter) { return context_.is_configured(voter.address); });
+}
+
 std::optional<Mandate> Raft::mandate(bool time_is_up) const {
   size_t by_voters = 0;
+  bool by_configured = !has_configured_voter();
   size_t granted = 0;
   size_t refused = 0;
   for (const auto& [address, reply] : election_.replies) {
     if (!reply) continue;
     ++(reply->granted ? granted : refused);
-    if (reply->granted && has_voter(log_.voters(), reply->voter)) ++by_voters;
+    if (!reply->granted || !has_voter(log_.voters(), reply->voter)) continue;
+    ++by_voters;
+    by_configured |= context_.is_configured(address);
   }
   const bool is_voter = !log_.inherited() && has_voter(log_.voters(), context_.self.node);
-  if (is_voter && by_voters >= quorum()) return Mandate::Majority;
+  if (is_voter && by_voters >= quorum() && by_configured) return Mandate::Majority;
 
   const bool unanimous = granted == election_.replies.size();
   const bool nothing_lost = log_.blank() ? !election_.forced : logs_suffice();

@@ -17,6 +17,7 @@ constexpr Duration kAskAgain = 500ms;
 // Versions jump to the next multiple of this, so that none is used twice even if some were lost.
 constexpr MapVersion kVersionJump = MapVersion{1} << 32;
 
+constexpr Duration kLongWait = 10s;
 constexpr size_t kMaxNames = 8;
 
 }  // namespace
@@ -47,10 +48,29 @@ std::optional<State> Recovery::decide() {
   }
   const bool waited = context_.now() - started_ >= kRollCall;
   if (!all_accounted_for && !waited) return std::nullopt;
-  return newest == kNoNode ? reboot(waited) : resume(newest);
+  return newest == kNoNode ? reboot(waited) : resume(newest, waited);
 }
 
-std::optional<State> Recovery::resume(NodeId newest) {
+// It has answered, or another agent has from its address.
+bool Recovery::is_accounted_for(const Member& member, NodeId node) const {
+  if (const Contact* contact = roster_.find(node)) return contact->gone() || contact->responsive();
+  return std::ranges::any_of(roster_.contacts(), [&](const auto& other) {
+    return other.second.address == member.address && other.second.responsive();
+  });
+}
+
+void Recovery::wait_for(std::vector<std::string> missing, bool waited) {
+  if (!waited) return;
+  const size_t count = missing.size();
+  std::ranges::sort(missing);
+  missing.resize(std::min(count, kMaxNames));
+  obstacle_ = fmt::format(
+      "the cluster waits for {} node(s) that may still hold objects ({}{}); start their agents, or force a "
+      "recovery if they are gone",
+      count, fmt::join(missing, ", "), count > kMaxNames ? ", ..." : "");
+}
+
+std::optional<State> Recovery::resume(NodeId newest, bool waited) {
   const ClusterMap& best = offered_.version > ledger_.map().version ? offered_ : ledger_.map();
   const Contact& survivor = *roster_.find(newest);
   if (survivor.hello->version > best.version) {
@@ -58,6 +78,18 @@ std::optional<State> Recovery::resume(NodeId newest) {
       context_.post.send(survivor.address, roster_.answer(Answer::Kind::SendMap, newest));
       ask_at_ = context_.now() + kAskAgain;
     }
+    return std::nullopt;
+  }
+  // The logs and a few survivors may all be out of date together.
+  std::vector<std::string> missing;
+  size_t leased = 0;
+  for (const auto& [node, member] : best.members) {
+    if (member.incarnation == kNoIncarnation) continue;
+    ++leased;
+    if (!is_accounted_for(member, node)) missing.push_back(member.name);
+  }
+  if (2 * missing.size() > leased && !is_forced()) {
+    wait_for(std::move(missing), waited);
     return std::nullopt;
   }
   if (&best == &offered_) KS_PROBE("council: resumed from a survivor's map");
@@ -81,19 +113,21 @@ std::optional<State> Recovery::reboot(bool waited) {
     const Member* member = map.find(node);
     if (member == nullptr) continue;
     // One that answers without a map has never held anything.
-    const Contact& contact = *roster_.find(node);
-    if (!contact.gone() && !contact.responsive()) missing.push_back(member->name);
+    if (!is_accounted_for(*member, node)) missing.push_back(member->name);
   }
-  if (!missing.empty() && !forced_ && ledger_.state().recovery != Mandate::Forced) {
-    const size_t count = missing.size();
-    std::ranges::sort(missing);
-    missing.resize(std::min(count, kMaxNames));
-    if (waited) {
+  if (!missing.empty() && !is_forced()) {
+    wait_for(std::move(missing), waited);
+    return std::nullopt;
+  }
+  // An empty or old log may hide a cluster beyond a cut. Its council stopped before this one was elected.
+  obstacle_.clear();
+  const Duration lease = std::max(context_.settings.lease, map.version != 0 ? map.settings.lease : 0s);
+  const bool nothing_came_before = context_.self.first_start && map.version == 0;
+  if (context_.now() < started_ + lease + lease_margin(lease) && !nothing_came_before && !is_forced()) {
+    if (lease > kLongWait) {
       obstacle_ = fmt::format(
-          "the cluster waits for {} node(s) that may still hold objects ({}{}); start their agents, or force "
-          "a "
-          "recovery if they are gone",
-          count, fmt::join(missing, ", "), count > kMaxNames ? ", ..." : "");
+          "the cluster waits {} s for any earlier one's leases to end; force a recovery if no such node runs",
+          lease / 1s);
     }
     return std::nullopt;
   }

@@ -9,9 +9,9 @@ namespace keyspan::council {
 
 // What a council does first when it has been founded or recovered: learn whether the cluster lives on.
 //
-// If any member survives, the cluster resumes from the newest map that the log or a survivor has. If every
-// node that held a shard has restarted, it is a reboot, and the cluster starts empty. Until one of the two
-// is known, nobody is admitted.
+// If any member survives, and most are accounted for, the cluster resumes from the newest map that the log or
+// a survivor has. If every node that held a shard has restarted, it is a reboot, and the cluster starts
+// empty. Until one of the two is known, nobody is admitted.
 class Recovery {
  public:
   Recovery(Context& context, const Ledger& ledger, Roster& roster)
@@ -28,7 +28,10 @@ class Recovery {
 
  private:
   bool is_survivor(const Contact& contact) const;
-  std::optional<State> resume(NodeId newest);
+  bool is_forced() const { return forced_ || ledger_.state().recovery == Mandate::Forced; }
+  bool is_accounted_for(const Member& member, NodeId node) const;
+  void wait_for(std::vector<std::string> missing, bool waited);
+  std::optional<State> resume(NodeId newest, bool waited);
   std::optional<State> reboot(bool waited);
 
   Context& context_;

@@ -35,9 +35,22 @@ Seating::Fitness Seating::fitness_of_voter(const Voter& voter) const {
   return fitness(voter.node, voter.address);
 }
 
+bool Seating::is_last_configured(const Voter& voter) const {
+  return context_.is_configured(voter.address) &&
+         std::ranges::none_of(raft_.log().voters(), [&](const Voter& other) {
+           return other != voter && context_.is_configured(other.address) &&
+                  fitness_of_voter(other) > Fitness::Ailing;
+         });
+}
+
 bool Seating::can_spare(NodeId node) const {
   const Voters& voters = raft_.log().voters();
-  if (!has_voter(voters, node)) return true;
+  const auto seat = std::ranges::find(voters, node, &Voter::node);
+  if (seat == voters.end()) return true;
+  const auto stays_configured = [&](const Voter& voter) {
+    return voter.node != node && fitness_of_voter(voter) == Fitness::Configured;
+  };
+  if (context_.is_configured(seat->address) && std::ranges::none_of(voters, stays_configured)) return false;
   const auto staying = std::ranges::count_if(voters, [&](const Voter& voter) {
     return voter.node != node && fitness_of_voter(voter) > Fitness::Leaving;
   });
@@ -75,11 +88,16 @@ std::optional<Voter> Seating::best_candidate() const {
 void Seating::review() {
   const Voters voters = raft_.log().voters();
   const size_t seats = context_.configured.size();
+  const auto ails_alone = [&](const Voter& voter) {
+    return is_last_configured(voter) && fitness_of_voter(voter) <= Fitness::Ailing;
+  };
+  if (std::ranges::any_of(voters, ails_alone)) return;
   const Voter worst = std::ranges::min(voters, {}, [&](const Voter& voter) {
     const bool superseded = std::ranges::count(voters, voter.address, &Voter::address) > 1;
-    return std::tuple(fitness_of_voter(voter), !superseded, voter.node == context_.self.node);
+    return std::tuple(is_last_configured(voter), fitness_of_voter(voter), !superseded,
+                      voter.node == context_.self.node);
   });
-  const Fitness worst_fitness = fitness_of_voter(worst);
+  const Fitness worst_fitness = is_last_configured(worst) ? Fitness::Configured : fitness_of_voter(worst);
   if (voters.size() > seats) return unseat(worst);
 
   std::optional<Voter> candidate;

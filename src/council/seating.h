@@ -9,7 +9,8 @@ namespace keyspan::council {
 // Keeps as many live voters as there are configured addresses, and at those addresses when it can.
 //
 // A new voter is added before an old one goes, and three never become two. So two of the old voters store
-// each change of voters, and one bad disk cannot hide it from a recovery.
+// each change of voters, and one bad disk cannot hide it from a recovery. The last working voter at a
+// configured address keeps its seat, since no quorum can do without it.
 class Seating {
  public:
   Seating(Context& context, Raft& raft, const Ledger& ledger, Roster& roster)
@@ -27,6 +28,7 @@ class Seating {
 
   Fitness fitness(NodeId node, const Address& address) const;
   Fitness fitness_of_voter(const Voter& voter) const;
+  bool is_last_configured(const Voter& voter) const;
   std::optional<Voter> best_candidate() const;
   void unseat(const Voter& voter);
 

@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kFarewell = 50ms;
 constexpr size_t kInputsPerBusyTurn = 64;
 constexpr size_t kSocketBuffer = 16384;  // datagrams
+constexpr int kHandshakeInPackets = 10;  // half of it is the key exchange
 constexpr int kMostIdleTurns = 10'000;
 
 }  // namespace
@@ -118,6 +119,11 @@ void Agent::receive(std::function<void(NetworkListener&)> input) {
     busy_until_ += hardware_.packet_cost;
     input(*node_);
   });
+}
+
+void Agent::shake_hands() {
+  if (hardware_.packet_cost > 0ns)
+    post([this] { busy_until_ += kHandshakeInPackets * hardware_.packet_cost; });
 }
 
 bool Agent::has_room_for_datagram() const { return inbox_.size() < kSocketBuffer; }

@@ -50,6 +50,7 @@ class Agent final : public Endpoint, Network, council::Storage, node::Host {
   void follow_drain();
 
   void receive(std::function<void(NetworkListener&)> input) override;
+  void shake_hands() override;
   bool has_room_for_datagram() const override;
 
   void send(const Address& to, Lane lane, Bytes frame) override;

@@ -32,7 +32,8 @@ void Cluster::start(int machine) {
   if (agent(machine) != nullptr) return;
   node::Options options{
       .identity = {sim_.random().next() | 1, address_of(machine), fmt::format("node{}", machine),
-                   blueprint_.domains > 0 ? fmt::format("rack{}", machine % blueprint_.domains) : ""},
+                   blueprint_.domains > 0 ? fmt::format("rack{}", machine % blueprint_.domains) : "",
+                   map().version == 0},
       .settings = blueprint_.settings,
       .cache = blueprint_.cache,
       .seed = sim_.random().next(),
@@ -106,7 +107,10 @@ bool Cluster::holds_quorum(const Group& group) const {
     if (node.map().version < map().version || voters.empty()) continue;
     const auto present =
         std::ranges::count_if(voters, [&](const auto& voter) { return in(group, voter.node); });
+    const auto configured = [&](const auto& voter) { return machine_at(voter.address) < blueprint_.voters; };
+    const auto vouches = [&](const auto& voter) { return configured(voter) && in(group, voter.node); };
     if (2 * present <= std::ssize(voters)) return false;
+    if (std::ranges::any_of(voters, configured) && std::ranges::none_of(voters, vouches)) return false;
     known = true;
   }
   return known;

@@ -45,7 +45,7 @@ class Cluster {
   // -1 if no node knows of one.
   int leader() const;
 
-  // Whether these machines alone hold a copy of every shard, and whether they hold a majority of the voters.
+  // Whether these machines alone hold a copy of every shard, and whether they hold a quorum of the voters.
   bool holds_every_shard(const Group& group) const;
   bool holds_quorum(const Group& group) const;
 

@@ -103,6 +103,59 @@ void reboot_waits_for_a_leased_node(Simulation& sim) {
   s.expect(s.call(survivor, get_value(set, 0)).value < 0 && s.cluster.audit().objects_lost());
 }
 
+// Substitutes take the council's seats while its machines are reinstalled one by one, behind a cut.
+void lose_council_behind_a_cut(Stage& s, const std::function<void(int voter)>& replace_disk) {
+  Process& survivor = s.stranger();
+  const Group council{0, 1, 2};
+  s.cluster.audit().allow_new_cluster();
+  for (int machine : s.cluster.everyone()) s.cluster.allow_removal(s.cluster.agent(machine)->id());
+  for (int voter : council) {
+    s.faults.crash(voter);
+    s.sim.run_for(voter == 2 ? s.sim.random().spread(1ms, 5s) : 5s);
+  }
+  s.faults.isolate(council);
+  for (int voter : council) {
+    replace_disk(voter);
+    s.cluster.start(voter);
+  }
+  s.await([&] { return s.cluster.programs(0) != nullptr; });
+  s.expect(!survivor.can_act());
+  s.expect(!s.sim.run_until([&] { return survivor.can_act(); }, 10s));
+}
+
+void wiped_council_stops_the_old_cluster(Simulation& sim) {
+  Stage s(sim);
+  lose_council_behind_a_cut(s, [&](int voter) { s.cluster.hardware(voter).disk.wipe(); });
+}
+
+// The copies are from a time when the three were the whole cluster, so they name nobody to wait for.
+void restored_council_stops_the_old_cluster(Simulation& sim) {
+  Stage s(sim, {}, 10, 7);
+  std::array<Disk::Records, 3> copies;
+  for (int voter : {0, 1}) copies[voter] = s.cluster.hardware(voter).disk.records();
+  s.start_spares();
+  lose_council_behind_a_cut(s, [&](int voter) { s.cluster.hardware(voter).disk.restore(copies[voter]); });
+}
+
+// The node that is cut off with them has a map as old as their disks, and was expelled since.
+void restored_council_does_not_revive_a_minority(Simulation& sim) {
+  Stage s(sim);
+  Process& stale = s.stranger();
+  const Group council{0, 1, 2};
+  std::array<Disk::Records, 3> copies;
+  for (int voter : council) copies[voter] = s.cluster.hardware(voter).disk.records();
+  const Action heal = s.faults.isolate({machine_of(stale)});
+  s.await([&] { return s.is_expelled(stale); });
+  for (int voter : council) s.faults.crash(voter);
+  s.faults.isolate({0, 1, 2, machine_of(stale)});
+  heal();
+  for (int voter : council) {
+    s.cluster.hardware(voter).disk.restore(copies[voter]);
+    s.cluster.start(voter);
+  }
+  s.expect(!sim.run_until([&] { return stale.can_act() || s.cluster.programs(0) != nullptr; }, 20s));
+}
+
 }  // namespace
 
 std::vector<Scenario> council_scenarios() {
@@ -115,6 +168,9 @@ std::vector<Scenario> council_scenarios() {
       {"applicant-finds-a-way-round", applicant_finds_a_way_round},
       {"reboot-starts-empty", reboot_starts_empty},
       {"reboot-waits-for-a-leased-node", reboot_waits_for_a_leased_node},
+      {"wiped-council-stops-the-old-cluster", wiped_council_stops_the_old_cluster},
+      {"restored-council-stops-the-old-cluster", restored_council_stops_the_old_cluster},
+      {"restored-council-does-not-revive-a-minority", restored_council_does_not_revive_a_minority},
   };
 }
 

@@ -14,6 +14,8 @@ constexpr Duration kLastBackoff = 120s;
 constexpr int kFirstWindow = 10;
 constexpr Duration kHandshakeTime = 10s;
 
+constexpr Duration kPathMemory = 30s;
+
 constexpr std::array kLaneNames{"council", "calls", "pages", "repair"};
 
 }  // namespace
@@ -62,6 +64,19 @@ bool Fabric::reaches(int from, int to, bool by_datagram) const {
 
 Duration Fabric::flight() { return weather_.delay + sim_.random().between(0ns, weather_.jitter); }
 
+Instant Fabric::departure(int from, int to) {
+  const Instant now = sim_.now();
+  if (weather_.cold_start == 0ns) return now;
+  Path& path = paths_[{from, to}];
+  if (std::exchange(path.closes, now + kPathMemory) <= now) {
+    openings_.push_back(now);
+    while (openings_.front() < now - 1s) openings_.pop_front();
+    const Duration longest = std::min<Duration>(weather_.cold_start, 10ms + 1ms * std::ssize(openings_));
+    path.opens = now + sim_.random().between(0ns, longest);
+  }
+  return std::max(now, path.opens);
+}
+
 void Fabric::count(int machine, const Bytes& bytes) {
   ++ports_[machine].traffic.messages;
   ports_[machine].traffic.bytes += bytes.size();
@@ -73,13 +88,18 @@ void Fabric::send(int from, int to, Lane lane, Bytes frame) {
   count(from, frame);
   Port& port = ports_[from];
   PipeRef& pipe = port.pipes[{to, lane}];
-  // TCP and then TLS take a round trip each.
-  if (!pipe) pipe = std::make_shared<Pipe>(Pipe{from, to, lane, sim_.now() + 4 * flight()});
+  const Instant departs = departure(from, to);
+  if (!pipe) {
+    // TCP and then TLS take a round trip each.
+    const Instant opened = departs + (departure(to, from) - sim_.now()) + 4 * flight();
+    pipe = std::make_shared<Pipe>(Pipe{from, to, lane, opened});
+    port.agent->shake_hands();
+  }
 
   Instant& busy_until = port.busy_until[static_cast<size_t>(lane)];
   busy_until =
       std::max(busy_until, sim_.now()) + Duration(1s) * std::ssize(frame) / weather_.bytes_per_second;
-  const Instant leaves = std::max(busy_until, pipe->opened);
+  const Instant leaves = std::max({busy_until, pipe->opened, departs});
   pipe->frames.push_back({leaves, leaves + flight(), std::move(frame)});
   if (pipe->frames.size() == 1) sim_.at(pipe->frames.front().arrives, [this, pipe] { pump(pipe); });
 }
@@ -108,7 +128,7 @@ void Fabric::pump(const PipeRef& pipe) {
       return;
     }
 
-    pipe->peer = agent;
+    if (std::exchange(pipe->peer, agent) == nullptr) agent->shake_hands();
     pipe->backoff = {};
     pipe->unacknowledged = acknowledged ? 0 : pipe->unacknowledged + 1;
     count(pipe->to, frame.bytes);
@@ -145,8 +165,9 @@ void Fabric::send_datagram(int from, int to, Topic topic, const Bytes& datagram)
   Random& random = sim_.random();
   if (!reaches(from, to, true) || random.percent(weather_.datagram_loss)) return;
   const auto is_odd = [&] { return random.below(1000) < weather_.datagram_loss; };
+  const Duration wait = departure(from, to) - sim_.now();
   for (int copies = is_odd() ? 2 : 1; copies > 0; --copies) {
-    sim_.after(is_odd() ? random.spread(1ms, 8s) : flight(), [=, this] {
+    sim_.after(wait + (is_odd() ? random.spread(1ms, 8s) : flight()), [=, this] {
       Endpoint* agent = ports_[to].agent;
       if (agent == nullptr || !agent->has_room_for_datagram()) return;
       count(to, datagram);

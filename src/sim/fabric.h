@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <array>
 #include <deque>
@@ -24,6 +25,10 @@ struct Weather {
   Duration jitter = 50us;
   int64_t bytes_per_second = 1'000'000'000;  // for each lane of each machine
   int datagram_loss = 0;                     // percent; a tenth as many are repeated, or come very late
+
+  // The longest wait of the first packet to a peer after 30 s of silence, as where tunnels are made on
+  // demand. The wait grows with the number of paths that the whole network is opening.
+  Duration cold_start{};
 };
 
 struct Traffic {
@@ -36,6 +41,7 @@ class Endpoint {
  public:
   virtual ~Endpoint() = default;
   virtual void receive(std::function<void(NetworkListener&)> input) = 0;
+  virtual void shake_hands() = 0;
   virtual bool has_room_for_datagram() const = 0;
 };
 
@@ -99,6 +105,12 @@ class Fabric {
     Traffic traffic;
   };
 
+  struct Path {
+    Instant opens;
+    Instant closes;
+  };
+
+  Instant departure(int from, int to);
   bool reaches(int from, int to, bool by_datagram = false) const;
   Duration flight();
   void count(int machine, const Bytes& bytes);
@@ -109,6 +121,8 @@ class Fabric {
   Weather weather_;
   std::vector<Port> ports_;
   std::list<Barrier> barriers_;
+  absl::flat_hash_map<std::pair<int, int>, Path> paths_;
+  std::deque<Instant> openings_;  // in the last second
 };
 
 }  // namespace keyspan::sim

@@ -46,6 +46,7 @@ class Disk {
 
   void set_full(bool full) { full_ = full; }
   void wipe() { records_.clear(); }
+  void restore(Records records) { records_ = std::move(records); }
   void roll_back() { records_ = backup_; }
 
  private:

@@ -36,8 +36,8 @@ int run(int argc, char** argv) {
   uint64_t seed = 1;
   std::string scenario = "random";
   int verbosity = 0;
-  int nodes = 0;
-  int packet_us = 0;
+  Fleet fleet;
+  bool council_only = false;
   bool list = false;
   app.add_option("--seed", seed, "Run one seed in this process");
   app.add_flag("-v,--trace", verbosity,
@@ -62,13 +62,19 @@ int run(int argc, char** argv) {
   app.add_flag("--twice", campaign.twice, "Check that each seed replays exactly")->needs(seeds);
   auto* named = app.add_option("--scenario", scenario, "A named race, 'all' of them, or 'random'");
   app.add_flag("--list", list, "Name the scenarios");
-  auto* sized = app.add_option("--nodes", nodes, "Measure traffic on a cluster of this size")
+  auto* sized = app.add_option("--nodes", fleet.nodes, "Measure traffic on a cluster of this size")
                     ->check(CLI::Range(4, 1000))
                     ->excludes(seeds, named);
-  app.add_option("--packet-us", packet_us,
-                 "Try only the council, with this much processor time for each packet")
-      ->check(CLI::Range(1, 1000))
-      ->needs(sized);
+  const auto add_time = [&](const char* name, Duration& time, Duration unit, const char* meaning) {
+    app.add_option_function<int>(
+           name, [&time, unit](int count) { time = count * unit; }, meaning)
+        ->check(CLI::Range(0, 100'000))
+        ->needs(sized);
+  };
+  add_time("--packet-us", fleet.packet_cost, 1us, "Processor time for each packet");
+  add_time("--cold-ms", fleet.cold_start, 1ms, "The longest wait of a first packet to a peer");
+  add_time("--start-s", fleet.start_spread, 1s, "The span over which the agents start");
+  app.add_flag("--council", council_only, "Run no programs, and try the leader instead")->needs(sized);
   CLI11_PARSE(app, argc, argv);
 
   if (list) {
@@ -85,10 +91,10 @@ int run(int argc, char** argv) {
 
   name_seed_on_abort(seed);
   Simulation sim(seed, static_cast<Verbosity>(std::min(verbosity, static_cast<int>(Verbosity::Packets))));
-  if (packet_us > 0) {
-    run_council_at_scale(sim, nodes, packet_us * 1us);
-  } else if (nodes > 0) {
-    run_at_scale(sim, nodes);
+  if (council_only) {
+    run_council_at_scale(sim, fleet);
+  } else if (fleet.nodes > 0) {
+    run_at_scale(sim, fleet);
   } else {
     campaign.kinds.front().run(sim);
   }

@@ -13,8 +13,11 @@ constexpr size_t kMostShardsTraced = 64;
 void MapAudit::on_map(const ClusterMap& map) {
   if (map.cluster != newest_.cluster) {
     for (const auto& [id, member] : newest_.members) {
-      sim_.require(!agent(id).alive(), "council: the cluster started anew while node{} lived",
-                   agent(id).machine());
+      Agent& node = agent(id);
+      sim_.require(!node.alive() || new_cluster_allowed_,
+                   "council: the cluster started anew while node{} lived", node.machine());
+      sim_.require(node.programs() == nullptr || !node.programs()->running(),
+                   "council: the cluster started anew while programs ran on node{}", node.machine());
     }
     newest_ = {};
     recent_.clear();

@@ -21,6 +21,8 @@ class MapAudit {
 
   // A fault may rightly get this machine expelled. Any other expulsion fails the run.
   void excuse(int machine) { excused_.insert(machine); }
+  // A new cluster may start while nodes of the old one live, if their programs are frozen.
+  void allow_new_cluster() { new_cluster_allowed_ = true; }
   void withdraw_excuses() { excused_.clear(); }
 
   // Whether some shard of that kind has lost every copy.
@@ -38,6 +40,7 @@ class MapAudit {
   ClusterMap newest_;
   std::map<MapVersion, ClusterMap> recent_;
   std::set<int> excused_;
+  bool new_cluster_allowed_ = false;
   bool objects_lost_ = false;
   bool pages_lost_ = false;
 };

@@ -8,10 +8,12 @@ constexpr Duration kWindow = 250ms;
 }  // namespace
 
 Meter::Meter(Cluster& cluster) : cluster_(cluster), nodes_(cluster.blueprint().machines) {
-  fmt::print("{:<16}{:>9} | {:^32} | {:^32} | {:>11} | {:>9}\n", "", "", "messages a node", "kB a node",
-             "connections", "suspected");
-  fmt::print("{0:<16}{1:>9} | {2:>10}{3:>10}{4:>12} | {2:>10}{3:>10}{4:>12} | {3:>11} | {5:>9}\n", "phase",
-             "seconds", "median", "worst", "peak/s", "most");
+  fmt::print("{:<16}{:>9} | {:^32} | {:^32} | {:>11} | {:>9} | {:>6} | {:>13}\n", "", "", "messages a node",
+             "kB a node", "connections", "suspected", "frozen", "new");
+  fmt::print(
+      "{0:<16}{1:>9} | {2:>10}{3:>10}{4:>12} | {2:>10}{3:>10}{4:>12} | {3:>11} | {5:>9} | {5:>6} | "
+      "{6:>6}{7:>7}\n",
+      "phase", "seconds", "median", "worst", "peak/s", "most", "maps", "chains");
   cluster.sim().every(kWindow, [this] { sample(); });
 }
 
@@ -30,11 +32,18 @@ void Meter::end_phase(const char* name) {
   std::ranges::sort(messages);
   std::ranges::sort(bytes);
   const Instant now = cluster_.sim().now();
+  const ClusterMap& map = cluster_.map();
+  uint64_t epochs = 0;
+  for (const Placement& placement : map.shards) epochs += placement.epoch;
   const size_t middle = nodes_.size() / 2;
-  fmt::print("{:<16}{:9.3f} | {:10}{:10}{:12} | {:10}{:10}{:12} | {:11} | {:9}\n", name,
+  fmt::print("{:<16}{:9.3f} | {:10}{:10}{:12} | {:10}{:10}{:12} | {:11} | {:9} | {:6} | {:6}{:7}\n", name,
              seconds(now - std::exchange(began_, now)), messages[middle], messages.back(),
              peak_.messages * (1s / kWindow), bytes[middle] / 1000, bytes.back() / 1000,
-             peak_.bytes * (1s / kWindow) / 1000, connections, std::exchange(most_suspected_, 0));
+             peak_.bytes * (1s / kWindow) / 1000, connections, std::exchange(most_suspected_, 0),
+             std::exchange(most_frozen_, 0), map.version - version_, epochs - epochs_);
+  std::fflush(stdout);
+  version_ = map.version;
+  epochs_ = epochs;
   peak_ = {};
 }
 
@@ -48,6 +57,10 @@ void Meter::sample() {
   const size_t suspected =
       std::ranges::count_if(cluster_.map().members, [](const auto& each) { return each.second.suspected; });
   most_suspected_ = std::max(most_suspected_, suspected);
+  const size_t frozen = std::ranges::count_if(cluster_.everyone(), [&](int machine) {
+    return cluster_.programs(machine) != nullptr && !cluster_.programs(machine)->running();
+  });
+  most_frozen_ = std::max(most_frozen_, frozen);
 }
 
 }  // namespace keyspan::sim

@@ -25,6 +25,9 @@ class Meter {
   std::vector<Counts> nodes_;
   Traffic peak_;  // in one window
   size_t most_suspected_ = 0;
+  size_t most_frozen_ = 0;
+  MapVersion version_ = 0;
+  uint64_t epochs_ = 0;
   Instant began_{};
 };
 

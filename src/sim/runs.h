@@ -23,11 +23,18 @@ std::vector<Scenario> lease_scenarios();
 std::vector<Scenario> page_scenarios();
 std::vector<Scenario> sleeper_scenarios();
 
-// Start-up, a creation storm, load and one crash, with default settings. Prints the busiest node's traffic.
-void run_at_scale(Simulation& sim, int nodes);
+struct Fleet {
+  int nodes = 0;
+  Duration packet_cost{};  // processor time for each packet
+  Duration cold_start{};   // see Weather
+  Duration start_spread = 2s;
+};
 
-// Start-up, rest, and a leader that stalls, loses some paths and crashes, on machines that spend
-// `packet_cost` on each packet. No programs run, and no healthy node may be expelled.
-void run_council_at_scale(Simulation& sim, int nodes, Duration packet_cost);
+// Start-up, a creation storm, load and one crash, with default settings. Prints the busiest node's traffic.
+void run_at_scale(Simulation& sim, const Fleet& fleet);
+
+// Start-up, rest, and a leader that stalls, loses some paths and crashes. No programs run, and no healthy
+// node may be expelled.
+void run_council_at_scale(Simulation& sim, const Fleet& fleet);
 
 }  // namespace keyspan::sim

@@ -9,20 +9,22 @@ namespace {
 constexpr int kProcessesPerNode = 6;
 constexpr int kStormKeys = 2300;
 constexpr int kOpensPerProcess = 20;
-constexpr Duration kPatience = 60s;
+constexpr int kSharedOpens = 10;
+constexpr Duration kPatience = 180s;
 
 struct Storm {
   int winners = 0;
   std::map<int32_t, int64_t> ids;
 };
 
-// All race for one key, and then each opens some of the job's objects.
+// All race for one key and open the same few, as copies of one program would. Then each opens some of its
+// own.
 Task join_storm(Simulation& sim, Storm& storm, Process& process) {
   const sysv::Result race = co_await process.call(get(sysv::Kind::Set, -1, 1, kCreate));
   sim.require(race.value >= 0 || race.value == -EEXIST, "storm: an exclusive creation gave {}", race.value);
   storm.winners += race.value >= 0 ? 1 : 0;
   for (int i = 0; i < kOpensPerProcess; ++i) {
-    const auto key = static_cast<int32_t>(sim.random().between(1, kStormKeys));
+    const auto key = static_cast<int32_t>(i < kSharedOpens ? i + 1 : sim.random().between(1, kStormKeys));
     const sysv::Result opened = co_await process.call(get(sysv::Kind::Set, key, 1, IPC_CREAT | 0600));
     sim.require(opened.value >= 0 && storm.ids.try_emplace(key, opened.value).first->second == opened.value,
                 "storm: key {} gave {}", key, opened.value);
@@ -44,26 +46,36 @@ void run_storm(Cluster& cluster) {
   sim.require(storm.winners == 1, "storm: an exclusive creation had {} winners", storm.winners);
 }
 
-Blueprint small_machines(int nodes) {
-  return {.machines = nodes,
-          .voters = nodes < 10 ? 3 : 5,
-          .weather = {.delay = 750us, .jitter = 400us, .bytes_per_second = 60'000'000}};
+Blueprint small_machines(const Fleet& fleet) {
+  return {
+      .machines = fleet.nodes,
+      .voters = fleet.nodes < 10 ? 3 : 5,
+      .weather = {
+          .delay = 750us, .jitter = 400us, .bytes_per_second = 60'000'000, .cold_start = fleet.cold_start}};
+}
+
+// Ends once the shards are spread over all who came.
+void start_up(Cluster& cluster, const Fleet& fleet, Meter& meter) {
+  for (int machine : cluster.everyone()) cluster.hardware(machine).packet_cost = fleet.packet_cost;
+  cluster.boot(fleet.start_spread);
+  meter.end_phase("start-up");
+  cluster.sim().require(cluster.sim().run_until([&] { return cluster.calm_for(3s); }, kPatience),
+                        "recovery: the cluster never came to rest");
+  meter.end_phase("settling");
 }
 
 }  // namespace
 
-void run_council_at_scale(Simulation& sim, int nodes, Duration packet_cost) {
-  Cluster cluster(sim, small_machines(nodes));
-  for (int machine : cluster.everyone()) cluster.hardware(machine).packet_cost = packet_cost;
+void run_council_at_scale(Simulation& sim, const Fleet& fleet) {
+  const int nodes = fleet.nodes;
+  Cluster cluster(sim, small_machines(fleet));
   Meter meter(cluster);
   const auto settle = [&](const char* phase) {
     sim.run_for(cluster.map().settings.lease);
     cluster.await_health(cluster.living(), kPatience);
     meter.end_phase(phase);
   };
-  cluster.boot(2s);
-  meter.end_phase("start-up");
-  settle("settling");
+  start_up(cluster, fleet, meter);
   settle("idle");
   Faults faults(cluster);
   sim.after(200ms, faults.stall_agent(cluster.leader()));
@@ -79,11 +91,10 @@ void run_council_at_scale(Simulation& sim, int nodes, Duration packet_cost) {
   settle("afterwards");
 }
 
-void run_at_scale(Simulation& sim, int nodes) {
-  Cluster cluster(sim, small_machines(nodes));
+void run_at_scale(Simulation& sim, const Fleet& fleet) {
+  Cluster cluster(sim, small_machines(fleet));
   Meter meter(cluster);
-  cluster.boot(2s);
-  meter.end_phase("start-up");
+  start_up(cluster, fleet, meter);
   sim.run_for(2s);
   meter.end_phase("idle");
   run_storm(cluster);
@@ -91,7 +102,7 @@ void run_at_scale(Simulation& sim, int nodes) {
 
   // A workload has 4.5 seats on average.
   Crew crew(cluster);
-  for (int i = 0; i < nodes * kProcessesPerNode * 2 / 9; ++i) {
+  for (int i = 0; i < fleet.nodes * kProcessesPerNode * 2 / 9; ++i) {
     crew.add(i % 20 == 0  ? make_page_workload(cluster, crew.pace())
              : i % 2 == 0 ? make_semaphore_workload(cluster, crew.pace())
                           : make_message_workload(cluster, crew.pace()));

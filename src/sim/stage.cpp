@@ -5,17 +5,18 @@
 namespace keyspan::sim {
 namespace {
 
-Blueprint draw_blueprint(Random& random, Settings settings, int machines) {
+Blueprint draw_blueprint(Random& random, Settings settings, int machines, int spares) {
   settings.object_shards = settings.page_shards = 1;
   return {.machines = machines,
+          .spares = spares,
           .settings = settings,
           .weather = {.delay = random.spread(20us, 2ms), .jitter = random.spread(5us, 1ms)}};
 }
 
 }  // namespace
 
-Stage::Stage(Simulation& sim, const Settings& settings, int machines)
-    : sim(sim), cluster(sim, draw_blueprint(sim.random(), settings, machines)), faults(cluster) {
+Stage::Stage(Simulation& sim, const Settings& settings, int machines, int spares)
+    : sim(sim), cluster(sim, draw_blueprint(sim.random(), settings, machines, spares)), faults(cluster) {
   cluster.boot(100ms);
   await([&] { return cluster.calm_for(2s); });
   sim.run_for(sim.random().between(0s, 1s));
@@ -23,6 +24,12 @@ Stage::Stage(Simulation& sim, const Settings& settings, int machines)
   for (const Placement& placement : cluster.map().shards) {
     for (NodeId id : placement.chain) std::erase(strangers_, machine_of(id));
   }
+}
+
+void Stage::start_spares() {
+  for (int machine : cluster.everyone()) cluster.start(machine);
+  await_health();
+  sim.run_for(3s);
 }
 
 Process& Stage::stranger() {

@@ -13,7 +13,8 @@ class Stage {
   using Where = std::source_location;
   using Answer = std::shared_ptr<std::optional<sysv::Result>>;
 
-  explicit Stage(Simulation& sim, const Settings& settings = {}, int machines = 10);
+  explicit Stage(Simulation& sim, const Settings& settings = {}, int machines = 10, int spares = 0);
+  void start_spares();
 
   Simulation& sim;
   Cluster cluster;
