@@ -45,6 +45,7 @@ struct Plan {
   uint32_t sample = 1;  // one set, queue and uncontended page in this many is recorded in full
   uint32_t gates = 0;   // further sets, each held by one node for as long as it lives
   uint32_t cold_pages = 0;
+  uint32_t shares = 1;  // threads that set up, and processes that audit
   uint32_t first_key = 0x4b530000;
 
   bool operator==(const Plan&) const = default;

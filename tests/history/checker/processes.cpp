@@ -53,11 +53,11 @@ void check_record(const Process& process, const Record& record, Nanos death, Fin
 void check_complete(const History& history, Findings& findings) {
   constexpr char kRule[] = "the history is incomplete";
   std::set<uint32_t> nodes;
-  const Process* auditor = nullptr;
+  std::vector<const Process*> auditors;
   Nanos last_activity = 0;
   for (const Process& process : history.processes) {
     if (process.header.role == Role::Auditor) {
-      auditor = &process;
+      auditors.push_back(&process);
     } else {
       nodes.insert(process.header.node);
       last_activity = std::max(last_activity, process.last_sign_of_life());
@@ -67,8 +67,11 @@ void check_complete(const History& history, Findings& findings) {
     findings.add(kRule,
                  fmt::format("it has records of {} of the {} nodes", nodes.size(), history.plan.nodes));
   }
-  if (auditor == nullptr || auditor->header.began + history.assumed.skew < last_activity) {
-    findings.add(kRule, "no audit began after the last process ended");
+  const auto began_after = [&](const Process* auditor) {
+    return auditor->header.began + history.assumed.skew >= last_activity;
+  };
+  if (std::ranges::count_if(auditors, began_after) < history.plan.shares) {
+    findings.add(kRule, "no whole audit began after the last process ended");
   }
 }
 

@@ -7,6 +7,8 @@
 #include <bit>
 #include <system_error>
 
+#include "history/recorder/shares.h"
+
 namespace history {
 namespace {
 
@@ -62,12 +64,12 @@ void create_sets_and_queues(const Plan& plan) {
   std::array<uint16_t, kSemaphores> values{};
   std::fill_n(values.begin(), kLocks, 1);
   values[kWitness] = kWitnessAtRest;
-  for (uint32_t set = 0; set < plan.sets + plan.gates; ++set) {
+  for_each_in_shares(plan, plan.sets + plan.gates, [&](uint32_t set) {
     const int id = must(semget(object_key(plan, set), kSemaphores, kCreate), "semget (try another --key)");
     must(semctl(id, 0, SETALL, values.data()), "SETALL");
-  }
-  for (uint32_t queue = 0; queue < plan.queues; ++queue)
-    must(msgget(object_key(plan, queue), kCreate), "msgget");
+  });
+  for_each_in_shares(plan, plan.queues,
+                     [&](uint32_t queue) { must(msgget(object_key(plan, queue), kCreate), "msgget"); });
 }
 
 Calls::Calls(Journal& journal)

@@ -14,7 +14,7 @@
 namespace history {
 namespace {
 
-constexpr uint32_t kAuditorSlot = 4095;
+constexpr uint32_t kLastSlot = 4095;  // auditors count down from it
 
 struct Options {
   std::string step;
@@ -37,16 +37,28 @@ int record(const Options& options, Part part, uint32_t slot) {
   return 0;
 }
 
+pid_t start(const Options& options, Part part, uint32_t slot) {
+  const pid_t child = fork();
+  if (child < 0) throw std::system_error(errno, std::generic_category(), "fork");
+  if (child > 0) return child;
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  std::exit(record(options, part, slot));
+}
+
+int audit(const Options& options) {
+  for (uint32_t share = 0; share < options.header.plan.shares; ++share) {
+    start(options, {Role::Auditor, share}, kLastSlot - share);
+  }
+  int result = 0;
+  for (int status = 0; wait(&status) > 0;) result |= static_cast<int>(status != 0);
+  return result;
+}
+
 // Interrupts its workers now and then, so that real EINTRs are part of the history.
 int supervise(const Options& options) {
   std::map<pid_t, Role> children;
   for (const Part part : parts_of_node(options.header.plan, options.load, options.header.node)) {
-    const pid_t child = fork();
-    if (child < 0) throw std::system_error(errno, std::generic_category(), "fork");
-    if (child == 0) {
-      prctl(PR_SET_PDEATHSIG, SIGKILL);
-      return record(options, part, children.size());
-    }
+    const pid_t child = start(options, part, children.size());
     children[child] = part.role;
   }
   std::puts("running");
@@ -113,6 +125,8 @@ void add_options(CLI::App& app, Options& options) {
       ->check(CLI::Range(0, 1000));
   app.add_option("--cold-mb", options.cold_mb, "Of pages that probers read once")
       ->check(CLI::Range(0, 16384));
+  app.add_option("--shares", plan.shares, "Set up and audit this many objects at a time")
+      ->check(CLI::Range(1, 256));
   app.add_option("--key", plan.first_key, "The first of its keys; 65,536 apart for runs on one cluster");
   app.add_flag("--one-clock", options.one_clock,
                "All nodes are one machine: record CLOCK_MONOTONIC as it is");
@@ -131,7 +145,7 @@ int run(int argc, char** argv) {
   }
   if (!options.one_clock) use_wall_clock();
   std::filesystem::create_directories(options.folder);
-  if (options.step == "audit") return record(options, {Role::Auditor, 0}, kAuditorSlot);
+  if (options.step == "audit") return audit(options);
   catch_signals();
   return supervise(options);
 }

@@ -5,6 +5,8 @@
 #include <csetjmp>
 #include <system_error>
 
+#include "history/recorder/shares.h"
+
 namespace history {
 namespace {
 
@@ -52,7 +54,8 @@ void plain_store(volatile uint64_t* word, uint64_t value) { *word = value; }
 
 void create_segments(const Plan& plan) {
   uint64_t* words = attach(words_key(plan), plan.pages() * kSpacing, IPC_CREAT | IPC_EXCL);
-  for (size_t page = 0; page < plan.pages(); ++page) words[(page * kSpacing + 1) * kWordsPerPage - 1] = 1;
+  for_each_in_shares(plan, plan.pages(),
+                     [&](size_t page) { words[(page * kSpacing + 1) * kWordsPerPage - 1] = 1; });
   shmdt(words);
   if (plan.cold_pages == 0) return;
   uint64_t* cold = attach(cold_key(plan), plan.cold_pages, IPC_CREAT | IPC_EXCL);

@@ -7,6 +7,7 @@
 
 #include "history/recorder/calls.h"
 #include "history/recorder/memory.h"
+#include "history/recorder/shares.h"
 
 namespace history {
 namespace {
@@ -154,12 +155,13 @@ class Player {
   }
 
   void auditor() {
-    for (uint32_t set = 0; set < plan_.sets + plan_.gates; ++set) calls_.inspect(set, 0);
-    for (uint32_t queue = 0; queue < plan_.queues; ++queue) {
+    const auto mine = [&](uint32_t count) { return share_of(plan_, index_, count); };
+    for (const uint32_t set : mine(plan_.sets + plan_.gates)) calls_.inspect(set, 0);
+    for (const uint32_t queue : mine(plan_.queues)) {
       for (int left = 0; left <= kQueueCapacity && calls_.receive(queue, 0, kNoWait);) ++left;
     }
-    for (uint32_t key = 0; key < kRacedKeys; ++key) calls_.find(key);
-    for (uint32_t page = 0; page < plan_.pages(); ++page) {
+    for (const uint32_t key : mine(kRacedKeys)) calls_.find(key);
+    for (const uint32_t page : mine(plan_.pages())) {
       const bool hot = page < kBeaconPage && page % kPagesPerRound < kHotPages;
       const uint32_t words = hot ? kCounters + std::min(plan_.workers(), kOwnedWords) : 1;
       for (uint32_t word = 0; word < words && memory_.load({page, word});) ++word;
