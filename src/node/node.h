@@ -100,6 +100,7 @@ class Node final : public NetworkListener,
 
   void send(NodeId to, Lane lane, replication::Message message) override;
 
+  void on_release(int32_t tid) override { cache_.release(tid); }
   bool has_unsaved_writes() override { return cache_.has_unsaved_writes(); }
   void save_writes(std::function<void()> done) override { cache_.save_writes(std::move(done)); }
   void free_segment(const SegmentInfo& segment, std::function<void()> done) override {

@@ -125,13 +125,14 @@ void Cache::zero(SegmentId segment, PageRange range, std::function<void()> done)
                      [done = std::move(done)](const Report&) { done(); });
 }
 
+void Cache::release(uint32_t thread) { parts_->fetcher.release(thread); }
+
 bool Cache::has_unsaved_writes() const {
   return !parts_->holdings.at_risk().empty() || !parts_->outbox.all_saved();
 }
 
 void Cache::save_writes(std::function<void()> done) {
-  parts_->fetcher.end_writing();
-  parts_->saver.flush_all();
+  parts_->fetcher.save_writes();
   parts_->outbox.when_saved(std::move(done));
 }
 

@@ -69,6 +69,9 @@ class Cache final : public ShardClient {
   // Makes pages of an attached segment read as zeros on every node, lost ones included.
   void zero(SegmentId segment, PageRange range, std::function<void()> done);
 
+  // The thread is making a call that tells others of its work. That ends its sweeps.
+  void release(uint32_t thread);
+
   // Whether a crash of this node could lose a page. Constant time.
   bool has_unsaved_writes() const;
 

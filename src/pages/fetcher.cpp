@@ -37,7 +37,7 @@ void Fetcher::fault(const Fault& fault) {
   const unsigned place = place_of(fault.page);
   const bool hit = holding.allowing(fault.access).has(place);
   Thread& thread = thread_of(fault);
-  const std::optional<PageRange> habit = habits_.follow(fault, holding.held.has(place), clock_.now());
+  const std::optional<Habits::Guess> habit = habits_.follow(fault, holding.held.has(place), clock_.now());
   // A fault that only measures a run tells a scan nothing.
   if (hit && std::exchange(thread.stop, {}) == std::pair(fault.segment, fault.page) &&
       fault.access == Access::Write)
@@ -50,14 +50,18 @@ void Fetcher::fault(const Fault& fault) {
     ++stats_.misses;
     holds_.missed(fault, clock_.now());
     holding.faults.push_back(fault);
-    demand(batch, holding, fault.page, habit ? fault.access : std::max(scan->access(), fault.access));
+    demand(batch, holding, fault.page, habit ? habit->access : std::max(scan->access(), fault.access));
   }
   if (habit) {
-    if (!hit) guess(batch, *segment, *habit, fault.access);
+    if (!hit) guess(batch, *segment, habit->range, habit->access);
+    if (!hit && habit->access == Access::Write)
+      waiting_to_write_[fault.thread] = {fault.segment, habit->range};
     return send(batch);
   }
   if (!guess(batch, *scan) && std::ranges::find(hungry_, fault.thread) == hungry_.end())
     hungry_.push_back(fault.thread);
+  if (!hit && scan->access() == Access::Write)
+    waiting_to_write_[fault.thread] = {fault.segment, scan->ahead()};
   send(batch);
 
   if (fault.access == Access::Write && !scan->strided() && scan->length() >= kLengthToWriteBehind) {
@@ -83,18 +87,22 @@ Fetcher::Thread& Fetcher::thread_of(const Fault& fault) {
 void Fetcher::forget_thread(uint32_t thread) {
   habits_.forget_thread(thread);
   threads_.erase(thread);
+  waiting_to_write_.erase(thread);
 }
 
 Scan& Fetcher::follow(Thread& thread, const Fault& fault, bool covered) {
-  forget_old_writes(thread.scans);
+  forget_old_writes(thread);
   Scan& scan = thread.scans.follow(fault, covered);
-  scan.active(clock_.now(), released_at_);
+  scan.active(clock_.now(), thread.released);
   return scan;
 }
 
-void Fetcher::end_writing() {
-  released_at_ = clock_.now();
-  for (const auto& [segment, range] : habits_.release()) {
+void Fetcher::release(uint32_t thread) {
+  const auto found = threads_.find(thread);
+  if (found == threads_.end()) return;
+  found->second.released = clock_.now();
+  waiting_to_write_.erase(thread);  // a signal handler may have left the fault
+  for (const auto& [segment, range] : habits_.release(thread)) {
     for (PageIndex page = range.first; page < range.end(); page += kExtentPages - place_of(page)) {
       if (const Holding* holding = holdings_.find(ExtentId::of(segment, page)))
         saver_.pass_on(*holding, holding->id.clip(range));
@@ -102,9 +110,25 @@ void Fetcher::end_writing() {
   }
 }
 
-void Fetcher::forget_old_writes(Scans& scans) const {
-  const Time since = std::max(released_at_, clock_.now() - options_.quiet);
-  for (Scan& scan : scans.all()) scan.forget_writes_before(since);
+// The others may have finished without a release of their own, so they ask for no more until they fault.
+void Fetcher::save_writes() {
+  for (uint32_t id : hungry_) {
+    const auto thread = threads_.find(id);
+    if (thread == threads_.end() || waiting_to_write_.contains(id)) continue;
+    for (Scan& scan : thread->second.scans.all()) scan.pause_writing();
+  }
+  saver_.flush_all([&](const ExtentId& extent) {
+    PageSet expected;
+    for (const auto& [id, ahead] : waiting_to_write_) {
+      if (ahead.segment == extent.segment) expected |= extent.clip(ahead.range);
+    }
+    return expected;
+  });
+}
+
+void Fetcher::forget_old_writes(Thread& thread) const {
+  const Time since = std::max(thread.released, clock_.now() - options_.quiet);
+  for (Scan& scan : thread.scans.all()) scan.forget_writes_before(since);
 }
 
 void Fetcher::retry_faults(Holding& holding, const PageSet& lost) {
@@ -113,8 +137,7 @@ void Fetcher::retry_faults(Holding& holding, const PageSet& lost) {
     const unsigned place = place_of(fault.page);
     if (lost.has(place)) {
       ++stats_.lost_faults;
-      holds_.forget(fault.thread);
-      habits_.forget_thread(fault.thread);
+      forget_fault(fault);
       memory_.fail(fault);
     } else if (holding.allowing(fault.access).has(place)) {
       resume(holding, fault);
@@ -128,14 +151,18 @@ void Fetcher::retry_faults(Holding& holding, const PageSet& lost) {
 }
 
 void Fetcher::forget_faults(Holding& holding) {
-  for (const Fault& fault : std::exchange(holding.faults, {})) {
-    holds_.forget(fault.thread);
-    habits_.forget_thread(fault.thread);
-  }
+  for (const Fault& fault : std::exchange(holding.faults, {})) forget_fault(fault);
+}
+
+void Fetcher::forget_fault(const Fault& fault) {
+  holds_.forget(fault.thread);
+  habits_.forget_thread(fault.thread);
+  waiting_to_write_.erase(fault.thread);
 }
 
 // Maps the whole run of usable pages around the fault, since a fault costs as much as mapping a hundred.
 void Fetcher::resume(Holding& holding, const Fault& fault) {
+  waiting_to_write_.erase(fault.thread);
   const unsigned place = place_of(fault.page);
   const PageSet& behind = fault.access == Access::Read ? holding.held : holding.open;
   const unsigned first = behind.run_start(place);
@@ -149,7 +176,7 @@ void Fetcher::resume(Holding& holding, const Fault& fault) {
     if (end < usable) thread.stop = {fault.segment, ranges.front().end()};
     Scan* scan = thread.scans.all().empty() ? nullptr : &thread.scans.all().back();
     if (scan != nullptr && scan->segment() == fault.segment && scan->position() == fault.page) {
-      scan->active(clock_.now(), released_at_);
+      scan->active(clock_.now(), thread.released);
       scan->mapped(holding.id.range(first, usable));
       add_rows(*scan, fault.access, ranges);
     }
@@ -216,7 +243,7 @@ void Fetcher::feed_scans() {
     if (thread == threads_.end()) continue;
     Batch batch;
     bool fed = true;
-    forget_old_writes(thread->second.scans);
+    forget_old_writes(thread->second);
     for (Scan& scan : thread->second.scans.all()) fed &= guess(batch, scan);
     if (!fed) hungry_.push_back(id);
     send(batch);

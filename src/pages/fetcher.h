@@ -24,8 +24,12 @@ class Fetcher {
   // Goes on with the scans that had to wait for room in flight.
   void feed_scans();
 
-  // The node is saving its work, so no scan may ask to write again before it has written again.
-  void end_writing();
+  // The thread has finished a piece of work, so it may not ask to write ahead before it has written again.
+  void release(uint32_t thread);
+
+  // Gives back every write right, but for those that lie unused ahead of a thread that waits to write.
+  void save_writes();
+
   void forget_thread(uint32_t thread);
   void forget_segment(SegmentId segment) { habits_.forget_segment(segment); }
 
@@ -33,6 +37,7 @@ class Fetcher {
   struct Thread {
     Scans scans;
     Time last_fault;
+    Time released;
     std::optional<std::pair<SegmentId, PageIndex>> stop;  // a usable page that was left unmapped for Habits
   };
 
@@ -41,7 +46,8 @@ class Fetcher {
 
   Thread& thread_of(const Fault& fault);
   Scan& follow(Thread& thread, const Fault& fault, bool covered);
-  void forget_old_writes(Scans& scans) const;
+  void forget_old_writes(Thread& thread) const;
+  void forget_fault(const Fault& fault);
   void resume(Holding& holding, const Fault& fault);
   void add_rows(const Scan& scan, Access access, std::vector<PageRange>& ranges);
   void demand(Batch& batch, Holding& holding, PageIndex page, Access access);
@@ -62,8 +68,8 @@ class Fetcher {
   Habits habits_{options_.quiet};
   std::map<uint32_t, Thread> threads_;
   Time next_sweep_;
-  Time released_at_;
-  std::list<uint32_t> hungry_;  // threads with a scan that waits for room, in turn
+  std::map<uint32_t, SegmentRange> waiting_to_write_;  // by thread, with the pages that it is expected to
+  std::list<uint32_t> hungry_;                         // threads with a scan that waits for room, in turn
 };
 
 }  // namespace keyspan::pages

@@ -147,6 +147,7 @@ class Trial {
       default:
         ++saves_open_;
         ++saves_of_[index];
+        node.cache.release(1 + cluster_.below(last_thread_));
         node.cache.save_writes([this, index] {
           --saves_open_;
           --saves_of_[index];

@@ -70,13 +70,16 @@ void Saver::flush(const Holding& holding, const PageSet& pages) {
   chores_due_ = std::min(chores_due_, now);
 }
 
-void Saver::flush_all() {
+void Saver::flush_all(absl::FunctionRef<PageSet(const ExtentId&)> expected) {
   last_release_ = clock_.now();
   for (const ExtentId& extent : holdings_.at_risk()) {
     const Holding& holding = *holdings_.find(extent);
-    flush(holding);
+    const PageSet spared = expected(extent) - holding.open;
+    if ((spared & (holding.writable | holding.asked_to_write)).any())
+      KS_PROBE("pages: a sweep goes on through another thread's release");
+    flush(holding, holding.writable - spared);
     PageSet& withdrawn = chores_.at(extent).withdrawn;
-    PageSet guesses = holding.asked_to_write - withdrawn;
+    PageSet guesses = holding.asked_to_write - withdrawn - spared;
     for (const Fault& fault : holding.faults) guesses -= PageSet::of(place_of(fault.page));
     if (guesses.any()) outbox_.send(holding.shard, Withdraw{extent, guesses});
     withdrawn |= guesses;

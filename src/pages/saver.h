@@ -23,8 +23,9 @@ class Saver {
   // Queues the holding's write rights to be given back, and its copies too if its segment is detached.
   void flush(const Holding& holding) { flush(holding, holding.writable); }
 
-  // Flushes every write right, and takes back the guesses to write that are still on their way.
-  void flush_all();
+  // Flushes every write right, and takes back the guesses to write that are still on their way. Leaves out
+  // the `expected` pages of each extent, if no process can have written them yet.
+  void flush_all(absl::FunctionRef<PageSet(const ExtentId&)> expected);
 
   // Flushes those of the pages that are writable, and keeps no copy of them.
   void pass_on(const Holding& holding, const PageSet& pages);

@@ -147,7 +147,7 @@ PageIndex Scan::run_target(uint64_t limit) const {
   const PageIndex next = last_ + 1;
   if (depth_ == 0) return next;
   const bool expected = last_ < expected_end_;
-  const uint64_t eager = depth_ * (expected ? 4 : 2) + 1;
+  const uint64_t eager = depth_ * (expected ? 64 : 2) + 1;
   const uint64_t window = std::min({eager, expected ? eager : std::max(kAmple, depth_ / 2), limit});
   const PageIndex end = window >= kAmple ? (next + window) / kExtentPages * kExtentPages : next + window;
   return expected ? std::min(end, expected_end_) : end;

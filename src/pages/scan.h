@@ -30,6 +30,9 @@ class Scan {
   // write rights until it has written afresh: a node that only reads must put nothing at risk.
   void forget_writes_before(Time time);
 
+  // Stops a scan that writes ahead from guessing until its next fault.
+  void pause_writing() { paused_ |= writing_.proven(); }
+
   // The scan's fault was made or answered now. Time spent waiting for a shard is no pause in its writing.
   void active(Time now, Time released) {
     if (writing_.here || writing_.at > released) writing_.at = now;
@@ -40,6 +43,12 @@ class Scan {
 
   // The next pages to ask for, if the scan is not yet as far ahead as it wants, or `limit` pages.
   std::optional<PageRange> next_guess(uint64_t limit);
+
+  // From the last fault to the last guess in that run or row.
+  PageRange ahead() const {
+    const PageIndex end = strided() ? row(row_).end() : asked_;
+    return {last_, end - std::min(end, last_)};
+  }
 
   // Rows after the present one that are worth mapping with it.
   uint64_t rows_to_map() const { return strided() ? depth_ / 2 : 0; }

@@ -162,7 +162,8 @@ class TestCluster : public Clock {
     KS_CHECK(run_until([&] { return done; }));
   }
 
-  void save(size_t index) {
+  void save(size_t index, uint32_t thread = 1) {
+    nodes[index].cache.release(thread);
     await([&](auto done) { nodes[index].cache.save_writes(std::move(done)); });
   }
 

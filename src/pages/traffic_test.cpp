@@ -97,18 +97,22 @@ TEST_F(PageTraffic, ANeighboursUnusedGuessesComeBackTogether) {
 // Adds to a run of pages and releases, as under a lock.
 struct TileTraffic : PageTraffic {
   void add(size_t node, PageIndex first, uint64_t length, uint32_t thread = 1) {
+    sweep(node, first, length, thread);
+    cluster.save(node, thread);
+  }
+
+  void sweep(size_t node, PageIndex first, uint64_t length, uint32_t thread = 1) {
     for (PageIndex page = first; page < first + length; ++page) {
       ASSERT_EQ(*cluster.access(node, segment, page, Access::Read, thread), sums[page]);
       *cluster.access(node, segment, page, Access::Write, thread) = ++sums[page];
     }
-    cluster.save(node);
   }
 
   std::map<PageIndex, char> sums;
 };
 
 // Tiles are 6 pages, and 4 are locked together. They lie in one extent, so that each request has one answer.
-TEST_F(TileTraffic, AHabitNeedsThreeWaitsAndTouchesNothingElse) {
+TEST_F(TileTraffic, AHabitNeedsTwoWaitsAndTouchesNothingElse) {
   constexpr uint64_t kTurns = 300;
   auto take_turns = [&] {
     for (uint64_t turn = 0; turn < 3 * kTurns; ++turn) add(turn % 3, 6 * cluster.below(39), 24);
@@ -116,7 +120,7 @@ TEST_F(TileTraffic, AHabitNeedsThreeWaitsAndTouchesNothingElse) {
   take_turns();
   const CacheStats before = stats(0);
   take_turns();
-  EXPECT_LE(stats(0).misses - before.misses, 3 * kTurns + kTurns / 8)
+  EXPECT_LE(stats(0).misses - before.misses, 2 * kTurns + kTurns / 8)
       << "one copy in 16 is kept, and recalled";
   EXPECT_EQ(stats(0).pages_saved - before.pages_saved, 24 * kTurns);
   EXPECT_LE(stats(0).pages_fetched - before.pages_fetched, 24 * kTurns);
@@ -136,8 +140,8 @@ TEST_F(TileTraffic, TilesThatNobodyElseWritesStopBeingFetched) {
   EXPECT_EQ(stats(0).pages_fetched, fetched);
 }
 
-TEST_F(TileTraffic, AHabitRisksNothingBeforeItsSecondPage) {
-  for (int turn = 0; turn < 3; ++turn) add(0, 0, 24);
+TEST_F(TileTraffic, ANewHabitRisksNothingBeforeItsSecondPage) {
+  add(0, 0, 24);
   cluster.load(0, segment, 1000);
   EXPECT_FALSE(cluster.nodes[0].cache.has_unsaved_writes());
   cluster.store(0, segment, 1000, 1);
@@ -146,6 +150,54 @@ TEST_F(TileTraffic, AHabitRisksNothingBeforeItsSecondPage) {
   cluster.expel(0);
   cluster.run_for(1ms);
   EXPECT_EQ(cluster.inspect(1).lost_pages, 24);
+}
+
+TEST_F(TileTraffic, ASteadyHabitRisksOneRunAtItsFirstWriteAndOnlyOnce) {
+  for (int turn = 0; turn < 2; ++turn) add(0, 0, 24);
+  cluster.load(0, segment, 1000);
+  EXPECT_FALSE(cluster.nodes[0].cache.has_unsaved_writes());
+  cluster.store(0, segment, 1000, 1);
+  cluster.store(0, segment, 2000, 1);
+  cluster.expel(0);
+  cluster.run_for(1ms);
+  EXPECT_EQ(cluster.inspect(1).lost_pages, 24 + 1);
+}
+
+TEST_F(TileTraffic, RunsThatDifferByAPageAreASteadyHabit) {
+  constexpr uint64_t kTurns = 200;
+  for (uint64_t turn = 0; turn < kTurns; ++turn) add(0, 256 * (turn % 60), 24 + cluster.below(2));
+  EXPECT_LT(stats(0).misses, 5 * kTurns / 2);
+}
+
+// A slab has too few rows to prove a stride.
+TEST_F(TileTraffic, EachRowOfASlabNeedsFewWaitsAndTheGapsStay) {
+  constexpr uint64_t kPlane = 256;
+  for (const uint64_t row : {20, 96, 200}) {
+    auto update = [&](PageIndex first) {
+      for (uint64_t plane = 0; plane < 4; ++plane) sweep(0, first + plane * kPlane, row);
+      cluster.save(0);
+    };
+    update(0);
+    update(4 * kPlane);
+    const CacheStats before = stats(0);
+    for (uint64_t slab = 2; slab < 12; ++slab) update(slab * 4 * kPlane);
+    EXPECT_LE(stats(0).misses - before.misses, 2 * 40) << row;
+    EXPECT_EQ(stats(0).pages_saved - before.pages_saved, 40 * row);
+  }
+}
+
+TEST_F(PageTraffic, ALongWriteGoesOnBesideAThreadThatKeepsReleasing) {
+  Cache& cache = cluster.nodes[0].cache;
+  uint64_t releases = 0;
+  std::function<void()> release = [&] {
+    cache.release(2);
+    cache.save_writes([&] { ++releases; });
+    cluster.at(cluster.now() + 1ms, release);
+  };
+  release();
+  fill(0, 1);
+  EXPECT_GT(releases, 5);
+  EXPECT_LT(stats(0).misses, 100 + 2 * releases);
 }
 
 TEST_F(TileTraffic, AnotherThreadsReleaseBreaksNoHabit) {
@@ -159,7 +211,7 @@ TEST_F(TileTraffic, AnotherThreadsReleaseBreaksNoHabit) {
   cluster.save(0);
   const uint64_t misses = stats(0).misses;
   add(0, 200, 24);
-  EXPECT_EQ(stats(0).misses - misses, 3);
+  EXPECT_EQ(stats(0).misses - misses, 2);
 }
 
 TEST_F(PageTraffic, AScanTakesOverAnotherNodesUnsavedRunInBatches) {

@@ -11,7 +11,9 @@
 namespace keyspan::sim {
 
 Process::Process(Simulation& sim, Programs& programs, int32_t pid, uint32_t serial)
-    : sim_(sim), programs_(programs), subject_{.pid = pid, .tid = pid, .undo = serial} {}
+    : sim_(sim),
+      programs_(programs),
+      subject_{.pid = pid, .tid = static_cast<int32_t>(serial), .undo = serial} {}
 
 std::string Process::name() const { return fmt::format("node{} pid {}", programs_.agent().machine(), pid()); }
 

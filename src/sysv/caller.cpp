@@ -72,8 +72,9 @@ CallId Caller::call(const Subject& subject, Request request, Waiter& waiter) {
 void Caller::start(Invoke invoke) {
   const Target target = target_of(invoke.request);
   const ObjectName object{target.kind, target.id};
-  const bool must_save =
-      settings_.save_before_release && releases(invoke.request) && pages_.has_unsaved_writes();
+  const bool is_release = releases(invoke.request);
+  if (is_release) pages_.on_release(invoke.subject.tid);
+  const bool must_save = settings_.save_before_release && is_release && pages_.has_unsaved_writes();
   const bool must_follow = parked_.contains(object) && !std::holds_alternative<Get>(invoke.request);
   if (!(must_save || must_follow) || lists_.at(invoke.subject.undo).end) return send(std::move(invoke));
 

@@ -33,6 +33,9 @@ class PageHooks {
  public:
   virtual ~PageHooks() = default;
 
+  // The thread is making a releasing call.
+  virtual void on_release(int32_t /*tid*/) {}
+
   // Whether anything that this node's programs have written is not yet saved.
   virtual bool has_unsaved_writes() = 0;
 
