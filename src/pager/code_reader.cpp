@@ -9,6 +9,7 @@
 #include <charconv>
 
 #include "os/proc.h"
+#include "x86/foresee.h"
 
 namespace keyspan::pager {
 namespace {
@@ -74,24 +75,34 @@ bool maps_page(pid_t thread, uint64_t address, const FileId& file, pages::PageIn
          (query.offset + address - query.start) / kPageSize == page;
 }
 
-std::optional<CodeReader::Reading> CodeReader::read(SpaceId space, pid_t thread, const Mapping& mapping,
-                                                    uint64_t address) {
-  Files& files = files_of(space, thread);
+std::optional<CodeReader::Site> CodeReader::locate(const Files& files) {
   const std::optional<uint64_t> rip = rip_outside_call(files.syscall);
   if (!rip) return std::nullopt;
 
   // Unlike process_vm_readv, a read of this file never waits for a userfaultfd.
   const auto [start, end] = code_around(files.maps, *rip);
-  std::array<char, kBytesBefore + kBytesAfter> buffer;
-  const ssize_t size = pread(files.memory.get(), buffer.data(), end - start, static_cast<off_t>(start));
+  const ssize_t size = pread(files.memory.get(), buffer_.data(), end - start, static_cast<off_t>(start));
   if (size <= 0) return std::nullopt;
+  return Site{{start, {buffer_.data(), static_cast<size_t>(size)}}, *rip};
+}
 
-  const x86::Code code{start, {buffer.data(), static_cast<size_t>(size)}};
-  auto translation = translate(code, *rip, !mapping.read_only);
+bool CodeReader::loads_to_update(SpaceId space, pid_t thread, uint64_t address) {
+  const Files& files = files_of(space, thread);
+  const std::optional<Site> site = locate(files);
+  return site && x86::loads_to_update(site->code, site->rip) && is_writable(files.maps, address);
+}
+
+std::optional<CodeReader::Reading> CodeReader::read(SpaceId space, pid_t thread, const Mapping& mapping,
+                                                    uint64_t address) {
+  Files& files = files_of(space, thread);
+  const std::optional<Site> site = locate(files);
+  if (!site) return std::nullopt;
+  const auto& [code, rip] = *site;
+  auto translation = translate(code, rip, !mapping.read_only);
   if (x86::stores(translation->program) && !is_writable(files.maps, address))
-    translation = translate(code, *rip, false);
+    translation = translate(code, rip, false);
   if (translation->program.empty()) return std::nullopt;
-  return Reading{*rip, std::move(translation), worked_since_last(files)};
+  return Reading{rip, std::move(translation), worked_since_last(files)};
 }
 
 // Unlike the time on the clock, this does not grow when the machine is slow to wake the thread.

@@ -29,6 +29,9 @@ class CodeReader {
   // translation stores only if the program may write the page at `address`.
   std::optional<Reading> read(SpaceId space, pid_t thread, const Mapping& mapping, uint64_t address);
 
+  // Whether the thread sleeps at a load whose place it is about to overwrite, and may write at `address`.
+  bool loads_to_update(SpaceId space, pid_t thread, uint64_t address);
+
   // Closes the files of threads that have not been read since the last sweep.
   void sweep();
   void end() { threads_.clear(); }
@@ -50,10 +53,18 @@ class CodeReader {
     std::shared_ptr<const x86::Translation> translation;
   };
 
+  // Good until the next one is found.
+  struct Site {
+    x86::Code code;
+    uint64_t rip = 0;
+  };
+
+  std::optional<Site> locate(const Files& files);
   static Duration worked_since_last(Files& files);
   Files& files_of(SpaceId space, pid_t thread);
   std::shared_ptr<const x86::Translation> translate(const x86::Code& code, uint64_t rip, bool may_store);
 
+  std::array<char, pages::kPageSize> buffer_{};
   absl::flat_hash_map<std::pair<SpaceId, pid_t>, Files> threads_;
   absl::flat_hash_map<std::pair<uint64_t, bool>, Known> known_;  // by rip, and whether it may store
 };

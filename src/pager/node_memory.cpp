@@ -17,6 +17,7 @@ using pages::SegmentId;
 namespace {
 
 constexpr size_t kRevivalsPerSweep = 64;
+constexpr unsigned kLoadsToRead = 16;
 
 // An access that crosses into a second page needs both at once, with no attempt at a visit in between.
 constexpr Duration kTimeToFetch = 20ms;
@@ -48,15 +49,40 @@ void NodeMemory::on_trap(Space& space, const Mapping& mapping, const Trap& trap)
   Thread& thread = threads_[trap.thread];
   // A signal makes a waiting thread fault again, without pause if it is inside a system call.
   if (thread.waiting && thread.waiting->cookie == fault.cookie && thread.waiting->segment == fault.segment &&
-      thread.waiting->access == fault.access && thread.attachment == segments_.attachment(fault.segment)) {
+      thread.waiting->access >= fault.access && thread.attachment == segments_.attachment(fault.segment)) {
     return;
   }
   fault.may_visit = wiring_.now() >= thread.visits_from && fault.access == trap.access;
+  if (!mapping.read_only && is_update(thread, fault, space, trap.address)) fault.access = Access::Write;
+  thread.last_access = fault.access;
   thread.waiting = fault;
   thread.attachment = segments_.attachment(fault.segment);
   thread.repeating = fault.cookie == thread.recent[0] || fault.cookie == thread.recent[1];
   thread.recent = {fault.cookie, thread.recent[0]};
   wiring_.cache->fault(fault);
+}
+
+// Fetching a page to read it and again to write it takes two waits. Once a thread has done that, the code is
+// read at the next loads from that segment, until many in a row have led to no store.
+bool NodeMemory::is_update(const Thread& thread, const Fault& fault, const Space& space, uint64_t address) {
+  if (fault.access == Access::Write) {
+    if (thread.last_access == Access::Read && thread.recent[0] == fault.cookie)
+      loads_to_read_[fault.segment] = kLoadsToRead;
+    return false;
+  }
+  const auto left = loads_to_read_.find(fault.segment);
+  if (left == loads_to_read_.end()) return false;
+  const pid_t host = own_thread(space, fault.thread);
+  const bool updates = host != 0 && visits_.code().loads_to_update(space.id(), host, address);
+  left->second = updates ? kLoadsToRead : left->second - 1;
+  if (left->second == 0) loads_to_read_.erase(left);
+  return updates;
+}
+
+// In a pid namespace of its own making, a thread can have the id of another user's.
+pid_t NodeMemory::own_thread(const Space& space, uint32_t thread) const {
+  const pid_t host = spaces_.host_thread(thread);
+  return tgkill(spaces_.owner(space.id()).host_pid, host, 0) == 0 ? host : 0;
 }
 
 NodeMemory::Site NodeMemory::locate(const Fault& fault) {
@@ -103,13 +129,12 @@ void NodeMemory::resume(const Fault& fault, std::span<const PageRange> ranges, A
 }
 
 void NodeMemory::start_visit(Fault fault) {
+  loads_to_read_.erase(fault.segment);
   const Site site = locate(fault);
   if (site.mapping == nullptr) return finish(fault, site);
-  // In a pid namespace of its own making, a thread can have the id of another user's.
-  const pid_t thread = spaces_.host_thread(fault.thread);
-  const bool is_its_own = tgkill(spaces_.owner(site.space->id()).host_pid, thread, 0) == 0;
-  if (is_its_own && visits_.begin(fault, thread, site.space->id(), *site.mapping, site.address,
-                                  segments_.file(fault.segment).id()))
+  const pid_t thread = own_thread(*site.space, fault.thread);
+  if (thread != 0 && visits_.begin(fault, thread, site.space->id(), *site.mapping, site.address,
+                                   segments_.file(fault.segment).id()))
     return;
   fault.may_visit = false;
   wiring_.cache->fault(fault);
@@ -173,6 +198,7 @@ std::string_view NodeMemory::peek(SegmentId segment, PageRange range) {
 
 void NodeMemory::forget(SegmentId segment) {
   window_ = {};
+  loads_to_read_.erase(segment);
   segments_.forget(segment);
 }
 

@@ -54,6 +54,7 @@ class NodeMemory final : public pages::Memory {
   struct Thread {
     std::array<uint64_t, 2> recent{};  // cookies of its last faults: one instruction may need two pages
     bool repeating = false;
+    pages::Access last_access = pages::Access::Write;
     std::optional<pages::Fault> waiting;  // with the cache
     uint64_t attachment = 0;              // Segments::attachment at that time
     std::optional<uint64_t> turns;        // when it was last resumed, if it was repeating
@@ -67,6 +68,8 @@ class NodeMemory final : public pages::Memory {
     uint64_t address = 0;
   };
 
+  bool is_update(const Thread& thread, const pages::Fault& fault, const Space& space, uint64_t address);
+  pid_t own_thread(const Space& space, uint32_t thread) const;  // its host id, or 0
   Site locate(const pages::Fault& fault);
   void finish(const pages::Fault& fault, const Site& site);
   void start_visit(pages::Fault fault);
@@ -80,6 +83,7 @@ class NodeMemory final : public pages::Memory {
   Visits visits_;
   std::vector<pages::Fault> to_visit_;
   absl::flat_hash_map<uint32_t, Thread> threads_;
+  absl::flat_hash_map<pages::SegmentId, unsigned> loads_to_read_;  // see is_update
   Window window_;
   absl::flat_hash_set<uint64_t> reviving_;  // cookies of poisoned pages that have been asked for again
   bool awaiting_deaths_ = false;

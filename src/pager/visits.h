@@ -26,6 +26,7 @@ class Visits {
 
   // The node's programs are being killed, and their visits may never be answered.
   void abandon() { abandon_at_ = wiring_.now() + kPatience; }
+  CodeReader& code() { return code_; }
   void sweep();
   void end();
 

@@ -4,6 +4,7 @@
 #include "base/overloaded.h"
 #include "pages/errands.h"
 #include "pages/fetcher.h"
+#include "pages/passing.h"
 #include "pages/visitor.h"
 
 namespace keyspan::pages {
@@ -20,6 +21,7 @@ struct Cache::Parts {
   Holds holds{options.hold, memory};
   Saver saver{options, clock, memory, holdings, holds, outbox, stats};
   Fetcher fetcher{options, clock, memory, holdings, holds, outbox, saver, stats};
+  Passing passing{memory, holdings, saver};
   Visitor visitor{options, clock, memory, holdings, holds, outbox, stats};
 
   // A holding lasts as long as any of its requests is open.
@@ -34,6 +36,7 @@ struct Cache::Parts {
     if (grant.access == Access::Write) outbox.on_write_grant(holding.shard, grant.number);
     if (grant.access == Access::Write && grant.pages.count() == 1) ++stats.moves;
     holdings.accept(holding, grant);
+    passing.on_grant(grant);
     fetcher.retry_faults(holding, {});
     saver.on_answer(holding, grant.pages);
   }
@@ -101,6 +104,7 @@ void Cache::detach(SegmentId segment) {
 }
 
 void Cache::fault(Fault fault) {
+  fault.alone = parts_->passing.passes(fault.segment, fault.page);
   if (!parts_->visitor.divert(fault)) parts_->fetcher.fault(fault);
 }
 
@@ -125,7 +129,10 @@ void Cache::zero(SegmentId segment, PageRange range, std::function<void()> done)
                      [done = std::move(done)](const Report&) { done(); });
 }
 
-void Cache::release(uint32_t thread) { parts_->fetcher.release(thread); }
+void Cache::release(uint32_t thread) {
+  parts_->fetcher.release(thread);
+  parts_->passing.on_release();
+}
 
 bool Cache::has_unsaved_writes() const {
   return !parts_->holdings.at_risk().empty() || !parts_->outbox.all_saved();
@@ -156,8 +163,10 @@ void Cache::on_notice(ShardId shard, const Bytes& bytes) {
                  [&](const Grant& grant) { parts.on_grant(grant); },
                  [&](const Refusal& refusal) { parts.on_refusal(refusal); },
                  [&](const Recall& recall) {
-                   if (Holding* holding = parts.holdings.find(recall.extent))
-                     parts.saver.on_recall(*holding, recall);
+                   Holding* holding = parts.holdings.find(recall.extent);
+                   if (holding == nullptr) return;
+                   parts.passing.on_recall(*holding, recall);
+                   parts.saver.on_recall(*holding, recall);
                  },
                  [&](const Visited& visited) { parts.visitor.on_visited(visited); },
                  [&](const Saved&) { parts.outbox.on_saved(shard); },

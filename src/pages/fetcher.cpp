@@ -58,7 +58,7 @@ void Fetcher::fault(const Fault& fault) {
       waiting_to_write_[fault.thread] = {fault.segment, habit->range};
     return send(batch);
   }
-  if (!guess(batch, *scan) && std::ranges::find(hungry_, fault.thread) == hungry_.end())
+  if (!fault.alone && !guess(batch, *scan) && std::ranges::find(hungry_, fault.thread) == hungry_.end())
     hungry_.push_back(fault.thread);
   if (!hit && scan->access() == Access::Write)
     waiting_to_write_[fault.thread] = {fault.segment, scan->ahead()};

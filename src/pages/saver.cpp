@@ -94,6 +94,11 @@ void Saver::pass_on(const Holding& holding, const PageSet& pages) {
   chores_.at(holding.id).drop |= writable;
 }
 
+void Saver::drop_copies(Holding& holding, const PageSet& pages) {
+  const PageSet copies = pages - holding.writable - holding.asked();
+  give_back(holding, {}, copies - holds_.against_saving(holding.id, copies, clock_.now()).kept);
+}
+
 void Saver::write_behind(const Holding& holding) {
   if (holding.writable.any() && !quiet_.swept(holding.id)) flush(holding);
 }

@@ -1,21 +1,16 @@
 #include "x86/translate.h"
 
-#include <Zydis/Zydis.h>
-
 #include <algorithm>
 #include <map>
 #include <utility>
+
+#include "x86/decode.h"
 
 namespace keyspan::x86 {
 namespace {
 
 using Kind = Operand::Kind;
 using enum Operation;
-
-struct Decoded {
-  ZydisDecodedInstruction head;
-  std::array<ZydisDecodedOperand, ZYDIS_MAX_OPERAND_COUNT> operands;
-};
 
 std::optional<Operation> general_operation(const ZydisDecodedInstruction& head) {
   // clang-format off
@@ -233,23 +228,16 @@ Program pruned(const Program& program) {
 }  // namespace
 
 std::optional<Instruction> translate_one(const Code& code, uint64_t rip, std::vector<uint8_t>& vectors) {
-  if (rip - code.address >= code.bytes.size()) return std::nullopt;
-  const std::string_view bytes = code.bytes.substr(rip - code.address);
-  ZydisDecoder decoder;
-  ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
-  Decoded decoded{};
-  auto& [head, operands] = decoded;
-  if (!ZYAN_SUCCESS(ZydisDecoderDecodeFull(&decoder, bytes.data(), bytes.size(), &head, operands.data())) ||
-      head.address_width != 64) {
-    return std::nullopt;
-  }
+  const std::optional<Decoded> decoded = decode(code, rip);
+  if (!decoded) return std::nullopt;
+  const ZydisDecodedInstruction& head = decoded->head;
   Instruction instruction{.length = head.length};
   bool known = false;
   if (const std::optional<VectorMove> move = vector_move(head.mnemonic)) {
-    known = translate_vector(decoded, *move, instruction, vectors);
+    known = translate_vector(*decoded, *move, instruction, vectors);
   } else if (const std::optional<Operation> operation = general_operation(head)) {
     instruction.operation = *operation;
-    known = translate_general(decoded, rip, instruction);
+    known = translate_general(*decoded, rip, instruction);
   }
   return known ? std::optional(instruction) : std::nullopt;
 }

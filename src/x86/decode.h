@@ -1,0 +1,29 @@
+#pragma once
+
+#include <Zydis/Zydis.h>
+
+#include "x86/translate.h"
+
+namespace keyspan::x86 {
+
+struct Decoded {
+  ZydisDecodedInstruction head;
+  std::array<ZydisDecodedOperand, ZYDIS_MAX_OPERAND_COUNT> operands;
+};
+
+// Empty unless `code` has a whole instruction at `rip` whose addresses are 64 bits wide.
+inline std::optional<Decoded> decode(const Code& code, uint64_t rip) {
+  if (rip - code.address >= code.bytes.size()) return std::nullopt;
+  const std::string_view bytes = code.bytes.substr(rip - code.address);
+  ZydisDecoder decoder;
+  ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
+  Decoded decoded{};
+  auto& [head, operands] = decoded;
+  if (!ZYAN_SUCCESS(ZydisDecoderDecodeFull(&decoder, bytes.data(), bytes.size(), &head, operands.data())) ||
+      head.address_width != 64) {
+    return std::nullopt;
+  }
+  return decoded;
+}
+
+}  // namespace keyspan::x86
