@@ -1,7 +1,5 @@
 #include "links/links.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "base/codec.h"
@@ -10,46 +8,22 @@
 namespace keyspan::links {
 namespace {
 
-constexpr std::array kLanes{Lane::Calls, Lane::Pages, Lane::Repair};
+// Most acknowledgements find a piece to ride on before these times. A parcel's must beat its time-out.
+constexpr Duration kReportFrameAfter = 250ms;
+constexpr Duration kReportParcelAfter = 100ms;
+constexpr Offset kReportFramesAbove = OutStream::kWindow / 8;
+constexpr Offset kReportParcelsAbove = Flight::kWindow / 4;
+constexpr Duration kReportGapEvery = 10ms;
+constexpr Duration kAlarmGrain = 20ms;  // so that many peers' alarms share a wake-up
+constexpr Duration kMeasureEvery = 100ms;
 
-constexpr Duration kCheckEvery = 100ms;
-constexpr Duration kReportAfter = 200ms;  // most acknowledgements find a frame to ride on before this
-constexpr Offset kReportAbove = OutStream::kWindow / 8;
-constexpr Duration kProbeAfter = 500ms;
-constexpr Duration kSilence = 350ms;  // pings unanswered for this long mean that the path is down
-constexpr Duration kSlowProbe = 1s;   // for expelled peers, and for the direct path while relaying
-constexpr Duration kFirstPatience = 2s;
-constexpr Duration kLastPatience = 16s;
-constexpr Duration kUnreachableAfter = 10s;
-
-size_t index(Lane lane) { return static_cast<size_t>(lane); }
+// A busy shard's head would send its tail a packet for every call, and packets are what limits both. Where
+// the round trip is long, a small part of it spent on gathering them is cheap.
+Duration gathering_time(Duration round_trip) {
+  return round_trip < 200us ? 0ns : std::min<Duration>(round_trip / 4, 400us);
+}
 
 }  // namespace
-
-struct Links::Frame {
-  NodeId from = kNoNode;
-  NodeId to = kNoNode;
-  NodeId relay = kNoNode;
-  Offset received = 0;
-  bool reconnect = false;  // asks the relay to drop its onward connection, which may be in back-off
-  Piece piece;
-
-  KS_FIELDS(from, to, relay, received, reconnect, piece.offset, piece.bytes)
-};
-
-// Tests a path, and acknowledges without TCP. The answer takes the same path back.
-struct Links::Ping {
-  enum class Kind : uint8_t { Question, Answer, Receipt };
-
-  NodeId from = kNoNode;
-  NodeId to = kNoNode;
-  NodeId relay = kNoNode;
-  Kind kind = Kind::Question;
-  Time asked_at;  // on the asker's clock
-  std::array<Offset, kLaneCount> received{};
-
-  KS_FIELDS(from, to, relay, kind, asked_at, received)
-};
 
 Links::Links(NodeId self, const ClusterMap& map, const Clock& clock, Network& network, Listener& listener,
              uint64_t seed)
@@ -84,36 +58,111 @@ void Links::mark_dirty(Peer& peer, Lane lane) {
   if (!std::exchange(peer.channels[index(lane)].dirty, true)) dirty_.emplace_back(peer.id, lane);
 }
 
-void Links::watch(Peer& peer) {
-  if (std::exchange(peer.watched, true)) return;
-  watched_.insert(peer.id);
-  if (next_check_ == kNever) next_check_ = clock_.now() + kCheckEvery;
-}
-
 void Links::flush() {
+  if (!needs_flush()) return;
+  const Time now = clock_.now();
   for (const auto& [id, lane] : dirty_) {
-    auto found = peers_.find(id);
+    const auto found = peers_.find(id);
     if (found == peers_.end()) continue;
     Peer& peer = found->second;
-    Channel& channel = peer.channels[index(lane)];
-    channel.dirty = false;
-    const Address* hop = next_hop(peer);
-    if (hop == nullptr || channel.broken) continue;
-    if (peer.relay == kNoNode) {
-      peer.address = *hop;
-    } else {
-      note_sharing(peer.relay, lane);
-    }
-
-    while (std::optional<Piece> piece = channel.out.take()) {
-      channel.reported = channel.in.received();
-      channel.report_by = kNever;
-      const bool doubts = std::exchange(channel.doubts_relay, false);
-      network_.send(*hop, lane,
-                    encode(Frame{self_, id, peer.relay, channel.reported, doubts, std::move(*piece)}));
-    }
+    if (lane == Lane::Calls && gather(peer, now)) continue;
+    peer.channels[index(lane)].dirty = false;
+    transmit(peer, lane, now);
   }
   dirty_.clear();
+  for (NodeId id : std::exchange(owed_receipt_, {})) {
+    const auto found = peers_.find(id);
+    if (found != peers_.end() && found->second.owed_receipt) send_receipt(found->second);
+  }
+}
+
+// True if the peer's calls are to wait for more, because some left a moment ago.
+bool Links::gather(Peer& peer, Time now) {
+  if (peer.channels[index(Lane::Calls)].out.unsent() == 0) return false;
+  if (now >= peer.gather_until) {
+    peer.gather_until = now + gathering_time(least_round_trip_.value_or(0ns));
+    return false;
+  }
+  gathering_.emplace(peer.gather_until, peer.id);
+  // The round trips seen so far may all have been those of a busy start.
+  if (now - measured_at_ >= kMeasureEvery) {
+    measured_at_ = now;
+    send_ping({self_, peer.id, kNoNode, Ping::Kind::Question, now});
+  }
+  return true;
+}
+
+void Links::transmit(Peer& peer, Lane lane, Time now) {
+  Channel& channel = peer.channels[index(lane)];
+  const Address* hop = next_hop(peer);
+  if (hop == nullptr || channel.broken || channel.out.unsent() == 0) return;
+  // A page is quicker in one write to a connection than in four datagrams.
+  const bool small = lane == Lane::Calls || channel.out.unsent() <= Flight::kPiece;
+  if (peer.relay != kNoNode || !small || !channel.flight.admits(channel.out, now) ||
+      KS_BAD_LUCK("links: a small piece takes the connection")) {
+    return send_frames(peer, lane, *hop);
+  }
+  if (!peer.met) return introduce(peer, now);
+  while (std::optional<Piece> piece = channel.out.take(Flight::kPiece)) {
+    channel.flight.on_sent({piece->offset, piece->offset + piece->bytes.size()}, now);
+    send_parcel(peer, lane, std::move(*piece), false);
+  }
+  set_alarm(peer, channel.flight.time_out());
+}
+
+void Links::send_frames(Peer& peer, Lane lane, const Address& hop) {
+  Channel& channel = peer.channels[index(lane)];
+  if (peer.relay == kNoNode) {
+    peer.address = hop;
+  } else {
+    note_sharing(peer.relay, lane);
+  }
+  while (std::optional<Piece> piece = channel.out.take()) {
+    channel.framed = piece->offset + piece->bytes.size();
+    const bool doubts = std::exchange(channel.doubts_relay, false);
+    network_.send(hop, lane,
+                  encode(Frame{self_, peer.id, peer.relay, report(channel), doubts, std::move(*piece)}));
+  }
+}
+
+void Links::send_parcel(Peer& peer, Lane lane, Piece piece, bool wants_receipt) {
+  const Address* address = address_of(peer.id);
+  if (address == nullptr) return;
+  const Offset received = report(peer.channels[index(lane)]);
+  network_.send_datagram(*address, Topic::Parcels,
+                         encode(Parcel{self_, peer.id, lane, received, wants_receipt, std::move(piece)}));
+}
+
+// The receipt for the last parcel tells of the next gap.
+void Links::send_again(Peer& peer, Lane lane, Span span) {
+  while (span.begin < span.end) {
+    const Span next{span.begin, std::min(span.end, span.begin + Flight::kPiece)};
+    send_parcel(peer, lane, peer.channels[index(lane)].out.again(next), next.end == span.end);
+    span.begin = next.end;
+  }
+}
+
+// A question and its answer give both ends the key for parcels. Once the path is probed, the probes ask.
+void Links::introduce(Peer& peer, Time now) {
+  if (peer.unanswered_since != kNever) return;
+  if (now >= peer.introduce_again_at) {
+    peer.introduce_again_at = now + Flight::kTimeOut;
+    send_ping({self_, peer.id, kNoNode, Ping::Kind::Question, now});
+  }
+  set_alarm(peer, peer.introduce_again_at);
+}
+
+void Links::on_met(Peer& peer, const Ping& ping) {
+  if (ping.kind == Ping::Kind::Answer && ping.asked_at > Time()) {
+    least_round_trip_ = std::min(least_round_trip_.value_or(Duration::max()), clock_.now() - ping.asked_at);
+  }
+  if (!std::exchange(peer.met, true)) mark_unsent(peer);
+}
+
+void Links::mark_unsent(Peer& peer) {
+  for (Lane lane : kLanes) {
+    if (peer.channels[index(lane)].out.unsent() > 0) mark_dirty(peer, lane);
+  }
 }
 
 void Links::on_frame(const Address& /*from*/, Lane lane, Bytes bytes) {
@@ -132,22 +181,41 @@ void Links::on_frame(const Address& /*from*/, Lane lane, Bytes bytes) {
   Peer* peer = frame->to == self_ ? find_or_add(frame->from) : nullptr;
   if (peer == nullptr) return;
 
-  acknowledge(*peer, lane, frame->received);
-  Channel& channel = peer->channels[index(lane)];
-  channel.in.accept(std::move(frame->piece),
-                    [&](Bytes message) { listener_.on_message(peer->id, std::move(message)); });
-  const Offset unreported = channel.in.received() - channel.reported;
-  if (unreported >= kReportAbove || (unreported > 0 && KS_BAD_LUCK("links: an early acknowledgement"))) {
-    send_receipt(*peer);
-  } else if (unreported > 0 && channel.report_by == kNever) {
-    channel.report_by = clock_.now() + kReportAfter;
-    watch(*peer);
+  accept(*peer, lane, frame->received, std::move(frame->piece), kReportFramesAbove, kReportFrameAfter);
+}
+
+void Links::on_datagram(const Address& from, Topic topic, const Bytes& datagram) {
+  if (topic == Topic::Parcels) {
+    if (std::optional<Parcel> parcel = decode<Parcel>(datagram)) on_parcel(std::move(*parcel));
+  } else if (const std::optional<Ping> ping = decode<Ping>(datagram)) {
+    on_ping(from, *ping);
   }
 }
 
-// Another stream's frames may put the connection to `hop` in back-off while its own stream is idle.
-void Links::note_sharing(NodeId hop, Lane lane) {
-  if (Peer* peer = find_or_add(hop)) peer->channels[index(lane)].suspect = true;
+void Links::on_parcel(Parcel parcel) {
+  if (parcel.to != self_ || std::ranges::count(kLanes, parcel.lane) == 0) return;
+  Peer* peer = find_or_add(parcel.from);
+  if (peer == nullptr) return;
+  const bool early = parcel.piece.offset > peer->channels[index(parcel.lane)].in.received();
+  accept(*peer, parcel.lane, parcel.received, std::move(parcel.piece), kReportParcelsAbove,
+         kReportParcelAfter);
+  if (parcel.wants_receipt) owe_receipt(*peer);
+  if (early && clock_.now() - peer->gap_reported_at >= kReportGapEvery) {
+    peer->gap_reported_at = clock_.now();
+    owe_receipt(*peer);
+  }
+}
+
+void Links::accept(Peer& peer, Lane lane, Offset received, Piece piece, Offset report_above,
+                   Duration report_after) {
+  acknowledge(peer, lane, received);
+  Channel& channel = peer.channels[index(lane)];
+  channel.in.accept(std::move(piece), [&](Bytes message) { listener_.on_message(peer.id, std::move(message)); });
+  const Offset unreported = channel.in.received() - channel.reported;
+  if (unreported == 0) return;
+  if (unreported >= report_above || KS_BAD_LUCK("links: an early acknowledgement")) return owe_receipt(peer);
+  channel.report_by = std::min(channel.report_by, clock_.now() + report_after);
+  set_alarm(peer, channel.report_by);
 }
 
 void Links::acknowledge(Peer& peer, Lane lane, Offset received) {
@@ -156,18 +224,42 @@ void Links::acknowledge(Peer& peer, Lane lane, Offset received) {
   channel.moved_at = clock_.now();
   channel.patience = {};
   peer.unreachable_at = kNever;
-  if (!channel.out.all_acknowledged()) mark_dirty(peer, lane);
+  channel.flight.on_progress(received);
+  set_alarm(peer, channel.flight.time_out());
+  if (channel.out.unsent() > 0) mark_dirty(peer, lane);
 }
 
-void Links::on_connection_lost(const Address& address, Lane lane) {
-  for (NodeId id : watched_) {
-    Peer& peer = peers_.at(id);
+void Links::on_report(Peer& peer, Lane lane, Span missing) {
+  acknowledge(peer, lane, missing.begin);
+  if (missing.end == missing.begin) return;
+  if (const std::optional<Span> lost = peer.channels[index(lane)].flight.on_gap(missing, clock_.now()))
+    send_again(peer, lane, *lost);
+}
+
+// For the peer to be told. If that is lost, the peer will ask.
+Offset Links::report(Channel& channel) {
+  channel.report_by = kNever;
+  return channel.reported = channel.in.received();
+}
+
+std::array<Span, kLaneCount> Links::report(Peer& peer) {
+  peer.owed_receipt = false;
+  std::array<Span, kLaneCount> missing{};
+  for (Lane lane : kLanes) {
     Channel& channel = peer.channels[index(lane)];
-    const Address* hop = next_hop(peer);
-    if (hop == nullptr || *hop != address || channel.out.all_acknowledged()) continue;
-    channel.broken = true;
-    probe(peer, clock_.now());
+    missing[index(lane)] = {report(channel), channel.in.missing().end};
   }
+  return missing;
+}
+
+// At the next flush(), by when a gap may have closed by itself.
+void Links::owe_receipt(Peer& peer) {
+  if (!std::exchange(peer.owed_receipt, true)) owed_receipt_.push_back(peer.id);
+}
+
+// Not by TCP: if the path is down, that would put a connection in back-off with nobody watching it.
+void Links::send_receipt(Peer& peer) {
+  send_ping({self_, peer.id, peer.relay, Ping::Kind::Receipt, {}, report(peer)});
 }
 
 void Links::on_map(const MapChange& change) {
@@ -185,183 +277,41 @@ void Links::on_map(const MapChange& change) {
   }
 }
 
+Time Links::next_deadline() const {
+  return std::min({next_check_, alarms_.empty() ? kNever : alarms_.top().first,
+                   gathering_.empty() ? kNever : gathering_.top().first});
+}
+
 void Links::tick() {
   const Time now = clock_.now();
-  if (now < next_check_) return;
-  // A cut that came and went while this node was stalled has cost it no ping.
-  const bool overslept = now - next_check_ >= kSilence;
-  for (auto id = watched_.begin(); id != watched_.end();) {
-    Peer& peer = peers_.at(*id);
-    for (Channel& channel : peer.channels) channel.suspect |= overslept;
-    peer.watched = check(peer, now);
-    id = peer.watched ? std::next(id) : watched_.erase(id);
+  for (; !gathering_.empty() && gathering_.top().first <= now; gathering_.pop())
+    dirty_.emplace_back(gathering_.top().second, Lane::Calls);
+  while (!alarms_.empty() && alarms_.top().first <= now) {
+    const auto [time, id] = alarms_.top();
+    alarms_.pop();
+    const auto found = peers_.find(id);
+    if (found != peers_.end() && found->second.alarm == time) on_alarm(found->second, now);
   }
-  next_check_ = watched_.empty() ? kNever : now + kCheckEvery;
+  if (now >= next_check_) check_paths(now);
 }
 
-bool Links::is_silent(const Peer& peer, Time now) { return peer.unanswered_since <= now - kSilence; }
+// An alarm is never put off or cancelled, which would cost something for every packet. It rings for nothing.
+void Links::set_alarm(Peer& peer, Time time) {
+  if (time == kNever || time + kAlarmGrain > peer.alarm) return;
+  peer.alarm = time + (kAlarmGrain - time.time_since_epoch() % kAlarmGrain);
+  alarms_.emplace(peer.alarm, peer.id);
+}
 
-// False once the peer needs no more watching.
-bool Links::check(Peer& peer, Time now) {
-  bool busy = false;
-  // Only an answer ends a silence, since only then are the connections renewed.
-  bool stalled = is_silent(peer, now);
-  bool retrying = false;
+void Links::on_alarm(Peer& peer, Time now) {
+  peer.alarm = kNever;
+  if (!peer.met) mark_unsent(peer);
   for (Lane lane : kLanes) {
     Channel& channel = peer.channels[index(lane)];
+    if (channel.flight.time_out() <= now) send_again(peer, lane, channel.flight.on_time_out(now));
     if (channel.report_by <= now) send_receipt(peer);
-    const bool waiting = !channel.out.all_acknowledged();
-    busy |= waiting || channel.report_by != kNever;
-    retrying |= waiting && channel.patience > 0s;
-    stalled |= channel.broken || channel.stale || (waiting && now - channel.moved_at >= kProbeAfter);
   }
-  if (stalled) {
-    probe(peer, now);
-  } else {
-    peer.unanswered_since = kNever;
-    if (!retrying) peer.unreachable_at = kNever;
-  }
-  if (peer.relay != kNoNode && !stalled && now - peer.pinged_at >= kSlowProbe) {
-    peer.pinged_at = now;
-    send_ping({self_, peer.id});
-  }
-  return busy || stalled || peer.relay != kNoNode;
-}
-
-void Links::probe(Peer& peer, Time now) {
-  const Member* member = map_.find(peer.id);
-  if (member == nullptr) return;
-  const bool admitted = member->incarnation != kNoIncarnation;
-  if (now - peer.pinged_at < (admitted || !member->suspected ? kCheckEvery / 2 : kSlowProbe)) return;
-  peer.pinged_at = now;
-  peer.unanswered_since = std::min(peer.unanswered_since, now);
-  send_ping({self_, peer.id, kNoNode, Ping::Kind::Question, now});
-  if (peer.relay != kNoNode) send_ping({self_, peer.id, peer.relay, Ping::Kind::Question, now});
-
-  if (is_silent(peer, now)) {
-    auto other = map_.members.lower_bound(NodeId{random_()} << 33);
-    if (other == map_.members.end()) other = map_.members.begin();
-    // Ids are unevenly spaced, so a few steps on give every member its chance.
-    for (auto steps = random_() % 8; steps > 0; --steps) {
-      if (++other == map_.members.end()) other = map_.members.begin();
-    }
-    if (other->first != self_ && other->first != peer.id) send_ping({self_, peer.id, other->first});
-  }
-
-  // The map is stale if it is this node that is cut off, but then the council does not hear the report.
-  if (!admitted || member->suspected) {
-    peer.unreachable_at = kNever;
-  } else if (peer.unreachable_at == kNever) {
-    peer.unreachable_at = now + kUnreachableAfter;
-  } else if (now >= peer.unreachable_at) {
-    KS_PROBE("links: a trusted peer was unreachable");
-    peer.unreachable_at = now + kSlowProbe;
-    listener_.on_unreachable(peer.id);
-    // The next report may cost a node its programs, so it must rest on a fresh attempt.
-    for (Channel& channel : peer.channels) channel.stale |= !channel.out.all_acknowledged();
-  }
-}
-
-void Links::send_ping(const Ping& ping) {
-  const Address* hop = address_of(ping.relay == kNoNode || ping.relay == self_ ? ping.to : ping.relay);
-  if (hop != nullptr) network_.send_datagram(*hop, Topic::Links, encode(ping));
-}
-
-void Links::on_datagram(const Address& /*from*/, Topic /*topic*/, const Bytes& datagram) {
-  const std::optional<Ping> ping = decode<Ping>(datagram);
-  if (!ping) return;
-  if (ping->relay == self_) return send_ping(*ping);
-  Peer* peer = ping->to == self_ ? find_or_add(ping->from) : nullptr;
-  if (peer == nullptr) return;
-  if (ping->kind == Ping::Kind::Question)
-    return report(*peer, {self_, peer->id, ping->relay, Ping::Kind::Answer, ping->asked_at});
-  for (Lane lane : kLanes) acknowledge(*peer, lane, ping->received[index(lane)]);
-  if (ping->kind == Ping::Kind::Answer) on_answer(*peer, *ping);
-}
-
-// Not by TCP: if the path is down, that would put a connection in back-off with nobody watching it.
-void Links::send_receipt(Peer& peer) { report(peer, {self_, peer.id, peer.relay, Ping::Kind::Receipt}); }
-
-// If it is lost, the peer will ask.
-void Links::report(Peer& peer, Ping ping) {
-  for (Lane lane : kLanes) {
-    Channel& channel = peer.channels[index(lane)];
-    ping.received[index(lane)] = channel.reported = channel.in.received();
-    channel.report_by = kNever;
-  }
-  send_ping(ping);
-}
-
-void Links::on_answer(Peer& peer, const Ping& answer) {
-  const Time now = clock_.now();
-  const bool was_silent = is_silent(peer, now);
-  // A slow peer answers the first ping first. An answer to a later one shows that the path dropped packets.
-  const bool was_down = was_silent || answer.asked_at > peer.unanswered_since;
-  if (answer.relay != peer.relay) {
-    if (answer.relay != kNoNode) {
-      if (!was_silent) return;
-      // When a cut heals, a relayed answer may beat the direct one. Give that one more round.
-      if (peer.relay_answered_at < peer.unanswered_since) peer.relay_answered_at = now;
-      if (now - peer.relay_answered_at < kCheckEvery / 2) return;
-    }
-    reroute(peer, answer.relay);
-  }
-  peer.unanswered_since = kNever;
-
-  for (Lane lane : kLanes) {
-    Channel& channel = peer.channels[index(lane)];
-    // After a silence TCP is deep in its back-off, and a new connection is quicker.
-    const bool stale = std::exchange(channel.stale, false) || was_down;
-    if (channel.out.all_acknowledged()) {
-      if (const Address* address = address_of(peer.id); address != nullptr && stale)
-        reconnect(*address, lane);
-      channel.broken = false;
-      continue;
-    }
-    const Duration patience = channel.suspect ? kProbeAfter : kFirstPatience;
-    const bool overdue = now - channel.moved_at >= std::max(channel.patience, patience);
-    if (overdue) channel.suspect = false;
-    if (!channel.broken && !stale && !overdue) continue;
-    channel.patience = std::clamp(channel.patience * (overdue ? 2 : 1), kFirstPatience, kLastPatience);
-    restart(peer, lane, stale || overdue);
-  }
-}
-
-// Other streams may share the connection, through a relay.
-void Links::reconnect(const Address& address, Lane lane) {
-  network_.disconnect(address, lane);
-  on_connection_lost(address, lane);
-}
-
-void Links::reroute(Peer& peer, NodeId relay) {
-  if (relay == kNoNode) {
-    KS_PROBE("links: back to the direct path");
-  } else {
-    KS_PROBE("links: relaying through a third node");
-  }
-  if (const Member* member = map_.find(peer.id)) {
-    const Member* third = map_.find(relay);
-    spdlog::info("reaching {} {}", member->name,
-                 third != nullptr ? "through " + third->name : "directly again");
-  }
-  peer.relay = relay;
-  for (Channel& channel : peer.channels) channel.broken = channel.stale = true;
-  watch(peer);
-}
-
-void Links::restart(Peer& peer, Lane lane, bool new_connection) {
-  KS_PROBE("links: a stream was sent again");
-  Channel& channel = peer.channels[index(lane)];
-  // The connection to a relay carries other streams too, and is tested by them.
-  if (const Address* hop = next_hop(peer);
-      new_connection && hop != nullptr && (peer.relay == kNoNode || channel.patience > kFirstPatience)) {
-    reconnect(*hop, lane);
-  }
-  channel.doubts_relay = new_connection && peer.relay != kNoNode && channel.patience > kFirstPatience;
-  channel.broken = false;
-  channel.moved_at = clock_.now();
-  channel.out.rewind();
-  mark_dirty(peer, lane);
+  for (const Channel& channel : peer.channels)
+    set_alarm(peer, std::min(channel.flight.time_out(), channel.report_by));
 }
 
 }  // namespace keyspan::links

@@ -6,9 +6,12 @@
 
 #include <array>
 #include <optional>
+#include <queue>
 #include <random>
 #include <vector>
 
+#include "links/flight.h"
+#include "links/packets.h"
 #include "links/stream.h"
 #include "model/cluster_map.h"
 #include "model/network.h"
@@ -17,6 +20,9 @@ namespace keyspan::links {
 
 // Carries messages between two nodes once and in order on each lane, for as long as both are in the
 // cluster map: across broken connections, outages, and cuts that only a third node can bridge.
+//
+// Each lane is a numbered stream of bytes. Small pieces of it go as parcels, in datagrams, which cost no
+// handshake and no acknowledgement of their own. The others go as frames, on the lane's connection.
 class Links final : public NetworkListener {
  public:
   class Listener {
@@ -34,23 +40,25 @@ class Links final : public NetworkListener {
   // Any lane but the council's. Leaves at the next flush(), together with others for the same peer.
   void send(NodeId to, Lane lane, const Bytes& message);
   void flush();
-  bool needs_flush() const { return !dirty_.empty(); }
+  bool needs_flush() const { return !dirty_.empty() || !owed_receipt_.empty(); }
 
   void on_frame(const Address& from, Lane lane, Bytes frame) override;
   void on_datagram(const Address& from, Topic topic, const Bytes& datagram) override;
   void on_connection_lost(const Address& address, Lane lane) override;
   void on_map(const MapChange& change);
 
-  Time next_deadline() const { return next_check_; }
+  Time next_deadline() const;
   void tick();
 
  private:
-  struct Frame;
-  struct Ping;
+  using Agenda =
+      std::priority_queue<std::pair<Time, NodeId>, std::vector<std::pair<Time, NodeId>>, std::greater<>>;
 
   struct Channel {
     OutStream out;
     InStream in;
+    Flight flight;
+    Offset framed = 0;  // the end of the last piece that a connection took
     Offset reported = 0;      // what the peer was last told of `in`
     Time report_by = kNever;  // when to tell it even if there is nothing to send
     Time moved_at;            // when `out` last began to wait, made progress or was rewound
@@ -65,29 +73,54 @@ class Links final : public NetworkListener {
   struct Peer {
     NodeId id = kNoNode;
     NodeId relay = kNoNode;
-    std::optional<Address> address;  // once something was sent there
+    Time alarm = kNever;
+    Time gather_until;
+    bool met = false;  // parcels can pass
+    bool owed_receipt = false;
+    bool watched = false;
     std::array<Channel, kLaneCount> channels;
+    std::optional<Address> address;  // once a frame was sent there
+    Time introduce_again_at;
+    Time gap_reported_at;
     Time pinged_at;
     Time unanswered_since = kNever;  // the first ping that has had no answer
     Time relay_answered_at;          // the first time in the present silence
     Time unreachable_at = kNever;    // when to tell the listener
-    bool watched = false;
   };
 
   Peer* find_or_add(NodeId id);
   const Address* address_of(NodeId id) const;
   const Address* next_hop(const Peer& peer) const;
   void mark_dirty(Peer& peer, Lane lane);
+  void mark_unsent(Peer& peer);
+  bool gather(Peer& peer, Time now);
+  void transmit(Peer& peer, Lane lane, Time now);
+  void send_frames(Peer& peer, Lane lane, const Address& hop);
+  void send_parcel(Peer& peer, Lane lane, Piece piece, bool wants_receipt);
+  void send_again(Peer& peer, Lane lane, Span span);
+  void introduce(Peer& peer, Time now);
+  void on_met(Peer& peer, const Ping& ping);
+  void on_parcel(Parcel parcel);
+  void accept(Peer& peer, Lane lane, Offset received, Piece piece, Offset report_above, Duration report_after);
+  void acknowledge(Peer& peer, Lane lane, Offset received);
+  void on_report(Peer& peer, Lane lane, Span missing);
+  static Offset report(Channel& channel);
+  static std::array<Span, kLaneCount> report(Peer& peer);
+  void owe_receipt(Peer& peer);
+  void send_receipt(Peer& peer);
+  void set_alarm(Peer& peer, Time time);
+  void on_alarm(Peer& peer, Time now);
+
+  // In paths.cpp.
   void watch(Peer& peer);
+  void check_paths(Time now);
   static bool is_silent(const Peer& peer, Time now);
   bool check(Peer& peer, Time now);
   void probe(Peer& peer, Time now);
   void send_ping(const Ping& ping);
-  void send_receipt(Peer& peer);
-  void report(Peer& peer, Ping ping);
+  void on_ping(const Address& from, const Ping& ping);
   void on_answer(Peer& peer, const Ping& answer);
   void note_sharing(NodeId hop, Lane lane);
-  void acknowledge(Peer& peer, Lane lane, Offset received);
   void reroute(Peer& peer, NodeId relay);
   void restart(Peer& peer, Lane lane, bool new_connection);
   void reconnect(const Address& address, Lane lane);
@@ -101,9 +134,14 @@ class Links final : public NetworkListener {
 
   absl::node_hash_map<NodeId, Peer> peers_;
   absl::flat_hash_set<NodeId> departed_;
-  absl::btree_set<NodeId> watched_;  // peers that owe or are owed an acknowledgement, or are relayed
+  absl::btree_set<NodeId> watched_;  // peers that owe an acknowledgement, or are relayed
   std::vector<std::pair<NodeId, Lane>> dirty_;
+  std::vector<NodeId> owed_receipt_;
+  Agenda alarms_;
+  Agenda gathering_;  // peers whose calls lane is dirty, but waits
   Time next_check_ = kNever;
+  std::optional<Duration> least_round_trip_;  // to any peer
+  Time measured_at_;
 };
 
 }  // namespace keyspan::links

@@ -16,10 +16,13 @@ class LinksTest : public testing::Test, Clock {
     End(LinksTest& test, uint32_t id) : test(test), id(id), links(id, test.map_, test, *this, *this, id) {}
 
     void send(const Address& to, Lane lane, Bytes frame) override {
+      ++test.frames_;
       test.carry(id, to.ip,
                  [from = Address{id}, lane, frame](Links& links) { links.on_frame(from, lane, frame); });
     }
     void send_datagram(const Address& to, Topic topic, const Bytes& datagram) override {
+      EXPECT_LE(datagram.size(), max_size(topic));
+      if (test.drops_(topic, datagram)) return;
       test.carry(id, to.ip, [from = Address{id}, topic, datagram](Links& links) {
         links.on_datagram(from, topic, datagram);
       });
@@ -58,12 +61,26 @@ class LinksTest : public testing::Test, Clock {
 
   void run(Duration duration) {
     for (const Time end = now_ + duration; now_ < end; now_ += 10ms) {
-      for (auto& [to, arrive] : std::exchange(wire_, {})) arrive(ends_.at(to).links);
+      for (auto& [to, arrive] : std::exchange(wire_, {})) {
+        const bool odd = shuffles_ && random_() % 4 == 0;
+        if (odd) wire_.emplace_back(to, arrive);
+        if (!odd || random_() % 2 == 0) arrive(ends_.at(to).links);
+      }
       for (auto& [id, end] : ends_) {
         end.links.tick();
         end.links.flush();
       }
     }
+  }
+
+  void meet() {
+    send(1);
+    run(1s);
+    packets_ = 0;
+  }
+
+  void drop_next(Topic wanted, int count = 1) {
+    drops_ = [=](Topic topic, const Bytes&) mutable { return topic == wanted && count-- > 0; };
   }
 
   bool all_arrived() { return ends_.at(2).got == sent_; }
@@ -77,15 +94,110 @@ class LinksTest : public testing::Test, Clock {
   std::deque<std::pair<uint32_t, std::function<void(Links&)>>> wire_;
   std::vector<std::string> sent_;
   int packets_ = 0;
+  int frames_ = 0;
+  std::function<bool(Topic, const Bytes&)> drops_ = [](Topic, const Bytes&) { return false; };
+  bool shuffles_ = false;
 };
 
-TEST_F(LinksTest, SendsABatchAsOneFrameThenGoesQuiet) {
+TEST_F(LinksTest, SendsABatchAsOneParcelThenGoesQuiet) {
+  meet();
   for (int i = 0; i < 50; ++i) send(10);
   run(2s);
   EXPECT_TRUE(all_arrived());
   EXPECT_EQ(packets_, 2);
+  EXPECT_EQ(frames_, 0);
   EXPECT_EQ(ends_.at(1).links.next_deadline(), kNever);
   EXPECT_EQ(ends_.at(2).links.next_deadline(), kNever);
+}
+
+TEST_F(LinksTest, AsksAgainWhenAnIntroductionIsLost) {
+  drop_next(Topic::Links);
+  send(10);
+  run(230ms);
+  EXPECT_TRUE(all_arrived());
+  EXPECT_EQ(frames_, 0);
+}
+
+TEST_F(LinksTest, SendsALostLastParcelAgainWithinTcpsTime) {
+  meet();
+  drop_next(Topic::Parcels);
+  send(10);
+  run(200ms);
+  EXPECT_TRUE(all_arrived());
+  EXPECT_EQ(frames_, 0);
+}
+
+TEST_F(LinksTest, FillsAGapInOneRoundTrip) {
+  meet();
+  drop_next(Topic::Parcels, 2);
+  send(3 * Flight::kPiece);
+  run(40ms);
+  EXPECT_TRUE(all_arrived());
+  EXPECT_EQ(frames_, 0);
+}
+
+TEST_F(LinksTest, FillsAGapThatFramesFollow) {
+  meet();
+  drop_next(Topic::Parcels);
+  send(10);
+  run(10ms);
+  send(100'000);
+  run(190ms);
+  EXPECT_TRUE(all_arrived());
+  EXPECT_EQ(frames_, 1);
+}
+
+TEST_F(LinksTest, MovesToTheConnectionWhileManyParcelsAreLost) {
+  meet();
+  int parcels = 0;
+  drops_ = [&](Topic topic, const Bytes&) { return topic == Topic::Parcels && ++parcels % 3 == 0; };
+  for (int i = 0; i < 500; ++i) {
+    send(10);
+    run(10ms);
+  }
+  EXPECT_GT(frames_, 250);
+  drop_next(Topic::Parcels, 0);
+  run(2s);
+  frames_ = 0;
+  send(10);
+  run(20ms);
+  EXPECT_TRUE(all_arrived());
+  EXPECT_EQ(frames_, 0);
+}
+
+TEST_F(LinksTest, SendsNoMoreThanAWindowOfParcelsToASilentPeer) {
+  meet();
+  cuts_ = {{2, 1}, {2, 3}};
+  size_t bytes = 0;
+  drops_ = [&](Topic topic, const Bytes& datagram) {
+    if (topic == Topic::Parcels) bytes += datagram.size();
+    return false;
+  };
+  for (int i = 0; i < 100; ++i) {
+    send(4000);
+    run(10ms);
+  }
+  EXPECT_LT(bytes, Flight::kWindow + 2 * Flight::kBurst);
+}
+
+TEST_F(LinksTest, GivesUpParcelsOnAPathThatPassesOnlySmallDatagrams) {
+  drops_ = [](Topic, const Bytes& datagram) { return datagram.size() > 1000; };
+  send(1200);
+  run(2500ms);
+  EXPECT_TRUE(all_arrived());
+  send(1200);
+  run(20ms);
+  EXPECT_TRUE(all_arrived());
+}
+
+TEST_F(LinksTest, DeliversOnceAndInOrderThroughRepeatsAndReordering) {
+  shuffles_ = true;
+  for (int i = 0; i < 2000; ++i) {
+    send(random_() % (random_() % 10 == 0 ? 20'000 : 2000));
+    if (random_() % 2 == 0) run(10ms);
+  }
+  run(200ms);
+  EXPECT_TRUE(all_arrived());
 }
 
 TEST_F(LinksTest, CarriesAMessageLargerThanTheWindow) {

@@ -5,6 +5,14 @@
 #include "base/probe.h"
 
 namespace keyspan::links {
+namespace {
+
+// Early pieces may overlap, so the sender's window does not bound them.
+constexpr size_t kMostEarly = 2 * OutStream::kWindow;
+
+size_t cost(const Bytes& bytes) { return bytes.size() + 64; }
+
+}  // namespace
 
 void OutStream::write(const Bytes& message) {
   KS_CHECK(message.size() <= UINT32_MAX);
@@ -13,10 +21,10 @@ void OutStream::write(const Bytes& message) {
   unsent_.Append(message);
 }
 
-std::optional<Piece> OutStream::take() {
+std::optional<Piece> OutStream::take(size_t most) {
   if (unsent_.empty() || in_flight_.size() >= kWindow) return std::nullopt;
   Piece piece{acknowledged_ + in_flight_.size()};
-  const size_t most = KS_BAD_LUCK("links: a message is cut in two") ? unsent_.size() / 2 + 1 : kMaxPiece;
+  if (KS_BAD_LUCK("links: a message is cut in two")) most = std::min(most, unsent_.size() / 2 + 1);
   if (unsent_.size() <= most) {
     piece.bytes.swap(unsent_);
   } else {
@@ -25,6 +33,11 @@ std::optional<Piece> OutStream::take() {
   }
   in_flight_.Append(piece.bytes);
   return piece;
+}
+
+Piece OutStream::again(Span span) const {
+  KS_CHECK(span.begin >= acknowledged_ && span.end <= acknowledged_ + in_flight_.size());
+  return {span.begin, in_flight_.Subcord(span.begin - acknowledged_, span.end - span.begin)};
 }
 
 bool OutStream::acknowledge(Offset received) {
@@ -43,11 +56,29 @@ bool OutStream::acknowledge(Offset received) {
 
 void OutStream::rewind() { unsent_.Prepend(std::exchange(in_flight_, {})); }
 
-void InStream::accept(Piece piece, absl::FunctionRef<void(Bytes)> on_message) {
-  if (piece.offset > received_ || received_ - piece.offset >= piece.bytes.size()) return;
+void InStream::keep(Piece piece) {
+  if (early_cost_ + cost(piece.bytes) > kMostEarly) return;
+  const auto [place, added] = early_.try_emplace(piece.offset);
+  if (!added && place->second.size() >= piece.bytes.size()) return;
+  early_cost_ += cost(piece.bytes) - (added ? 0 : cost(place->second));
+  place->second = std::move(piece.bytes);
+}
+
+void InStream::append(Piece piece) {
+  if (received_ - piece.offset >= piece.bytes.size()) return;
   if (piece.offset < received_) piece.bytes.RemovePrefix(received_ - piece.offset);
   received_ += piece.bytes.size();
   partial_.Append(std::move(piece.bytes));
+}
+
+void InStream::accept(Piece piece, absl::FunctionRef<void(Bytes)> on_message) {
+  if (piece.offset > received_) return keep(std::move(piece));
+  append(std::move(piece));
+  while (!early_.empty() && early_.begin()->first <= received_) {
+    auto next = early_.extract(early_.begin());
+    early_cost_ -= cost(next.mapped());
+    append({next.key(), std::move(next.mapped())});
+  }
 
   Decoder in(partial_);
   while (in.left() >= length_.value_or(sizeof(uint32_t))) {

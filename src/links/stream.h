@@ -1,16 +1,25 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/fields.h"
 
 namespace keyspan::links {
 
 // Counts the bytes of a stream from its start.
 using Offset = uint64_t;
+
+struct Span {
+  Offset begin = 0;
+  Offset end = 0;
+
+  KS_FIELDS(begin, end)
+};
 
 struct Piece {
   Offset offset = 0;
@@ -26,7 +35,10 @@ class OutStream {
   void write(const Bytes& message);
 
   // The next bytes to send, while the window allows.
-  std::optional<Piece> take();
+  std::optional<Piece> take(size_t most = kMaxPiece);
+
+  // Bytes that were taken and are not acknowledged.
+  Piece again(Span span) const;
 
   // True if that was news.
   bool acknowledge(Offset received);
@@ -35,6 +47,9 @@ class OutStream {
   void rewind();
 
   bool all_acknowledged() const { return in_flight_.empty() && unsent_.empty(); }
+  Offset acknowledged() const { return acknowledged_; }
+  size_t unsent() const { return unsent_.size(); }
+  size_t unacknowledged() const { return in_flight_.size() + unsent_.size(); }
 
  private:
   Offset acknowledged_ = 0;
@@ -42,14 +57,22 @@ class OutStream {
   Bytes unsent_;
 };
 
-// The receiving end. Ignores repeats, and whatever follows a gap: the sender will rewind.
+// The receiving end. Ignores repeats, and keeps what follows a gap until that is filled.
 class InStream {
  public:
   void accept(Piece piece, absl::FunctionRef<void(Bytes)> on_message);
   Offset received() const { return received_; }
 
+  // The first gap. It begins at received(), and is empty if nothing has come from beyond that.
+  Span missing() const { return {received_, early_.empty() ? received_ : early_.begin()->first}; }
+
  private:
+  void keep(Piece piece);
+  void append(Piece piece);
+
   Offset received_ = 0;
+  absl::btree_map<Offset, Bytes> early_;
+  size_t early_cost_ = 0;
   std::optional<uint32_t> length_;  // of the message that `partial_` starts, once its prefix is read
   Bytes partial_;
 };

@@ -9,11 +9,15 @@ namespace keyspan {
 enum class Lane : uint8_t { Council, Calls, Pages, Repair };
 inline constexpr size_t kLaneCount = 4;
 
-// Whom a datagram is for.
-enum class Topic : uint8_t { Council, Links };
+// Whom a datagram is for. Parcels carry programs' data. They are sealed with a key that only their two agents
+// have, so they get through only once each agent has had a datagram of another topic from the other.
+enum class Topic : uint8_t { Council, Links, Parcels };
 
 inline constexpr size_t kMaxFrame = size_t{4} << 20;
 inline constexpr size_t kMaxDatagram = 1200;
+inline constexpr size_t kMaxParcel = 1400;
+
+constexpr size_t max_size(Topic topic) { return topic == Topic::Parcels ? kMaxParcel : kMaxDatagram; }
 
 // How protocol code reaches other agents. Peers are authenticated. No method calls back before it returns.
 class Network {
@@ -26,7 +30,7 @@ class Network {
   // Drops the outgoing connection and what it holds, so that the next frame skips TCP's back-off.
   virtual void disconnect(const Address& to, Lane lane) = 0;
 
-  // May be lost, repeated, delayed or reordered, but never queues behind frames.
+  // May be lost, repeated, delayed or reordered, but never queues behind frames, nor any other behind parcels.
   virtual void send_datagram(const Address& to, Topic topic, const Bytes& datagram) = 0;
 };
 

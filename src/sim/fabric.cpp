@@ -159,7 +159,7 @@ void Fabric::close(int from, int to, Lane lane, bool tell) {
 }
 
 void Fabric::send_datagram(int from, int to, Topic topic, const Bytes& datagram) {
-  KS_CHECK(datagram.size() <= kMaxDatagram);
+  KS_CHECK(datagram.size() <= max_size(topic));
   sim_.absorb(datagram);
   count(from, datagram);
   Random& random = sim_.random();

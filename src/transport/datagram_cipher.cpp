@@ -1,6 +1,6 @@
 #include "transport/datagram_cipher.h"
 
-#include <openssl/rand.h>
+#include <openssl/core_names.h>
 
 #include <cstring>
 
@@ -10,78 +10,145 @@
 namespace keyspan::transport {
 namespace {
 
-struct Header {
-  std::array<char, 16> salt;
+// In all but a parcel, the sender's public key follows.
+struct [[gnu::packed]] Header {
+  Topic topic;
   uint64_t counter;
-  std::array<unsigned char, 16> tag;
+  unsigned char tag[16];
 };
-static_assert(sizeof(Header) == DatagramCipher::kOverhead);
+static_assert(kMaxParcel + sizeof(Header) == DatagramCipher::kLargest);
 
-// Encrypts and fills the tag, or decrypts and checks it, whichever `cipher` was set up for.
+Header& header_of(std::span<char> sealed) { return *reinterpret_cast<Header*>(sealed.data()); }
+
+// Encrypts `text` and fills the tag, or decrypts it and checks the tag, whichever `cipher` was set up for.
 bool transform(EVP_CIPHER_CTX* cipher, Header& header, const Address& from, const Address& to,
-               std::string_view in, char* out) {
+               std::span<char> text) {
   const std::array<uint64_t, 2> nonce{header.counter, 0};
-  const std::array<uint32_t, 5> context{kProtocolVersion, from.ip, from.port, to.ip, to.port};
+  const std::array<uint32_t, 6> context{
+      kProtocolVersion, from.ip, from.port, to.ip, to.port, static_cast<uint32_t>(header.topic)};
   const auto bytes = [](const void* data) { return static_cast<const unsigned char*>(data); };
-  auto* output = reinterpret_cast<unsigned char*>(out);
+  auto* data = reinterpret_cast<unsigned char*>(text.data());
   const bool encrypting = EVP_CIPHER_CTX_is_encrypting(cipher) != 0;
-  const auto tag = [&](int command) {
-    return EVP_CIPHER_CTX_ctrl(cipher, command, header.tag.size(), header.tag.data()) == 1;
-  };
+  OSSL_PARAM tag[]{OSSL_PARAM_octet_string(OSSL_CIPHER_PARAM_AEAD_TAG, header.tag, sizeof(header.tag)),
+                   OSSL_PARAM_END};
   int size = 0;
-  return EVP_CipherInit_ex2(cipher, nullptr, nullptr, bytes(nonce.data()), -1, nullptr) == 1 &&
+  return EVP_CipherInit_ex2(cipher, nullptr, nullptr, bytes(nonce.data()), -1, encrypting ? nullptr : tag) == 1 &&
          EVP_CipherUpdate(cipher, nullptr, &size, bytes(context.data()), sizeof(context)) == 1 &&
-         EVP_CipherUpdate(cipher, output, &size, bytes(in.data()), in.size()) == 1 &&
-         (encrypting || tag(EVP_CTRL_GCM_SET_TAG)) && EVP_CipherFinal_ex(cipher, output, &size) == 1 &&
-         (!encrypting || tag(EVP_CTRL_GCM_GET_TAG));
+         EVP_CipherUpdate(cipher, data, &size, data, text.size()) == 1 &&
+         EVP_CipherFinal_ex(cipher, data, &size) == 1 &&
+         (!encrypting || EVP_CIPHER_CTX_get_params(cipher, tag) == 1);
 }
 
 }  // namespace
 
-DatagramCipher::DatagramCipher(const ClusterKey& key, const Address& self) : key_(key), self_(self) {
-  Salt salt;
-  KS_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(salt.data()), salt.size()) == 1);
-  own_ = make_sender(salt, true);
+bool DatagramCipher::Window::admits(uint64_t counter) const {
+  return counter > highest || (highest - counter < 64 && (seen >> (highest - counter) & 1) == 0);
 }
 
-DatagramCipher::Sender DatagramCipher::make_sender(const Salt& salt, bool encrypt) const {
-  Sender sender{salt};
-  sender.cipher.reset(EVP_CIPHER_CTX_new());
-  const Secret secret = key_.derive("datagram" + std::string(salt.data(), salt.size()));
-  KS_CHECK(EVP_CipherInit_ex2(sender.cipher.get(), EVP_aes_256_gcm(), secret.data(), nullptr, encrypt,
+void DatagramCipher::Window::add(uint64_t counter) {
+  if (counter > highest) {
+    seen = counter - highest < 64 ? seen << (counter - highest) : 0;
+    highest = counter;
+  }
+  seen |= uint64_t{1} << (highest - counter);
+}
+
+DatagramCipher::DatagramCipher(const ClusterKey& key, const Address& self)
+    : key_(key), self_(self), private_key_(EVP_PKEY_Q_keygen(nullptr, nullptr, "X25519")) {
+  size_t size = public_key_.size();
+  KS_CHECK(private_key_ && EVP_PKEY_get_raw_public_key(private_key_.get(), public_key_.data(), &size) == 1);
+  sealer_ = make_cipher("datagram", {public_key_}, true);
+}
+
+DatagramCipher::Cipher DatagramCipher::make_cipher(std::string_view purpose,
+                                                   std::initializer_list<PublicKey> parts, bool encrypt) const {
+  std::string label(purpose);
+  for (const PublicKey& part : parts) label.append(part.begin(), part.end());
+  Cipher cipher(EVP_CIPHER_CTX_new());
+  KS_CHECK(EVP_CipherInit_ex2(cipher.get(), EVP_aes_256_gcm(), key_.derive(label).data(), nullptr, encrypt,
                               nullptr) == 1);
-  return sender;
+  return cipher;
 }
 
-std::string DatagramCipher::seal(const Address& to, std::string_view plaintext) {
-  Header header{own_.salt, ++own_.counter};
-  std::string sealed(sizeof(header) + plaintext.size(), '\0');
-  KS_CHECK(transform(own_.cipher.get(), header, self_, to, plaintext, sealed.data() + sizeof(header)));
-  std::memcpy(sealed.data(), &header, sizeof(header));
-  return sealed;
+DatagramCipher::Peer* DatagramCipher::parcel_peer(const Address& address) {
+  const auto found = peers_.find(address);
+  if (found == peers_.end()) return nullptr;
+  Peer& peer = found->second;
+  if (peer.parcel_sealer) return &peer;
+
+  const Key theirs(
+      EVP_PKEY_new_raw_public_key(EVP_PKEY_X25519, nullptr, peer.public_key.data(), peer.public_key.size()));
+  const std::unique_ptr<EVP_PKEY_CTX, Free> exchange(EVP_PKEY_CTX_new(private_key_.get(), nullptr));
+  Secret shared;
+  size_t size = shared.size();
+  KS_CHECK(EVP_PKEY_derive_init(exchange.get()) == 1 &&
+           EVP_PKEY_derive_set_peer_ex(exchange.get(), theirs.get(), 0) == 1 &&
+           EVP_PKEY_derive(exchange.get(), shared.data(), &size) == 1);
+  peer.parcel_sealer = make_cipher("parcel", {shared, public_key_, peer.public_key}, true);
+  peer.parcel_opener = make_cipher("parcel", {shared, peer.public_key, public_key_}, false);
+  return &peer;
 }
 
-std::optional<std::string> DatagramCipher::open(const Address& from, std::string_view sealed) {
-  Header header;
-  if (sealed.size() < sizeof(header)) return std::nullopt;
-  sealed.remove_prefix(sealed.copy(reinterpret_cast<char*>(&header), sizeof(header)));
+size_t DatagramCipher::seal(const Address& to, Topic topic, const Bytes& plaintext,
+                            std::span<char, kLargest> out) {
+  KS_CHECK(plaintext.size() <= max_size(topic));
+  Header& header = header_of(out);
+  header.topic = topic;
+  EVP_CIPHER_CTX* cipher = sealer_.get();
+  size_t start = sizeof(Header);
+  if (topic == Topic::Parcels) {
+    Peer* peer = parcel_peer(to);
+    if (peer == nullptr) return 0;
+    cipher = peer->parcel_sealer.get();
+    header.counter = ++peer->counters.parcels_sealed;
+  } else {
+    header.counter = ++sealed_;
+    std::memcpy(out.data() + start, public_key_.data(), public_key_.size());
+    start += public_key_.size();
+  }
+  copy_out(plaintext, out.data() + start);
+  KS_CHECK(transform(cipher, header, self_, to, out.subspan(start, plaintext.size())));
+  return start + plaintext.size();
+}
 
-  Sender restarted;
-  auto known = senders_.find(from);
-  const bool is_known = known != senders_.end() && known->second.salt == header.salt;
-  Sender& sender = is_known ? known->second : restarted = make_sender(header.salt, false);
-  if (const auto old = displaced_.find(header.salt); !is_known && old != displaced_.end())
-    sender.counter = old->second;
-  std::string plaintext(sealed.size(), '\0');
-  if (header.counter <= sender.counter ||
-      !transform(sender.cipher.get(), header, from, self_, sealed, plaintext.data())) {
+std::optional<DatagramCipher::Opened> DatagramCipher::open_parcel(const Address& from, std::span<char> sealed) {
+  Header& header = header_of(sealed);
+  const std::span<char> text = sealed.subspan(sizeof(Header));
+  Peer* peer = parcel_peer(from);
+  if (peer == nullptr || !peer->counters.parcels.admits(header.counter) ||
+      !transform(peer->parcel_opener.get(), header, from, self_, text)) {
     return std::nullopt;
   }
-  sender.counter = header.counter;
-  if (is_known) return plaintext;
-  if (known != senders_.end()) displaced_[known->second.salt] = known->second.counter;
-  senders_[from] = std::move(restarted);
-  return plaintext;
+  peer->counters.parcels.add(header.counter);
+  return Opened{Topic::Parcels, {text.data(), text.size()}};
+}
+
+std::optional<DatagramCipher::Opened> DatagramCipher::open(const Address& from, std::span<char> sealed) {
+  if (sealed.size() < sizeof(Header)) return std::nullopt;
+  Header& header = header_of(sealed);
+  if (header.topic == Topic::Parcels) return open_parcel(from, sealed);
+
+  Peer restarted;
+  PublicKey& public_key = restarted.public_key;
+  if (sealed.size() < sizeof(Header) + public_key.size()) return std::nullopt;
+  std::memcpy(public_key.data(), sealed.data() + sizeof(Header), public_key.size());
+  const std::span<char> text = sealed.subspan(sizeof(Header) + public_key.size());
+
+  const auto known = peers_.find(from);
+  const bool is_known = known != peers_.end() && known->second.public_key == public_key;
+  if (!is_known) {
+    restarted.opener = make_cipher("datagram", {public_key}, false);
+    if (const auto old = displaced_.find(public_key); old != displaced_.end()) restarted.counters = old->second;
+  }
+  Peer& peer = is_known ? known->second : restarted;
+  if (!peer.counters.others.admits(header.counter) || !transform(peer.opener.get(), header, from, self_, text))
+    return std::nullopt;
+  peer.counters.others.add(header.counter);
+  if (!is_known) {
+    if (known != peers_.end()) displaced_[known->second.public_key] = known->second.counters;
+    peers_[from] = std::move(restarted);
+  }
+  return Opened{header.topic, {text.data(), text.size()}};
 }
 
 }  // namespace keyspan::transport

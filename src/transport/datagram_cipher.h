@@ -5,46 +5,86 @@
 
 #include <memory>
 #include <optional>
-#include <string>
+#include <span>
 #include <string_view>
 
-#include "model/ids.h"
+#include "model/network.h"
 #include "transport/cluster_key.h"
 
 namespace keyspan::transport {
 
-// Seals datagrams with AES-256-GCM. Each agent process draws a salt and so has a key of its own, under
-// which a counter is a safe nonce. Both addresses and the protocol version are authenticated.
+// Seals datagrams with AES-256-GCM. Their topic, both addresses and the protocol version are authenticated.
+//
+// Each agent process draws an X25519 key. Datagrams other than parcels carry its public half, and are sealed
+// with a key made from that and the cluster key, so they need no handshake. Parcels are sealed with a key that
+// also takes both agents' private halves, so the cluster key alone never opens a recorded one.
 class DatagramCipher {
  public:
-  static constexpr size_t kOverhead = 40;
+  static constexpr size_t kLargest = kMaxParcel + 25;
+
+  struct Opened {
+    Topic topic;
+    std::string_view plaintext;
+  };
 
   DatagramCipher(const ClusterKey& key, const Address& self);
 
-  std::string seal(const Address& to, std::string_view plaintext);
+  // Returns the size in `out`, whose first byte is the topic. 0 for a parcel to an agent that is not known.
+  size_t seal(const Address& to, Topic topic, const Bytes& plaintext, std::span<char, kLargest> out);
 
-  // Empty if it is forged, meant for another address, or not newer than the sender's last one.
-  std::optional<std::string> open(const Address& from, std::string_view sealed);
+  // In place. Empty if it is forged, meant for another address, or may have been opened before.
+  std::optional<Opened> open(const Address& from, std::span<char> sealed);
 
   // Whether a datagram from this address has ever been opened.
-  bool knows(const Address& sender) const { return senders_.contains(sender); }
+  bool knows(const Address& sender) const { return peers_.contains(sender); }
 
  private:
-  using Salt = std::array<char, 16>;
+  using PublicKey = std::array<unsigned char, 32>;
 
-  struct Sender {
-    Salt salt{};
-    uint64_t counter = 0;
-    std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> cipher{nullptr, EVP_CIPHER_CTX_free};
+  struct Free {
+    void operator()(EVP_CIPHER_CTX* cipher) const { EVP_CIPHER_CTX_free(cipher); }
+    void operator()(EVP_PKEY* key) const { EVP_PKEY_free(key); }
+    void operator()(EVP_PKEY_CTX* context) const { EVP_PKEY_CTX_free(context); }
+  };
+  using Cipher = std::unique_ptr<EVP_CIPHER_CTX, Free>;
+  using Key = std::unique_ptr<EVP_PKEY, Free>;
+
+  // The counters that have been seen: the highest, and which of the 63 before it.
+  struct Window {
+    uint64_t highest = 0;
+    uint64_t seen = 1;
+
+    bool admits(uint64_t counter) const;
+    void add(uint64_t counter);
   };
 
-  Sender make_sender(const Salt& salt, bool encrypt) const;
+  // Counters are nonces, so they must never start again under the same keys.
+  struct Counters {
+    uint64_t parcels_sealed = 0;
+    Window parcels;
+    Window others;
+  };
+
+  struct Peer {
+    PublicKey public_key{};
+    Counters counters;
+    Cipher opener;
+    Cipher parcel_sealer;  // this and the next are made on first use
+    Cipher parcel_opener;
+  };
+
+  Cipher make_cipher(std::string_view purpose, std::initializer_list<PublicKey> parts, bool encrypt) const;
+  Peer* parcel_peer(const Address& address);
+  std::optional<Opened> open_parcel(const Address& from, std::span<char> sealed);
 
   ClusterKey key_;
   Address self_;
-  Sender own_;
-  absl::flat_hash_map<Address, Sender> senders_;   // only those that have proved the key
-  absl::flat_hash_map<Salt, uint64_t> displaced_;  // the last counters of earlier agents at their addresses
+  Key private_key_;
+  PublicKey public_key_{};
+  Cipher sealer_;
+  uint64_t sealed_ = 0;
+  absl::flat_hash_map<Address, Peer> peers_;           // only those that have proved the key
+  absl::flat_hash_map<PublicKey, Counters> displaced_;  // of earlier agents at their addresses
 };
 
 }  // namespace keyspan::transport

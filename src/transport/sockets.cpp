@@ -2,7 +2,6 @@
 
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
-#include <linux/tcp.h>
 #include <netdb.h>
 
 #include <memory>
@@ -44,23 +43,17 @@ uint32_t local_ip_towards(const Address& peer) {
   return from_sockaddr(address).ip;
 }
 
-os::Fd bound_socket(int type, const Address& address) {
+os::Fd bound_socket(int type, const Address& address, bool shared) {
   os::Fd socket(os::must(::socket(AF_INET, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "cannot make a socket"));
   if (type == SOCK_STREAM) {
     set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
     set_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
   }
+  if (shared) set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
   const sockaddr_in local = to_sockaddr(address);
   const std::string failure = "cannot listen on " + to_string(address);
   os::must(bind(socket.get(), reinterpret_cast<const sockaddr*>(&local), sizeof(local)), failure);
   return socket;
-}
-
-Duration least_round_trip(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return std::chrono::microseconds(info.tcpi_min_rtt);
 }
 
 void set_option(const os::Fd& socket, int level, int option, int value) {

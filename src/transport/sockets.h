@@ -4,7 +4,6 @@
 
 #include <string>
 
-#include "base/time.h"
 #include "model/ids.h"
 #include "os/fd.h"
 
@@ -24,11 +23,9 @@ Address resolve(const std::string& text, uint16_t default_port = kDefaultPort);
 // The address from which this machine reaches `peer`. Sends nothing.
 uint32_t local_ip_towards(const Address& peer);
 
-// A non-blocking socket of the given type, bound to `address`. Throws if it cannot.
-os::Fd bound_socket(int type, const Address& address);
-
-// The shortest that TCP has seen on this connection.
-Duration least_round_trip(int socket);
+// A non-blocking socket of the given type, bound to `address`. Throws if it cannot. Sockets of one user
+// may have the same address if all are `shared`.
+os::Fd bound_socket(int type, const Address& address, bool shared = false);
 
 void set_option(const os::Fd& socket, int level, int option, int value);
 

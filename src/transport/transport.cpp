@@ -12,15 +12,6 @@ namespace {
 
 constexpr Duration kHandshakeSlice = 1ms;
 constexpr int kAcceptsPerTurn = 16;
-constexpr size_t kDatagramsPerRead = 64;
-constexpr int kDatagramReadsPerTurn = 16;
-constexpr int kDatagramBuffer = 8 << 20;  // a round of renewals from every node, several times over
-
-// A busy shard's head would send its tail a packet for every call, and packets are what limits both. Where
-// the round trip is long, a small part of it spent on gathering them is cheap.
-Duration write_gap(Duration round_trip) {
-  return round_trip < 200us ? 0ns : std::min<Duration>(round_trip / 4, 400us);
-}
 
 }  // namespace
 
@@ -51,8 +42,6 @@ struct Transport::Wire {
   bool dirty = false;
   bool awaits_room = false;
   bool closed = false;
-  Duration write_gap{};  // the least time between two writes
-  Time next_write;
 
   // While a worker has the connection, the loop leaves it alone, and `received` and `failure` too.
   bool lent = false;
@@ -66,16 +55,19 @@ Transport::Transport(os::EventLoop& loop, const Address& self, const ClusterKey&
     : loop_(loop),
       self_(self),
       tls_(key),
-      cipher_(key, self),
       tcp_(bound_socket(SOCK_STREAM, self)),
-      udp_(bound_socket(SOCK_DGRAM, self)),
+      datagrams_(loop, self, key,
+                 {.on_datagram = [this](const Address& from, Topic topic, const Bytes& datagram) {
+                    if (topic == Topic::Parcels) counters_.bytes_received += datagram.size();
+                    listener_->on_datagram(from, topic, datagram);
+                  },
+                  .on_stranger = [this](const Address& from) {
+                    refuse(from, "its datagrams are not sealed with this cluster's key and protocol version");
+                  }}),
       workers_(loop, os::Workers::worthwhile()) {
   os::must(listen(tcp_.get(), SOMAXCONN), "cannot listen on " + to_string(self));
-  set_option(udp_, SOL_SOCKET, SO_RCVBUFFORCE, kDatagramBuffer);
-  set_option(udp_, SOL_SOCKET, SO_SNDBUFFORCE, kDatagramBuffer);
   // Edge-triggered, so that running out of descriptors does not make the loop spin.
   tcp_watch_ = loop.watch(tcp_.get(), EPOLLIN | EPOLLET, [this](uint32_t) { accept_all(); });
-  udp_watch_ = loop.watch(udp_.get(), EPOLLIN, [this](uint32_t) { receive_datagrams(); });
 }
 
 Transport::~Transport() = default;
@@ -259,7 +251,6 @@ void Transport::on_hello(Wire& wire, const Bytes& frame) {
     return close(wire, true);
   }
   wire.greeted = true;
-  if (hello->lane == Lane::Calls) wire.write_gap = write_gap(least_round_trip(wire.connection.fd()));
   handshakes_.erase(wire.id);
   if (!wire.accepted) return;
 
@@ -291,22 +282,14 @@ void Transport::close(Wire& wire, bool report) {
 }
 
 bool Transport::flush() {
-  const bool busy = !dirty_.empty() || !lost_.empty() || !shaking_.empty();
+  const bool busy = datagrams_.flush() || !dirty_.empty() || !lost_.empty() || !shaking_.empty();
   if (!shaking_.empty()) shake_hands();
   const Time now = loop_.clock().now();
-  while (!held_.empty() && held_.begin()->first <= now)
-    dirty_.push_back(held_.extract(held_.begin()).value().second);
   for (uint64_t id : dirty_) {
     auto found = wires_.find(id);
     if (found == wires_.end()) continue;
-    Wire& wire = *found->second;
-    if (now < wire.next_write) {
-      held_.emplace(wire.next_write, id);
-    } else {
-      wire.dirty = false;
-      wire.next_write = now + wire.write_gap;
-      write(wire);
-    }
+    found->second->dirty = false;
+    write(*found->second);
   }
   dirty_.clear();
   while (!handshakes_.empty() && handshakes_.begin()->second <= now) {
@@ -318,49 +301,16 @@ bool Transport::flush() {
 }
 
 Time Transport::next_deadline() const {
-  if (!dirty_.empty() || !lost_.empty() || !shaking_.empty()) return Time::min();
-  return std::min(held_.empty() ? kNever : held_.begin()->first,
-                  handshakes_.empty() ? kNever : handshakes_.begin()->second);
+  if (datagrams_.needs_flush() || !dirty_.empty() || !lost_.empty() || !shaking_.empty()) return Time::min();
+  return handshakes_.empty() ? kNever : handshakes_.begin()->second;
 }
 
 void Transport::send_datagram(const Address& to, Topic topic, const Bytes& datagram) {
-  KS_CHECK(datagram.size() <= kMaxDatagram);
-  char plaintext[1 + kMaxDatagram];
-  plaintext[0] = static_cast<char>(topic);
-  copy_out(datagram, plaintext + 1);
-  const std::string sealed = cipher_.seal(to, {plaintext, 1 + datagram.size()});
-  const sockaddr_in remote = to_sockaddr(to);
-  sendto(udp_.get(), sealed.data(), sealed.size(), 0, reinterpret_cast<const sockaddr*>(&remote),
-         sizeof(remote));
-}
-
-void Transport::receive_datagrams() {
-  struct Buffer {
-    sockaddr_in from;
-    iovec part;
-    char bytes[DatagramCipher::kOverhead + 1 + kMaxDatagram];
-  };
-  std::array<Buffer, kDatagramsPerRead> buffers;
-  std::array<mmsghdr, kDatagramsPerRead> messages;
-  for (int reads = 0; reads < kDatagramReadsPerTurn; ++reads) {
-    for (size_t i = 0; i < kDatagramsPerRead; ++i) {
-      Buffer& buffer = buffers[i];
-      buffer.part = {buffer.bytes, sizeof(buffer.bytes)};
-      messages[i] = {{&buffer.from, sizeof(buffer.from), &buffer.part, 1}};
-    }
-    const int count = recvmmsg(udp_.get(), messages.data(), messages.size(), 0, nullptr);
-    for (int i = 0; i < count; ++i) {
-      const Address from = from_sockaddr(buffers[i].from);
-      const std::optional<std::string> opened = cipher_.open(from, {buffers[i].bytes, messages[i].msg_len});
-      if (opened && !opened->empty()) {
-        listener_->on_datagram(from, static_cast<Topic>(opened->front()),
-                               copy_bytes(opened->data() + 1, opened->size() - 1));
-      } else if (!cipher_.knows(from)) {
-        refuse(from, "its datagrams are not sealed with this cluster's key and protocol version");
-      }
-    }
-    if (count < static_cast<int>(kDatagramsPerRead)) return;
+  if (topic == Topic::Parcels) {
+    ++counters_.frames_sent;
+    counters_.bytes_sent += datagram.size();
   }
+  datagrams_.send(to, topic, datagram);
 }
 
 // At most a line a second, so that strangers cannot fill the log.

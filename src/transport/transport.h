@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
@@ -12,11 +11,11 @@
 #include "os/event_loop.h"
 #include "os/workers.h"
 #include "transport/connection.h"
-#include "transport/datagram_cipher.h"
+#include "transport/datagrams.h"
 
 namespace keyspan::transport {
 
-// The real network: one TLS connection for each peer and lane in use, and one UDP socket. A
+// The real network: one TLS connection for each peer and lane in use, and datagrams. A
 // connection with much to carry is lent to a worker thread for a while; small frames never change threads.
 class Transport final : public Network {
  public:
@@ -29,7 +28,7 @@ class Transport final : public Network {
 
   struct Counters {
     size_t connections = 0;
-    uint64_t frames_sent = 0;
+    uint64_t frames_sent = 0;  // parcels too, here and in the bytes
     uint64_t bytes_sent = 0;
     uint64_t bytes_received = 0;
     uint64_t refused = 0;  // connections and datagrams without the key, or of another protocol version
@@ -59,7 +58,6 @@ class Transport final : public Network {
   Wire* connect(const Route& route);
   void accept_all();
   void make_room_for(const Address& source);
-  void receive_datagrams();
   void queue_handshake(Wire& wire);
   void shake_hands();
   void read(Wire& wire);
@@ -77,12 +75,10 @@ class Transport final : public Network {
   os::EventLoop& loop_;
   const Address self_;
   TlsContext tls_;
-  DatagramCipher cipher_;
   NetworkListener* listener_ = nullptr;
   os::Fd tcp_;
-  os::Fd udp_;
+  Datagrams datagrams_;  // after `tcp_`, whose address no second agent can share
   os::EventLoop::Watch tcp_watch_;
-  os::EventLoop::Watch udp_watch_;
 
   uint64_t last_wire_ = 0;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Wire>> wires_;
@@ -90,7 +86,6 @@ class Transport final : public Network {
   absl::btree_map<uint64_t, Time> handshakes_;  // deadlines, oldest first
   std::deque<uint64_t> shaking_;                // wires whose handshake waits for processor time
   std::vector<uint64_t> dirty_;
-  absl::btree_set<std::pair<Time, uint64_t>> held_;  // dirty wires that wrote a moment ago
   std::vector<std::shared_ptr<Wire>> closed_;  // kept until the handlers that may be using them have returned
   std::vector<Route> lost_;
   Counters counters_;

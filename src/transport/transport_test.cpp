@@ -119,28 +119,118 @@ TEST(Transport, GivesNothingToAPeerWithAnotherKey) {
   EXPECT_TRUE(b.datagrams.empty());
 }
 
-TEST(DatagramCipher, RefusesChangedRepeatedAndMisdirectedDatagrams) {
-  const Address a{1, 1};
-  const Address b{2, 1};
-  DatagramCipher sender(kKey, a);
-  DatagramCipher receiver(kKey, b);
-  const std::string sealed = sender.seal(b, "lease");
+// More than one batch, and more than a turn reads.
+TEST(Transport, CarriesParcelsOnceBothEndsHaveHeardFromEachOther) {
+  os::EventLoop loop;
+  End a(loop, kKey);
+  End b(loop, kKey);
+  a.transport.send_datagram(b.address, Topic::Parcels, Bytes("too soon"));
+  b.transport.send_datagram(a.address, Topic::Links, Bytes("question"));
+  std::vector<std::string> sent;
+  ASSERT_TRUE(run(loop, a, b, [&] {
+    if (!a.datagrams.empty() && sent.empty()) {
+      a.transport.send_datagram(b.address, Topic::Links, Bytes(sent.emplace_back("answer")));
+      for (size_t size = 0; size <= kMaxParcel; ++size)
+        a.transport.send_datagram(b.address, Topic::Parcels, Bytes(sent.emplace_back(size, 'p')));
+      a.transport.flush();
+      a.transport.send_datagram(b.address, Topic::Council, Bytes("lease"));
+    }
+    return b.datagrams.size() > sent.size();
+  }));
+  EXPECT_EQ(b.datagrams[1], "lease") << "it overtakes the parcels";
+  std::erase(b.datagrams, "lease");
+  EXPECT_TRUE(b.datagrams == sent);
+  EXPECT_EQ(b.transport.counters().connections, 0U);
+}
+
+TEST(Transport, RefusesAnAddressThatIsInUse) {
+  os::EventLoop loop;
+  const End a(loop, kKey);
+  EXPECT_ANY_THROW(Transport(loop, a.address, kKey));
+}
+
+constexpr Address kA{1, 1};
+constexpr Address kB{2, 1};
+constexpr Address kC{3, 1};
+
+std::string seal(DatagramCipher& cipher, const Address& to, Topic topic, std::string_view text) {
+  std::array<char, DatagramCipher::kLargest> out;
+  return {out.data(), cipher.seal(to, topic, Bytes(std::string(text)), out)};
+}
+
+std::optional<std::string> open(DatagramCipher& cipher, const Address& from, std::string sealed) {
+  const auto opened = cipher.open(from, sealed);
+  return opened ? std::optional<std::string>(opened->plaintext) : std::nullopt;
+}
+
+class DatagramCipherTest : public testing::TestWithParam<Topic> {
+ protected:
+  DatagramCipherTest() { meet(a_, b_); }
+
+  static void meet(DatagramCipher& a, DatagramCipher& b) {
+    EXPECT_TRUE(open(b, kA, seal(a, kB, Topic::Links, "question")));
+    EXPECT_TRUE(open(a, kB, seal(b, kA, Topic::Links, "answer")));
+  }
+
+  DatagramCipher a_{kKey, kA};
+  DatagramCipher b_{kKey, kB};
+};
+
+INSTANTIATE_TEST_SUITE_P(Topics, DatagramCipherTest, testing::Values(Topic::Council, Topic::Parcels));
+
+TEST_P(DatagramCipherTest, RefusesChangedRepeatedAndMisdirectedDatagrams) {
+  const std::string sealed = seal(a_, kB, GetParam(), "lease");
   EXPECT_EQ(sealed.find("lease"), std::string::npos);
   for (size_t i = 0; i < sealed.size(); ++i) {
     std::string changed = sealed;
     changed[i] ^= 1;
-    EXPECT_FALSE(receiver.open(a, changed));
-    EXPECT_FALSE(receiver.open(a, sealed.substr(0, i)));
+    EXPECT_FALSE(open(b_, kA, changed));
+    EXPECT_FALSE(open(b_, kA, sealed.substr(0, i)));
   }
-  EXPECT_FALSE(receiver.open({3, 1}, sealed));
-  EXPECT_FALSE(DatagramCipher(kKey, {3, 1}).open(a, sealed));
-  EXPECT_EQ(receiver.open(a, sealed), "lease");
-  EXPECT_FALSE(receiver.open(a, sealed));
+  DatagramCipher c(kKey, kC);
+  EXPECT_FALSE(open(b_, kC, sealed));
+  EXPECT_FALSE(open(c, kA, sealed));
+  EXPECT_FALSE(open(a_, kB, sealed));
+  EXPECT_EQ(open(b_, kA, sealed), "lease");
+  EXPECT_FALSE(open(b_, kA, sealed));
 
-  const std::string after_restart = DatagramCipher(kKey, a).seal(b, "again");
-  EXPECT_EQ(receiver.open(a, after_restart), "again");
-  EXPECT_FALSE(receiver.open(a, sealed));
-  EXPECT_FALSE(receiver.open(a, after_restart));
+  DatagramCipher restarted(kKey, kA);
+  meet(restarted, b_);
+  const std::string after_restart = seal(restarted, kB, GetParam(), "again");
+  EXPECT_EQ(open(b_, kA, after_restart), "again");
+  EXPECT_FALSE(open(b_, kA, sealed));
+  EXPECT_FALSE(open(b_, kA, after_restart));
+}
+
+TEST_P(DatagramCipherTest, OpensOvertakenDatagramsOnce) {
+  std::vector<std::string> sealed(100);
+  for (std::string& one : sealed) one = seal(a_, kB, GetParam(), "x");
+  for (int i : {99, 36, 98, 50}) EXPECT_TRUE(open(b_, kA, sealed[i])) << i;
+  for (int i : {99, 36, 98, 50, 35}) EXPECT_FALSE(open(b_, kA, sealed[i])) << i;
+}
+
+TEST_P(DatagramCipherTest, KeepsItsCountersWhenALateDatagramBringsBackAnEarlierAgent) {
+  const std::string late = seal(a_, kB, Topic::Links, "late");
+  const std::string to_a = seal(b_, kA, GetParam(), "x");
+  const std::string from_a = seal(a_, kB, GetParam(), "x");
+  EXPECT_TRUE(open(b_, kA, from_a));
+  DatagramCipher restarted(kKey, kA);
+  meet(restarted, b_);
+  EXPECT_TRUE(open(b_, kA, late));
+  EXPECT_NE(seal(b_, kA, GetParam(), "x"), to_a);
+  EXPECT_FALSE(open(b_, kA, from_a));
+}
+
+TEST(DatagramCipher, TheClusterKeyDoesNotOpenARecordedParcel) {
+  DatagramCipher a(kKey, kA);
+  DatagramCipher b(kKey, kB);
+  DatagramCipher later(kKey, kB);
+  ASSERT_TRUE(open(a, kB, seal(b, kA, Topic::Links, "question")));
+  const std::string answer = seal(a, kB, Topic::Links, "answer");
+  const std::string parcel = seal(a, kB, Topic::Parcels, "data");
+  ASSERT_TRUE(open(b, kA, answer) && open(later, kA, answer));
+  EXPECT_EQ(open(b, kA, parcel), "data");
+  EXPECT_FALSE(open(later, kA, parcel));
 }
 
 TEST(Resolve, TakesAnOptionalPortAndRefusesABadOne) {

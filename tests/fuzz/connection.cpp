@@ -49,7 +49,8 @@ struct Wire {
 void as_stranger(Wire& wire, Input input) {
   static transport::DatagramCipher cipher(kKey, kLoopback);
   const std::string_view bytes = input.rest();
-  KS_CHECK(!cipher.open(kLoopback, bytes));
+  std::string datagram(bytes);
+  KS_CHECK(!cipher.open(kLoopback, datagram));
   wire.deliver(bytes);
   KS_CHECK(wire.frames.empty() && !wire.connection->established());
 }

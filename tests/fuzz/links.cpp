@@ -1,4 +1,4 @@
-// Frames and pings into a node's links, between its own sends and ticks.
+// Frames, parcels and pings into a node's links, between its own sends and ticks.
 
 #include "links/links.h"
 
@@ -12,8 +12,8 @@ struct Surroundings final : Clock, Network, links::Links::Listener {
   WallTime wall() const override { return {}; }
   void send(const Address&, Lane, Bytes frame) override { KS_CHECK(frame.size() <= kMaxFrame); }
   void disconnect(const Address&, Lane) override {}
-  void send_datagram(const Address&, Topic, const Bytes& bytes) override {
-    KS_CHECK(bytes.size() <= kMaxDatagram);
+  void send_datagram(const Address&, Topic topic, const Bytes& bytes) override {
+    KS_CHECK(bytes.size() <= max_size(topic));
   }
   void on_message(NodeId, Bytes) override {}
   void on_unreachable(NodeId) override {}
@@ -45,6 +45,9 @@ void run(Input input) {
         break;
       case 3:
         links.on_datagram({1, peer}, Topic::Links, bytes);
+        break;
+      case 4:
+        links.on_datagram({1, peer}, Topic::Parcels, bytes);
         break;
       default:
         links.on_frame({1, peer}, lane, bytes);

@@ -1,0 +1,68 @@
+#include "links/flight.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace keyspan::links {
+namespace {
+
+// A stream may lose four datagrams at once, and four a second. Past that it needs congestion control.
+constexpr Duration kLossPenalty = 250ms;
+constexpr Duration kTolerance = 4 * kLossPenalty;
+constexpr Duration kGiveUpFor = 60s;
+constexpr int kMostDoublings = 6;
+
+}  // namespace
+
+bool Flight::admits(const OutStream& out, Time now) const {
+  return out.unsent() <= kBurst && out.unacknowledged() <= kWindow && forgiven_at_ <= now + kTolerance;
+}
+
+void Flight::on_sent(Span span, Time now) {
+  if (!spans_.empty() && spans_.back().end == span.begin) {
+    spans_.back().end = span.end;
+  } else {
+    spans_.push_back(span);
+  }
+  sent_at_ = now;
+  if (time_out_ == kNever) time_out_ = now + kTimeOut;
+}
+
+void Flight::on_progress(Offset acknowledged) {
+  spans_.erase(spans_.begin(), std::ranges::upper_bound(spans_, acknowledged, {}, &Span::end));
+  if (!spans_.empty()) spans_.front().begin = std::max(spans_.front().begin, acknowledged);
+  time_outs_ = 0;
+  time_out_ = spans_.empty() ? kNever : sent_at_ + kTimeOut;
+}
+
+std::optional<Span> Flight::on_gap(Span gap, Time now) {
+  if (spans_.empty() || spans_.front().begin != gap.begin || gap.end <= gap.begin) return std::nullopt;
+  KS_PROBE("links: a gap was filled");
+  forgiven_at_ = std::max(forgiven_at_, now) + kLossPenalty;
+  if (forgiven_at_ > now + kTolerance) KS_PROBE("links: losses moved a stream to its connection");
+  return Span{gap.begin, std::min({gap.end, spans_.front().end, gap.begin + kBurst})};
+}
+
+// This does not count as a loss: the peer may only be slow, and a handshake would make it slower.
+Span Flight::on_time_out(Time now) {
+  KS_PROBE("links: a datagram timed out");
+  time_outs_ = std::min(time_outs_ + 1, kMostDoublings);
+  time_out_ = now + kTimeOut * (1 << (time_outs_ - 1));
+  const Span last = spans_.back();
+  return {last.end - std::min<Offset>(last.end - last.begin, kPiece), last.end};
+}
+
+void Flight::on_rewind() {
+  spans_.clear();
+  time_outs_ = 0;
+  time_out_ = kNever;
+}
+
+void Flight::give_up(Time now) {
+  if (spans_.empty()) return;
+  KS_PROBE("links: a stream gave up datagrams");
+  forgiven_at_ = now + kGiveUpFor;
+}
+
+}  // namespace keyspan::links

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+
+#include "base/time.h"
+#include "links/stream.h"
+
+namespace keyspan::links {
+
+// Decides which bytes of a stream go in datagrams, and which of those to send again. Datagrams have no
+// congestion control, so they carry only a trickle that is getting through. A connection carries the rest.
+class Flight {
+ public:
+  static constexpr size_t kPiece = 1340;               // with its headers, it fits an MTU of 1,460
+  static constexpr size_t kBurst = 4 * kPiece;         // the most that leaves at once
+  static constexpr size_t kWindow = size_t{64} << 10;  // the most that awaits a receipt
+  static constexpr Duration kTimeOut = 175ms;
+
+  // Whether datagrams may carry all that `out` has not sent.
+  bool admits(const OutStream& out, Time now) const;
+
+  void on_sent(Span span, Time now);
+  void on_progress(Offset acknowledged);
+
+  // The peer has bytes on both sides of `gap`. Returns what to send again: nothing, if a connection has them.
+  std::optional<Span> on_gap(Span gap, Time now);
+
+  // The last datagram leaves no gap if it is lost. Returns the bytes to send again, to find out.
+  Span on_time_out(Time now);
+  Time time_out() const { return time_out_; }
+
+  // The stream starts again from its first byte that is not acknowledged.
+  void on_rewind();
+
+  // The peer answers pings, but these datagrams do not arrive. They may be too large for the path.
+  void give_up(Time now);
+
+ private:
+  absl::InlinedVector<Span, 1> spans_;  // sent in datagrams and not acknowledged, in order
+  Time sent_at_;                        // the last of them
+  Time time_out_ = kNever;
+  int time_outs_ = 0;  // since the last progress
+  Time forgiven_at_;   // each loss puts this further off
+};
+
+}  // namespace keyspan::links

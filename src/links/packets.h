@@ -1,0 +1,55 @@
+#pragma once
+
+// What two nodes' links say to each other.
+
+#include <array>
+
+#include "base/time.h"
+#include "links/stream.h"
+#include "model/network.h"
+
+namespace keyspan::links {
+
+inline constexpr std::array kLanes{Lane::Calls, Lane::Pages, Lane::Repair};
+
+inline size_t index(Lane lane) { return static_cast<size_t>(lane); }
+
+// A piece of a stream, on its lane's connection.
+struct Frame {
+  NodeId from = kNoNode;
+  NodeId to = kNoNode;
+  NodeId relay = kNoNode;
+  Offset received = 0;
+  bool reconnect = false;  // asks the relay to drop its onward connection, which may be in back-off
+  Piece piece;
+
+  KS_FIELDS(from, to, relay, received, reconnect, piece.offset, piece.bytes)
+};
+
+// A piece of a stream, in a datagram. Never relayed.
+struct Parcel {
+  NodeId from = kNoNode;
+  NodeId to = kNoNode;
+  Lane lane = Lane::Calls;
+  Offset received = 0;
+  bool wants_receipt = false;  // at once
+  Piece piece;
+
+  KS_FIELDS(from, to, lane, received, wants_receipt, piece.offset, piece.bytes)
+};
+
+// Tests a path, and acknowledges without TCP. The answer takes the same path back.
+struct Ping {
+  enum class Kind : uint8_t { Question, Answer, Receipt };
+
+  NodeId from = kNoNode;
+  NodeId to = kNoNode;
+  NodeId relay = kNoNode;
+  Kind kind = Kind::Question;
+  Time asked_at;                          // on the asker's clock
+  std::array<Span, kLaneCount> missing{};  // see InStream::missing
+
+  KS_FIELDS(from, to, relay, kind, asked_at, missing)
+};
+
+}  // namespace keyspan::links
