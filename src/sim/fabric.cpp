@@ -39,8 +39,8 @@ void Fabric::unplug(int machine, bool powered) {
   for (auto& [route, pipe] : std::exchange(port.pipes, {})) pipe->closed = sim_.now();
 }
 
-Fabric::Cut Fabric::cut(const Group& from, const Group& to, bool spares_datagrams) {
-  Barrier barrier{std::vector<bool>(ports_.size()), std::vector<bool>(ports_.size()), spares_datagrams};
+Fabric::Cut Fabric::cut(const Group& from, const Group& to, const Topics& spared) {
+  Barrier barrier{std::vector<bool>(ports_.size()), std::vector<bool>(ports_.size()), spared};
   for (int machine : from) barrier.from[machine] = true;
   for (int machine : to) barrier.to[machine] = true;
   return barriers_.insert(barriers_.end(), std::move(barrier));
@@ -55,9 +55,9 @@ void Fabric::reset_connections(int machine) {
   }
 }
 
-bool Fabric::reaches(int from, int to, bool by_datagram) const {
+bool Fabric::reaches(int from, int to, std::optional<Topic> datagram) const {
   const auto blocks = [&](const Barrier& barrier) {
-    return barrier.from[from] && barrier.to[to] && !(by_datagram && barrier.spares_datagrams);
+    return barrier.from[from] && barrier.to[to] && std::ranges::count(barrier.spared, datagram) == 0;
   };
   return from == to || (ports_[to].powered && std::ranges::none_of(barriers_, blocks));
 }
@@ -163,7 +163,7 @@ void Fabric::send_datagram(int from, int to, Topic topic, const Bytes& datagram)
   sim_.absorb(datagram);
   count(from, datagram);
   Random& random = sim_.random();
-  if (!reaches(from, to, true) || random.percent(weather_.datagram_loss)) return;
+  if (!reaches(from, to, topic) || random.percent(weather_.datagram_loss)) return;
   const auto is_odd = [&] { return random.below(1000) < weather_.datagram_loss; };
   const Duration wait = departure(from, to) - sim_.now();
   for (int copies = is_odd() ? 2 : 1; copies > 0; --copies) {

@@ -7,6 +7,7 @@
 #include <deque>
 #include <list>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "model/network.h"
@@ -16,6 +17,7 @@ namespace keyspan::sim {
 
 // Machines by their numbers.
 using Group = std::vector<int>;
+using Topics = std::vector<Topic>;
 
 Address address_of(int machine);
 int machine_at(const Address& address);
@@ -51,7 +53,7 @@ class Fabric {
   struct Barrier {
     std::vector<bool> from;
     std::vector<bool> to;
-    bool spares_datagrams = false;
+    Topics spared;
   };
 
  public:
@@ -65,8 +67,8 @@ class Fabric {
   // With power, the machine's kernel resets the agent's connections. Without, it says nothing.
   void unplug(int machine, bool powered);
 
-  // Drops every packet from one group to the other, in that direction only.
-  Cut cut(const Group& from, const Group& to, bool spares_datagrams = false);
+  // Drops every packet from one group to the other, in that direction only, but for datagrams of some topics.
+  Cut cut(const Group& from, const Group& to, const Topics& spared = {});
   void heal(Cut cut) { barriers_.erase(cut); }
   void reset_connections(int machine);
 
@@ -111,7 +113,7 @@ class Fabric {
   };
 
   Instant departure(int from, int to);
-  bool reaches(int from, int to, bool by_datagram = false) const;
+  bool reaches(int from, int to, std::optional<Topic> datagram = {}) const;
   Duration flight();
   void count(int machine, const Bytes& bytes);
   void pump(const PipeRef& pipe);

@@ -75,7 +75,7 @@ void leased_but_unreachable_node_is_expelled(Simulation& sim) {
   Process &reader = s.stranger(), &writer = s.stranger();
   const SegmentInfo segment = s.share({&reader, &writer});
   s.load(reader, segment);
-  s.faults.block_connections(machine_of(reader));
+  s.faults.block_connections(machine_of(reader), true);
   s.store(writer, segment, 1);
   s.expect(!reader.can_act());
 }

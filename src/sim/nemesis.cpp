@@ -198,7 +198,11 @@ void Nemesis::cut_at_random() {
   }
 }
 
-void Nemesis::block_connections() { hold(faults_.block_connections(victim()), random_.spread(500ms, 30s)); }
+void Nemesis::block_connections() {
+  const int machine = victim();
+  const bool parcels_too = random_.percent(50);
+  hold(faults_.block_connections(machine, parcels_too), random_.spread(500ms, 30s));
+}
 
 void Nemesis::blip() {
   const Duration span = random_.between(10ms, lease_ / 3);
