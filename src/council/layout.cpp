@@ -120,8 +120,23 @@ template <class Filter>
 int Layout::cheapest(Seat seat, Filter filter) const {
   int best = kEmpty;
   Cost lowest;
+  const size_t its_role = role(seat);
+  const Chain& active = map_.shards[seat.shard].chain;
+  const int floor = fair_share(seat, false);
+  const int ceiling = fair_share(seat, true);
   for (int node = 0; node < std::ssize(nodes_); ++node) {
-    if (!filter(nodes_[node]) || position_of(seat.shard, node) != kEmpty) continue;
+    const Node& candidate = nodes_[node];
+    if (!filter(candidate)) continue;
+    // The leader sends no heartbeat meanwhile, so most nodes must be ruled out by a cheap lower bound.
+    const int load = candidate.load[its_role];
+    if (best != kEmpty && !lowest.draining && !lowest.shares_domain &&
+        std::ranges::find(active, candidate.id) == active.end()) {
+      const int fullness = int{load >= floor} + int{load >= ceiling};
+      if (!lowest.lacks_copy || fullness > lowest.fullness) continue;
+      const bool ideal = lowest.pairing == Pairing::Wanted && fullness == lowest.fullness;
+      if (ideal && std::pair(load, candidate.seats) >= std::pair(lowest.load, lowest.seats)) continue;
+    }
+    if (position_of(seat.shard, node) != kEmpty) continue;
     const Cost price = cost(seat, node);
     if (best == kEmpty || price < lowest) std::tie(best, lowest) = std::pair(node, price);
   }

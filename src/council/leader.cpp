@@ -15,10 +15,13 @@ constexpr Duration kCalmBeforeBirth = 300ms;
 constexpr Duration kCalmBeforeRebalance = 1500ms;
 constexpr Duration kMaxWaitForCalm = 20s;
 
-// Requests that arrive this close together share a delta.
-constexpr Duration kBatchTime = 5ms;
 constexpr Duration kSeatingInterval = 100ms;
 constexpr size_t kMaxRenewals = 16384;
+
+// Requests that arrive this close together share a delta, since each delta goes to every member.
+Duration batch_time(const ClusterMap& map) {
+  return std::max<Duration>(5ms, 50us * static_cast<int64_t>(map.members.size()));
+}
 
 }  // namespace
 
@@ -73,8 +76,7 @@ void Leader::receive(const Address& from, const Hello& hello) {
     if (contact->gone() && map().find(hello.node) == nullptr) {
       return reply(Answer::Kind::Removed, from, hello.node, kOffTheMap);
     }
-    if (hello.silent_ward != kNoNode)
-      roster_.doubt(hello.silent_ward, "neither its watcher nor the leader hears it");
+    if (hello.silent_ward != kNoNode) roster_.take_report(hello.node, hello.silent_ward);
     publisher_.catch_up(from, hello.node, hello.version);
     if (hello.renew != kNoIncarnation && renewals_.size() < kMaxRenewals) {
       renewals_.push_back({raft_.next_round(), hello.node, {hello.renew, hello.sent}, context_.now()});
@@ -120,7 +122,7 @@ void Leader::force() {
 }
 
 Time Leader::next_deadline() const {
-  return decision_due_ && raft_.idle() ? std::min(tick_at_, decided_at_ + kBatchTime) : tick_at_;
+  return decision_due_ && raft_.idle() ? std::min(tick_at_, decided_at_ + batch_time(map())) : tick_at_;
 }
 
 void Leader::step() {
@@ -137,7 +139,7 @@ void Leader::step() {
     roster_.check();
     decision_due_ = true;
   }
-  if (!decision_due_ || !raft_.idle() || now < decided_at_ + kBatchTime) return;
+  if (!decision_due_ || !raft_.idle() || now < decided_at_ + batch_time(map())) return;
   decision_due_ = false;
   decided_at_ = now;
   if (recovery_) {

@@ -29,13 +29,17 @@ void Publisher::publish() {
 
   std::vector<Address> need_deltas;
   std::vector<Address> need_whole;
-  for (const auto& [node, member] : map.members) {
+  // The longest-standing members pass the news on, since they change least.
+  std::vector<std::tuple<Incarnation, NodeId, const Member*>> by_age;
+  for (const auto& [node, member] : map.members) by_age.emplace_back(member.incarnation, node, &member);
+  std::ranges::sort(by_age);
+  for (const auto& [incarnation, node, member] : by_age) {
     const auto [reader, is_new] = readers_.try_emplace(node);
-    if (member.suspected) continue;  // it would be a poor relay, and will ask if it is alive
+    if (member->suspected) continue;  // it would be a poor relay, and will ask if it is alive
     if (recent && !is_new) {
-      need_deltas.push_back(member.address);
+      need_deltas.push_back(member->address);
     } else {
-      need_whole.push_back(member.address);
+      need_whole.push_back(member->address);
       reader->second.retry_at = context_.now() + travel_time(ledger_.encoded_map().size());
     }
   }

@@ -11,6 +11,11 @@ constexpr Duration kRenewalGrace = 300ms;
 // Of nodes that are silent, or that have not answered this leader yet.
 constexpr Duration kSlowProbe = 100ms;
 
+// In a crowd, a late answer counts for this long as a sign of strain, and so many nodes must have shown one.
+constexpr Duration kLagMemory = 5s;
+constexpr size_t kLagWitnesses = 3;
+constexpr Duration kStrainPerDoubt = 10ms;
+
 constexpr Duration kApplicantMemory = 3s;
 constexpr size_t kMaxContacts = 16384;
 
@@ -70,10 +75,20 @@ void Roster::update() {
   }
 }
 
+// A slow path makes every echo old, but only a cut one makes it stand still.
+bool Roster::hears_leader(const Hello& hello) const {
+  if (hello.echo.tenure != tenure_) return false;
+  const Duration lease = context_.settings.lease;
+  const Duration age = context_.now() - hello.echo.at;
+  if (age <= 2 * renewal_interval(lease) + kRenewalGrace) return true;
+  const auto known = contacts_.find(hello.node);
+  return age <= 2 * lease && known != contacts_.end() &&
+         (!known->second.hello || hello.echo.at > known->second.hello->echo.at);
+}
+
 Contact* Roster::hear(const Address& from, const Hello& hello) {
   const Time now = context_.now();
-  const Duration max_age = 2 * renewal_interval(context_.settings.lease) + kRenewalGrace;
-  if (hello.echo.tenure != tenure_ || hello.echo.at < now - max_age) {
+  if (!hears_leader(hello)) {
     // A node that learns of a new leader speaks again unasked. In a crowd a late Hello may mean that this
     // node is behind, and a probe would only put another at the back of the queue.
     const bool probe = hello.echo.tenure == tenure_ && most_contacts_ <= kCrowd;
@@ -88,7 +103,11 @@ Contact* Roster::hear(const Address& from, const Hello& hello) {
   if (contact.address != from || (contact.hello && hello.sent < contact.hello->sent)) return nullptr;
   contact.hello = hello;
   contact.heard_at = now;
-  contact.doubted_since.reset();
+  if (const auto since = std::exchange(contact.doubted_since, std::nullopt);
+      since && now - *since <= 2 * context_.settings.lease) {
+    contact.lag = std::max(now - *since, now - contact.lagged_at < kLagMemory / 2 ? contact.lag / 2 : 0ns);
+    contact.lagged_at = now;
+  }
   contact.silent = false;
 
   // Only one agent at a time has an address. This one was alive after the member was born, so came after it.
@@ -114,14 +133,40 @@ void Roster::doubt(NodeId node, const char* why) {
   check(node, *contact);
 }
 
+// While the ring changes, a node may wait for beats that now go to another.
+void Roster::take_report(NodeId watcher, NodeId ward) {
+  const Contact* contact = find(ward);
+  if (contact == nullptr) return;
+  const bool is_idle_talk =
+      watcher_of(ledger_.map(), ward) != watcher || context_.now() - contact->heard_at < kBeat;
+  if (!is_idle_talk || contacts_.size() <= kCrowd) doubt(ward, "neither its watcher nor the leader hears it");
+}
+
+// A suspicion sends a new map to every node and moves shards, so in a crowd false ones breed more. Nodes that
+// are late together, or others that were late and then answered, point to a slow leader or network instead of
+// a crash. Returns how many are in doubt.
+size_t Roster::measure_strain() {
+  const Time now = context_.now();
+  size_t doubted = 0;
+  std::array<Duration, kLagWitnesses> longest{};  // in rising order
+  for (const auto& [node, contact] : contacts_) {
+    if (contact.doubted_since && !contact.silent) ++doubted;
+    if (now - contact.lagged_at > kLagMemory || contact.lag <= longest.front()) continue;
+    longest.front() = contact.lag;
+    std::ranges::sort(longest);
+  }
+  const Duration lease = context_.settings.lease;
+  const Duration together = kStrainPerDoubt * static_cast<int64_t>(doubted > 0 ? doubted - 1 : 0);
+  strain_ = contacts_.size() <= kCrowd ? 0ns : std::min(2 * longest.front() + together, 2 * lease);
+  return doubted;
+}
+
 void Roster::check() {
   const Time now = context_.now();
   const ClusterMap& map = ledger_.map();
   const Duration overdue = renewal_interval(context_.settings.lease) + kRenewalGrace;
   // When many renewals are late at once, probing them all would bury the answers.
-  auto room = static_cast<ptrdiff_t>(std::max(kCrowd, contacts_.size() / 8)) -
-              std::ranges::count_if(contacts_,
-                                    [](const auto& each) { return each.second.doubted_since.has_value(); });
+  auto room = static_cast<ptrdiff_t>(std::max(kCrowd, contacts_.size() / 8) - measure_strain());
   for (auto next = contacts_.begin(); next != contacts_.end();) {
     auto& [node, contact] = *next;
     if (now - contact.heard_at > kApplicantMemory && map.find(node) == nullptr) {
@@ -138,8 +183,8 @@ void Roster::check() {
 
 void Roster::check(NodeId node, Contact& contact) {
   const Time now = context_.now();
-  if (contact.doubted_since && now - *contact.doubted_since >= kProbeTime) {
-    contact.doubted_since.reset();
+  const Duration doubted_for = now - contact.doubted_since.value_or(now);
+  if (!contact.silent && doubted_for >= kProbeTime + strain_) {
     contact.silent = true;
     // Nobody has been watching its ward.
     doubt(ward_of(ledger_.map(), node), "it fell silent with its watcher");
@@ -150,7 +195,9 @@ void Roster::check(NodeId node, Contact& contact) {
   // A node that comes back speaks first, so probes of one that stays away can be rare.
   const bool long_gone = now - contact.heard_at > kApplicantMemory;
   const Duration slow = kSlowProbe + retry_interval(contacts_.size(), context_.settings.lease) - kQuickRetry;
-  contact.probe_at = now + (contact.doubted_since ? kLeaderTick : long_gone ? 5 * slow : slow);
+  const bool in_doubt = contact.doubted_since && !contact.silent;
+  const Duration quick = doubted_for < kProbeTime && strain_ < kProbeTime ? kLeaderTick : slow;
+  contact.probe_at = now + (in_doubt ? quick : long_gone ? 5 * slow : slow);
 }
 
 // A new agent at a configured address must hear of this council before it thinks of founding one. A voter

@@ -17,7 +17,9 @@ struct Contact {
 
   std::optional<Hello> hello;  // the newest that echoed a recent stamp
   Time heard_at = kLongAgo;
-  std::optional<Time> doubted_since;
+  std::optional<Time> doubted_since;  // kept while it is silent
+  Duration lag{};                     // how long it was last doubted before it answered
+  Time lagged_at = kLongAgo;
   const char* doubt = "";  // why, for the log
   Time probe_at = kLongAgo;
   bool silent = false;
@@ -41,7 +43,7 @@ class Roster {
 
   // Null for a Hello that is late, or that does not show that its sender hears this leader.
   Contact* hear(const Address& from, const Hello& hello);
-  void doubt(NodeId node, const char* why);
+  void take_report(NodeId watcher, NodeId ward);
 
   // Follows the map's members. Call it when they change.
   void update();
@@ -55,6 +57,9 @@ class Roster {
   Answer answer(Answer::Kind kind, NodeId to) const;
 
  private:
+  bool hears_leader(const Hello& hello) const;
+  void doubt(NodeId node, const char* why);
+  size_t measure_strain();
   void check(NodeId node, Contact& contact);
   void call_configured_addresses();
 
@@ -65,6 +70,7 @@ class Roster {
   absl::btree_map<NodeId, Contact> contacts_;
   absl::btree_map<Address, NodeId> member_at_;
   size_t most_contacts_ = 0;
+  Duration strain_{};  // added to the time that a doubted node gets to answer
   Time call_at_ = kLongAgo;
 };
 

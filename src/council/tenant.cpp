@@ -12,6 +12,7 @@ constexpr Duration kHelloGap = 10ms;  // between Hellos, at the very least
 constexpr Duration kLongestSearchGap = 1s;
 constexpr Duration kApplicantPatience = 3s;
 
+constexpr Duration kFirstBeat = 5s;
 constexpr Duration kLeaderMemory = 1s;
 constexpr Duration kRequestResend = 200ms;
 constexpr size_t kRequestsPerDatagram = 70;
@@ -143,9 +144,9 @@ void Tenant::receive(const MapNews& news) {
   if (!change->members.empty()) {
     watcher_ = watcher_of(map(), context_.self.node);
     const NodeId ward = ward_of(map(), context_.self.node);
-    // A new ward may get this map a little later.
+    // A new ward may get this map later, and in a crowd its first beat may be slow. Its renewals still tell.
     if (std::exchange(ward_, ward) != ward)
-      ward_heard_at_ = context_.now() + kBeat + 2 * (retry() - kQuickRetry);
+      ward_heard_at_ = context_.now() + (is_in_crowd() ? kFirstBeat : kBeat);
   }
   listener_.on_map_changed(*change);
   follow_own_record();
@@ -239,7 +240,7 @@ std::vector<Address> Tenant::go_betweens() {
 }
 
 void Tenant::receive(const Beat& beat) {
-  if (beat.node == ward_) ward_heard_at_ = std::max(ward_heard_at_, context_.now());
+  if (beat.node == ward_) ward_heard_at_ = context_.now();
 }
 
 void Tenant::watch() {

@@ -57,11 +57,21 @@ Blueprint small_machines(const Fleet& fleet) {
 // Ends once the shards are spread over all who came.
 void start_up(Cluster& cluster, const Fleet& fleet, Meter& meter) {
   for (int machine : cluster.everyone()) cluster.hardware(machine).packet_cost = fleet.packet_cost;
+  // If the council is up first, shards are placed early and move as the others come. If not, a crowd waits
+  // for it.
+  if (cluster.sim().random().percent(50)) {
+    cluster.sim().note("the council starts first");
+    for (int voter = 0; voter < cluster.blueprint().voters; ++voter) cluster.start(voter);
+    cluster.sim().run_for(2s);
+  }
   cluster.boot(fleet.start_spread);
   meter.end_phase("start-up");
   cluster.sim().require(cluster.sim().run_until([&] { return cluster.calm_for(3s); }, kPatience),
                         "recovery: the cluster never came to rest");
   meter.end_phase("settling");
+  if (fleet.cold_start == 0ns) return;
+  cluster.sim().run_for(31s);
+  meter.end_phase("paths cool");
 }
 
 }  // namespace

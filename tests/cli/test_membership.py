@@ -118,13 +118,20 @@ def stop_as_the_unit_does(cluster, nodes):
 def test_most_nodes_can_stop_at_once_and_then_all_of_them():
     with LocalCluster(7) as cluster:
         cluster.run(0, [*PERL, SEND])
-        for node in range(4):
+        for node in range(1, 5):
             cluster.start(node, ["sh", "-c", "echo; exec cat"], **PIPES).stdout.readline()
-        stop_as_the_unit_does(cluster, range(4))
+        stop_as_the_unit_does(cluster, range(1, 5))
         cluster.run(5, [*PERL, RECEIVE])
-        for node in range(4):
+        for node in range(1, 5):
             cluster.drill("restart", node)
             cluster.run(node, ["true"])
+
+        # With every listed machine stopped the cluster waits for them all, and loses nothing.
+        cluster.run(0, [*PERL, SEND])
+        stop_as_the_unit_does(cluster, range(4))
+        for node in range(4):
+            cluster.drill("restart", node)
+        cluster.run(0, [*PERL, RECEIVE])
 
         stop_as_the_unit_does(cluster, range(7))
         for node in range(7):
