@@ -15,6 +15,7 @@
 
 #include "agent/admin.h"
 #include "agent/metrics.h"
+#include "os/scheduling.h"
 
 namespace keyspan::agent {
 namespace {
@@ -59,18 +60,8 @@ void raise_descriptor_limit() {
 // the scheduler do that, and the weight keeps a fair share for it among many busy programs. Its
 // threads and children inherit neither.
 void raise_priority() {
-  struct {
-    uint32_t size, policy;
-    uint64_t flags;
-    int32_t nice;
-    uint32_t priority;
-    uint64_t slice, deadline, period;
-  } attributes{.size = sizeof(attributes),
-               .policy = SCHED_OTHER,
-               .flags = SCHED_FLAG_RESET_ON_FORK,
-               .nice = -15,
-               .slice = 200'000};
-  os::must(syscall(SYS_sched_setattr, 0, &attributes, 0), "cannot raise the agent's priority");
+  const os::Scheduling scheduling{.flags = SCHED_FLAG_RESET_ON_FORK, .nice = -15, .slice = 200'000};
+  os::must(scheduling.apply(), "cannot raise the agent's priority");
 }
 
 int serve(const Config& config) {

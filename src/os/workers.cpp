@@ -2,13 +2,18 @@
 
 #include <sched.h>
 #include <sys/eventfd.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 
 #include "base/check.h"
+#include "os/scheduling.h"
 
 namespace keyspan::os {
+namespace {
+
+constexpr Duration kStrained = 2ms;
+
+}  // namespace
 
 size_t Workers::worthwhile() {
   constexpr int kMost = 4;
@@ -17,11 +22,16 @@ size_t Workers::worthwhile() {
 }
 
 Workers::Workers(EventLoop& loop, size_t most_threads)
-    : most_threads_(most_threads),
+    : loop_(loop),
+      most_threads_(most_threads),
+      turned_(loop.clock().now()),
       bell_(must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "create an eventfd")),
-      watch_(loop.watch(bell_.get(), EPOLLIN | EPOLLET, [this](uint32_t) { finish_jobs(); })) {}
+      watch_(loop.watch(bell_.get(), EPOLLIN | EPOLLET, [this](uint32_t) { finish_jobs(); })) {
+  loop.add(*this);
+}
 
 Workers::~Workers() {
+  loop_.remove(*this);
   {
     const std::lock_guard lock(mutex_);
     stopping_ = true;
@@ -30,13 +40,26 @@ Workers::~Workers() {
   for (std::thread& thread : threads_) thread.join();
 }
 
+bool Workers::needed() const { return available() && strain_ + (loop_.clock().now() - turned_) > kStrained; }
+
+Time Workers::prepare_to_sleep() {
+  const Time now = loop_.clock().now();
+  strain_ = std::min(strain_ + (now - std::exchange(turned_, now)), 2 * kStrained);
+  return kNever;
+}
+
+void Workers::awake() {
+  const Time now = loop_.clock().now();
+  strain_ = std::max(strain_ - (now - std::exchange(turned_, now)), Duration::zero());
+}
+
 void Workers::run(std::function<void()> work, std::function<void()> done) {
   KS_CHECK(available());
   ++unfinished_;
   if (threads_.size() < std::min(unfinished_, most_threads_)) {
     // The loop waits for its workers, so they get its priority, which a new thread need not inherit.
-    threads_.emplace_back([this, nice = getpriority(PRIO_PROCESS, 0)] {
-      setpriority(PRIO_PROCESS, 0, nice);
+    threads_.emplace_back([this, scheduling = Scheduling::present()] {
+      scheduling.apply();
       serve();
     });
   }

@@ -72,7 +72,7 @@ class SegmentFile {
   struct Inode;
   struct Fill;
 
-  bool has_workers() const { return workers_ != nullptr && workers_->available(); }
+  bool has_workers() const { return workers_ != nullptr && workers_->needed(); }
   void fill(pages::PageRange range, const Bytes& data);
 
   std::shared_ptr<Inode> inode_;
