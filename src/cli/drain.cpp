@@ -29,6 +29,15 @@ const Json* find_node(const Json& status, const std::string& name) {
   return nullptr;
 }
 
+// The council may need this node to finish the other drains, so they count too.
+int copies_to_move(const Json& status, const Json& self) {
+  int copies = 0;
+  for (const Json& node : status.at("nodes")) {
+    if (&node == &self || node.at("state") == "draining") copies += node.at("copies").get<int>();
+  }
+  return copies;
+}
+
 void drain(const Options& options) {
   const bool unnamed = options.name.empty();
   if (unnamed && !options.target.cluster_dir.empty() && !options.target.node) {
@@ -44,7 +53,7 @@ void drain(const Options& options) {
   if (options.no_wait) return;
 
   std::string said;
-  Json copies;
+  int copies = -1;
   auto moved_at = std::chrono::steady_clock::now();
   for (int turn = 1;; ++turn) {
     std::this_thread::sleep_for(100ms);
@@ -59,11 +68,11 @@ void drain(const Options& options) {
     if (node == nullptr || node->at("id") != id) break;
     if (options.shards_only) {
       const auto now = std::chrono::steady_clock::now();
-      if (std::exchange(copies, node->at("copies")) != node->at("copies")) moved_at = now;
+      const int left = copies_to_move(status, *node);
+      if (std::exchange(copies, left) != left) moved_at = now;
       if (copies == 0) return fmt::print("{} holds no shard\n", printable(name));
       if (now - moved_at > kStallPatience) {
-        throw std::runtime_error(
-            fmt::format("{} shards are not moving; see `keyspan status`", copies.dump()));
+        throw std::runtime_error(fmt::format("{} shards are not moving; see `keyspan status`", copies));
       }
     }
     const std::string need = node->at("copies") != 0 ? "its shards to move" : "its programs to end";

@@ -190,6 +190,8 @@ std::optional<Member> Membership::review(NodeId node, Member member, Contact& co
   const bool drained = contact.hello && contact.hello->retired && !holds_shards(node);
   // Its agent stops when it leaves the map, which must not cost the council its leader or its quorum.
   const auto can_stop = [&] {
+    // A council of one address has no successor to wait for.
+    if (context_.configured == std::vector{member.address}) return true;
     return contact.replaced || contact.silent || (node != context_.self.node && seating_.can_spare(node));
   };
   if ((drained || contact.gone()) && can_stop()) {
