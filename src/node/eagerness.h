@@ -1,7 +1,6 @@
 #pragma once
 
-#include <algorithm>
-#include <utility>
+#include <cstdint>
 
 #include "base/back_off.h"
 #include "base/time.h"
@@ -20,44 +19,45 @@ enum class Pace : uint8_t {
 // hop does on a fast network. On a slow one, or under steady open-loop load, it stays calm.
 class Eagerness {
  public:
-  // The pace of a command from this node.
-  Pace on_command(Time now) {
-    streak_ = now - answered_at_ < kAtOnce ? std::min(streak_ + 1, kStreak * 2) : streak_ / 2;
-    commanded_at_ = now;
-    if (streak_ < kStreak) return Pace::Calm;
-    note(Pace::Eager, now);
-    return Pace::Eager;
-  }
-
-  void on_answer(Time now) {
-    answered_at_ = now;
-    if (now - commanded_at_ > kLinger) streak_ /= 2;
-  }
-
-  // For a message of this pace.
-  void note(Pace pace, Time now) {
-    if (pace == Pace::Eager) eager_until_ = now + kLinger;
-    if (pace == Pace::Offer && now > claim_until_ && claims_.take_chance()) claim_until_ = now + kClaimTime;
-    if (pace != Pace::Claim || claim_until_ == Time()) return;
-    if (now <= std::exchange(claim_until_, Time())) {
-      claims_.on_hit();
-    } else {
-      claims_.on_miss();
+  // While it lives, what the node sends is caused by one input of this pace.
+  class Cause {
+   public:
+    Cause(Eagerness& eagerness, Pace pace) : eagerness_(eagerness) { eagerness_.cause_ = pace; }
+    ~Cause() {
+      eagerness_.cause_ = Pace::Calm;
+      eagerness_.step_offers_ = false;
     }
-  }
+    Cause(const Cause&) = delete;
+    Cause& operator=(const Cause&) = delete;
 
-  Time until() const { return std::max(eager_until_, claim_until_); }
+   private:
+    Eagerness& eagerness_;
+  };
+
+  // The paces of what this node sends. A step's previews come before its forward.
+  Pace of_command(Time now);
+  Pace of_preview(Time now);
+  Pace of_forward();
+  Pace of_answer() const { return cause_ == Pace::Offer ? Pace::Calm : cause_; }
+
+  // For what it receives.
+  void note(Pace pace, Time now);
+  void on_answer(Time now);
+
+  Time until() const;
 
  private:
-  static constexpr Duration kAtOnce = 250us;  // room to wake a thread and then an agent
-  static constexpr Duration kClaimTime = 400us;
-  static constexpr int kStreak = 12;
-  static constexpr Duration kLinger = 1ms;
+  static constexpr Duration kShortestLinger = 1ms;
 
+  void note_eager(Time now);
+
+  Pace cause_ = Pace::Calm;
+  bool step_offers_ = false;
   Time commanded_at_;
   Time answered_at_;
   int streak_ = 0;
-  Time eager_until_;
+  Time eager_at_;
+  Duration linger_ = kShortestLinger;
   Time claim_until_;
   BackOff claims_;
 };

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/overloaded.h"
 #include "pages/directory.h"
 #include "sysv/table.h"
 
@@ -57,8 +58,8 @@ Time Node::next_deadline() const {
 
 void Node::on_map_changed(const MapChange& change) {
   links_.on_map(change);
+  const Eagerness::Cause cause(eagerness_, Pace::Calm);
   shards_.on_map(change);
-  serving_ = Pace::Calm;
   router_.on_map(change);
 }
 
@@ -80,15 +81,14 @@ void Node::programs_gone() {
 }
 
 void Node::send(NodeId to, Lane lane, replication::Message message) {
-  Pace pace = serving_;
-  if (std::holds_alternative<replication::Submit>(message)) {
-    pace = serving_ == Pace::Offer ? Pace::Claim : eagerness_.on_command(clock_.now());
-  } else if (std::holds_alternative<replication::Preview>(message) && pace != Pace::Eager) {
-    pace = serving_ = Pace::Offer;  // the step's Forward follows
-    eagerness_.note(pace, clock_.now());
-  } else if (std::holds_alternative<replication::Delivery>(message) && pace == Pace::Offer) {
-    pace = Pace::Calm;
-  }
+  const Pace pace = std::visit(Overloaded{
+                                   [&](const replication::Submit&) { return eagerness_.of_command(clock_.now()); },
+                                   [&](const replication::Preview&) { return eagerness_.of_preview(clock_.now()); },
+                                   [&](const replication::Forward&) { return eagerness_.of_forward(); },
+                                   [&](const replication::Delivery&) { return eagerness_.of_answer(); },
+                                   [](const auto&) { return Pace::Calm; },
+                               },
+                               message);
   post(to, lane, {std::move(message), pace});
 }
 
@@ -118,13 +118,12 @@ void Node::open(NodeId from, Letter letter) {
     eagerness_.on_answer(now);
     return router_.on_delivery(std::move(*delivery));
   }
-  serving_ = letter.pace;
+  const Eagerness::Cause cause(eagerness_, letter.pace);
   if (const auto* preview = std::get_if<replication::Preview>(message)) {
     router_.on_preview(*preview);
   } else {
     shards_.on_message(from, std::move(*message));
   }
-  serving_ = Pace::Calm;
 }
 
 void Node::on_frame(const Address& from, Lane lane, Bytes frame) {

@@ -118,7 +118,6 @@ class Node final : public NetworkListener,
   std::optional<sysv::Caller> caller_;
   std::vector<Letter> to_self_;
   Eagerness eagerness_;
-  Pace serving_ = Pace::Calm;  // of the message being handled
 };
 
 }  // namespace keyspan::node

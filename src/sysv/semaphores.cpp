@@ -29,11 +29,12 @@ std::vector<Holder> Semaphores::holders() const {
 }
 
 void Semaphores::open_undo_list(const Call& call) {
-  lists_[{call.from, call.subject.undo}].pid = call.subject.pid;
+  list_of(call).pid = call.subject.pid;
 }
 
 Semaphores::Attempt Semaphores::attempt(const Call& call) {
   const std::span<const SemOp> ops = ops_of(call);
+  Adjustments* list = nullptr;
   for (uint32_t index = 0; index < ops.size(); ++index) {
     const SemOp& op = ops[index];
     const int32_t value = values_[op.number] + op.change;
@@ -43,7 +44,8 @@ Semaphores::Attempt Semaphores::attempt(const Call& call) {
     } else if (value > kMaxSemaphoreValue) {
       outcome.error = ERANGE;
     } else if ((op.flags & SEM_UNDO) != 0) {
-      int16_t& adjustment = adjustment_cell(call, op.number);
+      if (list == nullptr) list = &list_of(call);
+      int16_t& adjustment = list->by_number[op.number];
       if (std::in_range<int16_t>(adjustment - op.change)) {
         adjustment -= op.change;
       } else {
@@ -95,14 +97,10 @@ Semaphores::Lists::const_iterator Semaphores::find_list(const Undo& undo) const 
   return first != lists_.end() && first->first.first == undo.origin ? first : lists_.end();
 }
 
-int16_t& Semaphores::adjustment_cell(const Call& call, uint16_t number) {
-  return lists_[{call.from, call.subject.undo}].by_number[number];
-}
-
 void Semaphores::revert(const Call& call, std::span<const SemOp> ops) {
   for (const SemOp& op : ops) {
     values_[op.number] -= op.change;
-    if ((op.flags & SEM_UNDO) != 0) adjustment_cell(call, op.number) += op.change;
+    if ((op.flags & SEM_UNDO) != 0) list_of(call).by_number[op.number] += op.change;
   }
 }
 

@@ -70,7 +70,7 @@ class Semaphores {
   using Lists = absl::btree_map<std::pair<Origin, UndoList>, Adjustments>;
 
   Lists::const_iterator find_list(const Undo& undo) const;
-  int16_t& adjustment_cell(const Call& call, uint16_t number);
+  Adjustments& list_of(const Call& call) { return lists_[{call.from, call.subject.undo}]; }
   void revert(const Call& call, std::span<const SemOp> ops);
 
   std::vector<uint16_t> values_;
