@@ -16,8 +16,9 @@ constexpr uint64_t kLongestTile = 64;
 // Keeping one in this many finds out: if nobody recalls it, it is never fetched again.
 constexpr uint64_t kKeepOneIn = 16;
 
-// A habit waits once for each run. A spell with more of them is better off with a strided scan.
-constexpr uint64_t kMostRuns = 16;
+// A habit waits once for each run, so many short ones are better off with a strided scan.
+constexpr uint64_t kMostShortRuns = 16;
+constexpr uint64_t kShortRun = 48;
 
 // A run is measured page by page for this long past its expected end, and then to within a sixteenth.
 constexpr uint64_t kMeasuredExactly = 32;
@@ -68,7 +69,8 @@ std::optional<Habits::Guess> Habits::follow(const Fault& fault, bool held, Time 
   Run& run = entry->second;
   const bool new_spell = added || run.released || now - run.at >= pause_;
   if (new_spell || !run.reaches(fault)) {
-    if (new_spell || (run.lesson() != 0 && run.mapped < kLongest && run.earlier + 1 < kMostRuns)) {
+    const uint64_t least = run.earlier + 1 < kMostShortRuns ? kShortest : kShortRun;
+    if (new_spell || (run.lesson() >= least && run.mapped < kLongest)) {
       run = {.habit = {run.lesson(), run.habit.last},
              .first = fault.page,
              .earlier = new_spell ? 0 : run.earlier + 1,
