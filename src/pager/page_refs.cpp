@@ -1,0 +1,139 @@
+#include "pager/page_refs.h"
+
+#include <bpf/bpf.h>
+#include <bpf/libbpf.h>
+#include <fcntl.h>
+#include <malloc.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <array>
+#include <memory>
+
+#include "base/check.h"
+#include "os/fd.h"
+
+asm(".section .rodata\n"
+    ".balign 8\n"
+    "keyspan_ref_counter: .incbin \"" KEYSPAN_REF_COUNTER
+    "\"\n"
+    "keyspan_ref_counter_end:\n"
+    ".previous");
+extern "C" const char keyspan_ref_counter[], keyspan_ref_counter_end[];
+
+namespace keyspan::pager {
+namespace {
+
+using os::must;
+using pages::kPageSize;
+
+constexpr char kCannotLoad[] =
+    "cannot load the BPF program that finds pages pinned for I/O (it needs CAP_BPF and CAP_PERFMON, no "
+    "lockdown=confidentiality, and a kernel with CONFIG_BPF_EVENTS and CONFIG_DEBUG_INFO_BTF)";
+
+void* map_or_throw(size_t size, int flags, int fd) {
+  void* start = mmap(nullptr, size, PROT_READ | PROT_WRITE, flags, fd, 0);
+  must(start == MAP_FAILED ? -1 : 0, "map memory");
+  return start;
+}
+
+class Counter {
+ public:
+  Counter() {
+    const std::unique_ptr<bpf_object, decltype(&bpf_object__close)> object(
+        bpf_object__open_mem(keyspan_ref_counter, keyspan_ref_counter_end - keyspan_ref_counter, nullptr),
+        bpf_object__close);
+    must(object ? bpf_object__load(object.get()) : -1, kCannotLoad);
+    const int program = bpf_program__fd(bpf_object__find_program_by_name(object.get(), "count_refs"));
+    program_ = os::Fd(must(fcntl(program, F_DUPFD_CLOEXEC, 0), kCannotLoad));
+    const int shared = bpf_object__find_map_fd_by_name(object.get(), ".data.call");
+    call = static_cast<PageRefsCall*>(map_or_throw(sizeof(PageRefsCall), MAP_SHARED, shared));
+  }
+
+  std::span<const PageRefs> run(int fd, pages::PageRange range) {
+    KS_CHECK(range.count <= kPagesPerCall);
+    call->fd = fd;
+    call->first = range.first;
+    call->count = range.count;
+    bpf_test_run_opts options{.sz = sizeof(options)};
+    must(bpf_prog_test_run_opts(program_.get(), &options), "run the BPF program that finds pinned pages");
+    if (call->failed != 0)
+      throw std::runtime_error("the BPF program that finds pinned pages cannot read them");
+    return {call->pages, range.count};
+  }
+
+  PageRefsCall* call = nullptr;
+
+ private:
+  os::Fd program_;
+};
+
+Counter& counter() {
+  static Counter only;
+  return only;
+}
+
+// Migration needs exact counts, so the kernel drains first, even if there is nothing to move.
+long move_no_pages() {
+  const int node = 0;
+  return syscall(SYS_move_pages, 0, 0, nullptr, &node, nullptr, 0);
+}
+
+}  // namespace
+
+std::span<const PageRefs> count_refs(int fd, pages::PageRange range) { return counter().run(fd, range); }
+
+std::span<const PageRefs> recount_refs(std::span<const PageRefs> folios) {
+  KS_CHECK(folios.size() <= kPagesPerCall);
+  std::ranges::copy(folios, counter().call->pages);
+  return counter().run(-1, {0, folios.size()});
+}
+
+void drain_this_core() {
+  static void* const unused = map_or_throw(kPageSize, MAP_PRIVATE | MAP_ANONYMOUS, -1);
+  madvise(unused, kPageSize, MADV_COLD);
+}
+
+void drain_every_core() { move_no_pages(); }
+
+// The program depends on how the kernel counts, which no interface promises. Counting too few would lose data
+// in silence, so a new page and a settled one must each show one reference of a pipe's, and then none.
+void check_page_refs() {
+  constexpr pages::PageIndex kPage = 70;  // below two levels of the file's tree
+  counter();
+  malloc_trim(0);  // libbpf has read megabytes of the kernel's types
+  const os::Fd file(must(memfd_create("trial", MFD_CLOEXEC), "create a memfd"));
+  must(ftruncate(file.get(), (kPage + 1) * kPageSize), "size a memfd");
+  std::array<int, 2> ends{};
+  must(pipe2(ends.data(), O_CLOEXEC), "create a pipe");
+  const os::Fd out(ends[0]), in(ends[1]);
+
+  const auto unmap = [](char* start) { munmap(start, (kPage + 1) * kPageSize); };
+  const std::unique_ptr<char, decltype(unmap)> memory(
+      static_cast<char*>(map_or_throw((kPage + 1) * kPageSize, MAP_SHARED, file.get())), unmap);
+  const iovec byte{memory.get() + kPage * kPageSize, 1};
+  const auto extra = [&] { return count_refs(file.get(), {kPage, 1})[0].extra; };
+  // Reclaim or compaction may hold the page for a moment too.
+  const auto settles_at = [&](int expected) {
+    for (int tries = 0; tries < 100; ++tries) {
+      must(move_no_pages(), "cannot call move_pages (the kernel needs CONFIG_NUMA and CONFIG_MIGRATION)");
+      if (extra() == expected) return true;
+    }
+    return false;
+  };
+
+  must(vmsplice(in.get(), &byte, 1, 0), "lend a page to a pipe");
+  const bool seen = extra() >= 1 && settles_at(1);
+  char ignored = 0;
+  must(read(out.get(), &ignored, 1), "read a pipe");
+  if (!seen || !settles_at(0)) {
+    throw std::runtime_error(
+        "this kernel counts references to pages in a way that Keyspan does not know, so direct I/O into "
+        "shared "
+        "memory could lose data; use a kernel that docs/install.md names");
+  }
+}
+
+}  // namespace keyspan::pager
