@@ -37,6 +37,7 @@ struct Cache::Parts {
     if (grant.access == Access::Write && grant.pages.count() == 1) ++stats.moves;
     holdings.accept(holding, grant);
     passing.on_grant(grant);
+    visitor.on_grant(holding, grant);
     fetcher.retry_faults(holding, {});
     saver.on_answer(holding, grant.pages);
   }

@@ -111,7 +111,11 @@ class Directory final : public Machine {
       state_.heat.count_conflict(id.segment, id.first_page() + contended.next(0), from.node, may_pin,
                                  step.wall);
     }
-    state_.heat.count_moves(id, request.needed - request.visitable, step.wall);
+    if (request.turn) {
+      state_.heat.count_turn(id, request.needed, from, request.access, step.wall);
+    } else {
+      state_.heat.count_moves(id, request.needed - request.visitable, step.wall);
+    }
     const PageSet pinned = state_.heat.pinned_pages(id, step.wall);
     extent->second.request(from, request, state_.heat.hot_pages(id, step.wall), turn(id, step));
     if (pinned.any()) extent->second.turn_away(pinned, turn(id, step));

@@ -70,7 +70,8 @@ void ExtentRecord::request(const Origin& from, const Request& request, const Pag
   }
   if (skipped.any()) turn.tell(from, Refusal{turn.extent, skipped, {}});
   const Purpose purpose = request.access == Access::Read ? Purpose::Read : Purpose::Write;
-  queue_.push_back({from, purpose, (request.needed | request.guessed) - skipped, 0, request.visitable});
+  queue_.push_back(
+      {from, purpose, (request.needed | request.guessed) - skipped, 0, request.visitable, {}, request.turn});
 }
 
 void ExtentRecord::visit(const Origin& from, const Visit& visit) {
@@ -170,6 +171,14 @@ void ExtentRecord::dismiss_waiters(const Turn& turn) {
 }
 
 void ExtentRecord::advance(const Turn& turn) {
+  // A visit takes no time and leaves the page here, so it need not wait for those ahead of it.
+  PageSet wanted_singly;  // by a node that may be keeping other pages until it gets them
+  for (const Waiter& waiter : queue_) {
+    if (!waiter.visit && !waiter.together) wanted_singly |= waiter.pages;
+    if (waiter.visit && (waiter.pages - lost() - obstacles(waiter)).any())
+      serve_visits(PageSet(waiter.pages), turn);
+  }
+
   PageSet claimed;    // by a waiter further ahead
   PageSet read_turn;  // just given to a reader: the readers behind it share its turn
   for (Waiter& waiter : queue_) {
@@ -180,6 +189,7 @@ void ExtentRecord::advance(const Turn& turn) {
     const bool reads = waiter.purpose == Purpose::Read;
     PageSet ready = waiter.pages - (reads ? claimed - read_turn : claimed);
     if (ready.any()) ready -= obstacles(waiter);
+    if (waiter.together && ready != waiter.pages && (waiter.pages & wanted_singly).none()) ready = {};
     if (ready.any() && waiter.visit) {
       serve_visits(ready, turn);
     } else if (ready.any()) {
@@ -225,7 +235,6 @@ void ExtentRecord::serve(const Waiter& waiter, const PageSet& pages, const Turn&
   turn.tell(waiter.origin, std::move(grant));
 }
 
-// Visits take no time, so all that wait for a page share the turn of the first.
 void ExtentRecord::serve_visits(const PageSet& page, const Turn& turn) {
   const unsigned place = page.next(0);
   std::array<char, kPageSize> bytes{};
@@ -237,8 +246,9 @@ void ExtentRecord::serve_visits(const PageSet& page, const Turn& turn) {
     auto& [token, segment, index, eager, journey] = *waiter.visit;
     const x86::Effect effect = x86::run(journey.program, journey.registers, journey.page_address, bytes);
     changed |= effect.changed;
-    turn.heat.count_visit(segment, index, waiter.origin, effect.stored, eager, turn.step.wall);
-    turn.tell(waiter.origin, Visited{token, std::move(journey.registers), effect});
+    const uint8_t rivals =
+        turn.heat.count_visit(segment, index, waiter.origin, effect.stored, eager, turn.step.wall);
+    turn.tell(waiter.origin, Visited{token, std::move(journey.registers), effect, rivals});
   }
   if (changed) store(page, {page, copy_bytes(bytes.data(), bytes.size())});
 }

@@ -73,8 +73,9 @@ class ExtentRecord {
     Token token = 0;  // of a Clear
     PageSet visitable;
     std::optional<Visit> visit;
+    bool together = false;  // its pages are of little use one by one
 
-    KS_FIELDS(origin, purpose, pages, token, visitable, visit)
+    KS_FIELDS(origin, purpose, pages, token, visitable, visit, together)
   };
 
   using Holders = absl::btree_map<Origin, PageSet>;

@@ -50,6 +50,13 @@ void Heat::Entry::count(NodeId node, WallTime now) {
   nodes.push_back(node);
 }
 
+bool Heat::Entry::would_miss(const Origin& from, bool stores) {
+  const bool absent = holders.insert(from.incarnation).second;
+  if (!stores || holders.size() == 1) return absent;
+  holders = {from.incarnation};
+  return true;
+}
+
 void Heat::Entry::charge(int64_t amount, WallTime now) {
   // The clock may have jumped back, or be another head's.
   since = std::min(since, now);
@@ -96,17 +103,30 @@ void Heat::count_conflict(SegmentId segment, PageIndex page, NodeId node, bool m
   entry->credit = kToPin;
 }
 
-void Heat::count_visit(SegmentId segment, PageIndex page, const Origin& from, bool stored, bool eager,
-                       WallTime now) {
+uint8_t Heat::count_visit(SegmentId segment, PageIndex page, const Origin& from, bool stored, bool eager,
+                          WallTime now) {
   Entry* entry = find(segment, page);
-  if (entry == nullptr || !entry->pinned) return;
-  bool miss = entry->holders.insert(from.incarnation).second;
-  if (stored && entry->holders.size() > 1) {
-    miss = true;
-    entry->holders = {from.incarnation};
+  if (entry == nullptr || !entry->pinned) return 0;
+  if (!entry->would_miss(from, stored)) {
+    entry->charge(1, now);
+    return 0;
   }
-  if (miss) entry->count(from.node, now);
-  entry->charge(miss && !eager ? 1 - kMiss : 1, now);
+  const auto rivals =
+      std::find(entry->nodes.rbegin(), entry->nodes.rend(), from.node) - entry->nodes.rbegin();
+  entry->count(from.node, now);
+  entry->bursts_collide |= eager;
+  entry->charge(eager ? 0 : 1 - kMiss, now);
+  return rivals;
+}
+
+// Turns keep a page pinned only while bursts overlap. One that has the page to itself needs only to fetch it.
+void Heat::count_turn(const ExtentId& extent, const PageSet& pages, const Origin& from, Access access,
+                      WallTime now) {
+  for (Entry& entry : entries_) {
+    if (!entry.pinned || !entry.is_in(extent) || !pages.has(place_of(entry.page))) continue;
+    const bool miss = entry.would_miss(from, access == Access::Write);
+    entry.charge(std::exchange(entry.bursts_collide, false) || miss ? -kMove : kMove, now);
+  }
 }
 
 void Heat::count_moves(const ExtentId& extent, const PageSet& pages, WallTime now) {

@@ -21,9 +21,14 @@ class Heat {
   // A request has to take the page from another node. `may_pin` if its thread could visit instead.
   void count_conflict(SegmentId segment, PageIndex page, NodeId node, bool may_pin, WallTime now);
 
-  // An `eager` visit follows its thread's last so closely that one move would have served both.
-  void count_visit(SegmentId segment, PageIndex page, const Origin& from, bool stored, bool eager,
-                   WallTime now);
+  // An `eager` visit follows its thread's last so closely that a turn would have served both. Returns how
+  // many other nodes have used the page since this one did, if the visit saved a miss.
+  uint8_t count_visit(SegmentId segment, PageIndex page, const Origin& from, bool stored, bool eager,
+                      WallTime now);
+
+  // A thread in a burst takes the `pages` for a while.
+  void count_turn(const ExtentId& extent, const PageSet& pages, const Origin& from, Access access,
+                  WallTime now);
 
   // Some of the pinned `pages` move all the same.
   void count_moves(const ExtentId& extent, const PageSet& pages, WallTime now);
@@ -50,13 +55,15 @@ class Heat {
     int64_t credit = 0;                    // while it is not pinned: towards pinning it
     Duration rest{};                       // after `since`, before it may be pinned again
     absl::btree_set<Incarnation> holders;  // would have copies, if it were not pinned
+    bool bursts_collide = false;           // an eager visit has saved a miss since the last turn
 
     bool is_in(const ExtentId& extent) const { return ExtentId::of(segment, page) == extent; }
     uint32_t rate(int64_t now) const;
     void count(NodeId node, WallTime now);
+    bool would_miss(const Origin& from, bool stores);
     void charge(int64_t amount, WallTime now);
     KS_FIELDS(segment, page, second, current, previous, nodes, pinned, since, charged_at, credit, rest,
-              holders)
+              holders, bursts_collide)
   };
 
   Entry* find(SegmentId segment, PageIndex page);

@@ -36,6 +36,21 @@ void Holds::answered(const Fault& fault, Time now) {
   found->second.misses.back().at = now;
 }
 
+void Holds::keep(const ExtentId& extent, const PageSet& pages, Time until, Time now) {
+  std::erase_if(kept_, [&](const Kept& kept) { return kept.until <= now; });
+  kept_.push_back({extent, pages, until});
+}
+
+Holds::Verdict Holds::against_recall(const ExtentId& extent, const PageSet& pages, Time now) {
+  Verdict verdict = judge(extent, pages, window_, now);
+  for (const Kept& kept : kept_) {
+    if (kept.extent != extent || kept.until <= now || (kept.pages & pages).none()) continue;
+    verdict.kept |= kept.pages & pages;
+    verdict.retry = std::min(verdict.retry, kept.until);
+  }
+  return verdict;
+}
+
 Holds::Verdict Holds::judge(const ExtentId& extent, const PageSet& pages, Duration window, Time now) {
   Verdict verdict;
   for (auto& [id, thread] : threads_) {

@@ -33,10 +33,11 @@ class Holds {
   void answered(const Fault& fault, Time now);
   void forget(uint32_t thread) { threads_.erase(thread); }
 
+  // The pages stay until then, unless this node chooses to give them up.
+  void keep(const ExtentId& extent, const PageSet& pages, Time until, Time now);
+
   // For pages that another node wants.
-  Verdict against_recall(const ExtentId& extent, const PageSet& pages, Time now) {
-    return judge(extent, pages, window_, now);
-  }
+  Verdict against_recall(const ExtentId& extent, const PageSet& pages, Time now);
 
   // For pages that this node wants to give up. A releasing call must not wait out the window.
   Verdict against_saving(const ExtentId& extent, const PageSet& pages, Time now) {
@@ -58,12 +59,19 @@ class Holds {
     bool insisting = false;  // the latest miss is a repeat, and the thread has not run since
   };
 
+  struct Kept {
+    ExtentId extent;
+    PageSet pages;
+    Time until;
+  };
+
   Verdict judge(const ExtentId& extent, const PageSet& pages, Duration window, Time now);
   Time kept_until(uint32_t id, Thread& thread, const Miss& miss, Duration window, Time now);
 
   Duration window_;
   Memory& memory_;
   absl::btree_map<uint32_t, Thread> threads_;
+  std::vector<Kept> kept_;
   Time next_sweep_;
 };
 

@@ -186,12 +186,35 @@ TEST_F(Pinning, APageThatIsOnlyReadIsCopiedAgain) {
   EXPECT_EQ(crowd_.growth(&CacheStats::faults, 1s), 0);
 }
 
-TEST_F(Pinning, BurstsMoveThePageAndAreTriedEverLessOften) {
-  start_all({.gap = 0us, .write_percent = 100});
-  const uint64_t early = crowd_.growth(&CacheStats::visits, 2s);
-  EXPECT_GT(early, 0);
-  EXPECT_LT(early, 300);
-  EXPECT_LT(crowd_.growth(&CacheStats::visits, 2s), early / 2);
+TEST_F(Pinning, ThreadsInABurstTakeTurnsWithAllTheirPages) {
+  start_all({.gap = 0us, .pages = 4, .write_percent = 100});
+  cluster_.run_for(200ms);
+  const auto begun = [&] { return crowd_.counters[0].begun * 4; };
+  const uint64_t before = begun();
+  const uint64_t faults = crowd_.growth(&CacheStats::faults, 1s);
+  EXPECT_GT(begun() - before, 2 * faults);
+  EXPECT_TRUE(cluster_.inspect(0).hot.at(0).pinned);
+}
+
+TEST_F(Pinning, ThreadsThatWorkBetweenAccessesTakeNoTurns) {
+  start_all({.gap = 400us, .pages = 4, .write_percent = 100});
+  EXPECT_EQ(crowd_.growth(&CacheStats::misses, 1s), 0);
+}
+
+TEST_F(Pinning, AVisitDoesNotQueueBehindTurns) {
+  for (size_t node = 1; node < 6; ++node) crowd_.start(node, {.gap = 0us, .write_percent = 100});
+  crowd_.start(0, {});
+  cluster_.run_for(200ms);
+  const uint64_t before = cluster_.nodes[0].cache.stats().visits;
+  cluster_.run_for(1s);
+  EXPECT_GT(cluster_.nodes[0].cache.stats().visits - before, 500);
+}
+
+TEST_F(Pinning, TheLastThreadInABurstKeepsItsPages) {
+  start_all({.gap = 0us, .pages = 4, .write_percent = 100});
+  for (size_t node = 1; node < 6; ++node) crowd_.kill(node);
+  cluster_.run_for(400ms);
+  EXPECT_EQ(crowd_.growth(&CacheStats::visits, 1s), 0);
 }
 
 TEST_F(Pinning, AStoreWaitsForKnownDeaths) {

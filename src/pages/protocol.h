@@ -34,8 +34,9 @@ struct Request {
   PageSet needed;     // a thread waits for these
   PageSet guessed;    // skipped if hot, waited for, or being written by a node that has none of those
   PageSet visitable;  // needed, but only by threads that can visit them if they are pinned
+  bool turn = false;  // they are pinned, and a thread is in a burst on them: see Pace
 
-  KS_FIELDS(extent, born, access, needed, guessed, visitable)
+  KS_FIELDS(extent, born, access, needed, guessed, visitable, turn)
 };
 
 // Runs a thread's instructions on a pinned page. Answered by Visited.
@@ -130,8 +131,9 @@ struct Visited {
   Token token = 0;
   std::optional<x86::Registers> registers;  // empty if the visit was declined
   x86::Effect effect;
+  uint8_t rivals = 0;  // other nodes that have used the page since this one did
 
-  KS_FIELDS(token, registers, effect)
+  KS_FIELDS(token, registers, effect, rivals)
 };
 
 struct Recall {

@@ -8,19 +8,9 @@ namespace {
 
 constexpr Duration kMemory = 1s;
 
-// A thread that comes back this soon would have found the page still held. One that does so many times in a
-// row is in a burst, and takes the page.
-constexpr Duration kEager = 250us;
-constexpr unsigned kBurst = 12;
-constexpr Duration kLongestPause =
-    800us;  // within a burst, counting the time to wake the thread and the agent
-
-// A thread that looks at one word this many times more is waiting, and the page would be no use to it.
-constexpr unsigned kWaiting = 4;
-
 }  // namespace
 
-Visitor::Visitor(const CacheOptions& options, const Clock& clock, Memory& memory, const Holdings& holdings,
+Visitor::Visitor(const CacheOptions& options, const Clock& clock, Memory& memory, Holdings& holdings,
                  Holds& holds, Outbox& outbox, CacheStats& stats)
     : options_(options),
       clock_(clock),
@@ -31,6 +21,7 @@ Visitor::Visitor(const CacheOptions& options, const Clock& clock, Memory& memory
       stats_(stats) {}
 
 bool Visitor::divert(Fault& fault) {
+  wanted_.erase(fault.thread);
   fault.may_visit &= options_.pin;
   if (pinned_.empty() || !fault.may_visit) return false;
   const Time now = clock_.now();
@@ -40,24 +31,80 @@ bool Visitor::divert(Fault& fault) {
   const Holding* holding = holdings_.find(ExtentId::of(fault.segment, fault.page));
   if (holding != nullptr && holding->allowing(fault.access).has(place_of(fault.page))) return false;
 
-  Trail& trail = trails_[fault.thread];
-  trail.away = trail.page == page ? now - trail.ended : Duration::max();
-  if (trail.away < kLongestPause && trail.streak >= kBurst) {
-    KS_PROBE("pages: a burst takes a pinned page");
-    trail.streak = 0;
-    fault.may_visit = false;
-    return false;
-  }
   ++stats_.faults;
-  memory_.begin_visit(fault);
+  if (const std::optional<Pace::Turn> turn = pace_of(fault).on_fault(fault, now)) {
+    ask_for_turn(fault, *turn);
+  } else {
+    memory_.begin_visit(fault);
+  }
   return true;
+}
+
+Pace& Visitor::pace_of(const Fault& fault) {
+  const ExtentId extent = ExtentId::of(fault.segment, fault.page);
+  Pace& pace = paces_.try_emplace(fault.thread, extent, options_.hold).first->second;
+  if (pace.extent() != extent) pace = Pace(extent, options_.hold);
+  return pace;
+}
+
+void Visitor::ask_for_turn(Fault fault, const Pace::Turn& turn) {
+  KS_PROBE("pages: a burst takes pinned pages");
+  ++stats_.misses;
+  fault.may_visit = false;
+  Holding& holding = holdings_.get(ExtentId::of(fault.segment, fault.page));
+  holding.faults.push_back(fault);
+  wanted_[fault.thread] = turn;
+
+  // The page that the thread waits for comes last, so that it wakes to find the others.
+  const bool writes = turn.to_write.has(place_of(fault.page));
+  for (const Access access : {writes ? Access::Read : Access::Write, writes ? Access::Write : Access::Read}) {
+    const PageSet pages =
+        (access == Access::Read ? turn.to_read : turn.to_write) - holding.allowing(access) - holding.asked();
+    if (pages.none()) continue;
+    holdings_.ask(holding, pages, access);
+    const MapVersion born = holdings_.attached(fault.segment)->born;
+    outbox_.send(
+        holding.shard,
+        Request{.extent = holding.id, .born = born, .access = access, .needed = pages, .turn = true});
+  }
+}
+
+void Visitor::on_grant(Holding& holding, const Grant& grant) {
+  if (wanted_.empty()) return;
+  std::erase_if(holding.faults, [&](const Fault& fault) {
+    if (!holding.allowing(fault.access).has(place_of(fault.page))) return false;
+    const auto turn = wanted_.extract(fault.thread);
+    if (turn.empty()) return false;
+    if (grant.access == Access::Write && grant.pages.count() > 1) stats_.moves += grant.pages.count();
+    begin_turn(holding, fault, turn.mapped());
+    return true;
+  });
+}
+
+void Visitor::begin_turn(Holding& holding, const Fault& fault, const Pace::Turn& turn) {
+  const Time now = clock_.now();
+  pace_of(fault).on_turn(now);
+  holds_.keep(holding.id, turn.to_read | turn.to_write, now + turn.length, now);
+
+  const unsigned place = place_of(fault.page);
+  const Access access = (turn.to_write & holding.writable).has(place) ? Access::Write : Access::Read;
+  const PageSet pages = access == Access::Write ? turn.to_write & holding.writable
+                                                : (turn.to_read | turn.to_write) & holding.held;
+  holdings_.expose(holding, pages, access);
+  std::vector<PageRange> ranges;
+  pages.for_each_run([&](unsigned first, unsigned end) {
+    ranges.insert(first <= place && place < end ? ranges.begin() : ranges.end(),
+                  holding.id.range(first, end));
+  });
+  memory_.resume(fault, ranges, access);
 }
 
 void Visitor::sweep(Time now) {
   if (now < next_sweep_) return;
   next_sweep_ = now + kMemory;
   absl::erase_if(pinned_, [&](const auto& entry) { return now > entry.second + kMemory; });
-  absl::erase_if(trails_, [&](const auto& entry) { return now > entry.second.ended + kMemory; });
+  absl::erase_if(paces_, [&](const auto& entry) { return now > entry.second.last_seen() + kMemory; });
+  absl::erase_if(wanted_, [&](const auto& entry) { return !paces_.contains(entry.first); });
 }
 
 void Visitor::on_pinned(Holding& holding, const PageSet& pages) {
@@ -66,7 +113,7 @@ void Visitor::on_pinned(Holding& holding, const PageSet& pages) {
   std::erase_if(holding.faults, [&](const Fault& fault) {
     if (!fault.may_visit || !pages.has(place_of(fault.page))) return false;
     pinned_[{fault.segment, fault.page}] = now;
-    trails_.erase(fault.thread);
+    paces_.erase(fault.thread);
     holds_.answered(fault, now);
     memory_.begin_visit(fault);
     return true;
@@ -75,17 +122,9 @@ void Visitor::on_pinned(Holding& holding, const PageSet& pages) {
 
 void Visitor::send(ShardId shard, const Fault& fault, Journey journey, Duration worked) {
   KS_CHECK(x86::well_formed(journey.program, journey.registers));
-  const size_t place =
+  const size_t offset =
       x86::place_in_page(journey.program.front(), journey.registers, journey.page_address).value_or(0);
-  Trail& trail = trails_[fault.thread];
-  const bool same_page = trail.away != Duration::max();
-  const unsigned looks = same_page && !trail.changed && trail.place == place ? trail.looks + 1 : 0;
-  const bool eager = same_page && std::min(trail.away, worked) < kEager;
-  trail = {.page = {fault.segment, fault.page},
-           .place = place,
-           .ended = clock_.now(),
-           .looks = looks,
-           .streak = eager && looks < kWaiting ? trail.streak + 1 : (same_page ? trail.streak / 2 : 0)};
+  const bool eager = pace_of(fault).on_visit(fault.page, offset, worked, clock_.now());
 
   ++stats_.visits;
   open_[++last_token_] = {fault, shard};
@@ -99,10 +138,8 @@ void Visitor::on_visited(const Visited& visited) {
   KS_CHECK(!open.empty());
   const Fault& fault = open.mapped().fault;
   if (visited.registers) {
-    Trail& trail = trails_[fault.thread];
-    pinned_[{fault.segment, fault.page}] = trail.ended = clock_.now();
-    trail.changed = visited.effect.changed;
-    if (visited.effect.looping) trail.streak = kBurst;
+    pinned_[{fault.segment, fault.page}] = clock_.now();
+    pace_of(fault).on_visited(visited, clock_.now());
   } else {
     pinned_.erase({fault.segment, fault.page});
   }
@@ -119,7 +156,8 @@ void Visitor::on_shard_lost(ShardId shard) {
 
 void Visitor::clear() {
   pinned_.clear();
-  trails_.clear();
+  paces_.clear();
+  wanted_.clear();
   open_.clear();
 }
 

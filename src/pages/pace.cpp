@@ -1,0 +1,80 @@
+#include "pages/pace.h"
+
+namespace keyspan::pages {
+namespace {
+
+// A visit that comes this soon after the last continues a streak.
+constexpr Duration kSoon = 250us;
+
+// A visit costs the thread itself about this much processor time at best, and often several times more. So
+// its own work is judged by the least that has been seen, which is slowly forgotten.
+constexpr Duration kOverhead = 30us;
+constexpr Duration kForgetting = 1us;
+
+// A streak of this many earns a turn, and fewer the next.
+constexpr unsigned kBurst = 12;
+constexpr unsigned kToGoOn = 2;
+constexpr Duration kLongestPause = 800us;  // counting the time to wake the thread and the agent
+constexpr Duration kLongestTurn = 2ms;
+
+// A thread that looks at one word this many times more is waiting, and the page would be no use to it.
+constexpr unsigned kWaiting = 4;
+
+}  // namespace
+
+// Long enough to be worth the move, on a slow network too.
+Duration Pace::turn_length() const { return std::max(2 * hold_, std::min(quickest_ / 2, kLongestTurn)); }
+
+bool Pace::is_eager() const { return least_work_ < kOverhead + turn_length() / (2 * (1 + rivals_)); }
+
+void Pace::note_use(unsigned place) { used_[uses_++ % kRemembered] = place; }
+
+std::optional<Pace::Turn> Pace::on_fault(const Fault& fault, Time now) {
+  away_ = now - ended_;
+  if (away_ >= kLongestPause || streak_ < kBurst || !is_eager()) return std::nullopt;
+  streak_ = kBurst - kToGoOn;
+  const unsigned place = place_of(fault.page);
+  note_use(place);
+  if (fault.access == Access::Write) written_ |= PageSet::of(place);
+  PageSet used;
+  for (size_t i = 0; i < std::min(uses_, kRemembered); ++i) used |= PageSet::of(used_[i]);
+  return Turn{used - written_, used & written_, turn_length()};
+}
+
+void Pace::on_turn(Time now) {
+  had_turn_ = true;
+  ended_ = now + turn_length();
+}
+
+bool Pace::on_visit(PageIndex page, size_t offset, Duration worked, Time now) {
+  const bool same_word = place_of(page) == place_ && offset == offset_;
+  looks_ = same_word && !changed_ ? looks_ + 1 : 0;
+  place_ = place_of(page);
+  offset_ = offset;
+  began_ = now;
+
+  // The visit after a turn finishes what the turn's end cut short, such as a critical section.
+  const bool resumes = std::exchange(had_turn_, false) && away_ < kLongestPause + turn_length();
+  const Duration work = std::min({away_, worked, kSoon});
+  least_work_ = std::min(work, least_work_ + kForgetting);
+  if (!resumes) streak_ = work < kSoon && looks_ < kWaiting ? std::min(streak_ + 1, kBurst) : streak_ / 2;
+  if (streak_ == 0) {
+    uses_ = 0;
+    written_ = {};
+  }
+  note_use(place_);
+  return (work < kSoon || resumes) && is_eager();
+}
+
+void Pace::on_visited(const Visited& visited, Time now) {
+  ended_ = now;
+  quickest_ = std::min(quickest_, now - began_);
+  rivals_ = (rivals_ + visited.rivals) / 2;
+  changed_ = visited.effect.changed;
+  if (visited.effect.stored) written_ |= PageSet::of(place_);
+  if (!visited.effect.looping) return;
+  streak_ = kBurst;
+  least_work_ = {};
+}
+
+}  // namespace keyspan::pages

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <array>
+
+#include "pages/protocol.h"
+
+namespace keyspan::pages {
+
+// Follows one thread's visits to one extent, and says when it would get more done with the pages on its node.
+//
+// A visit does one access for a round trip. A *turn* takes all the pinned pages that the thread is using for
+// about as long, and does thousands if they come back to back. But turns are taken one node at a time, so the
+// more nodes compete, the shorter the work between two accesses must be.
+class Pace {
+ public:
+  struct Turn {
+    PageSet to_read;
+    PageSet to_write;
+    Duration length{};
+  };
+
+  Pace(const ExtentId& extent, Duration hold) : extent_(extent), hold_(hold) {}
+
+  const ExtentId& extent() const { return extent_; }
+  Time last_seen() const { return ended_; }
+
+  // The thread has faulted on a pinned page. Returns a turn if it should take one instead of visiting.
+  std::optional<Turn> on_fault(const Fault& fault, Time now);
+  void on_turn(Time now);
+
+  // A visit begins at byte `offset` of the page. Returns whether it is eager. `worked` is as for
+  // Cache::visit.
+  bool on_visit(PageIndex page, size_t offset, Duration worked, Time now);
+  void on_visited(const Visited& visited, Time now);
+
+ private:
+  static constexpr size_t kRemembered = 32;
+
+  Duration turn_length() const;
+  bool is_eager() const;
+  void note_use(unsigned place);
+
+  ExtentId extent_;
+  Duration hold_;
+
+  // Of the last visit or turn.
+  unsigned place_ = 0;
+  size_t offset_ = 0;
+  Time began_;
+  Time ended_;
+  bool changed_ = false;
+  bool had_turn_ = false;
+
+  Duration away_ = Duration::max();      // since then, until the present fault
+  Duration quickest_ = Duration::max();  // of the visits
+  Duration least_work_ = 1s;             // between two of them
+  unsigned rivals_ = 0;                  // nodes that came between two of its visits, on average
+  unsigned looks_ = 0;                   // earlier visits in a row that began at one word and changed nothing
+  unsigned streak_ = 0;                  // visits that came soon, nearly in a row
+
+  // Since the streak began.
+  std::array<uint8_t, kRemembered> used_{};  // a ring of places
+  size_t uses_ = 0;
+  PageSet written_;
+};
+
+}  // namespace keyspan::pages
