@@ -58,7 +58,7 @@ class Links final : public NetworkListener {
     OutStream out;
     InStream in;
     Flight flight;
-    Offset framed = 0;  // the end of the last piece that a connection took
+    Offset framed = 0;        // the end of the last piece that a connection took
     Offset reported = 0;      // what the peer was last told of `in`
     Time report_by = kNever;  // when to tell it even if there is nothing to send
     Time moved_at;            // when `out` last began to wait, made progress or was rewound
@@ -101,7 +101,8 @@ class Links final : public NetworkListener {
   void introduce(Peer& peer, Time now);
   void on_met(Peer& peer, const Ping& ping);
   void on_parcel(Parcel parcel);
-  void accept(Peer& peer, Lane lane, Offset received, Piece piece, Offset report_above, Duration report_after);
+  void accept(Peer& peer, Lane lane, Offset received, Piece piece, Offset report_above,
+              Duration report_after);
   void acknowledge(Peer& peer, Lane lane, Offset received);
   void on_report(Peer& peer, Lane lane, Span missing);
   static Offset report(Channel& channel);
@@ -140,6 +141,8 @@ class Links final : public NetworkListener {
   Agenda alarms_;
   Agenda gathering_;  // peers whose calls lane is dirty, but waits
   Time next_check_ = kNever;
+  size_t stalled_ = 0;                        // peers, in this round of checks
+  size_t stalled_before_ = 0;                 // and in the last
   std::optional<Duration> least_round_trip_;  // to any peer
   Time measured_at_;
 };

@@ -243,6 +243,20 @@ TEST_F(LinksTest, ReportsATrustedPeerThatNoPathReachesAndResumesAfterTheHeal) {
   EXPECT_TRUE(all_arrived());
 }
 
+TEST_F(LinksTest, BoundsItsPingsWhenEveryPeerIsSilent) {
+  for (uint32_t id = 4; id < 1000; ++id) {
+    map_.members[id] = {.address = {id}, .incarnation = id};
+    cuts_.emplace(1, id);
+    ends_.at(1).links.send(id, Lane::Calls, Bytes("call"));
+  }
+  cuts_.insert({{1, 2}, {1, 3}});
+  run(1s);
+  packets_ = 0;
+  run(5s);
+  EXPECT_GE(packets_, 4 * 996);
+  EXPECT_LT(packets_, 5 * 1100);
+}
+
 TEST_F(LinksTest, ForgetsAPeerThatLeftTheMap) {
   cuts_ = {{1, 2}};
   send(10);

@@ -15,6 +15,9 @@ constexpr Duration kCheckEvery = 100ms;
 constexpr Duration kProbeAfter = 500ms;
 constexpr Duration kSilence = 350ms;  // pings unanswered for this long mean that the path is down
 constexpr Duration kSlowProbe = 1s;   // for expelled peers, and for the direct path while relaying
+// When many peers stall at once, the likely cause is a busy network, or this node. More pings would not help.
+constexpr Duration kProbeSpacing = 1ms;  // for each stalled peer
+constexpr size_t kMostRelayTrials = 24;  // in one round of probes
 constexpr Duration kFirstPatience = 2s;
 constexpr Duration kLastPatience = 16s;
 constexpr Duration kUnreachableAfter = 10s;
@@ -46,6 +49,7 @@ void Links::on_connection_lost(const Address& address, Lane lane) {
 void Links::check_paths(Time now) {
   // A cut that came and went while this node was stalled has cost it no ping.
   const bool overslept = now - next_check_ >= kSilence;
+  stalled_before_ = std::exchange(stalled_, 0);
   for (auto id = watched_.begin(); id != watched_.end();) {
     Peer& peer = peers_.at(*id);
     for (Channel& channel : peer.channels) channel.suspect |= overslept;
@@ -71,6 +75,7 @@ bool Links::check(Peer& peer, Time now) {
     stalled |= channel.broken || channel.stale || (waiting && now - channel.moved_at >= kProbeAfter);
   }
   if (stalled) {
+    ++stalled_;
     probe(peer, now);
   } else {
     peer.unanswered_since = kNever;
@@ -87,13 +92,14 @@ void Links::probe(Peer& peer, Time now) {
   const Member* member = map_.find(peer.id);
   if (member == nullptr) return;
   const bool admitted = member->incarnation != kNoIncarnation;
-  if (now - peer.pinged_at < (admitted || !member->suspected ? kCheckEvery / 2 : kSlowProbe)) return;
+  const Duration interval = std::max<Duration>(kCheckEvery / 2, kProbeSpacing * stalled_before_);
+  if (now - peer.pinged_at < (admitted || !member->suspected ? interval : kSlowProbe)) return;
   peer.pinged_at = now;
   peer.unanswered_since = std::min(peer.unanswered_since, now);
   send_ping({self_, peer.id, kNoNode, Ping::Kind::Question, now});
   if (peer.relay != kNoNode) send_ping({self_, peer.id, peer.relay, Ping::Kind::Question, now});
 
-  if (is_silent(peer, now)) {
+  if (is_silent(peer, now) && random_() % (stalled_before_ + 1) <= kMostRelayTrials) {
     auto other = map_.members.lower_bound(NodeId{random_()} << 33);
     if (other == map_.members.end()) other = map_.members.begin();
     // Ids are unevenly spaced, so a few steps on give every member its chance.
