@@ -19,15 +19,22 @@ for key in range(int(sys.argv[2]), int(sys.argv[3])):
 """
 
 
-def remote_keys(cluster: LocalCluster, callers: int, kind: str, count: int, seed: int) -> list[int]:
-    """Keys of sets or queues that the first `callers` nodes would hold no copy of."""
+def remote_keys(cluster: LocalCluster, callers: int, kind: str, count: int, seed: int, seat: int | None) -> list[int]:
+    """Keys of sets or queues that the first `callers` nodes would hold no copy of.
+
+    With a `seat`, the last of those nodes has that place in each chain instead.
+    """
     first = (1 << 30) + seed % (1 << 29)
-    cluster.run(0, [sys.executable, "-c", CREATE_OBJECTS, kind, first, first + count * (callers + 1) + 100])
+    tries = count * (callers + 1 if seat is None else 2 * cluster.nodes) + 100
+    cluster.run(0, [sys.executable, "-c", CREATE_OBJECTS, kind, first, first + tries])
     with socket.socket(socket.AF_UNIX) as admin:
         admin.connect(str(cluster.directory / "node0/run/admin.sock"))
         admin.sendall(b'{"command": "objects"}\n')
         objects = json.loads(admin.makefile().readline())["objects"]
     cluster.run(0, ["ipcrm", "--all"])
+    if seat is not None:
+        callers -= 1
+        objects = [found for found in objects if found["chain"][seat] == f"node{callers}"]
     near = {f"node{node}" for node in range(callers)}
     keys = sorted(found["key"] for found in objects if near.isdisjoint(found["chain"]))
     if len(keys) < count:

@@ -69,7 +69,8 @@ def measure(scenario: Scenario, target: Target, shards: int, settings: Settings)
         # Three nodes, as in a quick run, leave two callers no remote chain.
         if isinstance(machines, LocalCluster) and scenario.remote_home and scenario.nodes >= 2 * scenario.processes + 4:
             kind, count = ("set", scenario.sets) if program == "semop" else ("queue", scenario.queues)
-            options += ["--keys", *remote_keys(machines, scenario.processes, kind, count, settings.seed)]
+            keys = remote_keys(machines, scenario.processes, kind, count, settings.seed, scenario.receiver_seat)
+            options += ["--keys", *keys]
         if target == "peer":
             options += ["--peer-ports", *start_peer(machines, settings.peer, shards, folder)]
         figures = _sysv_bench(machines, scenario, settings, [*options, *scenario.options])

@@ -18,6 +18,7 @@ class Scenario:
     reference_program: str | None = None  # What the bare kernel runs, if that differs.
     one_process_a_node: bool = False
     remote_home: bool = False  # No caller's node holds a copy of any object.
+    receiver_seat: int | None = None  # Except that the last caller's node has this place in each chain.
     options: tuple[str, ...] = ()  # For sysv-bench.
     cached_share: float | None = None  # Of the segment, that fits in a node's page cache.
 
@@ -36,6 +37,12 @@ SCENARIOS = {
     "handoff": Scenario("msgsnd to a blocked msgrcv on another node", "handoff", 2, "peer", remote_home=True),
     "handoff-safe": Scenario(
         "the same, with the peer made to replicate it", "handoff", 2, "peer", remote_home=True, options=("--safe-pops",)
+    ),
+    "handoff-head": Scenario(
+        "a hand-off, with each head on the receiver's node", "handoff", 2, "peer", remote_home=True, receiver_seat=0
+    ),
+    "handoff-tail": Scenario(
+        "a hand-off, with each tail on the receiver's node", "handoff", 2, "peer", remote_home=True, receiver_seat=-1
     ),
     "own-sets": Scenario("8 callers, each on its own sets", "semop", 8, "peer", options=("--own-objects",)),
     "own-queues": Scenario("8 callers, each on its own queues", "messages", 8, "peer", options=("--own-objects",)),
