@@ -1,7 +1,6 @@
 #include "node/eagerness.h"
 
 #include <algorithm>
-#include <cstdlib>
 #include <utility>
 
 namespace keyspan::node {
@@ -55,10 +54,6 @@ void Eagerness::on_answer(Time now) {
   if (now - commanded_at_ > kSlowAnswer) streak_ /= 2;
 }
 
-Time Eagerness::until() const {
-  static const Duration forced = getenv("KS_LINGER_US") ? atoi(getenv("KS_LINGER_US")) * 1us : 0us;
-  if (forced > 1s) return kNever;
-  if (forced > 0s) return std::max(eager_at_ + forced, claim_until_);
-  return std::max(eager_at_ + linger_, claim_until_); }
+Time Eagerness::until() const { return std::max(eager_at_ + linger_, claim_until_); }
 
 }  // namespace keyspan::node

@@ -5,7 +5,6 @@
 
 #include <csignal>
 #include <cstring>
-#include <thread>
 
 #include "base/check.h"
 #include "programs/request.h"
@@ -21,44 +20,6 @@ bool send_wake_signal(const Thread& thread) {
   siginfo_t info{.si_signo = kWakeSignal, .si_code = SI_QUEUE};
   info.si_value.sival_int = kWakeValue;
   return syscall(SYS_rt_tgsigqueueinfo, thread.process.host_pid, thread.host_tid, kWakeSignal, &info) == 0;
-}
-
-// An experiment: a second thread sends the wake signals, and spins for a while between them.
-struct Waker {
-  std::array<std::pair<pid_t, pid_t>, 32768> ring;
-  alignas(64) std::atomic<uint32_t> written = 0;
-  alignas(64) std::atomic<bool> awake = false;
-
-  void run() {
-    for (uint32_t read = 0;;) {
-      awake = true;
-      for (int idle = 0; idle < 500; ++idle) {
-        for (; read != written.load(); ++read, idle = 0) {
-          siginfo_t info{.si_signo = kWakeSignal, .si_code = SI_QUEUE};
-          info.si_value.sival_int = kWakeValue;
-          const auto [pid, tid] = ring[read % ring.size()];
-          syscall(SYS_rt_tgsigqueueinfo, pid, tid, kWakeSignal, &info);
-        }
-        sched_yield();
-      }
-      awake = false;
-      written.wait(read);
-    }
-  }
-  void add(const Thread& thread) {
-    ring[written % ring.size()] = {thread.process.host_pid, thread.host_tid};
-    ++written;
-    if (!awake) written.notify_one();
-  }
-};
-
-Waker* waker() {
-  static Waker* const one = [] {
-    Waker* made = getenv("KS_WAKER") ? new Waker : nullptr;
-    if (made != nullptr) std::thread([made] { made->run(); }).detach();
-    return made;
-  }();
-  return one;
 }
 
 }  // namespace
@@ -334,7 +295,6 @@ void Desk::finish(Thread& thread, int64_t value, const Bytes& data) {
     copy_out(data, slot.data());
   }
   if (slot.progress.exchange(Progress::Done) != Progress::Sleeping) return;
-  if (!may_be_replaced && loop_.polling() && waker() != nullptr) return waker()->add(thread);
   if (may_be_replaced || !send_wake_signal(thread)) slot.progress.store(Progress::DoneWithoutSignal);
 }
 

@@ -81,10 +81,9 @@ bool Switchboard::prepare_to_sleep() {
 }
 
 void Switchboard::set_polling(bool polling) {
-  static const uint32_t mode = getenv("KS_MODE") ? strtoul(getenv("KS_MODE"), nullptr, 16) : 1;
   for (auto& [uid, user] : users_) {
     std::atomic<uint32_t>& word = user.bell->polling;
-    if ((word.load(std::memory_order_relaxed) != 0) != polling) word.store(polling ? mode : 0);
+    if ((word.load(std::memory_order_relaxed) != 0) != polling) word.store(polling ? 1 : 0);
   }
 }
 

@@ -6,7 +6,6 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
-#include <algorithm>
 #include <cstring>
 #include <ctime>
 
@@ -63,9 +62,6 @@ void Exchange::run() {
   slot_.progress.store(Progress::Polling, std::memory_order_relaxed);
   slot_.submitted.fetch_add(1);
   ring();
-  const int64_t began = nanoseconds();
-  struct Note { int64_t& usual; int64_t began; ~Note() { usual += (std::min<int64_t>(nanoseconds() - began, 20'000'000) - usual) / 8; } } note{seat_.usual, began};
-  if (nap(began)) return;
   while (!poll_briefly()) {
     Progress polling = Progress::Polling;
     if (!slot_.progress.compare_exchange_strong(polling, Progress::Sleeping)) return;
@@ -83,22 +79,11 @@ void Exchange::ring() {
   seat_.bell->asleep.compare_exchange_strong(sleep, 0);
 }
 
-bool Exchange::nap(int64_t began) {
-  const uint32_t mode = seat_.bell->polling.load(std::memory_order_relaxed);
-  if (seat_.usual < 150'000 || (mode >> 4 & 15) == 0) return false;
-  for (int64_t span = seat_.usual * (mode >> 4 & 15) / 8; nanoseconds() - began < 2 * seat_.usual; span = seat_.usual * (mode >> 8 & 15) / 8) {
-    siginfo_t info{};
-    if (take_signal(signals_.wanted(), info, {0, std::max<int64_t>(span - 60'000, 1'000)}) > 0) on_signal(info);
-    if (slot_.progress.load(std::memory_order_acquire) != Progress::Polling) return true;
-  }
-  return false;
-}
-
 // Waking a thread costs more than a quick call does. True if the result has come.
 bool Exchange::poll_briefly() {
   const auto allowed = [&] { return seat_.bell->polling.load(std::memory_order_relaxed) != 0; };
   if (!allowed() || !seat_.polls.take_chance()) return false;
-  for (const int64_t end = nanoseconds() + kPollNanoseconds * ((seat_.bell->polling.load() & 2) != 0 ? 20 : 1); nanoseconds() < end; raw(SYS_sched_yield)) {
+  for (const int64_t end = nanoseconds() + kPollNanoseconds; nanoseconds() < end; raw(SYS_sched_yield)) {
     if (slot_.progress.load(std::memory_order_acquire) != Progress::Polling) {
       seat_.polls.on_hit();
       return true;

@@ -20,7 +20,6 @@ class Exchange {
   void ring();
   bool poll_briefly();
   void sleep();
-  bool nap(int64_t began);
   void on_signal(const siginfo_t& info);
   void ask_for_attention(uint32_t why);
 

@@ -19,7 +19,6 @@ struct Seat {
   uint32_t pid_count;
   uint16_t exit_semaphore;
   BackOff polls;
-  int64_t usual;
 };
 
 // A System V call cannot do without the agent. kill and wait can, for instance after chroot.
