@@ -31,19 +31,42 @@ Task join_storm(Simulation& sim, Storm& storm, Process& process) {
   }
 }
 
-void run_storm(Cluster& cluster) {
-  Simulation& sim = cluster.sim();
-  Storm storm;
+void run_everywhere(Cluster& cluster, const std::function<Task(Process&)>& program) {
   std::vector<Process*> processes;
   for (int machine : cluster.everyone()) {
     for (int i = 0; i < kProcessesPerNode; ++i) {
       processes.push_back(&cluster.programs(machine)->spawn());
-      processes.back()->run([&](Process& process) { return join_storm(sim, storm, process); });
+      processes.back()->run(program);
     }
   }
-  sim.require(sim.run_until([&] { return std::ranges::all_of(processes, &Process::exited); }, kPatience),
-              "storm: some calls were never answered");
+  for (const Instant end = cluster.sim().now() + kPatience;
+       !std::ranges::all_of(processes, &Process::exited);) {
+    cluster.sim().require(cluster.sim().now() < end, "storm: some calls were never answered");
+    cluster.sim().run_for(1ms);
+  }
+}
+
+// Returns one of its sets.
+int32_t run_storm(Cluster& cluster) {
+  Simulation& sim = cluster.sim();
+  Storm storm;
+  run_everywhere(cluster, [&](Process& process) { return join_storm(sim, storm, process); });
   sim.require(storm.winners == 1, "storm: an exclusive creation had {} winners", storm.winners);
+  return static_cast<int32_t>(storm.ids.at(1));
+}
+
+Task hammer(Simulation& sim, int32_t set, Instant until, Process& process) {
+  while (sim.now() < until) {
+    const sysv::Result read = co_await process.call(get_value(set, 0));
+    sim.require(read.value == 0, "storm: the hot set gave {}", read.value);
+  }
+}
+
+// Every process calls one set flat out, so its home has far more work than it can do.
+void run_hot_spot(Cluster& cluster, int32_t set) {
+  Simulation& sim = cluster.sim();
+  const Instant until = sim.now() + 3 * cluster.map().settings.lease;
+  run_everywhere(cluster, [&](Process& process) { return hammer(sim, set, until, process); });
 }
 
 Blueprint small_machines(const Fleet& fleet) {
@@ -107,8 +130,12 @@ void run_at_scale(Simulation& sim, const Fleet& fleet) {
   start_up(cluster, fleet, meter);
   sim.run_for(2s);
   meter.end_phase("idle");
-  run_storm(cluster);
+  const int32_t set = run_storm(cluster);
   meter.end_phase("creation storm");
+  if (fleet.packet_cost > 0ns) {
+    run_hot_spot(cluster, set);
+    meter.end_phase("one hot set");
+  }
 
   // A workload has 4.5 seats on average.
   Crew crew(cluster);
