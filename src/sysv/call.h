@@ -30,6 +30,7 @@ struct Credentials {
   bool cap_sys_resource = false;
   bool may_lock_memory = true;  // RLIMIT_MEMLOCK is not zero
 
+  auto operator<=>(const Credentials&) const = default;
   KS_FIELDS(uid, gid, groups, cap_ipc_owner, cap_ipc_lock, cap_sys_admin, cap_sys_resource, may_lock_memory)
 };
 
@@ -52,6 +53,7 @@ struct Get {
   uint64_t size = 0;
   int32_t flags = 0;
 
+  auto operator<=>(const Get&) const = default;
   KS_FIELDS(kind, key, size, flags)
 };
 

@@ -101,6 +101,10 @@ void Caller::send(Invoke invoke) {
                     finish(id, info(control, settings_.limits, tallies));
                   });
   }
+  if (std::optional<Invoke> driver = carpool_.join(std::move(invoke))) send_home(std::move(*driver));
+}
+
+void Caller::send_home(Invoke invoke) {
   Pending& pending = calls_.at(invoke.id);
   const ShardId home = home_of(invoke.request);
   invoke.interrupted = pending.interrupted;
@@ -215,6 +219,9 @@ std::vector<CallId> Caller::calls_where(const std::function<bool(const Pending&)
 
 void Caller::finish(CallId call, Result result) {
   const Pending pending = std::move(calls_.extract(call).mapped());
+  Carpool::Arrival arrival = carpool_.arrive(call);
+  if (arrival.next) send_home(std::move(*arrival.next));
+  for (CallId rider : arrival.riders) finish(rider, result);
   declined_.erase(call);
   if (pending.list) {
     auto list = lists_.find(*pending.list);

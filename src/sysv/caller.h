@@ -10,6 +10,7 @@
 
 #include "model/machine.h"
 #include "sysv/call.h"
+#include "sysv/carpool.h"
 #include "sysv/listing.h"
 #include "sysv/protocol.h"
 
@@ -123,6 +124,7 @@ class Caller final : public ShardClient {
   void start(Invoke invoke);
   void unpark(ObjectName object, CallId saved);
   void send(Invoke invoke);
+  void send_home(Invoke invoke);
   ShardId home_of(const Request& request);
   void submit(Pending& pending, ShardId shard, const Command& command);
   void update(CallId call, const Pending& pending, Update::Verb verb);
@@ -155,6 +157,7 @@ class Caller final : public ShardClient {
   absl::flat_hash_map<CallId, Pending> calls_;
   absl::flat_hash_map<UndoList, ListUse> lists_;
   std::map<ObjectName, std::deque<Parked>> parked_;
+  Carpool carpool_;
   absl::btree_set<CallId> declined_;
   absl::btree_set<CallId> unconfirmed_;  // ends of undo lists, and mapping counts
   std::deque<std::pair<CallId, std::function<void()>>>
