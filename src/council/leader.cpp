@@ -68,8 +68,10 @@ void Leader::receive(const Address& from, const Hello& hello) {
     membership_.forget(hello.node);
     return reply(Answer::Kind::Removed, from, hello.node, reason);
   }
-  const Contact* contact = roster_.hear(from, hello);
+  Contact* contact = roster_.hear(from, hello);
   if (contact == nullptr) return;
+  if (roster_.is_behind() && context_.now() - contact->served_at < context_.settings.lease / 4) return;
+  contact->served_at = context_.now();
   const std::string& refusal = recovery_ ? recovery_->obstacle() : contact->refusal;
   if (!recovery_) {
     // It was forgotten before a reboot, which it knows nothing of since it never had a map.
@@ -77,7 +79,7 @@ void Leader::receive(const Address& from, const Hello& hello) {
       return reply(Answer::Kind::Removed, from, hello.node, kOffTheMap);
     }
     if (hello.silent_ward != kNoNode) roster_.take_report(hello.node, hello.silent_ward);
-    publisher_.catch_up(from, hello.node, hello.version);
+    if (!roster_.is_behind()) publisher_.catch_up(from, hello.node, hello.version);
     if (hello.renew != kNoIncarnation && renewals_.size() < kMaxRenewals) {
       renewals_.push_back({raft_.next_round(), hello.node, {hello.renew, hello.sent}, context_.now()});
       return;
@@ -196,7 +198,7 @@ void Leader::decide() {
 }
 
 bool Leader::layout_is_due() const {
-  if (!untidy_since_) return false;
+  if (!untidy_since_ || roster_.is_behind()) return false;
   const Time now = context_.now();
   if (now - *untidy_since_ >= kMaxWaitForCalm) return true;
   if (map().shards.front().epoch == 0) return now - members_changed_at_ >= kCalmBeforeBirth;

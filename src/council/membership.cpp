@@ -78,6 +78,7 @@ bool Membership::in_favour(const Contact& contact) const {
 void Membership::decide(Delta& delta) {
   const ClusterMap& map = ledger_.map();
   hold_expulsions_if_most_are_silent();
+  if (roster_.is_behind()) complaints_.clear();
   settle_complaints();
   pid_range_taken_.clear();
   // Every delta goes to every member, so a crowd is let in by the batch.
@@ -107,6 +108,7 @@ void Membership::hold_expulsions_if_most_are_silent() {
     if (member.incarnation == kNoIncarnation || contact->second.gone()) continue;
     balance += contact->second.silent ? 1 : -1;
   }
+  if (roster_.is_behind()) no_expulsion_until_ = context_.now() + ledger_.map().settings.lease;
   if (balance <= 0) return;
   KS_PROBE("council: most nodes silent");
   no_expulsion_until_ = context_.now() + ledger_.map().settings.lease;

@@ -16,6 +16,9 @@ constexpr Duration kLagMemory = 5s;
 constexpr size_t kLagWitnesses = 3;
 constexpr Duration kStrainPerDoubt = 10ms;
 
+// The voters' replies wait in the same queue as everything else, so open rounds measure its length.
+constexpr uint64_t kMostOpenRounds = 5;
+
 constexpr Duration kApplicantMemory = 3s;
 constexpr size_t kMaxContacts = 16384;
 
@@ -126,7 +129,7 @@ Contact* Roster::hear(const Address& from, const Hello& hello) {
 
 void Roster::doubt(NodeId node, const char* why) {
   Contact* contact = find(node);
-  if (contact == nullptr || contact->silent || contact->doubted_since) return;
+  if (contact == nullptr || contact->silent || contact->doubted_since || is_behind()) return;
   contact->doubted_since = context_.now();
   contact->doubt = why;
   contact->probe_at = context_.now();
@@ -165,6 +168,10 @@ void Roster::check() {
   const Time now = context_.now();
   const ClusterMap& map = ledger_.map();
   const Duration overdue = renewal_interval(context_.settings.lease) + kRenewalGrace;
+  if (contacts_.size() > kCrowd && raft_.next_round() - raft_.confirmed_round() > kMostOpenRounds) {
+    KS_PROBE("council: leader fell behind");
+    behind_until_ = now + renewal_interval(context_.settings.lease);
+  }
   // When many renewals are late at once, probing them all would bury the answers.
   auto room = static_cast<ptrdiff_t>(std::max(kCrowd, contacts_.size() / 8) - measure_strain());
   for (auto next = contacts_.begin(); next != contacts_.end();) {
@@ -183,6 +190,10 @@ void Roster::check() {
 
 void Roster::check(NodeId node, Contact& contact) {
   const Time now = context_.now();
+  if (is_behind()) {
+    if (!contact.silent) contact.doubted_since.reset();
+    if (contact.hello) return;
+  }
   const Duration doubted_for = now - contact.doubted_since.value_or(now);
   if (!contact.silent && doubted_for >= kProbeTime + strain_) {
     contact.silent = true;

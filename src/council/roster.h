@@ -24,7 +24,8 @@ struct Contact {
   Time probe_at = kLongAgo;
   bool silent = false;
 
-  Time leased_at;  // no lease that it holds started later
+  Time served_at = kLongAgo;  // when a Hello of its was last taken up
+  Time leased_at;             // no lease that it holds started later
   bool replaced = false;
   bool forgotten = false;
   Time shunned_until = kLongAgo;
@@ -50,6 +51,9 @@ class Roster {
   // Probes, and passes judgement. Call it on each of the leader's ticks.
   void check();
 
+  // The leader of a crowd reads its messages late. It then judges nobody, and sends only what leases need.
+  bool is_behind() const { return context_.now() < behind_until_; }
+
   Contact* find(NodeId node);
   absl::btree_map<NodeId, Contact>& contacts() { return contacts_; }
   bool has_member_at(const Address& address) const { return member_at_.contains(address); }
@@ -71,6 +75,7 @@ class Roster {
   absl::btree_map<Address, NodeId> member_at_;
   size_t most_contacts_ = 0;
   Duration strain_{};  // added to the time that a doubted node gets to answer
+  Time behind_until_ = kLongAgo;
   Time call_at_ = kLongAgo;
 };
 

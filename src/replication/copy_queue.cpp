@@ -10,6 +10,10 @@ namespace {
 // Fills a link with a round trip of a few milliseconds, yet drains in 70 ms at 60 MB/s.
 constexpr size_t kWindow = size_t{4} << 20;
 
+// The first nodes of a large cluster hand shards to all the others. Doing that at once would bury their
+// renewals, and the council's messages if one of them leads.
+constexpr size_t kMostTargets = 32;
+
 }  // namespace
 
 void CopyQueue::add(ShardId shard, Epoch epoch, bool holds_pages) {
@@ -26,6 +30,11 @@ void CopyQueue::remove(ShardId shard) {
   if (!job) return;
   if (job.mapped().place) line_.erase(*job.mapped().place);
   bytes_in_flight_ -= job.mapped().bytes;
+  for (NodeId target : job.mapped().targets) stop_awaiting(target);
+}
+
+void CopyQueue::stop_awaiting(NodeId target) {
+  if (--owed_by_.at(target) == 0) owed_by_.erase(target);
 }
 
 void CopyQueue::hurry(ShardId shard, Epoch epoch) {
@@ -38,7 +47,7 @@ void CopyQueue::hurry(ShardId shard, Epoch epoch) {
 }
 
 std::optional<ShardId> CopyQueue::next() const {
-  if (line_.empty()) return std::nullopt;
+  if (line_.empty() || owed_by_.size() >= kMostTargets) return std::nullopt;
   const auto& [urgency, ticket, shard] = *line_.begin();
   if (urgency != Urgency::Objects && bytes_in_flight_ >= kWindow) return std::nullopt;
   return shard;
@@ -49,6 +58,7 @@ void CopyQueue::started(ShardId shard, size_t bytes, Chain targets) {
   line_.erase(*job.place);
   job.place.reset();
   job.bytes = bytes * targets.size();
+  for (NodeId target : targets) ++owed_by_[target];
   job.targets = std::move(targets);
   bytes_in_flight_ += job.bytes;
 }
@@ -60,6 +70,7 @@ bool CopyQueue::copied(ShardId shard, Epoch epoch, NodeId target) {
   auto* waiting = std::find(job.targets.begin(), job.targets.end(), target);
   if (waiting == job.targets.end()) return false;
   job.targets.erase(waiting);
+  stop_awaiting(target);
   if (!job.targets.empty()) return false;
   bytes_in_flight_ -= std::exchange(job.bytes, 0);
   return true;

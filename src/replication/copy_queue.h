@@ -10,7 +10,7 @@
 
 namespace keyspan::replication {
 
-// Decides when each move that this node is the source of gets its turn. Object shards go at once. Page
+// Decides when each move that this node is the source of gets its turn. Object shards go first. Page
 // shards go a window at a time, those that someone waits for first, so that a miss waits for one shard's
 // copy and not for the whole repair.
 class CopyQueue {
@@ -39,10 +39,12 @@ class CopyQueue {
   };
 
   void enqueue(ShardId shard, Job& job, Urgency urgency);
+  void stop_awaiting(NodeId target);
 
   absl::btree_map<ShardId, Job> jobs_;
   absl::btree_set<Place> line_;
   uint64_t tickets_ = 0;
+  absl::btree_map<NodeId, int> owed_by_;  // copies that each target has yet to confirm
   size_t bytes_in_flight_ = 0;
 };
 
