@@ -112,6 +112,16 @@ void NodeMemory::resume(const Fault& fault, std::span<const PageRange> ranges, A
   const Site site = locate(fault);
   if (site.mapping == nullptr) return finish(fault, site);
 
+  const PageRange alone{fault.page, 1};
+  const auto is_held_back = [&](PageRange range) { return pins_.holds_back(fault.segment, range, access); };
+  if (std::ranges::any_of(ranges, is_held_back)) {
+    if (is_held_back(alone)) {
+      held_back_.insert_or_assign({fault.thread, fault.cookie}, HeldBack{fault, access});
+      return;
+    }
+    ranges = {&alone, 1};
+  }
+
   for (const PageRange& range : ranges) segments_.file(fault.segment).await(range);
   int error = site.space->grant(*site.mapping, fault.page, ranges.front(), access);
   if (error == EFAULT) {
@@ -171,16 +181,6 @@ void NodeMemory::fill(SegmentId segment, pages::PageIndex first, const Bytes& da
 
 void NodeMemory::fill_zeros(SegmentId segment, PageRange range) { segments_.file(segment).allocate(range); }
 
-void NodeMemory::protect(SegmentId segment, PageRange range) {
-  for (Space* space : segments_.users(segment)) {
-    // The kernel refuses during a fork, munmap or mremap, for as long as the program likes.
-    const PageRange refused = space->protect(segment, range);
-    if (refused.count == 0) continue;
-    segments_.file(segment).unmap(refused);
-    for (Space* other : segments_.users(segment)) other->on_dropped(segment, refused);
-  }
-}
-
 void NodeMemory::drop(SegmentId segment, PageRange range) {
   segments_.file(segment).punch(range);
   for (Space* space : segments_.users(segment)) space->on_dropped(segment, range);
@@ -199,6 +199,7 @@ std::string_view NodeMemory::peek(SegmentId segment, PageRange range) {
 void NodeMemory::forget(SegmentId segment) {
   window_ = {};
   loads_to_read_.erase(segment);
+  pins_.forget(segment);
   segments_.forget(segment);
 }
 
@@ -217,8 +218,27 @@ bool NodeMemory::deaths_committed() {
   return false;
 }
 
+bool NodeMemory::can_go_on(const HeldBack& held) const {
+  return !pins_.holds_back(held.fault.segment, {held.fault.page, 1}, held.access);
+}
+
+Time NodeMemory::next_deadline() const {
+  const bool has_news =
+      deaths_settled_ || !to_visit_.empty() ||
+      std::ranges::any_of(held_back_, [&](const auto& entry) { return can_go_on(entry.second); });
+  return has_news ? Time() : pins_.next_deadline();
+}
+
 bool NodeMemory::poll() {
-  const bool worked = !to_visit_.empty();
+  pins_.poll();
+  // The page may have left meanwhile, so the thread must fault again.
+  const size_t woken = absl::erase_if(held_back_, [&](const auto& entry) {
+    const HeldBack& held = entry.second;
+    if (!can_go_on(held)) return false;
+    finish(held.fault, locate(held.fault));
+    return true;
+  });
+  const bool worked = woken > 0 || !to_visit_.empty();
   for (const Fault& fault : std::exchange(to_visit_, {})) start_visit(fault);
   if (!std::exchange(deaths_settled_, false)) return worked;
   awaiting_deaths_ = false;
@@ -228,6 +248,7 @@ bool NodeMemory::poll() {
 
 void NodeMemory::sweep() {
   visits_.sweep();
+  pins_.sweep();
 
   // The kernel can replace poison with a page, but cannot just remove it.
   for (SpaceId id : spaces_.ids()) {
@@ -257,6 +278,7 @@ void NodeMemory::sweep() {
 void NodeMemory::end() {
   visits_.end();
   to_visit_.clear();
+  held_back_.clear();
   threads_.clear();
   reviving_.clear();
   awaiting_deaths_ = deaths_settled_ = false;

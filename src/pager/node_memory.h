@@ -5,6 +5,7 @@
 #include <array>
 
 #include "pager/futex_watch.h"
+#include "pager/pins.h"
 #include "pager/spaces.h"
 #include "pager/visits.h"
 
@@ -18,6 +19,7 @@ class NodeMemory final : public pages::Memory {
         segments_(segments),
         spaces_(spaces),
         futexes_(futexes),
+        pins_(wiring, segments, spaces),
         visits_(wiring, std::bind_front(&NodeMemory::on_visit_end, this)) {}
 
   void on_trap(Space& space, const Mapping& mapping, const Trap& trap);
@@ -29,9 +31,10 @@ class NodeMemory final : public pages::Memory {
 
   void abandon_visits() { visits_.abandon(); }
 
-  // Starts visits, and tells the cache when deaths_committed() has become true.
+  // Starts visits, ends the faults that were held back, and tells the cache when deaths_committed() has
+  // become true.
   bool poll();
-  bool has_news() const { return deaths_settled_ || !to_visit_.empty(); }
+  Time next_deadline() const;
 
   void fill(pages::SegmentId segment, pages::PageIndex first, const Bytes& data) override;
   void fill_zeros(pages::SegmentId segment, pages::PageRange range) override;
@@ -42,7 +45,7 @@ class NodeMemory final : public pages::Memory {
   void end_visit(const pages::Fault& fault, const std::optional<x86::Registers>& registers) override {
     visits_.finish(fault, registers);
   }
-  void protect(pages::SegmentId segment, pages::PageRange range) override;
+  pages::Busy secure(const pages::Leaving& leaving) override { return pins_.secure(leaving); }
   void drop(pages::SegmentId segment, pages::PageRange range) override;
   void copy(pages::SegmentId segment, pages::PageRange range, char* out) override;
   std::string_view peek(pages::SegmentId segment, pages::PageRange range) override;
@@ -70,6 +73,13 @@ class NodeMemory final : public pages::Memory {
 
   bool is_update(const Thread& thread, const pages::Fault& fault, const Space& space, uint64_t address);
   pid_t own_thread(const Space& space, uint32_t thread) const;  // its host id, or 0
+  // See Pins::holds_back.
+  struct HeldBack {
+    pages::Fault fault;
+    pages::Access access;
+  };
+
+  bool can_go_on(const HeldBack& held) const;
   Site locate(const pages::Fault& fault);
   void finish(const pages::Fault& fault, const Site& site);
   void start_visit(pages::Fault fault);
@@ -80,6 +90,8 @@ class NodeMemory final : public pages::Memory {
   Segments& segments_;
   Spaces& spaces_;
   FutexWatch& futexes_;
+  Pins pins_;
+  absl::btree_map<std::pair<uint32_t, uint64_t>, HeldBack> held_back_;  // by thread and cookie
   Visits visits_;
   std::vector<pages::Fault> to_visit_;
   absl::flat_hash_map<uint32_t, Thread> threads_;

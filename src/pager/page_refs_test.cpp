@@ -5,6 +5,7 @@
 #include <linux/io_uring.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -13,7 +14,6 @@
 
 #include "base/check.h"
 #include "pager/segment_file.h"
-#include "pager/stash.h"
 
 namespace keyspan::pager {
 namespace {
@@ -61,6 +61,11 @@ void unpin(const os::Fd& ring) {
   KS_CHECK(syscall(SYS_io_uring_register, ring.get(), IORING_UNREGISTER_BUFFERS, nullptr, 0) == 0);
 }
 
+bool memfds_are_huge() {
+  struct stat status{};
+  return fstat(SegmentFile(1, 1024).open(true).get(), &status) == 0 && status.st_blksize > 4096;
+}
+
 // The kernel may hold any page for a moment.
 template <class Condition>
 bool settles(Condition holds) {
@@ -86,6 +91,7 @@ std::vector<PageIndex> in_use(int fd, pages::PageRange range) {
 TEST(PageRefs, PassesItsOwnCheck) { check_page_refs(); }
 
 TEST(PageRefs, FindsTheOnePageInUseAtAnyDepth) {
+  if (memfds_are_huge()) GTEST_SKIP() << "a reference to one page is one to its neighbours";
   for (const PageIndex page : {0, 1, 63, 64, 4095, 4096, 300'000, 20'000'000}) {
     const SegmentFile file(1, page + 300);
     const os::Fd fd = file.open(true);
@@ -107,10 +113,10 @@ TEST(PageRefs, TellsAPinFromAPlainReference) {
   const os::Fd reference = refer_to(memory.page(0));
   const os::Fd ring = pin(memory.page(1000));
   if (!ring) GTEST_SKIP() << "no io_uring";
-  EXPECT_FALSE(count_refs(file.open(true).get(), {0, 1})[0].pinned);
-  EXPECT_TRUE(count_refs(file.open(true).get(), {1000, 1})[0].pinned);
+  EXPECT_FALSE(file.refs({0, 1})[0].pinned);
+  EXPECT_TRUE(file.refs({1000, 1})[0].pinned);
   unpin(ring);
-  EXPECT_TRUE(settles([&] { return !count_refs(file.open(true).get(), {1000, 1})[0].pinned; }));
+  EXPECT_TRUE(settles([&] { return !file.refs({1000, 1})[0].pinned; }));
 }
 
 TEST(PageRefs, MappingsThatComeAndGoNeverHideAReference) {
@@ -122,7 +128,7 @@ TEST(PageRefs, MappingsThatComeAndGoNeverHideAReference) {
     while (!stop.stop_requested()) *Mapped(fd.get(), 1).page(0) = 1;
   };
   const std::jthread one(churn), other(churn);
-  for (int look = 0; look < 200'000; ++look) ASSERT_GT(count_refs(fd.get(), {0, 1})[0].extra, 0);
+  for (int look = 0; look < 200'000; ++look) ASSERT_GT(file.refs({0, 1})[0].extra, 0);
 }
 
 // A memfd has them only by a setting of the whole machine, so this uses a tmpfs that is mounted nowhere.
@@ -149,6 +155,51 @@ TEST(PageRefs, UnderstandsHugePages) {
   EXPECT_TRUE(settles([&] { return stash->put_back(fd.get(), {}), stash->empty(); }));
   EXPECT_EQ(*memory.page(600), 1);
   EXPECT_TRUE(settles([&] { return in_use(fd.get(), {256, 512}).empty(); }));
+}
+
+struct Stashing : testing::Test {
+  Stashing() { file.write(0, Bytes(std::string(600 * kPageSize, 'a'))); }
+
+  bool puts_back_all_but(PageIndex page) {
+    return settles([&] {
+      file.put_back();
+      return !file.stashed({0, page}) && !file.stashed({page + 1, 600});
+    });
+  }
+
+  SegmentFile file{1, 600};
+  Mapped memory{file.open(true).get(), 600};
+};
+
+TEST_F(Stashing, KeepsOnlyThePinnedPageOutAndOnlyWhileItIsPinned) {
+  if (memfds_are_huge()) GTEST_SKIP() << "a reference to one page is one to its neighbours";
+  const os::Fd ring = pin(memory.page(300));
+  if (!ring) GTEST_SKIP() << "no io_uring";
+  ASSERT_TRUE(file.unmap({0, 600}));
+  ASSERT_TRUE(puts_back_all_but(300));
+  EXPECT_TRUE(file.stashed({300, 1}));
+  EXPECT_FALSE(file.unmap({300, 1}));
+  unpin(ring);
+  ASSERT_TRUE(puts_back_all_but(600));
+  EXPECT_TRUE(file.view({0, 600}).bytes() == std::string(600 * kPageSize, 'a'));
+}
+
+TEST_F(Stashing, ALaterFillWins) {
+  os::Fd reference = refer_to(memory.page(7));
+  ASSERT_TRUE(file.unmap({7, 1}));
+  ASSERT_TRUE(file.stashed({7, 1}));
+  file.write(7, Bytes(std::string(kPageSize, 'b')));
+  reference = {};
+  EXPECT_TRUE(settles([&] { return file.put_back(), !file.has_stash(); }));
+  EXPECT_EQ(*memory.page(7), 'b');
+}
+
+TEST_F(Stashing, CanBeForced) {
+  const os::Fd reference = refer_to(memory.page(7));
+  ASSERT_TRUE(file.unmap({7, 1}));
+  file.put_back({0, 600});
+  EXPECT_FALSE(file.has_stash());
+  EXPECT_EQ(*memory.page(7), 'a');
 }
 
 }  // namespace

@@ -36,8 +36,8 @@ struct Pager::Parts final : os::Task {
 
   Time prepare_to_sleep() override {
     if (wiring.server == nullptr) return kNever;
-    if (segments.has_unused() || memory.has_news()) return Time();
-    return std::min(futexes.next_deadline(), spaces.empty() ? kNever : next_sweep);
+    if (segments.has_unused()) return Time();
+    return std::min({memory.next_deadline(), futexes.next_deadline(), spaces.empty() ? kNever : next_sweep});
   }
 
   Wiring wiring;

@@ -10,7 +10,6 @@
 #include <sys/uio.h>
 
 #include <algorithm>
-#include <array>
 #include <atomic>
 #include <climits>
 #include <mutex>
@@ -24,37 +23,8 @@ namespace {
 using os::must;
 using pages::kPageSize;
 
-constexpr uint64_t kHugePages = 512;  // the largest folio that the kernel puts in a memfd
-constexpr uint64_t kPipePages = 256;  // the default of fs.pipe-max-size
-
 constexpr uint64_t kShortestBackgroundFill = 48;  // pages; fewer take less time than waking a thread
 constexpr size_t kMostFills = 64;                 // past this, the caller does its own
-
-// Made once, while descriptors are plentiful: unmap() must not fail.
-struct Pipe {
-  Pipe() {
-    std::array<int, 2> ends{};
-    must(pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK), "create a pipe");
-    out = os::Fd(ends[0]);
-    in = os::Fd(ends[1]);
-    must(fcntl(in.get(), F_SETPIPE_SZ, kPipePages * kPageSize), "enlarge a pipe");
-  }
-  os::Fd in;
-  os::Fd out;
-};
-
-const auto& page_pipes() {
-  static const std::array<Pipe, kHugePages / kPipePages> pipes;
-  return pipes;
-}
-
-void splice_all(int from, off_t* from_offset, int to, off_t* to_offset, size_t size) {
-  while (size > 0) {
-    const ssize_t moved = must(splice(from, from_offset, to, to_offset, size, 0), "move a segment's pages");
-    KS_CHECK(moved > 0);
-    size -= moved;
-  }
-}
 
 void store(int fd, pages::PageIndex first, const Bytes& data) {
   off_t offset = first * kPageSize;
@@ -124,7 +94,6 @@ SegmentFile::SegmentFile(uint32_t key, uint64_t page_count, os::Workers* workers
   inode_->fd = os::Fd(
       must(memfd_create(fmt::format("{}{:08x}", kFilePrefix, key).c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING),
            "create a segment's memfd"));
-  page_pipes();
   // With the default mode, a reader could reopen its descriptor for writing through /proc.
   must(fchmod(inode_->fd.get(), 0600), "restrict a segment's memfd");
   must(ftruncate(inode_->fd.get(), page_count * kPageSize), "size a segment's memfd");
@@ -150,6 +119,7 @@ void SegmentFile::allocate(pages::PageRange range) { fill(range, {}); }
 
 void SegmentFile::fill(pages::PageRange range, const Bytes& data) {
   await(range);
+  for (Stash& stash : stashes_) stash.cancel(range);
   std::erase_if(fills_, [](const auto& fill) { return fill->finished.load(); });
   if (!has_workers() || range.count < kShortestBackgroundFill || fills_.size() >= kMostFills) {
     const LockWatch watch(writers_);
@@ -188,6 +158,7 @@ void SegmentFile::read(uint64_t offset, size_t size, void* out) const {
 
 void SegmentFile::punch(pages::PageRange range) {
   await(range);
+  for (Stash& stash : stashes_) stash.cancel(range);
   const LockWatch watch(writers_);
   const auto turn = inode_->take_turn();
   must(fallocate(inode_->fd.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, range.first * kPageSize,
@@ -195,30 +166,39 @@ void SegmentFile::punch(pages::PageRange range) {
        "discard a segment's pages");
 }
 
-// A pipe holds references to the pages, not copies, so it has every store that landed before the punch.
-void SegmentFile::unmap(pages::PageRange range) {
+std::span<const PageRefs> SegmentFile::refs(pages::PageRange range) const {
+  return count_refs(inode_->fd.get(), range);
+}
+
+bool SegmentFile::unmap(pages::PageRange range) {
   await({0, page_count_});
   // Punching part of a huge page would clear that part in place.
   struct stat status{};
   must(fstat(inode_->fd.get(), &status), "examine a memfd");
-  const uint64_t folio = std::clamp<uint64_t>(status.st_blksize / kPageSize, 1, kHugePages);
+  const uint64_t folio = std::clamp<uint64_t>(status.st_blksize / kPageSize, 1, Stash::kMostPages);
   const pages::PageIndex end = std::min((range.end() + folio - 1) / folio * folio, page_count_);
 
-  for (pages::PageIndex first = range.first / folio * folio; first < end; first += kHugePages) {
-    const pages::PageRange step{first, std::min(kHugePages, end - first)};
-    const auto share = [&](off_t offset) {
-      return std::min(kPipePages * kPageSize, step.end() * kPageSize - offset);
-    };
-    off_t from = first * kPageSize;
-    off_t to = from;
-    for (const Pipe& pipe : page_pipes())
-      splice_all(inode_->fd.get(), &from, pipe.in.get(), nullptr, share(from));
-    punch(step);
-    const LockWatch watch(writers_);
-    const auto turn = inode_->take_turn();
-    for (const Pipe& pipe : page_pipes())
-      splice_all(pipe.out.get(), nullptr, inode_->fd.get(), &to, share(to));
+  for (pages::PageIndex first = range.first / folio * folio; first < end; first += Stash::kMostPages) {
+    const pages::PageRange step{first, std::min(Stash::kMostPages, end - first)};
+    std::optional<Stash> stash = stashed(step) ? std::nullopt : Stash::take(inode_->fd.get(), step);
+    if (!stash) return false;
+    punch({first, (step.count + folio - 1) / folio * folio});  // a folio may reach past the file's end
+    stashes_.push_back(std::move(*stash));
+    put_back();
   }
+  return true;
+}
+
+bool SegmentFile::stashed(pages::PageRange range) const {
+  return std::ranges::any_of(stashes_, [&](const Stash& stash) { return stash.holds(range); });
+}
+
+void SegmentFile::put_back(pages::PageRange forced) {
+  if (stashes_.empty()) return;
+  const LockWatch watch(writers_);
+  const auto turn = inode_->take_turn();
+  for (Stash& stash : stashes_) stash.put_back(inode_->fd.get(), forced);
+  std::erase_if(stashes_, std::mem_fn(&Stash::empty));
 }
 
 void SegmentFile::wake_futex(uint64_t offset) const {

@@ -8,6 +8,7 @@
 #include "os/fd.h"
 #include "os/workers.h"
 #include "pager/lock_watch.h"
+#include "pager/stash.h"
 #include "pages/memory.h"
 
 namespace keyspan::pager {
@@ -62,8 +63,18 @@ class SegmentFile {
   // Discards the pages, which unmaps them from every process.
   void punch(pages::PageRange range);
 
-  // Unmaps the pages from every process and keeps their contents, with no help from any userfaultfd.
-  void unmap(pages::PageRange range);
+  // See count_refs().
+  std::span<const PageRefs> refs(pages::PageRange range) const;
+
+  // Unmaps the pages from every process and keeps their contents, with no help from any userfaultfd. False if
+  // it must be tried again later.
+  //
+  // The file gets new pages. So one that the kernel still uses is *stashed*: it is missing from the file
+  // until put_back() finds it free, and must not be mapped or copied meanwhile.
+  bool unmap(pages::PageRange range);
+  bool stashed(pages::PageRange range) const;
+  bool has_stash() const { return !stashes_.empty(); }
+  void put_back(pages::PageRange forced = {});
 
   // Wakes every local thread that waits on the futex at this offset.
   void wake_futex(uint64_t offset) const;
@@ -81,6 +92,7 @@ class SegmentFile {
   Users writers_;
   os::Workers* workers_;
   std::vector<std::shared_ptr<Fill>> fills_;  // some may have finished
+  std::vector<Stash> stashes_;
 };
 
 }  // namespace keyspan::pager

@@ -20,7 +20,8 @@ TEST(SegmentFile, UnmappingKeepsEveryByte) {
   file.punch({700, 3});
   data.replace(700 * kPageSize, 3 * kPageSize, 3 * kPageSize, 0);
 
-  file.unmap({5, kPages - 5});
+  EXPECT_TRUE(file.unmap({5, kPages - 5}));
+  file.put_back({0, kPages});
   EXPECT_TRUE(file.view({0, kPages}).bytes() == data);
 }
 

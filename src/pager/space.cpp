@@ -124,7 +124,9 @@ PageRange Space::protect(pages::SegmentId segment, PageRange range) {
     const int error = userfault_.protect(mapping.address_of(part.first), part.count * kPageSize);
     refused |= error != 0 && error != ESRCH;
   });
-  return refused ? range : PageRange{};
+  if (!refused) return {};
+  writable->second.insert(range);
+  return range;
 }
 
 void Space::on_dropped(pages::SegmentId segment, PageRange range) {

@@ -15,6 +15,7 @@ namespace keyspan::pages {
 class FakeMemory final : public Memory {
  public:
   enum class State : uint8_t { Running, Waiting, Failed };
+  enum class Pin : uint8_t { None, Brief, Lasting };
 
   // Tries one access. Returns the page's bytes, to be used at once; or null, and then the thread has
   // faulted: try again once it is Running. It is Failed if it got SIGBUS.
@@ -38,6 +39,9 @@ class FakeMemory final : public Memory {
 
   // A fault of the thread may still be answered later, so its number must not be used again.
   void end_thread(uint32_t thread) { threads_.erase(thread); }
+
+  // As the kernel does for I/O. The page's bytes may be used until it is unpinned.
+  void set_pin(SegmentId segment, PageIndex page, Pin pin) { filled(segment, page).pin = pin; }
 
   size_t filled_pages() const { return pages_.size(); }
 
@@ -80,19 +84,28 @@ class FakeMemory final : public Memory {
     on_end_visit(fault, registers);
   }
 
-  void protect(SegmentId segment, PageRange range) override {
-    for (PageIndex page = range.first; page < range.end(); ++page) filled(segment, page).writers.clear();
+  Busy secure(const Leaving& leaving) override {
+    Busy busy{.retry = 1ms};
+    const PageSet all = leaving.written | leaving.dropped;
+    for (unsigned place = all.next(0); place < kExtentPages; place = all.next(place + 1)) {
+      Page& stored = filled(leaving.segment, leaving.first + place);
+      if (leaving.written.has(place)) stored.writers.clear();
+      if (leaving.reason == Leaving::Reason::Final) stored.pin = Pin::None;
+      if (stored.pin != Pin::None) busy.pages |= PageSet::of(place);
+      if (stored.pin == Pin::Lasting) busy.lasting |= PageSet::of(place);
+    }
+    return busy;
   }
 
   void drop(SegmentId segment, PageRange range) override {
     for (PageIndex page = range.first; page < range.end(); ++page)
-      KS_CHECK(pages_.erase({segment, page}) == 1);
+      KS_CHECK(filled(segment, page).pin == Pin::None && pages_.erase({segment, page}) == 1);
   }
 
   void copy(SegmentId segment, PageRange range, char* out) override {
     for (PageIndex page = range.first; page < range.end(); ++page) {
       const Page& stored = filled(segment, page);
-      KS_CHECK(stored.writers.empty());
+      KS_CHECK(stored.writers.empty() && stored.pin == Pin::None);
       out += stored.bytes.copy(out, kPageSize);
     }
   }
@@ -120,6 +133,7 @@ class FakeMemory final : public Memory {
     std::string bytes;
     std::set<uint32_t> readers;
     std::set<uint32_t> writers;
+    Pin pin = Pin::None;
   };
 
   struct Thread {

@@ -99,6 +99,13 @@ void Holdings::fill_zeros(Holding& holding, const PageSet& pages) {
   holding.unfilled -= pages;
 }
 
+Busy Holdings::secure(const Holding& holding, const PageSet& save, const PageSet& drop,
+                      Leaving::Reason reason) {
+  const Leaving leaving{holding.id.segment, holding.id.first_page(), (save | drop) & holding.open,
+                        (drop & holding.held) - holding.unfilled, reason};
+  return (leaving.written | leaving.dropped).any() ? memory_.secure(leaving) : Busy();
+}
+
 Return Holdings::give_up(Holding& holding, const PageSet& save, const PageSet& drop) {
   const ExtentId& id = holding.id;
   Return returned{id};
@@ -106,7 +113,6 @@ Return Holdings::give_up(Holding& holding, const PageSet& save, const PageSet& d
   returned.changed = returned.rights & holding.open;
   returned.dropped = drop & holding.held;
   returned.data = PageData::gather(returned.changed, [&](unsigned first, unsigned end, char* out) {
-    memory_.protect(id.segment, id.range(first, end));
     memory_.copy(id.segment, id.range(first, end), out);
   });
   (returned.dropped - holding.unfilled).for_each_run([&](unsigned first, unsigned end) {

@@ -65,6 +65,9 @@ class Holdings {
   // Readies held pages to be mapped with `access`.
   void expose(Holding& holding, const PageSet& pages, Access access);
 
+  // Readies pages for give_up(), which must follow at once and leave out the busy ones.
+  Busy secure(const Holding& holding, const PageSet& save, const PageSet& drop, Leaving::Reason reason);
+
   // Gives up the write right to `save` and every right to `drop`, and says so in a Return.
   Return give_up(Holding& holding, const PageSet& save, const PageSet& drop);
 

@@ -15,6 +15,8 @@
 
 #include "base/bytes.h"
 #include "base/fields.h"
+#include "base/time.h"
+#include "pages/page_set.h"
 #include "x86/program.h"
 
 namespace keyspan::pages {
@@ -54,6 +56,28 @@ struct Journey {
   KS_FIELDS(program, registers, page_address)
 };
 
+// Filled pages of one extent, which the cache is about to give up.
+struct Leaving {
+  enum class Reason : uint8_t {
+    Chosen,    // by this node
+    Recalled,  // another node waits, and the cache asks again until they have left
+    Final,     // no program has a use for them any more, and they leave even if they are busy
+  };
+
+  SegmentId segment = 0;
+  PageIndex first = 0;  // of the extent
+  PageSet written;      // to be copied
+  PageSet dropped;
+  Reason reason = Reason::Chosen;
+};
+
+// Pages that must stay for now: the kernel has pinned them for I/O, which no page table can stop.
+struct Busy {
+  PageSet pages;
+  PageSet lasting;   // those of them that a releasing call should not wait for
+  Duration retry{};  // when to ask again
+};
+
 // Each method has taken effect when it returns, and none calls into the cache.
 class Memory {
  public:
@@ -79,8 +103,9 @@ class Memory {
   // thread tries its access again.
   virtual void end_visit(const Fault& fault, const std::optional<x86::Registers>& registers) = 0;
 
-  // Takes write access to filled pages from every process.
-  virtual void protect(SegmentId segment, PageRange range) = 0;
+  // Takes write access to the written pages from every process. Only pages that it does not call busy are
+  // then protected, and may be copied or dropped.
+  virtual Busy secure(const Leaving& leaving) = 0;
 
   // Takes all access from every process, and makes the pages absent.
   virtual void drop(SegmentId segment, PageRange range) = 0;

@@ -59,7 +59,9 @@ void Saver::pay(Holding& holding, Time now) {
     verdict = holds_.against_recall(holding.id, debt.save | debt.drop, now);
   }
   debts_due_ = std::min(debts_due_, verdict.retry);
-  give_back(holding, debt.save - verdict.kept, debt.drop - verdict.kept);
+  const Busy busy =
+      give_back(holding, debt.save - verdict.kept, debt.drop - verdict.kept, Leaving::Reason::Recalled);
+  if (busy.pages.any()) debts_due_ = std::min(debts_due_, now + busy.retry);
 }
 
 void Saver::flush(const Holding& holding, const PageSet& pages) {
@@ -118,8 +120,13 @@ uint64_t Saver::do_chore(Holding& holding, Time now) {
   drop |= chore.drop & save;
   const ExtentId id = holding.id;
   const bool finished = (verdict.kept | chore.withdrawn).none();
-  give_back(holding, save, drop);
-  if (finished) end_chore(id);
+  const Busy busy = give_back(holding, save, drop);
+  // The quiet watch comes back to the lasting ones.
+  if (busy.pages != busy.lasting) {
+    chores_due_ = std::min(chores_due_, now + busy.retry);
+  } else if (finished) {
+    end_chore(id);
+  }
   return (save | drop).count();
 }
 
@@ -127,8 +134,10 @@ void Saver::end_chore(const ExtentId& extent) {
   if (auto chore = chores_.extract(extent)) outbox_.close_ticket(chore.mapped().ticket);
 }
 
-void Saver::give_back(Holding& holding, const PageSet& save, const PageSet& drop) {
-  Return returned = holdings_.give_up(holding, save, drop);
+Busy Saver::give_back(Holding& holding, const PageSet& save, const PageSet& drop, Leaving::Reason reason) {
+  const Busy busy = holdings_.secure(holding, save, drop, reason);
+  if (busy.pages.any()) KS_PROBE("pages: a page is busy with I/O");
+  Return returned = holdings_.give_up(holding, save - busy.pages, drop - busy.pages);
   auto chore = chores_.find(holding.id);
   if (chore != chores_.end() && returned.changed.count() > kExtentPages / 2)
     holding.saved_at = chore->second.since;
@@ -139,9 +148,11 @@ void Saver::give_back(Holding& holding, const PageSet& save, const PageSet& drop
   }
   settle_accounts(holding);
   holdings_.tidy(holding);
+  return busy;
 }
 
 Return Saver::abandon(Holding& holding) {
+  holdings_.secure(holding, {}, holding.held, Leaving::Reason::Final);
   Return returned = holdings_.give_up(holding, {}, holding.held);
   settle_accounts(holding);
   return returned;
@@ -208,10 +219,10 @@ void Saver::evict(Time now) {
     holdings_.touch(holding);
     PageSet drop = holding.held - holding.writable - holding.asked();
     drop -= holds_.against_recall(holding.id, drop, now).kept;
-    stats_.pages_evicted += drop.count();
     work += drop.count() + 1;
+    drop -= give_back(holding, {}, drop).pages;
+    stats_.pages_evicted += drop.count();
     fruitless_evictions_ = drop.any() ? 0 : fruitless_evictions_ + 1;
-    give_back(holding, {}, drop);
     if (fruitless_evictions_ >= holdings_.size()) {
       fruitless_evictions_ = 0;
       eviction_due_ = now + kEvictionRetry;

@@ -67,7 +67,8 @@ class Saver {
   void do_chores(Time now);
   void evict(Time now);
   bool overfull() const { return stats_.resident_pages > options_.capacity / kPageSize; }
-  void give_back(Holding& holding, const PageSet& save, const PageSet& drop);
+  Busy give_back(Holding& holding, const PageSet& save, const PageSet& drop,
+                 Leaving::Reason reason = Leaving::Reason::Chosen);
   void settle_accounts(const Holding& holding);
 
   const CacheOptions& options_;

@@ -1,5 +1,7 @@
 #include "sim/ram.h"
 
+#include "base/probe.h"
+
 namespace keyspan::sim {
 
 using pages::Access;
@@ -60,10 +62,19 @@ void Ram::fail(const pages::Fault& fault) {
   if (threads_ != nullptr && threads_->exists(fault.thread)) threads_->end_fault(fault.thread, true);
 }
 
-void Ram::protect(SegmentId segment, PageRange range) {
-  for (PageIndex index = range.first; index < range.end(); ++index) {
-    for (auto& [thread, right] : filled(segment, index).mapped) right = Access::Read;
+// A busy page may also have kept its writers.
+pages::Busy Ram::secure(const pages::Leaving& leaving) {
+  pages::Busy busy{.retry = 200us};
+  if (leaving.reason != pages::Leaving::Reason::Final && KS_BAD_LUCK("ram: pages are busy with I/O")) {
+    const pages::PageSet all = leaving.written | leaving.dropped;
+    busy.pages = all & pages::PageSet::span(0, all.next(0) + 2);
   }
+  (leaving.written - busy.pages).for_each_run([&](unsigned first, unsigned end) {
+    for (PageIndex index = leaving.first + first; index < leaving.first + end; ++index) {
+      for (auto& [thread, right] : filled(leaving.segment, index).mapped) right = Access::Read;
+    }
+  });
+  return busy;
 }
 
 void Ram::drop(SegmentId segment, PageRange range) {

@@ -44,7 +44,7 @@ class Ram final : public pages::Memory {
   void end_visit(const pages::Fault& fault, const std::optional<x86::Registers>& registers) override {
     if (threads_ != nullptr) threads_->end_visit(fault.thread, registers);
   }
-  void protect(pages::SegmentId segment, pages::PageRange range) override;
+  pages::Busy secure(const pages::Leaving& leaving) override;
   void drop(pages::SegmentId segment, pages::PageRange range) override;
   void copy(pages::SegmentId segment, pages::PageRange range, char* out) override;
   std::string_view peek(pages::SegmentId segment, pages::PageRange range) override;

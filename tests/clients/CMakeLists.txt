@@ -8,6 +8,12 @@ foreach(name escapee escapee-static)
 endforeach()
 target_link_options(escapee-static PRIVATE -static)
 
+add_executable(pinner pinner.c)
+target_compile_definitions(pinner PRIVATE _GNU_SOURCE)
+target_compile_options(pinner PRIVATE -fno-sanitize=all)
+target_link_options(pinner PRIVATE -fno-sanitize=all)
+set_target_properties(pinner PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+
 foreach(call semget ftok getpid)
   add_executable(raw-${call} raw_caller.c)
   target_compile_definitions(raw-${call} PRIVATE CALLS_${call})

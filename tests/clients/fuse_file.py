@@ -1,4 +1,7 @@
-"""fuse_file.py FOLDER SOURCE: mounts a file system in which every name is a direct_io copy of SOURCE's start."""
+"""fuse_file.py FOLDER SOURCE: mounts a file system in which every name is a direct_io copy of SOURCE's start.
+
+While a file FOLDER.gate exists, it answers no read or write, and makes FOLDER.waiting when one has come.
+"""
 
 import ctypes
 import os
@@ -6,8 +9,8 @@ import struct
 import sys
 import time
 
-LOOKUP, FORGET, GETATTR, OPEN, READ, STATFS, INIT, INTERRUPT, BATCH_FORGET = 1, 2, 3, 14, 15, 17, 26, 36, 42
-ROOT, FILE, DIRECT_IO, ENOSYS = 1, 7, 1, 38
+LOOKUP, FORGET, GETATTR, OPEN, READ, WRITE, STATFS, INIT, INTERRUPT, BATCH_FORGET = 1, 2, 3, 14, 15, 16, 17, 26, 36, 42
+ROOT, FILE, DIRECT_IO, ASYNC_DIO, ENOSYS = 1, 7, 1, 1 << 15, 38
 
 contents = open(sys.argv[2], "rb").read(4096)
 device = os.open("/dev/fuse", os.O_RDWR)
@@ -26,15 +29,19 @@ while True:
     if opcode in (FORGET, INTERRUPT, BATCH_FORGET):
         continue
     answers = {
-        INIT: struct.pack("6I", 7, 22, 0, 0, 0, 4096),
+        INIT: struct.pack("6I", 7, 22, 0, ASYNC_DIO, 0, 4096),
         LOOKUP: struct.pack("4Q2I", FILE, *[0] * 5) + attributes(FILE),
         GETATTR: bytes(16) + attributes(node),
         OPEN: struct.pack("QII", 0, DIRECT_IO, 0),
         STATFS: bytes(80),
     }
-    if opcode == READ:
-        time.sleep(0.005)  # with the reader's page pinned
+    if opcode in (READ, WRITE):
+        time.sleep(0.005)  # with the caller's page pinned
+        while os.path.exists(f"{sys.argv[1]}.gate"):
+            open(f"{sys.argv[1]}.waiting", "w").close()
+            time.sleep(0.005)
         offset, size = struct.unpack_from("QI", request, 48)
         answers[READ] = contents[offset : offset + size]
+        answers[WRITE] = struct.pack("II", size, 0)
     body = answers.get(opcode, b"")
     os.write(device, struct.pack("IiQ", 16 + len(body), 0 if opcode in answers else -ENOSYS, unique) + body)

@@ -16,6 +16,7 @@
 
 #include "cli/doctor/doctor.h"
 #include "cli/files.h"
+#include "pager/page_refs.h"
 #include "warden/warden.h"
 
 namespace keyspan::doctor {
@@ -131,6 +132,7 @@ void check_wall_clock() {
 
 void examine_machine(Report& report) {
   for (const auto& [name, check] : warden::requirements()) report.check(name, check);
+  report.check("page pins", pager::check_page_refs);
   report.check("setuid", check_setuid);
   report.check("login shells", check_login_shells);
   report.check("descriptors", check_descriptors);

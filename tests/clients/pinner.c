@@ -1,0 +1,159 @@
+// Has the kernel copy a file's start into a segment by a route that pins the page. The calls are inline, so
+// the shim sees none of them. Usage: pinner ACTION KEY [ROUTE FILE]
+#include <fcntl.h>
+#include <linux/aio_abi.h>
+#include <linux/openat2.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/sem.h>
+#include <sys/shm.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+enum { kPage = 4096, kPart = 1024, kRounds = 200, kUnsupported = 77 };
+
+static const char *route, *path;
+static char* memory;
+static char expected[kPart];
+
+static long call(long number, long a, long b, long c, long d, long e) {
+  register long r10 __asm__("r10") = d, r8 __asm__("r8") = e, r9 __asm__("r9") = 0;
+  __asm__ volatile("syscall"
+                   : "+a"(number)
+                   : "D"(a), "S"(b), "d"(c), "r"(r10), "r"(r8), "r"(r9)
+                   : "rcx", "r11", "memory");
+  return number;
+}
+
+static int is(const char* name) { return strcmp(route, name) == 0; }
+
+static int receive_direct_file(void) {
+  int ends[2], fd = -1;
+  char byte = 0;
+  _Alignas(struct cmsghdr) char control[CMSG_SPACE(sizeof fd)];
+  struct msghdr message = {.msg_iov = &(struct iovec){&byte, 1},
+                           .msg_iovlen = 1,
+                           .msg_control = control,
+                           .msg_controllen = sizeof control};
+  struct cmsghdr* rights = CMSG_FIRSTHDR(&message);
+  socketpair(AF_UNIX, SOCK_STREAM, 0, ends);
+  if (fork() == 0) {
+    fd = open(path, O_RDONLY | O_DIRECT);
+    *rights = (struct cmsghdr){CMSG_LEN(sizeof fd), SOL_SOCKET, SCM_RIGHTS};
+    memcpy(CMSG_DATA(rights), &fd, sizeof fd);
+    _exit(sendmsg(ends[1], &message, 0) < 0);
+  }
+  close(ends[1]);
+  if (recvmsg(ends[0], &message, 0) == 1) memcpy(&fd, CMSG_DATA(rights), sizeof fd);
+  return fd;
+}
+
+static int open_source(void) {
+  const struct open_how how = {.flags = is("write") ? O_WRONLY : O_RDONLY | O_DIRECT};
+  if (is("passed")) return receive_direct_file();
+  if (is("read") || is("process_vm_writev")) return open(path, O_RDONLY);
+  return call(SYS_openat2, AT_FDCWD, (long)path, (long)&how, sizeof how, 0);
+}
+
+static long read_asynchronously(int fd, char* target) {
+  static _Thread_local aio_context_t context;
+  struct iocb request = {.aio_fildes = fd, .aio_buf = (long)target, .aio_nbytes = kPart};
+  struct io_event event;
+  if (context == 0 && call(SYS_io_setup, 1, (long)&context, 0, 0, 0) != 0) exit(kUnsupported);
+  if (call(SYS_io_submit, context, 1, (long)&(struct iocb*){&request}, 0, 0) != 1) return -1;
+  return call(SYS_io_getevents, context, 1, 1, (long)&event, 0) == 1 ? event.res : -1;
+}
+
+// The source is absent, so the kernel waits for the file with the target pinned.
+static long write_from_outside(int fd, char* target) {
+  const struct iovec from = {mmap(NULL, kPage, PROT_READ, MAP_PRIVATE, fd, 0), kPart}, to = {target, kPart};
+  const long count = call(SYS_process_vm_writev, getpid(), (long)&from, 1, (long)&to, 1);
+  munmap(from.iov_base, kPage);
+  return count;
+}
+
+static int transfer(int fd, char* target) {
+  if (is("write")) return call(SYS_pwrite64, fd, (long)target, kPart, 0, 0) == kPart;
+  memset(target, 0, kPart);
+  const long count = is("aio")                 ? read_asynchronously(fd, target)
+                     : is("process_vm_writev") ? write_from_outside(fd, target)
+                                               : call(SYS_pread64, fd, (long)target, kPart, 0, 0);
+  return count == kPart && memcmp(target, expected, kPart) == 0;
+}
+
+static int prepare(void) {
+  const int fd = open_source();
+  if (fd < 0 || read(open("/proc/self/exe", O_RDONLY), expected, kPart) != kPart) exit(kUnsupported);
+  return fd;
+}
+
+// Prints how many transfers lost data while another node kept taking the page.
+static void contend(void) {
+  const int fd = prepare();
+  while (((volatile char*)memory)[kPage - 1] == 0) usleep(1000);
+  int lost = 0;
+  for (int round = 0; round < kRounds; round++) lost += !transfer(fd, memory);
+  printf("%d\n", lost);
+}
+
+// The kernel refuses to write-protect a process that is inside fork, which this makes slow.
+static void* fork_for_ever(void* unused) {
+  const size_t size = 64 << 20;
+  memset(mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 1, size);
+  for (;;) {
+    if (fork() == 0) _exit(0);
+    wait(NULL);
+  }
+  return unused;
+}
+
+static void* transfer_for_ever(void* target) {
+  for (const int fd = prepare(); transfer(fd, target);) continue;
+  exit(1);
+}
+
+static void* transfer_once(void* unused) {
+  printf("%s\n", transfer(prepare(), memory) ? "right" : "wrong");
+  return unused;
+}
+
+// Goes on beside one transfer, for each line of input.
+static void work_beside(void) {
+  const int set = semget(IPC_PRIVATE, 1, 0600);
+  pthread_t thread;
+  pthread_create(&thread, NULL, transfer_once, NULL);
+  for (char line[16]; fgets(line, sizeof line, stdin) != NULL;) {
+    memory[kPage - 2]++;
+    printf("%d\n", semop(set, &(struct sembuf){0, 1, 0}, 1));
+  }
+  pthread_join(thread, NULL);
+}
+
+int main(int argc, char** argv) {
+  setlinebuf(stdout);
+  if (argc != 3 && argc != 5) return 2;
+  const char* action = argv[1];
+  memory = shmat(shmget(atoi(argv[2]), kPage, IPC_CREAT | 0600), NULL, 0);
+  if (argc == 5) route = argv[3], path = argv[4];
+  pthread_t thread;
+  if (!strcmp(action, "forking")) pthread_create(&thread, NULL, fork_for_ever, NULL);
+  if (!strcmp(action, "forking") || !strcmp(action, "contend")) contend();
+  if (!strcmp(action, "beside")) work_beside();
+  if (!strcmp(action, "once")) transfer_once(NULL), getchar();
+  if (!strcmp(action, "overlap")) {
+    for (long i = 0; i < 3; i++) pthread_create(&thread, NULL, transfer_for_ever, memory + i * kPart);
+    getchar();
+  }
+  if (!strcmp(action, "take")) {
+    puts("attached");
+    memory[kPage - 1]++;
+    printf("%.3s\n", memory + 1);
+  }
+  return 0;
+}

@@ -1,0 +1,116 @@
+"""Pages that the kernel has pinned for I/O. It writes them whatever the page tables say."""
+
+import select
+import subprocess
+
+import pytest
+from localcluster import eventually, stop
+from test_escapes import DYNAMIC, PIPES, with_fuse
+
+PINNER = DYNAMIC.with_name("pinner")
+UNSUPPORTED = 77
+
+
+@pytest.fixture
+def start(cluster, key, tmp_path):
+    """Starts the pinner. With a route, its file is on a slow FUSE server."""
+    started = []
+
+    def start_one(node, action, route=None):
+        command = [PINNER, action, key]
+        if route:
+            command = with_fuse("fuse", PINNER, f"{PINNER} {action} {key} {route} fuse/file")
+        started.append(cluster.start(node, command, cwd=tmp_path, stderr=subprocess.PIPE, **PIPES))
+        return started[-1]
+
+    yield start_one
+    (tmp_path / "fuse.gate").unlink(missing_ok=True)
+    for process in started:
+        process.stdin.close()
+        stop(process)
+
+
+@pytest.fixture
+def hold(start, tmp_path):
+    """Starts a transfer that stays open until the gate is removed."""
+
+    def hold_one(action, route):
+        gate = tmp_path / "fuse.gate"
+        gate.touch()
+        holder = start(0, action, route)
+        eventually((tmp_path / "fuse.waiting").exists)
+        return holder, gate
+
+    return hold_one
+
+
+@pytest.fixture
+def thief(cluster, key):
+    process = cluster.start(1, [DYNAMIC, "steal", key])
+    yield
+    stop(process)
+
+
+def line_of(stream):
+    assert select.select([stream], [], [], 60)[0], "no answer"
+    return stream.readline()
+
+
+@pytest.mark.usefixtures("thief")
+@pytest.mark.parametrize("action", ["contend", "forking"])
+@pytest.mark.parametrize("route", ["openat2", "passed", "aio"])
+def test_direct_reads_from_a_disk_lose_nothing(cluster, key, action, route):
+    done = cluster.run(0, [PINNER, action, key, route, PINNER], check=False)
+    if done.returncode == UNSUPPORTED:
+        pytest.skip("the build's file system has no direct I/O")
+    assert done.stdout == "0\n", done.stderr
+
+
+@pytest.mark.usefixtures("thief")
+@pytest.mark.parametrize("action", ["contend", "forking"])
+@pytest.mark.parametrize("route", ["read", "aio", "process_vm_writev"])
+def test_slow_transfers_lose_nothing(start, action, route):
+    assert line_of(start(0, action, route).stdout) == "0\n"
+
+
+@pytest.mark.parametrize("route", ["read", "aio", "process_vm_writev"])
+def test_another_node_waits_for_the_data_and_the_holder_is_told(start, hold, route):
+    holder, gate = hold("once", route)
+    taker = start(1, "take")
+    assert line_of(taker.stdout) == "attached\n"
+    assert "is pinned" in line_of(holder.stderr)
+    assert taker.poll() is None
+    gate.unlink()
+    assert line_of(holder.stdout) == "right\n"
+    assert line_of(taker.stdout) == "ELF\n"
+
+
+def test_a_writer_waits_for_a_transfer_out_of_a_read_copy(start, hold):
+    holder, gate = hold("once", "write")
+    taker = start(1, "take")
+    assert "is pinned" in line_of(holder.stderr)
+    assert taker.poll() is None
+    gate.unlink()
+    assert taker.wait(60) == 0
+
+
+@pytest.mark.parametrize("wanted", [False, True])
+def test_the_holder_can_store_and_release_meanwhile(start, hold, wanted):
+    holder, gate = hold("beside", "aio")
+    taker = start(1, "take") if wanted else None
+    if taker:
+        assert "is pinned" in line_of(holder.stderr)
+    for _ in range(20):
+        print(file=holder.stdin, flush=True)
+        assert line_of(holder.stdout) == "0\n"
+    gate.unlink()
+    assert line_of(holder.stdout) == "right\n"
+    assert (taker or start(1, "take")).stdout.read() == "attached\nELF\n"
+
+
+def test_pins_that_always_overlap_do_not_starve_another_node(start, hold):
+    holder, gate = hold("overlap", "read")
+    gate.unlink()
+    for _ in range(5):
+        assert start(1, "take").wait(60) == 0
+    assert holder.poll() is None
