@@ -67,6 +67,9 @@ class ShardPort {
  public:
   virtual ~ShardPort() = default;
   virtual void submit(ShardId shard, Bytes command) = 0;
+
+  // Whether `other` seems well, and has neither the head nor the tail that `busy` has.
+  virtual bool can_relieve(ShardId other, ShardId busy) const { return other != busy; }
 };
 
 // A node's side of its sessions with one kind of shard.

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/overloaded.h"
+#include "pages/courier.h"
 #include "pages/errands.h"
 #include "pages/fetcher.h"
 #include "pages/passing.h"
@@ -22,7 +23,8 @@ struct Cache::Parts {
   Saver saver{options, clock, memory, holdings, holds, outbox, stats};
   Fetcher fetcher{options, clock, memory, holdings, holds, outbox, saver, stats};
   Passing passing{memory, holdings, saver};
-  Visitor visitor{options, clock, memory, holdings, holds, outbox, stats};
+  Courier courier{settings, outbox};
+  Visitor visitor{settings, options, clock, memory, holdings, holds, outbox, stats};
 
   // A holding lasts as long as any of its requests is open.
   Holding& asking(const ExtentId& extent) {
@@ -90,6 +92,7 @@ void Cache::end() {
   parts_->outbox.end(held);
   parts_->errands.clear();
   parts_->visitor.clear();
+  parts_->courier.clear();
 }
 
 void Cache::attach(const SegmentInfo& segment) { parts_->holdings.attach(segment); }
@@ -110,8 +113,7 @@ void Cache::fault(Fault fault) {
 }
 
 void Cache::visit(const Fault& fault, Journey journey, Duration worked) {
-  const ShardId shard = shard_of(parts_->settings, ExtentId::of(fault.segment, fault.page));
-  parts_->visitor.send(shard, fault, std::move(journey), worked);
+  parts_->visitor.send(fault, std::move(journey), worked);
 }
 
 void Cache::forget_thread(uint32_t thread) {
@@ -145,8 +147,11 @@ void Cache::save_writes(std::function<void()> done) {
 }
 
 void Cache::free_segment(const SegmentInfo& segment, std::function<void()> done) {
-  parts_->run_errand(shards_of(parts_->settings, segment.id, {0, page_count(segment)}), Free{0, segment.id},
-                     kNever, [done = std::move(done)](const Report&) { done(); });
+  // Only a page with a neighbour is ever lodged.
+  const uint64_t pages = page_count(segment);
+  const PageRange reach{0, pages < 2 ? pages : std::max<uint64_t>(pages, (kHosts + 1) * kExtentPages)};
+  parts_->run_errand(shards_of(parts_->settings, segment.id, reach), Free{0, segment.id}, kNever,
+                     [done = std::move(done)](const Report&) { done(); });
 }
 
 void Cache::inspect(Duration patience, std::function<void(Report)> done) {
@@ -170,6 +175,9 @@ void Cache::on_notice(ShardId shard, const Bytes& bytes) {
                    parts.saver.on_recall(*holding, recall);
                  },
                  [&](const Visited& visited) { parts.visitor.on_visited(visited); },
+                 [&](const Redirect& redirect) { parts.visitor.on_redirect(redirect); },
+                 [&](const Evict& evict) { parts.courier.on_summons(evict); },
+                 [&](const Homecoming& homecoming) { parts.courier.on_evicted(homecoming); },
                  [&](const Saved&) { parts.outbox.on_saved(shard); },
                  [&](const Done& done) { parts.errands.on_answer(shard, done.token, done.more, {}); },
                  [&](const Findings& found) { parts.errands.on_answer(shard, found.token, 0, found.report); },
@@ -189,6 +197,7 @@ void Cache::on_shard_lost(ShardId shard) {
   parts_->outbox.on_shard_lost(shard);
   parts_->errands.on_shard_lost(shard);
   parts_->visitor.on_shard_lost(shard);
+  parts_->courier.on_shard_lost(shard);
 }
 
 Time Cache::next_deadline() const {

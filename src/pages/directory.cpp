@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "base/probe.h"
 #include "pages/extent_record.h"
+#include "pages/guests.h"
 #include "pages/heat.h"
 
 namespace keyspan::pages {
@@ -18,8 +19,8 @@ class Directory final : public Machine {
 
   void apply(const Origin& from, const Bytes& bytes, Step& step) override {
     if (is_retired(from)) return;
-    const std::optional<Command> command = decode_command(bytes);
-    if (command) std::visit([&](const auto& known) { run(from, known, step); }, *command);
+    std::optional<Command> command = decode_command(bytes);
+    if (command) std::visit([&](auto& known) { run(from, std::move(known), step); }, *command);
   }
 
   void set_standing(const Origin& origin, Standing standing, Step& step) override {
@@ -46,8 +47,9 @@ class Directory final : public Machine {
     Heat heat;
     std::map<NodeId, Incarnation> retired;  // each node's last incarnation to have handed pages back
     std::set<Origin> suspects;
+    Guests guests;
 
-    KS_FIELDS(lost_at, last_grant, extents, heat, retired, suspects)
+    KS_FIELDS(lost_at, last_grant, extents, heat, retired, suspects, guests)
   };
 
   bool is_retired(const Origin& origin) const {
@@ -82,16 +84,44 @@ class Directory final : public Machine {
     }
   }
 
-  void run(const Origin& from, const Visit& visit, Step& step) {
+  // Pinned here, or lodged from here.
+  PageSet visitable_pages(const ExtentId& id, WallTime now) {
+    const auto extent = state_.extents.find(id);
+    return state_.heat.pinned_pages(id, now) |
+           (extent == state_.extents.end() ? PageSet() : extent->second.lodged());
+  }
+
+  void run(const Origin& from, Visit visit, Step& step) {
     const ExtentId id = ExtentId::of(visit.segment, visit.page);
+    const unsigned place = place_of(visit.page);
     if (state_.suspects.contains(from) ||
-        !state_.heat.pinned_pages(id, step.wall).has(place_of(visit.page))) {
+        (visit.lodging == 0 && !visitable_pages(id, step.wall).has(place))) {
       KS_PROBE("pages: a visit is declined");
-      step.notify(from, encode_notice(Visited{visit.token}));
-      return;
+      return step.notify(from, encode_notice(Visited{visit.token}));
     }
+    if (visit.lodging != 0)
+      return step.notify(from, encode_notice(state_.guests.visit(visit, from, state_.heat, step.wall)));
     auto extent = state_.extents.try_emplace(id).first;
-    extent->second.visit(from, visit);
+    if (visit.host && state_.heat.should_lodge(visit.segment, visit.page, step.wall))
+      extent->second.lodge(place, *visit.host, turn(id, step));
+    extent->second.visit(from, std::move(visit), turn(id, step));
+    advance(extent, step);
+  }
+
+  // As a session's first command, this also lets the shard learn that its sender is suspected before it
+  // visits.
+  void run(const Origin& /*from*/, const Lodge& lodge, Step& step) {
+    state_.guests.lodge(lodge, state_.lost_at, state_.heat, step.wall);
+  }
+
+  void run(const Origin& from, const Evict& evict, Step& step) {
+    step.notify(from, encode_notice(state_.guests.evict(evict, state_.lost_at, state_.heat)));
+  }
+
+  void run(const Origin& /*from*/, const Homecoming& homecoming, Step& step) {
+    auto extent = state_.extents.find(ExtentId::of(homecoming.lodging.segment, homecoming.lodging.page));
+    if (extent == state_.extents.end()) return;
+    extent->second.come_home(homecoming, turn(extent->first, step));
     advance(extent, step);
   }
 
@@ -116,7 +146,7 @@ class Directory final : public Machine {
     } else {
       state_.heat.count_moves(id, request.needed - request.visitable, step.wall);
     }
-    const PageSet pinned = state_.heat.pinned_pages(id, step.wall);
+    const PageSet pinned = visitable_pages(id, step.wall);
     extent->second.request(from, request, state_.heat.hot_pages(id, step.wall), turn(id, step));
     if (pinned.any()) extent->second.turn_away(pinned, turn(id, step));
     advance(extent, step);
@@ -172,6 +202,7 @@ class Directory final : public Machine {
       extent = state_.extents.erase(extent);
     }
     state_.heat.forget(free.segment);
+    state_.guests.forget(free.segment);
     step.notify(from, encode_notice(Done{free.token}));
   }
 

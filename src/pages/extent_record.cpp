@@ -1,6 +1,7 @@
 #include "pages/extent_record.h"
 
 #include "base/probe.h"
+#include "pages/guests.h"
 
 namespace keyspan::pages {
 namespace {
@@ -64,7 +65,7 @@ PageSet ExtentRecord::conflicts(const Origin& from, Access access) const {
 void ExtentRecord::request(const Origin& from, const Request& request, const PageSet& hot, const Turn& turn) {
   PageSet skipped;
   if (request.guessed.any()) {
-    PageSet in_use = hot | lent_to_bystanders(request.needed);
+    PageSet in_use = hot | lodged() | lent_to_bystanders(request.needed);
     for (const Waiter& waiter : queue_) in_use |= waiter.pages;
     skipped = (request.guessed & in_use) - request.needed;
   }
@@ -74,10 +75,53 @@ void ExtentRecord::request(const Origin& from, const Request& request, const Pag
       {from, purpose, (request.needed | request.guessed) - skipped, 0, request.visitable, {}, request.turn});
 }
 
-void ExtentRecord::visit(const Origin& from, const Visit& visit) {
+void ExtentRecord::visit(const Origin& from, Visit visit, const Turn& turn) {
+  const unsigned place = place_of(visit.page);
+  if ((lodged() - summoned_).has(place)) {
+    const Lodging& lodging = *std::ranges::find(lodgings_, visit.page, &Lodging::page);
+    return turn.tell(from, Redirect{visit.token, {lodging, copy_bytes(contents(place).data(), kPageSize)}});
+  }
   const Purpose purpose = x86::stores(visit.journey.program) ? Purpose::VisitToWrite : Purpose::VisitToRead;
   queue_.push_back(
-      {.origin = from, .purpose = purpose, .pages = PageSet::of(place_of(visit.page)), .visit = visit});
+      {.origin = from, .purpose = purpose, .pages = PageSet::of(place), .visit = std::move(visit)});
+}
+
+PageSet ExtentRecord::lodged() const {
+  PageSet pages;
+  for (const Lodging& lodging : lodgings_) pages |= PageSet::of(place_of(lodging.page));
+  return pages;
+}
+
+void ExtentRecord::lodge(unsigned place, ShardId host, const Turn& turn) {
+  PageSet in_use = copies_beside({}) | lost() | lodged();
+  for (const Waiter& waiter : queue_) in_use |= waiter.pages;
+  if (in_use.has(place)) return;
+  const PageIndex page = turn.extent.first_page() + place;
+  lodgings_.push_back({turn.extent.segment, page, host, ++turn.last_grant, turn.step.map_version});
+  turn.heat.give_up(turn.extent.segment, page);
+}
+
+void ExtentRecord::come_home(const Homecoming& homecoming, const Turn& turn) {
+  const Lodging& lodging = homecoming.lodging;
+  if (std::erase(lodgings_, lodging) == 0) return;
+  KS_PROBE("pages: a lodged page comes home");
+  const PageSet page = PageSet::of(place_of(lodging.page));
+  summoned_ -= page;
+  for (Waiter& waiter : queue_) waiter.sent_for -= page;
+  if (homecoming.lost) return loans_.push_back({.number = lodging.number, .pages = page, .lost = true});
+  if (!homecoming.contents.empty()) store(page, {page, homecoming.contents});
+  turn.heat.take_over(lodging.segment, lodging.page, false, turn.step.wall);
+}
+
+// Every waiter is sent, so that none waits for another that has died.
+void ExtentRecord::summon(Waiter& waiter, const Turn& turn) {
+  for (const Lodging& lodging : lodgings_) {
+    const PageSet page = PageSet::of(place_of(lodging.page));
+    if (!(waiter.pages - waiter.sent_for).covers(page)) continue;
+    waiter.sent_for |= page;
+    summoned_ |= page;
+    turn.tell(waiter.origin, Evict{lodging});
+  }
 }
 
 void ExtentRecord::turn_away(const PageSet& pinned, const Turn& turn) {
@@ -203,13 +247,14 @@ void ExtentRecord::advance(const Turn& turn) {
   std::erase_if(queue_, [](const Waiter& waiter) { return waiter.pages.none(); });
 
   claimed = {};
-  for (const Waiter& waiter : queue_) {
+  for (Waiter& waiter : queue_) {
+    summon(waiter, turn);
     if (!claimed.covers(waiter.pages)) recall(waiter, waiter.pages - claimed, turn);
     claimed |= waiter.pages;
   }
 }
 
-PageSet ExtentRecord::obstacles(const Waiter& waiter) const {
+PageSet ExtentRecord::held_against(const Waiter& waiter) const {
   if (waiter.purpose == Purpose::VisitToRead) return lent();
   if (waiter.purpose == Purpose::Clear || waiter.purpose == Purpose::VisitToWrite) return copies_beside({});
   const PageSet pages = lent() | pages_of(asked_to_drop_, waiter.origin);
@@ -235,20 +280,22 @@ void ExtentRecord::serve(const Waiter& waiter, const PageSet& pages, const Turn&
   turn.tell(waiter.origin, std::move(grant));
 }
 
-void ExtentRecord::serve_visits(const PageSet& page, const Turn& turn) {
-  const unsigned place = page.next(0);
+std::array<char, kPageSize> ExtentRecord::contents(unsigned place) const {
   std::array<char, kPageSize> bytes{};
   if (saved_.pages.has(place)) copy_out(saved_.run(place, place + 1), bytes.data());
+  return bytes;
+}
+
+void ExtentRecord::serve_visits(const PageSet& page, const Turn& turn) {
+  const unsigned place = page.next(0);
+  std::array<char, kPageSize> bytes = contents(place);
   bool changed = false;
   for (Waiter& waiter : queue_) {
     if (!waiter.visit || waiter.pages != page || obstacles(waiter).has(place)) continue;
     waiter.pages = {};
-    auto& [token, segment, index, eager, journey] = *waiter.visit;
-    const x86::Effect effect = x86::run(journey.program, journey.registers, journey.page_address, bytes);
-    changed |= effect.changed;
-    const uint8_t rivals =
-        turn.heat.count_visit(segment, index, waiter.origin, effect.stored, eager, turn.step.wall);
-    turn.tell(waiter.origin, Visited{token, std::move(journey.registers), effect, rivals});
+    Visited visited = run_visit(*waiter.visit, waiter.origin, bytes, turn.heat, turn.step.wall);
+    changed |= visited.effect.changed;
+    turn.tell(waiter.origin, std::move(visited));
   }
   if (changed) store(page, {page, copy_bytes(bytes.data(), bytes.size())});
 }

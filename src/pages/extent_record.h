@@ -29,7 +29,12 @@ class ExtentRecord {
 
   // No guess is granted in `hot`.
   void request(const Origin& from, const Request& request, const PageSet& hot, const Turn& turn);
-  void visit(const Origin& from, const Visit& visit);
+  void visit(const Origin& from, Visit visit, const Turn& turn);
+
+  // Lends the page to another shard, unless a node holds it or waits for it.
+  void lodge(unsigned place, ShardId host, const Turn& turn);
+  void come_home(const Homecoming& homecoming, const Turn& turn);
+  PageSet lodged() const;
 
   // Sends the waiters that can visit these pages to do that.
   void turn_away(const PageSet& pinned, const Turn& turn);
@@ -47,11 +52,13 @@ class ExtentRecord {
   void advance(const Turn& turn);
 
   // Whether the record says no more than a missing one would.
-  bool blank() const { return saved_.pages.none() && copies_.empty() && loans_.empty() && queue_.empty(); }
+  bool blank() const {
+    return saved_.pages.none() && copies_.empty() && loans_.empty() && queue_.empty() && lodgings_.empty();
+  }
 
   void add_to(Report& report, const ExtentId& extent) const;
 
-  KS_FIELDS(saved_, garbage_, copies_, loans_, queue_, asked_to_save_, asked_to_drop_)
+  KS_FIELDS(saved_, garbage_, copies_, loans_, queue_, asked_to_save_, asked_to_drop_, lodgings_, summoned_)
 
  private:
   // Pages out for writing under one grant.
@@ -74,8 +81,9 @@ class ExtentRecord {
     PageSet visitable;
     std::optional<Visit> visit;
     bool together = false;  // its pages are of little use one by one
+    PageSet sent_for;       // lodged pages that it has been told to bring home
 
-    KS_FIELDS(origin, purpose, pages, token, visitable, visit, together)
+    KS_FIELDS(origin, purpose, pages, token, visitable, visit, together, sent_for)
   };
 
   using Holders = absl::btree_map<Origin, PageSet>;
@@ -84,10 +92,13 @@ class ExtentRecord {
   PageSet lent_to_bystanders(const PageSet& needed) const;
   PageSet lost() const;
   PageSet copies_beside(const Origin& origin) const;
-  PageSet obstacles(const Waiter& waiter) const;
+  PageSet obstacles(const Waiter& waiter) const { return lodged() | held_against(waiter); }
+  PageSet held_against(const Waiter& waiter) const;
+  std::array<char, kPageSize> contents(unsigned place) const;
   void serve(const Waiter& waiter, const PageSet& pages, const Turn& turn);
   void serve_visits(const PageSet& page, const Turn& turn);
   static void refuse_as_lost(const Waiter& waiter, const PageSet& pages, const Turn& turn);
+  void summon(Waiter& waiter, const Turn& turn);
   void recall(const Waiter& waiter, const PageSet& pages, const Turn& turn);
   void store(const PageSet& pages, const PageData& data);
   void end_loans(const PageSet& pages);
@@ -99,6 +110,8 @@ class ExtentRecord {
   std::vector<Waiter> queue_;  // oldest first
   PageSet asked_to_save_;
   Holders asked_to_drop_;
+  std::vector<Lodging> lodgings_;
+  PageSet summoned_;  // lodged pages that are on their way home
 };
 
 }  // namespace keyspan::pages

@@ -17,6 +17,8 @@ constexpr int64_t kMiss = 4;
 constexpr int64_t kMove = 8;
 constexpr int64_t kToPin = 32;
 constexpr int64_t kMostCredit = 256;
+constexpr size_t kVisitsToLodge = 16;  // for each node
+constexpr size_t kFewNodes = 4;        // so that a page must earn credit to last that long
 
 // Time costs one visit this often. So pinning takes over 60 conflicts a second, and lasts down to 30.
 constexpr Duration kTickUnpinned = 4ms;
@@ -57,6 +59,13 @@ bool Heat::Entry::would_miss(const Origin& from, bool stores) {
   return true;
 }
 
+void Heat::Entry::pin(WallTime now) {
+  pinned = true;
+  since = charged_at = now;
+  credit = kToPin;
+  visits_in_a_row = 0;
+}
+
 void Heat::Entry::charge(int64_t amount, WallTime now) {
   // The clock may have jumped back, or be another head's.
   since = std::min(since, now);
@@ -83,30 +92,49 @@ Heat::Entry* Heat::find(SegmentId segment, PageIndex page) {
   return entry == entries_.end() ? nullptr : &*entry;
 }
 
-void Heat::count_conflict(SegmentId segment, PageIndex page, NodeId node, bool may_pin, WallTime now) {
-  Entry* entry = find(segment, page);
-  if (entry == nullptr) {
-    if (entries_.size() == kMaxEntries) {
-      entries_.erase(
-          std::ranges::min_element(entries_, {}, [&](const Entry& e) { return e.rate(second_of(now)); }));
-    }
-    entry = &entries_.emplace_back(Entry{segment, page});
+Heat::Entry& Heat::get(SegmentId segment, PageIndex page, WallTime now) {
+  if (Entry* entry = find(segment, page)) return *entry;
+  if (entries_.size() == kMaxEntries) {
+    entries_.erase(
+        std::ranges::min_element(entries_, {}, [&](const Entry& e) { return e.rate(second_of(now)); }));
   }
-  entry->count(node, now);
-  if (entry->pinned || !may_pin) return;
-  entry->charge(-kMiss, now);
-  if (now < entry->since + entry->rest) return;
-  if (entry->credit < kToPin) return;
+  return entries_.emplace_back(Entry{segment, page});
+}
+
+void Heat::count_conflict(SegmentId segment, PageIndex page, NodeId node, bool may_pin, WallTime now) {
+  Entry& entry = get(segment, page, now);
+  entry.count(node, now);
+  if (entry.pinned || !may_pin) return;
+  entry.charge(-kMiss, now);
+  if (now < entry.since + entry.rest || entry.credit < kToPin) return;
   KS_PROBE("pages: a page is pinned");
-  entry->pinned = true;
-  entry->since = now;
-  entry->credit = kToPin;
+  entry.pin(now);
+}
+
+bool Heat::should_lodge(SegmentId segment, PageIndex page, WallTime now) {
+  const Entry* entry = find(segment, page);
+  return entry != nullptr &&
+         entry->visits_in_a_row > kVisitsToLodge * std::max(entry->nodes.size(), kFewNodes) &&
+         pinned_pages(ExtentId::of(segment, page), now).count() > 1;
+}
+
+void Heat::take_over(SegmentId segment, PageIndex page, bool lodged, WallTime now) {
+  Entry& entry = get(segment, page, now);
+  entry.pin(now);
+  entry.lodged = lodged;
+  // A host's first visitors are few, and may well be one node's.
+  if (lodged) entry.credit = kMostCredit;
+}
+
+void Heat::give_up(SegmentId segment, PageIndex page) {
+  std::erase_if(entries_, [&](const Entry& entry) { return entry.segment == segment && entry.page == page; });
 }
 
 uint8_t Heat::count_visit(SegmentId segment, PageIndex page, const Origin& from, bool stored, bool eager,
                           WallTime now) {
   Entry* entry = find(segment, page);
   if (entry == nullptr || !entry->pinned) return 0;
+  ++entry->visits_in_a_row;
   if (!entry->would_miss(from, stored)) {
     entry->charge(1, now);
     return 0;
@@ -124,6 +152,7 @@ void Heat::count_turn(const ExtentId& extent, const PageSet& pages, const Origin
                       WallTime now) {
   for (Entry& entry : entries_) {
     if (!entry.pinned || !entry.is_in(extent) || !pages.has(place_of(entry.page))) continue;
+    entry.visits_in_a_row = 0;
     const bool miss = entry.would_miss(from, access == Access::Write);
     entry.charge(std::exchange(entry.bursts_collide, false) || miss ? -kMove : kMove, now);
   }
@@ -131,7 +160,9 @@ void Heat::count_turn(const ExtentId& extent, const PageSet& pages, const Origin
 
 void Heat::count_moves(const ExtentId& extent, const PageSet& pages, WallTime now) {
   for (Entry& entry : entries_) {
-    if (entry.pinned && entry.is_in(extent) && pages.has(place_of(entry.page))) entry.charge(kMove, now);
+    if (!entry.pinned || !entry.is_in(extent) || !pages.has(place_of(entry.page))) continue;
+    entry.visits_in_a_row = 0;
+    entry.charge(kMove, now);
   }
 }
 
@@ -162,7 +193,7 @@ void Heat::add_to(Report& report, WallTime now) const {
   for (const Entry& entry : entries_) {
     const uint32_t rate = entry.rate(second_of(now));
     if (rate >= kReportedRate)
-      report.hot.push_back({entry.segment, entry.page, rate, entry.nodes, entry.pinned});
+      report.hot.push_back({entry.segment, entry.page, rate, entry.nodes, entry.pinned, entry.lodged});
   }
 }
 

@@ -34,6 +34,14 @@ class Heat {
   void count_moves(const ExtentId& extent, const PageSet& pages, WallTime now);
   void forget(SegmentId segment);
 
+  // Whether the pinned page has a pinned neighbour here, and has stayed put long enough to repay the cost of
+  // telling every visitor where it has gone.
+  bool should_lodge(SegmentId segment, PageIndex page, WallTime now);
+
+  // A pinned page comes from another shard, or leaves for one.
+  void take_over(SegmentId segment, PageIndex page, bool lodged, WallTime now);
+  void give_up(SegmentId segment, PageIndex page);
+
   PageSet hot_pages(const ExtentId& extent, WallTime now) const;
   PageSet pinned_pages(const ExtentId& extent, WallTime now);
   void add_to(Report& report, WallTime now) const;
@@ -56,17 +64,21 @@ class Heat {
     Duration rest{};                       // after `since`, before it may be pinned again
     absl::btree_set<Incarnation> holders;  // would have copies, if it were not pinned
     bool bursts_collide = false;           // an eager visit has saved a miss since the last turn
+    uint32_t visits_in_a_row = 0;          // since it was pinned, or last moved
+    bool lodged = false;                   // here, by another shard
 
     bool is_in(const ExtentId& extent) const { return ExtentId::of(segment, page) == extent; }
     uint32_t rate(int64_t now) const;
     void count(NodeId node, WallTime now);
     bool would_miss(const Origin& from, bool stores);
+    void pin(WallTime now);
     void charge(int64_t amount, WallTime now);
     KS_FIELDS(segment, page, second, current, previous, nodes, pinned, since, charged_at, credit, rest,
-              holders, bursts_collide)
+              holders, bursts_collide, visits_in_a_row, lodged)
   };
 
   Entry* find(SegmentId segment, PageIndex page);
+  Entry& get(SegmentId segment, PageIndex page, WallTime now);
 
   std::vector<Entry> entries_;
 };

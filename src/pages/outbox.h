@@ -29,6 +29,7 @@ class Outbox {
   void end(const std::vector<Return>& held);
 
   void send(ShardId shard, const Command& command);
+  bool can_relieve(ShardId other, ShardId busy) const { return port_->can_relieve(other, busy); }
 
   // For a command that shows others a write.
   void send_after_deaths(ShardId shard, const Command& command);

@@ -138,6 +138,14 @@ class Crowd {
   bool stopping_ = false;
 };
 
+std::vector<PageIndex> lodged_pages(TestCluster& cluster, size_t asking_node = 0) {
+  std::vector<PageIndex> pages;
+  for (const HotPage& hot : cluster.inspect(asking_node).hot) {
+    if (hot.lodged && hot.pinned) pages.push_back(hot.page);
+  }
+  return pages;
+}
+
 class Pinning : public testing::Test {
  protected:
   void start_all(const Crowd::Habit& habit) {
@@ -250,14 +258,83 @@ TEST_F(Pinning, AVisitToALostShardEndsInABusError) {
   EXPECT_GT(crowd_.bus_errors, 0);
 }
 
+class Lodgings : public Pinning {
+ protected:
+  void SetUp() override {
+    start_all({.pages = 4});
+    cluster_.run_for(200ms);
+    lodged_ = lodged_pages(cluster_);
+    ASSERT_EQ(lodged_.size(), 3);
+  }
+
+  void expect_every_addition() {
+    cluster_.nodes[0].memory.on_begin_visit = nullptr;
+    for (const auto& [page, counter] : crowd_.counters)
+      EXPECT_EQ(cluster_.load(0, crowd_.segment, page), counter.begun);
+  }
+
+  std::vector<PageIndex> lodged_;
+};
+
+TEST_F(Lodgings, NeighboursStayApartAndComeHomeWhenNeeded) {
+  EXPECT_EQ(crowd_.growth(&CacheStats::misses, 1s), 0);
+  EXPECT_EQ(lodged_pages(cluster_).size(), 3);
+  crowd_.stop();
+  expect_every_addition();
+  EXPECT_EQ(lodged_pages(cluster_).size(), 0);
+}
+
+TEST_F(Lodgings, TheLastUserGetsThePages) {
+  for (size_t node = 1; node < 6; ++node) crowd_.kill(node);
+  cluster_.run_for(3s);
+  EXPECT_EQ(crowd_.growth(&CacheStats::visits, 1s), 0);
+}
+
+TEST_F(Lodgings, APageComesHomeThoughItsCourierDies) {
+  crowd_.stop();
+  for (size_t node = 1; node < 6; ++node) {
+    FakeMemory& memory = cluster_.nodes[node].memory;
+    memory.on_begin_visit = nullptr;
+    memory.touch(cluster_.nodes[node].cache, 1, crowd_.segment, lodged_[node % 3], Access::Read);
+    cluster_.run_for(node * 100us);
+    cluster_.expel(node);
+  }
+  expect_every_addition();
+}
+
+TEST_F(Lodgings, AreZeroedAndFreed) {
+  crowd_.stop();
+  Cache& cache = cluster_.nodes[0].cache;
+  cluster_.await([&](auto done) { cache.zero(crowd_.segment, {lodged_[0], 1}, done); });
+  crowd_.counters[lodged_[0]].begun = 0;
+  expect_every_addition();
+  for (TestCluster::Node& node : cluster_.nodes) node.cache.detach(crowd_.segment);
+  cluster_.run_for(10ms);
+  cluster_.await([&](auto done) { cache.free_segment(cluster_.segments.front(), done); });
+  EXPECT_LT(cluster_.snapshot_bytes(), kPageSize);
+}
+
+TEST_F(Lodgings, APageIsLostWithItsHost) {
+  const ShardId home = shard_of(cluster_.settings, {crowd_.segment, 0});
+  for (ShardId shard = 1; shard <= cluster_.settings.page_shards; ++shard) {
+    if (shard != home) cluster_.lose_shard(shard, 5);
+  }
+  cluster_.run_for(100ms);
+  crowd_.stop();
+  cluster_.nodes[0].memory.on_begin_visit = nullptr;
+  for (PageIndex page : lodged_) EXPECT_EQ(cluster_.load(0, crowd_.segment, page), std::nullopt);
+  EXPECT_EQ(cluster_.inspect(0).lost_pages, 3);
+}
+
 // Threads come and go with new habits, so that pages change mode, while nodes are expelled, suspected and
 // detached. KEYSPAN_SEEDS sets how many seeds run.
 TEST(RandomPinning, EveryAccessSeesTheOneTrueMemory) {
   const char* wanted = std::getenv("KEYSPAN_SEEDS");
   uint64_t visits = 0;
+  uint64_t lodged = 0;
   for (uint64_t seed = 1; seed <= (wanted == nullptr ? 40 : std::stoull(wanted)) && !HasFailure(); ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
-    TestCluster cluster(3 + seed % 4, {.hold = seed % 2 == 0 ? 0us : 200us}, seed, 1);
+    TestCluster cluster(3 + seed % 4, {.hold = seed % 2 == 0 ? 0us : 200us}, seed, seed % 5 == 0 ? 1 : 3);
     cluster.stragglers = true;
     Crowd crowd(cluster);
     for (int round = 0; round < 150; ++round) {
@@ -278,15 +355,19 @@ TEST(RandomPinning, EveryAccessSeesTheOneTrueMemory) {
       } else if (fault == 2) {
         node.memory.committed = false;
       } else if (fault == 3) {
-        cluster.recopy(1);
+        cluster.recopy(1 + cluster.below(cluster.settings.page_shards));
       }
+      const uint64_t rarity = seed % 4 < 2 ? 1 : 8;  // of the habits that move pages
       for (uint64_t left = cluster.below(3); left > 0; --left) {
-        crowd.start(index, {.gap = cluster.below(8) == 0 ? 0us : 1ms,
+        crowd.start(index, {.gap = cluster.below(8 * rarity) == 0 ? 0us : 1ms,
                             .pages = 1 + cluster.below(3),
                             .write_percent = static_cast<unsigned>(cluster.below(100)),
-                            .unfit_percent = cluster.below(4) == 0 ? 20U : 0U});
+                            .unfit_percent = cluster.below(4 * rarity) == 0 ? 20U : 0U});
       }
-      cluster.run_for(Duration(cluster.below(10'000'000)));
+      // A long calm lets pages be lodged.
+      cluster.run_for(Duration(cluster.below(round % 8 == 0 ? 100'000'000 : 10'000'000)));
+      if (round % 8 == 0 && node.admitted && node.memory.committed)
+        lodged += lodged_pages(cluster, index).size();
     }
     for (TestCluster::Node& node : cluster.nodes) {
       node.memory.committed = true;
@@ -303,6 +384,7 @@ TEST(RandomPinning, EveryAccessSeesTheOneTrueMemory) {
     visits += crowd.total(&CacheStats::visits);
   }
   EXPECT_GT(visits, 1000);
+  EXPECT_GT(lodged, 10);
 }
 
 }  // namespace

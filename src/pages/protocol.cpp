@@ -25,6 +25,8 @@ bool valid(const Command& command) {
             return valid(c.extent) && c.rights.covers(c.changed) && valid(c.data, c.changed);
           },
           [](const HandBack& c) { return valid(c.extent) && valid(c.data, c.changed); },
+          [](const Lodge& c) { return c.lodging.page < kMaxPages && c.contents.size() == kPageSize; },
+          [](const Homecoming& c) { return c.contents.empty() || c.contents.size() == kPageSize; },
           [](const Clear& c) { return c.range.first <= kMaxPages && c.range.count <= kMaxPages; },
           [](const auto&) { return true; },
       },

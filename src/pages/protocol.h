@@ -20,7 +20,7 @@
 
 namespace keyspan::pages {
 
-// Counts a shard's write grants.
+// Counts a shard's write grants and lodgings.
 using GrantNumber = uint64_t;
 
 // Chosen by a cache, to match answers to its errands.
@@ -39,15 +39,58 @@ struct Request {
   KS_FIELDS(extent, born, access, needed, guessed, visitable, turn)
 };
 
-// Runs a thread's instructions on a pinned page. Answered by Visited.
+// Neighbouring pinned pages would all load one chain, so their shard, the home, lodges all but one at other
+// shards. It lends the page as it would to a writer, and serves nobody until the page is back.
+//
+// Shards do not talk to each other. A visitor that the home redirects takes the page to the host, and a node
+// that needs it takes it home. Any number of nodes may do either at once, or die half way: a host opens each
+// lodging at most once, and keeps its last contents; a home takes back only its present lodging.
+struct Lodging {
+  SegmentId segment = 0;
+  PageIndex page = 0;
+  ShardId host = 0;
+  GrantNumber number = 0;  // from the home's count
+  MapVersion version = 0;  // a host that has been lost since then no longer knows what it did
+
+  bool operator==(const Lodging&) const = default;
+  KS_FIELDS(segment, page, host, number, version)
+};
+
+// To a host, before a node's first visit. Not answered.
+struct Lodge {
+  Lodging lodging;
+  Bytes contents;
+
+  KS_FIELDS(lodging, contents)
+};
+
+// From a home to a node that waits for a lodged page, and from there to the host. Answered by Homecoming.
+struct Evict {
+  Lodging lodging;
+
+  KS_FIELDS(lodging)
+};
+
+// From a host to a node, and from there to the home. Not answered.
+struct Homecoming {
+  Lodging lodging;
+  Bytes contents;  // empty if the home's are good
+  bool lost = false;
+
+  KS_FIELDS(lodging, contents, lost)
+};
+
+// Runs a thread's instructions on a pinned page. Answered by Visited, or at a home by Redirect.
 struct Visit {
   Token token = 0;
   SegmentId segment = 0;
   PageIndex page = 0;
   bool eager = false;  // it closely follows the thread's last visit
   Journey journey;
+  GrantNumber lodging = 0;      // if it is sent to a host
+  std::optional<ShardId> host;  // if not: one that would do, by the sender's map
 
-  KS_FIELDS(token, segment, page, eager, journey)
+  KS_FIELDS(token, segment, page, eager, journey, lodging, host)
 };
 
 // Has the sender's requests to write these pages refused, if they are still waiting.
@@ -105,7 +148,8 @@ struct Inspect {
   KS_FIELDS(token)
 };
 
-using Command = std::variant<Request, Withdraw, Return, HandBack, Clear, Free, Inspect, Visit>;
+using Command =
+    std::variant<Request, Withdraw, Return, HandBack, Clear, Free, Inspect, Visit, Lodge, Evict, Homecoming>;
 
 struct Grant {
   ExtentId extent;
@@ -136,6 +180,13 @@ struct Visited {
   KS_FIELDS(token, registers, effect, rivals)
 };
 
+struct Redirect {
+  Token token = 0;
+  Lodge lodge;
+
+  KS_FIELDS(token, lodge)
+};
+
 struct Recall {
   ExtentId extent;
   PageSet save;  // give back the write right
@@ -163,7 +214,8 @@ struct Findings {
   KS_FIELDS(token, report)
 };
 
-using Notice = std::variant<Grant, Refusal, Recall, Saved, Done, Findings, Visited>;
+using Notice =
+    std::variant<Grant, Refusal, Recall, Saved, Done, Findings, Visited, Redirect, Evict, Homecoming>;
 
 Bytes encode_command(const Command& command);
 Bytes encode_notice(const Notice& notice);

@@ -79,6 +79,7 @@ class TestCluster : public Clock {
   }
 
   void lose_shard(ShardId shard, MapVersion version) {
+    map_version_ = version;
     rebirth(shard, version);
     for (Node& node : nodes) {
       if (node.admitted) node.cache.on_shard_lost(shard);
@@ -228,6 +229,7 @@ class TestCluster : public Clock {
     Output head;
     Output tail;
     head.wall = tail.wall = wall();
+    head.map_version = tail.map_version = map_version_;
     take(*shards_[id].head, head);
     take(*shards_[id].tail, tail);
     ASSERT_TRUE(head.notices == tail.notices);
@@ -240,6 +242,7 @@ class TestCluster : public Clock {
   }
 
   Time now_{1h};
+  MapVersion map_version_ = 1;
   Incarnation last_incarnation_ = 0;
   std::map<ShardId, Shard> shards_;
   std::multimap<Time, std::function<void()>> events_;

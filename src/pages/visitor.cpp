@@ -7,12 +7,14 @@ namespace keyspan::pages {
 namespace {
 
 constexpr Duration kMemory = 1s;
+constexpr size_t kHostStride = 5;  // reaches every host, and a near neighbour's late
 
 }  // namespace
 
-Visitor::Visitor(const CacheOptions& options, const Clock& clock, Memory& memory, Holdings& holdings,
-                 Holds& holds, Outbox& outbox, CacheStats& stats)
-    : options_(options),
+Visitor::Visitor(const Settings& settings, const CacheOptions& options, const Clock& clock, Memory& memory,
+                 Holdings& holdings, Holds& holds, Outbox& outbox, CacheStats& stats)
+    : settings_(settings),
+      options_(options),
       clock_(clock),
       memory_(memory),
       holdings_(holdings),
@@ -26,8 +28,13 @@ bool Visitor::divert(Fault& fault) {
   if (pinned_.empty() || !fault.may_visit) return false;
   const Time now = clock_.now();
   sweep(now);
-  const PageKey page(fault.segment, fault.page);
-  if (!pinned_.contains(page)) return false;
+  const auto hint = pinned_.find({fault.segment, fault.page});
+  if (hint == pinned_.end()) return false;
+  if (hint->second.wanted_home) {
+    pinned_.erase(hint);
+    fault.may_visit = false;
+    return false;
+  }
   const Holding* holding = holdings_.find(ExtentId::of(fault.segment, fault.page));
   if (holding != nullptr && holding->allowing(fault.access).has(place_of(fault.page))) return false;
 
@@ -102,7 +109,7 @@ void Visitor::begin_turn(Holding& holding, const Fault& fault, const Pace::Turn&
 void Visitor::sweep(Time now) {
   if (now < next_sweep_) return;
   next_sweep_ = now + kMemory;
-  absl::erase_if(pinned_, [&](const auto& entry) { return now > entry.second + kMemory; });
+  absl::erase_if(pinned_, [&](const auto& entry) { return now > entry.second.at + kMemory; });
   absl::erase_if(paces_, [&](const auto& entry) { return now > entry.second.last_seen() + kMemory; });
   absl::erase_if(wanted_, [&](const auto& entry) { return !paces_.contains(entry.first); });
 }
@@ -112,7 +119,7 @@ void Visitor::on_pinned(Holding& holding, const PageSet& pages) {
   const Time now = clock_.now();
   std::erase_if(holding.faults, [&](const Fault& fault) {
     if (!fault.may_visit || !pages.has(place_of(fault.page))) return false;
-    pinned_[{fault.segment, fault.page}] = now;
+    pinned_[{fault.segment, fault.page}].at = now;
     paces_.erase(fault.thread);
     holds_.answered(fault, now);
     memory_.begin_visit(fault);
@@ -120,28 +127,66 @@ void Visitor::on_pinned(Holding& holding, const PageSet& pages) {
   });
 }
 
-void Visitor::send(ShardId shard, const Fault& fault, Journey journey, Duration worked) {
+// Neighbouring pages start from different hosts.
+std::optional<ShardId> Visitor::host_for(const Fault& fault, ShardId home) const {
+  const std::array hosts = hosts_of(settings_, fault.segment);
+  for (size_t i = 0; i < kHosts; ++i) {
+    const ShardId host = hosts[(fault.page + i * kHostStride) % kHosts];
+    if (outbox_.can_relieve(host, home)) return host;
+  }
+  return std::nullopt;
+}
+
+void Visitor::dispatch(const Open& open) {
+  x86::stores(open.visit.journey.program) ? outbox_.send_after_deaths(open.shard, open.visit)
+                                          : outbox_.send(open.shard, open.visit);
+}
+
+void Visitor::send(const Fault& fault, Journey journey, Duration worked) {
   KS_CHECK(x86::well_formed(journey.program, journey.registers));
   const size_t offset =
       x86::place_in_page(journey.program.front(), journey.registers, journey.page_address).value_or(0);
   const bool eager = pace_of(fault).on_visit(fault.page, offset, worked, clock_.now());
 
   ++stats_.visits;
-  open_[++last_token_] = {fault, shard};
-  const bool stores = x86::stores(journey.program);
-  const Command visit = Visit{last_token_, fault.segment, fault.page, eager, std::move(journey)};
-  stores ? outbox_.send_after_deaths(shard, visit) : outbox_.send(shard, visit);
+  Open& open = open_[++last_token_];
+  open = {fault, shard_of(settings_, ExtentId::of(fault.segment, fault.page)),
+          Visit{last_token_, fault.segment, fault.page, eager, std::move(journey)}};
+  const auto hint = pinned_.find({fault.segment, fault.page});
+  if (const std::optional<Lodging> lodging = hint == pinned_.end() ? std::nullopt : hint->second.lodging) {
+    open.shard = lodging->host;
+    open.visit.lodging = lodging->number;
+  } else {
+    open.visit.host = host_for(fault, open.shard);
+  }
+  dispatch(open);
+}
+
+void Visitor::on_redirect(const Redirect& redirect) {
+  const Lodging& lodging = redirect.lodge.lodging;
+  Open& open = open_.at(redirect.token);
+  open.redirected = true;
+  open.shard = lodging.host;
+  open.visit.lodging = lodging.number;
+  pinned_[{lodging.segment, lodging.page}] = {clock_.now(), lodging};
+  outbox_.send(lodging.host, redirect.lodge);
+  dispatch(open);
 }
 
 void Visitor::on_visited(const Visited& visited) {
   const auto open = open_.extract(visited.token);
   KS_CHECK(!open.empty());
   const Fault& fault = open.mapped().fault;
+  const PageKey page(fault.segment, fault.page);
   if (visited.registers) {
-    pinned_[{fault.segment, fault.page}] = clock_.now();
+    pinned_[page].at = clock_.now();
     pace_of(fault).on_visited(visited, clock_.now());
+  } else if (open.mapped().redirected) {
+    pinned_[page] = {.at = clock_.now(), .wanted_home = true};
+  } else if (open.mapped().visit.lodging != 0) {
+    pinned_[page] = {clock_.now()};
   } else {
-    pinned_.erase({fault.segment, fault.page});
+    pinned_.erase(page);
   }
   memory_.end_visit(fault, visited.registers);
 }

@@ -13,8 +13,8 @@ namespace keyspan::pages {
 // declines a visit to a page that is no longer pinned, and answers a request for one that has become so.
 class Visitor {
  public:
-  Visitor(const CacheOptions& options, const Clock& clock, Memory& memory, Holdings& holdings, Holds& holds,
-          Outbox& outbox, CacheStats& stats);
+  Visitor(const Settings& settings, const CacheOptions& options, const Clock& clock, Memory& memory,
+          Holdings& holdings, Holds& holds, Outbox& outbox, CacheStats& stats);
 
   // Whether a visit or a turn begins. If not, `fault` says whether a visit may once the shard has been asked.
   bool divert(Fault& fault);
@@ -25,8 +25,9 @@ class Visitor {
   // Starts the turns that were waiting for these pages.
   void on_grant(Holding& holding, const Grant& grant);
 
-  void send(ShardId shard, const Fault& fault, Journey journey, Duration worked);
+  void send(const Fault& fault, Journey journey, Duration worked);
   void on_visited(const Visited& visited);
+  void on_redirect(const Redirect& redirect);
   void on_shard_lost(ShardId shard);
   void clear();
 
@@ -36,13 +37,24 @@ class Visitor {
   struct Open {
     Fault fault;
     ShardId shard = 0;
+    Visit visit;
+    bool redirected = false;
   };
 
+  struct Hint {
+    Time at;                         // when a shard last confirmed it
+    std::optional<Lodging> lodging;  // unless the page is at its home
+    bool wanted_home = false;        // its host will take no visits, so the next fault must ask for it
+  };
+
+  std::optional<ShardId> host_for(const Fault& fault, ShardId home) const;
+  void dispatch(const Open& open);
   Pace& pace_of(const Fault& fault);
   void ask_for_turn(Fault fault, const Pace::Turn& turn);
   void begin_turn(Holding& holding, const Fault& fault, const Pace::Turn& turn);
   void sweep(Time now);
 
+  const Settings& settings_;
   const CacheOptions& options_;
   const Clock& clock_;
   Memory& memory_;
@@ -50,7 +62,7 @@ class Visitor {
   Holds& holds_;
   Outbox& outbox_;
   CacheStats& stats_;
-  absl::btree_map<PageKey, Time> pinned_;         // when the shard last said so
+  absl::btree_map<PageKey, Hint> pinned_;
   absl::btree_map<uint32_t, Pace> paces_;         // by thread
   absl::btree_map<uint32_t, Pace::Turn> wanted_;  // by the thread that waits for it
   absl::btree_map<Token, Open> open_;

@@ -55,6 +55,17 @@ void Router::send(ShardId shard, Sequence sequence, Bytes body) {
              Submit{shard, placement.epoch, self_, {sequence, session.received, std::move(body), horizon_}});
 }
 
+bool Router::can_relieve(ShardId other, ShardId busy) const {
+  const Chain& one = map_.shards[other].chain;
+  const Chain& two = map_.shards[busy].chain;
+  const auto is_well = [&](NodeId node) {
+    const Member* member = map_.find(node);
+    return member != nullptr && !member->suspected && member->incarnation != kNoIncarnation;
+  };
+  return !one.empty() && !two.empty() && std::ranges::all_of(one, is_well) && one.front() != two.front() &&
+         one.back() != two.back();
+}
+
 void Router::hurry(ShardId shard) {
   const std::optional<Move>& move = map_.shards[shard].move;
   if (!move || !map_.settings.holds_pages(shard)) return;

@@ -23,6 +23,7 @@ class Router final : public ShardPort {
   void catch_up();
 
   void submit(ShardId shard, Bytes command) override;
+  bool can_relieve(ShardId other, ShardId busy) const override;
   void on_delivery(Delivery delivery);
   void on_preview(const Preview& preview);
   void on_map(const MapChange& change);

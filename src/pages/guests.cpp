@@ -1,0 +1,54 @@
+#include "pages/guests.h"
+
+#include "base/probe.h"
+
+namespace keyspan::pages {
+
+Visited run_visit(Visit& visit, const Origin& from, std::span<char, kPageSize> page, Heat& heat,
+                  WallTime now) {
+  auto& [program, registers, page_address] = visit.journey;
+  const x86::Effect effect = x86::run(program, registers, page_address, page);
+  const uint8_t rivals = heat.count_visit(visit.segment, visit.page, from, effect.stored, visit.eager, now);
+  return {visit.token, std::move(registers), effect, rivals};
+}
+
+void Guests::lodge(const Lodge& lodge, MapVersion lost_at, Heat& heat, WallTime now) {
+  const Lodging& lodging = lodge.lodging;
+  if (lodging.version < lost_at) return;
+  Guest& guest = guests_[{lodging.segment, lodging.page}];
+  if (lodging.number <= guest.number) return;
+  KS_PROBE("pages: a page is lodged");
+  guest = {lodging.number, true, std::string(lodge.contents)};
+  heat.take_over(lodging.segment, lodging.page, true, now);
+}
+
+Homecoming Guests::evict(const Evict& evict, MapVersion lost_at, Heat& heat) {
+  const Lodging& lodging = evict.lodging;
+  if (lodging.version < lost_at) return {.lodging = lodging, .lost = true};
+  Guest& guest = guests_[{lodging.segment, lodging.page}];
+  // The home has moved on, and will ignore the answer.
+  if (lodging.number < guest.number) return {lodging};
+  if (lodging.number > guest.number) {
+    KS_PROBE("pages: a page is evicted before it was lodged");
+    guest = {lodging.number};
+  }
+  guest.open = false;
+  heat.give_up(lodging.segment, lodging.page);
+  return {lodging, Bytes(guest.contents)};
+}
+
+Visited Guests::visit(Visit& visit, const Origin& from, Heat& heat, WallTime now) {
+  const auto found = guests_.find({visit.segment, visit.page});
+  if (found == guests_.end() || !found->second.open || found->second.number != visit.lodging ||
+      !heat.pinned_pages(ExtentId::of(visit.segment, visit.page), now).has(place_of(visit.page))) {
+    KS_PROBE("pages: a host declines a visit");
+    return {visit.token};
+  }
+  return run_visit(visit, from, std::span<char, kPageSize>(found->second.contents), heat, now);
+}
+
+void Guests::forget(SegmentId segment) {
+  guests_.erase(guests_.lower_bound({segment, 0}), guests_.upper_bound({segment, UINT64_MAX}));
+}
+
+}  // namespace keyspan::pages
