@@ -26,7 +26,7 @@ void Flight::on_sent(Span span, Time now) {
     spans_.push_back(span);
   }
   sent_at_ = now;
-  if (time_out_ == kNever) time_out_ = now + kTimeOut;
+  if (time_outs_ == 0) time_out_ = now + kTimeOut;
 }
 
 void Flight::on_progress(Offset acknowledged) {

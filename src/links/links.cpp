@@ -8,9 +8,11 @@
 namespace keyspan::links {
 namespace {
 
-// Most acknowledgements find a piece to ride on before these times. A parcel's must beat its time-out.
+// Most acknowledgements find a piece to ride on before these times. While parcels keep coming, each one
+// shows whether the last was lost, so they need a receipt only when they pause.
 constexpr Duration kReportFrameAfter = 250ms;
-constexpr Duration kReportParcelAfter = 100ms;
+const Duration kReportPauseOf = 120ms + kLazy;      // to beat their time-out
+const Duration kReportParcelAfter = 380ms + kLazy;  // to beat a probe
 constexpr Offset kReportFramesAbove = OutStream::kWindow / 8;
 constexpr Offset kReportParcelsAbove = Flight::kWindow / 4;
 constexpr Duration kReportGapEvery = 10ms;
@@ -83,6 +85,7 @@ bool Links::gather(Peer& peer, Time now) {
     peer.gather_until = now + gathering_time(least_round_trip_.value_or(0ns));
     return false;
   }
+  peer.gathered = true;
   gathering_.emplace(peer.gather_until, peer.id);
   // The round trips seen so far may all have been those of a busy start.
   if (now - measured_at_ >= kMeasureEvery) {
@@ -94,6 +97,7 @@ bool Links::gather(Peer& peer, Time now) {
 
 void Links::transmit(Peer& peer, Lane lane, Time now) {
   Channel& channel = peer.channels[index(lane)];
+  const bool gathered = lane == Lane::Calls && std::exchange(peer.gathered, false);
   const Address* hop = next_hop(peer);
   if (hop == nullptr || channel.broken || channel.out.unsent() == 0) return;
   // A page is quicker in one write to a connection than in four datagrams.
@@ -106,6 +110,11 @@ void Links::transmit(Peer& peer, Lane lane, Time now) {
   while (std::optional<Piece> piece = channel.out.take(Flight::kPiece)) {
     channel.flight.on_sent({piece->offset, piece->offset + piece->bytes.size()}, now);
     send_parcel(peer, lane, std::move(*piece), false);
+    // On so busy a stream, more will soon come to fill the last parcel.
+    if (gathered && channel.out.unsent() < Flight::kPiece && gather(peer, now)) {
+      channel.dirty = true;
+      break;
+    }
   }
   set_alarm(peer, channel.flight.time_out());
 }
@@ -181,7 +190,10 @@ void Links::on_frame(const Address& /*from*/, Lane lane, Bytes bytes) {
   Peer* peer = frame->to == self_ ? find_or_add(frame->from) : nullptr;
   if (peer == nullptr) return;
 
-  accept(*peer, lane, frame->received, std::move(frame->piece), kReportFramesAbove, kReportFrameAfter);
+  Channel& channel = peer->channels[index(lane)];
+  if (!accept(*peer, lane, frame->received, std::move(frame->piece), kReportFramesAbove)) return;
+  channel.report_by = std::min(channel.report_by, clock_.now() + kReportFrameAfter);
+  set_alarm(*peer, channel.report_by);
 }
 
 void Links::on_datagram(const Address& from, Topic topic, const Bytes& datagram) {
@@ -196,26 +208,30 @@ void Links::on_parcel(Parcel parcel) {
   if (parcel.to != self_ || std::ranges::count(kLanes, parcel.lane) == 0) return;
   Peer* peer = find_or_add(parcel.from);
   if (peer == nullptr) return;
-  const bool early = parcel.piece.offset > peer->channels[index(parcel.lane)].in.received();
-  accept(*peer, parcel.lane, parcel.received, std::move(parcel.piece), kReportParcelsAbove,
-         kReportParcelAfter);
+  const Time now = clock_.now();
+  Channel& channel = peer->channels[index(parcel.lane)];
   if (parcel.wants_receipt) owe_receipt(*peer);
-  if (early && clock_.now() - peer->gap_reported_at >= kReportGapEvery) {
-    peer->gap_reported_at = clock_.now();
+  if (parcel.piece.offset > channel.in.received() && now - peer->gap_reported_at >= kReportGapEvery) {
+    peer->gap_reported_at = now;
     owe_receipt(*peer);
   }
+  if (!accept(*peer, parcel.lane, parcel.received, std::move(parcel.piece), kReportParcelsAbove)) return;
+  channel.report_by = std::min(channel.report_by, now + kReportParcelAfter);
+  channel.paused_at = now + kReportPauseOf;
+  set_alarm(*peer, channel.report_time());
 }
 
-void Links::accept(Peer& peer, Lane lane, Offset received, Piece piece, Offset report_above,
-                   Duration report_after) {
+// True if a receipt is owed, but not at once.
+bool Links::accept(Peer& peer, Lane lane, Offset received, Piece piece, Offset report_above) {
   acknowledge(peer, lane, received);
   Channel& channel = peer.channels[index(lane)];
-  channel.in.accept(std::move(piece), [&](Bytes message) { listener_.on_message(peer.id, std::move(message)); });
+  channel.in.accept(std::move(piece),
+                    [&](Bytes message) { listener_.on_message(peer.id, std::move(message)); });
   const Offset unreported = channel.in.received() - channel.reported;
-  if (unreported == 0) return;
-  if (unreported >= report_above || KS_BAD_LUCK("links: an early acknowledgement")) return owe_receipt(peer);
-  channel.report_by = std::min(channel.report_by, clock_.now() + report_after);
-  set_alarm(peer, channel.report_by);
+  if (unreported == 0) return false;
+  if (unreported < report_above && !KS_BAD_LUCK("links: an early acknowledgement")) return true;
+  owe_receipt(peer);
+  return false;
 }
 
 void Links::acknowledge(Peer& peer, Lane lane, Offset received) {
@@ -238,7 +254,7 @@ void Links::on_report(Peer& peer, Lane lane, Span missing) {
 
 // For the peer to be told. If that is lost, the peer will ask.
 Offset Links::report(Channel& channel) {
-  channel.report_by = kNever;
+  channel.report_by = channel.paused_at = kNever;
   return channel.reported = channel.in.received();
 }
 
@@ -308,10 +324,10 @@ void Links::on_alarm(Peer& peer, Time now) {
   for (Lane lane : kLanes) {
     Channel& channel = peer.channels[index(lane)];
     if (channel.flight.time_out() <= now) send_again(peer, lane, channel.flight.on_time_out(now));
-    if (channel.report_by <= now) send_receipt(peer);
+    if (channel.report_time() <= now) send_receipt(peer);
   }
   for (const Channel& channel : peer.channels)
-    set_alarm(peer, std::min(channel.flight.time_out(), channel.report_by));
+    set_alarm(peer, std::min(channel.flight.time_out(), channel.report_time()));
 }
 
 }  // namespace keyspan::links

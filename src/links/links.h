@@ -61,6 +61,7 @@ class Links final : public NetworkListener {
     Offset framed = 0;        // the end of the last piece that a connection took
     Offset reported = 0;      // what the peer was last told of `in`
     Time report_by = kNever;  // when to tell it even if there is nothing to send
+    Time paused_at = kNever;  // or then, if no other parcel has come
     Time moved_at;            // when `out` last began to wait, made progress or was rewound
     Duration patience{};      // how long it may stand still, though the peer answers, before a rewind
     bool broken = false;      // bytes were lost; sends nothing until the peer answers a ping
@@ -68,6 +69,8 @@ class Links final : public NetworkListener {
     bool suspect = false;     // its connection may have gone into back-off while nobody was pinging
     bool doubts_relay = false;
     bool dirty = false;
+
+    Time report_time() const { return std::min(report_by, paused_at); }
   };
 
   struct Peer {
@@ -75,7 +78,8 @@ class Links final : public NetworkListener {
     NodeId relay = kNoNode;
     Time alarm = kNever;
     Time gather_until;
-    bool met = false;  // parcels can pass
+    bool gathered = false;  // its unsent calls have waited for more
+    bool met = false;       // parcels can pass
     bool owed_receipt = false;
     bool watched = false;
     std::array<Channel, kLaneCount> channels;
@@ -101,8 +105,7 @@ class Links final : public NetworkListener {
   void introduce(Peer& peer, Time now);
   void on_met(Peer& peer, const Ping& ping);
   void on_parcel(Parcel parcel);
-  void accept(Peer& peer, Lane lane, Offset received, Piece piece, Offset report_above,
-              Duration report_after);
+  bool accept(Peer& peer, Lane lane, Offset received, Piece piece, Offset report_above);
   void acknowledge(Peer& peer, Lane lane, Offset received);
   void on_report(Peer& peer, Lane lane, Span missing);
   static Offset report(Channel& channel);

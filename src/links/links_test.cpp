@@ -6,6 +6,8 @@
 #include <map>
 #include <set>
 
+#include "base/codec.h"
+
 namespace keyspan::links {
 namespace {
 
@@ -60,7 +62,7 @@ class LinksTest : public testing::Test, Clock {
   }
 
   void run(Duration duration) {
-    for (const Time end = now_ + duration; now_ < end; now_ += 10ms) {
+    for (const Time end = now_ + duration; now_ < end; now_ += step_) {
       for (auto& [to, arrive] : std::exchange(wire_, {})) {
         const bool odd = shuffles_ && random_() % 4 == 0;
         if (odd) wire_.emplace_back(to, arrive);
@@ -86,6 +88,7 @@ class LinksTest : public testing::Test, Clock {
   bool all_arrived() { return ends_.at(2).got == sent_; }
 
   Time now_{100s};
+  Duration step_ = 10ms;  // also how long a packet takes
   ClusterMap map_;
   std::map<uint32_t, End> ends_;
   std::set<std::pair<uint32_t, uint32_t>> cuts_;
@@ -108,6 +111,32 @@ TEST_F(LinksTest, SendsABatchAsOneParcelThenGoesQuiet) {
   EXPECT_EQ(frames_, 0);
   EXPECT_EQ(ends_.at(1).links.next_deadline(), kNever);
   EXPECT_EQ(ends_.at(2).links.next_deadline(), kNever);
+}
+
+TEST_F(LinksTest, ASteadyStreamCostsThreeReceiptsASecond) {
+  meet();
+  for (int i = 0; i < 100; ++i) {
+    send(10);
+    run(50ms);
+  }
+  EXPECT_TRUE(all_arrived());
+  EXPECT_LE(packets_, 100 + 3 * 5);
+}
+
+TEST_F(LinksTest, GathersABusyStreamIntoFullParcelsOnASlowNetwork) {
+  meet();
+  drops_ = [](Topic topic, const Bytes& ping) {
+    return topic == Topic::Links && decode<Ping>(ping)->kind == Ping::Kind::Question;
+  };  // so that the round trip stays as it was
+  step_ = 50us;
+  for (int i = 0; i < 1000; ++i) {
+    send(200);
+    run(step_);
+  }
+  run(1ms);
+  EXPECT_TRUE(all_arrived());
+  EXPECT_LT(packets_, 180);
+  EXPECT_EQ(frames_, 0);
 }
 
 TEST_F(LinksTest, AsksAgainWhenAnIntroductionIsLost) {

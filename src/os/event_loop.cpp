@@ -52,13 +52,19 @@ void EventLoop::remove(Task& task) {
 }
 
 void EventLoop::run(Task& output) {
+  bool had_events = false;
   while (!stopped_) {
     std::erase(tasks_, nullptr);
     const Time now = clock_.now();
     polling_ = now < poll_until_ && spare_cores_.any(now);
-    bool worked = polling_ ? wait(now, false) : wait(prepare_to_sleep(output), true);
+    // An experiment: a busy agent naps, so that one wake-up finds several messages.
+    static const Duration nap = getenv("KS_NAP_US") ? 1us * atoi(getenv("KS_NAP_US")) : 0us;
+    const bool naps = nap > 0us && had_events && output.prepare_to_sleep() > now;
+    if (naps) usleep(nap / 1us);
+    bool worked = polling_ || naps ? wait(now, false) : wait(prepare_to_sleep(output), true);
     worked |= poll_tasks();
     worked |= output.poll();
+    had_events = worked;
     if (polling_ && !worked) sched_yield();
   }
 }

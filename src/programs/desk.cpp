@@ -14,6 +14,9 @@ namespace {
 
 constexpr Duration kLongestTimeout = 24h * 365 * 100;
 
+// Waking a thread costs several times what a command does. Between wakes, other nodes' commands must move.
+const int kWakesPerTurn = getenv("KS_WAKES") ? atoi(getenv("KS_WAKES")) : 8;
+
 bool exists(const Thread& thread) { return tgkill(thread.process.host_pid, thread.host_tid, 0) == 0; }
 
 bool send_wake_signal(const Thread& thread) {
@@ -97,9 +100,10 @@ bool Desk::poll() {
     switchboard_.set_polling(true);
     rouse_claimants();
   }
+  bool worked = hand_out_results();
   marked_.clear();
   switchboard_.collect(marked_);
-  if (marked_.empty() && deadlines_.empty()) return false;
+  if (marked_.empty() && deadlines_.empty()) return worked;
 
   // Whoever has seen a death and then called must find its effects, so look for deaths after the calls.
   for (Thread* thread : marked_) batch_.emplace_back(thread, thread->slot->submitted.load());
@@ -113,7 +117,7 @@ bool Desk::poll() {
   }
   batch_.clear();
 
-  bool worked = !marked_.empty();
+  worked |= !marked_.empty();
   while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
     caller_.interrupt(deadlines_.extract(deadlines_.begin()).value().second, EAGAIN);
     worked = true;
@@ -138,7 +142,7 @@ void Desk::rouse_claimants() {
 
 Time Desk::prepare_to_sleep() {
   claimed_.clear();
-  if (!switchboard_.prepare_to_sleep()) return Time::min();
+  if (!results_.empty() || !switchboard_.prepare_to_sleep()) return Time::min();
   return deadlines_.empty() ? kNever : deadlines_.begin()->first;
 }
 
@@ -255,6 +259,22 @@ bool Desk::can_claim(sysv::CallId call) {
 }
 
 void Desk::on_result(sysv::CallId call, sysv::Result result) {
+  if (results_.empty() && wakes_ < kWakesPerTurn) return hand_out(call, std::move(result));
+  results_.emplace_back(call, std::move(result));
+}
+
+bool Desk::hand_out_results() {
+  const bool any = !results_.empty();
+  while (!results_.empty() && wakes_ < kWakesPerTurn) {
+    auto [call, result] = std::move(results_.front());
+    results_.pop_front();
+    hand_out(call, std::move(result));
+  }
+  wakes_ = 0;
+  return any;
+}
+
+void Desk::hand_out(sysv::CallId call, sysv::Result result) {
   const auto found = calls_.find(call);
   if (found == calls_.end()) return;
   Thread& thread = *found->second;
@@ -295,6 +315,7 @@ void Desk::finish(Thread& thread, int64_t value, const Bytes& data) {
     copy_out(data, slot.data());
   }
   if (slot.progress.exchange(Progress::Done) != Progress::Sleeping) return;
+  ++wakes_;
   if (may_be_replaced || !send_wake_signal(thread)) slot.progress.store(Progress::DoneWithoutSignal);
 }
 
