@@ -166,20 +166,19 @@ void Fetcher::resume(Holding& holding, const Fault& fault) {
   const unsigned place = place_of(fault.page);
   const PageSet& behind = fault.access == Access::Read ? holding.held : holding.open;
   const unsigned first = behind.run_start(place);
-  const unsigned usable = holding.allowing(fault.access).run_end(place);
-  const unsigned end =
-      std::min<PageIndex>(usable, habits_.resume(fault, clock_.now()) - holding.id.first_page());
+  const auto found = threads_.find(fault.thread);
+  Scan* scan = found == threads_.end() ? nullptr : found->second.scans.at(fault);
+  const PageIndex start = holding.id.first_page();
+  unsigned usable = holding.allowing(fault.access).run_end(place);
+  if (scan != nullptr) usable = std::min<PageIndex>(usable, scan->stop() - start);
+  const unsigned end = std::min<PageIndex>(usable, habits_.resume(fault, clock_.now()) - start);
   holdings_.expose(holding, PageSet::span(first, end), fault.access);
   std::vector<PageRange> ranges{holding.id.range(first, end)};
-  if (auto found = threads_.find(fault.thread); found != threads_.end()) {
-    Thread& thread = found->second;
-    if (end < usable) thread.stop = {fault.segment, ranges.front().end()};
-    Scan* scan = thread.scans.all().empty() ? nullptr : &thread.scans.all().back();
-    if (scan != nullptr && scan->segment() == fault.segment && scan->position() == fault.page) {
-      scan->active(clock_.now(), thread.released);
-      scan->mapped(holding.id.range(first, usable));
-      add_rows(*scan, fault.access, ranges);
-    }
+  if (end < usable && found != threads_.end()) found->second.stop = {fault.segment, start + end};
+  if (scan != nullptr) {
+    scan->active(clock_.now(), found->second.released);
+    scan->mapped(holding.id.range(first, usable));
+    add_rows(*scan, fault.access, ranges);
   }
   memory_.resume(fault, ranges, fault.access);
 }

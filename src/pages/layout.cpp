@@ -8,12 +8,19 @@
 namespace keyspan::pages {
 
 // Each lap of consecutive extents visits every shard once, which spreads a segment more evenly than
-// hashing each extent would. Laps start at hashed places, so that no stride keeps hitting one shard.
+// hashing each extent would. Laps start at hashed places, so that no stride keeps hitting one shard. Shards
+// are dealt to nodes in turn, so each later block of a lap is rotated too, or a stride could keep hitting one
+// node.
 ShardId shard_of(const Settings& settings, const ExtentId& extent) {
+  constexpr uint64_t kBlock = 16;
   const uint64_t shards = settings.page_shards;
   const std::array<uint64_t, 2> lap = {extent.segment, extent.index / shards};
-  return settings.object_shards +
-         (XXH3_64bits(lap.data(), sizeof(lap)) % shards + extent.index % shards) % shards;
+  const uint64_t start = XXH3_64bits(lap.data(), sizeof(lap));
+  const uint64_t place = extent.index % shards;
+  const uint64_t block = place / kBlock * kBlock;
+  const uint64_t size = std::min(kBlock, shards - block);
+  const uint64_t turn = block == 0 ? 0 : XXH3_64bits_withSeed(&block, sizeof(block), start) % size;
+  return settings.object_shards + (start % shards + block + (place - block + turn) % size) % shards;
 }
 
 // They are those that would follow the segment's first extent, so a large segment has no more shards to free.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <utility>
 
 #include "pages/page_set.h"
@@ -36,15 +37,30 @@ std::optional<Scan> Scan::through(const Scan& first, const Scan& second, const F
   Scan scan(fault);
   scan.origin_ = first.origin_;
   scan.stride_ = static_cast<double>(before + after) / 2;
-  scan.width_ = std::min(first.last_ - first.origin_, second.last_ - second.origin_) + 1;
+  scan.width_ = std::max(first.last_ - first.origin_, second.last_ - second.origin_) + 1;
   scan.row_ = scan.asked_ = scan.depth_ = 2;
   return scan;
 }
 
-bool Scan::take_after(const Scan& earlier) {
-  if (earlier.segment_ != segment_ || earlier.strided() || earlier.depth_ < kShortestSlab) return false;
-  expected_end_ = origin_ + (earlier.mapped_.end() - earlier.origin_);
-  return true;
+std::optional<Scan> Scan::repeat(const Fault& fault) const {
+  if (fault.segment != segment_ || strided() || expected_stride_ == 0) return std::nullopt;
+  if (std::abs(static_cast<double>(distance(origin_, fault.page)) - expected_stride_) >= 1)
+    return std::nullopt;
+  Scan scan(fault);
+  scan.origin_ = origin_;
+  scan.stride_ = expected_stride_;
+  scan.width_ = width_;
+  scan.row_ = scan.asked_ = 1;
+  scan.depth_ = kShortestSlab;
+  return scan;
+}
+
+void Scan::take_after(const Scan& earlier) {
+  if (earlier.segment_ != segment_ || earlier.depth_ < kShortestSlab) return;
+  expected_end_ = origin_ + (earlier.strided() ? earlier.width_ : earlier.mapped_.end() - earlier.origin_);
+  if (!earlier.strided()) return;
+  expected_stride_ = earlier.stride_;
+  width_ = earlier.width_;
 }
 
 bool Scan::follow(const Fault& fault, bool covered) {
@@ -109,12 +125,20 @@ bool Scan::follow_rows(PageIndex page, bool covered) {
         moved == 0 ? std::max<int64_t>(width_, mapped_.end() - row_start(index)) : width_ - 1;
     if (moved > longest_move || offset < -slack || offset > reach + slack) continue;
 
-    if (moved != 0 && offset <= slack) stride_ = static_cast<double>(distance(origin_, page)) / index;
+    // A row is entered at its start, unless that was mapped ahead: then only its end can be a surprise.
+    if (moved != 0 && (offset <= slack || offset >= static_cast<int64_t>(width_))) {
+      const int64_t inside = offset >= static_cast<int64_t>(width_) ? width_ - 1 : 0;
+      stride_ = static_cast<double>(distance(origin_, page) - inside) / index;
+    }
+    if (moved != 0 && trial_width_ != 0) {
+      width_ = std::clamp<int64_t>(static_cast<int64_t>(stop()) - row_start(row_), width_, trial_width_);
+      trial_width_ = asked_ = asked_in_row_ = 0;
+    }
     row_ = index;
     depth_ += moved;
     if (covered) return true;
     if (moved == 0 && offset >= static_cast<int64_t>(width_)) {
-      width_ = offset + 1 + offset / 4;
+      trial_width_ = 2 * offset + 1;
     } else if (row_ < asked_) {
       depth_ = rows_ahead() / 2 + 1;
     }
@@ -122,6 +146,13 @@ bool Scan::follow_rows(PageIndex page, bool covered) {
     return true;
   }
   return false;
+}
+
+// Pages that are fetched and mapped beyond each row would blur the rows of the next pass.
+PageIndex Scan::stop() const {
+  constexpr uint64_t kPrecision = 64;
+  if (trial_width_ == 0) return std::numeric_limits<PageIndex>::max();
+  return last_ + 1 + std::max<int64_t>(static_cast<int64_t>(last_) - row_start(row_), 0) / kPrecision;
 }
 
 uint64_t Scan::rows_ahead() const {
@@ -136,7 +167,7 @@ int64_t Scan::row_start(uint64_t index) const {
 PageRange Scan::row(uint64_t index) const {
   const int64_t margin = stride_ == std::floor(stride_) ? 0 : 1;
   const int64_t first = std::max<int64_t>(row_start(index) - margin, 0);
-  const int64_t end = std::max<int64_t>(row_start(index) + width_ + margin, 0);
+  const int64_t end = std::max<int64_t>(row_start(index) + std::max(width_, trial_width_) + margin, 0);
   return {static_cast<PageIndex>(first), static_cast<uint64_t>(end - first)};
 }
 
@@ -168,7 +199,8 @@ std::optional<PageRange> Scan::next_guess(uint64_t limit) {
     asked_in_row_ = 0;
   }
   // Any three faults can look like rows, so write rights stay in this row until the writing has crossed one.
-  if (writing_.proven() && !writing_.crossed_rows && asked_ > row_) return std::nullopt;
+  if (asked_ > row_ && (trial_width_ != 0 || (writing_.proven() && !writing_.crossed_rows)))
+    return std::nullopt;
   const PageRange whole = row(asked_);
   if (asked_ == row_ && last_ > whole.first) asked_in_row_ = std::max(asked_in_row_, last_ - whole.first);
   const uint64_t passed = last_ - std::min(last_, row(row_).first);
@@ -191,6 +223,12 @@ Scan& Scans::follow(const Fault& fault, bool covered) {
     std::rotate(std::prev(scan.base()), scan.base(), scans_.end());
     return scans_.back();
   }
+  for (auto run = scans_.begin(); run != scans_.end(); ++run) {
+    if (std::optional<Scan> rows = run->repeat(fault)) {
+      scans_.erase(run);
+      return scans_.emplace_back(*rows);
+    }
+  }
   for (size_t second = scans_.size(); second-- > 1;) {
     for (size_t first = second; first-- > 0;) {
       if (std::optional<Scan> rows = Scan::through(scans_[first], scans_[second], fault)) {
@@ -201,7 +239,7 @@ Scan& Scans::follow(const Fault& fault, bool covered) {
     }
   }
   Scan run(fault);
-  for (auto earlier = scans_.rbegin(); earlier != scans_.rend() && !run.take_after(*earlier);) ++earlier;
+  for (const Scan& earlier : scans_) run.take_after(earlier);
   if (scans_.size() == kMaxScans) scans_.erase(scans_.begin());
   return scans_.emplace_back(run);
 }

@@ -19,9 +19,13 @@ class Scan {
   // The third row of a strided scan, if the fault is as far from `second` as that is from `first`.
   static std::optional<Scan> through(const Scan& first, const Scan& second, const Fault& fault);
 
-  // Work is often cut into equal slabs, so a new run is expected to be as long as an earlier one. Returns
-  // whether `earlier` says anything about it.
-  bool take_after(const Scan& earlier);
+  // The second row of a strided scan, if the fault is as far from this run as an earlier scan's rows were
+  // apart.
+  std::optional<Scan> repeat(const Fault& fault) const;
+
+  // Work is often cut into equal slabs, so a new run is expected to be as long as an earlier one, or to be
+  // the first of rows like earlier ones. The last call counts most.
+  void take_after(const Scan& earlier);
 
   // Moves on to the fault, if it fits. `covered` says that its page was held or on its way.
   bool follow(const Fault& fault, bool covered);
@@ -41,6 +45,9 @@ class Scan {
   // The thread can cross this range without another fault.
   void mapped(PageRange range) { mapped_ = range; }
 
+  // Where the thread must fault again, while the end of a row is being measured.
+  PageIndex stop() const;
+
   // The next pages to ask for, if the scan is not yet as far ahead as it wants, or `limit` pages.
   std::optional<PageRange> next_guess(uint64_t limit);
 
@@ -51,7 +58,7 @@ class Scan {
   }
 
   // Rows after the present one that are worth mapping with it.
-  uint64_t rows_to_map() const { return strided() ? depth_ / 2 : 0; }
+  uint64_t rows_to_map() const { return depth_ > 2 && strided() && trial_width_ == 0 ? depth_ / 2 : 0; }
   PageRange row_ahead(uint64_t distance) const { return row(row_ + distance); }
 
   SegmentId segment() const { return segment_; }
@@ -97,9 +104,11 @@ class Scan {
   uint64_t depth_ = 0;  // pages or rows that bore the pattern out
   uint64_t asked_ = 0;  // the page or row at which guessing goes on
   PageIndex expected_end_ = 0;
+  double expected_stride_ = 0;  // and `width_`, if this run turns out to be a row
 
   double stride_ = 0;  // pages from row to row, perhaps negative or fractional; 0 for a run
   uint64_t width_ = 1;
+  uint64_t trial_width_ = 0;  // asked for in the present row, once that has turned out wider than `width_`
   uint64_t row_ = 0;
   uint64_t asked_in_row_ = 0;
 };
@@ -109,6 +118,13 @@ class Scans {
  public:
   // The scan that the fault continues or starts.
   Scan& follow(const Fault& fault, bool covered);
+
+  // The scan that has just followed the fault, or null.
+  Scan* at(const Fault& fault) {
+    Scan* scan = scans_.empty() ? nullptr : &scans_.back();
+    return scan != nullptr && scan->segment() == fault.segment && scan->position() == fault.page ? scan
+                                                                                                 : nullptr;
+  }
 
   // Most recent last.
   std::vector<Scan>& all() { return scans_; }

@@ -78,6 +78,37 @@ INSTANTIATE_TEST_SUITE_P(Shapes, SlabTraffic,
                          testing::Values(Slab{16, 1}, Slab{64, 16}, Slab{37.3, 3}, Slab{1024, 256},
                                          Slab{256, 32}, Slab{-1, 1}, Slab{-50, 4}, Slab{2, 1}, Slab{5, 1}));
 
+TEST(PageCache, RowsOfAnyShapeAreReadAhead) {
+  std::mt19937 random(1);
+  for (int shape = 0; shape < 120; ++shape) {
+    TestCluster cluster(1);
+    const SegmentId segment = cluster.add_segment(kPages);
+    const uint64_t apart = 6 + random() % (shape % 2 == 0 ? 400 : 60);
+    const uint64_t width = 1 + random() % (apart / 2);
+    const double fraction = shape % 3 == 0 ? static_cast<double>(random() % 100) / 100 : 0;
+    const double stride = (apart + fraction) * (shape % 5 == 0 ? -1 : 1);
+    for (double row = stride > 0 ? 0 : kPages - width; row >= 0 && row + width <= kPages; row += stride) {
+      for (uint64_t i = 0; i < width; ++i)
+        ASSERT_EQ(cluster.load(0, segment, static_cast<PageIndex>(row) + i), 0);
+    }
+    EXPECT_LT(cluster.nodes[0].cache.stats().misses, 50) << width << " pages every " << stride;
+  }
+}
+
+TEST_F(PageTraffic, ASecondPassOfRowsTakesAfterTheFirst) {
+  constexpr uint64_t kStride = 256;
+  constexpr uint64_t kWidth = 64;
+  fill(0, 1);
+  for (PageIndex offset = 0; offset < kStride; offset += kWidth) {
+    const uint64_t misses = stats(1).misses;
+    for (PageIndex row = offset; row < kPages; row += kStride) {
+      for (PageIndex page = row; page < row + kWidth; ++page)
+        ASSERT_EQ(cluster.load(1, segment, page), page + 1);
+    }
+    EXPECT_LT(stats(1).misses - misses, offset == 0 ? 25 : 15);
+  }
+}
+
 TEST_F(PageTraffic, SlabsOfOneLengthWasteLittle) {
   fill(0, 1);
   constexpr uint64_t kSlab = 1500;
