@@ -30,7 +30,7 @@ Agent::Agent(os::EventLoop& loop, const Config& config, const node::Options& opt
       roll_call_(node_, loop.clock(), [this] { return activity(*this); }) {
   std::filesystem::remove(run_dir_ / admin::kDrainedFile);
   transport_.set_listener(node_);
-  pager_.bind(node_.cache());
+  pager_.bind(node_.cache(), std::bind_front(&RemoteWake::send, &remote_wake_));
   spdlog::info("{} listens on {}", options.identity.name, to_string(options.identity.address));
 }
 
@@ -57,6 +57,7 @@ bool Agent::poll() {
   const bool worked = node_.poll();
   loop_.poll_until(node_.eager_until());
   remote_kill_.poll();
+  remote_wake_.poll();
   return transport_.flush() || worked;
 }
 
@@ -118,6 +119,8 @@ void Agent::on_note(NodeId from, const Bytes& note) {
   switch (static_cast<Subject>(note[0])) {
     case Subject::Kill:
       return remote_kill_.on_note(from, body, server_.get());
+    case Subject::Wake:
+      return remote_wake_.on_note(from, body);
     case Subject::RollCall:
       return roll_call_.on_note(from, body);
   }

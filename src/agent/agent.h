@@ -6,6 +6,7 @@
 
 #include "agent/config.h"
 #include "agent/remote_kill.h"
+#include "agent/remote_wake.h"
 #include "agent/roll_call.h"
 #include "disk/record_file.h"
 #include "node/node.h"
@@ -64,6 +65,7 @@ class Agent final : public os::Task, node::Host {
   pager::Pager pager_;
   node::Node node_;
   RemoteKill remote_kill_{node_};
+  RemoteWake remote_wake_{node_, pager_};
   RollCall roll_call_;
 
   std::unique_ptr<programs::Server> server_;

@@ -6,7 +6,7 @@
 
 namespace keyspan::agent {
 
-enum class Subject : char { Kill, RollCall };
+enum class Subject : char { Kill, RollCall, Wake };
 
 inline void send_note(node::Node& node, NodeId to, Subject subject, const Bytes& body) {
   Bytes note = copy_bytes(&subject, 1);

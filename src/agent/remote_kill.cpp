@@ -28,7 +28,7 @@ using Note = std::variant<Question, Answer>;
 void RemoteKill::send(const programs::Signal& signal, std::function<void(int)> done) {
   if (unanswered_.size() >= kMaxUnanswered) return done(EAGAIN);
   for (const auto& [id, member] : node_.map().members) {
-    if (member.incarnation == kNoIncarnation || !member.pids.contains(signal.target)) continue;
+    if (member.incarnation == kNoIncarnation || !member.pids.contains(signal.leader())) continue;
     unanswered_[++last_number_] = {{member.incarnation, id}, std::move(done)};
     return send_note(node_, id, Subject::Kill,
                      encode(Note(Question{last_number_, member.incarnation, signal})));

@@ -7,6 +7,7 @@
 
 #include <cstring>
 
+#include "base/codec.h"
 #include "os/packet.h"
 #include "os/unix_socket.h"
 #include "pages/layout.h"
@@ -78,6 +79,7 @@ void AttachServer::handle(ConnectionId id, const Request& request, os::Fd& descr
   if (request.verb == Verb::Attach && !connection.promise) return attach(id, request);
   if (request.verb == Verb::Mapped && connection.promise) return mapped(id, *space, request.address);
   if (request.verb == Verb::Zero) return zero(id, *space, request);
+  if (request.verb == Verb::Wake) return wake(id, *space, request);
   if (request.verb != Verb::Cancel) return close(id);
   break_promise(connection);
   wiring_.server->when_settled([this, id] { reply(id, 0); });
@@ -102,6 +104,11 @@ void AttachServer::attach(ConnectionId id, const Request& request) {
 }
 
 void AttachServer::on_result(sysv::CallId call_id, sysv::Result result) {
+  if (const auto waking = wakes_.extract(call_id)) {
+    const auto& [connection, wake] = waking.mapped();
+    return wiring_.route_wake(wake, decode<std::vector<Origin>>(result.data).value_or(std::vector<Origin>()),
+                              [this, connection](int64_t woken) { reply(connection, woken); });
+  }
   const auto node = calls_.extract(call_id);
   if (node.empty()) return;
   const Call& call = node.mapped();
@@ -124,7 +131,7 @@ void AttachServer::on_result(sysv::CallId call_id, sysv::Result result) {
           fmt::format("process {} cannot attach segment {}: {}", call.pid, call.shmid, error.what()));
     }
   }
-  segments_.count(call.shmid, -1, call.pid);
+  segments_.take_back(call.shmid, call.pid);
   reply(call.connection, -ENOMEM);
 }
 
@@ -160,11 +167,21 @@ void AttachServer::zero(ConnectionId id, Space& space, const Request& request) {
   });
 }
 
+void AttachServer::wake(ConnectionId id, Space& space, const Request& request) {
+  const Mapping* mapping = space.layout().find(request.address);
+  if (mapping == nullptr || request.length == 0 || request.length > INT32_MAX) return reply(id, 0);
+  if (wakes_.size() >= max_connections_) return reply(id, -EAGAIN);  // each outlives its connection
+  const Wake wake{mapping->segment,
+                  mapping->page_at(request.address) * kPageSize + request.address % kPageSize,
+                  static_cast<int32_t>(request.length), static_cast<uint32_t>(request.flags)};
+  wakes_[wiring_.caller->call({}, sysv::FindSharers{segments_.shmid(mapping->segment)}, *this)] = {id, wake};
+}
+
 void AttachServer::break_promise(Connection& connection) {
   const std::optional<Promise> promise = std::exchange(connection.promise, std::nullopt);
   if (!promise) return;
   segments_.release(promise->mapping.segment);
-  segments_.count(promise->shmid, -1, connection.pid);
+  segments_.take_back(promise->shmid, connection.pid);
 }
 
 void AttachServer::reply(ConnectionId id, int64_t value, int descriptor, std::string_view reason) {
@@ -196,6 +213,7 @@ void AttachServer::end() {
   connections_.clear();
   per_user_.clear();
   calls_.clear();
+  wakes_.clear();
   zeroing_.clear();
 }
 

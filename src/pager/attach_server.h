@@ -59,6 +59,7 @@ class AttachServer final : private sysv::Waiter {
   void attach(ConnectionId id, const Request& request);
   void mapped(ConnectionId id, Space& space, uint64_t address);
   void zero(ConnectionId id, Space& space, const Request& request);
+  void wake(ConnectionId id, Space& space, const Request& request);
   void break_promise(Connection& connection);
   void reply(ConnectionId id, int64_t value, int descriptor = -1, std::string_view reason = {});
   void close(ConnectionId id);
@@ -77,7 +78,8 @@ class AttachServer final : private sysv::Waiter {
   absl::node_hash_map<ConnectionId, Connection> connections_;
   absl::flat_hash_map<uint32_t, size_t> per_user_;
   absl::flat_hash_map<sysv::CallId, Call> calls_;
-  std::multiset<uint32_t> zeroing_;  // the user of each Zero under way
+  absl::flat_hash_map<sysv::CallId, std::pair<ConnectionId, Wake>> wakes_;  // until the sharers are known
+  std::multiset<uint32_t> zeroing_;                                         // the user of each Zero under way
 };
 
 }  // namespace keyspan::pager

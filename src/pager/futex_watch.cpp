@@ -54,6 +54,8 @@ void FutexWatch::on_readable(pages::SegmentId segment, pages::PageIndex page) {
   Page& watched = found->second;
   watched.fetching = 0;
   const SegmentFile& file = segments_.file(segment);
+  for (const auto& [wake, done] : std::exchange(watched.wakes, {}))
+    done(file.wake_futex(wake.offset, wake.count, wake.bits));
   const size_t woken = absl::erase_if(watched.words, [&](const auto& entry) {
     const auto [offset, expected] = entry.first;
     uint32_t value = 0;
@@ -70,7 +72,46 @@ void FutexWatch::on_lost(pages::SegmentId segment, pages::PageIndex page) {
   const auto found = pages_.find({segment, page});
   if (found == pages_.end()) return;
   for (const auto& [word, search] : found->second.words) segments_.file(segment).wake_futex(word.first);
+  give_up_wakes(found->second);
   pages_.erase(found);
+}
+
+void FutexWatch::wake(const Wake& wake, std::function<void(int64_t)> done) {
+  const bool wanted = has_sleeper(wake);
+  if (!wanted || wake.count <= 0) return done(wanted ? 1 : 0);
+  const PageKey key{wake.segment, wake.offset / kPageSize};
+  Page& page = pages_[key];
+  page.wakes.emplace_back(wake, std::move(done));
+  if (start_fetching(key.first, page)) fetch(key);
+}
+
+bool FutexWatch::has_sleeper(const Wake& wake) {
+  absl::flat_hash_set<pid_t> parents_listed;
+  for (Space* space : segments_.users(wake.segment)) {
+    for (const pid_t thread : threads_in(space->id(), parents_listed)) {
+      const Activity activity = activity_of(thread);
+      const uint64_t address = activity.arguments[0];
+      const Mapping* mapping = waits_on_shared_futex(activity) ? space->layout().find(address) : nullptr;
+      if (mapping != nullptr && mapping->segment == wake.segment &&
+          mapping->page_at(address) * kPageSize + address % kPageSize == wake.offset)
+        return true;
+    }
+  }
+  return false;
+}
+
+void FutexWatch::give_up_wakes(Page& page) {
+  for (const auto& [wake, done] : std::exchange(page.wakes, {})) done(0);
+}
+
+// The cache forgets the faults that wait when a segment is detached.
+void FutexWatch::sweep() {
+  for (auto it = pages_.begin(); it != pages_.end();) {
+    const pages::SegmentId segment = it->first.first;
+    const bool in_use = segments_.in_use(segment);
+    if (!in_use || it->second.fetching != segments_.attachment(segment)) give_up_wakes(it->second);
+    it = in_use ? std::next(it) : pages_.erase(it);
+  }
 }
 
 bool FutexWatch::poll() {
@@ -105,7 +146,8 @@ void FutexWatch::search_some() {
       examine(id, thread);
       continue;
     }
-    list_threads(spaces_left_.back());
+    const SpaceId id = spaces_left_.back();
+    for (const pid_t thread : threads_in(id, parents_listed_)) threads_left_.emplace_back(id, thread);
     spaces_left_.pop_back();
   }
   // If the agent was preempted meanwhile, that is no cost of the search.
@@ -113,20 +155,18 @@ void FutexWatch::search_some() {
   if (threads_left_.empty() && spaces_left_.empty()) finish_search();
 }
 
-void FutexWatch::list_threads(SpaceId id) {
-  if (spaces_.find(id) == nullptr) return;
+std::vector<pid_t> FutexWatch::threads_in(SpaceId id, absl::flat_hash_set<pid_t>& parents_listed) {
+  if (spaces_.find(id) == nullptr) return {};
   const Spaces::Owner& owner = spaces_.owner(id);
-  if (owner.host_pid != 0) {
-    for (pid_t thread : os::threads_of(owner.host_pid)) threads_left_.emplace_back(id, thread);
-    return;
-  }
+  if (owner.host_pid != 0) return os::threads_of(owner.host_pid);
   // A child of a bare clone that has not faulted yet. Mistaking a sibling for it costs a spurious wake-up at
   // most.
   const pid_t parent = spaces_.host_thread(owner.pid);
-  if (!parents_listed_.insert(parent).second) return;
-  for (pid_t thread : os::threads_of(parent)) {
-    for (pid_t child : programs::proc::children(parent, thread)) threads_left_.emplace_back(id, child);
-  }
+  if (!parents_listed.insert(parent).second) return {};
+  std::vector<pid_t> children;
+  for (const pid_t thread : os::threads_of(parent))
+    std::ranges::copy(programs::proc::children(parent, thread), std::back_inserter(children));
+  return children;
 }
 
 void FutexWatch::examine(SpaceId id, pid_t thread) {
@@ -151,7 +191,7 @@ void FutexWatch::finish_search() {
   searching_ = false;
   for (auto it = pages_.begin(); it != pages_.end();) {
     absl::erase_if(it->second.words, [&](const auto& entry) { return entry.second != search_; });
-    it = it->second.words.empty() ? pages_.erase(it) : std::next(it);
+    it = it->second.words.empty() && it->second.wakes.empty() ? pages_.erase(it) : std::next(it);
   }
   const Time now = wiring_.now();
   const Duration rest = cost_ * (now - last_found_ < kFutexMemory ? kRestWithFutexes : kRestWithout);
@@ -169,6 +209,7 @@ bool FutexWatch::start_fetching(pages::SegmentId segment, Page& page) {
 void FutexWatch::fetch(const PageKey& key) {
   if (!pages_.contains(key)) return;
   if (!segments_.in_use(key.first)) {
+    give_up_wakes(pages_.at(key));
     pages_.erase(key);
   } else if (wiring_.cache->right(key.first, key.second)) {
     on_readable(key.first, key.second);
@@ -178,6 +219,7 @@ void FutexWatch::fetch(const PageKey& key) {
 }
 
 void FutexWatch::end() {
+  for (auto& [key, page] : pages_) give_up_wakes(page);
   pages_.clear();
   fetches_.clear();
   spaces_left_.clear();

@@ -11,10 +11,11 @@ namespace keyspan::pager {
 
 // Carries futex wake-ups between nodes.
 //
-// A FUTEX_WAKE reaches only its own kernel, and libc's futex calls cannot be intercepted. But a waker changes
-// the word first, and for that its node must take the page from this one. So after losing pages this node
-// looks for threads that sleep on a word in a segment, keeps a read copy of each such page, and wakes them
-// when the word is no longer what they expect. Idle sleepers on many nodes share the page, and move nothing.
+// A FUTEX_WAKE reaches only its own kernel, and the shared libc's futex calls cannot be intercepted. But a
+// waker changes the word first, and for that its node must take the page from this one. So after losing pages
+// this node looks for threads that sleep on a word in a segment, keeps a read copy of each such page, and
+// wakes them when the word is no longer what they expect. Idle sleepers on many nodes share the page, and
+// move nothing.
 class FutexWatch {
  public:
   FutexWatch(Wiring& wiring, Segments& segments, Spaces& spaces)
@@ -25,6 +26,11 @@ class FutexWatch {
   void on_readable(pages::SegmentId segment, pages::PageIndex page);
   void on_lost(pages::SegmentId segment, pages::PageIndex page);
 
+  // Another node's FUTEX_WAKE. `done` gets how many threads woke or, for a count of 0, whether any might.
+  void wake(const Wake& wake, std::function<void(int64_t)> done);
+
+  void sweep();
+  bool idle() const { return pages_.empty(); }
   bool poll();
   Time next_deadline() const;
   void end();
@@ -37,6 +43,7 @@ class FutexWatch {
     absl::flat_hash_map<Word, uint64_t> words;  // with the search that last found a sleeper
     Duration patience{0};                       // grows while the page changes and its words do not
     uint64_t fetching = 0;  // Segments::attachment when it was asked for, if it has not come
+    std::vector<std::pair<Wake, std::function<void(int64_t)>>> wakes;  // a wake needs the page
   };
 
   void search_some();
@@ -44,7 +51,9 @@ class FutexWatch {
   void finish_search();
   bool start_fetching(pages::SegmentId segment, Page& page);
   void fetch(const PageKey& key);
-  void list_threads(SpaceId id);
+  std::vector<pid_t> threads_in(SpaceId id, absl::flat_hash_set<pid_t>& parents_listed);
+  bool has_sleeper(const Wake& wake);
+  static void give_up_wakes(Page& page);
 
   Wiring& wiring_;
   Segments& segments_;

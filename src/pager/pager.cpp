@@ -27,6 +27,7 @@ struct Pager::Parts final : os::Task {
       attach_server.sweep();
       spaces.sweep();
       memory.sweep();
+      futexes.sweep();
     }
     bool worked = segments.detach_unused();
     worked |= memory.poll();
@@ -37,7 +38,8 @@ struct Pager::Parts final : os::Task {
   Time prepare_to_sleep() override {
     if (wiring.server == nullptr) return kNever;
     if (segments.has_unused()) return Time();
-    return std::min({memory.next_deadline(), futexes.next_deadline(), spaces.empty() ? kNever : next_sweep});
+    return std::min({memory.next_deadline(), futexes.next_deadline(),
+                     spaces.empty() && futexes.idle() ? kNever : next_sweep});
   }
 
   Wiring wiring;
@@ -56,7 +58,14 @@ Pager::~Pager() = default;
 
 pages::Memory& Pager::memory() { return parts_->memory; }
 
-void Pager::bind(pages::Cache& cache) { parts_->wiring.cache = &cache; }
+void Pager::bind(pages::Cache& cache, WakeRouter route_wake) {
+  parts_->wiring.cache = &cache;
+  parts_->wiring.route_wake = std::move(route_wake);
+}
+
+void Pager::wake(const Wake& wake, std::function<void(int64_t)> done) {
+  parts_->futexes.wake(wake, std::move(done));
+}
 
 void Pager::begin(programs::Server& server, sysv::Caller& caller) {
   KS_CHECK(parts_->wiring.cache != nullptr && parts_->wiring.server == nullptr);

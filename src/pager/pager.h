@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "os/event_loop.h"
+#include "pager/wake.h"
 
 namespace keyspan::pages {
 class Cache;
@@ -30,10 +31,13 @@ class Pager {
   pages::Memory& memory();
 
   // Once, before the first begin().
-  void bind(pages::Cache& cache);
+  void bind(pages::Cache& cache, WakeRouter route_wake);
 
   // Serves one incarnation's programs. Both objects must last until end().
   void begin(programs::Server& server, sysv::Caller& caller);
+
+  // Makes another node's FUTEX_WAKE here; see FutexWatch::wake.
+  void wake(const Wake& wake, std::function<void(int64_t)> done);
 
   // The incarnation's programs are being killed. Soon none waits any longer for a pinned page's answer.
   void abandon_visits();

@@ -62,6 +62,7 @@ enum class Verb : uint32_t {
   Mapped,  // the memfd is mapped at `address`, with no access yet
   Cancel,  // it could not be mapped
   Zero,    // MADV_REMOVE of `length` bytes at `address`, within one mapping
+  Wake,    // wakes up to `length` sleepers of other nodes on the futex at `address`; `flags` is the bit set
 };
 
 struct Request {

@@ -201,9 +201,10 @@ void SegmentFile::put_back(pages::PageRange forced) {
   std::erase_if(stashes_, std::mem_fn(&Stash::empty));
 }
 
-void SegmentFile::wake_futex(uint64_t offset) const {
+int64_t SegmentFile::wake_futex(uint64_t offset, int32_t count, uint32_t bits) const {
   const Window window = view({offset / kPageSize, 1});
-  syscall(SYS_futex, window.bytes().data() + offset % kPageSize, FUTEX_WAKE, INT_MAX);
+  const auto* word = window.bytes().data() + offset % kPageSize;
+  return std::max(syscall(SYS_futex, word, FUTEX_WAKE_BITSET, count, nullptr, nullptr, bits), 0L);
 }
 
 }  // namespace keyspan::pager

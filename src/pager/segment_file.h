@@ -77,7 +77,7 @@ class SegmentFile {
   void put_back(pages::PageRange forced = {});
 
   // Wakes every local thread that waits on the futex at this offset.
-  void wake_futex(uint64_t offset) const;
+  int64_t wake_futex(uint64_t offset, int32_t count = INT32_MAX, uint32_t bits = ~0U) const;  // how many woke
 
  private:
   struct Inode;

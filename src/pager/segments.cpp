@@ -38,6 +38,10 @@ void Segments::count(int32_t shmid, int32_t change, int32_t pid) {
   wiring_.caller->call({.pid = pid}, sysv::CountMappings{shmid, change}, *this);
 }
 
+void Segments::take_back(int32_t shmid, int32_t pid) {
+  wiring_.caller->call({.pid = pid}, sysv::CountMappings{shmid, -1, true}, *this);
+}
+
 bool Segments::detach_unused() {
   const std::vector<pages::SegmentId> candidates = std::exchange(maybe_unused_, {});
   for (pages::SegmentId segment : candidates) {

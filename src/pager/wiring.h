@@ -1,6 +1,7 @@
 #pragma once
 
 #include "os/event_loop.h"
+#include "pager/wake.h"
 #include "pages/cache.h"
 #include "programs/server.h"
 #include "sysv/caller.h"
@@ -11,6 +12,7 @@ namespace keyspan::pager {
 struct Wiring {
   os::EventLoop& loop;
   pages::Cache* cache = nullptr;
+  WakeRouter route_wake;
 
   // Null between incarnations.
   programs::Server* server = nullptr;

@@ -25,8 +25,8 @@ struct Histogram {
   }
 };
 
-inline constexpr std::array<std::string_view, 9> kCallNames = {
-    "semget", "msgget", "shmget", "semctl", "msgctl", "shmctl", "semop", "msgsnd", "msgrcv"};
+inline constexpr std::array<std::string_view, 10> kCallNames = {
+    "semget", "msgget", "shmget", "semctl", "msgctl", "shmctl", "semop", "msgsnd", "msgrcv", "ftok"};
 
 // In the order of kCallNames.
 using CallStats = std::array<Histogram, kCallNames.size()>;

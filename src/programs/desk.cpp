@@ -39,7 +39,7 @@ Desk::Desk(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, const Limits
 Thread* Desk::seat(Process& process, pid_t host_tid, int32_t tid, Rights rights) {
   const Key key{process.id, host_tid};
   dismiss(key);
-  sweep(4);  // faster than threads can come and go
+  for (int i = 0; i < 4; ++i) sweep_one();  // faster than threads can come and go
   if (threads_.size() >= kMaxSlots || slots_per_process_[process.id] >= kMaxSlotsPerProcess) return nullptr;
   auto thread = std::make_unique<Thread>(process, host_tid, limits_.capacity);
   const auto line = switchboard_.connect(rights.credentials.uid, *thread);
@@ -86,13 +86,30 @@ void Desk::dismiss_all(ProcessId process) {
   slots_per_process_.erase(process);
 }
 
+Thread* Desk::sweep_one() {
+  if (threads_.empty()) return nullptr;
+  auto next = threads_.upper_bound(swept_);
+  if (next == threads_.end()) next = threads_.begin();
+  swept_ = next->first;
+  if (exists(*next->second)) return next->second.get();
+  dismiss(swept_);
+  return nullptr;
+}
+
 void Desk::sweep(size_t count) {
   for (count = std::min(count, threads_.size()); count > 0; --count) {
-    auto next = threads_.upper_bound(swept_);
-    if (next == threads_.end()) next = threads_.begin();
-    swept_ = next->first;
-    if (!exists(*next->second)) dismiss(swept_);
+    if (Thread* thread = sweep_one()) look_for_stop(*thread);
   }
+}
+
+// The kernel tells only a process's parent that it has stopped.
+void Desk::look_for_stop(Thread& thread) {
+  if (!thread.call || thread.call->id == 0 || thread.call->interrupted) return;
+  const proc::Condition condition = thread.probe.read();
+  // A traced thread's stop looks like one of the many that last only a moment.
+  const bool traced = condition == proc::Condition::Traced;
+  const bool still_traced = std::exchange(thread.call->seen_traced, traced) && traced;
+  if (condition == proc::Condition::Stopped || (still_traced && frozen_until_ != kNever)) interrupt(thread);
 }
 
 bool Desk::poll() {

@@ -24,7 +24,7 @@ class Desk final : public ProcessObserver, private sysv::Waiter {
   Time prepare_to_sleep();
   void awake() { switchboard_.awake(); }
 
-  // Looks at the next few slots, and frees those whose threads have ended.
+  // Looks at the next few slots, frees those whose threads have ended, and ends the calls of stopped ones.
   void sweep(size_t count);
 
   // Ends the sleeping calls of a process that has been sent SIGSTOP, which is then no waiter.
@@ -58,6 +58,8 @@ class Desk final : public ProcessObserver, private sysv::Waiter {
   std::function<void(int error)> finish_later(const Thread& thread);
   void attend(Thread& thread, Time now);
   void interrupt(Thread& thread);
+  Thread* sweep_one();  // null unless it has found a thread that lives
+  void look_for_stop(Thread& thread);
   bool may_signal(const Thread& thread) const;
   void rouse_claimants();
   bool hand_out_results();

@@ -17,6 +17,11 @@ constexpr size_t kSweepCount = 32;
 // Nothing wakes the agent when an announced exec happens.
 constexpr Duration kExecInterval = 1ms;
 
+constexpr char kOwnIpcNamespace[] =
+    "this process has an IPC namespace of its own, and the cluster has only one. Share the node's, or start "
+    "it "
+    "without `keyspan run`";
+
 absl::Status ended() { return absl::NotFoundError("the process has ended"); }
 
 Identity identity(const Process& process, int32_t tid, sysv::Credentials credentials) {
@@ -39,6 +44,7 @@ class Server::Parts final : public os::Task {
         desk(loop, caller, lives, settings.limits, run_dir / kDoorbellName),
         courier(loop, namespaces.pid),
         pid_namespace_(namespaces.pid),
+        ipc_namespace_(proc::namespace_of(gettid(), "ipc")),
         door_(loop, run_dir / kSocketName, [this](int socket, const Hello& hello) { greet(socket, hello); }) {
     lives.add_observer(desk);
     loop.add(*this);
@@ -73,6 +79,7 @@ class Server::Parts final : public os::Task {
   void greet(int socket, const Hello& hello);
 
   const int pid_namespace_;
+  const ino_t ipc_namespace_;
   Door door_;
   Time next_sweep_;
 };
@@ -92,6 +99,8 @@ void Server::Parts::greet(int socket, const Hello& hello) {
       os::warn_sparingly(fmt::format("refused process {}: {}", peer->ids.pid, why));
     return Door::refuse(socket, EPERM, why);
   }
+  if (proc::namespace_of(host_tid, "ipc") != ipc_namespace_)
+    return Door::refuse(socket, EPERM, kOwnIpcNamespace);
   Process& process = **followed;
   lives.set_image(process, hello.image);
   Thread* thread = desk.seat(process, host_tid, status->tid, std::move(rights));
@@ -161,7 +170,7 @@ void Server::set_frozen(bool frozen) { parts_->desk.set_frozen(frozen); }
 void Server::set_signal_router(SignalRouter router) { parts_->desk.set_signal_router(std::move(router)); }
 
 void Server::deliver(const Signal& signal, std::function<void(int error)> done) {
-  if (!parts_->pids.contains(signal.target)) return done(ESRCH);
+  if (!parts_->pids.contains(signal.leader())) return done(ESRCH);
   parts_->courier.deliver(signal, [parts = parts_.get(), signal, done = std::move(done)](int error) {
     if (error == 0 && signal.number == SIGSTOP)
       return parts->desk.notice_stop(signal.target, [done] { done(0); });

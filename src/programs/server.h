@@ -46,7 +46,7 @@ class ProcessObserver {
 
 // A kill or sigqueue on its way to a process of another node.
 struct Signal {
-  int32_t target = 0;
+  int32_t target = 0;  // or minus a process group
   int32_t number = 0;
   bool queued = false;  // sigqueue, which carries `value`
   uint64_t value = 0;
@@ -54,6 +54,9 @@ struct Signal {
   uint32_t real_uid = 0;
   uint32_t effective_uid = 0;
   bool cap_kill = false;
+
+  // The pid in whose range the target is.
+  int32_t leader() const { return static_cast<int32_t>(std::abs(int64_t{target})); }
 
   KS_FIELDS(target, number, queued, value, sender, real_uid, effective_uid, cap_kill)
 };

@@ -42,8 +42,9 @@ enum class Op : uint32_t {
   Semop,
   Msgsnd,
   Msgrcv,
+  Ftok,  // the data is a sysv::Sighting
 
-  Kill,      // id: a pid of another node; number: the signal
+  Kill,      // id: a pid of another node, or minus a process group; number: the signal
   Sigqueue,  // the same, with a value
   Stopped,   // id: a pid of this node that was just sent SIGSTOP, or seen to stop
   Reaped,    // a child has ended: answer once its exit step is confirmed

@@ -19,6 +19,7 @@ struct Thread {
     Time start;
     Time deadline = kNever;
     bool interrupted = false;    // as Linux would have
+    bool seen_traced = false;    // at the last sweep
     bool replaced = false;       // another thread's exec has ended this one
     std::shared_ptr<void> stop;  // the last call to let go of it completes Desk::notice_stop
   };

@@ -8,6 +8,8 @@
 #include <csignal>
 #include <cstdint>
 
+#include "warden/entry_protocol.h"
+
 // Marks a function that replaces libc's. Everything else in the shim is hidden.
 #define KS_EXPORT extern "C" __attribute__((visibility("default")))
 
@@ -30,6 +32,13 @@ inline long raw_words(long number, long a = 0, long b = 0, long c = 0, long d = 
 template <class... Arguments>
 long raw(long number, Arguments... arguments) {
   return raw_words(number, (long)arguments...);
+}
+
+// The same for a call that the seccomp filter would otherwise send to the tracer.
+template <class... Arguments>
+long marked(long number, Arguments... arguments) {
+  const long words[5] = {(long)arguments...};
+  return raw_words(number, words[0], words[1], words[2], words[3], words[4], warden::kShimCallMark);
 }
 
 inline bool failed(long result) { return result < 0 && result > -4096; }

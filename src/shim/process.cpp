@@ -4,20 +4,16 @@
 
 #include <sched.h>
 #include <sys/stat.h>
-
-#include <cstdarg>
+#include <sys/wait.h>
 
 #include "shim/agent.h"
 #include "shim/exchange.h"
-#include "shim/next.h"
 #include "shim/own_memory.h"
 
 namespace keyspan::shim {
 namespace {
 
 using programs::Op;
-
-KS_NEXT(clone, int(int (*)(void*), void*, int, void*, ...))
 
 // Trying the kernel first would not do: the process that delivers a signal from another node bears the
 // sender's pid for a moment, and would swallow the reply.
@@ -35,14 +31,20 @@ long send_signal(pid_t pid, int signal) {
     if (signal != 0) warn("this program's parent is outside the cluster, and cannot be sent a signal");
     return signal == 0 ? 0 : -EPERM;
   }
-  if (is_elsewhere(pid)) return tell_agent({.op = Op::Kill, .id = pid, .number = signal});
-  const long result = raw(SYS_kill, pid, signal);
+  if (pid == -1 && signal != 0) {
+    warn("kill(-1) is refused: it would reach only this node's processes");
+    return -EPERM;
+  }
+  // A process group is on the node whose range has its id.
+  if (pid != INT32_MIN && is_elsewhere(pid < 0 ? -pid : pid))
+    return tell_agent({.op = Op::Kill, .id = pid, .number = signal});
+  const long result = marked(SYS_kill, pid, signal);
   if (result == 0 && signal == SIGSTOP && pid > 1) tell_agent({.op = Op::Stopped, .id = pid});
   return result;
 }
 
 long queue_signal(pid_t pid, int signal, const siginfo_t* info) {
-  if (!is_elsewhere(pid)) return raw(SYS_rt_sigqueueinfo, pid, signal, info);
+  if (!is_elsewhere(pid)) return marked(SYS_rt_sigqueueinfo, pid, signal, info);
   siginfo_t copy;
   if (!OwnMemory().read(reinterpret_cast<uintptr_t>(info), &copy, sizeof(copy))) return -EFAULT;
   if (copy.si_code != SI_QUEUE) return -EPERM;
@@ -50,16 +52,27 @@ long queue_signal(pid_t pid, int signal, const siginfo_t* info) {
   return tell_agent({.op = Op::Sigqueue, .id = pid, .number = signal, .value = value});
 }
 
+pid_t parent() {
+  const pid_t pid = marked(SYS_getppid);
+  return pid != 0 ? pid : kOutsideParent;
+}
+
 long unshare_from_others(int flags) {
-  const long result = raw(SYS_unshare, flags);
-  if (result == 0 && (flags & (CLONE_SYSVSEM | CLONE_NEWIPC)) != 0 && is_enrolled()) {
-    // The folder has two links of its own, and one for each thread.
-    if (struct stat threads{}; raw(SYS_stat, "/proc/self/task", &threads) == 0 && threads.st_nlink > 3)
-      warn("a thread cannot leave its process's SEM_UNDO list; its adjustments last until the process ends");
+  if ((flags & (CLONE_SYSVSEM | CLONE_NEWIPC)) == 0) return raw(SYS_unshare, flags);
+  // The folder has two links of its own, and one for each thread.
+  if (struct stat threads{}; (flags & CLONE_NEWIPC) == 0 && raw(SYS_stat, "/proc/self/task", &threads) == 0 &&
+                             threads.st_nlink > 3) {
+    warn("unshare(CLONE_SYSVSEM) is refused: one thread of several cannot have a SEM_UNDO list of its own");
+    return -EINVAL;
+  }
+  const long result = marked(SYS_unshare, flags);
+  if (result == 0 && is_enrolled()) {
     tell_agent({.op = Op::Unshare});
     const SignalsBlocked blocked;
-    const Seat* seat = take_seat(Need::Optional);
+    Seat* seat = take_seat(Need::Optional);
     if (seat != nullptr) arm_exit_bell(*seat);
+    // The agent must look at the thread again, and will refuse it.
+    if (seat != nullptr && (flags & CLONE_NEWIPC) != 0) seat->slot->closed.store(1);
   }
   return result;
 }
@@ -78,12 +91,25 @@ void settle(pid_t child, bool stopped) {
   tell_agent({.op = stopped ? Op::Stopped : Op::Reaped, .id = child});
 }
 
+void settle_wait(const programs::SystemCall& call, long result) {
+  if (call.number == SYS_wait4 && result > 0) {
+    int status = 0;
+    OwnMemory().read(call.arguments[1], &status, sizeof(status));
+    settle(result, WIFSTOPPED(status));
+  } else if (call.number == SYS_waitid && result == 0) {
+    siginfo_t info{};
+    OwnMemory().read(call.arguments[2], &info, sizeof(info));
+    settle(info.si_pid, info.si_code == CLD_STOPPED);
+  }
+}
+
 KS_EXPORT int kill(pid_t pid, int signal) noexcept { return to_libc(send_signal(pid, signal)); }
 
-KS_EXPORT pid_t getppid() noexcept {
-  const pid_t parent = raw(SYS_getppid);
-  return parent != 0 ? parent : kOutsideParent;
+KS_EXPORT int killpg(pid_t group, int signal) noexcept {
+  return to_libc(group < 0 ? -EINVAL : send_signal(-group, signal));
 }
+
+KS_EXPORT pid_t getppid() noexcept { return parent(); }
 
 KS_EXPORT int sigqueue(pid_t pid, int signal, const sigval value) noexcept {
   siginfo_t info{.si_signo = signal, .si_code = SI_QUEUE};
@@ -94,18 +120,5 @@ KS_EXPORT int sigqueue(pid_t pid, int signal, const sigval value) noexcept {
 }
 
 KS_EXPORT int unshare(int flags) noexcept { return to_libc(unshare_from_others(flags)); }
-
-KS_EXPORT int clone(int (*start)(void*), void* stack, int flags, void* argument, ...) noexcept {
-  va_list rest;
-  va_start(rest, argument);
-  void* parent_tid = va_arg(rest, void*);
-  void* tls = va_arg(rest, void*);
-  void* child_tid = va_arg(rest, void*);
-  va_end(rest);
-  announce_clone(flags);
-  const int child = next_clone.get()(start, stack, flags, argument, parent_tid, tls, child_tid);
-  if (child > 0) announce_clone(flags);
-  return child;
-}
 
 }  // namespace keyspan::shim

@@ -12,6 +12,7 @@ namespace keyspan::shim {
 // any message to msgrcv. No process has this pid.
 inline constexpr pid_t kOutsideParent = 1 << 22;
 
+pid_t parent();
 long send_signal(pid_t pid, int signal);
 long queue_signal(pid_t pid, int signal, const siginfo_t* info);
 long unshare_from_others(int flags);
@@ -24,6 +25,9 @@ void announce_clone(unsigned long flags);
 
 // For a process that has seen another end, or its child stop: returns once the homes know of it too.
 void settle(pid_t child = 0, bool stopped = false);
+
+// The same, after a wait4 or a waitid.
+void settle_wait(const programs::SystemCall& call, long result);
 
 // execveat, which keeps the shim loaded.
 long execute(int folder, const char* path, char* const arguments[], char* const environment[], int flags);

@@ -56,6 +56,7 @@ __attribute__((constructor)) void watch_forks() {
 uintptr_t door_address() { return reinterpret_cast<uintptr_t>(door); }
 bool is_guarded() { return guarded; }
 void set_guarded() { guarded = true; }
+const void* guard_flag() { return &guarded; }
 
 pager::Token token() { return {door[kBells].token.space, door[kBells].token.secret}; }
 

@@ -18,6 +18,7 @@ uintptr_t door_address();
 // Whether the pager guards this address space. Until then there are no attachments, and no bell rings.
 bool is_guarded();
 void set_guarded();
+const void* guard_flag();  // one byte, for the tracer
 
 pager::Token token();
 

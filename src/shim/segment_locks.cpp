@@ -1,7 +1,8 @@
-// Two kinds of mutex need the kernel to know their owner, who may be on another machine. A robust one would
-// never report EOWNERDEAD, and a priority-inheriting one would never be handed over.
+#include "shim/segment_locks.h"
 
 #include <pthread.h>
+
+#include <atomic>
 
 #include "shim/agent.h"
 #include "shim/kernel.h"
@@ -13,6 +14,17 @@ namespace {
 
 KS_NEXT(pthread_mutex_init, int(pthread_mutex_t*, const pthread_mutexattr_t*))
 
+constexpr char kRemedy[] = "Use a plain mutex, or a semaphore with SEM_UNDO.";
+constexpr uint32_t kRobustAttribute = 0x40000000;  // glibc's
+
+constinit std::atomic<bool> makes_robust_mutexes = false;
+
+bool refuse_both() {
+  warn("a program without the preloaded library cannot have both robust mutexes and shared memory. ",
+       kRemedy);
+  return false;
+}
+
 bool needs_owner(const pthread_mutexattr_t* attributes) {
   int robust = PTHREAD_MUTEX_STALLED;
   int protocol = PTHREAD_PRIO_NONE;
@@ -23,12 +35,26 @@ bool needs_owner(const pthread_mutexattr_t* attributes) {
 
 }  // namespace
 
+bool allows_robust_mutexes() {
+  if (has_segments()) return refuse_both();
+  makes_robust_mutexes = true;
+  return true;
+}
+
+bool allows_segments() { return !makes_robust_mutexes || refuse_both(); }
+
+long set_robust(uintptr_t attributes) {
+  if (!allows_robust_mutexes()) return ENOTSUP;
+  *reinterpret_cast<uint32_t*>(attributes) |= kRobustAttribute;
+  return 0;
+}
+
 KS_EXPORT int pthread_mutex_init(pthread_mutex_t* mutex, const pthread_mutexattr_t* attributes) noexcept {
   if (attributes != nullptr && needs_owner(attributes) &&
       touches_segment(reinterpret_cast<uintptr_t>(mutex), sizeof(*mutex))) {
     warn(
         "a robust or priority-inheriting mutex in shared memory is refused: it cannot work across machines. ",
-        "Use a plain mutex, or a semaphore with SEM_UNDO.");
+        kRemedy);
     return ENOTSUP;
   }
   return next_pthread_mutex_init.get()(mutex, attributes);

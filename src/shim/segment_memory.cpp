@@ -2,11 +2,9 @@
 // the rest, and return only when shm_nattch is right on every node. They go straight to the kernel, because
 // allocators call them before dlsym can be used.
 
-#include <linux/futex.h>
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <atomic>
 #include <cstdarg>
 
 #include "shim/agent.h"
@@ -80,7 +78,7 @@ long remove_pages(uintptr_t start, uintptr_t end) {
     const uintptr_t stop = !piece ? end : inside ? std::min(piece->end, end) : piece->start;
     const long error =
         inside ? PagerLink().ask({.verb = pager::Verb::Zero, .address = start, .length = stop - start})
-               : raw(SYS_madvise, start, stop - start, MADV_REMOVE);
+               : marked(SYS_madvise, start, stop - start, MADV_REMOVE);
     if (error != 0 && (inside || error != -ENOMEM)) return error;
     if (error != 0) unmapped = error;
     start = stop;
@@ -91,19 +89,11 @@ long remove_pages(uintptr_t start, uintptr_t end) {
 long advise(uintptr_t start, size_t length, int advice) {
   const bool valid = start % kPageSize == 0 && start + whole_pages(length) > start;
   if (advice == MADV_DONTNEED || advice == MADV_FREE || !valid || !touches_segment(start, length)) {
-    return raw(SYS_madvise, start, length, advice);
+    return marked(SYS_madvise, start, length, advice);
   }
   if (advice == MADV_REMOVE) return remove_pages(start, start + whole_pages(length));
   if (advice == kCollapse) return -EINVAL;  // as when the kernel has no huge pages for shared memory
   return change(Bell::Recount, SYS_madvise, start, length, advice);
-}
-
-// libc's own wake-ups always follow a change of the word. Nothing says whether a program's do.
-void warn_of_bare_wake(uintptr_t word, int operation) {
-  static constinit std::atomic<bool> warned = false;
-  if (operation != FUTEX_WAKE && operation != FUTEX_WAKE_BITSET) return;
-  if (warned || !touches_segment(word, sizeof(uint32_t)) || warned.exchange(true)) return;
-  warn("FUTEX_WAKE on shared memory wakes sleepers on other machines only if the futex's value has changed");
 }
 
 std::optional<long> dispatch(long number, const long* a) {
@@ -141,9 +131,6 @@ std::optional<long> dispatch(long number, const long* a) {
       return bounce_read(a[0], parts, a[2], a[3], a[5]);
     case SYS_process_vm_writev:
       if (refuses_foreign_write(a[0], reinterpret_cast<const iovec*>(a[3]), a[4])) return -EFAULT;
-      return std::nullopt;
-    case SYS_futex:
-      warn_of_bare_wake(a[0], a[1]);
       return std::nullopt;
     case SYS_io_submit:
       return submit_unless_pinning(a[0], a[1], reinterpret_cast<iocb**>(a[2]));

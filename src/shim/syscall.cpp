@@ -5,6 +5,7 @@
 
 #include "shim/calls.h"
 #include "shim/direct_files.h"
+#include "shim/futexes.h"
 #include "shim/kernel.h"
 #include "shim/next.h"
 #include "shim/process.h"
@@ -34,6 +35,14 @@ T* pointer(long word) {
     case SYS_rt_sigqueueinfo:
       result = queue_signal(a, b, pointer<siginfo_t>(c));
       return true;
+    case SYS_getppid:
+      result = parent();
+      return true;
+    case SYS_wait4:
+    case SYS_waitid:
+      result = raw(call.number, a, b, c, d, e);
+      settle_wait(call, result);
+      return true;
     case SYS_shmat:
       segment_syscall(call.number, call.arguments, result);
       if (!failed(result)) guard_direct_files();
@@ -47,16 +56,17 @@ T* pointer(long word) {
     case SYS_execveat:
       result = execute(a, pointer<char>(b), pointer<char*>(c), pointer<char*>(d), e);
       return true;
-    case SYS_clone:
-      announce_clone(a);
-      if (b != 0 || (a & CLONE_VM) != 0) return false;  // the child cannot return through these frames
-      result = raw(SYS_clone, a, b, c, d, e);
-      if (result > 0) announce_clone(a);
+    case SYS_clone3: {  // the filter cannot read its flags, as it does those of clone
+      const uint64_t flags = clone_flags(call);
+      if ((flags & (CLONE_SYSVSEM | CLONE_THREAD)) != CLONE_SYSVSEM) return false;
+      result = -ENOSYS;  // programs fall back to clone
       return true;
-    case SYS_clone3:
-      announce_clone(clone_flags(call));
-      return false;  // the agent finds a child that shares the undo list at that child's first call
+    }
     default:
+      if (const std::optional<long> made = segment_futex(call)) {
+        result = *made;
+        return true;
+      }
       return segment_syscall(call.number, call.arguments, result);
   }
 }

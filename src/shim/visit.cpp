@@ -1,17 +1,16 @@
 #include "shim/visit.h"
 
-#include <linux/futex.h>
 #include <sched.h>
-#include <sys/wait.h>
 
 #include "shim/agent.h"
 #include "shim/calls.h"
 #include "shim/exchange.h"
-#include "shim/own_memory.h"
+#include "shim/ftok.h"
+#include "shim/futexes.h"
 #include "shim/process.h"
-#include "shim/robust_wait.h"
 #include "shim/segment.h"
 #include "shim/segment_door.h"
+#include "shim/segment_locks.h"
 #include "warden/entry_protocol.h"
 
 namespace keyspan::shim {
@@ -19,13 +18,6 @@ namespace {
 
 using programs::Op;
 using programs::SystemCall;
-
-template <class T>
-T read_or_zero(uintptr_t address) {
-  T value{};
-  OwnMemory().read(address, &value, sizeof(value));
-  return value;
-}
 
 void announce_exec(bool starting) {
   if (is_enrolled()) tell_agent({.op = Op::Exec, .number = starting});
@@ -50,14 +42,18 @@ std::optional<long> before(Visit& visit) {
     case SYS_clone3:
       announce_clone(clone_flags(call));
       return std::nullopt;
-    case SYS_futex:
-      if (const long operation = b & FUTEX_CMD_MASK;
-          operation == FUTEX_WAIT || operation == FUTEX_WAIT_BITSET)
-        return wait_for_robust_mutex(call);
-      if (touches_segment(a, sizeof(uint32_t)))
-        die("a priority-inheriting mutex in shared memory cannot work across machines; use a plain one");
-      return std::nullopt;
+    case SYS_stat:
+      return stat_for_ftok(reinterpret_cast<const char*>(a), *reinterpret_cast<struct stat*>(b));
+    case SYS_newfstatat:
+      return stat_for_ftok(reinterpret_cast<const char*>(b), *reinterpret_cast<struct stat*>(c));
+    case kSetRobustCall:
+      return set_robust(a);
+    case SYS_get_robust_list:  // by which musl asks whether it may make such a mutex
+      return a != 0 || allows_robust_mutexes() ? std::nullopt : std::optional(-ENOTSUP);
+    case SYS_shmat:
+      return allows_segments() ? attach_segment(a, reinterpret_cast<void*>(b), c) : -ENOTSUP;
     default:
+      if (const std::optional<long> result = segment_futex(call)) return result;
       if (long result = 0; segment_syscall(call.number, call.arguments, result)) return result;
       return std::nullopt;
   }
@@ -66,11 +62,8 @@ std::optional<long> before(Visit& visit) {
 void after(const SystemCall& call, long result) {
   switch (call.number) {
     case SYS_wait4:
-      return settle(result, WIFSTOPPED(read_or_zero<int>(call.arguments[1])));
-    case SYS_waitid: {
-      const auto info = read_or_zero<siginfo_t>(call.arguments[2]);
-      return settle(info.si_pid, info.si_code == CLD_STOPPED);
-    }
+    case SYS_waitid:
+      return settle_wait(call, result);
     case SYS_execve:
     case SYS_execveat:
       return announce_exec(false);
@@ -96,7 +89,8 @@ extern "C" [[noreturn]] void keyspan_visit(Visit& visit) {
   } else {
     after(visit.call, visit.result);
   }
-  raw(kLeaveCall, result.has_value(), result.value_or(0), visit.signal.si_signo, 0, 0, warden::kShimCallMark);
+  raw(kLeaveCall, result.has_value(), result.value_or(0), visit.signal.si_signo, guard_flag(), 0,
+      warden::kShimCallMark);
   die("the tracer is gone");
 }
 

@@ -117,6 +117,8 @@ std::string describe(const sysv::Request& request) {
           },
           [](const sysv::Attach& call) { return fmt::format("shmat({})", call.id); },
           [](const sysv::CountMappings& call) { return fmt::format("shmdt({})", call.id); },
+          [](const sysv::FindSharers& call) { return fmt::format("sharers({})", call.id); },
+          [](const sysv::Sighting& file) { return fmt::format("ftok({})", file.inode); },
       },
       request);
 }

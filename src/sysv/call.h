@@ -12,6 +12,7 @@
 #include "base/bytes.h"
 #include "base/fields.h"
 #include "model/ids.h"
+#include "sysv/sighting.h"
 
 namespace keyspan::sysv {
 
@@ -119,11 +120,21 @@ struct Attach {
 struct CountMappings {
   int32_t id = 0;
   int32_t change = 0;
+  bool failed = false;  // it takes back an Attach, and what that set
 
-  KS_FIELDS(id, change)
+  KS_FIELDS(id, change, failed)
 };
 
-using Request = std::variant<Get, Operate, Send, Receive, Control, Attach, CountMappings>;
+// Asks which nodes map a segment. The result's data is an encoded std::vector<Origin>.
+struct FindSharers {
+  int32_t id = 0;
+
+  KS_FIELDS(id)
+};
+
+// A Sighting is ftok; see FileKeys::resolve.
+using Request =
+    std::variant<Get, Operate, Send, Receive, Control, Attach, CountMappings, FindSharers, Sighting>;
 
 struct Result {
   int64_t value = 0;  // the call's return value, or -errno

@@ -79,15 +79,17 @@ Bytes segment_info(const Limits& limits, const Tally* total) {
 }  // namespace
 
 Target target_of(const Request& request) {
-  return std::visit(Overloaded{
-                        [](const Get& get) { return Target{get.kind, 0}; },
-                        [](const Operate& operate) { return Target{Kind::Set, operate.id}; },
-                        [](const Send& send) { return Target{Kind::Queue, send.id}; },
-                        [](const Receive& receive) { return Target{Kind::Queue, receive.id}; },
-                        [](const Control& control) { return Target{control.kind, control.id}; },
-                        [](const auto& mapping) { return Target{Kind::Segment, mapping.id}; },
-                    },
-                    request);
+  return std::visit(
+      Overloaded{
+          [](const Get& get) { return Target{get.kind, 0}; },
+          [](const Operate& operate) { return Target{Kind::Set, operate.id}; },
+          [](const Send& send) { return Target{Kind::Queue, send.id}; },
+          [](const Receive& receive) { return Target{Kind::Queue, receive.id}; },
+          [](const Control& control) { return Target{control.kind, control.id}; },
+          [](const Sighting& file) { return Target{Kind::Segment, static_cast<uint16_t>(file.inode)}; },
+          [](const auto& mapping) { return Target{Kind::Segment, mapping.id}; },
+      },
+      request);
 }
 
 int argument_error(const Request& request, const Limits& limits) {

@@ -2,6 +2,7 @@
 
 #include <cerrno>
 
+#include "base/codec.h"
 #include "sysv/permissions.h"
 
 namespace keyspan::sysv {
@@ -12,11 +13,22 @@ void Segment::run(const Call& call, const Turn& turn) {
     const uint32_t wanted = kRead | ((attach->flags & SHM_RDONLY) != 0 ? 0 : kWrite) |
                             ((attach->flags & SHM_EXEC) != 0 ? kExecute : 0);
     if (!permits(header, subject.credentials, wanted)) return turn.reply(call, -EACCES);
+    const Stamp before{subject.pid, status_.lpid, status_.atime};
     count(call.from, 1, subject.pid, turn);
+    before_attach_ = before;
     turn.tell(call.from, call.id, Done{static_cast<uint32_t>(header.key), {}, info()});
   } else if (const auto* mappings = std::get_if<CountMappings>(&call.request)) {
-    count(call.from, mappings->change, subject.pid, turn);
+    if (mappings->failed) {
+      take_back_attach(call.from, subject.pid);
+    } else {
+      count(call.from, mappings->change, subject.pid, turn);
+    }
     turn.reply(call, 0);
+  } else if (std::holds_alternative<FindSharers>(call.request)) {
+    std::vector<Origin> sharers;
+    sharers.reserve(mappings_.size());
+    for (const auto& [origin, number] : mappings_) sharers.push_back(origin);
+    turn.reply(call, 0, encode(sharers));
   } else {
     turn.reply(call, -lock(std::get<Control>(call.request), subject.credentials));
   }
@@ -46,6 +58,21 @@ void Segment::count(const Origin& origin, int64_t change, int32_t pid, const Tur
   if (change == 0) return;
   (change > 0 ? status_.atime : status_.dtime) = turn.now();
   status_.lpid = pid;
+  if (change > 0) before_attach_.reset();
+  if (before_attach_) before_attach_->lpid = pid;
+  add(origin, change);
+}
+
+void Segment::take_back_attach(const Origin& origin, int32_t pid) {
+  if (before_attach_ && before_attach_->attacher == pid) {
+    status_.lpid = before_attach_->lpid;
+    status_.atime = before_attach_->atime;
+    before_attach_.reset();
+  }
+  add(origin, -1);
+}
+
+void Segment::add(const Origin& origin, int64_t change) {
   int64_t& own = mappings_[origin];
   change = std::max(change, -own);  // an origin cannot take away another's
   own += change;

@@ -33,14 +33,26 @@ class Segment {
 
   Header header;
 
-  KS_FIELDS(header, status_, mappings_)
+  KS_FIELDS(header, status_, mappings_, before_attach_)
 
  private:
+  // What the status would say without the last attach, which may yet fail on its node.
+  struct Stamp {
+    int32_t attacher = 0;
+    int32_t lpid = 0;
+    int64_t atime = 0;
+
+    KS_FIELDS(attacher, lpid, atime)
+  };
+
+  void take_back_attach(const Origin& origin, int32_t pid);
+  void add(const Origin& origin, int64_t change);
   void count(const Origin& origin, int64_t change, int32_t pid, const Turn& turn);
   int lock(const Control& control, const Credentials& who);
 
   SegmentStatus status_;
   absl::btree_map<Origin, int64_t> mappings_;  // all positive
+  std::optional<Stamp> before_attach_;
 };
 
 }  // namespace keyspan::sysv

@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include "programs/marshal.h"
+#include "tracer/space.h"
 
 namespace keyspan::tracer {
 
@@ -12,17 +13,20 @@ constexpr bool is_system_v(long number) {
   return programs::is_marshalled(number) || number == SYS_shmat || number == SYS_shmdt;
 }
 
-// Whether the call makes a descriptor for O_DIRECT reads. The filter reports these too.
-bool opens_directly(const programs::SystemCall& call);
+constexpr bool is_stat(long number) { return number == SYS_stat || number == SYS_newfstatat; }
 
 struct Concern {
   bool before = false;
   bool after = false;  // if has_news() says so
 };
 
-Concern concern_of(pid_t thread, const programs::SystemCall& call, bool may_have_segments);
+// `space` is null for a process that is not traced, which has the preloaded shim or a debugger.
+Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* space);
+
+// Whether the call could have slept, so that a signal may rightly end it with EINTR.
+bool may_sleep(pid_t thread, const programs::SystemCall& call);
 
 // Whether the shim must hear of this result of a call whose concern is `after`.
-bool has_news(pid_t thread, const programs::SystemCall& call, long result);
+bool has_news(const programs::SystemCall& call, long result);
 
 }  // namespace keyspan::tracer

@@ -1,14 +1,12 @@
 #include "tracer/executable.h"
 
 #include <elf.h>
-#include <sys/mman.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <cstring>
-#include <optional>
 
 #include "os/proc.h"
+#include "shim/segment_locks.h"
 #include "tracer/concerns.h"
 
 namespace keyspan::tracer {
@@ -19,7 +17,10 @@ using namespace std::string_view_literals;
 // The starts or the middles of glibc's functions.
 constexpr auto kSyscallCode = "\x48\x89\xf8\x48\x89\xf7\x48\x89\xd6\x48\x89\xca"sv;
 constexpr auto kFtokCode = "\xc1\xe3\x18\xc1\xe0\x10\x25\x00\x00\xff\x00"sv;
-constexpr auto kSetRobustCode = "\x8b\x07\x0d\x00\x00\x00\x40\x89\x07"sv;
+constexpr auto kSetRobustCode = "\x8b\x07\x0d\x00\x00\x00\x40\x89\x07\x31\xc0\xc3"sv;
+
+// musl passes wait4's number to a function.
+constexpr auto kWaitNumberCode = "\xbf\x3d\x00\x00\x00"sv;
 
 constexpr char kMoveToEax = '\xb8';
 constexpr char kMoveToEdi = '\xbf';
@@ -35,19 +36,21 @@ int32_t operand(std::string_view code, size_t instruction) {
   return value;
 }
 
-// Whether the number of a System V call is loaded shortly before `at`.
-bool loads_number(std::string_view code, size_t at, char opcode) {
+bool is_wait(long number) { return number == SYS_wait4 || number == SYS_waitid; }
+
+// Whether the number of a wanted call is loaded shortly before `at`.
+bool loads_number(std::string_view code, size_t at, char opcode, bool wanted(long)) {
   constexpr size_t kReach = 48;
   for (size_t move = at - std::min(at, kReach); move + 5 <= at; ++move) {
-    if (code[move] == opcode && is_system_v(operand(code, move))) return true;
+    if (code[move] == opcode && wanted(operand(code, move))) return true;
   }
   return false;
 }
 
-bool has_inline_call(std::string_view code) {
+bool has_inline_call(std::string_view code, bool wanted(long)) {
   constexpr auto kSystemCall = "\x0f\x05"sv;
   for (size_t at = code.find(kSystemCall); at != code.npos; at = code.find(kSystemCall, at + 1)) {
-    if (loads_number(code, at, kMoveToEax)) return true;
+    if (loads_number(code, at, kMoveToEax, wanted)) return true;
   }
   return false;
 }
@@ -59,39 +62,36 @@ bool has_call_through_syscall(std::string_view code) {
   for (const char call_or_jump : {'\xe8', '\xe9'}) {
     for (size_t at = code.find(call_or_jump); at < code.size() - 5; at = code.find(call_or_jump, at + 1)) {
       const size_t target = at + 5 + operand(code, at);
-      if (function - target <= kLandingPad && loads_number(code, at, kMoveToEdi)) return true;
+      if (function - target <= kLandingPad && loads_number(code, at, kMoveToEdi, is_system_v)) return true;
     }
   }
   return false;
 }
 
-// Nothing if root may not read the file, as on NFS.
-std::optional<bool> examine(pid_t thread, bool test(std::string_view)) {
-  const os::Fd file = os::open_proc(thread, "exe");
-  struct stat status{};
-  if (fstat(file.get(), &status) != 0) return std::nullopt;
-  void* start = mmap(nullptr, status.st_size, PROT_READ, MAP_PRIVATE, file.get(), 0);
-  if (start == MAP_FAILED) return std::nullopt;
-  const bool holds = test(std::string_view(static_cast<const char*>(start), status.st_size));
-  munmap(start, status.st_size);
-  return holds;
+// Turns the branch that sets the flag into a call for the shim.
+void divert_set_robust(pid_t thread, const Code& code) {
+  const size_t at = find(code.bytes, kSetRobustCode);
+  if (at == code.bytes.npos) return;
+  constexpr char kCallAndReturn[] = {
+      kMoveToEax, static_cast<char>(shim::kSetRobustCall), 0, 0, 0, '\x0f', '\x05', '\xc3'};
+  poke(thread, code.start + at, kCallAndReturn, sizeof(kCallAndReturn));
 }
 
 }  // namespace
 
-bool may_use_system_v(pid_t thread) {
-  const auto uses = [](std::string_view code) {
-    return has_inline_call(code) || has_call_through_syscall(code) || find(code, kFtokCode) != code.npos;
-  };
+Traits prepare_program(pid_t thread) {
   const bool has_loader = os::auxiliary_value(thread, AT_BASE).value_or(0) != 0;
-  return has_loader || examine(thread, uses).value_or(true);
-}
-
-bool may_make_robust_mutexes(pid_t thread) {
-  const auto makes = [](std::string_view code) {
-    return find(code, kSetRobustCode) != code.npos || find(code, "pthread_mutexattr_setrobust") != code.npos;
-  };
-  return examine(thread, makes).value_or(false);
+  Traits traits{.uses_system_v = has_loader, .has_ftok = has_loader};  // it can always load more code
+  for (const Code& mapping : code_of(thread)) {
+    const std::string_view code = mapping.bytes;
+    divert_set_robust(thread, mapping);
+    traits.has_ftok = traits.has_ftok || find(code, kFtokCode) != code.npos;
+    traits.uses_system_v = traits.uses_system_v || traits.has_ftok || has_inline_call(code, is_system_v) ||
+                           has_call_through_syscall(code);
+    traits.waits = traits.waits || traits.uses_system_v || has_inline_call(code, is_wait) ||
+                   find(code, kWaitNumberCode) != code.npos;
+  }
+  return traits;
 }
 
 }  // namespace keyspan::tracer

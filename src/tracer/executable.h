@@ -1,14 +1,19 @@
 #pragma once
 
-// What the tracer can tell of a program without the shim from its file, which need have no symbols.
+// What the tracer can tell of a program without the shim from its code, which need have no symbols.
 
 #include <sys/types.h>
 
 namespace keyspan::tracer {
 
-// A static program may if it has code for such a call, or for ftok. A dynamic one can always load some.
-bool may_use_system_v(pid_t thread);
+// What the program may do.
+struct Traits {
+  bool uses_system_v = false;
+  bool has_ftok = false;
+  bool waits = false;  // for children
+};
 
-bool may_make_robust_mutexes(pid_t thread);
+// Call it as the program starts. It also diverts glibc's pthread_mutexattr_setrobust to the shim.
+Traits prepare_program(pid_t thread);
 
 }  // namespace keyspan::tracer

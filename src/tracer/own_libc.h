@@ -1,15 +1,13 @@
 #pragma once
 
-// The shim replaces ftok and getppid. A program without it has libc's own, which can be reached
-// only through the results of their system calls.
+// The shim replaces ftok. A program without it has libc's own, which can be reached only through its stat.
 
 #include <sys/types.h>
 #include <sys/user.h>
 
 namespace keyspan::tracer {
 
-// Call it when one of the thread's system calls returns, if steers_libc holds for that call.
-void steer_libc(pid_t thread, user_regs_struct registers);
-bool steers_libc(long number);
+// `call` has the registers of a stat or a newfstatat.
+bool is_called_by_ftok(pid_t thread, const user_regs_struct& call);
 
 }  // namespace keyspan::tracer

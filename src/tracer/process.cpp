@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/kcmp.h>
+#include <poll.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -12,14 +13,28 @@
 #include "os/pidfd.h"
 #include "os/proc.h"
 #include "pager/protocol.h"
-#include "shim/mounts.h"
 
 namespace keyspan::tracer {
 namespace {
 
 constexpr int kThreadPidfd = O_EXCL;  // PIDFD_THREAD, since Linux 6.9
 
+constexpr uint64_t kMostCode = 1 << 30;
+
 std::string path_of(pid_t thread, std::string_view name) { return fmt::format("/proc/{}/{}", thread, name); }
+
+pid_t status_field(pid_t thread, std::string_view label) {
+  const std::string status = os::read_proc(thread, "status");
+  const size_t start = status.find(label);
+  return start == status.npos ? 0 : atoi(status.c_str() + start + label.size());
+}
+
+// It asks the file system nothing, because a FUSE server may be waiting for this tracer.
+struct statx file_of(pid_t thread, int descriptor) {
+  struct statx file{};
+  statx(AT_FDCWD, fmt::format("/proc/{}/fd/{}", thread, descriptor).c_str(), AT_STATX_DONT_SYNC, 0, &file);
+  return file;
+}
 
 }  // namespace
 
@@ -40,44 +55,41 @@ std::optional<LoadedShim> find_shim(pid_t thread) {
 }
 
 bool has_segment(pid_t thread) {
-  const std::string name = fmt::format("/memfd:{}", pager::kFilePrefix);
-  return shim::any_line(path_of(thread, "maps").c_str(),
-                        [&](std::string_view line) { return line.find(name) != line.npos; });
+  return os::read_proc(thread, "maps").find(fmt::format("/memfd:{}", pager::kFilePrefix)) !=
+         std::string::npos;
 }
 
-pid_t first_thread(pid_t thread) {
-  std::ifstream status(path_of(thread, "status"));
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with("Tgid:")) return std::stoi(line.substr(line.find('\t')));
-  }
-  return 0;
-}
+pid_t first_thread(pid_t thread) { return status_field(thread, "\nTgid:"); }
+pid_t parent_of(pid_t thread) { return status_field(thread, "\nPPid:"); }
 
 bool share_memory(pid_t one, pid_t other) { return syscall(SYS_kcmp, one, other, KCMP_VM, 0, 0) == 0; }
 
-bool is_direct(pid_t thread, int descriptor) {
-  std::ifstream facts(path_of(thread, fmt::format("fdinfo/{}", descriptor)));
-  for (std::string word; facts >> word;) {
-    if (int flags = 0; word == "flags:" && facts >> std::oct >> flags) return (flags & O_DIRECT) != 0;
-  }
-  return false;
-}
-
-// It asks the file system nothing, because a FUSE server may be waiting for this tracer.
-bool is_on_fuse(pid_t thread, int descriptor) {
-  struct statx file{};
-  if (statx(AT_FDCWD, fmt::format("/proc/{}/fd/{}", thread, descriptor).c_str(), AT_STATX_DONT_SYNC, 0,
-            &file) != 0)
-    return false;
-  if (file.stx_dev_major != 0 || S_ISFIFO(file.stx_mode) || S_ISSOCK(file.stx_mode)) return false;
-  const auto mount = shim::find_mount(path_of(thread, "mountinfo").c_str(), makedev(0, file.stx_dev_minor));
-  return mount && std::string_view(mount->type).starts_with("fuse");
-}
-
 bool is_pipe(pid_t thread, int descriptor) {
-  struct stat status{};
-  return stat(path_of(thread, fmt::format("fd/{}", descriptor)).c_str(), &status) == 0 &&
-         (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode));
+  const mode_t mode = file_of(thread, descriptor).stx_mode;
+  return S_ISFIFO(mode) || S_ISSOCK(mode);
+}
+
+bool may_block(pid_t thread, int descriptor) {
+  const mode_t mode = file_of(thread, descriptor).stx_mode;
+  if (S_ISREG(mode) || S_ISBLK(mode)) return false;
+  const os::Fd process(os::open_pidfd(thread, kThreadPidfd));
+  const os::Fd file(syscall(SYS_pidfd_getfd, process.get(), descriptor, 0));
+  pollfd input{file.get(), POLLIN};
+  return !file || ((fcntl(file.get(), F_GETFL) & O_NONBLOCK) == 0 && poll(&input, 1, 0) == 0);
+}
+
+std::vector<Code> code_of(pid_t thread) {
+  std::vector<Code> found;
+  std::ifstream maps(path_of(thread, "maps"));
+  for (std::string line; std::getline(maps, line);) {
+    char* rest = nullptr;
+    Code code{.start = strtoull(line.c_str(), &rest, 16)};
+    const uint64_t end = strtoull(rest + 1, &rest, 16);
+    if (rest[3] != 'x' || line.ends_with(']')) continue;
+    code.bytes.resize(std::min(end - code.start, kMostCode));
+    if (peek(thread, code.start, code.bytes.data(), code.bytes.size())) found.push_back(std::move(code));
+  }
+  return found;
 }
 
 bool peek(pid_t thread, uint64_t address, void* to, size_t size) {

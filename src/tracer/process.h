@@ -6,7 +6,9 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
+#include <vector>
 
 namespace keyspan::tracer {
 
@@ -21,10 +23,18 @@ std::optional<LoadedShim> find_shim(pid_t thread);
 
 bool has_segment(pid_t thread);
 pid_t first_thread(pid_t thread);  // of its process; 0 if it is gone
+pid_t parent_of(pid_t thread);
 bool share_memory(pid_t one, pid_t other);
-bool is_direct(pid_t thread, int descriptor);
-bool is_on_fuse(pid_t thread, int descriptor);
 bool is_pipe(pid_t thread, int descriptor);
+bool may_block(pid_t thread, int descriptor);  // in a read that a signal can interrupt
+
+// An executable mapping of a file.
+struct Code {
+  uint64_t start = 0;
+  std::string bytes;
+};
+
+std::vector<Code> code_of(pid_t thread);
 
 // Neither waits for a segment's page: they fail.
 bool peek(pid_t thread, uint64_t address, void* to, size_t size);

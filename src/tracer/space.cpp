@@ -1,8 +1,10 @@
 #include "tracer/space.h"
 
 #include <sys/mman.h>
+#include <sys/uio.h>
 
 #include "shim/visit.h"
+#include "warden/entry_protocol.h"
 
 asm(".pushsection .rodata\n"
     ".balign 16\n"
@@ -35,11 +37,21 @@ Space Space::forked() const {
   return copy;
 }
 
+bool Space::may_have_segments(pid_t thread) const {
+  if (segment_flag_ == 0) return preloaded_;
+  char flag = 1;
+  const iovec to{&flag, sizeof(flag)};
+  const iovec from{reinterpret_cast<void*>(segment_flag_), sizeof(flag)};
+  process_vm_readv(thread, &to, 1, &from, 1, 0);
+  return flag != 0;
+}
+
 std::optional<programs::SystemCall> Space::next_step(bool needs_stack) const {
   if (shim_.entry != 0) return needs_stack ? std::optional(map(kStackSize)) : std::nullopt;
   if (image_ == 0) return map(resident_shim.size);
   return programs::SystemCall{SYS_mprotect,
-                              {static_cast<long>(image_), resident_shim.code_size, PROT_READ | PROT_EXEC}};
+                              {static_cast<long>(image_), resident_shim.code_size, PROT_READ | PROT_EXEC, 0,
+                               0, warden::kShimCallMark}};
 }
 
 bool Space::finish_step(pid_t thread, const programs::SystemCall& step, long result) {

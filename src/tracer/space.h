@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "programs/marshal.h"
+#include "tracer/executable.h"
 #include "tracer/process.h"
 
 namespace keyspan::tracer {
@@ -23,9 +24,18 @@ class Space {
   bool is_in_shim(uint64_t address) const { return address >= shim_.code_start && address < shim_.code_end; }
   uint64_t entry() const { return shim_.entry; }
 
-  // The preloaded shim attaches segments unseen.
-  bool may_have_segments() const { return preloaded_ || attached_; }
-  void note_attach() { attached_ = true; }
+  // Whether its threads stop at every system call, because the filter cannot pick out those that matter.
+  bool is_stepped() const { return stepped_; }
+  void step() { stepped_ = traits_.uses_system_v = true; }
+
+  void set_traits(const Traits& traits) { traits_ = traits; }
+  bool has_ftok() const { return traits_.has_ftok; }
+  bool uses_system_v() const { return traits_.uses_system_v; }
+  void note_system_v() { traits_.uses_system_v = true; }
+
+  // The shim has a flag for this, and gives its address at the end of each visit.
+  bool may_have_segments(pid_t thread) const;
+  void set_segment_flag(uint64_t address) { segment_flag_ = address; }
 
   // A system call that some thread must make before the shim can run, if there is one.
   std::optional<programs::SystemCall> next_step(bool needs_stack) const;
@@ -40,7 +50,9 @@ class Space {
  private:
   LoadedShim shim_;
   bool preloaded_ = false;
-  bool attached_ = false;
+  bool stepped_ = false;
+  Traits traits_;
+  uint64_t segment_flag_ = 0;
   uint64_t image_ = 0;  // where the resident shim has been copied to
   std::vector<uint64_t> stacks_;
   std::vector<uint64_t> free_stacks_;

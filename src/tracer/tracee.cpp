@@ -11,9 +11,9 @@
 #include <utility>
 
 #include "os/ptrace.h"
-#include "tracer/concerns.h"
-#include "tracer/executable.h"
+#include "shim/process.h"
 #include "tracer/own_libc.h"
+#include "tracer/routes.h"
 
 namespace keyspan::tracer {
 namespace {
@@ -74,11 +74,12 @@ void Tracee::set(const user_regs_struct& registers) const { ptrace(PTRACE_SETREG
 
 void Tracee::set_signal_mask(uint64_t mask) const { ptrace(PTRACE_SETSIGMASK, thread_, sizeof(mask), &mask); }
 
-void Tracee::resume(int signal) const { ptrace(saved_ ? PTRACE_CONT : PTRACE_SYSCALL, thread_, 0, signal); }
+bool Tracee::is_stepping() const {
+  return !saved_ && (space_->is_stepped() || awaits_entry_ || call_.number >= 0);
+}
 
-bool Tracee::is_cloning() const {
-  return call_.number == SYS_fork || call_.number == SYS_vfork || call_.number == SYS_clone ||
-         call_.number == SYS_clone3;
+void Tracee::resume(int signal) const {
+  ptrace(is_stepping() ? PTRACE_SYSCALL : PTRACE_CONT, thread_, 0, signal);
 }
 
 void Tracee::inherit(const Tracee& parent) {
@@ -86,6 +87,47 @@ void Tracee::inherit(const Tracee& parent) {
   if (!newborn_) return;
   call_ = parent.call_;
   stack_ = space_->take_stack();
+}
+
+std::optional<long> Tracee::on_notification(const SystemCall& call, uint64_t address) {
+  if (call.number == SYS_getppid && parent_is_outside_)
+    return *parent_is_outside_ ? std::optional(shim::kOutsideParent) : std::nullopt;
+  if (saved_ || call_.number >= 0) {  // it has stopped for this call already
+    let_through_ = true;
+    return std::nullopt;
+  }
+  if (is_system_v(call.number)) space_->note_system_v();
+  const Concern concern = space_->is_in_shim(address) ? Concern{} : concern_of(thread_, call, space_.get());
+  if (!concern.before && !concern.after && call.number != SYS_getppid) return std::nullopt;
+  held_ = true;
+  ptrace(PTRACE_INTERRUPT, thread_, 0, 0);
+  return os::kRestartAlways;
+}
+
+// A visit can start from this stop, which saves two more. Anything else waits for the call to start again.
+void Tracee::on_held_call() {
+  const user_regs_struct held = registers();
+  if (static_cast<int64_t>(held.rax) != os::kRestartAlways) return;
+  const Concern concern = examine(held);
+  if (stack_ == 0) stack_ = space_->take_stack();
+  awaits_entry_ = !concern.before || space_->next_step(stack_ == 0);
+  if (awaits_entry_) return;
+  call_ = call_in(held);
+  serve(concern);
+}
+
+Concern Tracee::examine(const user_regs_struct& at_entry) const {
+  const SystemCall call = call_in(at_entry);
+  if (space_->is_in_shim(at_entry.rip)) return {};
+  const Concern concern = concern_of(thread_, call, space_.get());
+  return concern.before && is_stat(call.number) && !is_called_by_ftok(thread_, at_entry) ? Concern{}
+                                                                                         : concern;
+}
+
+void Tracee::serve(Concern concern) {
+  took_signal_ = let_through_ = false;
+  visit_after_ = concern.after;
+  if (concern.before) visit(Visit::Moment::Before, 0);
 }
 
 void Tracee::on_system_call() {
@@ -99,27 +141,17 @@ void Tracee::on_system_call() {
 // This stop comes before the filter, and no signal can end it, so the call is seen exactly once.
 void Tracee::on_entry() {
   const user_regs_struct at_entry = registers();
-  if (space_->is_in_shim(at_entry.rip)) return;
   call_ = call_in(at_entry);
-  took_signal_ = false;
-  const Concern concern = concern_of(thread_, call_, space_->may_have_segments());
-  if (!concern.before && !concern.after) return;
-
-  if (stack_ == 0) stack_ = space_->take_stack();
-  if (const std::optional<SystemCall> step = space_->next_step(stack_ == 0)) {
-    before_step_ = at_entry;
-    return set(with_call(at_entry, *step));
-  }
-  if (call_.number == SYS_shmat) {
-    if (!space_->may_have_segments() && may_make_robust_mutexes(thread_)) {
-      tell(thread_,
-           "this program can make robust mutexes; in shared memory, pthread_mutex_trylock on one may never "
-           "report a dead owner. Use pthread_mutex_lock, or a semaphore with SEM_UNDO.");
+  awaits_entry_ = false;
+  const Concern concern = examine(at_entry);
+  if (concern.before || concern.after) {
+    if (stack_ == 0) stack_ = space_->take_stack();
+    if (const std::optional<SystemCall> step = space_->next_step(stack_ == 0)) {
+      before_step_ = at_entry;
+      return set(with_call(at_entry, *step));
     }
-    space_->note_attach();
   }
-  visit_after_ = concern.after;
-  if (concern.before) visit(Visit::Moment::Before, 0);
+  serve(concern);
 }
 
 void Tracee::on_exit(long result) {
@@ -132,11 +164,14 @@ void Tracee::on_exit(long result) {
     }
     set(again);
     before_step_.reset();
-  } else if (std::exchange(visit_after_, false) && has_news(thread_, call_, result)) {
+    awaits_entry_ = true;
+  } else if (std::exchange(visit_after_, false) && has_news(call_, result)) {
     visit(Visit::Moment::After, result);
-  } else if (space_->is_resident() && steers_libc(call_.number)) {
-    steer_libc(thread_, registers());
+  } else if (call_.number == SYS_getppid && result >= 0) {
+    parent_is_outside_ = result == 0;  // a later parent is on the same side
+    if (result == 0) set(with_result(registers(), shim::kOutsideParent));
   }
+  if (result == os::kRestartIfAsked) awaits_entry_ = true;  // so that let_through_ still speaks of this call
   call_.number = -1;
 }
 
@@ -181,7 +216,11 @@ void Tracee::on_seccomp() {
     set_signal_mask(saved_->signal_mask);
   }
   set(has_result ? with_result(saved_->registers, leaving.rsi) : saved_->registers);
-  if (has_result) visit_after_ = false;
+  space_->set_segment_flag(leaving.r10);
+  if (has_result) {
+    visit_after_ = false;
+    call_.number = -1;
+  }
   took_signal_ = has_result && static_cast<long>(leaving.rsi) == -EINTR;
   saved_.reset();
 }
@@ -195,11 +234,12 @@ void Tracee::carry_signal(uint64_t signal_mask) {
   syscall(SYS_tkill, thread_, kCarrier);
 }
 
-// A call that was waiting in the filter when the tracer attached has had no effect.
+// A call that was interrupted as it waited in the filter has had no effect.
 void Tracee::restart_held_call() const {
   user_regs_struct now = registers();
-  const bool is_held = is_system_v(now.orig_rax) || opens_directly(call_in(now));
-  if (!is_held || static_cast<int64_t>(now.rax) != os::kRestartIfAsked) return;
+  const SystemCall call = call_in(now);
+  if (static_cast<int64_t>(now.rax) != os::kRestartIfAsked || !is_routed(call, now.rip)) return;
+  if (awaits_entry_ ? let_through_ : may_sleep(thread_, call)) return;
   now.rax = os::kRestartAlways;
   set(now);
 }
@@ -214,6 +254,7 @@ void Tracee::on_interrupt() {
   if (std::exchange(newborn_, false)) return visit(Visit::Moment::After, 0);
   restart_held_call();
   if (!was_stopped) os::restart_interrupted_call(thread_);
+  if (std::exchange(held_, false)) on_held_call();
 }
 
 bool Tracee::pass_signal_back(int signal, Tracee& first) const {

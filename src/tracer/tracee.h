@@ -6,12 +6,14 @@
 #include <memory>
 
 #include "shim/visit.h"
+#include "tracer/concerns.h"
 #include "tracer/space.h"
 
 namespace keyspan::tracer {
 
-// One traced thread. It stops at each system call, except while it visits the shim. The methods are for a
-// thread that is stopped, and do nothing harmful if it has just been killed.
+// One traced thread. It runs freely until the filter reports a call that matters, and then stops as that call
+// starts and ends. The methods are for a thread that is stopped, and do nothing harmful if it has just been
+// killed.
 class Tracee {
  public:
   Tracee(pid_t thread, std::shared_ptr<Space> space) : thread_(thread), space_(std::move(space)) {}
@@ -20,11 +22,11 @@ class Tracee {
 
   const std::shared_ptr<Space>& space() const { return space_; }
 
-  // Whether its last system call may have made a child that the kernel has not yet reported.
-  bool is_cloning() const;
-
   // For a new thread or process, before its first stop.
   void inherit(const Tracee& parent);
+
+  // For a thread that waits in the filter. Returns the call's result, or nothing if it is to go on.
+  std::optional<long> on_notification(const programs::SystemCall& call, uint64_t address);
 
   void on_system_call();
   void on_seccomp();
@@ -56,7 +58,11 @@ class Tracee {
   void carry_signal(uint64_t signal_mask);
   user_regs_struct registers() const;
   void set(const user_regs_struct& registers) const;
+  bool is_stepping() const;
+  void on_held_call();
   void on_entry();
+  Concern examine(const user_regs_struct& at_entry) const;
+  void serve(Concern concern);
   void on_exit(long result);
   void visit(shim::Visit::Moment moment, long result);
   void restart_held_call() const;
@@ -68,6 +74,10 @@ class Tracee {
 
   programs::SystemCall call_{.number = -1};  // the program's, from its entry to its exit
   bool visit_after_ = false;
+  bool held_ = false;          // the filter has reported a call, which will start again after the next stop
+  bool awaits_entry_ = false;  // it is to stop as its next call starts
+  bool let_through_ = false;   // the last call that it stopped for has passed the filter
+  std::optional<bool> parent_is_outside_;
   bool newborn_ = false;                         // a child of fork, which must visit before it runs
   bool listening_ = false;                       // stopped by a signal
   std::optional<user_regs_struct> before_step_;  // while it makes one of Space's calls in place of its own

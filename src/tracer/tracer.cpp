@@ -3,6 +3,7 @@
 #include <linux/audit.h>
 #include <linux/seccomp.h>
 #include <poll.h>
+#include <sched.h>
 #include <sys/ioctl.h>
 #include <sys/signalfd.h>
 #include <sys/wait.h>
@@ -17,6 +18,7 @@
 #include "os/ptrace.h"
 #include "tracer/concerns.h"
 #include "tracer/executable.h"
+#include "tracer/routes.h"
 #include "tracer/tracee.h"
 
 namespace keyspan::tracer {
@@ -49,9 +51,13 @@ class Tracer {
   }
 
  private:
-  void answer(const seccomp_notif& call, int64_t error, uint32_t flags = 0) const;
-  void on_direct_file(const seccomp_notif& call);
-  bool attach(pid_t thread, Clock::duration patience);
+  void answer(const seccomp_notif& notice, std::optional<long> result) const;
+  void on_start(pid_t thread, uint64_t address);
+  std::optional<long> on_call(pid_t thread, const programs::SystemCall& call, uint64_t address);
+  Tracee* attach(pid_t thread, Clock::duration patience);
+  void step(const std::shared_ptr<Space>& space);
+  bool is_traced(pid_t process) const;
+  void adopt_orphans();
   void adopt(pid_t child, const Tracee& parent, bool shares_memory);
   void on_stop(pid_t thread, Tracee& tracee, int status);
   void on_signal(pid_t thread, Tracee& tracee, int signal);
@@ -60,6 +66,7 @@ class Tracer {
   const int listener_;
   std::map<pid_t, Tracee> tracees_;
   std::map<pid_t, int> unclaimed_;  // children that stopped before their parent reported them
+  std::map<pid_t, Tracee>::node_type last_ended_;
 };
 
 pid_t event_thread(pid_t thread) {
@@ -76,62 +83,93 @@ bool seize(pid_t thread, Clock::duration patience) {
   return true;
 }
 
-void Tracer::answer(const seccomp_notif& call, int64_t error, uint32_t flags) const {
-  seccomp_notif_resp response{.id = call.id, .error = static_cast<int32_t>(error), .flags = flags};
+// Without a result, the call goes on to the kernel.
+void Tracer::answer(const seccomp_notif& notice, std::optional<long> result) const {
+  seccomp_notif_resp response{.id = notice.id, .val = result.value_or(0)};
+  if (!result) response.flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE;
   ioctl(listener_, SECCOMP_IOCTL_NOTIF_SEND, &response);
 }
 
 void Tracer::on_notification() {
-  seccomp_notif call{};
-  if (ioctl(listener_, SECCOMP_IOCTL_NOTIF_RECV, &call) != 0) return;
-  const pid_t thread = call.pid;
-  if (call.data.arch != AUDIT_ARCH_X86_64 || (call.data.nr & __X32_SYSCALL_BIT) != 0) {
+  seccomp_notif notice{};
+  if (ioctl(listener_, SECCOMP_IOCTL_NOTIF_RECV, &notice) != 0) return;
+  const pid_t thread = notice.pid;
+  const seccomp_data& data = notice.data;
+  if (data.arch != AUDIT_ARCH_X86_64 || (data.nr & __X32_SYSCALL_BIT) != 0) {
     tell(thread, "32-bit programs cannot run on Keyspan, so this one is killed; build it for x86-64");
     kill(thread, SIGKILL);
-  } else if (call.data.nr == SYS_arch_prctl) {
-    // Every libc sets the thread pointer as it starts: after the loader has mapped the shim, and before any
-    // signal has a handler that could interrupt this wait.
-    if (!tracees_.contains(thread) && !find_shim(thread) && may_use_system_v(thread)) attach(thread, 0s);
-    answer(call, 0, SECCOMP_USER_NOTIF_FLAG_CONTINUE);
-  } else if (!is_system_v(call.data.nr)) {
-    on_direct_file(call);
-  } else if (attach(thread, kSeizePatience)) {
-    answer(call, os::kRestartAlways);
+  } else if (data.nr == SYS_arch_prctl) {
+    if (!tracees_.contains(thread) && !find_shim(thread)) on_start(thread, data.instruction_pointer);
+    answer(notice, std::nullopt);
   } else {
+    programs::SystemCall call{.number = data.nr};
+    std::ranges::copy(data.args, call.arguments);
+    answer(notice, on_call(thread, call, data.instruction_pointer));
+  }
+}
+
+// Every libc sets the thread pointer as it starts: after the loader has mapped the shim, and before any
+// signal has a handler that could interrupt a wait in the filter.
+void Tracer::on_start(pid_t thread, uint64_t address) {
+  const Tracee* tracee = attach(thread, 0s);
+  if (tracee == nullptr) return;
+  const Traits traits = prepare_program(thread);
+  tracee->space()->set_traits(traits);
+  if (!is_in_executable(address) && (traits.uses_system_v || traits.waits)) step(tracee->space());
+}
+
+std::optional<long> Tracer::on_call(pid_t thread, const programs::SystemCall& call, uint64_t address) {
+  const bool system_v = is_system_v(call.number);
+  if (call.number == SYS_open || call.number == SYS_openat || call.number == SYS_fcntl) {
+    const Tracee* tracee = has_segment(thread) ? attach(thread, 0s) : nullptr;  // see shim/direct_files.h
+    if (tracee == nullptr || tracee->space()->is_stepped() || tracee->space()->is_resident())
+      return std::nullopt;
+    step(tracee->space());
+    return os::kRestartAlways;
+  }
+  if (!tracees_.contains(thread) && call.number != SYS_getppid) {
+    const Concern concern = concern_of(thread, call, nullptr);
+    if (!concern.before && !concern.after) return std::nullopt;
+  }
+  const bool essential = system_v || call.number == SYS_unshare ||
+                         (call.number == SYS_clone && (call.arguments[0] & CLONE_SYSVSEM) != 0);
+  Tracee* tracee = attach(thread, essential ? kSeizePatience : 0s);
+  if (tracee == nullptr) {
+    if (!essential) return std::nullopt;
     tell(thread,
          "a System V call from a static program or an inline instruction cannot be served under a debugger");
-    answer(call, -ENOSYS);
+    return -ENOSYS;
   }
+  if (!system_v || is_in_executable(address) || tracee->space()->is_stepped())
+    return tracee->on_notification(call, address);
+  step(tracee->space());  // the filter would not report the other calls of that code
+  return os::kRestartAlways;
 }
 
-// See shim/direct_files.h. A thread that is attached here comes back with the same call.
-void Tracer::on_direct_file(const seccomp_notif& call) {
-  const pid_t thread = call.pid;
-  if (!tracees_.contains(thread) && has_segment(thread)) {
-    if (attach(thread, kSeizePatience)) return answer(call, os::kRestartAlways);
-    tell(thread, "under a debugger, an inline O_DIRECT read into shared memory can lose data");
-  }
-  answer(call, 0, SECCOMP_USER_NOTIF_FLAG_CONTINUE);
-}
-
-// Traces all threads of the process, and stops each so that it can be resumed to its next system call.
-bool Tracer::attach(pid_t thread, Clock::duration patience) {
-  if (!tracees_.contains(thread) && !unclaimed_.contains(thread)) {
-    if (!seize(thread, patience)) return false;
-    const std::vector<pid_t> threads = os::threads_of(thread);
-    const auto known = std::ranges::find_if(threads, [&](pid_t other) { return tracees_.contains(other); });
-    const auto space = known != threads.end() ? tracees_.at(*known).space() : std::make_shared<Space>(thread);
-    tracees_.try_emplace(thread, thread, space);
-    for (bool more = true; std::exchange(more, false);) {
-      for (const pid_t other : os::threads_of(thread)) {
-        if (tracees_.contains(other) || !seize(other, 0s)) continue;
-        ptrace(PTRACE_INTERRUPT, other, 0, 0);
-        tracees_.try_emplace(other, other, space);
-        more = true;  // it may have started another meanwhile
-      }
+// Traces all threads of the process. Null if something else traces this one.
+Tracee* Tracer::attach(pid_t thread, Clock::duration patience) {
+  if (const auto known = tracees_.find(thread); known != tracees_.end()) return &known->second;
+  if (!seize(thread, patience)) return nullptr;
+  const std::vector<pid_t> threads = os::threads_of(thread);
+  const auto known = std::ranges::find_if(threads, [&](pid_t other) { return tracees_.contains(other); });
+  const auto space = known != threads.end() ? tracees_.at(*known).space() : std::make_shared<Space>(thread);
+  Tracee& tracee = tracees_.try_emplace(thread, thread, space).first->second;
+  for (bool more = true; std::exchange(more, false);) {
+    for (const pid_t other : os::threads_of(thread)) {
+      if (tracees_.contains(other) || !seize(other, 0s)) continue;
+      tracees_.try_emplace(other, other, space);
+      more = true;  // it may have started another meanwhile
     }
   }
-  return ptrace(PTRACE_INTERRUPT, thread, 0, 0) == 0;
+  return &tracee;
+}
+
+// Each thread must stop once before it can be resumed to its next system call.
+void Tracer::step(const std::shared_ptr<Space>& space) {
+  space->step();
+  for (const auto& [thread, tracee] : tracees_) {
+    if (tracee.space() == space) ptrace(PTRACE_INTERRUPT, thread, 0, 0);
+  }
 }
 
 void Tracer::adopt(pid_t child, const Tracee& parent, bool shares_memory) {
@@ -150,6 +188,7 @@ void Tracer::on_status(pid_t thread, int status) {
     ptrace(PTRACE_DETACH, thread, 0, 0);
   } else if (found == tracees_.end()) {
     unclaimed_[thread] = status;
+    adopt_orphans();
   } else if (WIFSTOPPED(status)) {
     on_stop(thread, found->second, status);
   } else {
@@ -157,12 +196,24 @@ void Tracer::on_status(pid_t thread, int status) {
   }
 }
 
-// A thread that is killed as it forks never reports its child.
 void Tracer::on_end(pid_t thread) {
-  const auto ended = tracees_.extract(thread);
-  const auto is_cloning = [](const auto& entry) { return entry.second.is_cloning(); };
-  if (unclaimed_.empty() || std::ranges::any_of(tracees_, is_cloning)) return;
-  while (!unclaimed_.empty()) adopt(unclaimed_.begin()->first, ended.mapped(), false);
+  last_ended_ = tracees_.extract(thread);
+  adopt_orphans();
+}
+
+bool Tracer::is_traced(pid_t process) const {
+  return std::ranges::any_of(os::threads_of(process),
+                             [&](pid_t thread) { return tracees_.contains(thread); });
+}
+
+// A thread that is killed as it forks never reports its child.
+void Tracer::adopt_orphans() {
+  if (last_ended_.empty()) return;
+  std::vector<pid_t> orphans;
+  for (const auto& [child, status] : unclaimed_) {
+    if (first_thread(child) == child && !is_traced(parent_of(child))) orphans.push_back(child);
+  }
+  for (const pid_t child : orphans) adopt(child, last_ended_.mapped(), false);
 }
 
 void Tracer::on_stop(pid_t thread, Tracee& tracee, int status) {
@@ -174,10 +225,9 @@ void Tracer::on_stop(pid_t thread, Tracee& tracee, int status) {
       if (const pid_t child = event_thread(thread)) adopt(child, tracee, share_memory(thread, child));
       break;
     case PTRACE_EVENT_EXEC:  // the new program is judged afresh as it starts
-      tracees_.erase(event_thread(thread));
-      tracees_.erase(thread);
+      if (const pid_t former = event_thread(thread); former != thread) tracees_.erase(former);
       ptrace(PTRACE_DETACH, thread, 0, 0);
-      return;
+      return on_end(thread);
     case PTRACE_EVENT_SECCOMP:
       tracee.on_seccomp();
       break;

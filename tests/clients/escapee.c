@@ -1,17 +1,21 @@
 // Does one thing that gets past the shim, and prints the outcome. Usage: escapee ACTION [ARGUMENT]
 #include <errno.h>
 #include <fcntl.h>
-#include <linux/futex.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/epoll.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/uio.h>
+#include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -41,17 +45,27 @@ static void post_under_signals(int posts) {
   printf("%d %d %d\n", failures, semctl(set, 0, GETVAL), signals);
 }
 
-// Microseconds for each of a libc call and a system call that is no concern of Keyspan's.
+// Microseconds for each of semop, a call that is no concern of Keyspan's, and three that the filter must
+// hold.
 static void time_calls(int calls) {
-  const int set = semget(IPC_PRIVATE, 1, 0600);
-  for (int plain = 0; plain < 2; plain++) {
+  static const char* const kNames[] = {"semop", "getpid", "getppid", "read of a file",
+                                       "write and read of a pipe"};
+  const int set = semget(IPC_PRIVATE, 1, 0600), file = open("/dev/zero", O_RDONLY);
+  int ends[2];
+  if (pipe(ends) != 0) exit(1);
+  for (int kind = 0; kind < 5; kind++) {
     struct timespec start, end;
     clock_gettime(CLOCK_MONOTONIC, &start);
     for (int i = 0; i < calls; i++) {
-      if (plain ? getpid() < 0 : semop(set, &(struct sembuf){0, i % 2 ? -1 : 1, 0}, 1) != 0) exit(1);
+      char byte = 0;
+      if (kind == 0 && semop(set, &(struct sembuf){0, i % 2 ? -1 : 1, 0}, 1) != 0) exit(1);
+      if ((kind == 1 && getpid() < 0) || (kind == 2 && getppid() < 0)) exit(1);
+      if (kind == 4 && write(ends[1], &byte, 1) != 1) exit(1);
+      if (kind >= 3 && read(kind == 3 ? file : ends[0], &byte, 1) != 1) exit(1);
     }
     clock_gettime(CLOCK_MONOTONIC, &end);
-    printf("%.1f\n", ((end.tv_sec - start.tv_sec) * 1e6 + (end.tv_nsec - start.tv_nsec) / 1e3) / calls);
+    const double total = (end.tv_sec - start.tv_sec) * 1e6 + (end.tv_nsec - start.tv_nsec) / 1e3;
+    printf("%.1f %s\n", total / calls, kNames[kind]);
   }
 }
 
@@ -143,6 +157,48 @@ static void count_signals(void) {
   }
 }
 
+// For each letter, asks for a robust mutex or attaches a segment, and prints the error.
+static void mix_robust_and_segments(const char* order) {
+  for (pthread_mutexattr_t attributes = {0}; *order; order++) {
+    if (*order == 'r') printf("%d\n", pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST));
+    if (*order == 's') printf("%d\n", attach(IPC_PRIVATE) == (char*)-1 ? errno : 0);
+  }
+}
+
+// Prints how often calls that are no concern of Keyspan's put it to sleep, after one that is.
+static void count_stops(int calls) {
+  const int null = open("/dev/null", O_WRONLY);
+  attach(IPC_PRIVATE);
+  struct rusage before, after;
+  getrusage(RUSAGE_SELF, &before);
+  for (int i = 0; i < calls; i++) {
+    if (getpid() < 0 || write(null, "", 1) != 1) exit(1);
+  }
+  getrusage(RUSAGE_SELF, &after);
+  printf("%ld\n", after.ru_nvcsw - before.ru_nvcsw);
+}
+
+// Makes calls that the filter holds, and that never give EINTR, under a timer like post_under_signals's.
+static void routed_under_signals(int rounds) {
+  char* memory = attach(IPC_PRIVATE);
+  const int file = open("/proc/self/exe", O_RDONLY), parent = getppid();
+  int ends[2], failures = pipe(ends) != 0;
+  sigaction(SIGALRM, &(struct sigaction){.sa_handler = count}, NULL);
+  setitimer(ITIMER_REAL, &(struct itimerval){{0, 1000}, {0, 1000}}, NULL);
+  for (int i = 0; i < rounds; i++) {
+    char byte = 0;
+    failures += read(file, &byte, 1) != 1;
+    failures += write(ends[1], &byte, 1) != 1 || read(ends[0], &byte, 1) != 1;
+    failures += getppid() != parent;
+    failures += kill(getpid(), 0) != 0;
+    failures += stat("/", &(struct stat){0}) != 0;
+    failures += mprotect(memory, kPage, PROT_READ) != 0;
+    failures += waitpid(-1, NULL, WNOHANG) != -1 || errno != ECHILD;
+  }
+  setitimer(ITIMER_REAL, &(struct itimerval){0}, NULL);
+  printf("%d %d\n", failures, signals);
+}
+
 int main(int argc, char** argv) {
   setlinebuf(stdout);
   const char *action = argc > 1 ? argv[1] : "", *argument = argc > 2 ? argv[2] : "0";
@@ -153,9 +209,12 @@ int main(int argc, char** argv) {
   if (!strcmp(action, "unseen") && argc > 3) read_unseen(number, argv[3]);
   if (!strcmp(action, "open")) open_under_signals(number);
   if (!strcmp(action, "write")) write_from_outside(number);
+  if (!strcmp(action, "robust")) mix_robust_and_segments(argument);
+  if (!strcmp(action, "stops")) count_stops(number);
+  if (!strcmp(action, "routed")) routed_under_signals(number);
+  if (!strcmp(action, "everyone")) printf("%d\n", kill(-1, SIGCONT) == 0 ? 0 : errno);
   if (!strcmp(action, "epoll")) wait_in_epoll();
   if (!strcmp(action, "count")) count_signals();
-  if (!strcmp(action, "wake")) syscall(SYS_futex, attach(number), FUTEX_WAKE, 1);
   if (!strcmp(action, "parent")) printf("%d\n", kill(getppid(), SIGTERM) == 0 ? 0 : errno);
   if (!strcmp(action, "semget")) printf("%d\n", semget(number, 1, IPC_CREAT | 0600));
   if (!strcmp(action, "steal")) {

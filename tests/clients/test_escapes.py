@@ -2,7 +2,6 @@
 
 import errno
 import os
-import shlex
 import shutil
 import signal
 import subprocess
@@ -87,31 +86,21 @@ def test_direct_reads_from_fuse_lose_nothing(cluster, key, tmp_path, program):
     assert done.stdout == "0\n", done.stderr
 
 
-@pytest.mark.parametrize("call, traced", [("semget", True), ("ftok", True), ("getpid", False)])
-def test_a_static_program_is_traced_from_its_start_if_need_be(cluster, call, traced):
+@pytest.mark.parametrize("call", ["semget", "ftok", "getpid"])
+def test_a_static_program_is_traced_from_its_start(cluster, call):
     runner = cluster.start(0, [STATIC.with_name(f"raw-{call}")], **PIPES)
     assert runner.stdout.readline() == "ready\n"
     program = open(f"/proc/{runner.pid}/task/{runner.pid}/children").read().strip()
-    assert ("TracerPid:\t0\n" not in open(f"/proc/{program}/status").read()) == traced
+    assert "TracerPid:\t0\n" not in open(f"/proc/{program}/status").read()
     output = runner.communicate("", timeout=60)[0]
     assert runner.returncode == 0
     assert output == (cluster.run(1, [DYNAMIC, "ftok", "/"]).stdout if call == "ftok" else "")
-
-
-def test_a_static_program_that_can_make_robust_mutexes_is_warned(cluster, key):
-    suite = [BIN / "conformance-static", "works_or_refused.robust_mutex"]
-    assert "pthread_mutex_trylock" in cluster.run(0, suite).stderr
-    assert "robust" not in cluster.run(0, [STATIC, "write", key]).stderr
 
 
 @both_ways
 def test_process_vm_writev_is_refused_only_for_a_segment(cluster, key, program):
     done = cluster.run(0, [program, "write", key])
     assert done.stdout == "1 5\n-1 0\n" and "process_vm_writev" in done.stderr
-
-
-def test_a_direct_futex_wake_is_warned_of(cluster, key):
-    assert "FUTEX_WAKE" in cluster.run(0, [DYNAMIC, "wake", key]).stderr
 
 
 @both_ways
@@ -128,37 +117,6 @@ def test_a_signal_arrives_once_however_it_is_sent(cluster):
         assert int(runner.stdout.readline()) == count
     runner.send_signal(signal.SIGRTMIN + 1)
     assert runner.stdout.read() == ""
-
-
-@both_ways
-def test_ftok_ignores_the_device(cluster, tmp_path, program):
-    """Two fresh file systems stand for one shared one: the same inode number, under two device numbers."""
-    script = f'stat -c "%d %i" {{0}}/file; {program} ftok {{0}}/file; read line'
-    runners = [cluster.start(node, with_fuse(node, program, script.format(node)), cwd=tmp_path, **PIPES) for node in (0, 1)]
-    (device, inode), (other_device, other_inode) = (runner.stdout.readline().split() for runner in runners)
-    assert device != other_device and inode == other_inode
-    assert {int(runner.stdout.readline()) for runner in runners} == {ord("k") << 24 | int(inode)}
-
-
-@both_ways
-def test_ftok_tells_local_file_systems_apart(cluster, program):
-    """Each run mounts its own, so only the mount points agree between nodes."""
-    script = f"mkdir -p a b && mount -t tmpfs none a && mount -t tmpfs none b && {program} ftok a b"
-    hide = 'mount -t tmpfs none /mnt && cd /mnt && '  # fixed paths, since two may share a hash
-    first, second = (cluster.run(node, ["sh", "-c", hide + script]).stdout.split() for node in (0, 1))
-    assert first == second and first[0] != first[1]
-
-
-def test_ftok_of_an_exported_file_system_is_its_clients(cluster):
-    export = "mount -t tmpfs none /var/lib && mkdir /var/lib/nfs && printf '/mnt\\t*(rw)\\n' > /var/lib/nfs/etab"
-    done = cluster.run(0, ["sh", "-c", f"mount -t tmpfs none /mnt && {export} && {DYNAMIC} ftok /mnt"])
-    assert int(done.stdout) == ord("k") << 24 | 1
-
-
-def test_ftok_warns_when_two_files_get_one_key(cluster, tmp_path):
-    inner = shlex.join(with_fuse("b", DYNAMIC, f"{DYNAMIC} ftok a a b"))
-    done = cluster.run(0, with_fuse("a", DYNAMIC, inner), cwd=tmp_path)
-    assert done.stderr.count("ftok") == 1 and done.stderr.endswith(": b\n")
 
 
 def test_a_traced_program_notices_no_freeze_and_no_ignored_signal():

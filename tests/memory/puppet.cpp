@@ -18,6 +18,7 @@
 
 namespace {
 
+using keyspan::shim::marked;  // past the tracer too, as under a debugger
 using keyspan::shim::raw;
 
 constexpr long kPage = 4096;
@@ -65,9 +66,9 @@ const std::map<std::string, std::function<long(long page, long value)>> kCommand
        return word(page);
      }},
     {"remove", [](long page, long) { return madvise(base + page * kPage, kPage, MADV_REMOVE); }},
-    {"raw-remove", [](long page, long) { return raw(SYS_madvise, &word(page), kPage, MADV_REMOVE); }},
+    {"raw-remove", [](long page, long) { return marked(SYS_madvise, &word(page), kPage, MADV_REMOVE); }},
     {"raw-make-writable",
-     [](long page, long) { return raw(SYS_mprotect, &word(page), kPage, PROT_READ | PROT_WRITE); }},
+     [](long page, long) { return marked(SYS_mprotect, &word(page), kPage, PROT_READ | PROT_WRITE); }},
 };
 
 }  // namespace

@@ -21,6 +21,15 @@ void* memset(void* to, int byte, size_t size) {
   return to;
 }
 
+int memcmp(const void* one, const void* other, size_t size) {
+  const auto* left = static_cast<const unsigned char*>(one);
+  const auto* right = static_cast<const unsigned char*>(other);
+  for (size_t i = 0; i < size; ++i) {
+    if (left[i] != right[i]) return left[i] - right[i];
+  }
+  return 0;
+}
+
 size_t strlen(const char* text) {
   size_t length = 0;
   while (text[length] != '\0') ++length;

@@ -1,4 +1,5 @@
 // Calls that bypass the C library's wrappers, and the views of IPC outside the twelve calls.
+#include <sched.h>
 #include <stdio.h>
 #include <sys/syscall.h>
 
@@ -69,6 +70,62 @@ CASE(syscall, segments) { check_segments(through_syscall); }
 CASE(inline, sets) { check_sets(through_instruction); }
 CASE(inline, queues) { check_queues(through_instruction); }
 CASE(inline, segments) { check_segments(through_instruction); }
+
+// In these, the inline call is the first that its process makes.
+CASE(inline, mprotect_splits) {
+  int segment = new_segment(3 * PAGE);
+  ON(1) OK(through_instruction(SYS_mprotect, (long)attach(segment, 0) + PAGE, PAGE, PROT_READ, 0, 0));
+  EQ(attachments(segment), 3);
+}
+
+CASE(inline, mprotect_of_a_read_only_attachment) {
+  char* memory = attach(new_segment(PAGE), SHM_RDONLY);
+  FAILS(through_instruction(SYS_mprotect, (long)memory, PAGE, PROT_READ | PROT_WRITE, 0, 0), EACCES);
+}
+
+CASE(inline, madvise_removes) {
+  char* memory = attach(new_segment(PAGE), 0);
+  AT(0, store(memory, 5));
+  OK(AT(1, through_instruction(SYS_madvise, (long)memory, PAGE, MADV_REMOVE, 0, 0)));
+  EQ(load(memory), 0);
+}
+
+HELPER(report_and_stay) {
+  OK(write(argument, "", 1));
+  return pause();
+}
+
+static long attach_and_exec(int segment, int report) {
+  char number[16];
+  snprintf(number, sizeof number, "%d", report);
+  attach(segment, 0);
+  const char* words[] = {own_path(), "--helper", "report_and_stay", number, NULL};
+  return through_instruction(SYS_execve, (long)own_path(), (long)words, (long)environ, 0, 0);
+}
+
+CASE(inline, execve_detaches) {
+  int segment = new_segment(PAGE), report[2];
+  OK(pipe(report));
+  for (int round = 0; round < 10; round++) {
+    Task task = SPAWN(1, attach_and_exec(segment, report[1]));
+    EQ(AT(1, (OK(read(report[0], &(char){0}, 1)), attachments(segment))), 0);
+    kill_task(task);
+  }
+}
+
+static long post_in_inline_clone(int set) {
+  const long child = OK(through_instruction(SYS_clone, CLONE_SYSVSEM | SIGCHLD, 0, 0, 0, 0));
+  if (child == 0) _exit(SEMOP(set, {0, 1, SEM_UNDO}));
+  return waitpid(child, NULL, 0);
+}
+
+CASE(inline, clone_shares_undo) {
+  int set = new_set(1);
+  Task holder = HOLDER(1, post_in_inline_clone(set));
+  EQ(value(set, 0), 1);
+  kill_task(holder);
+  EQ(value(set, 0), 0);
+}
 
 HELPER(serve_one_request) {
   int set = OK(semget(argument, 0, 0)), queue = OK(msgget(argument, 0));

@@ -121,3 +121,15 @@ CASE(mappings, everything_locked) {
   EQ(load(memory + PAGE), 6);
   OK(shmdt(memory));
 }
+
+CASE(mappings, a_failed_attach_leaves_no_trace) {
+  int segment = new_segment(PAGE);
+  char* taken = mmap(NULL, PAGE, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  FAILS(AT(1, shmat(segment, taken, 0)), EINVAL);
+  struct shmid_ds status = stat_segment(segment);
+  CHECK(status.shm_lpid == 0 && status.shm_atime == 0 && status.shm_dtime == 0 && status.shm_nattch == 0);
+  const pid_t attacher = AT(2, (attach(segment, 0), getpid()));
+  FAILS(AT(1, shmat(segment, taken, 0)), EINVAL);
+  status = stat_segment(segment);
+  CHECK(status.shm_lpid == attacher && status.shm_dtime == 0 && status.shm_nattch == 1);
+}

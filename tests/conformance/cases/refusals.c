@@ -22,6 +22,16 @@ CASE(works_or_refused, robust_mutex) {
   EQ(AT(0, pthread_mutex_lock(mutex)), EOWNERDEAD);
 }
 
+CASE(works_or_refused, trying_a_robust_mutex) {
+  char* memory = attach(new_segment(PAGE), 0);
+  pthread_mutex_t* mutex = (pthread_mutex_t*)memory;
+  if (AT(0, init_robust(mutex)) != 0) return;
+  Task owner = HOLDER(1, -pthread_mutex_lock(mutex));
+  AT(2, store(memory + PAGE - 1, 1));
+  kill_task(owner);
+  EQ(AT(0, pthread_mutex_trylock(mutex)), EOWNERDEAD);
+}
+
 // Returns whether the read was carried out.
 static bool read_asynchronously(aio_context_t context, int file, char* buffer, long size) {
   struct iocb request = {

@@ -1,0 +1,73 @@
+#include "shim/futexes.h"
+
+#include <algorithm>
+
+#include "shim/agent.h"
+#include "shim/own_memory.h"
+#include "shim/segment_door.h"
+#include "shim/segment_link.h"
+
+namespace keyspan::shim {
+namespace {
+
+bool is_in_segment(uintptr_t word) { return touches_segment(word, sizeof(uint32_t)); }
+
+bool any_shared_in_segment(uintptr_t waiters, uint32_t count) {
+  futex_waitv waiter{};
+  for (uint32_t i = 0; i < std::min<uint32_t>(count, FUTEX_WAITV_MAX); ++i) {
+    if (!OwnMemory().read(waiters + i * sizeof(waiter), &waiter, sizeof(waiter))) return false;
+    if ((waiter.flags & FUTEX_PRIVATE_FLAG) == 0 && is_in_segment(waiter.uaddr)) return true;
+  }
+  return false;
+}
+
+// A libc names the robust mutex that it is about to take in the thread's robust list.
+bool is_robust_mutex(uintptr_t word) {
+  uintptr_t address = 0;
+  size_t size = 0;
+  robust_list_head head{};
+  return raw(SYS_get_robust_list, 0, &address, &size) == 0 &&
+         OwnMemory().read(address, &head, sizeof(head)) &&
+         reinterpret_cast<uintptr_t>(head.list_op_pending) + head.futex_offset == word;
+}
+
+std::optional<long> refuse_if(bool refused) {
+  if (!refused) return std::nullopt;
+  warn("this futex operation on shared memory is refused: only FUTEX_WAIT and FUTEX_WAKE cross machines");
+  return -ENOSYS;
+}
+
+// This node's sleepers go first.
+long wake(uintptr_t word, int count, uint32_t bits) {
+  count = std::max(count, 1);  // as Linux does
+  const long here = raw(SYS_futex, word, FUTEX_WAKE_BITSET, count, 0, 0, bits);
+  if (failed(here) || here == count) return here;
+  const long elsewhere = PagerLink().ask({.verb = pager::Verb::Wake,
+                                          .flags = static_cast<int32_t>(bits),
+                                          .address = word,
+                                          .length = static_cast<uint64_t>(count - here)});
+  // Without a descriptor to ask with, sleepers elsewhere still wake if the word has changed.
+  return here + std::max(elsewhere, 0L);
+}
+
+}  // namespace
+
+std::optional<long> segment_futex(const programs::SystemCall& call) {
+  if (!may_reach_other_nodes(call)) return std::nullopt;
+  const auto& [a, b, c, d, e, f] = call.arguments;
+  if (call.number == kFutexWaitv) return refuse_if(any_shared_in_segment(a, b));
+  if (call.number == kFutexRequeue) return refuse_if(any_shared_in_segment(a, 2));
+  if (call.number != SYS_futex) return refuse_if((d & FUTEX_PRIVATE_FLAG) == 0 && is_in_segment(a));
+
+  const long operation = b & FUTEX_CMD_MASK;
+  if (operation == FUTEX_REQUEUE || operation == FUTEX_CMP_REQUEUE || operation == FUTEX_WAKE_OP)
+    return refuse_if(is_in_segment(a) || is_in_segment(e));
+  if (!is_in_segment(a)) return std::nullopt;
+  if (operation == FUTEX_WAKE) return wake(a, c, FUTEX_BITSET_MATCH_ANY);
+  if (operation == FUTEX_WAKE_BITSET) return wake(a, c, f);
+  if ((operation == FUTEX_WAIT || operation == FUTEX_WAIT_BITSET) && !is_robust_mutex(a)) return std::nullopt;
+  // libc takes few errors from these calls for an answer.
+  die("a robust or priority-inheriting mutex in shared memory cannot work across machines; use a plain one");
+}
+
+}  // namespace keyspan::shim

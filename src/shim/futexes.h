@@ -1,0 +1,33 @@
+#pragma once
+
+// Futex calls on a word in a segment, other than those inside the shared libc. A wait needs nothing here; see
+// pager/futex_watch.h.
+
+#include <linux/futex.h>
+
+#include <optional>
+
+#include "programs/marshal.h"
+
+namespace keyspan::shim {
+
+// Newer than some systems' headers.
+inline constexpr int kFutexWaitv = 449;
+inline constexpr int kFutexWake = 454;
+inline constexpr int kFutexWait = 455;
+inline constexpr int kFutexRequeue = 456;
+
+// Whether the call needs care if its word is in a segment.
+constexpr bool may_reach_other_nodes(const programs::SystemCall& call) {
+  if (call.number != SYS_futex)
+    return call.number == kFutexWaitv || (call.number >= kFutexWake && call.number <= kFutexRequeue);
+  const long operation = call.arguments[1] & FUTEX_CMD_MASK;
+  if ((call.arguments[1] & FUTEX_PRIVATE_FLAG) != 0) return false;
+  return (operation != FUTEX_WAIT && operation != FUTEX_WAIT_BITSET) ||
+         (call.arguments[2] & FUTEX_WAITERS) != 0;
+}
+
+// Takes any system call. Returns its value or -errno if it was such a call, and has been made or refused.
+std::optional<long> segment_futex(const programs::SystemCall& call);
+
+}  // namespace keyspan::shim

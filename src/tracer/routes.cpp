@@ -1,0 +1,99 @@
+#include "tracer/routes.h"
+
+#include <asm/prctl.h>
+#include <fcntl.h>
+#include <linux/futex.h>
+#include <linux/sched.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+
+#include "shim/futexes.h"
+#include "shim/segment_locks.h"
+#include "warden/entry_protocol.h"
+
+namespace keyspan::tracer {
+namespace {
+
+constexpr uint32_t kAll = ~0U;
+
+// System V's calls, and others that are rare and that libc seldom makes past the shim.
+constexpr Route kFromAnywhere[] = {
+    {SYS_semget},
+    {SYS_semop},
+    {SYS_semtimedop},
+    {SYS_semctl},
+    {SYS_msgget},
+    {SYS_msgsnd},
+    {SYS_msgrcv},
+    {SYS_msgctl},
+    {SYS_shmget},
+    {SYS_shmat},
+    {SYS_shmdt},
+    {SYS_shmctl},
+    {SYS_arch_prctl, {{0, kAll, ARCH_SET_FS}}},
+    {SYS_open, {{1, O_DIRECT | O_WRONLY, O_DIRECT}}},
+    {SYS_openat, {{2, O_DIRECT | O_WRONLY, O_DIRECT}}},
+    {SYS_fcntl, {{1, kAll, F_SETFL}, {2, O_DIRECT, O_DIRECT}}},
+    {SYS_kill},
+    {SYS_rt_sigqueueinfo},
+    {SYS_getppid},
+    {SYS_unshare, {{0, CLONE_SYSVSEM, CLONE_SYSVSEM}}},
+    {SYS_unshare, {{0, CLONE_NEWIPC, CLONE_NEWIPC}}},
+    {SYS_clone, {{0, CLONE_SYSVSEM | CLONE_THREAD, CLONE_SYSVSEM}}},
+    {SYS_madvise, {{2, kAll, MADV_REMOVE}}},
+    {shim::kSetRobustCall},
+};
+
+constexpr Route kFromExecutables[] = {
+    {SYS_execve},
+    {SYS_execveat},
+    {SYS_wait4},
+    {SYS_waitid},
+    {SYS_fork},
+    {SYS_clone, {{0, CLONE_VM, 0}}},
+    {SYS_clone3},
+    {SYS_stat},
+    {SYS_newfstatat, {{3, kAll, 0}}},
+    {SYS_mmap, {{3, MAP_FIXED, MAP_FIXED}}},
+    {SYS_munmap},
+    {SYS_mremap},
+    {SYS_mprotect},
+    {SYS_pkey_mprotect},
+    {SYS_madvise},
+    {SYS_mlock},
+    {SYS_mlock2},
+    {SYS_munlock},
+    {SYS_read},
+    {SYS_readv},
+    {SYS_pread64},
+    {SYS_preadv},
+    {SYS_preadv2},
+    {SYS_io_submit},
+    {SYS_process_vm_writev},
+    {SYS_get_robust_list},
+    {SYS_futex, {{1, FUTEX_PRIVATE_FLAG, 0}}},
+    {shim::kFutexWaitv},
+    {shim::kFutexWake},
+    {shim::kFutexWait},
+    {shim::kFutexRequeue},
+};
+
+}  // namespace
+
+std::span<const Route> routes_from_anywhere() { return kFromAnywhere; }
+std::span<const Route> routes_from_executables() { return kFromExecutables; }
+
+bool is_routed(const programs::SystemCall& call, uint64_t address) {
+  const auto holds = [&](const Route::Test& test) {
+    return (call.arguments[test.argument] & test.mask) == test.value;
+  };
+  const auto takes = [&](const Route& route) {
+    return route.call == call.number && std::ranges::all_of(route.tests, holds);
+  };
+  return call.arguments[5] != warden::kShimCallMark &&
+         (std::ranges::any_of(kFromAnywhere, takes) ||
+          (is_in_executable(address) && std::ranges::any_of(kFromExecutables, takes)));
+}
+
+}  // namespace keyspan::tracer
