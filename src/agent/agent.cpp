@@ -72,6 +72,7 @@ void Agent::on_admitted(PidRange pids, Time lease_end) {
   spdlog::info("admitted, with pids {} to {}", pids.first, pids.first + pids.count - 1);
   refusal_.clear();
   draining_ = false;  // a drain that an expulsion cut short starts again
+  drain_checked_in_ = 0;
   const Settings& settings = node_.map().settings;
   warden::Hooks hooks{
       .on_freeze =
@@ -139,6 +140,7 @@ void Agent::limit_last_save(Time end) {
 // A draining node takes no new programs, and leaves once those that it has have ended by themselves.
 void Agent::follow_drain(Time now) {
   if (!draining_) {
+    if (std::exchange(drain_checked_in_, node_.map().version) == node_.map().version) return;
     const Member* self = node_.map().find(node_.id());
     if (self == nullptr || !self->draining) return;
     draining_ = true;

@@ -73,6 +73,7 @@ class Agent final : public os::Task, node::Host {
   bool killing_ = false;
   bool programs_gone_ = false;
   bool draining_ = false;
+  MapVersion drain_checked_in_ = 0;
   Time check_drain_at_ = kNever;
   Time end_incarnation_at_ = kNever;
 

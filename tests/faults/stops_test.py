@@ -2,10 +2,11 @@
 
 import os
 import signal
+import time
 
 from exposure_test import COUNTER
 from loss_test import python
-from recording import members, wait_for
+from recording import is_whole, members, status_from, wait_for
 
 
 def come_back(run, node):
@@ -45,3 +46,26 @@ def test_each_node_is_stopped_in_turn_as_its_unit_does(scenario):
         word = run.cluster.run(run.witness(node), python(f"print(attach()[{node}])")).stdout
         assert int(word) - int.from_bytes(log.read_bytes(), "little") in (0, 1)
     assert not run.verdict(killed=range(4), lost_pages=0)["pages_that_gave_sigbus"]
+
+
+def test_a_stop_lets_a_drain_finish_its_last_save(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=4, config="lease_ms = 20000")
+    agent = cluster.status()["local"][3]["agent_pid"]
+    log = tmp_path / "log"
+    log.write_bytes(bytes(8))
+    writer = cluster.start(3, [*python(COUNTER), log, 3, 0])
+    wait_for("the writer", lambda: any(log.read_bytes()))
+    cluster.keyspan("drain", "--node", 3, "--shards-only")
+
+    cluster.drill("cut", 3)  # so that the save cannot end
+    writer.kill()
+    wait_for("the last save", lambda: "programs are gone" in (cluster.directory / "node3/log").read_text())
+    os.kill(agent, signal.SIGTERM)
+    time.sleep(0.5)
+    cluster.drill("heal")
+
+    wait_for("the agent to end", lambda: cluster.status()["local"][3]["agent_pid"] is None)
+    wait_for("a whole cluster", lambda: is_whole(cluster, range(3)))
+    assert status_from(cluster, 0)["pages"]["lost_pages"] == 0
+    word = cluster.run(0, python("print(attach()[3])")).stdout
+    assert int(word) - int.from_bytes(log.read_bytes(), "little") in (0, 1)
