@@ -27,7 +27,7 @@ std::optional<Peer> peer_of(int socket) {
 Rights rights_of(pid_t host_tid, const proc::Status& status) {
   // Anyone can have every capability in a user namespace of their own.
   static const ino_t own_namespace = proc::namespace_of(getpid(), "user");
-  const bool counts = status.capabilities != 0 && proc::namespace_of(host_tid, "user") == own_namespace;
+  const bool counts = proc::namespace_of(host_tid, "user") == own_namespace;
   const auto has = [&](int capability) { return counts && (status.capabilities >> capability & 1) != 0; };
   return {.credentials = {.uid = status.effective_uid,
                           .gid = status.effective_gid,
@@ -37,7 +37,8 @@ Rights rights_of(pid_t host_tid, const proc::Status& status) {
                           .cap_sys_admin = has(CAP_SYS_ADMIN),
                           .cap_sys_resource = has(CAP_SYS_RESOURCE)},
           .real_uid = status.real_uid,
-          .cap_kill = has(CAP_KILL)};
+          .cap_kill = has(CAP_KILL),
+          .has_user_namespace = !counts};
 }
 
 Rights rights_of(pid_t host_tid, const proc::Status& status, const Peer& peer) {

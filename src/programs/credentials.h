@@ -20,6 +20,7 @@ struct Rights {
   sysv::Credentials credentials;
   uint32_t real_uid = 0;
   bool cap_kill = false;
+  bool has_user_namespace = false;  // of its own
 };
 
 // What a stopped thread may do now.

@@ -8,6 +8,8 @@
 
 #include "base/check.h"
 #include "programs/request.h"
+#include "programs/user_namespace.h"
+#include "sysv/rules.h"
 
 namespace keyspan::programs {
 namespace {
@@ -48,6 +50,7 @@ Thread* Desk::seat(Process& process, pid_t host_tid, int32_t tid, Rights rights)
   thread->subject = {.pid = process.pid, .tid = tid, .credentials = std::move(rights.credentials)};
   thread->real_uid = rights.real_uid;
   thread->cap_kill = rights.cap_kill;
+  thread->has_user_namespace = rights.has_user_namespace;
   ++slots_per_process_[process.id];
   return (threads_[key] = std::move(thread)).get();
 }
@@ -198,6 +201,11 @@ void Desk::forward(Thread& thread, const Frame& frame) {
     thread.subject.credentials.may_lock_memory = proc::may_lock_memory(thread.process.host_pid);
   }
   Thread::Call& call = *thread.call;
+  if (auto* control = std::get_if<sysv::Control>(&*request);
+      control != nullptr && thread.has_user_namespace) {
+    if (control->command == IPC_SET) control->input = with_machine_ids(thread.host_tid, control->input);
+    call.maps_ids = control->command == IPC_STAT || sysv::stat_by_slot(*control) != sysv::StatBySlot::No;
+  }
   call.id = caller_.call(thread.subject, std::move(*request), *this);
   calls_[call.id] = &thread;
   if (frame.timeout >= 0) {
@@ -297,6 +305,7 @@ void Desk::hand_out(sysv::CallId call, sysv::Result result) {
   Thread& thread = *found->second;
   const Time now = clock_.now();
   stats_[static_cast<size_t>(thread.call->op)].add(now - thread.call->start);
+  if (thread.call->maps_ids) result.data = with_own_ids(thread.host_tid, result.data);
   if (result.value == -EINTR && !thread.call->interrupted) {
     // Withdrawn because a debugger held the thread for a moment.
     result.value = kResubmit;

@@ -20,6 +20,7 @@ struct Thread {
     Time deadline = kNever;
     bool interrupted = false;    // as Linux would have
     bool seen_traced = false;    // at the last sweep
+    bool maps_ids = false;       // its result is a status, for another user namespace
     bool replaced = false;       // another thread's exec has ended this one
     std::shared_ptr<void> stop;  // the last call to let go of it completes Desk::notice_stop
   };
@@ -38,6 +39,7 @@ struct Thread {
   sysv::Subject subject;
   uint32_t real_uid = 0;
   bool cap_kill = false;
+  bool has_user_namespace = false;
   uint32_t taken = 0;  // Slot::submitted of the last call
   std::optional<Call> call;
 };

@@ -129,6 +129,7 @@ long ask_cluster(const Sighting& sighting) {
 
 long stat_for_ftok(const char* path, struct stat& file) {
   Sighting sighting;
+  if (const long error = marked(SYS_stat, path, &file)) return error;
   if (const long error = sight(path, sighting)) return error;
   const long device = ask_cluster(sighting);
   if (device == -ENOTUNIQ) {

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <climits>
 #include <ctime>
 #include <utility>
 
@@ -57,10 +58,18 @@ uint64_t digest_credentials() {
   raw(SYS_getresuid, &real, &effective, &saved);
   mix(uint64_t{real} << 32 | effective);
   mix(raw(SYS_getegid));
-  gid_t groups[256];
-  const long count = raw(SYS_getgroups, std::size(groups), groups);
-  mix(failed(count) ? raw(SYS_getgroups, 0, nullptr) : count);
-  for (long i = 0; i < count; ++i) mix(groups[i]);  // NOLINT(clang-analyzer-core.CallAndMessage)
+  const auto mix_groups = [&](gid_t* groups, size_t room) {
+    const long count = raw(SYS_getgroups, room, groups);
+    mix(count);
+    for (long i = 0; i < count; ++i) mix(groups[i]);  // NOLINT(clang-analyzer-core.CallAndMessage)
+    return !failed(count);
+  };
+  if (gid_t few[256]; !mix_groups(few, std::size(few))) {
+    constexpr size_t kSize = NGROUPS_MAX * sizeof(gid_t);
+    const long all =
+        raw(SYS_mmap, nullptr, kSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (!failed(all) && mix_groups(reinterpret_cast<gid_t*>(all), NGROUPS_MAX)) raw(SYS_munmap, all, kSize);
+  }
   __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
   __user_cap_data_struct capabilities[2] = {};
   raw(SYS_capget, &header, capabilities);

@@ -24,12 +24,15 @@ bool known_and_equal(uint64_t one, uint64_t other) { return one != 0 && one == o
 FileKeys::Match FileKeys::compare(const File& file, NodeId from, const Sighting& sighting) {
   const Sighting& first = file.first;
   if (first.inode != sighting.inode) return Match::None;
+  const auto view = file.views.find(from);
+  const bool same_node = view != file.views.end();
+  const bool same_device = same_node && view->second.device == sighting.device;
+  if (same_device && known_and_equal(view->second.born, sighting.born)) return Match::View;
   for (const uint64_t name : names_of(sighting)) {
     if (std::ranges::count(file.names, name) != 0) return Match::Name;
   }
-  const bool same_node = from == file.node;
   const bool both_local = first.reach == Reach::Local && sighting.reach == Reach::Local;
-  if (same_node ? first.device != sighting.device : both_local) return Match::None;
+  if (same_node ? !same_device : both_local) return Match::None;
   if (known_and_equal(first.born, sighting.born) || known_and_equal(first.changed, sighting.changed))
     return Match::Time;
   if (both_local) return file.roamed ? Match::None : Match::InodeReused;
@@ -53,9 +56,12 @@ int FileKeys::resolve(NodeId from, const Sighting& sighting) {
   if (best == Match::None) place = make_room(sighting.inode);
 
   File& file = files_[place];
-  if (best <= Match::InodeReused) file = {.first = sighting, .node = from};
+  if (best <= Match::InodeReused) file = {.first = sighting};
   file.first.changed = sighting.changed;
-  file.roamed |= from != file.node;
+  file.roamed |= !file.views.empty() && !file.views.contains(from);
+  if (file.views.size() == kMaxViews && !file.views.contains(from)) file.views.erase(file.views.begin());
+  if (file.views.empty() || sighting.reach == Reach::Local)
+    file.views[from] = {sighting.device, sighting.born};
   file.last_use = ++uses_;
   for (const uint64_t name : names_of(sighting)) {
     if (name == 0) continue;

@@ -26,19 +26,28 @@ class FileKeys {
 
  private:
   static constexpr size_t kMaxNames = 16;
+  static constexpr size_t kMaxViews = 1024;
+
+  // How one node knows a file.
+  struct View {
+    uint64_t device = 0;
+    uint64_t born = 0;
+
+    KS_FIELDS(device, born)
+  };
 
   struct File {
-    Sighting first;  // but for `changed`, which is the latest
-    NodeId node = kNoNode;
-    bool roamed = false;          // another node has seen it
-    std::vector<uint64_t> names;  // the latest first
+    Sighting first;                       // but for `changed`, which is the latest
+    bool roamed = false;                  // a second node has seen it
+    absl::btree_map<NodeId, View> views;  // the first, and those of nodes that have a local copy
+    std::vector<uint64_t> names;          // the latest first
     uint64_t last_use = 0;
 
-    KS_FIELDS(first, node, roamed, names, last_use)
+    KS_FIELDS(first, roamed, views, names, last_use)
   };
 
   // From the weakest sign that a sighting is of a known file.
-  enum class Match : uint8_t { None, Doubt, InodeReused, Time, Name };
+  enum class Match : uint8_t { None, Doubt, InodeReused, Time, Name, View };
   using Files = absl::btree_map<uint32_t, File>;  // by 16 bits of inode number, then the 8 bits
 
   static Match compare(const File& file, NodeId from, const Sighting& sighting);

@@ -42,6 +42,7 @@ TEST(FileKeys, FollowsARenamedFile) {
   Sighting renamed = local(101, 7);
   renamed.changed = 20;
   EXPECT_EQ(keys.resolve(2, renamed), key);
+  EXPECT_EQ(keys.resolve(3, local(99, 8)), key);  // though another machine's file has that name
 }
 
 TEST(FileKeys, AReusedInodeKeepsItsKeyUnlessAnotherMachineHasIt) {

@@ -8,14 +8,14 @@
 
 namespace keyspan::tracer {
 
-// ftok keeps a struct stat at the bottom of its frame, and on return from stat, which has no frame, shifts
-// the project left by 24 and the device by 16.
-bool is_called_by_ftok(pid_t thread, const user_regs_struct& call) {
-  const uint64_t stack = call.rsp;
-  const uint64_t buffer = call.orig_rax == SYS_stat ? call.rsi : call.rdx;
+namespace {
+
+// ftok keeps a struct stat at the bottom of its frame, and on return from stat shifts the project left by 24
+// and the device by 16.
+bool is_frame_of_ftok(pid_t thread, uint64_t bottom) {
   uint64_t return_address = 0;
   std::array<uint8_t, 48> code{};
-  if (buffer - stack > 32 || !peek(thread, stack, &return_address, sizeof(return_address)) ||
+  if (!peek(thread, bottom - sizeof(return_address), &return_address, sizeof(return_address)) ||
       !peek(thread, return_address, code.data(), code.size())) {
     return false;
   }
@@ -26,6 +26,16 @@ bool is_called_by_ftok(pid_t thread, const user_regs_struct& call) {
     return false;
   };
   return shifts_by(24) && shifts_by(16);
+}
+
+}  // namespace
+
+// glibc's stat has no frame. musl's has a buffer of its own there, and keeps its caller's in rbx.
+bool is_called_by_ftok(pid_t thread, const user_regs_struct& call) {
+  const uint64_t buffer = call.orig_rax == SYS_stat ? call.rsi : call.rdx;
+  if (buffer - call.rsp > 32) return false;
+  return is_frame_of_ftok(thread, call.rsp + sizeof(uint64_t)) ||
+         (call.rbx - call.rsp < 512 && is_frame_of_ftok(thread, call.rbx));
 }
 
 }  // namespace keyspan::tracer

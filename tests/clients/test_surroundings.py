@@ -3,6 +3,7 @@
 import errno
 import os
 import shlex
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -69,6 +70,13 @@ def test_ftok_tells_local_file_systems_apart(cluster, program):
     mounts = "mount -t tmpfs none /mnt; cd /mnt; mkdir a b; mount -t tmpfs none a; mount -t tmpfs none b"
     first, second = (cluster.run(node, ["sh", "-ec", f"{mounts}; {program} ftok a b"]).stdout.split() for node in (0, 1))
     assert first == second and first[0] != first[1]
+
+
+def test_musl_has_the_same_ftok(cluster, tmp_path):
+    source = SERVER.with_name("raw_caller.c")
+    subprocess.run(["musl-gcc", "-static", "-O2", "-DCALLS_ftok", source, "-o", tmp_path / "musl"], check=True)
+    made = cluster.run(0, [tmp_path / "musl"], stdin=subprocess.DEVNULL).stdout
+    assert made == "ready\n" + cluster.run(1, [DYNAMIC, "ftok", "/"]).stdout
 
 
 @both_ways

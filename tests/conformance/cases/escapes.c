@@ -174,6 +174,13 @@ CASE_WITHIN(tools, ipcs_and_ipcrm, 120) {
   FAILS(shmget(key(2), 0, 0), ENOENT);
 }
 
+CASE_WITHIN(tools, ipcs_lists_what_its_user_cannot_read, 120) {
+  OK(AT(0, get_set(key(0), 1, IPC_CREAT | 0600)));
+  OK(AT(1, get_queue(key(1), IPC_CREAT | 0600)));
+  OK(AT(2, get_segment(key(2), 1, IPC_CREAT | 0600)));
+  CHECK(prints("setpriv --reuid=61001 --regid=61001 --clear-groups ipcs", "0x%08x", key(me)));
+}
+
 CASE(tools, ipcs_shows_limits) {
   CHECK(prints("LC_ALL=C ipcs -l", "max size of message (bytes) = %d", kMaxText));
   CHECK(prints("LC_ALL=C ipcs -l", "max ops per semop call = %d", 500));

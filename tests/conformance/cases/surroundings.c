@@ -1,5 +1,6 @@
 // Calls around System V's that its users lean on: ftok, signals to other processes, and clone's relatives.
 #include <fcntl.h>
+#include <grp.h>
 #include <libgen.h>
 #include <pthread.h>
 #include <sched.h>
@@ -142,4 +143,45 @@ CASE(works_or_refused, a_new_ipc_namespace_is_empty) {
   OK(AT(0, get_set(key(0), 1, kCreate)));
   const int status = reap(SPAWN(1, look_from_new_namespace(key(0))));
   CHECK(WIFEXITED(status) && (WEXITSTATUS(status) == 0 || WEXITSTATUS(status) == 125));
+}
+
+static void write_file(const char* path, const char* text) {
+  const int file = OK(open(path, O_WRONLY));
+  EQ(write(file, text, strlen(text)), strlen(text));
+  OK(close(file));
+}
+
+// Knows the machine's root as user 7 and group 8, and nobody else.
+static int own_from_user_namespace(int roots, int bobs) {
+  if (unshare(CLONE_NEWUSER) != 0) return 1;
+  write_file("/proc/self/setgroups", "deny");
+  write_file("/proc/self/uid_map", "7 0 1");
+  write_file("/proc/self/gid_map", "8 0 1");
+  struct msqid_ds status = stat_queue(roots);
+  CHECK(status.msg_perm.uid == 7 && status.msg_perm.cuid == 7 && status.msg_perm.gid == 8);
+  EQ(stat_queue(bobs).msg_perm.uid, 65534);
+  OK(msgctl(roots, IPC_SET, &status));
+  status.msg_perm.uid = kBob;
+  FAILS(msgctl(roots, IPC_SET, &status), EINVAL);
+  return 0;
+}
+
+CASE(credentials, a_user_namespace_has_its_own_ids) {
+  int roots = new_queue(), bobs = OK(AS(0, kBob, get_queue(IPC_PRIVATE, kCreate)));
+  if (join(SPAWN(1, own_from_user_namespace(roots, bobs))) != 0) skip("this machine has no user namespaces");
+  CHECK(stat_queue(roots).msg_perm.uid == 0 && stat_queue(roots).msg_perm.gid == 0);
+}
+
+static long read_with_many_groups(int set, gid_t last) {
+  gid_t groups[300];
+  for (int i = 0; i < 300; i++) groups[i] = i < 299 ? 1000U + i : last;
+  OK(setgroups(300, groups));
+  act_as(kAlice, kAlice);
+  return back_to_root(semctl(set, 0, GETVAL));
+}
+
+CASE(credentials, one_of_many_groups_changes) {
+  int set = OK(AS(0, kBob, get_set(IPC_PRIVATE, 1, 0660)));
+  OK(read_with_many_groups(set, kBob));
+  FAILS(read_with_many_groups(set, kCarol), EACCES);
 }

@@ -1,0 +1,108 @@
+// The files of /proc/sysvipc, for programs that open them with fopen, as ipcs does. Without them it would
+// list only the objects that its user may read.
+
+#include <sys/mman.h>
+#include <sys/msg.h>
+#include <sys/sem.h>
+#include <sys/shm.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <cstring>
+
+#include "shim/calls.h"
+#include "shim/kernel.h"
+#include "shim/next.h"
+
+namespace keyspan::shim {
+namespace {
+
+KS_NEXT(fopen, FILE*(const char*, const char*))
+
+constexpr char kFolder[] = "/proc/sysvipc/";
+
+void print(FILE* file, int id, const semid_ds& set) {
+  const ipc_perm& owner = set.sem_perm;
+  fprintf(file, "%10d %10d  %4o %10lu %5u %5u %5u %5u %10ld %10ld\n", owner.__key, id, owner.mode,
+          set.sem_nsems, owner.uid, owner.gid, owner.cuid, owner.cgid, set.sem_otime, set.sem_ctime);
+}
+
+void print(FILE* file, int id, const msqid_ds& queue) {
+  const ipc_perm& owner = queue.msg_perm;
+  fprintf(file, "%10d %10d  %4o  %10lu %10lu %5d %5d %5u %5u %5u %5u %10ld %10ld %10ld\n", owner.__key, id,
+          owner.mode, queue.__msg_cbytes, queue.msg_qnum, queue.msg_lspid, queue.msg_lrpid, owner.uid,
+          owner.gid, owner.cuid, owner.cgid, queue.msg_stime, queue.msg_rtime, queue.msg_ctime);
+}
+
+void print(FILE* file, int id, const shmid_ds& segment) {
+  const ipc_perm& owner = segment.shm_perm;
+  fprintf(file, "%10d %10d  %4o %21zu %5d %5d  %5lu %5u %5u %5u %5u %10ld %10ld %10ld %21d %21d\n",
+          owner.__key, id, owner.mode, segment.shm_segsz, segment.shm_cpid, segment.shm_lpid,
+          segment.shm_nattch, owner.uid, owner.gid, owner.cuid, owner.cgid, segment.shm_atime,
+          segment.shm_dtime, segment.shm_ctime, 0, 0);
+}
+
+// Returns 0 or -errno.
+template <class Status>
+long list(FILE* file, const char* heading, long call, long stat_any) {
+  const auto control = [&](long slot, long command, void* buffer) {
+    const auto address = reinterpret_cast<long>(buffer);
+    return perform(call == SYS_semctl ? programs::SystemCall{call, {slot, 0, command, address}}
+                                      : programs::SystemCall{call, {slot, command, address}});
+  };
+  fputs(heading, file);
+  Status status{};  // larger than the limits
+  const long last = control(0, IPC_INFO, &status);
+  for (long slot = 0; slot <= last; ++slot) {
+    const long id = control(slot, stat_any, &status);
+    if (id >= 0) print(file, static_cast<int>(id), status);
+    if (id < 0 && id != -EINVAL) return id;
+  }
+  return last < 0 ? last : 0;
+}
+
+long list(FILE* file, const char* name) {
+  if (strcmp(name, "sem") == 0) {
+    return list<semid_ds>(
+        file, "       key      semid perms      nsems   uid   gid  cuid  cgid      otime      ctime\n",
+        SYS_semctl, SEM_STAT_ANY);
+  }
+  if (strcmp(name, "msg") == 0) {
+    return list<msqid_ds>(
+        file,
+        "       key      msqid perms      cbytes       qnum lspid lrpid   uid   gid  cuid  cgid"
+        "      stime      rtime      ctime\n",
+        SYS_msgctl, MSG_STAT_ANY);
+  }
+  if (strcmp(name, "shm") != 0) return -ENOENT;
+  return list<shmid_ds>(
+      file,
+      "       key      shmid perms                  size  cpid  lpid nattch   uid   gid  cuid"
+      "  cgid      atime      dtime      ctime                   rss                  swap\n",
+      SYS_shmctl, SHM_STAT_ANY);
+}
+
+FILE* open_listing(const char* name) {
+  const int memory = memfd_create("sysvipc", MFD_CLOEXEC);
+  FILE* file = memory < 0 ? nullptr : fdopen(memory, "r+");
+  if (file == nullptr) {
+    if (memory >= 0) close(memory);
+    return nullptr;
+  }
+  const long error = list(file, name);
+  if (error == 0 && fseek(file, 0, SEEK_SET) == 0) return file;
+  fclose(file);
+  to_libc(error);
+  return nullptr;
+}
+
+}  // namespace
+
+KS_EXPORT FILE* fopen(const char* path, const char* mode) {
+  const bool is_listing = strncmp(path, kFolder, sizeof(kFolder) - 1) == 0 && mode[0] == 'r';
+  return is_listing ? open_listing(path + sizeof(kFolder) - 1) : next_fopen.get()(path, mode);
+}
+
+KS_EXPORT FILE* fopen64(const char* path, const char* mode) { return shim::fopen(path, mode); }
+
+}  // namespace keyspan::shim
