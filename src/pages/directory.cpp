@@ -94,13 +94,13 @@ class Directory final : public Machine {
   void run(const Origin& from, Visit visit, Step& step) {
     const ExtentId id = ExtentId::of(visit.segment, visit.page);
     const unsigned place = place_of(visit.page);
-    if (state_.suspects.contains(from) ||
-        (visit.lodging == 0 && !visitable_pages(id, step.wall).has(place))) {
+    if (state_.suspects.contains(from) || (!visit.lodging && !visitable_pages(id, step.wall).has(place))) {
       KS_PROBE("pages: a visit is declined");
       return step.notify(from, encode_notice(Visited{visit.token}));
     }
-    if (visit.lodging != 0)
-      return step.notify(from, encode_notice(state_.guests.visit(visit, from, state_.heat, step.wall)));
+    if (visit.lodging)
+      return step.notify(
+          from, encode_notice(state_.guests.visit(visit, from, state_.lost_at, state_.heat, step.wall)));
     auto extent = state_.extents.try_emplace(id).first;
     if (visit.host && state_.heat.should_lodge(visit.segment, visit.page, step.wall))
       extent->second.lodge(place, *visit.host, turn(id, step));
@@ -136,10 +136,11 @@ class Directory final : public Machine {
     auto extent = state_.extents.try_emplace(id).first;
     const PageSet contended = request.needed & extent->second.conflicts(from, request.access);
     if (contended.any()) {
-      // A page that comes with guesses is part of a run, which is better moved.
-      const bool may_pin = request.visitable.has(contended.next(0)) && request.guessed.none();
-      state_.heat.count_conflict(id.segment, id.first_page() + contended.next(0), from.node, may_pin,
-                                 step.wall);
+      // A page that comes with guesses is part of a run, which is better moved, unless writers queue for it.
+      const unsigned place = contended.next(0);
+      const unsigned weight = (request.guessed.none() ? 1 : 0) + extent->second.writers_waiting_for(place);
+      state_.heat.count_conflict(id.segment, id.first_page() + place, from.node,
+                                 request.visitable.has(place) ? weight : 0, step.wall);
     }
     if (request.turn) {
       state_.heat.count_turn(id, request.needed, from, request.access, step.wall);

@@ -9,6 +9,9 @@ namespace {
 // Fewer pages than this may have arrived inside a much larger buffer, and are cheap to copy out of it.
 constexpr unsigned kFewPages = 16;
 
+// After this, another visitor is given a page that has not reached its host.
+constexpr Duration kTimeToLodge = 10ms;
+
 PageSet pages_of(const absl::btree_map<Origin, PageSet>& holders, const Origin& origin) {
   auto found = holders.find(origin);
   return found == holders.end() ? PageSet() : found->second;
@@ -59,7 +62,17 @@ PageSet ExtentRecord::copies_beside(const Origin& origin) const {
 }
 
 PageSet ExtentRecord::conflicts(const Origin& from, Access access) const {
-  return access == Access::Read ? lent() : copies_beside(from);
+  PageSet pages = access == Access::Read ? lent() : copies_beside(from);
+  for (const Waiter& waiter : queue_) {
+    if (waiter.purpose == Purpose::Write) pages |= waiter.pages;
+  }
+  return pages;
+}
+
+unsigned ExtentRecord::writers_waiting_for(unsigned place) const {
+  return std::ranges::count_if(queue_, [&](const Waiter& waiter) {
+    return waiter.purpose == Purpose::Write && waiter.pages.has(place);
+  });
 }
 
 void ExtentRecord::request(const Origin& from, const Request& request, const PageSet& hot, const Turn& turn) {
@@ -78,8 +91,14 @@ void ExtentRecord::request(const Origin& from, const Request& request, const Pag
 void ExtentRecord::visit(const Origin& from, Visit visit, const Turn& turn) {
   const unsigned place = place_of(visit.page);
   if ((lodged() - summoned_).has(place)) {
-    const Lodging& lodging = *std::ranges::find(lodgings_, visit.page, &Lodging::page);
-    return turn.tell(from, Redirect{visit.token, {lodging, copy_bytes(contents(place).data(), kPageSize)}});
+    Lodge lodge{*std::ranges::find(lodgings_, visit.page, &Lodging::page)};
+    // A message without the page fits in a datagram, and waits for no connection.
+    if (unsent_.has(place) || (visit.bounced && std::chrono::abs(turn.step.wall - sent_at_) > kTimeToLodge)) {
+      lodge.contents = copy_bytes(contents(place).data(), kPageSize);
+      unsent_ -= PageSet::of(place);
+      sent_at_ = turn.step.wall;
+    }
+    return turn.tell(from, Redirect{visit.token, std::move(lodge)});
   }
   const Purpose purpose = x86::stores(visit.journey.program) ? Purpose::VisitToWrite : Purpose::VisitToRead;
   queue_.push_back(
@@ -98,6 +117,7 @@ void ExtentRecord::lodge(unsigned place, ShardId host, const Turn& turn) {
   if (in_use.has(place)) return;
   const PageIndex page = turn.extent.first_page() + place;
   lodgings_.push_back({turn.extent.segment, page, host, ++turn.last_grant, turn.step.map_version});
+  unsent_ |= PageSet::of(place);
   turn.heat.give_up(turn.extent.segment, page);
 }
 

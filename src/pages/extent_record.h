@@ -27,6 +27,8 @@ class ExtentRecord {
   // The pages that a request would have to take from another node.
   PageSet conflicts(const Origin& from, Access access) const;
 
+  unsigned writers_waiting_for(unsigned place) const;
+
   // No guess is granted in `hot`.
   void request(const Origin& from, const Request& request, const PageSet& hot, const Turn& turn);
   void visit(const Origin& from, Visit visit, const Turn& turn);
@@ -58,7 +60,8 @@ class ExtentRecord {
 
   void add_to(Report& report, const ExtentId& extent) const;
 
-  KS_FIELDS(saved_, garbage_, copies_, loans_, queue_, asked_to_save_, asked_to_drop_, lodgings_, summoned_)
+  KS_FIELDS(saved_, garbage_, copies_, loans_, queue_, asked_to_save_, asked_to_drop_, lodgings_, summoned_,
+            unsent_, sent_at_)
 
  private:
   // Pages out for writing under one grant.
@@ -112,6 +115,8 @@ class ExtentRecord {
   Holders asked_to_drop_;
   std::vector<Lodging> lodgings_;
   PageSet summoned_;  // lodged pages that are on their way home
+  PageSet unsent_;    // lodged pages that no visitor has been given to carry
+  WallTime sent_at_;  // when one last was
 };
 
 }  // namespace keyspan::pages

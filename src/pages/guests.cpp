@@ -14,7 +14,7 @@ Visited run_visit(Visit& visit, const Origin& from, std::span<char, kPageSize> p
 
 void Guests::lodge(const Lodge& lodge, MapVersion lost_at, Heat& heat, WallTime now) {
   const Lodging& lodging = lodge.lodging;
-  if (lodging.version < lost_at) return;
+  if (lodge.contents.empty() || lodging.version < lost_at) return;
   Guest& guest = guests_[{lodging.segment, lodging.page}];
   if (lodging.number <= guest.number) return;
   KS_PROBE("pages: a page is lodged");
@@ -37,14 +37,22 @@ Homecoming Guests::evict(const Evict& evict, MapVersion lost_at, Heat& heat) {
   return {lodging, Bytes(guest.contents)};
 }
 
-Visited Guests::visit(Visit& visit, const Origin& from, Heat& heat, WallTime now) {
+Visited Guests::visit(Visit& visit, const Origin& from, MapVersion lost_at, Heat& heat, WallTime now) {
+  const Lodging lodging = visit.lodging.value_or(Lodging{});
+  if (lodging.version < lost_at) return {visit.token};
   const auto found = guests_.find({visit.segment, visit.page});
-  if (found == guests_.end() || !found->second.open || found->second.number != visit.lodging ||
-      !heat.pinned_pages(ExtentId::of(visit.segment, visit.page), now).has(place_of(visit.page))) {
-    KS_PROBE("pages: a host declines a visit");
+  if (found == guests_.end() || found->second.number < lodging.number) {
+    KS_PROBE("pages: a visit reaches a host before its page");
+    return {.token = visit.token, .absence = Absence::NotYetHere};
+  }
+  Guest& guest = found->second;
+  if (!guest.open || guest.number != lodging.number)
+    return {.token = visit.token, .absence = Absence::GoneHome};
+  if (!heat.pinned_pages(ExtentId::of(visit.segment, visit.page), now).has(place_of(visit.page))) {
+    KS_PROBE("pages: a lodged page has cooled");
     return {visit.token};
   }
-  return run_visit(visit, from, std::span<char, kPageSize>(found->second.contents), heat, now);
+  return run_visit(visit, from, std::span<char, kPageSize>(guest.contents), heat, now);
 }
 
 void Guests::forget(SegmentId segment) {

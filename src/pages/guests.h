@@ -21,7 +21,7 @@ class Guests {
   Homecoming evict(const Evict& evict, MapVersion lost_at, Heat& heat);
 
   // Declined unless the visit's lodging is open and the page is still worth pinning.
-  Visited visit(Visit& visit, const Origin& from, Heat& heat, WallTime now);
+  Visited visit(Visit& visit, const Origin& from, MapVersion lost_at, Heat& heat, WallTime now);
   void forget(SegmentId segment);
 
   KS_FIELDS(guests_)

@@ -101,11 +101,11 @@ Heat::Entry& Heat::get(SegmentId segment, PageIndex page, WallTime now) {
   return entries_.emplace_back(Entry{segment, page});
 }
 
-void Heat::count_conflict(SegmentId segment, PageIndex page, NodeId node, bool may_pin, WallTime now) {
+void Heat::count_conflict(SegmentId segment, PageIndex page, NodeId node, unsigned weight, WallTime now) {
   Entry& entry = get(segment, page, now);
   entry.count(node, now);
-  if (entry.pinned || !may_pin) return;
-  entry.charge(-kMiss, now);
+  if (entry.pinned || weight == 0) return;
+  entry.charge(-kMiss * weight, now);
   if (now < entry.since + entry.rest || entry.credit < kToPin) return;
   KS_PROBE("pages: a page is pinned");
   entry.pin(now);

@@ -18,8 +18,9 @@ namespace keyspan::pages {
 // credit is gone, and if that came soon, it is left alone for twice as long as the last time.
 class Heat {
  public:
-  // A request has to take the page from another node. `may_pin` if its thread could visit instead.
-  void count_conflict(SegmentId segment, PageIndex page, NodeId node, bool may_pin, WallTime now);
+  // A request has to take the page from another node. A visit would have spared its thread
+  // `weight` moves of waiting.
+  void count_conflict(SegmentId segment, PageIndex page, NodeId node, unsigned weight, WallTime now);
 
   // An `eager` visit follows its thread's last so closely that a turn would have served both. Returns how
   // many other nodes have used the page since this one did, if the visit saved a miss.

@@ -32,8 +32,8 @@ class HomeAndHost : public testing::Test, public Step {
 
   // Adds 1 at the host, and returns what was there.
   std::optional<uint64_t> add(const Lodging& lodging) {
-    Visit visit{.segment = 1, .journey = fetch_and_add(0, 1), .lodging = lodging.number};
-    const Visited visited = host_.visit(visit, kFirst, host_heat_, wall);
+    Visit visit{.segment = 1, .journey = fetch_and_add(0, 1), .lodging = lodging};
+    const Visited visited = host_.visit(visit, kFirst, 0, host_heat_, wall);
     return visited.registers ? std::optional(visited.registers->general[0]) : std::nullopt;
   }
 
@@ -63,6 +63,19 @@ TEST_F(HomeAndHost, ASecondCarrierDoesNotUndoTheFirstOnesVisit) {
     host_.lodge(carried, 0, host_heat_, wall);
     EXPECT_EQ(add(carried.lodging), expected);
   }
+}
+
+TEST_F(HomeAndHost, OneVisitorCarriesThePageUnlessItIsLate) {
+  const auto carries = [&](bool bounced) {
+    home_.visit(kSecond, {.segment = 1, .journey = fetch_and_add(0, 0), .bounced = bounced}, turn_);
+    return !last<Redirect>().lodge.contents.empty();
+  };
+  EXPECT_FALSE(lodge().contents.empty());
+  EXPECT_FALSE(carries(true));
+  wall += 1s;
+  EXPECT_FALSE(carries(false));
+  EXPECT_TRUE(carries(true));
+  EXPECT_FALSE(carries(true));
 }
 
 TEST_F(HomeAndHost, AnEvictionIsFinalEvenIfItComesFirst) {

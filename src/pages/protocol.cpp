@@ -14,6 +14,8 @@ bool valid(const PageData& data, const PageSet& within) {
   return data.well_formed() && within.covers(data.pages);
 }
 
+bool is_page_or_empty(const Bytes& contents) { return contents.empty() || contents.size() == kPageSize; }
+
 bool valid(const Command& command) {
   return std::visit(
       Overloaded{
@@ -25,8 +27,8 @@ bool valid(const Command& command) {
             return valid(c.extent) && c.rights.covers(c.changed) && valid(c.data, c.changed);
           },
           [](const HandBack& c) { return valid(c.extent) && valid(c.data, c.changed); },
-          [](const Lodge& c) { return c.lodging.page < kMaxPages && c.contents.size() == kPageSize; },
-          [](const Homecoming& c) { return c.contents.empty() || c.contents.size() == kPageSize; },
+          [](const Lodge& c) { return c.lodging.page < kMaxPages && is_page_or_empty(c.contents); },
+          [](const Homecoming& c) { return is_page_or_empty(c.contents); },
           [](const Clear& c) { return c.range.first <= kMaxPages && c.range.count <= kMaxPages; },
           [](const auto&) { return true; },
       },

@@ -59,7 +59,7 @@ struct Lodging {
 // To a host, before a node's first visit. Not answered.
 struct Lodge {
   Lodging lodging;
-  Bytes contents;
+  Bytes contents;  // empty if another node is bringing them
 
   KS_FIELDS(lodging, contents)
 };
@@ -87,10 +87,11 @@ struct Visit {
   PageIndex page = 0;
   bool eager = false;  // it closely follows the thread's last visit
   Journey journey;
-  GrantNumber lodging = 0;      // if it is sent to a host
-  std::optional<ShardId> host;  // if not: one that would do, by the sender's map
+  std::optional<Lodging> lodging;  // if it is sent to a host
+  std::optional<ShardId> host;     // if not: one that would do, by the sender's map
+  bool bounced = false;            // the host did not have the page
 
-  KS_FIELDS(token, segment, page, eager, journey, lodging, host)
+  KS_FIELDS(token, segment, page, eager, journey, lodging, host, bounced)
 };
 
 // Has the sender's requests to write these pages refused, if they are still waiting.
@@ -171,13 +172,17 @@ struct Refusal {
   KS_FIELDS(extent, skipped, lost, pinned)
 };
 
+// Why a host has declined a visit, if the page is still worth visiting.
+enum class Absence : uint8_t { None, NotYetHere, GoneHome };
+
 struct Visited {
   Token token = 0;
   std::optional<x86::Registers> registers;  // empty if the visit was declined
   x86::Effect effect;
   uint8_t rivals = 0;  // other nodes that have used the page since this one did
+  Absence absence = Absence::None;
 
-  KS_FIELDS(token, registers, effect, rivals)
+  KS_FIELDS(token, registers, effect, rivals, absence)
 };
 
 struct Redirect {

@@ -127,6 +127,10 @@ void Visitor::on_pinned(Holding& holding, const PageSet& pages) {
   });
 }
 
+ShardId Visitor::home_of(const Fault& fault) const {
+  return shard_of(settings_, ExtentId::of(fault.segment, fault.page));
+}
+
 // Neighbouring pages start from different hosts.
 std::optional<ShardId> Visitor::host_for(const Fault& fault, ShardId home) const {
   const std::array hosts = hosts_of(settings_, fault.segment);
@@ -150,12 +154,11 @@ void Visitor::send(const Fault& fault, Journey journey, Duration worked) {
 
   ++stats_.visits;
   Open& open = open_[++last_token_];
-  open = {fault, shard_of(settings_, ExtentId::of(fault.segment, fault.page)),
-          Visit{last_token_, fault.segment, fault.page, eager, std::move(journey)}};
+  open = {fault, home_of(fault), Visit{last_token_, fault.segment, fault.page, eager, std::move(journey)}};
   const auto hint = pinned_.find({fault.segment, fault.page});
   if (const std::optional<Lodging> lodging = hint == pinned_.end() ? std::nullopt : hint->second.lodging) {
     open.shard = lodging->host;
-    open.visit.lodging = lodging->number;
+    open.visit.lodging = lodging;
   } else {
     open.visit.host = host_for(fault, open.shard);
   }
@@ -165,29 +168,34 @@ void Visitor::send(const Fault& fault, Journey journey, Duration worked) {
 void Visitor::on_redirect(const Redirect& redirect) {
   const Lodging& lodging = redirect.lodge.lodging;
   Open& open = open_.at(redirect.token);
-  open.redirected = true;
   open.shard = lodging.host;
-  open.visit.lodging = lodging.number;
+  open.visit.lodging = lodging;
   pinned_[{lodging.segment, lodging.page}] = {clock_.now(), lodging};
   outbox_.send(lodging.host, redirect.lodge);
   dispatch(open);
 }
 
 void Visitor::on_visited(const Visited& visited) {
-  const auto open = open_.extract(visited.token);
-  KS_CHECK(!open.empty());
-  const Fault& fault = open.mapped().fault;
+  Open& open = open_.at(visited.token);
+  const Fault fault = open.fault;
   const PageKey page(fault.segment, fault.page);
+  const Time now = clock_.now();
+  if (visited.absence != Absence::None) {
+    pinned_[page] = {now};
+    open.shard = home_of(fault);
+    open.visit.lodging.reset();
+    open.visit.bounced = visited.absence == Absence::NotYetHere;
+    return dispatch(open);
+  }
   if (visited.registers) {
-    pinned_[page].at = clock_.now();
-    pace_of(fault).on_visited(visited, clock_.now());
-  } else if (open.mapped().redirected) {
-    pinned_[page] = {.at = clock_.now(), .wanted_home = true};
-  } else if (open.mapped().visit.lodging != 0) {
-    pinned_[page] = {clock_.now()};
+    pinned_[page].at = now;
+    pace_of(fault).on_visited(visited, now);
+  } else if (open.visit.lodging) {
+    pinned_[page] = {.at = now, .wanted_home = true};
   } else {
     pinned_.erase(page);
   }
+  open_.erase(visited.token);
   memory_.end_visit(fault, visited.registers);
 }
 

@@ -38,7 +38,6 @@ class Visitor {
     Fault fault;
     ShardId shard = 0;
     Visit visit;
-    bool redirected = false;
   };
 
   struct Hint {
@@ -47,6 +46,7 @@ class Visitor {
     bool wanted_home = false;        // its host will take no visits, so the next fault must ask for it
   };
 
+  ShardId home_of(const Fault& fault) const;
   std::optional<ShardId> host_for(const Fault& fault, ShardId home) const;
   void dispatch(const Open& open);
   Pace& pace_of(const Fault& fault);
