@@ -187,6 +187,27 @@ void NodeMemory::drop(SegmentId segment, PageRange range) {
   futexes_.on_dropped(segment, range);
 }
 
+std::shared_ptr<pages::Background> NodeMemory::leave_later(const pages::Leaving& leaving,
+                                                           const std::shared_ptr<char[]>& out) {
+  if ((leaving.written | leaving.dropped).none()) return nullptr;
+  auto job = segments_.file(leaving.segment).leave_later(leaving, out);
+  if (job != nullptr && leaving.dropped.any()) dropping_.emplace_back(leaving, job);
+  return job;
+}
+
+// Until the pages are gone, a thread can still begin to wait on a futex in them. Spaces need not be told:
+// none could write them.
+void NodeMemory::follow_drops() {
+  std::erase_if(dropping_, [&](const auto& entry) {
+    const pages::Leaving& leaving = entry.first;
+    if (!entry.second->done()) return false;
+    leaving.dropped.for_each_run([&](unsigned first, unsigned end) {
+      futexes_.on_dropped(leaving.segment, {leaving.first + first, end - first});
+    });
+    return true;
+  });
+}
+
 void NodeMemory::copy(SegmentId segment, PageRange range, char* out) {
   segments_.file(segment).read(range.first * kPageSize, range.count * kPageSize, out);
 }
@@ -231,6 +252,7 @@ Time NodeMemory::next_deadline() const {
 
 bool NodeMemory::poll() {
   pins_.poll();
+  follow_drops();
   // The page may have left meanwhile, so the thread must fault again.
   const size_t woken = absl::erase_if(held_back_, [&](const auto& entry) {
     const HeldBack& held = entry.second;
@@ -279,6 +301,7 @@ void NodeMemory::end() {
   visits_.end();
   to_visit_.clear();
   held_back_.clear();
+  dropping_.clear();
   threads_.clear();
   reviving_.clear();
   awaiting_deaths_ = deaths_settled_ = false;

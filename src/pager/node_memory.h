@@ -48,6 +48,8 @@ class NodeMemory final : public pages::Memory {
   pages::Busy secure(const pages::Leaving& leaving) override { return pins_.secure(leaving); }
   void drop(pages::SegmentId segment, pages::PageRange range) override;
   void copy(pages::SegmentId segment, pages::PageRange range, char* out) override;
+  std::shared_ptr<pages::Background> leave_later(const pages::Leaving& leaving,
+                                                 const std::shared_ptr<char[]>& out) override;
   std::string_view peek(pages::SegmentId segment, pages::PageRange range) override;
   void forget(pages::SegmentId segment) override;
   bool has_run(uint32_t thread) override;
@@ -82,6 +84,7 @@ class NodeMemory final : public pages::Memory {
   bool can_go_on(const HeldBack& held) const;
   Site locate(const pages::Fault& fault);
   void finish(const pages::Fault& fault, const Site& site);
+  void follow_drops();
   void start_visit(pages::Fault fault);
   void on_visit_end(uint32_t id, bool needs_page);
   void refuse(const pages::Fault& fault, const Site& site, std::string_view why);
@@ -96,6 +99,7 @@ class NodeMemory final : public pages::Memory {
   std::vector<pages::Fault> to_visit_;
   absl::flat_hash_map<uint32_t, Thread> threads_;
   absl::flat_hash_map<pages::SegmentId, unsigned> loads_to_read_;  // see is_update
+  std::vector<std::pair<pages::Leaving, std::shared_ptr<pages::Background>>> dropping_;
   Window window_;
   absl::flat_hash_set<uint64_t> reviving_;  // cookies of poisoned pages that have been asked for again
   bool awaiting_deaths_ = false;

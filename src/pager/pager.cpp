@@ -25,6 +25,7 @@ struct Pager::Parts final : os::Task {
     if (const Time now = wiring.now(); now >= next_sweep) {
       next_sweep = now + kSweepPeriod;
       attach_server.sweep();
+      segments.sweep();
       spaces.sweep();
       memory.sweep();
       futexes.sweep();

@@ -23,8 +23,8 @@ namespace {
 using os::must;
 using pages::kPageSize;
 
-constexpr uint64_t kShortestBackgroundFill = 48;  // pages; fewer take less time than waking a thread
-constexpr size_t kMostFills = 64;                 // past this, the caller does its own
+constexpr uint64_t kShortestJob = 48;  // pages; fewer take less time than waking a thread
+constexpr size_t kMostJobs = 64;       // past this, the caller does its own
 
 void store(int fd, pages::PageIndex first, const Bytes& data) {
   off_t offset = first * kPageSize;
@@ -53,28 +53,56 @@ struct SegmentFile::Inode {
     return std::unique_lock(mutex);
   }
 
+  // `data` is empty for zeros.
+  void fill(pages::PageRange range, const Bytes& data) {
+    const auto turn = take_turn();
+    if (!data.empty()) return store(fd.get(), range.first, data);
+    must(fallocate(fd.get(), 0, range.first * kPageSize, range.count * kPageSize),
+         "allocate a segment's pages");
+  }
+
+  void read(uint64_t offset, size_t size, void* out) const {
+    KS_CHECK(must(pread(fd.get(), out, size, offset), "read a segment's pages") ==
+             static_cast<ssize_t>(size));
+  }
+
+  void punch(pages::PageRange range) {
+    const auto turn = take_turn();
+    must(fallocate(fd.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, range.first * kPageSize,
+                   range.count * kPageSize),
+         "discard a segment's pages");
+  }
+
   os::Fd fd;
+  Users writers;  // only the loop uses this
   std::mutex gate;
   std::mutex mutex;
 };
 
 // Done once, by whichever thread comes to it first.
-struct SegmentFile::Fill {
-  void finish(Inode& inode) {
-    const auto turn = inode.take_turn();
+struct SegmentFile::Job final : pages::Background {
+  bool done() const override { return finished; }
+
+  // For the loop's thread.
+  void finish() override {
     if (finished) return;
-    if (data.empty()) {
-      must(fallocate(inode.fd.get(), 0, range.first * kPageSize, range.count * kPageSize),
-           "allocate a segment's pages");
-    } else {
-      store(inode.fd.get(), range.first, data);
-    }
-    data.Clear();
+    const LockWatch watch(inode->writers);
+    run();
+  }
+
+  void run() {
+    const std::lock_guard lock(mutex);
+    if (finished) return;
+    work(*inode);
+    work = nullptr;
     finished = true;
   }
 
-  const pages::PageRange range;
-  Bytes data;  // empty for zeros
+  pages::PageRange range;
+  std::shared_ptr<Inode> inode;
+  std::function<void(Inode&)> work;
+  bool swept = false;
+  std::mutex mutex;
   std::atomic<bool> finished = false;
 };
 
@@ -89,8 +117,8 @@ Window::~Window() {
   if (!bytes_.empty()) munmap(const_cast<char*>(bytes_.data()), bytes_.size());
 }
 
-SegmentFile::SegmentFile(uint32_t key, uint64_t page_count, os::Workers* workers)
-    : inode_(std::make_shared<Inode>()), page_count_(page_count), workers_(workers) {
+SegmentFile::SegmentFile(uint32_t key, uint64_t page_count, os::Workers* fillers, os::Workers* emptiers)
+    : inode_(std::make_shared<Inode>()), page_count_(page_count), fillers_(fillers), emptiers_(emptiers) {
   inode_->fd = os::Fd(
       must(memfd_create(fmt::format("{}{:08x}", kFilePrefix, key).c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING),
            "create a segment's memfd"));
@@ -111,6 +139,8 @@ os::Fd SegmentFile::open(bool writable) const {
   return os::Fd(must(::open(path.c_str(), (writable ? O_RDWR : O_RDONLY) | O_CLOEXEC), "reopen a memfd"));
 }
 
+void SegmentFile::add_writer(uint32_t uid) { inode_->writers.insert(uid); }
+
 void SegmentFile::write(pages::PageIndex first, const Bytes& data) {
   if (!data.empty()) fill({first, data.size() / kPageSize}, data);
 }
@@ -120,29 +150,67 @@ void SegmentFile::allocate(pages::PageRange range) { fill(range, {}); }
 void SegmentFile::fill(pages::PageRange range, const Bytes& data) {
   await(range);
   for (Stash& stash : stashes_) stash.cancel(range);
-  std::erase_if(fills_, [](const auto& fill) { return fill->finished.load(); });
-  if (!has_workers() || range.count < kShortestBackgroundFill || fills_.size() >= kMostFills) {
-    const LockWatch watch(writers_);
-    return Fill{range, data}.finish(*inode_);
+  if (is_worth_a_job(fillers_, range.count)) {
+    start(*fillers_, range, [range, data](Inode& inode) { inode.fill(range, data); });
+    return;
   }
-  fills_.emplace_back(new Fill{range, data});
-  workers_->run(
-      [inode = inode_, fill = fills_.back()] {
+  const LockWatch watch(inode_->writers);
+  inode_->fill(range, data);
+}
+
+std::shared_ptr<pages::Background> SegmentFile::leave_later(const pages::Leaving& leaving,
+                                                            const std::shared_ptr<char[]>& out) {
+  const pages::PageSet all = leaving.written | leaving.dropped;
+  if (has_stash() || !is_worth_a_job(emptiers_, all.count())) return nullptr;
+  pages::PageRange span{leaving.first + all.next(0)};
+  all.for_each_run([&](unsigned, unsigned end) { span.count = leaving.first + end - span.first; });
+  await(span);
+  return start(*emptiers_, span, [leaving, out](Inode& inode) {
+    leaving.written.for_each_run([&](unsigned first, unsigned end) {
+      inode.read((leaving.first + first) * kPageSize, (end - first) * kPageSize,
+                 out.get() + leaving.written.rank(first) * kPageSize);
+    });
+    leaving.dropped.for_each_run(
+        [&](unsigned first, unsigned end) { inode.punch({leaving.first + first, end - first}); });
+  });
+}
+
+bool SegmentFile::is_worth_a_job(const os::Workers* workers, uint64_t pages) {
+  if (pages < kShortestJob || workers == nullptr || !workers->needed()) return false;
+  std::erase_if(jobs_, std::mem_fn(&Job::done));
+  return jobs_.size() < kMostJobs;
+}
+
+std::shared_ptr<SegmentFile::Job> SegmentFile::start(os::Workers& workers, pages::PageRange range,
+                                                     std::function<void(Inode&)> work) {
+  const auto job = jobs_.emplace_back(std::make_shared<Job>());
+  job->range = range;
+  job->inode = inode_;
+  job->work = std::move(work);
+  workers.run(
+      [job] {
         try {
-          fill->finish(*inode);
+          job->run();
         } catch (const std::system_error&) {
-          return;  // the loop tries again when it needs the pages, and reports the failure
+          return;  // the loop tries again, and reports the failure
         }
       },
       [] {});
+  return job;
 }
 
 void SegmentFile::await(pages::PageRange range) const {
-  for (const auto& fill : fills_) {
-    if (fill->finished || range.first >= fill->range.end() || fill->range.first >= range.end()) continue;
-    const LockWatch watch(writers_);
-    fill->finish(*inode_);
+  for (const auto& job : jobs_) {
+    if (job->done() || range.first >= job->range.end() || job->range.first >= range.end()) continue;
+    job->finish();
   }
+}
+
+void SegmentFile::await_overdue() {
+  for (const auto& job : jobs_) {
+    if (std::exchange(job->swept, true)) await(job->range);
+  }
+  std::erase_if(jobs_, std::mem_fn(&Job::done));
 }
 
 Window SegmentFile::view(pages::PageRange range) const {
@@ -152,18 +220,14 @@ Window SegmentFile::view(pages::PageRange range) const {
 
 void SegmentFile::read(uint64_t offset, size_t size, void* out) const {
   await({offset / kPageSize, (offset % kPageSize + size + kPageSize - 1) / kPageSize});
-  KS_CHECK(must(pread(inode_->fd.get(), out, size, offset), "read a segment's pages") ==
-           static_cast<ssize_t>(size));
+  inode_->read(offset, size, out);
 }
 
 void SegmentFile::punch(pages::PageRange range) {
   await(range);
   for (Stash& stash : stashes_) stash.cancel(range);
-  const LockWatch watch(writers_);
-  const auto turn = inode_->take_turn();
-  must(fallocate(inode_->fd.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, range.first * kPageSize,
-                 range.count * kPageSize),
-       "discard a segment's pages");
+  const LockWatch watch(inode_->writers);
+  inode_->punch(range);
 }
 
 std::span<const PageRefs> SegmentFile::refs(pages::PageRange range) const {
@@ -171,7 +235,7 @@ std::span<const PageRefs> SegmentFile::refs(pages::PageRange range) const {
 }
 
 bool SegmentFile::unmap(pages::PageRange range) {
-  await({0, page_count_});
+  await_all();
   // Punching part of a huge page would clear that part in place.
   struct stat status{};
   must(fstat(inode_->fd.get(), &status), "examine a memfd");
@@ -195,7 +259,7 @@ bool SegmentFile::stashed(pages::PageRange range) const {
 
 void SegmentFile::put_back(pages::PageRange forced) {
   if (stashes_.empty()) return;
-  const LockWatch watch(writers_);
+  const LockWatch watch(inode_->writers);
   const auto turn = inode_->take_turn();
   for (Stash& stash : stashes_) stash.put_back(inode_->fd.get(), forced);
   std::erase_if(stashes_, std::mem_fn(&Stash::empty));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -39,16 +40,17 @@ class Window {
 // The memfd that holds this node's pages of one segment. That a page is present in it means nothing: only the
 // cache knows which are valid. Failures throw std::system_error.
 //
-// Given workers, it fills large ranges in the background. Every method waits for the fills that it could
-// observe, but mapping a page into a program takes a call of await() first.
+// Given workers, it fills and empties large ranges in the background. Every method waits for the jobs that it
+// could observe, but mapping a page into a program takes a call of await() first.
 class SegmentFile {
  public:
-  SegmentFile(uint32_t key, uint64_t page_count, os::Workers* workers = nullptr);
+  SegmentFile(uint32_t key, uint64_t page_count, os::Workers* fillers = nullptr,
+              os::Workers* emptiers = nullptr);
 
   // A descriptor for a program to map.
   os::Fd open(bool writable) const;
   FileId id() const { return id_; }
-  void add_writer(uint32_t uid) { writers_.insert(uid); }
+  void add_writer(uint32_t uid);
 
   void write(pages::PageIndex first, const Bytes& data);
   void read(uint64_t offset, size_t size, void* out) const;
@@ -57,8 +59,16 @@ class SegmentFile {
   // Absent pages become zeros.
   void allocate(pages::PageRange range);
 
-  // Returns once earlier calls of write() and allocate() have taken effect on the range.
+  // See Memory::leave_later.
+  std::shared_ptr<pages::Background> leave_later(const pages::Leaving& leaving,
+                                                 const std::shared_ptr<char[]>& out);
+
+  // Returns once the jobs in the background have taken effect on the range.
   void await(pages::PageRange range) const;
+  void await_all() const { await({0, page_count_}); }
+
+  // Waits for the jobs that the last call saw too. A program may be holding the file's lock against them.
+  void await_overdue();
 
   // Discards the pages, which unmaps them from every process.
   void punch(pages::PageRange range);
@@ -81,17 +91,18 @@ class SegmentFile {
 
  private:
   struct Inode;
-  struct Fill;
+  struct Job;
 
-  bool has_workers() const { return workers_ != nullptr && workers_->needed(); }
+  bool is_worth_a_job(const os::Workers* workers, uint64_t pages);
+  std::shared_ptr<Job> start(os::Workers& workers, pages::PageRange range, std::function<void(Inode&)> work);
   void fill(pages::PageRange range, const Bytes& data);
 
   std::shared_ptr<Inode> inode_;
   FileId id_;
   uint64_t page_count_;
-  Users writers_;
-  os::Workers* workers_;
-  std::vector<std::shared_ptr<Fill>> fills_;  // some may have finished
+  os::Workers* fillers_;
+  os::Workers* emptiers_;
+  std::vector<std::shared_ptr<Job>> jobs_;  // some may have finished
   std::vector<Stash> stashes_;
 };
 

@@ -25,19 +25,20 @@ TEST(SegmentFile, UnmappingKeepsEveryByte) {
   EXPECT_TRUE(file.view({0, kPages}).bytes() == data);
 }
 
-TEST(SegmentFile, BackgroundFillsTakeEffectInOrder) {
+TEST(SegmentFile, BackgroundJobsTakeEffectInOrder) {
   constexpr uint64_t kPages = 1024;
   os::EventLoop loop;
   os::Workers workers(loop, 2);
-  SegmentFile file(1, kPages, &workers);
+  SegmentFile file(1, kPages, &workers, &workers);
   std::string truth(kPages * kPageSize, 0);
+  std::vector<std::tuple<std::shared_ptr<pages::Background>, std::shared_ptr<char[]>, std::string>> copies;
   std::mt19937 random(1);
   for (int step = 0; step < 2000; ++step) {
     const uint64_t count = 1 + random() % 200;
     const pages::PageRange range{random() % (kPages - count), count};
     const size_t offset = range.first * kPageSize;
     std::string bytes(count * kPageSize, 0);
-    switch (random() % 6) {
+    switch (random() % 7) {
       case 0:
         file.punch(range);
         truth.replace(offset, bytes.size(), bytes);
@@ -49,6 +50,15 @@ TEST(SegmentFile, BackgroundFillsTakeEffectInOrder) {
         file.read(offset, bytes.size(), bytes.data());
         ASSERT_EQ(truth.compare(offset, bytes.size(), bytes), 0) << step;
         break;
+      case 3: {
+        const pages::PageSet pages = pages::PageSet::span(0, count);
+        const auto out = std::make_shared<char[]>(bytes.size());
+        if (const auto job = file.leave_later({1, range.first, pages, pages}, out)) {
+          copies.push_back({job, out, truth.substr(offset, bytes.size())});
+          truth.replace(offset, bytes.size(), bytes);
+        }
+        break;
+      }
       default:
         bytes.assign(bytes.size(), static_cast<char>(step));
         file.write(range.first, Bytes(bytes));
@@ -56,6 +66,9 @@ TEST(SegmentFile, BackgroundFillsTakeEffectInOrder) {
     }
   }
   EXPECT_TRUE(file.view({0, kPages}).bytes() == truth);
+  EXPECT_FALSE(copies.empty());
+  for (const auto& [job, out, expected] : copies)
+    EXPECT_TRUE(job->done() && std::string_view(out.get(), expected.size()) == expected);
 }
 
 TEST(SegmentFile, AProgramCannotResizeItOrWriteThroughAReadOnlyDescriptor) {

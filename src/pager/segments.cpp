@@ -5,13 +5,22 @@
 namespace keyspan::pager {
 
 os::Fd Segments::hold(const SegmentInfo& info, int32_t shmid, uint32_t key, bool writable) {
-  if (!files_.contains(info.id)) files_.emplace(info.id, SegmentFile(key, pages::page_count(info), &filler_));
+  if (!files_.contains(info.id))
+    files_.emplace(info.id, SegmentFile(key, pages::page_count(info), &filler_, &emptiers_));
   const auto [use, first] = uses_.try_emplace(info.id, Use{.shmid = shmid, .attachment = ++attachments_});
   if (first) wiring_.cache->attach(info);
   maybe_unused_.push_back(info.id);  // in case opening fails
   os::Fd memfd = file(info.id).open(writable);
   hold(info.id);
   return memfd;
+}
+
+void Segments::forget(pages::SegmentId segment) {
+  if (const auto file = files_.extract(segment)) file.mapped().await_all();
+}
+
+void Segments::sweep() {
+  for (auto& [segment, file] : files_) file.await_overdue();
 }
 
 void Segments::release(pages::SegmentId segment) {

@@ -38,7 +38,8 @@ class Segments final : private sysv::Waiter {
   void take_back(int32_t shmid, int32_t pid);
 
   SegmentFile& file(pages::SegmentId segment) { return files_.at(segment); }
-  void forget(pages::SegmentId segment) { files_.erase(segment); }
+  void forget(pages::SegmentId segment);
+  void sweep();
 
   // Detaches from the cache what nobody uses. Separate, since a use may end while the cache is running.
   bool detach_unused();
@@ -61,6 +62,7 @@ class Segments final : private sysv::Waiter {
   Wiring& wiring_;
   os::Workers filler_{wiring_.loop,
                       std::min<size_t>(os::Workers::worthwhile(), 1)};  // a memfd takes one write at a time
+  os::Workers emptiers_{wiring_.loop, std::min<size_t>(os::Workers::worthwhile(), 2)};
   absl::flat_hash_map<pages::SegmentId, SegmentFile> files_;
   absl::flat_hash_map<pages::SegmentId, Use> uses_;  // those attached to the cache
   std::vector<pages::SegmentId> maybe_unused_;

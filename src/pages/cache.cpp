@@ -201,11 +201,12 @@ void Cache::on_shard_lost(ShardId shard) {
 }
 
 Time Cache::next_deadline() const {
-  if (parts_->outbox.has_finished()) return {};
+  if (parts_->outbox.has_finished() || parts_->outbox.has_departures()) return {};
   return std::min(parts_->saver.next_deadline(), parts_->errands.next_deadline());
 }
 
 void Cache::tick() {
+  parts_->outbox.send_departures();
   parts_->saver.tick();
   while (std::function<void()> done = parts_->outbox.take_finished()) done();
   while (std::function<void()> done = parts_->errands.take_finished(parts_->clock.now())) done();

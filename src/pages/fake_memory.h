@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "pages/cache.h"
+#include "pages/layout.h"
 
 namespace keyspan::pages {
 
@@ -47,6 +48,9 @@ class FakeMemory final : public Memory {
 
   // What deaths_committed() says. Call Cache::on_deaths_committed after setting it again.
   bool committed = true;
+
+  // If set, is offered each departure, and says whether it will call finish() on it some time.
+  std::function<bool(std::shared_ptr<Background>)> on_leave;
 
   // Faults may visit only if these are set.
   std::function<void(const Fault&)> on_begin_visit;
@@ -110,6 +114,14 @@ class FakeMemory final : public Memory {
     }
   }
 
+  std::shared_ptr<Background> leave_later(const Leaving& leaving,
+                                          const std::shared_ptr<char[]>& out) override {
+    finish_leaving(leaving.segment, leaving.first);
+    const auto work = std::make_shared<Departing>(*this, leaving, out);
+    if (on_leave == nullptr || !on_leave(work)) return nullptr;
+    return departing_[{leaving.segment, leaving.first}] = work;
+  }
+
   std::string_view peek(SegmentId segment, PageRange range) override {
     peeked_.clear();
     for (PageIndex page = range.first; page < range.end(); ++page) peeked_ += filled(segment, page).bytes;
@@ -117,6 +129,9 @@ class FakeMemory final : public Memory {
   }
 
   void forget(SegmentId segment) override {
+    for (const auto& [extent, work] : departing_) {
+      if (extent.first == segment) work->finish();
+    }
     auto next = pages_.lower_bound({segment, 0});
     KS_CHECK(next == pages_.end() || next->first.first != segment);
   }
@@ -141,7 +156,34 @@ class FakeMemory final : public Memory {
     bool has_run = true;
   };
 
+  struct Departing final : Background {
+    Departing(FakeMemory& owner, const Leaving& pages, std::shared_ptr<char[]> block)
+        : memory(owner), leaving(pages), out(std::move(block)) {}
+
+    bool done() const override { return finished; }
+    void finish() override {
+      if (std::exchange(finished, true)) return;
+      leaving.written.for_each_run([&](unsigned first, unsigned end) {
+        memory.copy(leaving.segment, {leaving.first + first, end - first},
+                    out.get() + leaving.written.rank(first) * kPageSize);
+      });
+      leaving.dropped.for_each_run([&](unsigned first, unsigned end) {
+        memory.drop(leaving.segment, {leaving.first + first, end - first});
+      });
+    }
+
+    FakeMemory& memory;
+    Leaving leaving;
+    std::shared_ptr<char[]> out;
+    bool finished = false;
+  };
+
+  void finish_leaving(SegmentId segment, PageIndex page) {
+    if (const auto found = departing_.extract({segment, page - place_of(page)})) found.mapped()->finish();
+  }
+
   void add(SegmentId segment, PageIndex page, std::string bytes) {
+    if (pages_.contains({segment, page})) finish_leaving(segment, page);
     KS_CHECK(pages_.try_emplace({segment, page}, Page{std::move(bytes)}).second);
   }
 
@@ -160,6 +202,7 @@ class FakeMemory final : public Memory {
 
   std::map<std::pair<SegmentId, PageIndex>, Page> pages_;
   std::map<uint32_t, Thread> threads_;
+  std::map<std::pair<SegmentId, PageIndex>, std::shared_ptr<Background>> departing_;  // by extent
   std::string peeked_;
 };
 

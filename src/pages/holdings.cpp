@@ -106,18 +106,23 @@ Busy Holdings::secure(const Holding& holding, const PageSet& save, const PageSet
   return (leaving.written | leaving.dropped).any() ? memory_.secure(leaving) : Busy();
 }
 
-Return Holdings::give_up(Holding& holding, const PageSet& save, const PageSet& drop) {
+Departure Holdings::give_up(Holding& holding, const PageSet& save, const PageSet& drop) {
   const ExtentId& id = holding.id;
   Return returned{id};
   returned.rights = (save | drop) & holding.writable;
   returned.changed = returned.rights & holding.open;
   returned.dropped = drop & holding.held;
-  returned.data = PageData::gather(returned.changed, [&](unsigned first, unsigned end, char* out) {
-    memory_.copy(id.segment, id.range(first, end), out);
-  });
-  (returned.dropped - holding.unfilled).for_each_run([&](unsigned first, unsigned end) {
-    memory_.drop(id.segment, id.range(first, end));
-  });
+  std::shared_ptr<char[]> block;
+  returned.data = PageData::blank(returned.changed, block);
+  const Leaving leaving{id.segment, id.first_page(), returned.changed, returned.dropped - holding.unfilled};
+  std::shared_ptr<Background> work = memory_.leave_later(leaving, block);
+  if (work == nullptr) {
+    leaving.written.for_each_run([&](unsigned first, unsigned end) {
+      memory_.copy(id.segment, id.range(first, end), block.get() + leaving.written.rank(first) * kPageSize);
+    });
+    leaving.dropped.for_each_run(
+        [&](unsigned first, unsigned end) { memory_.drop(id.segment, id.range(first, end)); });
+  }
   holding.writable -= returned.rights;
   holding.open -= returned.rights;
   holding.held -= returned.dropped;
@@ -125,7 +130,7 @@ Return Holdings::give_up(Holding& holding, const PageSet& save, const PageSet& d
   update_risk(holding);
   stats_.resident_pages -= returned.dropped.count();
   stats_.pages_saved += returned.changed.count();
-  return returned;
+  return {std::move(returned), std::move(work)};
 }
 
 void Holdings::update_risk(const Holding& holding) {

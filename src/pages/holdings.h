@@ -33,6 +33,12 @@ struct Holding {
   const PageSet& allowing(Access access) const { return access == Access::Read ? held : writable; }
 };
 
+// A Return that is not yet true: `work`, if there is any, is still copying or dropping its pages.
+struct Departure {
+  Return returned;  // with its pages of zeros still in
+  std::shared_ptr<Background> work;
+};
+
 // A node's rights to pages, and the one place that changes its Memory to match them.
 class Holdings {
  public:
@@ -69,7 +75,7 @@ class Holdings {
   Busy secure(const Holding& holding, const PageSet& save, const PageSet& drop, Leaving::Reason reason);
 
   // Gives up the write right to `save` and every right to `drop`, and says so in a Return.
-  Return give_up(Holding& holding, const PageSet& save, const PageSet& drop);
+  Departure give_up(Holding& holding, const PageSet& save, const PageSet& drop);
 
   // Destroys the holding if nothing is left of it.
   void tidy(Holding& holding);

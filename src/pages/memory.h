@@ -9,6 +9,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -78,6 +79,18 @@ struct Busy {
   Duration retry{};  // when to ask again
 };
 
+// Work that Memory is doing on another thread.
+class Background {
+ public:
+  virtual ~Background() = default;
+
+  // Once this turns true, Memory sees to it that Cache::next_deadline is called.
+  virtual bool done() const = 0;
+
+  // Returns once it is done.
+  virtual void finish() = 0;
+};
+
 // Each method has taken effect when it returns, and none calls into the cache.
 class Memory {
  public:
@@ -112,6 +125,13 @@ class Memory {
 
   // Copies filled, protected pages.
   virtual void copy(SegmentId segment, PageRange range, char* out) = 0;
+
+  // Offers to have secured pages copied to `out`, one after another, and dropped, in the background. Later
+  // calls see that as done, but until it is, processes may still read the pages. Null declines the offer.
+  virtual std::shared_ptr<Background> leave_later(const Leaving& /*leaving*/,
+                                                  const std::shared_ptr<char[]>& /*out*/) {
+    return nullptr;
+  }
 
   // Shows filled pages that may be changing, until the next call.
   virtual std::string_view peek(SegmentId segment, PageRange range) = 0;

@@ -15,6 +15,7 @@ void Outbox::begin(const Origin& self, ShardPort& port) {
 }
 
 void Outbox::end(const std::vector<Return>& held) {
+  while (!departing_.empty()) discard_departures(departing_.begin()->first);
   std::map<ExtentId, HandBack> extents;
   auto add = [&](const Return& returned) {
     HandBack& handed = extents[returned.extent];
@@ -43,8 +44,39 @@ void Outbox::end(const std::vector<Return>& held) {
   waiters_.clear();
 }
 
-void Outbox::send(ShardId shard, const Command& command) {
+void Outbox::send(ShardId shard, const Command& command) { queue(shard, {command}); }
+
+void Outbox::queue(ShardId shard, Queued queued) {
   KS_CHECK(port_ != nullptr);
+  if (queued.ready() && !departing_.contains(shard)) return dispatch(shard, std::move(queued));
+  if (queued.work == nullptr) KS_PROBE("pages: a command waits behind a departure");
+  departing_[shard].push_back(std::move(queued));
+}
+
+bool Outbox::has_departures() const {
+  return std::ranges::any_of(departing_, [](const auto& entry) { return entry.second.front().ready(); });
+}
+
+void Outbox::send_departures() {
+  for (auto next = departing_.begin(); next != departing_.end();) {
+    auto& [shard, line] = *next;
+    for (; !line.empty() && line.front().ready(); line.pop_front()) dispatch(shard, std::move(line.front()));
+    next = line.empty() ? departing_.erase(next) : std::next(next);
+  }
+}
+
+void Outbox::discard_departures(ShardId shard) {
+  const auto line = departing_.extract(shard);
+  if (!line) return;
+  for (const Queued& queued : line.mapped()) {
+    if (queued.work != nullptr) queued.work->finish();
+  }
+}
+
+void Outbox::dispatch(ShardId shard, Queued queued) {
+  Command& command = queued.command;
+  if (auto* returned = std::get_if<Return>(&command)) returned->data = returned->data.without_zeros();
+  if (queued.after_deaths) wait_for_deaths(shard);
   for (Queues* wave : {&second_wave_, &first_wave_}) {
     auto queue = wave->find(shard);
     if (queue != wave->end()) return queue->second.push_back(encode_command(command));
@@ -58,14 +90,11 @@ void Outbox::wait_for_deaths(ShardId shard) {
   (std::exchange(awaiting_deaths_, true) ? second_wave_ : first_wave_).try_emplace(shard);
 }
 
-void Outbox::send_after_deaths(ShardId shard, const Command& command) {
-  wait_for_deaths(shard);
-  send(shard, command);
-}
+void Outbox::send_after_deaths(ShardId shard, const Command& command) { queue(shard, {command, true}); }
 
-void Outbox::give_back(ShardId shard, Return returned, Ticket ticket) {
-  if (returned.changed.any()) wait_for_deaths(shard);
-  send(shard, returned);
+void Outbox::give_back(ShardId shard, Departure departure, Ticket ticket) {
+  Return& returned = departure.returned;
+  queue(shard, {returned, returned.changed.any(), std::move(departure.work)});
   if (returned.rights.none()) return;
   open_.insert(ticket);
   unsaved_bytes_ += returned.data.bytes.size();
@@ -110,6 +139,7 @@ void Outbox::submit(Queues queues) {
 }
 
 void Outbox::on_shard_lost(ShardId shard) {
+  discard_departures(shard);
   first_wave_.erase(shard);
   second_wave_.erase(shard);
   Session& session = sessions_[shard];

@@ -3,18 +3,19 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <deque>
 #include <functional>
 #include <list>
 #include <map>
 #include <vector>
 
 #include "model/machine.h"
-#include "pages/protocol.h"
+#include "pages/holdings.h"
 
 namespace keyspan::pages {
 
-// A cache's way out to the shards. It holds written pages back until known deaths are committed, and
-// keeps them until they are saved, if need be into the next incarnation.
+// A cache's way out to the shards. It holds a Return back until Memory has made it true, and written pages
+// until known deaths are committed. It keeps them until they are saved, if need be into the next incarnation.
 class Outbox {
  public:
   // Orders unsaved work: one who waits for saving waits for the tickets issued up to then.
@@ -35,7 +36,11 @@ class Outbox {
   void send_after_deaths(ShardId shard, const Command& command);
 
   // The pages stay unsaved under `ticket` until the shard confirms them.
-  void give_back(ShardId shard, Return returned, Ticket ticket);
+  void give_back(ShardId shard, Departure departure, Ticket ticket);
+
+  // Sends what has been waiting for Memory's work in the background, if that is done.
+  bool has_departures() const;
+  void send_departures();
 
   Ticket present_ticket() const { return ticket_; }
   Ticket open_ticket() { return *open_.insert(ticket_); }
@@ -66,8 +71,20 @@ class Outbox {
     std::list<Unsaved> unsaved;
   };
 
+  // A shard's commands stay in order, so all wait behind a departure.
+  struct Queued {
+    Command command;
+    bool after_deaths = false;
+    std::shared_ptr<Background> work;
+
+    bool ready() const { return work == nullptr || work->done(); }
+  };
+
   using Queues = absl::btree_map<ShardId, std::vector<Bytes>>;
 
+  void queue(ShardId shard, Queued queued);
+  void dispatch(ShardId shard, Queued queued);
+  void discard_departures(ShardId shard);
   void wait_for_deaths(ShardId shard);
   void submit(Queues queues);
   void confirm_oldest(Session& session);
@@ -77,6 +94,7 @@ class Outbox {
   ShardPort* port_ = nullptr;
   Incarnation incarnation_ = kNoIncarnation;
   std::map<ShardId, Session> sessions_;
+  std::map<ShardId, std::deque<Queued>> departing_;
   bool awaiting_deaths_ = false;
   Queues first_wave_;   // goes once the deaths now awaited are committed
   Queues second_wave_;  // may have seen later deaths, so Memory must be asked again

@@ -6,35 +6,26 @@
 namespace keyspan::pages {
 namespace {
 
-using Block = std::unique_ptr<char[]>;
-
-Block make_block(size_t size) { return std::make_unique_for_overwrite<char[]>(size); }
-
-Bytes adopt(Block block, size_t size) {
-  const absl::string_view view(block.get(), size);
-  return absl::MakeCordFromExternal(view, [owned = std::move(block)] {});
-}
-
 bool is_zero(const char* page) { return page[0] == 0 && std::memcmp(page, page + 1, kPageSize - 1) == 0; }
 
 }  // namespace
 
-PageData PageData::gather(const PageSet& pages, absl::FunctionRef<void(unsigned, unsigned, char*)> read) {
+PageData PageData::blank(const PageSet& pages, std::shared_ptr<char[]>& block) {
   if (pages.none()) return {};
   const size_t size = pages.count() * kPageSize;
-  Block block = make_block(size);
-  char* next = block.get();
+  block = std::make_shared_for_overwrite<char[]>(size);
+  return {pages, absl::MakeCordFromExternal({block.get(), size}, [block] {})};
+}
+
+PageData PageData::without_zeros() const {
+  if (pages.none()) return {};
+  const char* next = bytes.chunk_begin()->data();
   PageSet zeros;
-  pages.for_each_run([&](unsigned first, unsigned end) {
-    read(first, end, next);
-    for (unsigned page = first; page < end; ++page, next += kPageSize) {
-      if (is_zero(next)) zeros |= PageSet::of(page);
-    }
-  });
-  PageData data{pages, adopt(std::move(block), size)};
-  if (zeros.none()) return data;
-  data = data.select(pages - zeros);
-  return data.bytes.size() < size / 2 ? data.packed() : data;
+  for (unsigned page = pages.next(0); page < kExtentPages; page = pages.next(page + 1), next += kPageSize) {
+    if (is_zero(next)) zeros |= PageSet::of(page);
+  }
+  const PageData rest = select(pages - zeros);
+  return rest.bytes.size() < bytes.size() / 2 ? rest.packed() : rest;
 }
 
 Bytes PageData::run(unsigned first, unsigned end) const {
@@ -64,10 +55,10 @@ void PageData::replace(const PageSet& replaced, const PageData& source) {
 }
 
 PageData PageData::packed() const {
-  if (pages.none()) return {};
-  Block block = make_block(bytes.size());
+  std::shared_ptr<char[]> block;
+  PageData copy = blank(pages, block);
   copy_out(bytes, block.get());
-  return {pages, adopt(std::move(block), bytes.size())};
+  return copy;
 }
 
 }  // namespace keyspan::pages

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
+#include <memory>
 
 #include "base/bytes.h"
 #include "pages/memory.h"
@@ -13,8 +13,11 @@ struct PageData {
   PageSet pages;
   Bytes bytes;  // those pages, in order
 
-  // Has read(first, end, out) copy each run of `pages`, and keeps those that are not all zeros.
-  static PageData gather(const PageSet& pages, absl::FunctionRef<void(unsigned, unsigned, char*)> read);
+  // Makes room for `pages`. The caller fills `block` before their bytes are read.
+  static PageData blank(const PageSet& pages, std::shared_ptr<char[]>& block);
+
+  // For the result of blank(), once it is filled.
+  PageData without_zeros() const;
 
   bool well_formed() const { return bytes.size() == pages.count() * kPageSize; }
 

@@ -20,6 +20,13 @@ class Trial {
     cluster_.stragglers = true;
     cluster_.extra_delay = 400us;
     segment_ = cluster_.add_segment(kPages);
+    for (TestCluster::Node& node : cluster_.nodes) {
+      node.memory.on_leave = [this](const std::shared_ptr<Background>& work) {
+        if (cluster_.below(3) != 0) return false;
+        cluster_.at(cluster_.now() + Duration(cluster_.below(2'000'000)), [work] { work->finish(); });
+        return true;
+      };
+    }
     for (size_t node = 0; node < cluster_.nodes.size(); ++node) start_threads(node);
   }
 

@@ -137,13 +137,14 @@ void Saver::end_chore(const ExtentId& extent) {
 Busy Saver::give_back(Holding& holding, const PageSet& save, const PageSet& drop, Leaving::Reason reason) {
   const Busy busy = holdings_.secure(holding, save, drop, reason);
   if (busy.pages.any()) KS_PROBE("pages: a page is busy with I/O");
-  Return returned = holdings_.give_up(holding, save - busy.pages, drop - busy.pages);
+  Departure departure = holdings_.give_up(holding, save - busy.pages, drop - busy.pages);
+  const Return& returned = departure.returned;
   auto chore = chores_.find(holding.id);
   if (chore != chores_.end() && returned.changed.count() > kExtentPages / 2)
     holding.saved_at = chore->second.since;
   if ((returned.rights | returned.dropped).any()) {
     // Whoever waits for a chore also waits for its pages when they leave for another reason.
-    outbox_.give_back(holding.shard, std::move(returned),
+    outbox_.give_back(holding.shard, std::move(departure),
                       chore == chores_.end() ? outbox_.present_ticket() : chore->second.ticket);
   }
   settle_accounts(holding);
@@ -153,9 +154,10 @@ Busy Saver::give_back(Holding& holding, const PageSet& save, const PageSet& drop
 
 Return Saver::abandon(Holding& holding) {
   holdings_.secure(holding, {}, holding.held, Leaving::Reason::Final);
-  Return returned = holdings_.give_up(holding, {}, holding.held);
+  auto [returned, work] = holdings_.give_up(holding, {}, holding.held);
+  if (work != nullptr) work->finish();
   settle_accounts(holding);
-  return returned;
+  return std::move(returned);
 }
 
 // Strikes what the holding no longer has from every list.
