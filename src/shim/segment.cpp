@@ -5,7 +5,6 @@
 #include <atomic>
 
 #include "pager/attach_steps.h"
-#include "shim/direct_files.h"
 #include "shim/segment_door.h"
 #include "shim/segment_link.h"
 
@@ -53,9 +52,7 @@ long detach_segment(const void* address) {
 }
 
 KS_EXPORT void* shmat(int id, const void* address, int flags) noexcept {
-  const long result = attach_segment(id, address, flags);
-  if (!failed(result)) guard_direct_files();
-  return reinterpret_cast<void*>(to_libc(result));
+  return reinterpret_cast<void*>(to_libc(attach_segment(id, address, flags)));
 }
 
 KS_EXPORT int shmdt(const void* address) noexcept { return to_libc(detach_segment(address)); }

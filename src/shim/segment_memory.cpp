@@ -8,11 +8,9 @@
 #include <cstdarg>
 
 #include "shim/agent.h"
-#include "shim/foreign_writes.h"
 #include "shim/segment.h"
 #include "shim/segment_door.h"
 #include "shim/segment_link.h"
-#include "shim/segment_pins.h"
 
 namespace keyspan::shim {
 namespace {
@@ -97,8 +95,6 @@ long advise(uintptr_t start, size_t length, int advice) {
 }
 
 std::optional<long> dispatch(long number, const long* a) {
-  const iovec single{reinterpret_cast<void*>(a[1]), static_cast<size_t>(a[2])};
-  const auto* parts = reinterpret_cast<const iovec*>(a[1]);
   switch (number) {
     case SYS_shmat:
       return attach_segment(a[0], reinterpret_cast<void*>(a[1]), a[2]);
@@ -119,21 +115,6 @@ std::optional<long> dispatch(long number, const long* a) {
     case SYS_mlock2:
     case SYS_munlock:
       return change(Bell::Recount, number, a[0], a[1], a[2]);
-    case SYS_read:
-      return bounce_read(a[0], &single, 1, -1, 0);
-    case SYS_readv:
-      return bounce_read(a[0], parts, a[2], -1, 0);
-    case SYS_pread64:
-      return a[3] < 0 ? std::nullopt : bounce_read(a[0], &single, 1, a[3], 0);
-    case SYS_preadv:
-      return a[3] < 0 ? std::nullopt : bounce_read(a[0], parts, a[2], a[3], 0);
-    case SYS_preadv2:
-      return bounce_read(a[0], parts, a[2], a[3], a[5]);
-    case SYS_process_vm_writev:
-      if (refuses_foreign_write(a[0], reinterpret_cast<const iovec*>(a[3]), a[4])) return -EFAULT;
-      return std::nullopt;
-    case SYS_io_submit:
-      return submit_unless_pinning(a[0], a[1], reinterpret_cast<iocb**>(a[2]));
     default:
       return std::nullopt;
   }

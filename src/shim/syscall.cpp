@@ -4,7 +4,6 @@
 #include <sched.h>
 
 #include "shim/calls.h"
-#include "shim/direct_files.h"
 #include "shim/futexes.h"
 #include "shim/kernel.h"
 #include "shim/next.h"
@@ -42,10 +41,6 @@ T* pointer(long word) {
     case SYS_waitid:
       result = raw(call.number, a, b, c, d, e);
       settle_wait(call, result);
-      return true;
-    case SYS_shmat:
-      segment_syscall(call.number, call.arguments, result);
-      if (!failed(result)) guard_direct_files();
       return true;
     case SYS_unshare:
       result = unshare_from_others(a);

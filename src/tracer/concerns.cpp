@@ -35,11 +35,6 @@ bool may_disturb_segments(const programs::SystemCall& call) {
     case SYS_mlock:
     case SYS_mlock2:
     case SYS_munlock:
-    case SYS_readv:
-    case SYS_pread64:
-    case SYS_preadv:
-    case SYS_preadv2:
-    case SYS_io_submit:
       return true;
     default:
       return shim::may_reach_other_nodes(call);
@@ -51,8 +46,7 @@ bool may_disturb_segments(const programs::SystemCall& call) {
 Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* space) {
   switch (call.number) {
     case SYS_read:
-      return {.before = space != nullptr && space->may_have_segments(thread),
-              .after = space != nullptr && space->uses_system_v() && is_pipe(thread, call.arguments[0])};
+      return {.after = space != nullptr && space->uses_system_v() && is_pipe(thread, call.arguments[0])};
     case SYS_stat:
     case SYS_newfstatat:
       return {.before = space != nullptr && space->has_ftok()};
@@ -60,7 +54,6 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
       return {.before = static_cast<pid_t>(call.arguments[0]) != 0};
     case SYS_rt_sigqueueinfo:
     case SYS_unshare:
-    case SYS_process_vm_writev:
     case shim::kSetRobustCall:
       return {.before = true};
     case SYS_get_robust_list:

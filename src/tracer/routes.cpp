@@ -1,7 +1,6 @@
 #include "tracer/routes.h"
 
 #include <asm/prctl.h>
-#include <fcntl.h>
 #include <linux/futex.h>
 #include <linux/sched.h>
 #include <sys/mman.h>
@@ -32,9 +31,6 @@ constexpr Route kFromAnywhere[] = {
     {SYS_shmdt},
     {SYS_shmctl},
     {SYS_arch_prctl, {{0, kAll, ARCH_SET_FS}}},
-    {SYS_open, {{1, O_DIRECT | O_WRONLY, O_DIRECT}}},
-    {SYS_openat, {{2, O_DIRECT | O_WRONLY, O_DIRECT}}},
-    {SYS_fcntl, {{1, kAll, F_SETFL}, {2, O_DIRECT, O_DIRECT}}},
     {SYS_kill},
     {SYS_rt_sigqueueinfo},
     {SYS_getppid},
@@ -65,12 +61,6 @@ constexpr Route kFromExecutables[] = {
     {SYS_mlock2},
     {SYS_munlock},
     {SYS_read},
-    {SYS_readv},
-    {SYS_pread64},
-    {SYS_preadv},
-    {SYS_preadv2},
-    {SYS_io_submit},
-    {SYS_process_vm_writev},
     {SYS_get_robust_list},
     {SYS_futex, {{1, FUTEX_PRIVATE_FLAG, 0}}},
     {shim::kFutexWaitv},

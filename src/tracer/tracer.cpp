@@ -120,13 +120,6 @@ void Tracer::on_start(pid_t thread, uint64_t address) {
 
 std::optional<long> Tracer::on_call(pid_t thread, const programs::SystemCall& call, uint64_t address) {
   const bool system_v = is_system_v(call.number);
-  if (call.number == SYS_open || call.number == SYS_openat || call.number == SYS_fcntl) {
-    const Tracee* tracee = has_segment(thread) ? attach(thread, 0s) : nullptr;  // see shim/direct_files.h
-    if (tracee == nullptr || tracee->space()->is_stepped() || tracee->space()->is_resident())
-      return std::nullopt;
-    step(tracee->space());
-    return os::kRestartAlways;
-  }
   if (!tracees_.contains(thread) && call.number != SYS_getppid) {
     const Concern concern = concern_of(thread, call, nullptr);
     if (!concern.before && !concern.after) return std::nullopt;

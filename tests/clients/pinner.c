@@ -57,7 +57,7 @@ static int receive_direct_file(void) {
 static int open_source(void) {
   const struct open_how how = {.flags = is("write") ? O_WRONLY : O_RDONLY | O_DIRECT};
   if (is("passed")) return receive_direct_file();
-  if (is("read") || is("process_vm_writev")) return open(path, O_RDONLY);
+  if (is("read") || is("process_vm_writev") || is("child")) return open(path, O_RDONLY);
   return call(SYS_openat2, AT_FDCWD, (long)path, (long)&how, sizeof how, 0);
 }
 
@@ -71,18 +71,26 @@ static long read_asynchronously(int fd, char* target) {
 }
 
 // The source is absent, so the kernel waits for the file with the target pinned.
-static long write_from_outside(int fd, char* target) {
+static long write_from_outside(pid_t process, int fd, char* target) {
   const struct iovec from = {mmap(NULL, kPage, PROT_READ, MAP_PRIVATE, fd, 0), kPart}, to = {target, kPart};
-  const long count = call(SYS_process_vm_writev, getpid(), (long)&from, 1, (long)&to, 1);
+  const long count = call(SYS_process_vm_writev, process, (long)&from, 1, (long)&to, 1);
   munmap(from.iov_base, kPage);
   return count;
+}
+
+static long write_from_child(int fd, char* target) {
+  const pid_t parent = getpid(), child = fork();
+  if (child == 0) _exit(shmdt(memory) != 0 || write_from_outside(parent, fd, target) != kPart);
+  int status = 0;
+  return waitpid(child, &status, 0) == child && status == 0 ? kPart : -1;
 }
 
 static int transfer(int fd, char* target) {
   if (is("write")) return call(SYS_pwrite64, fd, (long)target, kPart, 0, 0) == kPart;
   memset(target, 0, kPart);
   const long count = is("aio")                 ? read_asynchronously(fd, target)
-                     : is("process_vm_writev") ? write_from_outside(fd, target)
+                     : is("process_vm_writev") ? write_from_outside(getpid(), fd, target)
+                     : is("child")             ? write_from_child(fd, target)
                                                : call(SYS_pread64, fd, (long)target, kPart, 0, 0);
   return count == kPart && memcmp(target, expected, kPart) == 0;
 }
@@ -107,8 +115,9 @@ static void* fork_for_ever(void* unused) {
   const size_t size = 64 << 20;
   memset(mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 1, size);
   for (;;) {
-    if (fork() == 0) _exit(0);
-    wait(NULL);
+    const pid_t child = fork();
+    if (child == 0) _exit(0);
+    waitpid(child, NULL, 0);
   }
   return unused;
 }

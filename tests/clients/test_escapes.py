@@ -98,9 +98,9 @@ def test_a_static_program_is_traced_from_its_start(cluster, call):
 
 
 @both_ways
-def test_process_vm_writev_is_refused_only_for_a_segment(cluster, key, program):
+def test_process_vm_writev_reaches_a_segment(cluster, key, program):
     done = cluster.run(0, [program, "write", key])
-    assert done.stdout == "1 5\n-1 0\n" and "process_vm_writev" in done.stderr
+    assert done.stdout == "1 5\n1 5\n" and "process_vm_writev" not in done.stderr
 
 
 @both_ways

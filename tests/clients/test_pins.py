@@ -68,7 +68,7 @@ def test_direct_reads_from_a_disk_lose_nothing(cluster, key, action, route):
 
 @pytest.mark.usefixtures("thief")
 @pytest.mark.parametrize("action", ["contend", "forking"])
-@pytest.mark.parametrize("route", ["read", "aio", "process_vm_writev"])
+@pytest.mark.parametrize("route", ["read", "aio", "process_vm_writev", "child"])
 def test_slow_transfers_lose_nothing(start, action, route):
     assert line_of(start(0, action, route).stdout) == "0\n"
 

@@ -47,7 +47,7 @@ Code compile(Routes more) {
   }
   const scmp_arg_cmp marked{5, SCMP_CMP_EQ, warden::kShimCallMark};
   check(seccomp_rule_add_array(filter, SCMP_ACT_TRACE(0), shim::kLeaveCall, 1, &marked));
-  // A ring can pin a segment's pages, and then writes to them unseen.
+  // A ring's operations pass both the shim and this filter, and its buffers can stay pinned for good.
   check(seccomp_rule_add(filter, SCMP_ACT_ERRNO(ENOSYS), SCMP_SYS(io_uring_setup), 0));
 
   const os::Fd file(os::must(memfd_create("filter", MFD_CLOEXEC), kFailure));

@@ -1,0 +1,35 @@
+// The end of a pipe tells its reader that the writer may have ended.
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "shim/kernel.h"
+#include "shim/next.h"
+#include "shim/process.h"
+
+extern "C" [[noreturn]] void __chk_fail();
+
+namespace keyspan::shim {
+namespace {
+
+KS_NEXT(read, ssize_t(int, void*, size_t))
+
+bool is_pipe(int fd) {
+  struct stat status{};
+  return raw(SYS_fstat, fd, &status) == 0 && (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode));
+}
+
+}  // namespace
+
+KS_EXPORT ssize_t read(int fd, void* buffer, size_t size) {
+  const ssize_t count = next_read.get()(fd, buffer, size);
+  if (count == 0 && size != 0 && is_pipe(fd)) settle();
+  return count;
+}
+
+KS_EXPORT ssize_t __read_chk(int fd, void* buffer, size_t size, size_t capacity) {
+  if (size > capacity) __chk_fail();
+  return shim::read(fd, buffer, size);
+}
+
+}  // namespace keyspan::shim
