@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "os/pidfd.h"
 #include "programs/request.h"
 #include "programs/user_namespace.h"
 #include "sysv/rules.h"
@@ -170,6 +171,9 @@ void Desk::start(Thread& thread, Time now) {
   Frame frame;
   std::memcpy(&frame, &thread.slot->frame, sizeof(frame));
   std::atomic_signal_fence(std::memory_order_seq_cst);  // from here on, only the copy is read
+  // Only now has it armed the exit bell, before which it may have no list at all.
+  if (std::exchange(thread.is_new, false))
+    thread.has_undo_list = proc::has_own_undo_list(thread.process.host_pid, thread.host_tid);
   thread.call = Thread::Call{.serial = ++last_serial_, .op = frame.op, .start = now};
   switch (frame.op) {
     case Op::Kill:
@@ -196,6 +200,13 @@ void Desk::start(Thread& thread, Time now) {
 void Desk::forward(Thread& thread, const Frame& frame) {
   std::optional<sysv::Request> request = to_request(frame, {thread.slot->data(), limits_.capacity}, limits_);
   if (!request) return finish(thread, -EINVAL);
+  if (thread.has_undo_list && sysv::uses_undo(*request)) {
+    os::tell(
+        thread.process.pidfd.get(),
+        "SEM_UNDO is refused in a thread that was made without CLONE_SYSVSEM: undo lists are kept by process",
+        os::IfFull::Drop);
+    return finish(thread, -EINVAL);
+  }
   thread.subject.undo = thread.process.undo;
   if (frame.op == Op::Shmctl && frame.flags == SHM_LOCK) {
     thread.subject.credentials.may_lock_memory = proc::may_lock_memory(thread.process.host_pid);

@@ -131,6 +131,10 @@ bool share_undo_list(pid_t one, pid_t other) {
   return syscall(SYS_kcmp, one, other, KCMP_SYSVSEM, 0, 0) == 0;
 }
 
+bool has_own_undo_list(pid_t pid, pid_t tid) {
+  return tid != pid && syscall(SYS_kcmp, pid, tid, KCMP_SYSVSEM, 0, 0) > 0 && !is_exiting(pid, pid);
+}
+
 bool has_ended(pid_t pid) {
   if (!is_exiting(pid, pid)) return false;
   const std::vector<pid_t> exiting = os::threads_of(pid);

@@ -47,6 +47,7 @@ bool gained_privileges(pid_t tid);
 
 bool may_lock_memory(pid_t pid);
 bool share_undo_list(pid_t one, pid_t other);
+bool has_own_undo_list(pid_t pid, pid_t tid);  // apart from that of its process's first thread
 
 // Whether every thread has begun to exit.
 bool has_ended(pid_t pid);

@@ -40,7 +40,9 @@ struct Thread {
   uint32_t real_uid = 0;
   bool cap_kill = false;
   bool has_user_namespace = false;
-  uint32_t taken = 0;  // Slot::submitted of the last call
+  bool is_new = true;
+  bool has_undo_list = false;  // of its own
+  uint32_t taken = 0;          // Slot::submitted of the last call
   std::optional<Call> call;
 };
 

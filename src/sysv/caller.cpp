@@ -14,12 +14,6 @@
 namespace keyspan::sysv {
 namespace {
 
-bool uses_undo(const Request& request) {
-  const auto* operate = std::get_if<Operate>(&request);
-  return operate != nullptr &&
-         std::ranges::any_of(operate->ops, [](const SemOp& op) { return (op.flags & SEM_UNDO) != 0; });
-}
-
 bool may_sleep(const Request& request) {
   return std::holds_alternative<Operate>(request) || std::holds_alternative<Send>(request) ||
          std::holds_alternative<Receive>(request);

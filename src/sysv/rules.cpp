@@ -4,6 +4,7 @@
 #include <sys/sem.h>
 #include <sys/shm.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 
@@ -136,6 +137,12 @@ uint64_t units_of(Kind kind, uint64_t size) {
 Usage allowance(Kind kind, const Limits& limits) {
   if (kind == Kind::Segment) return {limits.shmmni, limits.shmall};
   return kind == Kind::Set ? Usage{limits.semmni, limits.semmns} : Usage{limits.msgmni, 0};
+}
+
+bool uses_undo(const Request& request) {
+  const auto* operate = std::get_if<Operate>(&request);
+  return operate != nullptr &&
+         std::ranges::any_of(operate->ops, [](const SemOp& op) { return (op.flags & SEM_UNDO) != 0; });
 }
 
 bool releases(const Request& request) {

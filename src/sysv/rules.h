@@ -29,6 +29,8 @@ int creation_error(const Get& get, const Credentials& who, const Limits& limits)
 uint64_t units_of(Kind kind, uint64_t size);
 Usage allowance(Kind kind, const Limits& limits);
 
+bool uses_undo(const Request& request);
+
 // Whether the request can let another process go on, and so see what the caller has written.
 bool releases(const Request& request);
 

@@ -99,13 +99,25 @@ std::optional<long> Tracee::on_notification(const SystemCall& call, uint64_t add
   if (is_system_v(call.number)) space_->note_system_v();
   const Concern concern = space_->is_in_shim(address) ? Concern{} : concern_of(thread_, call, space_.get());
   if (!concern.before && !concern.after && call.number != SYS_getppid) return std::nullopt;
-  held_ = true;
   ptrace(PTRACE_INTERRUPT, thread_, 0, 0);
-  return os::kRestartAlways;
+  // With that stop pending, a read or a wait finishes at once or comes back without effect.
+  const bool may_try = !concern.before && stack_ != 0 && !space_->next_step(false) &&
+                       (call.number == SYS_read || call.number == SYS_wait4 || call.number == SYS_waitid);
+  held_ = may_try ? Held::Tried : Held::Refused;
+  return may_try ? std::nullopt : std::optional(os::kRestartAlways);
+}
+
+void Tracee::on_tried_call() {
+  const user_regs_struct after = registers();
+  const auto result = static_cast<long>(after.rax);
+  awaits_entry_ = let_through_ = result <= os::kRestartIfAsked;
+  if (awaits_entry_ || !has_news(call_in(after), result)) return;
+  call_ = call_in(after);
+  visit(Visit::Moment::After, result);
 }
 
 // A visit can start from this stop, which saves two more. Anything else waits for the call to start again.
-void Tracee::on_held_call() {
+void Tracee::on_refused_call() {
   const user_regs_struct held = registers();
   if (static_cast<int64_t>(held.rax) != os::kRestartAlways) return;
   const Concern concern = examine(held);
@@ -239,6 +251,7 @@ void Tracee::restart_held_call() const {
   user_regs_struct now = registers();
   const SystemCall call = call_in(now);
   if (static_cast<int64_t>(now.rax) != os::kRestartIfAsked || !is_routed(call, now.rip)) return;
+  if (held_ == Held::Tried) return;
   if (awaits_entry_ ? let_through_ : may_sleep(thread_, call)) return;
   now.rax = os::kRestartAlways;
   set(now);
@@ -254,7 +267,9 @@ void Tracee::on_interrupt() {
   if (std::exchange(newborn_, false)) return visit(Visit::Moment::After, 0);
   restart_held_call();
   if (!was_stopped) os::restart_interrupted_call(thread_);
-  if (std::exchange(held_, false)) on_held_call();
+  const Held held = std::exchange(held_, Held::No);
+  if (held == Held::Refused) on_refused_call();
+  if (held == Held::Tried) on_tried_call();
 }
 
 bool Tracee::pass_signal_back(int signal, Tracee& first) const {

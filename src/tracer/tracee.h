@@ -41,6 +41,9 @@ class Tracee {
   void resume(int signal = 0) const;
 
  private:
+  // What became of a call that the filter reported, and after which the thread will stop.
+  enum class Held : uint8_t { No, Refused, Tried };
+
   // What a visit must put back.
   struct Saved {
     user_regs_struct registers;
@@ -59,7 +62,8 @@ class Tracee {
   user_regs_struct registers() const;
   void set(const user_regs_struct& registers) const;
   bool is_stepping() const;
-  void on_held_call();
+  void on_refused_call();
+  void on_tried_call();
   void on_entry();
   Concern examine(const user_regs_struct& at_entry) const;
   void serve(Concern concern);
@@ -74,7 +78,7 @@ class Tracee {
 
   programs::SystemCall call_{.number = -1};  // the program's, from its entry to its exit
   bool visit_after_ = false;
-  bool held_ = false;          // the filter has reported a call, which will start again after the next stop
+  Held held_ = Held::No;
   bool awaits_entry_ = false;  // it is to stop as its next call starts
   bool let_through_ = false;   // the last call that it stopped for has passed the filter
   std::optional<bool> parent_is_outside_;

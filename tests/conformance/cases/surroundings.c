@@ -134,6 +134,20 @@ CASE(works_or_refused, a_thread_leaves_the_undo_list) {
   EQ(value(set, 0), 0);
 }
 
+static int post_with_undo(void* set) { return SEMOP(*(int*)set, {0, 1, SEM_UNDO}); }
+
+CASE(works_or_refused, a_thread_is_born_with_its_own_undo_list) {
+  static _Alignas(16) char stack[256 * 1024];
+  int set = new_set(1);
+  ON(1) {
+    const pid_t thread =
+        OK(clone(post_with_undo, stack + sizeof stack, CLONE_VM | CLONE_SIGHAND | CLONE_THREAD, &set));
+    // It shares this thread's variables, so this one keeps out of the C library's System V calls.
+    AWAIT(tgkill(getpid(), thread, 0) != 0);
+  }
+  EQ(value(set, 0), 0);
+}
+
 static int look_from_new_namespace(key_t name) {
   OK(unshare(CLONE_NEWIPC));
   _exit(semget(name, 0, 0) >= 0);
