@@ -82,6 +82,7 @@ class MessageQueue final : public WaitingRoom {
   // Receivers to serve, each with the type of message whose next taker is to follow it, or 0.
   using Candidates = absl::btree_set<std::pair<Ticket, int64_t>>;
 
+  bool in_doubt(const Call&) const override { return has_offers(); }
   void on_claim(Ticket ticket, const Turn& turn) override;
   void on_lapse(const Turn& turn) override;
   void on_return(const Turn& turn) override;

@@ -5,36 +5,11 @@
 #include <numeric>
 
 #include "base/check.h"
-#include "base/probe.h"
 #include "sysv/permissions.h"
 
 namespace keyspan::sysv {
-namespace {
-
-constexpr size_t kMaxLog = 4096;
-
-}  // namespace
 
 // ---- Calls ----
-
-bool SemaphoreSet::commutes(const Call& call) const {
-  if (!std::holds_alternative<Operate>(call.request) || log_.size() >= kMaxLog || refusal(call) != 0)
-    return false;
-  const std::span<const SemOp> ops = ops_of(call);
-  int64_t reach = 0;
-  for (const SemOp& op : ops) reach += std::abs(op.change);
-
-  absl::btree_map<uint16_t, int32_t> moved;
-  for (const SemOp& op : ops) {
-    auto stake = stakes_.find(op.number);
-    const bool contested = stake != stakes_.end();
-    const int32_t value = semaphores_.value(op.number) + (moved[op.number] += op.change);
-    if (op.change <= 0 && (contested || (op.change == 0 ? value != 0 : value < 0))) return false;
-    const int64_t slack = kMaxSemaphoreValue - (contested ? stake->second : 0);
-    if (value > slack || std::abs(semaphores_.adjustment(call, op.number)) + reach > slack) return false;
-  }
-  return true;
-}
 
 void SemaphoreSet::run(Call call, const Turn& turn) {
   const auto* control = std::get_if<Control>(&call.request);
@@ -56,7 +31,7 @@ void SemaphoreSet::run(Call call, const Turn& turn) {
 }
 
 void SemaphoreSet::apply_one(const Undo& undo, const Turn& turn) {
-  KS_CHECK(log_.empty());
+  KS_CHECK(commutes(undo));
   if (auto changed = semaphores_.apply_one(undo)) {
     otime_ = turn.now();
     wake_after(*changed, turn);
@@ -98,22 +73,17 @@ void SemaphoreSet::operate(Call call, const Turn& turn) {
   if (const int error = refusal(call)) return turn.reply(call, -error);
 
   const Semaphores::Attempt attempt = semaphores_.attempt(call);
-  KS_CHECK(attempt.applied() || log_.empty());
+  KS_CHECK(attempt.applied() || logs_.empty() || stands_apart(call));
   if (attempt.error != 0) return turn.reply(call, -attempt.error);
   if (attempt.blocked_at) {
     change_stakes(call, +1);
+    groups_.add(ops_of(call));
     const Ticket ticket = add_sleeper(std::move(call), turn);
     line_up(ticket, *attempt.blocked_at);
     return end_if_interrupted(ticket, turn);
   }
 
-  if (log_.empty()) {
-    semaphores_.sign(call);
-    otime_ = turn.now();
-  } else {
-    KS_PROBE("sysv: a semop passes an open offer");
-    log_.push_back({0, 0, call});
-  }
+  record(call, turn);
   wake_after(call, turn);
   turn.reply(call, 0);
 }
@@ -287,75 +257,8 @@ bool SemaphoreSet::try_sleeper(Ticket ticket, const Turn& turn) {
     return false;
   }
   step_out(ticket);
-  make_offer(tried, attempt.applied() && can_be_firm(ops_of(tried.call)), turn);
-  log_.push_back({ticket, attempt.error, std::nullopt});
+  offer(ticket, attempt.error, turn);
   return attempt.applied();
-}
-
-// ---- Offers ----
-
-// The program acts on a firm offer before the home hears the claim. So no other lapse may cancel it, and if
-// its node dies it must not matter whether it was taken: undo would reverse all of it, and it wakes nobody.
-bool SemaphoreSet::can_be_firm(std::span<const SemOp> ops) const {
-  auto occupied = [&](Line line) { return first_in(line, 0).has_value(); };
-  auto traceless = [&](const SemOp& op) {
-    if (op.change == 0) return true;
-    if ((op.flags & SEM_UNDO) == 0) return false;
-    if (op.change > 0) return !occupied({op.number, Need::Increase});
-    return !occupied({op.number, Need::Zero}) && !occupied({op.number, Need::ZeroToAlter});
-  };
-  return log_.empty() && alters(ops) && std::ranges::all_of(ops, traceless) && !occupied({0, Need::Zeros}) &&
-         !occupied({0, Need::Anything});
-}
-
-void SemaphoreSet::commit(const Turn& turn) {
-  for (; !log_.empty(); log_.pop_front()) {
-    const Entry& entry = log_.front();
-    if (!entry.answered && sleeper(entry.sleeper).stage != Stage::Claimed) return;
-    if (entry.error == 0) {
-      semaphores_.sign(entry.answered ? *entry.answered : sleeper(entry.sleeper).call);
-      otime_ = turn.now();
-    }
-    if (!entry.answered) finish(entry.sleeper, -entry.error, {}, turn);
-  }
-}
-
-void SemaphoreSet::on_claim(Ticket, const Turn& turn) { commit(turn); }
-
-void SemaphoreSet::on_lapse(const Turn& turn) {
-  auto lapsed = [&](const Entry& entry) { return !entry.answered && !sleeper(entry.sleeper).has_offer(); };
-  const size_t kept = std::ranges::find_if(log_, lapsed) - log_.begin();
-
-  std::deque<Call> replay;
-  std::vector<Ticket> cancelled;
-  for (; log_.size() > kept; log_.pop_back()) {
-    Entry& entry = log_.back();
-    if (entry.answered) {
-      semaphores_.revert(*entry.answered);
-      replay.push_front(std::move(*entry.answered));
-      continue;
-    }
-    Sleeper& loser = sleeper(entry.sleeper);
-    if (entry.error == 0) semaphores_.revert(loser.call);
-    if (loser.has_offer()) {
-      KS_PROBE("sysv: a lapse cancels a later semop offer");
-      loser.stage = Stage::Asleep;
-    }
-    step_in(entry.sleeper);
-    cancelled.push_back(entry.sleeper);
-  }
-
-  on_return(turn);
-  for (const Call& call : replay) {
-    KS_PROBE("sysv: a semop is replayed after a lapse");
-    const bool applied = semaphores_.attempt(call).applied();
-    KS_CHECK(applied);
-    log_.push_back({0, 0, call});
-    commit(turn);
-    wake_after(call, turn);
-  }
-  commit(turn);
-  for (Ticket ticket : cancelled) end_if_interrupted(ticket, turn);
 }
 
 void SemaphoreSet::on_return(const Turn& turn) {
@@ -369,6 +272,8 @@ void SemaphoreSet::on_leave(Ticket ticket) {
   step_out(ticket);
   waits_.erase(ticket);
   change_stakes(sleeper(ticket).call, -1);
+  groups_.remove(ops_of(sleeper(ticket).call));
+  if (!logs_.contains(Groups::kTied)) groups_.untie();
 }
 
 }  // namespace keyspan::sysv

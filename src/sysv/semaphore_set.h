@@ -4,16 +4,19 @@
 
 #include <deque>
 
+#include "sysv/groups.h"
 #include "sysv/semaphores.h"
 #include "sysv/waiting_room.h"
 
 namespace keyspan::sysv {
 
+bool concerns_one_semaphore(const Call& call);
+
 // A semaphore set and its sleepers.
 //
-// An offer is applied to the values at once and noted in a log, so that grants cascade as on Linux. While the
-// log is not empty the values are provisional, and only a semop that succeeds whatever becomes of the offers
-// may run. It joins the log, to be replayed if one lapses.
+// An offer is applied to the values at once and noted in its group's log, so that grants cascade as on Linux.
+// While a group has a log its values are provisional, and only posts to them may run. They join the log, to be
+// replayed if an offer lapses.
 class SemaphoreSet final : public WaitingRoom {
  public:
   using Description = semid_ds;
@@ -23,17 +26,22 @@ class SemaphoreSet final : public WaitingRoom {
   explicit SemaphoreSet(size_t count) : semaphores_(count) {}
 
   uint64_t size() const { return semaphores_.size(); }
-  bool has_offers() const { return !log_.empty(); }
+  bool has_offers() const { return !logs_.empty(); }
+  size_t groups_in_doubt() const { return logs_.size(); }
 
-  // Whether the call may run though offers are open.
+  // Whether it would end at once, and in the same way, whatever becomes of the open offers.
   bool commutes(const Call& call) const;
+  bool commutes(const Undo& undo) const;
+
+  // Whether a semop has nothing to do with the open offers, though it may go to sleep.
+  bool stands_apart(const Call& call) const;
 
   // A semop, or a semctl that only sets have.
   void run(Call call, const Turn& turn);
 
   bool has_list(const Undo& undo) const { return semaphores_.has_list(undo); }
 
-  // Applies one list that `undo` names. Requires that no offer is open.
+  // Applies one list that `undo` names. Requires that it commutes.
   void apply_one(const Undo& undo, const Turn& turn);
 
   void describe(semid_ds& out) const;
@@ -43,7 +51,7 @@ class SemaphoreSet final : public WaitingRoom {
   Header header;
 
   KS_FIELDS(static_cast<WaitingRoom&>(*this), header, semaphores_, otime_, waits_, lines_, wants_, stakes_,
-            log_)
+            groups_, logs_)
 
  private:
   // Sleepers stand in lines by what could let them finish, so that a change looks only at those it may help.
@@ -74,6 +82,9 @@ class SemaphoreSet final : public WaitingRoom {
     KS_FIELDS(sleeper, error, answered)
   };
 
+  using Log = std::deque<Entry>;  // starts with an offer that is not claimed
+
+  bool in_doubt(const Call& call) const override;
   void on_claim(Ticket ticket, const Turn& turn) override;
   void on_lapse(const Turn& turn) override;
   void on_return(const Turn& turn) override;
@@ -100,8 +111,15 @@ class SemaphoreSet final : public WaitingRoom {
   void nominate(Line line, Ticket from, Candidates& candidates) const;
   void try_line(Line line, const Turn& turn);
   bool try_sleeper(Ticket ticket, const Turn& turn);
-  bool can_be_firm(std::span<const SemOp> ops) const;
-  void commit(const Turn& turn);
+
+  // In semaphore_offers.cpp.
+  const Log* log_of(uint16_t number) const;
+  void record(const Call& call, const Turn& turn);
+  void offer(Ticket ticket, int error, const Turn& turn);
+  bool leaves_no_trace(std::span<const SemOp> ops) const;
+  void commit(Log& log, const Turn& turn);
+  void close_if_settled(Groups::Id group, const Turn& turn);
+  void decide_again(Groups::Id group, size_t kept, const Turn& turn);
 
   Semaphores semaphores_;
   int64_t otime_ = 0;
@@ -111,7 +129,8 @@ class SemaphoreSet final : public WaitingRoom {
       wants_;  // those of Need::Increase, by semaphore and amount
   absl::btree_map<uint16_t, int64_t>
       stakes_;             // for each semaphore that sleepers name, more than they can move it
-  std::deque<Entry> log_;  // starts with an offer that is not claimed
+  Groups groups_;
+  std::map<Groups::Id, Log> logs_;
 };
 
 }  // namespace keyspan::sysv

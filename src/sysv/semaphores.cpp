@@ -80,15 +80,24 @@ void Semaphores::set_all(std::vector<uint16_t> values, int32_t pid) {
 std::optional<std::vector<uint16_t>> Semaphores::apply_one(const Undo& undo) {
   auto list = find_list(undo);
   if (list == lists_.end()) return std::nullopt;
-  std::vector<uint16_t> changed;
-  for (auto [number, adjustment] : list->second.by_number) {
-    if (adjustment == 0) continue;
+  std::vector<uint16_t> changed = adjusted(undo);
+  for (const uint16_t number : changed) {
+    const int16_t adjustment = list->second.by_number.at(number);
     values_[number] = std::clamp(values_[number] + adjustment, 0, kMaxSemaphoreValue);
     pids_[number] = undo.list ? undo.pid : list->second.pid;
-    changed.push_back(number);
   }
   lists_.erase(list);
   return changed;
+}
+
+std::vector<uint16_t> Semaphores::adjusted(const Undo& undo) const {
+  std::vector<uint16_t> numbers;
+  if (const auto list = find_list(undo); list != lists_.end()) {
+    for (auto [number, adjustment] : list->second.by_number) {
+      if (adjustment != 0) numbers.push_back(number);
+    }
+  }
+  return numbers;
 }
 
 Semaphores::Lists::const_iterator Semaphores::find_list(const Undo& undo) const {

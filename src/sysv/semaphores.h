@@ -50,12 +50,14 @@ class Semaphores {
   Attempt attempt(const Call& call);
   void revert(const Call& call) { revert(call, ops_of(call)); }
   void sign(const Call& call);
+  void sign(uint16_t number, int32_t pid) { pids_[number] = pid; }
 
   void set(uint16_t number, uint16_t value, int32_t pid);
   void set_all(std::vector<uint16_t> values, int32_t pid);
 
   // Applies and forgets one list that `undo` names, and gives the semaphores changed. Empty if none is left.
   std::optional<std::vector<uint16_t>> apply_one(const Undo& undo);
+  std::vector<uint16_t> adjusted(const Undo& undo) const;  // those that it would change
   bool has_list(const Undo& undo) const { return find_list(undo) != lists_.end(); }
 
   KS_FIELDS(values_, pids_, lists_)

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
-#include <deque>
+#include <list>
 #include <map>
 
 #include "base/probe.h"
@@ -36,15 +36,13 @@ class Shelf {
     if (entry == nullptr) return turn.reply(call, -EINVAL);
 
     ++entry->object.header.calls;
-    // A set has only so many sleepers to make offers to, so passing its backlog cannot starve it. A queue
-    // gains sleepers while offers are open. An undo has been confirmed already, so nothing may pass it.
-    const bool may_pass = entry->backlog.empty() || (kIsSet && entry->undos_waiting == 0);
-    if (!entry->object.has_offers() || (may_pass && entry->object.commutes(call))) {
+    if (may_pass_backlog(*entry, call)) {
       run(*entry, std::move(call), turn);
     } else {
       KS_PROBE("sysv: a call waits behind an offer");
       entry->backlog.emplace_back(std::move(call));
     }
+    if (kIsSet && entry->object.has_offers()) return release_interrupted(*entry, turn);  // it closed none
     drain(*entry, turn);
   }
 
@@ -63,7 +61,13 @@ class Shelf {
         entry->backlog.erase(task);
       }
     }
-    entry->object.update(from, update, turn);
+    if constexpr (kIsSet) {
+      const size_t doubts = entry->object.groups_in_doubt();
+      entry->object.update(from, update, turn);
+      if (update.verb == Update::Verb::Claim && entry->object.groups_in_doubt() == doubts) return;
+    } else {
+      entry->object.update(from, update, turn);
+    }
     drain(*entry, turn);
   }
 
@@ -119,7 +123,7 @@ class Shelf {
 
   struct Entry {
     Object object;
-    std::deque<Task> backlog;  // empty unless offers are open
+    std::list<Task> backlog;  // empty unless offers are open
     uint32_t undos_waiting = 0;
     bool removed = false;  // only within a step
 
@@ -154,27 +158,60 @@ class Shelf {
     ++entry.undos_waiting;
   }
 
-  // Runs what has waited, as far as it can, then deletes the entry if the object is gone.
-  void drain(Entry& entry, const Turn& turn) {
+  // A queue gains sleepers while offers are open, so nothing passes its backlog. A set's group does not, so a
+  // call that waits for one group gets its turn. One that needs several might never find them all closed, so
+  // behind it no call may go to sleep. An undo has been confirmed already, so nothing may pass it.
+  static bool needs_several_groups(const Task& task) { return !concerns_one_semaphore(std::get<Call>(task)); }
+
+  static bool may_pass_backlog(const Entry& entry, const Call& call) {
+    const Object& object = entry.object;
+    if (!object.has_offers()) return true;
+    if constexpr (kIsSet) {
+      return entry.undos_waiting == 0 &&
+             (object.commutes(call) ||
+              (object.stands_apart(call) && std::ranges::none_of(entry.backlog, needs_several_groups)));
+    } else {
+      return entry.backlog.empty() && object.commutes(call);
+    }
+  }
+
+  static void release_interrupted(Entry& entry, const Turn& turn) {
+    if constexpr (!kIsSegment) {
+      if (entry.undos_waiting == 0 && !entry.removed) entry.object.release_interrupted(turn);
+    }
+  }
+
+  void run_backlog(Entry& entry, const Turn& turn) {
     Object& object = entry.object;
-    while (!entry.removed) {
-      if constexpr (!kIsSegment) {
-        if (!object.has_offers() && entry.undos_waiting == 0) object.release_interrupted(turn);
-      }
-      if (entry.backlog.empty()) break;
-      auto* call = std::get_if<Call>(&entry.backlog.front());
-      if (object.has_offers() && (call == nullptr || !object.commutes(*call))) break;
-      if (call != nullptr) {
+    bool may_sleep = true;
+    release_interrupted(entry, turn);
+    for (auto task = entry.backlog.begin(); task != entry.backlog.end() && !entry.removed;) {
+      auto* call = std::get_if<Call>(&*task);
+      if (call != nullptr && (!object.has_offers() || object.commutes(*call))) {
         run(entry, std::move(*call), turn);
-      } else if constexpr (kIsSet) {
-        const Undo& undo = std::get<Undo>(entry.backlog.front());
+      } else if constexpr (!kIsSet) {
+        return;
+      } else if (call == nullptr) {
+        const Undo& undo = std::get<Undo>(*task);
+        if (!object.commutes(undo)) return;
         object.apply_one(undo, turn);
         if (object.has_list(undo)) continue;
         --entry.undos_waiting;
+      } else if (may_sleep && object.stands_apart(*call)) {
+        run(entry, std::move(*call), turn);
+      } else {
+        may_sleep &= !needs_several_groups(*task++);
+        continue;
       }
-      entry.backlog.pop_front();
+      task = entry.backlog.erase(task);
+      release_interrupted(entry, turn);
     }
+  }
 
+  // Runs what has waited, as far as it can, then deletes the entry if the object is gone.
+  void drain(Entry& entry, const Turn& turn) {
+    Object& object = entry.object;
+    run_backlog(entry, turn);
     if constexpr (kIsSegment) entry.removed = object.abandoned();
     if (!entry.removed) return;
     for (const Task& task : entry.backlog) {

@@ -73,6 +73,10 @@ void WaitingRoom::release_interrupted(const Turn& turn) {
     auto found = sleepers_.find(ticket);
     if (found == sleepers_.end()) continue;
     const Sleeper& interrupted = found->second;
+    if (in_doubt(interrupted.call)) {
+      leaving_.insert(ticket);
+      continue;
+    }
     if (available(interrupted, turn)) on_last_chance(ticket, turn);
     if (!interrupted.has_offer()) finish(ticket, -int64_t{interrupted.call.interrupted}, {}, turn);
   }

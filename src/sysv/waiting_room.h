@@ -18,8 +18,8 @@ class WaitingRoom {
   void update(const Origin& from, const Update& update, const Turn& turn);
   void set_standing(const Origin& origin, Standing standing, const Turn& turn);
 
-  // Ends the interrupted calls. Until no offer is open and no undo waits, one may yet turn out to have been
-  // granted before its signal.
+  // Ends the interrupted calls that are not in doubt. Requires that no undo waits, since that too may yet turn
+  // out to have granted one before its signal.
   void release_interrupted(const Turn& turn);
 
   // The object is being removed, and has no offer open that others must wait for.
@@ -41,6 +41,9 @@ class WaitingRoom {
   };
 
   ~WaitingRoom() = default;
+
+  // Whether the open offers bear on a sleeper's call.
+  virtual bool in_doubt(const Call& call) const = 0;
 
   // Some sleeper's offer has been claimed.
   virtual void on_claim(Ticket ticket, const Turn& turn) = 0;
