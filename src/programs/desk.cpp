@@ -22,12 +22,6 @@ const int kWakesPerTurn = getenv("KS_WAKES") ? atoi(getenv("KS_WAKES")) : 8;
 
 bool exists(const Thread& thread) { return tgkill(thread.process.host_pid, thread.host_tid, 0) == 0; }
 
-bool send_wake_signal(const Thread& thread) {
-  siginfo_t info{.si_signo = kWakeSignal, .si_code = SI_QUEUE};
-  info.si_value.sival_int = kWakeValue;
-  return syscall(SYS_rt_tgsigqueueinfo, thread.process.host_pid, thread.host_tid, kWakeSignal, &info) == 0;
-}
-
 }  // namespace
 
 Desk::Desk(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, const Limits& limits,
@@ -37,7 +31,8 @@ Desk::Desk(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, const Limits
       caller_(caller),
       lives_(lives),
       limits_(call_limits(limits)),
-      switchboard_(loop, doorbell) {}
+      switchboard_(loop, doorbell),
+      waker_(clock_) {}
 
 Thread* Desk::seat(Process& process, pid_t host_tid, int32_t tid, Rights rights) {
   const Key key{process.id, host_tid};
@@ -78,6 +73,7 @@ void Desk::dismiss(const Key& key) {
   for (auto& entry : batch_) {
     if (entry.first == thread) entry.first = nullptr;
   }
+  waker_.flush();
   thread->slot->closed.store(1);
   switchboard_.disconnect(thread->line);
   --slots_per_process_[key.first];
@@ -154,7 +150,7 @@ void Desk::rouse_claimants() {
     const Thread& thread = *found->second;
     Progress sleeping = Progress::Sleeping;
     if (thread.slot->progress.compare_exchange_strong(sleeping, Progress::Polling) &&
-        !send_wake_signal(thread)) {
+        !send_wake_signal(thread.process.host_pid, thread.host_tid)) {
       thread.slot->progress.store(Progress::Sleeping);
     }
   }
@@ -182,6 +178,7 @@ void Desk::start(Thread& thread, Time now) {
     case Op::Stopped:
       return notice_stop(frame.id, [done = finish_later(thread)] { done(0); });
     case Op::Exec:
+      waker_.flush();  // see may_signal
       lives_.set_executing(thread.process, frame.number != 0);
       return finish(thread, 0);
     case Op::Clone:
@@ -352,8 +349,8 @@ void Desk::finish(Thread& thread, int64_t value, const Bytes& data) {
     copy_out(data, slot.data());
   }
   if (slot.progress.exchange(Progress::Done) != Progress::Sleeping) return;
-  ++wakes_;
-  if (may_be_replaced || !send_wake_signal(thread)) slot.progress.store(Progress::DoneWithoutSignal);
+  if (may_be_replaced) return slot.progress.store(Progress::DoneWithoutSignal);
+  if (waker_.wake({thread.process.host_pid, thread.host_tid, &slot}, loop_.polling())) ++wakes_;
 }
 
 }  // namespace keyspan::programs

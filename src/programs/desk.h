@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "programs/thread.h"
+#include "programs/waker.h"
 
 namespace keyspan::programs {
 
@@ -76,6 +77,7 @@ class Desk final : public ProcessObserver, private sysv::Waiter {
   SignalRouter route_signal_;
 
   absl::btree_map<Key, std::unique_ptr<Thread>> threads_;
+  Waker waker_;  // ends before the slots do
   absl::flat_hash_map<ProcessId, size_t> slots_per_process_;
   absl::flat_hash_map<sysv::CallId, Thread*> calls_;
   absl::btree_set<std::pair<Time, sysv::CallId>> deadlines_;
