@@ -30,6 +30,8 @@ int memcmp(const void* one, const void* other, size_t size) {
   return 0;
 }
 
+int bcmp(const void* one, const void* other, size_t size) { return memcmp(one, other, size); }
+
 size_t strlen(const char* text) {
   size_t length = 0;
   while (text[length] != '\0') ++length;
