@@ -38,9 +38,9 @@ class Segment {
  private:
   // What the status would say without the last attach, which may yet fail on its node.
   struct Stamp {
-    int32_t attacher = 0;
-    int32_t lpid = 0;
-    int64_t atime = 0;
+    int32_t attacher;
+    int32_t lpid;
+    int64_t atime;
 
     KS_FIELDS(attacher, lpid, atime)
   };

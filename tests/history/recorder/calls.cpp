@@ -227,14 +227,12 @@ void Calls::control(Kind kind, uint32_t key, int id) {
   journal_.end(record, error_of(result));
 }
 
-// It only takes, so that it never waits for the node's pages to be saved.
+// It only tests for zero. A change, even a decrement, would first wait for the node's pages to be saved.
 void Calls::probe() {
   if (probe_set_ < 0) probe_set_ = opened(semget(object_key(plan_, (1 << 15) + header_.id()), 1, kCreate), 0);
-  if (probes_left_ == 0) semctl(probe_set_, 0, SETVAL, probes_left_ = 30000);
-  --probes_left_;
-  sembuf take{0, -1, IPC_NOWAIT};
+  sembuf test{0, 0, IPC_NOWAIT};
   Record& record = journal_.begin({.flags = kWatched, .kind = Kind::ProbeCall});
-  journal_.end(record, error_of(semop(probe_set_, &take, 1)));
+  journal_.end(record, error_of(semop(probe_set_, &test, 1)));
 }
 
 }  // namespace history

@@ -49,7 +49,6 @@ class Calls {
   uint32_t last_sent_ = 0;
   std::map<std::tuple<uint32_t, uint32_t, long>, uint64_t> last_received_;  // by sender, queue and type
   int probe_set_ = -1;
-  int probes_left_ = 0;
 };
 
 }  // namespace history
