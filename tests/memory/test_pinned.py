@@ -47,6 +47,13 @@ def test_a_mutex_in_a_pinned_page_wakes_its_sleepers(cluster, crowd):
     finish(cluster, [*crowd, *lockers])
 
 
+def test_threads_in_a_burst_take_turns_beside_visitors(cluster, crowd):
+    racers = [start(cluster, node, "bursts") for node in [2, 3, 3, 4]]
+    eventually(lambda: int(cluster.run(0, [VISITOR, "total"]).stdout) > 1_000_000)
+    await_visits(cluster, 0, 200)
+    finish(cluster, [*crowd, *racers])
+
+
 def test_status_marks_a_pinned_page(cluster, crowd):
     eventually(lambda: any(page["pinned"] and len(page["nodes"]) == 3 for page in cluster.status()["pages"]["hot"]))
     eventually(lambda: "pinned" in cluster.keyspan("status").stdout)
@@ -71,3 +78,8 @@ def test_a_node_with_a_visit_in_flight_is_expelled_and_rejoins(cluster, crowd):
     assert crowd[2].wait(timeout=60) != 0
     eventually(lambda: cluster.run(2, [VISITOR, "total"], check=False).returncode == 0)
     assert int(cluster.run(2, [VISITOR, "total"]).stdout) >= before
+
+
+def test_a_load_that_leads_to_a_store_waits_once(cluster):
+    cluster.run(0, [VISITOR, "updates"])
+    assert cluster.ask_agent(0, "activity")["counters"]["page_misses"] < 300

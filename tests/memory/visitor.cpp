@@ -36,6 +36,14 @@ struct Shared {
   uint64_t mailbox;
 };
 
+// In the next page, clear of the access that crosses into it.
+struct Neighbour {
+  uint64_t crossed_into;
+  std::atomic<bool> locked;
+  volatile uint64_t first;
+  volatile uint64_t second;
+};
+
 Shared* shared = nullptr;
 std::atomic<uint64_t>* added = nullptr;  // shared with children, but on this machine only
 std::atomic<uint64_t> handled = 0;
@@ -57,12 +65,12 @@ void nap() {
   usleep(300 + random() % 1000);
 }
 
-// Waits for a millisecond, in a call that any stray wake-up would end with EINTR.
-bool input_is_open(bool may_be_interrupted = false) {
+// Waits for a moment, in a call that any stray wake-up would end with EINTR.
+bool input_is_open(bool may_be_interrupted = false, int milliseconds = 1) {
   const int poller = epoll_create1(0);
   epoll_event event{.events = EPOLLIN};
   epoll_ctl(poller, EPOLL_CTL_ADD, STDIN_FILENO, &event);
-  const int ready = epoll_wait(poller, &event, 1, 1);
+  const int ready = epoll_wait(poller, &event, 1, milliseconds);
   require(ready >= 0 || may_be_interrupted, "nothing interrupts a call");
   close(poller);
   return ready <= 0;
@@ -198,6 +206,37 @@ void with_a_mutex() {
   }
 }
 
+// Flat out over two pages, with a spin lock that the end of a turn often finds held.
+void with_bursts() {
+  auto* neighbour = reinterpret_cast<Neighbour*>(reinterpret_cast<char*>(shared) + kPage);
+  while (input_is_open(false, 0)) {
+    for (int i = 0; i < 200; ++i) {
+      while (neighbour->locked.exchange(true, std::memory_order_acquire)) _mm_pause();
+      const uint64_t before = neighbour->first;
+      neighbour->first = before + 1;
+      require(neighbour->second == before, "a spin lock has one holder");
+      neighbour->second = before + 1;
+      neighbour->locked.store(false, std::memory_order_release);
+      add();
+    }
+  }
+}
+
+// Loads and then stores to 200 scattered pages of a segment of its own.
+void update_scattered_pages() {
+  constexpr size_t kPages = 1 << 16;
+  auto* pages = static_cast<char*>(shmat(shmget(IPC_PRIVATE, kPages * kPage, 0600), nullptr, 0));
+  require(pages != MAP_FAILED, "the segment is attached");
+  std::minstd_rand random(getpid());
+  for (int i = 0; i < 200; ++i) {
+    const char* page = pages + random() % kPages * kPage;
+    asm volatile("movss (%0), %%xmm0; addss %%xmm0, %%xmm0; movss %%xmm0, (%0)"
+                 :
+                 : "r"(page)
+                 : "xmm0", "memory");
+  }
+}
+
 void set_up() {
   pthread_mutexattr_t attributes;
   pthread_mutexattr_init(&attributes);
@@ -221,6 +260,8 @@ int main(int /*count*/, char** arguments) {
       {"read-only", with_read_only_access},
       {"vectors", with_vectors},
       {"mutex", with_a_mutex},
+      {"bursts", with_bursts},
+      {"updates", update_scattered_pages},
   };
   shared = static_cast<Shared*>(shmat(shmget(kKey, 2 * kPage, IPC_CREAT | 0600), nullptr, 0));
   require(shared != MAP_FAILED, "the segment is attached");
