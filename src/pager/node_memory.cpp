@@ -183,6 +183,7 @@ void NodeMemory::fill_zeros(SegmentId segment, PageRange range) { segments_.file
 
 void NodeMemory::drop(SegmentId segment, PageRange range) {
   segments_.file(segment).punch(range);
+  pins_.on_dropped(segment, range, pins_.folios());
   for (Space* space : segments_.users(segment)) space->on_dropped(segment, range);
   futexes_.on_dropped(segment, range);
 }
@@ -191,18 +192,19 @@ std::shared_ptr<pages::Background> NodeMemory::leave_later(const pages::Leaving&
                                                            const std::shared_ptr<char[]>& out) {
   if ((leaving.written | leaving.dropped).none()) return nullptr;
   auto job = segments_.file(leaving.segment).leave_later(leaving, out);
-  if (job != nullptr && leaving.dropped.any()) dropping_.emplace_back(leaving, job);
+  if (job != nullptr && leaving.dropped.any()) dropping_.push_back({leaving, job, pins_.folios()});
   return job;
 }
 
 // Until the pages are gone, a thread can still begin to wait on a futex in them. Spaces need not be told:
 // none could write them.
 void NodeMemory::follow_drops() {
-  std::erase_if(dropping_, [&](const auto& entry) {
-    const pages::Leaving& leaving = entry.first;
-    if (!entry.second->done()) return false;
-    leaving.dropped.for_each_run([&](unsigned first, unsigned end) {
-      futexes_.on_dropped(leaving.segment, {leaving.first + first, end - first});
+  std::erase_if(dropping_, [&](const Dropping& entry) {
+    if (!entry.job->done()) return false;
+    entry.leaving.dropped.for_each_run([&](unsigned first, unsigned end) {
+      const PageRange range{entry.leaving.first + first, end - first};
+      pins_.on_dropped(entry.leaving.segment, range, entry.folios);
+      futexes_.on_dropped(entry.leaving.segment, range);
     });
     return true;
   });

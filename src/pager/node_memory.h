@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <list>
 
 #include "pager/futex_watch.h"
 #include "pager/pins.h"
@@ -75,6 +76,12 @@ class NodeMemory final : public pages::Memory {
 
   bool is_update(const Thread& thread, const pages::Fault& fault, const Space& space, uint64_t address);
   pid_t own_thread(const Space& space, uint32_t thread) const;  // its host id, or 0
+  struct Dropping {
+    pages::Leaving leaving;
+    std::shared_ptr<pages::Background> job;
+    Pins::Folios folios;
+  };
+
   // See Pins::holds_back.
   struct HeldBack {
     pages::Fault fault;
@@ -99,7 +106,7 @@ class NodeMemory final : public pages::Memory {
   std::vector<pages::Fault> to_visit_;
   absl::flat_hash_map<uint32_t, Thread> threads_;
   absl::flat_hash_map<pages::SegmentId, unsigned> loads_to_read_;  // see is_update
-  std::vector<std::pair<pages::Leaving, std::shared_ptr<pages::Background>>> dropping_;
+  std::list<Dropping> dropping_;
   Window window_;
   absl::flat_hash_set<uint64_t> reviving_;  // cookies of poisoned pages that have been asked for again
   bool awaiting_deaths_ = false;

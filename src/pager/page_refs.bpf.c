@@ -47,7 +47,7 @@ struct folio {
   atomic_t _pincount;
 };
 #pragma clang attribute pop
-enum pageflags { PG_lru, PG_head };
+enum pageflags { PG_lru, PG_head, PG_swapbacked };
 
 enum { kSlotBits = 6, kSlots = 1 << kSlotBits, kDeepest = 11, kPinBias = 1024 };
 
@@ -88,7 +88,11 @@ static void examine(const struct folio* folio, const struct address_space* file,
   const int off_list = !HAS_FLAG(words[0], PG_lru) && !HAS_FLAG(word_at(folio), PG_lru);
   out->folio = (__u64)folio;
   out->extra = unmapped - (file != NULL ? pages : 0) - off_list;
-  if (WORD_OF(words, mapping) != (__u64)file) out->extra = kUnknownRefs;  // it is being moved
+  // It is being moved, or has been freed and is now something else.
+  if (WORD_OF(words, mapping) != (__u64)file || !HAS_FLAG(words[0], PG_swapbacked)) {
+    out->extra = kUnknownRefs;
+    out->pinned = 0;
+  }
 }
 
 struct Walk {

@@ -19,7 +19,8 @@ void check_page_refs();
 // At most kPagesPerCall pages. The result lasts until the next call.
 std::span<const PageRefs> count_refs(int fd, pages::PageRange range);
 
-// The same for folios that have been punched from their file. The caller must hold references to them.
+// The same for folios that have been punched from their file. One that has been freed is not pinned, and
+// its count means nothing.
 std::span<const PageRefs> recount_refs(std::span<const PageRefs> folios);
 
 // Each core keeps references to a few pages that it has yet to move between LRU lists, for any length of

@@ -119,6 +119,18 @@ TEST(PageRefs, TellsAPinFromAPlainReference) {
   EXPECT_TRUE(settles([&] { return !file.refs({1000, 1})[0].pinned; }));
 }
 
+TEST(PageRefs, FollowsAPinAfterThePunch) {
+  SegmentFile file(1, 2);
+  const Mapped memory(file.open(true).get(), 2);
+  const os::Fd ring = pin(memory.page(1));
+  if (!ring) GTEST_SKIP() << "no io_uring";
+  const PageRefs folio = file.refs({1, 1})[0];
+  file.punch({0, 512});
+  EXPECT_TRUE(recount_refs({&folio, 1})[0].pinned);
+  unpin(ring);
+  EXPECT_TRUE(settles([&] { return !recount_refs({&folio, 1})[0].pinned; }));
+}
+
 TEST(PageRefs, MappingsThatComeAndGoNeverHideAReference) {
   const SegmentFile file(1, 1);
   const os::Fd fd = file.open(true);

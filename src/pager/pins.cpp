@@ -63,6 +63,7 @@ pages::Busy Pins::secure(const Leaving& leaving) {
   if (leaving.reason == Leaving::Reason::Final) {
     protect(leaving, leaving.written);
     segments_.file(leaving.segment).put_back(extent);
+    folios_ = {};
     return note(leaving, {});
   }
 
@@ -75,6 +76,8 @@ pages::Busy Pins::secure(const Leaving& leaving) {
   unprotected |= protect(leaving, leaving.written - unprotected);
   Found found = find_after_drain(leaving, leaving.written | leaving.dropped);
   found.busy |= unprotected;
+  if (found.busy != (leaving.written | leaving.dropped))
+    stale_copies_.on_change(leaving.segment, leaving.first);
   return note(leaving, found);
 }
 
@@ -115,7 +118,7 @@ Pins::Found Pins::find(const Leaving& leaving, const PageSet& pages) {
   pages.for_each_run([&](unsigned, unsigned run_end) { end = run_end; });
   const std::span<const PageRefs> counts = file.refs({leaving.first + first, end - first});
   for (unsigned place = first; place < end; ++place) {
-    const PageRefs& refs = counts[place - first];
+    const PageRefs& refs = folios_[place] = counts[place - first];
     if (refs.pinned != 0) found.pinned |= PageSet::of(place);
     if (refs.pinned != 0 || (refs.extra > 0 && leaving.written.has(place)) ||
         (file.has_stash() && file.stashed({leaving.first + place, 1})))
@@ -158,6 +161,11 @@ void Pins::start_drain(Duration waited) {
   drainer_.run(drain_every_core, [this] { last_drain_ = wiring_.now(); });
 }
 
+void Pins::on_dropped(SegmentId segment, PageRange range, const Folios& folios) {
+  stale_copies_.on_punched(segment, range.first,
+                           std::span(folios).subspan(range.first % kExtentPages, range.count));
+}
+
 void Pins::forget(SegmentId segment) { stashes_.erase(segment); }
 
 void Pins::poll() {
@@ -174,6 +182,7 @@ void Pins::poll() {
 }
 
 void Pins::sweep() {
+  stale_copies_.sweep();
   const Time now = wiring_.now();
   absl::erase_if(reported_, [&](const auto& entry) { return entry.second < now - kBetweenReports; });
   for (const auto& [key, wait] : waits_) {

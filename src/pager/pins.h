@@ -2,7 +2,9 @@
 
 #include <absl/container/btree_map.h>
 
-#include "pager/spaces.h"
+#include <array>
+
+#include "pager/stale_copies.h"
 
 namespace keyspan::pager {
 
@@ -21,6 +23,13 @@ class Pins {
   // Whether one of the pages must not be mapped with this access yet: it is stashed, or new pins would keep
   // it from a node that is waiting. That can change with secure(), poll() and time.
   bool holds_back(pages::SegmentId segment, pages::PageRange range, pages::Access access) const;
+
+  // The pages as secure() last saw them, by their place in the extent.
+  using Folios = std::array<PageRefs, pages::kExtentPages>;
+  const Folios& folios() const { return folios_; }
+
+  // Pages that secure() let go have been punched.
+  void on_dropped(pages::SegmentId segment, pages::PageRange range, const Folios& folios);
 
   void forget(pages::SegmentId segment);
 
@@ -57,6 +66,8 @@ class Pins {
   Wiring& wiring_;
   Segments& segments_;
   Spaces& spaces_;
+  StaleCopies stale_copies_{wiring_, segments_, spaces_};
+  Folios folios_{};
   absl::btree_map<PageKey, Wait> waits_;
   absl::btree_map<pages::SegmentId, Time> stashes_;  // since when each file has had one
   Time next_put_back_;

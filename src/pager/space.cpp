@@ -48,7 +48,7 @@ int Space::guard(const Mapping& mapping) {
   if (mapping.end <= mapping.start || mapping.end > uint64_t{1} << kAddressBits) return EINVAL;
   if (layout_.size() >= kMaxAttachments) return ENOMEM;
   // An unread event may be about what was at this address before.
-  if (userfault_.probe(door_, kPageSize) == EAGAIN) return EAGAIN;
+  if (is_changing()) return EAGAIN;
   if (const int error = userfault_.guard_segment(mapping.start, mapping.end - mapping.start)) return error;
   layout_.add(mapping);
   return 0;

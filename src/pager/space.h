@@ -39,6 +39,9 @@ class Space final : private Surveyor {
   // False after exec or exit, sooner than any other process can see either.
   bool alive();
 
+  // Whether a fork, munmap or mremap is under way, or its event is unread.
+  bool is_changing() { return userfault_.probe(door_, pages::kPageSize) == EAGAIN; }
+
   // Starts guarding a new attachment. Returns 0 or an errno.
   int guard(const Mapping& mapping);
 

@@ -1,0 +1,105 @@
+#include "pager/stale_copies.h"
+
+#include <fmt/format.h>
+#include <sys/ioctl.h>
+
+#include "os/proc.h"
+
+namespace keyspan::pager {
+namespace {
+
+// A shorter pin is taken for a transfer, which began before the page changed and may send the older contents.
+constexpr Duration kLongestTransfer = 2s;
+constexpr size_t kMostOrphans = 1024;
+constexpr int kExtentsPerSweep = 256;  // of one process
+
+// The kernel's struct pm_scan_arg and struct page_region, since Linux 6.7.
+constexpr uint64_t kIsFile = 1 << 2;
+constexpr uint64_t kIsPresent = 1 << 3;
+struct Region {
+  uint64_t start, end, categories;
+};
+struct PagemapScan {
+  uint64_t size = sizeof(PagemapScan);
+  uint64_t flags = 0;
+  uint64_t start = 0;
+  uint64_t end = 0;
+  uint64_t walk_end = 0;
+  Region* found = nullptr;
+  uint64_t most_regions = 1;
+  uint64_t most_pages = 1;
+  uint64_t inverted = kIsFile;
+  uint64_t all_of = kIsFile | kIsPresent;
+  uint64_t any_of = 0;
+  uint64_t reported = kIsPresent;
+};
+
+}  // namespace
+
+bool has_private_page(const os::Fd& pagemap, uint64_t start, uint64_t end) {
+  Region region{};
+  PagemapScan scan{.start = start, .end = end, .found = &region};
+  return ioctl(pagemap.get(), _IOWR('f', 16, PagemapScan), &scan) > 0;
+}
+
+void StaleCopies::on_change(pages::SegmentId segment, pages::PageIndex extent_first) {
+  for (Space* space : segments_.users(segment)) {
+    space->layout().for_each(segment, [&](const Mapping& mapping) {
+      if (mapping.read_only) changed_[space->id()].emplace(segment, extent_first);
+    });
+  }
+}
+
+void StaleCopies::on_punched(pages::SegmentId segment, pages::PageIndex first,
+                             std::span<const PageRefs> folios) {
+  if (segments_.users(segment).empty()) return;
+  for (const PageRefs& refs : recount_refs(folios)) {
+    if (refs.pinned != 0 && orphans_.size() < kMostOrphans)
+      orphans_.push_back({segment, first, refs, wiring_.now()});
+    ++first;
+  }
+}
+
+void StaleCopies::sweep() {
+  std::erase_if(orphans_, [&](const Orphan& orphan) { return look_at(orphan); });
+  absl::erase_if(changed_, [&](auto& entry) { return look_at(entry.first, entry.second); });
+}
+
+// Both return whether there is no more to look at.
+bool StaleCopies::look_at(const Orphan& orphan) {
+  if (recount_refs({&orphan.refs, 1})[0].pinned == 0) return true;
+  if (wiring_.now() < orphan.since + kLongestTransfer) return false;
+  for (const Space* space : segments_.users(orphan.segment)) {
+    spaces_.complain(
+        space->id(),
+        fmt::format("page {} of shared memory segment {} was pinned just as it left this machine; "
+                    "the device or transfer that has it sees no later write",
+                    orphan.page, segments_.shmid(orphan.segment)));
+  }
+  return true;
+}
+
+bool StaleCopies::look_at(SpaceId id, Extents& changed) {
+  Space* space = spaces_.find(id);
+  if (space == nullptr) return true;
+  if (space->is_changing()) return false;  // the scan would wait for its fork
+  const os::Fd pagemap = os::open_proc(spaces_.owner(id).host_pid, "pagemap");
+  for (int left = kExtentsPerSweep; left > 0 && !changed.empty(); --left) {
+    const auto extent = changed.extract(changed.begin()).value();
+    bool found = false;
+    space->layout().for_each(extent.first, [&](const Mapping& mapping) {
+      const pages::PageRange part = overlap({extent.second, pages::kExtentPages}, mapping.pages());
+      found |= mapping.read_only && part.count != 0 &&
+               has_private_page(pagemap, mapping.address_of(part.first), mapping.address_of(part.end()));
+    });
+    if (!found) continue;
+    spaces_.complain(
+        id, fmt::format("shared memory segment {} has changed, but this process has private copies "
+                        "of its pages, as when a driver pins a SHM_RDONLY attachment. They are stale.",
+                        segments_.shmid(extent.first)));
+    return true;
+  }
+  return changed.empty();
+}
+
+}  // namespace keyspan::pager

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "pager/spaces.h"
+
+namespace keyspan::pager {
+
+// Whether the process has a page of its own, not a file's, between the addresses. `pagemap` is in its /proc.
+bool has_private_page(const os::Fd& pagemap, uint64_t start, uint64_t end);
+
+// Reports the two ways in which a driver that pins a page only to read it can be left with an old copy.
+// Neither can be prevented, since nothing stops a process from pinning what it may read.
+// - The pin comes between the count of a read copy's references and the punch.
+// - The attachment is read-only, and so a private mapping. For a long pin the kernel copies the page, with no
+//   fault.
+class StaleCopies {
+ public:
+  StaleCopies(Wiring& wiring, Segments& segments, Spaces& spaces)
+      : wiring_(wiring), segments_(segments), spaces_(spaces) {}
+
+  // Pages of the extent have been written, here or elsewhere.
+  void on_change(pages::SegmentId segment, pages::PageIndex extent_first);
+
+  // `folios` were the pages from `first` on, and have just been punched.
+  void on_punched(pages::SegmentId segment, pages::PageIndex first, std::span<const PageRefs> folios);
+
+  void sweep();
+
+ private:
+  struct Orphan {
+    pages::SegmentId segment = 0;
+    pages::PageIndex page = 0;
+    PageRefs refs{};
+    Time since;
+  };
+
+  using Extents = absl::btree_set<std::pair<pages::SegmentId, pages::PageIndex>>;
+
+  bool look_at(const Orphan& orphan);
+  bool look_at(SpaceId id, Extents& changed);
+
+  Wiring& wiring_;
+  Segments& segments_;
+  Spaces& spaces_;
+  std::vector<Orphan> orphans_;
+  absl::flat_hash_map<SpaceId, Extents> changed_;  // under read-only attachments
+};
+
+}  // namespace keyspan::pager
