@@ -9,9 +9,6 @@
 
 namespace keyspan::links {
 
-// An experiment: what would receipts cost if they could wait this much longer?
-inline const Duration kLazy = getenv("KS_LAZY_MS") ? 1ms * atoi(getenv("KS_LAZY_MS")) : 0ms;
-
 // Decides which bytes of a stream go in datagrams, and which of those to send again. Datagrams have no
 // congestion control, so they carry only a trickle that is getting through. A connection carries the rest.
 class Flight {
@@ -19,7 +16,7 @@ class Flight {
   static constexpr size_t kPiece = 1340;               // with its headers, it fits an MTU of 1,460
   static constexpr size_t kBurst = 4 * kPiece;         // the most that leaves at once
   static constexpr size_t kWindow = size_t{64} << 10;  // the most that awaits a receipt
-  static inline const Duration kTimeOut = 175ms + kLazy;
+  static constexpr Duration kTimeOut = 175ms;
 
   // Whether datagrams may carry all that `out` has not sent.
   bool admits(const OutStream& out, Time now) const;

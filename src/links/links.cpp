@@ -11,8 +11,8 @@ namespace {
 // Most acknowledgements find a piece to ride on before these times. While parcels keep coming, each one
 // shows whether the last was lost, so they need a receipt only when they pause.
 constexpr Duration kReportFrameAfter = 250ms;
-const Duration kReportPauseOf = 120ms + kLazy;      // to beat their time-out
-const Duration kReportParcelAfter = 380ms + kLazy;  // to beat a probe
+constexpr Duration kReportPauseOf = 120ms;      // to beat their time-out
+constexpr Duration kReportParcelAfter = 380ms;  // to beat a probe
 constexpr Offset kReportFramesAbove = OutStream::kWindow / 8;
 constexpr Offset kReportParcelsAbove = Flight::kWindow / 4;
 constexpr Duration kReportGapEvery = 10ms;

@@ -12,7 +12,7 @@ namespace keyspan::links {
 namespace {
 
 constexpr Duration kCheckEvery = 100ms;
-const Duration kProbeAfter = 500ms + kLazy;
+constexpr Duration kProbeAfter = 500ms;
 constexpr Duration kSilence = 350ms;  // pings unanswered for this long mean that the path is down
 constexpr Duration kSlowProbe = 1s;   // for expelled peers, and for the direct path while relaying
 // When many peers stall at once, the likely cause is a busy network, or this node. More pings would not help.

@@ -52,10 +52,10 @@ void EventLoop::remove(Task& task) {
 }
 
 void EventLoop::run(Task& output) {
-  bool had_events = false;
   while (!stopped_) {
     std::erase(tasks_, nullptr);
     const Time now = clock_.now();
+<<<<<<< ours
     polling_ = now < std::max(poll_until_, also_until_) && spare_cores_.any(now);
     // An experiment: a busy agent naps, so that one wake-up finds several messages.
     static const Duration nap = getenv("KS_NAP_US") ? 1us * atoi(getenv("KS_NAP_US")) : 0us;
@@ -67,6 +67,12 @@ void EventLoop::run(Task& output) {
     had_events = worked;
     static const bool after_any_work = getenv("KS_POLL_ALL") != nullptr;
     if (worked && after_any_work) also_until_ = clock_.now() + 200us;
+=======
+    polling_ = now < poll_until_ && spare_cores_.any(now);
+    bool worked = polling_ ? wait(now, false) : wait(prepare_to_sleep(output), true);
+    worked |= poll_tasks();
+    worked |= output.poll();
+>>>>>>> theirs
     if (polling_ && !worked) sched_yield();
   }
 }

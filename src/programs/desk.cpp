@@ -17,9 +17,6 @@ namespace {
 
 constexpr Duration kLongestTimeout = 24h * 365 * 100;
 
-// Waking a thread costs several times what a command does. Between wakes, other nodes' commands must move.
-const int kWakesPerTurn = getenv("KS_WAKES") ? atoi(getenv("KS_WAKES")) : 8;
-
 bool exists(const Thread& thread) { return tgkill(thread.process.host_pid, thread.host_tid, 0) == 0; }
 
 }  // namespace
@@ -117,10 +114,9 @@ bool Desk::poll() {
     switchboard_.set_polling(true);
     rouse_claimants();
   }
-  bool worked = hand_out_results();
   marked_.clear();
   switchboard_.collect(marked_);
-  if (marked_.empty() && deadlines_.empty()) return worked;
+  if (marked_.empty() && deadlines_.empty()) return false;
 
   // Whoever has seen a death and then called must find its effects, so look for deaths after the calls.
   for (Thread* thread : marked_) batch_.emplace_back(thread, thread->slot->submitted.load());
@@ -134,7 +130,7 @@ bool Desk::poll() {
   }
   batch_.clear();
 
-  worked |= !marked_.empty();
+  bool worked = !marked_.empty();
   while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
     caller_.interrupt(deadlines_.extract(deadlines_.begin()).value().second, EAGAIN);
     worked = true;
@@ -159,7 +155,7 @@ void Desk::rouse_claimants() {
 
 Time Desk::prepare_to_sleep() {
   claimed_.clear();
-  if (!results_.empty() || !switchboard_.prepare_to_sleep()) return Time::min();
+  if (!switchboard_.prepare_to_sleep()) return Time::min();
   return deadlines_.empty() ? kNever : deadlines_.begin()->first;
 }
 
@@ -292,22 +288,6 @@ bool Desk::can_claim(sysv::CallId call) {
 }
 
 void Desk::on_result(sysv::CallId call, sysv::Result result) {
-  if (results_.empty() && wakes_ < kWakesPerTurn) return hand_out(call, std::move(result));
-  results_.emplace_back(call, std::move(result));
-}
-
-bool Desk::hand_out_results() {
-  const bool any = !results_.empty();
-  while (!results_.empty() && wakes_ < kWakesPerTurn) {
-    auto [call, result] = std::move(results_.front());
-    results_.pop_front();
-    hand_out(call, std::move(result));
-  }
-  wakes_ = 0;
-  return any;
-}
-
-void Desk::hand_out(sysv::CallId call, sysv::Result result) {
   const auto found = calls_.find(call);
   if (found == calls_.end()) return;
   Thread& thread = *found->second;
@@ -349,8 +329,12 @@ void Desk::finish(Thread& thread, int64_t value, const Bytes& data) {
     copy_out(data, slot.data());
   }
   if (slot.progress.exchange(Progress::Done) != Progress::Sleeping) return;
+<<<<<<< ours
   if (may_be_replaced) return slot.progress.store(Progress::DoneWithoutSignal);
   if (waker_.wake({thread.process.host_pid, thread.host_tid, &slot}, loop_.polling())) ++wakes_;
+=======
+  if (may_be_replaced || !send_wake_signal(thread)) slot.progress.store(Progress::DoneWithoutSignal);
+>>>>>>> theirs
 }
 
 }  // namespace keyspan::programs

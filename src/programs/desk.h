@@ -2,8 +2,6 @@
 
 #include <absl/container/btree_map.h>
 
-#include <deque>
-
 #include "programs/thread.h"
 #include "programs/waker.h"
 
@@ -63,8 +61,6 @@ class Desk final : public ProcessObserver, private sysv::Waiter {
   void look_for_stop(Thread& thread);
   bool may_signal(const Thread& thread) const;
   void rouse_claimants();
-  bool hand_out_results();
-  void hand_out(sysv::CallId call, sysv::Result result);
   void forget_call(Thread& thread);
   void finish(Thread& thread, int64_t value, const Bytes& data = {});
 
@@ -81,11 +77,9 @@ class Desk final : public ProcessObserver, private sysv::Waiter {
   absl::flat_hash_map<ProcessId, size_t> slots_per_process_;
   absl::flat_hash_map<sysv::CallId, Thread*> calls_;
   absl::btree_set<std::pair<Time, sysv::CallId>> deadlines_;
-  std::vector<Thread*> marked_;                                // scratch for poll()
-  std::vector<std::pair<Thread*, uint32_t>> batch_;            // with Slot::submitted; null once dismissed
-  std::vector<sysv::CallId> claimed_;                          // since the loop last slept
-  std::deque<std::pair<sysv::CallId, sysv::Result>> results_;  // that wait for a later turn
-  int wakes_ = 0;                                              // since the last poll()
+  std::vector<Thread*> marked_;                      // scratch for poll()
+  std::vector<std::pair<Thread*, uint32_t>> batch_;  // with Slot::submitted; null once dismissed
+  std::vector<sysv::CallId> claimed_;                // since the loop last slept
   uint64_t last_serial_ = 0;
   Key swept_;
   Time frozen_until_;
