@@ -55,24 +55,12 @@ void EventLoop::run(Task& output) {
   while (!stopped_) {
     std::erase(tasks_, nullptr);
     const Time now = clock_.now();
-<<<<<<< ours
     polling_ = now < std::max(poll_until_, also_until_) && spare_cores_.any(now);
-    // An experiment: a busy agent naps, so that one wake-up finds several messages.
-    static const Duration nap = getenv("KS_NAP_US") ? 1us * atoi(getenv("KS_NAP_US")) : 0us;
-    const bool naps = nap > 0us && had_events && output.prepare_to_sleep() > now;
-    if (naps) usleep(nap / 1us);
-    bool worked = polling_ || naps ? wait(now, false) : wait(prepare_to_sleep(output), true);
-    worked |= poll_tasks();
-    worked |= output.poll();
-    had_events = worked;
-    static const bool after_any_work = getenv("KS_POLL_ALL") != nullptr;
-    if (worked && after_any_work) also_until_ = clock_.now() + 200us;
-=======
-    polling_ = now < poll_until_ && spare_cores_.any(now);
     bool worked = polling_ ? wait(now, false) : wait(prepare_to_sleep(output), true);
     worked |= poll_tasks();
     worked |= output.poll();
->>>>>>> theirs
+    static const bool after_any_work = getenv("KS_POLL_ALL") != nullptr;
+    if (worked && after_any_work) also_until_ = clock_.now() + 200us;
     if (polling_ && !worked) sched_yield();
   }
 }

@@ -329,12 +329,8 @@ void Desk::finish(Thread& thread, int64_t value, const Bytes& data) {
     copy_out(data, slot.data());
   }
   if (slot.progress.exchange(Progress::Done) != Progress::Sleeping) return;
-<<<<<<< ours
   if (may_be_replaced) return slot.progress.store(Progress::DoneWithoutSignal);
-  if (waker_.wake({thread.process.host_pid, thread.host_tid, &slot}, loop_.polling())) ++wakes_;
-=======
-  if (may_be_replaced || !send_wake_signal(thread)) slot.progress.store(Progress::DoneWithoutSignal);
->>>>>>> theirs
+  waker_.wake({thread.process.host_pid, thread.host_tid, &slot}, loop_.polling());
 }
 
 }  // namespace keyspan::programs
