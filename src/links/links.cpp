@@ -18,6 +18,7 @@ constexpr Offset kReportParcelsAbove = Flight::kWindow / 4;
 constexpr Duration kReportGapEvery = 10ms;
 constexpr Duration kAlarmGrain = 20ms;  // so that many peers' alarms share a wake-up
 constexpr Duration kMeasureEvery = 100ms;
+constexpr int kUngathered = 3;  // a burst this long leaves at once: a lock's claim, release and next take
 
 // A busy shard's head would send its tail a packet for every call, and packets are what limits both. Where
 // the round trip is long, a small part of it spent on gathering them is cheap.
@@ -78,11 +79,12 @@ void Links::flush() {
   }
 }
 
-// True if the peer's calls are to wait for more, because some left a moment ago.
+// True if the peer's calls are to wait for more, because several left a moment ago.
 bool Links::gather(Peer& peer, Time now) {
   if (peer.channels[index(Lane::Calls)].out.unsent() == 0) return false;
   if (now >= peer.gather_until) {
-    peer.gather_until = now + gathering_time(least_round_trip_.value_or(0ns));
+    const Duration gap = gathering_time(least_round_trip_.value_or(0ns));
+    peer.gather_until = std::max(peer.gather_until, now - (kUngathered - 1) * gap) + gap;
     return false;
   }
   peer.gathered = true;
