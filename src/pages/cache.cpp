@@ -135,6 +135,7 @@ void Cache::zero(SegmentId segment, PageRange range, std::function<void()> done)
 void Cache::release(uint32_t thread) {
   parts_->fetcher.release(thread);
   parts_->passing.on_release();
+  parts_->visitor.on_release(thread);
 }
 
 bool Cache::has_unsaved_writes() const {
@@ -202,11 +203,13 @@ void Cache::on_shard_lost(ShardId shard) {
 
 Time Cache::next_deadline() const {
   if (parts_->outbox.has_finished() || parts_->outbox.has_departures()) return {};
-  return std::min(parts_->saver.next_deadline(), parts_->errands.next_deadline());
+  return std::min(
+      {parts_->saver.next_deadline(), parts_->errands.next_deadline(), parts_->visitor.next_deadline()});
 }
 
 void Cache::tick() {
   parts_->outbox.send_departures();
+  parts_->visitor.tick();
   parts_->saver.tick();
   while (std::function<void()> done = parts_->outbox.take_finished()) done();
   while (std::function<void()> done = parts_->errands.take_finished(parts_->clock.now())) done();

@@ -31,19 +31,30 @@ void Pace::note_use(unsigned place) { used_[uses_++ % kRemembered] = place; }
 
 std::optional<Pace::Turn> Pace::on_fault(const Fault& fault, Time now) {
   away_ = now - ended_;
+  cut_short_ |= now < ended_;
   if (away_ >= kLongestPause || streak_ < kBurst || !is_eager()) return std::nullopt;
   streak_ = kBurst - kToGoOn;
   const unsigned place = place_of(fault.page);
   note_use(place);
-  if (fault.access == Access::Write) written_ |= PageSet::of(place);
+  if (fault.access == Access::Write) written_.front() |= PageSet::of(place);
   PageSet used;
   for (size_t i = 0; i < std::min(uses_, kRemembered); ++i) used |= PageSet::of(used_[i]);
-  return Turn{used - written_, used & written_, turn_length()};
+  PageSet written;
+  for (const PageSet& pages : written_) written |= pages;
+  return Turn{used - written, used & written, turn_length()};
 }
 
 void Pace::on_turn(Time now) {
   had_turn_ = true;
+  cut_short_ = false;
   ended_ = now + turn_length();
+}
+
+// A thread that soon met a page it could not use has had little chance to write the others.
+void Pace::on_turn_over(const PageSet& changed) {
+  const ptrdiff_t ageing = cut_short_ ? 1 : kAges / 2;
+  std::fill(written_.begin(), std::shift_right(written_.begin(), written_.end(), ageing), PageSet());
+  written_.front() = changed;
 }
 
 bool Pace::on_visit(PageIndex page, size_t offset, Duration worked, Time now) {
@@ -60,7 +71,7 @@ bool Pace::on_visit(PageIndex page, size_t offset, Duration worked, Time now) {
   if (!resumes) streak_ = work < kSoon && looks_ < kWaiting ? std::min(streak_ + 1, kBurst) : streak_ / 2;
   if (streak_ == 0) {
     uses_ = 0;
-    written_ = {};
+    forget_writes();
   }
   note_use(place_);
   return (work < kSoon || resumes) && is_eager();
@@ -71,7 +82,7 @@ void Pace::on_visited(const Visited& visited, Time now) {
   quickest_ = std::min(quickest_, now - began_);
   rivals_ = (rivals_ + visited.rivals) / 2;
   changed_ = visited.effect.changed;
-  if (visited.effect.stored) written_ |= PageSet::of(place_);
+  if (visited.effect.stored) written_.front() |= PageSet::of(place_);
   if (!visited.effect.looping) return;
   streak_ = kBurst;
   least_work_ = {};

@@ -28,6 +28,10 @@ class Pace {
   std::optional<Turn> on_fault(const Fault& fault, Time now);
   void on_turn(Time now);
 
+  // A write right can lose a page, so a turn asks for one only on fresh evidence.
+  void on_turn_over(const PageSet& changed);
+  void forget_writes() { written_ = {}; }
+
   // A visit begins at byte `offset` of the page. Returns whether it is eager. `worked` is as for
   // Cache::visit.
   bool on_visit(PageIndex page, size_t offset, Duration worked, Time now);
@@ -35,6 +39,7 @@ class Pace {
 
  private:
   static constexpr size_t kRemembered = 32;
+  static constexpr size_t kAges = 8;
 
   Duration turn_length() const;
   bool is_eager() const;
@@ -50,6 +55,7 @@ class Pace {
   Time ended_;
   bool changed_ = false;
   bool had_turn_ = false;
+  bool cut_short_ = false;  // the thread faulted before its turn was over
 
   Duration away_ = Duration::max();      // since then, until the present fault
   Duration quickest_ = Duration::max();  // of the visits
@@ -61,7 +67,7 @@ class Pace {
   // Since the streak began.
   std::array<uint8_t, kRemembered> used_{};  // a ring of places
   size_t uses_ = 0;
-  PageSet written_;
+  std::array<PageSet, kAges> written_;  // latest first
 };
 
 }  // namespace keyspan::pages

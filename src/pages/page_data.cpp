@@ -1,5 +1,8 @@
 #include "pages/page_data.h"
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include <cstring>
 #include <memory>
 
@@ -60,5 +63,7 @@ PageData PageData::packed() const {
   copy_out(bytes, block.get());
   return copy;
 }
+
+uint64_t hash_of(std::string_view page) { return XXH3_64bits(page.data(), page.size()); }
 
 }  // namespace keyspan::pages

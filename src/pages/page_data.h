@@ -36,4 +36,7 @@ struct PageData {
   KS_FIELDS(pages, bytes)
 };
 
+// For guessing whether a page has changed.
+uint64_t hash_of(std::string_view page);
+
 }  // namespace keyspan::pages

@@ -1,8 +1,5 @@
 #include "pages/passing.h"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include "base/probe.h"
 #include "pages/habits.h"
 
@@ -12,8 +9,6 @@ namespace {
 constexpr size_t kMaxRecords = 1024;
 constexpr int kMostScore = 12;
 constexpr int kCostOfAMistake = 3;
-
-uint64_t hash_of(std::string_view page) { return XXH3_64bits(page.data(), page.size()); }
 
 }  // namespace
 

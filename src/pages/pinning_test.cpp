@@ -36,6 +36,12 @@ class Crowd {
     schedule(last_thread_, 0us);
   }
 
+  void stop_writing(size_t node) {
+    for (auto& [id, thread] : threads_) {
+      if (thread.node == node) thread.habit.write_percent = 0;
+    }
+  }
+
   // They may be in the middle of an access.
   void kill(size_t node) {
     std::erase_if(threads_, [&](const auto& entry) {
@@ -204,6 +210,14 @@ TEST_F(Pinning, ThreadsInABurstTakeTurnsWithAllTheirPages) {
   EXPECT_TRUE(cluster_.inspect(0).hot.at(0).pinned);
 }
 
+TEST_F(Pinning, AThreadThatHasStoppedWritingPutsNoPageAtRisk) {
+  start_all({.gap = 0us, .pages = 2, .write_percent = 100});
+  cluster_.run_for(200ms);
+  crowd_.stop_writing(0);
+  cluster_.run_for(50ms);
+  EXPECT_FALSE(cluster_.run_until([&] { return cluster_.nodes[0].cache.has_unsaved_writes(); }, 500ms));
+}
+
 TEST_F(Pinning, ThreadsThatWorkBetweenAccessesTakeNoTurns) {
   start_all({.gap = 400us, .pages = 4, .write_percent = 100});
   EXPECT_EQ(crowd_.growth(&CacheStats::misses, 1s), 0);
@@ -305,12 +319,12 @@ TEST_F(Lodgings, APageComesHomeThoughItsCourierDies) {
 TEST_F(Lodgings, AreZeroedAndFreed) {
   crowd_.stop();
   Cache& cache = cluster_.nodes[0].cache;
-  cluster_.await([&](auto done) { cache.zero(crowd_.segment, {lodged_[0], 1}, done); });
+  cluster_.await([&](auto done) { cache.zero(crowd_.segment, {lodged_[0], 1}, std::move(done)); });
   crowd_.counters[lodged_[0]].begun = 0;
   expect_every_addition();
   for (TestCluster::Node& node : cluster_.nodes) node.cache.detach(crowd_.segment);
   cluster_.run_for(10ms);
-  cluster_.await([&](auto done) { cache.free_segment(cluster_.segments.front(), done); });
+  cluster_.await([&](auto done) { cache.free_segment(cluster_.segments.front(), std::move(done)); });
   EXPECT_LT(cluster_.snapshot_bytes(), kPageSize);
 }
 

@@ -1,8 +1,5 @@
 #include "pages/quiet.h"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 namespace keyspan::pages {
 
 void QuietWatch::watch(const ExtentId& extent, bool swept, Time now) {
@@ -41,7 +38,7 @@ PageSet QuietWatch::check(const Holding& holding, Time now) {
   holding.open.for_each_run([&](unsigned first, unsigned end) {
     const char* contents = memory_.peek(holding.id.segment, holding.id.range(first, end)).data();
     for (unsigned page = first; page < end; ++page, contents += kPageSize) {
-      const uint64_t sum = XXH3_64bits(contents, kPageSize);
+      const uint64_t sum = hash_of({contents, kPageSize});
       if (watched.summed.has(page) && watched.sums[page] == sum) quiet |= PageSet::of(page);
       watched.sums[page] = sum;
     }

@@ -98,12 +98,39 @@ void Visitor::begin_turn(Holding& holding, const Fault& fault, const Pace::Turn&
   const PageSet pages = access == Access::Write ? turn.to_write & holding.writable
                                                 : (turn.to_read | turn.to_write) & holding.held;
   holdings_.expose(holding, pages, access);
+  Running running{fault};
+  const PageSet watched = turn.to_write & (holding.writable - holding.unfilled);
+  for (unsigned next = watched.next(0); next < kExtentPages; next = watched.next(next + 1)) {
+    const PageIndex page = holding.id.first_page() + next;
+    running.hashes.emplace_back(page, hash_of(memory_.peek(fault.segment, {page, 1})));
+  }
+  running_.emplace(now + turn.length, std::move(running));
+
   std::vector<PageRange> ranges;
   pages.for_each_run([&](unsigned first, unsigned end) {
     ranges.insert(first <= place && place < end ? ranges.begin() : ranges.end(),
                   holding.id.range(first, end));
   });
   memory_.resume(fault, ranges, access);
+}
+
+void Visitor::tick() {
+  while (next_deadline() <= clock_.now()) {
+    const auto [fault, hashes] = std::move(running_.extract(running_.begin()).mapped());
+    const Holding* holding = holdings_.find(ExtentId::of(fault.segment, fault.page));
+    PageSet changed;
+    for (const auto& [page, hash] : hashes) {
+      if (holding != nullptr && holding->open.has(place_of(page)) &&
+          hash_of(memory_.peek(fault.segment, {page, 1})) != hash) {
+        changed |= PageSet::of(place_of(page));
+      }
+    }
+    pace_of(fault).on_turn_over(changed);
+  }
+}
+
+void Visitor::on_release(uint32_t thread) {
+  if (const auto pace = paces_.find(thread); pace != paces_.end()) pace->second.forget_writes();
 }
 
 void Visitor::sweep(Time now) {
@@ -211,6 +238,7 @@ void Visitor::clear() {
   pinned_.clear();
   paces_.clear();
   wanted_.clear();
+  running_.clear();
   open_.clear();
 }
 

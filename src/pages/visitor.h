@@ -29,7 +29,12 @@ class Visitor {
   void on_visited(const Visited& visited);
   void on_redirect(const Redirect& redirect);
   void on_shard_lost(ShardId shard);
+  void on_release(uint32_t thread);
   void clear();
+
+  // Notes what the turns that are over have changed. Comes before their pages are given back.
+  void tick();
+  Time next_deadline() const { return running_.empty() ? kNever : running_.begin()->first; }
 
  private:
   using PageKey = std::pair<SegmentId, PageIndex>;
@@ -38,6 +43,11 @@ class Visitor {
     Fault fault;
     ShardId shard = 0;
     Visit visit;
+  };
+
+  struct Running {
+    Fault fault;
+    std::vector<std::pair<PageIndex, uint64_t>> hashes;  // of the pages that it may write, as it began
   };
 
   struct Hint {
@@ -66,6 +76,7 @@ class Visitor {
   absl::btree_map<uint32_t, Pace> paces_;         // by thread
   absl::btree_map<uint32_t, Pace::Turn> wanted_;  // by the thread that waits for it
   absl::btree_map<Token, Open> open_;
+  absl::btree_multimap<Time, Running> running_;  // turns, by their ends
   Token last_token_ = 0;
   Time next_sweep_;
 };
