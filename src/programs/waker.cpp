@@ -35,19 +35,17 @@ Waker::~Waker() {
   helper_.join();
 }
 
-bool Waker::wake(const Wake& wake, bool cores_are_spare) {
+void Waker::wake(const Wake& wake, bool cores_are_spare) {
   if (cores_are_spare && helping_ && written_ - sent_ < ring_.size()) {
     ring_[written_ % ring_.size()] = wake;
     ++written_;
     if (!helping_) flush();
-    return false;
+    return;
   }
   send(wake);
-  if (cores_are_spare) {
-    const Time now = clock_.now();
-    if (now - std::exchange(last_wake_, now) < kClose) rouse_helper();
-  }
-  return true;
+  if (!cores_are_spare) return;
+  const Time now = clock_.now();
+  if (now - std::exchange(last_wake_, now) < kClose) rouse_helper();
 }
 
 void Waker::flush() {

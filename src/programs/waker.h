@@ -28,8 +28,7 @@ class Waker {
   explicit Waker(const Clock& clock) : clock_(clock) {}
   ~Waker();
 
-  // True if that took the caller's own time.
-  bool wake(const Wake& wake, bool cores_are_spare);
+  void wake(const Wake& wake, bool cores_are_spare);
 
   // Returns once every signal so far has been sent.
   void flush();

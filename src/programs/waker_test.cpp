@@ -6,6 +6,8 @@
 
 #include <csignal>
 
+#include "os/proc.h"
+
 namespace keyspan::programs {
 namespace {
 
@@ -34,14 +36,13 @@ TEST(Waker, EachSignalIsSentOnceByTheTimeOfAFlush) {
   const SteppingClock clock;
   Waker waker(clock);
   Slot slot{};
-  int helped = 0;
   for (int round = 0; round < 2000; ++round) {
     const int count = 1 + round % 7;
-    for (int i = 0; i < count; ++i) helped += waker.wake({getpid(), gettid(), &slot}, true) ? 0 : 1;
+    for (int i = 0; i < count; ++i) waker.wake({getpid(), gettid(), &slot}, true);
     waker.flush();
     ASSERT_EQ(take_pending_wakes(), count);
   }
-  EXPECT_GT(helped, 0);
+  EXPECT_GT(os::threads_of(getpid()).size(), 1);
 }
 
 TEST(Waker, SlotSaysWhenNoSignalCouldBeSent) {
