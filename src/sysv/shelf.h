@@ -175,6 +175,12 @@ class Shelf {
     }
   }
 
+  static bool may_run(const Object& object, const Call& call, bool may_sleep) {
+    if (!object.has_offers() || object.commutes(call)) return true;
+    if constexpr (kIsSet) return may_sleep && object.stands_apart(call);
+    return false;
+  }
+
   static void release_interrupted(Entry& entry, const Turn& turn) {
     if constexpr (!kIsSegment) {
       if (entry.undos_waiting == 0 && !entry.removed) entry.object.release_interrupted(turn);
@@ -187,7 +193,7 @@ class Shelf {
     release_interrupted(entry, turn);
     for (auto task = entry.backlog.begin(); task != entry.backlog.end() && !entry.removed;) {
       auto* call = std::get_if<Call>(&*task);
-      if (call != nullptr && (!object.has_offers() || object.commutes(*call))) {
+      if (call != nullptr && may_run(object, *call, may_sleep)) {
         run(entry, std::move(*call), turn);
       } else if constexpr (!kIsSet) {
         return;
@@ -197,8 +203,6 @@ class Shelf {
         object.apply_one(undo, turn);
         if (object.has_list(undo)) continue;
         --entry.undos_waiting;
-      } else if (may_sleep && object.stands_apart(*call)) {
-        run(entry, std::move(*call), turn);
       } else {
         may_sleep &= !needs_several_groups(*task++);
         continue;
