@@ -80,6 +80,8 @@ _HOT_PATTERNS = {
 _HOT_PACES = {
     "": ("1 ms apart", ()),
     "-apart": ("1 MB and 1 ms apart", ("--stride=256",)),
+    "-20us": ("with 20 µs of computing between", ("--gap-us=20", "--busy")),
+    "-100us": ("with 100 µs of computing between", ("--gap-us=100", "--busy")),
     "-flat": ("flat out", ("--gap-us=0",)),
     "-burst": ("flat out, 1,000 in a row", ("--gap-us=0", "--stay=1000")),
 }

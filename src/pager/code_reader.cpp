@@ -105,9 +105,10 @@ std::optional<CodeReader::Reading> CodeReader::read(SpaceId space, pid_t thread,
   return Reading{rip, std::move(translation), worked_since_last(files)};
 }
 
+void CodeReader::on_stop(SpaceId space, pid_t thread) { worked_since_last(files_of(space, thread)); }
+
 // Unlike the time on the clock, this does not grow when the machine is slow to wake the thread.
 Duration CodeReader::worked_since_last(Files& files) {
-  constexpr int64_t kTurnsOfAVisit = 2;  // to stop, and to go on
   std::array<char, 80> buffer{};
   if (pread(files.schedstat.get(), buffer.data(), buffer.size() - 1, 0) <= 0) return Duration::max();
   char* next = buffer.data();
@@ -115,7 +116,7 @@ Duration CodeReader::worked_since_last(Files& files) {
   for (int64_t& field : fields) field = std::strtoll(next, &next, 10);
   const auto [run_time, waited, turns] = fields;
   const Duration worked(run_time - std::exchange(files.run_time, run_time));
-  return turns - std::exchange(files.turns, turns) == kTurnsOfAVisit ? worked : Duration::max();
+  return turns - std::exchange(files.turns, turns) == 1 ? worked : Duration::max();
 }
 
 CodeReader::Files& CodeReader::files_of(SpaceId space, pid_t thread) {

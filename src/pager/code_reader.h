@@ -29,6 +29,9 @@ class CodeReader {
   // translation stores only if the program may write the page at `address`.
   std::optional<Reading> read(SpaceId space, pid_t thread, const Mapping& mapping, uint64_t address);
 
+  // Starts the count for the next Reading::worked.
+  void on_stop(SpaceId space, pid_t thread);
+
   // Whether the thread sleeps at a load whose place it is about to overwrite, and may write at `address`.
   bool loads_to_update(SpaceId space, pid_t thread, uint64_t address);
 

@@ -37,7 +37,7 @@ bool Visits::begin(const pages::Fault& fault, pid_t host_thread, SpaceId space, 
   if (!code || !stops_.stop(host_thread)) return false;
   static const bool polls = getenv("KS_POLL_STOP") != nullptr;
   if (polls) wiring_.loop.also_poll_until(wiring_.now() + 150us);
-  visits_[fault.thread] = {fault, host_thread, address, std::move(*code), file};
+  visits_[fault.thread] = {fault, host_thread, space, address, std::move(*code), file};
   return true;
 }
 
@@ -59,6 +59,7 @@ void Visits::on_stop(pid_t host_thread, bool held) {
   std::optional<pages::Journey> journey = pack(visit);
   if (!journey) return let_go(visit.fault.thread, true);
   visit.sent = true;
+  code_.on_stop(visit.space, host_thread);
   wiring_.cache->visit(visit.fault, std::move(*journey), visit.code.worked);
 }
 

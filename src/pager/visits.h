@@ -36,6 +36,7 @@ class Visits {
   struct Visit {
     pages::Fault fault;
     pid_t host_thread = 0;
+    SpaceId space = 0;
     uint64_t page_address = 0;
     CodeReader::Reading code;
     FileId file;

@@ -67,7 +67,7 @@ bool Pace::on_visit(PageIndex page, size_t offset, Duration worked, Time now) {
   // The visit after a turn finishes what the turn's end cut short, such as a critical section.
   const bool resumes = std::exchange(had_turn_, false) && away_ < kLongestPause + turn_length();
   const Duration work = std::min({away_, worked, kSoon});
-  least_work_ = std::min(work, least_work_ + kForgetting);
+  if (!resumes) least_work_ = std::min(work, least_work_ + kForgetting);
   if (!resumes) streak_ = work < kSoon && looks_ < kWaiting ? std::min(streak_ + 1, kBurst) : streak_ / 2;
   if (streak_ == 0) {
     uses_ = 0;
