@@ -4,6 +4,7 @@
 #include <sched.h>
 
 #include <cstdio>
+#include <cstdlib>
 
 namespace keyspan::os {
 
@@ -15,7 +16,8 @@ SpareCores::SpareCores() : load_(must(open("/proc/loadavg", O_RDONLY | O_CLOEXEC
 
 bool SpareCores::any(Time now) {
   if (now < next_look_) return any_;
-  next_look_ = now + 100us;
+  static const Duration every = getenv("KS_LOOK_US") ? 1us * atoi(getenv("KS_LOOK_US")) : 100us;
+  next_look_ = now + every;
   char line[128] = {};
   int runnable = 0;  // the caller included
   any_ = pread(load_.get(), line, sizeof(line) - 1, 0) > 0 &&
