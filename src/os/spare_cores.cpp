@@ -4,7 +4,6 @@
 #include <sched.h>
 
 #include <cstdio>
-#include <cstdlib>
 
 namespace keyspan::os {
 
@@ -16,8 +15,7 @@ SpareCores::SpareCores() : load_(must(open("/proc/loadavg", O_RDONLY | O_CLOEXEC
 
 bool SpareCores::any(Time now) {
   if (now < next_look_) return any_;
-  static const Duration every = getenv("KS_LOOK_US") ? 1us * atoi(getenv("KS_LOOK_US")) : 100us;
-  next_look_ = now + every;
+  next_look_ = now + 100us;
   char line[128] = {};
   int runnable = 0;  // the caller included
   any_ = pread(load_.get(), line, sizeof(line) - 1, 0) > 0 &&

@@ -7,7 +7,6 @@
 #include <csignal>
 #include <utility>
 
-#include "os/errand.h"
 #include "os/scheduling.h"
 
 namespace keyspan::programs {
@@ -44,8 +43,7 @@ void Waker::wake(const Wake& wake, bool cores_are_spare) {
     return;
   }
   send(wake);
-  static const bool alone = getenv("KS_ALONE") != nullptr;
-  if (!cores_are_spare || alone) return;
+  if (!cores_are_spare) return;
   const Time now = clock_.now();
   if (now - std::exchange(last_wake_, now) < kClose) rouse_helper();
 }
@@ -69,9 +67,7 @@ void Waker::rouse_helper() {
 void Waker::help() {
   while (!stopping_) {
     helping_.wait(false);
-    os::helper_spins = true;
     for (Time last = clock_.now(); clock_.now() - last < kLinger;) {
-      os::run_errand();
       if (sent_ == written_) {
         sched_yield();
       } else {
@@ -79,8 +75,6 @@ void Waker::help() {
         last = clock_.now();
       }
     }
-    os::helper_spins = false;
-    os::run_errand();
     helping_ = false;
     flush();
   }

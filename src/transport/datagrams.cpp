@@ -2,7 +2,6 @@
 
 #include <linux/filter.h>
 
-#include "os/errand.h"
 #include "transport/sockets.h"
 
 namespace keyspan::transport {
@@ -61,21 +60,6 @@ void Datagrams::send(const Address& to, Topic topic, const Bytes& datagram) {
 }
 
 bool Datagrams::flush() {
-  static const bool helped = getenv("KS_SENDER") != nullptr;
-  if (helped && queued_ > 0) {
-    static auto spare = std::make_unique<Batch>();
-    if (os::helper_spins && !os::errand_waits) {
-      std::swap(spare, out_);
-      os::errand = [fd = parcels_.fd.get(), count = std::exchange(queued_, 0)] {
-        for (size_t sent = 0; sent < count;) sent += std::max(1, sendmmsg(fd, &spare->messages[sent], count - sent, 0));
-      };
-      os::errand_waits = true;
-      if (!os::helper_spins) os::run_errand();
-      return true;
-    }
-    if (os::helper_spins && queued_ < Batch::kSize) return true;  // needs_flush() keeps the loop awake
-    os::run_errand();
-  }
   // One that the kernel refuses counts as lost.
   for (size_t sent = 0; sent < queued_;)
     sent += std::max(1, sendmmsg(parcels_.fd.get(), &out_->messages[sent], queued_ - sent, 0));
