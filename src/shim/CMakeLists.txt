@@ -13,7 +13,7 @@ target_link_libraries(keyspan_shim PRIVATE c gcc)
 set_target_properties(keyspan_shim PROPERTIES OUTPUT_NAME keyspan LINKER_LANGUAGE C CXX_VISIBILITY_PRESET hidden)
 
 # The resident shim: the same code without libc, as a flat image that the tracer copies into a program.
-add_library(resident_libc OBJECT resident/libc.cpp)
+add_library(resident_libc OBJECT resident/libc.cpp resident/shortcut.cpp)
 target_include_directories(resident_libc PRIVATE ${PROJECT_SOURCE_DIR}/src)
 # With builtins, these functions would be compiled into calls to themselves.
 target_compile_options(resident_libc PRIVATE ${shim_options} -fno-builtin -fno-stack-protector -fvisibility=hidden)

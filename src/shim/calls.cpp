@@ -14,23 +14,6 @@ namespace {
 
 using programs::SystemCall;
 
-long perform_blocked(const SystemCall& call, SignalHold& signals) {
-  Seat* seat = take_seat(Need::Essential);
-  if (seat == nullptr) return -ENOMEM;
-  OwnMemory memory;
-  programs::Marshal marshal(call, seat->limits, memory, seat->slot->frame, seat->slot->data());
-  if (const long error = marshal.pack(); error != 0) return error;
-  Exchange exchange(*seat, signals);
-  for (;;) {
-    exchange.run();
-    const long result = marshal.unpack();
-    // After a stop, semop fails but the message calls start again.
-    const bool restarts =
-        result == -EINTR && seat->slot->frame.op != programs::Op::Semop && !exchange.handler_is_due();
-    if (result != programs::kResubmit && !restarts) return result;
-  }
-}
-
 template <class... Arguments>
 long call(long number, Arguments... arguments) {
   return to_libc(perform({number, {(long)arguments...}}));
@@ -53,6 +36,23 @@ long cancellable_call(long number, Arguments... arguments) {
 }
 
 }  // namespace
+
+long perform_blocked(const SystemCall& call, SignalHold& signals) {
+  Seat* seat = take_seat(Need::Essential);
+  if (seat == nullptr) return -ENOMEM;
+  OwnMemory memory;
+  programs::Marshal marshal(call, seat->limits, memory, seat->slot->frame, seat->slot->data());
+  if (const long error = marshal.pack(); error != 0) return error;
+  Exchange exchange(*seat, signals);
+  for (;;) {
+    exchange.run();
+    const long result = marshal.unpack();
+    // After a stop, semop fails but the message calls start again.
+    const bool restarts =
+        result == -EINTR && seat->slot->frame.op != programs::Op::Semop && !exchange.handler_is_due();
+    if (result != programs::kResubmit && !restarts) return result;
+  }
+}
 
 long perform(const SystemCall& call) {
   SignalHold signals;

@@ -7,6 +7,7 @@
 #include <sys/syscall.h>
 
 #include <csignal>
+#include <cstddef>
 #include <cstdint>
 
 #include "programs/marshal.h"
@@ -31,11 +32,17 @@ inline constexpr long kLeaveCall = SYS_tuxcall;
 // The start of the resident shim's image. Offsets are from this header.
 struct ResidentHeader {
   uint32_t entry;
-  uint32_t code_size;  // in whole pages
-  uint32_t size;       // with the data that starts as zeros
+  uint32_t shortcut;
+  uint32_t first_thread;  // a ResidentThread
+  uint32_t code_size;     // in whole pages
+  uint32_t size;          // with the data that starts as zeros
 };
 
-// The resident shim's thread-local variables fit in this many bytes on each side of the thread pointer.
-inline constexpr uint64_t kResidentThreadBytes = 256;
+// The resident shim's thread-local variables, which lie on each side of the thread pointer.
+struct alignas(64) ResidentThread {
+  std::byte before[256];
+  uint64_t pointer;  // to itself
+  std::byte after[256];
+};
 
 }  // namespace keyspan::shim

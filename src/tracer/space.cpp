@@ -34,7 +34,22 @@ Space::Space(pid_t thread) {
 Space Space::forked() const {
   Space copy = *this;
   copy.free_stacks_ = stacks_;
+  copy.users_ = 0;
   return copy;
+}
+
+bool Space::join(pid_t thread) {
+  if (++users_ > 1) shortcuts_.close_all(thread);
+  return users_ == 1;
+}
+
+uint64_t Space::first_thread_pointer() const {
+  return image_ + resident_shim.first_thread + offsetof(shim::ResidentThread, pointer);
+}
+
+void Space::open_shortcut(pid_t thread, uint64_t address, uint32_t number) {
+  if (users_ == 1 && !preloaded_ && !stepped_)
+    shortcuts_.open(thread, address, number, image_ + resident_shim.shortcut);
 }
 
 bool Space::may_have_segments(pid_t thread) const {
@@ -62,6 +77,8 @@ bool Space::finish_step(pid_t thread, const programs::SystemCall& step, long res
     const auto* start = reinterpret_cast<const char*>(&resident_shim);
     if (!poke(thread, result, start, resident_shim_end - start)) return false;
     image_ = result;
+    const uint64_t pointer = first_thread_pointer();
+    poke(thread, pointer, &pointer, sizeof(pointer));
   } else {  // an image that lost a race with another thread's is large enough for a stack too
     stacks_.push_back(result + kStackSize);
     give_back(stacks_.back());

@@ -6,6 +6,7 @@
 #include "programs/marshal.h"
 #include "tracer/executable.h"
 #include "tracer/process.h"
+#include "tracer/shortcuts.h"
 
 namespace keyspan::tracer {
 
@@ -37,6 +38,15 @@ class Space {
   bool may_have_segments(pid_t thread) const;
   void set_segment_flag(uint64_t address) { segment_flag_ = address; }
 
+  // Threads that have this memory. True for the first.
+  bool join(pid_t thread);
+  void leave() { --users_; }
+
+  uint64_t first_thread_pointer() const;
+
+  // For the first thread, stopped in a call for which programs::is_marshalled holds.
+  void open_shortcut(pid_t thread, uint64_t address, uint32_t number);
+
   // A system call that some thread must make before the shim can run, if there is one.
   std::optional<programs::SystemCall> next_step(bool needs_stack) const;
 
@@ -52,6 +62,8 @@ class Space {
   bool preloaded_ = false;
   bool stepped_ = false;
   Traits traits_;
+  Shortcuts shortcuts_;
+  size_t users_ = 0;
   uint64_t segment_flag_ = 0;
   uint64_t image_ = 0;  // where the resident shim has been copied to
   std::vector<uint64_t> stacks_;

@@ -30,9 +30,7 @@ constexpr size_t kLargestVectorState = 16 << 10;
 // The top of a stack.
 struct alignas(64) StackTop {
   Visit visit;
-  alignas(64) std::byte thread_variables[shim::kResidentThreadBytes];
-  uint64_t thread_pointer;  // points to itself
-  std::byte rest[shim::kResidentThreadBytes];
+  shim::ResidentThread thread;
 };
 
 SystemCall call_in(const user_regs_struct& r) {
@@ -195,9 +193,12 @@ void Tracee::visit(Visit::Moment moment, long result) {
   ptrace(PTRACE_GETSIGMASK, thread_, sizeof(saved.signal_mask), &saved.signal_mask);
   set_signal_mask(~uint64_t{0});
 
+  if (is_first_ && programs::is_marshalled(call_.number))
+    space_->open_shortcut(thread_, saved.registers.rip, call_.number);
+
   const uint64_t address = stack_ - sizeof(StackTop);
-  StackTop top{.visit = {call_, moment, result, saved.signal_mask},
-               .thread_pointer = address + offsetof(StackTop, thread_pointer)};
+  StackTop top{.visit = {call_, moment, result, saved.signal_mask}};
+  top.thread.pointer = address + offsetof(StackTop, thread.pointer);
   const iovec from{&top, std::exchange(stack_is_new_, false) ? sizeof(top) : sizeof(top.visit)};
   const iovec to{reinterpret_cast<void*>(address), from.iov_len};
   if (process_vm_writev(thread_, &from, 1, &to, 1, 0) < 0 && errno != ESRCH) {
@@ -210,7 +211,7 @@ void Tracee::visit(Visit::Moment moment, long result) {
   start.rdi = address;
   start.rsp = address - sizeof(uint64_t);  // as after a call
   start.eflags &= ~kDirectionFlag;
-  if (space_->is_resident()) start.fs_base = top.thread_pointer;
+  if (space_->is_resident()) start.fs_base = is_first_ ? space_->first_thread_pointer() : top.thread.pointer;
   set(start);
 }
 

@@ -16,7 +16,8 @@ namespace keyspan::tracer {
 // killed.
 class Tracee {
  public:
-  Tracee(pid_t thread, std::shared_ptr<Space> space) : thread_(thread), space_(std::move(space)) {}
+  Tracee(pid_t thread, std::shared_ptr<Space> space)
+      : thread_(thread), space_(std::move(space)), is_first_(space_->join(thread)) {}
   Tracee(const Tracee&) = delete;
   ~Tracee();
 
@@ -73,6 +74,7 @@ class Tracee {
 
   const pid_t thread_;
   const std::shared_ptr<Space> space_;
+  const bool is_first_;  // to have that memory
   uint64_t stack_ = 0;
   bool stack_is_new_ = true;
 

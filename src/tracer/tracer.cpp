@@ -191,6 +191,7 @@ void Tracer::on_status(pid_t thread, int status) {
 
 void Tracer::on_end(pid_t thread) {
   last_ended_ = tracees_.extract(thread);
+  last_ended_.mapped().space()->leave();
   adopt_orphans();
 }
 

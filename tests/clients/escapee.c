@@ -178,6 +178,46 @@ static void count_stops(int calls) {
   printf("%ld\n", after.ru_nvcsw - before.ru_nvcsw);
 }
 
+static void* post_from_thread(void* set) {
+  for (int i = 0; i < 500; i++) inline_semop(*(int*)set, 1);
+  return NULL;
+}
+
+// Whether a call leaves registers, flags and the red zone as a system call does.
+static int keeps_registers(long set) {
+  struct sembuf op = {0, 1, 0};
+  long result = 0, changes = 0;
+  register long spare __asm__("r8") = 88;
+  __asm__ volatile(
+      "sub $256, %%rsp\n movq %%r8, %%xmm0\n mov %%r8, -8(%%rsp)\n mov %%r8, %%r9\n mov %%r8, %%r10\n stc\n"
+      "mov $65, %%eax\n syscall\n"
+      "sbb $-1, %1\n movq %%xmm0, %%rcx\n xor -8(%%rsp), %%rcx\n or %%rcx, %1\n xor %%r9, %%r10\n or %%r10, "
+      "%1\n"
+      "xor %%r8, %%r9\n or %%r9, %1\n add $256, %%rsp"
+      : "=&a"(result), "+b"(changes), "+r"(spare)
+      : "D"(set), "S"(&op), "d"(1L)
+      : "rcx", "r9", "r10", "r11", "xmm0", "memory", "cc");
+  return result == 0 && changes == 0 && spare == 88;
+}
+
+// Posts alone, beside a thread, and alone again. Prints whether the C library's code was changed at each of
+// those times, then the failures and the value.
+static void post_alone_and_not(void) {
+  int set = semget(IPC_PRIVATE, 1, 0600), failures = 0;
+  char original[32];
+  memcpy(original, (const char*)semtimedop, sizeof original);
+  pthread_t thread;
+  for (int phase = 0; phase < 3; phase++) {
+    if (phase == 1) pthread_create(&thread, NULL, post_from_thread, &set);
+    if (phase == 1) printf("%d ", memcmp(original, (const char*)semtimedop, sizeof original) != 0);
+    if (phase == 2) pthread_join(thread, NULL);
+    for (int i = 0; i < 250; i++)
+      failures += semop(set, &(struct sembuf){0, 1, 0}, 1) != 0 || !keeps_registers(set);
+    if (phase != 1) printf("%d ", memcmp(original, (const char*)semtimedop, sizeof original) != 0);
+  }
+  printf("%d %d\n", failures, semctl(set, 0, GETVAL));
+}
+
 // Makes calls that the filter holds, and that never give EINTR, under a timer like post_under_signals's.
 static void routed_under_signals(int rounds) {
   char* memory = attach(IPC_PRIVATE);
@@ -210,6 +250,7 @@ int main(int argc, char** argv) {
   if (!strcmp(action, "open")) open_under_signals(number);
   if (!strcmp(action, "write")) write_from_outside(number);
   if (!strcmp(action, "robust")) mix_robust_and_segments(argument);
+  if (!strcmp(action, "shortcuts")) post_alone_and_not();
   if (!strcmp(action, "stops")) count_stops(number);
   if (!strcmp(action, "routed")) routed_under_signals(number);
   if (!strcmp(action, "everyone")) printf("%d\n", kill(-1, SIGCONT) == 0 ? 0 : errno);

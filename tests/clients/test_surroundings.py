@@ -98,3 +98,7 @@ def test_other_calls_do_not_stop_a_static_program(cluster):
 def test_a_static_program_is_not_interrupted_on_its_way_to_the_tracer(cluster):
     failures, signals = map(int, cluster.run(0, [STATIC, "routed", 3000]).stdout.split())
     assert failures == 0 and signals > 0
+
+
+def test_a_static_program_has_shortcuts_while_it_has_one_thread(cluster):
+    assert cluster.run(0, [STATIC, "shortcuts"]).stdout == "1 0 1 0 2000\n"

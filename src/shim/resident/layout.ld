@@ -4,8 +4,11 @@ SECTIONS {
   . = 0;
   .text : {
     LONG(keyspan_visit - ADDR(.text))
+    LONG(keyspan_shortcut - ADDR(.text))
+    LONG(keyspan_first_thread - ADDR(.text))
     LONG(ADDR(.data) - ADDR(.text))
     LONG(ADDR(.bss) + SIZEOF(.bss) - ADDR(.text))
+    KEEP(*(.text.keyspan_shortcut))
     *(.text .text.* .rodata .rodata.*)
   }
   .rela.dyn : { *(.rela.*) }

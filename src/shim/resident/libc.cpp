@@ -54,6 +54,10 @@ int clock_gettime(clockid_t clock, timespec* time) {
   return keyspan::shim::raw(SYS_clock_gettime, clock, time);
 }
 
-// Only a signal's handler would get the context, and the resident shim runs none.
-int getcontext(ucontext_t*) { __builtin_trap(); }
+// For a signal's handler, which learns only where it was called from.
+int getcontext(ucontext_t* context) {
+  context->uc_mcontext.gregs[REG_RIP] = reinterpret_cast<greg_t>(__builtin_return_address(0));
+  context->uc_mcontext.gregs[REG_RSP] = reinterpret_cast<greg_t>(__builtin_frame_address(0));
+  return 0;
+}
 }

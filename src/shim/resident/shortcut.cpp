@@ -1,0 +1,64 @@
+// Where a patched call site enters the resident shim; see tracer/shortcuts.h. It keeps what a system call
+// keeps: every register but rax, rcx and r11.
+
+#include "shim/calls.h"
+#include "shim/visit.h"
+
+asm(R"(
+  .pushsection .text.keyspan_shortcut, "ax"
+  .globl keyspan_shortcut
+  .hidden keyspan_shortcut
+keyspan_shortcut:
+  push %rbp
+  mov %rsp, %rbp
+  pushfq
+  .irp word, r9, r8, r10, rdx, rsi, rdi, rax
+  push %\word
+  .endr
+  mov %rsp, %rdi
+  and $-16, %rsp
+  sub $256, %rsp
+  .irp n, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
+  movaps %xmm\n, \n * 16(%rsp)
+  .endr
+  cld
+  call keyspan_take_shortcut
+  .irp n, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
+  movaps \n * 16(%rsp), %xmm\n
+  .endr
+  lea -56(%rbp), %rsp
+  .irp word, rdi, rsi, rdx, r10, r8, r9
+  pop %\word
+  .endr
+  popfq
+  pop %rbp
+  ret
+  .popsection
+)");
+
+namespace keyspan::shim {
+
+// For the process's first thread, in its visits too. No other thread comes this way.
+extern "C" {
+ResidentThread keyspan_first_thread;
+}
+
+namespace {
+
+void* exchange_thread_pointer(void* next) {
+  void* last = nullptr;
+  asm volatile("rdfsbase %0\n wrfsbase %1" : "=&r"(last) : "r"(next) : "memory");
+  return last;
+}
+
+}  // namespace
+
+extern "C" [[gnu::used]] long keyspan_take_shortcut(const programs::SystemCall& call) {
+  SignalHold signals;  // its handlers run with the program's thread pointer
+  void* programs = exchange_thread_pointer(&keyspan_first_thread.pointer);
+  const long result = perform_blocked(call, signals);
+  exchange_thread_pointer(programs);
+  return result;
+}
+
+}  // namespace keyspan::shim
