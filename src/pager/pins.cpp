@@ -15,10 +15,10 @@ using pages::PageRange;
 using pages::PageSet;
 using pages::SegmentId;
 
-// How long a releasing call waits for a page. A pin can outlast its read by a moment. Any other reference is
-// more likely the kernel's own, such as that of a process on its way out, than I/O.
+// How long a releasing call waits for a page. A pin can outlast its read by a moment. Any other reference may
+// well be the kernel's own, such as that of a process on its way out, and is also given one drain.
 constexpr Duration kPatienceWithPins = 10ms;
-constexpr Duration kPatienceWithReferences = 1s;
+constexpr Duration kPatienceWithReferences = 100ms;
 
 constexpr Duration kBetweenDrains = 1ms;
 constexpr Duration kFirstHoldBack = 250ms;
@@ -145,7 +145,8 @@ pages::Busy Pins::note(const Leaving& leaving, const Found& found) {
     Wait& wait = waits_.try_emplace({leaving.segment, leaving.first + place}, Wait{now}).first->second;
     if (leaving.reason == Leaving::Reason::Recalled) wait.recalled = std::min(wait.recalled, now);
     const bool pinned = found.pinned.has(place);
-    if (now - wait.since >= (pinned ? kPatienceWithPins : kPatienceWithReferences))
+    if (pinned ? now - wait.since >= kPatienceWithPins
+               : now - wait.since >= kPatienceWithReferences && drained_up_to_ >= wait.since)
       busy.lasting |= PageSet::of(place);
     const Duration waited = now - (wait.recalled == kNever ? wait.since : wait.recalled);
     busy.retry = std::min(busy.retry, retry_after(waited));
@@ -158,7 +159,10 @@ pages::Busy Pins::note(const Leaving& leaving, const Found& found) {
 void Pins::start_drain(Duration waited) {
   if (last_drain_ > wiring_.now() - std::max(kBetweenDrains, waited / 2)) return;
   last_drain_ = kNever;
-  drainer_.run(drain_every_core, [this] { last_drain_ = wiring_.now(); });
+  drainer_.run(drain_every_core, [this, began = wiring_.now()] {
+    last_drain_ = wiring_.now();
+    drained_up_to_ = began;
+  });
 }
 
 void Pins::on_dropped(SegmentId segment, PageRange range, const Folios& folios) {
@@ -201,9 +205,8 @@ void Pins::report(SegmentId segment, const std::string& what) {
   const std::string name =
       segments_.in_use(segment) ? fmt::format("segment {}", segments_.shmid(segment)) : "a detached segment";
   const std::string text = fmt::format(
-      "shared memory, {}: {} on this machine, by unfinished direct I/O, a pipe or a driver. A buffer that "
-      "stays "
-      "registered with a device cannot be shared between machines.",
+      "shared memory, {}: {} on this machine by unfinished direct I/O, a pipe or a driver. "
+      "Memory that stays registered with a device cannot be shared between machines.",
       name, what);
   spdlog::warn("{}", text);
   for (const Space* space : segments_.users(segment)) spaces_.complain(space->id(), text);

@@ -73,7 +73,8 @@ class Pins {
   Time next_put_back_;
   absl::btree_map<pages::SegmentId, Time> reported_;  // lately
   os::Workers drainer_{wiring_.loop, 1};
-  Time last_drain_;  // kNever during one
+  Time last_drain_;     // when it ended; kNever during one
+  Time drained_up_to_;  // when the last that has ended began
 };
 
 }  // namespace keyspan::pager
