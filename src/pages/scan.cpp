@@ -18,6 +18,7 @@ constexpr uint64_t kMaxWriteAhead = 8 * uint64_t{kExtentPages};
 constexpr uint64_t kMaxRowsAhead = 1024;  // when they are so far apart that each may need its own request
 
 constexpr uint64_t kShortestSlab = 8;
+constexpr uint64_t kStepsInASlab = 16;
 
 int64_t distance(PageIndex from, PageIndex to) { return static_cast<int64_t>(to - from); }
 
@@ -148,10 +149,19 @@ bool Scan::follow_rows(PageIndex page, bool covered) {
   return false;
 }
 
-// Pages that are fetched and mapped beyond each row would blur the rows of the next pass.
+// Only a fault shows how far a thread has come. If a slab's end were mapped with what lies beyond it, the
+// next slab would be expected to be that long too. Beyond a row, that would also blur the rows of the next
+// pass.
 PageIndex Scan::stop() const {
   constexpr uint64_t kPrecision = 64;
-  if (trial_width_ == 0) return std::numeric_limits<PageIndex>::max();
+  constexpr PageIndex kNoStop = std::numeric_limits<PageIndex>::max();
+  if (!strided() && expected_end_ != 0) {
+    const uint64_t step = std::max(kShortestSlab, (expected_end_ - origin_) / kStepsInASlab);
+    const PageIndex doubtful = expected_end_ - std::min(4 * step, expected_end_ - origin_);
+    if (last_ < doubtful) return doubtful;
+    return last_ < expected_end_ ? last_ + step : last_ + std::max(step, (last_ - expected_end_) / 2);
+  }
+  if (trial_width_ == 0) return kNoStop;
   return last_ + 1 + std::max<int64_t>(static_cast<int64_t>(last_) - row_start(row_), 0) / kPrecision;
 }
 
@@ -178,7 +188,10 @@ PageIndex Scan::run_target(uint64_t limit) const {
   const PageIndex next = last_ + 1;
   if (depth_ == 0) return next;
   const bool expected = last_ < expected_end_;
-  const uint64_t eager = depth_ * (expected ? 64 : 2) + 1;
+  uint64_t eager = depth_ * (expected ? 64 : 2) + 1;
+  // A slab that outlasts the one before is probably not much longer.
+  if (!expected && expected_end_ != 0)
+    eager = std::min(eager, (expected_end_ - origin_) / 8 + 2 * (last_ - expected_end_) + kShortestSlab);
   const uint64_t window = std::min({eager, expected ? eager : std::max(kAmple, depth_ / 2), limit});
   const PageIndex end = window >= kAmple ? (next + window) / kExtentPages * kExtentPages : next + window;
   return expected ? std::min(end, expected_end_) : end;

@@ -45,7 +45,7 @@ class Scan {
   // The thread can cross this range without another fault.
   void mapped(PageRange range) { mapped_ = range; }
 
-  // Where the thread must fault again, while the end of a row is being measured.
+  // Where the thread must fault again, while the end of a slab or a row is being measured.
   PageIndex stop() const;
 
   // The next pages to ask for, if the scan is not yet as far ahead as it wants, or `limit` pages.

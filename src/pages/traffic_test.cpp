@@ -119,6 +119,25 @@ TEST_F(PageTraffic, SlabsOfOneLengthWasteLittle) {
   EXPECT_LT(stats(1).pages_fetched, 5 * kSlab * 6 / 5);
 }
 
+// Shots seldom divide a model's planes evenly, so slabs have two lengths. The others go to other nodes.
+TEST(PageCache, SlabsOfAnyLengthWasteLittleAndWaitLittle) {
+  constexpr uint64_t kSlabs = 16;
+  for (const auto& [shorter, longer] :
+       {std::pair(100, 100), {144, 288}, {432, 576}, {700, 700}, {1500, 1600}}) {
+    TestCluster cluster(1);
+    const SegmentId segment = cluster.add_segment(kSlabs * 10'000);
+    uint64_t touched = 0;
+    for (uint64_t slab = 0; slab < kSlabs; ++slab) {
+      const PageIndex first = slab * 10'000 + cluster.below(5000);
+      const uint64_t length = cluster.below(2) == 0 ? shorter : longer;
+      for (uint64_t i = 0; i < length; ++i, ++touched) ASSERT_EQ(cluster.load(0, segment, first + i), 0);
+    }
+    const CacheStats& stats = cluster.nodes[0].cache.stats();
+    EXPECT_LT(stats.resident_pages, touched * 3 / 2) << shorter;
+    EXPECT_LT(stats.misses, 8 * kSlabs) << shorter;
+  }
+}
+
 TEST_F(PageTraffic, ANeighboursUnusedGuessesComeBackTogether) {
   for (PageIndex page = 0; page < 600; ++page) cluster.store(0, segment, page, 1);
   for (PageIndex page = 800; page < 1500; ++page) cluster.store(1, segment, page, 1);
