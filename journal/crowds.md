@@ -56,7 +56,7 @@ A call that needs several groups could wait for ever if each kept gaining sleepe
 | one semaphore of 32 units | 6,600 | 6,350 |
 
 The two columns also differ in the links, which had moved to datagrams. Without SEM_UNDO no offer is firm, and the rates
-stayed as they were. 48,000 fresh runs of the twin test passed.
+stayed as they were. 248,000 fresh runs of the twin test passed.
 
 The single lock at first fell to 308. A release follows its claim at once, and the links made it wait to gather more.
 They now let a burst of three go.

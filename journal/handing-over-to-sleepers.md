@@ -18,6 +18,7 @@ what the object may do in the round trip between the two.
 
 Blocked senders turned out to need none of this. Linux only wakes them to try again, so an offer to a sender sets
 room aside and nobody waits for it. Only as many are invited as fit together, where Linux wakes all that fit alone.
+(That later made a convoy, and a set's single log made another: see [crowds.md](crowds.md).)
 
 ## Locks: can the claim be skipped?
 A call that is all SEM_UNDO is taken back when a dead node is expelled, so the first idea was to grant it with no

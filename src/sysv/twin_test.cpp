@@ -274,6 +274,7 @@ class RandomRun {
  public:
   RandomRun(Kind kind, uint64_t seed) : kind_(kind), cluster_(TestCluster::few_shards(1), seed) {
     cluster_.check_snapshots = seed % 8 == 0;
+    one_in_ = seed % 3 == 0 ? 6 : 2;  // with fewer long calls, semaphores more often stand apart
     id_ = make(cluster_, kind, kSemaphores);
     if (kind == Kind::Queue) cluster_.call(0, resize_queue(id_, kQueueBytes));
     for (int index = 0; index < kThreads; ++index) spawn(index);
@@ -363,7 +364,7 @@ class RandomRun {
     }
     Operate operate{id_, {}};
     const int undo = pick(2) == 0 ? SEM_UNDO : 0;
-    for (int left = pick(2) == 0 ? 1 : 1 + pick(3); left > 0; --left) {
+    for (int left = pick(one_in_) != 0 ? 1 : 1 + pick(3); left > 0; --left) {
       const int change = std::array{-2, -1, -1, -1, 0, 1, 1, 1, 2}[pick(9)];
       const int flags = undo | (pick(8) == 0 ? IPC_NOWAIT : 0);
       operate.ops.push_back({static_cast<uint16_t>(pick(kSemaphores)), static_cast<int16_t>(change),
@@ -392,6 +393,7 @@ class RandomRun {
   std::array<bool, kThreads> has_stopped_{};
   std::vector<Thread*> stopped_;
   int sent_ = 0;
+  int one_in_ = 0;
 };
 
 // --gtest_repeat with --gtest_shuffle draws fresh seeds.
