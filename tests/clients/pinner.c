@@ -1,5 +1,5 @@
-// Has the kernel copy a file's start into a segment by a route that pins the page. The calls are inline, so
-// the shim sees none of them. Usage: pinner ACTION KEY [ROUTE FILE]
+// Has the kernel copy a file's start into a segment by a route that pins the page. Most calls are inline,
+// where the shim cannot see them. Usage: pinner ACTION KEY [ROUTE FILE]
 #include <fcntl.h>
 #include <linux/aio_abi.h>
 #include <linux/openat2.h>
@@ -16,7 +16,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-enum { kPage = 4096, kPart = 1024, kRounds = 200, kUnsupported = 77 };
+enum { kPage = 4096, kPages = 8, kPart = 1024, kRounds = 200, kUnsupported = 77 };
 
 static const char *route, *path;
 static char* memory;
@@ -110,6 +110,22 @@ static void contend(void) {
   printf("%d\n", lost);
 }
 
+// One read fills this node's part of every page, so it keeps some pinned while it waits for the next.
+static void scatter(long part) {
+  const int fd = prepare();
+  static char whole[kPages * kPart];
+  if (read(open("/proc/self/exe", O_RDONLY), whole, sizeof whole) != sizeof whole) exit(kUnsupported);
+  struct iovec parts[kPages];
+  for (long i = 0; i < kPages; i++) parts[i] = (struct iovec){memory + i * kPage + part * kPart, kPart};
+  int lost = 0;
+  for (int round = 0; round < kRounds; round++) {
+    for (int i = 0; i < kPages; i++) memset(parts[i].iov_base, round, kPart);
+    lost += preadv(fd, parts, kPages, 0) != sizeof whole;
+    for (long i = 0; i < kPages; i++) lost += memcmp(parts[i].iov_base, whole + i * kPart, kPart) != 0;
+  }
+  printf("%d\n", lost);
+}
+
 // The kernel refuses to write-protect a process that is inside fork, which this makes slow.
 static void* fork_for_ever(void* unused) {
   const size_t size = 64 << 20;
@@ -148,11 +164,13 @@ int main(int argc, char** argv) {
   setlinebuf(stdout);
   if (argc != 3 && argc != 5) return 2;
   const char* action = argv[1];
-  memory = shmat(shmget(atoi(argv[2]), kPage, IPC_CREAT | 0600), NULL, 0);
+  const int scatters = !strncmp(action, "scatter", 7);
+  memory = shmat(shmget(atoi(argv[2]), scatters ? (size_t)kPages * kPage : kPage, IPC_CREAT | 0600), NULL, 0);
   if (argc == 5) route = argv[3], path = argv[4];
   pthread_t thread;
   if (!strcmp(action, "forking")) pthread_create(&thread, NULL, fork_for_ever, NULL);
   if (!strcmp(action, "forking") || !strcmp(action, "contend")) contend();
+  if (scatters) scatter(action[7] - '0');
   if (!strcmp(action, "beside")) work_beside();
   if (!strcmp(action, "once")) transfer_once(NULL), getchar();
   if (!strcmp(action, "overlap")) {

@@ -66,6 +66,14 @@ def test_direct_reads_from_a_disk_lose_nothing(cluster, key, action, route):
     assert done.stdout == "0\n", done.stderr
 
 
+def test_three_nodes_read_into_the_same_pages_at_once(cluster, key):
+    readers = [cluster.start(node, [PINNER, f"scatter{node}", key, "openat2", PINNER], **PIPES) for node in range(3)]
+    answers = [reader.communicate(timeout=120)[0] for reader in readers]
+    if readers[0].returncode == UNSUPPORTED:
+        pytest.skip("the build's file system has no direct I/O")
+    assert answers == ["0\n"] * 3
+
+
 @pytest.mark.usefixtures("thief")
 @pytest.mark.parametrize("action", ["contend", "forking"])
 @pytest.mark.parametrize("route", ["read", "aio", "process_vm_writev", "child"])
