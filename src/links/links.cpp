@@ -213,10 +213,6 @@ void Links::on_parcel(Parcel parcel) {
   const Time now = clock_.now();
   Channel& channel = peer->channels[index(parcel.lane)];
   if (parcel.wants_receipt) owe_receipt(*peer);
-  if (parcel.piece.offset > channel.in.received() && now - peer->gap_reported_at >= kReportGapEvery) {
-    peer->gap_reported_at = now;
-    owe_receipt(*peer);
-  }
   if (!accept(*peer, parcel.lane, parcel.received, std::move(parcel.piece), kReportParcelsAbove)) return;
   channel.report_by = std::min(channel.report_by, now + kReportParcelAfter);
   channel.paused_at = now + kReportPauseOf;
@@ -227,6 +223,7 @@ void Links::on_parcel(Parcel parcel) {
 bool Links::accept(Peer& peer, Lane lane, Offset received, Piece piece, Offset report_above) {
   acknowledge(peer, lane, received);
   Channel& channel = peer.channels[index(lane)];
+  if (piece.offset > channel.in.received()) note_gap(peer, channel);
   channel.in.accept(std::move(piece),
                     [&](Bytes message) { listener_.on_message(peer.id, std::move(message)); });
   const Offset unreported = channel.in.received() - channel.reported;
@@ -234,6 +231,15 @@ bool Links::accept(Peer& peer, Lane lane, Offset received, Piece piece, Offset r
   if (unreported < report_above && !KS_BAD_LUCK("links: an early acknowledgement")) return true;
   owe_receipt(peer);
   return false;
+}
+
+// A gap that stays open is reported again, since the report or its answer may have been lost.
+void Links::note_gap(Peer& peer, Channel& channel) {
+  const Time now = clock_.now();
+  if (channel.gap == channel.in.received() && now - channel.gap_reported_at < kReportGapEvery) return;
+  channel.gap = channel.in.received();
+  channel.gap_reported_at = now;
+  owe_receipt(peer);
 }
 
 void Links::acknowledge(Peer& peer, Lane lane, Offset received) {

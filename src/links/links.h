@@ -62,11 +62,13 @@ class Links final : public NetworkListener {
     Offset reported = 0;      // what the peer was last told of `in`
     Time report_by = kNever;  // when to tell it even if there is nothing to send
     Time paused_at = kNever;  // or then, if no other parcel has come
-    Time moved_at;            // when `out` last began to wait, made progress or was rewound
-    Duration patience{};      // how long it may stand still, though the peer answers, before a rewind
-    bool broken = false;      // bytes were lost; sends nothing until the peer answers a ping
-    bool stale = false;       // its connection is to be replaced when the peer answers
-    bool suspect = false;     // its connection may have gone into back-off while nobody was pinging
+    Offset gap = 0;           // the last one reported
+    Time gap_reported_at;
+    Time moved_at;         // when `out` last began to wait, made progress or was rewound
+    Duration patience{};   // how long it may stand still, though the peer answers, before a rewind
+    bool broken = false;   // bytes were lost; sends nothing until the peer answers a ping
+    bool stale = false;    // its connection is to be replaced when the peer answers
+    bool suspect = false;  // its connection may have gone into back-off while nobody was pinging
     bool doubts_relay = false;
     bool dirty = false;
 
@@ -85,7 +87,6 @@ class Links final : public NetworkListener {
     std::array<Channel, kLaneCount> channels;
     std::optional<Address> address;  // once a frame was sent there
     Time introduce_again_at;
-    Time gap_reported_at;
     Time pinged_at;
     Time unanswered_since = kNever;  // the first ping that has had no answer
     Time relay_answered_at;          // the first time in the present silence
@@ -106,6 +107,7 @@ class Links final : public NetworkListener {
   void on_met(Peer& peer, const Ping& ping);
   void on_parcel(Parcel parcel);
   bool accept(Peer& peer, Lane lane, Offset received, Piece piece, Offset report_above);
+  void note_gap(Peer& peer, Channel& channel);
   void acknowledge(Peer& peer, Lane lane, Offset received);
   void on_report(Peer& peer, Lane lane, Span missing);
   static Offset report(Channel& channel);

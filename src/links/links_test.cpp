@@ -171,7 +171,7 @@ TEST_F(LinksTest, FillsAGapThatFramesFollow) {
   send(10);
   run(10ms);
   send(100'000);
-  run(190ms);
+  run(40ms);
   EXPECT_TRUE(all_arrived());
   EXPECT_EQ(frames_, 1);
 }
