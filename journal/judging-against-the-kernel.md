@@ -67,3 +67,19 @@ No item that I tested was wrong. These needed adding, and each has a case:
 - Splitting a mapping with mprotect sets shm_lpid, like an attach.
 - After exec with differing real and effective ids, the loader ignores LD_PRELOAD paths. The kernel does not
   care, but a preloaded library does.
+
+## Differences that were only documented
+Several differences had a row on the compatibility page, or a warning, and still gave a wrong answer. Each got a case that
+passes on the kernel, and was run against the build before the fix: 20 cases failed there. `inline.execve_detaches` was
+expected to fail too and did not, so it shows nothing about that fix.
+
+| Difference | Now |
+|---|---|
+| `kill(-1)` reached one node | Refused. Sending it everywhere is Linux's meaning, but would turn someone's clean-up of one machine into the end of a whole job. |
+| A nested IPC namespace saw the cluster's objects | Refused at the first call |
+| A failed `shmat` set `shm_lpid` and the times | The home puts them back. Setting them in a second step would be exact, and would add a round trip to every `shmat`. |
+| `ipcs` left out what its user could not read | The shim writes `/proc/sysvipc` for `fopen` |
+
+News of an exit that travels by TCP can still overtake the undo. A hook at `exit_group` would miss SIGKILL, which is what
+SEM_UNDO is for. The home could ask every holder's node before it answers `GETVAL`, but that adds a round trip, and a
+stall whenever one is dead. Neither was built.

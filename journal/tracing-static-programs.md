@@ -27,7 +27,11 @@ On its first run the static conformance suite passed 183 of 185 cases. The two f
   tracer sends a signal that nobody uses, and swaps in the taken one at its delivery stop.
 - **Robust mutexes.** The guess was that glibc refuses them if `set_robust_list` fails. Debian's has that check
   compiled out. Marking the mutex from the tracer at the owner's exit was rejected: the tracer would wait for a page
-  while a dying node waits for the tracer. Waiters now look for the owner with `kill(tid, 0)`, which crosses nodes.
+  while a dying node waits for the tracer. Waiters looked for the owner with `kill(tid, 0)`, but
+  `pthread_mutex_trylock` makes no call, and gave EBUSY for ever. Nothing could mark the mutex of a machine that dies,
+  so it is now refused: the tracer turns the branch of `pthread_mutexattr_setrobust` that sets the flag into a system
+  call, and a process gets robust mutexes or segments. Refusing `shmat` to every program that merely links that function
+  was simpler, and would have refused the conformance suite.
 
 ## Whom to trace, and from when
 `SECCOMP_RET_TRACE` needs a tracer beforehand, so it would mean tracing everything. A notification can summon one, but
@@ -35,24 +39,61 @@ a signal can interrupt that first wait, and `ftok` comes before any System V cal
 `arch_prctl(ARCH_SET_FS)` as it starts, after the loader has mapped the shim and before any handler exists. The filter
 notifies on that, and the tracer decides there. Programs that it cannot judge are attached at their first call.
 
-A second filter, to stop only the calls of interest, needs `no_new_privs` and outlives exec. So a traced thread stops
-at every system call. Patching call sites would remove that cost, and was not tried.
+At first a static program was traced from its start only if its code had a System V call or `ftok`. The others had
+silent gaps: `kill` to another node gave ESRCH, `getppid` gave 0, and `wait` did not wait for the child's undo. Once
+tracing became cheap, every static program was traced from its start.
 
 There is one tracer for each `keyspan run`, not one in the agent: it runs on the job's cores, and a stuck one harms one
 job. It stays root, or set-user-ID programs would lose their privileges under it.
 
+## Stopping only for the calls that matter
+A traced thread stopped twice at every system call: `getpid` took 134 µs against 0.2 with idle cores, where each stop
+costs two wake-ups.
+
+| Option | Verdict |
+|---|---|
+| A second filter with `SECCOMP_RET_TRACE`, in traced programs only | It needs `no_new_privs`, which breaks any set-user-ID program started later, and it outlives exec. Not built. |
+| Syscall user dispatch | It selects by address only, and forces a SIGSYS. Not built. |
+| Breakpoints at every call site that matters | It needs the number at each site, which Go and musl pass in a variable. Not built. |
+| **The one filter reports those calls when they come from an executable's addresses** | Chosen (5f2839c). |
+
+A filter has no state for a process, but it sees the instruction pointer. The kernel loads executables below 4 GB or
+from 0x5555..., and libraries elsewhere. So the shared libc pays nothing, and the same rule catches an inline `mprotect`,
+`execve` or `futex` of a dynamic program, which had been silent differences. The filter tests the number before the
+address, or the kernel could no longer skip it for other calls. Rare calls that the shim replaces whole (`kill`,
+`getppid`, `MADV_REMOVE`) are reported from anywhere unless they carry the shim's mark.
+
+The tracer answers a report with "restart" and interrupts the thread, and the visit starts from that stop. A
+position-independent static program lies among the libraries, so it still stops at every call.
+
+- **The price is `read`.** A static reader must not see the end of a pipe before the writer's undo, so every static
+  program's `read` is reported: 12 µs against 0.3. A Go program that makes no System V call, with 8 busy sockets, went
+  from 0.34 to 0.69 s. The same program with `semop` in it went from 3.9 to 1.0 s (one run each).
+- **A wait in the filter can be interrupted**, and the tracer cannot tell that from an interrupted `read`. The first rule
+  was "restart unless the file can block". It gave 6 false EINTRs in 3,000 reads of a pipe that had data. The tracer now
+  polls the descriptor.
+- **A pipe's `read` took five stops.** Letting it run with the interrupt already pending takes two: it finishes at once,
+  or comes back without effect (3044bf5).
+
+## No stop at all
+The filter made a static `semop` worse: 715 µs against 36 through the shim, where stepping had taken about 500. It had
+added a third hop, and a thread that takes that long between calls probably never lets the agent poll.
+
+So the first visit now replaces the site's `mov $NUMBER, %eax` with a jump into the resident shim (11eed58): 30 µs
+against 35. The few instructions in between go in the unused end of the last page of code. A page of their own, below
+2 GB, could have taken an address at which an old program attaches its segment.
+
+This holds only while the process has one thread, and the tracer puts the bytes back before a second one runs. That
+removes three problems: changing code under a running thread, `pthread_cancel` unwinding frames that libc cannot find,
+and a second thread taking a signal that was meant for the first. Threaded static programs still pay the 715 µs.
+
+The shortcut first had thread-local variables of its own, so it fetched a second slot, and
+`no_descriptor_left_after_the_first_call` failed. It now shares them with that thread's visits.
+
 ## ftok
-A static `ftok` is only a `stat`. The tracer recognises glibc's by its frame and two shifts after the return address,
-and changes the device number in that one result. Without this, static and dynamic programs got different keys.
-
-The device cannot be part of the key, so equal inode numbers on two file systems collide. Mixing in the mount point,
-the file's name or the file system's type would each give one shared file two keys in some ordinary set-up, which is
-worse. A process that meets both files is warned.
-
-A later look found where collisions are likely and splitting is not: tmpfs numbers its inodes from 1, and every ext4 root
-is inode 2. Those now mix in a hash of the mount point, unless `/var/lib/nfs/etab` exports it. The type and source of a
-network file system were turned down again: a head node that serves `/home` sees ext4 where its clients see NFS, and a
-master there would get other keys than its workers.
+A static `ftok` is only a `stat`. The tracer recognises it by its frame and two shifts after the return address, and has
+the shim make that one call. musl's `stat` has a frame of its own, so its `ftok` went unseen until a test was built with
+musl. [ftok.md](ftok.md) has the key itself.
 
 ## Reads that the shim cannot see
 An inline O_DIRECT read into a segment lost data without a word. Options:
@@ -81,7 +122,7 @@ driver's, and any MPI job on InfiniBand would be warned.
 `keyspan run` and its program share a group, and nothing in a signal says whether it was for the group, so the program
 got it twice. A third member that blocks everything is now asked whether it has the signal too.
 
-## Cost
+## Cost of the first design
 At a load of about 80 on 32 cores, a static `semop` took 217 µs against 117 µs through the shim, and any other system
 call 25 µs against 0.2. Untraced programs pay too, because each start waits for the tracer to be scheduled. In one run
 each, against a build from before the tracer and half an hour of other changes, starting `/bin/true` from a shell took
