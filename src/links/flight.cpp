@@ -16,7 +16,7 @@ constexpr int kMostDoublings = 6;
 }  // namespace
 
 bool Flight::admits(const OutStream& out, Time now) const {
-  return out.unsent() <= kBurst && out.unacknowledged() <= kWindow && forgiven_at_ <= now + kTolerance;
+  return out.unacknowledged() <= kWindow && forgiven_at_ <= now + kTolerance;
 }
 
 void Flight::on_sent(Span span, Time now) {

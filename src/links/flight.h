@@ -18,7 +18,7 @@ class Flight {
   static constexpr size_t kWindow = size_t{64} << 10;  // the most that awaits a receipt
   static constexpr Duration kTimeOut = 175ms;
 
-  // Whether datagrams may carry all that `out` has not sent.
+  // Whether datagrams may carry what `out` has not sent, if that is no more than a burst.
   bool admits(const OutStream& out, Time now) const;
 
   void on_sent(Span span, Time now);

@@ -26,6 +26,11 @@ Duration gathering_time(Duration round_trip) {
   return round_trip < 200us ? 0ns : std::min<Duration>(round_trip / 4, 400us);
 }
 
+// A page is quicker in one write to a connection than in four datagrams.
+bool is_small(const OutStream& out, Lane lane) {
+  return out.unsent() <= (lane == Lane::Calls ? Flight::kBurst : 3 * Flight::kPiece);
+}
+
 }  // namespace
 
 Links::Links(NodeId self, const ClusterMap& map, const Clock& clock, Network& network, Listener& listener,
@@ -68,7 +73,7 @@ void Links::flush() {
     const auto found = peers_.find(id);
     if (found == peers_.end()) continue;
     Peer& peer = found->second;
-    if (lane == Lane::Calls && gather(peer, now)) continue;
+    if (gather(peer, lane, now)) continue;
     peer.channels[index(lane)].dirty = false;
     transmit(peer, lane, now);
   }
@@ -79,16 +84,16 @@ void Links::flush() {
   }
 }
 
-// True if the peer's calls are to wait for more, because several left a moment ago.
-bool Links::gather(Peer& peer, Time now) {
-  if (peer.channels[index(Lane::Calls)].out.unsent() == 0) return false;
-  if (now >= peer.gather_until) {
-    const Duration gap = gathering_time(least_round_trip_.value_or(0ns));
-    peer.gather_until = std::max(peer.gather_until, now - (kUngathered - 1) * gap) + gap;
+// True if the lane is to wait for more, because some left a moment ago.
+bool Links::gather(Peer& peer, Lane lane, Time now) {
+  Channel& channel = peer.channels[index(lane)];
+  if (channel.out.unsent() == 0 || !is_small(channel.out, lane)) return false;
+  if (now >= channel.gather_until) {
+    channel.gather_until = now + gathering_time(least_round_trip_.value_or(0ns));
     return false;
   }
-  peer.gathered = true;
-  gathering_.emplace(peer.gather_until, peer.id);
+  channel.gathered = true;
+  gathering_.emplace(channel.gather_until, std::pair(peer.id, lane));
   // The round trips seen so far may all have been those of a busy start.
   if (now - measured_at_ >= kMeasureEvery) {
     measured_at_ = now;
@@ -99,12 +104,10 @@ bool Links::gather(Peer& peer, Time now) {
 
 void Links::transmit(Peer& peer, Lane lane, Time now) {
   Channel& channel = peer.channels[index(lane)];
-  const bool gathered = lane == Lane::Calls && std::exchange(peer.gathered, false);
+  const bool gathered = std::exchange(channel.gathered, false);
   const Address* hop = next_hop(peer);
   if (hop == nullptr || channel.broken || channel.out.unsent() == 0) return;
-  // A page is quicker in one write to a connection than in four datagrams.
-  const bool small = lane == Lane::Calls || channel.out.unsent() <= Flight::kPiece;
-  if (peer.relay != kNoNode || !small || !channel.flight.admits(channel.out, now) ||
+  if (peer.relay != kNoNode || !is_small(channel.out, lane) || !channel.flight.admits(channel.out, now) ||
       KS_BAD_LUCK("links: a small piece takes the connection")) {
     return send_frames(peer, lane, *hop);
   }
@@ -113,7 +116,7 @@ void Links::transmit(Peer& peer, Lane lane, Time now) {
     channel.flight.on_sent({piece->offset, piece->offset + piece->bytes.size()}, now);
     send_parcel(peer, lane, std::move(*piece), false);
     // On so busy a stream, more will soon come to fill the last parcel.
-    if (gathered && channel.out.unsent() < Flight::kPiece && gather(peer, now)) {
+    if (gathered && channel.out.unsent() < Flight::kPiece && gather(peer, lane, now)) {
       channel.dirty = true;
       break;
     }
@@ -309,7 +312,7 @@ Time Links::next_deadline() const {
 void Links::tick() {
   const Time now = clock_.now();
   for (; !gathering_.empty() && gathering_.top().first <= now; gathering_.pop())
-    dirty_.emplace_back(gathering_.top().second, Lane::Calls);
+    dirty_.push_back(gathering_.top().second);
   while (!alarms_.empty() && alarms_.top().first <= now) {
     const auto [time, id] = alarms_.top();
     alarms_.pop();

@@ -51,8 +51,8 @@ class Links final : public NetworkListener {
   void tick();
 
  private:
-  using Agenda =
-      std::priority_queue<std::pair<Time, NodeId>, std::vector<std::pair<Time, NodeId>>, std::greater<>>;
+  template <class T>
+  using Agenda = std::priority_queue<std::pair<Time, T>, std::vector<std::pair<Time, T>>, std::greater<>>;
 
   struct Channel {
     OutStream out;
@@ -71,6 +71,8 @@ class Links final : public NetworkListener {
     bool suspect = false;  // its connection may have gone into back-off while nobody was pinging
     bool doubts_relay = false;
     bool dirty = false;
+    bool gathered = false;  // what is unsent has waited for more
+    Time gather_until;
 
     Time report_time() const { return std::min(report_by, paused_at); }
   };
@@ -79,9 +81,7 @@ class Links final : public NetworkListener {
     NodeId id = kNoNode;
     NodeId relay = kNoNode;
     Time alarm = kNever;
-    Time gather_until;
-    bool gathered = false;  // its unsent calls have waited for more
-    bool met = false;       // parcels can pass
+    bool met = false;  // parcels can pass
     bool owed_receipt = false;
     bool watched = false;
     std::array<Channel, kLaneCount> channels;
@@ -98,7 +98,7 @@ class Links final : public NetworkListener {
   const Address* next_hop(const Peer& peer) const;
   void mark_dirty(Peer& peer, Lane lane);
   void mark_unsent(Peer& peer);
-  bool gather(Peer& peer, Time now);
+  bool gather(Peer& peer, Lane lane, Time now);
   void transmit(Peer& peer, Lane lane, Time now);
   void send_frames(Peer& peer, Lane lane, const Address& hop);
   void send_parcel(Peer& peer, Lane lane, Piece piece, bool wants_receipt);
@@ -143,8 +143,8 @@ class Links final : public NetworkListener {
   absl::btree_set<NodeId> watched_;  // peers that owe an acknowledgement, or are relayed
   std::vector<std::pair<NodeId, Lane>> dirty_;
   std::vector<NodeId> owed_receipt_;
-  Agenda alarms_;
-  Agenda gathering_;  // peers whose calls lane is dirty, but waits
+  Agenda<NodeId> alarms_;
+  Agenda<std::pair<NodeId, Lane>> gathering_;  // dirty, but waiting for more
   Time next_check_ = kNever;
   size_t stalled_ = 0;                        // peers, in this round of checks
   size_t stalled_before_ = 0;                 // and in the last
