@@ -18,6 +18,7 @@ using pages::kPageSize;
 
 constexpr size_t kMaxThreads = 256;
 constexpr size_t kMaxKnown = 4096;
+constexpr Duration kForgetting = 500ns;
 
 // Of code around the faulting instruction.
 constexpr uint64_t kBytesBefore = 192;
@@ -102,10 +103,15 @@ std::optional<CodeReader::Reading> CodeReader::read(SpaceId space, pid_t thread,
   if (x86::stores(translation->program) && !is_writable(files.maps, address))
     translation = translate(code, rip, false);
   if (translation->program.empty()) return std::nullopt;
-  return Reading{rip, std::move(translation), worked_since_last(files)};
+  const Duration worked = worked_since_last(files);
+  return Reading{rip, std::move(translation), worked - std::min(worked, files.least_to_stop)};
 }
 
-void CodeReader::on_stop(SpaceId space, pid_t thread) { worked_since_last(files_of(space, thread)); }
+// Stopping costs a thread about what going on and faulting do, and that depends on where it runs.
+void CodeReader::on_stop(SpaceId space, pid_t thread) {
+  Files& files = files_of(space, thread);
+  files.least_to_stop = std::min(worked_since_last(files), files.least_to_stop + kForgetting);
+}
 
 // Unlike the time on the clock, this does not grow when the machine is slow to wake the thread.
 Duration CodeReader::worked_since_last(Files& files) {

@@ -48,6 +48,7 @@ class CodeReader {
     os::Fd schedstat;
     int64_t run_time = 0;  // at the last reading
     int64_t turns = 0;
+    Duration least_to_stop{};  // of late
     bool used = false;
   };
 

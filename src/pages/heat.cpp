@@ -139,12 +139,10 @@ uint8_t Heat::count_visit(SegmentId segment, PageIndex page, const Origin& from,
     entry->charge(1, now);
     return 0;
   }
-  const auto rivals =
-      std::find(entry->nodes.rbegin(), entry->nodes.rend(), from.node) - entry->nodes.rbegin();
   entry->count(from.node, now);
   entry->bursts_collide |= eager;
   entry->charge(eager ? 0 : 1 - kMiss, now);
-  return rivals;
+  return entry->nodes.size() - 1;
 }
 
 // Turns keep a page pinned only while bursts overlap. One that has the page to itself needs only to fetch it.

@@ -23,7 +23,7 @@ class Heat {
   void count_conflict(SegmentId segment, PageIndex page, NodeId node, unsigned weight, WallTime now);
 
   // An `eager` visit follows its thread's last so closely that a turn would have served both. Returns how
-  // many other nodes have used the page since this one did, if the visit saved a miss.
+  // many other nodes have lately used the page, if the visit saved a miss.
   uint8_t count_visit(SegmentId segment, PageIndex page, const Origin& from, bool stored, bool eager,
                       WallTime now);
 

@@ -6,10 +6,11 @@ namespace {
 // A visit that comes this soon after the last continues a streak.
 constexpr Duration kSoon = 250us;
 
-// A visit costs the thread itself about this much processor time at best, and often several times more. So
-// its own work is judged by the least that has been seen, which is slowly forgotten.
-constexpr Duration kOverhead = 30us;
-constexpr Duration kForgetting = 1us;
+// A thread's work is measured to within this in one visit of ten, and is overstated by much more in most. So
+// it is eager if, now and then, it seems to have done next to nothing.
+constexpr Duration kError = 7us;
+constexpr unsigned kHaste = 32;  // later visits that one such sign outweighs
+constexpr unsigned kMostHaste = 4 * kHaste;
 
 // A streak of this many earns a turn, and fewer the next.
 constexpr unsigned kBurst = 12;
@@ -25,7 +26,7 @@ constexpr unsigned kWaiting = 4;
 // Long enough to be worth the move, on a slow network too.
 Duration Pace::turn_length() const { return std::max(2 * hold_, std::min(quickest_ / 2, kLongestTurn)); }
 
-bool Pace::is_eager() const { return least_work_ < kOverhead + turn_length() / (2 * (1 + rivals_)); }
+bool Pace::is_eager() const { return haste_ > kHaste; }
 
 void Pace::note_use(unsigned place) { used_[uses_++ % kRemembered] = place; }
 
@@ -67,7 +68,8 @@ bool Pace::on_visit(PageIndex page, size_t offset, Duration worked, Time now) {
   // The visit after a turn finishes what the turn's end cut short, such as a critical section.
   const bool resumes = std::exchange(had_turn_, false) && away_ < kLongestPause + turn_length();
   const Duration work = std::min({away_, worked, kSoon});
-  if (!resumes) least_work_ = std::min(work, least_work_ + kForgetting);
+  const bool hasty = !resumes && work < kError + turn_length() / (3 * (1 + rivals_));
+  haste_ = hasty ? std::min(haste_ + kHaste, kMostHaste) : haste_ - std::min(haste_, 1U);
   if (!resumes) streak_ = work < kSoon && looks_ < kWaiting ? std::min(streak_ + 1, kBurst) : streak_ / 2;
   if (streak_ == 0) {
     uses_ = 0;
@@ -80,12 +82,12 @@ bool Pace::on_visit(PageIndex page, size_t offset, Duration worked, Time now) {
 void Pace::on_visited(const Visited& visited, Time now) {
   ended_ = now;
   quickest_ = std::min(quickest_, now - began_);
-  rivals_ = (rivals_ + visited.rivals) / 2;
+  rivals_ = visited.rivals > 0 ? visited.rivals : rivals_ * 3 / 4;
   changed_ = visited.effect.changed;
   if (visited.effect.stored) written_.front() |= PageSet::of(place_);
   if (!visited.effect.looping) return;
   streak_ = kBurst;
-  least_work_ = {};
+  haste_ = kMostHaste;
 }
 
 }  // namespace keyspan::pages

@@ -59,10 +59,10 @@ class Pace {
 
   Duration away_ = Duration::max();      // since then, until the present fault
   Duration quickest_ = Duration::max();  // of the visits
-  Duration least_work_ = 1s;             // between two of them
-  unsigned rivals_ = 0;                  // nodes that came between two of its visits, on average
-  unsigned looks_ = 0;                   // earlier visits in a row that began at one word and changed nothing
-  unsigned streak_ = 0;                  // visits that came soon, nearly in a row
+  unsigned haste_ = 0;
+  unsigned rivals_ = 0;  // other nodes that use the pages, if they come between its visits
+  unsigned looks_ = 0;   // earlier visits in a row that began at one word and changed nothing
+  unsigned streak_ = 0;  // visits that came soon, nearly in a row
 
   // Since the streak began.
   std::array<uint8_t, kRemembered> used_{};  // a ring of places

@@ -179,7 +179,7 @@ struct Visited {
   Token token = 0;
   std::optional<x86::Registers> registers;  // empty if the visit was declined
   x86::Effect effect;
-  uint8_t rivals = 0;  // other nodes that have used the page since this one did
+  uint8_t rivals = 0;  // other nodes that use the page, if one has since this one did
   Absence absence = Absence::None;
 
   KS_FIELDS(token, registers, effect, rivals, absence)
