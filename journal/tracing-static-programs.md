@@ -85,7 +85,10 @@ against 35. The few instructions in between go in the unused end of the last pag
 
 This holds only while the process has one thread, and the tracer puts the bytes back before a second one runs. That
 removes three problems: changing code under a running thread, `pthread_cancel` unwinding frames that libc cannot find,
-and a second thread taking a signal that was meant for the first. Threaded static programs still pay the 715 µs.
+and a second thread taking a signal that was meant for the first.
+
+A threaded static program still stops. The tracer now polls for 300 µs after a stop, while the machine has a spare core.
+In alternating runs that took its `semop` from 314 to 120 µs, and a pipe's `write` and `read` from 102 to 46.
 
 The shortcut first had thread-local variables of its own, so it fetched a second slot, and
 `no_descriptor_left_after_the_first_call` failed. It now shares them with that thread's visits.

@@ -16,6 +16,7 @@
 
 #include "os/proc.h"
 #include "os/ptrace.h"
+#include "os/spare_cores.h"
 #include "tracer/concerns.h"
 #include "tracer/executable.h"
 #include "tracer/routes.h"
@@ -34,6 +35,9 @@ constexpr int kStopsPerTurn = 64;
 
 // The agent and the warden trace a thread for a moment. A debugger does for longer than this.
 constexpr auto kSeizePatience = 2s;
+
+// One stop is usually followed by another, and waking from sleep for each costs more than the rest.
+constexpr auto kEagerness = 300us;
 
 constexpr unsigned long kSetListenerFlags = SECCOMP_IOW(4, __u64);  // since Linux 6.6
 constexpr int kWakeOnSameCore = 1;
@@ -270,8 +274,13 @@ void serve(const os::Fd& listener, const os::Fd& cgroup_events) {
   std::array<pollfd, 3> watched{
       {{listener.get(), POLLIN}, {children.get(), POLLIN}, {cgroup_events.get(), POLLPRI}}};
   auto& [calls, stops, cgroup] = watched;
+  os::SpareCores spare_cores;
+  Clock::time_point eager_until;
   for (int stops_left = kStopsPerTurn;;) {
-    if (poll(watched.data(), watched.size(), stops_left == 0 ? 0 : -1) < 0) continue;
+    const Clock::time_point now = Clock::now();
+    const bool eager = now < eager_until && spare_cores.any(Time(now.time_since_epoch()));
+    if (eager) sched_yield();
+    if (poll(watched.data(), watched.size(), stops_left == 0 || eager ? 0 : -1) < 0) continue;
     if ((calls.revents & POLLHUP) != 0) return;
     if ((calls.revents & POLLIN) != 0) tracer.on_notification();
     if (cgroup.revents != 0 && is_frozen(cgroup_events)) tracer.interrupt_all();
@@ -281,6 +290,7 @@ void serve(const os::Fd& listener, const os::Fd& cgroup_events) {
       const pid_t thread = waitpid(-1, &status, __WALL | WNOHANG);
       if (thread <= 0) break;
       tracer.on_status(thread, status);
+      eager_until = Clock::now() + kEagerness;
     }
   }
 }

@@ -239,11 +239,14 @@ static void routed_under_signals(int rounds) {
   printf("%d %d\n", failures, signals);
 }
 
+static void* idle(void* unused) { return pause() ? unused : NULL; }
+
 int main(int argc, char** argv) {
   setlinebuf(stdout);
   const char *action = argc > 1 ? argv[1] : "", *argument = argc > 2 ? argv[2] : "0";
   const int number = atoi(argument);
   if (!strcmp(action, "post")) post_under_signals(number);
+  if (!strcmp(action, "time") && argc > 3) pthread_create(&(pthread_t){0}, NULL, idle, NULL);
   if (!strcmp(action, "time")) time_calls(number);
   if (!strcmp(action, "read")) read_directly(number);
   if (!strcmp(action, "unseen") && argc > 3) read_unseen(number, argv[3]);
