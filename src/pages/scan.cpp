@@ -52,7 +52,7 @@ std::optional<Scan> Scan::repeat(const Fault& fault) const {
   scan.stride_ = expected_stride_;
   scan.width_ = width_;
   scan.row_ = scan.asked_ = 1;
-  scan.depth_ = kShortestSlab;
+  scan.depth_ = std::max(kShortestSlab, expected_rows_ / 8);
   return scan;
 }
 
@@ -61,6 +61,7 @@ void Scan::take_after(const Scan& earlier) {
   expected_end_ = origin_ + (earlier.strided() ? earlier.width_ : earlier.mapped_.end() - earlier.origin_);
   if (!earlier.strided()) return;
   expected_stride_ = earlier.stride_;
+  expected_rows_ = earlier.row_ + 1;
   width_ = earlier.width_;
 }
 

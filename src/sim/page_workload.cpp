@@ -159,10 +159,11 @@ class PageWorkload final : public Workload {
   }
 
   // Write rights are taken only ahead of a sweep, and no further than the node has ever written. The busy
-  // pages are evenly spaced, so a sweep from one of them may look like a row of a strided one.
+  // pages are evenly spaced, so a sweep from one of them may look like a row of a strided one. After earlier
+  // sweeps, one write is enough.
   bool is_just_ahead(Incarnation incarnation, const Writer& writer, PageIndex page) const {
     const size_t reach = ever_written_.at(incarnation).size();
-    if (reach < kShortestSweep || writer.pages.size() < 2) return false;
+    if (reach < kShortestSweep) return false;
     const PageIndex stride = page_count_ / 3;
     return std::ranges::any_of(writer.pages, [&](PageIndex written) {
       return (page % stride + stride - written % stride) % stride <= reach;
