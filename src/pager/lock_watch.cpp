@@ -53,12 +53,12 @@ void kill_holders(const Users& writers, pid_t agent, bool whole_node) {
       return is_inside(thread, "shmem_file_write_iter") ||
              (whole_node && programs::proc::namespace_of(thread, "ipc") == node);
     };
-    if (std::ranges::any_of(os::threads_of(pid), is_suspect) && kill(pid, SIGKILL) == 0) {
-      spdlog::error(
-          "killed process {} of user {}, who is suspected of blocking the agent by writing to a segment's "
-          "file",
-          pid, status->real_uid);
-    }
+    if (std::ranges::none_of(os::threads_of(pid), is_suspect)) continue;
+    // First, so that whoever sees the death finds the reason.
+    spdlog::error(
+        "killing process {} of user {}, who is suspected of blocking the agent through a segment's file", pid,
+        status->real_uid);
+    kill(pid, SIGKILL);
   }
 }
 
