@@ -167,6 +167,12 @@ void ExtentRecord::refuse_as_lost(const Waiter& waiter, const PageSet& pages, co
             waiter.visit ? Notice(Visited{waiter.visit->token}) : Notice(Refusal{turn.extent, {}, pages}));
 }
 
+void ExtentRecord::forewarn(const Origin& from, const PageSet& hot, const Turn& turn) {
+  PageSet idle = PageSet::all() - hot - lent();
+  for (const Waiter& waiter : queue_) idle -= waiter.pages;
+  recall({from, Purpose::Write}, idle, turn);
+}
+
 void ExtentRecord::withdraw(const Origin& from, const PageSet& pages, const Turn& turn) {
   PageSet skipped;
   for (Waiter& waiter : queue_) {

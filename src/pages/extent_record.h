@@ -41,6 +41,7 @@ class ExtentRecord {
   // Sends the waiters that can visit these pages to do that.
   void turn_away(const PageSet& pinned, const Turn& turn);
   void decline_visits(const Origin& from, const Turn& turn);
+  void forewarn(const Origin& from, const PageSet& hot, const Turn& turn);
   void withdraw(const Origin& from, const PageSet& pages, const Turn& turn);
   void take_back(const Origin& from, const Return& returned);
   void hand_back(NodeId from, const HandBack& handed);

@@ -67,6 +67,15 @@ void Fetcher::fault(const Fault& fault) {
   if (fault.access == Access::Write && !scan->strided() && scan->length() >= kLengthToWriteBehind) {
     if (const Holding* behind = holdings_.find({fault.segment, holding.id.index - 2}))
       saver_.write_behind(*behind);
+    forewarn(*scan, *segment);
+  }
+}
+
+// An extent of which this node has no copy is probably untouched.
+void Fetcher::forewarn(Scan& scan, const SegmentInfo& segment) {
+  while (const std::optional<uint64_t> index = scan.next_to_forewarn()) {
+    const Holding* holding = holdings_.find({segment.id, *index});
+    if (holding != nullptr && holding->writable.none()) outbox_.send(holding->shard, Forewarn{holding->id});
   }
 }
 

@@ -102,6 +102,14 @@ struct Withdraw {
   KS_FIELDS(extent, pages)
 };
 
+// The sender will probably ask to write the extent soon, so other nodes' read copies are recalled now. That
+// puts nothing at risk, and so may run further ahead than write rights. Not answered.
+struct Forewarn {
+  ExtentId extent;
+
+  KS_FIELDS(extent)
+};
+
 // Answered by Saved if it gives back a write right.
 struct Return {
   ExtentId extent;
@@ -149,8 +157,8 @@ struct Inspect {
   KS_FIELDS(token)
 };
 
-using Command =
-    std::variant<Request, Withdraw, Return, HandBack, Clear, Free, Inspect, Visit, Lodge, Evict, Homecoming>;
+using Command = std::variant<Request, Withdraw, Return, HandBack, Clear, Free, Inspect, Visit, Lodge, Evict,
+                             Homecoming, Forewarn>;
 
 struct Grant {
   ExtentId extent;
