@@ -65,6 +65,9 @@ const std::map<std::string, std::function<long(long page, long value)>> kCommand
        while (word(page) == value) raw(SYS_futex, &word(page), FUTEX_WAIT, value, nullptr);
        return word(page);
      }},
+    {"sleep-once",
+     [](long page, long value) { return raw(SYS_futex, &word(page), FUTEX_WAIT, value, nullptr); }},
+    {"wake", [](long page, long count) { return syscall(SYS_futex, &word(page), FUTEX_WAKE, count); }},
     {"remove", [](long page, long) { return madvise(base + page * kPage, kPage, MADV_REMOVE); }},
     {"raw-remove", [](long page, long) { return marked(SYS_madvise, &word(page), kPage, MADV_REMOVE); }},
     {"raw-make-writable",

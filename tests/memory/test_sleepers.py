@@ -30,3 +30,14 @@ def test_idle_sleepers_stay_asleep_and_all_wake(cluster):
     eventually(undisturbed_for_a_second)
     assert waker.ask("store", 0, 7) == 7
     assert [sleeper.answer() for sleeper in sleepers] == [7] * 4
+
+
+def test_a_wake_outlasts_a_sleeper_on_a_dead_machine(cluster):
+    living, dead, waker = (Puppet(cluster, node) for node in (1, 4, 0))
+    for sleeper in (living, dead):
+        assert sleeper.ask("load", 0) == 0
+        sleeper.tell("sleep-once", 0, 0)
+    cluster.drill("crash", 4)
+    eventually(lambda: waker.ask("wake", 0, 2) == 1)
+    assert living.answer() == 0
+    assert waker.ask("wake", 0, 2) == 0
