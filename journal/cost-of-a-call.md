@@ -52,7 +52,8 @@ could wait much longer if a sender asked TCP what had been acknowledged before i
 
 The open storm, 2.07 million calls, took 13.6 s on the third guest against a target of 10 s. It runs at the
 throughput above, so the same attempts apply. Sharing one request among identical `semget` calls was considered and
-not built: a creator and a later opener can get different answers from the same arguments.
+not built: a creator and a later opener can get different answers from the same arguments. Both guesses were
+wrong: see [open-storm.md](open-storm.md).
 
 Idle, on a busy guest, 150 agents took 0.5% of a core each and at most 24 MB. The busiest took 3.2%.
 

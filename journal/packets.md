@@ -27,6 +27,6 @@ different callers cannot be batched, and they are most of the load.
 
 ## Not built
 - **Calls over UDP**, which would remove TCP's acknowledgements. It needs loss recovery and congestion control of
-  its own, and gives up TLS.
+  its own, and gives up TLS. It was built later: see [parcels.md](parcels.md).
 - **Combining calls through group leaders**, so that a hot home hears from 12 nodes and not 150. It adds two hops to
   every call of a hot object, and is the way on if one object must take more than one machine's packets.

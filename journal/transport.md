@@ -14,7 +14,8 @@ back-off, which after a 30 s outage is about as long as the outage.
 - **AES-GCM datagrams with no handshake.** Chosen. Random nonces under one key would reach GCM's limit of 2^32
   messages in five days at 10,000 a second, so each agent process draws a salt, derives its own key, and counts.
 
-Datagrams have no forward secrecy. They carry leases, votes and pings, never a program's data.
+Datagrams have no forward secrecy. They carry leases, votes and pings, never a program's data. Calls later
+moved to datagrams with keys of their own: see [parcels.md](parcels.md).
 
 ## Streams
 Each lane (council, calls, pages, repair) is a connection, made on first use and used in both directions, so

@@ -18,6 +18,9 @@ constexpr Offset kReportParcelsAbove = Flight::kWindow / 4;
 constexpr Duration kReportGapEvery = 10ms;
 constexpr Duration kAlarmGrain = 20ms;  // so that many peers' alarms share a wake-up
 constexpr Duration kMeasureEvery = 100ms;
+constexpr Duration kSlowNetwork = 500us;  // a round trip
+
+static_assert(Parcel::kOverhead + Flight::kPiece <= kBundleRoom);
 constexpr int kUngathered = 3;  // a burst this long leaves at once: a lock's claim, release and next take
 
 // A busy shard's head would send its tail a packet for every call, and packets are what limits both. Where
@@ -95,11 +98,14 @@ bool Links::gather(Peer& peer, Lane lane, Time now) {
   channel.gathered = true;
   gathering_.emplace(channel.gather_until, std::pair(peer.id, lane));
   // The round trips seen so far may all have been those of a busy start.
-  if (now - measured_at_ >= kMeasureEvery) {
-    measured_at_ = now;
-    send_ping({self_, peer.id, kNoNode, Ping::Kind::Question, now});
-  }
+  measure(peer, now);
   return true;
+}
+
+void Links::measure(Peer& peer, Time now) {
+  if (now - measured_at_ < kMeasureEvery) return;
+  measured_at_ = now;
+  send_ping({self_, peer.id, kNoNode, Ping::Kind::Question, now});
 }
 
 void Links::transmit(Peer& peer, Lane lane, Time now) {
@@ -112,9 +118,10 @@ void Links::transmit(Peer& peer, Lane lane, Time now) {
     return send_frames(peer, lane, *hop);
   }
   if (!peer.met) return introduce(peer, now);
+  const Address* funnel = lane == Lane::Calls ? funnel_for(peer, now) : nullptr;
   while (std::optional<Piece> piece = channel.out.take(Flight::kPiece)) {
     channel.flight.on_sent({piece->offset, piece->offset + piece->bytes.size()}, now);
-    send_parcel(peer, lane, std::move(*piece), false);
+    send_parcel(peer, lane, std::move(*piece), false, funnel);
     // On so busy a stream, more will soon come to fill the last parcel.
     if (gathered && channel.out.unsent() < Flight::kPiece && gather(peer, lane, now)) {
       channel.dirty = true;
@@ -139,19 +146,23 @@ void Links::send_frames(Peer& peer, Lane lane, const Address& hop) {
   }
 }
 
-void Links::send_parcel(Peer& peer, Lane lane, Piece piece, bool wants_receipt) {
-  const Address* address = address_of(peer.id);
+// What is sent again takes the direct path.
+void Links::send_parcel(Peer& peer, Lane lane, Piece piece, bool wants_receipt, const Address* funnel) {
+  const Address* address = funnel != nullptr ? funnel : address_of(peer.id);
   if (address == nullptr) return;
-  const Offset received = report(peer.channels[index(lane)]);
-  network_.send_datagram(*address, Topic::Parcels,
-                         encode(Parcel{self_, peer.id, lane, received, wants_receipt, std::move(piece)}));
+  const Time now = clock_.now();
+  crowding_.on_parcel(now);
+  Bundle alone;
+  alone.push_back({self_, peer.id, lane, report(peer.channels[index(lane)]), wants_receipt, false,
+                   crowding_.advice(peer.id, peer.share, now), std::move(piece)});
+  network_.send_datagram(*address, Topic::Parcels, encode(alone));
 }
 
 // The receipt for the last parcel tells of the next gap.
 void Links::send_again(Peer& peer, Lane lane, Span span) {
   while (span.begin < span.end) {
     const Span next{span.begin, std::min(span.end, span.begin + Flight::kPiece)};
-    send_parcel(peer, lane, peer.channels[index(lane)].out.again(next), next.end == span.end);
+    send_parcel(peer, lane, peer.channels[index(lane)].out.again(next), next.end == span.end, nullptr);
     span.begin = next.end;
   }
 }
@@ -169,7 +180,9 @@ void Links::introduce(Peer& peer, Time now) {
 void Links::on_met(Peer& peer, const Ping& ping) {
   if (ping.kind == Ping::Kind::Answer && ping.asked_at > Time()) {
     least_round_trip_ = std::min(least_round_trip_.value_or(Duration::max()), clock_.now() - ping.asked_at);
+    crowding_.allow(*least_round_trip_ >= kSlowNetwork);
   }
+  if (!least_round_trip_) measure(peer, clock_.now());
   if (!std::exchange(peer.met, true)) mark_unsent(peer);
 }
 
@@ -203,17 +216,25 @@ void Links::on_frame(const Address& /*from*/, Lane lane, Bytes bytes) {
 
 void Links::on_datagram(const Address& from, Topic topic, const Bytes& datagram) {
   if (topic == Topic::Parcels) {
-    if (std::optional<Parcel> parcel = decode<Parcel>(datagram)) on_parcel(std::move(*parcel));
+    if (std::optional<Bundle> parcels = decode<Bundle>(datagram)) {
+      for (Parcel& parcel : *parcels) on_parcel(std::move(parcel));
+    }
   } else if (const std::optional<Ping> ping = decode<Ping>(datagram)) {
     on_ping(from, *ping);
   }
 }
 
 void Links::on_parcel(Parcel parcel) {
-  if (parcel.to != self_ || std::ranges::count(kLanes, parcel.lane) == 0) return;
+  if (parcel.to != self_) return bundle(std::move(parcel));
+  if (std::ranges::count(kLanes, parcel.lane) == 0) return;
   Peer* peer = find_or_add(parcel.from);
   if (peer == nullptr) return;
   const Time now = clock_.now();
+  crowding_.on_parcel(now);
+  if (parcel.lane == Lane::Calls) crowding_.on_calls(peer->share);
+  if (!parcel.funnelled) crowding_.on_heard(peer->id, peer->share, parcel.advice, now);
+  take_advice(*peer, parcel.advice);
+
   Channel& channel = peer->channels[index(parcel.lane)];
   if (parcel.wants_receipt) owe_receipt(*peer);
   if (!accept(*peer, parcel.lane, parcel.received, std::move(parcel.piece), kReportParcelsAbove)) return;
@@ -286,7 +307,13 @@ void Links::owe_receipt(Peer& peer) {
 
 // Not by TCP: if the path is down, that would put a connection in back-off with nobody watching it.
 void Links::send_receipt(Peer& peer) {
-  send_ping({self_, peer.id, peer.relay, Ping::Kind::Receipt, {}, report(peer)});
+  send_ping({self_,
+             peer.id,
+             peer.relay,
+             Ping::Kind::Receipt,
+             {},
+             report(peer),
+             crowding_.advice(peer.id, peer.share, clock_.now())});
 }
 
 void Links::on_map(const MapChange& change) {
@@ -306,13 +333,15 @@ void Links::on_map(const MapChange& change) {
 
 Time Links::next_deadline() const {
   return std::min({next_check_, alarms_.empty() ? kNever : alarms_.top().first,
-                   gathering_.empty() ? kNever : gathering_.top().first});
+                   gathering_.empty() ? kNever : gathering_.top().first,
+                   bundles_.empty() ? kNever : bundles_.top().first});
 }
 
 void Links::tick() {
   const Time now = clock_.now();
   for (; !gathering_.empty() && gathering_.top().first <= now; gathering_.pop())
     dirty_.push_back(gathering_.top().second);
+  send_due_bundles(now);
   while (!alarms_.empty() && alarms_.top().first <= now) {
     const auto [time, id] = alarms_.top();
     alarms_.pop();
@@ -334,7 +363,10 @@ void Links::on_alarm(Peer& peer, Time now) {
   if (!peer.met) mark_unsent(peer);
   for (Lane lane : kLanes) {
     Channel& channel = peer.channels[index(lane)];
-    if (channel.flight.time_out() <= now) send_again(peer, lane, channel.flight.on_time_out(now));
+    if (channel.flight.time_out() <= now) {
+      if (lane == Lane::Calls) shun_funnel(peer, now);
+      send_again(peer, lane, channel.flight.on_time_out(now));
+    }
     if (channel.report_time() <= now) send_receipt(peer);
   }
   for (const Channel& channel : peer.channels)

@@ -84,7 +84,14 @@ class Links final : public NetworkListener {
     bool met = false;  // parcels can pass
     bool owed_receipt = false;
     bool watched = false;
+    Crowding::Share share;
+    NodeId funnel = kNoNode;  // as it advises
+    Time funnel_until;
     std::array<Channel, kLaneCount> channels;
+    Time funnel_shunned_until;
+    Bundle bundle;  // of other nodes' parcels for it
+    size_t bundled = 0;
+    Time bundle_until;
     std::optional<Address> address;  // once a frame was sent there
     Time introduce_again_at;
     Time pinged_at;
@@ -99,9 +106,10 @@ class Links final : public NetworkListener {
   void mark_dirty(Peer& peer, Lane lane);
   void mark_unsent(Peer& peer);
   bool gather(Peer& peer, Lane lane, Time now);
+  void measure(Peer& peer, Time now);
   void transmit(Peer& peer, Lane lane, Time now);
   void send_frames(Peer& peer, Lane lane, const Address& hop);
-  void send_parcel(Peer& peer, Lane lane, Piece piece, bool wants_receipt);
+  void send_parcel(Peer& peer, Lane lane, Piece piece, bool wants_receipt, const Address* funnel);
   void send_again(Peer& peer, Lane lane, Span span);
   void introduce(Peer& peer, Time now);
   void on_met(Peer& peer, const Ping& ping);
@@ -116,6 +124,14 @@ class Links final : public NetworkListener {
   void send_receipt(Peer& peer);
   void set_alarm(Peer& peer, Time time);
   void on_alarm(Peer& peer, Time now);
+
+  // In funnel.cpp.
+  void take_advice(Peer& peer, const Advice& advice);
+  static void shun_funnel(Peer& peer, Time now);
+  const Address* funnel_for(Peer& peer, Time now);
+  void bundle(Parcel parcel);
+  void send_due_bundles(Time now);
+  void send_bundle(Peer& peer);
 
   // In paths.cpp.
   void watch(Peer& peer);
@@ -145,6 +161,8 @@ class Links final : public NetworkListener {
   std::vector<NodeId> owed_receipt_;
   Agenda<NodeId> alarms_;
   Agenda<std::pair<NodeId, Lane>> gathering_;  // dirty, but waiting for more
+  Agenda<NodeId> bundles_;
+  Crowding crowding_;
   Time next_check_ = kNever;
   size_t stalled_ = 0;                        // peers, in this round of checks
   size_t stalled_before_ = 0;                 // and in the last

@@ -2,9 +2,12 @@
 
 // What two nodes' links say to each other.
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
 
 #include "base/time.h"
+#include "links/crowding.h"
 #include "links/stream.h"
 #include "model/network.h"
 
@@ -26,17 +29,25 @@ struct Frame {
   KS_FIELDS(from, to, relay, received, reconnect, piece.offset, piece.bytes)
 };
 
-// A piece of a stream, in a datagram. Never relayed.
+// A piece of a stream, in a datagram.
 struct Parcel {
+  static constexpr size_t kOverhead = 52;  // encoded, beside the piece's bytes
+
   NodeId from = kNoNode;
   NodeId to = kNoNode;
   Lane lane = Lane::Calls;
   Offset received = 0;
   bool wants_receipt = false;  // at once
+  bool funnelled = false;
+  Advice advice;
   Piece piece;
 
-  KS_FIELDS(from, to, lane, received, wants_receipt, piece.offset, piece.bytes)
+  KS_FIELDS(from, to, lane, received, wants_receipt, funnelled, advice, piece.offset, piece.bytes)
 };
+
+// One datagram. Only a funnel's has more than one parcel.
+using Bundle = absl::InlinedVector<Parcel, 1>;
+inline constexpr size_t kBundleRoom = kMaxParcel - sizeof(uint32_t);
 
 // Tests a path, and acknowledges without TCP. The answer takes the same path back.
 struct Ping {
@@ -46,10 +57,11 @@ struct Ping {
   NodeId to = kNoNode;
   NodeId relay = kNoNode;
   Kind kind = Kind::Question;
-  Time asked_at;                          // on the asker's clock
+  Time asked_at;                           // on the asker's clock
   std::array<Span, kLaneCount> missing{};  // see InStream::missing
+  Advice advice;
 
-  KS_FIELDS(from, to, relay, kind, asked_at, missing)
+  KS_FIELDS(from, to, relay, kind, asked_at, missing, advice)
 };
 
 }  // namespace keyspan::links

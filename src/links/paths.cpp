@@ -76,6 +76,7 @@ bool Links::check(Peer& peer, Time now) {
   }
   if (stalled) {
     ++stalled_;
+    shun_funnel(peer, now);
     probe(peer, now);
   } else {
     peer.unanswered_since = kNever;
@@ -134,9 +135,16 @@ void Links::on_ping(const Address& from, const Ping& ping) {
   if (peer == nullptr) return;
   if (ping.kind == Ping::Kind::Question) {
     // The asker may be newer than this node's map.
-    const Ping answer{self_, peer->id, ping.relay, Ping::Kind::Answer, ping.asked_at, report(*peer)};
+    const Ping answer{self_,
+                      peer->id,
+                      ping.relay,
+                      Ping::Kind::Answer,
+                      ping.asked_at,
+                      report(*peer),
+                      crowding_.advice(peer->id, peer->share, clock_.now())};
     network_.send_datagram(from, Topic::Links, encode(answer));
   } else {
+    take_advice(*peer, ping.advice);
     for (Lane lane : kLanes) on_report(*peer, lane, ping.missing[index(lane)]);
   }
   if (ping.kind == Ping::Kind::Receipt) return;

@@ -1,0 +1,76 @@
+# Parcels: calls in datagrams
+
+## Problem
+[packets.md](packets.md) found that packets limit a hot object on real machines, and that half of them carried
+nothing. A head never answers its callers and a tail never hears from them, so TCP's acknowledgements cannot ride on
+data. On 150 local nodes at a quarter of the customer's load, 35,000 calls a second cost 197,000 packets: 5.6 a call,
+for three hops. A first call to each peer also paid for a TCP and a TLS handshake, and at 1,000 machines most calls
+are first calls.
+
+That entry set UDP aside because it "needs loss recovery and congestion control of its own, and gives up TLS". Each
+of the three turned out smaller than it looked.
+
+## Design
+The links already number every byte and keep it until it is acknowledged, to survive broken connections. So a
+small piece of a stream can go in a datagram, a *parcel*, and the next piece on the connection. The receiver keeps
+what comes early.
+
+| Question | Answer |
+|---|---|
+| What goes in parcels | Up to 5,360 bytes of calls at once, or 4,020 on the page lanes, while under 64 KB await a receipt. Never a relayed stream |
+| A loss inside a stream | The next piece shows the gap. The receiver reports it, and the bytes come again in one round trip |
+| The last parcel is lost | After 175 to 195 ms the sender repeats the stream's last bytes, with back-off |
+| Receipts | They ride on any piece that goes the other way. Otherwise one is sent when a stream pauses for 120 ms, and at least every 400 ms |
+| Congestion | A stream may lose four parcels a second. Past that it uses its connection until it is forgiven |
+| A path that drops large datagrams | The peer answers pings while the stream stands still. After 2 s it uses its connection for a minute |
+| Leases | Parcels have their own socket on the same port, chosen by a four-instruction socket filter, so a backlog of calls delays no renewal |
+
+A time-out does not count as a loss. The usual cause is a slow peer, and 1,000 handshakes would make it slower.
+
+## Keys
+| Option | |
+|---|---|
+| The key that seals leases | No handshake, but whoever later gets the cluster key could read recorded messages. Users have forward secrecy today |
+| Public keys in the cluster map | No handshake either, but it changes the council's log on disk |
+| An X25519 key in every ping | Chosen. It replaces the random salt that each agent process already sent |
+
+One ping and its answer give two agents a key of their own: one round trip, where TCP and TLS took two. The links
+wait for that answer, not the transport, so the simulator runs the wait and its retries, and a restarted agent is
+met again because it is a new node.
+
+## Results
+RESULTS
+
+With 1% of all packets dropped and an MTU of 1,500, one run each on a busy guest:
+
+| | TCP (`625ed89`) | parcels |
+|---|---|---|
+| 16 nodes at 0.02x: `semop` p99 / worst, from the call | 49 / 238 ms | 43 / 193 ms |
+| packets a second in that run | 18,200 | 4,300 |
+| 64 callers flat out, messages a second | 17,100 | 20,100 |
+| the same, `semop` | 34,400 | 28,400 |
+
+## Receipts: what was tried
+| 150 nodes at 0.25x, busy guest; about 105,000 parcels a second | all packets | an agent's CPU |
+|---|---|---|
+| a receipt 100 ms after the first unreported parcel (`127ee88`) | 137,000 | 9.2% |
+| a receipt when the stream pauses (shipped) | 131,000 | 9.1% |
+| every receipt and time-out 3 s later (`KS_LAZY_MS` in `e1572a4`) | 112,000 | 8.6% |
+
+The last row bounds what a cleverer scheme could save. The scheme in mind had the answer imply the receipts, and a
+caller nudge the head and the tail when an answer is overdue. It was not built. The nodes that limit a cluster are
+those with busy streams, and the pause rule already cuts their receipts to three a second for each peer. A nudge
+cannot cross a cut, so a tail would find a cut half a second later. And every call that sleeps would cost nudges.
+
+## What went wrong
+- A gap was first reported at most once in 10 ms, and only when a parcel revealed it. At 1% loss, 64 callers then
+  moved 12,700 messages a second, fewer than TCP, since the other gaps waited for the time-out.
+- The first version pinged each stalled peer every 100 ms, as the links always had, and a random third node too. With
+  1,000 peers whose first packets are slow, that is 20,000 packets a second. Probes now share a budget of about 1,000 a
+  second, and 240 trials of a relay.
+- A scenario that blocked a node's connections to make it unreachable failed, because its recall now arrived. It blocks
+  parcels too, and random runs use both firewalls.
+
+## Not measured
+The gathering of small messages, which holds a busy stream for a quarter of the round trip and then sends only full
+parcels, is off on loopback. Only a unit test and the simulator exercise it here.

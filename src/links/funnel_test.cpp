@@ -1,0 +1,158 @@
+// A crowd of callers and one hot node, on a network with a round trip of 2 ms.
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "base/codec.h"
+#include "links/links.h"
+
+namespace keyspan::links {
+namespace {
+
+class FunnelTest : public testing::Test, Clock {
+ protected:
+  static constexpr uint32_t kHot = 1;
+  static constexpr uint32_t kNodes = 100;
+  static constexpr Duration kStep = 100us;
+
+  struct Letter {
+    int64_t number = 0;
+    Time sent;
+    std::string text;
+
+    KS_FIELDS(number, sent, text)
+  };
+
+  struct End : Network, Links::Listener {
+    End(FunnelTest& test, uint32_t id) : test(test), id(id), links(id, test.map_, test, *this, *this, id) {}
+
+    void send(const Address& to, Lane lane, Bytes frame) override {
+      ++test.frames_;
+      test.carry(id, to.ip,
+                 [from = Address{id}, lane, frame](Links& links) { links.on_frame(from, lane, frame); });
+    }
+    void send_datagram(const Address& to, Topic topic, const Bytes& datagram) override {
+      EXPECT_LE(datagram.size(), max_size(topic));
+      if (topic == Topic::Parcels && to.ip != kHot) test.funnels_.insert(to.ip);
+      test.carry(id, to.ip, [from = Address{id}, topic, datagram](Links& links) {
+        links.on_datagram(from, topic, datagram);
+      });
+    }
+    void disconnect(const Address&, Lane) override {}
+    void on_unreachable(NodeId) override { ADD_FAILURE(); }
+    void on_message(NodeId from, Bytes message) override {
+      const Letter letter = decode<Letter>(message).value();
+      EXPECT_EQ(letter.number, ++test.ends_.at(from).delivered);
+      test.slowest_ = std::max(test.slowest_, test.now_ - letter.sent);
+    }
+
+    FunnelTest& test;
+    uint32_t id;
+    Links links;
+    int64_t sent = 0;
+    int64_t delivered = 0;
+  };
+
+  FunnelTest() {
+    for (uint32_t id = 1; id <= kNodes; ++id) {
+      map_.members[id] = {.address = {id}, .incarnation = id};
+      ends_.try_emplace(id, *this, id);
+    }
+  }
+
+  Time now() const override { return now_; }
+  WallTime wall() const override { return {}; }
+
+  void carry(uint32_t from, uint32_t to, std::function<void(Links&)> arrive) {
+    if (from == dead_ || to == dead_) return;
+    to_hot_ += to == kHot ? 1 : 0;
+    wire_.emplace_back(now_ + delay_, to, std::move(arrive));
+  }
+
+  // Starts the counts again.
+  void run(Duration duration, int64_t calls_a_second) {
+    to_hot_ = frames_ = 0;
+    slowest_ = {};
+    funnels_.clear();
+    std::poisson_distribution<int> calls(1e-9 + static_cast<double>(calls_a_second) / (1s / kStep));
+    for (const Time end = now_ + duration; now_ < end; now_ += kStep) {
+      for (; !wire_.empty() && std::get<0>(wire_.front()) <= now_; wire_.pop_front())
+        std::get<2>(wire_.front())(ends_.at(std::get<1>(wire_.front())).links);
+      for (int count = calls(random_); count > 0; --count) {
+        End& caller = ends_.at(2 + random_() % (kNodes - 1));
+        if (caller.id == dead_) continue;
+        const std::string text(random_() % 2 == 0 ? 120 : 380, '.');
+        caller.links.send(kHot, Lane::Calls, encode(Letter{++caller.sent, now_, text}));
+      }
+      for (auto& [id, end] : ends_) {
+        if (end.links.next_deadline() <= now_) end.links.tick();
+        end.links.flush();
+      }
+    }
+  }
+
+  void expect_all_arrive() {
+    run(1s, 0);
+    for (const auto& [id, end] : ends_) EXPECT_TRUE(id == dead_ || end.sent == end.delivered) << id;
+  }
+
+  Time now_{100s};
+  Duration delay_ = 1ms;
+  ClusterMap map_;
+  std::map<uint32_t, End> ends_;
+  std::mt19937 random_{1};
+  std::deque<std::tuple<Time, uint32_t, std::function<void(Links&)>>> wire_;
+  uint32_t dead_ = 0;
+  int to_hot_ = 0;
+  int frames_ = 0;
+  Duration slowest_{};
+  std::set<uint32_t> funnels_;
+};
+
+TEST(Parcel, HasTheStatedOverhead) { EXPECT_EQ(encode(Parcel{}).size(), Parcel::kOverhead); }
+
+TEST_F(FunnelTest, HalvesACrowdedNodesPacketsUntilItCools) {
+  run(1500ms, 16'000);
+  run(1s, 16'000);
+  EXPECT_LT(to_hot_, 8000);
+  EXPECT_EQ(frames_, 0);
+  EXPECT_EQ(funnels_.size(), 6);
+  EXPECT_LT(slowest_, 4ms);
+
+  run(1500ms, 2000);
+  run(500ms, 2000);
+  EXPECT_TRUE(funnels_.empty());
+  expect_all_arrive();
+}
+
+TEST_F(FunnelTest, IsNotUsedOnAFastNetwork) {
+  delay_ = 100us;
+  run(1500ms, 16'000);
+  EXPECT_TRUE(funnels_.empty());
+}
+
+TEST_F(FunnelTest, GoesRoundOneThatDiesBeforeTheCouncilKnows) {
+  run(1500ms, 16'000);
+  dead_ = *funnels_.rbegin();
+  run(2s, 16'000);
+  EXPECT_LT(slowest_, 1s) << "the last receipt, then the first probe";
+  expect_all_arrive();
+}
+
+TEST_F(FunnelTest, GoesRoundOneThatIsSuspected) {
+  run(1500ms, 16'000);
+  dead_ = *funnels_.rbegin();
+  run(250ms, 16'000);
+  map_.members[dead_].suspected = true;
+  run(2s, 16'000);
+  EXPECT_LT(slowest_, 300ms);
+  run(1s, 16'000);
+  EXPECT_LT(to_hot_, 8000);
+  expect_all_arrive();
+}
+
+}  // namespace
+}  // namespace keyspan::links
