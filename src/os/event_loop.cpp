@@ -55,12 +55,10 @@ void EventLoop::run(Task& output) {
   while (!stopped_) {
     std::erase(tasks_, nullptr);
     const Time now = clock_.now();
-    polling_ = now < std::max(poll_until_, also_until_) && spare_cores_.any(now);
+    polling_ = now < poll_until_ && spare_cores_.any(now);
     bool worked = polling_ ? wait(now, false) : wait(prepare_to_sleep(output), true);
     worked |= poll_tasks();
     worked |= output.poll();
-    static const bool after_any_work = getenv("KS_POLL_ALL") != nullptr;
-    if (worked && after_any_work) also_until_ = clock_.now() + 200us;
     if (polling_ && !worked) sched_yield();
   }
 }

@@ -69,7 +69,6 @@ class EventLoop {
 
   // Until then the loop polls instead of sleeping, whenever the machine has a core to spare.
   void poll_until(Time time) { poll_until_ = time; }
-  void also_poll_until(Time time) { also_until_ = time; }
   bool polling() const { return polling_; }  // in this turn
 
   void stop() { stopped_ = true; }
@@ -87,7 +86,6 @@ class EventLoop {
   std::vector<Task*> tasks_;  // null where one was removed during this turn
   SpareCores spare_cores_;
   Time poll_until_;
-  Time also_until_;
   bool polling_ = false;
   bool stopped_ = false;
 };

@@ -35,14 +35,11 @@ bool Visits::begin(const pages::Fault& fault, pid_t host_thread, SpaceId space, 
   if (visits_.contains(fault.thread)) return false;
   std::optional<CodeReader::Reading> code = code_.read(space, host_thread, mapping, address);
   if (!code || !stops_.stop(host_thread)) return false;
-  static const bool polls = getenv("KS_POLL_STOP") != nullptr;
-  if (polls) wiring_.loop.also_poll_until(wiring_.now() + 150us);
   visits_[fault.thread] = {fault, host_thread, space, address, std::move(*code), file};
   return true;
 }
 
 void Visits::on_stop(pid_t host_thread, bool held) {
-  wiring_.loop.also_poll_until({});
   Visit& visit = std::ranges::find(visits_, host_thread, [](const auto& entry) {
                    return entry.second.host_thread;
                  })->second;
