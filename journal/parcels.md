@@ -39,7 +39,18 @@ wait for that answer, not the transport, so the simulator runs the wait and its 
 met again because it is a new node.
 
 ## Results
-RESULTS
+| quiet guest, 32 cores; medians of three runs, a second | TCP (`625ed89`) | parcels (`e1572a4`) | Valkey, one run |
+|---|---|---|---|
+| `semop`, 64 callers | 113,000 | 126,000 | 77,000 |
+| messages, 64 callers | 51,000 | 63,000 | 45,000 |
+| messages, 900 callers | 78,000 | 80,000 | 39,000 |
+
+Eight busy nodes gain little, because their acknowledgements already rode on data. On 150 local nodes a call fell from 5.6
+packets to 3.7. The rest of that story, on real machines, is in [funnels.md](funnels.md).
+
+What is left with 64 callers of messages is flat. The wake signal takes 29% of an agent's time, sending 23%, and
+receiving and `epoll` 9%. In user space, sealing takes 5%, System V's rules 4%, replication 4%, and cords, encoding and
+allocation 3% each.
 
 With 1% of all packets dropped and an MTU of 1,500, one run each on a busy guest:
 

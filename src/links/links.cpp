@@ -19,9 +19,9 @@ constexpr Duration kReportGapEvery = 10ms;
 constexpr Duration kAlarmGrain = 20ms;  // so that many peers' alarms share a wake-up
 constexpr Duration kMeasureEvery = 100ms;
 constexpr Duration kSlowNetwork = 500us;  // a round trip
+constexpr int kUngathered = 3;  // a burst this long leaves at once: a lock's claim, release and next take
 
 static_assert(Parcel::kOverhead + Flight::kPiece <= kBundleRoom);
-constexpr int kUngathered = 3;  // a burst this long leaves at once: a lock's claim, release and next take
 
 // A busy shard's head would send its tail a packet for every call, and packets are what limits both. Where
 // the round trip is long, a small part of it spent on gathering them is cheap.
@@ -87,12 +87,13 @@ void Links::flush() {
   }
 }
 
-// True if the lane is to wait for more, because some left a moment ago.
+// True if the lane is to wait for more, because several left a moment ago.
 bool Links::gather(Peer& peer, Lane lane, Time now) {
   Channel& channel = peer.channels[index(lane)];
   if (channel.out.unsent() == 0 || !is_small(channel.out, lane)) return false;
   if (now >= channel.gather_until) {
-    channel.gather_until = now + gathering_time(least_round_trip_.value_or(0ns));
+    const Duration gap = gathering_time(least_round_trip_.value_or(0ns));
+    channel.gather_until = std::max(channel.gather_until, now - (kUngathered - 1) * gap) + gap;
     return false;
   }
   channel.gathered = true;

@@ -123,6 +123,16 @@ TEST_F(LinksTest, ASteadyStreamCostsThreeReceiptsASecond) {
   EXPECT_LE(packets_, 100 + 3 * 5);
 }
 
+TEST_F(LinksTest, LetsAShortBurstLeaveAtOnce) {
+  meet();
+  step_ = 50us;
+  for (int i = 0; i < 3; ++i) {
+    send(10);
+    run(step_);
+  }
+  EXPECT_EQ(packets_, 3);
+}
+
 TEST_F(LinksTest, GathersABusyStreamIntoFullParcelsOnASlowNetwork) {
   meet();
   drops_ = [](Topic topic, const Bytes& ping) {

@@ -54,8 +54,8 @@ void Datagrams::send(const Address& to, Topic topic, const Bytes& datagram) {
   out_->parts[queued_].iov_len = cipher_.seal(to, topic, datagram, out_->buffers[queued_]);
   if (topic != Topic::Parcels) {
     sendmsg(control_.fd.get(), &out_->messages[queued_].msg_hdr, 0);
-  } else if (out_->parts[queued_].iov_len > 0 && ++queued_ == Batch::kSize) {
-    flush();
+  } else if (out_->parts[queued_].iov_len > 0) {
+    if (++queued_ == Batch::kSize) flush();
   }
 }
 
@@ -69,7 +69,8 @@ bool Datagrams::flush() {
 bool Datagrams::deliver(const Address& from, std::span<char> sealed) {
   const std::optional<DatagramCipher::Opened> opened = cipher_.open(from, sealed);
   if (opened)
-    handlers_.on_datagram(from, opened->topic, copy_bytes(opened->plaintext.data(), opened->plaintext.size()));
+    handlers_.on_datagram(from, opened->topic,
+                          copy_bytes(opened->plaintext.data(), opened->plaintext.size()));
   return opened.has_value();
 }
 
