@@ -35,7 +35,7 @@ machine with 32 cores, three alternated runs each:
 
 The imaging job with a 1 GB model did not gain beyond its noise: 4.0-4.6 s before, and 4.1 s after.
 
-## Where it stands
+## After those
 Only the first read meets the target. Profiles of the rest, on a busy machine:
 
 - **First fill.** The writer's loop is 77% busy: a quarter each in userfaultfd calls and in faults on the fresh heap
@@ -56,3 +56,53 @@ was not tried.
 A random miss took 69 µs at the median, against 13 µs for a TCP round trip in the same run; an earlier run gave 291
 against 80. Both miss the target of 2.5 round trips. The second pair includes waking idle cores and the first probably
 does not.
+
+## A second round
+8 nodes and 1 GB, in GB/s a node. These pairs are from a busy machine, one run each unless two figures are given.
+
+| Attempt | Row | Before | After |
+|---|---|---|---|
+| 4. A strided scan measures its rows and passes their shape to the next pass, and strides spread over all nodes (8f9e9af) | strided | 0.35 | 0.70 |
+| 5. Copies and discards on worker threads (21f65c2) | first fill; rewrite | 0.90; 0.61 | 1.21; 0.69 |
+| 6. `Forewarn` recalls read copies up to 32 MB ahead of a rewrite (1c57311) | rewrite | 0.79-0.87 | 0.90-0.94 |
+| 7. `MADV_RANDOM` on attachments (c32b83d) | rewrite | 0.88, 0.88 | 1.11, 1.19 |
+
+**Strided.** The guesses were the cause after all. Each pass learned its width anew, a quarter more at each wait, and
+every wait queued behind seven readers' megabytes: 5,813 waits became 989. The width always overshot, which made the next
+pass's rows ragged. Separately, shards are dealt to nodes in turn, so rows 4 MB apart all came from three nodes of
+eight, and rows 16 MB apart from one. Each block of 16 extents is now rotated by a hash. Over 120 random shapes of rows,
+waits fell from 20 to 18 and pages fetched from 1.30 to 1.19 times those read. Measuring a row exactly broke fractional
+strides twice, since the overshoot had been hiding a drift in the stride; the end of a row now corrects it.
+
+**In the background.** The cache gives up the pages at once, and the shard's commands queue behind the `Return` until a
+worker has made it true. Until then programs may still read the old copy, which is still current. The random test
+defers a third of all departures by up to 2 ms. The futex watch must hear of a discard when it ends, not when it starts,
+or it could miss a thread that began to wait in between.
+
+**Rewrite.** Write rights may run only 8 MB ahead, and each waited for seven discards. Recalling copies risks nothing,
+so it can run further. The profile then showed a quarter of all the agents' time in `folio_mark_accessed`: the kernel
+moved each page to its active list just before freeing it. It skips that for a mapping advised as random.
+
+**First read.** Seven readers keep about 20 of the 32 cores busy, at 3 s a GB: `pwritev` into the memfd 0.74, ciphers
+0.63 for both ends, TCP 0.55, copies in user space 0.24, mapping 0.15. None is ours to remove cheaply.
+
+| Option | Finding |
+|---|---|
+| another cipher | OpenSSL 3.0 runs AES-GCM at 4.0 GB/s here and ChaCha20 at 4.2; it does not use VAES |
+| the kernel's TLS, which does | not built into this kernel |
+| jemalloc | 0.75 GB/s with it and without |
+| a tmpfs with huge pages in place of the memfd | not tried: rights, seals and the check for pinned pages all assume small pages |
+
+**`fork` with 4 GB mapped.** Both ways round the copy of the page tables, tried from inside a program, in ms:
+
+| | `fork` | with `wait` | parent then reads all | child reads all |
+|---|---|---|---|---|
+| today | 147-250 | 434-444 | 35 | 361 |
+| unmap first | 451-791 | 474-811 | 1,100 | 1,127 |
+| `MADV_DONTFORK`, and the child attaches afresh | 1-4 | 3-4 | 29 | 941 |
+| bare kernel | 0.2 | 0.5 | 22 | 1,392 |
+
+The copy is a payment in advance: a child that goes on to read the segment finishes sooner than on the bare kernel. The
+third way wins for a child that exits or execs, but it was not adopted. It would have to rebuild `mprotect` pieces and the
+program's own `MADV_DONTFORK`, keep `shm_atime` and `shm_nattch` exact, and cope with another thread's fork. `posix_spawn`,
+`system` and `popen` copy nothing.

@@ -35,7 +35,5 @@ a thread, for 3.7 MB. The first fill waits 43 times against 42, so today its bou
 No design has neither risk nor a round trip a page: a page that can be written without asking may have been written.
 
 ## Not done
-- A release by any process ends every spell on its node. A long write beside a process that releases every
-  millisecond falls back to a round trip a page.
 - 150 nodes reading one model were not measured. They should fan out over the shards as each source's queue staggers
   them, since each looks up to 32 extents ahead.

@@ -55,3 +55,21 @@ background filling arrived between the two commits too. Separate machines were n
 ## What is left
 A thread's first band takes five times as long as its later ones. With 20 bands a worker, that was 22% of the time
 spent updating. Two of the five waits from lock to lock exist only to keep the promise about lost pages.
+
+## A second round
+This replaces parts of the above.
+
+- **The cache is told which thread released.** That replaced all the guessing about interrupted runs. Another thread's
+  release still saves every page that may have been written, but leaves a waiting writer its unused rights, and leaves
+  every thread its evidence.
+- **A habit may be 512 pages long, and a jump starts a new run.** So it covers the rows of a slab. A run is measured page
+  by page for 48 pages beyond its expected end, and then to a sixteenth. After 16 short runs in one spell a strided scan
+  takes over, since a habit waits once for each.
+- **After two runs of about one length, the first write takes the whole run.** This was rejected above. It widens what
+  a crash can take by one run, once, from a thread that breaks its habit. But any lost page ends the job, and a band
+  now holds its rights for one round trip less, every time. The [guarantee](../docs/guarantees.md) says so, and
+  `tests/faults/habit_test.py` finds exactly 24 and 400 pages lost after steady habits of those lengths, and one page
+  after a single run. The simulator's checker no longer demands two written pages before it excuses a loss ahead.
+- Taking the run at the first *read* was not needed: the pager now sees that the load of `a[i] += x` leads to a store.
+
+A band waits once in the real job, and twice in the test cluster, which reads and then writes.

@@ -1,42 +1,59 @@
 # Time to an image on one machine
 
 ## Where it stands
-One run each, on a quiet machine with 32 cores. Every image was identical to the bare kernel's.
+On a quiet machine with 32 cores: 8 nodes, 32 workers, a 1 GB model and 512 shots. Medians of three alternated runs.
+Every checksum was the bare kernel's.
 
-| Job | Keyspan | bare kernel | |
-|---|---|---|---|
-| `bench/run imaging --seconds 4`: 8 nodes, 1 GB model | 40.6 s | 31.6 s | 1.28x; the target is 1.15x |
-| `tools/demo --nodes 4 --model-mb 4096 --shots 128 --receivers 64` | 29.7 s | 4.6 s | 13.2 s of it is the first load |
-| `tools/demo --nodes 150 --workers 900 --shots 1800 --receivers 2` | 20.8 s | 2.3 s | 19.4 s of it is migrating and stacking |
+| 320 receivers, seconds | load | migrate | update | migrate | total |
+|---|---|---|---|---|---|
+| bare kernel | 0.90 | 8.47 | 0.03 | 8.82 | 18.05 |
+| 3f67cd8 | 1.00 | 9.97 | 2.11 | 9.88 | 22.92 |
+| 21f65c2 | 0.85 | 9.47 | 1.12 | 9.24 | 20.73 |
 
-The last two compute almost nothing, so they time moving the model and passing locks. The attempts so far are in
-[tiles-under-a-lock.md](tiles-under-a-lock.md) and [page-bandwidth.md](page-bandwidth.md). None of these three jobs was
-timed on that machine before them.
+## Finding the gap
+A copy of the job with a timer around each step, and the agents' counters and processor time at each phase's end. The
+machine was busy, so the counts are better than the times. 8 nodes, 1 GB, 512 shots:
 
-## Profile
-A shorter job of the first kind (512 MB, 256 shots of 200 receivers), on a busy machine:
+| | waits for a shard, before | after | agents' processor time, before | after |
+|---|---|---|---|---|
+| load | 36 | 48 | 7.5 s | 5.8 s |
+| update | 24,058 | 2,639 | 21.4 s | 7.1 s |
+| second migration: 2,560 bands and 512 slabs | 12,827 | 5,189 | 14.9 s | 9.2 s |
 
-- The agents used 22 s of processor time beside the workers' 110 s. No one cost stands out: sending and ciphering are
-  about a seventh each. When the workers fill every core, that time is added to the job's.
-- A band took 13 ms: 4.5 to get the lock, 5.2 to update it and 3.0 to release it. The worker's core does no imaging
-  meanwhile.
-- Updating the model took 3.0 s of 17, though it computes almost nothing. A worker rewrites rows of 96 pages, too long
-  for a habit, and a slab has too few of them to prove a stride. So each row probably pays for 8 single pages again.
+The workers' own faults and page tables were no part of it: they spent under 0.2 s of processor time each in all their
+reads, bands and updates together. The agents' profile is flat. A quarter is waking threads, and no other item reaches a sixth.
 
-## What to try next
-- Let habits cover runs up to an extent, and gaps. That widens what a crash can lose, so the guarantee changes first.
-- The master keeps its copy of the model, and every update waits while it discards part of it. A fill that was never
-  read could drop its pages as it saves them.
-- The first load ran at 0.3 GB/s for 4 GB, against 0.85 for 1 GB. It touches 12 GB of fresh memory, which is slow in
-  this guest: the bare kernel took 3.4 s for a third of that. Whether that is the whole cause was not established.
+## What was done
+| Change | Why | Effect |
+|---|---|---|
+| The cache is told which thread released (6a07271) | each worker's `msgsnd` restarted its three neighbours' sweeps at 8 single pages | with the next row, 24,058 waits in the update became 3,907 |
+| Habits cover 512 pages and repeat within a spell | a slab has 3 or 4 rows of 96 pages: too long for a habit, too few for a stride | see [tiles-under-a-lock.md](tiles-under-a-lock.md) |
+| `a[i] += x` faults once, as a write (625ed89) | a band waited for a read, then for the right to write | a band waits once, where it waited three times |
+| Long rows stay with the habit (4f21e2b) | after 16 rows a strided scan took over, and saved margins that nobody wrote | 4 GB on 4 nodes: 873,807 pages saved became 699,508, and the update 5.3 s became 2.6 s, on a machine that was also less busy |
+| Copies and discards leave the loop (21f65c2) | the master's agent was busy for the whole load | the load takes no longer than on the bare kernel |
+| Threads are used only when the loop is behind (b57980b) | a hand-over is two wake-ups, and the threads lacked the loop's short time slice | 10.2, 9.3 and 8.9 s for neither, the slice, and both. With no threads at all, 10.7. One run each: within the noise, but for the load without threads, 2.6 s against 1.0 |
+| A slab's end is measured (3bd8263) | pages read ahead were mapped with the slab, so the next was expected to be that long too | slabs of 432 or 576 pages fetch 1.20 times what is read, not 1.36; of 144 or 288, 1.38 and not 1.71 |
 
-## Other page figures from the same machine
-| | GB/s |
+`tools/demo --nodes 4 --model-mb 4096 --shots 128 --receivers 64` then took 8.3 s against the bare kernel's 4.2 s, in
+one run on the busy machine. An earlier run on the quiet one had taken 29.7 against 4.6, of which 13.2 s was the load:
+mostly a guest's first touch of its memory, we now think, since the load never took over 5.1 s here.
+
+## Not done
+| Option | Why not |
 |---|---|
-| `pages-capped`, 4 nodes, 1 GB in a cache of 256 MB: fill, read, rewrite, strided | 0.74, 0.92, 0.68, 0.51 |
-| `touched`, 256 MB for 2 s, median of 3, Keyspan and the bare kernel: reads | 13.1 and 14.1 |
-| the same, writes | 11.6 and 14.7 |
+| Fetch a band with its lock | A band is now four round trips: lock, fetch, save and unlock. Overlapping the first two needs a learned map from semaphores to pages, and while the lock is held it would take the pages from the holder. It would shorten no queue for a lock. |
+| The master drops its copy as it saves it | The same discards move from the update to the load, and a program that fills and then reads would fetch everything again. |
+| A release waits only for its own process's pages | The master's `msgsnd` takes 3 to 6 ms whenever a worker on its node has a row unsaved. But a process can learn of another's writes through a pipe, and then report them. With `save_before_release = false` the update took 0.89 s against 1.06, so little is to be had. |
+| jemalloc | No gain in bandwidth or processor time in the one run that finished. The others failed as the warden started, probably because it discards its image of the agent's heap. Not committed. |
 
-Both `touched` figures miss the target of 2%. A run that short includes the sweeps in which the pages are still being
-saved, and no longer one was made there. A run of 10 s on a busy machine gave 1.14 and 1.03 times the bare kernel, which
-is noise.
+## Wrong guesses
+- Discarding the master's copy looked like the update's limit: it was a third of that agent's loop. Moving it to a
+  thread took 1.24 s to 1.11 s, and halving its cost changed nothing. The limit is the master's 1,024 calls, one after
+  another, at about 1 ms each while the agents are busy.
+- The same holds on separate machines, where only a quarter of a phase was done at half time. The master sends an
+  order to every worker before it reads a report, so that is just what a constant time a call gives.
+
+## Still there
+- Freeing a segment can stall an agent for about 55 ms for each GB that its shards held, while the C library gives the
+  heap back in one call. Past 4 GB a node, that could cause a false suspicion.
+- `pages-capped` and `touched` were not measured again.

@@ -54,7 +54,7 @@ TEST(SegmentFile, BackgroundJobsTakeEffectInOrder) {
         const pages::PageSet pages = pages::PageSet::span(0, count);
         const auto out = std::make_shared<char[]>(bytes.size());
         if (const auto job = file.leave_later({1, range.first, pages, pages}, out)) {
-          copies.push_back({job, out, truth.substr(offset, bytes.size())});
+          copies.emplace_back(job, out, truth.substr(offset, bytes.size()));
           truth.replace(offset, bytes.size(), bytes);
         }
         break;

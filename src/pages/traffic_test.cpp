@@ -36,7 +36,7 @@ TEST_F(PageTraffic, ALongRewriteClearsCopiesFurtherAheadThanItRisksPages) {
   for (PageIndex page = 0; page < kPages; ++page) cluster.load(1, segment, page);
   for (PageIndex page = 0; page < kWritten; ++page) cluster.store(0, segment, page, 0);
   cluster.run_for(5ms);
-  const PageIndex beyond_rights = kWritten + 9 * kExtentPages;
+  const PageIndex beyond_rights = kWritten + PageIndex{9} * kExtentPages;
   EXPECT_EQ(cluster.nodes[0].cache.right(segment, beyond_rights), Access::Read);
   EXPECT_EQ(cluster.nodes[1].cache.right(segment, beyond_rights), std::nullopt);
   EXPECT_EQ(cluster.nodes[1].cache.right(segment, kWritten * 3 / 2), Access::Read);
