@@ -97,6 +97,10 @@ instead of 370, and runs at 0.83 GB/s instead of 0.20. Other work on the pager l
 The cluster tests of `test_pins.py` pass on 7.3, and on Debian's 6.12 in an emulator. The counter's own tests also pass
 on 6.18. 6.11 was not tried.
 
+Under constant compaction and `MADV_PAGEOUT`, with swap, 3,600 contended reads there lost nothing. Reclaiming from the
+whole emulated machine as well made two tests fail, with their output cut off. In a repeat, four runs lost nothing and
+then the nodes' leases ran out, which is the likely cause.
+
 With huge pages in shared memory, which only the emulator could turn on, `UnmappingKeepsEveryByte` failed. The fork
 fallback punched the last huge page only up to the segment's end, and the kernel cleared that part in place. That bug
 was older than this work, in the part that its entry calls reasoned and not tested.

@@ -160,6 +160,19 @@ static void work_beside(void) {
   pthread_join(thread, NULL);
 }
 
+// A pipe takes a plain reference, as NFS does. This releases with a written page in one, and reads the pipe
+// after a line of input.
+static void lend_to_a_pipe(void) {
+  int ends[2];
+  char lent[4] = "";
+  memory[0] = 1;
+  if (pipe(ends) != 0 || vmsplice(ends[1], &(struct iovec){memory + 1, 3}, 1, 0) != 3) exit(1);
+  printf("%d\n", semop(semget(IPC_PRIVATE, 1, 0600), &(struct sembuf){0, 1, 0}, 1));
+  getchar();
+  strcpy(memory + 1, "ELF");
+  if (read(ends[0], lent, 3) == 3) puts(lent);
+}
+
 int main(int argc, char** argv) {
   setlinebuf(stdout);
   if (argc != 3 && argc != 5) return 2;
@@ -171,6 +184,7 @@ int main(int argc, char** argv) {
   if (!strcmp(action, "forking")) pthread_create(&thread, NULL, fork_for_ever, NULL);
   if (!strcmp(action, "forking") || !strcmp(action, "contend")) contend();
   if (scatters) scatter(action[7] - '0');
+  if (!strcmp(action, "pipe")) lend_to_a_pipe();
   if (!strcmp(action, "beside")) work_beside();
   if (!strcmp(action, "once")) transfer_once(NULL), getchar();
   if (!strcmp(action, "overlap")) {

@@ -116,6 +116,16 @@ def test_the_holder_can_store_and_release_meanwhile(start, hold, wanted):
     assert (taker or start(1, "take")).stdout.read() == "attached\nELF\n"
 
 
+def test_a_plain_reference_keeps_the_page_but_not_a_release(start):
+    holder = start(0, "pipe")
+    assert line_of(holder.stdout) == "0\n"
+    taker = start(1, "take")
+    assert "is pinned" in line_of(holder.stderr)
+    print(file=holder.stdin, flush=True)
+    assert line_of(holder.stdout) == "ELF\n"
+    assert taker.stdout.read() == "attached\nELF\n"
+
+
 def test_pins_that_always_overlap_do_not_starve_another_node(start, hold):
     holder, gate = hold("overlap", "read")
     gate.unlink()
