@@ -11,7 +11,7 @@ No caller sends enough to batch its own: each has about 130 parcels a second for
 
 ## Design
 A node that gets over 8,000 parcels a second from light senders, on a network with a round trip of 0.5 ms or more, picks
-six peers that are not busy themselves. Its acknowledgements tell each caller which of them to use. A funnel holds
+four peers that are not busy themselves. Its acknowledgements tell each caller which of them to use. A funnel holds
 parcels for up to 1 ms, or until they fill a datagram. Below 5,000 a second the advice stops.
 
 Nothing is agreed and the council is not told. The streams still run from end to end, so a funnel holds no state that

@@ -31,7 +31,8 @@ void Encoder::spill() {
   used_ = 0;
 }
 
-Decoder::Decoder(const Bytes& input) : InputArchive(this), input_(input), chunks_(input.chunk_begin()) {
+Decoder::Decoder(const Bytes& input, Format format)
+    : InputArchive(this), format_(format), input_(input), chunks_(input.chunk_begin()) {
   if (input.empty()) return;
   chunk_ = *chunks_;
   after_chunk_ = input.size() - chunk_.size();

@@ -32,10 +32,19 @@ namespace keyspan {
 // Smaller Bytes are cheaper to copy than to share.
 inline constexpr size_t kShareThreshold = 512;
 
+// How integers are written. Compact ones take seven bits a byte, so that more calls fit a packet.
+enum class Format : uint8_t { Fixed, Compact };
+
 class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassElision> {
  public:
-  Encoder() : OutputArchive(this) {}
+  explicit Encoder(Format format = Format::Fixed) : OutputArchive(this), format_(format) {}
 
+  Format format() const { return format_; }
+  void write_compact(uint64_t value) {
+    if (sizeof(buffer_) - used_ < 10) spill();
+    for (; value >= 0x80; value >>= 7) buffer_[used_++] = static_cast<char>(value | 0x80);
+    buffer_[used_++] = static_cast<char>(value);
+  }
   void write(const void* data, size_t size) {
     if (size > sizeof(buffer_) - used_) return write_through(data, size);
     if (size != 0) std::memcpy(buffer_ + used_, data, size);
@@ -48,6 +57,7 @@ class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassEli
   void write_through(const void* data, size_t size);
   void spill();
 
+  const Format format_;
   Bytes out_;
   size_t used_ = 0;
   char buffer_[2048];
@@ -56,8 +66,19 @@ class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassEli
 // Throws cereal::Exception on malformed input.
 class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElision> {
  public:
-  explicit Decoder(const Bytes& input);
+  explicit Decoder(const Bytes& input, Format format = Format::Fixed);
 
+  Format format() const { return format_; }
+  uint64_t read_compact() {
+    uint64_t value = 0;
+    for (int shift = 0; shift < 64; shift += 7) {
+      uint8_t byte = 0;
+      read(&byte, 1);
+      value |= uint64_t{byte & 0x7fU} << shift;
+      if (byte < 0x80) return value;
+    }
+    throw cereal::Exception("endless integer");
+  }
   void read(void* data, size_t size) {
     if (size > chunk_.size()) return read_across(static_cast<char*>(data), size);
     if (size != 0) std::memcpy(data, chunk_.data(), size);
@@ -71,6 +92,7 @@ class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElis
   void read_across(char* data, size_t size);
   void next_chunk();
 
+  const Format format_;
   const Bytes& input_;
   Bytes::ChunkIterator chunks_;
   absl::string_view chunk_;  // the unread part of *chunks_
@@ -80,11 +102,21 @@ class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElis
 template <class T>
   requires std::is_arithmetic_v<T>
 void save(Encoder& out, const T& value) {
+  if constexpr (std::is_integral_v<T> && sizeof(T) > 1) {
+    if (out.format() == Format::Compact)
+      return out.write_compact(static_cast<std::make_unsigned_t<T>>(value));
+  }
   out.write(&value, sizeof(value));
 }
 template <class T>
   requires std::is_arithmetic_v<T>
 void load(Decoder& in, T& value) {
+  if constexpr (std::is_integral_v<T> && sizeof(T) > 1) {
+    if (in.format() == Format::Compact) {
+      value = static_cast<T>(in.read_compact());
+      return;
+    }
+  }
   std::conditional_t<std::is_same_v<T, bool>, uint8_t, T> raw;
   in.read(&raw, sizeof(raw));
   value = static_cast<T>(raw);
@@ -151,18 +183,18 @@ void load(Decoder& in, absl::btree_set<T>& items) {
 }
 
 template <class T>
-Bytes encode(const T& value) {
-  Encoder out;
+Bytes encode(const T& value, Format format = Format::Fixed) {
+  Encoder out(format);
   out(value);
   return out.finish();
 }
 
 // Empty unless `input` is exactly one well-formed T.
 template <class T>
-std::optional<T> decode(const Bytes& input) {
+std::optional<T> decode(const Bytes& input, Format format = Format::Fixed) {
   std::optional<T> value(std::in_place);
   try {
-    Decoder in(input);
+    Decoder in(input, format);
     in(*value);
     if (in.left() != 0) value.reset();
   } catch (const cereal::Exception&) {

@@ -64,5 +64,21 @@ TEST(Probe, IsListedBeforeItIsReached) {
   EXPECT_EQ(Probe::all()[0]->hits, 1U);
 }
 
+TEST(Codec, CompactIntegersKeepTheirValuesAndRefuseBadInput) {
+  using Numbers = std::pair<int32_t, std::pair<uint64_t, int16_t>>;
+  for (int bit = 0; bit < 64; ++bit) {
+    for (const uint64_t value : {uint64_t{1} << bit, (uint64_t{1} << bit) - 1, ~(uint64_t{1} << bit)}) {
+      const Numbers numbers{static_cast<int32_t>(value), {value, static_cast<int16_t>(value)}};
+      const Bytes bytes = encode(numbers, Format::Compact);
+      EXPECT_EQ(decode<Numbers>(bytes, Format::Compact), numbers);
+      EXPECT_FALSE(decode<Numbers>(bytes.Subcord(0, bytes.size() - 1), Format::Compact));
+    }
+  }
+  EXPECT_EQ(encode(Numbers{1, {127, 0}}, Format::Compact).size(), 3);
+  EXPECT_FALSE(decode<uint64_t>(Bytes(std::string(10, '\x80') + '\1'), Format::Compact));
+  const std::vector<std::pair<uint64_t, uint8_t>> many(1000, {UINT64_MAX, 1});
+  EXPECT_EQ(decode<std::decay_t<decltype(many)>>(encode(many, Format::Compact), Format::Compact), many);
+}
+
 }  // namespace
 }  // namespace keyspan

@@ -53,7 +53,7 @@ class Crowding {
   int from_crowd_ = 0;  // parcels of calls from peers that are not heavy
   bool busy_ = false;
   bool crowded_ = false;
-  std::array<Funnel, 6> funnels_;
+  std::array<Funnel, 4> funnels_;
 };
 
 }  // namespace keyspan::links

@@ -44,7 +44,7 @@ void Links::bundle(Parcel parcel) {
   if (found == peers_.end()) return;
   KS_PROBE("links: a parcel went through a funnel");
   Peer& peer = found->second;
-  const size_t size = Parcel::kOverhead + parcel.piece.bytes.size();
+  const size_t size = encode(parcel, Format::Compact).size();
   if (peer.bundled + size > kBundleRoom) send_bundle(peer);
   if (peer.bundle.empty()) {
     peer.bundle_until = clock_.now() + kBundleFor;
@@ -64,7 +64,7 @@ void Links::send_due_bundles(Time now) {
 void Links::send_bundle(Peer& peer) {
   const Address* address = address_of(peer.id);
   if (address != nullptr && !peer.bundle.empty())
-    network_.send_datagram(*address, Topic::Parcels, encode(peer.bundle));
+    network_.send_datagram(*address, Topic::Parcels, encode(peer.bundle, Format::Compact));
   peer.bundle.clear();
   peer.bundled = 0;
 }

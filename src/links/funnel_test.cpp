@@ -112,14 +112,19 @@ class FunnelTest : public testing::Test, Clock {
   std::set<uint32_t> funnels_;
 };
 
-TEST(Parcel, HasTheStatedOverhead) { EXPECT_EQ(encode(Parcel{}).size(), Parcel::kOverhead); }
+TEST(Parcel, HasTheStatedOverhead) {
+  constexpr uint64_t kMost = UINT64_MAX;
+  const Piece piece{kMost, Bytes(std::string(Flight::kPiece, '.'))};
+  const Parcel parcel{kMost, kMost, Lane::Repair, kMost, true, true, {kMost, true}, piece};
+  EXPECT_EQ(encode(parcel, Format::Compact).size(), Parcel::kOverhead + Flight::kPiece);
+}
 
 TEST_F(FunnelTest, HalvesACrowdedNodesPacketsUntilItCools) {
   run(1500ms, 16'000);
   run(1s, 16'000);
   EXPECT_LT(to_hot_, 8000);
   EXPECT_EQ(frames_, 0);
-  EXPECT_EQ(funnels_.size(), 6);
+  EXPECT_EQ(funnels_.size(), 4);
   EXPECT_LT(slowest_, 4ms);
 
   run(1500ms, 2000);

@@ -156,7 +156,7 @@ void Links::send_parcel(Peer& peer, Lane lane, Piece piece, bool wants_receipt, 
   Bundle alone;
   alone.push_back({self_, peer.id, lane, report(peer.channels[index(lane)]), wants_receipt, false,
                    crowding_.advice(peer.id, peer.share, now), std::move(piece)});
-  network_.send_datagram(*address, Topic::Parcels, encode(alone));
+  network_.send_datagram(*address, Topic::Parcels, encode(alone, Format::Compact));
 }
 
 // The receipt for the last parcel tells of the next gap.
@@ -217,7 +217,7 @@ void Links::on_frame(const Address& /*from*/, Lane lane, Bytes bytes) {
 
 void Links::on_datagram(const Address& from, Topic topic, const Bytes& datagram) {
   if (topic == Topic::Parcels) {
-    if (std::optional<Bundle> parcels = decode<Bundle>(datagram)) {
+    if (std::optional<Bundle> parcels = decode<Bundle>(datagram, Format::Compact)) {
       for (Parcel& parcel : *parcels) on_parcel(std::move(parcel));
     }
   } else if (const std::optional<Ping> ping = decode<Ping>(datagram)) {

@@ -31,7 +31,7 @@ struct Frame {
 
 // A piece of a stream, in a datagram.
 struct Parcel {
-  static constexpr size_t kOverhead = 52;  // encoded, beside the piece's bytes
+  static constexpr size_t kOverhead = 56;  // at most, beside the piece's bytes
 
   NodeId from = kNoNode;
   NodeId to = kNoNode;
@@ -47,7 +47,7 @@ struct Parcel {
 
 // One datagram. Only a funnel's has more than one parcel.
 using Bundle = absl::InlinedVector<Parcel, 1>;
-inline constexpr size_t kBundleRoom = kMaxParcel - sizeof(uint32_t);
+inline constexpr size_t kBundleRoom = kMaxParcel - 1;  // after their count
 
 // Tests a path, and acknowledges without TCP. The answer takes the same path back.
 struct Ping {

@@ -81,14 +81,15 @@ void Node::programs_gone() {
 }
 
 void Node::send(NodeId to, Lane lane, replication::Message message) {
-  const Pace pace = std::visit(Overloaded{
-                                   [&](const replication::Submit&) { return eagerness_.of_command(clock_.now()); },
-                                   [&](const replication::Preview&) { return eagerness_.of_preview(clock_.now()); },
-                                   [&](const replication::Forward&) { return eagerness_.of_forward(); },
-                                   [&](const replication::Delivery&) { return eagerness_.of_answer(); },
-                                   [](const auto&) { return Pace::Calm; },
-                               },
-                               message);
+  const Pace pace =
+      std::visit(Overloaded{
+                     [&](const replication::Submit&) { return eagerness_.of_command(clock_.now()); },
+                     [&](const replication::Preview&) { return eagerness_.of_preview(clock_.now()); },
+                     [&](const replication::Forward&) { return eagerness_.of_forward(); },
+                     [&](const replication::Delivery&) { return eagerness_.of_answer(); },
+                     [](const auto&) { return Pace::Calm; },
+                 },
+                 message);
   post(to, lane, {std::move(message), pace});
 }
 
@@ -98,12 +99,12 @@ void Node::post(NodeId to, Lane lane, Letter letter) {
   if (to == id_) {
     to_self_.push_back(std::move(letter));
   } else {
-    links_.send(to, lane, encode(letter));
+    links_.send(to, lane, encode(letter, Format::Compact));
   }
 }
 
 void Node::on_message(NodeId from, Bytes message) {
-  if (std::optional<Letter> letter = decode<Letter>(message)) open(from, std::move(*letter));
+  if (std::optional<Letter> letter = decode<Letter>(message, Format::Compact)) open(from, std::move(*letter));
 }
 
 void Node::open(NodeId from, Letter letter) {

@@ -14,20 +14,30 @@
 namespace keyspan::fuzz {
 namespace {
 
-template <auto Decode>
+template <class T, Format Layout = Format::Fixed>
 void round_trip(const Bytes& bytes) {
-  const auto first = Decode(bytes);
+  const auto first = decode<T>(bytes, Layout);
   if (!first) return;
-  const Bytes encoded = encode(*first);
-  const auto second = Decode(encoded);
-  KS_CHECK(second && encode(*second) == encoded);
+  const Bytes encoded = encode(*first, Layout);
+  const auto second = decode<T>(encoded, Layout);
+  KS_CHECK(second && encode(*second, Layout) == encoded);
+}
+
+template <class T, auto Validate>
+void validated(const Bytes& bytes) {
+  Validate(bytes);
+  round_trip<T>(bytes);
 }
 
 constexpr std::array kDecoders{
-    round_trip<decode<council::Message>>, round_trip<decode<council::Delta>>,
-    round_trip<decode<ClusterMap>>,       round_trip<decode<replication::Message>>,
-    round_trip<sysv::decode_command>,     round_trip<sysv::decode_notice>,
-    round_trip<pages::decode_command>,    round_trip<pages::decode_notice>,
+    round_trip<council::Message>,
+    round_trip<council::Delta>,
+    round_trip<ClusterMap>,
+    round_trip<replication::Message, Format::Compact>,
+    round_trip<sysv::Command, Format::Compact>,
+    round_trip<sysv::Notice, Format::Compact>,
+    validated<pages::Command, pages::decode_command>,
+    validated<pages::Notice, pages::decode_notice>,
 };
 
 // As from the network, where a message may lie in several buffers.
