@@ -19,14 +19,23 @@ PAGE_SPACING = 5  # as in the recorder
 class Scenario(Recording):
     """A recording that knows which nodes should be up. Its faults wait for states, never for a set time."""
 
-    def __init__(self, cluster, folder, holders, sleepers, page_load, check_options):
+    def __init__(self, cluster, folder, holders, sleepers, page_load, check_options, overrides):
         workers = max(3, round(900 * LOAD / cluster.nodes))
-        options = ["--load", LOAD, "--page-load", page_load, "--sets", SETS, "--workers", workers]
-        super().__init__(cluster, folder, [*options, "--sleepers", sleepers], holders)
+        options = {"load": LOAD, "page_load": page_load, "sets": SETS, "workers": workers, "sleepers": sleepers}
+        options |= overrides
+        words = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+        super().__init__(cluster, folder, words, holders)
         self.cluster = cluster
-        self.sets = SETS
+        self.sets = options["sets"]
+        self.on_start = []  # each is called with a node as its load starts
         self.up = list(range(cluster.nodes))
         self._check_options = check_options
+
+    def start(self, *nodes):
+        super().start(*nodes)
+        for node in nodes:
+            for also in self.on_start:
+                also(node)
 
     def work(self, seconds=1.5):
         time.sleep(seconds)
@@ -92,8 +101,11 @@ class Scenario(Recording):
 
         wait_for(f"{count} live voters", lambda: len(found := voters()) == count and set(found) <= set(self.up))
 
-    def verdict(self, killed=None, lost_pages=None):
-        """Ends the run. `killed` is the nodes that must, and alone may, have lost programs."""
+    def verdict(self, killed=None, lost_pages=None, lost_elsewhere=()):
+        """Ends the run. `killed` is the nodes that must, and alone may, have lost programs.
+
+        `lost_elsewhere` is the pages of another segment that give SIGBUS.
+        """
         self.await_whole()
         self.work()
         self.end(audit_on=self.witness())
@@ -108,7 +120,8 @@ class Scenario(Recording):
             for lost in self.status()["pages"]["lost"]
             for page in range(lost["first_page"], lost["first_page"] + lost["pages"])
         ]
-        assert named == [page * PAGE_SPACING for page in report["pages_lost_at_the_end"]]
+        lost_here = [page * PAGE_SPACING for page in report["pages_lost_at_the_end"]]
+        assert sorted(named) == sorted([*lost_here, *lost_elsewhere])
         if lost_pages is not None:
             assert len(named) == lost_pages
         return report
@@ -146,16 +159,19 @@ def make_cluster(request, tmp_path):
 
 @pytest.fixture
 def scenario(make_cluster, tmp_path):
-    """By default every node holds a gate and spins on a mapped page, and the load is running."""
+    """By default every node holds a gate and spins on a mapped page, and the load is running.
 
-    def make(nodes=5, config="", holders=None, sleepers=2, page_load=PAGE_LOAD, begin=True):
+    `overrides` are options of history-record.
+    """
+
+    def make(nodes=5, config="", holders=None, sleepers=2, page_load=PAGE_LOAD, begin=True, **overrides):
         # Generous bounds: how soon a page is saved or a sleeper woken is for bench/failover to say.
         check_options = ["--save-ms", SAVE_MS, "--wake-ms", 10000]
         if "save_before_release = false" in config:
             check_options.append("--no-save-before-release")
         cluster = make_cluster(nodes, config)
         holders = range(nodes) if holders is None else holders
-        made = Scenario(cluster, tmp_path, holders, sleepers, page_load, check_options)
+        made = Scenario(cluster, tmp_path, holders, sleepers, page_load, check_options, overrides)
         if begin:
             made.begin()
             made.work()

@@ -123,6 +123,9 @@ void add_options(CLI::App& app, Options& options) {
       ->check(CLI::Range(0, 1000));
   app.add_option("--probers", load.probers_per_node, "A node: they time calls that never have to wait")
       ->check(CLI::Range(0, 1000));
+  app.add_option("--racers", load.racers_per_seat, "On each of four nodes: they race to create keys")
+      ->check(CLI::Range(1, 100));
+  app.add_option("--receiver-pause-ms", load.receiver_pause_ms, "After each call, so that queues fill");
   app.add_option("--cold-mb", options.cold_mb, "Of pages that probers read once")
       ->check(CLI::Range(0, 16384));
   app.add_option("--shares", plan.shares, "Set up and audit this many objects at a time")

@@ -55,6 +55,7 @@ class Player {
       } else {
         calls_.receive(queue, one_in(4) ? -kTypes : 0, 0);
       }
+      if (load_.receiver_pause_ms != 0) sleep_until(now() + load_.receiver_pause_ms * kMillisecond);
     }
   }
 
@@ -237,7 +238,9 @@ std::vector<Part> parts_of_node(const Plan& plan, const Load& load, uint32_t nod
   if (plan.gates != 0 && node == (load.holders[0] + 1) % plan.nodes) parts.push_back({Role::Bumper, 0});
   for (uint32_t member = 0; member < kTeam; ++member) {
     if (member * plan.nodes / kTeam == node && load.pages > 0) parts.push_back({Role::Litmus, member});
-    if (plan.nodes - 1 - member * plan.nodes / kTeam == node) parts.push_back({Role::Racer, member});
+    if (plan.nodes - 1 - member * plan.nodes / kTeam == node) {
+      parts.insert(parts.end(), load.racers_per_seat, {Role::Racer, member});
+    }
   }
   return parts;
 }

@@ -12,6 +12,8 @@ struct Load {
   double pages = 1;  // multiples of 4,000 accesses a second
   uint32_t sleepers_per_node = 0;
   uint32_t probers_per_node = 0;
+  uint32_t racers_per_seat = 1;  // with more, a node makes identical gets at once
+  uint32_t receiver_pause_ms = 0;
   std::vector<uint32_t> holders;  // the node that holds each gate
 };
 

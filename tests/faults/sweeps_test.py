@@ -1,0 +1,113 @@
+"""Faults while nodes sweep through a segment, take turns at hot pages and read from a disk into pages."""
+
+import random
+import subprocess
+
+import pytest
+from random_test import SEED, STEPS, put_fault
+from recording import BIN, PATIENCE, wait_for
+from weather import Weather
+
+# As in sweeper.cpp.
+PAGES = 8 * 4096 + 1024
+FIELDS = 4
+
+MOST_AHEAD = 2048
+LONGEST_HABIT = 512
+READER = 4  # this node's sweepers only read
+
+
+class Sweepers:
+    def __init__(self, run, roles):
+        self.run = run
+        self.roles = roles
+        self.ledger = run.folder / "ledger"
+        self.seats = []  # the node and process of each
+        self._once("setup")
+        run.on_start.append(self.start)
+
+    def _command(self, role, pause=0):
+        return [BIN / "faults-sweeper", self.ledger, len(self.seats), role, pause]
+
+    def _once(self, role):
+        done = self.run.cluster.run(self.run.witness(), self._command(role), check=False, timeout=PATIENCE)
+        assert done.returncode == 0, done.stdout
+
+    def _column(self, field, seats=False):
+        words = memoryview(self.ledger.read_bytes()).cast("Q")
+        return words[PAGES * FIELDS + field :: FIELDS] if seats else words[field : PAGES * FIELDS : FIELDS]
+
+    def start(self, node):
+        for old_node, process in self.seats:
+            if old_node == node:  # killing the recorder's programs spares these
+                process.kill()
+        for role, pause in {"scan": 0.05}.items() if node == READER else self.roles.items():
+            with (self.run.folder / f"sweeper{len(self.seats)}.log").open("w") as log:
+                process = self.run.cluster.start(node, self._command(role, pause), stdout=subprocess.PIPE, stderr=log)
+            self.seats.append((node, process))
+
+    def at_risk(self, seat):
+        """The pages that guarantees.md lets this seat's death take."""
+        first, end, last_length = (self._column(field, seats=True)[seat] for field in range(3))
+        ahead = max(min(end - first, MOST_AHEAD), last_length if last_length <= LONGEST_HABIT else 0)
+        return range(first, end + ahead) if end else ()
+
+    def verdict(self):
+        """Returns the lost pages."""
+        self.run.await_whole()
+        living = [seat for seat, (_, process) in enumerate(self.seats) if process.poll() is None]
+        assert {self.seats[seat][0] for seat in living} == set(self.run.up)
+        wait_for("every sweeper to work", lambda: all(self._column(3, seats=True)[seat] for seat in living))
+        for _, process in self.seats:
+            process.terminate()
+        assert not "".join(process.communicate(timeout=PATIENCE)[0] for _, process in self.seats)
+        assert 1 not in [process.returncode for _, process in self.seats]
+        assert not any(self.seats[seat][1].returncode for seat in living)
+        before = self._column(3)
+        self._once("audit")
+        errors = self._column(3)
+        ever_lost = {page for page in range(PAGES) if errors[page]}
+        print(f"{sum(self._column(3, seats=True))} accesses, {len(ever_lost)} pages gave SIGBUS")
+        assert not sorted(ever_lost.difference(*map(self.at_risk, range(len(self.seats)))))
+        return {page for page in ever_lost if errors[page] > before[page]}
+
+
+ROLES = {
+    "runs": {"update": 0.002, "scan": 0.05},
+    "direct_reads": {"direct": 0.002, "update": 0.02},
+    "bursts": {"burst": 0},
+}
+
+
+def begin(scenario, roles):
+    run = scenario(begin=False)
+    sweepers = Sweepers(run, ROLES[roles])
+    run.begin()
+    run.work()
+    return run, sweepers
+
+
+@pytest.mark.parametrize("roles", ROLES)
+def test_sweeps_under_random_faults(scenario, roles):
+    draw = random.Random(SEED)
+    run, sweepers = begin(scenario, roles)
+    for _ in range(STEPS):
+        put_fault(run, draw)
+        run.work(draw.uniform(0, 1))
+    run.verdict(lost_elsewhere=sweepers.verdict())
+
+
+@pytest.mark.parametrize("roles", ROLES)
+def test_sweeps_in_bad_weather_while_a_writer_is_cut_off_and_a_reader_crashes(scenario, roles):
+    run, sweepers = begin(scenario, roles)
+    with Weather(run.cluster, "--delay-ms", 0.1, "--loss", 0.5, "--repeats", 2, "--late", 2):
+        run.note("disturb", *run.up)
+        run.work(3)
+        run.isolate(3, lambda: run.cluster.drill("cut", 3))
+        run.heal()
+        run.rejoin(3)
+        run.work(2)
+    run.await_whole()
+    run.crash(READER)
+    assert not sweepers.verdict()
+    run.verdict(killed=[3, READER])

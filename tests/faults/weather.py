@@ -1,0 +1,46 @@
+"""Delay, loss, repeats and reordering between a local cluster's nodes, inside its own network namespace."""
+
+import subprocess
+
+from recording import BIN, run_checked
+
+# What a node sends leaves by the device. What comes back in by it is delivered.
+ROUTES = """
+link set weather mtu 1500 txqueuelen 10000 up
+route add default dev weather table 7
+rule add priority 2 lookup local
+rule add priority 1 iif lo lookup 7
+rule delete priority 0
+"""
+SWITCHES = """
+cd /proc/sys/net/ipv4/conf/weather
+echo 1 | tee route_localnet accept_local
+echo 0 | tee rp_filter ../all/rp_filter
+"""
+
+
+def inside(cluster, *command):
+    holder = (cluster.directory / "network.pid").read_text().split()[0]
+    return ["nsenter", f"--net=/proc/{holder}/ns/net", *map(str, command)]
+
+
+class Weather:
+    """`options` go to faults-weather. The network is mended when the `with` block ends."""
+
+    def __init__(self, cluster, *options):
+        command = inside(cluster, BIN / "faults-weather", *options)
+        self._line = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
+        self.counts()
+        run_checked(inside(cluster, "sh", "-ec", SWITCHES))
+        run_checked(inside(cluster, "ip", "-batch", "-"), input=ROUTES)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *exception):
+        self._line.communicate()
+
+    def counts(self):
+        """Of the packets lost, repeated and late so far."""
+        print(file=self._line.stdin)
+        return [int(count) for count in self._line.stdout.readline().split()]
