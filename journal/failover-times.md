@@ -31,7 +31,19 @@ load average of 60 to 90.
 
 - Repair copied 258 MB at 692 MB/s at worst, and 879 in the median. One plain TCP stream over loopback did 2,555, so
   that is **27%** of the link where half was the aim. Loopback is bound by the processor; a real link is the fairer test.
-- The stalled bystanders are not explained. Four more crashes, run to list them, had none, and no false suspicion.
 - No node was expelled by 20 cuts of 1 s, half of them of the leader (`bench/failover cuts`).
 - None was expelled in 10 minutes with the cluster and 8 spinning processes confined to 4 cores (`bench/failover busy`
   under `taskset`).
+
+## The stalled bystanders
+Listing every slow probe, beside samples of each agent's processor time, caught it in 2 crashes of 10. All four probers
+of one node stopped at the crash and went on at the failover, while their agent and their homes were idle. I first
+suspected the end of the load, which stalls calls just outside the window, and then the wait for a dead process's undo.
+
+The probe was at fault. It decremented a semaphore, and a decrement is a release, since it may give a waiter its zero.
+So it waited for its node's unsaved pages, and one of them lived on the victim. Those callers did depend on the victim, as
+`save_before_release` demands. The probe now tests for zero, and 16 crashes had no bystander. The product did not change.
+
+Other calls' p99 in those 16 was 0.9 to 2.0 times the usual, but the machine was busy and the usual was 3 to 7 ms, so
+that says little about a quiet one. The slow calls fall within the repair, which moves 1 to 2 GB/s. Timing the agents'
+turns during it found no single culprit: copying, new maps and TLS each take 0.5 to 1.5 ms at a time.

@@ -35,7 +35,7 @@ No other node was suspected. An idle agent took 0.35% of a core at both sizes. T
 
 ## A leader that falls behind
 The table counts only the quiet state. On small rented machines a packet costs about 60 µs of processor time, so
-the simulator was made to charge that (`--nodes 1000 --packet-us 60`, with room for 16,384 waiting datagrams).
+the simulator was made to charge that (`--nodes 1000 --packet-us 60 --council`, with room for 16,384 waiting datagrams).
 **A thousand nodes then never started**, in 6 seeds of 6, and 600 took 16 s. Every remedy for a lost packet made more
 work for a leader that was merely slow: an unanswered node asked again every 150 ms, then also through every voter,
 each of whom passed its copy on and so doubled the answers, and a late renewal drew a probe, which drew a renewal.
@@ -49,7 +49,7 @@ each of whom passed its copy on and so doubled the answers, and a late renewal d
 
 The second row is six seeds and the others one; the nodes themselves start over 2 s. The third row was a guess and
 gained nothing by itself. Counting the leader's packets by kind then showed that most were relayed copies. At 140 µs
-the start still fails.
+the start still failed; [strain.md](strain.md) goes on from there.
 
 The quiet load is unchanged: 4,200 packets a second at 1,000 nodes, a quarter of such a core, and the 1% target at 150
 nodes is still missed. Longer gaps between renewals would save a third at most, out of the time that a node has to

@@ -22,5 +22,5 @@ By arithmetic, 90% efficiency against 10 machines then needs a job of about thre
 - The final runs on 10, 150 and 1,000 machines were not made, because machines could not be had. So nothing from pinning
   onwards has been timed across a real network, nor have the three changes in [packets.md](packets.md) together.
 - With 1,000 agents on 32 cores that were busy with other work, 115 incarnations were expelled. The creation race that
-  followed lost no process, so they were most likely during start-up. The logs were not kept, and the cause was not
-  traced.
+  followed lost no process, so they were most likely during start-up. The logs were not kept;
+  [strain.md](strain.md) has the attempts to repeat it.
