@@ -37,7 +37,7 @@ class Crowd {
     }
     watch();
     const int tail = cluster_.audit().agent(cluster_.map().shards.front().chain.back()).machine();
-    sim_.after(50ms, Faults(cluster_).stall_agent(tail));
+    sim_.after(50ms, faults_.stall_agent(tail));
     for (int i = 0; i < 7; ++i) watch();
     sim_.require(watch() < 50ms, "crowd: it is still behind its schedule");
   }
@@ -71,6 +71,7 @@ class Crowd {
 
   Simulation& sim_;
   Cluster cluster_;
+  Faults faults_{cluster_};
   Duration interval_{};
   Process::Routine visit_;
   int visits_ = 0;
