@@ -1,5 +1,6 @@
 // keyspand: the agent of one node.
 
+#include <fcntl.h>
 #include <linux/sched.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -54,6 +55,11 @@ void raise_descriptor_limit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  // Once the table is shared with threads or the warden, each doubling stops the agent for tens of
+  // milliseconds.
+  constexpr rlim_t kTableSize = 1 << 14;
+  const os::Fd any(open("/", O_PATH | O_CLOEXEC));
+  const os::Fd last(fcntl(any.get(), F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kTableSize) - 1));
 }
 
 // Programs wait for the agent, so when it wakes it should take a core from them at once. A short slice makes
