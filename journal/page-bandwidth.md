@@ -76,7 +76,8 @@ strides twice, since the overshoot had been hiding a drift in the stride; the en
 
 **In the background.** The cache gives up the pages at once, and the shard's commands queue behind the `Return` until a
 worker has made it true. Until then programs may still read the old copy, which is still current. The random test
-defers a third of all departures by up to 2 ms. The futex watch must hear of a discard when it ends, not when it starts,
+defers a third of all departures by up to 2 ms, yet missed a planted bug that sent the `Return` early; a direct test
+catches it. The futex watch must hear of a discard when it ends, not when it starts,
 or it could miss a thread that began to wait in between.
 
 **Rewrite.** Write rights may run only 8 MB ahead, and each waited for seven discards. Recalling copies risks nothing,

@@ -163,6 +163,41 @@ TEST_F(PageFailures, SavingWaitsForAPageThatARecallHasAlreadyTaken) {
   EXPECT_TRUE(saved);
 }
 
+// Node 0 leaves all its copying and dropping unfinished.
+struct SlowDepartures : PageFailures {
+  SlowDepartures() {
+    cluster.nodes[0].memory.on_leave = [this](std::shared_ptr<Background> begun) {
+      work = std::move(begun);
+      return true;
+    };
+  }
+
+  std::shared_ptr<Background> work;
+};
+
+TEST_F(SlowDepartures, AWriterWaitsUntilACopyIsReallyGone) {
+  EXPECT_EQ(cluster.load(0, segment, 7), 0);
+  FakeMemory& writer = cluster.nodes[1].memory;
+  writer.touch(cluster.nodes[1].cache, 1, segment, 7, Access::Write);
+  cluster.run_for(1s);
+  EXPECT_EQ(writer.state(1), FakeMemory::State::Waiting);
+  work->finish();
+  cluster.run_for(1ms);
+  EXPECT_EQ(writer.state(1), FakeMemory::State::Running);
+}
+
+TEST_F(SlowDepartures, APageThatIsStillBeingCopiedIsUnsavedAndIsHandedBack) {
+  cluster.store(0, segment, 7, 1);
+  bool saved = false;
+  cluster.nodes[0].cache.save_writes([&] { saved = true; });
+  cluster.run_for(1s);
+  EXPECT_FALSE(saved);
+  cluster.expel(0);
+  cluster.admit(0);
+  cluster.run_for(1ms);
+  EXPECT_EQ(cluster.load(1, segment, 7), 1);
+}
+
 TEST_F(PageFailures, TheLastDetachSavesEverything) {
   for (PageIndex page = 0; page < 2000; ++page) cluster.store(0, segment, page, page + 1);
   cluster.nodes[0].cache.detach(segment);
