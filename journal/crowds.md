@@ -28,13 +28,25 @@ and not three.
 | room for sleepers | most messages a second, at 55 µs a packet | packets for each at head, tail | 6,400 a second after the stall | most, with free packets |
 |---|---|---|---|---|
 | all (before) | 6,050 | 3.0, 2.6 | falls further behind | 11,400 |
-| a quarter | 7,450 | 2.5, 2.1 | on time within 1 s | over 14,800 |
-| **an eighth** | 8,150 | 2.2, 1.9 | on time within 1.5 s | over 14,800 |
+| **a quarter** | 7,450 | 2.5, 2.1 | on time within 1 s | over 14,800 |
+| an eighth | 8,150 | 2.2, 1.9 | on time within 1.5 s | over 14,800 |
 | a sixteenth | 8,450 | 2.2, 1.9 | on time within 1.5 s | over 14,800 |
 
-14,800 is all that the processes offer. A smaller share moves more, but a sleeper waits longer for its turn; an eighth
-has most of the gain. The journal had blamed packets alone, and batching them had not helped. Courtesy to sleepers was
-what made the packets.
+14,800 is all that the processes offer. The journal had blamed packets alone, and batching them had not helped. Courtesy
+to sleepers was what made the packets.
+
+An eighth was shipped first, on that table. On 126 machines it held 1x in one run, but in another, whose head was
+throttled by its host, blocked senders waited up to 370 ms. The model lacked those stalls. With a head that stalls for
+15 ms again and again, on 126 nodes and with funnels, a quarter is better on both counts. A stall fills the queue however
+little is set aside, and a share that is too small then leaves room empty while senders sleep.
+
+| messages a second of 6,400 / `msgsnd` p99 in ms | a half | **a quarter** | an eighth | a sixteenth |
+|---|---|---|---|---|
+| 45 µs a packet, a stall every 100 ms | 6,330 / 127 | all / 22 | all / 29 | all / 37 |
+| 55 µs, every 60 ms | 5,060 / 140 | 6,240 / 182 | 5,960 / 302 | 5,840 / 339 |
+| 45 µs, every 40 ms | 5,040 / 141 | 5,940 / 208 | 5,440 / 344 | 5,320 / 373 |
+
+The kernel used for these runs has no `netem`, so the real programs met delay only on the separate machines.
 
 ## A hot set
 Here newcomers may not pass: on Linux the post itself completes the sleeper's call. So a contended semaphore costs five

@@ -7,7 +7,7 @@ turn. Profiles are from a busy one. The variants are in `06d92a4` and `b513d83`,
 ## The p99 of `msgsnd`
 It was twice `semop`'s, and over the same runs `msgrcv`'s was low. That pointed away from the work and toward who was
 asleep. A home polled for 1 ms after an eager message. One caller draws about 11 queues in that time, and a given node
-serves a quarter of them, so one `msgsnd` in 25 finds a node that has just gone to sleep. The `msgrcv` that follows goes
+serves a quarter of them, so about one `msgsnd` in 25 finds a node that has just gone to sleep. The `msgrcv` that follows goes
 to the same queue, and a `semop` caller draws twice as often.
 
 A home now polls for four times the longest recent gap, from 1 to 4 ms, and goes back to 1 ms after a longer gap.
@@ -17,6 +17,9 @@ A home now polls for four times the longest recent gap, from 1 to 4 ms, and goes
 | 1 ms | 68 | 258 |
 | **1 to 4 ms** | 57 | 143 |
 | Valkey | 227 | 365 |
+
+That is 0.39x, against a target of 0.5x. On a second guest, whose host was busy, three runs gave 0.70x, 0.36x and
+0.70x, for a cause not found. So the target is met in four runs of six.
 
 ## The hand-off
 One hand-off, traced with `perf` at each system call, which slows it (still over TCP):
@@ -48,7 +51,7 @@ whose chains already lie that way, so they are the best that moving a shard coul
 spread, because the hops that it removes are the cheap ones: three sleepers still wake in turn. Placement stays fixed.
 Between real machines the head's place would save two hops of five; that was not measured.
 
-The last row spends ten cores on 700 hand-offs a second, and is still slower than Valkey.
+The last row spends nine cores or more on 700 hand-offs a second, and is still slower than Valkey.
 
 Not built: having the sender's agent wake the tail and the likely receiver's agent while the head wakes. It could save
 one cold step of three, for two more packets a call.
@@ -74,3 +77,10 @@ The second thread had been tried over TCP and left out, for 3 to 8% at the price
 are a larger share. It now starts only while the agent polls, which needs a spare core, and only after two wakes within
 50 µs; it sleeps again after a gap of 300 µs. A queued signal must not outlive its slot or pass an `exec`, so the loop
 sends what is queued before either.
+
+The shipped thread was measured on that second guest, where even Valkey's rate varied by 2x. Against Valkey in the same
+run, `semop` with 64 callers gave 1.7x, 1.5x and 2.1x, messages 1.9x, 2.2x and 1.6x, and messages with 900 callers 2.4x,
+2.7x and 2.2x. The best runs reached 178,000 `semop` and 85,000 messages a second. So 2x with 64 callers is reached in
+some runs and not in most. In that noise, three more attempts showed no clear gain and were dropped: having the second thread
+send the parcels too, reading `/proc/loadavg` a tenth as often, and the compiler flags without link-time optimisation.
+The same runs could not confirm the second thread's own gain, which rests on the first guest's six pairs of six.

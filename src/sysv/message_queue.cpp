@@ -10,7 +10,7 @@ namespace keyspan::sysv {
 namespace {
 
 // Blocked senders are offered one part in this many of a queue's room, and more only while it is half empty.
-constexpr uint64_t kSleepersShare = 8;
+constexpr uint64_t kSleepersShare = 4;
 
 const Send& send_of(const Call& call) { return std::get<Send>(call.request); }
 const Receive& receive_of(const Call& call) { return std::get<Receive>(call.request); }
