@@ -28,6 +28,8 @@ one step decides a race. `ftok` now costs a round trip.
 - **Only the first node's view was kept.** A local file that three nodes had at one path lost its key when the second
   node renamed it. It showed in one run of `ftok.links_and_new_names`, when another node had asked first. Each node's
   device and time of birth are now kept.
+- **Equal times again.** A tmpfs that was mounted anew got an old device number, so its file was compared by time with
+  a record that another machine had last written. One run in two of a crowd of `ftok` callers gave two files one key.
 
 ## What is left
 Equal path and inode number count as one file, because `ftok("/")` and `ftok("/dev/shm")` must agree between machines. So

@@ -33,9 +33,10 @@ FileKeys::Match FileKeys::compare(const File& file, NodeId from, const Sighting&
   }
   const bool both_local = first.reach == Reach::Local && sighting.reach == Reach::Local;
   if (same_node ? !same_device : both_local) return Match::None;
+  if (both_local && file.roamed) return Match::None;  // the times on record may be another machine's
   if (known_and_equal(first.born, sighting.born) || known_and_equal(first.changed, sighting.changed))
     return Match::Time;
-  if (both_local) return file.roamed ? Match::None : Match::InodeReused;
+  if (both_local) return Match::InodeReused;
   const bool differs = (first.born != 0 && sighting.born != 0) ||
                        (first.reach == Reach::Named && sighting.reach == Reach::Named) ||
                        (first.leaf != 0 && sighting.leaf != 0 && first.leaf != sighting.leaf);

@@ -34,6 +34,13 @@ TEST(FileKeys, TellsLocalFilesOfTwoMachinesApart) {
   EXPECT_EQ(keys.resolve(1, local(100, 7)), first);
 }
 
+TEST(FileKeys, IgnoresAnotherMachinesTimeOnAReusedDevice) {
+  FileKeys keys;
+  const int first = keys.resolve(1, local(100, 7));
+  ASSERT_EQ(keys.resolve(2, local(100, 8)), first);
+  EXPECT_NE(keys.resolve(1, local(101, 8)), first);
+}
+
 TEST(FileKeys, FollowsARenamedFile) {
   FileKeys keys;
   keys.resolve(1, local(99, 6));
