@@ -30,7 +30,8 @@ class Network {
   // Drops the outgoing connection and what it holds, so that the next frame skips TCP's back-off.
   virtual void disconnect(const Address& to, Lane lane) = 0;
 
-  // May be lost, repeated, delayed or reordered, but never queues behind frames, nor any other behind parcels.
+  // May be lost, repeated, delayed or reordered, but never queues behind frames, nor any other behind
+  // parcels.
   virtual void send_datagram(const Address& to, Topic topic, const Bytes& datagram) = 0;
 };
 

@@ -17,8 +17,12 @@ class LockInDoubt : public testing::Test {
     declare(Standing::Suspected);
   }
 
-  Thread& semop(int node, absl::InlinedVector<SemOp, 4> ops) { return c.call(node, Operate{set, std::move(ops)}); }
-  std::optional<int64_t> value(int number) { return c.call(0, control(Kind::Set, set, GETVAL, number)).value(); }
+  Thread& semop(int node, absl::InlinedVector<SemOp, 4> ops) {
+    return c.call(node, Operate{set, std::move(ops)});
+  }
+  std::optional<int64_t> value(int number) {
+    return c.call(0, control(Kind::Set, set, GETVAL, number)).value();
+  }
   void declare(Standing standing) {
     c.set_standing(1, standing);
     c.settle();

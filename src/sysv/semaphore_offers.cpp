@@ -17,7 +17,8 @@ bool concerns_one_semaphore(const Call& call) {
   const auto* control = std::get_if<Control>(&call.request);
   if (control == nullptr) return !names_several(ops_of(call));
   const int command = control->command;
-  return command == GETVAL || command == GETPID || command == GETNCNT || command == GETZCNT || command == SETVAL;
+  return command == GETVAL || command == GETPID || command == GETNCNT || command == GETZCNT ||
+         command == SETVAL;
 }
 
 // ---- Passing ----
@@ -58,7 +59,8 @@ bool SemaphoreSet::commutes(const Undo& undo) const {
            undo.list.value_or(entry.answered->subject.undo) == entry.answered->subject.undo;
   };
   return std::ranges::none_of(semaphores_.adjusted(undo), [&](uint16_t number) { return log_of(number); }) &&
-         std::ranges::none_of(logs_, [&](const auto& log) { return std::ranges::any_of(log.second, is_its_own); });
+         std::ranges::none_of(logs_,
+                              [&](const auto& log) { return std::ranges::any_of(log.second, is_its_own); });
 }
 
 // A group must gain no sleeper while it has offers open, or they might never all close.
@@ -139,7 +141,9 @@ void SemaphoreSet::on_claim(Ticket ticket, const Turn& turn) {
 }
 
 void SemaphoreSet::on_lapse(const Turn& turn) {
-  const auto lapsed = [&](const Entry& entry) { return !entry.answered && !sleeper(entry.sleeper).has_offer(); };
+  const auto lapsed = [&](const Entry& entry) {
+    return !entry.answered && !sleeper(entry.sleeper).has_offer();
+  };
   std::vector<std::pair<Groups::Id, size_t>> damaged;
   for (const auto& [group, log] : logs_) {
     const size_t sound = std::ranges::find_if(log, lapsed) - log.begin();

@@ -15,8 +15,8 @@ bool concerns_one_semaphore(const Call& call);
 // A semaphore set and its sleepers.
 //
 // An offer is applied to the values at once and noted in its group's log, so that grants cascade as on Linux.
-// While a group has a log its values are provisional, and only posts to them may run. They join the log, to be
-// replayed if an offer lapses.
+// While a group has a log its values are provisional, and only posts to them may run. They join the log, to
+// be replayed if an offer lapses.
 class SemaphoreSet final : public WaitingRoom {
  public:
   using Description = semid_ds;
@@ -128,7 +128,7 @@ class SemaphoreSet final : public WaitingRoom {
   absl::btree_set<std::pair<std::pair<uint16_t, int32_t>, Ticket>>
       wants_;  // those of Need::Increase, by semaphore and amount
   absl::btree_map<uint16_t, int64_t>
-      stakes_;             // for each semaphore that sleepers name, more than they can move it
+      stakes_;  // for each semaphore that sleepers name, more than they can move it
   Groups groups_;
   std::map<Groups::Id, Log> logs_;
 };

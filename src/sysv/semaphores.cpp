@@ -28,9 +28,7 @@ std::vector<Holder> Semaphores::holders() const {
   return holders;
 }
 
-void Semaphores::open_undo_list(const Call& call) {
-  list_of(call).pid = call.subject.pid;
-}
+void Semaphores::open_undo_list(const Call& call) { list_of(call).pid = call.subject.pid; }
 
 Semaphores::Attempt Semaphores::attempt(const Call& call) {
   const std::span<const SemOp> ops = ops_of(call);

@@ -18,8 +18,8 @@ class WaitingRoom {
   void update(const Origin& from, const Update& update, const Turn& turn);
   void set_standing(const Origin& origin, Standing standing, const Turn& turn);
 
-  // Ends the interrupted calls that are not in doubt. Requires that no undo waits, since that too may yet turn
-  // out to have granted one before its signal.
+  // Ends the interrupted calls that are not in doubt. Requires that no undo waits, since that too may yet
+  // turn out to have granted one before its signal.
   void release_interrupted(const Turn& turn);
 
   // The object is being removed, and has no offer open that others must wait for.

@@ -32,7 +32,8 @@ bool transform(EVP_CIPHER_CTX* cipher, Header& header, const Address& from, cons
   OSSL_PARAM tag[]{OSSL_PARAM_octet_string(OSSL_CIPHER_PARAM_AEAD_TAG, header.tag, sizeof(header.tag)),
                    OSSL_PARAM_END};
   int size = 0;
-  return EVP_CipherInit_ex2(cipher, nullptr, nullptr, bytes(nonce.data()), -1, encrypting ? nullptr : tag) == 1 &&
+  return EVP_CipherInit_ex2(cipher, nullptr, nullptr, bytes(nonce.data()), -1, encrypting ? nullptr : tag) ==
+             1 &&
          EVP_CipherUpdate(cipher, nullptr, &size, bytes(context.data()), sizeof(context)) == 1 &&
          EVP_CipherUpdate(cipher, data, &size, data, text.size()) == 1 &&
          EVP_CipherFinal_ex(cipher, data, &size) == 1 &&
@@ -61,7 +62,8 @@ DatagramCipher::DatagramCipher(const ClusterKey& key, const Address& self)
 }
 
 DatagramCipher::Cipher DatagramCipher::make_cipher(std::string_view purpose,
-                                                   std::initializer_list<PublicKey> parts, bool encrypt) const {
+                                                   std::initializer_list<PublicKey> parts,
+                                                   bool encrypt) const {
   std::string label(purpose);
   for (const PublicKey& part : parts) label.append(part.begin(), part.end());
   Cipher cipher(EVP_CIPHER_CTX_new());
@@ -111,7 +113,8 @@ size_t DatagramCipher::seal(const Address& to, Topic topic, const Bytes& plainte
   return start + plaintext.size();
 }
 
-std::optional<DatagramCipher::Opened> DatagramCipher::open_parcel(const Address& from, std::span<char> sealed) {
+std::optional<DatagramCipher::Opened> DatagramCipher::open_parcel(const Address& from,
+                                                                  std::span<char> sealed) {
   Header& header = header_of(sealed);
   const std::span<char> text = sealed.subspan(sizeof(Header));
   Peer* peer = parcel_peer(from);
@@ -138,10 +141,12 @@ std::optional<DatagramCipher::Opened> DatagramCipher::open(const Address& from, 
   const bool is_known = known != peers_.end() && known->second.public_key == public_key;
   if (!is_known) {
     restarted.opener = make_cipher("datagram", {public_key}, false);
-    if (const auto old = displaced_.find(public_key); old != displaced_.end()) restarted.counters = old->second;
+    if (const auto old = displaced_.find(public_key); old != displaced_.end())
+      restarted.counters = old->second;
   }
   Peer& peer = is_known ? known->second : restarted;
-  if (!peer.counters.others.admits(header.counter) || !transform(peer.opener.get(), header, from, self_, text))
+  if (!peer.counters.others.admits(header.counter) ||
+      !transform(peer.opener.get(), header, from, self_, text))
     return std::nullopt;
   peer.counters.others.add(header.counter);
   if (!is_known) {

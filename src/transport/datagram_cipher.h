@@ -16,8 +16,8 @@ namespace keyspan::transport {
 // Seals datagrams with AES-256-GCM. Their topic, both addresses and the protocol version are authenticated.
 //
 // Each agent process draws an X25519 key. Datagrams other than parcels carry its public half, and are sealed
-// with a key made from that and the cluster key, so they need no handshake. Parcels are sealed with a key that
-// also takes both agents' private halves, so the cluster key alone never opens a recorded one.
+// with a key made from that and the cluster key, so they need no handshake. Parcels are sealed with a key
+// that also takes both agents' private halves, so the cluster key alone never opens a recorded one.
 class DatagramCipher {
  public:
   static constexpr size_t kLargest = kMaxParcel + 25;
@@ -83,7 +83,7 @@ class DatagramCipher {
   PublicKey public_key_{};
   Cipher sealer_;
   uint64_t sealed_ = 0;
-  absl::flat_hash_map<Address, Peer> peers_;           // only those that have proved the key
+  absl::flat_hash_map<Address, Peer> peers_;            // only those that have proved the key
   absl::flat_hash_map<PublicKey, Counters> displaced_;  // of earlier agents at their addresses
 };
 

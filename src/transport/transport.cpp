@@ -57,13 +57,16 @@ Transport::Transport(os::EventLoop& loop, const Address& self, const ClusterKey&
       tls_(key),
       tcp_(bound_socket(SOCK_STREAM, self)),
       datagrams_(loop, self, key,
-                 {.on_datagram = [this](const Address& from, Topic topic, const Bytes& datagram) {
-                    if (topic == Topic::Parcels) counters_.bytes_received += datagram.size();
-                    listener_->on_datagram(from, topic, datagram);
-                  },
-                  .on_stranger = [this](const Address& from) {
-                    refuse(from, "its datagrams are not sealed with this cluster's key and protocol version");
-                  }}),
+                 {.on_datagram =
+                      [this](const Address& from, Topic topic, const Bytes& datagram) {
+                        if (topic == Topic::Parcels) counters_.bytes_received += datagram.size();
+                        listener_->on_datagram(from, topic, datagram);
+                      },
+                  .on_stranger =
+                      [this](const Address& from) {
+                        refuse(from,
+                               "its datagrams are not sealed with this cluster's key and protocol version");
+                      }}),
       workers_(loop, os::Workers::worthwhile()) {
   os::must(listen(tcp_.get(), SOMAXCONN), "cannot listen on " + to_string(self));
   // Edge-triggered, so that running out of descriptors does not make the loop spin.
