@@ -8,10 +8,12 @@ from contextlib import ExitStack
 
 import pytest
 from recording import BIN, LocalCluster, Recording, is_whole, leader, members, status_from, wait_for
+from weather import Weather
 
 LOAD = float(os.environ.get("KEYSPAN_FAULT_LOAD", "0.02"))
 PAGE_LOAD = float(os.environ.get("KEYSPAN_FAULT_PAGE_LOAD", max(LOAD, 0.15)))
 SAVE_MS = int(os.environ.get("KEYSPAN_FAULT_SAVE_MS", "3000"))  # 200 on a machine with cores to spare
+WEATHER = os.environ.get("KEYSPAN_FAULT_WEATHER", "").split()  # options of faults-weather
 SETS = max(24, round(2000 * min(LOAD, 1)) // 2)
 PAGE_SPACING = 5  # as in the recorder
 
@@ -141,6 +143,8 @@ def make_cluster(request, tmp_path):
     def make(nodes=5, config=""):
         (tmp_path / "config.toml").write_text(config)
         clusters.append(stack.enter_context(LocalCluster(nodes, ["--config", tmp_path / "config.toml"])))
+        if WEATHER:
+            stack.enter_context(Weather(clusters[-1], *WEATHER))
         return clusters[-1]
 
     with ExitStack() as stack:

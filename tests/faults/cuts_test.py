@@ -44,6 +44,27 @@ def test_two_nodes_cannot_reach_each_other(scenario, pair):
     run.verdict(killed=[], lost_pages=0)
 
 
+def test_no_third_node_reaches_both(scenario):
+    run = scenario()
+    lone, neighbour, far = [node for node in run.up if node != run.leader()][-3:]
+    before = run.incarnations()
+
+    def expelled():
+        return [node for node, incarnation in run.incarnations().items() if incarnation != before[node]]
+
+    with run.fault("endanger", lone, neighbour, far):
+        run.cluster.drill("cut", lone, "--from", others(run, lone, neighbour))
+        run.cluster.drill("cut", neighbour, "--from", far)
+        wait_for("an expulsion", expelled)
+        run.work(2)
+        run.heal()
+    run.await_whole()
+    victims = expelled()
+    print(f"node{lone} reached only node{neighbour}, which did not reach node{far}; expelled: {victims}")
+    run.rejoin(*victims)
+    run.verdict(killed=victims, lost_pages=0)
+
+
 def test_a_minority_holds_both_copies(scenario):
     run = scenario(nodes=6)
     minority = next(chain for chain in chains_of_sets(run.cluster).values() if sum(n < 3 for n in chain) < 2)

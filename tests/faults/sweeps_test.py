@@ -74,13 +74,14 @@ class Sweepers:
 
 ROLES = {
     "runs": {"update": 0.002, "scan": 0.05},
+    "runs_past_the_cap": {"update": 0, "scan": 0},  # flat out, so that agents hand copies and drops to their workers
     "direct_reads": {"direct": 0.002, "update": 0.02},
     "bursts": {"burst": 0},
 }
 
 
 def begin(scenario, roles):
-    run = scenario(begin=False)
+    run = scenario(begin=False, config="[pages]\ncache_mb = 64\n" if roles == "runs_past_the_cap" else "")
     sweepers = Sweepers(run, ROLES[roles])
     run.begin()
     run.work()
