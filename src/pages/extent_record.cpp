@@ -251,15 +251,31 @@ void ExtentRecord::advance(const Turn& turn) {
 
   PageSet claimed;    // by a waiter further ahead
   PageSet read_turn;  // just given to a reader: the readers behind it share its turn
+  const auto available = [&](const Waiter& waiter) {
+    const PageSet pages = waiter.pages - (waiter.purpose == Purpose::Read ? claimed - read_turn : claimed);
+    return pages.any() ? pages - obstacles(waiter) : pages;
+  };
+  // A thread's turn may be two requests in a row, one to read and one to write.
+  const auto other_half = [&](const Waiter& waiter, ptrdiff_t step) -> const Waiter* {
+    const size_t index = &waiter - queue_.data() + step;
+    const bool is_half =
+        index < queue_.size() && queue_[index].together && queue_[index].origin == waiter.origin;
+    return is_half ? &queue_[index] : nullptr;
+  };
+  const auto is_incomplete = [&](const Waiter& waiter) {
+    const Waiter* before = other_half(waiter, -1);
+    const Waiter* after = other_half(waiter, 1);
+    return available(waiter) != waiter.pages || (before != nullptr && before->pages.any()) ||
+           (after != nullptr && available(*after) != after->pages);
+  };
   for (Waiter& waiter : queue_) {
     const PageSet gone = waiter.purpose == Purpose::Clear ? PageSet() : waiter.pages & lost();
     if (gone.any()) refuse_as_lost(waiter, gone, turn);
     waiter.pages -= gone;
 
     const bool reads = waiter.purpose == Purpose::Read;
-    PageSet ready = waiter.pages - (reads ? claimed - read_turn : claimed);
-    if (ready.any()) ready -= obstacles(waiter);
-    if (waiter.together && ready != waiter.pages && (waiter.pages & wanted_singly).none()) ready = {};
+    const bool waits_on = waiter.together && (waiter.pages & wanted_singly).none() && is_incomplete(waiter);
+    const PageSet ready = waits_on ? PageSet() : available(waiter);
     if (ready.any() && waiter.visit) {
       serve_visits(ready, turn);
     } else if (ready.any()) {
