@@ -25,6 +25,20 @@ TEST_F(Checker, TwoWinnersOfAnExclusiveCreate) {
   rejects("P1 not exactly one");
 }
 
+TEST_F(Checker, AClockThatIsAhead) {
+  call(0, 110, 120, Kind::Create, 0, 7);
+  call(1, 30, 40, Kind::Stat, 0, 7);
+  const auto subtract = [&](const char* text) {
+    std::istringstream offsets(text);
+    subtract_offsets(offsets, history());
+  };
+  rejects("P1 id not linearizable");
+  for (const char* bad : {"1 0", "0 x", "0 0\n1 0\nx"}) EXPECT_ANY_THROW(subtract(bad));
+  header(kAuditor).began += kSecond;
+  subtract("0 0\n1 -100\n2 0\n3 0\n");
+  accepts();
+}
+
 TEST_F(Checker, AShortLivedObjectBesideAnother) {
   call(0, 10, 20, Kind::Create, 0, 7);
   call(0, 50, 60, Kind::Remove, 0, 7);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <cmath>
 #include <cstring>
 #include <fstream>
 #include <set>
@@ -77,6 +78,31 @@ void read_processes(const std::vector<std::filesystem::path>& folders, History& 
     if (ids.empty()) history.plan = header.plan;
     if (header.plan != history.plan || !ids.insert(header.id()).second) {
       throw std::runtime_error(file.string() + " is from another run, or was recorded with other options");
+    }
+  }
+}
+
+void subtract_offsets(std::istream& offsets, History& history) {
+  std::map<uint32_t, double> ahead_ms;
+  for (uint32_t node = 0; offsets >> node;) {
+    if (!(offsets >> ahead_ms[node]) || std::abs(ahead_ms[node]) > 1e9) {
+      throw std::runtime_error(fmt::format("the clock offset of node {} is not a time", node));
+    }
+  }
+  if (!offsets.eof()) throw std::runtime_error("expected NODE MILLISECONDS on each line of the offsets");
+  for (Process& process : history.processes) {
+    Header& header = process.header;
+    const auto ahead = ahead_ms.find(header.node);
+    if (ahead == ahead_ms.end())
+      throw std::runtime_error(fmt::format("node {} has no clock offset", header.node));
+    const auto correct = [&](Nanos& time) {
+      if (time != 0) time -= static_cast<Nanos>(ahead->second * kMillisecond);  // 0 means never
+    };
+    for (Nanos* time : {&header.began, &header.finished, &header.unwatched.start, &header.unwatched.end})
+      correct(*time);
+    for (Record& record : process.records) {
+      correct(record.start);
+      correct(record.end);
     }
   }
 }

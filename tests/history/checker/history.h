@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <istream>
 #include <map>
 #include <string>
 #include <vector>
@@ -35,6 +36,9 @@ struct History {
 
 // Reads every *.history file in and below the folders. Throws if one is damaged or from another run.
 void read_processes(const std::vector<std::filesystem::path>& folders, History& history);
+
+// Each line is `NODE MILLISECONDS`: how far that node's clock was ahead. Throws unless every node has one.
+void subtract_offsets(std::istream& offsets, History& history);
 
 std::string describe(const Process& process);
 std::string describe(const Process& process, const Record& record);

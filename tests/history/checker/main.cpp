@@ -29,6 +29,7 @@ int run(int argc, char** argv) {
   Assumptions& assumed = history.assumed;
   std::vector<std::filesystem::path> folders;
   std::string fault_log;
+  std::string offsets_file;
   std::string json_file;
   Nanos window = 5 * kSecond;
   bool dump = false;
@@ -37,6 +38,8 @@ int run(int argc, char** argv) {
       ->required()
       ->check(CLI::ExistingDirectory);
   app.add_option("--faults", fault_log, "The fault log")->check(CLI::ExistingFile);
+  app.add_option("--offsets", offsets_file, "Lines of NODE MILLISECONDS: how far each clock was ahead")
+      ->check(CLI::ExistingFile);
   add_milliseconds(app, "--skew-ms", assumed.skew,
                    "The most that two clocks differ, the fault log's included");
   add_milliseconds(app, "--save-ms", assumed.save_within, "A page left alone this long must not be lost");
@@ -53,6 +56,7 @@ int run(int argc, char** argv) {
 
   if (std::ifstream log(fault_log); log) history.faults = Faults(log);
   read_processes(folders, history);
+  if (std::ifstream offsets(offsets_file); offsets) subtract_offsets(offsets, history);
   if (dump) {
     print_calls(history);
     return 0;
