@@ -22,15 +22,30 @@ Fixed group leaders, the idea in [packets.md](packets.md), would add the hop to 
 objects in the map.
 
 ## Results
-| 99 callers, 16,000 calls a second, 2 ms round trip, in a unit test's network | |
+| 99 callers, 16,000 calls a second, 2 ms round trip, in a unit test's network; six funnels (`7d4569d`) | |
 |---|---|
 | packets at the hot node | 6,300 a second |
 | longest wait when a funnel dies and is suspected after 250 ms | under 300 ms |
 | the same if it is never suspected | 714 ms |
 
+| 1x on rented two-core machines, one run a row | the hottest head's packets in / out | held | `msgsnd` p99, from the call |
+|---|---|---|---|
+| 126, no funnels | 16,600 / 3,500 | nearly | 310 ms |
+| 126, six funnels | 7,500 / 6,200 | but for 15 calls; the hottest queue stayed full | 212 ms |
+| the same with other keys, and so another head | 6,900 / 7,100 | yes | 11 ms |
+| 144, with funnels, for 36 s | | no: 38,500 messages a second | 327 ms |
+| 144, four funnels and compact integers (`12301e9`), two runs of 20 s | | yes | 9 to 10 ms |
+
+So 1x is at the edge of these machines, and depends on whether the host throttles the hottest head. 1.25x was not held.
+
+Once a head keeps up, it sends more: its parcels to the tail are full, so their number follows the bytes. Most of a
+command's bytes were the zeros of wide integers, so calls now write seven bits a byte. The council's log keeps its format.
+Four funnels fill their bundles sooner than six. The estimate for both changes was a quarter fewer packets at the head.
+The runs do not confirm it: each had other machines and keys, and their busiest receivers still took 6,600 to 7,800 a second.
+
 ## What it costs
 The hop and the wait add about 1.5 ms to each call of the crowded node, and a *full* queue's rate is bound by the round
-trip. In the simulator, with 126 nodes, packets that cost nothing and a tail stalled for 50 ms:
+trip. In the simulator at `7d4569d`, with 126 nodes, packets that cost nothing and a tail stalled for 50 ms:
 
 | messages a second on one queue | direct: latest `msgsnd` and `msgrcv` pair | through funnels |
 |---|---|---|

@@ -18,7 +18,8 @@ other agents wait.
 | and at most eight wake-ups a turn, so that packets leave between them (`KS_WAKES` in `e1572a4`) | 8.6, 9.2, 10.0 s |
 
 After the sharing, 45% of the agents' time is the signal that wakes each caller. Rationing those signals seemed to give
-7 s on the busy guest, but that run had happened on a quiet moment. It was removed.
+7 s on the busy guest, but that run had happened on a quiet moment. It was removed. With a second thread for the
+signals (`a518267`), one run on a quiet guest took 7.1 s.
 
 ## Why sharing is exact
 It had been rejected because a creator and a later opener can get different answers from the same arguments. That

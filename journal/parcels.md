@@ -50,7 +50,30 @@ packets to 3.7. The rest of that story, on real machines, is in [funnels.md](fun
 
 What is left with 64 callers of messages is flat. The wake signal takes 29% of an agent's time, sending 23%, and
 receiving and `epoll` 9%. In user space, sealing takes 5%, System V's rules 4%, replication 4%, and cords, encoding and
-allocation 3% each.
+allocation 3% each. Link-time optimisation made no difference that a busy guest could show, and was not taken.
+
+With a second thread for the wake signals and compact integers (`a518267`), two runs on a quiet guest gave 161,000 and
+172,000 `semop`, 75,000 and 83,000 messages, and 93,000 and 108,000 with 900 callers. Valkey, in one run, gave 86,000,
+40,000 and 50,000. That is 1.9 to 2.2 times its rate, with each agent on up to two cores.
+
+## 150 nodes on one machine still do not hold 1x
+| quiet guest, one run of 4 s each | `semop` p50 / p99, from its scheduled moment | an agent's CPU |
+|---|---|---|
+| 0.25x, TCP (`625ed89`) | 1.4 / 9.1 ms | 10.5% |
+| 0.25x, parcels (`a518267`) | 0.7 / 3.2 ms | 8.7% |
+| 0.5x, TCP | 7.7 / 41 ms | 13.3% |
+| 0.5x, parcels | 3.2 / 18 ms | 12.4% |
+| 1x, parcels | falls behind, at 43,000 `semop` a second of 60,000 | 14.2% |
+
+A third fewer packets saved only a sixth of the time, because a bare acknowledgement never woke an agent. At 0.25x the agents
+wake 134,000 times a second for 13.5 cores: 100 µs a wake-up. In a profile taken while this benchmark opens its objects, 65%
+of their time is the kernel's, led by waking another core (14%) and the switch of tasks (9%). The leading functions in user
+space are the first to touch each cold structure: `malloc`, the peer's record, the member's, the cipher's.
+
+A call needs four wake-ups of agents, so the next attempt was to share them: an agent that had just worked napped for
+700 µs (`KS_NAP_US` in `e1572a4`). Asked for 0.7x on the busy guest, it reached 35,800 `semop` a second, against 29,500 in a later run
+without. That is still short, and a call's p50 was 6 ms. An agent with a machine of its own would only lose by it, so it
+was removed.
 
 With 1% of all packets dropped and an MTU of 1,500, one run each on a busy guest:
 
@@ -84,4 +107,5 @@ cannot cross a cut, so a tail would find a cut half a second later. And every ca
 
 ## Not measured
 The gathering of small messages, which holds a busy stream for a quarter of the round trip and then sends only full
-parcels, is off on loopback. Only a unit test and the simulator exercise it here.
+parcels, is off on loopback. Unit tests and the simulator exercise it, and it ran on the rented
+machines, but never against a build without it.
