@@ -114,7 +114,8 @@ void Membership::hold_expulsions_if_most_are_silent() {
   no_expulsion_until_ = context_.now() + ledger_.map().settings.lease;
 }
 
-// Of two nodes that both hear the leader but not each other, shuns the one in more such quarrels.
+// Of two nodes that both hear the leader but not each other, shuns the one that hears it only through a
+// third, or else the one in more such quarrels.
 void Membership::settle_complaints() {
   const Time now = context_.now();
   const auto in_good_standing = [&](NodeId node) {
@@ -132,7 +133,9 @@ void Membership::settle_complaints() {
   const auto blame = [&](NodeId node) {
     const auto quarrels = std::ranges::count_if(
         complaints_, [&](const auto& each) { return each.first.first == node || each.first.second == node; });
-    return std::tuple(node != context_.self.node, quarrels, !has_voter(raft_.log().voters(), node));
+    const bool cut_from_leader = context_.post.detour(roster_.find(node)->address).has_value();
+    return std::tuple(node != context_.self.node, cut_from_leader, quarrels,
+                      !has_voter(raft_.log().voters(), node));
   };
   const auto [reporter, peer] = ripe->first;
   const NodeId loser = blame(reporter) > blame(peer) ? reporter : peer;

@@ -188,6 +188,22 @@ TEST_P(Council, OnlyALastingQuarrelExpelsOneOfThePair) {
   EXPECT_TRUE(cluster.settles());
 }
 
+TEST_P(Council, AQuarrelIsBlamedOnTheNodeThatIsAlsoCutFromTheLeader) {
+  TestCluster& cluster = boot();
+  const int lone = 3 + static_cast<int>(cluster.draw(2));
+  const int leader = cluster.leader();
+  cluster.cuts.insert({{lone, leader}, {leader, lone}});
+  cluster.run(5s);
+  for (int report = 0; report < 5; ++report) {
+    cluster.agent(3).participant->report_unreachable(cluster.agent(4).id);
+    cluster.agent(4).participant->report_unreachable(cluster.agent(3).id);
+    cluster.run(1s);
+  }
+  cluster.run(5s);
+  EXPECT_EQ(cluster.agent(lone).expulsions, 1);
+  EXPECT_EQ(cluster.expulsions(), 1);
+}
+
 TEST_P(Council, LostVotersAreReplacedAndNewcomersStillJoin) {
   TestCluster& cluster = boot({.nodes = 8});
   for (const int machine : {0, 1}) {

@@ -10,7 +10,8 @@ constexpr int kProcessesPerNode = 6;
 constexpr int kStormKeys = 2300;
 constexpr int kOpensPerProcess = 20;
 constexpr int kSharedOpens = 10;
-constexpr Duration kPatience = 180s;
+constexpr Duration kPatience = 60s;
+constexpr Duration kColdStormPatience = 180s;  // each key may wait seconds for new paths
 
 struct Storm {
   int winners = 0;
@@ -39,7 +40,8 @@ void run_everywhere(Cluster& cluster, const std::function<Task(Process&)>& progr
       processes.back()->run(program);
     }
   }
-  for (const Instant end = cluster.sim().now() + kPatience;
+  const Duration patience = cluster.blueprint().weather.cold_start > 0ns ? kColdStormPatience : kPatience;
+  for (const Instant end = cluster.sim().now() + patience;
        !std::ranges::all_of(processes, &Process::exited);) {
     cluster.sim().require(cluster.sim().now() < end, "storm: some calls were never answered");
     cluster.sim().run_for(1ms);
