@@ -56,11 +56,11 @@ class Sweepers:
         """Returns the lost pages."""
         self.run.await_whole()
         living = [seat for seat, (_, process) in enumerate(self.seats) if process.poll() is None]
-        assert {self.seats[seat][0] for seat in living} == set(self.run.up)
         wait_for("every sweeper to work", lambda: all(self._column(3, seats=True)[seat] for seat in living))
         for _, process in self.seats:
             process.terminate()
         assert not "".join(process.communicate(timeout=PATIENCE)[0] for _, process in self.seats)
+        assert {self.seats[seat][0] for seat in living} == set(self.run.up)
         assert 1 not in [process.returncode for _, process in self.seats]
         assert not any(self.seats[seat][1].returncode for seat in living)
         before = self._column(3)

@@ -19,7 +19,7 @@ WEATHERS = {
 @pytest.mark.parametrize("weather", WEATHERS)
 def test_random_faults_in_bad_weather(scenario, weather, pages):
     draw = random.Random(SEED)
-    run = scenario(racers=4, **pages)
+    run = scenario(racers=6, **pages)
     with Weather(run.cluster, *WEATHERS[weather]) as line:
         run.note("disturb", *run.up)
         for _ in range(STEPS):

@@ -128,6 +128,10 @@ class Player {
     while (!stopping()) {
       const Nanos tick = next_tick(kTick) / kTick;
       const auto key = [&](int age) { return static_cast<uint32_t>((tick - age) % kRacedKeys); };
+      if (load_.racers_per_seat > 1 && one_in(2)) {
+        look_on(one_in(2) ? key(0) : key(2));
+        continue;
+      }
       if (const auto id = calls_.create(key(0))) ids[key(0)] = id;
       if (const auto id = calls_.find(key(1))) ids[key(1)] = id;
       if (const auto id = ids[key(2)]) {
@@ -175,6 +179,14 @@ class Player {
   uint32_t skewed(uint32_t limit) {
     const double draw = std::pow(std::uniform_real_distribution<>()(random_), 1.3);
     return std::min<uint32_t>(limit * draw, limit - 1);
+  }
+
+  // While others create or remove it. An answer that was meant for an earlier lookup would be stale.
+  void look_on(uint32_t key) {
+    for (int left = 8; left > 0; --left) {
+      calls_.find(key);
+      sleep_until(now() + below(3 * kMillisecond));
+    }
   }
 
   void lock_something() {
