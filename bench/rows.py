@@ -12,7 +12,7 @@ class Row:
 
 
 _ONE = "--seconds 2 --peer-shards 1"
-_MANY = "--seconds 2 --peer-shards 8 16"
+_MANY = "--seconds 2 --peer-shards 16"  # Sixteen primaries beat eight in each of these rows.
 _MIX = "semop_per_s semop_p50_us semop_p99_us msgsnd_p99_us msgrcv_p99_us agent_cpu_mean_percent agent_cpu_max_percent"
 _PAGES = "first_fill_gb_per_s sequential_read_gb_per_s strided_read_gb_per_s rewrite_gb_per_s"
 _COSTS = (
@@ -34,7 +34,7 @@ ROWS = {
     "hot-queue": Row("throughput", f"hot-queue {_ONE}", "msgrcv_per_s"),
     **{
         f"mix-{multiple}": Row("load", f"mix --multiplier {multiple} --seconds 3 --peer-shards 16", _MIX)
-        for multiple in [0.1, 0.25, 1]
+        for multiple in [0.1, 0.25, 0.5, 1]
     },
     "idle": Row("load", "idle --seconds 3", "agent_cpu_mean_percent agent_cpu_max_percent agent_memory_max_mb", False),
     "create-race": Row("storms", "create-race", "answer_max_us", False),
