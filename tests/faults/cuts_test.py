@@ -52,17 +52,16 @@ def test_no_third_node_reaches_both(scenario):
     def expelled():
         return [node for node, incarnation in run.incarnations().items() if incarnation != before[node]]
 
-    with run.fault("endanger", lone, neighbour, far):
+    with run.fault("endanger", lone):
         run.cluster.drill("cut", lone, "--from", others(run, lone, neighbour))
         run.cluster.drill("cut", neighbour, "--from", far)
         wait_for("an expulsion", expelled)
         run.work(2)
         run.heal()
     run.await_whole()
-    victims = expelled()
-    print(f"node{lone} reached only node{neighbour}, which did not reach node{far}; expelled: {victims}")
-    run.rejoin(*victims)
-    run.verdict(killed=victims, lost_pages=0)
+    assert expelled() == [lone]
+    run.rejoin(lone)
+    run.verdict(killed=[lone], lost_pages=0)
 
 
 def test_a_minority_holds_both_copies(scenario):
