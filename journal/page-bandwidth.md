@@ -67,6 +67,17 @@ does not.
 | 6. `Forewarn` recalls read copies up to 32 MB ahead of a rewrite (1c57311) | rewrite | 0.79-0.87 | 0.90-0.94 |
 | 7. `MADV_RANDOM` on attachments (c32b83d) | rewrite | 0.88, 0.88 | 1.11, 1.19 |
 
+At 607bd03 on the quiet machine, `bench/run pages --megabytes 4096`, three runs in order:
+
+| | first fill | first read | strided | rewrite |
+|---|---|---|---|---|
+| the guest's first use of that memory | 0.49 | 0.20 | 0.68 | 1.42 |
+| second | 1.28 | 1.04 | 0.84 | 1.55 |
+| third | 1.34 | 1.06 | 0.88 | 1.57 |
+
+Strided reads still miss. They cost what the first read does, and a request and a fill for each 256 KB besides: 18.7 s of
+the agents' time against 15.7 s, for 1 GB on the busy machine.
+
 **Strided.** The guesses were the cause after all. Each pass learned its width anew, a quarter more at each wait, and
 every wait queued behind seven readers' megabytes: 5,813 waits became 989. The width always overshot, which made the next
 pass's rows ragged. Separately, shards are dealt to nodes in turn, so rows 4 MB apart all came from three nodes of

@@ -10,6 +10,10 @@ Every checksum was the bare kernel's.
 | 3f67cd8 | 1.00 | 9.97 | 2.11 | 9.88 | 22.92 |
 | 21f65c2 | 0.85 | 9.47 | 1.12 | 9.24 | 20.73 |
 
+The target is 1.15x on about 30 s of work. At 607bd03, `bench/run imaging --seconds 3.5` gave 1.12x, 1.11x and 1.19x:
+41.0, 38.3 and 38.0 s against 36.6, 34.3 and 32.0. So the median meets it, and one run of three does not. The host was
+short of processors: the guest waited 23 to 91 s for them in each round, against 1 to 5 s in the runs above.
+
 ## Finding the gap
 A copy of the job with a timer around each step, and the agents' counters and processor time at each phase's end. The
 machine was busy, so the counts are better than the times. 8 nodes, 1 GB, 512 shots:
@@ -34,9 +38,9 @@ reads, bands and updates together. The agents' profile is flat. A quarter is wak
 | Threads are used only when the loop is behind (b57980b) | a hand-over is two wake-ups, and the threads lacked the loop's short time slice | 10.2, 9.3 and 8.9 s for neither, the slice, and both. With no threads at all, 10.7. One run each: within the noise, but for the load without threads, 2.6 s against 1.0 |
 | A slab's end is measured (3bd8263) | pages read ahead were mapped with the slab, so the next was expected to be that long too | slabs of 432 or 576 pages fetch 1.20 times what is read, not 1.36; of 144 or 288, 1.38 and not 1.71 |
 
-`tools/demo --nodes 4 --model-mb 4096 --shots 128 --receivers 64` then took 8.3 s against the bare kernel's 4.2 s, in
-one run on the busy machine. An earlier run on the quiet one had taken 29.7 against 4.6, of which 13.2 s was the load:
-mostly a guest's first touch of its memory, we now think, since the load never took over 5.1 s here.
+`tools/demo --nodes 4 --model-mb 4096 --shots 128 --receivers 64` took 11.0 s against the bare kernel's 4.8 s at
+607bd03, in one run on the quiet machine. An earlier run had taken 29.7 against 4.6, but the two are not comparable: its
+load took 13.2 s, probably because the guest had never touched that memory. This time it had.
 
 ## Not done
 | Option | Why not |
