@@ -7,12 +7,12 @@
 #include <set>
 
 #include "base/codec.h"
-#include "links/links.h"
+#include "links/test_end.h"
 
 namespace keyspan::links {
 namespace {
 
-class FunnelTest : public testing::Test, Clock {
+class FunnelTest : public testing::Test, public TestEnd::Wire {
  protected:
   static constexpr uint32_t kHot = 1;
   static constexpr uint32_t kNodes = 100;
@@ -26,22 +26,9 @@ class FunnelTest : public testing::Test, Clock {
     KS_FIELDS(number, sent, text)
   };
 
-  struct End : Network, Links::Listener {
-    End(FunnelTest& test, uint32_t id) : test(test), id(id), links(id, test.map_, test, *this, *this, id) {}
+  struct End : TestEnd {
+    End(FunnelTest& test, uint32_t id) : TestEnd(test, id), test(test) {}
 
-    void send(const Address& to, Lane lane, Bytes frame) override {
-      ++test.frames_;
-      test.carry(id, to.ip,
-                 [from = Address{id}, lane, frame](Links& links) { links.on_frame(from, lane, frame); });
-    }
-    void send_datagram(const Address& to, Topic topic, const Bytes& datagram) override {
-      EXPECT_LE(datagram.size(), max_size(topic));
-      if (topic == Topic::Parcels && to.ip != kHot) test.funnels_.insert(to.ip);
-      test.carry(id, to.ip, [from = Address{id}, topic, datagram](Links& links) {
-        links.on_datagram(from, topic, datagram);
-      });
-    }
-    void disconnect(const Address&, Lane) override {}
     void on_unreachable(NodeId) override { ADD_FAILURE(); }
     void on_message(NodeId from, Bytes message) override {
       const Letter letter = decode<Letter>(message).value();
@@ -50,8 +37,6 @@ class FunnelTest : public testing::Test, Clock {
     }
 
     FunnelTest& test;
-    uint32_t id;
-    Links links;
     int64_t sent = 0;
     int64_t delivered = 0;
   };
@@ -64,9 +49,13 @@ class FunnelTest : public testing::Test, Clock {
   }
 
   Time now() const override { return now_; }
-  WallTime wall() const override { return {}; }
 
-  void carry(uint32_t from, uint32_t to, std::function<void(Links&)> arrive) {
+  bool passes(uint32_t to, Topic topic, const Bytes&) override {
+    if (topic == Topic::Parcels && to != kHot) funnels_.insert(to);
+    return true;
+  }
+
+  void carry(uint32_t from, uint32_t to, std::function<void(Links&)> arrive) override {
     if (from == dead_ || to == dead_) return;
     to_hot_ += to == kHot ? 1 : 0;
     wire_.emplace_back(now_ + delay_, to, std::move(arrive));
@@ -101,13 +90,11 @@ class FunnelTest : public testing::Test, Clock {
 
   Time now_{100s};
   Duration delay_ = 1ms;
-  ClusterMap map_;
   std::map<uint32_t, End> ends_;
   std::mt19937 random_{1};
   std::deque<std::tuple<Time, uint32_t, std::function<void(Links&)>>> wire_;
   uint32_t dead_ = 0;
   int to_hot_ = 0;
-  int frames_ = 0;
   Duration slowest_{};
   std::set<uint32_t> funnels_;
 };

@@ -7,35 +7,20 @@
 #include <set>
 
 #include "base/codec.h"
+#include "links/test_end.h"
 
 namespace keyspan::links {
 namespace {
 
 // Three nodes, whose address is their id, on a network that loses whatever crosses a cut.
-class LinksTest : public testing::Test, Clock {
+class LinksTest : public testing::Test, public TestEnd::Wire {
  protected:
-  struct End : Network, Links::Listener {
-    End(LinksTest& test, uint32_t id) : test(test), id(id), links(id, test.map_, test, *this, *this, id) {}
+  struct End : TestEnd {
+    using TestEnd::TestEnd;
 
-    void send(const Address& to, Lane lane, Bytes frame) override {
-      ++test.frames_;
-      test.carry(id, to.ip,
-                 [from = Address{id}, lane, frame](Links& links) { links.on_frame(from, lane, frame); });
-    }
-    void send_datagram(const Address& to, Topic topic, const Bytes& datagram) override {
-      EXPECT_LE(datagram.size(), max_size(topic));
-      if (test.drops_(topic, datagram)) return;
-      test.carry(id, to.ip, [from = Address{id}, topic, datagram](Links& links) {
-        links.on_datagram(from, topic, datagram);
-      });
-    }
-    void disconnect(const Address&, Lane) override {}
     void on_message(NodeId, Bytes message) override { got.emplace_back(message); }
     void on_unreachable(NodeId peer) override { unreachable.insert(peer); }
 
-    LinksTest& test;
-    uint32_t id;
-    Links links;
     std::vector<std::string> got;
     std::set<NodeId> unreachable;
   };
@@ -48,9 +33,10 @@ class LinksTest : public testing::Test, Clock {
   }
 
   Time now() const override { return now_; }
-  WallTime wall() const override { return {}; }
 
-  void carry(uint32_t from, uint32_t to, std::function<void(Links&)> arrive) {
+  bool passes(uint32_t, Topic topic, const Bytes& datagram) override { return !drops_(topic, datagram); }
+
+  void carry(uint32_t from, uint32_t to, std::function<void(Links&)> arrive) override {
     ++packets_;
     if (!cuts_.contains({from, to}) && random_() % 100 >= loss_percent_)
       wire_.emplace_back(to, std::move(arrive));
@@ -89,7 +75,6 @@ class LinksTest : public testing::Test, Clock {
 
   Time now_{100s};
   Duration step_ = 10ms;  // also how long a packet takes
-  ClusterMap map_;
   std::map<uint32_t, End> ends_;
   std::set<std::pair<uint32_t, uint32_t>> cuts_;
   unsigned loss_percent_ = 0;
@@ -97,7 +82,6 @@ class LinksTest : public testing::Test, Clock {
   std::deque<std::pair<uint32_t, std::function<void(Links&)>>> wire_;
   std::vector<std::string> sent_;
   int packets_ = 0;
-  int frames_ = 0;
   std::function<bool(Topic, const Bytes&)> drops_ = [](Topic, const Bytes&) { return false; };
   bool shuffles_ = false;
 };
