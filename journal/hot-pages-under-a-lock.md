@@ -36,3 +36,6 @@ apart.
 Flat out this pattern is nowhere near 10 times the plain protocol, and no page protocol can take it there. Each
 semaphore has one holder at a time, and passing it on takes five hops. A writer's fetch and save add three each, and a
 reader's fetch three. Plain, the average is 12.5 hops; now it is 9.5; with free pages it would be 5.
+
+The page now moves 320 times a second on a quiet machine, against 185 before and a target of 200. Each write is one move,
+so the target was met only by being slow. Only running the loop at the shard would lower it.

@@ -19,7 +19,7 @@ The tail was full, and nearly all of it went on what it must do once for each ca
 
 That ruled out, unbuilt, everything that only shrinks a visit: caching code at the shard by hash, sending only the
 registers used, and forwarding effects to the tail. Together they could save a few percent of the tail. Read copies do not
-help either: in the most read-mostly pattern, a page is written about three times between two reads by one node.
+help either: in the most read-mostly pattern, a page is written about four times between two reads by one node.
 Reading at the tail alone would need a lease there, and every failover would then wait for it to end.
 
 ## Lodging
@@ -49,14 +49,14 @@ It was 0.3 s at worst, and was put down to first connections. There were three c
 
 | Cause | Cure | Worst access in the warm-up, 32 nodes, shared machine |
 |---|---|---|
-| TLS handshakes | small messages became datagrams | from 40-150 ms to 55-85 |
+| TLS handshakes | small messages became datagrams | from 40-150 ms to 55-100, with the first lodging's stall |
 | a queue of moves formed before eight conflicts had been counted, and a request with guesses counted for nothing | each writer in the queue now counts | 16 to 33 ms |
 | the agent's descriptor table is shared, so each doubling waits for an RCU grace period | it is sized at start (68d02a2) | 8 to 12 ms |
 
 The last was found from a trace in which the head did nothing at all for 16 ms. Holds were the first suspect, wrongly.
 
 ## Growth to 64 nodes, and the bystanders
-On a quiet 32-core guest, at 03dd677, tickets 1 ms apart, medians of three:
+On a 32-core guest that ran nothing else, at 03dd677, tickets 1 ms apart, medians of three:
 
 | | Read p99, 8 nodes | 32 | 64 | Visits a second, 64 | `semop` p99 meanwhile, 32 and 64 |
 |---|---|---|---|---|---|
@@ -64,10 +64,14 @@ On a quiet 32-core guest, at 03dd677, tickets 1 ms apart, medians of three:
 | and the agent polls for the thread's stop (2f810a2) | | 1.48 | 10.6 | 15,200 | 1.3, 8.0 |
 | or polls for 200 µs after any work (the same) | | 2.54 | 7.6 | 20,300 | 1.8, 5.9 |
 
-Neither kind of polling is kept. At 64 nodes no agent is busy: on the shared machine the busiest took 0.4 of a core, all
-of them 9, and it carried 34,000 visits a second with a median of 0.54 ms. The quiet guest carried fewer. Its cores halt
-when idle, and it reported 13 to 23 s of waiting for its host in each minute, so the likely limit is the rate at which a
-guest can wake halted cores. That is not proved.
+Neither kind of polling is kept. That guest's cores waited 13 to 23 s a minute for their host. Another waited 0.5 s, and
+gave 0.86 ms on 8 nodes and 2.15 on 64, against 1.06 and 2.54 before lodging. So lodging helped at both sizes, and left
+the growth at 2.5x. It did not help the bystanders' misses, which stay at 1.2x to 1.5x their usual p99. The runs took a
+quarter more processor time, perhaps because four chains batch less than one.
+
+At 64 nodes no agent is busy: on the shared machine the busiest took 0.4 of a core and all of them 11, for 34,000 visits
+a second. The profile is flat but for waking and switching. So the likely limit, for the bystanders too, is how fast one
+guest can wake its cores. That is not proved.
 
 A wrong guess: `PTRACE_DETACH` wakes the thread under the kernel's one task-list lock, which all the nodes of one machine
 share. But 128 pairs of processes that did nothing except attach, stop and detach managed 100,000 a second on the shared

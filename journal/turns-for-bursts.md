@@ -28,6 +28,8 @@ All on 32 nodes of a shared machine, single runs.
   nothing. The simulator did not find this; rereading the guarantee did. Each turn now hashes its pages before and after.
   Forgetting a page after two turns without a change cut the status table from 3.4 to 0.4 million, because a thread that
   meets a read-only page has no time to write the others. Such a turn now counts a quarter as much.
+- **A turn's reads and writes were granted at different times**, so some threads never showed that they wrote the rest:
+  the least-served node of the status table had 2% of its share. Both halves are now granted together (893c078): 49%.
 
 ## Telling a burst from work
 Turns win only if the work between accesses is under about a turn's length divided by three times the nodes: 4 µs here.
