@@ -106,6 +106,9 @@ fallback punched the last huge page only up to the segment's end, and the kernel
 was older than this work, in the part that its entry calls reasoned and not tested.
 
 ## What failed
+- The test in which two threads fork hung about once in ten runs on a busy machine. A page that was allocated and never
+  mapped is spliced as the kernel's page of zeros, so the fallback's punch freed its folio, and the count of a freed
+  folio was taken for a pin that never ended. It needed no pin at all.
 - bpftool's light skeleton would have needed no libbpf at run time. The code that the installed bpftool generates does
   not compile against Debian 12's libbpf headers.
 - `MADV_COLLAPSE` of an empty range drains every core on 6.12, more cheaply than `move_pages`, and none on 7.3.

@@ -206,6 +206,15 @@ TEST_F(Stashing, ALaterFillWins) {
   EXPECT_EQ(*memory.page(7), 'b');
 }
 
+// The pipe gets the kernel's page of zeros for these, so the punch frees them.
+TEST_F(Stashing, KeepsNoPageThatWasAllocatedAndNeverUsed) {
+  file.punch({0, 600});
+  file.allocate({0, 600});
+  drain_every_core();
+  ASSERT_TRUE(file.unmap({0, 600}));
+  EXPECT_TRUE(puts_back_all_but(600));
+}
+
 TEST_F(Stashing, CanBeForced) {
   const os::Fd reference = refer_to(memory.page(7));
   ASSERT_TRUE(file.unmap({7, 1}));

@@ -60,10 +60,12 @@ void Stash::put_back(int file, pages::PageRange forced) {
   for (size_t i = 0; i < pages_.size(); ++i) {
     const Page page = pages_[i];
     const Pipe& pipe = pipe_of(page.index);
+    // A page that was allocated and never used is spliced as zeros, so the punch has freed its folio.
+    const bool in_use = counts[i].extra != kUnknownRefs && counts[i].extra > own[counts[i].folio];
     if (page.cancelled) {
       std::array<char, kPageSize> unwanted;
       KS_CHECK(read(pipe.out.get(), unwanted.data(), kPageSize) == kPageSize);
-    } else if (counts[i].extra <= own[counts[i].folio] || contains(forced, page.index)) {
+    } else if (!in_use || contains(forced, page.index)) {
       off_t offset = page.index * kPageSize;
       splice_all(pipe.out.get(), nullptr, file, &offset, kPageSize);
     } else {
