@@ -7,7 +7,7 @@
   [] {                                                                        \
     const char* start = nullptr;                                              \
     const char* end = nullptr;                                                \
-    asm(".pushsection .rodata; .intel_syntax noprefix; 8:" lines              \
+    asm(".pushsection .text.samples; .intel_syntax noprefix; 8:" lines        \
         "; 9: .att_syntax; .popsection; lea 8b(%%rip), %0; lea 9b(%%rip), %1" \
         : "=r"(start), "=r"(end));                                            \
     return std::string_view(start, end);                                      \
