@@ -9,6 +9,7 @@
 #include <sys/mman.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
@@ -92,6 +93,16 @@ uint64_t add_by_direct_read(uint64_t* word) {
   if (pread(scratch, word, kPageSize, 0) == kPageSize) return block[0];
   must(errno == EFAULT, "pread");
   siglongjmp(on_bus_error, 1);
+}
+
+// A page cannot be protected while its process is inside fork, so the agent must take it another way.
+uint64_t add_and_fork(uint64_t* word) {
+  const uint64_t value = add(word);
+  if (draw() % 4 != 0) return value;
+  const pid_t child = fork();
+  if (child == 0) _exit(0);
+  must(child > 0 && waitpid(child, nullptr, 0) == child, "fork");
+  return value;
 }
 
 // `access` returns the word's value afterwards.
@@ -194,6 +205,7 @@ int main(int count, char** arguments) {
   const std::map<std::string, void (*)()> roles{{"update", update_runs},
                                                 {"scan", scan_something},
                                                 {"burst", burst},
+                                                {"fork", [] { update_run(96, add_and_fork); }},
                                                 {"direct", [] { update_run(4, add_by_direct_read); }}};
   for (; stopping == 0; usleep(std::stod(arguments[4]) * 1e6)) roles.at(role)();
 }

@@ -76,6 +76,7 @@ ROLES = {
     "runs": {"update": 0.002, "scan": 0.05},
     "runs_past_the_cap": {"update": 0, "scan": 0},  # flat out, so that agents hand copies and drops to their workers
     "direct_reads": {"direct": 0.002, "update": 0.02},
+    "forks": {"fork": 0.002, "scan": 0.01},
     "bursts": {"burst": 0},
 }
 
