@@ -48,7 +48,8 @@ under one round trip, so even then the update would take 13 s or more.
 
 The passes lose 16 s. In their middle, 900 shots take 14 s, which is the ideal rate. The loss is at their ends: a worker has
 only four shots, so cores stand idle while the last ones finish. More shots would shorten that and lengthen the update.
-By arithmetic, 90% needs a job about three times as long, which on 10 machines takes an hour and a half.
+By arithmetic, 90% needs a job about nine times as long, with three times the shots. On 10 machines that takes over four
+hours, and it was not run.
 
 ## 1,247 violations that were clocks
 The history on 144 machines failed with the usual allowance of 50 ms for clocks: receives ended before their sends began.
