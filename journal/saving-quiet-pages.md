@@ -29,6 +29,18 @@ ahead while 16 MB is unconfirmed. That bounds what a long fill has at risk.
 `bench/run touched`, Keyspan over the bare kernel, one run each on a busy machine: writes 1.16 at 256 MB and 1.03 at
 1 GB, reads 1.06 and 1.05. Ratios above 1 are noise, so this shows no slowdown but cannot resolve 2%.
 
+On a quiet machine at d8bb6bd, 2 s of writes to 256 MB ran at 0.86 to 0.93 times the bare kernel's rate, in three runs.
+Timing each of 50 sweeps of a gigabyte shows where (three runs in turn, on a busy machine):
+
+| | first sweep | second | the quickest of the last 40 | faults after the third |
+|---|---|---|---|---|
+| Keyspan | 1.1 to 1.7 s | 0.85 to 0.93 s, with 262,000 faults | 66 to 78 ms | none |
+| bare kernel | 1.1 to 1.3 s, with 262,000 faults | 0.09 to 0.14 s | 66 to 118 ms | none |
+
+So the cost is paid once. The first pass is saved behind the writer, and the second sweep takes a minor fault on every page:
+about 0.2 s for 256 MB, or a tenth of that benchmark. Mapping those pages ahead of the second sweep might remove it, and
+was not tried. Whether later sweeps are within 2% is below the noise of these runs.
+
 Random writes over a set much larger than a thread can fault in within 160 ms should never settle, since no extent
 is mostly rewritten. That was not measured.
 
