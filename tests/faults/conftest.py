@@ -48,6 +48,15 @@ class Scenario(Recording):
     def status(self, *not_from):
         return wait_for("a status", lambda: status_from(self.cluster, self.witness(*not_from)))
 
+    def pages_of_every_shard(self):
+        """`keyspan status` leaves out the shards that answer late, and counts them."""
+
+        def whole():
+            pages = self.status()["pages"]
+            return pages if pages["silent_shards"] == 0 else None
+
+        return wait_for("an answer from every page shard", whole)
+
     def leader(self):
         return leader(self.cluster, self.witness())
 
@@ -119,7 +128,7 @@ class Scenario(Recording):
             assert report["nodes_that_lost_programs"] == sorted(killed)
         named = [
             page
-            for lost in self.status()["pages"]["lost"]
+            for lost in self.pages_of_every_shard()["lost"]
             for page in range(lost["first_page"], lost["first_page"] + lost["pages"])
         ]
         lost_here = [page * PAGE_SPACING for page in report["pages_lost_at_the_end"]]
