@@ -62,7 +62,7 @@ what lets funnels form on one machine.
   of three lost pages, and a moment later all three. Status leaves out shards that take over 300 ms, as happened in 5 of
   324 calls in such weather. That is the likely cause; the failed report was not kept. The JSON form counts those
   shards, and the test had ignored the count. It now waits for a report with none, and demands the same equality. The
-  seed passed once after that. The text form still does not say that it is partial.
+  seed passed once after that. The text form now says when it is partial.
 - **It missed a hang.** Saving an untouched page during `fork` could hang that page, until 07a678f. The usual tests found
   it on two busy cores. The sweeper's `fork` role came afterwards, and has not been shown to catch it.
 

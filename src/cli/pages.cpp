@@ -47,7 +47,14 @@ Json ask_pages(const std::filesystem::path& run_dir) {
 }
 
 void print_pages(const Json& pages) {
-  if (pages.is_null()) return;
+  if (pages.is_null()) {
+    fmt::print("\nLost and hot pages are unknown: the agent did not list them in time.\n");
+    return;
+  }
+  if (pages.at("silent_shards") != 0) {
+    fmt::print("\n{} page shards did not answer in time. Their lost and hot pages are not listed.\n",
+               printable(pages["silent_shards"]));
+  }
   if (!pages.at("lost").empty()) {
     fmt::print("\nLost pages: {}. They give SIGBUS until their writer returns with its memory.\n",
                printable(pages.at("lost_pages")));

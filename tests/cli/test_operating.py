@@ -91,6 +91,13 @@ def test_status_names_a_lost_page(cluster):
     assert "Lost pages" in cluster.keyspan("status").stdout
 
 
+def test_status_says_when_its_list_of_pages_is_partial(cluster):
+    eventually(lambda: "did not" not in cluster.keyspan("status").stdout)
+    for node in range(1, cluster.nodes):
+        cluster.drill("pause", node)
+    assert "page shards did not answer in time" in cluster.keyspan("status", "--node", 0).stdout
+
+
 def test_bad_requests_are_refused_by_name(cluster):
     assert 'no node is called "nowhere"' in cluster.keyspan("drain", "nowhere", check=False).stderr
     assert "use `keyspan drain`" in cluster.keyspan("recover", "forget", "node1", check=False).stderr
