@@ -37,5 +37,10 @@ Flat out this pattern is nowhere near 10 times the plain protocol, and no page p
 semaphore has one holder at a time, and passing it on takes five hops. A writer's fetch and save add three each, and a
 reader's fetch three. Plain, the average is 12.5 hops; now it is 9.5; with free pages it would be 5.
 
+A profile agrees that it waits and does not compute. `perf record` over all of `bench/hot-designs sums-flat --seconds 6`,
+start-up included, found 36 s of processor time in 18 s: two cores of 32. The agents had 85% of it. Over half was in
+the kernel, led by switching tasks (10%) and releasing spin locks (13%), and no function of Keyspan's reached 2%.
+That run, beside other work, made only 860 accesses a second.
+
 The page now moves 320 times a second on a quiet machine, against 185 before and a target of 200. Each write is one move,
 so the target was met only by being slow. Only running the loop at the shard would lower it.
