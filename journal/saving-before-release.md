@@ -34,3 +34,9 @@ the next store faults again.
 The first row was a surprise, with the weaker setting nearly twice as slow in every pair. It went away after
 write-ahead learnt to take over another node's unsaved run in one batch, so the likely cause is that tiles left
 unsaved had been recalled a page at a time. Other changes landed in between, and that was not isolated.
+
+## A reader that kept a guess alive
+`sweeps_under_random_faults` failed one run in five: a crash lost a page 656 ahead of a sweep that had already released.
+A release withdraws the write rights that it has only guessed at, but it spared any page for which a thread was waiting,
+even to read. The right then arrived after the release, and nobody saved the page for 80 ms or more. The cause was found by
+reading, and `PageRelease.AWaitingReaderKeepsNoGuessAlive` reproduces such a loss. Now only a waiting writer keeps the request.

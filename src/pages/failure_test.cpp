@@ -86,6 +86,26 @@ TEST(PageRelease, ACrashAfterSavingLosesNothing) {
   }
 }
 
+TEST(PageRelease, AWaitingReaderKeepsNoGuessAlive) {
+  for (PageIndex length = 1; length < 700; length += length / 4 + 1) {
+    TestCluster cluster(3);
+    const SegmentId segment = cluster.add_segment(2000);
+    cluster.load(1, segment, length);
+    cluster.nodes[1].cache.end();
+    cluster.nodes[1].admitted = false;
+    for (PageIndex page = 0; page < length; ++page) cluster.store(0, segment, page, 1);
+    TestCluster::Node& sweeper = cluster.nodes[0];
+    sweeper.memory.touch(sweeper.cache, 2, segment, length, Access::Read);
+    cluster.save(0);
+    cluster.expel(1);
+    cluster.run_for(5ms);
+    EXPECT_NE(sweeper.memory.touch(sweeper.cache, 2, segment, length, Access::Read), nullptr) << length;
+    cluster.expel(0);
+    cluster.run_for(1ms);
+    ASSERT_EQ(cluster.inspect(2).lost_pages, 0) << length;
+  }
+}
+
 TEST_F(PageFailures, AShortOrSlowPatternOfWritesRisksOnlyItsOwnPages) {
   uint64_t written = 0;
   auto write = [&](PageIndex first, PageIndex stride, uint64_t count, Duration pause) {

@@ -82,7 +82,9 @@ void Saver::flush_all(absl::FunctionRef<PageSet(const ExtentId&)> expected) {
     flush(holding, holding.writable - spared);
     PageSet& withdrawn = chores_.at(extent).withdrawn;
     PageSet guesses = holding.asked_to_write - withdrawn - spared;
-    for (const Fault& fault : holding.faults) guesses -= PageSet::of(place_of(fault.page));
+    for (const Fault& fault : holding.faults) {
+      if (fault.access == Access::Write) guesses -= PageSet::of(place_of(fault.page));  // a reader asks again
+    }
     if (guesses.any()) outbox_.send(holding.shard, Withdraw{extent, guesses});
     withdrawn |= guesses;
     settle_accounts(holding);
