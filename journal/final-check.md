@@ -104,3 +104,19 @@ or seed was eased.
 This check's own changes to old tests: `verdict` compares lost pages as sorted lists, so that a second segment can have
 some, and waits for a whole report, as above. Racers look on only when `--racers` is above 1. The funnel test skips on
 fewer than 16 cores, or when no crowd forms.
+
+## A shorter check of e2eb77e
+
+Another reader who had written none of the code had twelve minutes for the last fix to the saver. Every run is counted in
+[guarantees.md](../docs/guarantees.md#evidence). Bad weather for every case, hotter pages and larger clusters were not repeated.
+
+- **The fix reads as sound.** A withdrawn request is refused or granted. After a refusal, `retry_faults` asks again for
+  the reader, to read only. A grant that crossed the withdrawal is saved under the release's ticket.
+- **Its unit test can fail.** Linked with the old `saver.cpp`, it loses one page at length 14.
+- **The sweep test passed 51 times in each of its two `runs` cases,** 15 of them with the default seed, which had failed
+  one run in five. That is evidence, not proof, that the real failure had this cause: the old code was not run beside it.
+- **Seed 9000811 fails, and is open.** A page fault on node2 still waits after 60 s. The trace of calls is the same with the old
+  `saver.cpp`, so the fix is not the cause. Under lasting cuts node3 hears only node2, the leader, and reaches only
+  node0. That keeps its lease, but gives the links no relay. The manual promises an expulsion after about 15 s. Instead node3
+  is suspected and cleared 107 times. By reading, each suspicion resets `unreachable_at` in `links/paths.cpp`, and would also
+  erase a complaint in `Membership::settle_complaints`, so none ever ripens. No cure was tried.
