@@ -68,15 +68,20 @@ TEST_F(PageFailures, TwoStrayFaultsDoNotMakeASweepRiskOtherRows) {
   for (PageIndex page = 300; page < 442; ++page) ASSERT_EQ(cluster.load(1, segment, page), 0) << page;
 }
 
-// Guesses are still on their way, and some wait for a reader that does not answer.
+// Node 0's guesses are then still on their way, and some wait for node 1, which does not answer.
+SegmentId sweep_up_to_a_silent_reader(TestCluster& cluster, PageIndex length) {
+  const SegmentId segment = cluster.add_segment(2000);
+  cluster.load(1, segment, length);
+  cluster.nodes[1].cache.end();
+  cluster.nodes[1].admitted = false;
+  for (PageIndex page = 0; page < length; ++page) cluster.store(0, segment, page, 1);
+  return segment;
+}
+
 TEST(PageRelease, ACrashAfterSavingLosesNothing) {
   for (PageIndex length = 1; length < 700; length += length / 4 + 1) {
     TestCluster cluster(3);
-    const SegmentId segment = cluster.add_segment(2000);
-    cluster.load(1, segment, length);
-    cluster.nodes[1].cache.end();
-    cluster.nodes[1].admitted = false;
-    for (PageIndex page = 0; page < length; ++page) cluster.store(0, segment, page, 1);
+    sweep_up_to_a_silent_reader(cluster, length);
     cluster.save(0);
     cluster.run_for(1ms);
     EXPECT_FALSE(cluster.nodes[0].cache.has_unsaved_writes());
@@ -89,11 +94,7 @@ TEST(PageRelease, ACrashAfterSavingLosesNothing) {
 TEST(PageRelease, AWaitingReaderKeepsNoGuessAlive) {
   for (PageIndex length = 1; length < 700; length += length / 4 + 1) {
     TestCluster cluster(3);
-    const SegmentId segment = cluster.add_segment(2000);
-    cluster.load(1, segment, length);
-    cluster.nodes[1].cache.end();
-    cluster.nodes[1].admitted = false;
-    for (PageIndex page = 0; page < length; ++page) cluster.store(0, segment, page, 1);
+    const SegmentId segment = sweep_up_to_a_silent_reader(cluster, length);
     TestCluster::Node& sweeper = cluster.nodes[0];
     sweeper.memory.touch(sweeper.cache, 2, segment, length, Access::Read);
     cluster.save(0);
