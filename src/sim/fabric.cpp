@@ -82,10 +82,16 @@ void Fabric::count(int machine, const Bytes& bytes) {
   ports_[machine].traffic.bytes += bytes.size();
 }
 
+void Fabric::shake_hands(int machine) {
+  ++ports_[machine].traffic.handshakes;
+  ports_[machine].agent->shake_hands();
+}
+
 void Fabric::send(int from, int to, Lane lane, Bytes frame) {
   KS_CHECK(frame.size() <= kMaxFrame);
   sim_.absorb(frame);
   count(from, frame);
+  ++census_.back();
   Port& port = ports_[from];
   PipeRef& pipe = port.pipes[{to, lane}];
   const Instant departs = departure(from, to);
@@ -93,7 +99,7 @@ void Fabric::send(int from, int to, Lane lane, Bytes frame) {
     // TCP and then TLS take a round trip each.
     const Instant opened = departs + (departure(to, from) - sim_.now()) + 4 * flight();
     pipe = std::make_shared<Pipe>(Pipe{from, to, lane, opened});
-    port.agent->shake_hands();
+    shake_hands(from);
   }
 
   Instant& busy_until = port.busy_until[static_cast<size_t>(lane)];
@@ -128,7 +134,7 @@ void Fabric::pump(const PipeRef& pipe) {
       return;
     }
 
-    if (std::exchange(pipe->peer, agent) == nullptr) agent->shake_hands();
+    if (std::exchange(pipe->peer, agent) == nullptr) shake_hands(pipe->to);
     pipe->backoff = {};
     pipe->unacknowledged = acknowledged ? 0 : pipe->unacknowledged + 1;
     count(pipe->to, frame.bytes);
@@ -162,6 +168,7 @@ void Fabric::send_datagram(int from, int to, Topic topic, const Bytes& datagram)
   KS_CHECK(datagram.size() <= max_size(topic));
   sim_.absorb(datagram);
   count(from, datagram);
+  ++census_[static_cast<size_t>(topic)];
   Random& random = sim_.random();
   if (!reaches(from, to, topic) || random.percent(weather_.datagram_loss)) return;
   const auto is_odd = [&] { return random.below(1000) < weather_.datagram_loss; };

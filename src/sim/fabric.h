@@ -36,7 +36,11 @@ struct Weather {
 struct Traffic {
   uint64_t messages = 0;  // frames and datagrams, sent and received
   uint64_t bytes = 0;
+  uint64_t handshakes = 0;  // of connections, made and accepted
 };
+
+// What the whole network has sent: datagrams by topic, and last the frames.
+using Census = std::array<uint64_t, 4>;
 
 // An agent as the network sees it.
 class Endpoint {
@@ -77,6 +81,7 @@ class Fabric {
   void send_datagram(int from, int to, Topic topic, const Bytes& datagram);
 
   const Traffic& traffic(int machine) const { return ports_[machine].traffic; }
+  const Census& census() const { return census_; }
   size_t connections(int machine) const { return ports_[machine].pipes.size(); }
 
  private:
@@ -116,12 +121,14 @@ class Fabric {
   bool reaches(int from, int to, std::optional<Topic> datagram = {}) const;
   Duration flight();
   void count(int machine, const Bytes& bytes);
+  void shake_hands(int machine);
   void pump(const PipeRef& pipe);
   void close(int from, int to, Lane lane, bool tell);
 
   Simulation& sim_;
   Weather weather_;
   std::vector<Port> ports_;
+  Census census_{};
   std::list<Barrier> barriers_;
   absl::flat_hash_map<std::pair<int, int>, Path> paths_;
   std::deque<Instant> openings_;  // in the last second

@@ -38,6 +38,7 @@ int run(int argc, char** argv) {
   int verbosity = 0;
   Fleet fleet;
   bool council_only = false;
+  bool spread = false;
   bool list = false;
   app.add_option("--seed", seed, "Run one seed in this process");
   app.add_flag("-v,--trace", verbosity,
@@ -75,6 +76,7 @@ int run(int argc, char** argv) {
   add_time("--cold-ms", fleet.cold_start, 1ms, "The longest wait of a first packet to a peer");
   add_time("--start-s", fleet.start_spread, 1s, "The span over which the agents start");
   app.add_flag("--council", council_only, "Run no programs, and try the leader instead")->needs(sized);
+  app.add_flag("--spread", spread, "Have every node call every shard at a fixed rate instead")->needs(sized);
   CLI11_PARSE(app, argc, argv);
 
   if (list) {
@@ -93,6 +95,8 @@ int run(int argc, char** argv) {
   Simulation sim(seed, static_cast<Verbosity>(std::min(verbosity, static_cast<int>(Verbosity::Packets))));
   if (council_only) {
     run_council_at_scale(sim, fleet);
+  } else if (spread) {
+    run_spread_load(sim, fleet);
   } else if (fleet.nodes > 0) {
     run_at_scale(sim, fleet);
   } else {

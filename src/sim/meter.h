@@ -20,10 +20,12 @@ class Meter {
   };
 
   void sample();
+  std::string spread(uint64_t Traffic::*field, uint64_t unit, int width) const;
 
   Cluster& cluster_;
   std::vector<Counts> nodes_;
-  Traffic peak_;  // in one window
+  uint64_t peak_ = 0;  // messages of one node in one window
+  Census census_{};
   size_t most_suspected_ = 0;
   size_t most_frozen_ = 0;
   MapVersion version_ = 0;

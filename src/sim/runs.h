@@ -33,6 +33,9 @@ struct Fleet {
 // Start-up, a creation storm, load and one crash, with default settings. Prints the busiest node's traffic.
 void run_at_scale(Simulation& sim, const Fleet& fleet);
 
+// Start-up, then calls at the customer's rate from every node to every shard, and a crash among them.
+void run_spread_load(Simulation& sim, const Fleet& fleet);
+
 // Start-up, rest, and a leader that stalls, loses some paths and crashes. No programs run, and no healthy
 // node may be expelled.
 void run_council_at_scale(Simulation& sim, const Fleet& fleet);

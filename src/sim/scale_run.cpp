@@ -10,6 +10,7 @@ constexpr int kProcessesPerNode = 6;
 constexpr int kStormKeys = 2300;
 constexpr int kOpensPerProcess = 20;
 constexpr int kSharedOpens = 10;
+constexpr int kCallsPerNode = 667;  // a second
 constexpr Duration kPatience = 60s;
 constexpr Duration kColdStormPatience = 180s;  // each key may wait seconds for new paths
 
@@ -48,13 +49,15 @@ void run_everywhere(Cluster& cluster, const std::function<Task(Process&)>& progr
   }
 }
 
-// Returns one of its sets.
-int32_t run_storm(Cluster& cluster) {
+// Returns its sets, by key.
+std::vector<int32_t> run_storm(Cluster& cluster) {
   Simulation& sim = cluster.sim();
   Storm storm;
   run_everywhere(cluster, [&](Process& process) { return join_storm(sim, storm, process); });
   sim.require(storm.winners == 1, "storm: an exclusive creation had {} winners", storm.winners);
-  return static_cast<int32_t>(storm.ids.at(1));
+  std::vector<int32_t> sets;
+  for (const auto& [key, id] : storm.ids) sets.push_back(static_cast<int32_t>(id));
+  return sets;
 }
 
 Task hammer(Simulation& sim, int32_t set, Instant until, Process& process) {
@@ -69,6 +72,59 @@ void run_hot_spot(Cluster& cluster, int32_t set) {
   Simulation& sim = cluster.sim();
   const Instant until = sim.now() + 3 * cluster.map().settings.lease;
   run_everywhere(cluster, [&](Process& process) { return hammer(sim, set, until, process); });
+}
+
+// The customer's rate for each machine, over all the sets, so that every node talks to nearly every other.
+class SpreadLoad {
+ public:
+  SpreadLoad(Cluster& cluster, std::vector<int32_t> sets) : sim_(cluster.sim()), sets_(std::move(sets)) {
+    for (int machine : cluster.everyone()) {
+      for (int i = 0; i < kProcessesPerNode; ++i)
+        cluster.programs(machine)->spawn().run([this](Process& process) { return work(process); });
+    }
+  }
+
+  void run_for(Duration span) {
+    times_.clear();
+    sim_.run_for(span);
+    sim_.require(!times_.empty(), "load: no call was answered");
+    std::ranges::sort(times_);
+    fmt::print("{:.0f} calls a second: p50 {:.1f} ms, p99 {:.1f} ms, longest {} ms\n",
+               static_cast<double>(times_.size()) / seconds(span), 1000 * seconds(times_[times_.size() / 2]),
+               1000 * seconds(times_[times_.size() * 99 / 100]), times_.back() / 1ms);
+  }
+
+  void stop() { stopped_ = true; }
+
+ private:
+  Task work(Process& process) {
+    constexpr Duration kMeanGap = Duration(1s) * kProcessesPerNode / kCallsPerNode;
+    for (Instant due = sim_.now(); !stopped_;) {
+      due = std::max(due, sim_.now() - 100ms) + sim_.random().between(0ns, 2 * kMeanGap);
+      if (due > sim_.now()) co_await process.sleep(due - sim_.now());
+      const Instant began = sim_.now();
+      const sysv::Result read = co_await process.call(get_value(sim_.random().pick(sets_), 0));
+      sim_.require(read.value == 0, "load: a set gave {}", read.value);
+      times_.push_back(sim_.now() - began);
+    }
+  }
+
+  Simulation& sim_;
+  std::vector<int32_t> sets_;
+  std::vector<Duration> times_;
+  bool stopped_ = false;
+};
+
+void await_expulsion(Cluster& cluster, NodeId victim) {
+  cluster.sim().require(cluster.sim().run_until(
+                            [&] { return cluster.map().find(victim)->incarnation == kNoIncarnation; }, kPatience),
+                        "recovery: the crashed node was never expelled");
+}
+
+NodeId crash_a_head(Cluster& cluster, Faults& faults) {
+  const NodeId victim = cluster.map().shards.front().chain.front();
+  faults.crash(cluster.audit().agent(victim).machine());
+  return victim;
 }
 
 Blueprint small_machines(const Fleet& fleet) {
@@ -126,13 +182,35 @@ void run_council_at_scale(Simulation& sim, const Fleet& fleet) {
   settle("afterwards");
 }
 
+void run_spread_load(Simulation& sim, const Fleet& fleet) {
+  Cluster cluster(sim, small_machines(fleet));
+  Meter meter(cluster);
+  start_up(cluster, fleet, meter);
+  cluster.fabric().weather().cold_start = 0ns;  // this load needs every path open, and keeps it so
+  SpreadLoad load(cluster, run_storm(cluster));
+  meter.end_phase("creation storm");
+  const auto run = [&](const char* phase, Duration span) {
+    load.run_for(span);
+    meter.end_phase(phase);
+  };
+  run("first contacts", 2s);
+  run("load", 2s);
+  Faults faults(cluster);
+  const NodeId victim = crash_a_head(cluster, faults);
+  run("crash", 1s);
+  run("its lease ends", cluster.map().settings.lease);
+  load.stop();
+  await_expulsion(cluster, victim);
+  cluster.await_health(cluster.living(), kPatience);
+}
+
 void run_at_scale(Simulation& sim, const Fleet& fleet) {
   Cluster cluster(sim, small_machines(fleet));
   Meter meter(cluster);
   start_up(cluster, fleet, meter);
   sim.run_for(2s);
   meter.end_phase("idle");
-  const int32_t set = run_storm(cluster);
+  const int32_t set = run_storm(cluster).front();
   meter.end_phase("creation storm");
   if (fleet.packet_cost > 0ns) {
     run_hot_spot(cluster, set);
@@ -152,14 +230,11 @@ void run_at_scale(Simulation& sim, const Fleet& fleet) {
   meter.end_phase("load");
 
   crew.pace().longest_pause = 1s;
-  const NodeId victim = cluster.map().shards.front().chain.front();
   Faults faults(cluster);
-  faults.crash(cluster.audit().agent(victim).machine());
+  const NodeId victim = crash_a_head(cluster, faults);
   cluster.await_health(cluster.living(), kPatience);
   meter.end_phase("crash: repair");
-  sim.require(
-      sim.run_until([&] { return cluster.map().find(victim)->incarnation == kNoIncarnation; }, kPatience),
-      "recovery: the crashed node was never expelled");
+  await_expulsion(cluster, victim);
   meter.end_phase("crash: expulsion");
   crew.finish();
   meter.end_phase("audit");
