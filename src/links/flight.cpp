@@ -19,21 +19,22 @@ bool Flight::admits(const OutStream& out, Time now) const {
   return out.unacknowledged() <= kWindow && forgiven_at_ <= now + kTolerance;
 }
 
-void Flight::on_sent(Span span, Time now) {
+void Flight::on_sent(Span span, Time now, Duration patience) {
   if (!spans_.empty() && spans_.back().end == span.begin) {
     spans_.back().end = span.end;
   } else {
     spans_.push_back(span);
   }
   sent_at_ = now;
-  if (time_outs_ == 0) time_out_ = now + kTimeOut;
+  patience_ = patience;
+  if (time_outs_ == 0) time_out_ = now + patience_;
 }
 
 void Flight::on_progress(Offset acknowledged) {
   spans_.erase(spans_.begin(), std::ranges::upper_bound(spans_, acknowledged, {}, &Span::end));
   if (!spans_.empty()) spans_.front().begin = std::max(spans_.front().begin, acknowledged);
   time_outs_ = 0;
-  time_out_ = spans_.empty() ? kNever : sent_at_ + kTimeOut;
+  time_out_ = spans_.empty() ? kNever : sent_at_ + patience_;
 }
 
 std::optional<Span> Flight::on_gap(Span gap, Time now) {
@@ -48,7 +49,7 @@ std::optional<Span> Flight::on_gap(Span gap, Time now) {
 Span Flight::on_time_out(Time now) {
   KS_PROBE("links: a datagram timed out");
   time_outs_ = std::min(time_outs_ + 1, kMostDoublings);
-  time_out_ = now + kTimeOut * (1 << (time_outs_ - 1));
+  time_out_ = now + patience_ * (1 << (time_outs_ - 1));
   const Span last = spans_.back();
   return {last.end - std::min<Offset>(last.end - last.begin, kPiece), last.end};
 }

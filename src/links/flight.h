@@ -21,7 +21,7 @@ class Flight {
   // Whether datagrams may carry what `out` has not sent, if that is no more than a burst.
   bool admits(const OutStream& out, Time now) const;
 
-  void on_sent(Span span, Time now);
+  void on_sent(Span span, Time now, Duration patience);
   void on_progress(Offset acknowledged);
 
   // The peer has bytes on both sides of `gap`. Returns what to send again: nothing, if a connection has them.
@@ -40,6 +40,7 @@ class Flight {
  private:
   absl::InlinedVector<Span, 1> spans_;  // sent in datagrams and not acknowledged, in order
   Time sent_at_;                        // the last of them
+  Duration patience_{};                 // until the first time-out
   Time time_out_ = kNever;
   int time_outs_ = 0;  // since the last progress
   Time forgiven_at_;   // each loss puts this further off

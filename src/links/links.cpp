@@ -21,6 +21,8 @@ constexpr Duration kMeasureEvery = 100ms;
 constexpr Duration kSlowNetwork = 500us;  // a round trip
 constexpr int kUngathered = 3;  // a burst this long leaves at once: a lock's claim, release and next take
 
+constexpr int64_t kNodesPerPace = 200;
+
 static_assert(Parcel::kOverhead + Flight::kPiece <= kBundleRoom);
 
 // A busy shard's head would send its tail a packet for every call, and packets are what limits both. Where
@@ -39,6 +41,12 @@ bool is_small(const OutStream& out, Lane lane) {
 Links::Links(NodeId self, const ClusterMap& map, const Clock& clock, Network& network, Listener& listener,
              uint64_t seed)
     : self_(self), map_(map), clock_(clock), network_(network), listener_(listener), random_(seed) {}
+
+// The more nodes, the rarer the traffic between any two, and the longer a receipt must wait for a piece to ride
+// on. And a node that is slow is then asked again by all the others at once.
+Duration Links::paced(Duration time) const {
+  return time * std::max<int64_t>(std::ssize(map_.members), kNodesPerPace) / kNodesPerPace;
+}
 
 // A peer may be newer than this node's map, so only those seen to leave it are refused.
 Links::Peer* Links::find_or_add(NodeId id) {
@@ -121,7 +129,7 @@ void Links::transmit(Peer& peer, Lane lane, Time now) {
   if (!peer.met) return introduce(peer, now);
   const Address* funnel = lane == Lane::Calls ? funnel_for(peer, now) : nullptr;
   while (std::optional<Piece> piece = channel.out.take(Flight::kPiece)) {
-    channel.flight.on_sent({piece->offset, piece->offset + piece->bytes.size()}, now);
+    channel.flight.on_sent({piece->offset, piece->offset + piece->bytes.size()}, now, paced(Flight::kTimeOut));
     send_parcel(peer, lane, std::move(*piece), false, funnel);
     // On so busy a stream, more will soon come to fill the last parcel.
     if (gathered && channel.out.unsent() < Flight::kPiece && gather(peer, lane, now)) {
@@ -172,7 +180,7 @@ void Links::send_again(Peer& peer, Lane lane, Span span) {
 void Links::introduce(Peer& peer, Time now) {
   if (peer.unanswered_since != kNever) return;
   if (now >= peer.introduce_again_at) {
-    peer.introduce_again_at = now + Flight::kTimeOut;
+    peer.introduce_again_at = now + paced(Flight::kTimeOut);
     send_ping({self_, peer.id, kNoNode, Ping::Kind::Question, now});
   }
   set_alarm(peer, peer.introduce_again_at);
@@ -211,7 +219,7 @@ void Links::on_frame(const Address& /*from*/, Lane lane, Bytes bytes) {
 
   Channel& channel = peer->channels[index(lane)];
   if (!accept(*peer, lane, frame->received, std::move(frame->piece), kReportFramesAbove)) return;
-  channel.report_by = std::min(channel.report_by, clock_.now() + kReportFrameAfter);
+  channel.report_by = std::min(channel.report_by, clock_.now() + paced(kReportFrameAfter));
   set_alarm(*peer, channel.report_by);
 }
 
@@ -239,8 +247,8 @@ void Links::on_parcel(Parcel parcel) {
   Channel& channel = peer->channels[index(parcel.lane)];
   if (parcel.wants_receipt) owe_receipt(*peer);
   if (!accept(*peer, parcel.lane, parcel.received, std::move(parcel.piece), kReportParcelsAbove)) return;
-  channel.report_by = std::min(channel.report_by, now + kReportParcelAfter);
-  channel.paused_at = now + kReportPauseOf;
+  channel.report_by = std::min(channel.report_by, now + paced(kReportParcelAfter));
+  channel.paused_at = now + paced(kReportPauseOf);
   set_alarm(*peer, channel.report_time());
 }
 

@@ -100,6 +100,9 @@ class Links final : public NetworkListener {
     Time unreachable_at = kNever;    // when to tell the listener
   };
 
+  // Stretches a time that governs receipts, time-outs or probes, in a large cluster.
+  Duration paced(Duration time) const;
+
   Peer* find_or_add(NodeId id);
   const Address* address_of(NodeId id) const;
   const Address* next_hop(const Peer& peer) const;
@@ -136,7 +139,7 @@ class Links final : public NetworkListener {
   // In paths.cpp.
   void watch(Peer& peer);
   void check_paths(Time now);
-  static bool is_silent(const Peer& peer, Time now);
+  bool is_silent(const Peer& peer, Time now) const;
   bool check(Peer& peer, Time now);
   void probe(Peer& peer, Time now);
   void send_ping(const Ping& ping);

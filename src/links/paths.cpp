@@ -27,7 +27,7 @@ constexpr Duration kUnreachableAfter = 10s;
 void Links::watch(Peer& peer) {
   if (std::exchange(peer.watched, true)) return;
   watched_.insert(peer.id);
-  if (next_check_ == kNever) next_check_ = clock_.now() + kCheckEvery;
+  if (next_check_ == kNever) next_check_ = clock_.now() + paced(kCheckEvery);
 }
 
 // Another stream's frames may put the connection to `hop` in back-off while its own stream is idle.
@@ -48,7 +48,7 @@ void Links::on_connection_lost(const Address& address, Lane lane) {
 
 void Links::check_paths(Time now) {
   // A cut that came and went while this node was stalled has cost it no ping.
-  const bool overslept = now - next_check_ >= kSilence;
+  const bool overslept = now - next_check_ >= paced(kSilence);
   stalled_before_ = std::exchange(stalled_, 0);
   for (auto id = watched_.begin(); id != watched_.end();) {
     Peer& peer = peers_.at(*id);
@@ -56,10 +56,10 @@ void Links::check_paths(Time now) {
     peer.watched = check(peer, now);
     id = peer.watched ? std::next(id) : watched_.erase(id);
   }
-  next_check_ = watched_.empty() ? kNever : now + kCheckEvery;
+  next_check_ = watched_.empty() ? kNever : now + paced(kCheckEvery);
 }
 
-bool Links::is_silent(const Peer& peer, Time now) { return peer.unanswered_since <= now - kSilence; }
+bool Links::is_silent(const Peer& peer, Time now) const { return peer.unanswered_since <= now - paced(kSilence); }
 
 // False once the peer needs no more watching.
 bool Links::check(Peer& peer, Time now) {
@@ -72,7 +72,7 @@ bool Links::check(Peer& peer, Time now) {
     const bool waiting = !channel.out.all_acknowledged();
     busy |= waiting;
     retrying |= waiting && channel.patience > 0s;
-    stalled |= channel.broken || channel.stale || (waiting && now - channel.moved_at >= kProbeAfter);
+    stalled |= channel.broken || channel.stale || (waiting && now - channel.moved_at >= paced(kProbeAfter));
   }
   if (stalled) {
     ++stalled_;
@@ -82,7 +82,7 @@ bool Links::check(Peer& peer, Time now) {
     peer.unanswered_since = kNever;
     if (!retrying) peer.unreachable_at = kNever;
   }
-  if (peer.relay != kNoNode && !stalled && now - peer.pinged_at >= kSlowProbe) {
+  if (peer.relay != kNoNode && !stalled && now - peer.pinged_at >= paced(kSlowProbe)) {
     peer.pinged_at = now;
     send_ping({self_, peer.id});
   }
@@ -93,8 +93,8 @@ void Links::probe(Peer& peer, Time now) {
   const Member* member = map_.find(peer.id);
   if (member == nullptr) return;
   const bool admitted = member->incarnation != kNoIncarnation;
-  const Duration interval = std::max<Duration>(kCheckEvery / 2, kProbeSpacing * stalled_before_);
-  if (now - peer.pinged_at < (admitted || !member->suspected ? interval : kSlowProbe)) return;
+  const Duration interval = std::max<Duration>(paced(kCheckEvery / 2), kProbeSpacing * stalled_before_);
+  if (now - peer.pinged_at < (admitted || !member->suspected ? interval : paced(kSlowProbe))) return;
   peer.pinged_at = now;
   peer.unanswered_since = std::min(peer.unanswered_since, now);
   send_ping({self_, peer.id, kNoNode, Ping::Kind::Question, now});
@@ -114,7 +114,7 @@ void Links::probe(Peer& peer, Time now) {
   if (!admitted || member->suspected) {
     peer.unreachable_at = kNever;
   } else if (peer.unreachable_at == kNever) {
-    peer.unreachable_at = now + kUnreachableAfter;
+    peer.unreachable_at = now + paced(kUnreachableAfter);
   } else if (now >= peer.unreachable_at) {
     KS_PROBE("links: a trusted peer was unreachable");
     peer.unreachable_at = now + kSlowProbe;
@@ -178,12 +178,12 @@ void Links::on_answer(Peer& peer, const Ping& answer) {
       channel.broken = false;
       continue;
     }
-    const Duration patience = channel.suspect ? kProbeAfter : kFirstPatience;
+    const Duration patience = channel.suspect ? paced(kProbeAfter) : paced(kFirstPatience);
     const bool overdue = now - channel.moved_at >= std::max(channel.patience, patience);
     if (overdue) channel.suspect = false;
-    if (!was_down && now - channel.moved_at >= kFirstPatience) channel.flight.give_up(now);
+    if (!was_down && now - channel.moved_at >= paced(kFirstPatience)) channel.flight.give_up(now);
     if (!channel.broken && !stale && !overdue) continue;
-    channel.patience = std::clamp(channel.patience * (overdue ? 2 : 1), kFirstPatience, kLastPatience);
+    channel.patience = std::clamp(channel.patience * (overdue ? 2 : 1), paced(kFirstPatience), paced(kLastPatience));
     restart(peer, lane, stale || overdue);
   }
 }
@@ -215,10 +215,10 @@ void Links::restart(Peer& peer, Lane lane, bool new_connection) {
   Channel& channel = peer.channels[index(lane)];
   // The connection to a relay carries other streams too, and is tested by them.
   if (const Address* hop = next_hop(peer);
-      new_connection && hop != nullptr && (peer.relay == kNoNode || channel.patience > kFirstPatience)) {
+      new_connection && hop != nullptr && (peer.relay == kNoNode || channel.patience > paced(kFirstPatience))) {
     reconnect(*hop, lane);
   }
-  channel.doubts_relay = new_connection && peer.relay != kNoNode && channel.patience > kFirstPatience;
+  channel.doubts_relay = new_connection && peer.relay != kNoNode && channel.patience > paced(kFirstPatience);
   channel.broken = false;
   channel.moved_at = clock_.now();
   channel.out.rewind();
