@@ -63,7 +63,7 @@ const char* Leader::reason_for_removal(const Hello& hello) const {
   return nullptr;
 }
 
-void Leader::receive(const Address& from, const Hello& hello) {
+void Leader::receive(const Address& from, const Hello& hello, const std::optional<Address>& steward) {
   if (const char* reason = recovery_ ? nullptr : reason_for_removal(hello)) {
     membership_.forget(hello.node);
     return reply(Answer::Kind::Removed, from, hello.node, reason);
@@ -81,11 +81,26 @@ void Leader::receive(const Address& from, const Hello& hello) {
     if (hello.silent_ward != kNoNode) roster_.take_report(hello.node, hello.silent_ward);
     if (!roster_.is_behind()) publisher_.catch_up(from, hello.node, hello.version);
     if (hello.renew != kNoIncarnation && renewals_.size() < kMaxRenewals) {
-      renewals_.push_back({raft_.next_round(), hello.node, {hello.renew, hello.sent}, context_.now()});
+      renewals_.push_back(
+          {raft_.next_round(), hello.node, {hello.renew, hello.sent}, context_.now(), steward});
       return;
     }
   }
   reply(refusal.empty() ? Answer::Kind::Plain : Answer::Kind::Refused, from, hello.node, refusal);
+}
+
+void Leader::receive(const Address& steward, const Renewals& renewals) {
+  for (const Renewal& renewal : renewals.renewals) {
+    const Member* member = map().find(renewal.node);
+    if (member == nullptr) continue;  // it will ask again, directly
+    const Hello hello{.node = renewal.node,
+                      .cluster = renewals.cluster,
+                      .version = renewal.version,
+                      .sent = renewal.wanted.from,
+                      .echo = {renewals.tenure, renewal.echo},
+                      .renew = renewal.wanted.incarnation};
+    receive(member->address, hello, steward);
+  }
 }
 
 void Leader::receive(const Requests& requests) {
@@ -164,22 +179,33 @@ void Leader::step() {
 void Leader::grant_leases() {
   if (renewals_.empty()) return;
   const uint64_t confirmed = raft_.confirmed_round();
+  absl::btree_map<Address, std::vector<std::pair<NodeId, Grant>>> by_steward;
+  const auto send_grants = [&](const Address& steward) {
+    context_.post.send(steward, Grants{roster_.answer(Answer::Kind::Plain, kNoNode),
+                                       std::exchange(by_steward[steward], {})});
+  };
   for (; !renewals_.empty() && renewals_.front().round <= confirmed; renewals_.pop_front()) {
-    const Renewal& renewal = renewals_.front();
+    const Pending& renewal = renewals_.front();
     const Member* member = map().find(renewal.node);
     if (member == nullptr) continue;
     Contact& contact = *roster_.find(renewal.node);
     const auto change = proposed_.members.find(renewal.node);
     const bool being_expelled = change != proposed_.members.end() &&
                                 (!change->second || change->second->incarnation != member->incarnation);
-    Answer answer = roster_.answer(Answer::Kind::Plain, renewal.node);
-    if (member->incarnation == renewal.grant.incarnation && !being_expelled &&
-        membership_.in_favour(contact)) {
-      contact.leased_at = std::max(contact.leased_at, renewal.arrived);
-      answer.grant = renewal.grant;
+    const bool granted =
+        member->incarnation == renewal.grant.incarnation && !being_expelled && membership_.in_favour(contact);
+    if (granted) contact.leased_at = std::max(contact.leased_at, renewal.arrived);
+    if (granted && renewal.steward) {
+      auto& grants = by_steward[*renewal.steward];
+      if (grants.size() == kRenewalsPerDatagram) send_grants(*renewal.steward);
+      grants.emplace_back(renewal.node, renewal.grant);
+      continue;
     }
+    Answer answer = roster_.answer(Answer::Kind::Plain, renewal.node);
+    if (granted) answer.grant = renewal.grant;
     context_.post.send(member->address, std::move(answer));
   }
+  for (const auto& [steward, grants] : by_steward) send_grants(steward);
 }
 
 void Leader::decide() {

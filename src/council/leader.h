@@ -23,7 +23,8 @@ class Leader {
 
   Term term() const { return term_; }
 
-  void receive(const Address& from, const Hello& hello);
+  void receive(const Address& from, const Hello& hello, const std::optional<Address>& steward = {});
+  void receive(const Address& steward, const Renewals& renewals);
   void receive(const Requests& requests);
   void receive(SurvivingMap survivor);
   void force();
@@ -33,11 +34,12 @@ class Leader {
   Time next_deadline() const;
 
  private:
-  struct Renewal {
+  struct Pending {
     uint64_t round = 0;
     NodeId node = kNoNode;
     Grant grant;
     Time arrived;
+    std::optional<Address> steward;
   };
 
   const ClusterMap& map() const { return ledger_.map(); }
@@ -64,7 +66,7 @@ class Leader {
   Time decided_at_ = kLongAgo;
   bool decision_due_ = true;
   Delta proposed_;  // the last one, which may not be committed yet
-  std::deque<Renewal> renewals_;
+  std::deque<Pending> renewals_;
 
   absl::btree_set<ShardEpoch> activations_;
   absl::btree_set<ShardEpoch> accepted_losses_;

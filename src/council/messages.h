@@ -73,6 +73,53 @@ struct Answer {
   KS_FIELDS(kind, to, term, stamp, cluster, version, nodes, voters, grant, reason)
 };
 
+// What is left of a Hello when its sender wants only to keep its lease.
+struct Renewal {
+  NodeId node = kNoNode;
+  MapVersion version = 0;
+  Time echo;  // Stamp::at
+  Grant wanted;
+
+  KS_FIELDS(node, version, echo, wanted)
+};
+
+// From a node to its steward, in place of a Hello.
+struct Errand {
+  Address leader;
+  ClusterId cluster = 0;
+  uint64_t tenure = 0;
+  Renewal renewal;
+
+  KS_FIELDS(leader, cluster, tenure, renewal)
+};
+
+// From a steward to the leader.
+struct Renewals {
+  ClusterId cluster = 0;
+  uint64_t tenure = 0;
+  std::vector<Renewal> renewals;
+
+  KS_FIELDS(cluster, tenure, renewals)
+};
+inline constexpr size_t kRenewalsPerDatagram = 30;
+
+// From the leader to a steward. A renewal that is not granted is answered directly.
+struct Grants {
+  Answer answer;
+  std::vector<std::pair<NodeId, Grant>> grants;
+
+  KS_FIELDS(answer, grants)
+};
+
+// From a steward to one of its group.
+struct Receipt {
+  Address leader;
+  Answer answer;
+  Duration next_in{};  // when the whole group renews again
+
+  KS_FIELDS(leader, answer, next_in)
+};
+
 // The reply to a Hello from a node that does not lead.
 struct Redirect {
   Address leader;
@@ -148,7 +195,8 @@ struct Relayed {
   KS_FIELDS(from, to, hears_directly, message)
 };
 
-using Message = std::variant<VoteRequest, VoteReply, Append, AppendReply, Hello, Answer, Redirect, Beat,
-                             Requests, MapNews, SurvivingMap, Force, Relayed>;
+using Message =
+    std::variant<VoteRequest, VoteReply, Append, AppendReply, Hello, Answer, Redirect, Beat, Requests,
+                 MapNews, SurvivingMap, Force, Relayed, Errand, Renewals, Grants, Receipt>;
 
 }  // namespace keyspan::council

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/overloaded.h"
 #include "council/leader.h"
+#include "council/steward.h"
 #include "council/tenant.h"
 
 namespace keyspan::council {
@@ -33,7 +34,8 @@ class Participant::Impl {
                  Post(identity.address, clock, network),
                  std::mt19937_64(seed)},
         raft_(context_, storage),
-        tenant_(context_, listener) {
+        tenant_(context_, listener),
+        steward_(context_, tenant_.map()) {
     KS_CHECK(!context_.configured.empty() && settings.copies > 0 && settings.pids_per_node > 0);
   }
 
@@ -51,7 +53,7 @@ class Participant::Impl {
   }
 
   Time next_deadline() const {
-    Time next = std::min(raft_.next_deadline(), tenant_.next_deadline());
+    Time next = std::min({raft_.next_deadline(), tenant_.next_deadline(), steward_.next_deadline()});
     if (leader_) next = std::min(next, leader_->next_deadline());
     if (forces_left_ > 0) next = std::min(next, force_at_);
     return context_.clock.to_real(context_.post.has_local() ? context_.now() : next);
@@ -84,9 +86,15 @@ class Participant::Impl {
                    [&](Append& append) { raft_.receive(from, std::move(append)); },
                    [&](const AppendReply& reply) { raft_.receive(from, reply); },
                    [&](const Hello& hello) { on_hello(from, hello); },
-                   [&](const Answer& answer) {
-                     if (!has_voter(answer.voters, context_.self.node)) raft_.note_other_leader();
-                     tenant_.receive(from, answer);
+                   [&](const Answer& answer) { on_answer(from, answer); },
+                   [&](const Errand& errand) { steward_.receive(errand); },
+                   [&](const Renewals& renewals) {
+                     if (leader_) leader_->receive(from, renewals);
+                   },
+                   [&](const Grants& grants) { steward_.receive(from, grants); },
+                   [&](const Receipt& receipt) {
+                     on_answer(receipt.leader, receipt.answer);
+                     tenant_.follow_group(receipt.next_in);
                    },
                    [&](const Redirect& redirect) { tenant_.receive(redirect); },
                    [&](const Beat& beat) { tenant_.receive(beat); },
@@ -99,6 +107,11 @@ class Participant::Impl {
                    [](const Relayed&) {},
                },
                message);
+  }
+
+  void on_answer(const Address& leader, const Answer& answer) {
+    if (!has_voter(answer.voters, context_.self.node)) raft_.note_other_leader();
+    tenant_.receive(leader, answer);
   }
 
   void on_hello(const Address& from, const Hello& hello) {
@@ -139,6 +152,7 @@ class Participant::Impl {
       if (leader_ && raft_.log().last() != before && raft_.idle()) leader_->step();
     }
     tenant_.step();
+    steward_.step();
     if (forces_left_ > 0 && context_.now() >= force_at_) send_force();
   }
 
@@ -163,6 +177,7 @@ class Participant::Impl {
   Ledger ledger_;
   std::optional<Leader> leader_;
   Tenant tenant_;
+  Steward steward_;
   int forces_left_ = 0;
   Time force_at_ = kLongAgo;
   Time relay_at_ = kLongAgo;

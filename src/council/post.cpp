@@ -4,13 +4,10 @@
 
 #include "base/codec.h"
 #include "base/probe.h"
+#include "council/tree.h"
 
 namespace keyspan::council {
 namespace {
-
-// Two levels reach over 1,000 nodes.
-constexpr size_t kFanOut = 32;
-constexpr uint64_t kGolden = 0x9e3779b97f4a7c15;
 
 constexpr Duration kDetourTime = 2s;
 constexpr size_t kMaxDetours = 4096;
@@ -45,13 +42,10 @@ void Post::transmit(const Address& to, Bytes bytes) {
 }
 
 void Post::spread(MapNews news, const std::vector<Address>& recipients) {
-  const size_t fan_out = KS_BAD_LUCK("council: narrow tree") ? 2 : kFanOut;
-  const bool direct = recipients.size() <= (fan_out == kFanOut ? 2 * kFanOut : fan_out);
-  std::vector<std::vector<Address>> groups(direct ? recipients.size() : fan_out);
-  for (size_t i = 0; i < recipients.size(); ++i) {
-    const uint64_t mixed = (recipients[i].ip + (uint64_t{recipients[i].port} << 32)) * kGolden;
-    groups[direct ? i : (mixed >> 32) * fan_out >> 32].push_back(recipients[i]);
-  }
+  const bool direct = recipients.size() <= (KS_BAD_LUCK("council: narrow tree") ? 2 : kCrowd);
+  std::vector<std::vector<Address>> groups(direct ? recipients.size() : group_count(recipients.size()));
+  for (size_t i = 0; i < recipients.size(); ++i)
+    groups[direct ? i : group_of(recipients[i], groups.size())].push_back(recipients[i]);
   for (const std::vector<Address>& group : groups) {
     if (group.empty()) continue;
     news.pass_on.assign(group.begin() + 1, group.end());

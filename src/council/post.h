@@ -22,7 +22,7 @@ class Post {
   size_t send(const Address& to, Message message);
 
   // Gets `news` to every recipient with a bounded number of sends. Those who get it pass it on. The first
-  // recipient of each group does, and an address always falls in the same group, so few paths are new.
+  // recipient of each group does: see tree.h.
   void spread(MapNews news, const std::vector<Address>& recipients);
 
   // Skips TCP's back-off before a frame is sent again.

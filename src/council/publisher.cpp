@@ -1,6 +1,7 @@
 #include "council/publisher.h"
 
 #include "base/probe.h"
+#include "council/tree.h"
 
 namespace keyspan::council {
 namespace {
@@ -29,25 +30,24 @@ void Publisher::publish() {
 
   std::vector<Address> need_deltas;
   std::vector<Address> need_whole;
-  // The longest-standing members pass the news on, since they change least.
-  std::vector<std::tuple<Incarnation, NodeId, const Member*>> by_age;
-  for (const auto& [node, member] : map.members) by_age.emplace_back(member.incarnation, node, &member);
-  std::ranges::sort(by_age);
-  for (const auto& [incarnation, node, member] : by_age) {
+  MapNews news{.cluster = map.cluster};
+  if (recent) {
+    for (const Ledger::Recent& each : *recent) news.deltas.push_back(each.delta);
+  }
+  for (const NodeId node : by_seniority(map)) {
+    const Member& member = *map.find(node);
     const auto [reader, is_new] = readers_.try_emplace(node);
-    if (member->suspected) continue;  // it would be a poor relay, and will ask if it is alive
-    if (recent && !is_new) {
-      need_deltas.push_back(member->address);
-    } else {
-      need_whole.push_back(member->address);
+    if (member.suspected) continue;  // it would be a poor relay, and will ask if it is alive
+    if (!recent || is_new) {
+      need_whole.push_back(member.address);
       reader->second.retry_at = context_.now() + travel_time(ledger_.encoded_map().size());
+    } else if (node == context_.self.node) {
+      context_.post.send(member.address, news);
+    } else {
+      need_deltas.push_back(member.address);
     }
   }
-  if (recent) {
-    MapNews news{.cluster = map.cluster};
-    for (const Ledger::Recent& each : *recent) news.deltas.push_back(each.delta);
-    context_.post.spread(std::move(news), need_deltas);
-  }
+  context_.post.spread(std::move(news), need_deltas);
   if (!need_whole.empty()) context_.post.spread({map.cluster, ledger_.encoded_map()}, need_whole);
 }
 

@@ -4,6 +4,7 @@
 
 #include "council/membership.h"
 #include "council/roster.h"
+#include "council/tree.h"
 
 namespace keyspan::council {
 namespace {
@@ -11,6 +12,12 @@ namespace {
 constexpr Duration kHelloGap = 10ms;  // between Hellos, at the very least
 constexpr Duration kLongestSearchGap = 1s;
 constexpr Duration kApplicantPatience = 3s;
+
+// A renewal that its steward has not answered by then goes directly, as do the next few.
+constexpr Duration kErrandPatience = 250ms;
+constexpr Duration kAvoidSteward = 2s;
+// Probes and reports take the direct path, and firewalls and tunnels forget one that is idle for 30 s.
+constexpr Duration kDirectEvery = 20s;
 
 constexpr Duration kFirstBeat = 5s;
 constexpr Duration kLeaderMemory = 1s;
@@ -105,11 +112,16 @@ void Tenant::receive(const Address& from, const Answer& answer) {
       refusal_.clear();
       break;
   }
-  const bool was_waiting = std::exchange(unanswered_since_, std::nullopt).has_value();
-  if (was_waiting && is_content() && hello_at_ >= hello_sent_at_ + kQuickRetry) {
+  unanswered_since_.reset();
+  if (std::exchange(awaits_answer_, false) && is_content() && !hurried_) {
     hello_at_ = hello_sent_at_ + std::max(renewal(), kQuickRetry);
   }
   if (!is_content()) hello_at_ = std::min(hello_at_, hello_sent_at_ + retry());
+}
+
+void Tenant::follow_group(Duration next_in) {
+  steward_failed_at_ = kLongAgo;
+  if (is_content() && !hurried_ && !awaits_answer_) hello_at_ = context_.now() + std::min(next_in, renewal());
 }
 
 void Tenant::receive(const Redirect& redirect) {
@@ -194,7 +206,23 @@ bool Tenant::is_content() const {
 }
 
 void Tenant::hurry() {
+  hurried_ = true;
   hello_at_ = std::min(hello_at_, std::max(context_.now(), hello_sent_at_ + kHelloGap));
+}
+
+// False unless this is a plain renewal, and all has been well.
+bool Tenant::send_errand() {
+  const Time now = context_.now();
+  if (awaits_answer_ && !unanswered_since_) steward_failed_at_ = now;
+  const bool routine = !hurried_ && !awaits_answer_ && is_content() && lease_wanted() != kNoIncarnation &&
+                       requests_.empty() && !ward_is_silent();
+  if (!routine || !leader_ || now >= direct_at_ || now - steward_failed_at_ < kAvoidSteward) return false;
+  const std::optional<Address> steward = steward_of(map(), *leader_, context_.self.address);
+  if (!steward) return false;
+  const Renewal wish{context_.self.node, map().version, stamp_.at, {running_, context_.clock.real()}};
+  context_.post.send(*steward, Errand{*leader_, map().cluster, stamp_.tenure, wish});
+  hello_at_ = now + std::min(retry(), kErrandPatience);
+  return true;
 }
 
 void Tenant::say_hello() {
@@ -208,7 +236,7 @@ void Tenant::say_hello() {
               .ended = ended_,
               .vacant = running_ == kNoIncarnation && !retired_,
               .retired = retired_,
-              .silent_ward = now - ward_heard_at_ > kWardSilence ? ward_ : kNoNode};
+              .silent_ward = ward_is_silent() ? ward_ : kNoNode};
   if (map().version == 0) {
     hello.application = Application{context_.self.name, context_.self.domain, context_.settings};
   }
@@ -223,8 +251,8 @@ void Tenant::say_hello() {
     for (const Address& address : go_betweens()) context_.post.send(address, hello);
   }
 
-  hello_sent_at_ = now;
   hello_at_ = now + retry();
+  direct_at_ = now + kDirectEvery - Duration(context_.random() % (kDirectEvery / 4).count());
 }
 
 // Those who may know of a leader, or have a path to it.
@@ -243,12 +271,16 @@ void Tenant::receive(const Beat& beat) {
   if (beat.node == ward_) ward_heard_at_ = context_.now();
 }
 
+bool Tenant::ward_is_silent() const {
+  return ward_ != kNoNode && context_.now() - ward_heard_at_ > kWardSilence;
+}
+
 void Tenant::watch() {
   const Time now = context_.now();
   beat_at_ = now + kBeat;
   if (watcher_ != kNoNode) context_.post.send(map().find(watcher_)->address, Beat{context_.self.node});
   const Duration silence = now - ward_heard_at_;
-  if (ward_ == kNoNode || silence <= kWardSilence) return;
+  if (!ward_is_silent()) return;
   // Once the leader has had time to look, the ward is evidently alive, and only the path here is broken.
   const Duration gap = silence < kLeaderMemory ? retry() - kQuickRetry : retry();
   if (now - ward_reported_at_ < gap && ward_reported_at_ > ward_heard_at_) return;
@@ -305,7 +337,12 @@ void Tenant::send_requests() {
 void Tenant::step() {
   if (context_.now() >= beat_at_) watch();
   if (removed_) return;
-  if (context_.now() >= hello_at_) say_hello();
+  if (context_.now() >= hello_at_) {
+    if (!send_errand()) say_hello();
+    hello_sent_at_ = context_.now();
+    awaits_answer_ = true;
+    hurried_ = false;
+  }
   if (!requests_.empty()) send_requests();
 }
 

@@ -17,6 +17,7 @@ class Tenant {
   Tenant(Context& context, Listener& listener);
 
   void receive(const Address& from, const Answer& answer);
+  void follow_group(Duration next_in);  // after an answer that came through its steward
   void receive(const Redirect& redirect);
   void receive(const Beat& beat);
   void receive(const MapNews& news);
@@ -46,6 +47,8 @@ class Tenant {
   Incarnation lease_wanted() const;
   bool is_content() const;
   void hurry();
+  bool ward_is_silent() const;
+  bool send_errand();
   void say_hello();
   std::vector<Address> go_betweens();
   void watch();
@@ -69,7 +72,11 @@ class Tenant {
   Time answered_at_ = kLongAgo;
   Time hello_sent_at_ = kLongAgo;
   Time hello_at_;
-  std::optional<Time> unanswered_since_;
+  std::optional<Time> unanswered_since_;  // the first Hello that has had no answer
+  bool awaits_answer_ = false;            // to a Hello or an Errand
+  bool hurried_ = false;                  // the next Hello has news, or was asked for
+  Time steward_failed_at_ = kLongAgo;
+  Time direct_at_ = kLongAgo;  // when to use the direct path in any case
 
   Incarnation running_ = kNoIncarnation;  // announced, and its programs are not known to be gone
   Incarnation ended_ = kNoIncarnation;
