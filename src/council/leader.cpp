@@ -32,7 +32,8 @@ Leader::Leader(Context& context, Raft& raft, Ledger& ledger)
       term_(raft.term()),
       roster_(context, raft, ledger),
       seating_(context, raft, ledger, roster_),
-      membership_(context, raft, ledger, roster_, seating_),
+      membership_(context, ledger, roster_, seating_),
+      quarrels_(context, raft, ledger, roster_, membership_),
       publisher_(context, ledger),
       seen_version_(ledger.map().version),
       tick_at_(context.now()),
@@ -123,7 +124,7 @@ void Leader::receive(const Requests& requests) {
         membership_.forget(request.node);
         break;
       case Request::Kind::Unreachable:
-        membership_.report_unreachable(requests.from, request.node);
+        quarrels_.complain(requests.from, request.node);
         break;
     }
   }
@@ -154,6 +155,9 @@ void Leader::step() {
   if (now >= tick_at_) {
     tick_at_ = now + kLeaderTick;
     roster_.check();
+    // Not among the decisions: a leader without connections may never commit its last one.
+    quarrels_.review();
+    if (!raft_.leads()) return;
     decision_due_ = true;
   }
   if (!decision_due_ || !raft_.idle() || now < decided_at_ + batch_time(map())) return;

@@ -8,6 +8,7 @@
 #include "council/membership.h"
 #include "council/placement.h"
 #include "council/publisher.h"
+#include "council/quarrels.h"
 #include "council/recovery.h"
 #include "council/roster.h"
 #include "council/seating.h"
@@ -27,6 +28,7 @@ class Leader {
   void receive(const Address& steward, const Renewals& renewals);
   void receive(const Requests& requests);
   void receive(SurvivingMap survivor);
+  void receive(const Reach& reach) { quarrels_.receive(reach); }
   void force();
 
   // Call it after every input, once the ledger has caught up.
@@ -57,6 +59,7 @@ class Leader {
   Roster roster_;
   Seating seating_;
   Membership membership_;
+  Quarrels quarrels_;
   Publisher publisher_;
   std::optional<Recovery> recovery_;
 

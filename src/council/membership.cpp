@@ -4,8 +4,6 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include <tuple>
-
 #include "base/probe.h"
 
 namespace keyspan::council {
@@ -13,14 +11,6 @@ namespace {
 
 constexpr uint32_t kFirstPid = 1000;
 constexpr uint32_t kPidLimit = 4194304;
-
-// A complaint counts once it has been repeated for kComplaintAge, and lapses when it is not.
-constexpr Duration kComplaintAge = 1500ms;
-constexpr Duration kComplaintLapse = 2500ms;
-constexpr size_t kMaxComplaints = 4096;
-
-// How long after its lease a node that was expelled as unreachable stays out.
-constexpr Duration kShunTime = 10s;
 
 size_t pid_range_count(const Settings& settings) { return (kPidLimit - kFirstPid) / settings.pids_per_node; }
 
@@ -65,12 +55,6 @@ void Membership::forget(NodeId node) {
   if (ledger_.map().find(node) != nullptr) roster_.find(node)->forgotten = true;
 }
 
-void Membership::report_unreachable(NodeId reporter, NodeId peer) {
-  if (reporter == peer || complaints_.size() >= kMaxComplaints) return;
-  const Time now = context_.now();
-  complaints_.try_emplace({reporter, peer}, Complaint{now, now}).first->second.last = now;
-}
-
 bool Membership::in_favour(const Contact& contact) const {
   return !contact.gone() && context_.now() >= contact.shunned_until;
 }
@@ -78,8 +62,6 @@ bool Membership::in_favour(const Contact& contact) const {
 void Membership::decide(Delta& delta) {
   const ClusterMap& map = ledger_.map();
   hold_expulsions_if_most_are_silent();
-  if (roster_.is_behind()) complaints_.clear();
-  settle_complaints();
   pid_range_taken_.clear();
   // Every delta goes to every member, so a crowd is let in by the batch.
   const bool door_is_open = roster_.contacts().size() <= kCrowd || context_.now() >= door_opens_at_;
@@ -112,37 +94,6 @@ void Membership::hold_expulsions_if_most_are_silent() {
   if (balance <= 0) return;
   KS_PROBE("council: most nodes silent");
   no_expulsion_until_ = context_.now() + ledger_.map().settings.lease;
-}
-
-// Of two nodes that both hear the leader but not each other, shuns the one that hears it only through a
-// third, or else the one in more such quarrels.
-void Membership::settle_complaints() {
-  const Time now = context_.now();
-  const auto in_good_standing = [&](NodeId node) {
-    const Member* member = ledger_.map().find(node);
-    return member != nullptr && !member->suspected && in_favour(*roster_.find(node));
-  };
-  absl::erase_if(complaints_, [&](const auto& each) {
-    return now - each.second.last > kComplaintLapse || !in_good_standing(each.first.first) ||
-           !in_good_standing(each.first.second);
-  });
-  const auto ripe = std::ranges::find_if(
-      complaints_, [](const auto& each) { return each.second.last - each.second.first >= kComplaintAge; });
-  if (ripe == complaints_.end()) return;
-
-  const auto blame = [&](NodeId node) {
-    const auto quarrels = std::ranges::count_if(
-        complaints_, [&](const auto& each) { return each.first.first == node || each.first.second == node; });
-    const bool cut_from_leader = context_.post.detour(roster_.find(node)->address).has_value();
-    return std::tuple(node != context_.self.node, cut_from_leader, quarrels,
-                      !has_voter(raft_.log().voters(), node));
-  };
-  const auto [reporter, peer] = ripe->first;
-  const NodeId loser = blame(reporter) > blame(peer) ? reporter : peer;
-  KS_PROBE("council: unreachable node shunned");
-  spdlog::warn("council: {} cannot reach {}; {} will be expelled", ledger_.map().find(reporter)->name,
-               ledger_.map().find(peer)->name, ledger_.map().find(loser)->name);
-  roster_.find(loser)->shunned_until = now + ledger_.map().settings.lease + kShunTime;
 }
 
 void Membership::consider_applicant(NodeId node, Contact& contact, Delta& delta) {

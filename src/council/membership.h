@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <optional>
@@ -15,12 +14,11 @@ namespace keyspan::council {
 // The leader's decisions about members: who joins, is admitted, suspected, expelled and removed.
 class Membership {
  public:
-  Membership(Context& context, const Raft& raft, const Ledger& ledger, Roster& roster, const Seating& seating)
-      : context_(context), raft_(raft), ledger_(ledger), roster_(roster), seating_(seating) {}
+  Membership(Context& context, const Ledger& ledger, Roster& roster, const Seating& seating)
+      : context_(context), ledger_(ledger), roster_(roster), seating_(seating) {}
 
   void drain(NodeId node);
   void forget(NodeId node);
-  void report_unreachable(NodeId reporter, NodeId peer);
 
   // Whether the contact's lease may be renewed, as far as the leader's own plans for it go.
   bool in_favour(const Contact& contact) const;
@@ -29,13 +27,7 @@ class Membership {
   void decide(Delta& delta);
 
  private:
-  struct Complaint {
-    Time first;
-    Time last;
-  };
-
   void hold_expulsions_if_most_are_silent();
-  void settle_complaints();
   void consider_applicant(NodeId node, Contact& contact, Delta& delta);
   std::optional<Member> review(NodeId node, Member member, Contact& contact, Delta& delta);
   Expulsion grounds(const Member& member, const Contact& contact) const;
@@ -43,12 +35,10 @@ class Membership {
   bool holds_shards(NodeId node) const;
 
   Context& context_;
-  const Raft& raft_;
   const Ledger& ledger_;
   Roster& roster_;
   const Seating& seating_;
   absl::btree_set<NodeId> to_drain_;
-  absl::btree_map<std::pair<NodeId, NodeId>, Complaint> complaints_;  // by reporter and peer
   Time no_expulsion_until_ = kLongAgo;
   Time door_opens_at_ = kLongAgo;
   std::vector<bool> pid_range_taken_;  // made on demand, for one decision

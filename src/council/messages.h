@@ -185,6 +185,32 @@ struct Force {
   KS_NO_FIELDS
 };
 
+// From the leader to a party to a quarrel, over and over: count the members that you connect to.
+struct Sounding {
+  uint64_t id = 0;
+
+  KS_FIELDS(id)
+};
+
+// From that party to a member and back, always on a direct connection.
+struct Knock {
+  enum class Kind : uint8_t { First, Afresh, Answer };
+
+  uint64_t id = 0;
+  Kind kind = Kind::First;
+
+  KS_FIELDS(id, kind)
+};
+
+// The reply to a Sounding: the count so far.
+struct Reach {
+  uint64_t id = 0;
+  NodeId node = kNoNode;
+  uint32_t members = 0;
+
+  KS_FIELDS(id, node, members)
+};
+
 // A message between two nodes that have no direct path, on its way through a third.
 struct Relayed {
   Address from;
@@ -197,6 +223,6 @@ struct Relayed {
 
 using Message =
     std::variant<VoteRequest, VoteReply, Append, AppendReply, Hello, Answer, Redirect, Beat, Requests,
-                 MapNews, SurvivingMap, Force, Relayed, Errand, Renewals, Grants, Receipt>;
+                 MapNews, SurvivingMap, Force, Relayed, Errand, Renewals, Grants, Receipt, Sounding, Knock, Reach>;
 
 }  // namespace keyspan::council

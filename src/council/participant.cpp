@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/overloaded.h"
 #include "council/leader.h"
+#include "council/sounder.h"
 #include "council/steward.h"
 #include "council/tenant.h"
 
@@ -104,6 +105,11 @@ class Participant::Impl {
                      if (leader_) leader_->receive(std::move(survivor));
                    },
                    [&](const Force&) { leader_ ? leader_->force() : raft_.force(); },
+                   [&](const Sounding& sounding) { sounder_.receive(from, sounding, tenant_.map()); },
+                   [&](const Knock& knock) { sounder_.receive(from, knock); },
+                   [&](const Reach& reach) {
+                     if (leader_) leader_->receive(reach);
+                   },
                    [](const Relayed&) {},
                },
                message);
@@ -177,6 +183,7 @@ class Participant::Impl {
   Ledger ledger_;
   std::optional<Leader> leader_;
   Tenant tenant_;
+  Sounder sounder_{context_};
   Steward steward_;
   int forces_left_ = 0;
   Time force_at_ = kLongAgo;

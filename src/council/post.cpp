@@ -33,6 +33,10 @@ size_t Post::send(const Address& to, Message message) {
   return size;
 }
 
+void Post::send_on_connection(const Address& to, const Message& message) {
+  if (to != self_) network_.send(to, Lane::Council, encode(message));
+}
+
 void Post::transmit(const Address& to, Bytes bytes) {
   if (bytes.size() <= kMaxDatagram) {
     network_.send_datagram(to, Topic::Council, bytes);

@@ -21,6 +21,9 @@ class Post {
   // Returns the size on the wire.
   size_t send(const Address& to, Message message);
 
+  // Never by datagram, and never through a third node.
+  void send_on_connection(const Address& to, const Message& message);
+
   // Gets `news` to every recipient with a bounded number of sends. Those who get it pass it on. The first
   // recipient of each group does: see tree.h.
   void spread(MapNews news, const std::vector<Address>& recipients);

@@ -114,16 +114,11 @@ void Raft::acknowledge(AppendReply::Result result) {
 
 template <class Value, class Read>
 Value Raft::reached_by_quorum(Value own, Read read) const {
-  absl::InlinedVector<Value, 8> values;
-  std::optional<Value> configured;
-  for (const Voter& voter : log_.voters()) {
-    values.push_back(voter.node == context_.self.node ? own : std::invoke(read, peers_.at(voter.node)));
-    if (context_.is_configured(voter.address))
-      configured = std::max(configured, std::optional(values.back()));
-  }
-  std::ranges::sort(values, std::greater());
-  const Value by_most = values[quorum() - 1];
-  return std::min(by_most, configured.value_or(by_most));
+  return log_.electorate().reached_by_quorum<Value>(
+      [&](const Voter& voter) {
+        return voter.node == context_.self.node ? own : std::invoke(read, peers_.at(voter.node));
+      },
+      context_.configured);
 }
 
 uint64_t Raft::confirmed_round() const { return reached_by_quorum(round_, &Peer::round); }
@@ -133,6 +128,7 @@ void Raft::lead() {
   const Index stored = reached_by_quorum(log_.durable(), &Peer::durable);
   // Counting copies commits only entries of this term.
   if (stored >= opening_) commit_ = std::max(commit_, stored);
+  if (idle() && log_.electorate().is_joint()) finish_swap();
 
   for (auto& [node, peer] : peers_) replicate(node, peer);
   if (now < heartbeat_at_) return;
@@ -247,6 +243,29 @@ void Raft::add_voter(const Voter& voter) {
   voters.push_back(voter);
   log_.append({.term = term_, .voters = std::move(voters)});
   learner_.reset();
+  update_peers();
+}
+
+void Raft::swap_voter(NodeId leaving, const Voter& joining) {
+  Voters voters = log_.voters();
+  KS_CHECK(leads() && idle() && leaving != context_.self.node && !has_voter(voters, joining.node));
+  KS_CHECK(std::erase_if(voters, [&](const Voter& voter) { return voter.node == leaving; }) == 1);
+  voters.push_back(joining);
+  log_.append({.term = term_, .voters = std::move(voters)});
+  learner_.reset();
+  update_peers();
+}
+
+// The leaving voter may have come back and been elected. It then stays for now, as one voter too many.
+void Raft::finish_swap() {
+  Voters voters = log_.voters();
+  const NodeId leaving = log_.electorate().leaving();
+  if (leaving == context_.self.node) {
+    KS_PROBE("council: a voter was elected as it lost its seat");
+  } else {
+    std::erase_if(voters, [&](const Voter& voter) { return voter.node == leaving; });
+  }
+  log_.append({.term = term_, .voters = std::move(voters)});
   update_peers();
 }
 

@@ -10,7 +10,8 @@
 
 namespace keyspan::council {
 
-// Raft with pre-vote, check-quorum, a no-op on election, snapshots and one-at-a-time membership changes.
+// Raft with pre-vote, check-quorum, a no-op on election, snapshots, one-at-a-time membership changes, and
+// joint consensus to swap one voter for another.
 //
 // A voter is one life of an agent. To found a council, or to recover one whose majority has restarted, a
 // candidate needs the vote of whoever now runs at *every* voter's address. Each compares the candidate's
@@ -68,7 +69,12 @@ class Raft {
   // These require idle().
   void add_voter(const Voter& voter);
   void remove_voter(NodeId node);
+  void swap_voter(NodeId leaving, const Voter& joining);
+
   void abdicate();
+  // Abdicates, and for a while gives the other voters a head start in every election.
+  void stand_aside();
+  bool has_stood_aside() const { return context_.now() < aside_until_; }
 
  private:
   enum class Role : uint8_t { Follower, Candidate, Leader };
@@ -94,9 +100,6 @@ class Raft {
     Time heard_at;
   };
 
-  size_t quorum() const { return log_.voters().size() / 2 + 1; }
-  // False only after an operator has declared all those machines gone.
-  bool has_configured_voter() const;
   template <class Value, class Read>
   Value reached_by_quorum(Value own, Read read) const;
 
@@ -116,6 +119,7 @@ class Raft {
   void acknowledge(AppendReply::Result result);
 
   void lead();
+  void finish_swap();
   void update_peers();
   void replicate(NodeId node, Peer& peer);
   Append append_after(NodeId node, Index previous) const;
@@ -132,6 +136,7 @@ class Raft {
   Time other_leader_until_ = kLongAgo;
   Time survivor_until_ = kLongAgo;
   Time forced_until_ = kLongAgo;
+  Time aside_until_ = kLongAgo;
   Election election_;
   std::string obstacle_;
 

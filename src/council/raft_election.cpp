@@ -17,6 +17,9 @@ constexpr Duration kSurvivorMemory = 3s;
 
 constexpr Duration kForceWindow = 3s;
 
+constexpr Duration kHeadStart = 2 * kElectionTimeout;
+constexpr Duration kAsideTime = 60s;
+
 }  // namespace
 
 void Raft::note_other_leader() { other_leader_until_ = context_.now() + kOtherLeaderMemory; }
@@ -28,6 +31,7 @@ void Raft::force() { forced_until_ = context_.now() + kForceWindow; }
 void Raft::restart_election_timer() {
   const Duration spread = kElectionTimeout / 2;
   election_at_ = context_.now() + kElectionTimeout + Duration(context_.random() % spread.count());
+  if (has_stood_aside()) election_at_ += kHeadStart;
 }
 
 void Raft::follow(Term term) {
@@ -44,7 +48,12 @@ void Raft::follow(Term term) {
 
 void Raft::abdicate() {
   follow(term_);
-  election_at_ += 2 * kElectionTimeout;
+  election_at_ += kHeadStart;
+}
+
+void Raft::stand_aside() {
+  abdicate();
+  aside_until_ = context_.now() + kAsideTime;
 }
 
 void Raft::on_election_timeout() {
@@ -127,25 +136,20 @@ bool Raft::logs_suffice() const {
   return balance > 0;
 }
 
-bool Raft::has_configured_voter() const {
-  return std::ranges::any_of(log_.voters(),
-                             [&](const Voter& voter) { return context_.is_configured(voter.address); });
-}
-
 std::optional<Mandate> Raft::mandate(bool time_is_up) const {
-  size_t by_voters = 0;
-  bool by_configured = !has_configured_voter();
   size_t granted = 0;
   size_t refused = 0;
   for (const auto& [address, reply] : election_.replies) {
-    if (!reply) continue;
-    ++(reply->granted ? granted : refused);
-    if (!reply->granted || !has_voter(log_.voters(), reply->voter)) continue;
-    ++by_voters;
-    by_configured |= context_.is_configured(address);
+    if (reply) ++(reply->granted ? granted : refused);
   }
+  const auto has_granted = [&](const Voter& voter) {
+    const auto reply = election_.replies.find(voter.address);
+    return reply != election_.replies.end() && reply->second && reply->second->granted &&
+           reply->second->voter == voter.node;
+  };
   const bool is_voter = !log_.inherited() && has_voter(log_.voters(), context_.self.node);
-  if (is_voter && by_voters >= quorum() && by_configured) return Mandate::Majority;
+  if (is_voter && log_.electorate().reached_by_quorum<bool>(has_granted, context_.configured))
+    return Mandate::Majority;
 
   const bool unanimous = granted == election_.replies.size();
   const bool nothing_lost = log_.blank() ? !election_.forced : logs_suffice();

@@ -62,14 +62,20 @@ Index RaftLog::find_voters(Index from) const {
 }
 
 const Voters& RaftLog::voters_at(Index index) const {
-  const Index named = index >= voters_index_ ? voters_index_ : find_voters(index);
+  const Index named = find_voters(index);
   return named <= first() ? snapshot_.voters : *at(named).voters;
+}
+
+// A swap that a snapshot covers is committed, so its new voters are enough.
+void RaftLog::update_electorate() {
+  const Index named = find_voters(last());
+  const bool follows_on = named > first() && at(named).mandate == Mandate::Majority;
+  electorate_ = Electorate(voters_at(follows_on ? named - 1 : named), voters_at(named));
 }
 
 void RaftLog::append(Entry entry) {
   entry_bytes_ += entry.change.size();
-  if (entry.voters) voters_index_ = last() + 1;
-  entries_.push_back(std::move(entry));
+  if (entries_.emplace_back(std::move(entry)).voters) update_electorate();
 }
 
 void RaftLog::truncate_after(Index index) {
@@ -78,7 +84,7 @@ void RaftLog::truncate_after(Index index) {
     entry_bytes_ -= entries_.back().change.size();
     entries_.pop_back();
   }
-  if (voters_index_ > index) voters_index_ = find_voters(index);
+  update_electorate();
   stored_ = std::min(stored_, index);
   if (writing_) writing_ = std::min(*writing_, index);
 }
@@ -87,7 +93,7 @@ void RaftLog::reset(Snapshot snapshot) {
   snapshot_ = std::move(snapshot);
   entries_.clear();
   entry_bytes_ = 0;
-  voters_index_ = first();
+  update_electorate();
   inherited_ = false;
   start_lineage(lineage());
 }
@@ -100,6 +106,7 @@ void RaftLog::start_lineage(const Lineage& lineage) {
 }
 
 bool RaftLog::is_long() const {
+  if (electorate_.is_joint()) return false;  // a leader must see the swap, to finish it
   return entries_.size() > kMaxEntries || entry_bytes_ > kMaxEntryBytes ||
          (entries_.size() > 2 && KS_BAD_LUCK("council: early snapshot"));
 }
@@ -111,6 +118,7 @@ void RaftLog::compact(Index index, Bytes state) {
     entries_.pop_front();
   }
   snapshot_ = std::move(next);
+  update_electorate();
   must_replace_ = true;
 }
 

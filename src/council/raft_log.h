@@ -3,7 +3,7 @@
 #include <deque>
 #include <optional>
 
-#include "council/raft_messages.h"
+#include "council/electorate.h"
 #include "council/storage.h"
 
 namespace keyspan::council {
@@ -31,8 +31,9 @@ class RaftLog {
   Position position(Index index) const;  // first() <= index <= last()
   const Entry& at(Index index) const;    // first() < index <= last()
 
-  // The newest set of voters, committed or not, and the entry that named it.
-  const Voters& voters() const { return voters_at(last()); }
+  // By the newest entry that names voters, committed or not.
+  const Electorate& electorate() const { return electorate_; }
+  const Voters& voters() const { return electorate_.voters(); }
 
   void append(Entry entry);
   void truncate_after(Index index);
@@ -52,6 +53,7 @@ class RaftLog {
  private:
   const Voters& voters_at(Index index) const;
   Index find_voters(Index from) const;
+  void update_electorate();
   void load();
   void finish_write(Time now);
 
@@ -59,7 +61,7 @@ class RaftLog {
   Snapshot snapshot_;
   std::deque<Entry> entries_;
   size_t entry_bytes_ = 0;
-  Index voters_index_ = 0;
+  Electorate electorate_;
   bool inherited_ = false;
 
   Index stored_ = 0;

@@ -121,10 +121,25 @@ void Seating::review() {
     return;
   }
 
-  KS_PROBE("council: voter added");
-  spdlog::info("council: the agent at {} becomes a voter", to_string(candidate->address));
-  raft_.add_voter(*candidate);
+  seat(*candidate);
   learner_.reset();
+}
+
+void Seating::seat(const Voter& candidate) {
+  std::optional<Voter> dead;
+  for (const Voter& voter : raft_.log().voters()) {
+    if (fitness_of_voter(voter) == Fitness::Dead && (!dead || voter.address == candidate.address))
+      dead = voter;
+  }
+  if (!dead) {
+    KS_PROBE("council: voter added");
+    spdlog::info("council: the agent at {} becomes a voter", to_string(candidate.address));
+    return raft_.add_voter(candidate);
+  }
+  KS_PROBE("council: voter swapped");
+  spdlog::info("council: the agent at {} becomes a voter, in place of the one at {}",
+               to_string(candidate.address), to_string(dead->address));
+  raft_.swap_voter(dead->node, candidate);
 }
 
 void Seating::unseat(const Voter& voter) {

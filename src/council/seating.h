@@ -8,9 +8,10 @@ namespace keyspan::council {
 
 // Keeps as many live voters as there are configured addresses, and at those addresses when it can.
 //
-// A new voter is added before an old one goes, and three never become two. So two of the old voters store
-// each change of voters, and one bad disk cannot hide it from a recovery. The last working voter at a
-// configured address keeps its seat, since no quorum can do without it.
+// A dead voter is swapped for a new one, so that no quorum needs the newcomer. A live one goes after the new
+// one is added. Three never become two, so two of the old voters store each change, and one bad disk cannot
+// hide it from a recovery. The last working voter at a configured address keeps its seat, since no quorum can
+// do without it.
 class Seating {
  public:
   Seating(Context& context, Raft& raft, const Ledger& ledger, Roster& roster)
@@ -30,6 +31,7 @@ class Seating {
   Fitness fitness_of_voter(const Voter& voter) const;
   bool is_last_configured(const Voter& voter) const;
   std::optional<Voter> best_candidate() const;
+  void seat(const Voter& candidate);
   void unseat(const Voter& voter);
 
   Context& context_;

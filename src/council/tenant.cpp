@@ -258,9 +258,10 @@ void Tenant::say_hello() {
 // Those who may know of a leader, or have a path to it.
 std::vector<Address> Tenant::go_betweens() {
   std::vector<Address> addresses = council_addresses();
-  // The voters that it knows of may all have been replaced.
-  if (const Member* any = map().find(watcher_of(map(), context_.random()))) addresses.push_back(any->address);
-  if (suggested_ && map().version == 0) addresses.push_back(*suggested_);
+  // The voters that it knows of may all have been replaced, or be cut from the leader too.
+  tried_member_ = watcher_of(map(), tried_member_ != kNoNode ? tried_member_ : context_.self.node);
+  if (const Member* any = map().find(tried_member_)) addresses.push_back(any->address);
+  if (suggested_) addresses.push_back(*suggested_);
   std::erase(addresses, leader_);
   if (!is_in_crowd() || addresses.empty()) return addresses;
   // Each passes its copy on, which multiplies the load just when the leader is behind.

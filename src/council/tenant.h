@@ -68,6 +68,7 @@ class Tenant {
   MapVersion leader_version_ = 0;
   size_t nodes_ = 0;  // as the leader counts them
   size_t detours_tried_ = 0;
+  NodeId tried_member_ = kNoNode;  // as a go-between; they take turns
   Voters voters_;
   Time answered_at_ = kLongAgo;
   Time hello_sent_at_ = kLongAgo;

@@ -216,6 +216,7 @@ void Links::on_frame(const Address& /*from*/, Lane lane, Bytes bytes) {
   }
   Peer* peer = frame->to == self_ ? find_or_add(frame->from) : nullptr;
   if (peer == nullptr) return;
+  if (frame->piece.bytes.empty()) return send_ping({self_, peer->id, kNoNode, Ping::Kind::Connected});
 
   Channel& channel = peer->channels[index(lane)];
   if (!accept(*peer, lane, frame->received, std::move(frame->piece), kReportFramesAbove)) return;

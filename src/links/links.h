@@ -30,7 +30,7 @@ class Links final : public NetworkListener {
     virtual ~Listener() = default;
     virtual void on_message(NodeId from, Bytes message) = 0;
 
-    // The council trusts `peer`, yet no path to it has worked for a long time. Repeated while that lasts.
+    // `peer` is admitted, yet no path to it has worked for a long time. Repeated while that lasts.
     virtual void on_unreachable(NodeId peer) = 0;
   };
 
@@ -98,6 +98,8 @@ class Links final : public NetworkListener {
     Time unanswered_since = kNever;  // the first ping that has had no answer
     Time relay_answered_at;          // the first time in the present silence
     Time unreachable_at = kNever;    // when to tell the listener
+    bool seeks_relay = false;        // though pings pass, since connections do not
+    Time knock_at = kNever;          // while it is relayed for that reason: when to try a direct connection
   };
 
   // Stretches a time that governs receipts, time-outs or probes, in a large cluster.
@@ -141,6 +143,7 @@ class Links final : public NetworkListener {
   void check_paths(Time now);
   bool is_silent(const Peer& peer, Time now) const;
   bool check(Peer& peer, Time now);
+  void knock(Peer& peer, Time now);
   void probe(Peer& peer, Time now);
   void send_ping(const Ping& ping);
   void on_ping(const Address& from, const Ping& ping);

@@ -51,7 +51,7 @@ inline constexpr size_t kBundleRoom = kMaxParcel - 1;  // after their count
 
 // Tests a path, and acknowledges without TCP. The answer takes the same path back.
 struct Ping {
-  enum class Kind : uint8_t { Question, Answer, Receipt };
+  enum class Kind : uint8_t { Question, Answer, Receipt, Connected };  // the last, for an empty frame
 
   NodeId from = kNoNode;
   NodeId to = kNoNode;

@@ -21,6 +21,10 @@ constexpr size_t kMostRelayTrials = 24;  // in one round of probes
 constexpr Duration kFirstPatience = 2s;
 constexpr Duration kLastPatience = 16s;
 constexpr Duration kUnreachableAfter = 10s;
+// With more peers stalled than this, connections are probably slow, not blocked, and relays would add to
+// them.
+constexpr size_t kMostBlockedPeers = 8;
+constexpr Duration kKnockEvery = 2s;
 
 }  // namespace
 
@@ -74,6 +78,8 @@ bool Links::check(Peer& peer, Time now) {
     retrying |= waiting && channel.patience > 0s;
     stalled |= channel.broken || channel.stale || (waiting && now - channel.moved_at >= paced(kProbeAfter));
   }
+  peer.seeks_relay &= retrying;
+  if (now >= peer.knock_at) knock(peer, now);
   if (stalled) {
     ++stalled_;
     shun_funnel(peer, now);
@@ -89,6 +95,15 @@ bool Links::check(Peer& peer, Time now) {
   return busy || stalled || peer.relay != kNoNode;
 }
 
+// An empty frame on a new direct connection. Its receipt shows that the firewall has opened.
+void Links::knock(Peer& peer, Time now) {
+  peer.knock_at = now + paced(kKnockEvery);
+  const Address* address = address_of(peer.id);
+  if (address == nullptr) return;
+  reconnect(*address, Lane::Pages);
+  network_.send(*address, Lane::Pages, encode(Frame{self_, peer.id}));
+}
+
 void Links::probe(Peer& peer, Time now) {
   const Member* member = map_.find(peer.id);
   if (member == nullptr) return;
@@ -100,7 +115,7 @@ void Links::probe(Peer& peer, Time now) {
   send_ping({self_, peer.id, kNoNode, Ping::Kind::Question, now});
   if (peer.relay != kNoNode) send_ping({self_, peer.id, peer.relay, Ping::Kind::Question, now});
 
-  if (is_silent(peer, now) && random_() % (stalled_before_ + 1) <= kMostRelayTrials) {
+  if ((is_silent(peer, now) || peer.seeks_relay) && random_() % (stalled_before_ + 1) <= kMostRelayTrials) {
     auto other = map_.members.lower_bound(NodeId{random_()} << 33);
     if (other == map_.members.end()) other = map_.members.begin();
     // Ids are unevenly spaced, so a few steps on give every member its chance.
@@ -111,12 +126,13 @@ void Links::probe(Peer& peer, Time now) {
   }
 
   // The map is stale if it is this node that is cut off, but then the council does not hear the report.
-  if (!admitted || member->suspected) {
+  // A suspicion stops nothing: a node with one-way paths is suspected and cleared for as long as they last.
+  if (!admitted) {
     peer.unreachable_at = kNever;
   } else if (peer.unreachable_at == kNever) {
     peer.unreachable_at = now + paced(kUnreachableAfter);
   } else if (now >= peer.unreachable_at) {
-    KS_PROBE("links: a trusted peer was unreachable");
+    KS_PROBE("links: an admitted peer was unreachable");
     peer.unreachable_at = now + kSlowProbe;
     listener_.on_unreachable(peer.id);
     // The next report may cost a node its programs, so it must rest on a fresh attempt.
@@ -147,7 +163,8 @@ void Links::on_ping(const Address& from, const Ping& ping) {
     take_advice(*peer, ping.advice);
     for (Lane lane : kLanes) on_report(*peer, lane, ping.missing[index(lane)]);
   }
-  if (ping.kind == Ping::Kind::Receipt) return;
+  if (ping.kind == Ping::Kind::Connected) peer->knock_at = kNever;
+  if (ping.kind == Ping::Kind::Receipt || ping.kind == Ping::Kind::Connected) return;
   if (ping.relay == kNoNode) on_met(*peer, ping);
   if (ping.kind == Ping::Kind::Answer) on_answer(*peer, ping);
 }
@@ -158,8 +175,14 @@ void Links::on_answer(Peer& peer, const Ping& answer) {
   // A slow peer answers the first ping first. An answer to a later one shows that the path dropped packets.
   const bool was_down = was_silent || answer.asked_at > peer.unanswered_since;
   if (answer.relay != peer.relay) {
-    if (answer.relay != kNoNode) {
-      if (!was_silent) return;
+    if (answer.relay == kNoNode) {
+      if (peer.knock_at != kNever && !was_silent) return;
+      peer.knock_at = kNever;
+    } else if (!was_silent) {
+      if (!peer.seeks_relay) return;
+      KS_PROBE("links: relaying round a firewall");
+      peer.knock_at = now + paced(kKnockEvery);
+    } else {
       // When a cut heals, a relayed answer may beat the direct one. Give that one more round.
       if (peer.relay_answered_at < peer.unanswered_since) peer.relay_answered_at = now;
       if (now - peer.relay_answered_at < kCheckEvery / 2) return;
@@ -181,6 +204,10 @@ void Links::on_answer(Peer& peer, const Ping& answer) {
     const Duration patience = channel.suspect ? paced(kProbeAfter) : paced(kFirstPatience);
     const bool overdue = now - channel.moved_at >= std::max(channel.patience, patience);
     if (overdue) channel.suspect = false;
+    // Pings pass, yet a new connection has carried nothing either.
+    peer.seeks_relay |=
+        overdue && !stale && channel.patience > 0s && channel.out.acknowledged() < channel.framed &&
+        (peer.relay == kNoNode || peer.knock_at != kNever) && stalled_before_ <= kMostBlockedPeers;
     if (!was_down && now - channel.moved_at >= paced(kFirstPatience)) channel.flight.give_up(now);
     if (!channel.broken && !stale && !overdue) continue;
     channel.patience = std::clamp(channel.patience * (overdue ? 2 : 1), paced(kFirstPatience), paced(kLastPatience));
@@ -206,6 +233,7 @@ void Links::reroute(Peer& peer, NodeId relay) {
                  third != nullptr ? "through " + third->name : "directly again");
   }
   peer.relay = relay;
+  peer.seeks_relay = false;
   for (Channel& channel : peer.channels) channel.broken = channel.stale = true;
   watch(peer);
 }

@@ -18,6 +18,7 @@ struct Scenario {
 };
 std::vector<Scenario> council_scenarios();
 std::vector<Scenario> crowd_scenarios();
+std::vector<Scenario> cut_scenarios();
 std::vector<Scenario> failover_scenarios();
 std::vector<Scenario> lease_scenarios();
 std::vector<Scenario> page_scenarios();
