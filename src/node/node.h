@@ -106,6 +106,10 @@ class Node final : public NetworkListener,
   void free_segment(const SegmentInfo& segment, std::function<void()> done) override {
     cache_.free_segment(segment, std::move(done));
   }
+  void count_resident(const std::vector<SegmentInfo>& segments,
+                      const std::function<void(uint64_t)>& done) override {
+    cache_.count_resident(segments, done);
+  }
 
   const NodeId id_;
   const Clock& clock_;

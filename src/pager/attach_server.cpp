@@ -90,7 +90,6 @@ std::optional<programs::Identity> AttachServer::identify(ConnectionId id) {
   absl::StatusOr<programs::Identity> who = wiring_.server->identify_peer(connections_.at(id).socket.get());
   if (!who.ok()) reply(id, -EPERM, -1, std::string(who.status().message()));
   if (!who.ok() || !connections_.contains(id)) return std::nullopt;
-  connections_.at(id).pid = who->subject.pid;
   return *std::move(who);
 }
 
@@ -99,7 +98,8 @@ void AttachServer::attach(ConnectionId id, const Request& request) {
   if (!who) return;
   const sysv::Subject& subject = who->subject;
   wiring_.server->notice_deaths();  // the last detach of a removed segment may be among them
-  const sysv::CallId call = wiring_.caller->call(subject, sysv::Attach{request.id, request.flags}, *this);
+  const sysv::CallId call =
+      wiring_.caller->call(subject, sysv::Attach{request.id, request.flags, true}, *this);
   calls_[call] = {id, request.id, subject.pid, (request.flags & SHM_RDONLY) != 0};
 }
 
@@ -121,6 +121,7 @@ void AttachServer::on_result(sysv::CallId call_id, sysv::Result result) {
       const os::Fd memfd = segments_.hold(result.segment, call.shmid, result.value, !call.read_only);
       if (!call.read_only) segments_.file(result.segment.id).add_writer(connection->second.uid);
       connection->second.promise = {call.shmid,
+                                    call_id,
                                     {.end = pages * kPageSize,
                                      .segment = result.segment.id,
                                      .segment_pages = pages,
@@ -131,7 +132,7 @@ void AttachServer::on_result(sysv::CallId call_id, sysv::Result result) {
           fmt::format("process {} cannot attach segment {}: {}", call.pid, call.shmid, error.what()));
     }
   }
-  segments_.take_back(call.shmid, call.pid);
+  segments_.take_back(call.shmid, call_id);
   reply(call.connection, -ENOMEM);
 }
 
@@ -141,6 +142,7 @@ void AttachServer::mapped(ConnectionId id, Space& space, uint64_t address) {
   mapping.start += address;
   mapping.end += address;
   if (const int error = spaces_.attach(space, mapping)) return reply(id, -error);
+  wiring_.caller->confirm_attach(connection.promise->shmid, connection.promise->call);
   connection.promise.reset();
   segments_.release(mapping.segment);
   wiring_.server->when_settled([this, id] { reply(id, 0); });  // SHM_REMAP may have detached something
@@ -181,7 +183,7 @@ void AttachServer::break_promise(Connection& connection) {
   const std::optional<Promise> promise = std::exchange(connection.promise, std::nullopt);
   if (!promise) return;
   segments_.release(promise->mapping.segment);
-  segments_.take_back(promise->shmid, connection.pid);
+  segments_.take_back(promise->shmid, promise->call);
 }
 
 void AttachServer::reply(ConnectionId id, int64_t value, int descriptor, std::string_view reason) {

@@ -32,6 +32,7 @@ class AttachServer final : private sysv::Waiter {
   // A mapping that the home has counted, and the program has yet to make.
   struct Promise {
     int32_t shmid = 0;
+    sysv::CallId call = 0;
     Mapping mapping;  // at address 0
   };
 
@@ -39,7 +40,6 @@ class AttachServer final : private sysv::Waiter {
     os::ForeignFd socket;
     os::EventLoop::Watch watch;
     uint32_t uid = 0;
-    int32_t pid = 0;
     SpaceId space = 0;
     bool busy = false;  // a request is unanswered
     std::optional<Promise> promise;

@@ -47,8 +47,8 @@ void Segments::count(int32_t shmid, int32_t change, int32_t pid) {
   wiring_.caller->call({.pid = pid}, sysv::CountMappings{shmid, change}, *this);
 }
 
-void Segments::take_back(int32_t shmid, int32_t pid) {
-  wiring_.caller->call({.pid = pid}, sysv::CountMappings{shmid, -1, true}, *this);
+void Segments::take_back(int32_t shmid, sysv::CallId attach) {
+  wiring_.caller->call({}, sysv::CountMappings{shmid, -1, attach}, *this);
 }
 
 bool Segments::detach_unused() {

@@ -34,8 +34,8 @@ class Segments final : private sysv::Waiter {
   // Tells a segment's home that process `pid` has made or removed mappings.
   void count(int32_t shmid, int32_t change, int32_t pid);
 
-  // Tells it that a shmat of `pid`, which it has counted, has failed.
-  void take_back(int32_t shmid, int32_t pid);
+  // Tells it that a shmat, which it has counted, has failed.
+  void take_back(int32_t shmid, sysv::CallId attach);
 
   SegmentFile& file(pages::SegmentId segment) { return files_.at(segment); }
   void forget(pages::SegmentId segment);

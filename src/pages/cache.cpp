@@ -37,6 +37,8 @@ struct Cache::Parts {
     Holding& holding = asking(grant.extent);
     if (grant.access == Access::Write) outbox.on_write_grant(holding.shard, grant.number);
     if (grant.access == Access::Write && grant.pages.count() == 1) ++stats.moves;
+    if (holdings.attached(grant.extent.segment) == nullptr)
+      outbox.send(holding.shard, Unwanted{grant.extent});
     holdings.accept(holding, grant);
     passing.on_grant(grant);
     visitor.on_grant(holding, grant);
@@ -153,6 +155,23 @@ void Cache::free_segment(const SegmentInfo& segment, std::function<void()> done)
   const PageRange reach{0, pages < 2 ? pages : std::max<uint64_t>(pages, (kHosts + 1) * kExtentPages)};
   parts_->run_errand(shards_of(parts_->settings, segment.id, reach), Free{0, segment.id}, kNever,
                      [done = std::move(done)](const Report&) { done(); });
+}
+
+void Cache::count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done) {
+  std::map<ShardId, Count> counts;
+  std::vector<ShardId> shards;
+  for (const SegmentInfo& segment : segments) {
+    for (ShardId shard : shards_of(parts_->settings, segment.id, {0, page_count(segment)})) {
+      if (!counts.contains(shard)) shards.push_back(shard);
+      counts[shard].segments.push_back(segment.id);
+    }
+  }
+  const Token token = parts_->errands.start(
+      shards, kNever, [done = std::move(done)](const Report& report) { done(report.resident_pages); });
+  for (auto& [shard, count] : counts) {
+    count.token = token;
+    parts_->outbox.send(shard, std::move(count));
+  }
 }
 
 void Cache::inspect(Duration patience, std::function<void(Report)> done) {

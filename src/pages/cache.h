@@ -81,6 +81,9 @@ class Cache final : public ShardClient {
   // Frees a destroyed segment's pages everywhere. Safe to repeat.
   void free_segment(const SegmentInfo& segment, std::function<void()> done);
 
+  // Counts the pages that any node has been given, and that have not been zeroed since.
+  void count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done);
+
   // Asks every page shard, and waits at most `patience` for them.
   void inspect(Duration patience, std::function<void(Report)> done);
 

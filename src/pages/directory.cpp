@@ -214,6 +214,23 @@ class Directory final : public Machine {
     step.notify(from, encode_notice(Done{free.token}));
   }
 
+  void run(const Origin& /*from*/, const Unwanted& unwanted, Step& step) {
+    auto extent = state_.extents.find(unwanted.extent);
+    if (extent == state_.extents.end()) return;
+    extent->second.discount_grant();
+    advance(extent, step);
+  }
+
+  void run(const Origin& from, const Count& count, Step& step) {
+    Findings findings{count.token};
+    for (const SegmentId segment : count.segments) {
+      for (auto at = state_.extents.lower_bound({segment, 0});
+           at != state_.extents.end() && at->first.segment == segment; ++at)
+        findings.report.resident_pages += at->second.resident_pages();
+    }
+    step.notify(from, encode_notice(std::move(findings)));
+  }
+
   void run(const Origin& from, const Inspect& inspect, Step& step) {
     Report all;
     for (const auto& [id, record] : state_.extents) record.add_to(all, id);

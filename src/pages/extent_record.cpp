@@ -306,6 +306,7 @@ PageSet ExtentRecord::held_against(const Waiter& waiter) const {
 void ExtentRecord::serve(const Waiter& waiter, const PageSet& pages, const Turn& turn) {
   if (waiter.purpose == Purpose::Clear) {
     store(pages, {});
+    touched_ -= pages;
     end_loans(pages);
     if (waiter.pages.none()) turn.tell(waiter.origin, Done{waiter.token});
     return;
@@ -313,6 +314,8 @@ void ExtentRecord::serve(const Waiter& waiter, const PageSet& pages, const Turn&
   PageSet& held = copies_[waiter.origin];
   const PageSet fresh = pages - held;
   held |= pages;
+  touched_ |= pages;
+  ++grants_;
   Grant grant{turn.extent, Access::Read, 0, pages, fresh, saved_.select(fresh)};
   if (waiter.purpose == Purpose::Write) {
     grant.access = Access::Write;

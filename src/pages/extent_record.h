@@ -56,13 +56,20 @@ class ExtentRecord {
 
   // Whether the record says no more than a missing one would.
   bool blank() const {
-    return saved_.pages.none() && copies_.empty() && loans_.empty() && queue_.empty() && lodgings_.empty();
+    return touched_.none() && saved_.pages.none() && copies_.empty() && loans_.empty() && queue_.empty() &&
+           lodgings_.empty();
+  }
+
+  // Pages that some node has been given since they were last cleared. One of zeros counts, as on Linux.
+  unsigned resident_pages() const { return (touched_ | saved_.pages).count(); }
+  void discount_grant() {
+    if (grants_ > 0 && --grants_ == 0) touched_ = {};
   }
 
   void add_to(Report& report, const ExtentId& extent) const;
 
-  KS_FIELDS(saved_, garbage_, copies_, loans_, queue_, asked_to_save_, asked_to_drop_, lodgings_, summoned_,
-            unsent_, sent_at_)
+  KS_FIELDS(touched_, grants_, saved_, garbage_, copies_, loans_, queue_, asked_to_save_, asked_to_drop_,
+            lodgings_, summoned_, unsent_, sent_at_)
 
  private:
   // Pages out for writing under one grant.
@@ -107,6 +114,8 @@ class ExtentRecord {
   void store(const PageSet& pages, const PageData& data);
   void end_loans(const PageSet& pages);
 
+  PageSet touched_;
+  uint64_t grants_ = 0;  // but for unwanted ones
   PageData saved_;
   uint32_t garbage_ = 0;  // replaced pages that saved_ may still keep alive
   Holders copies_;        // of readers and writers

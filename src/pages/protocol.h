@@ -157,8 +157,23 @@ struct Inspect {
   KS_FIELDS(token)
 };
 
+// A Grant came after the node's last detach, so it brought no page into use. Not answered.
+struct Unwanted {
+  ExtentId extent;
+
+  KS_FIELDS(extent)
+};
+
+// Answered by Findings, with only Report::resident_pages.
+struct Count {
+  Token token = 0;
+  std::vector<SegmentId> segments;
+
+  KS_FIELDS(token, segments)
+};
+
 using Command = std::variant<Request, Withdraw, Return, HandBack, Clear, Free, Inspect, Visit, Lodge, Evict,
-                             Homecoming, Forewarn>;
+                             Homecoming, Forewarn, Unwanted, Count>;
 
 struct Grant {
   ExtentId extent;

@@ -28,6 +28,7 @@ void merge_lost(std::vector<LostPages>& whole, std::vector<LostPages> all) {
 
 void merge(Report& whole, const Report& part) {
   whole.saved_pages += part.saved_pages;
+  whole.resident_pages += part.resident_pages;
   whole.lost_pages += part.lost_pages;
   whole.lost_shards += part.lost_shards;
   whole.silent_shards += part.silent_shards;

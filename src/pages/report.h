@@ -29,14 +29,15 @@ struct HotPage {
 };
 
 struct Report {
-  uint64_t saved_pages = 0;  // that hold anything but zeros
+  uint64_t saved_pages = 0;     // that hold anything but zeros
+  uint64_t resident_pages = 0;  // of the segments that a Count names
   uint64_t lost_pages = 0;
   std::vector<LostPages> lost;  // in order; cut short if there are very many
   std::vector<HotPage> hot;     // hottest first
   uint32_t lost_shards = 0;     // that have lost every copy at some time, and the pages on them
   uint32_t silent_shards = 0;   // that did not answer in time
 
-  KS_FIELDS(saved_pages, lost_pages, lost, hot, lost_shards, silent_shards)
+  KS_FIELDS(saved_pages, resident_pages, lost_pages, lost, hot, lost_shards, silent_shards)
 };
 
 // Adds `part` to `whole`, puts the lists in order, joins neighbouring ranges and cuts the lists short.

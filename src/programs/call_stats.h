@@ -25,8 +25,9 @@ struct Histogram {
   }
 };
 
-inline constexpr std::array<std::string_view, 10> kCallNames = {
-    "semget", "msgget", "shmget", "semctl", "msgctl", "shmctl", "semop", "msgsnd", "msgrcv", "ftok"};
+inline constexpr std::array<std::string_view, 11> kCallNames = {"semget", "msgget", "shmget",  "semctl",
+                                                                "msgctl", "shmctl", "semop",   "msgsnd",
+                                                                "msgrcv", "ftok",   "resident"};
 
 // In the order of kCallNames.
 using CallStats = std::array<Histogram, kCallNames.size()>;

@@ -69,6 +69,8 @@ std::optional<sysv::Request> to_request(const Frame& frame, std::span<const std:
     case Op::Msgrcv:
       if (frame.size > INT64_MAX) return std::nullopt;
       return sysv::Receive{frame.id, frame.value, static_cast<int64_t>(frame.size), frame.flags};
+    case Op::Resident:
+      return sysv::CountResident{frame.id};
     case Op::Ftok: {
       sysv::Sighting file;
       static_assert(sizeof(file) <= kLargestStatus);

@@ -42,7 +42,8 @@ enum class Op : uint32_t {
   Semop,
   Msgsnd,
   Msgrcv,
-  Ftok,  // the data is a sysv::Sighting
+  Ftok,      // the data is a sysv::Sighting
+  Resident,  // id: a segment, whose pages in memory are counted
 
   Kill,      // id: a pid of another node, or minus a process group; number: the signal
   Sigqueue,  // the same, with a value

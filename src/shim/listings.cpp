@@ -11,6 +11,7 @@
 #include <cstring>
 
 #include "shim/calls.h"
+#include "shim/exchange.h"
 #include "shim/kernel.h"
 #include "shim/next.h"
 
@@ -36,10 +37,13 @@ void print(FILE* file, int id, const msqid_ds& queue) {
 
 void print(FILE* file, int id, const shmid_ds& segment) {
   const ipc_perm& owner = segment.shm_perm;
-  fprintf(file, "%10d %10d  %4o %21zu %5d %5d  %5lu %5u %5u %5u %5u %10ld %10ld %10ld %21d %21d\n",
+  // One that has gone since has no pages.
+  const long pages =
+      segment.shm_atime == 0 ? 0 : std::max(tell_agent({.op = programs::Op::Resident, .id = id}), 0L);
+  fprintf(file, "%10d %10d  %4o %21zu %5d %5d  %5lu %5u %5u %5u %5u %10ld %10ld %10ld %21lu %21d\n",
           owner.__key, id, owner.mode, segment.shm_segsz, segment.shm_cpid, segment.shm_lpid,
           segment.shm_nattch, owner.uid, owner.gid, owner.cuid, owner.cgid, segment.shm_atime,
-          segment.shm_dtime, segment.shm_ctime, 0, 0);
+          segment.shm_dtime, segment.shm_ctime, pages * kPageSize, 0);
 }
 
 // Returns 0 or -errno.

@@ -111,8 +111,9 @@ struct Control {
 struct Attach {
   int32_t id = 0;
   int32_t flags = 0;
+  bool may_fail = false;  // then Caller::confirm_attach follows, or a CountMappings that takes it back
 
-  KS_FIELDS(id, flags)
+  KS_FIELDS(id, flags, may_fail)
 };
 
 // Changes this node's count of mappings, after shmdt, fork, exec, exit, munmap or mprotect. Sets lpid, and
@@ -120,7 +121,7 @@ struct Attach {
 struct CountMappings {
   int32_t id = 0;
   int32_t change = 0;
-  bool failed = false;  // it takes back an Attach, and what that set
+  CallId failed = 0;  // the Attach that it takes back, if any; then it sets nothing else
 
   KS_FIELDS(id, change, failed)
 };
@@ -132,9 +133,16 @@ struct FindSharers {
   KS_FIELDS(id)
 };
 
+// How many of a segment's pages are in memory, for /proc/sysvipc/shm.
+struct CountResident {
+  int32_t id = 0;
+
+  KS_FIELDS(id)
+};
+
 // A Sighting is ftok; see FileKeys::resolve.
-using Request =
-    std::variant<Get, Operate, Send, Receive, Control, Attach, CountMappings, FindSharers, Sighting>;
+using Request = std::variant<Get, Operate, Send, Receive, Control, Attach, CountMappings, FindSharers,
+                             CountResident, Sighting>;
 
 struct Result {
   int64_t value = 0;  // the call's return value, or -errno

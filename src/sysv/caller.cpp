@@ -1,6 +1,7 @@
 #include "sysv/caller.h"
 
 #include <sys/sem.h>
+#include <sys/shm.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -42,6 +43,7 @@ CallId Caller::call(const Subject& subject, Request request, Waiter& waiter) {
   pending.kind = target.kind;
   pending.object = target.id;
   pending.may_sleep = may_sleep(request);
+  pending.counts_pages = std::holds_alternative<CountResident>(request);
 
   Invoke invoke{id, subject, std::move(request), 0, std::nullopt};
   if (std::holds_alternative<CountMappings>(invoke.request)) {
@@ -90,12 +92,27 @@ void Caller::unpark(ObjectName object, CallId saved) {
 void Caller::send(Invoke invoke) {
   if (const auto* control = std::get_if<Control>(&invoke.request);
       control != nullptr && asks_for_info(*control)) {
-    return survey(control->kind,
-                  [this, id = invoke.id, control = *control](const std::vector<Tally>& tallies) {
-                    finish(id, info(control, settings_.limits, tallies));
-                  });
+    return answer_info(invoke.id, *control);
   }
   if (std::optional<Invoke> driver = carpool_.join(std::move(invoke))) send_home(std::move(*driver));
+}
+
+// The homes name the segments, since the pages of a removed one are freed only later.
+void Caller::answer_info(CallId call, const Control& control) {
+  survey(control.kind, control.command == SHM_INFO, [this, call, control](std::vector<Tally> tallies) {
+    std::vector<SegmentInfo> segments;
+    for (const Tally& tally : tallies) std::ranges::copy(tally.segments, std::back_inserter(segments));
+    count_resident(segments, [this, call, control, tallies = std::move(tallies)](uint64_t pages) {
+      finish(call, info(control, settings_.limits, tallies, pages));
+    });
+  });
+}
+
+void Caller::count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done) {
+  if (segments.empty()) return done(0);
+  pages_.count_resident(segments, [alive = std::weak_ptr(alive_), done = std::move(done)](uint64_t pages) {
+    if (!alive.expired()) done(pages);
+  });
 }
 
 void Caller::send_home(Invoke invoke) {
@@ -137,6 +154,10 @@ void Caller::interrupt(CallId call, int error) {
   if (found->second.shard) update(call, found->second, Update::Verb::Interrupt);
 }
 
+void Caller::confirm_attach(int32_t segment, CallId attach) {
+  port_.submit(shard_of_id(settings_, segment), encode_command(AttachNews{segment, attach, 0}));
+}
+
 void Caller::set_frozen(bool frozen) {
   frozen_ = frozen;
   if (frozen) return;
@@ -155,6 +176,8 @@ void Caller::on_notice(ShardId shard, const Bytes& notice) {
     };
     return pages_.free_segment(free->segment, while_alive(confirm_freed));
   }
+  if (const auto* ask = std::get_if<AskAttachers>(&decoded->body))
+    return port_.submit(shard, encode_command(AttachNews{ask->segment, 0, ask->question}));
   if (!calls_.contains(call)) return heard_from(shard, call, std::move(decoded->body));
   std::visit(Overloaded{
                  [&](Done& done) { on_done(call, std::move(done)); },
@@ -167,6 +190,12 @@ void Caller::on_notice(ShardId shard, const Bytes& notice) {
 }
 
 void Caller::on_done(CallId call, Done done) {
+  if (Pending& pending = calls_.at(call); pending.counts_pages && done.segment) {
+    pending.shard.reset();
+    return count_resident({*done.segment}, [this, call](uint64_t pages) {
+      finish(call, {static_cast<int64_t>(pages), {}, {}});
+    });
+  }
   // On Linux a stopped thread is not asleep, so it does not see the removal until it calls again.
   if (done.value == -EIDRM && !frozen_ && !calls_.at(call).waiter->can_claim(call)) done.value = -EINTR;
   finish(call, {done.value, std::move(done.data), done.segment.value_or(SegmentInfo{})});
@@ -245,7 +274,7 @@ void Caller::on_verdict(CallId call, Verdict verdict) {
   if (verdict != Verdict::Recount)
     return return_with_permit(pending, verdict == Verdict::Granted ? 0 : ENOSPC);
   pending.shard.reset();
-  survey(pending.kind, [this, call](const std::vector<Tally>& tallies) {
+  survey(pending.kind, false, [this, call](const std::vector<Tally>& tallies) {
     Pending& recounted = calls_.at(call);
     Admit& admit = recounted.creation->admit;
     admit.tallies.insert(admit.tallies.end(), tallies.begin(), tallies.end());
@@ -333,14 +362,15 @@ void Caller::inspect(std::function<void(Listing)> done) {
   });
 }
 
-void Caller::survey(Kind kind, std::function<void(std::vector<Tally>)> done) {
+void Caller::survey(Kind kind, bool lists_segments, std::function<void(std::vector<Tally>)> done) {
   const CallId id = ++last_id_;
-  gather(id, Survey{id, kind}, all_shards(), [done = std::move(done)](std::vector<Notice::Body> answers) {
-    std::vector<Tally> tallies;
-    tallies.reserve(answers.size());
-    for (Notice::Body& answer : answers) tallies.push_back(std::get<Tally>(std::move(answer)));
-    done(std::move(tallies));
-  });
+  gather(id, Survey{id, kind, lists_segments}, all_shards(),
+         [done = std::move(done)](std::vector<Notice::Body> answers) {
+           std::vector<Tally> tallies;
+           tallies.reserve(answers.size());
+           for (Notice::Body& answer : answers) tallies.push_back(std::get<Tally>(std::move(answer)));
+           done(std::move(tallies));
+         });
 }
 
 absl::btree_set<ShardId> Caller::all_shards() const {

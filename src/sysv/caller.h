@@ -45,6 +45,12 @@ class PageHooks {
 
   // Frees a destroyed segment's pages everywhere, then calls `done`. Safe to repeat.
   virtual void free_segment(const SegmentInfo& segment, std::function<void()> done) = 0;
+
+  // Counts the segments' pages that are in memory.
+  virtual void count_resident(const std::vector<SegmentInfo>& /*segments*/,
+                              const std::function<void(uint64_t)>& done) {
+    done(0);
+  }
 };
 
 // One incarnation's side of System V: takes its programs' calls to their homes and sees them through.
@@ -57,6 +63,9 @@ class Caller final : public ShardClient {
   // Asks the home to end the call with -error if it is asleep, or would go to sleep. The home decides: the
   // result may still be the call's own. For signals, time-outs and dead threads. Ignored once it has ended.
   void interrupt(CallId call, int error);
+
+  // The program has mapped what an Attach with `may_fail` gave it. Nothing need wait for this.
+  void confirm_attach(int32_t segment, CallId attach);
 
   // The list's last user has ended, and its calls have been interrupted. Applies the adjustments once
   // those calls are settled.
@@ -98,6 +107,7 @@ class Caller final : public ShardClient {
     OfferId offer;  // the last one answered
     bool may_sleep = false;
     bool withdrawn = false;
+    bool counts_pages = false;
     std::unique_ptr<Creation> creation;  // for a Get that may create
   };
 
@@ -124,6 +134,8 @@ class Caller final : public ShardClient {
   void start(Invoke invoke);
   void unpark(ObjectName object, CallId saved);
   void send(Invoke invoke);
+  void answer_info(CallId call, const Control& control);
+  void count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done);
   void send_home(Invoke invoke);
   ShardId home_of(const Request& request);
   void submit(Pending& pending, ShardId shard, const Command& command);
@@ -145,7 +157,7 @@ class Caller final : public ShardClient {
   absl::btree_set<ShardId> all_shards() const;
   void gather(CallId id, const Command& command, absl::btree_set<ShardId> shards,
               std::function<void(std::vector<Notice::Body>)> done);
-  void survey(Kind kind, std::function<void(std::vector<Tally>)> done);
+  void survey(Kind kind, bool lists_segments, std::function<void(std::vector<Tally>)> done);
   void heard_from(ShardId shard, CallId gathering, std::optional<Notice::Body> answer);
 
   Settings settings_;

@@ -29,10 +29,11 @@ struct Tally {
   std::vector<Ticket> pending;  // creations that wait for the census, ascending
   Usage usage;
   uint32_t highest_slot = 0;
-  uint64_t messages = 0;  // these two only in answer to a Survey
+  uint64_t messages = 0;  // these three only in answer to a Survey
   uint64_t message_bytes = 0;
+  std::vector<SegmentInfo> segments;  // that have ever been attached
 
-  KS_FIELDS(shard, birth, version, pending, usage, highest_slot, messages, message_bytes)
+  KS_FIELDS(shard, birth, version, pending, usage, highest_slot, messages, message_bytes, segments)
 };
 
 // The census's word on a creation.
@@ -109,8 +110,9 @@ struct Admit {
 struct Survey {
   CallId call = 0;
   Kind kind = Kind::Set;
+  bool lists_segments = false;
 
-  KS_FIELDS(call, kind)
+  KS_FIELDS(call, kind, lists_segments)
 };
 
 struct Inspect {
@@ -125,7 +127,16 @@ struct Freed {
   KS_FIELDS(segment)
 };
 
-using Command = std::variant<Invoke, Update, EndUndo, Admit, Survey, Inspect, Freed>;
+// Of a node's open attaches; see AttachTimes. Not answered.
+struct AttachNews {
+  int32_t segment = 0;
+  CallId succeeded = 0;  // an Attach, or 0 in answer to
+  Ticket question = 0;   // an AskAttachers
+
+  KS_FIELDS(segment, succeeded, question)
+};
+
+using Command = std::variant<Invoke, Update, EndUndo, Admit, Survey, Inspect, AttachNews, Freed>;
 
 // ---- Notices ----
 
@@ -164,8 +175,17 @@ struct Free {
   KS_FIELDS(segment)
 };
 
+// Answered at once with AttachNews.
+struct AskAttachers {
+  int32_t segment = 0;
+  Ticket question = 0;
+
+  KS_FIELDS(segment, question)
+};
+
 struct Notice {
-  using Body = std::variant<Done, Offer, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>, Free>;
+  using Body =
+      std::variant<Done, Offer, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>, AskAttachers, Free>;
 
   CallId call = 0;
   Body body;

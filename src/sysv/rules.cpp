@@ -62,11 +62,13 @@ Bytes queue_info(const Limits& limits, const Tally* total) {
   return bytes_of(out);
 }
 
-Bytes segment_info(const Limits& limits, const Tally* total) {
+// A page that a node swaps out is still in memory at its shard, so shm_swp is 0.
+Bytes segment_info(const Limits& limits, const Tally* total, uint64_t resident_pages) {
   if (total != nullptr) {
     shm_info out{};
     out.used_ids = clamped(total->usage.objects);
     out.shm_tot = total->usage.units;
+    out.shm_rss = resident_pages;
     return bytes_of(out);
   }
   shminfo out{};
@@ -165,7 +167,8 @@ bool asks_for_info(const Control& control) {
          (control.command == IPC_INFO || control.command == commands_of(control.kind).info);
 }
 
-Result info(const Control& control, const Limits& limits, std::span<const Tally> tallies) {
+Result info(const Control& control, const Limits& limits, std::span<const Tally> tallies,
+            uint64_t resident_pages) {
   Tally total;
   for (const Tally& tally : tallies) {
     total.usage.objects += tally.usage.objects;
@@ -174,8 +177,10 @@ Result info(const Control& control, const Limits& limits, std::span<const Tally>
     total.message_bytes += tally.message_bytes;
     total.highest_slot = std::max(total.highest_slot, tally.highest_slot);
   }
-  const auto describe = std::array{set_info, queue_info, segment_info}.at(static_cast<size_t>(control.kind));
-  return {total.highest_slot, describe(limits, control.command == IPC_INFO ? nullptr : &total), {}};
+  const Tally* usage = control.command == IPC_INFO ? nullptr : &total;
+  if (control.kind == Kind::Segment)
+    return {total.highest_slot, segment_info(limits, usage, resident_pages), {}};
+  return {total.highest_slot, (control.kind == Kind::Set ? set_info : queue_info)(limits, usage), {}};
 }
 
 }  // namespace keyspan::sysv

@@ -39,6 +39,7 @@ StatBySlot stat_by_slot(const Control& control);
 
 // IPC_INFO and the three *_INFO, which are answered from the tallies of all shards.
 bool asks_for_info(const Control& control);
-Result info(const Control& control, const Limits& limits, std::span<const Tally> tallies);
+Result info(const Control& control, const Limits& limits, std::span<const Tally> tallies,
+            uint64_t resident_pages);
 
 }  // namespace keyspan::sysv

@@ -13,17 +13,20 @@ void Segment::run(const Call& call, const Turn& turn) {
     const uint32_t wanted = kRead | ((attach->flags & SHM_RDONLY) != 0 ? 0 : kWrite) |
                             ((attach->flags & SHM_EXEC) != 0 ? kExecute : 0);
     if (!permits(header, subject.credentials, wanted)) return turn.reply(call, -EACCES);
-    const Stamp before{subject.pid, status_.lpid, status_.atime};
-    count(call.from, 1, subject.pid, turn);
-    before_attach_ = before;
+    add(call.from, 1);
+    times_.open(call, turn);
+    if (!attach->may_fail) times_.succeed(call.from, call.id, status_, turn);
     turn.tell(call.from, call.id, Done{static_cast<uint32_t>(header.key), {}, info()});
   } else if (const auto* mappings = std::get_if<CountMappings>(&call.request)) {
-    if (mappings->failed) {
-      take_back_attach(call.from, subject.pid);
+    if (mappings->failed != 0) {
+      times_.fail(call.from, mappings->failed, turn);
+      add(call.from, -1);
     } else {
       count(call.from, mappings->change, subject.pid, turn);
     }
     turn.reply(call, 0);
+  } else if (std::holds_alternative<CountResident>(call.request)) {
+    turn.tell(call.from, call.id, Done{0, {}, may_have_pages() ? std::optional(info()) : std::nullopt});
   } else if (std::holds_alternative<FindSharers>(call.request)) {
     std::vector<Origin> sharers;
     sharers.reserve(mappings_.size());
@@ -34,7 +37,13 @@ void Segment::run(const Call& call, const Turn& turn) {
   }
 }
 
+void Segment::hear(const Origin& from, const AttachNews& news, const Turn& turn) {
+  if (news.succeeded != 0) return times_.succeed(from, news.succeeded, status_, turn);
+  times_.on_answer(from, news.question, turn);
+}
+
 void Segment::drop_mappings(const Origin& origin, const Turn& turn) {
+  times_.expel(origin, status_, turn);
   auto found = mappings_.find(origin);
   if (found != mappings_.end()) count(origin, -found->second, status_.lpid, turn);
 }
@@ -57,19 +66,8 @@ int Segment::reconfigure(const shmid_ds& wanted, const Credentials&, const Turn&
 void Segment::count(const Origin& origin, int64_t change, int32_t pid, const Turn& turn) {
   if (change == 0) return;
   (change > 0 ? status_.atime : status_.dtime) = turn.now();
-  status_.lpid = pid;
-  if (change > 0) before_attach_.reset();
-  if (before_attach_) before_attach_->lpid = pid;
+  times_.note_use(pid, status_);
   add(origin, change);
-}
-
-void Segment::take_back_attach(const Origin& origin, int32_t pid) {
-  if (before_attach_ && before_attach_->attacher == pid) {
-    status_.lpid = before_attach_->lpid;
-    status_.atime = before_attach_->atime;
-    before_attach_.reset();
-  }
-  add(origin, -1);
 }
 
 void Segment::add(const Origin& origin, int64_t change) {

@@ -3,7 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <sys/shm.h>
 
-#include "sysv/turn.h"
+#include "sysv/attach_times.h"
 
 namespace keyspan::sysv {
 
@@ -24,35 +24,31 @@ class Segment {
   // Removed, and no longer mapped.
   bool abandoned() const { return (header.mode & SHM_DEST) != 0 && mappings_.empty(); }
 
+  bool may_have_pages() const { return status_.atime != 0 || !mappings_.empty(); }
+
   void run(const Call& call, const Turn& turn);
+  void hear(const Origin& from, const AttachNews& news, const Turn& turn);
   void drop_mappings(const Origin& origin, const Turn& turn);
 
   void describe(shmid_ds& out) const;
+  void answer(const Call& stat, int64_t value, const shmid_ds& description, const Turn& turn) {
+    times_.answer(stat, header.id, value, description, turn);
+  }
   int reconfigure(const shmid_ds& wanted, const Credentials& who, const Turn& turn);
   ObjectStatus status() const { return {header, status_, {}}; }
 
   Header header;
 
-  KS_FIELDS(header, status_, mappings_, before_attach_)
+  KS_FIELDS(header, status_, mappings_, times_)
 
  private:
-  // What the status would say without the last attach, which may yet fail on its node.
-  struct Stamp {
-    int32_t attacher;
-    int32_t lpid;
-    int64_t atime;
-
-    KS_FIELDS(attacher, lpid, atime)
-  };
-
-  void take_back_attach(const Origin& origin, int32_t pid);
   void add(const Origin& origin, int64_t change);
   void count(const Origin& origin, int64_t change, int32_t pid, const Turn& turn);
   int lock(const Control& control, const Credentials& who);
 
   SegmentStatus status_;
   absl::btree_map<Origin, int64_t> mappings_;  // all positive
-  std::optional<Stamp> before_attach_;
+  AttachTimes times_;
 };
 
 }  // namespace keyspan::sysv

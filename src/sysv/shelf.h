@@ -97,12 +97,20 @@ class Shelf {
     });
   }
 
-  Tally tally() const {
+  void hear(const Origin& from, const AttachNews& news, const Turn& turn) {
+    if (Entry* entry = find(news.segment, false)) entry->object.hear(from, news, turn);
+  }
+
+  Tally tally(bool lists_segments) const {
     Tally tally = registry_.tally();
     if constexpr (Object::kKind == Kind::Queue) {
       for (const auto& [slot, entry] : entries_) {
         tally.messages += entry.object.totals().messages;
         tally.message_bytes += entry.object.totals().bytes;
+      }
+    } else if constexpr (kIsSegment) {
+      for (const auto& [slot, entry] : entries_) {
+        if (lists_segments && entry.object.may_have_pages()) tally.segments.push_back(entry.object.info());
       }
     }
     return tally;
@@ -238,14 +246,16 @@ class Shelf {
     entry.object.run(std::move(call), turn);
   }
 
-  static void stat(const Object& object, const Call& call, StatBySlot by_slot, const Turn& turn) {
+  static void stat(Object& object, const Call& call, StatBySlot by_slot, const Turn& turn) {
     if (by_slot != StatBySlot::Unchecked && !permits(object.header, call.subject.credentials, kRead)) {
       return turn.reply(call, -EACCES);
     }
     Description description;
     std::memset(&description, 0, sizeof(description));  // padding too: it leaves this process
     object.describe(description);
-    turn.reply(call, by_slot == StatBySlot::No ? 0 : object.header.id, bytes_of(description));
+    const int32_t value = by_slot == StatBySlot::No ? 0 : object.header.id;
+    if constexpr (kIsSegment) return object.answer(call, value, description, turn);
+    turn.reply(call, value, bytes_of(description));
   }
 
   int administer(Entry& entry, const Control& control, const Credentials& who, const Turn& turn) {

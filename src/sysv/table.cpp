@@ -99,7 +99,8 @@ class Table final : public Machine {
   }
 
   void handle(const Origin& from, const Survey& survey, const Turn& turn) {
-    with_shelf(survey.kind, [&](auto& shelf) { turn.tell(from, survey.call, shelf.tally()); });
+    with_shelf(survey.kind,
+               [&](auto& shelf) { turn.tell(from, survey.call, shelf.tally(survey.lists_segments)); });
   }
 
   void handle(const Origin& from, const Inspect& inspect, const Turn& turn) {
@@ -108,6 +109,10 @@ class Table final : public Machine {
     queues_.list(objects);
     segments_.list(objects);
     turn.tell(from, inspect.call, std::move(objects));
+  }
+
+  void handle(const Origin& from, const AttachNews& news, const Turn& turn) {
+    segments_.hear(from, news, turn);
   }
 
   void handle(const Origin& from, const Freed& freed, const Turn&) { chores_.erase({from, freed.segment}); }

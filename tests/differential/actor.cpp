@@ -213,7 +213,8 @@ class Actor {
   }
 
   static Reply attach(const Request& request, View& view) {
-    void* base = shmat(request.id, nullptr, request.step.flags);
+    alignas(kPage) static std::array<char, kPage> taken;
+    void* base = shmat(request.id, request.step.number != 0 ? taken.data() : nullptr, request.step.flags);
     if (base == reinterpret_cast<void*>(-1)) return outcome(-1);
     shmid_ds status{};
     const Reply reply = outcome(shmctl(request.id, IPC_STAT, &status));

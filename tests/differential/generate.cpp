@@ -177,6 +177,7 @@ class Generator {
         return fill_control(step);
       case Action::kAttach:
         step.flags = odd() ? pick({SHM_EXEC, SHM_REMAP, SHM_RND}) : flag(SHM_RDONLY, 25);
+        step.number = step.flags != SHM_REMAP && percent(15) ? 1 : 0;  // at an address that is taken
         return;
       case Action::kLoad:
       case Action::kStore:

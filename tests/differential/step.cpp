@@ -51,7 +51,8 @@ std::string describe_arguments(const Step& step) {
     case Action::kReceive:
       return fmt::format("{} type={} size={} flags={:#o}", object, step.value, step.size, step.flags);
     case Action::kAttach:
-      return fmt::format("view{} {} flags={:#o}", step.view, object, step.flags);
+      return fmt::format("view{} {} flags={:#o}{}", step.view, object, step.flags,
+                         step.number != 0 ? " at a taken address" : "");
     case Action::kDetach:
       return fmt::format("view{}", step.view);
     case Action::kLoad:
