@@ -47,7 +47,7 @@ void Agent::stop() {
 
 bool Agent::poll() {
   const Time now = loop_.clock().now();
-  follow_drain(now);
+  if (now >= check_drain_at_) check_drain(now);
   if (now >= end_incarnation_at_) end_incarnation();
   if (ending_ && !warden_) {
     leave_at_ = std::min(leave_at_, now + kFarewell);
@@ -56,8 +56,6 @@ bool Agent::poll() {
   roll_call_.tick();
   const bool worked = node_.poll();
   loop_.poll_until(node_.eager_until());
-  remote_kill_.poll();
-  remote_wake_.poll();
   return transport_.flush() || worked;
 }
 
@@ -72,7 +70,6 @@ void Agent::on_admitted(PidRange pids, Time lease_end) {
   spdlog::info("admitted, with pids {} to {}", pids.first, pids.first + pids.count - 1);
   refusal_.clear();
   draining_ = false;  // a drain that an expulsion cut short starts again
-  drain_checked_in_ = 0;
   const Settings& settings = node_.map().settings;
   warden::Hooks hooks{
       .on_freeze =
@@ -89,6 +86,13 @@ void Agent::on_admitted(PidRange pids, Time lease_end) {
       programs::Namespaces{warden_->pid_namespace(), warden_->ipc_namespace()});
   server_->set_signal_router(std::bind_front(&RemoteKill::send, &remote_kill_));
   pager_.begin(*server_, *node_.caller());
+  follow_drain();
+}
+
+void Agent::on_map_changed() {
+  remote_kill_.on_map_changed();
+  remote_wake_.on_map_changed();
+  follow_drain();
 }
 
 void Agent::on_lease_extended(Time lease_end) {
@@ -138,17 +142,15 @@ void Agent::limit_last_save(Time end) {
 }
 
 // A draining node takes no new programs, and leaves once those that it has have ended by themselves.
-void Agent::follow_drain(Time now) {
-  if (!draining_) {
-    if (std::exchange(drain_checked_in_, node_.map().version) == node_.map().version) return;
-    const Member* self = node_.map().find(node_.id());
-    if (self == nullptr || !self->draining) return;
-    draining_ = true;
-    spdlog::info("draining: this agent ends when its programs have");
-    if (warden_) warden_->refuse_new_programs("the node is draining; use another");
-    check_drain_at_ = now;
-  }
-  if (now < check_drain_at_) return;
+void Agent::follow_drain() {
+  const Member* self = node_.map().find(node_.id());
+  if (self == nullptr || !self->draining || std::exchange(draining_, true)) return;
+  spdlog::info("draining: this agent ends when its programs have");
+  if (warden_) warden_->refuse_new_programs("the node is draining; use another");
+  check_drain_at_ = Time::min();
+}
+
+void Agent::check_drain(Time now) {
   if (warden_ && !warden_->has_programs()) kill_programs("the node has drained");
   check_drain_at_ = warden_ && !killing_ ? now + kDrainCheck : kNever;
 }

@@ -46,6 +46,7 @@ class Agent final : public os::Task, node::Host {
 
  private:
   void on_admitted(PidRange pids, Time lease_end) override;
+  void on_map_changed() override;
   void on_lease_extended(Time lease_end) override;
   void on_expelled(const std::string& reason) override;
   void on_refused(const std::string& reason) override;
@@ -54,7 +55,8 @@ class Agent final : public os::Task, node::Host {
 
   void kill_programs(const std::string& why);
   void limit_last_save(Time end);
-  void follow_drain(Time now);
+  void follow_drain();
+  void check_drain(Time now);
   void on_programs_gone(const std::string& why);
   void end_incarnation();
 
@@ -73,7 +75,6 @@ class Agent final : public os::Task, node::Host {
   bool killing_ = false;
   bool programs_gone_ = false;
   bool draining_ = false;
-  MapVersion drain_checked_in_ = 0;
   Time check_drain_at_ = kNever;
   Time end_incarnation_at_ = kNever;
 

@@ -52,9 +52,8 @@ void RemoteKill::on_note(NodeId from, const Bytes& note, programs::Server* serve
   server->deliver(question.signal, reply);
 }
 
-void RemoteKill::poll() {
+void RemoteKill::on_map_changed() {
   const ClusterMap& map = node_.map();
-  if (std::exchange(checked_, map.version) == map.version) return;
   std::vector<uint64_t> ended;
   for (const auto& [number, signal] : unanswered_) {
     if (map.standing(signal.target) == Standing::Expelled) ended.push_back(number);

@@ -21,7 +21,7 @@ class RemoteKill {
   void on_note(NodeId from, const Bytes& note, programs::Server* server);
 
   // Ends the signals for nodes that have been expelled: their processes are gone.
-  void poll();
+  void on_map_changed();
 
  private:
   struct Unanswered {
@@ -32,7 +32,6 @@ class RemoteKill {
   node::Node& node_;
   absl::btree_map<uint64_t, Unanswered> unanswered_;
   uint64_t last_number_ = 0;
-  MapVersion checked_ = 0;
 };
 
 }  // namespace keyspan::agent

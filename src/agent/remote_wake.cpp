@@ -79,9 +79,8 @@ void RemoteWake::advance(uint64_t number) {
   }
 }
 
-void RemoteWake::poll() {
+void RemoteWake::on_map_changed() {
   const ClusterMap& map = node_.map();
-  if (std::exchange(checked_, map.version) == map.version) return;
   std::vector<std::pair<uint64_t, NodeId>> ended;
   for (const auto& [number, errand] : errands_) {
     for (const auto& [node, other] : errand.unanswered) {

@@ -22,7 +22,7 @@ class RemoteWake {
   void on_note(NodeId from, const Bytes& note);
 
   // Stops waiting for nodes that have been expelled: their sleepers are gone.
-  void poll();
+  void on_map_changed();
 
  private:
   struct Errand {
@@ -41,7 +41,6 @@ class RemoteWake {
   pager::Pager& pager_;
   absl::btree_map<uint64_t, Errand> errands_;
   uint64_t last_number_ = 0;
-  MapVersion checked_ = 0;
 };
 
 }  // namespace keyspan::agent

@@ -93,14 +93,22 @@ void Layout::count(Seat seat, int step) {
   }
 }
 
+// A lower bound on cost(): what the node would cost with the best of partners.
+auto Layout::least_cost(Seat seat) const {
+  return [&active = map_.shards[seat.shard].chain, its_role = role(seat), floor = fair_share(seat, false),
+          ceiling = fair_share(seat, true)](const Node& candidate) {
+    const int load = candidate.load[its_role];
+    return Cost{.draining = candidate.draining,
+                .lacks_copy = std::ranges::find(active, candidate.id) == active.end(),
+                .fullness = int{load >= floor} + int{load >= ceiling},
+                .load = load,
+                .seats = candidate.seats};
+  };
+}
+
 Layout::Cost Layout::cost(Seat seat, int node) const {
   const Node& candidate = nodes_[node];
-  const Chain& active = map_.shards[seat.shard].chain;
-  Cost cost{.draining = candidate.draining,
-            .lacks_copy = std::ranges::find(active, candidate.id) == active.end(),
-            .load = candidate.load[role(seat)],
-            .seats = candidate.seats};
-  cost.fullness = int{cost.load >= fair_share(seat, false)} + int{cost.load >= fair_share(seat, true)};
+  Cost cost = least_cost(seat)(candidate);
   for (size_t position = 0; position < copies_; ++position) {
     const int other = holder({seat.shard, position});
     if (position == seat.position || other == kEmpty) continue;
@@ -120,22 +128,10 @@ template <class Filter>
 int Layout::cheapest(Seat seat, Filter filter) const {
   int best = kEmpty;
   Cost lowest;
-  const size_t its_role = role(seat);
-  const Chain& active = map_.shards[seat.shard].chain;
-  const int floor = fair_share(seat, false);
-  const int ceiling = fair_share(seat, true);
+  const auto bound = least_cost(seat);
   for (int node = 0; node < std::ssize(nodes_); ++node) {
-    const Node& candidate = nodes_[node];
-    if (!filter(candidate)) continue;
-    // The leader sends no heartbeat meanwhile, so most nodes must be ruled out by a cheap lower bound.
-    const int load = candidate.load[its_role];
-    if (best != kEmpty && !lowest.draining && !lowest.shares_domain &&
-        std::ranges::find(active, candidate.id) == active.end()) {
-      const int fullness = int{load >= floor} + int{load >= ceiling};
-      if (!lowest.lacks_copy || fullness > lowest.fullness) continue;
-      const bool ideal = lowest.pairing == Pairing::Wanted && fullness == lowest.fullness;
-      if (ideal && std::pair(load, candidate.seats) >= std::pair(lowest.load, lowest.seats)) continue;
-    }
+    // The leader sends no heartbeat meanwhile, so most nodes must be ruled out cheaply.
+    if (!filter(nodes_[node]) || (best != kEmpty && bound(nodes_[node]) >= lowest)) continue;
     if (position_of(seat.shard, node) != kEmpty) continue;
     const Cost price = cost(seat, node);
     if (best == kEmpty || price < lowest) std::tie(best, lowest) = std::pair(node, price);

@@ -66,6 +66,7 @@ class Layout {
   int popularity(ShardId shard) const;
   void assign(Seat seat, int node);
   void count(Seat seat, int step);
+  auto least_cost(Seat seat) const;
   Cost cost(Seat seat, int node) const;
   template <class Filter>
   int cheapest(Seat seat, Filter filter) const;

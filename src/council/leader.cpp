@@ -71,7 +71,8 @@ void Leader::receive(const Address& from, const Hello& hello, const std::optiona
   }
   Contact* contact = roster_.hear(from, hello);
   if (contact == nullptr) return;
-  if (roster_.is_behind() && context_.now() - contact->served_at < context_.settings.lease / 4) return;
+  if (!steward && roster_.is_behind() && context_.now() - contact->served_at < context_.settings.lease / 4)
+    return;
   contact->served_at = context_.now();
   const std::string& refusal = recovery_ ? recovery_->obstacle() : contact->refusal;
   if (!recovery_) {

@@ -169,8 +169,9 @@ struct MapNews {
   Bytes whole;                // a ClusterMap, or empty
   std::vector<Bytes> deltas;  // each a Delta
   std::vector<Address> pass_on;
+  std::vector<Address> welcome;  // newcomers, who need the recipient's whole map
 
-  KS_FIELDS(cluster, whole, deltas, pass_on)
+  KS_FIELDS(cluster, whole, deltas, pass_on, welcome)
 };
 
 // A survivor's map, for a recovered council whose log is older.

@@ -87,15 +87,18 @@ class Participant::Impl {
                    [&](Append& append) { raft_.receive(from, std::move(append)); },
                    [&](const AppendReply& reply) { raft_.receive(from, reply); },
                    [&](const Hello& hello) { on_hello(from, hello); },
-                   [&](const Answer& answer) { on_answer(from, answer); },
+                   [&](const Answer& answer) {
+                     note_leader(answer);
+                     tenant_.receive(from, answer);
+                   },
                    [&](const Errand& errand) { steward_.receive(errand); },
                    [&](const Renewals& renewals) {
                      if (leader_) leader_->receive(from, renewals);
                    },
                    [&](const Grants& grants) { steward_.receive(from, grants); },
                    [&](const Receipt& receipt) {
-                     on_answer(receipt.leader, receipt.answer);
-                     tenant_.follow_group(receipt.next_in);
+                     note_leader(receipt.answer);
+                     tenant_.receive(receipt);
                    },
                    [&](const Redirect& redirect) { tenant_.receive(redirect); },
                    [&](const Beat& beat) { tenant_.receive(beat); },
@@ -115,9 +118,8 @@ class Participant::Impl {
                message);
   }
 
-  void on_answer(const Address& leader, const Answer& answer) {
+  void note_leader(const Answer& answer) {
     if (!has_voter(answer.voters, context_.self.node)) raft_.note_other_leader();
-    tenant_.receive(leader, answer);
   }
 
   void on_hello(const Address& from, const Hello& hello) {

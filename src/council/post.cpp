@@ -45,7 +45,8 @@ void Post::transmit(const Address& to, Bytes bytes) {
   }
 }
 
-void Post::spread(MapNews news, const std::vector<Address>& recipients) {
+std::vector<Address> Post::spread(MapNews news, const std::vector<Address>& recipients,
+                                  std::vector<Address> newcomers) {
   const bool direct = recipients.size() <= (KS_BAD_LUCK("council: narrow tree") ? 2 : kCrowd);
   std::vector<std::vector<Address>> groups(direct ? recipients.size() : group_count(recipients.size()));
   for (size_t i = 0; i < recipients.size(); ++i)
@@ -53,8 +54,15 @@ void Post::spread(MapNews news, const std::vector<Address>& recipients) {
   for (const std::vector<Address>& group : groups) {
     if (group.empty()) continue;
     news.pass_on.assign(group.begin() + 1, group.end());
+    const auto elsewhere = [&](const Address& newcomer) {
+      return direct || &groups[group_of(newcomer, groups.size())] != &group;
+    };
+    const auto own = std::ranges::partition(newcomers, elsewhere);
+    news.welcome.assign(own.begin(), own.end());
+    newcomers.erase(own.begin(), own.end());
     send(group.front(), news);
   }
+  return newcomers;
 }
 
 void Post::reconnect(const Address& to) {

@@ -25,8 +25,10 @@ class Post {
   void send_on_connection(const Address& to, const Message& message);
 
   // Gets `news` to every recipient with a bounded number of sends. Those who get it pass it on. The first
-  // recipient of each group does: see tree.h.
-  void spread(MapNews news, const std::vector<Address>& recipients);
+  // recipient of each group does: see tree.h. It also welcomes its group's newcomers. Returns those whom
+  // nobody will.
+  std::vector<Address> spread(MapNews news, const std::vector<Address>& recipients,
+                              std::vector<Address> newcomers = {});
 
   // Skips TCP's back-off before a frame is sent again.
   void reconnect(const Address& to);

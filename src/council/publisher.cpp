@@ -12,6 +12,9 @@ constexpr Duration kMaxBurst = 100ms;
 
 constexpr int kMaxDoublings = 3;
 
+constexpr Duration kWelcome = 150ms;
+constexpr Duration kCrowdedWelcome = 2s;
+
 // How long news may be on its way before it counts as missed.
 Duration travel_time(size_t bytes) { return 50ms + 2us * static_cast<int64_t>(bytes); }
 
@@ -34,20 +37,22 @@ void Publisher::publish() {
   if (recent) {
     for (const Ledger::Recent& each : *recent) news.deltas.push_back(each.delta);
   }
+  // In a crowd a steward sends the whole map, to several at once and on new connections.
+  const Duration welcome_time = map.members.size() > kCrowd ? kCrowdedWelcome : kWelcome;
   for (const NodeId node : by_seniority(map)) {
     const Member& member = *map.find(node);
     const auto [reader, is_new] = readers_.try_emplace(node);
     if (member.suspected) continue;  // it would be a poor relay, and will ask if it is alive
     if (!recent || is_new) {
       need_whole.push_back(member.address);
-      reader->second.retry_at = context_.now() + travel_time(ledger_.encoded_map().size());
+      reader->second.retry_at = context_.now() + welcome_time;
     } else if (node == context_.self.node) {
       context_.post.send(member.address, news);
     } else {
       need_deltas.push_back(member.address);
     }
   }
-  context_.post.spread(std::move(news), need_deltas);
+  need_whole = context_.post.spread(std::move(news), need_deltas, std::move(need_whole));
   if (!need_whole.empty()) context_.post.spread({map.cluster, ledger_.encoded_map()}, need_whole);
 }
 

@@ -145,23 +145,24 @@ void Roster::take_report(NodeId watcher, NodeId ward) {
   if (!is_idle_talk || contacts_.size() <= kCrowd) doubt(ward, "neither its watcher nor the leader hears it");
 }
 
+size_t Roster::count_doubted() const {
+  return std::ranges::count_if(
+      contacts_, [](const auto& each) { return each.second.doubted_since && !each.second.silent; });
+}
+
 // A suspicion sends a new map to every node and moves shards, so in a crowd false ones breed more. Nodes that
 // are late together, or others that were late and then answered, point to a slow leader or network instead of
-// a crash. Returns how many are in doubt.
-size_t Roster::measure_strain() {
-  const Time now = context_.now();
-  size_t doubted = 0;
+// a crash.
+Duration Roster::measure_strain(size_t doubted) const {
+  if (contacts_.size() <= kCrowd) return 0ns;
   std::array<Duration, kLagWitnesses> longest{};  // in rising order
   for (const auto& [node, contact] : contacts_) {
-    if (contact.doubted_since && !contact.silent) ++doubted;
-    if (now - contact.lagged_at > kLagMemory || contact.lag <= longest.front()) continue;
+    if (context_.now() - contact.lagged_at > kLagMemory || contact.lag <= longest.front()) continue;
     longest.front() = contact.lag;
     std::ranges::sort(longest);
   }
-  const Duration lease = context_.settings.lease;
   const Duration together = kStrainPerDoubt * static_cast<int64_t>(doubted > 0 ? doubted - 1 : 0);
-  strain_ = contacts_.size() <= kCrowd ? 0ns : std::min(2 * longest.front() + together, 2 * lease);
-  return doubted;
+  return std::min(2 * longest.front() + together, 2 * context_.settings.lease);
 }
 
 void Roster::check() {
@@ -172,8 +173,10 @@ void Roster::check() {
     KS_PROBE("council: leader fell behind");
     behind_until_ = now + renewal_interval(context_.settings.lease);
   }
+  const size_t doubted = count_doubted();
+  strain_ = measure_strain(doubted);
   // When many renewals are late at once, probing them all would bury the answers.
-  auto room = static_cast<ptrdiff_t>(std::max(kCrowd, contacts_.size() / 8) - measure_strain());
+  auto room = static_cast<ptrdiff_t>(std::max(kCrowd, contacts_.size() / 8) - doubted);
   for (auto next = contacts_.begin(); next != contacts_.end();) {
     auto& [node, contact] = *next;
     if (now - contact.heard_at > kApplicantMemory && map.find(node) == nullptr) {

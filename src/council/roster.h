@@ -63,7 +63,8 @@ class Roster {
  private:
   bool hears_leader(const Hello& hello) const;
   void doubt(NodeId node, const char* why);
-  size_t measure_strain();
+  size_t count_doubted() const;
+  Duration measure_strain(size_t doubted) const;
   void check(NodeId node, Contact& contact);
   void call_configured_addresses();
 

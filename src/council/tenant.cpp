@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/codec.h"
 #include "council/membership.h"
 #include "council/roster.h"
 #include "council/tree.h"
@@ -13,9 +14,8 @@ constexpr Duration kHelloGap = 10ms;  // between Hellos, at the very least
 constexpr Duration kLongestSearchGap = 1s;
 constexpr Duration kApplicantPatience = 3s;
 
-// A renewal that its steward has not answered by then goes directly, as do the next few.
+// A renewal that its steward has not answered by then goes directly too.
 constexpr Duration kErrandPatience = 250ms;
-constexpr Duration kAvoidSteward = 2s;
 // Probes and reports take the direct path, and firewalls and tunnels forget one that is idle for 30 s.
 constexpr Duration kDirectEvery = 20s;
 
@@ -32,6 +32,7 @@ Tenant::Tenant(Context& context, Listener& listener)
       copy_(context.self.node),
       started_(context.now()),
       hello_at_(context.now()),
+      errand_at_(context.now()),
       beat_at_(context.now()) {}
 
 std::optional<Address> Tenant::leader() const {
@@ -61,6 +62,8 @@ Duration Tenant::retry() const {
                   std::min((context_.now() - started_) / 2, leader() ? renewal() : kLongestSearchGap));
 }
 
+Duration Tenant::errand_patience() const { return std::min(retry(), kErrandPatience); }
+
 // Hearing from the leader.
 
 bool Tenant::adopt_leader(const Address& from, const Answer& answer) {
@@ -83,8 +86,9 @@ bool Tenant::adopt_leader(const Address& from, const Answer& answer) {
   return true;
 }
 
-void Tenant::receive(const Address& from, const Answer& answer) {
-  if (removed_ || (answer.to != kNoNode && answer.to != context_.self.node)) return;
+// Takes the grant, if any. True if the rest is to be heeded.
+bool Tenant::accept(const Address& from, const Answer& answer) {
+  if (removed_ || (answer.to != kNoNode && answer.to != context_.self.node)) return false;
   // Another cluster's leader is worth hearing only when this one's is lost.
   const bool foreign = map().version != 0 && answer.cluster != map().cluster;
   if (foreign && answer.stamp.tenure != stamp_.tenure && leader()) {
@@ -92,11 +96,14 @@ void Tenant::receive(const Address& from, const Answer& answer) {
       spdlog::error("council: {} leads another cluster with the same addresses and key; stop one of the two",
                     to_string(from));
     }
-    return;
+    return false;
   }
   if (answer.grant && !foreign) take_grant(*answer.grant);
-  if (!adopt_leader(from, answer)) return;
+  return adopt_leader(from, answer);
+}
 
+void Tenant::receive(const Address& from, const Answer& answer) {
+  if (!accept(from, answer)) return;
   switch (answer.kind) {
     case Answer::Kind::Probe:
       return hurry();
@@ -112,16 +119,28 @@ void Tenant::receive(const Address& from, const Answer& answer) {
       refusal_.clear();
       break;
   }
-  unanswered_since_.reset();
-  if (std::exchange(awaits_answer_, false) && is_content() && !hurried_) {
-    hello_at_ = hello_sent_at_ + std::max(renewal(), kQuickRetry);
+  const bool was_waiting = std::exchange(unanswered_since_, std::nullopt).has_value();
+  if (was_waiting && is_content() && !hurried_) {
+    const bool has_steward = context_.now() - receipt_at_ < kLeaderMemory;
+    hello_at_ = hello_sent_at_ + std::max(renewal(), kQuickRetry) + (has_steward ? errand_patience() : 0ns);
   }
   if (!is_content()) hello_at_ = std::min(hello_at_, hello_sent_at_ + retry());
 }
 
-void Tenant::follow_group(Duration next_in) {
-  steward_failed_at_ = kLongAgo;
-  if (is_content() && !hurried_ && !awaits_answer_) hello_at_ = context_.now() + std::min(next_in, renewal());
+// Even a late receipt puts off the next Hello. Otherwise a leader that fell behind would get everyone's, and
+// stay behind.
+void Tenant::receive(const Receipt& receipt) {
+  if (!accept(receipt.leader, receipt.answer)) return;
+  const Time now = context_.now();
+  receipt_at_ = now;
+  errand_at_ = now + std::min(receipt.next_in, renewal());
+  const bool at_ease = is_content() && !hurried_ && requests_.empty() &&
+                       deadline_ - context_.clock.real() > context_.settings.lease / 2;
+  if (at_ease) {
+    hello_at_ = std::max(hello_at_, std::min(direct_at_, errand_at_ + errand_patience()));
+  } else {
+    hello_at_ = std::min(hello_at_, hello_sent_at_ + std::max(retry(), is_content() ? renewal() : 0ns));
+  }
 }
 
 void Tenant::receive(const Redirect& redirect) {
@@ -151,6 +170,7 @@ void Tenant::receive(const MapNews& news) {
   if (!news.pass_on.empty()) context_.post.spread(news, news.pass_on);
   if (removed_) return;
   const std::optional<MapChange> change = copy_.take(news);
+  if (!news.welcome.empty() && change) context_.post.spread({map().cluster, encode(map())}, news.welcome);
   if (copy_.has_gap()) hello_at_ = std::min(hello_at_, context_.now() + retry() / 3);
   if (!change) return;
   if (!change->members.empty()) {
@@ -210,19 +230,13 @@ void Tenant::hurry() {
   hello_at_ = std::min(hello_at_, std::max(context_.now(), hello_sent_at_ + kHelloGap));
 }
 
-// False unless this is a plain renewal, and all has been well.
-bool Tenant::send_errand() {
-  const Time now = context_.now();
-  if (awaits_answer_ && !unanswered_since_) steward_failed_at_ = now;
-  const bool routine = !hurried_ && !awaits_answer_ && is_content() && lease_wanted() != kNoIncarnation &&
-                       requests_.empty() && !ward_is_silent();
-  if (!routine || !leader_ || now >= direct_at_ || now - steward_failed_at_ < kAvoidSteward) return false;
-  const std::optional<Address> steward = steward_of(map(), *leader_, context_.self.address);
-  if (!steward) return false;
-  const Renewal wish{context_.self.node, map().version, stamp_.at, {running_, context_.clock.real()}};
-  context_.post.send(*steward, Errand{*leader_, map().cluster, stamp_.tenure, wish});
-  hello_at_ = now + std::min(retry(), kErrandPatience);
-  return true;
+void Tenant::send_errand() {
+  errand_at_ = context_.now() + renewal();
+  if (!leader_ || running_ == kNoIncarnation || expelled_) return;
+  if (const std::optional<Address> steward = steward_of(map(), *leader_, context_.self.address)) {
+    const Renewal wish{context_.self.node, map().version, stamp_.at, {running_, context_.clock.real()}};
+    context_.post.send(*steward, Errand{*leader_, map().cluster, stamp_.tenure, wish});
+  }
 }
 
 void Tenant::say_hello() {
@@ -251,7 +265,9 @@ void Tenant::say_hello() {
     for (const Address& address : go_betweens()) context_.post.send(address, hello);
   }
 
+  hello_sent_at_ = now;
   hello_at_ = now + retry();
+  hurried_ = false;
   direct_at_ = now + kDirectEvery - Duration(context_.random() % (kDirectEvery / 4).count());
 }
 
@@ -338,18 +354,14 @@ void Tenant::send_requests() {
 void Tenant::step() {
   if (context_.now() >= beat_at_) watch();
   if (removed_) return;
-  if (context_.now() >= hello_at_) {
-    if (!send_errand()) say_hello();
-    hello_sent_at_ = context_.now();
-    awaits_answer_ = true;
-    hurried_ = false;
-  }
+  if (context_.now() >= errand_at_) send_errand();
+  if (context_.now() >= hello_at_) say_hello();
   if (!requests_.empty()) send_requests();
 }
 
 Time Tenant::next_deadline() const {
   if (removed_) return beat_at_;
-  return unsent_.empty() ? std::min(beat_at_, hello_at_) : context_.now();
+  return unsent_.empty() ? std::min({beat_at_, hello_at_, errand_at_}) : context_.now();
 }
 
 }  // namespace keyspan::council

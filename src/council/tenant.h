@@ -17,7 +17,7 @@ class Tenant {
   Tenant(Context& context, Listener& listener);
 
   void receive(const Address& from, const Answer& answer);
-  void follow_group(Duration next_in);  // after an answer that came through its steward
+  void receive(const Receipt& receipt);
   void receive(const Redirect& redirect);
   void receive(const Beat& beat);
   void receive(const MapNews& news);
@@ -40,6 +40,8 @@ class Tenant {
  private:
   Duration renewal() const { return renewal_interval(context_.settings.lease); }
   Duration retry() const;
+  Duration errand_patience() const;
+  bool accept(const Address& from, const Answer& answer);
   bool adopt_leader(const Address& from, const Answer& answer);
   void take_grant(const Grant& grant);
   void follow_own_record();
@@ -48,7 +50,7 @@ class Tenant {
   bool is_content() const;
   void hurry();
   bool ward_is_silent() const;
-  bool send_errand();
+  void send_errand();
   void say_hello();
   std::vector<Address> go_betweens();
   void watch();
@@ -74,10 +76,10 @@ class Tenant {
   Time hello_sent_at_ = kLongAgo;
   Time hello_at_;
   std::optional<Time> unanswered_since_;  // the first Hello that has had no answer
-  bool awaits_answer_ = false;            // to a Hello or an Errand
   bool hurried_ = false;                  // the next Hello has news, or was asked for
-  Time steward_failed_at_ = kLongAgo;
-  Time direct_at_ = kLongAgo;  // when to use the direct path in any case
+  Time direct_at_ = kLongAgo;             // a Hello is due then, though its steward serves it well
+  Time errand_at_;
+  Time receipt_at_ = kLongAgo;
 
   Incarnation running_ = kNoIncarnation;  // announced, and its programs are not known to be gone
   Incarnation ended_ = kNoIncarnation;

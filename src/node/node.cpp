@@ -61,6 +61,7 @@ void Node::on_map_changed(const MapChange& change) {
   const Eagerness::Cause cause(eagerness_, Pace::Calm);
   shards_.on_map(change);
   router_.on_map(change);
+  host_.on_map_changed();
 }
 
 void Node::on_admitted(const Origin& origin, PidRange pids, Time deadline) {

@@ -28,6 +28,9 @@ class Host {
  public:
   virtual ~Host() = default;
 
+  // Node::map() has moved on.
+  virtual void on_map_changed() = 0;
+
   // An incarnation begins. Node::caller() serves it until Node::programs_gone().
   virtual void on_admitted(PidRange pids, Time lease_end) = 0;
   virtual void on_lease_extended(Time lease_end) = 0;

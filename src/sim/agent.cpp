@@ -62,7 +62,6 @@ void Agent::take_turn() {
     action();
   }
   worked |= node_->poll();
-  if (std::exchange(shown_version_, node_->map().version) != node_->map().version) on_map();
 
   const Instant next = inbox_.empty() ? hardware_.clock.instant_of(node_->next_deadline()) : sim_.now();
   idle_turns_ = worked || next > sim_.now() ? 0 : idle_turns_ + 1;
@@ -70,7 +69,7 @@ void Agent::take_turn() {
   wake_at(next);
 }
 
-void Agent::on_map() {
+void Agent::on_map_changed() {
   hooks_.on_map(node_->map());
   follow_drain();
 }

@@ -46,7 +46,6 @@ class Agent final : public Endpoint, Network, council::Storage, node::Host {
  private:
   void wake_at(Instant when);
   void take_turn();
-  void on_map();
   void follow_drain();
 
   void receive(std::function<void(NetworkListener&)> input) override;
@@ -60,6 +59,7 @@ class Agent final : public Endpoint, Network, council::Storage, node::Host {
   std::vector<Bytes> load() override { return hardware_.disk.records(); }
   void write(Mode mode, std::vector<Bytes> records, std::function<void(bool)> done) override;
 
+  void on_map_changed() override;
   void on_admitted(PidRange pids, Time lease_end) override;
   void on_lease_extended(Time lease_end) override;
   void on_expelled(const std::string& reason) override;
@@ -78,7 +78,6 @@ class Agent final : public Endpoint, Network, council::Storage, node::Host {
   Instant next_turn_ = kEndOfTime;
   Instant busy_until_{};
   int idle_turns_ = 0;
-  MapVersion shown_version_ = 0;
   Incarnation condemned_ = kNoIncarnation;
   bool stalled_ = false;
   bool stopping_ = false;
