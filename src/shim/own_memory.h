@@ -10,8 +10,10 @@ namespace keyspan::shim {
 // the cheapest system call that touches memory tries each page.
 class OwnMemory {
  public:
+  bool is_readable(uintptr_t address, size_t size) const { return each_page(address, size, can_read); }
+
   bool read(uintptr_t address, void* to, size_t size) const {
-    if (!each_page(address, size, can_read)) return false;
+    if (!is_readable(address, size)) return false;
     if (size != 0) std::memcpy(to, reinterpret_cast<const void*>(address), size);
     return true;
   }

@@ -9,6 +9,7 @@
 #include "shim/next.h"
 #include "shim/process.h"
 #include "shim/segment.h"
+#include "shim/vectored_io.h"
 
 namespace keyspan::shim {
 namespace {
@@ -59,6 +60,10 @@ T* pointer(long word) {
     }
     default:
       if (const std::optional<long> made = segment_futex(call)) {
+        result = *made;
+        return true;
+      }
+      if (const std::optional<long> made = vectored_io(call)) {
         result = *made;
         return true;
       }

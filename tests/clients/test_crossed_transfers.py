@@ -1,0 +1,26 @@
+"""Direct transfers that take the same pages in opposite orders. Each would pin a page that the other needs."""
+
+import pytest
+from localcluster import BareKernel
+from test_escapes import DYNAMIC, PIPES
+
+CROSSER = DYNAMIC.with_name("crosser")
+UNSUPPORTED = 77
+
+
+def cross(machines, key, route):
+    files = [CROSSER.with_name(f"crosser.{key}.{route}.{part}") for part in range(3)]
+    movers = [machines.start(part, [CROSSER, key, part, files[part], route], **PIPES) for part in range(3)]
+    if not all(mover.stdout.readline() for mover in movers):
+        assert movers[0].wait(60) == UNSUPPORTED
+        pytest.skip("the build's file system has no direct I/O")
+    for mover in movers:
+        print(file=mover.stdin, flush=True)
+    return [mover.communicate(timeout=120)[0] for mover in movers]
+
+
+@pytest.mark.parametrize("route", ["libc", "syscall"])
+def test_they_finish_as_on_the_kernel(cluster, key, route):
+    with BareKernel(3) as kernel:
+        assert cross(kernel, key, route) == ["0\n"] * 3
+    assert cross(cluster, key, route) == ["0\n"] * 3
