@@ -188,8 +188,7 @@ void NodeMemory::drop(SegmentId segment, PageRange range) {
   futexes_.on_dropped(segment, range);
 }
 
-std::shared_ptr<pages::Background> NodeMemory::leave_later(const pages::Leaving& leaving,
-                                                           const std::shared_ptr<char[]>& out) {
+std::shared_ptr<pages::Background> NodeMemory::leave_later(const pages::Leaving& leaving, const Block& out) {
   if ((leaving.written | leaving.dropped).none()) return nullptr;
   auto job = segments_.file(leaving.segment).leave_later(leaving, out);
   if (job != nullptr && leaving.dropped.any()) dropping_.push_back({leaving, job, pins_.folios()});

@@ -49,8 +49,10 @@ class NodeMemory final : public pages::Memory {
   pages::Busy secure(const pages::Leaving& leaving) override { return pins_.secure(leaving); }
   void drop(pages::SegmentId segment, pages::PageRange range) override;
   void copy(pages::SegmentId segment, pages::PageRange range, char* out) override;
-  std::shared_ptr<pages::Background> leave_later(const pages::Leaving& leaving,
-                                                 const std::shared_ptr<char[]>& out) override;
+  std::shared_ptr<pages::Background> leave_later(const pages::Leaving& leaving, const Block& out) override;
+  std::shared_ptr<pages::Background> salvage(const pages::Leaving& leaving, const Block& out) override {
+    return leaving.written.any() ? segments_.salvage(leaving, out) : nullptr;
+  }
   std::string_view peek(pages::SegmentId segment, pages::PageRange range) override;
   void forget(pages::SegmentId segment) override;
   bool has_run(uint32_t thread) override;

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "pager/attach_server.h"
+#include "pager/janitor.h"
 #include "pager/node_memory.h"
 
 namespace keyspan::pager {
@@ -21,8 +22,10 @@ struct Pager::Parts final : os::Task {
   ~Parts() override { wiring.loop.remove(*this); }
 
   bool poll() override {
+    const Time now = wiring.now();
+    janitor.poll(now);
     if (wiring.server == nullptr) return false;
-    if (const Time now = wiring.now(); now >= next_sweep) {
+    if (now >= next_sweep) {
       next_sweep = now + kSweepPeriod;
       attach_server.sweep();
       segments.sweep();
@@ -49,6 +52,7 @@ struct Pager::Parts final : os::Task {
   FutexWatch futexes{wiring, segments, spaces};
   NodeMemory memory{wiring, segments, spaces, futexes};
   AttachServer attach_server;
+  Janitor janitor{wiring.loop};
   Time next_sweep;
 };
 

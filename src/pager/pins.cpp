@@ -170,7 +170,10 @@ void Pins::on_dropped(SegmentId segment, PageRange range, const Folios& folios) 
                            std::span(folios).subspan(range.first % kExtentPages, range.count));
 }
 
-void Pins::forget(SegmentId segment) { stashes_.erase(segment); }
+void Pins::forget(SegmentId segment) {
+  stashes_.erase(segment);
+  waits_.erase(waits_.lower_bound({segment, 0}), waits_.upper_bound({segment, UINT64_MAX}));
+}
 
 void Pins::poll() {
   if (stashes_.empty() || wiring_.now() < next_put_back_) return;

@@ -66,6 +66,13 @@ struct SegmentFile::Inode {
              static_cast<ssize_t>(size));
   }
 
+  void read_written(const pages::Leaving& leaving, char* out) const {
+    leaving.written.for_each_run([&](unsigned first, unsigned end) {
+      read((leaving.first + first) * kPageSize, (end - first) * kPageSize,
+           out + leaving.written.rank(first) * kPageSize);
+    });
+  }
+
   void punch(pages::PageRange range) {
     const auto turn = take_turn();
     must(fallocate(fd.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, range.first * kPageSize,
@@ -158,21 +165,35 @@ void SegmentFile::fill(pages::PageRange range, const Bytes& data) {
   inode_->fill(range, data);
 }
 
-std::shared_ptr<pages::Background> SegmentFile::leave_later(const pages::Leaving& leaving,
-                                                            const std::shared_ptr<char[]>& out) {
+std::shared_ptr<pages::Background> SegmentFile::leave_later(const pages::Leaving& leaving, const Block& out) {
   const pages::PageSet all = leaving.written | leaving.dropped;
   if (has_stash() || !is_worth_a_job(emptiers_, all.count())) return nullptr;
   pages::PageRange span{leaving.first + all.next(0)};
   all.for_each_run([&](unsigned, unsigned end) { span.count = leaving.first + end - span.first; });
   await(span);
   return start(*emptiers_, span, [leaving, out](Inode& inode) {
-    leaving.written.for_each_run([&](unsigned first, unsigned end) {
-      inode.read((leaving.first + first) * kPageSize, (end - first) * kPageSize,
-                 out.get() + leaving.written.rank(first) * kPageSize);
-    });
+    inode.read_written(leaving, out.get());
     leaving.dropped.for_each_run(
         [&](unsigned first, unsigned end) { inode.punch({leaving.first + first, end - first}); });
   });
+}
+
+// Reading takes no lock that a program could hold, so the job needs no watching.
+std::shared_ptr<pages::Background> SegmentFile::salvage(const pages::Leaving& leaving, const Block& out,
+                                                        os::Workers& closer) {
+  const pages::PageRange extent{leaving.first, pages::kExtentPages};
+  await(extent);
+  put_back(extent);
+  const auto job = std::make_shared<Job>();
+  job->inode = inode_;
+  job->work = [leaving, out](Inode& inode) { inode.read_written(leaving, out.get()); };
+  closer.run([job] { job->run(); }, [] {});
+  return job;
+}
+
+void SegmentFile::close(os::Workers& closer) {
+  await_all();
+  closer.run([inode = std::move(inode_)] { inode->fd = {}; }, [] {});
 }
 
 bool SegmentFile::is_worth_a_job(const os::Workers* workers, uint64_t pages) {

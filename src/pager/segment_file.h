@@ -60,8 +60,14 @@ class SegmentFile {
   void allocate(pages::PageRange range);
 
   // See Memory::leave_later.
-  std::shared_ptr<pages::Background> leave_later(const pages::Leaving& leaving,
-                                                 const std::shared_ptr<char[]>& out);
+  std::shared_ptr<pages::Background> leave_later(const pages::Leaving& leaving, const Block& out);
+
+  // Has `closer` copy the written pages, whatever the loop's load. For a file that nobody changes any more.
+  std::shared_ptr<pages::Background> salvage(const pages::Leaving& leaving, const Block& out,
+                                             os::Workers& closer);
+
+  // The file's last use. Closing frees its pages, so `closer` does that, in one thread, after the salvage.
+  void close(os::Workers& closer);
 
   // Returns once the jobs in the background have taken effect on the range.
   void await(pages::PageRange range) const;

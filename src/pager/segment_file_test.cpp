@@ -31,7 +31,7 @@ TEST(SegmentFile, BackgroundJobsTakeEffectInOrder) {
   os::Workers workers(loop, 2);
   SegmentFile file(1, kPages, &workers, &workers);
   std::string truth(kPages * kPageSize, 0);
-  std::vector<std::tuple<std::shared_ptr<pages::Background>, std::shared_ptr<char[]>, std::string>> copies;
+  std::vector<std::tuple<std::shared_ptr<pages::Background>, Block, std::string>> copies;
   std::mt19937 random(1);
   for (int step = 0; step < 2000; ++step) {
     const uint64_t count = 1 + random() % 200;

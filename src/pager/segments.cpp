@@ -16,7 +16,7 @@ os::Fd Segments::hold(const SegmentInfo& info, int32_t shmid, uint32_t key, bool
 }
 
 void Segments::forget(pages::SegmentId segment) {
-  if (const auto file = files_.extract(segment)) file.mapped().await_all();
+  if (const auto file = files_.extract(segment)) file.mapped().close(closer_);
 }
 
 void Segments::sweep() {

@@ -38,6 +38,9 @@ class Segments final : private sysv::Waiter {
   void take_back(int32_t shmid, sysv::CallId attach);
 
   SegmentFile& file(pages::SegmentId segment) { return files_.at(segment); }
+  std::shared_ptr<pages::Background> salvage(const pages::Leaving& leaving, const Block& out) {
+    return file(leaving.segment).salvage(leaving, out, closer_);
+  }
   void forget(pages::SegmentId segment);
   void sweep();
 
@@ -63,6 +66,7 @@ class Segments final : private sysv::Waiter {
   os::Workers filler_{wiring_.loop,
                       std::min<size_t>(os::Workers::worthwhile(), 1)};  // a memfd takes one write at a time
   os::Workers emptiers_{wiring_.loop, std::min<size_t>(os::Workers::worthwhile(), 2)};
+  os::Workers closer_{wiring_.loop, 1};
   absl::flat_hash_map<pages::SegmentId, SegmentFile> files_;
   absl::flat_hash_map<pages::SegmentId, Use> uses_;  // those attached to the cache
   std::vector<pages::SegmentId> maybe_unused_;

@@ -9,6 +9,19 @@
 #include "pages/visitor.h"
 
 namespace keyspan::pages {
+namespace {
+
+// All at once, a node could be made to free its whole share of a segment in one turn of its loop.
+constexpr size_t kFreesInFlight = 32;
+
+struct Freeing {
+  SegmentId segment = 0;
+  std::vector<ShardId> unasked;
+  size_t unanswered = 0;
+  std::function<void()> done;
+};
+
+}  // namespace
 
 struct Cache::Parts {
   Settings settings;
@@ -56,19 +69,20 @@ struct Cache::Parts {
     holdings.tidy(holding);
   }
 
-  // Ends a holding whose session is over. Its faults have been dealt with.
-  Return abandon(Holding& holding) {
-    holdings.answer(holding, holding.asked());
-    Return returned = saver.abandon(holding);
-    holdings.tidy(holding);
-    return returned;
-  }
-
   template <class Errand>
   void run_errand(const std::vector<ShardId>& shards, Errand command, Time deadline,
                   std::function<void(Report)> done) {
     command.token = errands.start(shards, deadline, std::move(done));
     for (ShardId shard : shards) outbox.send(shard, command);
+  }
+
+  void free_next(const std::shared_ptr<Freeing>& freeing) {
+    const ShardId shard = freeing->unasked.back();
+    freeing->unasked.pop_back();
+    run_errand({shard}, Free{0, freeing->segment}, kNever, [this, freeing](const Report&) {
+      if (--freeing->unanswered == 0) return freeing->done();
+      if (!freeing->unasked.empty()) free_next(freeing);
+    });
   }
 };
 
@@ -82,13 +96,15 @@ Cache::~Cache() = default;
 void Cache::begin(const Origin& self, ShardPort& port) { parts_->outbox.begin(self, port); }
 
 void Cache::end() {
-  std::vector<Return> held;
+  std::vector<Departure> held;
   for (const ExtentId& extent : parts_->holdings.extents()) {
     Holding& holding = *parts_->holdings.find(extent);
     const bool at_risk = parts_->holdings.at_risk().contains(extent);
     parts_->fetcher.forget_faults(holding);
-    Return returned = parts_->abandon(holding);
-    if (at_risk) held.push_back(std::move(returned));
+    parts_->holdings.answer(holding, holding.asked());
+    Departure departure = parts_->saver.salvage(holding);
+    parts_->holdings.tidy(holding);
+    if (at_risk) held.push_back(std::move(departure));
   }
   parts_->holdings.detach_all();
   parts_->outbox.end(held);
@@ -153,8 +169,12 @@ void Cache::free_segment(const SegmentInfo& segment, std::function<void()> done)
   // Only a page with a neighbour is ever lodged.
   const uint64_t pages = page_count(segment);
   const PageRange reach{0, pages < 2 ? pages : std::max<uint64_t>(pages, (kHosts + 1) * kExtentPages)};
-  parts_->run_errand(shards_of(parts_->settings, segment.id, reach), Free{0, segment.id}, kNever,
-                     [done = std::move(done)](const Report&) { done(); });
+  std::vector<ShardId> shards = shards_of(parts_->settings, segment.id, reach);
+  const size_t count = shards.size();
+  if (count == 0) return parts_->run_errand({}, Free{}, kNever, [done](const Report&) { done(); });
+  const auto freeing =
+      std::make_shared<Freeing>(Freeing{segment.id, std::move(shards), count, std::move(done)});
+  for (size_t i = 0; i < std::min(count, kFreesInFlight); ++i) parts_->free_next(freeing);
 }
 
 void Cache::count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done) {
@@ -212,7 +232,9 @@ void Cache::on_shard_lost(ShardId shard) {
     Holding& holding = *parts_->holdings.find(extent);
     if (holding.shard != shard) continue;
     parts_->fetcher.retry_faults(holding, PageSet::all());
-    parts_->abandon(holding);
+    parts_->holdings.answer(holding, holding.asked());
+    parts_->saver.abandon(holding);
+    parts_->holdings.tidy(holding);
   }
   parts_->outbox.on_shard_lost(shard);
   parts_->errands.on_shard_lost(shard);

@@ -114,12 +114,24 @@ class FakeMemory final : public Memory {
     }
   }
 
-  std::shared_ptr<Background> leave_later(const Leaving& leaving,
-                                          const std::shared_ptr<char[]>& out) override {
+  std::shared_ptr<Background> leave_later(const Leaving& leaving, const Block& out) override {
     finish_leaving(leaving.segment, leaving.first);
     const auto work = std::make_shared<Departing>(*this, leaving, out);
     if (on_leave == nullptr || !on_leave(work)) return nullptr;
     return departing_[{leaving.segment, leaving.first}] = work;
+  }
+
+  // If on_leave takes it, `out` holds rubbish until the work is done.
+  std::shared_ptr<Background> salvage(const Leaving& leaving, const Block& out) override {
+    const size_t size = leaving.written.count() * kPageSize;
+    const auto work = std::make_shared<Salvaging>();
+    finish_leaving(leaving.segment, leaving.first);
+    Memory::salvage(leaving, out);
+    if (size == 0 || on_leave == nullptr || !on_leave(work)) return nullptr;
+    work->bytes.assign(out.get(), size);
+    work->out = out;
+    std::fill_n(out.get(), size, '?');
+    return work;
   }
 
   std::string_view peek(SegmentId segment, PageRange range) override {
@@ -157,25 +169,28 @@ class FakeMemory final : public Memory {
   };
 
   struct Departing final : Background {
-    Departing(FakeMemory& owner, const Leaving& pages, std::shared_ptr<char[]> block)
+    Departing(FakeMemory& owner, const Leaving& pages, Block block)
         : memory(owner), leaving(pages), out(std::move(block)) {}
 
     bool done() const override { return finished; }
     void finish() override {
-      if (std::exchange(finished, true)) return;
-      leaving.written.for_each_run([&](unsigned first, unsigned end) {
-        memory.copy(leaving.segment, {leaving.first + first, end - first},
-                    out.get() + leaving.written.rank(first) * kPageSize);
-      });
-      leaving.dropped.for_each_run([&](unsigned first, unsigned end) {
-        memory.drop(leaving.segment, {leaving.first + first, end - first});
-      });
+      if (!std::exchange(finished, true)) memory.leave_now(leaving, out);
     }
 
     FakeMemory& memory;
     Leaving leaving;
-    std::shared_ptr<char[]> out;
+    Block out;
     bool finished = false;
+  };
+
+  struct Salvaging final : Background {
+    bool done() const override { return out == nullptr; }
+    void finish() override {
+      if (!done()) bytes.copy(std::exchange(out, nullptr).get(), bytes.size());
+    }
+
+    std::string bytes;
+    Block out;
   };
 
   void finish_leaving(SegmentId segment, PageIndex page) {

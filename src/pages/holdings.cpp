@@ -107,22 +107,31 @@ Busy Holdings::secure(const Holding& holding, const PageSet& save, const PageSet
 }
 
 Departure Holdings::give_up(Holding& holding, const PageSet& save, const PageSet& drop) {
+  Block block;
+  auto [returned, leaving] = strike(holding, save, drop, block);
+  std::shared_ptr<Background> work = memory_.leave_later(leaving, block);
+  if (work == nullptr) memory_.leave_now(leaving, block);
+  return {std::move(returned), std::move(work)};
+}
+
+Departure Holdings::salvage(Holding& holding) {
+  Block block;
+  auto [returned, leaving] = strike(holding, {}, holding.held, block);
+  if (leaving.dropped.none()) return {std::move(returned)};
+  leaving.reason = Leaving::Reason::Final;
+  return {std::move(returned), memory_.salvage(leaving, block)};
+}
+
+// Ends the rights. Returns what the shard is to be told, and what Memory must do to make that true.
+std::pair<Return, Leaving> Holdings::strike(Holding& holding, const PageSet& save, const PageSet& drop,
+                                            Block& block) {
   const ExtentId& id = holding.id;
   Return returned{id};
   returned.rights = (save | drop) & holding.writable;
   returned.changed = returned.rights & holding.open;
   returned.dropped = drop & holding.held;
-  std::shared_ptr<char[]> block;
   returned.data = PageData::blank(returned.changed, block);
   const Leaving leaving{id.segment, id.first_page(), returned.changed, returned.dropped - holding.unfilled};
-  std::shared_ptr<Background> work = memory_.leave_later(leaving, block);
-  if (work == nullptr) {
-    leaving.written.for_each_run([&](unsigned first, unsigned end) {
-      memory_.copy(id.segment, id.range(first, end), block.get() + leaving.written.rank(first) * kPageSize);
-    });
-    leaving.dropped.for_each_run(
-        [&](unsigned first, unsigned end) { memory_.drop(id.segment, id.range(first, end)); });
-  }
   holding.writable -= returned.rights;
   holding.open -= returned.rights;
   holding.held -= returned.dropped;
@@ -130,7 +139,7 @@ Departure Holdings::give_up(Holding& holding, const PageSet& save, const PageSet
   update_risk(holding);
   stats_.resident_pages -= returned.dropped.count();
   stats_.pages_saved += returned.changed.count();
-  return {std::move(returned), std::move(work)};
+  return {std::move(returned), leaving};
 }
 
 void Holdings::update_risk(const Holding& holding) {

@@ -77,6 +77,9 @@ class Holdings {
   // Gives up the write right to `save` and every right to `drop`, and says so in a Return.
   Departure give_up(Holding& holding, const PageSet& save, const PageSet& drop);
 
+  // Gives up everything, once the programs are dead and just before detach_all().
+  Departure salvage(Holding& holding);
+
   // Destroys the holding if nothing is left of it.
   void tidy(Holding& holding);
 
@@ -92,6 +95,7 @@ class Holdings {
     size_t holdings = 0;
   };
 
+  std::pair<Return, Leaving> strike(Holding& holding, const PageSet& save, const PageSet& drop, Block& block);
   void fill_zeros(Holding& holding, const PageSet& pages);
   void tidy(SegmentId segment);
   void update_risk(const Holding& holding);

@@ -14,7 +14,7 @@
 #include <span>
 #include <string_view>
 
-#include "base/bytes.h"
+#include "base/blocks.h"
 #include "base/fields.h"
 #include "base/time.h"
 #include "pages/page_set.h"
@@ -128,9 +128,26 @@ class Memory {
 
   // Offers to have secured pages copied to `out`, one after another, and dropped, in the background. Later
   // calls see that as done, but until it is, processes may still read the pages. Null declines the offer.
-  virtual std::shared_ptr<Background> leave_later(const Leaving& /*leaving*/,
-                                                  const std::shared_ptr<char[]>& /*out*/) {
+  virtual std::shared_ptr<Background> leave_later(const Leaving& /*leaving*/, const Block& /*out*/) {
     return nullptr;
+  }
+
+  // The programs are dead, and forget() is about to follow. Copies the written pages to `out`, busy or not,
+  // and need not drop any. Returns the work, if it goes on in the background.
+  virtual std::shared_ptr<Background> salvage(const Leaving& leaving, const Block& out) {
+    secure(leaving);
+    leave_now(leaving, out);
+    return nullptr;
+  }
+
+  // What leave_later() offers, at once.
+  void leave_now(const Leaving& leaving, const Block& out) {
+    leaving.written.for_each_run([&](unsigned first, unsigned end) {
+      copy(leaving.segment, {leaving.first + first, end - first},
+           out.get() + leaving.written.rank(first) * kPageSize);
+    });
+    leaving.dropped.for_each_run(
+        [&](unsigned first, unsigned end) { drop(leaving.segment, {leaving.first + first, end - first}); });
   }
 
   // Shows filled pages that may be changing, until the next call.

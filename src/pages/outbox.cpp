@@ -10,15 +10,15 @@ void Outbox::begin(const Origin& self, ShardPort& port) {
   port_ = &port;
   incarnation_ = self.incarnation;
   for (const auto& [shard, session] : sessions_) {
-    for (const HandBack& handed : session.hand_backs) send(shard, handed);
+    for (const auto& [handed, work] : session.hand_backs) queue(shard, {handed, false, work});
   }
 }
 
-void Outbox::end(const std::vector<Return>& held) {
+void Outbox::end(const std::vector<Departure>& held) {
   while (!departing_.empty()) discard_departures(departing_.begin()->first);
-  std::map<ExtentId, HandBack> extents;
+  std::map<ExtentId, Salvaged> extents;
   auto add = [&](const Return& returned) {
-    HandBack& handed = extents[returned.extent];
+    HandBack& handed = extents[returned.extent].handed;
     handed.changed |= returned.changed;
     handed.data.replace(returned.changed, returned.data);
   };
@@ -26,13 +26,17 @@ void Outbox::end(const std::vector<Return>& held) {
     for (const Unsaved& unsaved : session.unsaved) add(unsaved.returned);
     session.unsaved.clear();
   }
-  for (const Return& returned : held) add(returned);
-  for (auto& [extent, handed] : extents) {
+  for (const auto& [returned, work] : held) {
+    add(returned);
+    extents[returned.extent].work = work;
+  }
+  for (auto& [extent, salvaged] : extents) {
+    HandBack& handed = salvaged.handed;
     Session& session = sessions_[shard_of(settings_, extent)];
     handed.extent = extent;
     handed.incarnation = incarnation_;
     handed.last_grant = session.last_grant;
-    session.hand_backs.push_back(std::move(handed));
+    session.hand_backs.push_back(std::move(salvaged));
   }
   for (auto& [shard, session] : sessions_) session.last_grant = 0;
   port_ = nullptr;
@@ -69,7 +73,7 @@ void Outbox::discard_departures(ShardId shard) {
   const auto line = departing_.extract(shard);
   if (!line) return;
   for (const Queued& queued : line.mapped()) {
-    if (queued.work != nullptr) queued.work->finish();
+    if (queued.work != nullptr && !std::holds_alternative<HandBack>(queued.command)) queued.work->finish();
   }
 }
 

@@ -27,7 +27,7 @@ class Outbox {
   void begin(const Origin& self, ShardPort& port);
 
   // `held` covers each extent that the incarnation was writing or had asked to write.
-  void end(const std::vector<Return>& held);
+  void end(const std::vector<Departure>& held);
 
   void send(ShardId shard, const Command& command);
   bool can_relieve(ShardId other, ShardId busy) const { return port_->can_relieve(other, busy); }
@@ -65,9 +65,14 @@ class Outbox {
     Ticket ticket = 0;
   };
 
+  struct Salvaged {
+    HandBack handed;
+    std::shared_ptr<Background> work;  // that fills its data
+  };
+
   struct Session {
     GrantNumber last_grant = 0;
-    std::list<HandBack> hand_backs;  // sent first, and so confirmed first
+    std::list<Salvaged> hand_backs;  // sent first, and so confirmed first
     std::list<Unsaved> unsaved;
   };
 

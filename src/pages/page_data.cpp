@@ -4,7 +4,6 @@
 #include <xxhash.h>
 
 #include <cstring>
-#include <memory>
 
 namespace keyspan::pages {
 namespace {
@@ -13,11 +12,11 @@ bool is_zero(const char* page) { return page[0] == 0 && std::memcmp(page, page +
 
 }  // namespace
 
-PageData PageData::blank(const PageSet& pages, std::shared_ptr<char[]>& block) {
+PageData PageData::blank(const PageSet& pages, Block& block) {
   if (pages.none()) return {};
   const size_t size = pages.count() * kPageSize;
-  block = std::make_shared_for_overwrite<char[]>(size);
-  return {pages, absl::MakeCordFromExternal({block.get(), size}, [block] {})};
+  block = allocate_block(size);
+  return {pages, share(block, size)};
 }
 
 PageData PageData::without_zeros() const {
@@ -58,7 +57,7 @@ void PageData::replace(const PageSet& replaced, const PageData& source) {
 }
 
 PageData PageData::packed() const {
-  std::shared_ptr<char[]> block;
+  Block block;
   PageData copy = blank(pages, block);
   copy_out(bytes, block.get());
   return copy;

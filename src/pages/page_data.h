@@ -1,8 +1,6 @@
 #pragma once
 
-#include <memory>
-
-#include "base/bytes.h"
+#include "base/blocks.h"
 #include "pages/memory.h"
 #include "pages/page_set.h"
 
@@ -14,7 +12,7 @@ struct PageData {
   Bytes bytes;  // those pages, in order
 
   // Makes room for `pages`. The caller fills `block` before their bytes are read.
-  static PageData blank(const PageSet& pages, std::shared_ptr<char[]>& block);
+  static PageData blank(const PageSet& pages, Block& block);
 
   // For the result of blank(), once it is filled.
   PageData without_zeros() const;

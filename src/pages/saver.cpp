@@ -154,12 +154,16 @@ Busy Saver::give_back(Holding& holding, const PageSet& save, const PageSet& drop
   return busy;
 }
 
-Return Saver::abandon(Holding& holding) {
+void Saver::abandon(Holding& holding) {
   holdings_.secure(holding, {}, holding.held, Leaving::Reason::Final);
-  auto [returned, work] = holdings_.give_up(holding, {}, holding.held);
-  if (work != nullptr) work->finish();
+  if (const auto work = holdings_.give_up(holding, {}, holding.held).work) work->finish();
   settle_accounts(holding);
-  return std::move(returned);
+}
+
+Departure Saver::salvage(Holding& holding) {
+  Departure departure = holdings_.salvage(holding);
+  settle_accounts(holding);
+  return departure;
 }
 
 // Strikes what the holding no longer has from every list.

@@ -36,8 +36,11 @@ class Saver {
   // A long scan has finished writing the extent. It is saved now, unless it is being swept.
   void write_behind(const Holding& holding);
 
-  // Gives up everything of the holding without telling its shard, and returns what it would have said.
-  Return abandon(Holding& holding);
+  // Gives up everything of a holding whose shard is lost.
+  void abandon(Holding& holding);
+
+  // See Holdings::salvage. The shard is not told.
+  Departure salvage(Holding& holding);
 
   Time next_deadline() const;
   void tick();

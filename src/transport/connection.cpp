@@ -109,6 +109,16 @@ Connection::Failure Connection::read(size_t limit, absl::FunctionRef<void(Bytes)
 bool Connection::assemble(std::string_view plaintext, absl::FunctionRef<void(Bytes)> on_frame) {
   while (true) {
     const size_t wanted = length_.value_or(sizeof(uint32_t));
+    if (wanted >= kBulk) {
+      if (bulk_ == nullptr) bulk_ = allocate_block(wanted);
+      const size_t count = plaintext.copy(bulk_.get() + bulk_filled_, wanted - bulk_filled_);
+      plaintext.remove_prefix(count);
+      bulk_filled_ += count;
+      if (bulk_filled_ < wanted) return true;
+      length_.reset();
+      on_frame(share(std::exchange(bulk_, nullptr), std::exchange(bulk_filled_, 0)));
+      continue;
+    }
     std::string_view whole = plaintext.substr(0, wanted - partial_.size());
     plaintext.remove_prefix(whole.size());
     if (whole.size() < wanted) {

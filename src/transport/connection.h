@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "base/bytes.h"
+#include "base/blocks.h"
 #include "os/fd.h"
 #include "transport/tls.h"
 
@@ -58,6 +58,8 @@ class Connection {
 
   std::optional<uint32_t> length_;  // of the frame being read, once its prefix is whole
   std::string partial_;
+  Block bulk_;  // in its place, for a large frame
+  size_t bulk_filled_ = 0;
   bool more_to_read_ = false;  // the last read was large
 };
 

@@ -1,4 +1,4 @@
-foreach(program puppet visitor)
+foreach(program puppet sweeper visitor)
   add_executable(memory_${program} ${program}.cpp)
   target_include_directories(memory_${program} PRIVATE ${PROJECT_SOURCE_DIR}/src)
   target_compile_options(memory_${program} PRIVATE -fno-sanitize=all)
