@@ -5,7 +5,7 @@ target_compile_definitions(keyspan PRIVATE KEYSPAN_VERSION="${PROJECT_VERSION}")
 
 file(GLOB sources CONFIGURE_DEPENDS enter/*.cpp)
 add_executable(keyspan-enter ${sources})
-target_link_libraries(keyspan-enter PRIVATE ks_tracer ks_warden seccomp)
+target_link_libraries(keyspan-enter PRIVATE ks_tracer ks_warden)
 target_compile_options(keyspan-enter PRIVATE -fstack-protector-strong)
 target_link_options(keyspan-enter PRIVATE LINKER:-z,relro,-z,now)
 

@@ -38,7 +38,14 @@ long raw(long number, Arguments... arguments) {
 template <class... Arguments>
 long marked(long number, Arguments... arguments) {
   const long words[5] = {(long)arguments...};
-  return raw_words(number, words[0], words[1], words[2], words[3], words[4], warden::kShimCallMark);
+  register long r10 asm("r10") = words[3];
+  register long r8 asm("r8") = words[4];
+  asm volatile("lea 1f(%%rip), %%r9d\n or %[mark], %%r9\n syscall\n 1:"
+               : "+a"(number)
+               : "D"(words[0]), "S"(words[1]), "d"(words[2]), "r"(r10),
+                 "r"(r8), [mark] "r"(warden::mark_of(0))
+               : "rcx", "r9", "r11", "cc", "memory");
+  return number;
 }
 
 inline bool failed(long result) { return result < 0 && result > -4096; }

@@ -195,7 +195,7 @@ void arm_exit_bell(const Seat& seat) {
   constexpr short kUndo = SEM_UNDO | IPC_NOWAIT;
   const sembuf ops[] = {
       {0, 1, 0}, {0, -1, kUndo}, {seat.exit_semaphore, 1, 0}, {seat.exit_semaphore, -1, kUndo}};
-  raw(SYS_semop, programs::kExitBellId, ops, seat.exit_semaphore == 0 ? 2 : 4, 0, 0, warden::kShimCallMark);
+  marked(SYS_semop, programs::kExitBellId, ops, seat.exit_semaphore == 0 ? 2 : 4);
 }
 
 long enroll() {

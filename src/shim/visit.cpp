@@ -11,7 +11,6 @@
 #include "shim/segment.h"
 #include "shim/segment_door.h"
 #include "shim/segment_locks.h"
-#include "warden/entry_protocol.h"
 
 namespace keyspan::shim {
 namespace {
@@ -89,8 +88,7 @@ extern "C" [[noreturn]] void keyspan_visit(Visit& visit) {
   } else {
     after(visit.call, visit.result);
   }
-  raw(kLeaveCall, result.has_value(), result.value_or(0), visit.signal.si_signo, guard_flag(), 0,
-      warden::kShimCallMark);
+  raw(kLeaveCall, result.has_value(), result.value_or(0), visit.signal.si_signo, guard_flag());
   die("the tracer is gone");
 }
 

@@ -25,8 +25,8 @@ struct Visit {
 };
 
 // Linux has never implemented this call. Its arguments are whether the shim has a result, the result, the
-// number of Visit::signal, the address of a byte that is 0 until the process attaches a segment and, as the
-// sixth, warden::kShimCallMark. Without a result, the program's call goes on to the kernel.
+// number of Visit::signal, and the address of a byte that is 0 until the process attaches a segment. Without
+// a result, the program's call goes on to the kernel.
 inline constexpr long kLeaveCall = SYS_tuxcall;
 
 // The start of the resident shim's image. Offsets are from this header.

@@ -81,7 +81,7 @@ bool is_routed(const programs::SystemCall& call, uint64_t address) {
   const auto takes = [&](const Route& route) {
     return route.call == call.number && std::ranges::all_of(route.tests, holds);
   };
-  return call.arguments[5] != warden::kShimCallMark &&
+  return static_cast<uint64_t>(call.arguments[5]) != warden::mark_of(address) &&
          (std::ranges::any_of(kFromAnywhere, takes) ||
           (is_in_executable(address) && std::ranges::any_of(kFromExecutables, takes)));
 }

@@ -34,7 +34,7 @@ struct Route {
   Test tests[2] = {};
 };
 
-// No call that has warden::kShimCallMark is sent.
+// No call that has its warden::mark_of is sent.
 std::span<const Route> routes_from_anywhere();
 std::span<const Route> routes_from_executables();
 

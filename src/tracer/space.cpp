@@ -4,7 +4,6 @@
 #include <sys/uio.h>
 
 #include "shim/visit.h"
-#include "warden/entry_protocol.h"
 
 asm(".pushsection .rodata\n"
     ".balign 16\n"
@@ -22,6 +21,17 @@ programs::SystemCall map(long size) {
   return {SYS_mmap, {0, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0}};
 }
 
+// Above a stack's top, for its stamp.
+constexpr uint64_t kStampRoom = 64;
+
+// A word that holds its own address shows that the tracer had finished with the memory around it.
+void stamp(pid_t thread, uint64_t address) { poke(thread, address, &address, sizeof(address)); }
+
+bool is_stamped(pid_t thread, uint64_t address) {
+  uint64_t word = 0;
+  return peek(thread, address, &word, sizeof(word)) && word == address;
+}
+
 }  // namespace
 
 Space::Space(pid_t thread) {
@@ -31,9 +41,15 @@ Space::Space(pid_t thread) {
   }
 }
 
-Space Space::forked() const {
+// The parent's other threads may have mapped more between the fork and its report.
+Space Space::forked(pid_t child) const {
   Space copy = *this;
-  copy.free_stacks_ = stacks_;
+  while (!copy.stacks_.empty() && !is_stamped(child, copy.stacks_.back())) copy.stacks_.pop_back();
+  if (image_ != 0 && !is_stamped(child, first_thread_pointer())) {
+    copy.shim_ = {};
+    copy.image_ = copy.segment_flag_ = 0;
+  }
+  copy.free_stacks_ = copy.stacks_;
   copy.users_ = 0;
   return copy;
 }
@@ -65,22 +81,21 @@ std::optional<programs::SystemCall> Space::next_step(bool needs_stack) const {
   if (shim_.entry != 0) return needs_stack ? std::optional(map(kStackSize)) : std::nullopt;
   if (image_ == 0) return map(resident_shim.size);
   return programs::SystemCall{SYS_mprotect,
-                              {static_cast<long>(image_), resident_shim.code_size, PROT_READ | PROT_EXEC, 0,
-                               0, warden::kShimCallMark}};
+                              {static_cast<long>(image_), resident_shim.code_size, PROT_READ | PROT_EXEC}};
 }
 
 bool Space::finish_step(pid_t thread, const programs::SystemCall& step, long result) {
   if (result < 0) return false;
   if (step.number == SYS_mprotect) {
     shim_ = {image_, image_ + resident_shim.code_size, image_ + resident_shim.entry};
+    stamp(thread, first_thread_pointer());
   } else if (image_ == 0 && !preloaded_) {
     const auto* start = reinterpret_cast<const char*>(&resident_shim);
     if (!poke(thread, result, start, resident_shim_end - start)) return false;
     image_ = result;
-    const uint64_t pointer = first_thread_pointer();
-    poke(thread, pointer, &pointer, sizeof(pointer));
   } else {  // an image that lost a race with another thread's is large enough for a stack too
-    stacks_.push_back(result + kStackSize);
+    stacks_.push_back(result + kStackSize - kStampRoom);
+    stamp(thread, stacks_.back());
     give_back(stacks_.back());
   }
   return true;

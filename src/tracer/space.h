@@ -19,7 +19,7 @@ class Space {
   explicit Space(pid_t thread);
 
   // The copy that a child of fork has.
-  Space forked() const;
+  Space forked(pid_t child) const;
 
   bool is_resident() const { return !preloaded_; }
   bool is_in_shim(uint64_t address) const { return address >= shim_.code_start && address < shim_.code_end; }

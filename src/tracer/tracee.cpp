@@ -14,6 +14,7 @@
 #include "shim/process.h"
 #include "tracer/own_libc.h"
 #include "tracer/routes.h"
+#include "warden/entry_protocol.h"
 
 namespace keyspan::tracer {
 namespace {
@@ -156,7 +157,8 @@ void Tracee::on_entry() {
   const Concern concern = examine(at_entry);
   if (concern.before || concern.after) {
     if (stack_ == 0) stack_ = space_->take_stack();
-    if (const std::optional<SystemCall> step = space_->next_step(stack_ == 0)) {
+    if (std::optional<SystemCall> step = space_->next_step(stack_ == 0)) {
+      if (step->number == SYS_mprotect) step->arguments[5] = warden::mark_of(at_entry.rip);
       before_step_ = at_entry;
       return set(with_call(at_entry, *step));
     }

@@ -172,7 +172,7 @@ void Tracer::step(const std::shared_ptr<Space>& space) {
 void Tracer::adopt(pid_t child, const Tracee& parent, bool shares_memory) {
   const auto early = unclaimed_.extract(child);
   if (!early.empty() && !WIFSTOPPED(early.mapped())) return;
-  auto space = shares_memory ? parent.space() : std::make_shared<Space>(parent.space()->forked());
+  auto space = shares_memory ? parent.space() : std::make_shared<Space>(parent.space()->forked(child));
   Tracee& tracee = tracees_.try_emplace(child, child, std::move(space)).first->second;
   tracee.inherit(parent);
   if (!early.empty()) on_stop(child, tracee, early.mapped());

@@ -8,9 +8,9 @@
 
 namespace keyspan::tracer {
 
-// Runs until the last process under a seccomp filter has ended. The filter must notify `listener` of the
-// calls in tracer/routes.h and of 32-bit calls, with killable waits, and trace shim::kLeaveCall.
-// `cgroup_events` is that file of the programs' cgroup. Needs CAP_SYS_PTRACE. Throws std::system_error.
+// Runs until the last process under tracer::filter has ended. The filter must have been loaded with killable
+// waits. `cgroup_events` is that file of the programs' cgroup. Needs CAP_SYS_PTRACE. Throws
+// std::system_error.
 void serve(const os::Fd& listener, const os::Fd& cgroup_events);
 
 }  // namespace keyspan::tracer

@@ -11,8 +11,9 @@ namespace keyspan::warden {
 inline constexpr char kNodeDirectory[] = "/run/keyspan";
 inline constexpr char kShimPath[] = "/run/keyspan/libkeyspan.so";
 
-// A System V system call reaches the kernel only with this as its sixth argument.
-inline constexpr uint64_t kShimCallMark = 0x6b65797370616e21;
+// The sixth argument with which a call passes the seccomp filter, if `address` follows its instruction. It
+// stays in a register, where a later call or a signal's handler finds it, so it must be of no use elsewhere.
+constexpr uint64_t mark_of(uint64_t address) { return 0x6b65797300000000 | static_cast<uint32_t>(address); }
 
 // The size of the one real set in a node's IPC namespace. Its id is 0.
 inline constexpr int kLifeSemaphores = 256;

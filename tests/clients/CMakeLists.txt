@@ -24,4 +24,23 @@ foreach(call semget ftok getpid)
   set_target_properties(raw-${call} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 endforeach()
 
+# One program, whose inline calls come from each place that code can be in.
+add_library(inline_calls SHARED inline_calls.c)
+add_executable(inliner inliner.c)
+add_executable(inliner-linked inliner.c)
+add_executable(inliner-whole inliner.c inline_calls.c)
+add_executable(inliner-static inliner.c inline_calls.c)
+foreach(name inline_calls inliner inliner-linked inliner-whole inliner-static)
+  target_compile_definitions(${name} PRIVATE _GNU_SOURCE)
+  target_compile_options(${name} PRIVATE -fno-sanitize=all)
+  target_link_options(${name} PRIVATE -fno-sanitize=all)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}
+    LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+endforeach()
+target_link_libraries(inliner-linked PRIVATE inline_calls)
+target_link_options(inliner-linked PRIVATE LINKER:--no-as-needed)
+target_link_options(inliner-whole PRIVATE LINKER:-z,execstack)
+target_compile_definitions(inliner-static PRIVATE WITHOUT_LOADER)
+target_link_options(inliner-static PRIVATE -static)
+
 keyspan_pytests(clients)
