@@ -53,10 +53,28 @@ void Quarrels::review() {
     return now - each.second.repeated_at > kComplaintLapse || is_out(each.first.first) ||
            is_out(each.first.second);
   });
+  const bool doubts_itself = !raft_.has_stood_aside() && is_hard_to_reach();
   absl::erase_if(inquiries_, [&](const auto& each) {
-    return now - each.second.opened_at > kInquiryLapse || is_out(each.first) || complaints_.empty();
+    return now - each.second.opened_at > kInquiryLapse || is_out(each.first) ||
+           (complaints_.empty() && !doubts_itself);
   });
-  inquire();
+  if (doubts_itself) {
+    for (const Voter& voter : raft_.log().voters()) {
+      if (!is_out(voter.node)) open_inquiry(voter.node);
+    }
+    if (has_better_successor()) {
+      KS_PROBE("council: badly connected leader stood aside");
+      spdlog::warn("council: {} stops leading: it reaches few members, and another voter reaches most",
+                   context_.self.name);
+      return raft_.stand_aside();
+    }
+  }
+  for (const auto& [pair, complaint] : complaints_) {
+    if (inquiries_.size() >= kMaxInquiries || !is_trusted(pair)) continue;
+    open_inquiry(pair.first);
+    open_inquiry(pair.second);
+  }
+  ask();
   for (auto& [pair, complaint] : complaints_) {
     if (!is_trusted(pair)) continue;
     complaint.age += passed;
@@ -64,15 +82,41 @@ void Quarrels::review() {
   }
 }
 
-void Quarrels::inquire() {
-  const Time now = context_.now();
-  for (const auto& [pair, complaint] : complaints_) {
-    if (inquiries_.size() >= kMaxInquiries) break;
-    if (!is_trusted(pair)) continue;
-    for (const NodeId node : {pair.first, pair.second}) {
-      if (!inquiries_.contains(node)) inquiries_[node] = {context_.random(), now, now};
+// Half the members are silent or relayed. If none is relayed, no other node is known to be better placed.
+bool Quarrels::is_hard_to_reach() const {
+  size_t silent = 0;
+  size_t relayed = 0;
+  for (const auto& [node, member] : ledger_.map().members) {
+    if (context_.post.detour(member.address)) {
+      ++relayed;
+    } else if (member.suspected) {
+      ++silent;
     }
   }
+  return relayed > 0 && 2 * (silent + relayed) >= ledger_.map().members.size();
+}
+
+bool Quarrels::has_better_successor() const {
+  const size_t half = std::min(ledger_.map().members.size(), Sounder::kMostWitnesses) / 2;
+  const std::optional<uint32_t> own = reach_of(context_.self.node, context_.now());
+  return own && *own <= half && std::ranges::any_of(raft_.log().voters(), [&](const Voter& voter) {
+           return reach_of(voter.node, context_.now()) > half;
+         });
+}
+
+void Quarrels::open_inquiry(NodeId node) {
+  if (!inquiries_.contains(node)) inquiries_[node] = {context_.random(), context_.now(), context_.now()};
+}
+
+// Nothing if the count was not complete at that time.
+std::optional<uint32_t> Quarrels::reach_of(NodeId node, Time at) const {
+  const auto inquiry = inquiries_.find(node);
+  if (inquiry == inquiries_.end() || at - inquiry->second.opened_at < Sounder::kTime) return std::nullopt;
+  return inquiry->second.reach;
+}
+
+void Quarrels::ask() {
+  const Time now = context_.now();
   for (auto& [node, inquiry] : inquiries_) {
     if (now < inquiry.ask_at) continue;
     inquiry.ask_at = now + kAskEvery;
@@ -81,11 +125,8 @@ void Quarrels::inquire() {
 }
 
 bool Quarrels::is_ripe(const Pair& pair, const Complaint& complaint) const {
-  const auto has_counted = [&](NodeId node) {
-    const auto inquiry = inquiries_.find(node);
-    return inquiry != inquiries_.end() && complaint.repeated_at - inquiry->second.opened_at >= Sounder::kTime;
-  };
-  return complaint.age_when_repeated >= kComplaintAge && has_counted(pair.first) && has_counted(pair.second);
+  return complaint.age_when_repeated >= kComplaintAge && reach_of(pair.first, complaint.repeated_at) &&
+         reach_of(pair.second, complaint.repeated_at);
 }
 
 void Quarrels::settle(const Pair& pair) {

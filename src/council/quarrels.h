@@ -11,6 +11,8 @@ namespace keyspan::council {
 // Both count the members that they do reach, and the one with fewer is shunned until it is expelled. No node
 // of a majority that all reach each other can lose: its opponent reaches none of them, or there would be a
 // relay. A leader that loses hands over, and leaves the verdict to its successor.
+//
+// So does a leader that reaches few members, if another voter reaches most. It would take others for silent.
 class Quarrels {
  public:
   Quarrels(Context& context, Raft& raft, const Ledger& ledger, Roster& roster, const Membership& membership)
@@ -39,7 +41,11 @@ class Quarrels {
   };
 
   bool is_trusted(const Pair& pair) const;
-  void inquire();
+  bool is_hard_to_reach() const;
+  void open_inquiry(NodeId node);
+  void ask();
+  std::optional<uint32_t> reach_of(NodeId node, Time at) const;
+  bool has_better_successor() const;
   bool is_ripe(const Pair& pair, const Complaint& complaint) const;
   void settle(const Pair& pair);
 

@@ -5,9 +5,6 @@
 namespace keyspan::council {
 namespace {
 
-// Ids are random, so the first members are a fair sample of a larger cluster.
-constexpr size_t kMostWitnesses = 32;
-
 // An earlier cut may have left a connection in back-off, so the second try takes new ones.
 constexpr Duration kRetryAfter = 500ms;
 

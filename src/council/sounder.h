@@ -12,6 +12,8 @@ class Sounder {
  public:
   // The count is complete after this long, if the leader keeps asking.
   static constexpr Duration kTime = 1500ms;
+  // Ids are random, so the first members are a fair sample of a larger cluster.
+  static constexpr size_t kMostWitnesses = 32;
 
   explicit Sounder(Context& context) : context_(context) {}
 

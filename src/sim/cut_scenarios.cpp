@@ -135,7 +135,9 @@ void connected_majority_is_never_expelled(Simulation& sim) {
   sim.require(!sim.run_until([&] { return !core_stays(); }, kLasting),
               "council: a node of the connected majority was expelled");
   for (const Action& heal : heals) heal();
-  cluster.await_health(cluster.everyone(), kLasting);
+  // A verdict may still be on its way.
+  sim.require(sim.run_until([&] { return cluster.calm_for(2s); }, kLasting),
+              "recovery: the cluster never calmed");
   crew.finish();
 }
 
