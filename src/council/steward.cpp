@@ -23,7 +23,7 @@ void Steward::receive(const Errand& errand) {
 
 void Steward::receive(const Address& from, const Grants& grants) {
   const Duration interval = renewal_interval(context_.settings.lease);
-  Receipt receipt{from, grants.answer, interval - context_.clock.real().time_since_epoch() % interval};
+  Receipt receipt{from, grants.answer, interval - (context_.now() - started_) % interval};
   for (const auto& [node, grant] : grants.grants) {
     const Member* member = map_.find(node);
     if (member == nullptr) continue;

@@ -8,7 +8,7 @@ namespace keyspan::council {
 // and can only delay a lease, which counts from when its holder asked. Every node serves whoever turns to it.
 class Steward {
  public:
-  Steward(Context& context, const ClusterMap& map) : context_(context), map_(map) {}
+  Steward(Context& context, const ClusterMap& map) : context_(context), map_(map), started_(context.now()) {}
 
   void receive(const Errand& errand);
   void receive(const Address& from, const Grants& grants);
@@ -21,6 +21,7 @@ class Steward {
 
   Context& context_;
   const ClusterMap& map_;
+  Time started_;  // sets its group's rhythm
   Address leader_;
   Renewals gathered_;
   Time leave_at_ = kNever;

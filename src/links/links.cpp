@@ -42,8 +42,8 @@ Links::Links(NodeId self, const ClusterMap& map, const Clock& clock, Network& ne
              uint64_t seed)
     : self_(self), map_(map), clock_(clock), network_(network), listener_(listener), random_(seed) {}
 
-// The more nodes, the rarer the traffic between any two, and the longer a receipt must wait for a piece to ride
-// on. And a node that is slow is then asked again by all the others at once.
+// The more nodes, the rarer the traffic between any two, and the longer a receipt must wait for a piece to
+// ride on. And a node that is slow is then asked again by all the others at once.
 Duration Links::paced(Duration time) const {
   return time * std::max<int64_t>(std::ssize(map_.members), kNodesPerPace) / kNodesPerPace;
 }
@@ -129,7 +129,8 @@ void Links::transmit(Peer& peer, Lane lane, Time now) {
   if (!peer.met) return introduce(peer, now);
   const Address* funnel = lane == Lane::Calls ? funnel_for(peer, now) : nullptr;
   while (std::optional<Piece> piece = channel.out.take(Flight::kPiece)) {
-    channel.flight.on_sent({piece->offset, piece->offset + piece->bytes.size()}, now, paced(Flight::kTimeOut));
+    channel.flight.on_sent({piece->offset, piece->offset + piece->bytes.size()}, now,
+                           paced(Flight::kTimeOut));
     send_parcel(peer, lane, std::move(*piece), false, funnel);
     // On so busy a stream, more will soon come to fill the last parcel.
     if (gathered && channel.out.unsent() < Flight::kPiece && gather(peer, lane, now)) {
@@ -184,6 +185,11 @@ void Links::introduce(Peer& peer, Time now) {
     send_ping({self_, peer.id, kNoNode, Ping::Kind::Question, now});
   }
   set_alarm(peer, peer.introduce_again_at);
+}
+
+void Links::meet(NodeId id) {
+  Peer* peer = id == self_ ? nullptr : find_or_add(id);
+  if (peer != nullptr && !peer->met) introduce(*peer, clock_.now());
 }
 
 void Links::on_met(Peer& peer, const Ping& ping) {
