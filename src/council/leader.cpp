@@ -15,6 +15,9 @@ constexpr Duration kCalmBeforeBirth = 300ms;
 constexpr Duration kCalmBeforeRebalance = 1500ms;
 constexpr Duration kMaxWaitForCalm = 20s;
 
+// With nothing but renewals going on, the leader looks at its members on every second heartbeat.
+constexpr Duration kRestingTick = 3 * kBeat / 2;
+
 constexpr Duration kSeatingInterval = 100ms;
 constexpr size_t kMaxRenewals = 16384;
 
@@ -36,7 +39,7 @@ Leader::Leader(Context& context, Raft& raft, Ledger& ledger)
       quarrels_(context, raft, ledger, roster_, membership_),
       publisher_(context, ledger),
       seen_version_(ledger.map().version),
-      tick_at_(context.now()),
+      stirred_at_(context.now()),
       seating_at_(context.now()),
       untidy_since_(context.now()),
       members_changed_at_(context.now()) {
@@ -69,6 +72,7 @@ void Leader::receive(const Address& from, const Hello& hello, const std::optiona
     membership_.forget(hello.node);
     return reply(Answer::Kind::Removed, from, hello.node, reason);
   }
+  if (hello.renew == kNoIncarnation || hello.silent_ward != kNoNode) stirred_at_ = context_.now();
   Contact* contact = roster_.hear(from, hello);
   if (contact == nullptr) return;
   if (!steward && roster_.is_behind() && context_.now() - contact->served_at < context_.settings.lease / 4)
@@ -107,6 +111,7 @@ void Leader::receive(const Address& steward, const Renewals& renewals) {
 
 void Leader::receive(const Requests& requests) {
   if (recovery_ || requests.cluster != map().cluster) return;
+  stirred_at_ = context_.now();
   for (const Request& request : requests.requests) {
     const auto [shard, epoch] = request.shard;
     if (shard >= map().shards.size()) continue;
@@ -140,8 +145,12 @@ void Leader::force() {
   if (recovery_) recovery_->force();
 }
 
+// Whatever was set going, such as an expulsion, has had time to end.
+bool Leader::is_resting() const { return context_.now() - stirred_at_ > 2 * context_.settings.lease; }
+
 Time Leader::next_deadline() const {
-  return decision_due_ && raft_.idle() ? std::min(tick_at_, decided_at_ + batch_time(map())) : tick_at_;
+  const Time tick_at = is_resting() ? kNever : ticked_at_ + kLeaderTick;
+  return decision_due_ && raft_.idle() ? std::min(tick_at, decided_at_ + batch_time(map())) : tick_at;
 }
 
 void Leader::step() {
@@ -150,12 +159,14 @@ void Leader::step() {
     if (recovery_ || !proposed_.members.empty()) roster_.update();
     recovery_.reset();
     proposed_ = {};
+    stirred_at_ = now;
     publisher_.publish();
   }
   grant_leases();
-  if (now >= tick_at_) {
-    tick_at_ = now + kLeaderTick;
+  if (now - ticked_at_ >= (is_resting() ? kRestingTick : kLeaderTick)) {
+    ticked_at_ = now;
     roster_.check();
+    if (roster_.count_doubted() > 0) stirred_at_ = now;
     // Not among the decisions: a leader without connections may never commit its last one.
     quarrels_.review();
     if (!raft_.leads()) return;

@@ -47,6 +47,7 @@ class Leader {
   const ClusterMap& map() const { return ledger_.map(); }
   const char* reason_for_removal(const Hello& hello) const;
   void reply(Answer::Kind kind, const Address& to, NodeId node, std::string reason = {});
+  bool is_resting() const;
   void grant_leases();
   void decide();
   void place_shards(Delta& delta, bool members_changed);
@@ -64,7 +65,8 @@ class Leader {
   std::optional<Recovery> recovery_;
 
   MapVersion seen_version_;
-  Time tick_at_;
+  Time stirred_at_;  // by anything but a renewal
+  Time ticked_at_ = kLongAgo;
   Time seating_at_;
   Time decided_at_ = kLongAgo;
   bool decision_due_ = true;

@@ -151,7 +151,9 @@ class Participant::Impl {
   }
 
   void step() {
+    const uint64_t round = raft_.next_round();
     step_raft();
+    if (raft_.next_round() != round) tenant_.beat_now();  // a leader's two rhythms share their wake-ups
     if (leader_) {
       const Index before = raft_.log().last();
       leader_->step();

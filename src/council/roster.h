@@ -54,6 +54,8 @@ class Roster {
   // The leader of a crowd reads its messages late. It then judges nobody, and sends only what leases need.
   bool is_behind() const { return context_.now() < behind_until_; }
 
+  size_t count_doubted() const;
+
   Contact* find(NodeId node);
   absl::btree_map<NodeId, Contact>& contacts() { return contacts_; }
   bool has_member_at(const Address& address) const { return member_at_.contains(address); }
@@ -63,7 +65,6 @@ class Roster {
  private:
   bool hears_leader(const Hello& hello) const;
   void doubt(NodeId node, const char* why);
-  size_t count_doubted() const;
   Duration measure_strain(size_t doubted) const;
   void check(NodeId node, Contact& contact);
   void call_configured_addresses();

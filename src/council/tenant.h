@@ -22,6 +22,7 @@ class Tenant {
   void receive(const Beat& beat);
   void receive(const MapNews& news);
 
+  void beat_now() { beat_at_ = context_.now(); }
   void step();
   Time next_deadline() const;
 
