@@ -92,6 +92,7 @@ class NodeMemory final : public pages::Memory {
 
   bool can_go_on(const HeldBack& held) const;
   Site locate(const pages::Fault& fault);
+  int grant(const Site& site, pages::PageIndex page, pages::PageRange range, pages::Access access);
   void finish(const pages::Fault& fault, const Site& site);
   void follow_drops();
   void start_visit(pages::Fault fault);
@@ -110,6 +111,7 @@ class NodeMemory final : public pages::Memory {
   absl::flat_hash_map<pages::SegmentId, unsigned> loads_to_read_;  // see is_update
   std::list<Dropping> dropping_;
   Window window_;
+  os::Workers forerunners_{wiring_.loop, os::Workers::worthwhile()};  // see WriteBits
   absl::flat_hash_set<uint64_t> reviving_;  // cookies of poisoned pages that have been asked for again
   bool awaiting_deaths_ = false;
   bool deaths_settled_ = false;

@@ -42,7 +42,10 @@ std::unique_ptr<Space> Space::fork(SpaceId id, Userfault userfault) const {
 }
 
 // Any address will do, and one that is not guarded is refused soonest.
-bool Space::alive() { return userfault_.probe(door_ - kPageSize, kPageSize) != ESRCH; }
+bool Space::alive() {
+  write_bits_.settle();
+  return userfault_.probe(door_ - kPageSize, kPageSize) != ESRCH;
+}
 
 int Space::guard(const Mapping& mapping) {
   if (mapping.end <= mapping.start || mapping.end > uint64_t{1} << kAddressBits) return EINVAL;
@@ -74,9 +77,9 @@ void Space::answer(uint64_t door_page) {
   if (userfault_.fill(address, &listing) != 0) userfault_.wake(address, kPageSize);
 }
 
-int Space::grant(const Mapping& mapping, PageIndex page, PageRange range, Access access) {
+Space::Granted Space::grant(const Mapping& mapping, PageIndex page, PageRange range, Access access) {
   range = overlap(range, mapping.pages());
-  if (range.count == 0) return 0;
+  if (range.count == 0) return {};
   const uint64_t start = mapping.address_of(range.first);
   const uint64_t end = mapping.address_of(range.end());
   const uint64_t address = std::max(start, mapping.address_of(std::max(page, range.first)));
@@ -91,24 +94,28 @@ int Space::grant(const Mapping& mapping, PageIndex page, PageRange range, Access
     wants_survey_ = true;
     return grant(mapping, mapping.page_at(address), {mapping.page_at(address), 1}, access);
   }
-  if (first.error != 0 && first.error != EEXIST) return first.error;
+  if (first.error != 0 && first.error != EEXIST) return {first.error};
   const uint64_t done = std::max<uint64_t>(first.length, kPageSize);
   note_mapped(address, done);
-  map_rest(address + done, end, writable);
-  map_rest(start, address, writable);
-  return 0;
+  bool any_new = first.length > 0;
+  any_new |= map_rest(address + done, end, writable);
+  any_new |= map_rest(start, address, writable);
+  return {.unprotected = writable && !any_new ? PageRange{mapping.page_at(address), (end - address) / kPageSize} : PageRange{}};
 }
 
 // The kernel stops at each page that is mapped already. Ever longer strides cross a run of them cheaply, and
-// a page that is skipped by mistake just faults later.
-void Space::map_rest(uint64_t start, uint64_t end, bool writable) {
+// a page that is skipped by mistake just faults later. Returns false if it met only mapped pages.
+bool Space::map_rest(uint64_t start, uint64_t end, bool writable) {
+  bool any_new = false;
   for (uint64_t stride = kPageSize; start < end;) {
     const Userfault::Mapped mapped = userfault_.map(start, end - start, writable);
-    if (mapped.error != 0 && mapped.error != EEXIST) return;
+    if (mapped.error != 0 && mapped.error != EEXIST) return true;
+    any_new |= mapped.length > 0;
     note_mapped(start, mapped.length);
     stride = mapped.length > 0 ? kPageSize : stride * 2;
     start += mapped.length + stride;
   }
+  return any_new;
 }
 
 void Space::note_mapped(uint64_t start, uint64_t length) { poisoned_.erase(page_numbers(start, length)); }
@@ -121,6 +128,7 @@ PageRange Space::protect(pages::SegmentId segment, PageRange range) {
   layout_.for_each(segment, [&](const Mapping& mapping) {
     const PageRange part = overlap(range, mapping.pages());
     if (part.count == 0 || mapping.read_only) return;
+    write_bits_.cancel(mapping.address_of(part.first), mapping.address_of(part.end()));
     const int error = userfault_.protect(mapping.address_of(part.first), part.count * kPageSize);
     refused |= error != 0 && error != ESRCH;
   });
@@ -156,6 +164,7 @@ std::vector<uint64_t> Space::some_poisoned(size_t limit) {
 }
 
 void Space::on_unmap(uint64_t start, uint64_t end) {
+  write_bits_.cancel(start, end);
   layout_.unmap(start, end);
   poisoned_.erase(page_numbers(start, end - start));
   absl::erase_if(writable_, [&](const auto& entry) { return !layout_.maps(entry.first); });
@@ -179,6 +188,7 @@ std::optional<bool> Space::is_one_mapping(uint64_t start, uint64_t end) {
 
 // Protecting is the only request that spans mappings, and too much protection only costs a fault.
 std::optional<bool> Space::has_any_mapping(uint64_t start, uint64_t end) {
+  write_bits_.cancel(start, end);
   return verdict(userfault_.protect(start, end - start));
 }
 

@@ -9,6 +9,7 @@
 #include "pager/protocol.h"
 #include "pager/range_set.h"
 #include "pager/userfault.h"
+#include "pager/write_bits.h"
 
 namespace keyspan::pager {
 
@@ -35,6 +36,7 @@ class Space final : private Surveyor {
   const Token& token() const { return token_; }
   Userfault& userfault() { return userfault_; }
   Layout& layout() { return layout_; }
+  WriteBits& write_bits() { return write_bits_; }
 
   // False after exec or exit, sooner than any other process can see either.
   bool alive();
@@ -55,9 +57,12 @@ class Space final : private Surveyor {
   // Fills a page of the door, which lets its readers go on.
   void answer(uint64_t door_page);
 
-  // Maps `range` through `mapping`, starting from `page`. Only that page is sure to be tried, and the result
-  // is its errno, or 0.
-  int grant(const Mapping& mapping, pages::PageIndex page, pages::PageRange range, pages::Access access);
+  // Maps `range` through `mapping`, starting from `page`. Only that page is sure to be tried.
+  struct Granted {
+    int error = 0;                  // of that page
+    pages::PageRange unprotected{};  // pages that became writable, if all seem to have been mapped before
+  };
+  Granted grant(const Mapping& mapping, pages::PageIndex page, pages::PageRange range, pages::Access access);
 
   // Takes write access away. Returns the pages for which the kernel refused, usually none.
   pages::PageRange protect(pages::SegmentId segment, pages::PageRange range);
@@ -79,13 +84,14 @@ class Space final : private Surveyor {
  private:
   std::optional<bool> is_one_mapping(uint64_t start, uint64_t end) override;
   std::optional<bool> has_any_mapping(uint64_t start, uint64_t end) override;
-  void map_rest(uint64_t start, uint64_t end, bool writable);
+  bool map_rest(uint64_t start, uint64_t end, bool writable);
   void note_mapped(uint64_t start, uint64_t length);
 
   Token token_{};
   Userfault userfault_;
   uint64_t door_;
   Layout layout_;
+  WriteBits write_bits_;
   bool wants_survey_ = false;
   std::vector<Mapping> runs_;  // for the door, as of runs_version_
   uint64_t runs_version_ = 0;
