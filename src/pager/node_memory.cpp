@@ -18,7 +18,6 @@ namespace {
 
 constexpr size_t kRevivalsPerSweep = 64;
 constexpr unsigned kLoadsToRead = 16;
-constexpr uint64_t kLongRun = 192;  // pages; a thread crosses fewer before a worker is any help
 
 // An access that crosses into a second page needs both at once, with no attempt at a visit in between.
 constexpr Duration kTimeToFetch = 20ms;
@@ -108,16 +107,6 @@ void NodeMemory::finish(const Fault& fault, const Site& site) {
   if (site.space != nullptr) site.space->userfault().wake(site.address, kPageSize);
 }
 
-int NodeMemory::grant(const Site& site, pages::PageIndex page, PageRange range, Access access) {
-  const auto [error, unprotected] = site.space->grant(*site.mapping, page, range, access);
-  const pid_t process = spaces_.owner(site.space->id()).host_pid;
-  if (unprotected.count >= kLongRun && process != 0 && forerunners_.available()) {
-    site.space->write_bits().restore(forerunners_, process, site.mapping->address_of(unprotected.first),
-                                     site.mapping->address_of(unprotected.end()));
-  }
-  return error;
-}
-
 void NodeMemory::resume(const Fault& fault, std::span<const PageRange> ranges, Access access) {
   if (fault.cookie == 0) return futexes_.on_readable(fault.segment, fault.page);
   const Site site = locate(fault);
@@ -134,19 +123,20 @@ void NodeMemory::resume(const Fault& fault, std::span<const PageRange> ranges, A
   }
 
   for (const PageRange& range : ranges) segments_.file(fault.segment).await(range);
-  int error = grant(site, fault.page, ranges.front(), access);
+  int error = site.space->grant(*site.mapping, fault.page, ranges.front(), access);
   if (error == EFAULT) {
     // Only an MADV_REMOVE that bypassed the shim takes a filled page away. Its zeros are the truth if this
     // node may write the page. The file is left alone otherwise, as the program may have mapped some other
     // one.
     if (access == Access::Read) return refuse(fault, site, "was removed by a madvise that bypassed the shim");
     segments_.file(fault.segment).allocate({fault.page, 1});
-    error = grant(site, fault.page, ranges.front(), access);
+    error = site.space->grant(*site.mapping, fault.page, ranges.front(), access);
   }
   finish(fault, site);
   if (error != 0) return;
   for (const PageRange& range : ranges.subspan(1))
-    grant(site, range.first, range, access);
+    site.space->grant(*site.mapping, range.first, range, access);
+  site.space->write_bits().restore(forerunners_, spaces_.owner(site.space->id()).host_pid);
 }
 
 void NodeMemory::start_visit(Fault fault) {

@@ -92,7 +92,6 @@ class NodeMemory final : public pages::Memory {
 
   bool can_go_on(const HeldBack& held) const;
   Site locate(const pages::Fault& fault);
-  int grant(const Site& site, pages::PageIndex page, pages::PageRange range, pages::Access access);
   void finish(const pages::Fault& fault, const Site& site);
   void follow_drops();
   void start_visit(pages::Fault fault);

@@ -77,9 +77,9 @@ void Space::answer(uint64_t door_page) {
   if (userfault_.fill(address, &listing) != 0) userfault_.wake(address, kPageSize);
 }
 
-Space::Granted Space::grant(const Mapping& mapping, PageIndex page, PageRange range, Access access) {
+int Space::grant(const Mapping& mapping, PageIndex page, PageRange range, Access access) {
   range = overlap(range, mapping.pages());
-  if (range.count == 0) return {};
+  if (range.count == 0) return 0;
   const uint64_t start = mapping.address_of(range.first);
   const uint64_t end = mapping.address_of(range.end());
   const uint64_t address = std::max(start, mapping.address_of(std::max(page, range.first)));
@@ -94,13 +94,14 @@ Space::Granted Space::grant(const Mapping& mapping, PageIndex page, PageRange ra
     wants_survey_ = true;
     return grant(mapping, mapping.page_at(address), {mapping.page_at(address), 1}, access);
   }
-  if (first.error != 0 && first.error != EEXIST) return {first.error};
+  if (first.error != 0 && first.error != EEXIST) return first.error;
   const uint64_t done = std::max<uint64_t>(first.length, kPageSize);
   note_mapped(address, done);
   bool any_new = first.length > 0;
   any_new |= map_rest(address + done, end, writable);
   any_new |= map_rest(start, address, writable);
-  return {.unprotected = writable && !any_new ? PageRange{mapping.page_at(address), (end - address) / kPageSize} : PageRange{}};
+  if (writable && !any_new) write_bits_.add(address, end);
+  return 0;
 }
 
 // The kernel stops at each page that is mapped already. Ever longer strides cross a run of them cheaply, and

@@ -57,12 +57,9 @@ class Space final : private Surveyor {
   // Fills a page of the door, which lets its readers go on.
   void answer(uint64_t door_page);
 
-  // Maps `range` through `mapping`, starting from `page`. Only that page is sure to be tried.
-  struct Granted {
-    int error = 0;                  // of that page
-    pages::PageRange unprotected{};  // pages that became writable, if all seem to have been mapped before
-  };
-  Granted grant(const Mapping& mapping, pages::PageIndex page, pages::PageRange range, pages::Access access);
+  // Maps `range` through `mapping`, starting from `page`. Only that page is sure to be tried, and the result
+  // is its errno, or 0. Follow a batch of these with write_bits().restore().
+  int grant(const Mapping& mapping, pages::PageIndex page, pages::PageRange range, pages::Access access);
 
   // Takes write access away. Returns the pages for which the kernel refused, usually none.
   pages::PageRange protect(pages::SegmentId segment, pages::PageRange range);

@@ -19,8 +19,11 @@ class WriteBits {
   WriteBits(const WriteBits&) = delete;
   ~WriteBits() { cancel(0, UINT64_MAX); }
 
-  // The pages are mapped and no longer protected. Changes no byte.
-  void restore(os::Workers& workers, pid_t process, uint64_t start, uint64_t end);
+  // The pages are mapped and no longer protected.
+  void add(uint64_t start, uint64_t end);
+
+  // Has `workers` go through what has been added, and change no byte. `process` is a host pid, or 0.
+  void restore(os::Workers& workers, pid_t process);
 
   // Call before pages are protected again, or a worker would fault on them as if it meant to write.
   void cancel(uint64_t start, uint64_t end);
@@ -31,6 +34,7 @@ class WriteBits {
  private:
   struct Job;
 
+  std::vector<std::shared_ptr<Job>> added_;
   std::vector<std::shared_ptr<Job>> jobs_;
 };
 

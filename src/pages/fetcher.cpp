@@ -13,6 +13,8 @@ constexpr size_t kMaxRanges = 64;          // mapped for one fault
 // go quiet.
 constexpr uint64_t kLengthToWriteBehind = 16 * uint64_t{kExtentPages};
 
+constexpr uint64_t kExtentsShown = 8;  // to a sweep, at one fault
+
 }  // namespace
 
 Fetcher::Fetcher(const CacheOptions& options, const Clock& clock, Memory& memory, Holdings& holdings,
@@ -177,6 +179,8 @@ void Fetcher::resume(Holding& holding, const Fault& fault) {
   const unsigned first = behind.run_start(place);
   const auto found = threads_.find(fault.thread);
   Scan* scan = found == threads_.end() ? nullptr : found->second.scans.at(fault);
+  if (scan != nullptr) scan->active(clock_.now(), found->second.released);
+  if (scan != nullptr && resume_sweep(holding, fault, *scan)) return;
   const PageIndex start = holding.id.first_page();
   unsigned usable = holding.allowing(fault.access).run_end(place);
   if (scan != nullptr) usable = std::min<PageIndex>(usable, scan->stop() - start);
@@ -185,11 +189,35 @@ void Fetcher::resume(Holding& holding, const Fault& fault) {
   std::vector<PageRange> ranges{holding.id.range(first, end)};
   if (end < usable && found != threads_.end()) found->second.stop = {fault.segment, start + end};
   if (scan != nullptr) {
-    scan->active(clock_.now(), found->second.released);
     scan->mapped(holding.id.range(first, usable));
     add_rows(*scan, fault.access, ranges);
   }
   memory_.resume(fault, ranges, fault.access);
+}
+
+// Memory needs time to make saved pages writable again, so a sweep that has come round is shown the extents
+// ahead of it too. Every other one's first page is left out: its fault keeps the scan going.
+bool Fetcher::resume_sweep(Holding& holding, const Fault& fault, Scan& scan) {
+  if (fault.access != Access::Write || place_of(fault.page) != 0 || scan.strided() ||
+      scan.length() < kExtentPages || !saver_.is_swept(holding))
+    return false;
+  std::vector<PageRange> ranges;
+  std::optional<PageIndex> next_fault;
+  ExtentId id = holding.id;
+  for (Holding* next = &holding; next != nullptr && saver_.is_swept(*next); next = holdings_.find(id)) {
+    const unsigned first = next != &holding && id.index % 2 == 0 ? 1 : 0;
+    if (first != 0 && !next_fault) next_fault = id.first_page();
+    const bool shown = next->open.covers(PageSet::span(1, kExtentPages));
+    if (next == &holding || !shown) {
+      const unsigned end = shown && !holding.open.has(0) ? 1 : kExtentPages;
+      holdings_.expose(*next, PageSet::span(first, end), Access::Write);
+      ranges.push_back(id.range(first, end));
+    }
+    if (++id.index == holding.id.index + kExtentsShown) break;
+  }
+  scan.mapped({fault.page, next_fault.value_or(id.first_page()) - fault.page});
+  memory_.resume(fault, ranges, Access::Write);
+  return true;
 }
 
 // Adds the scan's next rows, as far as they have arrived.

@@ -50,6 +50,7 @@ class Fetcher {
   void forewarn(Scan& scan, const SegmentInfo& segment);
   void forget_fault(const Fault& fault);
   void resume(Holding& holding, const Fault& fault);
+  bool resume_sweep(Holding& holding, const Fault& fault, Scan& scan);
   void add_rows(const Scan& scan, Access access, std::vector<PageRange>& ranges);
   void demand(Batch& batch, Holding& holding, PageIndex page, Access access);
   bool guess(Batch& batch, Scan& scan);

@@ -22,7 +22,7 @@ class QuietWatch {
 
   // The extent has write rights. Watching it twice changes nothing.
   void watch(const ExtentId& extent, bool swept, Time now);
-  bool swept(const ExtentId& extent) const { return watched_.at(extent).swept; }
+  bool swept(const ExtentId& extent) const { return watched_.contains(extent) && watched_.at(extent).swept; }
 
   // Call after the holding has given up write rights.
   void gave_up(const Holding& holding);

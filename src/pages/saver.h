@@ -36,6 +36,11 @@ class Saver {
   // A long scan has finished writing the extent. It is saved now, unless it is being swept.
   void write_behind(const Holding& holding);
 
+  // Whether every page is writable again, soon after it was saved and with no release between.
+  bool is_swept(const Holding& holding) const {
+    return holding.writable == PageSet::all() && quiet_.swept(holding.id);
+  }
+
   // Gives up everything of a holding whose shard is lost.
   void abandon(Holding& holding);
 

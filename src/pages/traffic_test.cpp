@@ -317,6 +317,25 @@ TEST(PageCache, ALargeSweepSettlesWithoutDelayingOtherPages) {
   EXPECT_FALSE(cache.has_unsaved_writes());
 }
 
+TEST(PageCache, ASecondSweepIsShownPagesAheadAndLosesNoWrite) {
+  constexpr PageIndex kSwept = 48 * PageIndex{kExtentPages};
+  TestCluster cluster(2);
+  const SegmentId segment = cluster.add_segment(kSwept);
+  const Cache& cache = cluster.nodes[0].cache;
+  std::array<uint64_t, 3> faults{};
+  for (uint64_t sweep = 1; sweep <= 2; ++sweep) {
+    for (PageIndex page = 0; page < kSwept; ++page) {
+      cluster.store(0, segment, page, page + sweep);
+      if (page % kExtentPages == 0) cluster.run_for(500us);
+      if (page == kSwept / 3) faults[sweep] = cache.stats().faults;
+    }
+    faults[sweep] = cache.stats().faults - faults[sweep];
+    cluster.run_for(sweep == 1 ? 300ms : 0ms);
+  }
+  EXPECT_LE(faults[2], faults[1] / 2 + 1);
+  for (PageIndex page = 0; page < kSwept; ++page) ASSERT_EQ(cluster.load(1, segment, page), page + 2);
+}
+
 TEST(PageCache, StaysWithinItsCapacity) {
   TestCluster cluster(1, {.capacity = 2000 * kPageSize});
   const SegmentId segment = cluster.add_segment(kPages);
