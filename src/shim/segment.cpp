@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "pager/attach_steps.h"
+#include "shim/foreign_code.h"
 #include "shim/segment_door.h"
 #include "shim/segment_link.h"
 
@@ -21,6 +22,7 @@ long attach_segment(int id, const void* address, int flags) {
   if (const long error = pager::check_attach(id, wanted, flags)) return error;
   PagerLink link;
   if (link.guard() != 0) return -ENOMEM;
+  inspect_all_code();
   const pager::Attached attached = pager::attach(link, id, wanted, flags);
   if (failed(attached.address)) return attached.address;
   forget_listing();

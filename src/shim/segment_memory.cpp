@@ -8,6 +8,7 @@
 #include <cstdarg>
 
 #include "shim/agent.h"
+#include "shim/foreign_code.h"
 #include "shim/segment.h"
 #include "shim/segment_door.h"
 #include "shim/segment_link.h"
@@ -31,8 +32,14 @@ long change(Bell bell, long number, uintptr_t start, size_t length, Rest... rest
 }
 
 long map(uintptr_t start, size_t length, int access, int flags, int fd, off_t offset) {
-  if ((flags & MAP_FIXED) == 0) return raw(SYS_mmap, start, length, access, flags, fd, offset);
-  return change(Bell::Settle, SYS_mmap, start, length, access, flags, fd, offset);
+  const bool is_code = (access & PROT_EXEC) != 0;
+  if (is_code && start == 0 && (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE | MAP_32BIT)) == 0)
+    start = place_for_code(length);
+  const long result = (flags & MAP_FIXED) == 0
+                          ? raw(SYS_mmap, start, length, access, flags, fd, offset)
+                          : change(Bell::Settle, SYS_mmap, start, length, access, flags, fd, offset);
+  if (is_code && !failed(result)) inspect_new_code(result, whole_pages(length));
+  return result;
 }
 
 long remap(uintptr_t from, size_t length, size_t new_length, int flags, uintptr_t to) {
@@ -40,6 +47,7 @@ long remap(uintptr_t from, size_t length, size_t new_length, int flags, uintptr_
   const bool covers_segment = (flags & MREMAP_FIXED) != 0 && touches_segment(to, new_length);
   const long result = raw(SYS_mremap, from, length, new_length, flags, to);
   if (moves_segment || covers_segment) ring(Bell::Recount);
+  if (is_placed_code(from) && !failed(result)) inspect_new_code(result, whole_pages(new_length));
   return result;
 }
 
@@ -63,7 +71,9 @@ long protect(long number, uintptr_t start, size_t length, int access, int key) {
       return error != 0 ? error : -EACCES;
     }
   }
-  return change(Bell::Recount, number, start, length, access, key);
+  const long result = change(Bell::Recount, number, start, length, access, key);
+  if ((access & PROT_EXEC) != 0) inspect_new_code(start, whole_pages(length));
+  return result;
 }
 
 // The kernel would only discard this node's copies.

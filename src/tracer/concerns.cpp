@@ -21,6 +21,11 @@ Concern concern_of_clone(pid_t thread, uint64_t flags, const Space* space) {
   return {.before = shares_undo, .after = shares_undo || copies_segments};
 }
 
+bool makes_code(const programs::SystemCall& call) {
+  return (call.number == SYS_mmap || call.number == SYS_mprotect || call.number == SYS_pkey_mprotect) &&
+         (call.arguments[2] & PROT_EXEC) != 0;
+}
+
 bool may_disturb_segments(const programs::SystemCall& call) {
   const long* argument = call.arguments;
   switch (call.number) {
@@ -74,9 +79,20 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
       return concern_of_clone(thread, flags, space);
     }
     default:
-      return {.before = is_system_v(call.number) ||
+      return {.before = is_system_v(call.number) || makes_code(call) ||
                         (may_disturb_segments(call) && may_have_segments(thread, space))};
   }
+}
+
+bool involves_segment(pid_t thread, const programs::SystemCall& call) {
+  const long* argument = call.arguments;
+  if (call.number == SYS_futex)
+    return has_segment(thread, argument[0], 1) || has_segment(thread, argument[4], 1);
+  const bool has_range =
+      may_disturb_segments(call) && !shim::may_reach_other_nodes(call) && !makes_code(call);
+  if (has_range && call.number != SYS_mremap) return has_segment(thread, argument[0], argument[1]);
+  const bool forks = call.number == SYS_fork || call.number == SYS_clone || call.number == SYS_clone3;
+  return (forks || makes_code(call) || may_disturb_segments(call)) && has_segment(thread);
 }
 
 bool may_sleep(pid_t thread, const programs::SystemCall& call) {

@@ -23,6 +23,9 @@ struct Concern {
 // `space` is null for a process that is not traced, which has the preloaded shim or a debugger.
 Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* space);
 
+// For a call with a concern: whether segments could go wrong if the shim did not hear of it.
+bool involves_segment(pid_t thread, const programs::SystemCall& call);
+
 // Whether the call could have slept, so that a signal may rightly end it with EINTR.
 bool may_sleep(pid_t thread, const programs::SystemCall& call);
 

@@ -8,6 +8,8 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
+#include <cstring>
 #include <fstream>
 
 #include "os/pidfd.h"
@@ -38,27 +40,45 @@ struct statx file_of(pid_t thread, int descriptor) {
 
 }  // namespace
 
-std::optional<LoadedShim> find_shim(pid_t thread) {
+bool Mapping::is_segment() const { return name.starts_with(fmt::format("/memfd:{}", pager::kFilePrefix)); }
+
+std::vector<Mapping> mappings_of(pid_t thread) {
+  std::vector<Mapping> all;
   std::ifstream maps(path_of(thread, "maps"));
-  uint64_t base = 0;
   for (std::string line; std::getline(maps, line);) {
-    if (!line.ends_with("/libkeyspan.so") && !line.ends_with("/libkeyspan.so (deleted)")) continue;
+    Mapping& next = all.emplace_back();
     char* rest = nullptr;
-    const uint64_t start = strtoull(line.c_str(), &rest, 16);
-    const uint64_t end = strtoull(rest + 1, &rest, 16);
-    if (base == 0) base = start;
-    Elf64_Ehdr header{};
-    if (std::string_view(rest).starts_with(" r-x") && peek(thread, base, &header, sizeof(header)))
-      return LoadedShim{start, end, header.e_entry == 0 ? 0 : base + header.e_entry};
+    next.start = strtoull(line.c_str(), &rest, 16);
+    next.end = strtoull(rest + 1, &rest, 16);
+    std::tie(next.readable, next.writable, next.executable, next.shared) =
+        std::tuple(rest[1] == 'r', rest[2] == 'w', rest[3] == 'x', rest[4] == 's');
+    next.offset = strtoull(rest + 5, &rest, 16);
+    next.file.first = strtoull(rest, &rest, 16) << 32;
+    next.file.first |= strtoull(rest + 1, &rest, 16);
+    next.file.second = strtoull(rest, &rest, 10);
+    next.name = rest + strspn(rest, " ");
+  }
+  return all;
+}
+
+std::optional<LoadedShim> find_shim(pid_t thread) {
+  uint64_t base = 0;
+  for (const Mapping& part : mappings_of(thread)) {
+    if (!part.name.ends_with("/libkeyspan.so") && !part.name.ends_with("/libkeyspan.so (deleted)")) continue;
+    if (base == 0) base = part.start;
+    if (Elf64_Ehdr header{}; part.executable && peek(thread, base, &header, sizeof(header)))
+      return LoadedShim{part.start, part.end, header.e_entry == 0 ? 0 : base + header.e_entry};
   }
   return std::nullopt;
 }
 
-bool has_segment(pid_t thread) {
-  return os::read_proc(thread, "maps").find(fmt::format("/memfd:{}", pager::kFilePrefix)) !=
-         std::string::npos;
+bool has_segment(pid_t thread, uint64_t start, uint64_t length) {
+  return std::ranges::any_of(mappings_of(thread), [&](const Mapping& part) {
+    return part.end > start && (part.start <= start || part.start - start < length) && part.is_segment();
+  });
 }
 
+bool has_tracer(pid_t thread) { return status_field(thread, "\nTracerPid:") != 0; }
 pid_t first_thread(pid_t thread) { return status_field(thread, "\nTgid:"); }
 pid_t parent_of(pid_t thread) { return status_field(thread, "\nPPid:"); }
 
@@ -80,13 +100,9 @@ bool may_block(pid_t thread, int descriptor) {
 
 std::vector<Code> code_of(pid_t thread) {
   std::vector<Code> found;
-  std::ifstream maps(path_of(thread, "maps"));
-  for (std::string line; std::getline(maps, line);) {
-    char* rest = nullptr;
-    Code code{.start = strtoull(line.c_str(), &rest, 16)};
-    const uint64_t end = strtoull(rest + 1, &rest, 16);
-    if (rest[3] != 'x' || line.ends_with(']')) continue;
-    code.bytes.resize(std::min(end - code.start, kMostCode));
+  for (const Mapping& part : mappings_of(thread)) {
+    if (!part.executable || part.name.ends_with(']')) continue;
+    Code code{part.start, std::string(std::min(part.end - part.start, kMostCode), '\0')};
     if (peek(thread, code.start, code.bytes.data(), code.bytes.size())) found.push_back(std::move(code));
   }
   return found;

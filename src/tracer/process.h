@@ -8,9 +8,31 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 namespace keyspan::tracer {
+
+// A line of /proc/THREAD/maps.
+struct Mapping {
+  using File = std::pair<uint64_t, uint64_t>;  // device and inode
+
+  bool is_anonymous() const { return file.second == 0; }
+  bool is_segment() const;
+  bool holds(uint64_t address) const { return address >= start && address < end; }
+
+  uint64_t start = 0;
+  uint64_t end = 0;
+  bool readable = false;
+  bool writable = false;
+  bool executable = false;
+  bool shared = false;
+  uint64_t offset = 0;
+  File file;
+  std::string name;
+};
+
+std::vector<Mapping> mappings_of(pid_t thread);
 
 // Where the preloaded shim is in a process.
 struct LoadedShim {
@@ -21,7 +43,8 @@ struct LoadedShim {
 
 std::optional<LoadedShim> find_shim(pid_t thread);
 
-bool has_segment(pid_t thread);
+bool has_segment(pid_t thread, uint64_t start = 0, uint64_t length = UINT64_MAX);
+bool has_tracer(pid_t thread);
 pid_t first_thread(pid_t thread);  // of its process; 0 if it is gone
 pid_t parent_of(pid_t thread);
 bool share_memory(pid_t one, pid_t other);

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "shim/foreign_code.h"
 #include "shim/futexes.h"
 #include "shim/segment_locks.h"
 #include "warden/entry_protocol.h"
@@ -39,6 +40,8 @@ constexpr Route kFromAnywhere[] = {
     {SYS_clone, {{0, CLONE_SYSVSEM | CLONE_THREAD, CLONE_SYSVSEM}}},
     {SYS_madvise, {{2, kAll, MADV_REMOVE}}},
     {shim::kSetRobustCall},
+    {shim::kInspectCall},
+    {shim::kFollowCall},
 };
 
 constexpr Route kFromExecutables[] = {
@@ -52,6 +55,7 @@ constexpr Route kFromExecutables[] = {
     {SYS_stat},
     {SYS_newfstatat, {{3, kAll, 0}}},
     {SYS_mmap, {{3, MAP_FIXED, MAP_FIXED}}},
+    {SYS_mmap, {{2, PROT_EXEC, PROT_EXEC}}},
     {SYS_munmap},
     {SYS_mremap},
     {SYS_mprotect},

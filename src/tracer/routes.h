@@ -22,6 +22,10 @@ constexpr bool is_in_executable(uint64_t address) {
   return half == kFixedExecutables || (half >= kFirstMovableExecutable && half <= kLastMovableExecutable);
 }
 
+constexpr bool are_in_executable(uint64_t start, uint64_t end) {
+  return is_in_executable(start) && is_in_executable(end) && (start >> 32 == 0) == (end >> 32 == 0);
+}
+
 struct Route {
   // Holds if the argument's bits in `mask` are `value`.
   struct Test {

@@ -23,6 +23,7 @@ class Space {
 
   bool is_resident() const { return !preloaded_; }
   bool is_in_shim(uint64_t address) const { return address >= shim_.code_start && address < shim_.code_end; }
+  uint64_t shim_start() const { return shim_.code_start; }
   uint64_t entry() const { return shim_.entry; }
 
   // Whether its threads stop at every system call, because the filter cannot pick out those that matter.

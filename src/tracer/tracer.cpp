@@ -1,5 +1,6 @@
 #include "tracer/tracer.h"
 
+#include <fmt/format.h>
 #include <linux/audit.h>
 #include <linux/seccomp.h>
 #include <poll.h>
@@ -17,8 +18,10 @@
 #include "os/proc.h"
 #include "os/ptrace.h"
 #include "os/spare_cores.h"
+#include "shim/foreign_code.h"
 #include "tracer/concerns.h"
 #include "tracer/executable.h"
+#include "tracer/inspector.h"
 #include "tracer/routes.h"
 #include "tracer/tracee.h"
 
@@ -58,6 +61,8 @@ class Tracer {
   void answer(const seccomp_notif& notice, std::optional<long> result) const;
   void on_start(pid_t thread, uint64_t address);
   std::optional<long> on_call(pid_t thread, const programs::SystemCall& call, uint64_t address);
+  void inspect(const seccomp_notif& notice);
+  long follow(pid_t thread, uint64_t address);
   Tracee* attach(pid_t thread, Clock::duration patience);
   void step(const std::shared_ptr<Space>& space);
   bool is_traced(pid_t process) const;
@@ -68,6 +73,7 @@ class Tracer {
   void on_end(pid_t thread);
 
   const int listener_;
+  os::Fd inspector_;
   std::map<pid_t, Tracee> tracees_;
   std::map<pid_t, int> unclaimed_;  // children that stopped before their parent reported them
   std::map<pid_t, Tracee>::node_type last_ended_;
@@ -82,6 +88,7 @@ pid_t event_thread(pid_t thread) {
 bool seize(pid_t thread, Clock::duration patience) {
   for (const auto end = Clock::now() + patience; ptrace(PTRACE_SEIZE, thread, 0, kOptions) != 0;) {
     if (errno != EPERM || Clock::now() >= end) return false;
+    if (!has_tracer(thread)) return ptrace(PTRACE_SEIZE, thread, 0, kOptions) == 0;  // it may be a zombie
     std::this_thread::sleep_for(100us);
   }
   return true;
@@ -105,6 +112,10 @@ void Tracer::on_notification() {
   } else if (data.nr == SYS_arch_prctl) {
     if (!tracees_.contains(thread) && !find_shim(thread)) on_start(thread, data.instruction_pointer);
     answer(notice, std::nullopt);
+  } else if (data.nr == shim::kInspectCall) {
+    inspect(notice);
+  } else if (data.nr == shim::kFollowCall) {
+    answer(notice, follow(thread, data.args[0]));
   } else {
     programs::SystemCall call{.number = data.nr};
     std::ranges::copy(data.args, call.arguments);
@@ -130,17 +141,44 @@ std::optional<long> Tracer::on_call(pid_t thread, const programs::SystemCall& ca
   }
   const bool essential = system_v || call.number == SYS_unshare ||
                          (call.number == SYS_clone && (call.arguments[0] & CLONE_SYSVSEM) != 0);
-  Tracee* tracee = attach(thread, essential ? kSeizePatience : 0s);
+  Tracee* tracee = attach(thread, 0s);
+  if (tracee == nullptr && !essential && !involves_segment(thread, call)) return std::nullopt;
+  if (tracee == nullptr) tracee = attach(thread, kSeizePatience);
   if (tracee == nullptr) {
-    if (!essential) return std::nullopt;
-    tell(thread,
-         "a System V call from a static program or an inline instruction cannot be served under a debugger");
+    tell(thread, essential
+                     ? "a System V call from a static program or an inline instruction cannot be served "
+                       "under a debugger"
+                     : "an inline system call that involves shared memory cannot be served under a debugger");
     return -ENOSYS;
   }
   if (!system_v || is_in_executable(address) || tracee->space()->is_stepped())
     return tracee->on_notification(call, address);
   step(tracee->space());  // the filter would not report the other calls of that code
   return os::kRestartAlways;
+}
+
+void Tracer::inspect(const seccomp_notif& notice) {
+  const auto known = tracees_.find(notice.pid);
+  const Space* space = known == tracees_.end() ? nullptr : known->second.space().get();
+  if (space != nullptr && space->is_stepped()) return answer(notice, shim::kFollowed);
+  if (!inspector_) inspector_ = Inspector::start(listener_);
+  const Inspector::Request request{notice, space != nullptr ? space->shim_start() : 0};
+  if (write(inspector_.get(), &request, sizeof(request)) < 0)
+    answer(notice, follow(notice.pid, notice.data.instruction_pointer));
+}
+
+long Tracer::follow(pid_t thread, uint64_t address) {
+  if (const Tracee* tracee = attach(thread, kSeizePatience)) {
+    step(tracee->space());
+    return shim::kFollowed;
+  }
+  std::string name;
+  for (const Mapping& code : mappings_of(thread)) {
+    if (code.holds(address)) name = code.name;
+  }
+  tell(thread, fmt::format("the code at {:#x} in {:?} may make system calls that only a tracer can see",
+                           address, name.empty() ? "memory" : name));
+  return -ENOTSUP;
 }
 
 // Traces all threads of the process. Null if something else traces this one.
@@ -153,7 +191,7 @@ Tracee* Tracer::attach(pid_t thread, Clock::duration patience) {
   Tracee& tracee = tracees_.try_emplace(thread, thread, space).first->second;
   for (bool more = true; std::exchange(more, false);) {
     for (const pid_t other : os::threads_of(thread)) {
-      if (tracees_.contains(other) || !seize(other, 0s)) continue;
+      if (tracees_.contains(other) || !seize(other, patience)) continue;
       tracees_.try_emplace(other, other, space);
       more = true;  // it may have started another meanwhile
     }

@@ -1,5 +1,8 @@
 // The little of libc that the shim needs on the way from keyspan_visit, for the copy that runs without it.
 
+#include <gnu/libc-version.h>
+#include <link.h>
+
 #include <cstddef>
 #include <ctime>
 
@@ -8,6 +11,10 @@
 extern "C" {
 
 char __libc_single_threaded = 0;
+
+// There is no loader, and no shared libc.
+r_debug no_loader asm("_r_debug");
+const char* gnu_get_libc_version() { return ""; }
 
 void* memcpy(void* to, const void* from, size_t size) {
   void* next = to;

@@ -1,0 +1,32 @@
+#pragma once
+
+// The seccomp filter cannot tell libc from other libraries or from generated code, so it does not report the
+// calls by which those could disturb a segment. From a process's first shmat on, the tracer therefore
+// inspects all such code before it runs, and stops the process at every call if any of it may make one.
+
+#include <sys/syscall.h>
+
+#include <cstdint>
+
+namespace keyspan::shim {
+
+// Linux has never implemented these calls. The arguments of the first are the start and the length of the
+// memory to inspect, an address in libc, the function by which the loader announces changes, and one that it
+// is to call instead, or 0. The result is kHarmless, kFollowed, or an address to give to the second, which
+// fails with ENOTSUP under a debugger.
+inline constexpr int kInspectCall = SYS_afs_syscall;
+inline constexpr int kFollowCall = SYS_vserver;
+
+inline constexpr long kHarmless = 0;
+inline constexpr long kFollowed = 1;  // the tracer sees every call of this process
+inline constexpr uint64_t kAllMemory = UINT64_MAX;
+
+// These two end the process if it must be followed and cannot be. Call the first once the door is guarded.
+void inspect_all_code();
+void inspect_new_code(uintptr_t start, uint64_t length);
+
+// A hint for mmap, among the addresses whose calls the filter does report.
+uintptr_t place_for_code(uint64_t length);
+bool is_placed_code(uintptr_t address);
+
+}  // namespace keyspan::shim

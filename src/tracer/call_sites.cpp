@@ -1,0 +1,158 @@
+#include "tracer/call_sites.h"
+
+#include <Zydis/Zydis.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <set>
+
+#include "tracer/routes.h"
+
+namespace keyspan::tracer {
+namespace {
+
+constexpr size_t kMoveSize = 5;
+
+// The lower halves of the general registers, in the processor's order, where they are known.
+using Values = std::array<std::optional<uint32_t>, 16>;
+constexpr size_t kNumberRegister = 0;
+constexpr std::array<size_t, 6> kArgumentRegisters{7, 6, 2, 10, 8, 9};
+
+// Routed calls that have nothing to do with segments. A home finds out by itself about an exec or an exit.
+constexpr int kUnrelated[] = {SYS_execve, SYS_execveat,   SYS_wait4,          SYS_waitid,
+                              SYS_read,   SYS_stat,       SYS_fstat,          SYS_lstat,
+                              SYS_statx,  SYS_newfstatat, SYS_get_robust_list};
+
+bool may_matter(const Values& values) {
+  const std::optional<uint32_t> number = values[kNumberRegister];
+  if (!number) return true;
+  const auto may_hold = [&](const Route::Test& test) {
+    return (values[kArgumentRegisters[test.argument]].value_or(test.value) & test.mask) == test.value;
+  };
+  return std::ranges::count(kUnrelated, static_cast<int>(*number)) == 0 &&
+         std::ranges::any_of(routes_from_executables(), [&](const Route& route) {
+           return route.call == static_cast<int>(*number) && std::ranges::all_of(route.tests, may_hold);
+         });
+}
+
+// The constant, if `mov $CONSTANT, %eax` is at that offset.
+std::optional<uint32_t> number_moved_at(std::string_view code, size_t offset) {
+  if (code[offset] != '\xb8') return std::nullopt;
+  uint32_t number = 0;
+  std::memcpy(&number, &code[offset + 1], sizeof(number));
+  return number;
+}
+
+struct Instruction {
+  ZydisDecodedInstruction decoded;
+  std::array<ZydisDecodedOperand, ZYDIS_MAX_OPERAND_COUNT> operands;
+};
+
+// Calls visit(offset, instruction) for each. Returns the offset at which the code is no longer valid.
+template <class Visit>
+size_t decode(std::string_view code, Visit visit) {
+  ZydisDecoder decoder;
+  ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
+  size_t offset = 0;
+  for (Instruction next{}; ZYAN_SUCCESS(ZydisDecoderDecodeFull(
+           &decoder, code.data() + offset, code.size() - offset, &next.decoded, next.operands.data()));
+       offset += next.decoded.length) {
+    visit(offset, next);
+  }
+  return offset;
+}
+
+std::optional<size_t> register_of(const ZydisDecodedOperand& operand) {
+  if (operand.type != ZYDIS_OPERAND_TYPE_REGISTER) return std::nullopt;
+  const ZydisRegister whole = ZydisRegisterGetLargestEnclosing(ZYDIS_MACHINE_MODE_LONG_64, operand.reg.value);
+  if (ZydisRegisterGetClass(whole) != ZYDIS_REGCLASS_GPR64) return std::nullopt;
+  return whole - ZYDIS_REGISTER_RAX;
+}
+
+std::optional<uint32_t> result_of(const Instruction& instruction, const Values& values) {
+  const ZydisDecodedOperand& to = instruction.operands[0];
+  const ZydisDecodedOperand& from = instruction.operands[1];
+  const ZydisMnemonic operation = instruction.decoded.mnemonic;
+  if (to.size < 32) return std::nullopt;
+  if (operation == ZYDIS_MNEMONIC_XOR && register_of(from) == register_of(to)) return 0;
+  if (operation != ZYDIS_MNEMONIC_MOV) return std::nullopt;
+  if (from.type == ZYDIS_OPERAND_TYPE_IMMEDIATE) return from.imm.value.u;
+  const std::optional<size_t> source = register_of(from);
+  return source ? values[*source] : std::nullopt;
+}
+
+void apply(const Instruction& instruction, Values& values) {
+  const ZydisInstructionCategory kind = instruction.decoded.meta.category;
+  if (kind == ZYDIS_CATEGORY_CALL || kind == ZYDIS_CATEGORY_RET || kind == ZYDIS_CATEGORY_UNCOND_BR) {
+    values = {};
+    return;
+  }
+  if (kind == ZYDIS_CATEGORY_SYSCALL) values[kNumberRegister].reset();
+  for (size_t i = 0; i < instruction.decoded.operand_count; ++i) {
+    const ZydisDecodedOperand& operand = instruction.operands[i];
+    const std::optional<size_t> written = register_of(operand);
+    if (written && (operand.actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) != 0)
+      values[*written] = i == 0 ? result_of(instruction, values) : std::nullopt;
+  }
+}
+
+// After data, there may be assembly code that the unwind table does not list. Tables of constants often have
+// the instruction's two bytes, so it counts only soon after the loading of a number that matters, or of an
+// argument.
+std::optional<size_t> find_call_after_data(std::string_view code, size_t from) {
+  constexpr size_t kReach = 48;
+  constexpr std::string_view kMoveArgumentToRax = "\x48\x89\xf8";
+  for (size_t at = find_system_call_code(code, from); at != code.npos;
+       at = find_system_call_code(code, at + 1)) {
+    for (size_t move = at - std::min(at, kReach); move + kMoveSize <= at; ++move) {
+      const std::optional<uint32_t> number = number_moved_at(code, move);
+      if ((number && may_matter({number})) || code.substr(move).starts_with(kMoveArgumentToRax)) return at;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+// Vector code is full of the first byte, so a search for that alone would stop too often.
+size_t find_system_call_code(std::string_view code, size_t from) {
+  constexpr size_t kBlock = 64;
+  const auto is_at = [&](size_t at) { return (code[at] == '\x0f') & (code[at + 1] == '\x05'); };
+  for (; from + kBlock < code.size(); from += kBlock) {
+    char any = 0;
+    for (size_t i = 0; i < kBlock; ++i) any |= is_at(from + i);
+    if (any != 0) break;
+  }
+  return code.find("\x0f\x05", from);
+}
+
+// Constants are followed from the last place that a jump leads to.
+std::optional<size_t> find_call_in_function(std::string_view code) {
+  std::set<size_t> targets;
+  bool has_call = false;
+  const size_t end = decode(code, [&](size_t offset, const Instruction& instruction) {
+    const auto& distance = instruction.decoded.raw.imm[0];
+    if (distance.is_relative != 0) targets.insert(offset + instruction.decoded.length + distance.value.s);
+    has_call = has_call || instruction.decoded.mnemonic == ZYDIS_MNEMONIC_SYSCALL;
+  });
+  std::optional<size_t> found;
+  Values values;
+  decode(has_call ? code : code.substr(0, 0), [&](size_t offset, const Instruction& instruction) {
+    if (targets.contains(offset)) values = {};
+    if (!found && instruction.decoded.mnemonic == ZYDIS_MNEMONIC_SYSCALL && may_matter(values))
+      found = offset;
+    apply(instruction, values);
+  });
+  return found ? found : find_call_after_data(code, end);
+}
+
+std::optional<size_t> find_call_in_bytes(std::string_view code) {
+  for (size_t at = find_system_call_code(code, 0); at != code.npos;
+       at = find_system_call_code(code, at + 1)) {
+    if (at < kMoveSize || may_matter({number_moved_at(code, at - kMoveSize)})) return at;
+  }
+  return std::nullopt;
+}
+
+}  // namespace keyspan::tracer
