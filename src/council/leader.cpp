@@ -74,7 +74,7 @@ void Leader::receive(const Address& from, const Hello& hello, const std::optiona
   }
   if (hello.renew == kNoIncarnation || hello.silent_ward != kNoNode) stirred_at_ = context_.now();
   Contact* contact = roster_.hear(from, hello);
-  if (contact == nullptr) return;
+  if (contact == nullptr || (!steward && hello.sent < contact->hello->sent)) return;
   if (!steward && roster_.is_behind() && context_.now() - contact->served_at < context_.settings.lease / 4)
     return;
   contact->served_at = context_.now();

@@ -403,7 +403,7 @@ TEST(LargeCouncil, AThousandNodesStartAndLoseTheirLeader) {
   const size_t by_leader = cluster.machines[leader].messages_sent;
   const size_t by_member = cluster.machines[500].messages_sent;
   cluster.run(1s);
-  EXPECT_LT(cluster.machines[leader].messages_sent - by_leader, 2500U);
+  EXPECT_LT(cluster.machines[leader].messages_sent - by_leader, 300U);
   EXPECT_LT(cluster.machines[500].messages_sent - by_member, 25U);
   expect_failover(cluster, leader, 800ms, 3900ms);
 }

@@ -92,6 +92,7 @@ bool Roster::hears_leader(const Hello& hello) const {
 Contact* Roster::hear(const Address& from, const Hello& hello) {
   const Time now = context_.now();
   if (!hears_leader(hello)) {
+    if (hello.echo.tenure == tenure_ && is_behind()) return nullptr;  // it grew old in this node's queue
     // A node that learns of a new leader speaks again unasked. In a crowd a late Hello may mean that this
     // node is behind, and a probe would only put another at the back of the queue.
     const bool probe = hello.echo.tenure == tenure_ && most_contacts_ <= kCrowd;
@@ -103,7 +104,10 @@ Contact* Roster::hear(const Address& from, const Hello& hello) {
       contacts_.try_emplace(hello.node, Contact{.address = from, .known_since = now, .leased_at = now})
           .first->second;
   most_contacts_ = std::max(most_contacts_, contacts_.size());
-  if (contact.address != from || (contact.hello && hello.sent < contact.hello->sent)) return nullptr;
+  if (contact.address != from) return nullptr;
+  // It tells nothing new, but its steward may have held it while the newer one passed, and it needs an
+  // answer.
+  if (contact.hello && hello.sent < contact.hello->sent) return contact.silent ? nullptr : &contact;
   contact.hello = hello;
   contact.heard_at = now;
   if (const auto since = std::exchange(contact.doubted_since, std::nullopt);

@@ -42,7 +42,8 @@ class Roster {
  public:
   Roster(Context& context, const Raft& raft, const Ledger& ledger);
 
-  // Null for a Hello that is late, or that does not show that its sender hears this leader.
+  // Null for a Hello that is late and from a silent node, or that does not show that its sender hears this
+  // leader.
   Contact* hear(const Address& from, const Hello& hello);
   void take_report(NodeId watcher, NodeId ward);
 

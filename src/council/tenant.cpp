@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kHelloGap = 10ms;  // between Hellos, at the very least
 constexpr Duration kLongestSearchGap = 1s;
+constexpr Duration kLongestCrowdedGap = 2s;  // its errands go on meanwhile
 constexpr Duration kApplicantPatience = 3s;
 
 // A renewal that its steward has not answered by then goes directly too.
@@ -130,16 +131,16 @@ void Tenant::receive(const Address& from, const Answer& answer) {
 // Even a late receipt puts off the next Hello. Otherwise a leader that fell behind would get everyone's, and
 // stay behind.
 void Tenant::receive(const Receipt& receipt) {
+  // News of the map is often a little slower than the receipt that mentions it.
+  const bool keeps_up = leader_version_ <= map().version;
   if (!accept(receipt.leader, receipt.answer)) return;
   const Time now = context_.now();
   receipt_at_ = now;
   errand_at_ = now + std::min(receipt.next_in, renewal());
-  const bool at_ease = is_content() && !hurried_ && requests_.empty() &&
+  const bool at_ease = keeps_up && !hurried_ && requests_.empty() &&
                        deadline_ - context_.clock.real() > context_.settings.lease / 2;
   if (at_ease) {
     hello_at_ = std::max(hello_at_, std::min(direct_at_, errand_at_ + errand_patience()));
-  } else {
-    hello_at_ = std::min(hello_at_, hello_sent_at_ + std::max(retry(), is_content() ? renewal() : 0ns));
   }
 }
 
@@ -266,7 +267,7 @@ void Tenant::say_hello() {
   }
 
   hello_sent_at_ = now;
-  hello_at_ = now + retry();
+  hello_at_ = now + std::max(retry(), is_in_crowd() ? std::min(waited, kLongestCrowdedGap) : 0ns);
   hurried_ = false;
   direct_at_ = now + kDirectEvery - Duration(context_.random() % (kDirectEvery / 4).count());
 }

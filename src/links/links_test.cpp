@@ -107,6 +107,27 @@ TEST_F(LinksTest, ASteadyStreamCostsThreeReceiptsASecond) {
   EXPECT_LE(packets_, 100 + 3 * 5);
 }
 
+TEST_F(LinksTest, AmongAThousandNodesRareCallsCarryEachOthersReceipts) {
+  for (uint32_t id = 4; id <= 1000; ++id) map_.members[id] = {.address = {id}, .incarnation = id};
+  meet();
+  for (int i = 0; i < 10; ++i) {
+    send(10);
+    run(450ms);
+    ends_.at(2).links.send(1, Lane::Calls, Bytes("call"));
+    run(450ms);
+  }
+  EXPECT_TRUE(all_arrived());
+  EXPECT_EQ(packets_, 20);
+}
+
+TEST_F(LinksTest, APeerThatWasMetAnswersWithNoDelay) {
+  ends_.at(2).links.meet(1);
+  run(20ms);
+  send(10);
+  run(20ms);
+  EXPECT_TRUE(all_arrived());
+}
+
 TEST_F(LinksTest, LetsAShortBurstLeaveAtOnce) {
   meet();
   step_ = 50us;
