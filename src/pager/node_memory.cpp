@@ -109,6 +109,39 @@ void NodeMemory::finish(const Fault& fault, const Site& site) {
 
 void NodeMemory::resume(const Fault& fault, std::span<const PageRange> ranges, Access access) {
   if (fault.cookie == 0) return futexes_.on_readable(fault.segment, fault.page);
+  // A scan always catches up with the worker, and other nodes would wait while the loop did. A thread that
+  // keeps losing its page gets no further delay.
+  const auto thread = threads_.find(fault.thread);
+  if (is_filled(fault.segment, ranges) || thread == threads_.end() || thread->second.repeating)
+    return map(fault, ranges, access);
+  fillings_.push_back({fault, {ranges.begin(), ranges.end()}, access});
+}
+
+bool NodeMemory::is_filled(SegmentId segment, std::span<const PageRange> ranges) const {
+  return std::ranges::all_of(ranges,
+                             [&](PageRange range) { return segments_.file(segment).is_ready(range); });
+}
+
+bool NodeMemory::map_fillings(absl::FunctionRef<bool(const Filling&)> is_due) {
+  return std::erase_if(fillings_, [&](const Filling& filling) {
+           if (!is_due(filling)) return false;
+           map(filling.fault, filling.ranges, filling.access);
+           return true;
+         }) > 0;
+}
+
+// No page may be mapped after its right has gone, and every right goes through here.
+pages::Busy NodeMemory::secure(const pages::Leaving& leaving) {
+  const auto is_leaving = [&](PageRange range) {
+    return overlap(range, {leaving.first, pages::kExtentPages}).count != 0;
+  };
+  map_fillings([&](const Filling& filling) {
+    return filling.fault.segment == leaving.segment && std::ranges::any_of(filling.ranges, is_leaving);
+  });
+  return pins_.secure(leaving);
+}
+
+void NodeMemory::map(const Fault& fault, std::span<const PageRange> ranges, Access access) {
   const Site site = locate(fault);
   if (site.mapping == nullptr) return finish(fault, site);
 
@@ -248,6 +281,8 @@ bool NodeMemory::can_go_on(const HeldBack& held) const {
 Time NodeMemory::next_deadline() const {
   const bool has_news =
       deaths_settled_ || !to_visit_.empty() ||
+      std::ranges::any_of(fillings_,
+                          [&](const Filling& one) { return is_filled(one.fault.segment, one.ranges); }) ||
       std::ranges::any_of(held_back_, [&](const auto& entry) { return can_go_on(entry.second); });
   return has_news ? Time() : pins_.next_deadline();
 }
@@ -262,7 +297,9 @@ bool NodeMemory::poll() {
     finish(held.fault, locate(held.fault));
     return true;
   });
-  const bool worked = woken > 0 || !to_visit_.empty();
+  const bool mapped =
+      map_fillings([&](const Filling& filling) { return is_filled(filling.fault.segment, filling.ranges); });
+  const bool worked = mapped || woken > 0 || !to_visit_.empty();
   for (const Fault& fault : std::exchange(to_visit_, {})) start_visit(fault);
   if (!std::exchange(deaths_settled_, false)) return worked;
   awaiting_deaths_ = false;
@@ -303,6 +340,7 @@ void NodeMemory::end() {
   visits_.end();
   to_visit_.clear();
   held_back_.clear();
+  fillings_.clear();
   dropping_.clear();
   threads_.clear();
   reviving_.clear();

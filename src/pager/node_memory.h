@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <array>
 #include <list>
@@ -46,7 +47,7 @@ class NodeMemory final : public pages::Memory {
   void end_visit(const pages::Fault& fault, const std::optional<x86::Registers>& registers) override {
     visits_.finish(fault, registers);
   }
-  pages::Busy secure(const pages::Leaving& leaving) override { return pins_.secure(leaving); }
+  pages::Busy secure(const pages::Leaving& leaving) override;
   void drop(pages::SegmentId segment, pages::PageRange range) override;
   void copy(pages::SegmentId segment, pages::PageRange range, char* out) override;
   std::shared_ptr<pages::Background> leave_later(const pages::Leaving& leaving, const Block& out) override;
@@ -90,6 +91,16 @@ class NodeMemory final : public pages::Memory {
     pages::Access access;
   };
 
+  // A fault that has been answered, but whose pages a worker is still storing.
+  struct Filling {
+    pages::Fault fault;
+    std::vector<pages::PageRange> ranges;
+    pages::Access access;
+  };
+
+  bool is_filled(pages::SegmentId segment, std::span<const pages::PageRange> ranges) const;
+  void map(const pages::Fault& fault, std::span<const pages::PageRange> ranges, pages::Access access);
+  bool map_fillings(absl::FunctionRef<bool(const Filling&)> is_due);
   bool can_go_on(const HeldBack& held) const;
   Site locate(const pages::Fault& fault);
   void finish(const pages::Fault& fault, const Site& site);
@@ -104,6 +115,7 @@ class NodeMemory final : public pages::Memory {
   FutexWatch& futexes_;
   Pins pins_;
   absl::btree_map<std::pair<uint32_t, uint64_t>, HeldBack> held_back_;  // by thread and cookie
+  std::vector<Filling> fillings_;
   Visits visits_;
   std::vector<pages::Fault> to_visit_;
   absl::flat_hash_map<uint32_t, Thread> threads_;

@@ -89,6 +89,9 @@ struct SegmentFile::Inode {
 // Done once, by whichever thread comes to it first.
 struct SegmentFile::Job final : pages::Background {
   bool done() const override { return finished; }
+  bool delays(pages::PageRange other) const {
+    return other.first < range.end() && range.first < other.end() && !finished;
+  }
 
   // For the loop's thread.
   void finish() override {
@@ -222,9 +225,12 @@ std::shared_ptr<SegmentFile::Job> SegmentFile::start(os::Workers& workers, pages
 
 void SegmentFile::await(pages::PageRange range) const {
   for (const auto& job : jobs_) {
-    if (job->done() || range.first >= job->range.end() || job->range.first >= range.end()) continue;
-    job->finish();
+    if (job->delays(range)) job->finish();
   }
+}
+
+bool SegmentFile::is_ready(pages::PageRange range) const {
+  return std::ranges::none_of(jobs_, [&](const auto& job) { return job->delays(range); });
 }
 
 void SegmentFile::await_overdue() {

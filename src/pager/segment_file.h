@@ -71,6 +71,7 @@ class SegmentFile {
 
   // Returns once the jobs in the background have taken effect on the range.
   void await(pages::PageRange range) const;
+  bool is_ready(pages::PageRange range) const;  // whether await() would return at once
   void await_all() const { await({0, page_count_}); }
 
   // Waits for the jobs that the last call saw too. A program may be holding the file's lock against them.

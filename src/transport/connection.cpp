@@ -61,6 +61,10 @@ void Connection::encrypt_queued() {
   char record[kRecord];
   size_t used = 0;
   const auto add = [&](std::string_view bytes) {
+    if (bytes.size() >= kBulk) {
+      if (used > 0) tls_.encrypt({record, std::exchange(used, 0)}, ciphertext_);
+      return tls_.encrypt(bytes, ciphertext_);
+    }
     while (used + bytes.size() >= kRecord) {
       bytes.remove_prefix(bytes.copy(record + used, kRecord - used));
       tls_.encrypt({record, kRecord}, ciphertext_);
