@@ -88,7 +88,8 @@ class LeaseKeeper {
   void set_groups(char state) const {
     for (const GroupSlot& group : control_.groups) {
       const int file = group.freeze_file;
-      if (file >= 0 && pwrite(file, &state, 1, 0) != 1 && errno != ENODEV) _exit(1);  // ENODEV: removed
+      // A cgroup that was removed gives ENODEV, and one that is removed during the write gives ENOENT.
+      if (file >= 0 && pwrite(file, &state, 1, 0) != 1 && errno != ENODEV && errno != ENOENT) _exit(1);
     }
   }
 
