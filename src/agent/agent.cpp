@@ -83,7 +83,7 @@ void Agent::on_admitted(PidRange pids, Time lease_end) {
   warden_ = std::make_unique<warden::Warden>(loop_, run_dir_, pids, settings, lease_end, std::move(hooks));
   server_ = std::make_unique<programs::Server>(
       loop_, *node_.caller(), settings, run_dir_, pids,
-      programs::Namespaces{warden_->pid_namespace(), warden_->ipc_namespace()});
+      programs::Namespaces{warden_->pid_namespace(), warden_->ipc_namespace(), warden_->node_proc()});
   server_->set_signal_router(std::bind_front(&RemoteKill::send, &remote_kill_));
   pager_.begin(*server_, *node_.caller());
   follow_drain();

@@ -24,14 +24,18 @@ std::string read_proc(pid_t thread, std::string_view name) {
   return text;
 }
 
-std::vector<pid_t> threads_of(pid_t thread) {
+std::vector<pid_t> ids_in(int base, const char* path) {
   std::vector<pid_t> found;
-  const std::unique_ptr<DIR, int (*)(DIR*)> folder(opendir(fmt::format("/proc/{}/task", thread).c_str()),
-                                                   closedir);
+  const std::unique_ptr<DIR, int (*)(DIR*)> folder(
+      fdopendir(openat(base, path, O_RDONLY | O_DIRECTORY | O_CLOEXEC)), closedir);
   while (const dirent* entry = folder ? readdir(folder.get()) : nullptr) {
     if (const pid_t id = atoi(entry->d_name); id > 0) found.push_back(id);
   }
   return found;
+}
+
+std::vector<pid_t> threads_of(pid_t thread) {
+  return ids_in(AT_FDCWD, fmt::format("/proc/{}/task", thread).c_str());
 }
 
 std::optional<uint64_t> auxiliary_value(pid_t thread, uint64_t type) {

@@ -18,6 +18,9 @@ namespace keyspan::os {
 Fd open_proc(pid_t thread, std::string_view name, int access = O_RDONLY);
 std::string read_proc(pid_t thread, std::string_view name);
 
+// The numbered entries of a folder of some /proc.
+std::vector<pid_t> ids_in(int base, const char* path);
+
 // Every thread of its process, oldest first.
 std::vector<pid_t> threads_of(pid_t thread);
 

@@ -69,7 +69,10 @@ std::optional<uint64_t> rip_outside_call(const os::Fd& syscall) {
 }  // namespace
 
 bool maps_page(pid_t thread, uint64_t address, const FileId& file, pages::PageIndex page) {
-  const os::Fd maps = os::open_proc(thread, "maps");
+  return maps_page(os::open_proc(thread, "maps"), address, file, page);
+}
+
+bool maps_page(const os::Fd& maps, uint64_t address, const FileId& file, pages::PageIndex page) {
   MappingQuery query{.address = address};
   return ioctl(maps.get(), kQueryMapping, &query) == 0 && query.inode == file.inode &&
          makedev(query.device_major, query.device_minor) == file.device &&

@@ -15,6 +15,7 @@ namespace keyspan::pager {
 
 // Whether the memory that the thread has now shows that page of the file at `address`.
 bool maps_page(pid_t thread, uint64_t address, const FileId& file, pages::PageIndex page);
+bool maps_page(const os::Fd& maps, uint64_t address, const FileId& file, pages::PageIndex page);
 
 // Finds out what a faulting thread is about to do, without disturbing it.
 class CodeReader {

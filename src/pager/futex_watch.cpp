@@ -5,9 +5,7 @@
 
 #include <algorithm>
 
-#include "os/proc.h"
 #include "pager/threads.h"
-#include "programs/proc.h"
 
 namespace keyspan::pager {
 namespace {
@@ -86,9 +84,9 @@ void FutexWatch::wake(const Wake& wake, std::function<void(int64_t)> done) {
 }
 
 bool FutexWatch::has_sleeper(const Wake& wake) {
-  absl::flat_hash_set<pid_t> parents_listed;
+  residents_.refresh();
   for (Space* space : segments_.users(wake.segment)) {
-    for (const pid_t thread : threads_in(space->id(), parents_listed)) {
+    for (const pid_t thread : residents_.threads_in(space->id())) {
       const Activity activity = activity_of(thread);
       const uint64_t address = activity.arguments[0];
       const Mapping* mapping = waits_on_shared_futex(activity) ? space->layout().find(address) : nullptr;
@@ -124,9 +122,9 @@ bool FutexWatch::poll() {
     ++search_;
     searching_ = true;
     dropped_ = saw_running_ = false;
-    cost_ = {};
     spaces_left_ = spaces_.ids();
-    parents_listed_.clear();
+    residents_.refresh();
+    cost_ = std::min(wiring_.now() - now, 2 * kSlice);
   }
   if (searching_) search_some();
   return true;
@@ -147,26 +145,12 @@ void FutexWatch::search_some() {
       continue;
     }
     const SpaceId id = spaces_left_.back();
-    for (const pid_t thread : threads_in(id, parents_listed_)) threads_left_.emplace_back(id, thread);
+    for (const pid_t thread : residents_.threads_in(id)) threads_left_.emplace_back(id, thread);
     spaces_left_.pop_back();
   }
   // If the agent was preempted meanwhile, that is no cost of the search.
   cost_ += std::min(wiring_.now() - start, 2 * kSlice);
   if (threads_left_.empty() && spaces_left_.empty()) finish_search();
-}
-
-std::vector<pid_t> FutexWatch::threads_in(SpaceId id, absl::flat_hash_set<pid_t>& parents_listed) {
-  if (spaces_.find(id) == nullptr) return {};
-  const Spaces::Owner& owner = spaces_.owner(id);
-  if (owner.host_pid != 0) return os::threads_of(owner.host_pid);
-  // A child of a bare clone that has not faulted yet. Mistaking a sibling for it costs a spurious wake-up at
-  // most.
-  const pid_t parent = spaces_.host_thread(owner.pid);
-  if (!parents_listed.insert(parent).second) return {};
-  std::vector<pid_t> children;
-  for (const pid_t thread : os::threads_of(parent))
-    std::ranges::copy(programs::proc::children(parent, thread), std::back_inserter(children));
-  return children;
 }
 
 void FutexWatch::examine(SpaceId id, pid_t thread) {
@@ -224,6 +208,7 @@ void FutexWatch::end() {
   fetches_.clear();
   spaces_left_.clear();
   threads_left_.clear();
+  residents_.end();
   searching_ = false;
   next_search_ = kNever;
 }

@@ -5,7 +5,7 @@
 
 #include <vector>
 
-#include "pager/spaces.h"
+#include "pager/residents.h"
 
 namespace keyspan::pager {
 
@@ -19,7 +19,7 @@ namespace keyspan::pager {
 class FutexWatch {
  public:
   FutexWatch(Wiring& wiring, Segments& segments, Spaces& spaces)
-      : wiring_(wiring), segments_(segments), spaces_(spaces) {}
+      : wiring_(wiring), segments_(segments), spaces_(spaces), residents_(wiring, segments, spaces) {}
 
   // None of these three calls the cache. The last two answer this object's own faults.
   void on_dropped(pages::SegmentId segment, pages::PageRange range);
@@ -51,13 +51,13 @@ class FutexWatch {
   void finish_search();
   bool start_fetching(pages::SegmentId segment, Page& page);
   void fetch(const PageKey& key);
-  std::vector<pid_t> threads_in(SpaceId id, absl::flat_hash_set<pid_t>& parents_listed);
   bool has_sleeper(const Wake& wake);
   static void give_up_wakes(Page& page);
 
   Wiring& wiring_;
   Segments& segments_;
   Spaces& spaces_;
+  Residents residents_;
   absl::btree_map<PageKey, Page> pages_;
   absl::btree_multimap<Time, PageKey> fetches_;
 
@@ -66,7 +66,6 @@ class FutexWatch {
   bool searching_ = false;
   std::vector<SpaceId> spaces_left_;
   std::vector<std::pair<SpaceId, pid_t>> threads_left_;
-  absl::flat_hash_set<pid_t> parents_listed_;
   Duration cost_{0};
   bool dropped_ = false;      // since this search began
   bool saw_running_ = false;  // such a thread may be about to sleep on a value that it read earlier

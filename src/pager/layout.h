@@ -66,6 +66,7 @@ class Layout {
   Layout fork() const;
 
   const Mapping* find(uint64_t address) const;
+  const Mapping* lowest() const { return mappings_.empty() ? nullptr : &mappings_.begin()->second; }
   bool maps(pages::SegmentId segment) const { return starts_.contains(segment); }
   size_t size() const { return mappings_.size(); }
 

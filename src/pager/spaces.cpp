@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <csignal>
 
 #include "os/foreign.h"
 #include "pager/threads.h"
@@ -90,6 +91,7 @@ void Spaces::bind(Entry& entry, const programs::Identity& who) {
 void Spaces::unbind(Entry& entry) {
   by_process_.erase(entry.owner.process);
   entry.owner = {.pid = entry.owner.pid};
+  entry.guest.reset();
   unwatched_.insert(entry.space->id());
 }
 
@@ -200,6 +202,7 @@ void Spaces::serve(SpaceId id, const Trap& trap) {
   const Mapping* mapping = space->layout().find(trap.address);
   if (mapping != nullptr) return on_trap(*space, *mapping, trap);
   if (const std::optional<uint64_t> page = space->door_page(trap.address)) {
+    note_caller(entries_.at(id), trap.thread);
     return *page < kBells ? ring(id, static_cast<Bell>(*page), trap.thread) : space->answer(*page);
   }
 
@@ -207,6 +210,15 @@ void Spaces::serve(SpaceId id, const Trap& trap) {
   survey_once(entries_.at(id));
   publish(entries_.at(id));
   space->userfault().wake(trap.address / kPageSize * kPageSize, kPageSize);
+}
+
+// The kernel does not say who unmapped something, but shmdt comes to the door first.
+void Spaces::note_caller(Entry& entry, uint32_t thread) {
+  entry.guest.reset();
+  if (std::cmp_equal(thread, entry.owner.pid)) return;
+  const pid_t host = host_thread(thread);
+  if (tgkill(entry.owner.host_pid, host, 0) == 0) return;
+  if (const auto status = programs::proc::status(host)) entry.guest = status->pid;
 }
 
 // A child can be killed before it has run at all, and shm_lpid must name it even then.
@@ -224,6 +236,7 @@ void Spaces::ring(SpaceId id, Bell bell, uint32_t thread) {
   Entry& entry = entries_.at(id);
   if (bell == Bell::Recount) survey_once(entry);
   publish(entry);
+  entry.guest.reset();
   if (bell == Bell::Forked) identify_child(entry.owner, thread);
   answer_when_settled(id, bell);
 }
@@ -245,7 +258,7 @@ void Spaces::publish(Entry& entry) {
   Space& space = *entry.space;
   for (const auto& [segment, count] : space.layout().take_changes()) {
     segments_.set_user(segment, space, space.layout().maps(segment));
-    segments_.count(segments_.shmid(segment), count, entry.owner.pid);
+    segments_.count(segments_.shmid(segment), count, entry.guest.value_or(entry.owner.pid));
   }
 }
 

@@ -73,6 +73,7 @@ class Spaces final : public programs::ProcessObserver {
     std::unique_ptr<Space> space;
     os::EventLoop::Watch watch;
     Owner owner;
+    std::optional<int32_t> guest;  // another process that shares the memory, and is making a call
     Maker maker;
     std::array<uint64_t, kBells> rings{};  // since the wait for each bell began
     bool muted = false;
@@ -91,6 +92,7 @@ class Spaces final : public programs::ProcessObserver {
   void apply(Entry& entry, const uffd_msg& event);
   void serve(SpaceId id, const Trap& trap);
   void ring(SpaceId id, Bell bell, uint32_t thread);
+  void note_caller(Entry& entry, uint32_t thread);
   void identify_child(const Owner& parent, uint32_t thread);
   void answer_when_settled(SpaceId id, Bell bell);
   void publish(Entry& entry);

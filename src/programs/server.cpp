@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "os/proc.h"
 #include "programs/courier.h"
 #include "programs/desk.h"
 #include "programs/door.h"
@@ -40,6 +41,7 @@ class Server::Parts final : public os::Task {
       : loop(loop),
         caller(caller),
         pids(pids),
+        node_proc(namespaces.proc),
         lives(loop, caller, pids, namespaces.pid),
         desk(loop, caller, lives, settings.limits, run_dir / kDoorbellName),
         courier(loop, namespaces.pid),
@@ -71,6 +73,7 @@ class Server::Parts final : public os::Task {
   os::EventLoop& loop;
   sysv::Caller& caller;
   const PidRange pids;
+  const int node_proc;
   Lives lives;
   Desk desk;
   Courier courier;
@@ -151,6 +154,8 @@ bool Server::is_enrolled(ProcessId process) const {
   const Process* known = parts_->lives.find(process);
   return known != nullptr && known->image != 0;
 }
+
+std::vector<pid_t> Server::node_pids() const { return os::ids_in(parts_->node_proc, "."); }
 
 void Server::add_observer(ProcessObserver& observer) { parts_->lives.add_observer(observer); }
 void Server::remove_observer(ProcessObserver& observer) { parts_->lives.remove_observer(observer); }

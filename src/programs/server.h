@@ -18,6 +18,7 @@ namespace keyspan::programs {
 struct Namespaces {
   int pid = -1;
   int ipc = -1;
+  int proc = -1;  // the root of the pid namespace's /proc
 };
 
 // Names one process for its whole life, across exec. Never reused by a server, and never 0.
@@ -84,6 +85,9 @@ class Server {
 
   // Whether the process has asked for a slot since its last exec. Only then does notice_deaths() see its end.
   bool is_enrolled(ProcessId process) const;
+
+  // Every process of the node, followed or not, by the pid that it sees.
+  std::vector<pid_t> node_pids() const;
 
   void add_observer(ProcessObserver& observer);
   void remove_observer(ProcessObserver& observer);

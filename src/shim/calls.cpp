@@ -7,6 +7,7 @@
 #include <cstdarg>
 
 #include "shim/exchange.h"
+#include "shim/lock_limit.h"
 #include "shim/own_memory.h"
 
 namespace keyspan::shim {
@@ -40,6 +41,7 @@ long cancellable_call(long number, Arguments... arguments) {
 long perform_blocked(const SystemCall& call, SignalHold& signals) {
   Seat* seat = take_seat(Need::Essential);
   if (seat == nullptr) return -ENOMEM;
+  if (exceeds_lock_limit(call, signals)) return -ENOMEM;
   OwnMemory memory;
   programs::Marshal marshal(call, seat->limits, memory, seat->slot->frame, seat->slot->data());
   if (const long error = marshal.pack(); error != 0) return error;

@@ -103,7 +103,10 @@ FILE* open_listing(const char* name) {
 }  // namespace
 
 KS_EXPORT FILE* fopen(const char* path, const char* mode) {
-  const bool is_listing = strncmp(path, kFolder, sizeof(kFolder) - 1) == 0 && mode[0] == 'r';
+  // libc's gives EFAULT for a null path, as from getenv, though its header says that there is none.
+  const char* volatile given = path;
+  const bool is_listing =
+      given != nullptr && strncmp(path, kFolder, sizeof(kFolder) - 1) == 0 && mode[0] == 'r';
   return is_listing ? open_listing(path + sizeof(kFolder) - 1) : next_fopen.get()(path, mode);
 }
 

@@ -30,7 +30,8 @@ class Next {
 
 }  // namespace keyspan::shim
 
-// Defines next_NAME, of the given function type: call it as next_NAME.get()(...).
+// Defines next_NAME, of the given function type: call it as next_NAME.get()(...). Its constructor must come
+// before that of libc_symbols.cpp, after which the search would find the shim itself.
 #define KS_NEXT(name, ...)                                         \
   constinit ::keyspan::shim::Next<__VA_ARGS__> next_##name(#name); \
-  __attribute__((constructor)) void find_next_##name() { next_##name.get(); }
+  __attribute__((constructor(101))) void find_next_##name() { next_##name.get(); }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/mman.h>
+
 #include <cstring>
 
 #include "shim/kernel.h"
@@ -31,8 +33,12 @@ class OwnMemory {
            raw(SYS_rt_sigprocmask, -1, address & ~uintptr_t{7}, nullptr, sizeof(SignalSet)) != -EFAULT;
   }
 
-  // Spoils one byte, which the copy then replaces.
-  static bool can_write(uintptr_t address) { return raw(SYS_rt_sigpending, address, 1) != -EFAULT; }
+  // The second way spoils a byte until the copy replaces it, which others who share the memory could see. It
+  // is for what the first refuses: a device's memory, or a stack that must grow.
+  static bool can_write(uintptr_t address) {
+    return marked(SYS_madvise, address / kPageSize * kPageSize, kPageSize, MADV_POPULATE_WRITE) == 0 ||
+           raw(SYS_rt_sigpending, address, 1) != -EFAULT;
+  }
 
   bool each_page(uintptr_t address, size_t size, bool (*usable)(uintptr_t)) const {
     if (address + size < address) return false;

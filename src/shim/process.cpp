@@ -24,6 +24,20 @@ bool is_elsewhere(pid_t pid) {
   return seat != nullptr && pid - seat->first_pid >= seat->pid_count;
 }
 
+// Without the agent, "no such process" may be about one that lives on another node.
+long doubt_absence(long result) {
+  static constinit std::atomic<bool> told = false;
+  if (result != -ESRCH) return result;
+  const SignalsBlocked blocked;
+  if (take_seat(Need::Optional) == nullptr && !told.exchange(true)) {
+    warn(
+        "kill looked only at this node's processes, because it cannot reach the agent. That takes three free "
+        "descriptors, and after chroot ",
+        warden::kNodeDirectory);
+  }
+  return result;
+}
+
 }  // namespace
 
 long send_signal(pid_t pid, int signal) {
@@ -38,18 +52,24 @@ long send_signal(pid_t pid, int signal) {
   // A process group is on the node whose range has its id.
   if (pid != INT32_MIN && is_elsewhere(pid < 0 ? -pid : pid))
     return tell_agent({.op = Op::Kill, .id = pid, .number = signal});
-  const long result = marked(SYS_kill, pid, signal);
+  const long result = doubt_absence(marked(SYS_kill, pid, signal));
   if (result == 0 && signal == SIGSTOP && pid > 1) tell_agent({.op = Op::Stopped, .id = pid});
   return result;
 }
 
 long queue_signal(pid_t pid, int signal, const siginfo_t* info) {
-  if (!is_elsewhere(pid)) return marked(SYS_rt_sigqueueinfo, pid, signal, info);
+  if (!is_elsewhere(pid)) return doubt_absence(marked(SYS_rt_sigqueueinfo, pid, signal, info));
   siginfo_t copy;
   if (!OwnMemory().read(reinterpret_cast<uintptr_t>(info), &copy, sizeof(copy))) return -EFAULT;
   if (copy.si_code != SI_QUEUE) return -EPERM;
   const auto value = reinterpret_cast<int64_t>(copy.si_value.sival_ptr);
   return tell_agent({.op = Op::Sigqueue, .id = pid, .number = signal, .value = value});
+}
+
+// Programs take ESRCH to mean that a process is dead. POSIX has EPERM for one in another session.
+long group_or_session(long call, pid_t pid) {
+  const long result = marked(call, pid);
+  return result == -ESRCH && pid > 0 && send_signal(pid, 0) != -ESRCH ? -EPERM : result;
 }
 
 pid_t parent() {
@@ -108,6 +128,10 @@ KS_EXPORT int kill(pid_t pid, int signal) noexcept { return to_libc(send_signal(
 KS_EXPORT int killpg(pid_t group, int signal) noexcept {
   return to_libc(group < 0 ? -EINVAL : send_signal(-group, signal));
 }
+
+KS_EXPORT pid_t getpgid(pid_t pid) noexcept { return to_libc(group_or_session(SYS_getpgid, pid)); }
+
+KS_EXPORT pid_t getsid(pid_t pid) noexcept { return to_libc(group_or_session(SYS_getsid, pid)); }
 
 KS_EXPORT pid_t getppid() noexcept { return parent(); }
 

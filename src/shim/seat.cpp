@@ -98,7 +98,8 @@ void sweep(Seats& seats, uint32_t count) {
 }
 
 Seat* find_or_claim(Seats& seats, int32_t tid) {
-  if (seats.all[last_place].tid.load() == tid) return &seats.all[last_place];
+  // Read once: a process made with CLONE_VM shares its parent's thread-local storage.
+  if (Seat& hinted = seats.all[last_place]; hinted.tid.load() == tid) return &hinted;
   for (uint32_t place = 0; place < seats.used.load(); ++place) {
     if (seats.all[place].tid.load() == tid) return &seats.all[last_place = place];
   }

@@ -4,6 +4,10 @@
 
 namespace keyspan::shim {
 
+// Calls that can split a mapping, and are newer than Debian 12's headers.
+inline constexpr long kSetHomeNodeCall = 450;  // set_mempolicy_home_node
+inline constexpr long kSealCall = 462;         // mseal
+
 long attach_segment(int id, const void* address, int flags);
 long detach_segment(const void* address);
 

@@ -1,7 +1,5 @@
 #include "shim/segment_door.h"
 
-#include <pthread.h>
-
 #include <atomic>
 
 #include "shim/agent.h"
@@ -44,12 +42,6 @@ class Snapshot {
   uint64_t size_ = door[kBells].total;
   bool torn_ = door[kBells].version != version_;
 };
-
-// Whichever of the two returns from fork first, the child's attachments are counted by then. The child's
-// fault also tells the pager who it is.
-__attribute__((constructor)) void watch_forks() {
-  pthread_atfork(nullptr, [] { ring(pager::Bell::Forked); }, [] { ring(pager::Bell::Settle); });
-}
 
 }  // namespace
 

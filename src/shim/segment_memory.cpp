@@ -76,22 +76,50 @@ long protect(long number, uintptr_t start, size_t length, int access, int key) {
   return result;
 }
 
-// The kernel would only discard this node's copies.
-long remove_pages(uintptr_t start, uintptr_t end) {
+// Calls `advise(start, length, inside)` for each part of a range, in an attachment or between two.
+template <class Advise>
+long advise_by_parts(uintptr_t start, uintptr_t end, Advise advise) {
   forget_listing();
   long unmapped = 0;  // as in Linux, a hole is reported after the rest is done
   while (start < end) {
     const std::optional<Piece> piece = first_piece(start, end - start);
     const bool inside = piece && piece->start <= start;
     const uintptr_t stop = !piece ? end : inside ? std::min(piece->end, end) : piece->start;
-    const long error =
-        inside ? PagerLink().ask({.verb = pager::Verb::Zero, .address = start, .length = stop - start})
-               : marked(SYS_madvise, start, stop - start, MADV_REMOVE);
+    const long error = advise(start, stop - start, inside);
     if (error != 0 && (inside || error != -ENOMEM)) return error;
     if (error != 0) unmapped = error;
     start = stop;
   }
   return unmapped;
+}
+
+// The kernel would only discard this node's copies.
+long remove_pages(uintptr_t start, uintptr_t end) {
+  return advise_by_parts(start, end, [](uintptr_t from, uint64_t length, bool inside) {
+    return inside ? PagerLink().ask({.verb = pager::Verb::Zero, .address = from, .length = length})
+                  : marked(SYS_madvise, from, length, MADV_REMOVE);
+  });
+}
+
+// An attachment starts with MADV_RANDOM, where Linux's starts with MADV_NORMAL. With the two exchanged,
+// advice splits it just where it would split Linux's, and shm_nattch counts the same pieces.
+long set_access_pattern(uintptr_t start, uintptr_t end, int advice) {
+  const int other = advice == MADV_NORMAL ? MADV_RANDOM : MADV_NORMAL;
+  const long result = advise_by_parts(start, end, [&](uintptr_t from, uint64_t length, bool inside) {
+    return marked(SYS_madvise, from, length, inside ? other : advice);
+  });
+  ring(Bell::Recount);
+  return result;
+}
+
+// The kernel would make a new mapping that the pager does not guard, and fill the segment with zeros.
+long rearrange(uintptr_t start, size_t length, int access, size_t page, int flags) {
+  forget_listing();
+  if (!touches_segment(start, length))
+    return marked(SYS_remap_file_pages, start, length, access, page, flags);
+  warn(
+      "remap_file_pages on shared memory is refused. Attach the segment again, and move pieces with mremap.");
+  return -ENOSYS;
 }
 
 long advise(uintptr_t start, size_t length, int advice) {
@@ -100,6 +128,8 @@ long advise(uintptr_t start, size_t length, int advice) {
     return marked(SYS_madvise, start, length, advice);
   }
   if (advice == MADV_REMOVE) return remove_pages(start, start + whole_pages(length));
+  if (advice == MADV_NORMAL || advice == MADV_RANDOM)
+    return set_access_pattern(start, start + whole_pages(length), advice);
   if (advice == kCollapse) return -EINVAL;  // as when the kernel has no huge pages for shared memory
   return change(Bell::Recount, SYS_madvise, start, length, advice);
 }
@@ -121,6 +151,13 @@ std::optional<long> dispatch(long number, const long* a) {
       return protect(number, a[0], a[1], a[2], a[3]);
     case SYS_madvise:
       return advise(a[0], a[1], a[2]);
+    case SYS_remap_file_pages:
+      return rearrange(a[0], a[1], a[2], a[3], a[4]);
+    case SYS_mbind:
+      return change(Bell::Recount, number, a[0], a[1], a[2], a[3], a[4], a[5]);
+    case kSetHomeNodeCall:
+      return change(Bell::Recount, number, a[0], a[1], a[2], a[3]);
+    case kSealCall:
     case SYS_mlock:
     case SYS_mlock2:
     case SYS_munlock:
@@ -172,8 +209,20 @@ KS_EXPORT int madvise(void* start, size_t length, int advice) noexcept {
   return to_libc(advise(address(start), length, advice));
 }
 
+KS_EXPORT int posix_madvise(void* start, size_t length, int advice) noexcept {
+  return advice == POSIX_MADV_DONTNEED ? 0 : -advise(address(start), length, advice);  // as libc's does
+}
+
+KS_EXPORT int remap_file_pages(void* start, size_t length, int access, size_t page, int flags) noexcept {
+  return to_libc(rearrange(address(start), length, access, page, flags));
+}
+
 KS_EXPORT int mlock(const void* start, size_t length) noexcept {
   return to_libc(change(Bell::Recount, SYS_mlock, address(start), length));
+}
+
+KS_EXPORT int mlock2(const void* start, size_t length, unsigned flags) noexcept {
+  return to_libc(change(Bell::Recount, SYS_mlock2, address(start), length, flags));
 }
 
 KS_EXPORT int munlock(const void* start, size_t length) noexcept {

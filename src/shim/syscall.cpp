@@ -4,6 +4,7 @@
 #include <sched.h>
 
 #include "shim/calls.h"
+#include "shim/forks.h"
 #include "shim/futexes.h"
 #include "shim/kernel.h"
 #include "shim/next.h"
@@ -35,6 +36,10 @@ T* pointer(long word) {
     case SYS_rt_sigqueueinfo:
       result = queue_signal(a, b, pointer<siginfo_t>(c));
       return true;
+    case SYS_getpgid:
+    case SYS_getsid:
+      result = group_or_session(call.number, a);
+      return true;
     case SYS_getppid:
       result = parent();
       return true;
@@ -51,6 +56,13 @@ T* pointer(long word) {
       return true;
     case SYS_execveat:
       result = execute(a, pointer<char>(b), pointer<char*>(c), pointer<char*>(d), e);
+      return true;
+    case SYS_fork:
+      result = note_fork(raw(SYS_fork));
+      return true;
+    case SYS_clone:  // a child with another stack cannot return through this frame
+      if ((a & CLONE_VM) != 0 || b != 0) return false;
+      result = note_fork(raw(SYS_clone, a, b, c, d, e));
       return true;
     case SYS_clone3: {  // the filter cannot read its flags, as it does those of clone
       const uint64_t flags = clone_flags(call);

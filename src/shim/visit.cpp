@@ -5,6 +5,7 @@
 #include "shim/agent.h"
 #include "shim/calls.h"
 #include "shim/exchange.h"
+#include "shim/forks.h"
 #include "shim/ftok.h"
 #include "shim/futexes.h"
 #include "shim/process.h"
@@ -31,6 +32,9 @@ std::optional<long> before(Visit& visit) {
       return send_signal(a, b);
     case SYS_rt_sigqueueinfo:
       return queue_signal(a, b, reinterpret_cast<const siginfo_t*>(c));
+    case SYS_getpgid:
+    case SYS_getsid:
+      return group_or_session(call.number, a);
     case SYS_unshare:
       return unshare_from_others(a);
     case SYS_execve:
@@ -39,6 +43,7 @@ std::optional<long> before(Visit& visit) {
       return std::nullopt;
     case SYS_clone:
     case SYS_clone3:
+      if (!allows_clone(call)) return -EINVAL;
       announce_clone(clone_flags(call));
       return std::nullopt;
     case SYS_stat:
@@ -71,7 +76,7 @@ void after(const SystemCall& call, long result) {
     case SYS_clone3: {
       const uint64_t flags = clone_flags(call);
       if (result > 0) announce_clone(flags);
-      if ((flags & CLONE_VM) == 0) ring(result > 0 ? pager::Bell::Forked : pager::Bell::Settle);
+      if ((flags & CLONE_VM) == 0) note_fork(result);
       return;
     }
     default:  // a read that found the end of a pipe

@@ -4,7 +4,9 @@
 #include <linux/sched.h>
 #include <sys/mman.h>
 
+#include "shim/forks.h"
 #include "shim/futexes.h"
+#include "shim/segment.h"
 #include "shim/segment_locks.h"
 #include "tracer/process.h"
 
@@ -17,8 +19,10 @@ bool may_have_segments(pid_t thread, const Space* space) {
 
 Concern concern_of_clone(pid_t thread, uint64_t flags, const Space* space) {
   const bool shares_undo = (flags & (CLONE_SYSVSEM | CLONE_THREAD)) == CLONE_SYSVSEM;
-  const bool copies_segments = (flags & CLONE_VM) == 0 && may_have_segments(thread, space);
-  return {.before = shares_undo, .after = shares_undo || copies_segments};
+  const bool copies = (flags & CLONE_VM) == 0;
+  const bool uses_segments = (copies || shim::announces_exit(flags)) && may_have_segments(thread, space);
+  return {.before = shares_undo || (uses_segments && !copies),
+          .after = shares_undo || (uses_segments && copies)};
 }
 
 bool makes_code(const programs::SystemCall& call) {
@@ -40,6 +44,10 @@ bool may_disturb_segments(const programs::SystemCall& call) {
     case SYS_mlock:
     case SYS_mlock2:
     case SYS_munlock:
+    case SYS_mbind:
+    case SYS_remap_file_pages:
+    case shim::kSetHomeNodeCall:
+    case shim::kSealCall:
       return true;
     default:
       return shim::may_reach_other_nodes(call);
@@ -56,6 +64,8 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
     case SYS_newfstatat:
       return {.before = space != nullptr && space->has_ftok()};
     case SYS_kill:
+    case SYS_getpgid:
+    case SYS_getsid:
       return {.before = static_cast<pid_t>(call.arguments[0]) != 0};
     case SYS_rt_sigqueueinfo:
     case SYS_unshare:

@@ -9,6 +9,7 @@
 
 #include "shim/foreign_code.h"
 #include "shim/futexes.h"
+#include "shim/segment.h"
 #include "shim/segment_locks.h"
 #include "warden/entry_protocol.h"
 
@@ -39,6 +40,7 @@ constexpr Route kFromAnywhere[] = {
     {SYS_unshare, {{0, CLONE_NEWIPC, CLONE_NEWIPC}}},
     {SYS_clone, {{0, CLONE_SYSVSEM | CLONE_THREAD, CLONE_SYSVSEM}}},
     {SYS_madvise, {{2, kAll, MADV_REMOVE}}},
+    {SYS_remap_file_pages},
     {shim::kSetRobustCall},
     {shim::kInspectCall},
     {shim::kFollowCall},
@@ -49,8 +51,11 @@ constexpr Route kFromExecutables[] = {
     {SYS_execveat},
     {SYS_wait4},
     {SYS_waitid},
+    {SYS_getpgid},
+    {SYS_getsid},
     {SYS_fork},
     {SYS_clone, {{0, CLONE_VM, 0}}},
+    {SYS_clone, {{0, CLONE_CHILD_CLEARTID, CLONE_CHILD_CLEARTID}}},
     {SYS_clone3},
     {SYS_stat},
     {SYS_newfstatat, {{3, kAll, 0}}},
@@ -64,6 +69,9 @@ constexpr Route kFromExecutables[] = {
     {SYS_mlock},
     {SYS_mlock2},
     {SYS_munlock},
+    {SYS_mbind},
+    {shim::kSetHomeNodeCall},
+    {shim::kSealCall},
     {SYS_read},
     {SYS_get_robust_list},
     {SYS_futex, {{1, FUTEX_PRIVATE_FLAG, 0}}},

@@ -225,6 +225,7 @@ void Warden::refuse_new_programs(const std::string& why) { impl_->entry_->refuse
 bool Warden::has_programs() const { return impl_->control_->runs > 0 || impl_->groups_.any_populated(); }
 bool Warden::frozen() const { return impl_->control_->frozen; }
 int Warden::pid_namespace() const { return impl_->pid_namespace_.get(); }
+int Warden::node_proc() const { return impl_->control_->node_proc; }
 int Warden::ipc_namespace() const { return impl_->ipc_namespace_.get(); }
 pid_t Warden::warden_pid() const { return impl_->guards_->warden_pid; }
 pid_t Warden::init_pid() const { return impl_->control_->init_pid; }

@@ -76,6 +76,7 @@ class Warden {
   // Descriptors as from /proc/PID/ns, owned by the Warden.
   int pid_namespace() const;
   int ipc_namespace() const;
+  int node_proc() const;  // the root of the pid namespace's own /proc
 
   // As the agent's pid namespace numbers them.
   pid_t warden_pid() const;

@@ -15,9 +15,11 @@ namespace fs = std::filesystem;
 
 constexpr unsigned long kInert = MS_NOSUID | MS_NODEV | MS_NOEXEC;
 
-void bind_mount(const fs::path& source, const fs::path& target) {
-  os::must(mount(source.c_str(), target.c_str(), nullptr, MS_BIND, nullptr),
-           "cannot mount " + source.string());
+void bind_read_only(const fs::path& source, const fs::path& target) {
+  const std::string failure = "cannot mount " + source.string();
+  os::must(mount(source.c_str(), target.c_str(), nullptr, MS_BIND, nullptr), failure);
+  mount_attr read_only{.attr_set = MOUNT_ATTR_RDONLY};
+  os::must(mount_setattr(AT_FDCWD, target.c_str(), 0, &read_only, sizeof(read_only)), failure);
 }
 
 // The machine's later mounts, such as an automounter's, still come in. Ours do not go out.
@@ -52,7 +54,12 @@ void mount_node_view(const Admission& admission) {
            "cannot hide /proc/sysvipc");
   for (const fs::directory_entry& limit :
        fs::directory_iterator(fs::path(warden::kNodeDirectory) / warden::kLimitsDirectory)) {
-    bind_mount(limit, "/proc/sys/kernel" / limit.path().filename());
+    bind_read_only(limit, "/proc/sys/kernel" / limit.path().filename());
+  }
+  // Writing these would have no effect on the cluster's objects.
+  for (const char* name : {"shm_rmid_forced", "sem_next_id", "msg_next_id", "shm_next_id"}) {
+    if (const fs::path path = fs::path("/proc/sys/kernel") / name; fs::exists(path))
+      bind_read_only(path, path);
   }
 }
 
