@@ -1,9 +1,11 @@
 # The files that depend on the prefix, which is known only when installing.
-foreach(template keyspan.service sshd.conf)
+foreach(template keyspan.service ssh.service.conf sshd.conf)
   configure_file(${source}/${template} ${scratch}/${template} @ONLY)
 endforeach()
 file(INSTALL ${scratch}/sshd.conf DESTINATION ${CMAKE_INSTALL_PREFIX}/share/keyspan)
 file(INSTALL ${scratch}/keyspan.service DESTINATION ${CMAKE_INSTALL_PREFIX}/lib/systemd/system)
+file(INSTALL ${scratch}/ssh.service.conf DESTINATION ${CMAKE_INSTALL_PREFIX}/lib/systemd/system/ssh.service.d
+  RENAME 00-keyspan.conf)
 
 foreach(page keyspan.1 keyspan.toml.5 keyspand.8)
   string(REGEX MATCH ".$" section ${page})

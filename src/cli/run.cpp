@@ -1,4 +1,4 @@
-// keyspan run, and keyspan login, through which login/hook.c starts a process again.
+// keyspan run, and keyspan login, through which the libraries in login/ start a session.
 
 #include <fmt/format.h>
 #include <sys/resource.h>

@@ -25,8 +25,8 @@ inline constexpr uint64_t kAllMemory = UINT64_MAX;
 void inspect_all_code();
 void inspect_new_code(uintptr_t start, uint64_t length);
 
-// A hint for mmap, among the addresses whose calls the filter does report.
-uintptr_t place_for_code(uint64_t length);
+// A hint for an mmap that has none. It puts code among the addresses whose calls the filter does report.
+uintptr_t place_for(uint64_t length, int access, int flags);
 bool is_placed_code(uintptr_t address);
 
 }  // namespace keyspan::shim

@@ -2,6 +2,8 @@
 
 #include "shim/segment.h"
 
+#include <sys/shm.h>
+
 #include <atomic>
 
 #include "pager/attach_steps.h"
@@ -26,6 +28,7 @@ long attach_segment(int id, const void* address, int flags) {
   const pager::Attached attached = pager::attach(link, id, wanted, flags);
   if (failed(attached.address)) return attached.address;
   forget_listing();
+  if ((flags & SHM_EXEC) != 0) inspect_new_code(attached.address, attached.length);
   for (uint64_t seen = longest;
        attached.length > seen && !longest.compare_exchange_weak(seen, attached.length);) {
   }

@@ -32,13 +32,11 @@ long change(Bell bell, long number, uintptr_t start, size_t length, Rest... rest
 }
 
 long map(uintptr_t start, size_t length, int access, int flags, int fd, off_t offset) {
-  const bool is_code = (access & PROT_EXEC) != 0;
-  if (is_code && start == 0 && (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE | MAP_32BIT)) == 0)
-    start = place_for_code(length);
+  if (start == 0) start = place_for(length, access, flags);
   const long result = (flags & MAP_FIXED) == 0
                           ? raw(SYS_mmap, start, length, access, flags, fd, offset)
                           : change(Bell::Settle, SYS_mmap, start, length, access, flags, fd, offset);
-  if (is_code && !failed(result)) inspect_new_code(result, whole_pages(length));
+  if ((access & PROT_EXEC) != 0 && !failed(result)) inspect_new_code(result, whole_pages(length));
   return result;
 }
 

@@ -45,7 +45,8 @@ std::optional<LoadedShim> find_shim(pid_t thread);
 
 bool has_segment(pid_t thread, uint64_t start = 0, uint64_t length = UINT64_MAX);
 bool has_tracer(pid_t thread);
-pid_t first_thread(pid_t thread);  // of its process; 0 if it is gone
+bool is_on_node_of(pid_t thread, pid_t target);  // which is as the thread gives it to kill
+pid_t first_thread(pid_t thread);                // of its process; 0 if it is gone
 pid_t parent_of(pid_t thread);
 bool share_memory(pid_t one, pid_t other);
 bool is_pipe(pid_t thread, int descriptor);

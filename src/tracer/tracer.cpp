@@ -142,7 +142,14 @@ std::optional<long> Tracer::on_call(pid_t thread, const programs::SystemCall& ca
   const bool essential = system_v || call.number == SYS_unshare ||
                          (call.number == SYS_clone && (call.arguments[0] & CLONE_SYSVSEM) != 0);
   Tracee* tracee = attach(thread, 0s);
-  if (tracee == nullptr && !essential && !involves_segment(thread, call)) return std::nullopt;
+  if (tracee == nullptr && !essential && !involves_segment(thread, call)) {
+    const auto target = static_cast<pid_t>(call.arguments[0]);
+    if ((call.number == SYS_kill || call.number == SYS_rt_sigqueueinfo) && !is_on_node_of(thread, target))
+      tell(thread,
+           "under a debugger, a static program or an inline instruction can signal only this node's "
+           "processes");
+    return std::nullopt;
+  }
   if (tracee == nullptr) tracee = attach(thread, kSeizePatience);
   if (tracee == nullptr) {
     tell(thread, essential

@@ -65,7 +65,9 @@ static long generate(const char* how) {
     code = mmap(NULL, kPage, PROT_READ | PROT_EXEC, MAP_SHARED, file, 0);
     memcpy(mmap(NULL, kPage, PROT_WRITE, MAP_SHARED, file, 0), kCode, kCodeSize);
   } else {
-    void* place = strcmp(how, "reserved") == 0 ? mmap(NULL, kPage, PROT_NONE, anonymous, -1, 0) : NULL;
+    void* place = NULL;
+    if (strcmp(how, "reserved") == 0) place = mmap(NULL, kPage, PROT_NONE, anonymous | MAP_NORESERVE, -1, 0);
+    if (strcmp(how, "reused") == 0) place = mmap(NULL, kPage, PROT_READ, anonymous, -1, 0);
     code = memcpy(mmap(place, kPage, all, anonymous | (place ? MAP_FIXED : 0), -1, 0), kCode, kCodeSize);
   }
   call = (Call*)code;
@@ -128,6 +130,8 @@ static long obey(const char* verb, const char* object) {
   if (strcmp(verb, "sleep") == 0) return syscall(SYS_futex, segment, FUTEX_WAIT, 0, NULL);
   if (strcmp(verb, "execve") == 0) return call(SYS_execve, (long)echo[0], (long)echo, (long)environ);
   if (strcmp(verb, "wait4") == 0) return wait_for_holder();
+  if (strcmp(verb, "pid") == 0) return getpid();
+  if (strcmp(verb, "kill") == 0) return call(SYS_kill, atoi(object), 0, 0);
   if (strcmp(verb, "handler") == 0) return call_in_handler();
   if (strcmp(verb, "forks") == 0) return fork_amid_first_calls();
   if (strcmp(verb, "elsewhere") == 0)

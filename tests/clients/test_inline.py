@@ -17,9 +17,10 @@ PLACES = {
     "linked": ("inliner-linked", ["attach"]),
     "loaded-before": ("inliner", [f"load {LIBRARY}", "attach"]),
     "loaded-after": ("inliner", ["attach", f"load {LIBRARY}"]),
+    "loaded-later": ("inliner", ["attach", "load libgomp.so.1", f"load {LIBRARY}"]),
     **{
         f"{how}-{when}": (program, commands)
-        for how in ["writable", "sealed", "two-views", "reserved"]
+        for how in ["writable", "sealed", "two-views", "reserved", "reused"]
         for when, program, commands in [
             ("before", "inliner", [f"generate {how}", "attach"]),
             ("after", "inliner", ["attach", f"generate {how}"]),
@@ -80,7 +81,7 @@ def test_a_wake_reaches_another_node(cluster, key, place):
     "program, commands",
     [
         ("inliner", [f"load {name}" for name in ["libgomp.so.1", "libstdc++.so.6", "libcrypto.so.3"]]),
-        ("inliner", ["generate writable", "generate two-views"]),
+        ("inliner", ["generate writable", "generate two-views", "generate reserved"]),
         ("inliner-whole", []),  # its stack is executable
     ],
     ids=["libraries", "compiler", "stack"],
@@ -108,6 +109,13 @@ def test_under_a_debugger_a_library_with_such_calls_is_named(cluster, key, place
     caller.send(commands[-1])
     status, errors = caller.end()
     assert status == 125 and LIBRARY.name in errors and "under a debugger" in errors
+
+
+def test_under_a_debugger_a_kill_that_cannot_arrive_says_so(cluster, key):
+    for node in (0, 1):
+        target, caller = Inliner(cluster, node, key), Inliner(cluster, 0, key, "inliner-whole", under=DEBUGGER)
+        result = caller.ask(f"kill {target.ask('pid')}")
+        assert (result, "only this node's" in caller.end()[1]) == ((-errno.ESRCH, True) if node else (0, False))
 
 
 def test_a_handler_does_not_inherit_the_shims_pass(cluster, key):

@@ -2,9 +2,18 @@
 find_package(CLI11 REQUIRED)
 include_directories(${PROJECT_SOURCE_DIR}/tests)
 
-add_executable(history-record
-  recorder/calls.cpp recorder/journal.cpp recorder/main.cpp recorder/memory.cpp recorder/roles.cpp)
+set(recorder recorder/calls.cpp recorder/journal.cpp recorder/main.cpp recorder/memory.cpp recorder/roles.cpp)
+add_executable(history-record ${recorder})
 target_link_libraries(history-record PRIVATE CLI11::CLI11 fmt::fmt)
+
+# The same program, for the tracer to serve.
+add_library(plain_recorder OBJECT ${recorder})
+target_compile_options(plain_recorder PRIVATE -fno-sanitize=all)
+target_link_libraries(plain_recorder PRIVATE CLI11::CLI11 fmt::fmt-header-only)
+foreach(kind static static-pie)
+  add_executable(history-record-${kind} $<TARGET_OBJECTS:plain_recorder>)
+  target_link_options(history-record-${kind} PRIVATE -fno-sanitize=all -${kind})
+endforeach()
 
 add_library(history_checker STATIC
   checker/faults.cpp checker/history.cpp checker/keys.cpp checker/locks.cpp checker/memory.cpp checker/order.cpp

@@ -21,6 +21,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
 from localcluster import BIN, BareKernel, CommandFailed, LocalCluster, Machines, Word, eventually, run_checked
 
 PATIENCE = 90  # seconds; only a hang should ever reach it
+RECORDER = "history-record"
 FIRST_SET_KEY = 0x4B530010
 
 
@@ -92,7 +93,7 @@ class Recording:
 
     def _command(self, step: str, node: int) -> list[Word]:
         holders = [f"--holders={holder}" for holder in self.holders]
-        return [BIN / "history-record", step, *self._options, *holders, "--node", node, "--life", self._lives[node]]
+        return [BIN / RECORDER, step, *self._options, *holders, "--node", node, "--life", self._lives[node]]
 
     def set_up(self) -> None:
         self.machines.run(0, self._command("setup", 0))

@@ -161,6 +161,29 @@ class TestSsh:
             ssh {SSH} -o IdentitiesOnly=yes -i narrow localhost echo anything""", user=True)
         assert done.stdout == "only this\n"
 
+    def test_a_static_shell_lands_in_keyspan(self, guest):
+        # A dynamic program would enter by itself, so this one is static too.
+        guest.write("/usr/local/bin/inliner", (BIN.parent / "tests/clients/inliner-static").read_bytes())
+        guest.sh("""chmod 755 /usr/local/bin/inliner; ln -s /bin/busybox /usr/local/bin/ash
+            useradd --create-home --shell /usr/local/bin/ash --password '*' rescue
+            install -D --owner rescue --mode 600 ~/.ssh/authorized_keys ~rescue/.ssh/authorized_keys""")
+        make_set = f"ssh {SSH} rescue@localhost 'echo value | /usr/local/bin/inliner {0x5151}; exit 7'"
+        done = guest.sh(make_set, check=False)
+        assert (done.stdout, done.returncode, done.stderr) == ("0\n", 7, "")
+        assert "0x00005151" in guest.sh(f"{ELSEWHERE} ipcs").stdout
+        assert "-ash" in guest.sh(f"ssh {SSH} -tt rescue@localhost", input="echo $0; exit\n").stdout
+        checks = json.loads(guest.sh("keyspan doctor --json").stdout)["checks"]
+        assert [each["result"] for each in checks if each["check"] == "login shells"] == ["ok"]
+
+        guest.sh("systemctl stop keyspan")
+        done = guest.sh(make_set, check=False)
+        assert (done.stdout, done.returncode) == ("-1\n", 7) and "System V IPC will fail" in done.stderr
+        assert "0x00005151" not in guest.sh("ipcs").stdout
+
+        done = guest.sh(f"""cd /usr/lib/keyspan/bin; mv keyspan hidden; trap 'mv hidden keyspan' EXIT
+            ssh {SSH} rescue@localhost echo in""")
+        assert done.stdout == "in\n" and "this session is outside Keyspan" in done.stderr
+
     def test_with_the_agent_down_all_get_in_but_no_user_gets_the_hosts_objects(self, guest):
         guest.sh("systemctl stop keyspan")
         done = guest.sh(f"ssh {SSH} localhost 'echo in; ipcs; ipcmk -Q || ipcmk -S 1 || ipcmk -M 4096'", user=True, check=False)
@@ -237,5 +260,6 @@ def test_upgrading_and_removing(guest):
     eventually(lambda: unit(guest, "ActiveState") == "inactive")
     guest.sh("dpkg --install /srv/keyspan.deb; systemctl start keyspan")
     assert sees(guest.sh("keyspan run -- ipcs").stdout) == {"cluster"}
-    guest.sh("dpkg --purge keyspan")
+    guest.sh("systemctl start ssh; dpkg --purge keyspan")
+    assert "keyspan" not in guest.sh("cat /proc/$(systemctl show --value -p MainPID ssh)/maps").stdout
     assert guest.sh("find /etc /usr/bin /usr/sbin /usr/lib /usr/share /var/lib -maxdepth 4 -name '*keyspan*'").stdout == ""

@@ -16,6 +16,7 @@
 
 #include "cli/doctor/doctor.h"
 #include "cli/files.h"
+#include "os/proc.h"
 #include "pager/page_refs.h"
 #include "warden/warden.h"
 
@@ -52,6 +53,12 @@ bool is_static_program(const std::string& path) {
   return true;
 }
 
+bool sshd_has_its_library() {
+  pid_t sshd = 0;
+  std::ifstream("/run/sshd.pid") >> sshd;
+  return os::read_proc(sshd, "maps").find("/libkeyspan-sshd.so") != std::string::npos;
+}
+
 // A directory service may list no accounts, so /etc/shells counts too.
 void check_login_shells() {
   std::set<std::string> shells;
@@ -60,10 +67,10 @@ void check_login_shells() {
   }
   while (const char* shell = getusershell()) shells.insert(shell);
   std::erase_if(shells, std::not_fn(is_static_program));
-  if (!shells.empty()) {
+  if (!shells.empty() && !sshd_has_its_library()) {
     throw Warning(
         fmt::format("an ssh session whose shell is {} stays outside Keyspan and gets this machine's own "
-                    "objects; give its users a dynamically linked shell",
+                    "objects, since sshd does not run with libkeyspan-sshd.so; `systemctl restart ssh`",
                     fmt::join(shells, " or ")));
   }
 }

@@ -2,17 +2,16 @@
 // (packaging/sshd.conf), or a task with the environment of a program that is. Before main, the process starts
 // again through `keyspan login`, as the same file with the same arguments.
 
-#define _GNU_SOURCE
 #include <dlfcn.h>
 #include <err.h>
-#include <libgen.h>
 #include <limits.h>
-#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
 
-enum { kExitKeyspanFailed = 125, kOwnWords = 4 };
+#include "restart.h"
+
+enum { kExitKeyspanFailed = 125 };
 
 static const char kPreload[] = "LD_PRELOAD=";
 
@@ -31,24 +30,15 @@ static void forget(const char* library) {
   *kept = NULL;
 }
 
-__attribute__((constructor)) static void log_in(int argc, char** argv) {
+__attribute__((constructor)) static void start_again(int argc __attribute__((unused)), char** argv) {
   Dl_info self;
-  char library[PATH_MAX];
   char program[PATH_MAX];
-  char* keyspan = NULL;
-  char** words = (char**)calloc(kOwnWords + argc + 1, sizeof *words);
-  if (words == NULL || dladdr((void*)log_in, &self) == 0 || realpath(self.dli_fname, library) == NULL ||
-      realpath("/proc/self/exe", program) == NULL ||
-      asprintf(&keyspan, "%s/bin/keyspan", dirname(dirname(library))) < 0) {
+  const char* keyspan = find_keyspan();
+  if (keyspan == NULL || dladdr((void*)start_again, &self) == 0 ||
+      realpath("/proc/self/exe", program) == NULL)
     err(kExitKeyspanFailed, "cannot find Keyspan");
-  }
   forget(self.dli_fname);
-  if (strcmp(program, keyspan) != 0) {
-    char* const own[kOwnWords] = {keyspan, "login", "--", program};
-    for (int i = 0; i < kOwnWords + argc; ++i) words[i] = i < kOwnWords ? own[i] : argv[i - kOwnWords];
-    execv(keyspan, words);
-    err(kExitKeyspanFailed, "cannot start %s", keyspan);
-  }
-  free(keyspan);
-  free((void*)words);
+  if (strcmp(program, keyspan) == 0) return;
+  log_in(keyspan, program, argv, environ);
+  err(kExitKeyspanFailed, "cannot start %s", keyspan);
 }
