@@ -12,7 +12,8 @@ namespace {
 
 using Json = admin::Server::Json;
 
-constexpr Duration kPagePatience = 300ms;
+constexpr int kPagePatienceMs = 300;  // unless the asker names another
+constexpr int kMostPatienceMs = 60'000;
 
 const char* state_of(const Member& member) {
   if (member.incarnation == kNoIncarnation) return "expelled";
@@ -128,7 +129,9 @@ void administer(Agent& agent, const Json& request, const admin::Server::Reply& r
   if (command == "objects" || command == "pages") {
     if (!agent.serving()) throw std::runtime_error("this node is not serving: see `keyspan status`");
     const auto send = [&node, reply](const auto& found) { reply(describe(found, node.map())); };
-    return command == "objects" ? node.caller()->inspect(send) : node.cache().inspect(kPagePatience, send);
+    if (command == "objects") return node.caller()->inspect(send);
+    const int patience = std::clamp(request.value("patience_ms", kPagePatienceMs), 0, kMostPatienceMs);
+    return node.cache().inspect(patience * 1ms, send);
   }
 
   if (command == "drain") {

@@ -7,7 +7,7 @@
 namespace keyspan::cli {
 namespace {
 
-constexpr auto kPatience = std::chrono::seconds(2);
+constexpr auto kAgentPatience = std::chrono::seconds(2);  // on top of its wait for the shards
 
 void name_segments(const Json& objects, Json& pages) {
   std::map<uint64_t, const Json*> segments;
@@ -33,10 +33,11 @@ Table::Row row_for(const Json& entry, std::initializer_list<std::string> rest) {
 }  // namespace
 
 // Status is wanted most when something is broken, so whatever does not answer is left out.
-Json ask_pages(const std::filesystem::path& run_dir) {
+Json ask_pages(const std::filesystem::path& run_dir, std::chrono::milliseconds patience) {
   Json pages;
   try {
-    pages = ask_agent(run_dir, {{"command", "pages"}}, kPatience);
+    pages = ask_agent(run_dir, {{"command", "pages"}, {"patience_ms", patience.count()}},
+                      patience + kAgentPatience);
     if (!pages.at("lost").empty() || !pages.at("hot").empty()) {
       name_segments(ask_objects(run_dir), pages);
     }

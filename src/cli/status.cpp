@@ -69,10 +69,16 @@ void print(const Json& status) {
   print_pages(status.at("pages"));
 }
 
+// A slow or lossy network is waited for. A cut that is already known is not.
+std::chrono::milliseconds patience_for_pages(const Json& status) {
+  const bool cut = status.at("leader").is_null() || status.at("shards").at("waiting") != 0;
+  return cut ? kBriefPatience : std::chrono::seconds(5);
+}
+
 void show_status(const Options& options) {
   const std::filesystem::path agent = options.target.run_dir();
   Json status = ask_agent(agent, {{"command", "status"}});
-  status["pages"] = ask_pages(agent);
+  status["pages"] = ask_pages(agent, patience_for_pages(status));
   if (!options.target.cluster_dir.empty())
     add_local_processes(LocalCluster::open(options.target.cluster_dir), status);
   if (options.json) {

@@ -143,7 +143,7 @@ void show_top(const Options& options) {
     std::this_thread::sleep_for(std::chrono::duration<double>(options.interval));
     Sample after(agent);
     Json top = compare(before, after);
-    top["pages"] = ask_pages(agent);
+    top["pages"] = ask_pages(agent, kBriefPatience);
     before = std::move(after);
     if (options.json) return fmt::print("{}\n", top.dump(2));
     if (live) fmt::print("\033[H\033[J");

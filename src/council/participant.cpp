@@ -164,6 +164,18 @@ class Participant::Impl {
     tenant_.step();
     steward_.step();
     if (forces_left_ > 0 && context_.now() >= force_at_) send_force();
+    if (context_.now() >= detours_at_) offer_detours();
+  }
+
+  // Voters that are cut from each other can still elect a leader through the other members.
+  void offer_detours() {
+    detours_at_ = context_.now() + kElectionTimeout;
+    const Voters& voters = raft_.log().voters();
+    if (tenant_.leader() || !has_voter(voters, context_.self.node)) return;
+    go_between_ = watcher_of(tenant_.map(), go_between_);
+    const Member* via = tenant_.map().find(go_between_);
+    if (via == nullptr) return;
+    for (const Voter& voter : voters) context_.post.offer_detour(voter.address, via->address);
   }
 
   void step_raft() {
@@ -192,6 +204,8 @@ class Participant::Impl {
   int forces_left_ = 0;
   Time force_at_ = kLongAgo;
   Time relay_at_ = kLongAgo;
+  Time detours_at_ = kLongAgo;
+  NodeId go_between_ = context_.self.node;
 };
 
 Participant::Participant(const Identity& identity, std::vector<Address> council, const Settings& settings,

@@ -87,6 +87,11 @@ void Post::relay(const Address& from, const Address& to, const Message& message)
   transmit(to, encode(Message(Relayed{from, to, false, encode(message)})));
 }
 
+void Post::offer_detour(const Address& to, const Address& via) {
+  if (to == self_ || via == self_ || via == to) return;
+  transmit(via, encode(Message(Relayed{self_, to, false, encode(Message(Beat{}))})));
+}
+
 bool Post::hears_directly(const Detour& detour) const {
   return clock_.now() - detour.heard_directly_at < kDetourTime / 2;
 }

@@ -39,6 +39,9 @@ class Post {
   // The third node through which `to` is reached, if the direct path is broken.
   std::optional<Address> detour(const Address& to) const;
 
+  // Lets `to` learn of a way back through `via`, should the direct path be broken.
+  void offer_detour(const Address& to, const Address& via);
+
   // Passes on a message from `from`, which has no path to `to`.
   void relay(const Address& from, const Address& to, const Message& message);
 

@@ -39,6 +39,7 @@ void Fetcher::fault(const Fault& fault) {
   const unsigned place = place_of(fault.page);
   const bool hit = holding.allowing(fault.access).has(place);
   Thread& thread = thread_of(fault);
+  forget_old_writes(thread);
   const std::optional<Habits::Guess> habit = habits_.follow(fault, holding.held.has(place), clock_.now());
   // A fault that only measures a run tells a scan nothing.
   if (hit && std::exchange(thread.stop, {}) == std::pair(fault.segment, fault.page) &&
@@ -102,7 +103,6 @@ void Fetcher::forget_thread(uint32_t thread) {
 }
 
 Scan& Fetcher::follow(Thread& thread, const Fault& fault, bool covered) {
-  forget_old_writes(thread);
   Scan& scan = thread.scans.follow(fault, covered);
   scan.active(clock_.now(), thread.released);
   return scan;

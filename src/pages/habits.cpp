@@ -29,8 +29,11 @@ constexpr uint64_t kPrecision = 16;
 // Runs of equal size differ by a page if they are not aligned.
 bool Habits::Habit::steady() const {
   const auto [shorter, longer] = std::minmax(last, before);
-  return shorter != 0 && longer - shorter <= 1 + shorter / kPrecision;
+  return !rough && shorter != 0 && longer - shorter <= 1 + shorter / kPrecision;
 }
+
+// A run that ended well before it was expected to has not been measured closely.
+bool Habits::Run::is_rough() const { return mapped > length + 1 + length / kPrecision; }
 
 // A thread may read a little ahead of its writing, or read a whole tile first.
 bool Habits::Run::reaches(const Fault& fault) const {
@@ -71,10 +74,11 @@ std::optional<Habits::Guess> Habits::follow(const Fault& fault, bool held, Time 
   if (new_spell || !run.reaches(fault)) {
     const uint64_t least = run.earlier + 1 < kMostShortRuns ? kShortest : kShortRun;
     if (new_spell || (run.lesson() >= least && run.mapped < kLongest)) {
-      run = {.habit = {run.lesson(), run.habit.last},
+      run = {.habit = {run.lesson(), run.habit.last, run.is_rough() || run.follows_rough},
              .first = fault.page,
              .earlier = new_spell ? 0 : run.earlier + 1,
-             .fetched = !held};
+             .fetched = !held,
+             .follows_rough = run.is_rough()};
     } else {
       run.broken = true;
     }

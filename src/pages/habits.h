@@ -46,6 +46,7 @@ class Habits {
   struct Habit {
     uint64_t last = 0;    // the length of the run before, if that was of a habit's size
     uint64_t before = 0;  // and of the one before that
+    bool rough = false;   // one of the two may have been much longer
 
     bool steady() const;
     uint64_t most() const { return steady() ? std::max(last, before) : last; }
@@ -62,9 +63,11 @@ class Habits {
     bool fetched = false;  // the node had no copy of the first page
     bool broken = false;   // the rest of the spell is left to scans
     bool released = false;
+    bool follows_rough = false;
     Time at;
 
     uint64_t lesson() const { return broken || length < kShortest ? 0 : length; }
+    bool is_rough() const;
     bool reaches(const Fault& fault) const;
     std::optional<Guess> guess(const Fault& fault) const;
     uint64_t stop_after(uint64_t offset) const;

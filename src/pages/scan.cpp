@@ -73,7 +73,11 @@ bool Scan::follow(const Fault& fault, bool covered) {
   if (!(strided() ? follow_rows(fault.page, covered) : follow_run(fault.page, covered))) return false;
   before += row_before * (width_ - width_before);  // wider rows behind it are no progress
   writing_.crossed_rows |= row_ != row_before && writing_.here;
-  note_access(fault, std::max(progress(fault.page), before) - before);
+  uint64_t passed = std::max(progress(fault.page), before) - before;
+  if (stride_ > 0) passed = std::min(passed, fault.page - std::min(fault.page, last_));  // rows may overlap
+  // Rows learnt from reading reach further than this spell of writing can have come.
+  if (strided() && writing_.proven() && passed > writing_.pages + width_ + kSlack) writing_ = {};
+  note_access(fault, passed);
   last_ = fault.page;
   paused_ = false;
   return true;

@@ -141,6 +141,19 @@ void connected_majority_is_never_expelled(Simulation& sim) {
   crew.finish();
 }
 
+// No two voters have a direct path, and an outage has ended the last leader and every detour.
+void voters_elect_through_other_members(Simulation& sim) {
+  Stage s(sim);
+  Process& caller = s.stranger();
+  const int32_t set = s.make_set(caller, 3);
+  const Action heal = s.faults.outage();
+  for (int voter : {0, 1, 2}) s.faults.cut({voter}, {(voter + 1) % 3}, true);
+  sim.run_for(5s);
+  heal();
+  s.await([&] { return caller.can_act(); });
+  s.expect(s.call(caller, get_value(set, 0)).value == 3);
+}
+
 // Neither the dead voter nor its successor ever returns. The other two are a quorum throughout.
 void newcomer_dies_for_good_as_it_is_seated(Simulation& sim) {
   Stage s(sim);
@@ -169,6 +182,7 @@ std::vector<Scenario> cut_scenarios() {
       {"leaders-only-friend-is-blamed", leaders_only_friend_is_blamed},
       {"firewall-between-two-nodes-is-bypassed", firewall_between_two_nodes_is_bypassed},
       {"connected-majority-is-never-expelled", connected_majority_is_never_expelled},
+      {"voters-elect-through-other-members", voters_elect_through_other_members},
       {"newcomer-dies-for-good-as-it-is-seated", newcomer_dies_for_good_as_it_is_seated},
   };
 }

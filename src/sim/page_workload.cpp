@@ -7,6 +7,7 @@
 #include "base/probe.h"
 #include "pages/test_journeys.h"
 #include "sim/workload.h"
+#include "sim/write_ahead.h"
 
 namespace keyspan::sim {
 namespace {
@@ -18,7 +19,6 @@ using pages::PageIndex;
 constexpr std::array<size_t, 4> kOffsets{0, 1000, 2504, kPageSize - 8};
 constexpr int32_t kCounterOffset = 8;
 constexpr Duration kSavedAfter = 1s;  // of calm: covers 200 ms of quiet and a slow network
-constexpr size_t kShortestSweep = 8;
 constexpr Duration kSweepEvery = 100ms;
 
 class PageWorkload final : public Workload {
@@ -101,16 +101,19 @@ class PageWorkload final : public Workload {
     std::set<uint64_t> drawn;
   };
 
-  void begin_write(const Process& process, PageIndex page) {
+  void begin_access(const Process& process, PageIndex page, Access access) {
+    bounds_[&process].begin(page, access, sim_.now(), at_risk_[process.programs().incarnation()]);
+    if (access == Access::Read) return;
     Writer& writer = writers_[process.programs().incarnation()];
     writer.programs = &process.programs();
     writer.last_write = sim_.now();
     writer.trying.push_back(&process);
     writer.pages.insert(page);
-    ever_written_[process.programs().incarnation()].insert(page);
   }
 
-  void end_write(const Process& process) {
+  void end_access(const Process& process, Access access) {
+    bounds_.at(&process).end(sim_.now());
+    if (access == Access::Read) return;
     Writer& writer = writers_.at(process.programs().incarnation());
     writer.last_write = sim_.now();
     std::erase(writer.trying, &process);
@@ -121,13 +124,12 @@ class PageWorkload final : public Workload {
     Counter& counter = counters_[page];
     const Instant began = sim_.now();
     const uint64_t least = counter.reached;
-    if (adds) {
-      ++counter.begun;
-      begin_write(process, page);
-    }
+    const Access access = adds ? Access::Write : Access::Read;
+    if (adds) ++counter.begun;
+    begin_access(process, page, access);
     pages::Journey journey = pages::fetch_and_add(kCounterOffset, adds ? 1 : 0);
     const Process::Outcome outcome = co_await process.execute(segment, page, std::move(journey));
-    if (adds) end_write(process);
+    end_access(process, access);
     if (!outcome) co_return check_loss(process, page, began);
     const uint64_t found = outcome->general[0];
     const uint64_t left = found + (adds ? 1 : 0);
@@ -138,10 +140,10 @@ class PageWorkload final : public Workload {
   }
 
   Task touch(Process& process, SegmentInfo segment, PageIndex page, Access access) {
-    if (access == Access::Write) begin_write(process, page);
+    begin_access(process, page, access);
     const Instant began = sim_.now();
     char* bytes = co_await process.touch(segment, page, access);
-    if (access == Access::Write) end_write(process);
+    end_access(process, access);
     if (bytes == nullptr) co_return check_loss(process, page, began);
 
     auto& words = truth_[page];
@@ -158,18 +160,6 @@ class PageWorkload final : public Workload {
     sim_.trace(Verbosity::Calls, "{} stores {} in page {}", process.name(), words[i], page);
   }
 
-  // Write rights are taken only ahead of a sweep, and no further than the node has ever written. The busy
-  // pages are evenly spaced, so a sweep from one of them may look like a row of a strided one. After earlier
-  // sweeps, one write is enough.
-  bool is_just_ahead(Incarnation incarnation, const Writer& writer, PageIndex page) const {
-    const size_t reach = ever_written_.at(incarnation).size();
-    if (reach < kShortestSweep) return false;
-    const PageIndex stride = page_count_ / 3;
-    return std::ranges::any_of(writer.pages, [&](PageIndex written) {
-      return (page % stride + stride - written % stride) % stride <= reach;
-    });
-  }
-
   void check_loss(const Process& process, PageIndex page, Instant began) const {
     if (cluster_.audit().pages_lost() || cluster_.audit().objects_lost()) return;
     bool has_cause = began < last_return_;
@@ -177,7 +167,7 @@ class PageWorkload final : public Workload {
     for (const auto& [incarnation, writer] : writers_) {
       if (cluster_.map().standing({incarnation, writer.programs->agent().id()}) != Standing::Expelled)
         continue;
-      has_cause |= writer.pages.contains(page) || is_just_ahead(incarnation, writer, page);
+      has_cause |= at_risk_.at(incarnation).contains(page);
       was_touched |= writer.pages.contains(page);
     }
     sim_.require(has_cause, "pages: {} got SIGBUS on page {}, which no expelled node had out for writing",
@@ -188,12 +178,16 @@ class PageWorkload final : public Workload {
 
   // A releasing call. Under the stronger policy, what the node wrote before it can no longer be lost.
   Task publish(Process& process) {
+    bounds_[&process].release();
     const Instant began = sim_.now();
     const sysv::Result result = co_await process.call(operate(set_, op(0, 1, SEM_UNDO)));
     if (result.value != 0) co_return unexpected(process, "pages: a releasing semop", result);
     const auto writer = writers_.find(process.programs().incarnation());
     if (!cluster_.map().settings.save_before_release || writer == writers_.end()) co_return;
-    if (writer->second.trying.empty() && writer->second.last_write <= began) writers_.erase(writer);
+    if (writer->second.trying.empty() && writer->second.last_write <= began) {
+      at_risk_.erase(writer->first);
+      writers_.erase(writer);
+    }
   }
 
   // Forgets the writers that have had time to save their pages, or to hand them back.
@@ -207,6 +201,7 @@ class PageWorkload final : public Workload {
       const bool saved = writer.programs->agent().alive() && writer.last_write < sim_.now() - kSavedAfter &&
                          std::ranges::none_of(writer.trying, is_recent);
       if (saved && writer.programs->ended()) last_return_ = sim_.now();
+      if (saved) at_risk_.erase(entry.first);
       return saved;
     });
   }
@@ -235,7 +230,8 @@ class PageWorkload final : public Workload {
   std::map<PageIndex, std::array<uint64_t, kOffsets.size()>> truth_;
   std::map<PageIndex, Counter> counters_;
   std::map<Incarnation, Writer> writers_;
-  std::map<Incarnation, std::set<PageIndex>> ever_written_;
+  std::map<Incarnation, PagesAtRisk> at_risk_;
+  std::map<const Process*, WriteAheadBound> bounds_;
   Instant last_return_{};  // an access that began before a hand-back may still fail
 };
 

@@ -23,6 +23,7 @@ std::vector<Scenario> failover_scenarios();
 std::vector<Scenario> lease_scenarios();
 std::vector<Scenario> page_scenarios();
 std::vector<Scenario> sleeper_scenarios();
+std::vector<Scenario> sweep_scenarios();
 
 struct Fleet {
   int nodes = 0;

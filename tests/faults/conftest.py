@@ -49,13 +49,9 @@ class Scenario(Recording):
         return wait_for("a status", lambda: status_from(self.cluster, self.witness(*not_from)))
 
     def pages_of_every_shard(self):
-        """`keyspan status` leaves out the shards that answer late, and counts them."""
-
-        def whole():
-            pages = self.status()["pages"]
-            return pages if pages["silent_shards"] == 0 else None
-
-        return wait_for("an answer from every page shard", whole)
+        pages = self.status()["pages"]
+        assert pages["silent_shards"] == 0
+        return pages
 
     def leader(self):
         return leader(self.cluster, self.witness())

@@ -1,0 +1,57 @@
+// Patterns of access that look like a sweep to write ahead of, and are not.
+
+#include "pages/test_cluster.h"
+
+namespace keyspan::pages {
+namespace {
+
+struct PagesAtRisk : testing::Test {
+  void write(PageIndex first, uint64_t count) {
+    for (PageIndex page = first; page < first + count; ++page) cluster.store(0, segment, page, 1);
+  }
+
+  uint64_t lost_in_a_crash() {
+    cluster.expel(0);
+    cluster.run_for(1ms);
+    return cluster.inspect(1).lost_pages;
+  }
+
+  TestCluster cluster{3};
+  SegmentId segment = cluster.add_segment(10'000);
+};
+
+TEST_F(PagesAtRisk, ASweepThatEndsEarlyIsNotTakenForOneOfTheLengthAtWhichItWasLastSeen) {
+  PageIndex first = 0;
+  for (const uint64_t length : {50, 27, 15}) {
+    write(first += 1000, length);
+    cluster.save(0);
+  }
+  write(9000, 1);
+  EXPECT_EQ(lost_in_a_crash(), 1);
+}
+
+TEST_F(PagesAtRisk, AFarReadAlongOldRowsTakesNoWriteRights) {
+  for (PageIndex row = 0; row < 18; ++row) cluster.load(0, segment, row * 16);
+  write(0, 15);
+  write(240, 18);
+  cluster.load(0, segment, 387);
+  cluster.run_for(1ms);
+  EXPECT_NE(cluster.nodes[0].cache.right(segment, 388), Access::Write);
+}
+
+TEST_F(PagesAtRisk, AWriteWhereAReleasedSweepLastFaultedDoesNotReviveIt) {
+  for (PageIndex page = 8; page < 19; ++page) {
+    const PageIndex first = page * 300;
+    cluster.nodes[0].cache.forget_thread(1);
+    write(first, 19);
+    cluster.save(0);
+    cluster.run_for(1ms);
+    write(first + page, 1);
+    write(first + page + 3, 1);
+    cluster.run_for(1ms);
+    EXPECT_NE(cluster.nodes[0].cache.right(segment, first + page + 4), Access::Write) << page;
+  }
+}
+
+}  // namespace
+}  // namespace keyspan::pages
