@@ -12,6 +12,7 @@
 
 #include "shim/agent.h"
 #include "shim/kernel.h"
+#include "shim/own_area.h"
 #include "warden/entry_protocol.h"
 
 namespace keyspan::shim {
@@ -39,8 +40,8 @@ constinit thread_local bool has_called = false;
 Seats* seats() {
   Seats* known = the_seats.load(std::memory_order_acquire);
   if (known != nullptr) return known;
-  const long made =
-      raw(SYS_mmap, nullptr, sizeof(Seats), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  const long made = raw(SYS_mmap, own_address(sizeof(Seats)), sizeof(Seats), PROT_READ | PROT_WRITE,
+                        MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (failed(made)) return nullptr;
   raw(SYS_madvise, made, sizeof(Seats), MADV_WIPEONFORK);
   if (!the_seats.compare_exchange_strong(known, reinterpret_cast<Seats*>(made))) {
@@ -125,7 +126,8 @@ uint64_t image_of(Seats& seats) {
 template <class T>
 T* map(int descriptor, size_t size) {
   if (descriptor < 0) return nullptr;
-  const long start = raw(SYS_mmap, nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+  const long start =
+      raw(SYS_mmap, own_address(size), size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
   raw(SYS_close, descriptor);
   if (failed(start)) return nullptr;
   raw(SYS_madvise, start, size, MADV_DONTFORK);

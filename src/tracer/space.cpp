@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <sys/uio.h>
 
+#include "shim/own_area.h"
 #include "shim/visit.h"
 
 asm(".pushsection .rodata\n"
@@ -18,7 +19,8 @@ namespace keyspan::tracer {
 namespace {
 
 programs::SystemCall map(long size) {
-  return {SYS_mmap, {0, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0}};
+  const auto hint = static_cast<long>(shim::own_address(size));
+  return {SYS_mmap, {hint, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0}};
 }
 
 // Above a stack's top, for its stamp.

@@ -14,6 +14,8 @@
 
 #include "harness/ipc.h"
 
+enum { kHoleSize = 64 << 20 };
+
 // Party 1 attaches a segment of three pages, and gets the middle one.
 static char* middle_page(int segment) { return (char*)AT(1, attach(segment, 0)) + PAGE; }
 
@@ -66,6 +68,17 @@ CASE(mappings, both_views_of_mremap_dontunmap_follow) {
   EQ(AT(1, load(memory) + load(second)), 2);
   AT(1, store(second, 2));
   EQ(load(memory), 2);
+}
+
+// In a new program, so that this is its first call.
+HELPER(attach_in_a_hole) {
+  char* hole = mmap(NULL, kHoleSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  return munmap(hole, kHoleSize) != 0 || shmat(argument, hole, 0) != hole;
+}
+
+CASE(mappings, an_address_that_was_just_free) {
+  int segment = new_segment(kHoleSize);
+  EQ(reap(SPAWN(1, exec_helper("", "attach_in_a_hole", segment))), 0);
 }
 
 CASE(mappings, advice_keeps_every_view_coherent) {

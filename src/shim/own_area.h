@@ -1,0 +1,22 @@
+#pragma once
+
+// Where Keyspan asks for its own mappings in a program. Left to choose, the kernel would put them in the hole
+// that the program has just found, with mmap and munmap, for a segment.
+
+#include <atomic>
+#include <cstdint>
+
+namespace keyspan::shim {
+
+// A hint for mmap, between the executable and the libraries. It is as random as the caller's own address.
+inline uintptr_t own_address(uint64_t size) {
+  constexpr uintptr_t kStart = 0x6b00'0000'0000;
+  constexpr uint64_t kExtent = uint64_t{1} << 40;
+  constexpr uint64_t kPage = 4096;
+  static constinit std::atomic<uint64_t> pages = 0;
+  const uint64_t first =
+      reinterpret_cast<uintptr_t>(&pages) / kPage + pages.fetch_add((size + kPage - 1) / kPage);
+  return kStart + first * kPage % kExtent;
+}
+
+}  // namespace keyspan::shim
