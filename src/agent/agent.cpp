@@ -84,6 +84,8 @@ void Agent::on_admitted(PidRange pids, Time lease_end) {
   server_ = std::make_unique<programs::Server>(
       loop_, *node_.caller(), settings, run_dir_, pids,
       programs::Namespaces{warden_->pid_namespace(), warden_->ipc_namespace(), warden_->node_proc()});
+  devices_ = std::make_unique<devices::Translator>(loop_, *node_.caller(), run_dir_);
+  server_->set_device_finder(std::bind_front(&devices::Translator::translate, devices_.get()));
   server_->set_signal_router(std::bind_front(&RemoteKill::send, &remote_kill_));
   pager_.begin(*server_, *node_.caller());
   follow_drain();
@@ -172,6 +174,7 @@ void Agent::on_programs_gone(const std::string& why) {
 void Agent::end_incarnation() {
   pager_.end();
   server_.reset();
+  devices_.reset();
   warden_.reset();
   node_.programs_gone();
   killing_ = programs_gone_ = false;

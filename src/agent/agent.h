@@ -8,6 +8,7 @@
 #include "agent/remote_kill.h"
 #include "agent/remote_wake.h"
 #include "agent/roll_call.h"
+#include "devices/translator.h"
 #include "disk/record_file.h"
 #include "node/node.h"
 #include "os/event_loop.h"
@@ -70,6 +71,7 @@ class Agent final : public os::Task, node::Host {
   RemoteWake remote_wake_{node_, pager_};
   RollCall roll_call_;
 
+  std::unique_ptr<devices::Translator> devices_;
   std::unique_ptr<programs::Server> server_;
   std::unique_ptr<warden::Warden> warden_;  // last, so that the programs die before what serves them
   bool killing_ = false;

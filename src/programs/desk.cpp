@@ -177,6 +177,8 @@ void Desk::start(Thread& thread, Time now) {
       waker_.flush();  // see may_signal
       lives_.set_executing(thread.process, frame.number != 0);
       return finish(thread, 0);
+    case Op::Device:
+      return find_device(thread, frame);
     case Op::Clone:
       lives_.adopt_children(thread.process, thread.host_tid);
       return finish(thread, 0);
@@ -188,6 +190,14 @@ void Desk::start(Thread& thread, Time now) {
     default:
       return forward(thread, frame);
   }
+}
+
+void Desk::find_device(Thread& thread, const Frame& frame) {
+  if (!find_device_) return finish(thread, -ENOSYS);
+  const uint32_t user = thread.subject.credentials.uid;
+  find_device_(thread.host_tid,
+               {static_cast<uint64_t>(frame.value), static_cast<uint32_t>(frame.flags), user}, frame.size,
+               finish_later(thread, user));
 }
 
 void Desk::forward(Thread& thread, const Frame& frame) {
@@ -232,13 +242,13 @@ void Desk::send_signal(Thread& thread, const Frame& frame) {
   caller_.when_settled([route = route_signal_, signal, done = finish_later(thread)] { route(signal, done); });
 }
 
-std::function<void(int)> Desk::finish_later(const Thread& thread) {
+std::function<void(int)> Desk::finish_later(const Thread& thread, int64_t success) {
   return [self = std::weak_ptr(self_), key = Key{thread.process.id, thread.host_tid},
-          serial = thread.call->serial](int error) {
+          serial = thread.call->serial, success](int error) {
     const auto desk = self.lock();
     Thread* waiting = desk ? (*desk)->find(key) : nullptr;
     if (waiting != nullptr && waiting->call && waiting->call->serial == serial)
-      (*desk)->finish(*waiting, -error);
+      (*desk)->finish(*waiting, error != 0 ? -error : success);
   };
 }
 

@@ -31,6 +31,7 @@ class Desk final : public ProcessObserver, private sysv::Waiter {
   void notice_stop(int32_t pid, std::function<void()> done);
 
   void set_frozen(bool frozen) { frozen_until_ = frozen ? kNever : clock_.now() + kThawTime; }
+  void set_device_finder(DeviceFinder finder) { find_device_ = std::move(finder); }
   void set_signal_router(SignalRouter router) { route_signal_ = std::move(router); }
   const CallStats& stats() const { return stats_; }
 
@@ -52,9 +53,10 @@ class Desk final : public ProcessObserver, private sysv::Waiter {
   void dismiss_all(ProcessId process);
 
   void start(Thread& thread, Time now);
+  void find_device(Thread& thread, const Frame& frame);
   void forward(Thread& thread, const Frame& frame);
   void send_signal(Thread& thread, const Frame& frame);
-  std::function<void(int error)> finish_later(const Thread& thread);
+  std::function<void(int error)> finish_later(const Thread& thread, int64_t success = 0);
   void attend(Thread& thread, Time now);
   void interrupt(Thread& thread);
   Thread* sweep_one();  // null unless it has found a thread that lives
@@ -71,6 +73,7 @@ class Desk final : public ProcessObserver, private sysv::Waiter {
   const CallLimits limits_;
   Switchboard switchboard_;
   SignalRouter route_signal_;
+  DeviceFinder find_device_;
 
   absl::btree_map<Key, std::unique_ptr<Thread>> threads_;
   Waker waker_;  // ends before the slots do

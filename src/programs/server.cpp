@@ -172,6 +172,8 @@ void Server::when_settled(std::function<void()> done) {
 }
 
 void Server::set_frozen(bool frozen) { parts_->desk.set_frozen(frozen); }
+void Server::set_device_finder(DeviceFinder finder) { parts_->desk.set_device_finder(std::move(finder)); }
+
 void Server::set_signal_router(SignalRouter router) { parts_->desk.set_signal_router(std::move(router)); }
 
 void Server::deliver(const Signal& signal, std::function<void(int error)> done) {

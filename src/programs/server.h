@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 
+#include "devices/table.h"
 #include "model/cluster_map.h"
 #include "os/event_loop.h"
 #include "programs/call_stats.h"
@@ -65,6 +66,10 @@ struct Signal {
 // Takes a signal to its target's node, and calls `done` exactly once with 0 or an errno.
 using SignalRouter = std::function<void(const Signal&, std::function<void(int error)> done)>;
 
+// Finds the cluster's number for a device that a thread has met, and calls `done` with 0 or an errno.
+using DeviceFinder = std::function<void(pid_t host_tid, const devices::Name&, uint64_t mount,
+                                        std::function<void(int error)> done)>;
+
 // Serves the programs of one incarnation: takes calls from their slots to the Caller, and follows their
 // lives. It adds itself to the loop as a task. The calling thread must be in the node's IPC namespace.
 // The Caller must not deliver a result once the server is destroyed.
@@ -106,6 +111,8 @@ class Server {
 
   // Without a router, pids of other nodes give ESRCH.
   void set_signal_router(SignalRouter router);
+
+  void set_device_finder(DeviceFinder finder);
 
   // Sends a signal from another node to one of this node's processes. `done` gets 0 or an errno, unless the
   // server is destroyed first.

@@ -51,6 +51,7 @@ enum class Op : uint32_t {
   Reaped,    // a child has ended: answer once its exit step is confirmed
   Exec,      // number: 1 before execve, 0 after it has failed
   Clone,     // before and after making a process with CLONE_SYSVSEM
+  Device,    // flags: a device; value, size: its mount's two ids. See devices/table.h; the result is the user
   Unshare,   // after unshare(CLONE_SYSVSEM)
 };
 

@@ -8,6 +8,7 @@
 
 #include "shim/exchange.h"
 #include "shim/lock_limit.h"
+#include "shim/ftok.h"
 #include "shim/own_memory.h"
 
 namespace keyspan::shim {
@@ -39,6 +40,8 @@ long cancellable_call(long number, Arguments... arguments) {
 }  // namespace
 
 long perform_blocked(const SystemCall& call, SignalHold& signals) {
+  if (call.number == SYS_semget || call.number == SYS_msgget || call.number == SYS_shmget)
+    review_key(call.arguments[0], signals);
   Seat* seat = take_seat(Need::Essential);
   if (seat == nullptr) return -ENOMEM;
   if (exceeds_lock_limit(call, signals)) return -ENOMEM;

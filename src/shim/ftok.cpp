@@ -7,76 +7,43 @@
 #include <climits>
 #include <cstring>
 
+#include "devices/path_hash.h"
 #include "shim/agent.h"
 #include "shim/exchange.h"
 #include "shim/kernel.h"
-#include "shim/mounts.h"
-#include "sysv/sighting.h"
 
 namespace keyspan::shim {
 namespace {
 
+using devices::PathHash;
 using sysv::Sighting;
 
-// Hashes a path that comes in parts, whatever slashes they have to spare. The root is 0.
-class PathHash {
- public:
-  PathHash& add(std::string_view part) {
-    bool starts_name = true;
-    for (const char letter : part) {
-      if (letter != '/' && starts_name) leaf_ = mix(0, '/'), whole_ = mix(whole_, '/');
-      if (letter != '/') leaf_ = mix(leaf_, letter), whole_ = mix(whole_, letter);
-      starts_name = letter == '/';
-    }
-    return *this;
-  }
-  uint64_t whole() const { return whole_; }
-  uint64_t leaf() const { return leaf_; }
-
- private:
-  static uint64_t mix(uint64_t hash, uint8_t letter) {
-    hash = (hash + letter + 1) * 0x9e3779b97f4a7c15;
-    return hash ^ hash >> 29;
-  }
-
-  uint64_t whole_ = 0;
-  uint64_t leaf_ = 0;
+// One of the last files that the program passed to stat. Threads may spoil each other's, which costs at most
+// a warning.
+struct Clue {
+  Sighting sighting;  // without its paths
+  int folder;
+  char path[252];  // empty if it was too long
 };
 
-uint64_t name_of(std::string_view kind, std::string_view text) {
-  return PathHash().add(kind).add(text).whole();
-}
+constinit Clue clues[4] = {};
+constinit std::atomic<uint32_t> clues_noted = 0;
+constinit std::atomic<uint32_t> last_from_ftok = 0;  // without the project
+constinit std::atomic<bool> has_warned = false;
 
 // Many files have the same whole second.
 uint64_t instant(const statx_timestamp& time) {
   return time.tv_nsec == 0 ? 0 : time.tv_sec * 1'000'000'000 + time.tv_nsec;
 }
 
-bool is_local(std::string_view type) {
-  static constexpr char kTypes[][9] = {"ext2",  "ext3",    "ext4",     "xfs",   "btrfs",
-                                       "zfs",   "f2fs",    "vfat",     "tmpfs", "devtmpfs",
-                                       "ramfs", "overlay", "squashfs", "erofs", "proc"};
-  return std::ranges::any_of(kTypes, [&](const char* local) { return type == local; });
-}
-
-void describe_mount(const Mount& mount, std::string_view path, Sighting& sighting) {
-  if (is_local(mount.type)) {
-    sighting.reach = Sighting::Reach::Local;
-    return;
-  }
-  sighting.mount_point = name_of("mounted at", mount.point);
-  std::string_view folder = mount.source;  // on the server, if it is SERVER:/FOLDER
-  const size_t colon = folder.rfind(':');
-  const bool has_folder = colon != folder.npos;
-  if (has_folder || !mount.type.starts_with("fuse")) {
-    sighting.reach = Sighting::Reach::Named;
-    sighting.source = name_of(mount.type, mount.source);
-  }
-  folder.remove_prefix(has_folder ? colon + 1 : folder.size());
-  path.remove_prefix(std::min(mount.point.size(), path.size()));
-  const PathHash there = PathHash().add(folder).add(mount.root).add(path);
-  sighting.leaf = there.leaf();
-  if (has_folder) sighting.path_on_server = there.whole();
+Sighting glimpse(const struct statx& file, const devices::Place& place) {
+  return {.inode = file.stx_ino,
+          .number = place.number,
+          .reach = place.reach,
+          .doubtful = place.doubtful,
+          .device = uint64_t{place.machine} << 32 | device_of(file),
+          .born = (file.stx_mask & STATX_BTIME) != 0 ? instant(file.stx_btime) : 0,
+          .changed = instant(file.stx_ctime)};
 }
 
 // The path without links. Without /proc, as after chroot, the one that was given.
@@ -91,32 +58,36 @@ std::string_view real_path(int descriptor, const char* given, char (&buffer)[PAT
   return failed(size) ? std::string_view(given) : std::string_view(buffer, size);
 }
 
-long sight(const char* path, Sighting& sighting) {
-  const long descriptor = raw(SYS_open, path, O_PATH | O_CLOEXEC);
-  if (failed(descriptor)) return descriptor;
+long sight(int descriptor, const char* given, Sighting& sighting) {
   // A network file system's client must not answer from its cache: another may have seen a later change.
   struct statx file{};
-  const long error = raw(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC,
-                         STATX_INO | STATX_CTIME | STATX_BTIME | STATX_MNT_ID, &file);
+  if (const long error =
+          marked(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, kMountAndTimes, &file))
+    return error;
+  const devices::Place place = place_of({descriptor, "", AT_EMPTY_PATH}, file);
   char buffer[PATH_MAX];
-  const std::string_view real = real_path(descriptor, path, buffer);
-  raw(SYS_close, descriptor);
-  if (error != 0) return error;
-
-  sighting = {.inode = file.stx_ino,
-              .device = uint64_t{file.stx_dev_major} << 32 | file.stx_dev_minor,
-              .reach = Sighting::Reach::Unnamed,
-              .born = (file.stx_mask & STATX_BTIME) != 0 ? instant(file.stx_btime) : 0,
-              .changed = instant(file.stx_ctime),
-              .leaf = PathHash().add(real).leaf(),
-              .path = std::max<uint64_t>(PathHash().add(real).whole(), 1)};
-  MountTable table;
-  if (const std::optional<Mount> mount = table.find(file.stx_mnt_id)) describe_mount(*mount, real, sighting);
+  std::string_view real = real_path(descriptor, given, buffer);
+  sighting = glimpse(file, place);
+  sighting.leaf = PathHash().add(real).leaf();
+  sighting.path = std::max<uint64_t>(PathHash().add(real).whole(), 1);
+  if (place.reach == Sighting::Reach::Named || place.reach == Sighting::Reach::Unnamed) {
+    real.remove_prefix(std::min<size_t>(place.point_length, real.size()));
+    const PathHash there = PathHash(place.path_on_server).add(real);
+    sighting.leaf = there.leaf();
+    if (place.has_folder) sighting.path_on_server = there.whole();
+  }
   return 0;
 }
 
-long ask_cluster(const Sighting& sighting) {
-  SignalHold signals;
+long sight_by_name(int folder, const char* path, Sighting& sighting) {
+  const long descriptor = raw(SYS_openat, folder, path, O_PATH | O_CLOEXEC);
+  if (failed(descriptor)) return descriptor;
+  const long error = sight(descriptor, path, sighting);
+  raw(SYS_close, descriptor);
+  return error;
+}
+
+long ask_cluster(const Sighting& sighting, SignalHold& signals) {
   Seat* seat = take_seat(Need::Essential);
   if (seat == nullptr) return -ENOMEM;
   seat->slot->frame = {.op = programs::Op::Ftok, .length = sizeof(sighting)};
@@ -125,22 +96,75 @@ long ask_cluster(const Sighting& sighting) {
   return seat->slot->frame.result;
 }
 
+// Whether the low 16 bits of the inode number show in the key, as in libc's formula and most others.
+bool shows_inode(uint32_t key, const Sighting& file) {
+  const auto holds = [&](uint32_t word) { return static_cast<uint16_t>(word ^ file.inode) == 0; };
+  return holds(key) || holds(key >> 8) || holds(key >> 16) || holds(key ^ file.number) ||
+         holds(key - file.number);
+}
+
+// True if ftok would have had to depart from its formula for this file.
+[[gnu::noinline]] bool is_contested(const Clue& clue, SignalHold& signals) {
+  Sighting whole;
+  const long error =
+      clue.path[0] != '\0' ? sight_by_name(clue.folder, clue.path, whole) : sight(clue.folder, "", whole);
+  const bool is_still_there =
+      error == 0 && whole.inode == clue.sighting.inode && whole.device == clue.sighting.device;
+  return ask_cluster(is_still_there ? whole : clue.sighting, signals) != (clue.sighting.number & 0xff);
+}
+
 }  // namespace
+
+void note_stat(const FileName& name, const struct statx& file, const devices::Place& place) {
+  if (place.point_length == 0 && !place.doubtful) return;  // such as a pipe
+  Clue& clue = clues[clues_noted++ % std::size(clues)];
+  clue.sighting = glimpse(file, place);
+  clue.folder = name.folder;
+  const size_t length = std::strlen(name.path);
+  clue.path[0] = '\0';
+  if (length < sizeof(clue.path)) std::memcpy(clue.path, name.path, length + 1);
+}
+
+void review_key(key_t key, SignalHold& signals) {
+  if (key == IPC_PRIVATE || (key & 0xffffff) == last_from_ftok) return;
+  const size_t count = std::min<size_t>(clues_noted.exchange(0), std::size(clues));
+  for (size_t i = 0; i < count && !has_warned; ++i) {
+    const Clue clue = clues[i];
+    if (clue.sighting.doubtful == 0 && !(shows_inode(key, clue.sighting) && is_contested(clue, signals)))
+      continue;
+    has_warned = true;
+    warn(
+        "if this key is made from stat, it may be wrong: another machine may have other numbers for the "
+        "file, or "
+        "the same for another. Use ftok, or a file system that all machines mount from one source. The "
+        "file: ",
+        clue.path[0] != '\0' ? clue.path : "one that was open");
+  }
+}
 
 long stat_for_ftok(const char* path, struct stat& file) {
   Sighting sighting;
   if (const long error = marked(SYS_stat, path, &file)) return error;
-  if (const long error = sight(path, sighting)) return error;
-  const long device = ask_cluster(sighting);
-  if (device == -ENOTUNIQ) {
+  if (const long error = enroll()) return error;
+  if (const long error = sight_by_name(AT_FDCWD, path, sighting)) return error;
+  SignalHold signals;
+  const long bits = ask_cluster(sighting, signals);
+  if (bits == -ENOTUNIQ) {
     warn(
         "ftok cannot tell whether this is the file with the same name and inode number that another node has "
         "used. Mount a shared file system at one path on all machines, or use another file: ",
         path);
+  } else if (bits == -ENOSPC) {
+    warn(
+        "ftok has no room to remember another file, and needs to for this one. Use a file system that all "
+        "machines mount from one source: ",
+        path);
   }
+  if (bits < 0) return bits;
   file.st_ino = sighting.inode;
-  file.st_dev = device;
-  return std::min(device, 0L);
+  file.st_dev = bits;
+  last_from_ftok = (file.st_ino & 0xffff) | bits << 16;
+  return 0;
 }
 
 KS_EXPORT key_t ftok(const char* path, int project) noexcept {

@@ -1,11 +1,22 @@
 #pragma once
 
+// Keys from files: ftok, and a watch on the programs that do its work themselves.
+
 #include <sys/stat.h>
+
+#include "shim/devices.h"
+#include "shim/signal_hold.h"
 
 namespace keyspan::shim {
 
-// stat, with the device number that the cluster has given the file; see sysv/file_keys.h. Returns 0 or
-// -errno.
+// stat, with the 8 bits of device number that the cluster has for the file; see sysv/file_keys.h. Returns 0
+// or -errno.
 long stat_for_ftok(const char* path, struct stat& file);
+
+// Remembers a file that the program may make a key from.
+void note_stat(const FileName& name, const struct statx& file, const devices::Place& place);
+
+// Before semget, msgget or shmget: warns if the key may come from a file whose numbers would make it wrong.
+void review_key(key_t key, SignalHold& signals);
 
 }  // namespace keyspan::shim

@@ -5,6 +5,7 @@
 
 #include "shim/calls.h"
 #include "shim/forks.h"
+#include "shim/devices.h"
 #include "shim/futexes.h"
 #include "shim/kernel.h"
 #include "shim/next.h"
@@ -71,6 +72,10 @@ T* pointer(long word) {
       return true;
     }
     default:
+      if (const std::optional<long> made = stat_call(call)) {
+        result = *made;
+        return true;
+      }
       if (const std::optional<long> made = segment_futex(call)) {
         result = *made;
         return true;

@@ -2,6 +2,8 @@
 
 #include <sched.h>
 
+#include <utility>
+
 #include "shim/agent.h"
 #include "shim/calls.h"
 #include "shim/exchange.h"
@@ -27,6 +29,11 @@ std::optional<long> before(Visit& visit) {
   const SystemCall& call = visit.call;
   const auto& [a, b, c, d, e, f] = call.arguments;
   if (programs::is_marshalled(call.number)) return perform_for_tracer(visit);
+  if (visit.for_ftok) {
+    const auto [path, file] = call.number == SYS_stat ? std::pair(a, b) : std::pair(b, c);
+    return stat_for_ftok(reinterpret_cast<const char*>(path), *reinterpret_cast<struct stat*>(file));
+  }
+  if (const std::optional<long> result = stat_call(call)) return result;
   switch (call.number) {
     case SYS_kill:
       return send_signal(a, b);
@@ -46,10 +53,6 @@ std::optional<long> before(Visit& visit) {
       if (!allows_clone(call)) return -EINVAL;
       announce_clone(clone_flags(call));
       return std::nullopt;
-    case SYS_stat:
-      return stat_for_ftok(reinterpret_cast<const char*>(a), *reinterpret_cast<struct stat*>(b));
-    case SYS_newfstatat:
-      return stat_for_ftok(reinterpret_cast<const char*>(b), *reinterpret_cast<struct stat*>(c));
     case kSetRobustCall:
       return set_robust(a);
     case SYS_get_robust_list:  // by which musl asks whether it may make such a mutex

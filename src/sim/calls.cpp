@@ -119,6 +119,7 @@ std::string describe(const sysv::Request& request) {
           [](const sysv::CountMappings& call) { return fmt::format("shmdt({})", call.id); },
           [](const sysv::FindSharers& call) { return fmt::format("sharers({})", call.id); },
           [](const sysv::CountResident& call) { return fmt::format("resident({})", call.id); },
+          [](const sysv::FileSystem&) { return std::string("device()"); },
           [](const sysv::Sighting& file) { return fmt::format("ftok({})", file.inode); },
       },
       request);

@@ -140,9 +140,19 @@ struct CountResident {
   KS_FIELDS(id)
 };
 
+// Asks for a file system's device number; see DeviceNumbers::resolve. Texts are hashed.
+struct FileSystem {
+  std::vector<uint64_t> names;   // any of these identifies it; the surest first
+  std::vector<uint64_t> traits;  // one that has any of these may be it
+  uint32_t wish = 0;             // the number that it has on this machine, if tools need that
+  bool shared = false;
+
+  KS_FIELDS(names, traits, wish, shared)
+};
+
 // A Sighting is ftok; see FileKeys::resolve.
 using Request = std::variant<Get, Operate, Send, Receive, Control, Attach, CountMappings, FindSharers,
-                             CountResident, Sighting>;
+                             CountResident, FileSystem, Sighting>;
 
 struct Result {
   int64_t value = 0;  // the call's return value, or -errno

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bitset>
 #include <cerrno>
 
 namespace keyspan::sysv {
@@ -9,12 +10,10 @@ namespace {
 
 using Reach = Sighting::Reach;
 
-constexpr uint32_t kPlaces = 256;
-
-uint32_t first_place(uint64_t inode) { return (inode & 0xffff) * kPlaces; }
-
-std::array<uint64_t, 4> names_of(const Sighting& sighting) {
-  return {sighting.source, sighting.mount_point, sighting.path_on_server, sighting.path};
+// A private file system's paths mean nothing to others.
+std::array<uint64_t, 3> names_of(const Sighting& sighting) {
+  if (sighting.reach == Reach::Private) return {sighting.number};
+  return {sighting.reach == Reach::Local ? 0 : sighting.number, sighting.path_on_server, sighting.path};
 }
 
 bool known_and_equal(uint64_t one, uint64_t other) { return one != 0 && one == other; }
@@ -24,19 +23,27 @@ bool known_and_equal(uint64_t one, uint64_t other) { return one != 0 && one == o
 FileKeys::Match FileKeys::compare(const File& file, NodeId from, const Sighting& sighting) {
   const Sighting& first = file.first;
   if (first.inode != sighting.inode) return Match::None;
-  const auto view = file.views.find(from);
-  const bool same_node = view != file.views.end();
-  const bool same_device = same_node && view->second.device == sighting.device;
-  if (same_device && known_and_equal(view->second.born, sighting.born)) return Match::View;
+  if (first.reach == Reach::Private || sighting.reach == Reach::Private)
+    return first.number == sighting.number ? Match::Name : Match::None;
+  // Under any node's name, since a machine's agent may have restarted.
+  for (const auto& [node, view] : file.views) {
+    if (view.device == sighting.device && known_and_equal(view.born, sighting.born)) return Match::View;
+  }
   for (const uint64_t name : names_of(sighting)) {
     if (std::ranges::count(file.names, name) != 0) return Match::Name;
   }
+  const auto view = file.views.find(from);
+  const bool same_node = view != file.views.end();
+  const bool same_device =
+      same_node && view->second.device == sighting.device && first.number == sighting.number;
   const bool both_local = first.reach == Reach::Local && sighting.reach == Reach::Local;
   if (same_node ? !same_device : both_local) return Match::None;
   if (both_local && file.roamed) return Match::None;  // the times on record may be another machine's
   if (known_and_equal(first.born, sighting.born) || known_and_equal(first.changed, sighting.changed))
     return Match::Time;
   if (both_local) return Match::InodeReused;
+  // A server whose number its clients share.
+  if (first.number == sighting.number) return Match::Name;
   const bool differs = (first.born != 0 && sighting.born != 0) ||
                        (first.reach == Reach::Named && sighting.reach == Reach::Named) ||
                        (first.leaf != 0 && sighting.leaf != 0 && first.leaf != sighting.leaf);
@@ -44,52 +51,55 @@ FileKeys::Match FileKeys::compare(const File& file, NodeId from, const Sighting&
 }
 
 int FileKeys::resolve(NodeId from, const Sighting& sighting) {
-  const uint32_t start = first_place(sighting.inode);
+  std::vector<File> none;
+  const auto found = files_.find(static_cast<uint16_t>(sighting.inode));
+  std::vector<File>& alike = found != files_.end() ? found->second : none;
   Match best = Match::None;
-  uint32_t place = 0;
-  for (auto at = files_.lower_bound(start); at != files_.end() && at->first < start + kPlaces; ++at) {
-    if (const Match match = compare(at->second, from, sighting); match > best) {
+  File* known = nullptr;
+  for (File& file : alike) {
+    if (const Match match = compare(file, from, sighting); match > best) {
       best = match;
-      place = at->first;
+      known = &file;
     }
   }
   if (best == Match::Doubt) return -ENOTUNIQ;
-  if (best == Match::None) place = make_room(sighting.inode);
+  if (known == nullptr && count_ == kMaxFiles)
+    return sighting.doubtful != 0 ? -ENOSPC : static_cast<uint8_t>(sighting.number);
+  const uint8_t bits = known != nullptr ? known->bits : choose_bits(alike, sighting);
+  if (sighting.path == 0) return bits;
 
-  File& file = files_[place];
-  if (best <= Match::InodeReused) file = {.first = sighting};
+  if (known == nullptr) {
+    known = &files_[static_cast<uint16_t>(sighting.inode)].emplace_back();
+    ++count_;
+  }
+  if (best <= Match::InodeReused) *known = {.bits = bits, .first = sighting};
+  learn(*known, from, sighting);
+  return bits;
+}
+
+// Two inode numbers of one file system share a key in Linux too. So do some of over 256 file systems.
+uint8_t FileKeys::choose_bits(const std::vector<File>& alike, const Sighting& sighting) {
+  std::bitset<256> taken;
+  for (const File& file : alike) {
+    if (file.first.number != sighting.number || file.first.inode == sighting.inode) taken.set(file.bits);
+  }
+  auto bits = static_cast<uint8_t>(sighting.number);
+  while (!taken.all() && taken.test(bits)) ++bits;
+  return bits;
+}
+
+void FileKeys::learn(File& file, NodeId from, const Sighting& sighting) {
   file.first.changed = sighting.changed;
   file.roamed |= !file.views.empty() && !file.views.contains(from);
-  if (file.views.size() == kMaxViews && !file.views.contains(from)) file.views.erase(file.views.begin());
-  if (file.views.empty() || sighting.reach == Reach::Local)
+  if (file.views.empty() || sighting.reach == Reach::Local) {
+    absl::erase_if(file.views, [&](const auto& view) { return view.second.device == sighting.device; });
+    if (file.views.size() == kMaxViews && !file.views.contains(from)) file.views.erase(file.views.begin());
     file.views[from] = {sighting.device, sighting.born};
-  file.last_use = ++uses_;
-  for (const uint64_t name : names_of(sighting)) {
-    if (name == 0) continue;
-    std::erase(file.names, name);
-    file.names.insert(file.names.begin(), name);
   }
-  file.names.resize(std::min(file.names.size(), kMaxNames));
-  return static_cast<int>(place % kPlaces);
-}
-
-// The search starts from the rest of the inode number, so a forgotten file is likely to get its key again.
-uint32_t FileKeys::make_room(uint64_t inode) {
-  if (files_.size() >= kMaxFiles) forget_oldest(files_.begin(), files_.end());
-  const uint32_t start = first_place(inode);
-  const auto begin = files_.lower_bound(start);
-  const auto end = files_.lower_bound(start + kPlaces);
-  if (std::distance(begin, end) == kPlaces) forget_oldest(begin, end);
-  uint8_t bits = 0;
-  for (uint64_t rest = inode >> 16; rest != 0; rest >>= 8) bits ^= rest;
-  while (files_.contains(start + bits)) ++bits;
-  return start + bits;
-}
-
-void FileKeys::forget_oldest(Files::iterator begin, Files::iterator end) {
-  files_.erase(std::min_element(begin, end, [](const auto& one, const auto& other) {
-    return one.second.last_use < other.second.last_use;
-  }));
+  for (const uint64_t name : names_of(sighting)) {
+    if (name != 0 && file.names.size() < kMaxNames && std::ranges::count(file.names, name) == 0)
+      file.names.push_back(name);
+  }
 }
 
 }  // namespace keyspan::sysv

@@ -9,6 +9,7 @@
 #include <cerrno>
 
 #include "base/overloaded.h"
+#include "sysv/address.h"
 #include "sysv/semaphores.h"
 
 namespace keyspan::sysv {
@@ -89,6 +90,7 @@ Target target_of(const Request& request) {
           [](const Send& send) { return Target{Kind::Queue, send.id}; },
           [](const Receive& receive) { return Target{Kind::Queue, receive.id}; },
           [](const Control& control) { return Target{control.kind, control.id}; },
+          [](const FileSystem&) { return Target{Kind::Segment, kCensusShard}; },
           [](const Sighting& file) { return Target{Kind::Segment, static_cast<uint16_t>(file.inode)}; },
           [](const auto& mapping) { return Target{Kind::Segment, mapping.id}; },
       },

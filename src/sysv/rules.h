@@ -12,7 +12,8 @@ namespace keyspan::sysv {
 
 inline bool is_valid(Kind kind) { return kind <= Kind::Segment; }
 
-// The object that a request names. A Get has only a kind, and the id of a Sighting only picks a shard.
+// The object that a request names. A Get has only a kind, and the id of a file or a file system only picks a
+// shard.
 struct Target {
   Kind kind = Kind::Set;
   int32_t id = 0;

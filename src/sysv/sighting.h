@@ -10,26 +10,27 @@
 namespace keyspan::sysv {
 
 struct Sighting {
-  enum class Reach : uint64_t {
+  enum class Reach : uint32_t {
     Local,    // a disk or memory of this machine, which may serve it to others
+    Private,  // the same, but only some of the machine's programs have mounted it
     Named,    // shared, from a source that every machine calls the same
     Unnamed,  // perhaps shared, from who knows where
   };
 
   uint64_t inode = 0;
-  uint64_t device = 0;
+  uint32_t number = 0;  // its st_dev in the cluster
   Reach reach = Reach::Local;
-  uint64_t born = 0;  // in nanoseconds
+  uint64_t doubtful = 0;  // nonzero if it may have another number elsewhere
+  uint64_t device = 0;    // the kernel's st_dev, and which kernel that is
+  uint64_t born = 0;      // in nanoseconds
   uint64_t changed = 0;
   uint64_t leaf = 0;  // the last part of its path
 
-  // With the inode number, any one of these identifies it.
+  // With the inode number, either of these identifies it. So does `number`, unless it is Local.
   uint64_t path = 0;
   uint64_t path_on_server = 0;
-  uint64_t mount_point = 0;  // of a shared file system
-  uint64_t source = 0;
 
-  KS_FIELDS(inode, device, reach, born, changed, leaf, path, path_on_server, mount_point, source)
+  KS_FIELDS(inode, number, reach, doubtful, device, born, changed, leaf, path, path_on_server)
 };
 
 }  // namespace keyspan::sysv

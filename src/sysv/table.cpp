@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "sysv/census.h"
+#include "sysv/device_numbers.h"
 #include "sysv/file_keys.h"
 #include "sysv/shelf.h"
 
@@ -58,7 +59,8 @@ class Table final : public Machine {
     KS_CHECK(in.left() == 0);
   }
 
-  KS_FIELDS(suspects_, sets_, queues_, segments_, censuses_, segments_made_, unassigned_, chores_, file_keys_)
+  KS_FIELDS(suspects_, sets_, queues_, segments_, censuses_, segments_made_, unassigned_, chores_, file_keys_,
+            device_numbers_)
 
  private:
   template <class Use>
@@ -76,6 +78,8 @@ class Table final : public Machine {
   void handle(const Origin& from, Invoke&& invoke, const Turn& turn) {
     Call call{std::move(invoke), from};
     if (const int error = argument_error(call.request, turn.limits)) return turn.reply(call, -error);
+    if (const auto* mounted = std::get_if<FileSystem>(&call.request))
+      return turn.reply(call, device_numbers_.resolve(*mounted));
     if (const auto* file = std::get_if<Sighting>(&call.request))
       return turn.reply(call, file_keys_.resolve(from.node, *file));
     with_shelf(target_of(call.request).kind, [&](auto& shelf) { shelf.call(std::move(call), turn); });
@@ -150,6 +154,7 @@ class Table final : public Machine {
   std::array<Census, 3> censuses_;  // by kind; used only in kCensusShard
   uint64_t segments_made_ = 0;
   FileKeys file_keys_;
+  DeviceNumbers device_numbers_;
 
   // Destroyed segments whose pages are still to be freed.
   std::vector<SegmentInfo> unassigned_;

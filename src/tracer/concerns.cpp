@@ -61,8 +61,11 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
     case SYS_read:
       return {.after = space != nullptr && space->uses_system_v() && is_pipe(thread, call.arguments[0])};
     case SYS_stat:
+    case SYS_lstat:
+    case SYS_fstat:
     case SYS_newfstatat:
-      return {.before = space != nullptr && space->has_ftok()};
+    case SYS_statx:
+      return {.before = true};
     case SYS_kill:
     case SYS_getpgid:
     case SYS_getsid:

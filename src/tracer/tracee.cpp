@@ -130,9 +130,7 @@ void Tracee::on_refused_call() {
 Concern Tracee::examine(const user_regs_struct& at_entry) const {
   const SystemCall call = call_in(at_entry);
   if (space_->is_in_shim(at_entry.rip)) return {};
-  const Concern concern = concern_of(thread_, call, space_.get());
-  return concern.before && is_stat(call.number) && !is_called_by_ftok(thread_, at_entry) ? Concern{}
-                                                                                         : concern;
+  return concern_of(thread_, call, space_.get());
 }
 
 void Tracee::serve(Concern concern) {
@@ -200,6 +198,8 @@ void Tracee::visit(Visit::Moment moment, long result) {
 
   const uint64_t address = stack_ - sizeof(StackTop);
   StackTop top{.visit = {call_, moment, result, saved.signal_mask}};
+  top.visit.for_ftok =
+      is_stat(call_.number) && space_->has_ftok() && is_called_by_ftok(thread_, saved.registers);
   top.thread.pointer = address + offsetof(StackTop, thread.pointer);
   const iovec from{&top, std::exchange(stack_is_new_, false) ? sizeof(top) : sizeof(top.visit)};
   const iovec to{reinterpret_cast<void*>(address), from.iov_len};

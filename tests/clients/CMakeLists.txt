@@ -8,6 +8,17 @@ foreach(name escapee escapee-static)
 endforeach()
 target_link_options(escapee-static PRIVATE -static)
 
+foreach(name own_key own_key-static)
+  add_executable(${name} own_key.c)
+  target_compile_definitions(${name} PRIVATE _GNU_SOURCE)
+  target_compile_options(${name} PRIVATE -fno-sanitize=all)
+  target_link_options(${name} PRIVATE -fno-sanitize=all)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+endforeach()
+target_compile_definitions(own_key-static PRIVATE STATIC)
+target_link_options(own_key-static PRIVATE -static)
+target_link_options(own_key PRIVATE -fuse-ld=bfd)  # the others mistake a reference to an old version of a symbol
+
 foreach(name crosser pinner)
   add_executable(${name} ${name}.c)
   target_compile_definitions(${name} PRIVATE _GNU_SOURCE)

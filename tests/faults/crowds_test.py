@@ -3,6 +3,7 @@
 import random
 import subprocess
 
+import pytest
 from loss_test import python
 from random_test import SEED, STEPS, put_fault
 from recording import BIN, ask, is_whole, run_checked, wait_for
@@ -19,26 +20,52 @@ def test_random_faults_at_a_full_queue_and_crowded_keys(scenario):
     assert any(" send " in call and "EAGAIN" in call for call in calls), "no queue was ever full"
 
 
-# The roots of fresh file systems share an inode number, so only the cluster's record tells their keys apart.
+# The roots of these file systems share an inode number, and each two the low 8 bits of their device numbers. So only
+# the cluster's record tells their keys apart.
+MOUNT = """
+import ctypes, os
+libc = ctypes.CDLL(None)
+assert libc.mount(b"none", b"/mnt", b"tmpfs", 0, None) == 0
+alike, pairs = {}, []
+for name in range(4000):
+    os.mkdir(path := f"/mnt/{name}")
+    assert libc.mount(b"none", path.encode(), b"tmpfs", 0, None) == 0
+    (group := alike.setdefault(os.stat(path).st_dev & 0xFF, [])).append(name)
+    pairs += group if len(group) == 2 else []
+    if len(pairs) == 80:
+        break
+print(*pairs, flush=True)
+os.read(0, 1)
+"""
+
 FTOK = """
-import os
-assert libc.unshare(0x20000) == 0 and os.system("mount --make-rprivate / && mount -t tmpfs none /mnt") == 0
 for name in sys.argv[1:]:
-    os.mkdir(f"/mnt/{name}")
-    assert libc.mount(b"none", f"/mnt/{name}".encode(), b"tmpfs", 0, None) == 0
     print(name, libc.ftok(f"/mnt/{name}".encode(), 1), flush=True)
 """
 
 
-def test_ftok_keeps_its_keys_while_every_node_crashes_in_turn(make_cluster):
+@pytest.fixture
+def mounted():
+    """The names of those mounts, and a command prefix for their namespace."""
+    command = ["unshare", "--mount", "--propagation", "slave", "/usr/bin/python3", "-c", MOUNT]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as holder:
+        yield holder.stdout.readline().split(), ["nsenter", f"--mount=/proc/{holder.pid}/ns/mnt"]
+
+
+def test_ftok_keeps_its_keys_while_every_node_crashes_in_turn(make_cluster, mounted):
+    every_name, enter = mounted
     cluster = make_cluster(nodes=4)
     draw = random.Random(SEED)
     answers = set()
     for victim in range(4):
-        names = range(20 * (victim + 1))
+        names = every_name[: 20 * (victim + 1)]
         others = [node for node in range(4) if node != victim]
         askers = [
-            cluster.start(node, [*python(FTOK), *draw.sample(names, len(names))], stdout=subprocess.PIPE)
+            subprocess.Popen(
+                enter + cluster.command(node, [*python(FTOK), *draw.sample(names, len(names))]),
+                stdout=subprocess.PIPE,
+                text=True,
+            )
             for node in others
         ]
         answers.add(askers[0].stdout.readline().strip())

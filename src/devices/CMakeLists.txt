@@ -1,0 +1,1 @@
+keyspan_library(devices ks_os ks_sysv absl::strings)

@@ -1,0 +1,140 @@
+#include "shim/devices.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <cstring>
+
+#include "shim/exchange.h"
+#include "shim/ftok.h"
+#include "shim/kernel.h"
+
+namespace keyspan::shim {
+namespace {
+
+using devices::Name;
+using devices::Place;
+using devices::Table;
+
+constexpr int kLookupFlags = AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT;
+constexpr int kTries = 4;  // others may push an entry out before it is read
+
+constinit std::atomic<const Table*> the_table = nullptr;
+constinit std::atomic<uint32_t> user = 0;  // as the agent last saw it
+constinit std::atomic<long> refused_at = 0;
+
+const Table* table() {
+  const Table* known = the_table.load(std::memory_order_acquire);
+  if (known != nullptr) return known;
+  char path[64];
+  stpcpy(stpcpy(stpcpy(path, warden::kNodeDirectory), "/"), devices::kTableName);
+  const long file = raw(SYS_open, path, O_RDONLY | O_CLOEXEC);
+  if (failed(file)) return nullptr;
+  const long start = raw(SYS_mmap, nullptr, sizeof(Table), PROT_READ, MAP_SHARED, file, 0);
+  raw(SYS_close, file);
+  if (failed(start)) return nullptr;
+  user = raw(SYS_geteuid);
+  if (!the_table.compare_exchange_strong(known, reinterpret_cast<const Table*>(start)))
+    raw(SYS_munmap, start, sizeof(Table));
+  return the_table.load();
+}
+
+long look(const FileName& name, unsigned mask, struct statx& file) {
+  const int flags = (name.flags & kLookupFlags) | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC;
+  return marked(SYS_statx, name.folder, name.path, flags, mask, &file);
+}
+
+// The kernel's own form of a device number, which has 32 bits.
+uint32_t pack(uint32_t major, uint32_t minor) { return (minor & 0xff) | major << 8 | (minor & ~0xffU) << 12; }
+
+// A process that the agent will not serve, as in a nested namespace, asks at most once a second.
+[[gnu::noinline]] std::optional<Place> ask_agent(const Table& table, const FileName& name, Name wanted) {
+  timespec now{};
+  raw(SYS_clock_gettime, CLOCK_MONOTONIC, &now);
+  if (refused_at == now.tv_sec) return std::nullopt;
+  struct statx file{};
+  const bool is_there =
+      wanted.mount != 0 && look(name, STATX_MNT_ID, file) == 0 && device_of(file) == wanted.device;
+  for (int tries = 0; tries < kTries; ++tries) {
+    const long asker = tell_agent({.op = programs::Op::Device,
+                                   .flags = static_cast<int32_t>(wanted.device),
+                                   .value = static_cast<int64_t>(is_there ? wanted.mount : 0),
+                                   .size = is_there ? file.stx_mnt_id : 0});
+    if (asker < 0) break;
+    user = static_cast<uint32_t>(asker);
+    if (const std::optional<Place> place = table.find({is_there ? wanted.mount : 0, wanted.device, user}))
+      return place;
+  }
+  refused_at = now.tv_sec;
+  return std::nullopt;
+}
+
+}  // namespace
+
+uint32_t device_of(const struct statx& file) { return pack(file.stx_dev_major, file.stx_dev_minor); }
+
+Place place_of(const FileName& name, const struct statx& file) {
+  const Table* known = table();
+  const Name wanted{file.stx_mnt_id, device_of(file), user};
+  std::optional<Place> place = known != nullptr ? known->find(wanted) : std::nullopt;
+  if (!place && known != nullptr) place = ask_agent(*known, name, wanted);
+  if (!place && known != nullptr) place = known->find({0, wanted.device, user});
+  return place.value_or(Place{.number = wanted.device, .doubtful = true});
+}
+
+namespace {
+
+// The program's own call goes first, since another preloaded library may stand in for it. This second look
+// finds the mount.
+dev_t cluster_device(const FileName& name, dev_t device) {
+  struct statx file{};
+  if (look(name, kMountAndTimes, file) == 0) {
+    const Place place = place_of(name, file);
+    // The tracer may have corrected it already.
+    if (device == device_of(file) || device == place.number) {
+      note_stat(name, file, place);
+      return place.number;
+    }
+  }
+  if (device > UINT32_MAX) return device;
+  file = {.stx_dev_major = static_cast<uint32_t>(device >> 8 & 0xfff),
+          .stx_dev_minor = static_cast<uint32_t>((device & 0xff) | (device >> 12 & 0xfff00))};
+  return place_of(name, file).number;  // it has gone since
+}
+
+}  // namespace
+
+void correct(const FileName& name, struct stat& file) { file.st_dev = cluster_device(name, file.st_dev); }
+
+void correct(const FileName& name, struct statx& file) {
+  const dev_t number = cluster_device(name, device_of(file));
+  file.stx_dev_major = number >> 8 & 0xfff;
+  file.stx_dev_minor = (number & 0xff) | (number >> 12 & 0xfff00);
+}
+
+std::optional<long> stat_call(const programs::SystemCall& call) {
+  const auto& [a, b, c, d, e, f] = call.arguments;
+  const auto text = [](long word) { return word != 0 ? reinterpret_cast<const char*>(word) : ""; };
+  const auto make = [&](const FileName& name, long buffer) {
+    const long result = marked(call.number, a, b, c, d, e);
+    if (result == 0 && call.number == SYS_statx) correct(name, *reinterpret_cast<struct statx*>(buffer));
+    if (result == 0 && call.number != SYS_statx) correct(name, *reinterpret_cast<struct stat*>(buffer));
+    return result;
+  };
+  switch (call.number) {
+    case SYS_stat:
+      return make({AT_FDCWD, text(a), 0}, b);
+    case SYS_lstat:
+      return make({AT_FDCWD, text(a), AT_SYMLINK_NOFOLLOW}, b);
+    case SYS_fstat:
+      return make({static_cast<int>(a), "", AT_EMPTY_PATH}, b);
+    case SYS_newfstatat:
+      return make({static_cast<int>(a), text(b), static_cast<int>(d)}, c);
+    case SYS_statx:
+      return make({static_cast<int>(a), text(b), static_cast<int>(c)}, e);
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace keyspan::shim

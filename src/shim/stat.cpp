@@ -1,0 +1,141 @@
+// libc's functions that give a device number.
+
+#include <fcntl.h>
+#include <fts.h>
+#include <ftw.h>
+
+#include <utility>
+
+#include "shim/devices.h"
+#include "shim/kernel.h"
+#include "shim/next.h"
+
+namespace keyspan::shim {
+namespace {
+
+using Visitor = int(const char*, const struct stat*, int, FTW*);
+using PlainVisitor = int(const char*, const struct stat*, int);
+
+KS_NEXT(stat, int(const char*, struct stat*))
+KS_NEXT(lstat, int(const char*, struct stat*))
+KS_NEXT(fstat, int(int, struct stat*))
+KS_NEXT(fstatat, int(int, const char*, struct stat*, int))
+KS_NEXT(statx, int(int, const char*, int, unsigned, struct statx*))
+KS_NEXT(nftw, int(const char*, Visitor*, int, int))
+KS_NEXT(ftw, int(const char*, PlainVisitor*, int))
+KS_NEXT(fts_read, FTSENT*(FTS*))
+
+template <class Status>
+int corrected(int result, FileName name, Status* file) {
+  if (name.path == nullptr) name.path = "";
+  if (result == 0) correct(name, *file);
+  return result;
+}
+
+struct Walk {
+  Visitor* visitor = nullptr;
+  PlainVisitor* plain = nullptr;
+  int flags = 0;
+};
+
+constinit thread_local const Walk* walk = nullptr;
+
+int visit(const char* path, const struct stat* found, int kind, FTW* where) {
+  const Walk* own = walk;
+  struct stat file = *found;
+  const char* reachable = (own->flags & FTW_CHDIR) != 0 ? path + where->base : path;
+  if (kind != FTW_NS)
+    correct({AT_FDCWD, reachable, (own->flags & FTW_PHYS) != 0 ? AT_SYMLINK_NOFOLLOW : 0}, file);
+  const int result =
+      own->plain != nullptr ? own->plain(path, &file, kind) : own->visitor(path, &file, kind, where);
+  walk = own;  // the visitor may have walked another tree
+  return result;
+}
+
+int visit_plainly(const char* path, const struct stat* found, int kind) {
+  return visit(path, found, kind, nullptr);
+}
+
+}  // namespace
+
+// Defines a function under libc's name and under that of its 64-bit twin, which is the same on x86-64.
+#define KS_TWINS(result, name, twin, ...)                                                \
+  KS_EXPORT result replace_##name(__VA_ARGS__) asm(#name);                               \
+  KS_EXPORT result replace_##twin(__VA_ARGS__) asm(#twin) __attribute__((alias(#name))); \
+  result replace_##name(__VA_ARGS__)
+
+KS_TWINS(int, stat, stat64, const char* path, struct stat* file) {
+  return corrected(next_stat.get()(path, file), {AT_FDCWD, path, 0}, file);
+}
+
+KS_TWINS(int, lstat, lstat64, const char* path, struct stat* file) {
+  return corrected(next_lstat.get()(path, file), {AT_FDCWD, path, AT_SYMLINK_NOFOLLOW}, file);
+}
+
+KS_TWINS(int, fstat, fstat64, int descriptor, struct stat* file) {
+  return corrected(next_fstat.get()(descriptor, file), {descriptor, "", AT_EMPTY_PATH}, file);
+}
+
+KS_TWINS(int, fstatat, fstatat64, int folder, const char* path, struct stat* file, int flags) {
+  return corrected(next_fstatat.get()(folder, path, file, flags), {folder, path, flags}, file);
+}
+
+KS_EXPORT int replace_statx(int folder, const char* path, int flags, unsigned mask,
+                            struct statx* file) asm("statx");
+
+int replace_statx(int folder, const char* path, int flags, unsigned mask, struct statx* file) {
+  return corrected(next_statx.get()(folder, path, flags, mask, file), {folder, path, flags}, file);
+}
+
+// What programs built before glibc 2.33 call. x86-64 has versions 0 and 1 of the structure, which are the
+// same.
+
+KS_TWINS(int, __xstat, __xstat64, unsigned version, const char* path, struct stat* file) {
+  return version > 1 ? to_libc(-EINVAL) : corrected(next_stat.get()(path, file), {AT_FDCWD, path, 0}, file);
+}
+
+KS_TWINS(int, __lxstat, __lxstat64, unsigned version, const char* path, struct stat* file) {
+  if (version > 1) return to_libc(-EINVAL);
+  return corrected(next_lstat.get()(path, file), {AT_FDCWD, path, AT_SYMLINK_NOFOLLOW}, file);
+}
+
+KS_TWINS(int, __fxstat, __fxstat64, unsigned version, int descriptor, struct stat* file) {
+  if (version > 1) return to_libc(-EINVAL);
+  return corrected(next_fstat.get()(descriptor, file), {descriptor, "", AT_EMPTY_PATH}, file);
+}
+
+KS_TWINS(int, __fxstatat, __fxstatat64, unsigned version, int folder, const char* path, struct stat* file,
+         int flags) {
+  if (version > 1) return to_libc(-EINVAL);
+  return corrected(next_fstatat.get()(folder, path, file, flags), {folder, path, flags}, file);
+}
+
+// These call stat from inside libc, and pass on what it gave.
+
+KS_TWINS(int, nftw, nftw64, const char* root, Visitor* visitor, int descriptors, int flags) {
+  const Walk own{.visitor = visitor, .flags = flags};
+  walk = &own;
+  return next_nftw.get()(root, visit, descriptors,
+                         flags);  // NOLINT(*StackAddressEscape): used only meanwhile
+}
+
+KS_TWINS(int, ftw, ftw64, const char* root, PlainVisitor* visitor, int descriptors) {
+  const Walk own{.plain = visitor};
+  walk = &own;
+  return next_ftw.get()(root, visit_plainly, descriptors);  // NOLINT(*StackAddressEscape): as above
+}
+
+// libc compares only fts_dev, which stays the kernel's. A directory comes again as FTS_DP, FTS_DNR or
+// FTS_ERR.
+KS_TWINS(FTSENT*, fts_read, fts64_read, FTS* tree) {
+  FTSENT* entry = next_fts_read.get()(tree);
+  if (entry == nullptr || (tree->fts_options & FTS_NOSTAT) != 0) return entry;
+  const int kind = entry->fts_info;
+  if (kind == FTS_DP || kind == FTS_DNR || kind == FTS_ERR || kind == FTS_NS || kind == FTS_NSOK)
+    return entry;
+  correct({AT_FDCWD, entry->fts_accpath, kind == FTS_SL || kind == FTS_SLNONE ? AT_SYMLINK_NOFOLLOW : 0},
+          *entry->fts_statp);
+  return entry;
+}
+
+}  // namespace keyspan::shim

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "sysv/call.h"
+
+namespace keyspan::sysv {
+
+// Gives each file system one device number for the whole cluster, and never takes it back. ftok keeps only
+// the low 8 bits, so those differ for as long as they can. Used only in kCensusShard.
+class DeviceNumbers {
+ public:
+  static constexpr size_t kMaxNamesAsked = 32;
+  static constexpr size_t kMaxNames = 16384;
+
+  // In a result: the file system may be one that has another number.
+  static constexpr int64_t kDoubtful = int64_t{1} << 32;
+
+  // A number that is no disk's, and that resolve() does not hand out while it has room.
+  static uint32_t spare_number(uint64_t high, uint64_t low);
+
+  int64_t resolve(const FileSystem& asked);
+
+  KS_FIELDS(numbers_, traits_, given_, doubted_, uses_)
+
+ private:
+  uint32_t choose(const FileSystem& asked);
+
+  absl::btree_map<uint64_t, uint32_t> numbers_;  // by name
+  absl::btree_set<uint64_t> traits_;
+  absl::btree_set<uint32_t> given_;
+  absl::btree_set<uint32_t> doubted_;
+  absl::btree_map<uint8_t, uint32_t> uses_;  // of each value of the low 8 bits
+};
+
+}  // namespace keyspan::sysv
