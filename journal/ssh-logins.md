@@ -36,7 +36,28 @@ text. A wrong guess is safe, because both places are away from the host's object
   empty mount point there, so the loader complained and the task went on with the host's objects. It is now a link to the
   hook, and inside a node the shim is mounted over the link itself.
 
+## Statically linked shells
+
+Such a shell does not load the hook. Its dynamic children did, and entered by themselves, but a static child got the
+host's objects with no warning. Nothing in sshd_config can test a shell, so something has to run inside sshd.
+
+| Option | Verdict |
+|---|---|
+| A PAM module gives the session an empty IPC namespace | It only refuses. As far as we know sshd shows PAM's messages to logins and not to commands, so a worker would fail without a reason. Not built. |
+| A PAM module denies the login | It locks out an administrator who keeps a static shell for rescues. Not built. |
+| A PAM module mounts a dynamic launcher over the shell | A mount namespace for sessions that the site has exempted too, and nothing with `UsePAM no`. Not built. |
+| **A library in sshd replaces `execve`** | If the new environment has the hook, it starts `keyspan login` at once. Chosen. |
+
+The library needs no rule of its own about who enters: the `SetEnv` line still decides. It does not look at the shell, so
+it also covers one that is set-user-ID or built on another libc. If `keyspan` cannot be started, the session goes on with a
+warning, and if the library is missing the loader only complains.
+
+The package ships the drop-in switched on, since a second step to enable it would be left out by every existing set-up
+script. It restarts sshd only if `sshd -t` passes.
+
+The test logs in with busybox's shell, in a machine made of namespaces, and runs a static program. That makes its set in
+the cluster, and gets an error and the warning once the agent is stopped.
+
 ## What remains
 
-A statically linked login shell does not load the hook, and gets the host's objects with no warning in the session.
-`keyspan doctor` names such shells, from the accounts and from `/etc/shells`.
+An sshd that `ssh.service` did not start lacks the library, unless the site preloads it. `keyspan doctor` warns of that.

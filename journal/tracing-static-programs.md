@@ -120,6 +120,27 @@ driver's, and any MPI job on InfiniBand would be warned.
 - A later static run hung in `a_signal_prefers_the_sleeping_main_thread`. Linux had woken the main thread, but any thread
   that leaves a ptrace stop looks at the process's pending signals, and the sender took it. The tracer now passes such a
   signal back: 2 of 100 runs failed before, and none of 500 after.
+- The mark by which the shim's own calls pass the filter was a constant in `r9`. It stayed there, so a handler that ran
+  as the shim's `kill` returned made its inline `semget` on the node's own kernel. The mark now has the address of its
+  instruction in it.
+- A child of `fork` got the tracer's list of stacks as it was when the fork was reported. Other threads had mapped more
+  since the copy, so the child was killed for having "unmapped" one. Each mapping now has a stamp, which the tracer looks
+  for in the child.
+
+## Making the filter
+libseccomp compiled two filters at every `keyspan run`, and a few instructions written by hand chose between them.
+
+| Median of 21, on a busy machine | Instructions | To make | To load |
+|---|---|---|---|
+| libseccomp, twice | 221 | 371 µs | 539 µs |
+| **Straight from the table of routes** (fd3eebe) | 193 | 24 µs | 418 µs |
+
+That is 3% of a 16 ms start, and would not have been worth a build step. But libseccomp could not test the new mark either,
+and without it there is nothing left to cache.
+
+## Under faults
+`tests/faults/traced_test.py` runs the recorded load as a static program, with shortcuts, and as a position-independent one,
+which stops at every call. Two crashes, an outage that freezes every node, and a cut broke no promise on the first run.
 
 ## A signal for the process group
 `keyspan run` and its program share a group, and nothing in a signal says whether it was for the group, so the program

@@ -19,8 +19,7 @@
 namespace keyspan::programs::proc {
 namespace {
 
-constexpr uint64_t kExitingFlag = 4;                             // the kernel's PF_EXITING
-constexpr unsigned long kPidFromNamespace = _IOR(0xb7, 6, int);  // NS_GET_PID_FROM_PIDNS, since Linux 6.11
+constexpr uint64_t kExitingFlag = 4;  // the kernel's PF_EXITING
 
 template <class Number>
 std::vector<Number> numbers(absl::string_view text) {
@@ -93,7 +92,7 @@ std::optional<Status> status(pid_t tid) {
 }
 
 pid_t host_tid_of(int pid_namespace, int32_t node_tid) {
-  return ioctl(pid_namespace, kPidFromNamespace, node_tid);
+  return ioctl(pid_namespace, os::kPidFromNamespace, node_tid);
 }
 
 pid_t living_thread(pid_t pid) {

@@ -22,8 +22,6 @@ namespace {
 
 constexpr int kThreadPidfd = O_EXCL;  // PIDFD_THREAD, since Linux 6.9
 
-constexpr unsigned long kPidFromNamespace = _IOR(0xb7, 0x6, int);  // NS_GET_PID_FROM_PIDNS
-
 constexpr uint64_t kMostCode = 1 << 30;
 
 std::string path_of(pid_t thread, std::string_view name) { return fmt::format("/proc/{}/{}", thread, name); }
@@ -84,7 +82,7 @@ bool has_segment(pid_t thread, uint64_t start, uint64_t length) {
 bool has_tracer(pid_t thread) { return status_field(thread, "\nTracerPid:") != 0; }
 bool is_on_node_of(pid_t thread, pid_t target) {
   return target == -1 ||
-         ioctl(os::open_proc(thread, "ns/pid").get(), kPidFromNamespace, std::abs(long{target})) > 0;
+         ioctl(os::open_proc(thread, "ns/pid").get(), os::kPidFromNamespace, std::abs(long{target})) > 0;
 }
 
 pid_t first_thread(pid_t thread) { return status_field(thread, "\nTgid:"); }
