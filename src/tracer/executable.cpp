@@ -19,13 +19,14 @@ using namespace std::string_view_literals;
 constexpr auto kSyscallCode = "\x48\x89\xf8\x48\x89\xf7\x48\x89\xd6\x48\x89\xca"sv;
 constexpr auto kFtokCode = "\xc1\xe3\x18\xc1\xe0\x10\x25\x00\x00\xff\x00"sv;
 constexpr auto kRobustTestCode = "\x83\xfe\x01\x75"sv;  // then a distance, then one of these:
-constexpr std::array kSetRobustCodes = {"\x8b\x07\x0d\x00\x00\x00\x40\x89\x07\x31\xc0\xc3"sv,  // Debian's
-                                        "\x81\x0f\x00\x00\x00\x40\x31\xc0\xc3"sv};             // Red Hat's
+constexpr std::array kSetRobustCodes = {"\x8b\x07\x0d\x00\x00\x00\x40\x89\x07\x31\xc0"sv,  // Debian's
+                                        "\x81\x0f\x00\x00\x00\x40\x31\xc0"sv};             // Red Hat's
 
 // musl passes wait4's number to a function.
 constexpr auto kWaitNumberCode = "\xbf\x3d\x00\x00\x00"sv;
 
 constexpr char kMoveToEax = '\xb8';
+constexpr char kNoOperation = '\x90';
 constexpr char kMoveToEdi = '\xbf';
 
 size_t find(std::string_view code, std::string_view part, size_t from = 0) {
@@ -73,13 +74,13 @@ bool has_call_through_syscall(std::string_view code) {
 
 // Turns the branch that sets the flag into a call for the shim.
 void divert_set_robust(pid_t thread, const Code& code) {
-  constexpr char kCallAndReturn[] = {
-      kMoveToEax, static_cast<char>(shim::kSetRobustCall), 0, 0, 0, '\x0f', '\x05', '\xc3'};
   for (const std::string_view known : kSetRobustCodes) {
+    std::string call{kMoveToEax, static_cast<char>(shim::kSetRobustCall), 0, 0, 0, '\x0f', '\x05'};
+    call.resize(known.size(), kNoOperation);
     for (size_t at = 0; (at = find(code.bytes, known, at + 1)) != code.bytes.npos;) {
       const size_t test = at - std::min(at, kRobustTestCode.size() + 1);
       if (code.bytes.compare(test, kRobustTestCode.size(), kRobustTestCode) == 0)
-        poke(thread, code.start + at, kCallAndReturn, sizeof(kCallAndReturn));
+        poke(thread, code.start + at, call.data(), call.size());
     }
   }
 }

@@ -232,3 +232,48 @@ CASE(signals, an_alternate_stack_in_a_contended_segment) {
   }
   for (int i = 0; !load(done); usleep(50)) load(memory + (kPages - 1 - i++ % 4) * PAGE);
 }
+
+static atomic_bool enough;
+
+static void* keep_calling(void* unused) {
+  while (!enough) {
+    char* view = attach(segment, 0);
+    OK(SEMOP(set, {0, 1, SEM_UNDO}) ?: SEMOP(set, {0, -1, SEM_UNDO}) ?: shmdt(view));
+  }
+  return unused;
+}
+
+CASE_WITHIN(process, fork_while_other_threads_are_in_calls, 120) {
+  pthread_t threads[3];
+  set = new_set(1);
+  segment = new_segment(PAGE);
+  AT(0, store(attach(segment, 0), 9));
+  for (int i = 0; i < 3; i++) EQ(pthread_create(&threads[i], NULL, keep_calling, NULL), 0);
+  for (int round = 0; round < 50; round++) {
+    if (OK(fork()) == 0) _exit(SEMOP(set, {0, 1, SEM_UNDO}) != 0 || load(attach(segment, 0)) != 9);
+    await_success();
+  }
+  enough = true;
+  for (int i = 0; i < 3; i++) EQ(pthread_join(threads[i], NULL), 0);
+  meet();
+  EQ(value(set, 0), 0);
+  EQ(attachments(segment), 1);
+}
+
+static int work_without(int resource) {
+  OK(setrlimit(resource, &(struct rlimit){0}) ?: setuid(kAlice));
+  char* view = attach(segment, 0);
+  store(view, 1);
+  return SEMOP(set, {0, -1, 0}) ?: shmdt(view);
+}
+
+CASE(process, calls_need_none_of_these_resources) {
+  static const int kResources[] = {RLIMIT_SIGPENDING, RLIMIT_FSIZE, RLIMIT_NPROC, RLIMIT_MEMLOCK};
+  set = new_set(1);
+  segment = new_segment(PAGE);
+  for (int i = 0; i < 4; i++) {
+    Task task = SLEEPER(1, set, work_without(kResources[i]));
+    OK(AT(0, SEMOP(set, {0, 1, 0})));
+    EQ(join(task), 0);
+  }
+}

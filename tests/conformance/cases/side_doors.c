@@ -201,6 +201,12 @@ static void* from_libc(const char* name) {
   return dlsym(dlopen("libc.so.6", RTLD_NOW), name);
 }
 
+// The loader must see who really called dlopen. That file is there, but is no library.
+CASE(from_libc, dlopen_expands_the_callers_origin) {
+  CHECK(FROM_LIBC(dlopen)("$ORIGIN/bystander-static", RTLD_NOW) == NULL);
+  CHECK(strstr(dlerror(), "No such file") == NULL);
+}
+
 CASE(from_libc, ftok) {
   key_t expected = AT(0, ftok(own_path(), 'k'));
   EQ(FROM_LIBC(ftok)(own_path(), 'k'), expected);
