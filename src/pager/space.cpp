@@ -77,7 +77,7 @@ void Space::answer(uint64_t door_page) {
   if (userfault_.fill(address, &listing) != 0) userfault_.wake(address, kPageSize);
 }
 
-int Space::grant(const Mapping& mapping, PageIndex page, PageRange range, Access access) {
+int Space::grant(const Mapping& mapping, PageIndex page, PageRange range, Access access, bool ahead) {
   range = overlap(range, mapping.pages());
   if (range.count == 0) return 0;
   const uint64_t start = mapping.address_of(range.first);
@@ -100,7 +100,7 @@ int Space::grant(const Mapping& mapping, PageIndex page, PageRange range, Access
   bool any_new = first.length > 0;
   any_new |= map_rest(address + done, end, writable);
   any_new |= map_rest(start, address, writable);
-  if (writable && !any_new) write_bits_.add(address, end);
+  if (ahead && writable && !any_new) write_bits_.add(start, end);
   return 0;
 }
 
