@@ -75,6 +75,5 @@ down. `force-council` ends both waits. The log's format did not change.
 ## Limits
 - Most voters with old folders, most of an old map's members behind one cut, and a cluster that has since grown elsewhere:
   the council then resumes from that old map.
-- A voter is replaced in two steps. Between them there are four voters, one of them dead, so the newcomer's crash in
-  those milliseconds stops the council until both addresses have agents again. A one-step swap at the same address
-  looked safe, since the old voter is dead, but a vote that it cast before dying may still be in flight.
+- A voter was at first replaced in two steps, and the newcomer's crash between them stopped the council. See
+  [swapping-voters.md](swapping-voters.md).

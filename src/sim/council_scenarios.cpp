@@ -51,7 +51,7 @@ void wiped_council_returns_at_once(Simulation& sim) {
   s.expect(survivor.alive() && s.cluster.leader() < 0);
 }
 
-// Two of four voters are then dead. That may cost the quorum until they return, but nothing more.
+// The dead voter and its successor both return later.
 void newcomer_dies_as_it_is_seated(Simulation& sim) {
   Stage s(sim);
   const int leader = s.cluster.leader();

@@ -173,6 +173,31 @@ void newcomer_dies_for_good_as_it_is_seated(Simulation& sim) {
   s.expect(s.call(caller, get_value(set, 0)).value == 3);
 }
 
+// The voter that was taken for dead comes back and gets the swap, which the third never saw. It or the
+// newcomer must lead next.
+void leader_dies_in_the_middle_of_a_swap(Simulation& sim) {
+  Stage s(sim);
+  const int leader = s.cluster.leader();
+  const Group third{(leader + 2) % 3};
+  Process& caller = s.spawn(third.front());
+  const int32_t set = s.make_set(caller, 3);
+  const auto voters = [&](int machine) { return s.cluster.agent(machine)->node().council().status().voters; };
+  const Action heal = s.faults.isolate({(leader + 1) % 3});
+  // On a fast network the swap is over between two looks of await().
+  for (const Instant end = sim.now() + 5s; voters(leader).size() != 4; sim.run_for(20us))
+    s.expect(sim.now() < end);
+  const Action heal_third = s.faults.isolate(third);
+  s.faults.cut({machine_at(voters(leader).back().address)}, {leader}, false);
+  heal();
+  sim.run_for(sim.random().spread(1ms, 400ms));
+  sim.after(10s, s.faults.crash(leader));
+  heal_third();
+  s.await([&] { return s.cluster.leader() >= 0 && s.cluster.leader() != leader; });
+  s.await_health();
+  s.expect(s.call(s.spawn(third.front()), get_value(set, 0)).value == 3);
+  s.await([&] { return voters(third.front()).size() == 3; });
+}
+
 }  // namespace
 
 std::vector<Scenario> cut_scenarios() {
@@ -183,6 +208,7 @@ std::vector<Scenario> cut_scenarios() {
       {"firewall-between-two-nodes-is-bypassed", firewall_between_two_nodes_is_bypassed},
       {"connected-majority-is-never-expelled", connected_majority_is_never_expelled},
       {"voters-elect-through-other-members", voters_elect_through_other_members},
+      {"leader-dies-in-the-middle-of-a-swap", leader_dies_in_the_middle_of_a_swap},
       {"newcomer-dies-for-good-as-it-is-seated", newcomer_dies_for_good_as_it_is_seated},
   };
 }

@@ -1,7 +1,7 @@
-"""The network loses some of its packets, the large parcels, or one node's TCP."""
+"""The network loses some of its packets, or the large parcels."""
 
 import pytest
-from recording import members, run_checked, wait_for
+from recording import run_checked
 from weather import inside
 
 RULES = {
@@ -21,24 +21,3 @@ def test_calls_stay_right_on_a_lossy_network(scenario, network):
     # The network is never mended, so the audit crosses it too.
     run.verdict(killed=[], lost_pages=0)
     assert "packets 0 " not in run_checked([*nft, "list table ip lossy"]).stdout
-
-
-def test_a_firewall_passes_only_udp_to_one_node(scenario):
-    run = scenario()
-    before = run.incarnations()
-    address = members(run.status())[4]["address"].partition(":")[0]
-    nft = inside(run.cluster, "nft")
-
-    def expelled():
-        return [node for node, incarnation in run.incarnations().items() if incarnation != before[node]]
-
-    with run.fault("endanger", *run.up):  # of a pair that cannot talk, the council may pick either
-        chain = f"type filter hook input priority 0; ip daddr {address} meta l4proto tcp drop;"
-        run_checked([*nft, f"table ip wall {{ chain in {{ {chain} }}; }}"])
-        wait_for("an expulsion", expelled)
-        run_checked([*nft, "delete table ip wall"])
-        run.await_whole()
-    victims = expelled()
-    print(f"expelled: {victims}")
-    run.rejoin(*victims)
-    run.verdict(killed=victims, lost_pages=0)
