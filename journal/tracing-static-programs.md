@@ -140,7 +140,7 @@ and without it there is nothing left to cache.
 
 ## Under faults
 `tests/faults/traced_test.py` runs the recorded load as a static program, with shortcuts, and as a position-independent one,
-which stops at every call. Two crashes, an outage that freezes every node, and a cut broke no promise on the first run.
+which stops at every call, and as a dynamic one with [suspect code](inline-calls.md). Two crashes, an outage that freezes every node, and a cut broke no promise on the first run.
 
 ## A signal for the process group
 `keyspan run` and its program share a group, and nothing in a signal says whether it was for the group, so the program

@@ -118,7 +118,7 @@ std::optional<size_t> find_call_after_data(std::string_view code, size_t from) {
 // Vector code is full of the first byte, so a search for that alone would stop too often.
 size_t find_system_call_code(std::string_view code, size_t from) {
   constexpr size_t kBlock = 64;
-  const auto is_at = [&](size_t at) { return (code[at] == '\x0f') & (code[at + 1] == '\x05'); };
+  const auto is_at = [&](size_t at) { return char{code[at] == '\x0f'} & char{code[at + 1] == '\x05'}; };
   for (; from + kBlock < code.size(); from += kBlock) {
     char any = 0;
     for (size_t i = 0; i < kBlock; ++i) any |= is_at(from + i);

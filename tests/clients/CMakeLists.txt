@@ -37,11 +37,12 @@ endforeach()
 
 # One program, whose inline calls come from each place that code can be in.
 add_library(inline_calls SHARED inline_calls.c)
+add_library(inline_lives SHARED inline_lives.c)
 add_executable(inliner inliner.c)
 add_executable(inliner-linked inliner.c)
 add_executable(inliner-whole inliner.c inline_calls.c)
 add_executable(inliner-static inliner.c inline_calls.c)
-foreach(name inline_calls inliner inliner-linked inliner-whole inliner-static)
+foreach(name inline_calls inline_lives inliner inliner-linked inliner-whole inliner-static)
   target_compile_definitions(${name} PRIVATE _GNU_SOURCE)
   target_compile_options(${name} PRIVATE -fno-sanitize=all)
   target_link_options(${name} PRIVATE -fno-sanitize=all)

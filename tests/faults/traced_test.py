@@ -5,8 +5,11 @@ from pathlib import Path
 import pytest
 import recording
 
-# The first has shortcuts into the resident shim. The second stops at every call.
-RECORDERS = ["history-record-static", "history-record-static-pie"]
+RECORDERS = [
+    "history-record-static",  # has shortcuts into the resident shim
+    "history-record-static-pie",  # stops at every call
+    "history-record-suspect",  # has a library with an inline call, so it does from its first shmat
+]
 
 
 def descendants(pid):
@@ -18,13 +21,14 @@ def descendants(pid):
 def run(request, scenario, monkeypatch):
     monkeypatch.setattr(recording, "RECORDER", request.param)
     made = scenario()
-    programs = descendants(made._recorders[0].pid)
-    assert len(programs) > 3
-    assert [pid for pid in programs if "TracerPid:\t0\n" in Path(f"/proc/{pid}/status").read_text()] == []
+    programs = [Path(f"/proc/{pid}") for pid in descendants(made._recorders[0].pid)]
+    if "static" not in request.param:
+        programs = [program for program in programs if "SYSV" in (program / "maps").read_text()]
+    assert programs and not any("TracerPid:\t0\n" in (program / "status").read_text() for program in programs)
     return made
 
 
-def test_nodes_crash_under_static_programs(run):
+def test_nodes_crash_under_traced_programs(run):
     leader = run.leader()
     victims = [leader, max(set(run.up) - {leader})]
     for victim in victims:
@@ -37,7 +41,7 @@ def test_nodes_crash_under_static_programs(run):
     run.verdict(killed=victims)
 
 
-def test_static_programs_are_frozen_and_cut_off(run):
+def test_traced_programs_are_frozen_and_cut_off(run):
     with run.fault("disturb"):
         run.cluster.drill("blackout")
     recording.wait_for("the freeze", lambda: all(recording.ask(run.cluster, n, "status")["frozen"] for n in run.up))

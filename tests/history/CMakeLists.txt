@@ -14,6 +14,9 @@ foreach(kind static static-pie)
   add_executable(history-record-${kind} $<TARGET_OBJECTS:plain_recorder>)
   target_link_options(history-record-${kind} PRIVATE -fno-sanitize=all -${kind})
 endforeach()
+add_executable(history-record-suspect $<TARGET_OBJECTS:plain_recorder>)
+target_link_libraries(history-record-suspect PRIVATE inline_calls)
+target_link_options(history-record-suspect PRIVATE -fno-sanitize=all LINKER:--no-as-needed)
 
 add_library(history_checker STATIC
   checker/faults.cpp checker/history.cpp checker/keys.cpp checker/locks.cpp checker/memory.cpp checker/order.cpp
