@@ -8,6 +8,7 @@
 #include "shim/exchange.h"
 #include "shim/ftok.h"
 #include "shim/kernel.h"
+#include "shim/own_area.h"
 
 namespace keyspan::shim {
 namespace {
@@ -30,7 +31,7 @@ const Table* table() {
   stpcpy(stpcpy(stpcpy(path, warden::kNodeDirectory), "/"), devices::kTableName);
   const long file = raw(SYS_open, path, O_RDONLY | O_CLOEXEC);
   if (failed(file)) return nullptr;
-  const long start = raw(SYS_mmap, nullptr, sizeof(Table), PROT_READ, MAP_SHARED, file, 0);
+  const long start = raw(SYS_mmap, own_address(sizeof(Table)), sizeof(Table), PROT_READ, MAP_SHARED, file, 0);
   raw(SYS_close, file);
   if (failed(start)) return nullptr;
   user = raw(SYS_geteuid);

@@ -73,7 +73,7 @@ CASE(mappings, both_views_of_mremap_dontunmap_follow) {
 // In a new program, so that this is its first call.
 HELPER(attach_in_a_hole) {
   char* hole = mmap(NULL, kHoleSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  return munmap(hole, kHoleSize) != 0 || shmat(argument, hole, 0) != hole;
+  return munmap(hole, kHoleSize) != 0 || ftok("/", 1) == -1 || shmat(argument, hole, 0) != hole;
 }
 
 CASE(mappings, an_address_that_was_just_free) {

@@ -1,0 +1,79 @@
+# Hunting unlisted differences
+
+## Problem
+The conformance suite and the differential tester both follow one checklist, so they share its blind spots. The
+compatibility page claimed to list every difference. This is a search for those that it did not.
+
+## Method
+1. Read the shim, the tracer and the pager, and note each assumption: "libc makes no such call", "a space has one
+   process", "nobody sees this byte".
+2. Write the smallest program that breaks it. Run it on the bare kernel, then on three nodes, dynamic and static.
+3. Run the whole suite in builds that its authors had not tried.
+
+The first batch had 50 probes, and 24 failed on the cluster as dynamic programs. Reading predicted nearly all of them.
+None was in the replicated state machines: all were where a program meets the shim or the pager.
+
+## Wrong answers that were found
+| What | Cause | Now |
+|---|---|---|
+| `remap_file_pages` read zeros | The kernel makes a new mapping, with no userfaultfd event | Refused |
+| Processes made with `CLONE_VM` got each other's results | They share the thread-local hint to a seat, which was read twice | Read once |
+| Such a process, or an orphan of a bare `fork`, slept on a futex for ever | The search for sleepers knew only each space's owner | `pager/residents.h` |
+| A reader saw 0 in a buffer that `GETALL` was filling with 1 | The test for a writable page spoiled one byte | `MADV_POPULATE_WRITE` |
+| `pthread_join` hung for a thread with its stack in a segment | An exiting thread's fault is not served, so its id is not cleared | Refused |
+| `ftok` from `dlsym` on libc's handle gave the machine's own key | Preloading does not win that search | `shim/libc_symbols.cpp` |
+| `shm_nattch` after `posix_madvise`, `mlock2` or `mbind` | No wrapper | Wrapped and routed |
+| `shm_nattch` after `MADV_RANDOM` or `MADV_NORMAL` on a part | An attachment starts with `MADV_RANDOM` | The two are exchanged |
+| `shm_lpid` after `_Fork`, `clone` or a `shmdt` by a `CLONE_VM` child | The pager never learnt the child's pid | Wrapped; the door notes its caller |
+| `SHM_LOCK` past `RLIMIT_MEMLOCK` succeeded | Only a limit of zero was checked | The shim adds up |
+| `pthread_mutex_trylock` gave EBUSY for a dead owner, with a static Red Hat glibc | Only Debian's `setrobust` was recognised | Both are |
+| `kill(pid, 0)` with no free descriptor, `getpgid` and `getsid` said that a living process was dead | They fell back to the local kernel | A message; EPERM |
+| Root could open `/proc/sys/kernel/msgmni` for writing, which would change no limit | The stand-in was mounted writable | Read-only |
+
+Three more were loud, but broke programs that work on Linux:
+
+- `fopen(NULL)` crashed in the wrapper, where libc gives EFAULT.
+- `shmat` at an address just found with `mmap` and `munmap` gave EINVAL, because the first call put Keyspan's own
+  mappings in that hole. They now have an area of their own.
+- A static program that forked while other threads made their first calls had its child killed. The tracer believed
+  that the child had stacks that were mapped after the fork.
+
+## Choices
+**Testing a page for writing.** `FUTEX_WAKE_OP` can add zero to a word, but its fault does not wait for a userfaultfd, so
+it was not built. `MADV_POPULATE_WRITE` took 0.65 µs against 0.21 for the spoiling call, on a busy machine. It is paid only
+for a result outside the caller's current stack page.
+
+**libc's symbols.** Patching libc's code would need writable text. Changing values in its symbol table needs only the
+table's pages. Done in a constructor, it took the median start of `/bin/true` from 772 to 863 µs (1,500 runs each,
+interleaved). So it waits for the first `dlopen`, without which no search can start at libc. That wrapper must end in a jump,
+or the loader takes the shim for the caller; a case checks this.
+
+**Processes that share memory.** Sending every `CLONE_VM` to the tracer would have slowed those programs, and missed the child of an
+inline `fork`. Refusing it would have broken programs that work. Instead the node's processes are listed at each search,
+and each new one is compared once with each space.
+
+**`SHM_LOCK`.** A sum for each user across shards would need the census that creation uses. The flag holds no memory, so
+nothing is lost by trusting the shim with the sum. Two locks at once can both pass.
+
+**`getpgrp` of 0.** A made-up id would have to match `tcgetpgrp` and the raw `ioctl`, or shells stop themselves. It was left,
+and the page says how to get a real one.
+
+## What held
+Each of these passed when first tried:
+
+- `MREMAP_DONTUNMAP`, moving and locking a read-only attachment, every harmless `madvise`, `msync`, `mlockall`
+- `recvmsg`, `readv`, `preadv` and `vmsplice` on contended pages; a signal stack in a contended segment
+- calls from a `vfork` child, exec from another thread, `pthread_exit` of the main thread, a core dump
+- limits of zero on signals, file size, processes and locked memory
+- store buffering, message passing, an unaligned atomic across two pages, reader-writer locks
+- System V calls through `dlmopen`, and under `strace`, `gdb`, `fakeroot`, `-pg` and ThreadSanitizer
+- the suite with `ulimit -s unlimited`, as a static position-independent program, and linked to glibc 2.17's symbols
+
+Linked statically to glibc 2.12 and 2.17, the suite differed from the bare kernel only in the two robust mutex cases. Without
+the shim it differed in one: `ipcs` then lists only what its user may read.
+
+A wrong guess: the first probe for a thread's stack in a segment passed 300 rounds with other nodes reading the page, and
+the risk looked theoretical. With another thread calling `semop`, which write-protects every written page, it hung in the
+first round.
+
+Not judged: raising `msg_qbytes` above `msgmnb`, because root had no `CAP_SYS_RESOURCE` on the test machine.
