@@ -1,1 +1,1 @@
-keyspan_library(devices ks_os ks_sysv absl::strings)
+keyspan_library(devices ks_os ks_sysv absl::strings OpenSSL::Crypto)

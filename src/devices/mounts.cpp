@@ -4,11 +4,13 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <openssl/sha.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <fstream>
 #include <set>
 
@@ -91,11 +93,14 @@ uint32_t parse_device(const std::string& text) {
                                                                                       : 0;
 }
 
+// A user chooses the texts of a FUSE mount, and must not be able to hit the name of another file system.
 template <class... Parts>
 uint64_t name_of(const Parts&... parts) {
-  PathHash hash;
-  (hash.add(parts).add("\n"), ...);
-  return hash.whole();
+  std::string text;
+  ((text += std::filesystem::path(std::string(parts) + "/").lexically_normal().string() + '\0'), ...);
+  uint64_t digest[SHA256_DIGEST_LENGTH / sizeof(uint64_t)];
+  SHA256(reinterpret_cast<const uint8_t*>(text.data()), text.size(), reinterpret_cast<uint8_t*>(digest));
+  return digest[0];
 }
 
 bool is_within(std::string_view path, std::string_view folder) {
@@ -115,13 +120,14 @@ Reach reach_of(const Mount& mount) {
 }
 
 // An equal mount point is enough only if the folders on the server do not differ.
-sysv::FileSystem names_of_shared(const Mount& mount) {
+sysv::FileSystem names_of_shared(const Mount& mount, bool is_own) {
   sysv::FileSystem names;
   const std::optional<std::string> folder = folder_of(mount);
   const std::string type = mount.type.starts_with("nfs") ? "nfs" : mount.type;
   (reach_of(mount) == Reach::Named ? names.names : names.traits)
       .push_back(name_of("source", type, mount.source));
-  names.names.push_back(name_of("folder at", folder.value_or(type), mount.point));
+  const bool by_a_user = !is_own && mount.type.starts_with("fuse") && folder;
+  names.names.push_back(name_of(by_a_user ? type : "folder at", folder.value_or(type), mount.point));
   if (folder) names.traits = {name_of("folder", *folder), name_of("point", mount.point)};
   return names;
 }
@@ -132,20 +138,27 @@ void append(std::vector<uint64_t>& to, const std::vector<uint64_t>& names, const
   }
 }
 
+struct Volume {
+  uint64_t name = 0;
+  uint64_t id = 0;  // without the server's address, of which it may have several
+};
+
 // A name that two file systems of this machine have cannot tell another machine which is meant.
-sysv::FileSystem name_shared(const std::vector<Mount>& table, uint32_t device, uint64_t volume) {
+sysv::FileSystem name_shared(const Surroundings& machine, bool is_own, uint32_t device,
+                             const Volume& volume) {
+  const std::vector<Mount>& table = is_own ? machine.own : machine.programs;
   std::set<uint64_t> ambiguous;
   for (const Mount& other : table) {
     if (other.device == device || is_local(other)) continue;
-    const sysv::FileSystem names = names_of_shared(other);
+    const sysv::FileSystem names = names_of_shared(other, is_own);
     ambiguous.insert(names.names.begin(), names.names.end());
     ambiguous.insert(names.traits.begin(), names.traits.end());
   }
   sysv::FileSystem all{.shared = true};
-  if (volume != 0) all.names.push_back(volume);
+  if (volume.name != 0) all = {.names = {volume.name}, .traits = {volume.id}, .shared = true};
   for (const Mount& mount : table) {
     if (mount.device != device) continue;
-    const sysv::FileSystem names = names_of_shared(mount);
+    const sysv::FileSystem names = names_of_shared(mount, is_own);
     append(all.names, names.names, ambiguous);
     append(all.traits, names.traits, ambiguous);
   }
@@ -153,11 +166,12 @@ sysv::FileSystem name_shared(const std::vector<Mount>& table, uint32_t device, u
 }
 
 // Its columns are the version, the server's address and port, the device, and the server's id for it.
-uint64_t volume_of(const Surroundings& machine, uint32_t device) {
+Volume volume_of(const Surroundings& machine, uint32_t device) {
   for (const Words& words : split(machine.nfs_volumes)) {
-    if (words.size() >= 5 && parse_device(words[3]) == device) return name_of("volume", words[1], words[4]);
+    if (words.size() >= 5 && parse_device(words[3]) == device)
+      return {name_of("volume", words[1], words[4]), name_of("volume", words[4])};
   }
-  return 0;
+  return {};
 }
 
 // The names that clients have for a local file system, if they mount its exports at the same paths.
@@ -238,6 +252,7 @@ Description describe(const Surroundings& machine, uint32_t device, uint64_t moun
   Description result{.place = {.number = device, .machine = static_cast<uint32_t>(boot)}};
   if (mount == nullptr || mount->type == "nsfs") return result;  // such as a pipe
 
+  result.point = mount->point;
   Place& place = result.place;
   const std::optional<std::string> folder = folder_of(*mount);
   place.number = private_number(boot, device);
@@ -252,11 +267,14 @@ Description describe(const Surroundings& machine, uint32_t device, uint64_t moun
     });
     if (!place.doubtful) place.reach = Reach::Private;
   } else if (!is_local(*listed)) {
-    result.volume = volume_of(machine, device);
-    result.question = name_shared(own != nullptr ? machine.own : machine.programs, device, result.volume);
+    const Volume volume = volume_of(machine, device);
+    result.volume = volume.name;
+    result.question = name_shared(machine, own != nullptr, device, volume);
     for (const Mount& other : machine.programs) {
       if (other.device == device || is_local(other)) continue;
-      for (const uint64_t name : names_of_shared(other).names) result.others.emplace(other.device, name);
+      for (const uint64_t name :
+           names_of_shared(other, find(machine.own, &Mount::device, other.device) != nullptr).names)
+        result.others.emplace(other.device, name);
     }
   } else if (listed->type == "proc") {  // each `keyspan run` mounts it afresh
     result.question = {.names = {name_of("local", listed->point)}};

@@ -40,6 +40,7 @@ struct Surroundings {
 struct Description {
   // Its number is final if there is nothing to ask. Otherwise it is one that no other file system has.
   Place place;
+  std::string point;
   std::optional<sysv::FileSystem> question;
   uint64_t volume = 0;                       // NFS's own name for it, which two devices may share
   std::multimap<uint32_t, uint64_t> others;  // the names of shared file systems beside it, by device

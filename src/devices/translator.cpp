@@ -1,12 +1,14 @@
 #include "devices/translator.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 
+#include "os/foreign.h"
 #include "sysv/device_numbers.h"
 
 namespace keyspan::devices {
@@ -88,6 +90,12 @@ void Translator::on_result(sysv::CallId call, sysv::Result result) {
   if (result.value < 0 || taken) {
     known.number = description.place.number;
     known.doubtful = true;
+  }
+  if (known.doubtful || description.place.doubtful) {
+    os::warn_sparingly(
+        fmt::format("another node may have another device number for the file system at {:?}, so a key that "
+                    "a program makes from stat there may differ between nodes",
+                    description.point));
   }
   publish(job, &(known_[job.name.device] = std::move(known)));
 }

@@ -27,6 +27,7 @@ struct Clue {
 };
 
 constinit Clue clues[4] = {};
+constinit Clue doubtful_clue = {};  // kept however many follow
 constinit std::atomic<uint32_t> clues_noted = 0;
 constinit std::atomic<uint32_t> last_from_ftok = 0;  // without the project
 constinit std::atomic<bool> has_warned = false;
@@ -113,11 +114,20 @@ bool shows_inode(uint32_t key, const Sighting& file) {
   return ask_cluster(is_still_there ? whole : clue.sighting, signals) != (clue.sighting.number & 0xff);
 }
 
+void warn_once(const Clue& clue) {
+  if (has_warned.exchange(true)) return;
+  warn(
+      "if this key is made from stat, it may be wrong: another machine may have other numbers for the file, "
+      "or "
+      "the same for another. Use ftok, or a file system that all machines mount from one source. The file: ",
+      clue.path[0] != '\0' ? clue.path : "one that was open");
+}
+
 }  // namespace
 
 void note_stat(const FileName& name, const struct statx& file, const devices::Place& place) {
   if (place.point_length == 0 && !place.doubtful) return;  // such as a pipe
-  Clue& clue = clues[clues_noted++ % std::size(clues)];
+  Clue& clue = place.doubtful ? doubtful_clue : clues[clues_noted++ % std::size(clues)];
   clue.sighting = glimpse(file, place);
   clue.folder = name.folder;
   const size_t length = std::strlen(name.path);
@@ -128,17 +138,9 @@ void note_stat(const FileName& name, const struct statx& file, const devices::Pl
 void review_key(key_t key, SignalHold& signals) {
   if (key == IPC_PRIVATE || (key & 0xffffff) == last_from_ftok) return;
   const size_t count = std::min<size_t>(clues_noted.exchange(0), std::size(clues));
+  if (doubtful_clue.sighting.doubtful != 0) warn_once(doubtful_clue);
   for (size_t i = 0; i < count && !has_warned; ++i) {
-    const Clue clue = clues[i];
-    if (clue.sighting.doubtful == 0 && !(shows_inode(key, clue.sighting) && is_contested(clue, signals)))
-      continue;
-    has_warned = true;
-    warn(
-        "if this key is made from stat, it may be wrong: another machine may have other numbers for the "
-        "file, or "
-        "the same for another. Use ftok, or a file system that all machines mount from one source. The "
-        "file: ",
-        clue.path[0] != '\0' ? clue.path : "one that was open");
+    if (shows_inode(key, clues[i].sighting) && is_contested(Clue(clues[i]), signals)) warn_once(clues[i]);
   }
 }
 
@@ -161,9 +163,11 @@ long stat_for_ftok(const char* path, struct stat& file) {
         path);
   }
   if (bits < 0) return bits;
+  if (bits >= Sighting::kRecordLost)
+    warn("the cluster has lost a shard, so ftok's key may differ from one that it gave before for ", path);
   file.st_ino = sighting.inode;
-  file.st_dev = bits;
-  last_from_ftok = (file.st_ino & 0xffff) | bits << 16;
+  file.st_dev = bits % Sighting::kRecordLost;
+  last_from_ftok = (file.st_ino & 0xffff) | file.st_dev << 16;
   return 0;
 }
 

@@ -23,7 +23,7 @@ int64_t DeviceNumbers::resolve(const FileSystem& asked) {
   if (asked.names.empty() || std::max(asked.names.size(), asked.traits.size()) > kMaxNamesAsked)
     return -EINVAL;
   uint32_t number = 0;
-  bool torn = false;
+  bool torn = has_forgotten_;
   for (const uint64_t name : asked.names) {
     const auto known = numbers_.find(name);
     if (known == numbers_.end()) continue;
@@ -42,7 +42,7 @@ int64_t DeviceNumbers::resolve(const FileSystem& asked) {
   } else if (number == 0) {
     // A local file system has one name, so every node computes the same.
     number = spare_number(asked.names.front() >> 32, asked.names.front());
-    torn = asked.shared;
+    torn |= asked.shared;
   }
   return number | (torn || doubted_.contains(number) ? kDoubtful : 0);
 }

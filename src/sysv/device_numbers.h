@@ -20,13 +20,17 @@ class DeviceNumbers {
   // A number that is no disk's, and that resolve() does not hand out while it has room.
   static uint32_t spare_number(uint64_t high, uint64_t low);
 
+  // After the loss of its shard it cannot know what it has given.
+  explicit DeviceNumbers(bool has_forgotten = false) : has_forgotten_(has_forgotten) {}
+
   int64_t resolve(const FileSystem& asked);
 
-  KS_FIELDS(numbers_, traits_, given_, doubted_, uses_)
+  KS_FIELDS(has_forgotten_, numbers_, traits_, given_, doubted_, uses_)
 
  private:
   uint32_t choose(const FileSystem& asked);
 
+  bool has_forgotten_;
   absl::btree_map<uint64_t, uint32_t> numbers_;  // by name
   absl::btree_set<uint64_t> traits_;
   absl::btree_set<uint32_t> given_;

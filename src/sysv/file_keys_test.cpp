@@ -4,6 +4,9 @@
 
 #include <set>
 
+#include "sysv/device_numbers.h"
+#include "sysv/test_cluster.h"
+
 namespace keyspan::sysv {
 namespace {
 
@@ -129,6 +132,18 @@ TEST_F(Files, NeverChangesAKey) {
   EXPECT_EQ(ask(1, unsure), 200);
   unsure.doubtful = 1;
   EXPECT_EQ(ask(1, unsure), -ENOSPC);
+}
+
+TEST(FileRecords, AnswersSayWhenTheyHaveBeenLost) {
+  TestCluster cluster;
+  const Sighting file{.inode = 4, .number = 9, .path = 1};
+  const FileSystem mounted{.names = {1}, .wish = 0x801};
+  EXPECT_EQ(cluster.call(0, file).value(), 9);
+  EXPECT_EQ(cluster.call(0, mounted).value(), 0x801);
+  cluster.lose(0);
+  cluster.give_rebirth(0);
+  EXPECT_EQ(cluster.call(0, file).value(), 9 + Sighting::kRecordLost);
+  EXPECT_EQ(cluster.call(0, mounted).value(), 0x801 | DeviceNumbers::kDoubtful);
 }
 
 }  // namespace

@@ -17,6 +17,9 @@ struct Sighting {
     Unnamed,  // perhaps shared, from who knows where
   };
 
+  // Added to the answer if the shard that kept this file's record has been lost.
+  static constexpr int kRecordLost = 256;
+
   uint64_t inode = 0;
   uint32_t number = 0;  // its st_dev in the cluster
   Reach reach = Reach::Local;

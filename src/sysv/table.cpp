@@ -23,6 +23,7 @@ class Table final : public Machine {
         segments_(
             birth, [this](const Call& call, const Turn& turn) { return make_segment(call, turn); },
             [this](const Segment& segment, const Turn&) { unassigned_.push_back(segment.info()); }) {
+    device_numbers_ = DeviceNumbers(birth.lost_at != 0);
     censuses_.fill(Census(birth.lost_at != 0));
   }
 
@@ -80,8 +81,10 @@ class Table final : public Machine {
     if (const int error = argument_error(call.request, turn.limits)) return turn.reply(call, -error);
     if (const auto* mounted = std::get_if<FileSystem>(&call.request))
       return turn.reply(call, device_numbers_.resolve(*mounted));
-    if (const auto* file = std::get_if<Sighting>(&call.request))
-      return turn.reply(call, file_keys_.resolve(from.node, *file));
+    if (const auto* file = std::get_if<Sighting>(&call.request)) {
+      const int bits = file_keys_.resolve(from.node, *file);
+      return turn.reply(call, bits >= 0 && birth_.lost_at != 0 ? bits + Sighting::kRecordLost : bits);
+    }
     with_shelf(target_of(call.request).kind, [&](auto& shelf) { shelf.call(std::move(call), turn); });
   }
 
