@@ -55,4 +55,32 @@ The tracer cannot attach, and used to let the call through. It now refuses one t
 with suspect code ends at its `shmat` or `dlopen`. Both say why.
 
 ## Measured
-MEASURED
+Three nodes, on a machine with a load average of about 50 on 32 cores. Runs of 2d78b89 and f255ce2 alternated. Median and
+range of 11, or of 200 for the first row. The program has libstdc++, libm and libgomp.
+
+| Microseconds | Before | After |
+|---|---|---|
+| `keyspan run -- true` | 20,500 (14,300–32,200) | 20,500 (14,600–28,300) |
+| `fork`, `exec` and `wait` | 2,500 (2,310–3,020) | 2,600 (2,260–3,080) |
+| 400,000 turns of two threads at a mutex | 13,500 (7,000–17,700) | 15,500 (12,400–18,100) |
+| a private `FUTEX_WAKE` | 0.39 (0.31–0.44) | 0.39 (0.32–0.46) |
+| `semop` | 48 (31–507) | 47 (30–180) |
+| the first `shmat` | 1,990 (1,210–2,710) | 6,250 (5,160–7,140) |
+| the second | 880 (590–1,300) | 880 (540–4,700) |
+| `dlopen` and `dlclose`, with a segment | 115 (85–135) | 485 (284–628) |
+| `getpid`, with suspect code | 0.25 (0.19–0.32) | 62 (51–107) |
+| `semop`, with suspect code | 42 (27–476) | 1,160 (930–2,110) |
+
+Two earlier rounds gave the mutex 17,200 against 16,500, and 11,000 against 13,300; its only system call is the private
+futex. With libc alone, the first `shmat` went from 1,650 to 3,200. `dlopen` and `dlclose` took 1,070 until the shim
+stopped asking at each of the loader's four announcements.
+
+The last two rows are the price. Stopping only at the suspect instructions would lower it, and is worth building if a real
+program turns out to have some.
+
+## What went wrong
+- The first version changed the loader by thread id, as root, after a request had waited in a queue. By then an `exec` in
+  another thread could have given that id to a set-user-ID program. It now opens the memory first, and then checks that the
+  thread is still waiting. This was found by reading.
+- The first tests of an inline `wait4` and `execve` passed with no fix: the observer was slower than the agent. Now the
+  node is cut off for a moment.

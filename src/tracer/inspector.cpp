@@ -10,6 +10,7 @@
 #include <cstring>
 #include <thread>
 
+#include "os/proc.h"
 #include "shim/foreign_code.h"
 #include "tracer/call_sites.h"
 #include "tracer/library.h"
@@ -47,9 +48,9 @@ bool is_stack(std::span<const Mapping> all, size_t index) {
 
 // Turns the loader's calls of `function`, and its jumps to it, to `hook`. A debugger's breakpoint would hide
 // a change to the function itself.
-bool divert_loader(pid_t thread, const Mapping& loader, uint64_t function, uint64_t hook) {
+bool divert_loader(const os::Fd& memory, const Mapping& loader, uint64_t function, uint64_t hook) {
   std::string code(std::min(loader.end - loader.start, kLargestLoader), '\0');
-  peek(thread, loader.start, code.data(), code.size());
+  if (pread(memory.get(), code.data(), code.size(), loader.start) < 0) return false;
   bool diverted = false;
   for (size_t at = 1; at + sizeof(int32_t) <= code.size(); ++at) {
     if (code[at - 1] != '\xe8' && code[at - 1] != '\xe9') continue;
@@ -58,7 +59,8 @@ bool divert_loader(pid_t thread, const Mapping& loader, uint64_t function, uint6
     std::memcpy(&distance, &code[at], sizeof(distance));
     if (next + distance != function && next + distance != hook) continue;
     distance = static_cast<int32_t>(hook - next);
-    diverted = next + distance == hook && poke(thread, loader.start + at, &distance, sizeof(distance));
+    diverted = next + distance == hook &&
+               pwrite(memory.get(), &distance, sizeof(distance), loader.start + at) == sizeof(distance);
     if (!diverted) return false;
   }
   return diverted;
@@ -86,7 +88,7 @@ os::Fd Inspector::start(int listener) try {
   os::must(pipe2(ends.data(), O_CLOEXEC), "cannot make a pipe");
   os::Fd writer(ends[1]);
   std::thread([listener, requests = os::Fd(ends[0])] {
-    Inspector inspector;
+    Inspector inspector(listener);
     for (Request request; read(requests.get(), &request, sizeof(request)) == sizeof(request);) {
       seccomp_notif_resp response{.id = request.notice.id, .val = inspector.verdict(request)};
       ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &response);
@@ -97,16 +99,20 @@ os::Fd Inspector::start(int listener) try {
   return {};
 }
 
-long Inspector::verdict(const Request& request) {
+long Inspector::verdict(const Request& request) try {
   const pid_t thread = request.notice.pid;
   const auto& [start, length, libc, announcer, hook, unused] = request.notice.data.args;
   const uint64_t shim = request.notice.data.instruction_pointer;
+  // The request may have waited long, and its id may now name another program, such as a set-user-ID one. If
+  // the thread is still waiting, this descriptor is of its memory for good.
+  const os::Fd memory = os::open_proc(thread, "mem", O_RDWR);
+  if (ioctl(listener_, SECCOMP_IOCTL_NOTIF_ID_VALID, &request.notice.id) != 0) return shim::kHarmless;
   std::vector<Mapping> all = mappings_of(thread);
   std::vector<Mapping::File> covered;  // their calls are the shim's business
   for (const Mapping& code : all) {
     if (!code.is_anonymous() && (code.holds(libc) || code.holds(announcer) || code.holds(shim)))
       covered.push_back(code.file);
-    if (hook != 0 && code.holds(announcer) && !divert_loader(thread, code, announcer, hook)) return announcer;
+    if (hook != 0 && code.holds(announcer) && !divert_loader(memory, code, announcer, hook)) return announcer;
   }
   if (hook != 0) all = mappings_of(thread);  // another thread may have loaded a library meanwhile
 
@@ -127,6 +133,8 @@ long Inspector::verdict(const Request& request) {
       return *call;
   }
   return shim::kHarmless;
+} catch (const std::bad_alloc&) {
+  return request.notice.data.instruction_pointer;
 }
 
 std::optional<uint64_t> Inspector::find_call(pid_t thread, const Mapping& code, std::span<const Mapping> all,

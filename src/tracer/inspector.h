@@ -28,10 +28,12 @@ class Inspector {
   // The file, its time of last change, and the part that is mapped.
   using Version = std::tuple<Mapping::File, int64_t, uint32_t, uint64_t, uint64_t>;
 
+  explicit Inspector(int listener) : listener_(listener) {}
   long verdict(const Request& request);
   std::optional<uint64_t> find_call(pid_t thread, const Mapping& code, std::span<const Mapping> all,
                                     uint64_t start, uint64_t end);
 
+  const int listener_;
   std::set<Version> harmless_;
 };
 

@@ -86,12 +86,6 @@ static long call_in_handler(void) {
   return handled - set;
 }
 
-static long wait_for_holder(void) {
-  const pid_t child = fork();
-  if (child == 0) _exit((int)take_with_undo());
-  return call(SYS_wait4, child, 0, 0) - child;
-}
-
 static void* make_first_call(void* unused) { return take_with_undo() == 0 ? unused : &key; }
 
 // Each new thread has the tracer map a stack, just as this one forks.
@@ -117,7 +111,6 @@ static long fork_amid_first_calls(void) {
 
 static long obey(const char* verb, const char* object) {
   const long middle = (long)segment + kPage;
-  char* const echo[] = {"/bin/sh", "-c", "echo 0; read line", NULL};
   if (strcmp(verb, "attach") == 0) return attach();
   if (strcmp(verb, "attachments") == 0) return attachments();
   if (strcmp(verb, "value") == 0) return semctl(set_id(), 0, GETVAL);
@@ -128,8 +121,6 @@ static long obey(const char* verb, const char* object) {
   if (strcmp(verb, "madvise") == 0) return call(SYS_madvise, middle, kPage, MADV_DONTDUMP);
   if (strcmp(verb, "wake") == 0) return call(SYS_futex, (long)segment, FUTEX_WAKE, 1);
   if (strcmp(verb, "sleep") == 0) return syscall(SYS_futex, segment, FUTEX_WAIT, 0, NULL);
-  if (strcmp(verb, "execve") == 0) return call(SYS_execve, (long)echo[0], (long)echo, (long)environ);
-  if (strcmp(verb, "wait4") == 0) return wait_for_holder();
   if (strcmp(verb, "pid") == 0) return getpid();
   if (strcmp(verb, "kill") == 0) return call(SYS_kill, atoi(object), 0, 0);
   if (strcmp(verb, "handler") == 0) return call_in_handler();

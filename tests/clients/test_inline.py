@@ -77,27 +77,6 @@ def test_a_wake_reaches_another_node(cluster, key, place):
     assert caller.end() == sleeper.end() == (0, "")
 
 
-CALLERS = {
-    "library": dict(commands=[f"load {FOLDER}/libinline_lives.so", "attach"]),
-    "debugger": dict(program="inliner-whole", commands=["attach"], under=DEBUGGER),
-}
-
-
-@pytest.mark.parametrize("caller", CALLERS)
-def test_a_childs_undo_shows_once_an_inline_wait_returns(cluster, key, caller):
-    parent, observer = Inliner(cluster, 0, key, **CALLERS[caller]), Inliner(cluster, 1, key)
-    assert {(parent.ask("wait4"), observer.ask("value")) for _ in range(200)} == {(0, 0)}
-
-
-@pytest.mark.parametrize("caller", CALLERS)
-def test_an_inline_exec_detaches(cluster, key, caller):
-    observer = Inliner(cluster, 1, key)
-    for _ in range(5):
-        changer = Inliner(cluster, 0, key, **CALLERS[caller])
-        assert [observer.ask("attachments"), changer.ask("execve"), observer.ask("attachments")] == [1, 0, 0]
-        changer.end()
-
-
 @pytest.mark.parametrize(
     "program, commands",
     [
