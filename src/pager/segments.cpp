@@ -43,8 +43,8 @@ const absl::flat_hash_set<Space*>& Segments::users(pages::SegmentId segment) con
   return use == uses_.end() ? nobody : use->second.users;
 }
 
-void Segments::count(int32_t shmid, int32_t change, int32_t pid) {
-  wiring_.caller->call({.pid = pid}, sysv::CountMappings{shmid, change}, *this);
+void Segments::count(int32_t shmid, int32_t change, int32_t pid, bool ended) {
+  wiring_.caller->call({.pid = pid}, sysv::CountMappings{shmid, change, 0, ended}, *this);
 }
 
 void Segments::take_back(int32_t shmid, sysv::CallId attach) {

@@ -32,7 +32,7 @@ class Segments final : private sysv::Waiter {
   uint64_t attachment(pages::SegmentId segment) const { return uses_.at(segment).attachment; }
 
   // Tells a segment's home that process `pid` has made or removed mappings.
-  void count(int32_t shmid, int32_t change, int32_t pid);
+  void count(int32_t shmid, int32_t change, int32_t pid, bool ended = false);
 
   // Tells it that a shmat, which it has counted, has failed.
   void take_back(int32_t shmid, sysv::CallId attach);

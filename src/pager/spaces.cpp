@@ -254,11 +254,11 @@ void Spaces::answer_when_settled(SpaceId id, Bell bell) {
   });
 }
 
-void Spaces::publish(Entry& entry) {
+void Spaces::publish(Entry& entry, bool ended) {
   Space& space = *entry.space;
   for (const auto& [segment, count] : space.layout().take_changes()) {
     segments_.set_user(segment, space, space.layout().maps(segment));
-    segments_.count(segments_.shmid(segment), count, entry.guest.value_or(entry.owner.pid));
+    segments_.count(segments_.shmid(segment), count, entry.guest.value_or(entry.owner.pid), ended);
   }
 }
 
@@ -267,7 +267,7 @@ void Spaces::remove_if_dead(SpaceId id) {
   if (found == entries_.end() || found->second.space->alive()) return;
   Entry& entry = found->second;
   entry.space->layout().unmap(0, UINT64_MAX);
-  publish(entry);
+  publish(entry, true);
   unbind(entry);
   unwatched_.erase(id);
   if (--per_user_[entry.maker.uid] == 0) per_user_.erase(entry.maker.uid);

@@ -95,7 +95,7 @@ class Spaces final : public programs::ProcessObserver {
   void note_caller(Entry& entry, uint32_t thread);
   void identify_child(const Owner& parent, uint32_t thread);
   void answer_when_settled(SpaceId id, Bell bell);
-  void publish(Entry& entry);
+  void publish(Entry& entry, bool ended = false);
   void remove_if_dead(SpaceId id);
 
   Wiring& wiring_;

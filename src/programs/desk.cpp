@@ -29,7 +29,10 @@ Desk::Desk(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, const Limits
       lives_(lives),
       limits_(call_limits(limits)),
       switchboard_(loop, doorbell),
-      waker_(clock_) {}
+      waker_(clock_),
+      truces_(clock_, caller) {
+  caller_.set_lookout(this);
+}
 
 Thread* Desk::seat(Process& process, pid_t host_tid, int32_t tid, Rights rights) {
   const Key key{process.id, host_tid};
@@ -70,12 +73,13 @@ void Desk::dismiss(const Key& key) {
   for (auto& entry : batch_) {
     if (entry.first == thread) entry.first = nullptr;
   }
+  truces_.end(thread->truce);
   waker_.flush();
   thread->slot->closed.store(1);
   switchboard_.disconnect(thread->line);
   --slots_per_process_[key.first];
   threads_.erase(key);
-  if (call != 0) caller_.interrupt(call, EINTR);
+  if (call != 0) caller_.abandon(call);
 }
 
 void Desk::dismiss_all(ProcessId process) {
@@ -106,7 +110,7 @@ void Desk::look_for_stop(Thread& thread) {
   // A traced thread's stop looks like one of the many that last only a moment.
   const bool traced = condition == proc::Condition::Traced;
   const bool still_traced = std::exchange(thread.call->seen_traced, traced) && traced;
-  if (condition == proc::Condition::Stopped || (still_traced && frozen_until_ != kNever)) interrupt(thread);
+  if (condition == proc::Condition::Stopped || (still_traced && frozen_until_ != kNever)) withdraw(thread);
 }
 
 bool Desk::poll() {
@@ -116,7 +120,7 @@ bool Desk::poll() {
   }
   marked_.clear();
   switchboard_.collect(marked_);
-  if (marked_.empty() && deadlines_.empty()) return false;
+  if (marked_.empty() && deadlines_.empty() && looks_.empty() && truces_.empty()) return false;
 
   // Whoever has seen a death and then called must find its effects, so look for deaths after the calls.
   for (Thread* thread : marked_) batch_.emplace_back(thread, thread->slot->submitted.load());
@@ -130,7 +134,9 @@ bool Desk::poll() {
   }
   batch_.clear();
 
-  bool worked = !marked_.empty();
+  bool worked = !marked_.empty() || now >= next_look_ || now >= truces_.next_deadline();
+  if (now >= next_look_) take_looks(now);
+  if (!truces_.empty()) follow_truces();
   while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
     caller_.interrupt(deadlines_.extract(deadlines_.begin()).value().second, EAGAIN);
     worked = true;
@@ -156,7 +162,7 @@ void Desk::rouse_claimants() {
 Time Desk::prepare_to_sleep() {
   claimed_.clear();
   if (!switchboard_.prepare_to_sleep()) return Time::min();
-  return deadlines_.empty() ? kNever : deadlines_.begin()->first;
+  return std::min({deadlines_.empty() ? kNever : deadlines_.begin()->first, next_look_, truces_.next_deadline()});
 }
 
 void Desk::start(Thread& thread, Time now) {
@@ -167,7 +173,16 @@ void Desk::start(Thread& thread, Time now) {
   if (std::exchange(thread.is_new, false))
     thread.has_undo_list = proc::has_own_undo_list(thread.process.host_pid, thread.host_tid);
   thread.call = Thread::Call{.serial = ++last_serial_, .op = frame.op, .start = now};
+  const std::optional<sysv::Target> changed = std::exchange(thread.changed, std::nullopt);
   switch (frame.op) {
+    case Op::Signalling:
+      return call_truce_for(thread, frame.id);
+    case Op::Signalled:
+      truces_.end(thread.truce);
+      return finish(thread, 0);
+    case Op::Overtaken:
+      if (changed && now >= frozen_until_) caller_.report_late(changed->kind, changed->id);
+      return finish(thread, 0);
     case Op::Kill:
     case Op::Sigqueue:
       return send_signal(thread, frame);
@@ -176,6 +191,8 @@ void Desk::start(Thread& thread, Time now) {
     case Op::Exec:
       waker_.flush();  // see may_signal
       lives_.set_executing(thread.process, frame.number != 0);
+      if (frame.number != 0) return call_truce_for(thread, thread.process.pid);  // it ends the other threads
+      truces_.end(thread.truce);
       return finish(thread, 0);
     case Op::Device:
       return find_device(thread, frame);
@@ -201,6 +218,11 @@ void Desk::find_device(Thread& thread, const Frame& frame) {
 }
 
 void Desk::forward(Thread& thread, const Frame& frame) {
+  if (truces_.bars(thread.process.id, thread.host_tid)) {
+    thread.call->barred = true;
+    barred_.emplace_back(thread.process.id, thread.host_tid);
+    return;
+  }
   std::optional<sysv::Request> request = to_request(frame, {thread.slot->data(), limits_.capacity}, limits_);
   if (!request) return finish(thread, -EINVAL);
   if (thread.has_undo_list && sysv::uses_undo(*request)) {
@@ -220,6 +242,7 @@ void Desk::forward(Thread& thread, const Frame& frame) {
     if (control->command == IPC_SET) control->input = with_machine_ids(thread.host_tid, control->input);
     call.maps_ids = control->command == IPC_STAT || sysv::stat_by_slot(*control) != sysv::StatBySlot::No;
   }
+  call.target = sysv::target_of(*request);
   call.id = caller_.call(thread.subject, std::move(*request), *this);
   calls_[call.id] = &thread;
   if (frame.timeout >= 0) {
@@ -228,9 +251,8 @@ void Desk::forward(Thread& thread, const Frame& frame) {
   }
 }
 
-void Desk::send_signal(Thread& thread, const Frame& frame) {
-  if (!route_signal_) return finish(thread, -ESRCH);
-  const Signal signal{.target = frame.id,
+Signal Desk::signal_of(const Thread& thread, const Frame& frame) {
+  return {.target = frame.id,
                       .number = frame.number,
                       .queued = frame.op == Op::Sigqueue,
                       .value = static_cast<uint64_t>(frame.value),
@@ -238,6 +260,11 @@ void Desk::send_signal(Thread& thread, const Frame& frame) {
                       .real_uid = thread.real_uid,
                       .effective_uid = thread.subject.credentials.uid,
                       .cap_kill = thread.cap_kill};
+}
+
+void Desk::send_signal(Thread& thread, const Frame& frame) {
+  if (!route_signal_) return finish(thread, -ESRCH);
+  const Signal signal = signal_of(thread, frame);
   // A signal can carry news of a death, like any call.
   caller_.when_settled([route = route_signal_, signal, done = finish_later(thread)] { route(signal, done); });
 }
@@ -255,8 +282,20 @@ std::function<void(int)> Desk::finish_later(const Thread& thread, int64_t succes
 void Desk::attend(Thread& thread, Time now) {
   if (!thread.call || thread.slot->attention.load() == 0) return;
   const uint32_t attention = thread.slot->attention.exchange(0);
-  if ((attention & kSignalled) != 0 || ((attention & kDisturbed) != 0 && now >= frozen_until_))
-    interrupt(thread);
+  thread.call->disturbed |= (attention & kDisturbed) != 0 && now >= frozen_until_;
+  if ((attention & kSignalled) != 0 || thread.call->disturbed) interrupt(thread);
+}
+
+// For a thread that has stopped. A call that never sleeps goes on.
+void Desk::withdraw(Thread& thread) {
+  const Op op = thread.call->op;
+  thread.call->interrupted = true;
+  if (op == Op::Semop || op == Op::Msgsnd || op == Op::Msgrcv) caller_.withdraw(thread.call->id);
+}
+
+// After an exec by another thread, the first thread's id names the new program.
+bool Desk::is_replaced(Thread& thread) {
+  return thread.call->replaced = thread.host_tid == thread.process.host_pid && thread.process.memory.gone();
 }
 
 void Desk::interrupt(Thread& thread) {
@@ -277,9 +316,9 @@ void Desk::notice_stop(int32_t pid, std::function<void()> done) {
     Thread& thread = *find(key);
     if (!thread.call || thread.call->id == 0 || thread.call->stop) continue;
     // A traced thread's stop shows as a stop for its tracer.
-    if (!pending && !status->stopped && thread.probe.read() == proc::Condition::Live) continue;
+    if (!pending && !status->stopped && proc::is_live(thread.probe.read())) continue;
     thread.call->stop = stop;
-    interrupt(thread);
+    withdraw(thread);
   }
 }
 
@@ -289,10 +328,7 @@ bool Desk::can_claim(sysv::CallId call) {
   Thread& thread = *found->second;
   const proc::Condition condition = thread.probe.read();
   if (condition == proc::Condition::Stopped) thread.call->interrupted = true;
-  // After an exec by another thread, the first thread's id names the new program.
-  const bool replaced = thread.host_tid == thread.process.host_pid && thread.process.memory.gone();
-  thread.call->replaced = replaced;
-  if (condition != proc::Condition::Live || replaced) return false;
+  if (is_replaced(thread) || !proc::is_live(condition)) return false;
   claimed_.push_back(call);
   return true;
 }
@@ -304,8 +340,10 @@ void Desk::on_result(sysv::CallId call, sysv::Result result) {
   const Time now = clock_.now();
   stats_[static_cast<size_t>(thread.call->op)].add(now - thread.call->start);
   if (thread.call->maps_ids) result.data = with_own_ids(thread.host_tid, result.data);
-  if (result.value == -EINTR && !thread.call->interrupted) {
-    // Withdrawn because a debugger held the thread for a moment.
+  if (result.direct) thread.changed = thread.call->target;
+  if (result.value == -EINTR && (!thread.call->interrupted || result.contested)) {
+    // A debugger held the thread for a moment. Or it was stopped, perhaps after it had been served: on Linux
+    // that is no EINTR, but a thread may be stopped just before it calls.
     result.value = kResubmit;
     if (thread.call->deadline != kNever) {
       thread.slot->frame.timeout = std::max(thread.call->deadline - now, 0ns).count();

@@ -3,15 +3,17 @@
 #include <absl/container/btree_map.h>
 
 #include "programs/thread.h"
+#include "programs/truces.h"
 #include "programs/waker.h"
 
 namespace keyspan::programs {
 
 // Keeps the threads' slots, takes their calls to the Caller, and hands back the results.
-class Desk final : public ProcessObserver, private sysv::Waiter {
+class Desk final : public ProcessObserver, private sysv::Waiter, private sysv::Lookout {
  public:
   Desk(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, const Limits& limits,
        const std::filesystem::path& doorbell);
+  ~Desk() override { caller_.set_lookout(nullptr); }
 
   // Gives a thread a new slot, in place of any that it had. Null if that would pass a limit.
   Thread* seat(Process& process, pid_t host_tid, int32_t tid, Rights rights);
@@ -30,6 +32,11 @@ class Desk final : public ProcessObserver, private sysv::Waiter {
   // Calls `done` once their homes have heard, unless the desk is destroyed first.
   void notice_stop(int32_t pid, std::function<void()> done);
 
+  // For the threads that the signal will reach, other than `sender`. 0 if none has a slot, and then `ready` is
+  // not called.
+  Truces::Id call_truce(const Signal& signal, const Thread* sender, std::function<void()> ready);
+  void end_truce(Truces::Id truce) { truces_.end(truce); }
+
   void set_frozen(bool frozen) { frozen_until_ = frozen ? kNever : clock_.now() + kThawTime; }
   void set_device_finder(DeviceFinder finder) { find_device_ = std::move(finder); }
   void set_signal_router(SignalRouter router) { route_signal_ = std::move(router); }
@@ -44,6 +51,21 @@ class Desk final : public ProcessObserver, private sysv::Waiter {
   // How long thawed threads have to report that they were disturbed.
   static constexpr Duration kThawTime = 2s;
 
+  struct Look {
+    sysv::Matter matter{};
+    std::vector<sysv::CallId> sleepers;  // still to be examined
+    std::function<void()> done;
+    Time limit;
+  };
+
+  // In desk_ends.cpp.
+  void look(sysv::Matter matter, std::vector<sysv::CallId> sleepers, std::function<void()> done) override;
+  void on_caution(const sysv::Caution& caution) override;
+  void take_looks(Time now);
+  bool examine_sleeper(Thread& thread, Time now, bool last_try);
+  void call_truce_for(Thread& thread, int32_t target);
+  void follow_truces();
+
   void on_result(sysv::CallId call, sysv::Result result) override;
   bool can_claim(sysv::CallId call) override;
 
@@ -55,10 +77,13 @@ class Desk final : public ProcessObserver, private sysv::Waiter {
   void start(Thread& thread, Time now);
   void find_device(Thread& thread, const Frame& frame);
   void forward(Thread& thread, const Frame& frame);
+  static Signal signal_of(const Thread& thread, const Frame& frame);
   void send_signal(Thread& thread, const Frame& frame);
   std::function<void(int error)> finish_later(const Thread& thread, int64_t success = 0);
   void attend(Thread& thread, Time now);
   void interrupt(Thread& thread);
+  void withdraw(Thread& thread);
+  static bool is_replaced(Thread& thread);
   Thread* sweep_one();  // null unless it has found a thread that lives
   void look_for_stop(Thread& thread);
   bool may_signal(const Thread& thread) const;
@@ -83,6 +108,10 @@ class Desk final : public ProcessObserver, private sysv::Waiter {
   std::vector<Thread*> marked_;                      // scratch for poll()
   std::vector<std::pair<Thread*, uint32_t>> batch_;  // with Slot::submitted; null once dismissed
   std::vector<sysv::CallId> claimed_;                // since the loop last slept
+  std::vector<Look> looks_;
+  Time next_look_ = kNever;
+  Truces truces_;
+  std::vector<Key> barred_;
   uint64_t last_serial_ = 0;
   Key swept_;
   Time frozen_until_;

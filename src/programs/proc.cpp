@@ -73,10 +73,12 @@ std::optional<Status> status(pid_t tid) {
   const auto tids = numbers<pid_t>(field("\nNSpid:"));
   const auto uids = numbers<uint32_t>(field("\nUid:"));
   const auto gids = numbers<uint32_t>(field("\nGid:"));
-  if (pids.empty() || tids.empty() || uids.size() < 2 || gids.size() < 2) return std::nullopt;
+  const auto groups = numbers<pid_t>(field("\nNSpgid:"));
+  if (pids.empty() || groups.empty() || tids.empty() || uids.size() < 2 || gids.size() < 2) return std::nullopt;
   Status status{.host_pid = pids.front(),
                 .pid = pids.back(),
                 .tid = tids.back(),
+                .group = groups.back(),
                 .real_uid = uids[0],
                 .effective_uid = uids[1],
                 .effective_gid = gids[1],
@@ -147,13 +149,14 @@ Condition ThreadProbe::read() {
   std::optional<Stat> stat = stat_ ? read_stat(stat_) : std::nullopt;
   if (!stat) {  // the first reading, or a new thread has the old one's id
     stat_ = open_stat(pid_, tid_);
-    if (!stat_ && errno != ENOENT && errno != ESRCH) return Condition::Live;  // the agent's own shortage
+    if (!stat_ && errno != ENOENT && errno != ESRCH) return Condition::Asleep;  // the agent's own shortage
     stat = read_stat(stat_);
   }
   if (!stat || (stat->flags & kExitingFlag) != 0 || (stat->pending_signals >> (SIGKILL - 1) & 1) != 0) {
     return Condition::Dying;
   }
-  return stat->state == 'T' ? Condition::Stopped : stat->state == 't' ? Condition::Traced : Condition::Live;
+  if (stat->state == 'T' || stat->state == 't') return stat->state == 'T' ? Condition::Stopped : Condition::Traced;
+  return stat->state == 'S' ? Condition::Asleep : Condition::Running;
 }
 
 AddressSpace::AddressSpace(pid_t tid) : map_(os::open_proc(tid, "pagemap")) {}

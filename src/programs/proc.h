@@ -17,6 +17,7 @@ struct Status {
   pid_t host_parent = 0;
   int32_t pid = 0;  // as the process sees them
   int32_t tid = 0;
+  int32_t group = 0;
   uint32_t real_uid = 0;
   uint32_t effective_uid = 0;
   uint32_t effective_gid = 0;
@@ -52,7 +53,9 @@ bool has_own_undo_list(pid_t pid, pid_t tid);  // apart from that of its process
 // Whether every thread has begun to exit.
 bool has_ended(pid_t pid);
 
-enum class Condition : uint8_t { Live, Stopped, Traced, Dying };
+enum class Condition : uint8_t { Asleep, Running, Stopped, Traced, Dying };
+
+inline bool is_live(Condition condition) { return condition <= Condition::Running; }
 
 // Reads one thread's condition again and again, with one system call each time.
 class ThreadProbe {

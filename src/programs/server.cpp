@@ -178,13 +178,19 @@ void Server::set_signal_router(SignalRouter router) { parts_->desk.set_signal_ro
 
 void Server::deliver(const Signal& signal, std::function<void(int error)> done) {
   if (!parts_->pids.contains(signal.leader())) return done(ESRCH);
-  parts_->courier.deliver(signal, [parts = parts_.get(), signal, done = std::move(done)](int error) {
-    if (error == 0 && signal.number == SIGSTOP)
-      return parts->desk.notice_stop(signal.target, [done] { done(0); });
-    // The answer may be news of a death, so its undo goes first.
-    parts->lives.notice_deaths();
-    parts->caller.when_settled([done, error] { done(error); });
-  });
+  const auto truce = std::make_shared<Truces::Id>();
+  const auto send = [parts = parts_.get(), signal, truce, done = std::move(done)] {
+    parts->courier.deliver(signal, [=](int error) {
+      parts->desk.end_truce(*truce);
+      if (error == 0 && signal.number == SIGSTOP)
+        return parts->desk.notice_stop(signal.target, [done] { done(0); });
+      // The answer may be news of a death, so its undo goes first.
+      parts->lives.notice_deaths();
+      parts->caller.when_settled([done, error] { done(error); });
+    });
+  };
+  if (calls_for_truce(signal.number)) *truce = parts_->desk.call_truce(signal, nullptr, send);
+  if (*truce == 0) send();
 }
 
 const CallStats& Server::stats() const { return parts_->desk.stats(); }

@@ -8,6 +8,7 @@
 // sigtimedwait, so that one wait covers both the result and the program's own signals.
 
 #include <atomic>
+#include <csignal>
 #include <cstddef>
 #include <cstdint>
 
@@ -53,7 +54,17 @@ enum class Op : uint32_t {
   Clone,     // before and after making a process with CLONE_SYSVSEM
   Device,    // flags: a device; value, size: its mount's two ids. See devices/table.h; the result is the user
   Unshare,   // after unshare(CLONE_SYSVSEM)
+
+  Signalling,  // id: as for kill, on this node. Those threads are about to be ended or stopped; see Truces
+  Signalled,   // follows if that gave 1
+  Overtaken,   // the thread was stopped during its last call, which succeeded
 };
+
+// The signals that programs send to end or stop others. Each costs a truce.
+constexpr bool calls_for_truce(int signal) {
+  return signal == SIGKILL || signal == SIGSTOP || signal == SIGTERM || signal == SIGINT || signal == SIGHUP ||
+         signal == SIGQUIT || signal == SIGABRT || signal == SIGTSTP;
+}
 
 // A call's scalar arguments and result. What it reads or writes through pointers follows as data.
 struct Frame {

@@ -6,6 +6,7 @@
 #include "programs/lives.h"
 #include "programs/shared_memory.h"
 #include "programs/switchboard.h"
+#include "sysv/rules.h"
 
 namespace keyspan::programs {
 
@@ -19,6 +20,9 @@ struct Thread {
     Time start;
     Time deadline = kNever;
     bool interrupted = false;    // as Linux would have
+    bool disturbed = false;      // the thread has been stopped, and runs again
+    bool barred = false;         // by a truce
+    sysv::Target target;
     bool seen_traced = false;    // at the last sweep
     bool maps_ids = false;       // its result is a status, for another user namespace
     bool replaced = false;       // another thread's exec has ended this one
@@ -43,6 +47,8 @@ struct Thread {
   bool is_new = true;
   bool has_undo_list = false;  // of its own
   uint32_t taken = 0;          // Slot::submitted of the last call
+  uint64_t truce = 0;          // that it has called
+  std::optional<sysv::Target> changed;  // by its last call, if that was direct
   std::optional<Call> call;
 };
 

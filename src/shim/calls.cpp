@@ -52,6 +52,7 @@ long perform_blocked(const SystemCall& call, SignalHold& signals) {
   for (;;) {
     exchange.run();
     const long result = marshal.unpack();
+    if (result >= 0 && exchange.was_stopped()) tell_agent({.op = programs::Op::Overtaken});
     // After a stop, semop fails but the message calls start again.
     const bool restarts =
         result == -EINTR && seat->slot->frame.op != programs::Op::Semop && !exchange.handler_is_due();

@@ -18,7 +18,7 @@ namespace {
 using programs::kWakeSignal;
 using programs::Progress;
 
-// Only for a wake signal that could not be sent.
+// For a wake signal that could not be sent, and for a signal that kills while the home is out of reach.
 constexpr timespec kLongestSleep{1, 0};
 constexpr timespec kNoWait{0, 0};
 
@@ -60,14 +60,16 @@ void ring_doorbell() {
 void Exchange::run() {
   slot_.attention.store(signals_.handler_is_due() ? programs::kSignalled : 0, std::memory_order_relaxed);
   slot_.progress.store(Progress::Polling, std::memory_order_relaxed);
+  was_stopped_ = false;
   slot_.submitted.fetch_add(1);
   ring();
   while (!poll_briefly()) {
     Progress polling = Progress::Polling;
-    if (!slot_.progress.compare_exchange_strong(polling, Progress::Sleeping)) return;
+    if (!slot_.progress.compare_exchange_strong(polling, Progress::Sleeping)) break;
     sleep();
-    if (slot_.progress.load() != Progress::Polling) return;
+    if (slot_.progress.load() != Progress::Polling) break;
   }
+  signals_.act_by_default();
 }
 
 void Exchange::ring() {
@@ -109,7 +111,10 @@ void Exchange::sleep() {
     } else if (taken > 0) {
       on_signal(info);
     } else if (taken == -EINTR && (alone || count_pauses() - pauses > 1)) {
+      was_stopped_ = true;
       ask_for_attention(programs::kDisturbed);
+    } else if (taken == -EAGAIN) {
+      signals_.act_by_default();
     }
     if (slot_.progress.load() == Progress::DoneWithoutSignal) return;
     if (slot_.closed.load() != 0) die("the agent dropped a call under way; see its log");
@@ -128,6 +133,7 @@ void Exchange::ask_for_attention(uint32_t why) {
 bool Exchange::handler_is_due() {
   siginfo_t info{};
   while (!signals_.handler_is_due() && take_signal(signals_.wanted(), info, kNoWait) > 0) on_signal(info);
+  signals_.act_by_default();
   return signals_.handler_is_due();
 }
 

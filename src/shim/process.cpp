@@ -2,7 +2,9 @@
 
 #include "shim/process.h"
 
+#include <cxxabi.h>
 #include <sched.h>
+#include <sys/single_threaded.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 
@@ -38,6 +40,23 @@ long doubt_absence(long result) {
   return result;
 }
 
+// Lets the target's calls catch up before the signal ends or stops it.
+long kill_here(pid_t pid, int signal) {
+  const bool called = programs::calls_for_truce(signal) && tell_agent({.op = Op::Signalling, .id = pid}) > 0;
+  const long result = marked(SYS_kill, pid, signal);
+  if (called) tell_agent({.op = Op::Signalled});
+  return result;
+}
+
+// An exit ends the other threads too. With no library named, this runs after every destructor.
+__attribute__((constructor)) void watch_exit() {
+  const auto call_truce = [](void*) {
+    if (__libc_single_threaded == 0 && is_enrolled())
+      tell_agent({.op = Op::Signalling, .id = static_cast<int32_t>(raw(SYS_getpid))});
+  };
+  abi::__cxa_atexit(call_truce, nullptr, nullptr);
+}
+
 }  // namespace
 
 long send_signal(pid_t pid, int signal) {
@@ -52,7 +71,7 @@ long send_signal(pid_t pid, int signal) {
   // A process group is on the node whose range has its id.
   if (pid != INT32_MIN && is_elsewhere(pid < 0 ? -pid : pid))
     return tell_agent({.op = Op::Kill, .id = pid, .number = signal});
-  const long result = doubt_absence(marked(SYS_kill, pid, signal));
+  const long result = doubt_absence(kill_here(pid, signal));
   if (result == 0 && signal == SIGSTOP && pid > 1) tell_agent({.op = Op::Stopped, .id = pid});
   return result;
 }

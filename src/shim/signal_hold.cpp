@@ -3,6 +3,7 @@
 #include <ucontext.h>
 
 #include <cstring>
+#include <utility>
 
 #include "programs/slot.h"
 
@@ -36,10 +37,9 @@ bool SignalHold::is_ignored(int signal, const Action& action) {
 
 void SignalHold::act(const siginfo_t& info, const Action& action) {
   const SignalSet signal = signal_bit(info.si_signo);
-  if (action.handler == kDefault) {  // it stops or kills, which need not wait
-    put_back(info);
-    change_mask(SIG_UNBLOCK, signal);
-    return change_mask(SIG_BLOCK, signal);
+  if (action.handler == kDefault) {
+    deferred_ |= signal;
+    return put_back(info);
   }
   kept_ |= signal;
   if (info.si_signo == kWakeSignal) {
@@ -55,6 +55,12 @@ void SignalHold::act(const siginfo_t& info, const Action& action) {
   } else {
     put_back(info);
   }
+}
+
+void SignalHold::act_by_default() {
+  if (deferred_ == 0) return;
+  change_mask(SIG_UNBLOCK, deferred_);
+  change_mask(SIG_BLOCK, std::exchange(deferred_, 0));
 }
 
 SignalHold::~SignalHold() {

@@ -17,7 +17,7 @@ class SignalHold {
   ~SignalHold();
 
   // What the program has not blocked, less what is being kept.
-  SignalSet wanted() const { return ~(program_mask_ | kept_); }
+  SignalSet wanted() const { return ~(program_mask_ | kept_ | deferred_); }
   bool handler_is_due() const { return kept_ != 0; }
 
   // Deals with a signal that was taken from the kernel. Calls `interrupt` first, unless the signal is
@@ -29,6 +29,9 @@ class SignalHold {
     interrupt();
     act(info, action);
   }
+
+  // Lets the signals that have no handler stop or kill. Until then the thread can take what it was served.
+  void act_by_default();
 
  private:
   struct Action {  // the kernel's
@@ -47,6 +50,7 @@ class SignalHold {
   SignalSet program_mask_ = blocked_.before();
   siginfo_t* for_tracer_ = nullptr;
   SignalSet kept_ = 0;
+  SignalSet deferred_ = 0;  // for act_by_default
   siginfo_t setuid_;     // glibc's own use of the wake signal, if kept; it sends one at a time
   siginfo_t real_time_;  // for run_handler
   Action real_time_action_;

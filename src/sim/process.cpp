@@ -163,7 +163,7 @@ void Process::kill() {
 }
 
 void Process::on_death_noticed() {
-  if (call_ != 0) programs_.caller().interrupt(call_, EINTR);
+  if (call_ != 0) programs_.caller().abandon(call_);
   programs_.caller().end_undo_list(subject_.undo, pid());
   for (const auto& [id, segment] : std::exchange(attachments_, {})) programs_.unmap(subject_, id, segment);
 }

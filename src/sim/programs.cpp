@@ -12,7 +12,9 @@ Programs::Programs(Simulation& sim, Agent& agent, const DriftingClock& clock, In
       incarnation_(incarnation),
       pids_(pids),
       warden_(sim, clock, agent.node().map().settings.lease,
-              {.on_freeze = [this](bool frozen) { on_freeze(frozen); }, .on_fence = [this] { end(); }}) {}
+              {.on_freeze = [this](bool frozen) { on_freeze(frozen); }, .on_fence = [this] { end(); }}) {
+  caller().set_lookout(this);
+}
 
 Process& Programs::spawn() {
   const auto serial = static_cast<uint32_t>(processes_.size() + 1);
@@ -83,6 +85,13 @@ void Programs::notice_deaths() {
   }
 }
 
+void Programs::look(sysv::Matter, std::vector<sysv::CallId>, std::function<void()> done) {
+  tell_agent([this, done = std::move(done)] {
+    notice_deaths();
+    done();
+  });
+}
+
 bool Programs::deaths_committed() {
   if (ended_) return false;
   notice_deaths();
@@ -98,7 +107,7 @@ void Programs::map(const SegmentInfo& segment) {
 }
 
 void Programs::unmap(const sysv::Subject& subject, int32_t id, const SegmentInfo& segment) {
-  caller().call(subject, sysv::CountMappings{id, -1}, *this);
+  caller().call(subject, sysv::CountMappings{id, -1, 0, true}, *this);
   tell_agent([this, segment] {
     if (--mappings_[segment.id] == 0) agent_.node().cache().detach(segment.id);
   });

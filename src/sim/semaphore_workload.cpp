@@ -78,11 +78,11 @@ class SemaphoreWorkload final : public Workload {
 
  private:
   Task take_badge(Process& process, int seat) {
-    // A worker that starts beside its predecessor has seen it end, and so must see its undo. That says
-    // nothing about a third, whose call may still be on its way.
+    // A worker on any node may have seen its predecessor end, and so must see its undo. That says nothing
+    // about a third, whose call may still be on its way.
     Badge& badge = badges_[seat];
     const bool must_be_free =
-        badge.holder != nullptr && &badge.holder->programs() == &process.programs() && badge.unanswered == 0;
+        badge.holder != nullptr && !badge.holder->alive() && badge.unanswered == 0;
     ++badge.unanswered;
     const sysv::Result result =
         co_await process.call(operate(id_, op(kFirstBadge + seat, -1, SEM_UNDO | IPC_NOWAIT)));

@@ -42,6 +42,7 @@ TEST_F(OpenAttaches, AStatWaitsForNewsThatIsOnItsWay) {
 TEST_F(OpenAttaches, LateNewsDoesNotHideALaterUse) {
   const Thread& first = attach(1);
   cluster_.node(1).silent = true;
+  cluster_.set_standing(1, Standing::Suspected);  // or the second attach would wait for it
   succeed(first);
   const Thread& second = attach(2);
   succeed(second);

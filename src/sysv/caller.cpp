@@ -43,6 +43,8 @@ CallId Caller::call(const Subject& subject, Request request, Waiter& waiter) {
   pending.kind = target.kind;
   pending.object = target.id;
   pending.may_sleep = may_sleep(request);
+  pending.sends = std::holds_alternative<Send>(request);
+  pending.changes = releases(request) || std::holds_alternative<Receive>(request);
   pending.counts_pages = std::holds_alternative<CountResident>(request);
 
   Invoke invoke{id, subject, std::move(request), 0, std::nullopt};
@@ -118,11 +120,11 @@ void Caller::count_resident(const std::vector<SegmentInfo>& segments, std::funct
 void Caller::send_home(Invoke invoke) {
   Pending& pending = calls_.at(invoke.id);
   const ShardId home = home_of(invoke.request);
-  invoke.interrupted = pending.interrupted;
+  // Others may be riding with a Get.
+  const bool is_void = pending.withdrawn && !std::holds_alternative<Get>(invoke.request);
+  invoke.interrupted = is_void ? kAbandoned : pending.interrupted;
   if (may_create(invoke.request)) pending.creation = std::make_unique<Creation>(Creation{invoke, home, {}});
-  const CallId id = invoke.id;
   submit(pending, home, std::move(invoke));
-  if (pending.list && lists_.at(*pending.list).end) withdraw(id);
 }
 
 ShardId Caller::home_of(const Request& request) {
@@ -143,8 +145,32 @@ void Caller::update(CallId call, const Pending& pending, Update::Verb verb) {
 }
 
 void Caller::withdraw(CallId call) {
-  Pending& pending = calls_.at(call);
-  if (!std::exchange(pending.withdrawn, true)) update(call, pending, Update::Verb::Withdraw);
+  const auto found = calls_.find(call);
+  if (found == calls_.end() || std::exchange(found->second.withdrawn, true)) return;
+  if (found->second.shard) update(call, found->second, Update::Verb::Withdraw);
+}
+
+void Caller::abandon(CallId call) {
+  if (const auto found = calls_.find(call); found != calls_.end()) found->second.abandoned = true;
+  withdraw(call);
+}
+
+void Caller::report_late(Kind kind, int32_t object) {
+  KS_PROBE("sysv: a call may have outlived its thread");
+  port_.submit(shard_of_id(settings_, object), encode_command(Update{kind, object, 0, Update::Verb::Late}));
+}
+
+void Caller::catch_up(CallId call, std::function<void()> done) {
+  const auto found = calls_.find(call);
+  if (found == calls_.end()) return done();
+  Pending& pending = found->second;
+  if (!pending.shard || !pending.may_sleep) return pending.followers.push_back(std::move(done));
+  const CallId id = ++last_id_;
+  gather(id, Ping{id}, {*pending.shard}, [this, call, offer = pending.offer, done = std::move(done)](const auto&) {
+    const auto open = calls_.find(call);
+    if (open == calls_.end() || open->second.offer != offer) return catch_up(call, done);
+    open->second.claiming ? open->second.followers.push_back(done) : done();
+  });
 }
 
 void Caller::interrupt(CallId call, int error) {
@@ -178,10 +204,16 @@ void Caller::on_notice(ShardId shard, const Bytes& notice) {
   }
   if (const auto* ask = std::get_if<AskAttachers>(&decoded->body))
     return port_.submit(shard, encode_command(AttachNews{ask->segment, 0, ask->question}));
+  if (const auto* question = std::get_if<Question>(&decoded->body)) return on_question(shard, *question);
+  if (const auto* caution = std::get_if<Caution>(&decoded->body)) {
+    if (lookout_ != nullptr) lookout_->on_caution(*caution);
+    return;
+  }
   if (!calls_.contains(call)) return heard_from(shard, call, std::move(decoded->body));
   std::visit(Overloaded{
                  [&](Done& done) { on_done(call, std::move(done)); },
                  [&](Offer& offer) { on_offer(call, offer); },
+                 [&](Removed&) { finish(call, {-EIDRM, {}, {}}); },
                  [&](NeedPermit& need) { on_permit_needed(call, std::move(need)); },
                  [&](Verdict& verdict) { on_verdict(call, verdict); },
                  [](auto&) {},
@@ -197,11 +229,15 @@ void Caller::on_done(CallId call, Done done) {
     });
   }
   // On Linux a stopped thread is not asleep, so it does not see the removal until it calls again.
-  if (done.value == -EIDRM && !frozen_ && !calls_.at(call).waiter->can_claim(call)) done.value = -EINTR;
+  if (done.value == -EIDRM && !frozen_ && !calls_.at(call).waiter->can_claim(call)) {
+    done.value = -EINTR;
+    calls_.at(call).contested = calls_.at(call).withdrawn = true;
+  }
   finish(call, {done.value, std::move(done.data), done.segment.value_or(SegmentInfo{})});
 }
 
 void Caller::on_offer(CallId call, const Offer& offer) {
+  calls_.at(call).contested = !offer.counted;
   if (calls_.at(call).withdrawn || std::exchange(calls_.at(call).offer, offer.id) == offer.id) return;
   if (frozen_) {
     declined_.insert(call);
@@ -209,7 +245,24 @@ void Caller::on_offer(CallId call, const Offer& offer) {
   }
   if (!calls_.at(call).waiter->can_claim(call)) return withdraw(call);
   update(call, calls_.at(call), Update::Verb::Claim);
+  calls_.at(call).claiming = !calls_.at(call).sends;
   if (offer.firm) finish(call, {});
+}
+
+void Caller::on_question(ShardId shard, const Question& question) {
+  const std::function<void()> answer = [this, shard, question] {
+    port_.submit(shard, encode_command(Answer{question.matter, question.number}));
+  };
+  // A withdrawal or a detach is submitted at once, but an undo only when its process's calls have ended.
+  const std::function<void()> looked = question.matter != Matter::Undo ? answer : [this, answer] { when_settled(answer); };
+  if (lookout_ == nullptr) return looked();
+  std::vector<CallId> sleepers;
+  if (question.matter == Matter::Sleepers) {
+    sleepers = calls_where([&](const Pending& pending) {
+      return pending.shard == shard && pending.kind == Kind::Set && pending.may_sleep;
+    });
+  }
+  lookout_->look(question.matter, std::move(sleepers), while_alive(looked));
 }
 
 void Caller::on_shard_lost(ShardId shard) {
@@ -258,7 +311,11 @@ void Caller::finish(CallId call, Result result) {
   } else {
     confirm(call);
   }
+  result.direct = pending.changes && result.value >= 0 && !pending.claiming;
+  result.contested = pending.contested && pending.withdrawn && result.value == -EINTR;
+  if (result.direct && pending.abandoned) report_late(pending.kind, pending.object);
   pending.waiter->on_result(call, std::move(result));
+  for (const std::function<void()>& follower : pending.followers) follower();
 }
 
 // ---- Creation ----
@@ -298,6 +355,9 @@ void Caller::end_undo_list(UndoList list, int32_t pid) {
   unconfirmed_.insert(last_id_);
   if (found->second.calls == 0) return apply_undo(list);
 
+  // The whole node waits for this end, so its calls must not wait for the offers made to others.
+  for (CallId call : calls_where([&](const Pending& pending) { return pending.list == list; })) withdraw(call);
+
   // A save waits for this end, so the end cannot wait for a save. The emptied lines go when their saves are
   // done.
   for (auto& [object, line] : parked_) {
@@ -308,12 +368,6 @@ void Caller::end_undo_list(UndoList list, int32_t pid) {
         line.push_back(std::move(parked));
       }
     }
-  }
-
-  // The whole node waits for this end, so its calls must not wait for the offers made to others.
-  for (CallId call :
-       calls_where([&](const Pending& pending) { return pending.list == list && pending.shard; })) {
-    withdraw(call);
   }
 }
 

@@ -29,6 +29,18 @@ class Waiter {
   virtual bool can_claim(CallId call) = 0;
 };
 
+// What watches the node's processes, for the homes.
+class Lookout {
+ public:
+  virtual ~Lookout() = default;
+
+  // Reports every end that anyone could have seen, and withdraws those of `sleepers` whose threads have ended
+  // or stopped. Then calls `done`.
+  virtual void look(Matter matter, std::vector<CallId> sleepers, std::function<void()> done) = 0;
+
+  virtual void on_caution(const Caution& /*caution*/) {}
+};
+
 // What calls need of the page layer.
 class PageHooks {
  public:
@@ -63,6 +75,22 @@ class Caller final : public ShardClient {
   // Asks the home to end the call with -error if it is asleep, or would go to sleep. The home decides: the
   // result may still be the call's own. For signals, time-outs and dead threads. Ignored once it has ended.
   void interrupt(CallId call, int error);
+
+  // The thread has stopped. Ends the call with -EINTR unless it has taken effect, and waits for nobody.
+  void withdraw(CallId call);
+
+  // The same for a thread that is gone. If the call takes effect after all, that is reported as late.
+  void abandon(CallId call);
+
+  // A direct call on this object may have taken effect after its thread had stopped.
+  void report_late(Kind kind, int32_t object);
+
+  // Calls `done` once the call has taken all that its home has offered so far, or has ended. In a rare race
+  // that is never, so set a limit.
+  void catch_up(CallId call, std::function<void()> done);
+
+  // Without one, a home's questions are answered from what has been reported.
+  void set_lookout(Lookout* lookout) { lookout_ = lookout; }
 
   // The program has mapped what an Attach with `may_fail` gave it. Nothing need wait for this.
   void confirm_attach(int32_t segment, CallId attach);
@@ -107,6 +135,12 @@ class Caller final : public ShardClient {
     OfferId offer;  // the last one answered
     bool may_sleep = false;
     bool withdrawn = false;
+    bool abandoned = false;
+    bool changes = false;    // a set or a queue, if it succeeds
+    bool sends = false;      // then a claim only lets it try again
+    bool claiming = false;   // a claim will end it, unless an earlier offer lapses
+    bool contested = false;  // see Result
+    std::vector<std::function<void()>> followers;  // of catch_up
     bool counts_pages = false;
     std::unique_ptr<Creation> creation;  // for a Get that may create
   };
@@ -140,12 +174,12 @@ class Caller final : public ShardClient {
   ShardId home_of(const Request& request);
   void submit(Pending& pending, ShardId shard, const Command& command);
   void update(CallId call, const Pending& pending, Update::Verb verb);
-  void withdraw(CallId call);
   std::vector<CallId> calls_where(const std::function<bool(const Pending&)>& wanted) const;
   void finish(CallId call, Result result);
 
   void on_done(CallId call, Done done);
   void on_offer(CallId call, const Offer& offer);
+  void on_question(ShardId shard, const Question& question);
   void on_permit_needed(CallId call, NeedPermit need);
   void on_verdict(CallId call, Verdict verdict);
   void return_with_permit(Pending& pending, int error);
@@ -163,6 +197,7 @@ class Caller final : public ShardClient {
   Settings settings_;
   ShardPort& port_;
   PageHooks& pages_;
+  Lookout* lookout_ = nullptr;
   CallId last_id_ = 0;  // also numbers gatherings, ends and what waits for them
   uint32_t next_private_;
   bool frozen_ = false;

@@ -54,7 +54,17 @@ struct OfferId {
   KS_FIELDS(map_version, number)
 };
 
+// What a home may ask a node about; see Inquiry.
+enum class Matter : uint8_t {
+  Undo,      // processes that have ended
+  Sleepers,  // threads that were asleep on its sets, and have ended or stopped
+  Mappings,  // processes that have ended or called exec
+};
+
 // ---- Commands ----
+
+// Invoke::interrupted, for a call whose thread was gone before the call left its node. It does nothing.
+inline constexpr int32_t kAbandoned = -1;
 
 struct Invoke {
   CallId id = 0;
@@ -74,6 +84,7 @@ struct Update {
     Decline,  // the node is frozen, so make no more until Resume
     Resume,
     Withdraw,  // the thread is dead or stopped
+    Late,      // the call has taken effect, perhaps only after its thread had ended or stopped
   };
 
   Kind kind = Kind::Set;
@@ -136,7 +147,23 @@ struct AttachNews {
   KS_FIELDS(segment, succeeded, question)
 };
 
-using Command = std::variant<Invoke, Update, EndUndo, Admit, Survey, Inspect, AttachNews, Freed>;
+// To a Question, once the node has reported all that it knows.
+struct Answer {
+  Matter matter = Matter::Undo;
+  Ticket number = 0;
+
+  KS_FIELDS(matter, number)
+};
+
+// Answered with Done, which comes after every offer made so far.
+struct Ping {
+  CallId call = 0;
+
+  KS_FIELDS(call)
+};
+
+using Command =
+    std::variant<Invoke, Update, EndUndo, Admit, Survey, Inspect, AttachNews, Freed, Answer, Ping>;
 
 // ---- Notices ----
 
@@ -153,8 +180,33 @@ struct Done {
 struct Offer {
   OfferId id;
   bool firm = false;
+  bool counted = false;  // GETNCNT or GETZCNT has shown that the thread sleeps
 
-  KS_FIELDS(id, firm)
+  KS_FIELDS(id, firm, counted)
+};
+
+// EIDRM, for a sleeper whose node has just said that it sleeps.
+struct Removed {
+  KS_NO_FIELDS
+};
+
+struct Question {
+  Matter matter = Matter::Undo;
+  Ticket number = 0;
+
+  KS_FIELDS(matter, number)
+};
+
+// For a process's standard error: the home cannot tell in which order two things happened.
+struct Caution {
+  enum class Cause : uint8_t { LastPid, TwoEnds, LateCall };
+
+  Cause cause = Cause::LastPid;
+  int32_t pid = 0;
+  Kind kind = Kind::Set;
+  int32_t object = 0;
+
+  KS_FIELDS(cause, pid, kind, object)
 };
 
 // The call would create an object. It is to ask the census, then come back with a Permit.
@@ -185,7 +237,7 @@ struct AskAttachers {
 
 struct Notice {
   using Body =
-      std::variant<Done, Offer, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>, AskAttachers, Free>;
+      std::variant<Done, Offer, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>, AskAttachers, Free, Removed, Question, Caution>;
 
   CallId call = 0;
   Body body;

@@ -4,8 +4,72 @@
 
 #include "base/codec.h"
 #include "sysv/permissions.h"
+#include "sysv/rules.h"
 
 namespace keyspan::sysv {
+
+std::vector<Witness> Segment::sharers() const {
+  std::vector<Witness> witnesses;
+  witnesses.reserve(mappings_.size());
+  for (const auto& [origin, number] : mappings_) witnesses.push_back({origin, Matter::Mappings});
+  return witnesses;
+}
+
+Demand Segment::demand(const Call& call, const Inquiry& inquiry, const Turn& turn) const {
+  const auto* control = std::get_if<Control>(&call.request);
+  if (control != nullptr && (control->command == IPC_STAT || stat_by_slot(*control) != StatBySlot::No))
+    return {sharers()};
+  const bool attaches = std::holds_alternative<Attach>(call.request);
+  if (control == nullptr && !attaches) return {};
+  Demand demand = attaches ? other_sharers(call.from, turn) : Demand{{}, false};
+  if ((header.mode & SHM_DEST) == 0) return demand;
+
+  // A removed segment exists while anyone maps it, so one witness is enough.
+  std::optional<Witness> chosen;
+  for (const Witness& sharer : sharers()) {
+    if (inquiry.vouched(sharer) >= call.arrived) return demand;
+    if (!turn.suspects.contains(sharer.origin) && (!chosen || sharer.origin == call.from)) chosen = sharer;
+  }
+  if (!chosen) return {sharers()};
+  demand.witnesses.push_back(*chosen);
+  return demand;
+}
+
+Demand Segment::other_sharers(const Origin& origin, const Turn& turn) const {
+  if (second_ == turn.now() && questions_ >= kSpareQuestionsPerSecond) return {{}, false};
+  Demand demand{sharers(), false};
+  std::erase(demand.witnesses, Witness{origin, Matter::Mappings});
+  return demand;
+}
+
+void Segment::spend(uint32_t questions, const Turn& turn) {
+  questions_ = (std::exchange(second_, turn.now()) == turn.now() ? questions_ : 0) + questions;
+}
+
+Demand Segment::note_use(const Call& call, const Inquiry& inquiry, const Turn& turn) {
+  const auto* count = std::get_if<CountMappings>(&call.request);
+  if (count != nullptr ? count->failed != 0 || count->change == 0 : !std::holds_alternative<Attach>(call.request))
+    return {};
+  if (count != nullptr && count->ended) {
+    // A node orders its own calls and ends.
+    const bool in_doubt = signer_ == call.from ? doubted_ == status_.lpid
+                                               : signed_at_ > inquiry.vouched({call.from, Matter::Mappings});
+    doubted_ = in_doubt ? call.subject.pid : 0;
+    told_ = 0;
+  } else if (doubted_ == call.subject.pid) {
+    doubted_ = 0;
+  }
+  signer_ = call.from;
+  signed_at_ = std::max(signed_at_, call.arrived);
+  return other_sharers(call.from, turn);
+}
+
+void Segment::answer(const Call& stat, int64_t value, const shmid_ds& description, const Turn& turn) {
+  const int32_t pid = stat.subject.pid;
+  if (doubted_ != 0 && doubted_ == status_.lpid && std::exchange(told_, pid) != pid)
+    turn.tell(stat.from, 0, Caution{Caution::Cause::LastPid, pid, kKind, header.id});
+  times_.answer(stat, header.id, value, description, turn);
+}
 
 void Segment::run(const Call& call, const Turn& turn) {
   const Subject& subject = call.subject;

@@ -4,6 +4,7 @@
 #include <sys/shm.h>
 
 #include "sysv/attach_times.h"
+#include "sysv/inquiry.h"
 
 namespace keyspan::sysv {
 
@@ -26,22 +27,32 @@ class Segment {
 
   bool may_have_pages() const { return status_.atime != 0 || !mappings_.empty(); }
 
+  // Who must say that its mappings remain before the call can be answered, or the segment be counted.
+  Demand demand(const Call& call, const Inquiry& inquiry, const Turn& turn) const;
+  std::vector<Witness> sharers() const;
+
+  // For each call as it runs. Gives those whose ends, if they have happened, should have set shm_lpid first.
+  Demand note_use(const Call& call, const Inquiry& inquiry, const Turn& turn);
+  void spend(uint32_t questions, const Turn& turn);
+
   void run(const Call& call, const Turn& turn);
   void hear(const Origin& from, const AttachNews& news, const Turn& turn);
   void drop_mappings(const Origin& origin, const Turn& turn);
 
   void describe(shmid_ds& out) const;
-  void answer(const Call& stat, int64_t value, const shmid_ds& description, const Turn& turn) {
-    times_.answer(stat, header.id, value, description, turn);
-  }
+  void answer(const Call& stat, int64_t value, const shmid_ds& description, const Turn& turn);
   int reconfigure(const shmid_ds& wanted, const Credentials& who, const Turn& turn);
   ObjectStatus status() const { return {header, status_, {}}; }
 
   Header header;
 
-  KS_FIELDS(header, status_, mappings_, times_)
+  KS_FIELDS(header, status_, mappings_, times_, signer_, signed_at_, doubted_, told_, second_, questions_)
 
  private:
+  // For the order of shm_lpid alone. Past that, an IPC_STAT that could be wrong says so.
+  static constexpr uint32_t kSpareQuestionsPerSecond = 8192;
+
+  Demand other_sharers(const Origin& origin, const Turn& turn) const;
   void add(const Origin& origin, int64_t change);
   void count(const Origin& origin, int64_t change, int32_t pid, const Turn& turn);
   int lock(const Control& control, const Credentials& who);
@@ -49,6 +60,12 @@ class Segment {
   SegmentStatus status_;
   absl::btree_map<Origin, int64_t> mappings_;  // all positive
   AttachTimes times_;
+  Origin signer_;  // of shm_lpid
+  Ticket signed_at_ = 0;
+  int32_t doubted_ = 0;  // a process that may have ended before the use that it replaced in shm_lpid
+  int32_t told_ = 0;     // the last that was cautioned about it
+  int64_t second_ = 0;
+  uint32_t questions_ = 0;  // spent in it
 };
 
 }  // namespace keyspan::sysv

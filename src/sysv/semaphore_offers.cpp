@@ -47,8 +47,8 @@ bool SemaphoreSet::commutes(const Call& call) const {
     const int32_t value = semaphores_.value(op.number) + (moved[op.number] += op.change);
     if (op.change == 0 ? value != 0 : value < 0) return false;
     const auto stake = stakes_.find(op.number);
-    const int64_t slack = kMaxSemaphoreValue - (stake != stakes_.end() ? stake->second : 0);
-    if (value > slack || std::abs(semaphores_.adjustment(call, op.number)) + reach > slack) return false;
+    const int64_t slack = kMaxSemaphoreValue - (stake != stakes_.end() ? stake->second.reach : 0);
+    if (value > slack || std::abs(semaphores_.adjustment({call.from, call.subject.undo}, op.number)) + reach > slack) return false;
   }
   return true;
 }
@@ -81,7 +81,7 @@ void SemaphoreSet::record(const Call& call, const Turn& turn) {
   for (const SemOp& op : ops_of(call)) {
     const auto log = logs_.find(groups_.of(op.number));
     if (log == logs_.end()) {
-      semaphores_.sign(op.number, call.subject.pid);
+      semaphores_.sign(op.number, call.from, call.subject.pid);
       continue;
     }
     KS_PROBE("sysv: a semop passes an open offer");
@@ -98,8 +98,22 @@ void SemaphoreSet::offer(Ticket ticket, int error, const Turn& turn) {
   const std::span<const SemOp> ops = ops_of(chosen.call);
   Log& log = logs_[groups_.of(ops.front().number)];
   // The program acts on a firm offer before the home hears the claim, so no other lapse may cancel it.
-  make_offer(chosen, error == 0 && log.empty() && leaves_no_trace(ops), turn);
+  // A counted sleeper's waker waits for the claim, and should wait no longer than until suspicion.
+  make_offer(chosen, error == 0 && log.empty() && !chosen.counted && leaves_no_trace(ops), turn);
   log.push_back({ticket, error, std::nullopt});
+}
+
+bool SemaphoreSet::awaits_counted_sleeper() const {
+  const auto is_counted = [&](const Entry& entry) {
+    return !entry.answered && sleepers().at(entry.sleeper).counted;
+  };
+  return counted_ > 0 &&
+         std::ranges::any_of(logs_, [&](const auto& log) { return std::ranges::any_of(log.second, is_counted); });
+}
+
+std::vector<SemaphoreSet::Owed> SemaphoreSet::take_due() {
+  if (owed_.empty() || awaits_counted_sleeper()) return {};
+  return std::exchange(owed_, {});
 }
 
 // If its node dies it must not matter whether a firm offer was taken: undo would reverse all of it, and it

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/check.h"
+#include "base/probe.h"
 #include "sysv/permissions.h"
 
 namespace keyspan::sysv {
@@ -12,13 +13,14 @@ namespace keyspan::sysv {
 // ---- Calls ----
 
 void SemaphoreSet::run(Call call, const Turn& turn) {
+  if (std::exchange(ends_in_doubt_, false)) caution(call, Caution::Cause::TwoEnds, turn);
   const auto* control = std::get_if<Control>(&call.request);
   if (control == nullptr) return operate(std::move(call), turn);
   switch (control->command) {
     case SETVAL:
-      return turn.reply(call, set_value(call, *control, turn));
+      return reply_as_waker(call, set_value(call, *control, turn), turn);
     case SETALL:
-      return turn.reply(call, set_all(call, *control, turn));
+      return reply_as_waker(call, set_all(call, *control, turn), turn);
     case GETALL:
     case GETVAL:
     case GETPID:
@@ -30,8 +32,21 @@ void SemaphoreSet::run(Call call, const Turn& turn) {
   }
 }
 
+void SemaphoreSet::reply_as_waker(const Call& call, int64_t value, const Turn& turn) {
+  if (!awaits_counted_sleeper()) return turn.reply(call, value);
+  KS_PROBE("sysv: a waker waits for a counted sleeper's claim");
+  owe({call.from, call.id, value});
+}
+
+void SemaphoreSet::caution(const Call& call, Caution::Cause cause, const Turn& turn) const {
+  turn.tell(call.from, 0, Caution{cause, call.subject.pid, kKind, header.id});
+}
+
 void SemaphoreSet::apply_one(const Undo& undo, const Turn& turn) {
   KS_CHECK(commutes(undo));
+  if (!has_list(undo)) return;
+  check_order(undo);
+  semaphores_.note_arrival(undo.arrived);
   if (auto changed = semaphores_.apply_one(undo)) {
     otime_ = turn.now();
     wake_after(*changed, turn);
@@ -83,9 +98,10 @@ void SemaphoreSet::operate(Call call, const Turn& turn) {
     return end_if_interrupted(ticket, turn);
   }
 
+  semaphores_.note_arrival(call.arrived);
   record(call, turn);
   wake_after(call, turn);
-  turn.reply(call, 0);
+  reply_as_waker(call, 0, turn);
 }
 
 void SemaphoreSet::read(const Call& call, const Control& control, const Turn& turn) {
@@ -95,8 +111,12 @@ void SemaphoreSet::read(const Call& call, const Control& control, const Turn& tu
   }
   if (control.number < 0 || std::cmp_greater_equal(control.number, size())) return turn.reply(call, -EINVAL);
   if (control.command == GETVAL) return turn.reply(call, semaphores_.value(control.number));
-  if (control.command == GETPID) return turn.reply(call, semaphores_.last_pid(control.number));
-  turn.reply(call, count_sleepers(control.number, control.command == GETZCNT));
+  if (control.command == GETPID) {
+    spare_questions_ = kSpareQuestionsAfterGetpid;
+    if (semaphores_.last_pid_in_doubt(control.number)) caution(call, Caution::Cause::LastPid, turn);
+    return turn.reply(call, semaphores_.last_pid(control.number));
+  }
+  turn.reply(call, count_sleepers(control.number, control.command == GETZCNT, call.arrived));
 }
 
 int64_t SemaphoreSet::set_value(const Call& call, const Control& control, const Turn& turn) {
@@ -124,9 +144,10 @@ int64_t SemaphoreSet::set_all(const Call& call, const Control& control, const Tu
   return 0;
 }
 
-int64_t SemaphoreSet::count_sleepers(uint16_t number, bool for_zero) {
+int64_t SemaphoreSet::count_sleepers(uint16_t number, bool for_zero, Ticket arrived) {
   int64_t count = 0;
   for (const auto& [ticket, blocked] : sleepers()) {
+    if (!blocked.counted && blocked.call.arrived > arrived) continue;  // its node has not been asked
     uint32_t blocked_at = waits_.at(ticket).blocked_at;
     // Linux tries every altering sleeper at every change. Here that work is put off until someone asks.
     if (alters(ops_of(blocked.call))) {
@@ -135,7 +156,9 @@ int64_t SemaphoreSet::count_sleepers(uint16_t number, bool for_zero) {
       blocked_at = attempt.blocked_at.value_or(blocked_at);
     }
     const SemOp& op = ops_of(blocked.call)[blocked_at];
-    if (op.number == number && (op.change == 0) == for_zero) ++count;
+    if (op.number != number || (op.change == 0) != for_zero) continue;
+    ++count;
+    if (!std::exchange(sleeper(ticket).counted, true)) ++counted_;
   }
   return count;
 }
@@ -181,9 +204,13 @@ bool SemaphoreSet::may_end_some(Line line) const {
 
 void SemaphoreSet::change_stakes(const Call& call, int sign) {
   for (const SemOp& op : ops_of(call)) {
-    int64_t& stake = stakes_[op.number];
-    stake += sign * (int64_t{std::abs(op.change)} + 1);
-    if (stake == 0) stakes_.erase(op.number);
+    Stake& stake = stakes_[op.number];
+    stake.reach += sign * (int64_t{std::abs(op.change)} + 1);
+    // An op that does not wait can end the call either way.
+    const bool may_fail = op.change <= 0 && (op.flags & IPC_NOWAIT) != 0;
+    if (op.change < 0 || may_fail) stake.takes += sign;
+    if (op.change == 0 || may_fail) stake.zeros += sign;
+    if (stake.reach == 0) stakes_.erase(op.number);
   }
 }
 
@@ -264,13 +291,14 @@ bool SemaphoreSet::try_sleeper(Ticket ticket, const Turn& turn) {
 void SemaphoreSet::on_return(const Turn& turn) {
   std::vector<uint16_t> named;
   named.reserve(stakes_.size());
-  for (auto [number, stake] : stakes_) named.push_back(number);
+  for (const auto& [number, stake] : stakes_) named.push_back(number);
   wake_after(named, turn);
 }
 
 void SemaphoreSet::on_leave(Ticket ticket) {
   step_out(ticket);
   waits_.erase(ticket);
+  if (sleeper(ticket).counted) --counted_;
   change_stakes(sleeper(ticket).call, -1);
   groups_.remove(ops_of(sleeper(ticket).call));
   if (!logs_.contains(Groups::kTied)) groups_.untie();

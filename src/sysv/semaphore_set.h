@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "sysv/groups.h"
+#include "sysv/inquiry.h"
 #include "sysv/semaphores.h"
 #include "sysv/waiting_room.h"
 
@@ -21,6 +22,17 @@ class SemaphoreSet final : public WaitingRoom {
  public:
   using Description = semid_ds;
   static constexpr Kind kKind = Kind::Set;
+
+  // The answer to a call or an end that may have served a counted sleeper. It waits for that sleeper's claim,
+  // so that whoever then kills or stops the sleeper is too late, as on Linux.
+  struct Owed {
+    Origin to;
+    CallId call = 0;
+    int64_t value = 0;
+    bool for_end = false;
+
+    KS_FIELDS(to, call, value, for_end)
+  };
 
   SemaphoreSet() = default;
   explicit SemaphoreSet(size_t count) : semaphores_(count) {}
@@ -39,6 +51,17 @@ class SemaphoreSet final : public WaitingRoom {
   // A semop, or a semctl that only sets have.
   void run(Call call, const Turn& turn);
 
+  // In semaphore_witnesses.cpp. `spend` counts the questions for demands that do not bind.
+  Demand demand(const Call& call, const Turn& turn) const;
+  Demand demand(const Origin& from, const Update& interrupt) const;
+  Demand demand_after(const Undo& undo) const;
+  Demand note_withdrawal(const Origin& from, CallId call, Ticket arrived);
+  void spend(uint32_t questions, const Turn&) { spare_questions_ -= std::min(spare_questions_, questions); }
+
+  bool awaits_counted_sleeper() const;
+  void owe(const Owed& owed) { owed_.push_back(owed); }
+  std::vector<Owed> take_due();
+
   bool has_list(const Undo& undo) const { return semaphores_.has_list(undo); }
 
   // Applies one list that `undo` names. Requires that it commutes.
@@ -51,7 +74,7 @@ class SemaphoreSet final : public WaitingRoom {
   Header header;
 
   KS_FIELDS(static_cast<WaitingRoom&>(*this), header, semaphores_, otime_, waits_, lines_, wants_, stakes_,
-            groups_, logs_)
+            groups_, logs_, counted_, owed_, spare_questions_, fragile_end_, ends_in_doubt_)
 
  private:
   // Sleepers stand in lines by what could let them finish, so that a change looks only at those it may help.
@@ -84,6 +107,33 @@ class SemaphoreSet final : public WaitingRoom {
 
   using Log = std::deque<Entry>;  // starts with an offer that is not claimed
 
+  // What the sleepers have to do with one semaphore.
+  struct Stake {
+    int64_t reach = 0;  // more than they can move it
+    int32_t takes = 0;  // ops that need it high enough
+    int32_t zeros = 0;  // ops that need it low enough
+
+    KS_FIELDS(reach, takes, zeros)
+  };
+
+  // What the end of some process could change about a semop.
+  enum class Reliance : uint8_t {
+    None,
+    Order,  // only the last pid, or the turn of a sleeper that no call has counted
+    Outcome,
+  };
+
+  struct End {
+    Origin origin;
+    Ticket arrived = 0;
+
+    KS_FIELDS(origin, arrived)
+  };
+
+  // Questions for Reliance::Order. A busy set runs out of them, and a GETPID that could then be wrong says so.
+  static constexpr uint32_t kFirstSpareQuestions = 16;
+  static constexpr uint32_t kSpareQuestionsAfterGetpid = 256;
+
   bool in_doubt(const Call& call) const override;
   void on_claim(Ticket ticket, const Turn& turn) override;
   void on_lapse(const Turn& turn) override;
@@ -95,7 +145,9 @@ class SemaphoreSet final : public WaitingRoom {
   void read(const Call& call, const Control& control, const Turn& turn);
   int64_t set_value(const Call& call, const Control& control, const Turn& turn);
   int64_t set_all(const Call& call, const Control& control, const Turn& turn);
-  int64_t count_sleepers(uint16_t number, bool for_zero);
+  int64_t count_sleepers(uint16_t number, bool for_zero, Ticket arrived);
+  void reply_as_waker(const Call& call, int64_t value, const Turn& turn);
+  void caution(const Call& call, Caution::Cause cause, const Turn& turn) const;
 
   void line_up(Ticket ticket, uint32_t blocked_at);
   void step_in(Ticket ticket);
@@ -121,16 +173,31 @@ class SemaphoreSet final : public WaitingRoom {
   void close_if_settled(Groups::Id group, const Turn& turn);
   void decide_again(Groups::Id group, size_t kept, const Turn& turn);
 
+  // In semaphore_witnesses.cpp.
+  static std::vector<Witness> others(const Origin& origin, std::vector<Witness> witnesses);
+  std::vector<Witness> holders(Semaphores::Filter matters, const ListName& except) const;
+  std::vector<Witness> holders_around(std::span<const SemOp> ops, const ListName& except) const;
+  std::vector<Witness> witnesses_of(const Call& call, const Control& control, const Turn& turn) const;
+  bool names_tied(std::span<const SemOp> ops) const;
+  Reliance reliance_of(const Call& call) const;
+  Reliance reliance_on_sleepers(std::span<const SemOp> ops, const ListName& own) const;
+  bool is_fragile(uint16_t number, int64_t before, int64_t change, Exposure exposure) const;
+  void check_order(const Undo& undo);
+
   Semaphores semaphores_;
   int64_t otime_ = 0;
   absl::btree_map<Ticket, Wait> waits_;
   absl::btree_set<std::pair<Line, Ticket>> lines_;  // sleepers with no offer
   absl::btree_set<std::pair<std::pair<uint16_t, int32_t>, Ticket>>
       wants_;  // those of Need::Increase, by semaphore and amount
-  absl::btree_map<uint16_t, int64_t>
-      stakes_;  // for each semaphore that sleepers name, more than they can move it
+  absl::btree_map<uint16_t, Stake> stakes_;  // for each semaphore that sleepers name
   Groups groups_;
   std::map<Groups::Id, Log> logs_;
+  uint32_t counted_ = 0;  // sleepers
+  std::vector<Owed> owed_;
+  uint32_t spare_questions_ = kFirstSpareQuestions;
+  End fragile_end_;             // the last whose effect another end could have changed
+  bool ends_in_doubt_ = false;  // the next caller is told
 };
 
 }  // namespace keyspan::sysv

@@ -11,8 +11,8 @@ bool alters(std::span<const SemOp> ops) {
   return std::ranges::any_of(ops, [](const SemOp& op) { return op.change != 0; });
 }
 
-int32_t Semaphores::adjustment(const Call& call, uint16_t number) const {
-  auto list = lists_.find({call.from, call.subject.undo});
+int32_t Semaphores::adjustment(const ListName& name, uint16_t number) const {
+  auto list = lists_.find(name);
   if (list == lists_.end()) return 0;
   auto found = list->second.by_number.find(number);
   return found == list->second.by_number.end() ? 0 : found->second;
@@ -26,6 +26,39 @@ std::vector<Holder> Semaphores::holders() const {
     }
   }
   return holders;
+}
+
+Exposure Semaphores::exposure(uint16_t number, const ListName& except) const {
+  if (number >= watches_.size()) return {};
+  Exposure exposure = watches_[number].exposure;
+  if (exposure.any()) exposure.add(adjustment(except, number), -1);
+  return exposure;
+}
+
+std::vector<Origin> Semaphores::origins(Filter matters, const ListName& except) const {
+  const auto counts = [&](const auto& entry) { return entry.second != 0 && matters(entry.first); };
+  std::vector<Origin> found;
+  for (const auto& [name, list] : lists_) {
+    if (name == except || (!found.empty() && found.back() == name.first)) continue;
+    if (std::ranges::any_of(list.by_number, counts)) found.push_back(name.first);
+  }
+  return found;
+}
+
+std::vector<Origin> Semaphores::all_origins() const {
+  std::vector<Origin> found;
+  for (const auto& [name, list] : lists_) {
+    if (found.empty() || found.back() != name.first) found.push_back(name.first);
+  }
+  return found;
+}
+
+void Semaphores::adjust(uint16_t number, int16_t& adjustment, int32_t change) {
+  if (number >= watches_.size()) watches_.resize(number + 1);
+  Exposure& exposure = watches_[number].exposure;
+  exposure.add(adjustment, -1);
+  adjustment = static_cast<int16_t>(adjustment + change);
+  exposure.add(adjustment, +1);
 }
 
 void Semaphores::open_undo_list(const Call& call) { list_of(call).pid = call.subject.pid; }
@@ -45,7 +78,7 @@ Semaphores::Attempt Semaphores::attempt(const Call& call) {
       if (list == nullptr) list = &list_of(call);
       int16_t& adjustment = list->by_number[op.number];
       if (std::in_range<int16_t>(adjustment - op.change)) {
-        adjustment -= op.change;
+        adjust(op.number, adjustment, -op.change);
       } else {
         outcome.error = ERANGE;
       }
@@ -60,19 +93,26 @@ Semaphores::Attempt Semaphores::attempt(const Call& call) {
 }
 
 void Semaphores::sign(const Call& call) {
-  for (const SemOp& op : ops_of(call)) pids_[op.number] = call.subject.pid;
+  for (const SemOp& op : ops_of(call)) sign(op.number, call.from, call.subject.pid);
+}
+
+void Semaphores::sign(uint16_t number, const Origin& origin, int32_t pid) {
+  pids_[number] = pid;
+  if (number < watches_.size()) watches_[number] = {watches_[number].exposure, origin, latest_arrival_, false};
 }
 
 void Semaphores::set(uint16_t number, uint16_t value, int32_t pid) {
   values_[number] = value;
   pids_[number] = pid;
   for (auto& [owner, list] : lists_) list.by_number.erase(number);
+  if (number < watches_.size()) watches_[number] = {};
 }
 
 void Semaphores::set_all(std::vector<uint16_t> values, int32_t pid) {
   values_ = std::move(values);
   std::ranges::fill(pids_, pid);
   for (auto& [owner, list] : lists_) list.by_number.clear();
+  watches_.clear();
 }
 
 std::optional<std::vector<uint16_t>> Semaphores::apply_one(const Undo& undo) {
@@ -82,7 +122,12 @@ std::optional<std::vector<uint16_t>> Semaphores::apply_one(const Undo& undo) {
   for (const uint16_t number : changed) {
     const int16_t adjustment = list->second.by_number.at(number);
     values_[number] = std::clamp(values_[number] + adjustment, 0, kMaxSemaphoreValue);
-    pids_[number] = undo.list ? undo.pid : list->second.pid;
+    Watch& watch = watches_[number];
+    watch.exposure.add(adjustment, -1);
+    // A node orders its own calls and ends.
+    const bool in_doubt = watch.signer == undo.origin ? watch.in_doubt : watch.signed_at > undo.vouched;
+    sign(number, undo.origin, undo.list ? undo.pid : list->second.pid);
+    watch.in_doubt = in_doubt;
   }
   lists_.erase(list);
   return changed;
@@ -107,7 +152,7 @@ Semaphores::Lists::const_iterator Semaphores::find_list(const Undo& undo) const 
 void Semaphores::revert(const Call& call, std::span<const SemOp> ops) {
   for (const SemOp& op : ops) {
     values_[op.number] -= op.change;
-    if ((op.flags & SEM_UNDO) != 0) list_of(call).by_number[op.number] += op.change;
+    if ((op.flags & SEM_UNDO) != 0) adjust(op.number, list_of(call).by_number[op.number], op.change);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <cstring>
 #include <list>
@@ -8,6 +9,7 @@
 
 #include "base/probe.h"
 #include "sysv/address.h"
+#include "sysv/inquiry.h"
 #include "sysv/message_queue.h"
 #include "sysv/permissions.h"
 #include "sysv/registry.h"
@@ -18,7 +20,7 @@
 namespace keyspan::sysv {
 
 // One shard's objects of one kind: finds a call's object, holds the call back while it could observe the
-// fate of an open offer, and does what is the same for all kinds (IPC_STAT, IPC_SET, IPC_RMID).
+// fate of an open offer or an unreported death, and does what is the same for all kinds (IPC_STAT, IPC_SET, IPC_RMID).
 template <class Object>
 class Shelf {
  public:
@@ -30,52 +32,71 @@ class Shelf {
 
   void call(Call call, const Turn& turn) {
     if (std::holds_alternative<Get>(call.request)) return registry_.get(std::move(call), objects(turn), turn);
-    const int32_t id = target_of(call.request).id;
-    const auto* control = std::get_if<Control>(&call.request);
-    Entry* entry = find(id, control != nullptr && stat_by_slot(*control) != StatBySlot::No);
+    Entry* entry = find(call);
     if (entry == nullptr) return turn.reply(call, -EINVAL);
-
     ++entry->object.header.calls;
-    if (may_pass_backlog(*entry, call)) {
-      run(*entry, std::move(call), turn);
-    } else {
-      KS_PROBE("sysv: a call waits behind an offer");
-      entry->backlog.emplace_back(std::move(call));
-    }
-    if (kIsSet && entry->object.has_offers()) return release_interrupted(*entry, turn);  // it closed none
-    drain(*entry, turn);
+    if (entry->callers[0].origin != call.from) entry->callers[1] = entry->callers[0];
+    entry->callers[0] = {call.from, call.subject.pid};
+    call.arrived = inquiry_.stamp();
+    admit(*entry, std::move(call), turn);
   }
 
   void update(const Origin& from, const Update& update, const Turn& turn) {
+    const bool ends = update.verb == Update::Verb::Interrupt || update.verb == Update::Verb::Withdraw;
+    if (Call* held = ends ? inquiry_.find(from, update.call) : nullptr) {
+      if (end_early(*held, update, turn)) inquiry_.erase(*held);
+      return;
+    }
     Entry* entry = find(update.object, false);
     if (entry == nullptr) return;
-    if (update.verb == Update::Verb::Interrupt || update.verb == Update::Verb::Withdraw) {
-      auto task = std::ranges::find_if(entry->backlog, [&](const Task& waiting) {
+    if (update.verb == Update::Verb::Late) return caution_of_late_call(*entry, from, turn);
+    if (ends) {
+      const auto task = std::ranges::find_if(entry->backlog, [&](const Task& waiting) {
         const auto* call = std::get_if<Call>(&waiting);
         return call != nullptr && call->from == from && call->id == update.call;
       });
-      if (task != entry->backlog.end() && update.verb == Update::Verb::Interrupt) {
-        std::get<Call>(*task).interrupted = update.error;
-      } else if (task != entry->backlog.end()) {
-        turn.reply(std::get<Call>(*task), -EINTR);
+      if (task != entry->backlog.end() && end_early(std::get<Call>(*task), update, turn))
         entry->backlog.erase(task);
-      }
     }
     if constexpr (kIsSet) {
-      const size_t doubts = entry->object.groups_in_doubt();
-      entry->object.update(from, update, turn);
-      if (update.verb == Update::Verb::Claim && entry->object.groups_in_doubt() == doubts) return;
-    } else {
-      entry->object.update(from, update, turn);
+      if (update.verb == Update::Verb::Interrupt &&
+          hold({from, update}, without_expelled(*entry, entry->object.demand(from, update)), turn)) {
+        return;
+      }
+      if (update.verb == Update::Verb::Withdraw) {
+        const Ticket arrived = inquiry_.stamp();
+        ask_after(*entry, entry->object.note_withdrawal(from, update.call, arrived), arrived, turn);
+      }
     }
-    drain(*entry, turn);
+    pass_on(*entry, from, update, turn);
   }
 
-  void undo(const Undo& undo, const Turn& turn) {
+  // Confirmed at once, even if a set must put it off: no later call can pass it there.
+  void undo(const Origin& from, const EndUndo& end, const Turn& turn) {
+    const Undo undo = stamped({from, end.list, end.pid});
     for_each([&](Entry& entry) {
+      ask_after(entry, entry.object.demand_after(undo), undo.arrived, turn);
       enqueue(entry, undo);
       drain(entry, turn);
     });
+    confirm({from, end.call, 0, true}, turn);
+  }
+
+  void hear(const Origin& from, const Answer& answer, const Turn& turn) {
+    inquiry_.on_answer(from, answer, turn);
+    resume(turn);
+  }
+
+  void survey(const Origin& from, const Survey& survey, const Turn& turn) {
+    Demand demand;
+    if constexpr (kIsSegment) {
+      for (const auto& [slot, entry] : entries_) {
+        if ((entry.object.header.mode & SHM_DEST) != 0)
+          std::ranges::copy(entry.object.sharers(), std::back_inserter(demand.witnesses));
+      }
+    }
+    if (!hold({from, survey}, std::move(demand), turn))
+      turn.tell(from, survey.call, tally(survey.lists_segments));
   }
 
   void set_standing(const Origin& origin, Standing standing, const Turn& turn) {
@@ -91,10 +112,12 @@ class Shelf {
         entry.object.set_standing(origin, standing, turn);
       }
       if constexpr (kIsSet) {
-        if (expelled) enqueue(entry, {origin, std::nullopt, 0});
+        if (expelled) enqueue(entry, stamped({origin, std::nullopt, 0}));
       }
       drain(entry, turn);
     });
+    if (expelled) inquiry_.expel(origin);
+    resume(turn);
   }
 
   void hear(const Origin& from, const AttachNews& news, const Turn& turn) {
@@ -120,7 +143,7 @@ class Shelf {
     for (const auto& [slot, entry] : entries_) out.push_back(entry.object.status());
   }
 
-  KS_FIELDS(registry_, entries_)
+  KS_FIELDS(registry_, entries_, inquiry_)
 
  private:
   static constexpr bool kIsSet = Object::kKind == Kind::Set;
@@ -129,13 +152,21 @@ class Shelf {
   using Description = typename Object::Description;
   using Task = std::variant<Call, Undo>;
 
+  struct User {
+    Origin origin;
+    int32_t pid = 0;
+
+    KS_FIELDS(origin, pid)
+  };
+
   struct Entry {
     Object object;
     std::list<Task> backlog;  // empty unless offers are open
     uint32_t undos_waiting = 0;
+    std::array<User, 2> callers;  // the last, and the last from another node than that
     bool removed = false;  // only within a step
 
-    KS_FIELDS(object, backlog, undos_waiting)
+    KS_FIELDS(object, backlog, undos_waiting, callers)
   };
 
   Registry::Objects objects(const Turn& turn) {
@@ -155,14 +186,132 @@ class Shelf {
                                                                                         : nullptr;
   }
 
+  Entry* find(const Call& call) {
+    const auto* control = std::get_if<Control>(&call.request);
+    return find(target_of(call.request).id, control != nullptr && stat_by_slot(*control) != StatBySlot::No);
+  }
+
+  void admit(Entry& entry, Call&& call, const Turn& turn) {
+    if (may_pass_backlog(entry, call)) {
+      run(entry, std::move(call), turn);
+    } else {
+      KS_PROBE("sysv: a call waits behind an offer");
+      entry.backlog.emplace_back(std::move(call));
+    }
+    if (kIsSet && entry.object.has_offers()) return release_interrupted(entry, turn);  // it closed none
+    drain(entry, turn);
+  }
+
+  // An interrupt or a withdrawal of a call that has not yet run. True if that is the end of it.
+  bool end_early(Call& call, const Update& update, const Turn& turn) {
+    if (update.verb == Update::Verb::Withdraw) {
+      turn.reply(call, -EINTR);
+      return true;
+    }
+    call.interrupted = update.error;
+    call.arrived = inquiry_.stamp();
+    call.heard = false;
+    return false;
+  }
+
+  void pass_on(Entry& entry, const Origin& from, const Update& update, const Turn& turn) {
+    if constexpr (kIsSet) {
+      const size_t doubts = entry.object.groups_in_doubt();
+      entry.object.update(from, update, turn);
+      if (update.verb == Update::Verb::Claim && entry.object.groups_in_doubt() == doubts)
+        return pay(entry, turn);
+    } else if constexpr (!kIsSegment) {
+      entry.object.update(from, update, turn);
+    }
+    drain(entry, turn);
+  }
+
+  static void caution_of_late_call(const Entry& entry, const Origin& from, const Turn& turn) {
+    const User& other = entry.callers[entry.callers[0].origin == from ? 1 : 0];
+    if (other.pid == 0) return;
+    turn.tell(other.origin, 0,
+              Caution{Caution::Cause::LateCall, other.pid, Object::kKind, entry.object.header.id});
+  }
+
+  static Demand without_expelled(const Entry& entry, Demand demand) {
+    for (const Task& task : entry.backlog) {
+      const auto* undo = std::get_if<Undo>(&task);
+      if (undo == nullptr || undo->list) break;
+      std::erase(demand.witnesses, Witness{undo->origin, Matter::Undo});
+    }
+    return demand;
+  }
+
+  Undo stamped(Undo undo) {
+    undo.arrived = inquiry_.stamp();
+    undo.vouched = inquiry_.vouched({undo.origin, Matter::Undo});
+    return undo;
+  }
+
+  void confirm(const SemaphoreSet::Owed& owed, const Turn& turn) {
+    for (auto at = entries_.begin(); owed.for_end && at != entries_.end(); ++at) {
+      if (at->second.object.awaits_counted_sleeper()) return at->second.object.owe(owed);
+    }
+    turn.tell(owed.to, owed.call, Done{owed.value, {}, std::nullopt});
+  }
+
+  void pay(Entry& entry, const Turn& turn) {
+    for (const SemaphoreSet::Owed& owed : entry.object.take_due()) confirm(owed, turn);
+  }
+
+  // Nothing waits for these answers. They show that a later end really is later.
+  void ask_after(Entry& entry, Demand demand, Ticket arrived, const Turn& turn) {
+    demand = without_expelled(entry, std::move(demand));
+    if (inquiry_.narrow(demand, arrived, turn)) entry.object.spend(inquiry_.ask(demand, arrived, turn), turn);
+  }
+
+  // These two are true if it must wait for witnesses, and then take it.
+  bool hold(Inquiry::Errand errand, Demand demand, const Turn& turn) {
+    if (demand.witnesses.empty()) return false;
+    const Ticket arrived = inquiry_.stamp();
+    inquiry_.narrow(demand, arrived, turn);
+    inquiry_.hold(errand, std::move(demand), arrived, turn);
+    return true;
+  }
+
+  bool hold(Object& object, Call& call, const Turn& turn) {
+    if (call.heard) return false;
+    Demand demand;
+    if constexpr (kIsSet) demand = object.demand(call, turn);
+    if constexpr (kIsSegment) demand = object.demand(call, inquiry_, turn);
+    const Ticket arrived = call.arrived;
+    if (demand.witnesses.empty() || !inquiry_.narrow(demand, arrived, turn)) return false;
+    const bool spare = !demand.binding;
+    const uint32_t questions = inquiry_.hold(std::move(call), std::move(demand), arrived, turn);
+    if constexpr (kIsSet || kIsSegment) object.spend(spare ? questions : 0, turn);
+    return true;
+  }
+
+  void resume(const Turn& turn) {
+    for (Inquiry::Held& held : inquiry_.release(turn)) {
+      if (auto* call = std::get_if<Call>(&held)) {
+        Entry* entry = find(*call);
+        entry != nullptr ? admit(*entry, std::move(*call), turn) : turn.reply(*call, -EINVAL);
+        continue;
+      }
+      const auto& [from, command] = std::get<Inquiry::Errand>(held);
+      if (const auto* survey = std::get_if<Survey>(&command)) {
+        turn.tell(from, survey->call, tally(survey->lists_segments));
+      } else if (Entry* entry = find(std::get<Update>(command).object, false)) {
+        pass_on(*entry, from, std::get<Update>(command), turn);
+      }
+    }
+  }
+
   // `visit` may remove the entry.
   void for_each(const std::function<void(Entry&)>& visit) {
     for (auto at = entries_.begin(); at != entries_.end();) visit((at++)->second);
   }
 
+  // An expelled node answers no question, so its undo goes before every call that could ask.
   static void enqueue(Entry& entry, const Undo& undo) {
     if (!entry.object.has_list(undo)) return;
-    entry.backlog.emplace_back(undo);
+    entry.backlog.emplace(undo.list ? entry.backlog.end() : entry.backlog.begin(), undo);
     ++entry.undos_waiting;
   }
 
@@ -224,6 +373,7 @@ class Shelf {
   void drain(Entry& entry, const Turn& turn) {
     Object& object = entry.object;
     run_backlog(entry, turn);
+    if constexpr (kIsSet) pay(entry, turn);
     if constexpr (kIsSegment) entry.removed = object.abandoned();
     if (!entry.removed) return;
     for (const Task& task : entry.backlog) {
@@ -235,6 +385,8 @@ class Shelf {
   }
 
   void run(Entry& entry, Call&& call, const Turn& turn) {
+    if (hold(entry.object, call, turn)) return;
+    if constexpr (kIsSegment) ask_after(entry, entry.object.note_use(call, inquiry_, turn), call.arrived, turn);
     if (const auto* control = std::get_if<Control>(&call.request)) {
       if (control->command == IPC_STAT || stat_by_slot(*control) != StatBySlot::No) {
         return stat(entry.object, call, stat_by_slot(*control), turn);
@@ -281,6 +433,7 @@ class Shelf {
   Undertaker bury_;
   Registry registry_;
   std::map<uint32_t, Entry> entries_;  // by slot
+  Inquiry inquiry_;
 };
 
 }  // namespace keyspan::sysv

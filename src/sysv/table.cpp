@@ -78,6 +78,7 @@ class Table final : public Machine {
 
   void handle(const Origin& from, Invoke&& invoke, const Turn& turn) {
     Call call{std::move(invoke), from};
+    if (call.interrupted == kAbandoned) return turn.reply(call, -EINTR);
     if (const int error = argument_error(call.request, turn.limits)) return turn.reply(call, -error);
     if (const auto* mounted = std::get_if<FileSystem>(&call.request))
       return turn.reply(call, device_numbers_.resolve(*mounted));
@@ -89,15 +90,16 @@ class Table final : public Machine {
   }
 
   void handle(const Origin& from, const Update& update, const Turn& turn) {
-    if (update.kind == Kind::Set) sets_.update(from, update, turn);
-    if (update.kind == Kind::Queue) queues_.update(from, update, turn);
+    with_shelf(update.kind, [&](auto& shelf) { shelf.update(from, update, turn); });
   }
 
-  // Confirmed at once, even if a set must put it off: no later call can pass it there.
-  void handle(const Origin& from, const EndUndo& end, const Turn& turn) {
-    sets_.undo({from, end.list, end.pid}, turn);
-    turn.tell(from, end.call, Done{});
+  void handle(const Origin& from, const EndUndo& end, const Turn& turn) { sets_.undo(from, end, turn); }
+
+  void handle(const Origin& from, const Answer& answer, const Turn& turn) {
+    answer.matter == Matter::Mappings ? segments_.hear(from, answer, turn) : sets_.hear(from, answer, turn);
   }
+
+  static void handle(const Origin& from, const Ping& ping, const Turn& turn) { turn.tell(from, ping.call, Done{}); }
 
   void handle(const Origin& from, const Admit& admit, const Turn& turn) {
     if (!is_valid(admit.kind) || admit.tallies.empty()) return;
@@ -107,7 +109,7 @@ class Table final : public Machine {
 
   void handle(const Origin& from, const Survey& survey, const Turn& turn) {
     with_shelf(survey.kind,
-               [&](auto& shelf) { turn.tell(from, survey.call, shelf.tally(survey.lists_segments)); });
+               [&](auto& shelf) { shelf.survey(from, survey, turn); });
   }
 
   void handle(const Origin& from, const Inspect& inspect, const Turn& turn) {

@@ -10,8 +10,10 @@ namespace keyspan::sysv {
 // A call at its home.
 struct Call : Invoke {
   Origin from;
+  Ticket arrived = 0;  // see Inquiry
+  bool heard = false;  // it has waited for every witness that it needs
 
-  KS_FIELDS(static_cast<Invoke&>(*this), from)
+  KS_FIELDS(static_cast<Invoke&>(*this), from, arrived, heard)
 };
 
 // What an object may know and do during one step of its table.

@@ -183,6 +183,7 @@ std::string to_string(const Intent& intent) {
 class Judge {
  public:
   Intents intents;
+  bool slow_callers = false;  // a thread that would sleep may be yet to enter its call, until it is counted
   std::string history;  // up to the first event that one machine cannot explain
 
   bool consistent() const { return !states_.empty(); }
@@ -214,7 +215,10 @@ class Judge {
         const Model::Phase phase = model.threads[thread].phase;
         if (phase == Model::Phase::Ended || (phase != Model::Phase::Idle && intents[thread].signalled))
           return false;
-        if (phase == Model::Phase::Called && Model(model).run(thread, intents)) return false;
+        if (phase != Model::Phase::Called) continue;
+        Model next = model;
+        if (next.run(thread, intents) && !(slow_callers && next.threads[thread].phase == Model::Phase::Asleep))
+          return false;
       }
       return true;
     });
@@ -223,12 +227,16 @@ class Judge {
   // A blocked thread is stopped: from now on it is no waiter.
   void stopped(int thread) {
     note(thread, "stopped");
+    explore();
     transform([&](Model& model) {
       model.end(thread, 0);
       model.threads[thread].phase = Model::Phase::Idle;
       return true;
     });
   }
+
+  // A GETPID came with a caution.
+  void excused(int thread) { stopped(thread); }
 
   void signalled(int thread) {
     note(thread, "signalled");
@@ -272,7 +280,10 @@ class Judge {
 
 class RandomRun {
  public:
-  RandomRun(Kind kind, uint64_t seed) : kind_(kind), cluster_(TestCluster::few_shards(1), seed) {
+  // With `outside`, everyone knows at once of each exit and stop, except the node on which it happens.
+  RandomRun(Kind kind, uint64_t seed, bool outside)
+      : kind_(kind), outside_(outside), cluster_(TestCluster::few_shards(1), seed) {
+    judge_.slow_callers = outside;
     cluster_.check_snapshots = seed % 8 == 0;
     one_in_ = seed % 3 == 0 ? 6 : 2;  // with fewer long calls, semaphores more often stand apart
     id_ = make(cluster_, kind, kSemaphores);
@@ -283,30 +294,49 @@ class RandomRun {
   testing::AssertionResult run() {
     for (int round = 0; round < 12 && judge_.consistent(); ++round) {
       for (int action = 0; action < 25; ++action) act();
+      for (int node = 0; node < 4; ++node) cluster_.node(node).notice_deaths();
       cluster_.settle();
       judge_.quiet();
-      const int index = pick(kThreads);
-      if (busy_[index]) {
-        threads_[index]->running = false;
-        threads_[index]->observer = [thread = threads_[index]] { EXPECT_EQ(thread->value(), -EINTR); };
-        judge_.stopped(index);
-        replace_thread(index);
-      }
+      asleep_ = busy_;
+      if (const int index = pick(kThreads); busy_[index]) stop(index);
     }
-    return testing::AssertionResult(judge_.consistent()) << judge_.history;
+    if (judge_.consistent()) return testing::AssertionSuccess();
+    // The doubt about two ends goes to the next caller.
+    for (int node = 0; node < 4; ++node) cluster_.node(node).notice_deaths();
+    cluster_.settle();
+    cluster_.call(0, control(kind_, id_, GETVAL));
+    return testing::AssertionResult(outside_ && cautioned()) << judge_.history;
   }
 
+  bool exact() const { return judge_.consistent(); }
+
  private:
+  bool cautioned() {
+    return std::ranges::any_of(std::array{0, 1, 2, 3}, [&](int node) {
+      return std::ranges::any_of(cluster_.node(node).cautions, [](const Caution& caution) {
+        return caution.cause == Caution::Cause::TwoEnds;
+      });
+    });
+  }
+
+  void stop(int index) {
+    threads_[index]->running = false;
+    threads_[index]->observer = [this, thread = threads_[index]] {
+      EXPECT_TRUE(outside_ || thread->value() == -EINTR);
+    };
+    judge_.stopped(index);
+    replace_thread(index);
+  }
+
   int pick(int count) { return static_cast<int>(cluster_.random() % count); }
 
   void spawn(int index) {
     threads_[index] = &cluster_.spawn(index % 4);
-    busy_[index] = false;
+    busy_[index] = asleep_[index] = false;
   }
 
   // Another thread of the same process.
   void replace_thread(int index) {
-    stopped_.push_back(threads_[index]);
     const Subject subject = threads_[index]->subject;
     spawn(index);
     threads_[index]->subject = subject;
@@ -318,10 +348,12 @@ class RandomRun {
     if (pick(2) == 0) {
       cluster_.deliver();
     } else if (!busy_[index]) {
-      kind_ == Kind::Set&& pick(12) == 0 && !has_stopped_[index] ? exit(index) : call(index);
+      kind_ == Kind::Set&& pick(outside_ ? 5 : 12) == 0 && !has_stopped_[index] ? exit(index) : call(index);
     } else if (pick(10) == 0) {
       judge_.signalled(index);
       cluster_.interrupt(*threads_[index], EINTR);
+    } else if (outside_ && asleep_[index] && pick(10) == 0) {
+      stop(index);
     }
   }
 
@@ -337,8 +369,15 @@ class RandomRun {
       if (kind_ == Kind::Queue && intent.as<Control>() != nullptr) {
         value = static_cast<int64_t>(read_as<msqid_ds>(thread.result->data).msg_qnum);
       }
-      judge_.returned(index, value, intent.as<Receive>() != nullptr && value >= 0 ? thread.text() : "");
-      busy_[index] = false;
+      const auto in_doubt = [&](const Caution& caution) {
+        return caution.cause == Caution::Cause::LastPid && caution.pid == thread.subject.pid;
+      };
+      if (std::erase_if(cluster_.node(thread.node).cautions, in_doubt) > 0 && outside_) {
+        judge_.excused(index);
+      } else {
+        judge_.returned(index, value, intent.as<Receive>() != nullptr && value >= 0 ? thread.text() : "");
+      }
+      busy_[index] = asleep_[index] = false;
     };
     cluster_.begin(thread, request);
   }
@@ -346,6 +385,11 @@ class RandomRun {
   void exit(int index) {
     judge_.intents[index] = {Exit{}, threads_[index]->subject.pid, false};
     judge_.called(index);
+    if (outside_) {
+      cluster_.vanish(*threads_[index]);
+      judge_.returned(index, 0, "");
+      return spawn(index);
+    }
     busy_[index] = true;
     cluster_.exit(*threads_[index]);
     cluster_.node(threads_[index]->node).caller.when_settled([this, index] {
@@ -356,10 +400,7 @@ class RandomRun {
 
   Request set_request() {
     if (pick(5) == 0) {
-      // The home counts a stopped thread until its node reports it, which these nodes never do.
-      const bool countable =
-          std::ranges::all_of(stopped_, [](Thread* thread) { return thread->result.has_value(); });
-      const int command = std::array{GETVAL, GETPID, SETVAL, GETNCNT, GETZCNT}[pick(countable ? 5 : 3)];
+      const int command = std::array{GETVAL, GETPID, SETVAL, GETNCNT, GETZCNT}[pick(5)];
       return control(Kind::Set, id_, command, pick(kSemaphores), pick(3));
     }
     Operate operate{id_, {}};
@@ -385,26 +426,34 @@ class RandomRun {
   }
 
   Kind kind_;
+  bool outside_;
   TestCluster cluster_;
   int32_t id_ = 0;
   Judge judge_;
   std::array<Thread*, kThreads> threads_{};
   std::array<bool, kThreads> busy_{};
   std::array<bool, kThreads> has_stopped_{};
-  std::vector<Thread*> stopped_;
+  std::array<bool, kThreads> asleep_{};  // at the home
   int sent_ = 0;
   int one_in_ = 0;
 };
 
 // --gtest_repeat with --gtest_shuffle draws fresh seeds.
-void compare_with_model(Kind kind) {
+void compare_with_model(Kind kind, bool outside = false) {
   const uint64_t first =
       GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * 1000ULL : 0;
-  for (uint64_t seed = first; seed < first + 1000; ++seed)
-    EXPECT_TRUE(RandomRun(kind, seed).run()) << "seed " << seed;
+  int exact = 0;
+  for (uint64_t seed = first; seed < first + 1000; ++seed) {
+    RandomRun run(kind, seed, outside);
+    EXPECT_TRUE(run.run()) << "seed " << seed;
+    exact += static_cast<int>(run.exact());
+  }
+  testing::Test::RecordProperty("exact", exact);
+  EXPECT_GT(exact, 900);
 }
 
 TEST(Twin, SetsActLikeOneMachine) { compare_with_model(Kind::Set); }
+TEST(Twin, SetsActLikeOneMachineOrSaySoWhenNewsTakesOtherRoutes) { compare_with_model(Kind::Set, true); }
 TEST(Twin, QueuesActLikeOneMachine) { compare_with_model(Kind::Queue); }
 
 }  // namespace

@@ -39,7 +39,14 @@ void WaitingRoom::update(const Origin& from, const Update& update, const Turn& t
       asked.call.interrupted = EINTR;
       if (set_back(asked, Stage::Paused)) return on_lapse(turn);
       return end_if_interrupted(ticket, turn);
+    case Update::Verb::Late:
+      return;
   }
+}
+
+const WaitingRoom::Sleeper* WaitingRoom::find_sleeper(const Origin& from, CallId call) const {
+  const auto found = tickets_.find({from, call});
+  return found == tickets_.end() ? nullptr : &sleepers_.at(found->second);
 }
 
 void WaitingRoom::set_standing(const Origin& origin, Standing standing, const Turn& turn) {
@@ -83,7 +90,13 @@ void WaitingRoom::release_interrupted(const Turn& turn) {
 }
 
 void WaitingRoom::dismiss_sleepers(const Turn& turn) const {
-  for (const auto& [ticket, dismissed] : sleepers_) turn.reply(dismissed.call, -EIDRM);
+  for (const auto& [ticket, dismissed] : sleepers_) {
+    if (dismissed.counted) {
+      turn.tell(dismissed.call.from, dismissed.call.id, Removed{});
+    } else {
+      turn.reply(dismissed.call, -EIDRM);
+    }
+  }
 }
 
 bool WaitingRoom::available(const Sleeper& sleeper, const Turn& turn) {
@@ -106,7 +119,7 @@ Ticket WaitingRoom::add_sleeper(Call call, const Turn& turn) {
 
 void WaitingRoom::make_offer(Sleeper& sleeper, bool firm, const Turn& turn) {
   sleeper.stage = Stage::Offered;
-  sleeper.offer = {{turn.step.map_version, next_ticket()}, firm};
+  sleeper.offer = {{turn.step.map_version, next_ticket()}, firm, sleeper.counted};
   // A preview costs the head a packet. Senders sleep when a queue is overloaded, and then packets are scarce.
   const bool sends = std::holds_alternative<Send>(sleeper.call.request);
   if (firm || sends) return turn.tell(sleeper.call.from, sleeper.call.id, sleeper.offer);

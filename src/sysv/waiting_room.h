@@ -35,9 +35,10 @@ class WaitingRoom {
     int64_t since = 0;
     Stage stage = Stage::Asleep;
     Offer offer;
+    bool counted = false;  // by GETNCNT or GETZCNT; until then no call can tell that it has begun
 
     bool has_offer() const { return stage == Stage::Offered || stage == Stage::Claimed; }
-    KS_FIELDS(call, since, stage, offer)
+    KS_FIELDS(call, since, stage, offer, counted)
   };
 
   ~WaitingRoom() = default;
@@ -63,6 +64,7 @@ class WaitingRoom {
   Ticket next_ticket() { return ++last_ticket_; }
   Sleeper& sleeper(Ticket ticket) { return sleepers_.at(ticket); }
   const std::map<Ticket, Sleeper>& sleepers() const { return sleepers_; }
+  const Sleeper* find_sleeper(const Origin& from, CallId call) const;
   bool any_leaving() const { return !leaving_.empty(); }
   static bool available(const Sleeper& sleeper, const Turn& turn);
   static SleeperStatus status_of(const Sleeper& sleeper, Awaited awaited, int64_t which, int32_t last_pid);

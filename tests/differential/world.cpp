@@ -134,6 +134,7 @@ std::optional<Step> World::make_deterministic(Step step) const {
 }
 
 void World::begin(const Step& step) {
+  if (step.action != Action::kStat && (step.action != Action::kControl || step.command == SETVAL) && step.action != Action::kGetAll) await_end();
   current_actor_ = step.actor;
   ActorState& actor = actors_[step.actor];
   if (!actor.process) {
@@ -143,8 +144,10 @@ void World::begin(const Step& step) {
   }
   const Process& process = *actor.process;
   const Request request = {step, id_of(step), key_base_};
-  ending_ = step.action == Action::kExit || step.action == Action::kExec;
-  if (ending_) call_host(step.actor % kNodes, {.step = {.action = Action::kWatch}, .id = process.own_pid});
+  if (step.action == Action::kExit || step.action == Action::kExec) {
+    ending_ = step.actor % kNodes;
+    call_host(*ending_, {.step = {.action = Action::kWatch}, .id = process.own_pid});
+  }
   if (step.action == Action::kSignal) {
     process.signal(SIGUSR1);
   } else if (step.action == Action::kStopAndContinue) {
@@ -206,15 +209,16 @@ Results World::observe() {
       if (collect(index, asleep ? 0s : kPollInterval, results) || !asleep) quiet = false;
     }
   }
-  await_end();
   return results;
 }
 
-// The tester's own sockets are outside the cluster. So a process on the actor's node sees the exit or exec,
-// as the end of a pipe, and makes no System V call. The next step may ask any node.
+// The tester learns of an exit or an exec through its own sockets, which are outside the cluster, and the
+// steps that only look follow at once. Before others, a process on that node reads the end of a pipe. That
+// settles what the cluster may otherwise order either way, such as shm_lpid.
 void World::await_end() {
-  if (!std::exchange(ending_, false)) return;
-  const Reply reply = call_host(current_actor_ % kNodes, {.step = {.action = Action::kAwaitEnd}});
+  const std::optional<int> node = std::exchange(ending_, std::nullopt);
+  if (!node) return;
+  const Reply reply = call_host(*node, {.step = {.action = Action::kAwaitEnd}});
   if (reply.value != 0) throw std::runtime_error("a host could not read an actor's pipe");
 }
 
@@ -240,7 +244,6 @@ Results World::follow(const Results& expected) {
   const Step step = actors_[current_actor_].pending->step;
   if (!expected.contains(current_actor_)) await_queued(current_actor_, results);
   for (const auto& [index, result] : expected) collect(index, patience_, results);
-  await_end();
   for (int index = 0; index < kActors; index++) {
     // IPC_SET sends a queue's sleeper round again.
     if (actors_[index].pending && step.action == Action::kSetOwner) await_queued(index, results);
@@ -250,6 +253,7 @@ Results World::follow(const Results& expected) {
 }
 
 void World::reset() {
+  await_end();
   // An exit touches objects, so wait for each one to be over.
   for (ActorState& actor : actors_) {
     if (!actor.process) continue;

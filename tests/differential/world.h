@@ -61,7 +61,7 @@ class World {
 
   std::array<ActorState, kActors> actors_;
   int current_actor_ = 0;
-  bool ending_ = false;  // By exit or exec, while its host watches.
+  std::optional<int> ending_;  // The node whose host watches an exit or an exec.
   std::map<std::pair<Kind, int>, int> variables_;
   std::array<std::vector<int>, kKinds> ids_;  // In order of appearance.
   std::map<pid_t, std::string> process_names_;

@@ -1,0 +1,154 @@
+// Who is asked, and what a silent witness holds up. twin_test.cpp checks the answers.
+
+#include "sysv/test_cluster.h"
+
+namespace keyspan::sysv {
+namespace {
+
+constexpr std::nullopt_t kBlocked = std::nullopt;
+
+class Witnesses : public testing::Test {
+ protected:
+  Thread& semop(int node, int16_t change, int16_t flags = SEM_UNDO) {
+    return c.call(node, Operate{set, {{0, change, flags}}});
+  }
+  void semop(Thread& thread, int16_t change) {
+    c.begin(thread, Operate{set, {{0, change, SEM_UNDO}}});
+    c.settle();
+  }
+  Thread& semctl(int command, int value = 0) { return c.call(0, control(Kind::Set, set, command, 0, value)); }
+  size_t commands() { return c.commands_to[shard_of_id(c.settings, set)]; }
+  void declare(int node, Standing standing) {
+    c.set_standing(node, standing);
+    c.settle();
+  }
+
+  // Node 1 holds a unit of a counter that node 2 has used heavily since.
+  Thread& hold_busy_counter() {
+    semctl(SETVAL, 100);
+    Thread& holder = semop(1, -1);
+    Thread& user = c.spawn(2);
+    for (int i = 0; i < 50; ++i) semop(user, i % 2 == 0 ? -1 : 1);
+    return holder;
+  }
+
+  TestCluster c;
+  int32_t set = make(c, Kind::Set, 1);
+};
+
+TEST_F(Witnesses, ALockThatIsHandedRoundAsksNobody) {
+  semctl(SETVAL, 1);
+  Thread* holder = &semop(1, -1);
+  Thread* waiter = &c.spawn(2);
+  const size_t before = commands();
+  for (int i = 0; i < 10; ++i) {
+    semop(*waiter, -1);
+    semop(*holder, +1);
+    ASSERT_EQ(waiter->value(), 0);
+    std::swap(holder, waiter);
+  }
+  EXPECT_EQ(commands() - before, 10 * 3);  // two calls and a claim
+}
+
+TEST_F(Witnesses, ABusyCounterAsksNobody) {
+  hold_busy_counter();
+  const size_t before = commands();
+  EXPECT_EQ(semop(3, -1).value(), 0);
+  EXPECT_EQ(commands() - before, 1);
+}
+
+TEST_F(Witnesses, ALastPidThatMayBeWrongComesWithACautionOnce) {
+  c.vanish(hold_busy_counter());
+  semop(2, -1, 0);
+  semctl(GETPID);
+  ASSERT_EQ(c.node(0).cautions.size(), 1);
+  EXPECT_EQ(c.node(0).cautions[0].cause, Caution::Cause::LastPid);
+
+  c.vanish(semop(1, -1));
+  const int32_t last = semop(2, -1, 0).subject.pid;
+  EXPECT_EQ(semctl(GETPID).value(), last);
+  EXPECT_EQ(c.node(0).cautions.size(), 1);
+}
+
+TEST_F(Witnesses, EndsWhoseOrderMattersComeWithACautionOnlyIfTheyRace) {
+  for (const bool race : {false, true}) {
+    Thread& giver = semop(1, +1);
+    Thread& taker = semop(2, -1);
+    race ? c.vanish(giver) : void();
+    c.exit(taker);
+    c.settle();
+    c.exit(giver);
+    c.settle();
+    semctl(GETVAL);
+    EXPECT_EQ(c.node(0).cautions.size(), race ? 1 : 0);
+  }
+}
+
+TEST_F(Witnesses, ASilentHolderDelaysOnlyWhatItsEndCouldChange) {
+  semctl(SETVAL, 2);
+  semop(1, -1);
+  c.node(1).silent = true;
+  declare(1, Standing::Suspected);
+  EXPECT_EQ(semop(2, -1, 0).value(), 0);
+  Thread& attempt = semop(2, -1, IPC_NOWAIT);
+  EXPECT_EQ(attempt.value(), kBlocked);
+  declare(1, Standing::Expelled);
+  EXPECT_EQ(attempt.value(), 0);
+}
+
+TEST_F(Witnesses, AnEndDoesNotWaitForItsCallsWitnesses) {
+  const int32_t segment = make(c, Kind::Segment, 1);
+  c.call(1, Attach{segment});
+  c.node(1).silent = true;
+  Thread& asker = c.call(2, control(Kind::Segment, segment, IPC_STAT));
+  EXPECT_EQ(asker.value(), kBlocked);
+  c.exit(asker);
+  c.settle();
+  EXPECT_TRUE(c.node(2).caller.settled());
+}
+
+TEST_F(Witnesses, OneLiveSharerVouchesForARemovedSegment) {
+  const int32_t segment = make(c, Kind::Segment, 1);
+  c.call(1, Attach{segment});
+  c.call(2, Attach{segment});
+  c.call(0, control(Kind::Segment, segment, IPC_RMID));
+  c.node(1).silent = true;
+  Thread& third = c.call(3, Attach{segment});
+  declare(1, Standing::Suspected);
+  EXPECT_EQ(third.value(), 0);
+}
+
+TEST_F(Witnesses, ASegmentsLastPidComesWithACautionOnlyIfEndsRace) {
+  for (const bool race : {false, true}) {
+    const int32_t segment = make(c, Kind::Segment, 1);
+    for (const int node : {1, 2}) c.call(node, Attach{segment});
+    c.node(2).silent = race;
+    c.call(1, CountMappings{segment, -1, 0, true});
+    c.call(2, CountMappings{segment, -1, 0, true});
+    c.node(2).silent = false;
+    c.settle();
+    c.call(0, control(Kind::Segment, segment, IPC_STAT));
+    EXPECT_EQ(c.node(0).cautions.size(), race ? 1 : 0);
+  }
+}
+
+TEST_F(Witnesses, TheWakerOfACountedSleeperWaitsOnlyUntilSuspicion) {
+  semop(1, -1);
+  EXPECT_EQ(semctl(GETNCNT).value(), 1);
+  c.node(1).silent = true;
+  Thread& waker = semop(2, +1, 0);
+  EXPECT_EQ(waker.value(), kBlocked);
+  declare(1, Standing::Suspected);
+  EXPECT_EQ(waker.value(), 0);
+  EXPECT_EQ(semctl(GETVAL).value(), 1);
+}
+
+TEST_F(Witnesses, ACallThatHasNotLeftItsDeadThreadsNodeDoesNothing) {
+  c.node(1).dirty = true;
+  c.exit(semop(1, +1, 0));
+  c.settle();
+  EXPECT_EQ(semctl(GETVAL).value(), 0);
+}
+
+}  // namespace
+}  // namespace keyspan::sysv

@@ -1,0 +1,70 @@
+"""Evaluates each line from a socket, which is its only tie to the test and closes when it ends or calls exec."""
+
+import ctypes
+import errno
+import os  # noqa: F401 (for the lines)
+import socket
+import struct
+import sys
+import threading
+
+libc = ctypes.CDLL(None, use_errno=True)
+libc.shmat.restype = ctypes.c_long
+
+UNDO, NOWAIT = 0x1000, 0o4000
+RMID, STAT, GETPID, GETVAL, GETALL, GETNCNT, GETZCNT, SETVAL = 0, 2, 11, 12, 13, 14, 15, 16
+SHM_INFO = 14
+
+
+def outcome(result):
+    return errno.errorcode[ctypes.get_errno()] if result == -1 else result
+
+
+def semop(id, *ops, seconds=None):
+    words = b"".join(struct.pack("Hhh", *op) for op in ops)
+    limit = None if seconds is None else struct.pack("qq", 0, int(seconds * 1e9))
+    return outcome(libc.semtimedop(id, words, len(ops), limit))
+
+
+def semctl(id, command, number=0, value=0):
+    return outcome(libc.semctl(id, number, command, value))
+
+
+def msgsnd(id):
+    return outcome(libc.msgsnd(id, struct.pack("q4s", 1, b"text"), 4, 0))
+
+
+def msgrcv(id, flags=0):
+    return outcome(libc.msgrcv(id, ctypes.create_string_buffer(16), 8, ctypes.c_long(0), flags))
+
+
+def shmat(id):
+    return outcome(min(libc.shmat(id, None, 0), 0))
+
+
+def field(control, id, command, offset):
+    status = ctypes.create_string_buffer(128)
+    return outcome(min(control(id, command, status), 0)) or struct.unpack_from("i", status, offset)[0]
+
+
+def nattch(id):
+    return field(libc.shmctl, id, STAT, 88)
+
+
+def last_pid(id):
+    return field(libc.shmctl, id, STAT, 84)
+
+
+def segments():
+    return field(libc.shmctl, 0, SHM_INFO, 0)
+
+
+def in_thread(call):
+    thread = threading.Thread(target=call, daemon=True)
+    thread.start()
+
+
+link = socket.socket(socket.AF_UNIX)
+link.connect(sys.argv[1])
+for line in link.makefile():
+    link.sendall(f"{eval(line)!r}\n".encode())

@@ -1,0 +1,315 @@
+"""Deaths and stops whose news takes a route outside Keyspan: this test, which is on no node.
+
+The victim's node is cut off for a moment, so that the news overtakes whatever that node has to say.
+"""
+
+import ast
+import contextlib
+import itertools
+import os
+import signal
+import socket
+import struct
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+import pytest
+from localcluster import BareKernel, LocalCluster, eventually
+
+VICTIM, OBSERVER = 3, 0
+KEYS = itertools.count(1)
+HOLD = "(0, -1, UNDO)"
+
+
+class Puppet:
+    def __init__(self, machines, node, folder):
+        path = folder / f"puppet{next(KEYS)}"
+        self.errors = path.with_suffix(".errors")
+        with socket.socket(socket.AF_UNIX) as door, self.errors.open("w") as errors:
+            door.bind(str(path))
+            door.listen()
+            door.settimeout(60)
+            program = [sys.executable, Path(__file__).with_name("puppet.py"), path]
+            machines.start(node, program, stdin=subprocess.DEVNULL, stderr=errors)
+            self.link = door.accept()[0]
+        self.link.settimeout(60)
+        self.lines = self.link.makefile()
+        self.host_pid = struct.unpack("iii", self.link.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
+        self.pidfd = os.pidfd_open(self.host_pid)
+        self.pid = self("(semctl(0x7fff0000, GETVAL), os.getpid())[1]")
+
+    def begin(self, line):
+        self.link.sendall(line.encode() + b"\n")
+
+    def result(self):
+        line = self.lines.readline()
+        return ast.literal_eval(line) if line else "ended"
+
+    def __call__(self, line):
+        self.begin(line)
+        return self.result()
+
+    def signal(self, number):
+        signal.pidfd_send_signal(self.pidfd, number)
+
+    def kill(self):
+        self.signal(signal.SIGKILL)
+        assert self.result() == "ended"
+
+    def await_stop(self):
+        eventually(lambda: ") T " in Path(f"/proc/{self.host_pid}/stat").read_text(), pause=0.001)
+
+    def stop(self):
+        self.signal(signal.SIGSTOP)
+        self.await_stop()
+
+    def await_call(self):
+        """Until some thread sleeps in semop or msgrcv, or in the shim's sigtimedwait."""
+        threads = Path(f"/proc/{self.host_pid}/task")
+        numbers = {"70", "220", "128"}
+        eventually(lambda: any(f.read_text().split()[0] in numbers for f in threads.glob("*/syscall")), pause=0.001)
+
+
+class World:
+    def __init__(self, machines, folder):
+        self.machines, self.folder, self.puppets = machines, folder, []
+        self.is_cluster = isinstance(machines, LocalCluster)
+        self.observer, self.victim = self.spawn(OBSERVER), self.spawn(VICTIM)
+
+    def spawn(self, node):
+        self.puppets.append(Puppet(self.machines, node, self.folder))
+        return self.puppets[-1]
+
+    def make(self, call):
+        """An object of which the victim's node holds no copy, or everyone would wait for that node."""
+        while True:
+            key = next(KEYS)
+            id = self.observer(call.format(key=key))
+            objects = self.machines.ask_agent(OBSERVER, "objects")["objects"] if self.is_cluster else []
+            if all(f"node{VICTIM}" not in found["chain"] for found in objects if found["key"] == key):
+                return id
+
+    def set(self, *values):
+        id = self.make(f"libc.semget({{key}}, {len(values)}, 0o1600)")
+        for number, value in enumerate(values):
+            assert self.observer(f"semctl({id}, SETVAL, {number}, {value})") == 0
+        return id
+
+    def segment(self):
+        return self.make("libc.shmget({key}, 4096, 0o1600)")
+
+    def count(self, id, command="GETNCNT"):
+        eventually(lambda: self.observer(f"semctl({id}, {command})") == 1)
+
+    def settle(self, sleeper):
+        """Until its call has reached the home, without counting it."""
+        sleeper.await_call()
+        if self.is_cluster:
+            found = lambda: self.machines.ask_agent(OBSERVER, "objects")["objects"]  # noqa: E731
+            eventually(lambda: any(s["pid"] == sleeper.pid for object in found() for s in object.get("sleepers", [])))
+
+    @contextlib.contextmanager
+    def slow(self, seconds=0.1):
+        if not self.is_cluster:
+            yield
+            return
+        self.machines.drill("cut", VICTIM)
+        heal = threading.Timer(seconds, self.machines.drill, ["heal"])
+        heal.start()
+        try:
+            yield
+        finally:
+            heal.join()
+
+
+@pytest.fixture(scope="module", params=["kernel", "cluster"])
+def machines(request):
+    with BareKernel(4) if request.param == "kernel" else LocalCluster(4) as made:
+        yield made
+
+
+@pytest.fixture
+def world(machines, tmp_path):
+    made = World(machines, tmp_path)
+    yield made
+    for puppet in made.puppets:
+        with contextlib.suppress(ProcessLookupError):
+            puppet.signal(signal.SIGKILL)
+        os.close(puppet.pidfd)
+    assert [puppet.errors.read_text() for puppet in made.puppets] == [""] * len(made.puppets)
+
+
+@pytest.mark.parametrize(
+    "value, held, call, expected",
+    [
+        (1, -1, "semctl({id}, GETVAL)", 1),
+        (1, -1, "semop({id}, (0, -1, NOWAIT))", 0),
+        (1, -1, "semop({id}, (0, -1, 0), seconds=0.001)", 0),
+        (1, -1, "semop({id}, (0, 0, NOWAIT))", "EAGAIN"),
+        (0, 1, "semop({id}, (0, -1, NOWAIT))", "EAGAIN"),
+        (0, 1, "semop({id}, (0, 0, NOWAIT))", 0),
+        (32767, -1, "semop({id}, (0, 1, 0))", "ERANGE"),
+    ],
+)
+def test_undo_is_seen(world, value, held, call, expected):
+    id = world.set(value)
+    assert world.victim(f"semop({id}, (0, {held}, UNDO))") == 0
+    with world.slow():
+        world.victim.kill()
+        assert world.observer(call.format(id=id)) == expected
+
+
+def test_the_last_pid_is_the_later_callers(world):
+    id = world.set(5)
+    assert world.victim(f"semop({id}, {HOLD})") == 0
+    with world.slow():
+        world.victim.kill()
+        assert world.observer(f"semop({id}, (0, -1, 0))") == 0
+    assert world.spawn(VICTIM)(f"semctl({id}, GETPID)") == world.observer.pid
+
+
+def test_a_post_is_not_clamped_away(world):
+    id = world.set(0)
+    assert world.victim(f"semop({id}, (0, 1, UNDO))") == 0
+    assert world.observer(f"semop({id}, (0, -1, 0))") == 0
+    with world.slow():
+        assert world.victim("os._exit(0)") == "ended"
+        assert world.observer(f"semop({id}, (0, 1, 0))") == 0
+    assert world.spawn(VICTIM)(f"semctl({id}, GETVAL)") == 1
+
+
+@pytest.mark.parametrize("call", ["semctl({id}, RMID)", "semop({id}, (1, -1, NOWAIT))"])
+def test_undo_serves_a_sleeper_first(world, call):
+    id, sleeper = world.set(1, 1), world.spawn(1)
+    assert world.victim(f"semop({id}, {HOLD})") == 0
+    sleeper.begin(f"semop({id}, (0, -1, 0), (1, -1, 0))")
+    world.count(id)
+    with world.slow():
+        world.victim.kill()
+        assert world.observer(call.format(id=id)) == (0 if "RMID" in call else "EAGAIN")
+    assert sleeper.result() == 0
+
+
+@pytest.mark.parametrize("end", ["os._exit(0)", "os.execv('/bin/sleep', ['sleep', '60'])"])
+@pytest.mark.parametrize(
+    "removed, call, expected",
+    [
+        (False, "nattch({id})", 0),
+        (False, "shmat({id}), nattch({id}), last_pid({id}) == os.getpid()", (0, 1, True)),
+        (True, "shmat({id})", "EINVAL"),
+        (True, "segments()", None),
+    ],
+)
+def test_detach_is_seen(world, end, removed, call, expected):
+    id = world.segment()
+    assert world.victim(f"shmat({id})") == 0
+    if removed:
+        assert world.observer(f"libc.shmctl({id}, RMID, None)") == 0
+    before = world.observer("segments()")
+    with world.slow():
+        assert world.victim(end) == "ended"
+        assert world.observer(call.format(id=id)) == (before - 1 if expected is None else expected)
+
+
+def test_a_long_silence_changes_no_answer(world):
+    id = world.set(1)
+    assert world.victim(f"semop({id}, {HOLD})") == 0
+    with world.slow(seconds=0.8):
+        world.victim.kill()
+        assert world.observer(f"semop({id}, (0, -1, NOWAIT))") == 0
+
+
+@pytest.mark.parametrize("change, command", [(-2, "GETNCNT"), (0, "GETZCNT")])
+@pytest.mark.parametrize("node", [VICTIM, OBSERVER])
+@pytest.mark.parametrize("end", [Puppet.stop, Puppet.kill])
+def test_a_stopped_or_dead_sleeper_is_not_counted(world, change, command, node, end):
+    id, sleeper = world.set(1), world.spawn(node)
+    sleeper.begin(f"semop({id}, (0, {change}, 0))")
+    world.count(id, command)
+    with world.slow():
+        end(sleeper)
+        assert world.observer(f"semctl({id}, {command})") == 0
+    if end is Puppet.stop:
+        sleeper.signal(signal.SIGCONT)
+        assert sleeper.result() == "EINTR"
+
+
+@pytest.mark.parametrize("post", ["semop({id}, (0, 1, 0))", "semctl({id}, SETVAL, 0, 1)"])
+@pytest.mark.parametrize("end, flags", [(Puppet.kill, 0), (Puppet.stop, 0), (Puppet.stop, "UNDO")])
+def test_a_counted_sleeper_keeps_what_it_was_served(world, post, end, flags):
+    id = world.set(0)
+    world.victim.begin(f"semop({id}, (0, -1, {flags}))")
+    world.count(id)
+    with world.slow(seconds=0.03):
+        assert world.observer(post.format(id=id)) == 0
+        world.victim.signal(signal.SIGKILL if end is Puppet.kill else signal.SIGSTOP)
+    assert world.observer(f"semctl({id}, GETVAL)") == 0
+
+
+@pytest.mark.parametrize("how", ["kill", "stop", "group", "term", "exit", "exec"])
+@pytest.mark.parametrize("kind", ["message", "value"])
+def test_any_sleeper_keeps_what_it_was_served(world, kind, how):
+    victim, neighbour = world.victim, world.spawn(VICTIM)
+    id = world.set(0) if kind == "value" else world.make("libc.msgget({key}, 0o1600)")
+    take, give, left = {
+        "value": (f"semop({id}, (0, -1, 0))", f"semop({id}, (0, 1, 0))", f"semop({id}, (0, -1, NOWAIT))"),
+        "message": (f"msgrcv({id})", f"msgsnd({id})", f"msgrcv({id}, NOWAIT)"),
+    }[kind]
+    victim("os.setpgid(0, 0)")
+    victim(f"in_thread(lambda: {take})") if how in ("exit", "exec") else victim.begin(take)
+    world.settle(victim)
+    with world.slow(seconds=0.03):
+        assert world.observer(give) == 0
+        if how == "term":
+            victim.signal(signal.SIGTERM)
+        elif how in ("exit", "exec"):
+            assert victim("libc.exit(0)" if how == "exit" else "os.execv('/bin/true', ['true'])") == "ended"
+        else:
+            number = signal.SIGSTOP if how == "stop" else signal.SIGKILL
+            neighbour(f"os.kill({-victim.pid if how == 'group' else victim.pid}, {int(number)})")
+    assert world.observer(left) in ("EAGAIN", "ENOMSG")
+
+
+def test_a_sleeper_that_is_stopped_as_it_is_served_gets_no_error(world):
+    id = world.set(0)
+    world.victim.begin(f"semop({id}, (0, -1, 0))")
+    world.settle(world.victim)
+    with world.slow():
+        assert world.observer(f"semop({id}, (0, 1, 0))") == 0
+        world.victim.signal(signal.SIGSTOP)
+    time.sleep(0.1)
+    world.victim.signal(signal.SIGCONT)
+    assert world.victim.result() == 0
+
+
+def test_a_dead_sleeper_takes_nothing(world):
+    id = world.make("libc.msgget({key}, 0o1600)")
+    world.victim.begin(f"msgrcv({id})")
+    world.settle(world.victim)
+    with world.slow():
+        world.victim.kill()
+        assert world.observer(f"msgsnd({id}), msgrcv({id}, NOWAIT)") == (0, 4)
+
+
+@pytest.mark.parametrize("end", [Puppet.kill, Puppet.stop])
+def test_a_call_that_outlives_its_thread_is_reported(world, end):
+    if not world.is_cluster:
+        pytest.skip("a kernel has no call in flight")
+    id = world.set(0)
+    with world.slow(seconds=0.2):
+        world.victim.begin(f"semop({id}, (0, 1, 0))")
+        world.victim.await_call()
+        time.sleep(0.02)
+        end(world.victim)
+        seen = world.observer(f"semctl({id}, GETVAL)")
+        if end is Puppet.stop:
+            world.victim.signal(signal.SIGCONT)
+    if end is Puppet.stop:
+        assert world.victim.result() == 0
+    world.spawn(VICTIM)(f"semctl({id}, GETVAL)")
+    if world.observer(f"semctl({id}, GETVAL)") != seen:
+        eventually(lambda: "perhaps only afterwards" in world.observer.errors.read_text(), patience=10)
+    world.observer.errors.write_text("")
