@@ -1,6 +1,8 @@
 #include "shim/visit.h"
 
 #include <sched.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <utility>
 
@@ -25,6 +27,16 @@ void announce_exec(bool starting) {
   if (is_enrolled()) tell_agent({.op = Op::Exec, .number = starting});
 }
 
+// A traced program can run a loader of its own, as Valgrind does. Two shims would take each other's slots.
+bool maps_second_shim(const SystemCall& call) {
+  if (call.number != SYS_mmap || (call.arguments[2] & PROT_EXEC) == 0) return false;
+  struct stat mapped{};
+  struct stat shim{};
+  return marked(SYS_fstat, call.arguments[4], &mapped) == 0 &&
+         marked(SYS_stat, warden::kShimPath, &shim) == 0 && mapped.st_dev == shim.st_dev &&
+         mapped.st_ino == shim.st_ino;
+}
+
 std::optional<long> before(Visit& visit) {
   const SystemCall& call = visit.call;
   const auto& [a, b, c, d, e, f] = call.arguments;
@@ -34,6 +46,7 @@ std::optional<long> before(Visit& visit) {
     return stat_for_ftok(reinterpret_cast<const char*>(path), *reinterpret_cast<struct stat*>(file));
   }
   if (const std::optional<long> result = stat_call(call)) return result;
+  if (maps_second_shim(call)) return -EPERM;
   switch (call.number) {
     case SYS_kill:
       return send_signal(a, b);

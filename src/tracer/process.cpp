@@ -16,6 +16,7 @@
 #include "os/pidfd.h"
 #include "os/proc.h"
 #include "pager/protocol.h"
+#include "warden/entry_protocol.h"
 
 namespace keyspan::tracer {
 namespace {
@@ -71,6 +72,19 @@ std::optional<LoadedShim> find_shim(pid_t thread) {
       return LoadedShim{part.start, part.end, header.e_entry == 0 ? 0 : base + header.e_entry};
   }
   return std::nullopt;
+}
+
+bool loads_shim_late(pid_t thread) {
+  if (os::auxiliary_value(thread, AT_BASE).value_or(0) == 0 || os::auxiliary_value(thread, AT_SECURE) != 0)
+    return false;
+  const std::string environment = '\0' + os::read_proc(thread, "environ");
+  const auto value_of = [&](const std::string& name) -> std::string_view {
+    const size_t at = environment.rfind('\0' + name + '=');
+    return at == environment.npos ? "" : environment.c_str() + at + name.size() + 2;
+  };
+  return !value_of("LD_AUDIT").empty() &&
+         value_of("LD_PRELOAD").find(warden::kShimPath) != std::string_view::npos &&
+         os::open_proc(thread, std::string("root") + warden::kShimPath);
 }
 
 bool has_segment(pid_t thread, uint64_t start, uint64_t length) {

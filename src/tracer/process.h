@@ -43,6 +43,9 @@ struct LoadedShim {
 
 std::optional<LoadedShim> find_shim(pid_t thread);
 
+// With LD_AUDIT, the loader sets the thread pointer before it maps what is preloaded.
+bool loads_shim_late(pid_t thread);
+
 bool has_segment(pid_t thread, uint64_t start = 0, uint64_t length = UINT64_MAX);
 bool has_tracer(pid_t thread);
 bool is_on_node_of(pid_t thread, pid_t target);  // which is as the thread gives it to kill

@@ -110,7 +110,8 @@ void Tracer::on_notification() {
     tell(thread, "32-bit programs cannot run on Keyspan, so this one is killed; build it for x86-64");
     kill(thread, SIGKILL);
   } else if (data.nr == SYS_arch_prctl) {
-    if (!tracees_.contains(thread) && !find_shim(thread)) on_start(thread, data.instruction_pointer);
+    if (!tracees_.contains(thread) && !find_shim(thread) && !loads_shim_late(thread))
+      on_start(thread, data.instruction_pointer);
     answer(notice, std::nullopt);
   } else if (data.nr == shim::kInspectCall) {
     inspect(notice);

@@ -125,12 +125,12 @@ CASE(process, a_vfork_child_makes_calls) {
   set = new_set(1);
   segment = new_segment(PAGE);
   ON(1) {
-    // NOLINTBEGIN(clang-analyzer-*.vfork, clang-analyzer-unix.Vfork)
+    // NOLINTBEGIN(clang-analyzer-*fork, bugprone-unsafe-functions)
     if (vfork() == 0) {
       memory = shmat(segment, NULL, 0);
       _exit(SEMOP(set, {0, 1, SEM_UNDO}, {0, 1, 0}));
     }
-    // NOLINTEND(clang-analyzer-*.vfork, clang-analyzer-unix.Vfork)
+    // NOLINTEND(clang-analyzer-*fork, bugprone-unsafe-functions)
     await_success();
   }
   EQ(value(set, 0), 1);

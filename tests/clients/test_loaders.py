@@ -1,0 +1,13 @@
+"""Programs whose loader maps the preloaded library later than usual."""
+
+import pytest
+
+AUDITED = ["env", "LD_AUDIT=/usr/lib/x86_64-linux-gnu/audit/sotruss-lib.so", "SOTRUSS_FROMLIST=none"]
+
+
+@pytest.mark.parametrize("prefix", [AUDITED, ["valgrind", "-q"]], ids=["audited", "valgrind"])
+def test_the_program_makes_an_object_of_the_cluster(cluster, prefix):
+    made = cluster.run(0, [*prefix, "ipcmk", "--semaphore", 7])
+    assert made.returncode == 0, made.stderr
+    assert prefix != AUDITED or made.stderr == ""
+    assert "nsems = 7" in cluster.run(1, ["ipcs", "--semaphores", "--id", made.stdout.split()[-1]]).stdout
