@@ -137,11 +137,9 @@ void Tenant::receive(const Receipt& receipt) {
   const Time now = context_.now();
   receipt_at_ = now;
   errand_at_ = now + std::min(receipt.next_in, renewal());
-  const bool at_ease = keeps_up && !hurried_ && requests_.empty() &&
+  const bool at_ease = running_ != kNoIncarnation && keeps_up && !hurried_ && requests_.empty() &&
                        deadline_ - context_.clock.real() > context_.settings.lease / 2;
-  if (at_ease) {
-    hello_at_ = std::max(hello_at_, std::min(direct_at_, errand_at_ + errand_patience()));
-  }
+  if (at_ease) hello_at_ = std::max(hello_at_, std::min(direct_at_, errand_at_ + errand_patience()));
 }
 
 void Tenant::receive(const Redirect& redirect) {

@@ -34,6 +34,7 @@ std::vector<NodeId> by_seniority(const ClusterMap& map) {
   for (const auto& [node, member] : map.members) ranked.emplace_back(seniority(&member), node);
   std::ranges::sort(ranked);
   std::vector<NodeId> nodes;
+  nodes.reserve(ranked.size());
   for (const auto& [rank, node] : ranked) nodes.push_back(node);
   return nodes;
 }

@@ -187,11 +187,6 @@ void Links::introduce(Peer& peer, Time now) {
   set_alarm(peer, peer.introduce_again_at);
 }
 
-void Links::meet(NodeId id) {
-  Peer* peer = id == self_ ? nullptr : find_or_add(id);
-  if (peer != nullptr && !peer->met) introduce(*peer, clock_.now());
-}
-
 void Links::on_met(Peer& peer, const Ping& ping) {
   if (ping.kind == Ping::Kind::Answer && ping.asked_at > Time()) {
     least_round_trip_ = std::min(least_round_trip_.value_or(Duration::max()), clock_.now() - ping.asked_at);

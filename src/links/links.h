@@ -42,9 +42,6 @@ class Links final : public NetworkListener {
   void flush();
   bool needs_flush() const { return !dirty_.empty() || !owed_receipt_.empty(); }
 
-  // Makes the key for parcels ahead of time, so that the peer's first need not wait a round trip for it.
-  void meet(NodeId id);
-
   void on_frame(const Address& from, Lane lane, Bytes frame) override;
   void on_datagram(const Address& from, Topic topic, const Bytes& datagram) override;
   void on_connection_lost(const Address& address, Lane lane) override;

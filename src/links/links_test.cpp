@@ -120,14 +120,6 @@ TEST_F(LinksTest, AmongAThousandNodesRareCallsCarryEachOthersReceipts) {
   EXPECT_EQ(packets_, 20);
 }
 
-TEST_F(LinksTest, APeerThatWasMetAnswersWithNoDelay) {
-  ends_.at(2).links.meet(1);
-  run(20ms);
-  send(10);
-  run(20ms);
-  EXPECT_TRUE(all_arrived());
-}
-
 TEST_F(LinksTest, LetsAShortBurstLeaveAtOnce) {
   meet();
   step_ = 50us;

@@ -102,7 +102,6 @@ class Node final : public NetworkListener,
   void on_unreachable(NodeId peer) override { council_.report_unreachable(peer); }
 
   void send(NodeId to, Lane lane, replication::Message message) override;
-  void expect(NodeId from) override { links_.meet(from); }
 
   void on_release(int32_t tid) override { cache_.release(tid); }
   bool has_unsaved_writes() override { return cache_.has_unsaved_writes(); }

@@ -112,9 +112,6 @@ class Post {
  public:
   virtual ~Post() = default;
   virtual void send(NodeId to, Lane lane, Message message) = 0;
-
-  // `from` is about to answer this node, perhaps for the first time.
-  virtual void expect(NodeId /*from*/) {}
 };
 
 inline Lane lane_of(ShardId shard, const Settings& settings) {

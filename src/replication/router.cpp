@@ -51,7 +51,6 @@ void Router::send(ShardId shard, Sequence sequence, Bytes body) {
   // Between a new map and on_map the session is behind, and this command would overtake the resent ones.
   if (placement.chain.empty() || placement.epoch != session.epoch) return;
   session.unacknowledged_bytes = 0;
-  if (sequence == 1) post_.expect(placement.chain.back());
   post_.send(placement.chain.front(), lane_of(shard, map_.settings),
              Submit{shard, placement.epoch, self_, {sequence, session.received, std::move(body), horizon_}});
 }

@@ -18,8 +18,9 @@ Meter::Meter(Cluster& cluster) : cluster_(cluster), nodes_(cluster.blueprint().m
 }
 
 // In this phase: for the median node, the leader and the busiest node.
-std::string Meter::spread(uint64_t Traffic::*field, uint64_t unit, int width) const {
+std::string Meter::spread(uint64_t Traffic::* field, uint64_t unit, int width) const {
   std::vector<uint64_t> counts;
+  counts.reserve(nodes_.size());
   for (const Counts& node : nodes_) counts.push_back((node.at_sample.*field - node.at_phase.*field) / unit);
   const int leader = cluster_.leader();
   const uint64_t of_leader = leader < 0 ? 0 : counts[leader];

@@ -56,6 +56,7 @@ std::vector<int32_t> run_storm(Cluster& cluster) {
   run_everywhere(cluster, [&](Process& process) { return join_storm(sim, storm, process); });
   sim.require(storm.winners == 1, "storm: an exclusive creation had {} winners", storm.winners);
   std::vector<int32_t> sets;
+  sets.reserve(storm.ids.size());
   for (const auto& [key, id] : storm.ids) sets.push_back(static_cast<int32_t>(id));
   return sets;
 }
@@ -116,9 +117,10 @@ class SpreadLoad {
 };
 
 void await_expulsion(Cluster& cluster, NodeId victim) {
-  cluster.sim().require(cluster.sim().run_until(
-                            [&] { return cluster.map().find(victim)->incarnation == kNoIncarnation; }, kPatience),
-                        "recovery: the crashed node was never expelled");
+  cluster.sim().require(
+      cluster.sim().run_until([&] { return cluster.map().find(victim)->incarnation == kNoIncarnation; },
+                              kPatience),
+      "recovery: the crashed node was never expelled");
 }
 
 NodeId crash_a_head(Cluster& cluster, Faults& faults) {
