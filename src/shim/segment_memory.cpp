@@ -93,7 +93,8 @@ long advise_by_parts(uintptr_t start, uintptr_t end, Advise advise) {
 
 // The kernel would only discard this node's copies.
 long remove_pages(uintptr_t start, uintptr_t end) {
-  return advise_by_parts(start, end, [](uintptr_t from, uint64_t length, bool inside) {
+  return advise_by_parts(start, end, [](uintptr_t from, uint64_t length, bool inside) -> long {
+    if (inside && raw(SYS_msync, from, length, MS_ASYNC | MS_INVALIDATE) == -EBUSY) return -EINVAL;  // locked
     return inside ? PagerLink().ask({.verb = pager::Verb::Zero, .address = from, .length = length})
                   : marked(SYS_madvise, from, length, MADV_REMOVE);
   });

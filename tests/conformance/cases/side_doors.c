@@ -247,3 +247,11 @@ CASE(works_or_refused, a_robust_mutex_from_libc) {
 CASE(works_or_refused, a_robust_mutex_of_another_glibc) {
   check_robust(set_robust_of_red_hat, pthread_mutex_init);
 }
+
+CASE(mappings, a_locked_view_cannot_remove_pages) {
+  char* memory = attach(new_segment(PAGE), 0);
+  AT(0, store(memory, 1));
+  OK(mlock(memory, PAGE));
+  FAILS(madvise(memory, PAGE, MADV_REMOVE), EINVAL);
+  EQ(load(memory), 1);
+}
