@@ -118,3 +118,26 @@ The copy is a payment in advance: a child that goes on to read the segment finis
 third way wins for a child that exits or execs, but it was not adopted. It would have to rebuild `mprotect` pieces and the
 program's own `MADV_DONTFORK`, keep `shm_atime` and `shm_nattch` exact, and cope with another thread's fork. `posix_spawn`,
 `system` and `popen` copy nothing.
+
+## A third round
+Seven readers of 1 GB, on a guest that read at 1.2 to 1.4 GB/s. In a first read each node's one filling thread was about three quarters busy, and
+its loop half. In a strided read the loop was three quarters busy, a quarter of that in userfaultfd calls, and it did some fills itself.
+Of all the agents' time in a first read, 28% was `pwritev`, 22% ciphers, 17% TCP and 8% copies.
+
+On a quiet machine, in GB/s a node:
+
+| Attempt | Size, runs | First read | Strided |
+|---|---|---|---|
+| before 8 (9d2a0ff) | 2 GB, 2 | 0.97, 1.03 | 0.83, 0.84 |
+| 8. A fault waits for its fill, and the loop does not (cfcbcfd) | 2 GB, 2 | 1.02, 1.00 | 0.85, 0.80 |
+| before 9 and 10 (f8029c0) | 1 GB, 6 | 0.96 (0.45-0.99) | 0.74 (0.67-0.77) |
+| 9. A fault maps 4 MB of a reader's rows, not 1 MB (kept) | 1 GB, 6 | 0.93 (0.90-1.00) | 0.82 (0.78-0.87) |
+| 10. 32 MB in flight, not 16 (a one-line patch) | 1 GB, 6 | 0.97 (0.95-0.99) | 0.77 (0.72-0.80) |
+
+The first two rows leave out a first round in which the guest had not yet touched its memory. Attempt 9 won all six pairs on strided
+reads, and does not touch the first read's path. I expected most from attempt 8, since every node also serves the others, and it
+gave nothing here. It stays because it takes a wait out of the loop. Attempt 10 was dropped: on a slow link it would double the queue
+in front of every miss.
+
+Both rows still miss or only touch the target. The ciphers are the largest cost that could go, with an AES-GCM that uses VAES. That
+means a newer OpenSSL than Debian 12's, or a provider of our own, which was not tried.

@@ -67,12 +67,33 @@ Each was run with a real driver, soft RoCE on Linux 6.12, except where noted.
 | Case | Why | What happens |
 |---|---|---|
 | A pin that never ends | Two machines cannot both have a page that a device may write at any time. | The other node waits, with the message, and goes on when the buffer is released. `ibv_reg_mr` is still refused at the door. |
-| Two vectored direct reads that take the same pages in opposite orders (run with a disk) | Each holds a pin while it faults on the other's page. Failing one fault could give a false EFAULT. | Both hang, with the message, and can be killed. Reads in ascending order cannot form a circle. **The bounce buffer handled this**, for libc's calls; keeping it for two nodes that read into different sectors of the same pages did not seem worth its code. |
+| Two vectored direct reads that take the same pages in opposite orders (run with a disk) | Each holds a pin while it faults on the other's page. Failing one fault could give a false EFAULT. | Unless they are libc's calls (see below), both hang, with the message, and can be killed. |
 | A long pin for reading on a `SHM_RDONLY` attachment | That is a private mapping, so the kernel copies the page for the pin, with no fault. The process then read 0 after another node had stored 1. It did so before, unnoticed. | The agent scans such attachments for private pages where the segment has changed, and tells the process. |
 | A pin for reading between the count and the punch (run by turning the count off) | Nothing unmaps a page without punching it. | The agent counts again after the punch, and reports a pin that lasts 2 s. |
 
 The last two are messages, not stops. The agent cannot tell whether the copy was made before the change, or whose pin
 it is, and would kill programs that are right.
+
+## Transfers that cross
+Node A pins page P and faults on Q, while B pins Q and faults on P. Transfers that all take pages in ascending order of
+(segment, page) cannot do that, so only the others need help. The shim now checks the order of each `readv` and `writev`
+family call, `syscall()` included. If it descends and the file is O_DIRECT or on FUSE, the shared parts go through a private
+buffer (16dbd85). Writes count too: a pin for reading keeps a writer out. `test_crossed_transfers.py` runs three nodes, one
+of them descending. All three were still stuck after 8 s before the change, and finish in about a second after it.
+
+That leaves static programs, inline calls, `io_submit`, io_uring and `process_vm_writev`. The agent sees only a fault and a count, and
+each way for it to break the circle can give a wrong answer. These were reasoned, not built:
+
+| Way | Why it is unsafe |
+|---|---|
+| Interrupt one fault | The kernel pins a transfer's pages with a wait that only a fatal signal ends. |
+| Fail one fault with poison, and restart the call under ptrace | Poison is per address space, so another thread would get a false SIGBUS or EFAULT. An asynchronous request has no call to restart, and part of a transfer may be done. |
+| Let the page go, keep the pinned frame, and merge what the device wrote into it | Nothing tells the agent that a pin has ended, so the read returns before the merge. The program can then say so through a pipe, and another node reads the old bytes. Stopping the reader would not do: the kernel does not say whose pin it is. |
+| Fetch all the call's pages in order at its first fault | Pages that were present are pinned by then, with no fault. |
+| Kill one side | An NFS server that pauses looks the same from one node, and Linux kills neither. |
+
+A hang with a message loses nothing, so it stays for those routes. A static program's calls could be bounced too, by tracing every
+`readv` and `writev`. That would tax its ordinary output, since the filter cannot see the descriptor's flags.
 
 ## Cost
 On a shared 32-core machine at a load of 20 to 60, one build with and without the counting, four runs each in turn.

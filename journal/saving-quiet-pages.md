@@ -38,11 +38,48 @@ Timing each of 50 sweeps of a gigabyte shows where (three runs in turn, on a bus
 | bare kernel | 1.1 to 1.3 s, with 262,000 faults | 0.09 to 0.14 s | 66 to 118 ms | none |
 
 So the cost is paid once. The first pass is saved behind the writer, and the second sweep takes a minor fault on every page:
-about 0.2 s for 256 MB, or a tenth of that benchmark. Mapping those pages ahead of the second sweep might remove it, and
-was not tried. Whether later sweeps are within 2% is below the noise of these runs.
+about 0.2 s for 256 MB, or a tenth of that benchmark. The next section is about that.
+Whether later sweeps are within 2% is below the noise of these runs.
 
 Random writes over a set much larger than a thread can fault in within 160 ms should never settle, since no extent
 is mostly rewritten. That was not measured.
+
+## The second sweep's faults
+Lifting userfaultfd's protection clears its own bit, but leaves the entry of a shared mapping read-only. What can set the write bit
+again, tried in a small program on 256 MB, in ms of processor time on a busy machine:
+
+| After the protection is lifted | That step | The next sweep | |
+|---|---|---|---|
+| nothing | | 109 | a plain sweep takes 13 |
+| `UFFDIO_CONTINUE` over the range | 0 | 119 | EEXIST |
+| `MADV_DONTNEED`, then `UFFDIO_CONTINUE` | 58 | 18 | only the process itself can |
+| `MADV_POPULATE_WRITE` | 53 | 18 | the same, and the shim has no thread to do it on |
+| `process_vm_writev` from a null source | 82 | 17 | the agent can: the kernel pins the target for writing, then fails, having changed no byte |
+
+None is free, so the cost can only be moved to another core. Saving without protecting is no way out: a page that may have
+changed is lost in a crash, saved or not. The sweeps below are of 256 MB on 8 nodes.
+
+1. **A worker goes through the extent that the thread has just been given** (402d994). Faults fell from 62,000 to 30,000-37,000, but the
+   sweep took 106 to 128 ms against 89 to 105, on a busy machine. The two fight for one page table's lock. Rewrites were slower too,
+   1.30 to 1.42 GB/s against 1.38 to 1.59, so f8029c0 took this part out.
+2. **A sweep that has come round is shown all the extents that it has rights to** (4840a55), but for the first page of every
+   other one, whose fault keeps the requests going. Workers take one page table each: in a profile with two to a table, half of
+   their time was that lock. Kept.
+
+| Quiet machine, f8029c0, nine runs each | second sweep, ms | its faults | later sweeps, ms |
+|---|---|---|---|
+| with attempt 2 turned off | 162 (140-185) | 65,000 | 19 |
+| with it | 67 (58-80) | 7,600 (6,700-14,600) | 19 |
+
+So the one-off cost fell from 143 ms to 48: from 7.2% of the benchmark's 2 s to 2.4%, against a target of 2%. The benchmark itself gave
+0.90, 0.91, 0.93, 1.04, 1.07 and 1.10 times the bare kernel. Its median of 0.985 is no proof, with that spread.
+
+What is left is the scan's slow start, and the thread catching up. Write rights may run only 8 MB ahead, which it crosses in
+0.6 ms, and a request, a fault and a worker's turn take longer. A wider window would put more at risk in a crash, so it was not tried.
+
+A worker holds the address space while it runs, and would fault on a page that had been protected again. So the pager cancels or
+awaits those jobs before it protects a page or asks whether a process lives. If the program maps a file over the range just then, the
+worker could dirty its pages, though not change them.
 
 ## Holding a page
 A fetched page stays for 200 µs (`CacheOptions::hold`; the value was not tuned). That alone does not let an instruction

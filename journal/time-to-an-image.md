@@ -57,7 +57,31 @@ load took 13.2 s, probably because the guest had never touched that memory. This
 - The same holds on separate machines, where only a quarter of a phase was done at half time. The master sends an
   order to every worker before it reads a report, so that is just what a constant time a call gives.
 
-## Still there
-- Freeing a segment can stall an agent for about 55 ms for each GB that its shards held, while the C library gives the
-  heap back in one call. Past 4 GB a node, that could cause a false suspicion.
-- `pages-capped` and `touched` were not measured again.
+## A second round, which gained nothing
+The workers' `schedstat` splits their time. A quiet machine, 300 receivers, one run a row, in seconds a worker:
+
+| | total | load | running | queued for a core | the rest: asleep | of which the update |
+|---|---|---|---|---|---|---|
+| bare kernel | 19.54 | 0.89 | 17.86 | 0.08 | 0.71 | 0.02 |
+| bare kernel | 16.43 | 0.84 | 15.05 | 0.06 | 0.48 | 0.03 |
+| 9d2a0ff | 20.70 | 0.84 | 16.47 | 0.58 | 2.81 | 1.16 |
+| cfcbcfd, whose loop does not wait for fills | 21.07 | 0.88 | 16.57 | 0.66 | 2.96 | 1.14 |
+| the same | 20.21 | 0.82 | 16.23 | 0.53 | 2.63 | 1.18 |
+| the same, with polling turned off | 20.89 | 0.86 | 16.37 | 0.53 | 3.13 | 1.52 |
+
+The same computing took the bare kernel 15.1 s once and 17.9 s once, which is more than the whole distance to the target. So
+the ratio of two totals says little on such a guest. What is steady is the loss outside running: about 2.7 s, of which 1.1 s is the update,
+1.1 s other waits, and 0.5 s cores lent to agents. On a job of 33.7 s that alone would be 1.08x. Whether agents also slow the
+computing, through shared caches or sibling threads of the host, is below this noise.
+
+The agents used 43 to 46 s of processor time. In a pass's profile no part of the pager reaches a tenth. With the load spread
+over them, a shot costs 29 faults, 10 waits for a shard, 14 calls, 144 frames and 193 context switches.
+
+| Attempt | Guess | Result |
+|---|---|---|
+| The loop no longer waits for a worker's fill (cfcbcfd) | the master's calls queue behind those waits | the update took 1.14 and 1.18 s, against 1.16 |
+| No polling (a one-line patch) | polling agents keep woken workers off free cores | no less queueing, and a slower update |
+| Bulk always goes to worker threads (a one-line patch) | the loop's own copying delays calls | the update took 1.17 to 1.27 s against 1.14 to 1.20, and a job with 4 receivers 6.6 to 6.8 s against 6.3 to 6.5, in three pairs |
+
+On separate machines each of the master's calls takes three hops. Only a chain with one end on the master's node would make that two,
+and [scale.md](scale.md) shows that even this would miss 90%. It was not built, and nothing was measured there in this round.

@@ -59,7 +59,7 @@ void WriteBits::add(uint64_t start, uint64_t end) {
 void WriteBits::restore(os::Workers& workers, pid_t process) {
   std::erase_if(jobs_, [](const auto& job) { return job->over.load(); });
   for (const auto& job : std::exchange(added_, {})) {
-    if (process == 0 || !workers.available() || jobs_.size() == kMostJobs) return;
+    if (process == 0 || !workers.available() || workers.unfinished() >= kMostJobs) return;
     job->process = process;
     jobs_.push_back(job);
     workers.run([job] { job->run(); }, [] {});

@@ -222,11 +222,14 @@ bool Fetcher::resume_sweep(Holding& holding, const Fault& fault, Scan& scan) {
 
 // Adds the scan's next rows, as far as they have arrived.
 void Fetcher::add_rows(const Scan& scan, Access access, std::vector<PageRange>& ranges) {
+  // Fewer faults also send requests in larger batches. But a page shown to a writer must be saved, used or
+  // not.
+  const uint64_t most = (access == Access::Read ? 4 : 1) * uint64_t{kExtentPages};
   uint64_t pages = ranges.front().count;
   for (uint64_t distance = 1; distance <= scan.rows_to_map(); ++distance) {
     for (PageRange row = scan.row_ahead(distance); row.count != 0;) {
       Holding* holding = holdings_.find(ExtentId::of(scan.segment(), row.first));
-      if (holding == nullptr || ranges.size() >= kMaxRanges || pages >= kExtentPages) return;
+      if (holding == nullptr || ranges.size() >= kMaxRanges || pages >= most) return;
       const PageSet part = holding->id.clip(row);
       if (!holding->allowing(access).covers(part)) return;
       holdings_.expose(*holding, part, access);
