@@ -50,6 +50,11 @@ libcrypto has the two bytes in a table inside its code, and is not suspect.
   writable and executable. Node.js chooses its own addresses, and is traced.
 - **Executable stacks** are left out. Old Fortran programs have them for GCC's trampolines, which make no calls.
 
+## `wait4` and `execve`
+These are still not seen, and need not be. The plan was to report them from every address, at the cost of a report for each
+`posix_spawn` and `system`. But a home now asks the nodes about deaths and execs before it gives an answer that one could
+change, whatever route the news took. Both tests in `tests/clients/test_inline_ends.py` failed before that, and pass since.
+
 ## Under a debugger
 The tracer cannot attach, and used to let the call through. It now refuses one that involves a segment, and a program
 with suspect code ends at its `shmat` or `dlopen`. Both say why.
