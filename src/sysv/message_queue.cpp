@@ -98,12 +98,8 @@ void MessageQueue::send(Call call, const Turn& turn) {
   const int error = (send.flags & IPC_NOWAIT) != 0 ? EAGAIN : call.interrupted;
   // It may pass blocked senders, as on Linux. But if it can wait, it leaves the invited ones their room.
   if (fits(held_ + Load::of(send.text) + (error == 0 ? reserved_ : Load{}))) {
-    const size_t offers = deliveries_.size();
     store(call, turn);
-    if (deliveries_.size() == offers) return turn.reply(call, 0);
-    deliveries_.back().sender = call.from;
-    deliveries_.back().send = call.id;
-    return;
+    return turn.reply(call, 0);
   }
   if (error != 0) return turn.reply(call, -int64_t{error});
   line_up_sender(add_sleeper(std::move(call), turn));
@@ -249,8 +245,7 @@ bool MessageQueue::deliver(Ticket receiver, std::optional<Ticket> message, const
   return delivery.error == 0;
 }
 
-void MessageQueue::close(const Delivery& delivery, const Turn& turn) {
-  if (delivery.send != 0) turn.tell(delivery.sender, delivery.send, Done{});
+void MessageQueue::close(const Delivery& delivery) {
   if (delivery.message != 0) in_doubt_.erase(delivery.type, delivery.number);
   if (delivery.error == 0) offered_ = offered_ - Load::of(messages_.at(delivery.message).text);
 }
@@ -259,7 +254,7 @@ void MessageQueue::commit(const Turn& turn) {
   while (!deliveries_.empty() && sleeper(deliveries_.front().receiver).stage == Stage::Claimed) {
     const Delivery delivery = deliveries_.front();
     deliveries_.pop_front();
-    close(delivery, turn);
+    close(delivery);
     if (delivery.error != 0) {
       finish(delivery.receiver, -delivery.error, {}, turn);
       continue;
@@ -346,7 +341,7 @@ void MessageQueue::on_lapse(const Turn& turn) {
   for (; deliveries_.size() > kept; deliveries_.pop_back()) {
     const Delivery& delivery = deliveries_.back();
     if (!lapsed(delivery)) KS_PROBE("sysv: a lapse cancels a later message offer");
-    close(delivery, turn);
+    close(delivery);
     if (delivery.error == 0) free_.insert(delivery.type, delivery.message);
     line_up_receiver(delivery.receiver);
     cancelled.push_back(delivery.receiver);

@@ -67,10 +67,7 @@ class MessageQueue final : public WaitingRoom {
     int64_t type = 0;
     int32_t error = 0;
 
-    Origin sender;
-    CallId send = 0;  // answered when the offer closes
-
-    KS_FIELDS(number, receiver, message, type, error, sender, send)
+    KS_FIELDS(number, receiver, message, type, error)
   };
 
   // The last send or receive.
@@ -108,7 +105,7 @@ class MessageQueue final : public WaitingRoom {
   void serve(Candidates& candidates, const Turn& turn);
   void match(Ticket receiver, const Turn& turn);
   bool deliver(Ticket receiver, std::optional<Ticket> message, const Turn& turn);
-  void close(const Delivery& delivery, const Turn& turn);
+  void close(const Delivery& delivery);
   void commit(const Turn& turn);
 
   void line_up_sender(Ticket sender);

@@ -99,7 +99,7 @@ void SemaphoreSet::offer(Ticket ticket, int error, const Turn& turn) {
   Log& log = logs_[groups_.of(ops.front().number)];
   // The program acts on a firm offer before the home hears the claim, so no other lapse may cancel it.
   // A counted sleeper's waker waits for the claim, and should wait no longer than until suspicion.
-  make_offer(chosen, error == 0 && log.empty() && leaves_no_trace(ops), turn);
+  make_offer(chosen, error == 0 && log.empty() && !chosen.counted && leaves_no_trace(ops), turn);
   log.push_back({ticket, error, std::nullopt});
 }
 

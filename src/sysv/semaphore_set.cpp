@@ -94,8 +94,6 @@ void SemaphoreSet::operate(Call call, const Turn& turn) {
     change_stakes(call, +1);
     groups_.add(ops_of(call));
     const Ticket ticket = add_sleeper(std::move(call), turn);
-    sleeper(ticket).counted = true;
-    ++counted_;
     line_up(ticket, *attempt.blocked_at);
     return end_if_interrupted(ticket, turn);
   }
