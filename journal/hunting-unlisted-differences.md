@@ -28,15 +28,19 @@ None was in the replicated state machines: all were where a program meets the sh
 | `SHM_LOCK` past `RLIMIT_MEMLOCK` succeeded | Only a limit of zero was checked | The shim adds up |
 | `pthread_mutex_trylock` gave EBUSY for a dead owner, with a static Red Hat glibc | Only Debian's `setrobust` was recognised | Both are |
 | `kill(pid, 0)` with no free descriptor, `getpgid` and `getsid` said that a living process was dead | They fell back to the local kernel | A message; EPERM |
+| `MADV_REMOVE` cleared a locked attachment | The shim does that call's work, and did not check | EINVAL |
+| `ftok` in a library that a static program loads gave the machine's own key | The filter does not report a library's `stat` | A message |
 | Root could open `/proc/sys/kernel/msgmni` for writing, which would change no limit | The stand-in was mounted writable | Read-only |
 
-Three more were loud, but broke programs that work on Linux:
+Four more were loud, but broke programs that work on Linux:
 
 - `fopen(NULL)` crashed in the wrapper, where libc gives EFAULT.
 - `shmat` at an address just found with `mmap` and `munmap` gave EINVAL, because the first call put Keyspan's own
   mappings in that hole. They now have an area of their own.
 - A static program that forked while other threads made their first calls had its child killed. The tracer believed
   that the child had stacks that were mapped after the fork.
+- Under Valgrind or with `LD_AUDIT`, a process got both the resident shim and the preloaded one, which took each other's
+  slots. With `LD_AUDIT` the tracer now waits for the loader; otherwise the resident shim refuses to map the other.
 
 ## Choices
 **Testing a page for writing.** `FUTEX_WAKE_OP` can add zero to a word, but its fault does not wait for a userfaultfd, so
@@ -55,6 +59,9 @@ and each new one is compared once with each space.
 **`SHM_LOCK`.** A sum for each user across shards would need the census that creation uses. The flag holds no memory, so
 nothing is lost by trusting the shim with the sum. Two locks at once can both pass.
 
+**Libraries of static programs.** Tracing every call of a static program from its first `dlopen` would give the right key,
+but old ones load libraries for `getpwuid` and host names, and would all slow down. So it is a message, and not for glibc's.
+
 **`getpgrp` of 0.** A made-up id would have to match `tcgetpgrp` and the raw `ioctl`, or shells stop themselves. It was left,
 and the page says how to get a real one.
 
@@ -67,6 +74,8 @@ Each of these passed when first tried:
 - limits of zero on signals, file size, processes and locked memory
 - store buffering, message passing, an unaligned atomic across two pages, reader-writer locks
 - System V calls through `dlmopen`, and under `strace`, `gdb`, `fakeroot`, `-pg` and ThreadSanitizer
+- 17 kinds of call, 60 times each, made on one node the moment that a pipe showed an exit or an exec on another. This
+  was tried only after homes had begun to ask the holders' nodes, so it is not known how often it would have failed before.
 - the suite with `ulimit -s unlimited`, as a static position-independent program, and linked to glibc 2.17's symbols
 
 Linked statically to glibc 2.12 and 2.17, the suite differed from the bare kernel only in the two robust mutex cases. Without
@@ -77,3 +86,10 @@ the risk looked theoretical. With another thread calling `semop`, which write-pr
 first round.
 
 Not judged: raising `msg_qbytes` above `msgmnb`, because root had no `CAP_SYS_RESOURCE` on the test machine.
+
+## What remains
+- A static program whose libc has an unknown `pthread_mutexattr_setrobust` can make a robust mutex in a segment. Sleeping on
+  it ends the program with a message, but only trying it does not. Reading the robust list at a ptrace exit stop would show
+  it, at the price of one more stop for every traced thread. Not built.
+- Some answers are outside System V, but a program could build on them: `getpgrp` is 0, `getppid` is the same for every
+  job, and `/proc` shows no other node's processes.

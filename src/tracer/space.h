@@ -58,6 +58,9 @@ class Space {
   uint64_t take_stack();
   void give_back(uint64_t stack) { free_stacks_.push_back(stack); }
 
+  // Whether it has mapped code since doubt_key last looked.
+  bool has_new_code = false;
+
  private:
   LoadedShim shim_;
   bool preloaded_ = false;

@@ -22,6 +22,7 @@
 #include "tracer/concerns.h"
 #include "tracer/executable.h"
 #include "tracer/inspector.h"
+#include "tracer/plugins.h"
 #include "tracer/routes.h"
 #include "tracer/tracee.h"
 
@@ -159,6 +160,7 @@ std::optional<long> Tracer::on_call(pid_t thread, const programs::SystemCall& ca
                      : "an inline system call that involves shared memory cannot be served under a debugger");
     return -ENOSYS;
   }
+  doubt_key(thread, call, address, *tracee->space());
   if (!system_v || is_in_executable(address) || tracee->space()->is_stepped())
     return tracee->on_notification(call, address);
   step(tracee->space());  // the filter would not report the other calls of that code

@@ -55,4 +55,15 @@ target_link_options(inliner-whole PRIVATE LINKER:-z,execstack)
 target_compile_definitions(inliner-static PRIVATE WITHOUT_LOADER)
 target_link_options(inliner-static PRIVATE -static)
 
+add_library(plugin SHARED plugin_host.c)
+add_executable(plugin-host plugin_host.c)
+foreach(name plugin plugin-host)
+  target_compile_options(${name} PRIVATE -fno-sanitize=all)
+  target_link_options(${name} PRIVATE -fno-sanitize=all)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}
+    LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+endforeach()
+target_compile_definitions(plugin PRIVATE PLUGIN)
+target_link_options(plugin-host PRIVATE -static)
+
 keyspan_pytests(clients)

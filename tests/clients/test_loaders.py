@@ -1,7 +1,9 @@
-"""Programs whose loader maps the preloaded library later than usual."""
+"""Programs that load libraries later than usual."""
 
 import pytest
+from localcluster import BIN
 
+FOLDER = BIN.parent / "tests/clients"
 AUDITED = ["env", "LD_AUDIT=/usr/lib/x86_64-linux-gnu/audit/sotruss-lib.so", "SOTRUSS_FROMLIST=none"]
 
 
@@ -11,3 +13,9 @@ def test_the_program_makes_an_object_of_the_cluster(cluster, prefix):
     assert made.returncode == 0, made.stderr
     assert prefix != AUDITED or made.stderr == ""
     assert "nsems = 7" in cluster.run(1, ["ipcs", "--semaphores", "--id", made.stdout.split()[-1]]).stdout
+
+
+@pytest.mark.parametrize("library, told", [(FOLDER / "libplugin.so", True), ("libresolv.so.2", False)])
+def test_a_static_program_is_told_that_a_plugin_makes_local_keys(cluster, library, told):
+    done = cluster.run(0, [FOLDER / "plugin-host", library])
+    assert done.returncode == 0 and ("may differ between nodes" in done.stderr) == told
