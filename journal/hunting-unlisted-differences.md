@@ -93,3 +93,7 @@ Not judged: raising `msg_qbytes` above `msgmnb`, because root had no `CAP_SYS_RE
   it, at the price of one more stop for every traced thread. Not built.
 - Some answers are outside System V, but a program could build on them: `getpgrp` is 0, `getppid` is the same for every
   job, and `/proc` shows no other node's processes.
+- A hidden `syscall` instruction. Treating every executable stack as suspect, or warning of it, would hit the many old programs
+  that have one for GCC's trampolines. Measuring every space at each `IPC_STAT` would mend the count but not the wake. Neither
+  was built.
+- A static shell under an sshd that lacks Keyspan's library. No code of Keyspan's runs there that could say so.
