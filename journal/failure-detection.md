@@ -54,7 +54,7 @@ the start still failed; [strain.md](strain.md) goes on from there.
 The quiet load is unchanged: 4,200 packets a second at 1,000 nodes, a quarter of such a core, and the 1% target at 150
 nodes is still missed. Longer gaps between renewals would save a third at most, out of the time that a node has to
 ride out a cut. Gathering renewals up a tree would remove the load, but would make each lease depend on a third node.
-Neither was built.
+Neither was built then; [stewards.md](stewards.md) has the tree.
 
 ## Wrong guesses
 - The margin after a lease was a fixed 250 ms, though the lease may be set to ten minutes. With a stalled warden and

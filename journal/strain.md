@@ -56,9 +56,11 @@ is inferred. All these runs were on 32 cores that had other work.
 The two came as 1,000 jobs were ended at once, at a load average of 360. Hundreds of nodes froze in those two seconds, and
 two wardens died, most likely by the fence for freezing too late. All nodes share one kernel there, and samples show
 wardens waiting in `synchronize_rcu_expedited`. So there are two candidates: that, which separate machines do not have,
-and the leader that falls behind, which the simulator reproduces.
+and the leader that falls behind, which the simulator reproduces. The two
+were [a bug in the warden](a-thousand-peers.md#the-two-wrong-expulsions), as it turned out.
 
 ## The idle leader
 At 150 nodes it takes 3.5% of a core, and the target of 1% is still missed. A third of that is `sendmsg` and a fifth
 is waking up; no function of the council's stands out. The answers alone cost the whole budget, so only gathering
 renewals up a tree could meet it. That was not built: it puts a third node, and a path that may be cold, into every lease.
+[It was built later](stewards.md), with the direct path as a fallback.
