@@ -39,6 +39,14 @@ TEST_F(PagesAtRisk, AFarReadAlongOldRowsTakesNoWriteRights) {
   EXPECT_NE(cluster.nodes[0].cache.right(segment, 388), Access::Write);
 }
 
+TEST_F(PagesAtRisk, OneWriteOnTheNextOfRowsThatWereOnlyReadTakesNoOther) {
+  for (const PageIndex page : {100, 140}) cluster.load(0, segment, page);
+  write(180, 12);
+  write(220, 1);
+  cluster.run_for(1ms);
+  EXPECT_NE(cluster.nodes[0].cache.right(segment, 221), Access::Write);
+}
+
 TEST_F(PagesAtRisk, AWriteWhereAReleasedSweepLastFaultedDoesNotReviveIt) {
   for (PageIndex page = 8; page < 19; ++page) {
     const PageIndex first = page * 300;

@@ -77,10 +77,17 @@ bool Scan::follow(const Fault& fault, bool covered) {
   if (stride_ > 0) passed = std::min(passed, fault.page - std::min(fault.page, last_));  // rows may overlap
   // Rows learnt from reading reach further than this spell of writing can have come.
   if (strided() && writing_.proven() && passed > writing_.pages + width_ + kSlack) writing_ = {};
+  if (row_ != row_before && (fault.page < last_ || fault.page > mapped_.end())) writing_.jump();
   note_access(fault, passed);
   last_ = fault.page;
   paused_ = false;
   return true;
+}
+
+// Any three faults can look like rows, so what one row has proved does not hold for a second.
+void Scan::Writing::jump() {
+  if (!std::exchange(jumped, true)) pages = std::min(pages, kScattered - kConsecutive);
+  if (pages < kScattered) consecutive = 0;
 }
 
 // Pages from the scan's start to `page`, which is in its present row.

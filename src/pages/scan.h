@@ -84,9 +84,11 @@ class Scan {
     PageIndex last = 0;
     bool here = false;  // there was a write fault since the scan last moved
     bool crossed_rows = false;
+    bool jumped = false;  // to a row that does not adjoin the last
     Time at;
 
     bool proven() const { return consecutive >= kConsecutive || pages >= kScattered; }
+    void jump();
   };
 
   void note_access(const Fault& fault, uint64_t pages_passed);

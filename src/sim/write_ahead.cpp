@@ -1,6 +1,7 @@
 #include "sim/write_ahead.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace keyspan::sim {
 namespace {
@@ -27,8 +28,9 @@ void take(PagesAtRisk& at_risk, PageIndex first, uint64_t count, Instant by) {
 
 }  // namespace
 
+// With an eighth to spare, since the pages that it takes may have gaps between them.
 uint64_t WriteAheadBound::Run::passed() const {
-  return length() < kInARow && credit == 0 ? 0 : length() + credit;
+  return length() < kInARow && credit == 0 ? 0 : length() + length() / 8 + credit;
 }
 
 // A sweep may step over the pages that it has taken, and a few more.
@@ -91,7 +93,8 @@ void WriteAheadBound::follow_rows(PageIndex page, Run& run, PagesAtRisk& at_risk
   const Row &row = rows_.back(), &before = rows_[rows_.size() - 2];
   const auto stride = static_cast<int64_t>(row.first - before.first);
   const auto earlier = static_cast<int64_t>(before.first - rows_[rows_.size() - 3].first);
-  const bool skips_rows = earlier != 0 && rows_.size() > kInARow && stride % earlier == 0;
+  const bool skips_rows =
+      earlier != 0 && rows_.size() > kInARow && std::abs(std::remainder(stride, earlier)) <= kDrift;
   if (std::abs(stride - earlier) > kDrift && !skips_rows) return;
   uint64_t written = 0;
   uint64_t scattered = 0;
