@@ -79,7 +79,7 @@ Node A pins page P and faults on Q, while B pins Q and faults on P. Transfers th
 (segment, page) cannot do that, so only the others need help. The shim now checks the order of each `readv` and `writev`
 family call, `syscall()` included. If it descends and the file is O_DIRECT or on FUSE, the shared parts go through a private
 buffer (16dbd85). Writes count too: a pin for reading keeps a writer out. `test_crossed_transfers.py` runs three nodes, one
-of them descending. All three were still stuck after 8 s before the change, and finish in about a second after it.
+of them descending. All three were still stuck after 8 s before the change, and finish in under two after it.
 
 That leaves static programs, inline calls, `io_submit`, io_uring and `process_vm_writev`. The agent sees only a fault and a count, and
 each way for it to break the circle can give a wrong answer. These were reasoned, not built:

@@ -60,8 +60,8 @@ None is free, so the cost can only be moved to another core. Saving without prot
 changed is lost in a crash, saved or not. The sweeps below are of 256 MB on 8 nodes.
 
 1. **A worker goes through the extent that the thread has just been given** (402d994). Faults fell from 62,000 to 30,000-37,000, but the
-   sweep took 106 to 128 ms against 89 to 105, on a busy machine. The two fight for one page table's lock. Rewrites were slower too,
-   1.30 to 1.42 GB/s against 1.38 to 1.59, so f8029c0 took this part out.
+   sweep took 106 to 128 ms against 89 to 105, on a busy machine. The two fight for one page table's lock. Rewrites were slower in a build that had it
+   and one other change, 1.30 to 1.42 GB/s against 1.38 to 1.59. So f8029c0 took this part out.
 2. **A sweep that has come round is shown all the extents that it has rights to** (4840a55), but for the first page of every
    other one, whose fault keeps the requests going. Workers take one page table each: in a profile with two to a table, half of
    their time was that lock. Kept.
@@ -76,6 +76,7 @@ So the one-off cost fell from 143 ms to 48: from 7.2% of the benchmark's 2 s to 
 
 What is left is the scan's slow start, and the thread catching up. Write rights may run only 8 MB ahead, which it crosses in
 0.6 ms, and a request, a fault and a worker's turn take longer. A wider window would put more at risk in a crash, so it was not tried.
+A fault in every extent, or every third, moved the count of faults but gave no clear gain in time on a busy machine.
 
 A worker holds the address space while it runs, and would fault on a page that had been protected again. So the pager cancels or
 awaits those jobs before it protects a page or asks whether a process lives. If the program maps a file over the range just then, the

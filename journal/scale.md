@@ -59,5 +59,5 @@ that the measurement supports, and down to 6.
 
 ## What is open
 - 1,000 machines could not be had: requests for 150 and for 1,000 were refused, and the 150 were gathered in four steps.
-- An agent stalls while it frees a large segment. Each 4 GB run on 150 machines ended with one false suspicion, and that is
-  the likely cause.
+- Each 4 GB run on 150 machines ended with one false suspicion. The likely cause, a stall while the segment was freed, has been
+  [removed](freeing-large-segments.md), but the run was not repeated.

@@ -74,8 +74,8 @@ the ratio of two totals says little on such a guest. What is steady is the loss 
 1.1 s other waits, and 0.5 s cores lent to agents. On a job of 33.7 s that alone would be 1.08x. Whether agents also slow the
 computing, through shared caches or sibling threads of the host, is below this noise.
 
-The agents used 43 to 46 s of processor time. In a pass's profile no part of the pager reaches a tenth. With the load spread
-over them, a shot costs 29 faults, 10 waits for a shard, 14 calls, 144 frames and 193 context switches.
+The agents used 43 to 46 s of processor time. A pass's profile is flat. With the load spread
+over one pass, a shot costs 29 faults, 10 waits for a shard, 14 calls, 144 frames and 193 context switches.
 
 | Attempt | Guess | Result |
 |---|---|---|

@@ -1,7 +1,8 @@
 // Writes or checks one word in each page of a large segment.
-// Usage: memory_sweeper fill|sweep|check MEGABYTES
+// Usage: memory_sweeper fill|sweep|quit|check MEGABYTES
 
 #include <sys/shm.h>
+#include <unistd.h>
 
 #include <cstdint>
 #include <iostream>
@@ -47,6 +48,10 @@ int main(int count, char** arguments) {
     return 0;
   }
   sweep(pages, 1);
+  if (action == "quit") {  // in the middle of the second sweep
+    sweep(pages.first(pages.size() / 2), 2);
+    _exit(0);
+  }
   for (uint64_t number = 2; action == "sweep"; ++number) {
     sweep(pages, number);
     if (number == 4) std::cout << "swept\n" << std::flush;

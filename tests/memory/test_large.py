@@ -38,3 +38,11 @@ def test_an_expelled_node_hands_a_whole_sweep_back(cluster):
     cluster.drill("heal")
     assert eventually(lambda: check().stdout) == "0\n"
     stop(sweeper)
+
+
+def test_a_process_that_ends_in_a_second_sweep_is_detached_and_loses_nothing(cluster):
+    """The agent's workers are then still busy in its address space."""
+    for node in range(4):
+        listing = cluster.run(node, ["sh", "-c", f"{BIN}/memory_sweeper quit {MEGABYTES}; ipcs -m"]).stdout
+        assert [line.split()[5] for line in listing.splitlines() if line.startswith("0x")] == ["0"]
+        assert cluster.run(4, [BIN / "memory_sweeper", "check", MEGABYTES]).stdout == "0\n"
