@@ -7,8 +7,8 @@
 #include <cstdarg>
 
 #include "shim/exchange.h"
-#include "shim/lock_limit.h"
 #include "shim/ftok.h"
+#include "shim/lock_limit.h"
 #include "shim/own_memory.h"
 
 namespace keyspan::shim {
@@ -41,7 +41,7 @@ long cancellable_call(long number, Arguments... arguments) {
 
 long perform_blocked(const SystemCall& call, SignalHold& signals) {
   if (call.number == SYS_semget || call.number == SYS_msgget || call.number == SYS_shmget)
-    review_key(call.arguments[0], signals);
+    review_key(call.arguments[0], signals.is_for_tracer(), signals);
   Seat* seat = take_seat(Need::Essential);
   if (seat == nullptr) return -ENOMEM;
   if (exceeds_lock_limit(call, signals)) return -ENOMEM;

@@ -23,13 +23,15 @@ constexpr uint64_t kHugePage = 2 << 20;
 static_assert(tracer::is_in_executable(kCodeArea) && tracer::is_in_executable(kCodeArea + 2 * kSpread));
 
 constinit std::atomic<bool> inspected = false;
+constinit std::atomic<bool> sought_stats = false;
 constinit std::atomic<bool> followed = false;
 constinit std::atomic<uint64_t> placed = 0;
 
 void inspect(uintptr_t start, uint64_t length, void (*hook)() = nullptr) {
   if (followed) return;
   const SignalsBlocked blocked;
-  long verdict = raw(kInspectCall, start, length, &gnu_get_libc_version, _r_debug.r_brk, hook);
+  long verdict =
+      raw(kInspectCall, start, length, &gnu_get_libc_version, _r_debug.r_brk, hook, Sought::SegmentCalls);
   if (verdict > kFollowed) verdict = raw(kFollowCall, verdict);
   if (verdict == -ENOTSUP) die("so this program cannot use shared memory under a debugger");
   if (failed(verdict)) warn("keyspan-tracer does not answer; inline system calls on segments will be missed");
@@ -49,6 +51,14 @@ void on_libraries_changed() {
 }
 
 }  // namespace
+
+bool may_have_unseen_stats(Sought sought) {
+  // The resident shim has no loader to ask, and runs only where the tracer has seen every stat.
+  if (_r_debug.r_brk == 0 || sought_stats.exchange(true)) return false;
+  return raw(kInspectCall, 0, kAllMemory, &gnu_get_libc_version, _r_debug.r_brk, 0, sought) > kFollowed;
+}
+
+void note_new_library() { sought_stats = false; }
 
 void inspect_all_code() {
   if (inspected) return;

@@ -21,6 +21,17 @@ inline constexpr long kHarmless = 0;
 inline constexpr long kFollowed = 1;  // the tracer sees every call of this process
 inline constexpr uint64_t kAllMemory = UINT64_MAX;
 
+// The sixth argument of the first.
+enum class Sought : uint8_t {
+  SegmentCalls,
+  Stats,         // in libraries, by a number that is in the code
+  PossibleStats  // also by a number that is not
+};
+
+// Whether a library may have made a stat that nothing saw. False if none has been loaded since the last call.
+bool may_have_unseen_stats(Sought sought);
+void note_new_library();
+
 // These two end the process if it must be followed and cannot be. Call the first once the door is guarded.
 void inspect_all_code();
 void inspect_new_code(uintptr_t start, uint64_t length);

@@ -10,6 +10,7 @@
 #include "devices/path_hash.h"
 #include "shim/agent.h"
 #include "shim/exchange.h"
+#include "shim/foreign_code.h"
 #include "shim/kernel.h"
 
 namespace keyspan::shim {
@@ -114,13 +115,13 @@ bool shows_inode(uint32_t key, const Sighting& file) {
   return ask_cluster(is_still_there ? whole : clue.sighting, signals) != (clue.sighting.number & 0xff);
 }
 
-void warn_once(const Clue& clue) {
+void warn_once(const char* path) {
   if (has_warned.exchange(true)) return;
   warn(
       "if this key is made from stat, it may be wrong: another machine may have other numbers for the file, "
       "or "
       "the same for another. Use ftok, or a file system that all machines mount from one source. The file: ",
-      clue.path[0] != '\0' ? clue.path : "one that was open");
+      path[0] != '\0' ? path : "one that was open");
 }
 
 }  // namespace
@@ -135,13 +136,17 @@ void note_stat(const FileName& name, const struct statx& file, const devices::Pl
   if (length < sizeof(clue.path)) std::memcpy(clue.path, name.path, length + 1);
 }
 
-void review_key(key_t key, SignalHold& signals) {
+void review_key(key_t key, bool is_inline, SignalHold& signals) {
   if (key == IPC_PRIVATE || (key & 0xffffff) == last_from_ftok) return;
   const size_t count = std::min<size_t>(clues_noted.exchange(0), std::size(clues));
-  if (doubtful_clue.sighting.doubtful != 0) warn_once(doubtful_clue);
+  if (doubtful_clue.sighting.doubtful != 0) warn_once(doubtful_clue.path);
   for (size_t i = 0; i < count && !has_warned; ++i) {
-    if (shows_inode(key, clues[i].sighting) && is_contested(Clue(clues[i]), signals)) warn_once(clues[i]);
+    if (shows_inode(key, clues[i].sighting) && is_contested(Clue(clues[i]), signals))
+      warn_once(clues[i].path);
   }
+  // Code that makes this call by itself, as Go's does, takes the number of any call from a variable.
+  if (!has_warned && may_have_unseen_stats(is_inline ? Sought::PossibleStats : Sought::Stats))
+    warn_once("any that a library has passed to the kernel without libc");
 }
 
 long stat_for_ftok(const char* path, struct stat& file) {

@@ -17,6 +17,6 @@ long stat_for_ftok(const char* path, struct stat& file);
 void note_stat(const FileName& name, const struct statx& file, const devices::Place& place);
 
 // Before semget, msgget or shmget: warns if the key may come from a file whose numbers would make it wrong.
-void review_key(key_t key, SignalHold& signals);
+void review_key(key_t key, bool is_inline, SignalHold& signals);
 
 }  // namespace keyspan::shim

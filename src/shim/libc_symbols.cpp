@@ -11,6 +11,7 @@
 #include <cstring>
 
 #include "shim/agent.h"
+#include "shim/foreign_code.h"
 #include "shim/kernel.h"
 #include "shim/next.h"
 
@@ -119,6 +120,7 @@ __attribute__((constructor)) void start() { redirect_when(started); }
 // These two end in a jump, so that the loader sees the real caller and searches its RUNPATH.
 KS_EXPORT void* dlopen(const char* path, int flags) noexcept {
   redirect_when(has_opened);
+  note_new_library();
   return next_dlopen.get()(path, flags);
 }
 

@@ -18,6 +18,7 @@ class SignalHold {
 
   // What the program has not blocked, less what is being kept.
   SignalSet wanted() const { return ~(program_mask_ | kept_ | deferred_); }
+  bool is_for_tracer() const { return for_tracer_ != nullptr; }
   bool handler_is_due() const { return kept_ != 0; }
 
   // Deals with a signal that was taken from the kernel. Calls `interrupt` first, unless the signal is

@@ -24,9 +24,12 @@ constexpr int kUnrelated[] = {SYS_execve, SYS_execveat,   SYS_wait4,          SY
                               SYS_read,   SYS_stat,       SYS_fstat,          SYS_lstat,
                               SYS_statx,  SYS_newfstatat, SYS_get_robust_list};
 
-bool may_matter(const Values& values) {
+constexpr int kStats[] = {SYS_stat, SYS_fstat, SYS_lstat, SYS_statx, SYS_newfstatat};
+
+bool may_matter(const Values& values, Sought sought = Sought::SegmentCalls) {
   const std::optional<uint32_t> number = values[kNumberRegister];
-  if (!number) return true;
+  if (!number) return sought != Sought::Stats;
+  if (sought != Sought::SegmentCalls) return std::ranges::count(kStats, static_cast<int>(*number)) != 0;
   const auto may_hold = [&](const Route::Test& test) {
     return (values[kArgumentRegisters[test.argument]].value_or(test.value) & test.mask) == test.value;
   };
@@ -128,7 +131,7 @@ size_t find_system_call_code(std::string_view code, size_t from) {
 }
 
 // Constants are followed from the last place that a jump leads to.
-std::optional<size_t> find_call_in_function(std::string_view code) {
+std::optional<size_t> find_call_in_function(std::string_view code, Sought sought) {
   std::set<size_t> targets;
   bool has_call = false;
   const size_t end = decode(code, [&](size_t offset, const Instruction& instruction) {
@@ -140,17 +143,17 @@ std::optional<size_t> find_call_in_function(std::string_view code) {
   Values values;
   decode(has_call ? code : code.substr(0, 0), [&](size_t offset, const Instruction& instruction) {
     if (targets.contains(offset)) values = {};
-    if (!found && instruction.decoded.mnemonic == ZYDIS_MNEMONIC_SYSCALL && may_matter(values))
+    if (!found && instruction.decoded.mnemonic == ZYDIS_MNEMONIC_SYSCALL && may_matter(values, sought))
       found = offset;
     apply(instruction, values);
   });
-  return found ? found : find_call_after_data(code, end);
+  return found || sought == Sought::Stats ? found : find_call_after_data(code, end);
 }
 
-std::optional<size_t> find_call_in_bytes(std::string_view code) {
+std::optional<size_t> find_call_in_bytes(std::string_view code, Sought sought) {
   for (size_t at = find_system_call_code(code, 0); at != code.npos;
        at = find_system_call_code(code, at + 1)) {
-    if (at < kMoveSize || may_matter({number_moved_at(code, at - kMoveSize)})) return at;
+    if (at < kMoveSize || may_matter({number_moved_at(code, at - kMoveSize)}, sought)) return at;
   }
   return std::nullopt;
 }

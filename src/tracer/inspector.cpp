@@ -101,7 +101,8 @@ os::Fd Inspector::start(int listener) try {
 
 long Inspector::verdict(const Request& request) try {
   const pid_t thread = request.notice.pid;
-  const auto& [start, length, libc, announcer, hook, unused] = request.notice.data.args;
+  const auto& [start, length, libc, announcer, hook, search] = request.notice.data.args;
+  const auto sought = static_cast<Sought>(search);
   const uint64_t shim = request.notice.data.instruction_pointer;
   // The request may have waited long, and its id may now name another program, such as a set-user-ID one. If
   // the thread is still waiting, this descriptor is of its memory for good.
@@ -129,7 +130,8 @@ long Inspector::verdict(const Request& request) try {
     if (from >= to) continue;
     // A library that has just been made executable again may no longer be what its file is.
     const auto library = length == shim::kAllMemory ? std::nullopt : Library::at(thread, code, all);
-    if (const auto call = library ? library->find_call() : find_call(thread, code, all, from, to))
+    if (const auto call =
+            library ? library->find_call(sought) : find_call(thread, code, all, from, to, sought))
       return *call;
   }
   return shim::kHarmless;
@@ -138,17 +140,18 @@ long Inspector::verdict(const Request& request) try {
 }
 
 std::optional<uint64_t> Inspector::find_call(pid_t thread, const Mapping& code, std::span<const Mapping> all,
-                                             uint64_t start, uint64_t end) {
+                                             uint64_t start, uint64_t end, Sought sought) {
   struct statx file{};
   const std::string path = fmt::format("/proc/{}/map_files/{:x}-{:x}", thread, code.start, code.end);
   const bool is_dated = statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_CTIME, &file) == 0 &&
                         (file.stx_mask & STATX_CTIME) != 0;
-  const Version version{code.file, file.stx_ctime.tv_sec, file.stx_ctime.tv_nsec, code.offset,
-                        code.end - code.start};
+  const Version version{code.file,   file.stx_ctime.tv_sec, file.stx_ctime.tv_nsec,
+                        code.offset, code.end - code.start, sought};
   if (harmless_.contains(version)) return std::nullopt;
   const std::optional<Library> library = Library::at(thread, code, all);
+  if (!library && sought != Sought::SegmentCalls) return std::nullopt;
   if (!library) return find_call_in_generated(thread, code, start, end);
-  const std::optional<uint64_t> call = library->find_call();
+  const std::optional<uint64_t> call = library->find_call(sought);
   if (harmless_.size() >= kMostKnown) harmless_.clear();
   if (is_dated && !call) harmless_.insert(version);
   return call;

@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "os/fd.h"
+#include "shim/foreign_code.h"
 #include "tracer/process.h"
 
 namespace keyspan::tracer {
@@ -25,13 +26,13 @@ class Inspector {
   static os::Fd start(int listener);
 
  private:
-  // The file, its time of last change, and the part that is mapped.
-  using Version = std::tuple<Mapping::File, int64_t, uint32_t, uint64_t, uint64_t>;
+  // The file, its time of last change, the part that is mapped, and what was sought.
+  using Version = std::tuple<Mapping::File, int64_t, uint32_t, uint64_t, uint64_t, shim::Sought>;
 
   explicit Inspector(int listener) : listener_(listener) {}
   long verdict(const Request& request);
   std::optional<uint64_t> find_call(pid_t thread, const Mapping& code, std::span<const Mapping> all,
-                                    uint64_t start, uint64_t end);
+                                    uint64_t start, uint64_t end, shim::Sought sought);
 
   const int listener_;
   std::set<Version> harmless_;

@@ -86,7 +86,7 @@ std::pair<uint64_t, uint64_t> Library::function_around(uint64_t address) const {
 }
 
 // Only the few functions that have the instruction's two bytes are decoded.
-std::optional<uint64_t> Library::find_call() const {
+std::optional<uint64_t> Library::find_call(Sought sought) const {
   std::string chunk;
   std::string function;
   uint64_t judged = start_;
@@ -100,7 +100,7 @@ std::optional<uint64_t> Library::find_call() const {
       if (function.size() < end - start || !peek(thread_, start, function.data(), function.size()))
         return start;
       const auto find = functions_.empty() ? find_call_in_bytes : find_call_in_function;
-      if (const std::optional<size_t> call = find(function)) return start + *call;
+      if (const std::optional<size_t> call = find(function, sought)) return start + *call;
       judged = end;
     }
   }

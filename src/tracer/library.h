@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "shim/foreign_code.h"
 #include "tracer/process.h"
 
 namespace keyspan::tracer {
@@ -16,8 +17,8 @@ class Library {
   // Nothing if `code`, which is one of `all`, is not what an ELF file's headers call code.
   static std::optional<Library> at(pid_t thread, const Mapping& code, std::span<const Mapping> all);
 
-  // The address of a call that may disturb a segment, or of code that cannot be read.
-  std::optional<uint64_t> find_call() const;
+  // The address of a call that is sought, or of code that cannot be read.
+  std::optional<uint64_t> find_call(shim::Sought sought) const;
 
  private:
   // A row of the unwind table. Both are distances from its header.

@@ -170,11 +170,12 @@ std::optional<long> Tracer::on_call(pid_t thread, const programs::SystemCall& ca
 void Tracer::inspect(const seccomp_notif& notice) {
   const auto known = tracees_.find(notice.pid);
   const Space* space = known == tracees_.end() ? nullptr : known->second.space().get();
-  if (space != nullptr && space->is_stepped()) return answer(notice, shim::kFollowed);
+  const bool for_segments = static_cast<shim::Sought>(notice.data.args[5]) == shim::Sought::SegmentCalls;
+  if (for_segments && space != nullptr && space->is_stepped()) return answer(notice, shim::kFollowed);
   if (!inspector_) inspector_ = Inspector::start(listener_);
   const Inspector::Request request{notice, space != nullptr ? space->shim_start() : 0};
   if (write(inspector_.get(), &request, sizeof(request)) < 0)
-    answer(notice, follow(notice.pid, notice.data.instruction_pointer));
+    answer(notice, for_segments ? follow(notice.pid, notice.data.instruction_pointer) : shim::kHarmless);
 }
 
 long Tracer::follow(pid_t thread, uint64_t address) {
