@@ -31,7 +31,7 @@ one step decides a race. `ftok` now costs a round trip.
 - **Equal times again.** A tmpfs that was mounted anew got an old device number, so its file was compared by time with
   a record that another machine had last written. One run in two of a crowd of `ftok` callers gave two files one key.
 
-## What is left
-Equal path and inode number count as one file, because `ftok("/")` and `ftok("/dev/shm")` must agree between machines. So
-two jobs that each mount a private tmpfs at one path still collide. The NFS rules were tested with FUSE mounts that have
-an NFS source's name, and not with NFS.
+## What was left
+Equal path and inode number counted as one file, so two jobs that each mounted a private tmpfs at one path collided. A full
+record forgot its oldest file. A program with a formula of its own was not helped at all.
+[device-numbers.md](device-numbers.md) has what became of those.

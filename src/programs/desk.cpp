@@ -162,7 +162,8 @@ void Desk::rouse_claimants() {
 Time Desk::prepare_to_sleep() {
   claimed_.clear();
   if (!switchboard_.prepare_to_sleep()) return Time::min();
-  return std::min({deadlines_.empty() ? kNever : deadlines_.begin()->first, next_look_, truces_.next_deadline()});
+  return std::min(
+      {deadlines_.empty() ? kNever : deadlines_.begin()->first, next_look_, truces_.next_deadline()});
 }
 
 void Desk::start(Thread& thread, Time now) {
@@ -253,13 +254,13 @@ void Desk::forward(Thread& thread, const Frame& frame) {
 
 Signal Desk::signal_of(const Thread& thread, const Frame& frame) {
   return {.target = frame.id,
-                      .number = frame.number,
-                      .queued = frame.op == Op::Sigqueue,
-                      .value = static_cast<uint64_t>(frame.value),
-                      .sender = thread.process.pid,
-                      .real_uid = thread.real_uid,
-                      .effective_uid = thread.subject.credentials.uid,
-                      .cap_kill = thread.cap_kill};
+          .number = frame.number,
+          .queued = frame.op == Op::Sigqueue,
+          .value = static_cast<uint64_t>(frame.value),
+          .sender = thread.process.pid,
+          .real_uid = thread.real_uid,
+          .effective_uid = thread.subject.credentials.uid,
+          .cap_kill = thread.cap_kill};
 }
 
 void Desk::send_signal(Thread& thread, const Frame& frame) {
@@ -340,6 +341,7 @@ void Desk::on_result(sysv::CallId call, sysv::Result result) {
   const Time now = clock_.now();
   stats_[static_cast<size_t>(thread.call->op)].add(now - thread.call->start);
   if (thread.call->maps_ids) result.data = with_own_ids(thread.host_tid, result.data);
+  if (result.created) thread.slot->frame.number = 1;
   if (result.direct) thread.changed = thread.call->target;
   if (result.value == -EINTR && (!thread.call->interrupted || result.contested)) {
     // A debugger held the thread for a moment. Or it was stopped, perhaps after it had been served: on Linux

@@ -62,8 +62,8 @@ enum class Op : uint32_t {
 
 // The signals that programs send to end or stop others. Each costs a truce.
 constexpr bool calls_for_truce(int signal) {
-  return signal == SIGKILL || signal == SIGSTOP || signal == SIGTERM || signal == SIGINT || signal == SIGHUP ||
-         signal == SIGQUIT || signal == SIGABRT || signal == SIGTSTP;
+  return signal == SIGKILL || signal == SIGSTOP || signal == SIGTERM || signal == SIGINT ||
+         signal == SIGHUP || signal == SIGQUIT || signal == SIGABRT || signal == SIGTSTP;
 }
 
 // A call's scalar arguments and result. What it reads or writes through pointers follows as data.
@@ -71,7 +71,7 @@ struct Frame {
   Op op{};
   int32_t id = 0;        // or the key
   int32_t flags = 0;     // or the command
-  int32_t number = 0;    // of a semaphore
+  int32_t number = 0;    // of a semaphore; after a get, 1 if it created the object
   int64_t value = 0;     // a message's type, or for SETVAL
   uint64_t size = 0;     // of a new object, or of a receive buffer
   int64_t timeout = -1;  // nanoseconds left; negative for none

@@ -40,8 +40,8 @@ long cancellable_call(long number, Arguments... arguments) {
 }  // namespace
 
 long perform_blocked(const SystemCall& call, SignalHold& signals) {
-  if (call.number == SYS_semget || call.number == SYS_msgget || call.number == SYS_shmget)
-    review_key(call.arguments[0], signals.is_for_tracer(), signals);
+  const bool gets = call.number == SYS_semget || call.number == SYS_msgget || call.number == SYS_shmget;
+  if (gets) review_key(call.arguments[0], signals);
   Seat* seat = take_seat(Need::Essential);
   if (seat == nullptr) return -ENOMEM;
   if (exceeds_lock_limit(call, signals)) return -ENOMEM;
@@ -53,6 +53,8 @@ long perform_blocked(const SystemCall& call, SignalHold& signals) {
     exchange.run();
     const long result = marshal.unpack();
     if (result >= 0 && exchange.was_stopped()) tell_agent({.op = programs::Op::Overtaken});
+    if (gets && (result == -ENOENT || seat->slot->frame.number != 0))
+      review_unknown_key(call.arguments[0], signals.is_for_tracer());
     // After a stop, semop fails but the message calls start again.
     const bool restarts =
         result == -EINTR && seat->slot->frame.op != programs::Op::Semop && !exchange.handler_is_due();

@@ -115,6 +115,8 @@ bool shows_inode(uint32_t key, const Sighting& file) {
   return ask_cluster(is_still_there ? whole : clue.sighting, signals) != (clue.sighting.number & 0xff);
 }
 
+bool may_be_own(key_t key) { return key != IPC_PRIVATE && (key & 0xffffff) != last_from_ftok; }
+
 void warn_once(const char* path) {
   if (has_warned.exchange(true)) return;
   warn(
@@ -136,14 +138,18 @@ void note_stat(const FileName& name, const struct statx& file, const devices::Pl
   if (length < sizeof(clue.path)) std::memcpy(clue.path, name.path, length + 1);
 }
 
-void review_key(key_t key, bool is_inline, SignalHold& signals) {
-  if (key == IPC_PRIVATE || (key & 0xffffff) == last_from_ftok) return;
+void review_key(key_t key, SignalHold& signals) {
+  if (!may_be_own(key)) return;
   const size_t count = std::min<size_t>(clues_noted.exchange(0), std::size(clues));
-  if (doubtful_clue.sighting.doubtful != 0) warn_once(doubtful_clue.path);
   for (size_t i = 0; i < count && !has_warned; ++i) {
     if (shows_inode(key, clues[i].sighting) && is_contested(Clue(clues[i]), signals))
       warn_once(clues[i].path);
   }
+}
+
+void review_unknown_key(key_t key, bool is_inline) {
+  if (!may_be_own(key)) return;
+  if (doubtful_clue.sighting.doubtful != 0) warn_once(doubtful_clue.path);
   // Code that makes this call by itself, as Go's does, takes the number of any call from a variable.
   if (!has_warned && may_have_unseen_stats(is_inline ? Sought::PossibleStats : Sought::Stats))
     warn_once("any that a library has passed to the kernel without libc");

@@ -16,7 +16,11 @@ long stat_for_ftok(const char* path, struct stat& file);
 // Remembers a file that the program may make a key from.
 void note_stat(const FileName& name, const struct statx& file, const devices::Place& place);
 
-// Before semget, msgget or shmget: warns if the key may come from a file whose numbers would make it wrong.
-void review_key(key_t key, bool is_inline, SignalHold& signals);
+// Before semget, msgget or shmget: warns if the key seems to come from a file that ftok would treat
+// otherwise.
+void review_key(key_t key, SignalHold& signals);
+
+// After one that found no object: warns if another node may have made another key from the same file.
+void review_unknown_key(key_t key, bool is_inline);
 
 }  // namespace keyspan::shim

@@ -121,7 +121,7 @@ struct Attach {
 struct CountMappings {
   int32_t id = 0;
   int32_t change = 0;
-  CallId failed = 0;  // the Attach that it takes back, if any; then it sets nothing else
+  CallId failed = 0;   // the Attach that it takes back, if any; then it sets nothing else
   bool ended = false;  // by exit or exec, which others may have seen already
 
   KS_FIELDS(id, change, failed, ended)
@@ -159,6 +159,7 @@ struct Result {
   int64_t value = 0;  // the call's return value, or -errno
   Bytes data;         // exactly what the kernel would copy to the program's buffer
   SegmentInfo segment;
+  bool created = false;    // a Get found no object under its key, and went to make one
   bool direct = false;     // it changed a set or a queue as it arrived, with no claim
   bool contested = false;  // -EINTR in place of an offer that may have been made before the thread stopped
 };

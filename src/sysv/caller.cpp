@@ -166,11 +166,12 @@ void Caller::catch_up(CallId call, std::function<void()> done) {
   Pending& pending = found->second;
   if (!pending.shard || !pending.may_sleep) return pending.followers.push_back(std::move(done));
   const CallId id = ++last_id_;
-  gather(id, Ping{id}, {*pending.shard}, [this, call, offer = pending.offer, done = std::move(done)](const auto&) {
-    const auto open = calls_.find(call);
-    if (open == calls_.end() || open->second.offer != offer) return catch_up(call, done);
-    open->second.claiming ? open->second.followers.push_back(done) : done();
-  });
+  gather(id, Ping{id}, {*pending.shard},
+         [this, call, offer = pending.offer, done = std::move(done)](const auto&) {
+           const auto open = calls_.find(call);
+           if (open == calls_.end() || open->second.offer != offer) return catch_up(call, done);
+           open->second.claiming ? open->second.followers.push_back(done) : done();
+         });
 }
 
 void Caller::interrupt(CallId call, int error) {
@@ -254,7 +255,8 @@ void Caller::on_question(ShardId shard, const Question& question) {
     port_.submit(shard, encode_command(Answer{question.matter, question.number}));
   };
   // A withdrawal or a detach is submitted at once, but an undo only when its process's calls have ended.
-  const std::function<void()> looked = question.matter != Matter::Undo ? answer : [this, answer] { when_settled(answer); };
+  const std::function<void()> looked =
+      question.matter != Matter::Undo ? answer : [this, answer] { when_settled(answer); };
   if (lookout_ == nullptr) return looked();
   std::vector<CallId> sleepers;
   if (question.matter == Matter::Sleepers) {
@@ -311,6 +313,7 @@ void Caller::finish(CallId call, Result result) {
   } else {
     confirm(call);
   }
+  result.created = pending.creation != nullptr && pending.creation->invoke.permit;
   result.direct = pending.changes && result.value >= 0 && !pending.claiming;
   result.contested = pending.contested && pending.withdrawn && result.value == -EINTR;
   if (result.direct && pending.abandoned) report_late(pending.kind, pending.object);
@@ -356,7 +359,8 @@ void Caller::end_undo_list(UndoList list, int32_t pid) {
   if (found->second.calls == 0) return apply_undo(list);
 
   // The whole node waits for this end, so its calls must not wait for the offers made to others.
-  for (CallId call : calls_where([&](const Pending& pending) { return pending.list == list; })) withdraw(call);
+  for (CallId call : calls_where([&](const Pending& pending) { return pending.list == list; }))
+    withdraw(call);
 
   // A save waits for this end, so the end cannot wait for a save. The emptied lines go when their saves are
   // done.

@@ -174,10 +174,12 @@ def test_tools_see_what_they_see_outside(machines):
 
 def test_a_library_that_makes_stat_by_itself_earns_a_warning(cluster, key):
     def errors(key_text, load):
-        get = f"libc.semget({key_text}, 1, 0o1600)"
+        get = f"libc.semget({key_text}, 1, 0o600)"
         loads = f"ctypes.CDLL('{DYNAMIC.with_name('libown_key_library.so')}')" if load else ""
         script = f"import ctypes, ssl\nlibc = ctypes.CDLL(None)\n{get}\n{loads}\n{get}\n{get}"
         return cluster.run(0, ["/usr/bin/python3", "-c", script]).stderr
 
     assert errors(key, True).count("made from stat") == 1
-    assert errors(key, False) == errors(0, True) == errors("libc.ftok(b'/', 1)", True) == ""
+    cluster.run(0, ["perl", "-e", f"semget({key}, 1, 01600)"])
+    assert errors(key, True) == ""
+    assert errors(key ^ 1, False) == errors(0, True) == errors("libc.ftok(b'/', 1)", True) == ""
