@@ -63,7 +63,8 @@ class ExtentRecord {
   // Pages that some node has been given since they were last cleared. One of zeros counts, as on Linux.
   unsigned resident_pages() const { return (touched_ | saved_.pages).count(); }
   void discount_grant() {
-    if (grants_ > 0 && --grants_ == 0) touched_ = {};
+    if (grants_ > 0) --grants_;
+    if (grants_ == 0) touched_ = {};
   }
 
   void add_to(Report& report, const ExtentId& extent) const;

@@ -115,6 +115,9 @@ bool shows_inode(uint32_t key, const Sighting& file) {
   return ask_cluster(is_still_there ? whole : clue.sighting, signals) != (clue.sighting.number & 0xff);
 }
 
+// Without the project.
+uint32_t key_of(const struct stat& file) { return (file.st_ino & 0xffff) | (file.st_dev & 0xff) << 16; }
+
 bool may_be_own(key_t key) { return key != IPC_PRIVATE && (key & 0xffffff) != last_from_ftok; }
 
 void warn_once(const char* path) {
@@ -177,15 +180,15 @@ long stat_for_ftok(const char* path, struct stat& file) {
   if (bits >= Sighting::kRecordLost)
     warn("the cluster has lost a shard, so ftok's key may differ from one that it gave before for ", path);
   file.st_ino = sighting.inode;
-  file.st_dev = bits % Sighting::kRecordLost;
-  last_from_ftok = (file.st_ino & 0xffff) | file.st_dev << 16;
+  file.st_dev = (sighting.number & ~0xffU) | bits % Sighting::kRecordLost;
+  last_from_ftok = key_of(file);
   return 0;
 }
 
 KS_EXPORT key_t ftok(const char* path, int project) noexcept {
   struct stat file{};
   if (const long error = stat_for_ftok(path, file)) return to_libc(error);
-  return static_cast<key_t>((file.st_ino & 0xffff) | file.st_dev << 16 | (project & 0xffU) << 24);
+  return static_cast<key_t>(key_of(file) | (project & 0xffU) << 24);
 }
 
 }  // namespace keyspan::shim

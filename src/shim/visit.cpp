@@ -1,5 +1,6 @@
 #include "shim/visit.h"
 
+#include <fcntl.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -41,7 +42,7 @@ std::optional<long> before(Visit& visit) {
   const SystemCall& call = visit.call;
   const auto& [a, b, c, d, e, f] = call.arguments;
   if (programs::is_marshalled(call.number)) return perform_for_tracer(visit);
-  if (visit.for_ftok) {
+  if (visit.for_ftok && (call.number == SYS_stat || (static_cast<int>(a) == AT_FDCWD && d == 0))) {
     const auto [path, file] = call.number == SYS_stat ? std::pair(a, b) : std::pair(b, c);
     return stat_for_ftok(reinterpret_cast<const char*>(path), *reinterpret_cast<struct stat*>(file));
   }

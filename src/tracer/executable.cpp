@@ -17,7 +17,7 @@ using namespace std::string_view_literals;
 
 // The starts or the middles of glibc's functions.
 constexpr auto kSyscallCode = "\x48\x89\xf8\x48\x89\xf7\x48\x89\xd6\x48\x89\xca"sv;
-constexpr auto kFtokCode = "\xc1\xe3\x18\xc1\xe0\x10\x25\x00\x00\xff\x00"sv;
+constexpr auto kFtokCode = "\xc1\xe3\x18\xc1\xe0\x10"sv;
 constexpr auto kRobustTestCode = "\x83\xfe\x01\x75"sv;  // then a distance, then one of these:
 constexpr std::array kSetRobustCodes = {"\x8b\x07\x0d\x00\x00\x00\x40\x89\x07\x31\xc0"sv,  // Debian's
                                         "\x81\x0f\x00\x00\x00\x40\x31\xc0"sv};             // Red Hat's
