@@ -1,6 +1,7 @@
 #include "programs/lives.h"
 
 #include <fmt/format.h>
+#include <sys/epoll.h>
 
 #include <cstring>
 
@@ -17,7 +18,11 @@ absl::Status ended() { return absl::NotFoundError("the process has ended"); }
 }  // namespace
 
 Lives::Lives(os::EventLoop& loop, sysv::Caller& caller, PidRange pids, int pid_namespace)
-    : loop_(loop), caller_(caller), pids_(pids), pid_namespace_(proc::namespace_of(pid_namespace)) {}
+    : loop_(loop),
+      caller_(caller),
+      pids_(pids),
+      pid_namespace_(proc::namespace_of(pid_namespace)),
+      exits_(os::must(epoll_create1(EPOLL_CLOEXEC), "create an epoll")) {}
 
 absl::StatusOr<Process*> Lives::follow(pid_t host_tid, const proc::Status& status, os::Fd pidfd) {
   if (proc::namespace_of(host_tid, "pid") != pid_namespace_)
@@ -44,6 +49,8 @@ absl::StatusOr<Process*> Lives::follow(pid_t host_tid, const proc::Status& statu
 Process& Lives::add(pid_t host_tid, const proc::Status& status, os::Fd pidfd) {
   const ProcessId id = ++last_id_;
   os::EventLoop::Watch watch = loop_.watch(pidfd.get(), EPOLLIN, [this, id](uint32_t) { report_exit(id); });
+  epoll_event exit{.events = EPOLLIN | EPOLLONESHOT, .data = {.u64 = id}};
+  epoll_ctl(exits_.get(), EPOLL_CTL_ADD, pidfd.get(), &exit);
   const Process* sharer = nullptr;
   if (const auto parent = proc::status(status.host_parent)) sharer = find_by_pid(parent->pid);
   const bool shares = sharer != nullptr && sharer->may_share_undo && sharer->host_pid == status.host_parent &&
@@ -91,8 +98,16 @@ void Lives::notice_deaths() {
   for (const auto& [id, since] : executing_) {
     if (find(id)->memory.gone()) suspects.push_back(id);
   }
+  if (suspects.size() > 1) report_exits_in_order();
   for (const ProcessId id : suspects) examine(id);
   noticing_ = false;
+}
+
+// The last pid of an object depends on that order, which the bell does not keep.
+void Lives::report_exits_in_order() {
+  std::vector<epoll_event> exits(size());
+  exits.resize(std::max(0, epoll_wait(exits_.get(), exits.data(), static_cast<int>(exits.size()), 0)));
+  for (const epoll_event& exit : exits) examine(exit.data.u64);
 }
 
 void Lives::sweep(size_t count) {

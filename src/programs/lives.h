@@ -60,6 +60,7 @@ class Lives {
 
  private:
   Process& add(pid_t host_tid, const proc::Status& status, os::Fd pidfd);
+  void report_exits_in_order();
   void examine(ProcessId id);
   void report_exec(Process& process, pid_t host_tid);
   void report_exit(ProcessId id);
@@ -70,6 +71,7 @@ class Lives {
   const PidRange pids_;
   const ino_t pid_namespace_;
   ExitBell bell_;
+  os::Fd exits_;  // an epoll of the pidfds, which lists them in the order in which they ended
 
   absl::node_hash_map<ProcessId, Process> processes_;
   absl::flat_hash_map<int32_t, ProcessId> by_pid_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "sysv/address.h"
+#include "sysv/rules.h"
 
 namespace keyspan::sysv {
 
@@ -44,6 +46,20 @@ uint32_t Inquiry::hold(Held held, Demand demand, Ticket arrived, const Turn& tur
   const uint32_t questions = ask(demand, arrived, turn);
   hearings_.push_back({std::move(held), std::move(demand.witnesses), arrived, demand.binding});
   return questions;
+}
+
+bool Inquiry::hold_behind_barrier(Call& call, const Turn& turn) {
+  const auto is_suspect = [&](const Witness& witness) { return turn.suspects.contains(witness.origin); };
+  const auto barrier = std::ranges::find_if(hearings_, [&](const Hearing& hearing) {
+    const auto* held = std::get_if<Call>(&hearing.held);
+    return held != nullptr && hearing.binding && held->hearings > 1 && hearing.arrived < call.arrived &&
+           slot_of(target_of(held->request).id) == slot_of(target_of(call.request).id) &&
+           std::ranges::none_of(hearing.awaited, is_suspect);
+  });
+  if (barrier == hearings_.end()) return false;
+  KS_PROBE("sysv: a call waits behind another's hearing");
+  hearings_.push_back({std::move(call), barrier->awaited, barrier->arrived, false});
+  return true;
 }
 
 void Inquiry::on_answer(const Origin& from, const Answer& answer, const Turn& turn) {
@@ -94,9 +110,8 @@ Call* Inquiry::find(const Origin& from, CallId call) {
 }
 
 void Inquiry::erase(const Call& call) {
-  hearings_.erase(std::ranges::find(hearings_, &call, [](const Hearing& hearing) {
-    return std::get_if<Call>(&hearing.held);
-  }));
+  hearings_.erase(std::ranges::find(hearings_, &call,
+                                    [](const Hearing& hearing) { return std::get_if<Call>(&hearing.held); }));
 }
 
 }  // namespace keyspan::sysv

@@ -37,6 +37,10 @@ class Inquiry {
   };
   using Held = std::variant<Call, Errand>;
 
+  // A call that others have overtaken is heard again. On a set it then bars later calls, unless a witness is
+  // suspected. Ends and counts of mappings cannot be barred, so there is a limit.
+  static constexpr uint8_t kMaxHearings = 6;
+
   // Numbers arrivals.
   Ticket stamp() { return ++clock_; }
 
@@ -50,6 +54,7 @@ class Inquiry {
   uint32_t ask(const Demand& demand, Ticket arrived, const Turn& turn);
   uint32_t hold(Held held, Demand demand, Ticket arrived, const Turn& turn);
 
+  bool hold_behind_barrier(Call& call, const Turn& turn);  // takes it, if true
   void on_answer(const Origin& from, const Answer& answer, const Turn& turn);
   void expel(const Origin& origin);
 

@@ -48,7 +48,9 @@ bool SemaphoreSet::commutes(const Call& call) const {
     if (op.change == 0 ? value != 0 : value < 0) return false;
     const auto stake = stakes_.find(op.number);
     const int64_t slack = kMaxSemaphoreValue - (stake != stakes_.end() ? stake->second.reach : 0);
-    if (value > slack || std::abs(semaphores_.adjustment({call.from, call.subject.undo}, op.number)) + reach > slack) return false;
+    if (value > slack ||
+        std::abs(semaphores_.adjustment({call.from, call.subject.undo}, op.number)) + reach > slack)
+      return false;
   }
   return true;
 }
@@ -107,8 +109,9 @@ bool SemaphoreSet::awaits_counted_sleeper() const {
   const auto is_counted = [&](const Entry& entry) {
     return !entry.answered && sleepers().at(entry.sleeper).counted;
   };
-  return counted_ > 0 &&
-         std::ranges::any_of(logs_, [&](const auto& log) { return std::ranges::any_of(log.second, is_counted); });
+  return counted_ > 0 && std::ranges::any_of(logs_, [&](const auto& log) {
+           return std::ranges::any_of(log.second, is_counted);
+         });
 }
 
 std::vector<SemaphoreSet::Owed> SemaphoreSet::take_due() {
@@ -131,9 +134,9 @@ bool SemaphoreSet::leaves_no_trace(std::span<const SemOp> ops) const {
 }
 
 void SemaphoreSet::commit(Log& log, const Turn& turn) {
-  for (; !log.empty(); log.pop_front()) {
-    const Entry& entry = log.front();
-    if (!entry.answered && sleeper(entry.sleeper).stage != Stage::Claimed) return;
+  while (!log.empty() && (log.front().answered || sleeper(log.front().sleeper).stage == Stage::Claimed)) {
+    const Entry entry = std::move(log.front());
+    log.pop_front();
     if (entry.error == 0) {
       semaphores_.sign(entry.answered ? *entry.answered : sleeper(entry.sleeper).call);
       otime_ = turn.now();

@@ -38,6 +38,16 @@ void SemaphoreSet::reply_as_waker(const Call& call, int64_t value, const Turn& t
   owe({call.from, call.id, value});
 }
 
+// A sleeper can serve others in its turn.
+void SemaphoreSet::answer(const Call& call, int64_t value, Bytes, const Turn& turn) {
+  const auto may_wake = [&](const SemOp& op) {
+    const auto stake = stakes_.find(op.number);
+    return stake != stakes_.end() && op.change != 0 && (op.change > 0 || stake->second.zeros > 0);
+  };
+  const bool woke = value == 0 && counted_ > 0 && std::ranges::any_of(ops_of(call), may_wake);
+  woke ? reply_as_waker(call, value, turn) : turn.reply(call, value);
+}
+
 void SemaphoreSet::caution(const Call& call, Caution::Cause cause, const Turn& turn) const {
   turn.tell(call.from, 0, Caution{cause, call.subject.pid, kKind, header.id});
 }

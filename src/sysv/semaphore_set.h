@@ -123,14 +123,8 @@ class SemaphoreSet final : public WaitingRoom {
     Outcome,
   };
 
-  struct End {
-    Origin origin;
-    Ticket arrived = 0;
-
-    KS_FIELDS(origin, arrived)
-  };
-
-  // Questions for Reliance::Order. A busy set runs out of them, and a GETPID that could then be wrong says so.
+  // Questions for Reliance::Order. A busy set runs out of them, and a GETPID that could then be wrong says
+  // so.
   static constexpr uint32_t kFirstSpareQuestions = 16;
   static constexpr uint32_t kSpareQuestionsAfterGetpid = 256;
 
@@ -139,6 +133,7 @@ class SemaphoreSet final : public WaitingRoom {
   void on_lapse(const Turn& turn) override;
   void on_return(const Turn& turn) override;
   void on_leave(Ticket ticket) override;
+  void answer(const Call& call, int64_t value, Bytes data, const Turn& turn) override;
 
   int refusal(const Call& call) const;
   void operate(Call call, const Turn& turn);
@@ -189,14 +184,14 @@ class SemaphoreSet final : public WaitingRoom {
   absl::btree_map<Ticket, Wait> waits_;
   absl::btree_set<std::pair<Line, Ticket>> lines_;  // sleepers with no offer
   absl::btree_set<std::pair<std::pair<uint16_t, int32_t>, Ticket>>
-      wants_;  // those of Need::Increase, by semaphore and amount
+      wants_;                                // those of Need::Increase, by semaphore and amount
   absl::btree_map<uint16_t, Stake> stakes_;  // for each semaphore that sleepers name
   Groups groups_;
   std::map<Groups::Id, Log> logs_;
   uint32_t counted_ = 0;  // sleepers
   std::vector<Owed> owed_;
   uint32_t spare_questions_ = kFirstSpareQuestions;
-  End fragile_end_;             // the last whose effect another end could have changed
+  Ticket fragile_end_ = 0;      // the last whose effect another end could have changed
   bool ends_in_doubt_ = false;  // the next caller is told
 };
 

@@ -23,11 +23,12 @@ Demand SemaphoreSet::demand(const Call& call, const Turn& turn) const {
   if (!semaphores_.ever_adjusted() || refusal(call) != 0) return {};
   const Reliance reliance = reliance_of(call);
   if (reliance == Reliance::None || (reliance == Reliance::Order && spare_questions_ == 0)) return {};
-  return {others(call.from, holders_around(ops_of(call), {call.from, call.subject.undo})),
-          reliance == Reliance::Outcome};
+  // Its own node has reported the ends before the call, but a later one may have led to an earlier arrival.
+  std::vector<Witness> witnesses = holders_around(ops_of(call), {call.from, call.subject.undo});
+  if (reliance == Reliance::Order) return {others(call.from, std::move(witnesses)), false};
+  return {std::move(witnesses)};
 }
 
-// Its own node may not have looked for deaths before it sent the interrupt.
 Demand SemaphoreSet::demand(const Origin& from, const Update& interrupt) const {
   const Sleeper* blocked = find_sleeper(from, interrupt.call);
   if (blocked == nullptr) return {};
@@ -36,16 +37,17 @@ Demand SemaphoreSet::demand(const Origin& from, const Update& interrupt) const {
 
 Demand SemaphoreSet::demand_after(const Undo& undo) const {
   if (spare_questions_ == 0 || semaphores_.adjusted(undo).empty()) return {};
-  return {others(undo.origin, holders(any_semaphore, {})), false};
+  return {holders(any_semaphore, {undo.origin, undo.list.value_or(0)}), false};
 }
 
-// The death or stop of a counted sleeper is an end too, whose order with an undo decides whether it is served.
+// The death or stop of a counted sleeper is an end too, whose order with an undo decides whether it is
+// served.
 Demand SemaphoreSet::note_withdrawal(const Origin& from, CallId call, Ticket arrived) {
   const Sleeper* leaving = find_sleeper(from, call);
   if (leaving == nullptr || !leaving->counted) return {};
   ends_in_doubt_ |= leaving->has_offer() && std::ranges::any_of(owed_, &Owed::for_end);
   Demand demand{holders_around(ops_of(leaving->call), {from, leaving->call.subject.undo}), false};
-  if (!demand.witnesses.empty()) fragile_end_ = {{}, arrived};
+  if (!demand.witnesses.empty()) fragile_end_ = arrived;
   return demand;
 }
 
@@ -56,14 +58,16 @@ std::vector<Witness> SemaphoreSet::others(const Origin& origin, std::vector<Witn
 
 std::vector<Witness> SemaphoreSet::holders(Semaphores::Filter matters, const ListName& except) const {
   std::vector<Witness> witnesses;
-  for (const Origin& origin : semaphores_.origins(matters, except)) witnesses.push_back({origin, Matter::Undo});
+  for (const Origin& origin : semaphores_.origins(matters, except))
+    witnesses.push_back({origin, Matter::Undo});
   return witnesses;
 }
 
 // An undo reaches other semaphores through a sleeper that names several.
 std::vector<Witness> SemaphoreSet::holders_around(std::span<const SemOp> ops, const ListName& except) const {
   const auto matters = [&, tied = names_tied(ops)](uint16_t number) {
-    return (tied && groups_.of(number) == Groups::kTied) || std::ranges::count(ops, number, &SemOp::number) > 0;
+    return (tied && groups_.of(number) == Groups::kTied) ||
+           std::ranges::count(ops, number, &SemOp::number) > 0;
   };
   return holders(matters, except);
 }
@@ -77,7 +81,7 @@ std::vector<Witness> SemaphoreSet::witnesses_of(const Call& call, const Control&
   const ListName own{call.from, call.subject.undo};
   const SemOp one{static_cast<uint16_t>(control.number)};
   const auto holders_here = [&] {
-    return others(call.from, concerns_one_semaphore(call) ? holders_around({&one, 1}, own) : holders(any_semaphore, own));
+    return concerns_one_semaphore(call) ? holders_around({&one, 1}, own) : holders(any_semaphore, own);
   };
   const auto with_sleepers = [&](const auto& matters) {
     std::vector<Witness> witnesses = holders_here();
@@ -166,7 +170,8 @@ SemaphoreSet::Reliance SemaphoreSet::reliance_on_sleepers(std::span<const SemOp>
     }
   }
   for (const SemOp& op : ops) {
-    if (const auto stake = stakes_.find(op.number); stake != stakes_.end()) consider(op.number, stake->second);
+    if (const auto stake = stakes_.find(op.number); stake != stakes_.end())
+      consider(op.number, stake->second);
   }
   return reliance;
 }
@@ -184,11 +189,12 @@ void SemaphoreSet::check_order(const Undo& undo) {
                is_fragile(number, semaphores_.value(number), change, exposure);
   }
   if (ops.empty()) return;
-  if (fragile_end_.origin != undo.origin && fragile_end_.arrived > undo.vouched) {
+  if (fragile_end_ > undo.vouched) {
     KS_PROBE("sysv: two ends may have been applied out of order");
     ends_in_doubt_ = true;
   }
-  if (fragile || reliance_on_sleepers(ops, own) == Reliance::Outcome) fragile_end_ = {undo.origin, undo.arrived};
+  // A sleeper may have called after both ends, even if their own node has put them in order.
+  if (fragile || reliance_on_sleepers(ops, own) == Reliance::Outcome) fragile_end_ = undo.arrived;
 }
 
 }  // namespace keyspan::sysv

@@ -20,7 +20,8 @@
 namespace keyspan::sysv {
 
 // One shard's objects of one kind: finds a call's object, holds the call back while it could observe the
-// fate of an open offer or an unreported death, and does what is the same for all kinds (IPC_STAT, IPC_SET, IPC_RMID).
+// fate of an open offer or an unreported death, and does what is the same for all kinds (IPC_STAT, IPC_SET,
+// IPC_RMID).
 template <class Object>
 class Shelf {
  public:
@@ -163,10 +164,12 @@ class Shelf {
     Object object;
     std::list<Task> backlog;  // empty unless offers are open
     uint32_t undos_waiting = 0;
+    Ticket last_call = 0;  // the latest arrival that has run
+    Ticket last_change = 0;
     std::array<User, 2> callers;  // the last, and the last from another node than that
-    bool removed = false;  // only within a step
+    bool removed = false;         // only within a step
 
-    KS_FIELDS(object, backlog, undos_waiting, callers)
+    KS_FIELDS(object, backlog, undos_waiting, callers, last_call, last_change)
   };
 
   Registry::Objects objects(const Turn& turn) {
@@ -216,6 +219,8 @@ class Shelf {
 
   void pass_on(Entry& entry, const Origin& from, const Update& update, const Turn& turn) {
     if constexpr (kIsSet) {
+      if (update.verb == Update::Verb::Interrupt || update.verb == Update::Verb::Withdraw)
+        note_run(entry, inquiry_.stamp(), true);
       const size_t doubts = entry.object.groups_in_doubt();
       entry.object.update(from, update, turn);
       if (update.verb == Update::Verb::Claim && entry.object.groups_in_doubt() == doubts)
@@ -274,17 +279,28 @@ class Shelf {
     return true;
   }
 
-  bool hold(Object& object, Call& call, const Turn& turn) {
-    if (call.heard) return false;
+  bool hold(Entry& entry, Call& call, const Turn& turn) {
+    Object& object = entry.object;
+    if (kIsSet && inquiry_.hold_behind_barrier(call, turn)) return true;
+    // A call that has overtaken this one may follow from a death that came after the witnesses spoke.
+    const Ticket since = std::max(call.arrived, releases(call.request) ? entry.last_call : entry.last_change);
+    if (call.heard && (since == call.arrived || call.hearings >= Inquiry::kMaxHearings)) return false;
     Demand demand;
     if constexpr (kIsSet) demand = object.demand(call, turn);
     if constexpr (kIsSegment) demand = object.demand(call, inquiry_, turn);
-    const Ticket arrived = call.arrived;
+    const bool binding = demand.binding;
+    const Ticket arrived = binding ? since : call.arrived;
     if (demand.witnesses.empty() || !inquiry_.narrow(demand, arrived, turn)) return false;
-    const bool spare = !demand.binding;
+    call.arrived = arrived;
+    call.hearings += binding ? 1 : 0;
     const uint32_t questions = inquiry_.hold(std::move(call), std::move(demand), arrived, turn);
-    if constexpr (kIsSet || kIsSegment) object.spend(spare ? questions : 0, turn);
+    if constexpr (kIsSet || kIsSegment) object.spend(binding ? 0 : questions, turn);
     return true;
+  }
+
+  static void note_run(Entry& entry, Ticket arrived, bool changes) {
+    entry.last_call = std::max(entry.last_call, arrived);
+    if (changes) entry.last_change = std::max(entry.last_change, arrived);
   }
 
   void resume(const Turn& turn) {
@@ -357,6 +373,7 @@ class Shelf {
       } else if (call == nullptr) {
         const Undo& undo = std::get<Undo>(*task);
         if (!object.commutes(undo)) return;
+        note_run(entry, undo.arrived, true);
         object.apply_one(undo, turn);
         if (object.has_list(undo)) continue;
         --entry.undos_waiting;
@@ -385,8 +402,10 @@ class Shelf {
   }
 
   void run(Entry& entry, Call&& call, const Turn& turn) {
-    if (hold(entry.object, call, turn)) return;
-    if constexpr (kIsSegment) ask_after(entry, entry.object.note_use(call, inquiry_, turn), call.arrived, turn);
+    if (hold(entry, call, turn)) return;
+    note_run(entry, call.arrived, !std::holds_alternative<Control>(call.request) || releases(call.request));
+    if constexpr (kIsSegment)
+      ask_after(entry, entry.object.note_use(call, inquiry_, turn), call.arrived, turn);
     if (const auto* control = std::get_if<Control>(&call.request)) {
       if (control->command == IPC_STAT || stat_by_slot(*control) != StatBySlot::No) {
         return stat(entry.object, call, stat_by_slot(*control), turn);

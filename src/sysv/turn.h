@@ -12,8 +12,9 @@ struct Call : Invoke {
   Origin from;
   Ticket arrived = 0;  // see Inquiry
   bool heard = false;  // it has waited for every witness that it needs
+  uint8_t hearings = 0;
 
-  KS_FIELDS(static_cast<Invoke&>(*this), from, arrived, heard)
+  KS_FIELDS(static_cast<Invoke&>(*this), from, arrived, heard, hearings)
 };
 
 // What an object may know and do during one step of its table.

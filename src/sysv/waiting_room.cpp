@@ -132,7 +132,7 @@ void WaitingRoom::finish(Ticket ticket, int64_t value, Bytes data, const Turn& t
   const Sleeper& leaving = node.mapped();
   tickets_.erase({leaving.call.from, leaving.call.id});
   const bool has_result = leaving.stage == Stage::Claimed && leaving.offer.firm;
-  if (!has_result) turn.reply(leaving.call, value, std::move(data));
+  if (!has_result) answer(leaving.call, value, std::move(data), turn);
 }
 
 void WaitingRoom::end_if_interrupted(Ticket ticket, const Turn& turn) {

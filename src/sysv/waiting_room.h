@@ -58,6 +58,11 @@ class WaitingRoom {
   // An interrupted sleeper is about to fail, unless this makes it an offer.
   virtual void on_last_chance(Ticket, const Turn&) {}
 
+  // Gives a sleeper, which has been removed, its result.
+  virtual void answer(const Call& call, int64_t value, Bytes data, const Turn& turn) {
+    turn.reply(call, value, std::move(data));
+  }
+
   // The sleeper is about to be removed.
   virtual void on_leave(Ticket ticket) = 0;
 

@@ -7,6 +7,7 @@ import ast
 import contextlib
 import itertools
 import os
+import select
 import signal
 import socket
 import struct
@@ -112,12 +113,12 @@ class World:
             eventually(lambda: any(s["pid"] == sleeper.pid for object in found() for s in object.get("sleepers", [])))
 
     @contextlib.contextmanager
-    def slow(self, seconds=0.1):
+    def slow(self, seconds=0.1, fault=("cut", VICTIM), cure=("heal",)):
         if not self.is_cluster:
             yield
             return
-        self.machines.drill("cut", VICTIM)
-        heal = threading.Timer(seconds, self.machines.drill, ["heal"])
+        self.machines.drill(*fault)
+        heal = threading.Timer(seconds, self.machines.drill, cure)
         heal.start()
         try:
             yield
@@ -169,6 +170,19 @@ def test_the_last_pid_is_the_later_callers(world):
         world.victim.kill()
         assert world.observer(f"semop({id}, (0, -1, 0))") == 0
     assert world.spawn(VICTIM)(f"semctl({id}, GETPID)") == world.observer.pid
+
+
+def test_ends_on_one_node_keep_their_order(world):
+    id = world.set(5)
+    holders = [world.spawn(VICTIM) for _ in range(3)]
+    for holder in holders:
+        assert holder(f"semop({id}, {HOLD})") == 0
+    with world.slow(fault=("pause", VICTIM), cure=("resume", VICTIM)):
+        world.victim.begin(f"semctl({id}, GETVAL)")
+        for holder in reversed(holders):
+            holder.kill()
+            select.select([holder.pidfd], [], [])
+    assert world.observer(f"semctl({id}, GETPID)") == holders[0].pid
 
 
 def test_a_post_is_not_clamped_away(world):
