@@ -16,6 +16,7 @@ namespace keyspan::programs {
 namespace {
 
 constexpr Duration kLongestTimeout = 24h * 365 * 100;
+constexpr Duration kLongestPoll = 200us;  // the shim's
 
 bool exists(const Thread& thread) { return tgkill(thread.process.host_pid, thread.host_tid, 0) == 0; }
 
@@ -342,7 +343,7 @@ void Desk::on_result(sysv::CallId call, sysv::Result result) {
   stats_[static_cast<size_t>(thread.call->op)].add(now - thread.call->start);
   if (thread.call->maps_ids) result.data = with_own_ids(thread.host_tid, result.data);
   if (result.created) thread.slot->frame.number = 1;
-  if (result.direct) thread.changed = thread.call->target;
+  if (result.direct) note_change(thread, now);
   if (result.value == -EINTR && (!thread.call->interrupted || result.contested)) {
     // A debugger held the thread for a moment. Or it was stopped, perhaps after it had been served: on Linux
     // that is no EINTR, but a thread may be stopped just before it calls.
@@ -352,6 +353,16 @@ void Desk::on_result(sysv::CallId call, sysv::Result result) {
     }
   }
   finish(thread, result.value, result.data);
+}
+
+// A thread that is stopped in its sleep says so when it goes on. One that is stopped before it sleeps cannot.
+void Desk::note_change(Thread& thread, Time now) {
+  const sysv::Target target = thread.call->target;
+  thread.changed = target;
+  if (now - thread.call->start > kLongestPoll && thread.slot->progress.load() == Progress::Polling &&
+      thread.probe.read() == proc::Condition::Stopped) {
+    caller_.report_late(target.kind, target.id);
+  }
 }
 
 void Desk::forget_call(Thread& thread) {

@@ -32,8 +32,8 @@ class Desk final : public ProcessObserver, private sysv::Waiter, private sysv::L
   // Calls `done` once their homes have heard, unless the desk is destroyed first.
   void notice_stop(int32_t pid, std::function<void()> done);
 
-  // For the threads that the signal will reach, other than `sender`. 0 if none has a slot, and then `ready` is
-  // not called.
+  // For the threads that the signal will reach, other than `sender`. 0 if none has a slot, and then `ready`
+  // is not called.
   Truces::Id call_truce(const Signal& signal, const Thread* sender, std::function<void()> ready);
   void end_truce(Truces::Id truce) { truces_.end(truce); }
 
@@ -88,6 +88,7 @@ class Desk final : public ProcessObserver, private sysv::Waiter, private sysv::L
   void look_for_stop(Thread& thread);
   bool may_signal(const Thread& thread) const;
   void rouse_claimants();
+  void note_change(Thread& thread, Time now);
   void forget_call(Thread& thread);
   void finish(Thread& thread, int64_t value, const Bytes& data = {});
 
