@@ -55,11 +55,12 @@ A static program with no `ftok` used to pass the tracer without a stop, and now 
 ## What cannot be made right
 - **A file system that is only like a known one.** Joining `a:/` with `b:/` would make two files look like one, and `cp`
   would refuse them. It gets a number of its own and a mark. `stat` must not print, so the message waits for a get that
-  finds no object, which is how a split key shows.
+  finds no object, which is how a split key shows. At first only the process that had made the `stat` was told, which
+  missed a script that passes a key to its program. Now all of that user's on the node are.
 - **Two machines' local files with one inode number, by an own formula.** Changing `st_ino` would disagree with `readdir`.
   The shim keeps the last four files, and asks the record if the inode shows in the key. A warning for any local `stat`
   before a get was rejected: every rank that looks at its own scratch file would get it. A formula that scrambles the inode
-  goes unnoticed, and so does a key that another process computed.
+  goes unnoticed there, and so does a key that another process computed.
 - **An inline `stat` in a library.** The tracer looks for one. At first it did so at each process's first get, which went
   from 0.3–0.7 ms to 9–17 ms with libgfortran and libstdc++ loaded (load average 98). Now only a get that finds no object
   waits for it.

@@ -48,8 +48,12 @@ class Table {
     return std::nullopt;
   }
 
+  // Whether any program of the user has been given a doubtful number. Users 4,096 apart share the answer.
+  bool has_doubts(uint32_t user) const { return doubts_[user % kUsers]; }
+
   // For the one writer. May push another entry out.
   void put(const Name& name, const Place& place) {
+    if (place.doubtful) doubts_[name.user % kUsers] = true;
     Line* chosen = &sets_[set_of(name)][++turn_ % kWays];
     for (Line& line : sets_[set_of(name)]) {
       if (std::bit_cast<Name>(std::array{line.words[0].load(), line.words[1].load()}) == name) chosen = &line;
@@ -63,6 +67,7 @@ class Table {
  private:
   static constexpr int kSetBits = 9;
   static constexpr size_t kWays = 8;
+  static constexpr size_t kUsers = 4096;
 
   struct Entry {
     Name name;
@@ -81,6 +86,7 @@ class Table {
   }
 
   Line sets_[1 << kSetBits][kWays];
+  std::atomic<bool> doubts_[kUsers];
   uint64_t turn_;
 };
 

@@ -91,12 +91,6 @@ void Translator::on_result(sysv::CallId call, sysv::Result result) {
     known.number = description.place.number;
     known.doubtful = true;
   }
-  if (known.doubtful || description.place.doubtful) {
-    os::warn_sparingly(
-        fmt::format("another node may have another device number for the file system at {:?}, so a key that "
-                    "a program makes from stat there may differ between nodes",
-                    description.point));
-  }
   publish(job, &(known_[job.name.device] = std::move(known)));
 }
 
@@ -105,6 +99,12 @@ void Translator::publish(const Job& job, const Known* known) {
   if (known != nullptr) {
     place.number = known->number;
     place.doubtful |= known->doubtful;
+  }
+  if (place.doubtful && logged_.insert(place.number).second) {
+    os::warn_sparingly(
+        fmt::format("another node may have another device number for the file system at {:?}, so a key that "
+                    "a program makes from stat there may differ between nodes",
+                    job.description.point));
   }
   table_->put({0, job.name.device, job.name.user}, place);
   table_->put(job.name, place);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <filesystem>
@@ -57,6 +58,7 @@ class Translator final : private sysv::Waiter {
   bool describing_ = false;
   absl::flat_hash_map<sysv::CallId, Job> asked_;
   absl::flat_hash_map<uint32_t, Known> known_;  // by device
+  absl::flat_hash_set<uint32_t> logged_;        // doubtful numbers
   os::Workers reader_;                          // a user can make a mount table very long
 };
 

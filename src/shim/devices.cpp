@@ -105,6 +105,11 @@ dev_t cluster_device(const FileName& name, dev_t device) {
 
 }  // namespace
 
+bool user_has_doubts() {
+  const Table* known = table();
+  return known != nullptr && known->has_doubts(user);
+}
+
 void correct(const FileName& name, struct stat& file) { file.st_dev = cluster_device(name, file.st_dev); }
 
 void correct(const FileName& name, struct statx& file) {

@@ -27,6 +27,9 @@ uint32_t device_of(const struct statx& file);
 // Without the agent: the kernel's number, and doubtful.
 devices::Place place_of(const FileName& name, const struct statx& file);
 
+// Whether this user has been given a doubtful number on this node, in any process.
+bool user_has_doubts();
+
 // Puts the cluster's device number into what a call has just given for this file.
 void correct(const FileName& name, struct stat& file);
 void correct(const FileName& name, struct statx& file);

@@ -153,6 +153,8 @@ void review_key(key_t key, SignalHold& signals) {
 void review_unknown_key(key_t key, bool is_inline) {
   if (!may_be_own(key)) return;
   if (doubtful_clue.sighting.doubtful != 0) warn_once(doubtful_clue.path);
+  if (user_has_doubts())
+    warn_once("any on a file system that the agent's log names");  // a script may have made it
   // Code that makes this call by itself, as Go's does, takes the number of any call from a variable.
   if (!has_warned && may_have_unseen_stats(is_inline ? Sought::PossibleStats : Sought::Stats))
     warn_once("any that a library has passed to the kernel without libc");

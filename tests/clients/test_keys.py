@@ -124,6 +124,8 @@ def test_a_file_system_that_may_be_another_is_named(machines, program):
     first = machines.get(3, program, "/mnt/a/key", "ftok")
     assert machines.get(4, program, "/mnt/b/key", "ftok") == first and first[1] == ""
     assert "made from stat" in machines.get(4, program, "/mnt/b/key", "scrambled")[1]
+    by_script = "perl -e 'semget(shift, 1, 01600)' $(( $(stat -c %d /mnt/b/key) + 7 ))"
+    assert "made from stat" in machines.run(4, ["sh", "-c", by_script]).stderr
 
 
 @pytest.mark.parametrize("folder", ["/mnt/home", "/mnt/elsewhere"])
