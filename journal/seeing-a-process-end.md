@@ -34,7 +34,7 @@ could see EOF, tell another node by TCP, and that node could miss the undo. So t
 when it finds the end of a pipe or socket, as `wait` does. The tester's extra call is gone: a process on the dead one's
 node reads such a pipe, makes no System V call, and the next step goes to any node. Running the undo before a voluntary
 exit was rejected, because stdio is flushed after the last hook, so a lock would be released before the data it guards
-was written.
+was written. The other routes were closed later, from the observer's side: see [ordering-ends.md](ordering-ends.md).
 
 ## Exec
 The kernel gives no event. An open `/proc/PID/pagemap` stands for one address space, and reads as empty once that is

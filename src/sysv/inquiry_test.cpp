@@ -96,6 +96,21 @@ TEST_F(Witnesses, ASilentHolderDelaysOnlyWhatItsEndCouldChange) {
   EXPECT_EQ(attempt.value(), 0);
 }
 
+TEST_F(Witnesses, AReportedUndoGoesBeforeACallThatWaitsBehindAnOffer) {
+  const int32_t pair = make(c, Kind::Set, 2);
+  c.call(0, Operate{pair, {{0, +1, 0}, {1, +1, 0}}});
+  Thread& holder = c.call(2, Operate{pair, {{0, -1, SEM_UNDO}, {1, -1, SEM_UNDO}}});
+  c.call(1, Operate{pair, {{0, -1, 0}}});
+  c.node(1).silent = true;
+  c.call(0, Operate{pair, {{0, +1, 0}}});
+  c.vanish(holder);
+  Thread& attempt = c.call(3, Operate{pair, {{0, -1, IPC_NOWAIT}}});
+  c.call(0, control(Kind::Set, pair, GETVAL, 1));  // its question is the attempt's too
+  c.node(1).silent = false;
+  c.settle();
+  EXPECT_EQ(attempt.value(), 0);
+}
+
 TEST_F(Witnesses, AnEndDoesNotWaitForItsCallsWitnesses) {
   const int32_t segment = make(c, Kind::Segment, 1);
   c.call(1, Attach{segment});

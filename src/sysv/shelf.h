@@ -324,10 +324,11 @@ class Shelf {
     for (auto at = entries_.begin(); at != entries_.end();) visit((at++)->second);
   }
 
-  // An expelled node answers no question, so its undo goes before every call that could ask.
+  // An undo goes before the calls that wait, since they may have heard of that end. An expelled node's goes
+  // first of all.
   static void enqueue(Entry& entry, const Undo& undo) {
     if (!entry.object.has_list(undo)) return;
-    entry.backlog.emplace(undo.list ? entry.backlog.end() : entry.backlog.begin(), undo);
+    entry.backlog.emplace(std::next(entry.backlog.begin(), undo.list ? entry.undos_waiting : 0), undo);
     ++entry.undos_waiting;
   }
 
