@@ -290,6 +290,17 @@ void Spaces::on_notice() {
   for (SpaceId id : std::vector(unwatched_.begin(), unwatched_.end())) remove_if_dead(id);
 }
 
+// The kernel reports no split or merge, and the call that made one need not have passed the shim.
+bool Spaces::on_recount() {
+  bool complete = true;
+  for (auto& [id, entry] : entries_) {
+    entry.space->survey();
+    publish(entry);
+    complete &= !entry.space->wants_survey() || entry.muted;
+  }
+  return complete;
+}
+
 void Spaces::sweep() {
   for (SpaceId id : ids()) remove_if_dead(id);
   for (auto& [id, entry] : entries_) {

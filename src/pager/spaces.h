@@ -61,6 +61,7 @@ class Spaces final : public programs::ProcessObserver {
   void on_exec(programs::ProcessId process) override;
   void on_exit(programs::ProcessId process) override;
   void on_notice() override;
+  bool on_recount() override;
 
  private:
   // Who asked for a guard. The children of its space count against the same user.

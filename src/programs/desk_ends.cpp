@@ -61,13 +61,15 @@ void Desk::look(sysv::Matter matter, std::vector<sysv::CallId> sleepers, std::fu
 void Desk::take_looks(Time now) {
   std::vector<Look> looks = std::exchange(looks_, {});
   lives_.notice_deaths();
-  if (std::ranges::count(looks, sysv::Matter::Mappings, &Look::matter) > 0) lives_.sweep(lives_.size());
+  const bool counted =
+      std::ranges::count(looks, sysv::Matter::Mappings, &Look::matter) == 0 || lives_.recount();
   for (Look& look : looks) {
     std::erase_if(look.sleepers, [&](sysv::CallId call) {
       const auto found = calls_.find(call);
       return found == calls_.end() || examine_sleeper(*found->second, now, now >= look.limit);
     });
-    look.sleepers.empty() ? look.done() : looks_.push_back(std::move(look));
+    const bool early = look.matter == sysv::Matter::Mappings && !counted && now < look.limit;
+    look.sleepers.empty() && !early ? look.done() : looks_.push_back(std::move(look));
   }
   next_look_ = looks_.empty() ? kNever : now + kLookAgain;
 }

@@ -79,6 +79,11 @@ Process* Lives::find_by_pid(int32_t pid) {
   return found == by_pid_.end() ? nullptr : find(found->second);
 }
 
+bool Lives::recount() {
+  sweep(size());
+  return std::ranges::all_of(observers_, &ProcessObserver::on_recount);
+}
+
 void Lives::notice_deaths() {
   if (std::exchange(noticing_, true)) return;  // an observer asks
   for (ProcessObserver* observer : observers_) observer->on_notice();

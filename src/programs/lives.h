@@ -50,6 +50,9 @@ class Lives {
   // Looks at the next few processes for an exec that was not announced.
   void sweep(size_t count);
 
+  // Has all changes to mappings reported, by whatever route they were made. False if it must be tried again.
+  bool recount();
+
   // What the shim announces. None of it can harm another process.
   void set_image(Process& process, uint64_t image);
   void set_executing(const Process& process, bool executing);

@@ -44,6 +44,9 @@ class ProcessObserver {
 
   // Starts each Server::notice_deaths, for an observer that knows of processes that the server does not.
   virtual void on_notice() {}
+
+  // A home asks what is mapped here. False if the observer cannot tell yet.
+  virtual bool on_recount() { return true; }
 };
 
 // A kill or sigqueue on its way to a process of another node.

@@ -18,6 +18,15 @@ constexpr char kRemedy[] = "Use a plain mutex, or a semaphore with SEM_UNDO.";
 constexpr uint32_t kRobustAttribute = 0x40000000;  // glibc's
 
 constinit std::atomic<bool> makes_robust_mutexes = false;
+constinit std::atomic<bool> may_make_robust_mutexes = false;
+constinit std::atomic<bool> wants_segments = false;
+
+void warn_of_both() {
+  static constinit std::atomic<bool> warned = false;
+  if (!may_make_robust_mutexes || !wants_segments || warned.exchange(true)) return;
+  warn("this program has a libc that Keyspan does not know. If it puts a robust mutex in shared memory, "
+       "the owner's death may go unreported. ", kRemedy);
+}
 
 bool refuse_both() {
   warn("a program without the preloaded library cannot have both robust mutexes and shared memory. ",
@@ -41,7 +50,17 @@ bool allows_robust_mutexes() {
   return true;
 }
 
-bool allows_segments() { return !makes_robust_mutexes || refuse_both(); }
+void suspect_robust_mutexes() {
+  may_make_robust_mutexes = true;
+  warn_of_both();
+}
+
+bool allows_segments() {
+  if (makes_robust_mutexes) return refuse_both();
+  wants_segments = true;
+  warn_of_both();
+  return true;
+}
 
 long set_robust(uintptr_t attributes) {
   if (!allows_robust_mutexes()) return ENOTSUP;

@@ -18,6 +18,9 @@ inline constexpr int kSetRobustCall = SYS_security;
 // Returns what that function is to return.
 long set_robust(uintptr_t attributes);
 
+// The program's libc could make such a mutex unseen. If it also asks for a segment, it is told so once.
+void suspect_robust_mutexes();
+
 // Each says why if it gives false.
 bool allows_robust_mutexes();
 bool allows_segments();

@@ -71,6 +71,9 @@ std::optional<long> before(Visit& visit) {
       return set_robust(a);
     case SYS_get_robust_list:  // by which musl asks whether it may make such a mutex
       return a != 0 || allows_robust_mutexes() ? std::nullopt : std::optional(-ENOTSUP);
+    case SYS_set_robust_list:
+      suspect_robust_mutexes();
+      return std::nullopt;
     case SYS_shmat:
       return allows_segments() ? attach_segment(a, reinterpret_cast<void*>(b), c) : -ENOTSUP;
     default:

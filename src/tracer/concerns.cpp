@@ -25,6 +25,16 @@ Concern concern_of_clone(pid_t thread, uint64_t flags, const Space* space) {
           .after = shares_undo || (uses_segments && copies)};
 }
 
+// A thread's robust list gives the layout of its libc's mutexes. glibc registers one whether or not it has a
+// use for it. musl asks first if the mutex is robust.
+bool may_hide_robust_mutexes(pid_t thread, uint64_t list, const Space& space) {
+  constexpr long kGlibcOffset = -32;
+  constexpr long kMuslOffset = -28;
+  robust_list_head head{};
+  if (!peek(thread, list, &head, sizeof(head)) || head.futex_offset == kMuslOffset) return false;
+  return head.futex_offset != kGlibcOffset || space.may_set_robust_unseen();
+}
+
 bool makes_code(const programs::SystemCall& call) {
   return (call.number == SYS_mmap || call.number == SYS_mprotect || call.number == SYS_pkey_mprotect) &&
          (call.arguments[2] & PROT_EXEC) != 0;
@@ -76,6 +86,9 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
       return {.before = true};
     case SYS_get_robust_list:
       return {.before = space != nullptr && space->is_resident()};
+    case SYS_set_robust_list:
+      return {.before = space != nullptr && space->is_resident() &&
+                        may_hide_robust_mutexes(thread, call.arguments[0], *space)};
     case SYS_execve:
     case SYS_execveat:
       return {.before = true, .after = true};

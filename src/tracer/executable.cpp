@@ -22,6 +22,11 @@ constexpr auto kRobustTestCode = "\x83\xfe\x01\x75"sv;  // then a distance, then
 constexpr std::array kSetRobustCodes = {"\x8b\x07\x0d\x00\x00\x00\x40\x89\x07\x31\xc0"sv,  // Debian's
                                         "\x81\x0f\x00\x00\x00\x40\x31\xc0"sv};             // Red Hat's
 
+// As GCC and Clang compile that function with any options, it masks bit 30 of the attribute and loads EINVAL.
+constexpr auto kRobustMask = "\xff\xff\xff\xbf"sv;
+constexpr auto kBeforeRobustMask = "\x25\x27\xe1\xe2\xe6\xb8\xb9\xba"sv;  // an `and`, or a `mov` to a register
+constexpr std::array kInvalidCodes = {"\x16\x00\x00\x00"sv, "\x6a\x16"sv};
+
 // musl passes wait4's number to a function.
 constexpr auto kWaitNumberCode = "\xbf\x3d\x00\x00\x00"sv;
 
@@ -72,17 +77,29 @@ bool has_call_through_syscall(std::string_view code) {
   return false;
 }
 
-// Turns the branch that sets the flag into a call for the shim.
-void divert_set_robust(pid_t thread, const Code& code) {
+// Turns the branch that sets the flag into a call for the shim. False if it finds none.
+bool divert_set_robust(pid_t thread, const Code& code) {
+  bool diverted = false;
   for (const std::string_view known : kSetRobustCodes) {
     std::string call{kMoveToEax, static_cast<char>(shim::kSetRobustCall), 0, 0, 0, '\x0f', '\x05'};
     call.resize(known.size(), kNoOperation);
     for (size_t at = 0; (at = find(code.bytes, known, at + 1)) != code.bytes.npos;) {
       const size_t test = at - std::min(at, kRobustTestCode.size() + 1);
       if (code.bytes.compare(test, kRobustTestCode.size(), kRobustTestCode) == 0)
-        poke(thread, code.start + at, call.data(), call.size());
+        diverted |= poke(thread, code.start + at, call.data(), call.size());
     }
   }
+  return diverted;
+}
+
+bool may_have_set_robust(std::string_view code) {
+  constexpr size_t kReach = 96;
+  for (size_t at = 0; (at = find(code, kRobustMask, at + 1)) != code.npos;) {
+    if (kBeforeRobustMask.find(code[at - 1]) == code.npos) continue;
+    const std::string_view near = code.substr(at - std::min(at, kReach), 2 * kReach);
+    if (std::ranges::any_of(kInvalidCodes, [&](auto part) { return find(near, part) != near.npos; })) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -90,9 +107,11 @@ void divert_set_robust(pid_t thread, const Code& code) {
 Traits prepare_program(pid_t thread) {
   const bool has_loader = os::auxiliary_value(thread, AT_BASE).value_or(0) != 0;
   Traits traits{.uses_system_v = has_loader, .has_ftok = has_loader};  // it can always load more code
+  bool diverted = false;
   for (const Code& mapping : code_of(thread)) {
     const std::string_view code = mapping.bytes;
-    divert_set_robust(thread, mapping);
+    diverted |= divert_set_robust(thread, mapping);
+    traits.may_set_robust_unseen = !diverted && (traits.may_set_robust_unseen || may_have_set_robust(code));
     traits.has_ftok = traits.has_ftok || find(code, kFtokCode) != code.npos;
     traits.uses_system_v = traits.uses_system_v || traits.has_ftok || has_inline_call(code, is_system_v) ||
                            has_call_through_syscall(code);

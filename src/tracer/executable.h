@@ -11,6 +11,7 @@ struct Traits {
   bool uses_system_v = false;
   bool has_ftok = false;
   bool waits = false;  // for children
+  bool may_set_robust_unseen = false;
 };
 
 // Call it as the program starts. It also diverts glibc's pthread_mutexattr_setrobust to the shim.

@@ -77,6 +77,7 @@ constexpr Route kFromExecutables[] = {
     {shim::kSealCall},
     {SYS_read},
     {SYS_get_robust_list},
+    {SYS_set_robust_list},
     {SYS_futex, {{1, FUTEX_PRIVATE_FLAG, 0}}},
     {shim::kFutexWaitv},
     {shim::kFutexWake},

@@ -32,6 +32,7 @@ class Space {
 
   void set_traits(const Traits& traits) { traits_ = traits; }
   bool has_ftok() const { return traits_.has_ftok; }
+  bool may_set_robust_unseen() const { return traits_.may_set_robust_unseen; }
   bool uses_system_v() const { return traits_.uses_system_v; }
   void note_system_v() { traits_.uses_system_v = true; }
 
