@@ -75,6 +75,9 @@ int run(int argc, char** argv) {
   add_time("--packet-us", fleet.packet_cost, 1us, "Processor time for each packet");
   add_time("--cold-ms", fleet.cold_start, 1ms, "The longest wait of a first packet to a peer");
   add_time("--start-s", fleet.start_spread, 1s, "The span over which the agents start");
+  app.add_option("--patchy", fleet.patchy, "Machines with no path to a quarter of the others")
+      ->check(CLI::Range(0, 100))
+      ->needs(sized);
   app.add_flag("--council", council_only, "Run no programs, and try the leader instead")->needs(sized);
   app.add_flag("--spread", spread, "Have every node call every shard at a fixed rate instead")->needs(sized);
   CLI11_PARSE(app, argc, argv);

@@ -30,6 +30,7 @@ struct Fleet {
   Duration packet_cost{};  // processor time for each packet
   Duration cold_start{};   // see Weather
   Duration start_spread = 2s;
+  int patchy = 0;  // machines that lack a path to many others
 };
 
 // Start-up, a creation storm, load and one crash, with default settings. Prints the busiest node's traffic.

@@ -137,9 +137,23 @@ Blueprint small_machines(const Fleet& fleet) {
           .delay = 750us, .jitter = 400us, .bytes_per_second = 60'000'000, .cold_start = fleet.cold_start}};
 }
 
+// The last few machines have no path to a quarter of the others, though they reach the council.
+void drop_links(Cluster& cluster, int machines) {
+  const int count = cluster.blueprint().machines;
+  for (int machine = std::max(count - machines, cluster.blueprint().voters); machine < count; ++machine) {
+    Group missing;
+    for (int other = cluster.blueprint().voters; other < count; ++other) {
+      if (cluster.sim().random().percent(25)) missing.push_back(other);
+    }
+    cluster.fabric().cut({machine}, missing);
+    cluster.fabric().cut(missing, {machine});
+  }
+}
+
 // Ends once the shards are spread over all who came.
 void start_up(Cluster& cluster, const Fleet& fleet, Meter& meter) {
   for (int machine : cluster.everyone()) cluster.hardware(machine).packet_cost = fleet.packet_cost;
+  drop_links(cluster, fleet.patchy);
   // If the council is up first, shards are placed early and move as the others come. If not, a crowd waits
   // for it.
   if (cluster.sim().random().percent(50)) {
