@@ -11,7 +11,7 @@ alone. The same times hurt where one node is slow: each caller sees a single sta
 ## What changed
 Above 200 nodes, every time that governs receipts, time-outs and probes grows in proportion to the cluster: five times at 1,000.
 The price is that a lost last parcel is sent again after 0.9 s, and a cut between two nodes is bridged five times later.
-A loss inside a busy stream and a failover cost what they did, since no such time-out drives them.
+That second price was [too high](missing-paths.md). A loss inside a busy stream and a failover cost what they did, since no such time-out drives them.
 
 Letting an answer stand for the receipt of its command would need no slower time-out. [parcels.md](parcels.md) says why that was
 not built, and it would not calm the probes.

@@ -122,11 +122,12 @@ void Links::transmit(Peer& peer, Lane lane, Time now) {
   const bool gathered = std::exchange(channel.gathered, false);
   const Address* hop = next_hop(peer);
   if (hop == nullptr || channel.broken || channel.out.unsent() == 0) return;
+  if (!peer.met && peer.relay == kNoNode) introduce(peer, now);  // also for frames, since it tests the path
   if (peer.relay != kNoNode || !is_small(channel.out, lane) || !channel.flight.admits(channel.out, now) ||
       KS_BAD_LUCK("links: a small piece takes the connection")) {
     return send_frames(peer, lane, *hop);
   }
-  if (!peer.met) return introduce(peer, now);
+  if (!peer.met) return;
   const Address* funnel = lane == Lane::Calls ? funnel_for(peer, now) : nullptr;
   while (std::optional<Piece> piece = channel.out.take(Flight::kPiece)) {
     channel.flight.on_sent({piece->offset, piece->offset + piece->bytes.size()}, now,
@@ -183,6 +184,7 @@ void Links::introduce(Peer& peer, Time now) {
   if (now >= peer.introduce_again_at) {
     peer.introduce_again_at = now + paced(Flight::kTimeOut);
     send_ping({self_, peer.id, kNoNode, Ping::Kind::Question, now});
+    expect_reply(peer, now);
   }
   set_alarm(peer, peer.introduce_again_at);
 }
@@ -283,6 +285,7 @@ void Links::acknowledge(Peer& peer, Lane lane, Offset received) {
   channel.moved_at = clock_.now();
   channel.patience = {};
   peer.unreachable_at = kNever;
+  peer.search.reset();
   channel.flight.on_progress(received);
   set_alarm(peer, channel.flight.time_out());
   if (channel.out.unsent() > 0) mark_dirty(peer, lane);
@@ -377,9 +380,12 @@ void Links::on_alarm(Peer& peer, Time now) {
     if (channel.flight.time_out() <= now) {
       if (lane == Lane::Calls) shun_funnel(peer, now);
       send_again(peer, lane, channel.flight.on_time_out(now));
+      expect_reply(peer, now);
     }
     if (channel.report_time() <= now) send_receipt(peer);
   }
+  if (peer.search && peer.search->next <= now) scout(peer, now);
+  if (peer.search) set_alarm(peer, peer.search->next);
   for (const Channel& channel : peer.channels)
     set_alarm(peer, std::min(channel.flight.time_out(), channel.report_time()));
 }

@@ -77,6 +77,13 @@ class Links final : public NetworkListener {
     Time report_time() const { return std::min(report_by, paused_at); }
   };
 
+  // For a way to a peer whose reply is overdue.
+  struct Search {
+    Time began;
+    Time next;
+    NodeId found = kNoNode;
+  };
+
   struct Peer {
     NodeId id = kNoNode;
     NodeId relay = kNoNode;
@@ -94,6 +101,7 @@ class Links final : public NetworkListener {
     Time bundle_until;
     std::optional<Address> address;  // once a frame was sent there
     Time introduce_again_at;
+    std::optional<Search> search;
     Time pinged_at;
     Time unanswered_since = kNever;  // the first ping that has had no answer
     Time relay_answered_at;          // the first time in the present silence
@@ -138,7 +146,13 @@ class Links final : public NetworkListener {
   void send_due_bundles(Time now);
   void send_bundle(Peer& peer);
 
+  // In scouting.cpp.
+  void expect_reply(Peer& peer, Time now);
+  void scout(Peer& peer, Time now);
+  void note_answer(Peer& peer, const Ping& answer);
+
   // In paths.cpp.
+  NodeId any_member();
   void watch(Peer& peer);
   void check_paths(Time now);
   bool is_silent(const Peer& peer, Time now) const;
@@ -174,6 +188,8 @@ class Links final : public NetworkListener {
   size_t stalled_before_ = 0;                 // and in the last
   std::optional<Duration> least_round_trip_;  // to any peer
   Time measured_at_;
+  std::array<NodeId, 16> in_reach_{};  // some that lately answered directly
+  Time scouts_rest_until_;
 };
 
 }  // namespace keyspan::links

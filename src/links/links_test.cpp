@@ -120,6 +120,26 @@ TEST_F(LinksTest, AmongAThousandNodesRareCallsCarryEachOthersReceipts) {
   EXPECT_EQ(packets_, 20);
 }
 
+TEST_F(LinksTest, AmongAThousandNodesAMissingPathIsBridgedAtOnce) {
+  for (uint32_t id = 4; id <= 1000; ++id) {
+    map_.members[id] = {.address = {id}, .incarnation = id};
+    ends_.try_emplace(id, *this, id);
+  }
+  step_ = 1ms;
+  cuts_ = {{1, 2}, {2, 1}};
+  send(10);
+  run(450ms);
+  EXPECT_TRUE(all_arrived());
+}
+
+TEST_F(LinksTest, ASlowPeerIsNotRelayed) {
+  step_ = 120ms;
+  send(10);
+  run(3s);
+  EXPECT_TRUE(all_arrived());
+  EXPECT_EQ(frames_, 0);
+}
+
 TEST_F(LinksTest, LetsAShortBurstLeaveAtOnce) {
   meet();
   step_ = 50us;

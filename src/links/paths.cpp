@@ -63,7 +63,9 @@ void Links::check_paths(Time now) {
   next_check_ = watched_.empty() ? kNever : now + paced(kCheckEvery);
 }
 
-bool Links::is_silent(const Peer& peer, Time now) const { return peer.unanswered_since <= now - paced(kSilence); }
+bool Links::is_silent(const Peer& peer, Time now) const {
+  return peer.unanswered_since <= now - paced(kSilence);
+}
 
 // False once the peer needs no more watching.
 bool Links::check(Peer& peer, Time now) {
@@ -104,6 +106,16 @@ void Links::knock(Peer& peer, Time now) {
   network_.send(*address, Lane::Pages, encode(Frame{self_, peer.id}));
 }
 
+NodeId Links::any_member() {
+  auto other = map_.members.lower_bound(NodeId{random_()} << 33);
+  if (other == map_.members.end()) other = map_.members.begin();
+  // Ids are unevenly spaced, so a few steps on give every member its chance.
+  for (auto steps = random_() % 8; steps > 0; --steps) {
+    if (++other == map_.members.end()) other = map_.members.begin();
+  }
+  return other->first;
+}
+
 void Links::probe(Peer& peer, Time now) {
   const Member* member = map_.find(peer.id);
   if (member == nullptr) return;
@@ -116,13 +128,8 @@ void Links::probe(Peer& peer, Time now) {
   if (peer.relay != kNoNode) send_ping({self_, peer.id, peer.relay, Ping::Kind::Question, now});
 
   if ((is_silent(peer, now) || peer.seeks_relay) && random_() % (stalled_before_ + 1) <= kMostRelayTrials) {
-    auto other = map_.members.lower_bound(NodeId{random_()} << 33);
-    if (other == map_.members.end()) other = map_.members.begin();
-    // Ids are unevenly spaced, so a few steps on give every member its chance.
-    for (auto steps = random_() % 8; steps > 0; --steps) {
-      if (++other == map_.members.end()) other = map_.members.begin();
-    }
-    if (other->first != self_ && other->first != peer.id) send_ping({self_, peer.id, other->first});
+    if (const NodeId other = any_member(); other != self_ && other != peer.id)
+      send_ping({self_, peer.id, other});
   }
 
   // The map is stale if it is this node that is cut off, but then the council does not hear the report.
@@ -170,6 +177,7 @@ void Links::on_ping(const Address& from, const Ping& ping) {
 }
 
 void Links::on_answer(Peer& peer, const Ping& answer) {
+  note_answer(peer, answer);
   const Time now = clock_.now();
   const bool was_silent = is_silent(peer, now);
   // A slow peer answers the first ping first. An answer to a later one shows that the path dropped packets.
@@ -210,7 +218,8 @@ void Links::on_answer(Peer& peer, const Ping& answer) {
         (peer.relay == kNoNode || peer.knock_at != kNever) && stalled_before_ <= kMostBlockedPeers;
     if (!was_down && now - channel.moved_at >= paced(kFirstPatience)) channel.flight.give_up(now);
     if (!channel.broken && !stale && !overdue) continue;
-    channel.patience = std::clamp(channel.patience * (overdue ? 2 : 1), paced(kFirstPatience), paced(kLastPatience));
+    channel.patience =
+        std::clamp(channel.patience * (overdue ? 2 : 1), paced(kFirstPatience), paced(kLastPatience));
     restart(peer, lane, stale || overdue);
   }
 }
@@ -243,7 +252,8 @@ void Links::restart(Peer& peer, Lane lane, bool new_connection) {
   Channel& channel = peer.channels[index(lane)];
   // The connection to a relay carries other streams too, and is tested by them.
   if (const Address* hop = next_hop(peer);
-      new_connection && hop != nullptr && (peer.relay == kNoNode || channel.patience > paced(kFirstPatience))) {
+      new_connection && hop != nullptr &&
+      (peer.relay == kNoNode || channel.patience > paced(kFirstPatience))) {
     reconnect(*hop, lane);
   }
   channel.doubts_relay = new_connection && peer.relay != kNoNode && channel.patience > paced(kFirstPatience);
