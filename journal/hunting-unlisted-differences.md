@@ -88,12 +88,8 @@ first round.
 Not judged: raising `msg_qbytes` above `msgmnb`, because root had no `CAP_SYS_RESOURCE` on the test machine.
 
 ## What remains
-- A static program whose libc has an unknown `pthread_mutexattr_setrobust` can make a robust mutex in a segment. Sleeping on
-  it ends the program with a message, but only trying it does not. Reading the robust list at a ptrace exit stop would show
-  it, at the price of one more stop for every traced thread. Not built.
 - Some answers are outside System V, but a program could build on them: `getpgrp` is 0, `getppid` is the same for every
   job, and `/proc` shows no other node's processes.
-- A hidden `syscall` instruction. Treating every executable stack as suspect, or warning of it, would hit the many old programs
-  that have one for GCC's trampolines. Measuring every space at each `IPC_STAT` would mend the count but not the wake. Neither
-  was built.
+- A `FUTEX_WAKE` from a hidden `syscall` instruction. [A later entry](hidden-calls.md) says why, and covers the hidden split and
+  the robust mutex of an unknown libc.
 - A static shell under an sshd that lacks Keyspan's library. No code of Keyspan's runs there that could say so.
