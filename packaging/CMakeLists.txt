@@ -15,6 +15,7 @@ endforeach()
 install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME keyspan)
 install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME keyspand)
 install(FILES ../README.md ../CHANGELOG.md copyright DESTINATION share/doc/keyspan)
+install(FILES sshrc DESTINATION share/keyspan)
 install(DIRECTORY ../docs DESTINATION share/doc/keyspan)
 install(CODE "
   set(source \"${CMAKE_CURRENT_SOURCE_DIR}\")

@@ -16,3 +16,9 @@ endforeach()
 if(NOT EXISTS $ENV{DESTDIR}/etc/keyspan/keyspan.toml)
   file(INSTALL ${source}/keyspan.toml DESTINATION /etc/keyspan)
 endif()
+
+# The package leaves this to its postinst, since the site may have a script of its own.
+if("$ENV{DESTDIR}" STREQUAL "" AND NOT EXISTS /etc/ssh/sshrc)
+  file(MAKE_DIRECTORY /etc/ssh)
+  file(CREATE_LINK ${CMAKE_INSTALL_PREFIX}/share/keyspan/sshrc /etc/ssh/sshrc SYMBOLIC)
+endif()

@@ -1,11 +1,14 @@
 #include "cli/files.h"
 
+#include <elf.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/random.h>
 
 #include <algorithm>
 #include <array>
+#include <cstring>
+#include <fstream>
 
 #include "os/fd.h"
 
@@ -21,6 +24,20 @@ std::vector<char*> pointers_to(std::vector<std::string>& words) {
   std::vector<char*> pointers(words.size() + 1);
   std::ranges::transform(words, pointers.begin(), [](std::string& word) { return word.data(); });
   return pointers;
+}
+
+bool is_static_program(const std::string& path) {
+  std::ifstream file(path, std::ios::binary);
+  Elf64_Ehdr header{};
+  if (!file.read(reinterpret_cast<char*>(&header), sizeof header) ||
+      memcmp(header.e_ident, ELFMAG, SELFMAG) != 0)
+    return false;
+  file.seekg(static_cast<std::streamoff>(header.e_phoff));
+  Elf64_Phdr part{};
+  for (int i = 0; i < header.e_phnum && file.read(reinterpret_cast<char*>(&part), sizeof part); ++i) {
+    if (part.p_type == PT_INTERP) return false;
+  }
+  return true;
 }
 
 void write_new_key(const fs::path& file) {

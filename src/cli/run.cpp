@@ -1,6 +1,7 @@
 // keyspan run, and keyspan login, through which the libraries in login/ start a session.
 
 #include <fmt/format.h>
+#include <pwd.h>
 #include <sys/resource.h>
 
 #include <functional>
@@ -47,9 +48,31 @@ bool only_copies_files(const Words& shell) {
          line.substr(0, line.find(' ')).ends_with("/sftp-server");
 }
 
+// sshd runs one of these two scripts before the session's shell, by /bin/sh, which does load the hook.
+bool runs_system_rc(const Words& shell) { return shell.back() == "/bin/sh /etc/ssh/sshrc"; }
+bool runs_user_rc(const Words& shell) { return shell.back().ends_with(".ssh/rc'"); }
+
+// login/sshd.c sets the variable, and sees to such a shell.
+void warn_of_static_shell() {
+  const passwd* account = getpwuid(getuid());
+  if (getenv("KEYSPAN_SSHD") != nullptr || account == nullptr || !is_static_program(account->pw_shell)) return;
+  fmt::print(stderr,
+             "keyspan: this session is outside Keyspan, and has the machine's own System V objects: its shell is "
+             "statically linked, and sshd does not run with libkeyspan-sshd.so. Use `keyspan run`\n");
+}
+
+// Keyspan's own script has no use for a node.
+void run_if_own_rc(Words shell) {
+  std::error_code absent;
+  if (!std::filesystem::read_symlink("/etc/ssh/sshrc", absent).string().ends_with("/share/keyspan/sshrc")) return;
+  os::must(execv(shell[0].c_str(), pointers_to(shell).data() + 1), "cannot run /etc/ssh/sshrc");
+}
+
 // A copy stays off the node, so that it is never frozen or killed and holds up no drain.
 void login(const Words& shell) {
   if (shell.size() < 2) throw std::runtime_error("`keyspan login` is for sshd; see keyspan(1)");
+  if (runs_system_rc(shell) || runs_user_rc(shell)) warn_of_static_shell();
+  if (runs_system_rc(shell)) run_if_own_rc(shell);
   exec_enter(only_copies_files(shell) ? enter::kOffNode : enter::kOnNodeIfServing, {}, shell);
 }
 

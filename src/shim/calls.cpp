@@ -40,11 +40,15 @@ long cancellable_call(long number, Arguments... arguments) {
 }  // namespace
 
 long perform_blocked(const SystemCall& call, SignalHold& signals) {
+  if (const std::optional<long> result = lock_within_limit(call, signals)) return *result;
+  return submit(call, signals);
+}
+
+long submit(const SystemCall& call, SignalHold& signals) {
   const bool gets = call.number == SYS_semget || call.number == SYS_msgget || call.number == SYS_shmget;
   if (gets) review_key(call.arguments[0], signals);
   Seat* seat = take_seat(Need::Essential);
   if (seat == nullptr) return -ENOMEM;
-  if (exceeds_lock_limit(call, signals)) return -ENOMEM;
   OwnMemory memory;
   programs::Marshal marshal(call, seat->limits, memory, seat->slot->frame, seat->slot->data());
   if (const long error = marshal.pack(); error != 0) return error;

@@ -12,6 +12,9 @@ long perform(const programs::SystemCall& call);
 // The same, for a caller that has something to do before any handler runs.
 long perform_blocked(const programs::SystemCall& call, SignalHold& signals);
 
+// The same, without the check of RLIMIT_MEMLOCK.
+long submit(const programs::SystemCall& call, SignalHold& signals);
+
 // The same, in a thread whose signals the tracer has blocked. No handler runs until the tracer unblocks them.
 long perform_for_tracer(Visit& visit);
 

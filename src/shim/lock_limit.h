@@ -1,12 +1,14 @@
 #pragma once
 
+#include <optional>
+
 #include "programs/marshal.h"
 #include "shim/signal_hold.h"
 
 namespace keyspan::shim {
 
-// Whether this is a SHM_LOCK that would take its user's locked segments past RLIMIT_MEMLOCK. No home knows
-// the sum. The caller can be trusted with it, because the flag holds no memory on any machine.
-bool exceeds_lock_limit(const programs::SystemCall& call, SignalHold& signals);
+// Makes a SHM_LOCK to which RLIMIT_MEMLOCK applies; nothing for any other call. No home knows the sum of a
+// user's locked segments. The caller can be trusted with it, because the flag holds no memory on any machine.
+std::optional<long> lock_within_limit(const programs::SystemCall& call, SignalHold& signals);
 
 }  // namespace keyspan::shim

@@ -10,6 +10,7 @@
 
 #include "shim/agent.h"
 #include "shim/exchange.h"
+#include "shim/groups.h"
 #include "shim/own_memory.h"
 
 namespace keyspan::shim {
@@ -64,6 +65,12 @@ long send_signal(pid_t pid, int signal) {
     if (signal != 0) warn("this program's parent is outside the cluster, and cannot be sent a signal");
     return signal == 0 ? 0 : -EPERM;
   }
+  if (is_own_outside(Circle::Group, -static_cast<uint32_t>(pid))) return send_signal(0, signal);
+  if (is_outside_id(pid) || is_outside_id(-static_cast<uint32_t>(pid))) {
+    if (signal == 0 && (is_own_outside(Circle::Group, pid) || is_own_outside(Circle::Session, pid))) return 0;
+    warn("kill is refused: a group that began outside Keyspan can be signalled only as a whole, by a member");
+    return -EPERM;
+  }
   if (pid == -1 && signal != 0) {
     warn("kill(-1) is refused: it would reach only this node's processes");
     return -EPERM;
@@ -83,12 +90,6 @@ long queue_signal(pid_t pid, int signal, const siginfo_t* info) {
   if (copy.si_code != SI_QUEUE) return -EPERM;
   const auto value = reinterpret_cast<int64_t>(copy.si_value.sival_ptr);
   return tell_agent({.op = Op::Sigqueue, .id = pid, .number = signal, .value = value});
-}
-
-// Programs take ESRCH to mean that a process is dead. POSIX has EPERM for one in another session.
-long group_or_session(long call, pid_t pid) {
-  const long result = marked(call, pid);
-  return result == -ESRCH && pid > 0 && send_signal(pid, 0) != -ESRCH ? -EPERM : result;
 }
 
 pid_t parent() {
@@ -147,10 +148,6 @@ KS_EXPORT int kill(pid_t pid, int signal) noexcept { return to_libc(send_signal(
 KS_EXPORT int killpg(pid_t group, int signal) noexcept {
   return to_libc(group < 0 ? -EINVAL : send_signal(-group, signal));
 }
-
-KS_EXPORT pid_t getpgid(pid_t pid) noexcept { return to_libc(group_or_session(SYS_getpgid, pid)); }
-
-KS_EXPORT pid_t getsid(pid_t pid) noexcept { return to_libc(group_or_session(SYS_getsid, pid)); }
 
 KS_EXPORT pid_t getppid() noexcept { return parent(); }
 

@@ -15,7 +15,6 @@ inline constexpr pid_t kOutsideParent = 1 << 22;
 pid_t parent();
 long send_signal(pid_t pid, int signal);
 long queue_signal(pid_t pid, int signal, const siginfo_t* info);
-long group_or_session(long call, pid_t pid);  // getpgid or getsid
 long unshare_from_others(int flags);
 
 // Of clone or clone3; 0 for any other call.

@@ -7,6 +7,7 @@
 #include "shim/forks.h"
 #include "shim/devices.h"
 #include "shim/futexes.h"
+#include "shim/groups.h"
 #include "shim/kernel.h"
 #include "shim/next.h"
 #include "shim/process.h"
@@ -37,18 +38,16 @@ T* pointer(long word) {
     case SYS_rt_sigqueueinfo:
       result = queue_signal(a, b, pointer<siginfo_t>(c));
       return true;
-    case SYS_getpgid:
-    case SYS_getsid:
-      result = group_or_session(call.number, a);
-      return true;
     case SYS_getppid:
       result = parent();
       return true;
     case SYS_wait4:
-    case SYS_waitid:
-      result = raw(call.number, a, b, c, d, e);
+    case SYS_waitid: {
+      const programs::SystemCall wait = wait_for_kernel(call);
+      result = raw(call.number, wait.arguments[0], wait.arguments[1], c, d, e);
       settle_wait(call, result);
       return true;
+    }
     case SYS_unshare:
       result = unshare_from_others(a);
       return true;
@@ -73,6 +72,10 @@ T* pointer(long word) {
     }
     default:
       if (const std::optional<long> made = stat_call(call)) {
+        result = *made;
+        return true;
+      }
+      if (const std::optional<long> made = group_call(call)) {
         result = *made;
         return true;
       }

@@ -13,6 +13,7 @@
 #include "shim/forks.h"
 #include "shim/ftok.h"
 #include "shim/futexes.h"
+#include "shim/groups.h"
 #include "shim/process.h"
 #include "shim/segment.h"
 #include "shim/segment_door.h"
@@ -47,15 +48,13 @@ std::optional<long> before(Visit& visit) {
     return stat_for_ftok(reinterpret_cast<const char*>(path), *reinterpret_cast<struct stat*>(file));
   }
   if (const std::optional<long> result = stat_call(call)) return result;
+  if (const std::optional<long> result = group_call(call)) return result;
   if (maps_second_shim(call)) return -EPERM;
   switch (call.number) {
     case SYS_kill:
       return send_signal(a, b);
     case SYS_rt_sigqueueinfo:
       return queue_signal(a, b, reinterpret_cast<const siginfo_t*>(c));
-    case SYS_getpgid:
-    case SYS_getsid:
-      return group_or_session(call.number, a);
     case SYS_unshare:
       return unshare_from_others(a);
     case SYS_execve:

@@ -5,6 +5,7 @@
 
 #include <cstdio>
 
+#include "shim/groups.h"
 #include "shim/kernel.h"
 #include "shim/next.h"
 #include "shim/process.h"
@@ -20,6 +21,7 @@ KS_NEXT(pclose, int(FILE*))
 pid_t wait_and_settle(pid_t pid, int* status, int options, rusage* usage) {
   int own_status = 0;
   if (status == nullptr) status = &own_status;
+  pid = wait_for_kernel({SYS_wait4, {pid}}).arguments[0];
   const pid_t child = next_wait4.get()(pid, status, options, usage);
   if (child > 0) settle(child, WIFSTOPPED(*status));
   return child;
@@ -44,6 +46,7 @@ KS_EXPORT pid_t wait(int* status) { return wait_and_settle(-1, status, 0, nullpt
 KS_EXPORT int waitid(idtype_t type, id_t id, siginfo_t* info, int options) {
   siginfo_t own_info{};
   if (info == nullptr) info = &own_info;
+  id = wait_for_kernel({SYS_waitid, {type, id}}).arguments[1];
   const int result = next_waitid.get()(type, id, info, options);
   if (result == 0 && info->si_pid != 0) settle(info->si_pid, info->si_code == CLD_STOPPED);
   return result;

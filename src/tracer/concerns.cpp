@@ -2,10 +2,12 @@
 
 #include <linux/futex.h>
 #include <linux/sched.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 
 #include "shim/forks.h"
 #include "shim/futexes.h"
+#include "shim/groups.h"
 #include "shim/segment.h"
 #include "shim/segment_locks.h"
 #include "tracer/process.h"
@@ -77,9 +79,16 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
     case SYS_statx:
       return {.before = true};
     case SYS_kill:
+      return {.before = static_cast<pid_t>(call.arguments[0]) != 0};
+    case SYS_setpgid:
+      return {.before = shim::is_outside_id(call.arguments[1])};
+    case SYS_ioctl: {
+      const uint32_t request = call.arguments[1];
+      return {.before = request == TIOCGPGRP || request == TIOCSPGRP || request == TIOCGSID};
+    }
+    case SYS_getpgrp:
     case SYS_getpgid:
     case SYS_getsid:
-      return {.before = static_cast<pid_t>(call.arguments[0]) != 0};
     case SYS_rt_sigqueueinfo:
     case SYS_unshare:
     case shim::kSetRobustCall:

@@ -3,12 +3,14 @@
 #include <asm/prctl.h>
 #include <linux/futex.h>
 #include <linux/sched.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 
 #include <algorithm>
 
 #include "shim/foreign_code.h"
 #include "shim/futexes.h"
+#include "shim/groups.h"
 #include "shim/segment.h"
 #include "shim/segment_locks.h"
 #include "warden/entry_protocol.h"
@@ -44,6 +46,7 @@ constexpr Route kFromAnywhere[] = {
     {shim::kSetRobustCall},
     {shim::kInspectCall},
     {shim::kFollowCall},
+    {shim::kOutsideIdCall},
 };
 
 constexpr Route kFromExecutables[] = {
@@ -53,6 +56,11 @@ constexpr Route kFromExecutables[] = {
     {SYS_waitid},
     {SYS_getpgid},
     {SYS_getsid},
+    {SYS_getpgrp},
+    {SYS_setpgid, {{1, shim::kOutsideIdMask, shim::kFirstOutsideId}}},
+    {SYS_ioctl, {{1, kAll, TIOCGPGRP}}},
+    {SYS_ioctl, {{1, kAll, TIOCSPGRP}}},
+    {SYS_ioctl, {{1, kAll, TIOCGSID}}},
     {SYS_fork},
     {SYS_clone, {{0, CLONE_VM, 0}}},
     {SYS_clone, {{0, CLONE_CHILD_CLEARTID, CLONE_CHILD_CLEARTID}}},

@@ -12,6 +12,7 @@
 
 #include "os/ptrace.h"
 #include "shim/process.h"
+#include "tracer/groups.h"
 #include "tracer/own_libc.h"
 #include "tracer/routes.h"
 #include "warden/entry_protocol.h"
@@ -101,6 +102,7 @@ std::optional<long> Tracee::on_notification(const SystemCall& call, uint64_t add
   ptrace(PTRACE_INTERRUPT, thread_, 0, 0);
   // With that stop pending, a read or a wait finishes at once or comes back without effect.
   const bool may_try = !concern.before && stack_ != 0 && !space_->next_step(false) &&
+                       shim::awaited_outside_group(call) == 0 &&
                        (call.number == SYS_read || call.number == SYS_wait4 || call.number == SYS_waitid);
   held_ = may_try ? Held::Tried : Held::Refused;
   return may_try ? std::nullopt : std::optional(os::kRestartAlways);
@@ -161,10 +163,14 @@ void Tracee::on_entry() {
       return set(with_call(at_entry, *step));
     }
   }
+  if (const pid_t group = shim::awaited_outside_group(call_);
+      group != 0 && group == outside_id(thread_, shim::Circle::Group, 0))
+    set(with_call(at_entry, shim::awaiting_own_group(call_)));
   serve(concern);
 }
 
 void Tracee::on_exit(long result) {
+  if (shim::awaited_outside_group(call_) != 0 && !before_step_) set(with_call(registers(), call_));
   if (before_step_) {
     user_regs_struct again = with_result(*before_step_, call_.number);
     again.rip -= kInstructionSize;

@@ -21,6 +21,7 @@
 #include "shim/foreign_code.h"
 #include "tracer/concerns.h"
 #include "tracer/executable.h"
+#include "tracer/groups.h"
 #include "tracer/inspector.h"
 #include "tracer/plugins.h"
 #include "tracer/routes.h"
@@ -116,6 +117,8 @@ void Tracer::on_notification() {
     answer(notice, std::nullopt);
   } else if (data.nr == shim::kInspectCall) {
     inspect(notice);
+  } else if (data.nr == shim::kOutsideIdCall) {
+    answer(notice, outside_id(thread, static_cast<shim::Circle>(data.args[0]), data.args[1]));
   } else if (data.nr == shim::kFollowCall) {
     answer(notice, follow(thread, data.args[0]));
   } else {

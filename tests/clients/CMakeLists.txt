@@ -86,4 +86,13 @@ foreach(name hider other-libc other-libc-O0 other-libc-O2 other-libc-Os)
     LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 endforeach()
 
+foreach(name grouper grouper-static)
+  add_executable(${name} grouper.c)
+  target_compile_definitions(${name} PRIVATE _GNU_SOURCE)
+  target_compile_options(${name} PRIVATE -fno-sanitize=all)
+  target_link_options(${name} PRIVATE -fno-sanitize=all)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+endforeach()
+target_link_options(grouper-static PRIVATE -static)
+
 keyspan_pytests(clients)

@@ -161,12 +161,38 @@ class TestSsh:
             ssh {SSH} -o IdentitiesOnly=yes -i narrow localhost echo anything""", user=True)
         assert done.stdout == "only this\n"
 
-    def test_a_static_shell_lands_in_keyspan(self, guest):
+    @pytest.fixture(scope="class")
+    def rescue(self, guest):
+        """An account with a static shell."""
         # A dynamic program would enter by itself, so this one is static too.
         guest.write("/usr/local/bin/inliner", (BIN.parent / "tests/clients/inliner-static").read_bytes())
         guest.sh("""chmod 755 /usr/local/bin/inliner; ln -s /bin/busybox /usr/local/bin/ash
             useradd --create-home --shell /usr/local/bin/ash --password '*' rescue
             install -D --owner rescue --mode 600 ~/.ssh/authorized_keys ~rescue/.ssh/authorized_keys""")
+
+    def test_a_static_shell_under_another_sshd_is_told(self, guest, rescue):
+        guest.sh("/usr/sbin/sshd -p 2222 -o UsePAM=no -o PidFile=/run/other-sshd.pid")
+        eventually(lambda: guest.sh(f"ssh {SSH} -p 2222 root@localhost true", check=False).returncode == 0)
+
+        def warnings(port, account="rescue"):
+            done = guest.sh(f"ssh {SSH} -p {port} {account}@localhost 'echo in $KEYSPAN_SSHD; exit 7'", check=False, user=account == "geo")
+            assert (done.stdout, done.returncode) == ("in\n", 7)
+            return ["this session is outside Keyspan" in line for line in done.stderr.splitlines()]
+
+        assert [warnings(2222), warnings(22), warnings(2222, "geo"), warnings(2222, "root")] == [[True], [], [], []]
+        guest.sh(f"""
+            scp {SSH} -P 2222 /bin/busybox rescue@localhost:copy1; scp {SSH} -P 2222 -O /bin/busybox rescue@localhost:copy2
+            for copy in ~rescue/copy{{1,2}}; do cmp /bin/busybox $copy; done""")
+        guest.sh("echo 'echo >ran' >~rescue/.ssh/rc")
+        assert [warnings(2222), warnings(22)] == [[True], []]
+        guest.sh("rm ~rescue/ran ~rescue/.ssh/rc; kill $(cat /run/other-sshd.pid)")
+
+    def test_x11_forwarding_gets_its_cookie(self, guest):
+        script = f"""export DISPLAY=:9; xauth -q add :9 . {"ab" * 16} 2>/dev/null
+            ssh {SSH} -Y localhost 'xauth list $DISPLAY'"""
+        assert re.search(r"/unix:10 +MIT-MAGIC-COOKIE-1 +[0-9a-f]{32}", guest.sh(script, user=True).stdout)
+
+    def test_a_static_shell_lands_in_keyspan(self, guest, rescue):
         make_set = f"ssh {SSH} rescue@localhost 'echo value | /usr/local/bin/inliner {0x5151}; exit 7'"
         done = guest.sh(make_set, check=False)
         assert (done.stdout, done.returncode, done.stderr) == ("0\n", 7, "")
@@ -262,4 +288,4 @@ def test_upgrading_and_removing(guest):
     assert sees(guest.sh("keyspan run -- ipcs").stdout) == {"cluster"}
     guest.sh("systemctl start ssh; dpkg --purge keyspan")
     assert "keyspan" not in guest.sh("cat /proc/$(systemctl show --value -p MainPID ssh)/maps").stdout
-    assert guest.sh("find /etc /usr/bin /usr/sbin /usr/lib /usr/share /var/lib -maxdepth 4 -name '*keyspan*'").stdout == ""
+    assert guest.sh("find /etc /usr/bin /usr/sbin /usr/lib /usr/share /var/lib -maxdepth 4 -name '*keyspan*' -o -name sshrc").stdout == ""

@@ -1,4 +1,3 @@
-#include <elf.h>
 #include <fmt/format.h>
 #include <pwd.h>
 #include <sched.h>
@@ -8,7 +7,6 @@
 #include <sys/timex.h>
 
 #include <cmath>
-#include <cstring>
 #include <fstream>
 #include <future>
 #include <set>
@@ -39,20 +37,6 @@ void check_setuid() {
   }
 }
 
-bool is_static_program(const std::string& path) {
-  std::ifstream file(path, std::ios::binary);
-  Elf64_Ehdr header{};
-  if (!file.read(reinterpret_cast<char*>(&header), sizeof header) ||
-      memcmp(header.e_ident, ELFMAG, SELFMAG) != 0)
-    return false;
-  file.seekg(static_cast<std::streamoff>(header.e_phoff));
-  Elf64_Phdr part{};
-  for (int i = 0; i < header.e_phnum && file.read(reinterpret_cast<char*>(&part), sizeof part); ++i) {
-    if (part.p_type == PT_INTERP) return false;
-  }
-  return true;
-}
-
 bool sshd_has_its_library() {
   pid_t sshd = 0;
   std::ifstream("/run/sshd.pid") >> sshd;
@@ -66,7 +50,7 @@ void check_login_shells() {
     if (account->pw_uid != 0) shells.insert(account->pw_shell);
   }
   while (const char* shell = getusershell()) shells.insert(shell);
-  std::erase_if(shells, std::not_fn(is_static_program));
+  std::erase_if(shells, std::not_fn(cli::is_static_program));
   if (!shells.empty() && !sshd_has_its_library()) {
     throw Warning(
         fmt::format("an ssh session whose shell is {} stays outside Keyspan and gets this machine's own "

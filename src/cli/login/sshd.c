@@ -1,7 +1,10 @@
 // Preloaded into sshd (packaging/ssh.service.conf). A statically linked shell would not load hook.c, so a
 // session that is to have that hook starts through `keyspan login` at once. Every other execve is left alone.
 
+#include <dlfcn.h>
 #include <err.h>
+#include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -23,4 +26,11 @@ int execve(const char* program, char* const* arguments, char* const* environment
     break;
   }
   return (int)syscall(SYS_execve, program, arguments, environment);
+}
+
+// By this sshd starts a session's rc script, which would otherwise warn of a static shell. The session's own
+// environment is another array, and does not get the variable.
+FILE* popen(const char* command, const char* mode) {
+  setenv("KEYSPAN_SSHD", "1", 1);
+  return ((FILE * (*)(const char*, const char*)) dlsym(RTLD_NEXT, "popen"))(command, mode);
 }

@@ -152,6 +152,28 @@ CASE(segments, locks_add_up_to_the_limit) {
   EQ(join(SPAWN(1, lock_within_eight_pages(five, four, three))), 0);
 }
 
+static int lock_at_the_signal(int gate, int segment) {
+  OK(setrlimit(RLIMIT_MEMLOCK, &(struct rlimit){8 * PAGE, 8 * PAGE}) ?: setuid(kCarol));
+  OK(dup2(OK(memfd_create("messages", 0)), STDERR_FILENO));
+  OK(SEMOP(gate, {0, -1}));
+  OK(SEMOP(gate, {0, 0}));
+  return shmctl(segment, SHM_LOCK, NULL) == 0 ? 0 : errno;
+}
+
+CASE(segments, one_of_two_locks_at_once_passes_the_limit) {
+  int gate = OK(AS(0, kCarol, semget(IPC_PRIVATE, 1, 0600)));
+  int segments[] = {segment_of_carol(5 * PAGE), segment_of_carol(5 * PAGE)};
+  for (int round = 0; round < 10; round++) {
+    OK(AT(0, shmctl(segments[0], SHM_UNLOCK, NULL) ?: shmctl(segments[1], SHM_UNLOCK, NULL) ?: set_value(gate, 0, 2)));
+    Task tasks[] = {SPAWN(1, lock_at_the_signal(gate, segments[0])), SPAWN(2, lock_at_the_signal(gate, segments[1]))};
+    long errors[] = {join(tasks[0]), join(tasks[1])};
+    EQ(errors[0] + errors[1], ENOMEM);
+    for (int i = 0; i < 2; i++)
+      EQ(AT(0, stat_segment(segments[i]).shm_perm.mode & SHM_LOCKED), errors[i] == 0 ? SHM_LOCKED : 0);
+  }
+  OK(AT(0, semctl(gate, 0, IPC_RMID)));
+}
+
 // Returns whether kill found the process, or said why it could not look.
 static bool probe_without_descriptors(pid_t pid) {
   int messages = OK(memfd_create("messages", 0));

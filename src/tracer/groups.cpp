@@ -1,0 +1,43 @@
+#include "tracer/groups.h"
+
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdio>
+#include <fstream>
+
+#include "os/proc.h"
+
+namespace keyspan::tracer {
+namespace {
+
+// Machines that were made from one image give their jobs the same pids.
+uint32_t offset_of_machine() {
+  uint32_t offset = 0;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> std::hex >> offset;
+  return offset;
+}
+
+// Of the thread's terminal.
+pid_t foreground_group(pid_t thread) {
+  const std::string line = os::read_proc(thread, "stat");
+  pid_t group = -1;
+  sscanf(line.c_str() + (line.rfind(')') + 1), "%*s %*s %*s %*s %*s %d", &group);  // NOLINT(cert-err34-c)
+  return group;
+}
+
+}  // namespace
+
+long outside_id(pid_t thread, shim::Circle circle, pid_t pid) {
+  const pid_t subject =
+      pid == 0 ? thread : ioctl(os::open_proc(thread, "ns/pid").get(), os::kPidFromNamespace, pid);
+  if (subject <= 0) return -ESRCH;
+  const pid_t id = circle == shim::Circle::Group     ? getpgid(subject)
+                   : circle == shim::Circle::Session ? getsid(subject)
+                                                     : foreground_group(subject);
+  if (id < 0) return -ESRCH;
+  static const uint32_t offset = offset_of_machine();
+  return shim::kFirstOutsideId + (offset + id) % shim::kOutsideIds;
+}
+
+}  // namespace keyspan::tracer

@@ -1,0 +1,81 @@
+"""The process group and the session that `keyspan run` was started in."""
+
+import os
+import pty
+import re
+import select
+import shlex
+
+import pytest
+from localcluster import BIN, run_checked
+
+DYNAMIC, STATIC = (BIN.parent / "tests/clients" / name for name in ["grouper", "grouper-static"])
+both_ways = pytest.mark.parametrize("program", [DYNAMIC, STATIC], ids=["dynamic", "static"])
+
+
+def on_node(cluster, *command):
+    return shlex.join(cluster.command(0, command))
+
+
+@pytest.fixture
+def converse():
+    """Types into a shell with job control, outside Keyspan, and waits for a pattern."""
+    shell, terminal = pty.fork()
+    if shell == 0:
+        os.execvp("env", ["env", "PS1=$ ", "HISTFILE=", "TERM=dumb", "bash", "--norc", "-i"])
+
+    def say(keys, pattern):
+        os.write(terminal, keys.encode())
+        seen = ""
+        while not (found := re.search(pattern, seen)):
+            assert select.select([terminal], [], [], 60)[0], seen
+            seen += os.read(terminal, 4096).decode()
+        return found
+
+    yield say
+    os.close(terminal)
+    os.waitpid(shell, 0)
+
+
+@both_ways
+@pytest.mark.parametrize("action", ["key", "signal"])
+def test_the_group_works_as_on_linux(cluster, program, action):
+    run_checked(["unshare", "--ipc", program, action], start_new_session=True)
+    done = cluster.run(0, [program, action], start_new_session=True, check=False)
+    assert (done.returncode, done.stderr) == (0, ""), done.stdout
+
+
+def test_each_group_has_one_id_of_its_own(cluster):
+    def ids(**options):
+        return set(cluster.run(0, ["sh", "-ec", f"{DYNAMIC}; {STATIC}"], **options).stdout.splitlines())
+
+    (first,), (again,), (apart,) = ids(), ids(), ids(process_group=0)
+    assert first == again
+    assert [one == other for one, other in zip(first.split(), apart.split())] == [False, True]
+
+
+@both_ways
+def test_a_signal_for_another_such_group_is_refused(cluster, program):
+    group = cluster.run(0, [program], start_new_session=True).stdout.split()[0]
+    done = cluster.run(1, [program, "killpg", group], start_new_session=True, check=False)
+    assert "Operation not permitted" in done.stdout and "kill is refused" in done.stderr
+
+
+@both_ways
+def test_the_terminal_names_its_foreground(cluster, converse, program):
+    for command, rest in [("foreground", ""), ("background", "& wait $!")]:
+        line = f"{on_node(cluster, program, command)} {rest}; echo status $?\n"
+        assert converse(line, r"status (\d+)")[1] == "0"
+
+
+# As it ends, a shell cannot give the terminal back to the outside group. Only dash minds.
+@pytest.mark.parametrize("shell, farewell", [("bash --norc", "status 5"), ("dash", "(?s)Cannot set tty.*status 2")])
+def test_an_interactive_shell_has_job_control(cluster, converse, shell, farewell):
+    converse(on_node(cluster, "env", "PS1=inner> ", *shell.split(), "-i") + "; echo status $?\n", r"\ninner> ")
+    converse("sh -c 'echo up $((1 + 1)); exec cat'\n", "up 2")
+    converse("\x1a", r"(?s)Stopped.*inner> ")
+    converse("fg\n", "exec cat")
+    converse("typed\n", r"(?s)typed.*typed")
+    converse("\x03", "inner> ")
+    converse("echo status $?\n", "status 130")
+    converse("exit 5\n", farewell)
