@@ -44,7 +44,7 @@ argument, and both are restored after root is given up.
 
 A process cannot move itself into a pid namespace, so the runner stays outside as the program's parent.
 
-- The kernel gives the program 0 for getppid() and getpgrp(). The shim replaces the first.
+- The kernel gives the program 0 for getppid() and getpgrp(). The shim replaces both.
 - A signal for the whole process group came twice, until the witness in [tracing-static-programs.md](tracing-static-programs.md).
 - SIGSTOP sent to the runner alone does not reach the program.
 - The runner holds the program's pipes until its end is committed, so a program that closes its output early gives

@@ -57,13 +57,31 @@ inline `fork`. Refusing it would have broken programs that work. Instead the nod
 and each new one is compared once with each space.
 
 **`SHM_LOCK`.** A sum for each user across shards would need the census that creation uses. The flag holds no memory, so
-nothing is lost by trusting the shim with the sum. Two locks at once can both pass.
+nothing is lost by trusting the shim with the sum. Two locks at once could both pass, so the shim now counts again after
+it has set the flag. If the sum is too high it clears the flag, waits a random time and starts over. Failing at once would often
+fail both, where Linux fails one. The loser's flag shows for a moment, and its message says so.
 
 **Libraries of static programs.** Tracing every call of a static program from its first `dlopen` would give the right key,
 but old ones load libraries for `getpwuid` and host names, and would all slow down. So it is a message, and not for glibc's.
 
-**`getpgrp` of 0.** A made-up id would have to match `tcgetpgrp` and the raw `ioctl`, or shells stop themselves. It was left,
-and the page says how to get a real one.
+**`getpgrp` of 0.** As a key that is `IPC_PRIVATE`. A made-up id has to match `tcgetpgrp` and the raw `ioctl`, or shells stop
+themselves, so all of them are translated (`shim/groups.cpp`). Only the last of these ids was built:
+
+| Id | Verdict |
+|---|---|
+| A constant, as for `getppid` | Every job would have one key, and a shell in the background would believe that it had the terminal. |
+| The pid of the run's first process | bash would take itself for a leader, make no group, and fail to take the terminal back. |
+| One from a range of 2²⁹, by the machine's own id for the group plus an offset from its boot id | The tracer works it out with no state. Two runs from one script agree, as on Linux. Two machines collide once in 2²⁹. |
+
+A static program's wait cannot be made in the shim, where signals are blocked. The tracer changes its argument to 0 on the way
+in, and puts it back on the way out.
+
+The test then found an older fault: 16 of 594 runs died of a signal that nobody had sent. Two `killpg` calls in quick succession
+left one pending signal at the witness and two at `keyspan run`, which took the second for its own and passed it on. It now
+notes whether the next is already pending when the witness answers.
+
+**`/proc/PID` of another node's process.** It was labelled Outside, since it changes no System V result. But the pid comes from
+`GETPID`, and a program that takes the holder for dead breaks a lock with no word. It is Silent, and labelled so.
 
 ## What held
 Each of these passed when first tried:
@@ -88,8 +106,7 @@ first round.
 Not judged: raising `msg_qbytes` above `msgmnb`, because root had no `CAP_SYS_RESOURCE` on the test machine.
 
 ## What remains
-- Some answers are outside System V, but a program could build on them: `getpgrp` is 0, `getppid` is the same for every
-  job, and `/proc` shows no other node's processes.
 - A `FUTEX_WAKE` from a hidden `syscall` instruction. [A later entry](hidden-calls.md) says why, and covers the hidden split and
   the robust mutex of an unknown libc.
-- A static shell under an sshd that lacks Keyspan's library. No code of Keyspan's runs there that could say so.
+- `getppid` is the same for every job, and `/proc` shows no other node's processes.
+- A static shell under an sshd that lacks Keyspan's library and [finds no rc script](ssh-logins.md).

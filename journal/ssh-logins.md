@@ -58,6 +58,23 @@ script. It restarts sshd only if `sshd -t` passes.
 The test logs in with busybox's shell, in a machine made of namespaces, and runs a static program. That makes its set in
 the cluster, and gets an error and the warning once the agent is stopped.
 
+## An sshd without the library
+
+One that `ssh.service` did not start lacks it, and a static shell's session had the machine's objects with no word.
+Only what sshd does for every session, however it was started, can help.
+
+| Option | Verdict |
+|---|---|
+| A PAM module that redirects sshd's `execve` | It would enter, and could replace the drop-in. But it would have to rewrite sshd's table of imports, and does nothing with `UsePAM no`, which is sshd's own default. Not built. |
+| `Banner` in the `Match` block | It cannot depend on the shell. Not built. |
+| **The rc script** | sshd runs `~/.ssh/rc` or `/etc/ssh/sshrc` by `/bin/sh`, with the session's environment and standard error. So the hook is loaded there, and `keyspan login` looks at the account's shell. Chosen. |
+
+The script is a child of the session, so it can only warn, and the library stays. The check is not in the script, because
+a site's or a user's own script takes its place. The library marks the script's environment, since sshd's memory map cannot
+be read from there. Keyspan's script must store the X11 cookie, which sshd leaves to any script that exists.
+
+The test starts a second sshd with `UsePAM no`.
+
 ## What remains
 
-An sshd that `ssh.service` did not start lacks the library, unless the site preloads it. `keyspan doctor` warns of that.
+Such an sshd finds no script under `ChrootDirectory`, or if the link was deleted. `keyspan doctor` warns of the missing library.

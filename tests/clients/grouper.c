@@ -1,4 +1,5 @@
-// Uses the process group and the session that it was started in. Prints both, after checks that hold on Linux.
+// Uses the process group and the session that it was started in. Prints both, after checks that hold on
+// Linux.
 
 #include <errno.h>
 #include <signal.h>
@@ -17,7 +18,7 @@
 static pid_t sleeping_child(void) {
   const pid_t child = fork();
   CHECK(child >= 0);
-  while (child == 0) pause();
+  if (child == 0) _exit(pause());
   return child;
 }
 
@@ -48,6 +49,17 @@ static void signal_and_wait(pid_t group) {
   CHECK(kill(other, SIGTERM) == 0 && waitpid(other, &status, 0) == other && WTERMSIG(status) == SIGTERM);
 }
 
+// Each signal comes before killpg returns, and no second copy comes later.
+static void signal_often(pid_t group) {
+  sigset_t only;
+  CHECK(sigemptyset(&only) == 0 && sigaddset(&only, SIGUSR1) == 0 &&
+        sigprocmask(SIG_BLOCK, &only, NULL) == 0);
+  for (int burst = 0; burst < 200; burst++) {
+    for (int i = 0; i < 10; i++) CHECK(killpg(group, SIGUSR1) == 0 && sigwaitinfo(&only, NULL) == SIGUSR1);
+    CHECK(sigtimedwait(&only, NULL, &(struct timespec){0, 2000000}) == -1);
+  }
+}
+
 static void use_terminal(pid_t group) {
   pid_t foreground = 0;
   CHECK(ioctl(0, TIOCGPGRP, &foreground) == 0 && foreground == group);
@@ -62,6 +74,7 @@ int main(int argc, char** argv) {
   CHECK(getsid(0) == getpid() || (setpgid(0, group) == 0 && getpgrp() == group));
   if (!strcmp(action, "key")) use_as_key(group);
   if (!strcmp(action, "signal")) signal_and_wait(group);
+  if (!strcmp(action, "often")) signal_often(group);
   if (!strcmp(action, "foreground")) use_terminal(group);
   if (!strcmp(action, "background")) CHECK(tcgetpgrp(0) > 0 && tcgetpgrp(0) != group);
   if (!strcmp(action, "killpg")) CHECK(killpg(atoi(argv[2]), SIGTERM) == 0);

@@ -38,7 +38,7 @@ def converse():
 
 
 @both_ways
-@pytest.mark.parametrize("action", ["key", "signal"])
+@pytest.mark.parametrize("action", ["key", "signal", "often"])
 def test_the_group_works_as_on_linux(cluster, program, action):
     run_checked(["unshare", "--ipc", program, action], start_new_session=True)
     done = cluster.run(0, [program, action], start_new_session=True, check=False)

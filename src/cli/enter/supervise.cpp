@@ -21,18 +21,37 @@ namespace {
 constexpr int kWitnessPatienceMs = 100;
 constexpr std::chrono::seconds kExitPatience{2};
 
+using Merged = std::array<bool, NSIG>;
+
 bool stops(int signal) { return signal == SIGTSTP || signal == SIGTTIN || signal == SIGTTOU; }
 
 // The kernel signals a group's newest members first, so the witness has its copy by the time that we do.
-bool program_has_it_too(const siginfo_t& info, pid_t program, const Helper& witness) {
-  if (info.si_code != SI_USER && info.si_code != SI_KERNEL) return false;
-  bool for_group = false;
-  send(witness.socket.get(), &info.si_signo, sizeof info.si_signo, MSG_NOSIGNAL);
+bool take_from_witness(int signal, const Helper& witness) {
+  bool had_it = false;
+  send(witness.socket.get(), &signal, sizeof signal, MSG_NOSIGNAL);
   // SIGSTOP for the group, then SIGCONT for us alone, leaves it stopped.
   if (pollfd answer{witness.socket.get(), POLLIN}; poll(&answer, 1, kWitnessPatienceMs) == 0)
     sigqueue(witness.pid, SIGCONT, {});
-  return recv(witness.socket.get(), &for_group, sizeof for_group, 0) > 0 && for_group &&
-         getpgid(program) == getpgrp();
+  return recv(witness.socket.get(), &had_it, sizeof had_it, 0) > 0 && had_it;
+}
+
+bool is_pending(int signal) {
+  setpgid(INT32_MAX, 0);  // fails, but first waits for a sender that is part of the way through the group
+  sigset_t pending;
+  sigpending(&pending);
+  return sigismember(&pending, signal) == 1;
+}
+
+// Ordinary signals do not queue, so the witness's one copy may also stand for our next. `merged` notes those.
+bool program_has_it_too(const siginfo_t& info, pid_t program, const Helper& witness, Merged& merged) {
+  const int signal = info.si_signo;
+  const bool was_merged = std::exchange(merged.at(signal), false);
+  if (info.si_code != SI_USER && info.si_code != SI_KERNEL) return false;
+  const bool witnessed = take_from_witness(signal, witness);
+  // A pending stop or SIGCONT can be cancelled, and would leave its note behind.
+  merged.at(signal) =
+      witnessed && signal <= SIGSYS && !stops(signal) && signal != SIGCONT && is_pending(signal);
+  return (witnessed || was_merged) && getpgid(program) == getpgrp();
 }
 
 // Takes the signal's default action.
@@ -53,13 +72,14 @@ int relay_until_end(pid_t program, const Helper& witness) {
   // on.
   int asked_to_stop = 0;
   bool stopped = false;
+  Merged merged{};
   for (;;) {
     siginfo_t info{};
     const int signal = sigwaitinfo(&all, &info);
     if (signal < 0) continue;
     if (stops(signal)) asked_to_stop = signal;
     if (signal == SIGCONT) asked_to_stop = 0;
-    if (signal != SIGCHLD && !program_has_it_too(info, program, witness)) {
+    if (signal != SIGCHLD && !program_has_it_too(info, program, witness, merged)) {
       if (info.si_code == SI_QUEUE) {
         sigqueue(program, signal, info.si_value);
       } else {
