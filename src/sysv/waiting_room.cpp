@@ -33,11 +33,12 @@ void WaitingRoom::update(const Origin& from, const Update& update, const Turn& t
     case Update::Verb::Resume:
       if (asked.stage != Stage::Paused) return;
       asked.stage = Stage::Asleep;
-      return on_return(turn);
+      on_return(turn);
+      return end_if_interrupted(ticket, turn);
     case Update::Verb::Withdraw:
       KS_PROBE("sysv: a dead or stopped sleeper is withdrawn");
       asked.call.interrupted = EINTR;
-      if (set_back(asked, Stage::Paused)) return on_lapse(turn);
+      if (set_back(asked, Stage::Gone)) return on_lapse(turn);
       return end_if_interrupted(ticket, turn);
     case Update::Verb::Late:
       return;
@@ -55,7 +56,11 @@ void WaitingRoom::set_standing(const Origin& origin, Standing standing, const Tu
     affected.push_back(at->second);
   }
   if (affected.empty()) return;
-  if (standing == Standing::Trusted) return on_return(turn);
+  if (standing == Standing::Trusted) {
+    on_return(turn);
+    for (Ticket ticket : affected) end_if_interrupted(ticket, turn);
+    return;
+  }
 
   bool lapsed = false;
   for (Ticket ticket : affected) {
@@ -63,7 +68,7 @@ void WaitingRoom::set_standing(const Origin& origin, Standing standing, const Tu
     if (standing == Standing::Expelled) {
       if (silent.has_offer() && silent.offer.firm) KS_PROBE("sysv: a firm offer outlives its node");
       silent.call.interrupted = EINTR;
-      lapsed |= set_back(silent, Stage::Paused);
+      lapsed |= set_back(silent, Stage::Gone);
     } else if (silent.stage == Stage::Offered && !silent.offer.firm) {
       lapsed |= set_back(silent, Stage::Asleep);
     }
@@ -80,11 +85,12 @@ void WaitingRoom::release_interrupted(const Turn& turn) {
     auto found = sleepers_.find(ticket);
     if (found == sleepers_.end()) continue;
     const Sleeper& interrupted = found->second;
+    if (!available(interrupted, turn)) continue;  // it is looked at again when that changes
     if (in_doubt(interrupted.call)) {
       leaving_.insert(ticket);
       continue;
     }
-    if (available(interrupted, turn)) on_last_chance(ticket, turn);
+    on_last_chance(ticket, turn);
     if (!interrupted.has_offer()) finish(ticket, -int64_t{interrupted.call.interrupted}, {}, turn);
   }
 }
@@ -140,7 +146,7 @@ void WaitingRoom::end_if_interrupted(Ticket ticket, const Turn& turn) {
   if (found == sleepers_.end() || found->second.has_offer() || found->second.call.interrupted == 0) return;
   if (available(found->second, turn)) {
     leaving_.insert(ticket);
-  } else {
+  } else if (found->second.stage == Stage::Gone) {
     finish(ticket, -int64_t{found->second.call.interrupted}, {}, turn);
   }
 }

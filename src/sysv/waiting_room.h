@@ -28,7 +28,8 @@ class WaitingRoom {
   KS_FIELDS(sleepers_, tickets_, leaving_, last_ticket_)
 
  protected:
-  enum class Stage : uint8_t { Asleep, Paused, Offered, Claimed };
+  // A paused sleeper's node is frozen. One that is gone has been withdrawn, or its node expelled.
+  enum class Stage : uint8_t { Asleep, Paused, Offered, Claimed, Gone };
 
   struct Sleeper {
     Call call;
@@ -78,7 +79,8 @@ class WaitingRoom {
   void make_offer(Sleeper& sleeper, bool firm, const Turn& turn);
   void finish(Ticket ticket, int64_t value, Bytes data, const Turn& turn);
 
-  // At once if it can take no offer, and otherwise at release_interrupted.
+  // At once if it is gone, and otherwise at release_interrupted. One that is being passed over stays until
+  // it can take offers again, since what it waits for may be there.
   void end_if_interrupted(Ticket ticket, const Turn& turn);
 
  private:

@@ -1,0 +1,51 @@
+// A sleeper that was passed over, and is then interrupted, must not fail while what it waits for is there.
+
+#include <gtest/gtest.h>
+
+#include "sysv/test_cluster.h"
+
+namespace keyspan::sysv {
+namespace {
+
+enum class Cause : uint8_t { Frozen, Suspected };
+
+class PassedOver : public testing::TestWithParam<Cause> {
+ protected:
+  void set_away(bool away) {
+    if (GetParam() == Cause::Frozen) return c.node(1).caller.set_frozen(away);
+    c.set_standing(1, away ? Standing::Suspected : Standing::Trusted);
+  }
+
+  Thread& interrupt_after(Request wait, Request give, int error) {
+    Thread& sleeper = c.call(1, std::move(wait));
+    set_away(true);
+    EXPECT_EQ(c.call(0, std::move(give)).value(), 0);
+    c.interrupt(sleeper, error);
+    c.settle();
+    set_away(false);
+    c.settle();
+    return sleeper;
+  }
+
+  TestCluster c{TestCluster::few_shards(1)};
+};
+
+TEST_P(PassedOver, AReceiverGetsItsMessage) {
+  const int32_t queue = make(c, Kind::Queue, 0);
+  EXPECT_EQ(interrupt_after(Receive{queue, 0, 9, 0}, Send{queue, 1, Bytes("a"), 0}, EINTR).value(), 1);
+}
+
+TEST_P(PassedOver, ATimedSemopGetsItsSemaphore) {
+  const int32_t set = make(c, Kind::Set, 1);
+  EXPECT_EQ(interrupt_after(Operate{set, {{0, -1, 0}}}, Operate{set, {{0, 1, 0}}}, EAGAIN).value(), 0);
+}
+
+TEST_P(PassedOver, OneWithNothingToTakeStillFails) {
+  const int32_t set = make(c, Kind::Set, 1);
+  EXPECT_EQ(interrupt_after(Operate{set, {{0, -2, 0}}}, Operate{set, {{0, 1, 0}}}, EAGAIN).value(), -EAGAIN);
+}
+
+INSTANTIATE_TEST_SUITE_P(Causes, PassedOver, testing::Values(Cause::Frozen, Cause::Suspected));
+
+}  // namespace
+}  // namespace keyspan::sysv
