@@ -15,7 +15,7 @@
 #include <time.h>
 #include <unistd.h>
 
-#ifndef STATIC
+#ifndef LINKED_STATICALLY
 // What programs built before glibc 2.33 call.
 int old_stat(int version, const char* path, struct stat* file);
 int old_fstat(int version, int descriptor, struct stat* file);
@@ -44,7 +44,7 @@ static void ways(char* path) {
   show(syscall(SYS_lstat, path, &file));
   show(syscall(SYS_fstat, descriptor, &file));
   show(syscall(SYS_newfstatat, AT_FDCWD, path, &file, AT_SYMLINK_NOFOLLOW));
-#ifndef STATIC
+#ifndef LINKED_STATICALLY
   show(old_stat(1, path, &file));
   show(old_fstat(1, descriptor, &file));
 #endif
