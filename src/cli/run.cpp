@@ -55,16 +55,19 @@ bool runs_user_rc(const Words& shell) { return shell.back().ends_with(".ssh/rc'"
 // login/sshd.c sets the variable, and sees to such a shell.
 void warn_of_static_shell() {
   const passwd* account = getpwuid(getuid());
-  if (getenv("KEYSPAN_SSHD") != nullptr || account == nullptr || !is_static_program(account->pw_shell)) return;
-  fmt::print(stderr,
-             "keyspan: this session is outside Keyspan, and has the machine's own System V objects: its shell is "
-             "statically linked, and sshd does not run with libkeyspan-sshd.so. Use `keyspan run`\n");
+  if (getenv("KEYSPAN_SSHD") != nullptr || account == nullptr || !is_static_program(account->pw_shell))
+    return;
+  fmt::print(
+      stderr,
+      "keyspan: this session is outside Keyspan, and has the machine's own System V objects: its shell is "
+      "statically linked, and sshd does not run with libkeyspan-sshd.so. Use `keyspan run`\n");
 }
 
 // Keyspan's own script has no use for a node.
 void run_if_own_rc(Words shell) {
   std::error_code absent;
-  if (!std::filesystem::read_symlink("/etc/ssh/sshrc", absent).string().ends_with("/share/keyspan/sshrc")) return;
+  if (!std::filesystem::read_symlink("/etc/ssh/sshrc", absent).string().ends_with("/share/keyspan/sshrc"))
+    return;
   os::must(execv(shell[0].c_str(), pointers_to(shell).data() + 1), "cannot run /etc/ssh/sshrc");
 }
 

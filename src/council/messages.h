@@ -222,8 +222,8 @@ struct Relayed {
   KS_FIELDS(from, to, hears_directly, message)
 };
 
-using Message =
-    std::variant<VoteRequest, VoteReply, Append, AppendReply, Hello, Answer, Redirect, Beat, Requests,
-                 MapNews, SurvivingMap, Force, Relayed, Errand, Renewals, Grants, Receipt, Sounding, Knock, Reach>;
+using Message = std::variant<VoteRequest, VoteReply, Append, AppendReply, Hello, Answer, Redirect, Beat,
+                             Requests, MapNews, SurvivingMap, Force, Relayed, Errand, Renewals, Grants,
+                             Receipt, Sounding, Knock, Reach>;
 
 }  // namespace keyspan::council

@@ -59,7 +59,8 @@ class Space final : private Surveyor {
 
   // Maps `range` through `mapping`, starting from `page`. Only that page is sure to be tried, and the result
   // is its errno, or 0. Pages that are `ahead` of the thread are added to write_bits().
-  int grant(const Mapping& mapping, pages::PageIndex page, pages::PageRange range, pages::Access access, bool ahead = false);
+  int grant(const Mapping& mapping, pages::PageIndex page, pages::PageRange range, pages::Access access,
+            bool ahead = false);
 
   // Takes write access away. Returns the pages for which the kernel refused, usually none.
   pages::PageRange protect(pages::SegmentId segment, pages::PageRange range);

@@ -74,7 +74,8 @@ std::optional<Status> status(pid_t tid) {
   const auto uids = numbers<uint32_t>(field("\nUid:"));
   const auto gids = numbers<uint32_t>(field("\nGid:"));
   const auto groups = numbers<pid_t>(field("\nNSpgid:"));
-  if (pids.empty() || groups.empty() || tids.empty() || uids.size() < 2 || gids.size() < 2) return std::nullopt;
+  if (pids.empty() || groups.empty() || tids.empty() || uids.size() < 2 || gids.size() < 2)
+    return std::nullopt;
   Status status{.host_pid = pids.front(),
                 .pid = pids.back(),
                 .tid = tids.back(),
@@ -155,7 +156,8 @@ Condition ThreadProbe::read() {
   if (!stat || (stat->flags & kExitingFlag) != 0 || (stat->pending_signals >> (SIGKILL - 1) & 1) != 0) {
     return Condition::Dying;
   }
-  if (stat->state == 'T' || stat->state == 't') return stat->state == 'T' ? Condition::Stopped : Condition::Traced;
+  if (stat->state == 'T' || stat->state == 't')
+    return stat->state == 'T' ? Condition::Stopped : Condition::Traced;
   return stat->state == 'S' ? Condition::Asleep : Condition::Running;
 }
 

@@ -19,9 +19,9 @@ struct Thread {
     Op op{};
     Time start;
     Time deadline = kNever;
-    bool interrupted = false;    // as Linux would have
-    bool disturbed = false;      // the thread has been stopped, and runs again
-    bool barred = false;         // by a truce
+    bool interrupted = false;  // as Linux would have
+    bool disturbed = false;    // the thread has been stopped, and runs again
+    bool barred = false;       // by a truce
     sysv::Target target;
     bool seen_traced = false;    // at the last sweep
     bool maps_ids = false;       // its result is a status, for another user namespace
@@ -45,9 +45,9 @@ struct Thread {
   bool cap_kill = false;
   bool has_user_namespace = false;
   bool is_new = true;
-  bool has_undo_list = false;  // of its own
-  uint32_t taken = 0;          // Slot::submitted of the last call
-  uint64_t truce = 0;          // that it has called
+  bool has_undo_list = false;           // of its own
+  uint32_t taken = 0;                   // Slot::submitted of the last call
+  uint64_t truce = 0;                   // that it has called
   std::optional<sysv::Target> changed;  // by its last call, if that was direct
   std::optional<Call> call;
 };

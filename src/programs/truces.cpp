@@ -17,7 +17,8 @@ Truces::Id Truces::begin(std::vector<ProcessId> processes, const std::vector<sys
                          pid_t exempt, std::function<void()> ready) {
   const auto token = std::make_shared<bool>();
   for (const sysv::CallId call : calls) caller_.catch_up(call, [token] {});
-  truces_[++last_id_] = {std::move(processes), exempt, token, std::move(ready), clock_.now() + kLongestCatchUp};
+  truces_[++last_id_] = {std::move(processes), exempt, token, std::move(ready),
+                         clock_.now() + kLongestCatchUp};
   return last_id_;
 }
 

@@ -24,8 +24,10 @@ constinit std::atomic<bool> wants_segments = false;
 void warn_of_both() {
   static constinit std::atomic<bool> warned = false;
   if (!may_make_robust_mutexes || !wants_segments || warned.exchange(true)) return;
-  warn("this program has a libc that Keyspan does not know. If it puts a robust mutex in shared memory, "
-       "the owner's death may go unreported. ", kRemedy);
+  warn(
+      "this program has a libc that Keyspan does not know. If it puts a robust mutex in shared memory, "
+      "the owner's death may go unreported. ",
+      kRemedy);
 }
 
 bool refuse_both() {

@@ -52,8 +52,8 @@ class SignalHold {
   siginfo_t* for_tracer_ = nullptr;
   SignalSet kept_ = 0;
   SignalSet deferred_ = 0;  // for act_by_default
-  siginfo_t setuid_;     // glibc's own use of the wake signal, if kept; it sends one at a time
-  siginfo_t real_time_;  // for run_handler
+  siginfo_t setuid_;        // glibc's own use of the wake signal, if kept; it sends one at a time
+  siginfo_t real_time_;     // for run_handler
   Action real_time_action_;
 };
 

@@ -4,8 +4,8 @@
 #include <sched.h>
 
 #include "shim/calls.h"
-#include "shim/forks.h"
 #include "shim/devices.h"
+#include "shim/forks.h"
 #include "shim/futexes.h"
 #include "shim/groups.h"
 #include "shim/kernel.h"

@@ -48,7 +48,8 @@ bool descends(std::span<const iovec> parts) {
       const std::optional<Piece> piece = first_piece(next, end - next);
       if (!piece) break;
       const auto place = [&](uintptr_t address) {
-        return std::pair<uint64_t, uint64_t>(piece->segment, piece->page + (address - piece->start) / kPageSize);
+        return std::pair<uint64_t, uint64_t>(piece->segment,
+                                             piece->page + (address - piece->start) / kPageSize);
       };
       found |= place(std::max(next, piece->start)) < last;
       next = std::min(end, piece->end);
@@ -91,7 +92,8 @@ std::optional<long> bounce(const programs::SystemCall& call, bool reads, std::sp
   const long total = raw(call.number, fd, copies.data(), count, offset, high, flags);
   for (long i = 0, done = 0; reads && done < total; done += copies[i++].iov_len) {
     const size_t length = std::min<size_t>(copies[i].iov_len, total - done);
-    if (copies[i].iov_base != parts[i].iov_base && !memory.write(start_of(parts[i]), copies[i].iov_base, length))
+    if (copies[i].iov_base != parts[i].iov_base &&
+        !memory.write(start_of(parts[i]), copies[i].iov_base, length))
       return -EFAULT;
   }
   return total;
@@ -113,7 +115,8 @@ std::optional<long> vectored_io(const programs::SystemCall& call) {
   const auto& [fd, list, count, offset, high, flags] = call.arguments;
   if (count <= 0 || count > IOV_MAX || !has_segments()) return std::nullopt;
   const std::span parts(reinterpret_cast<const iovec*>(list), count);
-  if (!OwnMemory().is_readable(list, parts.size_bytes()) || !descends(parts) || !may_pin(fd)) return std::nullopt;
+  if (!OwnMemory().is_readable(list, parts.size_bytes()) || !descends(parts) || !may_pin(fd))
+    return std::nullopt;
 
   size_t size = whole_pages(parts.size_bytes());
   for (const iovec& part : parts) {

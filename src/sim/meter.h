@@ -20,7 +20,7 @@ class Meter {
   };
 
   void sample();
-  std::string spread(uint64_t Traffic::*field, uint64_t unit, int width) const;
+  std::string spread(uint64_t Traffic::* field, uint64_t unit, int width) const;
 
   Cluster& cluster_;
   std::vector<Counts> nodes_;

@@ -48,7 +48,8 @@ void Segment::spend(uint32_t questions, const Turn& turn) {
 
 Demand Segment::note_use(const Call& call, const Inquiry& inquiry, const Turn& turn) {
   const auto* count = std::get_if<CountMappings>(&call.request);
-  if (count != nullptr ? count->failed != 0 || count->change == 0 : !std::holds_alternative<Attach>(call.request))
+  if (count != nullptr ? count->failed != 0 || count->change == 0
+                       : !std::holds_alternative<Attach>(call.request))
     return {};
   if (count != nullptr && count->ended) {
     // A node orders its own calls and ends.

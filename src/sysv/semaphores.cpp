@@ -98,7 +98,8 @@ void Semaphores::sign(const Call& call) {
 
 void Semaphores::sign(uint16_t number, const Origin& origin, int32_t pid) {
   pids_[number] = pid;
-  if (number < watches_.size()) watches_[number] = {watches_[number].exposure, origin, latest_arrival_, false};
+  if (number < watches_.size())
+    watches_[number] = {watches_[number].exposure, origin, latest_arrival_, false};
 }
 
 void Semaphores::set(uint16_t number, uint16_t value, int32_t pid) {

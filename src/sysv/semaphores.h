@@ -34,7 +34,9 @@ struct Exposure {
   int64_t fall = 0;
 
   bool any() const { return rise != 0 || fall != 0; }
-  void add(int32_t adjustment, int sign) { (adjustment > 0 ? rise : fall) += int64_t{sign} * std::abs(adjustment); }
+  void add(int32_t adjustment, int sign) {
+    (adjustment > 0 ? rise : fall) += int64_t{sign} * std::abs(adjustment);
+  }
   KS_FIELDS(rise, fall)
 };
 
@@ -67,7 +69,9 @@ class Semaphores {
   std::vector<Origin> all_origins() const;  // that have a list
 
   // Whether the last pid is that of an ended process, which may have ended before the call ahead of it.
-  bool last_pid_in_doubt(uint16_t number) const { return number < watches_.size() && watches_[number].in_doubt; }
+  bool last_pid_in_doubt(uint16_t number) const {
+    return number < watches_.size() && watches_[number].in_doubt;
+  }
 
   // Whatever is signed from now on may follow from a command that arrived then.
   void note_arrival(Ticket arrived) { latest_arrival_ = std::max(latest_arrival_, arrived); }

@@ -99,7 +99,9 @@ class Table final : public Machine {
     answer.matter == Matter::Mappings ? segments_.hear(from, answer, turn) : sets_.hear(from, answer, turn);
   }
 
-  static void handle(const Origin& from, const Ping& ping, const Turn& turn) { turn.tell(from, ping.call, Done{}); }
+  static void handle(const Origin& from, const Ping& ping, const Turn& turn) {
+    turn.tell(from, ping.call, Done{});
+  }
 
   void handle(const Origin& from, const Admit& admit, const Turn& turn) {
     if (!is_valid(admit.kind) || admit.tallies.empty()) return;
@@ -108,8 +110,7 @@ class Table final : public Machine {
   }
 
   void handle(const Origin& from, const Survey& survey, const Turn& turn) {
-    with_shelf(survey.kind,
-               [&](auto& shelf) { shelf.survey(from, survey, turn); });
+    with_shelf(survey.kind, [&](auto& shelf) { shelf.survey(from, survey, turn); });
   }
 
   void handle(const Origin& from, const Inspect& inspect, const Turn& turn) {

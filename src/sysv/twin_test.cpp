@@ -184,7 +184,7 @@ class Judge {
  public:
   Intents intents;
   bool slow_callers = false;  // a thread that would sleep may be yet to enter its call, until it is counted
-  std::string history;  // up to the first event that one machine cannot explain
+  std::string history;        // up to the first event that one machine cannot explain
 
   bool consistent() const { return !states_.empty(); }
 
@@ -217,7 +217,8 @@ class Judge {
           return false;
         if (phase != Model::Phase::Called) continue;
         Model next = model;
-        if (next.run(thread, intents) && !(slow_callers && next.threads[thread].phase == Model::Phase::Asleep))
+        if (next.run(thread, intents) &&
+            !(slow_callers && next.threads[thread].phase == Model::Phase::Asleep))
           return false;
       }
       return true;

@@ -20,9 +20,9 @@ constexpr size_t kNumberRegister = 0;
 constexpr std::array<size_t, 6> kArgumentRegisters{7, 6, 2, 10, 8, 9};
 
 // Routed calls that have nothing to do with segments. A home finds out by itself about an exec or an exit.
-constexpr int kUnrelated[] = {SYS_execve, SYS_execveat,   SYS_wait4,          SYS_waitid,
-                              SYS_read,   SYS_stat,       SYS_fstat,          SYS_lstat,
-                              SYS_statx,  SYS_newfstatat, SYS_get_robust_list, SYS_ioctl, SYS_getpgrp, SYS_setpgid};
+constexpr int kUnrelated[] = {
+    SYS_execve, SYS_execveat, SYS_wait4,      SYS_waitid,          SYS_read,  SYS_stat,    SYS_fstat,
+    SYS_lstat,  SYS_statx,    SYS_newfstatat, SYS_get_robust_list, SYS_ioctl, SYS_getpgrp, SYS_setpgid};
 
 constexpr int kStats[] = {SYS_stat, SYS_fstat, SYS_lstat, SYS_statx, SYS_newfstatat};
 

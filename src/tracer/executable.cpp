@@ -24,7 +24,8 @@ constexpr std::array kSetRobustCodes = {"\x8b\x07\x0d\x00\x00\x00\x40\x89\x07\x3
 
 // As GCC and Clang compile that function with any options, it masks bit 30 of the attribute and loads EINVAL.
 constexpr auto kRobustMask = "\xff\xff\xff\xbf"sv;
-constexpr auto kBeforeRobustMask = "\x25\x27\xe1\xe2\xe6\xb8\xb9\xba"sv;  // an `and`, or a `mov` to a register
+constexpr auto kBeforeRobustMask =
+    "\x25\x27\xe1\xe2\xe6\xb8\xb9\xba"sv;  // an `and`, or a `mov` to a register
 constexpr std::array kInvalidCodes = {"\x16\x00\x00\x00"sv, "\x6a\x16"sv};
 
 // musl passes wait4's number to a function.
@@ -97,7 +98,8 @@ bool may_have_set_robust(std::string_view code) {
   for (size_t at = 0; (at = find(code, kRobustMask, at + 1)) != code.npos;) {
     if (kBeforeRobustMask.find(code[at - 1]) == code.npos) continue;
     const std::string_view near = code.substr(at - std::min(at, kReach), 2 * kReach);
-    if (std::ranges::any_of(kInvalidCodes, [&](auto part) { return find(near, part) != near.npos; })) return true;
+    if (std::ranges::any_of(kInvalidCodes, [&](auto part) { return find(near, part) != near.npos; }))
+      return true;
   }
   return false;
 }

@@ -62,7 +62,8 @@ int main(int argc, char** argv) {
   int wrong = 0;
   for (int round = 0; round < kRounds; round++) wrong += count_wrong(round);
 
-  wrong += preadv(fd, mmap(NULL, kPage, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), kPages, 0) != -1 || errno != EFAULT;
+  wrong += preadv(fd, mmap(NULL, kPage, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), kPages, 0) != -1 ||
+           errno != EFAULT;
   wrong += preadv(fd, parts, kPages, -1) != -1 || errno != EINVAL;
   parts[0].iov_base = (char*)shmat(id, NULL, SHM_RDONLY) + (size_t)(kPages - 1) * kPage;
   wrong += preadv(fd, parts, kPages, 0) != -1 || errno != EFAULT;

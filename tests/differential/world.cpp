@@ -134,7 +134,9 @@ std::optional<Step> World::make_deterministic(Step step) const {
 }
 
 void World::begin(const Step& step) {
-  if (step.action != Action::kStat && (step.action != Action::kControl || step.command == SETVAL) && step.action != Action::kGetAll) await_end();
+  if (step.action != Action::kStat && (step.action != Action::kControl || step.command == SETVAL) &&
+      step.action != Action::kGetAll)
+    await_end();
   current_actor_ = step.actor;
   ActorState& actor = actors_[step.actor];
   if (!actor.process) {

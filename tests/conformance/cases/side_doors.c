@@ -165,7 +165,8 @@ CASE(segments, one_of_two_locks_at_once_passes_the_limit) {
   int segments[] = {segment_of_carol(5 * PAGE), segment_of_carol(5 * PAGE)};
   for (int round = 0; round < 10; round++) {
     OK(AT(0, shmctl(segments[0], SHM_UNLOCK, NULL) ?: shmctl(segments[1], SHM_UNLOCK, NULL) ?: set_value(gate, 0, 2)));
-    Task tasks[] = {SPAWN(1, lock_at_the_signal(gate, segments[0])), SPAWN(2, lock_at_the_signal(gate, segments[1]))};
+    Task tasks[] = {SPAWN(1, lock_at_the_signal(gate, segments[0])),
+                    SPAWN(2, lock_at_the_signal(gate, segments[1]))};
     long errors[] = {join(tasks[0]), join(tasks[1])};
     EQ(errors[0] + errors[1], ENOMEM);
     for (int i = 0; i < 2; i++)
