@@ -28,7 +28,7 @@ one answers. It sends none for a peer that the council suspects, doubles its wai
 | One run each | Before | After |
 |---|---|---|
 | 1,000 simulated nodes, four of them patchy: the storm, which takes 1.6 s with all paths | over 60 s | 4.1 s |
-| the load after it, of 667,000 calls a second | | 664,000; the longest call took 0.76 s |
+| the load after it, of 667,000 calls a second | | 664,000. The longest call took 0.76 s, and 2.0 s after a crash |
 | 400 real nodes on one busy machine, four cut from a quarter: ten creation races | unfinished after 25 s | 12.8 s; the slowest answer took 0.45 s |
 | all paths there but cold, 150 µs a packet: the storm | 96 s | 45 s |
 | its handshakes: a median node, and the busiest | 0 and 2 | 207 and 1,601 |
