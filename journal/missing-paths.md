@@ -2,7 +2,7 @@
 
 ## The problem
 On 1,000 one-core machines, ten had no tunnel to some of their peers, four of them to about a quarter. No answer was wrong and no
-healthy node was expelled, but neither storm finished in its 20 to 25 s, and some calls took 3 to 11 s.
+healthy node was expelled, but neither storm finished in its 11 or 25 s, and some calls took 3 to 11 s.
 
 The logs have 3,157 detours. Every one has one of the ten at an end, and 3,140 have a twin in the other direction, found separately.
 Each had waited for the probes, which [I had just slowed](a-thousand-peers.md) five times at that size: 2.5 s before the first, 1.75 s of

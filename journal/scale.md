@@ -11,6 +11,8 @@ Each step found something that the one before could not.
 | 131 machines | Four hot pages shared one shard, which carried 9,900 visits a second. Spread out, they carried 27,400 on 126. | [lodging-pinned-pages.md](lodging-pinned-pages.md) |
 | 126 machines | With TCP's acknowledgements gone, the hottest head still received more packets than it could take. | [parcels.md](parcels.md), [funnels.md](funnels.md) |
 | 1,000 simulated nodes, with slow first packets | Joins caused suspicions, which caused more. | [strain.md](strain.md) |
+| 1,000 simulated nodes under the customer's load | The leader starved, and most receipts travelled alone. | [stewards.md](stewards.md), [a-thousand-peers.md](a-thousand-peers.md) |
+| 1,000 machines | One in a hundred could not reach everyone, and every pair found that out slowly. | [missing-paths.md](missing-paths.md) |
 
 Reading was the expected trouble at 150 machines, and was none: every machine read at its link's rate, because
 extents are spread by hash and each reader has many shards in flight.
@@ -57,7 +59,21 @@ The clocks, measured two minutes later, were from 20 ms behind to 67 ms ahead. W
 real staleness of that size, so the checker now subtracts measured offsets. With them the history passes at 14 ms, the bound
 that the measurement supports, and down to 6.
 
+## The run on 1,000 machines
+The machines could be kept for about eight minutes, and I lost three of them. `keyspan-enter` had begun to need libZydis, which
+the machines lacked, and it does not get `LD_LIBRARY_PATH`. My rehearsal in namespaces shared the build machine's libraries, so it
+passed, and the script that waited for a node to serve threw the error away. The agents had been up for all that time.
+
+So the creation race got 25 s where it should have had 70, and there was no second, lighter load for clean failover times.
+The open storm got 20 s, but its first node was still auditing for nine of them.
+Neither storm prints anything until it ends, so nothing says how far they got. The run was also one commit too early: it
+still had [the early ping](a-thousand-peers.md#meeting-the-tail-early-a-loss), which slows shared keys on warm paths. I cannot
+divide the storms' failure between that and the missing paths. The only exclusive creates that were checked are the
+recorder's, about 1,500 from four machines.
+
+I expected the leader or the handshakes to fail first. The leader used at most a third of a core, and nobody was wrongly expelled.
+The clocks were up to 169 ms apart, and drifted by up to 9.5 ms in five minutes. The checker used the mean of two offsets.
+
 ## What is open
-- 1,000 machines could not be had: requests for 150 and for 1,000 were refused, and the 150 were gathered in four steps.
-- Each 4 GB run on 150 machines ended with one false suspicion. The likely cause, a stall while the segment was freed, has been
-  [removed](freeing-large-segments.md), but the run was not repeated.
+- The fixes for missing paths, and for [the stall while a segment is freed](freeing-large-segments.md), have not run on separate machines.
+- No creation storm has finished on 1,000 machines.
