@@ -8,7 +8,8 @@
 
 namespace keyspan::shim {
 
-// A hint for mmap, between the executable and the libraries. It is as random as the caller's own address.
+// A hint for mmap, between the executable and the libraries. It is as random as the caller's own address,
+// and half the area away from it, since the resident shim lies in this area itself.
 inline uintptr_t own_address(uint64_t size) {
   constexpr uintptr_t kStart = 0x6b00'0000'0000;
   constexpr uint64_t kExtent = uint64_t{1} << 40;
@@ -16,7 +17,7 @@ inline uintptr_t own_address(uint64_t size) {
   static constinit std::atomic<uint64_t> pages = 0;
   const uint64_t first =
       reinterpret_cast<uintptr_t>(&pages) / kPage + pages.fetch_add((size + kPage - 1) / kPage);
-  return kStart + first * kPage % kExtent;
+  return kStart + (first * kPage + kExtent / 2) % kExtent;
 }
 
 }  // namespace keyspan::shim

@@ -76,9 +76,11 @@ HELPER(attach_in_a_hole) {
   return munmap(hole, kHoleSize) != 0 || ftok("/", 1) == -1 || shmat(argument, hole, 0) != hole;
 }
 
-CASE(mappings, an_address_that_was_just_free) {
+// A stray mapping may fit above the hole, which is aligned to a huge page, so one try proves little.
+CASE_WITHIN(mappings, an_address_that_was_just_free, 60) {
   int segment = new_segment(kHoleSize);
-  EQ(reap(SPAWN(1, exec_helper("", "attach_in_a_hole", segment))), 0);
+  for (int round = 0; round < 30; round++)
+    EQ(reap(SPAWN(1, exec_helper("", "attach_in_a_hole", segment))), 0);
 }
 
 CASE(mappings, advice_keeps_every_view_coherent) {
