@@ -13,7 +13,7 @@ SWAP = re.compile(r"the agent at (\S+) becomes a voter, in place of")
 
 @pytest.mark.parametrize("fault", ["crash", "stall"])
 @pytest.mark.parametrize("role", ["newcomer", "leader", "follower"])
-def test_a_swap_of_voters_is_interrupted(scenario, role, fault):
+def test_a_swap_of_voters_is_interrupted_in_slow_weather(scenario, role, fault):
     run = scenario(nodes=6, config="copies = 3\n")
     run.await_voters()
     status = run.status()
