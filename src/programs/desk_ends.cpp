@@ -29,22 +29,30 @@ bool is_in_group(const Signal& signal, const Process& process, const Thread* sen
 
 std::string wording(const sysv::Caution& caution) {
   constexpr std::array kKinds{"semaphore set", "message queue", "segment"};
-  const std::string object = fmt::format("{} {}", kKinds.at(static_cast<size_t>(caution.kind)), caution.object);
+  const std::string object =
+      fmt::format("{} {}", kKinds.at(static_cast<size_t>(caution.kind)), caution.object);
   switch (caution.cause) {
     case sysv::Caution::Cause::LastPid:
       return fmt::format(
-          "{} of {} may be out of order: it names a process whose end may have come before another node's use",
-          caution.kind == sysv::Kind::Set ? "GETPID" : "shm_lpid",           object);
+          "{} of {} may be out of order: it names a process whose end may have come before another node's "
+          "use",
+          caution.kind == sysv::Kind::Set ? "GETPID" : "shm_lpid", object);
     case sysv::Caution::Cause::TwoEnds:
       return fmt::format(
           "a process with SEM_UNDO adjustments to {} ended at about the same time as another was ended or "
           "stopped. The values depend on which came first, and follow the order in which the news arrived",
           object);
+    case sysv::Caution::Cause::Overtaken:
+      return fmt::format(
+          "a call on {} was overtaken by others each time that it asked which processes had ended. "
+          "It went ahead, and its answer may miss an end that came during the call",
+          object);
     case sysv::Caution::Cause::LateCall:
       break;
   }
   return fmt::format(
-      "a thread on another node was killed or stopped during a call on {}. The call took effect, perhaps only "
+      "a thread on another node was killed or stopped during a call on {}. The call took effect, perhaps "
+      "only "
       "afterwards",
       object);
 }
@@ -115,7 +123,8 @@ Truces::Id Desk::call_truce(const Signal& signal, const Thread* sender, std::fun
     if (is_in_group(signal, at->second->process, sender)) include(at->second->process);
   }
   if (processes.empty()) return 0;
-  return truces_.begin(std::move(processes), calls, sender != nullptr ? sender->host_tid : 0, std::move(ready));
+  return truces_.begin(std::move(processes), calls, sender != nullptr ? sender->host_tid : 0,
+                       std::move(ready));
 }
 
 // The result is 1 if there is a truce.

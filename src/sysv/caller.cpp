@@ -189,6 +189,9 @@ void Caller::set_frozen(bool frozen) {
   frozen_ = frozen;
   if (frozen) return;
   for (CallId call : std::exchange(declined_, {})) update(call, calls_.at(call), Update::Verb::Resume);
+  for (CallId call : std::exchange(deferred_, {})) {
+    if (const auto open = calls_.find(call); open != calls_.end() && !open->second.withdrawn) claim(call);
+  }
 }
 
 // ---- Notices ----
@@ -240,14 +243,24 @@ void Caller::on_done(CallId call, Done done) {
 void Caller::on_offer(CallId call, const Offer& offer) {
   calls_.at(call).contested = !offer.counted;
   if (calls_.at(call).withdrawn || std::exchange(calls_.at(call).offer, offer.id) == offer.id) return;
-  if (frozen_) {
+  if (!frozen_) {
+    if (claim(call) && offer.firm) finish(call, {});
+  } else if (offer.counted) {
+    deferred_.insert(call);
+  } else {
     declined_.insert(call);
-    return update(call, calls_.at(call), Update::Verb::Decline);
+    update(call, calls_.at(call), Update::Verb::Decline);
   }
-  if (!calls_.at(call).waiter->can_claim(call)) return withdraw(call);
+}
+
+bool Caller::claim(CallId call) {
+  if (!calls_.at(call).waiter->can_claim(call)) {
+    withdraw(call);
+    return false;
+  }
   update(call, calls_.at(call), Update::Verb::Claim);
   calls_.at(call).claiming = !calls_.at(call).sends;
-  if (offer.firm) finish(call, {});
+  return true;
 }
 
 void Caller::on_question(ShardId shard, const Question& question) {

@@ -136,10 +136,10 @@ class Caller final : public ShardClient {
     bool may_sleep = false;
     bool withdrawn = false;
     bool abandoned = false;
-    bool changes = false;    // a set or a queue, if it succeeds
-    bool sends = false;      // then a claim only lets it try again
-    bool claiming = false;   // a claim will end it, unless an earlier offer lapses
-    bool contested = false;  // see Result
+    bool changes = false;                          // a set or a queue, if it succeeds
+    bool sends = false;                            // then a claim only lets it try again
+    bool claiming = false;                         // a claim will end it, unless an earlier offer lapses
+    bool contested = false;                        // see Result
     std::vector<std::function<void()>> followers;  // of catch_up
     bool counts_pages = false;
     std::unique_ptr<Creation> creation;  // for a Get that may create
@@ -179,6 +179,7 @@ class Caller final : public ShardClient {
 
   void on_done(CallId call, Done done);
   void on_offer(CallId call, const Offer& offer);
+  bool claim(CallId call);  // its last offer; false if it is withdrawn instead
   void on_question(ShardId shard, const Question& question);
   void on_permit_needed(CallId call, NeedPermit need);
   void on_verdict(CallId call, Verdict verdict);
@@ -206,6 +207,7 @@ class Caller final : public ShardClient {
   std::map<ObjectName, std::deque<Parked>> parked_;
   Carpool carpool_;
   absl::btree_set<CallId> declined_;
+  absl::btree_set<CallId> deferred_;     // counted sleepers, whose offers wait for the thaw
   absl::btree_set<CallId> unconfirmed_;  // ends of undo lists, and mapping counts
   std::deque<std::pair<CallId, std::function<void()>>>
       held_;  // each until the earlier of those are confirmed

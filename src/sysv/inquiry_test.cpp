@@ -1,5 +1,7 @@
 // Who is asked, and what a silent witness holds up. twin_test.cpp checks the answers.
 
+#include "sysv/inquiry.h"
+
 #include "sysv/test_cluster.h"
 
 namespace keyspan::sysv {
@@ -147,15 +149,45 @@ TEST_F(Witnesses, ASegmentsLastPidComesWithACautionOnlyIfEndsRace) {
   }
 }
 
-TEST_F(Witnesses, TheWakerOfACountedSleeperWaitsOnlyUntilSuspicion) {
+TEST_F(Witnesses, TheWakerOfACountedSleeperWaitsUntilExpulsion) {
   semop(1, -1);
   EXPECT_EQ(semctl(GETNCNT).value(), 1);
   c.node(1).silent = true;
   Thread& waker = semop(2, +1, 0);
   EXPECT_EQ(waker.value(), kBlocked);
   declare(1, Standing::Suspected);
+  EXPECT_EQ(waker.value(), kBlocked);
+  declare(1, Standing::Expelled);
   EXPECT_EQ(waker.value(), 0);
   EXPECT_EQ(semctl(GETVAL).value(), 1);
+}
+
+TEST_F(Witnesses, ACallThatIsOvertakenInEveryHearingComesWithACaution) {
+  for (const int overtakers : {Inquiry::kMaxHearings - 1, +Inquiry::kMaxHearings}) {
+    const int32_t segment = make(c, Kind::Segment, 1);
+    const ShardId home = shard_of_id(c.settings, segment);
+    for (const int node : {1, 2}) c.call(node, Attach{segment});
+    TestCluster::Node& witness = c.node(1);
+    witness.silent = true;
+    Thread& asker = c.call(0, control(Kind::Segment, segment, IPC_STAT));
+    for (int i = 0; i < overtakers; ++i) {
+      c.call(2, CountMappings{segment, +1});
+      const Ticket before = c.commands_to[home];
+      witness.silent = false;
+      witness.caller.on_notice(home, witness.notices.at(home).front());
+      witness.notices.erase(home);
+      while (c.commands_to[home] == before) ASSERT_TRUE(c.deliver());
+      witness.silent = true;
+      c.settle();
+    }
+    witness.silent = false;
+    c.settle();
+    EXPECT_EQ(asker.value(), 0);
+    const auto is_told = [&](const Caution& caution) {
+      return caution.cause == Caution::Cause::Overtaken && caution.pid == asker.subject.pid;
+    };
+    EXPECT_EQ(std::ranges::count_if(c.node(0).cautions, is_told), overtakers / Inquiry::kMaxHearings);
+  }
 }
 
 TEST_F(Witnesses, ACallThatHasNotLeftItsDeadThreadsNodeDoesNothing) {

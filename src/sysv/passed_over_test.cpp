@@ -45,6 +45,37 @@ TEST_P(PassedOver, OneWithNothingToTakeStillFails) {
   EXPECT_EQ(interrupt_after(Operate{set, {{0, -2, 0}}}, Operate{set, {{0, 1, 0}}}, EAGAIN).value(), -EAGAIN);
 }
 
+TEST_P(PassedOver, ACountedSleeperThatIsKilledAfterThePostHasTakenIt) {
+  const int32_t set = make(c, Kind::Set, 1);
+  Thread& sleeper = c.call(1, Operate{set, {{0, -1, 0}}});
+  EXPECT_EQ(c.call(0, control(Kind::Set, set, GETNCNT)).value(), 1);
+  set_away(true);
+  Thread& waker = c.spawn(0);
+  waker.observer = [&] { c.exit(sleeper); };
+  c.begin(waker, Operate{set, {{0, 1, 0}}});
+  c.settle();
+  set_away(false);
+  c.settle();
+  EXPECT_EQ(waker.value(), 0);
+  EXPECT_EQ(c.call(0, control(Kind::Set, set, GETVAL)).value(), 0);
+}
+
+TEST_P(PassedOver, OneThatCouldHaveEndedIsNotCountedUntilItMustSleepAgain) {
+  const int32_t set = make(c, Kind::Set, 1);
+  Thread& sleeper = c.call(1, Operate{set, {{0, -1, 0}}});
+  set_away(true);
+  c.call(0, Operate{set, {{0, 1, 0}}});
+  EXPECT_EQ(c.call(0, control(Kind::Set, set, GETNCNT)).value(), 0);
+  EXPECT_EQ(c.call(0, Operate{set, {{0, -1, 0}}}).value(), 0);
+  EXPECT_EQ(c.call(0, control(Kind::Set, set, GETNCNT)).value(), 1);
+  c.call(0, Operate{set, {{0, 1, 0}}});
+  Thread& thief = c.call(0, Operate{set, {{0, -1, IPC_NOWAIT}}});
+  set_away(false);
+  c.settle();
+  EXPECT_EQ(sleeper.value(), 0);
+  EXPECT_EQ(thief.value(), -EAGAIN);
+}
+
 INSTANTIATE_TEST_SUITE_P(Causes, PassedOver, testing::Values(Cause::Frozen, Cause::Suspected));
 
 }  // namespace

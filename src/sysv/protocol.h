@@ -199,7 +199,7 @@ struct Question {
 
 // For a process's standard error: the home cannot tell in which order two things happened.
 struct Caution {
-  enum class Cause : uint8_t { LastPid, TwoEnds, LateCall };
+  enum class Cause : uint8_t { LastPid, TwoEnds, LateCall, Overtaken };
 
   Cause cause = Cause::LastPid;
   int32_t pid = 0;
@@ -236,8 +236,8 @@ struct AskAttachers {
 };
 
 struct Notice {
-  using Body =
-      std::variant<Done, Offer, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>, AskAttachers, Free, Removed, Question, Caution>;
+  using Body = std::variant<Done, Offer, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>, AskAttachers,
+                            Free, Removed, Question, Caution>;
 
   CallId call = 0;
   Body body;

@@ -100,7 +100,7 @@ void SemaphoreSet::offer(Ticket ticket, int error, const Turn& turn) {
   const std::span<const SemOp> ops = ops_of(chosen.call);
   Log& log = logs_[groups_.of(ops.front().number)];
   // The program acts on a firm offer before the home hears the claim, so no other lapse may cancel it.
-  // A counted sleeper's waker waits for the claim, and should wait no longer than until suspicion.
+  // A counted sleeper's offer is never firm, since a frozen node keeps it unanswered.
   make_offer(chosen, error == 0 && log.empty() && !chosen.counted && leaves_no_trace(ops), turn);
   log.push_back({ticket, error, std::nullopt});
 }

@@ -126,7 +126,7 @@ void SemaphoreSet::read(const Call& call, const Control& control, const Turn& tu
     if (semaphores_.last_pid_in_doubt(control.number)) caution(call, Caution::Cause::LastPid, turn);
     return turn.reply(call, semaphores_.last_pid(control.number));
   }
-  turn.reply(call, count_sleepers(control.number, control.command == GETZCNT, call.arrived));
+  turn.reply(call, count_sleepers(control.number, control.command == GETZCNT, call.arrived, turn));
 }
 
 int64_t SemaphoreSet::set_value(const Call& call, const Control& control, const Turn& turn) {
@@ -154,21 +154,27 @@ int64_t SemaphoreSet::set_all(const Call& call, const Control& control, const Tu
   return 0;
 }
 
-int64_t SemaphoreSet::count_sleepers(uint16_t number, bool for_zero, Ticket arrived) {
+int64_t SemaphoreSet::count_sleepers(uint16_t number, bool for_zero, Ticket arrived, const Turn& turn) {
   int64_t count = 0;
   for (const auto& [ticket, blocked] : sleepers()) {
     if (!blocked.counted && blocked.call.arrived > arrived) continue;  // its node has not been asked
     uint32_t blocked_at = waits_.at(ticket).blocked_at;
     // Linux tries every altering sleeper at every change. Here that work is put off until someone asks.
-    if (alters(ops_of(blocked.call))) {
+    const bool passed_over = !blocked.has_offer() && !available(blocked, turn);
+    if (passed_over || alters(ops_of(blocked.call))) {
       const Semaphores::Attempt attempt = semaphores_.attempt(blocked.call);
       if (attempt.applied()) semaphores_.revert(blocked.call);
+      // If it would have ended by now, it must seem not to have begun.
+      if (passed_over && (!attempt.blocked_at || blocked.call.interrupted != 0)) continue;
       blocked_at = attempt.blocked_at.value_or(blocked_at);
     }
     const SemOp& op = ops_of(blocked.call)[blocked_at];
     if (op.number != number || (op.change == 0) != for_zero) continue;
     ++count;
     if (!std::exchange(sleeper(ticket).counted, true)) ++counted_;
+    if (!passed_over) continue;
+    sleeper(ticket).stage = Stage::Asleep;
+    line_up(ticket, blocked_at);
   }
   return count;
 }

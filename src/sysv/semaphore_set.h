@@ -140,7 +140,7 @@ class SemaphoreSet final : public WaitingRoom {
   void read(const Call& call, const Control& control, const Turn& turn);
   int64_t set_value(const Call& call, const Control& control, const Turn& turn);
   int64_t set_all(const Call& call, const Control& control, const Turn& turn);
-  int64_t count_sleepers(uint16_t number, bool for_zero, Ticket arrived);
+  int64_t count_sleepers(uint16_t number, bool for_zero, Ticket arrived, const Turn& turn);
   void reply_as_waker(const Call& call, int64_t value, const Turn& turn);
   void caution(const Call& call, Caution::Cause cause, const Turn& turn) const;
 

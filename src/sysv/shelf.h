@@ -238,6 +238,11 @@ class Shelf {
               Caution{Caution::Cause::LateCall, other.pid, Object::kKind, entry.object.header.id});
   }
 
+  static void caution_of_overtaking(const Object& object, const Call& call, const Turn& turn) {
+    turn.tell(call.from, 0,
+              Caution{Caution::Cause::Overtaken, call.subject.pid, Object::kKind, object.header.id});
+  }
+
   static Demand without_expelled(const Entry& entry, Demand demand) {
     for (const Task& task : entry.backlog) {
       const auto* undo = std::get_if<Undo>(&task);
@@ -284,13 +289,17 @@ class Shelf {
     if (kIsSet && inquiry_.hold_behind_barrier(call, turn)) return true;
     // A call that has overtaken this one may follow from a death that came after the witnesses spoke.
     const Ticket since = std::max(call.arrived, releases(call.request) ? entry.last_call : entry.last_change);
-    if (call.heard && (since == call.arrived || call.hearings >= Inquiry::kMaxHearings)) return false;
+    if (call.heard && since == call.arrived) return false;
     Demand demand;
     if constexpr (kIsSet) demand = object.demand(call, turn);
     if constexpr (kIsSegment) demand = object.demand(call, inquiry_, turn);
     const bool binding = demand.binding;
     const Ticket arrived = binding ? since : call.arrived;
     if (demand.witnesses.empty() || !inquiry_.narrow(demand, arrived, turn)) return false;
+    if (call.heard && call.hearings >= Inquiry::kMaxHearings) {
+      if (binding) caution_of_overtaking(object, call, turn);
+      return false;
+    }
     call.arrived = arrived;
     call.hearings += binding ? 1 : 0;
     const uint32_t questions = inquiry_.hold(std::move(call), std::move(demand), arrived, turn);

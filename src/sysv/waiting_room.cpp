@@ -69,7 +69,7 @@ void WaitingRoom::set_standing(const Origin& origin, Standing standing, const Tu
       if (silent.has_offer() && silent.offer.firm) KS_PROBE("sysv: a firm offer outlives its node");
       silent.call.interrupted = EINTR;
       lapsed |= set_back(silent, Stage::Gone);
-    } else if (silent.stage == Stage::Offered && !silent.offer.firm) {
+    } else if (silent.stage == Stage::Offered && !silent.offer.firm && !silent.counted) {
       lapsed |= set_back(silent, Stage::Asleep);
     }
   }
@@ -106,7 +106,7 @@ void WaitingRoom::dismiss_sleepers(const Turn& turn) const {
 }
 
 bool WaitingRoom::available(const Sleeper& sleeper, const Turn& turn) {
-  return sleeper.stage == Stage::Asleep && !turn.suspects.contains(sleeper.call.from);
+  return sleeper.stage == Stage::Asleep && (sleeper.counted || !turn.suspects.contains(sleeper.call.from));
 }
 
 SleeperStatus WaitingRoom::status_of(const Sleeper& sleeper, Awaited awaited, int64_t which,

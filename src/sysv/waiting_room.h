@@ -36,7 +36,9 @@ class WaitingRoom {
     int64_t since = 0;
     Stage stage = Stage::Asleep;
     Offer offer;
-    bool counted = false;  // by GETNCNT or GETZCNT; until then no call can tell that it has begun
+    // By GETNCNT or GETZCNT. Until then no call can tell that it has begun, so it may be passed over while
+    // its node is frozen or suspected. From then on it may not.
+    bool counted = false;
 
     bool has_offer() const { return stage == Stage::Offered || stage == Stage::Claimed; }
     KS_FIELDS(call, since, stage, offer, counted)
