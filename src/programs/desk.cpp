@@ -20,6 +20,12 @@ constexpr Duration kLongestPoll = 200us;  // the shim's
 
 bool exists(const Thread& thread) { return tgkill(thread.process.host_pid, thread.host_tid, 0) == 0; }
 
+// Its last answer may have come back after its end, but before the agent knew of that.
+bool died_before_result(const Thread& thread) {
+  const Progress progress = thread.slot->progress.load();
+  return !thread.vouched && (progress == Progress::Done || progress == Progress::DoneWithoutSignal);
+}
+
 }  // namespace
 
 Desk::Desk(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, const Limits& limits,
@@ -76,6 +82,8 @@ void Desk::dismiss(const Key& key) {
   }
   truces_.end(thread->truce);
   waker_.flush();
+  if (const auto changed = thread->changed; changed && died_before_result(*thread))
+    caller_.report_late(changed->kind, changed->id);
   thread->slot->closed.store(1);
   switchboard_.disconnect(thread->line);
   --slots_per_process_[key.first];
@@ -359,6 +367,7 @@ void Desk::on_result(sysv::CallId call, sysv::Result result) {
 void Desk::note_change(Thread& thread, Time now) {
   const sysv::Target target = thread.call->target;
   thread.changed = target;
+  thread.vouched = truces_.bars(thread.process.id, thread.host_tid);
   if (now - thread.call->start > kLongestPoll && thread.slot->progress.load() == Progress::Polling &&
       thread.probe.read() == proc::Condition::Stopped) {
     caller_.report_late(target.kind, target.id);

@@ -111,8 +111,9 @@ Truces::Id Desk::call_truce(const Signal& signal, const Thread* sender, std::fun
   std::vector<sysv::CallId> calls;
   const auto include = [&](const Process& process) {
     for (const Key& key : threads_of(process.id)) {
-      const Thread& thread = *find(key);
+      Thread& thread = *find(key);
       if (&thread == sender || (!may_send(signal, thread) && process.pid != signal.sender)) continue;
+      thread.vouched = true;
       if (processes.empty() || processes.back() != process.id) processes.push_back(process.id);
       if (thread.call && thread.call->id != 0) calls.push_back(thread.call->id);
     }

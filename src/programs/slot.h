@@ -82,7 +82,7 @@ struct Frame {
 enum class Progress : uint32_t {
   Polling,   // the thread watches this word; the agent may set it, with a wake signal, just before a result
   Sleeping,  // the thread wants the wake signal, and stays until it has taken it
-  Done,
+  Done,      // the thread puts Polling back once it has seen this or the next
   DoneWithoutSignal,  // the signal could not be sent
 };
 

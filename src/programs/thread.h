@@ -49,6 +49,7 @@ struct Thread {
   uint32_t taken = 0;                   // Slot::submitted of the last call
   uint64_t truce = 0;                   // that it has called
   std::optional<sysv::Target> changed;  // by its last call, if that was direct
+  bool vouched = false;                 // a truce has found it alive since then
   std::optional<Call> call;
 };
 

@@ -69,6 +69,7 @@ void Exchange::run() {
     sleep();
     if (slot_.progress.load() != Progress::Polling) break;
   }
+  slot_.progress.store(Progress::Polling, std::memory_order_relaxed);  // it has outlived the call
   signals_.act_by_default();
 }
 

@@ -263,6 +263,16 @@ def test_a_counted_sleeper_keeps_what_it_was_served(world, post, end, flags):
     assert world.observer(f"semctl({id}, GETVAL)") == 0
 
 
+def test_a_counted_sleeper_keeps_what_it_was_served_through_a_long_silence(world):
+    id = world.set(0)
+    world.victim.begin(f"semop({id}, (0, -1, 0))")
+    world.count(id)
+    with world.slow(seconds=0.8):
+        assert world.observer(f"semop({id}, (0, 1, 0))") == 0
+        world.victim.signal(signal.SIGKILL)
+    assert world.observer(f"semctl({id}, GETVAL)") == 0
+
+
 @pytest.mark.parametrize("how", ["kill", "stop", "group", "term", "exit", "exec"])
 @pytest.mark.parametrize("kind", ["message", "value"])
 def test_any_sleeper_keeps_what_it_was_served(world, kind, how):
