@@ -76,8 +76,32 @@ too. Undos now go first.
 The differential tester makes status calls straight after seeing a socket close: 80,637 calls, no mismatch. It printed
 36 messages about order, none beside a wrong answer; it kills all of a script's processes at once.
 
+## Sleepers that are passed over
+The history checker found a `msgrcv` that gave EINTR with a message in the queue throughout, in `listed_test.py`. The
+sleeper's node was frozen and had declined the offer, and the home ended any interrupted sleeper that could take none.
+One stage stood for both "frozen" and "withdrawn". They are now apart, and only the second ends at once. The first waits
+for its node, as does a suspect's. Four cases of `passed_over_test.cpp` failed before. The simulator had not found it.
+
+A counted sleeper was passed over too, to keep its waker's wait to 250 ms. If its node was alive, GETVAL then showed a
+post that Linux would have given away, and a kill left the sleeper with nothing.
+
+| Way | Verdict |
+|---|---|
+| tell callers when the node proves alive | by then they may have acted and ended |
+| tell callers at once | a false alarm at every real crash, and still a wrong answer |
+| its offer stands until expulsion, and a frozen node keeps it for the thaw | chosen: exact |
+
+Only the last was built. The price is that a set whose counted sleeper is served on a crashed node waits for the lease.
+The unit test that pinned the shorter wait now demands the longer. A sleeper that has been passed over and could have
+ended is not counted, so that it still seems not to have called.
+
 ## What is left
 - A call that is on its way when its thread is killed from outside takes effect late. The home does not know whom to ask.
-  The message needs the agent to notice the death before the answer, or the stop to outlast 0.2 ms of the call, and it
-  goes to the object's last user on another node, who may not be the one that was misled.
-- A call that is overtaken in six hearings running goes ahead. Only ends, interrupts and counts of mappings can do that.
+  The message used to need the agent to notice the death before the answer. Now the thread marks each result as seen,
+  with one store, and a death with an unseen one is reported too. The difference is still listed as silent. The message
+  goes to the object's last user on another node, who may not be the one that was misled, or may have ended. It covers
+  only calls that change a set's values or a queue's messages, and misses a stop that finds the thread polling, unless
+  that outlasts 0.2 ms of the call and the answer. To close it, every call would need an offer and a claim, which is a
+  second round trip.
+- A call that is overtaken in six hearings running goes ahead, and its caller is told. Only ends, interrupts and counts
+  of mappings can do that.
