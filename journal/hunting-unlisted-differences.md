@@ -81,7 +81,13 @@ left one pending signal at the witness and two at `keyspan run`, which took the 
 notes whether the next is already pending when the witness answers.
 
 **`/proc/PID` of another node's process.** It was labelled Outside, since it changes no System V result. But the pid comes from
-`GETPID`, and a program that takes the holder for dead breaks a lock with no word. It is Silent, and labelled so.
+`GETPID`, and a program that takes the holder for dead breaks a lock with no word. It was relabelled Silent, and then
+its common forms got a message. After ENOENT on `/proc/PID`, the shim asks the pid's node as `kill(pid, 0)` does, and speaks
+only if the process lives, so a check of a holder that really died stays quiet. A call that succeeds gains a wrapper and a
+comparison, and no system call. The answer itself is still wrong. Making up a folder was not tried: a program that finds it
+goes on to read `stat` or `cmdline`, which would have to be fetched too. A static program is covered only at `stat`, where it
+already stops. `sched_getaffinity` was left out because libc has two versions of it with different arguments. `ps` lists the
+folder and names no pid, so it stays Silent.
 
 ## What held
 Each of these passed when first tried:
@@ -108,5 +114,5 @@ Not judged: raising `msg_qbytes` above `msgmnb`, because root had no `CAP_SYS_RE
 ## What remains
 - A `FUTEX_WAKE` from a hidden `syscall` instruction. [A later entry](hidden-calls.md) says why, and covers the hidden split and
   the robust mutex of an unknown libc.
-- `getppid` is the same for every job, and `/proc` shows no other node's processes.
+- `getppid` is the same for every job, and `/proc` shows no other node's processes, with a message only for some ways to look.
 - A static shell under an sshd that lacks Keyspan's library and [finds no rc script](ssh-logins.md).

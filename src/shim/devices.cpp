@@ -5,6 +5,7 @@
 
 #include <cstring>
 
+#include "shim/absence.h"
 #include "shim/exchange.h"
 #include "shim/ftok.h"
 #include "shim/kernel.h"
@@ -125,6 +126,7 @@ std::optional<long> stat_call(const programs::SystemCall& call) {
     const long result = marked(call.number, a, b, c, d, e);
     if (result == 0 && call.number == SYS_statx) correct(name, *reinterpret_cast<struct statx*>(buffer));
     if (result == 0 && call.number != SYS_statx) correct(name, *reinterpret_cast<struct stat*>(buffer));
+    if (result == -ENOENT) review_missing_path(name.path);
     return result;
   };
   switch (call.number) {

@@ -10,6 +10,7 @@
 #include <cstdio>
 #include <cstring>
 
+#include "shim/absence.h"
 #include "shim/calls.h"
 #include "shim/exchange.h"
 #include "shim/kernel.h"
@@ -107,7 +108,8 @@ KS_EXPORT FILE* fopen(const char* path, const char* mode) {
   const char* volatile given = path;
   const bool is_listing =
       given != nullptr && strncmp(path, kFolder, sizeof(kFolder) - 1) == 0 && mode[0] == 'r';
-  return is_listing ? open_listing(path + sizeof(kFolder) - 1) : next_fopen.get()(path, mode);
+  return is_listing ? open_listing(path + sizeof(kFolder) - 1)
+                    : reviewed(next_fopen.get()(path, mode), given);
 }
 
 KS_EXPORT FILE* fopen64(const char* path, const char* mode) { return shim::fopen(path, mode); }

@@ -35,3 +35,13 @@ class Next {
 #define KS_NEXT(name, ...)                                         \
   constinit ::keyspan::shim::Next<__VA_ARGS__> next_##name(#name); \
   __attribute__((constructor(101))) void find_next_##name() { next_##name.get(); }
+
+// Defines a function under libc's name, whatever libc's headers declare for it.
+#define KS_REPLACE(result, name, ...)                      \
+  KS_EXPORT result replace_##name(__VA_ARGS__) asm(#name); \
+  result replace_##name(__VA_ARGS__)
+
+// The same, and under the name of its twin, such as the 64-bit one, which is the same function on x86-64.
+#define KS_TWINS(result, name, twin, ...)                                                \
+  KS_EXPORT result replace_##twin(__VA_ARGS__) asm(#twin) __attribute__((alias(#name))); \
+  KS_REPLACE(result, name, __VA_ARGS__)

@@ -83,6 +83,12 @@ long send_signal(pid_t pid, int signal) {
   return result;
 }
 
+bool lives_elsewhere(pid_t pid) {
+  if (!is_elsewhere(pid)) return false;
+  const long result = tell_agent({.op = Op::Kill, .id = pid});
+  return result == 0 || result == -EPERM;
+}
+
 long queue_signal(pid_t pid, int signal, const siginfo_t* info) {
   if (!is_elsewhere(pid)) return doubt_absence(marked(SYS_rt_sigqueueinfo, pid, signal, info));
   siginfo_t copy;

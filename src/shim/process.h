@@ -17,6 +17,9 @@ long send_signal(pid_t pid, int signal);
 long queue_signal(pid_t pid, int signal, const siginfo_t* info);
 long unshare_from_others(int flags);
 
+// Whether signal 0 finds this process, and on another node.
+bool lives_elsewhere(pid_t pid);
+
 // Of clone or clone3; 0 for any other call.
 uint64_t clone_flags(const programs::SystemCall& call);
 

@@ -6,6 +6,7 @@
 
 #include <utility>
 
+#include "shim/absence.h"
 #include "shim/devices.h"
 #include "shim/kernel.h"
 #include "shim/next.h"
@@ -29,7 +30,7 @@ template <class Status>
 int corrected(int result, FileName name, Status* file) {
   if (name.path == nullptr) name.path = "";
   if (result == 0) correct(name, *file);
-  return result;
+  return reviewed(result, name.path);
 }
 
 struct Walk {
@@ -58,12 +59,6 @@ int visit_plainly(const char* path, const struct stat* found, int kind) {
 
 }  // namespace
 
-// Defines a function under libc's name and under that of its 64-bit twin, which is the same on x86-64.
-#define KS_TWINS(result, name, twin, ...)                                                \
-  KS_EXPORT result replace_##name(__VA_ARGS__) asm(#name);                               \
-  KS_EXPORT result replace_##twin(__VA_ARGS__) asm(#twin) __attribute__((alias(#name))); \
-  result replace_##name(__VA_ARGS__)
-
 KS_TWINS(int, stat, stat64, const char* path, struct stat* file) {
   return corrected(next_stat.get()(path, file), {AT_FDCWD, path, 0}, file);
 }
@@ -80,10 +75,7 @@ KS_TWINS(int, fstatat, fstatat64, int folder, const char* path, struct stat* fil
   return corrected(next_fstatat.get()(folder, path, file, flags), {folder, path, flags}, file);
 }
 
-KS_EXPORT int replace_statx(int folder, const char* path, int flags, unsigned mask,
-                            struct statx* file) asm("statx");
-
-int replace_statx(int folder, const char* path, int flags, unsigned mask, struct statx* file) {
+KS_REPLACE(int, statx, int folder, const char* path, int flags, unsigned mask, struct statx* file) {
   return corrected(next_statx.get()(folder, path, flags, mask, file), {folder, path, flags}, file);
 }
 
