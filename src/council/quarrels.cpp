@@ -16,8 +16,8 @@ constexpr Duration kComplaintLapse = 2500ms;
 constexpr size_t kMaxComplaints = 4096;
 
 constexpr Duration kAskEvery = 100ms;
-constexpr Duration kInquiryLapse = 8s;
-constexpr size_t kMaxInquiries = 16;
+constexpr Duration kCountLapse = 8s;
+constexpr size_t kMaxCounts = 16;
 
 // How long after its lease a node that was expelled as unreachable stays out.
 constexpr Duration kShunTime = 10s;
@@ -33,9 +33,9 @@ void Quarrels::complain(NodeId reporter, NodeId peer) {
 }
 
 void Quarrels::receive(const Reach& reach) {
-  const auto inquiry = inquiries_.find(reach.node);
-  if (inquiry == inquiries_.end() || inquiry->second.id != reach.id) return;
-  inquiry->second.reach = std::max(inquiry->second.reach, reach.members);
+  const auto count = counts_.find(reach.node);
+  if (count == counts_.end() || count->second.id != reach.id) return;
+  count->second.reach = std::max(count->second.reach, reach.members);
 }
 
 bool Quarrels::is_trusted(const Pair& pair) const {
@@ -54,13 +54,13 @@ void Quarrels::review() {
            is_out(each.first.second);
   });
   const bool doubts_itself = !raft_.has_stood_aside() && is_hard_to_reach();
-  absl::erase_if(inquiries_, [&](const auto& each) {
-    return now - each.second.opened_at > kInquiryLapse || is_out(each.first) ||
+  absl::erase_if(counts_, [&](const auto& each) {
+    return now - each.second.opened_at > kCountLapse || is_out(each.first) ||
            (complaints_.empty() && !doubts_itself);
   });
   if (doubts_itself) {
     for (const Voter& voter : raft_.log().voters()) {
-      if (!is_out(voter.node)) open_inquiry(voter.node);
+      if (!is_out(voter.node)) open_count(voter.node);
     }
     if (has_better_successor()) {
       KS_PROBE("council: badly connected leader stood aside");
@@ -70,9 +70,9 @@ void Quarrels::review() {
     }
   }
   for (const auto& [pair, complaint] : complaints_) {
-    if (inquiries_.size() >= kMaxInquiries || !is_trusted(pair)) continue;
-    open_inquiry(pair.first);
-    open_inquiry(pair.second);
+    if (counts_.size() >= kMaxCounts || !is_trusted(pair)) continue;
+    open_count(pair.first);
+    open_count(pair.second);
   }
   ask();
   for (auto& [pair, complaint] : complaints_) {
@@ -104,23 +104,23 @@ bool Quarrels::has_better_successor() const {
          });
 }
 
-void Quarrels::open_inquiry(NodeId node) {
-  if (!inquiries_.contains(node)) inquiries_[node] = {context_.random(), context_.now(), context_.now()};
+void Quarrels::open_count(NodeId node) {
+  if (!counts_.contains(node)) counts_[node] = {context_.random(), context_.now(), context_.now()};
 }
 
 // Nothing if the count was not complete at that time.
 std::optional<uint32_t> Quarrels::reach_of(NodeId node, Time at) const {
-  const auto inquiry = inquiries_.find(node);
-  if (inquiry == inquiries_.end() || at - inquiry->second.opened_at < Sounder::kTime) return std::nullopt;
-  return inquiry->second.reach;
+  const auto count = counts_.find(node);
+  if (count == counts_.end() || at - count->second.opened_at < Sounder::kTime) return std::nullopt;
+  return count->second.reach;
 }
 
 void Quarrels::ask() {
   const Time now = context_.now();
-  for (auto& [node, inquiry] : inquiries_) {
-    if (now < inquiry.ask_at) continue;
-    inquiry.ask_at = now + kAskEvery;
-    context_.post.send(roster_.find(node)->address, Sounding{inquiry.id});
+  for (auto& [node, count] : counts_) {
+    if (now < count.ask_at) continue;
+    count.ask_at = now + kAskEvery;
+    context_.post.send(roster_.find(node)->address, Sounding{count.id});
   }
 }
 
@@ -134,8 +134,8 @@ void Quarrels::settle(const Pair& pair) {
     const auto quarrels = std::ranges::count_if(
         complaints_, [&](const auto& each) { return each.first.first == node || each.first.second == node; });
     const bool cut_from_leader = context_.post.detour(roster_.find(node)->address).has_value();
-    return std::tuple(-int64_t{inquiries_.at(node).reach}, cut_from_leader, quarrels,
-                      node != context_.self.node, !has_voter(raft_.log().voters(), node));
+    return std::tuple(-int64_t{counts_.at(node).reach}, cut_from_leader, quarrels, node != context_.self.node,
+                      !has_voter(raft_.log().voters(), node));
   };
   const auto [reporter, peer] = pair;
   const NodeId loser = blame(reporter) > blame(peer) ? reporter : peer;
@@ -143,8 +143,8 @@ void Quarrels::settle(const Pair& pair) {
   const bool hands_over = loser == context_.self.node && !raft_.has_stood_aside();
   const ClusterMap& map = ledger_.map();
   spdlog::warn("council: {} cannot reach {}; they connect to {} and {} of the members tried, so {} {}",
-               map.find(reporter)->name, map.find(peer)->name, inquiries_.at(reporter).reach,
-               inquiries_.at(peer).reach, map.find(loser)->name,
+               map.find(reporter)->name, map.find(peer)->name, counts_.at(reporter).reach,
+               counts_.at(peer).reach, map.find(loser)->name,
                hands_over ? "stops leading" : "will be expelled");
   if (hands_over) {
     KS_PROBE("council: unreachable leader stood aside");

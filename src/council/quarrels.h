@@ -33,7 +33,7 @@ class Quarrels {
     Duration age_when_repeated{};
   };
 
-  struct Inquiry {
+  struct Count {
     uint64_t id = 0;
     Time opened_at;
     Time ask_at;
@@ -42,7 +42,7 @@ class Quarrels {
 
   bool is_trusted(const Pair& pair) const;
   bool is_hard_to_reach() const;
-  void open_inquiry(NodeId node);
+  void open_count(NodeId node);
   void ask();
   std::optional<uint32_t> reach_of(NodeId node, Time at) const;
   bool has_better_successor() const;
@@ -55,7 +55,7 @@ class Quarrels {
   Roster& roster_;
   const Membership& membership_;
   absl::btree_map<Pair, Complaint> complaints_;
-  absl::btree_map<NodeId, Inquiry> inquiries_;
+  absl::btree_map<NodeId, Count> counts_;
   Time reviewed_at_ = context_.now();
 };
 
