@@ -55,3 +55,9 @@ glibc's layout with a hand-written `setrobust` could pass it.
 
 A wrong guess: the mask's four bytes alone looked rare enough. Debian's static glibc has them across two instructions, near
 a 22, and the test of an ordinary program failed. The byte before must now belong to an `and` or a `mov`.
+
+## A survey beside a move
+Surveys at every count made an old race common: `segments.moved_by_mremap` hung in 12 of 80 runs. A probe that has
+waited for the lock of a `mremap` gives ENOENT, not EAGAIN, so the survey dropped the mapping. The move's event then
+found nothing to move, and the thread faulted for ever. A failed probe now counts only if the space is still not
+changing afterwards. That gave no hang in 180 runs. `segments.moved_while_others_count` failed within 0.1 s before it.

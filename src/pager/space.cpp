@@ -19,11 +19,6 @@ PageRange page_numbers(uint64_t address, uint64_t length) {
   return {address / kPageSize, length / kPageSize};
 }
 
-std::optional<bool> verdict(int error) {
-  if (error == EAGAIN || error == ESRCH) return std::nullopt;
-  return error == 0;
-}
-
 }  // namespace
 
 Space::Space(SpaceId id, Userfault userfault, uint64_t door) : userfault_(std::move(userfault)), door_(door) {
@@ -181,6 +176,12 @@ void Space::on_remap(uint64_t from, uint64_t to, uint64_t length) {
     poisoned_.insert({*page - old.first + to / kPageSize, 1});
   }
   wants_survey_ = true;  // the event does not give the new length
+}
+
+// A request that waited for a mremap or munmap finds the mapping gone before it looks for an unread event.
+std::optional<bool> Space::verdict(int error) {
+  if (error == EAGAIN || error == ESRCH || (error != 0 && is_changing())) return std::nullopt;
+  return error == 0;
 }
 
 std::optional<bool> Space::is_one_mapping(uint64_t start, uint64_t end) {

@@ -82,6 +82,7 @@ class Space final : private Surveyor {
  private:
   std::optional<bool> is_one_mapping(uint64_t start, uint64_t end) override;
   std::optional<bool> has_any_mapping(uint64_t start, uint64_t end) override;
+  std::optional<bool> verdict(int error);
   bool map_rest(uint64_t start, uint64_t end, bool writable);
   void note_mapped(uint64_t start, uint64_t length);
 

@@ -195,6 +195,20 @@ CASE(segments, moved_by_mremap) {
   EQ(attachments(segment), 0);
 }
 
+CASE_WITHIN(segments, moved_while_others_count, 60) {
+  int segment = new_segment(PAGE);
+  char *memory = attach(segment, 0), *done = attach(new_segment(PAGE), 0);
+  meet();
+  for (int round = 1; me == 1 && round <= 2000; round++) {
+    memory = (char*)OK(mremap(memory, PAGE, PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, free_range(1)));
+  }
+  if (me == 1) store(done, 1);
+  while (!load(done)) CHECK(attachments(segment) >= kParties);
+  AT(0, store(memory, 4));
+  EQ(load(memory), 4);
+  EQ(attachments(segment), kParties);
+}
+
 CASE(segments, grown_by_mremap) {
   char* memory = (char*)OK(mremap(attach(new_segment(PAGE), 0), PAGE, 2 * PAGE, MREMAP_MAYMOVE));
   EQ(load(memory), 0);
