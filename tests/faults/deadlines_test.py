@@ -24,7 +24,7 @@ def test_a_post_before_the_deadline_is_not_missed(scenario, fault):
 
         def has_arrived():
             listed = ask(run.cluster, 0, "objects")["objects"]
-            sleeps = any(one["kind"] == "set" and one["id"] == objects.set and one["sleepers"] for one in listed)
+            sleeps = any(one["kind"] == "set" and one["id"] == objects.set and one.get("sleepers") for one in listed)
             return sleeps or time.monotonic() > deadline
 
         wait_for("the sleeper", has_arrived)
