@@ -10,7 +10,7 @@ pages, every page within that many of a written one. And its workload seldom cra
 
 The manual's words, taken literally, failed 20 of the first 584 seeds. I sorted the failures in five rounds.
 
-**Four were bugs.** The last came later, from random seed 12200448. Each has a test in `pages/risk_test.cpp` that fails without its fix.
+**Five were bugs.** The last two came later, from random seeds 12200448 and 19107851. Each has a test in `pages/risk_test.cpp` that fails without its fix.
 
 | Accesses | Lost | Cause | Fix |
 |---|---|---|---|
@@ -18,6 +18,7 @@ The manual's words, taken literally, failed 20 of the first 584 seeds. I sorted 
 | reads at a stride; 18 writes on one of those rows; one *read* 130 pages on | over 30 pages there | the old scan's reach, learnt from reading, carried its writing along | a jump longer than the spell has written ends the spell |
 | a sweep, a release, then two writes where the sweep last faulted | dozens of pages | the first write took the habit's path, skipped the check for a release, and marked the old scan as active | every fault makes that check |
 | two stray reads, 8 writes in a row, then one write at the stride that those suggest | that whole row | one row's proof was carried to the next | a second row needs 8 writes of its own |
+| writes that go round three contended pages | the next two | each fault counted as one of the 32 pages that prove a sweep | only a page beyond the furthest counts |
 
 Pages were also counted twice where a scan's rows overlapped. None of these gave a wrong value: they gave SIGBUS on
 pages that the manual called safe.

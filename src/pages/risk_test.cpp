@@ -1,5 +1,6 @@
 // Patterns of access that look like a sweep to write ahead of, and are not.
 
+#include "pages/scan.h"
 #include "pages/test_cluster.h"
 
 namespace keyspan::pages {
@@ -59,6 +60,16 @@ TEST_F(PagesAtRisk, AWriteWhereAReleasedSweepLastFaultedDoesNotReviveIt) {
     cluster.run_for(1ms);
     EXPECT_NE(cluster.nodes[0].cache.right(segment, first + page + 4), Access::Write) << page;
   }
+}
+
+TEST(Scans, GoingRoundAFewContendedPagesOfOneRowIsNoSweep) {
+  Scans scans;
+  const auto fault = [&](PageIndex page, Access access) -> const Scan& {
+    return scans.follow({.segment = 1, .page = page, .access = access}, false);
+  };
+  for (const PageIndex page : {100, 140, 180}) fault(page, Access::Read);
+  for (PageIndex turn = 0; turn < 100; ++turn)
+    ASSERT_EQ(fault(180 + turn % 3, Access::Write).access(), Access::Read) << turn;
 }
 
 }  // namespace

@@ -97,14 +97,19 @@ uint64_t Scan::progress(PageIndex page) const {
 }
 
 void Scan::note_access(const Fault& fault, uint64_t pages_passed) {
+  const auto advance = [&, reach = progress(fault.page) + 1](uint64_t pages) {
+    if (reach <= writing_.reached) return;
+    writing_.pages += std::min(pages, reach - writing_.reached);
+    writing_.reached = reach;
+  };
   if (fault.page != last_) {
     if (!std::exchange(writing_.here, false)) writing_ = {};
-    if (writing_.proven()) writing_.pages += pages_passed;
+    if (writing_.proven()) advance(pages_passed);
   }
   if (fault.access == Access::Read || std::exchange(writing_.here, true) || writing_.proven()) return;
   writing_.consecutive = fault.page == writing_.last + 1 ? writing_.consecutive + 1 : 1;
   writing_.last = fault.page;
-  ++writing_.pages;
+  advance(1);
   if (writing_.proven()) asked_ = asked_in_row_ = 0;
 }
 

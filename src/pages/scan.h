@@ -80,6 +80,7 @@ class Scan {
     static constexpr uint64_t kScattered = 32;   // or these, in any other pattern
 
     uint64_t pages = 0;
+    uint64_t reached = 0;  // progress just past its furthest page; going back over those adds none
     uint64_t consecutive = 0;
     PageIndex last = 0;
     bool here = false;  // there was a write fault since the scan last moved
