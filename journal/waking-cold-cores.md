@@ -84,3 +84,12 @@ run, `semop` with 64 callers gave 1.7x, 1.5x and 2.1x, messages 1.9x, 2.2x and 1
 some runs and not in most. In that noise, three more attempts showed no clear gain and were dropped: having the second thread
 send the parcels too, reading `/proc/loadavg` a tenth as often, and the compiler flags without link-time optimisation.
 The same runs could not confirm the second thread's own gain, which rests on the first guest's six pairs of six.
+
+## After inquiries
+Since [inquiries](ordering-ends.md) were added, `semop` with 64 callers runs at 1.74x Valkey's rate, where it was just over 2x. In three alternate pairs it ran at
+0.90x to 0.93x its earlier rate, with ranges that overlap, though locking and unlocking ask nobody.
+
+I profiled that run on `e547405`, at a load average of 85. Of an agent's time, 19% was in the kernel's unlock at the end of a wake-up,
+and 10% in `sysv`. The functions of inquiries, witnesses and questions took about 1% together, and `Shelf::call`, into which their
+checks are inlined, another 1%. So the new code's own time explains a third of the loss at most. The rest may be larger calls and entries, or
+noise; the old commit was not profiled beside it. Nothing has been tried against this loss. The attempts above are from before it.
