@@ -1,8 +1,8 @@
 # The final check
 
-The promises were listed afresh from the design and the manual, by a reader who had written none of the code, and each
+The promises were listed afresh from the design and the manual, by a reader who had written none of the code, bar the one fix below. Each
 was matched with a check. The results are in [guarantees.md](../docs/guarantees.md#evidence). This is the check of
-07a678f. That of af7ed3a, with what it found, is this file at 3f67cd8.
+3d6bb5a, repeated on e547405. Those of 07a678f and e2eb77e, with their findings and planted bugs, are this file at 2d78b89.
 
 ## Promises and their checks
 
@@ -15,25 +15,34 @@ program of the test's own. Files are in `tests/faults` unless a folder is named.
 | P0 to P4: no repeated call or invented EINTR; one creator; all or none, and undo once; each message once and in order; never stale | Recorded, in every scenario. The load uses the common calls only; the rest are compared with the kernel without faults |
 | P5: a minority waits | Recorded, for one node. For two, only that their history fits one order |
 | Crashes, stalls of agent or warden, cuts, relays, outages, wall clocks, bad disks, drains, three copies | Recorded: `crashes_test.py`, `stalls_test.py`, `cuts_test.py`, `disks_test.py`, `stops_test.py` |
-| Parcels arrive once and in order, though packets are lost, repeated, overtaken or 5 s late | * Recorded, with random faults: `weather_test.py`. Every other scenario can run in such weather too |
-| A funnel that fails only loses parcels | * Recorded, on 24 nodes: the busiest peer is cut, stalled and crashed, then the crowded node. Byte counts show that funnels are in use |
-| A get that shares a command is never stale | * Recorded, with six or eight racers on a node: `weather_test.py`, `crowds_test.py` |
-| A full queue keeps order and loses nothing while new senders pass | * Recorded: `crowds_test.py`. How long a blocked sender waits is not judged |
-| `ftok` gives one key for one file, through crashes | * Real: `crowds_test.py`, with tmpfs. Shared file systems are tested without faults, and only through FUSE |
-| With every listed machine down, programs freeze; they go on after a restart, a wipe, a heal or `force-council` | * Recorded: `listed_test.py` |
+| Parcels arrive once and in order, though packets are lost, repeated, overtaken or 5 s late | Recorded, with random faults: `weather_test.py`. Every other scenario can run in such weather too |
+| A funnel that fails only loses parcels | Recorded, on 24 nodes: the busiest peer is cut, stalled and crashed, then the crowded node. Byte counts show that funnels are in use |
+| A get that shares a command is never stale | Recorded, with six or eight racers on a node: `weather_test.py`, `crowds_test.py` |
+| A full queue keeps order and loses nothing while new senders pass | Recorded: `crowds_test.py`. How long a blocked sender waits is not judged |
+| One file has one key and one device number, through crashes | Real: `crowds_test.py`, and * `devices_test.py` with separate mounts. Shared file systems are tested without faults, and only through FUSE |
+| With every listed machine down, programs freeze; they go on after a restart, a wipe, a heal or `force-council` | Recorded: `listed_test.py` |
 | One list never has two working councils | Simulated only: three named races |
-| With no relay for a pair, the node that is also cut from the leader is expelled | * Recorded: `cuts_test.py` |
-| TCP blocked while UDP passes | * Recorded: `lossy_test.py` |
-| Read-ahead, habits, deferred drops, the cache's cap and `fork` give no stale page | * Swept, with random faults and in bad weather: `sweeps_test.py` |
-| A page that is pinned for I/O keeps the device's write | * Swept, with O_DIRECT. Other routes are tested without faults, in `tests/clients` |
-| Threads that take turns at hot pages lose no write | * Swept. Visits and lodging are recorded in `pinned_test.py` |
-| A lodged page whose host is lost gives SIGBUS, and never its home's older copy | * Real: `lodging_test.py`. It cannot choose the host: three of its first four runs lost such pages |
-| A crash loses only pages written since the last release, and a bounded run ahead | * Swept; real in `exposure_test.py` and `habit_test.py`; recorded for single pages |
-| A node that only reads loses nothing | * Swept |
+| With no relay for a pair, the node that reaches fewer is expelled; a badly placed leader hands over | Recorded: `cuts_test.py`, `firewalls_test.py`, * `seats_test.py`. Random lasting cuts are simulated only |
+| TCP blocked while UDP passes: a pair is relayed, a walled machine expelled | Recorded: `firewalls_test.py` |
+| A missing path is bridged within a second, at 1,000 nodes too | Recorded for a pair, without the time. The time and the size are simulated only |
+| Read-ahead, habits, deferred drops, the cache's cap and `fork` give no stale page | Swept, with random faults and in bad weather: `sweeps_test.py` |
+| A page that is pinned for I/O keeps the device's write | Swept, with O_DIRECT. Other routes are tested without faults, in `tests/clients` |
+| Threads that take turns at hot pages lose no write | Swept. Visits and lodging are recorded in `pinned_test.py` |
+| A lodged page whose host is lost gives SIGBUS, and never its home's older copy | Real: `lodging_test.py`. It cannot choose the host: three of its first four runs lost such pages |
+| A crash loses only pages written since the last release, and a bounded run ahead | Swept; real in `exposure_test.py` and `habit_test.py`; recorded for single pages |
+| A node that only reads loses nothing | Swept |
 | A page is saved within 200 ms; a pinned page's write is safe at once | Real: `exposure_test.py`. CI allows 3 s. The longer time past 64 MB has only a unit test |
 | A lost page is named and handed back; a lost shard gives EIO until `accept-loss` | Real: `loss_test.py` |
+| Whoever knows of a death, by any route, sees its undo, detach and sleepers gone | * Real, beside the recorded load: `inquiries_test.py`. The asked node, the home or the tail crashes or is cut off while the question is open; then random faults |
+| A sleeper that was served and then killed keeps what it got | Real, through cuts of up to 0.8 s: `tests/clients/test_ends.py`. A model test has random orders. Nothing crashes the home then |
+| A time-out or signal does not fail a call whose semaphore or message is there | Recorded, by chance. * Real: `deadlines_test.py`, for a suspected node. A frozen one has unit tests |
+| A steward that fails costs nobody else a lease, and its late grants extend none | * Recorded, on 24 nodes: `stewards_test.py`. Packets show who is a steward |
+| A voter swap survives the newcomer's death; a fault of either other voter only delays it | * Recorded: `seats_test.py`. A delay of 20 ms holds the swap open |
+| A council log written by the last release opens | * Once, by a script that was not kept: see below |
+| A large segment is freed, or handed back, off the loop | Real: `tests/memory/test_large.py`, with one cut. No recorded run removes a large segment |
 | A dead node's last call never follows its undo | A unit test. The history checker rejects it for `msgsnd`, but no scenario aims at those few milliseconds |
-| Static and traced programs, remote `kill` and futex wakes keep their meaning | Compared with the kernel, without faults. No recorded scenario runs a traced program |
+| Static and traced programs keep P0 to P4 | Recorded: `traced_test.py` |
+| Remote `kill`, futex wakes, `shm_rss` and the rest of the filter keep their meaning | Compared with the kernel, without faults |
 | Clocks may drift a little | Simulated only |
 | Calls resume in about a second | `bench/failover`, which was not run here |
 
@@ -42,81 +51,79 @@ what lets funnels form on one machine.
 
 ## What it found
 
-- **Two files with one `ftok` key.** The first run of the new test gave 79 keys for 80 files, and the second passed. A
-  node had reused a device number, and the new file's time equalled, to the tick, that of another node's file. Four
-  calls of `FileKeys::resolve` reproduce that. aa0a6ad fixes it.
-- **Seed 636 had never been fixed.** It failed at 12e6fe2, and passed later only because other changes gave it another
-  history. A real cluster showed the same: with no relay for a pair, the council expelled the node with one bad link and
-  kept the one with three. Since ccce84d it blames the node that is also cut from the leader.
-- **Seed 7022494 fails because of that rule, and is open.** Under lasting cuts the leader reaches node1 and node4 only.
-  Nodes 0 and 2 are cut from it and from node1, and are expelled every 16 s, though they make a majority with node4.
-  Without ccce84d the seed passes: node2 is expelled once, and then node1. Counting quarrels first does not help. A
-  cure would have to remember earlier quarrels, or move the leadership.
-- **Seed 7020522 fails, and is open.** A voter dies 25 ms before it is given a seat, and never returns. The council of
-  three stops, as the manual's known limits say. With a simulated operator who forces a recovery, the seed passes.
-- **1,247 violations on 144 machines were the clocks,** which were 86 ms apart. `--offsets` now subtracts measured offsets.
-  The allowance was fixed first, at 14 ms: 3 for the measurement, and 11 for drift in the three minutes before it.
-  There is no violation at 14, 10, 8 or 6 ms, one at 5, and 52 at 3. With offsets scaled by 0.92, as steady drift since
-  boot would have it, there is none at 2 ms. The run on 150 machines has none at 14, 8, 5, 4 or 3 ms.
-- **One real run failed: seed 213628, at 1% loss with hot pages.** Its history was clean, but `keyspan status` named one
-  of three lost pages, and a moment later all three. Status leaves out shards that take over 300 ms, as happened in 5 of
-  324 calls in such weather. That is the likely cause; the failed report was not kept. The JSON form counts those
-  shards, and the test had ignored the count. It now waits for a report with none, and demands the same equality. The
-  seed passed once after that. The text form now says when it is partial.
-- **It missed a hang.** Saving an untouched page during `fork` could hang that page, until 07a678f. The usual tests found
-  it on two busy cores. The sweeper's `fork` role came afterwards, and has not been shown to catch it.
+- **A wrong answer, in code that had been released.** One of 85 fault cases failed on 755c45a: `msgrcv` gave EINTR,
+  though a message had been in the queue throughout. The receiver had been interrupted behind a dead node's offer. When that
+  lapsed, its own node was still frozen and declined, and the home failed every interrupted sleeper that could take no offer. The
+  same gave `semtimedop` EAGAIN on a free semaphore if its node was suspected. Four unit cases and both cases of `deadlines_test.py`
+  failed until 4a1d249. The checker wrote that fix, and another reader landed it. The simulator had missed the bug.
+- **Seed 19107851 failed on 3d6bb5a,** alone of 138,000. A page that nobody wrote gave SIGBUS. A thread wrote pages 0 to 2 at random
+  while another node read them. Those faults looked like one row, and `Scan::note_access` counted repeats toward the
+  32 that prove a sweep. Printing its guesses showed it taking pages 3 and 4, just before its node crashed. That function was the same in 2d78b89; the oracle is
+  what got stricter. Since e547405 only pages past the furthest so far count. By reading, that can only lower the count. The seed
+  passes, but its history differs from 12.63 s on, so the new unit test is the better proof.
+- **Seed 12322740 is fixed.** It had been declared so by reading. On c638d8a with only the one line of 321079f added, the trace is
+  the same for 2,193 lines. Then the `semop` gets 0 where it got EAGAIN, and the run passes.
+- **An old log opens.** Five agents of e2eb77e, whose product code is 2d78b89's, replaced two voters and were all killed. Agents
+  of 3d6bb5a started on those folders, recovered the council from the newest log, and served. No test keeps this so.
+
+### What a crashed holder now stalls
+
+Five nodes, one run each, with a call begun just after the crash. The crashed node held no copy of the object.
+
+| Call | The dead process had | e2eb77e, ms | 3d6bb5a, ms |
+|---|---|---|---|
+| take, post or `GETVAL` | an adjustment to another semaphore of the set | 3 to 7 | 3 to 4 |
+| lock or `GETVAL` | locked and unlocked | 2 to 3 | 1 to 3 |
+| take or post | an adjustment to the same counter | 5 to 12 | 184 to 193 |
+| `shmat` | attached | 6 | 186 |
+| try-lock, `GETVAL` | an adjustment there | 6, 17 | 2,878 |
+| `semtimedop` for 50 ms | the lock | 52 | 2,880 |
+| post | posted with SEM_UNDO, and that was taken | 3 | 2,872 |
+| `IPC_STAT` of a set | locked and unlocked | 10 | 2,878 |
+| `IPC_STAT` of a segment; `shmat` of a removed one | attached | 4 | 2,872 |
+| `GETNCNT` | a thread asleep | 7 | 2,874 |
+| `ipcs` | all of these | 1,025 | 3,527 |
+
+The fast answers were those for a live process. The manual had left out the post, the set's `IPC_STAT` and `ipcs`; it now has them.
+With the leader crashing as a holder of 200 sleepers at 1x offered, three alternate pairs gave 11,700 to 12,000 `semop` a second
+before and 9,400 to 10,700 after, stalls included, on busy cores. That load makes a `GETALL` for each lock.
+
+The three pairs ran on 3d6bb5a. Its other runs at 1x gave 7,300 to 9,400, and e547405's gave 6,200 to 7,900. Those shared their cores
+with many other runs, and were not made side by side.
 
 ## Can the new checks fail?
 
-| Planted bug | Result |
+| Check, on earlier code | Result |
 |---|---|
-| A deferred drop never punches its pages | Caught: stale values |
-| A page leaves though it is pinned for I/O | Caught: lost writes |
-| A get takes the answer of one already in flight | Missed twice, since a racer's own calls to a shard are in order. Racers now also look a key up while others change it. Caught then, by one lookup in one run |
-| A dropped page is reported gone before its deferred punch ends | Missed, in one run. The window is short; a unit test (12301e9) aims at it |
+| `inquiries_test.py` on e2eb77e | All 7 cases fail: a dead holder is still counted |
+| The newcomer's crash in `seats_test.py`, on e2eb77e, matching that version's log line | Fails: the council never has three live voters again |
+| The hand-over in `seats_test.py`, on e2eb77e | Fails: the leader stays |
+| `deadlines_test.py` on 406649f | Both cases fail with EAGAIN |
+| `stewards_test.py`, `devices_test.py` | Not shown |
+
+The new tests had two faults of their own. The swap test makes its own weather, so its six cases could not start in a run that was all in bad weather;
+its name now says so. `deadlines_test.py` raised an error if it looked before the sleeper had arrived.
 
 ## A second reading of changed tests
 
-Every change to an existing test, checker or oracle from 3f67cd8 to 07a678f. No fault scenario's limit, timing, workload
+Every change to an existing test, oracle or scenario from 2d78b89 to e547405. No recorded scenario's limit, timing, workload
 or seed was eased.
 
 | Change | Finding |
 |---|---|
-| Four `ftok` tests replaced | Sound. They asserted the old formula and a warning. The new ones demand equal or different keys in five cases, and an error where it cannot tell. None covered a reused device number |
-| Warning tests removed for `FUTEX_WAKE` and robust mutexes | Stricter: the conformance suite now demands that the wake works, and a refusal is tested in four orders |
-| `process_vm_writev` must now succeed | Sound. That test reads the value on one node only; `test_pins.py` races it against another |
-| A static program that calls only `getpid` must now be traced | Sound for today's design, but it gives up a promise: a debugger cannot attach to such a program. The manual says so. A new test bounds its stops |
-| The memory puppet's raw calls pass the tracer | Sound. They test the agent's last guard, which the tracer would now hide. New conformance cases cover the traced route |
-| The simulator excuses pages ahead of one write, not two | Looser, as the manual's bound now is. It excuses more than the manual does: it does not ask for two earlier sweeps. `habit_test.py` and the sweeper hold the real bound. The history checker's rule did not change |
-| Two habit tests | One is stricter: two waits, not three. The other now warms up with one sweep, not three, which follows the wider bound; a new test fixes the loss after two at 25 pages |
-| `BurstsMoveThePage…` replaced by five tests | Sound: bursts now take turns, so what it asserted is gone. Values are still checked. Random pinning has rarer bursts in half its seeds, so that pages get lodged; it runs longer too |
-| `Calls::probe` waits for zero | No rule of the checker reads it. But `bench/failover` no longer sees a release that waits for a page's save, so its count of stalled bystanders is not comparable with earlier ones |
-| `--shares` | Sound. The shares cover every object, and the checker demands an audit from each. The default is 1 |
-| The stop test and `LostVotersAreReplaced…` keep a listed machine | Sound for the new rule, which withdraws a promise. Both now also assert the wait. Random seeds no longer take the last listed machine; `listed_test.py` does |
-| `OneNodeServesAndReboots` | The reboot may take 5 s, not 2, and must take 3: the new wait of one lease |
-| The simulator lets a new cluster start beside frozen nodes | Only in two named races, which also demand that no program runs |
-| `leased-but-unreachable` blocks parcels too | Sound: a recall now passes a firewall that blocks only TCP. Random seeds draw both kinds, and `lossy_test.py` has the old one |
-| The twin test has fewer long `semop`s in a third of its seeds | Sound, and 22% fewer such calls. 10,000 fresh seeds pass for each kind |
-| The run at scale waited 180 s, not 60 | Eased with no need: CI's runs take under 4 s a phase. It is 60 s again, but for a storm on cold paths |
-| The funnel test expects four funnels, not six | Follows the setting |
-| The links, transport, segment file and fuzz tests follow new interfaces | As strict or stricter |
-
-This check's own changes to old tests: `verdict` compares lost pages as sorted lists, so that a second segment can have
-some, and waits for a whole report, as above. Racers look on only when `--racers` is above 1. The funnel test skips on
-fewer than 16 cores, or when no crowd forms.
-
-## A shorter check of e2eb77e
-
-Another reader who had written none of the code had twelve minutes for the last fix to the saver. Every run is counted in
-[guarantees.md](../docs/guarantees.md#evidence). Bad weather for every case, hotter pages and larger clusters were not repeated.
-
-- **The fix reads as sound.** A withdrawn request is refused or granted. After a refusal, `retry_faults` asks again for
-  the reader, to read only. A grant that crossed the withdrawal is saved under the release's ticket.
-- **Its unit test can fail.** Linked with the old `saver.cpp`, it loses one page at length 14.
-- **The sweep test passed 51 times in each of its two `runs` cases,** 15 of them with the default seed, which had failed
-  one run in five. That is evidence, not proof, that the real failure had this cause: the old code was not run beside it.
-- **Seed 9000811 fails, and is open.** A page fault on node2 still waits after 60 s. The trace of calls is the same with the old
-  `saver.cpp`, so the fix is not the cause. Under lasting cuts node3 hears only node2, the leader, and reaches only
-  node0. That keeps its lease, but gives the links no relay. The manual promises an expulsion after about 15 s. Instead node3
-  is suspected and cleared 107 times. By reading, each suspicion resets `unreachable_at` in `links/paths.cpp`, and would also
-  erase a complaint in `Membership::settle_complaints`, so none ever ripens. No cure was tried.
+| The `ftok` crash test shares one mount namespace | **Looser.** Nodes no longer differed in their device numbers, and 80 colliding files became 40 pairs. `devices_test.py` restores the first |
+| Two `ftok` tests with a job's private mounts are gone | **A promise withdrawn.** Such mounts at one path gave one key, and a conformance case now demands different ones. `test_keys.py` has both tests with the machine's mounts. The changelog gives the step |
+| A shared file's key is compared without its device byte | Sound: `test_keys.py` compares the whole key with libc's formula |
+| The file key unit tests | As strict. A full record now keeps its keys, where it forgot the oldest |
+| The manual's write-ahead bound | **Weaker in words:** rough strides, reads just ahead and steps now continue a sweep. It describes what the code already did. The sweeper's and the history checker's rules did not change |
+| The simulator's write-ahead oracle | Stricter on the whole: it follows each thread, and has found [five bugs](bounding-write-ahead.md). It allows an eighth more than the manual, and all pages between a stride's rows |
+| The simulator demands a dead process's undo on every node, not only its own | Stricter |
+| The twin test | Its old modes must still be exact, and now count stopped sleepers too. In the new mode, one warning about two ends excuses a whole run, for fewer than 10% of seeds |
+| The differential tester asks for status at once after an exit | Stricter |
+| `LateNewsDoesNotHideALaterUse` suspects the silent node | Sound: the home sees the same order, and must give the same pid. It gives up that `shmat` passes a silent attacher, which is the 0.2 s above |
+| `TheWakerOfACountedSleeperWaits…` until expulsion, not suspicion | A longer stall for a stricter answer. It demands the wait, and new tests demand the answer. The manual says so |
+| The firewall test moved | Stricter: it names the one node that may be expelled, and adds the leader and a pair |
+| `verdict` demands a whole status at the first try | Stricter |
+| The install test's overlay has `xino` | Sound for what it checks. Without it, programs on an overlay root get the warning about doubtful keys, as the manual says |
+| A leader of 1,000 may send 300 messages a second, not 2,500 | Stricter |
+| The fakes of memory, of the cluster and of the simulator's programs follow new interfaces | As strict |
