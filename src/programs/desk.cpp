@@ -16,7 +16,7 @@ namespace keyspan::programs {
 namespace {
 
 constexpr Duration kLongestTimeout = 24h * 365 * 100;
-constexpr Duration kLongestPoll = 200us;  // the shim's
+constexpr Duration kLongestPoll = std::chrono::nanoseconds(kPollNanoseconds);
 
 bool exists(const Thread& thread) { return tgkill(thread.process.host_pid, thread.host_tid, 0) == 0; }
 

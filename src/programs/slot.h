@@ -79,6 +79,9 @@ struct Frame {
   uint64_t length = 0;   // of the data: the call's, then the result's
 };
 
+// How long a thread polls for its result before it sleeps.
+inline constexpr int64_t kPollNanoseconds = 200'000;
+
 enum class Progress : uint32_t {
   Polling,   // the thread watches this word; the agent may set it, with a wake signal, just before a result
   Sleeping,  // the thread wants the wake signal, and stays until it has taken it

@@ -48,6 +48,8 @@ long look(const FileName& name, unsigned mask, struct statx& file) {
 
 // The kernel's own form of a device number, which has 32 bits.
 uint32_t pack(uint32_t major, uint32_t minor) { return (minor & 0xff) | major << 8 | (minor & ~0xffU) << 12; }
+uint32_t major_of(dev_t device) { return device >> 8 & 0xfff; }
+uint32_t minor_of(dev_t device) { return (device & 0xff) | (device >> 12 & 0xfff00); }
 
 // A process that the agent will not serve, as in a nested namespace, asks at most once a second.
 [[gnu::noinline]] std::optional<Place> ask_agent(const Table& table, const FileName& name, Name wanted) {
@@ -99,8 +101,7 @@ dev_t cluster_device(const FileName& name, dev_t device) {
     }
   }
   if (device > UINT32_MAX) return device;
-  file = {.stx_dev_major = static_cast<uint32_t>(device >> 8 & 0xfff),
-          .stx_dev_minor = static_cast<uint32_t>((device & 0xff) | (device >> 12 & 0xfff00))};
+  file = {.stx_dev_major = major_of(device), .stx_dev_minor = minor_of(device)};
   return place_of(name, file).number;  // it has gone since
 }
 
@@ -115,8 +116,8 @@ void correct(const FileName& name, struct stat& file) { file.st_dev = cluster_de
 
 void correct(const FileName& name, struct statx& file) {
   const dev_t number = cluster_device(name, device_of(file));
-  file.stx_dev_major = number >> 8 & 0xfff;
-  file.stx_dev_minor = (number & 0xff) | (number >> 12 & 0xfff00);
+  file.stx_dev_major = major_of(number);
+  file.stx_dev_minor = minor_of(number);
 }
 
 std::optional<long> stat_call(const programs::SystemCall& call) {

@@ -22,8 +22,6 @@ using programs::Progress;
 constexpr timespec kLongestSleep{1, 0};
 constexpr timespec kNoWait{0, 0};
 
-constexpr int64_t kPollNanoseconds = 200'000;
-
 int64_t nanoseconds() {
   timespec now{};
   clock_gettime(CLOCK_MONOTONIC, &now);
@@ -86,7 +84,8 @@ void Exchange::ring() {
 bool Exchange::poll_briefly() {
   const auto allowed = [&] { return seat_.bell->polling.load(std::memory_order_relaxed) != 0; };
   if (!allowed() || !seat_.polls.take_chance()) return false;
-  for (const int64_t end = nanoseconds() + kPollNanoseconds; nanoseconds() < end; raw(SYS_sched_yield)) {
+  for (const int64_t end = nanoseconds() + programs::kPollNanoseconds; nanoseconds() < end;
+       raw(SYS_sched_yield)) {
     if (slot_.progress.load(std::memory_order_acquire) != Progress::Polling) {
       seat_.polls.on_hit();
       return true;
