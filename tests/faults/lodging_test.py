@@ -1,7 +1,7 @@
 """Both holders of the shard at which a hot page is lodged crash. Its home still has an older copy."""
 
 from localcluster import stop
-from loss_test import python
+from loss_test import lose_together, python
 from recording import ask, members, status_from, wait_for
 
 GROUPS = 16
@@ -57,12 +57,7 @@ def test_a_lodged_page_is_lost_with_its_host_and_never_stale(make_cluster, tmp_p
     wait_for("every writer", lambda: all(memoryview(log.read_bytes()).cast("Q")[p] > 100 for log in logs for p in PAGES))
     wait_for("a lodged page", lambda: any(page["lodged"] for page in status_from(cluster, 0)["pages"]["hot"]), pause=0.1)
 
-    cluster.drill("cut", ",".join(map(str, VICTIMS)))
-    for node in VICTIMS:
-        cluster.drill("crash", node)
-    cluster.drill("heal")
-    for node in VICTIMS:
-        cluster.drill("restart", node)
+    lose_together(cluster, VICTIMS)
 
     def settled():
         status = ask(cluster, 0, "status")

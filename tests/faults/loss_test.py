@@ -16,6 +16,15 @@ def attach(flags=0): return libc.shmat(libc.shmget(7, 1 << 20, flags | 0o600), N
 FINISHED, READ, BUSY = (page * 512 for page in (10, 50, 90))
 
 
+def lose_together(cluster, victims):
+    cluster.drill("cut", ",".join(map(str, victims)))  # so that neither outlives the other to some purpose
+    for node in victims:
+        cluster.drill("crash", node)
+    cluster.drill("heal")
+    for node in victims:
+        cluster.drill("restart", node)
+
+
 def python(program):
     return [sys.executable, "-c", PRELUDE + program]
 
@@ -68,12 +77,7 @@ def test_a_shard_that_loses_both_copies_never_starts_again_in_silence(make_clust
     chains = chains_of_sets(cluster)
     victims = next(chain for chain in chains.values() if sum(node < 3 for node in chain) < 2)
     witness = next(node for node in range(6) if node not in victims)
-    cluster.drill("cut", ",".join(map(str, victims)))  # so that neither outlives the other to some purpose
-    for node in victims:
-        cluster.drill("crash", node)
-    cluster.drill("heal")
-    for node in victims:
-        cluster.drill("restart", node)
+    lose_together(cluster, victims)
 
     def settled():
         status = status_from(cluster, witness)
