@@ -22,7 +22,8 @@ include(cmake/keyspan.cmake)
 
 # Each component describes itself in its own CMakeLists.txt.
 file(GLOB components CONFIGURE_DEPENDS
-  src/*/CMakeLists.txt examples/*/CMakeLists.txt tests/*/CMakeLists.txt bench/CMakeLists.txt)
+  src/core/*/CMakeLists.txt src/host/*/CMakeLists.txt src/sim/CMakeLists.txt
+  examples/*/CMakeLists.txt tests/*/CMakeLists.txt bench/CMakeLists.txt)
 foreach(component ${components})
   cmake_path(GET component PARENT_PATH directory)
   add_subdirectory(${directory})

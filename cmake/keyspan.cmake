@@ -7,14 +7,18 @@ find_package(OpenSSL REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(Threads REQUIRED)
 
+# For targets that take headers from both layers and link neither.
+set(KEYSPAN_HEADERS ${PROJECT_SOURCE_DIR}/src/core ${PROJECT_SOURCE_DIR}/src/host)
+
 # keyspan_library(NAME [DEPENDENCY...]) makes the library ks_NAME from the .cpp files of the current
-# folder, and the test program NAME_test from the *_test.cpp files beside them.
+# folder, and the test program NAME_test from the *_test.cpp files beside them. Only its own
+# layer and those of its dependencies are on its include path, so src/core cannot include src/host.
 function(keyspan_library name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   file(GLOB tests CONFIGURE_DEPENDS *_test.cpp)
   list(FILTER sources EXCLUDE REGEX "(_test|main)\\.cpp$")
   add_library(ks_${name} STATIC ${sources})
-  target_include_directories(ks_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(ks_${name} PUBLIC ${CMAKE_CURRENT_SOURCE_DIR}/..)
   target_link_libraries(ks_${name} PUBLIC ${ARGN})
   if(tests)
     keyspan_unit_test(${name} ks_${name} ${tests})

@@ -12,7 +12,7 @@ Its third stores, so it asked again (three), and that waited for the recall of t
 | run the loop at the shard | needs vector arithmetic in the interpreter, and the thread's private page in the visit |
 | **read the thread's code** | no guess: the store follows within 16 instructions, at the same address, with no branch between |
 
-The agent already reads code for visits. `src/x86/foresee.cpp` needs to understand only addresses, so it covers
+The agent already reads code for visits. `src/core/x86/foresee.cpp` needs to understand only addresses, so it covers
 floating point and any vector width, and follows a pointer that is stepped in between. Unoptimised code recomputes its
 addresses and gains nothing. Reading code takes a few system calls, so it starts only after a thread has read and then
 written a page of that segment, and ends after 16 loads that led to no store.
@@ -20,7 +20,7 @@ written a page of that segment, and ends after 16 loads that led to no store.
 ## The copy that nobody will read
 A copy kept after a release is useless if another node always writes before this one returns. The shard's conflict
 count cannot decide this, since dropping the copies makes the conflicts vanish. So each node keeps a score for the page
-(`src/pages/passing.cpp`). A recall adds 1. When a dropped page comes back, its hash adds 1 if it has changed and takes 3
+(`src/core/pages/passing.cpp`). A recall adds 1. When a dropped page comes back, its hash adds 1 if it has changed and takes 3
 if not. The page is dropped at each release while the score is positive. The weights were reasoned, not swept.
 
 ## Measured

@@ -27,7 +27,7 @@ The earlier entry found no gain from separate shards on 64 nodes and left it. Th
 something else. With the pages 1 MB apart on 32 nodes, the median fell from 1.02 to 0.50 ms, and on real machines one
 tail's packets were plainly the limit.
 
-So a shard that has two pinned pages in one extent lends one to another shard. `src/pages/protocol.h` has the rules.
+So a shard that has two pinned pages in one extent lends one to another shard. `src/core/pages/protocol.h` has the rules.
 
 - **Shards still do not talk to each other.** Nodes carry the page both ways. Each step is idempotent, and every waiter is
   sent to fetch it, so no one waits for a dead carrier's lease.

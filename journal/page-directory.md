@@ -13,7 +13,7 @@ Extents go round the shards in laps that start at hashed places. Hashing each ex
 extents over 2,048 shards would leave about 13% of the shards empty and give some seven or more.
 
 The starting design numbered every grant so that a node could discard stale ones. Sessions are exactly-once and
-ordered, so none can be stale, and three rules (src/pages/protocol.h) cover crossings. A recall has no
+ordered, so none can be stale, and three rules (src/core/pages/protocol.h) cover crossings. A recall has no
 acknowledgement of its own: any return of the page answers it.
 
 Grant numbers survive for one case. A node saves a page and hears nothing more; another node rewrites the page; the
@@ -25,7 +25,7 @@ Saved pages are slices of the messages that brought them. An extent is copied in
 have been replaced as are left, so dead slices never outweigh live ones for long.
 
 ## How it was checked
-src/pages/random_test.cpp runs 2 to 5 caches under random delays, expulsions, detaches and tiny capacities, compares
+src/core/pages/random_test.cpp runs 2 to 5 caches under random delays, expulsions, detaches and tiny capacities, compares
 every access with one true memory, and runs each shard beside a copy restored from its snapshot. 1,500 seeds passed.
 Then four bugs were planted:
 

@@ -30,7 +30,7 @@ so the step is atomic and in program order, which is stronger than x86 requires.
 
 ## Choosing
 The shard keeps a shadow of who would hold copies, and so knows which visits saved a miss. One credit counter a page
-(`src/pages/heat.cpp`) covers cooling, a single user, read-only spells and accesses that cannot visit. It cannot see
+(`src/core/pages/heat.cpp`) covers cooling, a single user, read-only spells and accesses that cannot visit. It cannot see
 bursts: 32 nodes in tight loops interleave, and every visit looks like a saved miss. So the node marks a visit that
 follows the thread's last within 250 µs, and twelve of those make the thread fetch the page, unless it is only watching
 one word. The constants were set by reasoning about costs and were not swept.
@@ -59,7 +59,7 @@ user's thread stopped. The agent now checks that the thread belongs to the fault
 - 6 million random instructions agreed with an AMD EPYC in registers, memory, defined flags and vectors, up to AVX-512.
   Three planted bugs were caught: no zero extension, a wrong adjust flag, and a VEX load that kept bytes 32 to 63. No
   Intel processor was tried.
-- `src/pages/pinning_test.cpp` passed 1,500 seeds, and the simulator 5,000, with 10,840 pins and 387,212 visits. It
+- `src/core/pages/pinning_test.cpp` passed 1,500 seeds, and the simulator 5,000, with 10,840 pins and 387,212 visits. It
   caught both planted bugs in visits at its first seed.
 - `tests/memory/test_pinned.py` runs real threads under signals, stops, kills, a debugger and a freeze.
   `tests/faults/pinned_test.py` has the history checker judge crashes while the litmus tests' pages are pinned.

@@ -11,7 +11,7 @@ Those go back without data. Each thread has up to eight scans, each a run or row
 or fractional. At most 16 MB is asked for at a time, from as many shards as it spans.
 
 ## What went wrong, in order
-Counts are from src/pages/traffic_test.cpp, on simulated time.
+Counts are from src/core/pages/traffic_test.cpp, on simulated time.
 
 | First design | What it did | Now |
 |---|---|---|

@@ -30,51 +30,51 @@ class Bug:
 
 BUGS = {
     "no-stored-result": Bug(
-        "src/replication/replica.cpp",
+        "src/core/replication/replica.cpp",
         "if (command.sequence <= session.applied) {",
         "if (command.sequence <= session.applied) {"
         " Sessions nobody; Stepper unheard(shard_, nobody, {}); machine_->apply(origin, command.body, unheard);",
     ),
     "undo-applied-twice": Bug(
-        "src/sysv/semaphores.cpp",
+        "src/core/sysv/semaphores.cpp",
         "values_[number] + adjustment,",
         "values_[number] + adjustment * (undo.list ? 1 : 2),",
     ),
     "no-fence": Bug(
-        "src/council/membership.cpp",
+        "src/core/council/membership.cpp",
         "now < contact.leased_at + lease + lease_margin(lease)",
         "now < contact.leased_at + lease * 2 / 3",
     ),
     "no-claim": Bug(
-        "src/sysv/message_queue.cpp",
+        "src/core/sysv/message_queue.cpp",
         "deliveries_.push_back(delivery);",
-        "deliveries_.push_back(delivery); waiting.stage = Stage::Claimed; commit(turn);",
+        "deliveries_.push_back(delivery); waiting.stage = Stage::Claimed; commit(context);",
     ),
     "skipped-invalidation": Bug(
-        "src/pages/extent_record.cpp",
+        "src/core/pages/extent_record.cpp",
         "pages : pages | copies_beside(waiter.origin);",
         "pages : pages;",
     ),
     "no-seal": Bug(
-        "src/replication/shard_host.cpp",
+        "src/core/replication/shard_host.cpp",
         "shard.epoch == epoch && shard.sealed_for == 0",
         "shard.epoch == epoch",
     ),
     "new-leader-forgets-leases": Bug(
-        "src/council/roster.cpp",
+        "src/core/council/roster.cpp",
         ".silent = member.suspected,\n                       .leased_at = now,",
         ".silent = member.suspected, .leased_at = kLongAgo,",
     ),
-    "lost-page-reads-stale": Bug("src/pages/extent_record.cpp", "loan.lost = true;", "loan.pages = {};"),
+    "lost-page-reads-stale": Bug("src/core/pages/extent_record.cpp", "loan.lost = true;", "loan.pages = {};"),
     "visit-leaves-copies": Bug(
-        "src/pages/extent_record.cpp",
+        "src/core/pages/extent_record.cpp",
         "if (waiter.purpose == Purpose::VisitToRead) return lent();",
         "if (waiter.visit) return lent();",
     ),
     "visit-ignores-a-writer": Bug(
-        "src/pages/extent_record.cpp", "Purpose::VisitToRead) return lent();", "Purpose::VisitToRead) return {};"
+        "src/core/pages/extent_record.cpp", "Purpose::VisitToRead) return lent();", "Purpose::VisitToRead) return {};"
     ),
-    "no-save-before-release": Bug("src/node/node.h", "return cache_.has_unsaved_writes();", "return false;"),
+    "no-save-before-release": Bug("src/core/node/node.h", "return cache_.has_unsaved_writes();", "return false;"),
 }
 
 

@@ -27,7 +27,7 @@ Programs* Crew::somewhere() {
 }
 
 void Crew::fill_seats() {
-  if (pace_.stopping) return;
+  if (tempo_.stopping) return;
   Random& random = sim_.random();
   for (Seat& seat : seats_) {
     if (seat.worker != nullptr && random.below(200) == 0) seat.worker->kill();
@@ -62,7 +62,7 @@ void Crew::confine_to(const Group& machines) {
 }
 
 void Crew::finish() {
-  pace_.stopping = true;
+  tempo_.stopping = true;
   sim_.note("the workers are told to stop");
   run_for_each(&Workload::release, "release");
   std::vector<Process*> workers;

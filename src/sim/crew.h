@@ -9,11 +9,11 @@ class Crew {
  public:
   explicit Crew(Cluster& cluster) : cluster_(cluster), sim_(cluster.sim()), machines_(cluster.everyone()) {}
 
-  Pace& pace() { return pace_; }
+  Tempo& tempo() { return tempo_; }
   void add(std::unique_ptr<Workload> workload) { workloads_.push_back(std::move(workload)); }
 
   void start();
-  void rush_until(Instant end) { pace_.rush_end = end; }
+  void rush_until(Instant end) { tempo_.rush_end = end; }
 
   // Kills the workers on other machines, and starts no more there.
   void confine_to(const Group& machines);
@@ -37,7 +37,7 @@ class Crew {
   Cluster& cluster_;
   Simulation& sim_;
   Group machines_;
-  Pace pace_;
+  Tempo tempo_;
   std::vector<std::unique_ptr<Workload>> workloads_;
   std::vector<Seat> seats_;
 };

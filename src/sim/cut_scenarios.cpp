@@ -109,9 +109,9 @@ void connected_majority_is_never_expelled(Simulation& sim) {
   Cluster cluster(sim, plan);
   cluster.boot(100ms);
   Crew crew(cluster);
-  crew.pace().longest_pause = 1s;
-  crew.add(make_page_workload(cluster, crew.pace()));
-  crew.add(make_semaphore_workload(cluster, crew.pace()));
+  crew.tempo().longest_pause = 1s;
+  crew.add(make_page_workload(cluster, crew.tempo()));
+  crew.add(make_semaphore_workload(cluster, crew.tempo()));
   crew.start();
   sim.run_until([&] { return cluster.calm_for(2s); }, kLasting);
 

@@ -10,8 +10,8 @@ namespace {
 
 class KeyWorkload final : public Workload {
  public:
-  KeyWorkload(Cluster& cluster, const Pace& pace, int number)
-      : Workload(cluster, pace, cluster.sim().random().between(2, 5)) {
+  KeyWorkload(Cluster& cluster, const Tempo& tempo, int number)
+      : Workload(cluster, tempo, cluster.sim().random().between(2, 5)) {
     for (int count = random_.between(1, 3); count > 0; --count) {
       keys_.push_back({static_cast<sysv::Kind>(random_.below(3)), 1000 * (number + 1) + count});
     }
@@ -122,8 +122,8 @@ class KeyWorkload final : public Workload {
 
 }  // namespace
 
-std::unique_ptr<Workload> make_key_workload(Cluster& cluster, const Pace& pace, int number) {
-  return std::make_unique<KeyWorkload>(cluster, pace, number);
+std::unique_ptr<Workload> make_key_workload(Cluster& cluster, const Tempo& tempo, int number) {
+  return std::make_unique<KeyWorkload>(cluster, tempo, number);
 }
 
 }  // namespace keyspan::sim

@@ -17,8 +17,8 @@ bool selects(int64_t wanted, int64_t type) { return wanted == 0 || wanted == typ
 
 class MessageWorkload final : public Workload {
  public:
-  MessageWorkload(Cluster& cluster, const Pace& pace)
-      : Workload(cluster, pace, cluster.sim().random().between(3, 7)),
+  MessageWorkload(Cluster& cluster, const Tempo& tempo)
+      : Workload(cluster, tempo, cluster.sim().random().between(3, 7)),
         senders_(random_.between(1, seats() - 1)),
         longest_(random_.one_of({16, 16, 200, 3000})),
         types_(random_.between(1, kTypes)) {
@@ -235,8 +235,8 @@ class MessageWorkload final : public Workload {
 
 }  // namespace
 
-std::unique_ptr<Workload> make_message_workload(Cluster& cluster, const Pace& pace) {
-  return std::make_unique<MessageWorkload>(cluster, pace);
+std::unique_ptr<Workload> make_message_workload(Cluster& cluster, const Tempo& tempo) {
+  return std::make_unique<MessageWorkload>(cluster, tempo);
 }
 
 }  // namespace keyspan::sim

@@ -23,8 +23,8 @@ constexpr Duration kSweepEvery = 100ms;
 
 class PageWorkload final : public Workload {
  public:
-  PageWorkload(Cluster& cluster, const Pace& pace)
-      : Workload(cluster, pace, cluster.sim().random().between(2, 5)),
+  PageWorkload(Cluster& cluster, const Tempo& tempo)
+      : Workload(cluster, tempo, cluster.sim().random().between(2, 5)),
         writing_seats_(random_.between(1, seats())),
         page_count_(random_.one_of({1, 3, 8, 40, 700})),
         hammering_(random_.one_of({0, 10, 60})) {
@@ -237,8 +237,8 @@ class PageWorkload final : public Workload {
 
 }  // namespace
 
-std::unique_ptr<Workload> make_page_workload(Cluster& cluster, const Pace& pace) {
-  return std::make_unique<PageWorkload>(cluster, pace);
+std::unique_ptr<Workload> make_page_workload(Cluster& cluster, const Tempo& tempo) {
+  return std::make_unique<PageWorkload>(cluster, tempo);
 }
 
 }  // namespace keyspan::sim

@@ -45,13 +45,13 @@ void run_at_random(Simulation& sim) {
   cluster.boot(random.spread(1ms, 2s));
 
   Crew crew(cluster);
-  crew.pace().longest_pause = random.spread(100ms, 1s);
+  crew.tempo().longest_pause = random.spread(100ms, 1s);
   for (int number = random.between(1, 3); number > 0; --number) {
     const int kind = random.below(7);
-    crew.add(kind == 0  ? make_key_workload(cluster, crew.pace(), number)
-             : kind < 3 ? make_semaphore_workload(cluster, crew.pace())
-             : kind < 5 ? make_message_workload(cluster, crew.pace())
-                        : make_page_workload(cluster, crew.pace()));
+    crew.add(kind == 0  ? make_key_workload(cluster, crew.tempo(), number)
+             : kind < 3 ? make_semaphore_workload(cluster, crew.tempo())
+             : kind < 5 ? make_message_workload(cluster, crew.tempo())
+                        : make_page_workload(cluster, crew.tempo()));
   }
   crew.start();
 

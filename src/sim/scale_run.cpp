@@ -236,16 +236,16 @@ void run_at_scale(Simulation& sim, const Fleet& fleet) {
   // A workload has 4.5 seats on average.
   Crew crew(cluster);
   for (int i = 0; i < fleet.nodes * kProcessesPerNode * 2 / 9; ++i) {
-    crew.add(i % 20 == 0  ? make_page_workload(cluster, crew.pace())
-             : i % 2 == 0 ? make_semaphore_workload(cluster, crew.pace())
-                          : make_message_workload(cluster, crew.pace()));
+    crew.add(i % 20 == 0  ? make_page_workload(cluster, crew.tempo())
+             : i % 2 == 0 ? make_semaphore_workload(cluster, crew.tempo())
+                          : make_message_workload(cluster, crew.tempo()));
   }
-  crew.pace().longest_pause = 20ms;
+  crew.tempo().longest_pause = 20ms;
   crew.start();
   sim.run_for(1s);
   meter.end_phase("load");
 
-  crew.pace().longest_pause = 1s;
+  crew.tempo().longest_pause = 1s;
   Faults faults(cluster);
   const NodeId victim = crash_a_head(cluster, faults);
   cluster.await_health(cluster.living(), kPatience);

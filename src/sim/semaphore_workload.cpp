@@ -33,8 +33,8 @@ int opening_value(int number) {
 
 class SemaphoreWorkload final : public Workload {
  public:
-  SemaphoreWorkload(Cluster& cluster, const Pace& pace)
-      : Workload(cluster, pace, cluster.sim().random().between(2, kMostSeats)) {}
+  SemaphoreWorkload(Cluster& cluster, const Tempo& tempo)
+      : Workload(cluster, tempo, cluster.sim().random().between(2, kMostSeats)) {}
 
   Task set_up(Process& process) override {
     const sysv::Result made = co_await process.call(get(sysv::Kind::Set, IPC_PRIVATE, kCount, kCreate));
@@ -185,8 +185,8 @@ class SemaphoreWorkload final : public Workload {
 
 }  // namespace
 
-std::unique_ptr<Workload> make_semaphore_workload(Cluster& cluster, const Pace& pace) {
-  return std::make_unique<SemaphoreWorkload>(cluster, pace);
+std::unique_ptr<Workload> make_semaphore_workload(Cluster& cluster, const Tempo& tempo) {
+  return std::make_unique<SemaphoreWorkload>(cluster, tempo);
 }
 
 }  // namespace keyspan::sim

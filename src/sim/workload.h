@@ -6,7 +6,7 @@
 namespace keyspan::sim {
 
 // How fast workers go.
-struct Pace {
+struct Tempo {
   Duration longest_pause = 200ms;
   Instant rush_end{};  // they go flat out just before this, so that a fault finds calls under way
   bool stopping = false;
@@ -16,8 +16,8 @@ struct Pace {
 // true order of events, and nothing of the protocols.
 class Workload {
  public:
-  Workload(Cluster& cluster, const Pace& pace, int seats)
-      : cluster_(cluster), sim_(cluster.sim()), random_(sim_.random()), pace_(pace), seats_(seats) {}
+  Workload(Cluster& cluster, const Tempo& tempo, int seats)
+      : cluster_(cluster), sim_(cluster.sim()), random_(sim_.random()), tempo_(tempo), seats_(seats) {}
   virtual ~Workload() = default;
 
   // How many workers it keeps busy. A worker that dies is replaced in its seat.
@@ -50,15 +50,15 @@ class Workload {
   Random& random_;
 
  private:
-  const Pace& pace_;
+  const Tempo& tempo_;
   const int seats_;
   bool gone_ = false;
 };
 
 // Each checks the promises that src/sim/README.md lists for it. `number` tells their keys apart.
-std::unique_ptr<Workload> make_key_workload(Cluster& cluster, const Pace& pace, int number);
-std::unique_ptr<Workload> make_semaphore_workload(Cluster& cluster, const Pace& pace);
-std::unique_ptr<Workload> make_message_workload(Cluster& cluster, const Pace& pace);
-std::unique_ptr<Workload> make_page_workload(Cluster& cluster, const Pace& pace);
+std::unique_ptr<Workload> make_key_workload(Cluster& cluster, const Tempo& tempo, int number);
+std::unique_ptr<Workload> make_semaphore_workload(Cluster& cluster, const Tempo& tempo);
+std::unique_ptr<Workload> make_message_workload(Cluster& cluster, const Tempo& tempo);
+std::unique_ptr<Workload> make_page_workload(Cluster& cluster, const Tempo& tempo);
 
 }  // namespace keyspan::sim

@@ -8,7 +8,7 @@ foreach(file ${files})
     keyspan_test(faults.${name} CORES 4 COMMAND ${PYTEST} ${file}::test_${name})
   endforeach()
 endforeach()
-set_tests_properties(faults.funnels_and_their_crowded_node_fail PROPERTIES PROCESSORS 16)
+set_tests_properties(faults.aggregators_and_their_crowded_node_fail PROPERTIES PROCESSORS 16)
 
 # Neither includes or links Keyspan's own code.
 find_package(CLI11 REQUIRED)

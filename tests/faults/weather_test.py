@@ -42,7 +42,7 @@ def parcel_bytes_to(run, node):
     return dict(zip(run.up, map(int, re.findall(r"bytes (\d+)", listing)), strict=True))
 
 
-def await_funnel(run):
+def await_aggregator(run):
     """Returns the hot queue's head and its busiest peer, once several other callers send it next to nothing."""
 
     def found():
@@ -53,14 +53,14 @@ def await_funnel(run):
         return (chain[0], peers[-1]) if sent[peers[4]] * 5 < sent[peers[-5]] else None
 
     try:
-        return wait_for("a funnel", found)
+        return wait_for("an aggregator", found)
     except TimeoutError:
         run.verdict()
         pytest.skip("this machine is too busy to crowd a node")
 
 
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 16, reason="a crowd needs 8,000 parcels a second")
-def test_funnels_and_their_crowded_node_fail(scenario):
+def test_aggregators_and_their_crowded_node_fail(scenario):
     run = scenario(nodes=24, holders=[0], begin=False, queues=1, load=0.1, workers=6, sleepers=0)
     with Weather(run.cluster, "--delay-ms", 0.3, "--loss", 0.05, "--repeats", 1, "--late", 0.2):
         # An agent judges the network by the shortest round trip of its life.
@@ -71,13 +71,13 @@ def test_funnels_and_their_crowded_node_fail(scenario):
         wait_for("the reboot", lambda: is_whole(run.cluster, run.up))
         run.begin()
 
-        head, funnel = await_funnel(run)
-        with run.fault("disturb", funnel, head):
-            run.cluster.drill("cut", funnel, "--from", head, "--one-way")
+        head, aggregator = await_aggregator(run)
+        with run.fault("disturb", aggregator, head):
+            run.cluster.drill("cut", aggregator, "--from", head, "--one-way")
         run.work(2)
         run.heal()
 
-        _, paused = await_funnel(run)
+        _, paused = await_aggregator(run)
         run.isolate(paused, lambda: run.cluster.drill("pause", paused))
         run.cluster.drill("resume", paused)  # it still holds others' parcels
         run.rejoin(paused)
@@ -85,7 +85,7 @@ def test_funnels_and_their_crowded_node_fail(scenario):
 
         victims = [paused]
         for role in (1, 0):
-            victims.append(await_funnel(run)[role])
+            victims.append(await_aggregator(run)[role])
             run.crash(victims[-1])
             run.await_whole()
             run.restart(victims[-1])

@@ -56,7 +56,7 @@ def test_a_user_gains_nothing(guest):
 
 def test_the_manual_and_completion_cover_every_command_and_key(guest):
     commands = re.findall(r"^  ([a-z]+) ", guest.sh("keyspan --help").stdout, re.MULTILINE)
-    keys = re.findall(r'^      \{"([a-z_.]+)", ', (ROOT / "src/agent/config.cpp").read_text(), re.MULTILINE)
+    keys = re.findall(r'^      \{"([a-z_.]+)", ', (ROOT / "src/host/agent/config.cpp").read_text(), re.MULTILINE)
     assert len(commands) > 10 and len(keys) > 20
     manual = (ROOT / "docs/operate.md").read_text()
     for page, names in [("keyspan", commands), ("keyspan.toml", keys), ("keyspand", ["75"])]:

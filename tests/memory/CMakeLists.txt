@@ -1,6 +1,6 @@
 foreach(program puppet sweeper visitor)
   add_executable(memory_${program} ${program}.cpp)
-  target_include_directories(memory_${program} PRIVATE ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(memory_${program} PRIVATE ${KEYSPAN_HEADERS})
   target_compile_options(memory_${program} PRIVATE -fno-sanitize=all)
   target_link_options(memory_${program} PRIVATE -fno-sanitize=all)
 endforeach()

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <deque>
+#include <optional>
+
+#include "council/link_disputes.h"
+#include "council/membership.h"
+#include "council/placement.h"
+#include "council/publisher.h"
+#include "council/recovery.h"
+#include "council/roster.h"
+#include "council/seating.h"
+
+namespace keyspan::council {
+
+// One term in office. It grants leases, and turns all that is due into one delta at a time, each decided
+// on the committed map.
+class Leader {
+ public:
+  // Requires raft.leads(), and a ledger that has caught up.
+  Leader(Context& context, Raft& raft, Ledger& ledger);
+
+  Term term() const { return term_; }
+
+  void receive(const Address& from, const Hello& hello, const std::optional<Address>& lease_relay = {});
+  void receive(const Address& lease_relay, const Renewals& renewals);
+  void receive(const Requests& requests);
+  void receive(SurvivingMap survivor);
+  void receive(const Reach& reach) { link_disputes_.receive(reach); }
+  void force();
+
+  // Call it after every input, once the ledger has caught up.
+  void step();
+  Time next_deadline() const;
+
+ private:
+  struct Pending {
+    uint64_t round = 0;
+    NodeId node = kNoNode;
+    Grant grant;
+    Time arrived;
+    std::optional<Address> lease_relay;
+  };
+
+  const ClusterMap& map() const { return ledger_.map(); }
+  const char* reason_for_removal(const Hello& hello) const;
+  void reply(Answer::Kind kind, const Address& to, NodeId node, std::string reason = {});
+  bool is_resting() const;
+  void grant_leases();
+  void decide();
+  void place_shards(Delta& delta, bool members_changed);
+  bool layout_is_due() const;
+
+  Context& context_;
+  Raft& raft_;
+  Ledger& ledger_;
+  Term term_;
+  Roster roster_;
+  Seating seating_;
+  Membership membership_;
+  LinkDisputes link_disputes_;
+  Publisher publisher_;
+  std::optional<Recovery> recovery_;
+
+  MapVersion seen_version_;
+  Time stirred_at_;  // by anything but a renewal
+  Time ticked_at_ = kLongAgo;
+  Time seating_at_;
+  Time decided_at_ = kLongAgo;
+  bool decision_due_ = true;
+  Delta proposed_;  // the last one, which may not be committed yet
+  std::deque<Pending> renewals_;
+
+  absl::btree_set<ShardEpoch> activations_;
+  absl::btree_set<ShardEpoch> accepted_losses_;
+  Hints hints_;  // where to put wishes for a shard's head or tail; set untidy_since_ with them
+  bool repair_due_ = true;
+  std::optional<Time> untidy_since_;  // the layout may not suit the members
+  Time members_changed_at_;
+};
+
+}  // namespace keyspan::council

@@ -1,0 +1,229 @@
+#pragma once
+
+// Everything that participants say to each other. Any message may be lost, repeated or late.
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "council/raft_messages.h"
+#include "model/cluster_map.h"
+
+namespace keyspan::council {
+
+// A moment in one leader's tenure. A node that echoes it proves that it hears the leader, and that it was
+// alive after that moment.
+struct Stamp {
+  uint64_t tenure = 0;
+  Time at;
+
+  KS_FIELDS(tenure, at)
+};
+
+struct Application {
+  std::string name;
+  std::string domain;
+  Settings settings;
+
+  KS_FIELDS(name, domain, settings)
+};
+
+// From every node to the leader, a few times a second. It states all that the node wants.
+struct Hello {
+  NodeId node = kNoNode;
+  ClusterId cluster = 0;  // 0 until it has a map
+  MapVersion version = 0;
+  Time sent;  // on the node's clock
+  Stamp echo;
+  Incarnation renew = kNoIncarnation;
+  Incarnation ended = kNoIncarnation;  // the last one whose programs are all gone
+  bool vacant = false;                 // it runs no programs, and wants an incarnation
+  bool retired = false;                // it has drained, and wants no other
+  bool stranded = false;  // its leader does not answer: whoever hears the leader may pass this on
+  NodeId silent_ward = kNoNode;
+  std::optional<Application> application;  // until it has a map
+
+  KS_FIELDS(node, cluster, version, sent, echo, renew, ended, vacant, retired, stranded, silent_ward,
+            application)
+};
+
+struct Grant {
+  Incarnation incarnation = kNoIncarnation;
+  Time from;  // Hello::sent
+
+  KS_FIELDS(incarnation, from)
+};
+
+// From the leader: the reply to a Hello, or a call for one.
+struct Answer {
+  enum class Kind : uint8_t { Plain, Probe, SendMap, Refused, Removed };
+
+  Kind kind = Kind::Plain;
+  NodeId to = kNoNode;  // none: whoever is at the address
+  Term term = 0;
+  Stamp stamp;
+  ClusterId cluster = 0;
+  MapVersion version = 0;
+  uint32_t nodes = 0;  // members and applicants
+  Voters voters;
+  std::optional<Grant> grant;
+  std::string reason;
+
+  KS_FIELDS(kind, to, term, stamp, cluster, version, nodes, voters, grant, reason)
+};
+
+// What is left of a Hello when its sender wants only to keep its lease.
+struct Renewal {
+  NodeId node = kNoNode;
+  MapVersion version = 0;
+  Time echo;  // Stamp::at
+  Grant wanted;
+
+  KS_FIELDS(node, version, echo, wanted)
+};
+
+// From a node to its lease relay, in place of a Hello.
+struct RelayedRenewal {
+  Address leader;
+  ClusterId cluster = 0;
+  uint64_t tenure = 0;
+  Renewal renewal;
+
+  KS_FIELDS(leader, cluster, tenure, renewal)
+};
+
+// From a lease relay to the leader.
+struct Renewals {
+  ClusterId cluster = 0;
+  uint64_t tenure = 0;
+  std::vector<Renewal> renewals;
+
+  KS_FIELDS(cluster, tenure, renewals)
+};
+inline constexpr size_t kRenewalsPerDatagram = 30;
+
+// From the leader to a lease relay. A renewal that is not granted is answered directly.
+struct Grants {
+  Answer answer;
+  std::vector<std::pair<NodeId, Grant>> grants;
+
+  KS_FIELDS(answer, grants)
+};
+
+// From a lease relay to one of its group.
+struct RelayedAnswer {
+  Address leader;
+  Answer answer;
+  Duration next_in{};  // when the whole group renews again
+
+  KS_FIELDS(leader, answer, next_in)
+};
+
+// The reply to a Hello from a node that does not lead.
+struct Redirect {
+  Address leader;
+  std::optional<Address> via;  // whom to ask instead, if this node has no direct path to the leader
+
+  KS_FIELDS(leader, via)
+};
+
+// From a ward to its watcher.
+struct Beat {
+  NodeId node = kNoNode;
+
+  KS_FIELDS(node)
+};
+
+struct ShardEpoch {
+  ShardId shard = 0;
+  Epoch epoch = 0;
+
+  auto operator<=>(const ShardEpoch&) const = default;
+  KS_FIELDS(shard, epoch)
+};
+
+// One wish of a node or its operator. The map shows when it is settled.
+struct Request {
+  enum class Kind : uint8_t { Activate, AcceptLoss, Drain, Forget, Unreachable };
+
+  Kind kind = Kind::Activate;
+  ShardEpoch shard;
+  NodeId node = kNoNode;
+
+  auto operator<=>(const Request&) const = default;
+  KS_FIELDS(kind, shard, node)
+};
+
+struct Requests {
+  ClusterId cluster = 0;
+  NodeId from = kNoNode;
+  std::vector<Request> requests;
+
+  KS_FIELDS(cluster, from, requests)
+};
+
+// Committed changes to the map, on their way down a tree of members.
+struct MapNews {
+  ClusterId cluster = 0;
+  Bytes whole;                // a ClusterMap, or empty
+  std::vector<Bytes> deltas;  // each a Delta
+  std::vector<Address> pass_on;
+  std::vector<Address> welcome;  // newcomers, who need the recipient's whole map
+
+  KS_FIELDS(cluster, whole, deltas, pass_on, welcome)
+};
+
+// A survivor's map, for a recovered council whose log is older.
+struct SurvivingMap {
+  ClusterMap map;
+
+  KS_FIELDS(map)
+};
+
+// An operator's word that whoever does not answer is gone.
+struct Force {
+  KS_NO_FIELDS
+};
+
+// From the leader to a party to a link dispute, over and over: count the members that you connect to.
+struct Sounding {
+  uint64_t id = 0;
+
+  KS_FIELDS(id)
+};
+
+// From that party to a member and back, always on a direct connection.
+struct Knock {
+  enum class Kind : uint8_t { First, Afresh, Answer };
+
+  uint64_t id = 0;
+  Kind kind = Kind::First;
+
+  KS_FIELDS(id, kind)
+};
+
+// The reply to a Sounding: the count so far.
+struct Reach {
+  uint64_t id = 0;
+  NodeId node = kNoNode;
+  uint32_t members = 0;
+
+  KS_FIELDS(id, node, members)
+};
+
+// A message between two nodes that have no direct path, on its way through a third.
+struct Relayed {
+  Address from;
+  Address to;
+  bool hears_directly = false;  // the sender has lately had a direct message from the recipient
+  Bytes message;
+
+  KS_FIELDS(from, to, hears_directly, message)
+};
+
+using Message = std::variant<VoteRequest, VoteReply, Append, AppendReply, Hello, Answer, Redirect, Beat,
+                             Requests, MapNews, SurvivingMap, Force, Relayed, RelayedRenewal, Renewals,
+                             Grants, RelayedAnswer, Sounding, Knock, Reach>;
+
+}  // namespace keyspan::council

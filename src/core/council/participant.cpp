@@ -1,0 +1,253 @@
+#include "council/participant.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "base/check.h"
+#include "base/overloaded.h"
+#include "council/leader.h"
+#include "council/lease_relay.h"
+#include "council/sounder.h"
+#include "council/tenant.h"
+
+namespace keyspan::council {
+namespace {
+
+// An operator's word is sent this many times, a beat apart, since nothing answers it.
+constexpr int kForceRepeats = 5;
+
+constexpr Duration kRelayGap = 20ms;
+
+// Bounds one call's work. What is left makes the next deadline immediate.
+constexpr int kMaxLocalMessages = 64;
+
+}  // namespace
+
+// Routes messages among the parts, and runs them in order.
+class Participant::Impl {
+ public:
+  Impl(const Identity& identity, std::vector<Address> council, const Settings& settings, const Clock& clock,
+       Network& network, Storage& storage, Listener& listener, uint64_t seed)
+      : context_{identity,
+                 std::move(council),
+                 settings,
+                 AwakeClock(clock),
+                 Post(identity.address, clock, network),
+                 std::mt19937_64(seed)},
+        raft_(context_, storage),
+        tenant_(context_, listener),
+        lease_relay_(context_, tenant_.map()) {
+    KS_CHECK(!context_.configured.empty() && settings.copies > 0 && settings.pids_per_node > 0);
+  }
+
+  void receive(const Address& from, const Bytes& bytes) {
+    auto letter = context_.post.open(from, bytes);
+    if (!letter) return;
+    context_.clock.advance();
+    route(letter->first, std::move(letter->second));
+    settle();
+  }
+
+  void tick() {
+    context_.clock.advance();
+    settle();
+  }
+
+  Time next_deadline() const {
+    Time next = std::min({raft_.next_deadline(), tenant_.next_deadline(), lease_relay_.next_deadline()});
+    if (leader_) next = std::min(next, leader_->next_deadline());
+    if (forces_left_ > 0) next = std::min(next, force_at_);
+    return context_.clock.to_real(context_.post.has_local() ? context_.now() : next);
+  }
+
+  Status status() const {
+    Status status{tenant_.leader(), tenant_.voters(), tenant_.obstacle()};
+    // A voter's log is ahead of the leader's answers. That of a former voter is behind them.
+    if (has_voter(status.voters, context_.self.node) && has_voter(raft_.log().voters(), context_.self.node)) {
+      status.voters = raft_.log().voters();
+    }
+    if (status.leader) return status;
+    status.waiting_for = raft_.obstacle();
+    if (status.waiting_for.empty()) {
+      std::vector<std::string> addresses;
+      for (const Address& address : tenant_.council_addresses()) addresses.push_back(to_string(address));
+      status.waiting_for = fmt::format("no council answers at {}", fmt::join(addresses, ", "));
+    }
+    return status;
+  }
+
+  void force_recovery() { forces_left_ = kForceRepeats; }
+  Tenant& tenant() { return tenant_; }
+
+ private:
+  void route(const Address& from, Message message) {
+    std::visit(Overloaded{
+                   [&](const VoteRequest& request) { raft_.receive(from, request); },
+                   [&](const VoteReply& reply) { raft_.receive(from, reply); },
+                   [&](Append& append) { raft_.receive(from, std::move(append)); },
+                   [&](const AppendReply& reply) { raft_.receive(from, reply); },
+                   [&](const Hello& hello) { on_hello(from, hello); },
+                   [&](const Answer& answer) {
+                     note_leader(answer);
+                     tenant_.receive(from, answer);
+                   },
+                   [&](const RelayedRenewal& relayed) { lease_relay_.receive(relayed); },
+                   [&](const Renewals& renewals) {
+                     if (leader_) leader_->receive(from, renewals);
+                   },
+                   [&](const Grants& grants) { lease_relay_.receive(from, grants); },
+                   [&](const RelayedAnswer& receipt) {
+                     note_leader(receipt.answer);
+                     tenant_.receive(receipt);
+                   },
+                   [&](const Redirect& redirect) { tenant_.receive(redirect); },
+                   [&](const Beat& beat) { tenant_.receive(beat); },
+                   [&](const MapNews& news) { tenant_.receive(news); },
+                   [&](const Requests& requests) { on_requests(from, requests); },
+                   [&](SurvivingMap& survivor) {
+                     if (leader_) leader_->receive(std::move(survivor));
+                   },
+                   [&](const Force&) { leader_ ? leader_->force() : raft_.force(); },
+                   [&](const Sounding& sounding) { sounder_.receive(from, sounding, tenant_.map()); },
+                   [&](const Knock& knock) { sounder_.receive(from, knock); },
+                   [&](const Reach& reach) {
+                     if (leader_) leader_->receive(reach);
+                   },
+                   [](const Relayed&) {},
+               },
+               message);
+  }
+
+  void note_leader(const Answer& answer) {
+    if (!has_voter(answer.voters, context_.self.node)) raft_.note_other_leader();
+  }
+
+  void on_hello(const Address& from, const Hello& hello) {
+    if (leader_) return leader_->receive(from, hello);
+    if (hello.cluster != 0) raft_.note_survivor();
+    const std::optional<Address> leader = tenant_.leader();
+    if (!leader || leader == context_.self.address || leader == from) return;
+    context_.post.send(from, Redirect{*leader, context_.post.detour(*leader)});
+    if (!hello.stranded || from == context_.self.address || context_.now() < relay_at_) return;
+    context_.post.relay(from, *leader, hello);
+    // When a whole crowd goes unanswered, the leader needs fewer messages, not another path.
+    if (tenant_.is_in_crowd()) relay_at_ = context_.now() + kRelayGap;
+  }
+
+  void on_requests(const Address& from, const Requests& requests) {
+    if (leader_) return leader_->receive(requests);
+    const std::optional<Address> leader = tenant_.leader();
+    const Address& self = context_.self.address;
+    if (leader && leader != self && leader != from && from != self)
+      context_.post.relay(from, *leader, requests);
+  }
+
+  void settle() {
+    step();
+    for (int taken = 0; taken < kMaxLocalMessages && context_.post.has_local(); ++taken) {
+      route(context_.self.address, context_.post.take_local());
+      step();
+    }
+  }
+
+  void step() {
+    const uint64_t round = raft_.next_round();
+    step_raft();
+    if (raft_.next_round() != round) tenant_.beat_now();  // a leader's two rhythms share their wake-ups
+    if (leader_) {
+      const Index before = raft_.log().last();
+      leader_->step();
+      if (raft_.log().last() != before || !raft_.leads()) step_raft();
+      // Without a working disk, a lone voter commits at once.
+      if (leader_ && raft_.log().last() != before && raft_.idle()) leader_->step();
+    }
+    tenant_.step();
+    lease_relay_.step();
+    if (forces_left_ > 0 && context_.now() >= force_at_) send_force();
+    if (context_.now() >= detours_at_) offer_detours();
+  }
+
+  // Voters that are cut from each other can still elect a leader through the other members.
+  void offer_detours() {
+    detours_at_ = context_.now() + kElectionTimeout;
+    const Voters& voters = raft_.log().voters();
+    if (tenant_.leader() || !has_voter(voters, context_.self.node)) return;
+    go_between_ = watcher_of(tenant_.map(), go_between_);
+    const Member* via = tenant_.map().find(go_between_);
+    if (via == nullptr) return;
+    for (const Voter& voter : voters) context_.post.offer_detour(voter.address, via->address);
+  }
+
+  void step_raft() {
+    raft_.step();
+    ledger_.catch_up(raft_, context_.now());
+    if (leader_ && (!raft_.leads() || leader_->term() != raft_.term())) leader_.reset();
+    if (!leader_ && raft_.leads()) leader_.emplace(context_, raft_, ledger_);
+  }
+
+  void send_force() {
+    --forces_left_;
+    force_at_ = context_.now() + kBeat;
+    std::vector<Address> addresses = tenant_.council_addresses();
+    addresses.push_back(context_.self.address);
+    for (const Voter& voter : raft_.log().voters()) addresses.push_back(voter.address);
+    for (const Address& address : addresses) context_.post.send(address, Force{});
+  }
+
+  Context context_;
+  Raft raft_;
+  Ledger ledger_;
+  std::optional<Leader> leader_;
+  Tenant tenant_;
+  Sounder sounder_{context_};
+  LeaseRelay lease_relay_;
+  int forces_left_ = 0;
+  Time force_at_ = kLongAgo;
+  Time relay_at_ = kLongAgo;
+  Time detours_at_ = kLongAgo;
+  NodeId go_between_ = context_.self.node;
+};
+
+Participant::Participant(const Identity& identity, std::vector<Address> council, const Settings& settings,
+                         const Clock& clock, Network& network, Storage& storage, Listener& listener,
+                         uint64_t seed)
+    : impl_(std::make_unique<Impl>(identity, std::move(council), settings, clock, network, storage, listener,
+                                   seed)) {}
+
+Participant::~Participant() = default;
+
+void Participant::on_frame(const Address& from, const Bytes& frame) { impl_->receive(from, frame); }
+void Participant::on_datagram(const Address& from, const Bytes& datagram) { impl_->receive(from, datagram); }
+Time Participant::next_deadline() const { return impl_->next_deadline(); }
+void Participant::tick() { impl_->tick(); }
+const ClusterMap& Participant::map() const { return impl_->tenant().map(); }
+Status Participant::status() const { return impl_->status(); }
+void Participant::programs_gone() { impl_->tenant().programs_gone(); }
+void Participant::force_recovery() { impl_->force_recovery(); }
+
+void Participant::activate(ShardId shard, Epoch epoch) {
+  impl_->tenant().request({.kind = Request::Kind::Activate, .shard = {shard, epoch}});
+}
+
+void Participant::report_unreachable(NodeId peer) {
+  impl_->tenant().request({.kind = Request::Kind::Unreachable, .node = peer});
+}
+
+void Participant::drain(NodeId node) {
+  impl_->tenant().request({.kind = Request::Kind::Drain, .node = node});
+}
+
+void Participant::forget(NodeId node) {
+  impl_->tenant().request({.kind = Request::Kind::Forget, .node = node});
+}
+
+void Participant::accept_loss() {
+  for (size_t shard = 0; shard < map().shards.size(); ++shard) {
+    const Placement& placement = map().shards[shard];
+    if (!placement.lost) continue;
+    impl_->tenant().request(
+        {.kind = Request::Kind::AcceptLoss, .shard = {static_cast<ShardId>(shard), placement.epoch}});
+  }
+}
+
+}  // namespace keyspan::council

@@ -1,0 +1,412 @@
+// Named scenarios. All times are simulated, so the bounds do not depend on this machine.
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "council/cluster_test.h"
+#include "council/context.h"
+
+namespace keyspan::council {
+namespace {
+
+using testing::HasSubstr;
+
+class Council : public testing::TestWithParam<uint64_t> {
+ protected:
+  TestCluster& make(TestOptions options = {}) {
+    options.seed = GetParam();
+    return cluster_.emplace(options);
+  }
+
+  TestCluster& boot(const TestOptions& options = {}) {
+    TestCluster& cluster = make(options);
+    cluster.start_all();
+    EXPECT_TRUE(cluster.settles(3s));
+    cluster.run(2s + 1ms * cluster.draw(1000));
+    return cluster;
+  }
+
+  void TearDown() override {
+    if (HasFailure()) std::cerr << cluster_->describe();
+  }
+
+ private:
+  std::optional<TestCluster> cluster_;
+};
+
+bool depends_on(const ClusterMap& map, NodeId node) {
+  return std::ranges::any_of(map.shards, [&](const Placement& placement) {
+    return std::ranges::count(placement.move ? placement.move->chain : placement.chain, node) > 0;
+  });
+}
+
+size_t count_lost(const ClusterMap& map) { return std::ranges::count_if(map.shards, &Placement::lost); }
+
+std::set<Address> voter_addresses(const TestAgent& agent) {
+  std::set<Address> addresses;
+  for (const Voter& voter : agent.participant->status().voters) addresses.insert(voter.address);
+  return addresses;
+}
+
+void expect_failover(TestCluster& cluster, int victim, Duration moves_within, Duration expelled_within) {
+  const NodeId id = cluster.agent(victim).id;
+  const ClusterMap& map = cluster.agent((victim + 1) % cluster.options.nodes).map();
+  const Time crashed = cluster.now;
+  cluster.crash(victim);
+  EXPECT_TRUE(cluster.run_until([&] { return !depends_on(map, id); }));
+  EXPECT_LE(cluster.now - crashed, moves_within);
+  EXPECT_TRUE(cluster.run_until([&] { return map.find(id)->incarnation == kNoIncarnation; }));
+  EXPECT_LE(cluster.now - crashed, expelled_within);
+  EXPECT_TRUE(cluster.settles());
+  EXPECT_EQ(cluster.expulsions(), 0);
+}
+
+TEST_P(Council, OneNodeServesAndReboots) {
+  TestCluster& cluster = boot({.nodes = 1, .voters = 1, .settings = {.copies = 1}});
+  cluster.restart(0);
+  EXPECT_FALSE(cluster.settles(3s));
+  EXPECT_TRUE(cluster.settles(2s));
+}
+
+TEST_P(Council, FoundingWaitsForEveryConfiguredAddress) {
+  TestCluster& cluster = make();
+  for (const int machine : {4, 2, 3, 0}) {
+    cluster.start(machine);
+    cluster.run(2s);
+  }
+  EXPECT_EQ(cluster.agent(0).map().version, 0U);
+  EXPECT_THAT(cluster.agent(0).participant->status().waiting_for, HasSubstr("10.0.0.1"));
+  cluster.start(1);
+  EXPECT_TRUE(cluster.settles(2s));
+}
+
+TEST_P(Council, CrashOfAFollower) {
+  TestCluster& cluster = boot();
+  expect_failover(cluster, (cluster.leader() + 1 + static_cast<int>(cluster.draw(4))) % 5, 350ms, 3400ms);
+}
+
+TEST_P(Council, CrashOfTheLeader) {
+  TestCluster& cluster = boot();
+  expect_failover(cluster, cluster.leader(), 800ms, 3900ms);
+}
+
+TEST_P(Council, ShortCutsExpelNobody) {
+  TestCluster& cluster = boot();
+  for (int machine = 0; machine < 5; ++machine) {
+    cluster.isolate({machine});
+    cluster.run(1s);
+    cluster.heal();
+    ASSERT_TRUE(cluster.settles());
+  }
+  EXPECT_EQ(cluster.expulsions(), 0);
+}
+
+TEST_P(Council, TotalOutageExpelsNobody) {
+  TestCluster& cluster = boot({.nodes = 8});
+  for (int machine = 0; machine < 8; ++machine) cluster.isolate({machine});
+  cluster.run(30s);
+  cluster.heal();
+  EXPECT_TRUE(cluster.settles(2s));
+  EXPECT_EQ(cluster.expulsions(), 0);
+}
+
+TEST_P(Council, NobodyIsExpelledWhileMostAreSilent) {
+  TestCluster& cluster = boot({.nodes = 8});
+  cluster.isolate({0, 1, 2});
+  cluster.run(30s);
+  cluster.heal();
+  EXPECT_TRUE(cluster.settles());
+  EXPECT_EQ(cluster.expulsions(), 0);
+}
+
+TEST_P(Council, StallOfTheWholeMachineRaisesNoSuspicion) {
+  TestCluster& cluster = boot();
+  const MapVersion version = cluster.agent(0).map().version;
+  for (int machine = 0; machine < 5; ++machine) cluster.pause(machine, 10s);
+  cluster.run(15s);
+  EXPECT_EQ(cluster.agent(0).map().version, version);
+  EXPECT_TRUE(cluster.healthy());
+}
+
+TEST_P(Council, NodeThatCannotHearIsExpelledAndReturns) {
+  TestCluster& cluster = boot();
+  for (int machine = 0; machine < 4; ++machine) cluster.cuts.emplace(machine, 4);
+  cluster.run(6s);
+  EXPECT_EQ(cluster.agent(0).map().find(cluster.agent(4).id)->incarnation, kNoIncarnation);
+  cluster.heal();
+  EXPECT_TRUE(cluster.settles());
+  EXPECT_EQ(cluster.agent(4).expulsions, 1);
+}
+
+TEST_P(Council, NodeCutOffFromTheLeaderAloneKeepsItsLease) {
+  TestCluster& cluster = boot();
+  const int leader = cluster.leader();
+  for (const int machine : {(leader + 1) % 3, 4}) {
+    const int64_t ways = cluster.draw(3);
+    if (ways != 0) cluster.cuts.emplace(leader, machine);
+    if (ways != 1) cluster.cuts.emplace(machine, leader);
+  }
+  cluster.run(5s);
+  ASSERT_TRUE(cluster.healthy());
+  const MapVersion version = cluster.agent(4).map().version;
+  cluster.run(20s);
+  EXPECT_EQ(cluster.agent(4).map().version, version);
+  EXPECT_EQ(cluster.expulsions(), 0);
+
+  cluster.heal();
+  cluster.run(5s);
+  const size_t sent = cluster.machines[4].messages_sent;
+  cluster.run(10s);
+  EXPECT_LE(cluster.machines[4].messages_sent - sent, 221U);  // beats and renewals, with no detour
+}
+
+TEST_P(Council, ProgramsGoneGivesANewIncarnationAtOnce) {
+  TestCluster& cluster = boot();
+  TestAgent& agent = cluster.agent(3);
+  const Incarnation first = agent.incarnation;
+  cluster.run(1ms);
+  agent.end_programs();
+  EXPECT_TRUE(cluster.run_until([&] { return agent.incarnation > first; }, 400ms));
+  EXPECT_EQ(agent.expulsions, 0);
+}
+
+TEST_P(Council, OnlyALastingLinkDisputeExpelsOneOfThePair) {
+  TestCluster& cluster = boot();
+  const auto link_dispute = [&](int reports) {
+    for (int report = 0; report < reports; ++report) {
+      cluster.agent(3).participant->report_unreachable(cluster.agent(4).id);
+      cluster.agent(4).participant->report_unreachable(cluster.agent(3).id);
+      cluster.run(1s);
+    }
+    cluster.run(5s);
+  };
+  link_dispute(2);
+  EXPECT_EQ(cluster.expulsions(), 0);
+  link_dispute(5);
+  EXPECT_EQ(cluster.expulsions(), 1);
+  EXPECT_TRUE(cluster.settles());
+}
+
+TEST_P(Council, ALinkDisputeIsBlamedOnTheNodeThatIsAlsoCutFromTheLeader) {
+  TestCluster& cluster = boot();
+  const int lone = 3 + static_cast<int>(cluster.draw(2));
+  const int leader = cluster.leader();
+  cluster.cuts.insert({{lone, leader}, {leader, lone}});
+  cluster.run(5s);
+  for (int report = 0; report < 5; ++report) {
+    cluster.agent(3).participant->report_unreachable(cluster.agent(4).id);
+    cluster.agent(4).participant->report_unreachable(cluster.agent(3).id);
+    cluster.run(1s);
+  }
+  cluster.run(5s);
+  EXPECT_EQ(cluster.agent(lone).expulsions, 1);
+  EXPECT_EQ(cluster.expulsions(), 1);
+}
+
+TEST_P(Council, LostVotersAreReplacedAndNewcomersStillJoin) {
+  TestCluster& cluster = boot({.nodes = 8});
+  for (const int machine : {0, 1}) {
+    cluster.crash(machine);
+    ASSERT_TRUE(cluster.settles());
+  }
+  EXPECT_EQ(voter_addresses(cluster.agent(7)).size(), 3U);
+  cluster.agent(2).participant->drain(cluster.agent(2).id);
+  cluster.run(10s);
+  EXPECT_FALSE(cluster.agent(2).removed) << "the last configured voter left";
+  cluster.crash(2);
+  cluster.run(10s);
+  EXPECT_FALSE(cluster.agent(7).participant->status().leader);
+  const ClusterId id = cluster.agent(7).map().cluster;
+  for (const int machine : {0, 1, 2}) cluster.restart(machine, true);
+  ASSERT_TRUE(cluster.settles());
+  cluster.run(3s);
+  EXPECT_EQ(cluster.agent(0).map().cluster, id);
+  EXPECT_THAT(
+      voter_addresses(cluster.agent(7)),
+      testing::ElementsAre(TestCluster::address(0), TestCluster::address(1), TestCluster::address(2)));
+}
+
+TEST_P(Council, SubstitutesGoOnAloneOnlyOnAnOperatorsWord) {
+  TestCluster& cluster = boot({.nodes = 8});
+  for (const int machine : {0, 1, 2}) {
+    ASSERT_TRUE(cluster.settles());
+    cluster.crash(machine);
+    cluster.run(5s);
+  }
+  EXPECT_FALSE(cluster.settles());
+  cluster.agent(7).participant->force_recovery();
+  ASSERT_TRUE(cluster.settles());
+  cluster.crash(cluster.leader());
+  EXPECT_TRUE(cluster.settles());
+  EXPECT_EQ(cluster.expulsions(), 0);
+}
+
+TEST_P(Council, EveryNodeCrashesInTurn) {
+  TestCluster& cluster = boot({.nodes = 3});
+  const ClusterId id = cluster.agent(0).map().cluster;
+  for (int turn = 0; turn < 6; ++turn) {
+    cluster.restart(turn % 3, turn % 2 == 0);
+    ASSERT_TRUE(cluster.settles(5s));
+  }
+  EXPECT_EQ(cluster.agent(0).map().cluster, id);
+}
+
+TEST_P(Council, RestartedMajorityRecoversAndLossWaitsForTheOperator) {
+  TestCluster& cluster = boot({.nodes = 4});
+  cluster.restart(0, true);
+  cluster.restart(1);
+  cluster.restart(2);
+  const ClusterMap& map = cluster.agent(3).map();
+  cluster.run(15s);
+  const size_t lost = count_lost(map);
+  EXPECT_GT(lost, 0U);
+  cluster.agent(0).participant->accept_loss();
+  ASSERT_TRUE(cluster.settles());
+  EXPECT_EQ(std::ranges::count_if(map.shards, [](const Placement& each) { return each.lost_at != 0; }), lost);
+  EXPECT_EQ(cluster.agent(3).expulsions, 0);
+}
+
+TEST_P(Council, WipedMajorityNeedsAnOperatorAndKeepsTheSurvivors) {
+  TestCluster& cluster = boot();
+  for (const int machine : {0, 1, 2}) cluster.restart(machine, true);
+  cluster.run(15s);
+  EXPECT_FALSE(cluster.agent(0).participant->status().leader);
+  EXPECT_THAT(cluster.agent(0).participant->status().waiting_for, HasSubstr("force a recovery"));
+  cluster.agent(4).participant->force_recovery();
+  cluster.run(10s);
+  cluster.agent(4).participant->accept_loss();
+  EXPECT_TRUE(cluster.settles());
+  EXPECT_EQ(cluster.expulsions(), 0);
+}
+
+TEST_P(Council, OldDisksLoseToASurvivorsMap) {
+  TestCluster& cluster = boot();
+  const std::vector<Bytes> old = cluster.machines[0].disk;
+  cluster.agent(4).end_programs();
+  ASSERT_TRUE(cluster.settles());
+  for (const int machine : {0, 1, 2}) {
+    cluster.machines[machine].disk = old;
+    cluster.restart(machine);
+  }
+  cluster.run(10s);
+  cluster.agent(4).participant->accept_loss();
+  EXPECT_TRUE(cluster.settles());
+  EXPECT_EQ(cluster.expulsions(), 0);
+}
+
+TEST_P(Council, ThreeVotersNeverBecomeTwo) {
+  TestCluster& cluster = boot({.nodes = 3});
+  const auto stays_whole_until = [&](const std::function<bool()>& done) {
+    EXPECT_TRUE(cluster.run_until([&] {
+      EXPECT_EQ(voter_addresses(cluster.agent(0)).size(), 3U);
+      return done();
+    }));
+  };
+  cluster.agent(0).participant->drain(cluster.agent(2).id);
+  stays_whole_until([&] { return cluster.agent(2).removed; });
+  cluster.restart(2);
+  stays_whole_until(
+      [&] { return has_voter(cluster.agent(0).participant->status().voters, cluster.agent(2).id); });
+}
+
+TEST_P(Council, RestartOfEveryNodeIsACleanReboot) {
+  TestCluster& cluster = boot();
+  for (int machine = 0; machine < 5; ++machine) {
+    cluster.crash(machine);
+    cluster.machines[machine].settings.page_shards = 8;
+  }
+  for (int machine = 0; machine < 4; ++machine) cluster.start(machine);
+  cluster.run(5s);
+  EXPECT_THAT(cluster.agent(0).refusal, HasSubstr("node4"));
+  cluster.start(4);
+  ASSERT_TRUE(cluster.settles(2s));
+  EXPECT_EQ(cluster.agent(0).map().shards.size(), 24U);
+  for (const Placement& placement : cluster.agent(0).map().shards) EXPECT_EQ(placement.lost_at, 0U);
+}
+
+TEST_P(Council, FullDisksDoNotStopTheCouncil) {
+  TestCluster& cluster = boot();
+  for (TestCluster::Machine& machine : cluster.machines) machine.disk_full = true;
+  expect_failover(cluster, cluster.leader(), 800ms, 3900ms);
+  for (TestCluster::Machine& machine : cluster.machines) machine.disk_full = false;
+  cluster.run(6s);
+  EXPECT_FALSE(cluster.machines[cluster.leader()].disk.empty());
+}
+
+TEST_P(Council, DrainRetiresEvenTheLeader) {
+  TestCluster& cluster = boot({.nodes = 3});
+  for (int turn = 0; turn < 3; ++turn) {
+    const int leader = cluster.leader();
+    TestAgent& leaving = cluster.agent(leader);
+    cluster.agent((leader + 1) % 3).participant->drain(leaving.id);
+    ASSERT_TRUE(cluster.run_until([&] { return leaving.removed; }, 10s));
+    EXPECT_TRUE(leaving.drained);
+    cluster.restart(leader);
+    ASSERT_TRUE(cluster.settles(5s));
+    cluster.run(1s);
+  }
+  EXPECT_EQ(cluster.expulsions(), 0);
+}
+
+TEST_P(Council, NodeExpelledWhileDrainingComesBackBeforeItLeaves) {
+  TestCluster& cluster = boot();
+  const Incarnation last = cluster.agent(0).map().last_incarnation;
+  cluster.pause(4, 6s);
+  cluster.agent(0).participant->drain(cluster.agent(4).id);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.agent(4).removed; }, 10s));
+  EXPECT_TRUE(cluster.agent(4).drained);
+  EXPECT_EQ(cluster.agent(0).map().last_incarnation, last + 1);
+}
+
+TEST_P(Council, ShardsOfSilentNodesWaitUntilTheyAreForgotten) {
+  TestCluster& cluster = boot({.nodes = 7});
+  const ClusterMap& map = cluster.agent(cluster.leader()).map();
+  const auto machine_of = [&](NodeId node) {
+    return map.find(node)->address.ip - TestCluster::address(0).ip;
+  };
+  const auto placement = std::ranges::find_if(map.shards, [&](const Placement& each) {
+    return std::ranges::all_of(each.chain, [&](NodeId node) { return machine_of(node) > 2; });
+  });
+  ASSERT_NE(placement, map.shards.end());
+  const Chain chain = placement->chain;
+  for (const NodeId node : chain) cluster.crash(static_cast<int>(machine_of(node)));
+  cluster.run(20s);
+  EXPECT_EQ(count_lost(map), 0U);
+  for (const NodeId node : chain) cluster.agent(1).participant->forget(node);
+  cluster.run(1s);
+  EXPECT_GT(count_lost(map), 0U);
+}
+
+TEST_P(Council, RefusalsSayWhy) {
+  TestCluster& cluster = make({.settings = {.pids_per_node = 1300000, .object_shards = 4, .page_shards = 4}});
+  cluster.machines[3].settings.lease = 5s;
+  for (int machine = 0; machine < 4; ++machine) cluster.start(machine);
+  cluster.run(3s);
+  cluster.start(4);
+  cluster.run(2s);
+  EXPECT_THAT(cluster.agent(3).refusal, HasSubstr("lease"));
+  EXPECT_THAT(cluster.agent(4).refusal, HasSubstr("pid ranges"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Council, testing::Range<uint64_t>(0, 10));
+
+TEST(LargeCouncil, AThousandNodesStartAndLoseTheirLeader) {
+  TestCluster cluster({.nodes = 1000, .voters = 5, .domains = 25, .settings = {}, .check_maps = false});
+  for (int machine = 999; machine >= 0; --machine) cluster.start(machine);
+  ASSERT_TRUE(cluster.settles(5s));
+  cluster.run(2s);
+  const int leader = cluster.leader();
+  EXPECT_LT(cluster.agent(0).map().version, 20U);
+  EXPECT_LT(cluster.machines[leader].bytes_sent, size_t{32} << 20);
+
+  const size_t by_leader = cluster.machines[leader].messages_sent;
+  const size_t by_member = cluster.machines[500].messages_sent;
+  cluster.run(1s);
+  EXPECT_LT(cluster.machines[leader].messages_sent - by_leader, 300U);
+  EXPECT_LT(cluster.machines[500].messages_sent - by_member, 25U);
+  expect_failover(cluster, leader, 800ms, 3900ms);
+}
+
+}  // namespace
+}  // namespace keyspan::council

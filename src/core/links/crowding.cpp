@@ -1,0 +1,60 @@
+#include "links/crowding.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace keyspan::links {
+namespace {
+
+constexpr Duration kWindow = 250ms;
+constexpr Duration kForgetAfter = 1s;
+
+// Parcels a second. A small virtual machine is saturated at about 20,000, both ways together.
+constexpr int kCrowdedAbove = 8000;
+constexpr int kCalmBelow = 5000;
+constexpr int kBusyAbove = 9000;
+constexpr int kHeavyAbove = 600;
+constexpr int kLightBelow = 300;  // each change of path reorders a few parcels, so it must be rare
+
+}  // namespace
+
+void Crowding::on_parcel(Time now) {
+  if (const Duration span = now - window_; span >= kWindow) {
+    const auto rate = [&](int count) { return count * Duration(1s) / span; };
+    busy_ = rate(parcels_) > kBusyAbove;
+    crowded_ = (allowed_ && rate(from_crowd_) > (crowded_ ? kCalmBelow : kCrowdedAbove)) ||
+               KS_BAD_LUCK("links: a node feels crowded");
+    for (Aggregator& aggregator : aggregators_) {
+      if (!crowded_ || now - aggregator.heard_at > kForgetAfter) aggregator = {};
+    }
+    window_ = now;
+    parcels_ = from_crowd_ = 0;
+  }
+  ++parcels_;
+}
+
+void Crowding::on_calls(Share& peer) {
+  if (peer.window != window_) peer = {window_, 0, peer.heavy && peer.parcels * (1s / kWindow) >= kLightBelow};
+  peer.heavy |= ++peer.parcels * (1s / kWindow) > kHeavyAbove;
+  if (!peer.heavy) ++from_crowd_;
+}
+
+void Crowding::on_heard(NodeId id, const Share& peer, const Advice& advice, Time now) {
+  if (!crowded_) return;
+  auto* place = std::ranges::find(aggregators_, id, &Aggregator::id);
+  if (advice.busy || peer.heavy) {
+    if (place != aggregators_.end()) *place = {};
+    return;
+  }
+  if (place == aggregators_.end()) place = std::ranges::find(aggregators_, kNoNode, &Aggregator::id);
+  if (place != aggregators_.end()) *place = {id, now};
+}
+
+Advice Crowding::advice(NodeId id, const Share& peer, Time now) const {
+  if (now - window_ > kForgetAfter) return {};
+  const bool direct = !crowded_ || peer.heavy || std::ranges::count(aggregators_, id, &Aggregator::id) > 0;
+  return {direct ? kNoNode : aggregators_[id % aggregators_.size()].id, busy_};
+}
+
+}  // namespace keyspan::links

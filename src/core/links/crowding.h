@@ -1,0 +1,59 @@
+#pragma once
+
+#include <array>
+
+#include "base/time.h"
+#include "model/ids.h"
+
+namespace keyspan::links {
+
+// What a node says of its load, beside each acknowledgement.
+struct Advice {
+  NodeId aggregator = kNoNode;  // send parcels of calls to me through this node
+  bool busy = false;            // do not make me an aggregator
+
+  KS_FIELDS(aggregator, busy)
+};
+
+// A hot object's head gets a small packet from every caller, and packets are what limits it. This notices
+// such a crowd, and picks a few calm peers as aggregators, each of which bundles many callers' parcels into
+// one datagram.
+class Crowding {
+ public:
+  // Kept for each peer.
+  struct Share {
+    Time window;
+    int parcels = 0;
+    bool heavy = false;  // it gathers its own, and an aggregator would save little
+  };
+
+  // An aggregator costs a hop and a wait, which is too much on a fast network.
+  void allow(bool allowed) { allowed_ = allowed; }
+
+  // For each of this node's own parcels, either way.
+  void on_parcel(Time now);
+
+  // For each parcel of calls from `peer`.
+  void on_calls(Share& peer);
+
+  // The peer's own parcel came by the direct path.
+  void on_heard(NodeId id, const Share& peer, const Advice& advice, Time now);
+
+  Advice advice(NodeId id, const Share& peer, Time now) const;
+
+ private:
+  struct Aggregator {
+    NodeId id = kNoNode;
+    Time heard_at;
+  };
+
+  bool allowed_ = false;
+  Time window_;  // when the present one began
+  int parcels_ = 0;
+  int from_crowd_ = 0;  // parcels of calls from peers that are not heavy
+  bool busy_ = false;
+  bool crowded_ = false;
+  std::array<Aggregator, 4> aggregators_;
+};
+
+}  // namespace keyspan::links

@@ -1,0 +1,67 @@
+#pragma once
+
+// What two nodes' links say to each other.
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+
+#include "base/time.h"
+#include "links/crowding.h"
+#include "links/stream.h"
+#include "model/network.h"
+
+namespace keyspan::links {
+
+inline constexpr std::array kLanes{Lane::Calls, Lane::Pages, Lane::Repair};
+
+inline size_t index(Lane lane) { return static_cast<size_t>(lane); }
+
+// A piece of a stream, on its lane's connection.
+struct Frame {
+  NodeId from = kNoNode;
+  NodeId to = kNoNode;
+  NodeId relay = kNoNode;
+  Offset received = 0;
+  bool reconnect = false;  // asks the relay to drop its onward connection, which may be in back-off
+  Piece piece;
+
+  KS_FIELDS(from, to, relay, received, reconnect, piece.offset, piece.bytes)
+};
+
+// A piece of a stream, in a datagram.
+struct Parcel {
+  static constexpr size_t kOverhead = 56;  // at most, beside the piece's bytes
+
+  NodeId from = kNoNode;
+  NodeId to = kNoNode;
+  Lane lane = Lane::Calls;
+  Offset received = 0;
+  bool wants_receipt = false;  // at once
+  bool aggregated = false;
+  Advice advice;
+  Piece piece;
+
+  KS_FIELDS(from, to, lane, received, wants_receipt, aggregated, advice, piece.offset, piece.bytes)
+};
+
+// One datagram. Only an aggregator's has more than one parcel.
+using Bundle = absl::InlinedVector<Parcel, 1>;
+inline constexpr size_t kBundleRoom = kMaxParcel - 1;  // after their count
+
+// Tests a path, and acknowledges without TCP. The answer takes the same path back.
+struct Ping {
+  enum class Kind : uint8_t { Question, Answer, Receipt, Connected };  // the last, for an empty frame
+
+  NodeId from = kNoNode;
+  NodeId to = kNoNode;
+  NodeId relay = kNoNode;
+  Kind kind = Kind::Question;
+  Time asked_at;                           // on the asker's clock
+  std::array<Span, kLaneCount> missing{};  // see InStream::missing
+  Advice advice;
+
+  KS_FIELDS(from, to, relay, kind, asked_at, missing, advice)
+};
+
+}  // namespace keyspan::links

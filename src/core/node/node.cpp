@@ -1,0 +1,152 @@
+#include "node/node.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "base/overloaded.h"
+#include "pages/directory.h"
+#include "sysv/table.h"
+
+namespace keyspan::node {
+namespace {
+
+// Enough for a call that starts and ends on this node, without letting local traffic starve the network.
+constexpr int kRoundsPerPoll = 8;
+
+std::unique_ptr<Machine> make_machine(const Birth& birth) {
+  return birth.settings.holds_pages(birth.shard) ? pages::make_directory(birth) : sysv::make_table(birth);
+}
+
+}  // namespace
+
+Node::Node(const Options& options, const Clock& clock, Network& network, council::Storage& storage,
+           pages::Memory& memory, Host& host)
+    : id_(options.identity.node),
+      clock_(clock),
+      host_(host),
+      council_(options.identity, options.council, options.settings, clock, network, storage, *this,
+               options.seed),
+      links_(id_, map(), clock, network, *this, options.seed),
+      shards_(id_, map(), clock, *this, make_machine,
+              [this](ShardId shard, Epoch epoch) { council_.activate(shard, epoch); }),
+      router_(map(), clock, *this),
+      cache_(options.settings, clock, memory, options.cache) {}
+
+bool Node::poll() {
+  const Time now = clock_.now();
+  bool worked = shards_.send_copies();
+  if (council_.next_deadline() <= now) council_.tick();
+  if (links_.next_deadline() <= now) links_.tick();
+  for (int round = 0; round < kRoundsPerPoll; ++round) {
+    if (router_.next_deadline() <= now) router_.tick();
+    if (cache_.next_deadline() <= now) cache_.tick();
+    if (to_self_.empty()) break;
+    worked = true;
+    for (Letter& letter : std::exchange(to_self_, {})) open(id_, std::move(letter));
+  }
+  worked |= links_.needs_flush();
+  links_.flush();
+  return worked;
+}
+
+Time Node::next_deadline() const {
+  if (!to_self_.empty() || links_.needs_flush() || shards_.has_copies_to_send()) return Time::min();
+  return std::min(
+      {council_.next_deadline(), links_.next_deadline(), router_.next_deadline(), cache_.next_deadline()});
+}
+
+void Node::on_map_changed(const MapChange& change) {
+  links_.on_map(change);
+  const PollPolicy::Cause cause(poll_policy_, PollHint::Calm);
+  shards_.on_map(change);
+  router_.on_map(change);
+  host_.on_map_changed();
+}
+
+void Node::on_admitted(const Origin& origin, PidRange pids, Time deadline) {
+  KS_CHECK(!caller_);
+  caller_.emplace(map().settings, origin, router_, static_cast<sysv::PageHooks&>(*this));
+  router_.begin(origin, *caller_, cache_);
+  cache_.begin(origin, router_);
+  host_.on_admitted(pids, deadline);
+  router_.catch_up();
+}
+
+void Node::programs_gone() {
+  KS_CHECK(caller_);
+  cache_.end();
+  router_.end();
+  caller_.reset();
+  council_.programs_gone();
+}
+
+void Node::send(NodeId to, Lane lane, replication::Message message) {
+  const PollHint hint =
+      std::visit(Overloaded{
+                     [&](const replication::Submit&) { return poll_policy_.of_command(clock_.now()); },
+                     [&](const replication::Preview&) { return poll_policy_.of_preview(clock_.now()); },
+                     [&](const replication::Forward&) { return poll_policy_.of_forward(); },
+                     [&](const replication::Delivery&) { return poll_policy_.of_answer(); },
+                     [](const auto&) { return PollHint::Calm; },
+                 },
+                 message);
+  post(to, lane, {std::move(message), hint});
+}
+
+void Node::send_note(NodeId to, Bytes note) { post(to, Lane::Calls, {std::move(note)}); }
+
+void Node::post(NodeId to, Lane lane, Letter letter) {
+  if (to == id_) {
+    to_self_.push_back(std::move(letter));
+  } else {
+    links_.send(to, lane, encode(letter, Format::Compact));
+  }
+}
+
+void Node::on_message(NodeId from, Bytes message) {
+  if (std::optional<Letter> letter = decode<Letter>(message, Format::Compact)) open(from, std::move(*letter));
+}
+
+void Node::open(NodeId from, Letter letter) {
+  const Time now = clock_.now();
+  auto* message = std::get_if<replication::Message>(&letter.body);
+  if (message == nullptr) return host_.on_note(from, std::get<Bytes>(letter.body));
+  // A claim's own node waits on, for the result.
+  if (from != id_ || letter.hint != PollHint::Claim ||
+      std::holds_alternative<replication::Delivery>(*message)) {
+    poll_policy_.note(letter.hint, now);
+  }
+  if (auto* delivery = std::get_if<replication::Delivery>(message)) {
+    poll_policy_.on_answer(now);
+    return router_.on_delivery(std::move(*delivery));
+  }
+  const PollPolicy::Cause cause(poll_policy_, letter.hint);
+  if (const auto* preview = std::get_if<replication::Preview>(message)) {
+    router_.on_preview(*preview);
+  } else {
+    shards_.on_message(from, std::move(*message));
+  }
+}
+
+void Node::on_frame(const Address& from, Lane lane, Bytes frame) {
+  if (lane == Lane::Council) {
+    council_.on_frame(from, frame);
+  } else {
+    links_.on_frame(from, lane, std::move(frame));
+  }
+}
+
+void Node::on_datagram(const Address& from, Topic topic, const Bytes& datagram) {
+  if (topic == Topic::Council) {
+    council_.on_datagram(from, datagram);
+  } else {
+    links_.on_datagram(from, topic, datagram);
+  }
+}
+
+void Node::on_connection_lost(const Address& peer, Lane lane) {
+  if (lane != Lane::Council) links_.on_connection_lost(peer, lane);
+}
+
+}  // namespace keyspan::node

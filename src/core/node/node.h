@@ -1,0 +1,130 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "council/participant.h"
+#include "links/links.h"
+#include "node/poll_policy.h"
+#include "pages/cache.h"
+#include "replication/router.h"
+#include "replication/shard_host.h"
+#include "sysv/caller.h"
+
+namespace keyspan::node {
+
+struct Options {
+  council::Identity identity;
+  std::vector<Address> council;
+  Settings settings;
+  pages::CacheOptions cache;
+  uint64_t seed = 0;
+};
+
+// What runs a node's programs: Linux in an agent, or the simulator. Called from inside the Node, which it
+// may use, except for poll() and programs_gone().
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  // Node::map() has moved on.
+  virtual void on_map_changed() = 0;
+
+  // An incarnation begins. Node::caller() serves it until Node::programs_gone().
+  virtual void on_admitted(PidRange pids, Time lease_end) = 0;
+  virtual void on_lease_extended(Time lease_end) = 0;
+
+  // Kill the programs, then call Node::programs_gone().
+  virtual void on_expelled(const std::string& reason) = 0;
+
+  virtual void on_refused(const std::string& reason) = 0;
+
+  // This node can never serve again.
+  virtual void on_removed(const std::string& reason, bool drained) = 0;
+
+  // From Node::send_note.
+  virtual void on_note(NodeId from, const Bytes& note) = 0;
+};
+
+// All the protocol logic of one agent, wired together. It has no I/O, clock or thread of its own.
+class Node final : public NetworkListener,
+                   council::Listener,
+                   links::Links::Listener,
+                   replication::Post,
+                   sysv::PageHooks {
+ public:
+  Node(const Options& options, const Clock& clock, Network& network, council::Storage& storage,
+       pages::Memory& memory, Host& host);
+
+  // Call it after each batch of inputs, and at next_deadline(). Messages leave here. True if it did work.
+  bool poll();
+  Time next_deadline() const;
+
+  // Until then, a program somewhere is likely to be waiting on how fast this node answers.
+  Time eager_until() const { return poll_policy_.until(); }
+
+  // Ends the incarnation, whose programs are all dead, and asks for a new one. Open calls get no result.
+  void programs_gone();
+
+  // Takes a message from this host to another's, once and in order, unless that node leaves the map.
+  void send_note(NodeId to, Bytes note);
+
+  NodeId id() const { return id_; }
+  const ClusterMap& map() const { return council_.map(); }
+  council::Participant& council() { return council_; }
+  pages::Cache& cache() { return cache_; }
+  sysv::Caller* caller() { return caller_ ? &*caller_ : nullptr; }  // null between incarnations
+
+  void on_frame(const Address& from, Lane lane, Bytes frame) override;
+  void on_datagram(const Address& from, Topic topic, const Bytes& datagram) override;
+  void on_connection_lost(const Address& peer, Lane lane) override;
+
+ private:
+  struct Letter {
+    std::variant<replication::Message, Bytes> body;  // Bytes: a note
+    PollHint hint = PollHint::Calm;
+
+    KS_FIELDS(body, hint)
+  };
+
+  void post(NodeId to, Lane lane, Letter letter);
+  void open(NodeId from, Letter letter);
+
+  void on_map_changed(const MapChange& change) override;
+  void on_admitted(const Origin& origin, PidRange pids, Time deadline) override;
+  void on_lease_extended(Time deadline) override { host_.on_lease_extended(deadline); }
+  void on_expelled(const std::string& reason) override { host_.on_expelled(reason); }
+  void on_refused(const std::string& reason) override { host_.on_refused(reason); }
+  void on_removed(const std::string& reason, bool drained) override { host_.on_removed(reason, drained); }
+
+  void on_message(NodeId from, Bytes message) override;
+  void on_unreachable(NodeId peer) override { council_.report_unreachable(peer); }
+
+  void send(NodeId to, Lane lane, replication::Message message) override;
+
+  void on_release(int32_t tid) override { cache_.release(tid); }
+  bool has_unsaved_writes() override { return cache_.has_unsaved_writes(); }
+  void save_writes(std::function<void()> done) override { cache_.save_writes(std::move(done)); }
+  void free_segment(const SegmentInfo& segment, std::function<void()> done) override {
+    cache_.free_segment(segment, std::move(done));
+  }
+  void count_resident(const std::vector<SegmentInfo>& segments,
+                      const std::function<void(uint64_t)>& done) override {
+    cache_.count_resident(segments, done);
+  }
+
+  const NodeId id_;
+  const Clock& clock_;
+  Host& host_;
+  council::Participant council_;
+  links::Links links_;
+  replication::ShardHost shards_;
+  replication::Router router_;
+  pages::Cache cache_;
+  std::optional<sysv::Caller> caller_;
+  std::vector<Letter> to_self_;
+  PollPolicy poll_policy_;
+};
+
+}  // namespace keyspan::node

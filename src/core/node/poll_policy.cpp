@@ -1,0 +1,59 @@
+#include "node/poll_policy.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace keyspan::node {
+namespace {
+
+constexpr Duration kAtOnce = 250us;  // room to wake a thread and then an agent
+constexpr Duration kSlowAnswer = 1ms;
+constexpr int kStreak = 12;
+constexpr Duration kClaimTime = 400us;
+constexpr Duration kLongestLinger = 4ms;
+
+}  // namespace
+
+PollHint PollPolicy::of_command(Time now) {
+  if (cause_ == PollHint::Offer) return PollHint::Claim;
+  streak_ = now - answered_at_ < kAtOnce ? std::min(streak_ + 1, kStreak * 2) : streak_ / 2;
+  commanded_at_ = now;
+  if (streak_ < kStreak) return PollHint::Calm;
+  note_eager(now);
+  return PollHint::Eager;
+}
+
+PollHint PollPolicy::of_preview(Time now) {
+  if (cause_ == PollHint::Eager) return PollHint::Eager;
+  step_offers_ = true;
+  note(PollHint::Offer, now);
+  return PollHint::Offer;
+}
+
+PollHint PollPolicy::of_forward() { return std::exchange(step_offers_, false) ? PollHint::Offer : cause_; }
+
+void PollPolicy::note(PollHint hint, Time now) {
+  if (hint == PollHint::Eager) note_eager(now);
+  if (hint == PollHint::Offer && now > claim_until_ && claims_.take_chance()) claim_until_ = now + kClaimTime;
+  if (hint != PollHint::Claim || claim_until_ == Time()) return;
+  if (now <= std::exchange(claim_until_, Time())) {
+    claims_.on_hit();
+  } else {
+    claims_.on_miss();
+  }
+}
+
+// A program spreads its calls over many homes, so each sees gaps. Poll through those that are short.
+void PollPolicy::note_eager(Time now) {
+  const Duration gap = now - std::exchange(eager_at_, now);
+  linger_ = gap > kLongestLinger ? kShortestLinger : std::clamp(4 * gap, linger_, kLongestLinger);
+}
+
+void PollPolicy::on_answer(Time now) {
+  answered_at_ = now;
+  if (now - commanded_at_ > kSlowAnswer) streak_ /= 2;
+}
+
+Time PollPolicy::until() const { return std::max(eager_at_ + linger_, claim_until_); }
+
+}  // namespace keyspan::node

@@ -1,0 +1,255 @@
+#pragma once
+
+// What a cache and a directory say to each other. Their session is exactly-once and ordered, but a notice
+// can cross a command. Three rules make that harmless:
+// - A Return answers every Recall of its pages, whether or not it was sent because of one. A cache
+//   ignores a Recall of what it does not have.
+// - A directory grants a node no page that it has asked that node to drop.
+// - A cache has one Request open per page, and meanwhile drops its copy only when recalled.
+//
+// A hot page may be pinned: its shard then asks threads to visit it instead of fetching it. A Visit waits in
+// the page's queue and recalls copies like a Request, so the two mix freely, and no one need agree on when a
+// page was pinned.
+
+#include <optional>
+#include <variant>
+
+#include "pages/layout.h"
+#include "pages/page_data.h"
+#include "pages/report.h"
+
+namespace keyspan::pages {
+
+// Counts a shard's write grants and lodgings.
+using GrantNumber = uint64_t;
+
+// Chosen by a cache, to match answers to its fanouts.
+using Token = uint64_t;
+
+// Each page is answered by one Grant or Refusal.
+struct Request {
+  ExtentId extent;
+  MapVersion born = 0;  // the segment's
+  Access access = Access::Read;
+  PageSet needed;     // a thread waits for these
+  PageSet guessed;    // skipped if hot, waited for, or being written by a node that has none of those
+  PageSet visitable;  // needed, but only by threads that can visit them if they are pinned
+  bool turn = false;  // they are pinned, and a thread is in a burst on them: see Pace
+
+  KS_FIELDS(extent, born, access, needed, guessed, visitable, turn)
+};
+
+// Neighbouring pinned pages would all load one chain, so their shard, the home, lodges all but one at other
+// shards. It lends the page as it would to a writer, and serves nobody until the page is back.
+//
+// Shards do not talk to each other. A visitor that the home redirects takes the page to the host, and a node
+// that needs it takes it home. Any number of nodes may do either at once, or die half way: a host opens each
+// lodging at most once, and keeps its last contents; a home takes back only its present lodging.
+struct Lodging {
+  SegmentId segment = 0;
+  PageIndex page = 0;
+  ShardId host = 0;
+  GrantNumber number = 0;  // from the home's count
+  MapVersion version = 0;  // a host that has been lost since then no longer knows what it did
+
+  bool operator==(const Lodging&) const = default;
+  KS_FIELDS(segment, page, host, number, version)
+};
+
+// To a host, before a node's first visit. Not answered.
+struct Lodge {
+  Lodging lodging;
+  Bytes contents;  // empty if another node is bringing them
+
+  KS_FIELDS(lodging, contents)
+};
+
+// From a home to a node that waits for a lodged page, and from there to the host. Answered by Homecoming.
+struct Evict {
+  Lodging lodging;
+
+  KS_FIELDS(lodging)
+};
+
+// From a host to a node, and from there to the home. Not answered.
+struct Homecoming {
+  Lodging lodging;
+  Bytes contents;  // empty if the home's are good
+  bool lost = false;
+
+  KS_FIELDS(lodging, contents, lost)
+};
+
+// Runs a thread's instructions on a pinned page. Answered by Visited, or at a home by Redirect.
+struct Visit {
+  Token token = 0;
+  SegmentId segment = 0;
+  PageIndex page = 0;
+  bool eager = false;  // it closely follows the thread's last visit
+  Journey journey;
+  std::optional<Lodging> lodging;  // if it is sent to a host
+  std::optional<ShardId> host;     // if not: one that would do, by the sender's map
+  bool bounced = false;            // the host did not have the page
+
+  KS_FIELDS(token, segment, page, eager, journey, lodging, host, bounced)
+};
+
+// Has the sender's requests to write these pages refused, if they are still waiting.
+struct Withdraw {
+  ExtentId extent;
+  PageSet pages;
+
+  KS_FIELDS(extent, pages)
+};
+
+// The sender will probably ask to write the extent soon, so other nodes' read copies are recalled now. That
+// puts nothing at risk, and so may run further ahead than write rights. Not answered.
+struct Forewarn {
+  ExtentId extent;
+
+  KS_FIELDS(extent)
+};
+
+// Answered by Saved if it gives back a write right.
+struct Return {
+  ExtentId extent;
+  PageSet rights;   // write rights given back
+  PageSet changed;  // those of them whose contents are in `data`
+  PageSet dropped;  // no copy is kept
+  PageData data;
+
+  KS_FIELDS(extent, rights, changed, dropped, data)
+};
+
+// All that an earlier incarnation of the sender wrote to an extent and may not have saved. Whatever else
+// it had out for writing is unchanged. Answered by Saved.
+struct HandBack {
+  ExtentId extent;
+  Incarnation incarnation = kNoIncarnation;
+  GrantNumber last_grant = 0;  // the last that it received from this shard
+  PageSet changed;
+  PageData data;
+
+  KS_FIELDS(extent, incarnation, last_grant, changed, data)
+};
+
+// Zeroes the shard's part of a range. Answered by Done.
+struct Clear {
+  Token token = 0;
+  SegmentId segment = 0;
+  PageRange range;
+
+  KS_FIELDS(token, segment, range)
+};
+
+// Answered by Done.
+struct Free {
+  Token token = 0;
+  SegmentId segment = 0;
+
+  KS_FIELDS(token, segment)
+};
+
+// Answered by Findings.
+struct Inspect {
+  Token token = 0;
+
+  KS_FIELDS(token)
+};
+
+// A Grant came after the node's last detach, so it brought no page into use. Not answered.
+struct Unwanted {
+  ExtentId extent;
+
+  KS_FIELDS(extent)
+};
+
+// Answered by Findings, with only Report::resident_pages.
+struct Count {
+  Token token = 0;
+  std::vector<SegmentId> segments;
+
+  KS_FIELDS(token, segments)
+};
+
+using Command = std::variant<Request, Withdraw, Return, HandBack, Clear, Free, Inspect, Visit, Lodge, Evict,
+                             Homecoming, Forewarn, Unwanted, Count>;
+
+struct Grant {
+  ExtentId extent;
+  Access access = Access::Read;
+  GrantNumber number = 0;  // of a write grant
+  PageSet pages;
+  PageSet fresh;  // those that the node has no copy of; their contents are in `data`
+  PageData data;
+
+  KS_FIELDS(extent, access, number, pages, fresh, data)
+};
+
+struct Refusal {
+  ExtentId extent;
+  PageSet skipped;  // guessed or withdrawn
+  PageSet lost;
+  PageSet pinned;
+
+  KS_FIELDS(extent, skipped, lost, pinned)
+};
+
+// Why a host has declined a visit, if the page is still worth visiting.
+enum class Absence : uint8_t { None, NotYetHere, GoneHome };
+
+struct Visited {
+  Token token = 0;
+  std::optional<x86::Registers> registers;  // empty if the visit was declined
+  x86::Effect effect;
+  uint8_t rivals = 0;  // other nodes that use the page, if one has since this one did
+  Absence absence = Absence::None;
+
+  KS_FIELDS(token, registers, effect, rivals, absence)
+};
+
+struct Redirect {
+  Token token = 0;
+  Lodge lodge;
+
+  KS_FIELDS(token, lodge)
+};
+
+struct Recall {
+  ExtentId extent;
+  PageSet save;  // give back the write right
+  PageSet drop;  // give back everything
+
+  KS_FIELDS(extent, save, drop)
+};
+
+// Answers the oldest Return or HandBack that is waiting for it.
+struct Saved {
+  KS_NO_FIELDS
+};
+
+struct Done {
+  Token token = 0;
+  uint64_t more = 0;  // further Done notices that this one promises
+
+  KS_FIELDS(token, more)
+};
+
+struct Findings {
+  Token token = 0;
+  Report report;
+
+  KS_FIELDS(token, report)
+};
+
+using Notice =
+    std::variant<Grant, Refusal, Recall, Saved, Done, Findings, Visited, Redirect, Evict, Homecoming>;
+
+Bytes encode_command(const Command& command);
+Bytes encode_notice(const Notice& notice);
+
+// Empty if malformed.
+std::optional<Command> decode_command(const Bytes& bytes);
+std::optional<Notice> decode_notice(const Bytes& bytes);
+
+}  // namespace keyspan::pages

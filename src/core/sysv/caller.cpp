@@ -1,0 +1,469 @@
+#include "sysv/caller.h"
+
+#include <sys/sem.h>
+#include <sys/shm.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/check.h"
+#include "base/overloaded.h"
+#include "base/probe.h"
+#include "sysv/address.h"
+#include "sysv/rules.h"
+
+namespace keyspan::sysv {
+namespace {
+
+bool may_sleep(const Request& request) {
+  return std::holds_alternative<Operate>(request) || std::holds_alternative<Send>(request) ||
+         std::holds_alternative<Receive>(request);
+}
+
+bool may_create(const Request& request) {
+  const auto* get = std::get_if<Get>(&request);
+  return get != nullptr && (get->key == IPC_PRIVATE || (get->flags & IPC_CREAT) != 0);
+}
+
+}  // namespace
+
+Caller::Caller(const Settings& settings, const Origin& self, ShardPort& port, PageHooks& pages)
+    : settings_(settings),
+      port_(port),
+      pages_(pages),
+      next_private_(shard_of_key(settings, Kind::Set, static_cast<int32_t>(self.incarnation))) {}
+
+// ---- A call's way out ----
+
+CallId Caller::call(const Subject& subject, Request request, Waiter& waiter) {
+  const CallId id = ++last_id_;
+  const Target target = target_of(request);
+  Pending& pending = calls_[id];
+  pending.waiter = &waiter;
+  pending.kind = target.kind;
+  pending.object = target.id;
+  pending.may_sleep = may_sleep(request);
+  pending.sends = std::holds_alternative<Send>(request);
+  pending.changes = releases(request) || std::holds_alternative<Receive>(request);
+  pending.counts_pages = std::holds_alternative<CountResident>(request);
+
+  Invoke invoke{id, subject, std::move(request), 0, std::nullopt};
+  if (std::holds_alternative<CountMappings>(invoke.request)) {
+    unconfirmed_.insert(id);
+    send(std::move(invoke));
+    return id;
+  }
+
+  pending.list = subject.undo;
+  ListUse& list = lists_[subject.undo];
+  ++list.calls;
+  if (uses_undo(invoke.request)) list.shards.insert(shard_of_id(settings_, target.id));
+  if (settled()) {
+    start(std::move(invoke));
+  } else {
+    KS_PROBE("sysv: a call waits for a death to be committed");
+    held_.emplace_back(id, [this, invoke = std::move(invoke)]() mutable { start(std::move(invoke)); });
+  }
+  return id;
+}
+
+void Caller::start(Invoke invoke) {
+  const Target target = target_of(invoke.request);
+  const ObjectName object{target.kind, target.id};
+  const bool is_release = releases(invoke.request);
+  if (is_release) pages_.on_release(invoke.subject.tid);
+  const bool must_save = settings_.save_before_release && is_release && pages_.has_unsaved_writes();
+  const bool must_follow = parked_.contains(object) && !std::holds_alternative<Get>(invoke.request);
+  if (!(must_save || must_follow) || lists_.at(invoke.subject.undo).end) return send(std::move(invoke));
+
+  const CallId id = invoke.id;
+  parked_[object].push_back({std::move(invoke), !must_save});
+  if (must_save) pages_.save_writes(while_alive([this, object, id] { unpark(object, id); }));
+}
+
+void Caller::unpark(ObjectName object, CallId saved) {
+  auto found = parked_.find(object);
+  if (found == parked_.end()) return;
+  std::deque<Parked>& line = found->second;
+  auto own = std::ranges::find(line, saved, [](const Parked& parked) { return parked.invoke.id; });
+  if (own != line.end()) own->ready = true;
+  for (; !line.empty() && line.front().ready; line.pop_front()) send(std::move(line.front().invoke));
+  if (line.empty()) parked_.erase(found);
+}
+
+void Caller::send(Invoke invoke) {
+  if (const auto* control = std::get_if<Control>(&invoke.request);
+      control != nullptr && asks_for_info(*control)) {
+    return answer_info(invoke.id, *control);
+  }
+  if (std::optional<Invoke> driver = get_coalescer_.join(std::move(invoke))) send_home(std::move(*driver));
+}
+
+// The homes name the segments, since the pages of a removed one are freed only later.
+void Caller::answer_info(CallId call, const Control& control) {
+  survey(control.kind, control.command == SHM_INFO, [this, call, control](std::vector<Tally> tallies) {
+    std::vector<SegmentInfo> segments;
+    for (const Tally& tally : tallies) std::ranges::copy(tally.segments, std::back_inserter(segments));
+    count_resident(segments, [this, call, control, tallies = std::move(tallies)](uint64_t pages) {
+      finish(call, info(control, settings_.limits, tallies, pages));
+    });
+  });
+}
+
+void Caller::count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done) {
+  if (segments.empty()) return done(0);
+  pages_.count_resident(segments, [alive = std::weak_ptr(alive_), done = std::move(done)](uint64_t pages) {
+    if (!alive.expired()) done(pages);
+  });
+}
+
+void Caller::send_home(Invoke invoke) {
+  Pending& pending = calls_.at(invoke.id);
+  const ShardId home = home_of(invoke.request);
+  // Others may be riding with a Get.
+  const bool is_void = pending.withdrawn && !std::holds_alternative<Get>(invoke.request);
+  invoke.interrupted = is_void ? kAbandoned : pending.interrupted;
+  if (may_create(invoke.request)) pending.creation = std::make_unique<Creation>(Creation{invoke, home, {}});
+  submit(pending, home, std::move(invoke));
+}
+
+ShardId Caller::home_of(const Request& request) {
+  const auto* get = std::get_if<Get>(&request);
+  if (get == nullptr) return shard_of_id(settings_, target_of(request).id);
+  if (get->key == IPC_PRIVATE) return next_private_++ % settings_.object_shards;
+  return shard_of_key(settings_, get->kind, get->key);
+}
+
+void Caller::submit(Pending& pending, ShardId shard, const Command& command) {
+  pending.shard = shard;
+  port_.submit(shard, encode_command(command));
+}
+
+void Caller::update(CallId call, const Pending& pending, Update::Verb verb) {
+  port_.submit(*pending.shard, encode_command(Update{pending.kind, pending.object, call, verb,
+                                                     pending.interrupted, pending.offer}));
+}
+
+void Caller::withdraw(CallId call) {
+  const auto found = calls_.find(call);
+  if (found == calls_.end() || std::exchange(found->second.withdrawn, true)) return;
+  if (found->second.shard) update(call, found->second, Update::Verb::Withdraw);
+}
+
+void Caller::abandon(CallId call) {
+  if (const auto found = calls_.find(call); found != calls_.end()) found->second.abandoned = true;
+  withdraw(call);
+}
+
+void Caller::report_late(Kind kind, int32_t object) {
+  KS_PROBE("sysv: a call may have outlived its thread");
+  port_.submit(shard_of_id(settings_, object), encode_command(Update{kind, object, 0, Update::Verb::Late}));
+}
+
+void Caller::catch_up(CallId call, std::function<void()> done) {
+  const auto found = calls_.find(call);
+  if (found == calls_.end()) return done();
+  Pending& pending = found->second;
+  if (!pending.shard || !pending.may_sleep) return pending.followers.push_back(std::move(done));
+  const CallId id = ++last_id_;
+  gather(id, Ping{id}, {*pending.shard},
+         [this, call, offer = pending.offer, done = std::move(done)](const auto&) {
+           const auto open = calls_.find(call);
+           if (open == calls_.end() || open->second.offer != offer) return catch_up(call, done);
+           open->second.claiming ? open->second.followers.push_back(done) : done();
+         });
+}
+
+void Caller::interrupt(CallId call, int error) {
+  auto found = calls_.find(call);
+  if (found == calls_.end() || !found->second.may_sleep || found->second.interrupted != 0) return;
+  found->second.interrupted = error;
+  if (found->second.shard) update(call, found->second, Update::Verb::Interrupt);
+}
+
+void Caller::confirm_attach(int32_t segment, CallId attach) {
+  port_.submit(shard_of_id(settings_, segment), encode_command(AttachNews{segment, attach, 0}));
+}
+
+void Caller::set_frozen(bool frozen) {
+  frozen_ = frozen;
+  if (frozen) return;
+  for (CallId call : std::exchange(declined_, {})) update(call, calls_.at(call), Update::Verb::Resume);
+  for (CallId call : std::exchange(deferred_, {})) {
+    if (const auto open = calls_.find(call); open != calls_.end() && !open->second.withdrawn) claim(call);
+  }
+}
+
+// ---- Notices ----
+
+void Caller::on_notice(ShardId shard, const Bytes& notice) {
+  std::optional<Notice> decoded = decode_notice(notice);
+  KS_CHECK(decoded);
+  const CallId call = decoded->call;
+  if (const auto* free = std::get_if<Free>(&decoded->body)) {
+    auto confirm_freed = [this, shard, id = free->segment.id] {
+      port_.submit(shard, encode_command(Freed{id}));
+    };
+    return pages_.free_segment(free->segment, while_alive(confirm_freed));
+  }
+  if (const auto* ask = std::get_if<AskAttachers>(&decoded->body))
+    return port_.submit(shard, encode_command(AttachNews{ask->segment, 0, ask->question}));
+  if (const auto* question = std::get_if<Question>(&decoded->body)) return on_question(shard, *question);
+  if (const auto* caution = std::get_if<Caution>(&decoded->body)) {
+    if (lookout_ != nullptr) lookout_->on_caution(*caution);
+    return;
+  }
+  if (!calls_.contains(call)) return heard_from(shard, call, std::move(decoded->body));
+  std::visit(Overloaded{
+                 [&](Done& done) { on_done(call, std::move(done)); },
+                 [&](Offer& offer) { on_offer(call, offer); },
+                 [&](Removed&) { finish(call, {-EIDRM, {}, {}}); },
+                 [&](NeedPermit& need) { on_permit_needed(call, std::move(need)); },
+                 [&](Verdict& verdict) { on_verdict(call, verdict); },
+                 [](auto&) {},
+             },
+             decoded->body);
+}
+
+void Caller::on_done(CallId call, Done done) {
+  if (Pending& pending = calls_.at(call); pending.counts_pages && done.segment) {
+    pending.shard.reset();
+    return count_resident({*done.segment}, [this, call](uint64_t pages) {
+      finish(call, {static_cast<int64_t>(pages), {}, {}});
+    });
+  }
+  // On Linux a stopped thread is not asleep, so it does not see the removal until it calls again.
+  if (done.value == -EIDRM && !frozen_ && !calls_.at(call).waiter->can_claim(call)) {
+    done.value = -EINTR;
+    calls_.at(call).contested = calls_.at(call).withdrawn = true;
+  }
+  finish(call, {done.value, std::move(done.data), done.segment.value_or(SegmentInfo{})});
+}
+
+void Caller::on_offer(CallId call, const Offer& offer) {
+  calls_.at(call).contested = !offer.counted;
+  if (calls_.at(call).withdrawn || std::exchange(calls_.at(call).offer, offer.id) == offer.id) return;
+  if (!frozen_) {
+    if (claim(call) && offer.firm) finish(call, {});
+  } else if (offer.counted) {
+    deferred_.insert(call);
+  } else {
+    declined_.insert(call);
+    update(call, calls_.at(call), Update::Verb::Decline);
+  }
+}
+
+bool Caller::claim(CallId call) {
+  if (!calls_.at(call).waiter->can_claim(call)) {
+    withdraw(call);
+    return false;
+  }
+  update(call, calls_.at(call), Update::Verb::Claim);
+  calls_.at(call).claiming = !calls_.at(call).sends;
+  return true;
+}
+
+void Caller::on_question(ShardId shard, const Question& question) {
+  const std::function<void()> answer = [this, shard, question] {
+    port_.submit(shard, encode_command(Answer{question.matter, question.number}));
+  };
+  // A withdrawal or a detach is submitted at once, but an undo only when its process's calls have ended.
+  const std::function<void()> looked =
+      question.matter != Matter::Undo ? answer : [this, answer] { when_settled(answer); };
+  if (lookout_ == nullptr) return looked();
+  std::vector<CallId> sleepers;
+  if (question.matter == Matter::Sleepers) {
+    sleepers = calls_where([&](const Pending& pending) {
+      return pending.shard == shard && pending.kind == Kind::Set && pending.may_sleep;
+    });
+  }
+  lookout_->look(question.matter, std::move(sleepers), while_alive(looked));
+}
+
+void Caller::on_shard_lost(ShardId shard) {
+  const std::vector<CallId> waiting =
+      calls_where([&](const Pending& pending) { return pending.shard == shard; });
+  std::vector<CallId> gatherings;
+  gatherings.reserve(gatherings_.size());
+  for (const auto& [id, gathering] : gatherings_) gatherings.push_back(id);
+
+  for (CallId call : waiting) {
+    KS_PROBE("sysv: a call's shard is lost");
+    Pending& pending = calls_.at(call);
+    if (pending.creation != nullptr && pending.creation->home != shard) {
+      return_with_permit(pending, EIO);  // the home holds the key for it
+    } else {
+      finish(call, {-EIO, {}, {}});
+    }
+  }
+  for (CallId id : gatherings) heard_from(shard, id, std::nullopt);
+}
+
+std::vector<CallId> Caller::calls_where(const std::function<bool(const Pending&)>& wanted) const {
+  std::vector<CallId> found;
+  for (const auto& [call, pending] : calls_) {
+    if (wanted(pending)) found.push_back(call);
+  }
+  std::ranges::sort(found);
+  return found;
+}
+
+void Caller::finish(CallId call, Result result) {
+  const Pending pending = std::move(calls_.extract(call).mapped());
+  GetCoalescer::Arrival arrival = get_coalescer_.arrive(call);
+  if (arrival.next) send_home(std::move(*arrival.next));
+  for (CallId rider : arrival.riders) finish(rider, result);
+  declined_.erase(call);
+  if (pending.list) {
+    auto list = lists_.find(*pending.list);
+    if (--list->second.calls == 0) {
+      if (list->second.end) {
+        apply_undo(*pending.list);
+      } else if (list->second.shards.empty()) {
+        lists_.erase(list);
+      }
+    }
+  } else {
+    confirm(call);
+  }
+  result.created = pending.creation != nullptr && pending.creation->invoke.permit;
+  result.direct = pending.changes && result.value >= 0 && !pending.claiming;
+  result.contested = pending.contested && pending.withdrawn && result.value == -EINTR;
+  if (result.direct && pending.abandoned) report_late(pending.kind, pending.object);
+  pending.waiter->on_result(call, std::move(result));
+  for (const std::function<void()>& follower : pending.followers) follower();
+}
+
+// ---- Creation ----
+
+void Caller::on_permit_needed(CallId call, NeedPermit need) {
+  Pending& pending = calls_.at(call);
+  pending.creation->admit = {call, pending.kind, need.ticket, need.units, {std::move(need.tally)}, false};
+  submit(pending, kCensusShard, pending.creation->admit);
+}
+
+void Caller::on_verdict(CallId call, Verdict verdict) {
+  Pending& pending = calls_.at(call);
+  if (verdict != Verdict::Recount)
+    return return_with_permit(pending, verdict == Verdict::Granted ? 0 : ENOSPC);
+  pending.shard.reset();
+  survey(pending.kind, false, [this, call](const std::vector<Tally>& tallies) {
+    Pending& recounted = calls_.at(call);
+    Admit& admit = recounted.creation->admit;
+    admit.tallies.insert(admit.tallies.end(), tallies.begin(), tallies.end());
+    admit.recounted = true;
+    submit(recounted, kCensusShard, admit);
+  });
+}
+
+void Caller::return_with_permit(Pending& pending, int error) {
+  Creation& creation = *pending.creation;
+  creation.invoke.permit = {creation.admit.ticket, error};
+  submit(pending, creation.home, creation.invoke);
+}
+
+// ---- The ends of processes ----
+
+void Caller::end_undo_list(UndoList list, int32_t pid) {
+  auto found = lists_.find(list);
+  if (found == lists_.end() || found->second.end) return;
+  found->second.end = {++last_id_, list, pid};
+  unconfirmed_.insert(last_id_);
+  if (found->second.calls == 0) return apply_undo(list);
+
+  // The whole node waits for this end, so its calls must not wait for the offers made to others.
+  for (CallId call : calls_where([&](const Pending& pending) { return pending.list == list; }))
+    withdraw(call);
+
+  // A save waits for this end, so the end cannot wait for a save. The emptied lines go when their saves are
+  // done.
+  for (auto& [object, line] : parked_) {
+    for (Parked& parked : std::exchange(line, {})) {
+      if (parked.invoke.subject.undo == list) {
+        send(std::move(parked.invoke));
+      } else {
+        line.push_back(std::move(parked));
+      }
+    }
+  }
+}
+
+void Caller::apply_undo(UndoList list) {
+  ListUse use = std::move(lists_.extract(list).mapped());
+  const EndUndo end = *use.end;
+  if (use.shards.empty()) return confirm(end.call);
+  gather(end.call, end, std::move(use.shards), [this, end](const auto&) { confirm(end.call); });
+}
+
+void Caller::confirm(CallId end) {
+  unconfirmed_.erase(end);
+  while (!held_.empty() && (settled() || held_.front().first < *unconfirmed_.begin())) {
+    const std::function<void()> action = std::move(held_.front().second);
+    held_.pop_front();
+    action();
+  }
+}
+
+bool Caller::settled() const { return unconfirmed_.empty(); }
+
+void Caller::when_settled(std::function<void()> done) {
+  if (settled()) return done();
+  held_.emplace_back(++last_id_, std::move(done));
+}
+
+std::function<void()> Caller::while_alive(std::function<void()> action) const {
+  return [alive = std::weak_ptr(alive_), action = std::move(action)] {
+    if (!alive.expired()) action();
+  };
+}
+
+// ---- Questions to many shards ----
+
+void Caller::inspect(std::function<void(Listing)> done) {
+  const CallId id = ++last_id_;
+  gather(id, Inspect{id}, all_shards(), [this, done = std::move(done)](std::vector<Notice::Body> answers) {
+    Listing listing{{}, static_cast<uint32_t>(settings_.object_shards - answers.size())};
+    for (Notice::Body& answer : answers) {
+      std::ranges::move(std::get<std::vector<ObjectStatus>>(answer), std::back_inserter(listing.objects));
+    }
+    std::ranges::sort(listing.objects, {}, [](const ObjectStatus& object) {
+      return std::pair(object.kind(), slot_of(object.header.id));
+    });
+    done(std::move(listing));
+  });
+}
+
+void Caller::survey(Kind kind, bool lists_segments, std::function<void(std::vector<Tally>)> done) {
+  const CallId id = ++last_id_;
+  gather(id, Survey{id, kind, lists_segments}, all_shards(),
+         [done = std::move(done)](std::vector<Notice::Body> answers) {
+           std::vector<Tally> tallies;
+           tallies.reserve(answers.size());
+           for (Notice::Body& answer : answers) tallies.push_back(std::get<Tally>(std::move(answer)));
+           done(std::move(tallies));
+         });
+}
+
+absl::btree_set<ShardId> Caller::all_shards() const {
+  absl::btree_set<ShardId> shards;
+  for (ShardId shard = 0; shard < settings_.object_shards; ++shard) shards.insert(shards.end(), shard);
+  return shards;
+}
+
+void Caller::gather(CallId id, const Command& command, absl::btree_set<ShardId> shards,
+                    std::function<void(std::vector<Notice::Body>)> done) {
+  const Bytes encoded = encode_command(command);
+  for (ShardId shard : shards) port_.submit(shard, encoded);
+  gatherings_[id] = {std::move(shards), {}, std::move(done)};
+}
+
+void Caller::heard_from(ShardId shard, CallId gathering, std::optional<Notice::Body> answer) {
+  auto found = gatherings_.find(gathering);
+  if (found == gatherings_.end() || found->second.awaited.erase(shard) == 0) return;
+  if (answer) found->second.answers.push_back(std::move(*answer));
+  if (!found->second.awaited.empty()) return;
+  Gathering complete = std::move(gatherings_.extract(found).mapped());
+  complete.done(std::move(complete.answers));
+}
+
+}  // namespace keyspan::sysv

@@ -1,0 +1,218 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "model/machine.h"
+#include "sysv/call.h"
+#include "sysv/get_coalescer.h"
+#include "sysv/listing.h"
+#include "sysv/protocol.h"
+
+namespace keyspan::sysv {
+
+// Whoever waits for calls on this node. It must outlive them. Its methods may start other calls.
+class Waiter {
+ public:
+  virtual ~Waiter() = default;
+
+  // Exactly once for each call, and never before Caller::call returns.
+  virtual void on_result(CallId call, Result result) = 0;
+
+  // The home offers to finish a blocked call: is its thread alive and not stopped at this moment? If not,
+  // the call is withdrawn and ends with -EINTR.
+  virtual bool can_claim(CallId call) = 0;
+};
+
+// What watches the node's processes, for the homes.
+class Lookout {
+ public:
+  virtual ~Lookout() = default;
+
+  // Reports every end that anyone could have seen, and withdraws those of `sleepers` whose threads have ended
+  // or stopped. Then calls `done`.
+  virtual void look(Matter matter, std::vector<CallId> sleepers, std::function<void()> done) = 0;
+
+  virtual void on_caution(const Caution& /*caution*/) {}
+};
+
+// What calls need of the page layer.
+class PageHooks {
+ public:
+  virtual ~PageHooks() = default;
+
+  // The thread is making a releasing call.
+  virtual void on_release(int32_t /*tid*/) {}
+
+  // Whether anything that this node's programs have written is not yet saved.
+  virtual bool has_unsaved_writes() = 0;
+
+  // Calls `done`, later, once everything written so far is saved. May wait for Caller::when_settled.
+  virtual void save_writes(std::function<void()> done) = 0;
+
+  // Frees a destroyed segment's pages everywhere, then calls `done`. Safe to repeat.
+  virtual void free_segment(const SegmentInfo& segment, std::function<void()> done) = 0;
+
+  // Counts the segments' pages that are in memory.
+  virtual void count_resident(const std::vector<SegmentInfo>& /*segments*/,
+                              const std::function<void(uint64_t)>& done) {
+    done(0);
+  }
+};
+
+// One incarnation's side of System V: takes its programs' calls to their homes and sees them through.
+class Caller final : public ShardClient {
+ public:
+  Caller(const Settings& settings, const Origin& self, ShardPort& port, PageHooks& pages);
+
+  CallId call(const Subject& subject, Request request, Waiter& waiter);
+
+  // Asks the home to end the call with -error if it is asleep, or would go to sleep. The home decides: the
+  // result may still be the call's own. For signals, time-outs and dead threads. Ignored once it has ended.
+  void interrupt(CallId call, int error);
+
+  // The thread has stopped. Ends the call with -EINTR unless it has taken effect, and waits for nobody.
+  void withdraw(CallId call);
+
+  // The same for a thread that is gone. If the call takes effect after all, that is reported as late.
+  void abandon(CallId call);
+
+  // A direct call on this object may have taken effect after its thread had stopped.
+  void report_late(Kind kind, int32_t object);
+
+  // Calls `done` once the call has taken all that its home has offered so far, or has ended. In a rare race
+  // that is never, so set a limit.
+  void catch_up(CallId call, std::function<void()> done);
+
+  // Without one, a home's questions are answered from what has been reported.
+  void set_lookout(Lookout* lookout) { lookout_ = lookout; }
+
+  // The program has mapped what an Attach with `may_fail` gave it. Nothing need wait for this.
+  void confirm_attach(int32_t segment, CallId attach);
+
+  // The list's last user has ended, and its calls have been interrupted. Applies the adjustments once
+  // those calls are settled.
+  void end_undo_list(UndoList list, int32_t pid);
+
+  // False from end_undo_list or a CountMappings call until the homes have confirmed it. Calls made in the
+  // meantime wait here, so whoever has seen a process end also sees what its end did.
+  bool settled() const;
+
+  // Calls `done` once all that is unconfirmed now has been confirmed, at once if settled(). Later ends do not
+  // hold it up, so settled() may be false again by then.
+  void when_settled(std::function<void()> done);
+
+  // While the node's programs are frozen it claims nothing, and its sleepers keep their places.
+  void set_frozen(bool frozen);
+
+  // Lists every object in the cluster. Costs one command to each object shard.
+  void inspect(std::function<void(Listing)> done);
+
+  void on_notice(ShardId shard, const Bytes& notice) override;
+  void on_preview(ShardId shard, const Bytes& notice) override { on_notice(shard, notice); }
+  void on_shard_lost(ShardId shard) override;
+
+ private:
+  // A creation on its way through the census.
+  struct Creation {
+    Invoke invoke;
+    ShardId home = 0;
+    Admit admit;
+  };
+
+  struct Pending {
+    Waiter* waiter = nullptr;
+    std::optional<UndoList> list;  // none for CountMappings
+    Kind kind = Kind::Set;
+    int32_t object = 0;
+    std::optional<ShardId> shard;  // the one that owes it a notice
+    int interrupted = 0;
+    OfferId offer;  // the last one answered
+    bool may_sleep = false;
+    bool withdrawn = false;
+    bool abandoned = false;
+    bool changes = false;                          // a set or a queue, if it succeeds
+    bool sends = false;                            // then a claim only lets it try again
+    bool claiming = false;                         // a claim will end it, unless an earlier offer lapses
+    bool contested = false;                        // see Result
+    std::vector<std::function<void()>> followers;  // of catch_up
+    bool counts_pages = false;
+    std::unique_ptr<Creation> creation;  // for a Get that may create
+  };
+
+  struct ListUse {
+    uint32_t calls = 0;
+    absl::btree_set<ShardId> shards;  // where it may have adjustments
+    std::optional<EndUndo> end;
+  };
+
+  // A call that waits for this node's writes to be saved, or behind one that does on the same object.
+  struct Parked {
+    Invoke invoke;
+    bool ready = false;
+  };
+  using ObjectName = std::pair<Kind, int32_t>;
+
+  // One question to many shards. A lost shard gives no answer.
+  struct Gathering {
+    absl::btree_set<ShardId> awaited;
+    std::vector<Notice::Body> answers;
+    std::function<void(std::vector<Notice::Body>)> done;
+  };
+
+  void start(Invoke invoke);
+  void unpark(ObjectName object, CallId saved);
+  void send(Invoke invoke);
+  void answer_info(CallId call, const Control& control);
+  void count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done);
+  void send_home(Invoke invoke);
+  ShardId home_of(const Request& request);
+  void submit(Pending& pending, ShardId shard, const Command& command);
+  void update(CallId call, const Pending& pending, Update::Verb verb);
+  std::vector<CallId> calls_where(const std::function<bool(const Pending&)>& wanted) const;
+  void finish(CallId call, Result result);
+
+  void on_done(CallId call, Done done);
+  void on_offer(CallId call, const Offer& offer);
+  bool claim(CallId call);  // its last offer; false if it is withdrawn instead
+  void on_question(ShardId shard, const Question& question);
+  void on_permit_needed(CallId call, NeedPermit need);
+  void on_verdict(CallId call, Verdict verdict);
+  void return_with_permit(Pending& pending, int error);
+
+  void apply_undo(UndoList list);
+  void confirm(CallId end);
+  std::function<void()> while_alive(std::function<void()> action) const;
+
+  absl::btree_set<ShardId> all_shards() const;
+  void gather(CallId id, const Command& command, absl::btree_set<ShardId> shards,
+              std::function<void(std::vector<Notice::Body>)> done);
+  void survey(Kind kind, bool lists_segments, std::function<void(std::vector<Tally>)> done);
+  void heard_from(ShardId shard, CallId gathering, std::optional<Notice::Body> answer);
+
+  Settings settings_;
+  ShardPort& port_;
+  PageHooks& pages_;
+  Lookout* lookout_ = nullptr;
+  CallId last_id_ = 0;  // also numbers gatherings, ends and what waits for them
+  uint32_t next_private_;
+  bool frozen_ = false;
+  absl::flat_hash_map<CallId, Pending> calls_;
+  absl::flat_hash_map<UndoList, ListUse> lists_;
+  std::map<ObjectName, std::deque<Parked>> parked_;
+  GetCoalescer get_coalescer_;
+  absl::btree_set<CallId> declined_;
+  absl::btree_set<CallId> deferred_;     // counted sleepers, whose offers wait for the thaw
+  absl::btree_set<CallId> unconfirmed_;  // ends of undo lists, and mapping counts
+  std::deque<std::pair<CallId, std::function<void()>>>
+      held_;  // each until the earlier of those are confirmed
+  std::map<CallId, Gathering> gatherings_;
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // the page layer outlives a Caller
+};
+
+}  // namespace keyspan::sysv

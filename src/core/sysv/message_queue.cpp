@@ -1,0 +1,379 @@
+#include "sysv/message_queue.h"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/probe.h"
+#include "sysv/permissions.h"
+
+namespace keyspan::sysv {
+namespace {
+
+// Blocked senders are offered one part in this many of a queue's room, and more only while it is half empty.
+constexpr uint64_t kSleepersShare = 4;
+
+const Send& send_of(const Call& call) { return std::get<Send>(call.request); }
+const Receive& receive_of(const Call& call) { return std::get<Receive>(call.request); }
+bool is_send(const Call& call) { return std::holds_alternative<Send>(call.request); }
+
+bool too_big(const Bytes& text, const Receive& receive) {
+  return std::cmp_greater(text.size(), receive.capacity) && (receive.flags & MSG_NOERROR) == 0;
+}
+
+int64_t highest_type(const Receive& receive) {
+  return receive.type < 0 && receive.type != INT64_MIN ? -receive.type : INT64_MAX;
+}
+
+Bytes with_type(int64_t type, Bytes text) {
+  Bytes data = bytes_of(type);
+  data.Append(std::move(text));
+  return data;
+}
+
+}  // namespace
+
+// ---- Calls ----
+
+bool MessageQueue::commutes(const Call& call) const {
+  if (any_leaving()) return false;  // or a busy queue could put off an interrupt for ever
+  if (const auto* receive = std::get_if<Receive>(&call.request)) return (receive->flags & MSG_COPY) == 0;
+  if (!is_send(call)) return false;
+  const Load after = held_ + Load::of(send_of(call).text);
+  return fits(after) || !fits(after - offered_);
+}
+
+void MessageQueue::run(Call call, const StepContext& context) {
+  if (std::holds_alternative<Control>(call.request)) return context.reply(call, -EINVAL);
+  if (!permits(header, call.subject.credentials, is_send(call) ? kWrite : kRead))
+    return context.reply(call, -EACCES);
+  if (is_send(call)) return send(std::move(call), context);
+  if ((receive_of(call).flags & MSG_COPY) != 0) return copy(call, context);
+  receive(std::move(call), context);
+}
+
+void MessageQueue::describe(msqid_ds& out) const {
+  sysv::describe(header, out.msg_perm);
+  out.msg_stime = sent_.time;
+  out.msg_rtime = received_.time;
+  out.msg_ctime = header.ctime;
+  out.__msg_cbytes = held_.bytes;
+  out.msg_qnum = held_.messages;
+  out.msg_qbytes = capacity_;
+  out.msg_lspid = sent_.pid;
+  out.msg_lrpid = received_.pid;
+}
+
+int MessageQueue::reconfigure(const msqid_ds& wanted, const Credentials& who, const StepContext& context) {
+  const auto capacity = static_cast<int32_t>(wanted.msg_qbytes);  // Linux passes it through an int
+  if (static_cast<uint32_t>(capacity) > context.limits.msgmnb && !who.cap_sys_resource) return EPERM;
+  if (!set_permissions(header, wanted.msg_perm, context.now())) return EINVAL;
+  capacity_ = static_cast<uint64_t>(int64_t{capacity});
+
+  for (const auto& [type, receiver] : std::vector(receivers_.begin(), receivers_.end())) {
+    if (!permits(header, sleeper(receiver).call.subject.credentials, kRead))
+      finish(receiver, -EACCES, {}, context);
+  }
+  invite_senders(context);
+  return 0;
+}
+
+QueueStatus MessageQueue::totals() const {
+  const Load load = held_ - offered_;
+  return {load.bytes, load.messages, capacity_, sent_.pid, received_.pid, sent_.time, received_.time};
+}
+
+ObjectStatus MessageQueue::status() const {
+  ObjectStatus status{header, totals(), {}};
+  for (const auto& [ticket, blocked] : sleepers()) {
+    status.sleepers.push_back(
+        is_send(blocked.call)
+            ? status_of(blocked, Awaited::Room, send_of(blocked.call).type, received_.pid)
+            : status_of(blocked, Awaited::Message, receive_of(blocked.call).type, sent_.pid));
+  }
+  return status;
+}
+
+void MessageQueue::send(Call call, const StepContext& context) {
+  const Send& send = send_of(call);
+  const int error = (send.flags & IPC_NOWAIT) != 0 ? EAGAIN : call.interrupted;
+  // It may pass blocked senders, as on Linux. But if it can wait, it leaves the invited ones their room.
+  if (fits(held_ + Load::of(send.text) + (error == 0 ? reserved_ : Load{}))) {
+    store(call, context);
+    return context.reply(call, 0);
+  }
+  if (error != 0) return context.reply(call, -int64_t{error});
+  line_up_sender(add_sleeper(std::move(call), context));
+}
+
+void MessageQueue::receive(Call call, const StepContext& context) {
+  const Receive receive = receive_of(call);
+  const bool may_wait = (receive.flags & IPC_NOWAIT) == 0;
+  const std::optional<Ticket> message = free_.select(receive);
+
+  if ((message || !may_wait) && in_doubt_.select(receive)) {
+    // An open offer may yet lapse and leave it an older message. It has just called, so it needs no claim.
+    KS_PROBE("sysv: a receive lines up behind an open offer");
+    const Ticket receiver = add_sleeper(std::move(call), context);
+    sleeper(receiver).stage = Stage::Claimed;
+    deliver(receiver, message, context);
+  } else if (message) {
+    if (too_big(messages_.at(*message).text, receive)) return context.reply(call, -E2BIG);
+    free_.erase(messages_.at(*message).type, *message);
+    auto [size, data] = take(*message, receive, {call.subject.pid, context.now(), next_ticket()});
+    context.reply(call, size, std::move(data));
+    invite_senders(context);
+  } else if (!may_wait) {
+    context.reply(call, -ENOMSG);
+  } else {
+    const Ticket receiver = add_sleeper(std::move(call), context);
+    line_up_receiver(receiver);
+    end_if_interrupted(receiver, context);
+  }
+}
+
+void MessageQueue::copy(const Call& call, const StepContext& context) const {
+  const Receive& receive = receive_of(call);
+  if (receive.type < 0 || std::cmp_greater_equal(receive.type, messages_.size()))
+    return context.reply(call, -ENOMSG);
+  const Message& message = std::next(messages_.begin(), receive.type)->second;
+  if (too_big(message.text, receive)) return context.reply(call, -E2BIG);
+  if (std::cmp_greater(message.text.size(), receive.capacity)) return context.reply(call, -EINVAL);
+  context.reply(call, static_cast<int64_t>(message.text.size()), with_type(message.type, message.text));
+}
+
+void MessageQueue::store(const Call& call, const StepContext& context) {
+  const Send& send = send_of(call);
+  const Ticket message = next_ticket();
+  messages_.emplace_hint(messages_.end(), message, Message{send.type, send.text});
+  free_.insert(send.type, message);
+  held_ = held_ + Load::of(send.text);
+  sent_ = {call.subject.pid, context.now(), message};
+  while (const std::optional<Ticket> receiver = first_receiver(send.type, context)) {
+    if (deliver(*receiver, message, context)) break;
+  }
+}
+
+// Removes a message that is in no index, and gives msgrcv's result.
+std::pair<int64_t, Bytes> MessageQueue::take(Ticket message, const Receive& receive, const Stamp& stamp) {
+  Message taken = std::move(messages_.extract(message).mapped());
+  held_ = held_ - Load::of(taken.text);
+  if (stamp.order > received_.order) received_ = stamp;
+  const int64_t size = std::min(static_cast<int64_t>(taken.text.size()), receive.capacity);
+  taken.text.RemoveSuffix(taken.text.size() - size);
+  return {size, with_type(taken.type, std::move(taken.text))};
+}
+
+// ---- Receivers ----
+
+std::pair<int64_t, Ticket> MessageQueue::place_of(Ticket receiver) {
+  const Receive& receive = receive_of(sleeper(receiver).call);
+  return {receive.type > 0 && (receive.flags & MSG_EXCEPT) == 0 ? receive.type : 0, receiver};
+}
+
+void MessageQueue::line_up_receiver(Ticket receiver) {
+  const std::pair<int64_t, Ticket> place = place_of(receiver);
+  receivers_.insert(place);
+  if (place.first == 0) reaches_.emplace(highest_type(receive_of(sleeper(receiver).call)), receiver);
+}
+
+void MessageQueue::step_out(Ticket receiver) {
+  receivers_.erase(place_of(receiver));
+  reaches_.erase({highest_type(receive_of(sleeper(receiver).call)), receiver});
+}
+
+std::optional<Ticket> MessageQueue::first_receiver(int64_t type, const StepContext& context) {
+  std::optional<Ticket> first;
+  for (int64_t line : {type, int64_t{0}}) {
+    if (line == 0 && (reaches_.empty() || reaches_.rbegin()->first < type)) break;
+    for (auto at = receivers_.lower_bound({line, 0}); at != receivers_.end() && at->first == line; ++at) {
+      if (first && *first < at->second) break;
+      const Sleeper& waiting = sleeper(at->second);
+      if (available(waiting, context) && matches(receive_of(waiting.call), type)) first = at->second;
+    }
+  }
+  return first;
+}
+
+void MessageQueue::nominate(int64_t type, Candidates& candidates, const StepContext& context) {
+  if (type == 0 || !free_.select(Receive{.type = type})) return;
+  if (const std::optional<Ticket> receiver = first_receiver(type, context))
+    candidates.emplace(*receiver, type);
+}
+
+// An older receiver has first choice of every message, so serving them oldest first replays history.
+void MessageQueue::serve(Candidates& candidates, const StepContext& context) {
+  while (!candidates.empty()) {
+    const auto [receiver, type] = *candidates.begin();
+    candidates.erase(candidates.begin());
+    if (receivers_.contains(place_of(receiver))) match(receiver, context);
+    nominate(type, candidates, context);
+  }
+  commit(context);
+}
+
+// Finds a receiver in line what it would have got had it been served on time. One whose offer was cancelled
+// keeps its claim if there is something else for it.
+void MessageQueue::match(Ticket receiver, const StepContext& context) {
+  Sleeper& waiting = sleeper(receiver);
+  if (!waiting.has_offer() && !available(waiting, context)) return;
+  const Receive& receive = receive_of(waiting.call);
+  const std::optional<Ticket> message = free_.select(receive, receiver);
+  if (message || (receive.flags & IPC_NOWAIT) != 0) {
+    deliver(receiver, message, context);
+  } else {
+    waiting.stage = Stage::Asleep;
+  }
+}
+
+// Opens an offer. True if it takes the message.
+bool MessageQueue::deliver(Ticket receiver, std::optional<Ticket> message, const StepContext& context) {
+  Sleeper& waiting = sleeper(receiver);
+  Delivery delivery{next_ticket(), receiver, 0, 0, ENOMSG};
+  if (message) {
+    const Message& offered = messages_.at(*message);
+    delivery.message = *message;
+    delivery.type = offered.type;
+    delivery.error = too_big(offered.text, receive_of(waiting.call)) ? E2BIG : 0;
+    in_doubt_.insert(offered.type, delivery.number);
+    if (delivery.error == 0) {
+      free_.erase(offered.type, *message);
+      offered_ = offered_ + Load::of(offered.text);
+    }
+  }
+  step_out(receiver);
+  if (!waiting.has_offer()) make_offer(waiting, false, context);
+  deliveries_.push_back(delivery);
+  return delivery.error == 0;
+}
+
+void MessageQueue::close(const Delivery& delivery) {
+  if (delivery.message != 0) in_doubt_.erase(delivery.type, delivery.number);
+  if (delivery.error == 0) offered_ = offered_ - Load::of(messages_.at(delivery.message).text);
+}
+
+void MessageQueue::commit(const StepContext& context) {
+  while (!deliveries_.empty() && sleeper(deliveries_.front().receiver).stage == Stage::Claimed) {
+    const Delivery delivery = deliveries_.front();
+    deliveries_.pop_front();
+    close(delivery);
+    if (delivery.error != 0) {
+      finish(delivery.receiver, -delivery.error, {}, context);
+      continue;
+    }
+    const Call& call = sleeper(delivery.receiver).call;
+    const bool handed_over = delivery.receiver < delivery.message;  // then Linux records the thread's id
+    const Stamp stamp{handed_over ? call.subject.tid : call.subject.pid, context.now(), delivery.number};
+    auto [size, data] = take(delivery.message, receive_of(call), stamp);
+    finish(delivery.receiver, size, std::move(data), context);
+  }
+  invite_senders(context);
+}
+
+// ---- Senders ----
+
+void MessageQueue::line_up_sender(Ticket sender) {
+  senders_.insert(sender);
+  sender_sizes_.emplace(send_of(sleeper(sender).call).text.size(), sender);
+}
+
+void MessageQueue::release_room(Ticket sender) {
+  invited_.erase(sender);
+  reserved_ = reserved_ - Load::of(send_of(sleeper(sender).call).text);
+  line_up_sender(sender);
+}
+
+void MessageQueue::invite(Ticket sender, const StepContext& context) {
+  Sleeper& waiting = sleeper(sender);
+  const Load load = Load::of(send_of(waiting.call).text);
+  reserved_ = reserved_ + load;
+  invited_.insert(sender);
+  senders_.erase(sender);
+  sender_sizes_.erase({load.bytes, sender});
+  make_offer(waiting, false, context);
+}
+
+// An invitation keeps room empty for a round trip, and its message costs half as many packets again. If the
+// sleepers had all the room, every newcomer would have to join them, and the queue would never catch up.
+bool MessageQueue::has_room_to_offer() const {
+  return !senders_.empty() && fits(held_ + reserved_ + Load{1, sender_sizes_.begin()->first}) &&
+         (fits(reserved_ * kSleepersShare + Load{1, 1}) || fits((held_ + reserved_) * 2));
+}
+
+void MessageQueue::invite_senders(const StepContext& context) {
+  for (auto at = senders_.begin(); at != senders_.end() && has_room_to_offer();) {
+    const Ticket sender = *at;
+    const Sleeper& waiting = sleeper(sender);
+    if (available(waiting, context) && fits(held_ + reserved_ + Load::of(send_of(waiting.call).text)))
+      invite(sender, context);
+    at = senders_.upper_bound(sender);
+  }
+}
+
+// ---- Offers ----
+
+void MessageQueue::on_claim(Ticket ticket, const StepContext& context) {
+  Sleeper& claimant = sleeper(ticket);
+  if (is_send(claimant.call)) {
+    release_room(ticket);
+    if (!permits(header, claimant.call.subject.credentials, kWrite)) {
+      finish(ticket, -EACCES, {}, context);
+    } else if (fits(held_ + Load::of(send_of(claimant.call).text))) {
+      store(claimant.call, context);
+      finish(ticket, 0, {}, context);
+    } else {
+      KS_PROBE("sysv: an invited sender loses its room");
+      claimant.stage = Stage::Asleep;
+      end_if_interrupted(ticket, context);
+    }
+  }
+  commit(context);
+}
+
+void MessageQueue::on_lapse(const StepContext& context) {
+  std::vector<Ticket> cancelled;
+  for (Ticket sender : invited_) {
+    if (!sleeper(sender).has_offer()) cancelled.push_back(sender);
+  }
+  for (Ticket sender : cancelled) release_room(sender);
+
+  Candidates candidates;
+  auto lapsed = [&](const Delivery& delivery) { return !sleeper(delivery.receiver).has_offer(); };
+  const size_t kept = std::ranges::find_if(deliveries_, lapsed) - deliveries_.begin();
+  for (; deliveries_.size() > kept; deliveries_.pop_back()) {
+    const Delivery& delivery = deliveries_.back();
+    if (!lapsed(delivery)) KS_PROBE("sysv: a lapse cancels a later message offer");
+    close(delivery);
+    if (delivery.error == 0) free_.insert(delivery.type, delivery.message);
+    line_up_receiver(delivery.receiver);
+    cancelled.push_back(delivery.receiver);
+    candidates.emplace(delivery.receiver, delivery.type);
+    nominate(delivery.type, candidates, context);
+  }
+
+  serve(candidates, context);
+  for (Ticket ticket : cancelled) end_if_interrupted(ticket, context);
+}
+
+void MessageQueue::on_return(const StepContext& context) {
+  Candidates candidates;
+  for (const auto& [type, receiver] : receivers_) candidates.emplace(receiver, 0);
+  serve(candidates, context);
+}
+
+// A sender that slept only out of courtesy must not fail: on Linux it would not have slept.
+void MessageQueue::on_last_chance(Ticket ticket, const StepContext& context) {
+  const Call& call = sleeper(ticket).call;
+  if (is_send(call) && fits(held_ + Load::of(send_of(call).text))) invite(ticket, context);
+}
+
+void MessageQueue::on_leave(Ticket ticket) {
+  const Call& call = sleeper(ticket).call;
+  if (is_send(call)) {
+    senders_.erase(ticket);
+    sender_sizes_.erase({send_of(call).text.size(), ticket});
+  } else {
+    step_out(ticket);
+  }
+}
+
+}  // namespace keyspan::sysv

@@ -1,0 +1,134 @@
+#pragma once
+
+#include <sys/msg.h>
+
+#include <deque>
+
+#include "sysv/type_index.h"
+#include "sysv/waiting_room.h"
+
+namespace keyspan::sysv {
+
+// A message queue and its sleepers.
+//
+// An offered message keeps its place and its room until the claim commits. Offers to receivers commit in
+// order, and a lapse cancels the later ones. Linux hands nothing to a blocked sender, but wakes it to try
+// again; so an offer to a sender only sets room aside, and nobody waits for it.
+class MessageQueue final : public WaitingRoom {
+ public:
+  using Description = msqid_ds;
+  static constexpr Kind kKind = Kind::Queue;
+
+  MessageQueue() = default;
+  explicit MessageQueue(uint64_t capacity) : capacity_(capacity) {}
+
+  uint64_t size() const { return 0; }
+  bool has_offers() const { return !deliveries_.empty(); }
+
+  // Whether the call may run though offers are open.
+  bool commutes(const Call& call) const;
+
+  void run(Call call, const StepContext& context);
+
+  void describe(msqid_ds& out) const;
+  int reconfigure(const msqid_ds& wanted, const Credentials& who, const StepContext& context);
+  QueueStatus totals() const;
+  ObjectStatus status() const;
+
+  Header header;
+
+  KS_FIELDS(static_cast<WaitingRoom&>(*this), header, capacity_, messages_, held_, offered_, reserved_, free_,
+            in_doubt_, deliveries_, receivers_, reaches_, senders_, sender_sizes_, invited_, sent_, received_)
+
+ private:
+  struct Message {
+    int64_t type = 0;
+    Bytes text;
+
+    KS_FIELDS(type, text)
+  };
+
+  struct Load {
+    uint64_t messages = 0;
+    uint64_t bytes = 0;
+
+    static Load of(const Bytes& text) { return {1, text.size()}; }
+    Load operator+(const Load& other) const { return {messages + other.messages, bytes + other.bytes}; }
+    Load operator-(const Load& other) const { return {messages - other.messages, bytes - other.bytes}; }
+    Load operator*(uint64_t factor) const { return {messages * factor, bytes * factor}; }
+    KS_FIELDS(messages, bytes)
+  };
+
+  // An open offer to a receiver: of a message, of E2BIG for one, or of ENOMSG.
+  struct Delivery {
+    Ticket number = 0;
+    Ticket receiver = 0;
+    Ticket message = 0;  // 0 with ENOMSG
+    int64_t type = 0;
+    int32_t error = 0;
+
+    KS_FIELDS(number, receiver, message, type, error)
+  };
+
+  // The last send or receive.
+  struct Stamp {
+    int32_t pid = 0;
+    int64_t time = 0;
+    Ticket order = 0;
+
+    KS_FIELDS(pid, time, order)
+  };
+
+  // Receivers to serve, each with the type of message whose next taker is to follow it, or 0.
+  using Candidates = absl::btree_set<std::pair<Ticket, int64_t>>;
+
+  bool in_doubt(const Call&) const override { return has_offers(); }
+  void on_claim(Ticket ticket, const StepContext& context) override;
+  void on_lapse(const StepContext& context) override;
+  void on_return(const StepContext& context) override;
+  void on_last_chance(Ticket ticket, const StepContext& context) override;
+  void on_leave(Ticket ticket) override;
+
+  bool fits(const Load& load) const { return load.messages <= capacity_ && load.bytes <= capacity_; }
+
+  void send(Call call, const StepContext& context);
+  void receive(Call call, const StepContext& context);
+  void copy(const Call& call, const StepContext& context) const;
+  void store(const Call& call, const StepContext& context);
+  std::pair<int64_t, Bytes> take(Ticket message, const Receive& receive, const Stamp& stamp);
+
+  std::pair<int64_t, Ticket> place_of(Ticket receiver);
+  void line_up_receiver(Ticket receiver);
+  void step_out(Ticket receiver);
+  std::optional<Ticket> first_receiver(int64_t type, const StepContext& context);
+  void nominate(int64_t type, Candidates& candidates, const StepContext& context);
+  void serve(Candidates& candidates, const StepContext& context);
+  void match(Ticket receiver, const StepContext& context);
+  bool deliver(Ticket receiver, std::optional<Ticket> message, const StepContext& context);
+  void close(const Delivery& delivery);
+  void commit(const StepContext& context);
+
+  void line_up_sender(Ticket sender);
+  void release_room(Ticket sender);
+  void invite(Ticket sender, const StepContext& context);
+  bool has_room_to_offer() const;
+  void invite_senders(const StepContext& context);
+
+  uint64_t capacity_ = 0;
+  absl::btree_map<Ticket, Message> messages_;
+  Load held_;           // all of messages_
+  Load offered_;        // the part of it that is offered
+  Load reserved_;       // what the invited senders will bring
+  TypeIndex free_;      // messages that are not offered
+  TypeIndex in_doubt_;  // deliveries, by their message's type
+  std::deque<Delivery> deliveries_;
+  absl::btree_set<std::pair<int64_t, Ticket>> receivers_;  // with no offer, by the one type they want, or 0
+  absl::btree_set<std::pair<int64_t, Ticket>> reaches_;    // those under 0, by the highest type they may take
+  absl::btree_set<Ticket> senders_;                        // with no offer
+  absl::btree_set<std::pair<uint64_t, Ticket>> sender_sizes_;
+  absl::btree_set<Ticket> invited_;
+  Stamp sent_;
+  Stamp received_;
+};
+
+}  // namespace keyspan::sysv

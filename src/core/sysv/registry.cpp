@@ -1,0 +1,131 @@
+#include "sysv/registry.h"
+
+#include <cerrno>
+
+#include "base/probe.h"
+#include "sysv/address.h"
+#include "sysv/permissions.h"
+#include "sysv/rules.h"
+
+namespace keyspan::sysv {
+namespace {
+
+// kSequenceCount over the golden ratio, so that the births of a shard start their ids far apart.
+constexpr uint64_t kRebirthStride = 5063;
+
+const Get& get_of(const Call& call) { return std::get<Get>(call.request); }
+
+}  // namespace
+
+Registry::Registry(const Birth& birth)
+    : shard_(birth.shard),
+      shard_count_(birth.settings.object_shards),
+      birth_(birth.epoch),
+      created_(birth.lost_at == 0 ? 0 : birth.epoch * kRebirthStride % kSequenceCount) {}
+
+void Registry::get(Call call, const Objects& objects, const StepContext& context) {
+  auto own = call.permit ? creations_.find(call.permit->ticket) : creations_.end();
+  const bool permitted =
+      own != creations_.end() && own->second.creator == call.from && own->second.call == call.id;
+  std::vector<Call> rivals = permitted ? close(own->first) : std::vector<Call>();
+  look_up_or_create(std::move(call), permitted, objects, context);
+  for (Call& rival : rivals) look_up_or_create(std::move(rival), false, objects, context);
+}
+
+void Registry::set_standing(const Origin& origin, Standing standing, const Objects& objects,
+                            const StepContext& context) {
+  if (standing == Standing::Trusted) return;
+  const bool expelled = standing == Standing::Expelled;
+  std::vector<Ticket> stalled;
+  for (auto& [ticket, creation] : creations_) {
+    if (expelled) std::erase_if(creation.rivals, [&](const Call& rival) { return rival.from == origin; });
+    if (creation.creator == origin && (expelled || !creation.rivals.empty())) stalled.push_back(ticket);
+  }
+  for (Ticket ticket : stalled) {
+    KS_PROBE("sysv: a silent creator loses its turn");
+    for (Call& rival : close(ticket)) look_up_or_create(std::move(rival), false, objects, context);
+  }
+}
+
+void Registry::free_key(Header& header) {
+  keys_.erase(header.key);
+  header.key = IPC_PRIVATE;
+}
+
+void Registry::free_id(int32_t id, uint64_t units) {
+  slots_.erase(slot_of(id));
+  usage_.objects -= 1;
+  usage_.units -= units;
+  ++version_;
+}
+
+Tally Registry::tally() const {
+  Tally tally{shard_, birth_, version_, {}, usage_, slots_.empty() ? 0 : *slots_.rbegin()};
+  for (const auto& [ticket, creation] : creations_) tally.pending.push_back(ticket);
+  return tally;
+}
+
+void Registry::look_up_or_create(Call call, bool permitted, const Objects& objects,
+                                 const StepContext& context) {
+  const Get& get = get_of(call);
+  const Credentials& who = call.subject.credentials;
+  if (auto found = keys_.find(get.key); found != keys_.end()) {
+    const auto [header, size] = objects.header_and_size(found->second);
+    if ((get.flags & IPC_CREAT) != 0 && (get.flags & IPC_EXCL) != 0) return context.reply(call, -EEXIST);
+    if (get.kind != Kind::Queue && get.size > size) return context.reply(call, -EINVAL);
+    return context.reply(call, permits(*header, who, get.flags & kAccessBits) ? header->id : -EACCES);
+  }
+  if (get.key != IPC_PRIVATE && (get.flags & IPC_CREAT) == 0) return context.reply(call, -ENOENT);
+  if (const int error = creation_error(get, who, context.limits)) return context.reply(call, -error);
+  if (call.permit && call.permit->error != 0) return context.reply(call, -int64_t{call.permit->error});
+  if (permitted) return context.reply(call, create(call, objects, context));
+  ask_permit(std::move(call), context);
+}
+
+void Registry::ask_permit(Call call, const StepContext& context) {
+  const Get get = get_of(call);
+  std::vector<Call> rivals;
+  if (auto running = creation_of_key_.find(get.key); running != creation_of_key_.end()) {
+    Creation& creation = creations_.at(running->second);
+    if (!context.suspects.contains(creation.creator) || context.suspects.contains(call.from)) {
+      KS_PROBE("sysv: a creation race");
+      creation.rivals.push_back(std::move(call));
+      return;
+    }
+    rivals = close(running->second);
+  }
+  const Ticket ticket = ++version_;
+  creations_[ticket] = {get.key, call.from, call.id, std::move(rivals)};
+  if (get.key != IPC_PRIVATE) creation_of_key_[get.key] = ticket;
+  context.tell(call.from, call.id, NeedPermit{ticket, units_of(get.kind, get.size), tally()});
+}
+
+// Takes the lowest free slot, so that a walk over the slots stays short. Each time the sequence wraps the
+// search starts one further on, so that a loop of create and remove repeats an id only after millions of
+// rounds.
+int32_t Registry::create(const Call& call, const Objects& objects, const StepContext& context) {
+  const uint32_t capacity = kSlotCount / shard_count_;
+  if (slots_.size() == capacity) return -ENOSPC;
+  uint32_t slot = created_ / kSequenceCount % capacity * shard_count_ + shard_;
+  while (slots_.contains(slot)) slot = (slot + shard_count_) % kSlotCount;
+  const auto id = static_cast<int32_t>(created_++ % kSequenceCount << kSlotBits | slot);
+
+  const Get& get = get_of(call);
+  const Credentials& who = call.subject.credentials;
+  slots_.insert(slot);
+  if (get.key != IPC_PRIVATE) keys_[get.key] = slot;
+  usage_.objects += 1;
+  usage_.units += units_of(get.kind, get.size);
+  objects.create({get.key, id, who.uid, who.gid, who.uid, who.gid, get.flags & kAccessBits, context.now(), 0},
+                 call);
+  return id;
+}
+
+std::vector<Call> Registry::close(Ticket creation) {
+  Creation closed = std::move(creations_.extract(creation).mapped());
+  creation_of_key_.erase(closed.key);
+  ++version_;
+  return std::move(closed.rivals);
+}
+
+}  // namespace keyspan::sysv

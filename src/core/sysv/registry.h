@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <map>
+
+#include "sysv/step_context.h"
+
+namespace keyspan::sysv {
+
+// One shard's keys and ids for one kind of object, and the creations that wait for the census.
+//
+// Of the calls that race to create a key, one is sent to the census and the others wait here for its return.
+class Registry {
+ public:
+  // How the registry reaches the objects, which it does not hold.
+  struct Objects {
+    std::function<std::pair<const Header*, uint64_t>(uint32_t slot)> header_and_size;
+    std::function<void(const Header& header, const Call& call)> create;
+  };
+
+  explicit Registry(const Birth& birth);
+
+  void get(Call call, const Objects& objects, const StepContext& context);
+  void set_standing(const Origin& origin, Standing standing, const Objects& objects,
+                    const StepContext& context);
+
+  void free_key(Header& header);
+  void free_id(int32_t id, uint64_t units);
+
+  Tally tally() const;
+
+  KS_FIELDS(keys_, slots_, created_, usage_, version_, creations_, creation_of_key_)
+
+ private:
+  struct Creation {
+    int32_t key = 0;
+    Origin creator;
+    CallId call = 0;
+    std::vector<Call> rivals;
+
+    KS_FIELDS(key, creator, call, rivals)
+  };
+
+  void look_up_or_create(Call call, bool permitted, const Objects& objects, const StepContext& context);
+  void ask_permit(Call call, const StepContext& context);
+  int32_t create(const Call& call, const Objects& objects, const StepContext& context);
+  std::vector<Call> close(Ticket creation);
+
+  ShardId shard_;
+  uint32_t shard_count_;
+  Epoch birth_;
+  absl::btree_map<int32_t, uint32_t> keys_;  // to slots
+  absl::btree_set<uint32_t> slots_;
+  uint64_t created_;
+  Usage usage_;
+  Ticket version_ = 0;
+  std::map<Ticket, Creation> creations_;
+  absl::btree_map<int32_t, Ticket> creation_of_key_;
+};
+
+}  // namespace keyspan::sysv

@@ -1,0 +1,206 @@
+// A set's open offers: which calls may pass them, and what follows their claim or lapse.
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/probe.h"
+#include "sysv/semaphore_set.h"
+
+namespace keyspan::sysv {
+namespace {
+
+constexpr size_t kMaxLog = 4096;
+
+}  // namespace
+
+bool concerns_one_semaphore(const Call& call) {
+  const auto* control = std::get_if<Control>(&call.request);
+  if (control == nullptr) return !names_several(ops_of(call));
+  const int command = control->command;
+  return command == GETVAL || command == GETPID || command == GETNCNT || command == GETZCNT ||
+         command == SETVAL;
+}
+
+// ---- Passing ----
+
+const SemaphoreSet::Log* SemaphoreSet::log_of(uint16_t number) const {
+  const auto found = logs_.find(groups_.of(number));
+  return found == logs_.end() ? nullptr : &found->second;
+}
+
+bool SemaphoreSet::in_doubt(const Call& call) const {
+  return std::ranges::any_of(ops_of(call), [&](const SemOp& op) { return log_of(op.number) != nullptr; });
+}
+
+bool SemaphoreSet::commutes(const Call& call) const {
+  if (const auto* control = std::get_if<Control>(&call.request))
+    return concerns_one_semaphore(call) && log_of(static_cast<uint16_t>(control->number)) == nullptr;
+  if (refusal(call) != 0) return false;
+  const std::span<const SemOp> ops = ops_of(call);
+  int64_t reach = 0;
+  for (const SemOp& op : ops) reach += std::abs(op.change);
+
+  absl::btree_map<uint16_t, int32_t> moved;
+  for (const SemOp& op : ops) {
+    const Log* log = log_of(op.number);
+    if (log != nullptr && (op.change <= 0 || log->size() >= kMaxLog)) return false;
+    const int32_t value = semaphores_.value(op.number) + (moved[op.number] += op.change);
+    if (op.change == 0 ? value != 0 : value < 0) return false;
+    const auto stake = stakes_.find(op.number);
+    const int64_t slack = kMaxSemaphoreValue - (stake != stakes_.end() ? stake->second.reach : 0);
+    if (value > slack ||
+        std::abs(semaphores_.adjustment({call.from, call.subject.undo}, op.number)) + reach > slack)
+      return false;
+  }
+  return true;
+}
+
+bool SemaphoreSet::commutes(const Undo& undo) const {
+  const auto is_its_own = [&](const Entry& entry) {
+    return entry.answered && entry.answered->from == undo.origin &&
+           undo.list.value_or(entry.answered->subject.undo) == entry.answered->subject.undo;
+  };
+  return std::ranges::none_of(semaphores_.adjusted(undo), [&](uint16_t number) { return log_of(number); }) &&
+         std::ranges::none_of(logs_,
+                              [&](const auto& log) { return std::ranges::any_of(log.second, is_its_own); });
+}
+
+// A group must gain no sleeper while it has offers open, or they might never all close.
+bool SemaphoreSet::stands_apart(const Call& call) const {
+  return std::holds_alternative<Operate>(call.request) && !in_doubt(call) &&
+         !(names_several(ops_of(call)) && logs_.contains(Groups::kTied));
+}
+
+// Each group with open offers logs its part of a semop that has been applied. The rest is final.
+void SemaphoreSet::record(const Call& call, const StepContext& context) {
+  otime_ = context.now();
+  if (logs_.empty()) return semaphores_.sign(call);
+  const auto part_in = [&](std::deque<Entry>& parts) -> Operate& {
+    Call& part = *parts.emplace_back(Entry{0, 0, call}).answered;
+    return std::get<Operate>(part.request = Operate{});
+  };
+  absl::btree_map<Groups::Id, Operate*> parts;
+  for (const SemOp& op : ops_of(call)) {
+    const auto log = logs_.find(groups_.of(op.number));
+    if (log == logs_.end()) {
+      semaphores_.sign(op.number, call.from, call.subject.pid);
+      continue;
+    }
+    KS_PROBE("sysv: a semop passes an open offer");
+    Operate*& part = parts[log->first];
+    if (part == nullptr) part = &part_in(log->second);
+    part->ops.push_back(op);
+  }
+}
+
+// ---- Offers ----
+
+void SemaphoreSet::offer(Ticket ticket, int error, const StepContext& context) {
+  Sleeper& chosen = sleeper(ticket);
+  const std::span<const SemOp> ops = ops_of(chosen.call);
+  Log& log = logs_[groups_.of(ops.front().number)];
+  // The program acts on a firm offer before the home hears the claim, so no other lapse may cancel it.
+  // A counted sleeper's offer is never firm, since a frozen node keeps it unanswered.
+  make_offer(chosen, error == 0 && log.empty() && !chosen.counted && leaves_no_trace(ops), context);
+  log.push_back({ticket, error, std::nullopt});
+}
+
+bool SemaphoreSet::awaits_counted_sleeper() const {
+  const auto is_counted = [&](const Entry& entry) {
+    return !entry.answered && sleepers().at(entry.sleeper).counted;
+  };
+  return counted_ > 0 && std::ranges::any_of(logs_, [&](const auto& log) {
+           return std::ranges::any_of(log.second, is_counted);
+         });
+}
+
+std::vector<SemaphoreSet::Owed> SemaphoreSet::take_due() {
+  if (owed_.empty() || awaits_counted_sleeper()) return {};
+  return std::exchange(owed_, {});
+}
+
+// If its node dies it must not matter whether a firm offer was taken: undo would reverse all of it, and it
+// wakes nobody.
+bool SemaphoreSet::leaves_no_trace(std::span<const SemOp> ops) const {
+  auto occupied = [&](Line line) { return first_in(line, 0).has_value(); };
+  auto traceless = [&](const SemOp& op) {
+    if (op.change == 0) return true;
+    if ((op.flags & SEM_UNDO) == 0) return false;
+    if (op.change > 0) return !occupied({op.number, Need::Increase});
+    return !occupied({op.number, Need::Zero}) && !occupied({op.number, Need::ZeroToAlter});
+  };
+  return alters(ops) && std::ranges::all_of(ops, traceless) && !occupied({0, Need::Zeros}) &&
+         !occupied({0, Need::Anything});
+}
+
+void SemaphoreSet::commit(Log& log, const StepContext& context) {
+  while (!log.empty() && (log.front().answered || sleeper(log.front().sleeper).stage == Stage::Claimed)) {
+    const Entry entry = std::move(log.front());
+    log.pop_front();
+    if (entry.error == 0) {
+      semaphores_.sign(entry.answered ? *entry.answered : sleeper(entry.sleeper).call);
+      otime_ = context.now();
+    }
+    if (!entry.answered) finish(entry.sleeper, -entry.error, {}, context);
+  }
+}
+
+void SemaphoreSet::close_if_settled(Groups::Id group, const StepContext& context) {
+  Log& log = logs_.at(group);
+  commit(log, context);
+  if (!log.empty()) return;
+  logs_.erase(group);
+  if (group == Groups::kTied) groups_.untie();
+}
+
+void SemaphoreSet::on_claim(Ticket ticket, const StepContext& context) {
+  close_if_settled(groups_.of(ops_of(sleeper(ticket).call).front().number), context);
+}
+
+void SemaphoreSet::on_lapse(const StepContext& context) {
+  const auto lapsed = [&](const Entry& entry) {
+    return !entry.answered && !sleeper(entry.sleeper).has_offer();
+  };
+  std::vector<std::pair<Groups::Id, size_t>> damaged;
+  for (const auto& [group, log] : logs_) {
+    const size_t sound = std::ranges::find_if(log, lapsed) - log.begin();
+    if (sound < log.size()) damaged.emplace_back(group, sound);
+  }
+  for (const auto& [group, sound] : damaged) decide_again(group, sound, context);
+}
+
+void SemaphoreSet::decide_again(Groups::Id group, size_t kept, const StepContext& context) {
+  Log& log = logs_.at(group);
+  std::deque<Call> replay;
+  std::vector<Ticket> cancelled;
+  for (; log.size() > kept; log.pop_back()) {
+    Entry& entry = log.back();
+    if (entry.answered) {
+      semaphores_.revert(*entry.answered);
+      replay.push_front(std::move(*entry.answered));
+      continue;
+    }
+    Sleeper& loser = sleeper(entry.sleeper);
+    if (entry.error == 0) semaphores_.revert(loser.call);
+    if (loser.has_offer()) {
+      KS_PROBE("sysv: a lapse cancels a later semop offer");
+      loser.stage = Stage::Asleep;
+    }
+    step_in(entry.sleeper);
+    cancelled.push_back(entry.sleeper);
+  }
+
+  on_return(context);
+  for (const Call& call : replay) {
+    KS_PROBE("sysv: a semop is replayed after a lapse");
+    const bool applied = semaphores_.attempt(call).applied();
+    KS_CHECK(applied);
+    log.push_back({0, 0, call});
+    commit(log, context);
+    wake_after(call, context);
+  }
+  close_if_settled(group, context);
+  for (Ticket ticket : cancelled) end_if_interrupted(ticket, context);
+}
+
+}  // namespace keyspan::sysv

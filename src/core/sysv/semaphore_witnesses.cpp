@@ -1,0 +1,200 @@
+// Which calls on a set could come out differently if a process had ended or stopped, and who would know.
+//
+// Most semops cannot: whichever holders have died, they succeed, wake the same sleepers and leave the same
+// values. A semop that sleeps needs no witness either, since the undo wakes it. So a lock and its unlock,
+// and a counter that stays clear of zero, ask nobody.
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "sysv/rules.h"
+#include "sysv/semaphore_set.h"
+
+namespace keyspan::sysv {
+namespace {
+
+bool any_semaphore(uint16_t) { return true; }
+
+}  // namespace
+
+Demand SemaphoreSet::demand(const Call& call, const StepContext& context) const {
+  const auto* control = std::get_if<Control>(&call.request);
+  if (control != nullptr) return {witnesses_of(call, *control, context)};
+  if (!semaphores_.ever_adjusted() || refusal(call) != 0) return {};
+  const Reliance reliance = reliance_of(call);
+  if (reliance == Reliance::None || (reliance == Reliance::Order && spare_questions_ == 0)) return {};
+  // Its own node has reported the ends before the call, but a later one may have led to an earlier arrival.
+  std::vector<Witness> witnesses = holders_around(ops_of(call), {call.from, call.subject.undo});
+  if (reliance == Reliance::Order) return {others(call.from, std::move(witnesses)), false};
+  return {std::move(witnesses)};
+}
+
+Demand SemaphoreSet::demand(const Origin& from, const Update& interrupt) const {
+  const Sleeper* blocked = find_sleeper(from, interrupt.call);
+  if (blocked == nullptr) return {};
+  return {holders_around(ops_of(blocked->call), {from, blocked->call.subject.undo})};
+}
+
+Demand SemaphoreSet::demand_after(const Undo& undo) const {
+  if (spare_questions_ == 0 || semaphores_.adjusted(undo).empty()) return {};
+  return {holders(any_semaphore, {undo.origin, undo.list.value_or(0)}), false};
+}
+
+// The death or stop of a counted sleeper is an end too, whose order with an undo decides whether it is
+// served.
+Demand SemaphoreSet::note_withdrawal(const Origin& from, CallId call, Ticket arrived) {
+  const Sleeper* leaving = find_sleeper(from, call);
+  if (leaving == nullptr || !leaving->counted) return {};
+  ends_in_doubt_ |= leaving->has_offer() && std::ranges::any_of(owed_, &Owed::for_end);
+  Demand demand{holders_around(ops_of(leaving->call), {from, leaving->call.subject.undo}), false};
+  if (!demand.witnesses.empty()) fragile_end_ = arrived;
+  return demand;
+}
+
+std::vector<Witness> SemaphoreSet::others(const Origin& origin, std::vector<Witness> witnesses) {
+  std::erase_if(witnesses, [&](const Witness& witness) { return witness.origin == origin; });
+  return witnesses;
+}
+
+std::vector<Witness> SemaphoreSet::holders(Semaphores::Filter matters, const ListName& except) const {
+  std::vector<Witness> witnesses;
+  for (const Origin& origin : semaphores_.origins(matters, except))
+    witnesses.push_back({origin, Matter::Undo});
+  return witnesses;
+}
+
+// An undo reaches other semaphores through a sleeper that names several.
+std::vector<Witness> SemaphoreSet::holders_around(std::span<const SemOp> ops, const ListName& except) const {
+  const auto matters = [&, tied = names_tied(ops)](uint16_t number) {
+    return (tied && groups_.of(number) == Groups::kTied) ||
+           std::ranges::count(ops, number, &SemOp::number) > 0;
+  };
+  return holders(matters, except);
+}
+
+bool SemaphoreSet::names_tied(std::span<const SemOp> ops) const {
+  return std::ranges::any_of(ops, [&](const SemOp& op) { return groups_.of(op.number) == Groups::kTied; });
+}
+
+std::vector<Witness> SemaphoreSet::witnesses_of(const Call& call, const Control& control,
+                                                const StepContext& context) const {
+  const ListName own{call.from, call.subject.undo};
+  const SemOp one{static_cast<uint16_t>(control.number)};
+  const auto holders_here = [&] {
+    return concerns_one_semaphore(call) ? holders_around({&one, 1}, own) : holders(any_semaphore, own);
+  };
+  const auto with_sleepers = [&](const auto& matters) {
+    std::vector<Witness> witnesses = holders_here();
+    for (const auto& [ticket, blocked] : sleepers()) {
+      if (matters(blocked)) witnesses.push_back({blocked.call.from, Matter::Sleepers});
+    }
+    return witnesses;
+  };
+
+  switch (stat_by_slot(control) != StatBySlot::No ? IPC_STAT : control.command) {
+    case GETVAL:
+    case GETALL:
+    case GETPID:
+      return holders_here();
+    case SETVAL:
+    case SETALL:  // these erase the adjustments, which could only have woken someone first
+      return sleepers().empty() ? std::vector<Witness>() : holders_here();
+    case GETNCNT:
+    case GETZCNT:
+      if (!stakes_.contains(one.number)) return {};
+      return with_sleepers([&](const Sleeper& blocked) {
+        return std::ranges::count(ops_of(blocked.call), one.number, &SemOp::number) > 0;
+      });
+    case IPC_RMID:
+      if (sleepers().empty()) return {};
+      return with_sleepers([](const Sleeper& blocked) { return blocked.counted; });
+    case IPC_STAT: {  // the end of any list sets sem_otime
+      std::vector<Witness> witnesses;
+      if (otime_ == context.now()) return witnesses;
+      for (const Origin& origin : semaphores_.all_origins()) witnesses.push_back({origin, Matter::Undo});
+      return others(call.from, std::move(witnesses));
+    }
+    default:
+      return {};
+  }
+}
+
+SemaphoreSet::Reliance SemaphoreSet::reliance_of(const Call& call) const {
+  const std::span<const SemOp> ops = ops_of(call);
+  const ListName own{call.from, call.subject.undo};
+  bool exposed = false;
+  bool fragile = false;
+  bool fails = false;
+  for (size_t index = 0; index < ops.size() && !fails; ++index) {
+    const SemOp& op = ops[index];
+    int64_t before = semaphores_.value(op.number);
+    for (const SemOp& earlier : ops.first(index)) before += earlier.number == op.number ? earlier.change : 0;
+    const Exposure exposure = semaphores_.exposure(op.number, own);
+    const bool blocks = op.change == 0 ? before != 0 : before + op.change < 0;
+    if (blocks && (op.flags & IPC_NOWAIT) == 0 && call.interrupted == 0) return Reliance::None;
+    fails = blocks || before + op.change > kMaxSemaphoreValue;
+    exposed |= exposure.any();
+    fragile |= exposure.any() && (fails || is_fragile(op.number, before, op.change, exposure));
+  }
+  if (fragile || (fails && exposed)) return Reliance::Outcome;
+  return std::max(reliance_on_sleepers(ops, own), exposed ? Reliance::Order : Reliance::None);
+}
+
+// Whether the change could fail after some undo, be clamped away, or hide a zero from a sleeper.
+bool SemaphoreSet::is_fragile(uint16_t number, int64_t before, int64_t change, Exposure exposure) const {
+  const int64_t value = semaphores_.value(number);
+  if (change == 0) return exposure.rise > 0 || value != 0;
+  const auto stake = stakes_.find(number);
+  return std::min(value, before + change) < exposure.fall ||
+         std::max(value, before + change) + exposure.rise > kMaxSemaphoreValue ||
+         (change > 0 && exposure.fall > 0 && stake != stakes_.end() && stake->second.zeros > 0);
+}
+
+// The outcome depends on a sleeper if some undo could keep it from being served. If the undo could only have
+// served it sooner, it is as if it had called a little later, unless a count has shown that it did not.
+SemaphoreSet::Reliance SemaphoreSet::reliance_on_sleepers(std::span<const SemOp> ops,
+                                                          const ListName& own) const {
+  Reliance reliance = Reliance::None;
+  const auto consider = [&](uint16_t number, const Stake& stake) {
+    const Exposure exposure = semaphores_.exposure(number, own);
+    if (!exposure.any()) return;
+    const int64_t value = semaphores_.value(number);
+    const bool at_risk = (exposure.fall > 0 && (stake.takes > 0 || value < exposure.fall)) ||
+                         (exposure.rise > 0 && stake.zeros > 0) ||
+                         value + exposure.rise + stake.reach > kMaxSemaphoreValue;
+    reliance = std::max(reliance, at_risk || counted_ > 0 ? Reliance::Outcome : Reliance::Order);
+  };
+  if (names_tied(ops)) {
+    for (const auto& [number, stake] : stakes_) {
+      if (groups_.of(number) == Groups::kTied) consider(number, stake);
+    }
+  }
+  for (const SemOp& op : ops) {
+    if (const auto stake = stakes_.find(op.number); stake != stakes_.end())
+      consider(op.number, stake->second);
+  }
+  return reliance;
+}
+
+// Two ends cannot be ordered by asking, since both have happened. Notes when their order could matter.
+void SemaphoreSet::check_order(const Undo& undo) {
+  const ListName own = semaphores_.name_of(undo);
+  std::vector<SemOp> ops;
+  bool fragile = false;
+  for (const uint16_t number : semaphores_.adjusted(undo)) {
+    const auto change = static_cast<int16_t>(semaphores_.adjustment(own, number));
+    const Exposure exposure = semaphores_.exposure(number, own);
+    ops.push_back({number, change});
+    fragile |= (change > 0 ? exposure.fall : exposure.rise) > 0 &&
+               is_fragile(number, semaphores_.value(number), change, exposure);
+  }
+  if (ops.empty()) return;
+  if (fragile_end_ > undo.vouched) {
+    KS_PROBE("sysv: two ends may have been applied out of order");
+    ends_in_doubt_ = true;
+  }
+  // A sleeper may have called after both ends, even if their own node has put them in order.
+  if (fragile || reliance_on_sleepers(ops, own) == Reliance::Outcome) fragile_end_ = undo.arrived;
+}
+
+}  // namespace keyspan::sysv

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "model/machine.h"
+#include "sysv/protocol.h"
+
+namespace keyspan::sysv {
+
+// A call at its home.
+struct Call : Invoke {
+  Origin from;
+  Ticket arrived = 0;  // see Inquiry
+  bool heard = false;  // it has waited for every witness that it needs
+  uint8_t hearings = 0;
+
+  KS_FIELDS(static_cast<Invoke&>(*this), from, arrived, heard, hearings)
+};
+
+// What an object may know and do during one step of its table.
+struct StepContext {
+  Step& step;
+  const Limits& limits;
+  const absl::btree_set<Origin>& suspects;
+
+  int64_t now() const {
+    return std::chrono::floor<std::chrono::seconds>(step.wall).time_since_epoch().count();
+  }
+
+  void tell(const Origin& to, CallId call, Notice::Body body) const {
+    step.notify(to, encode_notice({call, std::move(body)}));
+  }
+  void reply(const Call& call, int64_t value, Bytes data = {}) const {
+    tell(call.from, call.id, Done{value, std::move(data), std::nullopt});
+  }
+};
+
+// A kernel structure, as a call returns it.
+template <class T>
+Bytes bytes_of(const T& value) {
+  return copy_bytes(&value, sizeof(value));
+}
+
+}  // namespace keyspan::sysv

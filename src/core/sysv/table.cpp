@@ -1,0 +1,182 @@
+#include "sysv/table.h"
+
+#include <array>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "sysv/census.h"
+#include "sysv/device_numbers.h"
+#include "sysv/file_keys.h"
+#include "sysv/object_table.h"
+
+namespace keyspan::sysv {
+namespace {
+
+uint64_t size_asked(const Call& call) { return std::get<Get>(call.request).size; }
+
+class Table final : public Machine {
+ public:
+  explicit Table(const Birth& birth)
+      : birth_(birth),
+        sets_(birth, [](const Call& call, const StepContext&) { return SemaphoreSet(size_asked(call)); }),
+        queues_(birth,
+                [](const Call&, const StepContext& context) { return MessageQueue(context.limits.msgmnb); }),
+        segments_(
+            birth,
+            [this](const Call& call, const StepContext& context) { return make_segment(call, context); },
+            [this](const Segment& segment, const StepContext&) { unassigned_.push_back(segment.info()); }) {
+    device_numbers_ = DeviceNumbers(birth.lost_at != 0);
+    censuses_.fill(Census(birth.lost_at != 0));
+  }
+
+  void apply(const Origin& from, const Bytes& command, Step& step) override {
+    std::optional<Command> decoded = decode_command(command);
+    if (!decoded) return;
+    const StepContext context{step, birth_.settings.limits, suspects_};
+    std::visit([&](auto& body) { handle(from, std::move(body), context); }, *decoded);
+    assign_frees(context);
+  }
+
+  void set_standing(const Origin& origin, Standing standing, Step& step) override {
+    if (standing == Standing::Suspected) {
+      suspects_.insert(origin);
+    } else {
+      suspects_.erase(origin);
+    }
+    const StepContext context{step, birth_.settings.limits, suspects_};
+    sets_.set_standing(origin, standing, context);
+    queues_.set_standing(origin, standing, context);
+    segments_.set_standing(origin, standing, context);
+    if (standing == Standing::Expelled) {
+      take_back_frees(origin);
+      if (step.keeper == origin) return;
+    }
+    assign_frees(context);
+  }
+
+  Bytes snapshot() const override { return encode(*this); }
+
+  void restore(const Bytes& snapshot) override {
+    Decoder in(snapshot);
+    in(*this);
+    KS_CHECK(in.left() == 0);
+  }
+
+  KS_FIELDS(suspects_, sets_, queues_, segments_, censuses_, segments_made_, unassigned_, frees_, file_keys_,
+            device_numbers_)
+
+ private:
+  template <class Use>
+  void with_object_table(Kind kind, const Use& use) {
+    switch (kind) {
+      case Kind::Set:
+        return use(sets_);
+      case Kind::Queue:
+        return use(queues_);
+      case Kind::Segment:
+        return use(segments_);
+    }
+  }
+
+  void handle(const Origin& from, Invoke&& invoke, const StepContext& context) {
+    Call call{std::move(invoke), from};
+    if (call.interrupted == kAbandoned) return context.reply(call, -EINTR);
+    if (const int error = argument_error(call.request, context.limits)) return context.reply(call, -error);
+    if (const auto* mounted = std::get_if<FileSystem>(&call.request))
+      return context.reply(call, device_numbers_.resolve(*mounted));
+    if (const auto* file = std::get_if<Sighting>(&call.request)) {
+      const int bits = file_keys_.resolve(from.node, *file);
+      return context.reply(call, bits >= 0 && birth_.lost_at != 0 ? bits + Sighting::kRecordLost : bits);
+    }
+    with_object_table(target_of(call.request).kind,
+                      [&](auto& object_table) { object_table.call(std::move(call), context); });
+  }
+
+  void handle(const Origin& from, const Update& update, const StepContext& context) {
+    with_object_table(update.kind, [&](auto& object_table) { object_table.update(from, update, context); });
+  }
+
+  void handle(const Origin& from, const EndUndo& end, const StepContext& context) {
+    sets_.undo(from, end, context);
+  }
+
+  void handle(const Origin& from, const Answer& answer, const StepContext& context) {
+    answer.matter == Matter::Mappings ? segments_.hear(from, answer, context)
+                                      : sets_.hear(from, answer, context);
+  }
+
+  static void handle(const Origin& from, const Ping& ping, const StepContext& context) {
+    context.tell(from, ping.call, Done{});
+  }
+
+  void handle(const Origin& from, const Admit& admit, const StepContext& context) {
+    if (!is_valid(admit.kind) || admit.tallies.empty()) return;
+    Census& census = censuses_.at(static_cast<size_t>(admit.kind));
+    context.tell(from, admit.call, census.admit(admit, allowance(admit.kind, context.limits)));
+  }
+
+  void handle(const Origin& from, const Survey& survey, const StepContext& context) {
+    with_object_table(survey.kind, [&](auto& object_table) { object_table.survey(from, survey, context); });
+  }
+
+  void handle(const Origin& from, const Inspect& inspect, const StepContext& context) {
+    std::vector<ObjectStatus> objects;
+    sets_.list(objects);
+    queues_.list(objects);
+    segments_.list(objects);
+    context.tell(from, inspect.call, std::move(objects));
+  }
+
+  void handle(const Origin& from, const AttachNews& news, const StepContext& context) {
+    segments_.hear(from, news, context);
+  }
+
+  void handle(const Origin& from, const Freed& freed, const StepContext&) {
+    frees_.erase({from, freed.segment});
+  }
+
+  // The page layer's id: 10 bits of shard, 20 of birth and 34 of count.
+  Segment make_segment(const Call& call, const StepContext& context) {
+    const uint64_t id =
+        uint64_t{birth_.shard} << 54 | uint64_t{birth_.epoch % (1U << 20)} << 34 | ++segments_made_;
+    return Segment({id, size_asked(call), context.step.map_version}, call.subject.pid);
+  }
+
+  void assign_frees(const StepContext& context) {
+    const Origin& keeper = context.step.keeper;
+    if (keeper.incarnation == kNoIncarnation) return;
+    for (const SegmentInfo& segment : unassigned_) {
+      frees_[{keeper, segment.id}] = segment;
+      context.tell(keeper, 0, Free{segment});
+    }
+    unassigned_.clear();
+  }
+
+  void take_back_frees(const Origin& keeper) {
+    for (auto at = frees_.lower_bound({keeper, 0}); at != frees_.end() && at->first.first == keeper;) {
+      KS_PROBE("sysv: a keeper is expelled before it frees a segment");
+      unassigned_.push_back(at->second);
+      at = frees_.erase(at);
+    }
+  }
+
+  Birth birth_;
+  absl::btree_set<Origin> suspects_;
+  ObjectTable<SemaphoreSet> sets_;
+  ObjectTable<MessageQueue> queues_;
+  ObjectTable<Segment> segments_;
+  std::array<Census, 3> censuses_;  // by kind; used only in kCensusShard
+  uint64_t segments_made_ = 0;
+  FileKeys file_keys_;
+  DeviceNumbers device_numbers_;
+
+  // Destroyed segments whose pages are still to be freed.
+  std::vector<SegmentInfo> unassigned_;
+  absl::btree_map<std::pair<Origin, uint64_t>, SegmentInfo> frees_;  // by keeper and segment
+};
+
+}  // namespace
+
+std::unique_ptr<Machine> make_table(const Birth& birth) { return std::make_unique<Table>(birth); }
+
+}  // namespace keyspan::sysv

@@ -1,0 +1,160 @@
+#include "sysv/waiting_room.h"
+
+#include <cerrno>
+
+#include "base/probe.h"
+
+namespace keyspan::sysv {
+
+void WaitingRoom::update(const Origin& from, const Update& update, const StepContext& context) {
+  auto found = tickets_.find({from, update.call});
+  if (found == tickets_.end()) return;
+  const Ticket ticket = found->second;
+  Sleeper& asked = sleeper(ticket);
+  const bool current = asked.stage == Stage::Offered && asked.offer.id == update.offer;
+
+  switch (update.verb) {
+    case Update::Verb::Interrupt:
+      if (asked.call.interrupted == 0) asked.call.interrupted = update.error;
+      if (asked.has_offer()) KS_PROBE("sysv: an interrupt crosses an offer");
+      return end_if_interrupted(ticket, context);
+    case Update::Verb::Claim:
+      if (!current) {
+        KS_PROBE("sysv: a claim comes too late");
+        return;
+      }
+      asked.stage = Stage::Claimed;
+      return on_claim(ticket, context);
+    case Update::Verb::Decline:
+      if (!current) return;
+      KS_PROBE("sysv: a frozen node declines");
+      asked.stage = Stage::Paused;
+      return on_lapse(context);
+    case Update::Verb::Resume:
+      if (asked.stage != Stage::Paused) return;
+      asked.stage = Stage::Asleep;
+      on_return(context);
+      return end_if_interrupted(ticket, context);
+    case Update::Verb::Withdraw:
+      KS_PROBE("sysv: a dead or stopped sleeper is withdrawn");
+      asked.call.interrupted = EINTR;
+      if (set_back(asked, Stage::Gone)) return on_lapse(context);
+      return end_if_interrupted(ticket, context);
+    case Update::Verb::Late:
+      return;
+  }
+}
+
+const WaitingRoom::Sleeper* WaitingRoom::find_sleeper(const Origin& from, CallId call) const {
+  const auto found = tickets_.find({from, call});
+  return found == tickets_.end() ? nullptr : &sleepers_.at(found->second);
+}
+
+void WaitingRoom::set_standing(const Origin& origin, Standing standing, const StepContext& context) {
+  std::vector<Ticket> affected;
+  for (auto at = tickets_.lower_bound({origin, 0}); at != tickets_.end() && at->first.first == origin; ++at) {
+    affected.push_back(at->second);
+  }
+  if (affected.empty()) return;
+  if (standing == Standing::Trusted) {
+    on_return(context);
+    for (Ticket ticket : affected) end_if_interrupted(ticket, context);
+    return;
+  }
+
+  bool lapsed = false;
+  for (Ticket ticket : affected) {
+    Sleeper& silent = sleeper(ticket);
+    if (standing == Standing::Expelled) {
+      if (silent.has_offer() && silent.offer.firm) KS_PROBE("sysv: a firm offer outlives its node");
+      silent.call.interrupted = EINTR;
+      lapsed |= set_back(silent, Stage::Gone);
+    } else if (silent.stage == Stage::Offered && !silent.offer.firm && !silent.counted) {
+      lapsed |= set_back(silent, Stage::Asleep);
+    }
+  }
+  if (lapsed) {
+    KS_PROBE("sysv: a silent node's offer lapses");
+    on_lapse(context);
+  }
+  for (Ticket ticket : affected) end_if_interrupted(ticket, context);
+}
+
+void WaitingRoom::release_interrupted(const StepContext& context) {
+  for (Ticket ticket : std::exchange(leaving_, {})) {
+    auto found = sleepers_.find(ticket);
+    if (found == sleepers_.end()) continue;
+    const Sleeper& interrupted = found->second;
+    if (!available(interrupted, context)) continue;  // it is looked at again when that changes
+    if (in_doubt(interrupted.call)) {
+      leaving_.insert(ticket);
+      continue;
+    }
+    on_last_chance(ticket, context);
+    if (!interrupted.has_offer()) finish(ticket, -int64_t{interrupted.call.interrupted}, {}, context);
+  }
+}
+
+void WaitingRoom::dismiss_sleepers(const StepContext& context) const {
+  for (const auto& [ticket, dismissed] : sleepers_) {
+    if (dismissed.counted) {
+      context.tell(dismissed.call.from, dismissed.call.id, Removed{});
+    } else {
+      context.reply(dismissed.call, -EIDRM);
+    }
+  }
+}
+
+bool WaitingRoom::available(const Sleeper& sleeper, const StepContext& context) {
+  return sleeper.stage == Stage::Asleep && (sleeper.counted || !context.suspects.contains(sleeper.call.from));
+}
+
+SleeperStatus WaitingRoom::status_of(const Sleeper& sleeper, Awaited awaited, int64_t which,
+                                     int32_t last_pid) {
+  const Call& call = sleeper.call;
+  return {call.from, call.subject.pid, call.subject.tid, awaited,
+          which,     last_pid,         sleeper.since,    sleeper.has_offer()};
+}
+
+Ticket WaitingRoom::add_sleeper(Call call, const StepContext& context) {
+  const Ticket ticket = next_ticket();
+  tickets_[{call.from, call.id}] = ticket;
+  sleepers_.emplace_hint(sleepers_.end(), ticket, Sleeper{std::move(call), context.now(), Stage::Asleep, {}});
+  return ticket;
+}
+
+void WaitingRoom::make_offer(Sleeper& sleeper, bool firm, const StepContext& context) {
+  sleeper.stage = Stage::Offered;
+  sleeper.offer = {{context.step.map_version, next_ticket()}, firm, sleeper.counted};
+  // A preview costs the head a packet. Senders sleep when a queue is overloaded, and then packets are scarce.
+  const bool sends = std::holds_alternative<Send>(sleeper.call.request);
+  if (firm || sends) return context.tell(sleeper.call.from, sleeper.call.id, sleeper.offer);
+  context.step.notify_early(sleeper.call.from, encode_notice({sleeper.call.id, sleeper.offer}));
+}
+
+void WaitingRoom::finish(Ticket ticket, int64_t value, Bytes data, const StepContext& context) {
+  on_leave(ticket);
+  const auto node = sleepers_.extract(ticket);
+  const Sleeper& leaving = node.mapped();
+  tickets_.erase({leaving.call.from, leaving.call.id});
+  const bool has_result = leaving.stage == Stage::Claimed && leaving.offer.firm;
+  if (!has_result) answer(leaving.call, value, std::move(data), context);
+}
+
+void WaitingRoom::end_if_interrupted(Ticket ticket, const StepContext& context) {
+  auto found = sleepers_.find(ticket);
+  if (found == sleepers_.end() || found->second.has_offer() || found->second.call.interrupted == 0) return;
+  if (available(found->second, context)) {
+    leaving_.insert(ticket);
+  } else if (found->second.stage == Stage::Gone) {
+    finish(ticket, -int64_t{found->second.call.interrupted}, {}, context);
+  }
+}
+
+bool WaitingRoom::set_back(Sleeper& sleeper, Stage stage) {
+  const bool had_offer = sleeper.has_offer();
+  sleeper.stage = stage;
+  return had_offer;
+}
+
+}  // namespace keyspan::sysv

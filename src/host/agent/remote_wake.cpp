@@ -1,0 +1,95 @@
+#include "agent/remote_wake.h"
+
+#include "agent/notes.h"
+#include "base/codec.h"
+
+namespace keyspan::agent {
+namespace {
+
+// With a count of 0, it only asks whether there is a sleeper.
+struct Question {
+  uint64_t number = 0;
+  pager::Wake wake;
+
+  KS_FIELDS(number, wake)
+};
+
+struct Answer {
+  uint64_t number = 0;
+  int64_t count = 0;
+
+  KS_FIELDS(number, count)
+};
+
+using Note = std::variant<Question, Answer>;
+
+}  // namespace
+
+void RemoteWake::send(const pager::Wake& wake, const std::vector<Origin>& nodes,
+                      std::function<void(int64_t)> done) {
+  if (searchs_.size() >= kMaxSearchs) return done(-EAGAIN);
+  Question question{++last_number_, wake};
+  question.wake.count = 0;
+  Search& search = searchs_[question.number] = {wake, std::move(done)};
+  for (const Origin& other : nodes) {
+    if (other.node == node_.id() || node_.map().standing(other) == Standing::Expelled) continue;
+    search.unanswered[other.node] = other;
+    send_note(node_, other.node, Subject::Wake, encode(Note(question)));
+  }
+  advance(question.number);
+}
+
+void RemoteWake::on_note(NodeId from, const Bytes& note) {
+  const std::optional<Note> decoded = decode<Note>(note);
+  if (!decoded) return;
+  if (const auto* answer = std::get_if<Answer>(&*decoded))
+    return on_answer(answer->number, from, answer->count);
+  const auto& question = std::get<Question>(*decoded);
+  pager_.wake(question.wake, [this, from, number = question.number](int64_t count) {
+    send_note(node_, from, Subject::Wake, encode(Note(Answer{number, count})));
+  });
+}
+
+void RemoteWake::on_answer(uint64_t number, NodeId from, int64_t count) {
+  const auto found = searchs_.find(number);
+  if (found == searchs_.end()) return;
+  Search& search = found->second;
+  if (const auto asked = search.unanswered.extract(from)) {
+    if (count > 0) search.with_sleepers.push_back(asked.mapped());
+  } else if (search.waking && search.waking->node == from) {
+    search.waking.reset();
+    search.woken += count;
+    search.wake.count -= static_cast<int32_t>(count);
+  }
+  advance(number);
+}
+
+void RemoteWake::advance(uint64_t number) {
+  Search& search = searchs_.at(number);
+  if (search.waking) return;
+  std::erase_if(search.with_sleepers,
+                [&](const Origin& other) { return node_.map().standing(other) == Standing::Expelled; });
+  if (search.wake.count > 0 && !search.with_sleepers.empty()) {
+    search.waking = search.with_sleepers.front();
+    search.with_sleepers.erase(search.with_sleepers.begin());
+    send_note(node_, search.waking->node, Subject::Wake, encode(Note(Question{number, search.wake})));
+  } else if (search.wake.count <= 0 || search.unanswered.empty()) {
+    const auto finished = searchs_.extract(number);
+    finished.mapped().done(finished.mapped().woken);
+  }
+}
+
+void RemoteWake::on_map_changed() {
+  const ClusterMap& map = node_.map();
+  std::vector<std::pair<uint64_t, NodeId>> ended;
+  for (const auto& [number, search] : searchs_) {
+    for (const auto& [node, other] : search.unanswered) {
+      if (map.standing(other) == Standing::Expelled) ended.emplace_back(number, node);
+    }
+    if (search.waking && map.standing(*search.waking) == Standing::Expelled)
+      ended.emplace_back(number, search.waking->node);
+  }
+  for (const auto& [number, node] : ended) on_answer(number, node, 0);
+}
+
+}  // namespace keyspan::agent

@@ -1,0 +1,406 @@
+#include "programs/dispatcher.h"
+
+#include <sys/shm.h>
+#include <sys/syscall.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "base/check.h"
+#include "os/pidfd.h"
+#include "programs/request.h"
+#include "programs/user_namespace.h"
+#include "sysv/rules.h"
+
+namespace keyspan::programs {
+namespace {
+
+constexpr Duration kLongestTimeout = 24h * 365 * 100;
+constexpr Duration kLongestPoll = std::chrono::nanoseconds(kPollNanoseconds);
+
+bool exists(const Thread& thread) { return tgkill(thread.process.host_pid, thread.host_tid, 0) == 0; }
+
+// Its last answer may have come back after its end, but before the agent knew of that.
+bool died_before_result(const Thread& thread) {
+  const Progress progress = thread.slot->progress.load();
+  return !thread.vouched && (progress == Progress::Done || progress == Progress::DoneWithoutSignal);
+}
+
+}  // namespace
+
+Dispatcher::Dispatcher(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, const Limits& limits,
+                       const std::filesystem::path& doorbell)
+    : loop_(loop),
+      clock_(loop.clock()),
+      caller_(caller),
+      lives_(lives),
+      limits_(call_limits(limits)),
+      switchboard_(loop, doorbell),
+      waker_(clock_),
+      truces_(clock_, caller) {
+  caller_.set_lookout(this);
+}
+
+Thread* Dispatcher::seat(Process& process, pid_t host_tid, int32_t tid, Rights rights) {
+  const Key key{process.id, host_tid};
+  dismiss(key);
+  for (int i = 0; i < 4; ++i) sweep_one();  // faster than threads can come and go
+  if (threads_.size() >= kMaxSlots || slots_per_process_[process.id] >= kMaxSlotsPerProcess) return nullptr;
+  auto thread = std::make_unique<Thread>(process, host_tid, limits_.capacity);
+  const auto line = switchboard_.connect(rights.credentials.uid, *thread);
+  if (!line) return nullptr;
+  thread->line = *line;
+  thread->subject = {.pid = process.pid, .tid = tid, .credentials = std::move(rights.credentials)};
+  thread->real_uid = rights.real_uid;
+  thread->cap_kill = rights.cap_kill;
+  thread->has_user_namespace = rights.has_user_namespace;
+  ++slots_per_process_[process.id];
+  return (threads_[key] = std::move(thread)).get();
+}
+
+Thread* Dispatcher::find(const Key& key) {
+  const auto found = threads_.find(key);
+  return found == threads_.end() ? nullptr : found->second.get();
+}
+
+std::vector<Dispatcher::Key> Dispatcher::threads_of(ProcessId process) const {
+  std::vector<Key> keys;
+  for (auto it = threads_.lower_bound({process, 0}); it != threads_.end() && it->first.first == process;
+       ++it) {
+    keys.push_back(it->first);
+  }
+  return keys;
+}
+
+void Dispatcher::dismiss(const Key& key) {
+  Thread* thread = find(key);
+  if (thread == nullptr) return;
+  const sysv::CallId call = thread->call ? thread->call->id : 0;
+  forget_call(*thread);
+  for (auto& entry : batch_) {
+    if (entry.first == thread) entry.first = nullptr;
+  }
+  truces_.end(thread->truce);
+  waker_.flush();
+  if (const auto changed = thread->changed; changed && died_before_result(*thread))
+    caller_.report_late(changed->kind, changed->id);
+  thread->slot->closed.store(1);
+  switchboard_.disconnect(thread->line);
+  --slots_per_process_[key.first];
+  threads_.erase(key);
+  if (call != 0) caller_.abandon(call);
+}
+
+void Dispatcher::dismiss_all(ProcessId process) {
+  for (const Key& key : threads_of(process)) dismiss(key);
+  slots_per_process_.erase(process);
+}
+
+Thread* Dispatcher::sweep_one() {
+  if (threads_.empty()) return nullptr;
+  auto next = threads_.upper_bound(swept_);
+  if (next == threads_.end()) next = threads_.begin();
+  swept_ = next->first;
+  if (exists(*next->second)) return next->second.get();
+  dismiss(swept_);
+  return nullptr;
+}
+
+void Dispatcher::sweep(size_t count) {
+  for (count = std::min(count, threads_.size()); count > 0; --count) {
+    if (Thread* thread = sweep_one()) look_for_stop(*thread);
+  }
+}
+
+// The kernel tells only a process's parent that it has stopped.
+void Dispatcher::look_for_stop(Thread& thread) {
+  if (!thread.call || thread.call->id == 0 || thread.call->interrupted) return;
+  const proc::Condition condition = thread.probe.read();
+  // A traced thread's stop looks like one of the many that last only a moment.
+  const bool traced = condition == proc::Condition::Traced;
+  const bool still_traced = std::exchange(thread.call->seen_traced, traced) && traced;
+  if (condition == proc::Condition::Stopped || (still_traced && frozen_until_ != kNever)) withdraw(thread);
+}
+
+bool Dispatcher::poll() {
+  if (loop_.polling()) {
+    switchboard_.set_polling(true);
+    rouse_claimants();
+  }
+  marked_.clear();
+  switchboard_.collect(marked_);
+  if (marked_.empty() && deadlines_.empty() && looks_.empty() && truces_.empty()) return false;
+
+  // Whoever has seen a death and then called must find its effects, so look for deaths after the calls.
+  for (Thread* thread : marked_) batch_.emplace_back(thread, thread->slot->submitted.load());
+  if (!batch_.empty()) lives_.notice_deaths();
+  const Time now = clock_.now();
+  for (const auto& [thread, submitted] : batch_) {
+    if (thread != nullptr && !thread->call && std::exchange(thread->taken, submitted) != submitted) {
+      start(*thread, now);
+    }
+    if (thread != nullptr) attend(*thread, now);
+  }
+  batch_.clear();
+
+  bool worked = !marked_.empty() || now >= next_look_ || now >= truces_.next_deadline();
+  if (now >= next_look_) take_looks(now);
+  if (!truces_.empty()) follow_truces();
+  while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
+    caller_.interrupt(deadlines_.extract(deadlines_.begin()).value().second, EAGAIN);
+    worked = true;
+  }
+  return worked;
+}
+
+// Their results are a round trip away, which is about as long as it takes a thread to wake.
+void Dispatcher::rouse_claimants() {
+  for (const sysv::CallId call : claimed_) {
+    const auto found = calls_.find(call);
+    if (found == calls_.end() || !may_signal(*found->second)) continue;
+    const Thread& thread = *found->second;
+    Progress sleeping = Progress::Sleeping;
+    if (thread.slot->progress.compare_exchange_strong(sleeping, Progress::Polling) &&
+        !send_wake_signal(thread.process.host_pid, thread.host_tid)) {
+      thread.slot->progress.store(Progress::Sleeping);
+    }
+  }
+  claimed_.clear();
+}
+
+Time Dispatcher::prepare_to_sleep() {
+  claimed_.clear();
+  if (!switchboard_.prepare_to_sleep()) return Time::min();
+  return std::min(
+      {deadlines_.empty() ? kNever : deadlines_.begin()->first, next_look_, truces_.next_deadline()});
+}
+
+void Dispatcher::start(Thread& thread, Time now) {
+  Frame frame;
+  std::memcpy(&frame, &thread.slot->frame, sizeof(frame));
+  std::atomic_signal_fence(std::memory_order_seq_cst);  // from here on, only the copy is read
+  // Only now has it armed the exit bell, before which it may have no list at all.
+  if (std::exchange(thread.is_new, false))
+    thread.has_undo_list = proc::has_own_undo_list(thread.process.host_pid, thread.host_tid);
+  thread.call = Thread::Call{.serial = ++last_serial_, .op = frame.op, .start = now};
+  const std::optional<sysv::Target> changed = std::exchange(thread.changed, std::nullopt);
+  switch (frame.op) {
+    case Op::Signalling:
+      return call_truce_for(thread, frame.id);
+    case Op::Signalled:
+      truces_.end(thread.truce);
+      return finish(thread, 0);
+    case Op::Overtaken:
+      if (changed && now >= frozen_until_) caller_.report_late(changed->kind, changed->id);
+      return finish(thread, 0);
+    case Op::Kill:
+    case Op::Sigqueue:
+      return send_signal(thread, frame);
+    case Op::Stopped:
+      return notice_stop(frame.id, [done = finish_later(thread)] { done(0); });
+    case Op::Exec:
+      waker_.flush();  // see may_signal
+      lives_.set_executing(thread.process, frame.number != 0);
+      if (frame.number != 0) return call_truce_for(thread, thread.process.pid);  // it ends the other threads
+      truces_.end(thread.truce);
+      return finish(thread, 0);
+    case Op::Device:
+      return find_device(thread, frame);
+    case Op::Clone:
+      lives_.adopt_children(thread.process, thread.host_tid);
+      return finish(thread, 0);
+    case Op::Unshare:
+      lives_.leave_undo_list(thread.process);
+      [[fallthrough]];
+    case Op::Reaped:
+      return caller_.when_settled([done = finish_later(thread)] { done(0); });
+    default:
+      return forward(thread, frame);
+  }
+}
+
+void Dispatcher::find_device(Thread& thread, const Frame& frame) {
+  if (!find_device_) return finish(thread, -ENOSYS);
+  const uint32_t user = thread.subject.credentials.uid;
+  find_device_(thread.host_tid,
+               {static_cast<uint64_t>(frame.value), static_cast<uint32_t>(frame.flags), user}, frame.size,
+               finish_later(thread, user));
+}
+
+void Dispatcher::forward(Thread& thread, const Frame& frame) {
+  if (truces_.bars(thread.process.id, thread.host_tid)) {
+    thread.call->barred = true;
+    barred_.emplace_back(thread.process.id, thread.host_tid);
+    return;
+  }
+  std::optional<sysv::Request> request = to_request(frame, {thread.slot->data(), limits_.capacity}, limits_);
+  if (!request) return finish(thread, -EINVAL);
+  if (thread.has_undo_list && sysv::uses_undo(*request)) {
+    os::tell(
+        thread.process.pidfd.get(),
+        "SEM_UNDO is refused in a thread that was made without CLONE_SYSVSEM: undo lists are kept by process",
+        os::IfFull::Drop);
+    return finish(thread, -EINVAL);
+  }
+  thread.subject.undo = thread.process.undo;
+  if (frame.op == Op::Shmctl && frame.flags == SHM_LOCK) {
+    thread.subject.credentials.may_lock_memory = proc::may_lock_memory(thread.process.host_pid);
+  }
+  Thread::Call& call = *thread.call;
+  if (auto* control = std::get_if<sysv::Control>(&*request);
+      control != nullptr && thread.has_user_namespace) {
+    if (control->command == IPC_SET) control->input = with_machine_ids(thread.host_tid, control->input);
+    call.maps_ids = control->command == IPC_STAT || sysv::stat_by_slot(*control) != sysv::StatBySlot::No;
+  }
+  call.target = sysv::target_of(*request);
+  call.id = caller_.call(thread.subject, std::move(*request), *this);
+  calls_[call.id] = &thread;
+  if (frame.timeout >= 0) {
+    call.deadline = call.start + std::min(Duration(frame.timeout), kLongestTimeout);
+    deadlines_.emplace(call.deadline, call.id);
+  }
+}
+
+Signal Dispatcher::signal_of(const Thread& thread, const Frame& frame) {
+  return {.target = frame.id,
+          .number = frame.number,
+          .queued = frame.op == Op::Sigqueue,
+          .value = static_cast<uint64_t>(frame.value),
+          .sender = thread.process.pid,
+          .real_uid = thread.real_uid,
+          .effective_uid = thread.subject.credentials.uid,
+          .cap_kill = thread.cap_kill};
+}
+
+void Dispatcher::send_signal(Thread& thread, const Frame& frame) {
+  if (!route_signal_) return finish(thread, -ESRCH);
+  const Signal signal = signal_of(thread, frame);
+  // A signal can carry news of a death, like any call.
+  caller_.when_settled([route = route_signal_, signal, done = finish_later(thread)] { route(signal, done); });
+}
+
+std::function<void(int)> Dispatcher::finish_later(const Thread& thread, int64_t success) {
+  return [self = std::weak_ptr(self_), key = Key{thread.process.id, thread.host_tid},
+          serial = thread.call->serial, success](int error) {
+    const auto dispatcher = self.lock();
+    Thread* waiting = dispatcher ? (*dispatcher)->find(key) : nullptr;
+    if (waiting != nullptr && waiting->call && waiting->call->serial == serial)
+      (*dispatcher)->finish(*waiting, error != 0 ? -error : success);
+  };
+}
+
+void Dispatcher::attend(Thread& thread, Time now) {
+  if (!thread.call || thread.slot->attention.load() == 0) return;
+  const uint32_t attention = thread.slot->attention.exchange(0);
+  thread.call->disturbed |= (attention & kDisturbed) != 0 && now >= frozen_until_;
+  if ((attention & kSignalled) != 0 || thread.call->disturbed) interrupt(thread);
+}
+
+// For a thread that has stopped. A call that never sleeps goes on.
+void Dispatcher::withdraw(Thread& thread) {
+  const Op op = thread.call->op;
+  thread.call->interrupted = true;
+  if (op == Op::Semop || op == Op::Msgsnd || op == Op::Msgrcv) caller_.withdraw(thread.call->id);
+}
+
+// After an exec by another thread, the first thread's id names the new program.
+bool Dispatcher::is_replaced(Thread& thread) {
+  return thread.call->replaced = thread.host_tid == thread.process.host_pid && thread.process.memory.gone();
+}
+
+void Dispatcher::interrupt(Thread& thread) {
+  if (thread.call && thread.call->id != 0 && !std::exchange(thread.call->interrupted, true)) {
+    caller_.interrupt(thread.call->id, EINTR);
+  }
+}
+
+void Dispatcher::notice_stop(int32_t pid, std::function<void()> done) {
+  const std::shared_ptr<void> stop(nullptr, [self = std::weak_ptr(self_), done = std::move(done)](void*) {
+    if (!self.expired()) done();
+  });
+  const Process* process = lives_.find_by_pid(pid);
+  const auto status = process != nullptr ? proc::status(process->host_pid) : std::nullopt;
+  if (!status) return;
+  const bool pending = (status->pending_signals >> (SIGSTOP - 1) & 1) != 0;
+  for (const Key& key : threads_of(process->id)) {
+    Thread& thread = *find(key);
+    if (!thread.call || thread.call->id == 0 || thread.call->stop) continue;
+    // A traced thread's stop shows as a stop for its tracer.
+    if (!pending && !status->stopped && proc::is_live(thread.probe.read())) continue;
+    thread.call->stop = stop;
+    withdraw(thread);
+  }
+}
+
+bool Dispatcher::can_claim(sysv::CallId call) {
+  const auto found = calls_.find(call);
+  if (found == calls_.end()) return false;
+  Thread& thread = *found->second;
+  const proc::Condition condition = thread.probe.read();
+  if (condition == proc::Condition::Stopped) thread.call->interrupted = true;
+  if (is_replaced(thread) || !proc::is_live(condition)) return false;
+  claimed_.push_back(call);
+  return true;
+}
+
+void Dispatcher::on_result(sysv::CallId call, sysv::Result result) {
+  const auto found = calls_.find(call);
+  if (found == calls_.end()) return;
+  Thread& thread = *found->second;
+  const Time now = clock_.now();
+  stats_[static_cast<size_t>(thread.call->op)].add(now - thread.call->start);
+  if (thread.call->maps_ids) result.data = with_own_ids(thread.host_tid, result.data);
+  if (result.created) thread.slot->frame.number = 1;
+  if (result.direct) note_change(thread, now);
+  if (result.value == -EINTR && (!thread.call->interrupted || result.contested)) {
+    // A debugger held the thread for a moment. Or it was stopped, perhaps after it had been served: on Linux
+    // that is no EINTR, but a thread may be stopped just before it calls.
+    result.value = kResubmit;
+    if (thread.call->deadline != kNever) {
+      thread.slot->frame.timeout = std::max(thread.call->deadline - now, 0ns).count();
+    }
+  }
+  finish(thread, result.value, result.data);
+}
+
+// A thread that is stopped in its sleep says so when it goes on. One that is stopped before it sleeps cannot.
+void Dispatcher::note_change(Thread& thread, Time now) {
+  const sysv::Target target = thread.call->target;
+  thread.changed = target;
+  thread.vouched = truces_.bars(thread.process.id, thread.host_tid);
+  if (now - thread.call->start > kLongestPoll && thread.slot->progress.load() == Progress::Polling &&
+      thread.probe.read() == proc::Condition::Stopped) {
+    caller_.report_late(target.kind, target.id);
+  }
+}
+
+void Dispatcher::forget_call(Thread& thread) {
+  if (!thread.call) return;
+  calls_.erase(thread.call->id);
+  if (thread.call->deadline != kNever) deadlines_.erase({thread.call->deadline, thread.call->id});
+  const std::shared_ptr<void> stop = std::move(thread.call->stop);  // may finish another thread's call
+  thread.call.reset();
+}
+
+// The wake signal would kill a new program that has taken over the thread's id.
+bool Dispatcher::may_signal(const Thread& thread) const {
+  return !thread.call->replaced && (thread.host_tid != thread.process.host_pid ||
+                                    thread.call->op == Op::Exec || !lives_.is_executing(thread.process));
+}
+
+void Dispatcher::finish(Thread& thread, int64_t value, const Bytes& data) {
+  const bool may_be_replaced = !may_signal(thread);
+  forget_call(thread);
+  Slot& slot = *thread.slot;
+  slot.frame.result = value;
+  if (value >= 0) {  // a failed call's data stays, for a restart
+    KS_CHECK(data.size() <= limits_.capacity);
+    slot.frame.length = data.size();
+    copy_out(data, slot.data());
+  }
+  if (slot.progress.exchange(Progress::Done) != Progress::Sleeping) return;
+  if (may_be_replaced) return slot.progress.store(Progress::DoneWithoutSignal);
+  waker_.wake({thread.process.host_pid, thread.host_tid, &slot}, loop_.polling());
+}
+
+}  // namespace keyspan::programs

@@ -1,0 +1,124 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "programs/thread.h"
+#include "programs/truces.h"
+#include "programs/waker.h"
+
+namespace keyspan::programs {
+
+// Keeps the threads' slots, takes their calls to the Caller, and hands back the results.
+class Dispatcher final : public ProcessObserver, private sysv::Waiter, private sysv::Lookout {
+ public:
+  Dispatcher(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, const Limits& limits,
+             const std::filesystem::path& doorbell);
+  ~Dispatcher() override { caller_.set_lookout(nullptr); }
+
+  // Gives a thread a new slot, in place of any that it had. Null if that would pass a limit.
+  Thread* seat(Process& process, pid_t host_tid, int32_t tid, Rights rights);
+  int bell_descriptor(const Thread& thread) const { return switchboard_.bell_descriptor(thread.line); }
+  const CallLimits& limits() const { return limits_; }
+
+  // As os::Task's.
+  bool poll();
+  Time prepare_to_sleep();
+  void awake() { switchboard_.awake(); }
+
+  // Looks at the next few slots, frees those whose threads have ended, and ends the calls of stopped ones.
+  void sweep(size_t count);
+
+  // Ends the sleeping calls of a process that has been sent SIGSTOP, which is then no waiter.
+  // Calls `done` once their homes have heard, unless the dispatcher is destroyed first.
+  void notice_stop(int32_t pid, std::function<void()> done);
+
+  // For the threads that the signal will reach, other than `sender`. 0 if none has a slot, and then `ready`
+  // is not called.
+  Truces::Id call_truce(const Signal& signal, const Thread* sender, std::function<void()> ready);
+  void end_truce(Truces::Id truce) { truces_.end(truce); }
+
+  void set_frozen(bool frozen) { frozen_until_ = frozen ? kNever : clock_.now() + kThawTime; }
+  void set_device_finder(DeviceFinder finder) { find_device_ = std::move(finder); }
+  void set_signal_router(SignalRouter router) { route_signal_ = std::move(router); }
+  const CallStats& stats() const { return stats_; }
+
+  void on_exec(ProcessId process) override { dismiss_all(process); }
+  void on_exit(ProcessId process) override { dismiss_all(process); }
+
+ private:
+  using Key = std::pair<ProcessId, pid_t>;  // and the host tid
+
+  // How long thawed threads have to report that they were disturbed.
+  static constexpr Duration kThawTime = 2s;
+
+  struct Look {
+    sysv::Matter matter{};
+    std::vector<sysv::CallId> sleepers;  // still to be examined
+    std::function<void()> done;
+    Time limit;
+  };
+
+  // In dispatcher_ends.cpp.
+  void look(sysv::Matter matter, std::vector<sysv::CallId> sleepers, std::function<void()> done) override;
+  void on_caution(const sysv::Caution& caution) override;
+  void take_looks(Time now);
+  bool examine_sleeper(Thread& thread, Time now, bool last_try);
+  void call_truce_for(Thread& thread, int32_t target);
+  void follow_truces();
+
+  void on_result(sysv::CallId call, sysv::Result result) override;
+  bool can_claim(sysv::CallId call) override;
+
+  Thread* find(const Key& key);
+  std::vector<Key> threads_of(ProcessId process) const;
+  void dismiss(const Key& key);
+  void dismiss_all(ProcessId process);
+
+  void start(Thread& thread, Time now);
+  void find_device(Thread& thread, const Frame& frame);
+  void forward(Thread& thread, const Frame& frame);
+  static Signal signal_of(const Thread& thread, const Frame& frame);
+  void send_signal(Thread& thread, const Frame& frame);
+  std::function<void(int error)> finish_later(const Thread& thread, int64_t success = 0);
+  void attend(Thread& thread, Time now);
+  void interrupt(Thread& thread);
+  void withdraw(Thread& thread);
+  static bool is_replaced(Thread& thread);
+  Thread* sweep_one();  // null unless it has found a thread that lives
+  void look_for_stop(Thread& thread);
+  bool may_signal(const Thread& thread) const;
+  void rouse_claimants();
+  void note_change(Thread& thread, Time now);
+  void forget_call(Thread& thread);
+  void finish(Thread& thread, int64_t value, const Bytes& data = {});
+
+  const os::EventLoop& loop_;
+  const Clock& clock_;
+  sysv::Caller& caller_;
+  Lives& lives_;
+  const CallLimits limits_;
+  Switchboard switchboard_;
+  SignalRouter route_signal_;
+  DeviceFinder find_device_;
+
+  absl::btree_map<Key, std::unique_ptr<Thread>> threads_;
+  Waker waker_;  // ends before the slots do
+  absl::flat_hash_map<ProcessId, size_t> slots_per_process_;
+  absl::flat_hash_map<sysv::CallId, Thread*> calls_;
+  absl::btree_set<std::pair<Time, sysv::CallId>> deadlines_;
+  std::vector<Thread*> marked_;                      // scratch for poll()
+  std::vector<std::pair<Thread*, uint32_t>> batch_;  // with Slot::submitted; null once dismissed
+  std::vector<sysv::CallId> claimed_;                // since the loop last slept
+  std::vector<Look> looks_;
+  Time next_look_ = kNever;
+  Truces truces_;
+  std::vector<Key> barred_;
+  uint64_t last_serial_ = 0;
+  Key swept_;
+  Time frozen_until_;
+  CallStats stats_;
+  std::shared_ptr<Dispatcher*> self_ =
+      std::make_shared<Dispatcher*>(this);  // for callbacks that may outlive it
+};
+
+}  // namespace keyspan::programs

@@ -1,0 +1,203 @@
+#include "programs/server.h"
+
+#include <fmt/format.h>
+
+#include "os/proc.h"
+#include "programs/dispatcher.h"
+#include "programs/door.h"
+#include "programs/signal_relay.h"
+
+namespace keyspan::programs {
+namespace {
+
+// What ends without a word (a thread, or a program that calls execve directly) is found by looking at a few
+// processes and slots at a time.
+constexpr Duration kSweepInterval = 100ms;
+constexpr size_t kSweepCount = 32;
+
+// Nothing wakes the agent when an announced exec happens.
+constexpr Duration kExecInterval = 1ms;
+
+constexpr char kOwnIpcNamespace[] =
+    "this process has an IPC namespace of its own, and the cluster has only one. Share the node's, or start "
+    "it "
+    "without `keyspan run`";
+
+absl::Status ended() { return absl::NotFoundError("the process has ended"); }
+
+Identity identity(const Process& process, int32_t tid, sysv::Credentials credentials) {
+  return {process.id,
+          process.host_pid,
+          process.pidfd.get(),
+          {process.pid, tid, process.undo, std::move(credentials)}};
+}
+
+}  // namespace
+
+class Server::Parts final : public os::Task {
+ public:
+  Parts(os::EventLoop& loop, sysv::Caller& caller, const Settings& settings,
+        const std::filesystem::path& run_dir, PidRange pids, Namespaces namespaces)
+      : loop(loop),
+        caller(caller),
+        pids(pids),
+        node_proc(namespaces.proc),
+        lives(loop, caller, pids, namespaces.pid),
+        dispatcher(loop, caller, lives, settings.limits, run_dir / kDoorbellName),
+        signal_relay(loop, namespaces.pid),
+        pid_namespace_(namespaces.pid),
+        ipc_namespace_(proc::namespace_of(gettid(), "ipc")),
+        door_(loop, run_dir / kSocketName, [this](int socket, const Hello& hello) { greet(socket, hello); }) {
+    lives.add_observer(dispatcher);
+    loop.add(*this);
+  }
+  ~Parts() override { loop.remove(*this); }
+
+  bool poll() override {
+    const bool worked = dispatcher.poll();
+    if (lives.any_executing()) lives.notice_deaths();
+    if (const Time now = loop.clock().now(); now >= next_sweep_) {
+      next_sweep_ = now + kSweepInterval;
+      lives.sweep(kSweepCount);
+      dispatcher.sweep(kSweepCount);
+      door_.reopen();
+    }
+    return worked;
+  }
+  Time prepare_to_sleep() override {
+    const Time next_look = lives.any_executing() ? loop.clock().now() + kExecInterval : next_sweep_;
+    return std::min(dispatcher.prepare_to_sleep(), next_look);
+  }
+  void awake() override { dispatcher.awake(); }
+
+  os::EventLoop& loop;
+  sysv::Caller& caller;
+  const PidRange pids;
+  const int node_proc;
+  Lives lives;
+  Dispatcher dispatcher;
+  SignalRelay signal_relay;
+
+ private:
+  void greet(int socket, const Hello& hello);
+
+  const int pid_namespace_;
+  const ino_t ipc_namespace_;
+  Door door_;
+  Time next_sweep_;
+};
+
+void Server::Parts::greet(int socket, const Hello& hello) {
+  std::optional<Peer> peer = peer_of(socket);
+  if (!peer) return;
+  const pid_t host_tid = proc::host_tid_of(pid_namespace_, hello.tid);
+  const std::optional<proc::Status> status = proc::status(host_tid);
+  if (!status || status->host_pid != peer->ids.pid) return Door::refuse(socket, EPERM, kOutsideNamespace);
+  Rights rights = rights_of(host_tid, *status, *peer);
+
+  const absl::StatusOr<Process*> followed = lives.follow(host_tid, *status, std::move(peer->pidfd));
+  if (!followed.ok()) {
+    const std::string why(followed.status().message());
+    if (!absl::IsNotFound(followed.status()))
+      os::warn_sparingly(fmt::format("refused process {}: {}", peer->ids.pid, why));
+    return Door::refuse(socket, EPERM, why);
+  }
+  if (proc::namespace_of(host_tid, "ipc") != ipc_namespace_)
+    return Door::refuse(socket, EPERM, kOwnIpcNamespace);
+  Process& process = **followed;
+  lives.set_image(process, hello.image);
+  Thread* thread = dispatcher.seat(process, host_tid, status->tid, std::move(rights));
+  if (thread == nullptr) {
+    return Door::refuse(
+        socket, ENOMEM,
+        fmt::format("too many threads make System V calls; the most are {} in a process, {} of "
+                    "one user and {} on a node",
+                    kMaxSlotsPerProcess, kMaxSlotsPerUser, kMaxSlots));
+  }
+  const os::Fd slot = thread->slot.take_descriptor();
+  Door::welcome(socket,
+                {.slot = thread->line.index,
+                 .limits = dispatcher.limits(),
+                 .first_pid = pids.first,
+                 .pid_count = pids.count,
+                 .exit_semaphore = lives.exit_semaphore(process)},
+                std::array{slot.get(), dispatcher.bell_descriptor(*thread)});
+}
+
+Server::Server(os::EventLoop& loop, sysv::Caller& caller, const Settings& settings,
+               const std::filesystem::path& run_dir, PidRange pids, Namespaces namespaces)
+    : parts_(std::make_unique<Parts>(loop, caller, settings, run_dir, pids, namespaces)) {}
+
+Server::~Server() = default;
+
+absl::StatusOr<Identity> Server::identify_peer(int socket) {
+  std::optional<Peer> peer = peer_of(socket);
+  if (!peer) return ended();
+  const pid_t host_tid = proc::living_thread(peer->ids.pid);
+  const std::optional<proc::Status> status = proc::status(host_tid);
+  if (!status) return ended();
+  Rights rights = rights_of(host_tid, *status, *peer);
+  const absl::StatusOr<Process*> process = parts_->lives.follow(host_tid, *status, std::move(peer->pidfd));
+  if (!process.ok()) return process.status();
+  return identity(**process, status->pid, std::move(rights.credentials));
+}
+
+absl::StatusOr<Identity> Server::identify_thread(pid_t host_tid) {
+  const std::optional<proc::Status> status = proc::status(host_tid);
+  if (!status) return ended();
+  const absl::StatusOr<Process*> process = parts_->lives.follow(host_tid, *status);
+  if (!process.ok()) return process.status();
+  return identity(**process, status->tid, rights_of(host_tid, *status).credentials);
+}
+
+bool Server::is_enrolled(ProcessId process) const {
+  const Process* known = parts_->lives.find(process);
+  return known != nullptr && known->image != 0;
+}
+
+std::vector<pid_t> Server::node_pids() const { return os::ids_in(parts_->node_proc, "."); }
+
+void Server::add_observer(ProcessObserver& observer) { parts_->lives.add_observer(observer); }
+void Server::remove_observer(ProcessObserver& observer) { parts_->lives.remove_observer(observer); }
+void Server::notice_deaths() { parts_->lives.notice_deaths(); }
+
+bool Server::settled() {
+  notice_deaths();
+  return parts_->caller.settled();
+}
+
+void Server::when_settled(std::function<void()> done) {
+  notice_deaths();
+  parts_->caller.when_settled(std::move(done));
+}
+
+void Server::set_frozen(bool frozen) { parts_->dispatcher.set_frozen(frozen); }
+void Server::set_device_finder(DeviceFinder finder) {
+  parts_->dispatcher.set_device_finder(std::move(finder));
+}
+
+void Server::set_signal_router(SignalRouter router) {
+  parts_->dispatcher.set_signal_router(std::move(router));
+}
+
+void Server::deliver(const Signal& signal, std::function<void(int error)> done) {
+  if (!parts_->pids.contains(signal.leader())) return done(ESRCH);
+  const auto truce = std::make_shared<Truces::Id>();
+  const auto send = [parts = parts_.get(), signal, truce, done = std::move(done)] {
+    parts->signal_relay.deliver(signal, [=](int error) {
+      parts->dispatcher.end_truce(*truce);
+      if (error == 0 && signal.number == SIGSTOP)
+        return parts->dispatcher.notice_stop(signal.target, [done] { done(0); });
+      // The answer may be news of a death, so its undo goes first.
+      parts->lives.notice_deaths();
+      parts->caller.when_settled([done, error] { done(error); });
+    });
+  };
+  if (calls_for_truce(signal.number)) *truce = parts_->dispatcher.call_truce(signal, nullptr, send);
+  if (*truce == 0) send();
+}
+
+const CallStats& Server::stats() const { return parts_->dispatcher.stats(); }
+size_t Server::process_count() const { return parts_->lives.size(); }
+
+}  // namespace keyspan::programs

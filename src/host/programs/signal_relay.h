@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <csignal>
+#include <deque>
+
+#include "programs/server.h"
+
+namespace keyspan::programs {
+
+// Delivers signals from other nodes. For each it starts a process in the node's pid namespace, with the
+// sender's pid and user ids, that sends the signal and exits. So the kernel finds the target, makes its own
+// permission check, and fills in si_pid and si_uid.
+class SignalRelay {
+ public:
+  static constexpr size_t kMaxDeliveries = 4096;
+
+  SignalRelay(os::EventLoop& loop, int pid_namespace);
+  ~SignalRelay();
+
+  void deliver(const Signal& signal, std::function<void(int error)> done);
+
+ private:
+  struct Delivery {
+    Signal signal;
+    std::function<void(int)> done;
+  };
+
+  // One pid can be used by one process at a time.
+  struct Sender {
+    std::deque<Delivery> deliveries;  // the first is under way
+    siginfo_t info{};
+    os::Fd pidfd;
+    os::EventLoop::Watch watch;
+  };
+
+  int spawn(Sender& sender);
+  void run_next(int32_t pid);
+  void finish_first(Sender& sender, int error);
+
+  os::EventLoop& loop_;
+  const int pid_namespace_;
+  const os::Fd own_pid_namespace_;
+  absl::node_hash_map<int32_t, Sender> senders_;
+  size_t deliveries_ = 0;
+};
+
+}  // namespace keyspan::programs
