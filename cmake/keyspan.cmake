@@ -14,8 +14,8 @@ set(KEYSPAN_HEADERS ${PROJECT_SOURCE_DIR}/src/core ${PROJECT_SOURCE_DIR}/src/hos
 # folder, and the test program NAME_test from the *_test.cpp files beside them. Only its own
 # layer and those of its dependencies are on its include path, so src/core cannot include src/host.
 function(keyspan_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-  file(GLOB tests CONFIGURE_DEPENDS *_test.cpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB_RECURSE tests CONFIGURE_DEPENDS *_test.cpp)
   list(FILTER sources EXCLUDE REGEX "(_test|main)\\.cpp$")
   add_library(ks_${name} STATIC ${sources})
   target_include_directories(ks_${name} PUBLIC ${CMAKE_CURRENT_SOURCE_DIR}/..)

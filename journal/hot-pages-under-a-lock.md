@@ -20,7 +20,7 @@ written a page of that segment, and ends after 16 loads that led to no store.
 ## The copy that nobody will read
 A copy kept after a release is useless if another node always writes before this one returns. The shard's conflict
 count cannot decide this, since dropping the copies makes the conflicts vanish. So each node keeps a score for the page
-(`src/core/pages/passing.cpp`). A recall adds 1. When a dropped page comes back, its hash adds 1 if it has changed and takes 3
+(`src/core/pages/cache/passing.cpp`). A recall adds 1. When a dropped page comes back, its hash adds 1 if it has changed and takes 3
 if not. The page is dropped at each release while the score is positive. The weights were reasoned, not swept.
 
 ## Measured

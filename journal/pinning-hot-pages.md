@@ -30,7 +30,7 @@ so the step is atomic and in program order, which is stronger than x86 requires.
 
 ## Choosing
 The shard keeps a shadow of who would hold copies, and so knows which visits saved a miss. One credit counter a page
-(`src/core/pages/heat.cpp`) covers cooling, a single user, read-only spells and accesses that cannot visit. It cannot see
+(`src/core/pages/policy/heat.cpp`) covers cooling, a single user, read-only spells and accesses that cannot visit. It cannot see
 bursts: 32 nodes in tight loops interleave, and every visit looks like a saved miss. So the node marks a visit that
 follows the thread's last within 250 µs, and twelve of those make the thread fetch the page, unless it is only watching
 one word. The constants were set by reasoning about costs and were not swept.

@@ -10,7 +10,7 @@ band that another node had locked. They read ahead further still. Every copy lef
 own, cost the next writer a recall.
 
 ## Choice
-`src/core/pages/habits.h` follows each thread in each segment from one release to the next.
+`src/core/pages/policy/habits.h` follows each thread in each segment from one release to the next.
 
 - **It measures the run.** A write fault maps one page at a time, up to 64. Once a length is known, only its 8th page
   and its last are left unmapped. These faults are answered locally.

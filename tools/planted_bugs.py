@@ -51,7 +51,7 @@ BUGS = {
         "deliveries_.push_back(delivery); waiting.stage = Stage::Claimed; commit(context);",
     ),
     "skipped-invalidation": Bug(
-        "src/core/pages/extent_record.cpp",
+        "src/core/pages/directory/extent_record.cpp",
         "pages : pages | copies_beside(waiter.origin);",
         "pages : pages;",
     ),
@@ -65,14 +65,14 @@ BUGS = {
         ".silent = member.suspected,\n                       .leased_at = now,",
         ".silent = member.suspected, .leased_at = kLongAgo,",
     ),
-    "lost-page-reads-stale": Bug("src/core/pages/extent_record.cpp", "loan.lost = true;", "loan.pages = {};"),
-    "visit-leaves-copies": Bug(
-        "src/core/pages/extent_record.cpp",
-        "if (waiter.purpose == Purpose::VisitToRead) return lent();",
-        "if (waiter.visit) return lent();",
+    "lost-page-reads-stale": Bug("src/core/pages/directory/extent_record.cpp", "loan.lost = true;", "loan.pages = {};"),
+    "remote-exec-leaves-copies": Bug(
+        "src/core/pages/directory/extent_record.cpp",
+        "if (waiter.purpose == Purpose::ExecToRead) return lent();",
+        "if (waiter.exec) return lent();",
     ),
-    "visit-ignores-a-writer": Bug(
-        "src/core/pages/extent_record.cpp", "Purpose::VisitToRead) return lent();", "Purpose::VisitToRead) return {};"
+    "remote-exec-ignores-a-writer": Bug(
+        "src/core/pages/directory/extent_record.cpp", "Purpose::ExecToRead) return lent();", "Purpose::ExecToRead) return {};"
     ),
     "no-save-before-release": Bug("src/core/node/node.h", "return cache_.has_unsaved_writes();", "return false;"),
 }

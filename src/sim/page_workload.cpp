@@ -119,7 +119,7 @@ class PageWorkload final : public Workload {
     std::erase(writer.trying, &process);
   }
 
-  // A visit takes effect at some moment between its start and its end, and only once.
+  // A remote execution takes effect at some moment between its start and its end, and only once.
   Task count(Process& process, SegmentInfo segment, PageIndex page, bool adds) {
     Counter& counter = counters_[page];
     const Instant began = sim_.now();

@@ -102,26 +102,26 @@ Pending<Process::Outcome> Process::execute(const SegmentInfo& segment, pages::Pa
       [this, fault = pages::Fault{segment.id, page, access, serial(), 0, true}](const auto& done) {
         step(0ns, [this, fault, done] {
           try_access(fault, [this, done](char* bytes) {
-            done(bytes != nullptr ? pages::run_here(journey_, bytes) : std::exchange(visited_, {}));
+            done(bytes != nullptr ? pages::run_here(journey_, bytes) : std::exchange(exec_result_, {}));
           });
         });
       });
 }
 
 // Now and then the thread cannot be stopped, as when a debugger has it.
-void Process::begin_visit(pages::Fault fault) {
+void Process::begin_remote_exec(pages::Fault fault) {
   programs_.tell_agent([this, fault]() mutable {
     if (!alive()) return;
     pages::Cache& cache = programs_.agent().node().cache();
-    fault.may_visit = !sim_.random().percent(3);
-    fault.may_visit ? cache.visit(fault, journey_) : cache.fault(fault);
+    fault.may_exec_remotely = !sim_.random().percent(3);
+    fault.may_exec_remotely ? cache.exec_remotely(fault, journey_) : cache.fault(fault);
   });
 }
 
-void Process::end_visit(const Outcome& outcome) {
+void Process::end_remote_exec(const Outcome& outcome) {
   if (!alive()) return;
-  if (outcome) KS_PROBE("sim: a thread visited a pinned page");
-  visited_ = outcome;
+  if (outcome) KS_PROBE("sim: a thread executed at a pinned page");
+  exec_result_ = outcome;
   end_fault(false);
 }
 
@@ -140,7 +140,7 @@ void Process::try_access(pages::Fault fault, Pending<char*>::Done done) {
     // Now and then the thread waits long for a processor.
     step(sim_.random().percent(2) ? sim_.random().spread(100us, 5ms) : 0ns, [=, this] {
       woken_ = false;
-      if (lost || visited_) return done(nullptr);
+      if (lost || exec_result_) return done(nullptr);
       try_access(fault, done);
     });
   };

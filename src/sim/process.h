@@ -36,7 +36,8 @@ class Process final : sysv::Waiter {
   // Ends with the page's bytes, good for this instant only, or with null for SIGBUS.
   Pending<char*> touch(const SegmentInfo& segment, pages::PageIndex page, pages::Access access);
 
-  // An access that may visit a pinned page. Ends with the registers after it, or with none for SIGBUS.
+  // An access that may run at a pinned page's shard. Ends with the registers after it, or with none for
+  // SIGBUS.
   using Outcome = std::optional<x86::Registers>;
   Pending<Outcome> execute(const SegmentInfo& segment, pages::PageIndex page, pages::Journey journey);
 
@@ -59,8 +60,8 @@ class Process final : sysv::Waiter {
 
   // The rest is for Programs.
   void end_fault(bool lost);
-  void begin_visit(pages::Fault fault);
-  void end_visit(const Outcome& outcome);
+  void begin_remote_exec(pages::Fault fault);
+  void end_remote_exec(const Outcome& outcome);
   bool has_run() const { return !woken_; }
   void on_death_noticed();
 
@@ -91,7 +92,7 @@ class Process final : sysv::Waiter {
   std::vector<std::pair<int32_t, SegmentInfo>> attachments_;
   std::function<void(bool lost)> on_fault_end_;
   pages::Journey journey_;
-  Outcome visited_;
+  Outcome exec_result_;
   bool woken_ = false;
 };
 

@@ -50,9 +50,11 @@ class Programs final : public Ram::Threads, sysv::Waiter, sysv::Lookout {
   void wake();
 
   bool exists(uint32_t thread) override { return processes_[thread - 1]->alive(); }
-  void begin_visit(const pages::Fault& fault) override { processes_[fault.thread - 1]->begin_visit(fault); }
-  void end_visit(uint32_t thread, const std::optional<x86::Registers>& registers) override {
-    processes_[thread - 1]->end_visit(registers);
+  void begin_remote_exec(const pages::Fault& fault) override {
+    processes_[fault.thread - 1]->begin_remote_exec(fault);
+  }
+  void end_remote_exec(uint32_t thread, const std::optional<x86::Registers>& registers) override {
+    processes_[thread - 1]->end_remote_exec(registers);
   }
   void end_fault(uint32_t thread, bool lost) override { processes_[thread - 1]->end_fault(lost); }
   bool has_run(uint32_t thread) override { return !exists(thread) || processes_[thread - 1]->has_run(); }

@@ -18,8 +18,8 @@ class Ram final : public pages::Memory {
     virtual ~Threads() = default;
     virtual bool exists(uint32_t thread) = 0;
     virtual void end_fault(uint32_t thread, bool lost) = 0;
-    virtual void begin_visit(const pages::Fault& fault) = 0;
-    virtual void end_visit(uint32_t thread, const std::optional<x86::Registers>& registers) = 0;
+    virtual void begin_remote_exec(const pages::Fault& fault) = 0;
+    virtual void end_remote_exec(uint32_t thread, const std::optional<x86::Registers>& registers) = 0;
     virtual bool has_run(uint32_t thread) = 0;
     virtual bool deaths_committed() = 0;
   };
@@ -38,11 +38,11 @@ class Ram final : public pages::Memory {
   void resume(const pages::Fault& fault, std::span<const pages::PageRange> ranges,
               pages::Access access) override;
   void fail(const pages::Fault& fault) override;
-  void begin_visit(const pages::Fault& fault) override {
-    if (threads_ != nullptr) threads_->begin_visit(fault);
+  void begin_remote_exec(const pages::Fault& fault) override {
+    if (threads_ != nullptr) threads_->begin_remote_exec(fault);
   }
-  void end_visit(const pages::Fault& fault, const std::optional<x86::Registers>& registers) override {
-    if (threads_ != nullptr) threads_->end_visit(fault.thread, registers);
+  void end_remote_exec(const pages::Fault& fault, const std::optional<x86::Registers>& registers) override {
+    if (threads_ != nullptr) threads_->end_remote_exec(fault.thread, registers);
   }
   pages::Busy secure(const pages::Leaving& leaving) override;
   void drop(pages::SegmentId segment, pages::PageRange range) override;

@@ -83,8 +83,8 @@ while True:
 """
 
 
-def crash_a_visitor(cluster, tmp_path, victim, page):
-    """Returns whether the victim only visited the page near its end. If so, no write may be missing."""
+def crash_a_remote_user(cluster, tmp_path, victim, page):
+    """Returns whether the victim only executed remotely near its end. If so, no write may be missing."""
     logs = [tmp_path / f"log{node}" for node in range(3)]
     for log in logs:
         log.write_bytes(bytes(8))
@@ -94,28 +94,28 @@ def crash_a_visitor(cluster, tmp_path, victim, page):
     def counted():
         return ask(cluster, victim, "activity")["counters"]
 
-    def visit(count):
+    def await_remote_execs(count):
         goal = counted()["page_visits"] + count
-        wait_for("visits", lambda: counted()["page_visits"] >= goal, pause=0.005)
+        wait_for("remote executions", lambda: counted()["page_visits"] >= goal, pause=0.005)
 
-    visit(100)
+    await_remote_execs(100)
     misses = counted()["page_misses"]
-    visit(10)
+    await_remote_execs(10)
     cluster.drill("cut", victim)  # so that its counters are final
-    only_visited = counted()["page_misses"] == misses
+    only_remote = counted()["page_misses"] == misses
     cluster.drill("crash", victim)
     cluster.drill("heal")
     wait_for("the expulsion", lambda: is_whole(cluster, others))
     for counter in counters:
         stop(counter)
-    if only_visited:
+    if only_remote:
         words = cluster.run(others[0], python(f"print(*attach()[{page * 512}:{page * 512 + 3}])")).stdout.split()
         extra = [int(word) - int.from_bytes(log.read_bytes(), "little") for word, log in zip(words, logs, strict=True)]
         assert set(extra) <= {0, 1}
     cluster.drill("restart", victim)
     wait_for("its return", lambda: is_whole(cluster, range(3)))
     wait_for("three voters", lambda: all(node["voter"] for node in members(status_from(cluster, 0)).values()))
-    return only_visited
+    return only_remote
 
 
 def test_a_pinned_page_keeps_every_write_of_a_node_that_crashes(make_cluster, tmp_path):
@@ -123,4 +123,4 @@ def test_a_pinned_page_keeps_every_write_of_a_node_that_crashes(make_cluster, tm
     pages = iter(range(0, 200, 10))
     for victim in range(3):
         # On a busy machine the page may have cooled just then, and a page that moves can be lost.
-        assert any(crash_a_visitor(cluster, tmp_path, victim, page) for page in pages)
+        assert any(crash_a_remote_user(cluster, tmp_path, victim, page) for page in pages)

@@ -2,7 +2,7 @@
 
 #include "base/codec.h"
 #include "input.h"
-#include "pages/directory.h"
+#include "pages/directory/directory.h"
 #include "pages/protocol.h"
 #include "sysv/protocol.h"
 #include "sysv/table.h"

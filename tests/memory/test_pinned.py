@@ -5,11 +5,11 @@ import subprocess
 import pytest
 from localcluster import BIN, eventually
 
-VISITOR = BIN / "memory_visitor"
+PROGRAM = BIN / "memory_remote_exec"
 
 
 def start(cluster, node, mode):
-    return cluster.start(node, [VISITOR, mode], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    return cluster.start(node, [PROGRAM, mode], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 
 
 def finish(cluster, programs):
@@ -17,40 +17,40 @@ def finish(cluster, programs):
         program.stdin.close()
     assert [program.wait(timeout=60) for program in programs] == [0] * len(programs)
     added = sum(int(program.stdout.read()) for program in programs)
-    assert int(cluster.run(0, [VISITOR, "total"]).stdout) == added
+    assert int(cluster.run(0, [PROGRAM, "total"]).stdout) == added
 
 
-def await_visits(cluster, node, count):
-    def visits():
+def await_remote_execs(cluster, node, count):
+    def counted():
         return cluster.ask_agent(node, "activity")["counters"]["page_visits"]
 
-    goal = visits() + count
-    eventually(lambda: visits() >= goal)
+    goal = counted() + count
+    eventually(lambda: counted() >= goal)
 
 
 @pytest.fixture
 def crowd(cluster):
-    cluster.run(0, [VISITOR, "set-up"])
+    cluster.run(0, [PROGRAM, "set-up"])
     return [start(cluster, node, "steady") for node in range(3)]
 
 
 @pytest.mark.parametrize("mode", "threads signals stops kills debugger awkward read-only vectors".split())
-def test_a_visit_is_invisible(cluster, crowd, mode):
+def test_a_remote_exec_is_invisible(cluster, crowd, mode):
     program = start(cluster, 3, mode)
-    await_visits(cluster, 3, 1000)
+    await_remote_execs(cluster, 3, 1000)
     finish(cluster, [*crowd, program])
 
 
 def test_a_mutex_in_a_pinned_page_wakes_its_sleepers(cluster, crowd):
     lockers = [start(cluster, node, "mutex") for node in [2, 3, 3, 4, 4]]
-    await_visits(cluster, 4, 500)
+    await_remote_execs(cluster, 4, 500)
     finish(cluster, [*crowd, *lockers])
 
 
-def test_threads_in_a_burst_take_turns_beside_visitors(cluster, crowd):
+def test_threads_in_a_burst_take_turns_beside_remote_execs(cluster, crowd):
     racers = [start(cluster, node, "bursts") for node in [2, 3, 3, 4]]
-    eventually(lambda: int(cluster.run(0, [VISITOR, "total"]).stdout) > 1_000_000)
-    await_visits(cluster, 0, 200)
+    eventually(lambda: int(cluster.run(0, [PROGRAM, "total"]).stdout) > 1_000_000)
+    await_remote_execs(cluster, 0, 200)
     finish(cluster, [*crowd, *racers])
 
 
@@ -60,26 +60,26 @@ def test_status_marks_a_pinned_page(cluster, crowd):
     finish(cluster, crowd)
 
 
-def test_visitors_outlast_a_freeze(cluster, crowd):
-    await_visits(cluster, 0, 200)
+def test_remote_execs_outlast_a_freeze(cluster, crowd):
+    await_remote_execs(cluster, 0, 200)
     cluster.drill("blackout")
     eventually(lambda: all(cluster.ask_agent(node, "status")["frozen"] for node in range(3)))
     cluster.drill("heal")
-    await_visits(cluster, 0, 200)
+    await_remote_execs(cluster, 0, 200)
     finish(cluster, crowd)
 
 
-def test_a_node_with_a_visit_in_flight_is_expelled_and_rejoins(cluster, crowd):
-    await_visits(cluster, 2, 200)
+def test_a_node_with_a_remote_exec_in_flight_is_expelled_and_rejoins(cluster, crowd):
+    await_remote_execs(cluster, 2, 200)
     before = cluster.ask_agent(2, "activity")["counters"]["page_visits"]
     cluster.drill("cut", "2")
     eventually(lambda: any(node["state"] == "expelled" for node in cluster.status()["nodes"]))
     cluster.drill("heal")
     assert crowd[2].wait(timeout=60) != 0
-    eventually(lambda: cluster.run(2, [VISITOR, "total"], check=False).returncode == 0)
-    assert int(cluster.run(2, [VISITOR, "total"]).stdout) >= before
+    eventually(lambda: cluster.run(2, [PROGRAM, "total"], check=False).returncode == 0)
+    assert int(cluster.run(2, [PROGRAM, "total"]).stdout) >= before
 
 
 def test_a_load_that_leads_to_a_store_waits_once(cluster):
-    cluster.run(0, [VISITOR, "updates"])
+    cluster.run(0, [PROGRAM, "updates"])
     assert cluster.ask_agent(0, "activity")["counters"]["page_misses"] < 300

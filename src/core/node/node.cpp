@@ -5,7 +5,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/overloaded.h"
-#include "pages/directory.h"
+#include "pages/directory/directory.h"
 #include "sysv/table.h"
 
 namespace keyspan::node {

@@ -7,7 +7,7 @@
 #include "council/participant.h"
 #include "links/links.h"
 #include "node/poll_policy.h"
-#include "pages/cache.h"
+#include "pages/cache/cache.h"
 #include "replication/router.h"
 #include "replication/shard_host.h"
 #include "sysv/caller.h"

@@ -8,7 +8,7 @@
 #include <string>
 
 #include "base/check.h"
-#include "pages/cache.h"
+#include "pages/cache/cache.h"
 #include "pages/layout.h"
 
 namespace keyspan::pages {
@@ -16,7 +16,7 @@ namespace keyspan::pages {
 class FakeMemory final : public Memory {
  public:
   enum class State : uint8_t { Running, Waiting, Failed };
-  enum class Pin : uint8_t { None, Brief, Lasting };
+  enum class IoHold : uint8_t { None, Brief, Lasting };
 
   // Tries one access. Returns the page's bytes, to be used at once; or null, and then the thread has
   // faulted: try again once it is Running. It is Failed if it got SIGBUS.
@@ -29,7 +29,7 @@ class FakeMemory final : public Memory {
         return stored.bytes.data();
     }
     threads_[thread].state = State::Waiting;
-    cache.fault({segment, page, access, thread, 0, on_begin_visit != nullptr});
+    cache.fault({segment, page, access, thread, 0, on_begin_remote_exec != nullptr});
     return nullptr;
   }
 
@@ -41,8 +41,10 @@ class FakeMemory final : public Memory {
   // A fault of the thread may still be answered later, so its number must not be used again.
   void end_thread(uint32_t thread) { threads_.erase(thread); }
 
-  // As the kernel does for I/O. The page's bytes may be used until it is unpinned.
-  void set_pin(SegmentId segment, PageIndex page, Pin pin) { filled(segment, page).pin = pin; }
+  // As the kernel does for I/O. The page's bytes may be used until it is let go.
+  void set_io_hold(SegmentId segment, PageIndex page, IoHold io_hold) {
+    filled(segment, page).io_hold = io_hold;
+  }
 
   size_t filled_pages() const { return pages_.size(); }
 
@@ -52,9 +54,9 @@ class FakeMemory final : public Memory {
   // If set, is offered each departure, and says whether it will call finish() on it some time.
   std::function<bool(std::shared_ptr<Background>)> on_leave;
 
-  // Faults may visit only if these are set.
-  std::function<void(const Fault&)> on_begin_visit;
-  std::function<void(const Fault&, const std::optional<x86::Registers>&)> on_end_visit;
+  // Faults may execute remotely only if these are set.
+  std::function<void(const Fault&)> on_begin_remote_exec;
+  std::function<void(const Fault&, const std::optional<x86::Registers>&)> on_end_remote_exec;
 
   void fill(SegmentId segment, PageIndex first, const Bytes& data) override {
     KS_CHECK(data.size() % kPageSize == 0);
@@ -82,10 +84,10 @@ class FakeMemory final : public Memory {
 
   void fail(const Fault& fault) override { wake(fault.thread, State::Failed); }
 
-  void begin_visit(const Fault& fault) override { on_begin_visit(fault); }
-  void end_visit(const Fault& fault, const std::optional<x86::Registers>& registers) override {
+  void begin_remote_exec(const Fault& fault) override { on_begin_remote_exec(fault); }
+  void end_remote_exec(const Fault& fault, const std::optional<x86::Registers>& registers) override {
     wake(fault.thread, State::Running);
-    on_end_visit(fault, registers);
+    on_end_remote_exec(fault, registers);
   }
 
   Busy secure(const Leaving& leaving) override {
@@ -94,22 +96,22 @@ class FakeMemory final : public Memory {
     for (unsigned place = all.next(0); place < kExtentPages; place = all.next(place + 1)) {
       Page& stored = filled(leaving.segment, leaving.first + place);
       if (leaving.written.has(place)) stored.writers.clear();
-      if (leaving.reason == Leaving::Reason::Final) stored.pin = Pin::None;
-      if (stored.pin != Pin::None) busy.pages |= PageSet::of(place);
-      if (stored.pin == Pin::Lasting) busy.lasting |= PageSet::of(place);
+      if (leaving.reason == Leaving::Reason::Final) stored.io_hold = IoHold::None;
+      if (stored.io_hold != IoHold::None) busy.pages |= PageSet::of(place);
+      if (stored.io_hold == IoHold::Lasting) busy.lasting |= PageSet::of(place);
     }
     return busy;
   }
 
   void drop(SegmentId segment, PageRange range) override {
     for (PageIndex page = range.first; page < range.end(); ++page)
-      KS_CHECK(filled(segment, page).pin == Pin::None && pages_.erase({segment, page}) == 1);
+      KS_CHECK(filled(segment, page).io_hold == IoHold::None && pages_.erase({segment, page}) == 1);
   }
 
   void copy(SegmentId segment, PageRange range, char* out) override {
     for (PageIndex page = range.first; page < range.end(); ++page) {
       const Page& stored = filled(segment, page);
-      KS_CHECK(stored.writers.empty() && stored.pin == Pin::None);
+      KS_CHECK(stored.writers.empty() && stored.io_hold == IoHold::None);
       out += stored.bytes.copy(out, kPageSize);
     }
   }
@@ -160,7 +162,7 @@ class FakeMemory final : public Memory {
     std::string bytes;
     std::set<uint32_t> readers;
     std::set<uint32_t> writers;
-    Pin pin = Pin::None;
+    IoHold io_hold = IoHold::None;
   };
 
   struct Thread {

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "pages/extent_record.h"
-#include "pages/guests.h"
+#include "pages/directory/extent_record.h"
+#include "pages/directory/guests.h"
 #include "pages/test_journeys.h"
 
 namespace keyspan::pages {
@@ -26,15 +26,15 @@ class HomeAndHost : public testing::Test, public Step {
 
   Lodge lodge() {
     home_.lodge(0, 7, context_);
-    home_.visit(kFirst, {.segment = 1, .journey = fetch_and_add(0, 0)}, context_);
+    home_.exec(kFirst, {.segment = 1, .journey = fetch_and_add(0, 0)}, context_);
     return last<Redirect>().lodge;
   }
 
   // Adds 1 at the host, and returns what was there.
   std::optional<uint64_t> add(const Lodging& lodging) {
-    Visit visit{.segment = 1, .journey = fetch_and_add(0, 1), .lodging = lodging};
-    const Visited visited = host_.visit(visit, kFirst, 0, host_heat_, wall);
-    return visited.registers ? std::optional(visited.registers->general[0]) : std::nullopt;
+    RemoteExec exec{.segment = 1, .journey = fetch_and_add(0, 1), .lodging = lodging};
+    const RemoteExecResult result = host_.exec(exec, kFirst, 0, host_heat_, wall);
+    return result.registers ? std::optional(result.registers->general[0]) : std::nullopt;
   }
 
   void ask(const Origin& from) {
@@ -57,7 +57,7 @@ TEST_F(HomeAndHost, APageThatANodeHasACopyOfStays) {
   EXPECT_TRUE(home_.lodged().none());
 }
 
-TEST_F(HomeAndHost, ASecondCarrierDoesNotUndoTheFirstOnesVisit) {
+TEST_F(HomeAndHost, ASecondCarrierDoesNotUndoTheFirstOnesRemoteExec) {
   const Lodge carried = lodge();
   for (uint64_t expected : {0, 1}) {
     host_.lodge(carried, 0, host_heat_, wall);
@@ -65,9 +65,9 @@ TEST_F(HomeAndHost, ASecondCarrierDoesNotUndoTheFirstOnesVisit) {
   }
 }
 
-TEST_F(HomeAndHost, OneVisitorCarriesThePageUnlessItIsLate) {
+TEST_F(HomeAndHost, OneRemoteExecCarriesThePageUnlessItIsLate) {
   const auto carries = [&](bool bounced) {
-    home_.visit(kSecond, {.segment = 1, .journey = fetch_and_add(0, 0), .bounced = bounced}, context_);
+    home_.exec(kSecond, {.segment = 1, .journey = fetch_and_add(0, 0), .bounced = bounced}, context_);
     return !last<Redirect>().lodge.contents.empty();
   };
   EXPECT_FALSE(lodge().contents.empty());

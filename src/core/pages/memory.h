@@ -42,10 +42,10 @@ struct Fault {
   SegmentId segment = 0;
   PageIndex page = 0;
   Access access = Access::Read;
-  uint32_t thread = 0;     // scans are followed, and progress is guaranteed, per thread
-  uint64_t cookie = 0;     // Memory's own, to find the process and mapping again
-  bool may_visit = false;  // if the page is pinned, Memory can try to send the thread to it
-  bool alone = false;      // the cache's own: the pages after this one are not to be guessed
+  uint32_t thread = 0;             // scans are followed, and progress is guaranteed, per thread
+  uint64_t cookie = 0;             // Memory's own, to find the process and mapping again
+  bool may_exec_remotely = false;  // if the page is pinned, Memory can try to send the thread to it
+  bool alone = false;              // the cache's own: the pages after this one are not to be guessed
 };
 
 // A thread on its way to a pinned page: its next instructions run at the page's shard, all in one step.
@@ -72,7 +72,7 @@ struct Leaving {
   Reason reason = Reason::Chosen;
 };
 
-// Pages that must stay for now: the kernel has pinned them for I/O, which no page table can stop.
+// Pages that must stay for now: the kernel holds them for I/O, which no page table can stop.
 struct Busy {
   PageSet pages;
   PageSet lasting;   // those of them that a releasing call should not wait for
@@ -108,13 +108,13 @@ class Memory {
   // Ends a fault on a lost page with SIGBUS. The page may come back, so a later access must fault again.
   virtual void fail(const Fault& fault) = 0;
 
-  // The fault's page is pinned at its shard. Later, either stop the thread and call Cache::visit, or report
-  // the fault again without `may_visit`, or wake the thread.
-  virtual void begin_visit(const Fault& fault) = 0;
+  // The fault's page is pinned at its shard. Later, either stop the thread and call Cache::exec_remotely, or
+  // report the fault again without `may_exec_remotely`, or wake the thread.
+  virtual void begin_remote_exec(const Fault& fault) = 0;
 
-  // Answers Cache::visit: lets the thread go on from `registers`. Without them, nothing was done, and the
-  // thread tries its access again.
-  virtual void end_visit(const Fault& fault, const std::optional<x86::Registers>& registers) = 0;
+  // Answers Cache::exec_remotely: lets the thread go on from `registers`. Without them, nothing was done, and
+  // the thread tries its access again.
+  virtual void end_remote_exec(const Fault& fault, const std::optional<x86::Registers>& registers) = 0;
 
   // Takes write access to the written pages from every process. Only pages that it does not call busy are
   // then protected, and may be copied or dropped.

@@ -51,7 +51,7 @@ TEST_F(Pinning, APageThatOneNodeIsLeftWithGoesBackToIt) {
   start_all({});
   for (size_t node = 1; node < 6; ++node) crowd_.kill(node);
   cluster_.run_for(400ms);
-  EXPECT_EQ(crowd_.growth(&CacheStats::visits, 1s), 0);
+  EXPECT_EQ(crowd_.growth(&CacheStats::remote_execs, 1s), 0);
 }
 
 TEST_F(Pinning, APageThatIsOnlyReadIsCopiedAgain) {
@@ -84,27 +84,27 @@ TEST_F(Pinning, ThreadsThatWorkBetweenAccessesTakeNoTurns) {
   EXPECT_EQ(crowd_.growth(&CacheStats::misses, 1s), 0);
 }
 
-TEST_F(Pinning, AVisitDoesNotQueueBehindTurns) {
+TEST_F(Pinning, ARemoteExecDoesNotQueueBehindTurns) {
   for (size_t node = 1; node < 6; ++node) crowd_.start(node, {.gap = 0us, .write_percent = 100});
   crowd_.start(0, {});
   cluster_.run_for(200ms);
-  const uint64_t before = cluster_.nodes[0].cache.stats().visits;
+  const uint64_t before = cluster_.nodes[0].cache.stats().remote_execs;
   cluster_.run_for(1s);
-  EXPECT_GT(cluster_.nodes[0].cache.stats().visits - before, 500);
+  EXPECT_GT(cluster_.nodes[0].cache.stats().remote_execs - before, 500);
 }
 
 TEST_F(Pinning, TheLastThreadInABurstKeepsItsPages) {
   start_all({.gap = 0us, .pages = 4, .write_percent = 100});
   for (size_t node = 1; node < 6; ++node) crowd_.kill(node);
   cluster_.run_for(400ms);
-  EXPECT_EQ(crowd_.growth(&CacheStats::visits, 1s), 0);
+  EXPECT_EQ(crowd_.growth(&CacheStats::remote_execs, 1s), 0);
 }
 
 TEST_F(Pinning, AStoreWaitsForKnownDeaths) {
   start_all({.write_percent = 0});
   crowd_.start(0, {.write_percent = 100});
   cluster_.run_for(100ms);
-  ASSERT_GT(crowd_.growth(&CacheStats::visits, 5ms), 0);
+  ASSERT_GT(crowd_.growth(&CacheStats::remote_execs, 5ms), 0);
   cluster_.nodes[0].memory.committed = false;
   cluster_.run_for(3ms);
   const uint64_t before = crowd_.counters[0].reached;
@@ -116,17 +116,17 @@ TEST_F(Pinning, AStoreWaitsForKnownDeaths) {
   EXPECT_GT(crowd_.counters[0].reached, before);
 }
 
-TEST_F(Pinning, ASuspectDoesNotVisit) {
+TEST_F(Pinning, ASuspectDoesNotExecuteRemotely) {
   start_all({});
   cluster_.set_standing(0, Standing::Suspected);
   cluster_.run_for(20ms);
   const CacheStats before = cluster_.nodes[0].cache.stats();
   cluster_.run_for(20ms);
-  EXPECT_EQ(cluster_.nodes[0].cache.stats().visits, before.visits);
+  EXPECT_EQ(cluster_.nodes[0].cache.stats().remote_execs, before.remote_execs);
   EXPECT_GT(cluster_.nodes[0].cache.stats().misses, before.misses);
 }
 
-TEST_F(Pinning, AVisitToALostShardEndsInABusError) {
+TEST_F(Pinning, ARemoteExecToALostShardEndsInABusError) {
   start_all({});
   cluster_.lose_shard(shard_of(cluster_.settings, {crowd_.segment, 0}), 5);
   crowd_.stop();
@@ -143,7 +143,7 @@ class Lodgings : public Pinning {
   }
 
   void expect_every_addition() {
-    cluster_.nodes[0].memory.on_begin_visit = nullptr;
+    cluster_.nodes[0].memory.on_begin_remote_exec = nullptr;
     for (const auto& [page, counter] : crowd_.counters)
       EXPECT_EQ(cluster_.load(0, crowd_.segment, page), counter.begun);
   }
@@ -162,14 +162,14 @@ TEST_F(Lodgings, NeighboursStayApartAndComeHomeWhenNeeded) {
 TEST_F(Lodgings, TheLastUserGetsThePages) {
   for (size_t node = 1; node < 6; ++node) crowd_.kill(node);
   cluster_.run_for(3s);
-  EXPECT_EQ(crowd_.growth(&CacheStats::visits, 1s), 0);
+  EXPECT_EQ(crowd_.growth(&CacheStats::remote_execs, 1s), 0);
 }
 
 TEST_F(Lodgings, APageComesHomeThoughItsCourierDies) {
   crowd_.stop();
   for (size_t node = 1; node < 6; ++node) {
     FakeMemory& memory = cluster_.nodes[node].memory;
-    memory.on_begin_visit = nullptr;
+    memory.on_begin_remote_exec = nullptr;
     memory.touch(cluster_.nodes[node].cache, 1, crowd_.segment, lodged_[node % 3], Access::Read);
     cluster_.run_for(node * 100us);
     cluster_.expel(node);
@@ -196,7 +196,7 @@ TEST_F(Lodgings, APageIsLostWithItsHost) {
   }
   cluster_.run_for(100ms);
   crowd_.stop();
-  cluster_.nodes[0].memory.on_begin_visit = nullptr;
+  cluster_.nodes[0].memory.on_begin_remote_exec = nullptr;
   for (PageIndex page : lodged_) EXPECT_EQ(cluster_.load(0, crowd_.segment, page), std::nullopt);
   EXPECT_EQ(cluster_.inspect(0).lost_pages, 3);
 }
@@ -204,7 +204,7 @@ TEST_F(Lodgings, APageIsLostWithItsHost) {
 TEST_F(Lodgings, ACourierReportsAHostThatIsLostBeforeItAnswers) {
   crowd_.stop();
   TestCluster::Node& node = cluster_.nodes[0];
-  node.memory.on_begin_visit = nullptr;
+  node.memory.on_begin_remote_exec = nullptr;
   node.memory.touch(node.cache, 1, crowd_.segment, lodged_[0], Access::Read);
   cluster_.run_for(320us);  // it has been summoned, and has no answer yet
   const ShardId home = shard_of(cluster_.settings, {crowd_.segment, 0});
@@ -218,7 +218,7 @@ TEST_F(Lodgings, ACourierReportsAHostThatIsLostBeforeItAnswers) {
 // detached. KEYSPAN_SEEDS sets how many seeds run.
 TEST(RandomPinning, EveryAccessSeesTheOneTrueMemory) {
   const char* wanted = std::getenv("KEYSPAN_SEEDS");
-  uint64_t visits = 0;
+  uint64_t remote_execs = 0;
   uint64_t lodged = 0;
   for (uint64_t seed = 1; seed <= (wanted == nullptr ? 40 : std::stoull(wanted)) && !HasFailure(); ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
@@ -264,14 +264,14 @@ TEST(RandomPinning, EveryAccessSeesTheOneTrueMemory) {
     crowd.stop();
     cluster.run_for(1s);
     ASSERT_TRUE(seed % 3 != 0 || crowd.bus_errors == 0);
-    cluster.nodes[0].memory.on_begin_visit = nullptr;
+    cluster.nodes[0].memory.on_begin_remote_exec = nullptr;
     for (const auto& [page, counter] : crowd.counters) {
       const std::optional<uint64_t> value = cluster.load(0, crowd.segment, page);
       ASSERT_TRUE(value >= counter.reached && value <= counter.begun);
     }
-    visits += crowd.total(&CacheStats::visits);
+    remote_execs += crowd.total(&CacheStats::remote_execs);
   }
-  EXPECT_GT(visits, 1000);
+  EXPECT_GT(remote_execs, 1000);
   EXPECT_GT(lodged, 10);
 }
 

@@ -19,8 +19,8 @@ bool is_page_or_empty(const Bytes& contents) { return contents.empty() || conten
 bool valid(const Command& command) {
   return std::visit(
       Overloaded{
-          [](const Request& c) { return valid(c.extent) && valid(c.access) && c.needed.covers(c.visitable); },
-          [](const Visit& c) {
+          [](const Request& c) { return valid(c.extent) && valid(c.access) && c.needed.covers(c.remote_ok); },
+          [](const RemoteExec& c) {
             return c.page < kMaxPages && x86::well_formed(c.journey.program, c.journey.registers);
           },
           [](const Return& c) {

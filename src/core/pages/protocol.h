@@ -7,9 +7,9 @@
 // - A directory grants a node no page that it has asked that node to drop.
 // - A cache has one Request open per page, and meanwhile drops its copy only when recalled.
 //
-// A hot page may be pinned: its shard then asks threads to visit it instead of fetching it. A Visit waits in
-// the page's queue and recalls copies like a Request, so the two mix freely, and no one need agree on when a
-// page was pinned.
+// A hot page may be pinned: its shard then asks threads to execute there instead of fetching it. A RemoteExec
+// waits in the page's queue and recalls copies like a Request, so the two mix freely, and no one need agree
+// on when a page was pinned.
 
 #include <optional>
 #include <variant>
@@ -33,18 +33,18 @@ struct Request {
   Access access = Access::Read;
   PageSet needed;     // a thread waits for these
   PageSet guessed;    // skipped if hot, waited for, or being written by a node that has none of those
-  PageSet visitable;  // needed, but only by threads that can visit them if they are pinned
+  PageSet remote_ok;  // needed, but only by threads that can execute remotely on them if they are pinned
   bool turn = false;  // they are pinned, and a thread is in a burst on them: see Pace
 
-  KS_FIELDS(extent, born, access, needed, guessed, visitable, turn)
+  KS_FIELDS(extent, born, access, needed, guessed, remote_ok, turn)
 };
 
 // Neighbouring pinned pages would all load one chain, so their shard, the home, lodges all but one at other
 // shards. It lends the page as it would to a writer, and serves nobody until the page is back.
 //
-// Shards do not talk to each other. A visitor that the home redirects takes the page to the host, and a node
-// that needs it takes it home. Any number of nodes may do either at once, or die half way: a host opens each
-// lodging at most once, and keeps its last contents; a home takes back only its present lodging.
+// Shards do not talk to each other. A remote user that the home redirects takes the page to the host, and a
+// node that needs it takes it home. Any number of nodes may do either at once, or die half way: a host opens
+// each lodging at most once, and keeps its last contents; a home takes back only its present lodging.
 struct Lodging {
   SegmentId segment = 0;
   PageIndex page = 0;
@@ -56,7 +56,7 @@ struct Lodging {
   KS_FIELDS(segment, page, host, number, version)
 };
 
-// To a host, before a node's first visit. Not answered.
+// To a host, before a node's first remote execution. Not answered.
 struct Lodge {
   Lodging lodging;
   Bytes contents;  // empty if another node is bringing them
@@ -80,12 +80,12 @@ struct Homecoming {
   KS_FIELDS(lodging, contents, lost)
 };
 
-// Runs a thread's instructions on a pinned page. Answered by Visited, or at a home by Redirect.
-struct Visit {
+// Runs a thread's instructions on a pinned page. Answered by RemoteExecResult, or at a home by Redirect.
+struct RemoteExec {
   Token token = 0;
   SegmentId segment = 0;
   PageIndex page = 0;
-  bool eager = false;  // it closely follows the thread's last visit
+  bool eager = false;  // it closely follows the thread's last remote execution
   Journey journey;
   std::optional<Lodging> lodging;  // if it is sent to a host
   std::optional<ShardId> host;     // if not: one that would do, by the sender's map
@@ -172,8 +172,8 @@ struct Count {
   KS_FIELDS(token, segments)
 };
 
-using Command = std::variant<Request, Withdraw, Return, HandBack, Clear, Free, Inspect, Visit, Lodge, Evict,
-                             Homecoming, Forewarn, Unwanted, Count>;
+using Command = std::variant<Request, Withdraw, Return, HandBack, Clear, Free, Inspect, RemoteExec, Lodge,
+                             Evict, Homecoming, Forewarn, Unwanted, Count>;
 
 struct Grant {
   ExtentId extent;
@@ -195,12 +195,12 @@ struct Refusal {
   KS_FIELDS(extent, skipped, lost, pinned)
 };
 
-// Why a host has declined a visit, if the page is still worth visiting.
+// Why a host has declined a remote execution, if the page is still worth executing at.
 enum class Absence : uint8_t { None, NotYetHere, GoneHome };
 
-struct Visited {
+struct RemoteExecResult {
   Token token = 0;
-  std::optional<x86::Registers> registers;  // empty if the visit was declined
+  std::optional<x86::Registers> registers;  // empty if the remote execution was declined
   x86::Effect effect;
   uint8_t rivals = 0;  // other nodes that use the page, if one has since this one did
   Absence absence = Absence::None;
@@ -242,8 +242,8 @@ struct Findings {
   KS_FIELDS(token, report)
 };
 
-using Notice =
-    std::variant<Grant, Refusal, Recall, Saved, Done, Findings, Visited, Redirect, Evict, Homecoming>;
+using Notice = std::variant<Grant, Refusal, Recall, Saved, Done, Findings, RemoteExecResult, Redirect, Evict,
+                            Homecoming>;
 
 Bytes encode_command(const Command& command);
 Bytes encode_notice(const Notice& notice);

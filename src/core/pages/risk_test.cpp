@@ -1,6 +1,6 @@
 // Patterns of access that look like a sweep to write ahead of, and are not.
 
-#include "pages/scan.h"
+#include "pages/policy/scan.h"
 #include "pages/test_cluster.h"
 
 namespace keyspan::pages {

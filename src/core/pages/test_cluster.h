@@ -8,7 +8,7 @@
 #include <deque>
 #include <random>
 
-#include "pages/directory.h"
+#include "pages/directory/directory.h"
 #include "pages/fake_memory.h"
 #include "pages/protocol.h"
 

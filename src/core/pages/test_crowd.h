@@ -1,6 +1,6 @@
 #pragma once
 
-// Threads that add to counters in a few pages, by a visit where the page is pinned. For tests.
+// Threads that add to counters in a few pages, by a remote execution where the page is pinned. For tests.
 
 #include "pages/test_cluster.h"
 #include "pages/test_journeys.h"
@@ -14,15 +14,16 @@ class Crowd {
     Duration gap = 1ms;  // between accesses, at most
     PageIndex pages = 1;
     unsigned write_percent = 50;
-    unsigned unfit_percent = 0;  // of visits turn out to need the page
+    unsigned unfit_percent = 0;  // of remote executions turn out to need the page
   };
 
   explicit Crowd(TestCluster& cluster) : segment(cluster.add_segment(kExtentPages)), cluster_(cluster) {
     for (TestCluster::Node& node : cluster.nodes) {
-      node.memory.on_begin_visit = [this](const Fault& fault) {
-        cluster_.at(cluster_.now() + 30us, [this, fault] { begin_visit(fault); });
+      node.memory.on_begin_remote_exec = [this](const Fault& fault) {
+        cluster_.at(cluster_.now() + 30us, [this, fault] { begin_remote_exec(fault); });
       };
-      node.memory.on_end_visit = [this](const Fault& fault, const std::optional<x86::Registers>& registers) {
+      node.memory.on_end_remote_exec = [this](const Fault& fault,
+                                              const std::optional<x86::Registers>& registers) {
         if (registers && threads_.contains(fault.thread)) finish(threads_[fault.thread], *registers);
       };
     }
@@ -115,12 +116,13 @@ class Crowd {
       finish(thread, run_here(fetch_and_add(0, thread.amount), bytes));
   }
 
-  void begin_visit(Fault fault) {
+  void begin_remote_exec(Fault fault) {
     if (!threads_.contains(fault.thread)) return;
     const Thread& thread = threads_[fault.thread];
     Cache& cache = cluster_.nodes[thread.node].cache;
-    fault.may_visit = cluster_.below(100) >= thread.habit.unfit_percent;
-    fault.may_visit ? cache.visit(fault, fetch_and_add(0, thread.amount)) : cache.fault(fault);
+    fault.may_exec_remotely = cluster_.below(100) >= thread.habit.unfit_percent;
+    fault.may_exec_remotely ? cache.exec_remotely(fault, fetch_and_add(0, thread.amount))
+                            : cache.fault(fault);
   }
 
   void finish(Thread& thread, const x86::Registers& registers) {

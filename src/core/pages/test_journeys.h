@@ -1,6 +1,6 @@
 #pragma once
 
-// Visits for tests and the simulator, whose threads have no machine code.
+// Remote executions for tests and the simulator, whose threads have no machine code.
 
 #include "pages/memory.h"
 

@@ -27,7 +27,7 @@ nlohmann::json activity(Agent& agent) {
        {
            {"page_faults", pages.faults},
            {"page_misses", pages.misses},
-           {"page_visits", pages.visits},
+           {"page_visits", pages.remote_execs},
            {"pages_fetched", pages.pages_fetched},
            {"pages_saved", pages.pages_saved},
            {"pages_recalled", pages.pages_recalled},

@@ -136,7 +136,7 @@ void Agent::on_note(NodeId from, const Bytes& note) {
 void Agent::kill_programs(const std::string& why) {
   if (!warden_ || std::exchange(killing_, true)) return;
   warden_->kill_programs(why);
-  pager_.abandon_visits();
+  pager_.abandon_remote_execs();
 }
 
 void Agent::limit_last_save(Time end) {

@@ -23,7 +23,7 @@ class CodeReader {
   struct Reading {
     uint64_t rip = 0;
     std::shared_ptr<const x86::Translation> translation;
-    Duration worked = Duration::max();  // since its last visit, if it has done nothing but run
+    Duration worked = Duration::max();  // since its last remote execution, if it has done nothing but run
   };
 
   // Empty unless the thread sleeps at an instruction that can be translated, and not in a system call. The

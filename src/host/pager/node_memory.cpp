@@ -19,7 +19,8 @@ namespace {
 constexpr size_t kRevivalsPerSweep = 64;
 constexpr unsigned kLoadsToRead = 16;
 
-// An access that crosses into a second page needs both at once, with no attempt at a visit in between.
+// An access that crosses into a second page needs both at once, with no attempt at a remote execution in
+// between.
 constexpr Duration kTimeToFetch = 20ms;
 
 // A fault's cookie is its space's id above its page's number in that space. The futex watch's faults have
@@ -45,14 +46,14 @@ void NodeMemory::on_trap(Space& space, const Mapping& mapping, const Trap& trap)
     fault.access = Access::Read;
   }
 
-  visits_.cancel(trap.thread);
+  execs_.cancel(trap.thread);
   Thread& thread = threads_[trap.thread];
   // A signal makes a waiting thread fault again, without pause if it is inside a system call.
   if (thread.waiting && thread.waiting->cookie == fault.cookie && thread.waiting->segment == fault.segment &&
       thread.waiting->access >= fault.access && thread.attachment == segments_.attachment(fault.segment)) {
     return;
   }
-  fault.may_visit = wiring_.now() >= thread.visits_from && fault.access == trap.access;
+  fault.may_exec_remotely = wiring_.now() >= thread.remote_execs_from && fault.access == trap.access;
   if (!mapping.read_only && is_update(thread, fault, space, trap.address)) fault.access = Access::Write;
   thread.last_access = fault.access;
   thread.waiting = fault;
@@ -73,7 +74,7 @@ bool NodeMemory::is_update(const Thread& thread, const Fault& fault, const Space
   const auto left = loads_to_read_.find(fault.segment);
   if (left == loads_to_read_.end()) return false;
   const pid_t host = own_thread(space, fault.thread);
-  const bool updates = host != 0 && visits_.code().loads_to_update(space.id(), host, address);
+  const bool updates = host != 0 && execs_.code().loads_to_update(space.id(), host, address);
   left->second = updates ? kLoadsToRead : left->second - 1;
   if (left->second == 0) loads_to_read_.erase(left);
   return updates;
@@ -138,7 +139,7 @@ pages::Busy NodeMemory::secure(const pages::Leaving& leaving) {
   map_fillings([&](const Filling& filling) {
     return filling.fault.segment == leaving.segment && std::ranges::any_of(filling.ranges, is_leaving);
   });
-  return pins_.secure(leaving);
+  return io_holds_.secure(leaving);
 }
 
 void NodeMemory::map(const Fault& fault, std::span<const PageRange> ranges, Access access) {
@@ -146,7 +147,9 @@ void NodeMemory::map(const Fault& fault, std::span<const PageRange> ranges, Acce
   if (site.mapping == nullptr) return finish(fault, site);
 
   const PageRange alone{fault.page, 1};
-  const auto is_held_back = [&](PageRange range) { return pins_.holds_back(fault.segment, range, access); };
+  const auto is_held_back = [&](PageRange range) {
+    return io_holds_.holds_back(fault.segment, range, access);
+  };
   if (std::ranges::any_of(ranges, is_held_back)) {
     if (is_held_back(alone)) {
       held_back_.insert_or_assign({fault.thread, fault.cookie}, HeldBack{fault, access});
@@ -172,23 +175,23 @@ void NodeMemory::map(const Fault& fault, std::span<const PageRange> ranges, Acce
   site.space->write_bits().restore(forerunners_, spaces_.owner(site.space->id()).host_pid);
 }
 
-void NodeMemory::start_visit(Fault fault) {
+void NodeMemory::start_remote_exec(Fault fault) {
   loads_to_read_.erase(fault.segment);
   const Site site = locate(fault);
   if (site.mapping == nullptr) return finish(fault, site);
   const pid_t thread = own_thread(*site.space, fault.thread);
-  if (thread != 0 && visits_.begin(fault, thread, site.space->id(), *site.mapping, site.address,
-                                   segments_.file(fault.segment).id()))
+  if (thread != 0 && execs_.begin(fault, thread, site.space->id(), *site.mapping, site.address,
+                                  segments_.file(fault.segment).id()))
     return;
-  fault.may_visit = false;
+  fault.may_exec_remotely = false;
   wiring_.cache->fault(fault);
 }
 
 // Stopping the thread took it out of its fault, so there is nothing to wake.
-void NodeMemory::on_visit_end(uint32_t id, bool needs_page) {
+void NodeMemory::on_remote_exec_end(uint32_t id, bool needs_page) {
   Thread& thread = threads_[id];
   thread.waiting.reset();
-  if (needs_page) thread.visits_from = wiring_.now() + kTimeToFetch;
+  if (needs_page) thread.remote_execs_from = wiring_.now() + kTimeToFetch;
 }
 
 void NodeMemory::fail(const Fault& fault) {
@@ -217,7 +220,7 @@ void NodeMemory::fill_zeros(SegmentId segment, PageRange range) { segments_.file
 
 void NodeMemory::drop(SegmentId segment, PageRange range) {
   segments_.file(segment).punch(range);
-  pins_.on_dropped(segment, range, pins_.folios());
+  io_holds_.on_dropped(segment, range, io_holds_.folios());
   for (Space* space : segments_.users(segment)) space->on_dropped(segment, range);
   futexes_.on_dropped(segment, range);
 }
@@ -225,7 +228,7 @@ void NodeMemory::drop(SegmentId segment, PageRange range) {
 std::shared_ptr<pages::Background> NodeMemory::leave_later(const pages::Leaving& leaving, const Block& out) {
   if ((leaving.written | leaving.dropped).none()) return nullptr;
   auto job = segments_.file(leaving.segment).leave_later(leaving, out);
-  if (job != nullptr && leaving.dropped.any()) dropping_.push_back({leaving, job, pins_.folios()});
+  if (job != nullptr && leaving.dropped.any()) dropping_.push_back({leaving, job, io_holds_.folios()});
   return job;
 }
 
@@ -236,7 +239,7 @@ void NodeMemory::follow_drops() {
     if (!entry.job->done()) return false;
     entry.leaving.dropped.for_each_run([&](unsigned first, unsigned end) {
       const PageRange range{entry.leaving.first + first, end - first};
-      pins_.on_dropped(entry.leaving.segment, range, entry.folios);
+      io_holds_.on_dropped(entry.leaving.segment, range, entry.folios);
       futexes_.on_dropped(entry.leaving.segment, range);
     });
     return true;
@@ -255,7 +258,7 @@ std::string_view NodeMemory::peek(SegmentId segment, PageRange range) {
 void NodeMemory::forget(SegmentId segment) {
   window_ = {};
   loads_to_read_.erase(segment);
-  pins_.forget(segment);
+  io_holds_.forget(segment);
   segments_.forget(segment);
 }
 
@@ -275,20 +278,20 @@ bool NodeMemory::deaths_committed() {
 }
 
 bool NodeMemory::can_go_on(const HeldBack& held) const {
-  return !pins_.holds_back(held.fault.segment, {held.fault.page, 1}, held.access);
+  return !io_holds_.holds_back(held.fault.segment, {held.fault.page, 1}, held.access);
 }
 
 Time NodeMemory::next_deadline() const {
   const bool has_news =
-      deaths_settled_ || !to_visit_.empty() ||
+      deaths_settled_ || !execs_to_start_.empty() ||
       std::ranges::any_of(fillings_,
                           [&](const Filling& one) { return is_filled(one.fault.segment, one.ranges); }) ||
       std::ranges::any_of(held_back_, [&](const auto& entry) { return can_go_on(entry.second); });
-  return has_news ? Time() : pins_.next_deadline();
+  return has_news ? Time() : io_holds_.next_deadline();
 }
 
 bool NodeMemory::poll() {
-  pins_.poll();
+  io_holds_.poll();
   follow_drops();
   // The page may have left meanwhile, so the thread must fault again.
   const size_t woken = absl::erase_if(held_back_, [&](const auto& entry) {
@@ -299,8 +302,8 @@ bool NodeMemory::poll() {
   });
   const bool mapped =
       map_fillings([&](const Filling& filling) { return is_filled(filling.fault.segment, filling.ranges); });
-  const bool worked = mapped || woken > 0 || !to_visit_.empty();
-  for (const Fault& fault : std::exchange(to_visit_, {})) start_visit(fault);
+  const bool worked = mapped || woken > 0 || !execs_to_start_.empty();
+  for (const Fault& fault : std::exchange(execs_to_start_, {})) start_remote_exec(fault);
   if (!std::exchange(deaths_settled_, false)) return worked;
   awaiting_deaths_ = false;
   wiring_.cache->on_deaths_committed();
@@ -308,8 +311,8 @@ bool NodeMemory::poll() {
 }
 
 void NodeMemory::sweep() {
-  visits_.sweep();
-  pins_.sweep();
+  execs_.sweep();
+  io_holds_.sweep();
 
   // The kernel can replace poison with a page, but cannot just remove it.
   for (SpaceId id : spaces_.ids()) {
@@ -337,8 +340,8 @@ void NodeMemory::sweep() {
 }
 
 void NodeMemory::end() {
-  visits_.end();
-  to_visit_.clear();
+  execs_.end();
+  execs_to_start_.clear();
   held_back_.clear();
   fillings_.clear();
   dropping_.clear();

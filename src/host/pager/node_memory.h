@@ -7,9 +7,9 @@
 #include <list>
 
 #include "pager/futex_watch.h"
-#include "pager/pins.h"
+#include "pager/io_holds.h"
+#include "pager/remote_execs.h"
 #include "pager/spaces.h"
-#include "pager/visits.h"
 
 namespace keyspan::pager {
 
@@ -21,8 +21,8 @@ class NodeMemory final : public pages::Memory {
         segments_(segments),
         spaces_(spaces),
         futexes_(futexes),
-        pins_(wiring, segments, spaces),
-        visits_(wiring, std::bind_front(&NodeMemory::on_visit_end, this)) {}
+        io_holds_(wiring, segments, spaces),
+        execs_(wiring, std::bind_front(&NodeMemory::on_remote_exec_end, this)) {}
 
   void on_trap(Space& space, const Mapping& mapping, const Trap& trap);
 
@@ -31,10 +31,10 @@ class NodeMemory final : public pages::Memory {
   bool idle() const { return threads_.empty(); }
   void end();
 
-  void abandon_visits() { visits_.abandon(); }
+  void abandon_remote_execs() { execs_.abandon(); }
 
-  // Starts visits, ends the faults that were held back, and tells the cache when deaths_committed() has
-  // become true.
+  // Starts remote executions, ends the faults that were held back, and tells the cache when
+  // deaths_committed() has become true.
   bool poll();
   Time next_deadline() const;
 
@@ -43,9 +43,9 @@ class NodeMemory final : public pages::Memory {
   void resume(const pages::Fault& fault, std::span<const pages::PageRange> ranges,
               pages::Access access) override;
   void fail(const pages::Fault& fault) override;
-  void begin_visit(const pages::Fault& fault) override { to_visit_.push_back(fault); }
-  void end_visit(const pages::Fault& fault, const std::optional<x86::Registers>& registers) override {
-    visits_.finish(fault, registers);
+  void begin_remote_exec(const pages::Fault& fault) override { execs_to_start_.push_back(fault); }
+  void end_remote_exec(const pages::Fault& fault, const std::optional<x86::Registers>& registers) override {
+    execs_.finish(fault, registers);
   }
   pages::Busy secure(const pages::Leaving& leaving) override;
   void drop(pages::SegmentId segment, pages::PageRange range) override;
@@ -67,7 +67,7 @@ class NodeMemory final : public pages::Memory {
     std::optional<pages::Fault> waiting;  // with the cache
     uint64_t attachment = 0;              // Segments::attachment at that time
     std::optional<uint64_t> turns;        // when it was last resumed, if it was repeating
-    Time visits_from;                     // until then its faults need their pages
+    Time remote_execs_from;               // until then its faults need their pages
   };
 
   // Where a fault happened. `mapping` is null if the page is no longer mapped there.
@@ -82,10 +82,10 @@ class NodeMemory final : public pages::Memory {
   struct Dropping {
     pages::Leaving leaving;
     std::shared_ptr<pages::Background> job;
-    Pins::Folios folios;
+    IoHolds::Folios folios;
   };
 
-  // See Pins::holds_back.
+  // See IoHolds::holds_back.
   struct HeldBack {
     pages::Fault fault;
     pages::Access access;
@@ -105,19 +105,19 @@ class NodeMemory final : public pages::Memory {
   Site locate(const pages::Fault& fault);
   void finish(const pages::Fault& fault, const Site& site);
   void follow_drops();
-  void start_visit(pages::Fault fault);
-  void on_visit_end(uint32_t id, bool needs_page);
+  void start_remote_exec(pages::Fault fault);
+  void on_remote_exec_end(uint32_t id, bool needs_page);
   void refuse(const pages::Fault& fault, const Site& site, std::string_view why);
 
   Wiring& wiring_;
   Segments& segments_;
   Spaces& spaces_;
   FutexWatch& futexes_;
-  Pins pins_;
+  IoHolds io_holds_;
   absl::btree_map<std::pair<uint32_t, uint64_t>, HeldBack> held_back_;  // by thread and cookie
   std::vector<Filling> fillings_;
-  Visits visits_;
-  std::vector<pages::Fault> to_visit_;
+  RemoteExecs execs_;
+  std::vector<pages::Fault> execs_to_start_;
   absl::flat_hash_map<uint32_t, Thread> threads_;
   absl::flat_hash_map<pages::SegmentId, unsigned> loads_to_read_;  // see is_update
   std::list<Dropping> dropping_;

@@ -68,21 +68,21 @@ static __u64 word_at(const void* address) {
 #define WORD_OF(words, field) ((words)[bpf_core_field_offset(struct folio, field) / 8 % 8])
 
 // A mapping takes its reference before it is counted and drops it afterwards, so the two counts must be read
-// at one instant, or a fork or an exit could hide a pin. A small folio has both in one word.
+// at one instant, or a fork or an exit could hide an I/O hold. A small folio has both in one word.
 static void examine(const struct folio* folio, const struct address_space* file, struct PageRefs* out) {
   __u64 words[8];
   copy(words, sizeof(words), folio);
   const __u64 counts = WORD_OF(words, _mapcount);
   int unmapped = (int)(counts >> 32) - ((int)counts + 1);
   int pages = 1;
-  out->pinned = unmapped >= kPinBias;
+  out->held_for_io = unmapped >= kPinBias;
   if (HAS_FLAG(words[0], PG_head)) {
     const int before = BPF_CORE_READ(folio, _large_mapcount.counter);
     const int references = BPF_CORE_READ(folio, _refcount.counter);
     const int after = BPF_CORE_READ(folio, _large_mapcount.counter);
     unmapped = references - ((before < after ? before : after) + 1);
     pages = 1 << (BPF_CORE_READ(folio, _flags_1) & 0x1f);
-    out->pinned = BPF_CORE_READ(folio, _pincount.counter) > 0;
+    out->held_for_io = BPF_CORE_READ(folio, _pincount.counter) > 0;
   }
   // Whoever keeps a folio off its LRU list holds one reference.
   const int off_list = !HAS_FLAG(words[0], PG_lru) && !HAS_FLAG(word_at(folio), PG_lru);
@@ -91,7 +91,7 @@ static void examine(const struct folio* folio, const struct address_space* file,
   // It is being moved, or has been freed and is now something else.
   if (WORD_OF(words, mapping) != (__u64)file || !HAS_FLAG(words[0], PG_swapbacked)) {
     out->extra = kUnknownRefs;
-    out->pinned = 0;
+    out->held_for_io = 0;
   }
 }
 

@@ -30,7 +30,7 @@ using os::must;
 using pages::kPageSize;
 
 constexpr char kCannotLoad[] =
-    "cannot load the BPF program that finds pages pinned for I/O (it needs CAP_BPF and CAP_PERFMON, no "
+    "cannot load the BPF program that finds pages held for I/O (it needs CAP_BPF and CAP_PERFMON, no "
     "lockdown=confidentiality, and a kernel with CONFIG_BPF_EVENTS and CONFIG_DEBUG_INFO_BTF)";
 
 void* map_or_throw(size_t size, int flags, int fd) {
@@ -58,9 +58,10 @@ class Counter {
     call->first = range.first;
     call->count = range.count;
     bpf_test_run_opts options{.sz = sizeof(options)};
-    must(bpf_prog_test_run_opts(program_.get(), &options), "run the BPF program that finds pinned pages");
+    must(bpf_prog_test_run_opts(program_.get(), &options),
+         "run the BPF program that finds pages held for I/O");
     if (call->failed != 0)
-      throw std::runtime_error("the BPF program that finds pinned pages cannot read them");
+      throw std::runtime_error("the BPF program that finds pages held for I/O cannot read them");
     return {call->pages, range.count};
   }
 

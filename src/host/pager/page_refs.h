@@ -19,7 +19,7 @@ void check_page_refs();
 // At most kPagesPerCall pages. The result lasts until the next call.
 std::span<const PageRefs> count_refs(int fd, pages::PageRange range);
 
-// The same for folios that have been punched from their file. One that has been freed is not pinned, and
+// The same for folios that have been punched from their file. One that has been freed is not held, and
 // its count means nothing.
 std::span<const PageRefs> recount_refs(std::span<const PageRefs> folios);
 

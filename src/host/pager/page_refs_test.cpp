@@ -48,8 +48,8 @@ os::Fd refer_to(char* page) {
   return os::Fd(ends[0]);
 }
 
-// Pins a page as a driver does. Empty if the machine has io_uring turned off.
-os::Fd pin(char* page) {
+// Holds a page as a driver does. Empty if the machine has io_uring turned off.
+os::Fd io_hold(char* page) {
   io_uring_params parameters{};
   os::Fd ring(syscall(SYS_io_uring_setup, 1, &parameters));
   const iovec buffer{page, kPageSize};
@@ -57,7 +57,7 @@ os::Fd pin(char* page) {
   return ring;
 }
 
-void unpin(const os::Fd& ring) {
+void end_io_hold(const os::Fd& ring) {
   KS_CHECK(syscall(SYS_io_uring_register, ring.get(), IORING_UNREGISTER_BUFFERS, nullptr, 0) == 0);
 }
 
@@ -111,24 +111,24 @@ TEST(PageRefs, TellsAPinFromAPlainReference) {
   const SegmentFile file(1, 1024);
   const Mapped memory(file.open(true).get(), 1024);
   const os::Fd reference = refer_to(memory.page(0));
-  const os::Fd ring = pin(memory.page(1000));
+  const os::Fd ring = io_hold(memory.page(1000));
   if (!ring) GTEST_SKIP() << "no io_uring";
-  EXPECT_FALSE(file.refs({0, 1})[0].pinned);
-  EXPECT_TRUE(file.refs({1000, 1})[0].pinned);
-  unpin(ring);
-  EXPECT_TRUE(settles([&] { return !file.refs({1000, 1})[0].pinned; }));
+  EXPECT_FALSE(file.refs({0, 1})[0].held_for_io);
+  EXPECT_TRUE(file.refs({1000, 1})[0].held_for_io);
+  end_io_hold(ring);
+  EXPECT_TRUE(settles([&] { return !file.refs({1000, 1})[0].held_for_io; }));
 }
 
 TEST(PageRefs, FollowsAPinAfterThePunch) {
   SegmentFile file(1, 2);
   const Mapped memory(file.open(true).get(), 2);
-  const os::Fd ring = pin(memory.page(1));
+  const os::Fd ring = io_hold(memory.page(1));
   if (!ring) GTEST_SKIP() << "no io_uring";
   const PageRefs folio = file.refs({1, 1})[0];
   file.punch({0, 512});
-  EXPECT_TRUE(recount_refs({&folio, 1})[0].pinned);
-  unpin(ring);
-  EXPECT_TRUE(settles([&] { return !recount_refs({&folio, 1})[0].pinned; }));
+  EXPECT_TRUE(recount_refs({&folio, 1})[0].held_for_io);
+  end_io_hold(ring);
+  EXPECT_TRUE(settles([&] { return !recount_refs({&folio, 1})[0].held_for_io; }));
 }
 
 TEST(PageRefs, MappingsThatComeAndGoNeverHideAReference) {
@@ -183,15 +183,15 @@ struct Stashing : testing::Test {
   Mapped memory{file.open(true).get(), 600};
 };
 
-TEST_F(Stashing, KeepsOnlyThePinnedPageOutAndOnlyWhileItIsPinned) {
+TEST_F(Stashing, KeepsOnlyTheHeldPageOutAndOnlyWhileItIsHeld) {
   if (memfds_are_huge()) GTEST_SKIP() << "a reference to one page is one to its neighbours";
-  const os::Fd ring = pin(memory.page(300));
+  const os::Fd ring = io_hold(memory.page(300));
   if (!ring) GTEST_SKIP() << "no io_uring";
   ASSERT_TRUE(file.unmap({0, 600}));
   ASSERT_TRUE(puts_back_all_but(300));
   EXPECT_TRUE(file.stashed({300, 1}));
   EXPECT_FALSE(file.unmap({300, 1}));
-  unpin(ring);
+  end_io_hold(ring);
   ASSERT_TRUE(puts_back_all_but(600));
   EXPECT_TRUE(file.view({0, 600}).bytes() == std::string(600 * kPageSize, 'a'));
 }

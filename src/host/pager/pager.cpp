@@ -79,7 +79,7 @@ void Pager::begin(programs::Server& server, sysv::Caller& caller) {
   server.add_observer(parts_->spaces);
 }
 
-void Pager::abandon_visits() { parts_->memory.abandon_visits(); }
+void Pager::abandon_remote_execs() { parts_->memory.abandon_remote_execs(); }
 
 void Pager::end() {
   if (parts_->wiring.server == nullptr) return;

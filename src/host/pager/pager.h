@@ -40,7 +40,7 @@ class Pager {
   void wake(const Wake& wake, std::function<void(int64_t)> done);
 
   // The incarnation's programs are being killed. Soon none waits any longer for a pinned page's answer.
-  void abandon_visits();
+  void abandon_remote_execs();
 
   // The incarnation's programs are all dead. Forgets them, but keeps the pages, which the cache may hand
   // back.

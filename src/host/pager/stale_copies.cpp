@@ -8,7 +8,8 @@
 namespace keyspan::pager {
 namespace {
 
-// A shorter pin is taken for a transfer, which began before the page changed and may send the older contents.
+// A shorter I/O hold is taken for a transfer, which began before the page changed and may send the older
+// contents.
 constexpr Duration kLongestTransfer = 2s;
 constexpr size_t kMostOrphans = 1024;
 constexpr int kExtentsPerSweep = 256;  // of one process
@@ -54,7 +55,7 @@ void StaleCopies::on_punched(pages::SegmentId segment, pages::PageIndex first,
                              std::span<const PageRefs> folios) {
   if (segments_.users(segment).empty()) return;
   for (const PageRefs& refs : recount_refs(folios)) {
-    if (refs.pinned != 0 && orphans_.size() < kMostOrphans)
+    if (refs.held_for_io != 0 && orphans_.size() < kMostOrphans)
       orphans_.push_back({segment, first, refs, wiring_.now()});
     ++first;
   }
@@ -67,7 +68,7 @@ void StaleCopies::sweep() {
 
 // Both return whether there is no more to look at.
 bool StaleCopies::look_at(const Orphan& orphan) {
-  if (recount_refs({&orphan.refs, 1})[0].pinned == 0) return true;
+  if (recount_refs({&orphan.refs, 1})[0].held_for_io == 0) return true;
   if (wiring_.now() < orphan.since + kLongestTransfer) return false;
   for (const Space* space : segments_.users(orphan.segment)) {
     spaces_.complain(

@@ -9,10 +9,11 @@ namespace keyspan::pager {
 // Whether the process has a page of its own, not a file's, between the addresses. `pagemap` is in its /proc.
 bool has_private_page(const os::Fd& pagemap, uint64_t start, uint64_t end);
 
-// Reports the two ways in which a driver that pins a page only to read it can be left with an old copy.
-// Neither can be prevented, since nothing stops a process from pinning what it may read.
-// - The pin comes between the count of a read copy's references and the punch.
-// - The attachment is read-only, and so a private mapping. For a long pin the kernel copies the page, with no
+// Reports the two ways in which a driver that holds a page only to read it can be left with an old copy.
+// Neither can be prevented, since nothing stops a process from holding what it may read.
+// - The I/O hold comes between the count of a read copy's references and the punch.
+// - The attachment is read-only, and so a private mapping. For a long I/O hold the kernel copies the page,
+// with no
 //   fault.
 class StaleCopies {
  public:

@@ -2,7 +2,7 @@
 
 #include "os/event_loop.h"
 #include "pager/wake.h"
-#include "pages/cache.h"
+#include "pages/cache/cache.h"
 #include "programs/server.h"
 #include "sysv/caller.h"
 

@@ -22,7 +22,7 @@ constexpr Duration kPatience = 20ms;
 }  // namespace
 
 struct WriteBits::Job {
-  // The kernel pins the target for writing, which faults it in, before it finds that there is no source.
+  // The kernel holds the target for writing, which faults it in, before it finds that there is no source.
   void run() {
     const std::lock_guard lock(running);
     if (over) return;

@@ -12,7 +12,7 @@ namespace keyspan::pager {
 // Lifting userfaultfd's protection leaves a shared page's entry read-only, so the process would take a minor
 // fault on each page, for many times the cost of writing it. Workers take those faults ahead of it.
 //
-// While it does, a worker pins the pages and keeps the address space alive. One for each address space.
+// While it does, a worker holds the pages and keeps the address space alive. One for each address space.
 class WriteBits {
  public:
   WriteBits() = default;

@@ -1,5 +1,5 @@
-// A page stays on its node while it is pinned, and RDMA pins its buffers for good. Other nodes would wait for
-// ever, so it is better to fail at once.
+// A page stays on its node while it is held, and RDMA holds its buffers for good. Other nodes would wait
+// for ever, so it is better to fail at once.
 
 #include "shim/agent.h"
 #include "shim/kernel.h"

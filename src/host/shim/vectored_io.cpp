@@ -1,6 +1,6 @@
-// A direct transfer keeps each page pinned while it faults on the next, and a pinned page cannot leave its
+// A direct transfer keeps each page held while it faults on the next, and a held page cannot leave its
 // node. Transfers that all take pages in ascending order cannot wait for each other in a circle. Any other
-// goes through a private buffer, and so pins no page of a segment.
+// goes through a private buffer, and so holds no page of a segment.
 
 #include "shim/vectored_io.h"
 
@@ -60,7 +60,7 @@ bool descends(std::span<const iovec> parts) {
 }
 
 // A FUSE server can choose direct I/O without the program's knowledge.
-bool may_pin(long fd) {
+bool may_hold_for_io(long fd) {
   const long flags = raw(SYS_fcntl, fd, F_GETFL);
   struct statfs system{};
   return !failed(flags) && raw(SYS_fstatfs, fd, &system) == 0 && system.f_type != PIPEFS_MAGIC &&
@@ -115,7 +115,7 @@ std::optional<long> vectored_io(const programs::SystemCall& call) {
   const auto& [fd, list, count, offset, high, flags] = call.arguments;
   if (count <= 0 || count > IOV_MAX || !has_segments()) return std::nullopt;
   const std::span parts(reinterpret_cast<const iovec*>(list), count);
-  if (!OwnMemory().is_readable(list, parts.size_bytes()) || !descends(parts) || !may_pin(fd))
+  if (!OwnMemory().is_readable(list, parts.size_bytes()) || !descends(parts) || !may_hold_for_io(fd))
     return std::nullopt;
 
   size_t size = whole_pages(parts.size_bytes());

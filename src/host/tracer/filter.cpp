@@ -75,7 +75,7 @@ std::vector<sock_filter> filter() {
       code.prepend({load(kAddress + kUpperHalf), branch(BPF_JEQ, kFixedExecutables, 3, 0),
                     branch(BPF_JGE, kFirstMovableExecutable, 0, 1),
                     branch(BPF_JGT, kLastMovableExecutable, 0, 1), kAllow});
-  // A ring's operations pass both the shim and this filter, and its buffers can stay pinned for good.
+  // A ring's operations pass both the shim and this filter, and its buffers can be held for I/O for good.
   code.prepend({branch(BPF_JEQ, SYS_io_uring_setup, 0, 1), give(SECCOMP_RET_ERRNO | ENOSYS),
                 branch(BPF_JEQ, shim::kLeaveCall, 0, 1), give(SECCOMP_RET_TRACE), kAllow});
 

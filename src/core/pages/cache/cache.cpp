@@ -1,0 +1,261 @@
+#include "pages/cache/cache.h"
+
+#include "base/check.h"
+#include "base/overloaded.h"
+#include "pages/cache/courier.h"
+#include "pages/cache/fanouts.h"
+#include "pages/cache/fetcher.h"
+#include "pages/cache/passing.h"
+#include "pages/cache/remote_executor.h"
+
+namespace keyspan::pages {
+namespace {
+
+// All at once, a node could be made to free its whole share of a segment in one turn of its loop.
+constexpr size_t kFreesInFlight = 32;
+
+struct Freeing {
+  SegmentId segment = 0;
+  std::vector<ShardId> unasked;
+  size_t unanswered = 0;
+  std::function<void()> done;
+};
+
+}  // namespace
+
+struct Cache::Parts {
+  Settings settings;
+  CacheOptions options;
+  const Clock& clock;
+  Memory& memory;
+  CacheStats stats{};
+  Fanouts fanouts{};
+  Outbox outbox{settings, memory};
+  Holdings holdings{settings, memory, stats};
+  Holds holds{options.hold, memory};
+  Saver saver{options, clock, memory, holdings, holds, outbox, stats};
+  Fetcher fetcher{options, clock, memory, holdings, holds, outbox, saver, stats};
+  Passing passing{memory, holdings, saver};
+  Courier courier{settings, outbox};
+  RemoteExecutor executor{settings, options, clock, memory, holdings, holds, outbox, stats};
+
+  // A holding lasts as long as any of its requests is open.
+  Holding& asking(const ExtentId& extent) {
+    Holding* holding = holdings.find(extent);
+    KS_CHECK(holding != nullptr);
+    return *holding;
+  }
+
+  void on_grant(const Grant& grant) {
+    Holding& holding = asking(grant.extent);
+    if (grant.access == Access::Write) outbox.on_write_grant(holding.shard, grant.number);
+    if (grant.access == Access::Write && grant.pages.count() == 1) ++stats.moves;
+    if (holdings.attached(grant.extent.segment) == nullptr)
+      outbox.send(holding.shard, Unwanted{grant.extent});
+    holdings.accept(holding, grant);
+    passing.on_grant(grant);
+    executor.on_grant(holding, grant);
+    fetcher.retry_faults(holding, {});
+    saver.on_answer(holding, grant.pages);
+  }
+
+  void on_refusal(const Refusal& refusal) {
+    Holding& holding = asking(refusal.extent);
+    const PageSet pages = refusal.skipped | refusal.lost | refusal.pinned;
+    holdings.answer(holding, pages);
+    executor.on_pinned(holding, refusal.pinned);
+    fetcher.retry_faults(holding, refusal.lost);
+    saver.on_answer(holding, pages);
+    holdings.tidy(holding);
+  }
+
+  template <class Fanout>
+  void run_fanout(const std::vector<ShardId>& shards, Fanout command, Time deadline,
+                  std::function<void(Report)> done) {
+    command.token = fanouts.start(shards, deadline, std::move(done));
+    for (ShardId shard : shards) outbox.send(shard, command);
+  }
+
+  void free_next(const std::shared_ptr<Freeing>& freeing) {
+    const ShardId shard = freeing->unasked.back();
+    freeing->unasked.pop_back();
+    run_fanout({shard}, Free{0, freeing->segment}, kNever, [this, freeing](const Report&) {
+      if (--freeing->unanswered == 0) return freeing->done();
+      if (!freeing->unasked.empty()) free_next(freeing);
+    });
+  }
+};
+
+Cache::Cache(const Settings& settings, const Clock& clock, Memory& memory, const CacheOptions& options)
+    : parts_(new Parts{settings, options, clock, memory}) {
+  KS_CHECK(options.quiet > Duration::zero() && options.prompt_sweep > 0);
+}
+
+Cache::~Cache() = default;
+
+void Cache::begin(const Origin& self, ShardPort& port) { parts_->outbox.begin(self, port); }
+
+void Cache::end() {
+  std::vector<Departure> held;
+  for (const ExtentId& extent : parts_->holdings.extents()) {
+    Holding& holding = *parts_->holdings.find(extent);
+    const bool at_risk = parts_->holdings.at_risk().contains(extent);
+    parts_->fetcher.forget_faults(holding);
+    parts_->holdings.answer(holding, holding.asked());
+    Departure departure = parts_->saver.salvage(holding);
+    parts_->holdings.tidy(holding);
+    if (at_risk) held.push_back(std::move(departure));
+  }
+  parts_->holdings.detach_all();
+  parts_->outbox.end(held);
+  parts_->fanouts.clear();
+  parts_->executor.clear();
+  parts_->courier.clear();
+}
+
+void Cache::attach(const SegmentInfo& segment) { parts_->holdings.attach(segment); }
+
+void Cache::detach(SegmentId segment) {
+  for (const ExtentId& extent : parts_->holdings.extents(segment)) {
+    Holding& holding = *parts_->holdings.find(extent);
+    parts_->fetcher.forget_faults(holding);
+    if (holding.held.any()) parts_->saver.flush(holding);
+  }
+  parts_->fetcher.forget_segment(segment);
+  parts_->holdings.detach(segment);
+}
+
+void Cache::fault(Fault fault) {
+  fault.alone = parts_->passing.passes(fault.segment, fault.page);
+  if (!parts_->executor.divert(fault)) parts_->fetcher.fault(fault);
+}
+
+void Cache::exec_remotely(const Fault& fault, Journey journey, Duration worked) {
+  parts_->executor.send(fault, std::move(journey), worked);
+}
+
+void Cache::forget_thread(uint32_t thread) {
+  parts_->fetcher.forget_thread(thread);
+  parts_->holds.forget(thread);
+}
+
+std::optional<Access> Cache::right(SegmentId segment, PageIndex page) const {
+  const Holding* holding = parts_->holdings.find(ExtentId::of(segment, page));
+  if (holding == nullptr || !holding->held.has(place_of(page))) return std::nullopt;
+  return holding->writable.has(place_of(page)) ? Access::Write : Access::Read;
+}
+
+void Cache::zero(SegmentId segment, PageRange range, std::function<void()> done) {
+  parts_->run_fanout(shards_of(parts_->settings, segment, range), Clear{0, segment, range}, kNever,
+                     [done = std::move(done)](const Report&) { done(); });
+}
+
+void Cache::release(uint32_t thread) {
+  parts_->fetcher.release(thread);
+  parts_->passing.on_release();
+  parts_->executor.on_release(thread);
+}
+
+bool Cache::has_unsaved_writes() const {
+  return !parts_->holdings.at_risk().empty() || !parts_->outbox.all_saved();
+}
+
+void Cache::save_writes(std::function<void()> done) {
+  parts_->fetcher.save_writes();
+  parts_->outbox.when_saved(std::move(done));
+}
+
+void Cache::free_segment(const SegmentInfo& segment, std::function<void()> done) {
+  // Only a page with a neighbour is ever lodged.
+  const uint64_t pages = page_count(segment);
+  const PageRange reach{0, pages < 2 ? pages : std::max<uint64_t>(pages, (kHosts + 1) * kExtentPages)};
+  std::vector<ShardId> shards = shards_of(parts_->settings, segment.id, reach);
+  const size_t count = shards.size();
+  if (count == 0) return parts_->run_fanout({}, Free{}, kNever, [done](const Report&) { done(); });
+  const auto freeing =
+      std::make_shared<Freeing>(Freeing{segment.id, std::move(shards), count, std::move(done)});
+  for (size_t i = 0; i < std::min(count, kFreesInFlight); ++i) parts_->free_next(freeing);
+}
+
+void Cache::count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done) {
+  std::map<ShardId, Count> counts;
+  std::vector<ShardId> shards;
+  for (const SegmentInfo& segment : segments) {
+    for (ShardId shard : shards_of(parts_->settings, segment.id, {0, page_count(segment)})) {
+      if (!counts.contains(shard)) shards.push_back(shard);
+      counts[shard].segments.push_back(segment.id);
+    }
+  }
+  const Token token = parts_->fanouts.start(
+      shards, kNever, [done = std::move(done)](const Report& report) { done(report.resident_pages); });
+  for (auto& [shard, count] : counts) {
+    count.token = token;
+    parts_->outbox.send(shard, std::move(count));
+  }
+}
+
+void Cache::inspect(Duration patience, std::function<void(Report)> done) {
+  parts_->run_fanout(shards_of(parts_->settings, 0, {0, UINT64_MAX}), Inspect{},
+                     parts_->clock.now() + patience, std::move(done));
+}
+
+void Cache::on_deaths_committed() { parts_->outbox.on_deaths_committed(); }
+
+void Cache::on_notice(ShardId shard, const Bytes& bytes) {
+  const std::optional<Notice> notice = decode_notice(bytes);
+  KS_CHECK(notice.has_value());
+  Parts& parts = *parts_;
+  std::visit(Overloaded{
+                 [&](const Grant& grant) { parts.on_grant(grant); },
+                 [&](const Refusal& refusal) { parts.on_refusal(refusal); },
+                 [&](const Recall& recall) {
+                   Holding* holding = parts.holdings.find(recall.extent);
+                   if (holding == nullptr) return;
+                   parts.passing.on_recall(*holding, recall);
+                   parts.saver.on_recall(*holding, recall);
+                 },
+                 [&](const RemoteExecResult& result) { parts.executor.on_result(result); },
+                 [&](const Redirect& redirect) { parts.executor.on_redirect(redirect); },
+                 [&](const Evict& evict) { parts.courier.on_summons(evict); },
+                 [&](const Homecoming& homecoming) { parts.courier.on_evicted(homecoming); },
+                 [&](const Saved&) { parts.outbox.on_saved(shard); },
+                 [&](const Done& done) { parts.fanouts.on_answer(shard, done.token, done.more, {}); },
+                 [&](const Findings& found) { parts.fanouts.on_answer(shard, found.token, 0, found.report); },
+             },
+             *notice);
+  parts.fetcher.feed_scans();
+}
+
+// Copies go too: nothing would tell this node when they went stale.
+void Cache::on_shard_lost(ShardId shard) {
+  for (const ExtentId& extent : parts_->holdings.extents()) {
+    Holding& holding = *parts_->holdings.find(extent);
+    if (holding.shard != shard) continue;
+    parts_->fetcher.retry_faults(holding, PageSet::all());
+    parts_->holdings.answer(holding, holding.asked());
+    parts_->saver.abandon(holding);
+    parts_->holdings.tidy(holding);
+  }
+  parts_->outbox.on_shard_lost(shard);
+  parts_->fanouts.on_shard_lost(shard);
+  parts_->executor.on_shard_lost(shard);
+  parts_->courier.on_shard_lost(shard);
+}
+
+Time Cache::next_deadline() const {
+  if (parts_->outbox.has_finished() || parts_->outbox.has_departures()) return {};
+  return std::min(
+      {parts_->saver.next_deadline(), parts_->fanouts.next_deadline(), parts_->executor.next_deadline()});
+}
+
+void Cache::tick() {
+  parts_->outbox.send_departures();
+  parts_->executor.tick();
+  parts_->saver.tick();
+  while (std::function<void()> done = parts_->outbox.take_finished()) done();
+  while (std::function<void()> done = parts_->fanouts.take_finished(parts_->clock.now())) done();
+}
+
+const CacheStats& Cache::stats() const { return parts_->stats; }
+
+}  // namespace keyspan::pages

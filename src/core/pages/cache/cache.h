@@ -1,0 +1,106 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "model/machine.h"
+#include "pages/memory.h"
+#include "pages/report.h"
+
+namespace keyspan::pages {
+
+struct CacheOptions {
+  uint64_t capacity = uint64_t{8} << 30;  // bytes of pages; past it, clean ones are dropped
+  Duration hold = 200us;                  // a page stays this long after the fault that fetched it
+  Duration quiet = 80ms;                  // a page is saved within twice this of its last change
+  bool pin = true;                        // threads may run at a hot page's shard
+  uint64_t prompt_sweep = 64 << 20;       // sweeps over more than this stretch `quiet` in proportion
+  uint64_t bytes_in_flight = 16 << 20;    // for reading ahead, and again for saving
+};
+
+struct CacheStats {
+  uint64_t faults = 0;
+  uint64_t misses = 0;        // faults that had to wait for a shard
+  uint64_t remote_execs = 0;  // faults that were sent to a pinned page
+  uint64_t pages_fetched = 0;
+  uint64_t pages_saved = 0;
+  uint64_t pages_recalled = 0;
+  uint64_t moves = 0;  // write rights granted one page at a time
+  uint64_t pages_evicted = 0;
+  uint64_t lost_faults = 0;
+  uint64_t resident_pages = 0;  // now
+};
+
+// A node's side of shared memory: turns faults into requests to the page shards, and keeps the rights
+// that they grant. It outlives incarnations, so that an expelled node can hand its written pages back.
+//
+// Any method may call Memory and move next_deadline(). A `done` runs only from tick(), and may call the
+// cache; end() discards those that have not run.
+class Cache final : public ShardClient {
+ public:
+  Cache(const Settings& settings, const Clock& clock, Memory& memory, const CacheOptions& options = {});
+  ~Cache() override;
+
+  void begin(const Origin& self, ShardPort& port);
+
+  // The incarnation's programs can no longer act. Detaches every segment and forgets waiting faults.
+  void end();
+
+  // The node's first attachment of a segment, and its last detachment. After detach the cache forgets the
+  // segment's waiting faults, saves its pages and calls Memory::forget, unless it is attached again first.
+  void attach(const SegmentInfo& segment);
+  void detach(SegmentId segment);
+
+  // Answered by Memory::resume, fail or begin_remote_exec, perhaps before it returns. The segment is
+  // attached.
+  void fault(Fault fault);
+
+  // Follows Memory::begin_remote_exec, and is answered by Memory::end_remote_exec. Until then the thread must
+  // not run, and its process must not be seen to end. If the thread has not slept since its last remote
+  // execution, `worked` is the processor time that it has used.
+  void exec_remotely(const Fault& fault, Journey journey, Duration worked = Duration::max());
+
+  // The thread has ended. Optional: it frees what the cache remembers of its faults.
+  void forget_thread(uint32_t thread);
+
+  // What a fault on the page would be given at once.
+  std::optional<Access> right(SegmentId segment, PageIndex page) const;
+
+  // Makes pages of an attached segment read as zeros on every node, lost ones included.
+  void zero(SegmentId segment, PageRange range, std::function<void()> done);
+
+  // The thread is making a call that tells others of its work. That ends its sweeps.
+  void release(uint32_t thread);
+
+  // Whether a crash of this node could lose a page. Constant time.
+  bool has_unsaved_writes() const;
+
+  // Saves everything written so far and gives back the write rights. Waits for Memory::deaths_committed.
+  void save_writes(std::function<void()> done);
+
+  // Frees a destroyed segment's pages everywhere. Safe to repeat.
+  void free_segment(const SegmentInfo& segment, std::function<void()> done);
+
+  // Counts the pages that any node has been given, and that have not been zeroed since.
+  void count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done);
+
+  // Asks every page shard, and waits at most `patience` for them.
+  void inspect(Duration patience, std::function<void(Report)> done);
+
+  void on_deaths_committed();
+  void on_notice(ShardId shard, const Bytes& notice) override;
+  void on_shard_lost(ShardId shard) override;
+
+  // Call tick() once this time has come. It may be in the past.
+  Time next_deadline() const;
+  void tick();
+
+  const CacheStats& stats() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace keyspan::pages

@@ -1,0 +1,154 @@
+#include "pages/cache/outbox.h"
+
+#include "base/check.h"
+#include "base/probe.h"
+
+namespace keyspan::pages {
+
+void Outbox::begin(const Origin& self, ShardPort& port) {
+  KS_CHECK(port_ == nullptr);
+  port_ = &port;
+  incarnation_ = self.incarnation;
+  for (const auto& [shard, session] : sessions_) {
+    for (const auto& [handed, work] : session.hand_backs) queue(shard, {handed, false, work});
+  }
+}
+
+void Outbox::end(const std::vector<Departure>& held) {
+  while (!departing_.empty()) discard_departures(departing_.begin()->first);
+  std::map<ExtentId, Salvaged> extents;
+  auto add = [&](const Return& returned) {
+    HandBack& handed = extents[returned.extent].handed;
+    handed.changed |= returned.changed;
+    handed.data.replace(returned.changed, returned.data);
+  };
+  for (auto& [shard, session] : sessions_) {
+    for (const Unsaved& unsaved : session.unsaved) add(unsaved.returned);
+    session.unsaved.clear();
+  }
+  for (const auto& [returned, work] : held) {
+    add(returned);
+    extents[returned.extent].work = work;
+  }
+  for (auto& [extent, salvaged] : extents) {
+    HandBack& handed = salvaged.handed;
+    Session& session = sessions_[shard_of(settings_, extent)];
+    handed.extent = extent;
+    handed.incarnation = incarnation_;
+    handed.last_grant = session.last_grant;
+    session.hand_backs.push_back(std::move(salvaged));
+  }
+  for (auto& [shard, session] : sessions_) session.last_grant = 0;
+  port_ = nullptr;
+  awaiting_deaths_ = false;
+  first_wave_.clear();
+  second_wave_.clear();
+  unsaved_bytes_ = 0;
+  open_.clear();
+  waiters_.clear();
+}
+
+void Outbox::send(ShardId shard, const Command& command) { queue(shard, {command}); }
+
+void Outbox::queue(ShardId shard, Queued queued) {
+  KS_CHECK(port_ != nullptr);
+  if (queued.ready() && !departing_.contains(shard)) return dispatch(shard, std::move(queued));
+  if (queued.work == nullptr) KS_PROBE("pages: a command waits behind a departure");
+  departing_[shard].push_back(std::move(queued));
+}
+
+bool Outbox::has_departures() const {
+  return std::ranges::any_of(departing_, [](const auto& entry) { return entry.second.front().ready(); });
+}
+
+void Outbox::send_departures() {
+  for (auto next = departing_.begin(); next != departing_.end();) {
+    auto& [shard, line] = *next;
+    for (; !line.empty() && line.front().ready(); line.pop_front()) dispatch(shard, std::move(line.front()));
+    next = line.empty() ? departing_.erase(next) : std::next(next);
+  }
+}
+
+void Outbox::discard_departures(ShardId shard) {
+  const auto line = departing_.extract(shard);
+  if (!line) return;
+  for (const Queued& queued : line.mapped()) {
+    if (queued.work != nullptr && !std::holds_alternative<HandBack>(queued.command)) queued.work->finish();
+  }
+}
+
+void Outbox::dispatch(ShardId shard, Queued queued) {
+  Command& command = queued.command;
+  if (auto* returned = std::get_if<Return>(&command)) returned->data = returned->data.without_zeros();
+  if (queued.after_deaths) wait_for_deaths(shard);
+  for (Queues* wave : {&second_wave_, &first_wave_}) {
+    auto queue = wave->find(shard);
+    if (queue != wave->end()) return queue->second.push_back(encode_command(command));
+  }
+  port_->submit(shard, encode_command(command));
+}
+
+void Outbox::wait_for_deaths(ShardId shard) {
+  if (!awaiting_deaths_ && memory_.deaths_committed()) return;
+  KS_PROBE("pages: written page waits for a death");
+  (std::exchange(awaiting_deaths_, true) ? second_wave_ : first_wave_).try_emplace(shard);
+}
+
+void Outbox::send_after_deaths(ShardId shard, const Command& command) { queue(shard, {command, true}); }
+
+void Outbox::give_back(ShardId shard, Departure departure, Ticket ticket) {
+  Return& returned = departure.returned;
+  queue(shard, {returned, returned.changed.any(), std::move(departure.work)});
+  if (returned.rights.none()) return;
+  open_.insert(ticket);
+  unsaved_bytes_ += returned.data.bytes.size();
+  sessions_[shard].unsaved.push_back({std::move(returned), ticket});
+}
+
+bool Outbox::has_finished() const {
+  return !waiters_.empty() && (open_.empty() || *open_.begin() > waiters_.begin()->first);
+}
+
+std::function<void()> Outbox::take_finished() {
+  return has_finished() ? std::move(waiters_.extract(waiters_.begin()).mapped()) : nullptr;
+}
+
+void Outbox::on_saved(ShardId shard) {
+  Session& session = sessions_[shard];
+  if (session.hand_backs.empty()) {
+    confirm_oldest(session);
+  } else {
+    session.hand_backs.pop_front();
+  }
+}
+
+void Outbox::confirm_oldest(Session& session) {
+  KS_CHECK(!session.unsaved.empty());
+  close_ticket(session.unsaved.front().ticket);
+  unsaved_bytes_ -= session.unsaved.front().returned.data.bytes.size();
+  session.unsaved.pop_front();
+}
+
+// Two waves get every page out even if processes end so often that some death is always uncommitted.
+void Outbox::on_deaths_committed() {
+  submit(std::exchange(first_wave_, std::exchange(second_wave_, {})));
+  awaiting_deaths_ = !first_wave_.empty() && !memory_.deaths_committed();
+  if (!awaiting_deaths_) submit(std::exchange(first_wave_, {}));
+}
+
+void Outbox::submit(Queues queues) {
+  for (auto& [shard, commands] : queues) {
+    for (Bytes& command : commands) port_->submit(shard, std::move(command));
+  }
+}
+
+void Outbox::on_shard_lost(ShardId shard) {
+  discard_departures(shard);
+  first_wave_.erase(shard);
+  second_wave_.erase(shard);
+  Session& session = sessions_[shard];
+  while (!session.unsaved.empty()) confirm_oldest(session);
+  sessions_.erase(shard);
+}
+
+}  // namespace keyspan::pages

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <deque>
+#include <functional>
+#include <list>
+#include <map>
+#include <vector>
+
+#include "model/machine.h"
+#include "pages/cache/holdings.h"
+
+namespace keyspan::pages {
+
+// A cache's way out to the shards. It holds a Return back until Memory has made it true, and written pages
+// until known deaths are committed. It keeps them until they are saved, if need be into the next incarnation.
+class Outbox {
+ public:
+  // Orders unsaved work: one who waits for saving waits for the tickets issued up to then.
+  using Ticket = uint64_t;
+
+  Outbox(const Settings& settings, Memory& memory) : settings_(settings), memory_(memory) {}
+
+  // Sends what earlier incarnations have left to hand back.
+  void begin(const Origin& self, ShardPort& port);
+
+  // `held` covers each extent that the incarnation was writing or had asked to write.
+  void end(const std::vector<Departure>& held);
+
+  void send(ShardId shard, const Command& command);
+  bool can_relieve(ShardId other, ShardId busy) const { return port_->can_relieve(other, busy); }
+
+  // For a command that shows others a write.
+  void send_after_deaths(ShardId shard, const Command& command);
+
+  // The pages stay unsaved under `ticket` until the shard confirms them.
+  void give_back(ShardId shard, Departure departure, Ticket ticket);
+
+  // Sends what has been waiting for Memory's work in the background, if that is done.
+  bool has_departures() const;
+  void send_departures();
+
+  Ticket present_ticket() const { return ticket_; }
+  Ticket open_ticket() { return *open_.insert(ticket_); }
+  void close_ticket(Ticket ticket) { open_.erase(open_.find(ticket)); }
+
+  // take_finished() gives `done` back once every ticket that is open now has been closed.
+  void when_saved(std::function<void()> done) { waiters_.emplace(ticket_++, std::move(done)); }
+  bool has_finished() const;
+  std::function<void()> take_finished();
+
+  bool all_saved() const { return open_.empty(); }
+  uint64_t unsaved_bytes() const { return unsaved_bytes_; }
+
+  void on_write_grant(ShardId shard, GrantNumber number) { sessions_[shard].last_grant = number; }
+  void on_saved(ShardId shard);
+  void on_deaths_committed();
+  void on_shard_lost(ShardId shard);
+
+ private:
+  struct Unsaved {
+    Return returned;
+    Ticket ticket = 0;
+  };
+
+  struct Salvaged {
+    HandBack handed;
+    std::shared_ptr<Background> work;  // that fills its data
+  };
+
+  struct Session {
+    GrantNumber last_grant = 0;
+    std::list<Salvaged> hand_backs;  // sent first, and so confirmed first
+    std::list<Unsaved> unsaved;
+  };
+
+  // A shard's commands stay in order, so all wait behind a departure.
+  struct Queued {
+    Command command;
+    bool after_deaths = false;
+    std::shared_ptr<Background> work;
+
+    bool ready() const { return work == nullptr || work->done(); }
+  };
+
+  using Queues = absl::btree_map<ShardId, std::vector<Bytes>>;
+
+  void queue(ShardId shard, Queued queued);
+  void dispatch(ShardId shard, Queued queued);
+  void discard_departures(ShardId shard);
+  void wait_for_deaths(ShardId shard);
+  void submit(Queues queues);
+  void confirm_oldest(Session& session);
+
+  const Settings& settings_;
+  Memory& memory_;
+  ShardPort* port_ = nullptr;
+  Incarnation incarnation_ = kNoIncarnation;
+  std::map<ShardId, Session> sessions_;
+  std::map<ShardId, std::deque<Queued>> departing_;
+  bool awaiting_deaths_ = false;
+  Queues first_wave_;   // goes once the deaths now awaited are committed
+  Queues second_wave_;  // may have seen later deaths, so Memory must be asked again
+  uint64_t unsaved_bytes_ = 0;
+  Ticket ticket_ = 0;
+  absl::btree_multiset<Ticket> open_;
+  std::map<Ticket, std::function<void()>> waiters_;
+};
+
+}  // namespace keyspan::pages

@@ -1,0 +1,247 @@
+#include "pages/cache/saver.h"
+
+#include "base/probe.h"
+
+namespace keyspan::pages {
+namespace {
+
+// Each kind of work stops after about this much in one tick, so that faults and calls get their turn.
+constexpr uint64_t kPagesPerTick = 2 * uint64_t{kExtentPages};
+
+// An extent is being swept if it is written again this soon after it was saved, with no release between.
+constexpr Duration kLongestSweep = 10s;
+constexpr Duration kEvictionRetry = 10ms;
+
+}  // namespace
+
+Saver::Saver(const CacheOptions& options, const Clock& clock, Memory& memory, Holdings& holdings,
+             Holds& holds, Outbox& outbox, CacheStats& stats)
+    : options_(options),
+      clock_(clock),
+      holdings_(holdings),
+      holds_(holds),
+      outbox_(outbox),
+      stats_(stats),
+      quiet_(options, memory) {}
+
+void Saver::on_answer(const Holding& holding, const PageSet& pages) {
+  const Time now = clock_.now();
+  const bool swept = holding.saved_at > std::max(last_release_, now - kLongestSweep);
+  if (holding.writable.any()) quiet_.watch(holding.id, swept, now);
+  if (holding.held.any() && holdings_.attached(holding.id.segment) == nullptr) flush(holding);
+  if (auto write_back = write_backs_.find(holding.id); write_back != write_backs_.end()) {
+    flush(holding, write_back->second.withdrawn & pages);
+    write_back->second.withdrawn -= pages;
+    settle_accounts(holding);
+  }
+}
+
+void Saver::on_recall(Holding& holding, const Recall& recall) {
+  const PageSet save = recall.save & holding.writable;
+  const PageSet drop = recall.drop & holding.held;
+  if (save != recall.save || drop != recall.drop) KS_PROBE("pages: recall crossed a return");
+  if ((save | drop).none()) return;
+  stats_.pages_recalled += (save | drop).count();
+  const Time now = clock_.now();
+  PendingRecall& pending_recall =
+      pending_recalls_.try_emplace(holding.id, PendingRecall{.since = now}).first->second;
+  pending_recall.save |= save;
+  // One wrong guess to write has been found out, so the rest go back too, before each is recalled in turn.
+  const PageSet unused = holding.writable - holding.open;
+  if (((save | drop) & unused).any()) pending_recall.save |= unused;
+  pending_recall.drop |= drop;
+  pay(holding, now);
+}
+
+void Saver::pay(Holding& holding, Time now) {
+  PendingRecall& pending_recall = pending_recalls_.at(holding.id);
+  Holds::Verdict verdict;
+  if (now < pending_recall.since + options_.hold + Holds::kLongest) {
+    verdict = holds_.against_recall(holding.id, pending_recall.save | pending_recall.drop, now);
+  }
+  pending_recalls_due_ = std::min(pending_recalls_due_, verdict.retry);
+  const Busy busy = give_back(holding, pending_recall.save - verdict.kept, pending_recall.drop - verdict.kept,
+                              Leaving::Reason::Recalled);
+  if (busy.pages.any()) pending_recalls_due_ = std::min(pending_recalls_due_, now + busy.retry);
+}
+
+void Saver::flush(const Holding& holding, const PageSet& pages) {
+  const Time now = clock_.now();
+  auto [write_back, added] = write_backs_.try_emplace(holding.id);
+  if (added) write_back->second = {.ticket = outbox_.open_ticket(), .since = now};
+  write_back->second.save |= pages;
+  write_backs_due_ = std::min(write_backs_due_, now);
+}
+
+void Saver::flush_all(absl::FunctionRef<PageSet(const ExtentId&)> expected) {
+  last_release_ = clock_.now();
+  for (const ExtentId& extent : holdings_.at_risk()) {
+    const Holding& holding = *holdings_.find(extent);
+    const PageSet spared = expected(extent) - holding.open;
+    if ((spared & (holding.writable | holding.asked_to_write)).any())
+      KS_PROBE("pages: a sweep goes on through another thread's release");
+    flush(holding, holding.writable - spared);
+    PageSet& withdrawn = write_backs_.at(extent).withdrawn;
+    PageSet guesses = holding.asked_to_write - withdrawn - spared;
+    for (const Fault& fault : holding.faults) {
+      if (fault.access == Access::Write) guesses -= PageSet::of(place_of(fault.page));  // a reader asks again
+    }
+    if (guesses.any()) outbox_.send(holding.shard, Withdraw{extent, guesses});
+    withdrawn |= guesses;
+    settle_accounts(holding);
+  }
+}
+
+void Saver::pass_on(const Holding& holding, const PageSet& pages) {
+  const PageSet writable = pages & holding.writable;
+  if (writable.none()) return;
+  flush(holding, writable);
+  write_backs_.at(holding.id).drop |= writable;
+}
+
+void Saver::drop_copies(Holding& holding, const PageSet& pages) {
+  const PageSet copies = pages - holding.writable - holding.asked();
+  give_back(holding, {}, copies - holds_.against_saving(holding.id, copies, clock_.now()).kept);
+}
+
+void Saver::write_behind(const Holding& holding) {
+  if (holding.writable.any() && !quiet_.swept(holding.id)) flush(holding);
+}
+
+// Returns the work done, in pages.
+uint64_t Saver::do_write_back(Holding& holding, Time now) {
+  const WriteBack& write_back = write_backs_.at(holding.id);
+  PageSet drop;
+  Holds::Verdict verdict;
+  if (holdings_.attached(holding.id.segment) == nullptr) {
+    drop = holding.held - holding.asked();
+  } else if (now < write_back.since + Holds::kLongest) {
+    verdict = holds_.against_saving(holding.id, write_back.save, now);
+  }
+  write_backs_due_ = std::min(write_backs_due_, verdict.retry);
+  const PageSet save = write_back.save - verdict.kept;
+  drop |= write_back.drop & save;
+  const ExtentId id = holding.id;
+  const bool finished = (verdict.kept | write_back.withdrawn).none();
+  const Busy busy = give_back(holding, save, drop);
+  // The quiet watch comes back to the lasting ones.
+  if (busy.pages != busy.lasting) {
+    write_backs_due_ = std::min(write_backs_due_, now + busy.retry);
+  } else if (finished) {
+    end_write_back(id);
+  }
+  return (save | drop).count();
+}
+
+void Saver::end_write_back(const ExtentId& extent) {
+  if (auto write_back = write_backs_.extract(extent)) outbox_.close_ticket(write_back.mapped().ticket);
+}
+
+Busy Saver::give_back(Holding& holding, const PageSet& save, const PageSet& drop, Leaving::Reason reason) {
+  const Busy busy = holdings_.secure(holding, save, drop, reason);
+  if (busy.pages.any()) KS_PROBE("pages: a page is busy with I/O");
+  Departure departure = holdings_.give_up(holding, save - busy.pages, drop - busy.pages);
+  const Return& returned = departure.returned;
+  auto write_back = write_backs_.find(holding.id);
+  if (write_back != write_backs_.end() && returned.changed.count() > kExtentPages / 2)
+    holding.saved_at = write_back->second.since;
+  if ((returned.rights | returned.dropped).any()) {
+    // Whoever waits for a write-back also waits for its pages when they leave for another reason.
+    outbox_.give_back(
+        holding.shard, std::move(departure),
+        write_back == write_backs_.end() ? outbox_.present_ticket() : write_back->second.ticket);
+  }
+  settle_accounts(holding);
+  holdings_.tidy(holding);
+  return busy;
+}
+
+void Saver::abandon(Holding& holding) {
+  holdings_.secure(holding, {}, holding.held, Leaving::Reason::Final);
+  if (const auto work = holdings_.give_up(holding, {}, holding.held).work) work->finish();
+  settle_accounts(holding);
+}
+
+Departure Saver::salvage(Holding& holding) {
+  Departure departure = holdings_.salvage(holding);
+  settle_accounts(holding);
+  return departure;
+}
+
+// Strikes what the holding no longer has from every list.
+void Saver::settle_accounts(const Holding& holding) {
+  quiet_.gave_up(holding);
+  if (auto pending_recall = pending_recalls_.find(holding.id); pending_recall != pending_recalls_.end()) {
+    pending_recall->second.save &= holding.writable;
+    pending_recall->second.drop &= holding.held;
+    if ((pending_recall->second.save | pending_recall->second.drop).none())
+      pending_recalls_.erase(pending_recall);
+  }
+  if (auto write_back = write_backs_.find(holding.id); write_back != write_backs_.end()) {
+    write_back->second.save &= holding.writable;
+    write_back->second.drop &= holding.writable;
+    write_back->second.withdrawn &= holding.asked_to_write;
+    if ((holding.held | write_back->second.withdrawn).none()) end_write_back(holding.id);
+  }
+}
+
+Time Saver::next_deadline() const {
+  return std::min(
+      {pending_recalls_due_, write_backs_due_, quiet_.next_deadline(), overfull() ? eviction_due_ : kNever});
+}
+
+void Saver::tick() {
+  const Time now = clock_.now();
+  if (now >= pending_recalls_due_) {
+    pending_recalls_due_ = kNever;
+    for (auto next = pending_recalls_.begin(); next != pending_recalls_.end();)
+      pay(*holdings_.find((next++)->first), now);
+  }
+  check_quiet(now);
+  if (now >= write_backs_due_) do_write_backs(now);
+  if (now >= eviction_due_) evict(now);
+}
+
+void Saver::check_quiet(Time now) {
+  // Comparing a page costs a fraction of saving it.
+  for (uint64_t work = 0; work < 4 * kPagesPerTick && quiet_.next_deadline() <= now;) {
+    const Holding& holding = *holdings_.find(quiet_.next_extent());
+    work += holding.open.count() + 1;
+    const PageSet pages = quiet_.check(holding, now);
+    if (pages.any()) flush(holding, pages);
+  }
+}
+
+void Saver::do_write_backs(Time now) {
+  write_backs_due_ = kNever;
+  uint64_t work = 0;
+  for (size_t left = write_backs_.size(); left > 0; --left) {
+    if (work >= kPagesPerTick) {
+      write_backs_due_ = now;
+      return;
+    }
+    auto write_back = write_backs_.upper_bound(last_write_back_);
+    last_write_back_ = (write_back == write_backs_.end() ? write_backs_.begin() : write_back)->first;
+    work += do_write_back(*holdings_.find(last_write_back_), now);
+  }
+}
+
+void Saver::evict(Time now) {
+  for (uint64_t work = 0; work < 4 * kPagesPerTick && overfull();) {
+    Holding& holding = holdings_.oldest();
+    holdings_.touch(holding);
+    PageSet drop = holding.held - holding.writable - holding.asked();
+    drop -= holds_.against_recall(holding.id, drop, now).kept;
+    work += drop.count() + 1;
+    drop -= give_back(holding, {}, drop).pages;
+    stats_.pages_evicted += drop.count();
+    fruitless_evictions_ = drop.any() ? 0 : fruitless_evictions_ + 1;
+    if (fruitless_evictions_ >= holdings_.size()) {
+      fruitless_evictions_ = 0;
+      eviction_due_ = now + kEvictionRetry;
+      return;
+    }
+  }
+}
+
+}  // namespace keyspan::pages

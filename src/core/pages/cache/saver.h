@@ -1,0 +1,99 @@
+#pragma once
+
+#include <map>
+
+#include "pages/cache/holdings.h"
+#include "pages/cache/outbox.h"
+#include "pages/cache/quiet.h"
+#include "pages/policy/holds.h"
+
+namespace keyspan::pages {
+
+// The half of a cache that gives pages back: when they are recalled, have gone quiet, must be saved for
+// a release, belong to a detached segment, or do not fit. A method that is given a holding may destroy it.
+class Saver {
+ public:
+  Saver(const CacheOptions& options, const Clock& clock, Memory& memory, Holdings& holdings, Holds& holds,
+        Outbox& outbox, CacheStats& stats);
+
+  // A request for the holding has been answered.
+  void on_answer(const Holding& holding, const PageSet& pages);
+  void on_recall(Holding& holding, const Recall& recall);
+
+  // Queues the holding's write rights to be given back, and its copies too if its segment is detached.
+  void flush(const Holding& holding) { flush(holding, holding.writable); }
+
+  // Flushes every write right, and takes back the guesses to write that are still on their way. Leaves out
+  // the `expected` pages of each extent, if no process can have written them yet.
+  void flush_all(absl::FunctionRef<PageSet(const ExtentId&)> expected);
+
+  // Flushes those of the pages that are writable, and keeps no copy of them.
+  void pass_on(const Holding& holding, const PageSet& pages);
+
+  // Drops those of the pages that are only copies, unless a thread has yet to use them.
+  void drop_copies(Holding& holding, const PageSet& pages);
+
+  // A long scan has finished writing the extent. It is saved now, unless it is being swept.
+  void write_behind(const Holding& holding);
+
+  // Whether every page is writable again, soon after it was saved and with no release between.
+  bool is_swept(const Holding& holding) const {
+    return holding.writable == PageSet::all() && quiet_.swept(holding.id);
+  }
+
+  // Gives up everything of a holding whose shard is lost.
+  void abandon(Holding& holding);
+
+  // See Holdings::salvage. The shard is not told.
+  Departure salvage(Holding& holding);
+
+  Time next_deadline() const;
+  void tick();
+
+ private:
+  // What a shard is waiting for.
+  struct PendingRecall {
+    PageSet save;
+    PageSet drop;
+    Time since;
+  };
+
+  // What this node has decided to give back.
+  struct WriteBack {
+    PageSet save;
+    PageSet drop;       // those of `save` of which no copy is to be kept
+    PageSet withdrawn;  // to be saved as well, if they are granted
+    Outbox::Ticket ticket = 0;
+    Time since;
+  };
+
+  void flush(const Holding& holding, const PageSet& pages);
+  void pay(Holding& holding, Time now);
+  uint64_t do_write_back(Holding& holding, Time now);
+  void end_write_back(const ExtentId& extent);
+  void check_quiet(Time now);
+  void do_write_backs(Time now);
+  void evict(Time now);
+  bool overfull() const { return stats_.resident_pages > options_.capacity / kPageSize; }
+  Busy give_back(Holding& holding, const PageSet& save, const PageSet& drop,
+                 Leaving::Reason reason = Leaving::Reason::Chosen);
+  void settle_accounts(const Holding& holding);
+
+  const CacheOptions& options_;
+  const Clock& clock_;
+  Holdings& holdings_;
+  Holds& holds_;
+  Outbox& outbox_;
+  CacheStats& stats_;
+  QuietWatch quiet_;
+  std::map<ExtentId, PendingRecall> pending_recalls_;
+  std::map<ExtentId, WriteBack> write_backs_;
+  ExtentId last_write_back_;  // write-backs are done round robin
+  Time pending_recalls_due_ = kNever;
+  Time write_backs_due_ = kNever;
+  Time eviction_due_;
+  Time last_release_ = Time::min();
+  size_t fruitless_evictions_ = 0;
+};
+
+}  // namespace keyspan::pages

@@ -1,0 +1,251 @@
+#include "pages/directory/directory.h"
+
+#include <map>
+#include <set>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "base/probe.h"
+#include "pages/directory/extent_record.h"
+#include "pages/directory/guests.h"
+#include "pages/policy/heat.h"
+
+namespace keyspan::pages {
+namespace {
+
+class Directory final : public Machine {
+ public:
+  explicit Directory(const Birth& birth) { state_.lost_at = birth.lost_at; }
+
+  void apply(const Origin& from, const Bytes& bytes, Step& step) override {
+    if (is_retired(from)) return;
+    std::optional<Command> command = decode_command(bytes);
+    if (command) std::visit([&](auto& known) { run(from, std::move(known), step); }, *command);
+  }
+
+  void set_standing(const Origin& origin, Standing standing, Step& step) override {
+    state_.suspects.erase(origin);
+    if (standing == Standing::Expelled) expel(origin, step);
+    if (standing == Standing::Suspected) suspect(origin, step);
+  }
+
+  Bytes snapshot() const override { return encode(state_); }
+
+  void restore(const Bytes& snapshot) override {
+    std::optional<State> state = decode<State>(snapshot);
+    KS_CHECK(state.has_value());
+    state_ = std::move(*state);
+  }
+
+ private:
+  using Extents = std::map<ExtentId, ExtentRecord>;
+
+  struct State {
+    MapVersion lost_at = 0;
+    GrantNumber last_grant = 0;
+    Extents extents;  // an untouched extent has no record
+    Heat heat;
+    std::map<NodeId, Incarnation> retired;  // each node's last incarnation to have handed pages back
+    std::set<Origin> suspects;
+    Guests guests;
+
+    KS_FIELDS(lost_at, last_grant, extents, heat, retired, suspects, guests)
+  };
+
+  bool is_retired(const Origin& origin) const {
+    auto found = state_.retired.find(origin.node);
+    return found != state_.retired.end() && origin.incarnation <= found->second;
+  }
+
+  ExtentRecord::StepContext context_of(const ExtentId& extent, Step& step) {
+    return {extent, step, state_.last_grant, state_.heat};
+  }
+
+  // Ends a change to a record, and returns the one after it.
+  Extents::iterator advance(Extents::iterator extent, Step& step) {
+    extent->second.advance(context_of(extent->first, step));
+    return extent->second.blank() ? state_.extents.erase(extent) : std::next(extent);
+  }
+
+  void expel(const Origin& origin, Step& step) {
+    for (auto extent = state_.extents.begin(); extent != state_.extents.end();
+         extent = advance(extent, step)) {
+      extent->second.expel(origin);
+    }
+  }
+
+  // Another shard may hear of an expulsion first, and pass on the node's locks. A store of the old holder
+  // must not land here after that, so remote executions end with the suspicion, which comes seconds earlier.
+  void suspect(const Origin& origin, Step& step) {
+    state_.suspects.insert(origin);
+    for (auto extent = state_.extents.begin(); extent != state_.extents.end();
+         extent = advance(extent, step)) {
+      extent->second.decline_remote_execs(origin, context_of(extent->first, step));
+    }
+  }
+
+  // Pinned here, or lodged from here.
+  PageSet pinned_or_lodged(const ExtentId& id, WallTime now) {
+    const auto extent = state_.extents.find(id);
+    return state_.heat.pinned_pages(id, now) |
+           (extent == state_.extents.end() ? PageSet() : extent->second.lodged());
+  }
+
+  void run(const Origin& from, RemoteExec exec, Step& step) {
+    const ExtentId id = ExtentId::of(exec.segment, exec.page);
+    const unsigned place = place_of(exec.page);
+    if (state_.suspects.contains(from) || (!exec.lodging && !pinned_or_lodged(id, step.wall).has(place))) {
+      KS_PROBE("pages: a remote execution is declined");
+      return step.notify(from, encode_notice(RemoteExecResult{exec.token}));
+    }
+    if (exec.lodging)
+      return step.notify(
+          from, encode_notice(state_.guests.exec(exec, from, state_.lost_at, state_.heat, step.wall)));
+    auto extent = state_.extents.try_emplace(id).first;
+    if (exec.host && state_.heat.should_lodge(exec.segment, exec.page, step.wall))
+      extent->second.lodge(place, *exec.host, context_of(id, step));
+    extent->second.exec(from, std::move(exec), context_of(id, step));
+    advance(extent, step);
+  }
+
+  // As a session's first command, this also lets the shard learn that its sender is suspected before it
+  // executes remotely.
+  void run(const Origin& /*from*/, const Lodge& lodge, Step& step) {
+    state_.guests.lodge(lodge, state_.lost_at, state_.heat, step.wall);
+  }
+
+  void run(const Origin& from, const Evict& evict, Step& step) {
+    step.notify(from, encode_notice(state_.guests.evict(evict, state_.lost_at, state_.heat)));
+  }
+
+  void run(const Origin& /*from*/, const Homecoming& homecoming, Step& step) {
+    auto extent = state_.extents.find(ExtentId::of(homecoming.lodging.segment, homecoming.lodging.page));
+    if (extent == state_.extents.end()) return;
+    extent->second.come_home(homecoming, context_of(extent->first, step));
+    advance(extent, step);
+  }
+
+  void run(const Origin& from, Request request, Step& step) {
+    if (state_.suspects.contains(from)) request.remote_ok = {};
+    const ExtentId& id = request.extent;
+    if (request.born < state_.lost_at) {
+      KS_PROBE("pages: request for a lost shard's pages");
+      step.notify(from, encode_notice(Refusal{id, {}, request.needed | request.guessed}));
+      return;
+    }
+    auto extent = state_.extents.try_emplace(id).first;
+    const PageSet contended = request.needed & extent->second.conflicts(from, request.access);
+    if (contended.any()) {
+      // A page that comes with guesses is part of a run, which is better moved, unless writers queue for it.
+      const unsigned place = contended.next(0);
+      const unsigned weight = (request.guessed.none() ? 1 : 0) + extent->second.writers_waiting_for(place);
+      state_.heat.count_conflict(id.segment, id.first_page() + place, from.node,
+                                 request.remote_ok.has(place) ? weight : 0, step.wall);
+    }
+    if (request.turn) {
+      state_.heat.count_turn(id, request.needed, from, request.access, step.wall);
+    } else {
+      state_.heat.count_moves(id, request.needed - request.remote_ok, step.wall);
+    }
+    const PageSet pinned = pinned_or_lodged(id, step.wall);
+    extent->second.request(from, request, state_.heat.hot_pages(id, step.wall), context_of(id, step));
+    if (pinned.any()) extent->second.turn_away(pinned, context_of(id, step));
+    advance(extent, step);
+  }
+
+  void run(const Origin& from, const Withdraw& withdraw, Step& step) {
+    auto extent = state_.extents.find(withdraw.extent);
+    if (extent == state_.extents.end()) return;
+    extent->second.withdraw(from, withdraw.pages, context_of(withdraw.extent, step));
+    advance(extent, step);
+  }
+
+  void run(const Origin& from, const Forewarn& warning, Step& step) {
+    auto extent = state_.extents.find(warning.extent);
+    if (extent == state_.extents.end()) return;
+    extent->second.forewarn(from, state_.heat.hot_pages(warning.extent, step.wall),
+                            context_of(warning.extent, step));
+  }
+
+  // Saved goes out before any new grant of the same pages, so a node never has two versions in doubt.
+  void run(const Origin& from, const Return& returned, Step& step) {
+    if (returned.rights.any()) step.notify(from, encode_notice(Saved{}));
+    auto extent = state_.extents.find(returned.extent);
+    if (extent == state_.extents.end()) return;
+    extent->second.take_back(from, returned);
+    advance(extent, step);
+  }
+
+  // A successor proves that the earlier incarnation was expelled, even if this shard has yet to be told.
+  void run(const Origin& from, const HandBack& handed, Step& step) {
+    if (handed.incarnation >= from.incarnation) return;
+    step.notify(from, encode_notice(Saved{}));
+    Incarnation& retired = state_.retired[from.node];
+    retired = std::max(retired, handed.incarnation);
+    auto extent = state_.extents.find(handed.extent);
+    if (extent == state_.extents.end()) return;
+    extent->second.expel({handed.incarnation, from.node});
+    extent->second.hand_back(from.node, handed);
+    advance(extent, step);
+  }
+
+  void run(const Origin& from, const Clear& clear, Step& step) {
+    auto extent = state_.extents.lower_bound(ExtentId::of(clear.segment, clear.range.first));
+    auto end = extent;
+    while (end != state_.extents.end() && end->first.segment == clear.segment &&
+           end->first.clip(clear.range).any()) {
+      ++end;
+    }
+    step.notify(from, encode_notice(Done{clear.token, static_cast<uint64_t>(std::distance(extent, end))}));
+    for (; extent != end; extent = advance(extent, step)) {
+      extent->second.clear(from, clear.token, extent->first.clip(clear.range));
+    }
+  }
+
+  // Needs no tombstone: a late Request makes a record that goes away when its sender returns the grant.
+  void run(const Origin& from, const Free& free, Step& step) {
+    auto extent = state_.extents.lower_bound({free.segment, 0});
+    while (extent != state_.extents.end() && extent->first.segment == free.segment) {
+      extent->second.dismiss_waiters(context_of(extent->first, step));
+      extent = state_.extents.erase(extent);
+    }
+    state_.heat.forget(free.segment);
+    state_.guests.forget(free.segment);
+    step.notify(from, encode_notice(Done{free.token}));
+  }
+
+  void run(const Origin& /*from*/, const Unwanted& unwanted, Step& step) {
+    auto extent = state_.extents.find(unwanted.extent);
+    if (extent == state_.extents.end()) return;
+    extent->second.discount_grant();
+    advance(extent, step);
+  }
+
+  void run(const Origin& from, const Count& count, Step& step) {
+    Findings findings{count.token};
+    for (const SegmentId segment : count.segments) {
+      for (auto at = state_.extents.lower_bound({segment, 0});
+           at != state_.extents.end() && at->first.segment == segment; ++at)
+        findings.report.resident_pages += at->second.resident_pages();
+    }
+    step.notify(from, encode_notice(std::move(findings)));
+  }
+
+  void run(const Origin& from, const Inspect& inspect, Step& step) {
+    Report all;
+    for (const auto& [id, record] : state_.extents) record.add_to(all, id);
+    state_.heat.add_to(all, step.wall);
+    all.lost_shards = state_.lost_at != 0 ? 1 : 0;
+    Findings findings{inspect.token};
+    merge(findings.report, all);
+    step.notify(from, encode_notice(std::move(findings)));
+  }
+
+  State state_;
+};
+
+}  // namespace
+
+std::unique_ptr<Machine> make_directory(const Birth& birth) { return std::make_unique<Directory>(birth); }
+
+}  // namespace keyspan::pages

@@ -1,0 +1,400 @@
+#include "pages/directory/extent_record.h"
+
+#include "base/probe.h"
+#include "pages/directory/guests.h"
+
+namespace keyspan::pages {
+namespace {
+
+// Fewer pages than this may have arrived inside a much larger buffer, and are cheap to copy out of it.
+constexpr unsigned kFewPages = 16;
+
+// After this, another remote user is given a page that has not reached its host.
+constexpr Duration kTimeToLodge = 10ms;
+
+PageSet pages_of(const absl::btree_map<Origin, PageSet>& holders, const Origin& origin) {
+  auto found = holders.find(origin);
+  return found == holders.end() ? PageSet() : found->second;
+}
+
+void remove(absl::btree_map<Origin, PageSet>& holders, const Origin& origin, const PageSet& pages) {
+  auto found = holders.find(origin);
+  if (found == holders.end()) return;
+  found->second -= pages;
+  if (found->second.none()) holders.erase(found);
+}
+
+}  // namespace
+
+PageSet ExtentRecord::lent() const {
+  PageSet pages;
+  for (const Loan& loan : loans_) {
+    if (!loan.lost) pages |= loan.pages;
+  }
+  return pages;
+}
+
+// A scan that has run into a writer's pages is taking over that writer's work, and would otherwise recall it
+// one page at a time. Other writers are left alone.
+PageSet ExtentRecord::lent_to_bystanders(const PageSet& needed) const {
+  auto met = std::ranges::find_if(loans_, [&](const Loan& loan) { return (loan.pages & needed).any(); });
+  PageSet pages;
+  for (const Loan& loan : loans_) {
+    if (!loan.lost && (met == loans_.end() || loan.writer != met->writer)) pages |= loan.pages;
+  }
+  return pages;
+}
+
+PageSet ExtentRecord::lost() const {
+  PageSet pages;
+  for (const Loan& loan : loans_) {
+    if (loan.lost) pages |= loan.pages;
+  }
+  return pages;
+}
+
+PageSet ExtentRecord::copies_beside(const Origin& origin) const {
+  PageSet pages;
+  for (const auto& [holder, held] : copies_) {
+    if (holder != origin) pages |= held;
+  }
+  return pages;
+}
+
+PageSet ExtentRecord::conflicts(const Origin& from, Access access) const {
+  PageSet pages = access == Access::Read ? lent() : copies_beside(from);
+  for (const Waiter& waiter : queue_) {
+    if (waiter.purpose == Purpose::Write) pages |= waiter.pages;
+  }
+  return pages;
+}
+
+unsigned ExtentRecord::writers_waiting_for(unsigned place) const {
+  return std::ranges::count_if(queue_, [&](const Waiter& waiter) {
+    return waiter.purpose == Purpose::Write && waiter.pages.has(place);
+  });
+}
+
+void ExtentRecord::request(const Origin& from, const Request& request, const PageSet& hot,
+                           const StepContext& context) {
+  PageSet skipped;
+  if (request.guessed.any()) {
+    PageSet in_use = hot | lodged() | lent_to_bystanders(request.needed);
+    for (const Waiter& waiter : queue_) in_use |= waiter.pages;
+    skipped = (request.guessed & in_use) - request.needed;
+  }
+  if (skipped.any()) context.tell(from, Refusal{context.extent, skipped, {}});
+  const Purpose purpose = request.access == Access::Read ? Purpose::Read : Purpose::Write;
+  queue_.push_back(
+      {from, purpose, (request.needed | request.guessed) - skipped, 0, request.remote_ok, {}, request.turn});
+}
+
+void ExtentRecord::exec(const Origin& from, RemoteExec exec, const StepContext& context) {
+  const unsigned place = place_of(exec.page);
+  if ((lodged() - summoned_).has(place)) {
+    Lodge lodge{*std::ranges::find(lodgings_, exec.page, &Lodging::page)};
+    // A message without the page fits in a datagram, and waits for no connection.
+    if (unsent_.has(place) ||
+        (exec.bounced && std::chrono::abs(context.step.wall - sent_at_) > kTimeToLodge)) {
+      lodge.contents = copy_bytes(contents(place).data(), kPageSize);
+      unsent_ -= PageSet::of(place);
+      sent_at_ = context.step.wall;
+    }
+    return context.tell(from, Redirect{exec.token, std::move(lodge)});
+  }
+  const Purpose purpose = x86::stores(exec.journey.program) ? Purpose::ExecToWrite : Purpose::ExecToRead;
+  queue_.push_back(
+      {.origin = from, .purpose = purpose, .pages = PageSet::of(place), .exec = std::move(exec)});
+}
+
+PageSet ExtentRecord::lodged() const {
+  PageSet pages;
+  for (const Lodging& lodging : lodgings_) pages |= PageSet::of(place_of(lodging.page));
+  return pages;
+}
+
+void ExtentRecord::lodge(unsigned place, ShardId host, const StepContext& context) {
+  PageSet in_use = copies_beside({}) | lost() | lodged();
+  for (const Waiter& waiter : queue_) in_use |= waiter.pages;
+  if (in_use.has(place)) return;
+  const PageIndex page = context.extent.first_page() + place;
+  lodgings_.push_back({context.extent.segment, page, host, ++context.last_grant, context.step.map_version});
+  unsent_ |= PageSet::of(place);
+  context.heat.give_up(context.extent.segment, page);
+}
+
+void ExtentRecord::come_home(const Homecoming& homecoming, const StepContext& context) {
+  const Lodging& lodging = homecoming.lodging;
+  if (std::erase(lodgings_, lodging) == 0) return;
+  KS_PROBE("pages: a lodged page comes home");
+  const PageSet page = PageSet::of(place_of(lodging.page));
+  summoned_ -= page;
+  for (Waiter& waiter : queue_) waiter.sent_for -= page;
+  if (homecoming.lost) return loans_.push_back({.number = lodging.number, .pages = page, .lost = true});
+  if (!homecoming.contents.empty()) store(page, {page, homecoming.contents});
+  context.heat.take_over(lodging.segment, lodging.page, false, context.step.wall);
+}
+
+// Every waiter is sent, so that none waits for another that has died.
+void ExtentRecord::summon(Waiter& waiter, const StepContext& context) {
+  for (const Lodging& lodging : lodgings_) {
+    const PageSet page = PageSet::of(place_of(lodging.page));
+    if (!(waiter.pages - waiter.sent_for).covers(page)) continue;
+    waiter.sent_for |= page;
+    summoned_ |= page;
+    context.tell(waiter.origin, Evict{lodging});
+  }
+}
+
+void ExtentRecord::turn_away(const PageSet& pinned, const StepContext& context) {
+  const PageSet kept = pinned - lost();
+  for (Waiter& waiter : queue_) {
+    const PageSet pages = waiter.pages & waiter.remote_ok & kept;
+    if (pages.any()) context.tell(waiter.origin, Refusal{.extent = context.extent, .pinned = pages});
+    waiter.pages -= pages;
+  }
+}
+
+void ExtentRecord::decline_remote_execs(const Origin& from, const StepContext& context) {
+  for (Waiter& waiter : queue_) {
+    if (waiter.origin != from || !waiter.exec) continue;
+    context.tell(from, RemoteExecResult{waiter.exec->token});
+    waiter.pages = {};
+  }
+}
+
+// A remote user learns of the loss when it asks for the page.
+void ExtentRecord::refuse_as_lost(const Waiter& waiter, const PageSet& pages, const StepContext& context) {
+  context.tell(waiter.origin, waiter.exec ? Notice(RemoteExecResult{waiter.exec->token})
+                                          : Notice(Refusal{context.extent, {}, pages}));
+}
+
+void ExtentRecord::forewarn(const Origin& from, const PageSet& hot, const StepContext& context) {
+  PageSet idle = PageSet::all() - hot - lent();
+  for (const Waiter& waiter : queue_) idle -= waiter.pages;
+  recall({from, Purpose::Write}, idle, context);
+}
+
+void ExtentRecord::withdraw(const Origin& from, const PageSet& pages, const StepContext& context) {
+  PageSet skipped;
+  for (Waiter& waiter : queue_) {
+    if (waiter.origin != from || waiter.purpose != Purpose::Write) continue;
+    skipped |= waiter.pages & pages;
+    waiter.pages -= pages;
+  }
+  if (skipped.any()) context.tell(from, Refusal{context.extent, skipped, {}});
+}
+
+void ExtentRecord::take_back(const Origin& from, const Return& returned) {
+  PageSet owned;
+  for (const Loan& loan : loans_) {
+    if (loan.writer == from) owned |= loan.pages;
+  }
+  store(returned.changed & owned, returned.data);
+  end_loans(returned.rights & owned);
+  const PageSet dropped = returned.dropped - (owned - returned.rights);
+  remove(copies_, from, dropped);
+  remove(asked_to_drop_, from, dropped);
+}
+
+void ExtentRecord::hand_back(NodeId from, const HandBack& handed) {
+  PageSet found;
+  PageSet seen;
+  for (const Loan& loan : loans_) {
+    if (!loan.lost || loan.writer != Origin{handed.incarnation, from}) continue;
+    found |= loan.pages;
+    // What the node offers for a grant that never reached it is from an earlier one, and may be stale.
+    if (loan.number <= handed.last_grant) {
+      seen |= loan.pages;
+    } else if ((loan.pages & handed.changed).any()) {
+      KS_PROBE("pages: handed back under an older grant");
+    }
+  }
+  if (found.any()) KS_PROBE("pages: lost pages handed back");
+  store(seen & handed.changed, handed.data);
+  end_loans(found);
+}
+
+void ExtentRecord::clear(const Origin& from, Token token, const PageSet& pages) {
+  queue_.push_back({from, Purpose::Clear, pages, token});
+}
+
+void ExtentRecord::expel(const Origin& origin) {
+  copies_.erase(origin);
+  asked_to_drop_.erase(origin);
+  std::erase_if(queue_, [&](const Waiter& waiter) { return waiter.origin == origin; });
+  for (Loan& loan : loans_) {
+    if (loan.writer != origin) continue;
+    KS_PROBE("pages: writer expelled");
+    loan.lost = true;
+    asked_to_save_ -= loan.pages;
+  }
+}
+
+void ExtentRecord::dismiss_waiters(const StepContext& context) {
+  for (const Waiter& waiter : queue_) {
+    if (waiter.purpose == Purpose::Clear) {
+      context.tell(waiter.origin, Done{waiter.token});
+    } else {
+      refuse_as_lost(waiter, waiter.pages, context);
+    }
+  }
+  queue_.clear();
+}
+
+void ExtentRecord::advance(const StepContext& context) {
+  // A remote execution takes no time and leaves the page here, so it need not wait for those ahead of it.
+  PageSet wanted_singly;  // by a node that may be keeping other pages until it gets them
+  for (const Waiter& waiter : queue_) {
+    if (!waiter.exec && !waiter.together) wanted_singly |= waiter.pages;
+    if (waiter.exec && (waiter.pages - lost() - obstacles(waiter)).any())
+      serve_remote_execs(PageSet(waiter.pages), context);
+  }
+
+  PageSet claimed;    // by a waiter further ahead
+  PageSet read_turn;  // just given to a reader: the readers behind it share its turn
+  const auto available = [&](const Waiter& waiter) {
+    const PageSet pages = waiter.pages - (waiter.purpose == Purpose::Read ? claimed - read_turn : claimed);
+    return pages.any() ? pages - obstacles(waiter) : pages;
+  };
+  // A thread's turn may be two requests in a row, one to read and one to write.
+  const auto other_half = [&](const Waiter& waiter, ptrdiff_t step) -> const Waiter* {
+    const size_t index = &waiter - queue_.data() + step;
+    const bool is_half =
+        index < queue_.size() && queue_[index].together && queue_[index].origin == waiter.origin;
+    return is_half ? &queue_[index] : nullptr;
+  };
+  const auto is_incomplete = [&](const Waiter& waiter) {
+    const Waiter* before = other_half(waiter, -1);
+    const Waiter* after = other_half(waiter, 1);
+    return available(waiter) != waiter.pages || (before != nullptr && before->pages.any()) ||
+           (after != nullptr && available(*after) != after->pages);
+  };
+  for (Waiter& waiter : queue_) {
+    const PageSet gone = waiter.purpose == Purpose::Clear ? PageSet() : waiter.pages & lost();
+    if (gone.any()) refuse_as_lost(waiter, gone, context);
+    waiter.pages -= gone;
+
+    const bool reads = waiter.purpose == Purpose::Read;
+    const bool waits_on = waiter.together && (waiter.pages & wanted_singly).none() && is_incomplete(waiter);
+    const PageSet ready = waits_on ? PageSet() : available(waiter);
+    if (ready.any() && waiter.exec) {
+      serve_remote_execs(ready, context);
+    } else if (ready.any()) {
+      if ((ready & claimed).any()) KS_PROBE("pages: reader shares an earlier turn");
+      waiter.pages -= ready;
+      serve(waiter, ready, context);
+      if (reads) read_turn |= ready;
+    }
+    claimed |= waiter.pages;
+  }
+  std::erase_if(queue_, [](const Waiter& waiter) { return waiter.pages.none(); });
+
+  claimed = {};
+  for (Waiter& waiter : queue_) {
+    summon(waiter, context);
+    if (!claimed.covers(waiter.pages)) recall(waiter, waiter.pages - claimed, context);
+    claimed |= waiter.pages;
+  }
+}
+
+PageSet ExtentRecord::held_against(const Waiter& waiter) const {
+  if (waiter.purpose == Purpose::ExecToRead) return lent();
+  if (waiter.purpose == Purpose::Clear || waiter.purpose == Purpose::ExecToWrite) return copies_beside({});
+  const PageSet pages = lent() | pages_of(asked_to_drop_, waiter.origin);
+  return waiter.purpose == Purpose::Read ? pages : pages | copies_beside(waiter.origin);
+}
+
+void ExtentRecord::serve(const Waiter& waiter, const PageSet& pages, const StepContext& context) {
+  if (waiter.purpose == Purpose::Clear) {
+    store(pages, {});
+    touched_ -= pages;
+    end_loans(pages);
+    if (waiter.pages.none()) context.tell(waiter.origin, Done{waiter.token});
+    return;
+  }
+  PageSet& held = copies_[waiter.origin];
+  const PageSet fresh = pages - held;
+  held |= pages;
+  touched_ |= pages;
+  ++grants_;
+  Grant grant{context.extent, Access::Read, 0, pages, fresh, saved_.select(fresh)};
+  if (waiter.purpose == Purpose::Write) {
+    grant.access = Access::Write;
+    grant.number = ++context.last_grant;
+    loans_.push_back({waiter.origin, grant.number, pages});
+  }
+  context.tell(waiter.origin, std::move(grant));
+}
+
+std::array<char, kPageSize> ExtentRecord::contents(unsigned place) const {
+  std::array<char, kPageSize> bytes{};
+  if (saved_.pages.has(place)) copy_out(saved_.run(place, place + 1), bytes.data());
+  return bytes;
+}
+
+void ExtentRecord::serve_remote_execs(const PageSet& page, const StepContext& context) {
+  const unsigned place = page.next(0);
+  std::array<char, kPageSize> bytes = contents(place);
+  bool changed = false;
+  for (Waiter& waiter : queue_) {
+    if (!waiter.exec || waiter.pages != page || obstacles(waiter).has(place)) continue;
+    waiter.pages = {};
+    RemoteExecResult result =
+        run_remote_exec(*waiter.exec, waiter.origin, bytes, context.heat, context.step.wall);
+    changed |= result.effect.changed;
+    context.tell(waiter.origin, std::move(result));
+  }
+  if (changed) store(page, {page, copy_bytes(bytes.data(), bytes.size())});
+}
+
+void ExtentRecord::recall(const Waiter& waiter, const PageSet& pages, const StepContext& context) {
+  if (waiter.purpose == Purpose::Read || waiter.purpose == Purpose::ExecToRead) {
+    for (const Loan& loan : loans_) {
+      const PageSet save = (loan.pages & pages) - asked_to_save_;
+      if (save.none()) continue;
+      asked_to_save_ |= save;
+      context.tell(loan.writer, Recall{context.extent, save, {}});
+    }
+    return;
+  }
+  for (const auto& [holder, held] : copies_) {
+    if (holder == waiter.origin && waiter.purpose == Purpose::Write) continue;
+    if ((held & pages).none()) continue;
+    PageSet& asked = asked_to_drop_[holder];
+    const PageSet drop = (held & pages) - asked;
+    asked |= drop;
+    if (drop.any()) context.tell(holder, Recall{context.extent, {}, drop});
+  }
+}
+
+// Saved pages are slices of the messages that brought them. Packing once as many have been replaced as
+// are left keeps dead storage below live storage, at a constant cost per page.
+void ExtentRecord::store(const PageSet& pages, const PageData& data) {
+  if (pages.none()) return;
+  garbage_ = pages.covers(saved_.pages) ? 0 : garbage_ + (pages & saved_.pages).count();
+  saved_.replace(pages, data.pages.count() < kFewPages ? data.packed() : data);
+  if (garbage_ > saved_.pages.count()) {
+    saved_ = saved_.packed();
+    garbage_ = 0;
+  }
+}
+
+void ExtentRecord::end_loans(const PageSet& pages) {
+  for (Loan& loan : loans_) loan.pages -= pages;
+  std::erase_if(loans_, [](const Loan& loan) { return loan.pages.none(); });
+  asked_to_save_ -= pages;
+}
+
+void ExtentRecord::add_to(Report& report, const ExtentId& extent) const {
+  report.saved_pages += saved_.pages.count();
+  for (const Loan& loan : loans_) {
+    if (!loan.lost) continue;
+    report.lost_pages += loan.pages.count();
+    loan.pages.for_each_run([&](unsigned first, unsigned end) {
+      report.lost.push_back({extent.segment, extent.range(first, end), loan.writer});
+    });
+  }
+}
+
+}  // namespace keyspan::pages

@@ -1,0 +1,133 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "model/machine.h"
+#include "pages/policy/heat.h"
+#include "pages/protocol.h"
+
+namespace keyspan::pages {
+
+// A directory's record of one extent: the saved pages, who holds them and who waits for them. Each page
+// has many readers or one writer. Change it, then call advance().
+class ExtentRecord {
+ public:
+  // What one step needs beyond the record.
+  struct StepContext {
+    ExtentId extent;
+    Step& step;
+    GrantNumber& last_grant;
+    Heat& heat;
+
+    void tell(const Origin& to, const Notice& notice) const { step.notify(to, encode_notice(notice)); }
+  };
+
+  // The pages that a request would have to take from another node.
+  PageSet conflicts(const Origin& from, Access access) const;
+
+  unsigned writers_waiting_for(unsigned place) const;
+
+  // No guess is granted in `hot`.
+  void request(const Origin& from, const Request& request, const PageSet& hot, const StepContext& context);
+  void exec(const Origin& from, RemoteExec exec, const StepContext& context);
+
+  // Lends the page to another shard, unless a node holds it or waits for it.
+  void lodge(unsigned place, ShardId host, const StepContext& context);
+  void come_home(const Homecoming& homecoming, const StepContext& context);
+  PageSet lodged() const;
+
+  // Sends the waiters that can execute remotely on these pages to do that.
+  void turn_away(const PageSet& pinned, const StepContext& context);
+  void decline_remote_execs(const Origin& from, const StepContext& context);
+  void forewarn(const Origin& from, const PageSet& hot, const StepContext& context);
+  void withdraw(const Origin& from, const PageSet& pages, const StepContext& context);
+  void take_back(const Origin& from, const Return& returned);
+  void hand_back(NodeId from, const HandBack& handed);
+  void clear(const Origin& from, Token token, const PageSet& pages);
+  void expel(const Origin& origin);
+
+  // Answers every waiter, before the record is freed.
+  void dismiss_waiters(const StepContext& context);
+
+  // Serves the waiters that can be served, and recalls what the first in line for each page needs.
+  void advance(const StepContext& context);
+
+  // Whether the record says no more than a missing one would.
+  bool blank() const {
+    return touched_.none() && saved_.pages.none() && copies_.empty() && loans_.empty() && queue_.empty() &&
+           lodgings_.empty();
+  }
+
+  // Pages that some node has been given since they were last cleared. One of zeros counts, as on Linux.
+  unsigned resident_pages() const { return (touched_ | saved_.pages).count(); }
+  void discount_grant() {
+    if (grants_ > 0) --grants_;
+    if (grants_ == 0) touched_ = {};
+  }
+
+  void add_to(Report& report, const ExtentId& extent) const;
+
+  KS_FIELDS(touched_, grants_, saved_, garbage_, copies_, loans_, queue_, asked_to_save_, asked_to_drop_,
+            lodgings_, summoned_, unsent_, sent_at_)
+
+ private:
+  // Pages out for writing under one grant.
+  struct Loan {
+    Origin writer;
+    GrantNumber number = 0;
+    PageSet pages;
+    bool lost = false;  // the writer was expelled
+
+    KS_FIELDS(writer, number, pages, lost)
+  };
+
+  enum class Purpose : uint8_t { Read, Write, Clear, ExecToRead, ExecToWrite };
+
+  struct Waiter {
+    Origin origin;
+    Purpose purpose = Purpose::Read;
+    PageSet pages;
+    Token token = 0;  // of a Clear
+    PageSet remote_ok;
+    std::optional<RemoteExec> exec;
+    bool together = false;  // its pages are of little use one by one
+    PageSet sent_for;       // lodged pages that it has been told to bring home
+
+    KS_FIELDS(origin, purpose, pages, token, remote_ok, exec, together, sent_for)
+  };
+
+  using Holders = absl::btree_map<Origin, PageSet>;
+
+  PageSet lent() const;
+  PageSet lent_to_bystanders(const PageSet& needed) const;
+  PageSet lost() const;
+  PageSet copies_beside(const Origin& origin) const;
+  PageSet obstacles(const Waiter& waiter) const { return lodged() | held_against(waiter); }
+  PageSet held_against(const Waiter& waiter) const;
+  std::array<char, kPageSize> contents(unsigned place) const;
+  void serve(const Waiter& waiter, const PageSet& pages, const StepContext& context);
+  void serve_remote_execs(const PageSet& page, const StepContext& context);
+  static void refuse_as_lost(const Waiter& waiter, const PageSet& pages, const StepContext& context);
+  void summon(Waiter& waiter, const StepContext& context);
+  void recall(const Waiter& waiter, const PageSet& pages, const StepContext& context);
+  void store(const PageSet& pages, const PageData& data);
+  void end_loans(const PageSet& pages);
+
+  PageSet touched_;
+  uint64_t grants_ = 0;  // but for unwanted ones
+  PageData saved_;
+  uint32_t garbage_ = 0;  // replaced pages that saved_ may still keep alive
+  Holders copies_;        // of readers and writers
+  std::vector<Loan> loans_;
+  std::vector<Waiter> queue_;  // oldest first
+  PageSet asked_to_save_;
+  Holders asked_to_drop_;
+  std::vector<Lodging> lodgings_;
+  PageSet summoned_;  // lodged pages that are on their way home
+  PageSet unsent_;    // lodged pages that no remote user has been given to carry
+  WallTime sent_at_;  // when one last was
+};
+
+}  // namespace keyspan::pages

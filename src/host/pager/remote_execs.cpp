@@ -1,0 +1,126 @@
+#include "pager/remote_execs.h"
+
+#include <elf.h>
+#include <sys/ptrace.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+
+#include "os/ptrace.h"
+#include "x86/saved_vectors.h"
+
+namespace keyspan::pager {
+namespace {
+
+using Saved = user_regs_struct;
+
+constexpr std::array kGeneral = {&Saved::rax, &Saved::rcx, &Saved::rdx, &Saved::rbx, &Saved::rsp, &Saved::rbp,
+                                 &Saved::rsi, &Saved::rdi, &Saved::r8,  &Saved::r9,  &Saved::r10, &Saved::r11,
+                                 &Saved::r12, &Saved::r13, &Saved::r14, &Saved::r15};
+
+constexpr uint64_t k64BitCode = 0x33;
+constexpr uint64_t kSingleStepFlag = 1 << 8;
+constexpr uint64_t kResumeFlag = 1 << 16;  // set by the fault, for the instruction that is now done
+constexpr uint64_t kAlignmentCheckFlag = 1 << 18;
+
+}  // namespace
+
+RemoteExecs::RemoteExecs(Wiring& wiring, std::function<void(uint32_t, bool)> on_end)
+    : wiring_(wiring),
+      on_end_(std::move(on_end)),
+      stops_(wiring.loop, std::bind_front(&RemoteExecs::on_stop, this)) {}
+
+bool RemoteExecs::begin(const pages::Fault& fault, pid_t host_thread, SpaceId space, const Mapping& mapping,
+                        uint64_t address, const FileId& file) {
+  if (execs_.contains(fault.thread)) return false;
+  std::optional<CodeReader::Reading> code = code_.read(space, host_thread, mapping, address);
+  if (!code || !stops_.stop(host_thread)) return false;
+  execs_[fault.thread] = {fault, host_thread, space, address, std::move(*code), file};
+  return true;
+}
+
+void RemoteExecs::on_stop(pid_t host_thread, bool held) {
+  RemoteExec& exec = std::ranges::find(execs_, host_thread, [](const auto& entry) {
+                       return entry.second.host_thread;
+                     })->second;
+  if (!held || ptrace(PTRACE_GETREGS, host_thread, 0, &exec.registers) != 0)
+    return let_go(exec.fault.thread, false);
+  // A signal may have taken the thread elsewhere just before it was stopped.
+  if (static_cast<int64_t>(exec.registers.orig_rax) >= 0 || exec.registers.rip != exec.code.rip) {
+    os::restart_interrupted_call(host_thread);
+    return let_go(exec.fault.thread, false);
+  }
+  // The fault may have named a thread that never made it, or one that has since run a set-user-ID program.
+  if (!maps_page(host_thread, exec.page_address, exec.file, exec.fault.page))
+    return let_go(exec.fault.thread, true);
+  std::optional<pages::Journey> journey = pack(exec);
+  if (!journey) return let_go(exec.fault.thread, true);
+  exec.sent = true;
+  code_.on_stop(exec.space, host_thread);
+  wiring_.cache->exec_remotely(exec.fault, std::move(*journey), exec.code.worked);
+}
+
+std::optional<pages::Journey> RemoteExecs::pack(RemoteExec& exec) {
+  const Saved& saved = exec.registers;
+  if (saved.cs != k64BitCode || (saved.eflags & (kSingleStepFlag | kAlignmentCheckFlag)) != 0)
+    return std::nullopt;
+  const auto& [program, vectors] = *exec.code.translation;
+  x86::Registers registers{.flags = saved.eflags & ~kResumeFlag, .rip = saved.rip};
+  for (size_t i = 0; i < kGeneral.size(); ++i) registers.general[i] = saved.*kGeneral[i];
+  if (!x86::place_in_page(program.front(), registers, exec.page_address)) return std::nullopt;
+
+  if (!vectors.empty()) {
+    exec.vector_area.resize(x86::SavedVectors::size());
+    iovec area{exec.vector_area.data(), exec.vector_area.size()};
+    if (ptrace(PTRACE_GETREGSET, exec.host_thread, NT_X86_XSTATE, &area) != 0) return std::nullopt;
+    for (uint8_t number : vectors)
+      registers.vectors.push_back(x86::SavedVectors(exec.vector_area).get(number));
+  }
+  return pages::Journey{program, std::move(registers), exec.page_address};
+}
+
+// These calls fail only for a thread that has been killed.
+void RemoteExecs::unpack(RemoteExec& exec, const x86::Registers& registers) {
+  Saved& saved = exec.registers;
+  for (size_t i = 0; i < kGeneral.size(); ++i) saved.*kGeneral[i] = registers.general[i];
+  saved.eflags = registers.flags;
+  saved.rip = registers.rip;
+  ptrace(PTRACE_SETREGS, exec.host_thread, 0, &saved);
+
+  const std::vector<uint8_t>& vectors = exec.code.translation->vectors;
+  if (vectors.empty()) return;
+  x86::SavedVectors saved_vectors(exec.vector_area);
+  for (size_t i = 0; i < vectors.size(); ++i) saved_vectors.set(vectors[i], registers.vectors.at(i));
+  iovec area{exec.vector_area.data(), exec.vector_area.size()};
+  ptrace(PTRACE_SETREGSET, exec.host_thread, NT_X86_XSTATE, &area);
+}
+
+void RemoteExecs::finish(const pages::Fault& fault, const std::optional<x86::Registers>& registers) {
+  const auto found = execs_.find(fault.thread);
+  if (found == execs_.end()) return;
+  if (registers) unpack(found->second, *registers);
+  let_go(fault.thread, false);
+}
+
+void RemoteExecs::cancel(uint32_t thread) {
+  const auto found = execs_.find(thread);
+  if (found != execs_.end() && !found->second.sent) let_go(thread, true);
+}
+
+void RemoteExecs::let_go(uint32_t thread, bool needs_page) {
+  stops_.release(execs_.extract(thread).mapped().host_thread);
+  on_end_(thread, needs_page);
+}
+
+void RemoteExecs::sweep() {
+  code_.sweep();
+  if (wiring_.now() >= abandon_at_) stops_.release_dying();
+}
+
+void RemoteExecs::end() {
+  for (const auto& [thread, exec] : std::exchange(execs_, {})) stops_.release(exec.host_thread);
+  code_.end();
+  abandon_at_ = kNever;
+}
+
+}  // namespace keyspan::pager

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <sys/user.h>
+
+#include "pager/code_reader.h"
+#include "pager/thread_stops.h"
+#include "pager/wiring.h"
+
+namespace keyspan::pager {
+
+// Sends faulting threads to pinned pages: stops a thread, has its next instructions run at the page's shard,
+// and lets it go on after them. It runs nothing itself meanwhile, not even a signal handler, so they take
+// effect exactly once.
+class RemoteExecs {
+ public:
+  // `on_end` hears of each thread that is let go. If it `needs_page`, it will fault again and cannot execute
+  // remotely.
+  RemoteExecs(Wiring& wiring, std::function<void(uint32_t thread, bool needs_page)> on_end);
+
+  // False if the thread cannot execute remotely, and then it has not been touched. `address` is the page's.
+  bool begin(const pages::Fault& fault, pid_t host_thread, SpaceId space, const Mapping& mapping,
+             uint64_t address, const FileId& file);
+  void finish(const pages::Fault& fault, const std::optional<x86::Registers>& registers);
+
+  // The thread has faulted again. If it was meant to stop, the kernel is making the access and it will not.
+  void cancel(uint32_t thread);
+
+  // The node's programs are being killed, and their remote executions may never be answered.
+  void abandon() { abandon_at_ = wiring_.now() + kPatience; }
+  CodeReader& code() { return code_; }
+  void sweep();
+  void end();
+
+ private:
+  static constexpr Duration kPatience = 200ms;
+
+  struct RemoteExec {
+    pages::Fault fault;
+    pid_t host_thread = 0;
+    SpaceId space = 0;
+    uint64_t page_address = 0;
+    CodeReader::Reading code;
+    FileId file;
+    bool sent = false;
+    user_regs_struct registers{};
+    std::vector<uint8_t> vector_area;  // only if the code uses vectors
+  };
+
+  void on_stop(pid_t host_thread, bool held);
+  static std::optional<pages::Journey> pack(RemoteExec& exec);
+  static void unpack(RemoteExec& exec, const x86::Registers& registers);
+  void let_go(uint32_t thread, bool needs_page);
+
+  Wiring& wiring_;
+  std::function<void(uint32_t, bool)> on_end_;
+  CodeReader code_;
+  ThreadStops stops_;
+  absl::flat_hash_map<uint32_t, RemoteExec> execs_;  // by Fault::thread
+  Time abandon_at_ = kNever;
+};
+
+}  // namespace keyspan::pager

@@ -1,0 +1,272 @@
+// Uses one contended page in the way that MODE names, until its input ends. It checks what it can, and then
+// prints how many times it added to the page's counter. Usage: memory_remote_exec MODE
+
+#include <emmintrin.h>
+#include <pthread.h>
+#include <sys/epoll.h>
+#include <sys/mman.h>
+#include <sys/ptrace.h>
+#include <sys/shm.h>
+#include <sys/time.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <csetjmp>
+#include <csignal>
+#include <cstring>
+#include <functional>
+#include <iostream>
+#include <map>
+#include <random>
+#include <thread>
+
+namespace {
+
+constexpr key_t kKey = 0x4B56;
+constexpr size_t kPage = 4096;
+
+struct Shared {
+  std::atomic<uint64_t> counter;
+  std::atomic<uint64_t> doomed;  // added to by processes that get killed
+  volatile uint64_t forbidden;
+  uint64_t guarded;
+  __m128i pair;
+  pthread_mutex_t mutex;
+  uint64_t mailbox;
+};
+
+// In the next page, clear of the access that crosses into it.
+struct Neighbour {
+  uint64_t crossed_into;
+  std::atomic<bool> locked;
+  volatile uint64_t first;
+  volatile uint64_t second;
+};
+
+Shared* shared = nullptr;
+std::atomic<uint64_t>* added = nullptr;  // shared with children, but on this machine only
+std::atomic<uint64_t> handled = 0;
+sigjmp_buf recovery;
+
+void require(bool condition, const char* claim) {
+  if (condition) return;
+  std::cerr << "expected that " << claim << '\n';
+  _exit(1);
+}
+
+void add() {
+  ++shared->counter;
+  ++*added;
+}
+
+void nap() {
+  static thread_local std::minstd_rand random(gettid());
+  usleep(300 + random() % 1000);
+}
+
+// Waits for a moment, in a call that any stray wake-up would end with EINTR.
+bool input_is_open(bool may_be_interrupted = false, int milliseconds = 1) {
+  const int poller = epoll_create1(0);
+  epoll_event event{.events = EPOLLIN};
+  epoll_ctl(poller, EPOLL_CTL_ADD, STDIN_FILENO, &event);
+  const int ready = epoll_wait(poller, &event, 1, milliseconds);
+  require(ready >= 0 || may_be_interrupted, "nothing interrupts a call");
+  close(poller);
+  return ready <= 0;
+}
+
+void add_steadily(bool may_be_interrupted = false) {
+  while (input_is_open(may_be_interrupted)) add();
+}
+
+pid_t start_child(const std::function<void()>& body) {
+  const pid_t child = fork();
+  if (child != 0) return child;
+  body();
+  _exit(0);
+}
+
+int await(pid_t child, int options = 0) {
+  int status = 0;
+  while (waitpid(child, &status, options) != child) require(errno == EINTR, "the child can be awaited");
+  return status;
+}
+
+void with_threads() {
+  const std::array threads = {std::jthread([] { add_steadily(); }), std::jthread([] { add_steadily(); })};
+}
+
+// Queued signals are neither lost nor repeated, and their handler uses the page too.
+void with_signals() {
+  std::signal(SIGRTMIN, [](int) {
+    add();
+    ++handled;
+  });
+  const pthread_t target = pthread_self();
+  uint64_t sent = 0;
+  std::atomic<bool> done = false;
+  std::jthread sender([&] {
+    for (; !done; nap()) sent += sent < handled + 2 && pthread_kill(target, SIGRTMIN) == 0 ? 1 : 0;
+  });
+  add_steadily(true);
+  done = true;
+  sender.join();
+  sched_yield();
+  require(handled == sent, "each signal is handled once");
+}
+
+void with_stops() {
+  const pid_t child = start_child([] {
+    add_steadily(true);
+    raise(SIGKILL);
+  });
+  for (;; nap()) {
+    kill(child, SIGSTOP);
+    if (!WIFSTOPPED(await(child, WUNTRACED))) return;
+    const uint64_t before = *added;
+    nap();
+    require(*added == before, "a stopped process stays stopped");
+    kill(child, SIGCONT);
+    nap();
+  }
+}
+
+void with_kills() {
+  while (input_is_open()) {
+    const pid_t child = start_child([] {
+      for (;; usleep(300)) ++shared->doomed;
+    });
+    for (int i = 0; i < 3; ++i) nap();
+    kill(child, SIGKILL);
+    require(await(child) == SIGKILL, "the child is killed");
+    const uint64_t last = shared->doomed;
+    nap();
+    require(shared->doomed == last, "a dead process stores nothing");
+  }
+}
+
+void with_a_debugger() {
+  const pid_t child = start_child([] {
+    require(ptrace(PTRACE_TRACEME, 0, 0, 0) == 0, "it can be traced");
+    for (; input_is_open(); usleep(20'000)) add();
+  });
+  add_steadily(true);
+  require(await(child) == 0, "the debugger sees no stop");
+}
+
+// None of these can execute remotely. They are rare enough for the page to stay pinned.
+void with_awkward_accesses() {
+  std::array<int, 2> ends{};
+  require(pipe(ends.data()) == 0, "there is a pipe");
+  char* straddling = reinterpret_cast<char*>(shared) + kPage - 4;
+  for (uint64_t round = 1; input_is_open(); ++round) {
+    add();
+    if (round % 50 != 0) continue;
+    require(write(ends[1], &round, 8) == 8 && read(ends[0], &shared->mailbox, 8) == 8, "the kernel stores");
+    uint64_t copy = 0;
+    void* to = &copy;
+    void* from = &shared->mailbox;
+    asm volatile("movsq" : "+D"(to), "+S"(from) : : "memory");
+    require(copy == round, "a string move loads");
+    asm volatile("mov %1, (%2); mov (%2), %0" : "=&r"(copy) : "r"(~round), "r"(straddling) : "memory");
+    require(copy == ~round, "an access can cross pages");
+  }
+}
+
+// The load may run at the shard, but the store after it must fault.
+void with_read_only_access() {
+  std::signal(SIGSEGV, [](int) { siglongjmp(recovery, 1); });
+  require(mprotect(shared, kPage, PROT_READ) == 0, "the page can be protected");
+  while (input_is_open()) {
+    if (sigsetjmp(recovery, 1) != 0) continue;
+    shared->forbidden = shared->forbidden + 1;
+    require(false, "a store to a protected page faults");
+  }
+  require(shared->forbidden == 0, "a store to a protected page has no effect");
+}
+
+void with_vectors() {
+  for (int64_t round = 1; input_is_open(); ++round) {
+    *const_cast<volatile __m128i*>(&shared->pair) = _mm_set_epi64x(round, -round);
+    nap();
+    const __m128i pair = *const_cast<volatile __m128i*>(&shared->pair);
+    require(pair[1] == round && pair[0] == -round, "a vector comes back whole");
+  }
+}
+
+void with_a_mutex() {
+  while (input_is_open()) {
+    pthread_mutex_lock(&shared->mutex);
+    const uint64_t before = shared->guarded++;
+    add();
+    require(shared->guarded == before + 1, "a mutex has one holder");
+    pthread_mutex_unlock(&shared->mutex);
+    usleep(20'000);
+  }
+}
+
+// Flat out over two pages, with a spin lock that the end of a turn often finds held.
+void with_bursts() {
+  auto* neighbour = reinterpret_cast<Neighbour*>(reinterpret_cast<char*>(shared) + kPage);
+  while (input_is_open(false, 0)) {
+    for (int i = 0; i < 200; ++i) {
+      while (neighbour->locked.exchange(true, std::memory_order_acquire)) _mm_pause();
+      const uint64_t before = neighbour->first;
+      neighbour->first = before + 1;
+      require(neighbour->second == before, "a spin lock has one holder");
+      neighbour->second = before + 1;
+      neighbour->locked.store(false, std::memory_order_release);
+      add();
+    }
+  }
+}
+
+// Loads and then stores to 200 scattered pages of a segment of its own.
+void update_scattered_pages() {
+  constexpr size_t kPages = 1 << 16;
+  auto* pages = static_cast<char*>(shmat(shmget(IPC_PRIVATE, kPages * kPage, 0600), nullptr, 0));
+  require(pages != MAP_FAILED, "the segment is attached");
+  std::minstd_rand random(getpid());
+  for (int i = 0; i < 200; ++i) {
+    const char* page = pages + random() % kPages * kPage;
+    asm volatile("movss (%0), %%xmm0; addss %%xmm0, %%xmm0; movss %%xmm0, (%0)"
+                 :
+                 : "r"(page)
+                 : "xmm0", "memory");
+  }
+}
+
+void set_up() {
+  pthread_mutexattr_t attributes;
+  pthread_mutexattr_init(&attributes);
+  pthread_mutexattr_setpshared(&attributes, PTHREAD_PROCESS_SHARED);
+  pthread_mutex_init(&shared->mutex, &attributes);
+}
+
+}  // namespace
+
+int main(int /*count*/, char** arguments) {
+  const std::map<std::string, std::function<void()>> modes = {
+      {"set-up", set_up},
+      {"total", [] { *added = shared->counter.load(); }},
+      {"steady", [] { add_steadily(); }},
+      {"threads", with_threads},
+      {"signals", with_signals},
+      {"stops", with_stops},
+      {"kills", with_kills},
+      {"debugger", with_a_debugger},
+      {"awkward", with_awkward_accesses},
+      {"read-only", with_read_only_access},
+      {"vectors", with_vectors},
+      {"mutex", with_a_mutex},
+      {"bursts", with_bursts},
+      {"updates", update_scattered_pages},
+  };
+  shared = static_cast<Shared*>(shmat(shmget(kKey, 2 * kPage, IPC_CREAT | 0600), nullptr, 0));
+  require(shared != MAP_FAILED, "the segment is attached");
+  added = static_cast<std::atomic<uint64_t>*>(
+      mmap(nullptr, kPage, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+  modes.at(arguments[1])();
+  std::cout << *added << '\n';
+}
