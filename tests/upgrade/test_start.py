@@ -1,0 +1,30 @@
+"""A cluster starts from the council log and the key that 0.3.0 left."""
+
+import shutil
+import tarfile
+from pathlib import Path
+
+from localcluster import LocalCluster
+
+STORED_MAP_VERSION = 8589934599
+NODES = range(4)
+VOTERS = range(3)
+
+
+def test_a_cluster_starts_from_the_files_of_0_3_0(tmp_path):
+    with tarfile.open(Path(__file__).with_name("0.3.0.tar.xz")) as archive:
+        for name in ("council.log", "cluster.key"):
+            (tmp_path / name).write_bytes(archive.extractfile(name).read())
+    with LocalCluster(len(NODES)) as cluster:
+        for node in NODES:
+            cluster.drill("crash", node)
+        shutil.copyfile(tmp_path / "cluster.key", cluster.directory / "cluster.key")
+        for node in VOTERS:
+            shutil.copyfile(tmp_path / "council.log", cluster.directory / f"node{node}/data/council.log")
+        for node in NODES:
+            cluster.drill("restart", node)
+
+        queue = cluster.run(0, ["ipcmk", "-Q"]).stdout.split()[-1]
+        cluster.run(3, ["ipcrm", "-q", queue])
+        # A log that counted as wiped, or was read only in part, would give a lower version.
+        assert cluster.status()["map_version"] > STORED_MAP_VERSION
