@@ -31,7 +31,8 @@ Caller::Caller(const Settings& settings, const Origin& self, ShardPort& port, Pa
     : settings_(settings),
       port_(port),
       pages_(pages),
-      next_private_(shard_of_key(settings, Kind::Set, static_cast<int32_t>(self.incarnation))) {}
+      next_private_(shard_of_key(settings, Kind::Set, static_cast<int32_t>(self.incarnation))),
+      gatherer_(port, settings.object_shards) {}
 
 // ---- A call's way out ----
 
@@ -49,7 +50,7 @@ CallId Caller::call(const Subject& subject, Request request, Waiter& waiter) {
 
   Invoke invoke{id, subject, std::move(request), 0, std::nullopt};
   if (std::holds_alternative<CountMappings>(invoke.request)) {
-    unconfirmed_.insert(id);
+    ends_.open(id);
     send(std::move(invoke));
     return id;
   }
@@ -62,33 +63,22 @@ CallId Caller::call(const Subject& subject, Request request, Waiter& waiter) {
     start(std::move(invoke));
   } else {
     KS_PROBE("sysv: a call waits for a death to be committed");
-    held_.emplace_back(id, [this, invoke = std::move(invoke)]() mutable { start(std::move(invoke)); });
+    ends_.hold(id, [this, invoke = std::move(invoke)]() mutable { start(std::move(invoke)); });
   }
   return id;
 }
 
 void Caller::start(Invoke invoke) {
-  const Target target = target_of(invoke.request);
-  const ObjectName object{target.kind, target.id};
   const bool is_release = releases(invoke.request);
   if (is_release) pages_.on_release(invoke.subject.tid);
   const bool must_save = settings_.save_before_release && is_release && pages_.has_unsaved_writes();
-  const bool must_follow = parked_.contains(object) && !std::holds_alternative<Get>(invoke.request);
-  if (!(must_save || must_follow) || lists_.at(invoke.subject.undo).end) return send(std::move(invoke));
-
-  const CallId id = invoke.id;
-  parked_[object].push_back({std::move(invoke), !must_save});
-  if (must_save) pages_.save_writes(while_alive([this, object, id] { unpark(object, id); }));
-}
-
-void Caller::unpark(ObjectName object, CallId saved) {
-  auto found = parked_.find(object);
-  if (found == parked_.end()) return;
-  std::deque<Parked>& line = found->second;
-  auto own = std::ranges::find(line, saved, [](const Parked& parked) { return parked.invoke.id; });
-  if (own != line.end()) own->ready = true;
-  for (; !line.empty() && line.front().ready; line.pop_front()) send(std::move(line.front().invoke));
-  if (line.empty()) parked_.erase(found);
+  if (!(must_save || save_queue_.is_in_the_way_of(invoke)) || lists_.at(invoke.subject.undo).end)
+    return send(std::move(invoke));
+  const SaveQueue::Place place = save_queue_.park(std::move(invoke), must_save);
+  if (!must_save) return;
+  pages_.save_writes(while_alive([this, place] {
+    for (Invoke& ready : save_queue_.on_saved(place)) send(std::move(ready));
+  }));
 }
 
 void Caller::send(Invoke invoke) {
@@ -101,13 +91,16 @@ void Caller::send(Invoke invoke) {
 
 // The homes name the segments, since the pages of a removed one are freed only later.
 void Caller::answer_info(CallId call, const Control& control) {
-  survey(control.kind, control.command == SHM_INFO, [this, call, control](std::vector<Tally> tallies) {
-    std::vector<SegmentInfo> segments;
-    for (const Tally& tally : tallies) std::ranges::copy(tally.segments, std::back_inserter(segments));
-    count_resident(segments, [this, call, control, tallies = std::move(tallies)](uint64_t pages) {
-      finish(call, info(control, settings_.limits, tallies, pages));
-    });
-  });
+  gatherer_.survey(++last_id_, control.kind, control.command == SHM_INFO,
+                   [this, call, control](std::vector<Tally> tallies) {
+                     std::vector<SegmentInfo> segments;
+                     for (const Tally& tally : tallies)
+                       std::ranges::copy(tally.segments, std::back_inserter(segments));
+                     count_resident(segments,
+                                    [this, call, control, tallies = std::move(tallies)](uint64_t pages) {
+                                      finish(call, info(control, settings_.limits, tallies, pages));
+                                    });
+                   });
 }
 
 void Caller::count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done) {
@@ -166,12 +159,12 @@ void Caller::catch_up(CallId call, std::function<void()> done) {
   Pending& pending = found->second;
   if (!pending.shard || !pending.may_sleep) return pending.followers.push_back(std::move(done));
   const CallId id = ++last_id_;
-  gather(id, Ping{id}, {*pending.shard},
-         [this, call, offer = pending.offer, done = std::move(done)](const auto&) {
-           const auto open = calls_.find(call);
-           if (open == calls_.end() || open->second.offer != offer) return catch_up(call, done);
-           open->second.claiming ? open->second.followers.push_back(done) : done();
-         });
+  gatherer_.gather(id, Ping{id}, {*pending.shard},
+                   [this, call, offer = pending.offer, done = std::move(done)](const auto&) {
+                     const auto open = calls_.find(call);
+                     if (open == calls_.end() || open->second.offer != offer) return catch_up(call, done);
+                     open->second.claiming ? open->second.followers.push_back(done) : done();
+                   });
 }
 
 void Caller::interrupt(CallId call, int error) {
@@ -213,7 +206,7 @@ void Caller::on_notice(ShardId shard, const Bytes& notice) {
     if (lookout_ != nullptr) lookout_->on_caution(*caution);
     return;
   }
-  if (!calls_.contains(call)) return heard_from(shard, call, std::move(decoded->body));
+  if (!calls_.contains(call)) return gatherer_.hear(shard, call, std::move(decoded->body));
   std::visit(Overloaded{
                  [&](Done& done) { on_done(call, std::move(done)); },
                  [&](Offer& offer) { on_offer(call, offer); },
@@ -283,9 +276,7 @@ void Caller::on_question(ShardId shard, const Question& question) {
 void Caller::on_shard_lost(ShardId shard) {
   const std::vector<CallId> waiting =
       calls_where([&](const Pending& pending) { return pending.shard == shard; });
-  std::vector<CallId> gatherings;
-  gatherings.reserve(gatherings_.size());
-  for (const auto& [id, gathering] : gatherings_) gatherings.push_back(id);
+  const std::vector<CallId> gatherings = gatherer_.open();
 
   for (CallId call : waiting) {
     KS_PROBE("sysv: a call's shard is lost");
@@ -296,7 +287,7 @@ void Caller::on_shard_lost(ShardId shard) {
       finish(call, {-EIO, {}, {}});
     }
   }
-  for (CallId id : gatherings) heard_from(shard, id, std::nullopt);
+  for (CallId id : gatherings) gatherer_.hear(shard, id, std::nullopt);
 }
 
 std::vector<CallId> Caller::calls_where(const std::function<bool(const Pending&)>& wanted) const {
@@ -324,7 +315,7 @@ void Caller::finish(CallId call, Result result) {
       }
     }
   } else {
-    confirm(call);
+    ends_.confirm(call);
   }
   result.created = pending.creation != nullptr && pending.creation->invoke.permit;
   result.direct = pending.changes && result.value >= 0 && !pending.claiming;
@@ -347,7 +338,7 @@ void Caller::on_verdict(CallId call, Verdict verdict) {
   if (verdict != Verdict::Recount)
     return return_with_permit(pending, verdict == Verdict::Granted ? 0 : ENOSPC);
   pending.shard.reset();
-  survey(pending.kind, false, [this, call](const std::vector<Tally>& tallies) {
+  gatherer_.survey(++last_id_, pending.kind, false, [this, call](const std::vector<Tally>& tallies) {
     Pending& recounted = calls_.at(call);
     Admit& admit = recounted.creation->admit;
     admit.tallies.insert(admit.tallies.end(), tallies.begin(), tallies.end());
@@ -368,47 +359,28 @@ void Caller::end_undo_list(UndoList list, int32_t pid) {
   auto found = lists_.find(list);
   if (found == lists_.end() || found->second.end) return;
   found->second.end = {++last_id_, list, pid};
-  unconfirmed_.insert(last_id_);
+  ends_.open(last_id_);
   if (found->second.calls == 0) return apply_undo(list);
 
   // The whole node waits for this end, so its calls must not wait for the offers made to others.
   for (CallId call : calls_where([&](const Pending& pending) { return pending.list == list; }))
     withdraw(call);
 
-  // A save waits for this end, so the end cannot wait for a save. The emptied lines go when their saves are
-  // done.
-  for (auto& [object, line] : parked_) {
-    for (Parked& parked : std::exchange(line, {})) {
-      if (parked.invoke.subject.undo == list) {
-        send(std::move(parked.invoke));
-      } else {
-        line.push_back(std::move(parked));
-      }
-    }
-  }
+  // A save waits for this end, so the end cannot wait for a save.
+  for (Invoke& invoke : save_queue_.take_calls_of(list)) send(std::move(invoke));
 }
 
 void Caller::apply_undo(UndoList list) {
   ListUse use = std::move(lists_.extract(list).mapped());
   const EndUndo end = *use.end;
-  if (use.shards.empty()) return confirm(end.call);
-  gather(end.call, end, std::move(use.shards), [this, end](const auto&) { confirm(end.call); });
+  if (use.shards.empty()) return ends_.confirm(end.call);
+  gatherer_.gather(end.call, end, std::move(use.shards),
+                   [this, end](const auto&) { ends_.confirm(end.call); });
 }
-
-void Caller::confirm(CallId end) {
-  unconfirmed_.erase(end);
-  while (!held_.empty() && (settled() || held_.front().first < *unconfirmed_.begin())) {
-    const std::function<void()> action = std::move(held_.front().second);
-    held_.pop_front();
-    action();
-  }
-}
-
-bool Caller::settled() const { return unconfirmed_.empty(); }
 
 void Caller::when_settled(std::function<void()> done) {
   if (settled()) return done();
-  held_.emplace_back(++last_id_, std::move(done));
+  ends_.hold(++last_id_, std::move(done));
 }
 
 std::function<void()> Caller::while_alive(std::function<void()> action) const {
@@ -417,53 +389,6 @@ std::function<void()> Caller::while_alive(std::function<void()> action) const {
   };
 }
 
-// ---- Questions to many shards ----
-
-void Caller::inspect(std::function<void(Listing)> done) {
-  const CallId id = ++last_id_;
-  gather(id, Inspect{id}, all_shards(), [this, done = std::move(done)](std::vector<Notice::Body> answers) {
-    Listing listing{{}, static_cast<uint32_t>(settings_.object_shards - answers.size())};
-    for (Notice::Body& answer : answers) {
-      std::ranges::move(std::get<std::vector<ObjectStatus>>(answer), std::back_inserter(listing.objects));
-    }
-    std::ranges::sort(listing.objects, {}, [](const ObjectStatus& object) {
-      return std::pair(object.kind(), slot_of(object.header.id));
-    });
-    done(std::move(listing));
-  });
-}
-
-void Caller::survey(Kind kind, bool lists_segments, std::function<void(std::vector<Tally>)> done) {
-  const CallId id = ++last_id_;
-  gather(id, Survey{id, kind, lists_segments}, all_shards(),
-         [done = std::move(done)](std::vector<Notice::Body> answers) {
-           std::vector<Tally> tallies;
-           tallies.reserve(answers.size());
-           for (Notice::Body& answer : answers) tallies.push_back(std::get<Tally>(std::move(answer)));
-           done(std::move(tallies));
-         });
-}
-
-absl::btree_set<ShardId> Caller::all_shards() const {
-  absl::btree_set<ShardId> shards;
-  for (ShardId shard = 0; shard < settings_.object_shards; ++shard) shards.insert(shards.end(), shard);
-  return shards;
-}
-
-void Caller::gather(CallId id, const Command& command, absl::btree_set<ShardId> shards,
-                    std::function<void(std::vector<Notice::Body>)> done) {
-  const Bytes encoded = encode_command(command);
-  for (ShardId shard : shards) port_.submit(shard, encoded);
-  gatherings_[id] = {std::move(shards), {}, std::move(done)};
-}
-
-void Caller::heard_from(ShardId shard, CallId gathering, std::optional<Notice::Body> answer) {
-  auto found = gatherings_.find(gathering);
-  if (found == gatherings_.end() || found->second.awaited.erase(shard) == 0) return;
-  if (answer) found->second.answers.push_back(std::move(*answer));
-  if (!found->second.awaited.empty()) return;
-  Gathering complete = std::move(gatherings_.extract(found).mapped());
-  complete.done(std::move(complete.answers));
-}
+void Caller::inspect(std::function<void(Listing)> done) { gatherer_.inspect(++last_id_, std::move(done)); }
 
 }  // namespace keyspan::sysv

@@ -3,16 +3,17 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
 #include <functional>
-#include <map>
 #include <memory>
 
 #include "model/machine.h"
 #include "sysv/call.h"
+#include "sysv/end_barrier.h"
+#include "sysv/gatherer.h"
 #include "sysv/get_coalescer.h"
 #include "sysv/listing.h"
 #include "sysv/protocol.h"
+#include "sysv/save_queue.h"
 
 namespace keyspan::sysv {
 
@@ -101,7 +102,7 @@ class Caller final : public ShardClient {
 
   // False from end_undo_list or a CountMappings call until the homes have confirmed it. Calls made in the
   // meantime wait here, so whoever has seen a process end also sees what its end did.
-  bool settled() const;
+  bool settled() const { return ends_.settled(); }
 
   // Calls `done` once all that is unconfirmed now has been confirmed, at once if settled(). Later ends do not
   // hold it up, so settled() may be false again by then.
@@ -151,22 +152,7 @@ class Caller final : public ShardClient {
     std::optional<EndUndo> end;
   };
 
-  // A call that waits for this node's writes to be saved, or behind one that does on the same object.
-  struct Parked {
-    Invoke invoke;
-    bool ready = false;
-  };
-  using ObjectName = std::pair<Kind, int32_t>;
-
-  // One question to many shards. A lost shard gives no answer.
-  struct Gathering {
-    absl::btree_set<ShardId> awaited;
-    std::vector<Notice::Body> answers;
-    std::function<void(std::vector<Notice::Body>)> done;
-  };
-
   void start(Invoke invoke);
-  void unpark(ObjectName object, CallId saved);
   void send(Invoke invoke);
   void answer_info(CallId call, const Control& control);
   void count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done);
@@ -186,14 +172,7 @@ class Caller final : public ShardClient {
   void return_with_permit(Pending& pending, int error);
 
   void apply_undo(UndoList list);
-  void confirm(CallId end);
   std::function<void()> while_alive(std::function<void()> action) const;
-
-  absl::btree_set<ShardId> all_shards() const;
-  void gather(CallId id, const Command& command, absl::btree_set<ShardId> shards,
-              std::function<void(std::vector<Notice::Body>)> done);
-  void survey(Kind kind, bool lists_segments, std::function<void(std::vector<Tally>)> done);
-  void heard_from(ShardId shard, CallId gathering, std::optional<Notice::Body> answer);
 
   Settings settings_;
   ShardPort& port_;
@@ -204,14 +183,12 @@ class Caller final : public ShardClient {
   bool frozen_ = false;
   absl::flat_hash_map<CallId, Pending> calls_;
   absl::flat_hash_map<UndoList, ListUse> lists_;
-  std::map<ObjectName, std::deque<Parked>> parked_;
+  SaveQueue save_queue_;
   GetCoalescer get_coalescer_;
   absl::btree_set<CallId> declined_;
-  absl::btree_set<CallId> deferred_;     // counted sleepers, whose offers wait for the thaw
-  absl::btree_set<CallId> unconfirmed_;  // ends of undo lists, and mapping counts
-  std::deque<std::pair<CallId, std::function<void()>>>
-      held_;  // each until the earlier of those are confirmed
-  std::map<CallId, Gathering> gatherings_;
+  absl::btree_set<CallId> deferred_;  // counted sleepers, whose offers wait for the thaw
+  EndBarrier ends_;
+  Gatherer gatherer_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // the page layer outlives a Caller
 };
 

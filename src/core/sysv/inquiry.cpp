@@ -1,6 +1,7 @@
 #include "sysv/inquiry.h"
 
 #include <algorithm>
+#include <cerrno>
 
 #include "base/probe.h"
 #include "sysv/address.h"
@@ -46,6 +47,25 @@ uint32_t Inquiry::hold(Held held, Demand demand, Ticket arrived, const StepConte
   const uint32_t questions = ask(demand, arrived, context);
   hearings_.push_back({std::move(held), std::move(demand.witnesses), arrived, demand.binding});
   return questions;
+}
+
+bool Inquiry::hold_command(HeldCommand command, Demand demand, const StepContext& context) {
+  if (demand.witnesses.empty()) return false;
+  const Ticket arrived = stamp();
+  narrow(demand, arrived, context);
+  hold(command, std::move(demand), arrived, context);
+  return true;
+}
+
+bool Inquiry::end_early(Call& call, const Update& update, const StepContext& context) {
+  if (update.verb == Update::Verb::Withdraw) {
+    context.reply(call, -EINTR);
+    return true;
+  }
+  call.interrupted = update.error;
+  call.arrived = stamp();
+  call.heard = false;
+  return false;
 }
 
 bool Inquiry::hold_behind_barrier(Call& call, const StepContext& context) {

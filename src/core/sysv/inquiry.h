@@ -2,8 +2,10 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <list>
 
+#include "sysv/rules.h"
 #include "sysv/step_context.h"
 
 namespace keyspan::sysv {
@@ -20,6 +22,19 @@ struct Witness {
 struct Demand {
   std::vector<Witness> witnesses;
   bool binding = true;  // if not, it waits for no suspect, and is then looked at again
+};
+
+// The latest arrivals that have run on an object.
+struct RunOrder {
+  Ticket last_call = 0;
+  Ticket last_change = 0;
+
+  void note(Ticket arrived, bool changes) {
+    last_call = std::max(last_call, arrived);
+    if (changes) last_change = std::max(last_change, arrived);
+  }
+
+  KS_FIELDS(last_call, last_change)
 };
 
 // News of a death or a stop can reach a caller by a route that Keyspan does not see, before it reaches the
@@ -51,11 +66,17 @@ class Inquiry {
   // Leaves in `demand` the witnesses that are still to be heard. False if there is none.
   bool narrow(Demand& demand, Ticket arrived, const StepContext& context) const;
 
-  // These two return how many more questions that takes.
+  // Returns how many more questions that takes.
   uint32_t ask(const Demand& demand, Ticket arrived, const StepContext& context);
-  uint32_t hold(Held held, Demand demand, Ticket arrived, const StepContext& context);
 
-  bool hold_behind_barrier(Call& call, const StepContext& context);  // takes it, if true
+  // These two are true if it must wait for witnesses, and then take it.
+  bool hold_command(HeldCommand command, Demand demand, const StepContext& context);
+  template <class Object>
+  bool hold_call(Object& object, const RunOrder& order, Call& call, const StepContext& context);
+
+  // An interrupt or a withdrawal of a call that has not yet run. True if that is the end of it.
+  bool end_early(Call& call, const Update& update, const StepContext& context);
+
   void on_answer(const Origin& from, const Answer& answer, const StepContext& context);
   void expel(const Origin& origin);
 
@@ -85,11 +106,39 @@ class Inquiry {
     KS_FIELDS(held, awaited, arrived, binding)
   };
 
+  uint32_t hold(Held held, Demand demand, Ticket arrived, const StepContext& context);  // as ask
+  bool hold_behind_barrier(Call& call, const StepContext& context);                     // takes it, if true
   void put_question(const Witness& witness, Testimony& testimony, const StepContext& context) const;
 
   Ticket clock_ = 0;
   absl::btree_map<Witness, Testimony> testimonies_;
   std::list<Hearing> hearings_;
 };
+
+template <class Object>
+bool Inquiry::hold_call(Object& object, const RunOrder& order, Call& call, const StepContext& context) {
+  if (Object::kKind == Kind::Set && hold_behind_barrier(call, context)) return true;
+  // A call that has overtaken this one may follow from a death that came after the witnesses spoke.
+  const Ticket since = std::max(call.arrived, releases(call.request) ? order.last_call : order.last_change);
+  if (call.heard && since == call.arrived) return false;
+  Demand demand;
+  if constexpr (Object::kKind == Kind::Set) demand = object.demand(call, context);
+  if constexpr (Object::kKind == Kind::Segment) demand = object.demand(call, *this, context);
+  const bool binding = demand.binding;
+  const Ticket arrived = binding ? since : call.arrived;
+  if (demand.witnesses.empty() || !narrow(demand, arrived, context)) return false;
+  if (call.heard && call.hearings >= kMaxHearings) {
+    if (binding) {
+      context.tell(call.from, 0,
+                   Caution{Caution::Cause::Overtaken, call.subject.pid, Object::kKind, object.header.id});
+    }
+    return false;
+  }
+  call.arrived = arrived;
+  call.hearings += binding ? 1 : 0;
+  const uint32_t questions = hold(std::move(call), std::move(demand), arrived, context);
+  if constexpr (Object::kKind != Kind::Queue) object.spend(binding ? 0 : questions, context);
+  return true;
+}
 
 }  // namespace keyspan::sysv

@@ -3,14 +3,14 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
-#include <cstring>
-#include <list>
 #include <map>
 
 #include "base/probe.h"
 #include "sysv/address.h"
 #include "sysv/inquiry.h"
 #include "sysv/message_queue.h"
+#include "sysv/object_entry.h"
+#include "sysv/object_stat.h"
 #include "sysv/permissions.h"
 #include "sysv/registry.h"
 #include "sysv/rules.h"
@@ -19,9 +19,8 @@
 
 namespace keyspan::sysv {
 
-// One shard's objects of one kind: finds a call's object, holds the call back while it could observe the
-// fate of an open offer or an unreported death, and does what is the same for all kinds (IPC_STAT, IPC_SET,
-// IPC_RMID).
+// One shard's objects of one kind: finds a command's object, and runs the command there once the object's
+// backlog and the inquiry let it.
 template <class Object>
 class ObjectTable {
  public:
@@ -36,9 +35,7 @@ class ObjectTable {
       return registry_.get(std::move(call), objects(context), context);
     Entry* entry = find(call);
     if (entry == nullptr) return context.reply(call, -EINVAL);
-    ++entry->object.header.calls;
-    if (entry->callers[0].origin != call.from) entry->callers[1] = entry->callers[0];
-    entry->callers[0] = {call.from, call.subject.pid};
+    entry->note_caller(call);
     call.arrived = inquiry_.stamp();
     admit(*entry, std::move(call), context);
   }
@@ -46,23 +43,24 @@ class ObjectTable {
   void update(const Origin& from, const Update& update, const StepContext& context) {
     const bool ends = update.verb == Update::Verb::Interrupt || update.verb == Update::Verb::Withdraw;
     if (Call* held = ends ? inquiry_.find(from, update.call) : nullptr) {
-      if (end_early(*held, update, context)) inquiry_.erase(*held);
+      if (inquiry_.end_early(*held, update, context)) inquiry_.erase(*held);
       return;
     }
     Entry* entry = find(update.object, false);
     if (entry == nullptr) return;
-    if (update.verb == Update::Verb::Late) return caution_of_late_call(*entry, from, context);
+    if (update.verb == Update::Verb::Late) return entry->caution_of_late_call(from, context);
     if (ends) {
       const auto task = std::ranges::find_if(entry->backlog, [&](const Task& waiting) {
         const auto* call = std::get_if<Call>(&waiting);
         return call != nullptr && call->from == from && call->id == update.call;
       });
-      if (task != entry->backlog.end() && end_early(std::get<Call>(*task), update, context))
+      if (task != entry->backlog.end() && inquiry_.end_early(std::get<Call>(*task), update, context))
         entry->backlog.erase(task);
     }
     if constexpr (kIsSet) {
       if (update.verb == Update::Verb::Interrupt &&
-          hold({from, update}, without_expelled(*entry, entry->object.demand(from, update)), context)) {
+          inquiry_.hold_command({from, update}, entry->without_expelled(entry->object.demand(from, update)),
+                                context)) {
         return;
       }
       if (update.verb == Update::Verb::Withdraw) {
@@ -78,7 +76,7 @@ class ObjectTable {
     const Undo undo = stamped({from, end.list, end.pid});
     for_each([&](Entry& entry) {
       ask_after(entry, entry.object.demand_after(undo), undo.arrived, context);
-      enqueue(entry, undo);
+      entry.enqueue(undo);
       drain(entry, context);
     });
     confirm({from, end.call, 0, true}, context);
@@ -97,7 +95,7 @@ class ObjectTable {
           std::ranges::copy(entry.object.sharers(), std::back_inserter(demand.witnesses));
       }
     }
-    if (!hold({from, survey}, std::move(demand), context))
+    if (!inquiry_.hold_command({from, survey}, std::move(demand), context))
       context.tell(from, survey.call, tally(survey.lists_segments));
   }
 
@@ -114,7 +112,7 @@ class ObjectTable {
         entry.object.set_standing(origin, standing, context);
       }
       if constexpr (kIsSet) {
-        if (expelled) enqueue(entry, stamped({origin, std::nullopt, 0}));
+        if (expelled) entry.enqueue(stamped({origin, std::nullopt, 0}));
       }
       drain(entry, context);
     });
@@ -151,27 +149,8 @@ class ObjectTable {
   static constexpr bool kIsSet = Object::kKind == Kind::Set;
   static constexpr bool kIsSegment = Object::kKind == Kind::Segment;
 
-  using Description = typename Object::Description;
-  using Task = std::variant<Call, Undo>;
-
-  struct User {
-    Origin origin;
-    int32_t pid = 0;
-
-    KS_FIELDS(origin, pid)
-  };
-
-  struct Entry {
-    Object object;
-    std::list<Task> backlog;  // empty unless offers are open
-    uint32_t undos_waiting = 0;
-    Ticket last_call = 0;  // the latest arrival that has run
-    Ticket last_change = 0;
-    std::array<User, 2> callers;  // the last, and the last from another node than that
-    bool removed = false;         // only within a step
-
-    KS_FIELDS(object, backlog, undos_waiting, callers, last_call, last_change)
-  };
+  using Entry = ObjectEntry<Object>;
+  using Task = typename Entry::Task;
 
   Registry::Objects objects(const StepContext& context) {
     return {[this](uint32_t slot) {
@@ -196,32 +175,20 @@ class ObjectTable {
   }
 
   void admit(Entry& entry, Call&& call, const StepContext& context) {
-    if (may_pass_backlog(entry, call)) {
+    if (entry.may_pass_backlog(call)) {
       run(entry, std::move(call), context);
     } else {
       KS_PROBE("sysv: a call waits behind an offer");
       entry.backlog.emplace_back(std::move(call));
     }
-    if (kIsSet && entry.object.has_offers()) return release_interrupted(entry, context);  // it closed none
+    if (kIsSet && entry.object.has_offers()) return entry.release_interrupted(context);  // it closed none
     drain(entry, context);
-  }
-
-  // An interrupt or a withdrawal of a call that has not yet run. True if that is the end of it.
-  bool end_early(Call& call, const Update& update, const StepContext& context) {
-    if (update.verb == Update::Verb::Withdraw) {
-      context.reply(call, -EINTR);
-      return true;
-    }
-    call.interrupted = update.error;
-    call.arrived = inquiry_.stamp();
-    call.heard = false;
-    return false;
   }
 
   void pass_on(Entry& entry, const Origin& from, const Update& update, const StepContext& context) {
     if constexpr (kIsSet) {
       if (update.verb == Update::Verb::Interrupt || update.verb == Update::Verb::Withdraw)
-        note_run(entry, inquiry_.stamp(), true);
+        entry.order.note(inquiry_.stamp(), true);
       const size_t doubts = entry.object.groups_in_doubt();
       entry.object.update(from, update, context);
       if (update.verb == Update::Verb::Claim && entry.object.groups_in_doubt() == doubts)
@@ -230,27 +197,6 @@ class ObjectTable {
       entry.object.update(from, update, context);
     }
     drain(entry, context);
-  }
-
-  static void caution_of_late_call(const Entry& entry, const Origin& from, const StepContext& context) {
-    const User& other = entry.callers[entry.callers[0].origin == from ? 1 : 0];
-    if (other.pid == 0) return;
-    context.tell(other.origin, 0,
-                 Caution{Caution::Cause::LateCall, other.pid, Object::kKind, entry.object.header.id});
-  }
-
-  static void caution_of_overtaking(const Object& object, const Call& call, const StepContext& context) {
-    context.tell(call.from, 0,
-                 Caution{Caution::Cause::Overtaken, call.subject.pid, Object::kKind, object.header.id});
-  }
-
-  static Demand without_expelled(const Entry& entry, Demand demand) {
-    for (const Task& task : entry.backlog) {
-      const auto* undo = std::get_if<Undo>(&task);
-      if (undo == nullptr || undo->list) break;
-      std::erase(demand.witnesses, Witness{undo->origin, Matter::Undo});
-    }
-    return demand;
   }
 
   Undo stamped(Undo undo) {
@@ -272,46 +218,9 @@ class ObjectTable {
 
   // Nothing waits for these answers. They show that a later end really is later.
   void ask_after(Entry& entry, Demand demand, Ticket arrived, const StepContext& context) {
-    demand = without_expelled(entry, std::move(demand));
+    demand = entry.without_expelled(std::move(demand));
     if (inquiry_.narrow(demand, arrived, context))
       entry.object.spend(inquiry_.ask(demand, arrived, context), context);
-  }
-
-  // These two are true if it must wait for witnesses, and then take it.
-  bool hold(Inquiry::HeldCommand command, Demand demand, const StepContext& context) {
-    if (demand.witnesses.empty()) return false;
-    const Ticket arrived = inquiry_.stamp();
-    inquiry_.narrow(demand, arrived, context);
-    inquiry_.hold(command, std::move(demand), arrived, context);
-    return true;
-  }
-
-  bool hold(Entry& entry, Call& call, const StepContext& context) {
-    Object& object = entry.object;
-    if (kIsSet && inquiry_.hold_behind_barrier(call, context)) return true;
-    // A call that has overtaken this one may follow from a death that came after the witnesses spoke.
-    const Ticket since = std::max(call.arrived, releases(call.request) ? entry.last_call : entry.last_change);
-    if (call.heard && since == call.arrived) return false;
-    Demand demand;
-    if constexpr (kIsSet) demand = object.demand(call, context);
-    if constexpr (kIsSegment) demand = object.demand(call, inquiry_, context);
-    const bool binding = demand.binding;
-    const Ticket arrived = binding ? since : call.arrived;
-    if (demand.witnesses.empty() || !inquiry_.narrow(demand, arrived, context)) return false;
-    if (call.heard && call.hearings >= Inquiry::kMaxHearings) {
-      if (binding) caution_of_overtaking(object, call, context);
-      return false;
-    }
-    call.arrived = arrived;
-    call.hearings += binding ? 1 : 0;
-    const uint32_t questions = inquiry_.hold(std::move(call), std::move(demand), arrived, context);
-    if constexpr (kIsSet || kIsSegment) object.spend(binding ? 0 : questions, context);
-    return true;
-  }
-
-  static void note_run(Entry& entry, Ticket arrived, bool changes) {
-    entry.last_call = std::max(entry.last_call, arrived);
-    if (changes) entry.last_change = std::max(entry.last_change, arrived);
   }
 
   void resume(const StepContext& context) {
@@ -335,66 +244,29 @@ class ObjectTable {
     for (auto at = entries_.begin(); at != entries_.end();) visit((at++)->second);
   }
 
-  // An undo goes before the calls that wait, since they may have heard of that end. An expelled node's goes
-  // first of all.
-  static void enqueue(Entry& entry, const Undo& undo) {
-    if (!entry.object.has_list(undo)) return;
-    entry.backlog.emplace(std::next(entry.backlog.begin(), undo.list ? entry.undos_waiting : 0), undo);
-    ++entry.undos_waiting;
-  }
-
-  // A queue gains sleepers while offers are open, so nothing passes its backlog. A set's group does not, so a
-  // call that waits for one group gets its turn. One that needs several might never find them all closed, so
-  // behind it no call may go to sleep. An undo has been confirmed already, so nothing may pass it.
-  static bool needs_several_groups(const Task& task) { return !concerns_one_semaphore(std::get<Call>(task)); }
-
-  static bool may_pass_backlog(const Entry& entry, const Call& call) {
-    const Object& object = entry.object;
-    if (!object.has_offers()) return true;
-    if constexpr (kIsSet) {
-      return entry.undos_waiting == 0 &&
-             (object.commutes(call) ||
-              (object.stands_apart(call) && std::ranges::none_of(entry.backlog, needs_several_groups)));
-    } else {
-      return entry.backlog.empty() && object.commutes(call);
-    }
-  }
-
-  static bool may_run(const Object& object, const Call& call, bool may_sleep) {
-    if (!object.has_offers() || object.commutes(call)) return true;
-    if constexpr (kIsSet) return may_sleep && object.stands_apart(call);
-    return false;
-  }
-
-  static void release_interrupted(Entry& entry, const StepContext& context) {
-    if constexpr (!kIsSegment) {
-      if (entry.undos_waiting == 0 && !entry.removed) entry.object.release_interrupted(context);
-    }
-  }
-
   void run_backlog(Entry& entry, const StepContext& context) {
     Object& object = entry.object;
     bool may_sleep = true;
-    release_interrupted(entry, context);
+    entry.release_interrupted(context);
     for (auto task = entry.backlog.begin(); task != entry.backlog.end() && !entry.removed;) {
       auto* call = std::get_if<Call>(&*task);
-      if (call != nullptr && may_run(object, *call, may_sleep)) {
+      if (call != nullptr && entry.may_run(*call, may_sleep)) {
         run(entry, std::move(*call), context);
       } else if constexpr (!kIsSet) {
         return;
       } else if (call == nullptr) {
         const Undo& undo = std::get<Undo>(*task);
         if (!object.commutes(undo)) return;
-        note_run(entry, undo.arrived, true);
+        entry.order.note(undo.arrived, true);
         object.apply_one(undo, context);
         if (object.has_list(undo)) continue;
         --entry.undos_waiting;
       } else {
-        may_sleep &= !needs_several_groups(*task++);
+        may_sleep &= !Entry::needs_several_groups(*task++);
         continue;
       }
       task = entry.backlog.erase(task);
-      release_interrupted(entry, context);
+      entry.release_interrupted(context);
     }
   }
 
@@ -414,13 +286,13 @@ class ObjectTable {
   }
 
   void run(Entry& entry, Call&& call, const StepContext& context) {
-    if (hold(entry, call, context)) return;
-    note_run(entry, call.arrived, !std::holds_alternative<Control>(call.request) || releases(call.request));
+    if (inquiry_.hold_call(entry.object, entry.order, call, context)) return;
+    entry.order.note(call.arrived, !std::holds_alternative<Control>(call.request) || releases(call.request));
     if constexpr (kIsSegment)
       ask_after(entry, entry.object.note_use(call, inquiry_, context), call.arrived, context);
     if (const auto* control = std::get_if<Control>(&call.request)) {
       if (control->command == IPC_STAT || stat_by_slot(*control) != StatBySlot::No) {
-        return stat(entry.object, call, stat_by_slot(*control), context);
+        return answer_stat(entry.object, call, stat_by_slot(*control), context);
       }
       if (control->command == IPC_SET || control->command == IPC_RMID) {
         return context.reply(call, -administer(entry, *control, call.subject.credentials, context));
@@ -429,23 +301,11 @@ class ObjectTable {
     entry.object.run(std::move(call), context);
   }
 
-  static void stat(Object& object, const Call& call, StatBySlot by_slot, const StepContext& context) {
-    if (by_slot != StatBySlot::Unchecked && !permits(object.header, call.subject.credentials, kRead)) {
-      return context.reply(call, -EACCES);
-    }
-    Description description;
-    std::memset(&description, 0, sizeof(description));  // padding too: it leaves this process
-    object.describe(description);
-    const int32_t value = by_slot == StatBySlot::No ? 0 : object.header.id;
-    if constexpr (kIsSegment) return object.answer(call, value, description, context);
-    context.reply(call, value, bytes_of(description));
-  }
-
   int administer(Entry& entry, const Control& control, const Credentials& who, const StepContext& context) {
     Object& object = entry.object;
     if (!owns(object.header, who) && !who.cap_sys_admin) return EPERM;
     if (control.command == IPC_SET) {
-      Description wanted{};
+      typename Object::Description wanted{};
       if (control.input.size() != sizeof(wanted)) return EFAULT;
       copy_out(control.input, &wanted);
       return object.reconfigure(wanted, who, context);

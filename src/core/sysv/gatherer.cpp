@@ -1,0 +1,62 @@
+#include "sysv/gatherer.h"
+
+#include <algorithm>
+
+#include "sysv/address.h"
+
+namespace keyspan::sysv {
+
+void Gatherer::inspect(CallId id, std::function<void(Listing)> done) {
+  gather(id, Inspect{id}, all_shards(), [this, done = std::move(done)](std::vector<Notice::Body> answers) {
+    Listing listing{{}, static_cast<uint32_t>(shards_ - answers.size())};
+    for (Notice::Body& answer : answers) {
+      std::ranges::move(std::get<std::vector<ObjectStatus>>(answer), std::back_inserter(listing.objects));
+    }
+    std::ranges::sort(listing.objects, {}, [](const ObjectStatus& object) {
+      return std::pair(object.kind(), slot_of(object.header.id));
+    });
+    done(std::move(listing));
+  });
+}
+
+void Gatherer::survey(CallId id, Kind kind, bool lists_segments,
+                      std::function<void(std::vector<Tally>)> done) {
+  gather(id, Survey{id, kind, lists_segments}, all_shards(),
+         [done = std::move(done)](std::vector<Notice::Body> answers) {
+           std::vector<Tally> tallies;
+           tallies.reserve(answers.size());
+           for (Notice::Body& answer : answers) tallies.push_back(std::get<Tally>(std::move(answer)));
+           done(std::move(tallies));
+         });
+}
+
+absl::btree_set<ShardId> Gatherer::all_shards() const {
+  absl::btree_set<ShardId> shards;
+  for (ShardId shard = 0; shard < shards_; ++shard) shards.insert(shards.end(), shard);
+  return shards;
+}
+
+void Gatherer::gather(CallId id, const Command& command, absl::btree_set<ShardId> shards,
+                      std::function<void(std::vector<Notice::Body>)> done) {
+  const Bytes encoded = encode_command(command);
+  for (ShardId shard : shards) port_.submit(shard, encoded);
+  gatherings_[id] = {std::move(shards), {}, std::move(done)};
+}
+
+void Gatherer::hear(ShardId shard, CallId gathering, std::optional<Notice::Body> answer) {
+  auto found = gatherings_.find(gathering);
+  if (found == gatherings_.end() || found->second.awaited.erase(shard) == 0) return;
+  if (answer) found->second.answers.push_back(std::move(*answer));
+  if (!found->second.awaited.empty()) return;
+  Gathering complete = std::move(gatherings_.extract(found).mapped());
+  complete.done(std::move(complete.answers));
+}
+
+std::vector<CallId> Gatherer::open() const {
+  std::vector<CallId> ids;
+  ids.reserve(gatherings_.size());
+  for (const auto& [id, gathering] : gatherings_) ids.push_back(id);
+  return ids;
+}
+
+}  // namespace keyspan::sysv

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <functional>
+#include <map>
+
+#include "model/machine.h"
+#include "sysv/protocol.h"
+
+namespace keyspan::sysv {
+
+// Puts one question to many shards, and collects their answers. A lost shard gives none.
+class Gatherer {
+ public:
+  Gatherer(ShardPort& port, uint32_t object_shards) : port_(port), shards_(object_shards) {}
+
+  // The answers to `command` must carry `id`.
+  void gather(CallId id, const Command& command, absl::btree_set<ShardId> shards,
+              std::function<void(std::vector<Notice::Body>)> done);
+
+  // These two ask every object shard.
+  void inspect(CallId id, std::function<void(Listing)> done);
+  void survey(CallId id, Kind kind, bool lists_segments, std::function<void(std::vector<Tally>)> done);
+
+  void hear(ShardId shard, CallId gathering, std::optional<Notice::Body> answer);
+  std::vector<CallId> open() const;
+
+ private:
+  struct Gathering {
+    absl::btree_set<ShardId> awaited;
+    std::vector<Notice::Body> answers;
+    std::function<void(std::vector<Notice::Body>)> done;
+  };
+
+  absl::btree_set<ShardId> all_shards() const;
+
+  ShardPort& port_;
+  uint32_t shards_;
+  std::map<CallId, Gathering> gatherings_;
+};
+
+}  // namespace keyspan::sysv

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <list>
+
+#include "sysv/inquiry.h"
+#include "sysv/rules.h"
+#include "sysv/semaphore_set.h"
+
+namespace keyspan::sysv {
+
+// An object, and the backlog of what must not run yet because it could observe the fate of an open offer.
+template <class Object>
+struct ObjectEntry {
+  static constexpr bool kIsSet = Object::kKind == Kind::Set;
+
+  using Task = std::variant<Call, Undo>;
+
+  struct User {
+    Origin origin;
+    int32_t pid = 0;
+
+    KS_FIELDS(origin, pid)
+  };
+
+  void note_caller(const Call& call) {
+    ++object.header.calls;
+    if (callers[0].origin != call.from) callers[1] = callers[0];
+    callers[0] = {call.from, call.subject.pid};
+  }
+
+  void caution_of_late_call(const Origin& from, const StepContext& context) const {
+    const User& other = callers[callers[0].origin == from ? 1 : 0];
+    if (other.pid == 0) return;
+    context.tell(other.origin, 0,
+                 Caution{Caution::Cause::LateCall, other.pid, Object::kKind, object.header.id});
+  }
+
+  Demand without_expelled(Demand demand) const {
+    for (const Task& task : backlog) {
+      const auto* undo = std::get_if<Undo>(&task);
+      if (undo == nullptr || undo->list) break;
+      std::erase(demand.witnesses, Witness{undo->origin, Matter::Undo});
+    }
+    return demand;
+  }
+
+  // An undo goes before the calls that wait, since they may have heard of that end. An expelled node's goes
+  // first of all.
+  void enqueue(const Undo& undo) {
+    if (!object.has_list(undo)) return;
+    backlog.emplace(std::next(backlog.begin(), undo.list ? undos_waiting : 0), undo);
+    ++undos_waiting;
+  }
+
+  static bool needs_several_groups(const Task& task) { return !concerns_one_semaphore(std::get<Call>(task)); }
+
+  // A queue gains sleepers while offers are open, so nothing passes its backlog. A set's group does not, so a
+  // call that waits for one group gets its turn. One that needs several might never find them all closed, so
+  // behind it no call may go to sleep. An undo has been confirmed already, so nothing may pass it.
+  bool may_pass_backlog(const Call& call) const {
+    if (!object.has_offers()) return true;
+    if constexpr (kIsSet) {
+      return undos_waiting == 0 &&
+             (object.commutes(call) ||
+              (object.stands_apart(call) && std::ranges::none_of(backlog, needs_several_groups)));
+    } else {
+      return backlog.empty() && object.commutes(call);
+    }
+  }
+
+  bool may_run(const Call& call, bool may_sleep) const {
+    if (!object.has_offers() || object.commutes(call)) return true;
+    if constexpr (kIsSet) return may_sleep && object.stands_apart(call);
+    return false;
+  }
+
+  void release_interrupted(const StepContext& context) {
+    if constexpr (Object::kKind != Kind::Segment) {
+      if (undos_waiting == 0 && !removed) object.release_interrupted(context);
+    }
+  }
+
+  Object object;
+  std::list<Task> backlog;  // empty unless offers are open
+  uint32_t undos_waiting = 0;
+  RunOrder order;
+  std::array<User, 2> callers;  // the last, and the last from another node than that
+  bool removed = false;         // only within a step
+
+  KS_FIELDS(object, backlog, undos_waiting, callers, order)
+};
+
+}  // namespace keyspan::sysv

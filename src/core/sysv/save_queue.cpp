@@ -1,0 +1,55 @@
+#include "sysv/save_queue.h"
+
+#include <algorithm>
+
+#include "sysv/rules.h"
+
+namespace keyspan::sysv {
+namespace {
+
+SaveQueue::ObjectName object_of(const Invoke& invoke) {
+  const Target target = target_of(invoke.request);
+  return {target.kind, target.id};
+}
+
+}  // namespace
+
+bool SaveQueue::is_in_the_way_of(const Invoke& invoke) const {
+  return lines_.contains(object_of(invoke)) && !std::holds_alternative<Get>(invoke.request);
+}
+
+SaveQueue::Place SaveQueue::park(Invoke invoke, bool awaits_save) {
+  const Place place{object_of(invoke), invoke.id};
+  lines_[place.object].push_back({std::move(invoke), !awaits_save});
+  return place;
+}
+
+std::vector<Invoke> SaveQueue::on_saved(Place place) {
+  std::vector<Invoke> ready;
+  const auto found = lines_.find(place.object);
+  if (found == lines_.end()) return ready;
+  std::deque<Parked>& line = found->second;
+  const auto own = std::ranges::find(line, place.call, [](const Parked& parked) { return parked.invoke.id; });
+  if (own != line.end()) own->ready = true;
+  for (; !line.empty() && line.front().ready; line.pop_front())
+    ready.push_back(std::move(line.front().invoke));
+  if (line.empty()) lines_.erase(found);
+  return ready;
+}
+
+// The emptied lines go when their saves are done.
+std::vector<Invoke> SaveQueue::take_calls_of(UndoList list) {
+  std::vector<Invoke> taken;
+  for (auto& [object, line] : lines_) {
+    for (Parked& parked : std::exchange(line, {})) {
+      if (parked.invoke.subject.undo == list) {
+        taken.push_back(std::move(parked.invoke));
+      } else {
+        line.push_back(std::move(parked));
+      }
+    }
+  }
+  return taken;
+}
+
+}  // namespace keyspan::sysv
