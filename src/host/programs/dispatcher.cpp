@@ -37,43 +37,19 @@ Dispatcher::Dispatcher(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, 
       limits_(call_limits(limits)),
       switchboard_(loop, doorbell),
       waker_(clock_),
+      lookout_(clock_, lives, std::bind_front(&Dispatcher::examine_sleeper, this)),
       truces_(clock_, caller) {
-  caller_.set_lookout(this);
+  caller_.set_lookout(&lookout_);
 }
 
 Thread* Dispatcher::seat(Process& process, pid_t host_tid, int32_t tid, Rights rights) {
-  const Key key{process.id, host_tid};
-  dismiss(key);
+  dismiss({process.id, host_tid});
   for (int i = 0; i < 4; ++i) sweep_one();  // faster than threads can come and go
-  if (threads_.size() >= kMaxSlots || slots_per_process_[process.id] >= kMaxSlotsPerProcess) return nullptr;
-  auto thread = std::make_unique<Thread>(process, host_tid, limits_.capacity);
-  const auto line = switchboard_.connect(rights.credentials.uid, *thread);
-  if (!line) return nullptr;
-  thread->line = *line;
-  thread->subject = {.pid = process.pid, .tid = tid, .credentials = std::move(rights.credentials)};
-  thread->real_uid = rights.real_uid;
-  thread->cap_kill = rights.cap_kill;
-  thread->has_user_namespace = rights.has_user_namespace;
-  ++slots_per_process_[process.id];
-  return (threads_[key] = std::move(thread)).get();
-}
-
-Thread* Dispatcher::find(const Key& key) {
-  const auto found = threads_.find(key);
-  return found == threads_.end() ? nullptr : found->second.get();
-}
-
-std::vector<Dispatcher::Key> Dispatcher::threads_of(ProcessId process) const {
-  std::vector<Key> keys;
-  for (auto it = threads_.lower_bound({process, 0}); it != threads_.end() && it->first.first == process;
-       ++it) {
-    keys.push_back(it->first);
-  }
-  return keys;
+  return roster_.add(process, host_tid, tid, std::move(rights), limits_.capacity);
 }
 
 void Dispatcher::dismiss(const Key& key) {
-  Thread* thread = find(key);
+  Thread* thread = roster_.find(key);
   if (thread == nullptr) return;
   const sysv::CallId call = thread->call ? thread->call->id : 0;
   forget_call(*thread);
@@ -84,30 +60,23 @@ void Dispatcher::dismiss(const Key& key) {
   waker_.flush();
   if (const auto changed = thread->changed; changed && died_before_result(*thread))
     caller_.report_late(changed->kind, changed->id);
-  thread->slot->closed.store(1);
-  switchboard_.disconnect(thread->line);
-  --slots_per_process_[key.first];
-  threads_.erase(key);
+  roster_.remove(key);
   if (call != 0) caller_.abandon(call);
 }
 
 void Dispatcher::dismiss_all(ProcessId process) {
-  for (const Key& key : threads_of(process)) dismiss(key);
-  slots_per_process_.erase(process);
+  for (const Key& key : roster_.threads_of(process)) dismiss(key);
 }
 
 Thread* Dispatcher::sweep_one() {
-  if (threads_.empty()) return nullptr;
-  auto next = threads_.upper_bound(swept_);
-  if (next == threads_.end()) next = threads_.begin();
-  swept_ = next->first;
-  if (exists(*next->second)) return next->second.get();
-  dismiss(swept_);
+  Thread* thread = roster_.next();
+  if (thread == nullptr || exists(*thread)) return thread;
+  dismiss({thread->process.id, thread->host_tid});
   return nullptr;
 }
 
 void Dispatcher::sweep(size_t count) {
-  for (count = std::min(count, threads_.size()); count > 0; --count) {
+  for (count = std::min(count, roster_.size()); count > 0; --count) {
     if (Thread* thread = sweep_one()) look_for_stop(*thread);
   }
 }
@@ -129,7 +98,7 @@ bool Dispatcher::poll() {
   }
   marked_.clear();
   switchboard_.collect(marked_);
-  if (marked_.empty() && deadlines_.empty() && looks_.empty() && truces_.empty()) return false;
+  if (marked_.empty() && deadlines_.empty() && lookout_.idle() && truces_.empty()) return false;
 
   // Whoever has seen a death and then called must find its effects, so look for deaths after the calls.
   for (Thread* thread : marked_) batch_.emplace_back(thread, thread->slot->submitted.load());
@@ -143,8 +112,8 @@ bool Dispatcher::poll() {
   }
   batch_.clear();
 
-  bool worked = !marked_.empty() || now >= next_look_ || now >= truces_.next_deadline();
-  if (now >= next_look_) take_looks(now);
+  bool worked = !marked_.empty() || now >= lookout_.next_look() || now >= truces_.next_deadline();
+  if (now >= lookout_.next_look()) lookout_.take_looks(now);
   if (!truces_.empty()) follow_truces();
   while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
     caller_.interrupt(deadlines_.extract(deadlines_.begin()).value().second, EAGAIN);
@@ -171,8 +140,8 @@ void Dispatcher::rouse_claimants() {
 Time Dispatcher::prepare_to_sleep() {
   claimed_.clear();
   if (!switchboard_.prepare_to_sleep()) return Time::min();
-  return std::min(
-      {deadlines_.empty() ? kNever : deadlines_.begin()->first, next_look_, truces_.next_deadline()});
+  return std::min({deadlines_.empty() ? kNever : deadlines_.begin()->first, lookout_.next_look(),
+                   truces_.next_deadline()});
 }
 
 void Dispatcher::start(Thread& thread, Time now) {
@@ -283,7 +252,7 @@ std::function<void(int)> Dispatcher::finish_later(const Thread& thread, int64_t 
   return [self = std::weak_ptr(self_), key = Key{thread.process.id, thread.host_tid},
           serial = thread.call->serial, success](int error) {
     const auto dispatcher = self.lock();
-    Thread* waiting = dispatcher ? (*dispatcher)->find(key) : nullptr;
+    Thread* waiting = dispatcher ? (*dispatcher)->roster_.find(key) : nullptr;
     if (waiting != nullptr && waiting->call && waiting->call->serial == serial)
       (*dispatcher)->finish(*waiting, error != 0 ? -error : success);
   };
@@ -294,6 +263,23 @@ void Dispatcher::attend(Thread& thread, Time now) {
   const uint32_t attention = thread.slot->attention.exchange(0);
   thread.call->disturbed |= (attention & kDisturbed) != 0 && now >= frozen_until_;
   if ((attention & kSignalled) != 0 || thread.call->disturbed) interrupt(thread);
+}
+
+bool Dispatcher::examine_sleeper(sysv::CallId call, Time now, bool last_try) {
+  const auto found = calls_.find(call);
+  if (found == calls_.end()) return true;
+  Thread& thread = *found->second;
+  const proc::Condition condition = thread.probe.read();
+  attend(thread, now);
+  const bool held = condition == proc::Condition::Traced && last_try && frozen_until_ != kNever;
+  if (condition == proc::Condition::Stopped || held || thread.call->disturbed) {
+    withdraw(thread);
+  } else if (condition == proc::Condition::Dying || is_replaced(thread)) {
+    caller_.withdraw(thread.call->id);
+  } else {
+    return condition == proc::Condition::Asleep || last_try;
+  }
+  return true;
 }
 
 // For a thread that has stopped. A call that never sleeps goes on.
@@ -322,8 +308,8 @@ void Dispatcher::notice_stop(int32_t pid, std::function<void()> done) {
   const auto status = process != nullptr ? proc::status(process->host_pid) : std::nullopt;
   if (!status) return;
   const bool pending = (status->pending_signals >> (SIGSTOP - 1) & 1) != 0;
-  for (const Key& key : threads_of(process->id)) {
-    Thread& thread = *find(key);
+  for (const Key& key : roster_.threads_of(process->id)) {
+    Thread& thread = *roster_.find(key);
     if (!thread.call || thread.call->id == 0 || thread.call->stop) continue;
     // A traced thread's stop shows as a stop for its tracer.
     if (!pending && !status->stopped && proc::is_live(thread.probe.read())) continue;

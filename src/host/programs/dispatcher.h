@@ -1,15 +1,14 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
-#include "programs/thread.h"
+#include "programs/lookout.h"
+#include "programs/roster.h"
 #include "programs/truces.h"
 #include "programs/waker.h"
 
 namespace keyspan::programs {
 
-// Keeps the threads' slots, takes their calls to the Caller, and hands back the results.
-class Dispatcher final : public ProcessObserver, private sysv::Waiter, private sysv::Lookout {
+// Takes the calls in the threads' slots to the Caller, and hands back the results.
+class Dispatcher final : public ProcessObserver, private sysv::Waiter {
  public:
   Dispatcher(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, const Limits& limits,
              const std::filesystem::path& doorbell);
@@ -46,31 +45,18 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, private s
   void on_exit(ProcessId process) override { dismiss_all(process); }
 
  private:
-  using Key = std::pair<ProcessId, pid_t>;  // and the host tid
+  using Key = Roster::Key;
 
   // How long thawed threads have to report that they were disturbed.
   static constexpr Duration kThawTime = 2s;
 
-  struct Look {
-    sysv::Matter matter{};
-    std::vector<sysv::CallId> sleepers;  // still to be examined
-    std::function<void()> done;
-    Time limit;
-  };
-
-  // In dispatcher_ends.cpp.
-  void look(sysv::Matter matter, std::vector<sysv::CallId> sleepers, std::function<void()> done) override;
-  void on_caution(const sysv::Caution& caution) override;
-  void take_looks(Time now);
-  bool examine_sleeper(Thread& thread, Time now, bool last_try);
+  // In dispatcher_truces.cpp.
   void call_truce_for(Thread& thread, int32_t target);
   void follow_truces();
 
   void on_result(sysv::CallId call, sysv::Result result) override;
   bool can_claim(sysv::CallId call) override;
 
-  Thread* find(const Key& key);
-  std::vector<Key> threads_of(ProcessId process) const;
   void dismiss(const Key& key);
   void dismiss_all(ProcessId process);
 
@@ -81,6 +67,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, private s
   void send_signal(Thread& thread, const Frame& frame);
   std::function<void(int error)> finish_later(const Thread& thread, int64_t success = 0);
   void attend(Thread& thread, Time now);
+  bool examine_sleeper(sysv::CallId call, Time now, bool last_try);  // see Lookout
   void interrupt(Thread& thread);
   void withdraw(Thread& thread);
   static bool is_replaced(Thread& thread);
@@ -101,20 +88,17 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter, private s
   SignalRouter route_signal_;
   DeviceFinder find_device_;
 
-  absl::btree_map<Key, std::unique_ptr<Thread>> threads_;
+  Roster roster_{switchboard_};
   Waker waker_;  // ends before the slots do
-  absl::flat_hash_map<ProcessId, size_t> slots_per_process_;
   absl::flat_hash_map<sysv::CallId, Thread*> calls_;
   absl::btree_set<std::pair<Time, sysv::CallId>> deadlines_;
   std::vector<Thread*> marked_;                      // scratch for poll()
   std::vector<std::pair<Thread*, uint32_t>> batch_;  // with Slot::submitted; null once dismissed
   std::vector<sysv::CallId> claimed_;                // since the loop last slept
-  std::vector<Look> looks_;
-  Time next_look_ = kNever;
+  Lookout lookout_;
   Truces truces_;
   std::vector<Key> barred_;
   uint64_t last_serial_ = 0;
-  Key swept_;
   Time frozen_until_;
   CallStats stats_;
   std::shared_ptr<Dispatcher*> self_ =

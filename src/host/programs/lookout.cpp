@@ -1,0 +1,75 @@
+#include "programs/lookout.h"
+
+#include <fmt/format.h>
+
+#include <array>
+
+#include "os/foreign.h"
+#include "os/pidfd.h"
+
+namespace keyspan::programs {
+namespace {
+
+// A thread that runs may be about to say that it was stopped, and a traced thread's stop looks like one of
+// the many that last only a moment. So a look waits for each to sleep.
+constexpr Duration kLongestLook = 100ms;
+constexpr Duration kLookAgain = 200us;
+
+std::string wording(const sysv::Caution& caution) {
+  constexpr std::array kKinds{"semaphore set", "message queue", "segment"};
+  const std::string object =
+      fmt::format("{} {}", kKinds.at(static_cast<size_t>(caution.kind)), caution.object);
+  switch (caution.cause) {
+    case sysv::Caution::Cause::LastPid:
+      return fmt::format(
+          "{} of {} may be out of order: it names a process whose end may have come before another node's "
+          "use",
+          caution.kind == sysv::Kind::Set ? "GETPID" : "shm_lpid", object);
+    case sysv::Caution::Cause::TwoEnds:
+      return fmt::format(
+          "a process with SEM_UNDO adjustments to {} ended at about the same time as another was ended or "
+          "stopped. The values depend on which came first, and follow the order in which the news arrived",
+          object);
+    case sysv::Caution::Cause::Overtaken:
+      return fmt::format(
+          "a call on {} was overtaken by others each time that it asked which processes had ended. "
+          "It went ahead, and its answer may miss an end that came during the call",
+          object);
+    case sysv::Caution::Cause::LateCall:
+      break;
+  }
+  return fmt::format(
+      "a thread on another node was killed or stopped during a call on {}. The call took effect, perhaps "
+      "only "
+      "afterwards",
+      object);
+}
+
+}  // namespace
+
+void Lookout::look(sysv::Matter matter, std::vector<sysv::CallId> sleepers, std::function<void()> done) {
+  looks_.push_back({matter, std::move(sleepers), std::move(done), clock_.now() + kLongestLook});
+  next_look_ = Time::min();
+}
+
+void Lookout::take_looks(Time now) {
+  std::vector<Look> looks = std::exchange(looks_, {});
+  lives_.notice_deaths();
+  const bool counted =
+      std::ranges::count(looks, sysv::Matter::Mappings, &Look::matter) == 0 || lives_.recount();
+  for (Look& look : looks) {
+    std::erase_if(look.sleepers, [&](sysv::CallId call) { return examine_(call, now, now >= look.limit); });
+    const bool early = look.matter == sysv::Matter::Mappings && !counted && now < look.limit;
+    look.sleepers.empty() && !early ? look.done() : looks_.push_back(std::move(look));
+  }
+  next_look_ = looks_.empty() ? kNever : now + kLookAgain;
+}
+
+void Lookout::on_caution(const sysv::Caution& caution) {
+  const std::string text = wording(caution);
+  os::warn_sparingly(fmt::format("process {}: {}", caution.pid, text));
+  if (const Process* process = lives_.find_by_pid(caution.pid))
+    os::tell(process->pidfd.get(), text, os::IfFull::Drop);
+}
+
+}  // namespace keyspan::programs
