@@ -8,6 +8,7 @@ void Encoder::write(const Bytes& bytes) {
   if (bytes.size() >= kShareThreshold) {
     spill();
     out_.Append(bytes);
+    drain();
   } else if (auto flat = bytes.TryFlat()) {
     write(flat->data(), flat->size());
   } else {
@@ -16,7 +17,7 @@ void Encoder::write(const Bytes& bytes) {
 }
 
 Bytes Encoder::finish() {
-  if (out_.empty()) return copy_bytes(buffer_, used_);
+  if (out_.empty() && used_ <= piece_size_) return copy_bytes(buffer_, used_);
   spill();
   return std::move(out_);
 }
@@ -24,18 +25,45 @@ Bytes Encoder::finish() {
 void Encoder::write_through(const void* data, size_t size) {
   spill();
   out_.Append(absl::string_view(static_cast<const char*>(data), size));
+  drain();
 }
 
 void Encoder::spill() {
   out_.Append(copy_bytes(buffer_, used_));
   used_ = 0;
+  drain();
 }
 
-Decoder::Decoder(const Bytes& input, Format format)
-    : InputArchive(this), format_(format), input_(input), chunks_(input.chunk_begin()) {
-  if (input.empty()) return;
-  chunk_ = *chunks_;
-  after_chunk_ = input.size() - chunk_.size();
+void Encoder::drain() {
+  while (out_.size() > piece_size_ && sink_) {
+    Bytes piece = out_.Subcord(0, piece_size_);
+    out_.RemovePrefix(piece_size_);
+    (*sink_)(std::move(piece));
+  }
+}
+
+Decoder::Decoder(const Bytes& input, Format format) : InputArchive(this), format_(format), input_(input) {
+  begin_piece();
+}
+
+Decoder::Decoder(const Bytes& piece, size_t size, Refill refill) : Decoder(piece) {
+  if (piece.size() > size) throw cereal::Exception("overlong input");
+  after_piece_ = size - piece.size();
+  refill_.emplace(refill);
+}
+
+void Decoder::begin_piece() {
+  chunks_ = input_.chunk_begin();
+  chunk_ = input_.empty() ? absl::string_view() : *chunks_;
+  after_chunk_ = input_.size() - chunk_.size();
+}
+
+void Decoder::next_piece() {
+  KS_CHECK(refill_);
+  (*refill_)();
+  if (input_.size() > after_piece_) throw cereal::Exception("overlong input");
+  after_piece_ -= input_.size();
+  begin_piece();
 }
 
 void Decoder::require(size_t size) const {
@@ -49,7 +77,13 @@ Bytes Decoder::read_bytes(size_t size) {
     read(small, size);
     return copy_bytes(small, size);
   }
-  Bytes shared = input_.Subcord(input_.size() - left(), size);
+  Bytes shared;
+  for (;; next_piece()) {
+    const size_t here = chunk_.size() + after_chunk_;
+    shared.Append(input_.Subcord(input_.size() - here, size));
+    if (size <= here) break;
+    size -= here;
+  }
   while (size > chunk_.size()) {
     size -= chunk_.size();
     next_chunk();
@@ -69,6 +103,7 @@ void Decoder::read_across(char* data, size_t size) {
 }
 
 void Decoder::next_chunk() {
+  if (after_chunk_ == 0) return next_piece();
   chunk_ = *++chunks_;
   after_chunk_ -= chunk_.size();
 }

@@ -7,6 +7,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <cereal/cereal.hpp>
 #include <cereal/types/array.hpp>
@@ -25,6 +26,7 @@
 #include <type_traits>
 
 #include "base/bytes.h"
+#include "base/check.h"
 #include "base/fields.h"
 
 namespace keyspan {
@@ -37,7 +39,13 @@ enum class Format : uint8_t { Fixed, Compact };
 
 class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassElision> {
  public:
+  using Sink = absl::FunctionRef<void(Bytes)>;
+
   explicit Encoder(Format format = Format::Fixed) : OutputArchive(this), format_(format) {}
+
+  // Gives its output to `sink` as it goes, in pieces of that size. finish() returns the last, never empty.
+  Encoder(size_t piece_size, Sink sink)
+      : OutputArchive(this), format_(Format::Fixed), piece_size_(piece_size), sink_(sink) {}
 
   Format format() const { return format_; }
   void write_compact(uint64_t value) {
@@ -56,8 +64,11 @@ class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassEli
  private:
   void write_through(const void* data, size_t size);
   void spill();
+  void drain();
 
   const Format format_;
+  const size_t piece_size_ = SIZE_MAX;
+  const std::optional<Sink> sink_;
   Bytes out_;
   size_t used_ = 0;
   char buffer_[2048];
@@ -67,6 +78,10 @@ class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassEli
 class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElision> {
  public:
   explicit Decoder(const Bytes& input, Format format = Format::Fixed);
+
+  // For input of `size` bytes that comes in pieces. `refill` puts the next one in `piece`.
+  using Refill = absl::FunctionRef<void()>;
+  Decoder(const Bytes& piece, size_t size, Refill refill);
 
   Format format() const { return format_; }
   uint64_t read_compact() {
@@ -85,18 +100,22 @@ class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElis
     chunk_.remove_prefix(size);
   }
   Bytes read_bytes(size_t size);
-  size_t left() const { return chunk_.size() + after_chunk_; }
+  size_t left() const { return chunk_.size() + after_chunk_ + after_piece_; }
   void require(size_t size) const;
 
  private:
   void read_across(char* data, size_t size);
   void next_chunk();
+  void begin_piece();
+  void next_piece();
 
   const Format format_;
   const Bytes& input_;
   Bytes::ChunkIterator chunks_;
   absl::string_view chunk_;  // the unread part of *chunks_
   size_t after_chunk_ = 0;
+  size_t after_piece_ = 0;
+  std::optional<Refill> refill_;
 };
 
 template <class T>
@@ -124,6 +143,7 @@ void load(Decoder& in, T& value) {
 
 template <class T>
 void save(Encoder& out, const cereal::SizeTag<T>& tag) {
+  KS_CHECK(tag.size <= UINT32_MAX);
   out(static_cast<uint32_t>(tag.size));
 }
 // Every element takes at least a byte, so a count cannot exceed the input that is left.

@@ -13,6 +13,9 @@
 
 namespace keyspan {
 
+class Decoder;
+class Encoder;
+
 enum class Standing : uint8_t {
   Trusted,
   Suspected,  // silent for a moment; it may be alive and acting
@@ -56,10 +59,14 @@ class Machine {
   // Origins start out trusted. Nothing comes from one after it is expelled.
   virtual void set_standing(const Origin& origin, Standing standing, Step& step) = 0;
 
-  virtual Bytes snapshot() const = 0;
+  // The codec may pause anywhere in these two, so they pass the state straight through it, and never gather
+  // it. The second is called on a newly made machine.
+  virtual void encode_state(Encoder& out) const = 0;
+  virtual void decode_state(Decoder& in) = 0;
 
-  // Called on a newly made machine.
-  virtual void restore(const Bytes& snapshot) = 0;
+  // The same in one piece, for tests.
+  Bytes snapshot() const;
+  void restore(const Bytes& snapshot);
 };
 
 // A node's way to the shards, for one incarnation. Never calls back before it returns.

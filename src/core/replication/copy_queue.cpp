@@ -10,6 +10,9 @@ namespace {
 // Fills a link with a round trip of a few milliseconds, yet drains in 70 ms at 60 MB/s.
 constexpr size_t kWindow = size_t{4} << 20;
 
+// Object shards seldom reach this, so they wait neither for pages nor for one slow target.
+constexpr size_t kObjectWindow = size_t{32} << 20;
+
 // The first nodes of a large cluster hand shards to all the others. Doing that at once would bury their
 // renewals, and the council's messages if one of them leads.
 constexpr size_t kMostTargets = 32;
@@ -49,7 +52,7 @@ void CopyQueue::hurry(ShardId shard, Epoch epoch) {
 std::optional<ShardId> CopyQueue::next() const {
   if (line_.empty() || owed_by_.size() >= kMostTargets) return std::nullopt;
   const auto& [urgency, ticket, shard] = *line_.begin();
-  if (urgency != Urgency::Objects && bytes_in_flight_ >= kWindow) return std::nullopt;
+  if (bytes_in_flight_ >= (urgency == Urgency::Objects ? kObjectWindow : kWindow)) return std::nullopt;
   return shard;
 }
 

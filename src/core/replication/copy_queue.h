@@ -20,7 +20,8 @@ class CopyQueue {
   void remove(ShardId shard);
   void hurry(ShardId shard, Epoch epoch);
 
-  // The shard to seal and copy now, if any. Follow it with started().
+  // The shard to seal and copy now, if any. Follow it with started(), which takes the most that the copy
+  // will have in flight to one target.
   std::optional<ShardId> next() const;
   void started(ShardId shard, size_t bytes, Chain targets);
 

@@ -79,22 +79,26 @@ struct Preview {
   KS_FIELDS(shard, to, notice)
 };
 
-// The source of a move to each other member of the promised chain.
+// The source of a move to each other member of the promised chain: the next piece of the shard's state.
 struct Copy {
   ShardId shard = 0;
   Epoch epoch = 0;
   Epoch birth = 0;
   MapVersion lost_at = 0;
-  Bytes snapshot;
+  uint64_t size = 0;  // of all the pieces, so that a member knows it before it takes the first
+  uint64_t offset = 0;
+  Bytes piece;
 
-  KS_FIELDS(shard, epoch, birth, lost_at, snapshot)
+  KS_FIELDS(shard, epoch, birth, lost_at, size, offset, piece)
 };
 
+// The answer to each piece.
 struct Copied {
   ShardId shard = 0;
   Epoch epoch = 0;
+  uint64_t received = 0;
 
-  KS_FIELDS(shard, epoch)
+  KS_FIELDS(shard, epoch, received)
 };
 
 // Caller to the source of a move: someone waits for this shard, so copy it before the others.

@@ -14,6 +14,9 @@ namespace {
 constexpr Sequence kMostUnanswered = 32;
 constexpr size_t kLargestUnanswered = 512;
 
+// An outbox can hold a large message for each of a node's threads. A delivery ends once it has this much.
+constexpr size_t kFullDelivery = size_t{1} << 20;
+
 }  // namespace
 
 // Files a step's notices in their outboxes, and remembers who has news.
@@ -80,7 +83,7 @@ Replica::Previews Replica::apply(const Entry& entry, const Deliver* deliver) {
   std::sort(step.news.begin(), step.news.end());
   for (size_t i = 0; i < step.news.size(); ++i) {
     const auto& [to, from] = step.news[i];
-    if (i == 0 || step.news[i - 1].to != to) (*deliver)(delivery(to, sessions_.at(to), from));
+    if (i == 0 || step.news[i - 1].to != to) deliver_from(from, to, sessions_.at(to), *deliver);
   }
   return std::move(step.previews);
 }
@@ -120,30 +123,31 @@ void Replica::apply_standing(const Origin& origin, Standing standing, Stepper& s
 
 void Replica::deliver_outboxes(Deliver deliver) const {
   for (const auto& [origin, session] : sessions_) {
-    if (!session.outbox.empty()) deliver(delivery(origin, session, 0));
+    if (!session.outbox.empty()) deliver_from(0, origin, session, deliver);
   }
 }
 
-Delivery Replica::delivery(const Origin& to, const Session& session, size_t from) const {
-  return {.shard = shard_,
-          .to = to,
-          .applied = session.applied,
-          .first = session.acknowledged + 1 + from,
-          .notices = {session.outbox.begin() + from, session.outbox.end()},
-          .horizon = horizon_};
+void Replica::deliver_from(size_t from, const Origin& to, const Session& session, Deliver deliver) const {
+  do {
+    Delivery delivery{.shard = shard_,
+                      .to = to,
+                      .applied = session.applied,
+                      .first = session.acknowledged + 1 + from,
+                      .horizon = horizon_};
+    for (size_t size = 0; from < session.outbox.size() && size < kFullDelivery; ++from)
+      size += delivery.notices.emplace_back(session.outbox[from]).size();
+    deliver(std::move(delivery));
+  } while (from < session.outbox.size());
 }
 
-Copy Replica::copy(Epoch epoch) const {
-  Encoder out;
-  out(sessions_, horizon_, machine_->snapshot());
-  return {shard_, epoch, birth_, lost_at_, out.finish()};
+void Replica::encode_state(Encoder& out) const {
+  out(sessions_, horizon_);
+  machine_->encode_state(out);
 }
 
-void Replica::restore(const Bytes& snapshot) {
-  Decoder in(snapshot);
-  Bytes machine;
-  in(sessions_, horizon_, machine);
-  machine_->restore(machine);
+void Replica::decode_state(Decoder& in) {
+  in(sessions_, horizon_);
+  machine_->decode_state(in);
 }
 
 }  // namespace keyspan::replication

@@ -39,15 +39,16 @@ class Replica {
   void deliver_outboxes(Deliver deliver) const;
 
   const Sessions& sessions() const { return sessions_; }
-  Copy copy(Epoch epoch) const;
-  void restore(const Bytes& snapshot);
+  Copy copy_header(Epoch epoch) const { return {shard_, epoch, birth_, lost_at_}; }
+  void encode_state(Encoder& out) const;
+  void decode_state(Decoder& in);
 
  private:
   class Stepper;
 
   void apply_command(const Origin& origin, const Command& command, Stepper& step);
   void apply_standing(const Origin& origin, Standing standing, Stepper& step);
-  Delivery delivery(const Origin& to, const Session& session, size_t from) const;
+  void deliver_from(size_t from, const Origin& to, const Session& session, Deliver deliver) const;
 
   ShardId shard_;
   Epoch birth_;

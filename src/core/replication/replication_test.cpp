@@ -11,12 +11,13 @@
 namespace keyspan::replication {
 namespace {
 
-// Appends each command to a text and answers with all of it, early for a "?". Tells the keeper of each
-// expulsion.
+// Appends each command to a text and answers with all of it: early for a "?", and not at all after "quietly".
+// Tells the keeper of each expulsion.
 class Log final : public Machine {
  public:
   void apply(const Origin& from, const Bytes& command, Step& step) override {
     text_.Append(command);
+    if (command.StartsWith("quietly")) return;
     if (command == "?") return step.notify_early(from, text_);
     step.notify(from, text_);
   }
@@ -25,8 +26,8 @@ class Log final : public Machine {
     text_.Append("!");
     step.notify(step.keeper, text_);
   }
-  Bytes snapshot() const override { return text_; }
-  void restore(const Bytes& snapshot) override { text_ = snapshot; }
+  void encode_state(Encoder& out) const override { out(text_); }
+  void decode_state(Decoder& in) override { in(text_); }
 
  private:
   Bytes text_;
@@ -82,25 +83,33 @@ class ReplicationTest : public testing::Test, Clock {
       peer.map = map_;
       peer.host.on_map({{0, 1}, {1, 2, 3, 4}});
       peer.router.on_map({{0, 1}, {1, 2, 3, 4}});
-      peer.host.send_copies();
     }
     run();
   }
 
   // Delivers everything but what `held_` nodes would send or get.
   void run() {
+    send_copies();
     for (size_t i = 0; i < wire_.size();) {
       if (held_.contains(wire_[i].from) || held_.contains(wire_[i].to)) {
         ++i;
         continue;
       }
       step(i);
+      send_copies();
+    }
+  }
+
+  void send_copies() {
+    for (auto& [id, peer] : peers_) {
+      while (peer.host.has_copies_to_send()) peer.host.send_copies();
     }
   }
 
   void step(size_t index = 0) {
     const Packet packet = wire_[index];
     wire_.erase(wire_.begin() + index);
+    largest_packet_ = std::max(largest_packet_, packet.bytes.size());
     Message message = *decode<Message>(packet.bytes);
     if (auto* delivery = std::get_if<Delivery>(&message))
       return peers_.at(packet.to).router.on_delivery(*delivery);
@@ -121,7 +130,25 @@ class ReplicationTest : public testing::Test, Clock {
     publish(tell);
   }
 
-  void call(const char* text) { peers_.at(4).router.submit(0, Bytes(text)); }
+  void call(const std::string& text) { peers_.at(4).router.submit(0, Bytes(text)); }
+
+  // Returns what it has put into shard 0.
+  std::string fill(int megabytes) {
+    std::string all;
+    for (int i = 0; i < megabytes; ++i) {
+      const std::string text = "quietly" + std::string(1 << 20, static_cast<char>('A' + i));
+      call(text);
+      all += text;
+    }
+    run();
+    return all;
+  }
+
+  size_t bytes_on_the_wire() const {
+    size_t bytes = 0;
+    for (const Packet& packet : wire_) bytes += packet.bytes.size();
+    return bytes;
+  }
   const Texts& heard(NodeId node = 4) { return peers_.at(node).heard; }
 
   struct Packet {
@@ -132,6 +159,7 @@ class ReplicationTest : public testing::Test, Clock {
   ClusterMap map_;
   std::map<NodeId, Peer> peers_;
   std::deque<Packet> wire_;
+  size_t largest_packet_ = 0;
   std::set<NodeId> held_;
   std::set<Epoch> activatable_;
 };
@@ -215,6 +243,51 @@ TEST_F(ReplicationTest, AMoveWhoseSourceFailsIsFinishedByTheOtherMember) {
   call("b");
   run();
   EXPECT_EQ(heard(), (Texts{"a", "ab"}));
+}
+
+TEST_F(ReplicationTest, ALargeShardMovesInPiecesAndWaitsForItsSlowestTarget) {
+  const std::string text = fill(40);
+  largest_packet_ = 0;
+  held_ = {3};
+  propose(2, {4, 3}, 1);
+  ASSERT_FALSE(wire_.empty());
+  EXPECT_LT(bytes_on_the_wire(), 3U << 20);
+  EXPECT_GT(std::get<Copy>(*decode<Message>(wire_.front().bytes)).size, text.size());
+  EXPECT_TRUE(activatable_.empty());
+  held_.clear();
+  run();
+  EXPECT_LT(largest_packet_, 1U << 20);
+  activate();
+  call("z");
+  run();
+  EXPECT_TRUE(heard() == Texts{text + "z"});
+}
+
+TEST_F(ReplicationTest, AMoveThatIsReplacedHalfWayStartsAfresh) {
+  const std::string text = fill(10);
+  held_ = {4};
+  propose(2, {4, 3}, 1);  // node 3 gets one window
+  propose(3, {3, 2}, 1);
+  held_.clear();
+  run();
+  EXPECT_EQ(activatable_, std::set<Epoch>{3});
+  activate();
+  call("z");
+  run();
+  EXPECT_TRUE(heard() == Texts{text + "z"});
+}
+
+TEST_F(ReplicationTest, ANewTailDeliversManyStoredResultsInSeveralMessages) {
+  const std::string text = fill(1);
+  for (int i = 0; i < 20; ++i) call("a");
+  held_ = {2};
+  run();
+  largest_packet_ = 0;
+  propose(2, {1, 3}, 1);
+  activate();
+  ASSERT_EQ(heard().size(), 20U);
+  EXPECT_TRUE(heard().back() == text + std::string(20, 'a'));
+  EXPECT_LT(largest_packet_, 2U << 20);
 }
 
 TEST_F(ReplicationTest, AnExpulsionIsOneStepAcrossAFailoverAndRefusesTheOriginAfterwards) {

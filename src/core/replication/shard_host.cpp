@@ -9,7 +9,8 @@
 namespace keyspan::replication {
 namespace {
 
-constexpr int kCopiesPerTurn = 64;
+constexpr int kPiecesPerTurn = 64;
+constexpr size_t kBytesPerTurn = size_t{1} << 20;
 
 }  // namespace
 
@@ -36,10 +37,8 @@ void ShardHost::on_message(NodeId from, Message message) {
                    if (serving(message.shard, message.epoch) != nullptr)
                      step(message.shard, std::move(message.entry));
                  },
-                 [&](Copy& copy) { stage(from, copy); },
-                 [&](Copied& done) {
-                   if (copies_.copied(done.shard, done.epoch, from)) activate_(done.shard, done.epoch);
-                 },
+                 [&](Copy& copy) { stage(from, std::move(copy)); },
+                 [&](Copied& done) { confirm(from, done); },
                  [&](Hurry& hurry) { copies_.hurry(hurry.shard, hurry.epoch); },
                  [](Delivery&) {},
                  [](Preview&) {},
@@ -149,11 +148,14 @@ void ShardHost::update_standings(ShardId id) {
 void ShardHost::follow_placement(ShardId id) {
   const Placement& placement = map_.shards[id];
   Shard& shard = shards_[id];
+  const bool is_source = placement.move && placement.move->source == self_;
+  if (!is_source || shard.sealed_for != placement.move->epoch) outgoing_.erase(id);
   if (shard.epoch != placement.epoch || placement.chain.empty()) enter_epoch(id);
 
   const Epoch next = placement.move ? placement.move->epoch : placement.epoch + 1;
   shard.staged.erase(shard.staged.begin(), shard.staged.lower_bound(next));
-  if (placement.move && placement.move->source == self_) {
+  shard.incoming.erase(shard.incoming.begin(), shard.incoming.lower_bound({next, kNoNode}));
+  if (is_source) {
     KS_CHECK(shard.replica);
     copies_.add(id, next, map_.settings.holds_pages(id));
   } else {
@@ -190,39 +192,82 @@ void ShardHost::enter_epoch(ShardId id) {
 
 bool ShardHost::send_copies() {
   if (has_copies_to_send() && KS_BAD_LUCK("replication: a copy waits a turn")) return false;
-  int sent = 0;
-  for (; sent < kCopiesPerTurn && has_copies_to_send(); ++sent) seal_and_copy(*copies_.next());
-  return sent > 0;
+  size_t bytes = 0;
+  int pieces = 0;
+  for (; pieces < kPiecesPerTurn && bytes < kBytesPerTurn; ++pieces) {
+    if (const std::optional<ShardId> id = copies_.next()) {
+      bytes += seal_and_copy(*id);
+    } else if (const std::optional<ShardId> begun = next_to_advance()) {
+      bytes += outgoing_.at(advanced_last_ = *begun).advance();
+    } else {
+      break;
+    }
+  }
+  return pieces > 0;
+}
+
+bool ShardHost::has_copies_to_send() const { return copies_.next() || next_to_advance(); }
+
+// Copies take turns, so that a large one holds up no other.
+std::optional<ShardId> ShardHost::next_to_advance() const {
+  std::optional<ShardId> first;
+  for (const auto& [id, copy] : outgoing_) {
+    if (!copy.can_advance()) continue;
+    if (id > advanced_last_) return id;
+    first = first.value_or(id);
+  }
+  return first;
 }
 
 // A step commits only by passing every member, so once any one of them is sealed, its copy holds all that
 // this epoch will ever commit.
-void ShardHost::seal_and_copy(ShardId id) {
+size_t ShardHost::seal_and_copy(ShardId id) {
   const Move& move = *map_.shards[id].move;
   Shard& shard = shards_[id];
   shard.sealed_for = move.epoch;
-  const Copy copy = shard.replica->copy(move.epoch);
   Chain targets;
-  for (NodeId member : move.chain) {
-    if (member == self_) continue;
-    targets.push_back(member);
-    post_.send(member, Lane::Repair, copy);
+  std::ranges::remove_copy(move.chain, std::back_inserter(targets), self_);
+  if (targets.empty()) {
+    copies_.started(id, 0, {});
+    activate_(id, move.epoch);
+    return 0;
   }
-  if (targets.empty()) activate_(id, move.epoch);
-  copies_.started(id, KS_BAD_LUCK("replication: a copy fills the window") ? kMaxFrame : copy.snapshot.size(),
+  OutgoingCopy& copy = outgoing_.try_emplace(id, *shard.replica, move.epoch, targets, post_).first->second;
+  const size_t bytes = copy.advance();
+  copies_.started(id, KS_BAD_LUCK("replication: a copy fills the window") ? kMaxFrame : copy.burden(),
                   std::move(targets));
+  return bytes;
 }
 
-void ShardHost::stage(NodeId source, const Copy& copy) {
+void ShardHost::confirm(NodeId target, const Copied& copied) {
+  const auto copy = outgoing_.find(copied.shard);
+  if (copy == outgoing_.end() || !copy->second.confirm(target, copied)) return;
+  if (!copies_.copied(copied.shard, copied.epoch, target)) return;
+  outgoing_.erase(copy);
+  activate_(copied.shard, copied.epoch);
+}
+
+void ShardHost::stage(NodeId source, Copy copy) {
   const Placement& placement = map_.shards[copy.shard];
   if (copy.epoch <= placement.epoch || (placement.move && copy.epoch < placement.move->epoch)) {
     KS_PROBE("replication: a copy came for a move that was replaced");
     return;
   }
-  auto replica = std::make_unique<Replica>(Birth{copy.shard, map_.settings, copy.birth, copy.lost_at}, make_);
-  replica->restore(copy.snapshot);
-  shards_[copy.shard].staged[copy.epoch] = std::move(replica);
-  post_.send(source, Lane::Calls, Copied{copy.shard, copy.epoch});
+  Shard& shard = shards_[copy.shard];
+  const std::pair name(copy.epoch, source);
+  if (copy.offset == 0) {
+    const Birth birth{copy.shard, map_.settings, copy.birth, copy.lost_at};
+    shard.incoming.erase(name);
+    shard.incoming.try_emplace(name, std::make_unique<Replica>(birth, make_), copy.size);
+  }
+  const auto found = shard.incoming.find(name);
+  if (found == shard.incoming.end() || found->second.received() != copy.offset) return;
+  IncomingCopy& incoming = found->second;
+  incoming.accept(std::move(copy.piece));
+  post_.send(source, Lane::Calls, Copied{copy.shard, copy.epoch, incoming.received()});
+  if (!incoming.complete()) return;
+  shard.staged[copy.epoch] = incoming.release();
+  shard.incoming.erase(found);
 }
 
 }  // namespace keyspan::replication

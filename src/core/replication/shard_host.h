@@ -7,7 +7,7 @@
 
 #include "model/cluster_map.h"
 #include "replication/copy_queue.h"
-#include "replication/replica.h"
+#include "replication/transfer.h"
 
 namespace keyspan::replication {
 
@@ -25,9 +25,9 @@ class ShardHost {
   void on_message(NodeId from, Message message);
   void on_map(const MapChange& change);
 
-  // Starts copies whose turn has come, a bounded number at a time. True if it started any.
+  // Does a bounded amount of work on the copies whose turn has come. True if there was any.
   bool send_copies();
-  bool has_copies_to_send() const { return copies_.next().has_value(); }
+  bool has_copies_to_send() const;
 
  private:
   struct Shard {
@@ -36,13 +36,15 @@ class ShardHost {
     bool head = false;
     NodeId successor = kNoNode;  // none at the tail
     Epoch sealed_for = 0;        // the move for which the replica was last copied; it takes no more steps
-    std::map<Epoch, std::unique_ptr<Replica>> staged;  // copies for moves not yet seen active
+    std::map<Epoch, std::unique_ptr<Replica>> staged;           // copies for moves not yet seen active
+    std::map<std::pair<Epoch, NodeId>, IncomingCopy> incoming;  // the same, in part, by source
   };
 
   bool is_early(const Message& message) const;
   Shard* serving(ShardId id, Epoch epoch);
   void submit(Submit submit);
-  void stage(NodeId source, const Copy& copy);
+  void stage(NodeId source, Copy copy);
+  void confirm(NodeId target, const Copied& copied);
   void follow_placement(ShardId id);
   void enter_epoch(ShardId id);
   void choose_keeper();
@@ -50,7 +52,8 @@ class ShardHost {
   void order(ShardId id, const Origin& origin, std::variant<Command, Standing> action);
   void step(ShardId id, Entry entry);
   void deliver(Delivery delivery);
-  void seal_and_copy(ShardId id);
+  size_t seal_and_copy(ShardId id);
+  std::optional<ShardId> next_to_advance() const;
 
   const NodeId self_;
   const ClusterMap& map_;
@@ -61,6 +64,8 @@ class ShardHost {
 
   std::vector<Shard> shards_;
   CopyQueue copies_;
+  std::map<ShardId, OutgoingCopy> outgoing_;  // until every target has confirmed it
+  ShardId advanced_last_ = 0;
   Origin keeper_;
   std::vector<std::pair<NodeId, Message>> early_;  // from nodes whose map was ahead of this one's
 };

@@ -2,7 +2,6 @@
 
 #include <array>
 
-#include "base/check.h"
 #include "base/codec.h"
 #include "sysv/census.h"
 #include "sysv/device_numbers.h"
@@ -54,13 +53,8 @@ class Table final : public Machine {
     assign_frees(context);
   }
 
-  Bytes snapshot() const override { return encode(*this); }
-
-  void restore(const Bytes& snapshot) override {
-    Decoder in(snapshot);
-    in(*this);
-    KS_CHECK(in.left() == 0);
-  }
+  void encode_state(Encoder& out) const override { out(*this); }
+  void decode_state(Decoder& in) override { in(*this); }
 
   KS_FIELDS(suspects_, sets_, queues_, segments_, censuses_, segments_made_, unassigned_, frees_, file_keys_,
             device_numbers_)

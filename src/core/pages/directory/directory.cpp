@@ -3,7 +3,6 @@
 #include <map>
 #include <set>
 
-#include "base/check.h"
 #include "base/codec.h"
 #include "base/probe.h"
 #include "pages/directory/extent_record.h"
@@ -29,13 +28,8 @@ class Directory final : public Machine {
     if (standing == Standing::Suspected) suspect(origin, step);
   }
 
-  Bytes snapshot() const override { return encode(state_); }
-
-  void restore(const Bytes& snapshot) override {
-    std::optional<State> state = decode<State>(snapshot);
-    KS_CHECK(state.has_value());
-    state_ = std::move(*state);
-  }
+  void encode_state(Encoder& out) const override { out(state_); }
+  void decode_state(Decoder& in) override { in(state_); }
 
  private:
   using Extents = std::map<ExtentId, ExtentRecord>;
