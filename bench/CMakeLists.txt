@@ -16,3 +16,5 @@ target_link_options(calls-static PRIVATE -static -fno-sanitize=all)
 
 # Every scenario's own checks must pass where the answers are known to be right.
 keyspan_test(bench.self_check CORES 4 COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run all --quick --brief --on kernel peer)
+
+add_subdirectory(programs)

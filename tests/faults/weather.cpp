@@ -1,5 +1,5 @@
 // A bad network: takes each packet from a TUN device and puts it back late, twice or never.
-// It stands in for netem, which many kernels lack. weather.py routes a local cluster through it.
+// It stands in for netem, which many kernels lack. tools/weather.py routes a local cluster through it.
 
 #include <fcntl.h>
 #include <linux/if_tun.h>

@@ -1,8 +1,9 @@
 """Delay, loss, repeats and reordering between a local cluster's nodes, inside its own network namespace."""
 
 import subprocess
+from typing import Self
 
-from recording import BIN, run_checked
+from localcluster import BIN, LocalCluster, Word, run_checked
 
 # What a node sends leaves by the device. What comes back in by it is delivered.
 ROUTES = """
@@ -19,7 +20,7 @@ echo 0 | tee rp_filter ../all/rp_filter
 """
 
 
-def inside(cluster, *command):
+def inside(cluster: LocalCluster, *command: Word) -> list[str]:
     holder = (cluster.directory / "network.pid").read_text().split()[0]
     return ["nsenter", f"--net=/proc/{holder}/ns/net", *map(str, command)]
 
@@ -27,20 +28,21 @@ def inside(cluster, *command):
 class Weather:
     """`options` go to faults-weather. The network is mended when the `with` block ends."""
 
-    def __init__(self, cluster, *options):
+    def __init__(self, cluster: LocalCluster, *options: Word) -> None:
         command = inside(cluster, BIN / "faults-weather", *options)
         self._line = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
         self.counts()
         run_checked(inside(cluster, "sh", "-ec", SWITCHES))
         run_checked(inside(cluster, "ip", "-batch", "-"), input=ROUTES)
 
-    def __enter__(self):
+    def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *exception):
+    def __exit__(self, *exception: object) -> None:
         self._line.communicate()
 
-    def counts(self):
+    def counts(self) -> list[int]:
         """Of the packets lost, repeated and late so far."""
+        assert self._line.stdout
         print(file=self._line.stdin)
         return [int(count) for count in self._line.stdout.readline().split()]

@@ -1,0 +1,97 @@
+"""The programs, their command lines, and the options that both drivers share."""
+
+import argparse
+import zlib
+from dataclasses import dataclass
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+
+
+@dataclass(frozen=True)
+class Program:
+    name: str
+    command: str  # The binary, and its variant after a space.
+    twin: str = ""  # The same for its message-passing twin.
+    pair: tuple[int, int] | None = None  # For a small case, the nodes of its only two ranks.
+    against: str = ""  # A program that it is also compared with.
+
+
+def stencil(dimensions: str, idiom: str) -> Program:
+    return Program(f"stencil{dimensions}-{idiom}", f"stencil {dimensions}-{idiom}", f"stencil_tcp {dimensions}")
+
+
+SUITE = [
+    *(stencil("2d", idiom) for idiom in ("master", "gates", "zero", "turnstile", "neighbours")),
+    *(stencil("3d", idiom) for idiom in ("zero", "neighbours")),
+    Program("stencil-fortran", "stencil_fortran"),
+    Program("farm", "farm", "farm_tcp"),
+    Program("pipeline", "pipeline", "pipeline_tcp"),
+    *(Program(name, name) for name in ("transpose", "inversion", "table", "ring")),
+]
+SMALL = [
+    Program("slab", "slab own-calls", pair=(0, 0)),
+    Program("sweeps-alone", "slab no-calls", pair=(0, 0)),
+    Program("sweeps-beside-calls", "slab others-calls", pair=(0, 0), against="sweeps-alone"),
+    Program("reads-in-order", "first_reads in-order", pair=(0, 1)),
+    Program("reads-at-random", "first_reads random", pair=(0, 1), against="reads-in-order"),
+    Program("ping-pong", "ping_pong", pair=(0, 1)),
+]
+HELD_OUT = [Program(source.stem, source.stem) for source in sorted(HERE.glob("held_out/*.[cf]*"))]
+EVERY = SUITE + SMALL + HELD_OUT
+SETS = {"suite": SUITE, "small": SMALL, "all": SUITE + SMALL}
+TRIPS = Program("trips", "link_tcp trips", pair=(0, 1))
+STREAM = Program("stream", "link_tcp stream", pair=(0, 1))
+
+
+def positive(text: str) -> int:
+    if int(text) < 1:
+        raise ValueError(text)
+    return int(text)
+
+
+def parse_options(parser: argparse.ArgumentParser) -> argparse.Namespace:
+    """Adds the shared options and reads the command line. `programs` becomes a list of Program."""
+    names = ", ".join([*SETS, *(program.name for program in SUITE + SMALL)])
+    add = parser.add_argument
+    add("programs", nargs="*", default=[], help=f"sets, names, or the starts of names (default: suite): {names}")
+    add("--held-out", action="store_true", help="choose from the held-out set instead (default: all of it)")
+    add("--ranks-per-node", type=positive, default=6)
+    add("--seed", type=int, default=1, help="draws the shapes and how ranks are dealt out")
+    add("--size", type=float, default=1, help="multiplies each rank's data; 14 makes stencils of about 4 GB")
+    add("--length", type=float, default=1, help="multiplies the number of steps")
+    add("--deal", choices=["blocks", "turn"], help="how ranks are dealt out (default: half the programs each way)")
+    add("--twins", action="store_true", help="also run the message-passing twins")
+    add("--repeats", type=positive, default=3)
+    add("--timeout", type=positive, default=180, help="seconds for each run")
+    add("--config", type=Path, help="a TOML file of settings for every node")
+    add("--binaries", type=Path, default=HERE.parent.parent / "build/bin/programs", help="the programs' folder")
+    add("--json", type=Path, help="also write every run's figures to this file")
+    options = parser.parse_intermixed_args()
+    sets = {"suite": HELD_OUT, "all": HELD_OUT} if options.held_out else SETS
+    chosen: list[Program] = []
+    for word in options.programs or ["suite"]:
+        found = sets.get(word) or [program for program in sets["all"] if program.name.startswith(word)]
+        if not found:
+            parser.error(f"no program's name starts with {word}")
+        chosen += found
+    options.programs = list(dict.fromkeys(chosen))
+    if not options.binaries.is_dir():
+        parser.error(f"{options.binaries} is missing: build the target `programs`")
+    return options
+
+
+def launches(
+    program: Program, options: argparse.Namespace, nodes: int, per_node: int, *, twin: bool = False
+) -> list[tuple[int, list[str]]]:
+    """Each launch's node and command line. The first launch has rank 0."""
+    places = list(range(nodes))
+    if program.pair:
+        places, per_node = [place % nodes for place in program.pair], 1
+    binary, *variant = (program.twin if twin else program.command).split()
+    place = EVERY.index(program) if program in EVERY else 0
+    words = [options.binaries.resolve() / binary, *(f"--variant={name}" for name in variant)]
+    words += ["--nodes", len(places), "--ranks-per-node", per_node, "--size", options.size, "--length", options.length]
+    words += ["--seed", zlib.crc32(f"{options.seed} {program.name}".encode())]
+    words += ["--deal", options.deal or ("blocks", "turn")[(options.seed + place) % 2], "--pause"]
+    return [(node, [*map(str, words), "--node", str(index)]) for index, node in enumerate(places)]

@@ -1,0 +1,173 @@
+"""One run of a program, and the table of many."""
+
+import json
+import statistics
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+
+from catalog import Program
+
+COUNTERS = ("bytes_sent", "page_faults", "page_misses")
+Counters = dict[str, float]
+Launch = subprocess.Popen[str]
+
+
+class RunFailed(RuntimeError):
+    """A program gave a wrong answer, died, or ran out of time. It has said why on standard error."""
+
+
+@dataclass
+class Run:
+    """A program's report, and what the agents counted in its steady part."""
+
+    setup: float
+    steady: float
+    steps: int
+    trips: float
+    bytes: float
+    busiest_bytes: float
+    counters: Counters
+
+
+@dataclass(frozen=True)
+class Link:
+    round_trip: float
+    bandwidth: float
+
+    @staticmethod
+    def of(trips: Run, stream: Run) -> "Link":
+        return Link(trips.steady / trips.steps, stream.steps / stream.steady)
+
+    def __str__(self) -> str:
+        return f"round trip {self.round_trip * 1e6:.0f} us, bandwidth {self.bandwidth / 1e6:.0f} MB/s"
+
+
+def add_up(counters: Sequence[Mapping[str, float]]) -> Counters:
+    return {name: sum(one[name] for one in counters) for name in COUNTERS}
+
+
+@contextmanager
+def launched(commands: Sequence[Sequence[str]], timeout: float, stderr: int | None = None) -> Iterator[list[Launch]]:
+    """Starts a program's launches. Ends them all when one fails, time is up, or the block is left."""
+    processes = [
+        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=stderr, text=True)
+        for command in commands
+    ]
+    deadline, left = time.monotonic() + timeout, threading.Event()
+
+    def watch() -> None:
+        while not left.wait(0.1) and time.monotonic() < deadline and not any(one.poll() for one in processes):
+            pass
+        for process in processes:
+            process.terminate()
+
+    watcher = threading.Thread(target=watch)
+    watcher.start()
+    try:
+        yield processes
+    finally:
+        left.set()
+        watcher.join()
+
+
+def next_line(process: Launch) -> str:
+    assert process.stdout
+    return process.stdout.readline()
+
+
+def resume(process: Launch) -> None:
+    print(file=process.stdin, flush=True)
+
+
+def execute(commands: Sequence[Sequence[str]], timeout: float, sample: Callable[[], Counters] = dict) -> Run:
+    """Runs the launches, of which the first has rank 0. Calls `sample` twice, even if they fail."""
+    began = time.monotonic()
+    with launched(commands, timeout) as processes:
+        samples = []
+        for _ in ("begin", "end"):
+            paused = next_line(processes[0])
+            samples.append(sample())
+            if paused and processes[0].poll() is None:
+                resume(processes[0])
+        report = next_line(processes[0])
+        if any(process.wait() for process in processes):
+            raise RunFailed("ran out of time" if time.monotonic() - began > timeout else "failed")
+    return Run(**json.loads(report), counters={name: samples[1][name] - samples[0][name] for name in samples[0]})
+
+
+@dataclass
+class Results:
+    """All the runs of one program."""
+
+    program: Program
+    kernel: list[Run] = field(default_factory=list)
+    cluster: list[Run] = field(default_factory=list)
+    twin: list[Run] = field(default_factory=list)
+    failure: str = ""
+
+
+def middle(runs: Sequence[Run]) -> Run:
+    """The run with the median time, or the slower of the middle two."""
+    return sorted(runs, key=lambda run: run.steady)[len(runs) // 2]
+
+
+class Table:
+    """Prints a row for each program as it ends, and then the summary."""
+
+    ROW = "{:<21}{:>7}{:>8}{:>8}{:>7}{:>7}{:>7}{:>7}{:>12}{:>9}{:>9}{:>9}{:>7}{:>9}{:>9}"
+
+    def __init__(self, link: Link) -> None:
+        self._link = link
+        self._results: list[Results] = []
+        self._ratios: dict[str, float] = {}
+        self._times: dict[str, float] = {}
+        print(link)
+        times = ("kernel", "keyspan", "slowest", "ratio", "floor", "/floor", "twin", "set-up k/K", "ms/step")
+        print(self.ROW.format("seconds", *times, "wire MB", "must MB", "/must", "faults", "misses"), flush=True)
+
+    def add(self, results: Results) -> None:
+        self._results.append(results)
+        program = results.program
+        if results.failure:
+            print(f"{program.name:<21}{results.failure}", flush=True)
+            return
+        bare, run = middle(results.kernel), middle(results.cluster)
+        floor = bare.steady + run.trips * self._link.round_trip + run.busiest_bytes / self._link.bandwidth
+        wire = run.counters["bytes_sent"]
+        self._times[program.name] = run.steady
+        if not program.pair:
+            self._ratios[program.name] = run.steady / bare.steady
+        times = (bare.steady, run.steady, max(one.steady for one in results.cluster), run.steady / bare.steady, floor)
+        row = self.ROW.format(
+            program.name,
+            *(f"{figure:.2f}" for figure in (*times, run.steady / floor)),
+            f"{middle(results.twin).steady:.2f}" if results.twin else "-",
+            f"{bare.setup:.2f}/{run.setup:.2f}",
+            f"{1e3 * run.steady / run.steps:.3f}",
+            f"{wire / 1e6:.0f}",
+            f"{run.bytes / 1e6:.0f}",
+            f"{wire / run.bytes:.1f}" if run.bytes else "-",
+            f"{run.counters['page_faults']:.0f}",
+            f"{run.counters['page_misses']:.0f}",
+        )
+        if program.against in self._times:
+            row += f"  {run.steady / self._times[program.against]:.2f}x {program.against}"
+        print(row, flush=True)
+
+    def finish(self, path: Path | None) -> int:
+        """Returns the exit status. The summary leaves out the small cases."""
+        failed = [results.program.name for results in self._results if results.failure]
+        if self._ratios:
+            worst = max(self._ratios, key=self._ratios.__getitem__)
+            mean = statistics.geometric_mean(self._ratios.values())
+            print(f"against the kernel: geometric mean {mean:.2f}, worst {self._ratios[worst]:.2f} ({worst})")
+        if failed:
+            print("FAILED, and not in the mean:", *failed)
+        if path:
+            path.write_text(json.dumps({"link": asdict(self._link), "programs": list(map(asdict, self._results))}))
+        return 1 if failed else 0
