@@ -36,6 +36,17 @@ plain_program(ipc pipeline.c flow.c)
 plain_program(net pipeline_tcp.c flow.c)
 plain_program(net link_tcp.c)
 plain_program(fortran stencil_fortran.f90)
+file(GLOB held_out CONFIGURE_DEPENDS held_out/*.c held_out/*.f90)
+foreach(source ${held_out})
+  if(source MATCHES "f90$")
+    plain_program(fortran ${source})
+  else()
+    plain_program(ipc ${source})
+  endif()
+endforeach()
 
-keyspan_test(bench.programs CORES 4 COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run all --twins
-  --binaries ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} --nodes 3 --ranks-per-node 2 --size 0.003 --length 0.02 --repeats 1)
+# Every answer must be right, on the kernel and on a cluster.
+set(tiny_run ${CMAKE_CURRENT_SOURCE_DIR}/run all --twins --binaries ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
+  --nodes 3 --ranks-per-node 2 --size 0.003 --length 0.02 --repeats 1)
+keyspan_test(bench.programs CORES 4 COMMAND ${tiny_run})
+keyspan_test(bench.held_out_programs CORES 4 COMMAND ${tiny_run} --held-out)

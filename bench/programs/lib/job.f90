@@ -28,6 +28,14 @@ module job_library
       import
       integer(c_int64_t), value :: count, least
     end function
+    subroutine job_credit(checksum) bind(c)
+      import
+      integer(c_int64_t), value :: checksum
+    end subroutine
+    subroutine job_debit(checksum) bind(c)
+      import
+      integer(c_int64_t), value :: checksum
+    end subroutine
     subroutine floor_trips(trips) bind(c)
       import
       real(c_double), value :: trips
