@@ -62,6 +62,15 @@ def stop(process: subprocess.Popen[str]) -> None:
         process.wait()
 
 
+def ask_agent(run_dir: Path, command: str) -> Any:
+    """The answer of the agent that has its sockets in `run_dir`."""
+    with socket.socket(socket.AF_UNIX) as agent:
+        agent.settimeout(60)
+        agent.connect(str(run_dir / "admin.sock"))
+        agent.sendall(json.dumps({"command": command}).encode() + b"\n")
+        return json.loads(agent.makefile().readline())
+
+
 class Machines(abc.ABC):
     """Nodes that share one set of System V objects. Leaving the `with` block ends every program."""
 
@@ -156,11 +165,7 @@ class LocalCluster(Machines):
 
     def ask_agent(self, node: int, command: str) -> Any:
         """One agent's answer on its admin socket."""
-        with socket.socket(socket.AF_UNIX) as agent:
-            agent.settimeout(60)
-            agent.connect(str(self.directory / f"node{node}/run/admin.sock"))
-            agent.sendall(json.dumps({"command": command}).encode() + b"\n")
-            return json.loads(agent.makefile().readline())
+        return ask_agent(self.directory / f"node{node}/run", command)
 
     def status(self) -> Any:
         """The parsed output of `keyspan status --json`."""

@@ -59,7 +59,7 @@ def parse_options(parser: argparse.ArgumentParser) -> argparse.Namespace:
     add("--ranks-per-node", type=positive, default=6)
     add("--seed", type=int, default=1, help="draws the shapes and how ranks are dealt out")
     add("--size", type=float, default=1, help="multiplies each rank's data; 14 makes stencils of about 4 GB")
-    add("--length", type=float, default=1, help="multiplies the number of steps")
+    add("--length", type=float, default=1, help="multiplies the number of steps; try 0.1 on a slow build")
     add("--deal", choices=["blocks", "turn"], help="how ranks are dealt out (default: half the programs each way)")
     add("--twins", action="store_true", help="also run the message-passing twins")
     add("--repeats", type=positive, default=3)

@@ -35,7 +35,7 @@ void rank_main(void) {
   for (int calls = 0; variant == OTHERS_CALLS && job.rank == 0; calls++) {
     ipc_change(set, TICK, calls % 2 ? -1 : 1);
     usleep(1000);
-    if (calls % 20 == 0 && job_must(semctl(set, DONE, GETVAL), "semctl")) break;
+    if (calls % 4 == 0 && job_must(semctl(set, DONE, GETVAL), "semctl")) break;
   }
   job_end(sweeps);
 

@@ -1,5 +1,6 @@
 """One run of a program, and the table of many."""
 
+import argparse
 import json
 import statistics
 import subprocess
@@ -9,6 +10,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
+from typing import Protocol
 
 from catalog import Program
 
@@ -109,6 +111,27 @@ class Results:
     cluster: list[Run] = field(default_factory=list)
     twin: list[Run] = field(default_factory=list)
     failure: str = ""
+
+
+class Places(Protocol):
+    def on_kernel(self, program: Program) -> Run: ...
+    def on_cluster(self, program: Program) -> Run: ...
+    def over_tcp(self, program: Program) -> Run: ...
+
+
+def measure(program: Program, options: argparse.Namespace, places: Places) -> Results:
+    """Runs a program in each place in turn, repeatedly, up to its first failure."""
+    results = Results(program)
+    turns = [("the kernel", places.on_kernel, results.kernel), ("Keyspan", places.on_cluster, results.cluster)]
+    if options.twins and program.twin:
+        turns.append(("TCP", places.over_tcp, results.twin))
+    for name, run, runs in turns * options.repeats:
+        try:
+            runs.append(run(program))
+        except RunFailed as error:
+            results.failure = f"{error} on {name}"
+            break
+    return results
 
 
 def middle(runs: Sequence[Run]) -> Run:
