@@ -17,7 +17,7 @@ endfunction()
 client(crosser crosser.c)
 client(pinner pinner.c)
 
-foreach(name escapee grouper seeker)
+foreach(name escapee grouper pestered seeker)
   client(${name} ${name}.c)
   client(${name}-static ${name}.c STATIC)
 endforeach()

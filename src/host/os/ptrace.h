@@ -17,6 +17,10 @@ inline constexpr int64_t kRestartIfAsked = -512;        // ERESTARTSYS: EINTR if
 inline constexpr int64_t kRestartAlways = -513;         // ERESTARTNOINTR
 inline constexpr int64_t kRestartUnlessHandled = -514;  // ERESTARTNOHAND: EINTR if a handler runs
 
+constexpr bool is_restart(int64_t result) {
+  return result >= kRestartUnlessHandled && result <= kRestartIfAsked;
+}
+
 // PTRACE_INTERRUPT and the freezer wake a sleeping thread as a signal would. Most calls then restart unseen,
 // but a few, such as epoll_wait, fail with EINTR. This makes them restart too.
 inline void restart_interrupted_call(pid_t thread) {

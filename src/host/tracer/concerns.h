@@ -15,6 +15,8 @@ constexpr bool is_system_v(long number) {
 
 constexpr bool is_stat(long number) { return number == SYS_stat || number == SYS_newfstatat; }
 
+constexpr bool is_exec(long number) { return number == SYS_execve || number == SYS_execveat; }
+
 struct Concern {
   bool before = false;
   bool after = false;  // if has_news() says so

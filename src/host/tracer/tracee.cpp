@@ -52,6 +52,12 @@ user_regs_struct with_result(user_regs_struct r, long result) {
   return r;
 }
 
+// For a call that has had no effect.
+user_regs_struct about_to_repeat(user_regs_struct r) {
+  r.rip -= kInstructionSize;
+  return with_result(r, r.orig_rax);
+}
+
 siginfo_t info_of(pid_t thread) {
   siginfo_t info{};
   ptrace(PTRACE_GETSIGINFO, thread, 0, &info);
@@ -170,10 +176,10 @@ void Tracee::on_entry() {
 }
 
 void Tracee::on_exit(long result) {
-  if (shim::awaited_outside_group(call_) != 0 && !before_step_) set(with_call(registers(), call_));
+  const bool was_altered = shim::awaited_outside_group(call_) != 0 || is_exec(call_.number);
+  if (was_altered && !before_step_) set(with_call(registers(), call_));
   if (before_step_) {
-    user_regs_struct again = with_result(*before_step_, call_.number);
-    again.rip -= kInstructionSize;
+    user_regs_struct again = about_to_repeat(*before_step_);
     if (!space_->finish_step(thread_, call_in(registers()), result)) {
       tell(thread_, "there is no memory for Keyspan's code in this program; see `ulimit -v`");
       again = with_result(*before_step_, -ENOMEM);
@@ -236,7 +242,15 @@ void Tracee::on_seccomp() {
   } else {
     set_signal_mask(saved_->signal_mask);
   }
-  set(has_result ? with_result(saved_->registers, leaving.rsi) : saved_->registers);
+  user_regs_struct back = saved_->registers;
+  if (has_result) {
+    // The kernel acts on a restart code only at the exit of the call that gave it, which is past.
+    back = os::is_restart(leaving.rsi) ? about_to_repeat(back) : with_result(back, leaving.rsi);
+  } else if (is_exec(call_.number)) {
+    // A signal that came during the visit would end a wait in the filter, and so would one during the next.
+    back.r9 = warden::mark_of(back.rip);
+  }
+  set(back);
   space_->set_segment_flag(leaving.r10);
   if (has_result) {
     visit_after_ = false;
