@@ -24,7 +24,7 @@ inline constexpr char kLimitsDirectory[] = "limits";  // stand-ins for files of 
 
 // entry.sock carries packets of one of these bytes and then text. Only root may connect.
 enum class EntryPacket : char {
-  Welcome = 'W',  // agent: the shim's real path, with descriptors of the node's init and of a cgroup
+  Welcome = 'W',  // agent: the shim's real path, with descriptors of init, a cgroup and a lifeline
   Ended = 'E',    // runner: the program has ended
   Settled = 'S',  // agent: its undo and detaches are committed; any text is a likely reason for a SIGKILL
   Refused = 'R',  // agent: why the program may not enter, or was killed

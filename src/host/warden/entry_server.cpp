@@ -68,6 +68,7 @@ void EntryServer::accept_runner() {
     socklen_t size = sizeof peer;
     os::must(getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size), "cannot identify the caller");
     runner->group = groups_.hold_for(peer.pid);
+    runner->lifeline = groups_.make_lifeline(runner->group);
   } catch (const std::exception& error) {
     send_packet(socket.get(), EntryPacket::Refused, error.what());
     return;
@@ -85,8 +86,9 @@ void EntryServer::welcome(Runner& runner) {
   if (runner.welcomed || control_.frozen) return;
   runner.welcomed = true;
   runner.strays_before = control_.strays_killed;
+  const os::Fd lifeline = std::move(runner.lifeline);
   if (!send_packet(runner.socket.get(), EntryPacket::Welcome, shim_,
-                   std::array{control_.init, *runner.group})) {
+                   std::array{control_.init, *runner.group, lifeline.get()})) {
     shutdown(runner.socket.get(), SHUT_RDWR);
   }
 }

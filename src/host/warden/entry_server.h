@@ -33,6 +33,7 @@ class EntryServer {
     os::Fd socket;
     os::EventLoop::Watch watch;
     Groups::Hold group;
+    os::Fd lifeline;  // until it is sent
     uint32_t strays_before = 0;
     bool welcomed = false;
     bool ended = false;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <linux/magic.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
@@ -82,6 +83,29 @@ Groups::Hold Groups::hold_for(pid_t runner) {
           }};
 }
 
+os::Fd Groups::make_lifeline(const Hold& hold) {
+  const auto is_held = [&](const auto& entry) { return entry.second->directory.get() == *hold; };
+  Group& group = *std::ranges::find_if(groups_, is_held)->second;
+  std::array<int, 2> ends{};
+  os::must(pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK), "cannot make a pipe");
+  os::Fd theirs(ends[1]);
+  Lifeline lifeline{.pipe = os::Fd(ends[0])};
+  lifeline.watch =
+      loop_.watch(ends[0], EPOLLIN, [&group, pipe = ends[0]](uint32_t) { end_lifeline(group, pipe); });
+  group.lifelines.emplace(ends[0], std::move(lifeline));
+  return theirs;
+}
+
+void Groups::end_lifeline(Group& group, int pipe) {
+  char farewell = 0;
+  group.lost_tracer |= read(pipe, &farewell, 1) != 1;
+  group.lifelines.erase(pipe);
+  if (!group.lifelines.empty() || !std::exchange(group.lost_tracer, false)) return;
+  const os::Fd kill(openat(group.directory.get(), "cgroup.kill", O_WRONLY | O_CLOEXEC));
+  if (!kill || write(kill.get(), "1", 1) != 1)
+    spdlog::error("cannot kill an ended job's programs: {}", strerror(errno));
+}
+
 // Through a descriptor of its own, so as not to take the event that removes an emptied cgroup.
 bool Groups::any_populated() const {
   return std::ranges::any_of(groups_, [](const auto& entry) {
@@ -130,6 +154,7 @@ void Groups::remove_if_unused(fs::path path) {
     unlink(record(group).c_str());
     control_.groups[group.slot].freeze_file = -1;
     group.watch = {};
+    group.lifelines.clear();
     retired_.push_back(std::move(found->second));
     groups_.erase(found);
   }

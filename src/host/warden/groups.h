@@ -31,6 +31,12 @@ class Groups {
   // Throws if it cannot be made.
   Hold hold_for(pid_t runner);
 
+  // A scheduler such as Slurm ends a job by killing the members of its cgroup, and overlooks a child cgroup.
+  // Each run's tracer is such a member while the run has processes, and holds the descriptor that this
+  // returns. It writes a byte there if it ends by itself. Once a group's tracers are gone and one of them
+  // did not, the programs are killed. Throws if there are no descriptors.
+  os::Fd make_lifeline(const Hold& hold);
+
   bool any_populated() const;
 
   // Call after a thaw.
@@ -39,6 +45,11 @@ class Groups {
   }
 
  private:
+  struct Lifeline {
+    os::Fd pipe;
+    os::EventLoop::Watch watch;
+  };
+
   struct Group {
     size_t slot = 0;
     os::Fd directory;
@@ -46,9 +57,12 @@ class Groups {
     os::Fd events_file;
     os::EventLoop::Watch watch;
     size_t holders = 0;
+    std::map<int, Lifeline> lifelines;  // by descriptor
+    bool lost_tracer = false;
   };
 
   std::unique_ptr<Group> make(const std::filesystem::path& path);
+  static void end_lifeline(Group& group, int pipe);
   void remove_if_unused(std::filesystem::path path);
   std::filesystem::path record(const Group& group) const;
 

@@ -62,8 +62,9 @@ Admission ask_to_enter(const char* run_dir) {
     if (std::optional<warden::Packet> answer = warden::await_packet(agent)) {
       if (answer->kind != warden::EntryPacket::Welcome)
         throw std::runtime_error("cannot enter the node: " + answer->text);
-      auto& [init, cgroup] = answer->descriptors;
-      return {std::move(directory), std::move(agent), std::move(init), std::move(cgroup), answer->text};
+      auto& [init, cgroup, lifeline] = answer->descriptors;
+      return {std::move(directory), std::move(agent),    std::move(init),
+              std::move(cgroup),    std::move(lifeline), answer->text};
     }
     if (!connect_to_root(directory, "admin.sock", SOCK_STREAM)) throw no_agent(run_dir);
     std::this_thread::sleep_for(kRetryInterval);

@@ -11,6 +11,7 @@
 #include <csignal>
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "os/fd.h"
 
@@ -31,9 +32,10 @@ inline constexpr int kExitNotFound = 127;
 // What a node's agent hands to a program that may enter.
 struct Admission {
   os::Fd run_dir;
-  os::Fd agent;   // the connection to entry.sock
-  os::Fd init;    // a pidfd, which stands for the node's namespaces
-  os::Fd cgroup;  // a child of the caller's
+  os::Fd agent;     // the connection to entry.sock
+  os::Fd init;      // a pidfd, which stands for the node's namespaces
+  os::Fd cgroup;    // a child of the caller's
+  os::Fd lifeline;  // for the tracer alone: see warden::Groups
   std::string shim;
 };
 
@@ -52,11 +54,11 @@ struct Helper {
 
 // Runs `work` in a process that is not the caller's child, with no descriptor but `keep` and the other end of
 // its socket. All signals must be blocked, and stay so in the helper.
-Helper start_helper(const char* name, int keep, const std::function<void(int socket)>& work);
+Helper start_helper(const char* name, std::vector<int> keep, const std::function<void(int socket)>& work);
 
 // Starts the tracer, which stays root and outside the node for as long as the program or any descendant
 // lives. Its socket is for install_filter.
-Helper start_tracer(const Admission& admission);
+Helper start_tracer(Admission& admission);
 
 // Sends the System V calls that escape the shim to the tracer. Needs CAP_SYS_ADMIN, in return for which
 // setuid programs keep working.

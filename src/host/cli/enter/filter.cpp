@@ -31,10 +31,11 @@ int load(std::vector<sock_filter> code) {
 
 }  // namespace
 
-Helper start_tracer(const Admission& admission) {
+Helper start_tracer(Admission& admission) {
+  const os::Fd lifeline = std::move(admission.lifeline);
   const os::Fd events(openat(admission.cgroup.get(), "cgroup.events", O_RDONLY | O_CLOEXEC));
   os::must(events.get(), "cannot open the program's cgroup.events");
-  return start_helper("keyspan-tracer", events.get(), [&](int socket) {
+  return start_helper("keyspan-tracer", {events.get(), lifeline.get()}, [&](int socket) {
     // Out of reach of its user's signals, and of those for the job: a daemon still needs it afterwards.
     if (setsid() < 0 || setresuid(0, 0, 0) != 0) return;
     pollfd arrival{socket, POLLIN};
@@ -42,6 +43,7 @@ Helper start_tracer(const Admission& admission) {
     char byte = 0;
     if (poll(&arrival, 1, -1) > 0 && os::receive_packet(socket, &byte, 1, {&listener, 1}) > 0)
       tracer::serve(listener, events);
+    std::ignore = write(lifeline.get(), &byte, 1);
   });
 }
 

@@ -12,25 +12,26 @@
 namespace keyspan::enter {
 namespace {
 
-void close_all_but(int one, int other) {
-  const auto [low, high] = std::minmax(one, other);
+void close_all_but(const std::vector<int>& kept) {
+  const int high = std::ranges::max(kept);
   for (int descriptor = 0; descriptor < high; ++descriptor) {
-    if (descriptor != low) close(descriptor);
+    if (std::ranges::count(kept, descriptor) == 0) close(descriptor);
   }
   close_range(high + 1, ~0U, 0);
 }
 
 }  // namespace
 
-Helper start_helper(const char* name, int keep, const std::function<void(int socket)>& work) {
+Helper start_helper(const char* name, std::vector<int> keep, const std::function<void(int socket)>& work) {
   constexpr char kFailure[] = "cannot start a helper process";
   std::array<int, 2> ends{};
   os::must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), kFailure);
   Helper made{.socket = os::Fd(ends[0])};
   const os::Fd theirs(ends[1]);
+  keep.push_back(theirs.get());
   const pid_t middle = os::must(fork(), kFailure);
   if (middle == 0) {
-    close_all_but(theirs.get(), keep);
+    close_all_but(keep);
     prctl(PR_SET_NAME, name);
     if (chdir("/") != 0) _exit(errno);
     const pid_t helper = fork();

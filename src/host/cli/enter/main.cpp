@@ -110,7 +110,7 @@ Admission admission_or_off_node(const Request& request) {
         "entering a node needs privilege; run as root, or make keyspan-enter setuid root, as the package "
         "does");
   }
-  const Admission admission = admission_or_off_node(request);
+  Admission admission = admission_or_off_node(request);
   const Signals callers = block_all_signals();
   const Helper tracer = start_tracer(admission);
   const Helper witness = start_witness();

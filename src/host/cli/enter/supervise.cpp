@@ -128,7 +128,7 @@ void dismiss(const Helper& tracer, const Helper& witness, const os::Fd& program_
 }  // namespace
 
 Helper start_witness() {
-  return start_helper("keyspan-witness", -1, [](int socket) {
+  return start_helper("keyspan-witness", {}, [](int socket) {
     if (setresuid(getuid(), getuid(), getuid()) != 0) return;
     for (int signal = 0; recv(socket, &signal, sizeof signal, 0) > 0;) {
       const uint64_t only = uint64_t{1} << (signal - 1);
