@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <sched.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -23,6 +24,8 @@ static void* open_when_cancelled(void* path) {
   open(path, O_RDONLY);
   return NULL;
 }
+
+static void ignore(int signal) { (void)signal; }
 
 static int fails(const char* way, const char* name) {
   char path[64];
@@ -58,6 +61,7 @@ static int fails(const char* way, const char* name) {
   WAY(getpriority, -1, PRIO_PROCESS, pid);
   WAY(sched_getscheduler, -1, pid);
   WAY(sched_getparam, -1, pid, &parameters);
+  if (strcmp(way, "syscall-access") == 0) return syscall(SYS_access, path, F_OK) == -1;
   abort();
 }
 
@@ -69,6 +73,11 @@ int main(int count, char** arguments) {
     pthread_create(&thread, NULL, open_when_cancelled, arguments[2]);
     pthread_join(thread, &result);
     return result != PTHREAD_CANCELED;
+  }
+  if (strcmp(arguments[1], "alarm") == 0) {
+    sigaction(SIGALRM, &(struct sigaction){.sa_handler = ignore}, NULL);
+    ualarm(20000, 20000);
+    return open(arguments[2], O_RDONLY) < 0 ? errno : 0;
   }
   for (int round = 0; round < 2; ++round) {
     errno = 0;

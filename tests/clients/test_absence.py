@@ -1,6 +1,7 @@
-"""A program that asks its own kernel about a live process of another node is told so."""
+"""A program that asks its own kernel about a live process of another node gets the right answer, or is told."""
 
 import errno
+import os
 import subprocess
 
 import pytest
@@ -10,9 +11,10 @@ DYNAMIC, STATIC = (BIN.parent / "tests/clients" / name for name in ["seeker", "s
 STATS = ["stat", "lstat", "fstatat", "statx", "syscall"]
 OPENS = ["open", "open64", "openat", "__open_2", "__openat_2", "fopen", "opendir"]
 LINKS = ["readlink", "readlinkat", "__readlink_chk", "__readlinkat_chk"]
-PATHS = STATS + OPENS + LINKS + ["access", "eaccess", "faccessat"]
+PATHS = STATS + OPENS + LINKS + ["access", "eaccess", "faccessat", "syscall-access"]
 SCHEDULER = ["getpriority", "sched_getscheduler", "sched_getparam"]
-WAYS = [(DYNAMIC, way) for way in PATHS + SCHEDULER] + [(STATIC, way) for way in STATS]
+WAYS = [(program, way) for program in [DYNAMIC, STATIC] for way in PATHS]
+NOBODY = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
 every_way = pytest.mark.parametrize("program, way", WAYS, ids=[f"{p.name}-{way}" for p, way in WAYS])
 
 
@@ -21,7 +23,10 @@ def holder(cluster):
     """The pid of a process that lives on node 1."""
     command = cluster.command(1, ["sh", "-c", "echo $$; exec cat"])
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
-        yield process.stdout.readline().strip()
+        pid = process.stdout.readline().strip()
+        print("has it become cat?", file=process.stdin, flush=True)
+        process.stdout.readline()
+        yield pid
 
 
 @pytest.fixture(scope="module")
@@ -29,48 +34,71 @@ def dead(cluster):
     return cluster.run(1, ["sh", "-c", "echo $$"]).stdout.strip()
 
 
-def missing(way):
-    return f"{errno.ESRCH if way in SCHEDULER else errno.ENOENT}\n" * 2
-
-
-def assert_told(done, pid, times=1):
-    lines = done.stderr.splitlines()
-    assert len(lines) == times, done.stderr
-    for line in lines:
-        assert "another node" in line and "kill(pid, 0)" in line and line.endswith(f" {pid}")
+def assert_told(done, pid):
+    (line,) = done.stderr.splitlines()
+    assert "another node" in line and "kill(pid, 0)" in line and line.endswith(f" {pid}")
 
 
 @every_way
-def test_one_message_and_the_same_errno(cluster, holder, program, way):
-    done = cluster.run(0, [program, way, holder])
-    assert done.stdout == missing(way)
+def test_a_path_finds_the_living_and_not_the_dead(cluster, holder, dead, program, way):
+    for node in [0, 1]:
+        for pid, error in [(holder, 0), (dead, errno.ENOENT)]:
+            done = cluster.run(node, [program, way, pid])
+            assert (done.stdout, done.stderr) == (f"{error}\n" * 2, "")
+
+
+@pytest.mark.parametrize("way", SCHEDULER)
+def test_the_scheduler_gives_one_message_for_the_living(cluster, holder, dead, way):
+    done = cluster.run(0, [DYNAMIC, way, holder])
+    assert done.stdout == f"{errno.ESRCH}\n" * 2
     assert_told(done, holder)
+    for node, pid, error in [(1, holder, 0), (0, dead, errno.ESRCH), (1, dead, errno.ESRCH)]:
+        done = cluster.run(node, [DYNAMIC, way, pid])
+        assert (done.stdout, done.stderr) == (f"{error}\n" * 2, "")
 
 
-@every_way
-def test_no_message_for_a_right_answer(cluster, holder, dead, program, way):
-    for node, pid, output in [(1, holder, "0\n0\n"), (0, dead, missing(way)), (1, dead, missing(way))]:
-        done = cluster.run(node, [program, way, pid])
-        assert (done.stdout, done.stderr) == (output, "")
-
-
-@pytest.mark.parametrize("name", ["0{}", "{}x", "{}00000000000000", "-{}", "self/{}"])
-def test_no_message_for_a_name_that_linux_lacks_too(cluster, holder, name):
+@pytest.mark.parametrize("name", ["0{}", "{}x", "{}00000000000000", "-{}", "self/{}", "../dev/{}"])
+def test_a_name_that_linux_lacks_too(cluster, holder, name):
     done = cluster.run(0, [DYNAMIC, "stat", name.format(holder)])
-    assert (done.stdout, done.stderr) == (missing("stat"), "")
+    assert (done.stdout, done.stderr) == (f"{errno.ENOENT}\n" * 2, "")
 
 
-@pytest.mark.parametrize("shell", ["dash", "bash"])
-def test_a_shell_and_its_child_are_each_told(cluster, holder, shell):
-    check = f"[ -d /proc/{holder} ]"
-    assert_told(cluster.run(0, [shell, "-c", f"{check}; {check}; ({check}); kill -0 {holder}"]), holder, times=2)
-
-
-def test_python_is_told_about_another_users_process(cluster, holder):
-    script = f"import os; os.setuid(65534); print(os.path.exists('/proc/{holder}/status'))"
-    done = cluster.run(0, ["python3", "-c", script])
-    assert done.stdout == "False\n"
+@pytest.mark.parametrize("program", [DYNAMIC, STATIC], ids=lambda path: path.name)
+def test_an_entry_that_is_not_copied_is_refused(cluster, holder, program):
+    done = cluster.run(0, [program, "open", f"{holder}/maps"])
+    assert done.stdout == f"{errno.EACCES}\n" * 2
     assert_told(done, holder)
+
+
+@pytest.mark.parametrize("script", [
+    "[ -d /proc/{0} ] && [ -f /proc//{0}/./status ] && cd /proc && [ -d {0} ] && [ -d ../proc/{0}/ ]",
+    "cat /proc/{0}/comm /proc/{0}/cmdline; readlink /proc/{0}/exe /proc/{0}/cwd; cut -d' ' -f1,2,22 /proc/{0}/stat",
+    "ps -o pid,user,comm,args -p {0}",
+    "ps -p {0},{0} | wc -l; ps --pid={0} -o pid=; ps -p{0} -o pid=; ps -q {0} -o pid=; ps -f {0} | wc -l",
+])
+@pytest.mark.parametrize("user", [[], NOBODY], ids=["root", "nobody"])
+def test_scripts_see_what_the_home_node_does(cluster, holder, dead, script, user):
+    for pid in [holder, dead]:
+        there, home = (cluster.run(node, [*user, "sh", "-c", script.format(pid)], check=False, cwd="/") for node in [0, 1])
+        assert (there.returncode, there.stdout, there.stderr) == (home.returncode, home.stdout, home.stderr)
+        assert pid == dead or home.returncode == 0
+
+
+def test_a_watchdog_sees_its_process_end(cluster):
+    command = cluster.command(1, [*NOBODY, "sh", "-c", "echo $$; read line"])
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, cwd="/") as process:
+        pid = process.stdout.readline().strip()
+        look = [*NOBODY, "sh", "-c", f"ps -o user= -p {pid}; [ -e /proc/{pid}/exe ]; echo $?"]
+        assert cluster.run(0, look, cwd="/").stdout == "nobody\n0\n"
+        assert cluster.run(0, ["cut", "-d ", "-f28,48", f"/proc/{pid}/stat"]).stdout == "0 0\n", "addresses are private"
+        change = cluster.run(0, [*NOBODY, "chmod", "700", f"/run/keyspan/proc/{pid}"], check=False, cwd="/")
+        assert "Read-only" in change.stderr
+    assert cluster.run(0, look, cwd="/").stdout == "1\n"
+
+
+def test_a_signal_still_ends_a_static_programs_open_of_a_fifo(cluster, tmp_path):
+    os.mkfifo(tmp_path / "fifo")
+    assert cluster.run(0, [STATIC, "alarm", tmp_path / "fifo"], check=False).returncode == errno.EINTR
 
 
 def test_open_is_still_a_cancellation_point(cluster):

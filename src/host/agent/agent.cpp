@@ -125,7 +125,7 @@ void Agent::on_note(NodeId from, const Bytes& note) {
   const Bytes body = note.Subcord(1, note.size());
   switch (static_cast<Subject>(note[0])) {
     case Subject::Kill:
-      return remote_kill_.on_note(from, body, server_.get());
+      return remote_kill_.on_note(from, body);
     case Subject::Wake:
       return remote_wake_.on_note(from, body);
     case Subject::RollCall:

@@ -67,7 +67,8 @@ class Agent final : public os::Task, node::Host {
   disk::RecordFile disk_;
   pager::Pager pager_;
   node::Node node_;
-  RemoteKill remote_kill_{node_};
+  ProcMirror proc_mirror_{loop_, run_dir_};
+  RemoteKill remote_kill_{node_, proc_mirror_, server_, warden_};
   RemoteWake remote_wake_{node_, pager_};
   RollCall roll_call_;
 

@@ -17,8 +17,9 @@ struct Question {
 struct Answer {
   uint64_t number = 0;
   int32_t error = 0;
+  std::optional<ProcessSnapshot> process;
 
-  KS_FIELDS(number, error)
+  KS_FIELDS(number, error, process)
 };
 
 using Note = std::variant<Question, Answer>;
@@ -29,27 +30,38 @@ void RemoteKill::send(const programs::Signal& signal, std::function<void(int)> d
   if (unanswered_.size() >= kMaxUnanswered) return done(EAGAIN);
   for (const auto& [id, member] : node_.map().members) {
     if (member.incarnation == kNoIncarnation || !member.pids.contains(signal.leader())) continue;
-    unanswered_[++last_number_] = {{member.incarnation, id}, std::move(done)};
+    unanswered_[++last_number_] = {{member.incarnation, id}, signal.target, std::move(done)};
     return send_note(node_, id, Subject::Kill,
                      encode(Note(Question{last_number_, member.incarnation, signal})));
   }
   done(ESRCH);
 }
 
-void RemoteKill::on_note(NodeId from, const Bytes& note, programs::Server* server) {
+void RemoteKill::on_note(NodeId from, const Bytes& note) {
   const std::optional<Note> decoded = decode<Note>(note);
   if (!decoded) return;
   if (const auto* answer = std::get_if<Answer>(&*decoded)) {
-    if (auto entry = unanswered_.extract(answer->number)) entry.mapped().done(answer->error);
-    return;
+    auto entry = unanswered_.extract(answer->number);
+    if (!entry) return;
+    auto& [target, pid, done] = entry.mapped();
+    return answer->process ? mirror_.show(pid, *answer->process, std::move(done)) : done(answer->error);
   }
   const auto& question = std::get<Question>(*decoded);
-  auto reply = [this, from, number = question.number](int error) {
-    send_note(node_, from, Subject::Kill, encode(Note(Answer{number, error})));
+  auto reply = [this, from, number = question.number](int error,
+                                                      std::optional<ProcessSnapshot> process = {}) {
+    send_note(node_, from, Subject::Kill, encode(Note(Answer{number, error, std::move(process)})));
   };
   const Member* self = node_.map().find(node_.id());
-  if (server == nullptr || self == nullptr || self->incarnation != question.incarnation) return reply(ESRCH);
-  server->deliver(question.signal, reply);
+  if (!server_ || self == nullptr || self->incarnation != question.incarnation) return reply(ESRCH);
+  if (!question.signal.mirror) return server_->deliver(question.signal, reply);
+  mirror_.take(warden_->node_proc(), question.signal.target,
+               [this, reply](int error, ProcessSnapshot process) {
+                 if (!server_) return reply(ESRCH);
+                 // The answer may be news of a death, so its undo goes first.
+                 server_->when_settled([reply, error, process = std::move(process)] {
+                   reply(error, error == 0 ? std::optional(process) : std::nullopt);
+                 });
+               });
 }
 
 void RemoteKill::on_map_changed() {

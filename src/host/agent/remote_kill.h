@@ -2,23 +2,28 @@
 
 #include <absl/container/btree_map.h>
 
+#include "agent/proc_mirror.h"
 #include "node/node.h"
 #include "programs/server.h"
+#include "warden/warden.h"
 
 namespace keyspan::agent {
 
-// Carries kill and sigqueue to the node whose pid range holds the target, and brings back the answer.
+// Carries kill, sigqueue and looks at /proc/PID to the node whose pid range holds the target, and brings back
+// the answer.
 class RemoteKill {
  public:
   static constexpr size_t kMaxUnanswered = 32768;
 
-  explicit RemoteKill(node::Node& node) : node_(node) {}
+  // `server` and `warden` are null between incarnations.
+  RemoteKill(node::Node& node, ProcMirror& mirror, const std::unique_ptr<programs::Server>& server,
+             const std::unique_ptr<warden::Warden>& warden)
+      : node_(node), mirror_(mirror), server_(server), warden_(warden) {}
 
   // A programs::SignalRouter.
   void send(const programs::Signal& signal, std::function<void(int error)> done);
 
-  // `server` is null between incarnations.
-  void on_note(NodeId from, const Bytes& note, programs::Server* server);
+  void on_note(NodeId from, const Bytes& note);
 
   // Ends the signals for nodes that have been expelled: their processes are gone.
   void on_map_changed();
@@ -26,10 +31,14 @@ class RemoteKill {
  private:
   struct Unanswered {
     Origin target;
+    int32_t pid;
     std::function<void(int)> done;
   };
 
   node::Node& node_;
+  ProcMirror& mirror_;
+  const std::unique_ptr<programs::Server>& server_;
+  const std::unique_ptr<warden::Warden>& warden_;
   absl::btree_map<uint64_t, Unanswered> unanswered_;
   uint64_t last_number_ = 0;
 };

@@ -164,6 +164,7 @@ void Dispatcher::start(Thread& thread, Time now) {
       return finish(thread, 0);
     case Op::Kill:
     case Op::Sigqueue:
+    case Op::Mirror:
       return send_signal(thread, frame);
     case Op::Stopped:
       return notice_stop(frame.id, [done = finish_later(thread)] { done(0); });
@@ -238,7 +239,8 @@ Signal Dispatcher::signal_of(const Thread& thread, const Frame& frame) {
           .sender = thread.process.pid,
           .real_uid = thread.real_uid,
           .effective_uid = thread.subject.credentials.uid,
-          .cap_kill = thread.cap_kill};
+          .cap_kill = thread.cap_kill,
+          .mirror = frame.op == Op::Mirror};
 }
 
 void Dispatcher::send_signal(Thread& thread, const Frame& frame) {

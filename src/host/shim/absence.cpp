@@ -1,12 +1,15 @@
-// libc's functions by which a program asks its own kernel whether a process lives. stat.cpp and listings.cpp
-// have the others.
+// libc's functions by which a program asks its own kernel whether a process lives. stat.cpp, listings.cpp and
+// process_list.cpp have the others.
 
 #include "shim/absence.h"
 
-#include <dirent.h>
+#include <fcntl.h>
 #include <sched.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 
+#include <algorithm>
+#include <cstring>
 #include <string_view>
 
 #include "shim/agent.h"
@@ -21,7 +24,6 @@ KS_NEXT(open, int(const char*, int, ...))
 KS_NEXT(openat, int(int, const char*, int, ...))
 KS_NEXT(__open_2, int(const char*, int))
 KS_NEXT(__openat_2, int(int, const char*, int))
-KS_NEXT(opendir, DIR*(const char*))
 KS_NEXT(access, int(const char*, int))
 KS_NEXT(euidaccess, int(const char*, int))
 KS_NEXT(faccessat, int(int, const char*, int, int))
@@ -33,71 +35,133 @@ KS_NEXT(getpriority, int(int, id_t))
 KS_NEXT(sched_getscheduler, int(pid_t))
 KS_NEXT(sched_getparam, int(pid_t, sched_param*))
 
-// The PID of /proc/PID or of a path below it, or 0.
-pid_t pid_in(const char* path) {
-  constexpr std::string_view kFolder = "/proc/";
-  if (!std::string_view(path).starts_with(kFolder)) return 0;
-  path += kFolder.size();
-  while (*path == '/') ++path;
-  if (*path == '0') return 0;  // the kernel takes no leading zero
-  pid_t pid = 0;
-  for (; *path >= '0' && *path <= '9' && pid < kOutsideParent; ++path) pid = pid * 10 + (*path - '0');
-  return *path == '\0' || *path == '/' ? pid : 0;
-}
+constexpr ino_t kProcRootInode = 1;
 
-void review_missing_process(pid_t pid) {
+// Tells the user, once a process, of a look at a live process that cannot be answered.
+void warn_of_look(pid_t pid) {
   static constinit std::atomic<pid_t> told = 0;  // a pid, so that a child of fork is told too
-  if (pid <= 0 || pid >= kOutsideParent) return;
   const pid_t self = raw(SYS_getpid);
-  if (told == self || !lives_elsewhere(pid) || told.exchange(self) == self) return;
+  if (told.exchange(self) == self) return;
   char digits[8] = {};
   char* first = std::end(digits) - 1;
   for (; pid != 0; pid /= 10) *--first = static_cast<char>('0' + pid % 10);
   warn(
-      "this program looked for a process that is alive on another node, and may take it for dead: /proc and "
-      "the scheduler know only this node's. Use kill(pid, 0), or kill -0 in a script. The pid is ",
+      "this program asked for something that only a process's own node can tell, and may take that process "
+      "for "
+      "dead. It is alive on another node, as kill(pid, 0) and /proc/PID/stat show. The pid is ",
       first);
 }
 
 int reviewed_for(pid_t pid, int result) {
-  if (result == -1 && errno == ESRCH) review_missing_process(pid);
+  if (result == -1 && errno == ESRCH && pid < kOutsideParent && lives_elsewhere(pid)) warn_of_look(pid);
   return result;
+}
+
+// Takes the first name from a path, and the slashes after it.
+std::string_view take_name(const char*& path) {
+  const char* start = path;
+  while (*path != '\0' && *path != '/') ++path;
+  const std::string_view name(start, path);
+  while (*path == '/') ++path;
+  return name;
+}
+
+// Not inlined, so that a path without a number needs little stack.
+[[gnu::noinline]] bool leads_to_proc(int folder, std::string_view path) {
+  char copy[256] = ".";
+  if (path.size() >= sizeof(copy)) return false;
+  std::memcpy(copy, path.data(), path.size());
+  return is_proc(folder, copy);
+}
+
+// `rest` is what follows `name`, the pid, in the path.
+Mirrored mirror(pid_t pid, std::string_view name, const char* rest) {
+  if (const long result = mirror_process(pid); result != 0)
+    return {.error = result == -ESRCH ? ENOENT : static_cast<int>(-result)};
+  std::string_view entry = take_name(rest);
+  while (entry == ".") entry = take_name(rest);
+  const auto is_entry = [&](const char* known) { return entry == known; };
+  const bool is_link = std::ranges::any_of(warden::kMirroredLinks, is_entry);
+  if (*rest != '\0' || !(entry.empty() || is_link || std::ranges::any_of(warden::kMirroredFiles, is_entry))) {
+    if (entry != "environ" && entry != "ctty") warn_of_look(pid);  // ps tries these, and does without
+    return {.error = EACCES};
+  }
+  Mirrored copy{.error = 0};
+  char* end = stpcpy(copy.path, warden::kNodeDirectory);
+  const auto append = [&](std::string_view part) {
+    *end++ = '/';
+    for (const char letter : part) *end++ = letter;
+  };
+  append(warden::kMirrorDirectory);
+  append(name);
+  if (is_link) append(warden::kOwnersFolder);
+  append(entry);
+  return copy;
 }
 
 }  // namespace
 
-void review_missing_path(const char* path) {
-  if (path != nullptr) review_missing_process(pid_in(path));
+bool is_proc(int folder, const char* path) {
+  struct stat given{};
+  struct stat proc{};
+  return marked(SYS_newfstatat, folder, path, &given, 0) == 0 && given.st_ino == kProcRootInode &&
+         marked(SYS_stat, "/proc", &proc) == 0 && given.st_dev == proc.st_dev && given.st_ino == proc.st_ino;
+}
+
+Mirrored find_mirrored(int folder, const char* path) {
+  for (const char* rest = path; rest != nullptr && *rest != '\0';) {
+    const std::string_view name = take_name(rest);
+    if (const pid_t pid = pid_named(name); pid != 0 && leads_to_proc(folder, {path, name.data()}))
+      return mirror(pid, name, rest);
+  }
+  return {};
+}
+
+long retry_in_mirror(programs::SystemCall call) {
+  auto& [a, b, c, d, e, f] = call.arguments;
+  const long number = call.number;
+  const bool has_folder = number != SYS_open && number != SYS_access && number != SYS_readlink &&
+                          number != SYS_stat && number != SYS_lstat;
+  long& path = has_folder ? b : a;
+  const Mirrored copy =
+      find_mirrored(has_folder ? static_cast<int>(a) : AT_FDCWD, reinterpret_cast<const char*>(path));
+  if (copy.error != 0) return -copy.error;
+  path = reinterpret_cast<long>(copy.path);
+  return marked(number, a, b, c, d, e);
 }
 
 // The mode is in a register, so it is harmless to read when it was not passed.
 
 KS_TWINS(int, open, open64, const char* path, int flags, mode_t mode) {
-  return reviewed(next_open.get()(path, flags, mode), path);
+  return on_any_node(AT_FDCWD, path, [&](const char* name) { return next_open.get()(name, flags, mode); });
 }
 
 KS_TWINS(int, openat, openat64, int folder, const char* path, int flags, mode_t mode) {
-  return reviewed(next_openat.get()(folder, path, flags, mode), path);
+  return on_any_node(folder, path,
+                     [&](const char* name) { return next_openat.get()(folder, name, flags, mode); });
 }
 
-KS_REPLACE(DIR*, opendir, const char* path) { return reviewed(next_opendir.get()(path), path); }
-
-KS_REPLACE(int, access, const char* path, int mode) { return reviewed(next_access.get()(path, mode), path); }
+KS_REPLACE(int, access, const char* path, int mode) {
+  return on_any_node(AT_FDCWD, path, [&](const char* name) { return next_access.get()(name, mode); });
+}
 
 KS_TWINS(int, euidaccess, eaccess, const char* path, int mode) {
-  return reviewed(next_euidaccess.get()(path, mode), path);
+  return on_any_node(AT_FDCWD, path, [&](const char* name) { return next_euidaccess.get()(name, mode); });
 }
 
 KS_REPLACE(int, faccessat, int folder, const char* path, int mode, int flags) {
-  return reviewed(next_faccessat.get()(folder, path, mode, flags), path);
+  return on_any_node(folder, path,
+                     [&](const char* name) { return next_faccessat.get()(folder, name, mode, flags); });
 }
 
 KS_REPLACE(ssize_t, readlink, const char* path, char* target, size_t size) {
-  return reviewed(next_readlink.get()(path, target, size), path);
+  return on_any_node(AT_FDCWD, path,
+                     [&](const char* name) { return next_readlink.get()(name, target, size); });
 }
 
 KS_REPLACE(ssize_t, readlinkat, int folder, const char* path, char* target, size_t size) {
-  return reviewed(next_readlinkat.get()(folder, path, target, size), path);
+  return on_any_node(folder, path,
+                     [&](const char* name) { return next_readlinkat.get()(folder, name, target, size); });
 }
 
 KS_REPLACE(int, getpriority, int kind, id_t id) {
@@ -115,20 +179,25 @@ KS_REPLACE(int, sched_getparam, pid_t pid, sched_param* parameters) {
 // What programs built with _FORTIFY_SOURCE call.
 
 KS_TWINS(int, __open_2, __open64_2, const char* path, int flags) {
-  return reviewed(next___open_2.get()(path, flags), path);
+  return on_any_node(AT_FDCWD, path, [&](const char* name) { return next___open_2.get()(name, flags); });
 }
 
 KS_TWINS(int, __openat_2, __openat64_2, int folder, const char* path, int flags) {
-  return reviewed(next___openat_2.get()(folder, path, flags), path);
+  return on_any_node(folder, path,
+                     [&](const char* name) { return next___openat_2.get()(folder, name, flags); });
 }
 
 KS_REPLACE(ssize_t, __readlink_chk, const char* path, char* target, size_t size, size_t capacity) {
-  return reviewed(next___readlink_chk.get()(path, target, size, capacity), path);
+  return on_any_node(AT_FDCWD, path, [&](const char* name) {
+    return next___readlink_chk.get()(name, target, size, capacity);
+  });
 }
 
 KS_REPLACE(ssize_t, __readlinkat_chk, int folder, const char* path, char* target, size_t size,
            size_t capacity) {
-  return reviewed(next___readlinkat_chk.get()(folder, path, target, size, capacity), path);
+  return on_any_node(folder, path, [&](const char* name) {
+    return next___readlinkat_chk.get()(folder, name, target, size, capacity);
+  });
 }
 
 }  // namespace keyspan::shim

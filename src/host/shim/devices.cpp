@@ -127,8 +127,7 @@ std::optional<long> stat_call(const programs::SystemCall& call) {
     const long result = marked(call.number, a, b, c, d, e);
     if (result == 0 && call.number == SYS_statx) correct(name, *reinterpret_cast<struct statx*>(buffer));
     if (result == 0 && call.number != SYS_statx) correct(name, *reinterpret_cast<struct stat*>(buffer));
-    if (result == -ENOENT) review_missing_path(name.path);
-    return result;
+    return result == -ENOENT ? retry_in_mirror(call) : result;
   };
   switch (call.number) {
     case SYS_stat:

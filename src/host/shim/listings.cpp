@@ -1,6 +1,7 @@
 // The files of /proc/sysvipc, for programs that open them with fopen, as ipcs does. Without them it would
 // list only the objects that its user may read.
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/msg.h>
 #include <sys/sem.h>
@@ -108,8 +109,9 @@ KS_EXPORT FILE* fopen(const char* path, const char* mode) {
   const char* volatile given = path;
   const bool is_listing =
       given != nullptr && strncmp(path, kFolder, sizeof(kFolder) - 1) == 0 && mode[0] == 'r';
-  return is_listing ? open_listing(path + sizeof(kFolder) - 1)
-                    : reviewed(next_fopen.get()(path, mode), given);
+  return is_listing
+             ? open_listing(path + sizeof(kFolder) - 1)
+             : on_any_node(AT_FDCWD, given, [&](const char* name) { return next_fopen.get()(name, mode); });
 }
 
 KS_EXPORT FILE* fopen64(const char* path, const char* mode) { return shim::fopen(path, mode); }

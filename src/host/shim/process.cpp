@@ -89,6 +89,20 @@ bool lives_elsewhere(pid_t pid) {
   return result == 0 || result == -EPERM;
 }
 
+long mirror_process(pid_t pid) {
+  return is_elsewhere(pid) ? tell_agent({.op = Op::Mirror, .id = pid}) : -ESRCH;
+}
+
+pid_t pid_named(std::string_view name) {
+  pid_t pid = 0;
+  for (const char digit : name) {
+    if (digit < '0' || digit > '9') return 0;
+    pid = pid * 10 + (digit - '0');
+    if (pid == 0 || pid >= kOutsideParent) return 0;  // the kernel takes no leading zero
+  }
+  return pid;
+}
+
 long queue_signal(pid_t pid, int signal, const siginfo_t* info) {
   if (!is_elsewhere(pid)) return doubt_absence(marked(SYS_rt_sigqueueinfo, pid, signal, info));
   siginfo_t copy;

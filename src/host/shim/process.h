@@ -3,6 +3,7 @@
 // Calls about processes that the agent must hear of. Each returns its value or -errno.
 
 #include <csignal>
+#include <string_view>
 
 #include "programs/marshal.h"
 
@@ -19,6 +20,12 @@ long unshare_from_others(int flags);
 
 // Whether signal 0 finds this process, and on another node.
 bool lives_elsewhere(pid_t pid);
+
+// Has the agent copy /proc/PID from another node. -ESRCH if the process is not alive on one.
+long mirror_process(pid_t pid);
+
+// The pid for a name in /proc, or 0.
+pid_t pid_named(std::string_view name);
 
 // Of clone or clone3; 0 for any other call.
 uint64_t clone_flags(const programs::SystemCall& call);

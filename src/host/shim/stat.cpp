@@ -26,11 +26,33 @@ KS_NEXT(nftw, int(const char*, Visitor*, int, int))
 KS_NEXT(ftw, int(const char*, PlainVisitor*, int))
 KS_NEXT(fts_read, FTSENT*(FTS*))
 
-template <class Status>
-int corrected(int result, FileName name, Status* file) {
-  if (name.path == nullptr) name.path = "";
-  if (result == 0) correct(name, *file);
-  return reviewed(result, name.path);
+// `call` fills in `file` for the path that it is given.
+template <class Status, class Call>
+int corrected(FileName name, Status* file, Call call) {
+  return on_any_node(name.folder, name.path, [&](const char* path) {
+    const int result = call(path);
+    if (result == 0) correct({name.folder, path != nullptr ? path : "", name.flags}, *file);
+    return result;
+  });
+}
+
+int stat_path(const char* path, struct stat* file) {
+  return corrected({AT_FDCWD, path, 0}, file, [&](const char* name) { return next_stat.get()(name, file); });
+}
+
+int stat_link(const char* path, struct stat* file) {
+  return corrected({AT_FDCWD, path, AT_SYMLINK_NOFOLLOW}, file,
+                   [&](const char* name) { return next_lstat.get()(name, file); });
+}
+
+int stat_descriptor(int descriptor, struct stat* file) {
+  return corrected({descriptor, "", AT_EMPTY_PATH}, file,
+                   [&](const char*) { return next_fstat.get()(descriptor, file); });
+}
+
+int stat_at(int folder, const char* path, struct stat* file, int flags) {
+  return corrected({folder, path, flags}, file,
+                   [&](const char* name) { return next_fstatat.get()(folder, name, file, flags); });
 }
 
 struct Walk {
@@ -59,47 +81,42 @@ int visit_plainly(const char* path, const struct stat* found, int kind) {
 
 }  // namespace
 
-KS_TWINS(int, stat, stat64, const char* path, struct stat* file) {
-  return corrected(next_stat.get()(path, file), {AT_FDCWD, path, 0}, file);
-}
+KS_TWINS(int, stat, stat64, const char* path, struct stat* file) { return stat_path(path, file); }
 
-KS_TWINS(int, lstat, lstat64, const char* path, struct stat* file) {
-  return corrected(next_lstat.get()(path, file), {AT_FDCWD, path, AT_SYMLINK_NOFOLLOW}, file);
-}
+KS_TWINS(int, lstat, lstat64, const char* path, struct stat* file) { return stat_link(path, file); }
 
-KS_TWINS(int, fstat, fstat64, int descriptor, struct stat* file) {
-  return corrected(next_fstat.get()(descriptor, file), {descriptor, "", AT_EMPTY_PATH}, file);
-}
+KS_TWINS(int, fstat, fstat64, int descriptor, struct stat* file) { return stat_descriptor(descriptor, file); }
 
 KS_TWINS(int, fstatat, fstatat64, int folder, const char* path, struct stat* file, int flags) {
-  return corrected(next_fstatat.get()(folder, path, file, flags), {folder, path, flags}, file);
+  return stat_at(folder, path, file, flags);
 }
 
 KS_REPLACE(int, statx, int folder, const char* path, int flags, unsigned mask, struct statx* file) {
-  return corrected(next_statx.get()(folder, path, flags, mask, file), {folder, path, flags}, file);
+  return corrected({folder, path, flags}, file,
+                   [&](const char* name) { return next_statx.get()(folder, name, flags, mask, file); });
 }
 
 // What programs built before glibc 2.33 call. x86-64 has versions 0 and 1 of the structure, which are the
 // same.
 
 KS_TWINS(int, __xstat, __xstat64, unsigned version, const char* path, struct stat* file) {
-  return version > 1 ? to_libc(-EINVAL) : corrected(next_stat.get()(path, file), {AT_FDCWD, path, 0}, file);
+  return version > 1 ? to_libc(-EINVAL) : stat_path(path, file);
 }
 
 KS_TWINS(int, __lxstat, __lxstat64, unsigned version, const char* path, struct stat* file) {
   if (version > 1) return to_libc(-EINVAL);
-  return corrected(next_lstat.get()(path, file), {AT_FDCWD, path, AT_SYMLINK_NOFOLLOW}, file);
+  return stat_link(path, file);
 }
 
 KS_TWINS(int, __fxstat, __fxstat64, unsigned version, int descriptor, struct stat* file) {
   if (version > 1) return to_libc(-EINVAL);
-  return corrected(next_fstat.get()(descriptor, file), {descriptor, "", AT_EMPTY_PATH}, file);
+  return stat_descriptor(descriptor, file);
 }
 
 KS_TWINS(int, __fxstatat, __fxstatat64, unsigned version, int folder, const char* path, struct stat* file,
          int flags) {
   if (version > 1) return to_libc(-EINVAL);
-  return corrected(next_fstatat.get()(folder, path, file, flags), {folder, path, flags}, file);
+  return stat_at(folder, path, file, flags);
 }
 
 // These call stat from inside libc, and pass on what it gave.

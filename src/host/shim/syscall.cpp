@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sched.h>
 
+#include "shim/absence.h"
 #include "shim/calls.h"
 #include "shim/devices.h"
 #include "shim/forks.h"
@@ -29,6 +30,11 @@ T* pointer(long word) {
   const auto& [a, b, c, d, e, f] = call.arguments;
   if (programs::is_marshalled(call.number)) {
     result = perform(call);
+    return true;
+  }
+  if (looks_at_path(call.number)) {
+    result = raw(call.number, a, b, c, d);
+    if (result == -ENOENT) result = retry_in_mirror(call);
     return true;
   }
   switch (call.number) {

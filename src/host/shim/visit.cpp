@@ -7,6 +7,7 @@
 
 #include <utility>
 
+#include "shim/absence.h"
 #include "shim/agent.h"
 #include "shim/calls.h"
 #include "shim/exchange.h"
@@ -109,6 +110,8 @@ extern "C" [[noreturn]] void keyspan_visit(Visit& visit) {
   std::optional<long> result = visit.result;
   if (visit.moment == Visit::Moment::Before) {
     result = before(visit);
+  } else if (looks_at_path(visit.call.number)) {
+    result = retry_in_mirror(visit.call);
   } else {
     after(visit.call, visit.result);
   }

@@ -5,6 +5,7 @@
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 
+#include "shim/absence.h"
 #include "shim/forks.h"
 #include "shim/futexes.h"
 #include "shim/groups.h"
@@ -69,6 +70,8 @@ bool may_disturb_segments(const programs::SystemCall& call) {
 }  // namespace
 
 Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* space) {
+  // Whatever the path: only a stop at its entry tells an open that slept from one that waited in the filter.
+  if (shim::looks_at_path(call.number)) return {.after = true};
   switch (call.number) {
     case SYS_read:
       return {.after = space != nullptr && space->uses_system_v() && is_pipe(thread, call.arguments[0])};
@@ -138,6 +141,7 @@ bool may_sleep(pid_t thread, const programs::SystemCall& call) {
 }
 
 bool has_news(const programs::SystemCall& call, long result) {
+  if (shim::looks_at_path(call.number)) return result == -ENOENT;
   switch (call.number) {
     case SYS_execve:
     case SYS_execveat:

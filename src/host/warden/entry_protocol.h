@@ -22,6 +22,14 @@ inline constexpr int kLifeSemaphores = 256;
 inline constexpr char kEntrySocket[] = "entry.sock";
 inline constexpr char kLimitsDirectory[] = "limits";  // stand-ins for files of /proc/sys/kernel
 
+// Copies of /proc/PID for other nodes' processes. Each belongs to its process's user, who must not change it,
+// so the source is in a folder that only root can enter, and programs see a read-only mount.
+inline constexpr char kMirrorSource[] = "private/proc";
+inline constexpr char kMirrorDirectory[] = "proc";
+inline constexpr char kMirroredFiles[][8] = {"stat", "statm", "status", "comm", "cmdline"};
+inline constexpr char kMirroredLinks[][8] = {"exe", "cwd"};
+inline constexpr char kOwnersFolder[] = ".own";  // has the links, which other users may not read
+
 // entry.sock carries packets of one of these bytes and then text. Only root may connect.
 enum class EntryPacket : char {
   Welcome = 'W',  // agent: the shim's real path, with descriptors of init, a cgroup and a lifeline

@@ -33,6 +33,12 @@ EntryServer::EntryServer(os::EventLoop& loop, const fs::path& run_dir, Control& 
   fs::remove(preloaded);
   fs::create_symlink(shim_path().replace_filename("libkeyspan-login.so"), preloaded);
 
+  const fs::path mirror = run_dir / kMirrorSource;
+  fs::create_directories(mirror);
+  fs::permissions(mirror.parent_path(), fs::perms::owner_all);
+  fs::permissions(mirror, fs::perms{0755});
+  fs::create_directory(run_dir / kMirrorDirectory);
+
   listener_ = os::listen_unix(socket_path_, SOCK_SEQPACKET, 0600);
   // Edge-triggered, so that running out of descriptors does not make the loop spin.
   listener_watch_ = loop.watch(listener_.get(), EPOLLIN | EPOLLET, [this](uint32_t) { accept_runner(); });

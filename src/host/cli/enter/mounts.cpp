@@ -48,6 +48,9 @@ void mount_node_view(const Admission& admission) {
   os::must(move_mount(shim.get(), "", AT_FDCWD, warden::kShimPath, MOVE_MOUNT_F_EMPTY_PATH),
            "cannot mount the shim");
 
+  const fs::path node = warden::kNodeDirectory;
+  bind_read_only(node / warden::kMirrorSource, node / warden::kMirrorDirectory);
+
   // The kernel would show the sealed IPC namespace. The shim makes up the files of /proc/sysvipc.
   os::must(mount("proc", "/proc", "proc", kInert, nullptr), "cannot mount /proc");
   os::must(mount("none", "/proc/sysvipc", "tmpfs", kInert | MS_RDONLY, "mode=555"),

@@ -1,0 +1,140 @@
+#include "agent/proc_mirror.h"
+
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <climits>
+#include <memory>
+
+#include "warden/entry_protocol.h"
+
+namespace keyspan::agent {
+namespace {
+
+namespace fs = std::filesystem;
+using warden::kMirroredFiles;
+using warden::kMirroredLinks;
+
+constexpr size_t kReaders = 4;
+constexpr size_t kMaxUnfinished = 4096;
+constexpr size_t kMaxFile = 32 << 10;
+constexpr char kFailure[] = "cannot mirror a process";
+
+// Linux shows these fields of `stat` only to those who may trace the process.
+std::string without_addresses(const std::string& stat) {
+  constexpr size_t kFieldOfName = 2;
+  const size_t name_end = stat.rfind(')');
+  std::vector<std::string> fields =
+      absl::StrSplit(stat.substr(name_end), absl::ByAnyChar(" \n"), absl::SkipEmpty());
+  for (const size_t field : {26, 27, 28, 29, 30, 45, 46, 47, 48, 49, 50, 51, 52}) {
+    if (field - kFieldOfName < fields.size()) fields[field - kFieldOfName] = "0";
+  }
+  return stat.substr(0, name_end) + absl::StrJoin(fields, " ") + '\n';
+}
+
+ProcessSnapshot read_snapshot(int process) {
+  struct stat folder{};
+  struct stat link{};
+  os::must(fstat(process, &folder), kFailure);
+  os::must(fstatat(process, kMirroredLinks[0], &link, AT_SYMLINK_NOFOLLOW), kFailure);
+  ProcessSnapshot snapshot{.uid = folder.st_uid, .gid = folder.st_gid, .links_uid = link.st_uid};
+  for (const char* name : kMirroredLinks) {
+    std::string& target = snapshot.links.emplace_back(PATH_MAX, '\0');
+    target.resize(std::max<ssize_t>(readlinkat(process, name, target.data(), target.size()), 0));
+  }
+  for (const char* name : kMirroredFiles) {
+    const os::Fd file(os::must(openat(process, name, O_RDONLY | O_CLOEXEC), kFailure));
+    std::string& text = snapshot.files.emplace_back(kMaxFile, '\0');
+    text.resize(os::must(read(file.get(), text.data(), text.size()), kFailure));
+    if (name == std::string_view("stat")) text = without_addresses(text);
+  }
+  return snapshot;
+}
+
+void make_folder(const fs::path& path, uid_t user, gid_t group, mode_t mode) {
+  fs::create_directory(path);
+  os::must(chown(path.c_str(), user, group), kFailure);
+  os::must(chmod(path.c_str(), mode), kFailure);
+}
+
+// Programs may be reading the last snapshot, so each entry is replaced whole, by way of `draft`.
+void write_snapshot(const fs::path& folder, const fs::path& draft, const ProcessSnapshot& snapshot) {
+  make_folder(folder, snapshot.uid, snapshot.gid, 0555);
+  make_folder(folder / warden::kOwnersFolder, snapshot.links_uid, 0, 0500);
+  fs::remove(draft);
+  for (size_t i = 0; i < std::size(kMirroredFiles); ++i) {
+    const std::string& text = snapshot.files[i];
+    const os::Fd file(os::must(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0), kFailure));
+    if (os::must(write(file.get(), text.data(), text.size()), kFailure) != std::ssize(text))
+      throw std::system_error(ENOSPC, std::generic_category());
+    os::must(fchown(file.get(), snapshot.links_uid, snapshot.gid), kFailure);
+    os::must(fchmod(file.get(), 0444), kFailure);
+    fs::rename(draft, folder / kMirroredFiles[i]);
+  }
+  for (size_t i = 0; i < std::size(kMirroredLinks); ++i) {
+    const fs::path link = folder / warden::kOwnersFolder / kMirroredLinks[i];
+    if (snapshot.links[i].empty()) {
+      fs::remove(link);
+    } else {
+      fs::create_symlink(snapshot.links[i], draft);
+      fs::rename(draft, link);
+    }
+  }
+}
+
+// Calls `done` on the loop, with 0 or the errno that `work` has thrown.
+void attempt(os::Workers& workers, std::function<void()> work, std::function<void(int)> done) {
+  if (workers.unfinished() >= kMaxUnfinished) return done(EAGAIN);
+  const auto error = std::make_shared<int>(0);
+  workers.run(
+      [error, work = std::move(work)] {
+        try {
+          work();
+        } catch (const std::system_error& failure) {
+          *error = failure.code().value();
+        }
+      },
+      [error, done = std::move(done)] { done(*error); });
+}
+
+}  // namespace
+
+ProcMirror::ProcMirror(os::EventLoop& loop, const fs::path& run_dir)
+    : folder_(run_dir / warden::kMirrorSource), readers_(loop, kReaders), writer_(loop, 1) {
+  fs::remove_all(folder_);
+}
+
+void ProcMirror::take(int node_proc, int32_t pid, std::function<void(int, ProcessSnapshot)> done) {
+  const auto snapshot = std::make_shared<ProcessSnapshot>();
+  const auto finish = [snapshot, done = std::move(done)](int error) {
+    done(error == ENOENT ? ESRCH : error, error == 0 ? std::move(*snapshot) : ProcessSnapshot{});
+  };
+  os::Fd process(openat(node_proc, std::to_string(pid).c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!process) return finish(errno);
+  attempt(
+      readers_,
+      [snapshot, folder = std::make_shared<os::Fd>(std::move(process))] {
+        *snapshot = read_snapshot(folder->get());
+      },
+      finish);
+}
+
+void ProcMirror::show(int32_t pid, ProcessSnapshot snapshot, std::function<void(int)> done) {
+  if (snapshot.files.size() != std::size(kMirroredFiles) ||
+      snapshot.links.size() != std::size(kMirroredLinks))
+    return done(EIO);
+  auto work = [this, pid, snapshot = std::move(snapshot)] {
+    std::erase(shown_, pid);
+    shown_.push_back(pid);
+    for (; shown_.size() > kMaxFolders; shown_.pop_front())
+      fs::remove_all(folder_ / std::to_string(shown_.front()));
+    write_snapshot(folder_ / std::to_string(pid), folder_.parent_path() / "draft", snapshot);
+  };
+  // ENOENT would say that the process is dead.
+  attempt(writer_, std::move(work),
+          [done = std::move(done)](int error) { done(error == ENOENT ? EIO : error); });
+}
+
+}  // namespace keyspan::agent
