@@ -127,6 +127,11 @@ driver's, and any MPI job on InfiniBand would be warned.
   since the copy, so the child was killed for having "unmapped" one. Each mapping now has a stamp, which the tracer looks
   for in the child.
 
+- An inline `execve` gave -512. A signal that arrived during its visit ended the wait in the filter, and the visit after a
+  failed exec handed that restart code back as a result. Repeating the call is not enough, since each visit invites
+  another signal, so the exec now carries the mark. Calls with six arguments cannot, nor can `clone`, whose child would keep it.
+  `tests/clients/pestered.c` makes the reported calls under signals; no other gave a wrong result.
+
 ## Making the filter
 libseccomp compiled two filters at every `keyspan run`, and a few instructions written by hand chose between them.
 
