@@ -1,6 +1,7 @@
 // Attaches a segment, then obeys one command a line and answers each with a number.
-// Usage: memory_puppet KEY [SHMAT_FLAGS]
+// Usage: memory_puppet KEY [SHMAT_FLAGS [FILE]]
 
+#include <fcntl.h>
 #include <linux/futex.h>
 #include <sys/mman.h>
 #include <sys/shm.h>
@@ -26,6 +27,7 @@ constexpr long kPages = 4096;
 
 sigjmp_buf recovery;
 char* base = nullptr;
+const char* file = nullptr;
 
 volatile int& word(long page) { return *reinterpret_cast<volatile int*>(base + page * kPage); }
 
@@ -44,9 +46,30 @@ long in_child(const std::function<long()>& action) {
   return WIFSIGNALED(status) ? -WTERMSIG(status) : WEXITSTATUS(status);
 }
 
+// The kernel keeps the lock of this address space until the file's page has come.
+long read_file_under_lock(long, long) {
+  const int descriptor = open(file, O_RDONLY);
+  void* page = mmap(nullptr, kPage, PROT_READ | PROT_WRITE, MAP_PRIVATE, descriptor, 0);
+  close(descriptor);
+  std::thread([=] { raw(SYS_futex, page, FUTEX_TRYLOCK_PI_PRIVATE); }).detach();
+  return page == MAP_FAILED ? -errno : 0;
+}
+
+// Gives the process the page tables of a large heap, without the memory.
+long grow(long, long megabytes) {
+  const size_t size = megabytes << 20;
+  void* heap =
+      mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  madvise(heap, size, MADV_NOHUGEPAGE);
+  *static_cast<volatile char*>(heap) = 1;
+  return madvise(heap, size, MADV_POPULATE_READ);
+}
+
 const std::map<std::string, std::function<long(long page, long value)>> kCommands = {
     {"load", [](long page, long) { return word(page); }},
     {"store", store},
+    {"read-file-under-lock", read_file_under_lock},
+    {"grow", grow},
     {"load-in-child", [](long page, long) { return in_child([=] { return word(page); }); }},
     // The kernel reads the page. The answer is 0 or -errno.
     {"send",
@@ -80,6 +103,7 @@ int main(int count, char** arguments) {
   const int id = shmget(std::stoi(arguments[1]), kPages * kPage, IPC_CREAT | 0666);
   base = static_cast<char*>(shmat(id, nullptr, count > 2 ? std::stoi(arguments[2]) : 0));
   if (base == MAP_FAILED) return 1;
+  if (count > 3) file = arguments[3];
   std::signal(SIGBUS, [](int) { siglongjmp(recovery, 1); });
   std::cout << std::unitbuf << id << '\n';
 

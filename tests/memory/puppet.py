@@ -10,11 +10,11 @@ KEY = 0x4B53
 
 
 class Puppet:
-    def __init__(self, cluster, node, flags=0):
+    def __init__(self, cluster, node, flags=0, file=""):
         self._errors = tempfile.TemporaryFile("w+")
         self.process = cluster.start(
             node,
-            [BIN / "memory_puppet", KEY, flags],
+            [BIN / "memory_puppet", KEY, flags, file],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=self._errors,

@@ -11,12 +11,9 @@
 namespace keyspan::os {
 namespace {
 
-constexpr long kPatienceNanoseconds = 200'000;
-
 timer_t make_alarm() {
   struct sigaction action{};
   action.sa_handler = [](int) {};
-  action.sa_flags = SA_RESTART;
   sigevent event{.sigev_signo = SIGALRM, .sigev_notify = SIGEV_THREAD_ID};
   event._sigev_un._tid = gettid();
   timer_t timer{};
@@ -32,7 +29,7 @@ void set_alarm(long nanoseconds) {
 
 }  // namespace
 
-Impatience::Impatience() { set_alarm(kPatienceNanoseconds); }
+Impatience::Impatience(Duration patience) { set_alarm(patience.count()); }
 Impatience::~Impatience() { set_alarm(0); }
 
 ForeignFd::~ForeignFd() {

@@ -4,15 +4,16 @@
 
 #include <string_view>
 
+#include "base/time.h"
 #include "os/fd.h"
 
 namespace keyspan::os {
 
 // The last close of a file can sleep for as long as its maker likes, as with SO_LINGER. While this exists,
-// signals cut such sleeps of the calling thread short.
+// signals cut such sleeps of the calling thread short, with EINTR. `patience` is under a second.
 class Impatience {
  public:
-  Impatience();
+  explicit Impatience(Duration patience = 200us);
   Impatience(const Impatience&) = delete;
   ~Impatience();
 };

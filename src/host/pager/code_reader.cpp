@@ -1,12 +1,8 @@
 #include "pager/code_reader.h"
 
-#include <fcntl.h>
-#include <fmt/format.h>
-#include <sys/ioctl.h>
-#include <sys/sysmacros.h>
-
 #include <array>
 #include <charconv>
+#include <csignal>
 
 #include "os/proc.h"
 #include "x86/foresee.h"
@@ -24,35 +20,19 @@ constexpr Duration kForgetting = 500ns;
 constexpr uint64_t kBytesBefore = 192;
 constexpr uint64_t kBytesAfter = 320;
 
-// PROCMAP_QUERY, which is newer than Debian 12's headers.
-struct MappingQuery {
-  uint64_t size = sizeof(MappingQuery);
-  uint64_t wanted_flags = 0;
-  uint64_t address = 0;
-  uint64_t start = 0;
-  uint64_t end = 0;
-  std::array<uint64_t, 2> flags_and_page_size{};
-  uint64_t offset = 0;
-  uint64_t inode = 0;
-  uint32_t device_major = 0;
-  uint32_t device_minor = 0;
-  std::array<uint64_t, 3> names{};
-};
-constexpr unsigned long kQueryMapping = _IOWR('f', 17, MappingQuery);
-constexpr uint64_t kWritable = 2;
-
-bool is_writable(const os::Fd& maps, uint64_t address) {
-  MappingQuery query{.wanted_flags = kWritable, .address = address};
-  return ioctl(maps.get(), kQueryMapping, &query) == 0;
+bool is_writable(ProcessMappings& mappings, uint64_t address) {
+  return mappings.at(address).value_or(KernelMapping{}).writable != 0;
 }
 
 // A neighbouring page is known to be executable only if it is in the same mapping.
-std::pair<uint64_t, uint64_t> code_around(const os::Fd& maps, uint64_t rip) {
+std::pair<uint64_t, uint64_t> code_around(ProcessMappings& mappings, uint64_t rip) {
   const uint64_t page = rip / kPageSize * kPageSize;
-  MappingQuery query{.address = rip, .start = page, .end = page + kPageSize};
-  if (rip - query.start < kBytesBefore || query.end - rip < kBytesAfter)
-    ioctl(maps.get(), kQueryMapping, &query);
-  return {rip - std::min(rip - query.start, kBytesBefore), rip + std::min(query.end - rip, kBytesAfter)};
+  KernelMapping code{.start = page, .end = page + kPageSize};
+  if (rip - code.start < kBytesBefore || code.end - rip < kBytesAfter) {
+    if (const auto found = mappings.at(rip); found && found->end != 0) code = *found;
+  }
+  return {rip - std::min<uint64_t>(rip - code.start, kBytesBefore),
+          rip + std::min<uint64_t>(code.end - rip, kBytesAfter)};
 }
 
 // The file reads "-1 SP PC" for a thread that sleeps outside any system call.
@@ -68,42 +48,53 @@ std::optional<uint64_t> rip_outside_call(const os::Fd& syscall) {
 
 }  // namespace
 
-bool maps_page(pid_t thread, uint64_t address, const FileId& file, pages::PageIndex page) {
-  return maps_page(os::open_proc(thread, "maps"), address, file, page);
+bool CodeReader::maps_page(SpaceId space, HostThread host, uint64_t address, const FileId& file,
+                           pages::PageIndex page) {
+  return tgkill(host.process, host.thread, 0) == 0 &&
+         files_of(space, host).mappings.shows(address, file, page).value_or(false);
 }
 
-bool maps_page(const os::Fd& maps, uint64_t address, const FileId& file, pages::PageIndex page) {
-  MappingQuery query{.address = address};
-  return ioctl(maps.get(), kQueryMapping, &query) == 0 && query.inode == file.inode &&
-         makedev(query.device_major, query.device_minor) == file.device &&
-         (query.offset + address - query.start) / kPageSize == page;
-}
-
-std::optional<CodeReader::Site> CodeReader::locate(const Files& files) {
-  const std::optional<uint64_t> rip = rip_outside_call(files.syscall);
+std::optional<CodeReader::Site> CodeReader::locate(Space& space, Files& files) {
+  const auto find_rip = [guarded = files.guarded] {
+    if (!guarded->memory) {
+      guarded->syscall = os::open_proc(guarded->thread, "syscall");
+      guarded->memory = os::open_proc(guarded->thread, "mem");
+    }
+    return rip_outside_call(guarded->syscall);
+  };
+  const std::optional<uint64_t> rip = space.userfault().attempt(find_rip).value_or(std::nullopt);
   if (!rip) return std::nullopt;
 
-  // Unlike process_vm_readv, a read of this file never waits for a userfaultfd.
-  const auto [start, end] = code_around(files.maps, *rip);
-  const ssize_t size = pread(files.memory.get(), buffer_.data(), end - start, static_cast<off_t>(start));
-  if (size <= 0) return std::nullopt;
-  return Site{{start, {buffer_.data(), static_cast<size_t>(size)}}, *rip};
+  // Unlike process_vm_readv, a read of this file never waits for a userfaultfd. But a neighbouring page may
+  // have to come from a file system.
+  const auto [start, end] = code_around(files.mappings, *rip);
+  const auto read_code = [guarded = files.guarded, start = start, size = end - start] {
+    std::string code(size, 0);
+    code.resize(
+        std::max<ssize_t>(0, pread(guarded->memory.get(), code.data(), size, static_cast<off_t>(start))));
+    return code;
+  };
+  const bool one_page = start / kPageSize == (end - 1) / kPageSize;
+  code_ =
+      (one_page ? space.userfault().attempt(read_code) : space.userfault().bounded()(read_code)).value_or("");
+  if (code_.empty()) return std::nullopt;
+  return Site{{start, code_}, *rip};
 }
 
-bool CodeReader::loads_to_update(SpaceId space, pid_t thread, uint64_t address) {
-  const Files& files = files_of(space, thread);
-  const std::optional<Site> site = locate(files);
-  return site && x86::loads_to_update(site->code, site->rip) && is_writable(files.maps, address);
+bool CodeReader::loads_to_update(Space& space, HostThread host, uint64_t address) {
+  Files& files = files_of(space.id(), host);
+  const std::optional<Site> site = locate(space, files);
+  return site && x86::loads_to_update(site->code, site->rip) && is_writable(files.mappings, address);
 }
 
-std::optional<CodeReader::Reading> CodeReader::read(SpaceId space, pid_t thread, const Mapping& mapping,
+std::optional<CodeReader::Reading> CodeReader::read(Space& space, HostThread host, const Mapping& mapping,
                                                     uint64_t address) {
-  Files& files = files_of(space, thread);
-  const std::optional<Site> site = locate(files);
+  Files& files = files_of(space.id(), host);
+  const std::optional<Site> site = locate(space, files);
   if (!site) return std::nullopt;
   const auto& [code, rip] = *site;
   auto translation = translate(code, rip, !mapping.read_only);
-  if (x86::stores(translation->program) && !is_writable(files.maps, address))
+  if (x86::stores(translation->program) && !is_writable(files.mappings, address))
     translation = translate(code, rip, false);
   if (translation->program.empty()) return std::nullopt;
   const Duration worked = worked_since_last(files);
@@ -111,8 +102,8 @@ std::optional<CodeReader::Reading> CodeReader::read(SpaceId space, pid_t thread,
 }
 
 // Stopping costs a thread about what going on and faulting do, and that depends on where it runs.
-void CodeReader::on_stop(SpaceId space, pid_t thread) {
-  Files& files = files_of(space, thread);
+void CodeReader::on_stop(SpaceId space, HostThread host) {
+  Files& files = files_of(space, host);
   files.least_to_stop = std::min(worked_since_last(files), files.least_to_stop + kForgetting);
 }
 
@@ -128,11 +119,12 @@ Duration CodeReader::worked_since_last(Files& files) {
   return turns - std::exchange(files.turns, turns) == 1 ? worked : Duration::max();
 }
 
-CodeReader::Files& CodeReader::files_of(SpaceId space, pid_t thread) {
+CodeReader::Files& CodeReader::files_of(SpaceId space, HostThread host) {
+  const pid_t thread = host.thread;
   if (threads_.size() >= kMaxThreads && !threads_.contains({space, thread})) threads_.erase(threads_.begin());
   Files& files = threads_[{space, thread}];
-  if (!files.maps) {
-    files = {os::open_proc(thread, "syscall"), os::open_proc(thread, "mem"), os::open_proc(thread, "maps"),
+  if (!files.guarded) {
+    files = {std::make_shared<Guarded>(Guarded{thread}), ProcessMappings(host.process),
              os::open_proc(thread, "schedstat")};
   }
   files.used = true;

@@ -13,9 +13,11 @@
 
 namespace keyspan::pager {
 
-// Whether the memory that the thread has now shows that page of the file at `address`.
-bool maps_page(pid_t thread, uint64_t address, const FileId& file, pages::PageIndex page);
-bool maps_page(const os::Fd& maps, uint64_t address, const FileId& file, pages::PageIndex page);
+// By the ids of the agent's pid namespace.
+struct HostThread {
+  pid_t process = 0;
+  pid_t thread = 0;
+};
 
 // Finds out what a faulting thread is about to do, without disturbing it.
 class CodeReader {
@@ -28,24 +30,32 @@ class CodeReader {
 
   // Empty unless the thread sleeps at an instruction that can be translated, and not in a system call. The
   // translation stores only if the program may write the page at `address`.
-  std::optional<Reading> read(SpaceId space, pid_t thread, const Mapping& mapping, uint64_t address);
+  std::optional<Reading> read(Space& space, HostThread host, const Mapping& mapping, uint64_t address);
 
   // Starts the count for the next Reading::worked.
-  void on_stop(SpaceId space, pid_t thread);
+  void on_stop(SpaceId space, HostThread host);
+
+  // Whether the memory that the thread has now is known to show that page of the file at `address`.
+  bool maps_page(SpaceId space, HostThread host, uint64_t address, const FileId& file, pages::PageIndex page);
 
   // Whether the thread sleeps at a load whose place it is about to overwrite, and may write at `address`.
-  bool loads_to_update(SpaceId space, pid_t thread, uint64_t address);
+  bool loads_to_update(Space& space, HostThread host, uint64_t address);
 
   // Closes the files of threads that have not been read since the last sweep.
   void sweep();
   void end() { threads_.clear(); }
 
  private:
-  // In /proc.
-  struct Files {
+  // The files of /proc that a program can make slow to open or read.
+  struct Guarded {
+    pid_t thread = 0;
     os::Fd syscall;
     os::Fd memory;
-    os::Fd maps;
+  };
+
+  struct Files {
+    std::shared_ptr<Guarded> guarded;
+    ProcessMappings mappings;
     os::Fd schedstat;
     int64_t run_time = 0;  // at the last reading
     int64_t turns = 0;
@@ -64,12 +74,12 @@ class CodeReader {
     uint64_t rip = 0;
   };
 
-  std::optional<Site> locate(const Files& files);
+  std::optional<Site> locate(Space& space, Files& files);
   static Duration worked_since_last(Files& files);
-  Files& files_of(SpaceId space, pid_t thread);
+  Files& files_of(SpaceId space, HostThread host);
   std::shared_ptr<const x86::Translation> translate(const x86::Code& code, uint64_t rip, bool may_store);
 
-  std::array<char, pages::kPageSize> buffer_{};
+  std::string code_;
   absl::flat_hash_map<std::pair<SpaceId, pid_t>, Files> threads_;
   absl::flat_hash_map<std::pair<uint64_t, bool>, Known> known_;  // by rip, and whether it may store
 };

@@ -87,7 +87,7 @@ bool FutexWatch::has_sleeper(const Wake& wake) {
   residents_.refresh();
   for (Space* space : segments_.users(wake.segment)) {
     for (const pid_t thread : residents_.threads_in(space->id())) {
-      const Activity activity = activity_of(thread);
+      const Activity activity = activity_of(*space, thread);
       const uint64_t address = activity.arguments[0];
       const Mapping* mapping = waits_on_shared_futex(activity) ? space->layout().find(address) : nullptr;
       if (mapping != nullptr && mapping->segment == wake.segment &&
@@ -156,7 +156,7 @@ void FutexWatch::search_some() {
 void FutexWatch::examine(SpaceId id, pid_t thread) {
   Space* space = spaces_.find(id);
   if (space == nullptr) return;
-  const Activity activity = activity_of(thread);
+  const Activity activity = activity_of(*space, thread);
   saw_running_ |= activity.running;
   if (!waits_on_shared_futex(activity)) return;
   const uint64_t address = activity.arguments[0];

@@ -65,7 +65,7 @@ void NodeMemory::on_trap(Space& space, const Mapping& mapping, const Trap& trap)
 
 // Fetching a page to read it and again to write it takes two waits. Once a thread has done that, the code is
 // read at the next loads from that segment, until many in a row have led to no store.
-bool NodeMemory::is_update(const Thread& thread, const Fault& fault, const Space& space, uint64_t address) {
+bool NodeMemory::is_update(const Thread& thread, const Fault& fault, Space& space, uint64_t address) {
   if (fault.access == Access::Write) {
     if (thread.last_access == Access::Read && thread.recent[0] == fault.cookie)
       loads_to_read_[fault.segment] = kLoadsToRead;
@@ -74,7 +74,8 @@ bool NodeMemory::is_update(const Thread& thread, const Fault& fault, const Space
   const auto left = loads_to_read_.find(fault.segment);
   if (left == loads_to_read_.end()) return false;
   const pid_t host = own_thread(space, fault.thread);
-  const bool updates = host != 0 && execs_.code().loads_to_update(space.id(), host, address);
+  const bool updates =
+      host != 0 && execs_.code().loads_to_update(space, {spaces_.owner(space.id()).host_pid, host}, address);
   left->second = updates ? kLoadsToRead : left->second - 1;
   if (left->second == 0) loads_to_read_.erase(left);
   return updates;
@@ -180,8 +181,8 @@ void NodeMemory::start_remote_exec(Fault fault) {
   const Site site = locate(fault);
   if (site.mapping == nullptr) return finish(fault, site);
   const pid_t thread = own_thread(*site.space, fault.thread);
-  if (thread != 0 && execs_.begin(fault, thread, site.space->id(), *site.mapping, site.address,
-                                  segments_.file(fault.segment).id()))
+  if (thread != 0 && execs_.begin(fault, {spaces_.owner(site.space->id()).host_pid, thread}, *site.space,
+                                  *site.mapping, site.address, segments_.file(fault.segment).id()))
     return;
   fault.may_exec_remotely = false;
   wiring_.cache->fault(fault);
@@ -266,7 +267,9 @@ bool NodeMemory::has_run(uint32_t thread) {
   const auto found = threads_.find(thread);
   if (found == threads_.end() || !found->second.turns) return true;
   const pid_t host = spaces_.host_thread(thread);
-  return turns_of(host) != found->second.turns || !activity_of(host).running;
+  Space* space = spaces_.find(found->second.recent[0] >> kPageNumberBits);
+  return space == nullptr || turns_of(host) != found->second.turns || space->userfault().is_late() ||
+         !activity_of(*space, host).running;
 }
 
 bool NodeMemory::deaths_committed() {

@@ -77,7 +77,7 @@ class NodeMemory final : public pages::Memory {
     uint64_t address = 0;
   };
 
-  bool is_update(const Thread& thread, const pages::Fault& fault, const Space& space, uint64_t address);
+  bool is_update(const Thread& thread, const pages::Fault& fault, Space& space, uint64_t address);
   pid_t own_thread(const Space& space, uint32_t thread) const;  // its host id, or 0
   struct Dropping {
     pages::Leaving leaving;

@@ -1,9 +1,6 @@
 #include "pager/page_refs.h"
 
-#include <bpf/bpf.h>
-#include <bpf/libbpf.h>
 #include <fcntl.h>
-#include <malloc.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -14,24 +11,15 @@
 
 #include "base/check.h"
 #include "os/fd.h"
+#include "pager/bpf_object.h"
 
-asm(".section .rodata\n"
-    ".balign 8\n"
-    "keyspan_ref_counter: .incbin \"" KEYSPAN_REF_COUNTER
-    "\"\n"
-    "keyspan_ref_counter_end:\n"
-    ".previous");
-extern "C" const char keyspan_ref_counter[], keyspan_ref_counter_end[];
+KS_EMBED_BPF(page_refs);
 
 namespace keyspan::pager {
 namespace {
 
 using os::must;
 using pages::kPageSize;
-
-constexpr char kCannotLoad[] =
-    "cannot load the BPF program that finds pages held for I/O (it needs CAP_BPF and CAP_PERFMON, no "
-    "lockdown=confidentiality, and a kernel with CONFIG_BPF_EVENTS and CONFIG_DEBUG_INFO_BTF)";
 
 void* map_or_throw(size_t size, int flags, int fd) {
   void* start = mmap(nullptr, size, PROT_READ | PROT_WRITE, flags, fd, 0);
@@ -41,34 +29,22 @@ void* map_or_throw(size_t size, int flags, int fd) {
 
 class Counter {
  public:
-  Counter() {
-    const std::unique_ptr<bpf_object, decltype(&bpf_object__close)> object(
-        bpf_object__open_mem(keyspan_ref_counter, keyspan_ref_counter_end - keyspan_ref_counter, nullptr),
-        bpf_object__close);
-    must(object ? bpf_object__load(object.get()) : -1, kCannotLoad);
-    const int program = bpf_program__fd(bpf_object__find_program_by_name(object.get(), "count_refs"));
-    program_ = os::Fd(must(fcntl(program, F_DUPFD_CLOEXEC, 0), kCannotLoad));
-    const int shared = bpf_object__find_map_fd_by_name(object.get(), ".data.call");
-    call = static_cast<PageRefsCall*>(map_or_throw(sizeof(PageRefsCall), MAP_SHARED, shared));
-  }
-
   std::span<const PageRefs> run(int fd, pages::PageRange range) {
     KS_CHECK(range.count <= kPagesPerCall);
     call->fd = fd;
     call->first = range.first;
     call->count = range.count;
-    bpf_test_run_opts options{.sz = sizeof(options)};
-    must(bpf_prog_test_run_opts(program_.get(), &options),
-         "run the BPF program that finds pages held for I/O");
+    BpfObject::run(program_);
     if (call->failed != 0)
       throw std::runtime_error("the BPF program that finds pages held for I/O cannot read them");
     return {call->pages, range.count};
   }
 
-  PageRefsCall* call = nullptr;
+  BpfObject object{page_refs};
+  PageRefsCall* call = object.map_call<PageRefsCall>();
 
  private:
-  os::Fd program_;
+  int program_ = object.program("count_refs");
 };
 
 Counter& counter() {
@@ -104,7 +80,6 @@ void drain_every_core() { move_no_pages(); }
 void check_page_refs() {
   constexpr pages::PageIndex kPage = 70;  // below two levels of the file's tree
   counter();
-  malloc_trim(0);  // libbpf has read megabytes of the kernel's types
   const os::Fd file(must(memfd_create("trial", MFD_CLOEXEC), "create a memfd"));
   must(ftruncate(file.get(), (kPage + 1) * kPageSize), "size a memfd");
   std::array<int, 2> ends{};

@@ -33,6 +33,7 @@ struct Pager::Parts final : os::Task {
       memory.sweep();
       futexes.sweep();
     }
+    spaces.poll();
     bool worked = segments.detach_unused();
     worked |= memory.poll();
     worked |= futexes.poll();
@@ -42,7 +43,7 @@ struct Pager::Parts final : os::Task {
   Time prepare_to_sleep() override {
     if (wiring.server == nullptr) return kNever;
     if (segments.has_unused()) return Time();
-    return std::min({memory.next_deadline(), futexes.next_deadline(),
+    return std::min({memory.next_deadline(), futexes.next_deadline(), spaces.next_deadline(),
                      spaces.empty() && futexes.idle() ? kNever : next_sweep});
   }
 

@@ -30,18 +30,18 @@ RemoteExecs::RemoteExecs(Wiring& wiring, std::function<void(uint32_t, bool)> on_
       on_end_(std::move(on_end)),
       stops_(wiring.loop, std::bind_front(&RemoteExecs::on_stop, this)) {}
 
-bool RemoteExecs::begin(const pages::Fault& fault, pid_t host_thread, SpaceId space, const Mapping& mapping,
+bool RemoteExecs::begin(const pages::Fault& fault, HostThread host, Space& space, const Mapping& mapping,
                         uint64_t address, const FileId& file) {
   if (execs_.contains(fault.thread)) return false;
-  std::optional<CodeReader::Reading> code = code_.read(space, host_thread, mapping, address);
-  if (!code || !stops_.stop(host_thread)) return false;
-  execs_[fault.thread] = {fault, host_thread, space, address, std::move(*code), file};
+  std::optional<CodeReader::Reading> code = code_.read(space, host, mapping, address);
+  if (!code || !stops_.stop(host.thread)) return false;
+  execs_[fault.thread] = {fault, host, space.id(), address, std::move(*code), file};
   return true;
 }
 
 void RemoteExecs::on_stop(pid_t host_thread, bool held) {
   RemoteExec& exec = std::ranges::find(execs_, host_thread, [](const auto& entry) {
-                       return entry.second.host_thread;
+                       return entry.second.host.thread;
                      })->second;
   if (!held || ptrace(PTRACE_GETREGS, host_thread, 0, &exec.registers) != 0)
     return let_go(exec.fault.thread, false);
@@ -51,12 +51,12 @@ void RemoteExecs::on_stop(pid_t host_thread, bool held) {
     return let_go(exec.fault.thread, false);
   }
   // The fault may have named a thread that never made it, or one that has since run a set-user-ID program.
-  if (!maps_page(host_thread, exec.page_address, exec.file, exec.fault.page))
+  if (!code_.maps_page(exec.space, exec.host, exec.page_address, exec.file, exec.fault.page))
     return let_go(exec.fault.thread, true);
   std::optional<pages::Journey> journey = pack(exec);
   if (!journey) return let_go(exec.fault.thread, true);
   exec.sent = true;
-  code_.on_stop(exec.space, host_thread);
+  code_.on_stop(exec.space, exec.host);
   wiring_.cache->exec_remotely(exec.fault, std::move(*journey), exec.code.worked);
 }
 
@@ -72,7 +72,7 @@ std::optional<pages::Journey> RemoteExecs::pack(RemoteExec& exec) {
   if (!vectors.empty()) {
     exec.vector_area.resize(x86::SavedVectors::size());
     iovec area{exec.vector_area.data(), exec.vector_area.size()};
-    if (ptrace(PTRACE_GETREGSET, exec.host_thread, NT_X86_XSTATE, &area) != 0) return std::nullopt;
+    if (ptrace(PTRACE_GETREGSET, exec.host.thread, NT_X86_XSTATE, &area) != 0) return std::nullopt;
     for (uint8_t number : vectors)
       registers.vectors.push_back(x86::SavedVectors(exec.vector_area).get(number));
   }
@@ -85,14 +85,14 @@ void RemoteExecs::unpack(RemoteExec& exec, const x86::Registers& registers) {
   for (size_t i = 0; i < kGeneral.size(); ++i) saved.*kGeneral[i] = registers.general[i];
   saved.eflags = registers.flags;
   saved.rip = registers.rip;
-  ptrace(PTRACE_SETREGS, exec.host_thread, 0, &saved);
+  ptrace(PTRACE_SETREGS, exec.host.thread, 0, &saved);
 
   const std::vector<uint8_t>& vectors = exec.code.translation->vectors;
   if (vectors.empty()) return;
   x86::SavedVectors saved_vectors(exec.vector_area);
   for (size_t i = 0; i < vectors.size(); ++i) saved_vectors.set(vectors[i], registers.vectors.at(i));
   iovec area{exec.vector_area.data(), exec.vector_area.size()};
-  ptrace(PTRACE_SETREGSET, exec.host_thread, NT_X86_XSTATE, &area);
+  ptrace(PTRACE_SETREGSET, exec.host.thread, NT_X86_XSTATE, &area);
 }
 
 void RemoteExecs::finish(const pages::Fault& fault, const std::optional<x86::Registers>& registers) {
@@ -108,7 +108,7 @@ void RemoteExecs::cancel(uint32_t thread) {
 }
 
 void RemoteExecs::let_go(uint32_t thread, bool needs_page) {
-  stops_.release(execs_.extract(thread).mapped().host_thread);
+  stops_.release(execs_.extract(thread).mapped().host.thread);
   on_end_(thread, needs_page);
 }
 
@@ -118,7 +118,7 @@ void RemoteExecs::sweep() {
 }
 
 void RemoteExecs::end() {
-  for (const auto& [thread, exec] : std::exchange(execs_, {})) stops_.release(exec.host_thread);
+  for (const auto& [thread, exec] : std::exchange(execs_, {})) stops_.release(exec.host.thread);
   code_.end();
   abandon_at_ = kNever;
 }

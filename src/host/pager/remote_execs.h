@@ -18,7 +18,7 @@ class RemoteExecs {
   RemoteExecs(Wiring& wiring, std::function<void(uint32_t thread, bool needs_page)> on_end);
 
   // False if the thread cannot execute remotely, and then it has not been touched. `address` is the page's.
-  bool begin(const pages::Fault& fault, pid_t host_thread, SpaceId space, const Mapping& mapping,
+  bool begin(const pages::Fault& fault, HostThread host, Space& space, const Mapping& mapping,
              uint64_t address, const FileId& file);
   void finish(const pages::Fault& fault, const std::optional<x86::Registers>& registers);
 
@@ -36,7 +36,7 @@ class RemoteExecs {
 
   struct RemoteExec {
     pages::Fault fault;
-    pid_t host_thread = 0;
+    HostThread host;
     SpaceId space = 0;
     uint64_t page_address = 0;
     CodeReader::Reading code;

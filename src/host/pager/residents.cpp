@@ -1,7 +1,7 @@
 #include "pager/residents.h"
 
 #include "os/proc.h"
-#include "pager/code_reader.h"
+#include "pager/address_space.h"
 
 namespace keyspan::pager {
 
@@ -30,10 +30,10 @@ void Residents::refresh() {
 
 void Residents::compare(pid_t pid, const std::vector<SpaceId>& spaces) {
   if (spaces.empty()) return;
-  const os::Fd maps = os::open_proc(spaces_.host_thread(pid), "maps");
+  ProcessMappings mappings(spaces_.host_thread(pid));
   for (const SpaceId id : spaces) {
     const Mapping& mapping = *spaces_.find(id)->layout().lowest();
-    if (maps_page(maps, mapping.start, segments_.file(mapping.segment).id(), mapping.first))
+    if (mappings.shows(mapping.start, segments_.file(mapping.segment).id(), mapping.first).value_or(true))
       guests_[id].push_back(pid);
   }
 }

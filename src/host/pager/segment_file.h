@@ -8,16 +8,12 @@
 
 #include "os/fd.h"
 #include "os/workers.h"
+#include "pager/address_space.h"
 #include "pager/lock_watch.h"
 #include "pager/stash.h"
 #include "pages/memory.h"
 
 namespace keyspan::pager {
-
-struct FileId {
-  dev_t device = 0;
-  ino_t inode = 0;
-};
 
 // A view of some pages of a segment's memfd, in the agent.
 class Window {

@@ -36,10 +36,13 @@ std::unique_ptr<Space> Space::fork(SpaceId id, Userfault userfault) const {
   return child;
 }
 
-// Any address will do, and one that is not guarded is refused soonest.
+// The agent's own threads hold the memory while they work in it.
 bool Space::alive() {
   write_bits_.settle();
-  return userfault_.probe(door_ - kPageSize, kPageSize) != ESRCH;
+  const SpaceState state = userfault_.state();
+  if (!userfault_.is_late() || state.users != 1 || state.locked) return state.users != 0;
+  userfault_.bounded().wait();
+  return userfault_.state().users != 0;
 }
 
 int Space::guard(const Mapping& mapping) {
@@ -75,13 +78,16 @@ void Space::answer(uint64_t door_page) {
 int Space::grant(const Mapping& mapping, PageIndex page, PageRange range, Access access, bool ahead) {
   range = overlap(range, mapping.pages());
   if (range.count == 0) return 0;
+  if (userfault_.is_late()) return EAGAIN;
+  note_mapping(mapping.segment, range);
   const uint64_t start = mapping.address_of(range.first);
   const uint64_t end = mapping.address_of(range.end());
   const uint64_t address = std::max(start, mapping.address_of(std::max(page, range.first)));
   const bool writable = access == Access::Write && !mapping.read_only;
   if (writable) {
     writable_[mapping.segment].insert(range);
-    userfault_.unprotect(start, end - start);  // for those that are mapped already
+    // For those that are mapped already.
+    if (userfault_.unprotect(start, end - start) == EAGAIN) return EAGAIN;
   }
 
   const Userfault::Mapped first = userfault_.map(address, end - address, writable);
@@ -114,6 +120,11 @@ bool Space::map_rest(uint64_t start, uint64_t end, bool writable) {
   return any_new;
 }
 
+void Space::note_mapping(pages::SegmentId segment, PageRange range) {
+  last_segment_ = segment;
+  last_pages_ = range;
+}
+
 void Space::note_mapped(uint64_t start, uint64_t length) { poisoned_.erase(page_numbers(start, length)); }
 
 PageRange Space::protect(pages::SegmentId segment, PageRange range) {
@@ -140,11 +151,14 @@ void Space::on_dropped(pages::SegmentId segment, PageRange range) {
 
 bool Space::poison(const Mapping& mapping, PageIndex page) {
   const uint64_t address = mapping.address_of(page);
+  if (userfault_.is_late()) return false;
+  note_mapping(mapping.segment, {page, 1});
   // A page that was dropped while protected leaves a marker, which poison does not replace.
-  userfault_.unprotect(address, kPageSize);
-  if (userfault_.poison(address) != 0) return false;
+  if (userfault_.unprotect(address, kPageSize) == EAGAIN) return false;
+  const int error = userfault_.poison(address);
+  if (error != 0 && error != EAGAIN) return false;  // a late call may yet do it
   poisoned_.insert(page_numbers(address, kPageSize));
-  return true;
+  return error == 0;
 }
 
 std::vector<uint64_t> Space::some_poisoned(size_t limit) {

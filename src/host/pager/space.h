@@ -41,8 +41,11 @@ class Space final : private Surveyor {
   // False after exec or exit, sooner than any other process can see either.
   bool alive();
 
-  // Whether a fork, munmap or mremap is under way, or its event is unread.
-  bool is_changing() { return userfault_.probe(door_, pages::kPageSize) == EAGAIN; }
+  // Whether a fork, munmap or mremap is under way, or its event is unread, or a call is late.
+  bool is_changing() { return userfault_.is_late() || userfault_.state().changing; }
+
+  // Returns 0 or an errno, and may be repeated after EAGAIN.
+  int guard_door() { return userfault_.guard_door(door_, kDoorSize); }
 
   // Starts guarding a new attachment. Returns 0 or an errno.
   int guard(const Mapping& mapping);
@@ -61,6 +64,11 @@ class Space final : private Surveyor {
   // is its errno, or 0. Pages that are `ahead` of the thread are added to write_bits().
   int grant(const Mapping& mapping, pages::PageIndex page, pages::PageRange range, pages::Access access,
             bool ahead = false);
+
+  // The pages that a late call may yet map. They must keep their rights until it has returned.
+  pages::PageRange late_pages(pages::SegmentId segment) const {
+    return userfault_.is_late_to_map() && segment == last_segment_ ? last_pages_ : pages::PageRange{};
+  }
 
   // Takes write access away. Returns the pages for which the kernel refused, usually none.
   pages::PageRange protect(pages::SegmentId segment, pages::PageRange range);
@@ -84,6 +92,7 @@ class Space final : private Surveyor {
   std::optional<bool> has_any_mapping(uint64_t start, uint64_t end) override;
   std::optional<bool> verdict(int error);
   bool map_rest(uint64_t start, uint64_t end, bool writable);
+  void note_mapping(pages::SegmentId segment, pages::PageRange range);
   void note_mapped(uint64_t start, uint64_t length);
 
   Token token_{};
@@ -91,6 +100,8 @@ class Space final : private Surveyor {
   uint64_t door_;
   Layout layout_;
   WriteBits write_bits_;
+  pages::SegmentId last_segment_ = 0;  // with the pages of the last calls that gave access
+  pages::PageRange last_pages_;
   bool wants_survey_ = false;
   std::vector<Mapping> runs_;  // for the door, as of runs_version_
   uint64_t runs_version_ = 0;

@@ -18,6 +18,7 @@ namespace {
 using pages::kPageSize;
 
 constexpr size_t kEventsPerTurn = 32;
+constexpr Duration kLookAtLate = 500us;
 constexpr int kMaxComplaints = 3;
 
 // Of one process. It needs a second only if another process keeps its old memory through an exec.
@@ -32,7 +33,9 @@ size_t descriptor_limit() {
 }
 
 Spaces::Spaces(Wiring& wiring, Segments& segments)
-    : wiring_(wiring), segments_(segments), max_spaces_(descriptor_limit() / 2) {}
+    : wiring_(wiring), segments_(segments), max_spaces_(descriptor_limit() / 2) {
+  load_address_space_probe();
+}
 
 // Closing a userfaultfd would let a live program read zeros. The warden shares the agent's descriptors, and
 // keeps them open until the programs are dead.
@@ -41,6 +44,10 @@ Spaces::~Spaces() {
 }
 
 int Spaces::add(const programs::Identity& who, Userfault userfault, uint64_t door) {
+  if (const auto bound = by_process_.find(who.process); bound != by_process_.end()) {
+    Space& space = *find(bound->second);
+    if (space.userfault().is_same_as(userfault)) return space.guard_door();  // after EAGAIN
+  }
   on_exec(who.process);
   const Maker maker{who.subject.credentials.uid, who.process};
   if (!has_room(maker)) return ENOMEM;
@@ -49,9 +56,10 @@ int Spaces::add(const programs::Identity& who, Userfault userfault, uint64_t doo
     if (!pid_namespace_) return ENOMEM;
   }
   if (const int error = userfault.activate()) return error;
-  if (const int error = userfault.guard_door(door, kDoorSize)) return error;
-  bind(insert(std::make_unique<Space>(next_id(), std::move(userfault), door), {}, maker), who);
-  return 0;
+  auto space = std::make_unique<Space>(next_id(), std::move(userfault), door);
+  const int error = space->guard_door();
+  if (error == 0 || error == EAGAIN) bind(insert(std::move(space), {}, maker), who);
+  return error;
 }
 
 // A user gets at most half of what the others leave.
@@ -144,14 +152,20 @@ void Spaces::complain(SpaceId id, const std::string& text) {
 
 void Spaces::read_events(SpaceId id) {
   Entry& entry = entries_.at(id);
+  if (entry.space->userfault().is_late()) {
+    late_.insert(id);
+    return entry.watch.set_events(0);
+  }
   std::array<uffd_msg, kEventsPerTurn> buffer;
   // Any event may be a fork, whose child cannot be turned away.
   const bool too_many = per_user_[entry.maker.uid] >= max_spaces_ / 4 * 3;
   const long count = too_many ? -EMFILE : entry.space->userfault().read(buffer);
   if (count < 0) {
     if (count == -EAGAIN) return;
-    // There is no descriptor for a child's userfaultfd. Its parent waits in fork until there is.
-    os::warn_sparingly(fmt::format("process {} waits in fork: {}", entry.owner.pid, strerror(-count)));
+    // There is no descriptor for a child's userfaultfd. Its parent waits in fork until there is. Or the
+    // program has made the read block.
+    os::warn_sparingly(
+        fmt::format("process {} waits in fork or in a fault: {}", entry.owner.pid, strerror(-count)));
     entry.muted = true;
     entry.watch.set_events(0);
     return;
@@ -300,6 +314,18 @@ bool Spaces::on_recount() {
   }
   return complete;
 }
+
+void Spaces::poll() {
+  absl::erase_if(late_, [&](SpaceId id) {
+    const auto entry = entries_.find(id);
+    if (entry == entries_.end()) return true;
+    if (entry->second.space->userfault().is_late()) return false;
+    entry->second.watch.set_events(EPOLLIN);
+    return true;
+  });
+}
+
+Time Spaces::next_deadline() const { return late_.empty() ? kNever : wiring_.now() + kLookAtLate; }
 
 void Spaces::sweep() {
   for (SpaceId id : ids()) remove_if_dead(id);

@@ -52,6 +52,10 @@ class Spaces final : public programs::ProcessObserver {
   // Logs a line, and writes it to the process's standard error. Only the first few of each process.
   void complain(SpaceId id, const std::string& text);
 
+  // Listens again to the spaces whose late calls have returned.
+  void poll();
+  Time next_deadline() const;
+
   // Finds the ends that nobody reported, and retries what had to wait.
   void sweep();
 
@@ -107,6 +111,7 @@ class Spaces final : public programs::ProcessObserver {
   absl::node_hash_map<SpaceId, Entry> entries_;
   absl::flat_hash_map<programs::ProcessId, SpaceId> by_process_;
   absl::flat_hash_map<uint32_t, size_t> per_user_;
+  absl::flat_hash_set<SpaceId> late_;       // their events are left unread, since none could be answered
   absl::flat_hash_set<SpaceId> unwatched_;  // the server would not report their ends in time
 };
 

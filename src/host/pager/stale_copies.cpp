@@ -83,23 +83,35 @@ bool StaleCopies::look_at(const Orphan& orphan) {
 bool StaleCopies::look_at(SpaceId id, Extents& changed) {
   Space* space = spaces_.find(id);
   if (space == nullptr) return true;
-  if (space->is_changing()) return false;  // the scan would wait for its fork
-  const os::Fd pagemap = os::open_proc(spaces_.owner(id).host_pid, "pagemap");
-  for (int left = kExtentsPerSweep; left > 0 && !changed.empty(); --left) {
-    const auto extent = changed.extract(changed.begin()).value();
-    bool found = false;
-    space->layout().for_each(extent.first, [&](const Mapping& mapping) {
-      const pages::PageRange part = overlap({extent.second, pages::kExtentPages}, mapping.pages());
-      found |= mapping.read_only && part.count != 0 &&
-               has_private_page(pagemap, mapping.address_of(part.first), mapping.address_of(part.end()));
+  if (space->is_changing()) return false;
+  const pid_t process = spaces_.owner(id).host_pid;
+  std::vector<Mapping> parts;
+  auto next = changed.begin();
+  for (int left = kExtentsPerSweep; left > 0 && next != changed.end(); --left, ++next) {
+    space->layout().for_each(next->first, [&](const Mapping& mapping) {
+      const pages::PageRange part = overlap({next->second, pages::kExtentPages}, mapping.pages());
+      if (mapping.read_only && part.count != 0)
+        parts.push_back(mapping.slice(mapping.address_of(part.first), mapping.address_of(part.end())));
     });
-    if (!found) continue;
+  }
+  const auto stale = space->userfault().attempt(
+      [process, parts]() -> std::vector<Mapping> {
+        const os::Fd pagemap = os::open_proc(process, "pagemap");
+        for (const Mapping& part : parts) {
+          if (has_private_page(pagemap, part.start, part.end)) return {part};
+        }
+        return {};
+      },
+      UINT64_MAX);
+  if (!stale) return false;
+  if (!stale->empty()) {
     spaces_.complain(
         id, fmt::format("shared memory segment {} has changed, but this process has private copies "
                         "of its pages, as when a driver pins a SHM_RDONLY attachment. They are stale.",
-                        segments_.shmid(extent.first)));
+                        segments_.shmid(stale->front().segment)));
     return true;
   }
+  changed.erase(changed.begin(), next);
   return changed.empty();
 }
 

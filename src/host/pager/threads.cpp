@@ -27,8 +27,11 @@ std::vector<std::string> proc_fields(pid_t thread, const char* name) {
 
 }  // namespace
 
-Activity activity_of(pid_t thread) {
-  const std::vector<std::string> fields = proc_fields(thread, "syscall");
+Activity activity_of(Space& space, pid_t thread) {
+  if (space.userfault().state().users == 0) return {};
+  const auto read = space.userfault().attempt([thread] { return proc_fields(thread, "syscall"); });
+  if (!read) return {.running = true};
+  const std::vector<std::string>& fields = *read;
   Activity activity{.running = fields.size() == 1};
   if (fields.size() <= activity.arguments.size()) return activity;
   activity.call = std::strtol(fields[0].c_str(), nullptr, 10);

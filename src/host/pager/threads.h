@@ -9,6 +9,8 @@
 #include <optional>
 #include <string>
 
+#include "pager/space.h"
+
 namespace keyspan::pager {
 
 // What a thread is doing. One that has gone is neither running nor in a call.
@@ -17,7 +19,9 @@ struct Activity {
   long call = -1;  // the system call that it sleeps in
   std::array<uint64_t, 3> arguments{};
 };
-Activity activity_of(pid_t thread);
+
+// The kernel makes this wait for an exec, so a thread that cannot be looked at just now counts as running.
+Activity activity_of(Space& space, pid_t thread);
 
 // How many times the thread has been given a processor.
 std::optional<uint64_t> turns_of(pid_t thread);

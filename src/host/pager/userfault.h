@@ -5,22 +5,45 @@
 #include <cstdint>
 #include <span>
 
+#include "os/bounded_call.h"
 #include "os/fd.h"
+#include "pager/address_space.h"
 
 namespace keyspan::pager {
 
 bool is_userfault(const os::Fd& descriptor);
 
 // The pager's end of one address space's userfaultfd. The program may hold a copy and do anything with it, so
-// nothing here blocks on the descriptor or throws. Methods return 0 or an errno, of which three are usual:
-//   EAGAIN  a fork, munmap or mremap is under way, and its event must be read first
+// nothing here throws, or waits long for the descriptor or for the address space's lock. Methods return 0 or
+// an errno, of which three are usual:
+//   EAGAIN  a fork, munmap or mremap is under way, and its event must be read first; or is_late()
 //   ENOENT  the range is not what the pager believes
 //   ESRCH   the address space is gone
 class Userfault {
  public:
-  explicit Userfault(os::Fd fd) : fd_(std::move(fd)) { stop_blocking(); }
+  explicit Userfault(os::Fd fd) : fd_(std::make_shared<os::Fd>(std::move(fd))) { stop_blocking(); }
 
-  int fd() const { return fd_.get(); }
+  int fd() const { return fd_->get(); }
+  bool is_same_as(const Userfault& other) const;
+  SpaceState state() const { return state_of(*fd_); }
+
+  // Makes a call that needs the address space or its lock, as os::BoundedCaller does. Usually the program
+  // cannot make it wait long, and then this thread makes it. The call works on `length` bytes.
+  template <class Call>
+  auto attempt(Call call, uint64_t length = 0) -> std::optional<decltype(call())> {
+    const Way way = way_for(length);
+    if (way == Way::Here) return call();
+    return way == Way::Aside ? bounded_(std::move(call)) : std::nullopt;
+  }
+
+  // A call is waiting for the program. It may yet take effect, and all others are refused meanwhile.
+  bool is_late() const { return bounded_.is_late(); }
+
+  // Whether that call gives access to pages.
+  bool is_late_to_map() const { return late_to_map_ && is_late(); }
+
+  // For calls that may wait for a file system as well.
+  os::BoundedCaller& bounded() { return bounded_; }
 
   // Turns on the events of a program's userfaultfd, which must be new.
   int activate();
@@ -56,12 +79,19 @@ class Userfault {
   long read(std::span<uffd_msg> messages);
 
   // Leaves the descriptor open for good.
-  void abandon() { fd_.release(); }
+  void abandon() { fd_->release(); }
 
  private:
-  int control(unsigned long request, void* argument);
+  enum class Way : uint8_t { Here, Aside, None };
 
-  os::Fd fd_;
+  Way way_for(uint64_t length);
+  int control(unsigned long request, void* argument);
+  template <class Arguments>
+  int control_memory(unsigned long request, Arguments& arguments, uint64_t length = 0);
+
+  std::shared_ptr<os::Fd> fd_;  // with a call that is late
+  os::BoundedCaller bounded_;
+  bool late_to_map_ = false;
   bool from_program_ = false;
 };
 

@@ -1,0 +1,103 @@
+#include "os/bounded_call.h"
+
+#include <sched.h>
+#include <semaphore.h>
+
+#include <system_error>
+#include <thread>
+#include <utility>
+
+#include "base/time.h"
+#include "os/scheduling.h"
+
+namespace keyspan::os {
+namespace {
+
+constexpr Duration kPatience = 3ms;
+
+// The thread that makes another's calls. It runs on that thread's core, so a call costs two context switches
+// and wakes no idle core.
+class Deputy {
+ public:
+  Deputy()
+      : thread_([inbox = inbox_, scheduling = Scheduling::present()] {
+          scheduling.apply();
+          inbox->serve();
+        }) {}
+
+  // The thread ends after its present call, on any core.
+  ~Deputy() {
+    cpu_set_t cores;
+    if (sched_getaffinity(0, sizeof(cores), &cores) == 0) move_to(cores);
+    inbox_->closed = true;
+    sem_post(&inbox_->bell);
+    thread_.detach();
+  }
+
+  void start(std::function<void()> call) {
+    if (const int core = sched_getcpu(); std::exchange(core_, core) != core) {
+      cpu_set_t cores{};
+      CPU_SET(core, &cores);
+      move_to(cores);
+    }
+    inbox_->call = std::move(call);
+    sem_post(&inbox_->bell);
+  }
+
+ private:
+  struct Inbox {
+    Inbox() { sem_init(&bell, 0, 0); }
+
+    void serve() {
+      do {
+        while (sem_wait(&bell) != 0) continue;
+        if (call) std::exchange(call, nullptr)();
+      } while (!closed);
+    }
+
+    sem_t bell{};
+    std::function<void()> call;
+    std::atomic<bool> closed = false;
+  };
+
+  void move_to(const cpu_set_t& cores) {
+    pthread_setaffinity_np(thread_.native_handle(), sizeof(cores), &cores);
+  }
+
+  std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();
+  std::thread thread_;
+  int core_ = -1;
+};
+
+}  // namespace
+
+bool BoundedCaller::run(std::function<void()> call) {
+  thread_local std::optional<Deputy> deputy;
+  if (is_late()) return false;
+  try {
+    if (!deputy) deputy.emplace();
+  } catch (const std::system_error&) {
+    return false;
+  }
+  returned_ = std::make_shared<std::atomic<bool>>(false);
+  deputy->start([returned = returned_, call = std::move(call)] {
+    call();
+    *returned = true;
+  });
+  if (wait()) return true;
+  deputy.reset();
+  return false;
+}
+
+// A thread that slept here would be woken on some idle core, which takes longer than most calls. Turns are
+// counted too, since on a busy core one of them can last longer than all the patience.
+bool BoundedCaller::wait() const {
+  constexpr int kFewestTurns = 8;
+  const auto limit = std::chrono::steady_clock::now() + kPatience;
+  for (int turns = 0; is_late() && (turns < kFewestTurns || std::chrono::steady_clock::now() < limit);
+       ++turns)
+    sched_yield();
+  return !is_late();
+}
+
+}  // namespace keyspan::os

@@ -1,0 +1,118 @@
+// Runs in the kernel, when the agent asks, and only reads. It looks at a program's address space without
+// waiting for its lock, which no system call can do. See address_space.h.
+
+#include <linux/bpf.h>
+// Those below need the one above.
+#include <bpf/bpf_core_read.h>
+#include <bpf/bpf_helpers.h>
+
+#include "pager/address_space_call.h"
+
+// The kernel lets no other program read its memory.
+char terms[] SEC("license") = "Dual MIT/GPL";
+
+// The fields that are used. The kernel finds them by name as it loads the program.
+#pragma clang attribute push(__attribute__((preserve_access_index)), apply_to = record)
+typedef struct {
+  int counter;
+} atomic_t;
+typedef struct {
+  long long counter;
+} atomic64_t;
+struct list_head {
+  struct list_head* next;
+};
+struct wait_queue_head {
+  struct list_head head;
+};
+struct rw_semaphore {
+  atomic64_t count;
+};
+struct mm_struct {
+  atomic_t mm_users;
+  atomic64_t pgtables_bytes;
+  int map_count;
+  struct rw_semaphore mmap_lock;
+};
+struct userfaultfd_ctx {
+  struct wait_queue_head fault_wqh;
+  atomic_t mmap_changing;
+  struct mm_struct* mm;
+};
+struct super_block {
+  unsigned s_dev;
+};
+struct inode {
+  struct super_block* i_sb;
+  unsigned long i_ino;
+};
+struct file {
+  struct inode* f_inode;
+  void* private_data;
+};
+struct fdtable {
+  struct file** fd;
+};
+struct files_struct {
+  struct fdtable* fdt;
+};
+struct task_struct {
+  struct mm_struct* mm;
+  struct files_struct* files;
+};
+struct vm_area_struct {
+  unsigned long vm_start;
+  unsigned long vm_end;
+  unsigned long vm_flags;
+  unsigned long vm_pgoff;
+  struct file* vm_file;
+};
+struct bpf_iter__task {
+  struct task_struct* task;
+};
+#pragma clang attribute pop
+
+enum { kReaderShift = 8, kWritable = 2 };
+
+struct AddressSpaceCall call SEC(".data.call");
+
+SEC("raw_tp/none") int read_state(void* unused) {
+  const struct task_struct* task = (const struct task_struct*)bpf_get_current_task();
+  const struct file* file = NULL;
+  call.error =
+      bpf_probe_read_kernel(&file, sizeof(file), BPF_CORE_READ(task, files, fdt, fd) + call.userfault);
+  const struct userfaultfd_ctx* guard = BPF_CORE_READ(file, private_data);
+  const struct mm_struct* memory = BPF_CORE_READ(guard, mm);
+  const __u64 lock = BPF_CORE_READ(memory, mmap_lock.count.counter);
+  call.state = (struct SpaceState){
+      .table_bytes = BPF_CORE_READ(memory, pgtables_bytes.counter),
+      .mappings = BPF_CORE_READ(memory, map_count),
+      .users = BPF_CORE_READ(memory, mm_users.counter),
+      .read = lock >> kReaderShift != 0,
+      .locked = lock % (1 << kReaderShift) != 0,
+      .changing = BPF_CORE_READ(guard, mmap_changing.counter) != 0,
+      .in_fault = BPF_CORE_READ(guard, fault_wqh.head.next) != &guard->fault_wqh.head,
+  };
+  return 0;
+}
+
+static long describe(struct task_struct* task, struct vm_area_struct* area, void* unused) {
+  const struct inode* inode = BPF_CORE_READ(area, vm_file, f_inode);
+  call.mapping = (struct KernelMapping){
+      .start = BPF_CORE_READ(area, vm_start),
+      .end = BPF_CORE_READ(area, vm_end),
+      .first = BPF_CORE_READ(area, vm_pgoff),
+      .inode = BPF_CORE_READ(inode, i_ino),
+      .device = BPF_CORE_READ(inode, i_sb, s_dev),
+      .writable = (BPF_CORE_READ(area, vm_flags) & kWritable) != 0,
+  };
+  return 0;
+}
+
+// Goes through a process's threads up to the first that lives. Returning 1 makes the next read start there.
+SEC("iter/task") int find_mapping(struct bpf_iter__task* context) {
+  struct task_struct* task = context->task;
+  if (task == NULL || BPF_CORE_READ(task, mm) == NULL) return 0;
+  call.error = bpf_find_vma(task, call.address, describe, NULL, 0);
+  return 1;
+}

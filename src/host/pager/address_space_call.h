@@ -1,0 +1,34 @@
+#pragma once
+
+// What the agent and address_space.bpf.c share. The second is C.
+
+#include <linux/types.h>
+
+// An address space at one moment.
+struct SpaceState {
+  __u64 table_bytes;  // of its page tables
+  __u32 mappings;
+  __u32 users;    // threads, and whoever else holds it; none after exec or exit
+  __u8 read;      // somebody has its lock to read
+  __u8 locked;    // somebody has its lock to write, or waits for it
+  __u8 changing;  // a fork, munmap or mremap is under way, or its event is unread
+  __u8 in_fault;  // a thread sleeps in a fault that the pager has read
+};
+
+// One mapping, as in /proc/PID/maps.
+struct KernelMapping {
+  __u64 start;
+  __u64 end;
+  __u64 first;  // the page of the file at `start`
+  __u64 inode;
+  __u32 device;  // in the kernel's own encoding
+  __u32 writable;
+};
+
+struct AddressSpaceCall {
+  __s32 userfault;
+  __s32 error;
+  __u64 address;
+  struct SpaceState state;
+  struct KernelMapping mapping;
+};

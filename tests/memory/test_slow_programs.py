@@ -1,0 +1,53 @@
+"""A program keeps the lock of its address space, as a fork of a large heap does. Nobody else may notice."""
+
+import select
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from localcluster import eventually
+from puppet import Puppet
+
+FUSE_FILE = Path(__file__).resolve().parents[1] / "clients" / "fuse_file.py"
+PAST_THE_LEASE = 4
+
+
+@pytest.fixture
+def folder(tmp_path):
+    """Its files cannot be read while the file `gate` exists beside it."""
+    mounted = tmp_path / "slow"
+    mounted.mkdir()
+    with subprocess.Popen([sys.executable, FUSE_FILE, mounted, __file__], stdout=subprocess.PIPE, text=True) as server:
+        assert server.stdout.readline() == "mounted\n"
+        yield mounted
+        server.kill()
+    subprocess.run(["umount", "--lazy", mounted], check=True)
+
+
+@pytest.mark.parametrize("heap_megabytes", [1, 4096])
+def test_a_fork_that_outlasts_the_lease(folder, cluster, heap_megabytes):
+    forker, neighbour, remote = Puppet(cluster, 0, file=folder / "file"), Puppet(cluster, 0), Puppet(cluster, 1)
+    assert forker.ask("grow", 0, heap_megabytes) == 0
+    assert forker.ask("churn", 1, 11) == 11
+    gate = folder.with_suffix(".gate")
+    gate.touch()
+    try:
+        assert forker.ask("read-file-under-lock", 0) == 0
+        eventually(folder.with_suffix(".waiting").exists)
+        forker.tell("load-in-child", 1)
+        value, end = 11, time.monotonic() + PAST_THE_LEASE
+        while time.monotonic() < end:
+            assert remote.ask("load", 1) == value
+            assert remote.ask("store", 1, value + 1) == value + 1
+            assert neighbour.ask("load", 1) == value + 1
+            value = neighbour.ask("store", 1, (value + 2) % 100)
+        cluster.run(0, ["sh", "-c", "ipcmk -S 1 && ipcs -m"])
+        assert not select.select([forker.process.stdout], [], [], 0)[0], "the fork did not wait"
+    finally:
+        gate.unlink()
+    assert forker.answer() == value
+    assert forker.ask("store", 1, 123) == 123
+    assert remote.ask("load", 1) == 123
+    assert "expelled" not in (cluster.directory / "node0" / "log").read_text()
