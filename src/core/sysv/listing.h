@@ -51,7 +51,7 @@ struct Holder {
 struct SetStatus {
   uint32_t count = 0;
   int64_t otime = 0;
-  std::vector<Holder> holders;
+  std::vector<Holder> holders;  // only of semaphores that someone waits for, since all could be millions
 
   KS_FIELDS(count, otime, holders)
 };

@@ -75,12 +75,16 @@ int SemaphoreSet::reconfigure(const semid_ds& wanted, const Credentials&, const 
 }
 
 ObjectStatus SemaphoreSet::status() const {
-  ObjectStatus status{header, SetStatus{static_cast<uint32_t>(size()), otime_, semaphores_.holders()}, {}};
+  ObjectStatus status{header};
+  absl::btree_set<uint16_t> contested;
   for (const auto& [ticket, blocked] : sleepers()) {
     const SemOp& op = ops_of(blocked.call)[waits_.at(ticket).blocked_at];
     const Awaited awaited = op.change == 0 ? Awaited::Zero : Awaited::Increase;
     status.sleepers.push_back(status_of(blocked, awaited, op.number, semaphores_.last_pid(op.number)));
+    contested.insert(op.number);
   }
+  status.detail = SetStatus{static_cast<uint32_t>(size()), otime_,
+                            semaphores_.holders([&](uint16_t number) { return contested.contains(number); })};
   return status;
 }
 

@@ -18,11 +18,11 @@ int32_t Semaphores::adjustment(const ListName& name, uint16_t number) const {
   return found == list->second.by_number.end() ? 0 : found->second;
 }
 
-std::vector<Holder> Semaphores::holders() const {
+std::vector<Holder> Semaphores::holders(Filter matters) const {
   std::vector<Holder> holders;
   for (const auto& [owner, list] : lists_) {
     for (auto [number, adjustment] : list.by_number) {
-      if (adjustment != 0) holders.push_back({owner.first, list.pid, number, adjustment});
+      if (adjustment != 0 && matters(number)) holders.push_back({owner.first, list.pid, number, adjustment});
     }
   }
   return holders;

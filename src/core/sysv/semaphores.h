@@ -58,13 +58,13 @@ class Semaphores {
   const std::vector<uint16_t>& values() const { return values_; }
   int32_t last_pid(uint16_t number) const { return pids_[number]; }
   int32_t adjustment(const ListName& name, uint16_t number) const;
-  std::vector<Holder> holders() const;
 
   bool ever_adjusted() const { return !watches_.empty(); }
   Exposure exposure(uint16_t number, const ListName& except) const;
 
   // Those with an adjustment to some semaphore that matters.
   using Filter = absl::FunctionRef<bool(uint16_t number)>;
+  std::vector<Holder> holders(Filter matters) const;
   std::vector<Origin> origins(Filter matters, const ListName& except) const;
   std::vector<Origin> all_origins() const;  // that have a list
 

@@ -27,10 +27,10 @@ void Server::accept_one() {
 void Server::on_ready(uint64_t id, uint32_t events) {
   Client& client = *clients_.at(id);
   if (client.asked) {
-    const ssize_t sent = (events & EPOLLOUT) != 0 ? send(client.socket.get(), client.buffer.data(),
-                                                         client.buffer.size(), MSG_NOSIGNAL)
-                                                  : -1;
-    if (sent < 0 || client.buffer.erase(0, sent).empty()) clients_.erase(id);
+    const std::string_view rest = std::string_view(client.buffer).substr(client.sent);
+    const ssize_t sent =
+        (events & EPOLLOUT) != 0 ? send(client.socket.get(), rest.data(), rest.size(), MSG_NOSIGNAL) : -1;
+    if (sent < 0 || (client.sent += sent) == client.buffer.size()) clients_.erase(id);
     return;
   }
   char chunk[kMaxRequest];

@@ -30,6 +30,7 @@ class Server {
     os::Fd socket;
     os::EventLoop::Watch watch;
     std::string buffer;  // the request, then what is left of the reply
+    size_t sent = 0;
     bool asked = false;
   };
 
