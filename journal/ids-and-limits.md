@@ -26,9 +26,9 @@ gives the creator a ticket and its own tally; the census adds the ticket to the 
 and forgets the ticket when a later tally shows it settled, one way or the other. Nobody reports removals or deaths.
 When the bound reaches the limit, the creator fetches tallies from every shard, and only then can it be refused.
 
-A creation costs three round trips. A lookup costs one and never touches the census. Calls that race for one key
+In 0.3.0 every creation went to the census, at three round trips, and all failed with EIO once shard 0 was lost.
+[creation-allowances.md](creation-allowances.md) says how that ended. Calls that race for one key
 wait at its home while one of them goes to the census, so 900 exclusive creates send it one command (a unit test
 counts them). If that creator's node is suspected, the next takes over.
 
-Costs that remain: at the limit, each attempt to create surveys all shards; and while shard 0 is unavailable, nothing
-can be created.
+One cost remains: at the limit, each attempt to create surveys all shards.

@@ -17,6 +17,7 @@ struct Scenario {
   void (*run)(Simulation&);
 };
 std::vector<Scenario> council_scenarios();
+std::vector<Scenario> creation_scenarios();
 std::vector<Scenario> crowd_scenarios();
 std::vector<Scenario> cut_scenarios();
 std::vector<Scenario> failover_scenarios();

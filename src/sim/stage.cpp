@@ -16,7 +16,10 @@ Blueprint draw_blueprint(Random& random, Settings settings, int machines, int sp
 }  // namespace
 
 Stage::Stage(Simulation& sim, const Settings& settings, int machines, int spares)
-    : sim(sim), cluster(sim, draw_blueprint(sim.random(), settings, machines, spares)), faults(cluster) {
+    : Stage(sim, draw_blueprint(sim.random(), settings, machines, spares)) {}
+
+Stage::Stage(Simulation& sim, const Blueprint& blueprint)
+    : sim(sim), cluster(sim, blueprint), faults(cluster) {
   cluster.boot(100ms);
   await([&] { return cluster.calm_for(2s); });
   sim.run_for(sim.random().between(0s, 1s));

@@ -14,13 +14,14 @@ class Stage {
   using Answer = std::shared_ptr<std::optional<sysv::Result>>;
 
   explicit Stage(Simulation& sim, const Settings& settings = {}, int machines = 10, int spares = 0);
+  Stage(Simulation& sim, const Blueprint& blueprint);  // with any number of shards
   void start_spares();
 
   Simulation& sim;
   Cluster cluster;
   Faults faults;
 
-  // The object shard's chain as it is now.
+  // The first object shard's chain as it is now.
   int head() { return machine_of(cluster.map().shards.front().chain.front()); }
   int tail() { return machine_of(cluster.map().shards.front().chain.back()); }
 

@@ -5,7 +5,7 @@ import signal
 import subprocess
 import sys
 
-from recording import chains_of_sets, is_whole, members, status_from, wait_for
+from recording import ask, chains_of_sets, is_whole, members, status_from, wait_for
 
 PRELUDE = """
 import ctypes, sys
@@ -68,6 +68,25 @@ while True:
     assert writer.wait(timeout=90) != 0
     wait_for("the page", lambda: not status_from(cluster, 0)["pages"]["lost"])
     assert int(read(BUSY).stdout) - written() in (0, 1)
+
+
+def test_creations_go_on_up_to_the_limit_when_shard_0_is_lost(make_cluster):
+    limit = 2500  # each shard starts with an allowance of one
+    cluster = make_cluster(nodes=8, config=f"limits.msgmni = {limit}")
+    cluster.run(0, python("while (made := libc.msgget(0, 0o600)) % 1024: assert libc.msgctl(made, 0, None) == 0"))
+    [in_shard_0] = ask(cluster, 0, "objects")["objects"]
+    victims = [int(name.removeprefix("node")) for name in in_shard_0["chain"]]
+    witness = next(node for node in range(8) if node not in victims)
+    lose_together(cluster, victims)
+    wait_for("the loss to be reported", lambda: (status_from(cluster, witness) or {}).get("shards", {}).get("lost"))
+
+    fill = f"""
+print(libc.msgctl({in_shard_0["id"]}, 0, None), ctypes.get_errno())
+made = 0
+while libc.msgget(0, 0o600) >= 0: made += 1
+print(made, ctypes.get_errno())
+"""
+    assert list(map(int, cluster.run(witness, python(fill)).stdout.split())) == [-1, errno.EIO, limit, errno.ENOSPC]
 
 
 def test_a_shard_that_loses_both_copies_never_starts_again_in_silence(make_cluster):

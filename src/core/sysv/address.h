@@ -11,8 +11,10 @@ inline constexpr int kSlotBits = 18;
 inline constexpr uint32_t kSlotCount = 1U << kSlotBits;
 inline constexpr uint32_t kSequenceCount = 1U << (31 - kSlotBits);
 
-// The shard that keeps the cluster-wide totals.
+// The shard that keeps the cluster-wide totals. While it is lost, the next one that is not stands in.
 inline constexpr ShardId kCensusShard = 0;
+
+inline constexpr ShardId kDeviceNumbersShard = 0;
 
 inline uint32_t slot_of(int32_t id) { return static_cast<uint32_t>(id) % kSlotCount; }
 

@@ -91,16 +91,14 @@ void Caller::send(Invoke invoke) {
 
 // The homes name the segments, since the pages of a removed one are freed only later.
 void Caller::answer_info(CallId call, const Control& control) {
-  gatherer_.survey(++last_id_, control.kind, control.command == SHM_INFO,
-                   [this, call, control](std::vector<Tally> tallies) {
-                     std::vector<SegmentInfo> segments;
-                     for (const Tally& tally : tallies)
-                       std::ranges::copy(tally.segments, std::back_inserter(segments));
-                     count_resident(segments,
-                                    [this, call, control, tallies = std::move(tallies)](uint64_t pages) {
-                                      finish(call, info(control, settings_.limits, tallies, pages));
-                                    });
-                   });
+  gatherer_.survey({++last_id_, control.kind, control.command == SHM_INFO}, [this, call, control](
+                                                                                std::vector<Tally> tallies) {
+    std::vector<SegmentInfo> segments;
+    for (const Tally& tally : tallies) std::ranges::copy(tally.segments, std::back_inserter(segments));
+    count_resident(segments, [this, call, control, tallies = std::move(tallies)](uint64_t pages) {
+      finish(call, info(control, settings_.limits, tallies, pages));
+    });
+  });
 }
 
 void Caller::count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done) {
@@ -230,7 +228,9 @@ void Caller::on_done(CallId call, Done done) {
     done.value = -EINTR;
     calls_.at(call).contested = calls_.at(call).withdrawn = true;
   }
-  finish(call, {done.value, std::move(done.data), done.segment.value_or(SegmentInfo{})});
+  Result result{done.value, std::move(done.data), done.segment.value_or(SegmentInfo{})};
+  result.created = done.created;
+  finish(call, std::move(result));
 }
 
 void Caller::on_offer(CallId call, const Offer& offer) {
@@ -281,11 +281,7 @@ void Caller::on_shard_lost(ShardId shard) {
   for (CallId call : waiting) {
     KS_PROBE("sysv: a call's shard is lost");
     Pending& pending = calls_.at(call);
-    if (pending.creation != nullptr && pending.creation->home != shard) {
-      return_with_permit(pending, EIO);  // the home holds the key for it
-    } else {
-      finish(call, {-EIO, {}, {}});
-    }
+    if (pending.creation == nullptr || !go_round(pending, shard)) finish(call, {-EIO, {}, {}});
   }
   for (CallId id : gatherings) gatherer_.hear(shard, id, std::nullopt);
 }
@@ -317,7 +313,6 @@ void Caller::finish(CallId call, Result result) {
   } else {
     ends_.confirm(call);
   }
-  result.created = pending.creation != nullptr && pending.creation->invoke.permit;
   result.direct = pending.changes && result.value >= 0 && !pending.claiming;
   result.contested = pending.contested && pending.withdrawn && result.value == -EINTR;
   if (result.direct && pending.abandoned) report_late(pending.kind, pending.object);
@@ -330,27 +325,50 @@ void Caller::finish(CallId call, Result result) {
 void Caller::on_permit_needed(CallId call, NeedPermit need) {
   Pending& pending = calls_.at(call);
   pending.creation->admit = {call, pending.kind, need.ticket, need.units, {std::move(need.tally)}, false};
-  submit(pending, kCensusShard, pending.creation->admit);
+  submit(pending, pending.creation->census, pending.creation->admit);
 }
 
-void Caller::on_verdict(CallId call, Verdict verdict) {
+void Caller::on_verdict(CallId call, const Verdict& verdict) {
   Pending& pending = calls_.at(call);
-  if (verdict != Verdict::Recount)
-    return return_with_permit(pending, verdict == Verdict::Granted ? 0 : ENOSPC);
+  if (verdict.outcome != Verdict::Outcome::Recount)
+    return return_with_permit(pending, verdict.outcome == Verdict::Outcome::Granted ? 0 : ENOSPC,
+                              verdict.loan);
   pending.shard.reset();
-  gatherer_.survey(++last_id_, pending.kind, false, [this, call](const std::vector<Tally>& tallies) {
+  const Survey recall{.call = ++last_id_, .kind = pending.kind, .recalls = true};
+  gatherer_.survey(recall, [this, call](const std::vector<Tally>& tallies) {
     Pending& recounted = calls_.at(call);
-    Admit& admit = recounted.creation->admit;
+    Admit admit = recounted.creation->admit;
     admit.tallies.insert(admit.tallies.end(), tallies.begin(), tallies.end());
     admit.recounted = true;
-    submit(recounted, kCensusShard, admit);
+    submit(recounted, recounted.creation->census, std::move(admit));
   });
 }
 
-void Caller::return_with_permit(Pending& pending, int error) {
+void Caller::return_with_permit(Pending& pending, int error, const Usage& loan) {
   Creation& creation = *pending.creation;
-  creation.invoke.permit = {creation.admit.ticket, error};
+  creation.invoke.permit = {creation.admit.ticket, error, loan};
   submit(pending, creation.home, creation.invoke);
+}
+
+// The next shard stands in for a lost census, or for the lost home of an object that has no key. False if
+// there is no way round.
+bool Caller::go_round(Pending& pending, ShardId lost) {
+  Creation& creation = *pending.creation;
+  if (lost != creation.home) {
+    if (++creation.census == settings_.object_shards) {
+      return_with_permit(pending, EIO);  // the home holds the key for it
+    } else {
+      submit(pending, creation.census, creation.admit);
+    }
+    return true;
+  }
+  const bool has_key = std::get<Get>(creation.invoke.request).key != IPC_PRIVATE;
+  if (has_key || ++creation.homes_lost == settings_.object_shards) return false;
+  creation.home = (lost + 1) % settings_.object_shards;
+  creation.census = kCensusShard;
+  creation.invoke.permit.reset();
+  submit(pending, creation.home, creation.invoke);
+  return true;
 }
 
 // ---- The ends of processes ----

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "model/machine.h"
+#include "sysv/address.h"
 #include "sysv/call.h"
 #include "sysv/end_barrier.h"
 #include "sysv/gatherer.h"
@@ -119,11 +120,13 @@ class Caller final : public ShardClient {
   void on_shard_lost(ShardId shard) override;
 
  private:
-  // A creation on its way through the census.
+  // A creation on its way, perhaps through the census.
   struct Creation {
     Invoke invoke;
     ShardId home = 0;
     Admit admit;
+    ShardId census = kCensusShard;
+    uint32_t homes_lost = 0;
   };
 
   struct Pending {
@@ -168,8 +171,9 @@ class Caller final : public ShardClient {
   bool claim(CallId call);  // its last offer; false if it is withdrawn instead
   void on_question(ShardId shard, const Question& question);
   void on_permit_needed(CallId call, NeedPermit need);
-  void on_verdict(CallId call, Verdict verdict);
-  void return_with_permit(Pending& pending, int error);
+  void on_verdict(CallId call, const Verdict& verdict);
+  void return_with_permit(Pending& pending, int error, const Usage& loan = {});
+  bool go_round(Pending& pending, ShardId lost);
 
   void apply_undo(UndoList list);
   std::function<void()> while_alive(std::function<void()> action) const;

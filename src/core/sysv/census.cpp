@@ -1,47 +1,93 @@
 #include "sysv/census.h"
 
+#include <absl/container/btree_set.h>
+
 #include <algorithm>
+#include <ranges>
 
 #include "base/probe.h"
 
 namespace keyspan::sysv {
+namespace {
 
-Verdict Census::admit(const Admit& admit, const Usage& allowance) {
+// New loans would send the creator that is recalling the old ones round again.
+constexpr Duration kNoLoansAfterRecall = 10s;
+
+}  // namespace
+
+// Half of the limit stays with the census, for the shards that get more than their share.
+Usage standard_loan(const Usage& limit, uint32_t shards) {
+  const uint64_t objects = limit.objects / 2 / shards;
+  return objects == 0 ? Usage() : Usage{objects, limit.units / 2 / shards};
+}
+
+Verdict Census::admit(const Admit& admit, WallTime now) {
+  if (accounts_.empty() && !ignorant_) {
+    for (ShardId shard = 0; shard < shards_; ++shard)
+      accounts_[shard].allowance = standard_loan(limit_, shards_);
+  }
   for (const Tally& tally : admit.tallies) learn(tally);
-  if (admit.recounted) ignorant_ = false;
+  if (admit.recounted) {
+    write_off_loans_to_the_lost(admit.tallies);
+    ignorant_ = false;
+  }
 
-  const bool room = total_.objects < allowance.objects && total_.units <= allowance.units &&
-                    admit.units <= allowance.units - total_.units;
-  if (ignorant_ || !room) {
+  const Usage cost{1, admit.units};
+  const auto [used, bound] = totals();
+  if (ignorant_ || !(bound + cost).fits(limit_)) {
     KS_PROBE("sysv: the census is at a limit");
-    return admit.recounted ? Verdict::Refused : Verdict::Recount;
+    if (admit.recounted && !(used + cost).fits(limit_)) return {Verdict::Outcome::Refused};
+    recalled_at_ = now;
+    return {Verdict::Outcome::Recount};
   }
-  if (accounts_[admit.tallies.front().shard].admitted.emplace(admit.ticket, admit.units).second) {
-    total_.objects += 1;
-    total_.units += admit.units;
-  }
-  return Verdict::Granted;
+  // The last quarter is never lent, so that recalls are rare until the limit is really near.
+  const Usage loan = standard_loan(limit_, shards_);
+  const bool lends = (bound + cost + loan + Usage{limit_.objects / 4, limit_.units / 4}).fits(limit_) &&
+                     std::chrono::abs(now - recalled_at_) >= kNoLoansAfterRecall;
+  auto& grants = accounts_[admit.tallies.front().shard].grants;
+  const auto grant = grants.try_emplace(admit.ticket, Grant{admit.units, lends ? loan : Usage()}).first;
+  return {Verdict::Outcome::Granted, grant->second.loan};
 }
 
 void Census::learn(const Tally& tally) {
   Account& account = accounts_[tally.shard];
   if (std::pair(tally.birth, tally.version) < std::pair(account.birth, account.version)) return;
 
-  for (auto at = account.admitted.begin(); at != account.admitted.end();) {
-    const bool open = at->first > tally.version || std::ranges::binary_search(tally.pending, at->first);
-    if (open && tally.birth == account.birth) {
-      ++at;
-      continue;
-    }
-    total_.objects -= 1;
-    total_.units -= at->second;
-    at = account.admitted.erase(at);
+  absl::erase_if(account.grants, [&](const auto& grant) {
+    const bool open = grant.first > tally.version || std::ranges::binary_search(tally.pending, grant.first);
+    return !open || tally.birth != account.birth;
+  });
+  for (auto& [ticket, grant] : account.grants) {
+    if (ticket < tally.recalled) grant.loan = {};
   }
-  total_.objects += tally.usage.objects - account.usage.objects;
-  total_.units += tally.usage.units - account.usage.units;
   account.birth = tally.birth;
   account.version = tally.version;
   account.usage = tally.usage;
+  account.allowance = tally.allowance;
+}
+
+// Only a lost shard is missing from a recount. It is born again with no allowance.
+void Census::write_off_loans_to_the_lost(const std::vector<Tally>& recount) {
+  absl::btree_set<ShardId> counted;
+  for (const Tally& tally : recount | std::views::drop(1)) counted.insert(tally.shard);
+  for (auto& [shard, account] : accounts_) {
+    if (counted.contains(shard)) continue;
+    account.allowance = {};
+    for (auto& [ticket, grant] : account.grants) grant.loan = {};
+  }
+}
+
+Census::Totals Census::totals() const {
+  Totals totals;
+  for (const auto& [shard, account] : accounts_) {
+    totals.used = totals.used + account.usage;
+    totals.bound = totals.bound + Usage::larger(account.usage, account.allowance);
+    for (const auto& [ticket, grant] : account.grants) {
+      totals.used = totals.used + Usage{1, grant.units};
+      totals.bound = totals.bound + Usage{1, grant.units} + grant.loan;
+    }
+  }
+  return totals;
 }
 
 }  // namespace keyspan::sysv

@@ -2,41 +2,63 @@
 
 #include <absl/container/btree_map.h>
 
+#include "base/time.h"
 #include "sysv/protocol.h"
 
 namespace keyspan::sysv {
 
-// Keeps one kind of object within the cluster's limits.
+// What each shard may use without asking when the cluster starts, and what the census adds at a time.
+Usage standard_loan(const Usage& limit, uint32_t shards);
+
+// Keeps one kind of object within the cluster's limits, by lending shards allowances out of them.
 //
-// It holds an upper bound on each shard's usage: the newest tally it has seen, plus the creations it has
-// admitted that the tally does not yet cover. Nobody reports removals or deaths, so nothing can leak: when
-// the bound is at the limit, the creator fetches fresh tallies, and only then can it be refused.
+// It holds an upper bound on each shard's usage: the larger of the usage and the allowance in the newest
+// tally that it has seen, plus the creations and loans that it has granted and the tally does not yet cover.
+// Nobody reports removals or deaths, so nothing can leak: when the bound is at the limit, the creator recalls
+// the allowances and fetches fresh tallies, and only then can it be refused.
 class Census {
  public:
-  // A census that follows a lost one knows no bound until the first recount.
-  explicit Census(bool ignorant) : ignorant_(ignorant) {}
-  Census() = default;
+  // A census that follows a lost one, or stands in for it, knows no bound until the first recount.
+  Census(const Usage& limit, uint32_t shards, bool ignorant)
+      : limit_(limit), shards_(shards), ignorant_(ignorant) {}
 
   // Requires at least one tally.
-  Verdict admit(const Admit& admit, const Usage& allowance);
+  Verdict admit(const Admit& admit, WallTime now);
 
-  KS_FIELDS(ignorant_, total_, accounts_)
+  KS_FIELDS(ignorant_, recalled_at_, accounts_)
 
  private:
+  struct Grant {
+    uint64_t units = 0;  // of the one object
+    Usage loan;
+
+    KS_FIELDS(units, loan)
+  };
+
   struct Account {
     Epoch birth = 0;
     Ticket version = 0;
     Usage usage;
-    absl::btree_map<Ticket, uint64_t> admitted;  // units
+    Usage allowance;
+    absl::btree_map<Ticket, Grant> grants;
 
-    KS_FIELDS(birth, version, usage, admitted)
+    KS_FIELDS(birth, version, usage, allowance, grants)
+  };
+
+  struct Totals {
+    Usage used;   // at most
+    Usage bound;  // the same, if every allowance is spent
   };
 
   void learn(const Tally& tally);
+  void write_off_loans_to_the_lost(const std::vector<Tally>& recount);
+  Totals totals() const;
 
-  bool ignorant_ = false;
-  Usage total_;
-  absl::btree_map<ShardId, Account> accounts_;
+  Usage limit_;
+  uint32_t shards_;
+  bool ignorant_;
+  WallTime recalled_at_;
+  absl::btree_map<ShardId, Account> accounts_;  // empty until it is first asked
 };
 
 }  // namespace keyspan::sysv

@@ -8,7 +8,7 @@
 namespace keyspan::sysv {
 
 // Gives each file system one device number for the whole cluster, and never takes it back. ftok keeps only
-// the low 8 bits, so those differ for as long as they can. Used only in kCensusShard.
+// the low 8 bits, so those differ for as long as they can. Used only in kDeviceNumbersShard.
 class DeviceNumbers {
  public:
   static constexpr size_t kMaxNamesAsked = 32;

@@ -19,15 +19,13 @@ void Gatherer::inspect(CallId id, std::function<void(Listing)> done) {
   });
 }
 
-void Gatherer::survey(CallId id, Kind kind, bool lists_segments,
-                      std::function<void(std::vector<Tally>)> done) {
-  gather(id, Survey{id, kind, lists_segments}, all_shards(),
-         [done = std::move(done)](std::vector<Notice::Body> answers) {
-           std::vector<Tally> tallies;
-           tallies.reserve(answers.size());
-           for (Notice::Body& answer : answers) tallies.push_back(std::get<Tally>(std::move(answer)));
-           done(std::move(tallies));
-         });
+void Gatherer::survey(const Survey& survey, std::function<void(std::vector<Tally>)> done) {
+  gather(survey.call, survey, all_shards(), [done = std::move(done)](std::vector<Notice::Body> answers) {
+    std::vector<Tally> tallies;
+    tallies.reserve(answers.size());
+    for (Notice::Body& answer : answers) tallies.push_back(std::get<Tally>(std::move(answer)));
+    done(std::move(tallies));
+  });
 }
 
 absl::btree_set<ShardId> Gatherer::all_shards() const {

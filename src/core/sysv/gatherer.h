@@ -21,7 +21,7 @@ class Gatherer {
 
   // These two ask every object shard.
   void inspect(CallId id, std::function<void(Listing)> done);
-  void survey(CallId id, Kind kind, bool lists_segments, std::function<void(std::vector<Tally>)> done);
+  void survey(const Survey& survey, std::function<void(std::vector<Tally>)> done);
 
   void hear(ShardId shard, CallId gathering, std::optional<Notice::Body> answer);
   std::vector<CallId> open() const;

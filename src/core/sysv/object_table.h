@@ -28,7 +28,9 @@ class ObjectTable {
   using Undertaker = std::function<void(const Object&, const StepContext&)>;
 
   ObjectTable(const Birth& birth, Factory make, Undertaker bury = {})
-      : make_(std::move(make)), bury_(std::move(bury)), registry_(birth) {}
+      : make_(std::move(make)),
+        bury_(std::move(bury)),
+        registry_(birth, limit_of(Object::kKind, birth.settings.limits)) {}
 
   void call(Call call, const StepContext& context) {
     if (std::holds_alternative<Get>(call.request))
@@ -88,6 +90,7 @@ class ObjectTable {
   }
 
   void survey(const Origin& from, const Survey& survey, const StepContext& context) {
+    if (survey.recalls) registry_.recall_allowance();
     Demand demand;
     if constexpr (kIsSegment) {
       for (const auto& [slot, entry] : entries_) {

@@ -2,6 +2,7 @@
 
 // What a Caller and a table say to each other.
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -18,6 +19,14 @@ struct Usage {
   uint64_t objects = 0;
   uint64_t units = 0;
 
+  // Saturates, since shmall may be close to the largest number.
+  Usage operator+(const Usage& other) const {
+    return {objects + other.objects, units + std::min(other.units, UINT64_MAX - units)};
+  }
+  bool fits(const Usage& limit) const { return objects <= limit.objects && units <= limit.units; }
+  static Usage larger(const Usage& one, const Usage& other) {
+    return {std::max(one.objects, other.objects), std::max(one.units, other.units)};
+  }
   KS_FIELDS(objects, units)
 };
 
@@ -28,20 +37,24 @@ struct Tally {
   Ticket version = 0;           // no creation has a later ticket
   std::vector<Ticket> pending;  // creations that wait for the census, ascending
   Usage usage;
+  Usage allowance;      // up to which it creates without asking
+  Ticket recalled = 0;  // it takes no loan with an earlier ticket
   uint32_t highest_slot = 0;
   uint64_t messages = 0;  // these three only in answer to a Survey
   uint64_t message_bytes = 0;
   std::vector<SegmentInfo> segments;  // that have ever been attached
 
-  KS_FIELDS(shard, birth, version, pending, usage, highest_slot, messages, message_bytes, segments)
+  KS_FIELDS(shard, birth, version, pending, usage, allowance, recalled, highest_slot, messages, message_bytes,
+            segments)
 };
 
 // The census's word on a creation.
 struct Permit {
   Ticket ticket = 0;
   int32_t error = 0;
+  Usage loan;
 
-  KS_FIELDS(ticket, error)
+  KS_FIELDS(ticket, error, loan)
 };
 
 // A head may show an offer and then fail before it commits, and the next head may use the same number for
@@ -122,8 +135,9 @@ struct Survey {
   CallId call = 0;
   Kind kind = Kind::Set;
   bool lists_segments = false;
+  bool recalls = false;  // the shard's allowance
 
-  KS_FIELDS(call, kind, lists_segments)
+  KS_FIELDS(call, kind, lists_segments, recalls)
 };
 
 struct Inspect {
@@ -171,8 +185,9 @@ struct Done {
   int64_t value = 0;
   Bytes data;
   std::optional<SegmentInfo> segment;
+  bool created = false;  // see Result
 
-  KS_FIELDS(value, data, segment)
+  KS_FIELDS(value, data, segment, created)
 };
 
 // A firm offer stands until its node is expelled, so a node that claims it has the result, 0, at once.
@@ -209,7 +224,8 @@ struct Caution {
   KS_FIELDS(cause, pid, kind, object)
 };
 
-// The call would create an object. It is to ask the census, then come back with a Permit.
+// The call would create an object beyond the home's allowance. It is to ask the census, then come back with
+// a Permit.
 struct NeedPermit {
   Ticket ticket = 0;
   uint64_t units = 0;
@@ -218,7 +234,14 @@ struct NeedPermit {
   KS_FIELDS(ticket, units, tally)
 };
 
-enum class Verdict : uint8_t { Granted, Refused, Recount };
+struct Verdict {
+  enum class Outcome : uint8_t { Granted, Refused, Recount };
+
+  Outcome outcome = Outcome::Refused;
+  Usage loan;  // for the home's later creations
+
+  KS_FIELDS(outcome, loan)
+};
 
 // To a keeper: free these pages, then say Freed.
 struct Free {

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "sysv/address.h"
+#include "sysv/census.h"
 #include "sysv/permissions.h"
 #include "sysv/rules.h"
 
@@ -14,19 +15,22 @@ namespace {
 constexpr uint64_t kRebirthStride = 5063;
 
 const Get& get_of(const Call& call) { return std::get<Get>(call.request); }
+Usage cost_of(const Get& get) { return {1, units_of(get.kind, get.size)}; }
 
 }  // namespace
 
-Registry::Registry(const Birth& birth)
+Registry::Registry(const Birth& birth, const Usage& limit)
     : shard_(birth.shard),
       shard_count_(birth.settings.object_shards),
       birth_(birth.epoch),
-      created_(birth.lost_at == 0 ? 0 : birth.epoch * kRebirthStride % kSequenceCount) {}
+      created_(birth.lost_at == 0 ? 0 : birth.epoch * kRebirthStride % kSequenceCount),
+      allowance_(birth.lost_at == 0 ? standard_loan(limit, shard_count_) : Usage()) {}
 
 void Registry::get(Call call, const Objects& objects, const StepContext& context) {
   auto own = call.permit ? creations_.find(call.permit->ticket) : creations_.end();
   const bool permitted =
       own != creations_.end() && own->second.creator == call.from && own->second.call == call.id;
+  if (permitted) take_loan(*call.permit, cost_of(get_of(call)));
   std::vector<Call> rivals = permitted ? close(own->first) : std::vector<Call>();
   look_up_or_create(std::move(call), permitted, objects, context);
   for (Call& rival : rivals) look_up_or_create(std::move(rival), false, objects, context);
@@ -60,9 +64,25 @@ void Registry::free_id(int32_t id, uint64_t units) {
 }
 
 Tally Registry::tally() const {
-  Tally tally{shard_, birth_, version_, {}, usage_, slots_.empty() ? 0 : *slots_.rbegin()};
+  Tally tally{shard_, birth_,     version_,  {},
+              usage_, allowance_, recalled_, slots_.empty() ? 0 : *slots_.rbegin()};
   for (const auto& [ticket, creation] : creations_) tally.pending.push_back(ticket);
   return tally;
+}
+
+void Registry::recall_allowance() {
+  allowance_ = {};
+  recalled_ = ++version_;
+}
+
+// A loan that was on its way during a recall is void, so that the census can count on the recall.
+void Registry::take_loan(const Permit& permit, const Usage& cost) {
+  if (permit.loan.objects == 0) return;
+  if (permit.ticket < recalled_) {
+    KS_PROBE("sysv: a recall overtook a loan");
+    return;
+  }
+  allowance_ = Usage::larger(usage_, allowance_) + cost + permit.loan;
 }
 
 void Registry::look_up_or_create(Call call, bool permitted, const Objects& objects,
@@ -77,9 +97,12 @@ void Registry::look_up_or_create(Call call, bool permitted, const Objects& objec
   }
   if (get.key != IPC_PRIVATE && (get.flags & IPC_CREAT) == 0) return context.reply(call, -ENOENT);
   if (const int error = creation_error(get, who, context.limits)) return context.reply(call, -error);
-  if (call.permit && call.permit->error != 0) return context.reply(call, -int64_t{call.permit->error});
-  if (permitted) return context.reply(call, create(call, objects, context));
-  ask_permit(std::move(call), context);
+  const int32_t refusal = call.permit ? call.permit->error : 0;
+  // If the key's creation is already with the census, a second would count twice for a while.
+  const bool allowed = (usage_ + cost_of(get)).fits(allowance_) && !creation_of_key_.contains(get.key);
+  if (refusal == 0 && !permitted && !allowed) return ask_permit(std::move(call), context);
+  context.tell(call.from, call.id,
+               Done{.value = refusal != 0 ? -refusal : create(call, objects, context), .created = true});
 }
 
 void Registry::ask_permit(Call call, const StepContext& context) {
@@ -114,8 +137,8 @@ int32_t Registry::create(const Call& call, const Objects& objects, const StepCon
   const Credentials& who = call.subject.credentials;
   slots_.insert(slot);
   if (get.key != IPC_PRIVATE) keys_[get.key] = slot;
-  usage_.objects += 1;
-  usage_.units += units_of(get.kind, get.size);
+  usage_ = usage_ + cost_of(get);
+  ++version_;
   objects.create({get.key, id, who.uid, who.gid, who.uid, who.gid, get.flags & kAccessBits, context.now(), 0},
                  call);
   return id;

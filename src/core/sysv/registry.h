@@ -9,7 +9,8 @@
 
 namespace keyspan::sysv {
 
-// One shard's keys and ids for one kind of object, and the creations that wait for the census.
+// One shard's keys and ids for one kind of object. It creates at once within its allowance, and beyond that
+// the creation waits for the census.
 //
 // Of the calls that race to create a key, one is sent to the census and the others wait here for its return.
 class Registry {
@@ -20,7 +21,7 @@ class Registry {
     std::function<void(const Header& header, const Call& call)> create;
   };
 
-  explicit Registry(const Birth& birth);
+  Registry(const Birth& birth, const Usage& limit);
 
   void get(Call call, const Objects& objects, const StepContext& context);
   void set_standing(const Origin& origin, Standing standing, const Objects& objects,
@@ -30,8 +31,9 @@ class Registry {
   void free_id(int32_t id, uint64_t units);
 
   Tally tally() const;
+  void recall_allowance();
 
-  KS_FIELDS(keys_, slots_, created_, usage_, version_, creations_, creation_of_key_)
+  KS_FIELDS(keys_, slots_, created_, usage_, allowance_, recalled_, version_, creations_, creation_of_key_)
 
  private:
   struct Creation {
@@ -44,6 +46,7 @@ class Registry {
   };
 
   void look_up_or_create(Call call, bool permitted, const Objects& objects, const StepContext& context);
+  void take_loan(const Permit& permit, const Usage& cost);
   void ask_permit(Call call, const StepContext& context);
   int32_t create(const Call& call, const Objects& objects, const StepContext& context);
   std::vector<Call> close(Ticket creation);
@@ -55,6 +58,8 @@ class Registry {
   absl::btree_set<uint32_t> slots_;
   uint64_t created_;
   Usage usage_;
+  Usage allowance_;
+  Ticket recalled_ = 0;
   Ticket version_ = 0;
   std::map<Ticket, Creation> creations_;
   absl::btree_map<int32_t, Ticket> creation_of_key_;

@@ -121,13 +121,85 @@ TEST(Registry, LostShardIsLoudAndItsIdsDoNotComeBack) {
   EXPECT_EQ(c.call(1, control(Kind::Set, id, GETVAL)).value(), -EINVAL);
 }
 
-TEST(Registry, RebornCensusCountsAfresh) {
+TEST(Registry, StandInAndRebornCensusCountAfresh) {
   TestCluster c(with_few_sets(1));
   make(c, Kind::Set, 1, key_outside_census(c.settings));
   c.lose(kCensusShard);
-  for (int shard = 0; shard < 4; ++shard) EXPECT_EQ(make(c, Kind::Set, 1), -EIO);
+  for (int shard = 0; shard < 4; ++shard) EXPECT_EQ(make(c, Kind::Set, 1), -ENOSPC);
   c.give_rebirth(kCensusShard);
   for (int shard = 0; shard < 4; ++shard) EXPECT_EQ(make(c, Kind::Set, 1), -ENOSPC);
+}
+
+// Creates sets until one is refused.
+int fill(TestCluster& c, uint64_t size = 1) {
+  int made = 0;
+  int32_t id = 0;
+  while ((id = make(c, Kind::Set, size)) >= 0) ++made;
+  EXPECT_EQ(id, -ENOSPC);
+  return made;
+}
+
+TEST(Allowances, CreationsSeldomVisitTheCensus) {
+  TestCluster c(with_few_sets(80));
+  auto visits_after = [&, key = 0](int count) mutable {
+    for (; count > 0; --count) {
+      while (shard_of_key(c.settings, Kind::Set, ++key) != 1) {
+      }
+      EXPECT_TRUE(c.call(0, Get{Kind::Set, key, 1, IPC_CREAT}).result->created);
+    }
+    return c.commands_to[kCensusShard];
+  };
+  EXPECT_EQ(visits_after(10), 0);
+  EXPECT_EQ(visits_after(11), 1);
+  EXPECT_EQ(fill(c), 59);
+}
+
+TEST(Allowances, OneObjectCanHaveAllTheUnits) {
+  TestCluster c(with_few_sets(80));
+  EXPECT_EQ(make(c, Kind::Set, 101), -ENOSPC);
+  EXPECT_EQ(fill(c, 100), 1);
+  TestCluster unrecalled(with_few_sets(80));
+  EXPECT_EQ(fill(unrecalled, 100), 1);
+}
+
+// Keys crowd one shard, so that loans are on their way while others recall them. Some creators die.
+TEST(Allowances, RacingCreatorsFillTheLimitExactly) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    TestCluster c(with_few_sets(32), seed);
+    c.check_snapshots = seed < 5;
+    const bool one_dies = seed % 2 == 0;
+    std::vector<Thread*> racers;
+    for (int32_t key = 1; racers.size() < 40; ++key) {
+      if (shard_of_key(c.settings, Kind::Set, key) != 1 && c.random() % 8 != 0) continue;
+      racers.push_back(&c.spawn(static_cast<int>(c.random() % 4)));
+      c.begin(*racers.back(), Get{Kind::Set, key, 1, IPC_CREAT | 0600});
+      for (uint64_t steps = c.random() % 8; steps > 0; --steps) c.deliver();
+      if (one_dies && racers.size() == 5 + seed % 30) c.set_standing(3, Standing::Expelled);
+    }
+    c.settle();
+    if (one_dies) {
+      fill(c);
+    } else {
+      EXPECT_EQ(std::ranges::count(racers, -ENOSPC, &Thread::value), 8) << seed;
+    }
+    EXPECT_EQ(read_as<seminfo>(c.call(0, control(Kind::Set, 0, SEM_INFO)).result->data).semusz, 32) << seed;
+  }
+}
+
+TEST(Allowances, CreationsGoOnUpToTheLimitWhateverIsLost) {
+  for (const std::vector<ShardId>& lost : {std::vector<ShardId>{0}, {2}, {0, 1, 2}}) {
+    TestCluster c(with_few_sets(80));
+    for (ShardId shard : lost) c.lose(shard);
+    EXPECT_EQ(fill(c), 80);
+    for (ShardId shard : lost) c.give_rebirth(shard);
+    for (int shard = 0; shard < 4; ++shard) EXPECT_EQ(fill(c), 0);
+  }
+}
+
+TEST(Allowances, WithEveryShardLostACreationFails) {
+  TestCluster c;
+  for (ShardId shard = 0; shard < 4; ++shard) c.lose(shard);
+  EXPECT_EQ(make(c, Kind::Queue, 0), -EIO);
 }
 
 TEST(Segments, LastMappingDestroysAndAKeeperFrees) {

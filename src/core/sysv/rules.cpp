@@ -90,7 +90,7 @@ Target target_of(const Request& request) {
           [](const Send& send) { return Target{Kind::Queue, send.id}; },
           [](const Receive& receive) { return Target{Kind::Queue, receive.id}; },
           [](const Control& control) { return Target{control.kind, control.id}; },
-          [](const FileSystem&) { return Target{Kind::Segment, kCensusShard}; },
+          [](const FileSystem&) { return Target{Kind::Segment, kDeviceNumbersShard}; },
           [](const Sighting& file) { return Target{Kind::Segment, static_cast<uint16_t>(file.inode)}; },
           [](const auto& mapping) { return Target{Kind::Segment, mapping.id}; },
       },
@@ -138,7 +138,7 @@ uint64_t units_of(Kind kind, uint64_t size) {
   return kind == Kind::Set ? size : 0;
 }
 
-Usage allowance(Kind kind, const Limits& limits) {
+Usage limit_of(Kind kind, const Limits& limits) {
   if (kind == Kind::Segment) return {limits.shmmni, limits.shmall};
   return kind == Kind::Set ? Usage{limits.semmni, limits.semmns} : Usage{limits.msgmni, 0};
 }

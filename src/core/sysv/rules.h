@@ -28,7 +28,7 @@ int creation_error(const Get& get, const Credentials& who, const Limits& limits)
 
 // What an object of this size counts against the limits.
 uint64_t units_of(Kind kind, uint64_t size);
-Usage allowance(Kind kind, const Limits& limits);
+Usage limit_of(Kind kind, const Limits& limits);
 
 bool uses_undo(const Request& request);
 

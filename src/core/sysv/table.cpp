@@ -13,6 +13,11 @@ namespace {
 
 uint64_t size_asked(const Call& call) { return std::get<Get>(call.request).size; }
 
+Census make_census(Kind kind, const Birth& birth) {
+  return {limit_of(kind, birth.settings.limits), birth.settings.object_shards,
+          birth.lost_at != 0 || birth.shard != kCensusShard};
+}
+
 class Table final : public Machine {
  public:
   explicit Table(const Birth& birth)
@@ -23,9 +28,10 @@ class Table final : public Machine {
         segments_(
             birth,
             [this](const Call& call, const StepContext& context) { return make_segment(call, context); },
-            [this](const Segment& segment, const StepContext&) { unassigned_.push_back(segment.info()); }) {
+            [this](const Segment& segment, const StepContext&) { unassigned_.push_back(segment.info()); }),
+        censuses_{make_census(Kind::Set, birth), make_census(Kind::Queue, birth),
+                  make_census(Kind::Segment, birth)} {
     device_numbers_ = DeviceNumbers(birth.lost_at != 0);
-    censuses_.fill(Census(birth.lost_at != 0));
   }
 
   void apply(const Origin& from, const Bytes& command, Step& step) override {
@@ -106,7 +112,7 @@ class Table final : public Machine {
   void handle(const Origin& from, const Admit& admit, const StepContext& context) {
     if (!is_valid(admit.kind) || admit.tallies.empty()) return;
     Census& census = censuses_.at(static_cast<size_t>(admit.kind));
-    context.tell(from, admit.call, census.admit(admit, allowance(admit.kind, context.limits)));
+    context.tell(from, admit.call, census.admit(admit, context.step.wall));
   }
 
   void handle(const Origin& from, const Survey& survey, const StepContext& context) {
@@ -159,7 +165,7 @@ class Table final : public Machine {
   ObjectTable<SemaphoreSet> sets_;
   ObjectTable<MessageQueue> queues_;
   ObjectTable<Segment> segments_;
-  std::array<Census, 3> censuses_;  // by kind; used only in kCensusShard
+  std::array<Census, 3> censuses_;  // by kind; see kCensusShard
   uint64_t segments_made_ = 0;
   FileKeys file_keys_;
   DeviceNumbers device_numbers_;
