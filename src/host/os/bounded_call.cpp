@@ -71,7 +71,7 @@ class Deputy {
 
 }  // namespace
 
-bool BoundedCaller::run(std::function<void()> call) {
+bool BoundedCaller::run(std::function<void()> call, Duration work) {
   thread_local std::optional<Deputy> deputy;
   if (is_late()) return false;
   try {
@@ -84,19 +84,20 @@ bool BoundedCaller::run(std::function<void()> call) {
     call();
     *returned = true;
   });
-  if (wait()) return true;
+  if (wait(work)) return true;
   deputy.reset();
   return false;
 }
 
 // A thread that slept here would be woken on some idle core, which takes longer than most calls. Turns are
 // counted too, since on a busy core one of them can last longer than all the patience.
-bool BoundedCaller::wait() const {
+bool BoundedCaller::wait(Duration work) const {
   constexpr int kFewestTurns = 8;
   const auto limit = std::chrono::steady_clock::now() + kPatience;
   for (int turns = 0; is_late() && (turns < kFewestTurns || std::chrono::steady_clock::now() < limit);
        ++turns)
     sched_yield();
+  while (is_late() && std::chrono::steady_clock::now() < limit + work) std::this_thread::sleep_for(200us);
   return !is_late();
 }
 

@@ -8,6 +8,8 @@
 #include <memory>
 #include <optional>
 
+#include "base/time.h"
+
 namespace keyspan::os {
 
 // Makes calls on behalf of one program, and waits a few milliseconds at most for each. A call that takes
@@ -15,21 +17,22 @@ namespace keyspan::os {
 // program costs its caller one short wait and one thread.
 class BoundedCaller {
  public:
-  // Empty if this call or an earlier one is late. `call` must own all that it uses, and must not throw.
+  // Empty if this call or an earlier one is late. `call` must own all that it uses, and must not throw. It
+  // gets more time for the `work` that it is known to need.
   template <class Call>
-  auto operator()(Call call) -> std::optional<decltype(call())> {
+  auto operator()(Call call, Duration work = {}) -> std::optional<decltype(call())> {
     const auto result = std::make_shared<std::optional<decltype(call())>>();
-    if (!run([result, call = std::move(call)]() mutable { *result = call(); })) return std::nullopt;
+    if (!run([result, call = std::move(call)]() mutable { *result = call(); }, work)) return std::nullopt;
     return std::move(*result);
   }
 
   bool is_late() const { return returned_ != nullptr && !*returned_; }
 
   // Gives the last call another few milliseconds. Returns whether it has returned.
-  bool wait() const;
+  bool wait(Duration work = {}) const;
 
  private:
-  bool run(std::function<void()> call);
+  bool run(std::function<void()> call, Duration work);
 
   std::shared_ptr<std::atomic<bool>> returned_;  // of the last call
 };

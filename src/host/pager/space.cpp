@@ -19,6 +19,31 @@ PageRange page_numbers(uint64_t address, uint64_t length) {
   return {address / kPageSize, length / kPageSize};
 }
 
+class KernelSurveyor final : public Surveyor {
+ public:
+  KernelSurveyor(Userfault& userfault, uint64_t door) : userfault_(userfault), door_(door) {}
+
+  std::optional<bool> is_one_mapping(uint64_t start, uint64_t end) override {
+    return verdict(userfault_.probe(start, end - start));
+  }
+
+  // Protecting is the only request that spans mappings, and too much protection only costs a fault.
+  std::optional<bool> has_any_mapping(uint64_t start, uint64_t end) override {
+    return verdict(userfault_.protect(start, end - start));
+  }
+
+ private:
+  // A request that waited for a mremap or munmap finds the mapping gone before it looks for an unread event.
+  std::optional<bool> verdict(int error) {
+    if (error == EAGAIN || error == ESRCH || (error != 0 && userfault_.probe(door_, kPageSize) == EAGAIN))
+      return std::nullopt;
+    return error == 0;
+  }
+
+  Userfault& userfault_;
+  uint64_t door_;
+};
+
 }  // namespace
 
 Space::Space(SpaceId id, Userfault userfault, uint64_t door) : userfault_(std::move(userfault)), door_(door) {
@@ -192,20 +217,18 @@ void Space::on_remap(uint64_t from, uint64_t to, uint64_t length) {
   wants_survey_ = true;  // the event does not give the new length
 }
 
-// A request that waited for a mremap or munmap finds the mapping gone before it looks for an unread event.
-std::optional<bool> Space::verdict(int error) {
-  if (error == EAGAIN || error == ESRCH || (error != 0 && is_changing())) return std::nullopt;
-  return error == 0;
-}
-
-std::optional<bool> Space::is_one_mapping(uint64_t start, uint64_t end) {
-  return verdict(userfault_.probe(start, end - start));
-}
-
-// Protecting is the only request that spans mappings, and too much protection only costs a fault.
-std::optional<bool> Space::has_any_mapping(uint64_t start, uint64_t end) {
-  write_bits_.cancel(start, end);
-  return verdict(userfault_.protect(start, end - start));
+void Space::survey() {
+  if (layout_.size() == 0) {
+    wants_survey_ = false;
+    return;
+  }
+  auto result = userfault_.attempt_series([layout = layout_, door = door_](Userfault& userfault) mutable {
+    KernelSurveyor kernel(userfault, door);
+    const bool complete = layout.survey(kernel);
+    return std::pair(std::move(layout), complete);
+  });
+  if (result) layout_ = std::move(result->first);
+  wants_survey_ = !result || !result->second;
 }
 
 }  // namespace keyspan::pager

@@ -25,7 +25,7 @@ struct Trap {
 };
 
 // The page tables of one address space. Threads, and a child of vfork, share their process's.
-class Space final : private Surveyor {
+class Space {
  public:
   Space(SpaceId id, Userfault userfault, uint64_t door);
 
@@ -51,7 +51,7 @@ class Space final : private Surveyor {
   int guard(const Mapping& mapping);
 
   // Layout::survey. If the space is changing, wants_survey() stays true.
-  void survey() { wants_survey_ = !layout_.survey(*this); }
+  void survey();
   bool wants_survey() const { return wants_survey_; }
 
   // Which page of the door holds an address.
@@ -88,9 +88,6 @@ class Space final : private Surveyor {
   void on_remap(uint64_t from, uint64_t to, uint64_t length);
 
  private:
-  std::optional<bool> is_one_mapping(uint64_t start, uint64_t end) override;
-  std::optional<bool> has_any_mapping(uint64_t start, uint64_t end) override;
-  std::optional<bool> verdict(int error);
   bool map_rest(uint64_t start, uint64_t end, bool writable);
   void note_mapping(pages::SegmentId segment, pages::PageRange range);
   void note_mapped(uint64_t start, uint64_t length);

@@ -69,6 +69,7 @@ bool Userfault::is_same_as(const Userfault& other) const {
 // The program can take its lock in the microsecond between this look and the call. That matters only if it
 // can then keep the lock for long: if it is large, and some thread of it is awake.
 Userfault::Way Userfault::way_for(uint64_t length) {
+  if (direct_) return Way::Here;
   if (is_late()) return Way::None;
   late_to_map_ = false;
   const SpaceState now = state();

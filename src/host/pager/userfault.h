@@ -36,6 +36,18 @@ class Userfault {
     return way == Way::Aside ? bounded_(std::move(call)) : std::nullopt;
   }
 
+  // The same for a series of requests, which `call` makes through the Userfault that it is given.
+  template <class Call>
+  auto attempt_series(Call call) -> std::optional<decltype(call(*this))> {
+    Userfault direct = *this;
+    direct.direct_ = true;
+    const Way way = way_for(UINT64_MAX);
+    if (way == Way::Here) return call(direct);
+    if (way == Way::None) return std::nullopt;
+    return bounded_([direct, call = std::move(call)]() mutable { return call(direct); },
+                    state().mappings * kTimeForAMapping);
+  }
+
   // A call is waiting for the program. It may yet take effect, and all others are refused meanwhile.
   bool is_late() const { return bounded_.is_late(); }
 
@@ -84,6 +96,8 @@ class Userfault {
  private:
   enum class Way : uint8_t { Here, Aside, None };
 
+  static constexpr Duration kTimeForAMapping = 5us;
+
   Way way_for(uint64_t length);
   int control(unsigned long request, void* argument);
   template <class Arguments>
@@ -91,6 +105,7 @@ class Userfault {
 
   std::shared_ptr<os::Fd> fd_;  // with a call that is late
   os::BoundedCaller bounded_;
+  bool direct_ = false;  // its requests are part of a call that is bounded already
   bool late_to_map_ = false;
   bool from_program_ = false;
 };
