@@ -14,7 +14,7 @@ no path, and got none.
 | **After ENOENT, the agents copy the folder, and the shim repeats the call in the copy** | Chosen. The kernel does the rest, and a call that succeeds pays nothing. |
 
 Every look asks again, so no cache can be stale. The answer follows the node's pending undo, as that of `kill` does.
-A look took 3 ms on a loaded machine, with the run folder on a disk.
+A look took 3 to 4.5 ms on a loaded machine, with the run folder on a disk.
 
 - `ps` takes the user from the folder's owner, so the copy must belong to that user, and root then writes into it. Hence
   the root-only source and the read-only mount.
@@ -29,4 +29,5 @@ arguments. `ps -e | grep PID` is still wrong.
 ## Static programs
 The filter now reports an executable's `open`, `access` and `readlink`. A signal can end the wait in the filter, and the
 tracer must tell that from an `open` of a FIFO that really slept. Only a stop at the call's entry does so. With that stop for
-every `open`, one took 150 to 176 µs against 2.6 before (a static `stat` takes the same).
+every `open`, one took 150 to 176 µs against 2.6 before (a static `stat` takes the same). So the tracer first looks the path up
+with `RESOLVE_CACHED`, which cannot wait for a FUSE server, and lets a plain file or folder through: 27 to 30 µs, in a run where `stat` took 57 to 80.

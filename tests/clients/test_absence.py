@@ -5,7 +5,7 @@ import os
 import subprocess
 
 import pytest
-from localcluster import BIN
+from localcluster import BIN, LocalCluster
 
 DYNAMIC, STATIC = (BIN.parent / "tests/clients" / name for name in ["seeker", "seeker-static"])
 STATS = ["stat", "lstat", "fstatat", "statx", "syscall"]
@@ -109,3 +109,15 @@ def test_open_keeps_its_mode(cluster, tmp_path):
     script = f"import os; os.umask(0); os.open('{tmp_path}/made', os.O_CREAT, 0o641)"
     cluster.run(0, ["python3", "-c", script])
     assert (tmp_path / "made").stat().st_mode & 0o7777 == 0o641
+
+
+def test_a_crashed_machines_process_is_dead_only_with_its_locks_released(key):
+    hold = f"$| = 1; $id = semget({key}, 1, 01600); semop($id, pack('s!3', 0, 1, 0x1000)); print qq($$\\n); <STDIN>"
+    with LocalCluster(nodes=4) as own:
+        with own.start(3, ["perl", "-e", hold], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+            pid = process.stdout.readline().strip()
+            value = f"perl -e 'print 0 + semctl(semget({key}, 0, 0), 0, 12, 0)'"
+            look = ["sh", "-c", f"ps -o comm= -p {pid}; [ -d /proc/{pid} ]; echo $?; {value}"]
+            assert own.run(0, look).stdout == "perl\n0\n1"
+            own.drill("crash", 3)
+            assert own.run(0, look).stdout == "1\n0"

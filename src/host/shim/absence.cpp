@@ -119,15 +119,13 @@ Mirrored find_mirrored(int folder, const char* path) {
 
 long retry_in_mirror(programs::SystemCall call) {
   auto& [a, b, c, d, e, f] = call.arguments;
-  const long number = call.number;
-  const bool has_folder = number != SYS_open && number != SYS_access && number != SYS_readlink &&
-                          number != SYS_stat && number != SYS_lstat;
+  const bool has_folder = takes_folder(call.number);
   long& path = has_folder ? b : a;
   const Mirrored copy =
       find_mirrored(has_folder ? static_cast<int>(a) : AT_FDCWD, reinterpret_cast<const char*>(path));
   if (copy.error != 0) return -copy.error;
   path = reinterpret_cast<long>(copy.path);
-  return marked(number, a, b, c, d, e);
+  return marked(call.number, a, b, c, d, e);
 }
 
 // The mode is in a register, so it is harmless to read when it was not passed.

@@ -42,7 +42,13 @@ constexpr bool looks_at_path(long number) {
          number == SYS_faccessat2 || number == SYS_readlink || number == SYS_readlinkat;
 }
 
-// For one of those or of the stat family, which has given ENOENT. Returns its true result, or -errno.
+// For one of those or of the stat family: whether a folder's descriptor comes before the path.
+constexpr bool takes_folder(long number) {
+  return number != SYS_open && number != SYS_access && number != SYS_readlink && number != SYS_stat &&
+         number != SYS_lstat;
+}
+
+// For such a call that has given ENOENT. Returns its true result, or -errno.
 [[gnu::cold]] long retry_in_mirror(programs::SystemCall call);
 
 // Whether this folder is the root of the node's /proc.

@@ -11,6 +11,7 @@
 #include "shim/groups.h"
 #include "shim/segment.h"
 #include "shim/segment_locks.h"
+#include "tracer/paths.h"
 #include "tracer/process.h"
 
 namespace keyspan::tracer {
@@ -70,8 +71,8 @@ bool may_disturb_segments(const programs::SystemCall& call) {
 }  // namespace
 
 Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* space) {
-  // Whatever the path: only a stop at its entry tells an open that slept from one that waited in the filter.
-  if (shim::looks_at_path(call.number)) return {.after = true};
+  // Only a stop at its entry tells an open that slept from one that waited in the filter.
+  if (shim::looks_at_path(call.number)) return {.after = !is_plain_look(thread, call)};
   switch (call.number) {
     case SYS_read:
       return {.after = space != nullptr && space->uses_system_v() && is_pipe(thread, call.arguments[0])};

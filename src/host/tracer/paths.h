@@ -1,0 +1,13 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include "programs/marshal.h"
+
+namespace keyspan::tracer {
+
+// For a call that shim::looks_at_path: true only if it surely neither names a process in /proc nor sleeps, as
+// the open of a FIFO does. It asks no file system, because a FUSE server may be waiting for this tracer.
+bool is_plain_look(pid_t thread, const programs::SystemCall& call);
+
+}  // namespace keyspan::tracer
