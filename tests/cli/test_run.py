@@ -143,15 +143,6 @@ def test_a_call_that_escapes_the_shim_makes_no_private_object(node):
         assert "failed" in run_checked([*past_the_filter, *kind], check=False).stderr
 
 
-def test_a_32_bit_program_is_stopped_with_a_message(node):
-    try:
-        run_checked([HELPERS / "subject32"])
-    except OSError:
-        pytest.skip("this kernel runs no 32-bit programs")
-    done = node.run(0, [HELPERS / "subject32"], check=False)
-    assert done.returncode == -signal.SIGKILL and "32-bit" in done.stderr
-
-
 def test_the_program_stays_inside_its_jobs_cgroup_and_leaves_it_removable(node):
     job = cgroup_of(os.getpid()) / f"job-{os.getpid()}"
     job.mkdir()

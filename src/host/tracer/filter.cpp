@@ -16,6 +16,7 @@ namespace {
 using Code = std::vector<sock_filter>;
 
 constexpr uint32_t kUpperHalf = 4;
+constexpr uint32_t kNumber = offsetof(seccomp_data, nr);
 constexpr uint32_t kAddress = offsetof(seccomp_data, instruction_pointer);
 constexpr uint32_t kSkippedCall = ~0U;  // by a tracer
 
@@ -66,6 +67,7 @@ class Builder {
 std::vector<sock_filter> filter() {
   constexpr sock_filter kAllow = give(SECCOMP_RET_ALLOW);
   constexpr sock_filter kReport = give(SECCOMP_RET_USER_NOTIF);
+  constexpr sock_filter kNoSuchCall = give(SECCOMP_RET_ERRNO | ENOSYS);
   Builder code;
   const Builder::Label unless_marked =
       code.prepend({load(argument(5) + kUpperHalf), branch(BPF_JEQ, warden::mark_of(0) >> 32, 0, 5),
@@ -76,7 +78,7 @@ std::vector<sock_filter> filter() {
                     branch(BPF_JGE, kFirstMovableExecutable, 0, 1),
                     branch(BPF_JGT, kLastMovableExecutable, 0, 1), kAllow});
   // A ring's operations pass both the shim and this filter, and its buffers can be held for I/O for good.
-  code.prepend({branch(BPF_JEQ, SYS_io_uring_setup, 0, 1), give(SECCOMP_RET_ERRNO | ENOSYS),
+  code.prepend({branch(BPF_JEQ, SYS_io_uring_setup, 0, 1), kNoSuchCall,
                 branch(BPF_JEQ, shim::kLeaveCall, 0, 1), give(SECCOMP_RET_TRACE), kAllow});
 
   const std::pair<std::span<const Route>, Builder::Label> tables[] = {
@@ -98,10 +100,16 @@ std::vector<sock_filter> filter() {
     code.prepend({branch(BPF_JEQ, *call, 0, code.here() - next_call)});
   }
 
-  // The tracer turns 32-bit calls away.
-  code.prepend({load(offsetof(seccomp_data, arch)), branch(BPF_JEQ, AUDIT_ARCH_X86_64, 0, 3),
-                load(offsetof(seccomp_data, nr)), branch(BPF_JEQ, kSkippedCall, 2, 0),
-                branch(BPF_JGE, __X32_SYSCALL_BIT, 0, 1), kReport});
+  const Builder::Label native = code.prepend({load(kNumber), branch(BPF_JEQ, kSkippedCall, 2, 0),
+                                              branch(BPF_JGE, __X32_SYSCALL_BIT, 0, 1), kReport});
+
+  // A 32-bit program can have no segment, so few of its calls matter. Code above 4 GB is a 64-bit program's.
+  code.prepend({branch(BPF_JEQ, SYS_io_uring_setup, 0, 1), kNoSuchCall, kAllow});  // its number is the same
+  for (const int call : kSystemV32) code.prepend({branch(BPF_JEQ, call, 0, 1), kReport});
+  for (const int call : kSignals32) code.prepend({branch(BPF_JEQ, call, 0, 1), kReport});
+  code.prepend({load(kAddress + kUpperHalf), branch(BPF_JEQ, 0, 1, 0), kReport, load(kNumber)});
+  code.prepend(
+      {load(offsetof(seccomp_data, arch)), branch(BPF_JEQ, AUDIT_ARCH_X86_64, code.here() - native, 0)});
   return code.finish();
 }
 

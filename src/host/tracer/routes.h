@@ -42,6 +42,10 @@ struct Route {
 std::span<const Route> routes_from_anywhere();
 std::span<const Route> routes_from_executables();
 
+// Of a 32-bit program's calls, only these are sent.
+inline constexpr int kSystemV32[] = {117, 393, 394, 395, 396, 397, 398, 399, 400, 401, 402, 420};
+inline constexpr int kSignals32[] = {37, 178};  // kill and rt_sigqueueinfo
+
 bool is_routed(const programs::SystemCall& call, uint64_t address);
 
 }  // namespace keyspan::tracer

@@ -61,6 +61,7 @@ class Tracer {
 
  private:
   void answer(const seccomp_notif& notice, std::optional<long> result) const;
+  void on_32_bit_call(const seccomp_notif& notice) const;
   void on_start(pid_t thread, uint64_t address);
   std::optional<long> on_call(pid_t thread, const programs::SystemCall& call, uint64_t address);
   void inspect(const seccomp_notif& notice);
@@ -109,8 +110,7 @@ void Tracer::on_notification() {
   const pid_t thread = notice.pid;
   const seccomp_data& data = notice.data;
   if (data.arch != AUDIT_ARCH_X86_64 || (data.nr & __X32_SYSCALL_BIT) != 0) {
-    tell(thread, "32-bit programs cannot run on Keyspan, so this one is killed; build it for x86-64");
-    kill(thread, SIGKILL);
+    on_32_bit_call(notice);
   } else if (data.nr == SYS_arch_prctl) {
     if (!tracees_.contains(thread) && !find_shim(thread) && !loads_shim_late(thread))
       on_start(thread, data.instruction_pointer);
@@ -126,6 +126,21 @@ void Tracer::on_notification() {
     std::ranges::copy(data.args, call.arguments);
     answer(notice, on_call(thread, call, data.instruction_pointer));
   }
+}
+
+void Tracer::on_32_bit_call(const seccomp_notif& notice) const {
+  const pid_t thread = notice.pid;
+  if (std::ranges::count(kSignals32, notice.data.nr) == 0) {
+    tell(thread,
+         "Keyspan cannot serve System V IPC to a program that makes 32-bit calls, so this one is killed; "
+         "build it for x86-64");
+    kill(thread, SIGKILL);
+    return;
+  }
+  if (const auto target = static_cast<pid_t>(notice.data.args[0]);
+      target != 0 && !is_on_node_of(thread, target))
+    tell(thread, "a 32-bit program can signal only this node's processes");
+  answer(notice, std::nullopt);
 }
 
 // Every libc sets the thread pointer as it starts: after the loader has mapped the shim, and before any
