@@ -111,7 +111,7 @@ bool is_proc(int folder, const char* path) {
 Mirrored find_mirrored(int folder, const char* path) {
   for (const char* rest = path; rest != nullptr && *rest != '\0';) {
     const std::string_view name = take_name(rest);
-    if (const pid_t pid = pid_named(name); pid != 0 && leads_to_proc(folder, {path, name.data()}))
+    if (const pid_t pid = pid_named(name); pid != 0 && leads_to_proc(folder, {path, name.begin()}))
       return mirror(pid, name, rest);
   }
   return {};
