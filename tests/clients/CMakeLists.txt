@@ -22,6 +22,11 @@ foreach(name escapee grouper pestered seeker)
   client(${name}-static ${name}.c STATIC)
 endforeach()
 
+client(posix-user posix_user.c)
+client(posix-user-static posix_user.c STATIC)
+client(posix-user-per-machine posix_user.c DEFINE WITHOUT_SEGMENTS)
+client(posix-user-no-memory posix_user.c DEFINE WITHOUT_SEGMENTS WITHOUT_SHM_OPEN)
+
 client(own_key own_key.c)
 target_link_options(own_key PRIVATE -fuse-ld=bfd)  # the others mistake a reference to an old version of a symbol
 client(own_key-static own_key.c STATIC DEFINE LINKED_STATICALLY)

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sched.h>
 #include <sys/file.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 
 #include <csignal>
@@ -16,6 +17,7 @@
 #include "cli/keeper.h"
 #include "cli/local_network.h"
 #include "os/pidfd.h"
+#include "warden/entry_protocol.h"
 #include "warden/groups.h"
 
 namespace keyspan::cli {
@@ -34,6 +36,18 @@ void write_file(const fs::path& file, const std::string& text) {
   if (!(std::ofstream(file) << text << std::flush)) {
     throw std::system_error(errno, std::generic_category(), fmt::format("cannot write {:?}", file.string()));
   }
+}
+
+// Like a machine, each node has a /dev/shm of its own, which outlasts its agent.
+void make_own_shm(const fs::path& run_dir) {
+  const fs::path folder = run_dir / warden::kOwnShm;
+  fs::create_directories(folder);
+  os::must(mount(warden::kOwnShm, folder.c_str(), "tmpfs", MS_NOSUID | MS_NODEV, nullptr),
+           "cannot mount a node's /dev/shm");
+}
+
+void remove_own_shm(const fs::path& run_dir) {
+  umount2((run_dir / warden::kOwnShm).c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
 }
 
 void send_kill(const LiveProcess& process) {
@@ -74,6 +88,7 @@ LocalCluster LocalCluster::create(const fs::path& dir, const Shape& shape, const
   for (int node = 0; node < shape.nodes; ++node) {
     fs::create_directory(cluster.node_dir(node));
     write_file(cluster.node_dir(node) / kConfig, config);
+    make_own_shm(cluster.run_dir(node));
   }
   warden::record_process(dir / kNetworkRecord, make_network());
   return cluster;
@@ -93,6 +108,7 @@ LocalCluster LocalCluster::grow(const fs::path& dir) {
   }
   cluster.write_manifest();
   fs::copy_file(cluster.node_dir(0) / kConfig, cluster.node_dir(node) / kConfig);
+  make_own_shm(cluster.run_dir(node));
   return cluster;
 }
 
@@ -212,6 +228,7 @@ void LocalCluster::stop() const {
   std::vector<int> all(shape_.nodes);
   std::iota(all.begin(), all.end(), 0);
   kill_nodes(all);
+  for (const int node : all) remove_own_shm(run_dir(node));
   const LiveProcess holder = warden::find_process(dir_ / kNetworkRecord);
   send_kill(holder);
   await_end(holder);

@@ -17,6 +17,7 @@
 #include "devices/path_hash.h"
 #include "os/proc.h"
 #include "sysv/device_numbers.h"
+#include "warden/entry_protocol.h"
 
 namespace keyspan::devices {
 namespace {
@@ -282,7 +283,8 @@ Description describe(const Surroundings& machine, uint32_t device, uint64_t moun
     place.doubtful = true;  // a client may mount it elsewhere, or a folder within it
     result.question = std::move(exported);
   } else if (const Mount* main = main_mount(machine.own, device)) {
-    result.question = {.names = {name_of("local", main->point)}, .wish = major(device) != 0 ? device : 0};
+    const std::string point = main->source == warden::kOwnShm ? "/dev/shm" : main->point;
+    result.question = {.names = {name_of("local", point)}, .wish = major(device) != 0 ? device : 0};
   } else {
     place.reach = Reach::Private;
   }

@@ -118,7 +118,11 @@ bool shows_inode(uint32_t key, const Sighting& file) {
 // Without the project.
 uint32_t key_of(const struct stat& file) { return (file.st_ino & 0xffff) | (file.st_dev & 0xff) << 16; }
 
-bool may_be_own(key_t key) { return key != IPC_PRIVATE && (key & 0xffffff) != last_from_ftok; }
+constinit thread_local key_t exempt_key = IPC_PRIVATE;
+
+bool may_be_own(key_t key) {
+  return key != IPC_PRIVATE && key != exempt_key && (key & 0xffffff) != last_from_ftok;
+}
 
 void warn_once(const char* path) {
   if (has_warned.exchange(true)) return;
@@ -140,6 +144,8 @@ void note_stat(const FileName& name, const struct statx& file, const devices::Pl
   clue.path[0] = '\0';
   if (length < sizeof(clue.path)) std::memcpy(clue.path, name.path, length + 1);
 }
+
+void exempt_from_review(key_t key) { exempt_key = key; }
 
 void review_key(key_t key, SignalHold& signals) {
   if (!may_be_own(key)) return;

@@ -23,4 +23,7 @@ void review_key(key_t key, SignalHold& signals);
 // After one that found no object: warns if another node may have made another key from the same file.
 void review_unknown_key(key_t key, bool is_inline);
 
+// For a key that the shim has made, and this thread is about to use.
+void exempt_from_review(key_t key);
+
 }  // namespace keyspan::shim

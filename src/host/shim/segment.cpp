@@ -8,6 +8,7 @@
 
 #include "pager/attach_steps.h"
 #include "shim/foreign_code.h"
+#include "shim/local_locks.h"
 #include "shim/segment_door.h"
 #include "shim/segment_link.h"
 
@@ -19,7 +20,7 @@ constinit std::atomic<uint64_t> longest = 0;
 
 }  // namespace
 
-long attach_segment(int id, const void* address, int flags) {
+long map_segment(int id, const void* address, int flags) {
   const auto wanted = reinterpret_cast<uintptr_t>(address);
   if (const long error = pager::check_attach(id, wanted, flags)) return error;
   PagerLink link;
@@ -33,6 +34,12 @@ long attach_segment(int id, const void* address, int flags) {
        attached.length > seen && !longest.compare_exchange_weak(seen, attached.length);) {
   }
   return attached.address;
+}
+
+long attach_segment(int id, const void* address, int flags) {
+  const long result = map_segment(id, address, flags);
+  if (!failed(result)) note_segment(id);
+  return result;
 }
 
 // As in Linux, a piece belongs to the attachment if its offset is its distance from `address`.

@@ -1,33 +1,23 @@
 #include "shim/segment_link.h"
 
-#include <atomic>
-#include <ctime>
-
 #include "pager/attach_steps.h"
 #include "shim/agent.h"
+#include "shim/process_lock.h"
 #include "shim/segment_door.h"
 
 namespace keyspan::shim {
 namespace {
 
-// A lock that holds its owner's pid, so that a child of fork does not wait for its parent's thread.
-constinit std::atomic<long> guarding = 0;
-
-void pause_briefly() {
-  const timespec time{0, 200'000};
-  raw(SYS_nanosleep, &time, nullptr);
-}
+constinit ProcessLock guarding;
 
 }  // namespace
 
 long PagerLink::guard() {
   if (const long error = enroll()) return error;
   if (is_guarded()) return 0;
-  const long self = raw(SYS_getpid);
-  while (guarding.exchange(self) == self) pause_briefly();
+  const ProcessLock::Held held(guarding);
   const long error = is_guarded() ? 0 : pager::guard_space(*this, door_address());
   if (error == 0) set_guarded();
-  guarding = 0;
   return error;
 }
 

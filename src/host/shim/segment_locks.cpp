@@ -6,6 +6,7 @@
 
 #include "shim/agent.h"
 #include "shim/kernel.h"
+#include "shim/local_locks.h"
 #include "shim/next.h"
 #include "shim/segment_door.h"
 
@@ -78,6 +79,7 @@ KS_EXPORT int pthread_mutex_init(pthread_mutex_t* mutex, const pthread_mutexattr
         kRemedy);
     return ENOTSUP;
   }
+  note_lock_at(mutex);
   return next_pthread_mutex_init.get()(mutex, attributes);
 }
 

@@ -9,6 +9,7 @@
 
 #include "shim/agent.h"
 #include "shim/foreign_code.h"
+#include "shim/local_locks.h"
 #include "shim/segment.h"
 #include "shim/segment_door.h"
 #include "shim/segment_link.h"
@@ -37,7 +38,13 @@ long map(uintptr_t start, size_t length, int access, int flags, int fd, off_t of
                           ? raw(SYS_mmap, start, length, access, flags, fd, offset)
                           : change(Bell::Settle, SYS_mmap, start, length, access, flags, fd, offset);
   if ((access & PROT_EXEC) != 0 && !failed(result)) inspect_new_code(result, whole_pages(length));
+  if (shares_file(access, flags) && !failed(result)) note_shared_file(fd, result, length);
   return result;
+}
+
+long unmap(uintptr_t start, size_t length) {
+  forget_shared_files(start, length);
+  return change(Bell::Settle, SYS_munmap, start, length);
 }
 
 long remap(uintptr_t from, size_t length, size_t new_length, int flags, uintptr_t to) {
@@ -142,7 +149,7 @@ std::optional<long> dispatch(long number, const long* a) {
     case SYS_mmap:
       return map(a[0], a[1], a[2], a[3], a[4], a[5]);
     case SYS_munmap:
-      return change(Bell::Settle, number, a[0], a[1]);
+      return unmap(a[0], a[1]);
     case SYS_mremap:
       return remap(a[0], a[1], a[2], a[3], a[4]);
     case SYS_mprotect:
@@ -184,9 +191,7 @@ KS_EXPORT void* mmap64(void* start, size_t length, int access, int flags, int fd
   return shim::mmap(start, length, access, flags, fd, offset);
 }
 
-KS_EXPORT int munmap(void* start, size_t length) noexcept {
-  return to_libc(change(Bell::Settle, SYS_munmap, address(start), length));
-}
+KS_EXPORT int munmap(void* start, size_t length) noexcept { return to_libc(unmap(address(start), length)); }
 
 KS_EXPORT void* mremap(void* from, size_t length, size_t new_length, int flags, ...) noexcept {
   va_list rest;

@@ -9,6 +9,7 @@
 #include "shim/forks.h"
 #include "shim/futexes.h"
 #include "shim/groups.h"
+#include "shim/local_locks.h"
 #include "shim/segment.h"
 #include "shim/segment_locks.h"
 #include "tracer/paths.h"
@@ -42,6 +43,12 @@ bool may_hide_robust_mutexes(pid_t thread, uint64_t list, const Space& space) {
 bool makes_code(const programs::SystemCall& call) {
   return (call.number == SYS_mmap || call.number == SYS_mprotect || call.number == SYS_pkey_mprotect) &&
          (call.arguments[2] & PROT_EXEC) != 0;
+}
+
+// The preloaded shim sees these for itself.
+bool may_map_local_lock(const programs::SystemCall& call, const Space* space) {
+  return call.number == SYS_mmap && shim::shares_file(call.arguments[2], call.arguments[3]) &&
+         space != nullptr && space->is_resident();
 }
 
 bool may_disturb_segments(const programs::SystemCall& call) {
@@ -118,7 +125,7 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
       return concern_of_clone(thread, flags, space);
     }
     default:
-      return {.before = is_system_v(call.number) || makes_code(call) ||
+      return {.before = is_system_v(call.number) || makes_code(call) || may_map_local_lock(call, space) ||
                         (may_disturb_segments(call) && may_have_segments(thread, space))};
   }
 }

@@ -79,6 +79,7 @@ constexpr Route kFromExecutables[] = {
     {SYS_readlinkat},
     {SYS_mmap, {{3, MAP_FIXED, MAP_FIXED}}},
     {SYS_mmap, {{2, PROT_EXEC, PROT_EXEC}}},
+    {SYS_mmap, {{3, MAP_SHARED | MAP_ANONYMOUS, MAP_SHARED}, {2, PROT_WRITE, PROT_WRITE}}},
     {SYS_munmap},
     {SYS_mremap},
     {SYS_mprotect},

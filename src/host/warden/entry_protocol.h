@@ -30,6 +30,9 @@ inline constexpr char kMirroredFiles[][8] = {"stat", "statm", "status", "comm", 
 inline constexpr char kMirroredLinks[][8] = {"exe", "cwd"};
 inline constexpr char kOwnersFolder[] = ".own";  // has the links, which other users may not read
 
+// On a node of a local cluster, a tmpfs of this name is mounted here, and is its programs' /dev/shm.
+inline constexpr char kOwnShm[] = "keyspan-shm";
+
 // entry.sock carries packets of one of these bytes and then text. Only root may connect.
 enum class EntryPacket : char {
   Welcome = 'W',  // agent: the shim's real path, with descriptors of init, a cgroup and a lifeline

@@ -30,9 +30,9 @@ void stop_propagation(const char* path) {
 }  // namespace
 
 void mount_node_view(const Admission& admission) {
-  const os::Fd run_dir(
-      os::must(open_tree(admission.run_dir.get(), "", OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_EMPTY_PATH),
-               "cannot copy the mount of the node's directory"));
+  const os::Fd run_dir(os::must(open_tree(admission.run_dir.get(), "",
+                                          OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_EMPTY_PATH | AT_RECURSIVE),
+                                "cannot copy the mount of the node's directory"));
   os::must(unshare(CLONE_NEWNS), "cannot make a mount namespace");
   stop_propagation("/");
 
@@ -50,6 +50,8 @@ void mount_node_view(const Admission& admission) {
 
   const fs::path node = warden::kNodeDirectory;
   bind_read_only(node / warden::kMirrorSource, node / warden::kMirrorDirectory);
+  if (const fs::path shm = node / warden::kOwnShm; fs::exists(shm))
+    os::must(mount(shm.c_str(), "/dev/shm", nullptr, MS_BIND, nullptr), "cannot mount the node's /dev/shm");
 
   // The kernel would show the sealed IPC namespace. The shim makes up the files of /proc/sysvipc.
   os::must(mount("proc", "/proc", "proc", kInert, nullptr), "cannot mount /proc");

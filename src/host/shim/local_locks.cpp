@@ -1,0 +1,166 @@
+#include "shim/local_locks.h"
+
+#include <fcntl.h>
+#include <link.h>
+#include <pthread.h>
+#include <semaphore.h>
+#include <sys/shm.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cstdlib>
+#include <span>
+#include <string_view>
+
+#include "shim/agent.h"
+#include "shim/calls.h"
+#include "shim/kernel.h"
+#include "shim/next.h"
+#include "shim/seat.h"
+
+namespace keyspan::shim {
+namespace {
+
+KS_NEXT(sem_init, int(sem_t*, int, unsigned))
+KS_NEXT(pthread_barrier_init, int(pthread_barrier_t*, const pthread_barrierattr_t*, unsigned))
+KS_NEXT(pthread_rwlock_init, int(pthread_rwlock_t*, const pthread_rwlockattr_t*))
+KS_NEXT(pthread_spin_init, int(pthread_spinlock_t*, int))
+
+constexpr char kRemedy[] =
+    "Put the lock in a System V segment, or use sem_open in a dynamic program with KEYSPAN_LOCKS=cluster. If "
+    "no such lock guards a segment, set KEYSPAN_LOCKS=local.";
+
+// Keeps the last Size values that were added.
+template <class Value, size_t Size>
+struct Latest {
+  Value& next() { return all[added++ % Size]; }
+  std::span<Value> values() { return {all, std::min<size_t>(added, Size)}; }
+
+  Value all[Size];
+  std::atomic<size_t> added;
+};
+
+struct Range {
+  std::atomic<uintptr_t> start;
+  std::atomic<uintptr_t> end;
+};
+
+constinit Latest<Range, 64> shm_files{};  // mappings of files that have a name in /dev/shm
+constinit Latest<std::atomic<int>, 1024> segments{};
+
+constinit std::atomic<bool> has_local_semaphore = false;
+constinit std::atomic<bool> has_local_lock = false;
+constinit std::atomic<bool> has_posix_memory = false;  // which may hold a lock that was not seen
+
+bool is_of_this_node(pid_t pid) {
+  const SignalsBlocked blocked;
+  const Seat* seat = take_seat(Need::Optional);
+  return seat == nullptr || pid - seat->first_pid < seat->pid_count;
+}
+
+void review(int id) {
+  static constinit std::atomic<bool> warned = false;
+  const bool has_lock = has_local_semaphore || has_local_lock;
+  if ((!has_lock && (!has_posix_memory || warned)) || declared_lock_scope() == LockScope::Local) return;
+  shmid_ds status{};
+  if (perform({SYS_shmctl, {id, IPC_STAT, reinterpret_cast<long>(&status)}}) != 0) return;
+  if (is_of_this_node(status.shm_cpid)) {
+    // Other nodes may use the cluster's semaphore of that name, and see nothing amiss.
+    if (has_local_semaphore && status.shm_perm.__key != IPC_PRIVATE && !warned.exchange(true))
+      warn(
+          "this program's named semaphore is this machine's own, and cannot keep other nodes out of its "
+          "segment. ",
+          kRemedy);
+  } else if (has_lock) {
+    die("refused: this program has a segment from another node, and a semaphore or lock in /dev/shm, which "
+        "each "
+        "machine has for itself. ",
+        kRemedy);
+  } else if (!warned.exchange(true)) {
+    warn(
+        "this program has a segment from another node, and memory from shm_open, which each machine has for "
+        "itself. A lock in that memory cannot guard the segment. ",
+        kRemedy);
+  }
+}
+
+void note(std::atomic<bool>& fact) {
+  if (fact.exchange(true)) return;
+  for (const int id : segments.values()) review(id);
+}
+
+bool has_name_in_shm(int file) {
+  struct stat status{};
+  struct stat folder{};
+  return marked(SYS_fstat, file, &status) == 0 && status.st_nlink != 0 &&
+         marked(SYS_stat, "/dev/shm", &folder) == 0 && status.st_dev == folder.st_dev &&
+         S_ISREG(status.st_mode);
+}
+
+}  // namespace
+
+LockScope declared_lock_scope() {
+  const char* given = getenv("KEYSPAN_LOCKS");
+  const std::string_view scope = given != nullptr ? given : "";
+  if (scope == "local") return LockScope::Local;
+  if (scope == "cluster") return LockScope::Cluster;
+  if (!scope.empty()) die("KEYSPAN_LOCKS must be local or cluster");
+  return LockScope::Unsaid;
+}
+
+void note_segment(int id) {
+  if (std::ranges::none_of(segments.values(), [&](int known) { return known == id; })) segments.next() = id;
+  review(id);
+}
+
+void note_local_semaphore() { note(has_local_semaphore); }
+
+void note_lock_at(const volatile void* address) {
+  const auto at = reinterpret_cast<uintptr_t>(address);
+  const auto holds_it = [&](const Range& range) { return range.start <= at && at < range.end; };
+  if (std::ranges::any_of(shm_files.values(), holds_it)) note(has_local_lock);
+}
+
+void note_shared_file(int file, uintptr_t start, size_t length) {
+  if (!has_name_in_shm(file)) return;
+  Range& range = shm_files.next();
+  range.end = 0;
+  range.start = start;
+  range.end = start + length;
+  // The flag tells shm_open from an MPI library's own files.
+  const bool from_shm_open = (raw(SYS_fcntl, file, F_GETFL) & O_NOFOLLOW) != 0;
+  // Without the loader, neither sem_open nor the making of a lock passes the shim.
+  const bool hides_locks = _r_debug.r_brk == 0;
+  if (hides_locks && length == sizeof(sem_t)) return note_local_semaphore();
+  if (from_shm_open) note(hides_locks ? has_local_lock : has_posix_memory);
+}
+
+void forget_shared_files(uintptr_t start, size_t length) {
+  for (Range& range : shm_files.values()) {
+    if (range.start - start < length) range.end = 0;
+  }
+}
+
+KS_EXPORT int sem_init(sem_t* semaphore, int shared, unsigned value) noexcept {
+  note_lock_at(semaphore);
+  return next_sem_init.get()(semaphore, shared, value);
+}
+
+KS_EXPORT int pthread_barrier_init(pthread_barrier_t* barrier, const pthread_barrierattr_t* attributes,
+                                   unsigned count) noexcept {
+  note_lock_at(barrier);
+  return next_pthread_barrier_init.get()(barrier, attributes, count);
+}
+
+KS_EXPORT int pthread_rwlock_init(pthread_rwlock_t* lock, const pthread_rwlockattr_t* attributes) noexcept {
+  note_lock_at(lock);
+  return next_pthread_rwlock_init.get()(lock, attributes);
+}
+
+KS_EXPORT int pthread_spin_init(pthread_spinlock_t* lock, int shared) noexcept {
+  note_lock_at(lock);
+  return next_pthread_spin_init.get()(lock, shared);
+}
+
+}  // namespace keyspan::shim

@@ -1,0 +1,37 @@
+#pragma once
+
+// A lock in /dev/shm exists once on each machine, so it cannot guard a segment that several machines use. A
+// process that has such a lock and a segment made on another node is ended, whichever it gets first. Of any
+// two nodes that share a segment, one did not make it. Where there may be a fault but no proof of one, the
+// process gets a message.
+
+#include <sys/mman.h>
+
+#include <cstddef>
+#include <cstdint>
+
+namespace keyspan::shim {
+
+// What KEYSPAN_LOCKS says that named semaphores are for. Local also vouches for the locks in /dev/shm.
+enum class LockScope : uint8_t { Unsaid, Local, Cluster };
+LockScope declared_lock_scope();
+
+// Call after the program has attached it.
+void note_segment(int id);
+
+// For a named semaphore of this machine's.
+void note_local_semaphore();
+
+// Call as a lock of any kind is initialised, anywhere.
+void note_lock_at(const volatile void* address);
+
+// Takes mmap's arguments.
+constexpr bool shares_file(long access, long flags) {
+  return (access & PROT_WRITE) != 0 && (flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED;
+}
+
+// Call after such an mmap, and before any munmap.
+void note_shared_file(int file, uintptr_t start, size_t length);
+void forget_shared_files(uintptr_t start, size_t length);
+
+}  // namespace keyspan::shim

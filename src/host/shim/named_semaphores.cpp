@@ -1,0 +1,220 @@
+// sem_open, sem_close and sem_unlink. A name belongs to the cluster, unless this machine has a semaphore of
+// libc's by that name, or its creator shares memory only within the machine. While a name is the cluster's, a
+// symbolic link stands where libc would put its file, so that a program without the shim fails and does not
+// make a second semaphore. See journal/named-semaphores.md.
+
+#include <fcntl.h>
+#include <sched.h>
+#include <semaphore.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <climits>
+#include <cstdlib>
+#include <cstring>
+#include <utility>
+
+#include "shim/kernel.h"
+#include "shim/loaded_object.h"
+#include "shim/local_locks.h"
+#include "shim/next.h"
+#include "shim/process_lock.h"
+#include "shim/seat.h"
+#include "shim/semaphore_segment.h"
+
+namespace keyspan::shim {
+namespace {
+
+KS_NEXT(sem_open, sem_t*(const char*, int, ...))
+KS_NEXT(sem_close, int(sem_t*))
+KS_NEXT(sem_unlink, int(const char*))
+
+// Where libc keeps the semaphore of this name.
+class LocalFile {
+ public:
+  explicit LocalFile(const char* name) {
+    while (*name == '/') ++name;
+    const size_t size = std::strlen(name);
+    if (size == 0 || size >= sizeof(path_) - kPrefix.size() || std::strchr(name, '/') != nullptr) return;
+    stpcpy(stpcpy(path_, kPrefix.data()), name);
+    name_ = {name, size};
+  }
+
+  // Without its slash. Empty if libc will refuse it.
+  std::string_view name() const { return name_; }
+
+  bool is_semaphore() const { return type() == S_IFREG; }
+
+  void mark() const { raw(SYS_symlink, "kept by keyspan", path_); }
+
+  void unmark() const {
+    if (type() == S_IFLNK) raw(SYS_unlink, path_);
+  }
+
+ private:
+  static constexpr std::string_view kPrefix = "/dev/shm/sem.";
+
+  mode_t type() const {
+    struct stat status{};
+    return marked(SYS_lstat, path_, &status) == 0 ? status.st_mode & S_IFMT : 0;
+  }
+
+  char path_[sizeof("/dev/shm/") + NAME_MAX] = {};
+  std::string_view name_;
+};
+
+// POSIX gives a process one address for a semaphore, however often it opens it.
+class OpenSemaphores {
+ public:
+  // Null if memory is short. Closes `opened` unless it returns it.
+  sem_t* add(SemaphoreSegment::Opened opened) {
+    auto* spare = static_cast<Entry*>(std::malloc(sizeof(Entry)));
+    sem_t* result = nullptr;
+    {
+      const ProcessLock::Held held(lock_);
+      Entry* entry = first_;
+      while (entry != nullptr && entry->opened.id != opened.id) entry = entry->next;
+      if (entry == nullptr && spare != nullptr) {
+        *spare = {opened, 0, first_};
+        first_ = entry = std::exchange(spare, nullptr);
+      }
+      if (entry != nullptr) {
+        ++entry->uses;
+        result = entry->opened.semaphore;
+      }
+    }
+    std::free(spare);
+    if (result != opened.semaphore) SemaphoreSegment::close(opened.semaphore);
+    return result;
+  }
+
+  // False if it is not one of these.
+  bool close(sem_t* semaphore) {
+    Entry* entry = nullptr;
+    {
+      const ProcessLock::Held held(lock_);
+      Entry** link = &first_;
+      while (*link != nullptr && (*link)->opened.semaphore != semaphore) link = &(*link)->next;
+      entry = *link;
+      if (entry == nullptr || --entry->uses != 0) return entry != nullptr;
+      *link = entry->next;
+    }
+    std::free(entry);
+    SemaphoreSegment::close(semaphore);
+    return true;
+  }
+
+ private:
+  struct Entry {
+    SemaphoreSegment::Opened opened;
+    size_t uses;
+    Entry* next;
+  };
+
+  ProcessLock lock_;
+  Entry* first_ = nullptr;
+};
+
+constinit OpenSemaphores open_semaphores;
+
+// Not so in a nested namespace or a jail, where there can be no segment either.
+bool may_use_cluster(const LocalFile& file) {
+  if (file.name().empty() || declared_lock_scope() == LockScope::Local) return false;
+  const SignalsBlocked blocked;
+  return take_seat(Need::Optional) != nullptr;
+}
+
+// Code that maps memory and never attaches a segment has its data on each machine, and wants a semaphore on
+// each.
+bool shares_within_machine(void* caller) {
+  if (declared_lock_scope() == LockScope::Cluster) return false;
+  const LoadedObject code(caller);
+  return (code.imports("mmap") || code.imports("mmap64")) && !code.imports("shmat") &&
+         !LoadedObject::executable().imports("shmat");
+}
+
+// These guard a file pointer of one machine's ranks, whatever else the program does. Two jobs use one name.
+bool belongs_to_open_mpi(const LocalFile& file) { return file.name().starts_with("OMPIO_"); }
+
+// umask(2) would change it for a moment, under the other threads.
+mode_t creation_mask() {
+  char status[256] = {};
+  const long file = raw(SYS_open, "/proc/thread-self/status", O_RDONLY | O_CLOEXEC);
+  raw(SYS_read, file, status, sizeof(status) - 1);
+  raw(SYS_close, file);
+  constexpr std::string_view kField = "\nUmask:";
+  const char* line = std::strstr(status, kField.data());
+  if (line == nullptr) return S_IRWXG | S_IRWXO;
+  mode_t mask = 0;
+  for (line += kField.size() + 1; *line >= '0'; ++line) mask = mask * 8 + (*line - '0');
+  return mask;
+}
+
+sem_t* fail(long error) {
+  to_libc(error);
+  return SEM_FAILED;
+}
+
+sem_t* open_on_machine(const char* name, int flags, mode_t mode, unsigned value) {
+  sem_t* semaphore = next_sem_open.get()(name, flags, mode, value);
+  if (semaphore != SEM_FAILED) note_local_semaphore();
+  return semaphore;
+}
+
+sem_t* open_on_cluster(const LocalFile& file, int flags, mode_t mode, unsigned value) {
+  const SemaphoreSegment segment(file.name());
+  sem_t initial{};
+  if ((flags & O_CREAT) != 0) {
+    mode &= DEFFILEMODE & ~creation_mask();
+    if (sem_init(&initial, 1, value) != 0) {  // the value matters only to a new semaphore
+      if ((flags & O_EXCL) != 0 || !segment.exists()) return fail(-EINVAL);
+      flags = 0;
+    }
+  }
+  const SemaphoreSegment::Opened opened = segment.open(flags, mode, initial);
+  if (opened.id < 0) return fail(opened.id);
+  sem_t* semaphore = open_semaphores.add(opened);
+  return semaphore != nullptr ? semaphore : fail(-ENOMEM);
+}
+
+}  // namespace
+
+// The last two are in registers, so they are harmless to read when they were not passed.
+KS_REPLACE(sem_t*, sem_open, const char* name, int flags, mode_t mode, unsigned value) {
+  const LocalFile file(name);
+  const bool creates = (flags & O_CREAT) != 0;
+  if (belongs_to_open_mpi(file)) return next_sem_open.get()(name, flags, mode, value);
+  if (declared_lock_scope() == LockScope::Local) file.unmark();
+  if (!may_use_cluster(file) || file.is_semaphore()) return open_on_machine(name, flags, mode, value);
+  // Each kind of creator looks for the other's semaphore last, so that racing ones end up with the same.
+  if (creates && shares_within_machine(__builtin_return_address(0))) {
+    file.unmark();
+    if (!SemaphoreSegment(file.name()).exists()) {
+      sem_t* semaphore = open_on_machine(name, flags, mode, value);
+      if (semaphore != SEM_FAILED || errno != ELOOP) return semaphore;
+    }
+    file.mark();
+  }
+  sem_t* semaphore = open_on_cluster(file, flags, mode, value);
+  if (semaphore == SEM_FAILED) return semaphore;
+  file.mark();
+  if (!file.is_semaphore()) return semaphore;
+  open_semaphores.close(semaphore);
+  return open_on_machine(name, flags, mode, value);
+}
+
+KS_REPLACE(int, sem_close, sem_t* semaphore) {
+  return open_semaphores.close(semaphore) ? 0 : next_sem_close.get()(semaphore);
+}
+
+KS_REPLACE(int, sem_unlink, const char* name) {
+  const LocalFile file(name);
+  if (belongs_to_open_mpi(file) || file.is_semaphore() || !may_use_cluster(file))
+    return next_sem_unlink.get()(name);
+  const long result = SemaphoreSegment(file.name()).remove();
+  if (result == 0 || result == -ENOENT) file.unmark();
+  return to_libc(result);
+}
+
+}  // namespace keyspan::shim

@@ -1,0 +1,135 @@
+#include "shim/semaphore_segment.h"
+
+#include <fcntl.h>
+#include <sys/shm.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <atomic>
+#include <bit>
+
+#define XXH_INLINE_ALL
+#define XXH_NO_STDLIB
+#include <xxhash.h>
+
+#include "shim/agent.h"
+#include "shim/calls.h"
+#include "shim/ftok.h"
+#include "shim/own_memory.h"
+#include "shim/segment.h"
+
+namespace keyspan::shim {
+namespace {
+
+constexpr mode_t kOwnerAccess = S_IRUSR | S_IWUSR;
+
+// The start of the segment. The semaphore exists once `name_hash` is set.
+struct Contents {
+  uint64_t name_hash;
+  uint64_t words[sizeof(sem_t) / sizeof(uint64_t)];  // the value is in the first, and the rest never changes
+};
+
+// Sets the hash and the value in one step, so that of racing creators one wins, and a killed one leaves
+// nothing half made.
+__attribute__((target("cx16"))) bool create(Contents& contents, uint64_t name_hash, const sem_t& initial) {
+  const auto wanted = std::bit_cast<std::array<uint64_t, sizeof(sem_t) / sizeof(uint64_t)>>(initial);
+  for (size_t i = 1; i < wanted.size(); ++i) {
+    if (wanted[i] != 0) std::atomic_ref(contents.words[i]) = wanted[i];
+  }
+  return __sync_bool_compare_and_swap(reinterpret_cast<__uint128_t*>(&contents), 0,
+                                      __uint128_t{wanted[0]} << 64 | name_hash);
+}
+
+void set_mode(long id, mode_t mode) {
+  shmid_ds status{};
+  if (perform({SYS_shmctl, {id, IPC_STAT, reinterpret_cast<long>(&status)}}) != 0) return;
+  status.shm_perm.mode = mode;
+  perform({SYS_shmctl, {id, IPC_SET, reinterpret_cast<long>(&status)}});
+}
+
+bool is_gone(long error) { return error == -EINVAL || error == -EIDRM; }
+
+// Python and its like try another name after EEXIST.
+long refuse_taken_key(bool exclusive) {
+  warn("sem_open is refused: another segment has the key that stands for this name. Use another name.");
+  return exclusive ? -EEXIST : -ENOSPC;
+}
+
+}  // namespace
+
+SemaphoreSegment::SemaphoreSegment(std::string_view name) : hash_(XXH64(name.data(), name.size(), 0) | 1) {}
+
+// Negative, which few programs' keys are.
+key_t SemaphoreSegment::key() const { return static_cast<key_t>(hash_ >> 32 | 1U << 31); }
+
+// Tells this segment from another with its key, without a right to read it. It fits a page.
+size_t SemaphoreSegment::size() const { return sizeof(Contents) + (hash_ & 0xffff'ffff) % 4001; }
+
+long SemaphoreSegment::get(size_t size, int flags) const {
+  exempt_from_review(key());
+  return perform({SYS_shmget, {key(), static_cast<long>(size), flags}});
+}
+
+// Gives EINVAL for another's segment. IPC_STAT would ask every node that has the semaphore open.
+long SemaphoreSegment::find() const {
+  for (;;) {
+    const long id = get(size(), 0);
+    if (id < 0) return id;
+    const long larger = get(size() + 1, 0);
+    if (larger == -EINVAL) return id;
+    if (larger == id) return -EINVAL;
+    if (larger < 0) return larger;
+  }
+}
+
+SemaphoreSegment::Opened SemaphoreSegment::open(int flags, mode_t mode, const sem_t& initial) const {
+  const bool creates = (flags & O_CREAT) != 0;
+  const bool exclusive = creates && (flags & O_EXCL) != 0;
+  for (;;) {
+    // Its creator may use a semaphore whatever the mode.
+    long id = creates ? get(size(), IPC_CREAT | IPC_EXCL | mode | kOwnerAccess) : -EEXIST;
+    const bool made_segment = id >= 0;
+    if (id == -ENOSPC)
+      warn("sem_open needs a segment, and the cluster has no more; see shmmni and `ipcs -m`");
+    if (id == -EEXIST) {
+      id = find();
+      if (id == -ENOENT && creates) continue;
+      if (id == -EINVAL) return {creates ? refuse_taken_key(exclusive) : -ENOENT};
+    }
+    if (id < 0) return {id};
+
+    const long address = map_segment(id, nullptr, 0);
+    if (is_gone(address)) continue;
+    if (failed(address)) {
+      if (made_segment) perform({SYS_shmctl, {id, IPC_RMID}});
+      return {address == -EACCES && exclusive ? -EEXIST : address};
+    }
+    if (made_segment && (mode & kOwnerAccess) != kOwnerAccess) set_mode(id, mode);
+
+    if (!OwnMemory().is_readable(address, sizeof(Contents))) {
+      warn("this named semaphore was lost with a machine; sem_unlink frees its name");
+      detach_segment(reinterpret_cast<void*>(address));
+      return {exclusive ? -EEXIST : -EIO};
+    }
+
+    auto& contents = *reinterpret_cast<Contents*>(address);
+    const std::atomic_ref name_hash(contents.name_hash);
+    const bool created = creates && (made_segment || name_hash == 0) && create(contents, hash_, initial);
+    const uint64_t found = name_hash;
+    if (created || (found == hash_ && !exclusive)) return {id, reinterpret_cast<sem_t*>(contents.words)};
+    detach_segment(&contents);
+    return {found == hash_ ? -EEXIST : creates ? refuse_taken_key(exclusive) : -ENOENT};
+  }
+}
+
+void SemaphoreSegment::close(sem_t* semaphore) {
+  detach_segment(reinterpret_cast<char*>(semaphore) - offsetof(Contents, words));
+}
+
+long SemaphoreSegment::remove() const {
+  const long id = find();
+  const long result = id < 0 ? id : perform({SYS_shmctl, {id, IPC_RMID}});
+  return is_gone(result) ? -ENOENT : result == -EPERM ? -EACCES : result;
+}
+
+}  // namespace keyspan::shim

@@ -1,0 +1,42 @@
+#pragma once
+
+// A named POSIX semaphore of the cluster is libc's own sem_t, in a small segment whose key and size come from
+// the name. So libc waits and posts as ever, and like the file that it stands for, the segment lasts until it
+// is removed and nobody has it. Results are values or -errno.
+
+#include <semaphore.h>
+#include <sys/types.h>
+
+#include <cstdint>
+#include <string_view>
+
+namespace keyspan::shim {
+
+class SemaphoreSegment {
+ public:
+  struct Opened {
+    long id = 0;  // the segment's, or -errno
+    sem_t* semaphore = nullptr;
+  };
+
+  explicit SemaphoreSegment(std::string_view name);
+
+  bool exists() const { return find() >= 0; }
+
+  // Takes sem_open's flags. With O_CREAT, a new semaphore gets `mode` and starts as a copy of `initial`.
+  Opened open(int flags, mode_t mode, const sem_t& initial) const;
+
+  static void close(sem_t* semaphore);
+
+  long remove() const;
+
+ private:
+  key_t key() const;
+  size_t size() const;
+  long get(size_t size, int flags) const;
+  long find() const;
+
+  uint64_t hash_;  // never 0
+};
+
+}  // namespace keyspan::shim

@@ -1,0 +1,110 @@
+// posix-user ACTION...: a user of POSIX semaphores and shared memory. Each action prints one line.
+//
+//   open:NAME:FLAGS:MODE:VALUE  sem_open, where FLAGS has c for O_CREAT and x for O_EXCL
+//   close, unlink:NAME, post, wait, try, value, same:NAME   on the semaphore that was opened last
+//   memory:NAME                 maps memory from shm_open, and `mutex` makes a lock in it
+//   attach:KEY, count:ROUNDS    adds to a counter in the segment under the semaphore; `total` prints it
+//   fork, user:UID, umask:MASK, pause   `fork` goes on in both processes; `pause` reads a line
+
+#include <errno.h>
+#include <fcntl.h>
+#include <pthread.h>
+#include <semaphore.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/shm.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+static sem_t* semaphore;
+static void* volatile memory;
+static volatile long* counter;
+
+static const char* word(void) { return strtok(NULL, ":"); }
+static long number(void) { return strtol(word(), NULL, 0); }
+
+static long open_semaphore(void) {
+  const char* name = word();
+  const char* letters = word();
+  const int flags = (strchr(letters, 'c') ? O_CREAT : 0) | (strchr(letters, 'x') ? O_EXCL : 0);
+  const mode_t mode = flags != 0 ? number() : 0;
+  const unsigned value = flags != 0 ? number() : 0;
+  sem_t* opened = sem_open(name, flags, mode, value);
+  if (opened != SEM_FAILED) semaphore = opened;
+  return opened == SEM_FAILED ? -1 : 0;
+}
+
+static long map_memory(void) {
+#ifndef WITHOUT_SHM_OPEN
+  const int file = shm_open(word(), O_CREAT | O_RDWR, 0600);
+  if (file < 0 || ftruncate(file, 4096) != 0) return -1;
+  memory = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+#endif
+  return memory == NULL || memory == MAP_FAILED ? -1 : 0;
+}
+
+static long make_mutex(void) {
+  pthread_mutexattr_t shared;
+  pthread_mutexattr_init(&shared);
+  pthread_mutexattr_setpshared(&shared, PTHREAD_PROCESS_SHARED);
+  return pthread_mutex_init(memory, &shared);
+}
+
+static long attach(void) {
+#ifndef WITHOUT_SEGMENTS
+  counter = shmat(shmget(number(), sizeof *counter, IPC_CREAT | 0600), NULL, 0);
+#endif
+  return counter == NULL || counter == (void*)-1 ? -1 : 0;
+}
+
+static long count(void) {
+  for (long rounds = number(); rounds > 0; --rounds) {
+    if (sem_wait(semaphore) != 0) return -1;
+    const long before = *counter;
+    usleep(20);
+    *counter = before + 1;
+    sem_post(semaphore);
+  }
+  return 0;
+}
+
+static long value(void) {
+  int now = 0;
+  return sem_getvalue(semaphore, &now) != 0 ? -1 : now;
+}
+
+static long act(const char* action) {
+  if (strcmp(action, "open") == 0) return open_semaphore();
+  if (strcmp(action, "close") == 0) return sem_close(semaphore);
+  if (strcmp(action, "unlink") == 0) return sem_unlink(word());
+  if (strcmp(action, "post") == 0) return sem_post(semaphore);
+  if (strcmp(action, "wait") == 0) return sem_wait(semaphore);
+  if (strcmp(action, "try") == 0) return sem_trywait(semaphore);
+  if (strcmp(action, "value") == 0) return value();
+  if (strcmp(action, "same") == 0) return sem_open(word(), 0) == semaphore;
+  if (strcmp(action, "memory") == 0) return map_memory();
+  if (strcmp(action, "mutex") == 0) return make_mutex();
+  if (strcmp(action, "attach") == 0) return attach();
+  if (strcmp(action, "count") == 0) return count();
+  if (strcmp(action, "total") == 0) return *counter;
+  if (strcmp(action, "fork") == 0) return fork() < 0 ? -1 : 0;
+  if (strcmp(action, "user") == 0) return setuid(number());
+  if (strcmp(action, "umask") == 0) return umask(number()) & 0;
+  if (strcmp(action, "pause") == 0) return getchar() == '\n' ? 0 : -1;
+  abort();
+}
+
+int main(int argc, char** argv) {
+  setlinebuf(stdout);
+  for (int i = 1; i < argc; ++i) {
+    const long result = act(strtok(argv[i], ":"));
+    result < 0 ? printf("%s\n", strerrorname_np(errno)) : printf("%ld\n", result);
+  }
+  for (int status = 0; wait(&status) > 0;) {
+    if (status != 0) return 1;
+  }
+  return 0;
+}

@@ -1,0 +1,209 @@
+"""sem_open across nodes, and locks in /dev/shm, which each node has for itself."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+from localcluster import BIN, LocalCluster, eventually, run_checked
+
+HERE = Path(__file__).parent
+USER = BIN.parent / "tests/clients/posix-user"
+STATIC = USER.with_name("posix-user-static")
+PER_MACHINE = USER.with_name("posix-user-per-machine")  # has mmap, and no shmat
+NO_MEMORY = USER.with_name("posix-user-no-memory")  # has neither
+PIPES = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+REFUSAL = "refused: this program has a segment from another node"
+
+
+@pytest.fixture
+def name(key):
+    yield f"/test-{key}"
+    Path(f"/dev/shm/sem.test-{key}").unlink(missing_ok=True)  # from a run on the bare kernel
+
+
+def answers(cluster, node, *actions, program=USER):
+    done = cluster.run(node, [program, *actions])
+    assert done.stderr == ""
+    return done.stdout.split()
+
+
+def paused(cluster, node, before, after, program=USER):
+    """Starts a program, and returns once it has done the actions `before`."""
+    process = cluster.start(node, [program, *before, "pause", *after], **PIPES)
+    assert [process.stdout.readline() for _ in before] == ["0\n"] * len(before)
+    return process
+
+
+def resume(*processes):
+    for process in processes:
+        process.stdin.write("\n")
+        process.stdin.flush()
+    results = [process.communicate(timeout=120) for process in processes]
+    assert [(process.returncode, errors) for process, (_, errors) in zip(processes, results)] == [(0, "")] * len(results)
+    return [output.split()[1:] for output, _ in results]
+
+
+def segments(cluster):
+    return {line.split()[1] for line in cluster.run(0, ["ipcs", "-m"]).stdout.splitlines() if line.startswith("0x")}
+
+
+def test_each_node_has_its_own_dev_shm():
+    with LocalCluster(nodes=2) as cluster:
+        cluster.run(0, ["setpriv", "--reuid=1234", "touch", "/dev/shm/mine"])
+        assert [cluster.run(node, ["ls", "/dev/shm"]).stdout for node in range(2)] == ["mine\n", ""]
+        assert not Path("/dev/shm/mine").exists()
+    assert str(cluster.directory) not in Path("/proc/self/mountinfo").read_text()
+
+
+def test_a_counter_in_a_segment_is_exact(cluster, key, name):
+    before = [f"open:{name}:c:0600:1", f"attach:{key}"]
+    resume(*[paused(cluster, node, before, ["fork", "count:1000"]) for node in (0, 1, 2, 0)])
+    assert answers(cluster, 1, f"attach:{key}", "total") == ["0", "8000"]
+
+
+def test_one_of_racing_creators_wins_and_its_value_stands(cluster, name):
+    racers = [paused(cluster, i % 3, ["umask:0"], [f"open:{name}:cx:0600:{i}", f"open:{name}:-", "value"]) for i in range(9)]
+    results = resume(*racers)
+    assert sorted(result[0] for result in results) == ["0"] + ["EEXIST"] * 8
+    winner = [result[0] for result in results].index("0")
+    assert {tuple(result[1:]) for result in results} == {("0", str(winner))}
+
+
+def test_a_post_wakes_another_node_after_the_name_is_gone(cluster, name):
+    before = segments(cluster)
+    waiter = paused(cluster, 0, [f"open:{name}:cx:0600:0"], ["wait", "value"], NO_MEMORY)
+    poster = paused(cluster, 1, [f"open:{name}:-"], ["post"], NO_MEMORY)
+    again = [f"unlink:{name}", f"open:{name}:-", f"open:{name}:cx:0600:7", "value", f"unlink:{name}"]
+    assert answers(cluster, 2, *again) == ["0", "ENOENT", "0", "7", "0"]
+    assert resume(waiter, poster) == [["0", "0"], ["0"]]
+    eventually(lambda: segments(cluster) == before, what="the semaphores' segments to go")
+
+
+CASES = {
+    "flags": [["open:@:-", "unlink:@", "open:@:x:0:0", "open:@:c:0600:2"], ["open:@:cx:0600:0", "open:@:c:0600:9", "value"]],
+    "addresses": [["open:@:c:0600:1", "same:@", "close", "try", "try", "close", "close"], ["open:@:-", "value"]],
+    "large values": [
+        ["open:@:c:0600:2147483648", "open:@:c:0600:2147483647", "post"],
+        ["open:@:c:0600:2147483648", "value", "open:@:cx:0600:2147483648"],
+    ],
+    "names": [["open:/:c:0600:0", "open:/a/b:c:0600:0", f"open:/{'n' * 300}:c:0600:0", "open:/@:c:0600:3"], ["open:@:-", "value"]],
+    "umask": [["umask:022", "open:@:c:0666:0"], ["user:1234", "open:@:-", "open:@:c:0666:0", "open:@:cx:0666:0", "unlink:@"]],
+    "others": [["umask:0", "open:@:c:0666:1"], ["user:1234", "open:@:-", "try", "unlink:@"]],
+    "no rights": [["user:1234", "open:@:c:0:1", "try"], ["user:1234", "open:@:-", "unlink:@"]],
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_the_answers_are_those_of_one_machine(cluster, name, case):
+    for node, actions in enumerate(CASES[case]):
+        actions = [action.replace("@", name) for action in actions]
+        assert answers(cluster, node, *actions) == run_checked([USER, *actions]).stdout.split()
+
+
+def test_another_segment_with_the_same_key_is_left_alone(cluster, name):
+    answers(cluster, 0, f"open:{name}:c:0600:0")
+    listed = set(cluster.run(0, ["ipcs", "-m"]).stdout.splitlines())
+    answers(cluster, 0, f"unlink:{name}")
+    key = (listed - set(cluster.run(0, ["ipcs", "-m"]).stdout.splitlines())).pop().split()[0]
+    answers(cluster, 0, f"attach:{key}")
+    done = cluster.run(1, [USER, f"open:{name}:-", f"open:{name}:c:0600:1", f"unlink:{name}", f"attach:{key}", "total"])
+    assert done.stdout.split() == ["ENOENT", "ENOSPC", "ENOENT", "0", "0"] and "another segment" in done.stderr
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
+def test_python_multiprocessing(cluster, method):
+    before = segments(cluster)
+    done = cluster.run(0, ["/usr/bin/python3", HERE / "pool.py", method])
+    assert (done.stdout, done.stderr) == ("600 5050\n", "")
+    eventually(lambda: segments(cluster) == before, what="the semaphores' segments to go")
+
+
+def test_a_python_lock_guards_a_segment_across_nodes(cluster, key, name):
+    answers(cluster, 0, f"attach:{key}")
+    adders = [cluster.start(node, ["/usr/bin/python3", HERE / "pool.py", "share", name, key]) for node in range(3)]
+    assert [adder.wait(120) for adder in adders] == [0, 0, 0]
+    assert answers(cluster, 1, f"attach:{key}", "total") == ["0", "600"]
+
+
+def test_a_program_with_only_posix_memory_has_a_semaphore_on_each_node(cluster, name):
+    actions = [f"open:{name}:cx:0600:1", f"memory:{name}", "mutex", "try"]
+    assert [answers(cluster, node, *actions, program=PER_MACHINE) for node in range(2)] == [["0"] * 4] * 2
+    assert answers(cluster, 0, f"open:{name}:c:0600:5", "post", "value") == ["0", "0", "1"]
+    assert answers(cluster, 0, f"open:{name}:-", "value", program=STATIC) == ["0", "1"]
+    assert answers(cluster, 1, f"open:{name}:-", "value", f"unlink:{name}", f"open:{name}:-") == ["0", "0", "0", "ENOENT"]
+
+
+@pytest.mark.parametrize("program, scope, second", [(USER, "local", "0"), (PER_MACHINE, "cluster", "EEXIST")])
+def test_the_scope_can_be_declared(cluster, name, program, scope, second):
+    command = [f"KEYSPAN_LOCKS={scope}", program, f"open:{name}:cx:0600:1"]
+    assert [answers(cluster, node, *command, program="env") for node in range(2)] == [["0"], [second]]
+
+
+def test_open_mpi_keeps_to_each_node(cluster, tmp_path):
+    run_checked(["mpicc", HERE / "mpi_log.c", "-o", tmp_path / "mpi-log"])
+    options = ["--allow-run-as-root", "--oversubscribe", "-n", 2, "--mca", "btl", "self,vader", "--mca", "sharedfp", "sm"]
+    jobs = []
+    for node in range(2):
+        folder = tmp_path / str(node)
+        folder.mkdir()
+        command = ["env", f"TMPDIR={folder}", "mpirun", *options, tmp_path / "mpi-log", folder / "log"]
+        jobs.append(cluster.start(node, command, **PIPES))
+    for node, job in enumerate(jobs):
+        errors = job.communicate(timeout=120)[1]
+        assert job.returncode == 0 and "keyspan:" not in errors, errors
+        assert (tmp_path / str(node) / "log").read_text() == "x" * 200
+
+
+def test_open_mpis_names_are_each_nodes_even_beside_a_segment(cluster, key):
+    actions = [f"attach:{key}", f"open:OMPIO_{key}:cx:0644:1"]
+    assert [answers(cluster, node, *actions) for node in range(2)] == [["0", "0"]] * 2
+
+
+def test_a_static_program_cannot_make_a_second_semaphore(cluster, name):
+    answers(cluster, 0, f"open:{name}:c:0600:1")
+    assert answers(cluster, 0, f"open:{name}:c:0600:1", program=STATIC) == ["ELOOP"]
+    answers(cluster, 0, f"unlink:{name}")
+    assert answers(cluster, 0, f"open:{name}:c:0600:1", program=STATIC) == ["0"]
+
+
+LOCAL_LOCKS = {
+    "static semaphore": (STATIC, ["open:@:c:0600:1"]),
+    "static mutex": (STATIC, ["memory:@", "mutex"]),
+    "mutex": (USER, ["memory:@", "mutex"]),
+}
+
+
+@pytest.mark.parametrize("segment_first", [False, True])
+@pytest.mark.parametrize("case", LOCAL_LOCKS)
+def test_a_local_lock_is_refused_with_a_segment_of_another_node(cluster, key, name, case, segment_first):
+    program, actions = LOCAL_LOCKS[case]
+    actions = [action.replace("@", name) for action in actions]
+    actions.insert(0 if segment_first else len(actions), f"attach:{key}")
+    at_home = cluster.run(0, [program, *actions])
+    assert at_home.stdout.split() == ["0"] * len(actions)
+    assert ("cannot keep other nodes out" in at_home.stderr) == (case == "static semaphore")
+    done = cluster.run(1, [program, *actions], check=False)
+    assert done.returncode == 125 and REFUSAL in done.stderr
+    assert answers(cluster, 1, "KEYSPAN_LOCKS=local", program, *actions, program="env") == ["0"] * len(actions)
+
+
+def test_a_machines_own_semaphore_is_refused_too(cluster, key, name):
+    answers(cluster, 0, f"attach:{key}")
+    answers(cluster, 1, f"open:{name}:c:0600:1", program=STATIC)
+    done = cluster.run(1, [USER, f"open:{name}:-", f"attach:{key}"], check=False)
+    assert done.returncode == 125 and REFUSAL in done.stderr
+
+
+def test_posix_memory_that_may_hold_a_lock_earns_a_message(cluster, key, name):
+    answers(cluster, 0, f"attach:{key}")
+    done = cluster.run(1, [USER, f"memory:{name}", f"attach:{key}", f"attach:{key}"])
+    assert done.stderr.count("A lock in that memory cannot guard the segment") == 1
+
+
+def test_a_semaphore_outlives_the_node_that_made_it(name):
+    with LocalCluster(nodes=3) as cluster:
+        maker = paused(cluster, 0, [f"open:{name}:cx:0600:4", "wait"], [])
+        assert answers(cluster, 1, f"open:{name}:-", "value") == ["0", "3"]
+        cluster.drill("crash", 0)
+        assert maker.wait(60) != 0
+        assert answers(cluster, 2, f"open:{name}:-", "post", "value") == ["0", "0", "4"]
