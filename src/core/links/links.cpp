@@ -16,12 +16,9 @@ constexpr Duration kReportParcelAfter = 380ms;  // to beat a probe
 constexpr Offset kReportFramesAbove = OutStream::kWindow / 8;
 constexpr Offset kReportParcelsAbove = Flight::kWindow / 4;
 constexpr Duration kReportGapEvery = 10ms;
-constexpr Duration kAlarmGrain = 20ms;  // so that many peers' alarms share a wake-up
 constexpr Duration kMeasureEvery = 100ms;
 constexpr Duration kSlowNetwork = 500us;  // a round trip
 constexpr int kUngathered = 3;  // a burst this long leaves at once: a lock's claim, release and next take
-
-constexpr int64_t kNodesPerPace = 200;
 
 static_assert(Parcel::kOverhead + Flight::kPiece <= kBundleRoom);
 
@@ -40,58 +37,40 @@ bool is_small(const OutStream& out, Lane lane) {
 
 Links::Links(NodeId self, const ClusterMap& map, const Clock& clock, Network& network, Listener& listener,
              uint64_t seed)
-    : self_(self), map_(map), clock_(clock), network_(network), listener_(listener), random_(seed) {}
-
-// The more nodes, the rarer the traffic between any two, and the longer a receipt must wait for a piece to
-// ride on. And a node that is slow is then asked again by all the others at once.
-Duration Links::paced(Duration time) const {
-  return time * std::max<int64_t>(std::ssize(map_.members), kNodesPerPace) / kNodesPerPace;
-}
-
-// A peer may be newer than this node's map, so only those seen to leave it are refused.
-Links::Peer* Links::find_or_add(NodeId id) {
-  if (auto found = peers_.find(id); found != peers_.end()) return &found->second;
-  return departed_.contains(id) ? nullptr : &(peers_[id] = {.id = id});
-}
-
-const Address* Links::address_of(NodeId id) const {
-  const Member* member = map_.find(id);
-  return member == nullptr ? nullptr : &member->address;
-}
-
-const Address* Links::next_hop(const Peer& peer) const {
-  return address_of(peer.relay == kNoNode ? peer.id : peer.relay);
-}
+    : self_(self),
+      map_(map),
+      clock_(clock),
+      network_(network),
+      listener_(listener),
+      random_(seed),
+      paths_(self, map, clock, network, peers_, random_,
+             [this](NodeId peer) { listener_.on_unreachable(peer); }) {}
 
 void Links::send(NodeId to, Lane lane, const Bytes& message) {
-  Peer* peer = find_or_add(to);
+  Peer* peer = peers_.find_or_add(to);
   if (peer == nullptr) return;
   Channel& channel = peer->channels[index(lane)];
   if (channel.out.all_acknowledged()) channel.moved_at = clock_.now();
   channel.out.write(message);
-  mark_dirty(*peer, lane);
-  watch(*peer);
-}
-
-void Links::mark_dirty(Peer& peer, Lane lane) {
-  if (!std::exchange(peer.channels[index(lane)].dirty, true)) dirty_.emplace_back(peer.id, lane);
+  peers_.mark_dirty(*peer, lane);
+  paths_.watch(*peer);
 }
 
 void Links::flush() {
   if (!needs_flush()) return;
   const Time now = clock_.now();
-  for (const auto& [id, lane] : dirty_) {
-    const auto found = peers_.find(id);
-    if (found == peers_.end()) continue;
-    Peer& peer = found->second;
+  for (const auto& [id, lane] : peers_.dirty()) {
+    Peer* found = peers_.find(id);
+    if (found == nullptr) continue;
+    Peer& peer = *found;
     if (gather(peer, lane, now)) continue;
     peer.channels[index(lane)].dirty = false;
     transmit(peer, lane, now);
   }
-  dirty_.clear();
+  peers_.dirty().clear();
   for (NodeId id : std::exchange(owed_receipt_, {})) {
-    const auto found = peers_.find(id);
-    if (found != peers_.end() && found->second.owed_receipt) send_receipt(found->second);
+    Peer* found = peers_.find(id);
+    if (found != nullptr && found->owed_receipt) send_receipt(*found);
   }
 }
 
@@ -114,13 +93,13 @@ bool Links::gather(Peer& peer, Lane lane, Time now) {
 void Links::measure(Peer& peer, Time now) {
   if (now - measured_at_ < kMeasureEvery) return;
   measured_at_ = now;
-  send_ping({self_, peer.id, kNoNode, Ping::Kind::Question, now});
+  peers_.send_ping({self_, peer.id, kNoNode, Ping::Kind::Question, now});
 }
 
 void Links::transmit(Peer& peer, Lane lane, Time now) {
   Channel& channel = peer.channels[index(lane)];
   const bool gathered = std::exchange(channel.gathered, false);
-  const Address* hop = next_hop(peer);
+  const Address* hop = peers_.next_hop(peer);
   if (hop == nullptr || channel.broken || channel.out.unsent() == 0) return;
   if (!peer.met && peer.relay == kNoNode) introduce(peer, now);  // also for frames, since it tests the path
   if (peer.relay != kNoNode || !is_small(channel.out, lane) || !channel.flight.admits(channel.out, now) ||
@@ -128,10 +107,10 @@ void Links::transmit(Peer& peer, Lane lane, Time now) {
     return send_frames(peer, lane, *hop);
   }
   if (!peer.met) return;
-  const Address* aggregator = lane == Lane::Calls ? aggregator_for(peer, now) : nullptr;
+  const Address* aggregator = lane == Lane::Calls ? aggregator_address(peer, now) : nullptr;
   while (std::optional<Piece> piece = channel.out.take(Flight::kPiece)) {
     channel.flight.on_sent({piece->offset, piece->offset + piece->bytes.size()}, now,
-                           paced(Flight::kTimeOut));
+                           peers_.paced(Flight::kTimeOut));
     send_parcel(peer, lane, std::move(*piece), false, aggregator);
     // On so busy a stream, more will soon come to fill the last parcel.
     if (gathered && channel.out.unsent() < Flight::kPiece && gather(peer, lane, now)) {
@@ -139,7 +118,7 @@ void Links::transmit(Peer& peer, Lane lane, Time now) {
       break;
     }
   }
-  set_alarm(peer, channel.flight.time_out());
+  peers_.set_alarm(peer, channel.flight.time_out());
 }
 
 void Links::send_frames(Peer& peer, Lane lane, const Address& hop) {
@@ -147,24 +126,33 @@ void Links::send_frames(Peer& peer, Lane lane, const Address& hop) {
   if (peer.relay == kNoNode) {
     peer.address = hop;
   } else {
-    note_sharing(peer.relay, lane);
+    paths_.note_sharing(peer.relay, lane);
   }
   while (std::optional<Piece> piece = channel.out.take()) {
     channel.framed = piece->offset + piece->bytes.size();
     const bool doubts = std::exchange(channel.doubts_relay, false);
     network_.send(hop, lane,
-                  encode(Frame{self_, peer.id, peer.relay, report(channel), doubts, std::move(*piece)}));
+                  encode(Frame{self_, peer.id, peer.relay, channel.report(), doubts, std::move(*piece)}));
   }
+}
+
+// Null unless the peer has named one that parcels can reach.
+const Address* Links::aggregator_address(const Peer& peer, Time now) {
+  Peer* aggregator = aggregation_.aggregator_for(peer, now);
+  if (aggregator == nullptr) return nullptr;
+  if (aggregator->met) return peers_.address_of(aggregator->id);
+  introduce(*aggregator, now);
+  return nullptr;
 }
 
 // What is sent again takes the direct path.
 void Links::send_parcel(Peer& peer, Lane lane, Piece piece, bool wants_receipt, const Address* aggregator) {
-  const Address* address = aggregator != nullptr ? aggregator : address_of(peer.id);
+  const Address* address = aggregator != nullptr ? aggregator : peers_.address_of(peer.id);
   if (address == nullptr) return;
   const Time now = clock_.now();
   crowding_.on_parcel(now);
   Bundle alone;
-  alone.push_back({self_, peer.id, lane, report(peer.channels[index(lane)]), wants_receipt, false,
+  alone.push_back({self_, peer.id, lane, peer.channels[index(lane)].report(), wants_receipt, false,
                    crowding_.advice(peer.id, peer.share, now), std::move(piece)});
   network_.send_datagram(*address, Topic::Parcels, encode(alone, Format::Compact));
 }
@@ -182,11 +170,11 @@ void Links::send_again(Peer& peer, Lane lane, Span span) {
 void Links::introduce(Peer& peer, Time now) {
   if (peer.unanswered_since != kNever) return;
   if (now >= peer.introduce_again_at) {
-    peer.introduce_again_at = now + paced(Flight::kTimeOut);
-    send_ping({self_, peer.id, kNoNode, Ping::Kind::Question, now});
-    expect_reply(peer, now);
+    peer.introduce_again_at = now + peers_.paced(Flight::kTimeOut);
+    peers_.send_ping({self_, peer.id, kNoNode, Ping::Kind::Question, now});
+    scouts_.expect_reply(peer, now);
   }
-  set_alarm(peer, peer.introduce_again_at);
+  peers_.set_alarm(peer, peer.introduce_again_at);
 }
 
 void Links::on_met(Peer& peer, const Ping& ping) {
@@ -195,36 +183,30 @@ void Links::on_met(Peer& peer, const Ping& ping) {
     crowding_.allow(*least_round_trip_ >= kSlowNetwork);
   }
   if (!least_round_trip_) measure(peer, clock_.now());
-  if (!std::exchange(peer.met, true)) mark_unsent(peer);
-}
-
-void Links::mark_unsent(Peer& peer) {
-  for (Lane lane : kLanes) {
-    if (peer.channels[index(lane)].out.unsent() > 0) mark_dirty(peer, lane);
-  }
+  if (!std::exchange(peer.met, true)) peers_.mark_unsent(peer);
 }
 
 void Links::on_frame(const Address& /*from*/, Lane lane, Bytes bytes) {
   std::optional<Frame> frame = decode<Frame>(bytes);
   if (!frame) return;
   if (frame->relay == self_) {
-    const Address* to = address_of(frame->to);
+    const Address* to = peers_.address_of(frame->to);
     if (to == nullptr) return;
     if (frame->reconnect) {
       KS_PROBE("links: a relay was asked to reconnect");
-      reconnect(*to, lane);
+      paths_.reconnect(*to, lane);
     }
-    note_sharing(frame->to, lane);
+    paths_.note_sharing(frame->to, lane);
     return network_.send(*to, lane, std::move(bytes));
   }
-  Peer* peer = frame->to == self_ ? find_or_add(frame->from) : nullptr;
+  Peer* peer = frame->to == self_ ? peers_.find_or_add(frame->from) : nullptr;
   if (peer == nullptr) return;
-  if (frame->piece.bytes.empty()) return send_ping({self_, peer->id, kNoNode, Ping::Kind::Connected});
+  if (frame->piece.bytes.empty()) return peers_.send_ping({self_, peer->id, kNoNode, Ping::Kind::Connected});
 
   Channel& channel = peer->channels[index(lane)];
   if (!accept(*peer, lane, frame->received, std::move(frame->piece), kReportFramesAbove)) return;
-  channel.report_by = std::min(channel.report_by, clock_.now() + paced(kReportFrameAfter));
-  set_alarm(*peer, channel.report_by);
+  channel.report_by = std::min(channel.report_by, clock_.now() + peers_.paced(kReportFrameAfter));
+  peers_.set_alarm(*peer, channel.report_by);
 }
 
 void Links::on_datagram(const Address& from, Topic topic, const Bytes& datagram) {
@@ -237,23 +219,50 @@ void Links::on_datagram(const Address& from, Topic topic, const Bytes& datagram)
   }
 }
 
+void Links::on_ping(const Address& from, const Ping& ping) {
+  if (ping.relay == self_) return peers_.send_ping(ping);
+  Peer* peer = ping.to == self_ ? peers_.find_or_add(ping.from) : nullptr;
+  if (peer == nullptr) return;
+  if (ping.kind == Ping::Kind::Question) {
+    // The asker may be newer than this node's map.
+    const Ping answer{self_,
+                      peer->id,
+                      ping.relay,
+                      Ping::Kind::Answer,
+                      ping.asked_at,
+                      peer->report(),
+                      crowding_.advice(peer->id, peer->share, clock_.now())};
+    network_.send_datagram(from, Topic::Links, encode(answer));
+  } else {
+    aggregation_.take_advice(*peer, ping.advice);
+    for (Lane lane : kLanes) on_report(*peer, lane, ping.missing[index(lane)]);
+  }
+  if (ping.kind == Ping::Kind::Connected) peer->knock_at = kNever;
+  if (ping.kind == Ping::Kind::Receipt || ping.kind == Ping::Kind::Connected) return;
+  if (ping.relay == kNoNode) on_met(*peer, ping);
+  if (ping.kind == Ping::Kind::Answer) {
+    scouts_.note_answer(*peer, ping);
+    paths_.on_answer(*peer, ping);
+  }
+}
+
 void Links::on_parcel(Parcel parcel) {
-  if (parcel.to != self_) return bundle(std::move(parcel));
+  if (parcel.to != self_) return aggregation_.bundle(std::move(parcel));
   if (std::ranges::count(kLanes, parcel.lane) == 0) return;
-  Peer* peer = find_or_add(parcel.from);
+  Peer* peer = peers_.find_or_add(parcel.from);
   if (peer == nullptr) return;
   const Time now = clock_.now();
   crowding_.on_parcel(now);
   if (parcel.lane == Lane::Calls) crowding_.on_calls(peer->share);
   if (!parcel.aggregated) crowding_.on_heard(peer->id, peer->share, parcel.advice, now);
-  take_advice(*peer, parcel.advice);
+  aggregation_.take_advice(*peer, parcel.advice);
 
   Channel& channel = peer->channels[index(parcel.lane)];
   if (parcel.wants_receipt) owe_receipt(*peer);
   if (!accept(*peer, parcel.lane, parcel.received, std::move(parcel.piece), kReportParcelsAbove)) return;
-  channel.report_by = std::min(channel.report_by, now + paced(kReportParcelAfter));
-  channel.paused_at = now + paced(kReportPauseOf);
-  set_alarm(*peer, channel.report_time());
+  channel.report_by = std::min(channel.report_by, now + peers_.paced(kReportParcelAfter));
+  channel.paused_at = now + peers_.paced(kReportPauseOf);
+  peers_.set_alarm(*peer, channel.report_time());
 }
 
 // True if a receipt is owed, but not at once.
@@ -287,8 +296,8 @@ void Links::acknowledge(Peer& peer, Lane lane, Offset received) {
   peer.unreachable_at = kNever;
   peer.search.reset();
   channel.flight.on_progress(received);
-  set_alarm(peer, channel.flight.time_out());
-  if (channel.out.unsent() > 0) mark_dirty(peer, lane);
+  peers_.set_alarm(peer, channel.flight.time_out());
+  if (channel.out.unsent() > 0) peers_.mark_dirty(peer, lane);
 }
 
 void Links::on_report(Peer& peer, Lane lane, Span missing) {
@@ -298,22 +307,6 @@ void Links::on_report(Peer& peer, Lane lane, Span missing) {
     send_again(peer, lane, *lost);
 }
 
-// For the peer to be told. If that is lost, the peer will ask.
-Offset Links::report(Channel& channel) {
-  channel.report_by = channel.paused_at = kNever;
-  return channel.reported = channel.in.received();
-}
-
-std::array<Span, kLaneCount> Links::report(Peer& peer) {
-  peer.owed_receipt = false;
-  std::array<Span, kLaneCount> missing{};
-  for (Lane lane : kLanes) {
-    Channel& channel = peer.channels[index(lane)];
-    missing[index(lane)] = {report(channel), channel.in.missing().end};
-  }
-  return missing;
-}
-
 // At the next flush(), by when a gap may have closed by itself.
 void Links::owe_receipt(Peer& peer) {
   if (!std::exchange(peer.owed_receipt, true)) owed_receipt_.push_back(peer.id);
@@ -321,73 +314,55 @@ void Links::owe_receipt(Peer& peer) {
 
 // Not by TCP: if the path is down, that would put a connection in back-off with nobody watching it.
 void Links::send_receipt(Peer& peer) {
-  send_ping({self_,
-             peer.id,
-             peer.relay,
-             Ping::Kind::Receipt,
-             {},
-             report(peer),
-             crowding_.advice(peer.id, peer.share, clock_.now())});
+  peers_.send_ping({self_,
+                    peer.id,
+                    peer.relay,
+                    Ping::Kind::Receipt,
+                    {},
+                    peer.report(),
+                    crowding_.advice(peer.id, peer.share, clock_.now())});
 }
 
 void Links::on_map(const MapChange& change) {
   for (NodeId id : change.members) {
     if (map_.find(id) == nullptr) {
-      departed_.insert(id);
-      watched_.erase(id);
-      // Connections to a dead agent sit in back-off, and would stall the next one at its address.
-      if (auto peer = peers_.extract(id); peer && peer.mapped().address) {
-        for (Lane lane : kLanes) network_.disconnect(*peer.mapped().address, lane);
-      }
-    } else if (auto found = peers_.find(id); found != peers_.end()) {
-      for (Lane lane : kLanes) mark_dirty(found->second, lane);  // its address may be news
+      paths_.forget(id);
+      peers_.remove(id);
+    } else if (Peer* found = peers_.find(id)) {
+      for (Lane lane : kLanes) peers_.mark_dirty(*found, lane);  // its address may be news
     }
   }
 }
 
 Time Links::next_deadline() const {
-  return std::min({next_check_, alarms_.empty() ? kNever : alarms_.top().first,
-                   gathering_.empty() ? kNever : gathering_.top().first,
-                   bundles_.empty() ? kNever : bundles_.top().first});
+  return std::min(
+      {paths_.next_check(), peers_.next_alarm(), first_time(gathering_), aggregation_.next_bundle()});
 }
 
 void Links::tick() {
   const Time now = clock_.now();
   for (; !gathering_.empty() && gathering_.top().first <= now; gathering_.pop())
-    dirty_.push_back(gathering_.top().second);
-  send_due_bundles(now);
-  while (!alarms_.empty() && alarms_.top().first <= now) {
-    const auto [time, id] = alarms_.top();
-    alarms_.pop();
-    const auto found = peers_.find(id);
-    if (found != peers_.end() && found->second.alarm == time) on_alarm(found->second, now);
-  }
-  if (now >= next_check_) check_paths(now);
-}
-
-// An alarm is never put off or cancelled, which would cost something for every packet. It rings for nothing.
-void Links::set_alarm(Peer& peer, Time time) {
-  if (time == kNever || time + kAlarmGrain > peer.alarm) return;
-  peer.alarm = time + (kAlarmGrain - time.time_since_epoch() % kAlarmGrain);
-  alarms_.emplace(peer.alarm, peer.id);
+    peers_.dirty().push_back(gathering_.top().second);
+  aggregation_.send_due_bundles(now);
+  while (Peer* peer = peers_.take_alarm(now)) on_alarm(*peer, now);
+  if (now >= paths_.next_check()) paths_.check_all(now);
 }
 
 void Links::on_alarm(Peer& peer, Time now) {
-  peer.alarm = kNever;
-  if (!peer.met) mark_unsent(peer);
+  if (!peer.met) peers_.mark_unsent(peer);
   for (Lane lane : kLanes) {
     Channel& channel = peer.channels[index(lane)];
     if (channel.flight.time_out() <= now) {
-      if (lane == Lane::Calls) shun_aggregator(peer, now);
+      if (lane == Lane::Calls) peer.shun_aggregator(now);
       send_again(peer, lane, channel.flight.on_time_out(now));
-      expect_reply(peer, now);
+      scouts_.expect_reply(peer, now);
     }
     if (channel.report_time() <= now) send_receipt(peer);
   }
-  if (peer.search && peer.search->next <= now) scout(peer, now);
-  if (peer.search) set_alarm(peer, peer.search->next);
+  if (peer.search && peer.search->next <= now) scouts_.scout(peer, now);
+  if (peer.search) peers_.set_alarm(peer, peer.search->next);
   for (const Channel& channel : peer.channels)
-    set_alarm(peer, std::min(channel.flight.time_out(), channel.report_time()));
+    peers_.set_alarm(peer, std::min(channel.flight.time_out(), channel.report_time()));
 }
 
 }  // namespace keyspan::links

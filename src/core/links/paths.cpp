@@ -1,4 +1,4 @@
-// The part of Links that watches each path, and finds another when it stops working.
+#include "links/paths.h"
 
 #include <spdlog/spdlog.h>
 
@@ -6,7 +6,6 @@
 
 #include "base/codec.h"
 #include "base/probe.h"
-#include "links/links.h"
 
 namespace keyspan::links {
 namespace {
@@ -28,31 +27,31 @@ constexpr Duration kKnockEvery = 2s;
 
 }  // namespace
 
-void Links::watch(Peer& peer) {
+void Paths::watch(Peer& peer) {
   if (std::exchange(peer.watched, true)) return;
   watched_.insert(peer.id);
-  if (next_check_ == kNever) next_check_ = clock_.now() + paced(kCheckEvery);
+  if (next_check_ == kNever) next_check_ = clock_.now() + peers_.paced(kCheckEvery);
 }
 
 // Another stream's frames may put the connection to `hop` in back-off while its own stream is idle.
-void Links::note_sharing(NodeId hop, Lane lane) {
-  if (Peer* peer = find_or_add(hop)) peer->channels[index(lane)].suspect = true;
+void Paths::note_sharing(NodeId hop, Lane lane) {
+  if (Peer* peer = peers_.find_or_add(hop)) peer->channels[index(lane)].suspect = true;
 }
 
-void Links::on_connection_lost(const Address& address, Lane lane) {
+void Paths::on_connection_lost(const Address& address, Lane lane) {
   for (NodeId id : watched_) {
     Peer& peer = peers_.at(id);
     Channel& channel = peer.channels[index(lane)];
-    const Address* hop = next_hop(peer);
+    const Address* hop = peers_.next_hop(peer);
     if (hop == nullptr || *hop != address || channel.out.acknowledged() >= channel.framed) continue;
     channel.broken = true;
     probe(peer, clock_.now());
   }
 }
 
-void Links::check_paths(Time now) {
+void Paths::check_all(Time now) {
   // A cut that came and went while this node was stalled has cost it no ping.
-  const bool overslept = now - next_check_ >= paced(kSilence);
+  const bool overslept = now - next_check_ >= peers_.paced(kSilence);
   stalled_before_ = std::exchange(stalled_, 0);
   for (auto id = watched_.begin(); id != watched_.end();) {
     Peer& peer = peers_.at(*id);
@@ -60,15 +59,15 @@ void Links::check_paths(Time now) {
     peer.watched = check(peer, now);
     id = peer.watched ? std::next(id) : watched_.erase(id);
   }
-  next_check_ = watched_.empty() ? kNever : now + paced(kCheckEvery);
+  next_check_ = watched_.empty() ? kNever : now + peers_.paced(kCheckEvery);
 }
 
-bool Links::is_silent(const Peer& peer, Time now) const {
-  return peer.unanswered_since <= now - paced(kSilence);
+bool Paths::is_silent(const Peer& peer, Time now) const {
+  return peer.unanswered_since <= now - peers_.paced(kSilence);
 }
 
 // False once the peer needs no more watching.
-bool Links::check(Peer& peer, Time now) {
+bool Paths::check(Peer& peer, Time now) {
   bool busy = false;
   // Only an answer ends a silence, since only then are the connections renewed.
   bool stalled = is_silent(peer, now);
@@ -78,35 +77,36 @@ bool Links::check(Peer& peer, Time now) {
     const bool waiting = !channel.out.all_acknowledged();
     busy |= waiting;
     retrying |= waiting && channel.patience > 0s;
-    stalled |= channel.broken || channel.stale || (waiting && now - channel.moved_at >= paced(kProbeAfter));
+    stalled |=
+        channel.broken || channel.stale || (waiting && now - channel.moved_at >= peers_.paced(kProbeAfter));
   }
   peer.seeks_relay &= retrying;
   if (now >= peer.knock_at) knock(peer, now);
   if (stalled) {
     ++stalled_;
-    shun_aggregator(peer, now);
+    peer.shun_aggregator(now);
     probe(peer, now);
   } else {
     peer.unanswered_since = kNever;
     if (!retrying) peer.unreachable_at = kNever;
   }
-  if (peer.relay != kNoNode && !stalled && now - peer.pinged_at >= paced(kSlowProbe)) {
+  if (peer.relay != kNoNode && !stalled && now - peer.pinged_at >= peers_.paced(kSlowProbe)) {
     peer.pinged_at = now;
-    send_ping({self_, peer.id});
+    peers_.send_ping({self_, peer.id});
   }
   return busy || stalled || peer.relay != kNoNode;
 }
 
 // An empty frame on a new direct connection. Its receipt shows that the firewall has opened.
-void Links::knock(Peer& peer, Time now) {
-  peer.knock_at = now + paced(kKnockEvery);
-  const Address* address = address_of(peer.id);
+void Paths::knock(Peer& peer, Time now) {
+  peer.knock_at = now + peers_.paced(kKnockEvery);
+  const Address* address = peers_.address_of(peer.id);
   if (address == nullptr) return;
   reconnect(*address, Lane::Pages);
   network_.send(*address, Lane::Pages, encode(Frame{self_, peer.id}));
 }
 
-NodeId Links::any_member() {
+NodeId Paths::any_member() {
   auto other = map_.members.lower_bound(NodeId{random_()} << 33);
   if (other == map_.members.end()) other = map_.members.begin();
   // Ids are unevenly spaced, so a few steps on give every member its chance.
@@ -116,20 +116,21 @@ NodeId Links::any_member() {
   return other->first;
 }
 
-void Links::probe(Peer& peer, Time now) {
+void Paths::probe(Peer& peer, Time now) {
   const Member* member = map_.find(peer.id);
   if (member == nullptr) return;
   const bool admitted = member->incarnation != kNoIncarnation;
-  const Duration interval = std::max<Duration>(paced(kCheckEvery / 2), kProbeSpacing * stalled_before_);
-  if (now - peer.pinged_at < (admitted || !member->suspected ? interval : paced(kSlowProbe))) return;
+  const Duration interval =
+      std::max<Duration>(peers_.paced(kCheckEvery / 2), kProbeSpacing * stalled_before_);
+  if (now - peer.pinged_at < (admitted || !member->suspected ? interval : peers_.paced(kSlowProbe))) return;
   peer.pinged_at = now;
   peer.unanswered_since = std::min(peer.unanswered_since, now);
-  send_ping({self_, peer.id, kNoNode, Ping::Kind::Question, now});
-  if (peer.relay != kNoNode) send_ping({self_, peer.id, peer.relay, Ping::Kind::Question, now});
+  peers_.send_ping({self_, peer.id, kNoNode, Ping::Kind::Question, now});
+  if (peer.relay != kNoNode) peers_.send_ping({self_, peer.id, peer.relay, Ping::Kind::Question, now});
 
   if ((is_silent(peer, now) || peer.seeks_relay) && random_() % (stalled_before_ + 1) <= kMostRelayTrials) {
     if (const NodeId other = any_member(); other != self_ && other != peer.id)
-      send_ping({self_, peer.id, other});
+      peers_.send_ping({self_, peer.id, other});
   }
 
   // The map is stale if it is this node that is cut off, but then the council does not hear the report.
@@ -137,47 +138,17 @@ void Links::probe(Peer& peer, Time now) {
   if (!admitted) {
     peer.unreachable_at = kNever;
   } else if (peer.unreachable_at == kNever) {
-    peer.unreachable_at = now + paced(kUnreachableAfter);
+    peer.unreachable_at = now + peers_.paced(kUnreachableAfter);
   } else if (now >= peer.unreachable_at) {
     KS_PROBE("links: an admitted peer was unreachable");
     peer.unreachable_at = now + kSlowProbe;
-    listener_.on_unreachable(peer.id);
+    on_unreachable_(peer.id);
     // The next report may cost a node its programs, so it must rest on a fresh attempt.
     for (Channel& channel : peer.channels) channel.stale |= !channel.out.all_acknowledged();
   }
 }
 
-void Links::send_ping(const Ping& ping) {
-  const Address* hop = address_of(ping.relay == kNoNode || ping.relay == self_ ? ping.to : ping.relay);
-  if (hop != nullptr) network_.send_datagram(*hop, Topic::Links, encode(ping));
-}
-
-void Links::on_ping(const Address& from, const Ping& ping) {
-  if (ping.relay == self_) return send_ping(ping);
-  Peer* peer = ping.to == self_ ? find_or_add(ping.from) : nullptr;
-  if (peer == nullptr) return;
-  if (ping.kind == Ping::Kind::Question) {
-    // The asker may be newer than this node's map.
-    const Ping answer{self_,
-                      peer->id,
-                      ping.relay,
-                      Ping::Kind::Answer,
-                      ping.asked_at,
-                      report(*peer),
-                      crowding_.advice(peer->id, peer->share, clock_.now())};
-    network_.send_datagram(from, Topic::Links, encode(answer));
-  } else {
-    take_advice(*peer, ping.advice);
-    for (Lane lane : kLanes) on_report(*peer, lane, ping.missing[index(lane)]);
-  }
-  if (ping.kind == Ping::Kind::Connected) peer->knock_at = kNever;
-  if (ping.kind == Ping::Kind::Receipt || ping.kind == Ping::Kind::Connected) return;
-  if (ping.relay == kNoNode) on_met(*peer, ping);
-  if (ping.kind == Ping::Kind::Answer) on_answer(*peer, ping);
-}
-
-void Links::on_answer(Peer& peer, const Ping& answer) {
-  note_answer(peer, answer);
+void Paths::on_answer(Peer& peer, const Ping& answer) {
   const Time now = clock_.now();
   const bool was_silent = is_silent(peer, now);
   // A slow peer answers the first ping first. An answer to a later one shows that the path dropped packets.
@@ -189,7 +160,7 @@ void Links::on_answer(Peer& peer, const Ping& answer) {
     } else if (!was_silent) {
       if (!peer.seeks_relay) return;
       KS_PROBE("links: relaying round a firewall");
-      peer.knock_at = now + paced(kKnockEvery);
+      peer.knock_at = now + peers_.paced(kKnockEvery);
     } else {
       // When a cut heals, a relayed answer may beat the direct one. Give that one more round.
       if (peer.relay_answered_at < peer.unanswered_since) peer.relay_answered_at = now;
@@ -204,33 +175,33 @@ void Links::on_answer(Peer& peer, const Ping& answer) {
     // After a silence TCP is deep in its back-off, and a new connection is quicker.
     const bool stale = std::exchange(channel.stale, false) || was_down;
     if (channel.out.all_acknowledged()) {
-      if (const Address* address = address_of(peer.id); address != nullptr && stale)
+      if (const Address* address = peers_.address_of(peer.id); address != nullptr && stale)
         reconnect(*address, lane);
       channel.broken = false;
       continue;
     }
-    const Duration patience = channel.suspect ? paced(kProbeAfter) : paced(kFirstPatience);
+    const Duration patience = channel.suspect ? peers_.paced(kProbeAfter) : peers_.paced(kFirstPatience);
     const bool overdue = now - channel.moved_at >= std::max(channel.patience, patience);
     if (overdue) channel.suspect = false;
     // Pings pass, yet a new connection has carried nothing either.
     peer.seeks_relay |=
         overdue && !stale && channel.patience > 0s && channel.out.acknowledged() < channel.framed &&
         (peer.relay == kNoNode || peer.knock_at != kNever) && stalled_before_ <= kMostBlockedPeers;
-    if (!was_down && now - channel.moved_at >= paced(kFirstPatience)) channel.flight.give_up(now);
+    if (!was_down && now - channel.moved_at >= peers_.paced(kFirstPatience)) channel.flight.give_up(now);
     if (!channel.broken && !stale && !overdue) continue;
-    channel.patience =
-        std::clamp(channel.patience * (overdue ? 2 : 1), paced(kFirstPatience), paced(kLastPatience));
+    channel.patience = std::clamp(channel.patience * (overdue ? 2 : 1), peers_.paced(kFirstPatience),
+                                  peers_.paced(kLastPatience));
     restart(peer, lane, stale || overdue);
   }
 }
 
 // Other streams may share the connection, through a relay.
-void Links::reconnect(const Address& address, Lane lane) {
+void Paths::reconnect(const Address& address, Lane lane) {
   network_.disconnect(address, lane);
   on_connection_lost(address, lane);
 }
 
-void Links::reroute(Peer& peer, NodeId relay) {
+void Paths::reroute(Peer& peer, NodeId relay) {
   if (relay == kNoNode) {
     KS_PROBE("links: back to the direct path");
   } else {
@@ -247,22 +218,23 @@ void Links::reroute(Peer& peer, NodeId relay) {
   watch(peer);
 }
 
-void Links::restart(Peer& peer, Lane lane, bool new_connection) {
+void Paths::restart(Peer& peer, Lane lane, bool new_connection) {
   KS_PROBE("links: a stream was sent again");
   Channel& channel = peer.channels[index(lane)];
   // The connection to a relay carries other streams too, and is tested by them.
-  if (const Address* hop = next_hop(peer);
+  if (const Address* hop = peers_.next_hop(peer);
       new_connection && hop != nullptr &&
-      (peer.relay == kNoNode || channel.patience > paced(kFirstPatience))) {
+      (peer.relay == kNoNode || channel.patience > peers_.paced(kFirstPatience))) {
     reconnect(*hop, lane);
   }
-  channel.doubts_relay = new_connection && peer.relay != kNoNode && channel.patience > paced(kFirstPatience);
+  channel.doubts_relay =
+      new_connection && peer.relay != kNoNode && channel.patience > peers_.paced(kFirstPatience);
   channel.broken = false;
   channel.moved_at = clock_.now();
   channel.out.rewind();
   channel.flight.on_rewind();
   channel.framed = 0;
-  mark_dirty(peer, lane);
+  peers_.mark_dirty(peer, lane);
 }
 
 }  // namespace keyspan::links

@@ -1,15 +1,12 @@
-// The part of Links that finds a detour quickly. Silence alone takes long to judge, since a peer may only be
-// slow. But a slow peer answers in order, so one that answers through a third node, and not the direct
-// questions that left before, has no direct path.
+#include "links/scouts.h"
 
 #include "base/probe.h"
-#include "links/links.h"
 
 namespace keyspan::links {
 namespace {
 
 constexpr Duration kScoutAfter = 150ms;  // and then at twice the wait so far
-constexpr Duration kScoutFor = 2s;       // the probes in paths.cpp go on from there
+constexpr Duration kScoutFor = 2s;       // the probes of Paths go on from there
 constexpr Duration kDirectGrace = 20ms;
 constexpr size_t kScouts = 2;
 
@@ -19,45 +16,45 @@ constexpr Duration kRoundBurst = 100ms;
 
 }  // namespace
 
-// Something that needs a prompt reply has just left by the direct path.
-void Links::expect_reply(Peer& peer, Time now) {
+void Scouts::expect_reply(Peer& peer, Time now) {
   if (peer.search || peer.relay != kNoNode) return;
   peer.search = {.began = now, .next = now + kScoutAfter};
-  set_alarm(peer, peer.search->next);
+  peers_.set_alarm(peer, peer.search->next);
 }
 
-void Links::scout(Peer& peer, Time now) {
+void Scouts::scout(Peer& peer, Time now) {
   Search& search = *peer.search;
   const Member* member = map_.find(peer.id);
   if (member == nullptr || member->suspected || peer.relay != kNoNode) return peer.search.reset();
   if (search.found != kNoNode) {
     KS_PROBE("links: a scout found a detour");
-    reroute(peer, search.found);
+    paths_.reroute(peer, search.found);
     peer.search.reset();
-    return send_ping(
+    return peers_.send_ping(
         {self_, peer.id, peer.relay, Ping::Kind::Question, now});  // its answer restarts the streams
   }
   if (now - search.began > kScoutFor) return peer.search.reset();
   search.next = now + (now - search.began);
-  if (scouts_rest_until_ > now + kRoundBurst) return;
-  scouts_rest_until_ = std::max(scouts_rest_until_, now) + kRoundSpacing;
+  if (rest_until_ > now + kRoundBurst) return;
+  rest_until_ = std::max(rest_until_, now) + kRoundSpacing;
 
-  send_ping({self_, peer.id, kNoNode, Ping::Kind::Question, now});
+  peers_.send_ping({self_, peer.id, kNoNode, Ping::Kind::Question, now});
   for (size_t i = 0; i < kScouts; ++i) {
     const NodeId known = in_reach_[random_() % in_reach_.size()];
-    const NodeId third = known != kNoNode ? known : any_member();
-    if (third != self_ && third != peer.id) send_ping({self_, peer.id, third, Ping::Kind::Question, now});
+    const NodeId third = known != kNoNode ? known : paths_.any_member();
+    if (third != self_ && third != peer.id)
+      peers_.send_ping({self_, peer.id, third, Ping::Kind::Question, now});
   }
 }
 
-void Links::note_answer(Peer& peer, const Ping& answer) {
+void Scouts::note_answer(Peer& peer, const Ping& answer) {
   if (answer.relay == kNoNode) {
     in_reach_[random_() % in_reach_.size()] = peer.id;
     peer.search.reset();
   } else if (peer.search && peer.search->found == kNoNode && answer.asked_at > peer.search->began) {
     peer.search->found = answer.relay;
     peer.search->next = clock_.now() + kDirectGrace;
-    set_alarm(peer, peer.search->next);
+    peers_.set_alarm(peer, peer.search->next);
   }
 }
 

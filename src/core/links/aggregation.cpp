@@ -1,20 +1,17 @@
-// The part of Links that sends parcels to a crowded peer through an aggregator, and acts as one. Streams
-// still run from end to end, so an aggregator that fails only loses parcels.
+#include "links/aggregation.h"
 
 #include "base/codec.h"
 #include "base/probe.h"
-#include "links/links.h"
 
 namespace keyspan::links {
 namespace {
 
 constexpr Duration kBundleFor = 1ms;
 constexpr Duration kAdviceLasts = 1s;
-constexpr Duration kShunFor = 5s;
 
 }  // namespace
 
-void Links::take_advice(Peer& peer, const Advice& advice) {
+void Aggregation::take_advice(Peer& peer, const Advice& advice) {
   if (peer.aggregator == kNoNode && advice.aggregator == kNoNode) return;
   const Time now = clock_.now();
   peer.aggregator =
@@ -22,30 +19,21 @@ void Links::take_advice(Peer& peer, const Advice& advice) {
   peer.aggregator_until = now + kAdviceLasts;
 }
 
-void Links::shun_aggregator(Peer& peer, Time now) {
-  if (std::exchange(peer.aggregator, kNoNode) == kNoNode) return;
-  KS_PROBE("links: an aggregator was shunned");
-  peer.aggregator_shunned_until = now + kShunFor;
-}
-
-// Null unless the peer has named one that is known to work.
-const Address* Links::aggregator_for(Peer& peer, Time now) {
+Peer* Aggregation::aggregator_for(const Peer& peer, Time now) {
   if (peer.aggregator == kNoNode || now >= peer.aggregator_until) return nullptr;
   const Member* member = map_.find(peer.aggregator);
-  Peer* aggregator = member == nullptr || member->suspected ? nullptr : find_or_add(peer.aggregator);
+  Peer* aggregator = member == nullptr || member->suspected ? nullptr : peers_.find_or_add(peer.aggregator);
   if (aggregator == nullptr || aggregator->relay != kNoNode || aggregator->unanswered_since != kNever)
     return nullptr;
-  if (aggregator->met) return &member->address;
-  introduce(*aggregator, now);
-  return nullptr;
+  return aggregator;
 }
 
-void Links::bundle(Parcel parcel) {
+void Aggregation::bundle(Parcel parcel) {
   if (std::exchange(parcel.aggregated, true) || parcel.piece.bytes.size() > Flight::kPiece) return;
-  const auto found = peers_.find(parcel.to);
-  if (found == peers_.end()) return;
+  Peer* found = peers_.find(parcel.to);
+  if (found == nullptr) return;
   KS_PROBE("links: a parcel went through an aggregator");
-  Peer& peer = found->second;
+  Peer& peer = *found;
   const size_t size = encode(parcel, Format::Compact).size();
   if (peer.bundled + size > kBundleRoom) send_bundle(peer);
   if (peer.bundle.empty()) {
@@ -56,15 +44,15 @@ void Links::bundle(Parcel parcel) {
   peer.bundle.push_back(std::move(parcel));
 }
 
-void Links::send_due_bundles(Time now) {
+void Aggregation::send_due_bundles(Time now) {
   for (; !bundles_.empty() && bundles_.top().first <= now; bundles_.pop()) {
-    const auto found = peers_.find(bundles_.top().second);
-    if (found != peers_.end() && found->second.bundle_until <= now) send_bundle(found->second);
+    Peer* found = peers_.find(bundles_.top().second);
+    if (found != nullptr && found->bundle_until <= now) send_bundle(*found);
   }
 }
 
-void Links::send_bundle(Peer& peer) {
-  const Address* address = address_of(peer.id);
+void Aggregation::send_bundle(Peer& peer) {
+  const Address* address = peers_.address_of(peer.id);
   if (address != nullptr && !peer.bundle.empty())
     network_.send_datagram(*address, Topic::Parcels, encode(peer.bundle, Format::Compact));
   peer.bundle.clear();

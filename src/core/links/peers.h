@@ -1,0 +1,129 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
+
+#include <array>
+#include <optional>
+#include <queue>
+#include <vector>
+
+#include "links/flight.h"
+#include "links/packets.h"
+#include "links/stream.h"
+#include "model/cluster_map.h"
+#include "model/network.h"
+
+namespace keyspan::links {
+
+template <class T>
+using Agenda = std::priority_queue<std::pair<Time, T>, std::vector<std::pair<Time, T>>, std::greater<>>;
+
+template <class T>
+Time first_time(const Agenda<T>& agenda) {
+  return agenda.empty() ? kNever : agenda.top().first;
+}
+
+// One lane to one peer.
+struct Channel {
+  OutStream out;
+  InStream in;
+  Flight flight;
+  Offset framed = 0;        // the end of the last piece that a connection took
+  Offset reported = 0;      // what the peer was last told of `in`
+  Time report_by = kNever;  // when to tell it even if there is nothing to send
+  Time paused_at = kNever;  // or then, if no other parcel has come
+  Offset gap = 0;           // the last one reported
+  Time gap_reported_at;
+  Time moved_at;         // when `out` last began to wait, made progress or was rewound
+  Duration patience{};   // how long it may stand still, though the peer answers, before a rewind
+  bool broken = false;   // bytes were lost; sends nothing until the peer answers a ping
+  bool stale = false;    // its connection is to be replaced when the peer answers
+  bool suspect = false;  // its connection may have gone into back-off while nobody was pinging
+  bool doubts_relay = false;
+  bool dirty = false;
+  bool gathered = false;  // what is unsent has waited for more
+  Time gather_until;
+
+  Time report_time() const { return std::min(report_by, paused_at); }
+
+  // What has been received, for the peer to be told. If that is lost, the peer will ask.
+  Offset report();
+};
+
+// For a way to a peer whose reply is overdue.
+struct Search {
+  Time began;
+  Time next;
+  NodeId found = kNoNode;
+};
+
+struct Peer {
+  NodeId id = kNoNode;
+  NodeId relay = kNoNode;
+  Time alarm = kNever;
+  bool met = false;  // parcels can pass
+  bool owed_receipt = false;
+  bool watched = false;
+  Crowding::Share share;
+  NodeId aggregator = kNoNode;  // as it advises
+  Time aggregator_until;
+  std::array<Channel, kLaneCount> channels;
+  Time aggregator_shunned_until;
+  Bundle bundle;  // of other nodes' parcels for it
+  size_t bundled = 0;
+  Time bundle_until;
+  std::optional<Address> address;  // once a frame was sent there
+  Time introduce_again_at;
+  std::optional<Search> search;
+  Time pinged_at;
+  Time unanswered_since = kNever;  // the first ping that has had no answer
+  Time relay_answered_at;          // the first time in the present silence
+  Time unreachable_at = kNever;    // when to tell the listener
+  bool seeks_relay = false;        // though pings pass, since connections do not
+  Time knock_at = kNever;          // while it is relayed for that reason: when to try a direct connection
+
+  std::array<Span, kLaneCount> report();
+  void shun_aggregator(Time now);
+};
+
+// What the parts of Links share: each peer's state, where it is, and when it next needs attention.
+class Peers {
+ public:
+  Peers(NodeId self, const ClusterMap& map, Network& network) : self_(self), map_(map), network_(network) {}
+
+  // Stretches a time that governs receipts, time-outs or probes, in a large cluster.
+  Duration paced(Duration time) const;
+
+  Peer& at(NodeId id) { return peers_.at(id); }
+  Peer* find(NodeId id);
+  Peer* find_or_add(NodeId id);
+  void remove(NodeId id);
+
+  const Address* address_of(NodeId id) const;
+  const Address* next_hop(const Peer& peer) const;
+  void send_ping(const Ping& ping);
+
+  // The lanes that the next flush is to look at.
+  std::vector<std::pair<NodeId, Lane>>& dirty() { return dirty_; }
+  bool any_dirty() const { return !dirty_.empty(); }
+  void mark_dirty(Peer& peer, Lane lane);
+  void mark_unsent(Peer& peer);
+
+  void set_alarm(Peer& peer, Time time);
+  Time next_alarm() const { return first_time(alarms_); }
+
+  // Clears one alarm that is due, and gives its peer. Null when there is none.
+  Peer* take_alarm(Time now);
+
+ private:
+  const NodeId self_;
+  const ClusterMap& map_;
+  Network& network_;
+  absl::node_hash_map<NodeId, Peer> peers_;
+  absl::flat_hash_set<NodeId> departed_;
+  std::vector<std::pair<NodeId, Lane>> dirty_;
+  Agenda<NodeId> alarms_;
+};
+
+}  // namespace keyspan::links
