@@ -65,6 +65,9 @@ BUGS = {
         ".silent = member.suspected,\n                       .leased_at = now,",
         ".silent = member.suspected, .leased_at = kLongAgo,",
     ),
+    "guess-takes-others-data": Bug(
+        "src/core/pages/directory/extent_record.cpp", "if (writer != node) pages |= written;", "(void)node;"
+    ),
     "lost-page-reads-stale": Bug("src/core/pages/directory/extent_record.cpp", "loan.lost = true;", "loan.pages = {};"),
     "remote-exec-leaves-copies": Bug(
         "src/core/pages/directory/extent_record.cpp",

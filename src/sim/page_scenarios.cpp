@@ -33,6 +33,46 @@ void lost_page_is_handed_back(Simulation& sim) {
   s.expect(s.load(reader, segment) == 1);
 }
 
+void access_waits_out_a_short_cut(Simulation& sim) {
+  Stage s(sim);
+  Process &writer = s.stranger(), &reader = s.stranger();
+  const SegmentInfo segment = s.share({&writer, &reader});
+  s.store(writer, segment, 1);
+  sim.after(sim.random().between(5s, 20s), s.faults.isolate({machine_of(writer)}));
+  s.expect(s.load(reader, segment) == 1);
+  s.expect(s.is_expelled(writer));
+}
+
+void access_waits_for_no_restarted_holder(Simulation& sim) {
+  Stage s(sim);
+  Process &writer = s.stranger(), &reader = s.stranger();
+  const SegmentInfo segment = s.share({&writer, &reader});
+  s.store(writer, segment, 1);
+  const Instant began = sim.now();
+  sim.after(1s, s.faults.crash(machine_of(writer)));
+  s.expect(s.load(reader, segment) == -1);
+  s.expect(sim.now() < began + 15s);
+}
+
+void cleared_page_is_not_handed_back(Simulation& sim) {
+  Stage s(sim);
+  Process &writer = s.stranger(), &reader = s.stranger();
+  const SegmentInfo segment = s.share({&writer, &reader});
+  s.store(writer, segment, 1);
+  const Action heal = s.faults.isolate({machine_of(writer)});
+  s.expect(s.load(reader, segment) == -1);
+  std::optional<uint64_t> cleared;
+  s.cluster.agent(machine_of(reader))
+      ->node()
+      .cache()
+      .clear_lost(segment.id, [&](const pages::Report& report) { cleared = report.lost_pages; });
+  s.await([&] { return cleared.has_value(); });
+  s.expect(cleared == 1);
+  heal();
+  s.await([&] { return s.cluster.calm_for(1s); });
+  s.expect(s.load(reader, segment) == 0);
+}
+
 void idle_writer_loses_nothing(Simulation& sim) {
   Stage s(sim, {.save_before_release = false});
   Process &writer = s.stranger(), &reader = s.stranger();
@@ -76,6 +116,9 @@ std::vector<Scenario> page_scenarios() {
   return {
       {"write-waits-for-a-stalled-reader", write_waits_for_a_stalled_reader},
       {"lost-page-is-handed-back", lost_page_is_handed_back},
+      {"access-waits-out-a-short-cut", access_waits_out_a_short_cut},
+      {"access-waits-for-no-restarted-holder", access_waits_for_no_restarted_holder},
+      {"cleared-page-is-not-handed-back", cleared_page_is_not_handed_back},
       {"idle-writer-loses-nothing", idle_writer_loses_nothing},
       {"released-work-is-never-lost", released_work_is_never_lost},
       {"lost-shard-never-reads-as-zeros", lost_shard_never_reads_as_zeros},

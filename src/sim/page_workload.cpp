@@ -1,8 +1,10 @@
 // Workers load and store words of one segment. Every load gives the latest store, or SIGBUS. SIGBUS needs a
-// cause: a node that was expelled while it was writing, and has not come back with its memory.
+// cause: a node that was expelled while it was writing, and has not come back with its memory. It must have
+// tried to write that very page, unless the page held no other node's data.
 
 #include <cstring>
 #include <map>
+#include <ranges>
 
 #include "base/probe.h"
 #include "pages/test_journeys.h"
@@ -95,6 +97,19 @@ class PageWorkload final : public Workload {
     std::set<PageIndex> pages;
   };
 
+  // Who may have written a page last.
+  struct Authors {
+    NodeId last = kNoNode;
+    std::map<const Process*, NodeId> trying;  // or died trying
+  };
+
+  bool is_others_data(PageIndex page, NodeId node) const {
+    const auto found = authors_.find(page);
+    if (found == authors_.end()) return false;
+    const auto& [last, trying] = found->second;
+    return last != kNoNode && last != node && std::ranges::count(std::views::values(trying), node) == 0;
+  }
+
   struct Counter {
     uint64_t begun = 0;    // additions
     uint64_t reached = 0;  // the highest value that a finished access has shown
@@ -109,14 +124,19 @@ class PageWorkload final : public Workload {
     writer.last_write = sim_.now();
     writer.trying.push_back(&process);
     writer.pages.insert(page);
+    authors_[page].trying.emplace(&process, process.programs().agent().id());
   }
 
-  void end_access(const Process& process, Access access) {
+  void end_access(const Process& process, PageIndex page, Access access, bool worked) {
     bounds_.at(&process).end(sim_.now());
     if (access == Access::Read) return;
     Writer& writer = writers_.at(process.programs().incarnation());
     writer.last_write = sim_.now();
     std::erase(writer.trying, &process);
+    if (!worked) return;
+    Authors& authors = authors_.at(page);
+    authors.trying.erase(&process);
+    authors.last = process.programs().agent().id();
   }
 
   // A remote execution takes effect at some moment between its start and its end, and only once.
@@ -129,7 +149,7 @@ class PageWorkload final : public Workload {
     begin_access(process, page, access);
     pages::Journey journey = pages::fetch_and_add(kCounterOffset, adds ? 1 : 0);
     const Process::Outcome outcome = co_await process.execute(segment, page, std::move(journey));
-    end_access(process, access);
+    end_access(process, page, access, outcome.has_value());
     if (!outcome) co_return check_loss(process, page, began);
     const uint64_t found = outcome->general[0];
     const uint64_t left = found + (adds ? 1 : 0);
@@ -143,7 +163,7 @@ class PageWorkload final : public Workload {
     begin_access(process, page, access);
     const Instant began = sim_.now();
     char* bytes = co_await process.touch(segment, page, access);
-    end_access(process, access);
+    end_access(process, page, access, bytes != nullptr);
     if (bytes == nullptr) co_return check_loss(process, page, began);
 
     auto& words = truth_[page];
@@ -167,10 +187,11 @@ class PageWorkload final : public Workload {
     for (const auto& [incarnation, writer] : writers_) {
       if (cluster_.map().standing({incarnation, writer.programs->agent().id()}) != Standing::Expelled)
         continue;
-      has_cause |= at_risk_.at(incarnation).contains(page);
+      has_cause |= writer.pages.contains(page) || (at_risk_.at(incarnation).contains(page) &&
+                                                   !is_others_data(page, writer.programs->agent().id()));
       was_touched |= writer.pages.contains(page);
     }
-    sim_.require(has_cause, "pages: {} got SIGBUS on page {}, which no expelled node had out for writing",
+    sim_.require(has_cause, "pages: {} got SIGBUS on page {}, which no expelled node had a reason to take",
                  process.name(), page);
     KS_PROBE("sim: SIGBUS on a lost page");
     if (!was_touched) KS_PROBE("sim: a page was lost that its writer had not asked for");
@@ -229,6 +250,7 @@ class PageWorkload final : public Workload {
   uint64_t stores_ = 0;
   std::map<PageIndex, std::array<uint64_t, kOffsets.size()>> truth_;
   std::map<PageIndex, Counter> counters_;
+  std::map<PageIndex, Authors> authors_;
   std::map<Incarnation, Writer> writers_;
   std::map<Incarnation, PagesAtRisk> at_risk_;
   std::map<const Process*, WriteAheadBound> bounds_;

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <set>
+
 #include "sim/runs.h"
 #include "sim/stage.h"
 #include "sim/write_ahead.h"
@@ -29,7 +31,16 @@ class Sweeper {
     if (page >= kPages) return;
     bound_.begin(page, access, s_.sim.now(), at_risk_);
     s_.expect(touch(writer_, page, access));
+    if (access == Access::Write) neighbours_.erase(page);
     bound_.end(s_.sim.now());
+  }
+
+  void let_a_neighbour_write(PageIndex first, PageIndex count) {
+    s_.sim.note("a neighbour writes {} pages from {}", count, first);
+    for (PageIndex page = first; page < std::min(first + count, kPages); ++page) {
+      s_.expect(touch(reader_, page, Access::Write));
+      neighbours_.insert(page);
+    }
   }
 
   void release() {
@@ -50,7 +61,9 @@ class Sweeper {
     s_.faults.crash(machine_of(writer_));
     std::vector<PageIndex> too_many;
     for (PageIndex page = 0; page < kPages; ++page) {
-      if (!touch(reader_, page, Access::Read) && !at_risk_.contains(page)) too_many.push_back(page);
+      if (touch(reader_, page, Access::Read)) continue;
+      s_.sim.require(!neighbours_.contains(page), "pages: a guess cost another node page {}", page);
+      if (!at_risk_.contains(page)) too_many.push_back(page);
     }
     s_.sim.require(too_many.empty(), "pages: {} are lost, though neither written nor just ahead of a sweep",
                    fmt::join(too_many, ","));
@@ -75,6 +88,7 @@ class Sweeper {
   SegmentInfo segment_;
   WriteAheadBound bound_;
   PagesAtRisk at_risk_;
+  std::set<PageIndex> neighbours_;  // the pages that the reader's node wrote last
 };
 
 // Lengths and places repeat, so that habits form and then turn out wrong.
@@ -94,6 +108,8 @@ void crash_loses_no_more_than_a_sweep_takes(Simulation& sim) {
     const int stride = random.percent(80) ? 1 : random.one_of({2, 3, 7, 16});
     const bool reads = random.percent(30);
     const bool writes = !reads || random.percent(60);
+    if (random.percent(30))
+      sweeper.let_a_neighbour_write(page + random.below(2 * length), random.between(1, 80));
     sim.note("{} pages from {} at a stride of {}: reads {}, writes {}", length, page, stride, reads, writes);
     for (int64_t done = 0; done < length; ++done, page += stride) {
       if (reads) sweeper.access(page, Access::Read);

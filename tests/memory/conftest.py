@@ -6,3 +6,11 @@ from localcluster import LocalCluster
 def cluster():
     with LocalCluster(nodes=5) as made:
         yield made
+
+
+@pytest.fixture
+def waiting(tmp_path, request):
+    """A cluster whose accesses wait for a lost page for as many milliseconds as the parameter says, or not at all."""
+    (tmp_path / "config.toml").write_text(f"[pages]\nlost_wait_ms = {getattr(request, 'param', 0)}\n")
+    with LocalCluster(5, ["--config", tmp_path / "config.toml"]) as made:
+        yield made

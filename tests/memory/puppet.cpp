@@ -36,6 +36,12 @@ long store(long page, long value) {
   return value;
 }
 
+// Each page gets its own number.
+long fill(long first, long count) {
+  for (long page = first; page < first + count; ++page) store(page, page);
+  return count;
+}
+
 long in_child(const std::function<long()>& action) {
   if (fork() == 0) {
     std::signal(SIGBUS, SIG_DFL);
@@ -82,6 +88,17 @@ const std::map<std::string, std::function<long(long page, long value)>> kCommand
          for (int i = 0;; usleep(1000)) (&word(page))[1] = ++i;
        }).detach();
        return value;
+     }},
+    {"fill", fill},
+    {"churn-run",
+     [](long first, long count) {
+       fill(first, count);
+       std::thread([=] {
+         for (int i = 0;; usleep(1000)) {
+           for (long page = first; page < first + count; ++page) (&word(page))[1] = ++i;
+         }
+       }).detach();
+       return count;
      }},
     {"sleep-while",
      [](long page, long value) {

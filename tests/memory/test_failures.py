@@ -18,9 +18,9 @@ def reader_of_a_churning_page(cluster):
     return reader
 
 
-def test_a_lost_page_gives_sigbus_and_says_why(cluster):
-    reader = reader_of_a_churning_page(cluster)
-    cluster.drill("crash", 4)
+def test_a_lost_page_gives_sigbus_and_says_why(waiting):
+    reader = reader_of_a_churning_page(waiting)
+    waiting.drill("crash", 4)
     assert reader.ask("load", 1) == BUS
     assert reader.ask("store", 1, 3) == BUS
     assert reader.ask("load-in-child", 1) == BUS
@@ -28,22 +28,22 @@ def test_a_lost_page_gives_sigbus_and_says_why(cluster):
     assert reader.ask("load", 2000) == 5
     why = f"page 1 of shared memory segment {reader.id} was lost"
     eventually(lambda: why in reader.errors())
-    assert why in (cluster.directory / "node0" / "log").read_text()
+    assert why in (waiting.directory / "node0" / "log").read_text()
 
-    assert Puppet(cluster, 1).ask("remove", 1) == 0
+    assert Puppet(waiting, 1).ask("remove", 1) == 0
     eventually(lambda: reader.ask("load", 1) != BUS)
     assert reader.ask("load", 1) == 0
 
 
-def test_a_page_that_is_handed_back_can_be_read_again(cluster):
-    reader = reader_of_a_churning_page(cluster)
-    cluster.drill("cut", 4)
+def test_a_page_that_is_handed_back_can_be_read_again(waiting):
+    reader = reader_of_a_churning_page(waiting)
+    waiting.drill("cut", 4)
     assert reader.ask("load", 1) == BUS
-    cluster.drill("heal")
+    waiting.drill("heal")
     eventually(lambda: reader.ask("load", 1) != BUS)
     assert reader.ask("load", 1) == 42
     assert reader.ask("store", 1, 43) == 43
-    assert Puppet(cluster, 1).ask("load", 1) == 43
+    assert Puppet(waiting, 1).ask("load", 1) == 43
 
 
 def test_a_program_reads_no_zeros_once_its_agent_is_dead(cluster):

@@ -1,6 +1,5 @@
 """Segments that are too large to be freed or copied in one turn of an agent's loop."""
 
-import signal
 import subprocess
 from pathlib import Path
 
@@ -28,15 +27,13 @@ def test_agents_give_a_removed_segments_memory_back(cluster):
 
 
 def test_an_expelled_node_hands_a_whole_sweep_back(cluster):
-    def check():
-        return cluster.run(0, [BIN / "memory_sweeper", "check", MEGABYTES], check=False)
-
     sweeper = start(cluster, 4, "sweep")
     assert sweeper.stdout.readline() == "swept\n"
     cluster.drill("cut", 4)
-    assert check().returncode in (0, -signal.SIGBUS, 128 + signal.SIGBUS)
+    checker = start(cluster, 0, "check")
+    eventually(lambda: cluster.status()["nodes"][4]["state"] == "expelled", pause=0.2)
     cluster.drill("heal")
-    assert eventually(lambda: check().stdout) == "0\n"
+    assert checker.communicate(timeout=120)[0] == "0\n"
     stop(sweeper)
 
 

@@ -77,6 +77,9 @@ class ShardPort {
 
   // Whether `other` seems well, and has neither the head nor the tail that `busy` has.
   virtual bool can_relieve(ShardId other, ShardId busy) const { return other != busy; }
+
+  // False if an expelled origin's node is known to have lost its memory.
+  virtual bool may_return(const Origin& /*expelled*/) const { return false; }
 };
 
 // A node's side of its sessions with one kind of shard.

@@ -266,7 +266,9 @@ TEST(PageDirectory, APageHandedBackUnderAnOlderGrantDoesNotUndoALaterWrite) {
   const PageSet page = PageSet::of(1);
   auto filled = [&](char byte) { return PageData{page, Bytes(std::string(kPageSize, byte))}; };
   auto ask = [&](const Origin& from, Access access) {
-    directory->apply(from, encode_command(Request{extent, 0, access, page}), step);
+    directory->apply(
+        from, encode_command(Request{.extent = extent, .access = access, .needed = page, .proven = page}),
+        step);
     return std::get<Grant>(step.notice);
   };
   const Origin first{1, 1};

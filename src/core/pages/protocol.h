@@ -27,6 +27,10 @@ using GrantNumber = uint64_t;
 using Token = uint64_t;
 
 // Each page is answered by one Grant or Refusal.
+//
+// A crash loses every page that the node may write, so a guess must not get the right to write another node's
+// data. Unless a page is `proven`, a request to write it is granted only for reading if another node wrote it
+// last. All other copies are still recalled, so the write right then costs one round trip and no data.
 struct Request {
   ExtentId extent;
   MapVersion born = 0;  // the segment's
@@ -35,8 +39,9 @@ struct Request {
   PageSet guessed;    // skipped if hot, waited for, or being written by a node that has none of those
   PageSet remote_ok;  // needed, but only by threads that can execute remotely on them if they are pinned
   bool turn = false;  // they are pinned, and a thread is in a burst on them: see Pace
+  PageSet proven;     // a thread has faulted on these to write them
 
-  KS_FIELDS(extent, born, access, needed, guessed, remote_ok, turn)
+  KS_FIELDS(extent, born, access, needed, guessed, remote_ok, turn, proven)
 };
 
 // Neighbouring pinned pages would all load one chain, so their shard, the home, lodges all but one at other
@@ -142,6 +147,15 @@ struct Clear {
   KS_FIELDS(token, segment, range)
 };
 
+// Zeroes the segment's lost pages, which their holder can then no longer hand back. Answered by Findings,
+// with only Report::lost_pages and cleared_shards.
+struct ClearLost {
+  Token token = 0;
+  SegmentInfo segment;
+
+  KS_FIELDS(token, segment)
+};
+
 // Answered by Done.
 struct Free {
   Token token = 0;
@@ -173,7 +187,7 @@ struct Count {
 };
 
 using Command = std::variant<Request, Withdraw, Return, HandBack, Clear, Free, Inspect, RemoteExec, Lodge,
-                             Evict, Homecoming, Forewarn, Unwanted, Count>;
+                             Evict, Homecoming, Forewarn, Unwanted, Count, ClearLost>;
 
 struct Grant {
   ExtentId extent;
@@ -191,8 +205,9 @@ struct Refusal {
   PageSet skipped;  // guessed or withdrawn
   PageSet lost;
   PageSet pinned;
+  Origin holder;  // of the lost pages, if a node had them
 
-  KS_FIELDS(extent, skipped, lost, pinned)
+  KS_FIELDS(extent, skipped, lost, pinned, holder)
 };
 
 // Why a host has declined a remote execution, if the page is still worth executing at.

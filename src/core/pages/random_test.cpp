@@ -195,7 +195,7 @@ class Trial {
       EXPECT_EQ(node.cache.stats().resident_pages, 0);
       EXPECT_EQ(node.cache.next_deadline(), kNever);
     }
-    EXPECT_LT(cluster_.snapshot_bytes(), 100 * cluster_.settings.page_shards);
+    EXPECT_LT(cluster_.snapshot_bytes(), 108 * cluster_.settings.page_shards);
   }
 
   TestCluster cluster_;

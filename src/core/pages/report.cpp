@@ -31,6 +31,7 @@ void merge(Report& whole, const Report& part) {
   whole.resident_pages += part.resident_pages;
   whole.lost_pages += part.lost_pages;
   whole.lost_shards += part.lost_shards;
+  whole.cleared_shards += part.cleared_shards;
   whole.silent_shards += part.silent_shards;
   if (!part.lost.empty()) merge_lost(whole.lost, part.lost);
   whole.hot.insert(whole.hot.end(), part.hot.begin(), part.hot.end());

@@ -36,8 +36,9 @@ struct Report {
   std::vector<HotPage> hot;     // hottest first
   uint32_t lost_shards = 0;     // that have lost every copy at some time, and the pages on them
   uint32_t silent_shards = 0;   // that did not answer in time
+  uint32_t cleared_shards = 0;  // lost ones, whose whole share of a segment a ClearLost has zeroed
 
-  KS_FIELDS(saved_pages, resident_pages, lost_pages, lost, hot, lost_shards, silent_shards)
+  KS_FIELDS(saved_pages, resident_pages, lost_pages, lost, hot, lost_shards, silent_shards, cleared_shards)
 };
 
 // Adds `part` to `whole`, puts the lists in order, joins neighbouring ranges and cuts the lists short.

@@ -22,6 +22,7 @@ class TestCluster : public Clock {
     void submit(ShardId shard, Bytes command) override {
       cluster.send_command(origin, shard, std::move(command));
     }
+    bool may_return(const Origin& expelled) const override { return cluster.awaited.contains(expelled.node); }
 
     TestCluster& cluster;
     FakeMemory memory;
@@ -179,6 +180,7 @@ class TestCluster : public Clock {
   std::mt19937_64 random;
   std::deque<Node> nodes;
   std::vector<SegmentInfo> segments;
+  std::set<NodeId> awaited;  // others are known to have lost their memory once they are expelled
   Duration least_delay = 100us;
   Duration extra_delay = 50us;
   bool stragglers = false;  // now and then a message takes 50 times as long

@@ -8,14 +8,20 @@ namespace {
 constexpr uint64_t kPages = 16'384;
 
 struct PageTraffic : testing::Test {
+  explicit PageTraffic(const CacheOptions& options = {}) : cluster(3, options) {}
+
   void fill(size_t node, uint64_t salt) {
     for (PageIndex page = 0; page < kPages; ++page) cluster.store(node, segment, page, page + salt);
     cluster.save(node);
   }
   const CacheStats& stats(size_t node) { return cluster.nodes[node].cache.stats(); }
 
-  TestCluster cluster{3};
+  TestCluster cluster;
   SegmentId segment = cluster.add_segment(kPages);
+};
+
+struct RiskyPageTraffic : PageTraffic {
+  RiskyPageTraffic() : PageTraffic({.risky_write_ahead = true}) {}
 };
 
 TEST_F(PageTraffic, FillingReadingAndRewritingRunAhead) {
@@ -43,7 +49,19 @@ TEST_F(PageTraffic, ALongRewriteClearsCopiesFurtherAheadThanItRisksPages) {
   EXPECT_EQ(cluster.load(1, segment, beyond_rights), beyond_rights + 1);
 }
 
-TEST_F(PageTraffic, ReadingEachPageBeforeWritingItRunsAhead) {
+TEST_F(PageTraffic, WritingOverAnotherNodesDataWaitsOnceForEachPageAndOnlyTheFirstTime) {
+  fill(0, 1);
+  for (PageIndex page = 0; page < kPages; ++page)
+    cluster.store(1, segment, page, *cluster.load(1, segment, page) + 1);
+  cluster.save(1);
+  EXPECT_LT(stats(1).misses, kPages + 60);
+  EXPECT_EQ(stats(1).pages_fetched, kPages);
+  const uint64_t misses = stats(1).misses;
+  fill(1, 2);
+  EXPECT_LT(stats(1).misses - misses, 50);
+}
+
+TEST_F(RiskyPageTraffic, ReadingEachPageBeforeWritingItRunsAhead) {
   fill(0, 1);
   for (PageIndex page = 0; page < kPages; ++page)
     cluster.store(1, segment, page, *cluster.load(1, segment, page) + 1);
@@ -158,7 +176,7 @@ TEST_F(PageTraffic, ANeighboursUnusedGuessesComeBackTogether) {
 }
 
 // Adds to a run of pages and releases, as under a lock.
-struct TileTraffic : PageTraffic {
+struct TileTraffic : RiskyPageTraffic {
   void add(size_t node, PageIndex first, uint64_t length, uint32_t thread = 1) {
     sweep(node, first, length, thread);
     cluster.save(node, thread);

@@ -55,6 +55,11 @@ void Router::send(ShardId shard, Sequence sequence, Bytes body) {
              Submit{shard, placement.epoch, self_, {sequence, session.received, std::move(body), horizon_}});
 }
 
+bool Router::may_return(const Origin& expelled) const {
+  const Member* member = map_.find(expelled.node);
+  return !map_.knows(expelled) || (member != nullptr && !member->forgotten);
+}
+
 bool Router::can_relieve(ShardId other, ShardId busy) const {
   const Chain& one = map_.shards[other].chain;
   const Chain& two = map_.shards[busy].chain;

@@ -7,6 +7,11 @@
 
 namespace keyspan::cli {
 
+struct Target;
+
+// Replaces this process with a program on the node, or throws.
+void run_on_node(const Target& target, std::vector<std::string> command);
+
 void add_run(CLI::App& keyspan, const std::vector<std::string>& after_dashes);
 void add_login(CLI::App& keyspan, const std::vector<std::string>& after_dashes);
 void add_doctor(CLI::App& keyspan);
@@ -15,6 +20,8 @@ void add_top(CLI::App& keyspan);
 void add_blocked(CLI::App& keyspan);
 void add_drain(CLI::App& keyspan);
 void add_recover(CLI::App& keyspan);
+void add_clear_pages(CLI::App& recover, const Target& target);
+void add_dump(CLI::App& keyspan);
 void add_keygen(CLI::App& keyspan);
 void add_up(CLI::App& keyspan);
 void add_grow(CLI::App& keyspan);

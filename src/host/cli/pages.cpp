@@ -57,8 +57,10 @@ void print_pages(const Json& pages) {
                printable(pages["silent_shards"]));
   }
   if (!pages.at("lost").empty()) {
-    fmt::print("\nLost pages: {}. They give SIGBUS until their writer returns with its memory.\n",
-               printable(pages.at("lost_pages")));
+    fmt::print(
+        "\nLost pages: {}. They come back if their writer returns with its memory; `keyspan recover "
+        "clear-pages SHMID` gives them up.\n",
+        printable(pages.at("lost_pages")));
     Table table({"SHMID", "KEY", "FIRST PAGE", "PAGES", "WRITER"});
     for (const Json& lost : pages["lost"]) {
       table.add(row_for(lost, {printable(lost.at("first_page")), printable(lost.at("pages")),

@@ -31,14 +31,6 @@ void exec_enter(std::string_view mode, const Target& target, const Words& comman
   os::must(execve(words[0].c_str(), pointers_to(words).data(), pointers_to(variables).data()), failure);
 }
 
-void run(const Target& target, Words command) {
-  if (command.empty())
-    throw std::runtime_error("name a program: keyspan run [OPTIONS] -- PROGRAM [ARGUMENT...]");
-  if (!target.cluster_dir.empty() && !target.node) throw std::runtime_error("say which node, with --node");
-  command.insert(command.begin(), std::string(command[0]));
-  exec_enter(enter::kOnNode, target, command);
-}
-
 // Whether a shell was asked for one scp, sftp or rsync server and nothing else.
 bool only_copies_files(const Words& shell) {
   if (shell.size() != 4 || shell[2] != "-c" || shell[3].find_first_of(";&|`(\n") != std::string::npos)
@@ -92,12 +84,20 @@ void set_action(CLI::App& command, std::function<void()> action) {
 
 }  // namespace
 
+void run_on_node(const Target& target, Words command) {
+  if (command.empty())
+    throw std::runtime_error("name a program: keyspan run [OPTIONS] -- PROGRAM [ARGUMENT...]");
+  if (!target.cluster_dir.empty() && !target.node) throw std::runtime_error("say which node, with --node");
+  command.insert(command.begin(), std::string(command[0]));
+  exec_enter(enter::kOnNode, target, command);
+}
+
 void add_run(CLI::App& keyspan, const Words& after_dashes) {
   auto target = std::make_shared<Target>();
   CLI::App* command = keyspan.add_subcommand(
       "run", "Run a program on a node: keyspan run [OPTIONS] -- PROGRAM [ARGUMENT...]");
   target->add_options(*command);
-  set_action(*command, [target, after_dashes] { run(*target, after_dashes); });
+  set_action(*command, [target, after_dashes] { run_on_node(*target, after_dashes); });
 }
 
 void add_login(CLI::App& keyspan, const Words& after_dashes) {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <sys/shm.h>
 #include <sys/socket.h>
 
@@ -78,7 +79,7 @@ void AttachServer::handle(ConnectionId id, const Request& request, os::Fd& descr
   connection.space = space->id();
   if (request.verb == Verb::Attach && !connection.promise) return attach(id, request);
   if (request.verb == Verb::Mapped && connection.promise) return mapped(id, *space, request.address);
-  if (request.verb == Verb::Zero) return zero(id, *space, request);
+  if (request.verb == Verb::Zero || request.verb == Verb::ClearLost) return zero(id, *space, request);
   if (request.verb == Verb::Wake) return wake(id, *space, request);
   if (request.verb != Verb::Cancel) return close(id);
   break_promise(connection);
@@ -161,12 +162,21 @@ void AttachServer::zero(ConnectionId id, Space& space, const Request& request) {
   zeroing_.insert(uid);
   const pages::SegmentId segment = mapping->segment;
   segments_.hold(segment);
-  wiring_.cache->zero(segment, range, [this, id, uid, segment] {
+  const auto finish = [this, id, uid, segment](int result) {
     zeroing_.extract(uid);
     if (!segments_.in_use(segment)) return;
     segments_.release(segment);
-    reply(id, 0);
-  });
+    reply(id, result);
+  };
+  if (request.verb == Verb::Zero) return wiring_.cache->zero(segment, range, [finish] { finish(0); });
+  wiring_.cache->clear_lost(
+      segment, [finish, uid, shmid = segments_.shmid(segment)](const pages::Report& report) {
+        if (report.lost_pages != 0 || report.cleared_shards != 0) {
+          spdlog::warn("user {} cleared {} lost pages of segment {}, and its pages at {} lost shards", uid,
+                       report.lost_pages, shmid, report.cleared_shards);
+        }
+        finish(report.lost_shards == 0 ? 0 : -EIO);
+      });
 }
 
 void AttachServer::wake(ConnectionId id, Space& space, const Request& request) {

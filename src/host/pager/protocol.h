@@ -55,14 +55,19 @@ inline constexpr uint64_t kMaxAttachments =
     8192;  // in one process; the rest of the room is for munmap's splits
 inline constexpr uint64_t kDoorSize = (kBells + kListingPages) * sizeof(Listing);
 
+// Keyspan's own advice to madvise, for any address in a writable attachment: zeroes that segment's lost
+// pages. Fails with EIO if some are at a shard that is still lost.
+inline constexpr int kAdviceClearLost = 0x4B530001;
+
 enum class Verb : uint32_t {
-  Device,  // the reply carries /dev/userfaultfd
-  Guard,   // carries a new userfaultfd; `address` is the door
-  Attach,  // `id` and `flags` are shmat's; the reply is the size, and carries the memfd
-  Mapped,  // the memfd is mapped at `address`, with no access yet
-  Cancel,  // it could not be mapped
-  Zero,    // MADV_REMOVE of `length` bytes at `address`, within one mapping
-  Wake,    // wakes up to `length` sleepers of other nodes on the futex at `address`; `flags` is the bit set
+  Device,     // the reply carries /dev/userfaultfd
+  Guard,      // carries a new userfaultfd; `address` is the door
+  Attach,     // `id` and `flags` are shmat's; the reply is the size, and carries the memfd
+  Mapped,     // the memfd is mapped at `address`, with no access yet
+  Cancel,     // it could not be mapped
+  Zero,       // MADV_REMOVE of `length` bytes at `address`, within one mapping
+  ClearLost,  // kAdviceClearLost at `address`
+  Wake,  // wakes up to `length` sleepers of other nodes on the futex at `address`; `flags` is the bit set
 };
 
 struct Request {

@@ -134,6 +134,8 @@ long advise(uintptr_t start, size_t length, int advice) {
     return marked(SYS_madvise, start, length, advice);
   }
   if (advice == MADV_REMOVE) return remove_pages(start, start + whole_pages(length));
+  if (advice == pager::kAdviceClearLost)
+    return PagerLink().ask({.verb = pager::Verb::ClearLost, .address = start, .length = length});
   if (advice == MADV_NORMAL || advice == MADV_RANDOM)
     return set_access_pattern(start, start + whole_pages(length), advice);
   if (advice == kCollapse) return -EINVAL;  // as when the kernel has no huge pages for shared memory

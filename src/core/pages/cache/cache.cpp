@@ -64,6 +64,7 @@ struct Cache::Parts {
     const PageSet pages = refusal.skipped | refusal.lost | refusal.pinned;
     holdings.answer(holding, pages);
     executor.on_pinned(holding, refusal.pinned);
+    fetcher.put_off_faults(holding, refusal.lost, refusal.holder);
     fetcher.retry_faults(holding, refusal.lost);
     saver.on_answer(holding, pages);
     holdings.tidy(holding);
@@ -108,6 +109,7 @@ void Cache::end() {
   }
   parts_->holdings.detach_all();
   parts_->outbox.end(held);
+  parts_->fetcher.forget_put_off_faults();
   parts_->fanouts.clear();
   parts_->executor.clear();
   parts_->courier.clear();
@@ -148,6 +150,13 @@ std::optional<Access> Cache::right(SegmentId segment, PageIndex page) const {
 void Cache::zero(SegmentId segment, PageRange range, std::function<void()> done) {
   parts_->run_fanout(shards_of(parts_->settings, segment, range), Clear{0, segment, range}, kNever,
                      [done = std::move(done)](const Report&) { done(); });
+}
+
+void Cache::clear_lost(SegmentId segment, std::function<void(Report)> done) {
+  const SegmentInfo* info = parts_->holdings.attached(segment);
+  KS_CHECK(info != nullptr);
+  parts_->run_fanout(shards_of(parts_->settings, segment, {0, page_count(*info)}), ClearLost{0, *info},
+                     kNever, std::move(done));
 }
 
 void Cache::release(uint32_t thread) {
@@ -244,13 +253,14 @@ void Cache::on_shard_lost(ShardId shard) {
 
 Time Cache::next_deadline() const {
   if (parts_->outbox.has_finished() || parts_->outbox.has_departures()) return {};
-  return std::min(
-      {parts_->saver.next_deadline(), parts_->fanouts.next_deadline(), parts_->executor.next_deadline()});
+  return std::min({parts_->saver.next_deadline(), parts_->fanouts.next_deadline(),
+                   parts_->executor.next_deadline(), parts_->fetcher.next_deadline()});
 }
 
 void Cache::tick() {
   parts_->outbox.send_departures();
   parts_->executor.tick();
+  parts_->fetcher.tick();
   parts_->saver.tick();
   while (std::function<void()> done = parts_->outbox.take_finished()) done();
   while (std::function<void()> done = parts_->fanouts.take_finished(parts_->clock.now())) done();

@@ -17,6 +17,13 @@ struct CacheOptions {
   bool pin = true;                        // threads may run at a hot page's shard
   uint64_t prompt_sweep = 64 << 20;       // sweeps over more than this stretch `quiet` in proportion
   uint64_t bytes_in_flight = 16 << 20;    // for reading ahead, and again for saving
+  Duration lost_wait = 30s;  // how long accesses wait for an expelled node to hand its pages back
+
+  // Lets guesses take write rights to pages that other nodes wrote last, which saves a round trip for each
+  // page. Off, since this node's crash then loses data that it never touched. Turn it on for jobs that pass
+  // long runs of pages between writers and restart after any crash. See
+  // journal/guesses-and-other-nodes-data.md.
+  bool risky_write_ahead = false;
 };
 
 struct CacheStats {
@@ -69,6 +76,10 @@ class Cache final : public ShardClient {
 
   // Makes pages of an attached segment read as zeros on every node, lost ones included.
   void zero(SegmentId segment, PageRange range, std::function<void()> done);
+
+  // Zeroes only an attached segment's lost pages. Report::lost_shards counts the shards that could not, being
+  // lost still.
+  void clear_lost(SegmentId segment, std::function<void(Report)> done);
 
   // The thread is making a call that tells others of its work. That ends its sweeps.
   void release(uint32_t thread);

@@ -161,6 +161,29 @@ void Fetcher::retry_faults(Holding& holding, const PageSet& lost) {
   send(batch);
 }
 
+void Fetcher::put_off_faults(Holding& holding, const PageSet& lost, const Origin& holder) {
+  if (lost.none() || !outbox_.may_return(holder)) return;
+  std::erase_if(holding.faults, [&](const Fault& fault) {
+    if (!lost.has(place_of(fault.page)) || !lost_waits_.add(fault, holder, clock_.now())) return false;
+    forget_fault(fault);
+    return true;
+  });
+}
+
+void Fetcher::tick() {
+  for (const Fault& fault : lost_waits_.take_due(clock_.now())) {
+    Holding& holding = holdings_.get(ExtentId::of(fault.segment, fault.page));
+    holds_.missed(fault, clock_.now());
+    holding.faults.push_back(fault);
+    retry_faults(holding, {});
+  }
+}
+
+void Fetcher::forget_segment(SegmentId segment) {
+  habits_.forget_segment(segment);
+  lost_waits_.forget(segment);
+}
+
 void Fetcher::forget_faults(Holding& holding) {
   for (const Fault& fault : std::exchange(holding.faults, {})) forget_fault(fault);
 }
@@ -301,7 +324,9 @@ void Fetcher::send(Batch& batch) {
     request.remote_ok = request.needed;
     for (const Fault& fault : holding.faults) {
       if (!fault.may_exec_remotely) request.remote_ok -= PageSet::of(place_of(fault.page));
+      if (fault.access == Access::Write) request.proven |= PageSet::of(place_of(fault.page));
     }
+    if (options_.risky_write_ahead) request.proven = PageSet::all();
     outbox_.send(holding.shard, request);
   }
 }

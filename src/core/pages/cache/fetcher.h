@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 
+#include "pages/cache/lost_waits.h"
 #include "pages/cache/saver.h"
 #include "pages/policy/habits.h"
 #include "pages/policy/scan.h"
@@ -21,6 +22,12 @@ class Fetcher {
   void retry_faults(Holding& holding, const PageSet& lost);
   void forget_faults(Holding& holding);
 
+  // Keeps the faults on `lost` from failing, for as long as their holder is worth waiting for.
+  void put_off_faults(Holding& holding, const PageSet& lost, const Origin& holder);
+  void forget_put_off_faults() { lost_waits_.clear(); }
+  Time next_deadline() const { return lost_waits_.next_deadline(); }
+  void tick();
+
   // Goes on with the scans that had to wait for room in flight.
   void feed_scans();
 
@@ -31,7 +38,7 @@ class Fetcher {
   void save_writes();
 
   void forget_thread(uint32_t thread);
-  void forget_segment(SegmentId segment) { habits_.forget_segment(segment); }
+  void forget_segment(SegmentId segment);
 
  private:
   struct Thread {
@@ -68,6 +75,7 @@ class Fetcher {
   Saver& saver_;
   CacheStats& stats_;
   Habits habits_{options_.quiet};
+  LostWaits lost_waits_{options_.lost_wait};
   std::map<uint32_t, Thread> threads_;
   Time next_sweep_;
   std::map<uint32_t, SegmentRange> waiting_to_write_;  // by thread, with the pages that it is expected to

@@ -71,9 +71,13 @@ void RemoteExecutor::ask_for_turn(Fault fault, const Pace::Turn& turn) {
     if (pages.none()) continue;
     holdings_.ask(holding, pages, access);
     const MapVersion born = holdings_.attached(fault.segment)->born;
-    outbox_.send(
-        holding.shard,
-        Request{.extent = holding.id, .born = born, .access = access, .needed = pages, .turn = true});
+    // A turn writes only pages that the thread has faulted on to write since its last release.
+    outbox_.send(holding.shard, Request{.extent = holding.id,
+                                        .born = born,
+                                        .access = access,
+                                        .needed = pages,
+                                        .turn = true,
+                                        .proven = pages});
   }
 }
 

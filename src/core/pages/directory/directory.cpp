@@ -42,8 +42,9 @@ class Directory final : public Machine {
     std::map<NodeId, Incarnation> retired;  // each node's last incarnation to have handed pages back
     std::set<Origin> suspects;
     Guests guests;
+    std::set<SegmentId> cleared;  // segments from before the loss, whose pages here have begun again as zeros
 
-    KS_FIELDS(lost_at, last_grant, extents, heat, retired, suspects, guests)
+    KS_FIELDS(lost_at, last_grant, extents, heat, retired, suspects, guests, cleared)
   };
 
   bool is_retired(const Origin& origin) const {
@@ -122,7 +123,7 @@ class Directory final : public Machine {
   void run(const Origin& from, Request request, Step& step) {
     if (state_.suspects.contains(from)) request.remote_ok = {};
     const ExtentId& id = request.extent;
-    if (request.born < state_.lost_at) {
+    if (request.born < state_.lost_at && !state_.cleared.contains(id.segment)) {
       KS_PROBE("pages: request for a lost shard's pages");
       step.notify(from, encode_notice(Refusal{id, {}, request.needed | request.guessed}));
       return;
@@ -196,6 +197,17 @@ class Directory final : public Machine {
     }
   }
 
+  void run(const Origin& from, const ClearLost& clear, Step& step) {
+    const SegmentId segment = clear.segment.id;
+    Findings findings{clear.token};
+    if (clear.segment.born < state_.lost_at && state_.cleared.insert(segment).second)
+      findings.report.cleared_shards = 1;
+    for (auto extent = state_.extents.lower_bound({segment, 0});
+         extent != state_.extents.end() && extent->first.segment == segment; extent = advance(extent, step))
+      findings.report.lost_pages += extent->second.clear_lost();
+    step.notify(from, encode_notice(std::move(findings)));
+  }
+
   // Needs no tombstone: a late Request makes a record that goes away when its sender returns the grant.
   void run(const Origin& from, const Free& free, Step& step) {
     auto extent = state_.extents.lower_bound({free.segment, 0});
@@ -203,6 +215,7 @@ class Directory final : public Machine {
       extent->second.dismiss_waiters(context_of(extent->first, step));
       extent = state_.extents.erase(extent);
     }
+    state_.cleared.erase(free.segment);
     state_.heat.forget(free.segment);
     state_.guests.forget(free.segment);
     step.notify(from, encode_notice(Done{free.token}));

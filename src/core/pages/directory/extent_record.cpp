@@ -53,6 +53,14 @@ PageSet ExtentRecord::lost() const {
   return pages;
 }
 
+PageSet ExtentRecord::written_by_others(NodeId node) const {
+  PageSet pages;
+  for (const auto& [writer, written] : last_writers_) {
+    if (writer != node) pages |= written;
+  }
+  return pages;
+}
+
 PageSet ExtentRecord::copies_beside(const Origin& origin) const {
   PageSet pages;
   for (const auto& [holder, held] : copies_) {
@@ -85,8 +93,15 @@ void ExtentRecord::request(const Origin& from, const Request& request, const Pag
   }
   if (skipped.any()) context.tell(from, Refusal{context.extent, skipped, {}});
   const Purpose purpose = request.access == Access::Read ? Purpose::Read : Purpose::Write;
-  queue_.push_back(
-      {from, purpose, (request.needed | request.guessed) - skipped, 0, request.remote_ok, {}, request.turn});
+  queue_.push_back({from,
+                    purpose,
+                    (request.needed | request.guessed) - skipped,
+                    0,
+                    request.remote_ok,
+                    {},
+                    request.turn,
+                    {},
+                    request.proven});
 }
 
 void ExtentRecord::exec(const Origin& from, RemoteExec exec, const StepContext& context) {
@@ -120,6 +135,7 @@ void ExtentRecord::lodge(unsigned place, ShardId host, const StepContext& contex
   const PageIndex page = context.extent.first_page() + place;
   lodgings_.push_back({context.extent.segment, page, host, ++context.last_grant, context.step.map_version});
   unsent_ |= PageSet::of(place);
+  set_last_writer(PageSet::of(place), kNoNode);
   context.heat.give_up(context.extent.segment, page);
 }
 
@@ -164,9 +180,17 @@ void ExtentRecord::decline_remote_execs(const Origin& from, const StepContext& c
 }
 
 // A remote user learns of the loss when it asks for the page.
-void ExtentRecord::refuse_as_lost(const Waiter& waiter, const PageSet& pages, const StepContext& context) {
-  context.tell(waiter.origin, waiter.exec ? Notice(RemoteExecResult{waiter.exec->token})
-                                          : Notice(Refusal{context.extent, {}, pages}));
+void ExtentRecord::refuse_as_lost(const Waiter& waiter, const PageSet& pages,
+                                  const StepContext& context) const {
+  if (waiter.exec) return context.tell(waiter.origin, RemoteExecResult{waiter.exec->token});
+  PageSet unheld = pages;
+  for (const Loan& loan : loans_) {
+    if (!loan.lost || (loan.pages & pages).none()) continue;
+    unheld -= loan.pages;
+    context.tell(waiter.origin,
+                 Refusal{.extent = context.extent, .lost = loan.pages & pages, .holder = loan.writer});
+  }
+  if (unheld.any()) context.tell(waiter.origin, Refusal{.extent = context.extent, .lost = unheld});
 }
 
 void ExtentRecord::forewarn(const Origin& from, const PageSet& hot, const StepContext& context) {
@@ -191,6 +215,7 @@ void ExtentRecord::take_back(const Origin& from, const Return& returned) {
     if (loan.writer == from) owned |= loan.pages;
   }
   store(returned.changed & owned, returned.data);
+  set_last_writer(returned.changed & owned, from.node);
   end_loans(returned.rights & owned);
   const PageSet dropped = returned.dropped - (owned - returned.rights);
   remove(copies_, from, dropped);
@@ -212,11 +237,19 @@ void ExtentRecord::hand_back(NodeId from, const HandBack& handed) {
   }
   if (found.any()) KS_PROBE("pages: lost pages handed back");
   store(seen & handed.changed, handed.data);
+  set_last_writer(seen & handed.changed, from);
   end_loans(found);
 }
 
 void ExtentRecord::clear(const Origin& from, Token token, const PageSet& pages) {
   queue_.push_back({from, Purpose::Clear, pages, token});
+}
+
+// Nobody has a copy of a lost page or waits for one, so there is nothing to recall.
+unsigned ExtentRecord::clear_lost() {
+  const PageSet pages = lost();
+  zero(pages);
+  return pages.count();
 }
 
 void ExtentRecord::expel(const Origin& origin) {
@@ -307,24 +340,33 @@ PageSet ExtentRecord::held_against(const Waiter& waiter) const {
 
 void ExtentRecord::serve(const Waiter& waiter, const PageSet& pages, const StepContext& context) {
   if (waiter.purpose == Purpose::Clear) {
-    store(pages, {});
-    touched_ -= pages;
-    end_loans(pages);
+    zero(pages);
     if (waiter.pages.none()) context.tell(waiter.origin, Done{waiter.token});
     return;
   }
-  PageSet& held = copies_[waiter.origin];
+  // The one place that gives out write rights, whatever made the guess. See Request.
+  const PageSet to_read = waiter.purpose == Purpose::Read
+                              ? pages
+                              : (pages - waiter.proven) & written_by_others(waiter.origin.node);
+  if (to_read.any() && waiter.purpose == Purpose::Write)
+    KS_PROBE("pages: a guess may not write another node's data");
+  grant(waiter.origin, to_read, Access::Read, context);
+  grant(waiter.origin, pages - to_read, Access::Write, context);
+}
+
+void ExtentRecord::grant(const Origin& to, const PageSet& pages, Access access, const StepContext& context) {
+  if (pages.none()) return;
+  PageSet& held = copies_[to];
   const PageSet fresh = pages - held;
   held |= pages;
   touched_ |= pages;
   ++grants_;
-  Grant grant{context.extent, Access::Read, 0, pages, fresh, saved_.select(fresh)};
-  if (waiter.purpose == Purpose::Write) {
-    grant.access = Access::Write;
+  Grant grant{context.extent, access, 0, pages, fresh, saved_.select(fresh)};
+  if (access == Access::Write) {
     grant.number = ++context.last_grant;
-    loans_.push_back({waiter.origin, grant.number, pages});
+    loans_.push_back({to, grant.number, pages});
   }
-  context.tell(waiter.origin, std::move(grant));
+  context.tell(to, std::move(grant));
 }
 
 std::array<char, kPageSize> ExtentRecord::contents(unsigned place) const {
@@ -343,6 +385,7 @@ void ExtentRecord::serve_remote_execs(const PageSet& page, const StepContext& co
     RemoteExecResult result =
         run_remote_exec(*waiter.exec, waiter.origin, bytes, context.heat, context.step.wall);
     changed |= result.effect.changed;
+    if (result.effect.stored) set_last_writer(page, waiter.origin.node);
     context.tell(waiter.origin, std::move(result));
   }
   if (changed) store(page, {page, copy_bytes(bytes.data(), bytes.size())});
@@ -378,6 +421,24 @@ void ExtentRecord::store(const PageSet& pages, const PageData& data) {
     saved_ = saved_.packed();
     garbage_ = 0;
   }
+}
+
+void ExtentRecord::zero(const PageSet& pages) {
+  store(pages, {});
+  touched_ -= pages;
+  forget_last_writers(pages);
+  end_loans(pages);
+}
+
+void ExtentRecord::set_last_writer(const PageSet& pages, NodeId node) {
+  if (pages.none()) return;
+  forget_last_writers(pages);
+  last_writers_[node] |= pages;
+}
+
+void ExtentRecord::forget_last_writers(const PageSet& pages) {
+  for (auto& [writer, written] : last_writers_) written -= pages;
+  absl::erase_if(last_writers_, [](const auto& entry) { return entry.second.none(); });
 }
 
 void ExtentRecord::end_loans(const PageSet& pages) {

@@ -46,6 +46,9 @@ class ExtentRecord {
   void take_back(const Origin& from, const Return& returned);
   void hand_back(NodeId from, const HandBack& handed);
   void clear(const Origin& from, Token token, const PageSet& pages);
+
+  // Zeroes the lost pages, and counts them.
+  unsigned clear_lost();
   void expel(const Origin& origin);
 
   // Answers every waiter, before the record is freed.
@@ -56,8 +59,8 @@ class ExtentRecord {
 
   // Whether the record says no more than a missing one would.
   bool blank() const {
-    return touched_.none() && saved_.pages.none() && copies_.empty() && loans_.empty() && queue_.empty() &&
-           lodgings_.empty();
+    return touched_.none() && saved_.pages.none() && last_writers_.empty() && copies_.empty() &&
+           loans_.empty() && queue_.empty() && lodgings_.empty();
   }
 
   // Pages that some node has been given since they were last cleared. One of zeros counts, as on Linux.
@@ -70,7 +73,7 @@ class ExtentRecord {
   void add_to(Report& report, const ExtentId& extent) const;
 
   KS_FIELDS(touched_, grants_, saved_, garbage_, copies_, loans_, queue_, asked_to_save_, asked_to_drop_,
-            lodgings_, summoned_, unsent_, sent_at_)
+            lodgings_, summoned_, unsent_, sent_at_, last_writers_)
 
  private:
   // Pages out for writing under one grant.
@@ -94,8 +97,9 @@ class ExtentRecord {
     std::optional<RemoteExec> exec;
     bool together = false;  // its pages are of little use one by one
     PageSet sent_for;       // lodged pages that it has been told to bring home
+    PageSet proven;         // see Request
 
-    KS_FIELDS(origin, purpose, pages, token, remote_ok, exec, together, sent_for)
+    KS_FIELDS(origin, purpose, pages, token, remote_ok, exec, together, sent_for, proven)
   };
 
   using Holders = absl::btree_map<Origin, PageSet>;
@@ -103,16 +107,21 @@ class ExtentRecord {
   PageSet lent() const;
   PageSet lent_to_bystanders(const PageSet& needed) const;
   PageSet lost() const;
+  PageSet written_by_others(NodeId node) const;
   PageSet copies_beside(const Origin& origin) const;
   PageSet obstacles(const Waiter& waiter) const { return lodged() | held_against(waiter); }
   PageSet held_against(const Waiter& waiter) const;
   std::array<char, kPageSize> contents(unsigned place) const;
   void serve(const Waiter& waiter, const PageSet& pages, const StepContext& context);
+  void grant(const Origin& to, const PageSet& pages, Access access, const StepContext& context);
   void serve_remote_execs(const PageSet& page, const StepContext& context);
-  static void refuse_as_lost(const Waiter& waiter, const PageSet& pages, const StepContext& context);
+  void refuse_as_lost(const Waiter& waiter, const PageSet& pages, const StepContext& context) const;
   void summon(Waiter& waiter, const StepContext& context);
   void recall(const Waiter& waiter, const PageSet& pages, const StepContext& context);
   void store(const PageSet& pages, const PageData& data);
+  void zero(const PageSet& pages);
+  void set_last_writer(const PageSet& pages, NodeId node);
+  void forget_last_writers(const PageSet& pages);
   void end_loans(const PageSet& pages);
 
   PageSet touched_;
@@ -128,6 +137,9 @@ class ExtentRecord {
   PageSet summoned_;  // lodged pages that are on their way home
   PageSet unsent_;    // lodged pages that no remote user has been given to carry
   WallTime sent_at_;  // when one last was
+
+  // Of each page that may hold anyone's data, zeros included. kNoNode stands for a writer that is not known.
+  absl::btree_map<NodeId, PageSet> last_writers_;
 };
 
 }  // namespace keyspan::pages

@@ -1,0 +1,101 @@
+"""Waiting for lost pages, clearing them, and dumping a segment."""
+
+import signal
+import struct
+import time
+
+import pytest
+from localcluster import BIN, eventually
+from puppet import Puppet
+
+BUS = -signal.SIGBUS
+NOBODY = 65534
+PAGE = 4096
+patiently = pytest.mark.parametrize("waiting", [600_000], indirect=True)
+
+
+def lose_page_1(cluster, fault):
+    writer, reader = Puppet(cluster, 4), Puppet(cluster, 0)
+    assert reader.ask("store", 2, 5) == 5
+    assert writer.ask("churn", 1, 42) == 42
+    cluster.drill(fault, 4)
+    reader.tell("load", 1)
+    eventually(lambda: cluster.ask_agent(1, "pages")["lost_pages"] == 1, pause=0.2)
+    return reader
+
+
+def as_nobody(cluster, *words):
+    """Enters as root, since the build's keyspan-enter is not setuid, and then does what the command does there."""
+    drop = ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups"]
+    return cluster.run(1, [*drop, *words], check=False)
+
+
+def test_an_access_waits_out_a_cut(cluster):
+    reader = lose_page_1(cluster, "cut")
+    cluster.drill("heal")
+    assert reader.answer() == 42
+
+
+@pytest.mark.parametrize("waiting", [2000], indirect=True)
+def test_the_wait_is_bounded(waiting):
+    began = time.monotonic()
+    assert lose_page_1(waiting, "cut").answer() == BUS
+    assert time.monotonic() - began > 2
+
+
+@pytest.mark.parametrize("how", ["restart", "forget"])
+@patiently
+def test_the_wait_ends_once_the_holders_memory_is_known_to_be_gone(waiting, how):
+    name = waiting.ask_agent(4, "status")["name"]
+    reader = lose_page_1(waiting, "crash")
+    waiting.drill("restart", 4) if how == "restart" else waiting.keyspan("recover", "forget", name)
+    assert reader.answer() == BUS
+
+
+@patiently
+def test_cleared_pages_are_zeros_even_after_their_holder_returns(waiting):
+    reader = lose_page_1(waiting, "cut")
+    waiting.keyspan("recover", "--node", 1, "clear-pages", reader.id)
+    assert reader.answer() == 0
+    waiting.drill("heal")
+    eventually(lambda: waiting.ask_agent(4, "status")["serving"] and not waiting.ask_agent(4, "status")["frozen"])
+    returned = eventually(lambda: waiting.run(4, ["true"], check=False).returncode == 0 and Puppet(waiting, 4))
+    assert [returned.ask("load", page) for page in (1, 2)] == [0, 5]
+
+
+@patiently
+def test_clearing_and_dumping_need_the_callers_own_permission(waiting):
+    reader = lose_page_1(waiting, "crash")
+    private = waiting.run(0, ["ipcmk", "-M", 100, "-p", "600"]).stdout.split()[-1]
+    for words in ["recover", "clear-pages", "--on-node", private], ["dump", "--on-node", private, "-"]:
+        refused = as_nobody(waiting, BIN / "keyspan", *words)
+        assert refused.returncode == 1 and "Permission denied" in refused.stderr and not refused.stdout
+    assert as_nobody(waiting, BIN / "keyspan", "recover", "clear-pages", "--on-node", reader.id).returncode == 0
+    assert reader.answer() == 0
+
+
+def test_a_dump_has_every_page_that_is_not_lost_and_replaces_no_file(waiting, tmp_path):
+    def dump(shmid, name):
+        return waiting.keyspan("dump", "--node", 2, shmid, tmp_path / name, check=False)
+
+    reader = lose_page_1(waiting, "crash")
+    expected = (bytes(2 * PAGE) + struct.pack("i", 5)).ljust(4096 * PAGE, b"\0")
+    partial = dump(reader.id, "partial")
+    assert partial.returncode == 1 and "1 lost pages" in partial.stderr
+    assert (tmp_path / "partial").read_bytes() == expected
+
+    waiting.keyspan("recover", "--node", 1, "clear-pages", reader.id)
+    assert dump(reader.id, "whole").returncode == 0
+    assert "File exists" in dump(reader.id, "whole").stderr
+    assert (tmp_path / "whole").read_bytes() == expected
+    assert "no segment has the id" in dump(reader.id + 1, "none").stderr
+    assert not (tmp_path / "none").exists()
+
+
+def test_a_crash_at_the_end_of_a_sweep_spares_the_neighbours_slab(waiting):
+    sweeper, neighbour = Puppet(waiting, 4), Puppet(waiting, 0)
+    assert neighbour.ask("fill", 600, 600) == 600
+    assert sweeper.ask("churn-run", 0, 600) == 600
+    waiting.drill("crash", 4)
+    assert neighbour.ask("load", 599) == BUS
+    assert [page for page in range(600, 1200) if neighbour.ask("load", page) != page] == []
