@@ -1,5 +1,6 @@
 """Waiting for lost pages, clearing them, and dumping a segment."""
 
+import os
 import signal
 import struct
 import time
@@ -95,7 +96,8 @@ def test_a_dump_has_every_page_that_is_not_lost_and_replaces_no_file(waiting, tm
 def test_a_crash_at_the_end_of_a_sweep_spares_the_neighbours_slab(waiting):
     sweeper, neighbour = Puppet(waiting, 4), Puppet(waiting, 0)
     assert neighbour.ask("fill", 600, 600) == 600
+    agent = waiting.ask_agent(4, "status")["agent_pid"]
     assert sweeper.ask("churn-run", 0, 600) == 600
-    waiting.drill("crash", 4)
+    os.kill(agent, signal.SIGKILL)  # sooner than a drill, and so before unused guesses go back
     assert neighbour.ask("load", 599) == BUS
     assert [page for page in range(600, 1200) if neighbour.ask("load", page) != page] == []
