@@ -96,6 +96,7 @@ def test_a_dump_has_every_page_that_is_not_lost_and_replaces_no_file(waiting, tm
 def test_a_crash_at_the_end_of_a_sweep_spares_the_neighbours_slab(waiting):
     sweeper, neighbour = Puppet(waiting, 4), Puppet(waiting, 0)
     assert neighbour.ask("fill", 600, 600) == 600
+    eventually(lambda: waiting.ask_agent(1, "pages")["saved_pages"] == 600, pause=0.1)
     agent = waiting.ask_agent(4, "status")["agent_pid"]
     assert sweeper.ask("churn-run", 0, 600) == 600
     os.kill(agent, signal.SIGKILL)  # sooner than a drill, and so before unused guesses go back
