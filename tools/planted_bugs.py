@@ -66,7 +66,7 @@ BUGS = {
         ".silent = member.suspected, .leased_at = kLongAgo,",
     ),
     "guess-takes-others-data": Bug(
-        "src/core/pages/directory/extent_record.cpp", "if (writer != node) pages |= written;", "(void)node;"
+        "src/core/pages/directory/extent_record.cpp", "if (writer != node) pages", "if (writer != node && false) pages"
     ),
     "lost-page-reads-stale": Bug("src/core/pages/directory/extent_record.cpp", "loan.lost = true;", "loan.pages = {};"),
     "remote-exec-leaves-copies": Bug(
