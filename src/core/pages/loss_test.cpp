@@ -42,6 +42,7 @@ TEST_F(PageLoss, ASweepThatEndsAtANeighboursSlabCostsItNothing) {
   write(1, 600, 1200);
   cluster.save(1);
   write(0, 0, 600);
+  cluster.run_for(1ms);
   cluster.load(0, segment, 600);
   cluster.expel(0);
   for (PageIndex page = 600; page < 1200; ++page) ASSERT_EQ(cluster.load(2, segment, page), page + 1);
@@ -51,6 +52,7 @@ TEST_F(PageLoss, ZerosThatANeighbourWroteAreItsDataToo) {
   for (PageIndex page = 600; page < 1200; ++page) cluster.store(1, segment, page, 0);
   cluster.save(1);
   write(0, 0, 600);
+  cluster.run_for(1ms);
   cluster.expel(0);
   for (PageIndex page = 600; page < 1200; ++page) ASSERT_EQ(cluster.load(2, segment, page), 0) << page;
 }
