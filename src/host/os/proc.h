@@ -3,7 +3,6 @@
 // Readers of /proc/THREAD. A thread that has gone, or that may not be examined, gives an empty result.
 
 #include <fcntl.h>
-#include <sys/ioctl.h>
 #include <sys/types.h>
 
 #include <cstdint>
@@ -15,9 +14,6 @@
 #include "os/fd.h"
 
 namespace keyspan::os {
-
-inline constexpr unsigned long kPidFromNamespace =
-    _IOR(0xb7, 6, int);  // NS_GET_PID_FROM_PIDNS, since Linux 6.11
 
 Fd open_proc(pid_t thread, std::string_view name, int access = O_RDONLY);
 std::string read_proc(pid_t thread, std::string_view name);

@@ -51,9 +51,10 @@ int Spaces::add(const programs::Identity& who, Userfault userfault, uint64_t doo
   on_exec(who.process);
   const Maker maker{who.subject.credentials.uid, who.process};
   if (!has_room(maker)) return ENOMEM;
-  if (!pid_namespace_) {
-    pid_namespace_ = os::Fd(open(fmt::format("/proc/{}/ns/pid", who.host_pid).c_str(), O_RDONLY | O_CLOEXEC));
-    if (!pid_namespace_) return ENOMEM;
+  if (!thread_ids_) {
+    os::Fd pid_namespace(open(fmt::format("/proc/{}/ns/pid", who.host_pid).c_str(), O_RDONLY | O_CLOEXEC));
+    if (!pid_namespace) return ENOMEM;
+    thread_ids_.emplace(std::move(pid_namespace));
   }
   if (const int error = userfault.activate()) return error;
   auto space = std::make_unique<Space>(next_id(), std::move(userfault), door);
@@ -139,7 +140,7 @@ std::vector<SpaceId> Spaces::ids() const {
 }
 
 pid_t Spaces::host_thread(uint32_t thread) const {
-  return std::max(0, programs::proc::host_tid_of(pid_namespace_.get(), thread));
+  return thread_ids_ ? thread_ids_->find(static_cast<pid_t>(thread)) : 0;
 }
 
 void Spaces::complain(SpaceId id, const std::string& text) {
@@ -345,7 +346,7 @@ void Spaces::end() {
   by_process_.clear();
   per_user_.clear();
   unwatched_.clear();
-  pid_namespace_ = {};
+  thread_ids_.reset();
 }
 
 }  // namespace keyspan::pager

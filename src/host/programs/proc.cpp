@@ -94,10 +94,6 @@ std::optional<Status> status(pid_t tid) {
   return status;
 }
 
-pid_t host_tid_of(int pid_namespace, int32_t node_tid) {
-  return ioctl(pid_namespace, os::kPidFromNamespace, node_tid);
-}
-
 pid_t living_thread(pid_t pid) {
   if (!is_exiting(pid, pid)) return pid;
   const std::vector<pid_t> all = os::threads_of(pid);

@@ -31,9 +31,6 @@ struct Status {
 // Empty if the thread is gone.
 std::optional<Status> status(pid_t tid);
 
-// The thread that a pid namespace numbers `node_tid`, or -1.
-pid_t host_tid_of(int pid_namespace, int32_t node_tid);
-
 // The process's first thread, or another if that one has exited.
 pid_t living_thread(pid_t pid);
 

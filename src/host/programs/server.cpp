@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "os/proc.h"
+#include "os/thread_ids.h"
 #include "programs/dispatcher.h"
 #include "programs/door.h"
 #include "programs/signal_relay.h"
@@ -45,7 +46,7 @@ class Server::Parts final : public os::Task {
         lives(loop, caller, pids, namespaces.pid),
         dispatcher(loop, caller, lives, settings.limits, run_dir / kDoorbellName),
         signal_relay(loop, namespaces.pid),
-        pid_namespace_(namespaces.pid),
+        thread_ids_(os::Fd(os::must(fcntl(namespaces.pid, F_DUPFD_CLOEXEC, 0), "keep the pid namespace"))),
         ipc_namespace_(proc::namespace_of(gettid(), "ipc")),
         door_(loop, run_dir / kSocketName, [this](int socket, const Hello& hello) { greet(socket, hello); }) {
     lives.add_observer(dispatcher);
@@ -81,7 +82,7 @@ class Server::Parts final : public os::Task {
  private:
   void greet(int socket, const Hello& hello);
 
-  const int pid_namespace_;
+  os::ThreadIds thread_ids_;
   const ino_t ipc_namespace_;
   Door door_;
   Time next_sweep_;
@@ -90,8 +91,12 @@ class Server::Parts final : public os::Task {
 void Server::Parts::greet(int socket, const Hello& hello) {
   std::optional<Peer> peer = peer_of(socket);
   if (!peer) return;
-  const pid_t host_tid = proc::host_tid_of(pid_namespace_, hello.tid);
-  const std::optional<proc::Status> status = proc::status(host_tid);
+  pid_t host_tid = peer->ids.pid;
+  std::optional<proc::Status> status = proc::status(host_tid);
+  if (status && status->tid != hello.tid) {  // not the process's first thread
+    host_tid = thread_ids_.find(hello.tid);
+    status = proc::status(host_tid);
+  }
   if (!status || status->host_pid != peer->ids.pid) return Door::refuse(socket, EPERM, kOutsideNamespace);
   Rights rights = rights_of(host_tid, *status, *peer);
 

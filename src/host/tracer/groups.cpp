@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "os/proc.h"
+#include "os/thread_ids.h"
 
 namespace keyspan::tracer {
 namespace {
@@ -29,8 +30,7 @@ pid_t foreground_group(pid_t thread) {
 }  // namespace
 
 long outside_id(pid_t thread, shim::Circle circle, pid_t pid) {
-  const pid_t subject =
-      pid == 0 ? thread : ioctl(os::open_proc(thread, "ns/pid").get(), os::kPidFromNamespace, pid);
+  const pid_t subject = pid == 0 ? thread : os::ThreadIds(os::open_proc(thread, "ns/pid")).find(pid);
   if (subject <= 0) return -ESRCH;
   const pid_t id = circle == shim::Circle::Group     ? getpgid(subject)
                    : circle == shim::Circle::Session ? getsid(subject)

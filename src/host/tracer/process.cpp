@@ -5,7 +5,6 @@
 #include <fmt/format.h>
 #include <linux/kcmp.h>
 #include <poll.h>
-#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -15,13 +14,12 @@
 
 #include "os/pidfd.h"
 #include "os/proc.h"
+#include "os/thread_ids.h"
 #include "pager/protocol.h"
 #include "warden/entry_protocol.h"
 
 namespace keyspan::tracer {
 namespace {
-
-constexpr int kThreadPidfd = O_EXCL;  // PIDFD_THREAD, since Linux 6.9
 
 constexpr uint64_t kMostCode = 1 << 30;
 
@@ -38,6 +36,15 @@ struct statx file_of(pid_t thread, int descriptor) {
   struct statx file{};
   statx(AT_FDCWD, fmt::format("/proc/{}/fd/{}", thread, descriptor).c_str(), AT_STATX_DONT_SYNC, 0, &file);
   return file;
+}
+
+// A pidfd names a process's first thread, which may have ended or have other files. Then this is empty.
+os::Fd copy_descriptor(pid_t thread, int descriptor) {
+  os::Fd process(os::open_pidfd(thread));
+  if (!process) process = os::Fd(os::open_pidfd(first_thread(thread)));
+  os::Fd copy(syscall(SYS_pidfd_getfd, process.get(), descriptor, 0));
+  return syscall(SYS_kcmp, getpid(), thread, KCMP_FILE, copy.get(), descriptor) == 0 ? std::move(copy)
+                                                                                     : os::Fd();
 }
 
 }  // namespace
@@ -96,7 +103,7 @@ bool has_segment(pid_t thread, uint64_t start, uint64_t length) {
 bool has_tracer(pid_t thread) { return status_field(thread, "\nTracerPid:") != 0; }
 bool is_on_node_of(pid_t thread, pid_t target) {
   return target == -1 ||
-         ioctl(os::open_proc(thread, "ns/pid").get(), os::kPidFromNamespace, std::abs(long{target})) > 0;
+         os::ThreadIds(os::open_proc(thread, "ns/pid")).find(static_cast<pid_t>(std::abs(long{target}))) > 0;
 }
 
 pid_t first_thread(pid_t thread) { return status_field(thread, "\nTgid:"); }
@@ -112,8 +119,7 @@ bool is_pipe(pid_t thread, int descriptor) {
 bool may_block(pid_t thread, int descriptor) {
   const mode_t mode = file_of(thread, descriptor).stx_mode;
   if (S_ISREG(mode) || S_ISBLK(mode)) return false;
-  const os::Fd process(os::open_pidfd(thread, kThreadPidfd));
-  const os::Fd file(syscall(SYS_pidfd_getfd, process.get(), descriptor, 0));
+  const os::Fd file = copy_descriptor(thread, descriptor);
   pollfd input{file.get(), POLLIN};
   return !file || ((fcntl(file.get(), F_GETFL) & O_NONBLOCK) == 0 && poll(&input, 1, 0) == 0);
 }
@@ -138,7 +144,7 @@ bool poke(pid_t thread, uint64_t address, const void* from, size_t size) {
 }
 
 void tell(pid_t thread, std::string_view text) {
-  os::tell(os::Fd(os::open_pidfd(thread, kThreadPidfd)).get(), text, os::IfFull::Drop);
+  os::tell(os::Fd(os::open_pidfd(first_thread(thread))).get(), text, os::IfFull::Drop);
 }
 
 }  // namespace keyspan::tracer

@@ -2,9 +2,11 @@
 #include <fmt/format.h>
 #include <linux/capability.h>
 #include <linux/userfaultfd.h>
+#include <sched.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
-#include <sys/utsname.h>
+#include <sys/wait.h>
 
 #include <cstring>
 #include <fstream>
@@ -34,16 +36,12 @@ void check_privileges() {
   }
 }
 
-bool kernel_is_at_least(const char* version) {
-  utsname system{};
-  uname(&system);
-  return strverscmp(system.release, version) >= 0;
-}
-
-// The pager's PROCMAP_QUERY is the newest feature in use.
-void check_kernel_version() {
-  require(kernel_is_at_least("6.11"),
-          "Linux is too old; use 6.11 or later (on Debian 12, from bookworm-backports)");
+// Unique mount ids are the newest feature in use.
+void check_kernel() {
+  constexpr unsigned kUniqueMountId = 0x4000;  // STATX_MNT_ID_UNIQUE
+  struct statx root{};
+  require(statx(AT_FDCWD, "/", 0, kUniqueMountId, &root) == 0 && (root.stx_mask & kUniqueMountId) != 0,
+          "statx gives no unique mount ids; use Linux 6.8 or later (on Debian 12, from bookworm-backports)");
 }
 
 void check_namespaces() {
@@ -57,12 +55,24 @@ void check_namespaces() {
       "/proc/sys read-write");
 }
 
-// From Linux 6.14 each pid namespace has a limit of its own.
+// Some kernels give each pid namespace a limit of its own, so a new one is asked. With no right to make one,
+// this process's limit stands for it.
 void check_pid_limit() {
-  long limit = 0;
-  std::ifstream("/proc/sys/kernel/pid_max") >> limit;
-  require(limit >= 4194304 || kernel_is_at_least("6.14"),
-          "the cluster's pids do not fit; set the sysctl kernel.pid_max to 4194304");
+  const auto is_too_low = [](void*) {
+    std::array<char, 16> limit{};
+    const os::Fd file(open("/proc/sys/kernel/pid_max", O_RDONLY | O_CLOEXEC));
+    return read(file.get(), limit.data(), limit.size() - 1) > 0 &&
+                   strtol(limit.data(), nullptr, 10) >= 4194304
+               ? 0
+               : 1;
+  };
+  alignas(16) std::array<char, 1 << 16> stack{};
+  int status = is_too_low(nullptr);
+  if (const pid_t child =
+          status == 0 ? 0 : clone(is_too_low, stack.data() + stack.size(), CLONE_NEWPID, nullptr);
+      child > 0)
+    waitpid(child, &status, __WALL);
+  require(status == 0, "the cluster's pids do not fit; set the sysctl kernel.pid_max to 4194304");
 }
 
 void check_seccomp() {
@@ -94,9 +104,8 @@ void check_shim() {
 }
 
 constexpr Requirement kRequirements[] = {
-    {"privileges", check_privileges}, {"kernel", check_kernel_version},
-    {"namespaces", check_namespaces}, {"pids", check_pid_limit},
-    {"seccomp", check_seccomp},       {"userfaultfd", check_userfaultfd},
+    {"privileges", check_privileges}, {"kernel", check_kernel},   {"namespaces", check_namespaces},
+    {"pids", check_pid_limit},        {"seccomp", check_seccomp}, {"userfaultfd", check_userfaultfd},
     {"cgroups", check_cgroups},       {"shim", check_shim},
 };
 

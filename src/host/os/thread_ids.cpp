@@ -1,0 +1,113 @@
+#include "os/thread_ids.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/sched.h>
+#include <sched.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <cstring>
+
+#include "base/check.h"
+
+namespace keyspan::os {
+namespace {
+
+// The kernel hands out no pid below this one once it has passed it, so messengers use up none of a node's.
+constexpr pid_t kReservedPids = 300;
+
+constexpr int kMostAttempts = 8;
+constexpr size_t kMostKnown = 1 << 16;
+
+struct Credentials {
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred))> control{};
+  msghdr message{.msg_control = control.data(), .msg_controllen = control.size()};
+
+  cmsghdr* header() const { return CMSG_FIRSTHDR(&message); }
+};
+
+ino_t life_of(pid_t thread) {
+  struct stat folder{};
+  return stat(fmt::format("/proc/{}", thread).c_str(), &folder) == 0 ? folder.st_ino : 0;
+}
+
+// The child shares the caller's memory, so it uses no stack. It sends the message and exits.
+long clone_and_send(const clone_args& child, long socket, const msghdr& message) {
+  long result = SYS_clone3;
+  asm volatile(
+      "syscall\n test %%rax, %%rax\n jnz 1f\n"
+      "mov %[socket], %%rdi\n mov %[message], %%rsi\n xor %%edx, %%edx\n mov %[sendmsg], %%eax\n syscall\n"
+      "mov %[exit], %%eax\n syscall\n"
+      "1:"
+      : "+&a"(result)
+      : "D"(&child), "S"(sizeof(child)), [socket] "r"(socket), [message] "r"(&message),
+        [sendmsg] "i"(SYS_sendmsg), [exit] "i"(SYS_exit)
+      : "rcx", "rdx", "r11", "memory");
+  return result;
+}
+
+// Has a process in the namespace send the message. False if a signal from there got in its way.
+bool send_from(int pid_namespace, int socket, const msghdr& message) {
+  const Fd before(open("/proc/thread-self/ns/pid_for_children", O_RDONLY | O_CLOEXEC));
+  if (!before || setns(pid_namespace, CLONE_NEWPID) < 0) return false;
+  uint64_t blocked = ~uint64_t{0};  // a handler would run on the caller's stack
+  syscall(SYS_rt_sigprocmask, SIG_SETMASK, &blocked, &blocked, sizeof(blocked));
+  long messenger = -EEXIST;
+  for (pid_t pid = kReservedPids - 1; pid > 1 && messenger == -EEXIST; --pid) {
+    const clone_args child{.flags = CLONE_VM | CLONE_FILES | CLONE_FS,
+                           .set_tid = reinterpret_cast<uintptr_t>(&pid),
+                           .set_tid_size = 1};
+    messenger = clone_and_send(child, socket, message);
+  }
+  siginfo_t end{};
+  const auto id = static_cast<pid_t>(messenger);
+  while (id > 0 && waitid(P_PID, id, &end, WEXITED | WSTOPPED | __WALL) == 0 && end.si_code == CLD_STOPPED)
+    kill(id, SIGKILL);
+  syscall(SYS_rt_sigprocmask, SIG_SETMASK, &blocked, nullptr, sizeof(blocked));
+  KS_CHECK(setns(before.get(), CLONE_NEWPID) == 0);
+  return end.si_code == CLD_EXITED;
+}
+
+// The kernel reads SCM_CREDENTIALS in the sender's namespace, and writes them in the receiver's.
+pid_t translate(int pid_namespace, pid_t inner) {
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends.data()) < 0) return 0;
+  const Fd sender(ends[0]);
+  const Fd receiver(ends[1]);
+  const int on = 1;
+  setsockopt(receiver.get(), SOL_SOCKET, SO_PASSCRED, &on, sizeof(on));
+
+  Credentials packet;
+  ucred ids{inner, getuid(), getgid()};
+  *packet.header() = {
+      .cmsg_len = CMSG_LEN(sizeof(ids)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_CREDENTIALS};
+  std::memcpy(CMSG_DATA(packet.header()), &ids, sizeof(ids));
+  for (int attempt = 0; attempt < kMostAttempts; ++attempt) {
+    if (send_from(pid_namespace, sender.get(), packet.message)) break;
+  }
+  if (recvmsg(receiver.get(), &packet.message, 0) < 0) return 0;
+  std::memcpy(&ids, CMSG_DATA(packet.header()), sizeof(ids));
+  return ids.pid;
+}
+
+}  // namespace
+
+pid_t ThreadIds::find(pid_t inner) {
+  if (inner <= 0 || !namespace_) return 0;
+  if (const auto known = known_.find(inner); known != known_.end()) {
+    if (life_of(known->second.outer) == known->second.life) return known->second.outer;
+    known_.erase(known);
+  }
+  const pid_t outer = translate(namespace_.get(), inner);
+  const ino_t life = life_of(outer);
+  if (life == 0) return 0;
+  if (known_.size() >= kMostKnown) known_.clear();
+  known_[inner] = {outer, life};
+  return outer;
+}
+
+}  // namespace keyspan::os
