@@ -53,8 +53,8 @@ class Inquiry {
   using Held = std::variant<Call, HeldCommand>;
 
   // A call that others have overtaken is heard again. On a set it then bars later calls, unless a witness is
-  // suspected. Ends and counts of mappings cannot be barred, so there is a limit, past which its caller is
-  // told.
+  // suspected. Ends and counts of mappings cannot be barred, so there is a limit, past which its caller's
+  // node is told.
   static constexpr uint8_t kMaxHearings = 6;
 
   // Numbers arrivals.

@@ -212,7 +212,7 @@ struct Question {
   KS_FIELDS(matter, number)
 };
 
-// For a process's standard error: the home cannot tell in which order two things happened.
+// For the agent's log: the home cannot tell in which order two things happened.
 struct Caution {
   enum class Cause : uint8_t { LastPid, TwoEnds, LateCall, Overtaken };
 

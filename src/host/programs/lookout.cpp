@@ -1,11 +1,9 @@
 #include "programs/lookout.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <array>
-
-#include "os/foreign.h"
-#include "os/pidfd.h"
 
 namespace keyspan::programs {
 namespace {
@@ -14,6 +12,8 @@ namespace {
 // the many that last only a moment. So a look waits for each to sleep.
 constexpr Duration kLongestLook = 100ms;
 constexpr Duration kLookAgain = 200us;
+
+constexpr size_t kMostCautionsPerSecond = 20;
 
 std::string wording(const sysv::Caution& caution) {
   constexpr std::array kKinds{"semaphore set", "message queue", "segment"};
@@ -65,11 +65,13 @@ void Lookout::take_looks(Time now) {
   next_look_ = looks_.empty() ? kNever : now + kLookAgain;
 }
 
+// Nearly always the answer was right, and the program could do nothing about it anyway.
 void Lookout::on_caution(const sysv::Caution& caution) {
-  const std::string text = wording(caution);
-  os::warn_sparingly(fmt::format("process {}: {}", caution.pid, text));
-  if (const Process* process = lives_.find_by_pid(caution.pid))
-    os::tell(process->pidfd.get(), text, os::IfFull::Drop);
+  if (const Time now = clock_.now(); now >= log_again_) {
+    log_again_ = now + 1s;
+    logged_ = 0;
+  }
+  if (++logged_ <= kMostCautionsPerSecond) spdlog::info("process {}: {}", caution.pid, wording(caution));
 }
 
 }  // namespace keyspan::programs

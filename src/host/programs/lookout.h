@@ -33,6 +33,8 @@ class Lookout final : public sysv::Lookout {
   Examine examine_;
   std::vector<Look> looks_;
   Time next_look_ = kNever;
+  Time log_again_;
+  size_t logged_ = 0;
 };
 
 }  // namespace keyspan::programs
