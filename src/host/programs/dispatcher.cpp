@@ -139,8 +139,9 @@ void Dispatcher::rouse_claimants() {
 
 Time Dispatcher::prepare_to_sleep() {
   claimed_.clear();
-  if (!switchboard_.prepare_to_sleep()) return Time::min();
-  return std::min({deadlines_.empty() ? kNever : deadlines_.begin()->first, lookout_.next_look(),
+  const Time now = clock_.now();
+  return std::min({switchboard_.prepare_to_sleep(now),
+                   deadlines_.empty() ? kNever : deadlines_.begin()->first, lookout_.next_look(),
                    truces_.next_deadline()});
 }
 

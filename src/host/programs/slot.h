@@ -113,6 +113,7 @@ struct Bell {
   alignas(64) std::atomic<uint32_t> asleep;
   std::atomic<uint32_t>
       polling;  // the agent expects quick answers and has cores to spare, so threads may poll too
+  std::atomic<uint32_t> unrung;  // a thread could not wake the agent, which then only naps for a while
   alignas(64) std::atomic<uint64_t> marked_words[kWords / 64];
   std::atomic<uint64_t> marked_slots[kWords];
 

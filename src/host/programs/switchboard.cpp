@@ -10,6 +10,10 @@
 namespace keyspan::programs {
 namespace {
 
+// A thread that cannot ring is likely to call again.
+constexpr Duration kNap = 1ms;
+constexpr Duration kNapping = 1s;
+
 // Clears the word, and calls `visit` with the place of each bit that was set.
 template <class Visit>
 void take_bits(std::atomic<uint64_t>& word, Visit visit) {
@@ -70,14 +74,18 @@ bool Switchboard::any_marked() const {
   return false;
 }
 
-bool Switchboard::prepare_to_sleep() {
+Time Switchboard::prepare_to_sleep(Time now) {
   set_polling(false);
-  if (any_marked()) return false;
+  if (any_marked()) return Time::min();
   // A program marks, then reads `asleep`. The agent does the reverse, so at least one sees the other.
   sleeps_ += 2;
   asleep_ = true;
-  for (auto& [uid, user] : users_) user.bell->asleep.store(sleeps_);
-  return !any_marked();
+  for (auto& [uid, user] : users_) {
+    user.bell->asleep.store(sleeps_);
+    if (user.bell->unrung.load() != 0 && user.bell->unrung.exchange(0) != 0) nap_until_ = now + kNapping;
+  }
+  if (any_marked()) return Time::min();
+  return now < nap_until_ ? now + kNap : kNever;
 }
 
 void Switchboard::set_polling(bool polling) {

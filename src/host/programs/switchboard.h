@@ -32,8 +32,8 @@ class Switchboard {
   // Appends the threads whose slots are marked, and clears the marks.
   void collect(std::vector<Thread*>& marked);
 
-  // Asks programs to ring the doorbell from now on. False if a slot is already marked.
-  bool prepare_to_sleep();
+  // Asks programs to ring the doorbell from now on. Returns when to look again in any case.
+  Time prepare_to_sleep(Time now);
   void awake();
 
   // Tells threads whether to poll for their results.
@@ -53,6 +53,7 @@ class Switchboard {
   os::EventLoop::Watch watch_;
   uint32_t sleeps_ = 1;  // always odd
   bool asleep_ = false;
+  Time nap_until_;
 };
 
 }  // namespace keyspan::programs

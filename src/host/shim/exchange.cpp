@@ -43,14 +43,15 @@ bool is_wake_signal(const siginfo_t& info) {
          info.si_value.sival_int == programs::kWakeValue;
 }
 
-void ring_doorbell() {
+// False if the agent may sleep on, as after chroot or with no descriptor free.
+bool ring_doorbell() {
   sockaddr_un address{.sun_family = AF_UNIX};
   stpcpy(stpcpy(stpcpy(address.sun_path, warden::kNodeDirectory), "/"), programs::kDoorbellName);
-  // If this fails, as after chroot or with no descriptor free, the agent's next sweep finds the call.
   const long socket = raw(SYS_socket, AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
-  if (failed(socket)) return;
-  raw(SYS_sendto, socket, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL, &address, sizeof(address));
+  if (failed(socket)) return false;
+  const long sent = raw(SYS_sendto, socket, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL, &address, sizeof(address));
   raw(SYS_close, socket);
+  return !failed(sent);
 }
 
 }  // namespace
@@ -75,7 +76,7 @@ void Exchange::ring() {
   seat_.bell->mark(seat_.index);
   uint32_t sleep = seat_.bell->asleep.load();
   if (sleep == 0) return;
-  ring_doorbell();
+  if (!ring_doorbell()) return seat_.bell->unrung.store(1);
   // Only now, so that no one else relies on a thread that was stopped before it rang.
   seat_.bell->asleep.compare_exchange_strong(sleep, 0);
 }
