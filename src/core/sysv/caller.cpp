@@ -50,7 +50,7 @@ CallId Caller::call(const Subject& subject, Request request, Waiter& waiter) {
 
   Invoke invoke{id, subject, std::move(request), 0, std::nullopt};
   if (std::holds_alternative<CountMappings>(invoke.request)) {
-    ends_.open(id);
+    ends_.open_count(id, shard_of_id(settings_, target.id));
     send(std::move(invoke));
     return id;
   }
@@ -59,11 +59,13 @@ CallId Caller::call(const Subject& subject, Request request, Waiter& waiter) {
   ListUse& list = lists_[subject.undo];
   ++list.calls;
   if (uses_undo(invoke.request)) list.shards.insert(shard_of_id(settings_, target.id));
-  if (settled()) {
+  EndBarrier::Concern concern;
+  if (!std::holds_alternative<Get>(invoke.request)) concern.shard = shard_of_id(settings_, target.id);
+  if (ends_.is_clear(concern)) {
     start(std::move(invoke));
   } else {
     KS_PROBE("sysv: a call waits for a death to be committed");
-    ends_.hold(id, [this, invoke = std::move(invoke)]() mutable { start(std::move(invoke)); });
+    ends_.hold(id, concern, [this, invoke = std::move(invoke)]() mutable { start(std::move(invoke)); });
   }
   return id;
 }
@@ -262,7 +264,7 @@ void Caller::on_question(ShardId shard, const Question& question) {
   };
   // A withdrawal or a detach is submitted at once, but an undo only when its process's calls have ended.
   const std::function<void()> looked =
-      question.matter != Matter::Undo ? answer : [this, answer] { when_settled(answer); };
+      question.matter != Matter::Undo ? answer : [this, shard, answer] { after_ends({shard}, answer); };
   if (lookout_ == nullptr) return looked();
   std::vector<CallId> sleepers;
   if (question.matter == Matter::Sleepers) {
@@ -377,12 +379,18 @@ void Caller::end_undo_list(UndoList list, int32_t pid) {
   auto found = lists_.find(list);
   if (found == lists_.end() || found->second.end) return;
   found->second.end = {++last_id_, list, pid};
-  ends_.open(last_id_);
-  if (found->second.calls == 0) return apply_undo(list);
+  const std::vector<CallId> calls =
+      found->second.calls == 0 ? std::vector<CallId>()
+                               : calls_where([&](const Pending& pending) { return pending.list == list; });
+  EndBarrier::Shards homes = found->second.shards;
+  for (CallId call : calls) {
+    if (const std::optional<ShardId> shard = calls_.at(call).shard) homes.insert(*shard);
+  }
+  ends_.open_undo(last_id_, pid, std::move(homes));
+  if (calls.empty()) return apply_undo(list);
 
   // The whole node waits for this end, so its calls must not wait for the offers made to others.
-  for (CallId call : calls_where([&](const Pending& pending) { return pending.list == list; }))
-    withdraw(call);
+  for (CallId call : calls) withdraw(call);
 
   // A save waits for this end, so the end cannot wait for a save.
   for (Invoke& invoke : save_queue_.take_calls_of(list)) send(std::move(invoke));
@@ -394,11 +402,12 @@ void Caller::apply_undo(UndoList list) {
   if (use.shards.empty()) return ends_.confirm(end.call);
   gatherer_.gather(end.call, end, std::move(use.shards),
                    [this, end](const auto&) { ends_.confirm(end.call); });
+  ends_.on_sent(end.call);
 }
 
-void Caller::when_settled(std::function<void()> done) {
-  if (settled()) return done();
-  ends_.hold(++last_id_, std::move(done));
+void Caller::after_ends(EndBarrier::Concern concern, std::function<void()> done) {
+  if (ends_.is_clear(concern)) return done();
+  ends_.hold(++last_id_, concern, std::move(done));
 }
 
 std::function<void()> Caller::while_alive(std::function<void()> action) const {

@@ -101,13 +101,19 @@ class Caller final : public ShardClient {
   // those calls are settled.
   void end_undo_list(UndoList list, int32_t pid);
 
-  // False from end_undo_list or a CountMappings call until the homes have confirmed it. Calls made in the
-  // meantime wait here, so whoever has seen a process end also sees what its end did.
-  bool settled() const { return ends_.settled(); }
+  // False from end_undo_list or a CountMappings call until the homes have confirmed it, or it is overdue.
+  // Calls made in the meantime wait here; see EndBarrier.
+  bool settled() const { return ends_.is_clear({}); }
 
-  // Calls `done` once all that is unconfirmed now has been confirmed, at once if settled(). Later ends do not
+  // Calls `done` once all that is unsettled now has been settled, at once if settled(). Later ends do not
   // hold it up, so settled() may be false again by then.
-  void when_settled(std::function<void()> done);
+  void when_settled(std::function<void()> done) { after_ends({}, std::move(done)); }
+
+  // The same for whoever has seen this process end. It also waits for the calls that were under way.
+  void when_reaped(int32_t pid, std::function<void()> done) { after_ends({.pid = pid}, std::move(done)); }
+
+  // Call at intervals. An end holds up bystanders for at most two.
+  void age_ends() { ends_.age(); }
 
   // While the node's programs are frozen it claims nothing, and its sleepers keep their places.
   void set_frozen(bool frozen);
@@ -176,6 +182,7 @@ class Caller final : public ShardClient {
   bool go_round(Pending& pending, ShardId lost);
 
   void apply_undo(UndoList list);
+  void after_ends(EndBarrier::Concern concern, std::function<void()> done);
   std::function<void()> while_alive(std::function<void()> action) const;
 
   Settings settings_;

@@ -2,27 +2,72 @@
 
 #include <absl/container/btree_set.h>
 
-#include <deque>
 #include <functional>
+#include <list>
+#include <map>
+#include <optional>
 
 #include "sysv/call.h"
 
 namespace keyspan::sysv {
 
 // Holds back whatever could carry news of a process's end, until the homes have confirmed what that end did.
+// That spares the homes most doubts about which came first, the end or a call.
+//
+// An end that takes too long is *overdue*, and holds up no bystander. Its homes ask this node before they
+// give an answer that it could change (see Inquiry), and they get its commands before any later ones. It
+// still holds what could overtake an undo that has not left the node.
+//
 // Ends and held actions take their numbers from one rising counter.
 class EndBarrier {
  public:
-  void open(CallId end) { unconfirmed_.insert(end); }
-  void confirm(CallId end);
-  bool settled() const { return unconfirmed_.empty(); }
+  using Shards = absl::btree_set<ShardId>;
 
-  // Runs `action` once the earlier ends are confirmed. Only while not settled().
-  void hold(CallId id, std::function<void()> action) { held_.emplace_back(id, std::move(action)); }
+  // What an action has to do with.
+  struct Concern {
+    std::optional<ShardId> shard;  // it sends a command there
+    int32_t pid = 0;               // it tells of this process's end
+  };
+
+  // An undo list's end waits for its process's calls, until on_sent().
+  void open_undo(CallId end, int32_t pid, Shards homes) { open(end, {std::move(homes), pid, false}); }
+  void open_count(CallId end, ShardId home) { open(end, {{home}, 0, true}); }
+  void on_sent(CallId end);
+  void confirm(CallId end);
+
+  // An end that lasts from one call of this to the next is overdue.
+  void age();
+
+  bool is_clear(const Concern& concern) const { return !holds(UINT64_MAX, concern); }
+
+  // Runs `action` once no earlier end is in its way. Only while not is_clear().
+  void hold(CallId id, Concern concern, std::function<void()> action) {
+    held_.push_back({id, concern, std::move(action)});
+  }
 
  private:
-  absl::btree_set<CallId> unconfirmed_;  // ends of undo lists, and mapping counts
-  std::deque<std::pair<CallId, std::function<void()>>> held_;
+  struct End {
+    Shards homes;
+    int32_t pid = 0;
+    bool sent = false;
+    bool aged = false;
+  };
+
+  struct Held {
+    CallId id = 0;
+    Concern concern;
+    std::function<void()> action;
+  };
+
+  void open(CallId id, End end);
+  void make_overdue(CallId id, End end);
+  bool holds(CallId action, const Concern& concern) const;
+  void release();
+
+  std::map<CallId, End> fresh_;
+  std::map<CallId, Shards> overdue_;
+  std::map<CallId, End> unsent_;  // of the overdue
+  std::list<Held> held_;
 };
 
 }  // namespace keyspan::sysv

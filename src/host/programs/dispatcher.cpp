@@ -184,7 +184,7 @@ void Dispatcher::start(Thread& thread, Time now) {
       lives_.leave_undo_list(thread.process);
       [[fallthrough]];
     case Op::Reaped:
-      return caller_.when_settled([done = finish_later(thread)] { done(0); });
+      return caller_.when_reaped(frame.id, [done = finish_later(thread)] { done(0); });
     default:
       return forward(thread, frame);
   }

@@ -59,6 +59,7 @@ class Server::Parts final : public os::Task {
     if (lives.any_executing()) lives.notice_deaths();
     if (const Time now = loop.clock().now(); now >= next_sweep_) {
       next_sweep_ = now + kSweepInterval;
+      caller.age_ends();
       lives.sweep(kSweepCount);
       dispatcher.sweep(kSweepCount);
       door_.reopen();

@@ -104,10 +104,10 @@ class Server {
   // Starts the exit step of every process whose end anyone could have seen. One system call if there is none.
   void notice_deaths();
 
-  // notice_deaths(), then whether the homes have confirmed every exit step.
+  // notice_deaths(), then whether every exit step is confirmed or overdue; see sysv::EndBarrier.
   bool settled();
 
-  // notice_deaths(), then calls `done` once the homes have confirmed every exit step, at once if they have.
+  // notice_deaths(), then calls `done` once that is so, at once if it is.
   void when_settled(std::function<void()> done);
 
   // Tell it of each freeze and thaw: the freezer disturbs a sleeping call just as SIGSTOP does.
