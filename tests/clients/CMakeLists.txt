@@ -15,6 +15,9 @@ function(client name)
 endfunction()
 
 client(crosser crosser.c)
+client(old_kernel old_kernel.c)
+client(watcher watcher.c)
+client(watcher-static watcher.c STATIC)
 client(pinner pinner.c)
 
 foreach(name escapee grouper pestered seeker)

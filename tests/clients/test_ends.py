@@ -335,6 +335,6 @@ def test_a_call_that_outlives_its_thread_is_reported(world, end):
         assert world.victim.result() == 0
     world.spawn(VICTIM)(f"semctl({id}, GETVAL)")
     if world.observer(f"semctl({id}, GETVAL)") != seen:
-        log = world.machines.directory / f"node{OBSERVER}/agent.log"
+        log = world.machines.directory / f"node{OBSERVER}/log"
         line = f"a thread on another node was killed or stopped during a call on semaphore set {id}."
         eventually(lambda: line in log.read_text(), patience=10)

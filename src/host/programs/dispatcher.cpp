@@ -18,6 +18,9 @@ namespace {
 constexpr Duration kLongestTimeout = 24h * 365 * 100;
 constexpr Duration kLongestPoll = std::chrono::nanoseconds(kPollNanoseconds);
 
+constexpr Duration kHoldStep = 200us;  // nothing rings when an shmat ends
+constexpr size_t kMostPasses = 4;
+
 bool exists(const Thread& thread) { return tgkill(thread.process.host_pid, thread.host_tid, 0) == 0; }
 
 // Its last answer may have come back after its end, but before the agent knew of that.
@@ -29,23 +32,28 @@ bool died_before_result(const Thread& thread) {
 }  // namespace
 
 Dispatcher::Dispatcher(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, const Limits& limits,
-                       const std::filesystem::path& doorbell)
+                       const std::filesystem::path& doorbell, std::function<void()> greet_newcomers)
     : loop_(loop),
       clock_(loop.clock()),
       caller_(caller),
       lives_(lives),
       limits_(call_limits(limits)),
       switchboard_(loop, doorbell),
+      greet_newcomers_(std::move(greet_newcomers)),
       waker_(clock_),
       lookout_(clock_, lives, std::bind_front(&Dispatcher::examine_sleeper, this)),
       truces_(clock_, caller) {
   caller_.set_lookout(&lookout_);
 }
 
-Thread* Dispatcher::seat(Process& process, pid_t host_tid, int32_t tid, Rights rights) {
+Thread* Dispatcher::seat(Process& process, pid_t host_tid, int32_t tid, Rights rights, Intent intent) {
   dismiss({process.id, host_tid});
   for (int i = 0; i < 4; ++i) sweep_one();  // faster than threads can come and go
-  return roster_.add(process, host_tid, tid, std::move(rights), limits_.capacity);
+  Thread* thread = roster_.add(process, host_tid, tid, std::move(rights), limits_.capacity);
+  if (thread == nullptr) return nullptr;
+  thread->slot->announce(intent);
+  precedence_.note(*thread, clock_.now());
+  return thread;
 }
 
 void Dispatcher::dismiss(const Key& key) {
@@ -54,8 +62,9 @@ void Dispatcher::dismiss(const Key& key) {
   const sysv::CallId call = thread->call ? thread->call->id : 0;
   forget_call(*thread);
   for (auto& entry : batch_) {
-    if (entry.first == thread) entry.first = nullptr;
+    if (entry.thread == thread) entry.thread = nullptr;
   }
+  precedence_.end(*thread);
   truces_.end(thread->truce);
   waker_.flush();
   if (const auto changed = thread->changed; changed && died_before_result(*thread))
@@ -96,21 +105,17 @@ bool Dispatcher::poll() {
     switchboard_.set_polling(true);
     rouse_claimants();
   }
-  marked_.clear();
-  switchboard_.collect(marked_);
-  if (marked_.empty() && deadlines_.empty() && lookout_.idle() && truces_.empty()) return false;
+  collect();
+  if (batch_.empty() && deadlines_.empty() && lookout_.idle() && truces_.empty()) return false;
 
-  // Whoever has seen a death and then called must find its effects, so look for deaths after the calls.
-  for (Thread* thread : marked_) batch_.emplace_back(thread, thread->slot->submitted.load());
-  if (!batch_.empty()) lives_.notice_deaths();
-  const Time now = clock_.now();
-  for (const auto& [thread, submitted] : batch_) {
-    if (thread != nullptr && !thread->call && std::exchange(thread->taken, submitted) != submitted) {
-      start(*thread, now);
-    }
-    if (thread != nullptr) attend(*thread, now);
+  // Whoever has seen a death, or a newcomer asleep, and has then called must come after it. So look for those
+  // after the calls.
+  if (!marked_.empty()) {
+    lives_.notice_deaths();
+    greet_newcomers_();
   }
-  batch_.clear();
+  const Time now = clock_.now();
+  take_batch(now);
 
   bool worked = !marked_.empty() || now >= lookout_.next_look() || now >= truces_.next_deadline();
   if (now >= lookout_.next_look()) lookout_.take_looks(now);
@@ -120,6 +125,44 @@ bool Dispatcher::poll() {
     worked = true;
   }
   return worked;
+}
+
+// A pass can find a call and miss an earlier one, whose place it had passed. The next finds that.
+void Dispatcher::collect() {
+  marked_.clear();
+  for (size_t pass = 0, before = SIZE_MAX; pass < kMostPasses && marked_.size() != before; ++pass) {
+    before = marked_.size();
+    switchboard_.collect(marked_);
+  }
+  for (Thread* thread : marked_) {
+    const uint32_t submitted = thread->slot->submitted.load();
+    batch_.push_back({thread, submitted, thread->slot->began.load(std::memory_order_relaxed)});
+  }
+}
+
+// Starts calls in the order in which they began.
+void Dispatcher::take_batch(Time now) {
+  std::ranges::sort(batch_, {}, &Submission::began);
+  for (const Submission& entry : batch_) {
+    if (entry.thread != nullptr) precedence_.note(*entry.thread, now);
+  }
+  for (Submission& entry : batch_) {
+    Thread* thread = entry.thread;
+    if (thread != nullptr && !thread->call && thread->taken != entry.submitted &&
+        thread->slot->submitted.load() == entry.submitted) {
+      if (precedence_.holds(*thread, entry.began, now)) continue;
+      thread->taken = entry.submitted;
+      start(*thread, now);
+    }
+    if (entry.thread != nullptr) attend(*entry.thread, now);
+    entry.thread = nullptr;
+  }
+  std::erase_if(batch_, [](const Submission& entry) { return entry.thread == nullptr; });
+  if (batch_.size() < 2) return;
+  // A thread that is marked again while it is held keeps one place.
+  std::ranges::sort(batch_, std::greater(),
+                    [](const Submission& entry) { return std::pair(entry.thread, entry.submitted); });
+  batch_.erase(std::ranges::unique(batch_, {}, &Submission::thread).begin(), batch_.end());
 }
 
 // Their results are a round trip away, which is about as long as it takes a thread to wake.
@@ -140,7 +183,7 @@ void Dispatcher::rouse_claimants() {
 Time Dispatcher::prepare_to_sleep() {
   claimed_.clear();
   const Time now = clock_.now();
-  return std::min({switchboard_.prepare_to_sleep(now),
+  return std::min({switchboard_.prepare_to_sleep(now), batch_.empty() ? kNever : now + kHoldStep,
                    deadlines_.empty() ? kNever : deadlines_.begin()->first, lookout_.next_look(),
                    truces_.next_deadline()});
 }
@@ -154,6 +197,7 @@ void Dispatcher::start(Thread& thread, Time now) {
     thread.has_undo_list = proc::has_own_undo_list(thread.process.host_pid, thread.host_tid);
   thread.call = Thread::Call{.serial = ++last_serial_, .op = frame.op, .start = now};
   const std::optional<sysv::Target> changed = std::exchange(thread.changed, std::nullopt);
+  if (names_object(frame.op)) precedence_.end(thread);
   switch (frame.op) {
     case Op::Signalling:
       return call_truce_for(thread, frame.id);

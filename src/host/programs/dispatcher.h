@@ -1,6 +1,7 @@
 #pragma once
 
 #include "programs/lookout.h"
+#include "programs/precedence.h"
 #include "programs/roster.h"
 #include "programs/truces.h"
 #include "programs/waker.h"
@@ -11,11 +12,11 @@ namespace keyspan::programs {
 class Dispatcher final : public ProcessObserver, private sysv::Waiter {
  public:
   Dispatcher(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, const Limits& limits,
-             const std::filesystem::path& doorbell);
+             const std::filesystem::path& doorbell, std::function<void()> greet_newcomers);
   ~Dispatcher() override { caller_.set_lookout(nullptr); }
 
   // Gives a thread a new slot, in place of any that it had. Null if that would pass a limit.
-  Thread* seat(Process& process, pid_t host_tid, int32_t tid, Rights rights);
+  Thread* seat(Process& process, pid_t host_tid, int32_t tid, Rights rights, Intent intent);
   int bell_descriptor(const Thread& thread) const { return switchboard_.bell_descriptor(thread.line); }
   const CallLimits& limits() const { return limits_; }
 
@@ -47,6 +48,13 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
  private:
   using Key = Roster::Key;
 
+  // What a slot held when its mark was taken.
+  struct Submission {
+    Thread* thread = nullptr;  // null once dismissed
+    uint32_t submitted = 0;
+    uint64_t began = 0;
+  };
+
   // How long thawed threads have to report that they were disturbed.
   static constexpr Duration kThawTime = 2s;
 
@@ -60,6 +68,8 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   void dismiss(const Key& key);
   void dismiss_all(ProcessId process);
 
+  void collect();
+  void take_batch(Time now);
   void start(Thread& thread, Time now);
   void find_device(Thread& thread, const Frame& frame);
   void forward(Thread& thread, const Frame& frame);
@@ -85,6 +95,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   Lives& lives_;
   const CallLimits limits_;
   Switchboard switchboard_;
+  std::function<void()> greet_newcomers_;
   SignalRouter route_signal_;
   DeviceFinder find_device_;
 
@@ -92,9 +103,10 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   Waker waker_;  // ends before the slots do
   absl::flat_hash_map<sysv::CallId, Thread*> calls_;
   absl::btree_set<std::pair<Time, sysv::CallId>> deadlines_;
-  std::vector<Thread*> marked_;                      // scratch for poll()
-  std::vector<std::pair<Thread*, uint32_t>> batch_;  // with Slot::submitted; null once dismissed
-  std::vector<sysv::CallId> claimed_;                // since the loop last slept
+  std::vector<Thread*> marked_;    // scratch for poll()
+  std::vector<Submission> batch_;  // between polls, the calls that Precedence holds
+  Precedence precedence_;
+  std::vector<sysv::CallId> claimed_;  // since the loop last slept
   Lookout lookout_;
   Truces truces_;
   std::vector<Key> barred_;

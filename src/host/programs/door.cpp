@@ -1,8 +1,10 @@
 #include "programs/door.h"
 
 #include <fmt/format.h>
+#include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <cstring>
 
 #include "os/packet.h"
@@ -12,14 +14,40 @@ namespace keyspan::programs {
 namespace {
 
 constexpr int kAcceptsPerTurn = 8;
+constexpr int kMostTurns = 16;  // so that a flood of connections cannot hold the loop
 
 }  // namespace
 
 Door::Door(os::EventLoop& loop, const std::filesystem::path& path, Greeter greeter)
-    : loop_(loop),
-      greeter_(std::move(greeter)),
+    : greeter_(std::move(greeter)),
       listener_(os::listen_unix(path, SOCK_SEQPACKET, 0666)),
-      watch_(loop.watch(listener_.get(), EPOLLIN, [this](uint32_t) { accept_some(); })) {}
+      ready_(os::must(epoll_create1(EPOLL_CLOEXEC), "create an epoll")),
+      watch_(loop.watch(ready_.get(), EPOLLIN, [this](uint32_t) { attend_some(); })) {
+  watch(listener_.get(), EPOLL_CTL_ADD, EPOLLIN);
+}
+
+void Door::watch(int socket, int operation, uint32_t events) {
+  epoll_event event{.events = events, .data = {.fd = socket}};
+  epoll_ctl(ready_.get(), operation, socket, &event);
+}
+
+void Door::catch_up() {
+  for (int turn = 0; turn < kMostTurns && attend_some();) ++turn;
+}
+
+bool Door::attend_some() {
+  std::array<epoll_event, kAcceptsPerTurn> events{};
+  const int count = epoll_wait(ready_.get(), events.data(), events.size(), 0);
+  for (int i = 0; i < count; ++i) {
+    const int socket = events.at(i).data.fd;
+    if (socket == listener_.get()) {
+      accept_some();
+    } else if (try_to_greet(socket)) {
+      dismiss(socket);
+    }
+  }
+  return count > 0;
+}
 
 void Door::accept_some() {
   for (int i = 0; i < kAcceptsPerTurn; ++i) {
@@ -28,14 +56,14 @@ void Door::accept_some() {
       if (errno == EAGAIN || errno == ECONNABORTED) return;
       os::warn_sparingly(fmt::format("cannot accept a program's connection: {}", strerror(errno)));
       shut_ = true;
-      return watch_.set_events(0);
+      return watch(listener_.get(), EPOLL_CTL_MOD, 0);
     }
     if (!try_to_greet(socket.get())) wait_for_hello(std::move(socket));
   }
 }
 
 void Door::reopen() {
-  if (std::exchange(shut_, false)) watch_.set_events(EPOLLIN);
+  if (std::exchange(shut_, false)) watch(listener_.get(), EPOLL_CTL_MOD, EPOLLIN);
 }
 
 void Door::wait_for_hello(os::ForeignFd socket) {
@@ -47,12 +75,15 @@ void Door::wait_for_hello(os::ForeignFd socket) {
     return refuse(fd, ENOMEM, "too many silent connections to the agent; end the programs that hold them");
   }
   ++waiting_per_user_[peer.uid];
-  waiting_[fd] = {peer.uid, std::move(socket), loop_.watch(fd, EPOLLIN, [this, fd](uint32_t) {
-                    if (!try_to_greet(fd)) return;
-                    const uint32_t uid = waiting_.at(fd).uid;
-                    if (--waiting_per_user_[uid] == 0) waiting_per_user_.erase(uid);
-                    waiting_.erase(fd);
-                  })};
+  waiting_[fd] = {peer.uid, std::move(socket)};
+  watch(fd, EPOLL_CTL_ADD, EPOLLIN);
+}
+
+void Door::dismiss(int socket) {
+  watch(socket, EPOLL_CTL_DEL, 0);
+  const uint32_t uid = waiting_.at(socket).uid;
+  if (--waiting_per_user_[uid] == 0) waiting_per_user_.erase(uid);
+  waiting_.erase(socket);
 }
 
 // False if nothing has come yet.

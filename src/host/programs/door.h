@@ -27,6 +27,9 @@ class Door {
   static void welcome(int socket, const Welcome& welcome, std::span<const int> descriptors);
   static void refuse(int socket, int error, std::string_view why);
 
+  // Answers every Hello that has been sent. One system call if there is none.
+  void catch_up();
+
   // Call now and then: the door stops accepting when the agent runs out of descriptors.
   void reopen();
 
@@ -34,16 +37,18 @@ class Door {
   struct Visitor {
     uint32_t uid = 0;
     os::ForeignFd socket;
-    os::EventLoop::Watch watch;
   };
 
+  bool attend_some();  // false if nothing was ready
   void accept_some();
+  void watch(int socket, int operation, uint32_t events);
+  void dismiss(int socket);
   void wait_for_hello(os::ForeignFd socket);
   bool try_to_greet(int socket);
 
-  os::EventLoop& loop_;
   Greeter greeter_;
   os::ForeignFd listener_;
+  os::Fd ready_;  // an epoll of the listener and the visitors
   os::EventLoop::Watch watch_;
   bool shut_ = false;
   absl::node_hash_map<int, Visitor> waiting_;

@@ -58,6 +58,7 @@ Process& Lives::add(pid_t host_tid, const proc::Status& status, os::Fd pidfd) {
   Process& process = processes_[id];
   process = Process{.id = id,
                     .host_pid = status.host_pid,
+                    .host_parent = status.host_parent,
                     .pid = status.pid,
                     .undo = shares ? sharer->undo : id,
                     .memory = proc::AddressSpace(host_tid),

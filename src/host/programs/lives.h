@@ -18,6 +18,7 @@ inline constexpr char kOutsideNamespace[] =
 struct Process {
   ProcessId id = 0;
   pid_t host_pid = 0;
+  pid_t host_parent = 0;  // when it was first followed
   int32_t pid = 0;
   sysv::UndoList undo = 0;
   bool may_share_undo = false;  // with a child

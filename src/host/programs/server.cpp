@@ -44,7 +44,8 @@ class Server::Parts final : public os::Task {
         pids(pids),
         node_proc(namespaces.proc),
         lives(loop, caller, pids, namespaces.pid),
-        dispatcher(loop, caller, lives, settings.limits, run_dir / kDoorbellName),
+        dispatcher(loop, caller, lives, settings.limits, run_dir / kDoorbellName,
+                   [this] { door_.catch_up(); }),
         signal_relay(loop, namespaces.pid),
         thread_ids_(os::Fd(os::must(fcntl(namespaces.pid, F_DUPFD_CLOEXEC, 0), "keep the pid namespace"))),
         ipc_namespace_(proc::namespace_of(gettid(), "ipc")),
@@ -112,7 +113,7 @@ void Server::Parts::greet(int socket, const Hello& hello) {
     return Door::refuse(socket, EPERM, kOwnIpcNamespace);
   Process& process = **followed;
   lives.set_image(process, hello.image);
-  Thread* thread = dispatcher.seat(process, host_tid, status->tid, std::move(rights));
+  Thread* thread = dispatcher.seat(process, host_tid, status->tid, std::move(rights), hello.intent);
   if (thread == nullptr) {
     return Door::refuse(
         socket, ENOMEM,

@@ -14,7 +14,7 @@
 
 namespace keyspan::programs {
 
-inline constexpr uint32_t kSlotProtocol = 1;
+inline constexpr uint32_t kSlotProtocol = 2;
 
 // Names in the node's run folder.
 inline constexpr char kSocketName[] = "programs.sock";
@@ -61,6 +61,8 @@ enum class Op : uint32_t {
   Overtaken,   // the thread was stopped during its last call, which succeeded
 };
 
+constexpr bool names_object(Op op) { return op <= Op::Msgrcv; }
+
 // The signals that programs send to end or stop others. Each costs a truce.
 constexpr bool calls_for_truce(int signal) {
   return signal == SIGKILL || signal == SIGSTOP || signal == SIGTERM || signal == SIGINT ||
@@ -94,13 +96,29 @@ enum class Progress : uint32_t {
 inline constexpr uint32_t kSignalled = 1;  // a signal must be handled: end the call if it sleeps
 inline constexpr uint32_t kDisturbed = 2;  // the thread was stopped or frozen, and runs again
 
+// A call that has begun, but may sleep before the agent has it. See Precedence.
+struct Intent {
+  uint64_t began = 0;  // by the processor's time-stamp counter; 0 for no call
+  int32_t id = 0;      // or the key
+
+  static Intent now(int32_t id) { return {__builtin_ia32_rdtsc(), id}; }
+};
+
 // The program may write anything here at any time. The agent copies what it needs, then checks the copy.
 struct alignas(64) Slot {
   std::atomic<uint32_t> submitted;  // counts calls
   std::atomic<uint32_t> attention;
   std::atomic<Progress> progress;
-  std::atomic<uint32_t> closed;  // the agent has forgotten this slot's thread
+  std::atomic<uint32_t> closed;          // the agent has forgotten this slot's thread
+  std::atomic<uint64_t> began;           // as in Intent, of the last call that was submitted
+  std::atomic<uint64_t> intended_since;  // with intended_id, an Intent that is open
+  std::atomic<int32_t> intended_id;
   Frame frame;
+
+  void announce(const Intent& intent) {
+    intended_id.store(intent.id, std::memory_order_relaxed);
+    intended_since.store(intent.began, std::memory_order_release);
+  }
 
   std::byte* data() { return reinterpret_cast<std::byte*>(this + 1); }
 };
@@ -135,6 +153,7 @@ struct Hello {
   uint32_t protocol = kSlotProtocol;
   int32_t tid = 0;
   uint64_t image = 0;  // nonzero, and changed by exec
+  Intent intent;
 };
 
 struct Welcome {

@@ -47,6 +47,7 @@ struct Thread {
   bool is_new = true;
   bool has_undo_list = false;           // of its own
   uint32_t taken = 0;                   // Slot::submitted of the last call
+  uint64_t last_intent = 0;             // see Precedence
   uint64_t truce = 0;                   // that it has called
   std::optional<sysv::Target> changed;  // by its last call, if that was direct
   bool vouched = false;                 // a truce has found it alive since then

@@ -47,11 +47,16 @@ long perform_blocked(const SystemCall& call, SignalHold& signals) {
 long submit(const SystemCall& call, SignalHold& signals) {
   const bool gets = call.number == SYS_semget || call.number == SYS_msgget || call.number == SYS_shmget;
   if (gets) review_key(call.arguments[0], signals);
-  Seat* seat = take_seat(Need::Essential);
+  const auto intent = programs::Intent::now(static_cast<int32_t>(call.arguments[0]));
+  Seat* seat = take_seat(Need::Essential, intent);
   if (seat == nullptr) return -ENOMEM;
+  seat->slot->began.store(intent.began, std::memory_order_relaxed);
   OwnMemory memory;
   programs::Marshal marshal(call, seat->limits, memory, seat->slot->frame, seat->slot->data());
-  if (const long error = marshal.pack(); error != 0) return error;
+  if (const long error = marshal.pack(); error != 0) {
+    seat->slot->announce({});
+    return error;
+  }
   Exchange exchange(*seat, signals);
   for (;;) {
     exchange.run();

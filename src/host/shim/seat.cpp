@@ -173,7 +173,7 @@ bool ask_for_slot(Seat& seat, const programs::Hello& hello, Need need) {
 
 }  // namespace
 
-Seat* take_seat(Need need) {
+Seat* take_seat(Need need, programs::Intent intent) {
   Seats* all = seats();
   const int32_t tid = raw(SYS_gettid);
   Seat* seat = all != nullptr ? find_or_claim(*all, tid) : nullptr;
@@ -183,7 +183,20 @@ Seat* take_seat(Need need) {
   if (seat->slot != nullptr && seat->slot->closed.load() == 0 && seat->credentials == credentials)
     return seat;
   seat->credentials = credentials;
-  return ask_for_slot(*seat, {.tid = tid, .image = image_of(*all)}, need) ? seat : nullptr;
+  return ask_for_slot(*seat, {.tid = tid, .image = image_of(*all), .intent = intent}, need) ? seat : nullptr;
+}
+
+// The agent need not wake for this: it takes the mark along with any later call's.
+Announcement::Announcement(int32_t id) {
+  const auto intent = programs::Intent::now(id);
+  seat_ = take_seat(Need::Essential, intent);
+  if (seat_ == nullptr) return;
+  seat_->slot->announce(intent);
+  seat_->bell->mark(seat_->index);
+}
+
+Announcement::~Announcement() {
+  if (seat_ != nullptr && seat_->slot != nullptr) seat_->slot->announce({});
 }
 
 bool is_enrolled() {

@@ -26,8 +26,22 @@ enum class Need : uint8_t { Essential, Optional };
 
 // The calling thread's seat, with a slot that carries its present credentials. Null if resources are short.
 // If the agent is absent or refuses, an essential need ends the process, and an optional one quietly gets
-// null.
-Seat* take_seat(Need need);
+// null. If it must wait for a slot, it announces `intent` first.
+Seat* take_seat(Need need, programs::Intent intent = {});
+
+// While it lives, later calls on the object wait. For a call that does not go through the slot.
+class Announcement {
+ public:
+  explicit Announcement(int32_t id);
+  Announcement(const Announcement&) = delete;
+  ~Announcement();
+
+  // False if resources are short.
+  explicit operator bool() const { return seat_ != nullptr; }
+
+ private:
+  Seat* seat_ = nullptr;
+};
 
 // Whether any thread of this process has a seat.
 bool is_enrolled();

@@ -9,6 +9,7 @@
 #include "pager/attach_steps.h"
 #include "shim/foreign_code.h"
 #include "shim/local_locks.h"
+#include "shim/seat.h"
 #include "shim/segment_door.h"
 #include "shim/segment_link.h"
 
@@ -24,7 +25,8 @@ long map_segment(int id, const void* address, int flags) {
   const auto wanted = reinterpret_cast<uintptr_t>(address);
   if (const long error = pager::check_attach(id, wanted, flags)) return error;
   PagerLink link;
-  if (link.guard() != 0) return -ENOMEM;
+  const Announcement announcement(id);
+  if (!announcement || link.guard() != 0) return -ENOMEM;
   inspect_all_code();
   const pager::Attached attached = pager::attach(link, id, wanted, flags);
   if (failed(attached.address)) return attached.address;

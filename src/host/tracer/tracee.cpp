@@ -102,7 +102,8 @@ std::optional<long> Tracee::on_notification(const SystemCall& call, uint64_t add
     let_through_ = true;
     return std::nullopt;
   }
-  if (is_system_v(call.number)) space_->note_system_v();
+  in_reported_call_ = is_system_v(call.number);
+  if (in_reported_call_) space_->note_system_v();
   const Concern concern = space_->is_in_shim(address) ? Concern{} : concern_of(thread_, call, space_.get());
   if (!concern.before && !concern.after && call.number != SYS_getppid) return std::nullopt;
   ptrace(PTRACE_INTERRUPT, thread_, 0, 0);
@@ -114,10 +115,19 @@ std::optional<long> Tracee::on_notification(const SystemCall& call, uint64_t add
   return may_try ? std::nullopt : std::optional(os::kRestartAlways);
 }
 
+bool Tracee::is_starting_call() const {
+  return in_reported_call_ && !listening_ && !(saved_ && is_asleep(thread_));
+}
+
+void Tracee::note_result(const SystemCall& call, long result) {
+  read_state_ = call.number == SYS_read && result > 0 && is_state_file(thread_, call.arguments[0]);
+}
+
 void Tracee::on_tried_call() {
   const user_regs_struct after = registers();
   const auto result = static_cast<long>(after.rax);
   awaits_entry_ = let_through_ = result <= os::kRestartIfAsked;
+  note_result(call_in(after), result);
   if (awaits_entry_ || !has_news(call_in(after), result)) return;
   call_ = call_in(after);
   visit(Visit::Moment::After, result);
@@ -178,6 +188,7 @@ void Tracee::on_entry() {
 void Tracee::on_exit(long result) {
   const bool was_altered = shim::awaited_outside_group(call_) != 0 || is_exec(call_.number);
   if (was_altered && !before_step_) set(with_call(registers(), call_));
+  if (visit_after_) note_result(call_, result);
   if (before_step_) {
     user_regs_struct again = about_to_repeat(*before_step_);
     if (!space_->finish_step(thread_, call_in(registers()), result)) {
@@ -257,6 +268,7 @@ void Tracee::on_seccomp() {
     call_.number = -1;
   }
   took_signal_ = has_result && static_cast<long>(leaving.rsi) == -EINTR;
+  in_reported_call_ = false;
   saved_.reset();
 }
 

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <utility>
 
 #include "shim/visit.h"
 #include "tracer/concerns.h"
@@ -39,6 +40,12 @@ class Tracee {
   // there first. True if this thread's signal has gone back to `first`, which is in a System V call.
   bool pass_signal_back(int signal, Tracee& first) const;
 
+  // The filter has reported a System V call, and the thread has not yet gone to sleep in it.
+  bool is_starting_call() const;
+
+  // True once after a read of some thread's state; see StateReaders.
+  bool has_read_state() { return std::exchange(read_state_, false); }
+
   void resume(int signal = 0) const;
 
  private:
@@ -65,6 +72,7 @@ class Tracee {
   bool is_stepping() const;
   void on_refused_call();
   void on_tried_call();
+  void note_result(const programs::SystemCall& call, long result);
   void on_entry();
   Concern examine(const user_regs_struct& at_entry) const;
   void serve(Concern concern);
@@ -80,6 +88,8 @@ class Tracee {
 
   programs::SystemCall call_{.number = -1};  // the program's, from its entry to its exit
   bool visit_after_ = false;
+  bool in_reported_call_ = false;  // of System V
+  bool read_state_ = false;
   Held held_ = Held::No;
   bool awaits_entry_ = false;  // it is to stop as its next call starts
   bool let_through_ = false;   // the last call that it stopped for has passed the filter

@@ -25,6 +25,7 @@
 #include "tracer/inspector.h"
 #include "tracer/plugins.h"
 #include "tracer/routes.h"
+#include "tracer/state_readers.h"
 #include "tracer/tracee.h"
 
 namespace keyspan::tracer {
@@ -53,6 +54,7 @@ class Tracer {
 
   void on_notification();
   void on_status(pid_t thread, int status);
+  StateReaders& readers() { return readers_; }
 
   // The freezer gives some sleeping calls EINTR, and the warden cannot hide that from a traced thread.
   void interrupt_all() const {
@@ -78,6 +80,7 @@ class Tracer {
   const int listener_;
   os::Fd inspector_;
   std::map<pid_t, Tracee> tracees_;
+  StateReaders readers_{listener_, tracees_};
   std::map<pid_t, int> unclaimed_;  // children that stopped before their parent reported them
   std::map<pid_t, Tracee>::node_type last_ended_;
 };
@@ -307,7 +310,7 @@ void Tracer::on_stop(pid_t thread, Tracee& tracee, int status) {
       if (signal != kSystemCallStop) return on_signal(thread, tracee, signal);
       tracee.on_system_call();
   }
-  tracee.resume();
+  tracee.has_read_state() ? readers_.hold(thread) : tracee.resume();
 }
 
 void Tracer::on_signal(pid_t thread, Tracee& tracee, int signal) {
@@ -347,7 +350,9 @@ void serve(const os::Fd& listener, const os::Fd& cgroup_events) {
     const Clock::time_point now = Clock::now();
     const bool eager = now < eager_until && spare_cores.any(Time(now.time_since_epoch()));
     if (eager) sched_yield();
-    if (poll(watched.data(), watched.size(), stops_left == 0 || eager ? 0 : -1) < 0) continue;
+    tracer.readers().release();
+    const int longest_wait = tracer.readers().empty() ? -1 : 1;
+    if (poll(watched.data(), watched.size(), stops_left == 0 || eager ? 0 : longest_wait) < 0) continue;
     if ((calls.revents & POLLHUP) != 0) return;
     if ((calls.revents & POLLIN) != 0) tracer.on_notification();
     if (cgroup.revents != 0 && is_frozen(cgroup_events)) tracer.interrupt_all();
