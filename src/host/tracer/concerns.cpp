@@ -83,7 +83,8 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
   switch (call.number) {
     case SYS_read:
       return {.after = space != nullptr && space->uses_system_v() &&
-                       (is_pipe(thread, call.arguments[0]) || is_state_file(thread, call.arguments[0]))};
+                       (is_pipe(thread, call.arguments[0]) ||
+                        subject_of_state_file(thread, call.arguments[0]) != 0)};
     case SYS_stat:
     case SYS_lstat:
     case SYS_fstat:

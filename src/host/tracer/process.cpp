@@ -112,18 +112,13 @@ pid_t parent_of(pid_t thread) { return status_field(thread, "\nPPid:"); }
 
 bool share_memory(pid_t one, pid_t other) { return syscall(SYS_kcmp, one, other, KCMP_VM, 0, 0) == 0; }
 
-bool is_asleep(pid_t thread) {
-  const std::string line = os::read_proc(thread, "stat");
-  const size_t name_end = line.rfind(')');
-  return name_end != line.npos && line.compare(name_end, 3, ") S") == 0;
-}
-
-bool is_state_file(pid_t thread, int descriptor) {
+pid_t subject_of_state_file(pid_t thread, int descriptor) {
   std::array<char, 64> text{};
   if (readlink(fmt::format("/proc/{}/fd/{}", thread, descriptor).c_str(), text.data(), text.size() - 1) < 0)
-    return false;
+    return 0;
   const std::string_view path = text.data();
-  return path.starts_with("/proc/") && (path.ends_with("/stat") || path.ends_with("/status"));
+  if (!path.starts_with("/proc/") || !(path.ends_with("/stat") || path.ends_with("/status"))) return 0;
+  return atoi(&text.at(path.rfind('/', path.rfind('/') - 1) + 1));
 }
 
 bool is_pipe(pid_t thread, int descriptor) {

@@ -102,8 +102,7 @@ std::optional<long> Tracee::on_notification(const SystemCall& call, uint64_t add
     let_through_ = true;
     return std::nullopt;
   }
-  in_reported_call_ = is_system_v(call.number);
-  if (in_reported_call_) space_->note_system_v();
+  if (is_system_v(call.number)) space_->note_system_v();
   const Concern concern = space_->is_in_shim(address) ? Concern{} : concern_of(thread_, call, space_.get());
   if (!concern.before && !concern.after && call.number != SYS_getppid) return std::nullopt;
   ptrace(PTRACE_INTERRUPT, thread_, 0, 0);
@@ -115,12 +114,10 @@ std::optional<long> Tracee::on_notification(const SystemCall& call, uint64_t add
   return may_try ? std::nullopt : std::optional(os::kRestartAlways);
 }
 
-bool Tracee::is_starting_call() const {
-  return in_reported_call_ && !listening_ && !(saved_ && is_asleep(thread_));
-}
-
 void Tracee::note_result(const SystemCall& call, long result) {
-  read_state_ = call.number == SYS_read && result > 0 && is_state_file(thread_, call.arguments[0]);
+  if (call.number != SYS_read || result <= 0) return;
+  if (const pid_t subject = subject_of_state_file(thread_, call.arguments[0]))
+    state_read_ = {subject, static_cast<uint64_t>(call.arguments[1]), static_cast<size_t>(result)};
 }
 
 void Tracee::on_tried_call() {
@@ -268,7 +265,6 @@ void Tracee::on_seccomp() {
     call_.number = -1;
   }
   took_signal_ = has_result && static_cast<long>(leaving.rsi) == -EINTR;
-  in_reported_call_ = false;
   saved_.reset();
 }
 

@@ -12,6 +12,13 @@
 
 namespace keyspan::tracer {
 
+// A read of a thread's state in /proc.
+struct StateRead {
+  pid_t subject = 0;  // as the reader numbers it
+  uint64_t buffer = 0;
+  size_t size = 0;
+};
+
 // One traced thread. It runs freely until the filter reports a call that matters, and then stops as that call
 // starts and ends. The methods are for a thread that is stopped, and do nothing harmful if it has just been
 // killed.
@@ -40,11 +47,10 @@ class Tracee {
   // there first. True if this thread's signal has gone back to `first`, which is in a System V call.
   bool pass_signal_back(int signal, Tracee& first) const;
 
-  // The filter has reported a System V call, and the thread has not yet gone to sleep in it.
-  bool is_starting_call() const;
-
-  // True once after a read of some thread's state; see StateReaders.
-  bool has_read_state() { return std::exchange(read_state_, false); }
+  // For StateReaders.
+  std::optional<StateRead> take_state_read() { return std::exchange(state_read_, std::nullopt); }
+  uint64_t last_passage() const { return last_passage_; }
+  void set_last_passage(uint64_t passage) { last_passage_ = passage; }
 
   void resume(int signal = 0) const;
 
@@ -88,8 +94,8 @@ class Tracee {
 
   programs::SystemCall call_{.number = -1};  // the program's, from its entry to its exit
   bool visit_after_ = false;
-  bool in_reported_call_ = false;  // of System V
-  bool read_state_ = false;
+  std::optional<StateRead> state_read_;
+  uint64_t last_passage_ = 0;
   Held held_ = Held::No;
   bool awaits_entry_ = false;  // it is to stop as its next call starts
   bool let_through_ = false;   // the last call that it stopped for has passed the filter

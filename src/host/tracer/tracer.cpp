@@ -129,6 +129,7 @@ void Tracer::on_notification() {
     std::ranges::copy(data.args, call.arguments);
     answer(notice, on_call(thread, call, data.instruction_pointer));
   }
+  readers_.note_passage(thread);
 }
 
 void Tracer::on_32_bit_call(const seccomp_notif& notice) const {
@@ -310,7 +311,9 @@ void Tracer::on_stop(pid_t thread, Tracee& tracee, int status) {
       if (signal != kSystemCallStop) return on_signal(thread, tracee, signal);
       tracee.on_system_call();
   }
-  tracee.has_read_state() ? readers_.hold(thread) : tracee.resume();
+  if (const std::optional<StateRead> read = tracee.take_state_read()) return readers_.hold(thread, *read);
+  readers_.note_passage(thread);
+  tracee.resume();
 }
 
 void Tracer::on_signal(pid_t thread, Tracee& tracee, int signal) {
