@@ -38,7 +38,7 @@ void rank_main(void) {
   const int samples = job_draw(1400, MOST_SAMPLES - 1) | 1, aperture = job_draw(100, 200),
             claim = job_draw(4, 16);
   const int64_t traces =
-      (job.ranks - 1) * job_sized(job_lengthened(180000000 / (samples * aperture), 1), 2L * claim);
+      (job.ranks - 1) * job_sized(job_lengthened(120000000 / (samples * aperture), 1), 2L * claim);
   struct control* control = ipc_memory(sizeof *control + traces * sizeof(atomic_int));
   float *input = ipc_memory(traces * samples * sizeof *input),
         *output = ipc_memory(traces * samples * sizeof *output);

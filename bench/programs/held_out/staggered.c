@@ -56,7 +56,7 @@ void rank_main(void) {
   while (job.ranks % across) across--;
   const int down = job.ranks / across, every = job_draw(3, 8);
   const int64_t width = job_draw(1200, 2200), height = job_draw(300, 600);
-  const int64_t steps = job_lengthened(90000000 / (width * height), 8);
+  const int64_t steps = job_lengthened(70000000 / (width * height), 8);
   nx = (int64_t)fmax(width * sqrt(job.size), 4) * across + 3;
   nz = (int64_t)fmax(height * sqrt(job.size), 4) * down + 3;
   x0 = 1 + job_share(nx - 2, across, job.rank % across),

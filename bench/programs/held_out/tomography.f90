@@ -77,14 +77,34 @@ contains
     integer :: side
     side = 1 + int(mod(round, 2_c_long))
     partial(job%rank + 1, side) = dot_product(vectors(first:last, a), vectors(first:last, b))
+    call job_credit(job%ranks * checksum(partial(job%rank + 1:job%rank + 1, side)))
     call meet()
     dot = sum(partial(:, side))
+    call job_debit(checksum(partial(:, side)))
+  end function
+
+  integer(c_int64_t) function checksum(values)
+    real(8), intent(in) :: values(:)
+    integer :: at
+    checksum = 0
+    do at = 1, size(values)
+      checksum = checksum + shiftr(transfer(values(at), checksum), 32)
+    end do
   end function
 
   subroutine multiply(from, to)
     real(8), intent(in) :: from(n)
     real(8), intent(inout) :: to(n)
-    integer :: c, low, high
+    integer :: c, low, high, reach
+    reach = maxval(offset)
+    if (first > 1) then
+      call job_credit(checksum(from(first:first + reach - 1)))
+      call job_debit(checksum(from(first - reach:first - 1)))
+    end if
+    if (last < n) then
+      call job_credit(checksum(from(last - reach + 1:last)))
+      call job_debit(checksum(from(last + 1:last + reach)))
+    end if
     to(first:last) = (2 * couplings + 0.05d0) * from(first:last)
     do c = 1, couplings
       low = max(first, 1 + offset(c))
