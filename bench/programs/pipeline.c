@@ -52,7 +52,7 @@ static void count_floor(const struct flow* flow) {
 
 void rank_main(void) {
   const struct flow flow = flow_draw();
-  pool_size = 2 * job.ranks + job_draw(0, 7);
+  pool_size = 2L * job.ranks + job_draw(0, 7);
   const size_t buffer_bytes = sizeof(struct buffer) + (flow.samples + 1) * sizeof(float);
   const size_t header_bytes =
       FLOW_STAGES * (sizeof *rings + pool_size * sizeof *entries) + job.ranks * sizeof(struct statistics);

@@ -19,14 +19,14 @@ static struct in_addr* hosts;
 static int first_port, listener, node_file;
 static int *outgoing, *incoming; /* A socket for each rank, or 0. */
 
-static struct sockaddr_in address_of(int rank) {
-  return (struct sockaddr_in){AF_INET, htons(first_port + rank), hosts[job_node_of(rank)]};
-}
-
-static int open_socket(void) {
+/* On this node's address. Port 0 takes any. */
+static int open_socket(int port) {
   const int socket_fd = job_must(socket(AF_INET, SOCK_STREAM, 0), "socket"), on = 1;
   setsockopt(socket_fd, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
   setsockopt(socket_fd, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  setsockopt(socket_fd, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &on, sizeof on);
+  const struct sockaddr_in address = {AF_INET, htons(port), hosts[job.node]};
+  job_must(bind(socket_fd, (const struct sockaddr*)&address, sizeof address), "bind");
   return socket_fd;
 }
 
@@ -45,8 +45,8 @@ static void read_all(int socket_fd, char* data, size_t bytes) {
 
 void net_send(int rank, const void* data, size_t bytes) {
   for (int tries = 0; !outgoing[rank]; tries++) {
-    const struct sockaddr_in address = address_of(rank);
-    const int socket_fd = open_socket();
+    const struct sockaddr_in address = {AF_INET, htons(first_port + rank), hosts[job_node_of(rank)]};
+    const int socket_fd = open_socket(0);
     if (connect(socket_fd, (const struct sockaddr*)&address, sizeof address) == 0) {
       write_all(outgoing[rank] = socket_fd, (const char*)&job.rank, sizeof job.rank);
     } else {
@@ -113,9 +113,7 @@ void team_prepare(struct team_address address) {
 void team_join(void) {
   outgoing = job_allocate(job.ranks * sizeof *outgoing);
   incoming = job_allocate(job.ranks * sizeof *incoming);
-  const struct sockaddr_in address = address_of(job.rank);
-  listener = open_socket();
-  job_must(bind(listener, (const struct sockaddr*)&address, sizeof address), "bind");
+  listener = open_socket(first_port + job.rank);
   job_must(listen(listener, SOMAXCONN), "listen");
 }
 
