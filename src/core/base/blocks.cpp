@@ -10,12 +10,13 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/reserve.h"
 
 namespace keyspan {
 namespace {
 
 constexpr size_t kPage = 4096;
-constexpr size_t kRegion = size_t{64} << 20;
+constexpr size_t kRegion = size_t{16} << 20;
 
 // Eight sizes for each doubling, so that blocks are reused. Each has a page to spare for a message's headers.
 size_t capacity_for(size_t size) {
@@ -24,7 +25,7 @@ size_t capacity_for(size_t size) {
   return ((whole + step - 1) / step * step + 1) * kPage;
 }
 
-// Addresses are never unmapped or joined: they cost nothing once their memory is released.
+// Addresses are never joined, and seldom unmapped: most kernels charge nothing once their memory is released.
 class Pool {
  public:
   char* take(size_t capacity) {
@@ -67,6 +68,20 @@ class Pool {
     }
   }
 
+  void unmap() {
+    std::unique_lock lock(mutex_);
+    for (auto& [capacity, free_list] : free_lists_) {
+      while (!free_list.released.empty()) {
+        char* block = free_list.released.back();
+        free_list.released.pop_back();
+        lock.unlock();
+        const bool unmapped = munmap(block, capacity) == 0;
+        lock.lock();
+        if (!unmapped) return free_list.released.push_back(block);  // too many mappings
+      }
+    }
+  }
+
  private:
   struct FreeList {
     std::deque<char*> idle;  // oldest first
@@ -77,10 +92,14 @@ class Pool {
   char* carve(size_t capacity) {
     if (capacity > room_) {
       room_ = std::max(capacity, kRegion);
-      void* region = mmap(nullptr, room_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+      const auto map = [&] {
+        return mmap(nullptr, room_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+      };
+      void* region = map();
+      while (region == MAP_FAILED && draw_on_reserve()) region = map();
       KS_CHECK(region != MAP_FAILED);
-      // Or cloning a warden would copy the page tables of every saved page.
-      madvise(region, room_, MADV_WIPEONFORK);
+      // Or cloning a warden would copy the page tables of every saved page, and commit their memory again.
+      madvise(region, room_, MADV_DONTFORK);
       next_ = static_cast<char*>(region);
     }
     room_ -= capacity;
@@ -114,5 +133,6 @@ Bytes share(Block block, size_t size) {
 
 size_t idle_block_bytes() { return pool().idle_bytes(); }
 void release_idle_blocks() { pool().release(); }
+void unmap_released_blocks() { pool().unmap(); }
 
 }  // namespace keyspan

@@ -24,4 +24,7 @@ size_t idle_block_bytes();
 // Gives back what has been idle since the previous call. Slow: not for the event loop.
 void release_idle_blocks();
 
+// Also gives back the addresses of released blocks, which count against strict overcommit and rlimits. Slow.
+void unmap_released_blocks();
+
 }  // namespace keyspan

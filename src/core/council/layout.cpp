@@ -15,7 +15,7 @@ constexpr int kScatter = 4;
 
 }  // namespace
 
-Layout::Layout(const ClusterMap& map)
+Layout::Layout(const ClusterMap& map, const FullNodes& full)
     : map_(map), copies_(map.settings.copies), holders_(map.shards.size() * copies_, kEmpty) {
   absl::flat_hash_map<std::string_view, int> domains;
   for (const auto& [id, member] : map.members) {
@@ -24,7 +24,7 @@ Layout::Layout(const ClusterMap& map)
     const int domain =
         member.domain.empty() ? index : domains.try_emplace(member.domain, index).first->second;
     index_[id] = index;
-    nodes_.push_back({.id = id, .domain = domain, .draining = member.draining});
+    nodes_.push_back({.id = id, .domain = domain, .draining = member.draining, .full = full.contains(id)});
     nodes_.back().load.resize(2 * copies_);
     if (!member.draining) ++staying_;
   }
@@ -148,6 +148,19 @@ void Layout::fill(ShardId shard) {
   }
 }
 
+bool Layout::replace(ShardId shard, NodeId node) {
+  const auto found = index_.find(node);
+  const int position = found == index_.end() ? kEmpty : position_of(shard, found->second);
+  if (position == kEmpty) return false;
+  const Seat seat{shard, static_cast<size_t>(position)};
+  const int other = cheapest(seat, [&](const Node& candidate) {
+    return !candidate.draining &&
+           (!candidate.full || std::ranges::count(map_.shards[shard].chain, candidate.id) > 0);
+  });
+  if (other != kEmpty) assign(seat, other);
+  return other != kEmpty;
+}
+
 void Layout::improve(const std::vector<ShardId>& shards, const Hints& hints) {
   std::vector<Seat> seats;
   for (const ShardId shard : shards) {
@@ -186,7 +199,8 @@ void Layout::evict_misfit(Seat seat) {
   };
   const auto present = misfit(holder(seat));
   if (present == std::pair(false, false)) return;
-  const int other = cheapest(seat, [](const Node& node) { return !node.draining; });
+  const int other =
+      cheapest(seat, [&](const Node& node) { return !node.draining && (!node.full || present.first); });
   if (other != kEmpty && misfit(other) < present) assign(seat, other);
 }
 
@@ -196,8 +210,9 @@ void Layout::shed(Seat seat, bool allow_new_copyset) {
   const int load = nodes_[holder(seat)].load[its_role];
   if (load <= fair_share(seat, false)) return;
   const int wanting_below = fair_share(seat, load > fair_share(seat, true));
-  const int other =
-      cheapest(seat, [&](const Node& node) { return !node.draining && node.load[its_role] < wanting_below; });
+  const int other = cheapest(seat, [&](const Node& node) {
+    return !node.draining && !node.full && node.load[its_role] < wanting_below;
+  });
   if (other == kEmpty) return;
   const Cost price = cost(seat, other);
   if (price.shares_domain && !cost(seat, holder(seat)).shares_domain) return;

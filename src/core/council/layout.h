@@ -13,12 +13,15 @@ namespace keyspan::council {
 class Layout {
  public:
   // Seats of unreachable nodes start out empty.
-  explicit Layout(const ClusterMap& map);
+  explicit Layout(const ClusterMap& map, const FullNodes& full = {});
 
   bool can_fill_a_chain() const { return nodes_.size() >= copies_; }
 
   // Fills the shard's empty seats. Requires can_fill_a_chain().
   void fill(ShardId shard);
+
+  // Gives the seat that `node` has in the shard to a node that may have room. False if there is none.
+  bool replace(ShardId shard, NodeId node);
 
   // Reseats as little of these shards as it takes to reach an even, well-separated layout.
   void improve(const std::vector<ShardId>& shards, const Hints& hints);
@@ -32,6 +35,7 @@ class Layout {
     NodeId id = kNoNode;
     int domain = 0;
     bool draining = false;
+    bool full = false;
     int seats = 0;
     int partners = 0;
     absl::InlinedVector<int, 6> load;  // by role

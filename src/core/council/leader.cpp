@@ -121,6 +121,10 @@ void Leader::receive(const Requests& requests) {
       case Request::Kind::Activate:
         if (placement.move && placement.move->epoch == epoch) activations_.insert(request.shard);
         break;
+      case Request::Kind::NoRoom:
+        if (!placement.move || placement.move->epoch != epoch) break;
+        refusals_.emplace(request.shard, requests.from);
+        break;
       case Request::Kind::AcceptLoss:
         if (placement.lost && placement.epoch == epoch) accepted_losses_.insert(request.shard);
         break;
@@ -258,9 +262,11 @@ void Leader::place_shards(Delta& delta, bool members_changed) {
     members_changed_at_ = context_.now();
     untidy_since_ = untidy_since_.value_or(context_.now());
     repair_due_ = true;
+    full_.clear();
   }
   const bool layout_due = layout_is_due();
-  if (!repair_due_ && !layout_due && activations_.empty() && accepted_losses_.empty()) return;
+  if (!repair_due_ && !layout_due && activations_.empty() && accepted_losses_.empty() && refusals_.empty())
+    return;
 
   ClusterMap next = map();
   apply(delta, next);
@@ -270,6 +276,13 @@ void Leader::place_shards(Delta& delta, bool members_changed) {
   }
   repair(next);
   repair_due_ = false;
+
+  std::vector<Refusal> refusals;
+  for (const auto& [move, node] : std::exchange(refusals_, {})) {
+    refusals.push_back({move.shard, move.epoch, node});
+    full_.insert(node);
+  }
+  redirect(next, refusals, full_);
 
   std::vector<ShardId> unborn;
   for (const auto [shard, epoch] : std::exchange(accepted_losses_, {})) {
@@ -281,7 +294,7 @@ void Leader::place_shards(Delta& delta, bool members_changed) {
   give_birth(next, unborn);
 
   if (layout_due) {
-    rebalance(next, hints_);
+    rebalance(next, hints_, full_);
     // Shards that are moving now may have to move again.
     const bool moving =
         std::ranges::any_of(next.shards, [](const Placement& each) { return each.move.has_value(); });

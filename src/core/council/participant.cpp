@@ -222,6 +222,10 @@ Time Participant::next_deadline() const { return impl_->next_deadline(); }
 void Participant::tick() { impl_->tick(); }
 const ClusterMap& Participant::map() const { return impl_->tenant().map(); }
 Status Participant::status() const { return impl_->status(); }
+void Participant::refuse_copy(ShardId shard, Epoch epoch) {
+  impl_->tenant().request({.kind = Request::Kind::NoRoom, .shard = {shard, epoch}});
+}
+
 void Participant::programs_gone() { impl_->tenant().programs_gone(); }
 void Participant::force_recovery() { impl_->force_recovery(); }
 

@@ -86,6 +86,9 @@ class Participant {
   // Every member of the shard's move of this epoch has its state: make that chain the active one.
   void activate(ShardId shard, Epoch epoch);
 
+  // This node has no memory for the copy that the move would bring: choose another, if one may have.
+  void refuse_copy(ShardId shard, Epoch epoch);
+
   // The programs of the last incarnation that on_admitted() named are all dead. The council expels it, if
   // it has not already, and admits the node again. No on_expelled() follows for it.
   void programs_gone();

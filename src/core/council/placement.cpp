@@ -90,8 +90,22 @@ void repair(ClusterMap& map) {
   }
 }
 
-void rebalance(ClusterMap& map, const Hints& hints) {
-  Layout layout(map);
+void redirect(ClusterMap& map, const std::vector<Refusal>& refusals, const FullNodes& full) {
+  if (refusals.empty()) return;
+  Layout layout(map, full);
+  for (const auto [shard, epoch, node] : refusals) {
+    Placement& placement = map.shards[shard];
+    const std::optional<Move>& move = placement.move;
+    if (!move || move->epoch != epoch || !all_reachable(map, move->chain) || !reachable(map, move->source))
+      continue;
+    if (!layout.replace(shard, node)) continue;
+    KS_PROBE("council: a refused copy goes elsewhere");
+    publish_move(map, placement, layout.chain(shard));
+  }
+}
+
+void rebalance(ClusterMap& map, const Hints& hints, const FullNodes& full) {
+  Layout layout(map, full);
   std::vector<ShardId> movable;
   for (size_t shard = 0; shard < map.shards.size(); ++shard) {
     const Placement& placement = map.shards[shard];

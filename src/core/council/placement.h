@@ -3,6 +3,7 @@
 // Where shards live. Each function edits the shards of a map whose members are already up to date.
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "model/cluster_map.h"
 
@@ -14,6 +15,14 @@ struct Hint {
   size_t position = 0;  // 0 is the head, copies - 1 the tail
 };
 using Hints = absl::btree_map<ShardId, Hint>;
+
+// A node that has no memory for the copy that a move would bring it.
+struct Refusal {
+  ShardId shard = 0;
+  Epoch epoch = 0;
+  NodeId node = kNoNode;
+};
+using FullNodes = absl::btree_set<NodeId>;
 
 // Makes the move of this epoch the active chain, if it is still the shard's move.
 void activate(ClusterMap& map, ShardId shard, Epoch epoch);
@@ -27,8 +36,11 @@ void give_birth(ClusterMap& map, const std::vector<ShardId>& shards);
 // Publishes a move for each shard that depends on a suspected or departed node, and can do without it.
 void repair(ClusterMap& map);
 
+// Replaces each refused move, if a node that is not full, or that has a copy already, can take the seat.
+void redirect(ClusterMap& map, const std::vector<Refusal>& refusals, const FullNodes& full);
+
 // Publishes the moves that empty draining nodes, part copies that share a domain, and even out the load.
 // Shards that are moving or waiting are left alone.
-void rebalance(ClusterMap& map, const Hints& hints);
+void rebalance(ClusterMap& map, const Hints& hints, const FullNodes& full = {});
 
 }  // namespace keyspan::council

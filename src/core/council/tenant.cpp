@@ -317,6 +317,7 @@ bool Tenant::is_settled(const Request& request) const {
   const Placement& placement = map().shards[shard];
   switch (request.kind) {
     case Request::Kind::Activate:
+    case Request::Kind::NoRoom:
       return placement.epoch >= epoch || (placement.move && placement.move->epoch > epoch);
     case Request::Kind::AcceptLoss:
       return placement.epoch != epoch;

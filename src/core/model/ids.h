@@ -54,12 +54,13 @@ std::string to_string(const Address& address);
 
 // A shared memory segment as the page layer knows it.
 struct SegmentInfo {
-  uint64_t id = 0;      // never reused, unlike the System V id
-  uint64_t size = 0;    // bytes, as asked for
-  MapVersion born = 0;  // a page shard lost at or after this version may have held its pages
+  uint64_t id = 0;       // never reused, unlike the System V id
+  uint64_t size = 0;     // bytes, as asked for
+  MapVersion born = 0;   // a page shard lost at or after this version may have held its pages
+  uint32_t creator = 0;  // the user to whom its pages are charged
 
   bool operator==(const SegmentInfo&) const = default;
-  KS_FIELDS(id, size, born)
+  KS_FIELDS(id, size, born, creator)
 };
 
 }  // namespace keyspan

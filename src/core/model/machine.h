@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/time.h"
 #include "model/ids.h"
+#include "model/rationing.h"
 #include "model/settings.h"
 
 namespace keyspan {
@@ -34,6 +35,16 @@ class Step {
   // itself then waits for the next one, or for a failover, so the preview must be enough to act on.
   virtual void notify_early(const Origin& to, Bytes notice) { notify(to, std::move(notice)); }
 
+  // Whether the user's objects may take more memory. Ask before promising it: a charge cannot be refused.
+  bool admits(Uid user) const { return !rationing.bars(user); }
+
+  // Records that an object of `user` now takes `bytes`. `charged` is the object's own record of that.
+  void settle(Uid user, int64_t& charged, int64_t bytes) {
+    if (bytes != charged) charge(user, bytes - std::exchange(charged, bytes));
+  }
+  virtual void charge(Uid /*user*/, int64_t /*bytes*/) {}
+
+  Rationing rationing;         // of any member of the chain, as far as the head knows
   WallTime wall;               // the head's
   MapVersion map_version = 0;  // the head's
   Origin keeper;               // a live origin, to which the shard may hand work that must get done

@@ -31,11 +31,14 @@ Node::Node(const Options& options, const Clock& clock, Network& network, council
       shards_(id_, map(), clock, *this, make_machine,
               [this](ShardId shard, Epoch epoch) { council_.activate(shard, epoch); }),
       router_(map(), clock, *this),
-      cache_(options.settings, clock, memory, options.cache) {}
+      cache_(options.settings, clock, memory, options.cache) {
+  shards_.admission().on_refusal = std::bind_front(&council::Participant::refuse_copy, &council_);
+}
 
 bool Node::poll() {
   const Time now = clock_.now();
   bool worked = shards_.send_copies();
+  cache_.limit_capacity(admission().budget().cache_capacity());
   if (council_.next_deadline() <= now) council_.tick();
   if (links_.next_deadline() <= now) links_.tick();
   for (int round = 0; round < kRoundsPerPoll; ++round) {
@@ -54,6 +57,11 @@ Time Node::next_deadline() const {
   if (!to_self_.empty() || links_.needs_flush() || shards_.has_copies_to_send()) return Time::min();
   return std::min(
       {council_.next_deadline(), links_.next_deadline(), router_.next_deadline(), cache_.next_deadline()});
+}
+
+void Node::on_memory_reading(const replication::MemoryReading& reading) {
+  shards_.admission().budget().on_reading(reading);
+  shards_.admission().flush();
 }
 
 void Node::on_map_changed(const MapChange& change) {

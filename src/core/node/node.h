@@ -70,6 +70,10 @@ class Node final : public NetworkListener,
   // Takes a message from this host to another's, once and in order, unless that node leaves the map.
   void send_note(NodeId to, Bytes note);
 
+  // Call it often while memory use changes. Without it, the node's memory has no limit.
+  void on_memory_reading(const replication::MemoryReading& reading);
+  const replication::Admission& admission() { return shards_.admission(); }
+
   NodeId id() const { return id_; }
   const ClusterMap& map() const { return council_.map(); }
   council::Participant& council() { return council_; }

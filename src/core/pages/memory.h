@@ -108,6 +108,9 @@ class Memory {
   // Ends a fault on a lost page with SIGBUS. The page may come back, so a later access must fault again.
   virtual void fail(const Fault& fault) = 0;
 
+  // The same, for an absent page that the cluster has no memory for.
+  virtual void fail_for_memory(const Fault& fault) { fail(fault); }
+
   // The fault's page is pinned at its shard. Later, either stop the thread and call Cache::exec_remotely, or
   // report the fault again without `may_exec_remotely`, or wake the thread.
   virtual void begin_remote_exec(const Fault& fault) = 0;

@@ -14,6 +14,7 @@
 #include <optional>
 #include <variant>
 
+#include "model/rationing.h"
 #include "pages/layout.h"
 #include "pages/page_data.h"
 #include "pages/report.h"
@@ -40,8 +41,9 @@ struct Request {
   PageSet remote_ok;  // needed, but only by threads that can execute remotely on them if they are pinned
   bool turn = false;  // they are pinned, and a thread is in a burst on them: see Pace
   PageSet proven;     // a thread has faulted on these to write them
+  Uid creator = 0;    // the segment's
 
-  KS_FIELDS(extent, born, access, needed, guessed, remote_ok, turn, proven)
+  KS_FIELDS(extent, born, access, needed, guessed, remote_ok, turn, proven, creator)
 };
 
 // Neighbouring pinned pages would all load one chain, so their shard, the home, lodges all but one at other
@@ -205,9 +207,10 @@ struct Refusal {
   PageSet skipped;  // guessed or withdrawn
   PageSet lost;
   PageSet pinned;
-  Origin holder;  // of the lost pages, if a node had them
+  Origin holder;    // of the lost pages, if a node had them
+  PageSet no_room;  // needed, never written, and their segment may not grow
 
-  KS_FIELDS(extent, skipped, lost, pinned, holder)
+  KS_FIELDS(extent, skipped, lost, pinned, holder, no_room)
 };
 
 // Why a host has declined a remote execution, if the page is still worth executing at.

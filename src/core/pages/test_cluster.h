@@ -185,6 +185,8 @@ class TestCluster : public Clock {
   Duration extra_delay = 50us;
   bool stragglers = false;  // now and then a message takes 50 times as long
   size_t largest_message = 0;
+  Rationing rationing;
+  int64_t charged = 0;
 
  private:
   struct Shard {
@@ -196,7 +198,9 @@ class TestCluster : public Clock {
 
   struct Output : Step {
     void notify(const Origin& to, Bytes notice) override { notices.emplace_back(to, std::move(notice)); }
+    void charge(Uid, int64_t bytes) override { charged += bytes; }
     std::vector<std::pair<Origin, Bytes>> notices;
+    int64_t charged = 0;
   };
 
   void rebirth(ShardId id, MapVersion version) {
@@ -232,9 +236,12 @@ class TestCluster : public Clock {
     Output tail;
     head.wall = tail.wall = wall();
     head.map_version = tail.map_version = map_version_;
+    head.rationing = tail.rationing = rationing;
     take(*shards_[id].head, head);
     take(*shards_[id].tail, tail);
     ASSERT_TRUE(head.notices == tail.notices);
+    ASSERT_EQ(head.charged, tail.charged);
+    charged += head.charged;
     for (const auto& [to, notice] : head.notices) {
       in_order(to, id, false, notice.size(), [this, id, to, notice] {
         Node& node = nodes[to.node - 1];

@@ -34,8 +34,9 @@ struct Entry {
   Origin keeper;
   Origin origin;
   std::variant<Command, Standing> action;
+  Rationing rationing;
 
-  KS_FIELDS(wall, map_version, keeper, origin, action)
+  KS_FIELDS(wall, map_version, keeper, origin, action, rationing)
 };
 
 // Caller to head.
@@ -109,7 +110,32 @@ struct Hurry {
   KS_FIELDS(shard, epoch)
 };
 
-using Message = std::variant<Submit, Forward, Delivery, Copy, Copied, Hurry, Preview>;
+// The source of a move to each new member, before it seals the shard. Answered once there is room.
+struct RoomWanted {
+  ShardId shard = 0;
+  Epoch epoch = 0;
+  int64_t bytes = 0;
+
+  KS_FIELDS(shard, epoch, bytes)
+};
+
+struct RoomGranted {
+  ShardId shard = 0;
+  Epoch epoch = 0;
+
+  KS_FIELDS(shard, epoch)
+};
+
+// A member of chains to their heads, whenever this changes.
+struct Pressure {
+  Rationing rationing;
+  static constexpr ShardId shard = 0;  // it concerns them all
+
+  KS_FIELDS(rationing)
+};
+
+using Message =
+    std::variant<Submit, Forward, Delivery, Copy, Copied, Hurry, Preview, RoomWanted, RoomGranted, Pressure>;
 
 // Takes messages to nodes, this one included. Never calls back before it returns.
 class Post {

@@ -28,7 +28,9 @@ class Replica::Stepper final : public Step {
     auto operator<=>(const News&) const = default;
   };
 
-  Stepper(ShardId shard, Sessions& sessions, const Entry& entry) : shard_(shard), sessions_(sessions) {
+  Stepper(Replica& replica, const Entry& entry)
+      : replica_(replica), shard_(replica.shard_), sessions_(replica.sessions_) {
+    rationing = entry.rationing;
     wall = entry.wall;
     map_version = entry.map_version;
     keeper = entry.keeper;
@@ -49,6 +51,11 @@ class Replica::Stepper final : public Step {
     ++session->held;
   }
 
+  void charge(Uid user, int64_t bytes) override {
+    add(replica_.usage_, user, bytes);
+    if (replica_.budget_ != nullptr) replica_.budget_->charge(user, bytes);
+  }
+
   // Has the tail deliver what is held, and whatever this step adds.
   void announce(const Origin& to, Session& session) {
     const size_t size = session.outbox.size();
@@ -64,6 +71,7 @@ class Replica::Stepper final : public Step {
     return found == sessions_.end() ? nullptr : &found->second;
   }
 
+  Replica& replica_;
   ShardId shard_;
   Sessions& sessions_;
 };
@@ -71,8 +79,24 @@ class Replica::Stepper final : public Step {
 Replica::Replica(const Birth& birth, const MachineFactory& make)
     : shard_(birth.shard), birth_(birth.epoch), lost_at_(birth.lost_at), machine_(make(birth)) {}
 
+Replica::~Replica() {
+  if (budget_ == nullptr) return;
+  for (const auto& [user, bytes] : usage_) budget_->charge(user, -bytes);
+}
+
+void Replica::charge_to(Budget& budget) {
+  if (std::exchange(budget_, &budget) != nullptr) return;
+  for (const auto& [user, bytes] : usage_) budget.charge(user, bytes);
+}
+
+int64_t Replica::bytes_charged() const {
+  int64_t total = 0;
+  for (const auto& [user, bytes] : usage_) total += bytes;
+  return total;
+}
+
 Replica::Previews Replica::apply(const Entry& entry, const Deliver* deliver) {
-  Stepper step(shard_, sessions_, entry);
+  Stepper step(*this, entry);
   if (const auto* command = std::get_if<Command>(&entry.action)) {
     apply_command(entry.origin, *command, step);
   } else {
@@ -141,12 +165,12 @@ void Replica::deliver_from(size_t from, const Origin& to, const Session& session
 }
 
 void Replica::encode_state(Encoder& out) const {
-  out(sessions_, horizon_);
+  out(sessions_, horizon_, usage_);
   machine_->encode_state(out);
 }
 
 void Replica::decode_state(Decoder& in) {
-  in(sessions_, horizon_);
+  in(sessions_, horizon_, usage_);
   machine_->decode_state(in);
 }
 

@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "replication/budget.h"
 #include "replication/messages.h"
 
 namespace keyspan::replication {
@@ -31,6 +32,11 @@ class Replica {
   using Previews = absl::InlinedVector<Preview, 1>;
 
   Replica(const Birth& birth, const MachineFactory& make);
+  ~Replica();
+
+  // From now on this copy counts against the budget, for as long as it exists.
+  void charge_to(Budget& budget);
+  int64_t bytes_charged() const;
 
   // Takes the step. Only the tail passes `deliver`, and only the head sends the previews.
   Previews apply(const Entry& entry, const Deliver* deliver);
@@ -56,6 +62,8 @@ class Replica {
   std::unique_ptr<Machine> machine_;
   Sessions sessions_;
   MapVersion horizon_ = 0;
+  Usage usage_;
+  Budget* budget_ = nullptr;
 };
 
 }  // namespace keyspan::replication

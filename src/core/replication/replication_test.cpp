@@ -11,11 +11,18 @@
 namespace keyspan::replication {
 namespace {
 
-// Appends each command to a text and answers with all of it: early for a "?", and not at all after "quietly".
-// Tells the keeper of each expulsion.
+constexpr Uid kUser = 7;
+constexpr int64_t kMegabyte = 1 << 20;
+
+// A "+" takes memory. Appends each command to a text and answers with all of it: early for a "?", and not at
+// all after "quietly". Tells the keeper of each expulsion.
 class Log final : public Machine {
  public:
   void apply(const Origin& from, const Bytes& command, Step& step) override {
+    if (command == "+") {
+      if (!step.admits(kUser)) return step.notify(from, Bytes("no room"));
+      step.charge(kUser, 100 * kMegabyte);
+    }
     text_.Append(command);
     if (command.StartsWith("quietly")) return;
     if (command == "?") return step.notify_early(from, text_);
@@ -130,6 +137,13 @@ class ReplicationTest : public testing::Test, Clock {
     publish(tell);
   }
 
+  void limit_memory(NodeId node, int64_t megabytes) {
+    admission(node).budget().on_reading({.limit = megabytes * kMegabyte});
+    admission(node).flush();
+    run();
+  }
+  Admission& admission(NodeId node) { return peers_.at(node).host.admission(); }
+
   void call(const std::string& text) { peers_.at(4).router.submit(0, Bytes(text)); }
 
   // Returns what it has put into shard 0.
@@ -169,6 +183,39 @@ TEST_F(ReplicationTest, ACallTakesThreeHops) {
   for (int hop = 0; hop < 3; ++hop) step();
   EXPECT_EQ(heard(), Texts{"a"});
   EXPECT_TRUE(wire_.empty());
+}
+
+TEST_F(ReplicationTest, AHeadRefusesWhatOnlyItsTailHasNoRoomFor) {
+  call("+");
+  run();
+  limit_memory(2, 200);
+  call("+");
+  run();
+  limit_memory(2, 2000);
+  call("+");
+  run();
+  EXPECT_EQ(heard(), (Texts{"+", "no room", "++"}));
+  EXPECT_EQ(admission(1).budget().used(), 200 * kMegabyte);
+  EXPECT_EQ(admission(2).budget().used(), 200 * kMegabyte);
+}
+
+TEST_F(ReplicationTest, AShardServesWhileItsMoveWaitsForRoomAndItsChargeMovesWithIt) {
+  call("+");
+  run();
+  limit_memory(3, 150);
+  propose(2, {1, 3}, 1);
+  call("a");
+  run();
+  EXPECT_EQ(heard(), (Texts{"+", "+a"}));
+  EXPECT_EQ(admission(3).copies_refused(), 1U);
+  EXPECT_TRUE(activatable_.empty());
+
+  limit_memory(3, 2000);
+  publish();
+  activate();
+  EXPECT_EQ(admission(3).copies_refused(), 0U);
+  EXPECT_EQ(admission(3).budget().used(), 100 * kMegabyte);
+  EXPECT_EQ(admission(2).budget().used(), 0);
 }
 
 TEST_F(ReplicationTest, APreviewSkipsTheTailAndItsNoticeRidesOnTheNext) {

@@ -39,25 +39,36 @@ void ShardHost::on_message(NodeId from, Message message) {
                  },
                  [&](Copy& copy) { stage(from, std::move(copy)); },
                  [&](Copied& done) { confirm(from, done); },
-                 [&](Hurry& hurry) { copies_.hurry(hurry.shard, hurry.epoch); },
+                 [&](Hurry& hurry) {
+                   shards_[hurry.shard].hurried_for = std::max(shards_[hurry.shard].hurried_for, hurry.epoch);
+                   copies_.hurry(hurry.shard, hurry.epoch);
+                 },
+                 [&](RoomWanted& wanted) { admission_.on_room_wanted(from, wanted); },
+                 [&](RoomGranted& granted) {
+                   if (admission_.on_room(from, granted)) queue_copy(granted.shard);
+                 },
+                 [&](Pressure& pressure) { admission_.on_pressure(from, std::move(pressure)); },
                  [](Delivery&) {},
                  [](Preview&) {},
              },
              message);
+  admission_.flush();
 }
 
 bool ShardHost::is_early(const Message& message) const {
   if (shards_.empty()) return true;
+  const auto is_ahead = [&](ShardId shard, Epoch move) {
+    const Placement& placement = map_.shards[shard];
+    return move > (placement.move ? placement.move->epoch : placement.epoch);
+  };
   return std::visit(Overloaded{
                         [&](const Submit& submit) {
                           return submit.epoch > shards_[submit.shard].epoch || !map_.knows(submit.origin) ||
                                  submit.command.horizon > map_.version;
                         },
                         [&](const Forward& forward) { return forward.epoch > shards_[forward.shard].epoch; },
-                        [&](const Hurry& hurry) {
-                          const Placement& placement = map_.shards[hurry.shard];
-                          return hurry.epoch > (placement.move ? placement.move->epoch : placement.epoch);
-                        },
+                        [&](const Hurry& hurry) { return is_ahead(hurry.shard, hurry.epoch); },
+                        [&](const RoomWanted& wanted) { return is_ahead(wanted.shard, wanted.epoch); },
                         [](const auto&) { return false; },
                     },
                     message);
@@ -86,7 +97,7 @@ void ShardHost::submit(Submit submit) {
 }
 
 void ShardHost::order(ShardId id, const Origin& origin, std::variant<Command, Standing> action) {
-  step(id, {clock_.wall(), map_.version, keeper_, origin, std::move(action)});
+  step(id, {clock_.wall(), map_.version, keeper_, origin, std::move(action), admission_.rationing(id)});
 }
 
 void ShardHost::step(ShardId id, Entry entry) {
@@ -112,11 +123,13 @@ void ShardHost::deliver(Delivery delivery) {
 void ShardHost::on_map(const MapChange& change) {
   shards_.resize(map_.shards.size());
   choose_keeper();
+  admission_.on_map(change);
   for (ShardId id : change.shards) follow_placement(id);
   if (!change.members.empty()) {
     for (size_t id = 0; id < shards_.size(); ++id) update_standings(id);
   }
   for (auto& [from, message] : std::exchange(early_, {})) on_message(from, std::move(message));
+  admission_.flush();
 }
 
 void ShardHost::choose_keeper() {
@@ -157,10 +170,14 @@ void ShardHost::follow_placement(ShardId id) {
   shard.incoming.erase(shard.incoming.begin(), shard.incoming.lower_bound({next, kNoNode}));
   if (is_source) {
     KS_CHECK(shard.replica);
-    copies_.add(id, next, map_.settings.holds_pages(id));
-  } else {
-    copies_.remove(id);
+    if (admission_.ask_room(id, shard.replica->bytes_charged())) return queue_copy(id);
   }
+  copies_.remove(id);
+}
+
+void ShardHost::queue_copy(ShardId id) {
+  copies_.add(id, map_.shards[id].move->epoch, map_.settings.holds_pages(id));
+  if (shards_[id].hurried_for != 0) copies_.hurry(id, shards_[id].hurried_for);
 }
 
 void ShardHost::enter_epoch(ShardId id) {
@@ -183,6 +200,7 @@ void ShardHost::enter_epoch(ShardId id) {
     shard.replica = std::move(shard.staged[placement.epoch]);
   }
   KS_CHECK(shard.replica);
+  shard.replica->charge_to(admission_.budget());
   shard.successor = place + 1 == chain.end() ? kNoNode : place[1];
   if (shard.successor == kNoNode) {
     shard.replica->deliver_outboxes([this](Delivery delivery) { deliver(std::move(delivery)); });

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "model/cluster_map.h"
+#include "replication/admission.h"
 #include "replication/copy_queue.h"
 #include "replication/transfer.h"
 
@@ -29,6 +30,8 @@ class ShardHost {
   bool send_copies();
   bool has_copies_to_send() const;
 
+  Admission& admission() { return admission_; }
+
  private:
   struct Shard {
     Epoch epoch = 0;                   // of the placement that this node last acted on
@@ -36,6 +39,7 @@ class ShardHost {
     bool head = false;
     NodeId successor = kNoNode;  // none at the tail
     Epoch sealed_for = 0;        // the move for which the replica was last copied; it takes no more steps
+    Epoch hurried_for = 0;       // the last move that a caller has waited for
     std::map<Epoch, std::unique_ptr<Replica>> staged;           // copies for moves not yet seen active
     std::map<std::pair<Epoch, NodeId>, IncomingCopy> incoming;  // the same, in part, by source
   };
@@ -46,6 +50,7 @@ class ShardHost {
   void stage(NodeId source, Copy copy);
   void confirm(NodeId target, const Copied& copied);
   void follow_placement(ShardId id);
+  void queue_copy(ShardId id);
   void enter_epoch(ShardId id);
   void choose_keeper();
   void update_standings(ShardId id);
@@ -62,6 +67,7 @@ class ShardHost {
   const MachineFactory make_;
   const Activate activate_;
 
+  Admission admission_{self_, map_, post_};  // outlives the replicas
   std::vector<Shard> shards_;
   CopyQueue copies_;
   std::map<ShardId, OutgoingCopy> outgoing_;  // until every target has confirmed it

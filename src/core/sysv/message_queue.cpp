@@ -12,6 +12,8 @@ namespace {
 // Blocked senders are offered one part in this many of a queue's room, and more only while it is half empty.
 constexpr uint64_t kSleepersShare = 4;
 
+constexpr int64_t kBytesPerMessage = 160;  // beside its text
+
 const Send& send_of(const Call& call) { return std::get<Send>(call.request); }
 const Receive& receive_of(const Call& call) { return std::get<Receive>(call.request); }
 bool is_send(const Call& call) { return std::holds_alternative<Send>(call.request); }
@@ -77,6 +79,10 @@ int MessageQueue::reconfigure(const msqid_ds& wanted, const Credentials& who, co
   return 0;
 }
 
+int64_t MessageQueue::footprint() const {
+  return static_cast<int64_t>(held_.bytes + held_.messages * kBytesPerMessage);
+}
+
 QueueStatus MessageQueue::totals() const {
   const Load load = held_ - offered_;
   return {load.bytes, load.messages, capacity_, sent_.pid, received_.pid, sent_.time, received_.time};
@@ -95,6 +101,7 @@ ObjectStatus MessageQueue::status() const {
 
 void MessageQueue::send(Call call, const StepContext& context) {
   const Send& send = send_of(call);
+  if (!context.step.admits(header.cuid)) return context.reply(call, -ENOMEM);
   const int error = (send.flags & IPC_NOWAIT) != 0 ? EAGAIN : call.interrupted;
   // It may pass blocked senders, as on Linux. But if it can wait, it leaves the invited ones their room.
   if (fits(held_ + Load::of(send.text) + (error == 0 ? reserved_ : Load{}))) {
@@ -149,8 +156,11 @@ void MessageQueue::store(const Call& call, const StepContext& context) {
   held_ = held_ + Load::of(send.text);
   sent_ = {call.subject.pid, context.now(), message};
   while (const std::optional<Ticket> receiver = first_receiver(send.type, context)) {
-    if (deliver(*receiver, message, context)) break;
+    if (deliver(*receiver, message, context)) return;
   }
+  // It may stay for long, and a slice would keep alive all that arrived with it.
+  if (send.text.EstimatedMemoryUsage() > send.text.size() + send.text.size() / 8 + kBytesPerMessage)
+    messages_.at(message).text = Bytes(std::string(send.text));
 }
 
 // Removes a message that is in no index, and gives msgrcv's result.

@@ -23,6 +23,7 @@ class MessageQueue final : public WaitingRoom {
   explicit MessageQueue(uint64_t capacity) : capacity_(capacity) {}
 
   uint64_t size() const { return 0; }
+  int64_t footprint() const;
   bool has_offers() const { return !deliveries_.empty(); }
 
   // Whether the call may run though offers are open.

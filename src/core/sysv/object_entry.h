@@ -82,14 +82,22 @@ struct ObjectEntry {
     }
   }
 
+  // An estimate that every build shares, which sizeof is not.
+  void charge(const StepContext& context) {
+    int64_t bytes = 1024;
+    if constexpr (Object::kKind != Kind::Segment) bytes += object.footprint();
+    context.step.settle(object.header.cuid, charged, removed ? 0 : bytes);
+  }
+
   Object object;
+  int64_t charged = 0;
   std::list<Task> backlog;  // empty unless offers are open
   uint32_t undos_waiting = 0;
   RunOrder order;
   std::array<User, 2> callers;  // the last, and the last from another node than that
   bool removed = false;         // only within a step
 
-  KS_FIELDS(object, backlog, undos_waiting, callers, order)
+  KS_FIELDS(object, charged, backlog, undos_waiting, callers, order)
 };
 
 }  // namespace keyspan::sysv

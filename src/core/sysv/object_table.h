@@ -161,8 +161,10 @@ class ObjectTable {
               return std::pair(&object.header, object.size());
             },
             [this, &context](const Header& header, const Call& call) {
-              Object& object = entries_[slot_of(header.id)].object = make_(call, context);
-              object.header = header;
+              Entry& entry = entries_[slot_of(header.id)];
+              entry.object = make_(call, context);
+              entry.object.header = header;
+              entry.charge(context);
             }};
   }
 
@@ -279,6 +281,7 @@ class ObjectTable {
     run_backlog(entry, context);
     if constexpr (kIsSet) pay(entry, context);
     if constexpr (kIsSegment) entry.removed = object.abandoned();
+    entry.charge(context);
     if (!entry.removed) return;
     for (const Task& task : entry.backlog) {
       if (const auto* late = std::get_if<Call>(&task)) context.reply(*late, -EINVAL);
@@ -302,6 +305,7 @@ class ObjectTable {
       }
     }
     entry.object.run(std::move(call), context);
+    entry.charge(context);
   }
 
   int administer(Entry& entry, const Control& control, const Credentials& who, const StepContext& context) {

@@ -97,6 +97,7 @@ void Registry::look_up_or_create(Call call, bool permitted, const Objects& objec
   }
   if (get.key != IPC_PRIVATE && (get.flags & IPC_CREAT) == 0) return context.reply(call, -ENOENT);
   if (const int error = creation_error(get, who, context.limits)) return context.reply(call, -error);
+  if (!context.step.admits(who.uid)) return context.reply(call, -ENOMEM);
   const int32_t refusal = call.permit ? call.permit->error : 0;
   // If the key's creation is already with the census, a second would count twice for a while.
   const bool allowed = (usage_ + cost_of(get)).fits(allowance_) && !creation_of_key_.contains(get.key);

@@ -97,6 +97,8 @@ int SemaphoreSet::refusal(const Call& call) const {
 void SemaphoreSet::operate(Call call, const StepContext& context) {
   // Linux opens the list before any check, and a list's end sets sem_otime.
   if (std::ranges::any_of(ops_of(call), [](const SemOp& op) { return (op.flags & SEM_UNDO) != 0; })) {
+    if (!context.step.admits(header.cuid) && semaphores_.needs_memory_to_undo(call))
+      return context.reply(call, -ENOMEM);
     semaphores_.open_undo_list(call);
   }
   if (const int error = refusal(call)) return context.reply(call, -error);

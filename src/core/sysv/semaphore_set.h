@@ -38,6 +38,7 @@ class SemaphoreSet final : public WaitingRoom {
   explicit SemaphoreSet(size_t count) : semaphores_(count) {}
 
   uint64_t size() const { return semaphores_.size(); }
+  int64_t footprint() const { return semaphores_.footprint(); }
   bool has_offers() const { return !logs_.empty(); }
   size_t groups_in_doubt() const { return logs_.size(); }
 

@@ -61,6 +61,24 @@ void Semaphores::adjust(uint16_t number, int16_t& adjustment, int32_t change) {
   exposure.add(adjustment, +1);
 }
 
+// As on Linux, a list is paid for in full when it is opened, so giving back a lock never needs memory.
+int64_t Semaphores::footprint() const {
+  constexpr size_t kBytesPerList = 160;
+  constexpr size_t kBytesPerWatch = 48;
+  return static_cast<int64_t>(size() * (sizeof(uint16_t) + sizeof(int32_t)) +
+                              watches_.size() * kBytesPerWatch +
+                              lists_.size() * (kBytesPerList + size() * sizeof(int16_t)));
+}
+
+bool Semaphores::needs_memory_to_undo(const Call& call) const {
+  constexpr size_t kFewWatches = 256;
+  return !lists_.contains({call.from, call.subject.undo}) ||
+         std::ranges::any_of(ops_of(call), [&](const SemOp& op) {
+           return (op.flags & SEM_UNDO) != 0 && op.number < size() &&
+                  op.number >= watches_.size() + kFewWatches;
+         });
+}
+
 void Semaphores::open_undo_list(const Call& call) { list_of(call).pid = call.subject.pid; }
 
 Semaphores::Attempt Semaphores::attempt(const Call& call) {

@@ -76,6 +76,11 @@ class Semaphores {
   // Whatever is signed from now on may follow from a command that arrived then.
   void note_arrival(Ticket arrived) { latest_arrival_ = std::max(latest_arrival_, arrived); }
 
+  int64_t footprint() const;
+
+  // Whether a call that uses SEM_UNDO would open a list, or reach far beyond all adjustments so far.
+  bool needs_memory_to_undo(const Call& call) const;
+
   // Must come before the first attempt of a call that uses SEM_UNDO.
   void open_undo_list(const Call& call);
 

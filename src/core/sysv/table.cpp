@@ -139,7 +139,8 @@ class Table final : public Machine {
   Segment make_segment(const Call& call, const StepContext& context) {
     const uint64_t id =
         uint64_t{birth_.shard} << 54 | uint64_t{birth_.epoch % (1U << 20)} << 34 | ++segments_made_;
-    return Segment({id, size_asked(call), context.step.map_version}, call.subject.pid);
+    return Segment({id, size_asked(call), context.step.map_version, call.subject.credentials.uid},
+                   call.subject.pid);
   }
 
   void assign_frees(const StepContext& context) {

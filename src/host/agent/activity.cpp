@@ -18,6 +18,8 @@ nlohmann::json activity(Agent& agent) {
   const pages::CacheStats& pages = agent.node().cache().stats();
   const transport::Transport::Counters network = agent.transport().counters();
   const ClusterMap& map = agent.node().map();
+  const replication::Admission& admission = agent.node().admission();
+  const replication::Budget& budget = admission.budget();
   const auto count_nodes = [&](auto test) {
     return std::ranges::count_if(map.members, [&](const auto& entry) { return test(entry.second); });
   };
@@ -34,6 +36,7 @@ nlohmann::json activity(Agent& agent) {
            {"page_moves", pages.moves},
            {"pages_evicted", pages.pages_evicted},
            {"lost_page_faults", pages.lost_faults},
+           {"refused_page_faults", pages.refused_faults},
            {"frames_sent", network.frames_sent},
            {"bytes_sent", network.bytes_sent},
            {"bytes_received", network.bytes_received},
@@ -44,6 +47,12 @@ nlohmann::json activity(Agent& agent) {
            {"serving", agent.serving() ? 1 : 0},
            {"processes", server != nullptr ? server->process_count() : 0},
            {"resident_pages", pages.resident_pages},
+           {"memory_budget_bytes", budget.limit()},
+           {"memory_room_bytes", budget.admission_limit()},
+           {"memory_used_bytes", budget.used()},
+           {"memory_rationing", budget.rationing().any() ? 1 : 0},
+           {"memory_refused_copies", admission.copies_refused()},
+           {"memory_refused_copy_bytes", admission.bytes_refused()},
            {"connections", network.connections},
            {"nodes", map.members.size()},
            {"nodes_suspected", count_nodes([](const Member& member) { return member.suspected; })},

@@ -13,6 +13,7 @@ namespace {
 using Json = admin::Server::Json;
 
 constexpr int kPagePatienceMs = 300;  // unless the asker names another
+constexpr int kRollCallPatienceMs = 2000;
 constexpr int kMostPatienceMs = 60'000;
 
 const char* state_of(const Member& member) {
@@ -124,14 +125,16 @@ void administer(Agent& agent, const Json& request, const admin::Server::Reply& r
   const std::string command = request.at("command");
   node::Node& node = agent.node();
   council::Participant& council = node.council();
+  const auto patience = [&](int usual) {
+    return std::clamp(request.value("patience_ms", usual), 0, kMostPatienceMs) * 1ms;
+  };
   if (command == "activity") return reply(activity(agent));
-  if (command == "roll-call") return agent.roll_call().ask(reply);
+  if (command == "roll-call") return agent.roll_call().ask(patience(kRollCallPatienceMs), reply);
   if (command == "objects" || command == "pages") {
     if (!agent.serving()) throw std::runtime_error("this node is not serving: see `keyspan status`");
     const auto send = [&node, reply](const auto& found) { reply(describe(found, node.map())); };
     if (command == "objects") return node.caller()->inspect(send);
-    const int patience = std::clamp(request.value("patience_ms", kPagePatienceMs), 0, kMostPatienceMs);
-    return node.cache().inspect(patience * 1ms, send);
+    return node.cache().inspect(patience(kPagePatienceMs), send);
   }
 
   if (command == "drain") {

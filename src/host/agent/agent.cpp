@@ -27,7 +27,8 @@ Agent::Agent(os::EventLoop& loop, const Config& config, const node::Options& opt
       disk_(loop, config.data_dir),
       pager_(loop, run_dir_),
       node_(options, loop.clock(), transport_, disk_, pager_.memory(), *this),
-      roll_call_(node_, loop.clock(), [this] { return activity(*this); }) {
+      roll_call_(node_, loop.clock(), [this] { return activity(*this); }),
+      memory_watch_(loop, node_, config.memory) {
   std::filesystem::remove(run_dir_ / admin::kDrainedFile);
   transport_.set_listener(node_);
   pager_.bind(node_.cache(), std::bind_front(&RemoteWake::send, &remote_wake_));
@@ -54,6 +55,7 @@ bool Agent::poll() {
     if (now >= leave_at_) loop_.stop();
   }
   roll_call_.tick();
+  memory_watch_.poll(now);
   const bool worked = node_.poll();
   loop_.poll_until(node_.eager_until());
   return transport_.flush() || worked;

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "agent/config.h"
+#include "agent/memory_watch.h"
 #include "agent/remote_kill.h"
 #include "agent/remote_wake.h"
 #include "agent/roll_call.h"
@@ -71,6 +72,7 @@ class Agent final : public os::Task, node::Host {
   RemoteKill remote_kill_{node_, proc_mirror_, server_, warden_};
   RemoteWake remote_wake_{node_, pager_};
   RollCall roll_call_;
+  MemoryWatch memory_watch_;
 
   std::unique_ptr<devices::Translator> devices_;
   std::unique_ptr<programs::Server> server_;

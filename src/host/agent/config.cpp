@@ -69,6 +69,7 @@ std::map<std::string, Setter> setters(Config& config) {
       {"name", text(config.name)},
       {"domain", text(config.domain)},
       {"metrics", text(config.metrics)},
+      {"memory_mb", number(config.memory, 256, int64_t{1} << 30, int64_t{1} << 20)},
       {"copies", number(settings.copies, 2, 3)},
       {"lease_ms", number(settings.lease, 2000, 600'000, 1ms)},
       {"pids_per_node", number(settings.pids_per_node, 1000, 1'000'000)},

@@ -24,6 +24,7 @@ struct Config {
   std::string domain;
   bool first_start = false;
   std::string metrics;             // "off", or an address; empty: loopback, on the port after the node's own
+  int64_t memory = 0;              // 0: what the machine and the cgroup allow
   Settings settings{.copies = 0};  // 0: two, or one if this node alone is the council
   pages::CacheOptions cache{.capacity = 0};  // 0: half of the machine's memory
 };

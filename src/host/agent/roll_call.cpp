@@ -15,9 +15,9 @@ struct Note {
 
 }  // namespace
 
-void RollCall::ask(std::function<void(const Json&)> done) {
+void RollCall::ask(Duration patience, std::function<void(const Json&)> done) {
   Round& round = open_[++last_number_];
-  round.deadline = clock_.now() + kPatience;
+  round.deadline = clock_.now() + patience;
   round.done = std::move(done);
   for (const auto& [id, member] : node_.map().members) {
     if (member.suspected) continue;
@@ -40,8 +40,16 @@ void RollCall::on_note(NodeId from, const Bytes& bytes) {
   if (round->second.awaited.empty()) finish(note->number);
 }
 
+Time RollCall::next_deadline() const {
+  Time next = kNever;
+  for (const auto& [number, round] : open_) next = std::min(next, round.deadline);
+  return next;
+}
+
 void RollCall::tick() {
-  while (!open_.empty() && next_deadline() <= clock_.now()) finish(open_.begin()->first);
+  const auto is_late = [&](const auto& entry) { return entry.second.deadline <= clock_.now(); };
+  for (auto late = open_.begin(); (late = std::ranges::find_if(open_, is_late)) != open_.end();)
+    finish(late->first);
 }
 
 void RollCall::finish(uint64_t number) {

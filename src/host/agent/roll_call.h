@@ -10,21 +10,20 @@
 
 namespace keyspan::agent {
 
-// Collects every node's activity, for `keyspan top`.
+// Collects every node's activity, for `keyspan top` and `keyspan status`.
 class RollCall {
  public:
   using Json = nlohmann::json;
-  static constexpr Duration kPatience = 2s;
 
   // `own` gives this node's answer.
   RollCall(node::Node& node, const Clock& clock, std::function<Json()> own)
       : node_(node), clock_(clock), own_(std::move(own)) {}
 
   // `done` gets an object with each answer under its node's name. Silent nodes are left out.
-  void ask(std::function<void(const Json&)> done);
+  void ask(Duration patience, std::function<void(const Json&)> done);
 
   void on_note(NodeId from, const Bytes& note);
-  Time next_deadline() const { return open_.empty() ? kNever : open_.begin()->second.deadline; }
+  Time next_deadline() const;
   void tick();
 
  private:

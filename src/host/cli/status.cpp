@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/local_cluster.h"
+#include "cli/memory.h"
 #include "cli/pages.h"
 #include "cli/table.h"
 #include "cli/target.h"
@@ -56,16 +57,18 @@ void print(const Json& status) {
   fmt::print("Shards: {}, of which {} are being copied, {} wait for a node and {} are lost\n\n",
              printable(shards.at("total")), printable(shards.at("repairing")),
              printable(shards.at("waiting")), printable(shards.at("lost")));
-  Table table({"NODE", "ADDRESS", "STATE", "COUNCIL", "HOMES", "COPIES", "PIDS", "DOMAIN"});
+  Table table({"NODE", "ADDRESS", "STATE", "COUNCIL", "HOMES", "COPIES", "MB", "PIDS", "DOMAIN"});
   for (const Json& node : nodes) {
     const uint32_t first = node.at("first_pid");
     const uint32_t count = node.at("pid_count");
     table.add({printable(node.at("name")), printable(node.at("address")), printable(node.at("state")),
                council_role(node), printable(node.at("heads")), printable(node.at("copies")),
+               memory_cell(status.at("memory"), node.at("name")),
                count == 0 ? "" : fmt::format("{}-{}", first, first + count - 1),
                printable(node.at("domain"))});
   }
   table.print();
+  print_memory(status.at("memory"));
   print_pages(status.at("pages"));
 }
 
@@ -78,6 +81,7 @@ std::chrono::milliseconds patience_for_pages(const Json& status) {
 void show_status(const Options& options) {
   const std::filesystem::path agent = options.target.run_dir();
   Json status = ask_agent(agent, {{"command", "status"}});
+  status["memory"] = ask_memory(agent, kBriefPatience);
   status["pages"] = ask_pages(agent, patience_for_pages(status));
   if (!options.target.cluster_dir.empty())
     add_local_processes(LocalCluster::open(options.target.cluster_dir), status);

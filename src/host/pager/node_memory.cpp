@@ -203,6 +203,11 @@ void NodeMemory::fail(const Fault& fault) {
   refuse(fault, site, "was lost with the machine that had its only current copy (see keyspan status)");
 }
 
+void NodeMemory::fail_for_memory(const Fault& fault) {
+  if (fault.cookie == 0) return futexes_.on_lost(fault.segment, fault.page);
+  refuse(fault, locate(fault), "does not fit in the cluster's memory (see keyspan status)");
+}
+
 void NodeMemory::refuse(const Fault& fault, const Site& site, std::string_view why) {
   if (site.mapping != nullptr && fault.thread != 0) {
     spaces_.complain(site.space->id(),

@@ -43,6 +43,7 @@ class NodeMemory final : public pages::Memory {
   void resume(const pages::Fault& fault, std::span<const pages::PageRange> ranges,
               pages::Access access) override;
   void fail(const pages::Fault& fault) override;
+  void fail_for_memory(const pages::Fault& fault) override;
   void begin_remote_exec(const pages::Fault& fault) override { execs_to_start_.push_back(fault); }
   void end_remote_exec(const pages::Fault& fault, const std::optional<x86::Registers>& registers) override {
     execs_.finish(fault, registers);

@@ -15,6 +15,7 @@
 #include <mutex>
 
 #include "base/check.h"
+#include "base/reserve.h"
 #include "pager/protocol.h"
 
 namespace keyspan::pager {
@@ -26,12 +27,24 @@ using pages::kPageSize;
 constexpr uint64_t kShortestJob = 48;  // pages; fewer take less time than waking a thread
 constexpr size_t kMostJobs = 64;       // past this, the caller does its own
 
+// Under strict overcommit, the kernel may refuse a memfd's pages.
+void allocate_pages(int fd, off_t offset, off_t size) {
+  int result = fallocate(fd, 0, offset, size);
+  while (result != 0 && (errno == ENOMEM || errno == ENOSPC) && draw_on_reserve())
+    result = fallocate(fd, 0, offset, size);
+  must(result, "allocate a segment's pages");
+}
+
 void store(int fd, pages::PageIndex first, const Bytes& data) {
   off_t offset = first * kPageSize;
   absl::InlinedVector<iovec, 16> batch;
   ssize_t size = 0;
   const auto flush = [&] {
-    KS_CHECK(must(pwritev(fd, batch.data(), batch.size(), offset), "store a segment's pages") == size);
+    const auto write = [&] { return pwritev(fd, batch.data(), batch.size(), offset); };
+    if (write() != size) {
+      allocate_pages(fd, offset, size);
+      KS_CHECK(must(write(), "store a segment's pages") == size);
+    }
     offset += std::exchange(size, 0);
     batch.clear();
   };
@@ -57,8 +70,7 @@ struct SegmentFile::Inode {
   void fill(pages::PageRange range, const Bytes& data) {
     const auto turn = take_turn();
     if (!data.empty()) return store(fd.get(), range.first, data);
-    must(fallocate(fd.get(), 0, range.first * kPageSize, range.count * kPageSize),
-         "allocate a segment's pages");
+    allocate_pages(fd.get(), range.first * kPageSize, range.count * kPageSize);
   }
 
   void read(uint64_t offset, size_t size, void* out) const {

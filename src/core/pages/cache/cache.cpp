@@ -13,6 +13,7 @@ namespace {
 
 // All at once, a node could be made to free its whole share of a segment in one turn of its loop.
 constexpr size_t kFreesInFlight = 32;
+constexpr Duration kFreePatience = 250ms;  // then as many again are sent
 
 struct Freeing {
   SegmentId segment = 0;
@@ -28,6 +29,7 @@ struct Cache::Parts {
   CacheOptions options;
   const Clock& clock;
   Memory& memory;
+  const uint64_t most_capacity = options.capacity;
   CacheStats stats{};
   Fanouts fanouts{};
   Outbox outbox{settings, memory};
@@ -61,7 +63,8 @@ struct Cache::Parts {
 
   void on_refusal(const Refusal& refusal) {
     Holding& holding = asking(refusal.extent);
-    const PageSet pages = refusal.skipped | refusal.lost | refusal.pinned;
+    const PageSet pages = refusal.skipped | refusal.lost | refusal.pinned | refusal.no_room;
+    if (refusal.no_room.any()) fetcher.fail_for_memory(holding, refusal.no_room);
     holdings.answer(holding, pages);
     executor.on_pinned(holding, refusal.pinned);
     fetcher.put_off_faults(holding, refusal.lost, refusal.holder);
@@ -75,6 +78,13 @@ struct Cache::Parts {
                   std::function<void(Report)> done) {
     command.token = fanouts.start(shards, deadline, std::move(done));
     for (ShardId shard : shards) outbox.send(shard, command);
+  }
+
+  // A shard that waits for memory must not hold up the frees that would make some.
+  void free_more(const std::shared_ptr<Freeing>& freeing) {
+    for (size_t i = 0; i < kFreesInFlight && !freeing->unasked.empty(); ++i) free_next(freeing);
+    if (freeing->unasked.empty()) return;
+    fanouts.after(clock.now() + kFreePatience, [this, freeing] { free_more(freeing); });
   }
 
   void free_next(const std::shared_ptr<Freeing>& freeing) {
@@ -183,7 +193,7 @@ void Cache::free_segment(const SegmentInfo& segment, std::function<void()> done)
   if (count == 0) return parts_->run_fanout({}, Free{}, kNever, [done](const Report&) { done(); });
   const auto freeing =
       std::make_shared<Freeing>(Freeing{segment.id, std::move(shards), count, std::move(done)});
-  for (size_t i = 0; i < std::min(count, kFreesInFlight); ++i) parts_->free_next(freeing);
+  parts_->free_more(freeing);
 }
 
 void Cache::count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done) {
@@ -206,6 +216,10 @@ void Cache::count_resident(const std::vector<SegmentInfo>& segments, std::functi
 void Cache::inspect(Duration patience, std::function<void(Report)> done) {
   parts_->run_fanout(shards_of(parts_->settings, 0, {0, UINT64_MAX}), Inspect{},
                      parts_->clock.now() + patience, std::move(done));
+}
+
+void Cache::limit_capacity(uint64_t bytes) {
+  parts_->options.capacity = std::min(parts_->most_capacity, bytes);
 }
 
 void Cache::on_deaths_committed() { parts_->outbox.on_deaths_committed(); }

@@ -11,7 +11,7 @@
 namespace keyspan::pages {
 
 struct CacheOptions {
-  uint64_t capacity = uint64_t{8} << 30;  // bytes of pages; past it, clean ones are dropped
+  uint64_t capacity = uint64_t{8} << 30;  // bytes of pages; past it, the oldest are saved and dropped
   Duration hold = 200us;                  // a page stays this long after the fault that fetched it
   Duration quiet = 80ms;                  // a page is saved within twice this of its last change
   bool pin = true;                        // threads may run at a hot page's shard
@@ -36,6 +36,7 @@ struct CacheStats {
   uint64_t moves = 0;  // write rights granted one page at a time
   uint64_t pages_evicted = 0;
   uint64_t lost_faults = 0;
+  uint64_t refused_faults = 0;  // for want of memory
   uint64_t resident_pages = 0;  // now
 };
 
@@ -98,6 +99,9 @@ class Cache final : public ShardClient {
 
   // Asks every page shard, and waits at most `patience` for them.
   void inspect(Duration patience, std::function<void(Report)> done);
+
+  // Lowers CacheOptions::capacity to what the node can spare, until the next call.
+  void limit_capacity(uint64_t bytes);
 
   void on_deaths_committed();
   void on_notice(ShardId shard, const Bytes& notice) override;

@@ -10,6 +10,11 @@ Token Fanouts::start(const std::vector<ShardId>& shards, Time deadline, std::fun
   return last_token_;
 }
 
+void Fanouts::after(Time deadline, std::function<void()> done) {
+  constexpr ShardId kNoShard = std::numeric_limits<ShardId>::max();
+  start({kNoShard}, deadline, [done = std::move(done)](const Report&) { done(); });
+}
+
 void Fanouts::on_answer(ShardId shard, Token token, uint64_t more, const Report& report) {
   auto found = fanouts_.find(token);
   if (found == fanouts_.end()) return;

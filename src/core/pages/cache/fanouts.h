@@ -17,6 +17,9 @@ class Fanouts {
   // At the deadline a fanout finishes without the shards that are still silent.
   Token start(const std::vector<ShardId>& shards, Time deadline, std::function<void(Report)> done);
 
+  // A fanout that only its deadline finishes.
+  void after(Time deadline, std::function<void()> done);
+
   void on_answer(ShardId shard, Token token, uint64_t more, const Report& report);
   void on_shard_lost(ShardId shard);
   void clear() { fanouts_.clear(); }

@@ -161,6 +161,19 @@ void Fetcher::retry_faults(Holding& holding, const PageSet& lost) {
   send(batch);
 }
 
+void Fetcher::fail_for_memory(Holding& holding, const PageSet& pages) {
+  saver_.discard(holding, pages);
+  std::erase_if(holding.faults, [&](const Fault& fault) {
+    const unsigned place = place_of(fault.page);
+    if (!pages.has(place) || (fault.access == Access::Read && holding.asked_to_write.has(place)))
+      return false;
+    ++stats_.refused_faults;
+    forget_fault(fault);
+    memory_.fail_for_memory(fault);
+    return true;
+  });
+}
+
 void Fetcher::put_off_faults(Holding& holding, const PageSet& lost, const Origin& holder) {
   if (lost.none() || !outbox_.may_return(holder)) return;
   std::erase_if(holding.faults, [&](const Fault& fault) {
@@ -314,8 +327,10 @@ void Fetcher::feed_scans() {
 
 Request& Fetcher::ask(Batch& batch, Holding& holding, const PageSet& pages, Access access) {
   holdings_.ask(holding, pages, access);
-  const MapVersion born = holdings_.attached(holding.id.segment)->born;
-  return batch.try_emplace({holding.id, access}, Request{holding.id, born, access}).first->second;
+  const SegmentInfo& segment = *holdings_.attached(holding.id.segment);
+  const Request request{
+      .extent = holding.id, .born = segment.born, .access = access, .creator = segment.creator};
+  return batch.try_emplace({holding.id, access}, request).first->second;
 }
 
 void Fetcher::send(Batch& batch) {

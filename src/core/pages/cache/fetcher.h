@@ -20,6 +20,9 @@ class Fetcher {
 
   // The holding's rights or requests have changed. Faults on `lost` fail, and the others are tried again.
   void retry_faults(Holding& holding, const PageSet& lost);
+
+  // A request for these pages is about to end unmet. If it was to write, readers go on waiting.
+  void fail_for_memory(Holding& holding, const PageSet& pages);
   void forget_faults(Holding& holding);
 
   // Keeps the faults on `lost` from failing, for as long as their holder is worth waiting for.

@@ -104,6 +104,10 @@ void Saver::drop_copies(Holding& holding, const PageSet& pages) {
   give_back(holding, {}, copies - holds_.against_saving(holding.id, copies, clock_.now()).kept);
 }
 
+void Saver::discard(Holding& holding, const PageSet& pages) {
+  give_back(holding, {}, pages & holding.held, Leaving::Reason::Final);
+}
+
 void Saver::write_behind(const Holding& holding) {
   if (holding.writable.any() && !quiet_.swept(holding.id)) flush(holding);
 }
@@ -230,12 +234,16 @@ void Saver::evict(Time now) {
   for (uint64_t work = 0; work < 4 * kPagesPerTick && overfull();) {
     Holding& holding = holdings_.oldest();
     holdings_.touch(holding);
+    const bool saves = holding.open.any() && !write_backs_.contains(holding.id) &&
+                       outbox_.unsaved_bytes() < options_.bytes_in_flight;
+    if (saves) pass_on(holding, holding.open);
+    work += saves ? 4 * holding.open.count() : 0;  // no more than the next tick saves
     PageSet drop = holding.held - holding.writable - holding.asked();
     drop -= holds_.against_recall(holding.id, drop, now).kept;
     work += drop.count() + 1;
     drop -= give_back(holding, {}, drop).pages;
     stats_.pages_evicted += drop.count();
-    fruitless_evictions_ = drop.any() ? 0 : fruitless_evictions_ + 1;
+    fruitless_evictions_ = saves || drop.any() ? 0 : fruitless_evictions_ + 1;
     if (fruitless_evictions_ >= holdings_.size()) {
       fruitless_evictions_ = 0;
       eviction_due_ = now + kEvictionRetry;

@@ -59,6 +59,7 @@ class Directory final : public Machine {
   // Ends a change to a record, and returns the one after it.
   Extents::iterator advance(Extents::iterator extent, Step& step) {
     extent->second.advance(context_of(extent->first, step));
+    extent->second.charge(step, extent->second.blank());
     return extent->second.blank() ? state_.extents.erase(extent) : std::next(extent);
   }
 
@@ -129,6 +130,7 @@ class Directory final : public Machine {
       return;
     }
     auto extent = state_.extents.try_emplace(id).first;
+    extent->second.admit(from, request, context_of(id, step));
     const PageSet contended = request.needed & extent->second.conflicts(from, request.access);
     if (contended.any()) {
       // A page that comes with guesses is part of a run, which is better moved, unless writers queue for it.
@@ -213,6 +215,7 @@ class Directory final : public Machine {
     auto extent = state_.extents.lower_bound({free.segment, 0});
     while (extent != state_.extents.end() && extent->first.segment == free.segment) {
       extent->second.dismiss_waiters(context_of(extent->first, step));
+      extent->second.charge(step, true);
       extent = state_.extents.erase(extent);
     }
     state_.cleared.erase(free.segment);

@@ -12,6 +12,8 @@ constexpr unsigned kFewPages = 16;
 // After this, another remote user is given a page that has not reached its host.
 constexpr Duration kTimeToLodge = 10ms;
 
+constexpr int64_t kRecordBytes = 1536;
+
 PageSet pages_of(const absl::btree_map<Origin, PageSet>& holders, const Origin& origin) {
   auto found = holders.find(origin);
   return found == holders.end() ? PageSet() : found->second;
@@ -81,6 +83,35 @@ unsigned ExtentRecord::writers_waiting_for(unsigned place) const {
   return std::ranges::count_if(queue_, [&](const Waiter& waiter) {
     return waiter.purpose == Purpose::Write && waiter.pages.has(place);
   });
+}
+
+PageSet ExtentRecord::paid_for() const {
+  PageSet pages;
+  for (const auto& [writer, written] : last_writers_) pages |= written;
+  for (const Loan& loan : loans_) pages |= loan.pages;
+  for (const Waiter& waiter : queue_) {
+    if (waiter.purpose == Purpose::Write) pages |= waiter.pages;
+  }
+  return pages;
+}
+
+// Reading costs only the record.
+void ExtentRecord::admit(const Origin& from, Request& request, const StepContext& context) {
+  if (charged_ == 0) creator_ = request.creator;
+  if (context.step.admits(creator_) || (request.access == Access::Read && !blank())) return;
+  const PageSet refused = (request.needed | request.guessed) - paid_for();
+  if (refused.none()) return;
+  KS_PROBE("pages: no memory for new pages");
+  context.tell(from, Refusal{.extent = context.extent,
+                             .skipped = refused - request.needed,
+                             .no_room = refused & request.needed});
+  request.needed -= refused;
+  request.guessed -= refused;
+}
+
+void ExtentRecord::charge(Step& step, bool freed) {
+  const auto bytes = static_cast<int64_t>((paid_for().count() + garbage_) * kPageSize);
+  step.settle(creator_, charged_, freed ? 0 : kRecordBytes + bytes);
 }
 
 void ExtentRecord::request(const Origin& from, const Request& request, const PageSet& hot,
@@ -276,6 +307,9 @@ void ExtentRecord::dismiss_waiters(const StepContext& context) {
 }
 
 void ExtentRecord::advance(const StepContext& context) {
+  // Saves are never refused, so while memory is short they must leave no garbage behind.
+  if (garbage_ > saved_.pages.count() / 32 && !context.step.admits(creator_)) pack();
+
   // A remote execution takes no time and leaves the page here, so it need not wait for those ahead of it.
   PageSet wanted_singly;  // by a node that may be keeping other pages until it gets them
   for (const Waiter& waiter : queue_) {
@@ -417,10 +451,12 @@ void ExtentRecord::store(const PageSet& pages, const PageData& data) {
   if (pages.none()) return;
   garbage_ = pages.covers(saved_.pages) ? 0 : garbage_ + (pages & saved_.pages).count();
   saved_.replace(pages, data.pages.count() < kFewPages ? data.packed() : data);
-  if (garbage_ > saved_.pages.count()) {
-    saved_ = saved_.packed();
-    garbage_ = 0;
-  }
+  if (garbage_ > saved_.pages.count()) pack();
+}
+
+void ExtentRecord::pack() {
+  saved_ = saved_.packed();
+  garbage_ = 0;
 }
 
 void ExtentRecord::zero(const PageSet& pages) {

@@ -29,6 +29,13 @@ class ExtentRecord {
 
   unsigned writers_waiting_for(unsigned place) const;
 
+  // Takes out of a request, and refuses, the pages that need memory which their segment may not have. A page
+  // is charged from before its first write right, so no save is ever refused.
+  void admit(const Origin& from, Request& request, const StepContext& context);
+
+  // Brings the record's charge up to date, or ends it.
+  void charge(Step& step, bool freed);
+
   // No guess is granted in `hot`.
   void request(const Origin& from, const Request& request, const PageSet& hot, const StepContext& context);
   void exec(const Origin& from, RemoteExec exec, const StepContext& context);
@@ -72,8 +79,8 @@ class ExtentRecord {
 
   void add_to(Report& report, const ExtentId& extent) const;
 
-  KS_FIELDS(touched_, grants_, saved_, garbage_, copies_, loans_, queue_, asked_to_save_, asked_to_drop_,
-            lodgings_, summoned_, unsent_, sent_at_, last_writers_)
+  KS_FIELDS(creator_, charged_, touched_, grants_, saved_, garbage_, copies_, loans_, queue_, asked_to_save_,
+            asked_to_drop_, lodgings_, summoned_, unsent_, sent_at_, last_writers_)
 
  private:
   // Pages out for writing under one grant.
@@ -104,6 +111,7 @@ class ExtentRecord {
 
   using Holders = absl::btree_map<Origin, PageSet>;
 
+  PageSet paid_for() const;
   PageSet lent() const;
   PageSet lent_to_bystanders(const PageSet& needed) const;
   PageSet lost() const;
@@ -119,11 +127,14 @@ class ExtentRecord {
   void summon(Waiter& waiter, const StepContext& context);
   void recall(const Waiter& waiter, const PageSet& pages, const StepContext& context);
   void store(const PageSet& pages, const PageData& data);
+  void pack();
   void zero(const PageSet& pages);
   void set_last_writer(const PageSet& pages, NodeId node);
   void forget_last_writers(const PageSet& pages);
   void end_loans(const PageSet& pages);
 
+  Uid creator_ = 0;
+  int64_t charged_ = 0;
   PageSet touched_;
   uint64_t grants_ = 0;  // but for unwanted ones
   PageData saved_;

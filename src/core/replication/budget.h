@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+
+#include "model/cluster_map.h"
+#include "model/rationing.h"
+
+namespace keyspan::replication {
+
+// Bytes of shard state, by the user who created the object.
+using Usage = absl::btree_map<Uid, int64_t>;
+
+void add(Usage& usage, Uid user, int64_t bytes);
+
+// What a host knows of its agent's memory.
+struct MemoryReading {
+  int64_t limit = int64_t{1} << 56;
+  int64_t heap = 0;  // resident, without the page cache
+  int64_t idle = 0;  // the part of `heap` that is ready for reuse
+  // Set while the kernel refuses allocations below the limit: what is left of the agent's reserve.
+  std::optional<int64_t> last_reserve;
+};
+
+// Divides one agent's memory among buffers, shard copies and the page cache, and says who must stop growing.
+// See journal/memory-budget.md.
+class Budget {
+ public:
+  void on_reading(const MemoryReading& reading);
+  void on_map(const ClusterMap& map, NodeId self);
+
+  void charge(Uid user, int64_t bytes);
+  void reserve(int64_t bytes) { reserved_ += bytes; }  // for copies on their way here; negative to release
+
+  int64_t limit() const { return reading_.limit; }
+  int64_t used() const { return charged_ + reserved_; }
+
+  // Large users stop before used() reaches the first, repairs at the second, and everyone at the third.
+  int64_t admission_limit() const { return static_cast<int64_t>(static_cast<double>(copy_limit()) * kept_); }
+  int64_t copy_limit() const { return hard_limit() - hard_limit() / 16; }
+  int64_t hard_limit() const;
+
+  bool fits_copy(int64_t bytes) const { return load() + bytes <= copy_limit(); }
+  Rationing rationing() const;
+
+  // What shard copies and buffers leave.
+  int64_t cache_capacity() const;
+
+ private:
+  int64_t buffers() const;
+  int64_t least_cache() const;
+  int64_t load() const;
+
+  MemoryReading reading_;
+  Usage usage_;
+  int64_t charged_ = 0;
+  int64_t reserved_ = 0;
+  double kept_ = 1;                 // the part of copy_limit() that is not set aside for a repair
+  std::optional<int64_t> ceiling_;  // on used(), while the kernel refuses allocations
+};
+
+}  // namespace keyspan::replication

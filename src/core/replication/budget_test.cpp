@@ -1,0 +1,73 @@
+#include "replication/budget.h"
+
+#include <gtest/gtest.h>
+
+namespace keyspan::replication {
+namespace {
+
+constexpr int64_t kMegabyte = 1 << 20;
+constexpr int64_t kLimit = 1024 * kMegabyte;
+
+// The shards go round the first `holders` of the nodes.
+ClusterMap map_of(NodeId nodes, NodeId holders, NodeId domains = 0) {
+  ClusterMap map;
+  for (NodeId node = 1; node <= nodes; ++node)
+    map.members[node].domain = domains == 0 ? "" : std::to_string(node % domains);
+  for (NodeId shard = 0; shard < map.settings.shard_count(); ++shard)
+    map.shards.push_back({.chain = {shard % holders + 1, (shard + 1) % holders + 1}});
+  return map;
+}
+
+Budget budget_in(const ClusterMap& map) {
+  Budget budget;
+  budget.on_reading({.limit = kLimit});
+  budget.on_map(map, 1);
+  return budget;
+}
+
+void grow_until_barred(Budget& budget, Uid user) {
+  while (!budget.rationing().bars(user)) budget.charge(user, kMegabyte);
+}
+
+TEST(Budget, TheLargestUserStopsFirstAndARepairStillFits) {
+  Budget budget = budget_in(map_of(5, 5));
+  grow_until_barred(budget, 1);
+  EXPECT_EQ(budget.rationing(), (Rationing{.users = {1}}));
+  for (Uid user = 2; user <= 4; ++user) grow_until_barred(budget, user);
+  EXPECT_TRUE(budget.fits_copy(budget.used() / 4));
+  EXPECT_FALSE(budget.rationing().bars(5));
+  EXPECT_LT(budget.used() + budget.cache_capacity(), kLimit);
+  for (Uid user = 5; !budget.rationing().everyone; ++user) grow_until_barred(budget, user);
+  EXPECT_NEAR(budget.used(), budget.hard_limit(), kMegabyte);
+}
+
+TEST(Budget, ARepairLeavesTheClusterAsLargeAsItWas) {
+  EXPECT_NEAR(budget_in(map_of(5, 5)).admission_limit() * 5, budget_in(map_of(5, 4)).admission_limit() * 4,
+              4 * kMegabyte);
+}
+
+TEST(Budget, RoomIsKeptForAWholeDomain) {
+  const Budget budget = budget_in(map_of(12, 12, 3));
+  EXPECT_LE(budget.admission_limit() * 12 / 8, budget.copy_limit());
+}
+
+TEST(Budget, MemoryThatNoChargeExplainsCountsToo) {
+  Budget budget = budget_in(map_of(5, 5));
+  budget.on_reading({.limit = kLimit, .heap = kLimit, .idle = kLimit / 2});
+  EXPECT_FALSE(budget.rationing().any());
+  EXPECT_LE(budget.cache_capacity(), 16 * kMegabyte);
+  budget.on_reading({.limit = kLimit, .heap = kLimit});
+  EXPECT_TRUE(budget.rationing().everyone);
+}
+
+TEST(Budget, ARefusalByTheKernelStopsGrowthWhereItIs) {
+  Budget budget = budget_in(map_of(5, 5));
+  budget.charge(1, 200 * kMegabyte);
+  budget.on_reading({.limit = kLimit, .last_reserve = 64 * kMegabyte});
+  EXPECT_EQ(budget.rationing(), (Rationing{.users = {1}}));
+  budget.on_reading({.limit = kLimit});
+  EXPECT_FALSE(budget.rationing().any());
+}
+
+}  // namespace
+}  // namespace keyspan::replication

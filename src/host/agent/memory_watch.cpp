@@ -1,0 +1,87 @@
+#include "agent/memory_watch.h"
+
+#include <fcntl.h>
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+
+#include <sstream>
+
+#include "base/blocks.h"
+#include "os/memory_limit.h"
+
+namespace keyspan::agent {
+namespace {
+
+constexpr Duration kReadingPeriod = 10ms;
+constexpr Duration kReviewPeriod = 1s;
+constexpr double kDefaultShare = 0.75;  // the rest is for the machine's programs
+constexpr int64_t kLeastReserve = 128 << 20;
+
+}  // namespace
+
+MemoryWatch::MemoryWatch(os::EventLoop& loop, node::Node& node, int64_t configured)
+    : node_(node),
+      configured_(configured),
+      statm_(os::must(open("/proc/self/statm", O_RDONLY | O_CLOEXEC), "cannot watch the agent's memory")),
+      reading_{.limit = read_limit()},
+      worker_(loop, 1) {
+  spdlog::info("memory budget: {} MB", reading_.limit >> 20);
+  poll(loop.clock().now());
+}
+
+int64_t MemoryWatch::read_limit() const {
+  return configured_ == 0 ? os::memory_limit(kDefaultShare) : std::min(configured_, os::memory_limit(1));
+}
+
+int64_t MemoryWatch::read_heap() const {
+  std::array<char, 128> text{};
+  os::must(pread(statm_.get(), text.data(), text.size() - 1, 0), "cannot read the agent's memory use");
+  int64_t size = 0;
+  int64_t resident = 0;
+  int64_t of_files = 0;
+  std::istringstream(text.data()) >> size >> resident >> of_files;
+  return (resident - of_files) * static_cast<int64_t>(pages::kPageSize);
+}
+
+void MemoryWatch::poll(Time now) {
+  if (now < read_at_) return;
+  read_at_ = now + kReadingPeriod;
+  reading_.heap = read_heap();
+  reading_.idle = static_cast<int64_t>(idle_block_bytes());
+  const auto reserve = reserve_.replenish(std::max(kLeastReserve, reading_.limit / 16));
+  if (reserve && !reading_.last_reserve) spdlog::warn("the kernel refuses this agent more memory");
+  reading_.last_reserve = reserve;
+  node_.on_memory_reading(reading_);
+  if (now >= review_at_) review(now);
+}
+
+// What is slow happens on the worker: an operator may change a limit, and freed memory may have to be given
+// back before the heap's size means anything.
+void MemoryWatch::review(Time now) {
+  const replication::Budget& budget = node_.admission().budget();
+  const bool rationing = budget.rationing().any();
+  if (!std::exchange(rationing_, rationing) && rationing) {
+    spdlog::warn("memory is short: objects take {} MB here, and their largest users may add no more",
+                 budget.used() >> 20);
+  }
+  const bool refusing = node_.admission().copies_refused() > 0;
+  if (!std::exchange(refusing_copies_, refusing) && refusing)
+    spdlog::error("no memory for more shard copies: add a node, or remove objects");
+
+  const bool refused = reading_.last_reserve.has_value();
+  const bool trim = refused || reading_.heap - reading_.idle - budget.used() > reading_.limit / 8;
+  const auto limit = std::make_shared<int64_t>();
+  review_at_ = kNever;
+  worker_.run(
+      [this, refused, trim, limit] {
+        if (refused) unmap_released_blocks();
+        if (trim) malloc_trim(0);
+        *limit = read_limit();
+      },
+      [this, limit, next = now + kReviewPeriod] {
+        reading_.limit = *limit;
+        review_at_ = next;
+      });
+}
+
+}  // namespace keyspan::agent

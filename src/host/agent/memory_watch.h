@@ -1,0 +1,35 @@
+#pragma once
+
+#include "node/node.h"
+#include "os/memory_reserve.h"
+#include "os/workers.h"
+
+namespace keyspan::agent {
+
+// Tells the node how much memory its agent may use, and how much it does.
+class MemoryWatch {
+ public:
+  // `configured` is the `memory_mb` setting in bytes, or 0.
+  MemoryWatch(os::EventLoop& loop, node::Node& node, int64_t configured);
+
+  // Needs no deadline: memory changes only while the loop turns, and that is at least once a second.
+  void poll(Time now);
+
+ private:
+  int64_t read_limit() const;
+  int64_t read_heap() const;
+  void review(Time now);
+
+  node::Node& node_;
+  const int64_t configured_;
+  const os::Fd statm_;
+  os::MemoryReserve reserve_;
+  replication::MemoryReading reading_;
+  Time read_at_ = Time::min();
+  Time review_at_ = Time::min();
+  bool rationing_ = false;
+  bool refusing_copies_ = false;
+  os::Workers worker_;
+};
+
+}  // namespace keyspan::agent

@@ -1,0 +1,46 @@
+#include "cli/memory.h"
+
+#include <fmt/format.h>
+
+namespace keyspan::cli {
+
+Json ask_memory(const std::filesystem::path& agent, std::chrono::milliseconds patience) {
+  const Json answers = ask_agent(agent, {{"command", "roll-call"}, {"patience_ms", patience.count()}});
+  Json memory = Json::object();
+  for (const auto& [name, activity] : answers.items()) {
+    for (const auto& [gauge, value] : activity.at("gauges").items()) {
+      constexpr std::string_view kPrefix = "memory_";
+      if (gauge.starts_with(kPrefix)) memory[name][gauge.substr(kPrefix.size())] = value;
+    }
+  }
+  return memory;
+}
+
+std::string memory_cell(const Json& memory, const Json& name) {
+  const auto node = memory.find(name);
+  if (node == memory.end()) return "";
+  return fmt::format("{}/{}", node->at("used_bytes").get<int64_t>() >> 20,
+                     node->at("room_bytes").get<int64_t>() >> 20);
+}
+
+void print_memory(const Json& memory) {
+  int rationing = 0;
+  int64_t copies = 0;
+  int64_t bytes = 0;
+  for (const Json& node : memory) {
+    rationing += node.at("rationing").get<int>();
+    copies += node.at("refused_copies").get<int64_t>();
+    bytes += node.at("refused_copy_bytes").get<int64_t>();
+  }
+  if (rationing > 0)
+    fmt::print("\nMemory is short on {} nodes: the largest users get ENOMEM, or SIGBUS on new pages.\n",
+               rationing);
+  if (copies > 0) {
+    fmt::print(
+        "\nCopying has stopped for want of memory: {} shard copies ({} MB) do not fit. Calls and pages of a "
+        "shard that lacks a copy wait.\nAdd a node, bring one back, or remove objects.\n",
+        copies, (bytes >> 20) + 1);
+  }
+}
+
+}  // namespace keyspan::cli

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+
+#include "cli/admin_client.h"
+
+namespace keyspan::cli {
+
+// Each node's memory budget under its name, as far as the nodes answer in time.
+Json ask_memory(const std::filesystem::path& agent, std::chrono::milliseconds patience);
+
+// A node's cell in a table: the part of its room for objects that is taken.
+std::string memory_cell(const Json& memory, const Json& name);
+
+// Says nothing unless memory is short.
+void print_memory(const Json& memory);
+
+}  // namespace keyspan::cli
