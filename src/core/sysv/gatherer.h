@@ -13,7 +13,7 @@ namespace keyspan::sysv {
 // Puts one question to many shards, and collects their answers. A lost shard gives none.
 class Gatherer {
  public:
-  Gatherer(ShardPort& port, uint32_t object_shards) : port_(port), shards_(object_shards) {}
+  Gatherer(ShardPort& port, ShardId object_shards) : port_(port), shards_(object_shards) {}
 
   // The answers to `command` must carry `id`.
   void gather(CallId id, const Command& command, absl::btree_set<ShardId> shards,
@@ -36,7 +36,7 @@ class Gatherer {
   absl::btree_set<ShardId> all_shards() const;
 
   ShardPort& port_;
-  uint32_t shards_;
+  ShardId shards_;
   std::map<CallId, Gathering> gatherings_;
 };
 
