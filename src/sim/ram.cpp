@@ -82,7 +82,7 @@ void Ram::drop(SegmentId segment, PageRange range) {
   pages.erase(pages.lower_bound(range.first), pages.lower_bound(range.end()));
 }
 
-void Ram::copy(SegmentId segment, PageRange range, char* out) {
+pages::PageSet Ram::copy(SegmentId segment, PageRange range, char* out) {
   for (PageIndex index = range.first; index < range.end(); ++index) {
     const Page& page = filled(segment, index);
     for (const auto& [thread, right] : page.mapped) {
@@ -90,6 +90,13 @@ void Ram::copy(SegmentId segment, PageRange range, char* out) {
     }
     out += page.bytes.copy(out, kPageSize);
   }
+  return {};
+}
+
+std::shared_ptr<pages::Background> Ram::salvage(const pages::Leaving& leaving, const Block& out) {
+  secure(leaving);
+  leave_now(leaving, out);
+  return nullptr;
 }
 
 std::string_view Ram::peek(SegmentId segment, PageRange range) {

@@ -46,7 +46,8 @@ class Ram final : public pages::Memory {
   }
   pages::Busy secure(const pages::Leaving& leaving) override;
   void drop(pages::SegmentId segment, pages::PageRange range) override;
-  void copy(pages::SegmentId segment, pages::PageRange range, char* out) override;
+  std::shared_ptr<pages::Background> salvage(const pages::Leaving& leaving, const Block& out) override;
+  pages::PageSet copy(pages::SegmentId segment, pages::PageRange range, char* out) override;
   std::string_view peek(pages::SegmentId segment, pages::PageRange range) override;
   void forget(pages::SegmentId segment) override;
   bool has_run(uint32_t thread) override { return threads_ == nullptr || threads_->has_run(thread); }

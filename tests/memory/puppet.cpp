@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <linux/futex.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/shm.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -76,6 +77,15 @@ const std::map<std::string, std::function<long(long page, long value)>> kCommand
     {"store", store},
     {"read-file-under-lock", read_file_under_lock},
     {"grow", grow},
+    {"address", [](long page, long) { return reinterpret_cast<long>(&word(page)); }},
+    {"allow-dump", [](long, long) { return madvise(base, kPages * kPage, MADV_DODUMP); }},
+    // Dumps core in the folder FILE.
+    {"abort",
+     [](long, long) -> long {
+       const rlimit unlimited{RLIM_INFINITY, RLIM_INFINITY};
+       if (chdir(file) != 0 || setrlimit(RLIMIT_CORE, &unlimited) != 0) return -errno;
+       abort();
+     }},
     {"load-in-child", [](long page, long) { return in_child([=] { return word(page); }); }},
     // The kernel reads the page. The answer is 0 or -errno.
     {"send",

@@ -46,6 +46,11 @@ class FakeMemory final : public Memory {
     filled(segment, page).io_hold = io_hold;
   }
 
+  // As a hardware error does.
+  void destroy(SegmentId segment, PageIndex page) {
+    filled(segment, page) = {.bytes = std::string(kPageSize, 0), .destroyed = true};
+  }
+
   size_t filled_pages() const { return pages_.size(); }
 
   // What deaths_committed() says. Call Cache::on_deaths_committed after setting it again.
@@ -108,12 +113,15 @@ class FakeMemory final : public Memory {
       KS_CHECK(filled(segment, page).io_hold == IoHold::None && pages_.erase({segment, page}) == 1);
   }
 
-  void copy(SegmentId segment, PageRange range, char* out) override {
+  PageSet copy(SegmentId segment, PageRange range, char* out) override {
+    PageSet destroyed;
     for (PageIndex page = range.first; page < range.end(); ++page) {
       const Page& stored = filled(segment, page);
       KS_CHECK(stored.writers.empty() && stored.io_hold == IoHold::None);
       out += stored.bytes.copy(out, kPageSize);
+      if (stored.destroyed) destroyed |= PageSet::of(place_of(page));
     }
+    return destroyed;
   }
 
   std::shared_ptr<Background> leave_later(const Leaving& leaving, const Block& out) override {
@@ -128,8 +136,10 @@ class FakeMemory final : public Memory {
     const size_t size = leaving.written.count() * kPageSize;
     const auto work = std::make_shared<Salvaging>();
     finish_leaving(leaving.segment, leaving.first);
-    Memory::salvage(leaving, out);
-    if (size == 0 || on_leave == nullptr || !on_leave(work)) return nullptr;
+    secure(leaving);
+    work->unread = leave_now(leaving, out);
+    if (size == 0) return nullptr;
+    if (on_leave == nullptr || !on_leave(work)) return work;
     work->bytes.assign(out.get(), size);
     work->out = out;
     std::fill_n(out.get(), size, '?');
@@ -163,6 +173,7 @@ class FakeMemory final : public Memory {
     std::set<uint32_t> readers;
     std::set<uint32_t> writers;
     IoHold io_hold = IoHold::None;
+    bool destroyed = false;
   };
 
   struct Thread {
@@ -176,13 +187,15 @@ class FakeMemory final : public Memory {
 
     bool done() const override { return finished; }
     void finish() override {
-      if (!std::exchange(finished, true)) memory.leave_now(leaving, out);
+      if (!std::exchange(finished, true)) unread = memory.leave_now(leaving, out);
     }
+    PageSet destroyed() const override { return unread; }
 
     FakeMemory& memory;
     Leaving leaving;
     Block out;
     bool finished = false;
+    PageSet unread;
   };
 
   struct Salvaging final : Background {
@@ -190,9 +203,11 @@ class FakeMemory final : public Memory {
     void finish() override {
       if (!done()) bytes.copy(std::exchange(out, nullptr).get(), bytes.size());
     }
+    PageSet destroyed() const override { return unread; }
 
     std::string bytes;
     Block out;
+    PageSet unread;
   };
 
   void finish_leaving(SegmentId segment, PageIndex page) {

@@ -89,6 +89,9 @@ class Background {
 
   // Returns once it is done.
   virtual void finish() = 0;
+
+  // Once it is done: the written pages that could not be copied. See Memory::copy.
+  virtual PageSet destroyed() const { return {}; }
 };
 
 // Each method has taken effect when it returns, and none calls into the cache.
@@ -126,8 +129,9 @@ class Memory {
   // Takes all access from every process, and makes the pages absent.
   virtual void drop(SegmentId segment, PageRange range) = 0;
 
-  // Copies filled, protected pages.
-  virtual void copy(SegmentId segment, PageRange range, char* out) = 0;
+  // Copies filled, protected pages of one extent. Returns those that a hardware error has destroyed, which
+  // give zeros here and in peek(). No process can be given such a page, and Cache::discard will follow.
+  virtual PageSet copy(SegmentId segment, PageRange range, char* out) = 0;
 
   // Offers to have secured pages copied to `out`, one after another, and dropped, in the background. Later
   // calls see that as done, but until it is, processes may still read the pages. Null declines the offer.
@@ -136,21 +140,19 @@ class Memory {
   }
 
   // The programs are dead, and forget() is about to follow. Copies the written pages to `out`, busy or not,
-  // and need not drop any. Returns the work, if it goes on in the background.
-  virtual std::shared_ptr<Background> salvage(const Leaving& leaving, const Block& out) {
-    secure(leaving);
-    leave_now(leaving, out);
-    return nullptr;
-  }
+  // and need not drop any. Returns the work, unless it is done and no page was destroyed.
+  virtual std::shared_ptr<Background> salvage(const Leaving& leaving, const Block& out) = 0;
 
-  // What leave_later() offers, at once.
-  void leave_now(const Leaving& leaving, const Block& out) {
+  // What leave_later() offers, at once. Returns the destroyed pages.
+  PageSet leave_now(const Leaving& leaving, const Block& out) {
+    PageSet destroyed;
     leaving.written.for_each_run([&](unsigned first, unsigned end) {
-      copy(leaving.segment, {leaving.first + first, end - first},
-           out.get() + leaving.written.rank(first) * kPageSize);
+      destroyed |= copy(leaving.segment, {leaving.first + first, end - first},
+                        out.get() + leaving.written.rank(first) * kPageSize);
     });
     leaving.dropped.for_each_run(
         [&](unsigned first, unsigned end) { drop(leaving.segment, {leaving.first + first, end - first}); });
+    return destroyed;
   }
 
   // Shows filled pages that may be changing, until the next call.

@@ -124,8 +124,9 @@ struct Return {
   PageSet changed;  // those of them whose contents are in `data`
   PageSet dropped;  // no copy is kept
   PageData data;
+  PageSet destroyed;  // changed, and then lost to a hardware error
 
-  KS_FIELDS(extent, rights, changed, dropped, data)
+  KS_FIELDS(extent, rights, changed, dropped, data, destroyed)
 };
 
 // All that an earlier incarnation of the sender wrote to an extent and may not have saved. Whatever else
@@ -136,8 +137,9 @@ struct HandBack {
   GrantNumber last_grant = 0;  // the last that it received from this shard
   PageSet changed;
   PageData data;
+  PageSet destroyed;  // as in a Return
 
-  KS_FIELDS(extent, incarnation, last_grant, changed, data)
+  KS_FIELDS(extent, incarnation, last_grant, changed, data, destroyed)
 };
 
 // Zeroes the shard's part of a range. Answered by Done.

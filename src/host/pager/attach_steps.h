@@ -79,6 +79,8 @@ Attached attach(Target& target, int id, uint64_t wanted, int flags) {
   if (address >= 0) {
     // Otherwise the kernel moves each page to its active list just before it discards it, at twice the cost.
     target.call(SYS_madvise, address, length, MADV_RANDOM);
+    // A core dump cannot wait for pages, and would show zeros for all that are elsewhere.
+    target.call(SYS_madvise, address, length, MADV_DONTDUMP);
     error = target.ask({.verb = Verb::Mapped, .address = static_cast<uint64_t>(address)}, -1, nullptr);
     const int access = PROT_READ | (read_only ? 0 : PROT_WRITE) | ((flags & SHM_EXEC) != 0 ? PROT_EXEC : 0);
     if (error == 0) error = target.call(SYS_mprotect, address, length, access);

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "os/foreign.h"
 #include "pager/threads.h"
 
 namespace keyspan::pager {
@@ -60,6 +61,15 @@ void NodeMemory::on_trap(Space& space, const Mapping& mapping, const Trap& trap)
   thread.attachment = segments_.attachment(fault.segment);
   thread.repeating = fault.cookie == thread.recent[0] || fault.cookie == thread.recent[1];
   thread.recent = {fault.cookie, thread.recent[0]};
+  // Before the cache takes the page for written. A load finds out when the page cannot be mapped.
+  if ((fault.access == Access::Write || thread.repeating) &&
+      wiring_.cache->right(fault.segment, fault.page) &&
+      segments_.file(fault.segment).is_destroyed(fault.page)) {
+    os::warn_sparingly(
+        fmt::format("a hardware error has destroyed this machine's copy of page {} of segment {}", fault.page,
+                    segments_.shmid(fault.segment)));
+    wiring_.cache->discard(fault.segment, fault.page);
+  }
   wiring_.cache->fault(fault);
 }
 
@@ -252,17 +262,18 @@ void NodeMemory::follow_drops() {
   });
 }
 
-void NodeMemory::copy(SegmentId segment, PageRange range, char* out) {
-  segments_.file(segment).read(range.first * kPageSize, range.count * kPageSize, out);
+pages::PageSet NodeMemory::copy(SegmentId segment, PageRange range, char* out) {
+  return segments_.file(segment).read(range.first * kPageSize, range.count * kPageSize, out);
 }
 
 std::string_view NodeMemory::peek(SegmentId segment, PageRange range) {
-  window_ = segments_.file(segment).view(range);
-  return window_.bytes();
+  const size_t size = range.count * kPageSize;
+  peeked_.resize(std::max(peeked_.size(), size));
+  copy(segment, range, peeked_.data());
+  return {peeked_.data(), size};
 }
 
 void NodeMemory::forget(SegmentId segment) {
-  window_ = {};
   loads_to_read_.erase(segment);
   io_holds_.forget(segment);
   segments_.forget(segment);

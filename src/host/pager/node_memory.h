@@ -50,7 +50,7 @@ class NodeMemory final : public pages::Memory {
   }
   pages::Busy secure(const pages::Leaving& leaving) override;
   void drop(pages::SegmentId segment, pages::PageRange range) override;
-  void copy(pages::SegmentId segment, pages::PageRange range, char* out) override;
+  pages::PageSet copy(pages::SegmentId segment, pages::PageRange range, char* out) override;
   std::shared_ptr<pages::Background> leave_later(const pages::Leaving& leaving, const Block& out) override;
   std::shared_ptr<pages::Background> salvage(const pages::Leaving& leaving, const Block& out) override {
     return leaving.written.any() ? segments_.salvage(leaving, out) : nullptr;
@@ -122,7 +122,7 @@ class NodeMemory final : public pages::Memory {
   absl::flat_hash_map<uint32_t, Thread> threads_;
   absl::flat_hash_map<pages::SegmentId, unsigned> loads_to_read_;  // see is_update
   std::list<Dropping> dropping_;
-  Window window_;
+  std::string peeked_;
   os::Workers forerunners_{wiring_.loop, os::Workers::worthwhile()};  // see WriteBits
   absl::flat_hash_set<uint64_t> reviving_;  // cookies of poisoned pages that have been asked for again
   bool awaiting_deaths_ = false;

@@ -38,12 +38,15 @@ struct files_struct {
 struct task_struct {
   struct files_struct* files;
 };
+struct page {
+  atomic_t _mapcount;
+};
 struct folio {
   struct address_space* mapping;
   atomic_t _mapcount;
   atomic_t _refcount;
   unsigned long _flags_1;
-  atomic_t _large_mapcount;
+  atomic_t _entire_mapcount;
   atomic_t _pincount;
 };
 #pragma clang attribute pop
@@ -67,6 +70,24 @@ static __u64 word_at(const void* address) {
 #define HAS_FLAG(flags, name) (((flags) >> bpf_core_enum_value(enum pageflags, name)) & 1)
 #define WORD_OF(words, field) ((words)[bpf_core_field_offset(struct folio, field) / 8 % 8])
 
+struct Tally {
+  const struct folio* folio;
+  int mappings;
+};
+
+static long tally_page(__u64 i, struct Tally* tally) {
+  const struct page* page = (const void*)tally->folio + i * bpf_core_type_size(struct page);
+  tally->mappings += BPF_CORE_READ(page, _mapcount.counter) + 1;
+  return 0;
+}
+
+// Of a large folio: as a whole, and page by page.
+static int mappings_of(const struct folio* folio, int pages) {
+  struct Tally tally = {folio, BPF_CORE_READ(folio, _entire_mapcount.counter) + 1};
+  bpf_loop(pages, tally_page, &tally, 0);
+  return tally.mappings;
+}
+
 // A mapping takes its reference before it is counted and drops it afterwards, so the two counts must be read
 // at one instant, or a fork or an exit could hide an I/O hold. A small folio has both in one word.
 static void examine(const struct folio* folio, const struct address_space* file, struct PageRefs* out) {
@@ -77,11 +98,11 @@ static void examine(const struct folio* folio, const struct address_space* file,
   int pages = 1;
   out->held_for_io = unmapped >= kPinBias;
   if (HAS_FLAG(words[0], PG_head)) {
-    const int before = BPF_CORE_READ(folio, _large_mapcount.counter);
-    const int references = BPF_CORE_READ(folio, _refcount.counter);
-    const int after = BPF_CORE_READ(folio, _large_mapcount.counter);
-    unmapped = references - ((before < after ? before : after) + 1);
     pages = 1 << (BPF_CORE_READ(folio, _flags_1) & 0x1f);
+    const int before = mappings_of(folio, pages);
+    const int references = BPF_CORE_READ(folio, _refcount.counter);
+    const int after = mappings_of(folio, pages);
+    unmapped = references - (before < after ? before : after);
     out->held_for_io = BPF_CORE_READ(folio, _pincount.counter) > 0;
   }
   // Whoever keeps a folio off its LRU list holds one reference.
@@ -139,6 +160,10 @@ static long count_page(__u64 i, struct Walk* walk) {
   if (i >= kPagesPerCall) return 1;
   struct PageRefs* out = &call.pages[i];
   const __u64 entry = walk->file != NULL ? look_up(walk, call.first + i) : out->folio;
+  if (i > 0 && entry != 0 && entry == out[-1].folio) {  // the same large folio
+    *out = out[-1];
+    return 0;
+  }
   *out = (struct PageRefs){.extra = is_internal(entry) ? kUnknownRefs : 0};
   if (entry != 0 && (entry & 3) == 0) examine((const struct folio*)entry, walk->file, out);  // not in swap
   return 0;

@@ -193,7 +193,9 @@ TEST_F(Stashing, KeepsOnlyTheHeldPageOutAndOnlyWhileItIsHeld) {
   EXPECT_FALSE(file.unmap({300, 1}));
   end_io_hold(ring);
   ASSERT_TRUE(puts_back_all_but(600));
-  EXPECT_TRUE(file.view({0, 600}).bytes() == std::string(600 * kPageSize, 'a'));
+  std::string contents(600 * kPageSize, 0);
+  file.read(0, contents.size(), contents.data());
+  EXPECT_TRUE(contents == std::string(600 * kPageSize, 'a'));
 }
 
 TEST_F(Stashing, ALaterFillWins) {

@@ -1,5 +1,6 @@
 #include "pager/segment_file.h"
 
+#include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -17,6 +18,7 @@
 #include "base/check.h"
 #include "base/reserve.h"
 #include "pager/protocol.h"
+#include "pages/layout.h"
 
 namespace keyspan::pager {
 namespace {
@@ -73,16 +75,32 @@ struct SegmentFile::Inode {
     allocate_pages(fd.get(), range.first * kPageSize, range.count * kPageSize);
   }
 
-  void read(uint64_t offset, size_t size, void* out) const {
-    KS_CHECK(must(pread(fd.get(), out, size, offset), "read a segment's pages") ==
-             static_cast<ssize_t>(size));
+  pages::PageSet read(uint64_t offset, size_t size, char* out) {
+    pages::PageSet unread;
+    while (size > 0) {
+      ssize_t done = pread(fd.get(), out, size, offset);
+      if (done < 0 && errno == EIO) {
+        done = std::min(size, kPageSize - offset % kPageSize);
+        std::fill_n(out, done, 0);
+        unread |= pages::PageSet::of(pages::place_of(offset / kPageSize));
+        const std::lock_guard lock(destroyed_mutex);
+        destroyed.insert(offset / kPageSize);
+      }
+      KS_CHECK(must(done, "read a segment's pages") > 0);
+      offset += done;
+      out += done;
+      size -= done;
+    }
+    return unread;
   }
 
-  void read_written(const pages::Leaving& leaving, char* out) const {
+  pages::PageSet read_written(const pages::Leaving& leaving, char* out) {
+    pages::PageSet unread;
     leaving.written.for_each_run([&](unsigned first, unsigned end) {
-      read((leaving.first + first) * kPageSize, (end - first) * kPageSize,
-           out + leaving.written.rank(first) * kPageSize);
+      unread |= read((leaving.first + first) * kPageSize, (end - first) * kPageSize,
+                     out + leaving.written.rank(first) * kPageSize);
     });
+    return unread;
   }
 
   void punch(pages::PageRange range) {
@@ -90,17 +108,22 @@ struct SegmentFile::Inode {
     must(fallocate(fd.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, range.first * kPageSize,
                    range.count * kPageSize),
          "discard a segment's pages");
+    const std::lock_guard lock(destroyed_mutex);
+    destroyed.erase(destroyed.lower_bound(range.first), destroyed.lower_bound(range.end()));
   }
 
   os::Fd fd;
   Users writers;  // only the loop uses this
   std::mutex gate;
   std::mutex mutex;
+  std::mutex destroyed_mutex;
+  absl::btree_set<pages::PageIndex> destroyed;
 };
 
 // Done once, by whichever thread comes to it first.
 struct SegmentFile::Job final : pages::Background {
   bool done() const override { return finished; }
+  pages::PageSet destroyed() const override { return unread; }
   bool delays(pages::PageRange other) const {
     return other.first < range.end() && range.first < other.end() && !finished;
   }
@@ -115,29 +138,19 @@ struct SegmentFile::Job final : pages::Background {
   void run() {
     const std::lock_guard lock(mutex);
     if (finished) return;
-    work(*inode);
+    unread = work(*inode);
     work = nullptr;
     finished = true;
   }
 
   pages::PageRange range;
   std::shared_ptr<Inode> inode;
-  std::function<void(Inode&)> work;
+  Work work;
+  pages::PageSet unread;
   bool swept = false;
   std::mutex mutex;
   std::atomic<bool> finished = false;
 };
-
-Window::Window(int fd, pages::PageRange range) {
-  const size_t size = range.count * kPageSize;
-  void* start = mmap(nullptr, size, PROT_READ, MAP_SHARED, fd, range.first * kPageSize);
-  must(start == MAP_FAILED ? -1 : 0, "map a segment's pages");
-  bytes_ = {static_cast<const char*>(start), size};
-}
-
-Window::~Window() {
-  if (!bytes_.empty()) munmap(const_cast<char*>(bytes_.data()), bytes_.size());
-}
 
 SegmentFile::SegmentFile(uint32_t key, uint64_t page_count, os::Workers* fillers, os::Workers* emptiers)
     : inode_(std::make_shared<Inode>()), page_count_(page_count), fillers_(fillers), emptiers_(emptiers) {
@@ -173,7 +186,10 @@ void SegmentFile::fill(pages::PageRange range, const Bytes& data) {
   await(range);
   for (Stash& stash : stashes_) stash.cancel(range);
   if (is_worth_a_job(fillers_, range.count)) {
-    start(*fillers_, range, [range, data](Inode& inode) { inode.fill(range, data); });
+    start(*fillers_, range, [range, data](Inode& inode) {
+      inode.fill(range, data);
+      return pages::PageSet();
+    });
     return;
   }
   const LockWatch watch(inode_->writers);
@@ -187,9 +203,10 @@ std::shared_ptr<pages::Background> SegmentFile::leave_later(const pages::Leaving
   all.for_each_run([&](unsigned, unsigned end) { span.count = leaving.first + end - span.first; });
   await(span);
   return start(*emptiers_, span, [leaving, out](Inode& inode) {
-    inode.read_written(leaving, out.get());
+    const pages::PageSet unread = inode.read_written(leaving, out.get());
     leaving.dropped.for_each_run(
         [&](unsigned first, unsigned end) { inode.punch({leaving.first + first, end - first}); });
+    return unread;
   });
 }
 
@@ -201,7 +218,7 @@ std::shared_ptr<pages::Background> SegmentFile::salvage(const pages::Leaving& le
   put_back(extent);
   const auto job = std::make_shared<Job>();
   job->inode = inode_;
-  job->work = [leaving, out](Inode& inode) { inode.read_written(leaving, out.get()); };
+  job->work = [leaving, out](Inode& inode) { return inode.read_written(leaving, out.get()); };
   closer.run([job] { job->run(); }, [] {});
   return job;
 }
@@ -218,7 +235,7 @@ bool SegmentFile::is_worth_a_job(const os::Workers* workers, uint64_t pages) {
 }
 
 std::shared_ptr<SegmentFile::Job> SegmentFile::start(os::Workers& workers, pages::PageRange range,
-                                                     std::function<void(Inode&)> work) {
+                                                     Work work) {
   const auto job = jobs_.emplace_back(std::make_shared<Job>());
   job->range = range;
   job->inode = inode_;
@@ -252,14 +269,19 @@ void SegmentFile::await_overdue() {
   std::erase_if(jobs_, std::mem_fn(&Job::done));
 }
 
-Window SegmentFile::view(pages::PageRange range) const {
-  await(range);
-  return {inode_->fd.get(), range};
+pages::PageSet SegmentFile::read(uint64_t offset, size_t size, void* out) const {
+  await({offset / kPageSize, (offset % kPageSize + size + kPageSize - 1) / kPageSize});
+  return inode_->read(offset, size, static_cast<char*>(out));
 }
 
-void SegmentFile::read(uint64_t offset, size_t size, void* out) const {
-  await({offset / kPageSize, (offset % kPageSize + size + kPageSize - 1) / kPageSize});
-  inode_->read(offset, size, out);
+bool SegmentFile::is_destroyed(pages::PageIndex page) const {
+  char byte = 0;
+  return is_ready({page, 1}) && read(page * kPageSize, 1, &byte).any();
+}
+
+std::vector<pages::PageIndex> SegmentFile::destroyed() const {
+  const std::lock_guard lock(inode_->destroyed_mutex);
+  return {inode_->destroyed.begin(), inode_->destroyed.end()};
 }
 
 void SegmentFile::punch(pages::PageRange range) {
@@ -305,9 +327,14 @@ void SegmentFile::put_back(pages::PageRange forced) {
 }
 
 int64_t SegmentFile::wake_futex(uint64_t offset, int32_t count, uint32_t bits) const {
-  const Window window = view({offset / kPageSize, 1});
-  const auto* word = window.bytes().data() + offset % kPageSize;
-  return std::max(syscall(SYS_futex, word, FUTEX_WAKE_BITSET, count, nullptr, nullptr, bits), 0L);
+  await({offset / kPageSize, 1});
+  void* page =
+      mmap(nullptr, kPageSize, PROT_READ, MAP_SHARED, inode_->fd.get(), offset / kPageSize * kPageSize);
+  must(page == MAP_FAILED ? -1 : 0, "map a segment's page");
+  const char* word = static_cast<const char*>(page) + offset % kPageSize;
+  const long woken = syscall(SYS_futex, word, FUTEX_WAKE_BITSET, count, nullptr, nullptr, bits);
+  munmap(page, kPageSize);
+  return std::max(woken, 0L);
 }
 
 }  // namespace keyspan::pager

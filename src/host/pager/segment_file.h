@@ -15,24 +15,6 @@
 
 namespace keyspan::pager {
 
-// A view of some pages of a segment's memfd, in the agent.
-class Window {
- public:
-  Window() = default;
-  Window(int fd, pages::PageRange range);
-  Window(Window&& other) noexcept { std::swap(bytes_, other.bytes_); }
-  Window& operator=(Window&& other) noexcept {
-    std::swap(bytes_, other.bytes_);
-    return *this;
-  }
-  ~Window();
-
-  std::string_view bytes() const { return bytes_; }
-
- private:
-  std::string_view bytes_;
-};
-
 // The memfd that holds this node's pages of one segment. That a page is present in it means nothing: only the
 // cache knows which are valid. Failures throw std::system_error.
 //
@@ -49,8 +31,15 @@ class SegmentFile {
   void add_writer(uint32_t uid);
 
   void write(pages::PageIndex first, const Bytes& data);
-  void read(uint64_t offset, size_t size, void* out) const;
-  Window view(pages::PageRange range) const;
+
+  // Pages that a hardware error has destroyed read as zeros. Returns those, by their place in their extent.
+  pages::PageSet read(uint64_t offset, size_t size, void* out) const;
+
+  // Whether a read shows that the page is destroyed. Does not wait.
+  bool is_destroyed(pages::PageIndex page) const;
+
+  // The destroyed pages that reads have met, and that have not been punched since.
+  std::vector<pages::PageIndex> destroyed() const;
 
   // Absent pages become zeros.
   void allocate(pages::PageRange range);
@@ -95,9 +84,10 @@ class SegmentFile {
  private:
   struct Inode;
   struct Job;
+  using Work = std::function<pages::PageSet(Inode&)>;  // returns the destroyed pages that it read
 
   bool is_worth_a_job(const os::Workers* workers, uint64_t pages);
-  std::shared_ptr<Job> start(os::Workers& workers, pages::PageRange range, std::function<void(Inode&)> work);
+  std::shared_ptr<Job> start(os::Workers& workers, pages::PageRange range, Work work);
   void fill(pages::PageRange range, const Bytes& data);
 
   std::shared_ptr<Inode> inode_;

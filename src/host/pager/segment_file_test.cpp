@@ -11,6 +11,12 @@ namespace {
 
 using pages::kPageSize;
 
+std::string contents(const SegmentFile& file, pages::PageRange range) {
+  std::string bytes(range.count * kPageSize, 0);
+  file.read(range.first * kPageSize, bytes.size(), bytes.data());
+  return bytes;
+}
+
 TEST(SegmentFile, UnmappingKeepsEveryByte) {
   constexpr uint64_t kPages = 1300;
   SegmentFile file(1, kPages);
@@ -22,7 +28,7 @@ TEST(SegmentFile, UnmappingKeepsEveryByte) {
 
   EXPECT_TRUE(file.unmap({5, kPages - 5}));
   file.put_back({0, kPages});
-  EXPECT_TRUE(file.view({0, kPages}).bytes() == data);
+  EXPECT_TRUE(contents(file, {0, kPages}) == data);
 }
 
 TEST(SegmentFile, BackgroundJobsTakeEffectInOrder) {
@@ -65,7 +71,7 @@ TEST(SegmentFile, BackgroundJobsTakeEffectInOrder) {
         truth.replace(offset, bytes.size(), bytes);
     }
   }
-  EXPECT_TRUE(file.view({0, kPages}).bytes() == truth);
+  EXPECT_TRUE(contents(file, {0, kPages}) == truth);
   EXPECT_FALSE(copies.empty());
   for (const auto& [job, out, expected] : copies)
     EXPECT_TRUE(job->done() && std::string_view(out.get(), expected.size()) == expected);

@@ -20,7 +20,12 @@ void Segments::forget(pages::SegmentId segment) {
 }
 
 void Segments::sweep() {
-  for (auto& [segment, file] : files_) file.await_overdue();
+  std::vector<std::pair<pages::SegmentId, pages::PageIndex>> destroyed;
+  for (auto& [segment, file] : files_) {
+    file.await_overdue();
+    for (const pages::PageIndex page : file.destroyed()) destroyed.emplace_back(segment, page);
+  }
+  for (const auto& [segment, page] : destroyed) wiring_.cache->discard(segment, page);
 }
 
 void Segments::release(pages::SegmentId segment) {

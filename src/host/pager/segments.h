@@ -42,6 +42,8 @@ class Segments final : private sysv::Waiter {
     return file(leaving.segment).salvage(leaving, out, closer_);
   }
   void forget(pages::SegmentId segment);
+
+  // Also has the cache give up the destroyed pages that reads have met.
   void sweep();
 
   // Detaches from the cache what nobody uses. Separate, since a use may end while the cache is running.

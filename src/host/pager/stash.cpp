@@ -41,7 +41,10 @@ std::optional<Stash> Stash::take(int file, pages::PageRange range) {
     const uint64_t count = std::min(kPipePages, range.end() - first);
     if (!stash.pipe_of(first).open(count)) return std::nullopt;
     off_t offset = first * kPageSize;
-    splice_all(file, &offset, stash.pipe_of(first).in.get(), nullptr, count * kPageSize);
+    // It stops short at a page that a hardware error has destroyed.
+    if (splice(file, &offset, stash.pipe_of(first).in.get(), nullptr, count * kPageSize, 0) !=
+        static_cast<ssize_t>(count * kPageSize))
+      return std::nullopt;
   }
   // The pipes' references keep the folios from being moved.
   const std::span<const PageRefs> folios = count_refs(file, range);

@@ -15,7 +15,7 @@ class Stash {
  public:
   static constexpr uint64_t kMostPages = 512;  // the largest folio that the kernel puts in a memfd
 
-  // Empty if there are no descriptors for it. Punch the range next.
+  // Empty if there are no descriptors for it, or a page cannot be read. Punch the range next.
   static std::optional<Stash> take(int file, pages::PageRange range);
 
   // Writes to the file the pages to which the kernel has no other reference, and those of `forced`.

@@ -118,6 +118,13 @@ long set_access_pattern(uintptr_t start, uintptr_t end, int advice) {
   return result;
 }
 
+// An attachment stays out of core dumps, which would show zeros for its pages that are elsewhere.
+long allow_dump(uintptr_t start, uintptr_t end) {
+  return advise_by_parts(start, end, [](uintptr_t from, uint64_t length, bool inside) -> long {
+    return inside ? 0 : marked(SYS_madvise, from, length, MADV_DODUMP);
+  });
+}
+
 // The kernel would make a new mapping that the pager does not guard, and fill the segment with zeros.
 long rearrange(uintptr_t start, size_t length, int access, size_t page, int flags) {
   forget_listing();
@@ -138,6 +145,7 @@ long advise(uintptr_t start, size_t length, int advice) {
     return PagerLink().ask({.verb = pager::Verb::ClearLost, .address = start, .length = length});
   if (advice == MADV_NORMAL || advice == MADV_RANDOM)
     return set_access_pattern(start, start + whole_pages(length), advice);
+  if (advice == MADV_DODUMP) return allow_dump(start, start + whole_pages(length));
   if (advice == kCollapse) return -EINVAL;  // as when the kernel has no huge pages for shared memory
   return change(Bell::Recount, SYS_madvise, start, length, advice);
 }

@@ -151,6 +151,12 @@ void Cache::forget_thread(uint32_t thread) {
   parts_->holds.forget(thread);
 }
 
+void Cache::discard(SegmentId segment, PageIndex page) {
+  Holding* holding = parts_->holdings.find(ExtentId::of(segment, page));
+  if (holding == nullptr) return;
+  parts_->saver.discard(*holding, PageSet::of(place_of(page)) - holding->asked());
+}
+
 std::optional<Access> Cache::right(SegmentId segment, PageIndex page) const {
   const Holding* holding = parts_->holdings.find(ExtentId::of(segment, page));
   if (holding == nullptr || !holding->held.has(place_of(page))) return std::nullopt;

@@ -72,6 +72,10 @@ class Cache final : public ShardClient {
   // The thread has ended. Optional: it frees what the cache remembers of its faults.
   void forget_thread(uint32_t thread);
 
+  // A hardware error has destroyed this node's copy of a page. It is given up, and is lost if it was written.
+  // If the page has been asked for, nothing happens, and Memory must report it again when it next meets it.
+  void discard(SegmentId segment, PageIndex page);
+
   // What a fault on the page would be given at once.
   std::optional<Access> right(SegmentId segment, PageIndex page) const;
 

@@ -110,7 +110,7 @@ Departure Holdings::give_up(Holding& holding, const PageSet& save, const PageSet
   Block block;
   auto [returned, leaving] = strike(holding, save, drop, block);
   std::shared_ptr<Background> work = memory_.leave_later(leaving, block);
-  if (work == nullptr) memory_.leave_now(leaving, block);
+  if (work == nullptr) returned.destroyed = memory_.leave_now(leaving, block);
   return {std::move(returned), std::move(work)};
 }
 

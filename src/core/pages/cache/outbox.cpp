@@ -20,10 +20,14 @@ void Outbox::end(const std::vector<Departure>& held) {
   auto add = [&](const Return& returned) {
     HandBack& handed = extents[returned.extent].handed;
     handed.changed |= returned.changed;
+    handed.destroyed = (handed.destroyed - returned.changed) | returned.destroyed;
     handed.data.replace(returned.changed, returned.data);
   };
   for (auto& [shard, session] : sessions_) {
-    for (const Unsaved& unsaved : session.unsaved) add(unsaved.returned);
+    for (Unsaved& unsaved : session.unsaved) {
+      if (unsaved.work != nullptr) unsaved.returned.destroyed = unsaved.work->destroyed();
+      add(unsaved.returned);
+    }
     session.unsaved.clear();
   }
   for (const auto& [returned, work] : held) {
@@ -79,6 +83,10 @@ void Outbox::discard_departures(ShardId shard) {
 
 void Outbox::dispatch(ShardId shard, Queued queued) {
   Command& command = queued.command;
+  if (queued.work != nullptr) {
+    auto* handed = std::get_if<HandBack>(&command);
+    (handed != nullptr ? handed->destroyed : std::get<Return>(command).destroyed) |= queued.work->destroyed();
+  }
   if (auto* returned = std::get_if<Return>(&command)) returned->data = returned->data.without_zeros();
   if (queued.after_deaths) wait_for_deaths(shard);
   for (Queues* wave : {&second_wave_, &first_wave_}) {
@@ -98,11 +106,11 @@ void Outbox::send_after_deaths(ShardId shard, const Command& command) { queue(sh
 
 void Outbox::give_back(ShardId shard, Departure departure, Ticket ticket) {
   Return& returned = departure.returned;
-  queue(shard, {returned, returned.changed.any(), std::move(departure.work)});
+  queue(shard, {returned, returned.changed.any(), departure.work});
   if (returned.rights.none()) return;
   open_.insert(ticket);
   unsaved_bytes_ += returned.data.bytes.size();
-  sessions_[shard].unsaved.push_back({std::move(returned), ticket});
+  sessions_[shard].unsaved.push_back({std::move(returned), ticket, std::move(departure.work)});
 }
 
 bool Outbox::has_finished() const {

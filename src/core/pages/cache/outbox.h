@@ -64,6 +64,7 @@ class Outbox {
   struct Unsaved {
     Return returned;
     Ticket ticket = 0;
+    std::shared_ptr<Background> work;
   };
 
   struct Salvaged {

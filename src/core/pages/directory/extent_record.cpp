@@ -248,6 +248,7 @@ void ExtentRecord::take_back(const Origin& from, const Return& returned) {
   store(returned.changed & owned, returned.data);
   set_last_writer(returned.changed & owned, from.node);
   end_loans(returned.rights & owned);
+  lose(returned.destroyed & returned.rights & owned);
   const PageSet dropped = returned.dropped - (owned - returned.rights);
   remove(copies_, from, dropped);
   remove(asked_to_drop_, from, dropped);
@@ -270,6 +271,12 @@ void ExtentRecord::hand_back(NodeId from, const HandBack& handed) {
   store(seen & handed.changed, handed.data);
   set_last_writer(seen & handed.changed, from);
   end_loans(found);
+  lose(seen & handed.destroyed);
+}
+
+// They count as lent to a writer that never comes back.
+void ExtentRecord::lose(const PageSet& pages) {
+  if (pages.any()) loans_.push_back({.pages = pages, .lost = true});
 }
 
 void ExtentRecord::clear(const Origin& from, Token token, const PageSet& pages) {

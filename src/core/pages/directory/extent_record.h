@@ -131,6 +131,7 @@ class ExtentRecord {
   void zero(const PageSet& pages);
   void set_last_writer(const PageSet& pages, NodeId node);
   void forget_last_writers(const PageSet& pages);
+  void lose(const PageSet& pages);
   void end_loans(const PageSet& pages);
 
   Uid creator_ = 0;
