@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "os/bounded_call.h"
 #include "os/fd.h"
 
 namespace keyspan::os {
@@ -24,6 +25,15 @@ void tell(int pidfd, std::string_view text, IfFull if_full) {
   const std::string line = fmt::format("keyspan: {}\n", text);
   std::ignore = write(stream.get(), line.data(), line.size());
   syscall(SYS_capset, &thread, held.data());
+}
+
+void tell_briefly(int pidfd, std::string_view text) {
+  thread_local BoundedCaller caller;
+  const auto write = [process = std::make_shared<Fd>(dup(pidfd)), line = std::string(text)] {
+    tell(process->get(), line, IfFull::Drop);
+    return true;
+  };
+  caller(write, 20ms);
 }
 
 }  // namespace keyspan::os

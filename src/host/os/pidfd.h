@@ -28,4 +28,8 @@ enum class IfFull { Drop, Wait };
 // Writes "keyspan: <text>" to the process's standard error, if that can be done.
 void tell(int pidfd, std::string_view text, IfFull if_full);
 
+// The same for an event loop, which a slow file system must not hold up. The line is dropped if there is no
+// room for it, or while an earlier one is still being written.
+void tell_briefly(int pidfd, std::string_view text);
+
 }  // namespace keyspan::os

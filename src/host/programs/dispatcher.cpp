@@ -251,10 +251,9 @@ void Dispatcher::forward(Thread& thread, const Frame& frame) {
   std::optional<sysv::Request> request = to_request(frame, {thread.slot->data(), limits_.capacity}, limits_);
   if (!request) return finish(thread, -EINVAL);
   if (thread.has_undo_list && sysv::uses_undo(*request)) {
-    os::tell(
-        thread.process.pidfd.get(),
-        "SEM_UNDO is refused in a thread that was made without CLONE_SYSVSEM: undo lists are kept by process",
-        os::IfFull::Drop);
+    os::tell_briefly(thread.process.pidfd.get(),
+                     "SEM_UNDO is refused in a thread that was made without CLONE_SYSVSEM: undo lists are "
+                     "kept by process");
     return finish(thread, -EINVAL);
   }
   thread.subject.undo = thread.process.undo;
