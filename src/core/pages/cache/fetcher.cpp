@@ -162,7 +162,7 @@ void Fetcher::retry_faults(Holding& holding, const PageSet& lost) {
 }
 
 void Fetcher::fail_for_memory(Holding& holding, const PageSet& pages) {
-  saver_.discard(holding, pages);
+  saver_.drop_at_once(holding, pages);
   std::erase_if(holding.faults, [&](const Fault& fault) {
     const unsigned place = place_of(fault.page);
     if (!pages.has(place) || (fault.access == Access::Read && holding.asked_to_write.has(place)))

@@ -104,7 +104,7 @@ void Saver::drop_copies(Holding& holding, const PageSet& pages) {
   give_back(holding, {}, copies - holds_.against_saving(holding.id, copies, clock_.now()).kept);
 }
 
-void Saver::discard(Holding& holding, const PageSet& pages) {
+void Saver::drop_at_once(Holding& holding, const PageSet& pages) {
   give_back(holding, {}, pages & holding.held, Leaving::Reason::Final);
 }
 

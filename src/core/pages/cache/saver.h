@@ -31,7 +31,7 @@ class Saver {
   void pass_on(const Holding& holding, const PageSet& pages);
 
   // Drops read copies at once, in use or not. The holding must have a request open.
-  void discard(Holding& holding, const PageSet& pages);
+  void drop_at_once(Holding& holding, const PageSet& pages);
 
   // Drops those of the pages that are only copies, unless a thread has yet to use them.
   void drop_copies(Holding& holding, const PageSet& pages);
