@@ -4,7 +4,6 @@
 
 #include <csignal>
 
-#include "os/foreign.h"
 #include "pager/threads.h"
 
 namespace keyspan::pager {
@@ -65,10 +64,7 @@ void NodeMemory::on_trap(Space& space, const Mapping& mapping, const Trap& trap)
   if ((fault.access == Access::Write || thread.repeating) &&
       wiring_.cache->right(fault.segment, fault.page) &&
       segments_.file(fault.segment).is_destroyed(fault.page)) {
-    os::warn_sparingly(
-        fmt::format("a hardware error has destroyed this machine's copy of page {} of segment {}", fault.page,
-                    segments_.shmid(fault.segment)));
-    wiring_.cache->discard(fault.segment, fault.page);
+    segments_.discard(fault.segment, fault.page);
   }
   wiring_.cache->fault(fault);
 }

@@ -1,5 +1,8 @@
 #include "pager/segments.h"
 
+#include <fmt/format.h>
+
+#include "os/foreign.h"
 #include "pages/layout.h"
 
 namespace keyspan::pager {
@@ -19,13 +22,20 @@ void Segments::forget(pages::SegmentId segment) {
   if (const auto file = files_.extract(segment)) file.mapped().close(closer_);
 }
 
+void Segments::discard(pages::SegmentId segment, pages::PageIndex page) {
+  os::warn_sparingly(
+      fmt::format("a hardware error has destroyed this machine's copy of page {} of {}", page,
+                  in_use(segment) ? fmt::format("segment {}", shmid(segment)) : "a detached segment"));
+  wiring_.cache->discard(segment, page);
+}
+
 void Segments::sweep() {
   std::vector<std::pair<pages::SegmentId, pages::PageIndex>> destroyed;
   for (auto& [segment, file] : files_) {
     file.await_overdue();
     for (const pages::PageIndex page : file.destroyed()) destroyed.emplace_back(segment, page);
   }
-  for (const auto& [segment, page] : destroyed) wiring_.cache->discard(segment, page);
+  for (const auto& [segment, page] : destroyed) discard(segment, page);
 }
 
 void Segments::release(pages::SegmentId segment) {

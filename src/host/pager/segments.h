@@ -43,7 +43,10 @@ class Segments final : private sysv::Waiter {
   }
   void forget(pages::SegmentId segment);
 
-  // Also has the cache give up the destroyed pages that reads have met.
+  // Has the cache give up a page that a hardware error has destroyed.
+  void discard(pages::SegmentId segment, pages::PageIndex page);
+
+  // Also discards the destroyed pages that reads have met.
   void sweep();
 
   // Detaches from the cache what nobody uses. Separate, since a use may end while the cache is running.
