@@ -154,7 +154,7 @@ void Cache::forget_thread(uint32_t thread) {
 void Cache::discard(SegmentId segment, PageIndex page) {
   Holding* holding = parts_->holdings.find(ExtentId::of(segment, page));
   if (holding == nullptr) return;
-  parts_->saver.discard(*holding, PageSet::of(place_of(page)) - holding->asked());
+  parts_->saver.give_up(*holding, PageSet::of(place_of(page)) - holding->asked());
 }
 
 std::optional<Access> Cache::right(SegmentId segment, PageIndex page) const {

@@ -37,7 +37,7 @@ class Saver {
   void drop_copies(Holding& holding, const PageSet& pages);
 
   // Gives up every right to the pages, unless they are busy.
-  void discard(Holding& holding, const PageSet& pages) { give_back(holding, {}, pages); }
+  void give_up(Holding& holding, const PageSet& pages) { give_back(holding, {}, pages); }
 
   // A long scan has finished writing the extent. It is saved now, unless it is being swept.
   void write_behind(const Holding& holding);
