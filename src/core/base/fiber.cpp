@@ -29,6 +29,15 @@ void reached_stack(void* saved, const void** old_bottom = nullptr, size_t* old_s
     __sanitizer_finish_switch_fiber(saved, old_bottom, old_size);
 }
 
+// swapcontext would do, but AddressSanitizer files a report on any use of it.
+void switch_context(ucontext_t& from, const ucontext_t& to) {
+  volatile bool left = false;
+  KS_CHECK(getcontext(&from) == 0);
+  if (left) return;
+  left = true;
+  setcontext(&to);
+}
+
 }  // namespace
 
 Fiber::Fiber(std::function<void()> body) : body_(std::move(body)) {}
@@ -50,7 +59,7 @@ void Fiber::resume() {
   }
   void* saved = nullptr;
   leaving_stack(&saved, stack_.get(), kStackSize);
-  KS_CHECK(swapcontext(&outer_, &own_) == 0);
+  switch_context(outer_, own_);
   reached_stack(saved);
   if (ended_) stack_.reset();
   if (thrown_) std::rethrow_exception(std::exchange(thrown_, nullptr));
@@ -59,7 +68,7 @@ void Fiber::resume() {
 void Fiber::pause() {
   void* saved = nullptr;
   leaving_stack(&saved, outer_stack_.bottom, outer_stack_.size);
-  KS_CHECK(swapcontext(&own_, &outer_) == 0);
+  switch_context(own_, outer_);
   reached_stack(saved, &outer_stack_.bottom, &outer_stack_.size);
   if (unwinding_) throw Unwind();
 }

@@ -19,7 +19,7 @@ Usage standard_loan(const Usage& limit, uint32_t shards);
 class Census {
  public:
   // A census that follows a lost one, or stands in for it, knows no bound until the first recount.
-  Census(const Usage& limit, uint32_t shards, bool ignorant)
+  Census(const Usage& limit, ShardId shards, bool ignorant)
       : limit_(limit), shards_(shards), ignorant_(ignorant) {}
 
   // Requires at least one tally.
@@ -55,7 +55,7 @@ class Census {
   Totals totals() const;
 
   Usage limit_;
-  uint32_t shards_;
+  ShardId shards_;
   bool ignorant_;
   WallTime recalled_at_;
   absl::btree_map<ShardId, Account> accounts_;  // empty until it is first asked

@@ -30,7 +30,8 @@ void Server::on_ready(uint64_t id, uint32_t events) {
     const std::string_view rest = std::string_view(client.buffer).substr(client.sent);
     const ssize_t sent =
         (events & EPOLLOUT) != 0 ? send(client.socket.get(), rest.data(), rest.size(), MSG_NOSIGNAL) : -1;
-    if (sent < 0 || (client.sent += sent) == client.buffer.size()) clients_.erase(id);
+    if (sent > 0) client.sent += sent;
+    if (sent < 0 || client.sent == client.buffer.size()) clients_.erase(id);
     return;
   }
   char chunk[kMaxRequest];
