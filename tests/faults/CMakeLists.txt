@@ -8,7 +8,9 @@ foreach(file ${files})
     keyspan_test(faults.${name} CORES 4 COMMAND ${PYTEST} ${file}::test_${name})
   endforeach()
 endforeach()
-set_tests_properties(faults.aggregators_and_their_crowded_node_fail PROPERTIES PROCESSORS 16)
+# A machine that cannot make a crowd shows the test as skipped, never as passed.
+set_tests_properties(faults.aggregators_and_their_crowded_node_fail PROPERTIES
+  PROCESSORS 16 SKIP_REGULAR_EXPRESSION "1 skipped in")
 
 # Neither includes or links Keyspan's own code.
 find_package(CLI11 REQUIRED)

@@ -1,5 +1,6 @@
 """Both holders of the shard at which a hot page is lodged crash. Its home still has an older copy."""
 
+import pytest
 from localcluster import stop
 from loss_test import lose_together, python
 from recording import ask, members, status_from, wait_for
@@ -10,6 +11,7 @@ APART = 1024  # pages from group to group
 PAGES = [group * APART + page for group in range(GROUPS) for page in range(NEIGHBOURS)]
 WRITERS = (0, 1, 2)
 VICTIMS = (3, 4)
+MOST_ROUNDS = 16
 
 ATTACH = f"w = libc.shmat(libc.shmget(int(sys.argv[1]), {GROUPS * APART * 4096}, 0o1600), None, 0)\n"
 
@@ -43,8 +45,8 @@ def surviving_key(cluster):
     return next(one["key"] for one in found if set(one["chain"]) != {f"node{node}" for node in VICTIMS})
 
 
-def test_a_lodged_page_is_lost_with_its_host_and_never_stale(make_cluster, tmp_path):
-    cluster = make_cluster(nodes=5)
+def pages_lost_with_their_hosts(cluster, tmp_path):
+    """Loses the victims under load, checks that no page is stale, and returns the lost pages whose homes live."""
     key = surviving_key(cluster)
     logs = [tmp_path / f"log{node}" for node in WRITERS]
     for log in logs:
@@ -73,4 +75,14 @@ def test_a_lodged_page_is_lost_with_its_host_and_never_stale(make_cluster, tmp_p
         stored = memoryview(logs[node].read_bytes()).cast("Q")
         assert {words[node] - stored[page] for page, words in read.items()} <= {0, 1}
     homes_left = {page // APART for page in read}
-    print(f"lost with their hosts alone: {[page for page in PAGES if page not in read and page // APART in homes_left]}")
+    return [page for page in PAGES if page not in read and page // APART in homes_left]
+
+
+def test_a_lodged_page_is_lost_with_its_host_and_never_stale(make_cluster, tmp_path):
+    """A segment's id chooses its hosts, so the victims may hold none. Every round is checked in full."""
+    for _ in range(MOST_ROUNDS):
+        cluster = make_cluster(nodes=5)
+        if pages_lost_with_their_hosts(cluster, tmp_path):
+            return
+        cluster.keyspan("down")
+    pytest.fail("no lodged page was lost with its host")

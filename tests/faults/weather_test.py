@@ -3,6 +3,8 @@
 import os
 import random
 import re
+import statistics
+import time
 
 import pytest
 from random_test import SEED, STEPS, put_fault
@@ -13,6 +15,7 @@ WEATHERS = {
     "stormy": ["--delay-ms", 0.3, "--loss", 1, "--repeats", 5, "--late", 5],
     "stale": ["--repeats", 20, "--late", 0.5, "--late-ms", 5000],  # some outlive a lease, or their sender
 }
+CROWD = 8000  # parcels of calls a second, above which a node asks for aggregators
 
 
 @pytest.mark.parametrize("pages", [{}, {"page_load": 4}], ids=["usual_pages", "pages_hot_enough_to_pin"])
@@ -26,36 +29,46 @@ def test_random_faults_in_bad_weather(scenario, weather, pages):
             run.work(draw.uniform(0, 2))
             put_fault(run, draw)
         run.verdict()
-        assert all(line.counts()[1:])
+        for option, count in zip(("--loss", "--repeats", "--late"), line.counts(), strict=True):
+            assert count > 0 or option not in WEATHERS[weather]
 
 
-def parcel_bytes_to(run, node):
-    """For each other node, the bytes of parcels that it sends this one in a second."""
-    address = {index: member["address"].partition(":")[0] for index, member in members(run.status()).items()}
-    parcels = f"ip daddr {address[node]} meta l4proto udp @th,64,8 2"  # the first byte marks a parcel
-    rules = "".join(f"ip saddr {address[sender]} {parcels} counter; " for sender in run.up)
+def parcels_to(run, node):
+    """How many parcels reach this node in a second."""
+    address = members(run.status())[node]["address"].partition(":")[0]
+    rule = f"ip daddr {address} meta l4proto udp @th,64,8 2 counter"  # the first byte marks a parcel
     nft = inside(run.cluster, "nft")
-    run_checked([*nft, f"table ip tally {{ chain in {{ type filter hook input priority 1; {rules} }}; }}"])
+    began = time.monotonic()
+    run_checked([*nft, f"table ip tally {{ chain in {{ type filter hook input priority 1; {rule}; }}; }}"])
     run.work(1)
     listing = run_checked([*nft, "list table ip tally"]).stdout
+    seconds = time.monotonic() - began
     run_checked([*nft, "delete table ip tally"])
-    return dict(zip(run.up, map(int, re.findall(r"bytes (\d+)", listing)), strict=True))
+    return int(re.search(r"packets (\d+)", listing)[1]) / seconds
 
 
 def await_aggregator(run):
-    """Returns the hot queue's head and its busiest peer, once several other callers send it next to nothing."""
+    """Returns the hot queue's head, and the node that is passing on the most parcels for others."""
+    rates = []
+
+    def aggregated():
+        return {node: ask(run.cluster, node, "status")["parcels_aggregated"] for node in run.up}
 
     def found():
         objects = ask(run.cluster, run.witness(), "objects")["objects"]
         chain = [int(name[4:]) for one in objects if one["kind"] == "queue" for name in one["chain"]]
-        sent = parcel_bytes_to(run, chain[0])
-        peers = sorted((node for node in run.up if node not in chain), key=sent.get)
-        return (chain[0], peers[-1]) if sent[peers[4]] * 5 < sent[peers[-5]] else None
+        before = aggregated()
+        rates.append(parcels_to(run, chain[0]))
+        passed_on = {node: count - before[node] for node, count in aggregated().items() if node not in chain}
+        busiest = max(passed_on, key=passed_on.get)
+        return (chain[0], busiest) if passed_on[busiest] > 100 else None
 
     try:
         return wait_for("an aggregator", found)
     except TimeoutError:
         run.verdict()
+        # Not every parcel counts towards a crowd.
+        assert statistics.median(rates) < 1.25 * CROWD, "the head was crowded, yet no node aggregated for it"
         pytest.skip("this machine is too busy to crowd a node")
 
 

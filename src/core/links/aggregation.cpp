@@ -40,6 +40,7 @@ void Aggregation::bundle(Parcel parcel) {
     peer.bundle_until = clock_.now() + kBundleFor;
     bundles_.emplace(peer.bundle_until, peer.id);
   }
+  ++parcels_bundled_;
   peer.bundled += size;
   peer.bundle.push_back(std::move(parcel));
 }

@@ -18,6 +18,7 @@ class Aggregation {
 
   // Takes a parcel for another node.
   void bundle(Parcel parcel);
+  uint64_t parcels_bundled() const { return parcels_bundled_; }
   Time next_bundle() const { return first_time(bundles_); }
   void send_due_bundles(Time now);
 
@@ -30,6 +31,7 @@ class Aggregation {
   Network& network_;
   Peers& peers_;
   Agenda<NodeId> bundles_;
+  uint64_t parcels_bundled_ = 0;
 };
 
 }  // namespace keyspan::links

@@ -46,6 +46,9 @@ class Links final : public NetworkListener {
   Time next_deadline() const;
   void tick();
 
+  // Other nodes' parcels that this one has passed on as an aggregator.
+  uint64_t parcels_aggregated() const { return aggregation_.parcels_bundled(); }
+
  private:
   bool gather(Peer& peer, Lane lane, Time now);
   void measure(Peer& peer, Time now);

@@ -76,6 +76,7 @@ class Node final : public NetworkListener,
 
   NodeId id() const { return id_; }
   const ClusterMap& map() const { return council_.map(); }
+  const links::Links& links() const { return links_; }
   council::Participant& council() { return council_; }
   pages::Cache& cache() { return cache_; }
   sysv::Caller* caller() { return caller_ ? &*caller_ : nullptr; }  // null between incarnations
