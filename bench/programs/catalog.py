@@ -15,6 +15,7 @@ class Program:
     twin: str = ""  # The same for its message-passing twin.
     pair: tuple[int, int] | None = None  # For a small case, the nodes of its only two ranks.
     against: str = ""  # A program that it is also compared with.
+    per_node: int = 0  # Ranks on each node, if it does not follow --ranks-per-node.
 
 
 def stencil(dimensions: str, idiom: str) -> Program:
@@ -37,10 +38,18 @@ SMALL = [
     Program("reads-at-random", "first_reads random", pair=(0, 1), against="reads-in-order"),
     Program("ping-pong", "ping_pong", pair=(0, 1)),
 ]
+CALLS = [
+    *(Program(f"calls-{row}", f"calls {row}") for row in ("master", "full-queue")),
+    *(Program(f"calls-{row}", f"calls {row}", pair=(0, 1)) for row in ("request", "lock", "lock-write")),
+    *(Program(f"calls-{row}", f"calls {row}", per_node=1) for row in ("contended-lock", "contended-plain-lock")),
+    Program("calls-barrier", "calls barrier"),
+    *(Program(f"calls-{row}", f"calls {row}") for row in ("create", "create-private", "set-up", "open")),
+]
 HELD_OUT = [Program(source.stem, source.stem) for source in sorted(HERE.glob("held_out/*.[cf]*"))]
 EVERY = SUITE + SMALL + HELD_OUT
-SETS = {"suite": SUITE, "small": SMALL, "all": SUITE + SMALL}
+SETS = {"suite": SUITE, "small": SMALL, "all": SUITE + SMALL, "calls": CALLS}
 TRIPS = Program("trips", "link_tcp trips", pair=(0, 1))
+PAIRS = Program("pairs", "pairs_tcp", per_node=1)
 STREAM = Program("stream", "link_tcp stream", pair=(0, 1))
 
 
@@ -71,11 +80,13 @@ def parse_options(parser: argparse.ArgumentParser) -> argparse.Namespace:
     sets = {"suite": HELD_OUT, "all": HELD_OUT} if options.held_out else SETS
     chosen: list[Program] = []
     for word in options.programs or ["suite"]:
-        found = sets.get(word) or [program for program in sets["all"] if program.name.startswith(word)]
+        found = sets.get(word) or [program for program in sets["all"] + CALLS if program.name.startswith(word)]
         if not found:
             parser.error(f"no program's name starts with {word}")
         chosen += found
     options.programs = list(dict.fromkeys(chosen))
+    if len({program in CALLS for program in chosen}) > 1:
+        parser.error("the calls have a table of their own: run them apart from the programs")
     if not options.binaries.is_dir():
         parser.error(f"{options.binaries} is missing: build the target `programs`")
     return options
@@ -86,6 +97,8 @@ def launches(
 ) -> list[tuple[int, list[str]]]:
     """Each launch's node and command line. The first launch has rank 0."""
     places = list(range(nodes))
+    if nodes > 1:
+        per_node = program.per_node or per_node
     if program.pair:
         places, per_node = [place % nodes for place in program.pair], 1
     binary, *variant = (program.twin if twin else program.command).split()
@@ -94,4 +107,6 @@ def launches(
     words += ["--nodes", len(places), "--ranks-per-node", per_node, "--size", options.size, "--length", options.length]
     words += ["--seed", zlib.crc32(f"{options.seed} {program.name}".encode())]
     words += ["--deal", options.deal or ("blocks", "turn")[(options.seed + place) % 2], "--pause"]
+    if program in CALLS:  # Other keys, so that no row finds its shards where the last one left them.
+        words += ["--key", 0x59000000 + 10_000 * (options.seed % 1000 * len(CALLS) + CALLS.index(program))]
     return [(node, [*map(str, words), "--node", str(index)]) for index, node in enumerate(places)]

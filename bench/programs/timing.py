@@ -34,6 +34,7 @@ class Run:
     bytes: float
     busiest_bytes: float
     counters: Counters
+    figures: dict[str, float] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)

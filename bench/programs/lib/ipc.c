@@ -38,6 +38,16 @@ int ipc_queue(void) { return remember(QUEUE, job_must(msgget(next_key(), CREATE)
 void* ipc_attach(int segment) { return (void*)job_must((long)shmat(segment, NULL, 0), "shmat"); }
 void* ipc_memory(size_t bytes) { return ipc_attach(ipc_segment(bytes)); }
 
+int ipc_spare_key(int index) { return first_key + MOST_OBJECTS + index; }
+
+void ipc_remove_last(void) {
+  const int id = objects[--object_count].id;
+  const enum kind kind = objects[object_count].kind;
+  if (kind == SEGMENT) job_must(shmctl(id, IPC_RMID, NULL), "shmctl");
+  if (kind == SET) job_must(semctl(id, 0, IPC_RMID), "semctl");
+  if (kind == QUEUE) job_must(msgctl(id, IPC_RMID, NULL), "msgctl");
+}
+
 static void operate(int set, int index, int change, int flags) {
   job_must(semop(set, &(struct sembuf){index, change, flags}, 1), "semop");
 }
@@ -90,10 +100,5 @@ uint64_t team_gather(uint64_t value) {
 void team_release(void) { pass_gate(team_gates, team_round++); }
 
 void team_remove(void) {
-  for (int i = 0; i < object_count; i++) {
-    const int id = objects[i].id;
-    if (objects[i].kind == SEGMENT) job_must(shmctl(id, IPC_RMID, NULL), "shmctl");
-    if (objects[i].kind == SET) job_must(semctl(id, 0, IPC_RMID), "semctl");
-    if (objects[i].kind == QUEUE) job_must(msgctl(id, IPC_RMID, NULL), "msgctl");
-  }
+  while (object_count > 0) ipc_remove_last();
 }

@@ -11,6 +11,10 @@ void* ipc_memory(size_t bytes);
 /* A set whose values start at 0. */
 int ipc_semaphores(int count);
 int ipc_queue(void);
+/* Rank 0 removes the newest object early. No other may be made afterwards. */
+void ipc_remove_last(void);
+/* Keys that none of the above take. */
+int ipc_spare_key(int index);
 
 /* One semop: waits if `change` is negative, and waits for zero if it is 0. */
 void ipc_change(int set, int index, int change);

@@ -30,6 +30,7 @@ static bool in_turn, pauses;
 
 static double started, began, ended;
 static int64_t step_count;
+static char figures[512];
 static double trip_count, *bytes_in, *bytes_out;
 
 void job_fail(const char* format, ...) {
@@ -102,10 +103,24 @@ void floor_broadcast(double bytes) {
 
 double floor_distinct(double items, double draws) { return items * -expm1(-draws / items); }
 
-static double now(void) {
+double job_now(void) {
   struct timespec time;
   clock_gettime(CLOCK_MONOTONIC, &time);
   return time.tv_sec + time.tv_nsec / 1e9;
+}
+
+static int ascending(const void* a, const void* b) {
+  return (*(const double*)a > *(const double*)b) - (*(const double*)a < *(const double*)b);
+}
+
+double job_quantile(double* values, int64_t count, double share) {
+  qsort(values, count, sizeof *values, ascending);
+  return values[llround(share * (count - 1))];
+}
+
+void job_figure(const char* name, double value) {
+  const size_t used = strlen(figures);
+  snprintf(figures + used, sizeof figures - used, "%s\"%s\": %.9f", used ? ", " : "", name, value);
 }
 
 /* With --pause, all ranks stand still until a line comes in, so that a driver can read its counters. */
@@ -119,13 +134,13 @@ static void pause_at(const char* mark) {
 void job_begin(void) {
   team_gather(0);
   pause_at("begin");
-  began = now();
+  began = job_now();
   team_release();
 }
 
 void job_end(int64_t steps) {
   team_gather(0);
-  ended = now();
+  ended = job_now();
   step_count = steps;
   pause_at("end");
   team_release();
@@ -139,8 +154,8 @@ static void report(void) {
   }
   printf(
       "{\"setup\": %.6f, \"steady\": %.6f, \"steps\": %lld, \"trips\": %.0f, \"bytes\": %.0f, "
-      "\"busiest_bytes\": %.0f}\n",
-      began - started, ended - began, (long long)step_count, trip_count, all, busiest);
+      "\"busiest_bytes\": %.0f, \"figures\": {%s}}\n",
+      began - started, ended - began, (long long)step_count, trip_count, all, busiest, figures);
 }
 
 static double number(const char* name, double low, double high) {
@@ -206,7 +221,7 @@ static _Noreturn void run_rank(int index) {
 }
 
 int main(int argc, char** argv) {
-  started = now();
+  started = job_now();
   read_options(argc, argv);
   bytes_in = job_allocate(job.nodes * sizeof *bytes_in);
   bytes_out = job_allocate(job.nodes * sizeof *bytes_out);

@@ -29,6 +29,13 @@ long job_must(long result, const char* what);
 void job_credit(uint64_t checksum);
 void job_debit(uint64_t checksum);
 
+/* Seconds on a monotonic clock. */
+double job_now(void);
+/* Sorts the values, and returns the one that `share` of them lie below. */
+double job_quantile(double* values, int64_t count, double share);
+/* Adds a named figure to rank 0's report. */
+void job_figure(const char* name, double value);
+
 /* The value of --variant, which must be in a list that ends with NULL. Returns its place there. */
 int job_variant(const char* const* names);
 void job_need_ranks(int least);
