@@ -25,7 +25,13 @@ def memory_cgroup():
     return Path("/sys/fs/cgroup"), "memory.max"
 
 
+def remove_cgroup(group):
+    eventually(lambda: not (group / "cgroup.procs").read_text())
+    group.rmdir()
+
+
 def agents(cluster):
+    """Their pids, or None for one that has died."""
     return [node["agent_pid"] for node in cluster.status()["local"]]
 
 
@@ -42,7 +48,7 @@ def small_cluster(folder, nodes=5, limit=LIMIT):
         for node, agent in enumerate(agents(cluster)):
             group = parent / f"keyspan-test-{os.getpid()}-{node}"
             group.mkdir()
-            groups.callback(lambda group=group: eventually(lambda: not (group / "cgroup.procs").read_text()) and group.rmdir())
+            groups.callback(remove_cgroup, group)
             (group / setting).write_text(str(limit))
             (group / "cgroup.procs").write_text(str(agent))
         eventually(lambda: [node["budget_bytes"] for node in memory(cluster)] == [limit] * nodes, pause=0.1)
@@ -92,6 +98,11 @@ def is_whole(cluster):
     return shards["repairing"] == shards["waiting"] == shards["lost"] == 0
 
 
+def crash_and_repair(cluster, node):
+    cluster.drill("crash", node)
+    eventually(lambda: cluster.status()["nodes"][node]["copies"] == 0 and is_whole(cluster), pause=0.2)
+
+
 def remove_all(cluster):
     cluster.run(0, ["ipcrm", "--all"])
     eventually(lambda: all(node["used_bytes"] == 0 for node in memory(cluster)), pause=0.1, what="all to be freed")
@@ -110,8 +121,7 @@ def test_a_full_cluster_refuses_only_its_hog_and_has_room_to_repair(small):
     pages = max(filled)[0]
     assert run(small, 1, HOG, "fill", filled.index(max(filled)) + 1, pages, 1) == (pages, "ok")
 
-    small.drill("crash", 4)
-    eventually(lambda: small.status()["nodes"][4]["copies"] == 0 and is_whole(small), pause=0.2, what="the repair")
+    crash_and_repair(small, 4)
     assert agents(small)[:4] == before[:4]
     assert_intact(small, filled)
     assert run(small, 3, BYSTANDER, "check", 100, 2048, 1) == (2048, "ok")
@@ -141,18 +151,23 @@ def test_a_sparse_segment_may_be_far_larger_than_memory(small):
     assert run(small, 1, HOG, "check", 1, 16384, stride) == (16384, "ok")
 
 
-def test_a_repair_that_cannot_fit_stops_and_goes_on_when_a_node_is_added(tmp_path):
+@pytest.mark.parametrize("remedy", ["add a node", "remove objects"])
+def test_a_repair_that_cannot_fit_stops_until_there_is_room(tmp_path, remedy):
     with small_cluster(tmp_path, limit=384 * MB) as cluster:
         before = agents(cluster)
         filled = fill_from_every_node(cluster)
-        cluster.drill("crash", 4)
-        eventually(lambda: cluster.status()["nodes"][4]["copies"] == 0 and is_whole(cluster), pause=0.2)
+        crash_and_repair(cluster, 4)
         cluster.drill("crash", 3)
         eventually(lambda: "Copying has stopped for want of memory" in cluster.keyspan("status").stdout, pause=0.2)
         assert agents(cluster)[:3] == before[:3]
         assert cluster.status()["shards"]["lost"] == 0
 
-        cluster.keyspan("grow")
+        if remedy == "add a node":
+            cluster.keyspan("grow")
+        else:
+            while len(filled) > 1:
+                cluster.run(0, ["ipcrm", "-M", len(filled)])
+                filled.pop()
         eventually(lambda: is_whole(cluster), pause=0.2, what="the repair")
         assert agents(cluster)[:3] == before[:3]
         assert_intact(cluster, filled)

@@ -142,6 +142,37 @@ TEST_P(PlacingOn, ADrainEmptiesTheNode) {
 
 INSTANTIATE_TEST_SUITE_P(Nodes, PlacingOn, testing::Values(3, 8, 32, 150, 1000));
 
+TEST_F(Placing, ARefusedCopyGoesToANodeThatIsNotFull) {
+  start(4);
+  const NodeId dead = first();
+  const NodeId full = map_.members.rbegin()->first;
+  map_.members[dead].suspected = true;
+  repair(map_);
+  const auto refusals = [&] {
+    std::vector<Refusal> found;
+    for (size_t shard = 0; shard < map_.shards.size(); ++shard) {
+      const auto& [move, chain] = std::tie(map_.shards[shard].move, map_.shards[shard].chain);
+      if (move && std::ranges::count(move->chain, full) > std::ranges::count(chain, full))
+        found.push_back({static_cast<ShardId>(shard), move->epoch, full});
+    }
+    return found;
+  };
+  ASSERT_FALSE(refusals().empty());
+
+  FullNodes all;
+  for (const auto& [node, member] : map_.members) all.insert(node);
+  const ClusterMap before = map_;
+  redirect(map_, refusals(), all);
+  EXPECT_TRUE(map_ == before);
+
+  redirect(map_, refusals(), {full});
+  EXPECT_TRUE(refusals().empty());
+  finish_moves();
+  EXPECT_EQ(seats_of(dead), 0U);
+  rebalance(map_, hints_, {full});
+  EXPECT_TRUE(refusals().empty());
+}
+
 TEST_F(Placing, GrowthKeepsCopysetsFew) {
   start(3);
   for (const int more : {5, 142}) {

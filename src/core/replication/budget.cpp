@@ -87,10 +87,10 @@ Rationing Budget::rationing() const {
   return rationing;
 }
 
-// Half of the buffers' share always stays free, for bursts between two readings.
+// Most of the buffers' share always stays free, for bursts between two readings.
 int64_t Budget::cache_capacity() const {
   if (ceiling_) return kSmallestCache;
-  return std::max(kSmallestCache, limit() - std::max(used() + buffers(), reading_.heap + buffers() / 2));
+  return std::max(kSmallestCache, limit() - std::max(used() + buffers(), reading_.heap + buffers() / 4 * 3));
 }
 
 }  // namespace keyspan::replication

@@ -23,19 +23,23 @@ std::string memory_cell(const Json& memory, const Json& name) {
                      node->at("room_bytes").get<int64_t>() >> 20);
 }
 
+int64_t refused_copies(const Json& memory) {
+  int64_t copies = 0;
+  for (const Json& node : memory) copies += node.at("refused_copies").get<int64_t>();
+  return copies;
+}
+
 void print_memory(const Json& memory) {
   int rationing = 0;
-  int64_t copies = 0;
   int64_t bytes = 0;
   for (const Json& node : memory) {
     rationing += node.at("rationing").get<int>();
-    copies += node.at("refused_copies").get<int64_t>();
     bytes += node.at("refused_copy_bytes").get<int64_t>();
   }
   if (rationing > 0)
     fmt::print("\nMemory is short on {} nodes: the largest users get ENOMEM, or SIGBUS on new pages.\n",
                rationing);
-  if (copies > 0) {
+  if (const int64_t copies = refused_copies(memory); copies > 0) {
     fmt::print(
         "\nCopying has stopped for want of memory: {} shard copies ({} MB) do not fit. Calls and pages of a "
         "shard that lacks a copy wait.\nAdd a node, bring one back, or remove objects.\n",

@@ -13,6 +13,9 @@ Json ask_memory(const std::filesystem::path& agent, std::chrono::milliseconds pa
 // A node's cell in a table: the part of its room for objects that is taken.
 std::string memory_cell(const Json& memory, const Json& name);
 
+// Shard copies that wait for room.
+int64_t refused_copies(const Json& memory);
+
 // Says nothing unless memory is short.
 void print_memory(const Json& memory);
 

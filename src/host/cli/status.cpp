@@ -72,9 +72,10 @@ void print(const Json& status) {
   print_pages(status.at("pages"));
 }
 
-// A slow or lossy network is waited for. A cut that is already known is not.
+// A slow or lossy network is waited for. A known cut, or a repair that has stopped, is not.
 std::chrono::milliseconds patience_for_pages(const Json& status) {
-  const bool cut = status.at("leader").is_null() || status.at("shards").at("waiting") != 0;
+  const bool cut = status.at("leader").is_null() || status.at("shards").at("waiting") != 0 ||
+                   refused_copies(status.at("memory")) > 0;
   return cut ? kBriefPatience : std::chrono::seconds(5);
 }
 
