@@ -39,7 +39,7 @@ limit would get SIGBUS, though the room had been kept for just that. A node's li
 Charges are estimates, so the agent also reads its resident heap every 10 ms. The cache yields to that at once, and
 admission does when it exceeds the charges by the buffers' share. The estimates held: cgroup peaks were 351 MB for 350
 charged (sets), 347 for 344 (undo) and 363 for 350 (queues). The worst case was all nodes rewriting a full cache:
-742 MB of 768 with half of the buffers' share kept free, so three quarters is kept now.
+742 MB of 768 with half of the buffers' share kept free, and 711 MB with the three quarters that is kept now.
 
 ## Repairs
 A source asks for room before it seals a shard of over 64 KB, so a drain or rebalance that cannot fit stalls nobody.

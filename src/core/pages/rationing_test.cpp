@@ -3,9 +3,11 @@
 namespace keyspan::pages {
 namespace {
 
+constexpr uint64_t kExtent = kExtentPages;
+
 TEST(Rationing, OnlyNewPagesAreRefused) {
   TestCluster cluster(2);
-  const SegmentId segment = cluster.add_segment(8 * kExtentPages);
+  const SegmentId segment = cluster.add_segment(8 * kExtent);
   cluster.store(0, segment, 0, 1);
   cluster.store(0, segment, 100, 0);
   cluster.save(0);
@@ -19,7 +21,7 @@ TEST(Rationing, OnlyNewPagesAreRefused) {
   EXPECT_EQ(cluster.load(1, segment, 200), 0U);
   EXPECT_EQ(cluster.access(1, segment, 200, Access::Write), nullptr);
   EXPECT_EQ(cluster.load(1, segment, 200), 0U);
-  EXPECT_EQ(cluster.access(1, segment, 5 * kExtentPages, Access::Write), nullptr);
+  EXPECT_EQ(cluster.access(1, segment, 5 * kExtent, Access::Write), nullptr);
 
   cluster.rationing = {};
   cluster.store(1, segment, 200, 6);
@@ -27,31 +29,31 @@ TEST(Rationing, OnlyNewPagesAreRefused) {
 }
 
 TEST(Rationing, UnusedGuessesAndFreedPagesAreRefunded) {
-  constexpr int64_t kWritten = 3 * kExtentPages;
+  constexpr int64_t kWritten = 3 * kExtent;
   constexpr int64_t kBytes = kWritten * kPageSize;
   TestCluster cluster(1);
-  const SegmentId segment = cluster.add_segment(64 * kExtentPages);
+  const SegmentId segment = cluster.add_segment(64 * kExtent);
   for (PageIndex page = 0; page < kWritten; ++page) cluster.store(0, segment, page, 1);
   EXPECT_GT(cluster.charged, kBytes);
   cluster.save(0);
-  EXPECT_NEAR(cluster.charged, kBytes, kBytes / 50);
+  EXPECT_NEAR(cluster.charged, kBytes, 0.02 * kBytes);
 
   cluster.nodes[0].cache.detach(segment);
   cluster.run_for(1s);
-  cluster.await([&](auto done) { cluster.nodes[0].cache.free_segment(cluster.segments[0], done); });
+  cluster.await(
+      [&](auto done) { cluster.nodes[0].cache.free_segment(cluster.segments[0], std::move(done)); });
   EXPECT_EQ(cluster.charged, 0);
 }
 
 TEST(Rationing, AnOverfullCacheSavesPagesThatAreStillBeingWritten) {
-  constexpr uint64_t kCapacity = 2 * kExtentPages;
+  constexpr uint64_t kCapacity = 2 * kExtent;
   TestCluster cluster(1, {.quiet = 1h});
-  const SegmentId segment = cluster.add_segment(8 * kExtentPages);
-  for (PageIndex page = 0; page < 8 * kExtentPages; ++page) cluster.store(0, segment, page, page + 1);
+  const SegmentId segment = cluster.add_segment(8 * kExtent);
+  for (PageIndex page = 0; page < 8 * kExtent; ++page) cluster.store(0, segment, page, page + 1);
   Cache& cache = cluster.nodes[0].cache;
   cache.limit_capacity(kCapacity * kPageSize);
   EXPECT_TRUE(cluster.run_until([&] { return cache.stats().resident_pages <= kCapacity; }));
-  for (PageIndex page = 0; page < 8 * kExtentPages; ++page)
-    ASSERT_EQ(cluster.load(0, segment, page), page + 1);
+  for (PageIndex page = 0; page < 8 * kExtent; ++page) ASSERT_EQ(cluster.load(0, segment, page), page + 1);
 }
 
 }  // namespace

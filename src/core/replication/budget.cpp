@@ -24,7 +24,9 @@ constexpr double kEvenness = 15.0 / 16;
 }  // namespace
 
 void add(Usage& usage, Uid user, int64_t bytes) {
-  if ((usage[user] += bytes) == 0) usage.erase(user);
+  int64_t& total = usage[user];
+  total += bytes;
+  if (total == 0) usage.erase(user);
 }
 
 void Budget::on_reading(const MemoryReading& reading) {

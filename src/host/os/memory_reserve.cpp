@@ -33,7 +33,9 @@ bool has_room(size_t size) {
 
 bool release_piece() {
   const std::lock_guard lock(pieces.mutex);
-  return pieces.count > 0 && munmap(pieces.mapped[--pieces.count], kPiece) == 0;
+  if (pieces.count == 0) return false;
+  --pieces.count;
+  return munmap(pieces.mapped[pieces.count], kPiece) == 0;
 }
 
 void on_allocation_failure() {

@@ -236,8 +236,11 @@ void Saver::evict(Time now) {
     holdings_.touch(holding);
     const bool saves = holding.open.any() && !write_backs_.contains(holding.id) &&
                        outbox_.unsaved_bytes() < options_.bytes_in_flight;
-    if (saves) pass_on(holding, holding.open);
-    work += saves ? 4 * holding.open.count() : 0;  // no more than the next tick saves
+    if (saves) {
+      pass_on(holding, holding.open);
+      stats_.pages_evicted += holding.open.count();
+      work += uint64_t{4} * holding.open.count();  // no more than the next tick saves
+    }
     PageSet drop = holding.held - holding.writable - holding.asked();
     drop -= holds_.against_recall(holding.id, drop, now).kept;
     work += drop.count() + 1;
