@@ -50,7 +50,44 @@ Figures conclude(Run& run, Workload& workload, Time start, Tally tally,
   return figures;
 }
 
+// Repeats `round`, which makes its calls through the function that it is given, with a pause before each.
+template <typename Round>
+Figures paced(Run& run, Workload& workload, Round round) {
+  Tally tally;
+  const auto call = [&](const std::string& name, auto action) {
+    std::this_thread::sleep_for(std::chrono::microseconds(run.options.gap_us));
+    const Duration used = thread_cpu_time();
+    const Time began = Clock::now();
+    action();
+    const Duration took = Clock::now() - began;
+    tally.sums["cpu_ns"] += (thread_cpu_time() - used).count();
+    ++tally.sums["calls"];
+    tally.latencies[name].record(took);
+  };
+  const Time start = run.team.start_together();
+  closed_loop(start + run.length(), [&](Time) { round(call); });
+  Figures figures = conclude(run, workload, start, tally, {});
+  const double calls = figures.extract("calls").mapped();
+  figures["program_cpu_us"] = figures.extract("cpu_ns").mapped() / 1000 / calls;
+  figures["calls_per_s"] = calls / run.options.seconds;
+  return figures;
+}
+
 }  // namespace
+
+Figures paced_semop(Run& run) {
+  Workload workload = make_workload(run, run.options.sets, 0);
+  return paced(run, workload, [&](auto call) { call("semop", [&] { workload.semop(); }); });
+}
+
+Figures paced_messages(Run& run) {
+  Workload workload = make_workload(run, 0, run.options.queues);
+  return paced(run, workload, [&](auto call) {
+    Letter letter{};
+    call("msgsnd", [&] { letter = workload.send(); });
+    call("msgrcv", [&] { workload.receive(static_cast<int>(letter.queue), letter.type); });
+  });
+}
 
 Figures semop_flat_out(Run& run) {
   Workload workload = make_workload(run, run.options.sets, 0);

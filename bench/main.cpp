@@ -60,6 +60,8 @@ int run_node(const Launch& launch, Scenario scenario) {
 int run_command(int argc, char** argv) {
   const std::map<std::string, Scenario> scenarios = {{"semop", semop_flat_out},
                                                      {"messages", messages_flat_out},
+                                                     {"paced-semop", paced_semop},
+                                                     {"paced-messages", paced_messages},
                                                      {"handoff", handoff},
                                                      {"mix", customer_mix},
                                                      {"create-race", create_race},
@@ -97,7 +99,7 @@ int run_command(int argc, char** argv) {
   add("--megabytes", options.megabytes, 1, 1 << 20, "Size of the segment");
   app.add_option("--pattern", options.pattern,
                  "For hot: counters, table, tickets, spin-lock, seqlock or sums");
-  add("--gap-us", options.gap_us, 0, 1e6, "For hot: work between accesses; 0 is flat out");
+  add("--gap-us", options.gap_us, 0, 1e6, "For hot and paced: work between accesses or calls; 0 is flat out");
   app.add_flag("--busy", options.busy, "For hot: that work spins, where otherwise it sleeps");
   add("--stay", options.stay, 1, 1e9, "For hot: accesses before a process picks a page anew");
   add("--stride", options.stride, 1, 1 << 20, "For hot: pages from one hot page to the next");

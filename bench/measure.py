@@ -68,7 +68,7 @@ def measure(scenario: Scenario, target: Target, shards: int, settings: Settings)
         options: list[Word] = [program]
         # Three nodes, as in a quick run, leave two callers no remote chain.
         if isinstance(machines, LocalCluster) and scenario.remote_home and scenario.nodes >= 2 * scenario.processes + 4:
-            kind, count = ("set", scenario.sets) if program == "semop" else ("queue", scenario.queues)
+            kind, count = ("set", scenario.sets) if program.endswith("semop") else ("queue", scenario.queues)
             keys = remote_keys(machines, scenario.processes, kind, count, settings.seed, scenario.receiver_seat)
             options += ["--keys", *keys]
         if target == "peer":
@@ -147,7 +147,11 @@ def _sysv_bench(machines: Machines, scenario: Scenario, settings: Settings, opti
         output.seek(0)
         figures: Figures = json.load(output)["figures"]
     start = figures.pop("start_wall_s", None)
-    return figures | (meter.figures(start, settings.seconds) if meter and start else {})
+    figures |= meter.figures(start, settings.seconds) if meter and start else {}
+    if {"program_cpu_us", "agent_cpu_mean_percent"} <= figures.keys():
+        agents_us = 1e4 * figures["agent_cpu_mean_percent"] * machines.nodes / figures["calls_per_s"]
+        figures["call_cpu_us"] = figures["program_cpu_us"] + agents_us
+    return figures
 
 
 def _await_success(nodes: list[subprocess.Popen[str]], deadline: float, meanwhile: Callable[[], None] | None) -> None:

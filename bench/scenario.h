@@ -52,6 +52,8 @@ inline void add_latency(Figures& figures, const std::string& name, const Histogr
 // calls.cpp
 Figures semop_flat_out(Run& run);
 Figures messages_flat_out(Run& run);
+Figures paced_semop(Run& run);
+Figures paced_messages(Run& run);
 Figures handoff(Run& run);
 Figures customer_mix(Run& run);
 

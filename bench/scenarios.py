@@ -28,12 +28,14 @@ class Scenario:
             return ""
         if self.program == "mix":
             return "(semop|msgsnd|msgrcv)_p|dropped|agent"
-        return "_p50|_p99" if self.processes <= 2 else "_per_s"
+        return "_p50|_p99|cpu_us" if self.processes <= 2 else "_per_s"
 
 
 SCENARIOS = {
     "semop": Scenario("latency of a 3-semaphore SEM_UNDO semop", "semop", 1, "peer", remote_home=True),
     "msgsnd": Scenario("latency of a 256-byte msgsnd and msgrcv", "messages", 1, "peer", remote_home=True),
+    "semop-paced": Scenario("the same semop, with 1 ms between calls", "paced-semop", 1, "peer", remote_home=True),
+    "msgsnd-paced": Scenario("the same messages, with 1 ms between calls", "paced-messages", 1, "peer", remote_home=True),
     "handoff": Scenario("msgsnd to a blocked msgrcv on another node", "handoff", 2, "peer", remote_home=True),
     "handoff-safe": Scenario(
         "the same, with the peer made to replicate it", "handoff", 2, "peer", remote_home=True, options=("--safe-pops",)
