@@ -20,6 +20,9 @@ namespace {
 // The kernel hands out no pid below this one once it has passed it, so messengers use up none of a node's.
 constexpr pid_t kReservedPids = 300;
 
+// Too short for the machine's ids to come round.
+constexpr std::chrono::milliseconds kNoReuseWithin{10};
+
 constexpr int kMostAttempts = 8;
 constexpr size_t kMostKnown = 1 << 16;
 
@@ -96,17 +99,26 @@ pid_t translate(int pid_namespace, pid_t inner) {
 
 }  // namespace
 
+pid_t ThreadIds::recall(pid_t inner) {
+  const auto found = known_.find(inner);
+  if (found == known_.end()) return 0;
+  Known& known = found->second;
+  const auto now = std::chrono::steady_clock::now();
+  if (now - known.checked < kNoReuseWithin && syscall(SYS_tkill, known.outer, 0) == 0) return known.outer;
+  known.checked = now;
+  if (life_of(known.outer) == known.life) return known.outer;
+  known_.erase(found);
+  return 0;
+}
+
 pid_t ThreadIds::find(pid_t inner) {
   if (inner <= 0 || !namespace_) return 0;
-  if (const auto known = known_.find(inner); known != known_.end()) {
-    if (life_of(known->second.outer) == known->second.life) return known->second.outer;
-    known_.erase(known);
-  }
+  if (const pid_t known = recall(inner)) return known;
   const pid_t outer = translate(namespace_.get(), inner);
   const ino_t life = life_of(outer);
   if (life == 0) return 0;
   if (known_.size() >= kMostKnown) known_.clear();
-  known_[inner] = {outer, life};
+  known_[inner] = {outer, life, std::chrono::steady_clock::now()};
   return outer;
 }
 

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <unordered_map>
 
 #include "os/fd.h"
@@ -17,10 +18,14 @@ class ThreadIds {
   // time for each thread, this waits for a short-lived process.
   pid_t find(pid_t inner);
 
+  // The same, but 0 for a thread that find() has not met.
+  pid_t recall(pid_t inner);
+
  private:
   struct Known {
     pid_t outer = 0;
     ino_t life = 0;  // of /proc/OUTER, which differs for a later thread with that id
+    std::chrono::steady_clock::time_point checked;
   };
 
   Fd namespace_;

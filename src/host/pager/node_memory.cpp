@@ -348,7 +348,7 @@ void NodeMemory::sweep() {
                  [&](uint64_t cookie) { return spaces_.find(cookie >> kPageNumberBits) == nullptr; });
 
   absl::erase_if(threads_, [&](const auto& entry) {
-    if (spaces_.host_thread(entry.first) != 0) return false;
+    if (wiring_.server->has_thread(static_cast<pid_t>(entry.first))) return false;
     wiring_.cache->forget_thread(entry.first);
     return true;
   });

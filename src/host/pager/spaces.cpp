@@ -51,11 +51,6 @@ int Spaces::add(const programs::Identity& who, Userfault userfault, uint64_t doo
   on_exec(who.process);
   const Maker maker{who.subject.credentials.uid, who.process};
   if (!has_room(maker)) return ENOMEM;
-  if (!thread_ids_) {
-    os::Fd pid_namespace(open(fmt::format("/proc/{}/ns/pid", who.host_pid).c_str(), O_RDONLY | O_CLOEXEC));
-    if (!pid_namespace) return ENOMEM;
-    thread_ids_.emplace(std::move(pid_namespace));
-  }
   if (const int error = userfault.activate()) return error;
   auto space = std::make_unique<Space>(next_id(), std::move(userfault), door);
   const int error = space->guard_door();
@@ -140,7 +135,7 @@ std::vector<SpaceId> Spaces::ids() const {
 }
 
 pid_t Spaces::host_thread(uint32_t thread) const {
-  return thread_ids_ ? thread_ids_->find(static_cast<pid_t>(thread)) : 0;
+  return wiring_.server != nullptr ? wiring_.server->host_thread(static_cast<pid_t>(thread)) : 0;
 }
 
 void Spaces::complain(SpaceId id, const std::string& text) {
@@ -346,7 +341,6 @@ void Spaces::end() {
   by_process_.clear();
   per_user_.clear();
   unwatched_.clear();
-  thread_ids_.reset();
 }
 
 }  // namespace keyspan::pager

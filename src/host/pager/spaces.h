@@ -8,7 +8,6 @@
 #include <array>
 #include <functional>
 
-#include "os/thread_ids.h"
 #include "pager/segments.h"
 
 namespace keyspan::pager {
@@ -107,7 +106,6 @@ class Spaces final : public programs::ProcessObserver {
   Wiring& wiring_;
   Segments& segments_;
   size_t max_spaces_;
-  mutable std::optional<os::ThreadIds> thread_ids_;
   SpaceId last_id_ = 0;
   absl::node_hash_map<SpaceId, Entry> entries_;
   absl::flat_hash_map<programs::ProcessId, SpaceId> by_process_;

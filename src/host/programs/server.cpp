@@ -47,7 +47,7 @@ class Server::Parts final : public os::Task {
         dispatcher(loop, caller, lives, settings.limits, run_dir / kDoorbellName,
                    [this] { door_.catch_up(); }),
         signal_relay(loop, namespaces.pid),
-        thread_ids_(os::Fd(os::must(fcntl(namespaces.pid, F_DUPFD_CLOEXEC, 0), "keep the pid namespace"))),
+        thread_ids(os::Fd(os::must(fcntl(namespaces.pid, F_DUPFD_CLOEXEC, 0), "keep the pid namespace"))),
         ipc_namespace_(proc::namespace_of(gettid(), "ipc")),
         door_(loop, run_dir / kSocketName, [this](int socket, const Hello& hello) { greet(socket, hello); }) {
     lives.add_observer(dispatcher);
@@ -80,11 +80,11 @@ class Server::Parts final : public os::Task {
   Lives lives;
   Dispatcher dispatcher;
   SignalRelay signal_relay;
+  os::ThreadIds thread_ids;
 
  private:
   void greet(int socket, const Hello& hello);
 
-  os::ThreadIds thread_ids_;
   const ino_t ipc_namespace_;
   Door door_;
   Time next_sweep_;
@@ -96,7 +96,7 @@ void Server::Parts::greet(int socket, const Hello& hello) {
   pid_t host_tid = peer->ids.pid;
   std::optional<proc::Status> status = proc::status(host_tid);
   if (status && status->tid != hello.tid) {  // not the process's first thread
-    host_tid = thread_ids_.find(hello.tid);
+    host_tid = thread_ids.find(hello.tid);
     status = proc::status(host_tid);
   }
   if (!status || status->host_pid != peer->ids.pid) return Door::refuse(socket, EPERM, kOutsideNamespace);
@@ -160,6 +160,16 @@ absl::StatusOr<Identity> Server::identify_thread(pid_t host_tid) {
 bool Server::is_enrolled(ProcessId process) const {
   const Process* known = parts_->lives.find(process);
   return known != nullptr && known->image != 0;
+}
+
+pid_t Server::host_thread(pid_t tid) {
+  if (const Process* process = parts_->lives.find_by_pid(tid)) return process->host_pid;
+  if (const pid_t known = parts_->thread_ids.recall(tid)) return known;
+  return has_thread(tid) ? parts_->thread_ids.find(tid) : 0;
+}
+
+bool Server::has_thread(pid_t tid) const {
+  return faccessat(parts_->node_proc, fmt::format_int(tid).c_str(), F_OK, 0) == 0;
 }
 
 std::vector<pid_t> Server::node_pids() const { return os::ids_in(parts_->node_proc, "."); }

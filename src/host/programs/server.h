@@ -95,6 +95,10 @@ class Server {
   // Whether the process has asked for a slot since its last exec. Only then does notice_deaths() see its end.
   bool is_enrolled(ProcessId process) const;
 
+  // The agent's id for a thread of the node, or 0. No system call for the first thread of a followed process.
+  pid_t host_thread(pid_t tid);
+  bool has_thread(pid_t tid) const;
+
   // Every process of the node, followed or not, by the pid that it sees.
   std::vector<pid_t> node_pids() const;
 
