@@ -108,6 +108,7 @@ void Node::post(NodeId to, Lane lane, Letter letter) {
   if (to == id_) {
     to_self_.push_back(std::move(letter));
   } else {
+    if (lane == Lane::Pages) poll_policy_.on_page_sent(clock_.now());
     links_.send(to, lane, encode(letter, Format::Compact));
   }
 }
@@ -120,6 +121,8 @@ void Node::open(NodeId from, Letter letter) {
   const Time now = clock_.now();
   auto* message = std::get_if<replication::Message>(&letter.body);
   if (message == nullptr) return host_.on_note(from, std::get<Bytes>(letter.body));
+  const ShardId shard = std::visit([](const auto& body) { return body.shard; }, *message);
+  if (from != id_ && map().settings.holds_pages(shard)) poll_policy_.on_page_received(now);
   // A claim's own node waits on, for the result.
   if (from != id_ || letter.hint != PollHint::Claim ||
       std::holds_alternative<replication::Delivery>(*message)) {

@@ -10,6 +10,7 @@ constexpr Duration kAtOnce = 250us;  // room to wake a thread and then an agent
 constexpr Duration kSlowAnswer = 1ms;
 constexpr int kStreak = 12;
 constexpr Duration kClaimTime = 400us;
+constexpr Duration kPageTime = 300us;
 constexpr Duration kLongestLinger = 4ms;
 
 }  // namespace
@@ -54,6 +55,19 @@ void PollPolicy::on_answer(Time now) {
   if (now - commanded_at_ > kSlowAnswer) streak_ /= 2;
 }
 
-Time PollPolicy::until() const { return std::max(eager_at_ + linger_, claim_until_); }
+void PollPolicy::on_page_sent(Time now) {
+  if (now > pages_until_) {
+    if (std::exchange(pages_until_, Time()) != Time()) pages_.on_miss();
+    if (!pages_.take_chance()) return;
+  }
+  pages_until_ = now + kPageTime;
+}
+
+void PollPolicy::on_page_received(Time now) {
+  if (now <= pages_until_) pages_.on_hit();
+  on_page_sent(now);
+}
+
+Time PollPolicy::until() const { return std::max({eager_at_ + linger_, claim_until_, pages_until_}); }
 
 }  // namespace keyspan::node

@@ -44,6 +44,11 @@ class PollPolicy {
   void note(PollHint hint, Time now);
   void on_answer(Time now);
 
+  // For each message about pages, to or from another node. A miss is a chain of them: the request, perhaps a
+  // recall and its return, and the grant. So each suggests that another is near.
+  void on_page_sent(Time now);
+  void on_page_received(Time now);
+
   Time until() const;
 
  private:
@@ -60,6 +65,8 @@ class PollPolicy {
   Duration linger_ = kShortestLinger;
   Time claim_until_;
   BackOff claims_;
+  Time pages_until_;
+  BackOff pages_;
 };
 
 }  // namespace keyspan::node

@@ -61,5 +61,20 @@ TEST(PollPolicy, PollsForClaimsOnlyWhileTheyComeInTime) {
   EXPECT_LT(polls_in_1000(2ms), 20);
 }
 
+TEST(PollPolicy, PollsForPagesOnlyWhileTheyComeInTime) {
+  const auto polls_in_1000 = [](Duration round_trip) {
+    PollPolicy poll_policy;
+    int polls = 0;
+    for (Time now(1s); now < Time(11s); now += 10ms) {
+      poll_policy.on_page_sent(now);
+      polls += poll_policy.until() > now ? 1 : 0;
+      poll_policy.on_page_received(now + round_trip);
+    }
+    return polls;
+  };
+  EXPECT_EQ(polls_in_1000(150us), 1000);
+  EXPECT_LT(polls_in_1000(2ms), 30);
+}
+
 }  // namespace
 }  // namespace keyspan::node

@@ -1,7 +1,5 @@
 #include "os/event_loop.h"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <array>
 #include <ctime>
@@ -59,7 +57,7 @@ void EventLoop::run(Task& output) {
     bool worked = polling_ ? wait(now, false) : wait(prepare_to_sleep(output), true);
     worked |= poll_tasks();
     worked |= output.poll();
-    if (polling_ && !worked) sched_yield();
+    if (polling_ && !worked) spare_cores_.give_way();
   }
 }
 

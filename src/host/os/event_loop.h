@@ -84,7 +84,7 @@ class EventLoop {
   absl::flat_hash_map<uint64_t, std::shared_ptr<Handler>> handlers_;
   uint64_t last_watch_ = 0;
   std::vector<Task*> tasks_;  // null where one was removed during this turn
-  SpareCores spare_cores_;
+  SpareCores spare_cores_{clock_};
   Time poll_until_;
   bool polling_ = false;
   bool stopped_ = false;

@@ -2,18 +2,36 @@
 
 #include <fcntl.h>
 #include <sched.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <cstdio>
 
 namespace keyspan::os {
+namespace {
 
-SpareCores::SpareCores() : load_(must(open("/proc/loadavg", O_RDONLY | O_CLOEXEC), "open /proc/loadavg")) {
+// Whoever keeps the core this long is computing, and not just passing a message on.
+constexpr Duration kLongAbsence = 500us;
+
+// After such an absence polling rests for a multiple of it, which doubles while they keep coming.
+constexpr int kLeastRestFactor = 4;
+constexpr int kMostRestFactor = 256;
+constexpr Duration kLongestRest = 1s;
+constexpr Duration kForgetAfter = 100ms;
+
+}  // namespace
+
+SpareCores::SpareCores(const Clock& clock) : clock_(clock), rest_factor_(kLeastRestFactor) {
   cpu_set_t allowed;
   must(sched_getaffinity(0, sizeof(allowed), &allowed), "count this process's cores");
   cores_ = CPU_COUNT(&allowed);
+  if (cores_ >= sysconf(_SC_NPROCESSORS_ONLN))
+    load_ = Fd(must(open("/proc/loadavg", O_RDONLY | O_CLOEXEC), "open /proc/loadavg"));
 }
 
 bool SpareCores::any(Time now) {
+  if (cores_ == 1 || now < rest_until_) return false;
+  if (!load_) return true;
   if (now < next_look_) return any_;
   next_look_ = now + 100us;
   char line[128] = {};
@@ -21,6 +39,16 @@ bool SpareCores::any(Time now) {
   any_ = pread(load_.get(), line, sizeof(line) - 1, 0) > 0 &&
          std::sscanf(line, "%*s %*s %*s %d", &runnable) == 1 && runnable < cores_;
   return any_;
+}
+
+void SpareCores::give_way() {
+  const Time left = clock_.now();
+  sched_yield();
+  const Time back = clock_.now();
+  if (back - left < kLongAbsence) return;
+  const bool again = left - rest_until_ < kForgetAfter;
+  rest_factor_ = again ? std::min(2 * rest_factor_, kMostRestFactor) : kLeastRestFactor;
+  rest_until_ = back + std::min(rest_factor_ * (back - left), kLongestRest);
 }
 
 }  // namespace keyspan::os

@@ -5,19 +5,28 @@
 
 namespace keyspan::os {
 
-// Says whether every runnable thread of the machine has a core, so that polling takes nothing from anyone.
+// Says whether the calling thread can poll without taking a core from anyone.
+//
+// The kernel counts runnable threads only for the whole machine, which says nothing about a part of it. So
+// a thread that polls also watches how long it is kept from its core when it gives way.
 class SpareCores {
  public:
-  SpareCores();
+  explicit SpareCores(const Clock& clock);
 
   // Asks the kernel at most every 100 microseconds.
   bool any(Time now);
 
+  // Call it after each poll that found nothing.
+  void give_way();
+
  private:
-  Fd load_;
+  const Clock& clock_;
+  Fd load_;  // unless the thread is confined to some of the cores
   int cores_ = 0;
   Time next_look_;
   bool any_ = false;
+  Time rest_until_;
+  int rest_factor_;
 };
 
 }  // namespace keyspan::os

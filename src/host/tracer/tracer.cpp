@@ -15,6 +15,7 @@
 #include <map>
 #include <thread>
 
+#include "os/event_loop.h"
 #include "os/proc.h"
 #include "os/ptrace.h"
 #include "os/spare_cores.h"
@@ -347,12 +348,13 @@ void serve(const os::Fd& listener, const os::Fd& cgroup_events) {
   std::array<pollfd, 3> watched{
       {{listener.get(), POLLIN}, {children.get(), POLLIN}, {cgroup_events.get(), POLLPRI}}};
   auto& [calls, stops, cgroup] = watched;
-  os::SpareCores spare_cores;
-  Clock::time_point eager_until;
+  const os::SystemClock clock;
+  os::SpareCores spare_cores(clock);
+  Time eager_until;
   for (int stops_left = kStopsPerTurn;;) {
-    const Clock::time_point now = Clock::now();
-    const bool eager = now < eager_until && spare_cores.any(Time(now.time_since_epoch()));
-    if (eager) sched_yield();
+    const Time now = clock.now();
+    const bool eager = now < eager_until && spare_cores.any(now);
+    if (eager) spare_cores.give_way();
     tracer.readers().release();
     const int longest_wait = tracer.readers().empty() ? -1 : 1;
     if (poll(watched.data(), watched.size(), stops_left == 0 || eager ? 0 : longest_wait) < 0) continue;
@@ -365,7 +367,7 @@ void serve(const os::Fd& listener, const os::Fd& cgroup_events) {
       const pid_t thread = waitpid(-1, &status, __WALL | WNOHANG);
       if (thread <= 0) break;
       tracer.on_status(thread, status);
-      eager_until = Clock::now() + kEagerness;
+      eager_until = clock.now() + kEagerness;
     }
   }
 }
