@@ -25,6 +25,7 @@ foreach(name escapee grouper pestered seeker)
   client(${name}-static ${name}.c STATIC)
 endforeach()
 
+client(old-program old_program.c)  # the tests build it again, with each old glibc
 client(posix-user posix_user.c)
 client(posix-user-static posix_user.c STATIC)
 client(posix-user-per-machine posix_user.c DEFINE WITHOUT_SEGMENTS)

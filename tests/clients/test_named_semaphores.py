@@ -139,8 +139,23 @@ def test_the_scope_can_be_declared(cluster, name, program, scope, second):
     assert [answers(cluster, node, *command, program="env") for node in range(2)] == [["0"], [second]]
 
 
+# Each rank appends through the shared file pointer, which Open MPI guards with sem_open.
+MPI_LOG = """
+#include <mpi.h>
+
+int main(int argc, char** argv) {
+  MPI_Init(&argc, &argv);
+  MPI_File file;
+  MPI_File_open(MPI_COMM_WORLD, argv[1], MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file);
+  for (int i = 0; i < 100; ++i) MPI_File_write_shared(file, "x", 1, MPI_CHAR, MPI_STATUS_IGNORE);
+  MPI_File_close(&file);
+  return MPI_Finalize();
+}
+"""
+
+
 def test_open_mpi_keeps_to_each_node(cluster, tmp_path):
-    run_checked(["mpicc", HERE / "mpi_log.c", "-o", tmp_path / "mpi-log"])
+    run_checked(["mpicc", "-x", "c", "-", "-o", tmp_path / "mpi-log"], input=MPI_LOG)
     options = ["--allow-run-as-root", "--oversubscribe", "-n", 2, "--mca", "btl", "self,vader", "--mca", "sharedfp", "sm"]
     jobs = []
     for node in range(2):

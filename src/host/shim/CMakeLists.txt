@@ -1,7 +1,7 @@
-# The shim is loaded into every program, so it needs nothing but libc: it is linked as C.
+# The shim is loaded into every program, so it needs nothing but libc, as of glibc 2.12: it is linked as C.
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "_test\\.cpp$")
-add_library(keyspan_shim SHARED ${sources})
+add_library(keyspan_shim SHARED ${sources} preloaded/libc.cpp)
 target_include_directories(keyspan_shim PRIVATE ${KEYSPAN_HEADERS})
 # Unoptimised, the standard headers leave calls into libstdc++.
 set(shim_options -O2 -fno-exceptions -fno-rtti -fno-threadsafe-statics -fno-sanitize=all

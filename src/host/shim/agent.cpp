@@ -52,8 +52,8 @@ int connect_to_agent(const char* name) {
   const int result = try_to_connect(name);
   if (result >= 0 || result == -ENOMEM || result == -ENOBUFS || result == -EMFILE || result == -ENFILE)
     return result;
-  die("no agent answers; check that keyspand is running, and start this program with `keyspan run`. Looked "
-      "in ",
+  die("no agent answers; check that keyspand is running, and start this program with `keyspan run`. A "
+      "container must bind-mount the folder that was tried: ",
       warden::kNodeDirectory);
 }
 

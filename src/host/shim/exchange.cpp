@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/resource.h>
-#include <sys/single_threaded.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -10,6 +9,7 @@
 #include <ctime>
 
 #include "shim/agent.h"
+#include "shim/process.h"
 #include "warden/entry_protocol.h"
 
 namespace keyspan::shim {
@@ -104,7 +104,7 @@ void Exchange::sleep() {
     siginfo_t info{};
     // EINTR means a stop, or that another thread took the signal that woke this one. A stop is a second
     // pause.
-    const bool alone = __libc_single_threaded != 0;
+    const bool alone = is_surely_single_threaded();
     const long pauses = alone ? 0 : count_pauses();
     const long taken = take_signal(signals_.wanted() | signal_bit(kWakeSignal), info, kLongestSleep);
     if (taken > 0 && is_wake_signal(info)) {

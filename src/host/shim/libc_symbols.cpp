@@ -5,7 +5,6 @@
 #include <dlfcn.h>
 #include <gnu/libc-version.h>
 #include <link.h>
-#include <pthread.h>
 #include <sys/mman.h>
 
 #include "shim/agent.h"
@@ -13,6 +12,7 @@
 #include "shim/kernel.h"
 #include "shim/loaded_object.h"
 #include "shim/next.h"
+#include "shim/process_lock.h"
 
 namespace keyspan::shim {
 namespace {
@@ -20,28 +20,45 @@ namespace {
 KS_NEXT(dlopen, void*(const char*, int))
 KS_NEXT(dlmopen, void*(Lmid_t, const char*, int))
 
-void redirect_libc() {
-  const LoadedObject own(&redirect_libc);
-  const LoadedObject libc(&gnu_get_libc_version);
-  // The symbols are in libc's first segment, and the names follow them.
-  const auto* file = reinterpret_cast<const Elf64_Ehdr*>(libc.base);
-  const auto* segment = reinterpret_cast<const Elf64_Phdr*>(libc.base + file->e_phoff);
+// Something of libpthread's, which is a library of its own before glibc 2.34, if the program started with it.
+constinit const void* in_libpthread = nullptr;
+
+bool set_symbols_writable(const LoadedObject& library, bool writable) {
+  // The symbols are in the first segment, and the names follow them.
+  const auto* file = reinterpret_cast<const Elf64_Ehdr*>(library.base);
+  const auto* segment = reinterpret_cast<const Elf64_Phdr*>(library.base + file->e_phoff);
   while (segment->p_type != PT_LOAD) ++segment;
-  const int access = PROT_READ | ((segment->p_flags & PF_X) != 0 ? PROT_EXEC : 0);
-  const uintptr_t length = reinterpret_cast<uintptr_t>(libc.names) - libc.base;
-  if (marked(SYS_mprotect, libc.base, length, access | PROT_WRITE) != 0)
-    return warn("functions that are looked up in libc itself, such as ftok, will act on this machine alone");
+  const int access =
+      PROT_READ | ((segment->p_flags & PF_X) != 0 ? PROT_EXEC : 0) | (writable ? PROT_WRITE : 0);
+  return marked(SYS_mprotect, library.base, reinterpret_cast<uintptr_t>(library.names) - library.base,
+                access) == 0;
+}
+
+void redirect_libc() {
+  const LoadedObject own = LoadedObject::around(&redirect_libc);
+  const LoadedObject both[] = {LoadedObject::around(&gnu_get_libc_version),
+                               LoadedObject::around(in_libpthread)};
+  const std::span parts(both, in_libpthread != nullptr && both[0].base != both[1].base ? 2 : 1);
+  for (const LoadedObject& part : parts) {
+    if (!set_symbols_writable(part, true))
+      return warn(
+          "functions that are looked up in libc itself, such as ftok, will act on this machine alone");
+  }
   own.for_each_export([&](const Elf64_Sym& replacement) {
     const char* name = own.names + replacement.st_name;
-    void* next = nullptr;
-    libc.for_each_export(name, [&](Elf64_Sym& symbol) {
-      if (next == nullptr) next = dlsym(RTLD_NEXT, name);
-      // A library in between may yet look for libc's function, and the shim would call it back for ever.
-      if (reinterpret_cast<uintptr_t>(next) == libc.base + symbol.st_value)
-        symbol.st_value = own.base + replacement.st_value - libc.base;
-    });
+    // A library in between may yet look for libc's function, and the shim would call it back for ever.
+    const uintptr_t next =
+        LoadedObject::around(LoadedObject::find(name, LoadedObject::Among::ThoseAfterTheShim)).base;
+    if (next != parts.front().base && next != parts.back().base) return;
+    for (const LoadedObject& part : parts) {
+      const void* current = part.default_version_of(name);
+      part.for_each_export(name, [&](Elf64_Sym& symbol) {
+        if (reinterpret_cast<uintptr_t>(current) == part.base + symbol.st_value)
+          symbol.st_value = own.base + replacement.st_value - part.base;
+      });
+    }
   });
-  marked(SYS_mprotect, libc.base, length, access);
+  for (const LoadedObject& part : parts) set_symbols_writable(part, false);
 }
 
 constinit std::atomic<bool> started = false;
@@ -49,12 +66,19 @@ constinit std::atomic<bool> has_opened = false;
 
 // Another library's constructor can call dlopen before the shim has found libc's functions.
 [[gnu::noinline]] void redirect_when(std::atomic<bool>& condition) {
-  static constinit pthread_once_t once = PTHREAD_ONCE_INIT;
+  static constinit ProcessLock lock;
+  static constinit std::atomic<bool> done = false;
   condition = true;
-  if (started && has_opened) pthread_once(&once, redirect_libc);
+  if (done || !started || !has_opened) return;
+  const ProcessLock::Held held(lock);
+  if (!done) redirect_libc();
+  done = true;
 }
 
-__attribute__((constructor)) void start() { redirect_when(started); }
+__attribute__((constructor)) void start() {
+  in_libpthread = LoadedObject::find("_pthread_cleanup_push", LoadedObject::Among::ThoseAfterTheShim);
+  redirect_when(started);
+}
 
 }  // namespace
 

@@ -36,8 +36,8 @@ class LocalFile {
   explicit LocalFile(const char* name) {
     while (*name == '/') ++name;
     const size_t size = std::strlen(name);
-    if (size == 0 || size >= sizeof(path_) - kPrefix.size() || std::strchr(name, '/') != nullptr) return;
-    stpcpy(stpcpy(path_, kPrefix.data()), name);
+    if (size == 0 || size > sizeof(path_) - sizeof(kPrefix) || std::strchr(name, '/') != nullptr) return;
+    stpcpy(stpcpy(path_, kPrefix), name);
     name_ = {name, size};
   }
 
@@ -53,7 +53,7 @@ class LocalFile {
   }
 
  private:
-  static constexpr std::string_view kPrefix = "/dev/shm/sem.";
+  static constexpr char kPrefix[] = "/dev/shm/sem.";
 
   mode_t type() const {
     struct stat status{};
@@ -127,9 +127,9 @@ bool may_use_cluster(const LocalFile& file) {
 
 // Code that maps memory and never attaches a segment has its data on each machine, and wants a semaphore on
 // each.
-bool shares_within_machine(void* caller) {
+bool shares_within_machine(const void* caller) {
   if (declared_lock_scope() == LockScope::Cluster) return false;
-  const LoadedObject code(caller);
+  const LoadedObject code = LoadedObject::around(caller);
   return (code.imports("mmap") || code.imports("mmap64")) && !code.imports("shmat") &&
          !LoadedObject::executable().imports("shmat");
 }
@@ -143,11 +143,11 @@ mode_t creation_mask() {
   const long file = raw(SYS_open, "/proc/thread-self/status", O_RDONLY | O_CLOEXEC);
   raw(SYS_read, file, status, sizeof(status) - 1);
   raw(SYS_close, file);
-  constexpr std::string_view kField = "\nUmask:";
-  const char* line = std::strstr(status, kField.data());
+  constexpr char kField[] = "\nUmask:";
+  const char* line = std::strstr(status, kField);
   if (line == nullptr) return S_IRWXG | S_IRWXO;
   mode_t mask = 0;
-  for (line += kField.size() + 1; *line >= '0'; ++line) mask = mask * 8 + (*line - '0');
+  for (line += sizeof(kField); *line >= '0'; ++line) mask = mask * 8 + (*line - '0');
   return mask;
 }
 

@@ -1,30 +1,50 @@
 #pragma once
 
-#include <dlfcn.h>
-
 #include <atomic>
+#include <cerrno>
+#include <type_traits>
+
+#include "shim/loaded_object.h"
 
 namespace keyspan::shim {
 
-// The libc function that one of the shim's replaces. Define it at namespace scope: it is then looked up when
-// the shim is loaded, since dlsym is not async-signal-safe, or at first use if another constructor comes
-// first.
+// The libc function that one of the shim's replaces, or one that an old libc may lack. Define it at namespace
+// scope: it is then looked up when the shim is loaded, since the search is not async-signal-safe, or at first
+// use if another constructor comes first.
 template <class Function>
 class Next {
  public:
-  constexpr explicit Next(const char* name) : name_(name) {}
+  constexpr explicit Next(const char* name, Function* substitute = nullptr)
+      : name_(name), substitute_(substitute) {}
 
+  // Without a substitute, a missing function fails with ENOSYS until a library brings it.
   Function* get() {
     Function* function = function_.load(std::memory_order_relaxed);
-    if (function == nullptr) {
-      function = reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name_));
-      function_.store(function, std::memory_order_relaxed);
-    }
-    return function;
+    return function != nullptr ? function : find();
   }
 
  private:
+  template <class Result, class... Arguments>
+  static Result result_of(Result (*)(Arguments...));
+  template <class Result, class... Arguments>
+  static Result result_of(Result (*)(Arguments..., ...));
+
+  static long missing() {
+    errno = ENOSYS;
+    return std::is_pointer_v<decltype(result_of(std::declval<Function*>()))> ? 0 : -1;
+  }
+
+  [[gnu::noinline]] Function* find() {
+    auto* function =
+        reinterpret_cast<Function*>(LoadedObject::find(name_, LoadedObject::Among::ThoseAfterTheShim));
+    if (function == nullptr) function = substitute_;
+    function_.store(function, std::memory_order_relaxed);
+    return function != nullptr ? function
+                               : reinterpret_cast<Function*>(reinterpret_cast<uintptr_t>(&missing));
+  }
+
   const char* name_;
+  Function* substitute_;
   std::atomic<Function*> function_ = nullptr;
 };
 
@@ -32,8 +52,9 @@ class Next {
 
 // Defines next_NAME, of the given function type: call it as next_NAME.get()(...). Its constructor must come
 // before that of libc_symbols.cpp, after which the search would find the shim itself.
-#define KS_NEXT(name, ...)                                         \
-  constinit ::keyspan::shim::Next<__VA_ARGS__> next_##name(#name); \
+#define KS_NEXT(name, ...) KS_NEXT_OR(name, nullptr, __VA_ARGS__)
+#define KS_NEXT_OR(name, substitute, ...)                                      \
+  constinit ::keyspan::shim::Next<__VA_ARGS__> next_##name(#name, substitute); \
   __attribute__((constructor(101))) void find_next_##name() { next_##name.get(); }
 
 // Defines a function under libc's name, whatever libc's headers declare for it.

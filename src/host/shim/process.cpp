@@ -4,13 +4,13 @@
 
 #include <cxxabi.h>
 #include <sched.h>
-#include <sys/single_threaded.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 
 #include "shim/agent.h"
 #include "shim/exchange.h"
 #include "shim/groups.h"
+#include "shim/loaded_object.h"
 #include "shim/own_memory.h"
 
 namespace keyspan::shim {
@@ -49,16 +49,22 @@ long kill_here(pid_t pid, int signal) {
   return result;
 }
 
+constinit const char* single_threaded = nullptr;  // libc's flag, from glibc 2.32 on
+
 // An exit ends the other threads too. With no library named, this runs after every destructor.
 __attribute__((constructor)) void watch_exit() {
+  single_threaded =
+      static_cast<const char*>(LoadedObject::find("__libc_single_threaded", LoadedObject::Among::All));
   const auto call_truce = [](void*) {
-    if (__libc_single_threaded == 0 && is_enrolled())
+    if (!is_surely_single_threaded() && is_enrolled())
       tell_agent({.op = Op::Signalling, .id = static_cast<int32_t>(raw(SYS_getpid))});
   };
   abi::__cxa_atexit(call_truce, nullptr, nullptr);
 }
 
 }  // namespace
+
+bool is_surely_single_threaded() { return single_threaded != nullptr && *single_threaded != 0; }
 
 long send_signal(pid_t pid, int signal) {
   if (pid == kOutsideParent) {

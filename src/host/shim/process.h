@@ -13,6 +13,8 @@ namespace keyspan::shim {
 // any message to msgrcv. No process has this pid.
 inline constexpr pid_t kOutsideParent = 1 << 22;
 
+bool is_surely_single_threaded();
+
 pid_t parent();
 long send_signal(pid_t pid, int signal);
 long queue_signal(pid_t pid, int signal, const siginfo_t* info);

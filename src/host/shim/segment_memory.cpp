@@ -1,6 +1,6 @@
 // The calls that change mappings. The pager hears of most changes from the kernel; these wrappers tell it of
 // the rest, and return only when shm_nattch is right on every node. They go straight to the kernel, because
-// allocators call them before dlsym can be used.
+// allocators call them before libc's can be looked up.
 
 #include <sys/mman.h>
 

@@ -17,10 +17,16 @@ namespace {
 using Visitor = int(const char*, const struct stat*, int, FTW*);
 using PlainVisitor = int(const char*, const struct stat*, int);
 
-KS_NEXT(stat, int(const char*, struct stat*))
-KS_NEXT(lstat, int(const char*, struct stat*))
-KS_NEXT(fstat, int(int, struct stat*))
-KS_NEXT(fstatat, int(int, const char*, struct stat*, int))
+// Before glibc 2.33, libc has these only as __xstat and its kin.
+template <long Number, class... Arguments>
+int by_kernel(Arguments... arguments) {
+  return to_libc(marked(Number, arguments...));
+}
+
+KS_NEXT_OR(stat, by_kernel<SYS_stat>, int(const char*, struct stat*))
+KS_NEXT_OR(lstat, by_kernel<SYS_lstat>, int(const char*, struct stat*))
+KS_NEXT_OR(fstat, by_kernel<SYS_fstat>, int(int, struct stat*))
+KS_NEXT_OR(fstatat, by_kernel<SYS_newfstatat>, int(int, const char*, struct stat*, int))
 KS_NEXT(statx, int(int, const char*, int, unsigned, struct statx*))
 KS_NEXT(nftw, int(const char*, Visitor*, int, int))
 KS_NEXT(ftw, int(const char*, PlainVisitor*, int))

@@ -29,9 +29,12 @@ constexpr uint64_t kLargestLoader = 4 << 20;
 constexpr std::string_view kSelfContained[] = {"/libgomp",  "/libitm.",   "/libasan.",     "/liblsan.",
                                                "/libtsan.", "/libubsan.", "/libclang_rt.", "/liburing."};
 
-bool is_self_contained(const Mapping& code) {
+// Parts of libc until glibc 2.34.
+constexpr std::string_view kRestOfLibc[] = {"/libpthread-2.", "/libpthread.so.", "/librt-2.", "/librt.so."};
+
+bool is_one_of(const Mapping& code, std::span<const std::string_view> libraries) {
   const size_t name = code.name.rfind('/');
-  return name != std::string::npos && std::ranges::any_of(kSelfContained, [&](std::string_view prefix) {
+  return name != std::string::npos && std::ranges::any_of(libraries, [&](std::string_view prefix) {
            return std::string_view(code.name).substr(name).starts_with(prefix);
          });
 }
@@ -120,8 +123,8 @@ long Inspector::verdict(const Request& request) try {
   for (size_t i = 0; i < all.size(); ++i) {
     const Mapping& code = all[i];
     if (!code.executable || are_in_executable(code.start, code.end) || code.name.starts_with("[v") ||
-        std::ranges::count(covered, code.file) != 0 || is_self_contained(code) ||
-        (length == shim::kAllMemory && is_stack(all, i))) {
+        std::ranges::count(covered, code.file) != 0 || is_one_of(code, kSelfContained) ||
+        is_one_of(code, kRestOfLibc) || (length == shim::kAllMemory && is_stack(all, i))) {
       continue;
     }
     const uint64_t from = std::max<uint64_t>(code.start, start);

@@ -11,8 +11,6 @@
 
 extern "C" {
 
-char __libc_single_threaded = 0;
-
 // There is no loader, and no shared libc.
 r_debug no_loader asm("_r_debug");
 const char* gnu_get_libc_version() { return ""; }

@@ -1,0 +1,112 @@
+#include "shim/loaded_object.h"
+
+#include <algorithm>
+#include <array>
+
+namespace keyspan::shim {
+namespace {
+
+constexpr Elf64_Versym kNotDefault = 0x8000;
+
+// In the loader's order, until `visit` returns true.
+template <class Visit>
+void for_each_object(Visit visit) {
+  dl_iterate_phdr(
+      [](dl_phdr_info* object, size_t, void* call) { return int{(*static_cast<Visit*>(call))(*object)}; },
+      &visit);
+}
+
+std::span<const Elf64_Phdr> parts_of(const dl_phdr_info& object) {
+  return {object.dlpi_phdr, object.dlpi_phnum};
+}
+
+bool holds(const dl_phdr_info& object, const void* code) {
+  const uintptr_t offset = reinterpret_cast<uintptr_t>(code) - object.dlpi_addr;
+  return std::ranges::any_of(parts_of(object), [&](const Elf64_Phdr& part) {
+    return part.p_type == PT_LOAD && offset - part.p_vaddr < part.p_memsz;
+  });
+}
+
+}  // namespace
+
+LoadedObject::LoadedObject(const dl_phdr_info& object) : base(object.dlpi_addr) {
+  const std::span parts = parts_of(object);
+  const auto dynamic = std::ranges::find(parts, PT_DYNAMIC, &Elf64_Phdr::p_type);
+  if (dynamic == parts.end()) return;
+  // The loader has added the base to these, unless the section is read-only.
+  const auto address = [&](uintptr_t given) { return given != 0 && given < base ? base + given : given; };
+  std::array<uintptr_t, DT_NUM> values{};
+  for (auto* entry = reinterpret_cast<const Elf64_Dyn*>(base + dynamic->p_vaddr); entry->d_tag != DT_NULL;
+       ++entry) {
+    const uintptr_t value = entry->d_un.d_val;
+    if (entry->d_tag > 0 && entry->d_tag < DT_NUM) values[entry->d_tag] = value;
+    if (entry->d_tag == DT_GNU_HASH) table_ = reinterpret_cast<const Table*>(address(value));
+    if (entry->d_tag == DT_VERSYM) versions_ = reinterpret_cast<const Elf64_Versym*>(address(value));
+  }
+  const auto relocations = [&](size_t start, size_t size) {
+    return std::span(reinterpret_cast<const Elf64_Rela*>(address(values[start])),
+                     values[size] / sizeof(Elf64_Rela));
+  };
+  symbols = reinterpret_cast<Elf64_Sym*>(address(values[DT_SYMTAB]));
+  names = reinterpret_cast<const char*>(address(values[DT_STRTAB]));
+  if (table_ == nullptr && values[DT_HASH] != 0)
+    old_table_size_ = reinterpret_cast<const uint32_t*>(address(values[DT_HASH]))[1];
+  calls_ = relocations(DT_JMPREL, DT_PLTRELSZ);
+  references_ = relocations(DT_RELA, DT_RELASZ);
+}
+
+LoadedObject LoadedObject::around(const void* code) {
+  LoadedObject found;
+  for_each_object([&](const dl_phdr_info& object) {
+    if (!holds(object, code)) return false;
+    found = LoadedObject(object);
+    return true;
+  });
+  return found;
+}
+
+LoadedObject LoadedObject::executable() {
+  LoadedObject found;
+  for_each_object([&](const dl_phdr_info& first) {
+    found = LoadedObject(first);
+    return true;
+  });
+  return found;
+}
+
+void* LoadedObject::find(const char* name, Among among) {
+  void* found = nullptr;
+  bool searching = among == Among::All;
+  for_each_object([&](const dl_phdr_info& object) {
+    if (searching) found = LoadedObject(object).default_version_of(name);
+    searching = searching || holds(object, reinterpret_cast<const void*>(&holds));
+    return found != nullptr;
+  });
+  return found;
+}
+
+bool LoadedObject::imports(const char* name) const {
+  const auto names_it = [&](const Elf64_Rela& relocation) {
+    const Elf64_Sym& symbol = symbols[ELF64_R_SYM(relocation.r_info)];
+    return symbol.st_shndx == SHN_UNDEF && std::strcmp(names + symbol.st_name, name) == 0;
+  };
+  return std::ranges::any_of(calls_, names_it) || std::ranges::any_of(references_, names_it);
+}
+
+uint32_t LoadedObject::gnu_hash(const char* name) {
+  uint32_t hash = 5381;
+  for (; *name != '\0'; ++name) hash = hash * 33 + static_cast<uint8_t>(*name);
+  return hash;
+}
+
+void* LoadedObject::default_version_of(const char* name) const {
+  void* found = nullptr;
+  for_each_export(name, [&](const Elf64_Sym& symbol) {
+    if (versions_ != nullptr && (versions_[&symbol - symbols] & kNotDefault) != 0) return;
+    found = reinterpret_cast<void*>(base + symbol.st_value);
+    if (ELF64_ST_TYPE(symbol.st_info) == STT_GNU_IFUNC) found = reinterpret_cast<void* (*)()>(found)();
+  });
+  return found;
+}
+
+}  // namespace keyspan::shim
