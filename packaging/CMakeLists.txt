@@ -16,6 +16,7 @@ install(FILES completion.bash DESTINATION share/bash-completion/completions RENA
 install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME keyspand)
 install(FILES ../README.md ../CHANGELOG.md copyright DESTINATION share/doc/keyspan)
 install(FILES sshrc DESTINATION share/keyspan)
+install(PROGRAMS slurm/prolog slurm/task-prolog slurm/epilog DESTINATION share/keyspan/slurm)
 install(DIRECTORY ../docs DESTINATION share/doc/keyspan)
 install(CODE "
   set(source \"${CMAKE_CURRENT_SOURCE_DIR}\")

@@ -17,6 +17,9 @@ if(NOT EXISTS $ENV{DESTDIR}/etc/keyspan/keyspan.toml)
   file(INSTALL ${source}/keyspan.toml DESTINATION /etc/keyspan)
 endif()
 
+file(INSTALL ${source}/ssh-space.conf DESTINATION /etc/ssh/ssh_config.d RENAME keyspan-space.conf)
+file(INSTALL ${source}/sshd-space.conf DESTINATION /etc/ssh/sshd_config.d RENAME keyspan-space.conf)
+
 # The package leaves this to its postinst, since the site may have a script of its own.
 if("$ENV{DESTDIR}" STREQUAL "" AND NOT EXISTS /etc/ssh/sshrc)
   file(MAKE_DIRECTORY /etc/ssh)

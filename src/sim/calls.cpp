@@ -96,6 +96,10 @@ std::string describe(const sysv::Request& request) {
           [](const sysv::Get& call) {
             return fmt::format("{}get({}, {}, {:#o})", prefix(call.kind), call.key, call.size, call.flags);
           },
+          [](const sysv::SpaceCall& call) {
+            constexpr std::array kVerbs{"enter", "create", "allow", "remove", "list"};
+            return fmt::format("space {}({})", kVerbs.at(static_cast<size_t>(call.verb)), call.name);
+          },
           [](const sysv::Operate& call) {
             std::string text = fmt::format("semop({}", call.id);
             for (const sysv::SemOp& op : call.ops) {

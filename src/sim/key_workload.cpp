@@ -1,43 +1,71 @@
 // Workers race to create, find and remove the objects of a few keys. Exclusive creation has one winner, a
 // key never names two objects, and removal is final.
+//
+// Most of these workloads use the same keys in several spaces, which come and go. No space sees the objects
+// of another, and a removed one is left empty, whatever raced with its removal and whoever died meanwhile.
 
 #include <map>
 
+#include "base/codec.h"
 #include "sim/workload.h"
 
 namespace keyspan::sim {
 namespace {
 
+using Verb = sysv::SpaceCall::Verb;
+
 class KeyWorkload final : public Workload {
  public:
   KeyWorkload(Cluster& cluster, const Tempo& tempo, int number)
-      : Workload(cluster, tempo, cluster.sim().random().between(2, 5)) {
+      : Workload(cluster, tempo, cluster.sim().random().between(2, 5)), number_(number) {
     for (int count = random_.between(1, 3); count > 0; --count) {
-      keys_.push_back({static_cast<sysv::Kind>(random_.below(3)), 1000 * (number + 1) + count});
+      blank_keys_.push_back({static_cast<sysv::Kind>(random_.below(3)), 1000 * (number + 1) + count});
     }
+    spaces_[sysv::kDefaultSpace].keys = blank_keys_;
+    for (int count = random_.below(3); count > 0; --count) names_in_use_.push_back(new_name());
   }
 
   Task set_up(Process& /*process*/) override { co_return; }
   Task release(Process& /*process*/) override { co_return; }
 
   Task work(Process& process, int /*seat*/) override {
+    Space* space = &spaces_.at(sysv::kDefaultSpace);
     while (carries_on()) {
       co_await think(process);
-      Key& key = keys_[random_.below(keys_.size())];
+      const size_t index = random_.below(blank_keys_.size());
+      Key& key = space->keys[index];
       const int choice = random_.below(4);
-      if (choice < 2 || key.order.empty()) {
-        co_await open(process, key, choice == 0);
+      if (!names_in_use_.empty() && random_.percent(20)) {
+        if (random_.percent(15)) {
+          co_await remove_space(process);
+        } else {
+          co_await enter(process, space);
+        }
+      } else if (random_.percent(10)) {
+        co_await pry(process, *space, index);
+      } else if (choice < 2 || key.order.empty()) {
+        co_await open(process, *space, key, choice == 0);
       } else {
         const int32_t id = random_.percent(80) ? key.order.back() : random_.pick(key.order);
-        co_await use(process, key, id, choice == 2);
+        co_await use(process, *space, key, id, choice == 2);
       }
     }
   }
 
   Task audit(Process& process) override {
-    for (Key& key : keys_) {
-      co_await open(process, key, false);
-      co_await open(process, key, true);
+    const sysv::Result listed = co_await process.call(space_call(Verb::List, ""));
+    const auto living = decode<std::vector<sysv::SpaceRecord>>(listed.data);
+    for (auto& [id, space] : spaces_) {
+      process.set_space(id);
+      if (id != sysv::kDefaultSpace && living &&
+          std::ranges::count(*living, id, &sysv::SpaceRecord::id) == 0) {
+        sim_.require(space.at_risk || !is_intact(), "keys: space {} is gone, though nobody removed it", id);
+        co_await await_emptiness(process, space);
+      }
+      for (Key& key : space.keys) {
+        co_await open(process, space, key, false);
+        co_await open(process, space, key, true);
+      }
     }
   }
 
@@ -59,13 +87,101 @@ class KeyWorkload final : public Workload {
     int removed = 0;
   };
 
+  struct Space {
+    sysv::SpaceId id = sysv::kDefaultSpace;
+    std::string name;
+    std::vector<Key> keys;
+    bool at_risk = false;          // a removal of its name may have met it
+    Instant removed = kEndOfTime;  // when that was known to be complete
+  };
+
+  struct Name {
+    int removals_begun = 0;
+    int removals_ended = 0;
+  };
+
+  static sysv::Request space_call(Verb verb, const std::string& name) { return sysv::SpaceCall{verb, name}; }
+
   bool is_intact() const { return !cluster_.audit().objects_lost(); }
 
-  Task open(Process& process, Key& key, bool create) {
+  std::string new_name() {
+    return names_.try_emplace(fmt::format("job{}.{}", number_, names_.size())).first->first;
+  }
+
+  Space& space_of(sysv::SpaceId id, const std::string& name) {
+    Space& space = spaces_.try_emplace(id, Space{id, name, blank_keys_}).first->second;
+    sim_.require(space.name == name, "keys: space {} has two names", id);
+    return space;
+  }
+
+  Task enter(Process& process, Space*& space) {
+    const std::string name = random_.pick(names_in_use_);
+    const Instant began = sim_.now();
+    const int ended_before = names_.at(name).removals_ended;
+    const sysv::Result result = co_await process.call(space_call(Verb::Enter, name));
+    sim_.require(result.value > 0 || !is_intact(), "keys: entering {} gave {}", name, result.value);
+    if (result.value <= 0) co_return;
+    space = &space_of(result.value, name);
+    space->at_risk |= names_.at(name).removals_begun > ended_before;
+    process.set_space(space->id);
+    sim_.require(space->removed > began, "keys: space {} was entered after its removal", space->id);
+    for (const auto& [id, older] : spaces_) {
+      sim_.require(older.name != name || id >= space->id || older.at_risk || !is_intact(),
+                   "keys: {} named spaces {} and {} at once", name, id, space->id);
+    }
+  }
+
+  Task remove_space(Process& process) {
+    std::string& in_use = names_in_use_[random_.below(names_in_use_.size())];
+    const std::string name = in_use;
+    // If this process dies, any later space of the name is at risk too, and is checked less.
+    if (random_.percent(60)) in_use = new_name();
+    ++names_.at(name).removals_begun;
+    for (auto& [id, space] : spaces_) space.at_risk |= space.name == name;
+    const sysv::Result result = co_await process.call(space_call(Verb::Remove, name));
+    ++names_.at(name).removals_ended;
+    sim_.require(result.value > 0 || result.value == -ENOENT || !is_intact(), "keys: removing {} gave {}",
+                 name, result.value);
+    if (result.value <= 0) co_return;
+    Space& space = space_of(result.value, name);
+    space.at_risk = true;
+    sim_.require(std::exchange(space.removed, sim_.now()) == kEndOfTime, "keys: space {} was removed twice",
+                 space.id);
+  }
+
+  // A removal goes on by itself. If it does not, the audit is found stuck.
+  Task await_emptiness(Process& process, Space& space) {
+    for (const Key& key : space.keys) {
+      while (is_intact()) {
+        const sysv::Result got = co_await process.call(get(key.kind, key.key, 1, 0));
+        bool left = got.value != -EIDRM;
+        for (size_t index = 0; index < key.order.size() && !left; ++index) {
+          const sysv::Result stat = co_await process.call(control(key.kind, key.order[index], IPC_STAT));
+          left = stat.value != -EINVAL;
+        }
+        if (!left) break;
+        co_await process.sleep(100ms);
+      }
+    }
+    space.removed = std::min(space.removed, sim_.now());
+  }
+
+  Task pry(Process& process, const Space& own, size_t index) {
+    const Space& other = std::next(spaces_.begin(), random_.below(spaces_.size()))->second;
+    const Key& key = other.keys[index];
+    if (&other == &own || key.order.empty()) co_return;
+    const sysv::Result result = co_await process.call(control(key.kind, key.order.back(), IPC_STAT));
+    sim_.require(result.value == -EINVAL || !is_intact(), "keys: space {} reached an object of space {}",
+                 own.id, other.id);
+  }
+
+  Task open(Process& process, const Space& space, Key& key, bool create) {
     const Instant began = sim_.now();
     const int removed_before = key.removed;
     key.creations += create ? 1 : 0;
     const sysv::Result result = co_await process.call(get(key.kind, key.key, 1, create ? kCreate : 0));
+    sim_.require(space.removed > began || result.value == -EIDRM || !is_intact(),
+                 "keys: a get gave {} in space {}, after its removal", result.value, space.id);
     if (result.value >= 0) {
       found(key, static_cast<int32_t>(result.value), began, create);
     } else if (create && result.value == -EEXIST) {
@@ -76,7 +192,8 @@ class KeyWorkload final : public Workload {
                      "keys: ENOENT for key {} while object {} had it", key.key, id);
       }
     } else {
-      sim_.require(!is_intact(), "keys: a get gave {}", result.value);
+      sim_.require(!is_intact() || (space.at_risk && result.value == -EIDRM), "keys: a get gave {}",
+                   result.value);
     }
   }
 
@@ -96,7 +213,7 @@ class KeyWorkload final : public Workload {
     }
   }
 
-  Task use(Process& process, Key& key, int32_t id, bool remove) {
+  Task use(Process& process, const Space& space, Key& key, int32_t id, bool remove) {
     const Instant began = sim_.now();
     Object& object = key.objects.at(id);
     if (remove) {
@@ -106,18 +223,23 @@ class KeyWorkload final : public Workload {
     const sysv::Result result = co_await process.call(control(key.kind, id, remove ? IPC_RMID : IPC_STAT));
     if (result.value >= 0) {
       sim_.require(object.removed > began, "keys: object {} was there after its removal", id);
+      sim_.require(space.removed > began || !is_intact(), "keys: object {} outlived its space", id);
       if (!remove) co_return;
       sim_.require(object.removed == kEndOfTime, "keys: object {} was removed twice", id);
       object.removed = sim_.now();
       ++key.removed;
     } else if (is_intact()) {
       object.removals -= remove ? 1 : 0;
-      sim_.require(result.value == -EINVAL && object.removals > 0,
+      sim_.require(result.value == -EINVAL && (object.removals > 0 || space.at_risk),
                    "keys: object {} gave {}, though nobody removed it", id, result.value);
     }
   }
 
-  std::vector<Key> keys_;
+  const int number_;
+  std::vector<Key> blank_keys_;
+  std::map<sysv::SpaceId, Space> spaces_;
+  std::map<std::string, Name> names_;
+  std::vector<std::string> names_in_use_;
 };
 
 }  // namespace

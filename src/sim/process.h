@@ -41,6 +41,9 @@ class Process final : sysv::Waiter {
   using Outcome = std::optional<x86::Registers>;
   Pending<Outcome> execute(const SegmentInfo& segment, pages::PageIndex page, pages::Journey journey);
 
+  // For its later calls. Unlike a real process, it may go from one to another.
+  void set_space(sysv::SpaceId space) { subject_.credentials.space = space; }
+
   void kill();
 
   bool alive() const { return died_at_ == kEndOfTime; }
@@ -76,7 +79,7 @@ class Process final : sysv::Waiter {
 
   Simulation& sim_;
   Programs& programs_;
-  const sysv::Subject subject_;
+  sysv::Subject subject_;
   Instant died_at_ = kEndOfTime;
   bool exited_ = false;
   Routine main_;

@@ -150,6 +150,19 @@ class TestSsh:
         done = guest.sh(f"ssh {SSH} localhost keyspan run -- ipcs", user=True)
         assert (sees(done.stdout), done.stderr) == ({"cluster"}, "")
 
+    def test_workers_started_by_ssh_or_mpirun_join_the_space(self, guest):
+        show = "ipcs -q | grep ^0x | cut -c-10"
+        done = guest.sh(f"""
+            {ELSEWHERE.removesuffix("--")} --space run1 -- {PERL} 'msgget(0x5ace, IPC_CREAT | 0600) // die'
+            keyspan run --space run1 -- ssh {SSH} localhost '{show}'
+            KEYSPAN_SPACE=run1 ssh {SSH} localhost 'keyspan run -- {show}'
+            keyspan run --space run1 -- mpirun --mca plm_rsh_args '{SSH}' --host 127.0.0.9 sh -c 'test "$SSH_CONNECTION" && {show}'
+            """, user=True)
+        assert done.stdout == "0x00005ace\n" * 3
+        guest.sh("keyspan space create roots")
+        done = guest.sh(f"KEYSPAN_SPACE=roots ssh {SSH} localhost 'ipcs; ipcmk -Q'", user=True, check=False)
+        assert "another user's" in done.stderr and sees(done.stdout) == set() and done.returncode == 1
+
     def test_start_up_files_are_inside_too(self, guest):
         script = f"mv .bashrc saved; echo ipcs >.bashrc; ssh {SSH} localhost true; mv saved .bashrc"
         assert sees(guest.sh(script, user=True).stdout) == {"cluster"}
@@ -232,6 +245,11 @@ CommunicationParameters=NoCtldInAddrAny,NoInAddrAny
 NodeName=guest NodeAddr=127.0.0.1 CPUs=4
 PartitionName=all Nodes=guest Default=YES
 """
+OWN_SPACES = """
+Prolog=/usr/share/keyspan/slurm/prolog
+TaskProlog=/usr/share/keyspan/slurm/task-prolog
+Epilog=/usr/share/keyspan/slurm/epilog
+"""
 
 
 def received(guest, count):
@@ -240,8 +258,8 @@ def received(guest, count):
 
 
 @pytest.fixture
-def slurm(guest):
-    guest.write("/etc/slurm/slurm.conf", SLURM)
+def slurm(guest, request):
+    guest.write("/etc/slurm/slurm.conf", SLURM + getattr(request, "param", ""))
     guest.write("/etc/slurm/cgroup.conf", "CgroupPlugin=cgroup/v1\n")  # Unused, but v2's refuses a host with both.
     # Slurm resolves no name on a machine whose only address is 127.0.0.1.
     guest.sh("ip address add 127.0.1.1/8 dev lo; systemctl start munge slurmctld slurmd")
@@ -267,6 +285,47 @@ def test_as_the_task_of_srun(guest, slurm):
         guest.sh("scancel --me", user=True)
         assert job.wait(120) != 0
     eventually(lambda: "sleep\x00777" not in guest.sh("cat /proc/[0-9]*/cmdline", check=False).stdout)
+
+
+def spaces(guest):
+    return {space["name"]: space for space in json.loads(guest.sh("keyspan space list --json").stdout)}
+
+
+@pytest.mark.parametrize("slurm", [OWN_SPACES], indirect=True, ids=["prolog"])
+def test_each_slurm_job_has_a_space_until_it_ends(guest, slurm):
+    def has_job(number):
+        return spaces(guest).get(f"slurm:{number}", {}).get("queues") == 1
+
+    guest.write("/home/geo/job.sh", f"""#!/bin/sh -e
+        srun keyspan run -- {PERL} 'msgget(0xc1c1, 03666) // die'
+        until [ -e end-$SLURM_JOB_ID ]; do sleep 0.1; done
+        {ELSEWHERE} {PERL} 'msgget(0xc1c1, 0) // die'
+        touch done-$SLURM_JOB_ID""")
+    submit = "sbatch --parsable --mem=1M job.sh"
+    first, second, third = guest.sh(f"{submit}; KEYSPAN_SPACE=slurm:0 {submit}; {submit}", user=True).stdout.split()
+    eventually(lambda: all(map(has_job, [first, second, third])))
+    stranger = guest.sh(f"setpriv --reuid=nobody keyspan run --space slurm:{first} -- true", check=False)
+    assert "another user's" in stranger.stderr
+
+    guest.sh(f"touch end-{first}; scancel {third}", user=True)
+    eventually(lambda: not {f"slurm:{first}", f"slurm:{third}"} & spaces(guest).keys())
+    guest.sh(f"SLURM_JOB_ID={second} /usr/share/keyspan/slurm/epilog")  # as on a node that the job gives back
+    assert has_job(second)
+    guest.sh(f"touch end-{second}", user=True)
+    eventually(lambda: f"slurm:{second}" not in spaces(guest))
+    assert guest.sh("ls done-*", user=True).stdout.split() == sorted(f"done-{each}" for each in [first, second])
+    assert "there is no space" in guest.sh(f"keyspan run --space slurm:{first} -- true", user=True, check=False).stderr
+    assert sees(guest.sh("keyspan run -- ipcs").stdout) == {"cluster"}
+
+    assert guest.sh("keyspan run --space mine -- srun printenv KEYSPAN_SPACE", user=True).stdout == "mine\n"
+    eventually(lambda: guest.sh("sinfo -h -o %t").stdout == "idle\n")
+    guest.sh("keyspan space remove mine", user=True)
+    assert guest.sh("journalctl -q -t keyspan-prolog -t keyspan-epilog").stdout == ""
+
+    guest.sh("systemctl stop keyspan")
+    assert guest.sh("srun echo ran", user=True).stdout == "ran\n"
+    eventually(lambda: guest.sh("sinfo -h -o %t").stdout == "idle\n")
+    assert "no agent is running" in guest.sh("journalctl -t keyspan-prolog").stdout
 
 
 def test_as_the_task_of_mpirun(guest):

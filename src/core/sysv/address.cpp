@@ -4,8 +4,10 @@
 
 namespace keyspan::sysv {
 
-ShardId shard_of_key(const Settings& settings, Kind kind, int32_t key) {
-  return XXH3_64bits_withSeed(&key, sizeof(key), static_cast<uint64_t>(kind)) % settings.object_shards;
+// Jobs that have the same keys get different homes.
+ShardId shard_of_key(const Settings& settings, Kind kind, int32_t key, SpaceId space) {
+  return XXH3_64bits_withSeed(&key, sizeof(key), space << 2 | static_cast<uint64_t>(kind)) %
+         settings.object_shards;
 }
 
 }  // namespace keyspan::sysv

@@ -15,6 +15,7 @@ inline constexpr uint32_t kSequenceCount = 1U << (31 - kSlotBits);
 inline constexpr ShardId kCensusShard = 0;
 
 inline constexpr ShardId kDeviceNumbersShard = 0;
+inline constexpr ShardId kSpacesShard = 0;
 
 inline uint32_t slot_of(int32_t id) { return static_cast<uint32_t>(id) % kSlotCount; }
 
@@ -23,6 +24,6 @@ inline ShardId shard_of_id(const Settings& settings, int32_t id) {
   return slot_of(id) % settings.object_shards;
 }
 
-ShardId shard_of_key(const Settings& settings, Kind kind, int32_t key);
+ShardId shard_of_key(const Settings& settings, Kind kind, int32_t key, SpaceId space = kDefaultSpace);
 
 }  // namespace keyspan::sysv

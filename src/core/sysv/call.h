@@ -13,6 +13,7 @@
 #include "base/fields.h"
 #include "model/ids.h"
 #include "sysv/sighting.h"
+#include "sysv/space.h"
 
 namespace keyspan::sysv {
 
@@ -29,10 +30,12 @@ struct Credentials {
   bool cap_ipc_lock = false;
   bool cap_sys_admin = false;
   bool cap_sys_resource = false;
-  bool may_lock_memory = true;  // RLIMIT_MEMLOCK is not zero
+  bool may_lock_memory = true;    // RLIMIT_MEMLOCK is not zero
+  SpaceId space = kDefaultSpace;  // no object of another exists for this caller
 
   auto operator<=>(const Credentials&) const = default;
-  KS_FIELDS(uid, gid, groups, cap_ipc_owner, cap_ipc_lock, cap_sys_admin, cap_sys_resource, may_lock_memory)
+  KS_FIELDS(uid, gid, groups, cap_ipc_owner, cap_ipc_lock, cap_sys_admin, cap_sys_resource, may_lock_memory,
+            space)
 };
 
 // Names a list of SEM_UNDO adjustments. Chosen by the node, and never reused within an incarnation.
@@ -153,7 +156,7 @@ struct FileSystem {
 
 // A Sighting is ftok; see FileKeys::resolve.
 using Request = std::variant<Get, Operate, Send, Receive, Control, Attach, CountMappings, FindSharers,
-                             CountResident, FileSystem, Sighting>;
+                             CountResident, FileSystem, Sighting, SpaceCall>;
 
 struct Result {
   int64_t value = 0;  // the call's return value, or -errno

@@ -11,6 +11,7 @@
 #include "base/probe.h"
 #include "sysv/address.h"
 #include "sysv/rules.h"
+#include "sysv/space_sweep.h"
 
 namespace keyspan::sysv {
 namespace {
@@ -86,15 +87,15 @@ void Caller::start(Invoke invoke) {
 void Caller::send(Invoke invoke) {
   if (const auto* control = std::get_if<Control>(&invoke.request);
       control != nullptr && asks_for_info(*control)) {
-    return answer_info(invoke.id, *control);
+    return answer_info(invoke.id, *control, invoke.subject.credentials.space);
   }
   if (std::optional<Invoke> driver = get_coalescer_.join(std::move(invoke))) send_home(std::move(*driver));
 }
 
 // The homes name the segments, since the pages of a removed one are freed only later.
-void Caller::answer_info(CallId call, const Control& control) {
-  gatherer_.survey({++last_id_, control.kind, control.command == SHM_INFO}, [this, call, control](
-                                                                                std::vector<Tally> tallies) {
+void Caller::answer_info(CallId call, const Control& control, SpaceId space) {
+  const Survey survey{++last_id_, control.kind, control.command == SHM_INFO, false, space};
+  gatherer_.survey(survey, [this, call, control](std::vector<Tally> tallies) {
     std::vector<SegmentInfo> segments;
     for (const Tally& tally : tallies) std::ranges::copy(tally.segments, std::back_inserter(segments));
     count_resident(segments, [this, call, control, tallies = std::move(tallies)](uint64_t pages) {
@@ -112,7 +113,7 @@ void Caller::count_resident(const std::vector<SegmentInfo>& segments, std::funct
 
 void Caller::send_home(Invoke invoke) {
   Pending& pending = calls_.at(invoke.id);
-  const ShardId home = home_of(invoke.request);
+  const ShardId home = home_of(invoke);
   // Others may be riding with a Get.
   const bool is_void = pending.withdrawn && !std::holds_alternative<Get>(invoke.request);
   invoke.interrupted = is_void ? kAbandoned : pending.interrupted;
@@ -120,11 +121,11 @@ void Caller::send_home(Invoke invoke) {
   submit(pending, home, std::move(invoke));
 }
 
-ShardId Caller::home_of(const Request& request) {
-  const auto* get = std::get_if<Get>(&request);
-  if (get == nullptr) return shard_of_id(settings_, target_of(request).id);
+ShardId Caller::home_of(const Invoke& invoke) {
+  const auto* get = std::get_if<Get>(&invoke.request);
+  if (get == nullptr) return shard_of_id(settings_, target_of(invoke.request).id);
   if (get->key == IPC_PRIVATE) return next_private_++ % settings_.object_shards;
-  return shard_of_key(settings_, get->kind, get->key);
+  return shard_of_key(settings_, get->kind, get->key, invoke.subject.credentials.space);
 }
 
 void Caller::submit(Pending& pending, ShardId shard, const Command& command) {
@@ -198,6 +199,11 @@ void Caller::on_notice(ShardId shard, const Bytes& notice) {
       port_.submit(shard, encode_command(Freed{id}));
     };
     return pages_.free_segment(free->segment, while_alive(confirm_freed));
+  }
+  if (const auto* sweep = std::get_if<Sweep>(&decoded->body)) {
+    return sweep_spaces(sweep->closes, settings_, gatherer_, last_id_, [this, shard, space = sweep->space] {
+      port_.submit(shard, encode_command(Swept{space}));
+    });
   }
   if (const auto* ask = std::get_if<AskAttachers>(&decoded->body))
     return port_.submit(shard, encode_command(AttachNews{ask->segment, 0, ask->question}));
@@ -327,6 +333,7 @@ void Caller::finish(CallId call, Result result) {
 void Caller::on_permit_needed(CallId call, NeedPermit need) {
   Pending& pending = calls_.at(call);
   pending.creation->admit = {call, pending.kind, need.ticket, need.units, {std::move(need.tally)}, false};
+  pending.creation->admit.space = pending.creation->invoke.subject.credentials.space;
   submit(pending, pending.creation->census, pending.creation->admit);
 }
 
@@ -336,7 +343,8 @@ void Caller::on_verdict(CallId call, const Verdict& verdict) {
     return return_with_permit(pending, verdict.outcome == Verdict::Outcome::Granted ? 0 : ENOSPC,
                               verdict.loan);
   pending.shard.reset();
-  const Survey recall{.call = ++last_id_, .kind = pending.kind, .recalls = true};
+  const Survey recall{
+      .call = ++last_id_, .kind = pending.kind, .recalls = true, .space = pending.creation->admit.space};
   gatherer_.survey(recall, [this, call](const std::vector<Tally>& tallies) {
     Pending& recounted = calls_.at(call);
     Admit admit = recounted.creation->admit;
@@ -416,6 +424,6 @@ std::function<void()> Caller::while_alive(std::function<void()> action) const {
   };
 }
 
-void Caller::inspect(std::function<void(Listing)> done) { gatherer_.inspect(++last_id_, std::move(done)); }
+void Caller::inspect(std::function<void(Listing)> done) { gatherer_.inspect({++last_id_}, std::move(done)); }
 
 }  // namespace keyspan::sysv

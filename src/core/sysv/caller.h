@@ -163,10 +163,10 @@ class Caller final : public ShardClient {
 
   void start(Invoke invoke);
   void send(Invoke invoke);
-  void answer_info(CallId call, const Control& control);
+  void answer_info(CallId call, const Control& control, SpaceId space);
   void count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done);
   void send_home(Invoke invoke);
-  ShardId home_of(const Request& request);
+  ShardId home_of(const Invoke& invoke);
   void submit(Pending& pending, ShardId shard, const Command& command);
   void update(CallId call, const Pending& pending, Update::Verb verb);
   std::vector<CallId> calls_where(const std::function<bool(const Pending&)>& wanted) const;

@@ -7,10 +7,10 @@
 
 namespace keyspan::sysv {
 
-// What each shard may use without asking when the cluster starts, and what the census adds at a time.
+// What each shard may use without asking when a space is new, and what the census adds at a time.
 Usage standard_loan(const Usage& limit, uint32_t shards);
 
-// Keeps one kind of object within the cluster's limits, by lending shards allowances out of them.
+// Keeps one space's objects of one kind within the limits, by lending shards allowances out of them.
 //
 // It holds an upper bound on each shard's usage: the larger of the usage and the allowance in the newest
 // tally that it has seen, plus the creations and loans that it has granted and the tally does not yet cover.
@@ -18,6 +18,8 @@ Usage standard_loan(const Usage& limit, uint32_t shards);
 // the allowances and fetches fresh tallies, and only then can it be refused.
 class Census {
  public:
+  Census() = default;
+
   // A census that follows a lost one, or stands in for it, knows no bound until the first recount.
   Census(const Usage& limit, ShardId shards, bool ignorant)
       : limit_(limit), shards_(shards), ignorant_(ignorant) {}
@@ -25,7 +27,7 @@ class Census {
   // Requires at least one tally.
   Verdict admit(const Admit& admit, WallTime now);
 
-  KS_FIELDS(ignorant_, recalled_at_, accounts_)
+  KS_FIELDS(limit_, shards_, ignorant_, recalled_at_, accounts_)
 
  private:
   struct Grant {
@@ -55,8 +57,8 @@ class Census {
   Totals totals() const;
 
   Usage limit_;
-  ShardId shards_;
-  bool ignorant_;
+  ShardId shards_ = 0;
+  bool ignorant_ = false;
   WallTime recalled_at_;
   absl::btree_map<ShardId, Account> accounts_;  // empty until it is first asked
 };

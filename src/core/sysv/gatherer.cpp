@@ -6,17 +6,18 @@
 
 namespace keyspan::sysv {
 
-void Gatherer::inspect(CallId id, std::function<void(Listing)> done) {
-  gather(id, Inspect{id}, all_shards(), [this, done = std::move(done)](std::vector<Notice::Body> answers) {
-    Listing listing{{}, static_cast<uint32_t>(shards_ - answers.size())};
-    for (Notice::Body& answer : answers) {
-      std::ranges::move(std::get<std::vector<ObjectStatus>>(answer), std::back_inserter(listing.objects));
-    }
-    std::ranges::sort(listing.objects, {}, [](const ObjectStatus& object) {
-      return std::pair(object.kind(), slot_of(object.header.id));
-    });
-    done(std::move(listing));
-  });
+void Gatherer::inspect(const Inspect& inspect, std::function<void(Listing)> done) {
+  gather(
+      inspect.call, inspect, all_shards(), [this, done = std::move(done)](std::vector<Notice::Body> answers) {
+        Listing listing{{}, static_cast<uint32_t>(shards_ - answers.size())};
+        for (Notice::Body& answer : answers) {
+          std::ranges::move(std::get<std::vector<ObjectStatus>>(answer), std::back_inserter(listing.objects));
+        }
+        std::ranges::sort(listing.objects, {}, [](const ObjectStatus& object) {
+          return std::pair(object.kind(), slot_of(object.header.id));
+        });
+        done(std::move(listing));
+      });
 }
 
 void Gatherer::survey(const Survey& survey, std::function<void(std::vector<Tally>)> done) {

@@ -20,7 +20,7 @@ class Gatherer {
               std::function<void(std::vector<Notice::Body>)> done);
 
   // These two ask every object shard.
-  void inspect(CallId id, std::function<void(Listing)> done);
+  void inspect(const Inspect& inspect, std::function<void(Listing)> done);
   void survey(const Survey& survey, std::function<void(std::vector<Tally>)> done);
 
   void hear(ShardId shard, CallId gathering, std::optional<Notice::Body> answer);

@@ -19,8 +19,9 @@ struct Header {
   uint32_t mode = 0;
   int64_t ctime = 0;
   uint64_t calls = 0;  // since it was made
+  SpaceId space = kDefaultSpace;
 
-  KS_FIELDS(key, id, uid, gid, cuid, cgid, mode, ctime, calls)
+  KS_FIELDS(key, id, uid, gid, cuid, cgid, mode, ctime, calls, space)
 };
 
 enum class Awaited : uint8_t { Increase, Zero, Message, Room };
@@ -83,9 +84,10 @@ struct ObjectStatus {
   Header header;
   std::variant<SetStatus, QueueStatus, SegmentStatus> detail;
   std::vector<SleeperStatus> sleepers;  // oldest first
+  int64_t footprint = 0;                // bytes in one copy of its shard, without a segment's pages
 
   Kind kind() const { return static_cast<Kind>(detail.index()); }
-  KS_FIELDS(header, detail, sleepers)
+  KS_FIELDS(header, detail, sleepers, footprint)
 };
 
 struct Listing {

@@ -7,6 +7,7 @@
 
 #include "base/probe.h"
 #include "sysv/address.h"
+#include "sysv/closed_spaces.h"
 #include "sysv/inquiry.h"
 #include "sysv/message_queue.h"
 #include "sysv/object_entry.h"
@@ -16,6 +17,7 @@
 #include "sysv/rules.h"
 #include "sysv/segment.h"
 #include "sysv/semaphore_set.h"
+#include "sysv/slots.h"
 
 namespace keyspan::sysv {
 
@@ -27,14 +29,19 @@ class ObjectTable {
   using Factory = std::function<Object(const Call&, const StepContext&)>;
   using Undertaker = std::function<void(const Object&, const StepContext&)>;
 
-  ObjectTable(const Birth& birth, Factory make, Undertaker bury = {})
+  ObjectTable(const Birth& birth, const ClosedSpaces& closed, Factory make, Undertaker bury = {})
       : make_(std::move(make)),
         bury_(std::move(bury)),
-        registry_(birth, limit_of(Object::kKind, birth.settings.limits)) {}
+        closed_(closed),
+        blank_(birth, limit_of(Object::kKind, birth.settings.limits)),
+        slots_(birth) {}
 
   void call(Call call, const StepContext& context) {
-    if (std::holds_alternative<Get>(call.request))
-      return registry_.get(std::move(call), objects(context), context);
+    if (std::holds_alternative<Get>(call.request)) {
+      Registry* registry = registry_of(call.subject.credentials.space);
+      if (registry == nullptr) return context.reply(call, -EIDRM);
+      return registry->get(std::move(call), objects(context), context);
+    }
     Entry* entry = find(call);
     if (entry == nullptr) return context.reply(call, -EINVAL);
     entry->note_caller(call);
@@ -90,20 +97,22 @@ class ObjectTable {
   }
 
   void survey(const Origin& from, const Survey& survey, const StepContext& context) {
-    if (survey.recalls) registry_.recall_allowance();
+    if (Registry* registry = survey.recalls ? registry_of(survey.space) : nullptr)
+      registry->recall_allowance();
     Demand demand;
     if constexpr (kIsSegment) {
       for (const auto& [slot, entry] : entries_) {
-        if ((entry.object.header.mode & SHM_DEST) != 0)
+        if (entry.object.header.space == survey.space && (entry.object.header.mode & SHM_DEST) != 0)
           std::ranges::copy(entry.object.sharers(), std::back_inserter(demand.witnesses));
       }
     }
     if (!inquiry_.hold_command({from, survey}, std::move(demand), context))
-      context.tell(from, survey.call, tally(survey.lists_segments));
+      context.tell(from, survey.call, tally(survey));
   }
 
   void set_standing(const Origin& origin, Standing standing, const StepContext& context) {
-    registry_.set_standing(origin, standing, objects(context), context);
+    for (auto& [space, registry] : registries_)
+      registry.set_standing(origin, standing, objects(context), context);
     const bool expelled = standing == Standing::Expelled;
     for_each([&](Entry& entry) {
       if constexpr (kIsSegment) {
@@ -127,26 +136,42 @@ class ObjectTable {
     if (Entry* entry = find(news.segment, false)) entry->object.hear(from, news, context);
   }
 
-  Tally tally(bool lists_segments) const {
-    Tally tally = registry_.tally();
+  Tally tally(const Survey& survey) const {
+    const auto registry = registries_.find(survey.space);
+    if (registry == registries_.end()) return blank_.tally();
+    Tally tally = registry->second.tally();
     if constexpr (Object::kKind == Kind::Queue) {
       for (const auto& [slot, entry] : entries_) {
+        if (entry.object.header.space != survey.space) continue;
         tally.messages += entry.object.totals().messages;
         tally.message_bytes += entry.object.totals().bytes;
       }
     } else if constexpr (kIsSegment) {
       for (const auto& [slot, entry] : entries_) {
-        if (lists_segments && entry.object.may_have_pages()) tally.segments.push_back(entry.object.info());
+        if (survey.lists_segments && entry.object.header.space == survey.space &&
+            entry.object.may_have_pages())
+          tally.segments.push_back(entry.object.info());
       }
     }
     return tally;
   }
 
-  void list(std::vector<ObjectStatus>& out) const {
-    for (const auto& [slot, entry] : entries_) out.push_back(entry.object.status());
+  // They have been added to the closed spaces. Their objects stay until each is removed.
+  void close(const SpaceRange& spaces, const StepContext& context) {
+    for (auto at = registries_.lower_bound(spaces.first); at != registries_.end() && at->first <= spaces.last;
+         at = registries_.erase(at)) {
+      at->second.dismiss_rivals(context);
+    }
   }
 
-  KS_FIELDS(registry_, entries_, inquiry_)
+  void list(const SpaceRange& spaces, std::vector<ObjectStatus>& out) const {
+    for (const auto& [slot, entry] : entries_) {
+      if (spaces.contains(entry.object.header.space))
+        out.emplace_back(entry.object.status()).footprint = entry.charged;
+    }
+  }
+
+  KS_FIELDS(registries_, slots_, entries_, inquiry_)
 
  private:
   static constexpr bool kIsSet = Object::kKind == Kind::Set;
@@ -155,16 +180,25 @@ class ObjectTable {
   using Entry = ObjectEntry<Object>;
   using Task = typename Entry::Task;
 
+  // Null if the space is closed.
+  Registry* registry_of(SpaceId space) {
+    return closed_.contains(space) ? nullptr : &registries_.try_emplace(space, blank_).first->second;
+  }
+
   Registry::Objects objects(const StepContext& context) {
     return {[this](uint32_t slot) {
               const Object& object = entries_.at(slot).object;
               return std::pair(&object.header, object.size());
             },
-            [this, &context](const Header& header, const Call& call) {
+            [this, &context](Header header, const Call& call) {
+              const std::optional<int32_t> id = slots_.take(header.space);
+              if (!id) return -ENOSPC;
+              header.id = *id;
               Entry& entry = entries_[slot_of(header.id)];
               entry.object = make_(call, context);
               entry.object.header = header;
               entry.charge(context);
+              return *id;
             }};
   }
 
@@ -176,7 +210,14 @@ class ObjectTable {
 
   Entry* find(const Call& call) {
     const auto* control = std::get_if<Control>(&call.request);
-    return find(target_of(call.request).id, control != nullptr && stat_by_slot(*control) != StatBySlot::No);
+    Entry* entry =
+        find(target_of(call.request).id, control != nullptr && stat_by_slot(*control) != StatBySlot::No);
+    if (entry == nullptr || entry->object.header.space == call.subject.credentials.space) return entry;
+    // These two are a node's own, about a segment that it maps.
+    return std::holds_alternative<CountMappings>(call.request) ||
+                   std::holds_alternative<FindSharers>(call.request)
+               ? entry
+               : nullptr;
   }
 
   void admit(Entry& entry, Call&& call, const StepContext& context) {
@@ -237,7 +278,7 @@ class ObjectTable {
       }
       const auto& [from, command] = std::get<Inquiry::HeldCommand>(held);
       if (const auto* survey = std::get_if<Survey>(&command)) {
-        context.tell(from, survey->call, tally(survey->lists_segments));
+        context.tell(from, survey->call, tally(*survey));
       } else if (Entry* entry = find(std::get<Update>(command).object, false)) {
         pass_on(*entry, from, std::get<Update>(command), context);
       }
@@ -287,7 +328,9 @@ class ObjectTable {
       if (const auto* late = std::get_if<Call>(&task)) context.reply(*late, -EINVAL);
     }
     if (bury_) bury_(object, context);
-    registry_.free_id(object.header.id, units_of(Object::kKind, object.size()));
+    if (Registry* registry = registry_of(object.header.space))
+      registry->free_id(object.header.id, units_of(Object::kKind, object.size()));
+    slots_.give_back(object.header.id, object.header.space);
     entries_.erase(slot_of(object.header.id));
   }
 
@@ -317,7 +360,8 @@ class ObjectTable {
       copy_out(control.input, &wanted);
       return object.reconfigure(wanted, who, context);
     }
-    registry_.free_key(object.header);
+    if (Registry* registry = registry_of(object.header.space)) registry->free_key(object.header.key);
+    object.header.key = IPC_PRIVATE;
     if constexpr (kIsSegment) {
       object.header.mode |= SHM_DEST;
     } else {
@@ -329,7 +373,10 @@ class ObjectTable {
 
   Factory make_;
   Undertaker bury_;
-  Registry registry_;
+  const ClosedSpaces& closed_;
+  const Registry blank_;  // what each space starts with
+  std::map<SpaceId, Registry> registries_;
+  Slots slots_;
   std::map<uint32_t, Entry> entries_;  // by slot
   Inquiry inquiry_;
 };

@@ -5,13 +5,10 @@
 #include "sysv/address.h"
 
 namespace keyspan::sysv {
-namespace {
 
 bool in_group(const Credentials& who, uint32_t gid) {
   return who.gid == gid || std::ranges::find(who.groups, gid) != who.groups.end();
 }
-
-}  // namespace
 
 bool permits(const Header& object, const Credentials& who, uint32_t wanted) {
   uint32_t granted = object.mode;

@@ -14,6 +14,7 @@ inline constexpr uint32_t kAccessBits = 0777;
 // A bit in any of the three classes of `wanted` asks for that access.
 bool permits(const Header& object, const Credentials& who, uint32_t wanted);
 
+bool in_group(const Credentials& who, uint32_t gid);
 bool owns(const Header& object, const Credentials& who);
 
 // IPC_SET's common part. False, with nothing changed, if it names an invalid user or group.

@@ -30,7 +30,7 @@ struct Usage {
   KS_FIELDS(objects, units)
 };
 
-// One shard's objects of one kind.
+// One shard's objects of one kind, in one space.
 struct Tally {
   ShardId shard = 0;
   Epoch birth = 0;
@@ -127,8 +127,9 @@ struct Admit {
   uint64_t units = 0;
   std::vector<Tally> tallies;
   bool recounted = false;
+  SpaceId space = kDefaultSpace;
 
-  KS_FIELDS(call, kind, ticket, units, tallies, recounted)
+  KS_FIELDS(call, kind, ticket, units, tallies, recounted, space)
 };
 
 struct Survey {
@@ -136,20 +137,28 @@ struct Survey {
   Kind kind = Kind::Set;
   bool lists_segments = false;
   bool recalls = false;  // the shard's allowance
+  SpaceId space = kDefaultSpace;
 
-  KS_FIELDS(call, kind, lists_segments, recalls)
+  KS_FIELDS(call, kind, lists_segments, recalls, space)
 };
 
 struct Inspect {
   CallId call = 0;
+  std::optional<SpaceRange> closes;  // for good, and then lists only their objects
 
-  KS_FIELDS(call)
+  KS_FIELDS(call, closes)
 };
 
 struct Freed {
   uint64_t segment = 0;
 
   KS_FIELDS(segment)
+};
+
+struct Swept {
+  SpaceId space = 0;
+
+  KS_FIELDS(space)
 };
 
 // Of a node's open attaches; see AttachTimes. Not answered.
@@ -177,7 +186,7 @@ struct Ping {
 };
 
 using Command =
-    std::variant<Invoke, Update, EndUndo, Admit, Survey, Inspect, AttachNews, Freed, Answer, Ping>;
+    std::variant<Invoke, Update, EndUndo, Admit, Survey, Inspect, AttachNews, Freed, Answer, Ping, Swept>;
 
 // ---- Notices ----
 
@@ -247,7 +256,17 @@ struct Verdict {
 struct Free {
   SegmentInfo segment;
 
+  uint64_t id() const { return segment.id; }
   KS_FIELDS(segment)
+};
+
+// To a keeper: close these spaces and remove their objects, then say Swept.
+struct Sweep {
+  SpaceId space = 0;  // the one that was removed just now
+  SpaceRange closes;
+
+  uint64_t id() const { return space; }
+  KS_FIELDS(space, closes)
 };
 
 // Answered at once with AttachNews.
@@ -260,7 +279,7 @@ struct AskAttachers {
 
 struct Notice {
   using Body = std::variant<Done, Offer, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>, AskAttachers,
-                            Free, Removed, Question, Caution>;
+                            Free, Removed, Question, Caution, Sweep>;
 
   CallId call = 0;
   Body body;

@@ -11,9 +11,6 @@
 namespace keyspan::sysv {
 namespace {
 
-// kSequenceCount over the golden ratio, so that the births of a shard start their ids far apart.
-constexpr uint64_t kRebirthStride = 5063;
-
 const Get& get_of(const Call& call) { return std::get<Get>(call.request); }
 Usage cost_of(const Get& get) { return {1, units_of(get.kind, get.size)}; }
 
@@ -21,10 +18,8 @@ Usage cost_of(const Get& get) { return {1, units_of(get.kind, get.size)}; }
 
 Registry::Registry(const Birth& birth, const Usage& limit)
     : shard_(birth.shard),
-      shard_count_(birth.settings.object_shards),
       birth_(birth.epoch),
-      created_(birth.lost_at == 0 ? 0 : birth.epoch * kRebirthStride % kSequenceCount),
-      allowance_(birth.lost_at == 0 ? standard_loan(limit, shard_count_) : Usage()) {}
+      allowance_(birth.lost_at == 0 ? standard_loan(limit, birth.settings.object_shards) : Usage()) {}
 
 void Registry::get(Call call, const Objects& objects, const StepContext& context) {
   auto own = call.permit ? creations_.find(call.permit->ticket) : creations_.end();
@@ -51,9 +46,10 @@ void Registry::set_standing(const Origin& origin, Standing standing, const Objec
   }
 }
 
-void Registry::free_key(Header& header) {
-  keys_.erase(header.key);
-  header.key = IPC_PRIVATE;
+void Registry::dismiss_rivals(const StepContext& context) const {
+  for (const auto& [ticket, creation] : creations_) {
+    for (const Call& rival : creation.rivals) context.reply(rival, -EIDRM);
+  }
 }
 
 void Registry::free_id(int32_t id, uint64_t units) {
@@ -124,24 +120,17 @@ void Registry::ask_permit(Call call, const StepContext& context) {
   context.tell(call.from, call.id, NeedPermit{ticket, units_of(get.kind, get.size), tally()});
 }
 
-// Takes the lowest free slot, so that a walk over the slots stays short. Each time the sequence wraps the
-// search starts one further on, so that a loop of create and remove repeats an id only after millions of
-// rounds.
 int32_t Registry::create(const Call& call, const Objects& objects, const StepContext& context) {
-  const uint32_t capacity = kSlotCount / shard_count_;
-  if (slots_.size() == capacity) return -ENOSPC;
-  uint32_t slot = created_ / kSequenceCount % capacity * shard_count_ + shard_;
-  while (slots_.contains(slot)) slot = (slot + shard_count_) % kSlotCount;
-  const auto id = static_cast<int32_t>(created_++ % kSequenceCount << kSlotBits | slot);
-
   const Get& get = get_of(call);
   const Credentials& who = call.subject.credentials;
-  slots_.insert(slot);
-  if (get.key != IPC_PRIVATE) keys_[get.key] = slot;
+  const int32_t id = objects.create(
+      {get.key, 0, who.uid, who.gid, who.uid, who.gid, get.flags & kAccessBits, context.now(), 0, who.space},
+      call);
+  if (id < 0) return id;
+  slots_.insert(slot_of(id));
+  if (get.key != IPC_PRIVATE) keys_[get.key] = slot_of(id);
   usage_ = usage_ + cost_of(get);
   ++version_;
-  objects.create({get.key, id, who.uid, who.gid, who.uid, who.gid, get.flags & kAccessBits, context.now(), 0},
-                 call);
   return id;
 }
 

@@ -9,8 +9,8 @@
 
 namespace keyspan::sysv {
 
-// One shard's keys and ids for one kind of object. It creates at once within its allowance, and beyond that
-// the creation waits for the census.
+// One shard's keys for one kind of object in one space. It creates at once within its allowance, and beyond
+// that the creation waits for the census.
 //
 // Of the calls that race to create a key, one is sent to the census and the others wait here for its return.
 class Registry {
@@ -18,22 +18,27 @@ class Registry {
   // How the registry reaches the objects, which it does not hold.
   struct Objects {
     std::function<std::pair<const Header*, uint64_t>(uint32_t slot)> header_and_size;
-    std::function<void(const Header& header, const Call& call)> create;
+    std::function<int32_t(Header header, const Call& call)> create;  // gives it an id, or -errno
   };
 
+  Registry() = default;
   Registry(const Birth& birth, const Usage& limit);
 
   void get(Call call, const Objects& objects, const StepContext& context);
   void set_standing(const Origin& origin, Standing standing, const Objects& objects,
                     const StepContext& context);
 
-  void free_key(Header& header);
+  // The space is closed: ends the calls that wait here.
+  void dismiss_rivals(const StepContext& context) const;
+
+  void free_key(int32_t key) { keys_.erase(key); }
   void free_id(int32_t id, uint64_t units);
 
   Tally tally() const;
   void recall_allowance();
 
-  KS_FIELDS(keys_, slots_, created_, usage_, allowance_, recalled_, version_, creations_, creation_of_key_)
+  KS_FIELDS(shard_, birth_, keys_, slots_, usage_, allowance_, recalled_, version_, creations_,
+            creation_of_key_)
 
  private:
   struct Creation {
@@ -51,12 +56,10 @@ class Registry {
   int32_t create(const Call& call, const Objects& objects, const StepContext& context);
   std::vector<Call> close(Ticket creation);
 
-  ShardId shard_;
-  uint32_t shard_count_;
-  Epoch birth_;
+  ShardId shard_ = 0;
+  Epoch birth_ = 0;
   absl::btree_map<int32_t, uint32_t> keys_;  // to slots
   absl::btree_set<uint32_t> slots_;
-  uint64_t created_;
   Usage usage_;
   Usage allowance_;
   Ticket recalled_ = 0;

@@ -91,6 +91,7 @@ Target target_of(const Request& request) {
           [](const Receive& receive) { return Target{Kind::Queue, receive.id}; },
           [](const Control& control) { return Target{control.kind, control.id}; },
           [](const FileSystem&) { return Target{Kind::Segment, kDeviceNumbersShard}; },
+          [](const SpaceCall&) { return Target{Kind::Segment, kSpacesShard}; },
           [](const Sighting& file) { return Target{Kind::Segment, static_cast<uint16_t>(file.inode)}; },
           [](const auto& mapping) { return Target{Kind::Segment, mapping.id}; },
       },

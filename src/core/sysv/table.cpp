@@ -1,12 +1,13 @@
 #include "sysv/table.h"
 
-#include <array>
+#include <map>
 
 #include "base/codec.h"
 #include "sysv/census.h"
 #include "sysv/device_numbers.h"
 #include "sysv/file_keys.h"
 #include "sysv/object_table.h"
+#include "sysv/space_directory.h"
 
 namespace keyspan::sysv {
 namespace {
@@ -22,15 +23,15 @@ class Table final : public Machine {
  public:
   explicit Table(const Birth& birth)
       : birth_(birth),
-        sets_(birth, [](const Call& call, const StepContext&) { return SemaphoreSet(size_asked(call)); }),
-        queues_(birth,
+        sets_(birth, closed_,
+              [](const Call& call, const StepContext&) { return SemaphoreSet(size_asked(call)); }),
+        queues_(birth, closed_,
                 [](const Call&, const StepContext& context) { return MessageQueue(context.limits.msgmnb); }),
         segments_(
-            birth,
+            birth, closed_,
             [this](const Call& call, const StepContext& context) { return make_segment(call, context); },
-            [this](const Segment& segment, const StepContext&) { unassigned_.push_back(segment.info()); }),
-        censuses_{make_census(Kind::Set, birth), make_census(Kind::Queue, birth),
-                  make_census(Kind::Segment, birth)} {
+            [this](const Segment& segment, const StepContext&) { frees_.add({segment.info()}); }),
+        spaces_(birth) {
     device_numbers_ = DeviceNumbers(birth.lost_at != 0);
   }
 
@@ -39,7 +40,7 @@ class Table final : public Machine {
     if (!decoded) return;
     const StepContext context{step, birth_.settings.limits, suspects_};
     std::visit([&](auto& body) { handle(from, std::move(body), context); }, *decoded);
-    assign_frees(context);
+    assign_jobs(context);
   }
 
   void set_standing(const Origin& origin, Standing standing, Step& step) override {
@@ -53,17 +54,18 @@ class Table final : public Machine {
     queues_.set_standing(origin, standing, context);
     segments_.set_standing(origin, standing, context);
     if (standing == Standing::Expelled) {
-      take_back_frees(origin);
+      frees_.take_back(origin);
+      spaces_.sweeps().take_back(origin);
       if (step.keeper == origin) return;
     }
-    assign_frees(context);
+    assign_jobs(context);
   }
 
   void encode_state(Encoder& out) const override { out(*this); }
   void decode_state(Decoder& in) override { in(*this); }
 
-  KS_FIELDS(suspects_, sets_, queues_, segments_, censuses_, segments_made_, unassigned_, frees_, file_keys_,
-            device_numbers_)
+  KS_FIELDS(suspects_, closed_, sets_, queues_, segments_, censuses_, segments_made_, spaces_, frees_,
+            file_keys_, device_numbers_)
 
  private:
   template <class Use>
@@ -82,6 +84,7 @@ class Table final : public Machine {
     Call call{std::move(invoke), from};
     if (call.interrupted == kAbandoned) return context.reply(call, -EINTR);
     if (const int error = argument_error(call.request, context.limits)) return context.reply(call, -error);
+    if (std::holds_alternative<SpaceCall>(call.request)) return spaces_.call(call, context);
     if (const auto* mounted = std::get_if<FileSystem>(&call.request))
       return context.reply(call, device_numbers_.resolve(*mounted));
     if (const auto* file = std::get_if<Sighting>(&call.request)) {
@@ -111,7 +114,10 @@ class Table final : public Machine {
 
   void handle(const Origin& from, const Admit& admit, const StepContext& context) {
     if (!is_valid(admit.kind) || admit.tallies.empty()) return;
-    Census& census = censuses_.at(static_cast<size_t>(admit.kind));
+    if (closed_.contains(admit.space))
+      return context.tell(from, admit.call, Verdict{Verdict::Outcome::Refused});
+    Census& census =
+        censuses_.try_emplace({admit.space, admit.kind}, make_census(admit.kind, birth_)).first->second;
     context.tell(from, admit.call, census.admit(admit, context.step.wall));
   }
 
@@ -120,11 +126,28 @@ class Table final : public Machine {
   }
 
   void handle(const Origin& from, const Inspect& inspect, const StepContext& context) {
+    const SpaceRange spaces = inspect.closes.value_or(SpaceRange{kDefaultSpace, UINT64_MAX});
+    if (inspect.closes) {
+      if (spaces.first == kDefaultSpace || spaces.first > spaces.last) return;
+      close(spaces, context);
+    }
     std::vector<ObjectStatus> objects;
-    sets_.list(objects);
-    queues_.list(objects);
-    segments_.list(objects);
+    sets_.list(spaces, objects);
+    queues_.list(spaces, objects);
+    segments_.list(spaces, objects);
     context.tell(from, inspect.call, std::move(objects));
+  }
+
+  void close(const SpaceRange& spaces, const StepContext& context) {
+    closed_.add(spaces);
+    sets_.close(spaces, context);
+    queues_.close(spaces, context);
+    segments_.close(spaces, context);
+    std::erase_if(censuses_, [&](const auto& census) { return spaces.contains(census.first.first); });
+  }
+
+  void handle(const Origin& from, const Swept& swept, const StepContext& context) {
+    spaces_.on_swept(from, swept, context);
   }
 
   void handle(const Origin& from, const AttachNews& news, const StepContext& context) {
@@ -132,7 +155,7 @@ class Table final : public Machine {
   }
 
   void handle(const Origin& from, const Freed& freed, const StepContext&) {
-    frees_.erase({from, freed.segment});
+    frees_.finish(from, freed.segment);
   }
 
   // The page layer's id: 10 bits of shard, 20 of birth and 34 of count.
@@ -143,37 +166,23 @@ class Table final : public Machine {
                    call.subject.pid);
   }
 
-  void assign_frees(const StepContext& context) {
-    const Origin& keeper = context.step.keeper;
-    if (keeper.incarnation == kNoIncarnation) return;
-    for (const SegmentInfo& segment : unassigned_) {
-      frees_[{keeper, segment.id}] = segment;
-      context.tell(keeper, 0, Free{segment});
-    }
-    unassigned_.clear();
-  }
-
-  void take_back_frees(const Origin& keeper) {
-    for (auto at = frees_.lower_bound({keeper, 0}); at != frees_.end() && at->first.first == keeper;) {
-      KS_PROBE("sysv: a keeper is expelled before it frees a segment");
-      unassigned_.push_back(at->second);
-      at = frees_.erase(at);
-    }
+  void assign_jobs(const StepContext& context) {
+    frees_.assign(context);
+    spaces_.sweeps().assign(context);
   }
 
   Birth birth_;
   absl::btree_set<Origin> suspects_;
+  ClosedSpaces closed_;
   ObjectTable<SemaphoreSet> sets_;
   ObjectTable<MessageQueue> queues_;
   ObjectTable<Segment> segments_;
-  std::array<Census, 3> censuses_;  // by kind; see kCensusShard
+  std::map<std::pair<SpaceId, Kind>, Census> censuses_;  // see kCensusShard
   uint64_t segments_made_ = 0;
   FileKeys file_keys_;
   DeviceNumbers device_numbers_;
-
-  // Destroyed segments whose pages are still to be freed.
-  std::vector<SegmentInfo> unassigned_;
-  absl::btree_map<std::pair<Origin, uint64_t>, SegmentInfo> frees_;  // by keeper and segment
+  SpaceDirectory spaces_;
+  KeeperJobs<Free> frees_;  // of destroyed segments' pages
 };
 
 }  // namespace

@@ -8,9 +8,9 @@
 
 namespace keyspan::admin {
 
-Json ask_agent(const std::filesystem::path& run_dir, const Json& request,
-               std::chrono::milliseconds patience) {
-  const os::Fd agent = os::connect_unix(run_dir / "admin.sock", SOCK_STREAM);
+Json ask_agent(const std::filesystem::path& run_dir, const Json& request, std::chrono::milliseconds patience,
+               const char* socket) {
+  const os::Fd agent = os::connect_unix(run_dir / socket, SOCK_STREAM);
   if (!agent && errno == EACCES) throw std::runtime_error("only root may ask an agent; use sudo");
   if (!agent) {
     throw std::runtime_error(fmt::format(

@@ -2,26 +2,41 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
+
 #include "os/unix_socket.h"
 
 namespace keyspan::admin {
 
-Server::Server(os::EventLoop& loop, const std::filesystem::path& path, Handler handler)
+Server::Server(os::EventLoop& loop, const std::filesystem::path& path, Access access, Handler handler)
     : loop_(loop),
       handler_(std::move(handler)),
-      socket_(os::listen_unix(path, SOCK_STREAM, 0600)),
+      max_clients_(access == Access::Root ? kMaxClients : kMaxClientsOfAnyone),
+      socket_(os::listen_unix(path, SOCK_STREAM, access == Access::Root ? 0600 : 0666)),
       watch_(loop.watch(socket_.get(), EPOLLIN | EPOLLET, [this](uint32_t) { accept_one(); })) {}
 
 void Server::accept_one() {
-  os::Fd socket(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  os::ForeignFd socket(os::Fd(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)));
   if (!socket) return;  // with no descriptor free, the next connection brings another try
   watch_.set_events(EPOLLIN | EPOLLET);
-  if (clients_.size() >= kMaxClients) clients_.erase(clients_.begin());
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  if (getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return;
+  if (clients_.size() >= max_clients_) drop_one();
   const uint64_t id = ++last_client_;
   Client& client = *(clients_[id] = std::make_unique<Client>());
+  client.user = peer.uid;
   client.socket = std::move(socket);
   client.watch =
       loop_.watch(client.socket.get(), EPOLLIN, [this, id](uint32_t events) { on_ready(id, events); });
+}
+
+void Server::drop_one() {
+  absl::btree_map<uid_t, size_t> held;
+  for (const auto& [id, client] : clients_) ++held[client->user];
+  clients_.erase(std::ranges::max_element(clients_, {}, [&](const auto& entry) {
+                   return held[entry.second->user];
+                 })->first);
 }
 
 void Server::on_ready(uint64_t id, uint32_t events) {
@@ -35,14 +50,18 @@ void Server::on_ready(uint64_t id, uint32_t events) {
     return;
   }
   char chunk[kMaxRequest];
-  const ssize_t count = recv(client.socket.get(), chunk, sizeof(chunk), 0);
+  const ssize_t count = [&] {
+    const os::Impatience impatience;  // it closes any descriptors that were sent along
+    return recv(client.socket.get(), chunk, sizeof(chunk), 0);
+  }();
   if (count <= 0 || client.buffer.append(chunk, count).size() > kMaxRequest) {
     clients_.erase(id);
   } else if (client.buffer.find('\n') != std::string::npos) {
     client.asked = true;
     client.watch.set_events(0);
     try {
-      handler_(Json::parse(client.buffer), [this, id](const Json& reply) { answer(id, reply); });
+      handler_(Json::parse(client.buffer), client.socket.get(),
+               [this, id](const Json& reply) { answer(id, reply); });
     } catch (const std::exception& error) {
       answer(id, {{"error", error.what()}});
     }

@@ -133,8 +133,15 @@ void administer(Agent& agent, const Json& request, const admin::Server::Reply& r
   if (command == "roll-call") return agent.roll_call().ask(patience(kRollCallPatienceMs), reply);
   if (command == "objects" || command == "pages") {
     if (!agent.serving()) throw std::runtime_error("this node is not serving: see `keyspan status`");
-    const auto send = [&node, reply](const auto& found) { reply(describe(found, node.map())); };
-    if (command == "objects") return node.caller()->inspect(send);
+    if (command == "objects") {
+      return node.caller()->inspect(
+          [&node, &spaces = agent.key_spaces(), reply](const sysv::Listing& listing) {
+            spaces.name(listing, [&node, listing, reply](const KeySpaces::Names& names) {
+              reply(describe(listing, names, node.map()));
+            });
+          });
+    }
+    const auto send = [&node, reply](const pages::Report& report) { reply(describe(report, node.map())); };
     return node.cache().inspect(patience(kPagePatienceMs), send);
   }
 

@@ -46,6 +46,11 @@ void Agent::stop() {
   limit_last_save(loop_.clock().now() + kLastSave);
 }
 
+KeySpaces& Agent::key_spaces() {
+  if (!serving()) throw std::runtime_error("this node is not serving: see `keyspan status`");
+  return *key_spaces_;
+}
+
 bool Agent::poll() {
   const Time now = loop_.clock().now();
   if (now >= check_drain_at_) check_drain(now);
@@ -73,6 +78,7 @@ void Agent::on_admitted(PidRange pids, Time lease_end) {
   refusal_.clear();
   draining_ = false;  // a drain that an expulsion cut short starts again
   const Settings& settings = node_.map().settings;
+  key_spaces_ = std::make_unique<KeySpaces>(node_);
   warden::Hooks hooks{
       .on_freeze =
           [this](bool frozen) {
@@ -81,11 +87,18 @@ void Agent::on_admitted(PidRange pids, Time lease_end) {
           },
       .on_programs_gone = std::bind_front(&Agent::on_programs_gone, this),
       .settle = [this](std::function<void()> done) { server_->when_settled(std::move(done)); },
+      .find_space = std::bind_front(&KeySpaces::enter, key_spaces_.get()),
   };
   warden_ = std::make_unique<warden::Warden>(loop_, run_dir_, pids, settings, lease_end, std::move(hooks));
+  const auto space_of = [this](pid_t thread) -> absl::StatusOr<sysv::SpaceId> {
+    const absl::StatusOr<warden::KeySpace> space = warden_->space_tags().space_of(thread);
+    if (!space.ok()) return space.status();
+    return space->id;
+  };
   server_ = std::make_unique<programs::Server>(
       loop_, *node_.caller(), settings, run_dir_, pids,
-      programs::Namespaces{warden_->pid_namespace(), warden_->ipc_namespace(), warden_->node_proc()});
+      programs::Namespaces{warden_->pid_namespace(), warden_->ipc_namespace(), warden_->node_proc(),
+                           space_of});
   devices_ = std::make_unique<devices::Translator>(loop_, *node_.caller(), run_dir_);
   server_->set_device_finder(std::bind_front(&devices::Translator::translate, devices_.get()));
   server_->set_signal_router(std::bind_front(&RemoteKill::send, &remote_kill_));
@@ -177,6 +190,7 @@ void Agent::end_incarnation() {
   pager_.end();
   server_.reset();
   devices_.reset();
+  key_spaces_.reset();
   warden_.reset();
   node_.programs_gone();
   killing_ = programs_gone_ = false;

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "agent/config.h"
+#include "agent/key_spaces.h"
 #include "agent/memory_watch.h"
 #include "agent/remote_kill.h"
 #include "agent/remote_wake.h"
@@ -41,6 +42,7 @@ class Agent final : public os::Task, node::Host {
   const transport::Transport& transport() const { return transport_; }
   const warden::Warden* warden() const { return warden_.get(); }
   RollCall& roll_call() { return roll_call_; }
+  KeySpaces& key_spaces();  // throws unless it is serving
   programs::Server* server() { return server_.get(); }
 
   bool poll() override;
@@ -74,6 +76,7 @@ class Agent final : public os::Task, node::Host {
   RollCall roll_call_;
   MemoryWatch memory_watch_;
 
+  std::unique_ptr<KeySpaces> key_spaces_;
   std::unique_ptr<devices::Translator> devices_;
   std::unique_ptr<programs::Server> server_;
   std::unique_ptr<warden::Warden> warden_;  // last, so that the programs die before what serves them

@@ -63,9 +63,14 @@ Json describe(const sysv::ObjectStatus& object, const ClusterMap& map) {
 
 }  // namespace
 
-Json describe(const sysv::Listing& listing, const ClusterMap& map) {
+Json describe(const sysv::Listing& listing, const std::map<sysv::SpaceId, std::string>& spaces,
+              const ClusterMap& map) {
   Json objects = Json::array();
-  for (const sysv::ObjectStatus& object : listing.objects) objects.push_back(describe(object, map));
+  for (const sysv::ObjectStatus& object : listing.objects) {
+    const auto space = spaces.find(object.header.space);
+    objects.emplace_back(describe(object, map))["space"] =
+        space != spaces.end() ? Json(space->second) : Json();
+  }
   return {{"objects", std::move(objects)}, {"lost_shards", listing.lost_shards}};
 }
 

@@ -10,7 +10,8 @@
 
 namespace keyspan::agent {
 
-nlohmann::json describe(const sysv::Listing& listing, const ClusterMap& map);
+nlohmann::json describe(const sysv::Listing& listing, const std::map<sysv::SpaceId, std::string>& spaces,
+                        const ClusterMap& map);
 nlohmann::json describe(const pages::Report& report, const ClusterMap& map);
 
 }  // namespace keyspan::agent

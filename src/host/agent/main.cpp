@@ -14,6 +14,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "admin/client.h"
 #include "agent/admin.h"
 #include "agent/metrics.h"
 #include "os/scheduling.h"
@@ -81,10 +82,15 @@ int serve(const Config& config) {
 
   os::EventLoop loop;
   Agent agent(loop, config, options);
-  const admin::Server admin(loop, config.run_dir / "admin.sock",
-                            [&](const admin::Server::Json& request, const admin::Server::Reply& reply) {
+  const admin::Server admin(loop, config.run_dir / admin::kAdminSocket, admin::Server::Access::Root,
+                            [&](const admin::Server::Json& request, int, const admin::Server::Reply& reply) {
                               administer(agent, request, reply);
                             });
+  const admin::Server users(
+      loop, config.run_dir / admin::kUsersSocket, admin::Server::Access::Anyone,
+      [&](const admin::Server::Json& request, int socket, const admin::Server::Reply& reply) {
+        agent.key_spaces().serve(request, socket, reply);
+      });
   std::optional<Metrics> metrics;
   if (const auto address = metrics_address(config, options)) metrics.emplace(*address, config.run_dir);
   const os::EventLoop::Watch on_signal =

@@ -1,6 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(keyspan ${sources})
-target_link_libraries(keyspan PRIVATE ks_admin ks_warden)
+target_link_libraries(keyspan PRIVATE ks_admin ks_sysv ks_warden)
 target_compile_definitions(keyspan PRIVATE KEYSPAN_VERSION="${PROJECT_VERSION}")
 
 file(GLOB sources CONFIGURE_DEPENDS enter/*.cpp)

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "sysv/space.h"
+
 namespace keyspan::cli {
 
 std::optional<Json> try_status(const std::filesystem::path& run_dir, std::chrono::milliseconds patience) {
@@ -27,8 +29,11 @@ std::string printable(const Json& value) {
   return quoted.substr(1, quoted.size() - 2);
 }
 
-std::string key_text(const Json& key) {
-  return fmt::format("{:#010x}", static_cast<uint32_t>(key.get<int32_t>()));
+std::string key_text(const Json& object) {
+  std::string key = fmt::format("{:#010x}", static_cast<uint32_t>(object.at("key").get<int32_t>()));
+  const Json& space = object.at("space");
+  if (space == sysv::kDefaultSpaceName) return key;
+  return fmt::format("{} in {}", key, space.is_null() ? "a removed space" : printable(space));
 }
 
 std::string node_text(const Json& name) { return name.is_null() ? "(gone)" : printable(name); }

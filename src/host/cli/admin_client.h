@@ -18,8 +18,8 @@ Json ask_objects(const std::filesystem::path& run_dir);
 // Text from an agent, made safe to print on a terminal.
 std::string printable(const Json& value);
 
-// A key as ipcs shows it.
-std::string key_text(const Json& key);
+// An object's key as ipcs shows it, and its space if that is not the default.
+std::string key_text(const Json& object);
 
 // A node's name, which is null once the node has left the cluster.
 std::string node_text(const Json& name);

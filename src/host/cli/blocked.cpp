@@ -34,6 +34,7 @@ Json list_sleepers(const Json& objects) {
           {{"kind", object.at("kind")},
            {"id", object.at("id")},
            {"key", object.at("key")},
+           {"space", object.at("space")},
            {"seconds", std::max<int64_t>(std::time(nullptr) - sleeper.at("since").get<int64_t>(), 0)},
            {"holders", holders_for(sleeper, object)}});
       sleeper.erase("since");
@@ -75,7 +76,7 @@ void show_blocked(const Options& options) {
   Table table({"PID", "NODE", "SECONDS", "OBJECT", "KEY", "WAITS FOR", "HELD BY"});
   for (const Json& sleeper : sleepers) {
     table.add({printable(sleeper.at("pid")), node_text(sleeper.at("node")), printable(sleeper.at("seconds")),
-               printable(sleeper.at("kind")) + " " + printable(sleeper.at("id")), key_text(sleeper.at("key")),
+               printable(sleeper.at("kind")) + " " + printable(sleeper.at("id")), key_text(sleeper),
                wait_text(sleeper), holder_text(sleeper)});
   }
   table.print();

@@ -12,8 +12,15 @@ struct Target;
 // Replaces this process with a program on the node, or throws.
 void run_on_node(const Target& target, std::vector<std::string> command);
 
+// Refuses what is not a key space's name.
+CLI::Validator space_name();
+
+// Adds --space, for run_on_node.
+void add_space_option(CLI::App& command);
+
 void add_run(CLI::App& keyspan, const std::vector<std::string>& after_dashes);
 void add_login(CLI::App& keyspan, const std::vector<std::string>& after_dashes);
+void add_space(CLI::App& keyspan);
 void add_doctor(CLI::App& keyspan);
 void add_status(CLI::App& keyspan);
 void add_top(CLI::App& keyspan);

@@ -18,14 +18,16 @@ void name_segments(const Json& objects, Json& pages) {
     for (Json& entry : pages.at(list)) {
       const auto segment = segments.find(entry.at("storage"));
       if (segment != segments.end())
-        entry.update({{"shmid", segment->second->at("id")}, {"key", segment->second->at("key")}});
+        entry.update({{"shmid", segment->second->at("id")},
+                      {"key", segment->second->at("key")},
+                      {"space", segment->second->at("space")}});
     }
   }
 }
 
 Table::Row row_for(const Json& entry, std::initializer_list<std::string> rest) {
-  Table::Row row = entry.contains("shmid") ? Table::Row{printable(entry["shmid"]), key_text(entry["key"])}
-                                           : Table::Row{"?", "?"};
+  Table::Row row =
+      entry.contains("shmid") ? Table::Row{printable(entry["shmid"]), key_text(entry)} : Table::Row{"?", "?"};
   row.insert(row.end(), rest);
   return row;
 }

@@ -10,6 +10,8 @@
 #include "cli/enter/enter.h"
 #include "cli/files.h"
 #include "cli/target.h"
+#include "sysv/space.h"
+#include "warden/entry_protocol.h"
 
 namespace keyspan::cli {
 namespace {
@@ -84,6 +86,17 @@ void set_action(CLI::App& command, std::function<void()> action) {
 
 }  // namespace
 
+CLI::Validator space_name() {
+  return {[](const std::string& name) { return sysv::is_space_name(name) ? "" : sysv::bad_name_text(name); },
+          "NAME"};
+}
+
+void add_space_option(CLI::App& command) {
+  const auto choose = [](const std::string& name) { setenv(warden::kSpaceVariable, name.c_str(), 1); };
+  command.add_option_function<std::string>("--space", choose, "The key space, in place of $KEYSPAN_SPACE")
+      ->check(space_name());
+}
+
 void run_on_node(const Target& target, Words command) {
   if (command.empty())
     throw std::runtime_error("name a program: keyspan run [OPTIONS] -- PROGRAM [ARGUMENT...]");
@@ -97,6 +110,7 @@ void add_run(CLI::App& keyspan, const Words& after_dashes) {
   CLI::App* command = keyspan.add_subcommand(
       "run", "Run a program on a node: keyspan run [OPTIONS] -- PROGRAM [ARGUMENT...]");
   target->add_options(*command);
+  add_space_option(*command);
   set_action(*command, [target, after_dashes] { run_on_node(*target, after_dashes); });
 }
 

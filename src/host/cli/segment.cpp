@@ -28,6 +28,7 @@ struct Options {
     command.add_option("shmid", shmid, "The segment's id, as ipcs shows it")
         ->required()
         ->check(CLI::Range(0, INT_MAX));
+    add_space_option(command);
     command.add_flag("--on-node", on_node)->group("");
   }
 };

@@ -98,6 +98,7 @@ Json compare(const Sample& before, const Sample& after) {
     objects.push_back({{"kind", object.at("kind")},
                        {"id", object.at("id")},
                        {"key", object.at("key")},
+                       {"space", object.at("space")},
                        {"calls_per_second", rate(count)},
                        {"sleepers", object.value("sleepers", Json::array()).size()}});
   }
@@ -119,7 +120,7 @@ void print(const Json& top) {
   }
   Table objects({"OBJECT", "KEY", "CALLS/S", "SLEEPERS"});
   for (const Json& row : top.at("hot_objects")) {
-    objects.add({printable(row.at("kind")) + " " + printable(row.at("id")), key_text(row.at("key")),
+    objects.add({printable(row.at("kind")) + " " + printable(row.at("id")), key_text(row),
                  printable(row.at("calls_per_second")), printable(row.at("sleepers"))});
   }
   Table nodes({"NODE", "PROCESSES", "CALLS/S", "PAGE MISSES/S", "BYTES SENT/S"});

@@ -17,11 +17,12 @@ absl::Status ended() { return absl::NotFoundError("the process has ended"); }
 
 }  // namespace
 
-Lives::Lives(os::EventLoop& loop, sysv::Caller& caller, PidRange pids, int pid_namespace)
+Lives::Lives(os::EventLoop& loop, sysv::Caller& caller, PidRange pids, const Namespaces& namespaces)
     : loop_(loop),
       caller_(caller),
       pids_(pids),
-      pid_namespace_(proc::namespace_of(pid_namespace)),
+      pid_namespace_(proc::namespace_of(namespaces.pid)),
+      space_of_(namespaces.space_of),
       exits_(os::must(epoll_create1(EPOLL_CLOEXEC), "create an epoll")) {}
 
 absl::StatusOr<Process*> Lives::follow(pid_t host_tid, const proc::Status& status, os::Fd pidfd) {
@@ -41,12 +42,16 @@ absl::StatusOr<Process*> Lives::follow(pid_t host_tid, const proc::Status& statu
     report_exit(known->id);  // its pid has been used again
   }
   Process* process = find_by_pid(status.pid);
-  if (process == nullptr) return &add(host_tid, status, std::move(pidfd));
+  if (process == nullptr) {
+    const absl::StatusOr<sysv::SpaceId> space = space_of_(host_tid);
+    if (!space.ok()) return space.status();
+    return &add(host_tid, status, *space, std::move(pidfd));
+  }
   if (process->memory.gone()) report_exec(*process, host_tid);
   return process;
 }
 
-Process& Lives::add(pid_t host_tid, const proc::Status& status, os::Fd pidfd) {
+Process& Lives::add(pid_t host_tid, const proc::Status& status, sysv::SpaceId space, os::Fd pidfd) {
   const ProcessId id = ++last_id_;
   os::EventLoop::Watch watch = loop_.watch(pidfd.get(), EPOLLIN, [this, id](uint32_t) { report_exit(id); });
   epoll_event exit{.events = EPOLLIN | EPOLLONESHOT, .data = {.u64 = id}};
@@ -60,6 +65,7 @@ Process& Lives::add(pid_t host_tid, const proc::Status& status, os::Fd pidfd) {
                     .host_pid = status.host_pid,
                     .host_parent = status.host_parent,
                     .pid = status.pid,
+                    .space = space,
                     .undo = shares ? sharer->undo : id,
                     .memory = proc::AddressSpace(host_tid),
                     .pidfd = std::move(pidfd),

@@ -20,6 +20,7 @@ struct Process {
   pid_t host_pid = 0;
   pid_t host_parent = 0;  // when it was first followed
   int32_t pid = 0;
+  sysv::SpaceId space = sysv::kDefaultSpace;
   sysv::UndoList undo = 0;
   bool may_share_undo = false;  // with a child
   uint64_t image = 0;           // Hello::image, once one has come
@@ -31,7 +32,7 @@ struct Process {
 // Follows the node's processes through exec and exit, and knows which of them share an undo list.
 class Lives {
  public:
-  Lives(os::EventLoop& loop, sysv::Caller& caller, PidRange pids, int pid_namespace);
+  Lives(os::EventLoop& loop, sysv::Caller& caller, PidRange pids, const Namespaces& namespaces);
 
   // Starts to follow the thread's process if it is new, and notices an exec. With a `pidfd`, makes sure that
   // it is still that process.
@@ -63,7 +64,7 @@ class Lives {
   void leave_undo_list(Process& process);
 
  private:
-  Process& add(pid_t host_tid, const proc::Status& status, os::Fd pidfd);
+  Process& add(pid_t host_tid, const proc::Status& status, sysv::SpaceId space, os::Fd pidfd);
   void report_exits_in_order();
   void examine(ProcessId id);
   void report_exec(Process& process, pid_t host_tid);
@@ -74,6 +75,7 @@ class Lives {
   sysv::Caller& caller_;
   const PidRange pids_;
   const ino_t pid_namespace_;
+  const SpaceFinder space_of_;
   ExitBell bell_;
   os::Fd exits_;  // an epoll of the pidfds, which lists them in the order in which they ended
 

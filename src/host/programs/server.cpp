@@ -20,13 +20,14 @@ constexpr size_t kSweepCount = 32;
 constexpr Duration kExecInterval = 1ms;
 
 constexpr char kOwnIpcNamespace[] =
-    "this process has an IPC namespace of its own, and the cluster has only one. Share the node's, or start "
-    "it "
-    "without `keyspan run`";
+    "this process has an IPC namespace of its own, which the cluster does not share. Keep the node's, and "
+    "use "
+    "`keyspan run --space` for keys of its own";
 
 absl::Status ended() { return absl::NotFoundError("the process has ended"); }
 
 Identity identity(const Process& process, int32_t tid, sysv::Credentials credentials) {
+  credentials.space = process.space;
   return {process.id,
           process.host_pid,
           process.pidfd.get(),
@@ -38,12 +39,12 @@ Identity identity(const Process& process, int32_t tid, sysv::Credentials credent
 class Server::Parts final : public os::Task {
  public:
   Parts(os::EventLoop& loop, sysv::Caller& caller, const Settings& settings,
-        const std::filesystem::path& run_dir, PidRange pids, Namespaces namespaces)
+        const std::filesystem::path& run_dir, PidRange pids, const Namespaces& namespaces)
       : loop(loop),
         caller(caller),
         pids(pids),
         node_proc(namespaces.proc),
-        lives(loop, caller, pids, namespaces.pid),
+        lives(loop, caller, pids, namespaces),
         dispatcher(loop, caller, lives, settings.limits, run_dir / kDoorbellName,
                    [this] { door_.catch_up(); }),
         signal_relay(loop, namespaces.pid),
@@ -132,7 +133,7 @@ void Server::Parts::greet(int socket, const Hello& hello) {
 }
 
 Server::Server(os::EventLoop& loop, sysv::Caller& caller, const Settings& settings,
-               const std::filesystem::path& run_dir, PidRange pids, Namespaces namespaces)
+               const std::filesystem::path& run_dir, PidRange pids, const Namespaces& namespaces)
     : parts_(std::make_unique<Parts>(loop, caller, settings, run_dir, pids, namespaces)) {}
 
 Server::~Server() = default;

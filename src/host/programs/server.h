@@ -15,11 +15,15 @@
 
 namespace keyspan::programs {
 
+// A thread's key space. NotFound if it has ended; any other error's message is for its user.
+using SpaceFinder = std::function<absl::StatusOr<sysv::SpaceId>(pid_t host_tid)>;
+
 // Descriptors of the node's namespaces, borrowed for the server's life.
 struct Namespaces {
   int pid = -1;
   int ipc = -1;
   int proc = -1;  // the root of the pid namespace's /proc
+  SpaceFinder space_of = [](pid_t) { return sysv::kDefaultSpace; };
 };
 
 // Names one process for its whole life, across exec. Never reused by a server, and never 0.
@@ -81,7 +85,7 @@ class Server {
  public:
   // Listens on programs.sock in `run_dir`. Throws std::system_error.
   Server(os::EventLoop& loop, sysv::Caller& caller, const Settings& settings,
-         const std::filesystem::path& run_dir, PidRange pids, Namespaces namespaces);
+         const std::filesystem::path& run_dir, PidRange pids, const Namespaces& namespaces);
   ~Server();
 
   // The process that connected a Unix socket, with the credentials that it had at that moment. The server

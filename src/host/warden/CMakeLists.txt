@@ -1,1 +1,1 @@
-keyspan_library(warden ks_os ks_model)
+keyspan_library(warden ks_os ks_model absl::statusor)

@@ -17,7 +17,7 @@ namespace keyspan::warden {
 struct Packet {
   EntryPacket kind{};
   std::string text;
-  std::array<os::Fd, 3> descriptors;
+  std::array<os::Fd, 4> descriptors;
 };
 
 inline bool send_packet(int socket, EntryPacket kind, std::string_view text = {},

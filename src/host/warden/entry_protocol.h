@@ -11,6 +11,9 @@ namespace keyspan::warden {
 inline constexpr char kNodeDirectory[] = "/run/keyspan";
 inline constexpr char kShimPath[] = "/run/keyspan/libkeyspan.so";
 
+// Names the key space to enter. A program has it for the sake of what it starts through ssh or a scheduler.
+inline constexpr char kSpaceVariable[] = "KEYSPAN_SPACE";
+
 // The sixth argument with which a call passes the seccomp filter, if `address` follows its instruction. It
 // stays in a register, where a later call or a signal's handler finds it, so it must be of no use elsewhere.
 constexpr uint64_t mark_of(uint64_t address) { return 0x6b65797300000000 | static_cast<uint32_t>(address); }
@@ -35,7 +38,10 @@ inline constexpr char kOwnShm[] = "keyspan-shm";
 
 // entry.sock carries packets of one of these bytes and then text. Only root may connect.
 enum class EntryPacket : char {
-  Welcome = 'W',  // agent: the shim's real path, with descriptors of init, a cgroup and a lifeline
+  Knock = 'K',  // runner: the name of a key space, or nothing for the one that it is in
+  // agent: that name, a blank and the shim's real path, with descriptors of init, a cgroup, a lifeline and,
+  // in a named space, a time namespace
+  Welcome = 'W',
   Ended = 'E',    // runner: the program has ended
   Settled = 'S',  // agent: its undo and detaches are committed; any text is a likely reason for a SIGKILL
   Refused = 'R',  // agent: why the program may not enter, or was killed

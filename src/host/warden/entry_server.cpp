@@ -1,5 +1,6 @@
 #include "warden/entry_server.h"
 
+#include <fmt/format.h>
 #include <sys/socket.h>
 
 #include "os/pidfd.h"
@@ -20,10 +21,12 @@ constexpr char kStraysKilled[] =
 }  // namespace
 
 EntryServer::EntryServer(os::EventLoop& loop, const fs::path& run_dir, Control& control, Groups& groups,
-                         Settle settle)
+                         SpaceTags& tags, FindSpace find_space, Settle settle)
     : loop_(loop),
       control_(control),
       groups_(groups),
+      tags_(tags),
+      find_space_(std::move(find_space)),
       settle_(std::move(settle)),
       socket_path_(run_dir / kEntrySocket),
       shim_(shim_path()) {
@@ -73,8 +76,7 @@ void EntryServer::accept_runner() {
     ucred peer{};
     socklen_t size = sizeof peer;
     os::must(getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size), "cannot identify the caller");
-    runner->group = groups_.hold_for(peer.pid);
-    runner->lifeline = groups_.make_lifeline(runner->group);
+    runner->pid = peer.pid;
   } catch (const std::exception& error) {
     send_packet(socket.get(), EntryPacket::Refused, error.what());
     return;
@@ -85,23 +87,58 @@ void EntryServer::accept_runner() {
       loop_.watch(key, EPOLLIN, [this, key](uint32_t) { on_readable(std::shared_ptr(runners_.at(key))); });
   runners_[key] = runner;
   if (control_.runs++ == 0) os::send_signal(control_.init, kWakeInit);
-  welcome(*runner);
+}
+
+void EntryServer::on_knock(const std::shared_ptr<Runner>& runner, const std::string& name) {
+  const absl::StatusOr<KeySpace> own = tags_.space_of(runner->pid);
+  if (!own.ok()) return refuse(*runner, std::string(own.status().message()));
+  const bool is_named = own->id != sysv::kDefaultSpace;
+  if (name.empty() || name == (is_named ? own->name : sysv::kDefaultSpaceName)) return admit(*runner, *own);
+  if (is_named) {
+    return refuse(*runner, fmt::format("a program cannot leave its space, {:?}, for {:?}", own->name, name));
+  }
+  find_space_(
+      runner->pid, name, [this, name, weak = std::weak_ptr(runner)](const absl::StatusOr<sysv::SpaceId>& id) {
+        if (const std::shared_ptr<Runner> waiting = weak.lock())
+          id.ok() ? admit(*waiting, {*id, name}) : refuse(*waiting, std::string(id.status().message()));
+      });
+}
+
+void EntryServer::admit(Runner& runner, const KeySpace& space) {
+  try {
+    runner.tag = tags_.tag_for(space);
+    runner.group = groups_.hold_for(runner.pid, runner.tag);
+    runner.lifeline = groups_.make_lifeline(runner.group);
+  } catch (const std::exception& error) {
+    return refuse(runner, error.what());
+  }
+  welcome(runner);
+}
+
+void EntryServer::refuse(const Runner& runner, std::string_view why) {
+  send_packet(runner.socket.get(), EntryPacket::Refused, why);
+  drop(runner);
 }
 
 void EntryServer::welcome(Runner& runner) {
-  if (runner.welcomed || control_.frozen) return;
+  if (!runner.lifeline || control_.frozen) return;
   runner.welcomed = true;
   runner.strays_before = control_.strays_killed;
   const os::Fd lifeline = std::move(runner.lifeline);
-  if (!send_packet(runner.socket.get(), EntryPacket::Welcome, shim_,
-                   std::array{control_.init, *runner.group, lifeline.get()})) {
+  std::vector descriptors{control_.init, *runner.group, lifeline.get()};
+  if (runner.tag) descriptors.push_back(runner.tag->time_namespace.get());
+  const std::string text = fmt::format("{} {}", runner.tag ? runner.tag->space.name : "", shim_);
+  if (!send_packet(runner.socket.get(), EntryPacket::Welcome, text, descriptors)) {
     shutdown(runner.socket.get(), SHUT_RDWR);
   }
 }
 
 void EntryServer::on_readable(const std::shared_ptr<Runner>& runner) {
   const std::optional<Packet> packet = receive_packet(runner->socket.get());
-  if (!packet || packet->kind != EntryPacket::Ended || std::exchange(runner->ended, true)) {
+  if (packet && packet->kind == EntryPacket::Knock && !std::exchange(runner->knocked, true))
+    return on_knock(runner, packet->text);
+  if (!packet || packet->kind != EntryPacket::Ended || !runner->welcomed ||
+      std::exchange(runner->ended, true)) {
     drop(*runner);
     return;
   }

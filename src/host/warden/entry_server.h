@@ -8,6 +8,7 @@
 
 #include "os/event_loop.h"
 #include "warden/groups.h"
+#include "warden/warden.h"
 
 namespace keyspan::warden {
 
@@ -15,9 +16,10 @@ namespace keyspan::warden {
 class EntryServer {
  public:
   using Settle = std::function<void(std::function<void()> done)>;
+  using FindSpace = decltype(Hooks::find_space);
 
   EntryServer(os::EventLoop& loop, const std::filesystem::path& run_dir, Control& control, Groups& groups,
-              Settle settle);
+              SpaceTags& tags, FindSpace find_space, Settle settle);
   ~EntryServer();
 
   // Call after a thaw.
@@ -32,6 +34,9 @@ class EntryServer {
   struct Runner {
     os::Fd socket;
     os::EventLoop::Watch watch;
+    pid_t pid = 0;
+    bool knocked = false;
+    std::shared_ptr<const SpaceTags::Tag> tag;
     Groups::Hold group;
     os::Fd lifeline;  // until it is sent
     uint32_t strays_before = 0;
@@ -40,6 +45,9 @@ class EntryServer {
   };
 
   void accept_runner();
+  void on_knock(const std::shared_ptr<Runner>& runner, const std::string& name);
+  void admit(Runner& runner, const KeySpace& space);
+  void refuse(const Runner& runner, std::string_view why);
   void welcome(Runner& runner);
   void on_readable(const std::shared_ptr<Runner>& runner);
   void drop(const Runner& runner);
@@ -47,6 +55,8 @@ class EntryServer {
   os::EventLoop& loop_;
   Control& control_;
   Groups& groups_;
+  SpaceTags& tags_;
+  FindSpace find_space_;
   Settle settle_;
   std::filesystem::path socket_path_;
   std::string shim_;

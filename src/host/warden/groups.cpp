@@ -70,12 +70,14 @@ Groups::Groups(os::EventLoop& loop, Control& control, const fs::path& run_dir)
 
 Groups::~Groups() { remove_old_groups(records_.parent_path()); }
 
-Groups::Hold Groups::hold_for(pid_t runner) {
-  const fs::path path = root_ / cgroup_of(runner) / control_.group_name.data();
+Groups::Hold Groups::hold_for(pid_t runner, std::shared_ptr<const SpaceTags::Tag> tag) {
+  fs::path path = root_ / cgroup_of(runner) / control_.group_name.data();
+  if (tag) path += fmt::format("-{}", tag->space.id);
   auto found = groups_.find(path);
   if (found == groups_.end()) found = groups_.emplace(path, make(path)).first;
   Group& group = *found->second;
   ++group.holders;
+  group.tag = std::move(tag);
   return {new int(group.directory.get()), [this, &group, path](const int* directory) {
             delete directory;
             --group.holders;

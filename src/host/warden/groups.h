@@ -7,6 +7,7 @@
 
 #include "os/event_loop.h"
 #include "warden/control.h"
+#include "warden/space_tags.h"
 
 namespace keyspan::warden {
 
@@ -28,8 +29,9 @@ class Groups {
   ~Groups();
 
   // The cgroup for programs that `runner` starts. They may start once Control::frozen has been seen false.
-  // Throws if it cannot be made.
-  Hold hold_for(pid_t runner);
+  // Each key space has its own, which keeps the tag for as long as it has processes. Throws if it cannot be
+  // made.
+  Hold hold_for(pid_t runner, std::shared_ptr<const SpaceTags::Tag> tag);
 
   // A scheduler such as Slurm ends a job by killing the members of its cgroup, and overlooks a child cgroup.
   // Each run's tracer is such a member while the run has processes, and holds the descriptor that this
@@ -57,6 +59,7 @@ class Groups {
     os::Fd events_file;
     os::EventLoop::Watch watch;
     size_t holders = 0;
+    std::shared_ptr<const SpaceTags::Tag> tag;
     std::map<int, Lifeline> lifelines;  // by descriptor
     bool lost_tracer = false;
   };

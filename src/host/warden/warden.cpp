@@ -120,12 +120,13 @@ class Warden::Impl {
     pid_namespace_ = open_file(fmt::format("/proc/{}/ns/pid", control_->init_pid.load()), O_RDONLY);
     ipc_namespace_ = open_file("/proc/thread-self/ns/ipc", O_RDONLY);
 
-    entry_.emplace(loop, run_dir, *control_, groups_, [this](std::function<void()> done) {
-      // A program that died with init must hear why, not that all is well. Init loses its memory before it
-      // kills the programs, but ends only after them.
-      if (faccessat(control_->node_proc, "1/exe", F_OK, 0) != 0) on_guard_lost();
-      if (!why_killed_) hooks_.settle(std::move(done));
-    });
+    entry_.emplace(loop, run_dir, *control_, groups_, space_tags_, hooks_.find_space,
+                   [this](std::function<void()> done) {
+                     // A program that died with init must hear why, not that all is well. Init loses its
+                     // memory before it kills the programs, but ends only after them.
+                     if (faccessat(control_->node_proc, "1/exe", F_OK, 0) != 0) on_guard_lost();
+                     if (!why_killed_) hooks_.settle(std::move(done));
+                   });
     freeze_watch_ = loop.watch(control_->wake_agent, EPOLLIN, [this](uint32_t) { on_freeze_or_thaw(); });
     warden_watch_ = loop.watch(guards_->warden.get(), EPOLLIN, [this](uint32_t) { on_guard_lost(); });
     init_watch_ = loop.watch(control_->init, EPOLLIN, [this](uint32_t) {
@@ -192,6 +193,7 @@ class Warden::Impl {
   os::EventLoop& loop_;
   Hooks hooks_;
   std::unique_ptr<Control, Unmap> control_ = map_control();
+  SpaceTags space_tags_;
   Groups groups_;  // outlives the guards, which use its descriptors
   std::optional<Guards> guards_;
   std::optional<EntryServer> entry_;
@@ -224,6 +226,7 @@ void Warden::kill_programs(const std::string& why) { impl_->kill_programs(why); 
 void Warden::refuse_new_programs(const std::string& why) { impl_->entry_->refuse_new(why); }
 bool Warden::has_programs() const { return impl_->control_->runs > 0 || impl_->groups_.any_populated(); }
 bool Warden::frozen() const { return impl_->control_->frozen; }
+const SpaceTags& Warden::space_tags() const { return impl_->space_tags_; }
 int Warden::pid_namespace() const { return impl_->pid_namespace_.get(); }
 int Warden::node_proc() const { return impl_->control_->node_proc; }
 int Warden::ipc_namespace() const { return impl_->ipc_namespace_.get(); }

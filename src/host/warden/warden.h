@@ -14,6 +14,7 @@
 #include "model/cluster_map.h"
 #include "model/settings.h"
 #include "os/event_loop.h"
+#include "warden/space_tags.h"
 
 namespace keyspan::warden {
 
@@ -43,6 +44,11 @@ struct Hooks {
   // A program started by `keyspan run` has ended. Call `done` once every death so far is committed. It
   // may be called at once, after the Warden is destroyed, or never.
   std::function<void(std::function<void()> done)> settle;
+
+  // The user of a `keyspan run` wants to enter a named key space. `done` is called as for `settle`.
+  std::function<void(pid_t runner, const std::string& name,
+                     std::function<void(absl::StatusOr<sysv::SpaceId>)> done)>
+      find_space;
 };
 
 // Starts the warden process, the pid namespace's init, and `run_dir`/entry.sock.
@@ -72,6 +78,8 @@ class Warden {
 
   // True from just before a freeze until just after the thaw. One load from memory.
   bool frozen() const;
+
+  const SpaceTags& space_tags() const;
 
   // Descriptors as from /proc/PID/ns, owned by the Warden.
   int pid_namespace() const;

@@ -54,17 +54,25 @@ os::Fd connect_to_root(const os::Fd& directory, const char* name, int type) {
 
 }  // namespace
 
-Admission ask_to_enter(const char* run_dir) {
+Admission ask_to_enter(const char* run_dir, std::string_view space) {
   os::Fd directory = open_run_dir(run_dir);
   const auto deadline = std::chrono::steady_clock::now() + kJoiningPatience;
   do {
     os::Fd agent = connect_to_root(directory, warden::kEntrySocket, SOCK_SEQPACKET);
+    if (agent) warden::send_packet(agent.get(), warden::EntryPacket::Knock, space);
     if (std::optional<warden::Packet> answer = warden::await_packet(agent)) {
       if (answer->kind != warden::EntryPacket::Welcome)
         throw std::runtime_error("cannot enter the node: " + answer->text);
-      auto& [init, cgroup, lifeline] = answer->descriptors;
-      return {std::move(directory), std::move(agent),    std::move(init),
-              std::move(cgroup),    std::move(lifeline), answer->text};
+      auto& [init, cgroup, lifeline, time_namespace] = answer->descriptors;
+      const size_t blank = answer->text.find(' ');
+      return {std::move(directory),
+              std::move(agent),
+              std::move(init),
+              std::move(cgroup),
+              std::move(lifeline),
+              std::move(time_namespace),
+              answer->text.substr(0, blank),
+              answer->text.substr(blank + 1)};
     }
     if (!connect_to_root(directory, "admin.sock", SOCK_STREAM)) throw no_agent(run_dir);
     std::this_thread::sleep_for(kRetryInterval);

@@ -32,15 +32,18 @@ inline constexpr int kExitNotFound = 127;
 // What a node's agent hands to a program that may enter.
 struct Admission {
   os::Fd run_dir;
-  os::Fd agent;     // the connection to entry.sock
-  os::Fd init;      // a pidfd, which stands for the node's namespaces
-  os::Fd cgroup;    // a child of the caller's
-  os::Fd lifeline;  // for the tracer alone: see warden::Groups
+  os::Fd agent;           // the connection to entry.sock
+  os::Fd init;            // a pidfd, which stands for the node's namespaces
+  os::Fd cgroup;          // a child of the caller's
+  os::Fd lifeline;        // for the tracer alone: see warden::Groups
+  os::Fd time_namespace;  // in a named key space: see warden::SpaceTags
+  std::string space;
   std::string shim;
 };
 
 // Waits while the node is joining its cluster or frozen. Throws if there is no agent, or it refuses.
-Admission ask_to_enter(const char* run_dir);
+// With no `space`, the program stays in the caller's.
+Admission ask_to_enter(const char* run_dir, std::string_view space);
 
 // Gives the calling process, already in the node's pid namespace, a mount namespace with the node's /proc,
 // and the node's directory and the shim at their fixed paths.

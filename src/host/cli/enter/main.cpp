@@ -81,7 +81,8 @@ void restore_stack_limit(rlim_t soft) {
 Admission admission_or_off_node(const Request& request) {
   if (request.mode == kOffNode) run_off_node(request);
   try {
-    return ask_to_enter(request.run_dir);
+    const char* space = getenv(fmt::format("{}{}", kVariableShield, warden::kSpaceVariable).c_str());
+    return ask_to_enter(request.run_dir, space != nullptr ? space : "");
   } catch (const std::exception& error) {
     if (request.mode != kOnNodeIfServing) throw;
     fmt::print(stderr, "keyspan: System V IPC will fail in this session: {}\n", error.what());
@@ -91,6 +92,8 @@ Admission admission_or_off_node(const Request& request) {
 
 [[noreturn]] void become_program(const Request& request, const Admission& admission, const Signals& callers,
                                  const os::Fd& supervisor, const os::Fd& tracer) {
+  if (admission.time_namespace)
+    os::must(setns(admission.time_namespace.get(), CLONE_NEWTIME), "cannot enter the key space");
   mount_node_view(admission);
   install_filter(tracer);
   give_up_root();
@@ -99,6 +102,7 @@ Admission admission_or_off_node(const Request& request) {
   if (os::has_ended(supervisor.get())) _exit(kExitKeyspanFailed);
   restore_environment();
   preload_shim();
+  if (!admission.space.empty()) setenv(warden::kSpaceVariable, admission.space.c_str(), 1);
   std::signal(SIGCHLD, callers.on_child);
   sigprocmask(SIG_SETMASK, &callers.mask, nullptr);
   execute(request);

@@ -1,0 +1,186 @@
+#include "agent/key_spaces.h"
+
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "base/codec.h"
+#include "pages/layout.h"
+#include "programs/credentials.h"
+
+namespace keyspan::agent {
+namespace {
+
+using Json = KeySpaces::Json;
+using Verb = sysv::SpaceCall::Verb;
+
+constexpr long kMaxCallsPerUser = 4096;
+constexpr long kMaxListingsPerUser = 8;  // each goes to every shard
+
+// Null if `most` are held already.
+std::shared_ptr<bool> take_turn(std::shared_ptr<bool>& turns, long most) {
+  if (!turns) turns = std::make_shared<bool>();
+  return turns.use_count() > most ? nullptr : turns;
+}
+
+std::string explain(const sysv::SpaceCall& call, int64_t error) {
+  const std::string name = fmt::format("{:?}", call.name);
+  switch (-error) {
+    case EINVAL:
+      if (call.name == sysv::kDefaultSpaceName) return "the default space cannot be made, changed or removed";
+      return sysv::bad_name_text(call.name);
+    case ENOENT:
+      if (call.verb != Verb::Enter)
+        return fmt::format("there is no space {}: see `keyspan space list`", name);
+      return fmt::format("there is no space {}, and a name with a colon needs root's `keyspan space create`",
+                         name);
+    case EACCES:
+      return fmt::format("the space {} is another user's{}", name,
+                         call.verb == Verb::Enter ? ", who can let you in with `keyspan space allow`" : "");
+    case EEXIST:
+      return fmt::format("the space {} exists, and has another owner", name);
+    case EPERM:
+      return "only root may make a space for another user, or with a colon in its name";
+    case E2BIG:
+      return fmt::format("a space allows at most {0} users and {0} groups", sysv::kMaxSpaceGuests);
+    case ENOSPC:
+      return fmt::format("a user may make {} spaces, and all users {}: use `keyspan space remove`",
+                         sysv::kMaxSpacesPerUser, sysv::kMaxUsersSpaces);
+    case EAGAIN:
+      return "too many of your requests are still waiting; see `keyspan status`";
+    case EIO:
+      return "the shard that knows the spaces is lost; see `keyspan status`";
+    default:
+      return strerror(static_cast<int>(-error));
+  }
+}
+
+std::vector<sysv::SpaceRecord> records_in(const sysv::Result& result) {
+  return decode<std::vector<sysv::SpaceRecord>>(result.data).value_or(std::vector<sysv::SpaceRecord>());
+}
+
+struct Contents {
+  std::array<uint64_t, 3> objects{};  // by kind
+  uint64_t sleepers = 0;
+  uint64_t bytes = 0;
+  std::vector<SegmentInfo> segments;
+};
+
+// Answers once the pages of every space have been counted.
+struct Report {
+  void finish_one() {
+    if (--awaited > 0) return;
+    Json rows = Json::array();
+    for (const sysv::SpaceRecord& space : spaces) {
+      const Contents& held = contents[space.id];
+      rows.push_back({{"name", space.name},
+                      {"owner", space.id == sysv::kDefaultSpace ? Json() : Json(space.owner)},
+                      {"users", space.guests.users},
+                      {"groups", space.guests.groups},
+                      {"sets", held.objects[0]},
+                      {"queues", held.objects[1]},
+                      {"segments", held.objects[2]},
+                      {"sleepers", held.sleepers},
+                      {"memory_bytes", held.bytes}});
+    }
+    reply({{"spaces", std::move(rows)}});
+  }
+
+  admin::Server::Reply reply;
+  std::shared_ptr<bool> turn;
+  std::vector<sysv::SpaceRecord> spaces;
+  std::map<sysv::SpaceId, Contents> contents;
+  size_t awaited = 1;
+};
+
+void measure(pages::Cache& cache, const sysv::Listing& listing, const std::shared_ptr<Report>& report) {
+  for (const sysv::ObjectStatus& object : listing.objects) {
+    Contents& held = report->contents[object.header.space];
+    ++held.objects.at(object.detail.index());
+    held.sleepers += object.sleepers.size();
+    held.bytes += object.footprint;
+    const auto* segment = std::get_if<sysv::SegmentStatus>(&object.detail);
+    if (segment != nullptr && (segment->atime != 0 || segment->mappings != 0))
+      held.segments.push_back(segment->info);
+  }
+  for (const sysv::SpaceRecord& space : report->spaces) {
+    Contents& held = report->contents[space.id];
+    if (held.segments.empty()) continue;
+    ++report->awaited;
+    cache.count_resident(held.segments, [report, &held](uint64_t pages) {
+      held.bytes += pages * pages::kPageSize;
+      report->finish_one();
+    });
+  }
+  report->finish_one();
+}
+
+}  // namespace
+
+void KeySpaces::enter(pid_t runner, const std::string& name,
+                      std::function<void(absl::StatusOr<sysv::SpaceId>)> done) {
+  const std::optional<programs::proc::Status> status = programs::proc::status(runner);
+  if (!status) return done(absl::NotFoundError("the process has ended"));
+  const sysv::SpaceCall call{Verb::Enter, name};
+  // The runner is setuid, and has the caller's groups.
+  ask({status->real_uid, status->effective_gid, status->groups}, call,
+      [call, done = std::move(done)](const sysv::Result& result) {
+        if (result.value < 0) return done(absl::FailedPreconditionError(explain(call, result.value)));
+        done(static_cast<sysv::SpaceId>(result.value));
+      });
+}
+
+void KeySpaces::serve(const Json& request, int socket, const admin::Server::Reply& reply) {
+  static const std::map<std::string, Verb> verbs{
+      {"create-space", Verb::Create}, {"allow-space", Verb::Allow}, {"remove-space", Verb::Remove}};
+  const std::optional<programs::Peer> peer = programs::peer_of(socket);
+  if (!peer) throw std::runtime_error("the asker has ended");
+  const sysv::Credentials who{peer->ids.uid, peer->ids.gid, peer->groups};
+  const std::string command = request.at("command");
+  if (command == "list-spaces") return list(who, reply);
+  const auto verb = verbs.find(command);
+  if (verb == verbs.end()) throw std::runtime_error(fmt::format("unknown command {:?}", command));
+
+  const sysv::SpaceCall call{
+      verb->second,
+      request.at("name"),
+      request.value("owner", who.uid),
+      {request.value("users", std::vector<uint32_t>()), request.value("groups", std::vector<uint32_t>())}};
+  ask(who, call, [call, reply, if_exists = request.value("if_exists", false)](const sysv::Result& result) {
+    const bool failed = result.value < 0 && !(if_exists && result.value == -ENOENT);
+    reply(failed ? Json{{"error", explain(call, result.value)}} : Json::object());
+  });
+}
+
+void KeySpaces::list(const sysv::Credentials& who, const admin::Server::Reply& reply) {
+  const auto report = std::make_shared<Report>(reply, take_turn(listings_[who.uid], kMaxListingsPerUser));
+  if (!report->turn) throw std::runtime_error(explain({}, -EAGAIN));
+  ask(who, {Verb::List}, [this, report](const sysv::Result& result) {
+    if (result.value < 0) return report->reply({{"error", explain({}, result.value)}});
+    report->spaces = records_in(result);
+    report->spaces.insert(report->spaces.begin(), {.name = std::string(sysv::kDefaultSpaceName)});
+    node_.caller()->inspect(
+        [this, report](const sysv::Listing& listing) { measure(node_.cache(), listing, report); });
+  });
+}
+
+void KeySpaces::name(const sysv::Listing& listing, std::function<void(const Names&)> done) {
+  Names names{{sysv::kDefaultSpace, std::string(sysv::kDefaultSpaceName)}};
+  const auto is_named = [](const sysv::ObjectStatus& object) {
+    return object.header.space != sysv::kDefaultSpace;
+  };
+  if (std::ranges::none_of(listing.objects, is_named)) return done(names);
+  ask({}, {Verb::List}, [names, done = std::move(done)](const sysv::Result& result) mutable {
+    for (const sysv::SpaceRecord& space : records_in(result)) names[space.id] = space.name;
+    done(names);
+  });
+}
+
+void KeySpaces::ask(sysv::Credentials who, sysv::SpaceCall call, Done done) {
+  const std::shared_ptr<bool> turn = take_turn(calls_[who.uid], kMaxCallsPerUser);
+  if (!turn) return done({-EAGAIN});
+  const sysv::CallId id = node_.caller()->call({.credentials = std::move(who)}, std::move(call), *this);
+  open_[id] = [turn, done = std::move(done)](const sysv::Result& result) { done(result); };
+}
+
+}  // namespace keyspan::agent

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/status/statusor.h>
+
+#include <map>
+#include <memory>
+
+#include "admin/server.h"
+#include "node/node.h"
+
+namespace keyspan::agent {
+
+// Takes users' requests about key spaces to the cluster, for one incarnation.
+class KeySpaces final : sysv::Waiter {
+ public:
+  using Json = admin::Server::Json;
+  using Names = std::map<sysv::SpaceId, std::string>;
+
+  explicit KeySpaces(node::Node& node) : node_(node) {}
+
+  // For the user who started this `keyspan run`. An error's message is for that user.
+  void enter(pid_t runner, const std::string& name, std::function<void(absl::StatusOr<sysv::SpaceId>)> done);
+
+  // A request of `keyspan space`, from whoever connected the socket. Throws if it is malformed.
+  void serve(const Json& request, int socket, const admin::Server::Reply& reply);
+
+  // Of every space that the listing has objects of, and that has not been removed.
+  void name(const sysv::Listing& listing, std::function<void(const Names&)> done);
+
+ private:
+  using Done = std::function<void(const sysv::Result&)>;
+
+  void ask(sysv::Credentials who, sysv::SpaceCall call, Done done);
+  void list(const sysv::Credentials& who, const admin::Server::Reply& reply);
+
+  void on_result(sysv::CallId call, sysv::Result result) override { open_.extract(call).mapped()(result); }
+  bool can_claim(sysv::CallId /*call*/) override { return false; }
+
+  node::Node& node_;
+  absl::flat_hash_map<sysv::CallId, Done> open_;
+
+  // By user. Each request holds a copy, since it outlives an asker that gives up.
+  std::map<uint32_t, std::shared_ptr<bool>> calls_;
+  std::map<uint32_t, std::shared_ptr<bool>> listings_;
+};
+
+}  // namespace keyspan::agent

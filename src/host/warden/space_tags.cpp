@@ -1,0 +1,59 @@
+#include "warden/space_tags.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sched.h>
+#include <sys/stat.h>
+
+#include <future>
+
+namespace keyspan::warden {
+namespace {
+
+// In a thread of its own, so that the agent's children stay out of it.
+os::Fd make_time_namespace() {
+  constexpr char kFailure[] = "cannot make a time namespace, which a key space needs (CONFIG_TIME_NS)";
+  const auto make = [&] {
+    os::must(unshare(CLONE_NEWTIME), kFailure);
+    return os::Fd(os::must(open("/proc/thread-self/ns/time_for_children", O_RDONLY | O_CLOEXEC), kFailure));
+  };
+  return std::async(std::launch::async, make).get();
+}
+
+// 0 if the thread has ended.
+ino_t time_namespace_of(pid_t thread) {
+  struct stat status{};
+  return stat(fmt::format("/proc/{}/ns/time", thread).c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
+}  // namespace
+
+std::shared_ptr<const SpaceTags::Tag> SpaceTags::tag_for(const KeySpace& space) {
+  if (space.id == sysv::kDefaultSpace) return nullptr;
+  for (const auto& [inode, held] : tags_) {
+    if (auto tag = held.lock(); tag && tag->space.id == space.id) return tag;
+  }
+  auto tag = std::make_shared<const Tag>(space, make_time_namespace());
+  struct stat status{};
+  os::must(fstat(tag->time_namespace.get(), &status), "cannot identify a time namespace");
+  std::erase_if(tags_, [](const auto& entry) { return entry.second.expired(); });
+  tags_[status.st_ino] = tag;
+  return tag;
+}
+
+absl::StatusOr<KeySpace> SpaceTags::space_of(pid_t thread) const {
+  if (tags_.empty()) return KeySpace();
+  static const ino_t machines = time_namespace_of(getpid());
+  const ino_t inode = time_namespace_of(thread);
+  if (inode == 0) return absl::NotFoundError("the process has ended");
+  if (inode == machines) return KeySpace();
+  if (const auto found = tags_.find(inode); found != tags_.end()) {
+    if (const auto tag = found->second.lock()) return tag->space;
+  }
+  return absl::FailedPreconditionError(
+      "this process is in a time namespace that is no key space's, so its keys have no meaning; start it "
+      "with "
+      "`keyspan run`, and leave it in that time namespace and cgroup");
+}
+
+}  // namespace keyspan::warden

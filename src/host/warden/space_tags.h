@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+#include <sys/types.h>
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "os/fd.h"
+#include "sysv/space.h"
+
+namespace keyspan::warden {
+
+struct KeySpace {
+  sysv::SpaceId id = sysv::kDefaultSpace;
+  std::string name;  // empty for the default
+};
+
+// Lets the kernel remember which key space a process is in. Each named space has a time namespace on this
+// node, with the machine's own clocks. Children inherit it, and only root can join one. Whoever makes another
+// is in no space at all. See journal/key-spaces.md for why it is this kind of namespace.
+class SpaceTags {
+ public:
+  struct Tag {
+    KeySpace space;
+    os::Fd time_namespace;
+  };
+
+  // Hold it while any process may be in that namespace. Null for the default space. Throws if the kernel
+  // cannot make one.
+  std::shared_ptr<const Tag> tag_for(const KeySpace& space);
+
+  // NotFound if the thread has ended. Any other error's message is for its user.
+  absl::StatusOr<KeySpace> space_of(pid_t thread) const;
+
+ private:
+  std::map<ino_t, std::weak_ptr<const Tag>> tags_;  // empty until the first is made, and never again
+};
+
+}  // namespace keyspan::warden
