@@ -80,7 +80,10 @@ void Caller::start(Invoke invoke) {
   const SaveQueue::Place place = save_queue_.park(std::move(invoke), must_save);
   if (!must_save) return;
   pages_.save_writes(while_alive([this, place] {
-    for (Invoke& ready : save_queue_.on_saved(place)) send(std::move(ready));
+    for (Invoke& ready : save_queue_.on_saved(place)) {
+      if (on_save_end_) on_save_end_(ready.id);
+      send(std::move(ready));
+    }
   }));
 }
 

@@ -118,6 +118,10 @@ class Caller final : public ShardClient {
   // While the node's programs are frozen it claims nothing, and its sleepers keep their places.
   void set_frozen(bool frozen);
 
+  // For a profile. The observer, if any, hears of each call as its wait for a save ends.
+  void observe_saves(std::function<void(CallId)> observer) { on_save_end_ = std::move(observer); }
+  absl::flat_hash_set<CallId> calls_awaiting_saves() const { return save_queue_.calls(); }
+
   // Lists every object in the cluster. Costs one command to each object shard.
   void inspect(std::function<void(Listing)> done);
 
@@ -195,6 +199,7 @@ class Caller final : public ShardClient {
   absl::flat_hash_map<CallId, Pending> calls_;
   absl::flat_hash_map<UndoList, ListUse> lists_;
   SaveQueue save_queue_;
+  std::function<void(CallId)> on_save_end_;
   GetCoalescer get_coalescer_;
   absl::btree_set<CallId> declined_;
   absl::btree_set<CallId> deferred_;  // counted sleepers, whose offers wait for the thaw

@@ -14,6 +14,14 @@ SaveQueue::ObjectName object_of(const Invoke& invoke) {
 
 }  // namespace
 
+absl::flat_hash_set<CallId> SaveQueue::calls() const {
+  absl::flat_hash_set<CallId> all;
+  for (const auto& [object, line] : lines_) {
+    for (const Parked& parked : line) all.insert(parked.invoke.id);
+  }
+  return all;
+}
+
 bool SaveQueue::is_in_the_way_of(const Invoke& invoke) const {
   return lines_.contains(object_of(invoke)) && !std::holds_alternative<Get>(invoke.request);
 }

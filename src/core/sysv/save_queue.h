@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 #include <map>
 
@@ -17,6 +19,7 @@ class SaveQueue {
     CallId call = 0;
   };
 
+  absl::flat_hash_set<CallId> calls() const;
   bool is_in_the_way_of(const Invoke& invoke) const;
   Place park(Invoke invoke, bool awaits_save);
 

@@ -6,9 +6,10 @@ namespace keyspan::agent {
 
 nlohmann::json activity(Agent& agent) {
   const programs::Server* server = agent.server();
+  const programs::CallStats stats = server != nullptr ? server->stats() : programs::CallStats{};
   nlohmann::json calls;
   for (size_t i = 0; i < programs::kCallNames.size(); ++i) {
-    const programs::Histogram times = server != nullptr ? server->stats()[i] : programs::Histogram{};
+    const programs::Histogram& times = stats[i];
     calls[std::string(programs::kCallNames[i])] = {
         {"count", times.count},
         {"seconds", std::chrono::duration<double>(times.total).count()},

@@ -53,7 +53,9 @@ void NodeMemory::on_trap(Space& space, const Mapping& mapping, const Trap& trap)
       thread.waiting->access >= fault.access && thread.attachment == segments_.attachment(fault.segment)) {
     return;
   }
-  fault.may_exec_remotely = wiring_.now() >= thread.remote_execs_from && fault.access == trap.access;
+  thread.since = wiring_.now();
+  thread.address = trap.address;
+  fault.may_exec_remotely = thread.since >= thread.remote_execs_from && fault.access == trap.access;
   if (!mapping.read_only && is_update(thread, fault, space, trap.address)) fault.access = Access::Write;
   thread.last_access = fault.access;
   thread.waiting = fault;
@@ -106,6 +108,7 @@ NodeMemory::Site NodeMemory::locate(const Fault& fault) {
 
 // Whatever went wrong, waking is safe: the thread then faults again.
 void NodeMemory::finish(const Fault& fault, const Site& site) {
+  if (wiring_.waits != nullptr) report_wait(fault.thread, false);
   if (fault.thread == 0) reviving_.erase(fault.cookie);
   if (const auto found = threads_.find(fault.thread); found != threads_.end()) {
     Thread& thread = found->second;
@@ -113,6 +116,35 @@ void NodeMemory::finish(const Fault& fault, const Site& site) {
     thread.turns = thread.repeating ? turns_of(spaces_.host_thread(fault.thread)) : std::nullopt;
   }
   if (site.space != nullptr) site.space->userfault().wake(site.address, kPageSize);
+}
+
+std::optional<programs::Wait> NodeMemory::wait_of(uint32_t id, const Thread& thread) {
+  const SpaceId space = thread.recent[0] >> kPageNumberBits;
+  if (spaces_.find(space) == nullptr || spaces_.owner(space).process == 0) return std::nullopt;
+  const Spaces::Owner& owner = spaces_.owner(space);
+  programs::Wait wait{spaces_.user(space), owner.pid, static_cast<int32_t>(id), owner.host_pid};
+  if (!thread.waiting || locate(*thread.waiting).mapping == nullptr) return wait;
+  wait.cause = programs::Cause::Page;
+  wait.since = thread.since;
+  wait.object = segments_.shmid(thread.waiting->segment);
+  wait.which = static_cast<int64_t>(thread.waiting->page * kPageSize + thread.address % kPageSize);
+  wait.may_write = thread.waiting->access == Access::Write;
+  return wait;
+}
+
+// A remote execution that starts with a load often goes on to a store.
+void NodeMemory::report_wait(uint32_t id, bool remote) {
+  const auto thread = threads_.find(id);
+  std::optional<programs::Wait> wait = thread != threads_.end() ? wait_of(id, thread->second) : std::nullopt;
+  if (!wait) return;
+  wait->may_write |= remote;
+  wiring_.waits->on_wait_end(*wait);
+}
+
+void NodeMemory::visit_threads(programs::WaitVisitor visit) {
+  for (const auto& [id, thread] : threads_) {
+    if (const std::optional<programs::Wait> wait = wait_of(id, thread)) visit(*wait);
+  }
 }
 
 void NodeMemory::resume(const Fault& fault, std::span<const PageRange> ranges, Access access) {

@@ -31,6 +31,7 @@ class NodeMemory final : public pages::Memory {
   bool idle() const { return threads_.empty(); }
   void end();
 
+  void visit_threads(programs::WaitVisitor visit);
   void abandon_remote_execs() { execs_.abandon(); }
 
   // Starts remote executions, ends the faults that were held back, and tells the cache when
@@ -46,6 +47,7 @@ class NodeMemory final : public pages::Memory {
   void fail_for_memory(const pages::Fault& fault) override;
   void begin_remote_exec(const pages::Fault& fault) override { execs_to_start_.push_back(fault); }
   void end_remote_exec(const pages::Fault& fault, const std::optional<x86::Registers>& registers) override {
+    if (wiring_.waits != nullptr) report_wait(fault.thread, true);
     execs_.finish(fault, registers);
   }
   pages::Busy secure(const pages::Leaving& leaving) override;
@@ -66,9 +68,11 @@ class NodeMemory final : public pages::Memory {
     bool repeating = false;
     pages::Access last_access = pages::Access::Write;
     std::optional<pages::Fault> waiting;  // with the cache
-    uint64_t attachment = 0;              // Segments::attachment at that time
-    std::optional<uint64_t> turns;        // when it was last resumed, if it was repeating
-    Time remote_execs_from;               // until then its faults need their pages
+    Time since;
+    uint64_t address = 0;           // of that fault, exactly
+    uint64_t attachment = 0;        // Segments::attachment at that time
+    std::optional<uint64_t> turns;  // when it was last resumed, if it was repeating
+    Time remote_execs_from;         // until then its faults need their pages
   };
 
   // Where a fault happened. `mapping` is null if the page is no longer mapped there.
@@ -105,6 +109,8 @@ class NodeMemory final : public pages::Memory {
   bool can_go_on(const HeldBack& held) const;
   Site locate(const pages::Fault& fault);
   void finish(const pages::Fault& fault, const Site& site);
+  std::optional<programs::Wait> wait_of(uint32_t id, const Thread& thread);
+  void report_wait(uint32_t id, bool remote);
   void follow_drops();
   void start_remote_exec(pages::Fault fault);
   void on_remote_exec_end(uint32_t id, bool needs_page);

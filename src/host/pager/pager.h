@@ -5,6 +5,7 @@
 
 #include "os/event_loop.h"
 #include "pager/wake.h"
+#include "programs/waits.h"
 
 namespace keyspan::pages {
 class Cache;
@@ -38,6 +39,10 @@ class Pager {
 
   // Makes another node's FUTEX_WAKE here; see FutexWatch::wake.
   void wake(const Wake& wake, std::function<void(int64_t)> done);
+
+  // As programs::Server's, for faults.
+  void observe_waits(programs::WaitObserver* observer);
+  void visit_threads(programs::WaitVisitor visit);
 
   // The incarnation's programs are being killed. Soon none waits any longer for a pinned page's answer.
   void abandon_remote_execs();

@@ -43,6 +43,7 @@ class Spaces final : public programs::ProcessObserver {
   Space* find(SpaceId id);
   Space* find(const Token& token);
   const Owner& owner(SpaceId id) const { return entries_.at(id).owner; }
+  uint32_t user(SpaceId id) const { return entries_.at(id).maker.uid; }
   std::vector<SpaceId> ids() const;
   bool empty() const { return entries_.empty(); }
 

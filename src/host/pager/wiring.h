@@ -13,6 +13,7 @@ struct Wiring {
   os::EventLoop& loop;
   pages::Cache* cache = nullptr;
   WakeRouter route_wake;
+  programs::WaitObserver* waits = nullptr;  // only during a profile
 
   // Null between incarnations.
   programs::Server* server = nullptr;

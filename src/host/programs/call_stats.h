@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -23,6 +25,12 @@ struct Histogram {
     ++count;
     total += time;
   }
+
+  void add(const Histogram& other) {
+    std::ranges::transform(buckets, other.buckets, buckets.begin(), std::plus());
+    count += other.count;
+    total += other.total;
+  }
 };
 
 inline constexpr std::array<std::string_view, 11> kCallNames = {"semget", "msgget", "shmget",  "semctl",
@@ -31,5 +39,6 @@ inline constexpr std::array<std::string_view, 11> kCallNames = {"semget", "msgge
 
 // In the order of kCallNames.
 using CallStats = std::array<Histogram, kCallNames.size()>;
+using UsersCallStats = absl::flat_hash_map<uint32_t, CallStats>;
 
 }  // namespace keyspan::programs

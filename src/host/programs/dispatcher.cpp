@@ -380,7 +380,7 @@ void Dispatcher::on_result(sysv::CallId call, sysv::Result result) {
   if (found == calls_.end()) return;
   Thread& thread = *found->second;
   const Time now = clock_.now();
-  stats_[static_cast<size_t>(thread.call->op)].add(now - thread.call->start);
+  stats_[thread.subject.credentials.uid][static_cast<size_t>(thread.call->op)].add(now - thread.call->start);
   if (thread.call->maps_ids) result.data = with_own_ids(thread.host_tid, result.data);
   if (result.created) thread.slot->frame.number = 1;
   if (result.direct) note_change(thread, now);
@@ -408,6 +408,7 @@ void Dispatcher::note_change(Thread& thread, Time now) {
 
 void Dispatcher::forget_call(Thread& thread) {
   if (!thread.call) return;
+  if (waits_ != nullptr) waits_->on_wait_end(wait_of(thread, false));
   calls_.erase(thread.call->id);
   if (thread.call->deadline != kNever) deadlines_.erase({thread.call->deadline, thread.call->id});
   const std::shared_ptr<void> stop = std::move(thread.call->stop);  // may finish another thread's call

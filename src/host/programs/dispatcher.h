@@ -40,7 +40,9 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   void set_frozen(bool frozen) { frozen_until_ = frozen ? kNever : clock_.now() + kThawTime; }
   void set_device_finder(DeviceFinder finder) { find_device_ = std::move(finder); }
   void set_signal_router(SignalRouter router) { route_signal_ = std::move(router); }
-  const CallStats& stats() const { return stats_; }
+  const UsersCallStats& stats() const { return stats_; }
+  void observe_waits(WaitObserver* observer);
+  void visit_threads(WaitVisitor visit) const;
 
   void on_exec(ProcessId process) override { dismiss_all(process); }
   void on_exit(ProcessId process) override { dismiss_all(process); }
@@ -112,7 +114,8 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   std::vector<Key> barred_;
   uint64_t last_serial_ = 0;
   Time frozen_until_;
-  CallStats stats_;
+  UsersCallStats stats_;
+  WaitObserver* waits_ = nullptr;
   std::shared_ptr<Dispatcher*> self_ =
       std::make_shared<Dispatcher*>(this);  // for callbacks that may outlive it
 };

@@ -18,6 +18,7 @@ class Roster {
   void remove(const Key& key);
 
   size_t size() const { return threads_.size(); }
+  const auto& threads() const { return threads_; }
   Thread* find(const Key& key);
   std::vector<Key> threads_of(ProcessId process) const;
   std::vector<const Process*> processes() const;

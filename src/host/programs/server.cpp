@@ -215,7 +215,17 @@ void Server::deliver(const Signal& signal, std::function<void(int error)> done) 
   if (*truce == 0) send();
 }
 
-const CallStats& Server::stats() const { return parts_->dispatcher.stats(); }
+void Server::observe_waits(WaitObserver* observer) { parts_->dispatcher.observe_waits(observer); }
+void Server::visit_threads(WaitVisitor visit) const { parts_->dispatcher.visit_threads(visit); }
+
+CallStats Server::stats(std::optional<uint32_t> user) const {
+  CallStats sum;
+  for (const auto& [uid, calls] : parts_->dispatcher.stats()) {
+    for (size_t i = 0; uid == user.value_or(uid) && i < sum.size(); ++i) sum[i].add(calls[i]);
+  }
+  return sum;
+}
+
 size_t Server::process_count() const { return parts_->lives.size(); }
 
 }  // namespace keyspan::programs

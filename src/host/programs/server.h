@@ -11,6 +11,7 @@
 #include "model/cluster_map.h"
 #include "os/event_loop.h"
 #include "programs/call_stats.h"
+#include "programs/waits.h"
 #include "sysv/caller.h"
 
 namespace keyspan::programs {
@@ -130,7 +131,14 @@ class Server {
   // server is destroyed first.
   void deliver(const Signal& signal, std::function<void(int error)> done);
 
-  const CallStats& stats() const;
+  // Null for none, as there must be when the server is destroyed.
+  void observe_waits(WaitObserver* observer);
+
+  // Every thread that has a slot.
+  void visit_threads(WaitVisitor visit) const;
+
+  // Of one user's calls, or of all.
+  CallStats stats(std::optional<uint32_t> user = {}) const;
   size_t process_count() const;
 
  private:

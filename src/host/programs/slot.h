@@ -104,6 +104,20 @@ struct Intent {
   static Intent now(int32_t id) { return {__builtin_ia32_rdtsc(), id}; }
 };
 
+// A frame that stays on a thread's stack throughout its call. A profile unwinds from there.
+struct CallSite {
+  uint64_t pc = 0;
+  uint64_t sp = 0;
+  uint64_t bp = 0;
+
+  [[gnu::always_inline]] static CallSite here() {
+    CallSite site;
+    asm volatile("mov %%rbp, %2\n mov %%rsp, %1\n lea (%%rip), %0"
+                 : "=r"(site.pc), "=r"(site.sp), "=r"(site.bp));
+    return site;
+  }
+};
+
 // The program may write anything here at any time. The agent copies what it needs, then checks the copy.
 struct alignas(64) Slot {
   std::atomic<uint32_t> submitted;  // counts calls
@@ -114,6 +128,7 @@ struct alignas(64) Slot {
   std::atomic<uint64_t> intended_since;  // with intended_id, an Intent that is open
   std::atomic<int32_t> intended_id;
   Frame frame;
+  CallSite site;
 
   void announce(const Intent& intent) {
     intended_id.store(intent.id, std::memory_order_relaxed);

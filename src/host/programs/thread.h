@@ -18,6 +18,7 @@ struct Thread {
     sysv::CallId id = 0;  // 0 unless the Caller has it
     Op op{};
     Time start;
+    Time saved;  // when it stopped waiting for a save, if a profile saw that
     Time deadline = kNever;
     bool interrupted = false;  // as Linux would have
     bool disturbed = false;    // the thread has been stopped, and runs again

@@ -51,6 +51,7 @@ long submit(const SystemCall& call, SignalHold& signals) {
   Seat* seat = take_seat(Need::Essential, intent);
   if (seat == nullptr) return -ENOMEM;
   seat->slot->began.store(intent.began, std::memory_order_relaxed);
+  seat->slot->site = programs::CallSite::here();
   OwnMemory memory;
   programs::Marshal marshal(call, seat->limits, memory, seat->slot->frame, seat->slot->data());
   if (const long error = marshal.pack(); error != 0) {

@@ -1,0 +1,63 @@
+#include "programs/waits.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "programs/dispatcher.h"
+
+namespace keyspan::programs {
+namespace {
+
+// Every slot has room for this many.
+constexpr size_t kOpsExamined = 16;
+
+// The first operation that can sleep, or else the first.
+sysv::SemOp leading_op(Slot& slot) {
+  std::array<sysv::SemOp, kOpsExamined> all;
+  const std::span ops(all.data(), std::clamp<size_t>(slot.frame.length / sizeof(all[0]), 1, all.size()));
+  std::memcpy(static_cast<void*>(ops.data()), slot.data(), ops.size_bytes());
+  const auto sleeper = std::ranges::find_if(ops, [](const sysv::SemOp& op) { return op.change <= 0; });
+  return sleeper != ops.end() ? *sleeper : ops.front();
+}
+
+}  // namespace
+
+// The details come from the slot, so a program can falsify only its own profile.
+Wait wait_of(const Thread& thread, bool saving) {
+  Wait wait{thread.subject.credentials.uid, thread.process.pid, thread.subject.tid, thread.process.host_pid};
+  if (!thread.call || thread.call->id == 0) return wait;
+  const Thread::Call& call = *thread.call;
+  wait.since = std::max(call.start, call.saved);
+  wait.site = thread.slot->site;
+  wait.cause = Cause::OtherCall;
+  if (call.op == Op::Semop) {
+    const sysv::SemOp op = leading_op(*thread.slot);
+    wait.cause = op.change < 0 ? Cause::Take : op.change == 0 ? Cause::Zero : Cause::Post;
+    wait.which = op.number;
+  } else if (call.op == Op::Msgsnd || call.op == Op::Msgrcv) {
+    wait.cause = call.op == Op::Msgsnd ? Cause::Send : Cause::Receive;
+    wait.which = thread.slot->frame.value;
+  }
+  if (wait.cause != Cause::OtherCall) wait.object = call.target.id;
+  if (saving) wait.cause = Cause::Save;
+  return wait;
+}
+
+void Dispatcher::observe_waits(WaitObserver* observer) {
+  waits_ = observer;
+  if (observer == nullptr) return caller_.observe_saves(nullptr);
+  caller_.observe_saves([this](sysv::CallId call) {
+    const auto found = calls_.find(call);
+    if (found == calls_.end()) return;
+    waits_->on_wait_end(wait_of(*found->second, true));
+    found->second->call->saved = clock_.now();
+  });
+}
+
+void Dispatcher::visit_threads(WaitVisitor visit) const {
+  const absl::flat_hash_set<sysv::CallId> saving = caller_.calls_awaiting_saves();
+  for (const auto& [key, thread] : roster_.threads())
+    visit(wait_of(*thread, thread->call && saving.contains(thread->call->id)));
+}
+
+}  // namespace keyspan::programs
