@@ -13,7 +13,7 @@
 
 namespace keyspan::links {
 
-inline constexpr std::array kLanes{Lane::Calls, Lane::Pages, Lane::Repair};
+inline constexpr std::array kLanes{Lane::Calls, Lane::Pages, Lane::Repair, Lane::Bulk};
 
 inline size_t index(Lane lane) { return static_cast<size_t>(lane); }
 

@@ -5,9 +5,10 @@
 
 namespace keyspan {
 
-// Each lane is a connection of its own, so that a call never waits behind pages or repair.
-enum class Lane : uint8_t { Council, Calls, Pages, Repair };
-inline constexpr size_t kLaneCount = 4;
+// Each lane is a connection of its own, so that a call never waits behind pages or repair, nor a miss
+// behind long runs of pages, which are bulk.
+enum class Lane : uint8_t { Council, Calls, Pages, Repair, Bulk };
+inline constexpr size_t kLaneCount = 5;
 
 // Whom a datagram is for. Parcels carry programs' data. They are sealed with a key that only their two agents
 // have, so they get through only once each agent has had a datagram of another topic from the other.

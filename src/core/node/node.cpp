@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "base/probe.h"
 #include "pages/directory/directory.h"
 #include "sysv/table.h"
 
@@ -13,6 +14,9 @@ namespace {
 
 // Enough for a call that starts and ends on this node, without letting local traffic starve the network.
 constexpr int kRoundsPerPoll = 8;
+
+// A larger message of a page shard is bulk. This much delays what follows it by less than a hop.
+constexpr size_t kLargestMiss = size_t{40} << 10;
 
 std::unique_ptr<Machine> make_machine(const Birth& birth) {
   return birth.settings.holds_pages(birth.shard) ? pages::make_directory(birth) : sysv::make_table(birth);
@@ -66,6 +70,9 @@ void Node::on_memory_reading(const replication::MemoryReading& reading) {
 
 void Node::on_map_changed(const MapChange& change) {
   links_.on_map(change);
+  for (NodeId id : change.members) {
+    if (map().find(id) == nullptr) page_order_.forget(id);
+  }
   const PollPolicy::Cause cause(poll_policy_, PollHint::Calm);
   shards_.on_map(change);
   router_.on_map(change);
@@ -105,24 +112,33 @@ void Node::send(NodeId to, Lane lane, replication::Message message) {
 void Node::send_note(NodeId to, Bytes note) { post(to, Lane::Calls, {std::move(note)}); }
 
 void Node::post(NodeId to, Lane lane, Letter letter) {
-  if (to == id_) {
-    to_self_.push_back(std::move(letter));
-  } else {
-    if (lane == Lane::Pages) poll_policy_.on_page_sent(clock_.now());
-    links_.send(to, lane, encode(letter, Format::Compact));
+  if (to == id_) return to_self_.push_back(std::move(letter));
+  if (lane == Lane::Pages) {
+    poll_policy_.on_page_sent(clock_.now());
+    letter.number = page_order_.number_next(to, shard_of(std::get<replication::Message>(letter.body)));
   }
+  const Bytes bytes = encode(letter, Format::Compact);
+  if (lane == Lane::Pages && (bytes.size() > kLargestMiss || KS_BAD_LUCK("node: a small message is bulk")))
+    lane = Lane::Bulk;
+  links_.send(to, lane, bytes);
 }
 
 void Node::on_message(NodeId from, Bytes message) {
-  if (std::optional<Letter> letter = decode<Letter>(message, Format::Compact)) open(from, std::move(*letter));
+  std::optional<Letter> letter = decode<Letter>(message, Format::Compact);
+  if (!letter) return;
+  const auto* body = std::get_if<replication::Message>(&letter->body);
+  if (body == nullptr || letter->number == 0) return open(from, std::move(*letter));
+  const ShardId shard = shard_of(*body);
+  const uint64_t number = letter->number;
+  page_order_.accept(from, shard, number, std::move(*letter),
+                     [&](Letter next) { open(from, std::move(next)); });
 }
 
 void Node::open(NodeId from, Letter letter) {
   const Time now = clock_.now();
   auto* message = std::get_if<replication::Message>(&letter.body);
   if (message == nullptr) return host_.on_note(from, std::get<Bytes>(letter.body));
-  const ShardId shard = std::visit([](const auto& body) { return body.shard; }, *message);
-  if (from != id_ && map().settings.holds_pages(shard)) poll_policy_.on_page_received(now);
+  if (from != id_ && map().settings.holds_pages(shard_of(*message))) poll_policy_.on_page_received(now);
   // A claim's own node waits on, for the result.
   if (from != id_ || letter.hint != PollHint::Claim ||
       std::holds_alternative<replication::Delivery>(*message)) {

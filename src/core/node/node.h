@@ -6,6 +6,7 @@
 
 #include "council/participant.h"
 #include "links/links.h"
+#include "links/resequencer.h"
 #include "node/poll_policy.h"
 #include "pages/cache/cache.h"
 #include "replication/router.h"
@@ -47,6 +48,15 @@ class Host {
   virtual void on_note(NodeId from, const Bytes& note) = 0;
 };
 
+// What one node sends another.
+struct Letter {
+  std::variant<replication::Message, Bytes> body;  // Bytes: a note
+  PollHint hint = PollHint::Calm;
+  uint64_t number = 0;  // of a page shard's message, for links::Resequencer
+
+  KS_FIELDS(body, hint, number)
+};
+
 // All the protocol logic of one agent, wired together. It has no I/O, clock or thread of its own.
 class Node final : public NetworkListener,
                    council::Listener,
@@ -86,13 +96,6 @@ class Node final : public NetworkListener,
   void on_connection_lost(const Address& peer, Lane lane) override;
 
  private:
-  struct Letter {
-    std::variant<replication::Message, Bytes> body;  // Bytes: a note
-    PollHint hint = PollHint::Calm;
-
-    KS_FIELDS(body, hint)
-  };
-
   void post(NodeId to, Lane lane, Letter letter);
   void open(NodeId from, Letter letter);
 
@@ -129,6 +132,7 @@ class Node final : public NetworkListener,
   pages::Cache cache_;
   std::optional<sysv::Caller> caller_;
   std::vector<Letter> to_self_;
+  links::Resequencer<Letter> page_order_;
   PollPolicy poll_policy_;
 };
 

@@ -1,7 +1,8 @@
 #pragma once
 
-// What the parts of replication say to each other. Messages between two nodes on one lane arrive once and
-// in order while both live, so nothing here has a retry timer: a resend follows only a change of epoch.
+// What the parts of replication say to each other. A shard's messages between two nodes on one lane arrive
+// once and in order while both live, so nothing here has a retry timer: a resend follows only a change of
+// epoch.
 
 #include <absl/container/inlined_vector.h>
 
@@ -136,6 +137,10 @@ struct Pressure {
 
 using Message =
     std::variant<Submit, Forward, Delivery, Copy, Copied, Hurry, Preview, RoomWanted, RoomGranted, Pressure>;
+
+inline ShardId shard_of(const Message& message) {
+  return std::visit([](const auto& body) { return body.shard; }, message);
+}
 
 // Takes messages to nodes, this one included. Never calls back before it returns.
 class Post {

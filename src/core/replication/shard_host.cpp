@@ -24,8 +24,7 @@ ShardHost::ShardHost(NodeId self, const ClusterMap& map, const Clock& clock, Pos
       activate_(std::move(activate)) {}
 
 void ShardHost::on_message(NodeId from, Message message) {
-  if (!shards_.empty() && std::visit([](const auto& any) { return any.shard; }, message) >= shards_.size())
-    return;
+  if (!shards_.empty() && shard_of(message) >= shards_.size()) return;
   if (is_early(message)) {
     KS_PROBE("replication: a message waited for the map");
     early_.emplace_back(from, std::move(message));

@@ -216,7 +216,7 @@ void Transport::on_failure(Wire& wire, Connection::Failure failure) {
 
 // Calls and the council must not queue for a worker behind pages.
 bool Transport::lend(Wire& wire) {
-  const bool bulk_lane = wire.route.second == Lane::Pages || wire.route.second == Lane::Repair;
+  const bool bulk_lane = wire.route.second != Lane::Calls && wire.route.second != Lane::Council;
   if (!bulk_lane || !wire.greeted || !wire.connection.has_bulk() || !workers_.needed()) return false;
   wire.lent = true;
   wire.backlog = wire.connection.queued_bytes();
