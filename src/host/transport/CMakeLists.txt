@@ -1,1 +1,1 @@
-keyspan_library(transport ks_model ks_os OpenSSL::SSL absl::strings)
+keyspan_library(transport ks_model ks_os OpenSSL::SSL IPSec_MB absl::strings)
