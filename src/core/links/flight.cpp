@@ -10,7 +10,6 @@ namespace {
 // A stream may lose four datagrams at once, and four a second. Past that it needs congestion control.
 constexpr Duration kLossPenalty = 250ms;
 constexpr Duration kTolerance = 4 * kLossPenalty;
-constexpr Duration kGiveUpFor = 60s;
 constexpr int kMostDoublings = 6;
 
 }  // namespace
@@ -58,12 +57,6 @@ void Flight::on_rewind() {
   spans_.clear();
   time_outs_ = 0;
   time_out_ = kNever;
-}
-
-void Flight::give_up(Time now) {
-  if (spans_.empty()) return;
-  KS_PROBE("links: a stream gave up datagrams");
-  forgiven_at_ = now + kGiveUpFor;
 }
 
 }  // namespace keyspan::links

@@ -34,8 +34,8 @@ class Flight {
   // The stream starts again from its first byte that is not acknowledged.
   void on_rewind();
 
-  // The peer answers pings, but these datagrams do not arrive. They may be too large for the path.
-  void give_up(Time now);
+  // Whether every datagram has been acknowledged.
+  bool empty() const { return spans_.empty(); }
 
  private:
   absl::InlinedVector<Span, 1> spans_;  // sent in datagrams and not acknowledged, in order

@@ -102,8 +102,9 @@ void Links::transmit(Peer& peer, Lane lane, Time now) {
   const Address* hop = peers_.next_hop(peer);
   if (hop == nullptr || channel.broken || channel.out.unsent() == 0) return;
   if (!peer.met && peer.relay == kNoNode) introduce(peer, now);  // also for frames, since it tests the path
-  if (peer.relay != kNoNode || !is_small(channel.out, lane) || !channel.flight.admits(channel.out, now) ||
-      KS_BAD_LUCK("links: a small piece takes the connection")) {
+  if (now >= peer.pad_at) send_padding(peer, now);
+  if (peer.relay != kNoNode || peer.pad_at != kNever || !is_small(channel.out, lane) ||
+      !channel.flight.admits(channel.out, now) || KS_BAD_LUCK("links: a small piece takes the connection")) {
     return send_frames(peer, lane, *hop);
   }
   if (!peer.met) return;
@@ -155,6 +156,21 @@ void Links::send_parcel(Peer& peer, Lane lane, Piece piece, bool wants_receipt, 
   alone.push_back({self_, peer.id, lane, peer.channels[index(lane)].report(), wants_receipt, false,
                    crowding_.advice(peer.id, peer.share, now), std::move(piece)});
   network_.send_datagram(*address, Topic::Parcels, encode(alone, Format::Compact));
+}
+
+// As large as a parcel can be. No call waits for it.
+void Links::send_padding(Peer& peer, Time now) {
+  peer.pad_at = now + Peer::kPadEvery;
+  const Address* address = peers_.address_of(peer.id);
+  if (address == nullptr) return;
+  const auto padded = [&](size_t size) {
+    Bundle alone;
+    alone.push_back({.from = self_, .to = peer.id, .lane = Parcel::kPadding});
+    alone.front().piece.bytes = std::string(size, 0);
+    return encode(alone, Format::Compact);
+  };
+  const size_t overhead = padded(Flight::kPiece).size() - Flight::kPiece;
+  network_.send_datagram(*address, Topic::Parcels, padded(kMaxParcel - overhead));
 }
 
 // The receipt for the last parcel tells of the next gap.
@@ -238,7 +254,8 @@ void Links::on_ping(const Address& from, const Ping& ping) {
     for (Lane lane : kLanes) on_report(*peer, lane, ping.missing[index(lane)]);
   }
   if (ping.kind == Ping::Kind::Connected) peer->knock_at = kNever;
-  if (ping.kind == Ping::Kind::Receipt || ping.kind == Ping::Kind::Connected) return;
+  if (ping.kind == Ping::Kind::Padded) peer->pad_at = kNever;
+  if (ping.kind != Ping::Kind::Question && ping.kind != Ping::Kind::Answer) return;
   if (ping.relay == kNoNode) on_met(*peer, ping);
   if (ping.kind == Ping::Kind::Answer) {
     scouts_.note_answer(*peer, ping);
@@ -248,6 +265,8 @@ void Links::on_ping(const Address& from, const Ping& ping) {
 
 void Links::on_parcel(Parcel parcel) {
   if (parcel.to != self_) return aggregation_.bundle(std::move(parcel));
+  if (parcel.lane == Parcel::kPadding)
+    return peers_.send_ping({self_, parcel.from, kNoNode, Ping::Kind::Padded});
   if (std::ranges::count(kLanes, parcel.lane) == 0) return;
   Peer* peer = peers_.find_or_add(parcel.from);
   if (peer == nullptr) return;

@@ -56,6 +56,7 @@ class Links final : public NetworkListener {
   void send_frames(Peer& peer, Lane lane, const Address& hop);
   const Address* aggregator_address(const Peer& peer, Time now);
   void send_parcel(Peer& peer, Lane lane, Piece piece, bool wants_receipt, const Address* aggregator);
+  void send_padding(Peer& peer, Time now);
   void send_again(Peer& peer, Lane lane, Span span);
   void introduce(Peer& peer, Time now);
   void on_met(Peer& peer, const Ping& ping);

@@ -246,6 +246,30 @@ TEST_F(LinksTest, GivesUpParcelsOnAPathThatPassesOnlySmallDatagrams) {
   EXPECT_TRUE(all_arrived());
 }
 
+TEST_F(LinksTest, TriesSuchAPathWithPaddingAndNeverWithACall) {
+  drops_ = [](Topic, const Bytes& datagram) { return datagram.size() > 1000; };
+  send(1200);
+  run(2500ms);
+  const auto call_for = [&](Duration time) {
+    for (const Time end = now_ + time; now_ < end; run(1s)) {
+      send(1200);
+      run(20ms);
+      ASSERT_TRUE(all_arrived());
+    }
+  };
+  call_for(200s);
+  drops_ = [](Topic, const Bytes& datagram) { return datagram.size() == kMaxParcel; };
+  call_for(70s);
+  frames_ = 0;
+  call_for(1s);
+  EXPECT_EQ(frames_, 1) << "the largest parcels still do not pass";
+  drop_next(Topic::Parcels, 0);
+  call_for(70s);
+  frames_ = 0;
+  call_for(5s);
+  EXPECT_EQ(frames_, 0);
+}
+
 TEST_F(LinksTest, DeliversOnceAndInOrderThroughRepeatsAndReordering) {
   shuffles_ = true;
   for (int i = 0; i < 2000; ++i) {

@@ -31,7 +31,8 @@ struct Frame {
 
 // A piece of a stream, in a datagram.
 struct Parcel {
-  static constexpr size_t kOverhead = 56;  // at most, beside the piece's bytes
+  static constexpr size_t kOverhead = 56;          // at most, beside the piece's bytes
+  static constexpr Lane kPadding = Lane::Council;  // no stream's: such a parcel only tests the path
 
   NodeId from = kNoNode;
   NodeId to = kNoNode;
@@ -51,7 +52,8 @@ inline constexpr size_t kBundleRoom = kMaxParcel - 1;  // after their count
 
 // Tests a path, and acknowledges without TCP. The answer takes the same path back.
 struct Ping {
-  enum class Kind : uint8_t { Question, Answer, Receipt, Connected };  // the last, for an empty frame
+  // The last two are the receipts for an empty frame, and for a parcel of padding.
+  enum class Kind : uint8_t { Question, Answer, Receipt, Connected, Padded };
 
   NodeId from = kNoNode;
   NodeId to = kNoNode;

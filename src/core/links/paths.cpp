@@ -187,7 +187,10 @@ void Paths::on_answer(Peer& peer, const Ping& answer) {
     peer.seeks_relay |=
         overdue && !stale && channel.patience > 0s && channel.out.acknowledged() < channel.framed &&
         (peer.relay == kNoNode || peer.knock_at != kNever) && stalled_before_ <= kMostBlockedPeers;
-    if (!was_down && now - channel.moved_at >= peers_.paced(kFirstPatience)) channel.flight.give_up(now);
+    if (!was_down && now - channel.moved_at >= peers_.paced(kFirstPatience) && !channel.flight.empty()) {
+      KS_PROBE("links: a peer gave up datagrams");
+      peer.pad_at = now + Peer::kPadEvery;
+    }
     if (!channel.broken && !stale && !overdue) continue;
     channel.patience = std::clamp(channel.patience * (overdue ? 2 : 1), peers_.paced(kFirstPatience),
                                   peers_.paced(kLastPatience));

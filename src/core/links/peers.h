@@ -59,6 +59,8 @@ struct Search {
 };
 
 struct Peer {
+  static constexpr Duration kPadEvery = 60s;
+
   NodeId id = kNoNode;
   NodeId relay = kNoNode;
   Time alarm = kNever;
@@ -75,6 +77,8 @@ struct Peer {
   Time bundle_until;
   std::optional<Address> address;  // once a frame was sent there
   Time introduce_again_at;
+  // While pings pass but parcels do not, perhaps for their size: when to try a parcel of padding.
+  Time pad_at = kNever;
   std::optional<Search> search;
   Time pinged_at;
   Time unanswered_since = kNever;  // the first ping that has had no answer

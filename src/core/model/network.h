@@ -12,13 +12,17 @@ inline constexpr size_t kLaneCount = 5;
 
 // Whom a datagram is for. Parcels carry programs' data. They are sealed with a key that only their two agents
 // have, so they get through only once each agent has had a datagram of another topic from the other.
-enum class Topic : uint8_t { Council, Links, Parcels };
+// An echo is `keyspan doctor`'s test of a path, which the transport answers by itself.
+enum class Topic : uint8_t { Council, Links, Parcels, Echo, EchoReply };
 
 inline constexpr size_t kMaxFrame = size_t{4} << 20;
 inline constexpr size_t kMaxDatagram = 1200;
 inline constexpr size_t kMaxParcel = 1400;
+inline constexpr size_t kMaxEcho = 1368;  // sealed, it is as large as the largest parcel
 
-constexpr size_t max_size(Topic topic) { return topic == Topic::Parcels ? kMaxParcel : kMaxDatagram; }
+constexpr size_t max_size(Topic topic) {
+  return topic == Topic::Parcels ? kMaxParcel : topic >= Topic::Echo ? kMaxEcho : kMaxDatagram;
+}
 
 // How protocol code reaches other agents. Peers are authenticated. No method calls back before it returns.
 class Network {

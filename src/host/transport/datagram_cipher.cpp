@@ -20,9 +20,10 @@ static_assert(kMaxParcel + sizeof(Header) == DatagramCipher::kLargest);
 
 Header& header_of(std::span<char> sealed) { return *reinterpret_cast<Header*>(sealed.data()); }
 
-// Encrypts `text` and fills the tag, or decrypts it and checks the tag, whichever `cipher` was set up for.
-bool transform(EVP_CIPHER_CTX* cipher, Header& header, const Address& from, const Address& to,
+// Encrypts `text` and fills the tag, or decrypts it and checks the tag, whichever `key` was set up for.
+bool transform(RollingKey& key, Header& header, const Address& from, const Address& to,
                std::span<char> text) {
+  EVP_CIPHER_CTX* cipher = key.at(header.counter);
   const std::array<uint64_t, 2> nonce{header.counter, 0};
   const std::array<uint32_t, 6> context{
       kProtocolVersion, from.ip, from.port, to.ip, to.port, static_cast<uint32_t>(header.topic)};
@@ -58,6 +59,7 @@ DatagramCipher::DatagramCipher(const ClusterKey& key, const Address& self)
     : key_(key), self_(self), private_key_(EVP_PKEY_Q_keygen(nullptr, nullptr, "X25519")) {
   size_t size = public_key_.size();
   KS_CHECK(private_key_ && EVP_PKEY_get_raw_public_key(private_key_.get(), public_key_.data(), &size) == 1);
+  static_assert(kMaxEcho + sizeof(PublicKey) == kMaxParcel);
   sealer_ = make_cipher("datagram", {public_key_}, true);
 }
 
@@ -66,10 +68,7 @@ DatagramCipher::Cipher DatagramCipher::make_cipher(std::string_view purpose,
                                                    bool encrypt) const {
   std::string label(purpose);
   for (const PublicKey& part : parts) label.append(part.begin(), part.end());
-  Cipher cipher(EVP_CIPHER_CTX_new());
-  KS_CHECK(EVP_CipherInit_ex2(cipher.get(), EVP_aes_256_gcm(), key_.derive(label).data(), nullptr, encrypt,
-                              nullptr) == 1);
-  return cipher;
+  return RollingKey(key_.derive(label), encrypt);
 }
 
 DatagramCipher::Peer* DatagramCipher::parcel_peer(const Address& address) {
@@ -96,12 +95,12 @@ size_t DatagramCipher::seal(const Address& to, Topic topic, const Bytes& plainte
   KS_CHECK(plaintext.size() <= max_size(topic));
   Header& header = header_of(out);
   header.topic = topic;
-  EVP_CIPHER_CTX* cipher = sealer_.get();
+  RollingKey* key = &*sealer_;
   size_t start = sizeof(Header);
   if (topic == Topic::Parcels) {
     Peer* peer = parcel_peer(to);
     if (peer == nullptr) return 0;
-    cipher = peer->parcel_sealer.get();
+    key = &*peer->parcel_sealer;
     header.counter = ++peer->counters.parcels_sealed;
   } else {
     header.counter = ++sealed_;
@@ -109,7 +108,7 @@ size_t DatagramCipher::seal(const Address& to, Topic topic, const Bytes& plainte
     start += public_key_.size();
   }
   copy_out(plaintext, out.data() + start);
-  KS_CHECK(transform(cipher, header, self_, to, out.subspan(start, plaintext.size())));
+  KS_CHECK(transform(*key, header, self_, to, out.subspan(start, plaintext.size())));
   return start + plaintext.size();
 }
 
@@ -119,7 +118,7 @@ std::optional<DatagramCipher::Opened> DatagramCipher::open_parcel(const Address&
   const std::span<char> text = sealed.subspan(sizeof(Header));
   Peer* peer = parcel_peer(from);
   if (peer == nullptr || !peer->counters.parcels.admits(header.counter) ||
-      !transform(peer->parcel_opener.get(), header, from, self_, text)) {
+      !transform(*peer->parcel_opener, header, from, self_, text)) {
     return std::nullopt;
   }
   peer->counters.parcels.add(header.counter);
@@ -145,11 +144,10 @@ std::optional<DatagramCipher::Opened> DatagramCipher::open(const Address& from, 
       restarted.counters = old->second;
   }
   Peer& peer = is_known ? known->second : restarted;
-  if (!peer.counters.others.admits(header.counter) ||
-      !transform(peer.opener.get(), header, from, self_, text))
+  if (!peer.counters.others.admits(header.counter) || !transform(*peer.opener, header, from, self_, text))
     return std::nullopt;
   peer.counters.others.add(header.counter);
-  if (!is_known) {
+  if (!is_known && header.topic != Topic::Echo) {
     if (known != peers_.end()) displaced_[known->second.public_key] = known->second.counters;
     peers_[from] = std::move(restarted);
   }

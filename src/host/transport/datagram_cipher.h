@@ -10,6 +10,7 @@
 
 #include "model/network.h"
 #include "transport/cluster_key.h"
+#include "transport/rolling_key.h"
 
 namespace keyspan::transport {
 
@@ -33,6 +34,7 @@ class DatagramCipher {
   size_t seal(const Address& to, Topic topic, const Bytes& plaintext, std::span<char, kLargest> out);
 
   // In place. Empty if it is forged, meant for another address, or may have been opened before.
+  // The sender of an echo is not remembered, since each has a new address.
   std::optional<Opened> open(const Address& from, std::span<char> sealed);
 
   // Whether a datagram from this address has ever been opened.
@@ -42,11 +44,10 @@ class DatagramCipher {
   using PublicKey = std::array<unsigned char, 32>;
 
   struct Free {
-    void operator()(EVP_CIPHER_CTX* cipher) const { EVP_CIPHER_CTX_free(cipher); }
     void operator()(EVP_PKEY* key) const { EVP_PKEY_free(key); }
     void operator()(EVP_PKEY_CTX* context) const { EVP_PKEY_CTX_free(context); }
   };
-  using Cipher = std::unique_ptr<EVP_CIPHER_CTX, Free>;
+  using Cipher = std::optional<RollingKey>;
   using Key = std::unique_ptr<EVP_PKEY, Free>;
 
   // The counters that have been seen: the highest, and which of the 63 before it.

@@ -68,10 +68,14 @@ bool Datagrams::flush() {
 
 bool Datagrams::deliver(const Address& from, std::span<char> sealed) {
   const std::optional<DatagramCipher::Opened> opened = cipher_.open(from, sealed);
-  if (opened)
-    handlers_.on_datagram(from, opened->topic,
-                          copy_bytes(opened->plaintext.data(), opened->plaintext.size()));
-  return opened.has_value();
+  if (!opened) return false;
+  const Bytes datagram = copy_bytes(opened->plaintext.data(), opened->plaintext.size());
+  if (opened->topic == Topic::Echo) {
+    send(from, Topic::EchoReply, datagram);
+  } else {
+    handlers_.on_datagram(from, opened->topic, datagram);
+  }
+  return true;
 }
 
 void Datagrams::receive_control() {

@@ -95,6 +95,11 @@ bool TlsSession::decrypt(std::string_view ciphertext, std::string& reply,
 
 void TlsSession::encrypt(std::string_view plaintext, std::string& ciphertext) {
   output_ = &ciphertext;
+  if (records_ >= kRecordsPerKey) {
+    KS_CHECK(SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1);
+    records_ = 0;
+  }
+  records_ += (plaintext.size() + SSL3_RT_MAX_PLAIN_LENGTH - 1) / SSL3_RT_MAX_PLAIN_LENGTH;
   KS_CHECK(SSL_write(ssl_.get(), plaintext.data(), plaintext.size()) > 0);
 }
 

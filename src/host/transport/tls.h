@@ -33,6 +33,9 @@ class TlsSession {
  public:
   enum class Role : uint8_t { Client, Server };
 
+  // RFC 8446, 5.5, allows 2^24.5. A new key is cheap, so it comes often enough for every busy run to try it.
+  static constexpr uint64_t kRecordsPerKey = 1 << 14;
+
   TlsSession(const TlsContext& context, Role role);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
@@ -53,6 +56,7 @@ class TlsSession {
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
   std::string_view input_;
   std::string* output_ = nullptr;
+  uint64_t records_ = 0;  // sent under the present key
 };
 
 }  // namespace keyspan::transport

@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kHandshakeSlice = 1ms;
 constexpr int kAcceptsPerTurn = 16;
 
+// `keyspan doctor` greets from port 0. It has no route, and gets its frames back.
+bool is_doctor(const Address& peer) { return peer.port == 0; }
+
 }  // namespace
 
 // The first frame each way. Its layout must never change, so that any two releases can refuse each other.
@@ -201,6 +204,7 @@ void Transport::on_ready(Wire& wire, uint32_t events) {
 void Transport::on_frame(Wire& wire, Bytes frame) {
   if (wire.closed) return;
   if (!wire.greeted) return on_hello(wire, frame);
+  if (is_doctor(wire.route.first)) return wire.connection.queue(std::move(frame));
   counters_.bytes_received += frame.size();
   listener_->on_frame(wire.route.first, wire.route.second, std::move(frame));
 }
@@ -259,7 +263,9 @@ void Transport::on_hello(Wire& wire, const Bytes& frame) {
 
   // Answering on the same connection lets TCP's acknowledgements ride on data. A peer dials again only
   // after giving up its last connection.
-  wire.route = {hello->address, hello->lane};
+  wire.route.first = hello->address;
+  if (is_doctor(hello->address)) return;
+  wire.route.second = hello->lane;
   if (auto old = routes_.find(wire.route); old != routes_.end() && old->second->accepted)
     close(*old->second, true);
   routes_.try_emplace(wire.route, &wire);

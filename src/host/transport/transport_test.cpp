@@ -221,6 +221,68 @@ TEST_P(DatagramCipherTest, KeepsItsCountersWhenALateDatagramBringsBackAnEarlierA
   EXPECT_FALSE(open(b_, kA, from_a));
 }
 
+TEST_P(DatagramCipherTest, OpensDatagramsThatOvertakeEachOtherAcrossNewKeys) {
+  for (uint64_t round = 0; round < RollingKey::kDatagramsPerKey; ++round) {
+    const std::string first = seal(a_, kB, GetParam(), "1");
+    const std::string second = seal(a_, kB, GetParam(), "2");
+    const std::string third = seal(a_, kB, GetParam(), "3");
+    ASSERT_EQ(open(b_, kA, third), "3");
+    ASSERT_EQ(open(b_, kA, first), "1");
+    ASSERT_EQ(open(b_, kA, second), "2");
+  }
+}
+
+TEST(RollingKey, ChangesAfterEachRunOfNumbers) {
+  RollingKey key(Secret{1}, true);
+  const auto keystream = [&](uint64_t counter) {
+    std::array<unsigned char, 16> block{};
+    int size = 0;
+    EVP_CIPHER_CTX* cipher = key.at(counter);
+    EXPECT_EQ(EVP_CipherInit_ex2(cipher, nullptr, nullptr, block.data(), -1, nullptr), 1);
+    EXPECT_EQ(EVP_CipherUpdate(cipher, block.data(), &size, block.data(), block.size()), 1);
+    return block;
+  };
+  EXPECT_NE(keystream(0), keystream(RollingKey::kDatagramsPerKey));
+  EXPECT_EQ(keystream(0), keystream(RollingKey::kDatagramsPerKey - 1));
+}
+
+TEST(DatagramCipher, DoesNotRememberWhoAskedForAnEcho) {
+  DatagramCipher a(kKey, kA);
+  DatagramCipher b(kKey, kB);
+  const std::string sealed = seal(a, kB, Topic::Echo, std::string(kMaxEcho, 'x'));
+  EXPECT_EQ(sealed.size(), DatagramCipher::kLargest);
+  EXPECT_TRUE(open(b, kA, sealed));
+  EXPECT_FALSE(b.knows(kA));
+}
+
+// A KeyUpdate shows as a record more. The receiver gets it in two parts, and must be able to write between.
+TEST(Tls, TakesANewKeyAfterEachRunOfRecords) {
+  const TlsContext context(kKey);
+  TlsSession client(context, TlsSession::Role::Client);
+  TlsSession server(context, TlsSession::Role::Server);
+  std::string up;
+  std::string down;
+  uint64_t received = 0;
+  const auto count = [&](std::string_view text) { received += text.size(); };
+  while (!server.established()) {
+    ASSERT_TRUE(client.decrypt(std::exchange(down, {}), up, count));
+    ASSERT_TRUE(server.decrypt(std::exchange(up, {}), down, count));
+  }
+  constexpr size_t kOneByteRecord = 23;
+  constexpr uint64_t kUpdates = 40;
+  uint64_t updates = 0;
+  for (uint64_t sent = 1; sent <= kUpdates * TlsSession::kRecordsPerKey + 1; ++sent, up.clear()) {
+    client.encrypt("x", up);
+    updates += up.size() > kOneByteRecord;
+    const size_t cut = std::min<size_t>(up.size(), 1 + updates);
+    ASSERT_TRUE(server.decrypt(std::string_view(up).substr(0, cut), down, count));
+    ASSERT_TRUE(server.established() && client.established());
+    ASSERT_TRUE(server.decrypt(std::string_view(up).substr(cut), down, count));
+    ASSERT_EQ(received, sent);
+  }
+  EXPECT_EQ(updates, kUpdates);
+}
+
 TEST(DatagramCipher, TheClusterKeyDoesNotOpenARecordedParcel) {
   DatagramCipher a(kKey, kA);
   DatagramCipher b(kKey, kB);
