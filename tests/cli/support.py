@@ -18,6 +18,10 @@ def keyspan(*arguments, **options):
     return run_checked([BIN / "keyspan", *arguments], **options)
 
 
+def in_network(cluster):
+    return ["nsenter", f"--net=/proc/{(cluster.directory / 'network.pid').read_text().split()[0]}/ns/net"]
+
+
 def read_line(stream):
     """Takes nothing past the line's end, and does not wait for ever."""
     line = b""

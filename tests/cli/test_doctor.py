@@ -3,6 +3,7 @@
 import hmac
 import json
 import struct
+import tempfile
 from contextlib import contextmanager
 
 import pytest
@@ -14,10 +15,6 @@ from support import *
 def cluster():
     with LocalCluster(3) as local:
         yield local
-
-
-def in_network(cluster):
-    return ["nsenter", f"--net=/proc/{(cluster.directory / 'network.pid').read_text().split()[0]}/ns/net"]
 
 
 def settings(cluster, folder, **changes):
@@ -33,8 +30,11 @@ def settings(cluster, folder, **changes):
 
 
 def doctor(cluster, config, *wrapper):
-    """The findings, as {check: "result: message"}."""
-    done = run_checked([*in_network(cluster), *wrapper, BIN / "keyspan", "doctor", "--json", "--config", config], check=False)
+    return findings(run_checked([*in_network(cluster), *wrapper, BIN / "keyspan", "doctor", "--json", "--config", config], check=False))
+
+
+def findings(done):
+    """As {check: "result: message"}."""
     report = json.loads(done.stdout)
     found = {each["check"]: f"{each['result']}: {each['message']}" for each in report["checks"]}
     assert done.returncode == (not report["healthy"]) == any(text.startswith("problem") for text in found.values())
@@ -46,6 +46,14 @@ def test_a_running_node_and_one_that_is_ready_to_start(cluster, folder):
     assert {running[check] for check in ["kernel", "key", "agent", "members", "peer 127.1.0.102:7460"]} == {"ok: "}
     ready = doctor(cluster, settings(cluster, folder))
     assert ready["ports"] == ready["peer 127.1.0.100:7460"] == "ok: " and "systemctl start" in ready["agent"]
+
+
+def test_a_local_cluster_is_named_by_its_folder(cluster, folder):
+    found = findings(cluster.keyspan("doctor", "--json", "--node", 1, check=False))
+    assert {found[check] for check in ["settings", "key", "agent", "members", "peer 127.1.0.100:7460", "peer 127.1.0.102:7460"]} == {"ok: "}
+    assert "peer 127.1.0.101:7460" not in found
+    assert "no node 3" in findings(cluster.keyspan("doctor", "--json", "--node", 3, check=False))["settings"]
+    assert "no cluster in" in findings(keyspan("doctor", "--json", "--dir", folder, check=False))["settings"]
 
 
 def test_mistakes_in_the_settings(cluster, folder):
@@ -62,6 +70,68 @@ def test_peers_that_are_down_or_behind_a_firewall(cluster, folder):
     found = doctor(cluster, settings(cluster, folder, council=["127.1.0.100", "127.3.0.1", "127.3.0.2"]))
     assert "no agent listens there" in found["peer 127.3.0.1:7460"]
     assert "open TCP and UDP port 7460" in found["peer 127.3.0.2:7460"]
+
+
+@pytest.mark.parametrize("end", ["saddr", "daddr"])
+@pytest.mark.parametrize(
+    "dropped, cause",
+    [
+        ("ip protocol tcp meta length > 1500", "drops large TCP packets"),
+        ("ip protocol udp meta length > 1452", "drops large UDP packets"),
+        ("ip protocol udp", "open UDP port 7460"),
+    ],
+)
+def test_a_path_that_drops_some_packets_in_one_direction(cluster, folder, end, dropped, cause):
+    other_end = "daddr" if end == "saddr" else "saddr"
+    chain = "add table ip narrow; add chain ip narrow in { type filter hook input priority 0; }; flush chain ip narrow in"
+    run_checked([*in_network(cluster), "nft", f"{chain}; add rule ip narrow in ip {end} 127.2.0.9 ip {other_end} 127.1.0.101 {dropped} drop"])
+    found = doctor(cluster, settings(cluster, folder, listen="127.2.0.9"))
+    assert found["peer 127.1.0.101:7460"].startswith("problem") and cause in found["peer 127.1.0.101:7460"]
+    assert found["peer 127.1.0.100:7460"] == "ok: "
+
+
+def imitating(folder, real, files):
+    """A wrapper under which the folder `real` seems to hold just these files."""
+    fake = Path(tempfile.mkdtemp(dir=folder))
+    for name, text in files.items():
+        (fake / name).parent.mkdir(parents=True, exist_ok=True)
+        (fake / name).write_text(f"{text}\n")
+    return ["unshare", "--mount", "sh", "-c", f'mount --bind "$0" {real} && exec "$@"', fake]
+
+
+def test_a_neighbour_table_is_held_against_the_running_cluster(folder):
+    with LocalCluster(4) as cluster:  # one more than its council
+
+        def table(soft, hard):
+            limits = imitating(folder, "/proc/sys/net/ipv4/neigh", {"default/gc_thresh2": soft, "default/gc_thresh3": hard})
+            return doctor(cluster, settings(cluster, folder, listen="127.1.0.100", run_dir=str(cluster.directory / "node0/run")), *limits)["neighbour table"]
+
+        assert table(67, 67).startswith("problem: it is too small for 4 nodes")
+        assert table(67, 68).startswith("warning")
+        assert table(68, 68) == "ok: "
+
+
+@pytest.mark.parametrize(
+    "general, for_64k, culprit",
+    [
+        ("[always] never", "[never]", "hugepage/shmem_enabled"),
+        ("always [within_size] never", "[never]", "hugepage/shmem_enabled"),
+        ("always [never]", "[always] never", "64kB/shmem_enabled"),
+        ("always [advise] never", "always [inherit]", None),
+        ("always [deny]", "[always] never", None),
+    ],
+)
+def test_huge_pages_for_all_shared_memory(cluster, folder, general, for_64k, culprit):
+    files = {"shmem_enabled": general, "hugepages-64kB/shmem_enabled": for_64k}
+    found = doctor(cluster, settings(cluster, folder), *imitating(folder, "/sys/kernel/mm", {f"transparent_hugepage/{name}": text for name, text in files.items()}))["huge pages"]
+    assert (found.startswith("problem") and found.endswith(culprit)) if culprit else found == "ok: "
+
+
+def test_a_ban_on_ptrace(cluster, folder):
+    def with_scope(scope):
+        return doctor(cluster, settings(cluster, folder), *imitating(folder, "/proc/sys/kernel", {"yama/ptrace_scope": scope}))["ptrace"]
+
+    assert with_scope(3).startswith("problem") and with_scope(2) == "ok: "
 
 
 def test_several_faults_of_the_machine_are_all_named(cluster, folder):

@@ -118,9 +118,10 @@ void check_label(std::string_view key, const std::string& label) {
   }
 }
 
-// Not a ConfigError: a name service may be late at boot.
-Address resolve(std::string_view key, const std::string& text, uint16_t port = transport::kDefaultPort) try {
-  return transport::resolve(text, port);
+// Not a ConfigError: a name service or an interface may be late at boot.
+Address resolve(std::string_view key, const std::string& text, uint16_t port = transport::kDefaultPort,
+                Address (*how)(const std::string&, uint16_t) = transport::resolve) try {
+  return how(text, port);
 } catch (const std::runtime_error& error) {
   throw std::runtime_error(fmt::format("{}: {}", key, error.what()));
 }
@@ -179,7 +180,7 @@ node::Options node_options(const Config& config) {
   options.identity = {
       .node = draw(entropy),
       .address = config.listen.empty() ? Address{transport::local_ip_towards(first), first.port}
-                                       : resolve("listen", config.listen, first.port),
+                                       : resolve("listen", config.listen, first.port, transport::resolve_own),
       .name = config.name.empty() ? host : config.name,
       .domain = config.domain,
       .first_start = config.first_start,

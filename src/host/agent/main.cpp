@@ -110,8 +110,9 @@ int parse_and_serve(int argc, char** argv) {
       ->delimiter(',');
   app.add_option("--key", config.key_file, "The cluster key, from `keyspan keygen`");
   app.add_option("--data", config.data_dir, "Folder for the council's log");
-  app.add_option("--listen", config.listen,
-                 "This node's IP[:PORT] (default: the one that reaches the council)");
+  app.add_option(
+      "--listen", config.listen,
+      "This node's IP, interface or subnet, then any :PORT (default: the IP that reaches the council)");
   app.add_option("--run-dir", config.run_dir, "Folder for this node's sockets (default: /run/keyspan)");
   app.add_option("--name", config.name, "This node's name (default: the host name)");
   app.add_option("--domain", config.domain, "This node's failure domain, such as its rack");

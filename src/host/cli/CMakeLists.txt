@@ -11,7 +11,8 @@ target_link_options(keyspan-enter PRIVATE LINKER:-z,relro,-z,now)
 
 # Apart from `keyspan`, so that starting a program does not load TLS and TOML libraries.
 file(GLOB sources CONFIGURE_DEPENDS doctor/*.cpp)
-add_executable(keyspan-doctor ${sources} admin_client.cpp files.cpp)
+add_executable(keyspan-doctor ${sources} admin_client.cpp files.cpp keeper.cpp local_cluster.cpp
+               local_network.cpp)
 target_link_libraries(keyspan-doctor PRIVATE ks_agent)
 
 add_library(keyspan_login MODULE login/hook.c login/restart.c)

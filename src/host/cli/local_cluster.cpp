@@ -153,6 +153,15 @@ int LocalCluster::checked(int node) const {
 std::string LocalCluster::name(int node) { return fmt::format("node{}", node); }
 std::string LocalCluster::ip(int node) { return fmt::format("127.1.{}.{}", node / 100, node % 100 + 100); }
 
+fs::path LocalCluster::config_file(int node) const { return node_dir(node) / kConfig; }
+fs::path LocalCluster::key_file() const { return dir_ / kKey; }
+
+std::vector<std::string> LocalCluster::council() const {
+  std::vector<std::string> ips(shape_.voters);
+  for (int voter = 0; voter < shape_.voters; ++voter) ips[voter] = ip(voter);
+  return ips;
+}
+
 std::string LocalCluster::last_words(int node) const {
   std::ifstream log(log_file(node));
   std::string last;
@@ -177,8 +186,6 @@ void LocalCluster::enter_network() const {
 }
 
 void LocalCluster::start_agent(int node, bool first_start) const {
-  std::vector<std::string> council(shape_.voters);
-  for (int voter = 0; voter < shape_.voters; ++voter) council[voter] = ip(voter);
   const std::string domain = shape_.domains == 0 ? "" : fmt::format("rack{}", node % shape_.domains);
   std::vector<std::string> command{sibling_program("keyspand"),
                                    "--name",
@@ -186,7 +193,7 @@ void LocalCluster::start_agent(int node, bool first_start) const {
                                    "--listen",
                                    ip(node),
                                    "--council",
-                                   fmt::format("{}", fmt::join(council, ",")),
+                                   fmt::format("{}", fmt::join(council(), ",")),
                                    "--key",
                                    fs::path("..") / kKey,
                                    "--data",

@@ -46,6 +46,9 @@ class LocalCluster {
   std::filesystem::path run_dir(int node) const { return node_dir(node) / "run"; }
   std::filesystem::path data_dir(int node) const { return node_dir(node) / "data"; }
   std::filesystem::path log_file(int node) const { return node_dir(node) / "log"; }
+  std::filesystem::path config_file(int node) const;
+  std::filesystem::path key_file() const;
+  std::vector<std::string> council() const;
 
   // The last line of its log.
   std::string last_words(int node) const;

@@ -1,80 +1,21 @@
 #include <fmt/format.h>
-#include <poll.h>
 #include <sys/socket.h>
 
-#include <cstring>
+#include <fstream>
 #include <future>
 #include <set>
 
-#include "base/codec.h"
 #include "cli/admin_client.h"
 #include "cli/doctor/doctor.h"
-#include "transport/connection.h"
+#include "cli/doctor/peer.h"
 #include "transport/sockets.h"
 
 namespace keyspan::doctor {
 namespace {
 
 using cli::Json;
-using transport::Connection;
 
-constexpr auto kPatience = 3s;
 constexpr size_t kProbesAtOnce = 200;
-
-// The transport's first frame, whose layout is the same in every release.
-struct Hello {
-  uint32_t version = 0;
-  Address address;
-  Lane lane = Lane::Council;
-
-  KS_FIELDS(version, address, lane)
-};
-
-bool await(int socket, short events) {
-  pollfd ready{.fd = socket, .events = events};
-  return poll(&ready, 1, kPatience / 1ms) > 0;
-}
-
-os::Fd connect_to(const Address& peer) {
-  os::Fd socket = transport::bound_socket(SOCK_STREAM, {});
-  const sockaddr_in remote = transport::to_sockaddr(peer);
-  int error =
-      connect(socket.get(), reinterpret_cast<const sockaddr*>(&remote), sizeof remote) == 0 ? 0 : errno;
-  if (socklen_t size = sizeof error; error == EINPROGRESS) {
-    error = ETIMEDOUT;
-    if (await(socket.get(), POLLOUT)) getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error, &size);
-  }
-  if (error == ECONNREFUSED) throw Warning("no agent listens there; start it");
-  if (error != 0) {
-    throw std::runtime_error(
-        fmt::format("{}; check that the machine is up, and open TCP and UDP port {} between all nodes",
-                    strerror(error), peer.port));
-  }
-  return socket;
-}
-
-// Greets the peer as an agent would, but from port 0, so that it takes no agent's place there.
-void probe(const transport::TlsContext& tls, const Address& self, const Address& peer) {
-  Connection connection(connect_to(peer), tls, transport::TlsSession::Role::Client);
-  connection.open_handshake();
-  connection.queue(encode(Hello{transport::kProtocolVersion, {self.ip, 0}}));
-  std::optional<Hello> answer;
-  Connection::Failure failure = Connection::Failure::None;
-  for (int turn = 0; turn < 100 && !answer && failure == Connection::Failure::None; ++turn) {
-    while (connection.wants_write() && failure == Connection::Failure::None) failure = connection.write();
-    if (!await(connection.fd(), POLLIN))
-      throw std::runtime_error("it accepts a connection but says nothing; see its agent's log");
-    failure = connection.read([&](const Bytes& frame) {
-      if (!answer) answer = decode<Hello>(frame);
-    });
-  }
-  if (!answer) throw std::runtime_error("it does not hold this cluster key; copy one key file to every node");
-  if (answer->version != transport::kProtocolVersion) {
-    throw std::runtime_error(
-        fmt::format("it speaks protocol version {} and this machine {}; install the same release on both",
-                    answer->version, transport::kProtocolVersion));
-  }
-}
 
 void probe_all(Report& report, const transport::ClusterKey& key, const Address& self,
                std::set<Address> peers) {
@@ -84,7 +25,8 @@ void probe_all(Report& report, const transport::ClusterKey& key, const Address& 
     std::vector<std::pair<Address, std::future<void>>> probes;
     while (!peers.empty() && probes.size() < kProbesAtOnce) {
       const Address peer = peers.extract(peers.begin()).value();
-      probes.emplace_back(peer, std::async(std::launch::async, probe, std::cref(tls), self, peer));
+      probes.emplace_back(
+          peer, std::async(std::launch::async, probe, std::cref(key), std::cref(tls), self.ip, peer));
     }
     for (auto& each : probes) report.check("peer " + to_string(each.first), [&] { each.second.get(); });
   }
@@ -95,6 +37,24 @@ void check_free(int type, const Address& address, std::string_view key) try {
 } catch (const std::system_error& error) {
   throw std::runtime_error(fmt::format("{} {}; free that port, or change `{}`",
                                        type == SOCK_STREAM ? "TCP:" : "UDP:", error.what(), key));
+}
+
+// Past gc_thresh3 the kernel drops packets for a new neighbour. Past gc_thresh2 it forgets those idle for 5
+// s. Only the first network namespace shows the limits.
+void check_neighbours(size_t nodes) {
+  constexpr size_t kOtherHosts = 64;
+  const auto is_short = [&](const std::string& limit) {
+    size_t room = 0;
+    return std::ifstream("/proc/sys/net/ipv4/neigh/default/" + limit) >> room && room < nodes + kOtherHosts;
+  };
+  const std::string remedy =
+      fmt::format("set the sysctls net.ipv4.neigh.default.gc_thresh2 to {} and gc_thresh3 to {}",
+                  4 * (nodes + kOtherHosts), 8 * (nodes + kOtherHosts));
+  if (is_short("gc_thresh3"))
+    throw std::runtime_error(
+        fmt::format("it is too small for {} nodes, so packets can be lost; {}", nodes, remedy));
+  if (is_short("gc_thresh2"))
+    throw Warning(fmt::format("it keeps forgetting some of {} nodes, which delays calls; {}", nodes, remedy));
 }
 
 void check_agent(const std::optional<Json>& status) {
@@ -141,6 +101,8 @@ void examine_cluster(Report& report, const agent::Config& config, const node::Op
         check_free(SOCK_STREAM, *metrics, "metrics");
     });
   }
+  peers.insert(self);
+  report.check("neighbour table", [&] { check_neighbours(peers.size()); });
   if (key) probe_all(report, *key, self, std::move(peers));
 }
 

@@ -71,6 +71,46 @@ void check_descriptors() {
   }
 }
 
+// The word in brackets, as in "always [never]".
+std::string chosen_word(const std::filesystem::path& setting) {
+  std::ifstream words(setting);
+  for (std::string word; words >> word;) {
+    if (word.starts_with('[')) return word.substr(1, word.size() - 2);
+  }
+  return "";
+}
+
+// The agent fills a segment's memfd by writing to it, and no call keeps such writes out of huge pages.
+void check_huge_pages() {
+  const std::filesystem::path folder = "/sys/kernel/mm/transparent_hugepage";
+  std::set<std::filesystem::path> settings{folder / "shmem_enabled"};
+  if (chosen_word(*settings.begin()) == "deny") return;  // this overrides the setting of each size
+  std::error_code no_huge_pages;
+  for (const auto& size : std::filesystem::directory_iterator(folder, no_huge_pages))
+    settings.insert(size.path() / "shmem_enabled");
+  std::vector<std::string> eager;
+  for (const std::filesystem::path& setting : settings) {
+    const std::string word = chosen_word(setting);
+    if (word == "always" || word == "within_size" || word == "force") eager.push_back(setting);
+  }
+  if (!eager.empty()) {
+    throw std::runtime_error(
+        fmt::format("one cached page can take up to 2 MB, past any memory limit; write `never` to {}",
+                    fmt::join(eager, " and ")));
+  }
+}
+
+// Root may still trace at the lower levels.
+void check_ptrace() {
+  int scope = 0;
+  std::ifstream("/proc/sys/kernel/yama/ptrace_scope") >> scope;
+  if (scope == 3) {
+    throw std::runtime_error(
+        "even root may not trace, which static programs and hot pages need; set the sysctl "
+        "kernel.yama.ptrace_scope to 2 or less in /etc/sysctl.d, and reboot");
+  }
+}
+
 // Sleeps as the warden does. Run it on a thread of its own, which it leaves at real-time priority.
 void check_timers() {
   constexpr Milliseconds kTooLate{50};
@@ -124,6 +164,8 @@ void check_wall_clock() {
 void examine_machine(Report& report) {
   for (const auto& [name, check] : warden::requirements()) report.check(name, check);
   report.check("page pins", pager::check_page_refs);
+  report.check("huge pages", check_huge_pages);
+  report.check("ptrace", check_ptrace);
   report.check("setuid", check_setuid);
   report.check("login shells", check_login_shells);
   report.check("descriptors", check_descriptors);

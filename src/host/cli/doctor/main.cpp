@@ -6,6 +6,7 @@
 
 #include "cli/admin_client.h"
 #include "cli/doctor/doctor.h"
+#include "cli/local_cluster.h"
 
 namespace keyspan::doctor {
 
@@ -26,16 +27,43 @@ namespace {
 constexpr char kInstalledConfig[] = "/etc/keyspan/keyspan.toml";
 constexpr const char* kResultNames[] = {"ok", "warning", "problem"};
 
-Report examine(std::string config_file) {
+// Which node to examine: this machine's, or one of a local cluster's.
+struct Subject {
+  std::string config_file;
+  std::filesystem::path cluster_dir;
+  int node = 0;
+};
+
+agent::Config own_config(std::string file) {
+  if (file.empty() && std::filesystem::exists(kInstalledConfig)) file = kInstalledConfig;
+  if (file.empty()) throw Warning("there is no file, so ports and peers were not checked; give --config");
+  agent::Config config;
+  agent::read_config_file(file, config);
+  return config;
+}
+
+// Also moves this process into the cluster's network.
+agent::Config local_config(const cli::LocalCluster& cluster, int node) {
+  agent::Config config;
+  agent::read_config_file(cluster.config_file(cluster.checked(node)), config);
+  config.council = cluster.council();
+  config.listen = cli::LocalCluster::ip(node);
+  config.key_file = cluster.key_file();
+  config.data_dir = cluster.data_dir(node);
+  config.run_dir = cluster.run_dir(node);
+  cluster.enter_network();
+  return config;
+}
+
+Report examine(const Subject& subject) {
   Report report;
   examine_machine(report);
-  if (config_file.empty() && std::filesystem::exists(kInstalledConfig)) config_file = kInstalledConfig;
   agent::Config config;
   std::optional<node::Options> options;
   report.check("settings", [&] {
-    if (config_file.empty())
-      throw Warning("there is no file, so ports and peers were not checked; give --config");
-    agent::read_config_file(config_file, config);
+    config = subject.cluster_dir.empty()
+                 ? own_config(subject.config_file)
+                 : local_config(cli::LocalCluster::open(subject.cluster_dir), subject.node);
     options = agent::node_options(config);
     if (options->settings.copies == 1)
       throw Warning("a crash loses objects; list 3 or 5 machines as the council");
@@ -45,15 +73,19 @@ Report examine(std::string config_file) {
 }
 
 int parse_and_examine(int argc, char** argv) {
-  std::string config_file;
+  Subject subject;
   bool json = false;
   CLI::App app("Check this machine, its settings and its peers, and give remedies", "keyspan doctor");
-  app.add_option("--config", config_file,
-                 fmt::format("The agent's TOML file (default: {})", kInstalledConfig));
+  CLI::Option* config = app.add_option("--config", subject.config_file,
+                                       fmt::format("The agent's TOML file (default: {})", kInstalledConfig));
+  CLI::Option* dir =
+      app.add_option("--dir", subject.cluster_dir, "A local cluster's folder, as given to `keyspan up`")
+          ->excludes(config);
+  app.add_option("--node", subject.node, "One of its nodes (default: 0)")->needs(dir);
   app.add_flag("--json", json, "Print JSON");
   CLI11_PARSE(app, argc, argv);
 
-  const Report report = examine(config_file);
+  const Report report = examine(subject);
   cli::Json checks = cli::Json::array();
   bool healthy = true;
   for (const auto& [check, result, message] : report.findings()) {
