@@ -161,16 +161,10 @@ bool Layout::replace(ShardId shard, NodeId node) {
   return other != kEmpty;
 }
 
-void Layout::improve(const std::vector<ShardId>& shards, const Hints& hints) {
+void Layout::improve(const std::vector<ShardId>& shards) {
   std::vector<Seat> seats;
   for (const ShardId shard : shards) {
-    const auto hint = hints.find(shard);
-    if (hint != hints.end()) grant(shard, hint->second);
-    for (size_t position = 0; position < copies_; ++position) {
-      const Seat seat{shard, position};
-      const bool wished_for = hint != hints.end() && hint->second.node == nodes_[holder(seat)].id;
-      if (!wished_for || nodes_[holder(seat)].draining) seats.push_back(seat);
-    }
+    for (size_t position = 0; position < copies_; ++position) seats.push_back({shard, position});
   }
   for (const Seat seat : seats) evict_misfit(seat);
   // Taking seats from rare chains first undoes the scattering that a repair or a drain caused.
@@ -178,17 +172,6 @@ void Layout::improve(const std::vector<ShardId>& shards, const Hints& hints) {
                     [&](Seat seat) { return std::tuple(popularity(seat.shard), seat.shard, seat.position); });
   for (const Seat seat : seats) shed(seat, false);
   for (const Seat seat : seats) shed(seat, true);
-}
-
-void Layout::grant(ShardId shard, const Hint& hint) {
-  const auto found = index_.find(hint.node);
-  if (found == index_.end() || nodes_[found->second].draining || hint.position >= copies_) return;
-  const Seat seat{shard, hint.position};
-  const int displaced = holder(seat);
-  const int position = position_of(shard, found->second);
-  assign(seat, kEmpty);
-  if (position != kEmpty) assign({shard, static_cast<size_t>(position)}, displaced);
-  assign(seat, found->second);
 }
 
 // Replaces a holder that is draining or shares a domain with the rest of its chain, if another would not.

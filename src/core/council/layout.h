@@ -24,7 +24,7 @@ class Layout {
   bool replace(ShardId shard, NodeId node);
 
   // Reseats as little of these shards as it takes to reach an even, well-separated layout.
-  void improve(const std::vector<ShardId>& shards, const Hints& hints);
+  void improve(const std::vector<ShardId>& shards);
 
   Chain chain(ShardId shard) const;
 
@@ -75,7 +75,6 @@ class Layout {
   template <class Filter>
   int cheapest(Seat seat, Filter filter) const;
 
-  void grant(ShardId shard, const Hint& hint);
   void evict_misfit(Seat seat);
   void shed(Seat seat, bool allow_new_copyset);
 

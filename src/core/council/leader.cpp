@@ -125,6 +125,10 @@ void Leader::receive(const Requests& requests) {
         if (!placement.move || placement.move->epoch != epoch) break;
         refusals_.emplace(request.shard, requests.from);
         break;
+      case Request::Kind::Head:
+        if (request.spare < map().shards.size())
+          head_wishes_[shard] = {shard, epoch, requests.from, request.spare};
+        break;
       case Request::Kind::AcceptLoss:
         if (placement.lost && placement.epoch == epoch) accepted_losses_.insert(request.shard);
         break;
@@ -265,7 +269,8 @@ void Leader::place_shards(Delta& delta, bool members_changed) {
     full_.clear();
   }
   const bool layout_due = layout_is_due();
-  if (!repair_due_ && !layout_due && activations_.empty() && accepted_losses_.empty() && refusals_.empty())
+  if (!repair_due_ && !layout_due && activations_.empty() && accepted_losses_.empty() && refusals_.empty() &&
+      head_wishes_.empty())
     return;
 
   ClusterMap next = map();
@@ -294,13 +299,14 @@ void Leader::place_shards(Delta& delta, bool members_changed) {
   give_birth(next, unborn);
 
   if (layout_due) {
-    rebalance(next, hints_, full_);
+    rebalance(next, full_);
     // Shards that are moving now may have to move again.
     const bool moving =
         std::ranges::any_of(next.shards, [](const Placement& each) { return each.move.has_value(); });
     untidy_since_ = moving ? std::optional(context_.now()) : std::nullopt;
     members_changed_at_ = context_.now();
   }
+  for (const auto& [shard, wish] : std::exchange(head_wishes_, {})) move_head(next, wish, full_);
   for (const ShardId shard : difference(map(), next).shards)
     delta.shards.emplace_back(shard, next.shards[shard]);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <deque>
@@ -77,7 +78,7 @@ class Leader {
   absl::btree_set<ShardEpoch> accepted_losses_;
   absl::btree_set<std::pair<ShardEpoch, NodeId>> refusals_;
   FullNodes full_;  // they have refused a copy since the members last changed
-  Hints hints_;     // where to put wishes for a shard's head or tail; set untidy_since_ with them
+  absl::btree_map<ShardId, HeadWish> head_wishes_;
   bool repair_due_ = true;
   std::optional<Time> untidy_since_;  // the layout may not suit the members
   Time members_changed_at_;

@@ -145,14 +145,15 @@ struct ShardEpoch {
 
 // One wish of a node or its operator. The map shows when it is settled.
 struct Request {
-  enum class Kind : uint8_t { Activate, AcceptLoss, Drain, Forget, Unreachable, NoRoom };
+  enum class Kind : uint8_t { Activate, AcceptLoss, Drain, Forget, Unreachable, NoRoom, Head };
 
   Kind kind = Kind::Activate;
   ShardEpoch shard;
   NodeId node = kNoNode;
+  ShardId spare = 0;  // to give in exchange for a head; `shard` itself if there is none
 
   auto operator<=>(const Request&) const = default;
-  KS_FIELDS(kind, shard, node)
+  KS_FIELDS(kind, shard, node, spare)
 };
 
 struct Requests {

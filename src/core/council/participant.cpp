@@ -226,6 +226,11 @@ void Participant::refuse_copy(ShardId shard, Epoch epoch) {
   impl_->tenant().request({.kind = Request::Kind::NoRoom, .shard = {shard, epoch}});
 }
 
+void Participant::ask_for_head(ShardId shard, Epoch epoch, std::optional<ShardId> spare) {
+  impl_->tenant().request(
+      {.kind = Request::Kind::Head, .shard = {shard, epoch}, .spare = spare.value_or(shard)});
+}
+
 void Participant::programs_gone() { impl_->tenant().programs_gone(); }
 void Participant::force_recovery() { impl_->force_recovery(); }
 

@@ -89,6 +89,9 @@ class Participant {
   // This node has no memory for the copy that the move would bring: choose another, if one may have.
   void refuse_copy(ShardId shard, Epoch epoch);
 
+  // Make this node the shard's head, in exchange for `spare`, which it heads. Sent once, and may be refused.
+  void ask_for_head(ShardId shard, Epoch epoch, std::optional<ShardId> spare);
+
   // The programs of the last incarnation that on_admitted() named are all dead. The council expels it, if
   // it has not already, and admits the node again. No on_expelled() follows for it.
   void programs_gone();

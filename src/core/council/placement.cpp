@@ -1,12 +1,16 @@
 #include "council/placement.h"
 
 #include <algorithm>
+#include <span>
 
 #include "base/probe.h"
 #include "council/layout.h"
 
 namespace keyspan::council {
 namespace {
+
+// With more than 256 nodes, a master could otherwise not head even the shards of its own queues.
+constexpr int kHeadsWithoutExchange = 4;
 
 bool reachable(const ClusterMap& map, NodeId node) {
   const Member* member = map.find(node);
@@ -35,6 +39,22 @@ bool needs_repair(const ClusterMap& map, const Placement& placement) {
                          ? all_reachable(map, placement.move->chain) && reachable(map, placement.move->source)
                          : all_reachable(map, placement.chain);
   return !sound && std::ranges::any_of(placement.chain, [&](NodeId node) { return reachable(map, node); });
+}
+
+// An existing chain, turned so that the node is its head. One of sets and queues is best.
+std::optional<Chain> chain_to_lend(const ClusterMap& map, NodeId node) {
+  const auto objects = std::span(map.shards).first(map.settings.object_shards);
+  const auto heads = std::ranges::count_if(objects, [&](const Placement& placement) {
+    const Chain& chain = placement.move ? placement.move->chain : placement.chain;
+    return !chain.empty() && chain.front() == node;
+  });
+  const auto found = std::ranges::find_if(map.shards, [&](const Placement& placement) {
+    return !placement.move && holds(placement.chain, node);
+  });
+  if (heads >= kHeadsWithoutExchange || found == map.shards.end()) return std::nullopt;
+  Chain chain = found->chain;
+  std::ranges::rotate(chain, std::ranges::find(chain, node));
+  return chain;
 }
 
 }  // namespace
@@ -104,7 +124,7 @@ void redirect(ClusterMap& map, const std::vector<Refusal>& refusals, const FullN
   }
 }
 
-void rebalance(ClusterMap& map, const Hints& hints, const FullNodes& full) {
+void rebalance(ClusterMap& map, const FullNodes& full) {
   Layout layout(map, full);
   std::vector<ShardId> movable;
   for (size_t shard = 0; shard < map.shards.size(); ++shard) {
@@ -113,10 +133,31 @@ void rebalance(ClusterMap& map, const Hints& hints, const FullNodes& full) {
       movable.push_back(shard);
     }
   }
-  layout.improve(movable, hints);
+  layout.improve(movable);
   for (const ShardId shard : movable) {
     Chain chain = layout.chain(shard);
     if (chain != map.shards[shard].chain) publish_move(map, map.shards[shard], std::move(chain));
+  }
+}
+
+void move_head(ClusterMap& map, const HeadWish& wish, const FullNodes& full) {
+  const auto is_fit = [&](const Chain& chain) {
+    return !chain.empty() && std::ranges::all_of(chain, [&](NodeId node) {
+      return reachable(map, node) && !map.find(node)->draining && !full.contains(node);
+    });
+  };
+  Placement &wanted = map.shards[wish.shard], &spare = map.shards[wish.spare];
+  if (wanted.epoch != wish.epoch || wanted.move || !is_fit(wanted.chain) || wanted.chain.front() == wish.node)
+    return;
+  if (wish.spare == wish.shard) {
+    const std::optional<Chain> chain = chain_to_lend(map, wish.node);
+    if (!chain || !is_fit(*chain)) return;
+    KS_PROBE("council: a head moves without an exchange");
+    publish_move(map, wanted, *chain);
+  } else if (!spare.move && is_fit(spare.chain) && spare.chain.front() == wish.node) {
+    KS_PROBE("council: two shards exchange their chains");
+    publish_move(map, wanted, spare.chain);
+    publish_move(map, spare, wanted.chain);
   }
 }
 

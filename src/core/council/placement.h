@@ -2,19 +2,19 @@
 
 // Where shards live. Each function edits the shards of a map whose members are already up to date.
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include "model/cluster_map.h"
 
 namespace keyspan::council {
 
-// A wish for one place in a shard's chain, which balancing grants and then leaves alone.
-struct Hint {
+// A node's wish to head a shard that it calls much.
+struct HeadWish {
+  ShardId shard = 0;
+  Epoch epoch = 0;
   NodeId node = kNoNode;
-  size_t position = 0;  // 0 is the head, copies - 1 the tail
+  ShardId spare = 0;  // which it heads and can do without; `shard` if there is none
 };
-using Hints = absl::btree_map<ShardId, Hint>;
 
 // A node that has no memory for the copy that a move would bring it.
 struct Refusal {
@@ -41,6 +41,10 @@ void redirect(ClusterMap& map, const std::vector<Refusal>& refusals, const FullN
 
 // Publishes the moves that empty draining nodes, part copies that share a domain, and even out the load.
 // Shards that are moving or waiting are left alone.
-void rebalance(ClusterMap& map, const Hints& hints, const FullNodes& full = {});
+void rebalance(ClusterMap& map, const FullNodes& full = {});
+
+// Exchanges the chains of the shard and the spare, which leaves the layout as even as it was. A node that
+// heads very few shards need give none. No set of nodes shares a chain afterwards that did not before.
+void move_head(ClusterMap& map, const HeadWish& wish, const FullNodes& full = {});
 
 }  // namespace keyspan::council

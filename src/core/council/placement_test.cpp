@@ -46,7 +46,7 @@ class Placing : public testing::Test {
     for (int round = 0; round < 4; ++round) {
       const ClusterMap before = map_;
       repair(map_);
-      rebalance(map_, hints_);
+      rebalance(map_);
       if (map_ == before) return copies;
       copies += finish_moves();
     }
@@ -95,7 +95,6 @@ class Placing : public testing::Test {
   NodeId first() const { return map_.members.begin()->first; }
 
   ClusterMap map_;
-  Hints hints_;
   size_t domains_ = 0;
   std::mt19937_64 random_{7};
 };
@@ -234,16 +233,52 @@ TEST_F(Placing, AMoveToAFailedTargetIsReplaced) {
   EXPECT_TRUE(placement.move);
 }
 
-TEST_F(Placing, HintsAreGrantedAndKept) {
+TEST_P(PlacingOn, MovedHeadsAddNoCopysetAndLeaveNothingToBalance) {
+  start(GetParam());
+  const size_t before = copysets();
+  for (int i = 0; i < 500; ++i) {
+    const ShardId shard = random_() % map_.settings.object_shards,
+                  spare = random_() % map_.settings.object_shards;
+    const NodeId node = map_.shards[spare].chain.front();
+    move_head(map_, {shard, map_.shards[shard].epoch, node, spare});
+    finish_moves();
+    ASSERT_EQ(map_.shards[shard].chain.front(), node);
+  }
+  EXPECT_EQ(copysets(), before);
+  EXPECT_EQ(settle(), 0);
+}
+
+TEST_F(Placing, ANodeWithOneHeadGetsThreeMoreOnItsOwnPartners) {
+  map_.settings.object_shards = map_.settings.page_shards = 16;
+  start(16);
+  const size_t before = copysets();
+  for (ShardId shard = 0; shard < 16; ++shard)
+    move_head(map_, {shard, map_.shards[shard].epoch, first(), shard});
+  finish_moves();
+  EXPECT_EQ(std::count_if(map_.shards.begin(), map_.shards.begin() + 16,
+                          [&](const Placement& each) { return each.chain.front() == first(); }),
+            4);
+  EXPECT_LE(copysets(), before);
+}
+
+TEST_F(Placing, NoHeadMovesOnAStaleWishOrToAChainInDoubt) {
   start(8);
-  const Chain chain = map_.shards[1].chain;
-  hints_ = {{0, {first(), 1}}, {1, {chain[1], 0}}};
-  settle();
-  EXPECT_EQ(map_.shards[1].chain[0], chain[1]);
-  join(30);
-  settle();
-  EXPECT_EQ(map_.shards[0].chain[1], hints_[0].node);
-  EXPECT_EQ(map_.shards[1].chain[0], chain[1]);
+  const auto spare =
+      static_cast<ShardId>(std::ranges::find_if(map_.shards,
+                                                [&](const Placement& each) {
+                                                  return each.chain.front() != map_.shards[0].chain.front();
+                                                }) -
+                           map_.shards.begin());
+  const Chain chain = map_.shards[spare].chain;
+  const Epoch epoch = map_.shards[0].epoch;
+  move_head(map_, {0, epoch - 1, chain.front(), spare});
+  move_head(map_, {0, epoch, chain.front(), spare}, {chain.back()});
+  map_.members[chain.back()].suspected = true;
+  move_head(map_, {0, epoch, chain.front(), spare});
+  EXPECT_FALSE(map_.shards[0].move);
+  map_.members[chain.back()].suspected = false;
+  move_head(map_, {0, epoch, chain.front(), spare});
+  EXPECT_TRUE(map_.shards[0].move && map_.shards[spare].move);
 }
 
 }  // namespace

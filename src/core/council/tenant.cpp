@@ -23,7 +23,7 @@ constexpr Duration kDirectEvery = 20s;
 constexpr Duration kFirstBeat = 5s;
 constexpr Duration kLeaderMemory = 1s;
 constexpr Duration kRequestResend = 200ms;
-constexpr size_t kRequestsPerDatagram = 70;
+constexpr size_t kRequestsPerDatagram = 62;
 
 }  // namespace
 
@@ -326,6 +326,7 @@ bool Tenant::is_settled(const Request& request) const {
     case Request::Kind::Forget:
       return member == nullptr || member->forgotten;
     case Request::Kind::Unreachable:
+    case Request::Kind::Head:
       break;  // its sender repeats it
   }
   return true;

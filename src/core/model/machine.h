@@ -89,6 +89,9 @@ class ShardPort {
   // Whether `other` seems well, and has neither the head nor the tail that `busy` has.
   virtual bool can_relieve(ShardId other, ShardId busy) const { return other != busy; }
 
+  // Whether this node is the shard's head, so that a command takes a hop less.
+  virtual bool is_headed_here(ShardId /*shard*/) const { return false; }
+
   // False if an expelled origin's node is known to have lost its memory.
   virtual bool may_return(const Origin& /*expelled*/) const { return false; }
 };

@@ -37,6 +37,7 @@ Node::Node(const Options& options, const Clock& clock, Network& network, council
       router_(map(), clock, *this),
       cache_(options.settings, clock, memory, options.cache) {
   shards_.admission().on_refusal = std::bind_front(&council::Participant::refuse_copy, &council_);
+  shards_.steering().on_wish = std::bind_front(&council::Participant::ask_for_head, &council_);
 }
 
 bool Node::poll() {

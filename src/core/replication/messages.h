@@ -135,8 +135,17 @@ struct Pressure {
   KS_FIELDS(rationing)
 };
 
-using Message =
-    std::variant<Submit, Forward, Delivery, Copy, Copied, Hurry, Preview, RoomWanted, RoomGranted, Pressure>;
+// A head to the node that makes much of its shard's calls: see Steering.
+struct Invitation {
+  ShardId shard = 0;
+  Epoch epoch = 0;
+  int64_t score = 0;
+
+  KS_FIELDS(shard, epoch, score)
+};
+
+using Message = std::variant<Submit, Forward, Delivery, Copy, Copied, Hurry, Preview, RoomWanted, RoomGranted,
+                             Pressure, Invitation>;
 
 inline ShardId shard_of(const Message& message) {
   return std::visit([](const auto& body) { return body.shard; }, message);

@@ -95,6 +95,11 @@ int64_t Replica::bytes_charged() const {
   return total;
 }
 
+Sequence Replica::notices_made(const Origin& to) const {
+  const auto found = sessions_.find(to);
+  return found == sessions_.end() ? 0 : found->second.acknowledged + found->second.outbox.size();
+}
+
 Replica::Previews Replica::apply(const Entry& entry, const Deliver* deliver) {
   Stepper step(*this, entry);
   if (const auto* command = std::get_if<Command>(&entry.action)) {

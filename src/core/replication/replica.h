@@ -45,6 +45,7 @@ class Replica {
   void deliver_outboxes(Deliver deliver) const;
 
   const Sessions& sessions() const { return sessions_; }
+  Sequence notices_made(const Origin& to) const;
   Copy copy_header(Epoch epoch) const { return {shard_, epoch, birth_, lost_at_}; }
   void encode_state(Encoder& out) const;
   void decode_state(Decoder& in);

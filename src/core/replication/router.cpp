@@ -55,6 +55,11 @@ void Router::send(ShardId shard, Sequence sequence, Bytes body) {
              Submit{shard, placement.epoch, self_, {sequence, session.received, std::move(body), horizon_}});
 }
 
+bool Router::is_headed_here(ShardId shard) const {
+  const Chain& chain = map_.shards[shard].chain;
+  return !chain.empty() && chain.front() == self_.node;
+}
+
 bool Router::may_return(const Origin& expelled) const {
   const Member* member = map_.find(expelled.node);
   return !map_.knows(expelled) || (member != nullptr && !member->forgotten);

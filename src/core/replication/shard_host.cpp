@@ -47,6 +47,9 @@ void ShardHost::on_message(NodeId from, Message message) {
                    if (admission_.on_room(from, granted)) queue_copy(granted.shard);
                  },
                  [&](Pressure& pressure) { admission_.on_pressure(from, std::move(pressure)); },
+                 [&](Invitation& invitation) {
+                   if (!admission_.budget().rationing().any()) steering_.on_invitation(invitation);
+                 },
                  [](Delivery&) {},
                  [](Preview&) {},
              },
@@ -89,7 +92,11 @@ void ShardHost::submit(Submit submit) {
     KS_PROBE("replication: an expelled origin was refused");
     return;
   }
+  const bool is_command = submit.command.sequence != 0;
+  const Sequence notices = shard->replica->notices_made(submit.origin);
   order(submit.shard, submit.origin, std::move(submit.command));
+  if (is_command)
+    steering_.count(submit.shard, submit.origin.node, shard->replica->notices_made(submit.origin) > notices);
   if (standing == Standing::Suspected && shard->replica->sessions().at(submit.origin).standing != standing) {
     order(submit.shard, submit.origin, standing);
   }

@@ -8,6 +8,7 @@
 #include "model/cluster_map.h"
 #include "replication/admission.h"
 #include "replication/copy_queue.h"
+#include "replication/steering.h"
 #include "replication/transfer.h"
 
 namespace keyspan::replication {
@@ -31,6 +32,7 @@ class ShardHost {
   bool has_copies_to_send() const;
 
   Admission& admission() { return admission_; }
+  Steering& steering() { return steering_; }
 
  private:
   struct Shard {
@@ -69,6 +71,9 @@ class ShardHost {
 
   Admission admission_{self_, map_, post_};  // outlives the replicas
   std::vector<Shard> shards_;
+  Steering steering_{self_, map_, clock_, post_, [this](ShardId id) {
+                       return shards_[id].replica ? shards_[id].replica->bytes_charged() : INT64_MAX;
+                     }};
   CopyQueue copies_;
   std::map<ShardId, OutgoingCopy> outgoing_;  // until every target has confirmed it
   ShardId advanced_last_ = 0;

@@ -32,7 +32,8 @@ Caller::Caller(const Settings& settings, const Origin& self, ShardPort& port, Pa
     : settings_(settings),
       port_(port),
       pages_(pages),
-      next_private_(shard_of_key(settings, Kind::Set, static_cast<int32_t>(self.incarnation))),
+      private_homes_(port, settings.object_shards,
+                     shard_of_key(settings, Kind::Set, static_cast<int32_t>(self.incarnation))),
       gatherer_(port, settings.object_shards) {}
 
 // ---- A call's way out ----
@@ -117,6 +118,9 @@ void Caller::count_resident(const std::vector<SegmentInfo>& segments, std::funct
 void Caller::send_home(Invoke invoke) {
   Pending& pending = calls_.at(invoke.id);
   const ShardId home = home_of(invoke);
+  if (const auto* control = std::get_if<Control>(&invoke.request);
+      control != nullptr && control->command == IPC_RMID)
+    private_homes_.on_removal(home);
   // Others may be riding with a Get.
   const bool is_void = pending.withdrawn && !std::holds_alternative<Get>(invoke.request);
   invoke.interrupted = is_void ? kAbandoned : pending.interrupted;
@@ -127,7 +131,7 @@ void Caller::send_home(Invoke invoke) {
 ShardId Caller::home_of(const Invoke& invoke) {
   const auto* get = std::get_if<Get>(&invoke.request);
   if (get == nullptr) return shard_of_id(settings_, target_of(invoke.request).id);
-  if (get->key == IPC_PRIVATE) return next_private_++ % settings_.object_shards;
+  if (get->key == IPC_PRIVATE) return private_homes_.choose();
   return shard_of_key(settings_, get->kind, get->key, invoke.subject.credentials.space);
 }
 

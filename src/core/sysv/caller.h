@@ -13,6 +13,7 @@
 #include "sysv/gatherer.h"
 #include "sysv/get_coalescer.h"
 #include "sysv/listing.h"
+#include "sysv/private_homes.h"
 #include "sysv/protocol.h"
 #include "sysv/save_queue.h"
 
@@ -194,7 +195,7 @@ class Caller final : public ShardClient {
   PageHooks& pages_;
   Lookout* lookout_ = nullptr;
   CallId last_id_ = 0;  // also numbers gatherings, ends and what waits for them
-  uint32_t next_private_;
+  PrivateHomes private_homes_;
   bool frozen_ = false;
   absl::flat_hash_map<CallId, Pending> calls_;
   absl::flat_hash_map<UndoList, ListUse> lists_;

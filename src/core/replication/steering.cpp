@@ -1,0 +1,103 @@
+#include "replication/steering.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/probe.h"
+
+namespace keyspan::replication {
+namespace {
+
+// A node must lead in two windows running, so that a burst of set-up calls moves nothing.
+constexpr Duration kWindow = 400ms;
+constexpr Duration kHalfLife = 2s;
+
+// A call that sleeps sends one more command, and counts a little less, since it is not what others wait for.
+constexpr int64_t kAnswered = 5;
+constexpr int64_t kUnanswered = -1;
+
+// Calls stall while their shard is copied.
+constexpr int64_t kLargestShard = 4 << 20;
+
+// By half, and by three standard deviations of chance besides.
+bool outweighs(int64_t score, int64_t other) {
+  const int64_t lead = score - other * 3 / 2;
+  return lead > 0 && lead * lead >= 9 * kAnswered * (score + other);
+}
+
+}  // namespace
+
+int64_t Steering::Peak::at(Time now) const {
+  return score_ >> std::clamp<int64_t>((now - reached_) / kHalfLife, 0, 62);
+}
+
+void Steering::Peak::raise(int64_t score, Time now) {
+  if (score >= at(now)) std::tie(score_, reached_) = std::pair(score, now);
+}
+
+Steering::Traffic& Steering::traffic(ShardId shard) {
+  traffic_.resize(map_.settings.object_shards);
+  return traffic_[shard];
+}
+
+bool Steering::may_move(ShardId shard) const {
+  return !map_.shards[shard].move && size_of_(shard) <= kLargestShard;
+}
+
+void Steering::count(ShardId shard, NodeId caller, bool answered) {
+  if (map_.settings.holds_pages(shard)) return;
+  Traffic& seen = traffic(shard);
+  const Time now = clock_.now();
+  if (now >= seen.window_end) close_window(shard, now);
+  const int64_t score = seen.scores[caller] += answered ? kAnswered : kUnanswered;
+  if (caller == self_) seen.own.raise(score, now);
+  if (caller != self_ && KS_BAD_LUCK("replication: a head invites any caller") &&
+      now >= seen.promised_until) {
+    seen.promised_until = now + kHalfLife;
+    post_.send(caller, Lane::Calls, Invitation{shard, map_.shards[shard].epoch, INT32_MAX});
+  }
+}
+
+void Steering::close_window(ShardId shard, Time now) {
+  Traffic& seen = traffic(shard);
+  std::pair<int64_t, NodeId> best{0, kNoNode};
+  int64_t total = 0;
+  for (const auto& [node, score] : seen.scores) {
+    total += std::max<int64_t>(score, 0);
+    best = std::max(best, {score, node});
+  }
+  const auto [score, node] = best;
+  const bool leads = now < seen.window_end + kWindow && 3 * score >= total &&
+                     outweighs(score, std::max<int64_t>(seen.scores[self_], 0));
+  if (leads && node == seen.favourite && may_move(shard))
+    post_.send(node, Lane::Calls, Invitation{shard, map_.shards[shard].epoch, score});
+  seen.favourite = leads ? node : kNoNode;
+  seen.total.raise(total, std::min(now, seen.window_end));
+  seen.scores.clear();
+  seen.window_end = now + kWindow;
+}
+
+void Steering::on_invitation(const Invitation& invitation) {
+  const ShardId wanted = invitation.shard;
+  if (map_.settings.holds_pages(wanted) || map_.shards[wanted].epoch != invitation.epoch) return;
+  const Time now = clock_.now();
+  const int64_t score = std::clamp<int64_t>(invitation.score, 0, INT32_MAX);
+  std::optional<std::tuple<int64_t, int64_t, int64_t, ShardId>> idlest;
+  for (ShardId shard = 0; shard < map_.settings.object_shards; ++shard) {
+    const Chain& chain = map_.shards[shard].chain;
+    if (chain.empty() || chain.front() != self_ || !may_move(shard)) continue;
+    const Traffic& seen = traffic(shard);
+    if (now < seen.promised_until || !outweighs(score, seen.own.at(now))) continue;
+    const std::tuple use(seen.own.at(now), seen.total.at(now), size_of_(shard), shard);
+    idlest = std::min(idlest.value_or(use), use);
+  }
+  std::optional<ShardId> spare;
+  if (idlest) {
+    spare = std::get<ShardId>(*idlest);
+    traffic(*spare).promised_until = now + kWindow;
+  }
+  traffic(wanted).own.raise(score, now);
+  on_wish(wanted, invitation.epoch, spare);
+}
+
+}  // namespace keyspan::replication

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <vector>
+
+#include "model/cluster_map.h"
+#include "replication/messages.h"
+
+namespace keyspan::replication {
+
+// Draws the head of an object shard to a node that makes much of its calls, which saves each of them a hop.
+//
+// The head counts calls and invites such a node. That one picks a shard that it heads and hardly uses, and
+// asks the council to exchange the two chains. See journal/moving-heads.md.
+class Steering {
+ public:
+  // Gives the size of this node's copy of a shard that it heads.
+  using SizeOf = std::function<int64_t(ShardId)>;
+
+  Steering(NodeId self, const ClusterMap& map, const Clock& clock, Post& post, SizeOf size_of)
+      : self_(self), map_(map), clock_(clock), post_(post), size_of_(std::move(size_of)) {}
+
+  // This node should head `wanted`, and can give up `spare`, if there is one.
+  std::function<void(ShardId wanted, Epoch, std::optional<ShardId> spare)> on_wish = [](auto...) {};
+
+  // For each command that this node orders.
+  void count(ShardId shard, NodeId caller, bool answered);
+  void on_invitation(const Invitation& invitation);
+
+ private:
+  // The highest recent score, which fades.
+  class Peak {
+   public:
+    int64_t at(Time now) const;
+    void raise(int64_t score, Time now);
+
+   private:
+    int64_t score_ = 0;
+    Time reached_;
+  };
+
+  struct Traffic {
+    Time window_end;
+    absl::flat_hash_map<NodeId, int64_t> scores;  // in this window
+    NodeId favourite = kNoNode;                   // of the last one
+    Peak own;
+    Peak total;
+    Time promised_until;  // as a spare
+  };
+
+  Traffic& traffic(ShardId shard);
+  void close_window(ShardId shard, Time now);
+  bool may_move(ShardId shard) const;
+
+  const NodeId self_;
+  const ClusterMap& map_;
+  const Clock& clock_;
+  Post& post_;
+  const SizeOf size_of_;
+  std::vector<Traffic> traffic_;  // by object shard
+};
+
+}  // namespace keyspan::replication
