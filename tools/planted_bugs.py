@@ -32,8 +32,7 @@ BUGS = {
     "no-stored-result": Bug(
         "src/core/replication/replica.cpp",
         "if (command.sequence <= session.applied) {",
-        "if (command.sequence <= session.applied) {"
-        " Sessions nobody; Stepper unheard(shard_, nobody, {}); machine_->apply(origin, command.body, unheard);",
+        "if (command.sequence <= session.applied) { machine_->apply(origin, command.body, step);",
     ),
     "undo-applied-twice": Bug(
         "src/core/sysv/semaphores.cpp",
@@ -49,6 +48,41 @@ BUGS = {
         "src/core/sysv/message_queue.cpp",
         "deliveries_.push_back(delivery);",
         "deliveries_.push_back(delivery); waiting.stage = Stage::Claimed; commit(context);",
+    ),
+    "deposits-not-applied": Bug(
+        "src/core/replication/replica.cpp",
+        "machine_->apply(origin, deposit.body, step);",
+        "(void)step;",
+    ),
+    "answer-without-the-tails-receipt": Bug(
+        "src/core/replication/router.cpp",
+        "if (--found->receipts_missing > 0) return;",
+        "if (!receipt.answer) return;",
+    ),
+    "receipt-before-the-offer": Bug(
+        "src/core/replication/replica.cpp",
+        "notices_made(kept->origin) < kept->deposit.after",
+        "false",
+    ),
+    "assured-behind-another-offer": Bug(
+        "src/core/sysv/message_queue.cpp",
+        "deliveries_.empty() && message &&",
+        "message &&",
+    ),
+    "head-goes-to-an-equal": Bug(
+        "src/core/replication/steering.cpp",
+        "std::max<int64_t>(seen.scores[self_], 0)",
+        "0",
+    ),
+    "head-goes-to-a-burst": Bug(
+        "src/core/replication/steering.cpp",
+        "leads && node == seen.favourite &&",
+        "leads &&",
+    ),
+    "head-moves-without-an-exchange": Bug(
+        "src/core/council/placement.cpp",
+        "publish_move(map, spare, wanted.chain);",
+        "",
     ),
     "skipped-invalidation": Bug(
         "src/core/pages/directory/extent_record.cpp",

@@ -35,6 +35,12 @@ class Step {
   // itself then waits for the next one, or for a failover, so the preview must be enough to act on.
   virtual void notify_early(const Origin& to, Bytes notice) { notify(to, std::move(notice)); }
 
+  // Like notify, for the answer to a command that came by ShardPort::deposit. It then arrives a hop sooner,
+  // through on_preview, and perhaps again through on_notice. After a failover the command may take effect at
+  // an earlier point, out of its session's order, and then once more in order. So use this only if the answer
+  // has been certain since the origin's last notice or preview, and if a repeat does nothing.
+  virtual void notify_assured(const Origin& to, Bytes notice) { notify(to, std::move(notice)); }
+
   // Whether the user's objects may take more memory. Ask before promising it: a charge cannot be refused.
   bool admits(Uid user) const { return !rationing.bars(user); }
 
@@ -86,6 +92,9 @@ class ShardPort {
   virtual ~ShardPort() = default;
   virtual void submit(ShardId shard, Bytes command) = 0;
 
+  // Like submit, but the command goes to the whole chain at once. See Step::notify_assured.
+  virtual void deposit(ShardId shard, Bytes command) { submit(shard, std::move(command)); }
+
   // Whether `other` seems well, and has neither the head nor the tail that `busy` has.
   virtual bool can_relieve(ShardId other, ShardId busy) const { return other != busy; }
 
@@ -102,7 +111,8 @@ class ShardClient {
   virtual ~ShardClient() = default;
   virtual void on_notice(ShardId shard, const Bytes& notice) = 0;
 
-  // A notice from a step that is not committed, and may never be. It may overtake other notices.
+  // A notice from a step that is not committed, and may never be, unless the notice is assured. It may
+  // overtake other notices.
   virtual void on_preview(ShardId /*shard*/, const Bytes& /*notice*/) {}
 
   // The shard's state is gone, and the session with it: no command submitted so far will be answered.

@@ -104,6 +104,10 @@ void Node::send(NodeId to, Lane lane, replication::Message message) {
                      [&](const replication::Preview&) { return poll_policy_.of_preview(clock_.now()); },
                      [&](const replication::Forward&) { return poll_policy_.of_forward(); },
                      [&](const replication::Delivery&) { return poll_policy_.of_answer(); },
+                     [&](const replication::Receipt& receipt) {
+                       return receipt.answer ? poll_policy_.of_answer() : PollHint::Calm;
+                     },
+                     [](const replication::Entrust&) { return PollHint::Claim; },
                      [](const auto&) { return PollHint::Calm; },
                  },
                  message);
@@ -148,6 +152,10 @@ void Node::open(NodeId from, Letter letter) {
   if (auto* delivery = std::get_if<replication::Delivery>(message)) {
     poll_policy_.on_answer(now);
     return router_.on_delivery(std::move(*delivery));
+  }
+  if (auto* receipt = std::get_if<replication::Receipt>(message)) {
+    poll_policy_.on_answer(now);
+    return router_.on_receipt(std::move(*receipt));
   }
   const PollPolicy::Cause cause(poll_policy_, letter.hint);
   if (const auto* preview = std::get_if<replication::Preview>(message)) {

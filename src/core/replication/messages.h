@@ -6,6 +6,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <optional>
 #include <variant>
 
 #include "model/machine.h"
@@ -24,9 +25,23 @@ struct Command {
   Sequence acknowledged = 0;  // the origin has every notice up to here
   Bytes body;
   MapVersion horizon = 0;
+  bool deposited = false;  // with the rest of the chain
 
-  KS_FIELDS(sequence, acknowledged, body, horizon)
+  KS_FIELDS(sequence, acknowledged, body, horizon, deposited)
 };
+
+// A command that its origin has left with the members behind the head. Each keeps it until the head's step
+// for it comes by, and a new head applies those that remain. So once the head has applied it and all the
+// others have it, it is as safe as if it had passed down the chain. See journal/claims-to-the-whole-chain.md.
+struct Deposit {
+  Sequence sequence = 0;
+  Sequence after = 0;  // a member gives its receipt once it has made this many notices for the origin
+  Bytes body;
+
+  KS_FIELDS(sequence, after, body)
+};
+
+using Action = std::variant<Command, Standing, Deposit>;
 
 // One step of a shard, with everything that the head chose for it.
 struct Entry {
@@ -34,7 +49,7 @@ struct Entry {
   MapVersion map_version = 0;
   Origin keeper;
   Origin origin;
-  std::variant<Command, Standing> action;
+  Action action;
   Rationing rationing;
 
   KS_FIELDS(wall, map_version, keeper, origin, action, rationing)
@@ -48,6 +63,28 @@ struct Submit {
   Command command;
 
   KS_FIELDS(shard, epoch, origin, command)
+};
+
+// Caller to each member but the head.
+struct Entrust {
+  ShardId shard = 0;
+  Epoch epoch = 0;
+  Origin origin;
+  Deposit deposit;
+
+  KS_FIELDS(shard, epoch, origin, deposit)
+};
+
+// Each member to the caller, for a deposited command. The head gives one only with an assured answer.
+struct Receipt {
+  ShardId shard = 0;
+  Epoch epoch = 0;
+  Origin to;
+  Sequence sequence = 0;
+  std::optional<Bytes> answer;
+  MapVersion horizon = 0;
+
+  KS_FIELDS(shard, epoch, to, sequence, answer, horizon)
 };
 
 // Down the chain.
@@ -75,10 +112,12 @@ struct Delivery {
 // Head to caller: see Step::notify_early.
 struct Preview {
   ShardId shard = 0;
+  Epoch epoch = 0;
   Origin to;
+  Sequence number = 0;  // of the notice
   Bytes notice;
 
-  KS_FIELDS(shard, to, notice)
+  KS_FIELDS(shard, epoch, to, number, notice)
 };
 
 // The source of a move to each other member of the promised chain: the next piece of the shard's state.
@@ -145,7 +184,7 @@ struct Invitation {
 };
 
 using Message = std::variant<Submit, Forward, Delivery, Copy, Copied, Hurry, Preview, RoomWanted, RoomGranted,
-                             Pressure, Invitation>;
+                             Pressure, Invitation, Entrust, Receipt>;
 
 inline ShardId shard_of(const Message& message) {
   return std::visit([](const auto& body) { return body.shard; }, message);

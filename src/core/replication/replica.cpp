@@ -29,7 +29,7 @@ class Replica::Stepper final : public Step {
   };
 
   Stepper(Replica& replica, const Entry& entry)
-      : replica_(replica), shard_(replica.shard_), sessions_(replica.sessions_) {
+      : replica_(replica), entry_(entry), shard_(replica.shard_), sessions_(replica.sessions_) {
     rationing = entry.rationing;
     wall = entry.wall;
     map_version = entry.map_version;
@@ -46,9 +46,16 @@ class Replica::Stepper final : public Step {
   void notify_early(const Origin& to, Bytes notice) override {
     Session* session = find(to);
     if (session == nullptr) return;
-    previews.push_back({shard_, to, notice});
-    session->outbox.push_back(std::move(notice));
-    ++session->held;
+    early.previews.push_back({shard_, 0, to, session->acknowledged + session->outbox.size() + 1, notice});
+    hold(*session, std::move(notice));
+  }
+
+  void notify_assured(const Origin& to, Bytes notice) override {
+    const auto* command = std::get_if<Command>(&entry_.action);
+    if (command == nullptr || !command->deposited || to != entry_.origin || early.receipt)
+      return notify(to, std::move(notice));
+    early.receipt = {shard_, 0, to, command->sequence, notice, replica_.horizon_};
+    hold(sessions_.at(to), std::move(notice));
   }
 
   void charge(Uid user, int64_t bytes) override {
@@ -63,15 +70,21 @@ class Replica::Stepper final : public Step {
   }
 
   absl::InlinedVector<News, 4> news;
-  Previews previews;
+  Early early;
 
  private:
+  static void hold(Session& session, Bytes notice) {
+    session.outbox.push_back(std::move(notice));
+    ++session.held;
+  }
+
   Session* find(const Origin& to) {
     auto found = to == keeper ? sessions_.try_emplace(to).first : sessions_.find(to);
     return found == sessions_.end() ? nullptr : &found->second;
   }
 
   Replica& replica_;
+  const Entry& entry_;
   ShardId shard_;
   Sessions& sessions_;
 };
@@ -100,21 +113,23 @@ Sequence Replica::notices_made(const Origin& to) const {
   return found == sessions_.end() ? 0 : found->second.acknowledged + found->second.outbox.size();
 }
 
-Replica::Previews Replica::apply(const Entry& entry, const Deliver* deliver) {
+Replica::Early Replica::apply(const Entry& entry, const Deliver* deliver) {
   Stepper step(*this, entry);
   if (const auto* command = std::get_if<Command>(&entry.action)) {
     apply_command(entry.origin, *command, step);
+  } else if (const auto* deposit = std::get_if<Deposit>(&entry.action)) {
+    apply_deposit(entry.origin, *deposit, step);
   } else {
     apply_standing(entry.origin, std::get<Standing>(entry.action), step);
   }
-  if (deliver == nullptr) return std::move(step.previews);
+  if (deliver == nullptr) return std::move(step.early);
 
   std::sort(step.news.begin(), step.news.end());
   for (size_t i = 0; i < step.news.size(); ++i) {
     const auto& [to, from] = step.news[i];
     if (i == 0 || step.news[i - 1].to != to) deliver_from(from, to, sessions_.at(to), *deliver);
   }
-  return std::move(step.previews);
+  return std::move(step.early);
 }
 
 void Replica::apply_command(const Origin& origin, const Command& command, Stepper& step) {
@@ -140,9 +155,36 @@ void Replica::apply_command(const Origin& origin, const Command& command, Steppe
   machine_->apply(origin, command.body, step);
 }
 
+// The session's count stays, since commands before this one may be missing. The origin sends them all again.
+void Replica::apply_deposit(const Origin& origin, const Deposit& deposit, Stepper& step) {
+  std::erase_if(deposits_, [&](const Kept& kept) {
+    return kept.origin == origin && kept.deposit.sequence == deposit.sequence;
+  });
+  const auto session = sessions_.find(origin);
+  if (session == sessions_.end() || deposit.sequence <= session->second.applied) return;
+  KS_PROBE("replication: a new head applies a deposit");
+  machine_->apply(origin, deposit.body, step);
+}
+
+Replica::Receipts Replica::take_receipts() {
+  Receipts receipts;
+  for (auto kept = deposits_.begin(); kept != deposits_.end();) {
+    const auto session = sessions_.find(kept->origin);
+    const bool applied = session != sessions_.end() && session->second.applied >= kept->deposit.sequence;
+    if (!applied && notices_made(kept->origin) < kept->deposit.after) {
+      KS_PROBE("replication: a deposit overtook the step that it answers");
+    } else if (!std::exchange(kept->receipted, true)) {
+      receipts.push_back({shard_, 0, kept->origin, kept->deposit.sequence});
+    }
+    kept = applied ? deposits_.erase(kept) : kept + 1;
+  }
+  return receipts;
+}
+
 void Replica::apply_standing(const Origin& origin, Standing standing, Stepper& step) {
   if (standing == Standing::Expelled) {
     sessions_.erase(origin);
+    std::erase_if(deposits_, [&](const Kept& kept) { return kept.origin == origin; });
     horizon_ = std::max(horizon_, step.map_version);
   } else {
     sessions_.at(origin).standing = standing;
@@ -170,12 +212,12 @@ void Replica::deliver_from(size_t from, const Origin& to, const Session& session
 }
 
 void Replica::encode_state(Encoder& out) const {
-  out(sessions_, horizon_, usage_);
+  out(sessions_, deposits_, horizon_, usage_);
   machine_->encode_state(out);
 }
 
 void Replica::decode_state(Decoder& in) {
-  in(sessions_, horizon_, usage_);
+  in(sessions_, deposits_, horizon_, usage_);
   machine_->decode_state(in);
 }
 

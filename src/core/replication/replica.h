@@ -29,7 +29,21 @@ class Replica {
   };
   using Sessions = absl::btree_map<Origin, Session>;
   using Deliver = absl::FunctionRef<void(Delivery)>;
-  using Previews = absl::InlinedVector<Preview, 1>;
+  using Receipts = absl::InlinedVector<Receipt, 1>;
+
+  // What a step has for callers before it commits. Only the head sends it.
+  struct Early {
+    absl::InlinedVector<Preview, 1> previews;
+    std::optional<Receipt> receipt;
+  };
+
+  struct Kept {
+    Origin origin;
+    Deposit deposit;
+    bool receipted = false;
+
+    KS_FIELDS(origin, deposit, receipted)
+  };
 
   Replica(const Birth& birth, const MachineFactory& make);
   ~Replica();
@@ -38,8 +52,15 @@ class Replica {
   void charge_to(Budget& budget);
   int64_t bytes_charged() const;
 
-  // Takes the step. Only the tail passes `deliver`, and only the head sends the previews.
-  Previews apply(const Entry& entry, const Deliver* deliver);
+  // Takes the step. Only the tail passes `deliver`.
+  Early apply(const Entry& entry, const Deliver* deliver);
+
+  // For a member behind the head. Deposits differ between members, but a copy carries its source's.
+  void keep(const Origin& origin, Deposit deposit) { deposits_.push_back({origin, std::move(deposit)}); }
+  const std::vector<Kept>& deposits() const { return deposits_; }
+
+  // Call it after each step and each deposit.
+  Receipts take_receipts();
 
   // What a new tail owes: the old one may have died before it spoke.
   void deliver_outboxes(Deliver deliver) const;
@@ -54,6 +75,7 @@ class Replica {
   class Stepper;
 
   void apply_command(const Origin& origin, const Command& command, Stepper& step);
+  void apply_deposit(const Origin& origin, const Deposit& deposit, Stepper& step);
   void apply_standing(const Origin& origin, Standing standing, Stepper& step);
   void deliver_from(size_t from, const Origin& to, const Session& session, Deliver deliver) const;
 
@@ -62,6 +84,7 @@ class Replica {
   MapVersion lost_at_;
   std::unique_ptr<Machine> machine_;
   Sessions sessions_;
+  std::vector<Kept> deposits_;
   MapVersion horizon_ = 0;
   Usage usage_;
   Budget* budget_ = nullptr;

@@ -122,6 +122,8 @@ class ReplicationTest : public testing::Test, Clock {
       return peers_.at(packet.to).router.on_delivery(*delivery);
     if (auto* preview = std::get_if<Preview>(&message))
       return peers_.at(packet.to).router.on_preview(*preview);
+    if (auto* receipt = std::get_if<Receipt>(&message))
+      return peers_.at(packet.to).router.on_receipt(*receipt);
     peers_.at(packet.to).host.on_message(packet.from, message);
   }
 

@@ -1,5 +1,8 @@
 #include "replication/router.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/check.h"
 #include "base/probe.h"
 
@@ -45,14 +48,36 @@ void Router::submit(ShardId shard, Bytes command) {
   hurry(shard);
 }
 
-void Router::send(ShardId shard, Sequence sequence, Bytes body) {
+void Router::deposit(ShardId shard, Bytes command) {
+  const Placement& placement = map_.shards[shard];
+  const Chain& chain = placement.chain;
+  Session& session = sessions_[shard];
+  const bool at_an_end = !chain.empty() && (chain.front() == self_.node || chain.back() == self_.node);
+  const size_t hops_in_order = chain.size() + (at_an_end ? 0 : 1);
+  if (hops_in_order <= 2 || lost_.contains(shard) || placement.epoch != session.epoch)
+    return submit(shard, std::move(command));
+  session.unconfirmed.push_back(command);
+  const Sequence sequence = session.confirmed + session.unconfirmed.size();
+  session.deposited.push_back({sequence, chain.size()});
+  send(shard, sequence, command, true);
+  // What an earlier epoch previewed is in every copy by now, or in none.
+  const Sequence after = session.previewed.first == session.epoch ? session.previewed.second : 0;
+  for (NodeId member : chain | std::views::drop(1)) {
+    post_.send(member, lane_of(shard, map_.settings),
+               Entrust{shard, session.epoch, self_, {sequence, after, command}});
+  }
+}
+
+void Router::send(ShardId shard, Sequence sequence, Bytes body, bool deposited) {
   const Placement& placement = map_.shards[shard];
   Session& session = sessions_[shard];
   // Between a new map and on_map the session is behind, and this command would overtake the resent ones.
   if (placement.chain.empty() || placement.epoch != session.epoch) return;
   session.unacknowledged_bytes = 0;
-  post_.send(placement.chain.front(), lane_of(shard, map_.settings),
-             Submit{shard, placement.epoch, self_, {sequence, session.received, std::move(body), horizon_}});
+  post_.send(
+      placement.chain.front(), lane_of(shard, map_.settings),
+      Submit{
+          shard, placement.epoch, self_, {sequence, session.received, std::move(body), horizon_, deposited}});
 }
 
 bool Router::is_headed_here(ShardId shard) const {
@@ -101,6 +126,8 @@ void Router::on_delivery(Delivery delivery) {
     KS_CHECK(count <= session.unconfirmed.size());
     session.unconfirmed.erase(session.unconfirmed.begin(), session.unconfirmed.begin() + count);
     session.confirmed = delivery.applied;
+    std::erase_if(session.deposited,
+                  [&](const Deposited& each) { return each.sequence <= session.confirmed; });
   }
   KS_CHECK(delivery.first <= session.received + 1);
   for (size_t i = session.received + 1 - delivery.first; i < delivery.notices.size(); ++i) {
@@ -117,8 +144,24 @@ void Router::on_delivery(Delivery delivery) {
 }
 
 void Router::on_preview(const Preview& preview) {
-  if (preview.to == self_ && preview.shard < sessions_.size())
-    client(preview.shard).on_preview(preview.shard, preview.notice);
+  if (preview.to != self_ || preview.shard >= sessions_.size()) return;
+  Session& session = sessions_[preview.shard];
+  session.previewed = std::max(session.previewed, {preview.epoch, preview.number});
+  client(preview.shard).on_preview(preview.shard, preview.notice);
+}
+
+void Router::on_receipt(Receipt receipt) {
+  if (receipt.to != self_ || receipt.shard >= sessions_.size()) return;
+  Session& session = sessions_[receipt.shard];
+  const auto found = std::ranges::find(session.deposited, receipt.sequence, &Deposited::sequence);
+  if (receipt.epoch != session.epoch || found == session.deposited.end()) return;
+  horizon_ = std::max(horizon_, receipt.horizon);
+  if (receipt.answer) found->answer = std::move(*receipt.answer);
+  if (--found->receipts_missing > 0) return;
+  KS_PROBE("replication: a deposit is answered");
+  const Bytes answer = std::move(found->answer);
+  session.deposited.erase(found);
+  client(receipt.shard).on_preview(receipt.shard, answer);
 }
 
 void Router::on_map(const MapChange& change) {
@@ -139,6 +182,7 @@ void Router::follow_placement(ShardId shard) {
   }
   session.birth = placement.birth;
   if (std::exchange(session.epoch, placement.epoch) != placement.epoch) {
+    session.deposited.clear();
     Sequence sequence = session.confirmed;
     for (const Bytes& command : session.unconfirmed) send(shard, ++sequence, command);
   }

@@ -23,17 +23,25 @@ class Router final : public ShardPort {
   void catch_up();
 
   void submit(ShardId shard, Bytes command) override;
+  void deposit(ShardId shard, Bytes command) override;
   bool can_relieve(ShardId other, ShardId busy) const override;
   bool is_headed_here(ShardId shard) const override;
   bool may_return(const Origin& expelled) const override;
   void on_delivery(Delivery delivery);
   void on_preview(const Preview& preview);
+  void on_receipt(Receipt receipt);
   void on_map(const MapChange& change);
 
   Time next_deadline() const;
   void tick();
 
  private:
+  struct Deposited {
+    Sequence sequence = 0;
+    size_t receipts_missing = 0;
+    Bytes answer;
+  };
+
   struct Session {
     Epoch birth = 0;
     Epoch epoch = 0;    // under which `unconfirmed` was last sent
@@ -42,11 +50,13 @@ class Router final : public ShardPort {
     std::vector<Bytes> unconfirmed;  // the commands after `confirmed`
     Sequence received = 0;
     size_t unacknowledged_bytes = 0;
+    std::pair<Epoch, Sequence> previewed;  // the last such notice
+    std::vector<Deposited> deposited;      // under `epoch`
   };
 
   ShardClient& client(ShardId shard) const;
   void follow_placement(ShardId shard);
-  void send(ShardId shard, Sequence sequence, Bytes body);
+  void send(ShardId shard, Sequence sequence, Bytes body, bool deposited = false);
   void hurry(ShardId shard);
   void report_losses();
 

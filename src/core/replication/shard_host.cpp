@@ -36,6 +36,7 @@ void ShardHost::on_message(NodeId from, Message message) {
                    if (serving(message.shard, message.epoch) != nullptr)
                      step(message.shard, std::move(message.entry));
                  },
+                 [&](Entrust& entrust) { keep(std::move(entrust)); },
                  [&](Copy& copy) { stage(from, std::move(copy)); },
                  [&](Copied& done) { confirm(from, done); },
                  [&](Hurry& hurry) {
@@ -52,6 +53,7 @@ void ShardHost::on_message(NodeId from, Message message) {
                  },
                  [](Delivery&) {},
                  [](Preview&) {},
+                 [](Receipt&) {},
              },
              message);
   admission_.flush();
@@ -69,6 +71,7 @@ bool ShardHost::is_early(const Message& message) const {
                                  submit.command.horizon > map_.version;
                         },
                         [&](const Forward& forward) { return forward.epoch > shards_[forward.shard].epoch; },
+                        [&](const Entrust& entrust) { return entrust.epoch > shards_[entrust.shard].epoch; },
                         [&](const Hurry& hurry) { return is_ahead(hurry.shard, hurry.epoch); },
                         [&](const RoomWanted& wanted) { return is_ahead(wanted.shard, wanted.epoch); },
                         [](const auto&) { return false; },
@@ -102,7 +105,27 @@ void ShardHost::submit(Submit submit) {
   }
 }
 
-void ShardHost::order(ShardId id, const Origin& origin, std::variant<Command, Standing> action) {
+void ShardHost::keep(Entrust entrust) {
+  const Shard* shard = serving(entrust.shard, entrust.epoch);
+  if (shard == nullptr || shard->head) return;
+  if (map_.knows(entrust.origin) && map_.standing(entrust.origin) == Standing::Expelled) return;
+  shard->replica->keep(entrust.origin, std::move(entrust.deposit));
+  send_receipts(entrust.shard);
+}
+
+template <class News>
+void ShardHost::tell_caller(News news) {
+  news.epoch = shards_[news.shard].epoch;
+  const NodeId to = news.to.node;
+  const Lane lane = lane_of(news.shard, map_.settings);
+  post_.send(to, lane, std::move(news));
+}
+
+void ShardHost::send_receipts(ShardId id) {
+  for (Receipt& receipt : shards_[id].replica->take_receipts()) tell_caller(std::move(receipt));
+}
+
+void ShardHost::order(ShardId id, const Origin& origin, Action action) {
   step(id, {clock_.wall(), map_.version, keeper_, origin, std::move(action), admission_.rationing(id)});
 }
 
@@ -110,20 +133,16 @@ void ShardHost::step(ShardId id, Entry entry) {
   Shard& shard = shards_[id];
   const bool tail = shard.successor == kNoNode;
   const Lane lane = lane_of(id, map_.settings);
-  const auto send = [this](Delivery delivery) { deliver(std::move(delivery)); };
+  const auto send = [this](Delivery delivery) { tell_caller(std::move(delivery)); };
   const Replica::Deliver answer = send;
-  for (Preview& preview : shard.replica->apply(entry, tail ? &answer : nullptr)) {
-    const NodeId to = preview.to.node;
-    if (shard.head) post_.send(to, lane, std::move(preview));
+  Replica::Early early = shard.replica->apply(entry, tail ? &answer : nullptr);
+  if (shard.head) {
+    for (Preview& preview : early.previews) tell_caller(std::move(preview));
+    if (early.receipt) tell_caller(std::move(*early.receipt));
+  } else {
+    send_receipts(id);
   }
   if (!tail) post_.send(shard.successor, lane, Forward{id, shard.epoch, std::move(entry)});
-}
-
-void ShardHost::deliver(Delivery delivery) {
-  delivery.epoch = shards_[delivery.shard].epoch;
-  const NodeId to = delivery.to.node;
-  const Lane lane = lane_of(delivery.shard, map_.settings);
-  post_.send(to, lane, std::move(delivery));
 }
 
 void ShardHost::on_map(const MapChange& change) {
@@ -209,7 +228,12 @@ void ShardHost::enter_epoch(ShardId id) {
   shard.replica->charge_to(admission_.budget());
   shard.successor = place + 1 == chain.end() ? kNoNode : place[1];
   if (shard.successor == kNoNode) {
-    shard.replica->deliver_outboxes([this](Delivery delivery) { deliver(std::move(delivery)); });
+    shard.replica->deliver_outboxes([this](Delivery delivery) { tell_caller(std::move(delivery)); });
+  }
+  // Their origins may have had answers, so these come before anything that could change one.
+  if (shard.head) {
+    for (const Replica::Kept& kept : std::vector(shard.replica->deposits()))
+      order(id, kept.origin, kept.deposit);
   }
   update_standings(id);
 }

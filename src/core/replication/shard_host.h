@@ -23,7 +23,7 @@ class ShardHost {
   ShardHost(NodeId self, const ClusterMap& map, const Clock& clock, Post& post, MachineFactory make,
             Activate activate);
 
-  // Takes every message but Delivery and Preview.
+  // Takes every message but those for Router.
   void on_message(NodeId from, Message message);
   void on_map(const MapChange& change);
 
@@ -49,6 +49,7 @@ class ShardHost {
   bool is_early(const Message& message) const;
   Shard* serving(ShardId id, Epoch epoch);
   void submit(Submit submit);
+  void keep(Entrust entrust);
   void stage(NodeId source, Copy copy);
   void confirm(NodeId target, const Copied& copied);
   void follow_placement(ShardId id);
@@ -56,9 +57,11 @@ class ShardHost {
   void enter_epoch(ShardId id);
   void choose_keeper();
   void update_standings(ShardId id);
-  void order(ShardId id, const Origin& origin, std::variant<Command, Standing> action);
+  void order(ShardId id, const Origin& origin, Action action);
   void step(ShardId id, Entry entry);
-  void deliver(Delivery delivery);
+  void send_receipts(ShardId id);
+  template <class News>
+  void tell_caller(News news);
   size_t seal_and_copy(ShardId id);
   std::optional<ShardId> next_to_advance() const;
 

@@ -141,8 +141,10 @@ void Caller::submit(Pending& pending, ShardId shard, const Command& command) {
 }
 
 void Caller::update(CallId call, const Pending& pending, Update::Verb verb) {
-  port_.submit(*pending.shard, encode_command(Update{pending.kind, pending.object, call, verb,
-                                                     pending.interrupted, pending.offer}));
+  Bytes command =
+      encode_command(Update{pending.kind, pending.object, call, verb, pending.interrupted, pending.offer});
+  verb == Update::Verb::Claim&& pending.assured ? port_.deposit(*pending.shard, std::move(command))
+                                                : port_.submit(*pending.shard, std::move(command));
 }
 
 void Caller::withdraw(CallId call) {
@@ -251,6 +253,7 @@ void Caller::on_done(CallId call, Done done) {
 void Caller::on_offer(CallId call, const Offer& offer) {
   calls_.at(call).contested = !offer.counted;
   if (calls_.at(call).withdrawn || std::exchange(calls_.at(call).offer, offer.id) == offer.id) return;
+  calls_.at(call).assured = offer.assured;
   if (!frozen_) {
     if (claim(call) && offer.firm) finish(call, {});
   } else if (offer.counted) {

@@ -147,7 +147,8 @@ class Caller final : public ShardClient {
     int32_t object = 0;
     std::optional<ShardId> shard;  // the one that owes it a notice
     int interrupted = 0;
-    OfferId offer;  // the last one answered
+    OfferId offer;         // the last one answered
+    bool assured = false;  // that offer is
     bool may_sleep = false;
     bool withdrawn = false;
     bool abandoned = false;

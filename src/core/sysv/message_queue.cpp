@@ -14,6 +14,9 @@ constexpr uint64_t kSleepersShare = 4;
 
 constexpr int64_t kBytesPerMessage = 160;  // beside its text
 
+// An assured message crosses the network twice.
+constexpr size_t kLargestAssured = 1024;
+
 const Send& send_of(const Call& call) { return std::get<Send>(call.request); }
 const Receive& receive_of(const Call& call) { return std::get<Receive>(call.request); }
 bool is_send(const Call& call) { return std::holds_alternative<Send>(call.request); }
@@ -251,7 +254,9 @@ bool MessageQueue::deliver(Ticket receiver, std::optional<Ticket> message, const
     }
   }
   step_out(receiver);
-  if (!waiting.has_offer()) make_offer(waiting, false, context);
+  const bool assured =
+      deliveries_.empty() && message && messages_.at(*message).text.size() <= kLargestAssured;
+  if (!waiting.has_offer()) make_offer(waiting, assured ? Firmness::Assured : Firmness::Open, context);
   deliveries_.push_back(delivery);
   return delivery.error == 0;
 }
@@ -299,7 +304,7 @@ void MessageQueue::invite(Ticket sender, const StepContext& context) {
   invited_.insert(sender);
   senders_.erase(sender);
   sender_sizes_.erase({load.bytes, sender});
-  make_offer(waiting, false, context);
+  make_offer(waiting, Firmness::Open, context);
 }
 
 // An invitation keeps room empty for a round trip, and its message costs half as many packets again. If the

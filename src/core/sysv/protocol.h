@@ -201,12 +201,15 @@ struct Done {
 
 // A firm offer stands until its node is expelled, so a node that claims it has the result, 0, at once.
 // No Done follows. Any other offer is previewed, so that the claim overlaps its replication.
+// An assured offer ends its call with a result that nothing but a lapse can change, so its claim is
+// deposited.
 struct Offer {
   OfferId id;
   bool firm = false;
   bool counted = false;  // GETNCNT or GETZCNT has shown that the thread sleeps
+  bool assured = false;
 
-  KS_FIELDS(id, firm, counted)
+  KS_FIELDS(id, firm, counted, assured)
 };
 
 // EIDRM, for a sleeper whose node has just said that it sleeps.

@@ -101,7 +101,12 @@ void SemaphoreSet::offer(Ticket ticket, int error, const StepContext& context) {
   Log& log = logs_[groups_.of(ops.front().number)];
   // The program acts on a firm offer before the home hears the claim, so no other lapse may cancel it.
   // A counted sleeper's offer is never firm, since a frozen node keeps it unanswered.
-  make_offer(chosen, error == 0 && log.empty() && !chosen.counted && leaves_no_trace(ops), context);
+  const bool first = error == 0 && log.empty() && !chosen.counted;
+  make_offer(chosen,
+             !first                 ? Firmness::Open
+             : leaves_no_trace(ops) ? Firmness::Firm
+                                    : Firmness::Assured,
+             context);
   log.push_back({ticket, error, std::nullopt});
 }
 

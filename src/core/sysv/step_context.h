@@ -22,6 +22,7 @@ struct StepContext {
   Step& step;
   const Limits& limits;
   const absl::btree_set<Origin>& suspects;
+  bool assured = false;  // of replies: see Step::notify_assured
 
   int64_t now() const {
     return std::chrono::floor<std::chrono::seconds>(step.wall).time_since_epoch().count();
@@ -31,7 +32,8 @@ struct StepContext {
     step.notify(to, encode_notice({call, std::move(body)}));
   }
   void reply(const Call& call, int64_t value, Bytes data = {}) const {
-    tell(call.from, call.id, Done{value, std::move(data), std::nullopt});
+    Bytes done = encode_notice({call.id, Done{value, std::move(data), std::nullopt}});
+    assured ? step.notify_assured(call.from, std::move(done)) : step.notify(call.from, std::move(done));
   }
 };
 

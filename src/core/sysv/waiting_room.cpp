@@ -123,9 +123,11 @@ Ticket WaitingRoom::add_sleeper(Call call, const StepContext& context) {
   return ticket;
 }
 
-void WaitingRoom::make_offer(Sleeper& sleeper, bool firm, const StepContext& context) {
+void WaitingRoom::make_offer(Sleeper& sleeper, Firmness firmness, const StepContext& context) {
+  const bool firm = firmness == Firmness::Firm;
   sleeper.stage = Stage::Offered;
-  sleeper.offer = {{context.step.map_version, next_ticket()}, firm, sleeper.counted};
+  sleeper.offer = {
+      {context.step.map_version, next_ticket()}, firm, sleeper.counted, firmness == Firmness::Assured};
   // A preview costs the head a packet. Senders sleep when a queue is overloaded, and then packets are scarce.
   const bool sends = std::holds_alternative<Send>(sleeper.call.request);
   if (firm || sends) return context.tell(sleeper.call.from, sleeper.call.id, sleeper.offer);
@@ -138,7 +140,9 @@ void WaitingRoom::finish(Ticket ticket, int64_t value, Bytes data, const StepCon
   const Sleeper& leaving = node.mapped();
   tickets_.erase({leaving.call.from, leaving.call.id});
   const bool has_result = leaving.stage == Stage::Claimed && leaving.offer.firm;
-  if (!has_result) answer(leaving.call, value, std::move(data), context);
+  StepContext answering = context;
+  answering.assured = leaving.stage == Stage::Claimed && leaving.offer.assured;
+  if (!has_result) answer(leaving.call, value, std::move(data), answering);
 }
 
 void WaitingRoom::end_if_interrupted(Ticket ticket, const StepContext& context) {
