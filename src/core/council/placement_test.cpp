@@ -168,7 +168,7 @@ TEST_F(Placing, ARefusedCopyGoesToANodeThatIsNotFull) {
   EXPECT_TRUE(refusals().empty());
   finish_moves();
   EXPECT_EQ(seats_of(dead), 0U);
-  rebalance(map_, hints_, {full});
+  rebalance(map_, {full});
   EXPECT_TRUE(refusals().empty());
 }
 
