@@ -100,7 +100,7 @@ BUGS = {
         ".silent = member.suspected, .leased_at = kLongAgo,",
     ),
     "guess-takes-others-data": Bug(
-        "src/core/pages/directory/extent_record.cpp", "if (writer != node) pages", "if (writer != node && false) pages"
+        "src/core/pages/directory/history.cpp", "if (writer != node) pages", "if (writer != node && false) pages"
     ),
     "lost-page-reads-stale": Bug("src/core/pages/directory/extent_record.cpp", "loan.lost = true;", "loan.pages = {};"),
     "remote-exec-leaves-copies": Bug(
@@ -111,7 +111,18 @@ BUGS = {
     "remote-exec-ignores-a-writer": Bug(
         "src/core/pages/directory/extent_record.cpp", "Purpose::ExecToRead) return lent();", "Purpose::ExecToRead) return {};"
     ),
-    "no-save-before-release": Bug("src/core/node/node.h", "return cache_.has_unsaved_writes();", "return false;"),
+    "push-ignores-a-writer": Bug(
+        "src/core/pages/directory/extent_record.cpp", "due - claimed - lent() - lost()", "due - claimed - lost()"
+    ),
+    "patient-grant-leaves-copies": Bug(
+        "src/core/pages/directory/extent_record.cpp", "gone - claimed - obstacles(waiter);", "gone - claimed - lent();"
+    ),
+    "small-records-stay-private": Bug(
+        "src/core/pages/cache/private_runs.cpp", "if (is_long(holding, first, end)) kept", "if (first < end) kept"
+    ),
+    "no-save-before-release": Bug(
+        "src/core/pages/cache/releaser.cpp", "if (awaited.empty()) return Saving::None;", "return Saving::None;"
+    ),
 }
 
 

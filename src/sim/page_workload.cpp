@@ -1,6 +1,6 @@
 // Workers load and store words of one segment. Every load gives the latest store, or SIGBUS. SIGBUS needs a
 // cause: a node that was expelled while it was writing, and has not come back with its memory. It must have
-// tried to write that very page, unless the page held no other node's data.
+// tried to write that very page at some time, or its lock, unless the page held no other node's data.
 
 #include <cstring>
 #include <map>
@@ -29,14 +29,15 @@ class PageWorkload final : public Workload {
       : Workload(cluster, tempo, cluster.sim().random().between(2, 5)),
         writing_seats_(random_.between(1, seats())),
         page_count_(random_.one_of({1, 3, 8, 40, 700})),
-        hammering_(random_.one_of({0, 10, 60})) {
+        hammering_(random_.one_of({0, 10, 60})),
+        iterating_(random_.one_of({0, 20})) {
     sim_.every(kSweepEvery, [this] { sweep(); });
   }
 
   Task set_up(Process& process) override {
     const sysv::Result segment =
         co_await process.call(get(sysv::Kind::Segment, IPC_PRIVATE, page_count_ * kPageSize, kCreate));
-    const sysv::Result set = co_await process.call(get(sysv::Kind::Set, IPC_PRIVATE, 1, kCreate));
+    const sysv::Result set = co_await process.call(get(sysv::Kind::Set, IPC_PRIVATE, 2, kCreate));
     sim_.require(segment.value >= 0 && set.value >= 0, "pages: cannot create the objects");
     id_ = static_cast<int32_t>(segment.value);
     set_ = static_cast<int32_t>(set.value);
@@ -67,7 +68,8 @@ class PageWorkload final : public Workload {
         co_await count(process, attached.segment, next, writes && random_.percent(50));
         co_await process.sleep(random_.spread(10us, pause));
       }
-      if (writes && random_.percent(10)) co_await publish(process);
+      if (writes && random_.percent(10)) co_await publish(process, operate(set_, op(0, 1, SEM_UNDO)));
+      if (writes && random_.percent(iterating_)) co_await iterate(process, attached.segment, seat);
     }
   }
 
@@ -89,12 +91,15 @@ class PageWorkload final : public Workload {
   }
 
  private:
-  // An incarnation that may have pages out for writing.
+  // A process that may have pages out for writing.
   struct Writer {
-    const Programs* programs = nullptr;
+    WriteAheadBound bound;
+    PagesAtRisk at_risk;
+    std::set<PageIndex> pages;  // written, or tried, since they were last safe
+    std::set<PageIndex> ever;
     Instant last_write{};
-    std::vector<const Process*> trying;
-    std::set<PageIndex> pages;
+    bool trying = false;
+    bool returned = false;  // its node has handed its pages back
   };
 
   // Who may have written a page last.
@@ -117,22 +122,22 @@ class PageWorkload final : public Workload {
   };
 
   void begin_access(const Process& process, PageIndex page, Access access) {
-    bounds_[&process].begin(page, access, sim_.now(), at_risk_[process.programs().incarnation()]);
+    Writer& writer = writers_[&process];
+    writer.bound.begin(page, access, sim_.now(), writer.at_risk);
     if (access == Access::Read) return;
-    Writer& writer = writers_[process.programs().incarnation()];
-    writer.programs = &process.programs();
     writer.last_write = sim_.now();
-    writer.trying.push_back(&process);
+    writer.trying = true;
     writer.pages.insert(page);
+    writer.ever.insert(page);
     authors_[page].trying.emplace(&process, process.programs().agent().id());
   }
 
   void end_access(const Process& process, PageIndex page, Access access, bool worked) {
-    bounds_.at(&process).end(sim_.now());
+    Writer& writer = writers_.at(&process);
+    writer.bound.end(sim_.now());
     if (access == Access::Read) return;
-    Writer& writer = writers_.at(process.programs().incarnation());
     writer.last_write = sim_.now();
-    std::erase(writer.trying, &process);
+    writer.trying = false;
     if (!worked) return;
     Authors& authors = authors_.at(page);
     authors.trying.erase(&process);
@@ -184,11 +189,17 @@ class PageWorkload final : public Workload {
     if (cluster_.audit().pages_lost() || cluster_.audit().objects_lost()) return;
     bool has_cause = began < last_return_;
     bool was_touched = has_cause;
-    for (const auto& [incarnation, writer] : writers_) {
-      if (cluster_.map().standing({incarnation, writer.programs->agent().id()}) != Standing::Expelled)
-        continue;
-      has_cause |= writer.pages.contains(page) || (at_risk_.at(incarnation).contains(page) &&
-                                                   !is_others_data(page, writer.programs->agent().id()));
+    for (const auto& [other, writer] : writers_) {
+      const NodeId node = other->programs().agent().id();
+      const Incarnation incarnation = other->programs().incarnation();
+      if (writer.returned || cluster_.map().standing({incarnation, node}) != Standing::Expelled) continue;
+      const bool guessed = writer.at_risk.contains(page) || writer.bound.is_habitual(page);
+      const bool in_turn =
+          (guarded_.contains(page) && lockers_.contains(other)) ||
+          std::ranges::any_of(writers_, [&](const auto& entry) {
+            return entry.first->programs().incarnation() == incarnation && entry.second.ever.contains(page);
+          });
+      has_cause |= writer.pages.contains(page) || (guessed && (in_turn || !is_others_data(page, node)));
       was_touched |= writer.pages.contains(page);
     }
     sim_.require(has_cause, "pages: {} got SIGBUS on page {}, which no expelled node had a reason to take",
@@ -197,34 +208,54 @@ class PageWorkload final : public Workload {
     if (!was_touched) KS_PROBE("sim: a page was lost that its writer had not asked for");
   }
 
-  // A releasing call. Under the stronger policy, what the node wrote before it can no longer be lost.
-  Task publish(Process& process) {
-    bounds_[&process].release();
-    const Instant began = sim_.now();
-    const sysv::Result result = co_await process.call(operate(set_, op(0, 1, SEM_UNDO)));
+  // A releasing call. Under the stronger policy, what the process wrote before it is then safe.
+  Task publish(Process& process, sysv::Request request) {
+    Writer& writer = writers_[&process];
+    writer.bound.release();
+    const sysv::Result result = co_await process.call(std::move(request));
     if (result.value != 0) co_return unexpected(process, "pages: a releasing semop", result);
-    const auto writer = writers_.find(process.programs().incarnation());
-    if (!cluster_.map().settings.save_before_release || writer == writers_.end()) co_return;
-    if (writer->second.trying.empty() && writer->second.last_write <= began) {
-      at_risk_.erase(writer->first);
-      writers_.erase(writer);
+    if (!cluster_.map().settings.save_before_release) co_return;
+    writer.at_risk.clear();
+    writer.pages.clear();
+  }
+
+  // The steps of a stencil whose slabs share their end pages, each with an update under a lock. Nothing keeps
+  // the seats in step, so every forecast is sometimes wrong.
+  Task iterate(Process& process, SegmentInfo segment, int seat) {
+    const PageIndex slab = page_count_ > 200 ? 20 : 2;
+    const PageIndex first = page_count_ / 3 + seat * slab;
+    for (int left = random_.between(4, 16); left > 0 && carries_on(); --left) {
+      for (PageIndex page = first - std::min<PageIndex>(first, 2);
+           page < first + slab + 3 && page < page_count_; ++page)
+        co_await touch(process, segment, page, page - first <= slab ? Access::Write : Access::Read);
+      co_await publish(process, operate(set_, op(0, 1, SEM_UNDO)));
+      const Ops lock{op(1, 0), op(1, 1, SEM_UNDO)};
+      lockers_.insert(&process);
+      const sysv::Result locked = co_await process.call(operate(set_, lock));
+      if (locked.value != 0) co_return unexpected(process, "pages: a lock", locked);
+      for (PageIndex page = page_count_ - std::min<PageIndex>(page_count_, 3); page < page_count_; ++page) {
+        guarded_.insert(page);
+        co_await touch(process, segment, page, Access::Write);
+      }
+      co_await publish(process, operate(set_, op(1, -1, SEM_UNDO)));
+      co_await process.sleep(random_.spread(10us, 3ms));
     }
   }
 
-  // Forgets the writers that have had time to save their pages, or to hand them back.
+  // Forgets what writers have had time to save, or to hand back.
   void sweep() {
     if (!cluster_.calm_for(kSavedAfter)) return;
-    std::erase_if(writers_, [&](const auto& entry) {
-      const Writer& writer = entry.second;
-      const auto is_recent = [&](const Process* process) {
-        return process->died_at() > sim_.now() - kSavedAfter;
-      };
-      const bool saved = writer.programs->agent().alive() && writer.last_write < sim_.now() - kSavedAfter &&
-                         std::ranges::none_of(writer.trying, is_recent);
-      if (saved && writer.programs->ended()) last_return_ = sim_.now();
-      if (saved) at_risk_.erase(entry.first);
-      return saved;
-    });
+    for (auto& [process, writer] : writers_) {
+      const Programs& programs = process->programs();
+      const bool is_trying = writer.trying && process->died_at() > sim_.now() - kSavedAfter;
+      if (writer.returned || !programs.agent().alive() || writer.last_write >= sim_.now() - kSavedAfter ||
+          is_trying)
+        continue;
+      writer.returned = programs.ended();
+      if (writer.returned) last_return_ = sim_.now();
+      writer.at_risk.clear();
+      writer.pages.clear();
+    }
   }
 
   // A new segment reads as zeros, whatever was freed before it.
@@ -245,15 +276,16 @@ class PageWorkload final : public Workload {
   const int writing_seats_;
   const PageIndex page_count_;
   const int hammering_;  // percent
+  const int iterating_;
   int32_t id_ = 0;
   int32_t set_ = 0;
   uint64_t stores_ = 0;
   std::map<PageIndex, std::array<uint64_t, kOffsets.size()>> truth_;
   std::map<PageIndex, Counter> counters_;
   std::map<PageIndex, Authors> authors_;
-  std::map<Incarnation, Writer> writers_;
-  std::map<Incarnation, PagesAtRisk> at_risk_;
-  std::map<const Process*, WriteAheadBound> bounds_;
+  std::map<const Process*, Writer> writers_;
+  std::set<const Process*> lockers_;
+  std::set<PageIndex> guarded_;
   Instant last_return_{};  // an access that began before a hand-back may still fail
 };
 

@@ -126,6 +126,7 @@ void Process::end_remote_exec(const Outcome& outcome) {
 }
 
 void Process::try_access(pages::Fault fault, Pending<char*>::Done done) {
+  fault.process = pid();
   doing_.clear();
   Agent& agent = programs_.agent();
   if (char* bytes = agent.ram().access(serial(), fault.segment, fault.page, fault.access)) return done(bytes);

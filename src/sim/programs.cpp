@@ -108,7 +108,8 @@ void Programs::map(const SegmentInfo& segment) {
 
 void Programs::unmap(const sysv::Subject& subject, int32_t id, const SegmentInfo& segment) {
   caller().call(subject, sysv::CountMappings{id, -1, 0, true}, *this);
-  tell_agent([this, segment] {
+  tell_agent([this, segment, pid = subject.pid] {
+    agent_.node().cache().on_unmapped(pid, segment.id);
     if (--mappings_[segment.id] == 0) agent_.node().cache().detach(segment.id);
   });
 }

@@ -22,6 +22,7 @@ Blueprint draw_blueprint(Random& random) {
   if (random.percent(30)) plan.cache.capacity = random.between(2, 32) * pages::kPageSize;
   if (random.percent(30)) plan.cache.bytes_in_flight = random.between(1, 32) * pages::kPageSize;
   if (random.percent(30)) plan.cache.hold = random.spread(1us, 5ms);
+  plan.cache.strict_saves = random.percent(10);
   plan.cache.lost_wait = random.spread(10ms, 10s);
 
   plan.weather.delay = random.spread(20us, 3ms);

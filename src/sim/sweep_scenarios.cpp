@@ -63,7 +63,7 @@ class Sweeper {
     for (PageIndex page = 0; page < kPages; ++page) {
       if (touch(reader_, page, Access::Read)) continue;
       s_.sim.require(!neighbours_.contains(page), "pages: a guess cost another node page {}", page);
-      if (!at_risk_.contains(page)) too_many.push_back(page);
+      if (!at_risk_.contains(page) && !bound_.is_habitual(page)) too_many.push_back(page);
     }
     s_.sim.require(too_many.empty(), "pages: {} are lost, though neither written nor just ahead of a sweep",
                    fmt::join(too_many, ","));

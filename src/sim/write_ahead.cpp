@@ -16,17 +16,14 @@ constexpr uint64_t kLongestHabit = 512;
 constexpr uint64_t kLargestSegment = 2048;  // of any run, and also the most that a sweep may take
 constexpr Duration kPause = 81ms;           // on a slow clock too
 
-bool are_alike(uint64_t one, uint64_t other) {
-  const auto [shorter, longer] = std::minmax(one, other);
-  return longer - shorter <= 1 + shorter / 16;
-}
-
-void take(PagesAtRisk& at_risk, PageIndex first, uint64_t count, Instant by) {
-  for (uint64_t done = 0; done < std::min(count, kLargestSegment); ++done)
-    at_risk.try_emplace(first + done, by);
-}
-
 }  // namespace
+
+void WriteAheadBound::take(PagesAtRisk& at_risk, PageIndex first, uint64_t count, Instant by) {
+  for (PageIndex page = first; page < first + std::min(count, kLargestSegment); ++page) {
+    at_risk.try_emplace(page, by);
+    if (ever_.try_emplace(page, by).first->second != by) habitual_.insert(page);
+  }
+}
 
 // With an eighth to spare, since the pages that it takes may have gaps between them.
 uint64_t WriteAheadBound::Run::passed() const {
@@ -51,9 +48,10 @@ void WriteAheadBound::begin(PageIndex page, pages::Access access, Instant now, P
     return;
   }
   Run& run = follow_run(page, now);
-  if (at_risk.try_emplace(page, run.began).first->second != run.began) run.resumed = page + 1;
   follow_rows(page, run, at_risk);
-  run.ahead = std::max(run.passed(), std::max(run.resumed + habit_of(run), run.last + 1) - run.last - 1);
+  // A run may be taken for one as long as an earlier one, which was measured to within a factor of two.
+  const uint64_t habit = most_written_ < 2 ? 0 : std::min(2 * most_written_, kLongestHabit);
+  run.ahead = std::max(run.passed(), habit);
   take(at_risk, run.first, run.length() + run.ahead, run.began);
 }
 
@@ -64,18 +62,15 @@ void WriteAheadBound::end(Instant now) {
 
 void WriteAheadBound::release() {
   rows_.clear();
-  for (const Run& run : std::exchange(runs_, {})) {
-    if (run.length() >= kInARow) sweeps_.push_back(run);
-  }
+  uint64_t written = 0;
+  for (const Run& run : std::exchange(runs_, {})) written += run.length();
+  most_written_ = std::max(most_written_, written);
 }
 
 WriteAheadBound::Run& WriteAheadBound::follow_run(PageIndex page, Instant now) {
   const auto found =
       std::find_if(runs_.rbegin(), runs_.rend(), [&](const Run& run) { return run.reaches(page); });
-  if (found == runs_.rend()) return runs_.emplace_back(now, page, page, page);
-  const bool in_row = found == runs_.rbegin() && page - rows_.back().first <= rows_.back().width;
-  if (!in_row) found->resumed = page;
-  if (page <= found->last && found->resumed == page && found->length() > 1) ++found->resumed;
+  if (found == runs_.rend()) return runs_.emplace_back(now, page, page);
   found->last = std::max(found->last, page);
   std::rotate(std::prev(found.base()), found.base(), runs_.end());
   return runs_.back();
@@ -106,30 +101,6 @@ void WriteAheadBound::follow_rows(PageIndex page, Run& run, PagesAtRisk& at_risk
   const uint64_t span = written * (std::abs(stride) + kDrift);
   run.credit = std::max(run.credit, stride > 0 ? span : written);
   if (stride < 0) take(at_risk, page - std::min(page, span), std::min(page, span), run.began);
-}
-
-// The length that the run may be taken to have, from the sweeps before it. A blurred one may have gone
-// unnoticed, or have counted as several shorter ones.
-uint64_t WriteAheadBound::habit_of(const Run& run) const {
-  std::vector<Run> earlier = sweeps_;
-  std::ranges::copy_if(runs_, std::back_inserter(earlier), [&](const Run& other) {
-    return (&other != &run || run.blurred()) && other.length() >= kInARow;
-  });
-  std::vector<uint64_t> clear;  // the last two
-  uint64_t blurred = 0;         // the longest since
-  uint64_t pages = 0;
-  for (auto sweep = earlier.rbegin(); sweep != earlier.rend() && clear.size() < 2; ++sweep) {
-    pages += sweep->length();
-    if (sweep->blurred()) {
-      blurred = std::max(blurred, std::min(sweep->length(), kLongestHabit));
-    } else {
-      clear.push_back(sweep->length() <= kLongestHabit ? sweep->length() : 0);
-    }
-  }
-  clear.resize(2);
-  const bool steady = blurred > 0 ? pages >= 2 * kInARow : are_alike(clear[0], clear[1]);
-  if (steady) return std::max({blurred, clear[0], clear[1]});
-  return run.length() >= 2 ? std::max(blurred, clear[0]) : 0;
 }
 
 }  // namespace keyspan::sim

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "pages/memory.h"
@@ -19,6 +20,9 @@ class WriteAheadBound {
   void begin(pages::PageIndex page, pages::Access access, Instant now, PagesAtRisk& at_risk);
   void end(Instant now);
 
+  // What has been at risk in two spells of writing may be asked for again at any time, or be left unsaved.
+  bool is_habitual(pages::PageIndex page) const { return habitual_.contains(page); }
+
   void release();
 
  private:
@@ -27,14 +31,10 @@ class WriteAheadBound {
     Instant began;
     pages::PageIndex first = 0;
     pages::PageIndex last = 0;
-    // It may seem to start here instead: it stepped, turned back or was interrupted, or the node held the
-    // pages before this one already.
-    pages::PageIndex resumed = 0;
     uint64_t ahead = 0;   // pages taken after the last
     uint64_t credit = 0;  // pages passed in rows before it
 
     uint64_t length() const { return last - first + 1; }
-    bool blurred() const { return resumed != first; }
     uint64_t passed() const;
     bool reaches(pages::PageIndex page) const;
   };
@@ -46,12 +46,14 @@ class WriteAheadBound {
   };
 
   Run& follow_run(pages::PageIndex page, Instant now);
-  uint64_t habit_of(const Run& run) const;
+  void take(PagesAtRisk& at_risk, pages::PageIndex first, uint64_t count, Instant by);
   void follow_rows(pages::PageIndex page, Run& run, PagesAtRisk& at_risk);
 
-  std::vector<Row> rows_;    // since the last release or pause
-  std::vector<Run> runs_;    // likewise, the latest last
-  std::vector<Run> sweeps_;  // before that
+  std::vector<Row> rows_;      // since the last release or pause
+  std::vector<Run> runs_;      // likewise, the latest last
+  uint64_t most_written_ = 0;  // in one spell
+  PagesAtRisk ever_;
+  std::set<pages::PageIndex> habitual_;
   bool writing_ = false;
   Duration idle_{};  // since the last write, not counting waits for pages
   Instant ended_at_{};

@@ -43,8 +43,6 @@ class Node final : ShardPort, sysv::PageHooks, sysv::Waiter, Step {
  private:
   void submit(ShardId, Bytes command) override { commands_.push_back(std::move(command)); }
   void notify(const Origin&, Bytes notice) override { notices_.push_back(std::move(notice)); }
-  bool has_unsaved_writes() override { return false; }
-  void save_writes(std::function<void()>) override {}
   void free_segment(const SegmentInfo&, std::function<void()>) override {}
   bool can_claim(sysv::CallId) override { return true; }
   void on_result(sysv::CallId call, sysv::Result result) override {

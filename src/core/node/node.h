@@ -111,9 +111,11 @@ class Node final : public NetworkListener,
 
   void send(NodeId to, Lane lane, replication::Message message) override;
 
-  void on_release(int32_t tid) override { cache_.release(tid); }
-  bool has_unsaved_writes() override { return cache_.has_unsaved_writes(); }
-  void save_writes(std::function<void()> done) override { cache_.save_writes(std::move(done)); }
+  Saving begin_call(const SyncCall& call, std::function<void()> saved) override {
+    return cache_.begin_call(call, std::move(saved));
+  }
+  void wake(uint32_t thread) override { cache_.wake(thread); }
+  void end_call(uint32_t thread, bool succeeded) override { cache_.end_call(thread, succeeded); }
   void free_segment(const SegmentInfo& segment, std::function<void()> done) override {
     cache_.free_segment(segment, std::move(done));
   }

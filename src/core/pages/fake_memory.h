@@ -29,7 +29,7 @@ class FakeMemory final : public Memory {
         return stored.bytes.data();
     }
     threads_[thread].state = State::Waiting;
-    cache.fault({segment, page, access, thread, 0, on_begin_remote_exec != nullptr});
+    cache.fault({segment, page, access, thread, 0, on_begin_remote_exec != nullptr, thread});
     return nullptr;
   }
 

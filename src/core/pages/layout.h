@@ -25,6 +25,15 @@ struct ExtentId {
   PageIndex first_page() const { return index * kExtentPages; }
   PageRange range(unsigned first, unsigned end) const { return {first_page() + first, end - first}; }
 
+  // The runs of `pages`, starting with the one that holds `place`.
+  std::vector<PageRange> ranges(const PageSet& pages, unsigned place) const {
+    std::vector<PageRange> runs;
+    pages.for_each_run([&](unsigned first, unsigned end) {
+      runs.insert(first <= place && place < end ? runs.begin() : runs.end(), range(first, end));
+    });
+    return runs;
+  }
+
   // The part of a range of the same segment that lies in this extent.
   PageSet clip(PageRange range) const {
     auto place = [&](PageIndex page) {

@@ -38,7 +38,7 @@ class HomeAndHost : public testing::Test, public Step {
   }
 
   void ask(const Origin& from) {
-    home_.request(from, {.extent = kExtent, .needed = PageSet::of(0)}, {}, context_);
+    home_.request(from, {.extent = kExtent, .needed = PageSet::of(0)}, {}, {}, context_);
     home_.advance(context_);
   }
 

@@ -45,7 +45,7 @@ struct Fault {
   uint32_t thread = 0;             // scans are followed, and progress is guaranteed, per thread
   uint64_t cookie = 0;             // Memory's own, to find the process and mapping again
   bool may_exec_remotely = false;  // if the page is pinned, Memory can try to send the thread to it
-  bool alone = false;              // the cache's own: the pages after this one are not to be guessed
+  uint32_t process = 0;            // whose memory it is: a release saves what its own process can write
 };
 
 // A thread on its way to a pinned page: its next instructions run at the page's shard, all in one step.

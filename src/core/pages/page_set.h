@@ -56,6 +56,28 @@ class PageSet {
     return 0;
   }
 
+  PageSet run_around(unsigned page) const { return span(run_start(page), run_end(page)); }
+
+  unsigned runs() const {
+    unsigned total = 0;
+    for_each_run([&](unsigned, unsigned) { ++total; });
+    return total;
+  }
+
+  template <class Visit>
+  void for_each(Visit visit) const {
+    for (unsigned i = 0; i < kWords; ++i) {
+      for (uint64_t rest = words_[i]; rest != 0; rest &= rest - 1) visit(i * 64 + std::countr_zero(rest));
+    }
+  }
+
+  template <class Test>
+  PageSet where(Test test) const {
+    PageSet chosen;
+    for_each([&](unsigned page) { chosen.words_[page / 64] |= uint64_t{test(page)} << (page % 64); });
+    return chosen;
+  }
+
   // Calls visit(first, end) for each run of members, in order.
   template <class Visit>
   void for_each_run(Visit visit) const {

@@ -6,6 +6,7 @@
 //   ignores a Recall of what it does not have.
 // - A directory grants a node no page that it has asked that node to drop.
 // - A cache has one Request open per page, and meanwhile drops its copy only when recalled.
+// - A pushed Grant answers no Request. It holds only pages of which the directory records no copy there.
 //
 // A hot page may be pinned: its shard then asks threads to execute there instead of fetching it. A RemoteExec
 // waits in the page's queue and recalls copies like a Request, so the two mix freely, and no one need agree
@@ -15,6 +16,7 @@
 #include <variant>
 
 #include "model/rationing.h"
+#include "model/sync_call.h"
 #include "pages/layout.h"
 #include "pages/page_data.h"
 #include "pages/report.h"
@@ -30,8 +32,9 @@ using Token = uint64_t;
 // Each page is answered by one Grant or Refusal.
 //
 // A crash loses every page that the node may write, so a guess must not get the right to write another node's
-// data. Unless a page is `proven`, a request to write it is granted only for reading if another node wrote it
-// last. All other copies are still recalled, so the write right then costs one round trip and no data.
+// data. A request to write a page that another node wrote last is granted only for reading, unless the page
+// is `proven`, or was written under the same `lock`. All other copies are still recalled, so the write right
+// then costs one round trip and no data.
 struct Request {
   ExtentId extent;
   MapVersion born = 0;  // the segment's
@@ -40,10 +43,14 @@ struct Request {
   PageSet guessed;    // skipped if hot, waited for, or being written by a node that has none of those
   PageSet remote_ok;  // needed, but only by threads that can execute remotely on them if they are pinned
   bool turn = false;  // they are pinned, and a thread is in a burst on them: see Pace
-  PageSet proven;     // a thread has faulted on these to write them
-  Uid creator = 0;    // the segment's
+  PageSet
+      proven;  // a thread has faulted on these to write them, now or when they last came from another node
+  Lock lock;   // that the thread holds
+  PageSet expected;      // guessed on strong evidence: skipped only if pinned
+  bool patient = false;  // recalls nothing and waits behind all others, until an Insist
+  Uid creator = 0;       // the segment's
 
-  KS_FIELDS(extent, born, access, needed, guessed, remote_ok, turn, proven, creator)
+  KS_FIELDS(extent, born, access, needed, guessed, remote_ok, turn, proven, lock, expected, patient, creator)
 };
 
 // Neighbouring pinned pages would all load one chain, so their shard, the home, lodges all but one at other
@@ -117,6 +124,14 @@ struct Forewarn {
   KS_FIELDS(extent)
 };
 
+// The sender's patient requests for these pages are needed soon. Not answered.
+struct Insist {
+  ExtentId extent;
+  PageSet pages;
+
+  KS_FIELDS(extent, pages)
+};
+
 // Answered by Saved if it gives back a write right.
 struct Return {
   ExtentId extent;
@@ -124,9 +139,11 @@ struct Return {
   PageSet changed;  // those of them whose contents are in `data`
   PageSet dropped;  // no copy is kept
   PageData data;
-  PageSet destroyed;  // changed, and then lost to a hardware error
+  PageSet destroyed;   // changed, and then lost to a hardware error
+  PageSet subscribed;  // those dropped whose next version is to be pushed to the sender
+  Lock lock;           // under which the pages were changed
 
-  KS_FIELDS(extent, rights, changed, dropped, data, destroyed)
+  KS_FIELDS(extent, rights, changed, dropped, data, destroyed, subscribed, lock)
 };
 
 // All that an earlier incarnation of the sender wrote to an extent and may not have saved. Whatever else
@@ -191,7 +208,19 @@ struct Count {
 };
 
 using Command = std::variant<Request, Withdraw, Return, HandBack, Clear, Free, Inspect, RemoteExec, Lodge,
-                             Evict, Homecoming, Forewarn, Unwanted, Count, ClearLost>;
+                             Evict, Homecoming, Forewarn, Unwanted, Count, Insist, ClearLost>;
+
+// What has happened to granted pages.
+struct Provenance {
+  PageSet unchanged;  // since the node dropped them
+  PageSet next;       // saved just once since then
+
+  // Of a write grant.
+  PageSet foreign;  // another node wrote them last
+  PageSet shared;   // those, and any that another node has had since this one wrote them
+
+  KS_FIELDS(unchanged, next, foreign, shared)
+};
 
 struct Grant {
   ExtentId extent;
@@ -200,8 +229,10 @@ struct Grant {
   PageSet pages;
   PageSet fresh;  // those that the node has no copy of; their contents are in `data`
   PageData data;
+  Provenance provenance;
+  bool pushed = false;  // to a subscriber
 
-  KS_FIELDS(extent, access, number, pages, fresh, data)
+  KS_FIELDS(extent, access, number, pages, fresh, data, provenance, pushed)
 };
 
 struct Refusal {

@@ -12,11 +12,14 @@ using State = FakeMemory::State;
 
 constexpr uint64_t kPages = 3 * kExtentPages + 17;
 constexpr size_t kThreadsPerNode = 2;
+constexpr uint64_t kPlainSeeds = 100;  // later ones have threads that repeat their work, and so are foreseen
 
 class Trial {
  public:
   explicit Trial(uint64_t seed)
-      : cluster_(2 + seed % 4, options(seed), seed, 1 + seed % 3), expels_(seed % 3 != 0) {
+      : cluster_(2 + seed % 4, options(seed), seed, 1 + seed % 3),
+        expels_(seed % 3 != 0),
+        loops_(seed > kPlainSeeds) {
     cluster_.stragglers = true;
     cluster_.extra_delay = 400us;
     segment_ = cluster_.add_segment(kPages);
@@ -33,7 +36,8 @@ class Trial {
   void run() {
     for (int round = 0; round < 150 && !testing::Test::HasFailure(); ++round) {
       cluster_.run_for(Duration(cluster_.below(4'000'000)));
-      disturb(cluster_.below(cluster_.nodes.size()));
+      if (loops_) cluster_.run_for(Duration(cluster_.below(10'000'000)));
+      if (!loops_ || round % 4 == 0) disturb(cluster_.below(cluster_.nodes.size()));
     }
     stopping_ = true;
     for (size_t node = 0; node < cluster_.nodes.size(); ++node) heal(node);
@@ -53,6 +57,11 @@ class Trial {
     int steps_left = 0;
     Access access = Access::Read;
     Time faulted_at;
+
+    // One that loops goes round these, with a call at each null.
+    std::vector<std::optional<std::pair<PageIndex, Access>>> loop;
+    size_t place = 0;
+    bool calling = false;
   };
 
   static CacheOptions options(uint64_t seed) {
@@ -65,8 +74,49 @@ class Trial {
   void start_threads(size_t node) {
     for (size_t i = 0; i < kThreadsPerNode; ++i) {
       threads_[++last_thread_].node = node;
+      if (loops_ && (i == 0 || cluster_.below(2) == 0)) plan_loop(threads_[last_thread_]);
       schedule(last_thread_);
     }
+  }
+
+  // A slab that overlaps its neighbours, their edges, and then a tile under a lock.
+  void plan_loop(Thread& thread) {
+    constexpr PageIndex kSlab = 22;
+    const PageIndex first = kExtentPages - 30 + thread.node * kSlab;
+    for (const PageIndex page : {first - 2, first - 1})
+      thread.loop.emplace_back(std::pair(page, Access::Read));
+    for (PageIndex page = first; page <= first + kSlab; ++page)
+      thread.loop.emplace_back(std::pair(page, Access::Write));
+    thread.loop.emplace_back(std::pair(first + kSlab + 1, Access::Read));
+    thread.loop.emplace_back();
+    for (const PageIndex page : {600, 601, 602}) thread.loop.emplace_back(std::pair(page, Access::Write));
+    thread.loop.emplace_back();
+  }
+
+  void call(uint32_t id) {
+    Thread& thread = threads_[id];
+    const SyncCall::Move move =
+        thread.place + 1 == thread.loop.size() ? SyncCall::Move::Give : SyncCall::Move::Take;
+    const auto finish = [this, id] {
+      cluster_.at(cluster_.now() + Duration(cluster_.below(2'000'000)), [this, id] {
+        if (!threads_.contains(id)) return;
+        Cache& cache = cluster_.nodes[threads_[id].node].cache;
+        if (cluster_.below(8) == 0) cache.wake(id);
+        cache.end_call(id, cluster_.below(30) != 0);
+        threads_[id].calling = false;
+        choose(threads_[id]);
+      });
+    };
+    thread.calling = true;
+    // Now and then the pages of a lock are taken without it.
+    const SyncCall made{.thread = id,
+                        .process = id,
+                        .object = 1,
+                        .key = 1 + id % 7 / 6,
+                        .semaphores = 1,
+                        .move = move,
+                        .releases = true};
+    if (cluster_.nodes[thread.node].cache.begin_call(made, finish) == Saving::None) finish();
   }
 
   void end_threads(size_t node) {
@@ -81,6 +131,11 @@ class Trial {
   }
 
   void choose(Thread& thread) {
+    if (!thread.loop.empty()) {
+      thread.place = (thread.place + 1) % thread.loop.size();
+      if (const auto& next = thread.loop[thread.place]) std::tie(thread.page, thread.access) = *next;
+      return;
+    }
     if (thread.steps_left-- > 0) {
       thread.page = (thread.page + kPages + thread.stride) % kPages;
       return;
@@ -97,12 +152,13 @@ class Trial {
     Thread& thread = threads_[id];
     TestCluster::Node& node = cluster_.nodes[thread.node];
     schedule(id);
-    if (node.memory.state(id) == State::Waiting) return;
+    if (node.memory.state(id) == State::Waiting || thread.calling) return;
     if (node.memory.state(id) == State::Failed) {
       ASSERT_LT(thread.faulted_at, losses_until_) << "SIGBUS with no node away";
       choose(thread);
     }
     if (stopping_) return void(threads_.erase(id));
+    if (!thread.loop.empty() && !thread.loop[thread.place]) return call(id);
     thread.faulted_at = cluster_.now();
     char* bytes = node.memory.touch(node.cache, id, segment_, thread.page, thread.access);
     if (bytes == nullptr) return;
@@ -158,7 +214,6 @@ class Trial {
       default:
         ++saves_open_;
         ++saves_of_[index];
-        node.cache.release(1 + cluster_.below(last_thread_));
         node.cache.save_writes([this, index] {
           --saves_open_;
           --saves_of_[index];
@@ -200,6 +255,7 @@ class Trial {
 
   TestCluster cluster_;
   bool expels_;
+  bool loops_;
   SegmentId segment_ = 0;
   std::vector<uint64_t> truth_ = std::vector<uint64_t>(kPages);
   std::map<uint32_t, Thread> threads_;
@@ -214,7 +270,7 @@ class Trial {
 // KEYSPAN_SEEDS sets how many seeds run.
 TEST(RandomPages, EveryAccessSeesTheOneTrueMemory) {
   const char* wanted = std::getenv("KEYSPAN_SEEDS");
-  const uint64_t seeds = wanted == nullptr ? 100 : std::stoull(wanted);
+  const uint64_t seeds = wanted == nullptr ? 2 * kPlainSeeds : std::stoull(wanted);
   for (uint64_t seed = 1; seed <= seeds && !HasFailure(); ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
     Trial(seed).run();

@@ -165,8 +165,18 @@ class TestCluster : public Clock {
   }
 
   void save(size_t index, uint32_t thread = 1) {
-    nodes[index].cache.release(thread);
-    await([&](auto done) { nodes[index].cache.save_writes(std::move(done)); });
+    call(index, {.thread = thread, .process = thread, .key = 1, .releases = true});
+  }
+
+  // A call that succeeds once its process's writes are saved, and no sooner than `lasts`.
+  void call(size_t index, const SyncCall& call, Duration lasts = {}) {
+    Cache& cache = nodes[index].cache;
+    const Time end = now_ + lasts;
+    await([&](const auto& done) {
+      if (cache.begin_call(call, done) == Saving::None) done();
+    });
+    if (now_ < end) run_for(end - now_);
+    cache.end_call(call.thread, true);
   }
 
   Report inspect(size_t index) {

@@ -73,19 +73,24 @@ CallId Caller::call(const Subject& subject, Request request, Waiter& waiter) {
 }
 
 void Caller::start(Invoke invoke) {
-  const bool is_release = releases(invoke.request);
-  if (is_release) pages_.on_release(invoke.subject.tid);
-  const bool must_save = settings_.save_before_release && is_release && pages_.has_unsaved_writes();
-  if (!(must_save || save_queue_.is_in_the_way_of(invoke)) || lists_.at(invoke.subject.undo).end)
-    return send(std::move(invoke));
-  const SaveQueue::Place place = save_queue_.park(std::move(invoke), must_save);
-  if (!must_save) return;
-  pages_.save_writes(while_alive([this, place] {
-    for (Invoke& ready : save_queue_.on_saved(place)) {
-      if (on_save_end_) on_save_end_(ready.id);
-      send(std::move(ready));
-    }
-  }));
+  const SaveQueue::Place place = SaveQueue::place_of(invoke);
+  Saving saving = Saving::None;
+  if (lists_.at(invoke.subject.undo).end) return send(std::move(invoke));
+  if (const std::optional<SyncCall> call = as_sync_call(invoke.subject, invoke.request)) {
+    calls_.at(invoke.id).thread = call->thread;
+    saving = pages_.begin_call(*call, while_alive([this, place] { on_saved(place); }));
+  }
+  if (saving == Saving::Alongside) save_queue_.hold_result(invoke);
+  if (saving != Saving::First && !save_queue_.is_in_the_way_of(invoke)) return send(std::move(invoke));
+  save_queue_.park(std::move(invoke), saving == Saving::First);
+}
+
+void Caller::on_saved(SaveQueue::Place place) {
+  for (Invoke& ready : save_queue_.on_saved(place)) {
+    if (on_save_end_) on_save_end_(ready.id);
+    send(std::move(ready));
+  }
+  if (const std::function<void()> give_result = save_queue_.take_result(place.call)) give_result();
 }
 
 void Caller::send(Invoke invoke) {
@@ -270,7 +275,9 @@ bool Caller::claim(CallId call) {
     return false;
   }
   update(call, calls_.at(call), Update::Verb::Claim);
-  calls_.at(call).claiming = !calls_.at(call).sends;
+  Pending& pending = calls_.at(call);
+  pending.claiming = !pending.sends;
+  if (pending.thread) pages_.wake(*pending.thread);
   return true;
 }
 
@@ -334,8 +341,14 @@ void Caller::finish(CallId call, Result result) {
   result.direct = pending.changes && result.value >= 0 && !pending.claiming;
   result.contested = pending.contested && pending.withdrawn && result.value == -EINTR;
   if (result.direct && pending.abandoned) report_late(pending.kind, pending.object);
-  pending.waiter->on_result(call, std::move(result));
-  for (const std::function<void()>& follower : pending.followers) follower();
+  auto give_result = [this, call, waiter = pending.waiter, thread = pending.thread,
+                      followers = pending.followers, result = std::move(result)]() mutable {
+    const bool succeeded = result.value >= 0;
+    if (thread) pages_.end_call(*thread, succeeded);
+    waiter->on_result(call, std::move(result));
+    for (const std::function<void()>& follower : followers) follower();
+  };
+  save_queue_.holds_result(call) ? save_queue_.keep_result(call, std::move(give_result)) : give_result();
 }
 
 // ---- Creation ----
@@ -394,6 +407,7 @@ bool Caller::go_round(Pending& pending, ShardId lost) {
 // ---- The ends of processes ----
 
 void Caller::end_undo_list(UndoList list, int32_t pid) {
+  for (const std::function<void()>& give_result : save_queue_.take_results_of(list)) give_result();
   auto found = lists_.find(list);
   if (found == lists_.end() || found->second.end) return;
   found->second.end = {++last_id_, list, pid};

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "model/machine.h"
+#include "model/sync_call.h"
 #include "sysv/address.h"
 #include "sysv/call.h"
 #include "sysv/end_barrier.h"
@@ -49,14 +50,15 @@ class PageHooks {
  public:
   virtual ~PageHooks() = default;
 
-  // The thread is making a releasing call.
-  virtual void on_release(int32_t /*tid*/) {}
+  // Unless the result is None, calls `saved`, later, once the writes that the call releases are saved. That
+  // may wait for Caller::when_settled.
+  virtual Saving begin_call(const SyncCall& /*call*/, std::function<void()> /*saved*/) {
+    return Saving::None;
+  }
 
-  // Whether anything that this node's programs have written is not yet saved.
-  virtual bool has_unsaved_writes() = 0;
-
-  // Calls `done`, later, once everything written so far is saved. May wait for Caller::when_settled.
-  virtual void save_writes(std::function<void()> done) = 0;
+  // The thread is alive, and its sleeping call is about to succeed.
+  virtual void wake(uint32_t /*thread*/) {}
+  virtual void end_call(uint32_t /*thread*/, bool /*succeeded*/) {}
 
   // Frees a destroyed segment's pages everywhere, then calls `done`. Safe to repeat.
   virtual void free_segment(const SegmentInfo& segment, std::function<void()> done) = 0;
@@ -147,8 +149,9 @@ class Caller final : public ShardClient {
     int32_t object = 0;
     std::optional<ShardId> shard;  // the one that owes it a notice
     int interrupted = 0;
-    OfferId offer;         // the last one answered
-    bool assured = false;  // that offer is
+    OfferId offer;                   // the last one answered
+    bool assured = false;            // that offer is
+    std::optional<uint32_t> thread;  // if the page layer follows the call
     bool may_sleep = false;
     bool withdrawn = false;
     bool abandoned = false;
@@ -177,6 +180,7 @@ class Caller final : public ShardClient {
   void update(CallId call, const Pending& pending, Update::Verb verb);
   std::vector<CallId> calls_where(const std::function<bool(const Pending&)>& wanted) const;
   void finish(CallId call, Result result);
+  void on_saved(SaveQueue::Place place);
 
   void on_done(CallId call, Done done);
   void on_offer(CallId call, const Offer& offer);

@@ -246,7 +246,7 @@ TEST_F(Handover, CallsAfterADeathSeeItsUndo) {
 }
 
 TEST_F(Handover, ReleaseWaitsForTheSaveButADeathDoesNot) {
-  c.node(1).dirty = true;
+  c.node(1).saving = Saving::First;
   Thread& post = semop(1, +1);
   Thread& look = c.call(1, control(Kind::Set, set, GETVAL));
   Thread& dying = c.call(1, Send{queue, 1, Bytes("a"), 0});
@@ -259,6 +259,19 @@ TEST_F(Handover, ReleaseWaitsForTheSaveButADeathDoesNot) {
   c.settle();
   EXPECT_EQ(post.value(), 0);
   EXPECT_EQ(look.value(), 1);
+}
+
+TEST_F(Handover, AReleaseAlongsideItsSaveTakesEffectAndThenWaitsToReturn) {
+  c.node(1).saving = Saving::Alongside;
+  Thread& post = semop(1, +1);
+  Thread& dying = c.call(1, Send{queue, 1, Bytes("a"), 0});
+  EXPECT_EQ(semctl(GETVAL).value(), 1);
+  c.exit(dying);
+  c.settle();
+  EXPECT_TRUE(c.node(1).caller.settled());
+  EXPECT_EQ(post.value(), kBlocked);
+  for (const auto& done : c.node(1).saves) done();
+  EXPECT_EQ(post.value(), 0);
 }
 
 TEST_F(Handover, InspectionNamesWaiterAndHolder) {

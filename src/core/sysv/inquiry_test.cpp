@@ -191,7 +191,7 @@ TEST_F(Witnesses, ACallThatIsOvertakenInEveryHearingComesWithACaution) {
 }
 
 TEST_F(Witnesses, ACallThatHasNotLeftItsDeadThreadsNodeDoesNothing) {
-  c.node(1).dirty = true;
+  c.node(1).saving = Saving::First;
   c.exit(semop(1, +1, 0));
   c.settle();
   EXPECT_EQ(semctl(GETVAL).value(), 0);

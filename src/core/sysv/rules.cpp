@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cerrno>
 
 #include "base/overloaded.h"
@@ -158,6 +159,36 @@ bool releases(const Request& request) {
   if (control->command == IPC_RMID) return control->kind != Kind::Segment;
   return control->kind == Kind::Set &&
          (control->command == SETVAL || (control->command == SETALL && !control->input.empty()));
+}
+
+std::optional<SyncCall> as_sync_call(const Subject& subject, const Request& request) {
+  const auto* operate = std::get_if<Operate>(&request);
+  SyncCall call{.thread = static_cast<uint32_t>(subject.tid),
+                .process = static_cast<uint32_t>(subject.pid),
+                .releases = releases(request)};
+  if (!call.releases && operate == nullptr && !std::holds_alternative<Receive>(request)) return std::nullopt;
+  const Target target = target_of(request);
+  call.object = uint64_t{static_cast<uint32_t>(target.id)} << 8 | request.index();
+  call.key = call.object;
+  if (operate == nullptr) return call;
+
+  // The order of the operations does not change the key.
+  constexpr uint64_t kSpread = 0x9e3779b97f4a7c15;
+  bool lowers = false;
+  bool raises = false;
+  bool tests = false;
+  call.undone = true;
+  for (const SemOp& op : operate->ops) {
+    (op.change < 0 ? lowers : op.change > 0 ? raises : tests) = true;
+    call.semaphores |= uint64_t{1} << (op.number % 64);
+    if (op.change == 0) continue;
+    call.key += std::rotl((op.number + uint64_t{1}) * kSpread, op.number % 61) * kSpread;
+    call.undone &= (op.flags & SEM_UNDO) != 0;
+  }
+  if (!lowers && !raises) call.key ^= call.semaphores * kSpread;
+  if (lowers != raises)
+    call.move = lowers ? SyncCall::Move::Take : tests ? SyncCall::Move::Exclude : SyncCall::Move::Give;
+  return call;
 }
 
 StatBySlot stat_by_slot(const Control& control) {

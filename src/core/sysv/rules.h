@@ -6,6 +6,7 @@
 #include <span>
 
 #include "model/settings.h"
+#include "model/sync_call.h"
 #include "sysv/protocol.h"
 
 namespace keyspan::sysv {
@@ -19,6 +20,9 @@ struct Target {
   int32_t id = 0;
 };
 Target target_of(const Request& request);
+
+// Empty for a call that neither waits for other threads nor tells them of its work.
+std::optional<SyncCall> as_sync_call(const Subject& subject, const Request& request);
 
 // The error that Linux gives before it looks for the object, or 0.
 int argument_error(const Request& request, const Limits& limits);

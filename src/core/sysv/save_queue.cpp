@@ -26,10 +26,25 @@ bool SaveQueue::is_in_the_way_of(const Invoke& invoke) const {
   return lines_.contains(object_of(invoke)) && !std::holds_alternative<Get>(invoke.request);
 }
 
-SaveQueue::Place SaveQueue::park(Invoke invoke, bool awaits_save) {
-  const Place place{object_of(invoke), invoke.id};
-  lines_[place.object].push_back({std::move(invoke), !awaits_save});
-  return place;
+SaveQueue::Place SaveQueue::place_of(const Invoke& invoke) { return {object_of(invoke), invoke.id}; }
+
+void SaveQueue::park(Invoke invoke, bool awaits_save) {
+  std::deque<Parked>& line = lines_[object_of(invoke)];
+  line.push_back({std::move(invoke), !awaits_save});
+}
+
+std::function<void()> SaveQueue::take_result(CallId call) {
+  auto held = held_.extract(call);
+  return held ? std::move(held.mapped().give) : nullptr;
+}
+
+std::vector<std::function<void()>> SaveQueue::take_results_of(UndoList list) {
+  std::vector<std::function<void()>> results;
+  std::erase_if(held_, [&](const auto& entry) {
+    if (entry.second.list == list && entry.second.give) results.push_back(entry.second.give);
+    return entry.second.list == list;
+  });
+  return results;
 }
 
 std::vector<Invoke> SaveQueue::on_saved(Place place) {

@@ -3,13 +3,15 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
+#include <functional>
 #include <map>
 
 #include "sysv/protocol.h"
 
 namespace keyspan::sysv {
 
-// Calls that wait for this node's writes to be saved, and those behind them on the same object.
+// Calls that wait for writes to be saved: before they are sent, with those behind them on the same object, or
+// before they return.
 class SaveQueue {
  public:
   using ObjectName = std::pair<Kind, int32_t>;
@@ -19,21 +21,37 @@ class SaveQueue {
     CallId call = 0;
   };
 
+  static Place place_of(const Invoke& invoke);
+
   absl::flat_hash_set<CallId> calls() const;
   bool is_in_the_way_of(const Invoke& invoke) const;
-  Place park(Invoke invoke, bool awaits_save);
+  void park(Invoke invoke, bool awaits_save);
 
   // These two return the calls to send now, in order.
   std::vector<Invoke> on_saved(Place place);
   std::vector<Invoke> take_calls_of(UndoList list);
 
+  void hold_result(const Invoke& invoke) { held_.emplace(invoke.id, Held{invoke.subject.undo}); }
+  bool holds_result(CallId call) const { return held_.contains(call); }
+  void keep_result(CallId call, std::function<void()> give) { held_.at(call).give = std::move(give); }
+
+  // These two end the holding, and return what was kept, if anything.
+  std::function<void()> take_result(CallId call);
+  std::vector<std::function<void()>> take_results_of(UndoList list);
+
  private:
+  struct Held {
+    UndoList list = 0;
+    std::function<void()> give;
+  };
+
   struct Parked {
     Invoke invoke;
     bool ready = false;
   };
 
   std::map<ObjectName, std::deque<Parked>> lines_;
+  std::map<CallId, Held> held_;
 };
 
 }  // namespace keyspan::sysv

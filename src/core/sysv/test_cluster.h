@@ -64,8 +64,11 @@ class TestCluster {
     void on_caution(const Caution& caution) override { cautions.push_back(caution); }
 
     void submit(ShardId shard, Bytes command) override { commands[shard].push_back(std::move(command)); }
-    bool has_unsaved_writes() override { return dirty; }
-    void save_writes(std::function<void()> done) override { saves.push_back(std::move(done)); }
+    Saving begin_call(const SyncCall& call, std::function<void()> saved) override {
+      if (!call.releases || saving == Saving::None) return Saving::None;
+      saves.push_back(std::move(saved));
+      return saving;
+    }
     void free_segment(const SegmentInfo& segment, std::function<void()> done) override {
       frees.emplace_back(segment, std::move(done));
     }
@@ -77,7 +80,7 @@ class TestCluster {
     std::vector<Caution> cautions;
     bool silent = false;  // nothing reaches it or leaves it
     bool expelled = false;
-    bool dirty = false;
+    Saving saving = Saving::None;
     std::vector<std::function<void()>> saves;
     std::vector<std::pair<SegmentInfo, std::function<void()>>> frees;
     std::map<ShardId, std::deque<Bytes>> commands;

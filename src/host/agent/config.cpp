@@ -78,6 +78,8 @@ std::map<std::string, Setter> setters(Config& config) {
       {"pages.hold_us", number(config.cache.hold, 0, 50'000, 1us)},
       {"pages.lost_wait_ms", number(config.cache.lost_wait, 0, 86'400'000, 1ms)},
       {"pages.risky_write_ahead", flag(config.cache.risky_write_ahead)},
+      {"pages.strict_saves", flag(config.cache.strict_saves)},
+      {"pages.save_alongside", flag(config.cache.save_alongside)},
       {"pages.pin", flag(config.cache.pin)},
       {"limits.semmsl", number(limits.semmsl, 0, 65536)},
       {"limits.semmns", number(limits.semmns, 0, INT_MAX)},

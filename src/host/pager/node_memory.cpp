@@ -37,6 +37,7 @@ uint64_t cookie_for(const Space& space, uint64_t address) {
 void NodeMemory::on_trap(Space& space, const Mapping& mapping, const Trap& trap) {
   Fault fault{mapping.segment, mapping.page_at(trap.address), trap.access, trap.thread,
               cookie_for(space, trap.address)};
+  fault.process = spaces_.owner(space.id()).pid;
   if (mapping.read_only && trap.access == Access::Write) {
     // The mapping is private, so the store goes to a copy.
     spaces_.complain(space.id(),

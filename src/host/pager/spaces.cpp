@@ -191,6 +191,7 @@ void Spaces::apply(Entry& entry, const uffd_msg& event) {
   Space& space = *entry.space;
   switch (event.event) {
     case UFFD_EVENT_FORK:
+      wiring_.cache->on_fork(entry.owner.pid);
       publish(insert(space.fork(next_id(), Userfault(os::Fd(event.arg.fork.ufd))), {.pid = entry.owner.pid},
                      {entry.maker.uid}));
       break;
@@ -268,6 +269,7 @@ void Spaces::publish(Entry& entry, bool ended) {
   Space& space = *entry.space;
   for (const auto& [segment, count] : space.layout().take_changes()) {
     segments_.set_user(segment, space, space.layout().maps(segment));
+    if (!space.layout().maps(segment)) wiring_.cache->on_unmapped(entry.owner.pid, segment);
     segments_.count(segments_.shmid(segment), count, entry.guest.value_or(entry.owner.pid), ended);
   }
 }

@@ -15,8 +15,8 @@ namespace keyspan::pager {
 // Follows every guarded address space through fork, exec and exit, and keeps shm_nattch in step with them.
 //
 // A fork event gives the child's userfaultfd before the child has a pid, so a space starts with no known
-// process, and learns it from its first fault or from its parent. Nothing here calls the cache, except
-// through on_trap.
+// process, and learns it from its first fault or from its parent. Nothing here makes the cache call
+// Memory, except on_trap.
 class Spaces final : public programs::ProcessObserver {
  public:
   // What is known of a space's process. Until it is identified only `pid` is set, and is the parent's.

@@ -34,8 +34,6 @@ struct LoneHome final : ShardPort, Step, sysv::PageHooks {
     commands.push_back(std::move(command));
   }
   void notify(const Origin&, Bytes notice) override { notices.push_back(std::move(notice)); }
-  bool has_unsaved_writes() override { return false; }
-  void save_writes(std::function<void()>) override {}
   void free_segment(const SegmentInfo&, std::function<void()>) override {}
 
   void run() {

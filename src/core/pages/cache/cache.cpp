@@ -2,10 +2,10 @@
 
 #include "base/check.h"
 #include "base/overloaded.h"
+#include "base/probe.h"
 #include "pages/cache/courier.h"
 #include "pages/cache/fanouts.h"
 #include "pages/cache/fetcher.h"
-#include "pages/cache/passing.h"
 #include "pages/cache/remote_executor.h"
 
 namespace keyspan::pages {
@@ -35,11 +35,16 @@ struct Cache::Parts {
   Outbox outbox{settings, memory};
   Holdings holdings{settings, memory, stats};
   Holds holds{options.hold, memory};
-  Saver saver{options, clock, memory, holdings, holds, outbox, stats};
-  Fetcher fetcher{options, clock, memory, holdings, holds, outbox, saver, stats};
-  Passing passing{memory, holdings, saver};
+  Sharing sharing{};
+  WorkingSets working_sets{};
+  Saver saver{options, clock, memory, holdings, holds, outbox, sharing, stats};
+  Requests requests{options, holdings, outbox, sharing};
+  Releaser releaser{options, holdings, saver, outbox, requests, sharing, working_sets};
+  Prefetcher prefetcher{clock, working_sets, requests, releaser};
+  Fetcher fetcher{options,  clock,   memory,       holdings,   holds,    outbox, saver,
+                  requests, sharing, working_sets, prefetcher, releaser, stats};
   Courier courier{settings, outbox};
-  RemoteExecutor executor{settings, options, clock, memory, holdings, holds, outbox, stats};
+  RemoteExecutor executor{settings, options, clock, memory, holdings, holds, outbox, fetcher, stats};
 
   // A holding lasts as long as any of its requests is open.
   Holding& asking(const ExtentId& extent) {
@@ -49,16 +54,21 @@ struct Cache::Parts {
   }
 
   void on_grant(const Grant& grant) {
-    Holding& holding = asking(grant.extent);
+    const bool attached = holdings.attached(grant.extent.segment) != nullptr;
+    if (grant.pushed && !attached && holdings.find(grant.extent) == nullptr) {
+      KS_PROBE("pages: a push comes after the last detach");
+      return outbox.send(shard_of(settings, grant.extent),
+                         Return{.extent = grant.extent, .dropped = grant.pages});
+    }
+    Holding& holding = grant.pushed ? holdings.get(grant.extent) : asking(grant.extent);
     if (grant.access == Access::Write) outbox.on_write_grant(holding.shard, grant.number);
     if (grant.access == Access::Write && grant.pages.count() == 1) ++stats.moves;
-    if (holdings.attached(grant.extent.segment) == nullptr)
-      outbox.send(holding.shard, Unwanted{grant.extent});
+    if (!attached && !grant.pushed) outbox.send(holding.shard, Unwanted{grant.extent});
     holdings.accept(holding, grant);
-    passing.on_grant(grant);
+    if (attached) sharing.on_grant(grant, holding.faulted_to_write(), clock.now());
     executor.on_grant(holding, grant);
     fetcher.retry_faults(holding, {});
-    saver.on_answer(holding, grant.pages);
+    saver.on_answer(holding, grant.pushed ? PageSet() : grant.pages);
   }
 
   void on_refusal(const Refusal& refusal) {
@@ -99,7 +109,7 @@ struct Cache::Parts {
 
 Cache::Cache(const Settings& settings, const Clock& clock, Memory& memory, const CacheOptions& options)
     : parts_(new Parts{settings, options, clock, memory}) {
-  KS_CHECK(options.quiet > Duration::zero() && options.prompt_sweep > 0);
+  KS_CHECK(options.quiet > Duration::zero());
 }
 
 Cache::~Cache() = default;
@@ -120,6 +130,10 @@ void Cache::end() {
   parts_->holdings.detach_all();
   parts_->outbox.end(held);
   parts_->fetcher.forget_put_off_faults();
+  parts_->sharing = {};
+  parts_->requests.clear();
+  parts_->releaser.clear();
+  parts_->prefetcher.clear();
   parts_->fanouts.clear();
   parts_->executor.clear();
   parts_->courier.clear();
@@ -131,14 +145,14 @@ void Cache::detach(SegmentId segment) {
   for (const ExtentId& extent : parts_->holdings.extents(segment)) {
     Holding& holding = *parts_->holdings.find(extent);
     parts_->fetcher.forget_faults(holding);
-    if (holding.held.any()) parts_->saver.flush(holding);
+    if ((holding.held | holding.asked_patiently).any())
+      parts_->saver.withdraw(holding, holding.writable | holding.asked_patiently);
   }
   parts_->fetcher.forget_segment(segment);
   parts_->holdings.detach(segment);
 }
 
 void Cache::fault(Fault fault) {
-  fault.alone = parts_->passing.passes(fault.segment, fault.page);
   if (!parts_->executor.divert(fault)) parts_->fetcher.fault(fault);
 }
 
@@ -175,19 +189,48 @@ void Cache::clear_lost(SegmentId segment, std::function<void(Report)> done) {
                      kNever, std::move(done));
 }
 
-void Cache::release(uint32_t thread) {
-  parts_->fetcher.release(thread);
-  parts_->passing.on_release();
-  parts_->executor.on_release(thread);
+Saving Cache::begin_call(const SyncCall& call, std::function<void()> saved) {
+  Parts& parts = *parts_;
+  const bool known = parts.fetcher.knows(call.thread);
+  const WorkingSets::Ending ending = known ? parts.working_sets.begin_call(call) : WorkingSets::Ending();
+  const WorkingSets::Outlook outlook =
+      known ? parts.working_sets.outlook(call.thread) : WorkingSets::Outlook();
+
+  // Taking a lock that a death would give back tells nobody that any work is done.
+  const bool strict = parts.options.strict_saves;
+  Saving saving = Saving::None;
+  if (call.releases && (strict || !(outlook.locks && call.undone))) {
+    parts.fetcher.release(call.thread);
+    parts.executor.on_release(call.thread);
+    if (parts.settings.save_before_release)
+      saving = parts.releaser.release(call, ending.lock, std::move(saved));
+  }
+  if (!known) return saving;
+  parts.releaser.let_go(call.thread, ending);
+  parts.prefetcher.begin_call(call.thread, strict ? WorkingSets::Outlook() : outlook,
+                              parts.releaser.is_exposed(call.process));
+  return saving;
 }
+
+void Cache::wake(uint32_t thread) {
+  if (parts_->fetcher.knows(thread)) parts_->prefetcher.wake(thread);
+}
+
+void Cache::end_call(uint32_t thread, bool succeeded) {
+  if (parts_->fetcher.knows(thread)) parts_->prefetcher.end_call(thread, succeeded);
+}
+
+void Cache::on_fork(uint32_t process) { parts_->releaser.disown(process); }
+void Cache::on_unmapped(uint32_t process, SegmentId segment) { parts_->releaser.leave(process, segment); }
 
 bool Cache::has_unsaved_writes() const {
   return !parts_->holdings.at_risk().empty() || !parts_->outbox.all_saved();
 }
 
 void Cache::save_writes(std::function<void()> done) {
-  parts_->fetcher.save_writes();
-  parts_->outbox.when_saved(std::move(done));
+  parts_->fetcher.pause_writing();
+  parts_->saver.flush_all();
+  parts_->outbox.when_saved(parts_->outbox.mark_all(), std::move(done));
 }
 
 void Cache::free_segment(const SegmentInfo& segment, std::function<void()> done) {
@@ -240,7 +283,8 @@ void Cache::on_notice(ShardId shard, const Bytes& bytes) {
                  [&](const Recall& recall) {
                    Holding* holding = parts.holdings.find(recall.extent);
                    if (holding == nullptr) return;
-                   parts.passing.on_recall(*holding, recall);
+                   if (parts.holdings.attached(recall.extent.segment) != nullptr)
+                     parts.sharing.on_recall(recall.extent, recall.drop & holding->held, parts.working_sets);
                    parts.saver.on_recall(*holding, recall);
                  },
                  [&](const RemoteExecResult& result) { parts.executor.on_result(result); },
@@ -274,13 +318,15 @@ void Cache::on_shard_lost(ShardId shard) {
 Time Cache::next_deadline() const {
   if (parts_->outbox.has_finished() || parts_->outbox.has_departures()) return {};
   return std::min({parts_->saver.next_deadline(), parts_->fanouts.next_deadline(),
-                   parts_->executor.next_deadline(), parts_->fetcher.next_deadline()});
+                   parts_->executor.next_deadline(), parts_->fetcher.next_deadline(),
+                   parts_->prefetcher.next_deadline()});
 }
 
 void Cache::tick() {
   parts_->outbox.send_departures();
   parts_->executor.tick();
   parts_->fetcher.tick();
+  parts_->prefetcher.tick();
   parts_->saver.tick();
   while (std::function<void()> done = parts_->outbox.take_finished()) done();
   while (std::function<void()> done = parts_->fanouts.take_finished(parts_->clock.now())) done();

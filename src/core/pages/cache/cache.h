@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "model/machine.h"
+#include "model/sync_call.h"
 #include "pages/memory.h"
 #include "pages/report.h"
 
@@ -15,7 +16,6 @@ struct CacheOptions {
   Duration hold = 200us;                  // a page stays this long after the fault that fetched it
   Duration quiet = 80ms;                  // a page is saved within twice this of its last change
   bool pin = true;                        // threads may run at a hot page's shard
-  uint64_t prompt_sweep = 64 << 20;       // sweeps over more than this stretch `quiet` in proportion
   uint64_t bytes_in_flight = 16 << 20;    // for reading ahead, and again for saving
   Duration lost_wait = 30s;  // how long accesses wait for an expelled node to hand its pages back
 
@@ -24,6 +24,17 @@ struct CacheOptions {
   // long runs of pages between writers and restart after any crash. See
   // journal/guesses-and-other-nodes-data.md.
   bool risky_write_ahead = false;
+
+  // Saves every page that the node may write before each release takes effect, private runs included. A crash
+  // between two steps of a job then loses nothing. Off, since it holds a job to the network's speed, and a
+  // crash in mid-step loses those pages anyway. Turn it on for jobs that mostly wait, and must outlive a
+  // node. See journal/private-runs.md.
+  bool strict_saves = false;
+
+  // Sends every release together with its pages, which saves up to one and a half round trips. Off, since a
+  // crash in that moment can deliver a message and lose the pages that it speaks of. Turn it on for jobs with
+  // short steps that restart after any crash. See journal/saving-before-release.md.
+  bool save_alongside = false;
 };
 
 struct CacheStats {
@@ -86,8 +97,16 @@ class Cache final : public ShardClient {
   // lost still.
   void clear_lost(SegmentId segment, std::function<void(Report)> done);
 
-  // The thread is making a call that tells others of its work. That ends its sweeps.
-  void release(uint32_t thread);
+  // Unless the result is None, `saved` runs once the writes that the call releases are saved.
+  Saving begin_call(const SyncCall& call, std::function<void()> saved);
+
+  // The thread is alive, and its sleeping call is about to succeed.
+  void wake(uint32_t thread);
+  void end_call(uint32_t thread, bool succeeded);
+
+  // The process has forked, or no longer maps the segment. Neither calls Memory.
+  void on_fork(uint32_t process);
+  void on_unmapped(uint32_t process, SegmentId segment);
 
   // Whether a crash of this node could lose a page. Constant time.
   bool has_unsaved_writes() const;

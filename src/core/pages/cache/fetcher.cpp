@@ -6,19 +6,21 @@
 namespace keyspan::pages {
 namespace {
 
-constexpr Duration kThreadMemory = 10min;  // a habit must outlast the computing between two uses
+constexpr Duration kThreadMemory = 10min;  // what it has taught must outlast the computing between two uses
 constexpr size_t kMaxRanges = 64;          // mapped for one fault
 
 // A scan must have written this many pages before the extents behind it are saved without waiting for them to
 // go quiet.
 constexpr uint64_t kLengthToWriteBehind = 16 * uint64_t{kExtentPages};
 
-constexpr uint64_t kExtentsShown = 8;  // to a sweep, at one fault
+// A scan that has read this many pages may take the next from their writer.
+constexpr uint64_t kLengthToRecall = kExtentPages / 2;
 
 }  // namespace
 
 Fetcher::Fetcher(const CacheOptions& options, const Clock& clock, Memory& memory, Holdings& holdings,
-                 Holds& holds, Outbox& outbox, Saver& saver, CacheStats& stats)
+                 Holds& holds, Outbox& outbox, Saver& saver, Requests& requests, Sharing& sharing,
+                 WorkingSets& working_sets, Prefetcher& prefetcher, Releaser& releaser, CacheStats& stats)
     : options_(options),
       clock_(clock),
       memory_(memory),
@@ -26,6 +28,11 @@ Fetcher::Fetcher(const CacheOptions& options, const Clock& clock, Memory& memory
       holds_(holds),
       outbox_(outbox),
       saver_(saver),
+      requests_(requests),
+      sharing_(sharing),
+      working_sets_(working_sets),
+      prefetcher_(prefetcher),
+      releaser_(releaser),
       stats_(stats) {}
 
 void Fetcher::fault(const Fault& fault) {
@@ -39,39 +46,43 @@ void Fetcher::fault(const Fault& fault) {
   const unsigned place = place_of(fault.page);
   const bool hit = holding.allowing(fault.access).has(place);
   Thread& thread = thread_of(fault);
-  forget_old_writes(thread);
-  const std::optional<Habits::Guess> habit = habits_.follow(fault, holding.held.has(place), clock_.now());
-  // A fault that only measures a run tells a scan nothing.
-  if (hit && std::exchange(thread.stop, {}) == std::pair(fault.segment, fault.page) &&
-      fault.access == Access::Write)
+  if (fault.access == Access::Write && holding.kept.has(place)) {
+    saver_.on_private_write(holding);
     return resume(holding, fault);
-  Scan* scan = habit ? nullptr : &follow(thread, fault, hit || holding.asked().has(place));
-  Batch batch;
+  }
+  forget_old_writes(thread);
+  const bool followed = is_followed(holding, fault);
+  const Forecast forecast =
+      followed || !hit ? working_sets_.on_fault(fault, followed, clock_.now()) : Forecast();
+  const bool foreseen =
+      working_sets_.trail(fault.thread).foreseen().has(fault.segment, fault.page, fault.access);
+  // A fault that only measures a run tells a scan nothing.
+  const bool measures = hit && thread.stops.erase({fault.segment, fault.page}) > 0;
+  Scan* scan = foreseen || measures ? nullptr : &follow(thread, fault, hit || holding.asked().has(place));
   if (hit) {
     resume(holding, fault);
   } else {
     ++stats_.misses;
     holds_.missed(fault, clock_.now());
     holding.faults.push_back(fault);
-    demand(batch, holding, fault.page, habit ? habit->access : std::max(scan->access(), fault.access));
+    const bool will_write = scan != nullptr
+                                ? scan->access() == Access::Write
+                                : prefetcher_.writes_soon(fault.thread, forecast) &&
+                                      forecast.expected.has(fault.segment, fault.page, Access::Write);
+    demand(holding, fault, will_write ? Access::Write : fault.access);
   }
-  if (habit) {
-    if (!hit) guess(batch, *segment, habit->range, habit->access);
-    if (!hit && habit->access == Access::Write)
-      waiting_to_write_[fault.thread] = {fault.segment, habit->range};
-    return send(batch);
-  }
-  if (!fault.alone && !guess(batch, *scan) && std::ranges::find(hungry_, fault.thread) == hungry_.end())
+  prefetcher_.on_fault(fault, !hit, forecast);
+  if (scan != nullptr && !guess(fault.thread, *scan) &&
+      std::ranges::find(hungry_, fault.thread) == hungry_.end())
     hungry_.push_back(fault.thread);
-  if (!hit && scan->access() == Access::Write)
-    waiting_to_write_[fault.thread] = {fault.segment, scan->ahead()};
-  send(batch);
+  requests_.send(working_sets_.lock_of(fault.thread));
 
-  if (fault.access == Access::Write && !scan->strided() && scan->length() >= kLengthToWriteBehind) {
-    if (const Holding* behind = holdings_.find({fault.segment, holding.id.index - 2}))
-      saver_.write_behind(*behind);
-    forewarn(*scan, *segment);
+  if (fault.access != Access::Write) return;
+  if (place == 0 && working_sets_.trail(fault.thread).pages_used() >= kLengthToWriteBehind) {
+    if (Holding* behind = holdings_.find({fault.segment, holding.id.index - 2})) saver_.write_behind(*behind);
   }
+  if (scan != nullptr && !scan->strided() && scan->length() >= kLengthToWriteBehind)
+    forewarn(*scan, *segment);
 }
 
 // An extent of which this node has no copy is probably untouched.
@@ -97,9 +108,10 @@ Fetcher::Thread& Fetcher::thread_of(const Fault& fault) {
 }
 
 void Fetcher::forget_thread(uint32_t thread) {
-  habits_.forget_thread(thread);
   threads_.erase(thread);
-  waiting_to_write_.erase(thread);
+  prefetcher_.forget_thread(thread);
+  releaser_.forget_thread(thread);
+  working_sets_.forget_thread(thread);
 }
 
 Scan& Fetcher::follow(Thread& thread, const Fault& fault, bool covered) {
@@ -110,31 +122,13 @@ Scan& Fetcher::follow(Thread& thread, const Fault& fault, bool covered) {
 
 void Fetcher::release(uint32_t thread) {
   const auto found = threads_.find(thread);
-  if (found == threads_.end()) return;
-  found->second.released = clock_.now();
-  waiting_to_write_.erase(thread);  // a signal handler may have left the fault
-  for (const auto& [segment, range] : habits_.release(thread)) {
-    for (PageIndex page = range.first; page < range.end(); page += kExtentPages - place_of(page)) {
-      if (const Holding* holding = holdings_.find(ExtentId::of(segment, page)))
-        saver_.pass_on(*holding, holding->id.clip(range));
-    }
-  }
+  if (found != threads_.end()) found->second.released = clock_.now();
 }
 
-// The others may have finished without a release of their own, so they ask for no more until they fault.
-void Fetcher::save_writes() {
-  for (uint32_t id : hungry_) {
-    const auto thread = threads_.find(id);
-    if (thread == threads_.end() || waiting_to_write_.contains(id)) continue;
-    for (Scan& scan : thread->second.scans.all()) scan.pause_writing();
+void Fetcher::pause_writing() {
+  for (auto& [id, thread] : threads_) {
+    for (Scan& scan : thread.scans.all()) scan.pause_writing();
   }
-  saver_.flush_all([&](const ExtentId& extent) {
-    PageSet expected;
-    for (const auto& [id, ahead] : waiting_to_write_) {
-      if (ahead.segment == extent.segment) expected |= extent.clip(ahead.range);
-    }
-    return expected;
-  });
 }
 
 void Fetcher::forget_old_writes(Thread& thread) const {
@@ -143,7 +137,6 @@ void Fetcher::forget_old_writes(Thread& thread) const {
 }
 
 void Fetcher::retry_faults(Holding& holding, const PageSet& lost) {
-  Batch batch;
   for (const Fault& fault : std::exchange(holding.faults, {})) {
     const unsigned place = place_of(fault.page);
     if (lost.has(place)) {
@@ -151,14 +144,25 @@ void Fetcher::retry_faults(Holding& holding, const PageSet& lost) {
       forget_fault(fault);
       memory_.fail(fault);
     } else if (holding.allowing(fault.access).has(place)) {
+      if (const auto thread = threads_.find(fault.thread); thread != threads_.end()) {
+        const Duration waited = clock_.now() - thread->second.last_fault;
+        working_sets_.trail(fault.thread).waited(waited);
+        prefetcher_.on_miss_answered(waited);
+      }
       resume(holding, fault);
       holds_.answered(fault, clock_.now());
     } else {
       holding.faults.push_back(fault);
-      demand(batch, holding, fault.page, fault.access);
+      demand(holding, fault, fault.access);
+      // Guesses that were refused alone may be granted with a page that is needed from the same writer.
+      const Scan* scan = knows(fault.thread) ? threads_.at(fault.thread).scans.at(fault) : nullptr;
+      if (scan != nullptr && scan->access() == Access::Read)
+        requests_.add(fault.thread, holding.id,
+                      holding.id.clip({fault.page, std::max(scan->ahead().count, 2 * scan->length())}),
+                      Access::Read, Requests::Basis::Guessed);
     }
   }
-  send(batch);
+  requests_.send();
 }
 
 void Fetcher::fail_for_memory(Holding& holding, const PageSet& pages) {
@@ -193,7 +197,7 @@ void Fetcher::tick() {
 }
 
 void Fetcher::forget_segment(SegmentId segment) {
-  habits_.forget_segment(segment);
+  sharing_.forget(segment);
   lost_waits_.forget(segment);
 }
 
@@ -201,65 +205,67 @@ void Fetcher::forget_faults(Holding& holding) {
   for (const Fault& fault : std::exchange(holding.faults, {})) forget_fault(fault);
 }
 
-void Fetcher::forget_fault(const Fault& fault) {
-  holds_.forget(fault.thread);
-  habits_.forget_thread(fault.thread);
-  waiting_to_write_.erase(fault.thread);
+void Fetcher::forget_fault(const Fault& fault) { holds_.forget(fault.thread); }
+
+bool Fetcher::is_followed(const Holding& holding, const Fault& fault) const {
+  return fault.access == Access::Write || sharing_.moving(holding.id).has(place_of(fault.page));
 }
 
-// Maps the whole run of usable pages around the fault, since a fault costs as much as mapping a hundred.
-void Fetcher::resume(Holding& holding, const Fault& fault) {
-  waiting_to_write_.erase(fault.thread);
+void Fetcher::expose(Holding& holding, const Fault& fault, const PageSet& pages, Access access) {
+  holdings_.expose(holding, pages, access);
+  sharing_.on_use(holding.id, pages, access);
+  if (access == Access::Write) releaser_.on_writable(fault, holding.id, pages);
+}
+
+// A fault costs as much as mapping a hundred pages. So where nothing is to be learnt from the next one, the
+// whole run around it is mapped.
+Trail::Shown Fetcher::choose(const Holding& holding, const Fault& fault, const Scan* scan) {
   const unsigned place = place_of(fault.page);
-  const PageSet& behind = fault.access == Access::Read ? holding.held : holding.open;
-  const unsigned first = behind.run_start(place);
+  if (fault.access == Access::Write && holding.kept.has(place))
+    return {holding.kept.run_around(place), Access::Write};
+  const PageSet moving = sharing_.moving(holding.id);
+  const PageIndex stop = scan == nullptr ? kExtentPages : scan->stop() - holding.id.first_page();
+  const PageSet before_stop = PageSet::span(0, std::min<PageIndex>(stop, kExtentPages));
+  if (!is_followed(holding, fault))
+    return {(holding.held - moving).run_around(place) & before_stop, Access::Read};
+
+  Trail& trail = working_sets_.trail(fault.thread);
+  const Trail::Shown shown =
+      trail.show(fault, holding.held & before_stop, (holding.writable - holding.kept) & before_stop);
+  trail.note(holding.id, shown.pages, shown.access, sharing_.foreign(holding.id), clock_.now());
+  return shown;
+}
+
+void Fetcher::resume(Holding& holding, const Fault& fault) {
   const auto found = threads_.find(fault.thread);
   Scan* scan = found == threads_.end() ? nullptr : found->second.scans.at(fault);
-  if (scan != nullptr) scan->active(clock_.now(), found->second.released);
-  if (scan != nullptr && resume_sweep(holding, fault, *scan)) return;
-  const PageIndex start = holding.id.first_page();
-  unsigned usable = holding.allowing(fault.access).run_end(place);
-  if (scan != nullptr) usable = std::min<PageIndex>(usable, scan->stop() - start);
-  const unsigned end = std::min<PageIndex>(usable, habits_.resume(fault, clock_.now()) - start);
-  holdings_.expose(holding, PageSet::span(first, end), fault.access);
-  std::vector<PageRange> ranges{holding.id.range(first, end)};
-  if (end < usable && found != threads_.end()) found->second.stop = {fault.segment, start + end};
+  const bool followed = is_followed(holding, fault);
+  const auto [pages, access] = choose(holding, fault, scan);
+  expose(holding, fault, pages, access);
+  std::vector<PageRange> ranges = holding.id.ranges(pages, place_of(fault.page));
+  PageRange usable = ranges.front();
+  const unsigned end = holding.allowing(access).run_end(place_of(fault.page));
+  const PageIndex reach =
+      std::min(holding.id.first_page() + end, scan == nullptr ? UINT64_MAX : scan->stop());
+  if (found != threads_.end() && usable.end() < reach && access == fault.access && followed) {
+    auto& stops = found->second.stops;
+    if (stops.size() == kMaxRanges) stops.clear();
+    stops.emplace(fault.segment, usable.end());
+    usable.count = reach - usable.first;
+  }
   if (scan != nullptr) {
-    scan->mapped(holding.id.range(first, usable));
-    add_rows(*scan, fault.access, ranges);
+    scan->active(clock_.now(), found->second.released);
+    scan->mapped(usable);
+    if (access == fault.access) add_rows(fault, *scan, ranges);
   }
-  memory_.resume(fault, ranges, fault.access);
-}
-
-// Memory needs time to make saved pages writable again, so a sweep that has come round is shown the extents
-// ahead of it too. Every other one's first page is left out: its fault keeps the scan going.
-bool Fetcher::resume_sweep(Holding& holding, const Fault& fault, Scan& scan) {
-  if (fault.access != Access::Write || place_of(fault.page) != 0 || scan.strided() ||
-      scan.length() < kExtentPages || !saver_.is_swept(holding))
-    return false;
-  std::vector<PageRange> ranges;
-  std::optional<PageIndex> next_fault;
-  ExtentId id = holding.id;
-  for (Holding* next = &holding; next != nullptr && saver_.is_swept(*next); next = holdings_.find(id)) {
-    const unsigned first = next != &holding && id.index % 2 == 0 ? 1 : 0;
-    if (first != 0 && !next_fault) next_fault = id.first_page();
-    const bool shown = next->open.covers(PageSet::span(1, kExtentPages));
-    if (next == &holding || !shown) {
-      const unsigned end = shown && !holding.open.has(0) ? 1 : kExtentPages;
-      holdings_.expose(*next, PageSet::span(first, end), Access::Write);
-      ranges.push_back(id.range(first, end));
-    }
-    if (++id.index == holding.id.index + kExtentsShown) break;
-  }
-  scan.mapped({fault.page, next_fault.value_or(id.first_page()) - fault.page});
-  memory_.resume(fault, ranges, Access::Write);
-  return true;
+  memory_.resume(fault, ranges, access);
 }
 
 // Adds the scan's next rows, as far as they have arrived.
-void Fetcher::add_rows(const Scan& scan, Access access, std::vector<PageRange>& ranges) {
+void Fetcher::add_rows(const Fault& fault, const Scan& scan, std::vector<PageRange>& ranges) {
   // Fewer faults also send requests in larger batches. But a page shown to a writer must be saved, used or
   // not.
+  const Access access = fault.access;
   const uint64_t most = (access == Access::Read ? 4 : 1) * uint64_t{kExtentPages};
   uint64_t pages = ranges.front().count;
   for (uint64_t distance = 1; distance <= scan.rows_to_map(); ++distance) {
@@ -268,7 +274,10 @@ void Fetcher::add_rows(const Scan& scan, Access access, std::vector<PageRange>& 
       if (holding == nullptr || ranges.size() >= kMaxRanges || pages >= most) return;
       const PageSet part = holding->id.clip(row);
       if (!holding->allowing(access).covers(part)) return;
-      holdings_.expose(*holding, part, access);
+      expose(*holding, fault, part, access);
+      const PageSet followed = access == Access::Write ? part : part & sharing_.moving(holding->id);
+      if (followed.any())
+        working_sets_.trail(fault.thread).note(holding->id, followed, access, {}, clock_.now());
       ranges.push_back({row.first, part.count()});
       pages += part.count();
       row = {row.first + part.count(), row.count - part.count()};
@@ -277,72 +286,39 @@ void Fetcher::add_rows(const Scan& scan, Access access, std::vector<PageRange>& 
 }
 
 // A page that is already asked for is asked for again only if the answer does not do.
-void Fetcher::demand(Batch& batch, Holding& holding, PageIndex page, Access access) {
-  const PageSet pages = PageSet::of(place_of(page)) - holding.asked();
-  if (pages.any()) ask(batch, holding, pages, access).needed |= pages;
-}
-
-bool Fetcher::has_room(Access access) const {
-  return holdings_.asked_pages() * kPageSize < options_.bytes_in_flight &&
-         (access == Access::Read || outbox_.unsaved_bytes() < options_.bytes_in_flight);
+void Fetcher::demand(Holding& holding, const Fault& fault, Access access) {
+  requests_.add(fault.thread, holding, PageSet::of(place_of(fault.page)), access, Requests::Basis::Needed);
 }
 
 // Returns false if the scan would have gone further, given room.
-bool Fetcher::guess(Batch& batch, Scan& scan) {
-  const SegmentInfo* segment = holdings_.attached(scan.segment());
-  if (segment == nullptr) return true;
+bool Fetcher::guess(uint32_t thread, Scan& scan) {
+  if (holdings_.attached(scan.segment()) == nullptr) return true;
   const Access access = scan.access();
-  while (has_room(access)) {
+  const bool sure = access == Access::Read && !scan.strided() && scan.length() >= kLengthToRecall;
+  while (requests_.has_room(access)) {
     const std::optional<PageRange> next = scan.next_guess(options_.capacity / kPageSize / 8);
     if (!next) return true;
-    guess(batch, *segment, *next, access);
+    for (PageIndex page = next->first; page < next->end(); page += kExtentPages - place_of(page)) {
+      const ExtentId extent = ExtentId::of(scan.segment(), page);
+      requests_.add(thread, extent, extent.clip(*next), access,
+                    sure ? Requests::Basis::Expected : Requests::Basis::Guessed);
+    }
   }
   KS_PROBE("pages: scan waits for room in flight");
   return false;
 }
 
-void Fetcher::guess(Batch& batch, const SegmentInfo& segment, PageRange range, Access access) {
-  const PageIndex end = std::min(range.end(), page_count(segment));
-  for (PageIndex page = range.first; page < end; page += kExtentPages - place_of(page)) {
-    Holding& holding = holdings_.get(ExtentId::of(segment.id, page));
-    const PageSet pages = holding.id.clip({page, end - page}) - holding.allowing(access) - holding.asked();
-    if (pages.any()) ask(batch, holding, pages, access).guessed |= pages;
-  }
-}
-
 void Fetcher::feed_scans() {
-  for (size_t turns = hungry_.size(); turns > 0 && has_room(Access::Read); --turns) {
+  for (size_t turns = hungry_.size(); turns > 0 && requests_.has_room(Access::Read); --turns) {
     const uint32_t id = hungry_.front();
     hungry_.pop_front();
     auto thread = threads_.find(id);
     if (thread == threads_.end()) continue;
-    Batch batch;
     bool fed = true;
     forget_old_writes(thread->second);
-    for (Scan& scan : thread->second.scans.all()) fed &= guess(batch, scan);
+    for (Scan& scan : thread->second.scans.all()) fed &= guess(id, scan);
     if (!fed) hungry_.push_back(id);
-    send(batch);
-  }
-}
-
-Request& Fetcher::ask(Batch& batch, Holding& holding, const PageSet& pages, Access access) {
-  holdings_.ask(holding, pages, access);
-  const SegmentInfo& segment = *holdings_.attached(holding.id.segment);
-  const Request request{
-      .extent = holding.id, .born = segment.born, .access = access, .creator = segment.creator};
-  return batch.try_emplace({holding.id, access}, request).first->second;
-}
-
-void Fetcher::send(Batch& batch) {
-  for (auto& [key, request] : batch) {
-    const Holding& holding = *holdings_.find(request.extent);
-    request.remote_ok = request.needed;
-    for (const Fault& fault : holding.faults) {
-      if (!fault.may_exec_remotely) request.remote_ok -= PageSet::of(place_of(fault.page));
-      if (fault.access == Access::Write) request.proven |= PageSet::of(place_of(fault.page));
-    }
-    if (options_.risky_write_ahead) request.proven = PageSet::all();
-    outbox_.send(holding.shard, request);
+    requests_.send();
   }
 }
 

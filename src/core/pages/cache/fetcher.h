@@ -4,8 +4,8 @@
 #include <map>
 
 #include "pages/cache/lost_waits.h"
+#include "pages/cache/prefetcher.h"
 #include "pages/cache/saver.h"
-#include "pages/policy/habits.h"
 #include "pages/policy/scan.h"
 
 namespace keyspan::pages {
@@ -14,7 +14,8 @@ namespace keyspan::pages {
 class Fetcher {
  public:
   Fetcher(const CacheOptions& options, const Clock& clock, Memory& memory, Holdings& holdings, Holds& holds,
-          Outbox& outbox, Saver& saver, CacheStats& stats);
+          Outbox& outbox, Saver& saver, Requests& requests, Sharing& sharing, WorkingSets& working_sets,
+          Prefetcher& prefetcher, Releaser& releaser, CacheStats& stats);
 
   void fault(const Fault& fault);
 
@@ -37,8 +38,14 @@ class Fetcher {
   // The thread has finished a piece of work, so it may not ask to write ahead before it has written again.
   void release(uint32_t thread);
 
-  // Gives back every write right, but for those that lie unused ahead of a thread that waits to write.
-  void save_writes();
+  // Stops every scan that asks to write ahead, until its next fault.
+  void pause_writing();
+
+  // Whether the thread has faulted lately.
+  bool knows(uint32_t thread) const { return threads_.contains(thread); }
+
+  // Readies pages to be mapped for the fault's process.
+  void expose(Holding& holding, const Fault& fault, const PageSet& pages, Access access);
 
   void forget_thread(uint32_t thread);
   void forget_segment(SegmentId segment);
@@ -48,11 +55,8 @@ class Fetcher {
     Scans scans;
     Time last_fault;
     Time released;
-    std::optional<std::pair<SegmentId, PageIndex>> stop;  // a usable page that was left unmapped for Habits
+    absl::btree_set<std::pair<SegmentId, PageIndex>> stops;  // usable pages that Trail has left unmapped
   };
-
-  // Requests being put together.
-  using Batch = std::map<std::pair<ExtentId, Access>, Request>;
 
   Thread& thread_of(const Fault& fault);
   Scan& follow(Thread& thread, const Fault& fault, bool covered);
@@ -60,14 +64,11 @@ class Fetcher {
   void forewarn(Scan& scan, const SegmentInfo& segment);
   void forget_fault(const Fault& fault);
   void resume(Holding& holding, const Fault& fault);
-  bool resume_sweep(Holding& holding, const Fault& fault, Scan& scan);
-  void add_rows(const Scan& scan, Access access, std::vector<PageRange>& ranges);
-  void demand(Batch& batch, Holding& holding, PageIndex page, Access access);
-  bool guess(Batch& batch, Scan& scan);
-  void guess(Batch& batch, const SegmentInfo& segment, PageRange range, Access access);
-  bool has_room(Access access) const;
-  Request& ask(Batch& batch, Holding& holding, const PageSet& pages, Access access);
-  void send(Batch& batch);
+  bool is_followed(const Holding& holding, const Fault& fault) const;
+  Trail::Shown choose(const Holding& holding, const Fault& fault, const Scan* scan);
+  void add_rows(const Fault& fault, const Scan& scan, std::vector<PageRange>& ranges);
+  void demand(Holding& holding, const Fault& fault, Access access);
+  bool guess(uint32_t thread, Scan& scan);
 
   const CacheOptions& options_;
   const Clock& clock_;
@@ -76,13 +77,16 @@ class Fetcher {
   Holds& holds_;
   Outbox& outbox_;
   Saver& saver_;
+  Requests& requests_;
+  Sharing& sharing_;
+  WorkingSets& working_sets_;
+  Prefetcher& prefetcher_;
+  Releaser& releaser_;
   CacheStats& stats_;
-  Habits habits_{options_.quiet};
   LostWaits lost_waits_{options_.lost_wait};
   std::map<uint32_t, Thread> threads_;
   Time next_sweep_;
-  std::map<uint32_t, SegmentRange> waiting_to_write_;  // by thread, with the pages that it is expected to
-  std::list<uint32_t> hungry_;                         // threads with a scan that waits for room, in turn
+  std::list<uint32_t> hungry_;  // threads with a scan that waits for room, in turn
 };
 
 }  // namespace keyspan::pages

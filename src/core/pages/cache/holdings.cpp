@@ -4,6 +4,14 @@
 
 namespace keyspan::pages {
 
+PageSet Holding::faulted_to_write() const {
+  PageSet pages;
+  for (const Fault& fault : faults) {
+    if (fault.access == Access::Write) pages |= PageSet::of(place_of(fault.page));
+  }
+  return pages;
+}
+
 void Holdings::attach(const SegmentInfo& segment) {
   Segment& known = segments_[segment.id];
   known.info = segment;
@@ -66,6 +74,8 @@ void Holdings::answer(Holding& holding, const PageSet& pages) {
   KS_CHECK(holding.asked().covers(pages));
   holding.asked_to_read -= pages;
   holding.asked_to_write -= pages;
+  holding.asked_patiently -= pages;
+  holding.foreseen -= pages - holding.writable;
   asked_pages_ -= pages.count();
   update_risk(holding);
 }
@@ -73,7 +83,7 @@ void Holdings::answer(Holding& holding, const PageSet& pages) {
 void Holdings::accept(Holding& holding, const Grant& grant) {
   KS_CHECK(grant.fresh == grant.pages - holding.held);
   if (grant.access == Access::Write) holding.writable |= grant.pages;
-  answer(holding, grant.pages);
+  if (!grant.pushed) answer(holding, grant.pages);
   grant.data.pages.for_each_run([&](unsigned first, unsigned end) {
     memory_.fill(holding.id.segment, holding.id.first_page() + first, grant.data.run(first, end));
   });
@@ -97,6 +107,10 @@ void Holdings::fill_zeros(Holding& holding, const PageSet& pages) {
     memory_.fill_zeros(holding.id.segment, holding.id.range(first, end));
   });
   holding.unfilled -= pages;
+}
+
+bool Holdings::protect(const Holding& holding, unsigned place) {
+  return secure(holding, PageSet::of(place), {}, Leaving::Reason::Chosen).pages.none();
 }
 
 Busy Holdings::secure(const Holding& holding, const PageSet& save, const PageSet& drop,
@@ -134,6 +148,8 @@ std::pair<Return, Leaving> Holdings::strike(Holding& holding, const PageSet& sav
   const Leaving leaving{id.segment, id.first_page(), returned.changed, returned.dropped - holding.unfilled};
   holding.writable -= returned.rights;
   holding.open -= returned.rights;
+  holding.kept -= returned.rights;
+  holding.foreseen -= returned.rights;
   holding.held -= returned.dropped;
   holding.unfilled -= returned.dropped;
   update_risk(holding);

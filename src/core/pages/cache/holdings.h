@@ -24,12 +24,16 @@ struct Holding {
   PageSet open;      // writable, and shown to a process as such; no other page can have changed
   PageSet asked_to_read;
   PageSet asked_to_write;
+  PageSet asked_patiently;  // of those
 
-  std::vector<Fault> faults;    // waiting for a shard
-  Time saved_at = Time::min();  // when this node last chose to save most of it
+  PageSet kept;      // open, and in a private run
+  PageSet foreseen;  // writable or asked to be, because a working set expects them
+
+  std::vector<Fault> faults;  // waiting for a shard
   std::list<ExtentId>::iterator age;
 
   PageSet asked() const { return asked_to_read | asked_to_write; }
+  PageSet faulted_to_write() const;
   const PageSet& allowing(Access access) const { return access == Access::Read ? held : writable; }
 };
 
@@ -70,6 +74,9 @@ class Holdings {
 
   // Readies held pages to be mapped with `access`.
   void expose(Holding& holding, const PageSet& pages, Access access);
+
+  // Has the next write to an open page fault. False if it is busy.
+  bool protect(const Holding& holding, unsigned place);
 
   // Readies pages for give_up(), which must follow at once and leave out the busy ones.
   Busy secure(const Holding& holding, const PageSet& save, const PageSet& drop, Leaving::Reason reason);

@@ -50,6 +50,7 @@ void Outbox::end(const std::vector<Departure>& held) {
   unsaved_bytes_ = 0;
   open_.clear();
   waiters_.clear();
+  finished_.clear();
 }
 
 void Outbox::send(ShardId shard, const Command& command) { queue(shard, {command}); }
@@ -108,17 +109,47 @@ void Outbox::give_back(ShardId shard, Departure departure, Ticket ticket) {
   Return& returned = departure.returned;
   queue(shard, {returned, returned.changed.any(), departure.work});
   if (returned.rights.none()) return;
-  open_.insert(ticket);
+  open_.emplace(returned.extent, ticket);
   unsaved_bytes_ += returned.data.bytes.size();
   sessions_[shard].unsaved.push_back({std::move(returned), ticket, std::move(departure.work)});
 }
 
-bool Outbox::has_finished() const {
-  return !waiters_.empty() && (open_.empty() || *open_.begin() > waiters_.begin()->first);
+void Outbox::close_ticket(const ExtentId& extent, Ticket ticket) {
+  open_.erase(open_.find({extent, ticket}));
+  for (auto next = waiters_.lower_bound({extent, 0});
+       next != waiters_.end() && next->first.first == extent && is_saved(extent, next->first.second);
+       next = waiters_.erase(next)) {
+    if (--next->second->extents == 0) finished_.push_back(std::move(next->second->done));
+  }
+}
+
+Outbox::Marks Outbox::mark_all() {
+  Marks marks;
+  const Ticket present = mark();
+  for (const auto& [extent, ticket] : open_) marks[extent] = present;
+  return marks;
+}
+
+bool Outbox::is_saved(const ExtentId& extent, Ticket mark) const {
+  const auto oldest = open_.lower_bound({extent, 0});
+  return oldest == open_.end() || oldest->first != extent || oldest->second > mark;
+}
+
+void Outbox::when_saved(const Marks& marks, std::function<void()> done) {
+  const auto waiter = std::make_shared<Waiter>(Waiter{0, std::move(done)});
+  for (const auto& [extent, mark] : marks) {
+    if (is_saved(extent, mark)) continue;
+    ++waiter->extents;
+    waiters_.emplace(std::pair(extent, mark), waiter);
+  }
+  if (waiter->extents == 0) finished_.push_back(std::move(waiter->done));
 }
 
 std::function<void()> Outbox::take_finished() {
-  return has_finished() ? std::move(waiters_.extract(waiters_.begin()).mapped()) : nullptr;
+  if (finished_.empty()) return nullptr;
+  std::function<void()> done = std::move(finished_.front());
+  finished_.pop_front();
+  return done;
 }
 
 void Outbox::on_saved(ShardId shard) {
@@ -132,7 +163,7 @@ void Outbox::on_saved(ShardId shard) {
 
 void Outbox::confirm_oldest(Session& session) {
   KS_CHECK(!session.unsaved.empty());
-  close_ticket(session.unsaved.front().ticket);
+  close_ticket(session.unsaved.front().returned.extent, session.unsaved.front().ticket);
   unsaved_bytes_ -= session.unsaved.front().returned.data.bytes.size();
   session.unsaved.pop_front();
 }

@@ -18,8 +18,9 @@ namespace keyspan::pages {
 // until known deaths are committed. It keeps them until they are saved, if need be into the next incarnation.
 class Outbox {
  public:
-  // Orders unsaved work: one who waits for saving waits for the tickets issued up to then.
+  // Orders unsaved work: one who waits for an extent to be saved waits for its tickets up to a mark.
   using Ticket = uint64_t;
+  using Marks = absl::btree_map<ExtentId, Ticket>;
 
   Outbox(const Settings& settings, Memory& memory) : settings_(settings), memory_(memory) {}
 
@@ -44,12 +45,17 @@ class Outbox {
   void send_departures();
 
   Ticket present_ticket() const { return ticket_; }
-  Ticket open_ticket() { return *open_.insert(ticket_); }
-  void close_ticket(Ticket ticket) { open_.erase(open_.find(ticket)); }
+  Ticket open_ticket(const ExtentId& extent) { return open_.emplace(extent, ticket_)->second; }
+  void close_ticket(const ExtentId& extent, Ticket ticket);
 
-  // take_finished() gives `done` back once every ticket that is open now has been closed.
-  void when_saved(std::function<void()> done) { waiters_.emplace(ticket_++, std::move(done)); }
-  bool has_finished() const;
+  // Covers the tickets that are open now, and no later one.
+  Ticket mark() { return ticket_++; }
+  Marks mark_all();
+  bool is_saved(const ExtentId& extent, Ticket mark) const;
+
+  // take_finished() gives `done` back once the tickets that the marks cover have been closed.
+  void when_saved(const Marks& marks, std::function<void()> done);
+  bool has_finished() const { return !finished_.empty(); }
   std::function<void()> take_finished();
 
   bool all_saved() const { return open_.empty(); }
@@ -87,6 +93,11 @@ class Outbox {
     bool ready() const { return work == nullptr || work->done(); }
   };
 
+  struct Waiter {
+    size_t extents = 0;
+    std::function<void()> done;
+  };
+
   using Queues = absl::btree_map<ShardId, std::vector<Bytes>>;
 
   void queue(ShardId shard, Queued queued);
@@ -107,8 +118,9 @@ class Outbox {
   Queues second_wave_;  // may have seen later deaths, so Memory must be asked again
   uint64_t unsaved_bytes_ = 0;
   Ticket ticket_ = 0;
-  absl::btree_multiset<Ticket> open_;
-  std::map<Ticket, std::function<void()>> waiters_;
+  absl::btree_multiset<std::pair<ExtentId, Ticket>> open_;
+  std::multimap<std::pair<ExtentId, Ticket>, std::shared_ptr<Waiter>> waiters_;
+  std::deque<std::function<void()>> finished_;
 };
 
 }  // namespace keyspan::pages

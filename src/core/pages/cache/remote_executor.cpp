@@ -13,7 +13,7 @@ constexpr size_t kHostStride = 5;  // reaches every host, and a near neighbour's
 
 RemoteExecutor::RemoteExecutor(const Settings& settings, const CacheOptions& options, const Clock& clock,
                                Memory& memory, Holdings& holdings, Holds& holds, Outbox& outbox,
-                               CacheStats& stats)
+                               Fetcher& fetcher, CacheStats& stats)
     : settings_(settings),
       options_(options),
       clock_(clock),
@@ -21,6 +21,7 @@ RemoteExecutor::RemoteExecutor(const Settings& settings, const CacheOptions& opt
       holdings_(holdings),
       holds_(holds),
       outbox_(outbox),
+      fetcher_(fetcher),
       stats_(stats) {}
 
 bool RemoteExecutor::divert(Fault& fault) {
@@ -102,7 +103,7 @@ void RemoteExecutor::begin_turn(Holding& holding, const Fault& fault, const Pace
   const Access access = (turn.to_write & holding.writable).has(place) ? Access::Write : Access::Read;
   const PageSet pages = access == Access::Write ? turn.to_write & holding.writable
                                                 : (turn.to_read | turn.to_write) & holding.held;
-  holdings_.expose(holding, pages, access);
+  fetcher_.expose(holding, fault, pages, access);
   Running running{fault};
   const PageSet watched = turn.to_write & (holding.writable - holding.unfilled);
   for (unsigned next = watched.next(0); next < kExtentPages; next = watched.next(next + 1)) {
@@ -111,12 +112,7 @@ void RemoteExecutor::begin_turn(Holding& holding, const Fault& fault, const Pace
   }
   running_.emplace(now + turn.length, std::move(running));
 
-  std::vector<PageRange> ranges;
-  pages.for_each_run([&](unsigned first, unsigned end) {
-    ranges.insert(first <= place && place < end ? ranges.begin() : ranges.end(),
-                  holding.id.range(first, end));
-  });
-  memory_.resume(fault, ranges, access);
+  memory_.resume(fault, holding.id.ranges(pages, place), access);
 }
 
 void RemoteExecutor::tick() {

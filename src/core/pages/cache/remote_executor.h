@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "pages/cache/holdings.h"
+#include "pages/cache/fetcher.h"
 #include "pages/cache/outbox.h"
 #include "pages/policy/holds.h"
 #include "pages/policy/pace.h"
@@ -15,7 +15,7 @@ namespace keyspan::pages {
 class RemoteExecutor {
  public:
   RemoteExecutor(const Settings& settings, const CacheOptions& options, const Clock& clock, Memory& memory,
-                 Holdings& holdings, Holds& holds, Outbox& outbox, CacheStats& stats);
+                 Holdings& holdings, Holds& holds, Outbox& outbox, Fetcher& fetcher, CacheStats& stats);
 
   // Whether a remote execution or a turn begins. If not, `fault` says whether a remote execution may once the
   // shard has been asked.
@@ -73,6 +73,7 @@ class RemoteExecutor {
   Holdings& holdings_;
   Holds& holds_;
   Outbox& outbox_;
+  Fetcher& fetcher_;
   CacheStats& stats_;
   absl::btree_map<PageKey, Hint> pinned_;
   absl::btree_map<uint32_t, Pace> paces_;         // by thread

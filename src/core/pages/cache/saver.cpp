@@ -8,26 +8,27 @@ namespace {
 // Each kind of work stops after about this much in one tick, so that faults and calls get their turn.
 constexpr uint64_t kPagesPerTick = 2 * uint64_t{kExtentPages};
 
-// An extent is being swept if it is written again this soon after it was saved, with no release between.
-constexpr Duration kLongestSweep = 10s;
+constexpr unsigned kProbesPerTick = 4;
+constexpr unsigned kMostPromptPages = 128;
 constexpr Duration kEvictionRetry = 10ms;
 
 }  // namespace
 
 Saver::Saver(const CacheOptions& options, const Clock& clock, Memory& memory, Holdings& holdings,
-             Holds& holds, Outbox& outbox, CacheStats& stats)
+             Holds& holds, Outbox& outbox, Sharing& sharing, CacheStats& stats)
     : options_(options),
       clock_(clock),
       holdings_(holdings),
       holds_(holds),
       outbox_(outbox),
+      sharing_(sharing),
       stats_(stats),
-      quiet_(options, memory) {}
+      quiet_(options.quiet, memory),
+      private_runs_(options, holdings, sharing) {}
 
 void Saver::on_answer(const Holding& holding, const PageSet& pages) {
   const Time now = clock_.now();
-  const bool swept = holding.saved_at > std::max(last_release_, now - kLongestSweep);
-  if (holding.writable.any()) quiet_.watch(holding.id, swept, now);
+  if (holding.writable != holding.kept) quiet_.watch(holding.id, now);
   if (holding.held.any() && holdings_.attached(holding.id.segment) == nullptr) flush(holding);
   if (auto write_back = write_backs_.find(holding.id); write_back != write_backs_.end()) {
     flush(holding, write_back->second.withdrawn & pages);
@@ -47,7 +48,7 @@ void Saver::on_recall(Holding& holding, const Recall& recall) {
       pending_recalls_.try_emplace(holding.id, PendingRecall{.since = now}).first->second;
   pending_recall.save |= save;
   // One wrong guess to write has been found out, so the rest go back too, before each is recalled in turn.
-  const PageSet unused = holding.writable - holding.open;
+  const PageSet unused = holding.writable - holding.open - holding.foreseen;
   if (((save | drop) & unused).any()) pending_recall.save |= unused;
   pending_recall.drop |= drop;
   pay(holding, now);
@@ -68,48 +69,57 @@ void Saver::pay(Holding& holding, Time now) {
 void Saver::flush(const Holding& holding, const PageSet& pages) {
   const Time now = clock_.now();
   auto [write_back, added] = write_backs_.try_emplace(holding.id);
-  if (added) write_back->second = {.ticket = outbox_.open_ticket(), .since = now};
+  if (added) write_back->second = {.ticket = outbox_.open_ticket(holding.id), .since = now};
   write_back->second.save |= pages;
   write_backs_due_ = std::min(write_backs_due_, now);
 }
 
-void Saver::flush_all(absl::FunctionRef<PageSet(const ExtentId&)> expected) {
-  last_release_ = clock_.now();
-  for (const ExtentId& extent : holdings_.at_risk()) {
-    const Holding& holding = *holdings_.find(extent);
-    const PageSet spared = expected(extent) - holding.open;
-    if ((spared & (holding.writable | holding.asked_to_write)).any())
-      KS_PROBE("pages: a sweep goes on through another thread's release");
-    flush(holding, holding.writable - spared);
-    PageSet& withdrawn = write_backs_.at(extent).withdrawn;
-    PageSet guesses = holding.asked_to_write - withdrawn - spared;
-    for (const Fault& fault : holding.faults) {
-      if (fault.access == Access::Write) guesses -= PageSet::of(place_of(fault.page));  // a reader asks again
-    }
-    if (guesses.any()) outbox_.send(holding.shard, Withdraw{extent, guesses});
-    withdrawn |= guesses;
-    settle_accounts(holding);
-  }
+void Saver::flush_promptly(const Holding& holding, const PageSet& pages, const Lock& lock) {
+  const bool alone = !write_backs_.contains(holding.id);
+  flush(holding, pages);
+  write_backs_.at(holding.id).lock = alone ? lock : Lock();
+  if (pages.count() <= kMostPromptPages) prompt_.push_back(holding.id);
 }
 
-void Saver::pass_on(const Holding& holding, const PageSet& pages) {
-  const PageSet writable = pages & holding.writable;
-  if (writable.none()) return;
-  flush(holding, writable);
-  write_backs_.at(holding.id).drop |= writable;
+void Saver::withdraw(const Holding& holding, const PageSet& pages) {
+  flush(holding, pages & holding.writable);
+  PageSet& withdrawn = write_backs_.at(holding.id).withdrawn;
+  // A reader asks again.
+  const PageSet guesses = (pages & holding.asked_to_write) - withdrawn - holding.faulted_to_write();
+  if (guesses.any()) outbox_.send(holding.shard, Withdraw{holding.id, guesses});
+  withdrawn |= guesses;
+  settle_accounts(holding);
 }
 
-void Saver::drop_copies(Holding& holding, const PageSet& pages) {
-  const PageSet copies = pages - holding.writable - holding.asked();
-  give_back(holding, {}, copies - holds_.against_saving(holding.id, copies, clock_.now()).kept);
+void Saver::flush_all() {
+  for (const ExtentId& extent : holdings_.at_risk()) withdraw(*holdings_.find(extent), PageSet::all());
+}
+
+PageSet Saver::let_go(const Holding& holding, const PageSet& wanted) {
+  const auto write_back = write_backs_.find(holding.id);
+  const PageSet staying =
+      holding.writable - (write_back == write_backs_.end() ? PageSet() : write_back->second.save);
+  const PageSet pages = (wanted & holding.held) - staying - holding.asked();
+  if (pages.none()) return pages;
+  KS_PROBE("pages: a page is dropped after its use");
+  flush(holding, {});
+  write_backs_.at(holding.id).drop |= pages;
+  return pages;
 }
 
 void Saver::drop_at_once(Holding& holding, const PageSet& pages) {
   give_back(holding, {}, pages & holding.held, Leaving::Reason::Final);
 }
 
-void Saver::write_behind(const Holding& holding) {
-  if (holding.writable.any() && !quiet_.swept(holding.id)) flush(holding);
+void Saver::write_behind(Holding& holding) {
+  keep_private(holding, holding.open, 1);
+  if (holding.writable != holding.kept) flush(holding, holding.writable - holding.kept);
+}
+
+PageSet Saver::keep_private(Holding& holding, const PageSet& pages, unsigned times) {
+  const PageSet kept = private_runs_.keep(holding, pages, times, clock_.now());
+  quiet_.gave_up(holding);
+  return kept;
 }
 
 // Returns the work done, in pages.
@@ -120,11 +130,11 @@ uint64_t Saver::do_write_back(Holding& holding, Time now) {
   if (holdings_.attached(holding.id.segment) == nullptr) {
     drop = holding.held - holding.asked();
   } else if (now < write_back.since + Holds::kLongest) {
-    verdict = holds_.against_saving(holding.id, write_back.save, now);
+    verdict = holds_.against_saving(holding.id, write_back.save | write_back.drop, now);
   }
   write_backs_due_ = std::min(write_backs_due_, verdict.retry);
   const PageSet save = write_back.save - verdict.kept;
-  drop |= write_back.drop & save;
+  drop |= write_back.drop - verdict.kept - (holding.writable - save) - holding.asked();
   const ExtentId id = holding.id;
   const bool finished = (verdict.kept | write_back.withdrawn).none();
   const Busy busy = give_back(holding, save, drop);
@@ -138,17 +148,19 @@ uint64_t Saver::do_write_back(Holding& holding, Time now) {
 }
 
 void Saver::end_write_back(const ExtentId& extent) {
-  if (auto write_back = write_backs_.extract(extent)) outbox_.close_ticket(write_back.mapped().ticket);
+  if (auto write_back = write_backs_.extract(extent))
+    outbox_.close_ticket(extent, write_back.mapped().ticket);
 }
 
 Busy Saver::give_back(Holding& holding, const PageSet& save, const PageSet& drop, Leaving::Reason reason) {
   const Busy busy = holdings_.secure(holding, save, drop, reason);
   if (busy.pages.any()) KS_PROBE("pages: a page is busy with I/O");
   Departure departure = holdings_.give_up(holding, save - busy.pages, drop - busy.pages);
-  const Return& returned = departure.returned;
+  Return& returned = departure.returned;
   auto write_back = write_backs_.find(holding.id);
-  if (write_back != write_backs_.end() && returned.changed.count() > kExtentPages / 2)
-    holding.saved_at = write_back->second.since;
+  if (write_back != write_backs_.end() && write_back->second.save.covers(returned.changed))
+    returned.lock = write_back->second.lock;
+  returned.subscribed = sharing_.on_return(returned);
   if ((returned.rights | returned.dropped).any()) {
     // Whoever waits for a write-back also waits for its pages when they leave for another reason.
     outbox_.give_back(
@@ -175,6 +187,7 @@ Departure Saver::salvage(Holding& holding) {
 // Strikes what the holding no longer has from every list.
 void Saver::settle_accounts(const Holding& holding) {
   quiet_.gave_up(holding);
+  private_runs_.gave_up(holding);
   if (auto pending_recall = pending_recalls_.find(holding.id); pending_recall != pending_recalls_.end()) {
     pending_recall->second.save &= holding.writable;
     pending_recall->second.drop &= holding.held;
@@ -183,15 +196,15 @@ void Saver::settle_accounts(const Holding& holding) {
   }
   if (auto write_back = write_backs_.find(holding.id); write_back != write_backs_.end()) {
     write_back->second.save &= holding.writable;
-    write_back->second.drop &= holding.writable;
+    write_back->second.drop &= holding.held;
     write_back->second.withdrawn &= holding.asked_to_write;
     if ((holding.held | write_back->second.withdrawn).none()) end_write_back(holding.id);
   }
 }
 
 Time Saver::next_deadline() const {
-  return std::min(
-      {pending_recalls_due_, write_backs_due_, quiet_.next_deadline(), overfull() ? eviction_due_ : kNever});
+  return std::min({pending_recalls_due_, write_backs_due_, quiet_.next_deadline(),
+                   private_runs_.next_deadline(), overfull() ? eviction_due_ : kNever});
 }
 
 void Saver::tick() {
@@ -209,16 +222,26 @@ void Saver::tick() {
 void Saver::check_quiet(Time now) {
   // Comparing a page costs a fraction of saving it.
   for (uint64_t work = 0; work < 4 * kPagesPerTick && quiet_.next_deadline() <= now;) {
-    const Holding& holding = *holdings_.find(quiet_.next_extent());
-    work += holding.open.count() + 1;
-    const PageSet pages = quiet_.check(holding, now);
-    if (pages.any()) flush(holding, pages);
+    Holding& holding = *holdings_.find(quiet_.next_extent());
+    keep_private(holding, holding.open, 1);
+    if (holding.writable == holding.kept) continue;
+    work += (holding.open - holding.kept).count() + 1;
+    const QuietWatch::Verdict verdict = quiet_.check(holding, now);
+    sharing_.on_rewritten(holding.id, verdict.changed);
+    if (verdict.quiet.any()) flush(holding, verdict.quiet);
+  }
+  for (unsigned probes = 0; probes < kProbesPerTick && private_runs_.next_deadline() <= now; ++probes) {
+    const Holding& holding = *holdings_.find(private_runs_.next_extent());
+    if (private_runs_.check(holding, now)) flush(holding, holding.kept);
   }
 }
 
 void Saver::do_write_backs(Time now) {
   write_backs_due_ = kNever;
   uint64_t work = 0;
+  for (const ExtentId& extent : std::exchange(prompt_, {})) {
+    if (write_backs_.contains(extent)) work += do_write_back(*holdings_.find(extent), now);
+  }
   for (size_t left = write_backs_.size(); left > 0; --left) {
     if (work >= kPagesPerTick) {
       write_backs_due_ = now;
@@ -237,7 +260,8 @@ void Saver::evict(Time now) {
     const bool saves = holding.open.any() && !write_backs_.contains(holding.id) &&
                        outbox_.unsaved_bytes() < options_.bytes_in_flight;
     if (saves) {
-      pass_on(holding, holding.open);
+      flush(holding, holding.open);
+      let_go(holding, holding.open);
       stats_.pages_evicted += holding.open.count();
       work += uint64_t{4} * holding.open.count();  // no more than the next tick saves
     }

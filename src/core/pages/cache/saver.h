@@ -4,6 +4,7 @@
 
 #include "pages/cache/holdings.h"
 #include "pages/cache/outbox.h"
+#include "pages/cache/private_runs.h"
 #include "pages/cache/quiet.h"
 #include "pages/policy/holds.h"
 
@@ -14,7 +15,7 @@ namespace keyspan::pages {
 class Saver {
  public:
   Saver(const CacheOptions& options, const Clock& clock, Memory& memory, Holdings& holdings, Holds& holds,
-        Outbox& outbox, CacheStats& stats);
+        Outbox& outbox, Sharing& sharing, CacheStats& stats);
 
   // A request for the holding has been answered.
   void on_answer(const Holding& holding, const PageSet& pages);
@@ -23,29 +24,32 @@ class Saver {
   // Queues the holding's write rights to be given back, and its copies too if its segment is detached.
   void flush(const Holding& holding) { flush(holding, holding.writable); }
 
-  // Flushes every write right, and takes back the guesses to write that are still on their way. Leaves out
-  // the `expected` pages of each extent, if no process can have written them yet.
-  void flush_all(absl::FunctionRef<PageSet(const ExtentId&)> expected);
+  void flush(const Holding& holding, const PageSet& pages);
 
-  // Flushes those of the pages that are writable, and keeps no copy of them.
-  void pass_on(const Holding& holding, const PageSet& pages);
+  // For pages that a call waits for. A few go ahead of other work.
+  void flush_promptly(const Holding& holding, const PageSet& pages, const Lock& lock);
+
+  // Flushes those of the pages that are writable, and takes back the guesses to write the others.
+  void withdraw(const Holding& holding, const PageSet& pages);
+
+  // Withdraws every write right.
+  void flush_all();
 
   // Drops read copies at once, in use or not. The holding must have a request open.
   void drop_at_once(Holding& holding, const PageSet& pages);
 
-  // Drops those of the pages that are only copies, unless a thread has yet to use them.
-  void drop_copies(Holding& holding, const PageSet& pages);
-
   // Gives up every right to the pages, unless they are busy.
   void give_up(Holding& holding, const PageSet& pages) { give_back(holding, {}, pages); }
 
-  // A long scan has finished writing the extent. It is saved now, unless it is being swept.
-  void write_behind(const Holding& holding);
+  // Keeps no copy of those pages that are only copies, or are being flushed. Returns them.
+  PageSet let_go(const Holding& holding, const PageSet& pages);
 
-  // Whether every page is writable again, soon after it was saved and with no release between.
-  bool is_swept(const Holding& holding) const {
-    return holding.writable == PageSet::all() && quiet_.swept(holding.id);
-  }
+  // A long scan has finished writing the extent. It is saved now, unless it is being rewritten.
+  void write_behind(Holding& holding);
+
+  // See PrivateRuns.
+  PageSet keep_private(Holding& holding, const PageSet& pages, unsigned times);
+  void on_private_write(const Holding& holding) { private_runs_.on_write(holding, clock_.now()); }
 
   // Gives up everything of a holding whose shard is lost.
   void abandon(Holding& holding);
@@ -67,13 +71,13 @@ class Saver {
   // What this node has decided to give back.
   struct WriteBack {
     PageSet save;
-    PageSet drop;       // those of `save` of which no copy is to be kept
+    PageSet drop;       // of which no copy is to be kept
     PageSet withdrawn;  // to be saved as well, if they are granted
+    Lock lock;
     Outbox::Ticket ticket = 0;
     Time since;
   };
 
-  void flush(const Holding& holding, const PageSet& pages);
   void pay(Holding& holding, Time now);
   uint64_t do_write_back(Holding& holding, Time now);
   void end_write_back(const ExtentId& extent);
@@ -90,15 +94,17 @@ class Saver {
   Holdings& holdings_;
   Holds& holds_;
   Outbox& outbox_;
+  Sharing& sharing_;
   CacheStats& stats_;
   QuietWatch quiet_;
+  PrivateRuns private_runs_;
   std::map<ExtentId, PendingRecall> pending_recalls_;
   std::map<ExtentId, WriteBack> write_backs_;
-  ExtentId last_write_back_;  // write-backs are done round robin
+  ExtentId last_write_back_;      // write-backs are done round robin
+  std::vector<ExtentId> prompt_;  // but these first
   Time pending_recalls_due_ = kNever;
   Time write_backs_due_ = kNever;
   Time eviction_due_;
-  Time last_release_ = Time::min();
   size_t fruitless_evictions_ = 0;
 };
 

@@ -139,13 +139,19 @@ class Directory final : public Machine {
       state_.heat.count_conflict(id.segment, id.first_page() + place, from.node,
                                  request.remote_ok.has(place) ? weight : 0, step.wall);
     }
+    // Threads that queue for a lock's one page would be quicker at its shard too.
+    if (request.needed.none() && !request.patient && request.expected.count() == 1) {
+      const unsigned place = request.expected.next(0);
+      if (const unsigned rivals = extent->second.writers_waiting_for(place))
+        state_.heat.count_conflict(id.segment, id.first_page() + place, from.node, rivals, step.wall);
+    }
     if (request.turn) {
       state_.heat.count_turn(id, request.needed, from, request.access, step.wall);
     } else {
       state_.heat.count_moves(id, request.needed - request.remote_ok, step.wall);
     }
     const PageSet pinned = pinned_or_lodged(id, step.wall);
-    extent->second.request(from, request, state_.heat.hot_pages(id, step.wall), context_of(id, step));
+    extent->second.request(from, request, state_.heat.hot_pages(id, step.wall), pinned, context_of(id, step));
     if (pinned.any()) extent->second.turn_away(pinned, context_of(id, step));
     advance(extent, step);
   }
@@ -154,6 +160,13 @@ class Directory final : public Machine {
     auto extent = state_.extents.find(withdraw.extent);
     if (extent == state_.extents.end()) return;
     extent->second.withdraw(from, withdraw.pages, context_of(withdraw.extent, step));
+    advance(extent, step);
+  }
+
+  void run(const Origin& from, const Insist& insist, Step& step) {
+    auto extent = state_.extents.find(insist.extent);
+    if (extent == state_.extents.end()) return;
+    extent->second.insist(from, insist.pages);
     advance(extent, step);
   }
 

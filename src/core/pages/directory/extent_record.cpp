@@ -55,14 +55,6 @@ PageSet ExtentRecord::lost() const {
   return pages;
 }
 
-PageSet ExtentRecord::written_by_others(NodeId node) const {
-  PageSet pages;
-  for (const auto& [writer, written] : last_writers_) {
-    if (writer != node) pages |= written;
-  }
-  return pages;
-}
-
 PageSet ExtentRecord::copies_beside(const Origin& origin) const {
   PageSet pages;
   for (const auto& [holder, held] : copies_) {
@@ -86,12 +78,12 @@ unsigned ExtentRecord::writers_waiting_for(unsigned place) const {
 }
 
 PageSet ExtentRecord::paid_for() const {
-  PageSet pages;
-  for (const auto& [writer, written] : last_writers_) pages |= written;
+  PageSet pages = history_.written();
   for (const Loan& loan : loans_) pages |= loan.pages;
   for (const Waiter& waiter : queue_) {
     if (waiter.purpose == Purpose::Write) pages |= waiter.pages;
   }
+  for (const Waiter& waiter : patient_) pages |= waiter.pages;
   return pages;
 }
 
@@ -115,24 +107,30 @@ void ExtentRecord::charge(Step& step, bool freed) {
 }
 
 void ExtentRecord::request(const Origin& from, const Request& request, const PageSet& hot,
-                           const StepContext& context) {
+                           const PageSet& pinned, const StepContext& context) {
   PageSet skipped;
   if (request.guessed.any()) {
-    PageSet in_use = hot | lodged() | lent_to_bystanders(request.needed);
+    PageSet in_use = hot | lent_to_bystanders(request.needed);
     for (const Waiter& waiter : queue_) in_use |= waiter.pages;
-    skipped = (request.guessed & in_use) - request.needed;
+    skipped = (request.guessed & (pinned | (in_use - request.expected))) - request.needed;
   }
   if (skipped.any()) context.tell(from, Refusal{context.extent, skipped, {}});
-  const Purpose purpose = request.access == Access::Read ? Purpose::Read : Purpose::Write;
-  queue_.push_back({from,
-                    purpose,
-                    (request.needed | request.guessed) - skipped,
-                    0,
-                    request.remote_ok,
-                    {},
-                    request.turn,
-                    {},
-                    request.proven});
+  (request.patient ? patient_ : queue_)
+      .push_back({.origin = from,
+                  .purpose = request.access == Access::Read ? Purpose::Read : Purpose::Write,
+                  .pages = (request.needed | request.guessed) - skipped,
+                  .remote_ok = request.remote_ok,
+                  .together = request.turn,
+                  .proven = request.proven,
+                  .lock = request.lock});
+}
+
+void ExtentRecord::insist(const Origin& from, const PageSet& pages) {
+  for (Waiter& waiter : patient_) {
+    if (waiter.origin != from || (waiter.pages & pages).none()) continue;
+    queue_.emplace_back(waiter).pages &= pages;
+    waiter.pages -= pages;
+  }
 }
 
 void ExtentRecord::exec(const Origin& from, RemoteExec exec, const StepContext& context) {
@@ -166,7 +164,7 @@ void ExtentRecord::lodge(unsigned place, ShardId host, const StepContext& contex
   const PageIndex page = context.extent.first_page() + place;
   lodgings_.push_back({context.extent.segment, page, host, ++context.last_grant, context.step.map_version});
   unsent_ |= PageSet::of(place);
-  set_last_writer(PageSet::of(place), kNoNode);
+  history_.on_write(PageSet::of(place), kNoNode);
   context.heat.give_up(context.extent.segment, page);
 }
 
@@ -232,10 +230,12 @@ void ExtentRecord::forewarn(const Origin& from, const PageSet& hot, const StepCo
 
 void ExtentRecord::withdraw(const Origin& from, const PageSet& pages, const StepContext& context) {
   PageSet skipped;
-  for (Waiter& waiter : queue_) {
-    if (waiter.origin != from || waiter.purpose != Purpose::Write) continue;
-    skipped |= waiter.pages & pages;
-    waiter.pages -= pages;
+  for (std::vector<Waiter>* line : {&queue_, &patient_}) {
+    for (Waiter& waiter : *line) {
+      if (waiter.origin != from || waiter.purpose != Purpose::Write) continue;
+      skipped |= waiter.pages & pages;
+      waiter.pages -= pages;
+    }
   }
   if (skipped.any()) context.tell(from, Refusal{context.extent, skipped, {}});
 }
@@ -246,10 +246,11 @@ void ExtentRecord::take_back(const Origin& from, const Return& returned) {
     if (loan.writer == from) owned |= loan.pages;
   }
   store(returned.changed & owned, returned.data);
-  set_last_writer(returned.changed & owned, from.node);
+  history_.on_write(returned.changed & owned, from.node, returned.lock);
   end_loans(returned.rights & owned);
   lose(returned.destroyed & returned.rights & owned);
   const PageSet dropped = returned.dropped - (owned - returned.rights);
+  history_.on_drop(from, dropped & pages_of(copies_, from), returned.subscribed);
   remove(copies_, from, dropped);
   remove(asked_to_drop_, from, dropped);
 }
@@ -269,7 +270,7 @@ void ExtentRecord::hand_back(NodeId from, const HandBack& handed) {
   }
   if (found.any()) KS_PROBE("pages: lost pages handed back");
   store(seen & handed.changed, handed.data);
-  set_last_writer(seen & handed.changed, from);
+  history_.on_write(seen & handed.changed, from);
   end_loans(found);
   lose(seen & handed.destroyed);
 }
@@ -293,7 +294,9 @@ unsigned ExtentRecord::clear_lost() {
 void ExtentRecord::expel(const Origin& origin) {
   copies_.erase(origin);
   asked_to_drop_.erase(origin);
-  std::erase_if(queue_, [&](const Waiter& waiter) { return waiter.origin == origin; });
+  history_.expel(origin);
+  for (std::vector<Waiter>* line : {&queue_, &patient_})
+    std::erase_if(*line, [&](const Waiter& waiter) { return waiter.origin == origin; });
   for (Loan& loan : loans_) {
     if (loan.writer != origin) continue;
     KS_PROBE("pages: writer expelled");
@@ -303,6 +306,7 @@ void ExtentRecord::expel(const Origin& origin) {
 }
 
 void ExtentRecord::dismiss_waiters(const StepContext& context) {
+  std::ranges::move(std::exchange(patient_, {}), std::back_inserter(queue_));
   for (const Waiter& waiter : queue_) {
     if (waiter.purpose == Purpose::Clear) {
       context.tell(waiter.origin, Done{waiter.token});
@@ -370,6 +374,28 @@ void ExtentRecord::advance(const StepContext& context) {
     if (!claimed.covers(waiter.pages)) recall(waiter, waiter.pages - claimed, context);
     claimed |= waiter.pages;
   }
+  serve_ahead(claimed, context);
+}
+
+// Gives out what nobody waits for. Subscribers go first, or a patient writer would take their version away.
+void ExtentRecord::serve_ahead(const PageSet& claimed, const StepContext& context) {
+  for (const auto& [subscriber, due] : history_.pushes_due()) {
+    const PageSet pages = due - claimed - lent() - lost() - lodged();
+    if (pages.none()) continue;
+    KS_PROBE("pages: a saved page is pushed to its reader");
+    Grant push = make_grant(subscriber, pages, Access::Read, context);
+    push.pushed = true;
+    context.tell(subscriber, std::move(push));
+  }
+  for (Waiter& waiter : patient_) {
+    const PageSet gone = waiter.pages & lost();
+    if (gone.any()) context.tell(waiter.origin, Refusal{context.extent, gone, {}});
+    const PageSet ready = waiter.pages - gone - claimed - obstacles(waiter);
+    waiter.pages -= gone | ready;
+    if (ready.any()) KS_PROBE("pages: a patient request is granted");
+    serve(waiter, ready, context);
+  }
+  std::erase_if(patient_, [](const Waiter& waiter) { return waiter.pages.none(); });
 }
 
 PageSet ExtentRecord::held_against(const Waiter& waiter) const {
@@ -386,28 +412,32 @@ void ExtentRecord::serve(const Waiter& waiter, const PageSet& pages, const StepC
     return;
   }
   // The one place that gives out write rights, whatever made the guess. See Request.
-  const PageSet to_read = waiter.purpose == Purpose::Read
-                              ? pages
-                              : (pages - waiter.proven) & written_by_others(waiter.origin.node);
+  const PageSet to_read =
+      waiter.purpose == Purpose::Read
+          ? pages
+          : pages - waiter.proven - history_.safe_to_guess(waiter.origin.node, waiter.lock);
   if (to_read.any() && waiter.purpose == Purpose::Write)
     KS_PROBE("pages: a guess may not write another node's data");
-  grant(waiter.origin, to_read, Access::Read, context);
-  grant(waiter.origin, pages - to_read, Access::Write, context);
+  for (const auto& [part, access] : {std::pair(to_read, Access::Read), {pages - to_read, Access::Write}}) {
+    if (part.none()) continue;
+    ++grants_;
+    context.tell(waiter.origin, make_grant(waiter.origin, part, access, context));
+  }
 }
 
-void ExtentRecord::grant(const Origin& to, const PageSet& pages, Access access, const StepContext& context) {
-  if (pages.none()) return;
+Grant ExtentRecord::make_grant(const Origin& to, const PageSet& pages, Access access,
+                               const StepContext& context) {
   PageSet& held = copies_[to];
   const PageSet fresh = pages - held;
   held |= pages;
   touched_ |= pages;
-  ++grants_;
-  Grant grant{context.extent, access, 0, pages, fresh, saved_.select(fresh)};
+  Grant grant{
+      context.extent, access, 0, pages, fresh, saved_.select(fresh), history_.on_grant(to, pages, access)};
   if (access == Access::Write) {
     grant.number = ++context.last_grant;
     loans_.push_back({to, grant.number, pages});
   }
-  context.tell(to, std::move(grant));
+  return grant;
 }
 
 std::array<char, kPageSize> ExtentRecord::contents(unsigned place) const {
@@ -426,9 +456,10 @@ void ExtentRecord::serve_remote_execs(const PageSet& page, const StepContext& co
     RemoteExecResult result =
         run_remote_exec(*waiter.exec, waiter.origin, bytes, context.heat, context.step.wall);
     changed |= result.effect.changed;
-    if (result.effect.stored) set_last_writer(page, waiter.origin.node);
+    if (result.effect.stored) history_.on_write(page, waiter.origin.node);
     context.tell(waiter.origin, std::move(result));
   }
+  history_.unsubscribe_all(page);
   if (changed) store(page, {page, copy_bytes(bytes.data(), bytes.size())});
 }
 
@@ -469,19 +500,8 @@ void ExtentRecord::pack() {
 void ExtentRecord::zero(const PageSet& pages) {
   store(pages, {});
   touched_ -= pages;
-  forget_last_writers(pages);
+  history_.on_zeroed(pages);
   end_loans(pages);
-}
-
-void ExtentRecord::set_last_writer(const PageSet& pages, NodeId node) {
-  if (pages.none()) return;
-  forget_last_writers(pages);
-  last_writers_[node] |= pages;
-}
-
-void ExtentRecord::forget_last_writers(const PageSet& pages) {
-  for (auto& [writer, written] : last_writers_) written -= pages;
-  absl::erase_if(last_writers_, [](const auto& entry) { return entry.second.none(); });
 }
 
 void ExtentRecord::end_loans(const PageSet& pages) {

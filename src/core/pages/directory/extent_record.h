@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "model/machine.h"
+#include "pages/directory/history.h"
 #include "pages/policy/heat.h"
 #include "pages/protocol.h"
 
@@ -36,8 +37,10 @@ class ExtentRecord {
   // Brings the record's charge up to date, or ends it.
   void charge(Step& step, bool freed);
 
-  // No guess is granted in `hot`.
-  void request(const Origin& from, const Request& request, const PageSet& hot, const StepContext& context);
+  // No guess is granted in `pinned`, and only an expected one in `hot`.
+  void request(const Origin& from, const Request& request, const PageSet& hot, const PageSet& pinned,
+               const StepContext& context);
+  void insist(const Origin& from, const PageSet& pages);
   void exec(const Origin& from, RemoteExec exec, const StepContext& context);
 
   // Lends the page to another shard, unless a node holds it or waits for it.
@@ -66,8 +69,8 @@ class ExtentRecord {
 
   // Whether the record says no more than a missing one would.
   bool blank() const {
-    return touched_.none() && saved_.pages.none() && last_writers_.empty() && copies_.empty() &&
-           loans_.empty() && queue_.empty() && lodgings_.empty();
+    return touched_.none() && saved_.pages.none() && history_.blank() && patient_.empty() &&
+           copies_.empty() && loans_.empty() && queue_.empty() && lodgings_.empty();
   }
 
   // Pages that some node has been given since they were last cleared. One of zeros counts, as on Linux.
@@ -80,7 +83,7 @@ class ExtentRecord {
   void add_to(Report& report, const ExtentId& extent) const;
 
   KS_FIELDS(creator_, charged_, touched_, grants_, saved_, garbage_, copies_, loans_, queue_, asked_to_save_,
-            asked_to_drop_, lodgings_, summoned_, unsent_, sent_at_, last_writers_)
+            asked_to_drop_, lodgings_, summoned_, unsent_, sent_at_, history_, patient_)
 
  private:
   // Pages out for writing under one grant.
@@ -105,8 +108,9 @@ class ExtentRecord {
     bool together = false;  // its pages are of little use one by one
     PageSet sent_for;       // lodged pages that it has been told to bring home
     PageSet proven;         // see Request
+    Lock lock;
 
-    KS_FIELDS(origin, purpose, pages, token, remote_ok, exec, together, sent_for, proven)
+    KS_FIELDS(origin, purpose, pages, token, remote_ok, exec, together, sent_for, proven, lock)
   };
 
   using Holders = absl::btree_map<Origin, PageSet>;
@@ -115,13 +119,13 @@ class ExtentRecord {
   PageSet lent() const;
   PageSet lent_to_bystanders(const PageSet& needed) const;
   PageSet lost() const;
-  PageSet written_by_others(NodeId node) const;
   PageSet copies_beside(const Origin& origin) const;
   PageSet obstacles(const Waiter& waiter) const { return lodged() | held_against(waiter); }
   PageSet held_against(const Waiter& waiter) const;
   std::array<char, kPageSize> contents(unsigned place) const;
   void serve(const Waiter& waiter, const PageSet& pages, const StepContext& context);
-  void grant(const Origin& to, const PageSet& pages, Access access, const StepContext& context);
+  Grant make_grant(const Origin& to, const PageSet& pages, Access access, const StepContext& context);
+  void serve_ahead(const PageSet& claimed, const StepContext& context);
   void serve_remote_execs(const PageSet& page, const StepContext& context);
   void refuse_as_lost(const Waiter& waiter, const PageSet& pages, const StepContext& context) const;
   void summon(Waiter& waiter, const StepContext& context);
@@ -129,8 +133,6 @@ class ExtentRecord {
   void store(const PageSet& pages, const PageData& data);
   void pack();
   void zero(const PageSet& pages);
-  void set_last_writer(const PageSet& pages, NodeId node);
-  void forget_last_writers(const PageSet& pages);
   void lose(const PageSet& pages);
   void end_loans(const PageSet& pages);
 
@@ -143,15 +145,14 @@ class ExtentRecord {
   Holders copies_;        // of readers and writers
   std::vector<Loan> loans_;
   std::vector<Waiter> queue_;  // oldest first
+  std::vector<Waiter> patient_;
   PageSet asked_to_save_;
   Holders asked_to_drop_;
   std::vector<Lodging> lodgings_;
   PageSet summoned_;  // lodged pages that are on their way home
   PageSet unsent_;    // lodged pages that no remote user has been given to carry
   WallTime sent_at_;  // when one last was
-
-  // Of each page that may hold anyone's data, zeros included. kNoNode stands for a writer that is not known.
-  absl::btree_map<NodeId, PageSet> last_writers_;
+  History history_;
 };
 
 }  // namespace keyspan::pages

@@ -1,0 +1,131 @@
+#include "pages/cache/releaser.h"
+
+#include "base/probe.h"
+
+namespace keyspan::pages {
+
+void Releaser::on_writable(const Fault& fault, const ExtentId& extent, const PageSet& pages) {
+  processes_[fault.process].written.add(extent, pages, Access::Write);
+  process_of_[fault.thread] = fault.process;
+}
+
+void Releaser::flush_writes(Process& process, const Lock& lock) {
+  const Footprint written = std::exchange(process.written, {});
+  for (const auto& [extent, part] : written.parts()) {
+    if (Holding* holding = holdings_.find(extent)) {
+      const PageSet open = part.written & holding->open;
+      const PageSet kept = saver_.keep_private(*holding, open, Sharing::kPrivateAfter);
+      process.kept.add(extent, kept, Access::Write);
+      if (open != kept) saver_.flush_promptly(*holding, open - kept, lock);
+    }
+    // Some may be on their way already.
+    process.unsaved[extent] = outbox_.mark();
+  }
+}
+
+Saving Releaser::release(const SyncCall& call, const Lock& lock, std::function<void()> done) {
+  if (options_.strict_saves) {
+    if (holdings_.at_risk().empty() && outbox_.all_saved()) return Saving::None;
+    saver_.flush_all();
+    outbox_.when_saved(outbox_.mark_all(), std::move(done));
+    return Saving::First;
+  }
+  const auto is_saved = [&](const auto& mark) { return outbox_.is_saved(mark.first, mark.second); };
+  absl::erase_if(disowned_, is_saved);
+  Outbox::Marks awaited = disowned_;
+  give_back_unused(call.thread, awaited);
+
+  const auto host = process_of_.find(call.thread);
+  for (const uint32_t id : {call.process, host == process_of_.end() ? call.process : host->second}) {
+    const auto process = processes_.find(id);
+    if (process == processes_.end()) continue;
+    flush_writes(process->second, lock);
+    absl::erase_if(process->second.unsaved, is_saved);
+    for (const auto& [extent, mark] : process->second.unsaved)
+      awaited[extent] = std::max(awaited[extent], mark);
+  }
+  absl::erase_if(awaited, is_saved);
+  if (awaited.empty()) return Saving::None;
+  outbox_.when_saved(awaited, std::move(done));
+  // A crash would give this lock back too, so nobody can tell that the call overtook the pages.
+  const bool unlocks = lock != Lock() && call.undone;
+  return unlocks || options_.save_alongside ? Saving::Alongside : Saving::First;
+}
+
+void Releaser::give_back_unused(uint32_t thread) { give_back_unused(thread, disowned_); }
+
+void Releaser::give_back_unused(uint32_t thread, Outbox::Marks& unsaved) {
+  const Footprint asked = requests_.take_writes_asked(thread);
+  for (const auto& [extent, part] : asked.parts()) {
+    const Holding* holding = holdings_.find(extent);
+    if (holding == nullptr) continue;
+    const PageSet unused =
+        part.written & (holding->writable | holding->asked_to_write) & (PageSet::all() - holding->open);
+    if (unused.none()) continue;
+    saver_.withdraw(*holding, unused);
+    saver_.let_go(*holding, unused & sharing_.foreign(extent));
+    unsaved[extent] = outbox_.mark();
+  }
+}
+
+void Releaser::let_go(uint32_t thread, const WorkingSets::Ending& ending) {
+  for (const auto& [extent, part] : ending.critical.parts())
+    let_go(extent, sharing_.due_at_unlock(extent, part) - working_sets_.used_lately(extent, 0));
+  for (unsigned age = 0; ending.worked && age < WorkingSets::kAges; ++age) {
+    for (const auto& [extent, part] : working_sets_.past(thread)[age].parts()) {
+      const PageSet due = sharing_.due_to_go(extent, part.used, age);
+      if (due.any()) let_go(extent, due - working_sets_.used_lately(extent, age));
+    }
+  }
+}
+
+void Releaser::let_go(const ExtentId& extent, const PageSet& pages) {
+  const Holding* holding = holdings_.find(extent);
+  if (holding != nullptr) sharing_.on_let_go(extent, saver_.let_go(*holding, pages));
+}
+
+void Releaser::disown(uint32_t id) {
+  const auto process = processes_.find(id);
+  if (process == processes_.end()) return;
+  flush_writes(process->second, {});
+  for (const auto& [extent, mark] : process->second.unsaved)
+    disowned_[extent] = std::max(disowned_[extent], mark);
+}
+
+void Releaser::leave(uint32_t id, SegmentId segment) {
+  disown(id);
+  const auto process = processes_.find(id);
+  if (process == processes_.end()) return;
+  Footprint others;
+  for (const auto& [extent, part] : process->second.kept.parts()) {
+    const Holding* holding = holdings_.find(extent);
+    if (holding == nullptr || (part.written & holding->kept).none()) continue;
+    if (extent.segment != segment) {
+      others.add(extent, part.written, Access::Write);
+    } else {
+      KS_PROBE("pages: a private run is saved as its writer leaves");
+      saver_.flush(*holding, part.written & holding->kept);
+    }
+  }
+  process->second.kept = std::move(others);
+  if (process->second.kept.empty()) processes_.erase(process);
+}
+
+bool Releaser::is_exposed(uint32_t id) {
+  const auto process = processes_.find(id);
+  if (process == processes_.end()) return false;
+  const bool exposed = std::ranges::any_of(process->second.kept.parts(), [&](const auto& entry) {
+    const Holding* holding = holdings_.find(entry.first);
+    return holding != nullptr && (holding->kept & entry.second.written).any();
+  });
+  if (!exposed) process->second.kept = {};
+  return exposed;
+}
+
+void Releaser::clear() {
+  processes_.clear();
+  process_of_.clear();
+  disowned_.clear();
+}
+
+}  // namespace keyspan::pages

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "pages/cache/requests.h"
+#include "pages/cache/saver.h"
+
+namespace keyspan::pages {
+
+// What a process gives back when it synchronizes: the pages that it has written, except private runs, the
+// write rights that it has not used, and the copies that another node is about to need.
+class Releaser {
+ public:
+  Releaser(const CacheOptions& options, Holdings& holdings, Saver& saver, Outbox& outbox, Requests& requests,
+           Sharing& sharing, WorkingSets& working_sets)
+      : options_(options),
+        holdings_(holdings),
+        saver_(saver),
+        outbox_(outbox),
+        requests_(requests),
+        sharing_(sharing),
+        working_sets_(working_sets) {}
+
+  // The faulting process can now write these pages.
+  void on_writable(const Fault& fault, const ExtentId& extent, const PageSet& pages);
+
+  // Unless the result is None, `done` runs once the pages are saved. `lock` is what the call gives back.
+  Saving release(const SyncCall& call, const Lock& lock, std::function<void()> done);
+
+  // Drops the pages that the ending has finished with. Written ones go only with a release.
+  void let_go(uint32_t thread, const WorkingSets::Ending& ending);
+  void give_back_unused(uint32_t thread);
+
+  // Another process may now write what this one can, as after a fork, and every release waits for those
+  // pages.
+  void disown(uint32_t process);
+
+  // The process no longer maps the segment, so its private runs there are saved too.
+  void leave(uint32_t process, SegmentId segment);
+
+  // Whether the process has private runs, which a crash would lose.
+  bool is_exposed(uint32_t process);
+
+  void forget_thread(uint32_t thread) { process_of_.erase(thread); }
+  void clear();
+
+ private:
+  struct Process {
+    Footprint written;  // since its last release
+    Footprint kept;     // private runs, as of that
+    Outbox::Marks unsaved;
+  };
+
+  void flush_writes(Process& process, const Lock& lock);
+  void give_back_unused(uint32_t thread, Outbox::Marks& unsaved);
+  void let_go(const ExtentId& extent, const PageSet& pages);
+
+  const CacheOptions& options_;
+  Holdings& holdings_;
+  Saver& saver_;
+  Outbox& outbox_;
+  Requests& requests_;
+  Sharing& sharing_;
+  WorkingSets& working_sets_;
+  std::map<uint32_t, Process> processes_;
+  std::map<uint32_t, uint32_t>
+      process_of_;  // a thread that writes the memory of another process than its own
+  Outbox::Marks disowned_;
+};
+
+}  // namespace keyspan::pages

@@ -1,0 +1,66 @@
+#include "pages/cache/requests.h"
+
+#include "base/probe.h"
+
+namespace keyspan::pages {
+
+void Requests::add(uint32_t thread, Holding& holding, const PageSet& wanted, Access access, Basis basis) {
+  const bool patient = basis == Basis::Patient;
+  if (const PageSet urgent = wanted & holding.asked_patiently; urgent.any() && basis <= Basis::Expected) {
+    KS_PROBE("pages: a patient request is insisted on");
+    holding.asked_patiently -= urgent;
+    outbox_.send(holding.shard, Insist{holding.id, urgent});
+  }
+  const PageSet pages = wanted - holding.allowing(access) - holding.asked();
+  if (pages.none()) return;
+  holdings_.ask(holding, pages, access);
+  if (access == Access::Write) writes_asked_[thread].add(holding.id, pages, access);
+  if (patient) holding.asked_patiently |= pages;
+
+  const SegmentInfo& segment = *holdings_.attached(holding.id.segment);
+  const Request blank{.extent = holding.id,
+                      .born = segment.born,
+                      .access = access,
+                      .patient = patient,
+                      .creator = segment.creator};
+  Request& request = batch_.try_emplace({holding.id, access, patient}, blank).first->second;
+  (basis == Basis::Needed ? request.needed : request.guessed) |= pages;
+  if (basis == Basis::Expected || patient) request.expected |= pages;
+  if (basis != Basis::Needed && access == Access::Write) holding.foreseen |= request.expected;
+}
+
+void Requests::add(uint32_t thread, const ExtentId& extent, const PageSet& wanted, Access access,
+                   Basis basis) {
+  const SegmentInfo* segment = holdings_.attached(extent.segment);
+  const PageSet pages = segment == nullptr ? PageSet() : wanted & extent.clip({0, page_count(*segment)});
+  if (pages.any()) add(thread, holdings_.get(extent), pages, access, basis);
+}
+
+void Requests::send(const Lock& lock) {
+  for (auto& [key, request] : std::exchange(batch_, {})) {
+    const Holding& holding = *holdings_.find(request.extent);
+    request.remote_ok = request.needed;
+    for (const Fault& fault : holding.faults) {
+      if (!fault.may_exec_remotely) request.remote_ok -= PageSet::of(place_of(fault.page));
+    }
+    if (request.access == Access::Write) {
+      request.proven = options_.risky_write_ahead
+                           ? PageSet::all()
+                           : holding.faulted_to_write() | sharing_.migratory(request.extent);
+      request.lock = lock;
+    }
+    outbox_.send(holding.shard, request);
+  }
+}
+
+bool Requests::has_room(Access access) const {
+  return holdings_.asked_pages() * kPageSize < options_.bytes_in_flight &&
+         (access == Access::Read || outbox_.unsaved_bytes() < options_.bytes_in_flight);
+}
+
+Footprint Requests::take_writes_asked(uint32_t thread) {
+  auto asked = writes_asked_.extract(thread);
+  return asked ? std::move(asked.mapped()) : Footprint();
+}
+
+}  // namespace keyspan::pages

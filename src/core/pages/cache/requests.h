@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+
+#include "pages/cache/outbox.h"
+#include "pages/policy/sharing.h"
+
+namespace keyspan::pages {
+
+// Puts together what one event makes the cache ask for: one Request for each extent and access.
+class Requests {
+ public:
+  // See Request.
+  enum class Basis : uint8_t { Needed, Expected, Guessed, Patient };
+
+  Requests(const CacheOptions& options, Holdings& holdings, Outbox& outbox, const Sharing& sharing)
+      : options_(options), holdings_(holdings), outbox_(outbox), sharing_(sharing) {}
+
+  // Leaves out the pages that are held or asked for. Pages that are already asked for patiently are insisted
+  // on.
+  void add(uint32_t thread, Holding& holding, const PageSet& pages, Access access, Basis basis);
+
+  // The same, for pages that may lie outside any attached segment.
+  void add(uint32_t thread, const ExtentId& extent, const PageSet& pages, Access access, Basis basis);
+
+  // `lock` is what the thread that asks is holding.
+  void send(const Lock& lock = {});
+
+  // Whether more may be asked for ahead of need.
+  bool has_room(Access access) const;
+
+  // What the thread has asked to write since this was last called.
+  Footprint take_writes_asked(uint32_t thread);
+  void clear() { writes_asked_.clear(); }
+
+ private:
+  const CacheOptions& options_;
+  Holdings& holdings_;
+  Outbox& outbox_;
+  const Sharing& sharing_;
+  std::map<std::tuple<ExtentId, Access, bool>, Request> batch_;
+  std::map<uint32_t, Footprint> writes_asked_;
+};
+
+}  // namespace keyspan::pages

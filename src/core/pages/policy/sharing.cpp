@@ -1,0 +1,151 @@
+#include "pages/policy/sharing.h"
+
+#include "base/probe.h"
+
+namespace keyspan::pages {
+namespace {
+
+constexpr uint8_t kVersionsToPush = 2;
+constexpr uint8_t kMostWrites = 4;
+constexpr uint8_t kMostMistakes = 7;
+constexpr Duration kLongestPatience = 30s;
+
+}  // namespace
+
+const Sharing::Extent& Sharing::in(const ExtentId& extent) const {
+  static const Extent unknown;
+  const auto found = extents_.find(extent);
+  return found == extents_.end() ? unknown : found->second;
+}
+
+void Sharing::on_grant(const Grant& grant, const PageSet& faulted, Time now) {
+  const bool writes = grant.access == Access::Write;
+  if (!writes && !extents_.contains(grant.extent)) return;
+  Extent& extent = extents_[grant.extent];
+  const Provenance& past = grant.provenance;
+  (grant.fresh - past.unchanged).for_each([&](unsigned place) {
+    uint8_t& versions = extent.pages[place].versions;
+    versions = past.next.has(place) ? std::min<uint8_t>(versions + 1, kVersionsToPush) : 0;
+  });
+  extent.refetched -= grant.pages;
+  if (!writes) extent.refetched |= past.unchanged & extent.let_go;
+  extent.let_go -= grant.pages;
+  if (!writes) return;
+
+  extent.alone = (extent.alone | grant.pages) - past.shared;
+  if ((grant.pages & extent.alone).any() && std::exchange(extent.saved, false))
+    extent.lap = now - std::min(now, std::exchange(extent.taken_at, now));
+  extent.foreign = (extent.foreign - grant.pages) | past.foreign;
+  (past.foreign & extent.migratory).for_each([&](unsigned place) {
+    if (extent.pages[place].mistakes == 0) extent.pages[place].drop_after = 0;
+  });
+  extent.migratory |= past.foreign & faulted;
+}
+
+void Sharing::on_use(const ExtentId& id, const PageSet& pages, Access access) {
+  const auto found = extents_.find(id);
+  if (found == extents_.end()) return;
+  Extent& extent = found->second;
+  extent.used |= pages;
+  if (access == Access::Read) {
+    (pages & extent.refetched).for_each([&](unsigned place) {
+      KS_PROBE("pages: a page was dropped too soon");
+      Page& page = extent.pages[place];
+      page.drop_after = kStays;
+      page.doubt = (1U << page.mistakes) - 1;
+      page.mistakes = std::min<uint8_t>(page.mistakes + 1, kMostMistakes);
+    });
+  }
+  extent.refetched -= pages;
+}
+
+// The recall shows how long after its use the page could have gone.
+void Sharing::on_recall(const ExtentId& id, const PageSet& dropped, const WorkingSets& working_sets) {
+  if (dropped.none()) return;
+  Extent& extent = extents_[id];
+  std::array<PageSet, WorkingSets::kAges> within;
+  for (unsigned age = 0; age < within.size(); ++age) within[age] = working_sets.used_lately(id, age + 1);
+  (dropped & extent.used).for_each([&](unsigned place) {
+    Page& page = extent.pages[place];
+    if (page.doubt > 0) return void(--page.doubt);
+    const auto age = std::ranges::find_if(within, [&](const PageSet& pages) { return pages.has(place); });
+    if (age != within.end()) {
+      page.drop_after = std::min<uint8_t>(page.drop_after, age - within.begin());
+    } else if (extent.migratory.has(place)) {
+      page.drop_after = 0;
+    }
+  });
+  extent.moving |= dropped;
+}
+
+void Sharing::on_let_go(const ExtentId& id, const PageSet& pages) {
+  Extent& extent = extents_[id];
+  extent.moving |= pages;
+  extent.let_go |= pages;
+}
+
+PageSet Sharing::on_return(const Return& returned) {
+  const auto found = extents_.find(returned.extent);
+  if (found == extents_.end()) return {};
+  Extent& extent = found->second;
+  on_rewritten(returned.extent, returned.changed & extent.alone);
+  extent.saved |= (returned.changed & extent.alone).any();
+  // A page that was long private, and has been looked at once, is soon private again.
+  (returned.changed - extent.alone).for_each([&](unsigned place) {
+    uint8_t& writes = extent.pages[place].writes;
+    writes = writes == kMostWrites ? kPrivateAfter : 1;
+  });
+  extent.migratory -= returned.rights - returned.changed;
+  extent.foreign -= returned.rights;
+
+  PageSet consumed;
+  returned.dropped.for_each([&](unsigned place) {
+    uint8_t& versions = extent.pages[place].versions;
+    if (!extent.used.has(place)) versions = 0;
+    if (versions == kVersionsToPush) consumed |= PageSet::of(place);
+  });
+  extent.used -= returned.dropped;
+  return consumed;
+}
+
+void Sharing::on_rewritten(const ExtentId& id, const PageSet& pages) {
+  if (pages.none()) return;
+  Extent& extent = extents_[id];
+  extent.alone |= pages;
+  pages.for_each([&](unsigned place) {
+    uint8_t& writes = extent.pages[place].writes;
+    writes = std::min<uint8_t>(writes + 1, kMostWrites);
+  });
+}
+
+PageSet Sharing::rewritten(const ExtentId& id, const PageSet& pages, unsigned times) const {
+  const Extent& extent = in(id);
+  return (pages & extent.alone).where([&](unsigned place) { return extent.pages[place].writes >= times; });
+}
+
+PageSet Sharing::due_to_go(const ExtentId& id, const PageSet& pages, unsigned age) const {
+  const Extent& extent = in(id);
+  const PageSet shared = pages - rewritten(id, pages, kPrivateAfter);
+  return (shared & extent.used).where([&](unsigned place) { return extent.pages[place].drop_after == age; });
+}
+
+// Under a lock, one handover is evidence enough.
+PageSet Sharing::due_at_unlock(const ExtentId& id, const Footprint::Part& used) const {
+  const Extent& extent = in(id);
+  const PageSet handed = used.written & extent.foreign;
+  return due_to_go(id, used.used, 0) |
+         handed.where([&](unsigned place) { return extent.pages[place].mistakes == 0; });
+}
+
+Duration Sharing::patience(const ExtentId& id) const {
+  const Extent& extent = in(id);
+  return std::min(std::max(extent.patience, 2 * extent.lap), kLongestPatience);
+}
+
+void Sharing::on_patience_ended(const ExtentId& id, Duration waited) { extents_[id].patience = 2 * waited; }
+
+void Sharing::forget(SegmentId segment) {
+  extents_.erase(extents_.lower_bound({segment, 0}), extents_.upper_bound({segment, UINT64_MAX}));
+}
+
+}  // namespace keyspan::pages

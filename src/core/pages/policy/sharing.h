@@ -1,0 +1,94 @@
+#pragma once
+
+#include <array>
+#include <map>
+
+#include "base/time.h"
+#include "pages/policy/working_sets.h"
+#include "pages/protocol.h"
+
+namespace keyspan::pages {
+
+// How this node shares each page, from what its grants and recalls have said. A page is
+// - *private* if the node keeps rewriting it and no other node asks for it. A large run stays unsaved;
+// - *consumed* if the node reads each version that another writes. It is pushed here when it is saved;
+// - *migratory* if the node writes over others' data in it. A guess may ask for the right to do so again.
+// Any page that others write between this node's uses is dropped after each use, so that they need no recall.
+//
+// A wrong verdict costs only time. See journal/working-sets.md.
+class Sharing {
+ public:
+  // Writes in a row, by this node alone, after which the next one makes a page private.
+  static constexpr unsigned kPrivateAfter = 2;
+
+  // `faulted` are the pages that threads are waiting to write.
+  void on_grant(const Grant& grant, const PageSet& faulted, Time now);
+  void on_use(const ExtentId& extent, const PageSet& pages, Access access);
+  void on_recall(const ExtentId& extent, const PageSet& dropped, const WorkingSets& working_sets);
+
+  // The node has chosen to drop these pages after using them.
+  void on_let_go(const ExtentId& extent, const PageSet& pages);
+
+  // Returns those of the dropped pages whose next version should be pushed here.
+  PageSet on_return(const Return& returned);
+
+  // The pages have been written again under the same right.
+  void on_rewritten(const ExtentId& extent, const PageSet& pages);
+
+  // Pages that other nodes have taken from this one.
+  PageSet moving(const ExtentId& extent) const { return in(extent).moving; }
+  PageSet migratory(const ExtentId& extent) const { return in(extent).migratory; }
+
+  // Those of the writable pages that another node wrote last.
+  PageSet foreign(const ExtentId& extent) const { return in(extent).foreign; }
+
+  // Those of the writable `pages` that this node alone has written `times` before.
+  PageSet rewritten(const ExtentId& extent, const PageSet& pages, unsigned times) const;
+
+  // Those of `pages` to drop once `age` more intervals of work have ended since their use, or at an unlock.
+  PageSet due_to_go(const ExtentId& extent, const PageSet& pages, unsigned age) const;
+  PageSet due_at_unlock(const ExtentId& extent, const Footprint::Part& used) const;
+
+  // How long to wait for private pages to be written again. It grows each time that proves too short.
+  Duration patience(const ExtentId& extent) const;
+  void on_patience_ended(const ExtentId& extent, Duration waited);
+
+  void forget(SegmentId segment);
+
+ private:
+  static constexpr uint8_t kStays = UINT8_MAX;
+
+  struct Page {
+    uint8_t drop_after = kStays;
+    uint8_t mistakes = 0;  // drops that were followed by a read of the same version
+    uint8_t doubt = 0;     // recalls to sit out before dropping it again
+    uint8_t versions = 0;  // used in a row, with none skipped
+    uint8_t writes = 0;    // in a row, with no other node's use between
+  };
+
+  struct Extent {
+    PageSet moving;
+    PageSet migratory;
+    PageSet let_go;
+
+    // Of the present copy or right.
+    PageSet used;
+    PageSet foreign;
+    PageSet alone;
+    PageSet refetched;  // let go, and unchanged since
+
+    std::array<Page, kExtentPages> pages{};
+
+    // Of the pages that this node alone writes.
+    Time taken_at = kNever;
+    bool saved = true;  // since then
+    Duration lap{};     // between the last two takings
+    Duration patience{};
+  };
+
+  const Extent& in(const ExtentId& extent) const;
+
+  std::map<ExtentId, Extent> extents_;  // none for one that the node has only read, and never lost
+};
+
+}  // namespace keyspan::pages

@@ -1,0 +1,131 @@
+#include "pages/policy/trail.h"
+
+#include "pages/page_data.h"
+
+namespace keyspan::pages {
+namespace {
+
+constexpr size_t kMostUses = 8192;
+constexpr size_t kMostStarts = 8;
+constexpr size_t kMostRuns = 12;
+constexpr Duration kLongestRound = 1s;
+
+// After this many runs, measuring more would cost a thread that roams at random a fault for every page.
+constexpr unsigned kMostScattered = 24;
+constexpr uint64_t kPrecision = 8;  // an unforeseen run is measured to within this part of its length
+constexpr uint64_t kLongestMeasured = 512;
+constexpr uint64_t kShortestToOverrun = 8;
+
+constexpr Duration kLate = 1ms;
+constexpr unsigned kMostContested = 2;
+
+}  // namespace
+
+uint64_t cue_of(std::initializer_list<uint64_t> parts) {
+  return hash_of({reinterpret_cast<const char*>(parts.begin()), parts.size() * sizeof(uint64_t)});
+}
+
+bool Trail::is_overdue(const Fault& fault, Time now) const {
+  return uses_.size() >= kMostUses ||
+         (now - began_ > kLongestRound && used_.has(fault.segment, fault.page, fault.access));
+}
+
+bool Trail::continues(const Fault& fault) const {
+  return used_.has(fault.segment, fault.page, fault.access) ||
+         (fault.page > 0 && used_.has(fault.segment, fault.page - 1, fault.access));
+}
+
+void Trail::foresee(const Footprint& pages, bool trusted) {
+  foreseen_ |= pages;
+  if (trusted) trusted_ |= pages;
+}
+
+void Trail::start(const Fault& fault, uint64_t habit, Time now) {
+  if (starts_.size() < kMostStarts) starts_.push_back({fault, uses_.size(), now - began_, habit});
+}
+
+Trail::Run* Trail::run_at(const Fault& fault) {
+  const auto run = std::ranges::find_if(runs_, [&](const Run& known) {
+    return known.segment == fault.segment && known.access == fault.access && known.end == fault.page;
+  });
+  return run == runs_.end() ? nullptr : &*run;
+}
+
+uint64_t Trail::overrun(const Fault& fault) {
+  const Run* run = run_at(fault);
+  if (run == nullptr || run->foreseen < kShortestToOverrun) return 0;
+  return std::min<uint64_t>(kShortestToOverrun / 2 + 2 * run->unforeseen, kExtentPages);
+}
+
+Trail::Shown Trail::show(const Fault& fault, const PageSet& readable, const PageSet& writable) {
+  if (signature_ == 0) signature_ = cue_of({fault.segment, fault.page});
+  const ExtentId extent = ExtentId::of(fault.segment, fault.page);
+  const unsigned place = place_of(fault.page);
+  const PageSet& usable = fault.access == Access::Read ? readable : writable;
+
+  // A page that is mapped for writing at once costs a fraction of one whose protection is lifted later.
+  const Footprint::Part trusted = trusted_.in(extent);
+  for (const Access access : {Access::Write, fault.access}) {
+    const PageSet sure = trusted.with(access) & (access == Access::Read ? readable : writable);
+    if (sure.has(place)) return {sure.runs() > 2 ? sure : sure.run_around(place), access};
+  }
+
+  const PageSet foreseen = foreseen_.in(extent).with(fault.access);
+  Run* run = run_at(fault);
+  if (run == nullptr) {
+    if (!foreseen.has(place) && ++scattered_ > kMostScattered)
+      return {usable.run_around(place), fault.access};
+    if (runs_.size() == kMostRuns) runs_.erase(runs_.begin());
+    run = &runs_.emplace_back(Run{fault.segment, fault.access});
+  }
+  uint64_t step = run->unforeseen < kLongestMeasured ? 1 + run->unforeseen / kPrecision : kExtentPages;
+  if (foreseen.has(place)) step = (foreseen_.run_length(fault.segment, fault.page, fault.access) + 1) / 2;
+  const unsigned end = std::min<uint64_t>(place + step, usable.run_end(place));
+  run->end = extent.first_page() + end;
+  if (foreseen.has(place)) run->foreseen += end - place;
+  run->unforeseen = foreseen.has(place) ? 0 : run->unforeseen + end - place;
+  return {PageSet::span(place, end), fault.access};
+}
+
+void Trail::note(const ExtentId& extent, const PageSet& pages, Access access, const PageSet& contested,
+                 Time now) {
+  const PageSet lone = access == Access::Write ? pages & contested : PageSet();
+  const bool few = lone.any() && contested.run_around(lone.next(0)).count() <= kMostContested;
+  if (few) uses_.push_back({extent, lone, access, now - began_, true});
+  uses_.push_back({extent, pages, access, now - began_});
+  pages_used_ += (pages - used_.in(extent).used).count();
+  has_written_ |= access == Access::Write;
+  used_.add(extent, pages, access);
+}
+
+uint64_t Trail::certain_length(const Start& start) const {
+  const Fault& fault = start.fault;
+  const uint64_t mapped = used_.run_length(fault.segment, fault.page, fault.access);
+  if (mapped > kLongestMeasured || trusted_.has(fault.segment, fault.page, fault.access)) return mapped;
+  uint64_t length = 0;
+  for (const Use& use : std::span(uses_).subspan(start.use)) {
+    const uint64_t offset =
+        use.extent.first_page() + use.pages.next(0) - fault.page;  // huge for an earlier page
+    if (use.extent.segment == fault.segment && use.access >= fault.access && offset < mapped)
+      length = std::max(length, offset + 1);
+  }
+  return length;
+}
+
+Trail::Sample Trail::sample_since(size_t use, Duration after) const {
+  Sample sample;
+  const auto uses = std::span(uses_).subspan(use);
+  const auto write = std::ranges::find(uses, Access::Write, &Use::access);
+  if (write != uses.end()) sample.writes_after = write->after - after;
+  for (const Use& later : uses) {
+    if (!later.contested) {
+      sample.pages.add(later.extent, later.pages, later.access);
+    } else if (later.after - after > kLate) {
+      if (sample.late.empty()) sample.late_after = later.after - after;
+      sample.late.add(later.extent, later.pages - sample.pages.in(later.extent).written, later.access);
+    }
+  }
+  return sample;
+}
+
+}  // namespace keyspan::pages
