@@ -45,9 +45,10 @@ CALLS = [
     Program("calls-barrier", "calls barrier"),
     *(Program(f"calls-{row}", f"calls {row}") for row in ("create", "create-private", "set-up", "open")),
 ]
+CONTENTION = [Program(f"contention-{case}", f"contention {case}") for case in ("record", "locks", "mixed")]
 HELD_OUT = [Program(source.stem, source.stem) for source in sorted(HERE.glob("held_out/*.[cf]*"))]
 EVERY = SUITE + SMALL + HELD_OUT
-SETS = {"suite": SUITE, "small": SMALL, "all": SUITE + SMALL, "calls": CALLS}
+SETS = {"suite": SUITE, "small": SMALL, "all": SUITE + SMALL + CONTENTION, "calls": CALLS}
 TRIPS = Program("trips", "link_tcp trips", pair=(0, 1))
 PAIRS = Program("pairs", "pairs_tcp", per_node=1)
 STREAM = Program("stream", "link_tcp stream", pair=(0, 1))
@@ -61,7 +62,7 @@ def positive(text: str) -> int:
 
 def parse_options(parser: argparse.ArgumentParser) -> argparse.Namespace:
     """Adds the shared options and reads the command line. `programs` becomes a list of Program."""
-    names = ", ".join([*SETS, *(program.name for program in SUITE + SMALL)])
+    names = ", ".join([*SETS, *(program.name for program in SETS["all"])])
     add = parser.add_argument
     add("programs", nargs="*", default=[], help=f"sets, names, or the starts of names (default: suite): {names}")
     add("--held-out", action="store_true", help="choose from the held-out set instead (default: all of it)")

@@ -12,9 +12,9 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Protocol
 
-from catalog import Program
+from catalog import CONTENTION, Program
 
-COUNTERS = ("bytes_sent", "page_faults", "page_misses")
+COUNTERS = ("bytes_sent", "page_faults", "page_misses", "page_visits")
 Counters = dict[str, float]
 Launch = subprocess.Popen[str]
 
@@ -143,7 +143,7 @@ def middle(runs: Sequence[Run]) -> Run:
 class Table:
     """Prints a row for each program as it ends, and then the summary."""
 
-    ROW = "{:<21}{:>7}{:>8}{:>8}{:>7}{:>7}{:>7}{:>7}{:>12}{:>9}{:>9}{:>9}{:>7}{:>9}{:>9}"
+    ROW = "{:<21}{:>7}{:>8}{:>8}{:>7}{:>7}{:>7}{:>7}{:>12}{:>9}{:>9}{:>9}{:>7}{:>9}{:>9}{:>8}"
 
     def __init__(self, link: Link) -> None:
         self._link = link
@@ -152,7 +152,8 @@ class Table:
         self._times: dict[str, float] = {}
         print(link)
         times = ("kernel", "keyspan", "slowest", "ratio", "floor", "/floor", "twin", "set-up k/K", "ms/step")
-        print(self.ROW.format("seconds", *times, "wire MB", "must MB", "/must", "faults", "misses"), flush=True)
+        events = ("faults", "misses", "visits")
+        print(self.ROW.format("seconds", *times, "wire MB", "must MB", "/must", *events), flush=True)
 
     def add(self, results: Results) -> None:
         self._results.append(results)
@@ -164,7 +165,7 @@ class Table:
         floor = bare.steady + run.trips * self._link.round_trip + run.busiest_bytes / self._link.bandwidth
         wire = run.counters["bytes_sent"]
         self._times[program.name] = run.steady
-        if not program.pair:
+        if not program.pair and program not in CONTENTION:
             self._ratios[program.name] = run.steady / bare.steady
         times = (bare.steady, run.steady, max(one.steady for one in results.cluster), run.steady / bare.steady, floor)
         row = self.ROW.format(
@@ -176,12 +177,14 @@ class Table:
             f"{wire / 1e6:.0f}",
             f"{run.bytes / 1e6:.0f}",
             f"{wire / run.bytes:.1f}" if run.bytes else "-",
-            f"{run.counters['page_faults']:.0f}",
-            f"{run.counters['page_misses']:.0f}",
+            *(f"{run.counters[name]:.0f}" for name in COUNTERS[1:]),
         )
         if program.against in self._times:
             row += f"  {run.steady / self._times[program.against]:.2f}x {program.against}"
         print(row, flush=True)
+        for name in run.figures:
+            each = (" ".join(f"{one.figures[name]:.0f}" for one in runs) for runs in (results.cluster, results.kernel))
+            print("  {}: {} (kernel: {})".format(name.replace("_", " "), *each), flush=True)
 
     def finish(self, path: Path | None) -> int:
         """Returns the exit status. The summary leaves out the small cases."""
