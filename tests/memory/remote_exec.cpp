@@ -34,6 +34,11 @@ struct Shared {
   __m128i pair;
   pthread_mutex_t mutex;
   uint64_t mailbox;
+  uint64_t put;
+  uint64_t ring[7];
+  double sum;
+  uint64_t announced;
+  uint64_t echo;
 };
 
 // In the next page, clear of the access that crosses into it.
@@ -195,6 +200,43 @@ void with_vectors() {
   }
 }
 
+// One remote execution should do all of a round, with the size from static data.
+void with_a_ring() {
+  static uint64_t size = 7;
+  double sum = 0;
+  for (uint64_t round = 0; input_is_open(); ++round) {
+    size = 3 + round % 5;
+    const double addend = 0.1 * static_cast<double>(round);
+    uint64_t place = 0;
+    double total = 0;
+    asm volatile(
+        "mov %[put], %%rax; incq %[put]; xor %%edx, %%edx; divq %[size]; mov %%rax, (%[ring],%%rdx,8);"
+        "movsd %[sum], %[total]; addsd %[addend], %[total]; movsd %[total], %[sum]"
+        : "=&d"(place), [total] "=&x"(total), [put] "+m"(shared->put), [sum] "+m"(shared->sum)
+        : [size] "m"(size), [ring] "r"(shared->ring), [addend] "x"(addend)
+        : "rax", "memory");
+    require(place == round % size && total == (sum += addend), "a critical section computes what it should");
+    ++*added;
+  }
+  shared->counter += *added;
+}
+
+// Memory that another thread writes must be loaded after the page, if the code says so.
+void with_changing_data() {
+  static std::atomic<uint64_t> latest = 0;
+  const std::jthread announcer([](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); nap()) std::atomic_ref(shared->announced) = ++latest;
+  });
+  while (input_is_open()) {
+    uint64_t announced = 0;
+    uint64_t seen = 0;
+    asm volatile("mov %3, %0; mov %4, %1; mov %1, %2"
+                 : "=&r"(announced), "=&r"(seen), "=m"(shared->echo)
+                 : "m"(shared->announced), "m"(latest));
+    require(seen >= announced, "loads keep their order");
+  }
+}
+
 void with_a_mutex() {
   while (input_is_open()) {
     pthread_mutex_lock(&shared->mutex);
@@ -259,6 +301,8 @@ int main(int /*count*/, char** arguments) {
       {"awkward", with_awkward_accesses},
       {"read-only", with_read_only_access},
       {"vectors", with_vectors},
+      {"ring", with_a_ring},
+      {"changing-data", with_changing_data},
       {"mutex", with_a_mutex},
       {"bursts", with_bursts},
       {"updates", update_scattered_pages},

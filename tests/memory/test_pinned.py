@@ -16,8 +16,9 @@ def finish(cluster, programs):
     for program in programs:
         program.stdin.close()
     assert [program.wait(timeout=60) for program in programs] == [0] * len(programs)
-    added = sum(int(program.stdout.read()) for program in programs)
-    assert int(cluster.run(0, [PROGRAM, "total"]).stdout) == added
+    added = [int(program.stdout.read()) for program in programs]
+    assert int(cluster.run(0, [PROGRAM, "total"]).stdout) == sum(added)
+    return added
 
 
 def await_remote_execs(cluster, node, count):
@@ -34,11 +35,18 @@ def crowd(cluster):
     return [start(cluster, node, "steady") for node in range(3)]
 
 
-@pytest.mark.parametrize("mode", "threads signals stops kills debugger awkward read-only vectors".split())
+@pytest.mark.parametrize("mode", "threads signals stops kills debugger awkward read-only vectors changing-data".split())
 def test_a_remote_exec_is_invisible(cluster, crowd, mode):
     program = start(cluster, 3, mode)
     await_remote_execs(cluster, 3, 1000)
     finish(cluster, [*crowd, program])
+
+
+def test_a_critical_section_takes_one_remote_exec(cluster, crowd):
+    program = start(cluster, 3, "ring")
+    await_remote_execs(cluster, 3, 1000)
+    rounds = finish(cluster, [*crowd, program])[-1]
+    assert cluster.ask_agent(3, "activity")["counters"]["page_visits"] < 1.2 * rounds
 
 
 def test_a_mutex_in_a_pinned_page_wakes_its_sleepers(cluster, crowd):

@@ -26,4 +26,13 @@ inline std::optional<Decoded> decode(const Code& code, uint64_t rip) {
   return decoded;
 }
 
+// The number of the 64-bit register that holds a general one.
+std::optional<uint8_t> general_number(ZydisRegister name);
+
+// False if an Instruction cannot name the operand's address. `next` is the following instruction's.
+bool set_address(const ZydisDecodedOperand& operand, uint64_t next, Instruction& instruction);
+
+// Empty unless it works on general registers and can be run.
+std::optional<Instruction> translate_general(const Decoded& decoded, uint64_t rip);
+
 }  // namespace keyspan::x86

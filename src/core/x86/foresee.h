@@ -4,8 +4,20 @@
 
 namespace keyspan::x86 {
 
-// Whether the instruction at `rip` loads something that the thread is then bound to overwrite, a few
-// instructions later and with no branch between, as `a[i] += x` does.
-bool loads_to_update(const Code& code, uint64_t rip);
+inline constexpr size_t kUsualSteps = 4000;  // instructions, which take about as long as a round trip
+
+// Addresses. Every page that they overlap is meant.
+struct Span {
+  uint64_t start = 0;
+  uint64_t end = 0;
+
+  bool operator==(const Span&) const = default;
+};
+
+// Pages that a thread is bound to write, unless a signal stops it, in order. Runs its code ahead from
+// `registers` up to the first call, return or branch on unknown data. Of memory it knows only `stack`, which
+// no other thread is taken to change. A counted loop costs three laps, however long it is.
+std::vector<Span> foresee_stores(const Code& code, const Registers& registers, const Code& stack,
+                                 size_t most_steps = kUsualSteps);
 
 }  // namespace keyspan::x86

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <xmmintrin.h>
 
 #include <algorithm>
 #include <cstring>
@@ -94,7 +95,7 @@ class Processor : public testing::Test {
     const auto one_of = [&](std::string_view bytes) { return bytes[below(bytes.size())]; };
     std::string bytes;
     const uint64_t encoding = below(8);
-    if (encoding == 0) bytes = {'\xc5', static_cast<char>(any() | 0x78)};
+    if (encoding == 0) bytes = {'\xc5', static_cast<char>(any() | (below(2) * 0x78))};
     if (encoding == 1)
       bytes = {'\xc4', static_cast<char>((any() & 0xe0) | 1), static_cast<char>(any() | 0x78)};
     if (encoding == 2) {
@@ -106,7 +107,9 @@ class Processor : public testing::Test {
       if (below(2) == 0) bytes += static_cast<char>(0x40 + below(16));
       if (below(2) == 0) bytes += '\x0f';
     }
-    if (encoding <= 2) bytes += one_of("\x10\x11\x12\x13\x16\x17\x28\x29\x6e\x6f\x7e\x7f\xd6");
+    if (encoding <= 2)
+      bytes += one_of(
+          "\x10\x11\x12\x13\x15\x16\x17\x28\x29\x58\x59\x5c\x5d\x5f\x6c\x6e\x6f\x7e\x7f\xd4\xd6\xfa\xfb\xfe");
     while (bytes.size() < ZYDIS_MAX_INSTRUCTION_LENGTH)
       bytes += below(4) == 0 ? one_of({"\0\1\xff", 3}) : any();
     return bytes;
@@ -189,6 +192,8 @@ class Processor : public testing::Test {
     }
     std::ranges::fill(area_, 0);
     SavedVectors vectors(area_);
+    registers.mxcsr |= below(1 << 16);
+    vectors.set_mxcsr(registers.mxcsr);
     for (uint8_t number : numbers) {
       const bool extended = head.encoding == ZYDIS_INSTRUCTION_ENCODING_EVEX;
       if (!(extended ? __builtin_cpu_supports("avx512bw") : __builtin_cpu_supports("avx"))) return false;
@@ -203,8 +208,13 @@ class Processor : public testing::Test {
     EXPECT_TRUE(well_formed({*instruction}, registers));
     std::string page(page_, kPageSize);
     const std::string before = page;
-    const Registers real = natively(bytes, registers);
+    const Registers start = registers;
     const Effect effect = run({*instruction}, registers, page_address(), std::span<char, kPageSize>(page));
+    if (registers == start) return false;  // a division that traps
+    const uint32_t usual = _mm_getcsr();
+    const Registers real = natively(bytes, start);
+    _mm_setcsr(usual);
+    EXPECT_EQ(registers.mxcsr, vectors.mxcsr());
 
     EXPECT_EQ(registers.general, real.general);
     const uint64_t defined = ~uint64_t{head.cpu_flags == nullptr ? 0 : head.cpu_flags->undefined};
@@ -239,7 +249,7 @@ class Processor : public testing::Test {
 // --gtest_shuffle --gtest_repeat=N draws other instructions.
 TEST_F(Processor, AgreesOnRandomInstructions) {
   for (int count = 0; count < 300'000 && !HasFailure();) count += check(random_bytes()) ? 1 : 0;
-  for (int operation = 0; operation <= static_cast<int>(Operation::MoveVector); ++operation) {
+  for (int operation = 0; operation <= static_cast<int>(Operation::CombineVectors); ++operation) {
     const auto known = static_cast<Operation>(operation);
     if (known != Operation::Jump && known != Operation::JumpIf) {
       EXPECT_GT(checked_[known], 20) << "operation " << operation;
@@ -293,6 +303,21 @@ TEST_F(Processor, StopsBeforeAStoreThatItMayNotMake) {
   EXPECT_FALSE(effect_.stored);
 }
 
+TEST_F(Processor, RunsARingsCriticalSectionWithItsConstants) {
+  // mov rax, [rdi]; inc qword [rdi]; cqo; idiv qword [rip+0x100]; mov ecx, [rsp+8]; mov [rdi+rdx*4+8], ecx
+  const std::string_view code(
+      "\x48\x8b\x07\x48\xff\x07\x48\x99\x48\xf7\x3d\0\1\0\0\x8b\x4c\x24\x08\x89\x4c\x97\x08", 23);
+  EXPECT_EQ(translate({0, code}, 0, true).fixed_loads, std::vector<uint8_t>({1 + 2, 1 + 3}));
+  const auto with_size = [](uint8_t size) {
+    return Registers{.constants = {{0x10f, {size, 0, 0, 0, 0, 0, 0, 0}}, {8, {42, 0, 0, 0}}}};
+  };
+  page_[0] = 7;
+  Registers registers = with_size(5);
+  EXPECT_EQ(interpret(code, registers), code.size());
+  EXPECT_EQ(page_[8 + 2 * 4], 42);
+  for (Registers stuck : {with_size(0), Registers()}) EXPECT_EQ(interpret(code, stuck), 8);
+}
+
 // What another node sends is checked before it is run.
 TEST_F(Processor, SurvivesEveryProgramThatIsWellFormed) {
   int accepted = 0;
@@ -302,11 +327,12 @@ TEST_F(Processor, SurvivesEveryProgramThatIsWellFormed) {
       return Operand{static_cast<Operand::Kind>(small(7)), small(below(2) == 0 ? 2 : 18),
                      static_cast<uint8_t>(1U << small(9))};
     };
-    const Program program{{.operation = static_cast<Operation>(small(37)),
+    const Program program{{.operation = static_cast<Operation>(small(43)),
                            .target = operand(),
                            .source = operand(),
                            .condition = small(256),
                            .cleared = small(70),
+                           .left = small(2),
                            .displacement = static_cast<int32_t>(kPageSize - below(70)),
                            .immediate = static_cast<int64_t>(below(2) == 0 ? below(3) * 8 : value()),
                            .next = below(50) == 0 ? small(2) : kNone}};

@@ -35,6 +35,15 @@ bool has_right_operands(const Instruction& instruction) {
     case Operation::MoveVector:
       return (target == Kind::Memory && source == Kind::Vector) ||
              (target == Kind::Vector && source == Kind::Memory);
+    case Operation::CombineVectors:
+      return target == Kind::Vector && (source == Kind::Vector || source == Kind::Memory) &&
+             instruction.condition < static_cast<uint8_t>(Combination::Count);
+    case Operation::MultiplyWide:
+    case Operation::MultiplyWideSigned:
+    case Operation::Divide:
+    case Operation::DivideSigned:
+      return (target == Kind::Register || target == Kind::Memory) && instruction.target.size >= 4 &&
+             source == Kind::None;
     case Operation::CompareExchangePair:
       return target == Kind::Memory && instruction.target.size >= 8 && source == Kind::None;
     case Operation::MoveSigned:
@@ -54,6 +63,10 @@ bool well_formed(const Instruction& instruction, size_t count, const Registers& 
     if (instruction.immediate != 0 && instruction.immediate != 8) return false;
     largest = sizeof(Vector) - instruction.immediate;
   }
+  if (instruction.operation == Operation::CombineVectors) {
+    if (instruction.left >= registers.vectors.size()) return false;
+    largest = 16;
+  }
   return has_right_operands(instruction) && well_formed(instruction.target, largest, registers) &&
          well_formed(instruction.source, largest, registers) && instruction.cleared <= sizeof(Vector) &&
          is_optional(instruction.base, 16) && is_optional(instruction.index, 16) &&
@@ -70,11 +83,14 @@ const Operand* Instruction::memory() const {
 bool Instruction::stores() const {
   if (operation == Operation::Exchange || operation == Operation::ExchangeAdd) return memory() != nullptr;
   return target.kind == Kind::Memory && operation != Operation::Compare && operation != Operation::Test &&
-         operation != Operation::BitTest;
+         operation != Operation::BitTest &&
+         (operation < Operation::MultiplyWide || operation > Operation::DivideSigned);
 }
 
 bool well_formed(const Program& program, const Registers& registers) {
   return !program.empty() && program.size() <= kMaxInstructions && registers.vectors.size() <= kMaxVectors &&
+         registers.constants.size() <= kMaxConstants && registers.mxcsr <= UINT16_MAX &&
+         (registers.mxcsr & kMaskedExceptions) == kMaskedExceptions &&
          std::ranges::all_of(program, [&](const Instruction& instruction) {
            return well_formed(instruction, program.size(), registers);
          });

@@ -16,6 +16,7 @@ namespace keyspan::x86 {
 inline constexpr size_t kPageSize = 4096;
 inline constexpr size_t kMaxInstructions = 48;
 inline constexpr size_t kMaxVectors = 8;
+inline constexpr size_t kMaxConstants = 8;
 
 // In place of a register's number, or of an instruction's.
 inline constexpr uint8_t kNone = 0xff;
@@ -45,6 +46,11 @@ enum class Operation : uint8_t {
   Not,
   Multiply,
   MultiplyByImmediate,
+  MultiplyWide,  // these four work on rdx and rax, and only read their target
+  MultiplyWideSigned,
+  Divide,
+  DivideSigned,
+  SpreadSign,
   ShiftLeft,
   ShiftRight,
   ShiftRightSigned,
@@ -59,7 +65,16 @@ enum class Operation : uint8_t {
   Jump,
   JumpIf,
   MoveVector,
+  CombineVectors,  // on 16 bytes at most
 };
+
+// The ways to combine two vectors. Floating point gives the same bits on every processor.
+#define KS_COMBINATIONS(each)                                                                         \
+  each(PADDD) each(PADDQ) each(PSUBD) each(PSUBQ) each(ADDSS) each(ADDSD) each(ADDPS) each(ADDPD)     \
+      each(SUBSS) each(SUBSD) each(MULSS) each(MULSD) each(MAXSS) each(MAXSD) each(MINSS) each(MINSD) \
+          each(MOVAPS) each(MOVAPD) each(MOVDQA) each(UNPCKHPD) each(PUNPCKLQDQ)
+#define KS_COMBINATION_NAME(name) name,
+enum class Combination : uint8_t { KS_COMBINATIONS(KS_COMBINATION_NAME) Count };
 
 struct Operand {
   enum class Kind : uint8_t { None, Register, HighByte, Immediate, Memory, Vector };
@@ -75,15 +90,16 @@ struct Instruction {
   Operation operation = Operation::Nothing;
   Operand target;
   Operand source;
-  uint8_t condition = 0;  // as the processor encodes it
+  uint8_t condition = 0;  // as the processor encodes it; or a Combination
   uint8_t cleared = 0;    // a vector that is loaded is first zeroed up to this byte
   bool aligned = false;   // the address must be a multiple of the size
+  uint8_t left = 0;       // the vector that the source is combined with
 
   uint8_t base = kNone;
   uint8_t index = kNone;
   uint8_t scale = 0;
-  int32_t displacement = 0;
-  int64_t immediate = 0;  // also a jump's distance, and where in a vector a move starts
+  int64_t displacement = 0;  // with rip added in
+  int64_t immediate = 0;     // also a jump's distance, and where in a vector a move starts
 
   uint8_t length = 0;
   uint8_t next = kNone;   // the instruction that follows, if the program has it
@@ -93,7 +109,7 @@ struct Instruction {
   const Operand* memory() const;
   bool stores() const;
 
-  KS_FIELDS(operation, target, source, condition, cleared, aligned, base, index, scale, displacement,
+  KS_FIELDS(operation, target, source, condition, cleared, aligned, left, base, index, scale, displacement,
             immediate, length, next, taken)
 };
 
@@ -102,24 +118,44 @@ using Program = std::vector<Instruction>;
 
 using Vector = std::array<uint8_t, 64>;
 
+// Some of the thread's own memory, which nothing can change while the thread stands still.
+struct Constant {
+  uint64_t address = 0;
+  std::vector<uint8_t> bytes;
+
+  bool operator==(const Constant&) const = default;
+  KS_FIELDS(address, bytes)
+};
+
+inline constexpr uint32_t kMaskedExceptions = 0x1f80;  // in MXCSR
+
 struct Registers {
   std::array<uint64_t, 16> general{};
   uint64_t flags = 0;
   uint64_t rip = 0;
   std::vector<Vector> vectors;  // only those that the program uses
+  uint32_t mxcsr = kMaskedExceptions;
+  std::vector<Constant> constants;
 
   bool operator==(const Registers&) const = default;
-  KS_FIELDS(general, flags, rip, vectors)
+  KS_FIELDS(general, flags, rip, vectors, mxcsr, constants)
 };
 
 // Whether run() may be given these.
 bool well_formed(const Program& program, const Registers& registers);
 bool stores(const Program& program);
 
+uint64_t address_of(const Instruction& instruction, const Registers& registers);
+
 // Where in the page at `page_address` an instruction's memory operand lies. Empty if any of it lies outside,
 // or if the processor would refuse its alignment.
 std::optional<size_t> place_in_page(const Instruction& instruction, const Registers& registers,
                                     uint64_t page_address);
+
+enum class Flow : uint8_t { Next, Jump, Trap };
+
+// Carries out one instruction, whose memory operand is at `memory`, but leaves rip. A trap changes nothing.
+Flow execute(const Instruction& instruction, Registers& registers, char* memory);
 
 struct Effect {
   bool stored = false;
@@ -129,8 +165,9 @@ struct Effect {
   KS_FIELDS(stored, changed, looping)
 };
 
-// Runs the program until it leads to an instruction that it does not have, or to one that touches anything
-// but `page`, or until it has run long enough. The thread can go on from `registers`.
+// Runs the program until it leads to an instruction that it does not have, or to one that traps or touches
+// anything but `page` and the constants, or until it has run long enough. The thread can go on from
+// `registers`.
 Effect run(const Program& program, Registers& registers, uint64_t page_address,
            std::span<char, kPageSize> page);
 

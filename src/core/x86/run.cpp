@@ -1,5 +1,7 @@
 // The interpreter. Flags that the processor's manual leaves undefined get some fixed value.
 
+#include <xmmintrin.h>
+
 #include <algorithm>
 #include <bit>
 #include <cstring>
@@ -32,11 +34,32 @@ int64_t extend_sign(uint64_t value, size_t size) {
 
 bool is_negative(uint64_t value, size_t size) { return extend_sign(value, size) < 0; }
 
-uint64_t address_of(const Instruction& instruction, const Registers& registers) {
-  auto address = static_cast<uint64_t>(int64_t{instruction.displacement});
-  if (instruction.base != kNone) address += registers.general[instruction.base];
-  if (instruction.index != kNone) address += registers.general[instruction.index] * instruction.scale;
-  return address;
+#define KS_COMBINE(name)                                                \
+  case Combination::name:                                               \
+    asm volatile("ldmxcsr %1; " #name " %2, %0; stmxcsr %1; ldmxcsr %3" \
+                 : "+x"(left), "+m"(mxcsr)                              \
+                 : "x"(right), "m"(usual));                             \
+    return left;
+
+__m128 combine(Combination how, __m128 left, __m128 right, uint32_t& mxcsr) {
+  const uint32_t usual = _mm_getcsr();
+  switch (how) {
+    KS_COMBINATIONS(KS_COMBINE)
+    default:
+      return left;
+  }
+}
+
+char* find_constant(const Instruction& instruction, Registers& registers) {
+  const Operand& memory = *instruction.memory();
+  const uint64_t address = address_of(instruction, registers);
+  if (instruction.stores() || instruction.operation == BitTest ||
+      (instruction.aligned && address % memory.size != 0))
+    return nullptr;
+  const auto found = std::ranges::find_if(registers.constants, [&](const Constant& constant) {
+    return constant.address == address && constant.bytes.size() >= memory.size;
+  });
+  return found == registers.constants.end() ? nullptr : reinterpret_cast<char*>(found->bytes.data());
 }
 
 // Carries out one instruction, whose memory operand is at `memory`.
@@ -50,26 +73,35 @@ class Executor {
         registers_(registers),
         memory_(memory) {}
 
-  // Returns whether it jumps.
-  bool execute() {
+  Flow execute() {
     switch (instruction_.operation) {
       case Nothing:
-        return false;
+        break;
       case Jump:
-        return true;
+        return Flow::Jump;
       case JumpIf:
-        return condition_holds();
+        return condition_holds() ? Flow::Jump : Flow::Next;
       case MoveVector:
         move_vector();
-        return false;
+        break;
+      case CombineVectors:
+        combine_vectors();
+        break;
       case CompareExchangePair:
         compare_exchange_pair();
-        return false;
+        break;
+      case MultiplyWide:
+      case MultiplyWideSigned:
+        multiply_wide(instruction_.operation == MultiplyWideSigned);
+        break;
+      case Divide:
+      case DivideSigned:
+        return divide(instruction_.operation == DivideSigned);
       default:
         if (const std::optional<uint64_t> result = compute(read(target_), read(source_)))
           write(target_, *result);
-        return false;
     }
+    return Flow::Next;
   }
 
  private:
@@ -82,6 +114,8 @@ class Executor {
         return right;
       case MoveSigned:
         return extend_sign(right, source_.size);
+      case SpreadSign:
+        return is_negative(right, size_) ? UINT64_MAX : 0;
       case MoveIf:
         return condition_holds() ? right : left;
       case SetIf:
@@ -213,6 +247,31 @@ class Executor {
     return product;
   }
 
+  Operand general(uint8_t number) const { return {Kind::Register, number, target_.size}; }
+
+  __uint128_t widen(uint64_t value, bool is_signed) const {
+    return is_signed ? static_cast<__uint128_t>(extend_sign(value, size_)) : truncate(value, size_);
+  }
+
+  void multiply_wide(bool is_signed) {
+    const __uint128_t product = widen(read(general(kRax)), is_signed) * widen(read(target_), is_signed);
+    write(general(kRax), product);
+    write(general(kRdx), product >> 8 * size_);
+    set(kCarry | kOverflow, product != widen(product, is_signed));
+  }
+
+  Flow divide(bool is_signed) {
+    const __uint128_t dividend = widen(read(general(kRdx)), is_signed) << 8 * size_ | read(general(kRax));
+    const __uint128_t divisor = widen(read(target_), is_signed);
+    if (divisor == 0 || (is_signed && dividend == __uint128_t{1} << 127)) return Flow::Trap;
+    const __uint128_t quotient =
+        is_signed ? static_cast<__int128_t>(dividend) / static_cast<__int128_t>(divisor) : dividend / divisor;
+    if (quotient != widen(quotient, is_signed)) return Flow::Trap;
+    write(general(kRax), quotient);
+    write(general(kRdx), dividend - quotient * divisor);
+    return Flow::Next;
+  }
+
   uint64_t shift(uint64_t value, uint64_t count) {
     if (count == 0) return value;
     if (instruction_.operation == ShiftLeft) {
@@ -229,7 +288,7 @@ class Executor {
   }
 
   uint64_t compare_exchange(uint64_t found, uint64_t wanted) {
-    const Operand accumulator{Kind::Register, kRax, target_.size};
+    const Operand accumulator = general(kRax);
     subtract(read(accumulator), found, 0);
     if (flag(kZero)) return wanted;
     write(accumulator, found);
@@ -264,6 +323,21 @@ class Executor {
     }
   }
 
+  void combine_vectors() {
+    __m128 left{};
+    __m128 right{};
+    std::memcpy(&left, registers_.vectors[instruction_.left].data(), sizeof(left));
+    if (source_.kind == Kind::Memory) {
+      std::memcpy(&right, memory_, source_.size);
+    } else {
+      std::memcpy(&right, registers_.vectors[source_.number].data(), sizeof(right));
+    }
+    left = combine(static_cast<Combination>(instruction_.condition), left, right, registers_.mxcsr);
+    Vector& vector = registers_.vectors[target_.number];
+    std::fill_n(vector.begin(), instruction_.cleared, 0);
+    std::memcpy(vector.data(), &left, sizeof(left));
+  }
+
   bool condition_holds() const {
     const bool less = flag(kSign) != flag(kOverflow);
     const std::array<bool, 8> conditions = {flag(kOverflow), flag(kCarry),  flag(kZero), flag(kCarry | kZero),
@@ -280,6 +354,13 @@ class Executor {
 };
 
 }  // namespace
+
+uint64_t address_of(const Instruction& instruction, const Registers& registers) {
+  auto address = static_cast<uint64_t>(instruction.displacement);
+  if (instruction.base != kNone) address += registers.general[instruction.base];
+  if (instruction.index != kNone) address += registers.general[instruction.index] * instruction.scale;
+  return address;
+}
 
 std::optional<size_t> place_in_page(const Instruction& instruction, const Registers& registers,
                                     uint64_t page_address) {
@@ -298,6 +379,10 @@ std::optional<size_t> place_in_page(const Instruction& instruction, const Regist
   return place;
 }
 
+Flow execute(const Instruction& instruction, Registers& registers, char* memory) {
+  return Executor(instruction, registers, memory).execute();
+}
+
 Effect run(const Program& program, Registers& registers, uint64_t page_address,
            std::span<char, kPageSize> page) {
   Effect effect;
@@ -308,14 +393,17 @@ Effect run(const Program& program, Registers& registers, uint64_t page_address,
   for (uint8_t next = 0; next != kNone;) {
     const Instruction& instruction = program[next];
     const std::optional<size_t> place = place_in_page(instruction, registers, page_address);
-    if (instruction.memory() != nullptr && !place) break;
     char* memory = &page[place.value_or(0)];
+    if (instruction.memory() != nullptr && !place) memory = find_constant(instruction, registers);
+    if (memory == nullptr) break;
     const size_t stored = instruction.stores() ? instruction.memory()->size : 0;
     if (stored != 0 && !std::exchange(effect.stored, true)) std::ranges::copy(page, before.begin());
     Vector old;
     std::memcpy(old.data(), memory, stored);
 
-    const bool jumps = Executor(instruction, registers, memory).execute();
+    const Flow flow = execute(instruction, registers, memory);
+    if (flow == Flow::Trap) break;
+    const bool jumps = flow == Flow::Jump;
     registers.rip += instruction.length + (jumps ? static_cast<uint64_t>(instruction.immediate) : 0);
     next = jumps ? instruction.taken : instruction.next;
     changed_this_lap |= std::memcmp(old.data(), memory, stored) != 0;
@@ -327,6 +415,7 @@ Effect run(const Program& program, Registers& registers, uint64_t page_address,
     if (std::exchange(at_start, registers.general) == registers.general && !changed_this_lap) break;
     changed_this_lap = false;
   }
+  registers.constants.clear();
   effect.changed = effect.stored && !std::ranges::equal(page, before);
   return effect;
 }

@@ -4,10 +4,13 @@
 #include <immintrin.h>
 
 #include <algorithm>
+#include <cstring>
 
 namespace keyspan::x86 {
 namespace {
 
+constexpr size_t kMxcsr = 24;
+constexpr unsigned kSse = 1;    // its component
 constexpr size_t kInUse = 512;  // the byte with a bit for each component that is not all zeros
 
 // One component of the area holds the same slice of 16 registers.
@@ -31,7 +34,7 @@ size_t ask_processor(unsigned component) {
 }
 
 [[gnu::target("xsave")]] std::vector<Slice> find_slices() {
-  std::vector<Slice> found{{1, 0, 0, 16, 160}};
+  std::vector<Slice> found{{kSse, 0, 0, 16, 160}};
   for (Slice slice : {Slice{2, 0, 16, 16}, Slice{6, 0, 32, 32}, Slice{7, 16, 0, 64}}) {
     slice.offset = ask_processor(slice.component);
     if (slice.offset != 0 && (_xgetbv(0) >> slice.component & 1) != 0) found.push_back(slice);
@@ -59,6 +62,18 @@ Vector SavedVectors::get(unsigned number) const {
       std::copy_n(&area_[slice.offset_of(number)], slice.size, &value[slice.first_byte]);
   }
   return value;
+}
+
+uint32_t SavedVectors::mxcsr() const {
+  uint32_t value = 0;
+  std::memcpy(&value, &area_[kMxcsr], sizeof(value));
+  return value;
+}
+
+void SavedVectors::set_mxcsr(uint32_t value) {
+  if (value == mxcsr()) return;
+  std::memcpy(&area_[kMxcsr], &value, sizeof(value));
+  area_[kInUse] |= 1U << kSse;
 }
 
 // A component that is marked as in use for no reason would slow the thread's SSE code.

@@ -16,6 +16,9 @@ class SavedVectors {
   Vector get(unsigned number) const;
   void set(unsigned number, const Vector& value);
 
+  uint32_t mxcsr() const;
+  void set_mxcsr(uint32_t value);
+
  private:
   std::span<uint8_t> area_;
 };

@@ -33,6 +33,9 @@ std::optional<Operation> general_operation(const ZydisDecodedInstruction& head) 
       {ZYDIS_MNEMONIC_BT, BitTest},           {ZYDIS_MNEMONIC_BTS, BitSet},
       {ZYDIS_MNEMONIC_BTR, BitReset},         {ZYDIS_MNEMONIC_BTC, BitFlip},
       {ZYDIS_MNEMONIC_XCHG, Exchange},        {ZYDIS_MNEMONIC_XADD, ExchangeAdd},
+      {ZYDIS_MNEMONIC_DIV, Divide},           {ZYDIS_MNEMONIC_IDIV, DivideSigned},
+      {ZYDIS_MNEMONIC_CDQ, SpreadSign},       {ZYDIS_MNEMONIC_CQO, SpreadSign},
+      {ZYDIS_MNEMONIC_MUL, MultiplyWide},
       {ZYDIS_MNEMONIC_CMPXCHG, CompareExchange},
       {ZYDIS_MNEMONIC_CMPXCHG8B, CompareExchangePair},
       {ZYDIS_MNEMONIC_CMPXCHG16B, CompareExchangePair},
@@ -78,31 +81,11 @@ std::optional<VectorMove> vector_move(ZydisMnemonic mnemonic) {
   // clang-format on
 }
 
-// The number of the 64-bit register that holds a general one.
-std::optional<uint8_t> general_number(ZydisRegister name) {
-  const ZydisRegister whole = ZydisRegisterGetLargestEnclosing(ZYDIS_MACHINE_MODE_LONG_64, name);
-  if (ZydisRegisterGetClass(whole) != ZYDIS_REGCLASS_GPR64) return std::nullopt;
-  return ZydisRegisterGetId(whole);
-}
-
-bool set_address(const ZydisDecodedOperand& operand, Instruction& instruction) {
-  const auto& address = operand.mem;
-  const auto set = [](ZydisRegister name, uint8_t& number) {
-    if (ZydisRegisterGetClass(name) == ZYDIS_REGCLASS_GPR64) number = ZydisRegisterGetId(name);
-    return number != kNone || name == ZYDIS_REGISTER_NONE;
-  };
-  instruction.scale = address.scale;
-  instruction.displacement = static_cast<int32_t>(address.disp.value);
-  return address.segment != ZYDIS_REGISTER_FS && address.segment != ZYDIS_REGISTER_GS &&
-         instruction.displacement == address.disp.value && set(address.base, instruction.base) &&
-         set(address.index, instruction.index);
-}
-
-bool set_general(const ZydisDecodedOperand& from, Operand& to, Instruction& instruction) {
+bool set_general(const ZydisDecodedOperand& from, uint64_t next, Operand& to, Instruction& instruction) {
   to.size = from.size / 8;
   if (from.type == ZYDIS_OPERAND_TYPE_MEMORY) {
     to.kind = Kind::Memory;
-    return set_address(from, instruction);
+    return set_address(from, next, instruction);
   }
   if (from.type == ZYDIS_OPERAND_TYPE_IMMEDIATE) {
     to = {Kind::Immediate, 0, instruction.target.size};
@@ -116,9 +99,12 @@ bool set_general(const ZydisDecodedOperand& from, Operand& to, Instruction& inst
   return to.number != kNone;
 }
 
-bool translate_general(const Decoded& decoded, uint64_t rip, Instruction& instruction) {
+bool set_operands(const Decoded& decoded, uint64_t rip, Instruction& instruction) {
   const auto& [head, operands] = decoded;
-  size_t count = head.mnemonic == ZYDIS_MNEMONIC_CDQE ? 2 : head.operand_count_visible;
+  const uint64_t next = rip + head.length;
+  size_t count = head.mnemonic == ZYDIS_MNEMONIC_CDQE || instruction.operation == SpreadSign
+                     ? 2
+                     : head.operand_count_visible;
   instruction.condition = head.opcode & 0x0f;
   switch (instruction.operation) {
     case Nothing:
@@ -130,21 +116,16 @@ bool translate_general(const Decoded& decoded, uint64_t rip, Instruction& instru
       return operands[0].type == ZYDIS_OPERAND_TYPE_IMMEDIATE &&
              (head.attributes & ZYDIS_ATTRIB_HAS_OPERANDSIZE) == 0;
     case LoadAddress:
-      if (operands[1].mem.base == ZYDIS_REGISTER_RIP) {
-        instruction.operation = Move;
-        instruction.source = {Kind::Immediate, 0, 8};
-        instruction.immediate = static_cast<int64_t>(rip + head.length + operands[1].mem.disp.value);
-        return set_general(operands[0], instruction.target, instruction);
-      }
-      return set_general(operands[0], instruction.target, instruction) &&
-             set_address(operands[1], instruction);
+      return set_general(operands[0], next, instruction.target, instruction) &&
+             set_address(operands[1], next, instruction);
     case MoveSigned:
       // And on how much a 16-bit MOVSXD reads.
       if (head.mnemonic == ZYDIS_MNEMONIC_MOVSXD && head.operand_width != 64) return false;
       break;
     case Multiply:
-      if (count == 1) return false;
-      if (std::exchange(count, 2) == 3) {
+      if (count == 1) {
+        instruction.operation = MultiplyWideSigned;
+      } else if (std::exchange(count, 2) == 3) {
         instruction.operation = MultiplyByImmediate;
         instruction.immediate = operands[2].imm.value.s;
       }
@@ -164,11 +145,65 @@ bool translate_general(const Decoded& decoded, uint64_t rip, Instruction& instru
     default:
       break;
   }
-  return set_general(operands[0], instruction.target, instruction) &&
-         (count < 2 || set_general(operands[1], instruction.source, instruction));
+  if (instruction.operation >= MultiplyWide && instruction.operation <= DivideSigned && operands[0].size < 32)
+    return false;
+  return set_general(operands[0], next, instruction.target, instruction) &&
+         (count < 2 || set_general(operands[1], next, instruction.source, instruction));
 }
 
-bool translate_vector(const Decoded& decoded, VectorMove move, Instruction& instruction,
+#define KS_COMBINATION_CASE(name) \
+  case ZYDIS_MNEMONIC_##name:     \
+  case ZYDIS_MNEMONIC_V##name:    \
+    return Combination::name;
+
+std::optional<Combination> combination(ZydisMnemonic mnemonic) {
+  switch (mnemonic) {
+    KS_COMBINATIONS(KS_COMBINATION_CASE)
+    default:
+      return std::nullopt;
+  }
+}
+
+// The register's place in `vectors`, to which it is added.
+std::optional<uint8_t> vector_place(const ZydisDecodedOperand& operand, std::vector<uint8_t>& vectors) {
+  if (operand.type != ZYDIS_OPERAND_TYPE_REGISTER) return std::nullopt;
+  const ZydisRegister whole = ZydisRegisterGetLargestEnclosing(ZYDIS_MACHINE_MODE_LONG_64, operand.reg.value);
+  if (ZydisRegisterGetClass(whole) != ZYDIS_REGCLASS_ZMM) return std::nullopt;
+  const auto number = static_cast<uint8_t>(ZydisRegisterGetId(whole));
+  const auto place = static_cast<uint8_t>(std::ranges::find(vectors, number) - vectors.begin());
+  if (place == kMaxVectors) return std::nullopt;
+  if (place == vectors.size()) vectors.push_back(number);
+  return place;
+}
+
+std::optional<Instruction> translate_combination(const Decoded& decoded, uint64_t rip, Combination how,
+                                                 std::vector<uint8_t>& vectors) {
+  const auto& [head, operands] = decoded;
+  const bool legacy = head.encoding == ZYDIS_INSTRUCTION_ENCODING_LEGACY;
+  if ((!legacy && head.encoding != ZYDIS_INSTRUCTION_ENCODING_VEX) ||
+      operands[0].type != ZYDIS_OPERAND_TYPE_REGISTER ||
+      ZydisRegisterGetClass(operands[0].reg.value) != ZYDIS_REGCLASS_XMM)
+    return std::nullopt;
+  const ZydisDecodedOperand& last = operands[head.operand_count_visible - 1];
+  const bool loads = last.type == ZYDIS_OPERAND_TYPE_MEMORY;
+  const std::optional<uint8_t> target = vector_place(operands[0], vectors);
+  const std::optional<uint8_t> left = vector_place(operands[head.operand_count_visible - 2], vectors);
+  const std::optional<uint8_t> right = loads ? 0 : vector_place(last, vectors);
+  if (!target || !left || !right) return std::nullopt;
+  Instruction instruction{.operation = CombineVectors,
+                          .target = {Kind::Vector, *target, 16},
+                          .source = {Kind::Vector, *right, 16},
+                          .condition = static_cast<uint8_t>(how),
+                          .cleared = static_cast<uint8_t>(legacy ? 16 : sizeof(Vector)),
+                          .left = *left,
+                          .length = head.length};
+  if (!loads) return instruction;
+  instruction.source = {Kind::Memory, 0, static_cast<uint8_t>(last.size / 8)};
+  instruction.aligned = legacy && instruction.source.size == 16;
+  return set_address(last, rip + head.length, instruction) ? std::optional(instruction) : std::nullopt;
+}
+
+bool translate_vector(const Decoded& decoded, uint64_t rip, VectorMove move, Instruction& instruction,
                       std::vector<uint8_t>& vectors) {
   const auto& [head, operands] = decoded;
   const bool extended = head.encoding == ZYDIS_INSTRUCTION_ENCODING_EVEX;
@@ -179,17 +214,13 @@ bool translate_vector(const Decoded& decoded, VectorMove move, Instruction& inst
   const bool loads = last.type == ZYDIS_OPERAND_TYPE_MEMORY;
   const ZydisDecodedOperand& memory = loads ? last : operands[0];
   const ZydisDecodedOperand& vector = loads ? operands[0] : last;
-  if (memory.type != ZYDIS_OPERAND_TYPE_MEMORY || vector.type != ZYDIS_OPERAND_TYPE_REGISTER) return false;
-  const ZydisRegister whole = ZydisRegisterGetLargestEnclosing(ZYDIS_MACHINE_MODE_LONG_64, vector.reg.value);
-  if (ZydisRegisterGetClass(whole) != ZYDIS_REGCLASS_ZMM || !set_address(memory, instruction)) return false;
-
-  const auto number = static_cast<uint8_t>(ZydisRegisterGetId(whole));
-  const auto place = static_cast<uint8_t>(std::ranges::find(vectors, number) - vectors.begin());
-  if (place == kMaxVectors) return false;
-  if (place == vectors.size()) vectors.push_back(number);
+  if (memory.type != ZYDIS_OPERAND_TYPE_MEMORY || !set_address(memory, rip + head.length, instruction))
+    return false;
+  const std::optional<uint8_t> place = vector_place(vector, vectors);
+  if (!place) return false;
   const auto size = static_cast<uint8_t>(memory.size / 8);
   instruction.operation = MoveVector;
-  instruction.target = {Kind::Vector, place, size};
+  instruction.target = {Kind::Vector, *place, size};
   instruction.source = {Kind::Memory, 0, size};
   if (!loads) std::swap(instruction.target, instruction.source);
   instruction.aligned = move == VectorMove::Aligned;
@@ -199,7 +230,32 @@ bool translate_vector(const Decoded& decoded, VectorMove move, Instruction& inst
   return true;
 }
 
-// Leaves out the instructions from which no memory access can be reached: the thread runs those faster.
+// The stack and static data are seldom in a segment.
+bool may_touch_segment(const Instruction& instruction) {
+  return instruction.memory() != nullptr && instruction.base != kRsp &&
+         (instruction.base != kNone || instruction.index != kNone);
+}
+
+// An instruction that writes a register without naming it does not matter: a wrong answer only wastes a
+// Constant.
+std::vector<uint8_t> fixed_loads_of(const Program& program) {
+  const auto is_fixed = [&](uint8_t number) {
+    return std::ranges::none_of(program, [&](const Instruction& instruction) {
+      return instruction.target.kind == Kind::Register && instruction.target.number == number &&
+             instruction.operation != Compare && instruction.operation != Test;
+    });
+  };
+  std::vector<uint8_t> loads;
+  for (size_t i = 1; i < program.size(); ++i) {
+    const Instruction& instruction = program[i];
+    if (instruction.memory() != nullptr && !instruction.stores() && is_fixed(instruction.base) &&
+        is_fixed(instruction.index))
+      loads.push_back(i);
+  }
+  return loads;
+}
+
+// Leaves out the instructions from which no access to a segment can be reached: the thread runs those faster.
 Program pruned(const Program& program) {
   std::vector<bool> useful(program.size());
   const auto is_useful = [&](uint8_t number) { return number != kNone && useful[number]; };
@@ -207,8 +263,8 @@ Program pruned(const Program& program) {
     for (size_t i = program.size(); i-- > 0;) {
       const Instruction& instruction = program[i];
       if (useful[i]) continue;
-      useful[i] =
-          instruction.memory() != nullptr || is_useful(instruction.next) || is_useful(instruction.taken);
+      useful[i] = i == 0 || may_touch_segment(instruction) || is_useful(instruction.next) ||
+                  is_useful(instruction.taken);
       again |= useful[i];
     }
   }
@@ -227,19 +283,40 @@ Program pruned(const Program& program) {
 
 }  // namespace
 
+std::optional<uint8_t> general_number(ZydisRegister name) {
+  const ZydisRegister whole = ZydisRegisterGetLargestEnclosing(ZYDIS_MACHINE_MODE_LONG_64, name);
+  if (ZydisRegisterGetClass(whole) != ZYDIS_REGCLASS_GPR64) return std::nullopt;
+  return ZydisRegisterGetId(whole);
+}
+
+bool set_address(const ZydisDecodedOperand& operand, uint64_t next, Instruction& instruction) {
+  const auto& address = operand.mem;
+  const auto set = [](ZydisRegister name, uint8_t& number) {
+    if (ZydisRegisterGetClass(name) == ZYDIS_REGCLASS_GPR64) number = ZydisRegisterGetId(name);
+    return number != kNone || name == ZYDIS_REGISTER_NONE;
+  };
+  instruction.scale = address.scale;
+  const bool relative = address.base == ZYDIS_REGISTER_RIP;
+  instruction.displacement = static_cast<int64_t>((relative ? next : 0) + address.disp.value);
+  return address.segment != ZYDIS_REGISTER_FS && address.segment != ZYDIS_REGISTER_GS &&
+         (relative || set(address.base, instruction.base)) && set(address.index, instruction.index);
+}
+
+std::optional<Instruction> translate_general(const Decoded& decoded, uint64_t rip) {
+  const std::optional<Operation> operation = general_operation(decoded.head);
+  if (!operation) return std::nullopt;
+  Instruction instruction{.operation = *operation, .length = decoded.head.length};
+  return set_operands(decoded, rip, instruction) ? std::optional(instruction) : std::nullopt;
+}
+
 std::optional<Instruction> translate_one(const Code& code, uint64_t rip, std::vector<uint8_t>& vectors) {
   const std::optional<Decoded> decoded = decode(code, rip);
   if (!decoded) return std::nullopt;
-  const ZydisDecodedInstruction& head = decoded->head;
-  Instruction instruction{.length = head.length};
-  bool known = false;
-  if (const std::optional<VectorMove> move = vector_move(head.mnemonic)) {
-    known = translate_vector(*decoded, *move, instruction, vectors);
-  } else if (const std::optional<Operation> operation = general_operation(head)) {
-    instruction.operation = *operation;
-    known = translate_general(*decoded, rip, instruction);
-  }
-  return known ? std::optional(instruction) : std::nullopt;
+  const std::optional<VectorMove> move = vector_move(decoded->head.mnemonic);
+  Instruction instruction{.length = decoded->head.length};
+  if (move && translate_vector(*decoded, rip, *move, instruction, vectors)) return instruction;
+  const std::optional<Combination> how = combination(decoded->head.mnemonic);
+  return how ? translate_combination(*decoded, rip, *how, vectors) : translate_general(*decoded, rip);
 }
 
 Translation translate(const Code& code, uint64_t rip, bool may_store) {
@@ -252,14 +329,14 @@ Translation translate(const Code& code, uint64_t rip, bool may_store) {
     if (number == kMaxInstructions) return kNone;
     const std::optional<Instruction> instruction = translate_one(code, address, translation.vectors);
     if (!instruction || (instruction->stores() && !may_store)) return kNone;
-    // The stack is seldom in a segment, so the thread would go home here.
-    if (instruction->memory() != nullptr && instruction->base == kRsp) return kNone;
+    if (number != 0 && instruction->stores() && !may_touch_segment(*instruction)) return kNone;
     program.push_back(*instruction);
     addresses.push_back(address);
     return number;
   };
 
   if (include(rip) == kNone || program.front().memory() == nullptr) return {};
+  if (program.front().operation == Divide || program.front().operation == DivideSigned) return {};
   for (size_t i = 0; i < program.size(); ++i) {
     const Instruction instruction = program[i];
     const uint64_t after = addresses[i] + instruction.length;
@@ -270,6 +347,11 @@ Translation translate(const Code& code, uint64_t rip, bool may_store) {
     program[i].taken = taken;
   }
   translation.program = pruned(program);
+  translation.fixed_loads = fixed_loads_of(translation.program);
+  const auto uses_vectors = [](const Instruction& instruction) {
+    return instruction.operation >= MoveVector;
+  };
+  if (std::ranges::none_of(translation.program, uses_vectors)) translation.vectors.clear();
   return translation;
 }
 

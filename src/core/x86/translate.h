@@ -13,8 +13,11 @@ struct Code {
 };
 
 struct Translation {
-  Program program;               // empty if the first instruction is unknown, or touches no memory
+  Program program;               // empty if the first instruction is unknown, may trap, or touches no memory
   std::vector<uint8_t> vectors;  // the processor's numbers for Registers::vectors
+
+  // Instructions that only load, from an address that the program cannot change. See Constant.
+  std::vector<uint8_t> fixed_loads;
 };
 
 // Translates the instruction at `rip`, and what may follow it as far as that leads to more memory accesses.

@@ -56,7 +56,12 @@ struct fdtable {
 struct files_struct {
   struct fdtable* fdt;
 };
+struct pt_regs {
+  unsigned long ax, cx, dx, bx, sp, bp, si, di, r8, r9, r10, r11, r12, r13, r14, r15, flags, ip, orig_ax;
+};
 struct task_struct {
+  unsigned __state;
+  unsigned long nvcsw;
   struct mm_struct* mm;
   struct files_struct* files;
 };
@@ -72,7 +77,7 @@ struct bpf_iter__task {
 };
 #pragma clang attribute pop
 
-enum { kReaderShift = 8, kWritable = 2 };
+enum { kReaderShift = 8, kReadable = 1, kWritable = 2, kMayShare = 0x80, kBusy = 16 };
 
 struct AddressSpaceCall call SEC(".data.call");
 
@@ -104,7 +109,9 @@ static long describe(struct task_struct* task, struct vm_area_struct* area, void
       .first = BPF_CORE_READ(area, vm_pgoff),
       .inode = BPF_CORE_READ(inode, i_ino),
       .device = BPF_CORE_READ(inode, i_sb, s_dev),
+      .readable = (BPF_CORE_READ(area, vm_flags) & kReadable) != 0,
       .writable = (BPF_CORE_READ(area, vm_flags) & kWritable) != 0,
+      .shared = (BPF_CORE_READ(area, vm_flags) & kMayShare) != 0,
   };
   return 0;
 }
@@ -114,5 +121,25 @@ SEC("iter/task") int find_mapping(struct bpf_iter__task* context) {
   struct task_struct* task = context->task;
   if (task == NULL || BPF_CORE_READ(task, mm) == NULL) return 0;
   call.error = bpf_find_vma(task, call.address, describe, NULL, 0);
+  return 1;
+}
+
+SEC("iter/task") int read_thread(struct bpf_iter__task* context) {
+  struct task_struct* task = context->task;
+  if (task == NULL) return 0;
+  const unsigned long sleeps = BPF_CORE_READ(task, nvcsw);
+  const int asleep = BPF_CORE_READ(task, __state) != 0;
+  const struct pt_regs* saved = (const struct pt_regs*)bpf_task_pt_regs(task);
+  call.thread = (struct SleepingThread){
+      .general = {saved->ax, saved->cx, saved->dx, saved->bx, saved->sp, saved->bp, saved->si, saved->di,
+                  saved->r8, saved->r9, saved->r10, saved->r11, saved->r12, saved->r13, saved->r14,
+                  saved->r15},
+      .flags = saved->flags,
+      .rip = saved->ip,
+      .users = BPF_CORE_READ(task, mm, mm_users.counter),
+  };
+  // It may have been about to sleep at first, but cannot have woken and slept again as well.
+  const int still = asleep && BPF_CORE_READ(task, __state) != 0 && BPF_CORE_READ(task, nvcsw) - sleeps <= 1;
+  call.error = still && (long)saved->orig_ax < 0 ? 0 : -kBusy;
   return 1;
 }

@@ -17,6 +17,7 @@ struct Probe {
   BpfObject object{address_space};
   int read_state = object.program("read_state");
   int find_mapping = object.program("find_mapping");
+  int read_thread = object.program("read_thread");
   AddressSpaceCall* call = object.map_call<AddressSpaceCall>();
 };
 
@@ -25,13 +26,21 @@ Probe& probe() {
   return only;
 }
 
-os::Fd open_iterator(pid_t process) {
-  bpf_iter_link_info threads{};
-  threads.task.pid = process;
+// Runs the program on `call`, for the first thread that it accepts. False if it could not be run.
+bool iterate(os::Fd& iterator, int program, bpf_iter_link_info threads) {
+  AddressSpaceCall& call = *probe().call;
+  call.error = -ESRCH;
+  char none = 0;
+  if (iterator) std::ignore = read(iterator.get(), &none, 1);
+  if (call.error != -ESRCH) return true;
+
+  // The first question, or the iterator's thread has ended.
   const bpf_link_create_opts options{
       .sz = sizeof(options), .iter_info = &threads, .iter_info_len = sizeof(threads)};
-  const os::Fd link(std::max(-1, bpf_link_create(probe().find_mapping, 0, BPF_TRACE_ITER, &options)));
-  return os::Fd(std::max(-1, bpf_iter_create(link.get())));
+  const os::Fd link(std::max(-1, bpf_link_create(program, 0, BPF_TRACE_ITER, &options)));
+  iterator = os::Fd(std::max(-1, bpf_iter_create(link.get())));
+  if (iterator) std::ignore = read(iterator.get(), &none, 1);
+  return static_cast<bool>(iterator);
 }
 
 }  // namespace
@@ -51,15 +60,19 @@ SpaceState state_of(const os::Fd& userfault) {
 std::optional<KernelMapping> ProcessMappings::at(uint64_t address) {
   if (process_ == 0) return KernelMapping{};
   AddressSpaceCall& call = *probe().call;
-  call = {.error = -ESRCH, .address = address};
-  char none = 0;
-  if (iterator_) std::ignore = read(iterator_.get(), &none, 1);
-  if (call.error == -ESRCH) {  // the first question, or the iterator's thread has ended
-    iterator_ = open_iterator(process_);
-    if (!iterator_) return std::nullopt;
-    std::ignore = read(iterator_.get(), &none, 1);
-  }
-  return call.error == -EBUSY ? std::nullopt : std::optional(call.mapping);
+  call = {.address = address};
+  bpf_iter_link_info threads{};
+  threads.task.pid = process_;
+  if (!iterate(iterator_, probe().find_mapping, threads) || call.error == -EBUSY) return std::nullopt;
+  return call.mapping;
+}
+
+std::optional<SleepingThread> ThreadRegisters::read() {
+  bpf_iter_link_info threads{};
+  threads.task.tid = thread_;
+  if (thread_ == 0 || !iterate(iterator_, probe().read_thread, threads) || probe().call->error != 0)
+    return std::nullopt;
+  return probe().call->thread;
 }
 
 std::optional<bool> ProcessMappings::shows(uint64_t address, const FileId& file, pages::PageIndex page) {

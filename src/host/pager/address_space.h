@@ -39,4 +39,17 @@ class ProcessMappings {
   os::Fd iterator_;
 };
 
+// Reads a thread's registers without stopping it.
+class ThreadRegisters {
+ public:
+  explicit ThreadRegisters(pid_t thread = 0) : thread_(thread) {}
+
+  // Empty unless it sleeps outside any system call.
+  std::optional<SleepingThread> read();
+
+ private:
+  pid_t thread_;
+  os::Fd iterator_;
+};
+
 }  // namespace keyspan::pager

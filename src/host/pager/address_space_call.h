@@ -22,7 +22,17 @@ struct KernelMapping {
   __u64 first;  // the page of the file at `start`
   __u64 inode;
   __u32 device;  // in the kernel's own encoding
-  __u32 writable;
+  __u8 readable;
+  __u8 writable;
+  __u8 shared;
+};
+
+// A thread that sleeps in a fault, outside any system call.
+struct SleepingThread {
+  __u64 general[16];  // in the processor's own order
+  __u64 flags;
+  __u64 rip;
+  __u32 users;  // of its address space
 };
 
 struct AddressSpaceCall {
@@ -31,4 +41,5 @@ struct AddressSpaceCall {
   __u64 address;
   struct SpaceState state;
   struct KernelMapping mapping;
+  struct SleepingThread thread;
 };

@@ -1,11 +1,9 @@
 #include "pager/code_reader.h"
 
 #include <array>
-#include <charconv>
 #include <csignal>
 
 #include "os/proc.h"
-#include "x86/foresee.h"
 
 namespace keyspan::pager {
 namespace {
@@ -19,31 +17,17 @@ constexpr Duration kForgetting = 500ns;
 // Of code around the faulting instruction.
 constexpr uint64_t kBytesBefore = 192;
 constexpr uint64_t kBytesAfter = 320;
+constexpr uint64_t kBytesOfALoop = 1536;  // each way
+
+// Of the stack, around its pointer.
+constexpr uint64_t kRedZone = 128;
+constexpr uint64_t kFrame = 2048;
+
+constexpr size_t kStepsToAnUpdate = 48;
+constexpr size_t kMaxPresent = 64;
 
 bool is_writable(ProcessMappings& mappings, uint64_t address) {
   return mappings.at(address).value_or(KernelMapping{}).writable != 0;
-}
-
-// A neighbouring page is known to be executable only if it is in the same mapping.
-std::pair<uint64_t, uint64_t> code_around(ProcessMappings& mappings, uint64_t rip) {
-  const uint64_t page = rip / kPageSize * kPageSize;
-  KernelMapping code{.start = page, .end = page + kPageSize};
-  if (rip - code.start < kBytesBefore || code.end - rip < kBytesAfter) {
-    if (const auto found = mappings.at(rip); found && found->end != 0) code = *found;
-  }
-  return {rip - std::min<uint64_t>(rip - code.start, kBytesBefore),
-          rip + std::min<uint64_t>(code.end - rip, kBytesAfter)};
-}
-
-// The file reads "-1 SP PC" for a thread that sleeps outside any system call.
-std::optional<uint64_t> rip_outside_call(const os::Fd& syscall) {
-  std::array<char, 256> buffer;
-  const ssize_t size = pread(syscall.get(), buffer.data(), buffer.size(), 0);
-  const std::string_view line(buffer.data(), std::max<ssize_t>(size, 0));
-  if (!line.starts_with("-1 0x")) return std::nullopt;
-  uint64_t rip = 0;
-  std::from_chars(line.begin() + line.rfind('x') + 1, line.end(), rip, 16);
-  return rip;
 }
 
 }  // namespace
@@ -54,51 +38,103 @@ bool CodeReader::maps_page(SpaceId space, HostThread host, uint64_t address, con
          files_of(space, host).mappings.shows(address, file, page).value_or(false);
 }
 
-std::optional<CodeReader::Site> CodeReader::locate(Space& space, Files& files) {
-  const auto find_rip = [guarded = files.guarded] {
-    if (!guarded->memory) {
-      guarded->syscall = os::open_proc(guarded->thread, "syscall");
-      guarded->memory = os::open_proc(guarded->thread, "mem");
-    }
-    return rip_outside_call(guarded->syscall);
+// Unlike process_vm_readv, a read of this file never waits for a userfaultfd. But a page may have to come
+// from a file system. The result is cut short where the memory cannot be read.
+std::string CodeReader::read_memory(Space& space, Files& files, x86::Span span) {
+  const auto read = [thread = files.thread, memory = files.memory, span] {
+    if (!*memory) *memory = os::open_proc(thread, "mem");
+    std::string bytes(span.end - span.start, 0);
+    bytes.resize(std::max<ssize_t>(
+        0, pread(memory->get(), bytes.data(), bytes.size(), static_cast<off_t>(span.start))));
+    return bytes;
   };
-  const std::optional<uint64_t> rip = space.userfault().attempt(find_rip).value_or(std::nullopt);
-  if (!rip) return std::nullopt;
-
-  // Unlike process_vm_readv, a read of this file never waits for a userfaultfd. But a neighbouring page may
-  // have to come from a file system.
-  const auto [start, end] = code_around(files.mappings, *rip);
-  const auto read_code = [guarded = files.guarded, start = start, size = end - start] {
-    std::string code(size, 0);
-    code.resize(
-        std::max<ssize_t>(0, pread(guarded->memory.get(), code.data(), size, static_cast<off_t>(start))));
-    return code;
-  };
-  const bool one_page = start / kPageSize == (end - 1) / kPageSize;
-  code_ =
-      (one_page ? space.userfault().attempt(read_code) : space.userfault().bounded()(read_code)).value_or("");
-  if (code_.empty()) return std::nullopt;
-  return Site{{start, code_}, *rip};
+  const std::array pages = {span.start / kPageSize, (span.end - 1) / kPageSize};
+  if (files.present.contains(pages[0]) && files.present.contains(pages[1]))
+    return space.userfault().attempt(read).value_or("");
+  std::string bytes = space.userfault().bounded()(read).value_or("");
+  if (files.present.size() >= kMaxPresent) files.present.clear();
+  if (!bytes.empty()) files.present.insert({pages[0], (span.start + bytes.size() - 1) / kPageSize});
+  return bytes;
 }
 
-bool CodeReader::loads_to_update(Space& space, HostThread host, uint64_t address) {
+// Narrows `span` to what is known to be executable: the page at `rip`, and others of the same mapping.
+std::string CodeReader::read_code(Space& space, Files& files, x86::Span& span, uint64_t rip) {
+  const uint64_t page = rip / kPageSize * kPageSize;
+  KernelMapping code{.start = page, .end = page + kPageSize};
+  if (span.start < code.start || span.end > code.end) {
+    if (const auto found = files.mappings.at(rip); found && found->end != 0) code = *found;
+  }
+  span = {std::clamp<uint64_t>(span.start, code.start, rip),
+          std::clamp<uint64_t>(span.end, rip + 1, code.end)};
+  files.present.insert(rip / kPageSize);
+  return read_memory(space, files, span);
+}
+
+std::vector<x86::Span> CodeReader::foresee_stores(Space& space, HostThread host, uint64_t address, bool far) {
   Files& files = files_of(space.id(), host);
-  const std::optional<Site> site = locate(space, files);
-  return site && x86::loads_to_update(site->code, site->rip) && is_writable(files.mappings, address);
+  const std::optional<SleepingThread> thread = files.registers.read();
+  if (!thread) return {};
+  x86::Registers registers{.flags = thread->flags, .rip = thread->rip};
+  std::ranges::copy(thread->general, registers.general.begin());
+  x86::Span around{thread->rip - (far ? kBytesOfALoop : 0),
+                   thread->rip + (far ? kBytesOfALoop : kBytesAfter)};
+  const std::string code = read_code(space, files, around, thread->rip);
+  const uint64_t top = registers.general[x86::kRsp] - kRedZone;
+  const std::string stack = far ? read_memory(space, files, {top, top + kFrame}) : "";
+  std::vector<x86::Span> spans = x86::foresee_stores({around.start, code}, registers, {top, stack},
+                                                     far ? x86::kUsualSteps : kStepsToAnUpdate);
+  if (spans.empty()) return spans;
+
+  const KernelMapping mapping = files.mappings.at(address).value_or(KernelMapping{});
+  for (x86::Span& span : spans)
+    span = {std::max<uint64_t>(span.start, mapping.start), std::min<uint64_t>(span.end, mapping.end)};
+  std::erase_if(spans, [&](x86::Span span) { return span.start >= span.end || mapping.writable == 0; });
+  return spans;
 }
 
 std::optional<CodeReader::Reading> CodeReader::read(Space& space, HostThread host, const Mapping& mapping,
                                                     uint64_t address) {
   Files& files = files_of(space.id(), host);
-  const std::optional<Site> site = locate(space, files);
-  if (!site) return std::nullopt;
-  const auto& [code, rip] = *site;
+  const std::optional<SleepingThread> thread = files.registers.read();
+  if (!thread) return std::nullopt;
+  const uint64_t rip = thread->rip;
+  x86::Span around{rip - kBytesBefore, rip + kBytesAfter};
+  const std::string bytes = read_code(space, files, around, rip);
+  const x86::Code code{around.start, bytes};
   auto translation = translate(code, rip, !mapping.read_only);
   if (x86::stores(translation->program) && !is_writable(files.mappings, address))
     translation = translate(code, rip, false);
   if (translation->program.empty()) return std::nullopt;
   const Duration worked = worked_since_last(files);
-  return Reading{rip, std::move(translation), worked - std::min(worked, files.least_to_stop)};
+  return Reading{rip, std::move(translation), thread->users == 1,
+                 worked - std::min(worked, files.least_to_stop)};
+}
+
+// A private mapping of a file shows others' changes to it, as a read-only attachment does. So of those, only
+// static data will do.
+std::vector<x86::Constant> CodeReader::constants(Space& space, HostThread host, const Reading& reading,
+                                                 const x86::Registers& registers, uint64_t address) {
+  Files& files = files_of(space.id(), host);
+  std::vector<x86::Constant> constants;
+  KernelMapping mapping{};
+  for (const uint8_t number : reading.translation->fixed_loads) {
+    const x86::Instruction& load = reading.translation->program[number];
+    const uint64_t place = x86::address_of(load, registers);
+    const uint64_t end = place + load.memory()->size;
+    if (place - address < kPageSize || constants.size() == x86::kMaxConstants ||
+        std::ranges::find(constants, place, &x86::Constant::address) != constants.end())
+      continue;
+    if (place < mapping.start || place >= mapping.end)
+      mapping = files.mappings.at(place).value_or(KernelMapping{});
+    const bool is_static =
+        load.base == x86::kNone && load.index == x86::kNone && space.layout().find(place) == nullptr;
+    const bool is_own = mapping.shared == 0 && (mapping.inode == 0 || is_static);
+    if (end > mapping.end || mapping.readable == 0 || !is_own || (mapping.writable != 0 && !reading.alone))
+      continue;
+    const std::string bytes = read_memory(space, files, {place, end});
+    constants.push_back({place, {bytes.begin(), bytes.end()}});
+  }
+  return constants;
 }
 
 // Stopping costs a thread about what going on and faulting do, and that depends on where it runs.
@@ -123,8 +159,12 @@ CodeReader::Files& CodeReader::files_of(SpaceId space, HostThread host) {
   const pid_t thread = host.thread;
   if (threads_.size() >= kMaxThreads && !threads_.contains({space, thread})) threads_.erase(threads_.begin());
   Files& files = threads_[{space, thread}];
-  if (!files.guarded) {
-    files = {std::make_shared<Guarded>(Guarded{thread}), ProcessMappings(host.process),
+  if (files.thread == 0) {
+    files = {thread,
+             std::make_shared<os::Fd>(),
+             {},
+             ThreadRegisters(thread),
+             ProcessMappings(host.process),
              os::open_proc(thread, "schedstat")};
   }
   files.used = true;
@@ -144,7 +184,10 @@ std::shared_ptr<const x86::Translation> CodeReader::translate(const x86::Code& c
 
 void CodeReader::sweep() {
   absl::erase_if(threads_, [](const auto& entry) { return !entry.second.used; });
-  for (auto& [key, files] : threads_) files.used = false;
+  for (auto& [key, files] : threads_) {
+    files.used = false;
+    files.present.clear();
+  }
 }
 
 }  // namespace keyspan::pager

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <memory>
 #include <string>
@@ -9,7 +10,7 @@
 #include "os/fd.h"
 #include "pager/segment_file.h"
 #include "pager/space.h"
-#include "x86/translate.h"
+#include "x86/foresee.h"
 
 namespace keyspan::pager {
 
@@ -25,6 +26,7 @@ class CodeReader {
   struct Reading {
     uint64_t rip = 0;
     std::shared_ptr<const x86::Translation> translation;
+    bool alone = false;                 // no other thread or process uses its memory
     Duration worked = Duration::max();  // since its last remote execution, if it has done nothing but run
   };
 
@@ -32,29 +34,30 @@ class CodeReader {
   // translation stores only if the program may write the page at `address`.
   std::optional<Reading> read(Space& space, HostThread host, const Mapping& mapping, uint64_t address);
 
+  // Of a thread that has been stopped since `reading`, and is about to run it on the page at `address`.
+  std::vector<x86::Constant> constants(Space& space, HostThread host, const Reading& reading,
+                                       const x86::Registers& registers, uint64_t address);
+
   // Starts the count for the next Reading::worked.
   void on_stop(SpaceId space, HostThread host);
 
   // Whether the memory that the thread has now is known to show that page of the file at `address`.
   bool maps_page(SpaceId space, HostThread host, uint64_t address, const FileId& file, pages::PageIndex page);
 
-  // Whether the thread sleeps at a load whose place it is about to overwrite, and may write at `address`.
-  bool loads_to_update(Space& space, HostThread host, uint64_t address);
+  // What a sleeping thread is bound to write in the mapping that holds `address`. It looks `far` ahead, or
+  // only as far as the store of an `a[i] += x`.
+  std::vector<x86::Span> foresee_stores(Space& space, HostThread host, uint64_t address, bool far);
 
   // Closes the files of threads that have not been read since the last sweep.
   void sweep();
   void end() { threads_.clear(); }
 
  private:
-  // The files of /proc that a program can make slow to open or read.
-  struct Guarded {
-    pid_t thread = 0;
-    os::Fd syscall;
-    os::Fd memory;
-  };
-
   struct Files {
-    std::shared_ptr<Guarded> guarded;
+    pid_t thread = 0;
+    std::shared_ptr<os::Fd> memory;         // with a read that is late
+    absl::flat_hash_set<uint64_t> present;  // pages that have been read since the last sweep
+    ThreadRegisters registers;
     ProcessMappings mappings;
     os::Fd schedstat;
     int64_t run_time = 0;  // at the last reading
@@ -68,18 +71,12 @@ class CodeReader {
     std::shared_ptr<const x86::Translation> translation;
   };
 
-  // Good until the next one is found.
-  struct Site {
-    x86::Code code;
-    uint64_t rip = 0;
-  };
-
-  std::optional<Site> locate(Space& space, Files& files);
+  static std::string read_memory(Space& space, Files& files, x86::Span span);
+  static std::string read_code(Space& space, Files& files, x86::Span& span, uint64_t rip);
   static Duration worked_since_last(Files& files);
   Files& files_of(SpaceId space, HostThread host);
   std::shared_ptr<const x86::Translation> translate(const x86::Code& code, uint64_t rip, bool may_store);
 
-  std::string code_;
   absl::flat_hash_map<std::pair<SpaceId, pid_t>, Files> threads_;
   absl::flat_hash_map<std::pair<uint64_t, bool>, Known> known_;  // by rip, and whether it may store
 };

@@ -82,12 +82,19 @@ bool NodeMemory::is_update(const Thread& thread, const Fault& fault, Space& spac
   }
   const auto left = loads_to_read_.find(fault.segment);
   if (left == loads_to_read_.end()) return false;
-  const pid_t host = own_thread(space, fault.thread);
   const bool updates =
-      host != 0 && execs_.code().loads_to_update(space, {spaces_.owner(space.id()).host_pid, host}, address);
+      std::ranges::any_of(foresee_stores(space, fault.thread, address, false), [&](x86::Span span) {
+        return span.start / kPageSize <= address / kPageSize && address / kPageSize * kPageSize < span.end;
+      });
   left->second = updates ? kLoadsToRead : left->second - 1;
   if (left->second == 0) loads_to_read_.erase(left);
   return updates;
+}
+
+std::vector<x86::Span> NodeMemory::foresee_stores(Space& space, uint32_t thread, uint64_t address, bool far) {
+  const pid_t host = own_thread(space, thread);
+  if (host == 0) return {};
+  return execs_.code().foresee_stores(space, {spaces_.owner(space.id()).host_pid, host}, address, far);
 }
 
 // In a pid namespace of its own making, a thread can have the id of another user's.

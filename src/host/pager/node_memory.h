@@ -22,7 +22,7 @@ class NodeMemory final : public pages::Memory {
         spaces_(spaces),
         futexes_(futexes),
         io_holds_(wiring, segments, spaces),
-        execs_(wiring, std::bind_front(&NodeMemory::on_remote_exec_end, this)) {}
+        execs_(wiring, spaces, std::bind_front(&NodeMemory::on_remote_exec_end, this)) {}
 
   void on_trap(Space& space, const Mapping& mapping, const Trap& trap);
 
@@ -83,6 +83,7 @@ class NodeMemory final : public pages::Memory {
   };
 
   bool is_update(const Thread& thread, const pages::Fault& fault, Space& space, uint64_t address);
+  std::vector<x86::Span> foresee_stores(Space& space, uint32_t thread, uint64_t address, bool far);
   pid_t own_thread(const Space& space, uint32_t thread) const;  // its host id, or 0
   struct Dropping {
     pages::Leaving leaving;

@@ -25,8 +25,9 @@ constexpr uint64_t kAlignmentCheckFlag = 1 << 18;
 
 }  // namespace
 
-RemoteExecs::RemoteExecs(Wiring& wiring, std::function<void(uint32_t, bool)> on_end)
+RemoteExecs::RemoteExecs(Wiring& wiring, Spaces& spaces, std::function<void(uint32_t, bool)> on_end)
     : wiring_(wiring),
+      spaces_(spaces),
       on_end_(std::move(on_end)),
       stops_(wiring.loop, std::bind_front(&RemoteExecs::on_stop, this)) {}
 
@@ -64,7 +65,7 @@ std::optional<pages::Journey> RemoteExecs::pack(RemoteExec& exec) {
   const Saved& saved = exec.registers;
   if (saved.cs != k64BitCode || (saved.eflags & (kSingleStepFlag | kAlignmentCheckFlag)) != 0)
     return std::nullopt;
-  const auto& [program, vectors] = *exec.code.translation;
+  const auto& [program, vectors, fixed_loads] = *exec.code.translation;
   x86::Registers registers{.flags = saved.eflags & ~kResumeFlag, .rip = saved.rip};
   for (size_t i = 0; i < kGeneral.size(); ++i) registers.general[i] = saved.*kGeneral[i];
   if (!x86::place_in_page(program.front(), registers, exec.page_address)) return std::nullopt;
@@ -75,7 +76,11 @@ std::optional<pages::Journey> RemoteExecs::pack(RemoteExec& exec) {
     if (ptrace(PTRACE_GETREGSET, exec.host.thread, NT_X86_XSTATE, &area) != 0) return std::nullopt;
     for (uint8_t number : vectors)
       registers.vectors.push_back(x86::SavedVectors(exec.vector_area).get(number));
+    registers.mxcsr = x86::SavedVectors(exec.vector_area).mxcsr();
+    if (!x86::well_formed(program, registers)) return std::nullopt;  // floating point may trap
   }
+  if (Space* space = spaces_.find(exec.space))
+    registers.constants = code_.constants(*space, exec.host, exec.code, registers, exec.page_address);
   return pages::Journey{program, std::move(registers), exec.page_address};
 }
 
@@ -91,6 +96,7 @@ void RemoteExecs::unpack(RemoteExec& exec, const x86::Registers& registers) {
   if (vectors.empty()) return;
   x86::SavedVectors saved_vectors(exec.vector_area);
   for (size_t i = 0; i < vectors.size(); ++i) saved_vectors.set(vectors[i], registers.vectors.at(i));
+  saved_vectors.set_mxcsr(registers.mxcsr);
   iovec area{exec.vector_area.data(), exec.vector_area.size()};
   ptrace(PTRACE_SETREGSET, exec.host.thread, NT_X86_XSTATE, &area);
 }

@@ -3,6 +3,7 @@
 #include <sys/user.h>
 
 #include "pager/code_reader.h"
+#include "pager/spaces.h"
 #include "pager/thread_stops.h"
 #include "pager/wiring.h"
 
@@ -15,7 +16,7 @@ class RemoteExecs {
  public:
   // `on_end` hears of each thread that is let go. If it `needs_page`, it will fault again and cannot execute
   // remotely.
-  RemoteExecs(Wiring& wiring, std::function<void(uint32_t thread, bool needs_page)> on_end);
+  RemoteExecs(Wiring& wiring, Spaces& spaces, std::function<void(uint32_t thread, bool needs_page)> on_end);
 
   // False if the thread cannot execute remotely, and then it has not been touched. `address` is the page's.
   bool begin(const pages::Fault& fault, HostThread host, Space& space, const Mapping& mapping,
@@ -47,11 +48,12 @@ class RemoteExecs {
   };
 
   void on_stop(pid_t host_thread, bool held);
-  static std::optional<pages::Journey> pack(RemoteExec& exec);
+  std::optional<pages::Journey> pack(RemoteExec& exec);
   static void unpack(RemoteExec& exec, const x86::Registers& registers);
   void let_go(uint32_t thread, bool needs_page);
 
   Wiring& wiring_;
+  Spaces& spaces_;
   std::function<void(uint32_t, bool)> on_end_;
   CodeReader code_;
   ThreadStops stops_;
