@@ -12,4 +12,9 @@ target_link_options(subject32 PRIVATE -m32 -nostdlib -static -fno-sanitize=all)
 set_target_properties(lone_warden subject subject32 PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${home}/bin)
 add_dependencies(lone_warden empty_shim subject subject32)
 
+add_executable(counters counters.c)
+target_compile_options(counters PRIVATE -g -fno-sanitize=all)
+target_link_options(counters PRIVATE -fno-sanitize=all)
+set_target_properties(counters PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${home}/bin)
+
 keyspan_pytests(cli)

@@ -4,9 +4,10 @@
 
 namespace keyspan::agent {
 
-nlohmann::json activity(Agent& agent) {
-  const programs::Server* server = agent.server();
-  const programs::CallStats stats = server != nullptr ? server->stats() : programs::CallStats{};
+namespace {
+
+nlohmann::json describe_calls(const programs::Server* server, std::optional<uint32_t> user) {
+  const programs::CallStats stats = server != nullptr ? server->stats(user) : programs::CallStats{};
   nlohmann::json calls;
   for (size_t i = 0; i < programs::kCallNames.size(); ++i) {
     const programs::Histogram& times = stats[i];
@@ -16,6 +17,23 @@ nlohmann::json activity(Agent& agent) {
         {"buckets", times.buckets},
     };
   }
+  return calls;
+}
+
+}  // namespace
+
+nlohmann::json activity(Agent& agent, uint32_t user) {
+  absl::flat_hash_set<int32_t> processes;
+  if (agent.server() != nullptr) {
+    agent.server()->visit_threads([&](const programs::Wait& thread) {
+      if (thread.uid == user) processes.insert(thread.pid);
+    });
+  }
+  return {{"calls", describe_calls(agent.server(), user)}, {"gauges", {{"processes", processes.size()}}}};
+}
+
+nlohmann::json activity(Agent& agent) {
+  const programs::Server* server = agent.server();
   const pages::CacheStats& pages = agent.node().cache().stats();
   const transport::Transport::Counters network = agent.transport().counters();
   const ClusterMap& map = agent.node().map();
@@ -25,7 +43,7 @@ nlohmann::json activity(Agent& agent) {
     return std::ranges::count_if(map.members, [&](const auto& entry) { return test(entry.second); });
   };
   return {
-      {"calls", std::move(calls)},
+      {"calls", describe_calls(server, std::nullopt)},
       {"counters",
        {
            {"page_faults", pages.faults},

@@ -10,4 +10,7 @@ class Agent;
 // histogram has "count", "seconds" and "buckets", of which number i holds times under 2^i microseconds.
 nlohmann::json activity(Agent& agent);
 
+// Only that user's calls and processes.
+nlohmann::json activity(Agent& agent, uint32_t user);
+
 }  // namespace keyspan::agent

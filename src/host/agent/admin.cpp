@@ -5,16 +5,11 @@
 #include <algorithm>
 
 #include "agent/activity.h"
-#include "agent/inspection.h"
 
 namespace keyspan::agent {
 namespace {
 
 using Json = admin::Server::Json;
-
-constexpr int kPagePatienceMs = 300;  // unless the asker names another
-constexpr int kRollCallPatienceMs = 2000;
-constexpr int kMostPatienceMs = 60'000;
 
 const char* state_of(const Member& member) {
   if (member.incarnation == kNoIncarnation) return "expelled";
@@ -82,19 +77,17 @@ Json status(Agent& agent) {
   const council::Status council = node.council().status();
   const Member* self = map.find(node.id());
   const warden::Warden* warden = agent.warden();
-  return {
+  Json status{
       {"name", self != nullptr ? Json(self->name) : Json()},
-      {"serving", agent.serving()},
-      {"frozen", warden != nullptr && warden->frozen()},
       {"waiting_for", agent.refusal().empty() ? council.waiting_for : agent.refusal()},
       {"agent_pid", getpid()},
       {"warden_pid", warden != nullptr ? Json(warden->warden_pid()) : Json()},
       {"parcels_aggregated", agent.node().links().parcels_aggregated()},
-      {"map_version", map.version},
       {"leader", council.leader ? Json(to_string(*council.leader)) : Json()},
       {"nodes", describe_nodes(map, council)},
-      {"shards", describe_shards(map)},
   };
+  status.update(health(agent));
+  return status;
 }
 
 NodeId named_node(const ClusterMap& map, const std::string& name) {
@@ -122,28 +115,19 @@ NodeId forgettable(const ClusterMap& map, NodeId node) {
 
 }  // namespace
 
+Json health(Agent& agent) {
+  const ClusterMap& map = agent.node().map();
+  return {{"serving", agent.serving()},
+          {"frozen", agent.warden() != nullptr && agent.warden()->frozen()},
+          {"map_version", map.version},
+          {"shards", describe_shards(map)}};
+}
+
 void administer(Agent& agent, const Json& request, const admin::Server::Reply& reply) {
   const std::string command = request.at("command");
-  node::Node& node = agent.node();
-  council::Participant& council = node.council();
-  const auto patience = [&](int usual) {
-    return std::clamp(request.value("patience_ms", usual), 0, kMostPatienceMs) * 1ms;
-  };
+  council::Participant& council = agent.node().council();
   if (command == "activity") return reply(activity(agent));
-  if (command == "roll-call") return agent.roll_call().ask(patience(kRollCallPatienceMs), reply);
-  if (command == "objects" || command == "pages") {
-    if (!agent.serving()) throw std::runtime_error("this node is not serving: see `keyspan status`");
-    if (command == "objects") {
-      return node.caller()->inspect(
-          [&node, &spaces = agent.key_spaces(), reply](const sysv::Listing& listing) {
-            spaces.name(listing, [&node, listing, reply](const KeySpaces::Names& names) {
-              reply(describe(listing, names, node.map()));
-            });
-          });
-    }
-    const auto send = [&node, reply](const pages::Report& report) { reply(describe(report, node.map())); };
-    return node.cache().inspect(patience(kPagePatienceMs), send);
-  }
+  if (agent.diagnosis().serve(request, 0, reply)) return;
 
   if (command == "drain") {
     council.drain(drainable(council.map(), named_node(council.map(), request.at("node"))));

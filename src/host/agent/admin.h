@@ -5,6 +5,9 @@
 
 namespace keyspan::agent {
 
+// The part of the status that any user may see.
+admin::Server::Json health(Agent& agent);
+
 // Carries out one request from the admin socket, named by its "command".
 void administer(Agent& agent, const admin::Server::Json& request, const admin::Server::Reply& reply);
 

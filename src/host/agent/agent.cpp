@@ -5,7 +5,6 @@
 #include <fstream>
 
 #include "admin/client.h"
-#include "agent/activity.h"
 #include "agent/notes.h"
 
 namespace keyspan::agent {
@@ -27,7 +26,7 @@ Agent::Agent(os::EventLoop& loop, const Config& config, const node::Options& opt
       disk_(loop, config.data_dir),
       pager_(loop, run_dir_),
       node_(options, loop.clock(), transport_, disk_, pager_.memory(), *this),
-      roll_call_(node_, loop.clock(), [this] { return activity(*this); }),
+      roll_call_(node_, loop.clock(), std::bind_front(&Diagnosis::answer, &diagnosis_)),
       memory_watch_(loop, node_, config.memory) {
   std::filesystem::remove(run_dir_ / admin::kDrainedFile);
   transport_.set_listener(node_);
@@ -103,6 +102,8 @@ void Agent::on_admitted(PidRange pids, Time lease_end) {
   server_->set_device_finder(std::bind_front(&devices::Translator::translate, devices_.get()));
   server_->set_signal_router(std::bind_front(&RemoteKill::send, &remote_kill_));
   pager_.begin(*server_, *node_.caller());
+  profiler_ = std::make_unique<profile::Profiler>(
+      loop_, *server_, pager_, [this](sysv::SpaceId space) { return warden_->space_tags().name_of(space); });
   follow_drain();
 }
 
@@ -187,6 +188,7 @@ void Agent::on_programs_gone(const std::string& why) {
 }
 
 void Agent::end_incarnation() {
+  profiler_.reset();
   pager_.end();
   server_.reset();
   devices_.reset();

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "agent/config.h"
+#include "agent/diagnosis.h"
 #include "agent/key_spaces.h"
 #include "agent/memory_watch.h"
 #include "agent/remote_kill.h"
@@ -15,6 +16,7 @@
 #include "node/node.h"
 #include "os/event_loop.h"
 #include "pager/pager.h"
+#include "profile/profiler.h"
 #include "programs/server.h"
 #include "transport/transport.h"
 #include "warden/warden.h"
@@ -43,7 +45,9 @@ class Agent final : public os::Task, node::Host {
   const warden::Warden* warden() const { return warden_.get(); }
   RollCall& roll_call() { return roll_call_; }
   KeySpaces& key_spaces();  // throws unless it is serving
+  Diagnosis& diagnosis() { return diagnosis_; }
   programs::Server* server() { return server_.get(); }
+  profile::Profiler* profiler() { return profiler_.get(); }  // whenever there is a server
 
   bool poll() override;
   Time prepare_to_sleep() override;
@@ -73,12 +77,14 @@ class Agent final : public os::Task, node::Host {
   ProcMirror proc_mirror_{loop_, run_dir_};
   RemoteKill remote_kill_{node_, proc_mirror_, server_, warden_};
   RemoteWake remote_wake_{node_, pager_};
+  Diagnosis diagnosis_{*this};
   RollCall roll_call_;
   MemoryWatch memory_watch_;
 
   std::unique_ptr<KeySpaces> key_spaces_;
   std::unique_ptr<devices::Translator> devices_;
   std::unique_ptr<programs::Server> server_;
+  std::unique_ptr<profile::Profiler> profiler_;
   std::unique_ptr<warden::Warden> warden_;  // last, so that the programs die before what serves them
   bool killing_ = false;
   bool programs_gone_ = false;

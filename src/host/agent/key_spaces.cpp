@@ -14,15 +14,6 @@ namespace {
 using Json = KeySpaces::Json;
 using Verb = sysv::SpaceCall::Verb;
 
-constexpr long kMaxCallsPerUser = 4096;
-constexpr long kMaxListingsPerUser = 8;  // each goes to every shard
-
-// Null if `most` are held already.
-std::shared_ptr<bool> take_turn(std::shared_ptr<bool>& turns, long most) {
-  if (!turns) turns = std::make_shared<bool>();
-  return turns.use_count() > most ? nullptr : turns;
-}
-
 std::string explain(const sysv::SpaceCall& call, int64_t error) {
   const std::string name = fmt::format("{:?}", call.name);
   switch (-error) {
@@ -130,12 +121,10 @@ void KeySpaces::enter(pid_t runner, const std::string& name,
       });
 }
 
-void KeySpaces::serve(const Json& request, int socket, const admin::Server::Reply& reply) {
+void KeySpaces::serve(const Json& request, const programs::Peer& peer, const admin::Server::Reply& reply) {
   static const std::map<std::string, Verb> verbs{
       {"create-space", Verb::Create}, {"allow-space", Verb::Allow}, {"remove-space", Verb::Remove}};
-  const std::optional<programs::Peer> peer = programs::peer_of(socket);
-  if (!peer) throw std::runtime_error("the asker has ended");
-  const sysv::Credentials who{peer->ids.uid, peer->ids.gid, peer->groups};
+  const sysv::Credentials who{peer.ids.uid, peer.ids.gid, peer.groups};
   const std::string command = request.at("command");
   if (command == "list-spaces") return list(who, reply);
   const auto verb = verbs.find(command);
@@ -153,7 +142,7 @@ void KeySpaces::serve(const Json& request, int socket, const admin::Server::Repl
 }
 
 void KeySpaces::list(const sysv::Credentials& who, const admin::Server::Reply& reply) {
-  const auto report = std::make_shared<Report>(reply, take_turn(listings_[who.uid], kMaxListingsPerUser));
+  const auto report = std::make_shared<Report>(reply, listings_.take(who.uid));
   if (!report->turn) throw std::runtime_error(explain({}, -EAGAIN));
   ask(who, {Verb::List}, [this, report](const sysv::Result& result) {
     if (result.value < 0) return report->reply({{"error", explain({}, result.value)}});
@@ -177,7 +166,7 @@ void KeySpaces::name(const sysv::Listing& listing, std::function<void(const Name
 }
 
 void KeySpaces::ask(sysv::Credentials who, sysv::SpaceCall call, Done done) {
-  const std::shared_ptr<bool> turn = take_turn(calls_[who.uid], kMaxCallsPerUser);
+  const std::shared_ptr<bool> turn = calls_.take(who.uid);
   if (!turn) return done({-EAGAIN});
   const sysv::CallId id = node_.caller()->call({.credentials = std::move(who)}, std::move(call), *this);
   open_[id] = [turn, done = std::move(done)](const sysv::Result& result) { done(result); };

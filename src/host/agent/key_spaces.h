@@ -7,7 +7,9 @@
 #include <memory>
 
 #include "admin/server.h"
+#include "agent/turns.h"
 #include "node/node.h"
+#include "programs/credentials.h"
 
 namespace keyspan::agent {
 
@@ -22,8 +24,8 @@ class KeySpaces final : sysv::Waiter {
   // For the user who started this `keyspan run`. An error's message is for that user.
   void enter(pid_t runner, const std::string& name, std::function<void(absl::StatusOr<sysv::SpaceId>)> done);
 
-  // A request of `keyspan space`, from whoever connected the socket. Throws if it is malformed.
-  void serve(const Json& request, int socket, const admin::Server::Reply& reply);
+  // A request of `keyspan space`. Throws if it is malformed.
+  void serve(const Json& request, const programs::Peer& peer, const admin::Server::Reply& reply);
 
   // Of every space that the listing has objects of, and that has not been removed.
   void name(const sysv::Listing& listing, std::function<void(const Names&)> done);
@@ -40,9 +42,8 @@ class KeySpaces final : sysv::Waiter {
   node::Node& node_;
   absl::flat_hash_map<sysv::CallId, Done> open_;
 
-  // By user. Each request holds a copy, since it outlives an asker that gives up.
-  std::map<uint32_t, std::shared_ptr<bool>> calls_;
-  std::map<uint32_t, std::shared_ptr<bool>> listings_;
+  Turns calls_{4096};
+  Turns listings_{8};  // each goes to every shard
 };
 
 }  // namespace keyspan::agent

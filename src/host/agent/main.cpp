@@ -89,7 +89,10 @@ int serve(const Config& config) {
   const admin::Server users(
       loop, config.run_dir / admin::kUsersSocket, admin::Server::Access::Anyone,
       [&](const admin::Server::Json& request, int socket, const admin::Server::Reply& reply) {
-        agent.key_spaces().serve(request, socket, reply);
+        const std::optional<programs::Peer> peer = programs::peer_of(socket);
+        if (!peer) throw std::runtime_error("the asker has ended");
+        if (!agent.diagnosis().serve(request, peer->ids.uid, reply))
+          agent.key_spaces().serve(request, *peer, reply);
       });
   std::optional<Metrics> metrics;
   if (const auto address = metrics_address(config, options)) metrics.emplace(*address, config.run_dir);

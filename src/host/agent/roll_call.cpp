@@ -8,36 +8,48 @@ namespace {
 
 struct Note {
   uint64_t number = 0;
-  std::optional<std::string> answer;  // none in the question
+  bool is_answer = false;
+  std::string json;
 
-  KS_FIELDS(number, answer)
+  KS_FIELDS(number, is_answer, json)
 };
 
 }  // namespace
 
-void RollCall::ask(Duration patience, std::function<void(const Json&)> done) {
+void RollCall::ask(const Json& question, Duration patience, Reply done) {
   Round& round = open_[++last_number_];
   round.deadline = clock_.now() + patience;
   round.done = std::move(done);
   for (const auto& [id, member] : node_.map().members) {
     if (member.suspected) continue;
     round.awaited.insert(id);
-    send_note(node_, id, Subject::RollCall, encode(Note{last_number_}));
+    send_note(node_, id, Subject::RollCall, encode(Note{last_number_, false, question.dump()}));
   }
 }
 
 void RollCall::on_note(NodeId from, const Bytes& bytes) {
   const std::optional<Note> note = decode<Note>(bytes);
   if (!note) return;
-  if (!note->answer)
-    return send_note(node_, from, Subject::RollCall, encode(Note{note->number, own_().dump()}));
+  if (!note->is_answer) return answer(from, note->number, note->json);
   const auto round = open_.find(note->number);
   const Member* member = node_.map().find(from);
   if (round == open_.end() || member == nullptr) return;
-  Json answer = Json::parse(*note->answer, nullptr, false);
+  Json answer = Json::parse(note->json, nullptr, false);
   if (answer.is_object()) round->second.answers[member->name] = std::move(answer);
   round->second.awaited.erase(from);
   if (round->second.awaited.empty()) finish(note->number);
+}
+
+void RollCall::answer(NodeId asker, uint64_t number, const std::string& question) {
+  const auto reply = [this, asker, number](const Json& answer) {
+    const Note note{number, true, answer.dump(-1, ' ', false, Json::error_handler_t::replace)};
+    send_note(node_, asker, Subject::RollCall, encode(note));
+  };
+  try {
+    own_(Json::parse(question), reply);
+  } catch (const Json::exception&) {
+    reply(nullptr);
+  }
 }
 
 Time RollCall::next_deadline() const {

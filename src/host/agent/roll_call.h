@@ -10,17 +10,21 @@
 
 namespace keyspan::agent {
 
-// Collects every node's activity, for `keyspan top` and `keyspan status`.
+// Puts a question to every node, and collects the answers.
 class RollCall {
  public:
   using Json = nlohmann::json;
 
-  // `own` gives this node's answer.
-  RollCall(node::Node& node, const Clock& clock, std::function<Json()> own)
+  using Reply = std::function<void(const Json&)>;
+
+  // Gives this node's answer, now or later. It may throw if the question is malformed.
+  using Answerer = std::function<void(const Json& question, const Reply&)>;
+
+  RollCall(node::Node& node, const Clock& clock, Answerer own)
       : node_(node), clock_(clock), own_(std::move(own)) {}
 
   // `done` gets an object with each answer under its node's name. Silent nodes are left out.
-  void ask(Duration patience, std::function<void(const Json&)> done);
+  void ask(const Json& question, Duration patience, Reply done);
 
   void on_note(NodeId from, const Bytes& note);
   Time next_deadline() const;
@@ -31,14 +35,15 @@ class RollCall {
     Time deadline;
     absl::flat_hash_set<NodeId> awaited;
     Json answers = Json::object();
-    std::function<void(const Json&)> done;
+    Reply done;
   };
 
+  void answer(NodeId asker, uint64_t number, const std::string& question);
   void finish(uint64_t number);
 
   node::Node& node_;
   const Clock& clock_;
-  const std::function<Json()> own_;
+  const Answerer own_;
   absl::btree_map<uint64_t, Round> open_;
   uint64_t last_number_ = 0;
 };

@@ -15,6 +15,11 @@ add_executable(keyspan-doctor ${sources} admin_client.cpp files.cpp keeper.cpp l
                local_network.cpp)
 target_link_libraries(keyspan-doctor PRIVATE ks_agent)
 
+file(GLOB sources CONFIGURE_DEPENDS profile/*.cpp)
+add_executable(keyspan-profile ${sources} admin_client.cpp files.cpp keeper.cpp local_cluster.cpp local_network.cpp
+  target.cpp)
+target_link_libraries(keyspan-profile PRIVATE ks_admin ks_warden dw xxhash)
+
 add_library(keyspan_login MODULE login/hook.c login/restart.c)
 add_library(keyspan_sshd MODULE login/sshd.c login/restart.c)
 foreach(name login sshd)
@@ -24,4 +29,4 @@ foreach(name login sshd)
   set_target_properties(keyspan_${name} PROPERTIES OUTPUT_NAME keyspan-${name})
 endforeach()
 
-add_dependencies(keyspan keyspan-enter keyspan-doctor keyspan_login keyspan_sshd)
+add_dependencies(keyspan keyspan-enter keyspan-doctor keyspan-profile keyspan_login keyspan_sshd)

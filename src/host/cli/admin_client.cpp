@@ -1,6 +1,7 @@
 #include "cli/admin_client.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include "sysv/space.h"
 
@@ -14,13 +15,18 @@ std::optional<Json> try_status(const std::filesystem::path& run_dir, std::chrono
   }
 }
 
+Json ask_as_user(const std::filesystem::path& run_dir, const Json& request,
+                 std::chrono::milliseconds patience) {
+  return ask_agent(run_dir, request, patience, geteuid() == 0 ? admin::kAdminSocket : admin::kUsersSocket);
+}
+
 Json ask_objects(const std::filesystem::path& run_dir) {
-  const Json waiting = ask_agent(run_dir, {{"command", "status"}}).at("shards").at("waiting");
+  const Json waiting = ask_as_user(run_dir, {{"command", "health"}}).at("shards").at("waiting");
   if (waiting != 0) {
     throw std::runtime_error(fmt::format(
         "calls on {} shards wait for nodes that are silent; see `keyspan status`", waiting.dump()));
   }
-  return std::move(ask_agent(run_dir, {{"command", "objects"}}).at("objects"));
+  return std::move(ask_as_user(run_dir, {{"command", "objects"}}).at("objects"));
 }
 
 std::string printable(const Json& value) {

@@ -12,7 +12,11 @@ using admin::Json;
 // The agent's status, if it answers in time.
 std::optional<Json> try_status(const std::filesystem::path& run_dir, std::chrono::milliseconds patience);
 
-// Every object of the cluster. Throws, as ask_agent does, and says why if a shard is not answering.
+// Asks about whatever this user may see: everything for root, and otherwise their own objects and processes.
+Json ask_as_user(const std::filesystem::path& run_dir, const Json& request,
+                 std::chrono::milliseconds patience = std::chrono::seconds(10));
+
+// Every object that this user may see. Throws, as ask_agent does, and says why if a shard is not answering.
 Json ask_objects(const std::filesystem::path& run_dir);
 
 // Text from an agent, made safe to print on a terminal.

@@ -1,6 +1,9 @@
 // keyspan blocked: who waits for what, and who holds it.
 
+#include <pwd.h>
+
 #include <ctime>
+#include <map>
 
 #include "cli/commands.h"
 #include "cli/table.h"
@@ -46,6 +49,45 @@ Json list_sleepers(const Json& objects) {
   return sleepers;
 }
 
+// Null for a process that has gone, that is on a silent node, or that is another user's.
+void name_processes(Json& sleepers, const nlohmann::json& nodes) {
+  std::map<uid_t, std::string> users;
+  for (Json& sleeper : sleepers) {
+    sleeper.update({{"uid", nullptr}, {"user", nullptr}, {"command", nullptr}});
+    const auto node =
+        sleeper.at("node").is_null() ? nodes.end() : nodes.find(sleeper["node"].get<std::string>());
+    if (node == nodes.end()) continue;
+    const auto process = node->find(sleeper.at("pid").dump());
+    if (process == node->end()) continue;
+    const uid_t uid = process->at("uid");
+    if (!users.contains(uid)) {
+      const passwd* entry = getpwuid(uid);
+      users[uid] = entry != nullptr ? entry->pw_name : std::to_string(uid);
+    }
+    sleeper.update(
+        {{"uid", uid}, {"user", users[uid]}, {"command", process->at("command").get<std::string>()}});
+  }
+}
+
+// Those that run one command as one user and wait for the same thing. The order stays.
+std::vector<std::vector<const Json*>> group_alike(const Json& sleepers) {
+  std::vector<std::vector<const Json*>> groups;
+  std::map<std::string, size_t> places;
+  for (const Json& sleeper : sleepers) {
+    Json likeness;
+    for (const char* field : {"kind", "id", "awaits", "which", "uid", "command"})
+      likeness.push_back(sleeper.at(field));
+    const auto [place, is_new] = places.emplace(likeness.dump(), groups.size());
+    if (is_new) groups.emplace_back();
+    groups[place->second].push_back(&sleeper);
+  }
+  return groups;
+}
+
+std::string process_text(const Json& process) {
+  return fmt::format("{} on {}", printable(process.at("pid")), node_text(process.at("node")));
+}
+
 std::string wait_text(const Json& sleeper) {
   const std::string awaits = sleeper.at("awaits");
   const int64_t which = sleeper.at("which");
@@ -56,28 +98,29 @@ std::string wait_text(const Json& sleeper) {
 }
 
 std::string holder_text(const Json& sleeper) {
-  constexpr size_t kMostShown = 3;
   const Json& holders = sleeper.at("holders");
-  std::vector<std::string> names;
-  for (size_t i = 0; i < std::min(holders.size(), kMostShown); ++i) {
-    names.push_back(
-        fmt::format("{} on {}", printable(holders[i].at("pid")), node_text(holders[i].at("node"))));
-  }
-  if (holders.size() > kMostShown) names.push_back(fmt::format("{} more", holders.size() - kMostShown));
-  if (!names.empty() || sleeper.at("last_pid") == 0) return fmt::format("{}", fmt::join(names, ", "));
+  if (!holders.empty() || sleeper.at("last_pid") == 0)
+    return first_few(holders, holders.size(), process_text);
   return fmt::format("(last used by {} on {})", printable(sleeper["last_pid"]),
                      node_text(sleeper.at("last_node")));
 }
 
 void show_blocked(const Options& options) {
-  const Json sleepers = list_sleepers(ask_objects(options.target.run_dir()));
+  const std::filesystem::path agent = options.target.run_dir();
+  Json sleepers = list_sleepers(ask_objects(agent));
+  if (!sleepers.empty())
+    name_processes(sleepers, nlohmann::json(ask_as_user(agent, {{"command", "callers"}})));
   if (options.json) return fmt::print("{}\n", sleepers.dump(2));
   if (sleepers.empty()) return fmt::print("No call is blocked.\n");
-  Table table({"PID", "NODE", "SECONDS", "OBJECT", "KEY", "WAITS FOR", "HELD BY"});
-  for (const Json& sleeper : sleepers) {
-    table.add({printable(sleeper.at("pid")), node_text(sleeper.at("node")), printable(sleeper.at("seconds")),
-               printable(sleeper.at("kind")) + " " + printable(sleeper.at("id")), key_text(sleeper),
-               wait_text(sleeper), holder_text(sleeper)});
+  const auto shown = [](const Json& name) { return name.is_null() ? "?" : printable(name); };
+  Table table({"CALLS", "USER", "COMMAND", "SECONDS", "OBJECT", "KEY", "WAITS FOR", "HELD BY", "PIDS"});
+  for (const std::vector<const Json*>& group : group_alike(sleepers)) {
+    const Json& oldest = *group.front();
+    table.add({std::to_string(group.size()), shown(oldest.at("user")), shown(oldest.at("command")),
+               printable(oldest.at("seconds")),
+               printable(oldest.at("kind")) + " " + printable(oldest.at("id")), key_text(oldest),
+               wait_text(oldest), holder_text(oldest),
+               first_few(group, group.size(), [](const Json* sleeper) { return process_text(*sleeper); })});
   }
   table.print();
 }

@@ -25,6 +25,7 @@ void add_doctor(CLI::App& keyspan);
 void add_status(CLI::App& keyspan);
 void add_top(CLI::App& keyspan);
 void add_blocked(CLI::App& keyspan);
+void add_profile(CLI::App& keyspan);
 void add_drain(CLI::App& keyspan);
 void add_recover(CLI::App& keyspan);
 void add_clear_pages(CLI::App& recover, const Target& target);

@@ -38,8 +38,8 @@ Table::Row row_for(const Json& entry, std::initializer_list<std::string> rest) {
 Json ask_pages(const std::filesystem::path& run_dir, std::chrono::milliseconds patience) {
   Json pages;
   try {
-    pages = ask_agent(run_dir, {{"command", "pages"}, {"patience_ms", patience.count()}},
-                      patience + kAgentPatience);
+    pages = ask_as_user(run_dir, {{"command", "pages"}, {"patience_ms", patience.count()}},
+                        patience + kAgentPatience);
     if (!pages.at("lost").empty() || !pages.at("hot").empty()) {
       name_segments(ask_objects(run_dir), pages);
     }

@@ -8,6 +8,16 @@
 
 namespace keyspan::cli {
 
+// The first few of `count` things, which `list` starts with.
+template <class List, class Text>
+std::string first_few(const List& list, size_t count, Text text) {
+  constexpr size_t kMostNamed = 3;
+  std::vector<std::string> words;
+  for (size_t i = 0; i < std::min(list.size(), kMostNamed); ++i) words.push_back(text(list[i]));
+  const size_t rest = count - words.size();
+  return fmt::format("{}{}", fmt::join(words, ", "), rest > 0 ? fmt::format(" and {} more", rest) : "");
+}
+
 // Rows of text, printed in aligned columns under their headings.
 class Table {
  public:

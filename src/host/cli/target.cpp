@@ -10,6 +10,14 @@ namespace {
 // A paused node does not answer at all.
 constexpr auto kBriefPatience = std::chrono::milliseconds(300);
 
+std::optional<Json> try_health(const std::filesystem::path& run_dir) {
+  try {
+    return ask_as_user(run_dir, {{"command", "health"}}, kBriefPatience);
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
 // Asks as many nodes as a council can have, and goes on until one of them is in touch with the leader.
 std::filesystem::path best_informed(const LocalCluster& cluster) {
   constexpr int kEnoughAnswers = 5;
@@ -20,7 +28,7 @@ std::filesystem::path best_informed(const LocalCluster& cluster) {
   for (int node = 0; node < cluster.size() && !(answers >= kEnoughAnswers && best_rank.second); ++node) {
     if (!cluster.agent(node)) continue;
     running = node;
-    const std::optional<Json> status = try_status(cluster.run_dir(node), kBriefPatience);
+    const std::optional<Json> status = try_health(cluster.run_dir(node));
     if (!status) continue;
     ++answers;
     const std::pair<uint64_t, bool> rank{status->at("map_version"),

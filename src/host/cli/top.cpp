@@ -26,7 +26,7 @@ struct Options {
 
 struct Sample {
   explicit Sample(const std::filesystem::path& agent)
-      : nodes(ask_agent(agent, {{"command", "roll-call"}})), objects(ask_objects(agent)) {}
+      : nodes(ask_as_user(agent, {{"command", "roll-call"}})), objects(ask_objects(agent)) {}
 
   std::chrono::steady_clock::time_point time = std::chrono::steady_clock::now();
   Json nodes;
@@ -72,7 +72,8 @@ Json compare(const Sample& before, const Sample& after) {
         calls += count;
       }
     }
-    const auto counted = [&, &node = node](const char* counter) {
+    const auto counted = [&, &node = node](const char* counter) -> Json {
+      if (!node.contains("counters")) return {};  // they are of all users, so only root gets them
       return rate(rise(earlier.at("counters").at(counter), node.at("counters").at(counter)));
     };
     nodes.push_back({{"name", name},
@@ -123,11 +124,12 @@ void print(const Json& top) {
     objects.add({printable(row.at("kind")) + " " + printable(row.at("id")), key_text(row),
                  printable(row.at("calls_per_second")), printable(row.at("sleepers"))});
   }
+  const auto shown = [](const Json& rate) { return rate.is_null() ? "-" : printable(rate); };
   Table nodes({"NODE", "PROCESSES", "CALLS/S", "PAGE MISSES/S", "BYTES SENT/S"});
   for (const Json& row : top.at("busiest_nodes")) {
     nodes.add({printable(row.at("name")), printable(row.at("processes")),
-               printable(row.at("calls_per_second")), printable(row.at("page_misses_per_second")),
-               printable(row.at("bytes_sent_per_second"))});
+               printable(row.at("calls_per_second")), shown(row.at("page_misses_per_second")),
+               shown(row.at("bytes_sent_per_second"))});
   }
   for (const Table* table : {&calls, &objects, &nodes}) {
     if (table != &calls) fmt::print("\n");

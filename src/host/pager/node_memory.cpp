@@ -130,7 +130,8 @@ std::optional<programs::Wait> NodeMemory::wait_of(uint32_t id, const Thread& thr
   const SpaceId space = thread.recent[0] >> kPageNumberBits;
   if (spaces_.find(space) == nullptr || spaces_.owner(space).process == 0) return std::nullopt;
   const Spaces::Owner& owner = spaces_.owner(space);
-  programs::Wait wait{spaces_.user(space), owner.pid, static_cast<int32_t>(id), owner.host_pid};
+  programs::Wait wait{spaces_.user(space), owner.pid, static_cast<int32_t>(id), owner.host_pid,
+                      spaces_.key_space(space)};
   if (!thread.waiting || locate(*thread.waiting).mapping == nullptr) return wait;
   wait.cause = programs::Cause::Page;
   wait.since = thread.since;

@@ -44,6 +44,7 @@ class Spaces final : public programs::ProcessObserver {
   Space* find(const Token& token);
   const Owner& owner(SpaceId id) const { return entries_.at(id).owner; }
   uint32_t user(SpaceId id) const { return entries_.at(id).maker.uid; }
+  sysv::SpaceId key_space(SpaceId id) const { return entries_.at(id).key_space; }
   std::vector<SpaceId> ids() const;
   bool empty() const { return entries_.empty(); }
 
@@ -81,7 +82,8 @@ class Spaces final : public programs::ProcessObserver {
     Owner owner;
     std::optional<int32_t> guest;  // another process that shares the memory, and is making a call
     Maker maker;
-    std::array<uint64_t, kBells> rings{};  // since the wait for each bell began
+    sysv::SpaceId key_space = sysv::kDefaultSpace;  // the owner's
+    std::array<uint64_t, kBells> rings{};           // since the wait for each bell began
     bool muted = false;
     bool surveyed = false;  // since its events were last read
     int complaints = 0;

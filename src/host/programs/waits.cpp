@@ -24,7 +24,8 @@ sysv::SemOp leading_op(Slot& slot) {
 
 // The details come from the slot, so a program can falsify only its own profile.
 Wait wait_of(const Thread& thread, bool saving) {
-  Wait wait{thread.subject.credentials.uid, thread.process.pid, thread.subject.tid, thread.process.host_pid};
+  Wait wait{thread.subject.credentials.uid, thread.process.pid, thread.subject.tid, thread.process.host_pid,
+            thread.subject.credentials.space};
   if (!thread.call || thread.call->id == 0) return wait;
   const Thread::Call& call = *thread.call;
   wait.since = std::max(call.start, call.saved);

@@ -7,6 +7,7 @@
 
 #include "base/time.h"
 #include "programs/slot.h"
+#include "sysv/space.h"
 
 namespace keyspan::programs {
 
@@ -27,6 +28,7 @@ struct Wait {
   int32_t pid = 0;  // as the program sees them
   int32_t tid = 0;
   pid_t host_pid = 0;
+  sysv::SpaceId space = sysv::kDefaultSpace;
   Cause cause = Cause::None;
   Time since;
   int32_t object = -1;

@@ -34,6 +34,9 @@ class SpaceTags {
   // NotFound if the thread has ended. Any other error's message is for its user.
   absl::StatusOr<KeySpace> space_of(pid_t thread) const;
 
+  // Empty if no process of this node is in it.
+  std::string name_of(sysv::SpaceId space) const;
+
  private:
   std::map<ino_t, std::weak_ptr<const Tag>> tags_;  // empty until the first is made, and never again
 };

@@ -1,0 +1,124 @@
+#include "agent/diagnosis.h"
+
+#include <algorithm>
+
+#include "agent/activity.h"
+#include "agent/admin.h"
+#include "agent/agent.h"
+#include "agent/inspection.h"
+
+namespace keyspan::agent {
+namespace {
+
+using Json = Diagnosis::Json;
+
+constexpr int kPagePatienceMs = 300;  // unless the asker names another
+constexpr int kRollCallPatienceMs = 2000;
+constexpr int kMostPatienceMs = 60'000;
+
+sysv::Listing seen_by(uint32_t user, sysv::Listing listing) {
+  std::erase_if(listing.objects, [&](const sysv::ObjectStatus& object) {
+    return user != 0 && object.header.uid != user && object.header.cuid != user;
+  });
+  return listing;
+}
+
+pages::Report only_of(const sysv::Listing& listing, pages::Report report) {
+  absl::flat_hash_set<pages::SegmentId> segments;
+  for (const sysv::ObjectStatus& object : listing.objects) {
+    if (const auto* segment = std::get_if<sysv::SegmentStatus>(&object.detail))
+      segments.insert(segment->info.id);
+  }
+  const auto is_foreign = [&](const auto& entry) { return !segments.contains(entry.segment); };
+  std::erase_if(report.hot, is_foreign);
+  std::erase_if(report.lost, is_foreign);
+  report.saved_pages = report.lost_pages = 0;
+  for (const pages::LostPages& lost : report.lost) report.lost_pages += lost.range.count;
+  return report;
+}
+
+// The user and command of each process that is in a call, by pid.
+Json callers(const programs::Server& server, uint32_t user) {
+  Json found = Json::object();
+  server.visit_threads([&](const programs::Wait& wait) {
+    if (wait.cause == programs::Cause::None || (user != 0 && wait.uid != user)) return;
+    Json& process = found[std::to_string(wait.pid)];
+    if (process.is_null()) process = {{"uid", wait.uid}, {"command", profile::command_of(wait.host_pid)}};
+  });
+  return found;
+}
+
+}  // namespace
+
+bool Diagnosis::serve(const Json& request, uint32_t user, Reply reply) {
+  const std::string command = request.at("command");
+  const auto patience = [&](int usual) {
+    return std::clamp(request.value("patience_ms", usual), 0, kMostPatienceMs) * 1ms;
+  };
+  if (user != 0) {
+    const Turns::Turn turn = turns_.take(user);
+    if (!turn) throw std::runtime_error("too many of your requests are still waiting; try again");
+    reply = [turn, reply = std::move(reply)](const Json& answer) { reply(answer); };
+  }
+  if (command == "health") {
+    reply(health(agent_));
+  } else if (command == "objects") {
+    list_objects(user, reply);
+  } else if (command == "pages") {
+    list_pages(user, patience(kPagePatienceMs), reply);
+  } else if (command == "roll-call" || command == "callers") {
+    agent_.roll_call().ask({{"command", command}, {"user", user}}, patience(kRollCallPatienceMs), reply);
+  } else if (command == "profile") {
+    const int window = std::clamp<int>(request.at("window_ms"), 1, profile::kLongestWindow / 1ms);
+    ask_every_node({{"command", command}, {"user", user}, {"window_ms", window}},
+                   window * 1ms + patience(kRollCallPatienceMs), reply);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void Diagnosis::list_objects(uint32_t user, const Reply& reply) {
+  node::Node& node = agent_.node();
+  KeySpaces& spaces = agent_.key_spaces();
+  node.caller()->inspect([&node, &spaces, user, reply](sysv::Listing all) {
+    const sysv::Listing listing = seen_by(user, std::move(all));
+    spaces.name(listing, [&node, listing, reply](const KeySpaces::Names& names) {
+      reply(describe(listing, names, node.map()));
+    });
+  });
+}
+
+void Diagnosis::list_pages(uint32_t user, Duration patience, const Reply& reply) {
+  if (!agent_.serving()) throw std::runtime_error("this node is not serving: see `keyspan status`");
+  node::Node& node = agent_.node();
+  node.cache().inspect(patience, [&node, user, reply](const pages::Report& report) {
+    if (user == 0) return reply(describe(report, node.map()));
+    node.caller()->inspect([&node, user, report, reply](sysv::Listing all) {
+      Json pages = describe(only_of(seen_by(user, std::move(all)), report), node.map());
+      pages["saved_pages"] = nullptr;
+      reply(pages);
+    });
+  });
+}
+
+// A node that gives no answer gets null.
+void Diagnosis::ask_every_node(const Json& question, Duration patience, const Reply& reply) {
+  agent_.roll_call().ask(question, patience, [&node = agent_.node(), reply](Json answers) {
+    for (const auto& [id, member] : node.map().members) answers.emplace(member.name, nullptr);
+    reply(answers);
+  });
+}
+
+void Diagnosis::answer(const Json& question, const Reply& reply) {
+  const std::string command = question.at("command");
+  const uint32_t user = question.at("user");
+  if (command == "roll-call") return reply(user == 0 ? activity(agent_) : activity(agent_, user));
+  if (agent_.server() == nullptr) return reply(Json::object());
+  if (command == "callers") return reply(callers(*agent_.server(), user));
+  const auto send = [reply](const profile::Window& window) { reply({{"processes", window}}); };
+  if (!agent_.profiler()->record(user, question.at("window_ms").get<int>() * 1ms, send))
+    reply(Json::object());
+}
+
+}  // namespace keyspan::agent

@@ -1,0 +1,256 @@
+#include "cli/profile/summary.h"
+
+#include <numeric>
+#include <random>
+#include <ranges>
+
+#include "pages/memory.h"
+
+namespace keyspan::cli {
+namespace {
+
+constexpr int64_t kPageSize = pages::kPageSize;
+
+constexpr size_t kMostSamples = 64;  // unwound for one row
+constexpr size_t kMostSites = 3;
+constexpr size_t kMostListed = 16;
+constexpr size_t kMostPages = 1 << 16;
+
+// A node *keeps* writing a page if it waited this often to do so.
+constexpr uint64_t kRepeats = 4;
+
+struct CauseNames {
+  const char* cause;
+  const char* heading;  // under which its time counts
+  const char* kind;     // of its object
+};
+
+// In the order of Cause.
+constexpr std::array<CauseNames, profile::kCauses> kNames{{
+    {"", "not_waiting", ""},
+    {"page", "pages", "segment"},
+    {"take", "semaphores", "set"},
+    {"zero", "semaphores", "set"},
+    {"post", "semaphores", "set"},
+    {"receive", "messages", "queue"},
+    {"send", "messages", "queue"},
+    {"save", "saves", ""},
+    {"other", "other_calls", ""},
+}};
+
+// Pointers to a map's entries, the longest times first.
+template <class Map, class Seconds>
+auto longest(const Map& map, size_t most, Seconds seconds) {
+  std::vector<const typename Map::value_type*> order;
+  order.reserve(map.size());
+  for (const auto& entry : map) order.push_back(&entry);
+  std::ranges::stable_sort(order, std::greater(),
+                           [&](const auto* entry) { return std::invoke(seconds, entry->second); });
+  order.resize(std::min(order.size(), most));
+  return order;
+}
+
+}  // namespace
+
+void Summary::Times::add(const profile::Process& process) {
+  seconds += process.seconds;
+  std::ranges::transform(waiting, process.waiting, waiting.begin(), std::plus());
+}
+
+Json Summary::Times::shares() const {
+  std::array times = waiting;
+  times.front() = std::max(0.0, seconds - std::reduce(waiting.begin(), waiting.end()));
+  Json shares = Json::object();
+  for (size_t i = 0; i < times.size(); ++i)
+    shares[kNames[i].heading] = shares.value(kNames[i].heading, 0.0) + (seconds > 0 ? times[i] / seconds : 0);
+  return shares;
+}
+
+void Summary::add(const std::string& node, const profile::Process& process) {
+  Process& known = processes_[process.pid];
+  known = {node, process.command, process.uid, known.times};
+  known.times.add(process);
+  all_.add(process);
+
+  // A save is of all that the node has written, whichever call waits for it.
+  const auto waits_for = [&](Cause cause, int32_t object) -> Waits& {
+    return waits_[{process.command, cause, cause == Cause::Save ? -1 : object}];
+  };
+  for (const profile::Tally& tally : process.tallies) {
+    Waits& waits = waits_for(tally.cause, tally.object);
+    waits.seconds += tally.seconds;
+    waits.count += tally.count;
+    waits.least = std::min(waits.least, tally.least);
+    waits.most = std::max(waits.most, tally.most);
+    if (tally.cause != Cause::Page) waits.by_which[tally.least] += tally.seconds;
+    waits.by_pid[process.pid] += tally.seconds;
+  }
+  for (const profile::Touch& touch : process.touches) {
+    const std::pair key(touch.segment, touch.offset / kPageSize);
+    if (pages_.size() >= kMostPages && !pages_.contains(key)) continue;
+    pages_[key].seconds += touch.seconds;
+    profile::Touch& sum = pages_[key].touches[{touch.offset, process.pid}];
+    sum.count += touch.count;
+    sum.writes += touch.writes;
+  }
+  const Modules* modules = &*modules_.insert(process.modules).first;
+  for (const profile::Sample& sample : process.samples) {
+    const Sampled sampled{modules, sample.stack, sample.seconds};
+    keep(waits_for(sample.cause, sample.object).samples, sampled);
+    if (const auto page = pages_.find({sample.object, sample.page}); page != pages_.end())
+      keep(page->second.samples, sampled);
+  }
+}
+
+// With too many, one of the two lightest, drawn by weight, stands for both.
+void Summary::keep(std::vector<Sampled>& samples, Sampled sample) {
+  static std::minstd_rand random;  // NOLINT(cert-msc*)
+  samples.push_back(std::move(sample));
+  if (samples.size() <= kMostSamples) return;
+  std::ranges::partial_sort(samples, samples.begin() + 2, {}, &Sampled::seconds);
+  const double both = samples[0].seconds + samples[1].seconds;
+  const bool keeps_first = std::uniform_real_distribution(0.0, both)(random) < samples[0].seconds;
+  samples.erase(samples.begin() + (keeps_first ? 1 : 0));
+  samples.front().seconds = both;
+}
+
+void Summary::name(const Json& objects) {
+  for (const Json& object : objects) {
+    objects_[{object.at("kind"), object.at("id")}] = {{"key", object.at("key")},
+                                                      {"space", object.at("space")}};
+  }
+}
+
+Json Summary::object(const std::string& kind, int32_t id) const {
+  Json object{{"kind", kind}, {"id", id}};
+  if (const auto found = objects_.find({kind, id}); found != objects_.end()) object.update(found->second);
+  return object;
+}
+
+Json Summary::process(int32_t pid) const {
+  const Process& process = processes_.at(pid);
+  return {{"pid", pid}, {"node", process.node}, {"program", process.program}};
+}
+
+Json Summary::sites(std::vector<Sampled> samples, Symbols& symbols) {
+  std::ranges::sort(samples, {}, &Sampled::modules);
+  std::map<std::vector<Frame>, double> times;
+  double all = 0;
+  for (const Sampled& sample : samples) {
+    all += sample.seconds;
+    if (std::vector<Frame> frames = symbols.frames(*sample.modules, sample.stack); !frames.empty())
+      times[std::move(frames)] += sample.seconds;
+  }
+  Json sites = Json::array();
+  for (const auto* site : longest(times, kMostSites, std::identity())) {
+    Json frames = Json::array();
+    for (const Frame& frame : site->first) {
+      frames.push_back({{"function", frame.function}, {"module", frame.module}});
+      if (!frame.file.empty()) frames.back().update({{"file", frame.file}, {"line", frame.line}});
+    }
+    sites.push_back({{"share", site->second / all}, {"frames", std::move(frames)}});
+  }
+  return sites;
+}
+
+Json Summary::wait_rows(size_t rows, Symbols& symbols) const {
+  Json list = Json::array();
+  for (const auto* entry : longest(waits_, rows, &Waits::seconds)) {
+    const auto& [program, cause, id] = entry->first;
+    const Waits& waits = entry->second;
+    if (waits.by_pid.empty()) continue;
+    const CauseNames& names = kNames.at(static_cast<size_t>(cause));
+    Json row{{"program", program},
+             {"cause", names.cause},
+             {"share", waits.seconds / all_.seconds},
+             {"seconds", waits.seconds},
+             {"count", waits.count}};
+    if (*names.kind != 0) row.update(object(names.kind, id));
+    if (cause == Cause::Page) {
+      row.update({{"first_offset", waits.least}, {"last_offset", waits.most}});
+    } else if (*names.kind != 0) {
+      for (const auto* which : longest(waits.by_which, kMostListed, std::identity()))
+        row["which"].push_back(which->first);
+      row["which_count"] = waits.by_which.size();
+    }
+    for (const auto* pid : longest(waits.by_pid, kMostListed, std::identity())) {
+      row["processes"].emplace_back(process(pid->first))["seconds"] = pid->second;
+    }
+    row["process_count"] = waits.by_pid.size();
+    row["sites"] = sites(waits.samples, symbols);
+    list.push_back(std::move(row));
+  }
+  return list;
+}
+
+// Only the access that faults is seen. Sharing is false if several nodes keep writing the page, each keeps
+// coming back to places of its own, and no place is written by two.
+Summary::Sharing Summary::sharing_of(const Page& page) const {
+  struct Use {
+    uint64_t faults = 0;
+    uint64_t writes = 0;
+    uint64_t places = 0;  // that it wrote
+  };
+  std::map<std::string_view, Use> nodes;
+  std::map<int64_t, std::string_view> writers;
+  bool overlap = false;
+  for (const auto& [place, touch] : page.touches) {
+    const std::string_view node = processes_.at(place.second).node;
+    Use& use = nodes[node];
+    use.faults += touch.count;
+    use.writes += touch.writes;
+    if (touch.writes == 0) continue;
+    const auto [writer, is_new] = writers.emplace(place.first, node);
+    use.places += is_new ? 1 : 0;
+    overlap |= writer->second != node;
+  }
+  const auto count = [&](auto test) { return std::ranges::count_if(nodes | std::views::values, test); };
+  if (!overlap &&
+      count([](const Use& use) { return use.writes >= kRepeats * std::max(use.places, 1UL); }) >= 2)
+    return Sharing::False;
+  const bool moves = count([](const Use& use) { return use.faults >= kRepeats; }) >= 2 &&
+                     count([](const Use& use) { return use.writes >= kRepeats; }) >= 1;
+  return moves ? Sharing::True : Sharing::Rare;
+}
+
+Json Summary::page_rows(size_t rows, Symbols& symbols) const {
+  Json list = Json::array();
+  for (const auto* entry : longest(pages_, SIZE_MAX, &Page::seconds)) {
+    const Page& page = entry->second;
+    const Sharing sharing = sharing_of(page);
+    if (sharing == Sharing::Rare) continue;
+    Json row = object("segment", entry->first.first);
+    row.update({{"offset", entry->first.second * kPageSize},
+                {"false_sharing", sharing == Sharing::False},
+                {"share", page.seconds / all_.seconds},
+                {"seconds", page.seconds}});
+    for (const auto* touch : longest(page.touches, kMostListed, &profile::Touch::count)) {
+      row["accesses"]
+          .emplace_back(process(touch->first.second))
+          .update({{"offset", touch->first.first},
+                   {"count", touch->second.count},
+                   {"writes", touch->second.writes}});
+    }
+    row["sites"] = sites(page.samples, symbols);
+    list.push_back(std::move(row));
+    if (list.size() == rows) break;
+  }
+  return list;
+}
+
+Json Summary::report(size_t rows) const {
+  Json processes = Json::array();
+  for (const auto& [pid, known] : processes_) {
+    processes.emplace_back(process(pid))
+        .update(
+            {{"uid", known.uid}, {"thread_seconds", known.times.seconds}, {"time", known.times.shares()}});
+  }
+  Symbols symbols;
+  return {{"thread_seconds", all_.seconds},
+          {"time", all_.shares()},
+          {"waits", wait_rows(rows, symbols)},
+          {"shared_pages", page_rows(rows, symbols)},
+          {"processes", std::move(processes)}};
+}
+
+}  // namespace keyspan::cli

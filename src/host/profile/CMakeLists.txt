@@ -1,0 +1,1 @@
+keyspan_library(profile ks_pager ks_programs xxhash)

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <list>
+
+#include "os/event_loop.h"
+#include "pager/pager.h"
+#include "profile/recording.h"
+#include "programs/server.h"
+
+namespace keyspan::profile {
+
+// Records one incarnation's waits for whoever asks. With no recording open, nothing calls it.
+class Profiler final : programs::WaitObserver, os::Task {
+ public:
+  using Done = std::function<void(const Window&)>;
+
+  static constexpr long kMostPerUser = 4;
+
+  Profiler(os::EventLoop& loop, programs::Server& server, pager::Pager& pager,
+           std::function<std::string(sysv::SpaceId)> space_name);
+
+  // Open recordings get no answer.
+  ~Profiler() override { observe(false); }
+
+  // Calls `done` after `length`, or kLongestWindow. False if the user has too many open.
+  bool record(uint32_t asker, Duration length, Done done);
+
+ private:
+  struct Open {
+    Recording recording;
+    Time end;
+    Done done;
+  };
+
+  void on_wait_end(const programs::Wait& wait) override;
+  bool poll() override;
+  Time prepare_to_sleep() override;
+
+  void observe(bool on);
+  void add_threads(Recording& recording, Time now);
+
+  os::EventLoop& loop_;
+  programs::Server& server_;
+  pager::Pager& pager_;
+  const Directory directory_;
+  StackReader stacks_;
+  std::list<Open> open_;
+  bool observing_ = false;
+};
+
+}  // namespace keyspan::profile

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+
+#include "profile/stack_reader.h"
+
+namespace keyspan::profile {
+
+// What a recording asks about the node's programs.
+struct Directory {
+  std::function<pid_t(int32_t tid)> host_thread;  // or 0
+  std::function<std::string(sysv::SpaceId)> space_name;
+};
+
+// A process's name, as ps shows it. Never waits for the process.
+std::string command_of(pid_t host_pid);
+
+// Adds up the waits of one user's threads, or for root everyone's, into a Window. Times and counts are exact.
+// Stacks are sampled, in proportion to the time waited.
+class Recording {
+ public:
+  Recording(uint32_t asker, Time start, const Directory& directory, StackReader& stacks)
+      : asker_(asker), start_(start), directory_(directory), stacks_(stacks) {}
+
+  uint32_t asker() const { return asker_; }
+
+  // The thread is alive at `now`, and has waited until then if the wait has a cause.
+  void add(const programs::Wait& wait, Time now);
+
+  Window finish() &&;
+
+ private:
+  struct Watched {
+    Process process;
+    CodeMap code;
+    absl::flat_hash_map<int32_t, std::pair<Time, Time>> threads;  // when first and last seen
+    absl::flat_hash_map<std::tuple<Cause, int32_t, int64_t>, Tally> tallies;
+    absl::btree_map<std::tuple<Cause, int32_t, int64_t, Stack>, double> samples;
+  };
+
+  struct Page {
+    uint64_t faults = 0;
+    absl::flat_hash_map<std::pair<int32_t, int64_t>, Touch> touches;  // by pid and offset
+  };
+
+  Watched& watch(const programs::Wait& wait, Time since, Time now);
+  bool count_fault(const programs::Wait& wait, double seconds);
+  void sample(Watched& watched, const programs::Wait& wait, int64_t page, double seconds);
+  double sampled_seconds(int32_t tid, Time since, Time now) const;
+
+  const uint32_t asker_;
+  const Time start_;
+  const Directory& directory_;
+  StackReader& stacks_;
+  absl::flat_hash_map<int32_t, Watched> processes_;
+  absl::flat_hash_map<std::pair<int32_t, int64_t>, Page> pages_;
+  size_t threads_ = 0;
+  size_t tallies_ = 0;
+  size_t touches_ = 0;
+};
+
+}  // namespace keyspan::profile
