@@ -156,7 +156,7 @@ def test_the_farm_waits_for_its_locks_and_its_image(site):
 def test_the_stencil_waits_at_its_barrier_and_for_its_halos(site):
     site.begin("stencil", "--variant", "2d-zero", "--size", 0.05, "--length", 1e4, nodes=3)
     report = site.profile()
-    assert place(PROGRAMS / "stencil.c", "ipc_change(set, round % 3, 0)") in places(waits(report, "zero")[0])
+    assert place(PROGRAMS / "stencil.c", "ipc_change(set, step % 3, 0)") in places(waits(report, "zero")[0])
     assert waits(report, "page")[0]["sites"][0]["frames"][0]["function"] == "advance"
 
 

@@ -71,9 +71,15 @@ def test_the_manual_and_completion_cover_every_command_and_key(guest):
         return guest.sh(script).stdout.split()
 
     assert complete("keyspan", "dr") == ["drain", "drill"]
+    assert complete("keyspan", "profile", "--se") == ["--seconds"]
     assert complete("keyspan", "doctor", "--j") == ["--json"]
     assert complete("keyspan", "drill", "--dir", "d", "restart", "--w") == ["--wipe"]
     assert complete("keyspand", "--cou") == ["--council"]
+
+
+def test_a_user_can_watch_their_jobs(guest):
+    assert json.loads(guest.sh("keyspan profile --seconds 0.1 --json", user=True).stdout)["silent_nodes"] == []
+    assert json.loads(guest.sh("keyspan top --json", user=True).stdout)["nodes_answering"] > 0
 
 
 def test_doctor_finds_a_healthy_node(guest):

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <linux/futex.h>
 #include <sys/mman.h>
+#include <sys/msg.h>
 #include <sys/resource.h>
 #include <sys/shm.h>
 #include <sys/wait.h>
@@ -62,6 +63,15 @@ long read_file_under_lock(long, long) {
   return page == MAP_FAILED ? -errno : 0;
 }
 
+// Starts a thread that waits for a message for ever.
+long await_message(long, long) {
+  std::thread([] {
+    long type = 0;
+    msgrcv(msgget(IPC_PRIVATE, 0600), &type, 0, 0, 0);
+  }).detach();
+  return 0;
+}
+
 // Gives the process the page tables of a large heap, without the memory.
 long grow(long, long megabytes) {
   const size_t size = megabytes << 20;
@@ -76,6 +86,7 @@ const std::map<std::string, std::function<long(long page, long value)>> kCommand
     {"load", [](long page, long) { return word(page); }},
     {"store", store},
     {"read-file-under-lock", read_file_under_lock},
+    {"await-message", await_message},
     {"grow", grow},
     {"address", [](long page, long) { return reinterpret_cast<long>(&word(page)); }},
     {"allow-dump", [](long, long) { return madvise(base, kPages * kPage, MADV_DODUMP); }},

@@ -1,5 +1,6 @@
 """A program keeps the lock of its address space, as a fork of a large heap does. Nobody else may notice."""
 
+import json
 import select
 import subprocess
 import sys
@@ -50,4 +51,28 @@ def test_a_fork_that_outlasts_the_lease(folder, cluster, heap_megabytes):
     assert forker.answer() == value
     assert forker.ask("store", 1, 123) == 123
     assert remote.ask("load", 1) == 123
+    assert "expelled" not in (cluster.directory / "node0" / "log").read_text()
+
+
+def test_a_profile_does_not_wait_for_the_lock(folder, cluster):
+    def sites(seconds):
+        report = json.loads(cluster.keyspan("profile", "--seconds", seconds, "--json").stdout)
+        assert report["silent_nodes"] == []
+        return [row["sites"] for row in report["waits"] if row["cause"] == "receive"]
+
+    forker = Puppet(cluster, 0, file=folder / "file")
+    assert forker.ask("await-message", 0) == 0
+    eventually(lambda: any(sites(0.1)))
+    gate = folder.with_suffix(".gate")
+    gate.touch()
+    try:
+        assert forker.ask("read-file-under-lock", 0) == 0
+        eventually(folder.with_suffix(".waiting").exists)
+        forker.tell("load-in-child", 1)
+        eventually(lambda: sites(0.1) == [[]])  # the wait is counted, but its stack is out of reach
+        assert sites(PAST_THE_LEASE) == [[]]
+    finally:
+        gate.unlink()
+    assert forker.answer() == 0
+    eventually(lambda: any(sites(0.1)))
     assert "expelled" not in (cluster.directory / "node0" / "log").read_text()
