@@ -1,25 +1,65 @@
 """The table of calls, in raw round trips."""
 
 import argparse
+import itertools
 import json
 import statistics
-from dataclasses import asdict
+from dataclasses import asdict, dataclass
+from typing import Any, Protocol
 
-from catalog import PAIRS
-from timing import Places, Run, RunFailed
+from catalog import PAIRS, Program, first_key
+from timing import Run, RunFailed
 
-ROW = "{:<28}{:>9}{:>7}{:>9}{:>7}{:>10}{:>10}{:>9}"
+ROW = "{:<28}{:>9}{:>7}{:>7}{:>9}{:>7}{:>10}{:>10}{:>9}"
+TEAM_OBJECTS = 2  # As in lib/ipc.c.
 
 
-def format_row(name: str, runs: list[Run], trip: float) -> str:
-    def cell(figure: str, unit: float, digits: int = 2) -> str:
-        found = [run.figures[figure] for run in runs if figure in run.figures]
-        return f"{statistics.median_high(found) / unit:.{digits}f}" if found else "-"
+class Places(Protocol):
+    names: list[str]  # Of the nodes.
+    objects: list[Any]  # As an agent listed them when the last row's timed part ended.
 
-    slowest = max(run.figures["p50"] for run in runs) / trip
-    seconds = statistics.median_high(run.steady for run in runs)
-    trips = (cell("p50", trip), f"{slowest:.2f}", cell("p99", trip), cell("at_first", trip))
-    return ROW.format(name, cell("p50", 1e-6, 0), *trips, cell("stall", 1e-3, 1), f"{seconds:.2f}")
+    def on_cluster(self, program: Program) -> Run: ...
+    def over_tcp(self, program: Program) -> Run: ...
+
+
+@dataclass
+class Timed:
+    run: Run
+    trip: float
+
+
+def timed_nodes(row: Program, nodes: int) -> range:
+    """The nodes whose calls a step waits for."""
+    if "contended" in row.name or "barrier" in row.name:
+        return range(nodes)
+    return range(2 if row.name == "calls-request" else 1)
+
+
+def time_row(row: Program, options: argparse.Namespace, places: Places, trips: dict[str, float]) -> Timed:
+    """The row's round trip is the mean over the pairs of machines on its calls' ways through their chains."""
+    run = places.on_cluster(row)
+    team = range(first_key(row, options.seed), first_key(row, options.seed) + TEAM_OBJECTS)
+    chains = [one["chain"] for one in places.objects if one["kind"] != "segment" and one["key"] not in team]
+    pairs = [
+        f"{min(pair)} {max(pair)}"
+        for chain, node in itertools.product(chains, timed_nodes(row, len(places.names)))
+        for pair in itertools.pairwise([node, *map(places.names.index, chain), node])
+        if pair[0] != pair[1]
+    ]
+    return Timed(run, statistics.mean([trips[pair] for pair in pairs] or trips.values()))
+
+
+def format_row(name: str, runs: list[Timed]) -> str:
+    runs = sorted(runs, key=lambda timed: timed.run.figures["p50"] / timed.trip)
+    middle = runs[len(runs) // 2]
+
+    def cell(figure: str, unit: float, digits: int = 2, timed: Timed = middle) -> str:
+        return f"{timed.run.figures[figure] / unit:.{digits}f}" if figure in timed.run.figures else "-"
+
+    slowest = cell("p50", runs[-1].trip, timed=runs[-1])
+    trips = (cell("p50", middle.trip), slowest, cell("p99", middle.trip), cell("at_first", middle.trip))
+    times = (cell("p50", 1e-6, 0), f"{middle.trip * 1e6:.0f}")
+    return ROW.format(name, *times, *trips, cell("stall", 1e-3, 1), f"{middle.run.steady:.2f}")
 
 
 def time_calls(options: argparse.Namespace, places: Places, prints: bool = True) -> int:
@@ -30,15 +70,15 @@ def time_calls(options: argparse.Namespace, places: Places, prints: bool = True)
             print(line, flush=True)
 
     trips = places.over_tcp(PAIRS).figures
-    say("round trips in us: " + ", ".join(f"{name} {1e6 * time:.0f}" for name, time in trips.items()))
-    say(ROW.format("", "p50 us", "p50 r", "slowest", "p99 r", "at first", "stall ms", "seconds"))
-    results: dict[str, list[Run]] = {}
-    for program in options.programs:
+    say(f"round trips from {1e6 * min(trips.values()):.0f} to {1e6 * max(trips.values()):.0f} us")
+    say(ROW.format("", "p50 us", "r us", "p50 r", "slowest", "p99 r", "at first", "stall ms", "seconds"))
+    results: dict[str, list[Timed]] = {}
+    for row in options.programs:
         try:
-            results[program.name] = [places.on_cluster(program) for _ in range(options.repeats)]
-            say(format_row(program.name, results[program.name], trips["p50"]))
+            results[row.name] = [time_row(row, options, places, trips) for _ in range(options.repeats)]
+            say(format_row(row.name, results[row.name]))
         except RunFailed as error:
-            say(f"{program.name:<28}{error}")
+            say(f"{row.name:<28}{error}")
     if prints and options.json:
         rows = {name: list(map(asdict, runs)) for name, runs in results.items()}
         options.json.write_text(json.dumps({"round_trips": trips, "rows": rows}))

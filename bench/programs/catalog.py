@@ -93,6 +93,11 @@ def parse_options(parser: argparse.ArgumentParser) -> argparse.Namespace:
     return options
 
 
+def first_key(row: Program, seed: int) -> int:
+    """Each row of calls has its own, so that it does not find its shards where the last one left them."""
+    return 0x59000000 + 10_000 * (seed % 1000 * len(CALLS) + CALLS.index(row))
+
+
 def launches(
     program: Program, options: argparse.Namespace, nodes: int, per_node: int, *, twin: bool = False
 ) -> list[tuple[int, list[str]]]:
@@ -108,6 +113,6 @@ def launches(
     words += ["--nodes", len(places), "--ranks-per-node", per_node, "--size", options.size, "--length", options.length]
     words += ["--seed", zlib.crc32(f"{options.seed} {program.name}".encode())]
     words += ["--deal", options.deal or ("blocks", "turn")[(options.seed + place) % 2], "--pause"]
-    if program in CALLS:  # Other keys, so that no row finds its shards where the last one left them.
-        words += ["--key", 0x59000000 + 10_000 * (options.seed % 1000 * len(CALLS) + CALLS.index(program))]
+    if program in CALLS:
+        words += ["--key", first_key(program, options.seed)]
     return [(node, [*map(str, words), "--node", str(index)]) for index, node in enumerate(places)]

@@ -1,9 +1,11 @@
 /* Measures the round trip of one byte between each two nodes, a pair at a time. Takes one rank a node. */
+#include <stdio.h>
+
 #include "job.h"
 #include "net.h"
 
 static double median_trip(int other) {
-  enum { MOST = 200 };
+  enum { MOST = 100 };
   const int64_t count = job_lengthened(MOST, 2) < MOST ? job_lengthened(MOST, 2) : MOST;
   double times[MOST];
   for (int64_t i = 0; i < count; i++) {
@@ -19,19 +21,16 @@ static double median_trip(int other) {
 
 void rank_main(void) {
   job_need_ranks(2);
-  double* trips = job_allocate(sizeof *trips * job.ranks * job.ranks);
-  int count = 0;
   job_begin();
   for (int low = 0; low < job.ranks; low++) {
-    for (int high = low + 1; high < job.ranks; high++, count++) {
-      if (job.rank == low || job.rank == high) trips[count] = median_trip(low + high - job.rank);
-      if (low != 0 && job.rank == low) net_send(0, &trips[count], sizeof *trips);
-      if (low != 0 && job.rank == 0) net_receive(low, &trips[count], sizeof *trips);
+    for (int high = low + 1; high < job.ranks; high++) {
+      double trip = job.rank == low || job.rank == high ? median_trip(low + high - job.rank) : 0;
+      if (low != 0 && job.rank == low) net_send(0, &trip, sizeof trip);
+      if (low != 0 && job.rank == 0) net_receive(low, &trip, sizeof trip);
+      char name[32];
+      snprintf(name, sizeof name, "%d %d", low, high);
+      job_figure(name, trip);
     }
   }
-  job_end(count);
-  job_figure("first_node", job_quantile(trips, job.ranks - 1, 0.5));
-  job_figure("least", job_quantile(trips, count, 0));
-  job_figure("p50", job_quantile(trips, count, 0.5));
-  job_figure("most", job_quantile(trips, count, 1));
+  job_end(1);
 }

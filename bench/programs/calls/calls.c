@@ -2,6 +2,7 @@
 #include <errno.h>
 #include <stdlib.h>
 
+#include "ipc.h"
 #include "job.h"
 #include "rows.h"
 
@@ -50,6 +51,7 @@ void time_steady(void (*step)(void), int parts) {
   count = repeat(step, job_lengthened(SETTLING_MS - OPENING_MS, 1), MOST_STEPS);
   job_figure("stall", job_quantile(times, count, 1) - job_quantile(times, count, 0.5));
   report(repeat(step, job_lengthened(TIMED_MS, 1), MOST_STEPS), parts);
+  ipc_renew(); /* The driver then sees where the keys' shards have gone. */
 }
 
 void time_counted(void (*step)(void), int64_t count) { report(repeat(step, INT32_MAX, count), 1); }

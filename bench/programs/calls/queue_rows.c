@@ -51,14 +51,10 @@ static bool fill(void) { return put(requests, 1, job.rank, sent++); }
 
 static void play(void (*step)(void), bool (*other_step)(void)) {
   requests = ipc_queue();
-  replies = ipc_queue();
+  if (step != take_step) replies = ipc_queue();
   next_number = job_allocate(job.ranks * sizeof *next_number);
   job_begin();
-  if (job.rank == 0) {
-    time_steady(step, 1);
-    ipc_remove_last();
-    ipc_remove_last();
-  }
+  if (job.rank == 0) time_steady(step, 1);
   while (job.rank != 0 && other_step && other_step()) continue;
   job_end(1);
 }

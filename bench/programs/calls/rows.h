@@ -1,5 +1,5 @@
 /* One row of the table of calls is a function that every rank runs. Rank 0 times a step, and the others
- * keep it company until it removes their object. */
+ * keep it company until it removes their objects. */
 #pragma once
 
 #include <stdbool.h>

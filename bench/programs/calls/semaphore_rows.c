@@ -34,10 +34,7 @@ static void play(bool (*round)(void), bool takes_part, int first_value, int part
   set = ipc_semaphores(3);
   if (job.rank == 0 && first_value > 0) ipc_change(set, 0, first_value);
   job_begin();
-  if (job.rank == 0) {
-    time_steady(step, parts);
-    ipc_remove_last();
-  }
+  if (job.rank == 0) time_steady(step, parts);
   while (job.rank != 0 && takes_part && round()) continue;
   job_end(1);
 }

@@ -8,7 +8,7 @@
 #include "job.h"
 #include "team.h"
 
-enum { MOST_OBJECTS = 4096, CREATE = IPC_CREAT | 0600 };
+enum { MOST_OBJECTS = 4096, TEAM_OBJECTS = 2, CREATE = IPC_CREAT | 0600 };
 enum kind { SEGMENT, SET, QUEUE };
 
 struct message {
@@ -40,12 +40,21 @@ void* ipc_memory(size_t bytes) { return ipc_attach(ipc_segment(bytes)); }
 
 int ipc_spare_key(int index) { return first_key + MOST_OBJECTS + index; }
 
-void ipc_remove_last(void) {
-  const int id = objects[--object_count].id;
-  const enum kind kind = objects[object_count].kind;
+static void remove_object(int index) {
+  const int id = objects[index].id;
+  const enum kind kind = objects[index].kind;
   if (kind == SEGMENT) job_must(shmctl(id, IPC_RMID, NULL), "shmctl");
   if (kind == SET) job_must(semctl(id, 0, IPC_RMID), "semctl");
   if (kind == QUEUE) job_must(msgctl(id, IPC_RMID, NULL), "msgctl");
+}
+
+void ipc_renew(void) {
+  for (int i = TEAM_OBJECTS; i < object_count; i++) {
+    if (objects[i].kind == SEGMENT) continue;
+    remove_object(i);
+    const int key = first_key + i;
+    objects[i].id = job_must(objects[i].kind == SET ? semget(key, 1, CREATE) : msgget(key, CREATE), "get");
+  }
 }
 
 static void operate(int set, int index, int change, int flags) {
@@ -100,5 +109,5 @@ uint64_t team_gather(uint64_t value) {
 void team_release(void) { pass_gate(team_gates, team_round++); }
 
 void team_remove(void) {
-  while (object_count > 0) ipc_remove_last();
+  for (int i = 0; i < object_count; i++) remove_object(i);
 }

@@ -11,8 +11,8 @@ void* ipc_memory(size_t bytes);
 /* A set whose values start at 0. */
 int ipc_semaphores(int count);
 int ipc_queue(void);
-/* Rank 0 removes the newest object early. No other may be made afterwards. */
-void ipc_remove_last(void);
+/* Removes every set and queue, which fails the calls of other ranks, and makes new ones under their keys. */
+void ipc_renew(void);
 /* Keys that none of the above take. */
 int ipc_spare_key(int index);
 

@@ -30,7 +30,7 @@ static bool in_turn, pauses;
 
 static double started, began, ended;
 static int64_t step_count;
-static char figures[512];
+static char* figures = "";
 static double trip_count, *bytes_in, *bytes_out;
 
 void job_fail(const char* format, ...) {
@@ -119,8 +119,9 @@ double job_quantile(double* values, int64_t count, double share) {
 }
 
 void job_figure(const char* name, double value) {
-  const size_t used = strlen(figures);
-  snprintf(figures + used, sizeof figures - used, "%s\"%s\": %.9f", used ? ", " : "", name, value);
+  char* before = figures;
+  job_must(asprintf(&figures, "%s%s\"%s\": %.9f", before, *before ? ", " : "", name, value), "asprintf");
+  if (*before) free(before);
 }
 
 /* With --pause, all ranks stand still until a line comes in, so that a driver can read its counters. */
