@@ -22,7 +22,7 @@ what comes early.
 | The last parcel is lost | After 175 to 195 ms the sender repeats the stream's last bytes, with back-off |
 | Receipts | They ride on any piece that goes the other way. Otherwise one is sent when a stream pauses for 120 ms, and at least every 400 ms |
 | Congestion | A stream may lose four parcels a second. Past that it uses its connection until it is forgiven |
-| A path that drops large datagrams | The peer answers pings while the stream stands still. After 2 s it uses its connection for a minute |
+| A path that drops large datagrams | The peer answers pings while the stream stands still. After 2 s it uses its connection, until [padding](doctor-and-narrow-paths.md) gets through |
 | Leases | Parcels have their own socket on the same port, chosen by a four-instruction socket filter, so a backlog of calls delays no renewal |
 
 A time-out does not count as a loss. The usual cause is a slow peer, and 1,000 handshakes would make it slower.

@@ -44,7 +44,7 @@ def test_listen_takes_an_interface_or_a_subnet(folder, listen, address):
 @pytest.mark.parametrize(
     "listen, cause",
     [
-        ("bare0", "has no IPv4 address"),
+        ("bare0", "the interfaces that have one are eth0, ib0, lo"),
         ("10.2.0.0/16", "no address in 10.2.0.0/16"),
         ("10.1.0.0/16", "2 addresses in"),
         ("0.0.0.0/0", "4 addresses in"),

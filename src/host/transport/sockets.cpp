@@ -4,7 +4,6 @@
 #include <arpa/inet.h>
 #include <fmt/format.h>
 #include <ifaddrs.h>
-#include <net/if.h>
 #include <netdb.h>
 
 #include <memory>
@@ -81,11 +80,17 @@ Address resolve(const std::string& text, uint16_t default_port) {
 Address resolve_own(const std::string& text, uint16_t default_port) {
   const auto [place, port] = split(text, default_port);
   if (place.find('/') != std::string::npos) return {ip_in_subnet(place), port};
-  if (if_nametoindex(place.c_str()) == 0) return resolve(text, default_port);
+  std::set<std::string> interfaces;
   for (const auto& [interface, ip] : own_ips()) {
     if (interface == place) return {ip, port};  // the primary one comes first
+    interfaces.insert(interface);
   }
-  throw std::runtime_error(fmt::format("the interface {:?} has no IPv4 address", place));
+  try {
+    return resolve(text, default_port);
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(
+        fmt::format("{}; the interfaces that have one are {}", error.what(), fmt::join(interfaces, ", ")));
+  }
 }
 
 uint32_t local_ip_towards(const Address& peer) {
