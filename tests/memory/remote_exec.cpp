@@ -279,6 +279,17 @@ void update_scattered_pages() {
   }
 }
 
+// Fills the middle of a second segment, which another node may have filled before.
+void fill_a_run() {
+  constexpr size_t kPages = 4096;
+  auto* pages =
+      static_cast<char*>(shmat(shmget(kKey + 1, (kPages + 2) * kPage, IPC_CREAT | 0600), nullptr, 0));
+  require(pages != MAP_FAILED, "the segment is attached");
+  auto* values = reinterpret_cast<float*>(pages + kPage);
+  std::memset(values, 1, kPages / 2 * kPage);
+  for (size_t i = kPages / 2 * kPage / 4; i < kPages * kPage / 4; ++i) values[i] = static_cast<float>(i);
+}
+
 void set_up() {
   pthread_mutexattr_t attributes;
   pthread_mutexattr_init(&attributes);
@@ -305,6 +316,7 @@ int main(int /*count*/, char** arguments) {
       {"changing-data", with_changing_data},
       {"mutex", with_a_mutex},
       {"bursts", with_bursts},
+      {"fill", fill_a_run},
       {"updates", update_scattered_pages},
   };
   shared = static_cast<Shared*>(shmat(shmget(kKey, 2 * kPage, IPC_CREAT | 0600), nullptr, 0));

@@ -91,3 +91,9 @@ def test_a_node_with_a_remote_exec_in_flight_is_expelled_and_rejoins(cluster, cr
 def test_a_load_that_leads_to_a_store_waits_once(cluster):
     cluster.run(0, [PROGRAM, "updates"])
     assert cluster.ask_agent(0, "activity")["counters"]["page_misses"] < 300
+
+
+def test_a_loop_over_another_nodes_data_does_not_wait_for_each_page(cluster):
+    cluster.run(1, [PROGRAM, "fill"])
+    cluster.run(0, [PROGRAM, "fill"])
+    assert cluster.ask_agent(0, "activity")["counters"]["page_misses"] < 200

@@ -56,6 +56,9 @@ class FakeMemory final : public Memory {
   // What deaths_committed() says. Call Cache::on_deaths_committed after setting it again.
   bool committed = true;
 
+  // A thread that faults in this range is bound to write the rest of it.
+  PageRange bound_to_write;
+
   // If set, is offered each departure, and says whether it will call finish() on it some time.
   std::function<bool(std::shared_ptr<Background>)> on_leave;
 
@@ -85,6 +88,12 @@ class FakeMemory final : public Memory {
       }
     }
     wake(fault.thread, State::Running);
+  }
+
+  std::vector<PageRange> foresee_writes(const Fault& fault) override {
+    const PageIndex first = std::max(bound_to_write.first, fault.page);
+    if (first != fault.page || first >= bound_to_write.end()) return {};
+    return {{first, bound_to_write.end() - first}};
   }
 
   void fail(const Fault& fault) override { wake(fault.thread, State::Failed); }

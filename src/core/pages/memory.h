@@ -13,6 +13,7 @@
 #include <optional>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "base/blocks.h"
 #include "base/fields.h"
@@ -107,6 +108,9 @@ class Memory {
   // first range holds the faulting page; the others may be cut or ignored. Some of the pages may be mapped
   // already, and the thread or its mapping may be gone. `access` can be Write after a read fault.
   virtual void resume(const Fault& fault, std::span<const PageRange> ranges, Access access) = 0;
+
+  // Pages of the segment that the faulting thread is bound to write, as its code shows. In order.
+  virtual std::vector<PageRange> foresee_writes(const Fault& /*fault*/) { return {}; }
 
   // Ends a fault on a lost page with SIGBUS. The page may come back, so a later access must fault again.
   virtual void fail(const Fault& fault) = 0;

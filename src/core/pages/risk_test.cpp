@@ -62,6 +62,19 @@ TEST_F(PagesAtRisk, AWriteWhereAReleasedSweepLastFaultedDoesNotReviveIt) {
   }
 }
 
+TEST_F(PagesAtRisk, AProvenRunOfAnotherNodesDataComesAtOnceAndNoMoreOfIt) {
+  for (PageIndex page = 0; page < 4000; ++page) cluster.store(1, segment, page, 2);
+  cluster.save(1);
+  for (const PageRange run : {PageRange{10, 24}, PageRange{200, 3000}}) {
+    const uint64_t before = cluster.nodes[0].cache.stats().misses;
+    cluster.nodes[0].memory.bound_to_write = run;
+    write(run.first, run.count);
+    EXPECT_LE(cluster.nodes[0].cache.stats().misses - before, 1 + run.count / 200);
+  }
+  EXPECT_LE(lost_in_a_crash(), 3024);
+  for (const PageIndex page : {9, 34, 199, 3200}) EXPECT_EQ(cluster.load(1, segment, page), 2);
+}
+
 TEST(Scans, GoingRoundAFewContendedPagesOfOneRowIsNoSweep) {
   Scans scans;
   const auto fault = [&](PageIndex page, Access access) -> const Scan& {

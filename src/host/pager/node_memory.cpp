@@ -97,6 +97,18 @@ std::vector<x86::Span> NodeMemory::foresee_stores(Space& space, uint32_t thread,
   return execs_.code().foresee_stores(space, {spaces_.owner(space.id()).host_pid, host}, address, far);
 }
 
+std::vector<PageRange> NodeMemory::foresee_writes(const Fault& fault) {
+  const Site site = locate(fault);
+  if (site.mapping == nullptr) return {};
+  const Mapping& mapping = *site.mapping;
+  std::vector<PageRange> ranges;
+  for (const auto [start, end] : foresee_stores(*site.space, fault.thread, site.address, true)) {
+    if (start < mapping.start || end > mapping.end) continue;
+    ranges.push_back({mapping.page_at(start), mapping.page_at(end - 1) + 1 - mapping.page_at(start)});
+  }
+  return ranges;
+}
+
 // In a pid namespace of its own making, a thread can have the id of another user's.
 pid_t NodeMemory::own_thread(const Space& space, uint32_t thread) const {
   const pid_t host = spaces_.host_thread(thread);

@@ -43,6 +43,7 @@ class NodeMemory final : public pages::Memory {
   void fill_zeros(pages::SegmentId segment, pages::PageRange range) override;
   void resume(const pages::Fault& fault, std::span<const pages::PageRange> ranges,
               pages::Access access) override;
+  std::vector<pages::PageRange> foresee_writes(const pages::Fault& fault) override;
   void fail(const pages::Fault& fault) override;
   void fail_for_memory(const pages::Fault& fault) override;
   void begin_remote_exec(const pages::Fault& fault) override { execs_to_start_.push_back(fault); }

@@ -206,6 +206,7 @@ Saving Cache::begin_call(const SyncCall& call, std::function<void()> saved) {
       saving = parts.releaser.release(call, ending.lock, std::move(saved));
   }
   if (!known) return saving;
+  parts.requests.forget_proof(call.thread);
   parts.releaser.let_go(call.thread, ending);
   parts.prefetcher.begin_call(call.thread, strict ? WorkingSets::Outlook() : outlook,
                               parts.releaser.is_exposed(call.process));

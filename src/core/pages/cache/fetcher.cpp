@@ -16,6 +16,10 @@ constexpr uint64_t kLengthToWriteBehind = 16 * uint64_t{kExtentPages};
 // A scan that has read this many pages may take the next from their writer.
 constexpr uint64_t kLengthToRecall = kExtentPages / 2;
 
+// Pages from a fault.
+constexpr uint64_t kNearProof = 2 * uint64_t{kExtentPages};
+constexpr uint64_t kFurthestProof = 256 * uint64_t{kExtentPages};
+
 }  // namespace
 
 Fetcher::Fetcher(const CacheOptions& options, const Clock& clock, Memory& memory, Holdings& holdings,
@@ -69,7 +73,10 @@ void Fetcher::fault(const Fault& fault) {
                                 ? scan->access() == Access::Write
                                 : prefetcher_.writes_soon(fault.thread, forecast) &&
                                       forecast.expected.has(fault.segment, fault.page, Access::Write);
+    // A forecast's pages are asked for with such proof as there is. A copy shows that this was not enough.
+    const bool worth_proving = !holding.asked_to_write.has(place) && (!foreseen || holding.held.has(place));
     demand(holding, fault, will_write ? Access::Write : fault.access);
+    if (fault.access == Access::Write && worth_proving) prove(fault);
   }
   prefetcher_.on_fault(fault, !hit, forecast);
   if (scan != nullptr && !guess(fault.thread, *scan) &&
@@ -83,6 +90,26 @@ void Fetcher::fault(const Fault& fault) {
   }
   if (scan != nullptr && !scan->strided() && scan->length() >= kLengthToWriteBehind)
     forewarn(*scan, *segment);
+}
+
+// Asks for the first pages that the thread is bound to write. A scan will come to the rest.
+void Fetcher::prove(const Fault& fault) {
+  const auto within = [&](PageRange range, uint64_t distance) {
+    const PageIndex first = std::max(range.first, fault.page - std::min(fault.page, distance));
+    return PageRange{first, std::max(first, std::min(range.end(), fault.page + distance)) - first};
+  };
+  Footprint bound;
+  Footprint near;
+  for (const PageRange range : memory_.foresee_writes(fault)) {
+    bound.add(fault.segment, within(range, kFurthestProof), Access::Write);
+    near.add(fault.segment, within(range, kNearProof), Access::Write);
+  }
+  requests_.prove(fault.thread, bound);
+  if (near.count() < 2) return;
+  KS_PROBE("pages: a run of writes is proven");
+  for (const auto& [extent, part] : near.parts())
+    requests_.add(fault.thread, extent, part.written, Access::Write, Requests::Basis::Expected);
+  if (near == bound) working_sets_.trail(fault.thread).foresee(bound, true);
 }
 
 // An extent of which this node has no copy is probably untouched.
@@ -109,6 +136,7 @@ Fetcher::Thread& Fetcher::thread_of(const Fault& fault) {
 
 void Fetcher::forget_thread(uint32_t thread) {
   threads_.erase(thread);
+  requests_.forget_proof(thread);
   prefetcher_.forget_thread(thread);
   releaser_.forget_thread(thread);
   working_sets_.forget_thread(thread);

@@ -61,6 +61,7 @@ class Fetcher {
   Thread& thread_of(const Fault& fault);
   Scan& follow(Thread& thread, const Fault& fault, bool covered);
   void forget_old_writes(Thread& thread) const;
+  void prove(const Fault& fault);
   void forewarn(Scan& scan, const SegmentInfo& segment);
   void forget_fault(const Fault& fault);
   void resume(Holding& holding, const Fault& fault);

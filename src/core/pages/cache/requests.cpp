@@ -27,6 +27,20 @@ void Requests::add(uint32_t thread, Holding& holding, const PageSet& wanted, Acc
   (basis == Basis::Needed ? request.needed : request.guessed) |= pages;
   if (basis == Basis::Expected || patient) request.expected |= pages;
   if (basis != Basis::Needed && access == Access::Write) holding.foreseen |= request.expected;
+  if (const auto proof = proofs_.find(thread); proof != proofs_.end() && access == Access::Write) {
+    PageSet& unasked = proof->second[holding.id];
+    request.proven |= pages & unasked;
+    unasked -= pages;
+  }
+}
+
+void Requests::prove(uint32_t thread, const Footprint& pages) {
+  std::map<ExtentId, PageSet>& proof = proofs_[thread] = {};
+  for (const auto& [extent, part] : pages.parts()) {
+    const Holding* holding = holdings_.find(extent);
+    proof[extent] =
+        holding == nullptr ? part.written : part.written - holding->writable - holding->asked_to_write;
+  }
 }
 
 void Requests::add(uint32_t thread, const ExtentId& extent, const PageSet& wanted, Access access,
@@ -44,9 +58,9 @@ void Requests::send(const Lock& lock) {
       if (!fault.may_exec_remotely) request.remote_ok -= PageSet::of(place_of(fault.page));
     }
     if (request.access == Access::Write) {
-      request.proven = options_.risky_write_ahead
-                           ? PageSet::all()
-                           : holding.faulted_to_write() | sharing_.migratory(request.extent);
+      request.proven |= options_.risky_write_ahead
+                            ? PageSet::all()
+                            : holding.faulted_to_write() | sharing_.migratory(request.extent);
       request.lock = lock;
     }
     outbox_.send(holding.shard, request);

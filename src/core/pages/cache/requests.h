@@ -23,6 +23,11 @@ class Requests {
   // The same, for pages that may lie outside any attached segment.
   void add(uint32_t thread, const ExtentId& extent, const PageSet& pages, Access access, Basis basis);
 
+  // The thread is bound to write these pages, so it may ask once for each, whoever wrote it last. Replaces
+  // its last proof.
+  void prove(uint32_t thread, const Footprint& pages);
+  void forget_proof(uint32_t thread) { proofs_.erase(thread); }
+
   // `lock` is what the thread that asks is holding.
   void send(const Lock& lock = {});
 
@@ -31,7 +36,10 @@ class Requests {
 
   // What the thread has asked to write since this was last called.
   Footprint take_writes_asked(uint32_t thread);
-  void clear() { writes_asked_.clear(); }
+  void clear() {
+    writes_asked_.clear();
+    proofs_.clear();
+  }
 
  private:
   const CacheOptions& options_;
@@ -40,6 +48,7 @@ class Requests {
   const Sharing& sharing_;
   std::map<std::tuple<ExtentId, Access, bool>, Request> batch_;
   std::map<uint32_t, Footprint> writes_asked_;
+  std::map<uint32_t, std::map<ExtentId, PageSet>> proofs_;
 };
 
 }  // namespace keyspan::pages
