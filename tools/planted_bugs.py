@@ -89,6 +89,13 @@ BUGS = {
         "pages : pages | copies_beside(waiter.origin);",
         "pages : pages;",
     ),
+    "ids-cross-spaces": Bug(
+        "src/core/sysv/object_table.h",
+        "entry->object.header.space == call.subject.credentials.space",
+        "entry->object.header.id >= 0",
+    ),
+    "removed-space-stays-open": Bug("src/core/sysv/table.cpp", "closed_.add(spaces);", ""),
+    "sweep-dies-with-keeper": Bug("src/core/sysv/table.cpp", "spaces_.sweeps().take_back(origin);", ""),
     "no-seal": Bug(
         "src/core/replication/shard_host.cpp",
         "shard.epoch == epoch && shard.sealed_for == 0",

@@ -252,6 +252,7 @@ NodeName=guest NodeAddr=127.0.0.1 CPUs=4
 PartitionName=all Nodes=guest Default=YES
 """
 OWN_SPACES = """
+SelectTypeParameters=CR_CPU
 Prolog=/usr/share/keyspan/slurm/prolog
 TaskProlog=/usr/share/keyspan/slurm/task-prolog
 Epilog=/usr/share/keyspan/slurm/epilog
@@ -271,6 +272,7 @@ def slurm(guest, request):
     guest.sh("ip address add 127.0.1.1/8 dev lo; systemctl start munge slurmctld slurmd")
     eventually(lambda: guest.sh("sinfo -h -o %t", check=False).stdout == "idle\n")
     yield
+    print(guest.sh("squeue; tail /home/geo/slurm-*.out; journalctl -n 40", check=False).stdout)  # shown on a failure
     guest.sh("systemctl stop slurmd slurmctld; ip address delete 127.0.1.1/8 dev lo")
 
 
@@ -307,7 +309,7 @@ def test_each_slurm_job_has_a_space_until_it_ends(guest, slurm):
         until [ -e end-$SLURM_JOB_ID ]; do sleep 0.1; done
         {ELSEWHERE} {PERL} 'msgget(0xc1c1, 0) // die'
         touch done-$SLURM_JOB_ID""")
-    submit = "sbatch --parsable --mem=1M job.sh"
+    submit = "sbatch --parsable job.sh"
     first, second, third = guest.sh(f"{submit}; KEYSPAN_SPACE=slurm:0 {submit}; {submit}", user=True).stdout.split()
     eventually(lambda: all(map(has_job, [first, second, third])))
     stranger = guest.sh(f"setpriv --reuid=nobody keyspan run --space slurm:{first} -- true", check=False)

@@ -92,8 +92,6 @@ Admission admission_or_off_node(const Request& request) {
 
 [[noreturn]] void become_program(const Request& request, const Admission& admission, const Signals& callers,
                                  const os::Fd& supervisor, const os::Fd& tracer) {
-  if (admission.time_namespace)
-    os::must(setns(admission.time_namespace.get(), CLONE_NEWTIME), "cannot enter the key space");
   mount_node_view(admission);
   install_filter(tracer);
   give_up_root();
@@ -120,6 +118,9 @@ Admission admission_or_off_node(const Request& request) {
   const Helper witness = start_witness();
   os::must(setns(admission.init.get(), CLONE_NEWPID | CLONE_NEWIPC),
            "cannot enter the node (it has just stopped, or this is already a program of another node)");
+  // Before the clone: the agent reads a process's space once, and may do so at any moment.
+  if (admission.time_namespace)
+    os::must(setns(admission.time_namespace.get(), CLONE_NEWTIME), "cannot enter the key space");
   const os::Fd supervisor(os::must(os::open_pidfd(getpid()), "cannot open a pidfd"));
 
   // Born in its cgroup, the program has no moment at which a freeze would miss it.
