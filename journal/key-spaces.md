@@ -14,7 +14,16 @@ Legacy suites have fixed keys. Two runs on different nodes opened each other's o
 | **Keys, allowances and the census by space; ids from one pool** | Chosen |
 
 The space is part of the caller's credentials, so whatever compares those, such as the coalescing of gets, keeps spaces apart
-without knowing of them. A call costs one more byte and one comparison at the home.
+without knowing of them. That cost a call one byte, and one comparison at the home. Packing the credentials' five flags into one
+byte paid for nearly all of it:
+
+| A three-semaphore `semop`, through `Caller` and one table, under callgrind | Instructions |
+|---|---|
+| before spaces | 13,992 |
+| with the space | 14,105 |
+| and packed flags, 3 bytes shorter than before | 14,006 |
+
+Timings on a busy machine said nothing: medians of 81 to 203 µs before, and 105 to 216 µs with the space.
 
 The price is the pool: 256 slots a shard for each kind. Named spaces may take 192, so the default space always has twice
 Linux's limits. And `ipcs` walks up to its space's highest slot, which other spaces' objects push up.
@@ -48,7 +57,7 @@ It must be inherited through `fork`, `exec`, `env -i` and daemonising, with no h
 | a mount, UTS or cgroup namespace | containers and sandboxes make their own |
 | **a time namespace, with no offset** | Chosen: hardly anything makes one, and only root can join one |
 
-The agent reads it once for each process, and not at all until a named space has been entered on the node. From then on a process
+A program is born in it, since the agent may look at any moment. The agent reads it once for each process, and not at all until a named space has been entered on the node. From then on a process
 in an unknown time namespace is refused, since it may have come from any space. The namespace is held for as long as that space's
 cgroups have processes, so its inode number cannot come to mean another.
 
@@ -64,4 +73,8 @@ A new login is a new entry, checked like any other. So ssh only needs `SendEnv` 
 
 ## Checks
 
-The unit tests race creations with a removal, and kill its asker and its keeper. The simulator's key workload does the same under faults.
+The unit tests race creations with a removal, and kill its asker and its keeper. The simulator's key workload does the same under faults. It caught each of three planted
+bugs: ids that cross spaces and a removed space that stays open at seed 6, and a sweep that dies with its keeper at seed 274.
+
+The Slurm scripts ran under Slurm 22.05 with one compute node. The epilog's case of a node that is given back was played by running it by hand
+during a job.

@@ -34,8 +34,23 @@ struct Credentials {
   SpaceId space = kDefaultSpace;  // no object of another exists for this caller
 
   auto operator<=>(const Credentials&) const = default;
-  KS_FIELDS(uid, gid, groups, cap_ipc_owner, cap_ipc_lock, cap_sys_admin, cap_sys_resource, may_lock_memory,
-            space)
+
+  // Every call carries these, so the flags share a byte.
+  template <class Archive>
+  void save(Archive& out) const {
+    const uint8_t flags =
+        cap_ipc_owner | cap_ipc_lock << 1 | cap_sys_admin << 2 | cap_sys_resource << 3 | may_lock_memory << 4;
+    out(uid, gid, groups, space, flags);
+  }
+  template <class Archive>
+  void load(Archive& in) {
+    uint8_t flags = 0;
+    in(uid, gid, groups, space, flags);
+    for (bool* flag : {&cap_ipc_owner, &cap_ipc_lock, &cap_sys_admin, &cap_sys_resource, &may_lock_memory}) {
+      *flag = (flags & 1) != 0;
+      flags >>= 1;
+    }
+  }
 };
 
 // Names a list of SEM_UNDO adjustments. Chosen by the node, and never reused within an incarnation.
