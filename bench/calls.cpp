@@ -56,11 +56,11 @@ Figures paced(Run& run, Workload& workload, Round round) {
   Tally tally;
   const auto call = [&](const std::string& name, auto action) {
     std::this_thread::sleep_for(std::chrono::microseconds(run.options.gap_us));
-    const Duration used = thread_cpu_time();
+    const Duration used = cpu_time();
     const Time began = Clock::now();
     action();
     const Duration took = Clock::now() - began;
-    tally.sums["cpu_ns"] += (thread_cpu_time() - used).count();
+    tally.sums["cpu_ns"] += (cpu_time() - used).count();
     ++tally.sums["calls"];
     tally.latencies[name].record(took);
   };

@@ -57,6 +57,9 @@ Figures paced_messages(Run& run);
 Figures handoff(Run& run);
 Figures customer_mix(Run& run);
 
+// call_floor.cpp
+Figures call_floor(Run& run);
+
 // storms.cpp
 Figures create_race(Run& run);
 Figures open_storm(Run& run);

@@ -36,6 +36,9 @@ SCENARIOS = {
     "msgsnd": Scenario("latency of a 256-byte msgsnd and msgrcv", "messages", 1, "peer", remote_home=True),
     "semop-paced": Scenario("the same semop, with 1 ms between calls", "paced-semop", 1, "peer", remote_home=True),
     "msgsnd-paced": Scenario("the same messages, with 1 ms between calls", "paced-messages", 1, "peer", remote_home=True),
+    "call-floor": Scenario(
+        "a paced semop, against bare wake-ups and packets", "paced-semop", 1, "kernel", reference_program="call-floor", remote_home=True
+    ),
     "handoff": Scenario("msgsnd to a blocked msgrcv on another node", "handoff", 2, "peer", remote_home=True),
     "handoff-safe": Scenario(
         "the same, with the peer made to replicate it", "handoff", 2, "peer", remote_home=True, options=("--safe-pops",)
