@@ -2,6 +2,8 @@
 
 #include "agent/notes.h"
 #include "base/codec.h"
+#include "programs/state_file.h"
+#include "warden/entry_protocol.h"
 
 namespace keyspan::agent {
 namespace {
@@ -57,11 +59,28 @@ void RemoteKill::on_note(NodeId from, const Bytes& note) {
   mirror_.take(warden_->node_proc(), question.signal.target,
                [this, reply](int error, ProcessSnapshot process) {
                  if (!server_) return reply(ESRCH);
+                 if (error != 0) return server_->when_settled([reply, error] { reply(error); });
                  // The answer may be news of a death, so its undo goes first.
-                 server_->when_settled([reply, error, process = std::move(process)] {
-                   reply(error, error == 0 ? std::optional(process) : std::nullopt);
+                 review_states(std::move(process), [this, reply](ProcessSnapshot reviewed) {
+                   server_->when_settled([reply, process = std::move(reviewed)] { reply(0, process); });
                  });
                });
+}
+
+void RemoteKill::review_states(ProcessSnapshot process, std::function<void(ProcessSnapshot)> done) {
+  std::vector<std::pair<size_t, programs::ShownAsleep>> sleeps;
+  for (size_t i = 0; i < process.files.size(); ++i) {
+    const auto shown = programs::ShownAsleep::find(process.files[i]);
+    if (shown && std::string_view(warden::kMirroredFiles[i]).starts_with("stat"))
+      sleeps.emplace_back(i, *shown);
+  }
+  if (sleeps.empty()) return done(std::move(process));
+  server_->check_sleep(sleeps.front().second.tid, [=](bool asleep) mutable {
+    for (const auto& [file, shown] : sleeps) {
+      if (!asleep) shown.show_running(process.files[file]);
+    }
+    done(std::move(process));
+  });
 }
 
 void RemoteKill::on_map_changed() {

@@ -35,6 +35,9 @@ class RemoteKill {
     std::function<void(int)> done;
   };
 
+  void review_states(ProcessSnapshot process,
+                     std::function<void(ProcessSnapshot)> done);  // see shim/states.h
+
   node::Node& node_;
   ProcMirror& mirror_;
   const std::unique_ptr<programs::Server>& server_;

@@ -32,13 +32,15 @@ bool died_before_result(const Thread& thread) {
 }  // namespace
 
 Dispatcher::Dispatcher(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, const Limits& limits,
-                       const std::filesystem::path& doorbell, std::function<void()> greet_newcomers)
+                       const std::filesystem::path& doorbell, int node_proc,
+                       std::function<bool()> greet_newcomers)
     : loop_(loop),
       clock_(loop.clock()),
       caller_(caller),
       lives_(lives),
       limits_(call_limits(limits)),
       switchboard_(loop, doorbell),
+      node_proc_(node_proc),
       greet_newcomers_(std::move(greet_newcomers)),
       waker_(clock_),
       lookout_(clock_, lives, std::bind_front(&Dispatcher::examine_sleeper, this)),
@@ -85,6 +87,7 @@ Thread* Dispatcher::sweep_one() {
 }
 
 void Dispatcher::sweep(size_t count) {
+  give_up_sleep_checks();
   for (count = std::min(count, roster_.size()); count > 0; --count) {
     if (Thread* thread = sweep_one()) look_for_stop(*thread);
   }
@@ -197,7 +200,10 @@ void Dispatcher::start(Thread& thread, Time now) {
     thread.has_undo_list = proc::has_own_undo_list(thread.process.host_pid, thread.host_tid);
   thread.call = Thread::Call{.serial = ++last_serial_, .op = frame.op, .start = now};
   const std::optional<sysv::Target> changed = std::exchange(thread.changed, std::nullopt);
-  if (names_object(frame.op)) precedence_.end(thread);
+  if (names_object(frame.op)) {
+    precedence_.end(thread);
+    thread.slot->announce({});
+  }
   switch (frame.op) {
     case Op::Signalling:
       return call_truce_for(thread, frame.id);
@@ -211,6 +217,8 @@ void Dispatcher::start(Thread& thread, Time now) {
     case Op::Sigqueue:
     case Op::Mirror:
       return send_signal(thread, frame);
+    case Op::Asleep:
+      return check_sleep(frame.id, [done = finish_later(thread)](bool asleep) { done(asleep ? 0 : EAGAIN); });
     case Op::Stopped:
       return notice_stop(frame.id, [done = finish_later(thread)] { done(0); });
     case Op::Exec:

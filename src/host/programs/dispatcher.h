@@ -12,7 +12,7 @@ namespace keyspan::programs {
 class Dispatcher final : public ProcessObserver, private sysv::Waiter {
  public:
   Dispatcher(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, const Limits& limits,
-             const std::filesystem::path& doorbell, std::function<void()> greet_newcomers);
+             const std::filesystem::path& doorbell, int node_proc, std::function<bool()> greet_newcomers);
   ~Dispatcher() override { caller_.set_lookout(nullptr); }
 
   // Gives a thread a new slot, in place of any that it had. Null if that would pass a limit.
@@ -31,6 +31,9 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   // Ends the sleeping calls of a process that has been sent SIGSTOP, which is then no waiter.
   // Calls `done` once their homes have heard, unless the dispatcher is destroyed first.
   void notice_stop(int32_t pid, std::function<void()> done);
+
+  // For a thread that has shown state S: whether it would on Linux. If it is in a call, that asks the home.
+  void check_sleep(int32_t tid, std::function<void(bool asleep)> done);
 
   // For the threads that the signal will reach, other than `sender`. 0 if none has a slot, and then `ready`
   // is not called.
@@ -57,12 +60,19 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
     uint64_t began = 0;
   };
 
+  struct SleepCheck {
+    Time limit;
+    std::function<void(bool)> done;
+  };
+
   // How long thawed threads have to report that they were disturbed.
   static constexpr Duration kThawTime = 2s;
 
   // In dispatcher_truces.cpp.
   void call_truce_for(Thread& thread, int32_t target);
   void follow_truces();
+
+  void give_up_sleep_checks();  // in dispatcher_states.cpp
 
   void on_result(sysv::CallId call, sysv::Result result) override;
   bool can_claim(sysv::CallId call) override;
@@ -97,7 +107,8 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   Lives& lives_;
   const CallLimits limits_;
   Switchboard switchboard_;
-  std::function<void()> greet_newcomers_;
+  const int node_proc_;
+  std::function<bool()> greet_newcomers_;  // true if there were any
   SignalRouter route_signal_;
   DeviceFinder find_device_;
 
@@ -109,6 +120,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   std::vector<Submission> batch_;  // between polls, the calls that Precedence holds
   Precedence precedence_;
   std::vector<sysv::CallId> claimed_;  // since the loop last slept
+  absl::btree_map<uint64_t, SleepCheck> sleep_checks_;
   Lookout lookout_;
   Truces truces_;
   std::vector<Key> barred_;

@@ -31,8 +31,10 @@ void Door::watch(int socket, int operation, uint32_t events) {
   epoll_ctl(ready_.get(), operation, socket, &event);
 }
 
-void Door::catch_up() {
-  for (int turn = 0; turn < kMostTurns && attend_some();) ++turn;
+bool Door::catch_up() {
+  int turns = 0;
+  while (turns < kMostTurns && attend_some()) ++turns;
+  return turns > 0;
 }
 
 bool Door::attend_some() {

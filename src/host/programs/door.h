@@ -27,8 +27,8 @@ class Door {
   static void welcome(int socket, const Welcome& welcome, std::span<const int> descriptors);
   static void refuse(int socket, int error, std::string_view why);
 
-  // Answers every Hello that has been sent. One system call if there is none.
-  void catch_up();
+  // Answers every Hello that has been sent. If there is none, that takes one system call and gives false.
+  bool catch_up();
 
   // Call now and then: the door stops accepting when the agent runs out of descriptors.
   void reopen();

@@ -1,5 +1,6 @@
 #include "programs/proc.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <elf.h>
@@ -140,6 +141,23 @@ bool has_ended(pid_t pid) {
   // Meanwhile one of them may have started another, or taken the first thread's place by exec.
   const auto listed = [&](pid_t tid) { return std::ranges::find(exiting, tid) != exiting.end(); };
   return std::ranges::all_of(os::threads_of(pid), listed) && is_exiting(pid, pid);
+}
+
+bool sleeps_by_itself(int node_proc, int32_t tid) {
+  const auto open_own = [&](const char* name) {
+    return os::Fd(
+        openat(node_proc, fmt::format("{0}/task/{0}/{1}", tid, name).c_str(), O_RDONLY | O_CLOEXEC));
+  };
+  const os::Fd wchan = open_own("wchan");
+  const auto waits_in = [&] {
+    std::array<char, 128> name{};
+    std::ignore = pread(wchan.get(), name.data(), name.size() - 1, 0);
+    return std::string(name.data());
+  };
+  const std::string function = waits_in();
+  if (function == "0" || absl::StrContains(function, "seccomp") || absl::StrContains(function, "userfault"))
+    return false;
+  return read_stat(open_own("stat")).value_or(Stat{}).state == 'S' && waits_in() == function;
 }
 
 Condition ThreadProbe::read() {

@@ -50,6 +50,9 @@ bool has_own_undo_list(pid_t pid, pid_t tid);  // apart from that of its process
 // Whether every thread has begun to exit.
 bool has_ended(pid_t pid);
 
+// Whether a thread of the node is in state S, and neither in the seccomp filter nor waiting for a page.
+bool sleeps_by_itself(int node_proc, int32_t tid);
+
 enum class Condition : uint8_t { Asleep, Running, Stopped, Traced, Dying };
 
 inline bool is_live(Condition condition) { return condition <= Condition::Running; }

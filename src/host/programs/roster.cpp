@@ -17,12 +17,18 @@ Thread* Roster::add(Process& process, pid_t host_tid, int32_t tid, Rights rights
   thread->cap_kill = rights.cap_kill;
   thread->has_user_namespace = rights.has_user_namespace;
   ++slots_per_process_[process.id];
+  by_tid_[tid] = thread.get();
   return (threads_[{process.id, host_tid}] = std::move(thread)).get();
 }
 
 Thread* Roster::find(const Key& key) {
   const auto found = threads_.find(key);
   return found == threads_.end() ? nullptr : found->second.get();
+}
+
+Thread* Roster::find(int32_t tid) {
+  const auto found = by_tid_.find(tid);
+  return found == by_tid_.end() ? nullptr : found->second;
 }
 
 std::vector<Roster::Key> Roster::threads_of(ProcessId process) const {
@@ -39,6 +45,7 @@ void Roster::remove(const Key& key) {
   thread.slot->closed.store(1);
   switchboard_.disconnect(thread.line);
   if (--slots_per_process_[key.first] == 0) slots_per_process_.erase(key.first);
+  if (find(thread.subject.tid) == &thread) by_tid_.erase(thread.subject.tid);
   threads_.erase(key);
 }
 

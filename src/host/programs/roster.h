@@ -20,6 +20,7 @@ class Roster {
   size_t size() const { return threads_.size(); }
   const auto& threads() const { return threads_; }
   Thread* find(const Key& key);
+  Thread* find(int32_t tid);  // as the node numbers it
   std::vector<Key> threads_of(ProcessId process) const;
   std::vector<const Process*> processes() const;
 
@@ -30,6 +31,7 @@ class Roster {
   Switchboard& switchboard_;
   absl::btree_map<Key, std::unique_ptr<Thread>> threads_;
   absl::flat_hash_map<ProcessId, size_t> slots_per_process_;
+  absl::flat_hash_map<int32_t, Thread*> by_tid_;  // the latest of each id
   Key visited_;
 };
 

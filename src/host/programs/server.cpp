@@ -45,8 +45,8 @@ class Server::Parts final : public os::Task {
         pids(pids),
         node_proc(namespaces.proc),
         lives(loop, caller, pids, namespaces),
-        dispatcher(loop, caller, lives, settings.limits, run_dir / kDoorbellName,
-                   [this] { door_.catch_up(); }),
+        dispatcher(loop, caller, lives, settings.limits, run_dir / kDoorbellName, namespaces.proc,
+                   [this] { return door_.catch_up(); }),
         signal_relay(loop, namespaces.pid),
         thread_ids(os::Fd(os::must(fcntl(namespaces.pid, F_DUPFD_CLOEXEC, 0), "keep the pid namespace"))),
         ipc_namespace_(proc::namespace_of(gettid(), "ipc")),
@@ -187,6 +187,10 @@ bool Server::settled() {
 void Server::when_settled(std::function<void()> done) {
   notice_deaths();
   parts_->caller.when_settled(std::move(done));
+}
+
+void Server::check_sleep(int32_t tid, std::function<void(bool)> done) {
+  parts_->dispatcher.check_sleep(tid, std::move(done));
 }
 
 void Server::set_frozen(bool frozen) { parts_->dispatcher.set_frozen(frozen); }

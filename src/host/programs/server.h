@@ -119,6 +119,10 @@ class Server {
   // notice_deaths(), then calls `done` once that is so, at once if it is.
   void when_settled(std::function<void()> done);
 
+  // For a thread that has shown state S: whether it would on Linux. Not answered once the server is
+  // destroyed.
+  void check_sleep(int32_t tid, std::function<void(bool asleep)> done);
+
   // Tell it of each freeze and thaw: the freezer disturbs a sleeping call just as SIGSTOP does.
   void set_frozen(bool frozen);
 

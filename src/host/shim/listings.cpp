@@ -11,11 +11,13 @@
 #include <cstdio>
 #include <cstring>
 
+#include "programs/state_file.h"
 #include "shim/absence.h"
 #include "shim/calls.h"
 #include "shim/exchange.h"
 #include "shim/kernel.h"
 #include "shim/next.h"
+#include "shim/states.h"
 
 namespace keyspan::shim {
 namespace {
@@ -109,9 +111,12 @@ KS_EXPORT FILE* fopen(const char* path, const char* mode) {
   const char* volatile given = path;
   const bool is_listing =
       given != nullptr && strncmp(path, kFolder, sizeof(kFolder) - 1) == 0 && mode[0] == 'r';
-  return is_listing
-             ? open_listing(path + sizeof(kFolder) - 1)
-             : on_any_node(AT_FDCWD, given, [&](const char* name) { return next_fopen.get()(name, mode); });
+  return is_listing ? open_listing(path + sizeof(kFolder) - 1)
+                    : on_any_node(AT_FDCWD, given, [&](const char* name) {
+                        const bool reads_state = given != nullptr && programs::is_state_file(name) &&
+                                                 mode[0] == 'r' && strchr(mode, '+') == nullptr;
+                        return reads_state ? open_state_file(name, mode) : next_fopen.get()(name, mode);
+                      });
 }
 
 KS_EXPORT FILE* fopen64(const char* path, const char* mode) { return shim::fopen(path, mode); }

@@ -1,4 +1,4 @@
-// The end of a pipe tells its reader that the writer may have ended.
+// The end of a pipe tells its reader that the writer may have ended, and a state in /proc may need review.
 
 #include <sys/stat.h>
 #include <unistd.h>
@@ -6,6 +6,7 @@
 #include "shim/kernel.h"
 #include "shim/next.h"
 #include "shim/process.h"
+#include "shim/states.h"
 
 extern "C" [[noreturn]] void __chk_fail();
 
@@ -13,6 +14,7 @@ namespace keyspan::shim {
 namespace {
 
 KS_NEXT(read, ssize_t(int, void*, size_t))
+KS_NEXT(pread, ssize_t(int, void*, size_t, off_t))
 
 bool is_pipe(int fd) {
   struct stat status{};
@@ -24,6 +26,13 @@ bool is_pipe(int fd) {
 KS_EXPORT ssize_t read(int fd, void* buffer, size_t size) {
   const ssize_t count = next_read.get()(fd, buffer, size);
   if (count == 0 && size != 0 && is_pipe(fd)) settle();
+  if (count > 0) review_state(fd, std::span(static_cast<char*>(buffer), count));
+  return count;
+}
+
+KS_TWINS(ssize_t, pread, pread64, int fd, void* buffer, size_t size, off_t offset) {
+  const ssize_t count = next_pread.get()(fd, buffer, size, offset);
+  if (count > 1 && offset == 0) review_state(fd, std::span(static_cast<char*>(buffer), count));
   return count;
 }
 

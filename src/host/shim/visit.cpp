@@ -19,6 +19,7 @@
 #include "shim/segment.h"
 #include "shim/segment_door.h"
 #include "shim/segment_locks.h"
+#include "shim/states.h"
 
 namespace keyspan::shim {
 namespace {
@@ -99,8 +100,10 @@ void after(const SystemCall& call, long result) {
       if ((flags & CLONE_VM) == 0) note_fork(result);
       return;
     }
-    default:  // a read that found the end of a pipe
-      return settle();
+    default:  // a read that found the end of a pipe, or a state in /proc
+      if (result == 0) return settle();
+      return review_state(static_cast<int>(call.arguments[0]),
+                          std::span(reinterpret_cast<char*>(call.arguments[1]), result));
   }
 }
 

@@ -83,8 +83,7 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
   switch (call.number) {
     case SYS_read:
       return {.after = space != nullptr && space->uses_system_v() &&
-                       (is_pipe(thread, call.arguments[0]) ||
-                        subject_of_state_file(thread, call.arguments[0]) != 0)};
+                       (is_pipe(thread, call.arguments[0]) || is_state_file(thread, call.arguments[0]))};
     case SYS_stat:
     case SYS_lstat:
     case SYS_fstat:
@@ -150,15 +149,16 @@ bool may_sleep(pid_t thread, const programs::SystemCall& call) {
                                   : call.number == shim::kFutexWaitv || call.number == shim::kFutexWait;
 }
 
-bool has_news(const programs::SystemCall& call, long result) {
+bool has_news(pid_t thread, const programs::SystemCall& call, long result) {
   if (shim::looks_at_path(call.number)) return result == -ENOENT;
   switch (call.number) {
     case SYS_execve:
     case SYS_execveat:
       return true;
     case SYS_waitid:
-    case SYS_read:
       return result == 0;
+    case SYS_read:
+      return result >= 0 && (result > 0) == is_state_file(thread, call.arguments[0]);
     default:
       return result > 0;
   }

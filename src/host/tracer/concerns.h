@@ -32,6 +32,6 @@ bool involves_segment(pid_t thread, const programs::SystemCall& call);
 bool may_sleep(pid_t thread, const programs::SystemCall& call);
 
 // Whether the shim must hear of this result of a call whose concern is `after`.
-bool has_news(const programs::SystemCall& call, long result);
+bool has_news(pid_t thread, const programs::SystemCall& call, long result);
 
 }  // namespace keyspan::tracer

@@ -17,6 +17,7 @@
 #include "os/proc.h"
 #include "os/thread_ids.h"
 #include "pager/protocol.h"
+#include "programs/state_file.h"
 #include "warden/entry_protocol.h"
 
 namespace keyspan::tracer {
@@ -112,13 +113,11 @@ pid_t parent_of(pid_t thread) { return status_field(thread, "\nPPid:"); }
 
 bool share_memory(pid_t one, pid_t other) { return syscall(SYS_kcmp, one, other, KCMP_VM, 0, 0) == 0; }
 
-pid_t subject_of_state_file(pid_t thread, int descriptor) {
-  std::array<char, 64> text{};
-  if (readlink(fmt::format("/proc/{}/fd/{}", thread, descriptor).c_str(), text.data(), text.size() - 1) < 0)
-    return 0;
-  const std::string_view path = text.data();
-  if (!path.starts_with("/proc/") || !(path.ends_with("/stat") || path.ends_with("/status"))) return 0;
-  return atoi(&text.at(path.rfind('/', path.rfind('/') - 1) + 1));
+bool is_state_file(pid_t thread, int descriptor) {
+  std::array<char, 64> path{};
+  return readlink(fmt::format("/proc/{}/fd/{}", thread, descriptor).c_str(), path.data(), path.size() - 1) >
+             0 &&
+         programs::is_state_file(path.data());
 }
 
 bool is_pipe(pid_t thread, int descriptor) {

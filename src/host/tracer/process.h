@@ -52,8 +52,8 @@ bool is_on_node_of(pid_t thread, pid_t target);  // which is as the thread gives
 pid_t first_thread(pid_t thread);                // of its process; 0 if it is gone
 pid_t parent_of(pid_t thread);
 bool share_memory(pid_t one, pid_t other);
-// If the file is a stat or status in /proc, the id of its thread there. Otherwise 0.
-pid_t subject_of_state_file(pid_t thread, int descriptor);
+// Whether the file is a stat or status in /proc.
+bool is_state_file(pid_t thread, int descriptor);
 
 bool is_pipe(pid_t thread, int descriptor);
 bool may_block(pid_t thread, int descriptor);  // in a read that a signal can interrupt

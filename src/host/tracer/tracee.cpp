@@ -114,18 +114,11 @@ std::optional<long> Tracee::on_notification(const SystemCall& call, uint64_t add
   return may_try ? std::nullopt : std::optional(os::kRestartAlways);
 }
 
-void Tracee::note_result(const SystemCall& call, long result) {
-  if (call.number != SYS_read || result <= 0) return;
-  if (const pid_t subject = subject_of_state_file(thread_, call.arguments[0]))
-    state_read_ = {subject, static_cast<uint64_t>(call.arguments[1]), static_cast<size_t>(result)};
-}
-
 void Tracee::on_tried_call() {
   const user_regs_struct after = registers();
   const auto result = static_cast<long>(after.rax);
   awaits_entry_ = let_through_ = result <= os::kRestartIfAsked;
-  note_result(call_in(after), result);
-  if (awaits_entry_ || !has_news(call_in(after), result)) return;
+  if (awaits_entry_ || !has_news(thread_, call_in(after), result)) return;
   call_ = call_in(after);
   visit(Visit::Moment::After, result);
 }
@@ -185,7 +178,6 @@ void Tracee::on_entry() {
 void Tracee::on_exit(long result) {
   const bool was_altered = shim::awaited_outside_group(call_) != 0 || is_exec(call_.number);
   if (was_altered && !before_step_) set(with_call(registers(), call_));
-  if (visit_after_) note_result(call_, result);
   if (before_step_) {
     user_regs_struct again = about_to_repeat(*before_step_);
     if (!space_->finish_step(thread_, call_in(registers()), result)) {
@@ -195,7 +187,7 @@ void Tracee::on_exit(long result) {
     set(again);
     before_step_.reset();
     awaits_entry_ = true;
-  } else if (std::exchange(visit_after_, false) && has_news(call_, result)) {
+  } else if (std::exchange(visit_after_, false) && has_news(thread_, call_, result)) {
     visit(Visit::Moment::After, result);
   } else if (call_.number == SYS_getppid && result >= 0) {
     parent_is_outside_ = result == 0;  // a later parent is on the same side

@@ -12,13 +12,6 @@
 
 namespace keyspan::tracer {
 
-// A read of a thread's state in /proc.
-struct StateRead {
-  pid_t subject = 0;  // as the reader numbers it
-  uint64_t buffer = 0;
-  size_t size = 0;
-};
-
 // One traced thread. It runs freely until the filter reports a call that matters, and then stops as that call
 // starts and ends. The methods are for a thread that is stopped, and do nothing harmful if it has just been
 // killed.
@@ -47,11 +40,6 @@ class Tracee {
   // there first. True if this thread's signal has gone back to `first`, which is in a System V call.
   bool pass_signal_back(int signal, Tracee& first) const;
 
-  // For StateReaders.
-  std::optional<StateRead> take_state_read() { return std::exchange(state_read_, std::nullopt); }
-  uint64_t last_passage() const { return last_passage_; }
-  void set_last_passage(uint64_t passage) { last_passage_ = passage; }
-
   void resume(int signal = 0) const;
 
  private:
@@ -78,7 +66,6 @@ class Tracee {
   bool is_stepping() const;
   void on_refused_call();
   void on_tried_call();
-  void note_result(const programs::SystemCall& call, long result);
   void on_entry();
   Concern examine(const user_regs_struct& at_entry) const;
   void serve(Concern concern);
@@ -94,8 +81,6 @@ class Tracee {
 
   programs::SystemCall call_{.number = -1};  // the program's, from its entry to its exit
   bool visit_after_ = false;
-  std::optional<StateRead> state_read_;
-  uint64_t last_passage_ = 0;
   Held held_ = Held::No;
   bool awaits_entry_ = false;  // it is to stop as its next call starts
   bool let_through_ = false;   // the last call that it stopped for has passed the filter

@@ -26,7 +26,6 @@
 #include "tracer/inspector.h"
 #include "tracer/plugins.h"
 #include "tracer/routes.h"
-#include "tracer/state_readers.h"
 #include "tracer/tracee.h"
 
 namespace keyspan::tracer {
@@ -55,7 +54,6 @@ class Tracer {
 
   void on_notification();
   void on_status(pid_t thread, int status);
-  StateReaders& readers() { return readers_; }
 
   // The freezer gives some sleeping calls EINTR, and the warden cannot hide that from a traced thread.
   void interrupt_all() const {
@@ -81,7 +79,6 @@ class Tracer {
   const int listener_;
   os::Fd inspector_;
   std::map<pid_t, Tracee> tracees_;
-  StateReaders readers_{listener_, tracees_};
   std::map<pid_t, int> unclaimed_;  // children that stopped before their parent reported them
   std::map<pid_t, Tracee>::node_type last_ended_;
 };
@@ -130,7 +127,6 @@ void Tracer::on_notification() {
     std::ranges::copy(data.args, call.arguments);
     answer(notice, on_call(thread, call, data.instruction_pointer));
   }
-  readers_.note_passage(thread);
 }
 
 void Tracer::on_32_bit_call(const seccomp_notif& notice) const {
@@ -312,8 +308,6 @@ void Tracer::on_stop(pid_t thread, Tracee& tracee, int status) {
       if (signal != kSystemCallStop) return on_signal(thread, tracee, signal);
       tracee.on_system_call();
   }
-  if (const std::optional<StateRead> read = tracee.take_state_read()) return readers_.hold(thread, *read);
-  readers_.note_passage(thread);
   tracee.resume();
 }
 
@@ -355,9 +349,7 @@ void serve(const os::Fd& listener, const os::Fd& cgroup_events) {
     const Time now = clock.now();
     const bool eager = now < eager_until && spare_cores.any(now);
     if (eager) spare_cores.give_way();
-    tracer.readers().release();
-    const int longest_wait = tracer.readers().empty() ? -1 : 1;
-    if (poll(watched.data(), watched.size(), stops_left == 0 || eager ? 0 : longest_wait) < 0) continue;
+    if (poll(watched.data(), watched.size(), stops_left == 0 || eager ? 0 : -1) < 0) continue;
     if ((calls.revents & POLLHUP) != 0) return;
     if ((calls.revents & POLLIN) != 0) tracer.on_notification();
     if (cgroup.revents != 0 && is_frozen(cgroup_events)) tracer.interrupt_all();
