@@ -84,7 +84,9 @@ Figures call_floor(Run& run) {
     used += cpu_time();
     latency.record(took);
   }
-  const auto microseconds_a_call = [&] { return 1e6 * to_seconds(used) / static_cast<double>(latency.count()); };
+  const auto microseconds_a_call = [&] {
+    return 1e6 * to_seconds(used) / static_cast<double>(latency.count());
+  };
   Figures figures{{"program_cpu_us", microseconds_a_call()}};
   for (const pid_t agent : agents) {
     clockid_t clock{};
