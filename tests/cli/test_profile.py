@@ -151,6 +151,7 @@ def test_the_farm_waits_for_its_locks_and_its_image(site):
     assert {each["node"] for each in locks["processes"]} == {"node1", "node2"}
     assert place(source, "ipc_lock(") in places(locks)
     assert place(source, "survey_add(") in places(waits(report, "page")[0])
+    assert not any(page["false_sharing"] for page in report["shared_pages"])
 
 
 def test_the_stencil_waits_at_its_barrier_and_for_its_halos(site):
@@ -173,9 +174,10 @@ def test_one_job_is_chosen_by_its_space(site):
 
 
 def test_a_long_sleep_counts_in_full_and_names_its_semaphore(site):
-    site.start(ADA, 1, "perl", "-e", TAKE)
+    site.start(ADA, 1, "sh", "-c", f'test -d /tmp && /bin/true && perl -e "{TAKE}"; true')
     (sleeper,) = eventually(lambda: site.ask(ADA, "blocked"))
     report = site.profile()
+    assert [each["program"] for each in report["processes"]] == ["perl"]  # and not its shell
     (row,) = report["waits"]
     assert (row["program"], row["cause"], row["key"], row["which"], row["count"]) == ("perl", "take", 7, [1], 0)
     assert [(each["pid"], each["node"]) for each in row["processes"]] == [(sleeper["pid"], "node1")]

@@ -90,7 +90,10 @@ void Caller::on_saved(SaveQueue::Place place) {
     if (on_save_end_) on_save_end_(ready.id);
     send(std::move(ready));
   }
-  if (const std::function<void()> give_result = save_queue_.take_result(place.call)) give_result();
+  if (const std::function<void()> give_result = save_queue_.take_result(place.call)) {
+    if (on_save_end_) on_save_end_(place.call);
+    give_result();
+  }
 }
 
 void Caller::send(Invoke invoke) {

@@ -19,6 +19,9 @@ absl::flat_hash_set<CallId> SaveQueue::calls() const {
   for (const auto& [object, line] : lines_) {
     for (const Parked& parked : line) all.insert(parked.invoke.id);
   }
+  for (const auto& [call, held] : held_) {
+    if (held.give) all.insert(call);
+  }
   return all;
 }
 

@@ -275,6 +275,7 @@ void Dispatcher::forward(Thread& thread, const Frame& frame) {
     call.maps_ids = control->command == IPC_STAT || sysv::stat_by_slot(*control) != sysv::StatBySlot::No;
   }
   call.target = sysv::target_of(*request);
+  thread.uses_objects = true;
   call.id = caller_.call(thread.subject, std::move(*request), *this);
   calls_[call.id] = &thread;
   if (frame.timeout >= 0) {
@@ -416,7 +417,7 @@ void Dispatcher::note_change(Thread& thread, Time now) {
 
 void Dispatcher::forget_call(Thread& thread) {
   if (!thread.call) return;
-  if (waits_ != nullptr) waits_->on_wait_end(wait_of(thread, false));
+  if (waits_ != nullptr && thread.uses_objects) waits_->on_wait_end(wait_of(thread, false));
   calls_.erase(thread.call->id);
   if (thread.call->deadline != kNever) deadlines_.erase({thread.call->deadline, thread.call->id});
   const std::shared_ptr<void> stop = std::move(thread.call->stop);  // may finish another thread's call

@@ -138,7 +138,7 @@ class Server {
   // Null for none, as there must be when the server is destroyed.
   void observe_waits(WaitObserver* observer);
 
-  // Every thread that has a slot.
+  // Every thread that has made a System V call.
   void visit_threads(WaitVisitor visit) const;
 
   // Of one user's calls, or of all.

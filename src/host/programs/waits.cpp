@@ -57,8 +57,9 @@ void Dispatcher::observe_waits(WaitObserver* observer) {
 
 void Dispatcher::visit_threads(WaitVisitor visit) const {
   const absl::flat_hash_set<sysv::CallId> saving = caller_.calls_awaiting_saves();
-  for (const auto& [key, thread] : roster_.threads())
-    visit(wait_of(*thread, thread->call && saving.contains(thread->call->id)));
+  for (const auto& [key, thread] : roster_.threads()) {
+    if (thread->uses_objects) visit(wait_of(*thread, thread->call && saving.contains(thread->call->id)));
+  }
 }
 
 }  // namespace keyspan::programs

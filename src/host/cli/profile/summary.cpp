@@ -183,31 +183,39 @@ Json Summary::wait_rows(size_t rows, Symbols& symbols) const {
   return list;
 }
 
-// Only the access that faults is seen. Sharing is false if several nodes keep writing the page, each keeps
-// coming back to places of its own, and no place is written by two.
+// Only the access that faults is seen. Sharing is false if several nodes keep coming back to write places
+// that no other node writes, and few writes go elsewhere.
 Summary::Sharing Summary::sharing_of(const Page& page) const {
   struct Use {
     uint64_t faults = 0;
     uint64_t writes = 0;
-    uint64_t places = 0;  // that it wrote
+    uint64_t own_places = 0;
+    uint64_t own_writes = 0;
   };
   std::map<std::string_view, Use> nodes;
-  std::map<int64_t, std::string_view> writers;
-  bool overlap = false;
+  std::map<int64_t, std::map<std::string_view, uint64_t>> places;  // each node's writes
   for (const auto& [place, touch] : page.touches) {
     const std::string_view node = processes_.at(place.second).node;
-    Use& use = nodes[node];
-    use.faults += touch.count;
-    use.writes += touch.writes;
-    if (touch.writes == 0) continue;
-    const auto [writer, is_new] = writers.emplace(place.first, node);
-    use.places += is_new ? 1 : 0;
-    overlap |= writer->second != node;
+    nodes[node].faults += touch.count;
+    nodes[node].writes += touch.writes;
+    if (touch.writes != 0) places[place.first][node] += touch.writes;
+  }
+  uint64_t own_writes = 0;
+  uint64_t all_writes = 0;
+  for (const auto& [offset, writers] : places) {
+    for (const auto& [node, writes] : writers) {
+      all_writes += writes;
+      if (writers.size() > 1) continue;
+      own_writes += writes;
+      nodes[node].own_writes += writes;
+      ++nodes[node].own_places;
+    }
   }
   const auto count = [&](auto test) { return std::ranges::count_if(nodes | std::views::values, test); };
-  if (!overlap &&
-      count([](const Use& use) { return use.writes >= kRepeats * std::max(use.places, 1UL); }) >= 2)
-    return Sharing::False;
+  const auto comes_back = [](const Use& use) {
+    return use.own_writes >= kRepeats * std::max(use.own_places, 1UL);
+  };
+  if (4 * own_writes >= 3 * all_writes && count(comes_back) >= 2) return Sharing::False;
   const bool moves = count([](const Use& use) { return use.faults >= kRepeats; }) >= 2 &&
                      count([](const Use& use) { return use.writes >= kRepeats; }) >= 1;
   return moves ? Sharing::True : Sharing::Rare;
