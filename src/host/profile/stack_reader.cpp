@@ -1,6 +1,7 @@
 #include "profile/stack_reader.h"
 
 #include <absl/strings/str_split.h>
+#include <elf.h>
 #include <sys/stat.h>
 
 #include <cinttypes>
@@ -49,6 +50,7 @@ CodeMap read_code_map(pid_t thread, const os::Fd& memory) {
       std::array<char, kFingerprintBytes> head{};
       std::ignore = pread(memory.get(), head.data(), head.size(), static_cast<off_t>(file.start));
       file.fingerprint = fingerprint(head);
+      file.bias = head[offsetof(Elf64_Ehdr, e_type)] == ET_EXEC ? 0 : file.start;
       code.modules.push_back(file);
     }
     code.modules.back().end = end;

@@ -34,10 +34,11 @@ struct Module {
   uint64_t start = 0;
   uint64_t end = 0;
   uint64_t fingerprint = 0;
+  uint64_t bias = 0;  // added to the addresses that the file gives
 
   auto operator<=>(const Module&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Module, path, start, end, fingerprint)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Module, path, start, end, fingerprint, bias)
 
 // Enough to unwind a thread's stack, and none of its data.
 struct Stack {

@@ -125,7 +125,7 @@ class Symbols::Image {
   static constexpr pid_t kThreadId = 1;
 
   void describe(const Module& module, uint64_t address, std::vector<Frame>& frames) {
-    Frame frame{fmt::format("{:#x}", address - module.start), name_of(module)};
+    Frame frame{fmt::format("{:#x}", address - module.bias), name_of(module)};
     if (Dwfl_Module* known = dwfl_addrmodule(dwfl_.get(), address)) {
       if (const char* name = dwfl_module_addrname(known, address)) frame.function = demangled(name);
       Dwfl_Line* line = dwfl_module_getsrc(known, address);

@@ -8,7 +8,7 @@
 namespace keyspan::cli {
 
 struct Frame {
-  std::string function;  // or the offset in the module
+  std::string function;  // or the address in the module's file
   std::string module;
   std::string file;  // empty without debugging information
   int line = 0;
