@@ -55,6 +55,20 @@ Three local nodes with one rank each, for 2 s, on four busy cores.
 | `pipeline` | pages 37%, semaphores 30% | false sharing in page 0, 19%: each rank's `statistics` and ring counters |
 | `ring` | pages 36%, semaphores 29% | shared data in page 0, 19% |
 
+## What it costs while it runs
+A clock around the observer, on a machine at a load of 60, showed 26 to 37 ms of an agent's loop in each second, at 1,200 to 8,900 waits
+a second. Most of that is the allowance for stacks. Ending a recording took under 1 ms.
+
+The jobs' own rates were too noisy there to settle it. In waits a second, with five one-second runs each way in turn:
+
+| | Without | With |
+|---|---|---|
+| `ping_pong` | 2,209 to 2,906 | 2,012 to 3,250; median 11% lower |
+| `first_reads random` | 3,590 to 5,392 | 2,966 to 4,138; median 26% lower |
+
+Those runs include the command's two listings of all objects. In one five-second pair, neither was slower with the profile.
+The cost with no profile was not measured.
+
 ## What failed
 - Every thread with a slot was counted at first. Shells and the Fortran launcher have one for `stat` and `wait`, and the stencil seemed
   60% busy when its ranks were 20% busy. A thread now counts once it has made a System V call or faulted.
@@ -66,4 +80,3 @@ Three local nodes with one rank each, for 2 s, on four busy cores.
 - A wait is timed from when the agent reads it until it answers. The wake-ups on both sides show as *not waiting*, as do `shmat`, futexes
   and faults that the agent has not yet read.
 - The tracer runs a static program's calls on another stack, so those have no source line. Its faults do.
-COST
