@@ -39,6 +39,29 @@ BUGS = {
         "values_[number] + adjustment,",
         "values_[number] + adjustment * (undo.list ? 1 : 2),",
     ),
+    "permit-not-recalled": Bug(
+        "src/core/sysv/unlock_permits.cpp", "if (permits_.empty()) return false;", "if (set >= 0) return false;"
+    ),
+    "permit-used-after-recall": Bug("src/core/sysv/caller.cpp", "permits_.drop(recall->permit);", ""),
+    "permit-outlives-its-holder": Bug(
+        "src/core/sysv/semaphore_set.cpp", "for (const uint16_t number : *changed) permits_.end(number);", ""
+    ),
+    "zero-offer-signs-unclaimed": Bug(
+        "src/core/sysv/semaphore_offers.cpp",
+        "semaphores_.reserve_signature(op.number, chosen.offer.id.number);",
+        "semaphores_.sign(op.number, chosen.call.from, chosen.call.subject.pid);",
+    ),
+    "unequal-takes-are-peers": Bug(
+        "src/core/sysv/semaphore_offers.cpp",
+        "const bool peer = error == 0 && is_peer(ops, log);",
+        "const bool peer = error == 0 && (is_peer(ops, log) || is_lone_take(ops));",
+    ),
+    "lapsed-peer-keeps-its-units": Bug(
+        "src/core/sysv/semaphore_offers.cpp",
+        "if (entry.error == 0) semaphores_.revert(loser.call);",
+        "if (entry.error == 0 && entry.peer == 0) semaphores_.revert(loser.call);",
+    ),
+    "convoy-loses-its-leader": Bug("src/core/sysv/semaphore_set.cpp", "line_up(*next, wait.blocked_at);", ""),
     "no-fence": Bug(
         "src/core/council/membership.cpp",
         "now < contact.leased_at + lease + lease_margin(lease)",

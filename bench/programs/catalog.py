@@ -43,6 +43,7 @@ CALLS = [
     *(Program(f"calls-{row}", f"calls {row}", pair=(0, 1)) for row in ("request", "lock", "lock-write")),
     *(Program(f"calls-{row}", f"calls {row}", per_node=1) for row in ("contended-lock", "contended-plain-lock")),
     Program("calls-barrier", "calls barrier"),
+    *(Program(f"calls-barrier-{row}", f"calls barrier-{row}") for row in ("zero", "neighbours", "gates", "turnstile")),
     *(Program(f"calls-{row}", f"calls {row}") for row in ("create", "create-private", "set-up", "open")),
 ]
 CONTENTION = [Program(f"contention-{case}", f"contention {case}") for case in ("record", "locks", "mixed")]

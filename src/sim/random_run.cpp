@@ -49,10 +49,11 @@ void run_at_random(Simulation& sim) {
   Crew crew(cluster);
   crew.tempo().longest_pause = random.spread(100ms, 1s);
   for (int number = random.between(1, 3); number > 0; --number) {
-    const int kind = random.below(7);
+    const int kind = random.below(8);
     crew.add(kind == 0  ? make_key_workload(cluster, crew.tempo(), number)
              : kind < 3 ? make_semaphore_workload(cluster, crew.tempo())
              : kind < 5 ? make_message_workload(cluster, crew.tempo())
+             : kind < 6 ? make_handover_workload(cluster, crew.tempo())
                         : make_page_workload(cluster, crew.tempo()));
   }
   crew.start();

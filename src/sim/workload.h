@@ -58,6 +58,7 @@ class Workload {
 // Each checks the promises that src/sim/README.md lists for it. `number` tells their keys apart.
 std::unique_ptr<Workload> make_key_workload(Cluster& cluster, const Tempo& tempo, int number);
 std::unique_ptr<Workload> make_semaphore_workload(Cluster& cluster, const Tempo& tempo);
+std::unique_ptr<Workload> make_handover_workload(Cluster& cluster, const Tempo& tempo);
 std::unique_ptr<Workload> make_message_workload(Cluster& cluster, const Tempo& tempo);
 std::unique_ptr<Workload> make_page_workload(Cluster& cluster, const Tempo& tempo);
 

@@ -25,6 +25,10 @@ void row_lock_write(void);
 void row_contended_lock(void);
 void row_contended_plain_lock(void);
 void row_barrier(void);
+void row_barrier_zero(void);
+void row_barrier_neighbours(void);
+void row_barrier_gates(void);
+void row_barrier_turnstile(void);
 
 void row_create(void);
 void row_create_private(void);

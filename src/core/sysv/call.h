@@ -81,6 +81,7 @@ struct SemOp {
   int16_t change = 0;
   int16_t flags = 0;
 
+  auto operator<=>(const SemOp&) const = default;
   KS_FIELDS(number, change, flags)
 };
 

@@ -54,7 +54,10 @@ struct ObjectEntry {
     ++undos_waiting;
   }
 
-  static bool needs_several_groups(const Task& task) { return !concerns_one_semaphore(std::get<Call>(task)); }
+  bool holds_up(const Call& call, const StepContext& context) {
+    if constexpr (kIsSet) return object.holds_up(call, context);
+    return false;
+  }
 
   // A queue gains sleepers while offers are open, so nothing passes its backlog. A set's group does not, so a
   // call that waits for one group gets its turn. One that needs several might never find them all closed, so
@@ -62,6 +65,9 @@ struct ObjectEntry {
   bool may_pass_backlog(const Call& call) const {
     if (!object.has_offers()) return true;
     if constexpr (kIsSet) {
+      const auto needs_several_groups = [&](const Task& task) {
+        return object.needs_several_groups(std::get<Call>(task));
+      };
       return undos_waiting == 0 &&
              (object.commutes(call) ||
               (object.stands_apart(call) && std::ranges::none_of(backlog, needs_several_groups)));
@@ -91,7 +97,7 @@ struct ObjectEntry {
 
   Object object;
   int64_t charged = 0;
-  std::list<Task> backlog;  // empty unless offers are open
+  std::list<Task> backlog;  // empty unless some node's word is awaited
   uint32_t undos_waiting = 0;
   RunOrder order;
   std::array<User, 2> callers;  // the last, and the last from another node than that

@@ -80,6 +80,33 @@ class ObjectTable {
     pass_on(*entry, from, update, context);
   }
 
+  void give_back(const Origin& from, GiveBack given, const StepContext& context) {
+    Entry* entry = find(given.operate.id, false);
+    if (entry == nullptr) return;
+    const Call call{{.subject = {.pid = given.pid, .undo = given.list}, .request = std::move(given.operate)},
+                    from,
+                    inquiry_.stamp()};
+    entry->note_caller(call);
+    entry->order.note(call.arrived, true);
+    entry->object.give_back(call, context);
+    drain(*entry, context);
+  }
+
+  void take_back(const PermitName& permit, const StepContext& context) {
+    Entry* entry = find(permit.set, false);
+    if (entry == nullptr) return;
+    entry->object.take_back(permit);
+    drain(*entry, context);
+  }
+
+  void ping(const Origin& from, const Ping& ping, const StepContext& context) {
+    Entry* entry = find(ping.object, false);
+    if (entry == nullptr ||
+        !inquiry_.hold_command({from, ping}, entry->without_expelled(entry->object.demand(from, ping)),
+                               context))
+      context.tell(from, ping.call, Done{});
+  }
+
   // Confirmed at once, even if a set must put it off: no later call can pass it there.
   void undo(const Origin& from, const EndUndo& end, const StepContext& context) {
     const Undo undo = stamped({from, end.list, end.pid});
@@ -221,7 +248,7 @@ class ObjectTable {
   }
 
   void admit(Entry& entry, Call&& call, const StepContext& context) {
-    if (entry.may_pass_backlog(call)) {
+    if (!entry.holds_up(call, context) && entry.may_pass_backlog(call)) {
       run(entry, std::move(call), context);
     } else {
       KS_PROBE("sysv: a call waits behind an offer");
@@ -235,10 +262,9 @@ class ObjectTable {
     if constexpr (kIsSet) {
       if (update.verb == Update::Verb::Interrupt || update.verb == Update::Verb::Withdraw)
         entry.order.note(inquiry_.stamp(), true);
-      const size_t doubts = entry.object.groups_in_doubt();
+      const size_t doubts = entry.object.doubts();
       entry.object.update(from, update, context);
-      if (update.verb == Update::Verb::Claim && entry.object.groups_in_doubt() == doubts)
-        return pay(entry, context);
+      if (update.verb == Update::Verb::Claim && entry.object.doubts() == doubts) return pay(entry, context);
     } else if constexpr (!kIsSegment) {
       entry.object.update(from, update, context);
     }
@@ -279,6 +305,8 @@ class ObjectTable {
       const auto& [from, command] = std::get<Inquiry::HeldCommand>(held);
       if (const auto* survey = std::get_if<Survey>(&command)) {
         context.tell(from, survey->call, tally(*survey));
+      } else if (const auto* ping = std::get_if<Ping>(&command)) {
+        context.tell(from, ping->call, Done{});
       } else if (Entry* entry = find(std::get<Update>(command).object, false)) {
         pass_on(*entry, from, std::get<Update>(command), context);
       }
@@ -296,6 +324,10 @@ class ObjectTable {
     entry.release_interrupted(context);
     for (auto task = entry.backlog.begin(); task != entry.backlog.end() && !entry.removed;) {
       auto* call = std::get_if<Call>(&*task);
+      if (call != nullptr && entry.holds_up(*call, context)) {
+        ++task;
+        continue;
+      }
       if (call != nullptr && entry.may_run(*call, may_sleep)) {
         run(entry, std::move(*call), context);
       } else if constexpr (!kIsSet) {
@@ -308,7 +340,8 @@ class ObjectTable {
         if (object.has_list(undo)) continue;
         --entry.undos_waiting;
       } else {
-        may_sleep &= !Entry::needs_several_groups(*task++);
+        may_sleep &= !object.needs_several_groups(*call);
+        ++task;
         continue;
       }
       task = entry.backlog.erase(task);

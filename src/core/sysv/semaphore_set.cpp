@@ -59,6 +59,7 @@ void SemaphoreSet::apply_one(const Undo& undo, const StepContext& context) {
   semaphores_.note_arrival(undo.arrived);
   if (auto changed = semaphores_.apply_one(undo)) {
     otime_ = context.now();
+    for (const uint16_t number : *changed) permits_.end(number);
     wake_after(*changed, context);
   }
 }
@@ -110,14 +111,23 @@ void SemaphoreSet::operate(Call call, const StepContext& context) {
     change_stakes(call, +1);
     groups_.add(ops_of(call));
     const Ticket ticket = add_sleeper(std::move(call), context);
+    join_convoy(ticket);
     line_up(ticket, *attempt.blocked_at);
     return end_if_interrupted(ticket, context);
   }
 
+  take_effect(call, context);
+  const Ticket permit = in_doubt(call) ? 0 : permit_for(call);
+  if (permit == 0) return reply_as_waker(call, 0, context);
+  context.tell(call.from, call.id, Done{.unlock_permit = permit});
+}
+
+// For a semop that has been applied to the values.
+void SemaphoreSet::take_effect(const Call& call, const StepContext& context) {
   semaphores_.note_arrival(call.arrived);
+  semaphores_.note_posts(call);
   record(call, context);
   wake_after(call, context);
-  reply_as_waker(call, 0, context);
 }
 
 void SemaphoreSet::read(const Call& call, const Control& control, const StepContext& context) {
@@ -165,10 +175,11 @@ int64_t SemaphoreSet::count_sleepers(uint16_t number, bool for_zero, Ticket arri
                                      const StepContext& context) {
   int64_t count = 0;
   for (const auto& [ticket, blocked] : sleepers()) {
+    if (blocked.has_offer()) continue;
     if (!blocked.counted && blocked.call.arrived > arrived) continue;  // its node has not been asked
     uint32_t blocked_at = waits_.at(ticket).blocked_at;
     // Linux tries every altering sleeper at every change. Here that work is put off until someone asks.
-    const bool passed_over = !blocked.has_offer() && !available(blocked, context);
+    const bool passed_over = !available(blocked, context);
     if (passed_over || alters(ops_of(blocked.call))) {
       const Semaphores::Attempt attempt = semaphores_.attempt(blocked.call);
       if (attempt.applied()) semaphores_.revert(blocked.call);
@@ -193,7 +204,7 @@ void SemaphoreSet::line_up(Ticket ticket, uint32_t blocked_at) {
   const std::span<const SemOp> ops = ops_of(sleeper(ticket).call);
   const SemOp& blocking = ops[blocked_at];
   auto unsettles = [&](const SemOp& op) {
-    return op.change > 0 || (op.flags & IPC_NOWAIT) != 0 || op.number == blocking.number;
+    return (op.change <= 0 && (op.flags & IPC_NOWAIT) != 0) || op.number == blocking.number;
   };
   Line line{blocking.number, blocking.change == 0 ? Need::ZeroToAlter : Need::Increase};
   if (!alters(ops)) {
@@ -203,32 +214,71 @@ void SemaphoreSet::line_up(Ticket ticket, uint32_t blocked_at) {
   }
   Wait& wait = waits_[ticket];
   step_out(ticket);
-  wait = {line, blocked_at, -blocking.change};
-  step_in(ticket);
+  wait = {line, blocked_at, -blocking.change, wait.in_convoy};
+  if (!wait.in_convoy || convoys_.is_led_by(sleeper(ticket).call, ticket)) step_in(ticket);
+}
+
+// One that has adjustments could overflow them where its leader would not.
+void SemaphoreSet::join_convoy(Ticket ticket) {
+  const Call& call = sleeper(ticket).call;
+  const std::span<const SemOp> ops = ops_of(call);
+  const auto is_adjusted = [&](const SemOp& op) {
+    return semaphores_.adjustment({call.from, call.subject.undo}, op.number) != 0;
+  };
+  if (!names_several(ops) || !alters(ops) || std::ranges::any_of(ops, is_adjusted)) return;
+  waits_[ticket].in_convoy = true;
+  convoys_.join(call, ticket);
+}
+
+void SemaphoreSet::leave_convoy(Ticket ticket) {
+  Wait& wait = waits_.at(ticket);
+  if (!std::exchange(wait.in_convoy, false)) return;
+  if (const std::optional<Ticket> next = convoys_.leave(sleeper(ticket).call, ticket)) {
+    KS_PROBE("sysv: a convoy of sleepers gets a new leader");
+    line_up(*next, wait.blocked_at);
+  }
 }
 
 void SemaphoreSet::step_in(Ticket ticket) {
   const Wait& wait = waits_.at(ticket);
   lines_.emplace(wait.line, ticket);
   if (wait.line.second == Need::Increase) wants_.insert({{wait.line.first, wait.want}, ticket});
+  for (const SemOp& op : ops_of(sleeper(ticket).call).first(wait.blocked_at)) {
+    if (op.change > 0) lines_.insert({{op.number, Need::Overflow}, ticket});
+  }
 }
 
 void SemaphoreSet::step_out(Ticket ticket) {
   const Wait& wait = waits_.at(ticket);
   lines_.erase({wait.line, ticket});
   wants_.erase({{wait.line.first, wait.want}, ticket});
+  for (const SemOp& op : ops_of(sleeper(ticket).call).first(wait.blocked_at))
+    lines_.erase({{op.number, Need::Overflow}, ticket});
 }
 
 bool SemaphoreSet::may_end_some(Line line) const {
+  if (line.second == Need::Overflow) return may_overflow(line.first);
   const int32_t value = semaphores_.value(line.first);
   if (line.second != Need::Increase) return line.second != Need::ZeroToAlter || value == 0;
   const auto least = wants_.lower_bound({{line.first, 0}, 0});
   return least != wants_.end() && least->first <= std::pair(line.first, value);
 }
 
+// Whether some sleeper's post could take the value, or its adjustment, out of range.
+bool SemaphoreSet::may_overflow(uint16_t number) const {
+  const auto stake = stakes_.find(number);
+  if (stake == stakes_.end() || stake->second.most_posted == 0) return false;
+  const int64_t height = std::max<int64_t>(semaphores_.value(number), semaphores_.exposure(number, {}).fall);
+  return height + stake->second.most_posted > kMaxSemaphoreValue;
+}
+
 void SemaphoreSet::change_stakes(const Call& call, int sign) {
-  for (const SemOp& op : ops_of(call)) {
+  const std::span<const SemOp> ops = ops_of(call);
+  int32_t posted = 0;
+  for (const SemOp& op : ops) {
     Stake& stake = stakes_[op.number];
+    if (op.change > 0) stake.most_posted = std::max(stake.most_posted, posted += op.change);
+    if (!is_lone_take(ops)) stake.others += sign;
     stake.reach += sign * (int64_t{std::abs(op.change)} + 1);
     // An op that does not wait can end the call either way.
     const bool may_fail = op.change <= 0 && (op.flags & IPC_NOWAIT) != 0;
@@ -261,8 +311,9 @@ void SemaphoreSet::wake(Candidates& candidates, const StepContext& context) {
     const auto [ticket, line] = *candidates.begin();
     candidates.erase(candidates.begin());
     if (!may_end_some(line)) continue;
-    nominate(line, ticket + 1, candidates);
+    if (line.second == Need::Overflow) leave_convoy(ticket);
     if (try_sleeper(ticket, context)) stir(sleeper(ticket).call, candidates, context);
+    nominate(line, ticket + 1, candidates);
   }
 }
 
@@ -280,6 +331,7 @@ void SemaphoreSet::stir(const Call& call, Candidates& candidates, const StepCont
 }
 
 void SemaphoreSet::stir(uint16_t number, Candidates& candidates, const StepContext& context) {
+  nominate({number, Need::Overflow}, 0, candidates);
   if (semaphores_.value(number) != 0) return nominate({number, Need::Increase}, 0, candidates);
   try_line({number, Need::Zero}, context);
   nominate({number, Need::ZeroToAlter}, 0, candidates);
@@ -301,12 +353,16 @@ void SemaphoreSet::try_line(Line line, const StepContext& context) {
 // Makes an offer if the sleeper's call can end, even in an error. True if its ops were applied.
 bool SemaphoreSet::try_sleeper(Ticket ticket, const StepContext& context) {
   Sleeper& tried = sleeper(ticket);
-  if (!available(tried, context)) return false;
+  if (!available(tried, context)) {
+    leave_convoy(ticket);
+    return false;
+  }
   const Semaphores::Attempt attempt = semaphores_.attempt(tried.call);
   if (attempt.blocked_at) {
     line_up(ticket, *attempt.blocked_at);
     return false;
   }
+  leave_convoy(ticket);
   step_out(ticket);
   offer(ticket, attempt.error, context);
   return attempt.applied();
@@ -320,12 +376,14 @@ void SemaphoreSet::on_return(const StepContext& context) {
 }
 
 void SemaphoreSet::on_leave(Ticket ticket) {
+  leave_convoy(ticket);
   step_out(ticket);
   waits_.erase(ticket);
   if (sleeper(ticket).counted) --counted_;
   change_stakes(sleeper(ticket).call, -1);
-  groups_.remove(ops_of(sleeper(ticket).call));
-  if (!logs_.contains(Groups::kTied)) groups_.untie();
+  const std::span<const SemOp> ops = ops_of(sleeper(ticket).call);
+  groups_.remove(ops);
+  if (const Groups::Id group = groups_.of(ops.front().number); !logs_.contains(group)) groups_.untie(group);
 }
 
 }  // namespace keyspan::sysv

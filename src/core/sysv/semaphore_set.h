@@ -4,20 +4,24 @@
 
 #include <deque>
 
+#include "sysv/convoys.h"
 #include "sysv/groups.h"
 #include "sysv/inquiry.h"
 #include "sysv/semaphores.h"
+#include "sysv/unlock_permits.h"
 #include "sysv/waiting_room.h"
 
 namespace keyspan::sysv {
 
-bool concerns_one_semaphore(const Call& call);
+bool concerns_one_semaphore(const Control& control);
 
 // A semaphore set and its sleepers.
 //
 // An offer is applied to the values at once and noted in its group's log, so that grants cascade as on Linux.
-// While a group has a log its values are provisional, and only posts to them may run. They join the log, to
-// be replayed if an offer lapses.
+// While a group has a log its values are provisional, and only posts to them may run, or takes of what no
+// sleeper wants. They join the log, and the posts are replayed if an offer lapses.
+//
+// A wait for zero changes no value, so it needs no log. Its offer is firm, and only its pid is in doubt.
 class SemaphoreSet final : public WaitingRoom {
  public:
   using Description = semid_ds;
@@ -40,7 +44,7 @@ class SemaphoreSet final : public WaitingRoom {
   uint64_t size() const { return semaphores_.size(); }
   int64_t footprint() const { return semaphores_.footprint(); }
   bool has_offers() const { return !logs_.empty(); }
-  size_t groups_in_doubt() const { return logs_.size(); }
+  size_t doubts() const { return logs_.size() + zero_offers_.size(); }
 
   // Whether it would end at once, and in the same way, whatever becomes of the open offers.
   bool commutes(const Call& call) const;
@@ -48,6 +52,11 @@ class SemaphoreSet final : public WaitingRoom {
 
   // Whether a semop has nothing to do with the open offers, though it may go to sleep.
   bool stands_apart(const Call& call) const;
+
+  bool needs_several_groups(const Call& call) const;
+
+  // Whether the call must wait for some node's word, apart from the offers in the logs.
+  bool holds_up(const Call& call, const StepContext& context);
 
   // A semop, or a semctl that only sets have.
   void run(Call call, const StepContext& context);
@@ -60,6 +69,11 @@ class SemaphoreSet final : public WaitingRoom {
   void spend(uint32_t questions, const StepContext&) {
     spare_questions_ -= std::min(spare_questions_, questions);
   }
+
+  // In semaphore_permits.cpp.
+  void give_back(const Call& call, const StepContext& context);
+  void take_back(const PermitName& permit) { permits_.end(permit.number, permit.ticket); }
+  Demand demand(const Origin& from, const Ping& ping) const;
 
   bool awaits_counted_sleeper() const;
   void owe(const Owed& owed) { owed_.push_back(owed); }
@@ -76,8 +90,9 @@ class SemaphoreSet final : public WaitingRoom {
 
   Header header;
 
-  KS_FIELDS(static_cast<WaitingRoom&>(*this), header, semaphores_, otime_, waits_, lines_, wants_, stakes_,
-            groups_, logs_, counted_, owed_, spare_questions_, fragile_end_, ends_in_doubt_)
+  KS_FIELDS(static_cast<WaitingRoom&>(*this), header, semaphores_, otime_, waits_, lines_, wants_, convoys_,
+            stakes_, groups_, logs_, zero_offers_, permits_, counted_, owed_, spare_questions_, fragile_end_,
+            ends_in_doubt_)
 
  private:
   // Sleepers stand in lines by what could let them finish, so that a change looks only at those it may help.
@@ -85,6 +100,7 @@ class SemaphoreSet final : public WaitingRoom {
     Zero,         // a lone wait for zero
     ZeroToAlter,  // an altering call that cannot end before this semaphore is zero
     Increase,     // one that cannot end before this semaphore rises
+    Overflow,     // also stands elsewhere, but first posts to this semaphore, which may fail
     Zeros,        // several waits for zero; all stand at semaphore 0
     Anything,     // an earlier op may yet fail; all stand at semaphore 0
   };
@@ -95,8 +111,9 @@ class SemaphoreSet final : public WaitingRoom {
     Line line;
     uint32_t blocked_at = 0;
     int32_t want = 0;  // what the blocking op takes
+    bool in_convoy = false;
 
-    KS_FIELDS(line, blocked_at, want)
+    KS_FIELDS(line, blocked_at, want, in_convoy)
   };
 
   // An open offer, or a call that has been answered since the first one.
@@ -104,19 +121,24 @@ class SemaphoreSet final : public WaitingRoom {
     Ticket sleeper = 0;
     int32_t error = 0;
     std::optional<Call> answered;
+    // Nonzero, and rising, for a run of takes at the start of the log that stand whatever becomes of each
+    // other. If one lapses, its units go to a later sleeper or to nobody.
+    Ticket peer = 0;
 
-    KS_FIELDS(sleeper, error, answered)
+    KS_FIELDS(sleeper, error, answered, peer)
   };
 
   using Log = std::deque<Entry>;  // starts with an offer that is not claimed
 
   // What the sleepers have to do with one semaphore.
   struct Stake {
-    int64_t reach = 0;  // more than they can move it
-    int32_t takes = 0;  // ops that need it high enough
-    int32_t zeros = 0;  // ops that need it low enough
+    int64_t reach = 0;        // more than they can move it
+    int32_t takes = 0;        // ops that need it high enough
+    int32_t zeros = 0;        // ops that need it low enough
+    int32_t others = 0;       // ops that are not a sleeper's lone take
+    int32_t most_posted = 0;  // no sleeper raises it by more
 
-    KS_FIELDS(reach, takes, zeros)
+    KS_FIELDS(reach, takes, zeros, others, most_posted)
   };
 
   // What the end of some process could change about a semop.
@@ -140,6 +162,8 @@ class SemaphoreSet final : public WaitingRoom {
 
   int refusal(const Call& call) const;
   void operate(Call call, const StepContext& context);
+  void take_effect(const Call& call, const StepContext& context);
+  Ticket permit_for(const Call& take);
   void read(const Call& call, const Control& control, const StepContext& context);
   int64_t set_value(const Call& call, const Control& control, const StepContext& context);
   int64_t set_all(const Call& call, const Control& control, const StepContext& context);
@@ -148,9 +172,12 @@ class SemaphoreSet final : public WaitingRoom {
   void caution(const Call& call, Caution::Cause cause, const StepContext& context) const;
 
   void line_up(Ticket ticket, uint32_t blocked_at);
+  void join_convoy(Ticket ticket);
+  void leave_convoy(Ticket ticket);
   void step_in(Ticket ticket);
   void step_out(Ticket ticket);
   bool may_end_some(Line line) const;
+  bool may_overflow(uint16_t number) const;
   void change_stakes(const Call& call, int sign);
   void wake_after(const Call& call, const StepContext& context);
   void wake_after(std::span<const uint16_t> changed, const StepContext& context);
@@ -166,7 +193,12 @@ class SemaphoreSet final : public WaitingRoom {
   const Log* log_of(uint16_t number) const;
   void record(const Call& call, const StepContext& context);
   void offer(Ticket ticket, int error, const StepContext& context);
+  void offer_zero(Ticket ticket, const StepContext& context);
+  void close_zero_offer(Ticket ticket, const StepContext& context);
+  bool has_only_lone_takes(uint16_t number) const;
+  bool is_peer(std::span<const SemOp> ops, const Log& log) const;
   bool leaves_no_trace(std::span<const SemOp> ops) const;
+  bool has_lapsed(const Entry& entry) const;
   void commit(Log& log, const StepContext& context);
   void close_if_settled(Groups::Id group, const StepContext& context);
   void decide_again(Groups::Id group, size_t kept, const StepContext& context);
@@ -177,7 +209,6 @@ class SemaphoreSet final : public WaitingRoom {
   std::vector<Witness> holders_around(std::span<const SemOp> ops, const ListName& except) const;
   std::vector<Witness> witnesses_of(const Call& call, const Control& control,
                                     const StepContext& context) const;
-  bool names_tied(std::span<const SemOp> ops) const;
   Reliance reliance_of(const Call& call) const;
   Reliance reliance_on_sleepers(std::span<const SemOp> ops, const ListName& own) const;
   bool is_fragile(uint16_t number, int64_t before, int64_t change, Exposure exposure) const;
@@ -186,12 +217,15 @@ class SemaphoreSet final : public WaitingRoom {
   Semaphores semaphores_;
   int64_t otime_ = 0;
   absl::btree_map<Ticket, Wait> waits_;
-  absl::btree_set<std::pair<Line, Ticket>> lines_;  // sleepers with no offer
+  absl::btree_set<std::pair<Line, Ticket>> lines_;  // sleepers with no offer that follow no other
   absl::btree_set<std::pair<std::pair<uint16_t, int32_t>, Ticket>>
       wants_;                                // those of Need::Increase, by semaphore and amount
   absl::btree_map<uint16_t, Stake> stakes_;  // for each semaphore that sleepers name
+  Convoys convoys_;
   Groups groups_;
   std::map<Groups::Id, Log> logs_;
+  absl::btree_set<Ticket> zero_offers_;  // sleepers
+  IssuedPermits permits_;
   uint32_t counted_ = 0;  // sleepers
   std::vector<Owed> owed_;
   uint32_t spare_questions_ = kFirstSpareQuestions;

@@ -65,15 +65,11 @@ std::vector<Witness> SemaphoreSet::holders(Semaphores::Filter matters, const Lis
 
 // An undo reaches other semaphores through a sleeper that names several.
 std::vector<Witness> SemaphoreSet::holders_around(std::span<const SemOp> ops, const ListName& except) const {
-  const auto matters = [&, tied = names_tied(ops)](uint16_t number) {
-    return (tied && groups_.of(number) == Groups::kTied) ||
-           std::ranges::count(ops, number, &SemOp::number) > 0;
+  const auto matters = [&](uint16_t number) {
+    return std::ranges::any_of(
+        ops, [&, group = groups_.of(number)](const SemOp& op) { return groups_.of(op.number) == group; });
   };
   return holders(matters, except);
-}
-
-bool SemaphoreSet::names_tied(std::span<const SemOp> ops) const {
-  return std::ranges::any_of(ops, [&](const SemOp& op) { return groups_.of(op.number) == Groups::kTied; });
 }
 
 std::vector<Witness> SemaphoreSet::witnesses_of(const Call& call, const Control& control,
@@ -81,7 +77,7 @@ std::vector<Witness> SemaphoreSet::witnesses_of(const Call& call, const Control&
   const ListName own{call.from, call.subject.undo};
   const SemOp one{static_cast<uint16_t>(control.number)};
   const auto holders_here = [&] {
-    return concerns_one_semaphore(call) ? holders_around({&one, 1}, own) : holders(any_semaphore, own);
+    return concerns_one_semaphore(control) ? holders_around({&one, 1}, own) : holders(any_semaphore, own);
   };
   const auto with_sleepers = [&](const auto& matters) {
     std::vector<Witness> witnesses = holders_here();
@@ -155,23 +151,24 @@ bool SemaphoreSet::is_fragile(uint16_t number, int64_t before, int64_t change, E
 SemaphoreSet::Reliance SemaphoreSet::reliance_on_sleepers(std::span<const SemOp> ops,
                                                           const ListName& own) const {
   Reliance reliance = Reliance::None;
-  const auto consider = [&](uint16_t number, const Stake& stake) {
+  const auto consider = [&](uint16_t number) {
+    const auto found = stakes_.find(number);
     const Exposure exposure = semaphores_.exposure(number, own);
-    if (!exposure.any()) return;
+    if (found == stakes_.end() || !exposure.any()) return;
+    const Stake& stake = found->second;
     const int64_t value = semaphores_.value(number);
     const bool at_risk = (exposure.fall > 0 && (stake.takes > 0 || value < exposure.fall)) ||
                          (exposure.rise > 0 && stake.zeros > 0) ||
                          value + exposure.rise + stake.reach > kMaxSemaphoreValue;
     reliance = std::max(reliance, at_risk || counted_ > 0 ? Reliance::Outcome : Reliance::Order);
   };
-  if (names_tied(ops)) {
-    for (const auto& [number, stake] : stakes_) {
-      if (groups_.of(number) == Groups::kTied) consider(number, stake);
-    }
-  }
+  absl::btree_set<Groups::Id> seen;
   for (const SemOp& op : ops) {
-    if (const auto stake = stakes_.find(op.number); stake != stakes_.end())
-      consider(op.number, stake->second);
+    if (!groups_.is_tied(op.number)) {
+      consider(op.number);
+    } else if (const Groups::Id group = groups_.of(op.number); seen.insert(group).second) {
+      std::ranges::for_each(groups_.members(group), consider);
+    }
   }
   return reliance;
 }

@@ -11,6 +11,10 @@ bool alters(std::span<const SemOp> ops) {
   return std::ranges::any_of(ops, [](const SemOp& op) { return op.change != 0; });
 }
 
+bool is_lone_take(std::span<const SemOp> ops) {
+  return ops.size() == 1 && ops.front().change < 0 && (ops.front().flags & IPC_NOWAIT) == 0;
+}
+
 int32_t Semaphores::adjustment(const ListName& name, uint16_t number) const {
   auto list = lists_.find(name);
   if (list == lists_.end()) return 0;
@@ -20,9 +24,10 @@ int32_t Semaphores::adjustment(const ListName& name, uint16_t number) const {
 
 std::vector<Holder> Semaphores::holders(Filter matters) const {
   std::vector<Holder> holders;
-  for (const auto& [owner, list] : lists_) {
+  for (const ListName& owner : holding_) {
+    const Adjustments& list = lists_.at(owner);
     for (auto [number, adjustment] : list.by_number) {
-      if (adjustment != 0 && matters(number)) holders.push_back({owner.first, list.pid, number, adjustment});
+      if (matters(number)) holders.push_back({owner.first, list.pid, number, adjustment});
     }
   }
   return holders;
@@ -36,11 +41,11 @@ Exposure Semaphores::exposure(uint16_t number, const ListName& except) const {
 }
 
 std::vector<Origin> Semaphores::origins(Filter matters, const ListName& except) const {
-  const auto counts = [&](const auto& entry) { return entry.second != 0 && matters(entry.first); };
+  const auto counts = [&](const auto& entry) { return matters(entry.first); };
   std::vector<Origin> found;
-  for (const auto& [name, list] : lists_) {
+  for (const ListName& name : holding_) {
     if (name == except || (!found.empty() && found.back() == name.first)) continue;
-    if (std::ranges::any_of(list.by_number, counts)) found.push_back(name.first);
+    if (std::ranges::any_of(lists_.at(name).by_number, counts)) found.push_back(name.first);
   }
   return found;
 }
@@ -53,12 +58,23 @@ std::vector<Origin> Semaphores::all_origins() const {
   return found;
 }
 
-void Semaphores::adjust(uint16_t number, int16_t& adjustment, int32_t change) {
+bool Semaphores::adjust(const ListName& name, uint16_t number, int32_t change) {
+  auto& by_number = lists_[name].by_number;
+  const auto entry = by_number.try_emplace(number).first;
+  const int32_t before = entry->second;
+  const bool fits = std::in_range<int16_t>(before + change);
+  const int32_t after = fits ? before + change : before;
   if (number >= watches_.size()) watches_.resize(number + 1);
-  Exposure& exposure = watches_[number].exposure;
-  exposure.add(adjustment, -1);
-  adjustment = static_cast<int16_t>(adjustment + change);
-  exposure.add(adjustment, +1);
+  watches_[number].exposure.add(before, -1);
+  watches_[number].exposure.add(after, +1);
+  if (after != 0) {
+    entry->second = static_cast<int16_t>(after);
+    holding_.insert(name);
+  } else {
+    by_number.erase(entry);
+    if (by_number.empty()) holding_.erase(name);
+  }
+  return fits;
 }
 
 // As on Linux, a list is paid for in full when it is opened, so giving back a lock never needs memory.
@@ -83,23 +99,16 @@ void Semaphores::open_undo_list(const Call& call) { list_of(call).pid = call.sub
 
 Semaphores::Attempt Semaphores::attempt(const Call& call) {
   const std::span<const SemOp> ops = ops_of(call);
-  Adjustments* list = nullptr;
   for (uint32_t index = 0; index < ops.size(); ++index) {
     const SemOp& op = ops[index];
     const int32_t value = values_[op.number] + op.change;
     Attempt outcome;
     if (op.change == 0 ? value != 0 : value < 0) {
       outcome = (op.flags & IPC_NOWAIT) != 0 ? Attempt{EAGAIN, std::nullopt} : Attempt{0, index};
-    } else if (value > kMaxSemaphoreValue) {
+    } else if (value > kMaxSemaphoreValue ||
+               ((op.flags & SEM_UNDO) != 0 &&
+                !adjust({call.from, call.subject.undo}, op.number, -op.change))) {
       outcome.error = ERANGE;
-    } else if ((op.flags & SEM_UNDO) != 0) {
-      if (list == nullptr) list = &list_of(call);
-      int16_t& adjustment = list->by_number[op.number];
-      if (std::in_range<int16_t>(adjustment - op.change)) {
-        adjust(op.number, adjustment, -op.change);
-      } else {
-        outcome.error = ERANGE;
-      }
     }
     if (!outcome.applied()) {
       revert(call, ops.first(index));
@@ -115,22 +124,58 @@ void Semaphores::sign(const Call& call) {
 }
 
 void Semaphores::sign(uint16_t number, const Origin& origin, int32_t pid) {
+  void_signatures(number);
+  write_signature(number, origin, pid);
+}
+
+void Semaphores::sign_reserved(uint16_t number, Ticket place, const Origin& origin, int32_t pid) {
+  if (!reserved_.contains({number, place})) return;
+  void_signatures(number, place);
+  write_signature(number, origin, pid);
+}
+
+bool Semaphores::awaits_signature(uint16_t number) const {
+  const auto next = reserved_.lower_bound({number, 0});
+  return next != reserved_.end() && next->first == number;
+}
+
+void Semaphores::void_signatures(uint16_t number, Ticket up_to) {
+  if (!reserved_.empty())
+    reserved_.erase(reserved_.lower_bound({number, 0}), reserved_.upper_bound({number, up_to}));
+}
+
+void Semaphores::write_signature(uint16_t number, const Origin& origin, int32_t pid) {
   pids_[number] = pid;
-  if (number < watches_.size())
-    watches_[number] = {watches_[number].exposure, origin, latest_arrival_, false};
+  if (number >= watches_.size()) return;
+  Watch& watch = watches_[number];
+  watch = {watch.exposure, origin, latest_arrival_, false, watch.unlocked};
+}
+
+void Semaphores::note_posts(const Call& applied) {
+  for (const SemOp& op : ops_of(applied)) {
+    if (op.change <= 0 || op.number >= watches_.size()) continue;
+    watches_[op.number].unlocked =
+        (op.flags & SEM_UNDO) != 0 && adjustment({applied.from, applied.subject.undo}, op.number) == 0;
+  }
 }
 
 void Semaphores::set(uint16_t number, uint16_t value, int32_t pid) {
   values_[number] = value;
   pids_[number] = pid;
-  for (auto& [owner, list] : lists_) list.by_number.erase(number);
+  void_signatures(number);
+  absl::erase_if(holding_, [&](const ListName& name) {
+    auto& by_number = lists_.at(name).by_number;
+    by_number.erase(number);
+    return by_number.empty();
+  });
   if (number < watches_.size()) watches_[number] = {};
 }
 
 void Semaphores::set_all(std::vector<uint16_t> values, int32_t pid) {
   values_ = std::move(values);
   std::ranges::fill(pids_, pid);
-  for (auto& [owner, list] : lists_) list.by_number.clear();
+  reserved_.clear();
+  for (const ListName& name : std::exchange(holding_, {})) lists_.at(name).by_number.clear();
   watches_.clear();
 }
 
@@ -148,6 +193,7 @@ std::optional<std::vector<uint16_t>> Semaphores::apply_one(const Undo& undo) {
     sign(number, undo.origin, undo.list ? undo.pid : list->second.pid);
     watch.in_doubt = in_doubt;
   }
+  holding_.erase(list->first);
   lists_.erase(list);
   return changed;
 }
@@ -155,9 +201,7 @@ std::optional<std::vector<uint16_t>> Semaphores::apply_one(const Undo& undo) {
 std::vector<uint16_t> Semaphores::adjusted(const Undo& undo) const {
   std::vector<uint16_t> numbers;
   if (const auto list = find_list(undo); list != lists_.end()) {
-    for (auto [number, adjustment] : list->second.by_number) {
-      if (adjustment != 0) numbers.push_back(number);
-    }
+    for (auto [number, adjustment] : list->second.by_number) numbers.push_back(number);
   }
   return numbers;
 }
@@ -171,7 +215,7 @@ Semaphores::Lists::const_iterator Semaphores::find_list(const Undo& undo) const 
 void Semaphores::revert(const Call& call, std::span<const SemOp> ops) {
   for (const SemOp& op : ops) {
     values_[op.number] -= op.change;
-    if ((op.flags & SEM_UNDO) != 0) adjust(op.number, list_of(call).by_number[op.number], op.change);
+    if ((op.flags & SEM_UNDO) != 0) adjust({call.from, call.subject.undo}, op.number, op.change);
   }
 }
 

@@ -14,6 +14,7 @@ inline constexpr int32_t kMaxSemaphoreValue = 32767;
 
 inline std::span<const SemOp> ops_of(const Call& call) { return std::get<Operate>(call.request).ops; }
 bool alters(std::span<const SemOp> ops);
+bool is_lone_take(std::span<const SemOp> ops);  // that would wait
 
 // Asks for the adjustments of one undo list, or with no list of all an origin's, to be applied.
 struct Undo {
@@ -73,6 +74,12 @@ class Semaphores {
     return number < watches_.size() && watches_[number].in_doubt;
   }
 
+  // Whether the last post to it gave back all that its caller had taken with SEM_UNDO.
+  bool is_used_as_lock(uint16_t number) const {
+    return number < watches_.size() && watches_[number].unlocked;
+  }
+  void note_posts(const Call& applied);
+
   // Whatever is signed from now on may follow from a command that arrived then.
   void note_arrival(Ticket arrived) { latest_arrival_ = std::max(latest_arrival_, arrived); }
 
@@ -90,6 +97,12 @@ class Semaphores {
   void sign(const Call& call);
   void sign(uint16_t number, const Origin& origin, int32_t pid);
 
+  // A signature that takes its place in the order now, though it may never be made. Any later one voids it.
+  void reserve_signature(uint16_t number, Ticket place) { reserved_.emplace(number, place); }
+  void sign_reserved(uint16_t number, Ticket place, const Origin& origin, int32_t pid);
+  void cancel_signature(uint16_t number, Ticket place) { reserved_.erase({number, place}); }
+  bool awaits_signature(uint16_t number) const;
+
   void set(uint16_t number, uint16_t value, int32_t pid);
   void set_all(std::vector<uint16_t> values, int32_t pid);
 
@@ -99,12 +112,12 @@ class Semaphores {
   bool has_list(const Undo& undo) const { return find_list(undo) != lists_.end(); }
   ListName name_of(const Undo& undo) const { return find_list(undo)->first; }  // requires has_list
 
-  KS_FIELDS(values_, pids_, lists_, watches_, latest_arrival_)
+  KS_FIELDS(values_, pids_, reserved_, lists_, holding_, watches_, latest_arrival_)
 
  private:
   struct Adjustments {
     int32_t pid = 0;
-    absl::btree_map<uint16_t, int16_t> by_number;
+    absl::btree_map<uint16_t, int16_t> by_number;  // none is zero
 
     KS_FIELDS(pid, by_number)
   };
@@ -115,11 +128,14 @@ class Semaphores {
     Origin signer;
     Ticket signed_at = 0;
     bool in_doubt = false;
+    bool unlocked = false;
 
-    KS_FIELDS(exposure, signer, signed_at, in_doubt)
+    KS_FIELDS(exposure, signer, signed_at, in_doubt, unlocked)
   };
 
-  void adjust(uint16_t number, int16_t& adjustment, int32_t change);
+  void write_signature(uint16_t number, const Origin& origin, int32_t pid);
+  void void_signatures(uint16_t number, Ticket up_to = UINT64_MAX);
+  bool adjust(const ListName& name, uint16_t number, int32_t change);  // false if out of range
 
   Lists::const_iterator find_list(const Undo& undo) const;
   Adjustments& list_of(const Call& call) { return lists_[{call.from, call.subject.undo}]; }
@@ -127,8 +143,10 @@ class Semaphores {
 
   std::vector<uint16_t> values_;
   std::vector<int32_t> pids_;
+  absl::btree_set<std::pair<uint16_t, Ticket>> reserved_;
   Lists lists_;
-  std::vector<Watch> watches_;  // up to the highest semaphore that has had an adjustment
+  absl::btree_set<ListName> holding_;  // the lists that have adjustments
+  std::vector<Watch> watches_;         // up to the highest semaphore that has had an adjustment
   Ticket latest_arrival_ = 0;
 };
 

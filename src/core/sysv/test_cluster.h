@@ -166,6 +166,11 @@ class TestCluster {
 
   // Delivers one message, if any can be.
   bool deliver() {
+    for (Node& node : nodes_) {
+      if (!node.caller.has_results()) continue;
+      node.caller.give_results();
+      return true;
+    }
     std::vector<std::tuple<Node*, bool, ShardId>> ready;
     for (Node& node : nodes_) {
       if (node.silent) continue;

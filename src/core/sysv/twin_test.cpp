@@ -12,7 +12,8 @@ namespace keyspan::sysv {
 namespace {
 
 constexpr int kThreads = 6;
-constexpr int kSemaphores = 3;
+constexpr int kSemaphores = 4;
+constexpr int kMixedSemaphores = 3;
 constexpr size_t kQueueBytes = 8;
 
 struct Exit {};
@@ -279,17 +280,24 @@ class Judge {
   std::set<Model> states_{Model{}};
 };
 
+// What programs do with a set. Random calls seldom make the patterns that have paths of their own.
+enum class Style : uint8_t { Mixed, Locks, Barriers, Pairs };
+
 class RandomRun {
  public:
   // With `outside`, everyone knows at once of each exit and stop, except the node on which it happens.
-  RandomRun(Kind kind, uint64_t seed, bool outside)
-      : kind_(kind), outside_(outside), cluster_(TestCluster::few_shards(1), seed) {
+  RandomRun(Kind kind, uint64_t seed, bool outside, Style style)
+      : kind_(kind), style_(style), outside_(outside), cluster_(TestCluster::few_shards(1), seed) {
     judge_.slow_callers = outside;
     cluster_.check_snapshots = seed % 8 == 0;
     one_in_ = seed % 3 == 0 ? 6 : 2;  // with fewer long calls, semaphores more often stand apart
     id_ = make(cluster_, kind, kSemaphores);
     if (kind == Kind::Queue) cluster_.call(0, resize_queue(id_, kQueueBytes));
     for (int index = 0; index < kThreads; ++index) spawn(index);
+    for (int lock = 0; style == Style::Locks && lock < 2; ++lock) {
+      call(0, control(kind, id_, SETVAL, lock, 1));
+      cluster_.settle();
+    }
   }
 
   testing::AssertionResult run() {
@@ -358,9 +366,10 @@ class RandomRun {
     }
   }
 
-  void call(int index) {
+  void call(int index) { call(index, kind_ == Kind::Set ? styled_request(index) : queue_request()); }
+
+  void call(int index, const Request& request) {
     Thread& thread = *threads_[index];
-    const Request request = kind_ == Kind::Set ? set_request() : queue_request();
     judge_.intents[index] = {request, thread.subject.pid, false};
     judge_.called(index);
     busy_[index] = true;
@@ -399,17 +408,42 @@ class RandomRun {
     });
   }
 
+  Request styled_request(int index) {
+    if (style_ == Style::Mixed || pick(one_in_ * 4) == 0) return set_request();
+    const auto op = [](int number, int change, int flags = 0) {
+      return SemOp{static_cast<uint16_t>(number), static_cast<int16_t>(change), static_cast<int16_t>(flags)};
+    };
+    const int number = pick(2);
+    if (pick(8) == 0) return control(Kind::Set, id_, pick(2) == 0 ? GETPID : GETVAL, number);
+    if (style_ == Style::Barriers) {
+      const int flags = pick(6) == 0 ? SEM_UNDO : 0;
+      return Operate{id_, {op(number, std::array{-1, -1, -1, -1, 0, 0, 1, 3}[pick(8)], flags)}};
+    }
+    if (style_ == Style::Pairs) {
+      if (pick(2) == 0) return Operate{id_, {op(2 * number, -1), op(2 * number + 1, pick(4) == 0 ? 1 : -1)}};
+      return Operate{id_, {op(pick(kSemaphores), 1), op(pick(kSemaphores), std::array{1, 1, -1}[pick(3)])}};
+    }
+    if (const auto* last = judge_.intents[index].as<Operate>();
+        last != nullptr && threads_[index]->value() == 0 && is_lock(last->ops)) {
+      Operate unlock = *last;
+      for (SemOp& each : unlock.ops) each.change = static_cast<int16_t>(-each.change);
+      return unlock;
+    }
+    if (pick(8) == 0) return Operate{id_, {op(0, -1, SEM_UNDO), op(1, -1, SEM_UNDO)}};
+    return Operate{id_, {op(number, -1, SEM_UNDO)}};
+  }
+
   Request set_request() {
     if (pick(5) == 0) {
       const int command = std::array{GETVAL, GETPID, SETVAL, GETNCNT, GETZCNT}[pick(5)];
-      return control(Kind::Set, id_, command, pick(kSemaphores), pick(3));
+      return control(Kind::Set, id_, command, pick(kMixedSemaphores), pick(3));
     }
     Operate operate{id_, {}};
     const int undo = pick(2) == 0 ? SEM_UNDO : 0;
     for (int left = pick(one_in_) != 0 ? 1 : 1 + pick(3); left > 0; --left) {
       const int change = std::array{-2, -1, -1, -1, 0, 1, 1, 1, 2}[pick(9)];
       const int flags = undo | (pick(8) == 0 ? IPC_NOWAIT : 0);
-      operate.ops.push_back({static_cast<uint16_t>(pick(kSemaphores)), static_cast<int16_t>(change),
+      operate.ops.push_back({static_cast<uint16_t>(pick(kMixedSemaphores)), static_cast<int16_t>(change),
                              static_cast<int16_t>(flags)});
     }
     // Linux tries a wait for several zeros at fewer moments than this model does.
@@ -427,6 +461,7 @@ class RandomRun {
   }
 
   Kind kind_;
+  Style style_;
   bool outside_;
   TestCluster cluster_;
   int32_t id_ = 0;
@@ -440,21 +475,27 @@ class RandomRun {
 };
 
 // --gtest_repeat with --gtest_shuffle draws fresh seeds.
-void compare_with_model(Kind kind, bool outside = false) {
+void compare_with_model(Kind kind, bool outside = false, Style style = Style::Mixed) {
   const uint64_t first =
       GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * 1000ULL : 0;
+  const int runs = style == Style::Mixed ? 1000 : 200;
   int exact = 0;
-  for (uint64_t seed = first; seed < first + 1000; ++seed) {
-    RandomRun run(kind, seed, outside);
+  for (uint64_t seed = first; seed < first + runs; ++seed) {
+    RandomRun run(kind, seed, outside, style);
     EXPECT_TRUE(run.run()) << "seed " << seed;
     exact += static_cast<int>(run.exact());
   }
   testing::Test::RecordProperty("exact", exact);
-  EXPECT_GT(exact, 900);
+  EXPECT_GT(exact, runs * 9 / 10);
 }
 
 TEST(Twin, SetsActLikeOneMachine) { compare_with_model(Kind::Set); }
 TEST(Twin, SetsActLikeOneMachineOrSaySoWhenNewsTakesOtherRoutes) { compare_with_model(Kind::Set, true); }
+TEST(Twin, LocksActLikeOneMachine) { compare_with_model(Kind::Set, false, Style::Locks); }
+TEST(Twin, LocksDoWhenNewsTakesOtherRoutes) { compare_with_model(Kind::Set, true, Style::Locks); }
+TEST(Twin, BarriersActLikeOneMachine) { compare_with_model(Kind::Set, false, Style::Barriers); }
+TEST(Twin, BarriersDoWhenNewsTakesOtherRoutes) { compare_with_model(Kind::Set, true, Style::Barriers); }
+TEST(Twin, PairsActLikeOneMachine) { compare_with_model(Kind::Set, false, Style::Pairs); }
 TEST(Twin, QueuesActLikeOneMachine) { compare_with_model(Kind::Queue); }
 
 }  // namespace

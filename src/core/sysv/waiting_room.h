@@ -31,7 +31,7 @@ class WaitingRoom {
   // A paused sleeper's node is frozen. One that is gone has been withdrawn, or its node expelled.
   enum class Stage : uint8_t { Asleep, Paused, Offered, Claimed, Gone };
 
-  // See Offer. Only the first of the offers that commit in one order can be more than open.
+  // See Offer. Only one that no other's lapse can cancel may be more than open.
   enum class Firmness : uint8_t { Open, Assured, Firm };
 
   struct Sleeper {
@@ -81,7 +81,7 @@ class WaitingRoom {
   static SleeperStatus status_of(const Sleeper& sleeper, Awaited awaited, int64_t which, int32_t last_pid);
 
   Ticket add_sleeper(Call call, const StepContext& context);
-  void make_offer(Sleeper& sleeper, Firmness firmness, const StepContext& context);
+  void make_offer(Sleeper& sleeper, Firmness firmness, const StepContext& context, Ticket unlock_permit = 0);
   void finish(Ticket ticket, int64_t value, Bytes data, const StepContext& context);
 
   // At once if it is gone, and otherwise at release_interrupted. One that is being passed over stays until
