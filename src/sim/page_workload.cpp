@@ -1,6 +1,7 @@
 // Workers load and store words of one segment. Every load gives the latest store, or SIGBUS. SIGBUS needs a
 // cause: a node that was expelled while it was writing, and has not come back with its memory. It must have
-// tried to write that very page at some time, or its lock, unless the page held no other node's data.
+// tried to write that very page at some time, or its lock, unless the page held no other
+// node's data, or was passing from writer to writer.
 
 #include <cstring>
 #include <map>
@@ -105,14 +106,16 @@ class PageWorkload final : public Workload {
   // Who may have written a page last.
   struct Authors {
     NodeId last = kNoNode;
+    int handovers = 0;
     std::map<const Process*, NodeId> trying;  // or died trying
   };
 
   bool is_others_data(PageIndex page, NodeId node) const {
     const auto found = authors_.find(page);
     if (found == authors_.end()) return false;
-    const auto& [last, trying] = found->second;
-    return last != kNoNode && last != node && std::ranges::count(std::views::values(trying), node) == 0;
+    const auto& [last, handovers, trying] = found->second;
+    return handovers < 2 && last != kNoNode && last != node &&
+           std::ranges::count(std::views::values(trying), node) == 0;
   }
 
   struct Counter {
@@ -141,7 +144,9 @@ class PageWorkload final : public Workload {
     if (!worked) return;
     Authors& authors = authors_.at(page);
     authors.trying.erase(&process);
-    authors.last = process.programs().agent().id();
+    const NodeId node = process.programs().agent().id();
+    if (authors.last != kNoNode && authors.last != node) ++authors.handovers;
+    authors.last = node;
   }
 
   // A remote execution takes effect at some moment between its start and its end, and only once.

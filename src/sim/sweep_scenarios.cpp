@@ -31,7 +31,7 @@ class Sweeper {
     if (page >= kPages) return;
     bound_.begin(page, access, s_.sim.now(), at_risk_);
     s_.expect(touch(writer_, page, access));
-    if (access == Access::Write) neighbours_.erase(page);
+    if (access == Access::Write && neighbours_.erase(page) > 0) in_turn_.insert(page);
     bound_.end(s_.sim.now());
   }
 
@@ -62,7 +62,8 @@ class Sweeper {
     std::vector<PageIndex> too_many;
     for (PageIndex page = 0; page < kPages; ++page) {
       if (touch(reader_, page, Access::Read)) continue;
-      s_.sim.require(!neighbours_.contains(page), "pages: a guess cost another node page {}", page);
+      s_.sim.require(!neighbours_.contains(page) || in_turn_.contains(page),
+                     "pages: a guess cost another node page {}", page);
       if (!at_risk_.contains(page) && !bound_.is_habitual(page)) too_many.push_back(page);
     }
     s_.sim.require(too_many.empty(), "pages: {} are lost, though neither written nor just ahead of a sweep",
@@ -89,6 +90,7 @@ class Sweeper {
   WriteAheadBound bound_;
   PagesAtRisk at_risk_;
   std::set<PageIndex> neighbours_;  // the pages that the reader's node wrote last
+  std::set<PageIndex> in_turn_;     // those in which the writer has ever overwritten its data
 };
 
 // Lengths and places repeat, so that habits form and then turn out wrong.

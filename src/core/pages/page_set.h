@@ -56,6 +56,13 @@ class PageSet {
     return 0;
   }
 
+  // The pages that follow members.
+  PageSet successors() const {
+    PageSet set;
+    for (unsigned i = 0; i < kWords; ++i) set.words_[i] = words_[i] << 1 | (i == 0 ? 0 : words_[i - 1] >> 63);
+    return set;
+  }
+
   PageSet run_around(unsigned page) const { return span(run_start(page), run_end(page)); }
 
   unsigned runs() const {

@@ -53,6 +53,7 @@ class PageHooks {
 
   // Unless the result is None, calls `saved`, later, once the writes that the call releases are saved. That
   // may wait for Caller::when_settled.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): overriders keep it
   virtual Saving begin_call(const SyncCall& /*call*/, std::function<void()> /*saved*/) {
     return Saving::None;
   }

@@ -65,7 +65,7 @@ struct Cache::Parts {
     if (grant.access == Access::Write && grant.pages.count() == 1) ++stats.moves;
     if (!attached && !grant.pushed) outbox.send(holding.shard, Unwanted{grant.extent});
     holdings.accept(holding, grant);
-    if (attached) sharing.on_grant(grant, holding.faulted_to_write(), clock.now());
+    if (attached) sharing.on_grant(grant, clock.now());
     executor.on_grant(holding, grant);
     fetcher.retry_faults(holding, {});
     saver.on_answer(holding, grant.pushed ? PageSet() : grant.pages);
@@ -196,17 +196,23 @@ Saving Cache::begin_call(const SyncCall& call, std::function<void()> saved) {
   const WorkingSets::Outlook outlook =
       known ? parts.working_sets.outlook(call.thread) : WorkingSets::Outlook();
 
-  // Taking a lock that a death would give back tells nobody that any work is done.
   const bool strict = parts.options.strict_saves;
   Saving saving = Saving::None;
-  if (call.releases && (strict || !(outlook.locks && call.undone))) {
+  if (call.releases) {
     parts.fetcher.release(call.thread);
     parts.executor.on_release(call.thread);
-    if (parts.settings.save_before_release)
+  }
+  if (call.releases && parts.settings.save_before_release) {
+    // Taking a lock that a death would give back tells nobody that any work is done.
+    if (outlook.locks && call.undone && !strict) {
+      parts.releaser.start_saving(call.process, outlook.forecast.expected);
+    } else {
       saving = parts.releaser.release(call, ending.lock, std::move(saved));
+    }
   }
   if (!known) return saving;
   parts.requests.forget_proof(call.thread);
+  parts.saver.shared_ends().forget(call.thread);
   parts.releaser.let_go(call.thread, ending);
   parts.prefetcher.begin_call(call.thread, strict ? WorkingSets::Outlook() : outlook,
                               parts.releaser.is_exposed(call.process));
@@ -285,7 +291,8 @@ void Cache::on_notice(ShardId shard, const Bytes& bytes) {
                    Holding* holding = parts.holdings.find(recall.extent);
                    if (holding == nullptr) return;
                    if (parts.holdings.attached(recall.extent.segment) != nullptr)
-                     parts.sharing.on_recall(recall.extent, recall.drop & holding->held, parts.working_sets);
+                     parts.sharing.on_recall(recall.extent, recall.drop & holding->held, holding->writable,
+                                             parts.working_sets);
                    parts.saver.on_recall(*holding, recall);
                  },
                  [&](const RemoteExecResult& result) { parts.executor.on_result(result); },

@@ -51,7 +51,7 @@ void Fetcher::fault(const Fault& fault) {
   const bool hit = holding.allowing(fault.access).has(place);
   Thread& thread = thread_of(fault);
   if (fault.access == Access::Write && holding.kept.has(place)) {
-    saver_.on_private_write(holding);
+    saver_.private_runs().on_write(holding, clock_.now());
     return resume(holding, fault);
   }
   forget_old_writes(thread);
@@ -67,12 +67,17 @@ void Fetcher::fault(const Fault& fault) {
     resume(holding, fault);
   } else {
     ++stats_.misses;
+    thread.goes_back |=
+        fault.access == Access::Write && holding.held.has(place) &&
+        working_sets_.trail(fault.thread).used().has(fault.segment, fault.page, Access::Write);
     holds_.missed(fault, clock_.now());
     holding.faults.push_back(fault);
-    const bool will_write = scan != nullptr
-                                ? scan->access() == Access::Write
-                                : prefetcher_.writes_soon(fault.thread, forecast) &&
-                                      forecast.expected.has(fault.segment, fault.page, Access::Write);
+    come_back_for_ends(holding);
+    const bool will_write =
+        scan != nullptr
+            ? scan->access() == Access::Write
+            : prefetcher_.writes_soon(fault.thread, forecast) &&
+                  working_sets_.trail(fault.thread).foreseen().has(fault.segment, fault.page, Access::Write);
     // A forecast's pages are asked for with such proof as there is. A copy shows that this was not enough.
     const bool worth_proving = !holding.asked_to_write.has(place) && (!foreseen || holding.held.has(place));
     demand(holding, fault, will_write ? Access::Write : fault.access);
@@ -85,9 +90,7 @@ void Fetcher::fault(const Fault& fault) {
   requests_.send(working_sets_.lock_of(fault.thread));
 
   if (fault.access != Access::Write) return;
-  if (place == 0 && working_sets_.trail(fault.thread).pages_used() >= kLengthToWriteBehind) {
-    if (Holding* behind = holdings_.find({fault.segment, holding.id.index - 2})) saver_.write_behind(*behind);
-  }
+  if (place == 0) write_behind(thread, fault, foreseen);
   if (scan != nullptr && !scan->strided() && scan->length() >= kLengthToWriteBehind)
     forewarn(*scan, *segment);
 }
@@ -110,6 +113,32 @@ void Fetcher::prove(const Fault& fault) {
   for (const auto& [extent, part] : near.parts())
     requests_.add(fault.thread, extent, part.written, Access::Write, Requests::Basis::Expected);
   if (near == bound) working_sets_.trail(fault.thread).foresee(bound, true);
+}
+
+// For the holding's latest fault. A loop over a page is no work for its shard.
+void Fetcher::come_back_for_ends(Holding& holding) {
+  Fault& fault = holding.faults.back();
+  if (!working_sets_.is_between_calls(fault.thread) ||
+      !SharedEnds::is_end(working_sets_.trail(fault.thread).used(), fault))
+    return;
+  fault.may_exec_remotely = false;
+  demand(holding, fault, Access::Write);
+  const Footprint ends = saver_.shared_ends().on_miss(fault, clock_.now());
+  for (const auto& [extent, part] : ends.parts())
+    requests_.add(fault.thread, extent, part.used, Access::Write, Requests::Basis::Late);
+}
+
+// Pages that another node will read can travel while the thread is still writing the next ones.
+void Fetcher::write_behind(const Thread& thread, const Fault& fault, bool foreseen) {
+  const Trail& trail = working_sets_.trail(fault.thread);
+  const bool eager = foreseen && !thread.goes_back;
+  if (!eager && trail.pages_used() < kLengthToWriteBehind) return;
+  const ExtentId id{fault.segment, fault.page / kExtentPages - 2};
+  Holding* behind = holdings_.find(id);
+  if (behind == nullptr) return;
+  if (trail.pages_used() >= kLengthToWriteBehind) return saver_.write_behind(*behind);
+  const PageSet passed = trail.used().in(id).written & behind->open;
+  if (passed.any() && sharing_.rewritten(id, passed, 0).none()) saver_.flush(*behind, passed);
 }
 
 // An extent of which this node has no copy is probably untouched.
@@ -137,6 +166,7 @@ Fetcher::Thread& Fetcher::thread_of(const Fault& fault) {
 void Fetcher::forget_thread(uint32_t thread) {
   threads_.erase(thread);
   requests_.forget_proof(thread);
+  saver_.shared_ends().forget(thread);
   prefetcher_.forget_thread(thread);
   releaser_.forget_thread(thread);
   working_sets_.forget_thread(thread);
@@ -176,6 +206,7 @@ void Fetcher::retry_faults(Holding& holding, const PageSet& lost) {
         const Duration waited = clock_.now() - thread->second.last_fault;
         working_sets_.trail(fault.thread).waited(waited);
         prefetcher_.on_miss_answered(waited);
+        saver_.shared_ends().on_answered(fault.thread, prefetcher_.usual_wait(), clock_.now());
       }
       resume(holding, fault);
       holds_.answered(fault, clock_.now());
@@ -240,6 +271,9 @@ bool Fetcher::is_followed(const Holding& holding, const Fault& fault) const {
 }
 
 void Fetcher::expose(Holding& holding, const Fault& fault, const PageSet& pages, Access access) {
+  // Fetched ahead, they have had no hold.
+  const PageSet awaited = pages & (holding.foreseen - holding.open) & sharing_.moving(holding.id);
+  if (awaited.any()) holds_.keep(holding.id, awaited, clock_.now() + options_.hold, clock_.now());
   holdings_.expose(holding, pages, access);
   sharing_.on_use(holding.id, pages, access);
   if (access == Access::Write) releaser_.on_writable(fault, holding.id, pages);
@@ -250,7 +284,9 @@ void Fetcher::expose(Holding& holding, const Fault& fault, const PageSet& pages,
 Trail::Shown Fetcher::choose(const Holding& holding, const Fault& fault, const Scan* scan) {
   const unsigned place = place_of(fault.page);
   if (fault.access == Access::Write && holding.kept.has(place))
-    return {holding.kept.run_around(place), Access::Write};
+    return {
+        saver_.private_runs().is_probe(holding, place) ? PageSet::of(place) : holding.kept.run_around(place),
+        Access::Write};
   const PageSet moving = sharing_.moving(holding.id);
   const PageIndex stop = scan == nullptr ? kExtentPages : scan->stop() - holding.id.first_page();
   const PageSet before_stop = PageSet::span(0, std::min<PageIndex>(stop, kExtentPages));

@@ -55,6 +55,7 @@ class Fetcher {
     Scans scans;
     Time last_fault;
     Time released;
+    bool goes_back = false;  // to pages that were saved in the middle of its work
     absl::btree_set<std::pair<SegmentId, PageIndex>> stops;  // usable pages that Trail has left unmapped
   };
 
@@ -62,6 +63,8 @@ class Fetcher {
   Scan& follow(Thread& thread, const Fault& fault, bool covered);
   void forget_old_writes(Thread& thread) const;
   void prove(const Fault& fault);
+  void come_back_for_ends(Holding& holding);
+  void write_behind(const Thread& thread, const Fault& fault, bool foreseen);
   void forewarn(Scan& scan, const SegmentInfo& segment);
   void forget_fault(const Fault& fault);
   void resume(Holding& holding, const Fault& fault);

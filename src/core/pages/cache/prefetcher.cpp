@@ -77,9 +77,10 @@ void Prefetcher::plan(uint32_t id, const Forecast& forecast) {
     set_timer(id, AskToWrite, now + forecast.writes_after - lead());
   }
   if (!forecast.late.empty()) {
-    // Halfway is after the other node's use, and before this one's, for the widest range of delays.
+    // The other node may be behind, so the later the better.
     thread.late |= forecast.late;
-    const Duration after = thread.exposed ? forecast.late_after / 2 : forecast.late_after - lead();
+    const Duration after =
+        std::max(forecast.late_after / 2, forecast.late_after - forecast.late_after / 8 - 2 * lead());
     set_timer(id, AskLate, std::min(thread.due[AskLate], now + after));
   }
   if (!forecast.expected.empty() || !forecast.late.empty()) give_up_after(id, forecast.writes_after);
@@ -133,7 +134,7 @@ void Prefetcher::tick() {
     if (timer != GiveUp) {
       KS_PROBE("pages: write rights are asked for just in time");
       const Footprint pages = std::exchange(timer == AskLate ? thread.late : thread.writes, {});
-      ask(id, pages - trail.used().written(), Basis::Expected);
+      ask(id, pages - trail.used().written(), timer == AskLate ? Basis::Late : Basis::Expected);
       requests_.send(working_sets_.lock_of(id));
     } else if (!trail.has_written()) {
       KS_PROBE("pages: write rights that came too early are given back");

@@ -30,6 +30,7 @@ class Prefetcher {
   // Whether it is time to ask for the forecast's write rights.
   bool writes_soon(uint32_t thread, const Forecast& forecast);
 
+  Duration usual_wait() const { return wait_; }
   void on_miss_answered(Duration waited);
   void forget_thread(uint32_t thread);
   void clear();

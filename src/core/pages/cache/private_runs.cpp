@@ -26,8 +26,8 @@ bool PrivateRuns::is_long(const Holding& holding, unsigned first, unsigned end) 
 PageSet PrivateRuns::keep(Holding& holding, const PageSet& pages, unsigned times, Time now) {
   const PageSet rewritten = sharing_.rewritten(holding.id, pages, times);
   PageSet kept = rewritten & holding.kept;
-  rewritten.for_each_run([&](unsigned first, unsigned end) {
-    if (is_long(holding, first, end)) kept |= PageSet::span(first, end);
+  (rewritten | holding.kept).for_each_run([&](unsigned first, unsigned end) {
+    if (is_long(holding, first, end)) kept |= PageSet::span(first, end) & rewritten;
   });
   if (kept.none()) return kept;
   KS_PROBE("pages: a private run is kept");
@@ -38,6 +38,10 @@ PageSet PrivateRuns::keep(Holding& holding, const PageSet& pages, unsigned times
   if (added && !options_.strict_saves && sharing_.rewritten(holding.id, kept, Sharing::kPrivateAfter).any())
     watched->second.patience = sharing_.patience(holding.id);
   return kept;
+}
+
+bool PrivateRuns::is_probe(const Holding& holding, unsigned place) const {
+  return watched_.at(holding.id).probe == place;
 }
 
 void PrivateRuns::on_write(const Holding& holding, Time now) {

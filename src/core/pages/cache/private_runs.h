@@ -25,6 +25,9 @@ class PrivateRuns {
   // Returns those of the open `pages` that are private, having been written `times` before, and keeps them.
   PageSet keep(Holding& holding, const PageSet& pages, unsigned times, Time now);
 
+  // Lifting the protection of pages that have none would make the kernel fault on each of them.
+  bool is_probe(const Holding& holding, unsigned place) const;
+
   // A thread has faulted to write a kept page.
   void on_write(const Holding& holding, Time now);
 

@@ -52,6 +52,15 @@ Saving Releaser::release(const SyncCall& call, const Lock& lock, std::function<v
   return unlocks || options_.save_alongside ? Saving::Alongside : Saving::First;
 }
 
+void Releaser::start_saving(uint32_t id, const Footprint& needed) {
+  const auto process = processes_.find(id);
+  if (process == processes_.end() || process->second.written.empty()) return;
+  Footprint staying = process->second.written & needed;
+  process->second.written = process->second.written - staying;
+  flush_writes(process->second, {});
+  process->second.written = staying.written();
+}
+
 void Releaser::give_back_unused(uint32_t thread) { give_back_unused(thread, disowned_); }
 
 void Releaser::give_back_unused(uint32_t thread, Outbox::Marks& unsaved) {

@@ -28,6 +28,9 @@ class Releaser {
   // Unless the result is None, `done` runs once the pages are saved. `lock` is what the call gives back.
   Saving release(const SyncCall& call, const Lock& lock, std::function<void()> done);
 
+  // Starts what the next release would wait for, but for the pages that are about to be used again.
+  void start_saving(uint32_t process, const Footprint& needed);
+
   // Drops the pages that the ending has finished with. Written ones go only with a release.
   void let_go(uint32_t thread, const WorkingSets::Ending& ending);
   void give_back_unused(uint32_t thread);

@@ -6,7 +6,7 @@ namespace keyspan::pages {
 
 void Requests::add(uint32_t thread, Holding& holding, const PageSet& wanted, Access access, Basis basis) {
   const bool patient = basis == Basis::Patient;
-  if (const PageSet urgent = wanted & holding.asked_patiently; urgent.any() && basis <= Basis::Expected) {
+  if (const PageSet urgent = wanted & holding.asked_patiently; urgent.any() && basis <= Basis::Late) {
     KS_PROBE("pages: a patient request is insisted on");
     holding.asked_patiently -= urgent;
     outbox_.send(holding.shard, Insist{holding.id, urgent});
@@ -25,8 +25,8 @@ void Requests::add(uint32_t thread, Holding& holding, const PageSet& wanted, Acc
                       .creator = segment.creator};
   Request& request = batch_.try_emplace({holding.id, access, patient}, blank).first->second;
   (basis == Basis::Needed ? request.needed : request.guessed) |= pages;
-  if (basis == Basis::Expected || patient) request.expected |= pages;
-  if (basis != Basis::Needed && access == Access::Write) holding.foreseen |= request.expected;
+  if (basis == Basis::Expected || basis == Basis::Late || patient) request.expected |= pages;
+  if ((basis == Basis::Expected || patient) && access == Access::Write) holding.foreseen |= pages;
   if (const auto proof = proofs_.find(thread); proof != proofs_.end() && access == Access::Write) {
     PageSet& unasked = proof->second[holding.id];
     request.proven |= pages & unasked;

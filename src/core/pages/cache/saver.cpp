@@ -8,6 +8,7 @@ namespace {
 // Each kind of work stops after about this much in one tick, so that faults and calls get their turn.
 constexpr uint64_t kPagesPerTick = 2 * uint64_t{kExtentPages};
 
+constexpr int kHoldsUntilUse = 5;
 constexpr unsigned kProbesPerTick = 4;
 constexpr unsigned kMostPromptPages = 128;
 constexpr Duration kEvictionRetry = 10ms;
@@ -59,6 +60,16 @@ void Saver::pay(Holding& holding, Time now) {
   Holds::Verdict verdict;
   if (now < pending_recall.since + options_.hold + Holds::kLongest) {
     verdict = holds_.against_recall(holding.id, pending_recall.save | pending_recall.drop, now);
+    const Holds::Verdict ends =
+        shared_ends_.against_recall(holding.id, pending_recall.save | pending_recall.drop, now);
+    verdict = {verdict.kept | ends.kept, std::min(verdict.retry, ends.retry)};
+  }
+  // A thread is about to use these, and would only fetch them back.
+  const PageSet awaited = (pending_recall.save | pending_recall.drop) & (holding.foreseen - holding.open);
+  if (awaited.any() && now < pending_recall.since + kHoldsUntilUse * options_.hold) {
+    KS_PROBE("pages: a recall waits for a page's expected use");
+    verdict.kept |= awaited;
+    verdict.retry = std::min(verdict.retry, now + options_.hold / 2);
   }
   pending_recalls_due_ = std::min(pending_recalls_due_, verdict.retry);
   const Busy busy = give_back(holding, pending_recall.save - verdict.kept, pending_recall.drop - verdict.kept,
@@ -160,7 +171,7 @@ Busy Saver::give_back(Holding& holding, const PageSet& save, const PageSet& drop
   auto write_back = write_backs_.find(holding.id);
   if (write_back != write_backs_.end() && write_back->second.save.covers(returned.changed))
     returned.lock = write_back->second.lock;
-  returned.subscribed = sharing_.on_return(returned);
+  returned.subscribed = sharing_.on_return(returned, reason == Leaving::Reason::Recalled);
   if ((returned.rights | returned.dropped).any()) {
     // Whoever waits for a write-back also waits for its pages when they leave for another reason.
     outbox_.give_back(

@@ -7,6 +7,7 @@
 #include "pages/cache/private_runs.h"
 #include "pages/cache/quiet.h"
 #include "pages/policy/holds.h"
+#include "pages/policy/shared_ends.h"
 
 namespace keyspan::pages {
 
@@ -49,7 +50,8 @@ class Saver {
 
   // See PrivateRuns.
   PageSet keep_private(Holding& holding, const PageSet& pages, unsigned times);
-  void on_private_write(const Holding& holding) { private_runs_.on_write(holding, clock_.now()); }
+  SharedEnds& shared_ends() { return shared_ends_; }
+  PrivateRuns& private_runs() { return private_runs_; }
 
   // Gives up everything of a holding whose shard is lost.
   void abandon(Holding& holding);
@@ -98,6 +100,7 @@ class Saver {
   CacheStats& stats_;
   QuietWatch quiet_;
   PrivateRuns private_runs_;
+  SharedEnds shared_ends_;
   std::map<ExtentId, PendingRecall> pending_recalls_;
   std::map<ExtentId, WriteBack> write_backs_;
   ExtentId last_write_back_;      // write-backs are done round robin

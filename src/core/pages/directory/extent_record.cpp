@@ -121,7 +121,7 @@ void ExtentRecord::request(const Origin& from, const Request& request, const Pag
                   .pages = (request.needed | request.guessed) - skipped,
                   .remote_ok = request.remote_ok,
                   .together = request.turn,
-                  .proven = request.proven,
+                  .proven = request.proven | history_.handed_on_with(request.proven & request.needed),
                   .lock = request.lock});
 }
 

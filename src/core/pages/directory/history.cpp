@@ -33,6 +33,14 @@ PageSet History::safe_to_guess(NodeId node, const Lock& lock) const {
   return pages;
 }
 
+PageSet History::handed_on_with(const PageSet& faulted) const {
+  PageSet pages;
+  (faulted & joined_).for_each([&](unsigned place) {
+    pages |= PageSet::span(place, joined_.run_end(place));
+  });
+  return pages;
+}
+
 Provenance History::on_grant(const Origin& to, const PageSet& pages, Access access) {
   Provenance provenance;
   const PageSet foreign = pages & written_by_others(to.node);
@@ -50,7 +58,17 @@ Provenance History::on_grant(const Origin& to, const PageSet& pages, Access acce
 
 void History::on_write(const PageSet& pages, NodeId writer, const Lock& lock) {
   if (pages.none()) return;
+  PageSet handed;
+  PageSet joined;
+  for (const auto& [earlier, written] : last_writers_) {
+    if (earlier == writer) continue;
+    handed |= pages & written;
+    const PageSet again = pages & written & handed_;
+    joined |= again & again.successors();
+  }
   on_zeroed(pages);
+  handed_ |= handed;
+  joined_ |= joined;
   last_writers_[writer] |= pages;
   if (lock.semaphores != 0) locks_[lock] |= pages;
 }
@@ -59,6 +77,8 @@ void History::on_zeroed(const PageSet& pages) {
   remove_from_all(last_writers_, pages);
   remove_from_all(locks_, pages);
   shared_ -= pages;
+  handed_ -= pages;
+  joined_ -= pages | pages.successors();
   for (auto& [origin, absence] : absent_) {
     absence.changed_once = (absence.changed_once - pages) | (absence.unchanged & pages);
     absence.unchanged -= pages;

@@ -15,6 +15,10 @@ class History {
   // Pages that hold nobody's data, or this node's, or that were last written under `lock`.
   PageSet safe_to_guess(NodeId node, const Lock& lock) const;
 
+  // The rest of each run that passes whole from writer to writer, as a pool's buffers do, from where a thread
+  // has `faulted` to write it. A run's first page may be shared with what lies before it, and names nothing.
+  PageSet handed_on_with(const PageSet& faulted) const;
+
   Provenance on_grant(const Origin& to, const PageSet& pages, Access access);
 
   // kNoNode stands for a writer that is not known.
@@ -29,7 +33,7 @@ class History {
 
   bool blank() const { return last_writers_.empty(); }
 
-  KS_FIELDS(last_writers_, locks_, shared_, absent_)
+  KS_FIELDS(last_writers_, locks_, shared_, handed_, joined_, absent_)
 
  private:
   // Pages that a node has dropped.
@@ -47,6 +51,8 @@ class History {
   absl::btree_map<NodeId, PageSet> last_writers_;  // of each page that may hold anyone's data, zeros included
   absl::btree_map<Lock, PageSet> locks_;           // under which pages were last written
   PageSet shared_;                                 // given to another node since they were last written
+  PageSet handed_;                                 // last written over another node's data
+  PageSet joined_;  // for the second time in a row, and together with the page before
   absl::btree_map<Origin, Absence> absent_;
 };
 

@@ -8,6 +8,7 @@ namespace {
 constexpr uint8_t kVersionsToPush = 2;
 constexpr uint8_t kMostWrites = 4;
 constexpr uint8_t kMostMistakes = 7;
+constexpr unsigned kMostToDropOnAHunch = 128;  // more are dearer to fetch again than to recall
 constexpr Duration kLongestPatience = 30s;
 
 }  // namespace
@@ -18,7 +19,7 @@ const Sharing::Extent& Sharing::in(const ExtentId& extent) const {
   return found == extents_.end() ? unknown : found->second;
 }
 
-void Sharing::on_grant(const Grant& grant, const PageSet& faulted, Time now) {
+void Sharing::on_grant(const Grant& grant, Time now) {
   const bool writes = grant.access == Access::Write;
   if (!writes && !extents_.contains(grant.extent)) return;
   Extent& extent = extents_[grant.extent];
@@ -39,7 +40,6 @@ void Sharing::on_grant(const Grant& grant, const PageSet& faulted, Time now) {
   (past.foreign & extent.migratory).for_each([&](unsigned place) {
     if (extent.pages[place].mistakes == 0) extent.pages[place].drop_after = 0;
   });
-  extent.migratory |= past.foreign & faulted;
 }
 
 void Sharing::on_use(const ExtentId& id, const PageSet& pages, Access access) {
@@ -47,6 +47,7 @@ void Sharing::on_use(const ExtentId& id, const PageSet& pages, Access access) {
   if (found == extents_.end()) return;
   Extent& extent = found->second;
   extent.used |= pages;
+  if (access == Access::Write) extent.migratory |= pages & extent.foreign;
   if (access == Access::Read) {
     (pages & extent.refetched).for_each([&](unsigned place) {
       KS_PROBE("pages: a page was dropped too soon");
@@ -59,19 +60,22 @@ void Sharing::on_use(const ExtentId& id, const PageSet& pages, Access access) {
   extent.refetched -= pages;
 }
 
-// The recall shows how long after its use the page could have gone.
-void Sharing::on_recall(const ExtentId& id, const PageSet& dropped, const WorkingSets& working_sets) {
+// The recall shows how long after its use the page could have gone, unless it is being written: two nodes
+// then use it at once.
+void Sharing::on_recall(const ExtentId& id, const PageSet& dropped, const PageSet& writable,
+                        const WorkingSets& working_sets) {
   if (dropped.none()) return;
   Extent& extent = extents_[id];
+  const bool few = dropped.count() <= kMostToDropOnAHunch;
   std::array<PageSet, WorkingSets::kAges> within;
   for (unsigned age = 0; age < within.size(); ++age) within[age] = working_sets.used_lately(id, age + 1);
-  (dropped & extent.used).for_each([&](unsigned place) {
+  ((dropped - writable) & extent.used).for_each([&](unsigned place) {
     Page& page = extent.pages[place];
     if (page.doubt > 0) return void(--page.doubt);
     const auto age = std::ranges::find_if(within, [&](const PageSet& pages) { return pages.has(place); });
     if (age != within.end()) {
       page.drop_after = std::min<uint8_t>(page.drop_after, age - within.begin());
-    } else if (extent.migratory.has(place)) {
+    } else if (extent.migratory.has(place) || (page.versions > 0 && few)) {
       page.drop_after = 0;
     }
   });
@@ -84,7 +88,7 @@ void Sharing::on_let_go(const ExtentId& id, const PageSet& pages) {
   extent.let_go |= pages;
 }
 
-PageSet Sharing::on_return(const Return& returned) {
+PageSet Sharing::on_return(const Return& returned, bool recalled) {
   const auto found = extents_.find(returned.extent);
   if (found == extents_.end()) return {};
   Extent& extent = found->second;
@@ -95,7 +99,7 @@ PageSet Sharing::on_return(const Return& returned) {
     uint8_t& writes = extent.pages[place].writes;
     writes = writes == kMostWrites ? kPrivateAfter : 1;
   });
-  extent.migratory -= returned.rights - returned.changed;
+  if (!recalled) extent.migratory -= returned.rights - returned.changed;
   extent.foreign -= returned.rights;
 
   PageSet consumed;

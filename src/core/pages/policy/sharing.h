@@ -21,16 +21,16 @@ class Sharing {
   // Writes in a row, by this node alone, after which the next one makes a page private.
   static constexpr unsigned kPrivateAfter = 2;
 
-  // `faulted` are the pages that threads are waiting to write.
-  void on_grant(const Grant& grant, const PageSet& faulted, Time now);
+  void on_grant(const Grant& grant, Time now);
   void on_use(const ExtentId& extent, const PageSet& pages, Access access);
-  void on_recall(const ExtentId& extent, const PageSet& dropped, const WorkingSets& working_sets);
+  void on_recall(const ExtentId& extent, const PageSet& dropped, const PageSet& writable,
+                 const WorkingSets& working_sets);
 
   // The node has chosen to drop these pages after using them.
   void on_let_go(const ExtentId& extent, const PageSet& pages);
 
   // Returns those of the dropped pages whose next version should be pushed here.
-  PageSet on_return(const Return& returned);
+  PageSet on_return(const Return& returned, bool recalled);
 
   // The pages have been written again under the same right.
   void on_rewritten(const ExtentId& extent, const PageSet& pages);

@@ -79,7 +79,10 @@ Trail::Shown Trail::show(const Fault& fault, const PageSet& readable, const Page
     run = &runs_.emplace_back(Run{fault.segment, fault.access});
   }
   uint64_t step = run->unforeseen < kLongestMeasured ? 1 + run->unforeseen / kPrecision : kExtentPages;
-  if (foreseen.has(place)) step = (foreseen_.run_length(fault.segment, fault.page, fault.access) + 1) / 2;
+  if (foreseen.has(place)) {
+    const uint64_t left = foreseen_.run_length(fault.segment, fault.page, fault.access);
+    step = std::max<uint64_t>(left - std::max<uint64_t>(left / kPrecision, 1), 1);
+  }
   const unsigned end = std::min<uint64_t>(place + step, usable.run_end(place));
   run->end = extent.first_page() + end;
   if (foreseen.has(place)) run->foreseen += end - place;

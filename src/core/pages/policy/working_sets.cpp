@@ -9,7 +9,8 @@ namespace {
 
 constexpr uint64_t kMostWeight = 100'000;  // entries and their extents: about 30 MB at worst
 constexpr unsigned kSamplesOfACall = 3;
-constexpr unsigned kLongestTrust = 63;
+constexpr unsigned kLongestTrust = 127;
+constexpr uint64_t kMostDrift = 2;  // pages
 constexpr unsigned kFreeToCountOn = 4;
 constexpr size_t kMostHabits = 1024;
 constexpr size_t kMostKeys = 8;
@@ -46,13 +47,14 @@ void WorkingSets::train(Entry& entry, Trail::Sample sample) {
   weight_ += std::max(sample.pages.parts().size(), entry.once.parts().size()) - entry.once.parts().size();
   if (entry.samples++ == 0) entry.once = entry.twice = sample.pages;
   Footprint expected = sample.pages & entry.twice;
-  const bool steady = expected == entry.expected;
+  const bool steady = entry.samples > 1 && (expected - entry.expected).count() <= kMostDrift &&
+                      (entry.expected - expected).count() <= (entry.trust > 0 ? kMostDrift : 0);
   if (!steady) {
     entry.trust = entry.longest_trust = 0;
   } else if (entry.trust > 0) {
     --entry.trust;
   } else {
-    entry.trust = entry.longest_trust = std::min(2 * entry.longest_trust + 3, kLongestTrust);
+    entry.trust = entry.longest_trust = std::min(4 * entry.longest_trust + 3, kLongestTrust);
   }
   entry.expected = std::move(expected);
   entry.twice = sample.pages & entry.once;

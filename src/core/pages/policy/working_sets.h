@@ -56,6 +56,9 @@ class WorkingSets {
 
   Trail& trail(uint32_t thread) { return threads_[thread].trail; }
 
+  // False for a thread that makes no calls, and so may be waiting for others by watching memory.
+  bool is_between_calls(uint32_t thread) { return threads_[thread].context != 0; }
+
   // The lock that the thread may have just taken.
   Lock lock_of(uint32_t thread) const;
 
