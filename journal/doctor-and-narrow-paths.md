@@ -45,3 +45,6 @@ leave a path that no test reaches and every long job does. A datagram's key foll
 Every system call, flag, BPF helper and kernel field in `src/host` was held against the version that brought it, by reading. The newest is
 `STATX_MNT_ID_UNIQUE`, of 6.8. The agent asks for a short time slice, which kernels before 6.12 ignore, so calls may wait longer there on a busy machine.
 Debian 12's archive has only 6.1 and 6.12, so nothing between them was booted.
+
+Debian's 6.12.124 ran three nodes under QEMU's emulation, with a 30 s lease, on a busy host. `doctor` found no problem. Of the 254 conformance
+cases, 50 finished and passed before the run was stopped. Two of them had first run out of 60 s, and took 45 s and 122 s when given 200 s.
