@@ -1,7 +1,7 @@
 # The final check
 
 The promises were listed afresh from the design and the manual, by a reader who had written none of the code, bar the one fix below. Each
-was matched with a check. The results are in [guarantees.md](../docs/guarantees.md#evidence). This is the check of
+was matched with a check. The results are in [the figures of 0.3.0](figures-of-0.3.0.md#runs-under-faults). This is the check of
 3d6bb5a, repeated on e547405. Those of 07a678f and e2eb77e, with their findings and planted bugs, are this file at 2d78b89.
 
 ## Promises and their checks

@@ -4,7 +4,7 @@
 A page that N nodes write makes each wait for N moves, whatever the hold window. With 32 nodes drawing tickets
 from four pages 1 ms apart, a reader's p99 was 27 ms with no hold and 12 ms with the hold window, at over 550 moves a
 page a second. Pinning gave 1.6 ms and 2 moves. Both ship, since bursts are 60 times faster on a page that moves.
-docs/hot-pages.md has the current figures. The misses at the end of this entry were taken up in
+[The figures of 0.3.0](figures-of-0.3.0.md#hot-pages) are later ones. The misses at the end of this entry were taken up in
 [lodging pinned pages](lodging-pinned-pages.md), [turns for bursts](turns-for-bursts.md) and
 [hot pages under a lock](hot-pages-under-a-lock.md).
 
