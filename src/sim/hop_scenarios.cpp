@@ -25,7 +25,7 @@ class Course : public Stage {
   }
 
   // In a shard of its own, whose chain has none of their nodes.
-  int32_t make_away_from(const std::vector<Process*>& processes, sysv::Kind kind) {
+  int32_t make_away_from(const std::vector<Process*>& processes, sysv::Kind kind, uint64_t size = 1) {
     const auto is_near = [&](ShardId shard) {
       return used_.contains(shard) || std::ranges::any_of(processes, [&](const Process* process) {
                return std::ranges::count(cluster.map().shards[shard].chain, process->programs().agent().id());
@@ -34,7 +34,7 @@ class Course : public Stage {
     int32_t key = 1;
     while (is_near(sysv::shard_of_key(cluster.map().settings, kind, key))) ++key;
     used_.insert(sysv::shard_of_key(cluster.map().settings, kind, key));
-    return static_cast<int32_t>(call(*processes.front(), get(kind, key, 1, kCreate)).value);
+    return static_cast<int32_t>(call(*processes.front(), get(kind, key, size, kCreate)).value);
   }
 
   int64_t hops_of(const Action& action) {
@@ -128,6 +128,26 @@ void lone_locker_takes_one_round_trip(Simulation& sim) {
   s.expect_settled_hops(2, [&] {
     for (const int change : {-1, 1})
       s.expect(s.call(locker, operate(set, op(0, change, SEM_UNDO))).value == 0);
+  });
+}
+
+// Arrivals reach the master in 3 hops, and its post wakes them in 3.
+void barrier_draws_the_head_to_its_master(Simulation& sim) {
+  constexpr int kOthers = 47;
+  Course s(sim);
+  Process& master = s.spawn(9);
+  const int32_t set = s.make_away_from({&master}, sysv::Kind::Set, 3);
+  std::vector<std::shared_ptr<void>> others;
+  for (int i = 0; i < kOthers; ++i) {
+    others.push_back(keep_calling(s.spawn(i % 10), [set, call = 0]() mutable {
+      const int turn = call++;
+      return operate(set, turn % 2 == 0 ? op(2, 1) : op(turn / 2 % 2, -1));
+    }));
+  }
+  int round = 0;
+  s.expect_settled_hops(6, [&] {
+    s.call(master, operate(set, op(2, -kOthers)));
+    s.call(master, operate(set, op(round++ % 2, kOthers)));
   });
 }
 
@@ -276,6 +296,7 @@ std::vector<Scenario> hop_scenarios() {
       {"server-of-a-full-queue-takes-one-round-trip", server_of_a_full_queue_takes_one_round_trip},
       {"request-and-reply-take-six-hops", request_and_reply_take_six_hops},
       {"lone-locker-takes-one-round-trip", lone_locker_takes_one_round_trip},
+      {"barrier-draws-the-head-to-its-master", barrier_draws_the_head_to_its_master},
       {"hand-over-takes-four-hops", hand_over_takes_four_hops},
       {"private-objects-start-near-and-end-up-even", private_objects_start_near_and_end_up_even},
       {"crowd-after-set-up-moves-nothing", crowd_after_set_up_moves_nothing},

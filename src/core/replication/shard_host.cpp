@@ -97,7 +97,8 @@ void ShardHost::submit(Submit submit) {
   }
   const bool is_command = submit.command.sequence != 0;
   const Sequence notices = shard->replica->notices_made(submit.origin);
-  order(submit.shard, submit.origin, std::move(submit.command));
+  const size_t woken = order(submit.shard, submit.origin, std::move(submit.command));
+  if (woken > 1) steering_.count_wakes(submit.shard, submit.origin.node, woken);
   if (is_command)
     steering_.count(submit.shard, submit.origin.node, shard->replica->notices_made(submit.origin) > notices);
   if (standing == Standing::Suspected && shard->replica->sessions().at(submit.origin).standing != standing) {
@@ -125,11 +126,12 @@ void ShardHost::send_receipts(ShardId id) {
   for (Receipt& receipt : shards_[id].replica->take_receipts()) tell_caller(std::move(receipt));
 }
 
-void ShardHost::order(ShardId id, const Origin& origin, Action action) {
-  step(id, {clock_.wall(), map_.version, keeper_, origin, std::move(action), admission_.rationing(id)});
+size_t ShardHost::order(ShardId id, const Origin& origin, Action action) {
+  return step(id,
+              {clock_.wall(), map_.version, keeper_, origin, std::move(action), admission_.rationing(id)});
 }
 
-void ShardHost::step(ShardId id, Entry entry) {
+size_t ShardHost::step(ShardId id, Entry entry) {
   Shard& shard = shards_[id];
   const bool tail = shard.successor == kNoNode;
   const Lane lane = lane_of(id, map_.settings);
@@ -143,6 +145,7 @@ void ShardHost::step(ShardId id, Entry entry) {
     send_receipts(id);
   }
   if (!tail) post_.send(shard.successor, lane, Forward{id, shard.epoch, std::move(entry)});
+  return early.previews.size();
 }
 
 void ShardHost::on_map(const MapChange& change) {

@@ -57,8 +57,9 @@ class ShardHost {
   void enter_epoch(ShardId id);
   void choose_keeper();
   void update_standings(ShardId id);
-  void order(ShardId id, const Origin& origin, Action action);
-  void step(ShardId id, Entry entry);
+  // These two return how many previews the step made.
+  size_t order(ShardId id, const Origin& origin, Action action);
+  size_t step(ShardId id, Entry entry);
   void send_receipts(ShardId id);
   template <class News>
   void tell_caller(News news);

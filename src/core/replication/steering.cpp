@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "base/probe.h"
 
@@ -15,6 +16,11 @@ constexpr Duration kHalfLife = 2s;
 // A call that sleeps sends one more command, and counts a little less, since it is not what others wait for.
 constexpr int64_t kAnswered = 5;
 constexpr int64_t kUnanswered = -1;
+
+// A barrier's master makes no more calls than the others, but each wake waits for two of them. Where the last
+// to arrive opens the barrier, it is seldom the same node so many times running.
+constexpr int64_t kWoken = 2 * kAnswered;
+constexpr int kWakesInARow = 4;
 
 // Calls stall while their shard is copied.
 constexpr int64_t kLargestShard = 4 << 20;
@@ -56,6 +62,14 @@ void Steering::count(ShardId shard, NodeId caller, bool answered) {
     seen.promised_until = now + kHalfLife;
     post_.send(caller, Lane::Calls, Invitation{shard, map_.shards[shard].epoch, INT32_MAX});
   }
+}
+
+void Steering::count_wakes(ShardId shard, NodeId caller, size_t woken) {
+  if (map_.settings.holds_pages(shard)) return;
+  Traffic& seen = traffic(shard);
+  const bool again = std::exchange(seen.waker, caller) == caller;
+  seen.wakes_in_a_row = again ? std::min(seen.wakes_in_a_row + 1, kWakesInARow) : 1;
+  if (seen.wakes_in_a_row == kWakesInARow) seen.scores[caller] += kWoken * static_cast<int64_t>(woken);
 }
 
 void Steering::close_window(ShardId shard, Time now) {

@@ -27,6 +27,8 @@ class Steering {
 
   // For each command that this node orders.
   void count(ShardId shard, NodeId caller, bool answered);
+  // For one that wakes several sleepers, who have all waited for it.
+  void count_wakes(ShardId shard, NodeId caller, size_t woken);
   void on_invitation(const Invitation& invitation);
 
  private:
@@ -45,6 +47,8 @@ class Steering {
     Time window_end;
     absl::flat_hash_map<NodeId, int64_t> scores;  // in this window
     NodeId favourite = kNoNode;                   // of the last one
+    NodeId waker = kNoNode;                       // of the last crowd
+    int wakes_in_a_row = 0;
     Peak own;
     Peak total;
     Time promised_until;  // as a spare
