@@ -208,6 +208,21 @@ void crowd_after_set_up_moves_nothing(Simulation& sim) {
   s.expect(s.cluster.map().shards == before);
 }
 
+// From the seal: the copy and its answer, the request to the council, its commit, and the new map.
+void move_stalls_one_call_briefly(Simulation& sim) {
+  Course s(sim);
+  Process& caller = s.spawn(9);
+  const int32_t set = s.make_away_from({&caller}, sysv::Kind::Set);
+  std::vector<int64_t> hops;
+  for (const Instant end = sim.now() + 3s; sim.now() < end;) {
+    const int64_t taken = s.hops_of([&] { s.call(caller, set_value(set, 0, 1)); });
+    if (sim.now() > end - 2700ms) hops.push_back(taken);  // the first calls open paths
+  }
+  std::ranges::sort(hops, std::greater());
+  sim.require(s.heads(caller, set) && hops[0] <= 14 && hops[1] <= 3, "calls took {} and {} hops", hops[0],
+              hops[1]);
+}
+
 // Neither of two equal callers takes the head from the other.
 void equal_callers_move_a_head_once(Simulation& sim) {
   Course s(sim);
@@ -300,6 +315,7 @@ std::vector<Scenario> hop_scenarios() {
       {"hand-over-takes-four-hops", hand_over_takes_four_hops},
       {"private-objects-start-near-and-end-up-even", private_objects_start_near_and_end_up_even},
       {"crowd-after-set-up-moves-nothing", crowd_after_set_up_moves_nothing},
+      {"move-stalls-one-call-briefly", move_stalls_one_call_briefly},
       {"equal-callers-move-a-head-once", equal_callers_move_a_head_once},
       {"deposited-claim-outlives-its-head", deposited_claim_outlives_its_head},
       {"later-offer-is-not-answered-early", later_offer_is_not_answered_early},

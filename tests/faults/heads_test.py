@@ -1,0 +1,81 @@
+"""Heads move under load, towards processes that call their objects much, and nodes crash meanwhile."""
+
+import contextlib
+import itertools
+import subprocess
+import sys
+
+import pytest
+from recording import FIRST_SET_KEY, PATIENCE, ask, wait_for
+from weather import Weather
+
+# Asks for the status of one set and one queue, flat out, which changes neither.
+CALLER = """
+import ctypes, sys, threading
+libc, IPC_STAT = ctypes.CDLL(None), 2
+def repeat(call, *arguments):
+    status = ctypes.create_string_buffer(256)
+    while call(*arguments, IPC_STAT, status) == 0:
+        pass
+for _ in range(8):
+    threading.Thread(target=repeat, args=(libc.semctl, int(sys.argv[1]), 0)).start()
+    threading.Thread(target=repeat, args=(libc.msgctl, int(sys.argv[2]))).start()
+"""
+
+
+def objects(run):
+    return ask(run.cluster, run.witness(), "objects")["objects"]
+
+
+def targets(run):
+    """A set and a queue that the recorded load uses. Their keys stay the same."""
+    found = objects(run)
+    queue = min((one for one in found if one["kind"] == "queue"), key=lambda one: one["key"])
+    return [next(one for one in found if one["key"] == FIRST_SET_KEY and one["kind"] == "set"), queue]
+
+
+def chains(run):
+    return [[int(name.removeprefix("node")) for name in one["chain"]] for one in targets(run)]
+
+
+@contextlib.contextmanager
+def calling_from(run, node):
+    command = [sys.executable, "-S", "-c", CALLER, *(one["id"] for one in targets(run))]
+    caller = run.cluster.start(node, command, stdin=subprocess.DEVNULL)
+    try:
+        yield
+    finally:
+        caller.terminate()
+        caller.wait(PATIENCE)
+
+
+def draw_heads(run, node):
+    with calling_from(run, node):
+        wait_for(f"the heads to reach node {node}", lambda: all(chain[0] == node for chain in chains(run)), pause=0.2)
+
+
+@pytest.mark.parametrize("copies", [2, 3])
+def test_heads_follow_a_caller_from_node_to_node(scenario, copies):
+    run = scenario(config=f"copies = {copies}\n", load=0.004, sets=8, queues=2)
+    for node in itertools.islice(itertools.cycle(run.up), 7):
+        draw_heads(run, node)
+    run.verdict(killed=[], lost_pages=0)
+
+
+@pytest.mark.parametrize("role", ["old_head", "new_head", "leader"])
+def test_a_node_crashes_while_heads_move(scenario, role):
+    run = scenario(load=0.002, sets=8, queues=2, page_load=0.01)
+    leader = run.leader()
+    old, new = [node for node in run.up if node != leader][-2:]
+    victim = {"old_head": old, "new_head": new, "leader": leader}[role]
+    witness = run.witness(victim)
+    draw_heads(run, old)
+    run.await_whole()
+    with Weather(run.cluster, "--delay-ms", 15):  # so that a move lasts long enough to be hit
+        with calling_from(run, new):
+            wait_for("a move", lambda: ask(run.cluster, witness, "status")["shards"]["repairing"], pause=0.002)
+            run.crash(victim)
+            run.await_expulsion(victim)
+        run.await_whole()
+        draw_heads(run, run.up[-1])
+        run.verdict(killed=[victim])
