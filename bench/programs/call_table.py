@@ -7,7 +7,7 @@ import statistics
 from dataclasses import asdict, dataclass
 from typing import Any, Protocol
 
-from catalog import PAIRS, Program, first_key
+from catalog import Program, first_key
 from timing import Run, RunFailed
 
 ROW = "{:<28}{:>9}{:>7}{:>7}{:>9}{:>7}{:>10}{:>10}{:>9}"
@@ -19,7 +19,7 @@ class Places(Protocol):
     objects: list[Any]  # As an agent listed them when the last row's timed part ended.
 
     def on_cluster(self, program: Program) -> Run: ...
-    def over_tcp(self, program: Program) -> Run: ...
+    def round_trips(self) -> dict[str, float]: ...
 
 
 @dataclass
@@ -35,9 +35,10 @@ def timed_nodes(row: Program, nodes: int) -> range:
     return range(2 if row.name == "calls-request" else 1)
 
 
-def time_row(row: Program, options: argparse.Namespace, places: Places, trips: dict[str, float]) -> Timed:
+def time_row(row: Program, options: argparse.Namespace, places: Places) -> Timed:
     """The row's round trip is the mean over the pairs of machines on its calls' ways through their chains."""
-    run = places.on_cluster(row)
+    before, run, after = places.round_trips(), places.on_cluster(row), places.round_trips()
+    trips = {pair: (before[pair] + after[pair]) / 2 for pair in before}
     team = range(first_key(row, options.seed), first_key(row, options.seed) + TEAM_OBJECTS)
     chains = [one["chain"] for one in places.objects if one["kind"] != "segment" and one["key"] not in team]
     pairs = [
@@ -69,17 +70,14 @@ def time_calls(options: argparse.Namespace, places: Places, prints: bool = True)
         if prints:
             print(line, flush=True)
 
-    trips = places.over_tcp(PAIRS).figures
-    say(f"round trips from {1e6 * min(trips.values()):.0f} to {1e6 * max(trips.values()):.0f} us")
     say(ROW.format("", "p50 us", "r us", "p50 r", "slowest", "p99 r", "at first", "stall ms", "seconds"))
     results: dict[str, list[Timed]] = {}
     for row in options.programs:
         try:
-            results[row.name] = [time_row(row, options, places, trips) for _ in range(options.repeats)]
+            results[row.name] = [time_row(row, options, places) for _ in range(options.repeats)]
             say(format_row(row.name, results[row.name]))
         except RunFailed as error:
             say(f"{row.name:<28}{error}")
     if prints and options.json:
-        rows = {name: list(map(asdict, runs)) for name, runs in results.items()}
-        options.json.write_text(json.dumps({"round_trips": trips, "rows": rows}))
+        options.json.write_text(json.dumps({name: list(map(asdict, runs)) for name, runs in results.items()}))
     return 0 if len(results) == len(options.programs) else 1

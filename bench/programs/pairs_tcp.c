@@ -5,7 +5,7 @@
 #include "net.h"
 
 static double median_trip(int other) {
-  enum { MOST = 100 };
+  enum { MOST = 30 };
   const int64_t count = job_lengthened(MOST, 2) < MOST ? job_lengthened(MOST, 2) : MOST;
   double times[MOST];
   for (int64_t i = 0; i < count; i++) {

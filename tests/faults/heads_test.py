@@ -23,15 +23,11 @@ for _ in range(8):
 """
 
 
-def objects(run):
-    return ask(run.cluster, run.witness(), "objects")["objects"]
-
-
 def targets(run):
-    """A set and a queue that the recorded load uses. Their keys stay the same."""
-    found = objects(run)
-    queue = min((one for one in found if one["kind"] == "queue"), key=lambda one: one["key"])
-    return [next(one for one in found if one["key"] == FIRST_SET_KEY and one["kind"] == "set"), queue]
+    """The first set and the first queue of the recorded load."""
+    found = ask(run.cluster, run.witness(), "objects")["objects"]
+    first = {one["kind"]: one for one in found if one["key"] == FIRST_SET_KEY}
+    return [first["set"], first["queue"]]
 
 
 def chains(run):

@@ -113,7 +113,7 @@ struct Receive {
 };
 
 // semctl, msgctl and shmctl. `input` is what IPC_SET and SETALL read from the program. Only the set knows
-// how much SETALL reads: with no input it makes its checks, changes nothing, and returns the count.
+// how much SETALL reads: with another amount it makes its checks, changes nothing, and returns the count.
 struct Control {
   Kind kind = Kind::Set;
   int32_t id = 0;

@@ -158,8 +158,7 @@ int64_t SemaphoreSet::set_value(const Call& call, const Control& control, const 
 
 int64_t SemaphoreSet::set_all(const Call& call, const Control& control, const StepContext& context) {
   if (!permits(header, call.subject.credentials, kWrite)) return -EACCES;
-  if (control.input.empty()) return static_cast<int64_t>(size());
-  if (control.input.size() != size() * sizeof(uint16_t)) return -EINVAL;
+  if (control.input.size() != size() * sizeof(uint16_t)) return static_cast<int64_t>(size());
   std::vector<uint16_t> values(size());
   copy_out(control.input, values.data());
   if (std::ranges::max(values) > kMaxSemaphoreValue) return -ERANGE;

@@ -58,6 +58,7 @@ class Marshal {
   // Fills the frame and its data. Returns 0, or the -errno with which the call ends here.
   long pack() {
     const long* argument = call_.arguments;
+    const Frame last = frame_;
     frame_ = Frame{.id = static_cast<int32_t>(argument[0])};
     switch (call_.number) {
       case SYS_semget:
@@ -69,6 +70,7 @@ class Marshal {
       case SYS_semctl:
         frame_.number = static_cast<int32_t>(argument[1]);
         frame_.value = static_cast<int32_t>(argument[3]);
+        if (static_cast<int32_t>(argument[2]) == SETALL) guess_values(last);
         return control(Op::Semctl, argument[2], sizeof(semid_ds));
       case SYS_msgctl:
         return control(Op::Msgctl, argument[1], sizeof(msqid_ds));
@@ -143,6 +145,13 @@ class Marshal {
     if ((flags & MSG_EXCEPT) != 0 || (flags & IPC_NOWAIT) == 0) return -EINVAL;
     // Linux makes room for the copy by reading the buffer.
     return memory_.read(message, data_, std::min<uint64_t>(capacity, limits_.msgmax)) ? 0 : -EFAULT;
+  }
+
+  // Only the set knows how many values to read, but it has at least as many as a semget just asked for.
+  void guess_values(const Frame& last) {
+    if (last.op != Op::Semget || last.result != frame_.id) return;
+    frame_.op = Op::Semctl;
+    if (!copy_in(buffer(), last.size * sizeof(uint16_t))) frame_.length = 0;
   }
 
   bool copy_in(uintptr_t address, size_t size) {

@@ -82,6 +82,18 @@ TEST_F(MarshalTest, SetallReadsAsManyValuesAsTheSetHas) {
             absl::string_view("\1\0\2\0\3\0", 6));
 }
 
+TEST_F(MarshalTest, SetallBringsItsValuesAtOnceAfterASemgetOfThatSet) {
+  const auto bytes_brought = [&](long id, long values) {
+    EXPECT_EQ(pack({SYS_semget, {7, 3, IPC_CREAT}}), 0);
+    frame_.result = 1;
+    EXPECT_EQ(pack({SYS_semctl, {id, 0, SETALL, values}}), 0);
+    return frame_.length;
+  };
+  EXPECT_EQ(bytes_brought(1, kGood), 6);
+  EXPECT_EQ(bytes_brought(2, kGood), 0);
+  EXPECT_EQ(bytes_brought(1, kBad), 0);  // the set's errors come before EFAULT
+}
+
 TEST_F(MarshalTest, AReceiveBufferIsExaminedOnlyForAMessage) {
   ASSERT_EQ(pack({SYS_msgrcv, {1, kBad, 8, 0, 0}}), 0);
   frame_.result = -ENOMSG;
