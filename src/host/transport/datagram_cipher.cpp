@@ -1,7 +1,5 @@
 #include "transport/datagram_cipher.h"
 
-#include <openssl/core_names.h>
-
 #include <cstring>
 
 #include "base/check.h"
@@ -14,31 +12,21 @@ namespace {
 struct [[gnu::packed]] Header {
   Topic topic;
   uint64_t counter;
-  unsigned char tag[16];
+  RollingKey::Tag tag;
 };
 static_assert(kMaxParcel + sizeof(Header) == DatagramCipher::kLargest);
 
 Header& header_of(std::span<char> sealed) { return *reinterpret_cast<Header*>(sealed.data()); }
 
-// Encrypts `text` and fills the tag, or decrypts it and checks the tag, whichever `key` was set up for.
-bool transform(RollingKey& key, Header& header, const Address& from, const Address& to,
-               std::span<char> text) {
-  EVP_CIPHER_CTX* cipher = key.at(header.counter);
-  const std::array<uint64_t, 2> nonce{header.counter, 0};
-  const std::array<uint32_t, 6> context{
-      kProtocolVersion, from.ip, from.port, to.ip, to.port, static_cast<uint32_t>(header.topic)};
-  const auto bytes = [](const void* data) { return static_cast<const unsigned char*>(data); };
-  auto* data = reinterpret_cast<unsigned char*>(text.data());
-  const bool encrypting = EVP_CIPHER_CTX_is_encrypting(cipher) != 0;
-  OSSL_PARAM tag[]{OSSL_PARAM_octet_string(OSSL_CIPHER_PARAM_AEAD_TAG, header.tag, sizeof(header.tag)),
-                   OSSL_PARAM_END};
-  int size = 0;
-  return EVP_CipherInit_ex2(cipher, nullptr, nullptr, bytes(nonce.data()), -1, encrypting ? nullptr : tag) ==
-             1 &&
-         EVP_CipherUpdate(cipher, nullptr, &size, bytes(context.data()), sizeof(context)) == 1 &&
-         EVP_CipherUpdate(cipher, data, &size, data, text.size()) == 1 &&
-         EVP_CipherFinal_ex(cipher, data, &size) == 1 &&
-         (!encrypting || EVP_CIPHER_CTX_get_params(cipher, tag) == 1);
+// What is authenticated beside the text.
+std::array<uint32_t, 6> context_of(const Header& header, const Address& from, const Address& to) {
+  return {kProtocolVersion, from.ip, from.port, to.ip, to.port, static_cast<uint32_t>(header.topic)};
+}
+
+bool unseal(RollingKey& key, const Header& header, const Address& from, const Address& to,
+            std::span<char> text) {
+  const auto context = context_of(header, from, to);
+  return key.open(header.counter, std::as_bytes(std::span(context)), text, header.tag);
 }
 
 }  // namespace
@@ -60,15 +48,14 @@ DatagramCipher::DatagramCipher(const ClusterKey& key, const Address& self)
   size_t size = public_key_.size();
   KS_CHECK(private_key_ && EVP_PKEY_get_raw_public_key(private_key_.get(), public_key_.data(), &size) == 1);
   static_assert(kMaxEcho + sizeof(PublicKey) == kMaxParcel);
-  sealer_ = make_cipher("datagram", {public_key_}, true);
+  sealer_ = make_cipher("datagram", {public_key_});
 }
 
 DatagramCipher::Cipher DatagramCipher::make_cipher(std::string_view purpose,
-                                                   std::initializer_list<PublicKey> parts,
-                                                   bool encrypt) const {
+                                                   std::initializer_list<PublicKey> parts) const {
   std::string label(purpose);
   for (const PublicKey& part : parts) label.append(part.begin(), part.end());
-  return RollingKey(key_.derive(label), encrypt);
+  return RollingKey(key_.derive(label));
 }
 
 DatagramCipher::Peer* DatagramCipher::parcel_peer(const Address& address) {
@@ -85,8 +72,8 @@ DatagramCipher::Peer* DatagramCipher::parcel_peer(const Address& address) {
   KS_CHECK(EVP_PKEY_derive_init(exchange.get()) == 1 &&
            EVP_PKEY_derive_set_peer_ex(exchange.get(), theirs.get(), 0) == 1 &&
            EVP_PKEY_derive(exchange.get(), shared.data(), &size) == 1);
-  peer.parcel_sealer = make_cipher("parcel", {shared, public_key_, peer.public_key}, true);
-  peer.parcel_opener = make_cipher("parcel", {shared, peer.public_key, public_key_}, false);
+  peer.parcel_sealer = make_cipher("parcel", {shared, public_key_, peer.public_key});
+  peer.parcel_opener = make_cipher("parcel", {shared, peer.public_key, public_key_});
   return &peer;
 }
 
@@ -108,7 +95,9 @@ size_t DatagramCipher::seal(const Address& to, Topic topic, const Bytes& plainte
     start += public_key_.size();
   }
   copy_out(plaintext, out.data() + start);
-  KS_CHECK(transform(*key, header, self_, to, out.subspan(start, plaintext.size())));
+  const auto context = context_of(header, self_, to);
+  header.tag =
+      key->seal(header.counter, std::as_bytes(std::span(context)), out.subspan(start, plaintext.size()));
   return start + plaintext.size();
 }
 
@@ -118,7 +107,7 @@ std::optional<DatagramCipher::Opened> DatagramCipher::open_parcel(const Address&
   const std::span<char> text = sealed.subspan(sizeof(Header));
   Peer* peer = parcel_peer(from);
   if (peer == nullptr || !peer->counters.parcels.admits(header.counter) ||
-      !transform(*peer->parcel_opener, header, from, self_, text)) {
+      !unseal(*peer->parcel_opener, header, from, self_, text)) {
     return std::nullopt;
   }
   peer->counters.parcels.add(header.counter);
@@ -139,12 +128,12 @@ std::optional<DatagramCipher::Opened> DatagramCipher::open(const Address& from, 
   const auto known = peers_.find(from);
   const bool is_known = known != peers_.end() && known->second.public_key == public_key;
   if (!is_known) {
-    restarted.opener = make_cipher("datagram", {public_key}, false);
+    restarted.opener = make_cipher("datagram", {public_key});
     if (const auto old = displaced_.find(public_key); old != displaced_.end())
       restarted.counters = old->second;
   }
   Peer& peer = is_known ? known->second : restarted;
-  if (!peer.counters.others.admits(header.counter) || !transform(*peer.opener, header, from, self_, text))
+  if (!peer.counters.others.admits(header.counter) || !unseal(*peer.opener, header, from, self_, text))
     return std::nullopt;
   peer.counters.others.add(header.counter);
   if (!is_known && header.topic != Topic::Echo) {

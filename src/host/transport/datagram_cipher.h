@@ -74,7 +74,7 @@ class DatagramCipher {
     Cipher parcel_opener;
   };
 
-  Cipher make_cipher(std::string_view purpose, std::initializer_list<PublicKey> parts, bool encrypt) const;
+  Cipher make_cipher(std::string_view purpose, std::initializer_list<PublicKey> parts) const;
   Peer* parcel_peer(const Address& address);
   std::optional<Opened> open_parcel(const Address& from, std::span<char> sealed);
 

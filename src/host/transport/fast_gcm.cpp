@@ -20,17 +20,6 @@ constexpr size_t kKeySize = 16;
 constexpr size_t kNonceSize = 12;
 constexpr size_t kTagSize = 16;
 
-// Only its table of functions is used, so threads may share it.
-IMB_MGR* routines() {
-  static IMB_MGR* const only = [] {
-    IMB_MGR* manager = alloc_mb_mgr(0);
-    KS_CHECK(manager != nullptr);
-    init_mb_mgr_auto(manager, nullptr);
-    return manager;
-  }();
-  return only;
-}
-
 // The state behind one EVP_CIPHER_CTX. Each nonce serves one message.
 struct Gcm {
   enum class Stage : uint8_t { WantsNonce, Ready, Begun };
@@ -46,7 +35,7 @@ struct Gcm {
 
   bool begin(const uint8_t* associated, size_t size) {
     if (!keyed || stage != Stage::Ready) return false;
-    IMB_AES128_GCM_INIT(routines(), &key, &message, nonce.data(), associated, size);
+    IMB_AES128_GCM_INIT(cipher_routines(), &key, &message, nonce.data(), associated, size);
     stage = Stage::Begun;
     return true;
   }
@@ -99,7 +88,7 @@ int init(Gcm* gcm, const uint8_t* key, size_t key_size, const uint8_t* nonce, si
   gcm->encrypting = kEncrypting;
   gcm->tagged = false;
   gcm->keyed |= key != nullptr;
-  if (key != nullptr) IMB_AES128_GCM_PRE(routines(), key, &gcm->key);
+  if (key != nullptr) IMB_AES128_GCM_PRE(cipher_routines(), key, &gcm->key);
   if (nonce != nullptr) std::copy_n(nonce, kNonceSize, gcm->nonce.data());
   gcm->stage = nonce != nullptr ? Gcm::Stage::Ready : Gcm::Stage::WantsNonce;
   return set_params(gcm, given);
@@ -111,9 +100,9 @@ int update(Gcm* gcm, uint8_t* out, size_t* written, size_t room, const uint8_t* 
   if (out == nullptr) return gcm->begin(in, size);
   if (gcm->stage != Gcm::Stage::Begun || room < size) return 0;
   if (gcm->encrypting) {
-    IMB_AES128_GCM_ENC_UPDATE(routines(), &gcm->key, &gcm->message, out, in, size);
+    IMB_AES128_GCM_ENC_UPDATE(cipher_routines(), &gcm->key, &gcm->message, out, in, size);
   } else {
-    IMB_AES128_GCM_DEC_UPDATE(routines(), &gcm->key, &gcm->message, out, in, size);
+    IMB_AES128_GCM_DEC_UPDATE(cipher_routines(), &gcm->key, &gcm->message, out, in, size);
   }
   return 1;
 }
@@ -122,12 +111,12 @@ int finish(Gcm* gcm, uint8_t* /*out*/, size_t* written, size_t /*room*/) {
   *written = 0;
   if (std::exchange(gcm->stage, Gcm::Stage::WantsNonce) != Gcm::Stage::Begun) return 0;
   if (gcm->encrypting) {
-    IMB_AES128_GCM_ENC_FINALIZE(routines(), &gcm->key, &gcm->message, gcm->tag.data(), kTagSize);
+    IMB_AES128_GCM_ENC_FINALIZE(cipher_routines(), &gcm->key, &gcm->message, gcm->tag.data(), kTagSize);
     gcm->tagged = true;
     return 1;
   }
   std::array<uint8_t, kTagSize> computed{};
-  IMB_AES128_GCM_DEC_FINALIZE(routines(), &gcm->key, &gcm->message, computed.data(), kTagSize);
+  IMB_AES128_GCM_DEC_FINALIZE(cipher_routines(), &gcm->key, &gcm->message, computed.data(), kTagSize);
   return gcm->tagged && CRYPTO_memcmp(computed.data(), gcm->tag.data(), kTagSize) == 0;
 }
 
@@ -161,6 +150,16 @@ int start_provider(const OSSL_CORE_HANDLE* /*core*/, const OSSL_DISPATCH* /*serv
 }
 
 }  // namespace
+
+IMB_MGR* cipher_routines() {
+  static IMB_MGR* const only = [] {
+    IMB_MGR* manager = alloc_mb_mgr(0);
+    KS_CHECK(manager != nullptr);
+    init_mb_mgr_auto(manager, nullptr);
+    return manager;
+  }();
+  return only;
+}
 
 OSSL_LIB_CTX* library_with_fast_gcm() {
   static OSSL_LIB_CTX* const only = [] {

@@ -2,7 +2,12 @@
 
 #include <openssl/types.h>
 
+struct IMB_MGR;
+
 namespace keyspan::transport {
+
+// libipsec-mb's functions for this processor. Only that table is used, so threads may share it.
+IMB_MGR* cipher_routines();
 
 // OpenSSL before 3.1 does not use the processor's vector AES instructions, which cipher pages four times as
 // fast. In this library context, fetching with kPreferFastGcm gives libipsec-mb's AES-128-GCM, which does. It

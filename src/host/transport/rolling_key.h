@@ -1,35 +1,40 @@
 #pragma once
 
-#include <openssl/evp.h>
-
 #include <memory>
+#include <span>
 
 #include "transport/cluster_key.h"
+
+struct gcm_key_data;
 
 namespace keyspan::transport {
 
 // AES-256-GCM for numbered datagrams, with a new key for each run of numbers. One key is good for about 2^28
 // full parcels, which a busy pair of agents sends within an hour.
+//
+// It calls libipsec-mb directly: for a datagram, OpenSSL's layers cost several times as much as the cipher.
 class RollingKey {
  public:
   static constexpr uint64_t kDatagramsPerKey = 1 << 16;
+  using Tag = std::array<unsigned char, 16>;
 
-  RollingKey(const Secret& secret, bool encrypt) : secret_(secret), encrypt_(encrypt) {}
+  explicit RollingKey(const Secret& secret) : secret_(secret) {}
 
-  // The cipher, with the key for this number.
-  EVP_CIPHER_CTX* at(uint64_t counter) {
-    if (counter / kDatagramsPerKey != run_) roll_to(counter / kDatagramsPerKey);
-    return cipher_.get();
-  }
+  // Both work in place. `counter` is the nonce, so seal only one text with each.
+  Tag seal(uint64_t counter, std::span<const std::byte> context, std::span<char> text);
+  [[nodiscard]] bool open(uint64_t counter, std::span<const std::byte> context, std::span<char> text,
+                          const Tag& tag);
 
  private:
-  void roll_to(uint64_t run);
+  struct Erase {
+    void operator()(gcm_key_data* key) const;
+  };
+
+  Tag cipher(bool encrypt, uint64_t counter, std::span<const std::byte> context, std::span<char> text);
 
   uint64_t run_ = UINT64_MAX;
-  std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> cipher_{EVP_CIPHER_CTX_new(),
-                                                                     EVP_CIPHER_CTX_free};
+  std::unique_ptr<gcm_key_data, Erase> key_;
   ClusterKey secret_;
-  bool encrypt_;
 };
 
 }  // namespace keyspan::transport

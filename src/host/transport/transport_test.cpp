@@ -233,17 +233,26 @@ TEST_P(DatagramCipherTest, OpensDatagramsThatOvertakeEachOtherAcrossNewKeys) {
 }
 
 TEST(RollingKey, ChangesAfterEachRunOfNumbers) {
-  RollingKey key(Secret{1}, true);
-  const auto keystream = [&](uint64_t counter) {
-    std::array<unsigned char, 16> block{};
+  RollingKey key(Secret{1});
+  const auto uses_key_of_run = [&](uint64_t counter, uint64_t run) {
+    std::array<char, 16> text{};
+    RollingKey::Tag tag = key.seal(counter, {}, text);
+    const std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> cipher(EVP_CIPHER_CTX_new(),
+                                                                            EVP_CIPHER_CTX_free);
+    const std::array<uint64_t, 2> nonce{counter, 0};
+    auto* data = reinterpret_cast<unsigned char*>(text.data());
     int size = 0;
-    EVP_CIPHER_CTX* cipher = key.at(counter);
-    EXPECT_EQ(EVP_CipherInit_ex2(cipher, nullptr, nullptr, block.data(), -1, nullptr), 1);
-    EXPECT_EQ(EVP_CipherUpdate(cipher, block.data(), &size, block.data(), block.size()), 1);
-    return block;
+    EVP_DecryptInit_ex2(cipher.get(), EVP_aes_256_gcm(),
+                        ClusterKey(Secret{1}).derive(std::to_string(run)).data(),
+                        reinterpret_cast<const unsigned char*>(nonce.data()), nullptr);
+    EVP_CIPHER_CTX_ctrl(cipher.get(), EVP_CTRL_AEAD_SET_TAG, tag.size(), tag.data());
+    EVP_DecryptUpdate(cipher.get(), data, &size, data, text.size());
+    return EVP_DecryptFinal_ex(cipher.get(), data, &size) == 1 && text == std::array<char, 16>{};
   };
-  EXPECT_NE(keystream(0), keystream(RollingKey::kDatagramsPerKey));
-  EXPECT_EQ(keystream(0), keystream(RollingKey::kDatagramsPerKey - 1));
+  EXPECT_TRUE(uses_key_of_run(0, 0));
+  EXPECT_TRUE(uses_key_of_run(RollingKey::kDatagramsPerKey, 1));
+  EXPECT_FALSE(uses_key_of_run(RollingKey::kDatagramsPerKey, 0));
+  EXPECT_TRUE(uses_key_of_run(RollingKey::kDatagramsPerKey - 1, 0));
 }
 
 TEST(DatagramCipher, DoesNotRememberWhoAskedForAnEcho) {
