@@ -51,7 +51,7 @@ KeySpaces& Agent::key_spaces() {
 }
 
 bool Agent::poll() {
-  const Time now = loop_.clock().now();
+  const Time now = loop_.turn_time();
   if (now >= check_drain_at_) check_drain(now);
   if (now >= end_incarnation_at_) end_incarnation();
   if (ending_ && !warden_) {

@@ -12,7 +12,9 @@
 namespace keyspan::agent {
 namespace {
 
-constexpr Duration kReadingPeriod = 10ms;
+// Memory grows only as fast as the agent works, and a reading costs as much as a call.
+constexpr Duration kWorkBetweenReadings = 10ms;
+constexpr Duration kReadingPeriod = 200ms;
 constexpr Duration kReviewPeriod = 1s;
 constexpr double kDefaultShare = 0.75;  // the rest is for the machine's programs
 constexpr int64_t kLeastReserve = 128 << 20;
@@ -20,7 +22,8 @@ constexpr int64_t kLeastReserve = 128 << 20;
 }  // namespace
 
 MemoryWatch::MemoryWatch(os::EventLoop& loop, node::Node& node, int64_t configured)
-    : node_(node),
+    : loop_(loop),
+      node_(node),
       configured_(configured),
       statm_(os::must(open("/proc/self/statm", O_RDONLY | O_CLOEXEC), "cannot watch the agent's memory")),
       reading_{.limit = read_limit()},
@@ -44,7 +47,8 @@ int64_t MemoryWatch::read_heap() const {
 }
 
 void MemoryWatch::poll(Time now) {
-  if (now < read_at_) return;
+  if (now < read_at_ && loop_.time_awake() < read_when_awake_) return;
+  read_when_awake_ = loop_.time_awake() + kWorkBetweenReadings;
   read_at_ = now + kReadingPeriod;
   reading_.heap = read_heap();
   reading_.idle = static_cast<int64_t>(idle_block_bytes());

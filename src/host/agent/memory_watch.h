@@ -20,12 +20,14 @@ class MemoryWatch {
   int64_t read_heap() const;
   void review(Time now);
 
+  const os::EventLoop& loop_;
   node::Node& node_;
   const int64_t configured_;
   const os::Fd statm_;
   os::MemoryReserve reserve_;
   replication::MemoryReading reading_;
   Time read_at_ = Time::min();
+  Duration read_when_awake_{};  // by EventLoop::time_awake
   Time review_at_ = Time::min();
   bool rationing_ = false;
   bool refusing_copies_ = false;

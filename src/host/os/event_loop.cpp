@@ -3,8 +3,14 @@
 #include <algorithm>
 #include <array>
 #include <ctime>
+#include <utility>
 
 namespace keyspan::os {
+namespace {
+
+constexpr Duration kStrained = 2ms;
+
+}  // namespace
 
 Time SystemClock::now() const {
   timespec reading{};
@@ -52,9 +58,8 @@ void EventLoop::remove(Task& task) {
 void EventLoop::run(Task& output) {
   while (!stopped_) {
     std::erase(tasks_, nullptr);
-    const Time now = clock_.now();
-    polling_ = now < poll_until_ && spare_cores_.any(now);
-    bool worked = polling_ ? wait(now, false) : wait(prepare_to_sleep(output), true);
+    polling_ = turn_time_ < poll_until_ && spare_cores_.any(turn_time_);
+    bool worked = polling_ ? wait(Time::min(), false) : wait(prepare_to_sleep(output), true);
     worked |= poll_tasks();
     worked |= output.poll();
     if (polling_ && !worked) spare_cores_.give_way();
@@ -74,6 +79,14 @@ bool EventLoop::poll_tasks() {
   return worked;
 }
 
+bool EventLoop::is_strained() const { return strain_ + (clock_.now() - woke_) > kStrained; }
+
+void EventLoop::note_sleep(Time began) {
+  const Duration awake = began - std::exchange(woke_, turn_time_);
+  time_awake_ += awake;
+  strain_ = std::max(std::min(strain_ + awake, 2 * kStrained) - (woke_ - began), Duration::zero());
+}
+
 bool EventLoop::wait(Time deadline, bool asleep) {
   const Time now = clock_.now();
   const Duration wait = std::clamp(deadline, now, now + 999ms) - now;
@@ -81,7 +94,9 @@ bool EventLoop::wait(Time deadline, bool asleep) {
   std::array<epoll_event, 128> events;
   const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout, nullptr);
   if (count < 0 && errno != EINTR) must(count, "wait for events");
+  turn_time_ = timeout.tv_nsec == 0 ? now : clock_.now();
   if (asleep) {
+    note_sleep(now);
     for (Task* task : tasks_) task->awake();
   }
   for (int i = 0; i < count; ++i) {

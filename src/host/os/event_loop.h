@@ -71,11 +71,21 @@ class EventLoop {
   void poll_until(Time time) { poll_until_ = time; }
   bool polling() const { return polling_; }  // in this turn
 
+  // When this turn began. It saves a look at the clock where a turn's length does not matter.
+  Time turn_time() const { return turn_time_; }
+
+  // All the time that the loop has not spent asleep, up to this turn.
+  Duration time_awake() const { return time_awake_ + (turn_time_ - woke_); }
+
+  // Whether it has lately been awake more than asleep.
+  bool is_strained() const;
+
   void stop() { stopped_ = true; }
   const Clock& clock() const { return clock_; }
 
  private:
   bool wait(Time deadline, bool asleep);
+  void note_sleep(Time began);
   bool poll_tasks();
   Time prepare_to_sleep(Task& output);
 
@@ -85,6 +95,10 @@ class EventLoop {
   uint64_t last_watch_ = 0;
   std::vector<Task*> tasks_;  // null where one was removed during this turn
   SpareCores spare_cores_{clock_};
+  Time turn_time_ = clock_.now();
+  Time woke_ = turn_time_;
+  Duration time_awake_{};  // as of `woke_`
+  Duration strain_{};      // time awake less time asleep, within bounds, as of `woke_`
   Time poll_until_;
   bool polling_ = false;
   bool stopped_ = false;

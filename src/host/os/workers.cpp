@@ -9,11 +9,6 @@
 #include "os/scheduling.h"
 
 namespace keyspan::os {
-namespace {
-
-constexpr Duration kStrained = 2ms;
-
-}  // namespace
 
 size_t Workers::worthwhile() {
   constexpr int kMost = 4;
@@ -24,33 +19,16 @@ size_t Workers::worthwhile() {
 Workers::Workers(EventLoop& loop, size_t most_threads)
     : loop_(loop),
       most_threads_(most_threads),
-      turned_(loop.clock().now()),
       bell_(must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "create an eventfd")),
-      watch_(loop.watch(bell_.get(), EPOLLIN | EPOLLET, [this](uint32_t) { finish_jobs(); })) {
-  loop.add(*this);
-}
+      watch_(loop.watch(bell_.get(), EPOLLIN | EPOLLET, [this](uint32_t) { finish_jobs(); })) {}
 
 Workers::~Workers() {
-  loop_.remove(*this);
   {
     const std::lock_guard lock(mutex_);
     stopping_ = true;
   }
   changed_.notify_all();
   for (std::thread& thread : threads_) thread.join();
-}
-
-bool Workers::needed() const { return available() && strain_ + (loop_.clock().now() - turned_) > kStrained; }
-
-Time Workers::prepare_to_sleep() {
-  const Time now = loop_.clock().now();
-  strain_ = std::min(strain_ + (now - std::exchange(turned_, now)), 2 * kStrained);
-  return kNever;
-}
-
-void Workers::awake() {
-  const Time now = loop_.clock().now();
-  strain_ = std::max(strain_ - (now - std::exchange(turned_, now)), Duration::zero());
 }
 
 void Workers::run(std::function<void()> work, std::function<void()> done) {

@@ -13,7 +13,7 @@ namespace keyspan::os {
 
 // Threads that take bulk copying and ciphering off the event loop. Each starts when first needed. All
 // methods are for the loop's thread.
-class Workers final : private Task {
+class Workers {
  public:
   // A fair share of this machine for page traffic: none on a single core, where a hand-over only costs.
   static size_t worthwhile();
@@ -21,14 +21,14 @@ class Workers final : private Task {
   Workers(EventLoop& loop, size_t most_threads);
 
   // Waits for the work that has begun, and drops the rest.
-  ~Workers() override;
+  ~Workers();
 
   bool available() const { return most_threads_ > 0; }
   size_t unfinished() const { return unfinished_; }
 
   // Whether the loop has lately been awake more than asleep. A hand-over costs two wake-ups, each of which
   // may take a core from a program, so a loop that keeps up does better by itself.
-  bool needed() const;
+  bool needed() const { return available() && loop_.is_strained(); }
 
   // Runs `work` on a worker, then `done` on the loop, where both are destroyed. Work begins in the order
   // given, and must not throw.
@@ -40,16 +40,11 @@ class Workers final : private Task {
     std::function<void()> done;
   };
 
-  bool poll() override { return false; }
-  Time prepare_to_sleep() override;
-  void awake() override;
   void serve();
   void finish_jobs();
 
   EventLoop& loop_;
   const size_t most_threads_;
-  Duration strain_{};  // time awake less time asleep, within bounds, as of `turned_`
-  Time turned_;        // when the loop last woke or slept
   Fd bell_;
   EventLoop::Watch watch_;
   size_t unfinished_ = 0;

@@ -22,7 +22,7 @@ struct Pager::Parts final : os::Task {
   ~Parts() override { wiring.loop.remove(*this); }
 
   bool poll() override {
-    const Time now = wiring.now();
+    const Time now = wiring.loop.turn_time();
     janitor.poll(now);
     if (wiring.server == nullptr) return false;
     if (now >= next_sweep) {

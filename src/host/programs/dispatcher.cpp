@@ -185,7 +185,7 @@ void Dispatcher::rouse_claimants() {
 
 Time Dispatcher::prepare_to_sleep() {
   claimed_.clear();
-  const Time now = clock_.now();
+  const Time now = loop_.turn_time();
   return std::min({switchboard_.prepare_to_sleep(now), batch_.empty() ? kNever : now + kHoldStep,
                    deadlines_.empty() ? kNever : deadlines_.begin()->first, lookout_.next_look(),
                    truces_.next_deadline()});

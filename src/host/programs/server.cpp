@@ -59,7 +59,7 @@ class Server::Parts final : public os::Task {
   bool poll() override {
     const bool worked = dispatcher.poll();
     if (lives.any_executing()) lives.notice_deaths();
-    if (const Time now = loop.clock().now(); now >= next_sweep_) {
+    if (const Time now = loop.turn_time(); now >= next_sweep_) {
       next_sweep_ = now + kSweepInterval;
       caller.age_ends();
       lives.sweep(kSweepCount);

@@ -293,7 +293,7 @@ void Transport::close(Wire& wire, bool report) {
 bool Transport::flush() {
   const bool busy = datagrams_.flush() || !dirty_.empty() || !lost_.empty() || !shaking_.empty();
   if (!shaking_.empty()) shake_hands();
-  const Time now = loop_.clock().now();
+  const Time now = loop_.turn_time();
   for (uint64_t id : dirty_) {
     auto found = wires_.find(id);
     if (found == wires_.end()) continue;
