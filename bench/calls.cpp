@@ -1,4 +1,6 @@
 // Scenarios of semaphore and message calls, for System V or the peer.
+#include <sys/msg.h>
+
 #include <numeric>
 
 #include "bench/check.h"
@@ -113,6 +115,37 @@ Figures messages_flat_out(Run& run) {
     send.record(sent - began);
   });
   return conclude(run, workload, start, tally, {"msgrcv"});
+}
+
+// Rank 0 makes paced calls on other queues. For the second half of the run the others keep one queue full,
+// and rank 1 empties it as fast as it can.
+Figures full_queue(Run& run) {
+  if (run.team.size() < 3) throw std::invalid_argument("full-queue needs at least 3 processes");
+  Workload workload = make_workload(run, 0, run.options.queues);
+  const int queue = checked(msgget(run.first_key() + run.options.queues, IPC_CREAT | 0600), "msgget");
+  Tally tally;
+  const Time start = run.team.start_together();
+  const Time half = start + run.length() / 2;
+  if (run.leads()) {
+    closed_loop(start + run.length(), [&](Time) {
+      std::this_thread::sleep_for(std::chrono::microseconds(run.options.gap_us));
+      const Time began = Clock::now();
+      tally.latencies[began < half ? "alone" : "beside"].record(exchange(workload) - began);
+    });
+    checked(msgctl(queue, IPC_RMID, nullptr), "msgctl IPC_RMID");
+  } else {
+    std::this_thread::sleep_until(half);
+    struct {
+      long type = 1;
+      Letter letter{};
+    } message;
+    const bool receives = run.team.rank() == 1;
+    while ((receives ? msgrcv(queue, &message, sizeof(Letter), 0, 0)
+                     : msgsnd(queue, &message, sizeof(Letter), 0)) >= 0)
+      tally.sums["received"] += receives ? 1 : 0;
+    expect(errno == EIDRM || errno == EINVAL, "the queue is removed at the end");
+  }
+  return conclude(run, workload, start, tally, {});
 }
 
 // Rank 0 sends to rank 1, which is already asleep. The time is one way, so it needs a common clock.

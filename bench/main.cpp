@@ -58,15 +58,23 @@ int run_node(const Launch& launch, Scenario scenario) {
 }
 
 int run_command(int argc, char** argv) {
-  const std::map<std::string, Scenario> scenarios = {
-      {"semop", semop_flat_out},    {"messages", messages_flat_out},
-      {"paced-semop", paced_semop}, {"paced-messages", paced_messages},
-      {"call-floor", call_floor},   {"handoff", handoff},
-      {"mix", customer_mix},        {"create-race", create_race},
-      {"open-storm", open_storm},   {"pages", page_bandwidth},
-      {"miss", page_miss},          {"touched", touched_pages},
-      {"costs", feature_costs},     {"sleepers", wake_sleepers},
-      {"tcp", tcp_round_trip},      {"hot", hot_pages}};
+  const std::map<std::string, Scenario> scenarios = {{"semop", semop_flat_out},
+                                                     {"messages", messages_flat_out},
+                                                     {"paced-semop", paced_semop},
+                                                     {"paced-messages", paced_messages},
+                                                     {"call-floor", call_floor},
+                                                     {"full-queue", full_queue},
+                                                     {"handoff", handoff},
+                                                     {"mix", customer_mix},
+                                                     {"create-race", create_race},
+                                                     {"open-storm", open_storm},
+                                                     {"pages", page_bandwidth},
+                                                     {"miss", page_miss},
+                                                     {"touched", touched_pages},
+                                                     {"costs", feature_costs},
+                                                     {"sleepers", wake_sleepers},
+                                                     {"tcp", tcp_round_trip},
+                                                     {"hot", hot_pages}};
   Launch launch;
   Options& options = launch.options;
   CLI::App app("Start this on every node, with the same options but for --node. Node 0 prints the result.");

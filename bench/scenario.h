@@ -54,6 +54,7 @@ Figures semop_flat_out(Run& run);
 Figures messages_flat_out(Run& run);
 Figures paced_semop(Run& run);
 Figures paced_messages(Run& run);
+Figures full_queue(Run& run);
 Figures handoff(Run& run);
 Figures customer_mix(Run& run);
 

@@ -57,6 +57,7 @@ SCENARIOS = {
     "messages-900": Scenario("most messages/s, 900 processes", "messages", 900, "peer"),
     "hot-set": Scenario("64 callers on one set", "semop", 64, "peer", sets=1),
     "hot-queue": Scenario("64 callers on one queue", "messages", 64, "peer", queues=1),
+    "full-queue": Scenario("a paced msgsnd, alone and beside 200 senders at a full queue", "full-queue", 202, "kernel"),
     "mix": Scenario("the customer's load, open loop", "mix", 900, "peer", nodes=150),
     "idle": Scenario("an idle agent's cost", "idle", 0, "keyspan", nodes=150),
     "create-race": Scenario("900 exclusive creates of one key", "create-race", 900, "kernel"),
