@@ -54,11 +54,11 @@ TEST_F(PageTraffic, WritingOverAnotherNodesDataWaitsOnceForEachPageAndOnlyTheFir
   for (PageIndex page = 0; page < kPages; ++page)
     cluster.store(1, segment, page, *cluster.load(1, segment, page) + 1);
   cluster.save(1);
-  EXPECT_LT(stats(1).misses, kPages + 60);
+  EXPECT_LT(stats(1).misses, kPages + kPages / 32);
   EXPECT_EQ(stats(1).pages_fetched, kPages);
   const uint64_t misses = stats(1).misses;
   fill(1, 2);
-  EXPECT_LT(stats(1).misses - misses, 50);
+  EXPECT_LT(stats(1).misses - misses, 60);
 }
 
 TEST_F(RiskyPageTraffic, ReadingEachPageBeforeWritingItRunsAhead) {

@@ -192,7 +192,8 @@ void Cache::clear_lost(SegmentId segment, std::function<void(Report)> done) {
 Saving Cache::begin_call(const SyncCall& call, std::function<void()> saved) {
   Parts& parts = *parts_;
   const bool known = parts.fetcher.knows(call.thread);
-  const WorkingSets::Ending ending = known ? parts.working_sets.begin_call(call) : WorkingSets::Ending();
+  const WorkingSets::Ending ending =
+      known ? parts.working_sets.begin_call(call, parts.clock.now()) : WorkingSets::Ending();
   const WorkingSets::Outlook outlook =
       known ? parts.working_sets.outlook(call.thread) : WorkingSets::Outlook();
 
@@ -212,6 +213,7 @@ Saving Cache::begin_call(const SyncCall& call, std::function<void()> saved) {
   }
   if (!known) return saving;
   parts.requests.forget_proof(call.thread);
+  parts.holds.forget(call.thread);  // a miss before a call and one after it are not one instruction's
   parts.saver.shared_ends().forget(call.thread);
   parts.releaser.let_go(call.thread, ending);
   parts.prefetcher.begin_call(call.thread, strict ? WorkingSets::Outlook() : outlook,

@@ -87,6 +87,7 @@ void Fetcher::fault(const Fault& fault) {
   if (scan != nullptr && !guess(fault.thread, *scan) &&
       std::ranges::find(hungry_, fault.thread) == hungry_.end())
     hungry_.push_back(fault.thread);
+  if (fault.access == Access::Write && !foreseen) write_ahead(thread, fault);
   requests_.send(working_sets_.lock_of(fault.thread));
 
   if (fault.access != Access::Write) return;
@@ -126,6 +127,18 @@ void Fetcher::come_back_for_ends(Holding& holding) {
   const Footprint ends = saver_.shared_ends().on_miss(fault, clock_.now());
   for (const auto& [extent, part] : ends.parts())
     requests_.add(fault.thread, extent, part.used, Access::Write, Requests::Basis::Late);
+}
+
+// A scan loses track of a sweep that comes in rows, or waits long for other pages.
+void Fetcher::write_ahead(Thread& thread, const Fault& fault) {
+  const bool is_scanned = std::ranges::any_of(thread.scans.all(), [&](const Scan& scan) {
+    return scan.segment() == fault.segment && scan.access() == Access::Write &&
+           fault.page - scan.position() < scan.ahead().count;
+  });
+  if (is_scanned || !requests_.has_room(Access::Write)) return;
+  const uint64_t count = working_sets_.trail(fault.thread).write_ahead(fault, clock_.now());
+  requests_.add(fault.thread, SegmentRange{fault.segment, {fault.page, count}}, Access::Write,
+                Requests::Basis::Guessed);
 }
 
 // Pages that another node will read can travel while the thread is still writing the next ones.
@@ -362,11 +375,8 @@ bool Fetcher::guess(uint32_t thread, Scan& scan) {
   while (requests_.has_room(access)) {
     const std::optional<PageRange> next = scan.next_guess(options_.capacity / kPageSize / 8);
     if (!next) return true;
-    for (PageIndex page = next->first; page < next->end(); page += kExtentPages - place_of(page)) {
-      const ExtentId extent = ExtentId::of(scan.segment(), page);
-      requests_.add(thread, extent, extent.clip(*next), access,
-                    sure ? Requests::Basis::Expected : Requests::Basis::Guessed);
-    }
+    requests_.add(thread, SegmentRange{scan.segment(), *next}, access,
+                  sure ? Requests::Basis::Expected : Requests::Basis::Guessed);
   }
   KS_PROBE("pages: scan waits for room in flight");
   return false;

@@ -64,6 +64,7 @@ class Fetcher {
   void forget_old_writes(Thread& thread) const;
   void prove(const Fault& fault);
   void come_back_for_ends(Holding& holding);
+  void write_ahead(Thread& thread, const Fault& fault);
   void write_behind(const Thread& thread, const Fault& fault, bool foreseen);
   void forewarn(Scan& scan, const SegmentInfo& segment);
   void forget_fault(const Fault& fault);

@@ -77,11 +77,11 @@ void Prefetcher::plan(uint32_t id, const Forecast& forecast) {
     set_timer(id, AskToWrite, now + forecast.writes_after - lead());
   }
   if (!forecast.late.empty()) {
-    // The other node may be behind, so the later the better.
     thread.late |= forecast.late;
-    const Duration after =
-        std::max(forecast.late_after / 2, forecast.late_after - forecast.late_after / 8 - 2 * lead());
-    set_timer(id, AskLate, std::min(thread.due[AskLate], now + after));
+    // The other node may be behind, and taking the page before its turn would cost two more waits.
+    if (forecast.late_after > 2 * lead())
+      set_timer(id, AskLate,
+                std::min(thread.due[AskLate], now + forecast.late_after - forecast.late_after / 8 - lead()));
   }
   if (!forecast.expected.empty() || !forecast.late.empty()) give_up_after(id, forecast.writes_after);
 }

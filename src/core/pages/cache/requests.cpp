@@ -50,6 +50,13 @@ void Requests::add(uint32_t thread, const ExtentId& extent, const PageSet& wante
   if (pages.any()) add(thread, holdings_.get(extent), pages, access, basis);
 }
 
+void Requests::add(uint32_t thread, const SegmentRange& pages, Access access, Basis basis) {
+  for (PageIndex page = pages.range.first; page < pages.range.end(); page += kExtentPages - place_of(page)) {
+    const ExtentId extent = ExtentId::of(pages.segment, page);
+    add(thread, extent, extent.clip(pages.range), access, basis);
+  }
+}
+
 void Requests::send(const Lock& lock) {
   for (auto& [key, request] : std::exchange(batch_, {})) {
     const Holding& holding = *holdings_.find(request.extent);

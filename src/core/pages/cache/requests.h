@@ -27,6 +27,7 @@ class Requests {
   // its last proof.
   void prove(uint32_t thread, const Footprint& pages);
   void forget_proof(uint32_t thread) { proofs_.erase(thread); }
+  void add(uint32_t thread, const SegmentRange& pages, Access access, Basis basis);
 
   // `lock` is what the thread that asks is holding.
   void send(const Lock& lock = {});

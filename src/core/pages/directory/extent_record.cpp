@@ -6,6 +6,8 @@
 namespace keyspan::pages {
 namespace {
 
+constexpr unsigned kCopiesAhead = 32;
+
 // Fewer pages than this may have arrived inside a much larger buffer, and are cheap to copy out of it.
 constexpr unsigned kFewPages = 16;
 
@@ -114,6 +116,14 @@ void ExtentRecord::request(const Origin& from, const Request& request, const Pag
     for (const Waiter& waiter : queue_) in_use |= waiter.pages;
     skipped = (request.guessed & (pinned | (in_use - request.expected))) - request.needed;
   }
+  const PageSet proven = request.proven | history_.handed_on_with(request.proven & request.needed);
+  if (request.access == Access::Write) {
+    // Copies of others' data are of use only to a thread that is writing over it, and then only the next few.
+    const PageSet foreign = PageSet::all() - history_.safe_to_guess(from.node, request.lock);
+    const unsigned met = (request.needed & foreign).next(0);
+    skipped |= (request.guessed & foreign) - proven - request.needed - request.expected -
+               PageSet::span(met, met + kCopiesAhead);
+  }
   if (skipped.any()) context.tell(from, Refusal{context.extent, skipped, {}});
   (request.patient ? patient_ : queue_)
       .push_back({.origin = from,
@@ -121,7 +131,7 @@ void ExtentRecord::request(const Origin& from, const Request& request, const Pag
                   .pages = (request.needed | request.guessed) - skipped,
                   .remote_ok = request.remote_ok,
                   .together = request.turn,
-                  .proven = request.proven | history_.handed_on_with(request.proven & request.needed),
+                  .proven = proven,
                   .lock = request.lock});
 }
 

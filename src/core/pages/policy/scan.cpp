@@ -17,6 +17,9 @@ constexpr uint64_t kMaxReadAhead = 32 * uint64_t{kExtentPages};
 constexpr uint64_t kMaxWriteAhead = 8 * uint64_t{kExtentPages};
 constexpr uint64_t kMaxRowsAhead = 1024;  // when they are so far apart that each may need its own request
 
+constexpr uint64_t kMostArrays = 6;
+constexpr double kShortestArray = 64;
+
 constexpr uint64_t kShortestSlab = 8;
 constexpr uint64_t kStepsInASlab = 16;
 
@@ -31,7 +34,7 @@ Scan::Scan(const Fault& fault)
 
 std::optional<Scan> Scan::through(const Scan& first, const Scan& second, const Fault& fault) {
   if (first.segment_ != fault.segment || second.segment_ != fault.segment) return std::nullopt;
-  if (first.strided() || second.strided()) return std::nullopt;
+  if (first.strided() || second.strided() || first.abreast_ || second.abreast_) return std::nullopt;
   const int64_t before = distance(first.origin_, second.origin_);
   const int64_t after = distance(second.origin_, fault.page);
   if (before == 0 || after == 0 || std::abs(after - before) > 1) return std::nullopt;
@@ -54,6 +57,19 @@ std::optional<Scan> Scan::repeat(const Fault& fault) const {
   scan.row_ = scan.asked_ = 1;
   scan.depth_ = std::max(kShortestSlab, expected_rows_ / 8);
   return scan;
+}
+
+std::vector<Scan> Scan::split(const Fault& fault) const {
+  std::vector<Scan> runs;
+  const bool is_back = fault.page > origin_ && fault.page <= origin_ + width_ + kSlack;
+  if (fault.segment != segment_ || !strided() || std::abs(stride_) < kShortestArray || row_ >= kMostArrays ||
+      !is_back)
+    return runs;
+  for (uint64_t index = row_ + 1; index-- > 0;) {
+    const PageIndex page = index == 0 ? fault.page : std::max<int64_t>(row_start(index), 0);
+    runs.emplace_back(Fault{segment_, page, index == 0 ? fault.access : Access::Read}).abreast_ = true;
+  }
+  return runs;
 }
 
 void Scan::take_after(const Scan& earlier) {
@@ -263,6 +279,12 @@ Scan& Scans::follow(const Fault& fault, bool covered) {
     return scans_.back();
   }
   for (auto run = scans_.begin(); run != scans_.end(); ++run) {
+    if (const std::vector<Scan> abreast = run->split(fault); !abreast.empty()) {
+      scans_.erase(run);
+      scans_.insert(scans_.end(), abreast.begin(), abreast.end());
+      if (scans_.size() > kMaxScans) scans_.erase(scans_.begin(), scans_.end() - kMaxScans);
+      return scans_.back();
+    }
     if (std::optional<Scan> rows = run->repeat(fault)) {
       scans_.erase(run);
       return scans_.emplace_back(*rows);

@@ -23,6 +23,10 @@ class Scan {
   // apart.
   std::optional<Scan> repeat(const Fault& fault) const;
 
+  // One run for each row, if the fault has come back to just after the first of a few. They are then arrays
+  // of one size, which a loop goes through side by side.
+  std::vector<Scan> split(const Fault& fault) const;
+
   // Work is often cut into equal slabs, so a new run is expected to be as long as an earlier one, or to be
   // the first of rows like earlier ones. The last call counts most.
   void take_after(const Scan& earlier);
@@ -107,6 +111,7 @@ class Scan {
   PageRange mapped_;
   Writing writing_;
   bool paused_ = false;
+  bool abreast_ = false;     // of others, and so no row
   uint64_t depth_ = 0;       // pages or rows that bore the pattern out
   uint64_t asked_ = 0;       // the page or row at which guessing goes on
   uint64_t forewarned_ = 0;  // the extent at which that goes on

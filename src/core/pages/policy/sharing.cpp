@@ -38,7 +38,8 @@ void Sharing::on_grant(const Grant& grant, Time now) {
     extent.lap = now - std::min(now, std::exchange(extent.taken_at, now));
   extent.foreign = (extent.foreign - grant.pages) | past.foreign;
   (past.foreign & extent.migratory).for_each([&](unsigned place) {
-    if (extent.pages[place].mistakes == 0) extent.pages[place].drop_after = 0;
+    Dropping& dropping = extent.pages[place].after(Access::Write);
+    if (dropping.mistakes == 0) dropping.after = 0;
   });
 }
 
@@ -51,13 +52,14 @@ void Sharing::on_use(const ExtentId& id, const PageSet& pages, Access access) {
   if (access == Access::Read) {
     (pages & extent.refetched).for_each([&](unsigned place) {
       KS_PROBE("pages: a page was dropped too soon");
-      Page& page = extent.pages[place];
-      page.drop_after = kStays;
-      page.doubt = (1U << page.mistakes) - 1;
-      page.mistakes = std::min<uint8_t>(page.mistakes + 1, kMostMistakes);
+      Dropping& dropping = extent.pages[place].after(extent.pages[place].last_use);
+      dropping.after = kStays;
+      dropping.doubt = (1U << dropping.mistakes) - 1;
+      dropping.mistakes = std::min<uint8_t>(dropping.mistakes + 1, kMostMistakes);
     });
   }
   extent.refetched -= pages;
+  pages.for_each([&](unsigned place) { extent.pages[place].last_use = access; });
 }
 
 // The recall shows how long after its use the page could have gone, unless it is being written: two nodes
@@ -71,12 +73,13 @@ void Sharing::on_recall(const ExtentId& id, const PageSet& dropped, const PageSe
   for (unsigned age = 0; age < within.size(); ++age) within[age] = working_sets.used_lately(id, age + 1);
   ((dropped - writable) & extent.used).for_each([&](unsigned place) {
     Page& page = extent.pages[place];
-    if (page.doubt > 0) return void(--page.doubt);
+    Dropping& dropping = page.after(page.last_use);
+    if (dropping.doubt > 0) return void(--dropping.doubt);
     const auto age = std::ranges::find_if(within, [&](const PageSet& pages) { return pages.has(place); });
     if (age != within.end()) {
-      page.drop_after = std::min<uint8_t>(page.drop_after, age - within.begin());
+      dropping.after = std::min<uint8_t>(dropping.after, age - within.begin());
     } else if (extent.migratory.has(place) || (page.versions > 0 && few)) {
-      page.drop_after = 0;
+      dropping.after = 0;
     }
   });
   extent.moving |= dropped;
@@ -116,6 +119,7 @@ void Sharing::on_rewritten(const ExtentId& id, const PageSet& pages) {
   if (pages.none()) return;
   Extent& extent = extents_[id];
   extent.alone |= pages;
+  extent.moving -= pages;
   pages.for_each([&](unsigned place) {
     uint8_t& writes = extent.pages[place].writes;
     writes = std::min<uint8_t>(writes + 1, kMostWrites);
@@ -130,7 +134,7 @@ PageSet Sharing::rewritten(const ExtentId& id, const PageSet& pages, unsigned ti
 PageSet Sharing::due_to_go(const ExtentId& id, const PageSet& pages, unsigned age) const {
   const Extent& extent = in(id);
   const PageSet shared = pages - rewritten(id, pages, kPrivateAfter);
-  return (shared & extent.used).where([&](unsigned place) { return extent.pages[place].drop_after == age; });
+  return (shared & extent.used).where([&](unsigned place) { return extent.pages[place].now().after == age; });
 }
 
 // Under a lock, one handover is evidence enough.
@@ -138,7 +142,7 @@ PageSet Sharing::due_at_unlock(const ExtentId& id, const Footprint::Part& used) 
   const Extent& extent = in(id);
   const PageSet handed = used.written & extent.foreign;
   return due_to_go(id, used.used, 0) |
-         handed.where([&](unsigned place) { return extent.pages[place].mistakes == 0; });
+         handed.where([&](unsigned place) { return extent.pages[place].now().mistakes == 0; });
 }
 
 Duration Sharing::patience(const ExtentId& id) const {

@@ -58,12 +58,21 @@ class Sharing {
  private:
   static constexpr uint8_t kStays = UINT8_MAX;
 
-  struct Page {
-    uint8_t drop_after = kStays;
+  // When to drop a page, after one kind of use.
+  struct Dropping {
+    uint8_t after = kStays;
     uint8_t mistakes = 0;  // drops that were followed by a read of the same version
     uint8_t doubt = 0;     // recalls to sit out before dropping it again
-    uint8_t versions = 0;  // used in a row, with none skipped
-    uint8_t writes = 0;    // in a row, with no other node's use between
+  };
+
+  struct Page {
+    Access last_use = Access::Read;
+    std::array<Dropping, 2> dropping;  // by that
+    uint8_t versions = 0;              // used in a row, with none skipped
+    uint8_t writes = 0;                // in a row, with no other node's use between
+
+    Dropping& after(Access use) { return dropping[static_cast<size_t>(use)]; }
+    const Dropping& now() const { return dropping[static_cast<size_t>(last_use)]; }
   };
 
   struct Extent {

@@ -14,9 +14,10 @@ constexpr Duration kLongestRound = 1s;
 constexpr unsigned kMostScattered = 24;
 constexpr uint64_t kPrecision = 8;  // an unforeseen run is measured to within this part of its length
 constexpr uint64_t kLongestMeasured = 512;
-constexpr uint64_t kShortestToOverrun = 8;
+constexpr uint64_t kShortestSweep = 8;
+constexpr Duration kPause = 80ms;  // of running, that ends one
 
-constexpr Duration kLate = 1ms;
+constexpr int kEarlyPart = 3;  // of an interval
 constexpr unsigned kMostContested = 2;
 
 }  // namespace
@@ -51,10 +52,21 @@ Trail::Run* Trail::run_at(const Fault& fault) {
   return run == runs_.end() ? nullptr : &*run;
 }
 
-uint64_t Trail::overrun(const Fault& fault) {
-  const Run* run = run_at(fault);
-  if (run == nullptr || run->foreseen < kShortestToOverrun) return 0;
-  return std::min<uint64_t>(kShortestToOverrun / 2 + 2 * run->unforeseen, kExtentPages);
+// Whole powers of two make for few requests.
+uint64_t Trail::write_ahead(const Fault& fault, Time now) {
+  if (now - began_ - wrote_after_ > kPause) return 0;
+  uint64_t behind = 0;
+  while (behind < kLongestMeasured && behind < fault.page) {
+    const PageIndex last = fault.page - behind - 1;
+    const PageSet written = used_.in(ExtentId::of(fault.segment, last)).written;
+    if (!written.has(place_of(last))) break;
+    behind += place_of(last) + 1 - written.run_start(place_of(last));
+  }
+  uint64_t most = std::min({behind, written_lately_, kLongestMeasured});
+  if (most < kShortestSweep) return 0;
+  if (const Run* run = run_at(fault); run != nullptr && run->foreseen > 0)
+    most = std::min(most, kShortestSweep / 2 + 2 * run->unforeseen);
+  return most - (fault.page + most) % (std::bit_floor(most) / 2);
 }
 
 Trail::Shown Trail::show(const Fault& fault, const PageSet& readable, const PageSet& writable) {
@@ -97,7 +109,10 @@ void Trail::note(const ExtentId& extent, const PageSet& pages, Access access, co
   if (few) uses_.push_back({extent, lone, access, now - began_, true});
   uses_.push_back({extent, pages, access, now - began_});
   pages_used_ += (pages - used_.in(extent).used).count();
-  has_written_ |= access == Access::Write;
+  if (access == Access::Write) {
+    if (now - began_ - std::exchange(wrote_after_, now - began_) > kPause) written_lately_ = 0;
+    written_lately_ += pages.count();
+  }
   used_.add(extent, pages, access);
 }
 
@@ -120,10 +135,18 @@ Trail::Sample Trail::sample_since(size_t use, Duration after) const {
   const auto uses = std::span(uses_).subspan(use);
   const auto write = std::ranges::find(uses, Access::Write, &Use::access);
   if (write != uses.end()) sample.writes_after = write->after - after;
+  uint64_t total = 0;
+  for (const Use& later : uses) total += later.pages.count();
+  uint64_t before = 0;
   for (const Use& later : uses) {
+    // Either measure can mislead: a thread may lose its processor, or touch all its pages at once.
+    const bool is_late =
+        (later.after - uses.front().after) * kEarlyPart > ended_after_ - uses.front().after &&
+        before * kEarlyPart > total;
+    before += later.pages.count();
     if (!later.contested) {
       sample.pages.add(later.extent, later.pages, later.access);
-    } else if (later.after - after > kLate) {
+    } else if (is_late) {
       if (sample.late.empty()) sample.late_after = later.after - after;
       sample.late.add(later.extent, later.pages - sample.pages.in(later.extent).written, later.access);
     }

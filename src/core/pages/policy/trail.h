@@ -41,7 +41,7 @@ class Trail {
   const Footprint& used() const { return used_; }
   const Footprint& foreseen() const { return foreseen_; }
   const std::vector<Start>& starts() const { return starts_; }
-  bool has_written() const { return has_written_; }
+  bool has_written() const { return written_lately_ > 0; }
   uint64_t pages_used() const { return pages_used_; }
 
   // Names the interval by its first use. 0 if it has none.
@@ -51,11 +51,12 @@ class Trail {
   bool is_overdue(const Fault& fault, Time now) const;
   bool continues(const Fault& fault) const;
 
-  // How many pages to guess for a run that has outlasted its forecast.
-  uint64_t overrun(const Fault& fault);
+  // How many pages to guess from a write on, if it continues a run that nothing foresaw to go so far.
+  uint64_t write_ahead(const Fault& fault, Time now);
 
   void foresee(const Footprint& pages, bool trusted);
   void start(const Fault& fault, uint64_t habit, Time now);
+  void end(Time now) { ended_after_ = now - began_; }
   void waited(Duration time) { began_ += time; }
 
   // Which of the pages that the thread may read and write to map for this fault.
@@ -89,13 +90,15 @@ class Trail {
   Run* run_at(const Fault& fault);
 
   Time began_;  // later by the time spent waiting for pages
+  Duration ended_after_{};
   uint64_t signature_ = 0;
   std::vector<Use> uses_;
   std::vector<Start> starts_;
   absl::InlinedVector<Run, 4> runs_;  // the latest last
   unsigned scattered_ = 0;            // unforeseen runs
   uint64_t pages_used_ = 0;
-  bool has_written_ = false;
+  Duration wrote_after_{};       // last
+  uint64_t written_lately_ = 0;  // with no pause
   Footprint used_;
   Footprint foreseen_;
   Footprint trusted_;

@@ -16,8 +16,9 @@ constexpr size_t kMostHabits = 1024;
 constexpr size_t kMostKeys = 8;
 constexpr uint64_t kMostGuarded = 2048;
 constexpr uint64_t kLongestHabit = 512;
-constexpr uint64_t kMostRunsTold = 3;  // apart, in one interval
-constexpr double kPagesPerWait = 24;   // that could be fetched and saved in its time
+constexpr uint64_t kLongestHunch = 4096;  // a longer run is left to a scan
+constexpr uint64_t kMostRunsTold = 3;     // apart, in one interval
+constexpr double kPagesPerWait = 24;      // that could be fetched and saved in its time
 
 uint64_t lock_cue(uint64_t key) { return cue_of({key}); }
 uint64_t fault_cue(const Fault& fault) {
@@ -102,9 +103,10 @@ bool WorkingSets::close_work(Thread& thread) {
   return true;
 }
 
-WorkingSets::Ending WorkingSets::begin_call(const SyncCall& call) {
+WorkingSets::Ending WorkingSets::begin_call(const SyncCall& call, Time now) {
   Thread& thread = threads_[call.thread];
   Ending ending;
+  thread.trail.end(now);
   train_starts(thread);
   if (call.unlocks(thread.call)) {
     ending = {call.lock(), thread.trail.used()};
@@ -180,6 +182,7 @@ Forecast WorkingSets::on_fault(const Fault& fault, bool followed, Time now) {
   Thread& thread = threads_[fault.thread];
   Trail& trail = thread.trail;
   if (trail.is_overdue(fault, now)) {
+    trail.end(now);
     train_starts(thread);
     thread.context = 0;
     trail = Trail(now);
@@ -189,10 +192,9 @@ Forecast WorkingSets::on_fault(const Fault& fault, bool followed, Time now) {
   if (trail.continues(fault)) {
     if (fault.access == Access::Read) return forecast;
     const std::optional<SegmentRange> hunch = std::exchange(thread.hunch, {});
-    if (hunch && hunch->segment == fault.segment && hunch->range.first == fault.page) {
-      guess_run(thread, fault, hunch->range.count, true, forecast);
-    } else {
-      forecast.guessed.add(fault.segment, {fault.page, trail.overrun(fault)}, Access::Write);
+    if (hunch && hunch->segment == fault.segment && fault.page - hunch->range.first < hunch->range.count) {
+      forecast.guessed.add(fault.segment, {fault.page, hunch->range.end() - fault.page}, Access::Write);
+      trail.foresee(forecast.guessed, false);
     }
     return forecast;
   }
@@ -214,17 +216,22 @@ Forecast WorkingSets::on_fault(const Fault& fault, bool followed, Time now) {
   const auto known = thread.habits.find(habit);
   const auto [last, before] = known == thread.habits.end() ? std::array<uint64_t, 2>{} : known->second;
   const auto [shorter, longer] = std::minmax(last, before);
-  const bool steady = shorter > 1 && longer <= shorter + shorter / 8 + 1;
+  const bool steady = shorter > 1 && longer <= kLongestHabit && longer <= shorter + shorter / 8 + 1;
   const uint64_t seen =
       entry == nullptr ? 0 : entry->once.run_length(fault.segment, fault.page, fault.access);
-  guess_run(thread, fault, steady ? longer : seen != 0 ? seen : last, steady, forecast);
+  guess_run(thread, fault,
+            steady                  ? longer
+            : seen != 0             ? seen
+            : last <= kLongestHabit ? last
+                                    : 0,
+            steady, forecast);
   return forecast;
 }
 
 // Write rights take good evidence, or a second page.
 void WorkingSets::guess_run(Thread& thread, const Fault& fault, uint64_t length, bool sure,
                             Forecast& forecast) {
-  if (length < 2 || length > kLongestHabit) return;
+  if (length < 2 || length > (sure || fault.access == Access::Read ? kLongestHabit : kLongestHunch)) return;
   if (fault.access == Access::Write && !sure) {
     thread.hunch = {fault.segment, {fault.page + 1, length - 1}};
     return;

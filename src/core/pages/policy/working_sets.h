@@ -45,7 +45,7 @@ class WorkingSets {
     bool uncontended = false;  // which has been free the last few times
   };
 
-  Ending begin_call(const SyncCall& call);
+  Ending begin_call(const SyncCall& call, Time now);
 
   // For the interval after the thread's open call.
   Outlook outlook(uint32_t thread);
@@ -98,7 +98,7 @@ class WorkingSets {
     absl::InlinedVector<uint64_t, 8> keys;  // of its calls since
     std::array<Footprint, kAges> past;
     absl::flat_hash_map<uint64_t, std::array<uint64_t, 2>> habits;  // the last two lengths of a kind of run
-    std::optional<SegmentRange> hunch;  // to be guessed if its first page is written next
+    std::optional<SegmentRange> hunch;  // to be guessed if the run goes on into it
   };
 
   Entry* find(uint64_t cue);
