@@ -42,6 +42,10 @@ constexpr uint64_t kMappingWeight = 256;
 // Requests up to this length end before a sleeping thread could be killed and leave its memory to the caller.
 constexpr uint64_t kBriefLength = 32 * kPageSize;
 
+// One look at a small space whose only thread sleeps serves all the requests for its fault, if they take no
+// longer.
+constexpr Duration kLongestFault = 100us;
+
 // Longer than a tick, so that setting the alarm does not reprogram the timer's hardware.
 constexpr Duration kLongestRead = 10ms;
 
@@ -72,6 +76,7 @@ Userfault::Way Userfault::way_for(uint64_t length) {
   if (direct_) return Way::Here;
   if (is_late()) return Way::None;
   late_to_map_ = false;
+  if (std::chrono::steady_clock::now() < asleep_until_) return Way::Here;
   const SpaceState now = state();
   if (now.locked) {
     // What waits for the lock is a request that changes nothing.
@@ -82,8 +87,10 @@ Userfault::Way Userfault::way_for(uint64_t length) {
     return bounded_(wait_for_lock) ? Way::Aside : Way::None;
   }
   const bool small = now.table_bytes + now.mappings * kMappingWeight <= kSmallSpace;
-  const bool asleep = now.users == 1 && now.in_fault && length <= kBriefLength;
-  return now.users == 0 || (!now.read && (small || asleep)) ? Way::Here : Way::Aside;
+  const bool asleep = now.users == 1 && now.in_fault;
+  if (small && asleep && !now.read) asleep_until_ = std::chrono::steady_clock::now() + kLongestFault;
+  const bool safe = small || (asleep && length <= kBriefLength);
+  return now.users == 0 || (safe && !now.read) ? Way::Here : Way::Aside;
 }
 
 int Userfault::control(unsigned long request, void* argument) {
@@ -167,6 +174,7 @@ int Userfault::probe(uint64_t address, uint64_t length) {
 }
 
 void Userfault::wake(uint64_t address, uint64_t length) {
+  asleep_until_ = {};
   uffdio_range range{address, length};
   control(UFFDIO_WAKE, &range);
 }

@@ -107,6 +107,7 @@ class Userfault {
   os::BoundedCaller bounded_;
   bool direct_ = false;  // its requests are part of a call that is bounded already
   bool late_to_map_ = false;
+  std::chrono::steady_clock::time_point asleep_until_;  // see kLongestFault
   bool from_program_ = false;
 };
 
