@@ -231,8 +231,7 @@ void NodeMemory::map(const Fault& fault, std::span<const PageRange> ranges, Acce
   finish(fault, site);
   if (error != 0) return;
   for (const PageRange& range : ranges.subspan(1))
-    site.space->grant(*site.mapping, range.first, range, access, true);
-  site.space->write_bits().restore(forerunners_, spaces_.owner(site.space->id()).host_pid);
+    site.space->grant(*site.mapping, range.first, range, access);
 }
 
 void NodeMemory::start_remote_exec(Fault fault) {

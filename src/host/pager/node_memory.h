@@ -131,7 +131,6 @@ class NodeMemory final : public pages::Memory {
   absl::flat_hash_map<pages::SegmentId, unsigned> loads_to_read_;  // see is_update
   std::list<Dropping> dropping_;
   std::string peeked_;
-  os::Workers forerunners_{wiring_.loop, os::Workers::worthwhile()};  // see WriteBits
   absl::flat_hash_set<uint64_t> reviving_;  // cookies of poisoned pages that have been asked for again
   bool awaiting_deaths_ = false;
   bool deaths_settled_ = false;

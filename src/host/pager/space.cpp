@@ -63,7 +63,6 @@ std::unique_ptr<Space> Space::fork(SpaceId id, Userfault userfault) const {
 
 // The agent's own threads hold the memory while they work in it.
 bool Space::alive() {
-  write_bits_.settle();
   const SpaceState state = userfault_.state();
   if (!userfault_.is_late() || state.users != 1 || state.locked) return state.users != 0;
   userfault_.bounded().wait();
@@ -100,7 +99,7 @@ void Space::answer(uint64_t door_page) {
   if (userfault_.fill(address, &listing) != 0) userfault_.wake(address, kPageSize);
 }
 
-int Space::grant(const Mapping& mapping, PageIndex page, PageRange range, Access access, bool ahead) {
+int Space::grant(const Mapping& mapping, PageIndex page, PageRange range, Access access) {
   range = overlap(range, mapping.pages());
   if (range.count == 0) return 0;
   if (userfault_.is_late()) return EAGAIN;
@@ -123,26 +122,21 @@ int Space::grant(const Mapping& mapping, PageIndex page, PageRange range, Access
   if (first.error != 0 && first.error != EEXIST) return first.error;
   const uint64_t done = std::max<uint64_t>(first.length, kPageSize);
   note_mapped(address, done);
-  bool any_new = first.length > 0;
-  any_new |= map_rest(address + done, end, writable);
-  any_new |= map_rest(start, address, writable);
-  if (ahead && writable && !any_new) write_bits_.add(start, end);
+  map_rest(address + done, end, writable);
+  map_rest(start, address, writable);
   return 0;
 }
 
 // The kernel stops at each page that is mapped already. Ever longer strides cross a run of them cheaply, and
-// a page that is skipped by mistake just faults later. Returns false if it met only mapped pages.
-bool Space::map_rest(uint64_t start, uint64_t end, bool writable) {
-  bool any_new = false;
+// a page that is skipped by mistake just faults later.
+void Space::map_rest(uint64_t start, uint64_t end, bool writable) {
   for (uint64_t stride = kPageSize; start < end;) {
     const Userfault::Mapped mapped = userfault_.map(start, end - start, writable);
-    if (mapped.error != 0 && mapped.error != EEXIST) return true;
-    any_new |= mapped.length > 0;
+    if (mapped.error != 0 && mapped.error != EEXIST) return;
     note_mapped(start, mapped.length);
     stride = mapped.length > 0 ? kPageSize : stride * 2;
     start += mapped.length + stride;
   }
-  return any_new;
 }
 
 void Space::note_mapping(pages::SegmentId segment, PageRange range) {
@@ -160,7 +154,6 @@ PageRange Space::protect(pages::SegmentId segment, PageRange range) {
   layout_.for_each(segment, [&](const Mapping& mapping) {
     const PageRange part = overlap(range, mapping.pages());
     if (part.count == 0 || mapping.read_only) return;
-    write_bits_.cancel(mapping.address_of(part.first), mapping.address_of(part.end()));
     const int error = userfault_.protect(mapping.address_of(part.first), part.count * kPageSize);
     refused |= error != 0 && error != ESRCH;
   });
@@ -199,7 +192,6 @@ std::vector<uint64_t> Space::some_poisoned(size_t limit) {
 }
 
 void Space::on_unmap(uint64_t start, uint64_t end) {
-  write_bits_.cancel(start, end);
   layout_.unmap(start, end);
   poisoned_.erase(page_numbers(start, end - start));
   absl::erase_if(writable_, [&](const auto& entry) { return !layout_.maps(entry.first); });

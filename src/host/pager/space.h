@@ -9,7 +9,6 @@
 #include "pager/protocol.h"
 #include "pager/range_set.h"
 #include "pager/userfault.h"
-#include "pager/write_bits.h"
 
 namespace keyspan::pager {
 
@@ -36,7 +35,6 @@ class Space {
   const Token& token() const { return token_; }
   Userfault& userfault() { return userfault_; }
   Layout& layout() { return layout_; }
-  WriteBits& write_bits() { return write_bits_; }
 
   // False after exec or exit, sooner than any other process can see either.
   bool alive();
@@ -61,9 +59,8 @@ class Space {
   void answer(uint64_t door_page);
 
   // Maps `range` through `mapping`, starting from `page`. Only that page is sure to be tried, and the result
-  // is its errno, or 0. Pages that are `ahead` of the thread are added to write_bits().
-  int grant(const Mapping& mapping, pages::PageIndex page, pages::PageRange range, pages::Access access,
-            bool ahead = false);
+  // is its errno, or 0.
+  int grant(const Mapping& mapping, pages::PageIndex page, pages::PageRange range, pages::Access access);
 
   // The pages that a late call may yet map. They must keep their rights until it has returned.
   pages::PageRange late_pages(pages::SegmentId segment) const {
@@ -88,7 +85,7 @@ class Space {
   void on_remap(uint64_t from, uint64_t to, uint64_t length);
 
  private:
-  bool map_rest(uint64_t start, uint64_t end, bool writable);
+  void map_rest(uint64_t start, uint64_t end, bool writable);
   void note_mapping(pages::SegmentId segment, pages::PageRange range);
   void note_mapped(uint64_t start, uint64_t length);
 
@@ -96,7 +93,6 @@ class Space {
   Userfault userfault_;
   uint64_t door_;
   Layout layout_;
-  WriteBits write_bits_;
   pages::SegmentId last_segment_ = 0;  // with the pages of the last calls that gave access
   pages::PageRange last_pages_;
   bool wants_survey_ = false;
