@@ -89,6 +89,18 @@ bool BoundedCaller::run(std::function<void()> call, Duration work) {
   return false;
 }
 
+void BoundedCaller::start(Workers& workers, std::function<void()> call, std::function<void()> after) {
+  returned_ = std::make_shared<std::atomic<bool>>(false);
+  unawaited_ = true;
+  workers.run(
+      [returned = returned_, call = std::move(call), after = std::move(after)] {
+        call();
+        *returned = true;
+        after();
+      },
+      [] {});
+}
+
 // A thread that slept here would be woken on some idle core, which takes longer than most calls. Turns are
 // counted too, since on a busy core one of them can last longer than all the patience.
 bool BoundedCaller::wait(Duration work) const {

@@ -7,8 +7,10 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "base/time.h"
+#include "os/workers.h"
 
 namespace keyspan::os {
 
@@ -26,7 +28,13 @@ class BoundedCaller {
     return std::move(*result);
   }
 
-  bool is_late() const { return returned_ != nullptr && !*returned_; }
+  // Has a worker make the call and then `after`, and does not wait. The next is_late() does, if it must.
+  // Requires that no call is late.
+  void start(Workers& workers, std::function<void()> call, std::function<void()> after);
+
+  bool is_late() const {
+    return std::exchange(unawaited_, false) ? !wait() : returned_ != nullptr && !*returned_;
+  }
 
   // Gives the last call another few milliseconds. Returns whether it has returned.
   bool wait(Duration work = {}) const;
@@ -35,6 +43,7 @@ class BoundedCaller {
   bool run(std::function<void()> call, Duration work);
 
   std::shared_ptr<std::atomic<bool>> returned_;  // of the last call
+  mutable bool unawaited_ = false;
 };
 
 }  // namespace keyspan::os

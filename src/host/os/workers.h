@@ -25,6 +25,7 @@ class Workers {
 
   bool available() const { return most_threads_ > 0; }
   size_t unfinished() const { return unfinished_; }
+  bool any_idle() const { return unfinished_ < most_threads_; }
 
   // Whether the loop has lately been awake more than asleep. A hand-over costs two wake-ups, each of which
   // may take a core from a program, so a loop that keeps up does better by itself.

@@ -127,7 +127,7 @@ IoHolds::Found IoHolds::find(const Leaving& leaving, const PageSet& pages) {
       found.busy |= PageSet::of(place);
   }
   for (const Space* space : segments_.users(leaving.segment)) {
-    const PageRange late = overlap(space->late_pages(leaving.segment), {leaving.first, kExtentPages});
+    const PageRange late = space->late_pages(leaving.segment, {leaving.first, kExtentPages});
     if (late.count != 0) found.busy |= PageSet::span(late.first - leaving.first, late.end() - leaving.first);
   }
   return {found.busy & pages, found.held_for_io & pages};

@@ -18,6 +18,8 @@ namespace {
 
 constexpr size_t kRevivalsPerSweep = 64;
 constexpr unsigned kLoadsToRead = 16;
+constexpr uint64_t kShortestMapperJob = 128;  // pages
+constexpr Duration kBetweenRivals = 1ms;
 
 // An access that crosses into a second page needs both at once, with no attempt at a remote execution in
 // between.
@@ -219,6 +221,9 @@ void NodeMemory::map(const Fault& fault, std::span<const PageRange> ranges, Acce
   }
 
   for (const PageRange& range : ranges) segments_.file(fault.segment).await(range);
+  if (is_worth_a_mapper(fault, ranges) &&
+      site.space->grant_aside(mappers_, *site.mapping, fault.page, ranges, access))
+    return finish(fault, {});
   int error = site.space->grant(*site.mapping, fault.page, ranges.front(), access);
   if (error == EFAULT) {
     // Only an MADV_REMOVE that bypassed the shim takes a filled page away. Its zeros are the truth if this
@@ -232,6 +237,19 @@ void NodeMemory::map(const Fault& fault, std::span<const PageRange> ranges, Acce
   if (error != 0) return;
   for (const PageRange& range : ranges.subspan(1))
     site.space->grant(*site.mapping, range.first, range, access);
+}
+
+// A worker takes longer to wake than a short run takes to map, and helps only if other processes need the
+// loop. A thread that faults again may have met an error, which only the loop can deal with.
+bool NodeMemory::is_worth_a_mapper(const Fault& fault, std::span<const PageRange> ranges) {
+  uint64_t pages = 0;
+  for (const PageRange& range : ranges) pages += range.count;
+  const auto thread = threads_.find(fault.thread);
+  if (pages < kShortestMapperJob || thread == threads_.end() || thread->second.repeating) return false;
+  const Time now = wiring_.now();
+  if (fault.thread != last_long_map_.thread && now - last_long_map_.at < kBetweenRivals) rivals_at_ = now;
+  last_long_map_ = {fault.thread, now};
+  return now - rivals_at_ < kBetweenRivals;
 }
 
 void NodeMemory::start_remote_exec(Fault fault) {

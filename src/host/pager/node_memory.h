@@ -107,6 +107,7 @@ class NodeMemory final : public pages::Memory {
 
   bool is_filled(pages::SegmentId segment, std::span<const pages::PageRange> ranges) const;
   void map(const pages::Fault& fault, std::span<const pages::PageRange> ranges, pages::Access access);
+  bool is_worth_a_mapper(const pages::Fault& fault, std::span<const pages::PageRange> ranges);
   bool map_fillings(absl::FunctionRef<bool(const Filling&)> is_due);
   bool can_go_on(const HeldBack& held) const;
   Site locate(const pages::Fault& fault);
@@ -131,6 +132,12 @@ class NodeMemory final : public pages::Memory {
   absl::flat_hash_map<pages::SegmentId, unsigned> loads_to_read_;  // see is_update
   std::list<Dropping> dropping_;
   std::string peeked_;
+  os::Workers mappers_{wiring_.loop, os::Workers::worthwhile()};
+  struct {
+    uint32_t thread = 0;
+    Time at;
+  } last_long_map_;
+  Time rivals_at_;                          // when two threads last had long runs mapped close together
   absl::flat_hash_set<uint64_t> reviving_;  // cookies of poisoned pages that have been asked for again
   bool awaiting_deaths_ = false;
   bool deaths_settled_ = false;

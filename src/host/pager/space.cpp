@@ -99,52 +99,80 @@ void Space::answer(uint64_t door_page) {
   if (userfault_.fill(address, &listing) != 0) userfault_.wake(address, kPageSize);
 }
 
+Space::Grant Space::prepare(const Mapping& mapping, PageIndex page, PageRange range, Access access) {
+  const bool writable = access == Access::Write && !mapping.read_only;
+  if (writable) writable_[mapping.segment].insert(range);
+  return {.start = mapping.address_of(range.first),
+          .address = mapping.address_of(std::max(page, range.first)),
+          .end = mapping.address_of(range.end()),
+          .writable = writable};
+}
+
+int Space::Grant::make(Userfault& userfault, RangeSet& poisoned) const {
+  // For those that are mapped already.
+  if (writable && userfault.unprotect(start, end - start) == EAGAIN) return EAGAIN;
+  const Userfault::Mapped first = userfault.map(address, end - address, writable);
+  if (first.error != 0 && first.error != EEXIST) return first.error;
+  const uint64_t done = std::max<uint64_t>(first.length, kPageSize);
+  poisoned.erase(page_numbers(address, done));
+
+  // The kernel stops at each page that is mapped already. Ever longer strides cross a run of them cheaply,
+  // and a page that is skipped by mistake just faults later.
+  for (auto [from, to] : {std::pair(address + done, end), {start, address}}) {
+    for (uint64_t stride = kPageSize; from < to;) {
+      const Userfault::Mapped mapped = userfault.map(from, to - from, writable);
+      if (mapped.error != 0 && mapped.error != EEXIST) break;
+      poisoned.erase(page_numbers(from, mapped.length));
+      stride = mapped.length > 0 ? kPageSize : stride * 2;
+      from += mapped.length + stride;
+    }
+  }
+  return 0;
+}
+
 int Space::grant(const Mapping& mapping, PageIndex page, PageRange range, Access access) {
   range = overlap(range, mapping.pages());
   if (range.count == 0) return 0;
   if (userfault_.is_late()) return EAGAIN;
   note_mapping(mapping.segment, range);
-  const uint64_t start = mapping.address_of(range.first);
-  const uint64_t end = mapping.address_of(range.end());
-  const uint64_t address = std::max(start, mapping.address_of(std::max(page, range.first)));
-  const bool writable = access == Access::Write && !mapping.read_only;
-  if (writable) {
-    writable_[mapping.segment].insert(range);
-    // For those that are mapped already.
-    if (userfault_.unprotect(start, end - start) == EAGAIN) return EAGAIN;
-  }
-
-  const Userfault::Mapped first = userfault_.map(address, end - address, writable);
-  if (first.error == ENOENT && range.count > 1) {
-    wants_survey_ = true;
-    return grant(mapping, mapping.page_at(address), {mapping.page_at(address), 1}, access);
-  }
-  if (first.error != 0 && first.error != EEXIST) return first.error;
-  const uint64_t done = std::max<uint64_t>(first.length, kPageSize);
-  note_mapped(address, done);
-  map_rest(address + done, end, writable);
-  map_rest(start, address, writable);
-  return 0;
+  const int error = prepare(mapping, page, range, access).make(userfault_, poisoned_);
+  if (error != ENOENT || range.count == 1) return error;
+  wants_survey_ = true;
+  page = std::max(page, range.first);
+  return grant(mapping, page, {page, 1}, access);
 }
 
-// The kernel stops at each page that is mapped already. Ever longer strides cross a run of them cheaply, and
-// a page that is skipped by mistake just faults later.
-void Space::map_rest(uint64_t start, uint64_t end, bool writable) {
-  for (uint64_t stride = kPageSize; start < end;) {
-    const Userfault::Mapped mapped = userfault_.map(start, end - start, writable);
-    if (mapped.error != 0 && mapped.error != EEXIST) return;
-    note_mapped(start, mapped.length);
-    stride = mapped.length > 0 ? kPageSize : stride * 2;
-    start += mapped.length + stride;
+bool Space::grant_aside(os::Workers& workers, const Mapping& mapping, PageIndex page,
+                        std::span<const PageRange> ranges, Access access) {
+  if (has_poison()) return false;
+  std::vector<Grant> grants;
+  PageIndex first = page;
+  PageIndex end = page;
+  for (PageRange range : ranges) {
+    range = overlap(range, mapping.pages());
+    if (range.count == 0) continue;
+    grants.push_back(prepare(mapping, grants.empty() ? page : range.first, range, access));
+    first = std::min(first, range.first);
+    end = std::max(end, range.end());
   }
+  const auto make = [grants = std::move(grants)](Userfault& userfault) {
+    RangeSet none;
+    for (const Grant& grant : grants) grant.make(userfault, none);
+  };
+  if (!userfault_.map_aside(workers, make, mapping.address_of(page))) return false;
+  note_mapping(mapping.segment, {first, end - first});
+  return true;
+}
+
+PageRange Space::late_pages(pages::SegmentId segment, PageRange among) const {
+  const PageRange pages = segment == last_segment_ ? overlap(last_pages_, among) : PageRange{};
+  return pages.count != 0 && userfault_.is_late_to_map() ? pages : PageRange{};
 }
 
 void Space::note_mapping(pages::SegmentId segment, PageRange range) {
   last_segment_ = segment;
   last_pages_ = range;
 }
-
-void Space::note_mapped(uint64_t start, uint64_t length) { poisoned_.erase(page_numbers(start, length)); }
 
 PageRange Space::protect(pages::SegmentId segment, PageRange range) {
   const auto writable = writable_.find(segment);

@@ -62,10 +62,13 @@ class Space {
   // is its errno, or 0.
   int grant(const Mapping& mapping, pages::PageIndex page, pages::PageRange range, pages::Access access);
 
+  // Has a worker do that for each range, and then wake the thread at `page`. If anything goes wrong, the
+  // thread faults again. False if grant() must be used.
+  bool grant_aside(os::Workers& workers, const Mapping& mapping, pages::PageIndex page,
+                   std::span<const pages::PageRange> ranges, pages::Access access);
+
   // The pages that a late call may yet map. They must keep their rights until it has returned.
-  pages::PageRange late_pages(pages::SegmentId segment) const {
-    return userfault_.is_late_to_map() && segment == last_segment_ ? last_pages_ : pages::PageRange{};
-  }
+  pages::PageRange late_pages(pages::SegmentId segment, pages::PageRange among) const;
 
   // Takes write access away. Returns the pages for which the kernel refused, usually none.
   pages::PageRange protect(pages::SegmentId segment, pages::PageRange range);
@@ -85,9 +88,19 @@ class Space {
   void on_remap(uint64_t from, uint64_t to, uint64_t length);
 
  private:
-  void map_rest(uint64_t start, uint64_t end, bool writable);
+  // The addresses to map, from `address` on and then from `start`.
+  struct Grant {
+    uint64_t start = 0;
+    uint64_t address = 0;
+    uint64_t end = 0;
+    bool writable = false;
+
+    // Returns the errno for `address`, or 0. Takes what it maps out of `poisoned`.
+    int make(Userfault& userfault, RangeSet& poisoned) const;
+  };
+
+  Grant prepare(const Mapping& mapping, pages::PageIndex page, pages::PageRange range, pages::Access access);
   void note_mapping(pages::SegmentId segment, pages::PageRange range);
-  void note_mapped(uint64_t start, uint64_t length);
 
   Token token_{};
   Userfault userfault_;

@@ -93,6 +93,20 @@ Userfault::Way Userfault::way_for(uint64_t length) {
   return now.users == 0 || (safe && !now.read) ? Way::Here : Way::Aside;
 }
 
+bool Userfault::map_aside(os::Workers& workers, std::function<void(Userfault&)> requests, uint64_t address) {
+  if (!workers.any_idle() || is_late()) return false;
+  const SpaceState now = state();
+  if (now.users != 1 || now.locked || now.read) return false;
+  const auto direct = std::make_shared<Userfault>(*this);
+  direct->direct_ = true;
+  asleep_until_ = {};
+  late_to_map_ = true;
+  bounded_.start(
+      workers, [direct, requests = std::move(requests)] { requests(*direct); },
+      [direct, address] { direct->wake(address, kPageSize); });
+  return true;
+}
+
 int Userfault::control(unsigned long request, void* argument) {
   return ioctl(fd(), request, argument) == 0 ? 0 : errno;
 }

@@ -48,6 +48,10 @@ class Userfault {
                     state().mappings * kTimeForAMapping);
   }
 
+  // Has a worker make requests that give access to pages, and then wake the thread that waits at `address`.
+  // False if other threads of the program might need this descriptor meanwhile.
+  bool map_aside(os::Workers& workers, std::function<void(Userfault&)> requests, uint64_t address);
+
   // A call is waiting for the program. It may yet take effect, and all others are refused meanwhile.
   bool is_late() const { return bounded_.is_late(); }
 
