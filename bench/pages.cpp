@@ -17,15 +17,20 @@ constexpr size_t kPageWords = 4096 / sizeof(uint64_t);
 class Segment {
  public:
   explicit Segment(Run& run) : seed_(run.seed), words_((run.options.megabytes << 20) / sizeof(uint64_t)) {
-    int id = checked(shmget(run.first_key(), words_ * sizeof(uint64_t), IPC_CREAT | 0600), "shmget");
-    data_ = static_cast<uint64_t*>(shmat(id, nullptr, 0));
-    checked(reinterpret_cast<intptr_t>(data_), "shmat");
+    id_ = checked(shmget(run.first_key(), words_ * sizeof(uint64_t), IPC_CREAT | 0600), "shmget");
+    attach();
     run.team.barrier();
-    if (run.leads()) checked(shmctl(id, IPC_RMID, nullptr), "shmctl IPC_RMID");
+    if (run.leads()) checked(shmctl(id_, IPC_RMID, nullptr), "shmctl IPC_RMID");
   }
   Segment(const Segment&) = delete;
   Segment& operator=(const Segment&) = delete;
   ~Segment() { shmdt(data_); }
+
+  // Another member must stay attached meanwhile.
+  void attach_afresh() {
+    shmdt(data_);
+    attach();
+  }
 
   size_t words() const { return words_; }
   double gigabytes() const { return static_cast<double>(words_ * sizeof(uint64_t)) / 1e9; }
@@ -41,6 +46,12 @@ class Segment {
   }
 
  private:
+  void attach() {
+    data_ = static_cast<uint64_t*>(shmat(id_, nullptr, 0));
+    checked(reinterpret_cast<intptr_t>(data_), "shmat");
+  }
+
+  int id_;
   uint64_t seed_;
   size_t words_;
   uint64_t* data_;
@@ -83,8 +94,10 @@ Figures page_bandwidth(Run& run) {
   return figures;
 }
 
-// Readers touch one page in 64, in random order, so that read-ahead seldom hides a miss.
+// Readers touch one page in 64, in random order. They detach after every few, so that neither read-ahead nor
+// fetching in bulk hides a miss.
 Figures page_miss(Run& run) {
+  constexpr size_t kMissesPerAttachment = 10;
   constexpr auto kTimeToSave = std::chrono::seconds(1);
   require_readers(run);
   Segment segment(run);
@@ -98,7 +111,8 @@ Figures page_miss(Run& run) {
   pages.resize(run.leads() ? 0 : pages.size() / 64);
   Histogram misses;
   run.team.start_together();
-  for (size_t page : pages) {
+  for (size_t done = 0; size_t page : pages) {
+    if (++done % kMissesPerAttachment == 0) segment.attach_afresh();
     Time began = Clock::now();
     segment.verify(1, page * kPageWords, 1);
     misses.record(Clock::now() - began);

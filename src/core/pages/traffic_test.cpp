@@ -303,10 +303,10 @@ TEST_F(PageTraffic, AScanTakesOverAnotherNodesUnsavedRunInBatches) {
   EXPECT_LE(stats(1).misses, 15);
 }
 
-TEST_F(PageTraffic, RandomMissesFetchLittleElse) {
-  fill(0, 1);
-  for (int i = 0; i < 1000; ++i) cluster.load(1, segment, cluster.below(kPages));
-  EXPECT_LT(stats(1).pages_fetched, 1200);
+TEST_F(PageTraffic, SparseRandomMissesFetchLittleElse) {
+  const SegmentId large = cluster.add_segment(64 * kPages);
+  for (int i = 0; i < 1000; ++i) cluster.load(1, large, cluster.below(64 * kPages));
+  EXPECT_LT(stats(1).resident_pages, 1200);
 }
 
 TEST_F(PageTraffic, AGuessTakesNothingFromAWriter) {

@@ -129,7 +129,7 @@ void Cache::end() {
   }
   parts_->holdings.detach_all();
   parts_->outbox.end(held);
-  parts_->fetcher.forget_put_off_faults();
+  parts_->fetcher.clear();
   parts_->sharing = {};
   parts_->requests.clear();
   parts_->releaser.clear();
@@ -292,9 +292,11 @@ void Cache::on_notice(ShardId shard, const Bytes& bytes) {
                  [&](const Recall& recall) {
                    Holding* holding = parts.holdings.find(recall.extent);
                    if (holding == nullptr) return;
-                   if (parts.holdings.attached(recall.extent.segment) != nullptr)
+                   if (parts.holdings.attached(recall.extent.segment) != nullptr) {
                      parts.sharing.on_recall(recall.extent, recall.drop & holding->held, holding->writable,
                                              parts.working_sets);
+                     parts.fetcher.on_recall(recall.extent);
+                   }
                    parts.saver.on_recall(*holding, recall);
                  },
                  [&](const RemoteExecResult& result) { parts.executor.on_result(result); },

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kThreadMemory = 10min;  // what it has taught must outlast the computing between two uses
 constexpr size_t kMaxRanges = 64;          // mapped for one fault
 
+constexpr uint64_t kExtentsMappedTogether = 4;  // for a thread that reads at random
+
 // A scan must have written this many pages before the extents behind it are saved without waiting for them to
 // go quiet.
 constexpr uint64_t kLengthToWriteBehind = 16 * uint64_t{kExtentPages};
@@ -63,6 +65,9 @@ void Fetcher::fault(const Fault& fault) {
   // A fault that only measures a run tells a scan nothing.
   const bool measures = hit && thread.stops.erase({fault.segment, fault.page}) > 0;
   Scan* scan = foreseen || measures ? nullptr : &follow(thread, fault, hit || holding.asked().has(place));
+  thread.at_random = !hit && is_random_read(holding, fault, scan);
+  if (thread.at_random) random_reads_.on_miss(holding.id);
+  if (fault.access == Access::Write) random_reads_.on_write(holding.id);
   if (hit) {
     resume(holding, fault);
   } else {
@@ -89,6 +94,7 @@ void Fetcher::fault(const Fault& fault) {
     hungry_.push_back(fault.thread);
   if (fault.access == Access::Write && !foreseen) write_ahead(thread, fault);
   requests_.send(working_sets_.lock_of(fault.thread));
+  if (thread.at_random) fetch_in_bulk();
 
   if (fault.access != Access::Write) return;
   if (place == 0) write_behind(thread, fault, foreseen);
@@ -152,6 +158,26 @@ void Fetcher::write_behind(const Thread& thread, const Fault& fault, bool forese
   if (trail.pages_used() >= kLengthToWriteBehind) return saver_.write_behind(*behind);
   const PageSet passed = trail.used().in(id).written & behind->open;
   if (passed.any() && sharing_.rewritten(id, passed, 0).none()) saver_.flush(*behind, passed);
+}
+
+// Pages that others keep writing are left to the working sets, unless the thread is far beyond them.
+bool Fetcher::is_random_read(const Holding& holding, const Fault& fault, const Scan* scan) {
+  const unsigned place = place_of(fault.page);
+  return fault.access == Access::Read && scan != nullptr && scan->length() == 0 &&
+         !holding.asked().has(place) &&
+         (!sharing_.moving(holding.id).has(place) || working_sets_.trail(fault.thread).roams());
+}
+
+// Bulk leaves a quarter of the room in flight, and of the cache, to pages that are surer to be used.
+void Fetcher::fetch_in_bulk() {
+  while (holdings_.asked_pages() * kPageSize < options_.bytes_in_flight / 4 * 3) {
+    const std::optional<ExtentId> extent = random_reads_.next();
+    if (!extent) break;
+    const uint64_t pages = stats_.resident_pages + holdings_.asked_pages() + kExtentPages;
+    if (pages * kPageSize <= options_.capacity / 4 * 3)
+      requests_.add(0, *extent, PageSet::all(), Access::Read, Requests::Basis::Guessed);
+  }
+  requests_.send();
 }
 
 // An extent of which this node has no copy is probably untouched.
@@ -220,6 +246,7 @@ void Fetcher::retry_faults(Holding& holding, const PageSet& lost) {
         working_sets_.trail(fault.thread).waited(waited);
         prefetcher_.on_miss_answered(waited);
         saver_.shared_ends().on_answered(fault.thread, prefetcher_.usual_wait(), clock_.now());
+        if (thread->second.at_random) random_reads_.on_wait(waited);
       }
       resume(holding, fault);
       holds_.answered(fault, clock_.now());
@@ -271,6 +298,12 @@ void Fetcher::tick() {
 void Fetcher::forget_segment(SegmentId segment) {
   sharing_.forget(segment);
   lost_waits_.forget(segment);
+  random_reads_.forget(segment);
+}
+
+void Fetcher::clear() {
+  lost_waits_.clear();
+  random_reads_ = {};
 }
 
 void Fetcher::forget_faults(Holding& holding) {
@@ -334,8 +367,23 @@ void Fetcher::resume(Holding& holding, const Fault& fault) {
     scan->active(clock_.now(), found->second.released);
     scan->mapped(usable);
     if (access == fault.access) add_rows(fault, *scan, ranges);
+    if (!followed && scan->length() == 0 && random_reads_.came_in_bulk(holding.id))
+      add_neighbours(fault, ranges);
   }
   memory_.resume(fault, ranges, access);
+}
+
+// The groups are aligned, so that none is mapped twice.
+void Fetcher::add_neighbours(const Fault& fault, std::vector<PageRange>& ranges) {
+  const uint64_t own = fault.page / kExtentPages;
+  const uint64_t first = own / kExtentsMappedTogether * kExtentsMappedTogether;
+  for (uint64_t index = first; index < first + kExtentsMappedTogether; ++index) {
+    Holding* holding = holdings_.find({fault.segment, index});
+    if (index == own || holding == nullptr || holding->held - sharing_.moving(holding->id) != PageSet::all())
+      continue;
+    expose(*holding, fault, PageSet::all(), Access::Read);
+    ranges.push_back(holding->id.range(0, kExtentPages));
+  }
 }
 
 // Adds the scan's next rows, as far as they have arrived.
@@ -394,6 +442,7 @@ void Fetcher::feed_scans() {
     if (!fed) hungry_.push_back(id);
     requests_.send();
   }
+  fetch_in_bulk();
 }
 
 }  // namespace keyspan::pages

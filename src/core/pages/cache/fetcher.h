@@ -6,6 +6,7 @@
 #include "pages/cache/lost_waits.h"
 #include "pages/cache/prefetcher.h"
 #include "pages/cache/saver.h"
+#include "pages/policy/random_reads.h"
 #include "pages/policy/scan.h"
 
 namespace keyspan::pages {
@@ -28,12 +29,13 @@ class Fetcher {
 
   // Keeps the faults on `lost` from failing, for as long as their holder is worth waiting for.
   void put_off_faults(Holding& holding, const PageSet& lost, const Origin& holder);
-  void forget_put_off_faults() { lost_waits_.clear(); }
   Time next_deadline() const { return lost_waits_.next_deadline(); }
   void tick();
 
-  // Goes on with the scans that had to wait for room in flight.
+  // Goes on with the scans, and the bulk, that had to wait for room in flight.
   void feed_scans();
+
+  void on_recall(const ExtentId& extent) { random_reads_.on_write(extent); }
 
   // The thread has finished a piece of work, so it may not ask to write ahead before it has written again.
   void release(uint32_t thread);
@@ -49,6 +51,7 @@ class Fetcher {
 
   void forget_thread(uint32_t thread);
   void forget_segment(SegmentId segment);
+  void clear();
 
  private:
   struct Thread {
@@ -56,6 +59,7 @@ class Fetcher {
     Time last_fault;
     Time released;
     bool goes_back = false;  // to pages that were saved in the middle of its work
+    bool at_random = false;  // its last fault was such a read
     absl::btree_set<std::pair<SegmentId, PageIndex>> stops;  // usable pages that Trail has left unmapped
   };
 
@@ -66,11 +70,14 @@ class Fetcher {
   void come_back_for_ends(Holding& holding);
   void write_ahead(Thread& thread, const Fault& fault);
   void write_behind(const Thread& thread, const Fault& fault, bool foreseen);
+  bool is_random_read(const Holding& holding, const Fault& fault, const Scan* scan);
+  void fetch_in_bulk();
   void forewarn(Scan& scan, const SegmentInfo& segment);
   void forget_fault(const Fault& fault);
   void resume(Holding& holding, const Fault& fault);
   bool is_followed(const Holding& holding, const Fault& fault) const;
   Trail::Shown choose(const Holding& holding, const Fault& fault, const Scan* scan);
+  void add_neighbours(const Fault& fault, std::vector<PageRange>& ranges);
   void add_rows(const Fault& fault, const Scan& scan, std::vector<PageRange>& ranges);
   void demand(Holding& holding, const Fault& fault, Access access);
   bool guess(uint32_t thread, Scan& scan);
@@ -89,6 +96,7 @@ class Fetcher {
   Releaser& releaser_;
   CacheStats& stats_;
   LostWaits lost_waits_{options_.lost_wait};
+  RandomReads random_reads_;
   std::map<uint32_t, Thread> threads_;
   Time next_sweep_;
   std::list<uint32_t> hungry_;  // threads with a scan that waits for room, in turn

@@ -31,6 +31,8 @@ bool Trail::is_overdue(const Fault& fault, Time now) const {
          (now - began_ > kLongestRound && used_.has(fault.segment, fault.page, fault.access));
 }
 
+bool Trail::roams() const { return scattered_ > kMostScattered; }
+
 bool Trail::continues(const Fault& fault) const {
   return used_.has(fault.segment, fault.page, fault.access) ||
          (fault.page > 0 && used_.has(fault.segment, fault.page - 1, fault.access));

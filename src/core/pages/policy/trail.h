@@ -44,6 +44,9 @@ class Trail {
   bool has_written() const { return written_lately_ > 0; }
   uint64_t pages_used() const { return pages_used_; }
 
+  // Whether it has begun too many unforeseen runs for them to be measured.
+  bool roams() const;
+
   // Names the interval by its first use. 0 if it has none.
   uint64_t signature() const { return signature_; }
 
