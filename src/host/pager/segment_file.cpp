@@ -27,7 +27,9 @@ using os::must;
 using pages::kPageSize;
 
 constexpr uint64_t kShortestJob = 48;  // pages; fewer take less time than waking a thread
-constexpr size_t kMostJobs = 64;       // past this, the caller does its own
+constexpr uint64_t kLongestTurn =
+    64;                           // pages filled under the lock, while the loop may be waiting with a miss
+constexpr size_t kMostJobs = 64;  // past this, the caller does its own
 
 // Under strict overcommit, the kernel may refuse a memfd's pages.
 void allocate_pages(int fd, off_t offset, off_t size) {
@@ -70,9 +72,15 @@ struct SegmentFile::Inode {
 
   // `data` is empty for zeros.
   void fill(pages::PageRange range, const Bytes& data) {
-    const auto turn = take_turn();
-    if (!data.empty()) return store(fd.get(), range.first, data);
-    allocate_pages(fd.get(), range.first * kPageSize, range.count * kPageSize);
+    for (uint64_t done = 0; done < range.count; done += kLongestTurn) {
+      const uint64_t size = std::min(kLongestTurn, range.count - done) * kPageSize;
+      const auto turn = take_turn();
+      if (data.empty()) {
+        allocate_pages(fd.get(), (range.first + done) * kPageSize, size);
+      } else {
+        store(fd.get(), range.first + done, data.Subcord(done * kPageSize, size));
+      }
+    }
   }
 
   pages::PageSet read(uint64_t offset, size_t size, char* out) {
