@@ -340,8 +340,13 @@ Trail::Shown Fetcher::choose(const Holding& holding, const Fault& fault, const S
     return {(holding.held - moving).run_around(place) & before_stop, Access::Read};
 
   Trail& trail = working_sets_.trail(fault.thread);
+  // A long scan knows its own shape, and measuring its rows again would cost many faults for each.
+  const bool known =
+      fault.access == Access::Read && scan != nullptr && scan->strided() && scan->length() >= kLengthToRecall;
   const Trail::Shown shown =
-      trail.show(fault, holding.held & before_stop, (holding.writable - holding.kept) & before_stop);
+      known ? Trail::Shown{holding.held.run_around(place) & before_stop &
+                           (holding.id.clip(scan->row_ahead(0)) | PageSet::of(place))}
+            : trail.show(fault, holding.held & before_stop, (holding.writable - holding.kept) & before_stop);
   trail.note(holding.id, shown.pages, shown.access, sharing_.foreign(holding.id), clock_.now());
   return shown;
 }
