@@ -73,7 +73,13 @@ while True:
 def test_creations_go_on_up_to_the_limit_when_shard_0_is_lost(make_cluster):
     limit = 2500  # each shard starts with an allowance of one
     cluster = make_cluster(nodes=8, config=f"limits.msgmni = {limit}")
-    cluster.run(0, python("while (made := libc.msgget(0, 0o600)) % 1024: assert libc.msgctl(made, 0, None) == 0"))
+    find = """
+key = 1
+while (made := libc.msgget(key, 0o1600)) % 1024:
+    assert made > 0 and libc.msgctl(made, 0, None) == 0
+    key += 1
+"""
+    cluster.run(0, python(find))
     [in_shard_0] = ask(cluster, 0, "objects")["objects"]
     victims = [int(name.removeprefix("node")) for name in in_shard_0["chain"]]
     witness = next(node for node in range(8) if node not in victims)

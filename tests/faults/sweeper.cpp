@@ -1,12 +1,10 @@
-// Uses a segment in bulk, and judges each access at once against a ledger: a mapped file that all nodes share
-// outside Keyspan. The history's recorder never sweeps, so it starts no read-ahead, habit or turn.
+// Uses a segment in bulk, and judges each access against a ledger. The history's recorder never sweeps, so it
+// starts no read-ahead, guess or turn.
 //
 //     faults-sweeper LEDGER SEAT ROLE SECONDS_OF_PAUSE
 //
 // It prints a wrong value and ends with status 1. sweeps_test.py reads the ledger to judge the lost pages.
 
-#include <fcntl.h>
-#include <sys/mman.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
 #include <sys/wait.h>
@@ -14,33 +12,21 @@
 
 #include <array>
 #include <atomic>
-#include <csetjmp>
-#include <csignal>
-#include <cstdio>
-#include <cstdlib>
 #include <ctime>
 #include <map>
 #include <random>
 #include <string>
 
+#include "ledger.h"
+
 namespace {
 
 constexpr key_t kKey = 0x53570000;
-constexpr uint64_t kPageSize = 4096;
-constexpr uint64_t kWords = kPageSize / sizeof(uint64_t);
 constexpr uint64_t kLocks = 8;
 constexpr uint64_t kLockPages = 4096;
 constexpr uint64_t kSweptPages = kLocks * kLockPages;
 constexpr uint64_t kHotPages = 4;
 constexpr uint64_t kPages = kSweptPages + 256 * kHotPages;
-
-// A page's first word counts the additions made to it.
-struct Page {
-  std::atomic<uint64_t> begun;
-  std::atomic<uint64_t> done;
-  std::atomic<uint64_t> seen;  // the highest value that anyone has read or written
-  std::atomic<uint64_t> bus_errors;
-};
 
 // What a process may have written since its last release: pages from `first` up to `end`.
 struct Seat {
@@ -51,7 +37,7 @@ struct Seat {
 };
 
 struct Ledger {
-  std::array<Page, kPages> pages;
+  std::array<Tally, kPages> pages;  // of their first words
   std::array<Seat, 4096> seats;
 };
 
@@ -60,27 +46,11 @@ Seat* seat = nullptr;
 uint64_t* words = nullptr;
 int locks = -1;
 int scratch = -1;
-sigjmp_buf on_bus_error;
-volatile sig_atomic_t stopping = 0;
 std::mt19937_64 draw{std::random_device()()};
-
-void must(bool holds, const char* what) {
-  if (holds) return;
-  std::perror(what);
-  std::exit(1);
-}
 
 void change_lock(uint64_t lock, int16_t change) {
   sembuf operation{static_cast<uint16_t>(lock), change, SEM_UNDO};
   while (semop(locks, &operation, 1) != 0) must(errno == EINTR, "semop");
-}
-
-uint64_t load(uint64_t* word) { return *static_cast<volatile uint64_t*>(word); }
-
-uint64_t add(uint64_t* word) {
-  const uint64_t value = load(word) + 1;
-  *static_cast<volatile uint64_t*>(word) = value;
-  return value;
 }
 
 uint64_t add_atomically(uint64_t* word) { return ++std::atomic_ref(*word); }
@@ -105,24 +75,8 @@ uint64_t add_and_fork(uint64_t* word) {
   return value;
 }
 
-// `access` returns the word's value afterwards.
-void touch(uint64_t index, uint64_t (*access)(uint64_t*)) {
-  Page& page = ledger->pages[index];
-  if (sigsetjmp(on_bus_error, 0) != 0) {
-    ++page.bus_errors;
-    return;
-  }
-  const uint64_t adds = access == load ? 0 : 1;
-  page.begun += adds;
-  const uint64_t least = std::max(page.seen.load(), page.done.load()) + adds;
-  const uint64_t value = access(&words[index * kWords]);
-  if (value < least || value > page.begun) {
-    std::printf("page %lu holds %lu, and not %lu to %lu\n", index, value, least, page.begun.load());
-    std::exit(1);
-  }
-  page.done += adds;
-  for (uint64_t seen = page.seen; seen < value && !page.seen.compare_exchange_weak(seen, value);) continue;
-  ++seat->accesses;
+void touch(uint64_t page, Access access) {
+  if (judge(words, page * kWords, ledger->pages[page], access)) ++seat->accesses;
 }
 
 void released(uint64_t length) {
@@ -130,7 +84,7 @@ void released(uint64_t length) {
   seat->last_length = length;
 }
 
-void update_run(uint64_t length, uint64_t (*access)(uint64_t*)) {
+void update_run(uint64_t length, Access access) {
   const uint64_t lock = draw() % kLocks;
   const uint64_t room = std::min(kLockPages - length, 8 * length);  // so that runs often overlap
   const uint64_t first = lock * kLockPages + draw() % room;
@@ -176,23 +130,15 @@ void burst() {
 
 int main(int count, char** arguments) {
   must(count == 5, "usage");
-  const std::string path = arguments[1];
   const std::string role = arguments[3];
-  const int file = open(path.c_str(), O_RDWR | O_CREAT, 0600);
-  must(file >= 0 && ftruncate(file, sizeof(Ledger)) == 0, "the ledger");
-  ledger = static_cast<Ledger*>(mmap(nullptr, sizeof(Ledger), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
+  ledger = map_ledger<Ledger>(arguments[1]);
   seat = &ledger->seats.at(std::stoul(arguments[2]));
   words = static_cast<uint64_t*>(shmat(shmget(kKey, kPages * kPageSize, IPC_CREAT | 0600), nullptr, 0));
   locks = semget(kKey, kLocks + 1, IPC_CREAT | 0600);
-  must(ledger != MAP_FAILED && words != MAP_FAILED && locks >= 0, "opening");
+  must(words != MAP_FAILED && locks >= 0, "opening");
   scratch = open("/var/tmp", O_TMPFILE | O_RDWR | O_DIRECT, 0600);
   must(scratch >= 0, "a file for direct reads");
-
-  struct sigaction jump{};
-  jump.sa_handler = [](int) { siglongjmp(on_bus_error, 1); };
-  jump.sa_flags = SA_NODEFER;
-  sigaction(SIGBUS, &jump, nullptr);
-  std::signal(SIGTERM, [](int) { stopping = 1; });
+  catch_signals();
 
   if (role == "setup") {
     for (uint64_t lock = 0; lock < kLocks; ++lock) must(semctl(locks, lock, SETVAL, 1) == 0, "SETVAL");

@@ -383,6 +383,21 @@ TEST_F(DeadWriter, LosesNothingThatItReleased) {
   accepts();
 }
 
+TEST_F(DeadWriter, LosesAReleasedPageOnlyIfItTwiceWroteItAfterThatCall) {
+  send(0, 20, 1);
+  store(0, 30, 0, 2);
+  send(0, 40, 2);
+  receive(2, 25, 1);
+  receive(2, 45, 2);
+  rejects("P4 SIGBUS");
+  store(0, 50, 0, 3);
+  send(0, 60, 3);
+  receive(2, 65, 3);
+  accepts();
+  load(0, 4000, 1, 0);
+  rejects("P4 SIGBUS");
+}
+
 TEST_F(DeadWriter, LosesNothingThatItLeftAlone) {
   load(0, 4000, 1, 0);
   rejects("P4 SIGBUS");

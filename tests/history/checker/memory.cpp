@@ -1,5 +1,7 @@
 // P4. A word is a register whose value is its version. SIGBUS needs a writer that died with the page.
 
+#include <set>
+
 #include "history/checker/checks.h"
 
 namespace history {
@@ -10,7 +12,6 @@ bool is_write(const Record& record) { return record.kind == Kind::Store || recor
 // One run of the recorder on one node, which was killed.
 struct DeadNode {
   std::vector<const Process*> processes;
-  Nanos last_release = 0;  // the start of its last releasing call that returned
   Nanos last_sign_of_life = 0;
 };
 
@@ -21,11 +22,6 @@ std::vector<DeadNode> dead_nodes(const History& history) {
     DeadNode& node = lives[{process.header.node, process.header.life}];
     node.processes.push_back(&process);
     node.last_sign_of_life = std::max(node.last_sign_of_life, process.last_sign_of_life());
-    for (const Record& record : process.records) {
-      if (record.succeeded() && (record.kind == Kind::Release || record.kind == Kind::Send)) {
-        node.last_release = std::max(node.last_release, record.start);
-      }
-    }
   }
   std::vector<DeadNode> dead;
   for (const auto& [name, node] : lives) {
@@ -34,24 +30,78 @@ std::vector<DeadNode> dead_nodes(const History& history) {
   return dead;
 }
 
-bool certainly_saved(const History& history, const DeadNode& node, const Record& write) {
+// The start of its last releasing call that returned.
+Nanos last_release(const Process& process) {
+  Nanos start = 0;
+  for (const Record& record : process.records) {
+    if (record.succeeded() && (record.kind == Kind::Release || record.kind == Kind::Send))
+      start = record.start;
+  }
+  return start;
+}
+
+bool has_rested(const History& history, const DeadNode& node, Nanos since) {
+  const Assumptions& assumed = history.assumed;
+  return history.faults.longest_calm(since, node.last_sign_of_life) > assumed.save_within + assumed.skew;
+}
+
+bool certainly_saved(const History& history, const DeadNode& node, Nanos released, const Record& write) {
   if (!write.returned()) return false;
   if (write.error != 0) return true;
-  const Assumptions& assumed = history.assumed;
-  return (assumed.save_before_release && write.end < node.last_release) ||
-         history.faults.longest_calm(write.end, node.last_sign_of_life) > assumed.save_within + assumed.skew;
+  return (history.assumed.save_before_release && write.end <= released) ||
+         has_rested(history, node, write.end);
+}
+
+bool synchronizes(const Record& record) {
+  return record.kind == Kind::Acquire || record.kind == Kind::Release || record.kind == Kind::Send ||
+         record.kind == Kind::Receive;
+}
+
+// A call or an access is a cue. A node may ask ahead for a page that it has twice written between the same
+// cue and the next call. These are the pages of the cues that its processes have given since their last
+// release.
+std::set<uint32_t> foreseen_pages(const History& history, const DeadNode& node) {
+  using Cue = std::pair<Kind, uint32_t>;
+  std::map<Cue, std::map<uint32_t, int>> times;
+  std::set<Cue> open;
+  for (const Process* process : node.processes) {
+    const Nanos released = last_release(*process);
+    std::map<Cue, std::set<uint32_t>> interval;
+    for (const Record& record : process->records) {
+      if (synchronizes(record)) interval.clear();
+      const Cue cue{is_write(record) ? Kind::Store : record.kind, record.object};
+      for (auto& [earlier, written] : interval) {
+        if (is_write(record) && written.insert(record.object).second) ++times[earlier][record.object];
+      }
+      interval.try_emplace(cue);
+      const bool given_back = record.returned() && has_rested(history, node, record.end);
+      if (record.start >= released && !given_back) open.insert(cue);
+    }
+  }
+  std::set<uint32_t> pages;
+  for (const Cue& cue : open) {
+    for (const auto& [page, count] : times[cue]) {
+      if (count >= 2) pages.insert(page);
+    }
+  }
+  return pages;
 }
 
 // For each watched page that may be lost, the time from which it may be.
 std::map<uint32_t, Nanos> pages_at_risk(const History& history, const std::vector<DeadNode>& dead) {
   std::map<uint32_t, Nanos> at_risk;
   for (const DeadNode& node : dead) {
+    std::set<uint32_t> pages = foreseen_pages(history, node);
     for (const Process* process : node.processes) {
+      const Nanos released = last_release(*process);
       for (const Record& record : process->records) {
-        if (!is_write(record) || certainly_saved(history, node, record)) continue;
-        Nanos& since = at_risk.try_emplace(record.object, kNever).first->second;
-        since = std::min(since, node.last_sign_of_life);
+        if (is_write(record) && !certainly_saved(history, node, released, record))
+          pages.insert(record.object);
       }
+    }
+    for (const uint32_t page : pages) {
+      Nanos& since = at_risk.try_emplace(page, kNever).first->second;
+      since = std::min(since, node.last_sign_of_life);
     }
   }
   return at_risk;
