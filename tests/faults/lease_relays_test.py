@@ -41,7 +41,7 @@ def test_lease_relays_crash_stall_and_lose_their_paths(run):
     for others in (lambda: [run.leader()], lambda: group):
         lease_relay, group = find_lease_relay(run)
         with run.fault("disturb", lease_relay, *others()):
-            run.cluster.drill("cut", lease relay, "--from", ",".join(map(str, others())))
+            run.cluster.drill("cut", lease_relay, "--from", ",".join(map(str, others())))
         run.work(5)  # longer than a lease
         run.heal()
         run.await_whole()
