@@ -24,7 +24,6 @@ struct Tally {
 };
 
 inline sigjmp_buf on_bus_error;
-inline volatile sig_atomic_t stopping = 0;
 
 inline void must(bool holds, const char* what) {
   if (holds) return;
@@ -41,12 +40,11 @@ Ledger* map_ledger(const char* path) {
   return static_cast<Ledger*>(mapped);
 }
 
-inline void catch_signals() {
+inline void catch_bus_errors() {
   struct sigaction jump{};
   jump.sa_handler = [](int) { siglongjmp(on_bus_error, 1); };
   jump.sa_flags = SA_NODEFER;
   sigaction(SIGBUS, &jump, nullptr);
-  std::signal(SIGTERM, [](int) { stopping = 1; });
 }
 
 // An access returns the word's value afterwards. Any but `load` adds one.

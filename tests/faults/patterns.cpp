@@ -72,6 +72,7 @@ struct OwnLock {
 struct Ledger {
   uint64_t slab;
   std::atomic<uint64_t> cornered;  // a rank plus one: the others stop, so that it has to wait
+  std::atomic<bool> stopping;
   std::atomic<uint64_t> seats_taken;
   std::atomic<uint64_t> looks;
   std::array<std::atomic<uint64_t>, kLockCells.size()> holders;  // a seat plus one
@@ -107,9 +108,8 @@ sembuf op(uint64_t index, int16_t change, int16_t flags = 0) {
   return {static_cast<uint16_t>(index), change, flags};
 }
 
-// Only the signal to stop may interrupt a call.
 bool worked(long result, int may_give = 0) {
-  must(result >= 0 || errno == may_give || (errno == EINTR && stopping != 0), "a call");
+  must(result >= 0 || errno == may_give, "a call");
   ++seat->calls;
   return result >= 0;
 }
@@ -118,12 +118,8 @@ bool operate(Set set, std::vector<sembuf> operations, int may_give = 0, const ti
   return worked(semtimedop(sets[set], operations.data(), operations.size(), timeout), may_give);
 }
 
-void complete(Set set, const std::vector<sembuf>& operations) {
-  while (!operate(set, operations)) continue;
-}
-
 void send(Queue queue, Message message) {
-  while (!worked(msgsnd(queues[queue], &message, sizeof(message.number), 0))) continue;
+  worked(msgsnd(queues[queue], &message, sizeof(message.number), 0));
 }
 
 void touch(uint64_t first, uint64_t count, Access access) {
@@ -171,7 +167,7 @@ void step_stencil() {
   pause_a_little();
 
   stand_aside();
-  complete(Posts, {op(2 * ((rank + 1) % kRanks), 1), op(2 * ((rank + kRanks - 1) % kRanks) + 1, 1)});
+  operate(Posts, {op(2 * ((rank + 1) % kRanks), 1), op(2 * ((rank + kRanks - 1) % kRanks) + 1, 1)});
   mark(results + result, length, Use::Earlier);
   const timespec patience{0, 100'000'000};
   seat->waiting_since = Clock::now();
@@ -188,7 +184,7 @@ void update_under_lock() {
   const uint64_t first = kGuarded + lock * kLockSpacing;
   mark(first, kLockCells[lock], Use::Now);
   seat->waiting_since = Clock::now();
-  complete(Locks, {op(lock, -1, SEM_UNDO)});
+  operate(Locks, {op(lock, -1, SEM_UNDO)});
   seat->waiting_since = Clock::time_point();
   if (const uint64_t holder = ledger->holders[lock].exchange(seat_index() + 1))
     ledger->seats[holder - 1].undone = true;
@@ -196,7 +192,7 @@ void update_under_lock() {
   touch(first, kLockCells[lock], draw() % 16 == 0 ? load : add);
   expect(!seat->undone, "its lock passed on while it ran");
   ledger->holders[lock] = 0;
-  complete(Locks, {op(lock, 1, SEM_UNDO)});
+  operate(Locks, {op(lock, 1, SEM_UNDO)});
   mark(first, kLockCells[lock], Use::Earlier);
   pause_a_little();
   if (ledger->cornered != 0) lock = draw() % kLockCells.size();
@@ -205,13 +201,12 @@ void update_under_lock() {
 void pass_buffer() {
   Message token;
   seat->may_have_token = true;
-  if (worked(msgrcv(queues[Pool], &token, sizeof(token.number), 0, 0))) {
-    const uint64_t first = kBuffers + token.number * kBufferCells;
-    mark(first, kBufferCells, Use::Now);
-    touch(first, kBufferCells, add);
-    send(Pool, token);
-    mark(first, kBufferCells, Use::Earlier);
-  }
+  worked(msgrcv(queues[Pool], &token, sizeof(token.number), 0, 0));
+  const uint64_t first = kBuffers + token.number * kBufferCells;
+  mark(first, kBufferCells, Use::Now);
+  touch(first, kBufferCells, add);
+  send(Pool, token);
+  mark(first, kBufferCells, Use::Earlier);
   seat->may_have_token = false;
   pause_a_little();
 }
@@ -220,7 +215,7 @@ void pass_buffer() {
 void call_in_turn() {
   static uint64_t sent = 0;
   const uint64_t own = seat_index();
-  complete(Counters, {op(own, 2)});
+  operate(Counters, {op(own, 2)});
   send(Echoes, {static_cast<long>(own + 1), ++sent});
   expect(operate(Counters, {op(own, -2, IPC_NOWAIT)}, EAGAIN), "a post is lost");
   expect(operate(Counters, {op(own, 0, IPC_NOWAIT)}, EAGAIN), "a post is repeated");
@@ -236,8 +231,8 @@ void unlock_and_tell() {
   OwnLock& own = ledger->own_locks[rank];
   for (int left = 48; left > 0; --left) {
     own.phase |= 1;
-    complete(OwnLocks, {op(rank, -1, SEM_UNDO)});
-    complete(OwnLocks, {op(rank, 1, SEM_UNDO)});
+    operate(OwnLocks, {op(rank, -1, SEM_UNDO)});
+    operate(OwnLocks, {op(rank, 1, SEM_UNDO)});
     ++own.phase;
   }
   own.to_look_at = own.phase.load();
@@ -339,8 +334,8 @@ void work(const std::string& role) {
   const auto found = roles.find(role);
   expect(found != roles.end(), "no such role");
   // Its forerunner may still be dying.
-  complete(Ranks, {op(std::distance(roles.begin(), found) * kRanks + rank, -1, SEM_UNDO)});
-  for (int step = 0; stopping == 0; ++step) {
+  operate(Ranks, {op(std::distance(roles.begin(), found) * kRanks + rank, -1, SEM_UNDO)});
+  for (int step = 0; !ledger->stopping; ++step) {
     found->second();
     if (step == 8) must(write(STDOUT_FILENO, "\n", 1) == 1, "write");
   }
@@ -358,13 +353,15 @@ int main(int count, char** arguments) {
     corner(std::chrono::microseconds(number));
   } else if (role == "free") {
     ledger->cornered = 0;
+  } else if (role == "stop") {
+    ledger->stopping = true;
   } else if (role == "totals") {
     print_totals();
   } else {
     seat = &ledger->seats.at(ledger->seats_taken++);
     seat->rank = rank;
     longest_pause = number;
-    catch_signals();
+    catch_bus_errors();
     open_objects();
     if (role == "setup") {
       set_up(number);

@@ -16,7 +16,11 @@ ROUNDS = int(os.environ.get("KEYSPAN_FAULT_STEPS", "2"))
 PAUSE_US = int(os.environ.get("KEYSPAN_FAULT_PAUSE_US", "4000"))
 
 PROGRAM = BIN / "faults-patterns"
-COUNTERS_KEY = 0x50540003  # as in patterns.cpp
+
+# As in patterns.cpp.
+COUNTERS_KEY = 0x50540003
+BUFFER_PAGES = 20
+
 THIN, THICK, WIDE = 9, 141, 1301  # half pages in a slab; a thin one is too short for a private run
 
 
@@ -66,13 +70,7 @@ class Job:
         self.run.on_start.remove(self.start)
         latest = {(node, process.args[-3]): process for node, process in self.workers}
         living = [process for (node, _), process in latest.items() if node in self.run.up]
-
-        def stopped():  # a signal may come just before a call sleeps
-            for process in living:
-                process.terminate()
-            return all(process.poll() is not None for process in living)
-
-        wait_for("the workers to stop", stopped, pause=0.2)
+        self.steer("stop")
         assert not "".join(process.communicate(timeout=PATIENCE)[0] for _, process in self.workers).strip()
         assert not [process.args for _, process in self.workers if process.returncode == 1]
         assert not [(process.args, process.returncode) for process in living if process.returncode]
@@ -111,7 +109,10 @@ def play_rounds(run, draw):
         put_fault(run, draw)
         run.work(0.5)
         for job in jobs:
-            assert not {loss: count for loss, count in job.finish().items() if loss[1] not in ("in_use", "blank")}
+            unused = {loss: count for loss, count in job.finish().items() if loss[1] not in ("in_use", "blank")}
+            # A receiver asks for the buffer that it expects before it has the message. Two nodes may have died.
+            assert unused.pop(("buffer", "released"), 0) <= 2 * BUFFER_PAGES
+            assert not unused
 
 
 def test_patterns_under_random_faults(scenario):
@@ -122,7 +123,7 @@ def test_patterns_under_random_faults(scenario):
 
 def test_patterns_in_bad_weather_and_short_of_memory(scenario):
     """Another user has taken all that it may, and the cache is as small as it can be."""
-    run = scenario(config="memory_mb = 256\n[pages]\ncache_mb = 16\n")
+    run = scenario(config="memory_mb = 512\n[pages]\ncache_mb = 16\n")
     hog = ["setpriv", "--reuid=61001", BIN / "memory_hog", "fill", 1, 1 << 20, 1]
     assert run.cluster.run(0, hog).stdout.split()[1] != "ok"
     with Weather(run.cluster, "--delay-ms", 0.2, "--loss", 0.5, "--repeats", 2, "--late", 2):

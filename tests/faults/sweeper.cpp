@@ -46,6 +46,7 @@ Seat* seat = nullptr;
 uint64_t* words = nullptr;
 int locks = -1;
 int scratch = -1;
+volatile sig_atomic_t stopping = 0;
 std::mt19937_64 draw{std::random_device()()};
 
 void change_lock(uint64_t lock, int16_t change) {
@@ -138,7 +139,8 @@ int main(int count, char** arguments) {
   must(words != MAP_FAILED && locks >= 0, "opening");
   scratch = open("/var/tmp", O_TMPFILE | O_RDWR | O_DIRECT, 0600);
   must(scratch >= 0, "a file for direct reads");
-  catch_signals();
+  catch_bus_errors();
+  std::signal(SIGTERM, [](int) { stopping = 1; });
 
   if (role == "setup") {
     for (uint64_t lock = 0; lock < kLocks; ++lock) must(semctl(locks, lock, SETVAL, 1) == 0, "SETVAL");
