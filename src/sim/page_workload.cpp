@@ -114,7 +114,9 @@ class PageWorkload final : public Workload {
     const auto found = authors_.find(page);
     if (found == authors_.end()) return false;
     const auto& [last, handovers, trying] = found->second;
-    return handovers < 2 && last != kNoNode && last != node &&
+    const auto before = authors_.find(page - 1);
+    const bool in_a_passing_run = handovers >= 2 && before != authors_.end() && before->second.handovers >= 2;
+    return !in_a_passing_run && last != kNoNode && last != node &&
            std::ranges::count(std::views::values(trying), node) == 0;
   }
 
@@ -198,7 +200,8 @@ class PageWorkload final : public Workload {
       const NodeId node = other->programs().agent().id();
       const Incarnation incarnation = other->programs().incarnation();
       if (writer.returned || cluster_.map().standing({incarnation, node}) != Standing::Expelled) continue;
-      const bool guessed = writer.at_risk.contains(page) || writer.bound.is_habitual(page);
+      const bool guessed = writer.at_risk.contains(page) ||
+                           (!cluster_.blueprint().cache.strict_saves && writer.bound.is_habitual(page));
       const bool in_turn =
           (guarded_.contains(page) && lockers_.contains(other)) ||
           std::ranges::any_of(writers_, [&](const auto& entry) {

@@ -180,6 +180,8 @@ def scenario(make_cluster, tmp_path):
         check_options = ["--save-ms", SAVE_MS, "--wake-ms", 10000]
         if "save_before_release = false" in config:
             check_options.append("--no-save-before-release")
+        if "strict_saves = true" in config:
+            check_options.append("--strict-saves")
         cluster = make_cluster(nodes, config)
         holders = range(nodes) if holders is None else holders
         made = Scenario(cluster, tmp_path, holders, sleepers, page_load, check_options, overrides)

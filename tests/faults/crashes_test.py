@@ -64,8 +64,9 @@ def test_a_second_crash_just_after_repair(scenario):
     run.verdict(killed=set(range(5)) - set(run.up))
 
 
-def test_every_node_crashes_in_turn(scenario):
-    run = scenario(nodes=4)
+@pytest.mark.parametrize("strict", ["false", "true"])
+def test_every_node_crashes_in_turn(scenario, strict):
+    run = scenario(nodes=4, config=f"[pages]\nstrict_saves = {strict}\n")
     for node in range(4):
         run.crash(node)
         if node % 2 == 0:  # the others come back before they are missed

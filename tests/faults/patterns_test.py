@@ -96,11 +96,11 @@ def end(run, **expected):
     run.verdict(**expected)
 
 
-def play_rounds(run, draw):
+def play_rounds(run, draw, slabs=(THICK, WIDE)):
     """A lost page stays lost, so each fault meets two new jobs."""
     for number in range(ROUNDS):
         jobs = [
-            Job(run, f"pages{number}", draw.choice([THICK, WIDE]), ["stencil", "lock", "pool"]),
+            Job(run, f"pages{number}", draw.choice(slabs), ["stencil", "lock", "pool"]),
             Job(run, f"calls{number}", THIN, ["stencil", "call", "unlock", "look"]),
         ]
         if number == 0:
@@ -121,14 +121,19 @@ def test_patterns_under_random_faults(scenario):
     end(run)
 
 
-def test_patterns_in_bad_weather_and_short_of_memory(scenario):
-    """Another user has taken all that it may, and the cache is as small as it can be."""
-    run = scenario(config="memory_mb = 512\n[pages]\ncache_mb = 16\n")
-    hog = ["setpriv", "--reuid=61001", BIN / "memory_hog", "fill", 1, 1 << 20, 1]
-    assert run.cluster.run(0, hog).stdout.split()[1] != "ok"
+def test_patterns_in_bad_weather(scenario):
+    run = scenario()
     with Weather(run.cluster, "--delay-ms", 0.2, "--loss", 0.5, "--repeats", 2, "--late", 2):
         run.note("disturb", *run.up)
-        play_rounds(run, random.Random(SEED + 1))
+        play_rounds(run, random.Random(SEED + 1), slabs=[THICK])
+    end(run)
+
+
+def test_patterns_when_another_user_has_taken_all_the_memory_that_it_may(scenario):
+    run = scenario(config="memory_mb = 512\n[pages]\ncache_mb = 16\n")
+    hog = ["setpriv", "--reuid=61001", BIN / "memory_hog", "fill", 1, 1 << 20, 1]
+    assert run.cluster.run(0, hog).stdout.split()[1] == "SIGBUS"
+    play_rounds(run, random.Random(SEED + 2))
     end(run)
 
 

@@ -85,5 +85,30 @@ TEST(Scans, GoingRoundAFewContendedPagesOfOneRowIsNoSweep) {
     ASSERT_EQ(fault(180 + turn % 3, Access::Write).access(), Access::Read) << turn;
 }
 
+// A process rewrites one page and releases it, again and again. Its node crashes `rest` after the last
+// release.
+uint64_t lost_after_releases(const CacheOptions& options, Duration rest) {
+  TestCluster cluster(2, options);
+  const SegmentId segment = cluster.add_segment(8);
+  for (uint64_t step = 1; step <= 10; ++step) {
+    cluster.store(0, segment, 3, step);
+    cluster.save(0);
+  }
+  cluster.run_for(rest);
+  cluster.expel(0);
+  cluster.run_for(10ms);
+  return cluster.inspect(1).lost_pages;
+}
+
+TEST(ReleasedRecord, IsAtRiskAgainOnlyWhileItsNextWriteIsDue) {
+  EXPECT_EQ(lost_after_releases({}, 500us), 1);
+  EXPECT_EQ(lost_after_releases({}, 10ms), 0);
+}
+
+TEST(ReleasedRecord, StaysSafeUnderStrictSaves) {
+  for (Duration rest{}; rest < 3ms; rest += 250us)
+    EXPECT_EQ(lost_after_releases({.strict_saves = true}, rest), 0);
+}
+
 }  // namespace
 }  // namespace keyspan::pages

@@ -91,9 +91,12 @@ std::set<uint32_t> foreseen_pages(const History& history, const DeadNode& node) 
 std::map<uint32_t, Nanos> pages_at_risk(const History& history, const std::vector<DeadNode>& dead) {
   std::map<uint32_t, Nanos> at_risk;
   for (const DeadNode& node : dead) {
-    std::set<uint32_t> pages = foreseen_pages(history, node);
+    const bool strict = history.assumed.strict_saves;
+    std::set<uint32_t> pages = strict ? std::set<uint32_t>() : foreseen_pages(history, node);
+    Nanos by_any = 0;
+    for (const Process* process : node.processes) by_any = std::max(by_any, last_release(*process));
     for (const Process* process : node.processes) {
-      const Nanos released = last_release(*process);
+      const Nanos released = strict ? by_any : last_release(*process);
       for (const Record& record : process->records) {
         if (is_write(record) && !certainly_saved(history, node, released, record))
           pages.insert(record.object);

@@ -36,7 +36,7 @@ struct Cache::Parts {
   Holdings holdings{settings, memory, stats};
   Holds holds{options.hold, memory};
   Sharing sharing{};
-  WorkingSets working_sets{};
+  WorkingSets working_sets{!options.strict_saves};  // a forecast puts released pages at risk again
   Saver saver{options, clock, memory, holdings, holds, outbox, sharing, stats};
   Requests requests{options, holdings, outbox, sharing};
   Releaser releaser{options, holdings, saver, outbox, requests, sharing, working_sets};
@@ -216,8 +216,7 @@ Saving Cache::begin_call(const SyncCall& call, std::function<void()> saved) {
   parts.holds.forget(call.thread);  // a miss before a call and one after it are not one instruction's
   parts.saver.shared_ends().forget(call.thread);
   parts.releaser.let_go(call.thread, ending);
-  parts.prefetcher.begin_call(call.thread, strict ? WorkingSets::Outlook() : outlook,
-                              parts.releaser.is_exposed(call.process));
+  parts.prefetcher.begin_call(call.thread, outlook, parts.releaser.is_exposed(call.process));
   return saving;
 }
 

@@ -45,6 +45,7 @@ WorkingSets::Entry& WorkingSets::get(uint64_t cue) {
 }
 
 void WorkingSets::train(Entry& entry, Trail::Sample sample) {
+  if (!learns_) return;
   weight_ += std::max(sample.pages.parts().size(), entry.once.parts().size()) - entry.once.parts().size();
   if (entry.samples++ == 0) entry.once = entry.twice = sample.pages;
   Footprint expected = sample.pages & entry.twice;

@@ -45,6 +45,9 @@ class WorkingSets {
     bool uncontended = false;  // which has been free the last few times
   };
 
+  // Unless it `learns`, it knows only the lengths of runs.
+  explicit WorkingSets(bool learns = true) : learns_(learns) {}
+
   Ending begin_call(const SyncCall& call, Time now);
 
   // For the interval after the thread's open call.
@@ -112,6 +115,7 @@ class WorkingSets {
   static Forecast forecast_of(const Entry& entry);
   static void adopt(Trail& trail, const Entry& entry, const Forecast& forecast);
 
+  bool learns_;
   std::map<uint32_t, Thread> threads_;
 
   // Two generations: when the newer is full, what was not used in its time is forgotten.
