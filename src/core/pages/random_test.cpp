@@ -121,8 +121,10 @@ class Trial {
 
   void end_threads(size_t node) {
     std::erase_if(threads_, [&](const auto& entry) {
-      if (entry.second.node == node) cluster_.nodes[node].memory.end_thread(entry.first);
-      return entry.second.node == node;
+      if (entry.second.node != node) return false;
+      cluster_.nodes[node].memory.end_thread(entry.first);
+      cluster_.nodes[node].cache.on_unmapped(entry.first, segment_);
+      return true;
     });
   }
 
@@ -157,7 +159,10 @@ class Trial {
       ASSERT_LT(thread.faulted_at, losses_until_) << "SIGBUS with no node away";
       choose(thread);
     }
-    if (stopping_) return void(threads_.erase(id));
+    if (stopping_) {
+      node.cache.on_unmapped(id, segment_);
+      return void(threads_.erase(id));
+    }
     if (!thread.loop.empty() && !thread.loop[thread.place]) return call(id);
     thread.faulted_at = cluster_.now();
     char* bytes = node.memory.touch(node.cache, id, segment_, thread.page, thread.access);

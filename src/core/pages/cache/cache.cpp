@@ -216,7 +216,7 @@ Saving Cache::begin_call(const SyncCall& call, std::function<void()> saved) {
   parts.holds.forget(call.thread);  // a miss before a call and one after it are not one instruction's
   parts.saver.shared_ends().forget(call.thread);
   parts.releaser.let_go(call.thread, ending);
-  parts.prefetcher.begin_call(call.thread, outlook, parts.releaser.is_exposed(call.process));
+  parts.prefetcher.begin_call(call, outlook, parts.releaser.is_exposed(call.process));
   return saving;
 }
 

@@ -144,7 +144,7 @@ void Fetcher::write_ahead(Thread& thread, const Fault& fault) {
   if (is_scanned || !requests_.has_room(Access::Write)) return;
   const uint64_t count = working_sets_.trail(fault.thread).write_ahead(fault, clock_.now());
   requests_.add(fault.thread, SegmentRange{fault.segment, {fault.page, count}}, Access::Write,
-                Requests::Basis::Guessed);
+                Requests::Basis::Ahead);
 }
 
 // Pages that another node will read can travel while the thread is still writing the next ones.
@@ -429,7 +429,7 @@ bool Fetcher::guess(uint32_t thread, Scan& scan) {
     const std::optional<PageRange> next = scan.next_guess(options_.capacity / kPageSize / 8);
     if (!next) return true;
     requests_.add(thread, SegmentRange{scan.segment(), *next}, access,
-                  sure ? Requests::Basis::Expected : Requests::Basis::Guessed);
+                  sure ? Requests::Basis::Expected : Requests::Basis::Ahead);
   }
   KS_PROBE("pages: scan waits for room in flight");
   return false;

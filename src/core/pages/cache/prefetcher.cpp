@@ -34,9 +34,10 @@ bool Prefetcher::writes_soon(uint32_t id, const Forecast& forecast) {
   return threads_[id].exposed || forecast.writes_after <= lead() || working_sets_.trail(id).has_written();
 }
 
-void Prefetcher::begin_call(uint32_t id, const WorkingSets::Outlook& outlook, bool exposed) {
+void Prefetcher::begin_call(const SyncCall& call, const WorkingSets::Outlook& outlook, bool exposed) {
+  const uint32_t id = call.thread;
   cancel_timers(id);
-  threads_[id] = {.exposed = exposed};
+  threads_[id] = {.exposed = exposed, .only_releases = call.releases && !call.may_lock() && !exposed};
   const Forecast& forecast = outlook.forecast;
   if (outlook.uncontended && !forecast.expected.empty() && writes_soon(id, forecast)) {
     // If the lock is taken after all, its holder is writing them, and a guess leaves them alone.
@@ -52,7 +53,8 @@ void Prefetcher::begin_call(uint32_t id, const WorkingSets::Outlook& outlook, bo
 
 void Prefetcher::wake(uint32_t id) {
   threads_[id].slept = true;
-  plan(id, working_sets_.outlook(id).forecast);
+  const Forecast forecast = working_sets_.outlook(id).forecast;
+  plan(id, threads_[id].only_releases ? forecast.reads() : forecast);
   requests_.send(working_sets_.lock_of(id));
 }
 
@@ -60,7 +62,7 @@ void Prefetcher::end_call(uint32_t id, bool succeeded) {
   const Forecast forecast = working_sets_.end_call(id, succeeded, threads_[id].slept, clock_.now());
   cancel_timers(id);
   if (!succeeded) return releaser_.give_back_unused(id);
-  plan(id, forecast);
+  plan(id, threads_[id].only_releases ? forecast.reads() : forecast);
   requests_.send(working_sets_.lock_of(id));
 }
 

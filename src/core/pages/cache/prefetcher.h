@@ -18,7 +18,7 @@ class Prefetcher {
       : clock_(clock), working_sets_(working_sets), requests_(requests), releaser_(releaser) {}
 
   // The call may sleep for long, so little is asked for now.
-  void begin_call(uint32_t thread, const WorkingSets::Outlook& outlook, bool exposed);
+  void begin_call(const SyncCall& call, const WorkingSets::Outlook& outlook, bool exposed);
 
   // The thread is alive, and its call is about to succeed.
   void wake(uint32_t thread);
@@ -43,6 +43,7 @@ class Prefetcher {
 
   struct Thread {
     bool exposed = false;
+    bool only_releases = false;  // its call does, and so must leave what it has released safe
     bool slept = false;
     Footprint writes;  // to ask for at AskToWrite
     Footprint late;

@@ -26,6 +26,8 @@ void Requests::add(uint32_t thread, Holding& holding, const PageSet& wanted, Acc
   Request& request = batch_.try_emplace({holding.id, access, patient}, blank).first->second;
   (basis == Basis::Needed ? request.needed : request.guessed) |= pages;
   if (basis == Basis::Expected || basis == Basis::Late || patient) request.expected |= pages;
+  if (basis != Basis::Ahead && access == Access::Write)
+    request.proven |= pages & sharing_.migratory(holding.id);
   if ((basis == Basis::Expected || patient) && access == Access::Write) holding.foreseen |= pages;
   if (const auto proof = proofs_.find(thread); proof != proofs_.end() && access == Access::Write) {
     PageSet& unasked = proof->second[holding.id];
@@ -65,9 +67,7 @@ void Requests::send(const Lock& lock) {
       if (!fault.may_exec_remotely) request.remote_ok -= PageSet::of(place_of(fault.page));
     }
     if (request.access == Access::Write) {
-      request.proven |= options_.risky_write_ahead
-                            ? PageSet::all()
-                            : holding.faulted_to_write() | sharing_.migratory(request.extent);
+      request.proven |= options_.risky_write_ahead ? PageSet::all() : holding.faulted_to_write();
       request.lock = lock;
     }
     outbox_.send(holding.shard, request);

@@ -10,8 +10,9 @@ namespace keyspan::pages {
 // Puts together what one event makes the cache ask for: one Request for each extent and access.
 class Requests {
  public:
-  // See Request. Late pages are expected, but yield to any recall.
-  enum class Basis : uint8_t { Needed, Expected, Late, Guessed, Patient };
+  // See Request. Late pages are expected, but yield to any recall. Pages ahead of a sweep are guessed, with
+  // no claim to be migratory.
+  enum class Basis : uint8_t { Needed, Expected, Late, Guessed, Ahead, Patient };
 
   Requests(const CacheOptions& options, Holdings& holdings, Outbox& outbox, const Sharing& sharing)
       : options_(options), holdings_(holdings), outbox_(outbox), sharing_(sharing) {}

@@ -104,12 +104,10 @@ Trail::Shown Trail::show(const Fault& fault, const PageSet& readable, const Page
   return {PageSet::span(place, end), fault.access};
 }
 
-void Trail::note(const ExtentId& extent, const PageSet& pages, Access access, const PageSet& contested,
+void Trail::note(const ExtentId& extent, const PageSet& pages, Access access, const PageSet& foreign,
                  Time now) {
-  const PageSet lone = access == Access::Write ? pages & contested : PageSet();
-  const bool few = lone.any() && contested.run_around(lone.next(0)).count() <= kMostContested;
-  if (few) uses_.push_back({extent, lone, access, now - began_, true});
-  uses_.push_back({extent, pages, access, now - began_});
+  uses_.push_back(
+      {extent, pages, access, now - began_, access == Access::Write ? pages & foreign : PageSet()});
   pages_used_ += (pages - used_.in(extent).used).count();
   if (access == Access::Write) {
     if (now - began_ - std::exchange(wrote_after_, now - began_) > kPause) written_lately_ = 0;
@@ -132,26 +130,42 @@ uint64_t Trail::certain_length(const Start& start) const {
   return length;
 }
 
-Trail::Sample Trail::sample_since(size_t use, Duration after) const {
+Trail::Sample Trail::sample_since(const Start* start) const {
   Sample sample;
-  const auto uses = std::span(uses_).subspan(use);
+  const auto uses = std::span(uses_).subspan(start == nullptr ? 0 : start->use);
+  const Duration after = start == nullptr ? Duration() : start->after;
   const auto write = std::ranges::find(uses, Access::Write, &Use::access);
   if (write != uses.end()) sample.writes_after = write->after - after;
+
+  Footprint own_run;
+  if (start != nullptr) {
+    const Fault& fault = start->fault;
+    own_run.add(fault.segment, {fault.page, used_.run_length(fault.segment, fault.page, Access::Write)},
+                Access::Write);
+  }
   uint64_t total = 0;
-  for (const Use& later : uses) total += later.pages.count();
+  Footprint foreign;
+  for (const Use& use : uses) {
+    total += use.pages.count();
+    foreign.add(use.extent, use.foreign, Access::Write);
+  }
   uint64_t before = 0;
-  for (const Use& later : uses) {
+  for (const Use& use : uses) {
     // Either measure can mislead: a thread may lose its processor, or touch all its pages at once.
-    const bool is_late =
-        (later.after - uses.front().after) * kEarlyPart > ended_after_ - uses.front().after &&
-        before * kEarlyPart > total;
-    before += later.pages.count();
-    if (!later.contested) {
-      sample.pages.add(later.extent, later.pages, later.access);
-    } else if (is_late) {
-      if (sample.late.empty()) sample.late_after = later.after - after;
-      sample.late.add(later.extent, later.pages - sample.pages.in(later.extent).written, later.access);
+    const bool is_late = (use.after - uses.front().after) * kEarlyPart > ended_after_ - uses.front().after &&
+                         before * kEarlyPart > total;
+    before += use.pages.count();
+    // A page or two is probably shared by chance, with data of this thread's own.
+    const PageSet beside = foreign.in(use.extent).used;
+    const bool contested =
+        use.foreign.any() && beside.run_around(use.foreign.next(0)).count() <= kMostContested;
+    if (contested && is_late) {
+      if (sample.late.empty()) sample.late_after = use.after - after;
+      sample.late.add(use.extent, use.foreign - sample.pages.in(use.extent).written, Access::Write);
     }
+    const PageSet others = contested ? PageSet() : use.foreign - own_run.in(use.extent).written;
+    sample.pages.add(use.extent, use.pages - others, use.access);
+    sample.pages.add(use.extent, others, Access::Read);
   }
   return sample;
 }

@@ -65,13 +65,15 @@ class Trail {
   // Which of the pages that the thread may read and write to map for this fault.
   Shown show(const Fault& fault, const PageSet& readable, const PageSet& writable);
 
-  // `contested` pages were last written by another node.
-  void note(const ExtentId& extent, const PageSet& pages, Access access, const PageSet& contested, Time now);
+  // `foreign` pages were last written by another node.
+  void note(const ExtentId& extent, const PageSet& pages, Access access, const PageSet& foreign, Time now);
 
   // How far the run is known to have got. Pages that were mapped after its last fault may not have been used.
   uint64_t certain_length(const Start& start) const;
 
-  Sample sample_since(size_t use, Duration after) const;
+  // Runs that were written over other nodes' data count as only read, except the one that `start` began.
+  // Nothing else says that they are this thread's to write next time.
+  Sample sample_since(const Start* start) const;
 
  private:
   struct Use {
@@ -79,7 +81,7 @@ class Trail {
     PageSet pages;
     Access access = Access::Read;
     Duration after{};  // of running
-    bool contested = false;
+    PageSet foreign;   // another node wrote these last
   };
 
   struct Run {

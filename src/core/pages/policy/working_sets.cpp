@@ -73,20 +73,20 @@ void WorkingSets::train_lock(Entry& entry, const Trail& trail) {
   for (const auto& [extent, part] : known.parts()) runs += part.used.runs();
   entry.waits_saved += (runs - entry.waits_saved) / 4;
   if (entry.guarded.count() < kMostGuarded) entry.guarded |= used;
-  train(entry, {.pages = used, .writes_after = trail.sample_since(0, {}).writes_after});
+  train(entry, {.pages = used, .writes_after = trail.sample_since(nullptr).writes_after});
 }
 
 void WorkingSets::train_starts(Thread& thread) {
   const Trail& trail = thread.trail;
   if (thread.habits.size() > kMostHabits) thread.habits.clear();
   for (const Trail::Start& start : trail.starts()) {
-    const auto& [fault, use, after, habit] = start;
+    const Fault& fault = start.fault;
     const uint64_t length = trail.certain_length(start);
     if (length == 0) continue;
-    auto& lengths = thread.habits[habit];
+    auto& lengths = thread.habits[start.habit];
     lengths = {length, lengths[0]};
     // A lone page is a forecast of nothing.
-    Trail::Sample sample = trail.sample_since(use, after);
+    Trail::Sample sample = trail.sample_since(&start);
     if (sample.pages.count() > 1 || fault.access == Access::Read || find(fault_cue(fault)) != nullptr)
       train(get(fault_cue(fault)), std::move(sample));
   }
@@ -95,7 +95,7 @@ void WorkingSets::train_starts(Thread& thread) {
 bool WorkingSets::close_work(Thread& thread) {
   const Trail& trail = thread.trail;
   if (thread.context != 0 && (!trail.used().empty() || find(thread.context) != nullptr))
-    train(get(thread.context), trail.sample_since(0, {}));
+    train(get(thread.context), trail.sample_since(nullptr));
   if (trail.used().empty()) return false;
   std::ranges::rotate(thread.past, thread.past.end() - 1);
   thread.past.front() = trail.used();

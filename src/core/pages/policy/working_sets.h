@@ -19,6 +19,9 @@ struct Forecast {
   Footprint late;      // expected, but another node probably needs them first
   Duration late_after{};
   Duration writes_after{};  // the cue, as a rule
+
+  // The same, with no write right in it.
+  Forecast reads() const { return {expected - expected.written()}; }
 };
 
 // Learns which pages follow which cue, so that a thread waits once for all of them, or not at all. The cues:
