@@ -58,11 +58,10 @@ def test_the_manual_and_completion_cover_every_command_and_key(guest):
     commands = re.findall(r"^  ([a-z]+) ", guest.sh("keyspan --help").stdout, re.MULTILINE)
     keys = re.findall(r'^      \{"([a-z_.]+)", ', (ROOT / "src/host/agent/config.cpp").read_text(), re.MULTILINE)
     assert len(commands) > 10 and len(keys) > 20
-    manual = (ROOT / "docs/operate.md").read_text()
     for page, names in [("keyspan", commands), ("keyspan.toml", keys), ("keyspand", ["75"])]:
         shown = guest.sh(f"MANWIDTH=200 man --warnings {page}")
         assert shown.stderr == ""
-        assert [name for name in names if name not in shown.stdout or name.split(".")[-1] not in manual] == []
+        assert [name for name in names if name not in shown.stdout] == []
 
     def complete(*words):
         script = f"""set +e; . /usr/share/bash-completion/completions/{words[0]}

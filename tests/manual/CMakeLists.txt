@@ -1,0 +1,1 @@
+keyspan_test(manual CORES 1 COMMAND ${PYTEST} ${CMAKE_CURRENT_SOURCE_DIR})
