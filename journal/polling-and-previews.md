@@ -47,7 +47,7 @@ later. So an offer's id includes the head's map version. Firm offers are not pre
 Not built:
 - **The message inside a firm offer** (three hops). If the receiver's machine then goes silent, nobody can tell
   whether it had the message. Keeping it swallows a message sent after a death; returning it may deliver it twice.
-- **A claim sent to head and tail at once** (four hops). The tail would hold state that the head had not ordered.
+- **A claim sent to head and tail at once** (four hops). The tail would hold state that the head had not ordered. It was [built later](claims-to-the-whole-chain.md).
 
 | second guest, remote homes; p50 / p99, µs | Keyspan | Valkey |
 |---|---|---|

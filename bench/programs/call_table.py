@@ -12,6 +12,7 @@ from timing import Run, RunFailed
 
 ROW = "{:<28}{:>9}{:>7}{:>7}{:>9}{:>7}{:>10}{:>10}{:>9}"
 TEAM_OBJECTS = 2  # As in lib/ipc.c.
+Trips = dict[str, float]  # Seconds, by pairs of nodes.
 
 
 class Places(Protocol):
@@ -19,7 +20,7 @@ class Places(Protocol):
     objects: list[Any]  # As an agent listed them when the last row's timed part ended.
 
     def on_cluster(self, program: Program) -> Run: ...
-    def round_trips(self) -> dict[str, float]: ...
+    def round_trips(self) -> Trips: ...
 
 
 @dataclass
@@ -35,9 +36,11 @@ def timed_nodes(row: Program, nodes: int) -> range:
     return range(2 if row.name == "calls-request" else 1)
 
 
-def time_row(row: Program, options: argparse.Namespace, places: Places) -> Timed:
+def time_row(row: Program, options: argparse.Namespace, places: Places, surveys: list[Trips]) -> Timed:
     """The row's round trip is the mean over the pairs of machines on its calls' ways through their chains."""
-    before, run, after = places.round_trips(), places.on_cluster(row), places.round_trips()
+    run = places.on_cluster(row)
+    surveys.append(places.round_trips())
+    before, after = surveys[-2:]
     trips = {pair: (before[pair] + after[pair]) / 2 for pair in before}
     team = range(first_key(row, options.seed), first_key(row, options.seed) + TEAM_OBJECTS)
     chains = [one["chain"] for one in places.objects if one["kind"] != "segment" and one["key"] not in team]
@@ -72,9 +75,10 @@ def time_calls(options: argparse.Namespace, places: Places, prints: bool = True)
 
     say(ROW.format("", "p50 us", "r us", "p50 r", "slowest", "p99 r", "at first", "stall ms", "seconds"))
     results: dict[str, list[Timed]] = {}
+    surveys = [places.round_trips()]
     for row in options.programs:
         try:
-            results[row.name] = [time_row(row, options, places) for _ in range(options.repeats)]
+            results[row.name] = [time_row(row, options, places, surveys) for _ in range(options.repeats)]
             say(format_row(row.name, results[row.name]))
         except RunFailed as error:
             say(f"{row.name:<28}{error}")
