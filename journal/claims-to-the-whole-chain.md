@@ -9,7 +9,7 @@ A request to a blocked server and its reply pay for it twice, and so does every 
 - **The tail decides between claim and lapse**, and answers alone. This was the plan, and it is wrong. If the tail and the sleeper's node are cut
   off together, the head's copy becomes the shard, never hears of the claim, and gives the message to another receiver.
 - **The head promises not to lapse an offer without asking the tail.** With a dead sleeper and a silent tail it must guess, and may swallow a message.
-- **Every member hears the claim, and the sleeper's node waits for them all.** Chosen. It is CURP's witnesses (Park and Ousterhout), for one command.
+- **Every member hears the claim, and the sleeper's node waits for them all.** Chosen. Its members act as witnesses, for this one command.
 
 The head applies the claim in order, as before, and sends the result at once. The others only keep it as a *deposit*, and send a receipt.
 Whichever member's copy survives has either the step or the deposit, and a new head applies deposits before anything else, lapses included.

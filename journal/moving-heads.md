@@ -40,7 +40,7 @@ The shard is sealed while it is copied, the council commits, and the map comes b
 |---|---|
 | the one stalled call of a serial caller, in the simulator (16 seeds) | 8 to 12 hops |
 | the same on 8 local nodes, r = 2.4 ms | 13 to 25 ms |
-| the recorded load at 0.03x on 8 local nodes for 25 s, 64 objects | 5 objects moved, each once: 4 queues, and a set whose shard was given up |
+| the recorded load at 0.03x on 8 local nodes for 25 s, 64 objects | 5 objects moved, each once: 4 queues and a set |
 
 Part of the stall is a connection that opens after the seal. Asking the new members for room first was meant to open it, and saved about
 a hop: a small message goes as a datagram on any lane. It was taken out.

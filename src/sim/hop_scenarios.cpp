@@ -101,9 +101,9 @@ void server_of_a_full_queue_takes_one_round_trip(Simulation& sim) {
   Course s(sim);
   Process& server = s.spawn(9);
   const int32_t queue = s.make_away_from({&server}, sysv::Kind::Queue);
-  std::vector<std::shared_ptr<void>> senders;
+  std::vector<std::shared_ptr<void>> senders(20);
   for (int i = 0; i < 20; ++i)
-    senders.push_back(keep_calling(s.spawn(i % 9), [=] { return send(queue, 1, std::string(500, 'x')); }));
+    senders[i] = keep_calling(s.spawn(i % 9), [=] { return send(queue, 1, std::string(500, 'x')); });
   s.expect_settled_hops(2, [&] { s.call(server, receive(queue, 0)); });
 }
 
@@ -138,6 +138,7 @@ void barrier_draws_the_head_to_its_master(Simulation& sim) {
   Process& master = s.spawn(9);
   const int32_t set = s.make_away_from({&master}, sysv::Kind::Set, 3);
   std::vector<std::shared_ptr<void>> others;
+  others.reserve(kOthers);
   for (int i = 0; i < kOthers; ++i) {
     others.push_back(keep_calling(s.spawn(i % 10), [set, call = 0]() mutable {
       const int turn = call++;
@@ -221,6 +222,18 @@ void move_stalls_one_call_briefly(Simulation& sim) {
   std::ranges::sort(hops, std::greater());
   sim.require(s.heads(caller, set) && hops[0] <= 14 && hops[1] <= 3, "calls took {} and {} hops", hops[0],
               hops[1]);
+}
+
+// It would gain nothing by giving up one busy shard for another.
+void caller_of_every_shard_moves_nothing(Simulation& sim) {
+  Course s(sim);
+  std::vector<std::shared_ptr<void>> callers(64);
+  int32_t id = 0;
+  for (std::shared_ptr<void>& caller : callers)
+    caller = keep_calling(s.spawn(9), [own = id++] { return get_value(own, 0); });
+  const std::vector<Placement> before = s.cluster.map().shards;
+  sim.run_for(5s);
+  s.expect(s.cluster.map().shards == before);
 }
 
 // Neither of two equal callers takes the head from the other.
@@ -316,6 +329,7 @@ std::vector<Scenario> hop_scenarios() {
       {"private-objects-start-near-and-end-up-even", private_objects_start_near_and_end_up_even},
       {"crowd-after-set-up-moves-nothing", crowd_after_set_up_moves_nothing},
       {"move-stalls-one-call-briefly", move_stalls_one_call_briefly},
+      {"caller-of-every-shard-moves-nothing", caller_of_every_shard_moves_nothing},
       {"equal-callers-move-a-head-once", equal_callers_move_a_head_once},
       {"deposited-claim-outlives-its-head", deposited_claim_outlives_its_head},
       {"later-offer-is-not-answered-early", later_offer_is_not_answered_early},

@@ -9,9 +9,6 @@
 namespace keyspan::council {
 namespace {
 
-// With more than 256 nodes, a master could otherwise not head even the shards of its own queues.
-constexpr int kHeadsWithoutExchange = 4;
-
 bool reachable(const ClusterMap& map, NodeId node) {
   const Member* member = map.find(node);
   return member != nullptr && !member->suspected;

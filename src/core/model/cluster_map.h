@@ -71,6 +71,10 @@ struct Placement {
   KS_FIELDS(epoch, chain, move, birth, lost, lost_at)
 };
 
+// A node that heads fewer object shards may take one more without giving one up. Otherwise, with more than
+// 256 nodes, a master could not head even the shards of its own queues.
+inline constexpr int kHeadsWithoutExchange = 4;
+
 // Drawn at random each time the whole cluster starts.
 using ClusterId = uint64_t;
 

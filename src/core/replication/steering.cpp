@@ -97,14 +97,18 @@ void Steering::on_invitation(const Invitation& invitation) {
   const Time now = clock_.now();
   const int64_t score = std::clamp<int64_t>(invitation.score, 0, INT32_MAX);
   std::optional<std::tuple<int64_t, int64_t, int64_t, ShardId>> idlest;
+  int heads = 0;
   for (ShardId shard = 0; shard < map_.settings.object_shards; ++shard) {
     const Chain& chain = map_.shards[shard].chain;
-    if (chain.empty() || chain.front() != self_ || !may_move(shard)) continue;
+    if (chain.empty() || chain.front() != self_) continue;
+    ++heads;
+    if (!may_move(shard)) continue;
     const Traffic& seen = traffic(shard);
     if (now < seen.promised_until || !outweighs(score, seen.own.at(now))) continue;
     const std::tuple use(seen.own.at(now), seen.total.at(now), size_of_(shard), shard);
     idlest = std::min(idlest.value_or(use), use);
   }
+  if (!idlest && heads >= kHeadsWithoutExchange) return;
   std::optional<ShardId> spare;
   if (idlest) {
     spare = std::get<ShardId>(*idlest);
