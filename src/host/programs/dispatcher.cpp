@@ -23,6 +23,13 @@ constexpr size_t kMostPasses = 4;
 
 bool exists(const Thread& thread) { return tgkill(thread.process.host_pid, thread.host_tid, 0) == 0; }
 
+// False if the thread is gone, or has too many signals pending.
+bool send_wake_signal(const Thread& thread) {
+  siginfo_t info{.si_signo = kWakeSignal, .si_code = SI_QUEUE};
+  info.si_value.sival_int = kWakeValue;
+  return syscall(SYS_rt_tgsigqueueinfo, thread.process.host_pid, thread.host_tid, kWakeSignal, &info) == 0;
+}
+
 // Its last answer may have come back after its end, but before the agent knew of that.
 bool died_before_result(const Thread& thread) {
   const Progress progress = thread.slot->progress.load();
@@ -42,7 +49,6 @@ Dispatcher::Dispatcher(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, 
       switchboard_(loop, doorbell),
       node_proc_(node_proc),
       greet_newcomers_(std::move(greet_newcomers)),
-      waker_(clock_),
       lookout_(clock_, lives, std::bind_front(&Dispatcher::examine_sleeper, this)),
       truces_(clock_, caller) {
   caller_.set_lookout(&lookout_);
@@ -68,7 +74,6 @@ void Dispatcher::dismiss(const Key& key) {
   }
   precedence_.end(*thread);
   truces_.end(thread->truce);
-  waker_.flush();
   if (const auto changed = thread->changed; changed && died_before_result(*thread))
     caller_.report_late(changed->kind, changed->id);
   roster_.remove(key);
@@ -176,7 +181,7 @@ void Dispatcher::rouse_claimants() {
     const Thread& thread = *found->second;
     Progress sleeping = Progress::Sleeping;
     if (thread.slot->progress.compare_exchange_strong(sleeping, Progress::Polling) &&
-        !send_wake_signal(thread.process.host_pid, thread.host_tid)) {
+        !send_wake_signal(thread)) {
       thread.slot->progress.store(Progress::Sleeping);
     }
   }
@@ -222,7 +227,6 @@ void Dispatcher::start(Thread& thread, Time now) {
     case Op::Stopped:
       return notice_stop(frame.id, [done = finish_later(thread)] { done(0); });
     case Op::Exec:
-      waker_.flush();  // see may_signal
       lives_.set_executing(thread.process, frame.number != 0);
       if (frame.number != 0) return call_truce_for(thread, thread.process.pid);  // it ends the other threads
       truces_.end(thread.truce);
@@ -441,8 +445,7 @@ void Dispatcher::finish(Thread& thread, int64_t value, const Bytes& data) {
     copy_out(data, slot.data());
   }
   if (slot.progress.exchange(Progress::Done) != Progress::Sleeping) return;
-  if (may_be_replaced) return slot.progress.store(Progress::DoneWithoutSignal);
-  waker_.wake({thread.process.host_pid, thread.host_tid, &slot}, loop_.polling());
+  if (may_be_replaced || !send_wake_signal(thread)) slot.progress.store(Progress::DoneWithoutSignal);
 }
 
 }  // namespace keyspan::programs

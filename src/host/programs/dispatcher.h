@@ -4,7 +4,6 @@
 #include "programs/precedence.h"
 #include "programs/roster.h"
 #include "programs/truces.h"
-#include "programs/waker.h"
 
 namespace keyspan::programs {
 
@@ -113,7 +112,6 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   DeviceFinder find_device_;
 
   Roster roster_{switchboard_};
-  Waker waker_;  // ends before the slots do
   absl::flat_hash_map<sysv::CallId, Thread*> calls_;
   absl::btree_set<std::pair<Time, sysv::CallId>> deadlines_;
   std::vector<Thread*> marked_;    // scratch for poll()
