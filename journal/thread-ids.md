@@ -16,7 +16,8 @@ Only the last was built. `SCM_CREDENTIALS` translates any id, but the sender mus
 
 The process shares the caller's memory, and takes a pid below 300, so it uses none of the node's. The cache is checked
 against the inode number of `/proc/TID`, which changes when an id is used again, and so holds no descriptors. A
-process's first thread needs no translation for its Hello, since `SO_PEERCRED` names it.
+process's first thread needs no translation, for its Hello or its faults, since `SO_PEERCRED` names it. An entry that was
+checked within 10 ms needs only a `tkill`: the machine's ids cannot come round so soon.
 
 `PIDFD_THREAD` served only to copy a descriptor. The tracer now copies the first thread's, and checks with `kcmp` that it
 is the same file.
