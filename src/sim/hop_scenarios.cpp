@@ -139,6 +139,7 @@ void barrier_draws_the_head_to_its_master(Simulation& sim) {
   const int32_t set = s.make_away_from({&master}, sysv::Kind::Set, 3);
   std::vector<std::shared_ptr<void>> others;
   others.reserve(kOthers);
+  others.reserve(kOthers);
   for (int i = 0; i < kOthers; ++i) {
     others.push_back(keep_calling(s.spawn(i % 10), [set, call = 0]() mutable {
       const int turn = call++;

@@ -172,7 +172,7 @@ void time_lock(Simulation& sim, int processes, int rounds) {
     course.next().run([&](Process& process) { return lock_and_unlock(course, process, rounds, unlocks); });
   sim.run_for(1s);
   course.call(course.next(), operate(course.set, op(0, 1)));
-  course.await([&] { return std::ssize(unlocks) == processes * rounds; });
+  course.await([&] { return std::ssize(unlocks) == int64_t{processes} * rounds; });
   course.expect_hops("a turn", (unlocks.back() - unlocks[2]) / (unlocks.size() - 3), 3);
 }
 
