@@ -38,7 +38,10 @@ void RandomReads::on_miss(const ExtentId& extent) {
   if (misses < kFewestMisses || misses * extents_per_miss(extent.segment) < end - first) return;
 
   KS_PROBE("pages: what is read at random comes in bulk");
-  for (unsigned index = first; index < end; ++index) region.due[index] = !region.written[index];
+  const unsigned margin = (end - first) / 8;  // the outermost extents that are read may have had no miss yet
+  for (unsigned index = first - std::min(first, margin); index < std::min(end + margin, kRegionExtents);
+       ++index)
+    region.due[index] = !region.written[index];
   region.misses = {};
   region.fetched = true;
   proven_.insert(extent.segment);

@@ -29,7 +29,7 @@ class RandomReads {
   // This node or another is writing there. Its misses no longer count, and it is left out until the next.
   void on_write(const ExtentId& extent);
 
-  // Takes the next extent that is due.
+  // Takes the next extent that is due. It may lie past its segment's end.
   std::optional<ExtentId> next();
 
   bool came_in_bulk(const ExtentId& extent) const;
