@@ -5,7 +5,7 @@
 namespace keyspan::pages {
 namespace {
 
-constexpr uint64_t kPages = 96 * kExtentPages;
+constexpr uint64_t kPages = 96 * uint64_t{kExtentPages};
 
 struct ReadingAtRandom : testing::Test {
   explicit ReadingAtRandom(const CacheOptions& options = {}) : cluster(3, options) {
@@ -47,14 +47,14 @@ TEST_F(ReadingAtRandom, AFewReadsBringLittleMoreThanTheirPages) {
 }
 
 TEST_F(ReadingAtRandom, OnlyThePartThatIsReadComes) {
-  const PageRange part{20 * kExtentPages, 10 * kExtentPages};
+  const PageRange part{20 * uint64_t{kExtentPages}, 10 * uint64_t{kExtentPages}};
   read(1, 2000, part);
   EXPECT_LT(stats(1).misses, 60);
   EXPECT_LT(stats(1).pages_fetched, 2 * part.count);
 }
 
 TEST_F(ReadingAtRandom, AWriterKeepsItsPages) {
-  const PageRange written{30 * kExtentPages + 100, 50};
+  const PageRange written{30 * uint64_t{kExtentPages} + 100, 50};
   for (PageIndex page = written.first; page < written.end(); ++page) cluster.store(0, segment, page, 0);
   for (int i = 0; i < 100; ++i) {
     const PageIndex page = (i % 2 == 0 ? 28 : 31) * uint64_t{kExtentPages} + cluster.below(kExtentPages);
