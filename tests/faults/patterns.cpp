@@ -223,7 +223,7 @@ void call_in_turn() {
   expect(worked(msgrcv(queues[Echoes], &echo, sizeof(sent), static_cast<long>(own + 1), IPC_NOWAIT), ENOMSG),
          "a message is lost");
   expect(echo.number == sent, "a message is repeated");
-  if (static_cast<uint64_t>(Clock::now().time_since_epoch() / 2s) % kRanks != rank) usleep(100'000);
+  if (static_cast<uint64_t>(Clock::now().time_since_epoch() / 2s) % kRanks != rank) usleep(400'000);
 }
 
 // A look recalls the permit, and the set then gives none for a while. So looks are rare.

@@ -16,11 +16,7 @@ ROUNDS = int(os.environ.get("KEYSPAN_FAULT_STEPS", "2"))
 PAUSE_US = int(os.environ.get("KEYSPAN_FAULT_PAUSE_US", "4000"))
 
 PROGRAM = BIN / "faults-patterns"
-
-# As in patterns.cpp.
-COUNTERS_KEY = 0x50540003
-BUFFER_PAGES = 20
-
+COUNTERS_KEY = 0x50540003  # as in patterns.cpp
 THIN, THICK, WIDE = 9, 141, 1301  # half pages in a slab; a thin one is too short for a private run
 
 
@@ -99,20 +95,15 @@ def end(run, **expected):
 def play_rounds(run, draw, slabs=(THICK, WIDE)):
     """A lost page stays lost, so each fault meets two new jobs."""
     for number in range(ROUNDS):
-        jobs = [
-            Job(run, f"pages{number}", draw.choice(slabs), ["stencil", "lock", "pool"]),
-            Job(run, f"calls{number}", THIN, ["stencil", "call", "unlock", "look"]),
-        ]
+        jobs = [Job(run, f"calls{number}", THIN, ["stencil", "call", "unlock", "look"])]
         if number == 0:
-            jobs[1].await_moving_head()
+            jobs[0].await_moving_head()
+        jobs.append(Job(run, f"pages{number}", draw.choice(slabs), ["stencil", "lock", "pool"]))
         run.work(draw.uniform(0.5, 2))
         put_fault(run, draw)
         run.work(0.5)
         for job in jobs:
-            unused = {loss: count for loss, count in job.finish().items() if loss[1] not in ("in_use", "blank")}
-            # A receiver asks for the buffer that it expects before it has the message. Two nodes may have died.
-            assert unused.pop(("buffer", "released"), 0) <= 2 * BUFFER_PAGES
-            assert not unused
+            assert not {loss: count for loss, count in job.finish().items() if loss[1] not in ("in_use", "blank")}
 
 
 def test_patterns_under_random_faults(scenario):

@@ -100,14 +100,41 @@ uint64_t lost_after_releases(const CacheOptions& options, Duration rest) {
   return cluster.inspect(1).lost_pages;
 }
 
-TEST(ReleasedRecord, IsAtRiskAgainOnlyWhileItsNextWriteIsDue) {
-  EXPECT_EQ(lost_after_releases({}, 500us), 1);
-  EXPECT_EQ(lost_after_releases({}, 10ms), 0);
+TEST(ReleasedRecord, StaysSafe) {
+  for (const bool strict : {false, true}) {
+    for (Duration rest{}; rest < 3ms; rest += 250us)
+      EXPECT_EQ(lost_after_releases({.strict_saves = strict}, rest), 0);
+  }
 }
 
-TEST(ReleasedRecord, StaysSafeUnderStrictSaves) {
-  for (Duration rest{}; rest < 3ms; rest += 250us)
-    EXPECT_EQ(lost_after_releases({.strict_saves = true}, rest), 0);
+// Pages ahead of a short result may be mapped for writing, as if it were as long as earlier runs.
+TEST(ReleasedResults, AreNotTakenForAPrivateRun) {
+  constexpr PageIndex kResults = 2048;
+  for (uint64_t seed = 1; seed <= 300; ++seed) {
+    TestCluster cluster(2, {}, seed);
+    const SegmentId segment = cluster.add_segment(4096);
+    const auto update = [&](PageIndex first, uint64_t count) {
+      for (PageIndex page = first; page < first + count; ++page)
+        cluster.store(0, segment, page, *cluster.load(0, segment, page) + 1);
+    };
+    PageIndex end = kResults;
+    for (uint64_t step = 0, steps = cluster.below(60); step < steps; ++step) {
+      update(step % 2 * 512, 70);
+      cluster.load(1, segment, step % 2 * 512 + (cluster.below(8) == 0 ? cluster.below(70) : 0));
+      update(1024, 2);
+      const uint64_t length = std::array{0, 0, 1, 1, 1, 24}[cluster.below(6)];
+      update(std::exchange(end, end + length), length);
+      cluster.run_for(Duration(cluster.below(seed % 2 == 0 ? 1'000'000 : 60'000'000)));
+      cluster.save(0);
+    }
+    cluster.run_for(500us);
+    cluster.expel(0);
+    cluster.run_for(10ms);
+    for (const LostPages& lost : cluster.inspect(1).lost) {
+      EXPECT_TRUE(lost.range.end() <= kResults || lost.range.first >= end)
+          << lost.range.first << "+" << lost.range.count << " with seed " << seed << " end " << end;
+    }
+  }
 }
 
 }  // namespace

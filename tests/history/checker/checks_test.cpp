@@ -383,18 +383,17 @@ TEST_F(DeadWriter, LosesNothingThatItReleased) {
   accepts();
 }
 
-TEST_F(DeadWriter, LosesAReleasedPageOnlyIfItTwiceWroteItAfterThatCall) {
-  send(0, 20, 1);
-  store(0, 30, 0, 2);
-  send(0, 40, 2);
-  receive(2, 25, 1);
-  receive(2, 45, 2);
+TEST_F(DeadWriter, LosesAReleasedPageOnlyAfterItsCue) {
+  for (int turn = 1; turn <= 3; ++turn) {
+    load(0, 20 * turn, 1, 0);
+    store(0, 20 * turn + 5, 0, turn + 1);
+    send(0, 20 * turn + 10, turn);
+    receive(2, 20 * turn + 15, turn);
+  }
   rejects("P4 SIGBUS");
-  store(0, 50, 0, 3);
-  send(0, 60, 3);
-  receive(2, 65, 3);
+  load(0, 90, 1, 0);
   accepts();
-  load(0, 4000, 1, 0);
+  history().assumed.strict_saves = true;
   rejects("P4 SIGBUS");
 }
 

@@ -57,9 +57,9 @@ bool synchronizes(const Record& record) {
          record.kind == Kind::Receive;
 }
 
-// A call or an access is a cue. A node may ask ahead for a page that it has twice written between the same
-// cue and the next call. These are the pages of the cues that its processes have given since their last
-// release.
+// An access, or a call other than a release, is a cue. A node may ask ahead for a page that it has twice
+// written between the same cue and the next call. These are the pages of the cues that its processes have
+// given since their last release.
 std::set<uint32_t> foreseen_pages(const History& history, const DeadNode& node) {
   using Cue = std::pair<Kind, uint32_t>;
   std::map<Cue, std::map<uint32_t, int>> times;
@@ -73,6 +73,7 @@ std::set<uint32_t> foreseen_pages(const History& history, const DeadNode& node) 
       for (auto& [earlier, written] : interval) {
         if (is_write(record) && written.insert(record.object).second) ++times[earlier][record.object];
       }
+      if (record.kind == Kind::Release || record.kind == Kind::Send) continue;
       interval.try_emplace(cue);
       const bool given_back = record.returned() && has_rested(history, node, record.end);
       if (record.start >= released && !given_back) open.insert(cue);
