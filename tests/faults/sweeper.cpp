@@ -34,6 +34,7 @@ struct Seat {
   std::atomic<uint64_t> end;
   std::atomic<uint64_t> last_length;
   std::atomic<uint64_t> accesses;
+  std::atomic<uint64_t> lock;  // that it holds or asks for, plus one
 };
 
 struct Ledger {
@@ -81,7 +82,7 @@ void touch(uint64_t page, Access access) {
 }
 
 void released(uint64_t length) {
-  seat->end = 0;
+  seat->end = seat->lock = 0;
   seat->last_length = length;
 }
 
@@ -89,6 +90,7 @@ void update_run(uint64_t length, Access access) {
   const uint64_t lock = draw() % kLocks;
   const uint64_t room = std::min(kLockPages - length, 8 * length);  // so that runs often overlap
   const uint64_t first = lock * kLockPages + draw() % room;
+  seat->lock = lock + 1;
   change_lock(lock, -1);
   seat->first = first;
   for (uint64_t page = first; page < first + length; ++page) {

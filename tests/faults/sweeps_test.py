@@ -9,8 +9,10 @@ from recording import BIN, PATIENCE, wait_for
 from weather import Weather
 
 # As in sweeper.cpp.
-PAGES = 8 * 4096 + 1024
+LOCK_PAGES = 4096
+PAGES = 8 * LOCK_PAGES + 1024
 FIELDS = 4
+SEAT_FIELDS = 5
 
 MOST_AHEAD = 2048
 LONGEST_HABIT = 512
@@ -35,7 +37,7 @@ class Sweepers:
 
     def _column(self, field, seats=False):
         words = memoryview(self.ledger.read_bytes()).cast("Q")
-        return words[PAGES * FIELDS + field :: FIELDS] if seats else words[field : PAGES * FIELDS : FIELDS]
+        return words[PAGES * FIELDS + field :: SEAT_FIELDS] if seats else words[field : PAGES * FIELDS : FIELDS]
 
     def start(self, node):
         for old_node, process in self.seats:
@@ -50,7 +52,9 @@ class Sweepers:
         """The pages that guarantees.md lets this seat's death take."""
         first, end, last_length = (self._column(field, seats=True)[seat] for field in range(3))
         ahead = max(min(end - first, MOST_AHEAD), last_length if last_length <= LONGEST_HABIT else 0)
-        return range(first, end + ahead) if end else ()
+        lock, writes = self._column(4, seats=True)[seat], self._column(1)
+        guarded = [page for page in range((lock - 1) * LOCK_PAGES, lock * LOCK_PAGES) if lock and writes[page]]
+        return [*guarded, *(range(first, end + ahead) if end else ())]
 
     def verdict(self):
         """Returns the lost pages."""
