@@ -192,6 +192,7 @@ void Cache::clear_lost(SegmentId segment, std::function<void(Report)> done) {
 Saving Cache::begin_call(const SyncCall& call, std::function<void()> saved) {
   Parts& parts = *parts_;
   const bool known = parts.fetcher.knows(call.thread);
+  if (known) parts.releaser.discount_guesses(call.thread);
   const WorkingSets::Ending ending =
       known ? parts.working_sets.begin_call(call, parts.clock.now()) : WorkingSets::Ending();
   const WorkingSets::Outlook outlook =

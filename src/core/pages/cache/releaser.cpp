@@ -9,6 +9,17 @@ void Releaser::on_writable(const Fault& fault, const ExtentId& extent, const Pag
   process_of_[fault.thread] = fault.process;
 }
 
+void Releaser::discount_guesses(uint32_t thread) {
+  for (const auto& [segment, range] : working_sets_.trail(thread).unreached()) {
+    const ExtentId extent = ExtentId::of(segment, range.first);
+    const Holding* holding = holdings_.find(extent);
+    const Holding* next = holdings_.find(ExtentId::of(segment, range.end()));
+    // It would have gone on into an open page without a fault.
+    if (holding != nullptr && (next == nullptr || !next->open.has(place_of(range.end()))))
+      sharing_.doubt_writes(extent, extent.clip(range) - holding->kept);
+  }
+}
+
 void Releaser::flush_writes(Process& process, const Lock& lock) {
   const Footprint written = std::exchange(process.written, {});
   for (const auto& [extent, part] : written.parts()) {

@@ -25,6 +25,10 @@ class Releaser {
   // The faulting process can now write these pages.
   void on_writable(const Fault& fault, const ExtentId& extent, const PageSet& pages);
 
+  // Call as the thread's interval ends. Pages that a wrong guess mapped must not pass for a private run, or
+  // a result that is later written there would stay unsaved.
+  void discount_guesses(uint32_t thread);
+
   // Unless the result is None, `done` runs once the pages are saved. `lock` is what the call gives back.
   Saving release(const SyncCall& call, const Lock& lock, std::function<void()> done);
 

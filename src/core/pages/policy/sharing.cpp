@@ -126,6 +126,10 @@ void Sharing::on_rewritten(const ExtentId& id, const PageSet& pages) {
   });
 }
 
+void Sharing::doubt_writes(const ExtentId& id, const PageSet& pages) {
+  pages.for_each([&](unsigned place) { extents_[id].pages[place].writes = 0; });
+}
+
 PageSet Sharing::rewritten(const ExtentId& id, const PageSet& pages, unsigned times) const {
   const Extent& extent = in(id);
   return (pages & extent.alone).where([&](unsigned place) { return extent.pages[place].writes >= times; });

@@ -35,6 +35,9 @@ class Sharing {
   // The pages have been written again under the same right.
   void on_rewritten(const ExtentId& extent, const PageSet& pages);
 
+  // The pages were mapped for writing, but perhaps never written, so their count starts again.
+  void doubt_writes(const ExtentId& extent, const PageSet& pages);
+
   // Pages that other nodes have taken from this one.
   PageSet moving(const ExtentId& extent) const { return in(extent).moving; }
   PageSet migratory(const ExtentId& extent) const { return in(extent).migratory; }

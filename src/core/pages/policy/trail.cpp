@@ -98,6 +98,7 @@ Trail::Shown Trail::show(const Fault& fault, const PageSet& readable, const Page
     step = std::max<uint64_t>(left - std::max<uint64_t>(left / kPrecision, 1), 1);
   }
   const unsigned end = std::min<uint64_t>(place + step, usable.run_end(place));
+  run->faulted = fault.page;
   run->end = extent.first_page() + end;
   if (foreseen.has(place)) run->foreseen += end - place;
   run->unforeseen = foreseen.has(place) ? 0 : run->unforeseen + end - place;
@@ -128,6 +129,16 @@ uint64_t Trail::certain_length(const Start& start) const {
       length = std::max(length, offset + 1);
   }
   return length;
+}
+
+std::vector<SegmentRange> Trail::unreached() const {
+  std::vector<SegmentRange> ranges;
+  for (const Run& run : runs_) {
+    if (run.access == Access::Write && run.end > run.faulted + 1 &&
+        foreseen_.has(run.segment, run.end, run.access))
+      ranges.push_back({run.segment, {run.faulted + 1, run.end - run.faulted - 1}});
+  }
+  return ranges;
 }
 
 Trail::Sample Trail::sample_since(const Start* start) const {

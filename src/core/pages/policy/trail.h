@@ -71,6 +71,9 @@ class Trail {
   // How far the run is known to have got. Pages that were mapped after its last fault may not have been used.
   uint64_t certain_length(const Start& start) const;
 
+  // What was mapped for writing after the last fault of each run that stopped short of its foreseen end.
+  std::vector<SegmentRange> unreached() const;
+
   // Runs that were written over other nodes' data count as only read, except the one that `start` began.
   // Nothing else says that they are this thread's to write next time.
   Sample sample_since(const Start* start) const;
@@ -87,6 +90,7 @@ class Trail {
   struct Run {
     SegmentId segment = 0;
     Access access = Access::Read;
+    PageIndex faulted = 0;  // last
     PageIndex end = 0;
     uint64_t foreseen = 0;
     uint64_t unforeseen = 0;  // pages at its end
