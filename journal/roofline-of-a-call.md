@@ -62,3 +62,15 @@ of the pipeline's, too few to matter. It had gained 17% with 64 callers that do 
 polling off. The kernel gives no count for each core without BPF. A confined agent now ignores the count, and every agent
 rests from polling if giving way has kept it off its core for 500 µs. An agent also polls for 300 µs after a message about pages,
 while the next one keeps coming in that time.
+
+## Load
+These are from six cores of an overloaded guest, and say little about a quiet machine. 150 nodes were not tried again.
+
+| Two runs each, a second | 0.3.0 | Now | Valkey, 8 primaries |
+|---|---|---|---|
+| `semop`, 64 callers | 14,900, 24,500 | 20,800, 23,400 | 8,500, 8,700 |
+| messages, 64 callers | 9,500, 11,400 | 11,300, 13,800 | 3,200, 6,100 |
+
+Overload was gentle in one run of the mix on 16 nodes. Offered 6,000, 12,000 and 24,000 `semop` a second, it carried 5,960,
+7,570 and 8,000. In one run of `bench/run full-queue`, 200 senders at a full queue moved a bystander's `msgsnd` from 362 to
+477 µs at p50, and from 1.3 to 3.9 ms at p99.

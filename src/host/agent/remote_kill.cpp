@@ -67,7 +67,7 @@ void RemoteKill::on_note(NodeId from, const Bytes& note) {
                });
 }
 
-void RemoteKill::review_states(ProcessSnapshot process, std::function<void(ProcessSnapshot)> done) {
+void RemoteKill::review_states(ProcessSnapshot process, const std::function<void(ProcessSnapshot)>& done) {
   std::vector<std::pair<size_t, programs::ShownAsleep>> sleeps;
   for (size_t i = 0; i < process.files.size(); ++i) {
     const auto shown = programs::ShownAsleep::find(process.files[i]);

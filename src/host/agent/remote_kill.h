@@ -36,7 +36,7 @@ class RemoteKill {
   };
 
   void review_states(ProcessSnapshot process,
-                     std::function<void(ProcessSnapshot)> done);  // see shim/states.h
+                     const std::function<void(ProcessSnapshot)>& done);  // see shim/states.h
 
   node::Node& node_;
   ProcMirror& mirror_;
