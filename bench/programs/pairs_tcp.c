@@ -5,10 +5,9 @@
 #include "net.h"
 
 static double median_trip(int other) {
-  enum { MOST = 30 };
-  const int64_t count = job_lengthened(MOST, 2) < MOST ? job_lengthened(MOST, 2) : MOST;
-  double times[MOST];
-  for (int64_t i = 0; i < count; i++) {
+  enum { COUNT = 25 };
+  double times[COUNT];
+  for (int i = 0; i < COUNT; i++) {
     char byte = 0;
     const double began = job_now();
     if (job.rank < other) net_send(other, &byte, 1);
@@ -16,7 +15,7 @@ static double median_trip(int other) {
     if (job.rank > other) net_send(other, &byte, 1);
     times[i] = job_now() - began;
   }
-  return job_quantile(times, count, 0.5);
+  return job_quantile(times, COUNT, 0.5);
 }
 
 void rank_main(void) {
