@@ -1,4 +1,4 @@
-# The roofline of a call
+#The roofline of a call
 
 This follows [waking-cold-cores.md](waking-cold-cores.md). The aim was half of 0.3.0's processor time for a call with pauses
 around it. **It is missed.** `bench/run semop-paced call-floor` measures it.
@@ -26,8 +26,8 @@ A profile on one core, after the changes:
 
 | Share | |
 |---|---|
-| 27% | switching between threads; the floor has this too |
-| 16% | sending, receiving, `epoll` and the signal; likewise |
+| 27% | switching between threads;
+the floor has this too | | 16 % | sending, receiving, `epoll` and the signal; likewise |
 | 28% | Keyspan's own code, in which no function reaches 2% |
 | 11% | libc, libstdc++, Abseil and the cipher |
 | 9% | the doorbell's socket: making, sending, closing and draining it |

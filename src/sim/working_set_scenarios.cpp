@@ -222,6 +222,29 @@ void stencil_step_waits_for_one_page(Simulation& sim) {
   s.expect_hops(20, plan.work);
 }
 
+Task write_columns(Job& s, Process& process, PageIndex stride, uint64_t& waits) {
+  const auto misses = [&] { return s.cluster.agent(9)->node().cache().stats().misses; };
+  co_await s.write(process, 0, 400, 0, 1);
+  for (PageIndex page = 600; page > 570; --page) {
+    co_await process.sleep(10ms);
+    co_await s.write(process, page, page + 1, 0, 1);
+  }
+  const uint64_t before = misses();
+  for (PageIndex column = 0; column < stride; ++column) {
+    for (PageIndex page = column; page < 400; page += stride) co_await s.write(process, page, page + 1, 0, 1);
+  }
+  waits = misses() - before;
+}
+
+void quiet_matrix_comes_back_in_few_waits(Simulation& sim) {
+  Job s(sim);
+  const PageIndex stride = sim.random().between(2, 6);
+  uint64_t waits = 0;
+  s.start(s.join(9), [&](Process& self) { return write_columns(s, self, stride, waits); });
+  s.await_all();
+  sim.require(waits < 25, "it waited {} times", waits);
+}
+
 Task rewrite(Job& s, Process& process, int32_t set, PageIndex pages, int rounds, Duration work) {
   for (int round = 1; round <= rounds; ++round) {
     co_await process.sleep(work);
@@ -257,9 +280,14 @@ void private_run_is_saved_when_it_is_left_alone(Simulation& sim) {
   const int32_t set = s.make_set(s.owner, 0);
   const Duration work = sim.random().spread(1ms, 500ms);
   Process& writer = s.join(9);
+  const auto saved = [&] { return s.cluster.agent(9)->node().cache().stats().pages_saved; };
+  s.start(writer, [&](Process& self) { return rewrite(s, self, set, 300, 10, work); });
+  s.await_all();
+  const uint64_t while_learning = saved();
   s.start(writer, [&](Process& self) { return rewrite(s, self, set, 300, 20, work); });
   s.await_all();
-  s.expect(s.cluster.agent(9)->node().cache().stats().pages_saved < 3 * 300);
+  sim.require(while_learning < 4 * 300 && saved() == while_learning, "it saved {} pages, {} of them at first",
+              saved(), while_learning);
   if (sim.random().percent(50)) {
     writer.kill();
     sim.run_for(50ms);
@@ -289,6 +317,7 @@ std::vector<Scenario> working_set_scenarios() {
       {"woken-worker-takes-no-buffer-before-it-touches-one",
        woken_worker_takes_no_buffer_before_it_touches_one},
       {"stencil-step-waits-for-one-page", stencil_step_waits_for_one_page},
+      {"quiet-matrix-comes-back-in-few-waits", quiet_matrix_comes_back_in_few_waits},
       {"rewritten-record-is-safe-between-writes", rewritten_record_is_safe_between_writes},
       {"large-result-is-safe-at-its-release", large_result_is_safe_at_its_release},
       {"private-run-is-saved-when-it-is-left-alone", private_run_is_saved_when_it_is_left_alone},

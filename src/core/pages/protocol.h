@@ -43,14 +43,15 @@ struct Request {
   PageSet guessed;    // skipped if hot, waited for, or being written by a node that has none of those
   PageSet remote_ok;  // needed, but only by threads that can execute remotely on them if they are pinned
   bool turn = false;  // they are pinned, and a thread is in a burst on them: see Pace
-  PageSet
-      proven;  // a thread has faulted on these to write them, now or when they last came from another node
-  Lock lock;   // that the thread holds
-  PageSet expected;      // guessed on strong evidence: skipped only if pinned
+  PageSet proven;     // a thread has faulted on these to write them, or is bound to, or the node has before
+  Lock lock;          // that the thread holds
+  PageSet expected;   // guessed on strong evidence: skipped only if pinned
+  PageSet patterned;  // guessed from the length of earlier runs: see History::handed_on_with
   bool patient = false;  // recalls nothing and waits behind all others, until an Insist
   Uid creator = 0;       // the segment's
 
-  KS_FIELDS(extent, born, access, needed, guessed, remote_ok, turn, proven, lock, expected, patient, creator)
+  KS_FIELDS(extent, born, access, needed, guessed, remote_ok, turn, proven, lock, expected, patterned,
+            patient, creator)
 };
 
 // Neighbouring pinned pages would all load one chain, so their shard, the home, lodges all but one at other
@@ -139,11 +140,12 @@ struct Return {
   PageSet changed;  // those of them whose contents are in `data`
   PageSet dropped;  // no copy is kept
   PageData data;
-  PageSet destroyed;   // changed, and then lost to a hardware error
-  PageSet subscribed;  // those dropped whose next version is to be pushed to the sender
-  Lock lock;           // under which the pages were changed
+  PageSet destroyed;      // changed, and then lost to a hardware error
+  PageSet subscribed;     // those dropped whose next version is to be pushed to the sender
+  Lock lock;              // under which the pages were changed
+  bool released = false;  // by a call, and so finished
 
-  KS_FIELDS(extent, rights, changed, dropped, data, destroyed, subscribed, lock)
+  KS_FIELDS(extent, rights, changed, dropped, data, destroyed, subscribed, lock, released)
 };
 
 // All that an earlier incarnation of the sender wrote to an extent and may not have saved. Whatever else

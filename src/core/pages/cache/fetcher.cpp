@@ -19,6 +19,7 @@ constexpr uint64_t kLengthToWriteBehind = 16 * uint64_t{kExtentPages};
 constexpr uint64_t kLengthToRecall = kExtentPages / 2;
 
 // Pages from a fault.
+constexpr uint64_t kMostTakenBack = 2 * uint64_t{kExtentPages};
 constexpr uint64_t kNearProof = 2 * uint64_t{kExtentPages};
 constexpr uint64_t kFurthestProof = 256 * uint64_t{kExtentPages};
 
@@ -57,6 +58,7 @@ void Fetcher::fault(const Fault& fault) {
     return resume(holding, fault);
   }
   forget_old_writes(thread);
+  const uint64_t saved_run = hit ? 0 : run_gone_back_to(holding, fault);
   const bool followed = is_followed(holding, fault);
   const Forecast forecast =
       followed || !hit ? working_sets_.on_fault(fault, followed, clock_.now()) : Forecast();
@@ -86,6 +88,9 @@ void Fetcher::fault(const Fault& fault) {
     // A forecast's pages are asked for with such proof as there is. A copy shows that this was not enough.
     const bool worth_proving = !holding.asked_to_write.has(place) && (!foreseen || holding.held.has(place));
     demand(holding, fault, will_write ? Access::Write : fault.access);
+    // If the thread waited for each page of the run, the others would go quiet meanwhile, pass after pass.
+    requests_.add(fault.thread, SegmentRange{fault.segment, {fault.page, saved_run}}, Access::Write,
+                  Requests::Basis::Ahead);
     if (fault.access == Access::Write && worth_proving) prove(fault);
   }
   prefetcher_.on_fault(fault, !hit, forecast);
@@ -100,6 +105,13 @@ void Fetcher::fault(const Fault& fault) {
   if (place == 0) write_behind(thread, fault, foreseen);
   if (scan != nullptr && !scan->strided() && scan->length() >= kLengthToWriteBehind)
     forewarn(*scan, *segment);
+}
+
+// How many pages, from the fault on, were saved in the middle of the thread's work on them.
+uint64_t Fetcher::run_gone_back_to(const Holding& holding, const Fault& fault) {
+  if (fault.access != Access::Write || !holding.held.has(place_of(fault.page))) return 0;
+  const Footprint& used = working_sets_.trail(fault.thread).used();
+  return std::min(used.run_length(fault.segment, fault.page, Access::Write), kMostTakenBack);
 }
 
 // Asks for the first pages that the thread is bound to write. A scan will come to the rest.

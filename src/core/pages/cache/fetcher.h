@@ -66,6 +66,7 @@ class Fetcher {
   Thread& thread_of(const Fault& fault);
   Scan& follow(Thread& thread, const Fault& fault, bool covered);
   void forget_old_writes(Thread& thread) const;
+  uint64_t run_gone_back_to(const Holding& holding, const Fault& fault);
   void prove(const Fault& fault);
   void come_back_for_ends(Holding& holding);
   void write_ahead(Thread& thread, const Fault& fault);

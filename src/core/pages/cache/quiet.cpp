@@ -10,6 +10,7 @@ void QuietWatch::gave_up(const Holding& holding) {
   auto found = watched_.find(holding.id);
   if (found == watched_.end()) return;
   found->second.summed &= holding.open;
+  found->second.spared &= holding.writable;
   if (holding.writable != holding.kept) return;
   schedule_.erase({found->second.due, holding.id});
   watched_.erase(found);
@@ -21,7 +22,9 @@ QuietWatch::Verdict QuietWatch::check(const Holding& holding, Time now) {
   watched.due = now + period_;
   schedule_.emplace(watched.due, holding.id);
 
-  Verdict verdict{holding.writable - holding.open};
+  const PageSet unused = holding.writable - holding.open;
+  watched.spared = (unused & holding.foreseen) - watched.spared;
+  Verdict verdict{unused - watched.spared};
   const PageSet pages = holding.open - holding.kept;
   watched.sums.resize(kExtentPages);
   pages.for_each_run([&](unsigned first, unsigned end) {

@@ -36,6 +36,7 @@ class QuietWatch {
  private:
   struct Watched {
     Time due;
+    PageSet spared;  // unused, but expected to be
     PageSet summed;
     std::vector<uint64_t> sums;  // by place in the extent
   };

@@ -26,8 +26,10 @@ void Requests::add(uint32_t thread, Holding& holding, const PageSet& wanted, Acc
   Request& request = batch_.try_emplace({holding.id, access, patient}, blank).first->second;
   (basis == Basis::Needed ? request.needed : request.guessed) |= pages;
   if (basis == Basis::Expected || basis == Basis::Late || patient) request.expected |= pages;
-  if (basis != Basis::Ahead && access == Access::Write)
+  if (basis != Basis::Ahead && access == Access::Write) {
     request.proven |= pages & sharing_.migratory(holding.id);
+    request.patterned |= pages;
+  }
   if ((basis == Basis::Expected || patient) && access == Access::Write) holding.foreseen |= pages;
   if (const auto proof = proofs_.find(thread); proof != proofs_.end() && access == Access::Write) {
     PageSet& unasked = proof->second[holding.id];

@@ -76,6 +76,7 @@ class Saver {
     PageSet drop;       // of which no copy is to be kept
     PageSet withdrawn;  // to be saved as well, if they are granted
     Lock lock;
+    bool released = false;
     Outbox::Ticket ticket = 0;
     Time since;
   };

@@ -116,7 +116,8 @@ void ExtentRecord::request(const Origin& from, const Request& request, const Pag
     for (const Waiter& waiter : queue_) in_use |= waiter.pages;
     skipped = (request.guessed & (pinned | (in_use - request.expected))) - request.needed;
   }
-  const PageSet proven = request.proven | history_.handed_on_with(request.proven & request.needed);
+  const PageSet proven =
+      request.proven | (history_.handed_on_with(request.proven & request.needed) & request.patterned);
   if (request.access == Access::Write) {
     // Copies of others' data are of use only to a thread that is writing over it, and then only the next few.
     const PageSet foreign = PageSet::all() - history_.safe_to_guess(from.node, request.lock);
@@ -256,7 +257,7 @@ void ExtentRecord::take_back(const Origin& from, const Return& returned) {
     if (loan.writer == from) owned |= loan.pages;
   }
   store(returned.changed & owned, returned.data);
-  history_.on_write(returned.changed & owned, from.node, returned.lock);
+  history_.on_write(returned.changed & owned, from.node, returned.lock, returned.released);
   end_loans(returned.rights & owned);
   lose(returned.destroyed & returned.rights & owned);
   const PageSet dropped = returned.dropped - (owned - returned.rights);
@@ -475,11 +476,14 @@ void ExtentRecord::serve_remote_execs(const PageSet& page, const StepContext& co
 
 void ExtentRecord::recall(const Waiter& waiter, const PageSet& pages, const StepContext& context) {
   if (waiter.purpose == Purpose::Read || waiter.purpose == Purpose::ExecToRead) {
+    Holders writers;
     for (const Loan& loan : loans_) {
       const PageSet save = (loan.pages & pages) - asked_to_save_;
-      if (save.none()) continue;
+      if (save.any()) writers[loan.writer] |= save;
+    }
+    for (const auto& [writer, save] : writers) {
       asked_to_save_ |= save;
-      context.tell(loan.writer, Recall{context.extent, save, {}});
+      context.tell(writer, Recall{context.extent, save, {}});
     }
     return;
   }

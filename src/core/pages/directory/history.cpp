@@ -35,9 +35,12 @@ PageSet History::safe_to_guess(NodeId node, const Lock& lock) const {
 
 PageSet History::handed_on_with(const PageSet& faulted) const {
   PageSet pages;
-  (faulted & joined_).for_each([&](unsigned place) {
-    pages |= PageSet::span(place, joined_.run_end(place));
-  });
+  for (const auto& [writer, written] : last_writers_) {
+    const PageSet passing = written & handed_again_;
+    (faulted & passing & passing.successors()).for_each([&](unsigned place) {
+      pages |= PageSet::span(place, passing.run_end(place));
+    });
+  }
   return pages;
 }
 
@@ -56,19 +59,17 @@ Provenance History::on_grant(const Origin& to, const PageSet& pages, Access acce
   return provenance;
 }
 
-void History::on_write(const PageSet& pages, NodeId writer, const Lock& lock) {
+void History::on_write(const PageSet& pages, NodeId writer, const Lock& lock, bool released) {
   if (pages.none()) return;
-  PageSet handed;
-  PageSet joined;
-  for (const auto& [earlier, written] : last_writers_) {
-    if (earlier == writer) continue;
-    handed |= pages & written;
-    const PageSet again = pages & written & handed_;
-    joined |= again & again.successors();
-  }
+  const PageSet taken = pages & written_by_others(writer);
+  const PageSet settled = released ? (pages - taken) & stayed_ : PageSet();
+  const PageSet handed = ((pages & handed_) | taken) - settled;
+  const PageSet again = ((pages & handed_again_) | (taken & handed_)) - settled;
+  const PageSet stayed = (released ? pages : pages & stayed_) - taken;
   on_zeroed(pages);
   handed_ |= handed;
-  joined_ |= joined;
+  handed_again_ |= again;
+  stayed_ |= stayed;
   last_writers_[writer] |= pages;
   if (lock.semaphores != 0) locks_[lock] |= pages;
 }
@@ -78,7 +79,8 @@ void History::on_zeroed(const PageSet& pages) {
   remove_from_all(locks_, pages);
   shared_ -= pages;
   handed_ -= pages;
-  joined_ -= pages | pages.successors();
+  handed_again_ -= pages;
+  stayed_ -= pages;
   for (auto& [origin, absence] : absent_) {
     absence.changed_once = (absence.changed_once - pages) | (absence.unchanged & pages);
     absence.unchanged -= pages;

@@ -22,7 +22,7 @@ class History {
   Provenance on_grant(const Origin& to, const PageSet& pages, Access access);
 
   // kNoNode stands for a writer that is not known.
-  void on_write(const PageSet& pages, NodeId writer, const Lock& lock = {});
+  void on_write(const PageSet& pages, NodeId writer, const Lock& lock = {}, bool released = false);
   void on_zeroed(const PageSet& pages);
   void on_drop(const Origin& from, const PageSet& pages, const PageSet& subscribed);
   void unsubscribe_all(const PageSet& pages);
@@ -33,7 +33,7 @@ class History {
 
   bool blank() const { return last_writers_.empty(); }
 
-  KS_FIELDS(last_writers_, locks_, shared_, handed_, joined_, absent_)
+  KS_FIELDS(last_writers_, locks_, shared_, handed_, handed_again_, stayed_, absent_)
 
  private:
   // Pages that a node has dropped.
@@ -51,8 +51,9 @@ class History {
   absl::btree_map<NodeId, PageSet> last_writers_;  // of each page that may hold anyone's data, zeros included
   absl::btree_map<Lock, PageSet> locks_;           // under which pages were last written
   PageSet shared_;                                 // given to another node since they were last written
-  PageSet handed_;                                 // last written over another node's data
-  PageSet joined_;  // for the second time in a row, and together with the page before
+  PageSet handed_;                                 // written over another node's data
+  PageSet handed_again_;                           // for the second time
+  PageSet stayed_;  // released once by that writer since; a second time ends both
   absl::btree_map<Origin, Absence> absent_;
 };
 

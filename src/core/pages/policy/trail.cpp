@@ -154,18 +154,19 @@ Trail::Sample Trail::sample_since(const Start* start) const {
     own_run.add(fault.segment, {fault.page, used_.run_length(fault.segment, fault.page, Access::Write)},
                 Access::Write);
   }
-  uint64_t total = 0;
+  Footprint all;
   Footprint foreign;
   for (const Use& use : uses) {
-    total += use.pages.count();
+    all.add(use.extent, use.pages, Access::Read);
     foreign.add(use.extent, use.foreign, Access::Write);
   }
+  const uint64_t total = all.count();
   uint64_t before = 0;
   for (const Use& use : uses) {
     // Either measure can mislead: a thread may lose its processor, or touch all its pages at once.
     const bool is_late = (use.after - uses.front().after) * kEarlyPart > ended_after_ - uses.front().after &&
                          before * kEarlyPart > total;
-    before += use.pages.count();
+    before += (use.pages - sample.pages.in(use.extent).used).count();
     // A page or two is probably shared by chance, with data of this thread's own.
     const PageSet beside = foreign.in(use.extent).used;
     const bool contested =
