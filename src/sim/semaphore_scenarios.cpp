@@ -272,7 +272,8 @@ void equal_takes_pass_a_dead_sleeper(Simulation& sim) {
 // Without the dead sleeper, the post would have served the one that wants two.
 void unequal_takes_wait_for_a_dead_sleeper(Simulation& sim) {
   Stage s(sim);
-  Process &dead = s.stranger(), &wants_two = s.stranger(), &wants_one = s.stranger(), &poster = s.stranger();
+  Process &dead = s.stranger(), &wants_two = s.stranger(), &wants_one = s.stranger();
+  Process& poster = s.spawn(machine_of(wants_one));  // a stage may have only three strangers
   const int32_t set = s.make_set(poster, 0);
   s.begin_to_sleep(dead, operate(set, op(0, -1)));
   const Stage::Answer served = s.begin_to_sleep(wants_two, operate(set, op(0, -2)));
