@@ -1,129 +1,93 @@
 # The final check
 
-The promises were listed afresh from the design and the manual, by a reader who had written none of the code, bar the one fix below. Each
-was matched with a check. The results are in [the figures of 0.3.0](figures-of-0.3.0.md#runs-under-faults). This is the check of
-3d6bb5a, repeated on e547405. Those of 07a678f and e2eb77e, with their findings and planted bugs, are this file at 2d78b89.
+The promises were listed afresh from the design and the manual by a reader who had written none of the code, and each was
+matched with a check. `tools/check-promises` repeats the runs with new seeds, in about nine minutes on 32 busy cores.
+The check of 0.3.0 is this file at b9a868f.
 
 ## Promises and their checks
 
-*Recorded* means the history checker on a real local cluster under load. *Swept* means that `faults-sweeper` runs too,
-and judges each access against a file that all nodes map outside Keyspan. *Real* means a real cluster with a small
-program of the test's own. Files are in `tests/faults` unless a folder is named. A star marks what this check added.
+*Recorded* means the history checker on a real local cluster under load. *Swept* and *patterned* mean that `faults-sweeper` or
+`faults-patterns` runs too, and judges each access against a file that all nodes map outside Keyspan. *Real* means a real cluster with a
+small program of the test's own. Files are in `tests/faults` unless a folder is named. A star marks what this check added.
+Rows that name only other folders or unit tests were matched by reading, and not run here.
 
 | Promise | Check |
 |---|---|
 | P0 to P4: no repeated call or invented EINTR; one creator; all or none, and undo once; each message once and in order; never stale | Recorded, in every scenario. The load uses the common calls only; the rest are compared with the kernel without faults |
 | P5: a minority waits | Recorded, for one node. For two, only that their history fits one order |
-| Crashes, stalls of agent or warden, cuts, relays, outages, wall clocks, bad disks, drains, three copies | Recorded: `crashes_test.py`, `stalls_test.py`, `cuts_test.py`, `disks_test.py`, `stops_test.py` |
-| Parcels arrive once and in order, though packets are lost, repeated, overtaken or 5 s late | Recorded, with random faults: `weather_test.py`. Every other scenario can run in such weather too |
-| A funnel that fails only loses parcels | Recorded, on 24 nodes: the busiest peer is cut, stalled and crashed, then the crowded node. Byte counts show that funnels are in use |
-| A get that shares a command is never stale | Recorded, with six or eight racers on a node: `weather_test.py`, `crowds_test.py` |
-| A full queue keeps order and loses nothing while new senders pass | Recorded: `crowds_test.py`. How long a blocked sender waits is not judged |
-| One file has one key and one device number, through crashes | Real: `crowds_test.py`, and * `devices_test.py` with separate mounts. Shared file systems are tested without faults, and only through FUSE |
-| With every listed machine down, programs freeze; they go on after a restart, a wipe, a heal or `force-council` | Recorded: `listed_test.py` |
-| One list never has two working councils | Simulated only: three named races |
-| With no relay for a pair, the node that reaches fewer is expelled; a badly placed leader hands over | Recorded: `cuts_test.py`, `firewalls_test.py`, * `seats_test.py`. Random lasting cuts are simulated only |
-| TCP blocked while UDP passes: a pair is relayed, a walled machine expelled | Recorded: `firewalls_test.py` |
-| A missing path is bridged within a second, at 1,000 nodes too | Recorded for a pair, without the time. The time and the size are simulated only |
-| Read-ahead, habits, deferred drops, the cache's cap and `fork` give no stale page | Swept, with random faults and in bad weather: `sweeps_test.py` |
-| A page that is pinned for I/O keeps the device's write | Swept, with O_DIRECT. Other routes are tested without faults, in `tests/clients` |
-| Threads that take turns at hot pages lose no write | Swept. Visits and lodging are recorded in `pinned_test.py` |
-| A lodged page whose host is lost gives SIGBUS, and never its home's older copy | Real: `lodging_test.py`. It cannot choose the host: three of its first four runs lost such pages |
-| A crash loses only pages written since the last release, and a bounded run ahead | Swept; real in `exposure_test.py` and `habit_test.py`; recorded for single pages |
-| A node that only reads loses nothing | Swept |
-| A page is saved within 200 ms; a pinned page's write is safe at once | Real: `exposure_test.py`. CI allows 3 s. The longer time past 64 MB has only a unit test |
-| A lost page is named and handed back; a lost shard gives EIO until `accept-loss` | Real: `loss_test.py` |
-| Whoever knows of a death, by any route, sees its undo, detach and sleepers gone | * Real, beside the recorded load: `inquiries_test.py`. The asked node, the home or the tail crashes or is cut off while the question is open; then random faults |
-| A sleeper that was served and then killed keeps what it got | Real, through cuts of up to 0.8 s: `tests/clients/test_ends.py`. A model test has random orders. Nothing crashes the home then |
-| A time-out or signal does not fail a call whose semaphore or message is there | Recorded, by chance. * Real: `deadlines_test.py`, for a suspected node. A frozen one has unit tests |
-| A steward that fails costs nobody else a lease, and its late grants extend none | * Recorded, on 24 nodes: `stewards_test.py`. Packets show who is a steward |
-| A voter swap survives the newcomer's death; a fault of either other voter only delays it | * Recorded: `seats_test.py`. A delay of 20 ms holds the swap open |
-| A council log written by the last release opens | * Once, by a script that was not kept: see below |
-| A large segment is freed, or handed back, off the loop | Real: `tests/memory/test_large.py`, with one cut. No recorded run removes a large segment |
-| A dead node's last call never follows its undo | A unit test. The history checker rejects it for `msgsnd`, but no scenario aims at those few milliseconds |
-| Static and traced programs keep P0 to P4 | Recorded: `traced_test.py` |
-| Remote `kill`, futex wakes, `shm_rss` and the rest of the filter keep their meaning | Compared with the kernel, without faults |
-| Clocks may drift a little | Simulated only |
+| Crashes, stalls of agent or warden, cuts, relays, firewalls, outages, wall clocks, bad disks, drains, three copies | Recorded: `crashes_test.py`, `stalls_test.py`, `cuts_test.py`, `firewalls_test.py`, `disks_test.py`, `stops_test.py` |
+| Packets may be lost, repeated or overtaken | Recorded, swept and * patterned, with random faults |
+| A failed aggregator, lease relay or voter swap harms nobody else | Recorded: `weather_test.py`, `lease_relays_test.py`, `seats_test.py`. The first skips itself on a busy machine |
+| With every listed machine down, programs freeze, and go on later | Recorded: `listed_test.py`. That one list never has two councils is only simulated |
+| Whoever knows of a death sees its undo; a time-out fails no call whose semaphore is there | Real: `inquiries_test.py`, `deadlines_test.py` |
+| Shared gets, full queues, `ftok`, static and traced programs | Recorded: `crowds_test.py`, `devices_test.py`, `traced_test.py` |
+| Read-ahead, the cache's cap, `fork`, direct I/O and hot pages give no stale page | Swept; recorded in `pinned_test.py` |
+| Private runs, pushed pages, patient requests and pages that come with a lock give no stale page | * Patterned: stencils of three sizes with shared end pages, locks and a buffer pool |
+| A release makes its process's pages safe, except private runs | Recorded for single pages. * Patterned for results that are written once, and for buffers. * `risk_test.cpp` |
+| A released page is at risk again only after a cue that it has followed before | * Recorded: the checker counts each node's cues |
+| `pages.strict_saves` covers the whole node, and re-takes nothing | * Recorded, with every node crashing in turn. * `risk_test.cpp` |
+| A guess takes no neighbour's slab, and no more than a sweep's length | * Patterned; swept; real in `exposure_test.py` and `habit_test.py` |
+| A dead waiter takes no lock's pages, and a node that only reads loses nothing | * Patterned, after a wait of 1 s; swept |
+| A page is saved within 200 ms, and unused rights go back as soon | Real: `exposure_test.py`, which allows 3 s. How soon a private run is saved has no check below 60 s |
+| A lost page is named, awaited, handed back or cleared; a lost shard gives EIO, and others can still be created | Real: `loss_test.py`, `tests/memory/test_lost_pages.py` |
+| A head that moves loses and repeats no call | * Patterned: each node in turn makes most calls, and a head is seen to move |
+| No call can tell that an unlock went under a permit | Recorded. * Patterned: another node hears of the unlock outside Keyspan, and looks |
+| Key spaces with the same keys stay apart, and a removal frees all | * Patterned: two at once, removed after each fault |
+| Only the user who asks for too much memory fails, and a repair still fits | Real: `tests/memory/test_budget.py`. * Patterned beside a stopped hog |
+| A large shard moves in pieces; a slow `fork` or a poisoned page spares the node | `replication_test.cpp`; `tests/memory` |
+| Inline calls, `/proc`, `ps`, Slurm's cgroups and named semaphores give Linux's answers; no bystander stalls | `tests/clients`, without faults |
+| The last release's council log and key open | `tests/upgrade` |
+| Clocks may drift a little; a dead node's last call never follows its undo | Only the simulator and unit tests |
 | Calls resume in about a second | `bench/failover`, which was not run here |
-
-This machine's kernel has no netem, so `faults-weather` carries the packets through a TUN device. Its delay is also
-what lets funnels form on one machine.
 
 ## What it found
 
-- **A wrong answer, in code that had been released.** One of 85 fault cases failed on 755c45a: `msgrcv` gave EINTR,
-  though a message had been in the queue throughout. The receiver had been interrupted behind a dead node's offer. When that
-  lapsed, its own node was still frozen and declined, and the home failed every interrupted sleeper that could take no offer. The
-  same gave `semtimedop` EAGAIN on a free semaphore if its node was suspected. Four unit cases and both cases of `deadlines_test.py`
-  failed until 4a1d249. The checker wrote that fix, and another reader landed it. The simulator had missed the bug.
-- **Seed 19107851 failed on 3d6bb5a,** alone of 138,000. A page that nobody wrote gave SIGBUS. A thread wrote pages 0 to 2 at random
-  while another node read them. Those faults looked like one row, and `Scan::note_access` counted repeats toward the
-  32 that prove a sweep. Printing its guesses showed it taking pages 3 and 4, just before its node crashed. That function was the same in 2d78b89; the oracle is
-  what got stricter. Since e547405 only pages past the furthest so far count. By reading, that can only lower the count. The seed
-  passes, but its history differs from 12.63 s on, so the new unit test is the better proof.
-- **Seed 12322740 is fixed.** It had been declared so by reading. On c638d8a with only the one line of 321079f added, the trace is
-  the same for 2,193 lines. Then the `semop` gets 0 where it got EAGAIN, and the run passes.
-- **An old log opens.** Five agents of e2eb77e, whose product code is 2d78b89's, replaced two voters and were all killed. Agents
-  of 3d6bb5a started on those folders, recovered the council from the newest log, and served. No test keeps this so.
+No run gave a stale value, or a wrong answer to a call. What failed was the rule about which pages a crash may take.
 
-### What a crashed holder now stalls
+- **A result that was written once was lost after its release.** A wrong guess of a run's length maps pages that are never written, and
+  each mapping counted as a write. After two, the real result looked like a third, and so like a private run. One real crash lost
+  25 such pages, and 2 of 300 random unit cases did. Now pages beyond the last fault of a run that stopped short start their count again, and
+  3,000 cases pass. Ignoring pages of zeros would have been simpler, but a wavefield that is mostly zeros must stay private.
+- **A released record was asked for again as the call returned,** even under `strict_saves`. One of 103 cases lost it. That setting now
+  forecasts nothing, and by default a mere release is a cue only in a process that has private runs.
+- **A pool worker took a buffer that it had not been given,** in two crashes. Forecasts no longer claim other nodes' runs, and the test allows none.
+- **A failover gave a small user ENOMEM** beside a stopped hog. The hog's copies took the room that it had had to leave: 220 MB of objects
+  a node became 280 to 327. That excess no longer counts against other users. Sparing them only while shards moved did not help, since the layout stays
+  uneven between moves. Several hogs of one size can still have this effect.
+- **Ten of 103 cases failed because a release now covers its process,** not its node. That is a change of promise, and the checker follows it.
+- **Unexplained:** once, a node that had written 76 pages in a row held 81 ahead. The last five were blank.
+- Three tests were broken. `lease_relays_test.py` did not parse, `loss_test.py` never found shard 0, and one scenario divided by zero in 14% of seeds.
 
-Five nodes, one run each, with a call begun just after the crash. The crashed node held no copy of the object.
+### Where the rule is wider than "only private runs"
 
-| Call | The dead process had | e2eb77e, ms | 3d6bb5a, ms |
-|---|---|---|---|
-| take, post or `GETVAL` | an adjustment to another semaphore of the set | 3 to 7 | 3 to 4 |
-| lock or `GETVAL` | locked and unlocked | 2 to 3 | 1 to 3 |
-| take or post | an adjustment to the same counter | 5 to 12 | 184 to 193 |
-| `shmat` | attached | 6 | 186 |
-| try-lock, `GETVAL` | an adjustment there | 6, 17 | 2,878 |
-| `semtimedop` for 50 ms | the lock | 52 | 2,880 |
-| post | posted with SEM_UNDO, and that was taken | 3 | 2,872 |
-| `IPC_STAT` of a set | locked and unlocked | 10 | 2,878 |
-| `IPC_STAT` of a segment; `shmat` of a removed one | attached | 4 | 2,872 |
-| `GETNCNT` | a thread asleep | 7 | 2,874 |
-| `ipcs` | all of these | 1,025 | 3,527 |
+Times are from a unit cluster with a round trip of 0.25 ms.
 
-The fast answers were those for a live process. The manual had left out the post, the set's `IPC_STAT` and `ipcs`; it now has them.
-With the leader crashing as a holder of 200 sleepers at 1x offered, three alternate pairs gave 11,700 to 12,000 `semop` a second
-before and 9,400 to 10,700 after, stalls included, on busy cores. That load makes a `GETALL` for each lock.
+| A crash can also take | For how long |
+|---|---|
+| what another process of the node wrote before this one's release | up to 200 ms |
+| the pages of a lock that a waiter had found free four times | between 0.5 and 5 ms of its wait |
+| the released small records of a process that has private runs, while it waits | between 50 and 150 ms |
+| other nodes' data under a lock that it holds, in the rest of its buffer, or in a shared end page | until its release |
 
-The three pairs ran on 3d6bb5a. Its other runs at 1x gave 7,300 to 9,400, and e547405's gave 6,200 to 7,900. Those shared their cores
-with many other runs, and were not made side by side.
+### The simulator's rule is wider still
+
+It excuses for ever a page that was written or guessed in two spells, and another node's data if the dead node ever wrote that page.
+So it does not check that a repeated page is safe at the release, and it missed the first three findings. It now allows no such excuse
+under `strict_saves`. The sweeper allows any written page of the lock that it held or was asking for.
 
 ## Can the new checks fail?
 
-| Check, on earlier code | Result |
+One run of `patterns_test.py` each, with three faults and a bug from `tools/planted_bugs.py`:
+
+| Bug | Result |
 |---|---|
-| `inquiries_test.py` on e2eb77e | All 7 cases fail: a dead holder is still counted |
-| The newcomer's crash in `seats_test.py`, on e2eb77e, matching that version's log line | Fails: the council never has three live voters again |
-| The hand-over in `seats_test.py`, on e2eb77e | Fails: the leader stays |
-| `deadlines_test.py` on 406649f | Both cases fail with EAGAIN |
-| `stewards_test.py`, `devices_test.py` | Not shown |
+| `push-ignores-a-writer`, `patient-grant-leaves-copies` | Stale values, in the first round |
+| `no-save-before-release` | **Missed:** few crashes fall just after a result's release |
+| `permit-not-recalled` | Not shown: that run ended first on the lost result above |
 
-The new tests had two faults of their own. The swap test makes its own weather, so its six cases could not start in a run that was all in bad weather;
-its name now says so. `deadlines_test.py` raised an error if it looked before the sleeper had arrived.
+## What came of the load
 
-## A second reading of changed tests
-
-Every change to an existing test, oracle or scenario from 2d78b89 to e547405. No recorded scenario's limit, timing, workload
-or seed was eased.
-
-| Change | Finding |
-|---|---|
-| The `ftok` crash test shares one mount namespace | **Looser.** Nodes no longer differed in their device numbers, and 80 colliding files became 40 pairs. `devices_test.py` restores the first |
-| Two `ftok` tests with a job's private mounts are gone | **A promise withdrawn.** Such mounts at one path gave one key, and a conformance case now demands different ones. `test_keys.py` has both tests with the machine's mounts. The changelog gives the step |
-| A shared file's key is compared without its device byte | Sound: `test_keys.py` compares the whole key with libc's formula |
-| The file key unit tests | As strict. A full record now keeps its keys, where it forgot the oldest |
-| The manual's write-ahead bound | **Weaker in words:** rough strides, reads just ahead and steps now continue a sweep. It describes what the code already did. The sweeper's and the history checker's rules did not change |
-| The simulator's write-ahead oracle | Stricter on the whole: it follows each thread, and has found [five bugs](bounding-write-ahead.md). It allows an eighth more than the manual, and all pages between a stride's rows |
-| The simulator demands a dead process's undo on every node, not only its own | Stricter |
-| The twin test | Its old modes must still be exact, and now count stopped sleepers too. In the new mode, one warning about two ends excuses a whole run, for fewer than 10% of seeds |
-| The differential tester asks for status at once after an exit | Stricter |
-| `LateNewsDoesNotHideALaterUse` suspects the silent node | Sound: the home sees the same order, and must give the same pid. It gives up that `shmat` passes a silent attacher, which is the 0.2 s above |
-| `TheWakerOfACountedSleeperWaits…` until expulsion, not suspicion | A longer stall for a stricter answer. It demands the wait, and new tests demand the answer. The manual says so |
-| The firewall test moved | Stricter: it names the one node that may be expelled, and adds the leader and a pair |
-| `verdict` demands a whole status at the first try | Stricter |
-| The install test's overlay has `xino` | Sound for what it checks. Without it, programs on an overlay root get the warning about doubtful keys, as the manual says |
-| A leader of 1,000 may send 300 messages a second, not 2,500 | Stricter |
-| The fakes of memory, of the cluster and of the simulator's programs follow new interfaces | As strict |
+The machine had three to four runnable threads for each core. At 1x offered, five nodes made 7,000 to 8,600 `semop` a second, stalls included.
+With wide slabs in bad weather, `faults-weather` could not carry the pages: nodes were suspected before any fault, and one cluster was never whole
+for 90 s. It was once the weather ended, and that test now uses narrower slabs. Beside a flat-out job, heads sometimes did not move within 90 s.
+That was always so beside the memory hog, for no reason that was found; the test now waits for a move before that job starts.

@@ -83,8 +83,14 @@ Rationing Budget::rationing() const {
   const int64_t most = std::max(kTimesFree * (admission_limit() - load()), hard_limit() / kSmallShare);
   Rationing rationing;
   if (charged_ < most) return rationing;
+  // A failover can bring more of the largest user's shards here than it could have added itself. That must
+  // not take the room that it had to leave for others.
+  int64_t largest = 0;
+  for (const auto& [user, bytes] : usage_) largest = std::max(largest, bytes);
+  const int64_t excess = largest + reserved_ - admission_limit() / (kTimesFree + 1) * kTimesFree;
+  const int64_t most_for_others = std::max(most, kTimesFree * (admission_limit() - load() + excess));
   for (const auto& [user, bytes] : usage_) {
-    if (bytes >= most) rationing.users.push_back(user);
+    if (bytes >= (bytes == largest ? most : most_for_others)) rationing.users.push_back(user);
   }
   return rationing;
 }

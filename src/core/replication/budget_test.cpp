@@ -41,6 +41,18 @@ TEST(Budget, TheLargestUserStopsFirstAndARepairStillFits) {
   EXPECT_NEAR(budget.used(), budget.hard_limit(), kMegabyte);
 }
 
+TEST(Budget, TheLargestUsersCopiesTakeNoRoomFromOthers) {
+  Budget budget = budget_in(map_of(5, 5));
+  grow_until_barred(budget, 1);
+  const int64_t largest = budget.used();
+  budget.charge(2, largest / 16);
+  budget.charge(1, largest / 4);
+  budget.reserve(largest / 16);
+  EXPECT_EQ(budget.rationing(), (Rationing{.users = {1}}));
+  budget.charge(2, largest / 16);
+  EXPECT_EQ(budget.rationing(), (Rationing{.users = {1, 2}}));
+}
+
 TEST(Budget, ARepairLeavesTheClusterAsLargeAsItWas) {
   EXPECT_NEAR(budget_in(map_of(5, 5)).admission_limit() * 5, budget_in(map_of(5, 4)).admission_limit() * 4,
               4 * kMegabyte);
