@@ -72,7 +72,8 @@ Times are from a unit cluster with a round trip of 0.25 ms.
 ### The simulator's rule is wider still
 
 It excuses for ever a page that was written or guessed in two spells, and another node's data if the dead node ever wrote that page.
-So it does not check that a repeated page is safe at the release, and it missed the first three findings. It now allows no such excuse
+So its random runs do not check that a repeated page is safe at the release, and they missed the first three findings. Named races in
+`working_set_scenarios.cpp` now check some exact cases. It now allows no such excuse
 under `strict_saves`. The sweeper allows any written page of the lock that it held or was asking for.
 
 ## Can the new checks fail?
@@ -89,5 +90,7 @@ One run of `patterns_test.py` each, with three faults and a bug from `tools/plan
 
 The machine had three to four runnable threads for each core. At 1x offered, five nodes made 7,000 to 8,600 `semop` a second, stalls included.
 With wide slabs in bad weather, `faults-weather` could not carry the pages: nodes were suspected before any fault, and one cluster was never whole
-for 90 s. It was once the weather ended, and that test now uses narrower slabs. Beside a flat-out job, heads sometimes did not move within 90 s.
-That was always so beside the memory hog, for no reason that was found; the test now waits for a move before that job starts.
+for 90 s. It was once the weather ended, and that test now uses narrower slabs.
+
+In most runs beside the memory hog, and in some in bad weather, no head moved within 90 s. That costs only time, and its cause was not found. Only the
+test with neither waits for a move.

@@ -92,11 +92,11 @@ def end(run, **expected):
     run.verdict(**expected)
 
 
-def play_rounds(run, draw, slabs=(THICK, WIDE)):
+def play_rounds(run, draw, slabs=(THICK, WIDE), await_move=False):
     """A lost page stays lost, so each fault meets two new jobs."""
     for number in range(ROUNDS):
         jobs = [Job(run, f"calls{number}", THIN, ["stencil", "call", "unlock", "look"])]
-        if number == 0:
+        if await_move and number == 0:
             jobs[0].await_moving_head()
         jobs.append(Job(run, f"pages{number}", draw.choice(slabs), ["stencil", "lock", "pool"]))
         run.work(draw.uniform(0.5, 2))
@@ -108,7 +108,7 @@ def play_rounds(run, draw, slabs=(THICK, WIDE)):
 
 def test_patterns_under_random_faults(scenario):
     run = scenario()
-    play_rounds(run, random.Random(SEED))
+    play_rounds(run, random.Random(SEED), await_move=True)
     end(run)
 
 
