@@ -62,7 +62,7 @@ class PageWorkload final : public Workload {
       // Some pages are hammered, so that they are pinned while others go on asking for them.
       const Duration pause = random_.percent(20) ? 30us : 2ms;
       const PageIndex hot = random_.below(2) * (page_count_ / 3);
-      const bool wanders = random_.percent(30);  // over neighbours, so that they are lodged or taken together
+      const bool wanders = random_.percent(30);  // over neighbours
       for (int left = random_.percent(hammering_) ? random_.between(5, wanders ? 300 : 60) : 0; left > 0;
            --left) {
         const PageIndex next = wanders ? random_.below(std::min<PageIndex>(page_count_, 3)) : hot;

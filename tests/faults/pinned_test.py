@@ -32,18 +32,6 @@ def test_each_node_in_turn_crashes_while_pages_are_pinned(scenario):
     run.verdict(killed=range(5))
 
 
-def test_each_node_in_turn_crashes_while_pages_are_lodged(scenario):
-    run = scenario(nodes=5, page_load=1)
-    for node in range(5):
-        wait_for("a lodged page", lambda: any(page["lodged"] for page in run.status()["pages"]["hot"]), pause=0.1)
-        run.crash(node)
-        run.work()
-        run.restart(node)
-        run.rejoin(node)
-        run.await_voters()
-    run.verdict(killed=range(5))
-
-
 def test_pinned_pages_cool_in_an_outage_and_heat_up_again(scenario):
     run = scenario(nodes=5, page_load=1)
     await_pins(run)

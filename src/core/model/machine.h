@@ -95,9 +95,6 @@ class ShardPort {
   // Like submit, but the command goes to the whole chain at once. See Step::notify_assured.
   virtual void deposit(ShardId shard, Bytes command) { submit(shard, std::move(command)); }
 
-  // Whether `other` seems well, and has neither the head nor the tail that `busy` has.
-  virtual bool can_relieve(ShardId other, ShardId busy) const { return other != busy; }
-
   // Whether this node is the shard's head, so that a command takes a hop less.
   virtual bool is_headed_here(ShardId /*shard*/) const { return false; }
 

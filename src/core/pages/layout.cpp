@@ -24,12 +24,6 @@ ShardId shard_of(const Settings& settings, const ExtentId& extent) {
 }
 
 // They are those that would follow the segment's first extent, so a large segment has no more shards to free.
-std::array<ShardId, kHosts> hosts_of(const Settings& settings, SegmentId segment) {
-  std::array<ShardId, kHosts> hosts{};
-  for (size_t i = 0; i < kHosts; ++i) hosts[i] = shard_of(settings, {segment, i + 1});
-  return hosts;
-}
-
 std::vector<ShardId> shards_of(const Settings& settings, SegmentId segment, PageRange range) {
   std::vector<ShardId> shards;
   if (range.count == 0) return shards;

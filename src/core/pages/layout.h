@@ -59,8 +59,4 @@ ShardId shard_of(const Settings& settings, const ExtentId& extent);
 // Every shard that may hold a page of the range, in order.
 std::vector<ShardId> shards_of(const Settings& settings, SegmentId segment, PageRange range);
 
-// The shards at which pages of the segment may be lodged. Some may be the same, or a page's home.
-inline constexpr size_t kHosts = 8;
-std::array<ShardId, kHosts> hosts_of(const Settings& settings, SegmentId segment);
-
 }  // namespace keyspan::pages

@@ -47,6 +47,7 @@ struct Fault {
   uint64_t cookie = 0;             // Memory's own, to find the process and mapping again
   bool may_exec_remotely = false;  // if the page is pinned, Memory can try to send the thread to it
   uint32_t process = 0;            // whose memory it is: a release saves what its own process can write
+  bool in_burst = false;           // set by the cache: see Pace
 };
 
 // A thread on its way to a pinned page: its next instructions run at the page's shard, all in one step.

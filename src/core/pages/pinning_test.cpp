@@ -5,14 +5,6 @@
 namespace keyspan::pages {
 namespace {
 
-std::vector<PageIndex> lodged_pages(TestCluster& cluster, size_t asking_node = 0) {
-  std::vector<PageIndex> pages;
-  for (const HotPage& hot : cluster.inspect(asking_node).hot) {
-    if (hot.lodged && hot.pinned) pages.push_back(hot.page);
-  }
-  return pages;
-}
-
 class Pinning : public testing::Test {
  protected:
   void start_all(const Crowd::Habit& habit) {
@@ -61,10 +53,10 @@ TEST_F(Pinning, APageThatIsOnlyReadIsCopiedAgain) {
   EXPECT_EQ(crowd_.growth(&CacheStats::faults, 1s), 0);
 }
 
-TEST_F(Pinning, ThreadsInABurstTakeTurnsWithAllTheirPages) {
-  start_all({.gap = 0us, .pages = 4, .write_percent = 100});
+TEST_F(Pinning, ThreadsInABurstTakeThePageInTurn) {
+  start_all({.gap = 0us, .write_percent = 100});
   cluster_.run_for(200ms);
-  const auto begun = [&] { return crowd_.counters[0].begun * 4; };
+  const auto begun = [&] { return crowd_.counters[0].begun; };
   const uint64_t before = begun();
   const uint64_t faults = crowd_.growth(&CacheStats::faults, 1s);
   EXPECT_GT(begun() - before, 2 * faults);
@@ -79,12 +71,12 @@ TEST_F(Pinning, AThreadThatHasStoppedWritingPutsNoPageAtRisk) {
   EXPECT_FALSE(cluster_.run_until([&] { return cluster_.nodes[0].cache.has_unsaved_writes(); }, 500ms));
 }
 
-TEST_F(Pinning, ThreadsThatWorkBetweenAccessesTakeNoTurns) {
+TEST_F(Pinning, ThreadsThatWorkBetweenAccessesFetchNothing) {
   start_all({.gap = 400us, .pages = 4, .write_percent = 100});
   EXPECT_EQ(crowd_.growth(&CacheStats::misses, 1s), 0);
 }
 
-TEST_F(Pinning, ARemoteExecDoesNotQueueBehindTurns) {
+TEST_F(Pinning, ARemoteExecDoesNotQueueBehindBursts) {
   for (size_t node = 1; node < 6; ++node) crowd_.start(node, {.gap = 0us, .write_percent = 100});
   crowd_.start(0, {});
   cluster_.run_for(200ms);
@@ -133,85 +125,66 @@ TEST_F(Pinning, ARemoteExecToALostShardEndsInABusError) {
   EXPECT_GT(crowd_.bus_errors, 0);
 }
 
-class Lodgings : public Pinning {
+// Waits for the word at offset 8 to reach `turn`, and then adds one to it.
+Journey wait_for_turn(uint64_t turn) {
+  using enum x86::Operation;
+  using Kind = x86::Operand::Kind;
+  const x86::Operand word{Kind::Memory, 0, 8};
+  return {{{.operation = Compare, .target = word, .source = {Kind::Register, x86::kRax, 8}, .displacement = 8, .length = 1, .next = 1},
+           {.operation = JumpIf, .condition = 5, .immediate = -2, .length = 1, .next = 2, .taken = 0},
+           {.operation = Increment, .target = word, .displacement = 8, .length = 1}},
+          {.general = {turn}}};
+}
+
+class Parking : public Pinning {
  protected:
   void SetUp() override {
-    start_all({.pages = 4});
-    cluster_.run_for(200ms);
-    lodged_ = lodged_pages(cluster_);
-    ASSERT_EQ(lodged_.size(), 3);
+    for (size_t node = 0; node < 3; ++node) crowd_.start(node, {});
+    cluster_.run_for(100ms);
+    for (size_t node = 3; node < 6; ++node) {
+      cluster_.nodes[node].memory.on_end_remote_exec = [this, node](const Fault&, const auto& registers) {
+        (registers.value_or(x86::Registers{}).rip == 3 ? served_ : turned_back_).push_back(node);
+      };
+    }
   }
 
-  void expect_every_addition() {
-    cluster_.nodes[0].memory.on_begin_remote_exec = nullptr;
-    for (const auto& [page, counter] : crowd_.counters)
-      EXPECT_EQ(cluster_.load(0, crowd_.segment, page), counter.begun);
+  void wait(size_t node, uint64_t turn) {
+    cluster_.nodes[node].cache.exec_remotely({crowd_.segment, 0, Access::Write, 1000}, wait_for_turn(turn));
+    cluster_.run_for(1ms);
   }
 
-  std::vector<PageIndex> lodged_;
+  std::vector<size_t> served_;
+  std::vector<size_t> turned_back_;
 };
 
-TEST_F(Lodgings, NeighboursStayApartAndComeHomeWhenNeeded) {
-  EXPECT_EQ(crowd_.growth(&CacheStats::misses, 1s), 0);
-  EXPECT_EQ(lodged_pages(cluster_).size(), 3);
-  crowd_.stop();
-  expect_every_addition();
-  EXPECT_EQ(lodged_pages(cluster_).size(), 0);
+TEST_F(Parking, TheLongestWaiterGoesFirstAndTheOtherIsLetGoInTime) {
+  wait(4, 1);
+  wait(3, 1);
+  EXPECT_TRUE(served_.empty() && turned_back_.empty());
+  wait(5, 0);
+  EXPECT_EQ(served_, std::vector<size_t>({5, 4}));
+  cluster_.run_for(kLongestPark);
+  EXPECT_EQ(turned_back_, std::vector<size_t>{3});
 }
 
-TEST_F(Lodgings, TheLastUserGetsThePages) {
-  for (size_t node = 1; node < 6; ++node) crowd_.kill(node);
-  cluster_.run_for(3s);
-  EXPECT_EQ(crowd_.growth(&CacheStats::remote_execs, 1s), 0);
+TEST_F(Parking, AWaiterThatComesAgainKeepsItsPlace) {
+  wait(4, 1);
+  cluster_.run_for(kLongestPark);
+  wait(3, 1);
+  wait(4, 1);
+  wait(5, 0);
+  EXPECT_EQ(served_, std::vector<size_t>({5, 4}));
 }
 
-TEST_F(Lodgings, APageComesHomeThoughItsCourierDies) {
-  crowd_.stop();
-  for (size_t node = 1; node < 6; ++node) {
-    FakeMemory& memory = cluster_.nodes[node].memory;
-    memory.on_begin_remote_exec = nullptr;
-    memory.touch(cluster_.nodes[node].cache, 1, crowd_.segment, lodged_[node % 3], Access::Read);
-    cluster_.run_for(node * 100us);
-    cluster_.expel(node);
-  }
-  expect_every_addition();
-}
-
-TEST_F(Lodgings, AreZeroedAndFreed) {
-  crowd_.stop();
-  Cache& cache = cluster_.nodes[0].cache;
-  cluster_.await([&](auto done) { cache.zero(crowd_.segment, {lodged_[0], 1}, std::move(done)); });
-  crowd_.counters[lodged_[0]].begun = 0;
-  expect_every_addition();
-  for (TestCluster::Node& node : cluster_.nodes) node.cache.detach(crowd_.segment);
-  cluster_.run_for(10ms);
-  cluster_.await([&](auto done) { cache.free_segment(cluster_.segments.front(), std::move(done)); });
-  EXPECT_LT(cluster_.snapshot_bytes(), kPageSize);
-}
-
-TEST_F(Lodgings, APageIsLostWithItsHost) {
-  const ShardId home = shard_of(cluster_.settings, {crowd_.segment, 0});
-  for (ShardId shard = 1; shard <= cluster_.settings.page_shards; ++shard) {
-    if (shard != home) cluster_.lose_shard(shard, 5);
-  }
-  cluster_.run_for(100ms);
-  crowd_.stop();
-  cluster_.nodes[0].memory.on_begin_remote_exec = nullptr;
-  for (PageIndex page : lodged_) EXPECT_EQ(cluster_.load(0, crowd_.segment, page), std::nullopt);
-  EXPECT_EQ(cluster_.inspect(0).lost_pages, 3);
-}
-
-TEST_F(Lodgings, ACourierReportsAHostThatIsLostBeforeItAnswers) {
-  crowd_.stop();
-  TestCluster::Node& node = cluster_.nodes[0];
-  node.memory.on_begin_remote_exec = nullptr;
-  node.memory.touch(node.cache, 1, crowd_.segment, lodged_[0], Access::Read);
-  cluster_.run_for(320us);  // it has been summoned, and has no answer yet
-  const ShardId home = shard_of(cluster_.settings, {crowd_.segment, 0});
-  for (ShardId shard = 1; shard <= cluster_.settings.page_shards; ++shard) {
-    if (shard != home) cluster_.lose_shard(shard, 5);
-  }
-  EXPECT_TRUE(cluster_.run_until([&] { return node.memory.state(1) == FakeMemory::State::Failed; }));
+TEST_F(Parking, NeitherAKilledThreadNorASuspectIsGivenTheLock) {
+  wait(3, 1);
+  wait(4, 1);
+  cluster_.nodes[3].cache.hurry_remote_exec(1000);
+  cluster_.set_standing(4, Standing::Suspected);
+  cluster_.run_for(1ms);
+  wait(5, 0);
+  EXPECT_EQ(served_, std::vector<size_t>{5});
+  EXPECT_EQ(turned_back_.size(), 2);
 }
 
 // Threads come and go with new habits, so that pages change mode, while nodes are expelled, suspected and
@@ -219,7 +192,6 @@ TEST_F(Lodgings, ACourierReportsAHostThatIsLostBeforeItAnswers) {
 TEST(RandomPinning, EveryAccessSeesTheOneTrueMemory) {
   const char* wanted = std::getenv("KEYSPAN_SEEDS");
   uint64_t remote_execs = 0;
-  uint64_t lodged = 0;
   for (uint64_t seed = 1; seed <= (wanted == nullptr ? 40 : std::stoull(wanted)) && !HasFailure(); ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
     TestCluster cluster(3 + seed % 4, {.hold = seed % 2 == 0 ? 0us : 200us}, seed, seed % 5 == 0 ? 1 : 3);
@@ -252,10 +224,7 @@ TEST(RandomPinning, EveryAccessSeesTheOneTrueMemory) {
                             .write_percent = static_cast<unsigned>(cluster.below(100)),
                             .unfit_percent = cluster.below(4 * rarity) == 0 ? 20U : 0U});
       }
-      // A long calm lets pages be lodged.
       cluster.run_for(Duration(cluster.below(round % 8 == 0 ? 100'000'000 : 10'000'000)));
-      if (round % 8 == 0 && node.admitted && node.memory.committed)
-        lodged += lodged_pages(cluster, index).size();
     }
     for (TestCluster::Node& node : cluster.nodes) {
       node.memory.committed = true;
@@ -272,7 +241,6 @@ TEST(RandomPinning, EveryAccessSeesTheOneTrueMemory) {
     remote_execs += crowd.total(&CacheStats::remote_execs);
   }
   EXPECT_GT(remote_execs, 1000);
-  EXPECT_GT(lodged, 10);
 }
 
 }  // namespace

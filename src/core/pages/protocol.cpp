@@ -14,8 +14,6 @@ bool valid(const PageData& data, const PageSet& within) {
   return data.well_formed() && within.covers(data.pages);
 }
 
-bool is_page_or_empty(const Bytes& contents) { return contents.empty() || contents.size() == kPageSize; }
-
 bool valid(const Command& command) {
   return std::visit(
       Overloaded{
@@ -27,8 +25,6 @@ bool valid(const Command& command) {
             return valid(c.extent) && c.rights.covers(c.changed) && valid(c.data, c.changed);
           },
           [](const HandBack& c) { return valid(c.extent) && valid(c.data, c.changed); },
-          [](const Lodge& c) { return c.lodging.page < kMaxPages && is_page_or_empty(c.contents); },
-          [](const Homecoming& c) { return is_page_or_empty(c.contents); },
           [](const Clear& c) { return c.range.first <= kMaxPages && c.range.count <= kMaxPages; },
           [](const auto&) { return true; },
       },
@@ -37,11 +33,12 @@ bool valid(const Command& command) {
 
 }  // namespace
 
-Bytes encode_command(const Command& command) { return encode(command); }
+// A remote execution must fit a datagram.
+Bytes encode_command(const Command& command) { return encode(command, Format::Compact); }
 Bytes encode_notice(const Notice& notice) { return encode(notice); }
 
 std::optional<Command> decode_command(const Bytes& bytes) {
-  std::optional<Command> command = decode<Command>(bytes);
+  std::optional<Command> command = decode<Command>(bytes, Format::Compact);
   if (command && !valid(*command)) command.reset();
   return command;
 }

@@ -23,7 +23,7 @@
 
 namespace keyspan::pages {
 
-// Counts a shard's write grants and lodgings.
+// Counts a shard's write grants.
 using GrantNumber = uint64_t;
 
 // Chosen by a cache, to match answers to its fanouts.
@@ -39,74 +39,42 @@ struct Request {
   ExtentId extent;
   MapVersion born = 0;  // the segment's
   Access access = Access::Read;
-  PageSet needed;     // a thread waits for these
-  PageSet guessed;    // skipped if hot, waited for, or being written by a node that has none of those
-  PageSet remote_ok;  // needed, but only by threads that can execute remotely on them if they are pinned
-  bool turn = false;  // they are pinned, and a thread is in a burst on them: see Pace
-  PageSet proven;     // a thread has faulted on these to write them, or is bound to, or the node has before
-  Lock lock;          // that the thread holds
-  PageSet expected;   // guessed on strong evidence: skipped only if pinned
-  PageSet patterned;  // guessed from the length of earlier runs: see History::handed_on_with
+  PageSet needed;      // a thread waits for these
+  PageSet guessed;     // skipped if hot, waited for, or being written by a node that has none of those
+  PageSet remote_ok;   // needed, but only by threads that can execute remotely on them if they are pinned
+  bool burst = false;  // a needed page is pinned, and a thread is in a burst on it: see Pace
+  PageSet proven;      // a thread has faulted on these to write them, or is bound to, or the node has before
+  Lock lock;           // that the thread holds
+  PageSet expected;    // guessed on strong evidence: skipped only if pinned
+  PageSet patterned;   // guessed from the length of earlier runs: see History::handed_on_with
   bool patient = false;  // recalls nothing and waits behind all others, until an Insist
   Uid creator = 0;       // the segment's
 
-  KS_FIELDS(extent, born, access, needed, guessed, remote_ok, turn, proven, lock, expected, patterned,
+  KS_FIELDS(extent, born, access, needed, guessed, remote_ok, burst, proven, lock, expected, patterned,
             patient, creator)
 };
 
-// Neighbouring pinned pages would all load one chain, so their shard, the home, lodges all but one at other
-// shards. It lends the page as it would to a writer, and serves nobody until the page is back.
-//
-// Shards do not talk to each other. A remote user that the home redirects takes the page to the host, and a
-// node that needs it takes it home. Any number of nodes may do either at once, or die half way: a host opens
-// each lodging at most once, and keeps its last contents; a home takes back only its present lodging.
-struct Lodging {
-  SegmentId segment = 0;
-  PageIndex page = 0;
-  ShardId host = 0;
-  GrantNumber number = 0;  // from the home's count
-  MapVersion version = 0;  // a host that has been lost since then no longer knows what it did
-
-  bool operator==(const Lodging&) const = default;
-  KS_FIELDS(segment, page, host, number, version)
-};
-
-// To a host, before a node's first remote execution. Not answered.
-struct Lodge {
-  Lodging lodging;
-  Bytes contents;  // empty if another node is bringing them
-
-  KS_FIELDS(lodging, contents)
-};
-
-// From a home to a node that waits for a lodged page, and from there to the host. Answered by Homecoming.
-struct Evict {
-  Lodging lodging;
-
-  KS_FIELDS(lodging)
-};
-
-// From a host to a node, and from there to the home. Not answered.
-struct Homecoming {
-  Lodging lodging;
-  Bytes contents;  // empty if the home's are good
-  bool lost = false;
-
-  KS_FIELDS(lodging, contents, lost)
-};
-
-// Runs a thread's instructions on a pinned page. Answered by RemoteExecResult, or at a home by Redirect.
+// Runs a thread's instructions on a pinned page. Answered by RemoteExecResult.
 struct RemoteExec {
   Token token = 0;
   SegmentId segment = 0;
   PageIndex page = 0;
-  bool eager = false;  // it closely follows the thread's last remote execution
   Journey journey;
-  std::optional<Lodging> lodging;  // if it is sent to a host
-  std::optional<ShardId> host;     // if not: one that would do, by the sender's map
-  bool bounced = false;            // the host did not have the page
+  bool may_park = false;                  // if it spins, it is answered once it can go on, or after an Unpark
+  std::optional<WallTime> waiting_since;  // from the last answer, to keep the thread's place in line
 
-  KS_FIELDS(token, segment, page, eager, journey, lodging, host, bounced)
+  KS_FIELDS(token, segment, page, journey, may_park, waiting_since)
+};
+
+// A parked thread takes no signal, so its node sends Unpark after this long.
+inline constexpr Duration kLongestPark = 10ms;
+
+// Not answered itself.
+struct Unpark {
+  ExtentId extent;
+  Token token = 0;
+
+  KS_FIELDS(extent, token)
 };
 
 // Has the sender's requests to write these pages refused, if they are still waiting.
@@ -209,8 +177,8 @@ struct Count {
   KS_FIELDS(token, segments)
 };
 
-using Command = std::variant<Request, Withdraw, Return, HandBack, Clear, Free, Inspect, RemoteExec, Lodge,
-                             Evict, Homecoming, Forewarn, Unwanted, Count, Insist, ClearLost>;
+using Command = std::variant<Request, Withdraw, Return, HandBack, Clear, Free, Inspect, RemoteExec, Unpark,
+                             Forewarn, Unwanted, Count, Insist, ClearLost>;
 
 // What has happened to granted pages.
 struct Provenance {
@@ -248,24 +216,14 @@ struct Refusal {
   KS_FIELDS(extent, skipped, lost, pinned, holder, no_room)
 };
 
-// Why a host has declined a remote execution, if the page is still worth executing at.
-enum class Absence : uint8_t { None, NotYetHere, GoneHome };
-
 struct RemoteExecResult {
   Token token = 0;
   std::optional<x86::Registers> registers;  // empty if the remote execution was declined
   x86::Effect effect;
-  uint8_t rivals = 0;  // other nodes that use the page, if one has since this one did
-  Absence absence = Absence::None;
+  std::optional<WallTime> waiting_since;  // if the thread has had to wait for another
+  bool awaited = false;                   // another thread waits for the page to change
 
-  KS_FIELDS(token, registers, effect, rivals, absence)
-};
-
-struct Redirect {
-  Token token = 0;
-  Lodge lodge;
-
-  KS_FIELDS(token, lodge)
+  KS_FIELDS(token, registers, effect, waiting_since, awaited)
 };
 
 struct Recall {
@@ -295,8 +253,7 @@ struct Findings {
   KS_FIELDS(token, report)
 };
 
-using Notice = std::variant<Grant, Refusal, Recall, Saved, Done, Findings, RemoteExecResult, Redirect, Evict,
-                            Homecoming>;
+using Notice = std::variant<Grant, Refusal, Recall, Saved, Done, Findings, RemoteExecResult>;
 
 Bytes encode_command(const Command& command);
 Bytes encode_notice(const Notice& notice);

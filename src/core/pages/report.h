@@ -23,9 +23,8 @@ struct HotPage {
   uint32_t conflicts_per_second = 0;  // requests that had to take the page from another node
   std::vector<NodeId> nodes;          // the latest contenders
   bool pinned = false;                // then the conflicts are those that it would have had
-  bool lodged = false;                // pinned at another shard than its own
 
-  KS_FIELDS(segment, page, conflicts_per_second, nodes, pinned, lodged)
+  KS_FIELDS(segment, page, conflicts_per_second, nodes, pinned)
 };
 
 struct Report {

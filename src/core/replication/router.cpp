@@ -90,17 +90,6 @@ bool Router::may_return(const Origin& expelled) const {
   return !map_.knows(expelled) || (member != nullptr && !member->forgotten);
 }
 
-bool Router::can_relieve(ShardId other, ShardId busy) const {
-  const Chain& one = map_.shards[other].chain;
-  const Chain& two = map_.shards[busy].chain;
-  const auto is_well = [&](NodeId node) {
-    const Member* member = map_.find(node);
-    return member != nullptr && !member->suspected && member->incarnation != kNoIncarnation;
-  };
-  return !one.empty() && !two.empty() && std::ranges::all_of(one, is_well) && one.front() != two.front() &&
-         one.back() != two.back();
-}
-
 void Router::hurry(ShardId shard) {
   const std::optional<Move>& move = map_.shards[shard].move;
   if (!move || !map_.settings.holds_pages(shard)) return;

@@ -24,7 +24,6 @@ class Router final : public ShardPort {
 
   void submit(ShardId shard, Bytes command) override;
   void deposit(ShardId shard, Bytes command) override;
-  bool can_relieve(ShardId other, ShardId busy) const override;
   bool is_headed_here(ShardId shard) const override;
   bool may_return(const Origin& expelled) const override;
   void on_delivery(Delivery delivery);

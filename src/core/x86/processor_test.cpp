@@ -288,6 +288,28 @@ TEST_F(Processor, GivesUpAWaitForAnotherThread) {
   Registers registers{.general = {1}};
   EXPECT_EQ(interpret(kCriticalSection, registers), 0);
   EXPECT_FALSE(effect_.changed || effect_.looping);
+  EXPECT_TRUE(effect_.waiting);
+}
+
+TEST_F(Processor, GoesOnFromTheInnerLoopInWhichItWaits) {
+  // again: lock bts dword [rdi], 0; jnc done; wait: pause; test byte [rdi], 1; jnz wait; jmp again
+  const Program program =
+      translate({0, {"\xf0\x0f\xba\x2f\0\x73\x09\xf3\x90\xf6\x07\1\x75\xf9\xeb\xf0", 16}}, 0, true).program;
+  const std::span<char, kPageSize> page(page_, kPageSize);
+  Registers registers;
+  page_[0] = 1;
+  const Effect wait = run(program, registers, 0, page);
+  EXPECT_TRUE(wait.waiting && registers.rip == 7);
+  page_[0] = 0;
+  EXPECT_FALSE(run(program, registers, 0, page, wait.next).waiting);
+  EXPECT_TRUE(page_[0] == 1 && registers.rip == 16);
+}
+
+TEST_F(Processor, LeavesALoopOverTwoArraysToTheThread) {
+  // again: add rax, [rdi+rcx*8]; (mov [rsi+rcx*8], rax;) inc rcx; cmp rcx, rdx; jne again
+  EXPECT_EQ(translate({0, "\x48\x03\x04\xcf\x48\xff\xc1\x48\x39\xd1\x75\xf4"}, 0, true).program.size(), 4);
+  EXPECT_TRUE(translate({0, "\x48\x03\x04\xcf\x48\x89\x04\xce\x48\xff\xc1\x48\x39\xd1\x75\xf0"}, 0, true)
+                  .program.empty());
 }
 
 TEST_F(Processor, LeavesAnEndlessLoopAtItsStart) {

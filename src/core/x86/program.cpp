@@ -98,4 +98,6 @@ bool well_formed(const Program& program, const Registers& registers) {
 
 bool stores(const Program& program) { return std::ranges::any_of(program, &Instruction::stores); }
 
+bool has_loop(const Program& program) { return std::ranges::any_of(program, &Instruction::jumps_back); }
+
 }  // namespace keyspan::x86

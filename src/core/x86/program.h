@@ -108,6 +108,7 @@ struct Instruction {
   // Null unless it touches memory.
   const Operand* memory() const;
   bool stores() const;
+  bool jumps_back() const { return taken != kNone && immediate < 0; }
 
   KS_FIELDS(operation, target, source, condition, cleared, aligned, left, base, index, scale, displacement,
             immediate, length, next, taken)
@@ -144,6 +145,7 @@ struct Registers {
 // Whether run() may be given these.
 bool well_formed(const Program& program, const Registers& registers);
 bool stores(const Program& program);
+bool has_loop(const Program& program);
 
 uint64_t address_of(const Instruction& instruction, const Registers& registers);
 
@@ -161,14 +163,16 @@ struct Effect {
   bool stored = false;
   bool changed = false;  // the page differs from what it was
   bool looping = false;  // the thread would have gone on for long
+  bool waiting = false;  // it would spin until another thread changed the page
+  uint8_t next = 0;      // the instruction at which it waits
 
-  KS_FIELDS(stored, changed, looping)
+  KS_FIELDS(stored, changed, looping, waiting, next)
 };
 
 // Runs the program until it leads to an instruction that it does not have, or to one that traps or touches
 // anything but `page` and the constants, or until it has run long enough. The thread can go on from
 // `registers`.
 Effect run(const Program& program, Registers& registers, uint64_t page_address,
-           std::span<char, kPageSize> page);
+           std::span<char, kPageSize> page, uint8_t first = 0);
 
 }  // namespace keyspan::x86

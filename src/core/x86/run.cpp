@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <tuple>
 #include <utility>
 
 #include "x86/program.h"
@@ -384,13 +385,15 @@ Flow execute(const Instruction& instruction, Registers& registers, char* memory)
 }
 
 Effect run(const Program& program, Registers& registers, uint64_t page_address,
-           std::span<char, kPageSize> page) {
+           std::span<char, kPageSize> page, uint8_t first) {
   Effect effect;
   std::array<char, kPageSize> before;
-  std::array<uint64_t, 16> at_start = registers.general;
-  bool changed_this_lap = false;
+  // Where the thread has been since the page last changed. It is noted ever more rarely, to find loops of any
+  // length.
+  std::optional<std::tuple<uint8_t, std::array<uint64_t, 16>, uint64_t>> been;
+  unsigned laps = 0;
   unsigned steps = 0;
-  for (uint8_t next = 0; next != kNone;) {
+  for (uint8_t next = first; next != kNone;) {
     const Instruction& instruction = program[next];
     const std::optional<size_t> place = place_in_page(instruction, registers, page_address);
     char* memory = &page[place.value_or(0)];
@@ -406,16 +409,19 @@ Effect run(const Program& program, Registers& registers, uint64_t page_address,
     const bool jumps = flow == Flow::Jump;
     registers.rip += instruction.length + (jumps ? static_cast<uint64_t>(instruction.immediate) : 0);
     next = jumps ? instruction.taken : instruction.next;
-    changed_this_lap |= std::memcmp(old.data(), memory, stored) != 0;
+    if (std::memcmp(old.data(), memory, stored) != 0) been.reset();
 
     effect.looping = ++steps >= (next == 0 ? kEnoughSteps : kMostSteps);
     if (effect.looping) break;
-    if (next != 0) continue;
+    if (!jumps || !instruction.jumps_back()) continue;
     // A lap that changed nothing is a wait for another thread, which cannot come while this one is here.
-    if (std::exchange(at_start, registers.general) == registers.general && !changed_this_lap) break;
-    changed_this_lap = false;
+    const std::tuple here(next, registers.general, registers.flags);
+    effect.waiting = been == here;
+    effect.next = next;
+    if (effect.waiting) break;
+    if (!been) laps = 0;
+    if (std::has_single_bit(++laps)) been = here;
   }
-  registers.constants.clear();
   effect.changed = effect.stored && !std::ranges::equal(page, before);
   return effect;
 }

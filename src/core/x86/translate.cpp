@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "x86/decode.h"
+#include "x86/summary.h"
 
 namespace keyspan::x86 {
 namespace {
@@ -35,13 +36,15 @@ std::optional<Operation> general_operation(const ZydisDecodedInstruction& head) 
       {ZYDIS_MNEMONIC_XCHG, Exchange},        {ZYDIS_MNEMONIC_XADD, ExchangeAdd},
       {ZYDIS_MNEMONIC_DIV, Divide},           {ZYDIS_MNEMONIC_IDIV, DivideSigned},
       {ZYDIS_MNEMONIC_CDQ, SpreadSign},       {ZYDIS_MNEMONIC_CQO, SpreadSign},
-      {ZYDIS_MNEMONIC_MUL, MultiplyWide},
+      {ZYDIS_MNEMONIC_MUL, MultiplyWide},     {ZYDIS_MNEMONIC_PAUSE, Nothing},
       {ZYDIS_MNEMONIC_CMPXCHG, CompareExchange},
       {ZYDIS_MNEMONIC_CMPXCHG8B, CompareExchangePair},
       {ZYDIS_MNEMONIC_CMPXCHG16B, CompareExchangePair},
   };
   // clang-format on
   if (head.encoding != ZYDIS_INSTRUCTION_ENCODING_LEGACY) return std::nullopt;
+  // With a prefix, some processors take it for an exchange.
+  if (head.mnemonic == ZYDIS_MNEMONIC_PAUSE && head.length != 2) return std::nullopt;
   const unsigned row = head.opcode & 0xf0;
   if (head.opcode_map == ZYDIS_OPCODE_MAP_DEFAULT && row == 0x70) return JumpIf;
   if (head.opcode_map == ZYDIS_OPCODE_MAP_0F) {
@@ -281,6 +284,37 @@ Program pruned(const Program& program) {
   return kept;
 }
 
+// Whether the access at `rip` is in a loop that steps along an array, and does something that cannot be done
+// at the array's page. Each lap would then cost a round trip.
+bool sweeps(const Code& code, uint64_t rip, const Instruction& access) {
+  uint64_t head = UINT64_MAX;
+  uint64_t end = rip;
+  while (head > rip) {
+    const std::optional<Summary> summary = summarize(code, end);
+    if (!summary) return false;
+    end += summary->length;
+    const Instruction instruction = summary->runnable.value_or(Instruction{});
+    if (instruction.operation == Jump || instruction.operation == JumpIf) head = end + instruction.immediate;
+    if (instruction.operation == Jump && head > rip) return false;
+  }
+  unsigned stepped = 0;  // a bit for each register
+  unsigned replaced = 0;
+  bool leaves = false;
+  std::vector<uint8_t> vectors;
+  for (uint64_t address = head; address < end;) {
+    const std::optional<Summary> summary = summarize(code, address);
+    if (!summary) return false;
+    const std::optional<Instruction> one =
+        translate_one(code, std::exchange(address, address + summary->length), vectors);
+    leaves |= !one || (one->memory() != nullptr && one->base != access.base &&
+                       (may_touch_segment(*one) || one->stores()));
+    const bool steps = one && one->operation >= Add && one->operation <= Decrement && one->source.kind != Kind::Memory;
+    (steps ? stepped : replaced) |= summary->writes;
+  }
+  const auto is_stepped = [&](uint8_t number) { return number != kNone && ((stepped & ~replaced) >> number & 1) != 0; };
+  return leaves && (is_stepped(access.base) || is_stepped(access.index));
+}
+
 }  // namespace
 
 std::optional<uint8_t> general_number(ZydisRegister name) {
@@ -337,6 +371,7 @@ Translation translate(const Code& code, uint64_t rip, bool may_store) {
 
   if (include(rip) == kNone || program.front().memory() == nullptr) return {};
   if (program.front().operation == Divide || program.front().operation == DivideSigned) return {};
+  if (sweeps(code, rip, program.front())) return {};
   for (size_t i = 0; i < program.size(); ++i) {
     const Instruction instruction = program[i];
     const uint64_t after = addresses[i] + instruction.length;

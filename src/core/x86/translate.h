@@ -13,7 +13,7 @@ struct Code {
 };
 
 struct Translation {
-  Program program;               // empty if the first instruction is unknown, may trap, or touches no memory
+  Program program;  // empty if the first instruction cannot run at a page, or would do better with it
   std::vector<uint8_t> vectors;  // the processor's numbers for Registers::vectors
 
   // Instructions that only load, from an address that the program cannot change. See Constant.

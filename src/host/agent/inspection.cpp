@@ -94,7 +94,7 @@ Json describe(const pages::Report& report, const ClusterMap& map) {
         {"conflicts_per_second", page.conflicts_per_second},
         {"nodes", std::move(nodes)},
         {"pinned", page.pinned},
-        {"lodged", page.lodged},
+        {"lodged", false},  // a released name
     });
   }
   return {

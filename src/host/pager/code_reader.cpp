@@ -12,7 +12,6 @@ using pages::kPageSize;
 
 constexpr size_t kMaxThreads = 256;
 constexpr size_t kMaxKnown = 4096;
-constexpr Duration kForgetting = 500ns;
 
 // Of code around the faulting instruction.
 constexpr uint64_t kBytesBefore = 192;
@@ -105,9 +104,7 @@ std::optional<CodeReader::Reading> CodeReader::read(Space& space, HostThread hos
   if (x86::stores(translation->program) && !is_writable(files.mappings, address))
     translation = translate(code, rip, false);
   if (translation->program.empty()) return std::nullopt;
-  const Duration worked = worked_since_last(files);
-  return Reading{rip, std::move(translation), thread->users == 1,
-                 worked - std::min(worked, files.least_to_stop)};
+  return Reading{rip, std::move(translation), thread->users == 1};
 }
 
 // A private mapping of a file shows others' changes to it, as a read-only attachment does. So of those, only
@@ -137,35 +134,12 @@ std::vector<x86::Constant> CodeReader::constants(Space& space, HostThread host, 
   return constants;
 }
 
-// Stopping costs a thread about what going on and faulting do, and that depends on where it runs.
-void CodeReader::on_stop(SpaceId space, HostThread host) {
-  Files& files = files_of(space, host);
-  files.least_to_stop = std::min(worked_since_last(files), files.least_to_stop + kForgetting);
-}
-
-// Unlike the time on the clock, this does not grow when the machine is slow to wake the thread.
-Duration CodeReader::worked_since_last(Files& files) {
-  std::array<char, 80> buffer{};
-  if (pread(files.schedstat.get(), buffer.data(), buffer.size() - 1, 0) <= 0) return Duration::max();
-  char* next = buffer.data();
-  std::array<int64_t, 3> fields{};
-  for (int64_t& field : fields) field = std::strtoll(next, &next, 10);
-  const auto [run_time, waited, turns] = fields;
-  const Duration worked(run_time - std::exchange(files.run_time, run_time));
-  return turns - std::exchange(files.turns, turns) == 1 ? worked : Duration::max();
-}
-
 CodeReader::Files& CodeReader::files_of(SpaceId space, HostThread host) {
   const pid_t thread = host.thread;
   if (threads_.size() >= kMaxThreads && !threads_.contains({space, thread})) threads_.erase(threads_.begin());
   Files& files = threads_[{space, thread}];
   if (files.thread == 0) {
-    files = {thread,
-             std::make_shared<os::Fd>(),
-             {},
-             ThreadRegisters(thread),
-             ProcessMappings(host.process),
-             os::open_proc(thread, "schedstat")};
+    files = {thread, std::make_shared<os::Fd>(), {}, ThreadRegisters(thread), ProcessMappings(host.process)};
   }
   files.used = true;
   return files;

@@ -26,8 +26,7 @@ class CodeReader {
   struct Reading {
     uint64_t rip = 0;
     std::shared_ptr<const x86::Translation> translation;
-    bool alone = false;                 // no other thread or process uses its memory
-    Duration worked = Duration::max();  // since its last remote execution, if it has done nothing but run
+    bool alone = false;  // no other thread or process uses its memory
   };
 
   // Empty unless the thread sleeps at an instruction that can be translated, and not in a system call. The
@@ -37,9 +36,6 @@ class CodeReader {
   // Of a thread that has been stopped since `reading`, and is about to run it on the page at `address`.
   std::vector<x86::Constant> constants(Space& space, HostThread host, const Reading& reading,
                                        const x86::Registers& registers, uint64_t address);
-
-  // Starts the count for the next Reading::worked.
-  void on_stop(SpaceId space, HostThread host);
 
   // Whether the memory that the thread has now is known to show that page of the file at `address`.
   bool maps_page(SpaceId space, HostThread host, uint64_t address, const FileId& file, pages::PageIndex page);
@@ -59,10 +55,6 @@ class CodeReader {
     absl::flat_hash_set<uint64_t> present;  // pages that have been read since the last sweep
     ThreadRegisters registers;
     ProcessMappings mappings;
-    os::Fd schedstat;
-    int64_t run_time = 0;  // at the last reading
-    int64_t turns = 0;
-    Duration least_to_stop{};  // of late
     bool used = false;
   };
 
@@ -73,7 +65,6 @@ class CodeReader {
 
   static std::string read_memory(Space& space, Files& files, x86::Span span);
   static std::string read_code(Space& space, Files& files, x86::Span& span, uint64_t rip);
-  static Duration worked_since_last(Files& files);
   Files& files_of(SpaceId space, HostThread host);
   std::shared_ptr<const x86::Translation> translate(const x86::Code& code, uint64_t rip, bool may_store);
 

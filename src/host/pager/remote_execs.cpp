@@ -29,7 +29,8 @@ RemoteExecs::RemoteExecs(Wiring& wiring, Spaces& spaces, std::function<void(uint
     : wiring_(wiring),
       spaces_(spaces),
       on_end_(std::move(on_end)),
-      stops_(wiring.loop, std::bind_front(&RemoteExecs::on_stop, this)) {}
+      stops_(wiring.loop, std::bind_front(&RemoteExecs::on_stop, this),
+             [this](pid_t thread) { wiring_.cache->hurry_remote_exec(exec_of(thread).fault.thread); }) {}
 
 bool RemoteExecs::begin(const pages::Fault& fault, HostThread host, Space& space, const Mapping& mapping,
                         uint64_t address, const FileId& file) {
@@ -40,10 +41,13 @@ bool RemoteExecs::begin(const pages::Fault& fault, HostThread host, Space& space
   return true;
 }
 
+RemoteExecs::RemoteExec& RemoteExecs::exec_of(pid_t host_thread) {
+  return std::ranges::find(execs_, host_thread, [](const auto& entry) { return entry.second.host.thread; })
+      ->second;
+}
+
 void RemoteExecs::on_stop(pid_t host_thread, bool held) {
-  RemoteExec& exec = std::ranges::find(execs_, host_thread, [](const auto& entry) {
-                       return entry.second.host.thread;
-                     })->second;
+  RemoteExec& exec = exec_of(host_thread);
   if (!held || ptrace(PTRACE_GETREGS, host_thread, 0, &exec.registers) != 0)
     return let_go(exec.fault.thread, false);
   // A signal may have taken the thread elsewhere just before it was stopped.
@@ -57,8 +61,7 @@ void RemoteExecs::on_stop(pid_t host_thread, bool held) {
   std::optional<pages::Journey> journey = pack(exec);
   if (!journey) return let_go(exec.fault.thread, true);
   exec.sent = true;
-  code_.on_stop(exec.space, exec.host);
-  wiring_.cache->exec_remotely(exec.fault, std::move(*journey), exec.code.worked);
+  wiring_.cache->exec_remotely(exec.fault, std::move(*journey));
 }
 
 std::optional<pages::Journey> RemoteExecs::pack(RemoteExec& exec) {

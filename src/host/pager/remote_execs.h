@@ -47,6 +47,7 @@ class RemoteExecs {
     std::vector<uint8_t> vector_area;  // only if the code uses vectors
   };
 
+  RemoteExec& exec_of(pid_t host_thread);
   void on_stop(pid_t host_thread, bool held);
   std::optional<pages::Journey> pack(RemoteExec& exec);
   static void unpack(RemoteExec& exec, const x86::Registers& registers);

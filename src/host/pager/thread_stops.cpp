@@ -34,8 +34,10 @@ void detach_unused(pid_t thread, int status) {
 
 }  // namespace
 
-ThreadStops::ThreadStops(os::EventLoop& loop, std::function<void(pid_t, bool)> on_stop)
+ThreadStops::ThreadStops(os::EventLoop& loop, std::function<void(pid_t, bool)> on_stop,
+                         std::function<void(pid_t)> on_killed)
     : on_stop_(std::move(on_stop)),
+      on_killed_(std::move(on_killed)),
       signals_(watch_children()),
       watch_(loop.watch(signals_.get(), EPOLLIN, [this](uint32_t) { on_signal(); })) {}
 
@@ -72,6 +74,7 @@ void ThreadStops::on_status(pid_t thread, int status) {
   if (entry == threads_.end()) return detach_unused(thread, status);
   if (entry->second != State::Stopping) {
     entry->second = State::Dying;
+    on_killed_(thread);
   } else if (is_interrupt(status)) {
     entry->second = State::Held;
     on_stop_(thread, true);

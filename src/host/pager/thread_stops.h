@@ -15,7 +15,9 @@ namespace keyspan::pager {
 class ThreadStops {
  public:
   // `on_stop` answers stop(). The thread is `held` unless a signal came first, and is then on its way again.
-  ThreadStops(os::EventLoop& loop, std::function<void(pid_t thread, bool held)> on_stop);
+  // `on_killed` hears of one that is killed while it is held.
+  ThreadStops(os::EventLoop& loop, std::function<void(pid_t thread, bool held)> on_stop,
+              std::function<void(pid_t)> on_killed);
 
   // False if the thread is gone, or has a tracer.
   bool stop(pid_t thread);
@@ -33,6 +35,7 @@ class ThreadStops {
   void on_status(pid_t thread, int status);
 
   std::function<void(pid_t, bool)> on_stop_;
+  std::function<void(pid_t)> on_killed_;
   absl::flat_hash_map<pid_t, State> threads_;
   os::Fd signals_;
   os::EventLoop::Watch watch_;

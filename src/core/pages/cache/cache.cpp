@@ -3,7 +3,6 @@
 #include "base/check.h"
 #include "base/overloaded.h"
 #include "base/probe.h"
-#include "pages/cache/courier.h"
 #include "pages/cache/fanouts.h"
 #include "pages/cache/fetcher.h"
 #include "pages/cache/remote_executor.h"
@@ -43,8 +42,7 @@ struct Cache::Parts {
   Prefetcher prefetcher{clock, working_sets, requests, releaser};
   Fetcher fetcher{options,  clock,   memory,       holdings,   holds,    outbox, saver,
                   requests, sharing, working_sets, prefetcher, releaser, stats};
-  Courier courier{settings, outbox};
-  RemoteExecutor executor{settings, options, clock, memory, holdings, holds, outbox, fetcher, stats};
+  RemoteExecutor executor{settings, options, clock, memory, holdings, holds, outbox, stats};
 
   // A holding lasts as long as any of its requests is open.
   Holding& asking(const ExtentId& extent) {
@@ -66,7 +64,8 @@ struct Cache::Parts {
     if (!attached && !grant.pushed) outbox.send(holding.shard, Unwanted{grant.extent});
     holdings.accept(holding, grant);
     if (attached) sharing.on_grant(grant, clock.now());
-    executor.on_grant(holding, grant);
+    executor.on_grant(holding);
+    holds.passes().on_grant(grant.extent, grant.pages);
     fetcher.retry_faults(holding, {});
     saver.on_answer(holding, grant.pushed ? PageSet() : grant.pages);
   }
@@ -136,7 +135,6 @@ void Cache::end() {
   parts_->prefetcher.clear();
   parts_->fanouts.clear();
   parts_->executor.clear();
-  parts_->courier.clear();
 }
 
 void Cache::attach(const SegmentInfo& segment) { parts_->holdings.attach(segment); }
@@ -156,9 +154,11 @@ void Cache::fault(Fault fault) {
   if (!parts_->executor.divert(fault)) parts_->fetcher.fault(fault);
 }
 
-void Cache::exec_remotely(const Fault& fault, Journey journey, Duration worked) {
-  parts_->executor.send(fault, std::move(journey), worked);
+void Cache::exec_remotely(const Fault& fault, Journey journey) {
+  parts_->executor.send(fault, std::move(journey));
 }
+
+void Cache::hurry_remote_exec(uint32_t thread) { parts_->executor.unpark(thread); }
 
 void Cache::forget_thread(uint32_t thread) {
   parts_->fetcher.forget_thread(thread);
@@ -200,10 +200,7 @@ Saving Cache::begin_call(const SyncCall& call, std::function<void()> saved) {
 
   const bool strict = parts.options.strict_saves;
   Saving saving = Saving::None;
-  if (call.releases) {
-    parts.fetcher.release(call.thread);
-    parts.executor.on_release(call.thread);
-  }
+  if (call.releases) parts.fetcher.release(call.thread);
   if (call.releases && parts.settings.save_before_release) {
     // Taking a lock that a death would give back tells nobody that any work is done.
     if (outlook.locks && call.undone && !strict) {
@@ -216,6 +213,7 @@ Saving Cache::begin_call(const SyncCall& call, std::function<void()> saved) {
   parts.requests.forget_proof(call.thread);
   parts.holds.forget(call.thread);  // a miss before a call and one after it are not one instruction's
   parts.saver.shared_ends().forget(call.thread);
+  parts.holds.passes().forget(call.thread);
   parts.releaser.let_go(call.thread, ending);
   parts.prefetcher.begin_call(call, outlook, parts.releaser.is_exposed(call.process));
   return saving;
@@ -243,10 +241,7 @@ void Cache::save_writes(std::function<void()> done) {
 }
 
 void Cache::free_segment(const SegmentInfo& segment, std::function<void()> done) {
-  // Only a page with a neighbour is ever lodged.
-  const uint64_t pages = page_count(segment);
-  const PageRange reach{0, pages < 2 ? pages : std::max<uint64_t>(pages, (kHosts + 1) * kExtentPages)};
-  std::vector<ShardId> shards = shards_of(parts_->settings, segment.id, reach);
+  std::vector<ShardId> shards = shards_of(parts_->settings, segment.id, {0, page_count(segment)});
   const size_t count = shards.size();
   if (count == 0) return parts_->run_fanout({}, Free{}, kNever, [done](const Report&) { done(); });
   const auto freeing =
@@ -300,9 +295,6 @@ void Cache::on_notice(ShardId shard, const Bytes& bytes) {
                    parts.saver.on_recall(*holding, recall);
                  },
                  [&](const RemoteExecResult& result) { parts.executor.on_result(result); },
-                 [&](const Redirect& redirect) { parts.executor.on_redirect(redirect); },
-                 [&](const Evict& evict) { parts.courier.on_summons(evict); },
-                 [&](const Homecoming& homecoming) { parts.courier.on_evicted(homecoming); },
                  [&](const Saved&) { parts.outbox.on_saved(shard); },
                  [&](const Done& done) { parts.fanouts.on_answer(shard, done.token, done.more, {}); },
                  [&](const Findings& found) { parts.fanouts.on_answer(shard, found.token, 0, found.report); },
@@ -324,7 +316,6 @@ void Cache::on_shard_lost(ShardId shard) {
   parts_->outbox.on_shard_lost(shard);
   parts_->fanouts.on_shard_lost(shard);
   parts_->executor.on_shard_lost(shard);
-  parts_->courier.on_shard_lost(shard);
 }
 
 Time Cache::next_deadline() const {

@@ -70,6 +70,7 @@ void Fetcher::fault(const Fault& fault) {
   thread.at_random = !hit && is_random_read(holding, fault, scan);
   if (thread.at_random) random_reads_.on_miss(holding.id);
   if (fault.access == Access::Write) random_reads_.on_write(holding.id);
+  const Footprint::Part pass = holds_.passes().on_fault(fault, !hit, clock_.now());
   if (hit) {
     resume(holding, fault);
   } else {
@@ -92,6 +93,8 @@ void Fetcher::fault(const Fault& fault) {
     requests_.add(fault.thread, SegmentRange{fault.segment, {fault.page, saved_run}}, Access::Write,
                   Requests::Basis::Ahead);
     if (fault.access == Access::Write && worth_proving) prove(fault);
+    requests_.add(fault.thread, holding, pass.written, Access::Write, Requests::Basis::Expected);
+    requests_.add(fault.thread, holding, pass.used, Access::Read, Requests::Basis::Expected);
   }
   prefetcher_.on_fault(fault, !hit, forecast);
   if (scan != nullptr && !guess(fault.thread, *scan) &&
@@ -369,6 +372,7 @@ void Fetcher::resume(Holding& holding, const Fault& fault) {
   const bool followed = is_followed(holding, fault);
   const auto [pages, access] = choose(holding, fault, scan);
   expose(holding, fault, pages, access);
+  holds_.passes().on_mapped(fault, pages, access, clock_.now());
   std::vector<PageRange> ranges = holding.id.ranges(pages, place_of(fault.page));
   PageRange usable = ranges.front();
   const unsigned end = holding.allowing(access).run_end(place_of(fault.page));

@@ -31,7 +31,6 @@ class Outbox {
   void end(const std::vector<Departure>& held);
 
   void send(ShardId shard, const Command& command);
-  bool can_relieve(ShardId other, ShardId busy) const { return port_->can_relieve(other, busy); }
   bool may_return(const Origin& expelled) const { return port_->may_return(expelled); }
 
   // For a command that shows others a write.

@@ -67,6 +67,7 @@ void Requests::send(const Lock& lock) {
     request.remote_ok = request.needed;
     for (const Fault& fault : holding.faults) {
       if (!fault.may_exec_remotely) request.remote_ok -= PageSet::of(place_of(fault.page));
+      request.burst |= fault.in_burst && request.needed.has(place_of(fault.page));
     }
     if (request.access == Access::Write) {
       request.proven |= options_.risky_write_ahead ? PageSet::all() : holding.faulted_to_write();

@@ -6,7 +6,6 @@
 #include "base/codec.h"
 #include "base/probe.h"
 #include "pages/directory/extent_record.h"
-#include "pages/directory/guests.h"
 #include "pages/policy/heat.h"
 
 namespace keyspan::pages {
@@ -41,10 +40,9 @@ class Directory final : public Machine {
     Heat heat;
     std::map<NodeId, Incarnation> retired;  // each node's last incarnation to have handed pages back
     std::set<Origin> suspects;
-    Guests guests;
     std::set<SegmentId> cleared;  // segments from before the loss, whose pages here have begun again as zeros
 
-    KS_FIELDS(lost_at, last_grant, extents, heat, retired, suspects, guests, cleared)
+    KS_FIELDS(lost_at, last_grant, extents, heat, retired, suspects, cleared)
   };
 
   bool is_retired(const Origin& origin) const {
@@ -80,44 +78,21 @@ class Directory final : public Machine {
     }
   }
 
-  // Pinned here, or lodged from here.
-  PageSet pinned_or_lodged(const ExtentId& id, WallTime now) {
-    const auto extent = state_.extents.find(id);
-    return state_.heat.pinned_pages(id, now) |
-           (extent == state_.extents.end() ? PageSet() : extent->second.lodged());
-  }
-
   void run(const Origin& from, RemoteExec exec, Step& step) {
     const ExtentId id = ExtentId::of(exec.segment, exec.page);
-    const unsigned place = place_of(exec.page);
-    if (state_.suspects.contains(from) || (!exec.lodging && !pinned_or_lodged(id, step.wall).has(place))) {
+    if (state_.suspects.contains(from) || !state_.heat.pinned_pages(id, step.wall).has(place_of(exec.page))) {
       KS_PROBE("pages: a remote execution is declined");
       return step.notify(from, encode_notice(RemoteExecResult{exec.token}));
     }
-    if (exec.lodging)
-      return step.notify(
-          from, encode_notice(state_.guests.exec(exec, from, state_.lost_at, state_.heat, step.wall)));
     auto extent = state_.extents.try_emplace(id).first;
-    if (exec.host && state_.heat.should_lodge(exec.segment, exec.page, step.wall))
-      extent->second.lodge(place, *exec.host, context_of(id, step));
-    extent->second.exec(from, std::move(exec), context_of(id, step));
+    extent->second.exec(from, std::move(exec));
     advance(extent, step);
   }
 
-  // As a session's first command, this also lets the shard learn that its sender is suspected before it
-  // executes remotely.
-  void run(const Origin& /*from*/, const Lodge& lodge, Step& step) {
-    state_.guests.lodge(lodge, state_.lost_at, state_.heat, step.wall);
-  }
-
-  void run(const Origin& from, const Evict& evict, Step& step) {
-    step.notify(from, encode_notice(state_.guests.evict(evict, state_.lost_at, state_.heat)));
-  }
-
-  void run(const Origin& /*from*/, const Homecoming& homecoming, Step& step) {
-    auto extent = state_.extents.find(ExtentId::of(homecoming.lodging.segment, homecoming.lodging.page));
+  void run(const Origin& from, const Unpark& unpark, Step& step) {
+    auto extent = state_.extents.find(unpark.extent);
     if (extent == state_.extents.end()) return;
-    extent->second.come_home(homecoming, context_of(extent->first, step));
+    extent->second.unpark(from, unpark.token, step);
     advance(extent, step);
   }
 
@@ -145,12 +120,12 @@ class Directory final : public Machine {
       if (const unsigned rivals = extent->second.writers_waiting_for(place))
         state_.heat.count_conflict(id.segment, id.first_page() + place, from.node, rivals, step.wall);
     }
-    if (request.turn) {
-      state_.heat.count_turn(id, request.needed, from, request.access, step.wall);
+    if (request.burst) {
+      state_.heat.count_burst(id, request.needed, from, step.wall);
     } else {
       state_.heat.count_moves(id, request.needed - request.remote_ok, step.wall);
     }
-    const PageSet pinned = pinned_or_lodged(id, step.wall);
+    const PageSet pinned = state_.heat.pinned_pages(id, step.wall);
     extent->second.request(from, request, state_.heat.hot_pages(id, step.wall), pinned, context_of(id, step));
     if (pinned.any()) extent->second.turn_away(pinned, context_of(id, step));
     advance(extent, step);
@@ -233,7 +208,6 @@ class Directory final : public Machine {
     }
     state_.cleared.erase(free.segment);
     state_.heat.forget(free.segment);
-    state_.guests.forget(free.segment);
     step.notify(from, encode_notice(Done{free.token}));
   }
 

@@ -1,7 +1,6 @@
 #include "pages/directory/extent_record.h"
 
 #include "base/probe.h"
-#include "pages/directory/guests.h"
 
 namespace keyspan::pages {
 namespace {
@@ -10,9 +9,6 @@ constexpr unsigned kCopiesAhead = 32;
 
 // Fewer pages than this may have arrived inside a much larger buffer, and are cheap to copy out of it.
 constexpr unsigned kFewPages = 16;
-
-// After this, another remote user is given a page that has not reached its host.
-constexpr Duration kTimeToLodge = 10ms;
 
 constexpr int64_t kRecordBytes = 1536;
 
@@ -131,7 +127,6 @@ void ExtentRecord::request(const Origin& from, const Request& request, const Pag
                   .purpose = request.access == Access::Read ? Purpose::Read : Purpose::Write,
                   .pages = (request.needed | request.guessed) - skipped,
                   .remote_ok = request.remote_ok,
-                  .together = request.turn,
                   .proven = proven,
                   .lock = request.lock});
 }
@@ -144,62 +139,18 @@ void ExtentRecord::insist(const Origin& from, const PageSet& pages) {
   }
 }
 
-void ExtentRecord::exec(const Origin& from, RemoteExec exec, const StepContext& context) {
-  const unsigned place = place_of(exec.page);
-  if ((lodged() - summoned_).has(place)) {
-    Lodge lodge{*std::ranges::find(lodgings_, exec.page, &Lodging::page)};
-    // A message without the page fits in a datagram, and waits for no connection.
-    if (unsent_.has(place) ||
-        (exec.bounced && std::chrono::abs(context.step.wall - sent_at_) > kTimeToLodge)) {
-      lodge.contents = copy_bytes(contents(place).data(), kPageSize);
-      unsent_ -= PageSet::of(place);
-      sent_at_ = context.step.wall;
-    }
-    return context.tell(from, Redirect{exec.token, std::move(lodge)});
-  }
+void ExtentRecord::exec(const Origin& from, RemoteExec exec) {
   const Purpose purpose = x86::stores(exec.journey.program) ? Purpose::ExecToWrite : Purpose::ExecToRead;
-  queue_.push_back(
-      {.origin = from, .purpose = purpose, .pages = PageSet::of(place), .exec = std::move(exec)});
+  const PageSet page = PageSet::of(place_of(exec.page));
+  queue_.push_back({.origin = from, .purpose = purpose, .pages = page, .exec = std::move(exec)});
 }
 
-PageSet ExtentRecord::lodged() const {
-  PageSet pages;
-  for (const Lodging& lodging : lodgings_) pages |= PageSet::of(place_of(lodging.page));
-  return pages;
-}
-
-void ExtentRecord::lodge(unsigned place, ShardId host, const StepContext& context) {
-  PageSet in_use = copies_beside({}) | lost() | lodged();
-  for (const Waiter& waiter : queue_) in_use |= waiter.pages;
-  if (in_use.has(place)) return;
-  const PageIndex page = context.extent.first_page() + place;
-  lodgings_.push_back({context.extent.segment, page, host, ++context.last_grant, context.step.map_version});
-  unsent_ |= PageSet::of(place);
-  history_.on_write(PageSet::of(place), kNoNode);
-  context.heat.give_up(context.extent.segment, page);
-}
-
-void ExtentRecord::come_home(const Homecoming& homecoming, const StepContext& context) {
-  const Lodging& lodging = homecoming.lodging;
-  if (std::erase(lodgings_, lodging) == 0) return;
-  KS_PROBE("pages: a lodged page comes home");
-  const PageSet page = PageSet::of(place_of(lodging.page));
-  summoned_ -= page;
-  for (Waiter& waiter : queue_) waiter.sent_for -= page;
-  if (homecoming.lost) return loans_.push_back({.number = lodging.number, .pages = page, .lost = true});
-  if (!homecoming.contents.empty()) store(page, {page, homecoming.contents});
-  context.heat.take_over(lodging.segment, lodging.page, false, context.step.wall);
-}
-
-// Every waiter is sent, so that none waits for another that has died.
-void ExtentRecord::summon(Waiter& waiter, const StepContext& context) {
-  for (const Lodging& lodging : lodgings_) {
-    const PageSet page = PageSet::of(place_of(lodging.page));
-    if (!(waiter.pages - waiter.sent_for).covers(page)) continue;
-    waiter.sent_for |= page;
-    summoned_ |= page;
-    context.tell(waiter.origin, Evict{lodging});
+void ExtentRecord::unpark(const Origin& from, Token token, Step& step) {
+  for (Waiter& waiter : queue_) {
+    if (waiter.origin == from && waiter.exec && waiter.exec->token == token) waiter.exec->may_park = false;
   }
+  visitors_.dismiss(
+      [&](const Visitors::Visitor& one) { return one.origin == from && one.exec.token == token; }, step);
 }
 
 void ExtentRecord::turn_away(const PageSet& pinned, const StepContext& context) {
@@ -212,6 +163,7 @@ void ExtentRecord::turn_away(const PageSet& pinned, const StepContext& context) 
 }
 
 void ExtentRecord::decline_remote_execs(const Origin& from, const StepContext& context) {
+  visitors_.dismiss([&](const Visitors::Visitor& one) { return one.origin == from; }, context.step);
   for (Waiter& waiter : queue_) {
     if (waiter.origin != from || !waiter.exec) continue;
     context.tell(from, RemoteExecResult{waiter.exec->token});
@@ -306,6 +258,7 @@ void ExtentRecord::expel(const Origin& origin) {
   copies_.erase(origin);
   asked_to_drop_.erase(origin);
   history_.expel(origin);
+  visitors_.expel(origin);
   for (std::vector<Waiter>* line : {&queue_, &patient_})
     std::erase_if(*line, [&](const Waiter& waiter) { return waiter.origin == origin; });
   for (Loan& loan : loans_) {
@@ -317,6 +270,7 @@ void ExtentRecord::expel(const Origin& origin) {
 }
 
 void ExtentRecord::dismiss_waiters(const StepContext& context) {
+  visitors_.dismiss([](const Visitors::Visitor&) { return true; }, context.step);
   std::ranges::move(std::exchange(patient_, {}), std::back_inserter(queue_));
   for (const Waiter& waiter : queue_) {
     if (waiter.purpose == Purpose::Clear) {
@@ -333,9 +287,7 @@ void ExtentRecord::advance(const StepContext& context) {
   if (garbage_ > saved_.pages.count() / 32 && !context.step.admits(creator_)) pack();
 
   // A remote execution takes no time and leaves the page here, so it need not wait for those ahead of it.
-  PageSet wanted_singly;  // by a node that may be keeping other pages until it gets them
   for (const Waiter& waiter : queue_) {
-    if (!waiter.exec && !waiter.together) wanted_singly |= waiter.pages;
     if (waiter.exec && (waiter.pages - lost() - obstacles(waiter)).any())
       serve_remote_execs(PageSet(waiter.pages), context);
   }
@@ -346,27 +298,13 @@ void ExtentRecord::advance(const StepContext& context) {
     const PageSet pages = waiter.pages - (waiter.purpose == Purpose::Read ? claimed - read_turn : claimed);
     return pages.any() ? pages - obstacles(waiter) : pages;
   };
-  // A thread's turn may be two requests in a row, one to read and one to write.
-  const auto other_half = [&](const Waiter& waiter, ptrdiff_t step) -> const Waiter* {
-    const size_t index = &waiter - queue_.data() + step;
-    const bool is_half =
-        index < queue_.size() && queue_[index].together && queue_[index].origin == waiter.origin;
-    return is_half ? &queue_[index] : nullptr;
-  };
-  const auto is_incomplete = [&](const Waiter& waiter) {
-    const Waiter* before = other_half(waiter, -1);
-    const Waiter* after = other_half(waiter, 1);
-    return available(waiter) != waiter.pages || (before != nullptr && before->pages.any()) ||
-           (after != nullptr && available(*after) != after->pages);
-  };
   for (Waiter& waiter : queue_) {
     const PageSet gone = waiter.purpose == Purpose::Clear ? PageSet() : waiter.pages & lost();
     if (gone.any()) refuse_as_lost(waiter, gone, context);
     waiter.pages -= gone;
 
     const bool reads = waiter.purpose == Purpose::Read;
-    const bool waits_on = waiter.together && (waiter.pages & wanted_singly).none() && is_incomplete(waiter);
-    const PageSet ready = waits_on ? PageSet() : available(waiter);
+    const PageSet ready = available(waiter);
     if (ready.any() && waiter.exec) {
       serve_remote_execs(ready, context);
     } else if (ready.any()) {
@@ -381,7 +319,6 @@ void ExtentRecord::advance(const StepContext& context) {
 
   claimed = {};
   for (Waiter& waiter : queue_) {
-    summon(waiter, context);
     if (!claimed.covers(waiter.pages)) recall(waiter, waiter.pages - claimed, context);
     claimed |= waiter.pages;
   }
@@ -391,7 +328,7 @@ void ExtentRecord::advance(const StepContext& context) {
 // Gives out what nobody waits for. Subscribers go first, or a patient writer would take their version away.
 void ExtentRecord::serve_ahead(const PageSet& claimed, const StepContext& context) {
   for (const auto& [subscriber, due] : history_.pushes_due()) {
-    const PageSet pages = due - claimed - lent() - lost() - lodged();
+    const PageSet pages = due - claimed - lent() - lost();
     if (pages.none()) continue;
     KS_PROBE("pages: a saved page is pushed to its reader");
     Grant push = make_grant(subscriber, pages, Access::Read, context);
@@ -409,7 +346,7 @@ void ExtentRecord::serve_ahead(const PageSet& claimed, const StepContext& contex
   std::erase_if(patient_, [](const Waiter& waiter) { return waiter.pages.none(); });
 }
 
-PageSet ExtentRecord::held_against(const Waiter& waiter) const {
+PageSet ExtentRecord::obstacles(const Waiter& waiter) const {
   if (waiter.purpose == Purpose::ExecToRead) return lent();
   if (waiter.purpose == Purpose::Clear || waiter.purpose == Purpose::ExecToWrite) return copies_beside({});
   const PageSet pages = lent() | pages_of(asked_to_drop_, waiter.origin);
@@ -447,6 +384,9 @@ Grant ExtentRecord::make_grant(const Origin& to, const PageSet& pages, Access ac
   if (access == Access::Write) {
     grant.number = ++context.last_grant;
     loans_.push_back({to, grant.number, pages});
+    // Parked threads would not see its changes.
+    visitors_.dismiss([&](const Visitors::Visitor& one) { return pages.has(place_of(one.exec.page)); },
+                      context.step);
   }
   return grant;
 }
@@ -460,18 +400,16 @@ std::array<char, kPageSize> ExtentRecord::contents(unsigned place) const {
 void ExtentRecord::serve_remote_execs(const PageSet& page, const StepContext& context) {
   const unsigned place = page.next(0);
   std::array<char, kPageSize> bytes = contents(place);
-  bool changed = false;
+  const std::array before = bytes;
   for (Waiter& waiter : queue_) {
     if (!waiter.exec || waiter.pages != page || obstacles(waiter).has(place)) continue;
     waiter.pages = {};
-    RemoteExecResult result =
-        run_remote_exec(*waiter.exec, waiter.origin, bytes, context.heat, context.step.wall);
-    changed |= result.effect.changed;
-    if (result.effect.stored) history_.on_write(page, waiter.origin.node);
-    context.tell(waiter.origin, std::move(result));
+    const std::optional<NodeId> writer =
+        visitors_.run({waiter.origin, *waiter.exec, context.step.wall}, bytes, {context.step, context.heat});
+    if (writer) history_.on_write(page, *writer);
   }
   history_.unsubscribe_all(page);
-  if (changed) store(page, {page, copy_bytes(bytes.data(), bytes.size())});
+  if (bytes != before) store(page, {page, copy_bytes(bytes.data(), bytes.size())});
 }
 
 void ExtentRecord::recall(const Waiter& waiter, const PageSet& pages, const StepContext& context) {

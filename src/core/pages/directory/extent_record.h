@@ -6,7 +6,7 @@
 
 #include "model/machine.h"
 #include "pages/directory/history.h"
-#include "pages/policy/heat.h"
+#include "pages/directory/visitors.h"
 #include "pages/protocol.h"
 
 namespace keyspan::pages {
@@ -41,12 +41,8 @@ class ExtentRecord {
   void request(const Origin& from, const Request& request, const PageSet& hot, const PageSet& pinned,
                const StepContext& context);
   void insist(const Origin& from, const PageSet& pages);
-  void exec(const Origin& from, RemoteExec exec, const StepContext& context);
-
-  // Lends the page to another shard, unless a node holds it or waits for it.
-  void lodge(unsigned place, ShardId host, const StepContext& context);
-  void come_home(const Homecoming& homecoming, const StepContext& context);
-  PageSet lodged() const;
+  void exec(const Origin& from, RemoteExec exec);
+  void unpark(const Origin& from, Token token, Step& step);
 
   // Sends the waiters that can execute remotely on these pages to do that.
   void turn_away(const PageSet& pinned, const StepContext& context);
@@ -70,7 +66,7 @@ class ExtentRecord {
   // Whether the record says no more than a missing one would.
   bool blank() const {
     return touched_.none() && saved_.pages.none() && history_.blank() && patient_.empty() &&
-           copies_.empty() && loans_.empty() && queue_.empty() && lodgings_.empty();
+           copies_.empty() && loans_.empty() && queue_.empty() && visitors_.empty();
   }
 
   // Pages that some node has been given since they were last cleared. One of zeros counts, as on Linux.
@@ -83,7 +79,7 @@ class ExtentRecord {
   void add_to(Report& report, const ExtentId& extent) const;
 
   KS_FIELDS(creator_, charged_, touched_, grants_, saved_, garbage_, copies_, loans_, queue_, asked_to_save_,
-            asked_to_drop_, lodgings_, summoned_, unsent_, sent_at_, history_, patient_)
+            asked_to_drop_, visitors_, history_, patient_)
 
  private:
   // Pages out for writing under one grant.
@@ -105,12 +101,10 @@ class ExtentRecord {
     Token token = 0;  // of a Clear
     PageSet remote_ok;
     std::optional<RemoteExec> exec;
-    bool together = false;  // its pages are of little use one by one
-    PageSet sent_for;       // lodged pages that it has been told to bring home
-    PageSet proven;         // see Request
+    PageSet proven;  // see Request
     Lock lock;
 
-    KS_FIELDS(origin, purpose, pages, token, remote_ok, exec, together, sent_for, proven, lock)
+    KS_FIELDS(origin, purpose, pages, token, remote_ok, exec, proven, lock)
   };
 
   using Holders = absl::btree_map<Origin, PageSet>;
@@ -120,15 +114,13 @@ class ExtentRecord {
   PageSet lent_to_bystanders(const PageSet& needed) const;
   PageSet lost() const;
   PageSet copies_beside(const Origin& origin) const;
-  PageSet obstacles(const Waiter& waiter) const { return lodged() | held_against(waiter); }
-  PageSet held_against(const Waiter& waiter) const;
+  PageSet obstacles(const Waiter& waiter) const;
   std::array<char, kPageSize> contents(unsigned place) const;
   void serve(const Waiter& waiter, const PageSet& pages, const StepContext& context);
   Grant make_grant(const Origin& to, const PageSet& pages, Access access, const StepContext& context);
   void serve_ahead(const PageSet& claimed, const StepContext& context);
   void serve_remote_execs(const PageSet& page, const StepContext& context);
   void refuse_as_lost(const Waiter& waiter, const PageSet& pages, const StepContext& context) const;
-  void summon(Waiter& waiter, const StepContext& context);
   void recall(const Waiter& waiter, const PageSet& pages, const StepContext& context);
   void store(const PageSet& pages, const PageData& data);
   void pack();
@@ -148,10 +140,7 @@ class ExtentRecord {
   std::vector<Waiter> patient_;
   PageSet asked_to_save_;
   Holders asked_to_drop_;
-  std::vector<Lodging> lodgings_;
-  PageSet summoned_;  // lodged pages that are on their way home
-  PageSet unsent_;    // lodged pages that no remote user has been given to carry
-  WallTime sent_at_;  // when one last was
+  Visitors visitors_;
   History history_;
 };
 

@@ -17,8 +17,6 @@ constexpr int64_t kMiss = 4;
 constexpr int64_t kMove = 8;
 constexpr int64_t kToPin = 32;
 constexpr int64_t kMostCredit = 256;
-constexpr size_t kExecsToLodge = 16;  // for each node
-constexpr size_t kFewNodes = 4;       // so that a page must earn credit to last that long
 
 // Time costs one remote execution this often. So pinning takes over 60 conflicts a second, and lasts down
 // to 30.
@@ -64,7 +62,6 @@ void Heat::Entry::pin(WallTime now) {
   pinned = true;
   since = charged_at = now;
   credit = kToPin;
-  execs_in_a_row = 0;
 }
 
 void Heat::Entry::charge(int64_t amount, WallTime now) {
@@ -112,55 +109,26 @@ void Heat::count_conflict(SegmentId segment, PageIndex page, NodeId node, unsign
   entry.pin(now);
 }
 
-bool Heat::should_lodge(SegmentId segment, PageIndex page, WallTime now) {
-  const Entry* entry = find(segment, page);
-  return entry != nullptr &&
-         entry->execs_in_a_row > kExecsToLodge * std::max(entry->nodes.size(), kFewNodes) &&
-         pinned_pages(ExtentId::of(segment, page), now).count() > 1;
-}
-
-void Heat::take_over(SegmentId segment, PageIndex page, bool lodged, WallTime now) {
-  Entry& entry = get(segment, page, now);
-  entry.pin(now);
-  entry.lodged = lodged;
-  // A host's first remote users are few, and may well be one node's.
-  if (lodged) entry.credit = kMostCredit;
-}
-
-void Heat::give_up(SegmentId segment, PageIndex page) {
-  std::erase_if(entries_, [&](const Entry& entry) { return entry.segment == segment && entry.page == page; });
-}
-
-uint8_t Heat::count_remote_exec(SegmentId segment, PageIndex page, const Origin& from, bool stored,
-                                bool eager, WallTime now) {
+void Heat::count_remote_exec(SegmentId segment, PageIndex page, const Origin& from, bool stored,
+                             WallTime now) {
   Entry* entry = find(segment, page);
-  if (entry == nullptr || !entry->pinned) return 0;
-  ++entry->execs_in_a_row;
-  if (!entry->would_miss(from, stored)) {
-    entry->charge(1, now);
-    return 0;
-  }
-  entry->count(from.node, now);
-  entry->bursts_collide |= eager;
-  entry->charge(eager ? 0 : 1 - kMiss, now);
-  return entry->nodes.size() - 1;
+  if (entry == nullptr || !entry->pinned) return;
+  const bool miss = entry->would_miss(from, stored);
+  if (miss) entry->count(from.node, now);
+  entry->charge(miss ? 1 - kMiss : 1, now);
 }
 
-// Turns keep a page pinned only while bursts overlap. One that has the page to itself needs only to fetch it.
-void Heat::count_turn(const ExtentId& extent, const PageSet& pages, const Origin& from, Access access,
-                      WallTime now) {
+// Bursts that overlap keep a page pinned, so that each can finish its critical section there.
+void Heat::count_burst(const ExtentId& extent, const PageSet& pages, const Origin& from, WallTime now) {
   for (Entry& entry : entries_) {
     if (!entry.pinned || !entry.is_in(extent) || !pages.has(place_of(entry.page))) continue;
-    entry.execs_in_a_row = 0;
-    const bool miss = entry.would_miss(from, access == Access::Write);
-    entry.charge(std::exchange(entry.bursts_collide, false) || miss ? -kMove : kMove, now);
+    if (std::exchange(entry.last_burst, from.incarnation) == from.incarnation) entry.charge(kMiss, now);
   }
 }
 
 void Heat::count_moves(const ExtentId& extent, const PageSet& pages, WallTime now) {
   for (Entry& entry : entries_) {
     if (!entry.pinned || !entry.is_in(extent) || !pages.has(place_of(entry.page))) continue;
-    entry.execs_in_a_row = 0;
     entry.charge(kMove, now);
   }
 }
@@ -192,7 +160,7 @@ void Heat::add_to(Report& report, WallTime now) const {
   for (const Entry& entry : entries_) {
     const uint32_t rate = entry.rate(second_of(now));
     if (rate >= kReportedRate)
-      report.hot.push_back({entry.segment, entry.page, rate, entry.nodes, entry.pinned, entry.lodged});
+      report.hot.push_back({entry.segment, entry.page, rate, entry.nodes, entry.pinned});
   }
 }
 

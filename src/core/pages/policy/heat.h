@@ -23,26 +23,14 @@ class Heat {
   // `weight` moves of waiting.
   void count_conflict(SegmentId segment, PageIndex page, NodeId node, unsigned weight, WallTime now);
 
-  // An `eager` remote execution follows its thread's last so closely that a turn would have served both.
-  // Returns how many other nodes have lately used the page, if the remote execution saved a miss.
-  uint8_t count_remote_exec(SegmentId segment, PageIndex page, const Origin& from, bool stored, bool eager,
-                            WallTime now);
+  void count_remote_exec(SegmentId segment, PageIndex page, const Origin& from, bool stored, WallTime now);
 
   // A thread in a burst takes the `pages` for a while.
-  void count_turn(const ExtentId& extent, const PageSet& pages, const Origin& from, Access access,
-                  WallTime now);
+  void count_burst(const ExtentId& extent, const PageSet& pages, const Origin& from, WallTime now);
 
   // Some of the pinned `pages` move all the same.
   void count_moves(const ExtentId& extent, const PageSet& pages, WallTime now);
   void forget(SegmentId segment);
-
-  // Whether the pinned page has a pinned neighbour here, and has stayed put long enough to repay the cost of
-  // telling every remote user where it has gone.
-  bool should_lodge(SegmentId segment, PageIndex page, WallTime now);
-
-  // A pinned page comes from another shard, or leaves for one.
-  void take_over(SegmentId segment, PageIndex page, bool lodged, WallTime now);
-  void give_up(SegmentId segment, PageIndex page);
 
   PageSet hot_pages(const ExtentId& extent, WallTime now) const;
   PageSet pinned_pages(const ExtentId& extent, WallTime now);
@@ -65,9 +53,7 @@ class Heat {
     int64_t credit = 0;                    // while it is not pinned: towards pinning it
     Duration rest{};                       // after `since`, before it may be pinned again
     absl::btree_set<Incarnation> holders;  // would have copies, if it were not pinned
-    bool bursts_collide = false;           // an eager remote execution has saved a miss since the last turn
-    uint32_t execs_in_a_row = 0;           // since it was pinned, or last moved
-    bool lodged = false;                   // here, by another shard
+    Incarnation last_burst = kNoIncarnation;
 
     bool is_in(const ExtentId& extent) const { return ExtentId::of(segment, page) == extent; }
     uint32_t rate(int64_t now) const;
@@ -76,7 +62,7 @@ class Heat {
     void pin(WallTime now);
     void charge(int64_t amount, WallTime now);
     KS_FIELDS(segment, page, second, current, previous, nodes, pinned, since, charged_at, credit, rest,
-              holders, bursts_collide, execs_in_a_row, lodged)
+              holders, last_burst)
   };
 
   Entry* find(SegmentId segment, PageIndex page);

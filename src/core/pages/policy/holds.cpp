@@ -36,6 +36,11 @@ void Holds::answered(const Fault& fault, Time now) {
   found->second.misses.back().at = now;
 }
 
+void Holds::forget(uint32_t thread) {
+  threads_.erase(thread);
+  passes_.forget(thread);
+}
+
 void Holds::keep(const ExtentId& extent, const PageSet& pages, Time until, Time now) {
   std::erase_if(kept_, [&](const Kept& kept) { return kept.until <= now; });
   kept_.push_back({extent, pages, until});
@@ -43,11 +48,15 @@ void Holds::keep(const ExtentId& extent, const PageSet& pages, Time until, Time 
 
 Holds::Verdict Holds::against_recall(const ExtentId& extent, const PageSet& pages, Time now) {
   Verdict verdict = judge(extent, pages, window_, now);
+  const auto add = [&](const PageSet& kept, Time until) {
+    if (until <= now || (kept & pages).none()) return;
+    verdict.kept |= kept & pages;
+    verdict.retry = std::min(verdict.retry, until);
+  };
   for (const Kept& kept : kept_) {
-    if (kept.extent != extent || kept.until <= now || (kept.pages & pages).none()) continue;
-    verdict.kept |= kept.pages & pages;
-    verdict.retry = std::min(verdict.retry, kept.until);
+    if (kept.extent == extent) add(kept.pages, kept.until);
   }
+  passes_.for_each_kept(extent, now, add);
   return verdict;
 }
 

@@ -4,7 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/time.h"
-#include "pages/layout.h"
+#include "pages/policy/passes.h"
 
 namespace keyspan::pages {
 
@@ -31,7 +31,9 @@ class Holds {
 
   // The wait that missed() began is over.
   void answered(const Fault& fault, Time now);
-  void forget(uint32_t thread) { threads_.erase(thread); }
+  void forget(uint32_t thread);
+
+  Passes& passes() { return passes_; }
 
   // The pages stay until then, unless this node chooses to give them up.
   void keep(const ExtentId& extent, const PageSet& pages, Time until, Time now);
@@ -72,6 +74,7 @@ class Holds {
   Memory& memory_;
   absl::btree_map<uint32_t, Thread> threads_;
   std::vector<Kept> kept_;
+  Passes passes_;
   Time next_sweep_;
 };
 

@@ -1,0 +1,77 @@
+#include "pages/directory/visitors.h"
+
+#include "base/probe.h"
+
+namespace keyspan::pages {
+namespace {
+
+void answer(Visitors::Visitor& visitor, const x86::Effect& effect, bool awaited, Step& step) {
+  RemoteExec& exec = visitor.exec;
+  exec.journey.registers.constants.clear();
+  step.notify(visitor.origin, encode_notice(RemoteExecResult{exec.token, std::move(exec.journey.registers),
+                                                             effect, exec.waiting_since, awaited}));
+}
+
+}  // namespace
+
+std::optional<NodeId> Visitors::run(Visitor visitor, std::span<char, kPageSize> page,
+                                    const Context& context) {
+  const PageIndex index = visitor.exec.page;
+  const NodeId node = visitor.origin.node;
+  const x86::Effect first = run_one(std::move(visitor), page, context);
+  std::optional<NodeId> writer = first.stored ? std::optional(node) : std::nullopt;
+  if (!first.changed) return writer;
+
+  // A node that has not unparked its thread in time may be dead, and must not be given a lock.
+  dismiss([&](const Visitor& one) { return context.step.wall - one.arrived > 2 * kLongestPark; },
+          context.step);
+  for (bool changed = true; std::exchange(changed, false);) {
+    const auto here =
+        std::ranges::stable_partition(parked_, [&](const Visitor& one) { return one.exec.page != index; });
+    std::vector<Visitor> woken(std::make_move_iterator(here.begin()), std::make_move_iterator(here.end()));
+    parked_.erase(here.begin(), here.end());
+    std::ranges::stable_sort(woken, {}, [](const Visitor& one) { return one.exec.waiting_since; });
+    for (Visitor& one : woken) {
+      const NodeId waiter = one.origin.node;
+      if (!run_one(std::move(one), page, context).changed) continue;
+      KS_PROBE("pages: a parked thread takes its lock");
+      changed = true;
+      writer = waiter;
+    }
+  }
+  return writer;
+}
+
+// One that changes the page and then waits is parked only the first time, so that run() ends.
+x86::Effect Visitors::run_one(Visitor visitor, std::span<char, kPageSize> page, const Context& context) {
+  RemoteExec& exec = visitor.exec;
+  auto& [program, registers, page_address] = exec.journey;
+  const bool is_new = !std::exchange(visitor.begun, true);
+  const x86::Effect effect = x86::run(program, registers, page_address, page, visitor.next);
+  if (is_new || !effect.waiting)
+    context.heat.count_remote_exec(exec.segment, exec.page, visitor.origin, effect.stored, context.step.wall);
+  if (effect.waiting && !exec.waiting_since) exec.waiting_since = context.step.wall;
+  if (effect.waiting && exec.may_park && (is_new || !effect.changed)) {
+    KS_PROBE("pages: a spinning thread is parked");
+    visitor.next = effect.next;
+    parked_.push_back(std::move(visitor));
+  } else {
+    const auto is_here = [&](const Visitor& other) { return other.exec.page == exec.page; };
+    answer(visitor, effect, std::ranges::any_of(parked_, is_here), context.step);
+  }
+  return effect;
+}
+
+void Visitors::dismiss(absl::FunctionRef<bool(const Visitor&)> chosen, Step& step) {
+  std::erase_if(parked_, [&](Visitor& visitor) {
+    if (!chosen(visitor)) return false;
+    answer(visitor, {.waiting = true}, true, step);
+    return true;
+  });
+}
+
+void Visitors::expel(const Origin& origin) {
+  std::erase_if(parked_, [&](const Visitor& visitor) { return visitor.origin == origin; });
+}
+
+}  // namespace keyspan::pages

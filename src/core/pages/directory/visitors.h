@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "model/machine.h"
+#include "pages/policy/heat.h"
+#include "pages/protocol.h"
+
+namespace keyspan::pages {
+
+// Runs remote executions on the pages of one extent, and keeps those that are *parked*: they spin until the
+// page changes. After each change they run again, longest waiter first, so a spin lock is handed over in
+// order and costs its waiters no messages.
+class Visitors {
+ public:
+  struct Context {
+    Step& step;
+    Heat& heat;
+  };
+
+  struct Visitor {
+    Origin origin;
+    RemoteExec exec;
+    WallTime arrived;
+    bool begun = false;
+    uint8_t next = 0;  // the instruction from which it goes on
+
+    KS_FIELDS(origin, exec, arrived, begun, next)
+  };
+
+  // No node may have a right to the page that the visitor conflicts with. Returns the last node that stored.
+  std::optional<NodeId> run(Visitor visitor, std::span<char, kPageSize> page, const Context& context);
+
+  // Answers the chosen parked ones as they stand. Their threads will come again.
+  void dismiss(absl::FunctionRef<bool(const Visitor&)> chosen, Step& step);
+  void expel(const Origin& origin);
+
+  bool empty() const { return parked_.empty(); }
+
+  KS_FIELDS(parked_)
+
+ private:
+  x86::Effect run_one(Visitor visitor, std::span<char, kPageSize> page, const Context& context);
+
+  std::vector<Visitor> parked_;
+};
+
+}  // namespace keyspan::pages
