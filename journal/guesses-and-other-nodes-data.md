@@ -34,7 +34,7 @@ as a setting.
 - **Protect untouched pages too.** A neighbour that has yet to write its slab can still find its first pages lost. The shard cannot
   tell an unused guess from a written page, so every first write would cost a round trip. They hold no data, and `clear-pages` restores them.
 
-What could win the speed back is proof for many pages at once: a `rep stos`, or a counted loop, is bound to write its whole range.
+Proof for many pages at once won most of the speed back: see [proving a loop's writes](proving-a-loops-writes.md).
 
 ## A wrong guess
 The first test on a real cluster passed on 0.3.0. The neighbour still held its pages for writing, and guesses already skipped those.

@@ -1,5 +1,7 @@
 # What a visit costs, and lodging pages at other shards
 
+Lodging has since been [deleted](progress-on-hot-pages.md).
+
 ## Problem
 One machine carried about 25,000 visits a second, and 131 real ones 9,900. Readers' p99 was over 2 ms in one run of two,
 and whoever shared the hot shard's head or tail waited too.

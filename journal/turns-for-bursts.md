@@ -1,5 +1,7 @@
 # Turns for threads that run flat out
 
+Turns have since been [deleted](progress-on-hot-pages.md).
+
 ## Problem
 Flat out over four pages, pinning gave 1.0 to 7.2 times the plain protocol, against a target of 10. No cheaper visit could
 close that: 32 threads that each wait for a round trip would need one of 120 µs to reach 10 times the plain spin locks.

@@ -130,7 +130,12 @@ Journey wait_for_turn(uint64_t turn) {
   using enum x86::Operation;
   using Kind = x86::Operand::Kind;
   const x86::Operand word{Kind::Memory, 0, 8};
-  return {{{.operation = Compare, .target = word, .source = {Kind::Register, x86::kRax, 8}, .displacement = 8, .length = 1, .next = 1},
+  return {{{.operation = Compare,
+            .target = word,
+            .source = {Kind::Register, x86::kRax, 8},
+            .displacement = 8,
+            .length = 1,
+            .next = 1},
            {.operation = JumpIf, .condition = 5, .immediate = -2, .length = 1, .next = 2, .taken = 0},
            {.operation = Increment, .target = word, .displacement = 8, .length = 1}},
           {.general = {turn}}};

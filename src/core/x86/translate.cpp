@@ -308,10 +308,13 @@ bool sweeps(const Code& code, uint64_t rip, const Instruction& access) {
         translate_one(code, std::exchange(address, address + summary->length), vectors);
     leaves |= !one || (one->memory() != nullptr && one->base != access.base &&
                        (may_touch_segment(*one) || one->stores()));
-    const bool steps = one && one->operation >= Add && one->operation <= Decrement && one->source.kind != Kind::Memory;
+    const bool steps =
+        one && one->operation >= Add && one->operation <= Decrement && one->source.kind != Kind::Memory;
     (steps ? stepped : replaced) |= summary->writes;
   }
-  const auto is_stepped = [&](uint8_t number) { return number != kNone && ((stepped & ~replaced) >> number & 1) != 0; };
+  const auto is_stepped = [&](uint8_t number) {
+    return number != kNone && ((stepped & ~replaced) >> number & 1) != 0;
+  };
   return leaves && (is_stepped(access.base) || is_stepped(access.index));
 }
 

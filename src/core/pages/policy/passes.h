@@ -28,8 +28,10 @@ class Passes {
     for (const auto& [id, thread] : threads_) {
       if (thread.extent != extent || !thread.repeats || now >= thread.began + kLongest) continue;
       const PageSet pages = thread.last.used | thread.present.used;
-      // A shard grants in order, and the rest are kept as in Holds, so nodes seldom wait for each other in a circle.
-      if (thread.awaited) keep(thread.granted | (pages & PageSet::span(0, *thread.awaited)), now + kPause / 4);
+      // A shard grants in order, and the rest are kept as in Holds, so nodes seldom wait for each other in a
+      // circle.
+      if (thread.awaited)
+        keep(thread.granted | (pages & PageSet::span(0, *thread.awaited)), now + kPause / 4);
       if (!thread.awaited) keep(pages, thread.active + kPause);
     }
   }
