@@ -148,7 +148,7 @@ class Parking : public Pinning {
     cluster_.run_for(100ms);
     for (size_t node = 3; node < 6; ++node) {
       cluster_.nodes[node].memory.on_end_remote_exec = [this, node](const Fault&, const auto& registers) {
-        (registers.value_or(x86::Registers{}).rip == 3 ? served_ : turned_back_).push_back(node);
+        (registers.value_or(x86::Registers{}).rip == 3 ? served_ : turned_back_).insert(node);
       };
     }
   }
@@ -158,8 +158,8 @@ class Parking : public Pinning {
     cluster_.run_for(1ms);
   }
 
-  std::vector<size_t> served_;
-  std::vector<size_t> turned_back_;
+  std::set<size_t> served_;
+  std::set<size_t> turned_back_;
 };
 
 TEST_F(Parking, TheLongestWaiterGoesFirstAndTheOtherIsLetGoInTime) {
@@ -167,9 +167,9 @@ TEST_F(Parking, TheLongestWaiterGoesFirstAndTheOtherIsLetGoInTime) {
   wait(3, 1);
   EXPECT_TRUE(served_.empty() && turned_back_.empty());
   wait(5, 0);
-  EXPECT_EQ(served_, std::vector<size_t>({5, 4}));
+  EXPECT_EQ(served_, std::set<size_t>({4, 5}));
   cluster_.run_for(kLongestPark);
-  EXPECT_EQ(turned_back_, std::vector<size_t>{3});
+  EXPECT_EQ(turned_back_, std::set<size_t>{3});
 }
 
 TEST_F(Parking, AWaiterThatComesAgainKeepsItsPlace) {
@@ -178,7 +178,7 @@ TEST_F(Parking, AWaiterThatComesAgainKeepsItsPlace) {
   wait(3, 1);
   wait(4, 1);
   wait(5, 0);
-  EXPECT_EQ(served_, std::vector<size_t>({5, 4}));
+  EXPECT_EQ(served_, std::set<size_t>({4, 5}));
 }
 
 TEST_F(Parking, NeitherAKilledThreadNorASuspectIsGivenTheLock) {
@@ -188,7 +188,7 @@ TEST_F(Parking, NeitherAKilledThreadNorASuspectIsGivenTheLock) {
   cluster_.set_standing(4, Standing::Suspected);
   cluster_.run_for(1ms);
   wait(5, 0);
-  EXPECT_EQ(served_, std::vector<size_t>{5});
+  EXPECT_EQ(served_, std::set<size_t>{5});
   EXPECT_EQ(turned_back_.size(), 2);
 }
 

@@ -95,6 +95,7 @@ void Fetcher::fault(const Fault& fault) {
     if (fault.access == Access::Write && worth_proving) prove(fault);
     requests_.add(fault.thread, holding, pass.written, Access::Write, Requests::Basis::Expected);
     requests_.add(fault.thread, holding, pass.used, Access::Read, Requests::Basis::Expected);
+    if (pass.used.any()) holds_.passes().on_asked(fault.thread, pass.used & holding.asked());
   }
   prefetcher_.on_fault(fault, !hit, forecast);
   if (scan != nullptr && !guess(fault.thread, *scan) &&

@@ -35,7 +35,7 @@ Footprint::Part Passes::on_fault(const Fault& fault, bool missed, Time now) {
 
 void Passes::on_grant(const ExtentId& extent, const PageSet& pages) {
   for (auto& [id, thread] : threads_) {
-    if (thread.repeats && thread.extent == extent) thread.granted |= pages & thread.last.used;
+    if (thread.repeats && thread.extent == extent) thread.granted |= pages & thread.asked;
   }
 }
 

@@ -16,6 +16,7 @@ class Passes {
  public:
   // Returns the other pages to ask for.
   Footprint::Part on_fault(const Fault& fault, bool missed, Time now);
+  void on_asked(uint32_t thread, const PageSet& pages) { threads_.at(thread).asked = pages; }
   void on_grant(const ExtentId& extent, const PageSet& pages);
   void on_mapped(const Fault& fault, const PageSet& pages, Access access, Time now);
 
@@ -28,11 +29,15 @@ class Passes {
     for (const auto& [id, thread] : threads_) {
       if (thread.extent != extent || !thread.repeats || now >= thread.began + kLongest) continue;
       const PageSet pages = thread.last.used | thread.present.used;
-      // A shard grants in order, and the rest are kept as in Holds, so nodes seldom wait for each other in a
-      // circle.
-      if (thread.awaited)
-        keep(thread.granted | (pages & PageSet::span(0, *thread.awaited)), now + kPause / 4);
-      if (!thread.awaited) keep(pages, thread.active + kPause);
+      if (!thread.awaited) {
+        keep(pages, thread.active + kPause);
+        continue;
+      }
+      // Nodes must not wait for each other in a circle. A shard grants one request's pages before the next
+      // one's, and the rest are kept in order, as in Holds.
+      const bool same_request = (thread.asked - thread.granted).has(*thread.awaited);
+      keep(pages & (PageSet::span(0, *thread.awaited) | (same_request ? thread.granted : PageSet())),
+           now + kPause / 4);
     }
   }
 
@@ -46,6 +51,7 @@ class Passes {
     Footprint::Part present;
     Time began;
     Time active;
+    PageSet asked;  // together, as the pass began
     PageSet granted;
     std::optional<unsigned> awaited;
     bool mended = false;   // `last` has pages of the pass before, which a slow thread seemed to leave out
