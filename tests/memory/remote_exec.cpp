@@ -248,7 +248,7 @@ void with_a_mutex() {
   }
 }
 
-// Flat out over two pages, with a spin lock that the end of a turn often finds held.
+// Flat out on each of two pages in turn. One has a spin lock, which a recall often finds held.
 void with_bursts() {
   auto* neighbour = reinterpret_cast<Neighbour*>(reinterpret_cast<char*>(shared) + kPage);
   while (input_is_open(false, 0)) {
@@ -259,8 +259,8 @@ void with_bursts() {
       require(neighbour->second == before, "a spin lock has one holder");
       neighbour->second = before + 1;
       neighbour->locked.store(false, std::memory_order_release);
-      add();
     }
+    for (int i = 0; i < 50'000; ++i) add();
   }
 }
 
