@@ -319,7 +319,7 @@ class Thread {
         if (source.kind == target.kind && source.number == target.number) result = left;
         break;
       case ShiftLeft:
-        if (right.step == 0) result = times(left, uint64_t{1} << right.now % (8 * target.size));
+        if (right.step == 0) result = times(left, uint64_t{1} << right.now % (size_t{8} * target.size));
         break;
       case Multiply:
         if (right.step == 0 || left.step == 0)

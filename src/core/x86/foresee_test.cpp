@@ -125,6 +125,7 @@ class Foresee : public testing::Test {
 };
 
 // Each writes about `n` bytes from `out`, and is compiled in several ways.
+// NOLINTBEGIN(bugprone-macro-parentheses)
 #define LOOPS(attributes)                                                                         \
   std::vector<void (*)(char*, int)> {                                                             \
     [](char* out, int n) attributes {                                                             \
@@ -146,7 +147,9 @@ class Foresee : public testing::Test {
         },                                                                                        \
   }
 
-// NOLINTBEGIN(clang-diagnostic-unknown-attributes)
+// NOLINTEND(bugprone-macro-parentheses)
+
+#pragma GCC diagnostic ignored "-Wattributes"  // only gcc has `optimize`
 #define BUILT(...) __attribute__((noinline, no_sanitize("address", "undefined"), __VA_ARGS__))
 
 TEST_F(Foresee, SeesCompiledLoopsWhole) {
@@ -164,7 +167,6 @@ TEST_F(Foresee, SeesCompiledLoopsWhole) {
     }
   }
 }
-// NOLINTEND(clang-diagnostic-unknown-attributes)
 
 TEST_F(Foresee, SeesTheLibrarysCopiesAndFills) {
   const std::vector<char> source(kBytes);
