@@ -38,3 +38,8 @@ Proof for many pages at once won most of the speed back: see [proving a loop's w
 
 ## A wrong guess
 The first test on a real cluster passed on 0.3.0. The neighbour still held its pages for writing, and guesses already skipped those.
+
+## The exceptions that working sets made
+One round trip a page is too dear for data that nodes write in turn, so [a forecast](working-sets.md) may take another node's data in three cases: pages last written under the lock that the thread holds or is about to get,
+the rest of a handed-on buffer once the thread has faulted on it, and a page that two slabs share. In each the thread has written those pages before, or their history shows them moving together. A crash in
+the gap loses data that the thread was about to overwrite but had not yet touched. Taking a buffer at a wake, before the thread had touched it, was tried and withdrawn.

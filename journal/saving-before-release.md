@@ -40,3 +40,8 @@ unsaved had been recalled a page at a time. Other changes landed in between, and
 A release withdraws the write rights that it has only guessed at, but it spared any page for which a thread was waiting,
 even to read. The right then arrived after the release, and nobody saved the page for 80 ms or more. The cause was found by
 reading, and `PageRelease.AWaitingReaderKeepsNoGuessAlive` reproduces such a loss. Now only a waiting writer keeps the request.
+
+## Sending the call with its pages
+Sending a release alongside its save, and returning when both are committed, saves up to 1.5 round trips. But the receiver can act on the message before the pages are safe, so a crash can
+deliver a result's announcement and lose the result. That breaks the one rule a job can build on, so it is `pages.save_alongside`, off by default. A `SEM_UNDO` unlock always goes alongside: a
+crash would give that lock back too, so nobody can tell. What a release covers was narrowed later, in [private runs](private-runs.md).
