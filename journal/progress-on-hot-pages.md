@@ -48,5 +48,5 @@ lodged a page, 6 times, and its header is one page, so those were not the neighb
 2 to 107 times, and the most were in that stencil's loop, which now fetches the page at once. They were counted, not timed with and without.
 
 What is given up: threads that run flat out over several pinned pages are again bound by round trips (`mixed`: 2,450 successes a rank,
-against 51,000), and neighbouring pinned pages share one chain, which at 130 machines carried about a third as much. A burst on one
+against 51,000), and neighbouring pinned pages share one chain. About 130 machines made 9,900 remote executions a second before lodging and 27,400 after, among other changes; that was not measured again. A burst on one
 page still fetches it. The two reads of `schedstat` in each remote execution went with the turns.
