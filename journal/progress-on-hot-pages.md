@@ -30,6 +30,7 @@ The first version kept only pages below the one awaited, and only for 200 µs. R
 250 ms. A trace showed why: a writer's grant comes in pieces as readers drop their copies, and each piece left before the last came.
 Keeping all that was granted within the pass was no better (about 300 ms, under load), probably because a reader's second request
 closed a circle. Pages are now kept only while their own request is open: with two readers, the worst stall is 16 to 18 ms and 90% of copies are good.
+With three readers on overloaded cores it was 179 and 282 ms, with a quarter good, so the 50 ms target is not met there.
 
 ## A critical section in one remote execution
 A ring's `entries[put++ % size] = n` took two, and so did a statistics update: the interpreter stopped at `idiv`, at `paddq`
