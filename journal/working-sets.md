@@ -83,5 +83,7 @@ The first column came as a shock, since the simulator and the local nodes had lo
 - **Data still passes through the chain.** A halo crosses three times, and is rounded to pages: the 2D stencil sends 5.2 times what it must, and at 113 MB/s that is over half its time.
   Sending from writer to reader, with the reader's copy counting as the save, was not built. It is the next step.
 - The Fortran stencil sends 63 times what it must. That was not traced, but it is about one save of its arrays, which happens while they are still becoming private.
+- **A pool's first laps are slow.** Until a buffer has been handed on twice, each of its pages costs a round trip, because a guess may not take another node's data, and a loop that calls a
+  function [cannot be proven](proving-a-loops-writes.md). A trace of the pipeline showed 50 such waits in a row. In a short run they are perhaps half of all misses.
 - A filter that makes 40 to 100 passes over a buffer shares its end page with the next buffer's filter. While every store must be seen at once, we put the floor for that at about twice the kernel.
 - Write, send and read takes 8 hops where the head is elsewhere, against a target of 6, because the release [waits for its save](saving-before-release.md).
