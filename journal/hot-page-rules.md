@@ -1,6 +1,7 @@
-# How hot pages are served
+# How hot pages were served in 0.3.0
 
-The rules and thresholds in one place, as they stood when the manual was cut for 0.4.0. The reasons are in [pinning](pinning-hot-pages.md),
+The rules and thresholds in one place, as the manual gave them. Lodging and turns have since been deleted, and a visit does more: see
+[progress on hot pages](progress-on-hot-pages.md). The reasons are in [pinning](pinning-hot-pages.md),
 [lodging](lodging-pinned-pages.md) and [turns for bursts](turns-for-bursts.md). The code calls a visit a remote execution.
 
 A page that many nodes write cannot keep moving: each would wait for all the others. Keyspan chooses how to serve each
