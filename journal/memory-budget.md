@@ -53,6 +53,11 @@ would make copies differ. Instead the agent keeps 128 to 512 MB mapped and untou
 tries again, and the budget shrinks to what is in use. This was tested with RLIMIT_DATA, which does not cover memfds.
 Another process can still take what was just unmapped; if it takes the whole reserve, the agent ends as in a crash.
 
+The test hides that rlimit from the agents. They read their limits once a second, and a fill takes 0.3 s: when the reading
+came first, the budget stopped the hogs and nothing was logged. That was first blamed on changes to the page code, but a
+pause after setting the limit gave the same result without them. It also showed that the reserve did not shrink with the
+limit, so its surplus absorbed refusals unreported. Now it does shrink.
+
 ## Left out
 Shards are placed evenly, so the smallest machine sets the limit. Agents that share a machine each assume all of it.
 Blocked calls are not charged, and show only in the heap reading.

@@ -39,6 +39,10 @@ def memory(cluster):
     return list(cluster.status()["memory"].values())
 
 
+def budgets(cluster):
+    return [node["budget_bytes"] for node in memory(cluster)]
+
+
 @contextmanager
 def small_cluster(folder, nodes=5, limit=LIMIT):
     """Each agent is in a cgroup of its own, where the kernel kills it if it outgrows the limit."""
@@ -51,7 +55,7 @@ def small_cluster(folder, nodes=5, limit=LIMIT):
             groups.callback(remove_cgroup, group)
             (group / setting).write_text(str(limit))
             (group / "cgroup.procs").write_text(str(agent))
-        eventually(lambda: [node["budget_bytes"] for node in memory(cluster)] == [limit] * nodes, pause=0.1)
+        eventually(lambda: budgets(cluster) == [limit] * nodes, pause=0.1)
         yield cluster
 
 
@@ -173,20 +177,43 @@ def test_a_repair_that_cannot_fit_stops_until_there_is_room(tmp_path, remedy):
         assert_intact(cluster, filled)
 
 
-def test_agents_survive_allocations_that_the_kernel_refuses():
-    """An rlimit on what agents have already mapped does to them what vm.overcommit_memory=2 does on a full machine."""
+def limit_mappings(cluster):
+    """Lets each agent map 128 MB more than it has."""
+    for agent in agents(cluster):
+        mapped = int(Path(f"/proc/{agent}/statm").read_text().split()[5]) * 4096
+        resource.prlimit(agent, resource.RLIMIT_DATA, (mapped + 128 * MB, resource.RLIM_INFINITY))
+
+
+def assert_only_hogs_fail(cluster):
+    before = agents(cluster)
+    filled = fill_from_every_node(cluster)
+    assert {verdict for _, verdict in filled} == {"SIGBUS"}
+    assert agents(cluster) == before
+    assert_intact(cluster, filled)
+    assert run(cluster, 1, BYSTANDER, "check", 100, 2048, 1) == (2048, "ok")
+    assert_others_work(cluster)
+    remove_all(cluster)
+    eventually(lambda: run(cluster, 0, HOG, "fill", 1, 32 * PAGES_PER_MB, 1)[1] == "ok", pause=0.2)
+    assert agents(cluster) == before
+
+
+def test_agents_survive_allocations_that_the_kernel_refuses(monkeypatch):
+    """An rlimit that agents cannot see does to them what vm.overcommit_memory=2 does on a full machine."""
+    monkeypatch.setenv("LD_PRELOAD", str(BIN.parent / "lib" / "libmemory_hidden_limit.so"))
     with LocalCluster(nodes=3) as cluster:
-        before = agents(cluster)
+        monkeypatch.delenv("LD_PRELOAD")
+        planned = budgets(cluster)
         assert run(cluster, 0, BYSTANDER, "fill", 100, 2048, 1) == (2048, "ok")
-        for agent in before:
-            mapped = int(Path(f"/proc/{agent}/statm").read_text().split()[5]) * 4096
-            resource.prlimit(agent, resource.RLIMIT_DATA, (mapped + 128 * MB, resource.RLIM_INFINITY))
-        filled = fill_from_every_node(cluster)
-        assert {verdict for _, verdict in filled} == {"SIGBUS"}
-        assert agents(cluster) == before
+        limit_mappings(cluster)
+        assert_only_hogs_fail(cluster)
         assert any("kernel refuses" in log.read_text() for log in cluster.directory.glob("node*/log"))
-        assert_intact(cluster, filled)
-        assert run(cluster, 1, BYSTANDER, "check", 100, 2048, 1) == (2048, "ok")
-        assert_others_work(cluster)
-        remove_all(cluster)
-        eventually(lambda: run(cluster, 0, HOG, "fill", 1, 32 * PAGES_PER_MB, 1)[1] == "ok", pause=0.2)
+        assert budgets(cluster) == planned
+
+
+def test_agents_follow_an_rlimit_that_is_lowered_while_they_run():
+    with LocalCluster(nodes=3) as cluster:
+        planned = budgets(cluster)
+        assert run(cluster, 0, BYSTANDER, "fill", 100, 2048, 1) == (2048, "ok")
+        limit_mappings(cluster)
+        eventually(lambda: max(budgets(cluster)) < min(planned), pause=0.1)
+        assert_only_hogs_fail(cluster)

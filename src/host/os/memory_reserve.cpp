@@ -31,9 +31,9 @@ bool has_room(size_t size) {
   return trial != MAP_FAILED && munmap(trial, size) == 0;
 }
 
-bool release_piece() {
+bool release_piece(int64_t keep = 0) {
   const std::lock_guard lock(pieces.mutex);
-  if (pieces.count == 0) return false;
+  if (pieces.count <= keep) return false;
   --pieces.count;
   return munmap(pieces.mapped[pieces.count], kPiece) == 0;
 }
@@ -52,8 +52,9 @@ MemoryReserve::~MemoryReserve() {
 }
 
 std::optional<int64_t> MemoryReserve::replenish(int64_t bytes) {
-  while (!has_room(kRoomLeft) && release_piece()) continue;
   const int64_t wanted = std::min(bytes / kPiece, kMostPieces);
+  while (release_piece(wanted)) continue;
+  while (!has_room(kRoomLeft) && release_piece()) continue;
   const std::lock_guard lock(pieces.mutex);
   while (pieces.count < wanted && has_room(kRoomLeft + kPiece)) {
     void* piece = map(kPiece);

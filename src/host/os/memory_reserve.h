@@ -15,8 +15,8 @@ class MemoryReserve {
   MemoryReserve(const MemoryReserve&) = delete;
   MemoryReserve& operator=(const MemoryReserve&) = delete;
 
-  // Grows to `bytes` if it can, but leaves some room to allocations that cannot draw on it, such as malloc's.
-  // Returns its size if that falls short.
+  // Shrinks or grows to `bytes`, but leaves some room to allocations that cannot draw on it, such as
+  // malloc's. Returns its size if that falls short.
   std::optional<int64_t> replenish(int64_t bytes);
 
  private:
