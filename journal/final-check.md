@@ -40,6 +40,18 @@ Rows that name only other folders or unit tests were matched by reading, and not
 | Clocks may drift a little; a dead node's last call never follows its undo | Only the simulator and unit tests |
 | Calls resume in about a second | `bench/failover`, which was not run here |
 
+## Results
+
+On e354ecd, with seeds 575180374 and 466532848:
+
+| Run | Result |
+|---|---|
+| All of `tests/faults`: 115 cases | 114 pass. The aggregator case skipped itself; it passed on eaf3c47 |
+| Patterns, some flat out, and sweeps, with up to 8 random faults a run | pass. With the suite's, the patterns made 24 million accesses and 1.3 million calls, under about 30 faults |
+| 10 random faults, and a holder's crash, at 1x offered | pass, at 7,000 and 7,800 `semop` a second |
+| 5,000 simulator seeds, and 98 named races with 5 seeds each | pass |
+| The demo | identical images |
+
 ## What it found
 
 No run gave a stale value, or a wrong answer to a call. What failed was the rule about which pages a crash may take.
@@ -56,6 +68,7 @@ No run gave a stale value, or a wrong answer to a call. What failed was the rule
   uneven between moves. Several hogs of one size can still have this effect.
 - **Ten of 103 cases failed because a release now covers its process,** not its node. That is a change of promise, and the checker follows it.
 - **Unexplained:** once, a node that had written 76 pages in a row held 81 ahead. The last five were blank.
+- `lock-write-and-unlock-take-six-hops` took 6.7 hops with seed 845426770, on 5b8e582.
 - Three tests were broken. `lease_relays_test.py` did not parse, `loss_test.py` never found shard 0, and one scenario divided by zero in 14% of seeds.
 
 ### Where the rule is wider than "only private runs"
@@ -84,7 +97,7 @@ One run of `patterns_test.py` each, with three faults and a bug from `tools/plan
 |---|---|
 | `push-ignores-a-writer`, `patient-grant-leaves-copies` | Stale values, in the first round |
 | `no-save-before-release` | **Missed:** few crashes fall just after a result's release |
-| `permit-not-recalled` | Not shown: that run ended first on the lost result above |
+| `permit-not-recalled` | **Missed,** with two faults. The simulator's named races are the evidence for permits |
 
 ## What came of the load
 
