@@ -24,7 +24,7 @@ struct PageLoss : testing::Test {
 
   Report clear_lost() {
     Report cleared;
-    cluster.await([&](auto done) {
+    cluster.await([&](const auto& done) {
       cluster.nodes[2].cache.clear_lost(segment, [&cleared, done](Report report) {
         cleared = std::move(report);
         done();

@@ -75,6 +75,7 @@ void Fetcher::fault(const Fault& fault) {
     resume(holding, fault);
   } else {
     ++stats_.misses;
+    thread.waits_in_full = !holding.asked().has(place);
     thread.goes_back |=
         fault.access == Access::Write && holding.held.has(place) &&
         working_sets_.trail(fault.thread).used().has(fault.segment, fault.page, Access::Write);
@@ -260,7 +261,9 @@ void Fetcher::retry_faults(Holding& holding, const PageSet& lost) {
       if (const auto thread = threads_.find(fault.thread); thread != threads_.end()) {
         const Duration waited = clock_.now() - thread->second.last_fault;
         working_sets_.trail(fault.thread).waited(waited);
-        prefetcher_.on_miss_answered(waited);
+        // Or good forecasts would shorten the estimate until they were given up on before they came.
+        if (thread->second.waits_in_full || waited > prefetcher_.usual_wait())
+          prefetcher_.on_miss_answered(waited);
         saver_.shared_ends().on_answered(fault.thread, prefetcher_.usual_wait(), clock_.now());
         if (thread->second.at_random) random_reads_.on_wait(waited);
       }

@@ -58,8 +58,9 @@ class Fetcher {
     Scans scans;
     Time last_fault;
     Time released;
-    bool goes_back = false;  // to pages that were saved in the middle of its work
-    bool at_random = false;  // its last fault was such a read
+    bool goes_back = false;      // to pages that were saved in the middle of its work
+    bool waits_in_full = false;  // for its last miss, since nobody had asked for the page
+    bool at_random = false;      // its last fault was such a read
     absl::btree_set<std::pair<SegmentId, PageIndex>> stops;  // usable pages that Trail has left unmapped
   };
 
