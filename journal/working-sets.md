@@ -77,6 +77,8 @@ The first column came as a shock, since the simulator and the local nodes had lo
 - **A sweep's overshoot recalled the neighbour's whole slab.** It now gets at most 32 copies of foreign pages.
 - **A proof of a loop's writes turned write-ahead off** for the rest of the run.
 - **Forecasts took too much.** The independent check saw a woken worker take a pool buffer that it had not been given, and a released record's right asked for again at once. A crash lost both. Neither is asked for now.
+- **The estimate of a page's wait counted pages that were already on their way.** The better the forecasts, the lower it fell, until a lock's pages were given up on just before they arrived.
+  That cost 7% of seeds their hop bound in "lock, write, unlock", and 1 in 300 since. The figures from machines predate the fix.
 - **Writing ahead over gaps of five pages** would speed a matrix's first pass by columns. It broke the bound on what a crash may lose (55 pages for 7), and was dropped.
 
 ## What is left
@@ -85,5 +87,6 @@ The first column came as a shock, since the simulator and the local nodes had lo
 - The Fortran stencil sends 63 times what it must. That was not traced, but it is about one save of its arrays, which happens while they are still becoming private.
 - **A pool's first laps are slow.** Until a buffer has been handed on twice, each of its pages costs a round trip, because a guess may not take another node's data, and a loop that calls a
   function [cannot be proven](proving-a-loops-writes.md). A trace of the pipeline showed 50 such waits in a row. In a short run they are perhaps half of all misses.
+- In one stencil seed of 300 (184, at 99afa93), an exchange of heads took 270 ms where it should take 12 hops. The cause was not found.
 - A filter that makes 40 to 100 passes over a buffer shares its end page with the next buffer's filter. While every store must be seen at once, we put the floor for that at about twice the kernel.
 - Write, send and read takes 8 hops where the head is elsewhere, against a target of 6, because the release [waits for its save](saving-before-release.md).
