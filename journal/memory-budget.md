@@ -58,6 +58,10 @@ came first, the budget stopped the hogs and nothing was logged. That was first b
 pause after setting the limit gave the same result without them. It also showed that the reserve did not shrink with the
 limit, so its surplus absorbed refusals unreported. Now it does shrink.
 
+With refusals that last, an agent ended in 3 of 62 fills on a busy machine. It had started a thread, and the refusal of
+a stack never reaches the new-handler. The 16 MB left free for such cases can be gone between two readings, so
+`start_thread` draws on the reserve itself. Then none ended in 188.
+
 ## Left out
 Shards are placed evenly, so the smallest machine sets the limit. Agents that share a machine each assume all of it.
 Blocked calls are not charged, and show only in the heap reading.

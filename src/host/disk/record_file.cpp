@@ -15,6 +15,7 @@
 #include <string_view>
 
 #include "base/check.h"
+#include "os/start_thread.h"
 
 namespace keyspan::disk {
 namespace {
@@ -90,11 +91,12 @@ void RecordFile::read_records() {
 void RecordFile::write(Mode mode, std::vector<Bytes> records, std::function<void(bool)> done) {
   KS_CHECK(!outcome_.valid());
   done_ = std::move(done);
-  outcome_ = std::async(std::launch::async, [this, mode, records = std::move(records)] {
+  const auto job = [this, mode, records = std::move(records)] {
     const bool durable = store(mode, records);
     eventfd_write(finished_.get(), 1);
     return durable;
-  });
+  };
+  outcome_ = os::start_thread([&] { return std::async(std::launch::async, job); });
 }
 
 bool RecordFile::store(Mode mode, const std::vector<Bytes>& records) {

@@ -9,6 +9,7 @@
 
 #include "base/time.h"
 #include "os/scheduling.h"
+#include "os/start_thread.h"
 
 namespace keyspan::os {
 namespace {
@@ -19,11 +20,13 @@ constexpr Duration kPatience = 3ms;
 // and wakes no idle core.
 class Deputy {
  public:
-  Deputy()
-      : thread_([inbox = inbox_, scheduling = Scheduling::present()] {
-          scheduling.apply();
-          inbox->serve();
-        }) {}
+  Deputy() {
+    const auto body = [inbox = inbox_, scheduling = Scheduling::present()] {
+      scheduling.apply();
+      inbox->serve();
+    };
+    thread_ = start_thread([&] { return std::thread(body); });
+  }
 
   // The thread ends after its present call, on any core.
   ~Deputy() {

@@ -5,6 +5,8 @@
 
 #include <fstream>
 
+#include "os/start_thread.h"
+
 namespace keyspan::os {
 namespace {
 
@@ -23,6 +25,20 @@ TEST(MemoryReserve, FollowsItsSizeUpAndDown) {
     EXPECT_EQ(reserve.replenish(megabytes * kMegabyte), std::nullopt);
     EXPECT_NEAR(mapped_megabytes() - before, megabytes, 8);
   }
+}
+
+TEST(MemoryReserve, MakesRoomForStacksWhileItLasts) {
+  MemoryReserve reserve;
+  reserve.replenish(128 * kMegabyte);
+  const int64_t limit = mapped_megabytes();
+  const auto start_with_stack = [&](int64_t megabytes) {
+    return start_thread([&] {
+      if (mapped_megabytes() + megabytes > limit) throw std::system_error(EAGAIN, std::generic_category());
+      return limit - mapped_megabytes();
+    });
+  };
+  EXPECT_NEAR(start_with_stack(8), 8, 4);
+  EXPECT_THROW(start_with_stack(256), std::system_error);
 }
 
 }  // namespace

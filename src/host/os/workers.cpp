@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "os/scheduling.h"
+#include "os/start_thread.h"
 
 namespace keyspan::os {
 
@@ -36,10 +37,11 @@ void Workers::run(std::function<void()> work, std::function<void()> done) {
   ++unfinished_;
   if (threads_.size() < std::min(unfinished_, most_threads_)) {
     // The loop waits for its workers, so they get its priority, which a new thread need not inherit.
-    threads_.emplace_back([this, scheduling = Scheduling::present()] {
+    const auto body = [this, scheduling = Scheduling::present()] {
       scheduling.apply();
       serve();
-    });
+    };
+    threads_.push_back(start_thread([&] { return std::thread(body); }));
   }
   {
     const std::lock_guard lock(mutex_);

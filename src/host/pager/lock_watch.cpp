@@ -13,6 +13,7 @@
 
 #include "base/time.h"
 #include "os/proc.h"
+#include "os/start_thread.h"
 #include "programs/proc.h"
 
 namespace keyspan::pager {
@@ -89,7 +90,8 @@ class Watcher {
   std::mutex mutex_;
   const Users* writers_ = nullptr;  // null while the agent needs no lock
   int looks_ = 0;
-  std::jthread thread_{[this](const std::stop_token& stop) { run(stop); }};
+  std::jthread thread_ =
+      os::start_thread([this] { return std::jthread([this](const std::stop_token& stop) { run(stop); }); });
 };
 
 Watcher& watcher() {

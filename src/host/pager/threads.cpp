@@ -11,6 +11,7 @@
 #include "base/time.h"
 #include "os/pidfd.h"
 #include "os/proc.h"
+#include "os/start_thread.h"
 
 namespace keyspan::pager {
 namespace {
@@ -52,17 +53,17 @@ std::optional<uint64_t> turns_of(pid_t thread) {
 void tell(int pidfd, const std::string& text) {
   static std::atomic<int> writers = 0;
   if (writers >= kMaxWriters) return;
-  std::packaged_task<void()> task([process = os::Fd(dup(pidfd)), text] {
+  const auto task = std::make_shared<std::packaged_task<void()>>([process = os::Fd(dup(pidfd)), text] {
     sigset_t all;
     sigfillset(&all);
     pthread_sigmask(SIG_BLOCK, &all, nullptr);
     os::tell(process.get(), text, os::IfFull::Wait);
     --writers;
   });
-  const std::future<void> written = task.get_future();
+  const std::future<void> written = task->get_future();
   ++writers;
   try {
-    std::thread(std::move(task)).detach();
+    os::start_thread([&] { return std::thread([task] { (*task)(); }); }).detach();
     written.wait_for(5ms);
   } catch (const std::system_error&) {
     --writers;

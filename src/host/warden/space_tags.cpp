@@ -7,6 +7,8 @@
 
 #include <future>
 
+#include "os/start_thread.h"
+
 namespace keyspan::warden {
 namespace {
 
@@ -17,7 +19,7 @@ os::Fd make_time_namespace() {
     os::must(unshare(CLONE_NEWTIME), kFailure);
     return os::Fd(os::must(open("/proc/thread-self/ns/time_for_children", O_RDONLY | O_CLOEXEC), kFailure));
   };
-  return std::async(std::launch::async, make).get();
+  return os::start_thread([&] { return std::async(std::launch::async, make); }).get();
 }
 
 // 0 if the thread has ended.
