@@ -286,7 +286,7 @@ void private_run_is_saved_when_it_is_left_alone(Simulation& sim) {
   const uint64_t while_learning = saved();
   s.start(writer, [&](Process& self) { return rewrite(s, self, set, 300, 20, work); });
   s.await_all();
-  sim.require(while_learning < 4 * 300 && saved() == while_learning, "it saved {} pages, {} of them at first",
+  sim.require(while_learning < 1200 && saved() == while_learning, "it saved {} pages, {} of them at first",
               saved(), while_learning);
   if (sim.random().percent(50)) {
     writer.kill();
