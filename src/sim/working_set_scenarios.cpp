@@ -275,6 +275,28 @@ void large_result_is_safe_at_its_release(Simulation& sim) {
   s.expect(s.survives(0, 300, rounds));
 }
 
+Task sweep_in_bands(Job& s, Process& process, int32_t set, int rounds) {
+  for (int turn = 0; turn < 4 * rounds; ++turn) {
+    for (PageIndex page = turn % 4; page < 256; page += 4)
+      co_await s.write(process, page, page + 1, 0, rounds);
+    co_await process.call(operate(set, op(0, 1)));
+    co_await process.sleep(1ms);
+  }
+}
+
+void slab_swept_in_bands_is_private(Simulation& sim) {
+  Job s(sim);
+  const int32_t set = s.make_set(s.owner, 0);
+  Process& writer = s.join(9);
+  s.start(writer, [&](Process& self) { return sweep_in_bands(s, self, set, 40); });
+  s.await_all();
+  const uint64_t saved = s.cluster.agent(9)->node().cache().stats().pages_saved;
+  sim.require(saved < 2560, "it saved {} pages, over ten of its forty sweeps", saved);
+  sim.run_for(2s);
+  s.faults.crash(9);
+  s.expect(s.survives(0, 256, 40));
+}
+
 void private_run_is_saved_when_it_is_left_alone(Simulation& sim) {
   Job s(sim);
   const int32_t set = s.make_set(s.owner, 0);
@@ -320,6 +342,7 @@ std::vector<Scenario> working_set_scenarios() {
       {"quiet-matrix-comes-back-in-few-waits", quiet_matrix_comes_back_in_few_waits},
       {"rewritten-record-is-safe-between-writes", rewritten_record_is_safe_between_writes},
       {"large-result-is-safe-at-its-release", large_result_is_safe_at_its_release},
+      {"slab-swept-in-bands-is-private", slab_swept_in_bands_is_private},
       {"private-run-is-saved-when-it-is-left-alone", private_run_is_saved_when_it_is_left_alone},
       {"call-leaves-other-processes-pages-alone", call_leaves_other_processes_pages_alone},
   };

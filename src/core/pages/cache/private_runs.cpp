@@ -29,6 +29,12 @@ PageSet PrivateRuns::keep(Holding& holding, const PageSet& pages, unsigned times
   (rewritten | holding.kept).for_each_run([&](unsigned first, unsigned end) {
     if (is_long(holding, first, end)) kept |= PageSet::span(first, end) & rewritten;
   });
+  // A slab may be swept in bands, with a release after each. A record by itself is too small for a band.
+  if (const PageSet band = rewritten - kept; band.count() >= kShortest) {
+    sharing_.rewritten(holding.id, PageSet::all(), times).for_each_run([&](unsigned first, unsigned end) {
+      if (end - first >= kShortest) kept |= PageSet::span(first, end) & band;
+    });
+  }
   if (kept.none()) return kept;
   KS_PROBE("pages: a private run is kept");
   holding.kept |= kept;
