@@ -66,6 +66,27 @@ These scenarios move few pages, so private runs count for far more on real machi
 
 The first column came as a shock, since the simulator and the local nodes had looked healthy. Most of the next section was found by tracing those machines.
 
+## Against 0.3.0, alternately
+The same 8 machines at ad49c08, `--length 0.1`, seeds 701 to 703. Seconds:
+
+| | 0.3.0 | Now |
+|---|---|---|
+| stencil3d-zero | 17.16, 23.57, 20.98 | 2.85, 5.64, 2.69 |
+| farm | 3.51, 3.37, 3.66 | 1.52, 1.33, 1.31 |
+| pipeline | 12.94, 10.20, 8.35 | 4.42, 4.98, 3.78 |
+
+In one run, stencil2d-zero took 758 ms a step on 0.3.0, against 33 to 84 now (other seeds, and longer runs). The ratios to the kernel, the floor and the twins are in [the manual](../docs/performance.md).
+
+## The held-out set
+It was first run at ad49c08, on those machines (1.7 ms, 85 MB/s, `--length 0.3`, one run). Times the kernel: snapshots 0.92, kirchhoff 6.7, midpoint_sort 16, tomography 31. Eikonal and staggered did not finish in 40 s.
+So the gains carry over only in part. Those two were then read, and are no longer held out.
+
+- **Eikonal** sweeps its own slab in bands of a page or two from each column, with a release after each band. No piece was long enough to be a private run, so it sent 500 times what it must.
+  A band now counts if it totals 16 pages and lies in a long rewritten run. On 4 local nodes that took it from 10.6 and 11.4 s to 3.7 and 4.0, and from 7.9 GB to 1.0; the kernel takes 0.4 s.
+  Counting any 16 rewritten pages of an extent gave 3.5 s, but would have left scattered records unsaved.
+- **Staggered** cuts a grid into tiles in both directions. Each of its 450 rows has pages that two ranks write in the same phase, at about four misses a row, and a half-step takes 1.5 s on local nodes. It makes progress, and was left alone:
+  with one writer for each page, we know of no cure.
+
 ## What went wrong
 - **A hold outlived its step.** A rank kept its top page while it waited for its bottom one, a rule meant for one instruction that spans two pages. That put 48 ranks in series:
   150 ms a step, and 65 to 89 once a call ended the hold. Loopback never showed it.
@@ -87,6 +108,7 @@ The first column came as a shock, since the simulator and the local nodes had lo
 - The Fortran stencil sends 63 times what it must. That was not traced, but it is about one save of its arrays, which happens while they are still becoming private.
 - **A pool's first laps are slow.** Until a buffer has been handed on twice, each of its pages costs a round trip, because a guess may not take another node's data, and a loop that calls a
   function [cannot be proven](proving-a-loops-writes.md). A trace of the pipeline showed 50 such waits in a row. In a short run they are perhaps half of all misses.
+- **The pipeline is bound by its rings' locks.** It takes 15 ms a gather on machines, whatever the run's length. That is two holds of one lock, at 5.5 round trips each: a hand-over, and 1.5 remote executions on the header page.
 - In one stencil seed of 300 (184, at 99afa93), an exchange of heads took 270 ms where it should take 12 hops. The cause was not found.
 - A filter that makes 40 to 100 passes over a buffer shares its end page with the next buffer's filter. While every store must be seen at once, we put the floor for that at about twice the kernel.
 - Write, send and read takes 8 hops where the head is elsewhere, against a target of 6, because the release [waits for its save](saving-before-release.md).
