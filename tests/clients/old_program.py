@@ -1,9 +1,27 @@
 """Runs old_program.c."""
 
+import shutil
 import subprocess
 from pathlib import Path
 
+from conda_forge import Glibc, installed
+
 SOURCE = Path(__file__).with_suffix(".c")
+
+
+def make_container(folder):
+    """Gives Apptainer, and an image with glibc 2.17 and /program. Any user can read both."""
+    folder.chmod(0o755)
+    prefix = shutil.copytree(installed("apptainer"), folder / "apptainer", symlinks=True)
+    image = folder / "image"
+    glibc = Glibc("2.17")
+    shutil.copytree(glibc.libraries, image / "lib64", symlinks=True)
+    for part in "dev", "etc", "proc", "sys", "tmp", "var/tmp":
+        (image / part).mkdir(parents=True)
+    for file in "passwd", "group":
+        (image / "etc" / file).touch()
+    glibc.build(image / "program", SOURCE)
+    return prefix / "bin/apptainer", image
 
 
 def last_descendant(pid):

@@ -1,12 +1,10 @@
 """An ordinary user's `apptainer exec`, of a container with an old glibc."""
 
-import shutil
 import tempfile
 from pathlib import Path
 
 import pytest
-from conda_forge import Glibc, installed
-from old_program import SOURCE, check_sum
+from old_program import check_sum, make_container
 
 BIND = ["--bind", "/run/keyspan"]
 
@@ -16,18 +14,9 @@ def apptainer():
     """Gives the command that runs the program in the container. The build's folder may be closed to the user."""
     with tempfile.TemporaryDirectory(prefix="keyspan-test-") as name:
         folder = Path(name)
-        folder.chmod(0o755)
-        prefix = shutil.copytree(installed("apptainer"), folder / "apptainer", symlinks=True)
-        image = folder / "image"
-        glibc = Glibc("2.17")
-        shutil.copytree(glibc.libraries, image / "lib64", symlinks=True)
-        for part in "dev", "etc", "proc", "sys", "tmp", "var/tmp":
-            (image / part).mkdir(parents=True)
-        for file in "passwd", "group":
-            (image / "etc" / file).touch()
-        glibc.build(image / "program", SOURCE)
+        program, image = make_container(folder)
         user = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups", "env", "--chdir=/tmp", "HOME=/tmp"]
-        yield lambda *options: [*user, prefix / "bin/apptainer", "--silent", "exec", *options, image, "/program"]
+        yield lambda *options: [*user, program, "--silent", "exec", *options, image, "/program"]
 
 
 @pytest.mark.parametrize("options", [[], ["--contain"], ["--cleanenv", "--env", "LD_PRELOAD=/run/keyspan/libkeyspan.so"]], ids=str)

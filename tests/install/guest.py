@@ -31,7 +31,7 @@ class Guest:
         self._init = None
         try:
             self._init = int(eventually(Path(f"/proc/{self._boot.pid}/task/{self._boot.pid}/children").read_text))
-            eventually(lambda: self._boot.poll() is not None or self._path("/proc/1/comm").exists() and self._has_booted(), 900)
+            eventually(lambda: self._boot.poll() is not None or self.path("/proc/1/comm").exists() and self._has_booted(), 900)
             assert self._boot.poll() is None, "the guest did not boot"
             self.sh("umount --lazy /proc/sys; useradd --create-home --shell /bin/bash --groups users --password '*' geo")
         except BaseException:
@@ -52,7 +52,7 @@ class Guest:
         is_systemd = Path(f"/proc/{self._init}/comm").read_text() == "systemd\n"
         return is_systemd and self.sh("systemctl is-active systemd-journald", check=False).returncode == 0
 
-    def _path(self, path):
+    def path(self, path):
         return Path(f"/proc/{self._init}/root{path}")
 
     def _join(self):
@@ -73,7 +73,7 @@ class Guest:
         return subprocess.Popen(self._command(script, user), preexec_fn=self._join, text=True, **options)
 
     def write(self, path, contents):
-        self._path(path).write_bytes(contents if isinstance(contents, bytes) else contents.encode())
+        self.path(path).write_bytes(contents if isinstance(contents, bytes) else contents.encode())
 
     def status(self):
         return json.loads(self.sh("keyspan status --json --run-dir /run/peer2").stdout)

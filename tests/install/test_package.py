@@ -6,6 +6,7 @@ import re
 import pytest
 from guest import Guest
 from localcluster import BIN, ROOT, eventually, run_checked
+from old_program import make_container
 from support import PIPES, read_line
 
 SSH = "-o BatchMode=yes -o StrictHostKeyChecking=no -o LogLevel=ERROR"
@@ -79,6 +80,15 @@ def test_the_manual_and_completion_cover_every_command_and_key(guest):
 def test_a_user_can_watch_their_jobs(guest):
     assert json.loads(guest.sh("keyspan profile --seconds 0.1 --json", user=True).stdout)["silent_nodes"] == []
     assert json.loads(guest.sh("keyspan top --json", user=True).stdout)["nodes_answering"] > 0
+
+
+def test_an_old_program_in_a_container_and_a_dump_of_its_segment(guest):
+    guest.sh("mkdir /srv/old")
+    make_container(guest.path("/srv/old"))
+    add = "/srv/old/apptainer/bin/apptainer --silent exec --bind /run/keyspan /srv/old/image /program 77 50"
+    assert guest.sh(f"keyspan run -- {add}; keyspan run -- {add}", user=True).stdout == "50 2.17\n100 2.17\n"
+    shmid = guest.sh(f"{ELSEWHERE} {PERL} 'print 0 + shmget(77, 0, 0)'", user=True).stdout
+    assert guest.sh(f"keyspan dump --run-dir /run/peer2 {shmid} - | od -An -td8", user=True).stdout.split() == ["100"]
 
 
 def test_doctor_finds_a_healthy_node(guest):
