@@ -26,3 +26,4 @@ target_link_options(resident_shim PRIVATE -fno-sanitize=all -fuse-ld=bfd -nostdl
   LINKER:--gc-sections LINKER:--build-id=none)
 set_target_properties(resident_shim PROPERTIES LINKER_LANGUAGE C CXX_VISIBILITY_PRESET hidden
   LINK_DEPENDS ${layout} RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR} EXPORT_COMPILE_COMMANDS OFF)
+set_source_files_properties(semaphore_segment.cpp PROPERTIES COMPILE_OPTIONS -mcx16)

@@ -31,7 +31,7 @@ struct Contents {
 
 // Sets the hash and the value in one step, so that of racing creators one wins, and a killed one leaves
 // nothing half made.
-__attribute__((target("cx16"))) bool create(Contents& contents, uint64_t name_hash, const sem_t& initial) {
+bool create(Contents& contents, uint64_t name_hash, const sem_t& initial) {
   const auto wanted = std::bit_cast<std::array<uint64_t, sizeof(sem_t) / sizeof(uint64_t)>>(initial);
   for (size_t i = 1; i < wanted.size(); ++i) {
     if (wanted[i] != 0) std::atomic_ref(contents.words[i]) = wanted[i];
