@@ -77,6 +77,19 @@ uint64_t add_and_fork(uint64_t* word) {
   return value;
 }
 
+// The holder sleeps, so that the others spin, and the page's shard parks them.
+uint64_t add_under_a_spin_lock(uint64_t* word) {
+  std::atomic_ref lock(word[8]);
+  while (lock.exchange(1) != 0) {
+    while (lock.load() != 0) __builtin_ia32_pause();
+  }
+  const uint64_t value = load(word) + 1;
+  usleep(200);
+  *word = value;
+  lock = 0;
+  return value;
+}
+
 void touch(uint64_t page, Access access) {
   if (judge(words, page * kWords, ledger->pages[page], access)) ++seat->accesses;
 }
@@ -129,6 +142,24 @@ void burst() {
   change_lock(kLocks, -1);
 }
 
+// A dead node's lock stays held. So each second has its own, and an alarm ends the wait for an old one.
+void spin() {
+  static sigjmp_buf on_alarm;
+  const time_t second = time(nullptr);
+  const uint64_t page =
+      kSweptPages + second * 257 % (kPages - kSweptPages);  // in another extent than the last
+  seat->first = page;
+  seat->end = page + 1;
+  if (sigsetjmp(on_alarm, 1) == 0) {
+    std::signal(SIGALRM, [](int) { siglongjmp(on_alarm, 1); });
+    for (alarm(2); time(nullptr) == second; usleep(200)) touch(page, add_under_a_spin_lock);
+    alarm(0);
+  }
+  change_lock(kLocks, 1);
+  released(1);
+  change_lock(kLocks, -1);
+}
+
 }  // namespace
 
 int main(int count, char** arguments) {
@@ -155,6 +186,7 @@ int main(int count, char** arguments) {
   const std::map<std::string, void (*)()> roles{{"update", update_runs},
                                                 {"scan", scan_something},
                                                 {"burst", burst},
+                                                {"spin", spin},
                                                 {"fork", [] { update_run(96, add_and_fork); }},
                                                 {"direct", [] { update_run(4, add_by_direct_read); }}};
   for (; stopping == 0; usleep(std::stod(arguments[4]) * 1e6)) roles.at(role)();

@@ -48,6 +48,11 @@ class Sweepers:
                 process = self.run.cluster.start(node, self._command(role, pause), stdout=subprocess.PIPE, stderr=log)
             self.seats.append((node, process))
 
+    def has_pinned_page(self):
+        """The recorder's segment has a pinned page too, at times, but none that the ledger shows in use."""
+        firsts = set(self._column(0, seats=True)[: len(self.seats)]) - {0}
+        return any(page["pinned"] and page["page"] in firsts for page in self.run.status()["pages"]["hot"])
+
     def at_risk(self, seat):
         """The pages that guarantees.md lets this seat's death take."""
         first, end, last_length = (self._column(field, seats=True)[seat] for field in range(3))
@@ -82,6 +87,7 @@ ROLES = {
     "direct_reads": {"direct": 0.002, "update": 0.02},
     "forks": {"fork": 0.002, "scan": 0.01},
     "bursts": {"burst": 0},
+    "spin_locks": {"spin": 0},
 }
 
 
@@ -90,6 +96,8 @@ def begin(scenario, roles):
     sweepers = Sweepers(run, ROLES[roles])
     run.begin()
     run.work()
+    if roles == "spin_locks":
+        wait_for("a pinned lock", sweepers.has_pinned_page, pause=0.1)
     return run, sweepers
 
 

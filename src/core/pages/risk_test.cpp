@@ -75,6 +75,51 @@ TEST_F(PagesAtRisk, AProvenRunOfAnotherNodesDataComesAtOnceAndNoMoreOfIt) {
   for (const PageIndex page : {9, 34, 199, 3200}) EXPECT_EQ(cluster.load(1, segment, page), 2);
 }
 
+// The last step of a run maps pages beyond its end, and nothing shows that they were not written.
+TEST_F(PagesAtRisk, ALocksPagesReachAtMostAnEighthBeyondWhatWasWritten) {
+  using enum SyncCall::Move;
+  const auto change_lock = [&](uint32_t thread, SyncCall::Move move) {
+    cluster.call(0, {.thread = thread,
+                     .process = thread,
+                     .object = 1,
+                     .key = 1,
+                     .semaphores = 1,
+                     .move = move,
+                     .releases = move == Give,
+                     .undone = true});
+  };
+  for (int turn = 0; turn < 2; ++turn) {
+    change_lock(1, Take);
+    write(100, 96);
+    change_lock(1, Give);
+  }
+  change_lock(2, Take);
+  cluster.access(0, segment, 100, Access::Write, 2);
+  cluster.run_for(500us);
+  const uint64_t lost = lost_in_a_crash();
+  EXPECT_GT(lost, 96);
+  EXPECT_LE(lost, 96 + 96 / 8);
+}
+
+// After a second, the thread's own first pages become the forecast for its next ones.
+TEST(SlowSweep, TakesNoMoreAheadThanItHasWritten) {
+  constexpr PageIndex kFirst = 705;
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    TestCluster cluster(2, {}, seed);
+    const SegmentId segment = cluster.add_segment(2048);
+    for (uint64_t written = 1; written <= 96; ++written) {
+      const PageIndex end = kFirst + written;
+      cluster.store(0, segment, end - 1, 1);
+      cluster.run_for(Duration(cluster.below(60'000'000)));
+      if (written < 20 && cluster.below(4) == 0) cluster.load(1, segment, end);
+      if (written == seed / 2) cluster.run_for(1s);
+      for (PageIndex page = end + written; page < end + 300; ++page)
+        ASSERT_NE(cluster.nodes[0].cache.right(segment, page), Access::Write)
+            << written << " with seed " << seed;
+    }
+  }
+}
+
 TEST(Scans, GoingRoundAFewContendedPagesOfOneRowIsNoSweep) {
   Scans scans;
   const auto fault = [&](PageIndex page, Access access) -> const Scan& {
