@@ -2,7 +2,7 @@
 
 The promises were listed afresh from the design and the manual by a reader who had written none of the code, and each was
 matched with a check. `tools/check-promises` repeats the runs with new seeds, in about nine minutes on 32 busy cores.
-The check of 0.3.0 is this file at b9a868f.
+A second such reader repeated the list and the runs after the last changes to the page code. The check of 0.3.0 is this file at b9a868f.
 
 ## Promises and their checks
 
@@ -23,6 +23,10 @@ Rows that name only other folders or unit tests were matched by reading, and not
 | Shared gets, full queues, `ftok`, static and traced programs | Recorded: `crowds_test.py`, `devices_test.py`, `traced_test.py` |
 | Read-ahead, the cache's cap, `fork`, direct I/O and hot pages give no stale page | Swept; recorded in `pinned_test.py` |
 | Private runs, pushed pages, patient requests and pages that come with a lock give no stale page | * Patterned: stencils of three sizes with shared end pages, locks and a buffer pool |
+| A parked spinner gets its lock alone, and a signal ends its wait | * Swept, with spin locks under random faults and bad weather. Its place in the order and the 20 ms are checked only by `pinning_test.cpp` |
+| A hot page keeps x86's memory order, and a write there is safe at once | Recorded, with litmus tests: `pinned_test.py` |
+| A proof of a loop's writes takes only pages that the loop is bound to write | `risk_test.cpp` and `foresee_test.cpp`. No real crash is aimed at one |
+| A slab that is swept in bands, or a run that is taken back, is saved once it rests | Only the simulator. A named race crashes the writer of such a slab |
 | A release makes its process's pages safe, except private runs | Recorded for single pages. * Patterned for results that are written once, and for buffers. * `risk_test.cpp` |
 | A released page is at risk again only after a cue that it has followed before | * Recorded: the checker counts each node's cues |
 | `pages.strict_saves` covers the whole node, and re-takes nothing | * Recorded, with every node crashing in turn. * `risk_test.cpp` |
@@ -37,12 +41,19 @@ Rows that name only other folders or unit tests were matched by reading, and not
 | A large shard moves in pieces; a slow `fork` or a poisoned page spares the node | `replication_test.cpp`; `tests/memory` |
 | Inline calls, `/proc`, `ps`, Slurm's cgroups and named semaphores give Linux's answers; no bystander stalls | `tests/clients`, without faults |
 | The last release's council log and key open | `tests/upgrade` |
+| With `save_before_release = false`, only quiet pages are safe | Recorded: `crashes_test.py` |
+| `save_alongside` and `risky_write_ahead` risk more pages, but give no stale one | Not on a real cluster under faults |
+| Above 64 and 200 nodes, faults are noticed later | Not checked here |
 | Clocks may drift a little; a dead node's last call never follows its undo | Only the simulator and unit tests |
 | Calls resume in about a second | `bench/failover`, which was not run here |
 
 ## Results
 
-On e354ecd, with seeds 575180374 and 466532848:
+On 83b3ba0, with seed 130477120, all 127 commands of `tools/check-promises` passed at the first try, and none skipped itself. They are every case of
+`tests/faults`, the patterns and sweeps with up to 8 random faults, the two runs at 1x offered, 5,000 simulator seeds, each named race with 5 seeds, and the demo.
+The spin lock cases were added afterwards, and passed on the same product code. In one run of both, parked threads took their locks 36,000 times.
+
+Earlier, on e354ecd, with seeds 575180374 and 466532848:
 
 | Run | Result |
 |---|---|
@@ -67,7 +78,12 @@ No run gave a stale value, or a wrong answer to a call. What failed was the rule
   a node became 280 to 327. That excess no longer counts against other users. Sparing them only while shards moved did not help, since the layout stays
   uneven between moves. Several hogs of one size can still have this effect.
 - **Ten of 103 cases failed because a release now covers its process,** not its node. That is a change of promise, and the checker follows it.
-- **Unexplained:** once, a node that had written 76 pages in a row held 81 ahead. The last five were blank.
+- **A node that had written 76 pages in a row held at least 81 ahead,** once. The first guess was a lock's forecast, but this was the node's first run. After a second,
+  a slow sweep's own first pages become its forecast, and a sweep that outran a forecast took twice the excess ahead. 6e05d65 had meanwhile capped that at
+  the length written. Of 1,600 random slow sweeps, 213 broke the bound on 51c9647, and none does now. `risk_test.cpp` keeps the case.
+- **That first guess was true of other runs.** A lock's pages include those that were mapped beyond a run's end, and the node uses them for any process. In 4 of 3,000
+  crashes in a unit cluster, that took up to 10 blank pages outside the sweep's bound. Learning only the pages that faulted would leave out the end of each run,
+  so the manual now states it. The sweeper does not allow it, and may rarely fail for it.
 - `lock-write-and-unlock-take-six-hops` took 6.7 hops with seed 845426770, on 5b8e582.
 - Three tests were broken. `lease_relays_test.py` did not parse, `loss_test.py` never found shard 0, and one scenario divided by zero in 14% of seeds.
 
@@ -98,6 +114,8 @@ One run of `patterns_test.py` each, with three faults and a bug from `tools/plan
 | `push-ignores-a-writer`, `patient-grant-leaves-copies` | Stale values, in the first round |
 | `no-save-before-release` | **Missed:** few crashes fall just after a result's release |
 | `permit-not-recalled` | **Missed,** with two faults. The simulator's named races are the evidence for permits |
+
+When a parked thread's lock was taken on a copy of the page, all four spinning sweepers reported lost updates within ten additions.
 
 ## What came of the load
 

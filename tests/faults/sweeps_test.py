@@ -49,7 +49,7 @@ class Sweepers:
             self.seats.append((node, process))
 
     def has_pinned_page(self):
-        """The recorder's segment has a pinned page too, at times, but none that the ledger shows in use."""
+        assert all(process.poll() is None for _, process in self.seats), "a sweeper has failed"
         firsts = set(self._column(0, seats=True)[: len(self.seats)]) - {0}
         return any(page["pinned"] and page["page"] in firsts for page in self.run.status()["pages"]["hot"])
 

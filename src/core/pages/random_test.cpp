@@ -241,7 +241,7 @@ class Trial {
     EXPECT_EQ(cluster_.inspect(0).lost_pages, 0);
     // Only threads that repeat their work have private runs, which wait for up to two probes.
     for (TestCluster::Node& node : cluster_.nodes)
-      EXPECT_TRUE(cluster_.run_until([&] { return !node.cache.has_unsaved_writes(); }, loops_ ? 60s : 0s));
+      EXPECT_TRUE(cluster_.run_until([&] { return !node.cache.has_unsaved_writes(); }, loops_ ? 3s : 0s));
     for (PageIndex page = 0; page < kPages && !testing::Test::HasFailure(); ++page) {
       check(cluster_.access(0, segment_, page, Access::Read, last_thread_ + 1), page);
     }
