@@ -42,7 +42,7 @@ Rows that name only other folders or unit tests were matched by reading, and not
 | Inline calls, `/proc`, `ps`, Slurm's cgroups and named semaphores give Linux's answers; no bystander stalls | `tests/clients`, without faults |
 | The last release's council log and key open | `tests/upgrade` |
 | With `save_before_release = false`, only quiet pages are safe | Recorded: `crashes_test.py` |
-| `save_alongside` and `risky_write_ahead` risk more pages, but give no stale one | Not on a real cluster under faults |
+| `save_alongside` and `risky_write_ahead` risk more pages, but give no stale one | No standing fault test. With both set by hand, one recorded, one swept and one patterned run passed on cbaf7f3 |
 | Above 64 and 200 nodes, faults are noticed later | Not checked here |
 | Clocks may drift a little; a dead node's last call never follows its undo | Only the simulator and unit tests |
 | Calls resume in about a second | `bench/failover`, which was not run here |
@@ -51,6 +51,7 @@ Rows that name only other folders or unit tests were matched by reading, and not
 
 On 83b3ba0, with seed 130477120, all 127 commands of `tools/check-promises` passed at the first try, and none skipped itself. They are every case of
 `tests/faults`, the patterns and sweeps with up to 8 random faults, the two runs at 1x offered, 5,000 simulator seeds, each named race with 5 seeds, and the demo.
+On the busy machine, 1x offered came to 8,700 and 9,100 `semop` a second. Up to cbaf7f3, the only later change to the product is a compiler flag for named semaphores.
 The spin lock cases were added afterwards, and passed on the same product code. In one run of both, parked threads took their locks 36,000 times.
 
 Earlier, on e354ecd, with seeds 575180374 and 466532848:
