@@ -35,3 +35,19 @@ A release also no longer covers other processes of its node. A process that hand
 - The first probe fault lifted the protection of the whole run. The kernel then took a minor fault on every page. It now lifts one.
 - Pages that a wrong guess had mapped counted as written. They became private, so a result that was later written there once was lost at a crash. The independent check found it.
   Counts now start again for pages that a run never reached, which makes learning longer: about 1,160 saves, from under 900.
+
+## How often a crash loses a page
+Ten crashes of a random node at a random time in each program's steady part: `bench/programs/run --crashes 10 --ranks-per-node 2 --length 0.4 --seed 5`, on 4 local nodes of a busy machine, at 6807885.
+
+| Crashes with a loss (median pages; most) | 0.3.0 | Now |
+|---|---|---|
+| stencil2d-zero | 6 (2; 1,949) | 9 (3,765; 3,770) |
+| transpose | 7 (41; 501) | 8 (500; 504) |
+| pipeline | 6 (44; 118) | 7 (62; 109) |
+| farm | 2 (0; 2) | 5 (0; 3) |
+| inversion | 0 | 1 (0; 1) |
+| ring | 0 | 0 |
+| table | did not finish | 0 |
+
+The stencil now loses the dead node's whole slab, as expected. The farm's rate was meant not to rise, and it seems to have: ten crashes cannot settle it. It now spends less of its time waiting for reads and asks for a lock's pages
+ahead, and either could be the cause. The other stencils were not run.

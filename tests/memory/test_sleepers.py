@@ -16,18 +16,18 @@ def sleeps(puppet):
     return int(status.split("\nvoluntary_ctxt_switches:")[1].split()[0])
 
 
+def undisturbed_for_a_second(sleepers):
+    before = [sleeps(sleeper) for sleeper in sleepers]
+    time.sleep(1)
+    return before == [sleeps(sleeper) for sleeper in sleepers]
+
+
 def test_idle_sleepers_stay_asleep_and_all_wake(cluster):
     sleepers = [Puppet(cluster, node) for node in range(4)]
     waker = Puppet(cluster, 4)
     for sleeper in sleepers:
         sleeper.tell("sleep-while", 0, 0)
-
-    def undisturbed_for_a_second():
-        before = [sleeps(sleeper) for sleeper in sleepers]
-        time.sleep(1)
-        return before == [sleeps(sleeper) for sleeper in sleepers]
-
-    eventually(undisturbed_for_a_second)
+    eventually(lambda: undisturbed_for_a_second(sleepers))
     assert waker.ask("store", 0, 7) == 7
     assert [sleeper.answer() for sleeper in sleepers] == [7] * 4
 
@@ -37,6 +37,9 @@ def test_a_wake_outlasts_a_sleeper_on_a_dead_machine(cluster):
     for sleeper in (living, dead):
         assert sleeper.ask("load", 0) == 0
         sleeper.tell("sleep-once", 0, 0)
+    # Going to sleep takes the page for writing, and a crash just then would lose it. A read saves it.
+    eventually(lambda: undisturbed_for_a_second([living, dead]))
+    assert waker.ask("load", 0) == 0
     cluster.drill("crash", 4)
     eventually(lambda: waker.ask("wake", 0, 2) == 1)
     assert living.answer() == 0
