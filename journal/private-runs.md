@@ -49,5 +49,5 @@ Ten crashes of a random node at a random time in each program's steady part: `be
 | ring | 0 | 0 |
 | table | did not finish | 0 |
 
-The stencil now loses the dead node's whole slab, as expected. The farm's rate was meant not to rise, and it seems to have: ten crashes cannot settle it. It now spends less of its time waiting for reads and asks for a lock's pages
-ahead, and either could be the cause. The other stencils were not run.
+The stencil now loses the dead node's whole slab, as expected. The farm's rate was meant not to rise, and it did: with four more seeds, 20 crashes in 50 lost a page or three, against 9 in 50. That is a **miss**. The farm now waits less for its
+reads, so more of its time is spent under locks, and it asks for a lock's pages ahead. We did not separate the two. The other stencils were not run.
