@@ -65,3 +65,42 @@ The short runs above are all that 0.3.0 has time for, and they weigh 0.4.0's fir
 | table | 1.762 1.796 1.873 | 1.930 2.017 2.092 | 1.1 (1.1) |
 | ring | 2.029 2.055 2.063 | 2.221 2.262 2.354 | 1.1 (1.1) |
 | geometric mean | | | 2.8 |
+
+## Calls, pages and crashes
+
+These are three runs of `6807885` alone, on another such guest, with the commands in [the performance page](../docs/performance.md). The last column is from
+[0.3.0's own figures](figures-of-0.3.0.md): another guest, longer runs and a 4 GB segment. Such guests differ by up to 2x, so it is only a hint.
+
+| | 0.4.0 | Valkey | 0.3.0, as published |
+|---|---|---|---|
+| `semop` p50, µs | 50.4 52.2 70.7 | 242 252 274 | 50 |
+| p99 | 153 156 268 | 377 354 414 | 129 |
+| `msgsnd` p50 | 54.3 62.0 52.2 | 161 198 231 | 58 |
+| p99 | 172 189 190 | 330 340 360 | 143 |
+| `msgrcv` p50 | 48.9 54.8 47.1 | 158 198 233 | |
+| p99 | 133 148 138 | 324 346 365 | |
+| hand-off p50 | 487 459 467 | 104 105 106 | 477 |
+| p99 | 901 831 1,028 | 234 276 268 | |
+| fill, GB/s | 1.50 1.46 1.47 | | 1.37 |
+| read in order | 0.96 1.01 0.98 | | 1.07 |
+| read in strides | 0.33 0.41 0.32 | | 0.97 |
+| rewrite | 1.31 1.34 1.34 | | 1.60 |
+| random miss p50, µs | 252 212 189 | | 149 |
+| p99 | 561 471 422 | | |
+| a member dies: calls resume, ms | 277 273 245 | | 251 |
+| page misses resume | 373 303 281 | | 260 |
+| `SEM_UNDO` is applied | 2,831 3,278 3,055 | | 2,989 |
+| copies are repaired | 706 557 490 | | |
+| the leader dies: calls resume | 505 434 468 | | 475 |
+| page misses resume | 637 464 533 | | 479 |
+| `SEM_UNDO` is applied | 3,660 3,595 3,639 | | 3,611 |
+| copies are repaired | 959 902 918 | | at most 794 |
+
+**Strided reads have regressed.** Taken in turn on one guest, 0.3.0 gave 0.81, 0.80 and 0.82 GB/s, and a late development build 0.61, 0.34 and 0.56. In those
+runs, writing pages that were already touched went from 11.9, 10.6 and 13.4 GB/s to 10.6, 9.3 and 10.2. Random misses and the calls' p99 look slower too, but
+were not timed in turn.
+
+## Not measured
+
+Each of those three runs reached its limit of 80 s during `semop-900` and `messages-900`, which came last, so they have no figures. Time also ran out for the small cases,
+`--one-node`, `--crashes`, the imaging example, `semop-paced` and the hot pages.
