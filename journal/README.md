@@ -17,5 +17,5 @@ The first complete version is tagged `baseline`: commit 9f4b502f68d7e8c9f08e8486
 | The pager | [pages pinned for I/O](pages-pinned-for-io.md), [following address spaces](following-address-spaces.md), [protecting during fork](protecting-during-fork.md), [programs that keep their lock](programs-that-keep-their-lock.md), [futexes across nodes](futexes-across-nodes.md), [freeing large segments](freeing-large-segments.md), [hardware errors](hardware-errors.md) |
 | Hot pages | [the rules of 0.3.0](hot-page-rules.md), [pinning](pinning-hot-pages.md), [lodging](lodging-pinned-pages.md), [turns for bursts](turns-for-bursts.md), [under a lock](hot-pages-under-a-lock.md), [progress for spinners and readers](progress-on-hot-pages.md) |
 | A node | [freeze and fence](freeze-and-fence.md), [pid ranges](pid-ranges.md), [entering a node](entering-a-node.md), [guarding the agent](guarding-the-agent.md), [ssh logins](ssh-logins.md), [packaging](packaging.md), [profiling a job](profiling-a-job.md) |
-| Speed | [benchmark method](benchmark-method.md), [polling and previews](polling-and-previews.md), [cost of a call](cost-of-a-call.md), [packets](packets.md), [waking cold cores](waking-cold-cores.md), [open storm](open-storm.md), [page bandwidth](page-bandwidth.md), [time to an image](time-to-an-image.md), [failover times](failover-times.md), [scale](scale.md), [the figures of 0.3.0](figures-of-0.3.0.md), [of 0.4.0](figures-of-0.4.0.md), [moving a page](moving-a-page.md), [misses and bulk](misses-and-bulk.md), [roofline of a call](roofline-of-a-call.md), [calls in round trips](calls-in-round-trips.md) |
+| Speed | [benchmark method](benchmark-method.md), [polling and previews](polling-and-previews.md), [cost of a call](cost-of-a-call.md), [packets](packets.md), [waking cold cores](waking-cold-cores.md), [open storm](open-storm.md), [page bandwidth](page-bandwidth.md), [time to an image](time-to-an-image.md), [failover times](failover-times.md), [scale](scale.md), [150 machines at 0.4.0](150-machines-at-0.4.0.md), [the figures of 0.3.0](figures-of-0.3.0.md), [of 0.4.0](figures-of-0.4.0.md), [moving a page](moving-a-page.md), [misses and bulk](misses-and-bulk.md), [roofline of a call](roofline-of-a-call.md), [calls in round trips](calls-in-round-trips.md) |
 | Evidence | [imaging job](imaging-job.md), [judging against the kernel](judging-against-the-kernel.md), [simulator](simulator.md), [history checker](history-checker.md), [hunting unlisted differences](hunting-unlisted-differences.md), [final check](final-check.md) |
