@@ -104,3 +104,19 @@ were not timed in turn.
 
 Each of those three runs reached its limit of 80 s during `semop-900` and `messages-900`, which came last, so they have no figures. Time also ran out for the small cases,
 `--one-node`, `--crashes`, the imaging example, `semop-paced` and the hot pages.
+
+## Later runs, on the development machine
+At 7d9696f, on 32 cores with a little other work. They are less exact than those above.
+
+| | |
+|---|---|
+| all 24 ranks on one node, times the kernel (median of 3, `--length 0.4`) | stencil2d-zero 2.0, Fortran stencil 3.6, farm 2.3, pipeline 1.4. The target was 1.1 |
+| `slab` (one run) | 2.6 times the kernel, from 75 |
+| sweeps beside another process's calls (one run) | 1.25 s, and 1.49 alone |
+| random first reads of 1 GB (one run) | 1.36 s, which is 2.1 times a pass in order. The target was 1.5 |
+| `semop-900` (one run) | 171,000 a second; Valkey's best, with 16 primaries, 76,000 |
+| a small imaging job on 4 nodes, alternately | 0.3.0: 2.44, 2.29, 2.53 s. Now: 2.60, 2.64, 2.50 s. The kernel: 1.9 to 2.1 s |
+| strided reads of 1 GB on 4 nodes, alternately | 0.3.0: 1.02 and 0.97 GB/s. Now: 0.51 and 0.70 |
+
+A trace of the strided reads showed 1,721 faults for 224 misses, many of them spent measuring rows. Mapping all that a node holds around such a fault gave 0.58 and 0.74 GB/s, and was not kept. The rest may be
+that the writer's pages are still unsaved, as a private run, and a strided guess recalls nothing. That was not tried.
