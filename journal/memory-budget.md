@@ -65,3 +65,8 @@ a stack never reaches the new-handler. The 16 MB left free for such cases can be
 ## Left out
 Shards are placed evenly, so the smallest machine sets the limit. Agents that share a machine each assume all of it.
 Blocked calls are not charged, and show only in the heap reading.
+
+## One unexplained lost page
+In one full test run at 9f604e4, `test_a_repair_that_cannot_fit_stops_until_there_is_room[add a node]` got SIGBUS for page 1,792 of a segment that a hog had filled to page 16,896. It was reported as lost, and did not read stale.
+The test crashes node 4 as soon as the hogs exit, with no release, and node 3 after the repair. If the segment was node 4's, the page may only have been waiting for a save on a starved machine, which the guarantees allow.
+If it was any other's, a saved page was lost, and that is a bug. The output does not say which. The same two crashes lost nothing in 42 more runs, 14 at a time; those did not add the node. The test is unchanged.
