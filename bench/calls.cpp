@@ -40,6 +40,7 @@ Time exchange(Workload& workload) {
 Figures conclude(Run& run, Workload& workload, Time start, Tally tally,
                  std::initializer_list<std::string> counted) {
   tally.maxima["elapsed"] = std::max(Clock::now() - start, run.length()).count();
+  report_own(run, tally);
   Tally all = run.team.total(std::move(tally));
   workload.audit();
   Figures figures{{"start_wall_s", to_seconds(wall_clock() - (Clock::now() - start))}};

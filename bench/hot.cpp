@@ -4,6 +4,7 @@
 #include <sys/shm.h>
 
 #include <algorithm>
+#include <atomic>
 #include <numeric>
 
 #include "bench/check.h"
@@ -47,8 +48,8 @@ class Bystander {
     open_loop(std::max(start, Clock::now()), kProbeEvery, end, end, [&](Time) {
       const size_t page = order_.at(next_++);
       const Time began = Clock::now();
-      expect(*static_cast<volatile uint64_t*>(cold_[page].words) == fingerprint(page),
-             "a cold page is intact");
+      // A write, since pages that are read at random soon come in bulk, and then nothing misses.
+      expect(std::atomic_ref(cold_[page].words[0]).exchange(0) == fingerprint(page), "a cold page is intact");
       const Time read = Clock::now();
       sembuf is_zero{0, 0, 0};
       checked(semop(sets[next_ % sets.size()], &is_zero, 1), "semop");

@@ -12,6 +12,16 @@
 #include "bench/scenario.h"
 
 namespace keyspan::bench {
+
+void report_own(const Run& run, const Tally& tally) {
+  if (!run.options.each_process) return;
+  Figures figures;
+  for (const auto& [name, histogram] : tally.latencies) add_latency(figures, name, histogram);
+  for (const auto& [name, sum] : tally.sums) figures[name] = static_cast<double>(sum);
+  for (const auto& [name, time] : tally.maxima) figures[name + "_s"] = to_seconds(Duration(time));
+  fmt::print(stderr, "{}\n", nlohmann::json{{"rank", run.team.rank()}, {"figures", figures}}.dump());
+}
+
 namespace {
 
 using Scenario = Figures (*)(Run&);
@@ -85,6 +95,7 @@ int run_command(int argc, char** argv) {
   app.add_option("--keys", options.keys,
                  "Keys for the sets and then the queues of semop, messages and handoff");
   app.add_flag("--own-objects", options.own_objects, "Each process keeps to its own share of the objects");
+  app.add_flag("--each-process", options.each_process, "Every process prints its own figures on stderr");
   app.option_defaults()->always_capture_default();
   auto add = [&](const char* name, auto& value, double least, double most, const char* help) {
     using Value = std::remove_reference_t<decltype(value)>;

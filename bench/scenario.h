@@ -24,6 +24,7 @@ struct Options {
   size_t stride = 1;
   std::vector<key_t> keys;  // Of the sets, then the queues. Empty to use first_key() and those after it.
   bool own_objects = false;
+  bool each_process = false;
   bool safe_pops = false;
   std::vector<int> peer_ports;  // Empty for System V.
 };
@@ -48,6 +49,9 @@ inline void add_latency(Figures& figures, const std::string& name, const Histogr
   figures[name + "_p99_us"] = histogram.quantile_us(0.99);
   figures[name + "_max_us"] = histogram.quantile_us(1);
 }
+
+// With --each-process, prints this process's own part of a result. In main.cpp.
+void report_own(const Run& run, const Tally& tally);
 
 // calls.cpp
 Figures semop_flat_out(Run& run);

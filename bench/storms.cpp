@@ -17,26 +17,39 @@ void expect_agreement(Run& run, uint64_t value, const char* claim) {
 
 }  // namespace
 
-// Each answer is timed from the common start, so the maximum is when all were answered.
+// Ten races, spread over the run's length. Each answer is timed from its race's start, so the maximum is when
+// all were answered. The checks come last, since a large team's meetings take longer than a race.
 Figures create_race(Run& run) {
   constexpr int kRounds = 10;
-  Histogram answers;
+  Tally tally;
+  std::array<int, kRounds> created{};
+  const Time start = run.team.start_together();
   for (int round = 0; round < kRounds; ++round) {
-    key_t key = run.first_key() + round;
-    Time start = run.team.start_together();
-    int created = semget(key, 1, IPC_CREAT | IPC_EXCL | 0600);
-    expect(created != -1 || errno == EEXIST, "a loser gets EEXIST");
-    answers.record(Clock::now() - start);
-
-    Tally all = run.team.total({.sums = {{"winners", created != -1 ? 1 : 0}}});
-    if (run.leads()) expect(all.sums["winners"] == 1, "there is one winner");
-    int id = checked(semget(key, 0, 0), "semget");
-    expect(created == -1 || created == id, "the key names the winner's set");
-    expect_agreement(run, id, "everyone finds the same set");
-    if (created != -1) checked(semctl(id, 0, IPC_RMID), "semctl IPC_RMID");
+    const Time due = start + round * run.length() / kRounds;
+    std::this_thread::sleep_until(due);
+    created[round] = semget(run.first_key() + round, 1, IPC_CREAT | IPC_EXCL | 0600);
+    expect(created[round] != -1 || errno == EEXIST, "a loser gets EEXIST");
+    tally.latencies["answer"].record(Clock::now() - due);
+    if (created[round] != -1) ++tally.sums["winners" + std::to_string(round)];
   }
-  Figures figures;
-  add_latency(figures, "answer", run.team.total({.latencies = {{"answer", answers}}}).latencies["answer"]);
+  tally.maxima["elapsed"] = (Clock::now() - start).count();
+  report_own(run, tally);
+  Tally all = run.team.total(tally);
+
+  uint64_t digest = 0;
+  for (int round = 0; round < kRounds; ++round) {
+    if (run.leads()) expect(all.sums["winners" + std::to_string(round)] == 1, "there is one winner");
+    const int id = checked(semget(run.first_key() + round, 0, 0), "semget");
+    expect(created[round] == -1 || created[round] == id, "the key names the winner's set");
+    digest = fingerprint(digest + id);
+  }
+  expect_agreement(run, digest, "everyone finds the same sets");
+  for (int id : created) {
+    if (id != -1) checked(semctl(id, 0, IPC_RMID), "semctl IPC_RMID");
+  }
+
+  Figures figures{{"races_s", to_seconds(Duration(all.maxima["elapsed"]))}};
+  add_latency(figures, "answer", all.latencies["answer"]);
   return figures;
 }
 
@@ -56,6 +69,7 @@ Figures open_storm(Run& run) {
     open.record(Clock::now() - began);
   }
   tally.maxima["elapsed"] = (Clock::now() - start).count();
+  report_own(run, tally);
   Tally all = run.team.total(tally);
 
   size_t distinct =

@@ -1,6 +1,6 @@
 # 150 machines at 0.4.0
 
-Every run that finished gave right answers, and the history checker found nothing. Nearly every speed target was missed.
+Every run that finished gave right answers, and the history checker found nothing. Nearly every speed target was missed. [A later run](150-machines-again.md) has the current figures.
 
 Each figure is one run of commit 71f3cc5, with default settings but for metrics off. The machines were virtual: 4 AMD EPYC cores, 16 GB and Linux 7.3,
 with traffic in tunnels on their own cores. There were five voters, failure domains of 20, and six processes a machine.

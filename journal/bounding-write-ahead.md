@@ -35,6 +35,15 @@ stride may also drift, and a sweep may go back over itself. The manual now says 
   pages further in one seed, and I did not mend that.
 - No segment in the simulator is long enough to test the 8 MB.
 
+## Blank pages past a lock's runs
+Random runs under one lock, as in the fault test, held a blank page beyond the test's bound in 10 of 1,500 simulated histories, and now in none. There were two causes.
+
+- The pages mapped after a run's last fault counted as written, so the lock's forecast took them again. A run now ends, for learning, at the first of them that is still zeros. Cutting it at its last fault would
+  need no look at memory, but would cost the next holder a wait.
+- A run that the forecast covered was not measured, so a habit of long runs outlived shorter ones.
+
+A run inside a private run or a trusted forecast takes no faults, and so still cannot end a habit. The manual allows that, and the fault test does not; it has not been seen there.
+
 ## `keyspan status` on a lossy network
 A real run at 1% loss failed because status named one lost page of three: it gave each shard 300 ms, and one lost packet can take longer
 than that. The test had then been changed to ask until the report was whole. Status now waits 5 s, unless it knows of a cut, and

@@ -25,14 +25,14 @@ placement had 1.2 to 1.6 s to settle.
 | barrier of 896 that waits for zero, one run | 15.5 | 18.1 | | |
 
 The first three rows meet their targets in the median run, and each misses in its worst. The contended lock, the neighbours' barrier and the barrier of 896
-are no better than in 0.3.0, and perhaps worse; none was profiled. A barrier's time is its period, back to back.
+are no better than in 0.3.0, and perhaps worse. The barriers and the creation were [traced later](last-arrival-to-last-wake.md). A barrier's time is its period, back to back.
 
 In the queue rows, the latest step while placement settled was 3 to 23 ms late, against 1 to 9 ms in 0.3.0, where nothing moves. One call stalls for each move.
 Opening 2,300 keys from each of 896 processes took 30 s, in one earlier run with r = 3.1 ms.
 
 ## Which round trip
 Pairs of these machines differ threefold, and drift. Against the median of all pairs, the master first seemed to gain nothing: 3.74 r, and then 1.94 r in the next run.
-So each row is now divided by the pairs that its calls pass, measured just before and after it. Single runs still vary by a fifth, and some beat their floor.
+So each row is now divided by the pairs that its calls pass, measured just before and after it. (A bug undid that on separate machines, so the figures above are by the mean of all pairs.) Single runs still vary by a fifth, and some beat their floor.
 The page's chain in "lock, write, unlock" is not among those pairs. In the four rows on objects the probe was too short and included connecting, so they are divided by
 the mean of that pass's semaphore rows; the probe now has a fixed length.
 

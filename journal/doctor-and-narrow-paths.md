@@ -44,7 +44,13 @@ leave a path that no test reaches and every long job does. A datagram's key foll
 ## The oldest kernel
 Every system call, flag, BPF helper and kernel field in `src/host` was held against the version that brought it, by reading. The newest is
 `STATX_MNT_ID_UNIQUE`, of 6.8. The agent asks for a short time slice, which kernels before 6.12 ignore, so calls may wait longer there on a busy machine.
-Debian 12's archive has only 6.1 and 6.12, so nothing between them was booted.
+Debian 12's archive, with its backports, has only 6.1 and 6.12, so nothing between them was booted.
 
 Debian's 6.12.124 ran three nodes under QEMU's emulation, with a 30 s lease, on a busy host. `doctor` found no problem. Of the 254 conformance
 cases, 50 finished and passed before the run was stopped. Two of them had first run out of 60 s, and took 45 s and 122 s when given 200 s.
+
+The archive's oldest, 6.12.43, ran the installed package in the same way, with default settings and a host load of 12 to 670. All 81 cases that were
+run of spaces, old libcs, Apptainer, 32-bit programs, core dumps, `doctor`, `listen` and the newer calls' failure passed. So did four of hardware errors and six of `profile`.
+`profile`'s farm failed twice, with one of two workers at the lock in its 2 s. Most tests that were tried of pinned pages failed, and those that were looked at
+had waited 60 s for their visits. The emulator makes 6 to 190 conflicts a second, against 1,600 or more without it. Of seven runs that were watched, four pinned the page and
+made visits, with and without the newer calls. So slowness is the likely cause, but no newer kernel was emulated to prove it.

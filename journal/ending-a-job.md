@@ -23,4 +23,5 @@ outer one serves its programs. So a tracer that ends by itself says so.
 - Forked workers get the scheduler's SIGKILL, but not a signal that it sends to every member before that.
 - They die a moment after the last member, so a scheduler that removes its cgroup at once can find it busy.
 - `tests/clients/test_schedulers.py` does to a cgroup what the plugin does. Slurm 22.05's own refuses a machine that also has
-  v1 controllers, as the test machine does, and was not run.
+  v1 controllers, as the test machine does, so it was run once by hand, in an emulated Linux 6.12 with v2 alone (`proctrack/cgroup`, `task/cgroup`,
+  `IgnoreSystemd=yes`). After `scancel` a forked worker's lock came back and the job's cgroups were gone, whether its parent had stayed or left.

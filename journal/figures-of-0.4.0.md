@@ -120,3 +120,63 @@ At 7d9696f, on 32 cores with a little other work. They are less exact than those
 
 A trace of the strided reads showed 1,721 faults for 224 misses, many of them spent measuring rows. Mapping all that a node holds around such a fault gave 0.58 and 0.74 GB/s, and was not kept. The rest may be
 that the writer's pages are still unsaved, as a private run, and a strided guess recalls nothing. That was not tried.
+
+## On 8 machines, with delegation and sections
+
+48 ranks, `--length 0.3`, seeds 801 to 803, at c37514a. The round trip was 1.9 to 2.2 ms, and a stream moved 61 to 70 MB/s, a third of what the earlier table's machines did.
+The stencils' runs are in [delegation](delegation.md). Seconds:
+
+| | Keyspan | Floor | Twin | 671d199, in turn |
+|---|---|---|---|---|
+| stencil-fortran | 7.36, 8.13, 4.35 | 0.76, 0.80, 0.61 | | |
+| farm | 8.97, 5.26, 4.69 | 2.07, 1.66, 1.78 | 5.94, 1.86, 2.14 | |
+| pipeline | 12.64, 7.66, 6.86 | 2.55, 1.86, 2.21 | 1.92, 0.53, 1.19 | 20.21, 13.58, 15.04 |
+| transpose | over 25, 7.29, 15.17 | 0.71 and 0.97 for the last two | | |
+| inversion | 2.34, 1.49, 2.64 | 1.00, 0.85, 1.31 | | |
+| table | 2.09, 2.36, 2.12 | 1.78, 1.45, 1.94 | | |
+| ring | 2.73, 4.58, 3.71 | 1.01, 1.42, 1.18 | | |
+
+An earlier run of the pipeline's first seed took 18.5 s. The Fortran stencil still sends 9 to 49 times what it must, and the transpose 11 to 13 times. Neither was traced on machines.
+
+## On one machine, with delegation, sections and routes
+
+Seconds on a quiet 32-core guest, 4 nodes of 6 ranks, alternately. The suite ran at full length, the held-out set at `--length 0.3`, and the second set at 0.05, with staggered at `--size 0.1`.
+
+| | Kernel | 671d199 | 295db22 |
+|---|---|---|---|
+| stencil2d-master | 1.42 | 7.70, 6.78, 7.41 | 5.30, 5.22, 5.49 |
+| stencil2d-gates | 1.58 | 8.53, 5.15, 8.61 | 5.31, 4.77, 5.05 |
+| stencil2d-zero | 1.68 | 8.20, 7.55, 7.57 | 5.91, 5.72, 5.59 |
+| stencil2d-turnstile | 2.05 | 9.11, 8.77, 10.15 | 4.65, 4.75, 4.69 |
+| stencil2d-neighbours | 1.74 | 6.07, 5.46, 5.69 | 4.04, 3.97, 4.27 |
+| stencil3d-zero | 1.47 | 2.83, 2.61, 2.72 | 2.48, 2.31, 2.55 |
+| stencil3d-neighbours | 1.34 | 5.74, 5.53, 5.55 | 4.30, 4.13, 4.36 |
+| stencil-fortran | 1.50 | 3.32, 3.29, 3.34 | 2.74, 2.66, 2.79 |
+| farm | 1.55 | 2.58, 2.53, 2.55 | 2.52, 2.41, 2.55 |
+| pipeline | 1.46 | 4.58, 4.60, 4.72 | 3.89, 3.85, 3.95 |
+| transpose | 1.10 | 4.32, 4.67, 3.91 | 3.61, 3.49, 4.17 |
+| inversion | 1.29 | 2.18, 2.06, 2.08 | 2.13, 2.24, 2.23 |
+| table | 1.75 | 2.08, 1.93, 1.98 | 1.92, 1.95, 1.94 |
+| ring | 1.94 | 2.31, 2.24, 2.26 | 2.15, 2.17, 2.12 |
+| coherence | 0.52 | 8.57, 8.04, 8.68 | 8.34, 8.65, 8.90 |
+| helmholtz | 0.79 | 6.67, 6.74, 6.80 | 6.50, 6.60, 6.39 |
+| multiples | 0.86 | 3.74, 3.95, 3.62 | 3.90, 3.65, 3.89 |
+| statics | 0.99 | 5.46, 5.47, 5.14 | 5.01, 5.27, 5.15 |
+| eikonal | 0.23 |  | 4.11, 3.74, 4.00 |
+| kirchhoff | 0.11 |  | 0.17, 0.18, 0.17 |
+| midpoint_sort | 0.25 |  | 2.99, 2.90, 3.06 |
+| snapshots | 0.61 |  | 0.73, 0.75, 0.73 |
+| tomography | 0.35 |  | 1.08, 1.27, 1.23 |
+| staggered | 0.02 |  | 4.75, 4.19, 4.14 |
+| on one node: stencil2d-zero | 1.95 |  | 2.00, 2.37, 2.04 |
+| on one node: stencil3d-zero | 1.46 |  | 2.36, 2.48, 2.38 |
+| on one node: farm | 1.60 |  | 3.20, 3.30, 3.10 |
+| on one node: pipeline | 1.48 |  | 2.59, 2.69, 2.38 |
+
+The suite's geometric mean against the kernel went from 2.82, 2.66 and 2.78 to 2.18, 2.22 and 2.26.
+
+**The held-out set did not gain at all:** 7.3, 7.5 and 7.7 before, and 7.5, 7.4 and 7.5 after. Its four programs were written without sight of the page code, and have not been read or traced.
+So delegation, sections and routes help the kinds of program that they were built for, and have not been shown to carry over. Those four are where to look next, and a new set must then replace them.
+
+Two guesses were then withdrawn: [buffers at their first hand-over](buffers-of-a-pool.md#withdrawn), and [privacy at the second write](private-runs.md#what-went-wrong). Without the first, at 37cc16e, the pipeline took 4.64, 4.93 and 4.25 s
+against 4.42, 4.15 and 3.88, and the held-out programs 0% to 10% longer. The second made no difference that [one machine could show](delegation.md#what-each-gains).

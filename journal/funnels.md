@@ -57,6 +57,30 @@ So on machines that can take 24,000 packets a second across a slow network, funn
 queue. A better trigger would be the machine's real load, but the tunnel's time is not the agent's, and programs may
 be using the cores for good reason.
 
+## On four cores they were the bottleneck
+150 four-core machines [did not hold 1x](150-machines-at-0.4.0.md): the hottest queue moved 5,400 messages a second of 6,400, though no agent used
+over 35% of a core. A queue has 64 places, and a message keeps its place until its sender's next call reaches the head. So the ceiling is 64
+divided by that time, and a funnel lengthens it.
+
+28 such machines, *r* = 1.85 ms, ran `sysv-bench mix --processes 900 --sets 100 --queues 1 --seconds 4` on `dc1623f`, with the settings switched between
+runs. The limit for heavy callers was raised, so that these few stayed in the funnels as 150 would. Each figure is one run, with two different homes.
+
+| Messages a second / `msgsnd` p99 in ms | Offered | Funnels | Funnels that wait 0.3 ms | Direct |
+|---|---|---|---|---|
+| first home | 6,400 | all / 27 | 6,100 / 17 | all / 20 |
+| | 9,600 | 5,970 / 422; later 8,110 / 231 | 8,180 / 256 | 9,570 / 84 |
+| | 12,000 | | | 10,990 / 136 |
+| second home, which lost up to 15% of its time to its host | 6,400 | 6,200 / 246 | all / 94 | all / 35 |
+| | 9,600 | 6,740 / 478 | 6,400 / 384 | 8,220 / 240 |
+| | 12,000 | | | 4,890 / 482 |
+
+At 9,570 the head's agent used half a core, and its tunnel one and a half. The limits now count for each core after the first, up to four: 8,000 parcels a second on
+one or two cores, as before, 24,000 on four, and 32,000 at most, where the agent's own core would be nearly full. Only two and four cores were measured.
+The last row shows that a throttled machine can still be overrun, and funnels were not tried there.
+
+At 12,000, gathering for 0.1 ms in place of 0.4 gave 10,250 and 5,850, and an eighth of the room for sleepers gave 11,220 and 6,980 with half as long a tail again.
+Neither is clear of the noise, and neither was taken.
+
 ## What went wrong
 A caller that sends much is left on the direct path. The first limit for that was one number, 800 parcels a second, and
 the scenario `full-queue-recovers` then failed for one seed in 20, with callers at about 850. The likely cause is that they changed

@@ -29,6 +29,11 @@ segment is never refused later. Unused write-ahead is refunded. Every object is 
 A user is rationed once it holds eight times what is still free: the dynamic threshold of shared-buffer switches. It
 needs no quota and no list of users, gives a lone user 8/9, and always stops the largest first.
 
+A failover can bring a stopped user's shards to a node beyond its limit, and that used to bar small users too. Discounting
+only the largest user's excess failed with two or three equal hogs. Now each user is judged against the room that all larger
+ones must have left: if they hold *S* and the least of them *u*, that is *u*/(*u* + 8*S*) of the limit, however a failover has
+scaled them. Capping every user at one fair share was rejected on paper, since users who come in turn could then take 1.4 times the limit.
+
 ## The division
 Buffers get 64 MB and an eighth; the cache at least a sixteenth, and whatever shards do not use. Of the rest, repairs
 may fill 15/16. Users may fill 15/16 of that, less the largest failure domain's part. The last 1/16 is for small users.
@@ -62,11 +67,18 @@ With refusals that last, an agent ended in 3 of 62 fills on a busy machine. It h
 a stack never reaches the new-handler. The 16 MB left free for such cases can be gone between two readings, so
 `start_thread` draws on the reserve itself. Then none ended in 188.
 
+## With cgroup v2, and with strict overcommit
+The test machine has memory limits only in cgroup v1, and its overcommit mode is shared. So these were run by hand, on
+Debian's 6.12.124 under QEMU's emulation, with a lease of 60 s.
+
+| Case | Result |
+|---|---|
+| `vm.overcommit_memory=2`, three nodes, the limit cut to 300 MB above use during a fill | every agent was refused memory and lived; the hogs got SIGBUS; all pages read back |
+| `memory.max` of 256 MB, four nodes, a hog on each, then one agent killed | the hogs got SIGBUS; the repair peaked at 196 MB with no `max` event; all pages read back |
+
+A first try of the second, on an overloaded host, expelled two nodes that could not reach each other, and kept no memory
+counters. Emulated nodes lost their direct paths every few seconds in the run that passed too, far below the limit.
+
 ## Left out
 Shards are placed evenly, so the smallest machine sets the limit. Agents that share a machine each assume all of it.
 Blocked calls are not charged, and show only in the heap reading.
-
-## One unexplained lost page
-In one full test run at 9f604e4, `test_a_repair_that_cannot_fit_stops_until_there_is_room[add a node]` got SIGBUS for page 1,792 of a segment that a hog had filled to page 16,896. It was reported as lost, and did not read stale.
-The test crashes node 4 as soon as the hogs exit, with no release, and node 3 after the repair. If the segment was node 4's, the page may only have been waiting for a save on a starved machine, which the guarantees allow.
-If it was any other's, a saved page was lost, and that is a bug. The output does not say which. The same two crashes lost nothing in 42 more runs, 14 at a time; those did not add the node. The test is unchanged.

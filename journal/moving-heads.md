@@ -31,7 +31,8 @@ ever moves a head *away*: when a crowd follows a set-up phase, nobody has a thir
 The invited node chooses the shard to give up, since only it knows which it uses. It judges by a peak that halves every 2 s. The least
 of a hundred single windows would look idle by chance, and a node that calls every shard would exchange for ever.
 
-Shards over 4 MB stay, and so do those on a chain with a suspected, draining or full node.
+Shards over 4 MB stay, and so do those on a chain with a suspected, draining or full node. At first a node also refused every invitation while any user's
+memory was rationed, so one stopped hog kept all heads where they were. Now it refuses only when everyone's is.
 
 ## What a move costs
 The shard is sealed while it is copied, the council commits, and the map comes back. Each call that arrives meanwhile waits once.
@@ -40,9 +41,13 @@ The shard is sealed while it is copied, the council commits, and the map comes b
 |---|---|
 | the one stalled call of a serial caller, in the simulator (16 seeds) | 8 to 12 hops |
 | the same on 8 local nodes, r = 2.4 ms | 13 to 25 ms |
+| from seal to new epoch in 3,286 simulated moves, at 3 ms a hop | p50 22 ms, p99 28, the longest 166 |
 | the recorded load at 0.03x on 8 local nodes for 25 s, 64 objects | 5 objects moved, each once: 4 queues and a set |
 
-Part of the stall is a connection that opens after the seal. Asking the new members for room first was meant to open it, and saved about
+The long stalls are the council's disks. One simulated exchange took 270 ms, and its trace shows two voters' writes of 271 and 485 ms: the simulator makes one write in 50 that slow,
+and the shard stays sealed until a majority has the new chain on disk. In 1,500 runs, 5 had a call of over 14 hops.
+
+Part of the usual stall is a connection that opens after the seal. Asking the new members for room first was meant to open it, and saved about
 a hop: a small message goes as a datagram on any lane. It was taken out.
 
 ## Objects without a key

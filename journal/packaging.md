@@ -31,6 +31,13 @@ installed in the overlay, so the machine gets no new daemon.
 - Slurm 22.05's cgroup v2 plugin refuses a host that also has v1 controllers, as the test machine does. So `srun` is tested with
   `proctrack/linuxproc`, and staying inside a job's cgroup is tested apart, on a plain cgroup.
 - Open MPI found no network once loopback had a second address.
+- One boot failed with "Stale file handle" from dpkg. The machine's own dpkg had started 3 s after the overlay was mounted, and both use the same
+  names in `/var/lib/dpkg/updates`. Two dpkg loops, above and beneath a small overlay, gave that error 127 times in 300 installs. Renaming one file beneath
+  it, the first guess, gave none. The guest now holds the machine's dpkg lock, and the loops gave no error with it held.
+
+Spaces, old programs, `profile` and `doctor` had tests only against the build. Rewriting them for the guest's cluster would have doubled them, so
+the same files run inside a guest whose build folder links to the installed programs. That takes 100 s on four cores, and found no difference.
+The test of TLS keys had only assumed that a key ran out. It now counts KeyUpdate records on the wire: two in each of seven runs, and none with the limit raised.
 
 ## Settings
 

@@ -32,22 +32,47 @@ since it is nearly always in mid-step. `pages.strict_saves` restores the old rul
 A release also no longer covers other processes of its node. A process that hands data to a neighbour by pipe, and lets the neighbour announce it, has only the 200 ms rule.
 
 ## What went wrong
+- For a while a run of 64 pages that held the node's own data was private at its second write, which spared a stencil one save of each grid; 37cc16e has it. It counted the write when the right was granted.
+  A fault test then lost 65 pages that had been written once and released, most likely because a fork had saved them and a guess had taken them again. That cause was not proven, but the rule was deleted.
 - The first probe fault lifted the protection of the whole run. The kernel then took a minor fault on every page. It now lifts one.
 - Pages that a wrong guess had mapped counted as written. They became private, so a result that was later written there once was lost at a crash. The independent check found it.
   Counts now start again for pages that a run never reached, which makes learning longer: about 1,160 saves, from under 900.
 
+- A short run at an extent's edge passed for long if the next extent's pages were merely open, so a record beside a fresh result stayed unsaved at its release. Now one test counts a run's unsaved,
+  rewritten pages across extents. Counting all its rewritten pages would be simpler, but would make a table of records private although each release writes one.
+
 ## How often a crash loses a page
-Ten crashes of a random node at a random time in each program's steady part: `bench/programs/run --crashes 10 --ranks-per-node 2 --length 0.4 --seed 5`, on 4 local nodes of a busy machine, at 6807885.
+A crash loses a page if its node has a write right, or has asked for one. Counting crashes is slow and coarse, so a temporary log also measured that share of the steady part: the node's *exposure*.
+Both ran 4 local nodes of 2 ranks on four overloaded cores, old and new side by side. Crashes are `bench/programs/run --crashes 10 --ranks-per-node 2 --seed N`, with `--length` 0.1 to 0.4, at cca7a4a.
+Exposure is the mean of the four nodes in one run of seed 5, at cdb82d4; the inversion's is three seeds at cca7a4a.
 
-| Crashes with a loss (median pages; most) | 0.3.0 | Now |
-|---|---|---|
-| stencil2d-zero | 6 (2; 1,949) | 9 (3,765; 3,770) |
-| transpose | 7 (41; 501) | 8 (500; 504) |
-| pipeline | 6 (44; 118) | 7 (62; 109) |
-| farm | 2 (0; 2) | 5 (0; 3) |
-| inversion | 0 | 1 (0; 1) |
-| ring | 0 | 0 |
-| table | did not finish | 0 |
+| | Crashes with a loss, 0.3.0 | Now | Exposure, 0.3.0 | Now | Exposed seconds in the whole job, 0.3.0 | Now |
+|---|---|---|---|---|---|---|
+| table | 0 of 5 | 0 of 5 | 0% | 0% | 0 | 0 |
+| inversion | 2 of 30 | 1 of 30 | 4 to 6% | 7 to 11% | 0.17 to 0.20 | 0.21 to 0.38 |
+| ring | 5 of 30 | 2 of 30 | 16% | 10% | 1.0 | 0.4 |
+| farm | 10 of 90 | 14 of 90 | 14% | 15% | 0.85 | 0.70 |
+| pipeline | 8 of 10 | 10 of 10 | 70% | 86% | 4.3 | 2.9 |
+| transpose | 9 of 10 | 9 of 10 | 85% | 94% | 6.0 | 3.5 |
+| stencil2d-zero | 8 of 10 | 10 of 10 | 73% | 100% | 7.0 | 2.9 |
+| the other seven stencils | not run | not run | 76 to 84% | 99 to 100% | 3.7 to 20 | 1.5 to 3.1 |
 
-The stencil now loses the dead node's whole slab, as expected. The farm's rate was meant not to rise, and it did: with four more seeds, 20 crashes in 50 lost a page or three, against 9 in 50. That is a **miss**. The farm now waits less for its
-reads, so more of its time is spent under locks, and it asks for a lock's pages ahead. We did not separate the two. The other stencils were not run.
+A stencil now loses the dead node's whole slab: 3,750 pages at the median, against 127.
+
+**The farm** first lost pages in 20 crashes of 50, against 9. We suspected rights that were asked for with the lock, forecast too widely, or given back late. A trace showed none of them: for 97% of the exposure, a thread held
+a lock and had faulted on its column. The exposed seconds were about those of 0.3.0, in a job that had become twice as short. But half of the critical sections waited or faulted a second time, since the loop
+[was not proven](proving-a-loops-writes.md): its bound lay in an outer frame, or a habit kept the proof from being tried. With both mended, nearly every section takes one fault and one wait.
+
+| Farm, seeds 5 to 7, run in turn | 0.3.0 | Before | After |
+|---|---|---|---|
+| exposure, 2 ranks a node | 19, 18, 30% | 28, 26, 36% | 22, 24, 29% |
+| exposed seconds | 0.74, 0.86, 1.94 | 0.55, 0.61, 1.49 | 0.40, 0.64, 1.07 |
+| exposure, 1 rank a node | 6, 5, 9% | 14, 11, 13% | 9, 10, 11% |
+| exposed seconds | 0.19, 0.19, 0.34 | 0.17, 0.22, 0.23 | 0.12, 0.18, 0.20 |
+
+What is left is one round trip, the thread's wake-up and its unlock, and a writer cannot do with less. So a farm job is less likely to lose a page than at 0.3.0, but a crash that does fall in it is up to 1.8 times as likely to.
+By that second measure the rule that low rates must not rise is still **missed**.
+
+**The inversion's workers** were exposed for 5 to 17% of their time, against 1 to 2%. They write one shared page after long work. A read of that page took the write right at once, and a timer asked for it tens of milliseconds
+early, to save one wait. Now a read leaves a right that is not due, and no timer is set for more than 50 waits ahead, except in a process that has private runs. They are at 1 to 6%. The master's node is at 18 to 33%
+against 13 to 16%, which was not looked into. That is a small **miss** too.

@@ -29,8 +29,24 @@ misses a page of its last *pass* asks for all of them, and keeps them until it p
 The first version kept only pages below the one awaited, and only for 200 µs. Readers got 40% of their copies, with stalls of 90 to
 250 ms. A trace showed why: a writer's grant comes in pieces as readers drop their copies, and each piece left before the last came.
 Keeping all that was granted within the pass was no better (about 300 ms, under load), probably because a reader's second request
-closed a circle. Pages are now kept only while their own request is open: with two readers, the worst stall is 16 to 18 ms and 90% of copies are good.
-With three readers on overloaded cores it was 179 and 282 ms, with a quarter good, so the 50 ms target is not met there.
+closed a circle. Pages were then kept only while their own request was open: with two readers, the worst stall was 16 to 18 ms and 90% of copies were good.
+With three readers on overloaded cores it was 179 and 282 ms, with a quarter good.
+
+A later trace of that case showed waits of exactly 20 ms, the limit on keeping pages. Keeping one request's pages and keeping pages in order are each free of circles, but not together: the writer kept
+page 0 and waited for page 8, which a reader kept while it waited for page 0. Now a thread keeps nothing while it waits, and asks for the whole record again at each miss. Three readers, 4 busy cores, runs of 2 s:
+
+| | Worst stall, ms | Fewest good copies, of 195 |
+|---|---|---|
+| before | 94 to 601 | 28 to 104 |
+| the record is asked for ahead of weaker guesses, which lost it its hottest page | 165 to 410 | 88 to 94 |
+| and nothing is kept while waiting | 25 to 128 | 129 to 168 |
+| and a pass that was cut short does not shrink the record, for up to 8 passes | 20 to 66, median 30 | 137 to 170 |
+| and the shard grants all the pages or none; not kept | 29 to 176, median 40 | 106 to 166 |
+
+A stall is now a few bad copies in a row, 10 ms apart. On a quiet machine it was 19, 21 and 27 ms.
+
+On 32 nodes of that machine, in single runs, `mixed` stalled for 46 ms at worst, and the spin locks, seqlocks and tickets of `bench/run` for 2.6, 4.9 and 3.4 ms. Their bystander's miss had a p99 of 0.7 to 0.8 ms
+alone and 1.0 to 1.2 ms beside them. It had shown almost 0, because its cold pages came in bulk once it read them at random. It now writes them.
 
 ## A critical section in one remote execution
 A ring's `entries[put++ % size] = n` took two, and so did a statistics update: the interpreter stopped at `idiv`, at `paddq`

@@ -11,7 +11,7 @@ of 4,096 such pages took 4,096 round trips: 1.3 s against 0.07. But a store that
 | run the thread's integer instructions ahead, every lap | not built: 1 MB is about 300,000 instructions, which is slower than fetching it |
 | **run ahead, and skip loops** | one mechanism, which also replaced the special case for `a[i] += x` |
 
-`src/core/x86/foresee.cpp` knows the registers and 2 KB of the stack, and nothing else. Any instruction that it cannot run
+`src/core/x86/foresee.cpp` knows the registers and the stack, and nothing else. Any instruction that it cannot run
 just makes its outputs unknown, so floating point of any width needs no support. It stops at a call, a return or a branch on
 unknown data. At a loop's second lap it supposes that each value keeps its step, and tries one lap on that supposition. The
 flags of a sum depend only on signs and zeros, so the first value to reach zero or change sign bounds the laps that go the same way.
@@ -28,6 +28,9 @@ wrongly, and none of the compiled loops met more than three pages unforeseen. On
 node takes under 200 misses. Fortran's loops and Intel processors were not tried by themselves.
 
 Unoptimised nested loops were at first proven only a row at a time. That ended when the interpreter learnt `cdq` and division.
+
+At first only the stack's top 2 KB were known, and a loop that reloaded its bound from a caller's large frame was never proven. Up to eight lines further up are now read on demand. Stores there are not followed:
+if one may hit such a line, the proof starts again without them. Widening the 2 KB would have been simpler, but a loop that also fills a local array would then lose all that it knew of the stack.
 
 ## What is left
 A loop that calls a function in each lap, or whose bound is a global that it reloads, still waits for each page.

@@ -1,7 +1,7 @@
 #The roofline of a call
 
 This follows [waking-cold-cores.md](waking-cold-cores.md). The aim was half of 0.3.0's processor time for a call with pauses
-around it. **It is missed.** `bench/run semop-paced call-floor` measures it.
+around it. **It is missed.** `bench/run semop-paced call-floor` measures it. [Waking less](waking-less.md) has what came next.
 
 ## The floor
 | A `semop` with a remote home | Floor | Now |
@@ -70,6 +70,9 @@ These are from six cores of an overloaded guest, and say little about a quiet ma
 |---|---|---|---|
 | `semop`, 64 callers | 14,900, 24,500 | 20,800, 23,400 | 8,500, 8,700 |
 | messages, 64 callers | 9,500, 11,400 | 11,300, 13,800 | 3,200, 6,100 |
+
+On 8 separate machines, 400 processes made all their calls at 0.3x, at 14,500 `semop` a second. Offered 0.45x and 0.6x they carried 19,700 and 20,300, in one run each. In three later
+runs of `full-queue` on four shared cores, the bystander's p50 went from 618 to 627 µs, and its p99 from 1.5 to 4.5 ms.
 
 Overload was gentle in one run of the mix on 16 nodes. Offered 6,000, 12,000 and 24,000 `semop` a second, it carried 5,960,
 7,570 and 8,000. In one run of `bench/run full-queue`, 200 senders at a full queue moved a bystander's `msgsnd` from 362 to

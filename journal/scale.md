@@ -13,6 +13,8 @@ Each step found something that the one before could not.
 | 1,000 simulated nodes, with slow first packets | Joins caused suspicions, which caused more. | [strain.md](strain.md) |
 | 1,000 simulated nodes under the customer's load | The leader starved, and most receipts travelled alone. | [stewards.md](stewards.md), [a-thousand-peers.md](a-thousand-peers.md) |
 | 1,000 machines | One in a hundred could not reach everyone, and every pair found that out slowly. | [missing-paths.md](missing-paths.md) |
+| 28 machines of 4 cores | Funnels, made for two cores, kept the hottest queue full. | [funnels.md](funnels.md#on-four-cores-they-were-the-bottleneck) |
+| 1,000 machines again | A crowd's `shmat` let in one machine in each round trip. | [1000-machines-at-0.4.0.md](1000-machines-at-0.4.0.md) |
 
 Reading was the expected trouble at 150 machines, and was none: every machine read at its link's rate, because
 extents are spread by hash and each reader has many shards in flight.
@@ -73,7 +75,3 @@ recorder's, about 1,500 from four machines.
 
 I expected the leader or the handshakes to fail first. The leader used at most a third of a core, and nobody was wrongly expelled.
 The clocks were up to 169 ms apart, and drifted by up to 9.5 ms in five minutes. The checker used the mean of two offsets.
-
-## What is open
-- The fixes for missing paths, and for [the stall while a segment is freed](freeing-large-segments.md), have not run on separate machines.
-- No creation storm has finished on 1,000 machines.

@@ -84,8 +84,7 @@ So the gains carry over only in part. Those two were then read, and are no longe
 - **Eikonal** sweeps its own slab in bands of a page or two from each column, with a release after each band. No piece was long enough to be a private run, so it sent 500 times what it must.
   A band now counts if it totals 16 pages and lies in a long rewritten run. On 4 local nodes that took it from 10.6 and 11.4 s to 3.7 and 4.0, and from 7.9 GB to 1.0; the kernel takes 0.4 s.
   Counting any 16 rewritten pages of an extent gave 3.5 s, but would have left scattered records unsaved.
-- **Staggered** cuts a grid into tiles in both directions. Each of its 450 rows has pages that two ranks write in the same phase, at about four misses a row, and a half-step takes 1.5 s on local nodes. It makes progress, and was left alone:
-  with one writer for each page, we know of no cure.
+- **Staggered** cuts a grid into tiles in both directions. Each of its 450 rows has pages that two ranks write in the same phase, at about four misses a row, and a half-step takes 1.5 s on local nodes. [Routes](routes.md) now move those pages in bulk.
 
 ## What went wrong
 - **A hold outlived its step.** A rank kept its top page while it waited for its bottom one, a rule meant for one instruction that spans two pages. That put 48 ranks in series:
@@ -100,15 +99,12 @@ So the gains carry over only in part. Those two were then read, and are no longe
 - **Forecasts took too much.** The independent check saw a woken worker take a pool buffer that it had not been given, and a released record's right asked for again at once. A crash lost both. Neither is asked for now.
 - **The estimate of a page's wait counted pages that were already on their way.** The better the forecasts, the lower it fell, until a lock's pages were given up on just before they arrived.
   That cost 7% of seeds their hop bound in "lock, write, unlock", and 1 in 300 since. The figures from machines predate the fix.
+- **One interval could pass for two samples.** A fault that had run at a pinned page came again, and its cue was trained twice. One simulated history in 6,000 then lost a record that had been written once.
+  Another lost a page to a guess that a different thread's one sample had taught. Both are closed.
 - **Writing ahead over gaps of five pages** would speed a matrix's first pass by columns. It broke the bound on what a crash may lose (55 pages for 7), and was dropped.
 
 ## What is left
-- **Data still passes through the chain.** A halo crosses three times, and is rounded to pages: the 2D stencil sends 5.2 times what it must, and at 113 MB/s that is over half its time.
-  Sending from writer to reader, with the reader's copy counting as the save, was not built. It is the next step.
-- The Fortran stencil sends 63 times what it must. That was not traced, but it is about one save of its arrays, which happens while they are still becoming private.
-- **A pool's first laps are slow.** Until a buffer has been handed on twice, each of its pages costs a round trip, because a guess may not take another node's data, and a loop that calls a
-  function [cannot be proven](proving-a-loops-writes.md). A trace of the pipeline showed 50 such waits in a row. In a short run they are perhaps half of all misses.
-- **The pipeline is bound by its rings' locks.** It takes 15 ms a gather on machines, whatever the run's length. That is two holds of one lock, at 5.5 round trips each: a hand-over, and 1.5 remote executions on the header page.
-- In one stencil seed of 300 (184, at 99afa93), an exchange of heads took 270 ms where it should take 12 hops. The cause was not found.
+- A halo crossed the network three times, until [delegation](delegation.md).
+- A pool's first laps went page by page, until [buffers](buffers-of-a-pool.md) were taken whole.
+- The pipeline was bound by its rings' locks, at 5.5 round trips a hold, until [sections](sections-at-their-pages.md).
 - A filter that makes 40 to 100 passes over a buffer shares its end page with the next buffer's filter. While every store must be seen at once, we put the floor for that at about twice the kernel.
-- Write, send and read takes 8 hops where the head is elsewhere, against a target of 6, because the release [waits for its save](saving-before-release.md).

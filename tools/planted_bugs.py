@@ -42,10 +42,16 @@ BUGS = {
     "permit-not-recalled": Bug(
         "src/core/sysv/unlock_permits.cpp", "if (permits_.empty()) return false;", "if (set >= 0) return false;"
     ),
-    "permit-used-after-recall": Bug("src/core/sysv/caller.cpp", "permits_.drop(recall->permit);", ""),
+    "permit-used-after-recall": Bug("src/core/sysv/caller.cpp", " permits_.drop(recall->permit);", ""),
     "permit-outlives-its-holder": Bug(
         "src/core/sysv/semaphore_set.cpp", "for (const uint16_t number : *changed) permits_.end(number);", ""
     ),
+    "zero-permit-not-recalled": Bug(
+        "src/core/sysv/zero_permits.cpp", "if (!concerns(call, number))", "if (!concerns(call, number) || set >= 0)"
+    ),
+    "zero-permit-used-after-recall": Bug("src/core/sysv/caller.cpp", "zero_permits_.drop(recall->permit);", ""),
+    "zero-permit-outlives-its-node": Bug("src/core/sysv/semaphore_permits.cpp", "zero_permits_.expel(expelled);", ""),
+    "nothing-fans-out": Bug("src/core/links/fan_out.cpp", "parcels_.size() >= kFewest", "parcels_.empty()"),
     "zero-offer-signs-unclaimed": Bug(
         "src/core/sysv/semaphore_offers.cpp",
         "semaphores_.reserve_signature(op.number, chosen.offer.id.number);",
@@ -62,6 +68,61 @@ BUGS = {
         "if (entry.error == 0 && entry.peer == 0) semaphores_.revert(loser.call);",
     ),
     "convoy-loses-its-leader": Bug("src/core/sysv/semaphore_set.cpp", "line_up(*next, wait.blocked_at);", ""),
+    "section-permit-not-recalled": Bug(
+        "src/core/sysv/semaphore_offers.cpp",
+        "||\n      awaits_sections)",
+        ")",
+    ),
+    "section-permit-surrendered-early": Bug(
+        "src/core/sysv/section_permits.cpp",
+        "if (found->second.running > 0) return false;",
+        "",
+    ),
+    "section-permit-outlives-its-node": Bug(
+        "src/core/sysv/semaphore_permits.cpp",
+        "sections_.expel(expelled)",
+        "std::vector<uint16_t>()",
+    ),
+    "sections-overtake-long-waiters": Bug(
+        "src/core/sysv/section_permits.cpp",
+        "if (!was_brief && !lock.brief) lock.in_order = latest;",
+        "if (was_brief) lock.in_order = latest * 0;",
+    ),
+    "lock-queue-never-dissolves": Bug(
+        "src/core/sysv/semaphore_set.cpp",
+        "share_among_sleepers(call, context);",
+        "",
+    ),
+    "section-signs-in-arrival-order": Bug(
+        "src/core/sysv/section_permits.cpp",
+        "last_section >= lock.last_section;",
+        "last_section.has_value();",
+    ),
+    "section-reads-a-lent-page": Bug(
+        "src/core/pages/directory/extent_sections.cpp",
+        "(used & obstacles({.purpose = Purpose::ExecToRead})) |",
+        "PageSet() |",
+    ),
+    "section-leaves-stale-copies": Bug(
+        "src/core/pages/directory/extent_sections.cpp",
+        "(changed & obstacles({.purpose = Purpose::ExecToWrite}))",
+        "PageSet()",
+    ),
+    "parked-thread-answered-and-kept": Bug(
+        "src/core/pages/directory/visitors.cpp",
+        "    answer(visitor, {.waiting = true}, true, step);\n    return true;",
+        "    answer(visitor, {.waiting = true}, true, step);\n    return false;",
+    ),
+    "parked-threads-last-first": Bug(
+        "src/core/pages/directory/visitors.cpp",
+        "stable_sort(woken, {},",
+        "stable_sort(woken, std::greater(),",
+    ),
+    "proof-reaches-too-far": Bug(
+        "src/core/pages/cache/fetcher.cpp",
+        "std::min(range.end(), fault.page + distance)",
+        "std::min(range.end() + 1, fault.page + distance)",
+    ),
     "no-fence": Bug(
         "src/core/council/membership.cpp",
         "now < contact.leased_at + lease + lease_margin(lease)",
@@ -147,9 +208,28 @@ BUGS = {
     "patient-grant-leaves-copies": Bug(
         "src/core/pages/directory/extent_record.cpp", "gone - claimed - obstacles(waiter);", "gone - claimed - lent();"
     ),
-    "small-records-stay-private": Bug(
-        "src/core/pages/cache/private_runs.cpp", "if (is_long(holding, first, end)) kept", "if (first < end) kept"
+    "delegate-yields-a-page-in-use": Bug(
+        "src/core/pages/cache/delegate.cpp", "(among & to_yield()) - copied_;", "(among & to_yield()) - lent_;"
     ),
+    "delegate-saves-unconfirmed": Bug(
+        "src/core/pages/cache/delegate.cpp", "  told_ = transfer.wish;", "  told_ = transfer.wish; confirmed_there_ = sent_; take_confirmed(output);"
+    ),
+    "first-settlement-is-believed": Bug(
+        "src/core/pages/directory/delegations.cpp", "first ? settlement.current : record->pages", "record->pages"
+    ),
+    "last-settlement-wins": Bug(
+        "src/core/pages/directory/delegations.cpp", "> record->versions[place];", "> 0;"
+    ),
+    "settlement-forgets-a-reader": Bug(
+        "src/core/pages/directory/delegations.cpp", "pages |= record.unknown | record.shared;", "pages |= record.unknown;"
+    ),
+    "small-records-stay-private": Bug(
+        "src/core/pages/cache/private_runs.cpp", "if (length >= kShortest) kept", "if (length > 0) kept"
+    ),
+    "route-takes-any-data": Bug(
+        "src/core/pages/policy/routes.cpp", "|= leg.sure.written & in_turn;", "|= leg.sure.written | (leg.sure.written & in_turn);"
+    ),
+    "tile-private-at-once": Bug("src/core/pages/cache/private_runs.cpp", "pages & rows, times)", "pages & rows, 0)"),
     "no-save-before-release": Bug(
         "src/core/pages/cache/releaser.cpp", "if (awaited.empty()) return Saving::None;", "return Saving::None;"
     ),

@@ -38,8 +38,8 @@ plain_program(net link_tcp.c)
 plain_program(net pairs_tcp.c)
 plain_program(ipc calls/calls.c calls/object_rows.c calls/queue_rows.c calls/semaphore_rows.c)
 plain_program(fortran stencil_fortran.f90)
-file(GLOB held_out CONFIGURE_DEPENDS held_out/*.c held_out/*.f90)
-foreach(source ${held_out})
+file(GLOB sources CONFIGURE_DEPENDS second/*.c second/*.f90 held_out/*.c held_out/*.f90)
+foreach(source ${sources})
   if(source MATCHES "f90$")
     plain_program(fortran ${source})
   else()
@@ -48,9 +48,10 @@ foreach(source ${held_out})
 endforeach()
 
 # Every answer must be right, on the kernel and on a cluster.
-set(tiny_run ${CMAKE_CURRENT_SOURCE_DIR}/run all --twins --binaries ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
+set(tiny_run ${CMAKE_CURRENT_SOURCE_DIR}/run --twins --binaries ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
   --nodes 3 --ranks-per-node 2 --size 0.003 --length 0.02 --repeats 1)
-keyspan_test(bench.programs CORES 4 COMMAND ${tiny_run})
+keyspan_test(bench.programs CORES 4 COMMAND ${tiny_run} suite small contention)
 keyspan_test(bench.calls CORES 2 COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run calls --binaries ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
   --nodes 3 --ranks-per-node 2 --length 0.02 --repeats 1)
+keyspan_test(bench.second_programs CORES 4 COMMAND ${tiny_run} second)
 keyspan_test(bench.held_out_programs CORES 4 COMMAND ${tiny_run} --held-out)

@@ -10,9 +10,9 @@ from typing import Any, Protocol
 from catalog import Program, first_key
 from timing import Run, RunFailed
 
-ROW = "{:<28}{:>9}{:>7}{:>7}{:>9}{:>7}{:>10}{:>10}{:>9}"
+ROW = "{:<28}{:>9}{:>7}{:>7}{:>9}{:>8}{:>7}{:>10}{:>10}{:>9}"
 TEAM_OBJECTS = 2  # As in lib/ipc.c.
-Trips = dict[str, float]  # Seconds, by pairs of nodes.
+Trips = dict[str, float]  # Seconds, by pairs of nodes. "ahead N" is the lead of a node's clock over the first's.
 
 
 class Places(Protocol):
@@ -27,11 +27,12 @@ class Places(Protocol):
 class Timed:
     run: Run
     trip: float
+    far_trip: float  # The same for the node whose calls take longest.
 
 
 def timed_nodes(row: Program, nodes: int) -> range:
     """The nodes whose calls a step waits for."""
-    if "contended" in row.name or "barrier" in row.name:
+    if any(word in row.name for word in ("contended", "barrier", "last-arrival")):
         return range(nodes)
     return range(2 if row.name == "calls-request" else 1)
 
@@ -39,18 +40,36 @@ def timed_nodes(row: Program, nodes: int) -> range:
 def time_row(row: Program, options: argparse.Namespace, places: Places, surveys: list[Trips]) -> Timed:
     """The row's round trip is the mean over the pairs of machines on its calls' ways through their chains."""
     run = places.on_cluster(row)
+    team = range(first_key(row, options.seed), first_key(row, options.seed) + TEAM_OBJECTS)
+    chains = [one["chain"] for one in places.objects if one["kind"] != "segment" and one["key"] not in team]
     surveys.append(places.round_trips())
     before, after = surveys[-2:]
     trips = {pair: (before[pair] + after[pair]) / 2 for pair in before}
-    team = range(first_key(row, options.seed), first_key(row, options.seed) + TEAM_OBJECTS)
-    chains = [one["chain"] for one in places.objects if one["kind"] != "segment" and one["key"] not in team]
-    pairs = [
-        f"{min(pair)} {max(pair)}"
-        for chain, node in itertools.product(chains, timed_nodes(row, len(places.names)))
-        for pair in itertools.pairwise([node, *map(places.names.index, chain), node])
-        if pair[0] != pair[1]
+    ways = [
+        [
+            trips[f"{min(pair)} {max(pair)}"]
+            for chain in chains
+            for pair in itertools.pairwise([node, *map(places.names.index, chain), node])
+            if pair[0] != pair[1]
+        ]
+        for node in timed_nodes(row, len(places.names))
     ]
-    return Timed(run, statistics.mean([trips[pair] for pair in pairs] or trips.values()))
+    if "late_node" in run.figures:
+        run.figures = time_last_wake(run.figures, trips)
+    any_pair = [[trip for pair, trip in trips.items() if not pair.startswith("ahead")]]
+    ways = ways if chains else any_pair
+    return Timed(run, statistics.mean(itertools.chain(*ways)), statistics.mean(max(ways, key=sum)))
+
+
+def time_last_wake(figures: dict[str, float], trips: Trips) -> dict[str, float]:
+    """Puts each node's times on the clock of the one that arrives last."""
+    late = trips.get(f"ahead {figures['late_node']:.0f}", 0)
+    rounds: dict[str, float] = {}
+    for name, time in figures.items():
+        if name.startswith("passed"):
+            _, number, node = name.split()
+            rounds[number] = max(rounds.get(number, 0), time - trips.get(f"ahead {node}", 0) + late)
+    return {"p50": statistics.median(rounds.values()), "p99": max(rounds.values())}
 
 
 def format_row(name: str, runs: list[Timed]) -> str:
@@ -61,7 +80,8 @@ def format_row(name: str, runs: list[Timed]) -> str:
         return f"{timed.run.figures[figure] / unit:.{digits}f}" if figure in timed.run.figures else "-"
 
     slowest = cell("p50", runs[-1].trip, timed=runs[-1])
-    trips = (cell("p50", middle.trip), slowest, cell("p99", middle.trip), cell("at_first", middle.trip))
+    far = cell("p50", middle.far_trip)
+    trips = (cell("p50", middle.trip), slowest, far, cell("p99", middle.trip), cell("at_first", middle.trip))
     times = (cell("p50", 1e-6, 0), f"{middle.trip * 1e6:.0f}")
     return ROW.format(name, *times, *trips, cell("stall", 1e-3, 1), f"{middle.run.steady:.2f}")
 
@@ -73,7 +93,7 @@ def time_calls(options: argparse.Namespace, places: Places, prints: bool = True)
         if prints:
             print(line, flush=True)
 
-    say(ROW.format("", "p50 us", "r us", "p50 r", "slowest", "p99 r", "at first", "stall ms", "seconds"))
+    say(ROW.format("", "p50 us", "r us", "p50 r", "slowest", "far r", "p99 r", "at first", "stall ms", "seconds"))
     results: dict[str, list[Timed]] = {}
     surveys = [places.round_trips()]
     for row in options.programs:

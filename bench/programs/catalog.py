@@ -22,6 +22,10 @@ def stencil(dimensions: str, idiom: str) -> Program:
     return Program(f"stencil{dimensions}-{idiom}", f"stencil {dimensions}-{idiom}", f"stencil_tcp {dimensions}")
 
 
+def in_folder(name: str) -> list[Program]:
+    return [Program(source.stem, source.stem) for source in sorted(HERE.glob(f"{name}/*.[cf]*"))]
+
+
 SUITE = [
     *(stencil("2d", idiom) for idiom in ("master", "gates", "zero", "turnstile", "neighbours")),
     *(stencil("3d", idiom) for idiom in ("zero", "neighbours")),
@@ -45,11 +49,13 @@ CALLS = [
     Program("calls-barrier", "calls barrier"),
     *(Program(f"calls-barrier-{row}", f"calls barrier-{row}") for row in ("zero", "neighbours", "gates", "turnstile")),
     *(Program(f"calls-{row}", f"calls {row}") for row in ("create", "create-private", "set-up", "open")),
+    *(Program(f"calls-{row}", f"calls {row}") for row in ("last-arrival", "last-arrival-zero")),
 ]
 CONTENTION = [Program(f"contention-{case}", f"contention {case}") for case in ("record", "locks", "mixed")]
-HELD_OUT = [Program(source.stem, source.stem) for source in sorted(HERE.glob("held_out/*.[cf]*"))]
-EVERY = SUITE + SMALL + HELD_OUT
-SETS = {"suite": SUITE, "small": SMALL, "all": SUITE + SMALL + CONTENTION, "calls": CALLS}
+SECOND = in_folder("second")
+HELD_OUT = in_folder("held_out")
+EVERY = SUITE + SMALL + SECOND + HELD_OUT
+SETS = {"suite": SUITE, "second": SECOND, "small": SMALL, "all": SUITE + SECOND + SMALL + CONTENTION, "calls": CALLS}
 TRIPS = Program("trips", "link_tcp trips", pair=(0, 1))
 PAIRS = Program("pairs", "pairs_tcp", per_node=1)
 STREAM = Program("stream", "link_tcp stream", pair=(0, 1))

@@ -1,19 +1,22 @@
-/* Measures the round trip of one byte between each two nodes, a pair at a time. Takes one rank a node. */
+/* Measures the round trip between each two nodes, a pair at a time, and how far each one's clock is ahead of
+ * the first's. Takes one rank a node. */
+#include <math.h>
 #include <stdio.h>
 
 #include "job.h"
 #include "net.h"
 
-static double median_trip(int other) {
+static double median_trip(int other, double* ahead) {
   enum { COUNT = 25 };
-  double times[COUNT];
+  double times[COUNT], quickest = INFINITY;
   for (int i = 0; i < COUNT; i++) {
-    char byte = 0;
     const double began = job_now();
-    if (job.rank < other) net_send(other, &byte, 1);
-    net_receive(other, &byte, 1);
-    if (job.rank > other) net_send(other, &byte, 1);
+    double clock = began;
+    if (job.rank < other) net_send(other, &clock, sizeof clock);
+    net_receive(other, &clock, sizeof clock);
+    if (job.rank > other) net_send(other, &(double){job_now()}, sizeof clock);
     times[i] = job_now() - began;
+    if (times[i] < quickest) *ahead = clock - began - (quickest = times[i]) / 2;
   }
   return job_quantile(times, COUNT, 0.5);
 }
@@ -23,12 +26,15 @@ void rank_main(void) {
   job_begin();
   for (int low = 0; low < job.ranks; low++) {
     for (int high = low + 1; high < job.ranks; high++) {
-      double trip = job.rank == low || job.rank == high ? median_trip(low + high - job.rank) : 0;
+      double ahead = 0;
+      double trip = job.rank == low || job.rank == high ? median_trip(low + high - job.rank, &ahead) : 0;
       if (low != 0 && job.rank == low) net_send(0, &trip, sizeof trip);
       if (low != 0 && job.rank == 0) net_receive(low, &trip, sizeof trip);
       char name[32];
       snprintf(name, sizeof name, "%d %d", low, high);
       job_figure(name, trip);
+      snprintf(name, sizeof name, "ahead %d", high);
+      if (low == 0) job_figure(name, ahead);
     }
   }
   job_end(1);

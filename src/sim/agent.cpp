@@ -136,7 +136,7 @@ void Agent::disconnect(const Address& to, Lane lane) { fabric_.disconnect(machin
 
 void Agent::send_datagram(const Address& to, Topic topic, const Bytes& datagram) {
   busy_until_ += hardware_.packet_cost;
-  fabric_.send_datagram(machine(), machine_at(to), topic, datagram);
+  fabric_.send_datagram(machine(), machine_at(to), topic, datagram, std::max(busy_until_ - sim_.now(), 0ns));
 }
 
 void Agent::write(Mode mode, std::vector<Bytes> records, std::function<void(bool)> done) {

@@ -164,7 +164,7 @@ void Fabric::close(int from, int to, Lane lane, bool tell) {
   });
 }
 
-void Fabric::send_datagram(int from, int to, Topic topic, const Bytes& datagram) {
+void Fabric::send_datagram(int from, int to, Topic topic, const Bytes& datagram, Duration lag) {
   KS_CHECK(datagram.size() <= max_size(topic));
   sim_.absorb(datagram);
   count(from, datagram);
@@ -172,7 +172,7 @@ void Fabric::send_datagram(int from, int to, Topic topic, const Bytes& datagram)
   Random& random = sim_.random();
   if (!reaches(from, to, topic) || random.percent(weather_.datagram_loss)) return;
   const auto is_odd = [&] { return random.below(1000) < weather_.datagram_loss; };
-  const Duration wait = departure(from, to) - sim_.now();
+  const Duration wait = departure(from, to) - sim_.now() + lag;
   for (int copies = is_odd() ? 2 : 1; copies > 0; --copies) {
     sim_.after(wait + (is_odd() ? random.spread(1ms, 8s) : flight()), [=, this] {
       Endpoint* agent = ports_[to].agent;

@@ -78,7 +78,7 @@ class Fabric {
 
   void send(int from, int to, Lane lane, Bytes frame);
   void disconnect(int from, int to, Lane lane);
-  void send_datagram(int from, int to, Topic topic, const Bytes& datagram);
+  void send_datagram(int from, int to, Topic topic, const Bytes& datagram, Duration lag);  // before it leaves
 
   const Traffic& traffic(int machine) const { return ports_[machine].traffic; }
   const Census& census() const { return census_; }

@@ -1,5 +1,5 @@
-// Workers use one set in the three ways that have short cuts: a plain lock, a pool of equal units, and waits
-// for a count of readers to reach zero.
+// Workers use one set in the four ways that have short cuts: a plain lock, a pool of equal units, waits for
+// a count of readers to reach zero, and a countdown that each taker then waits to end.
 
 #include <set>
 
@@ -8,7 +8,7 @@
 namespace keyspan::sim {
 namespace {
 
-enum Number : uint8_t { kLock, kPool, kReaders, kCount };
+enum Number : uint8_t { kLock, kPool, kReaders, kCountdown, kCount };
 
 constexpr int kMostUnits = 30000;
 constexpr Duration kLateCallsEndAfter = 5s;
@@ -28,7 +28,7 @@ class HandoverWorkload final : public Workload {
   Task work(Process& process, int /*seat*/) override {
     while (carries_on()) {
       co_await think(process);
-      const int choice = random_.below(12);
+      const int choice = random_.below(16);
       if (random_.percent(curiosity_)) {
         co_await look(process);
       } else if (choice < 5) {
@@ -39,8 +39,10 @@ class HandoverWorkload final : public Workload {
         co_await post(process);
       } else if (choice < 10) {
         co_await read(process);
-      } else {
+      } else if (choice < 12) {
         co_await await_readers(process);
+      } else {
+        co_await count_down(process);
       }
     }
   }
@@ -141,6 +143,27 @@ class HandoverWorkload final : public Workload {
                  "hand-overs: {} saw a zero that never was", process.name());
   }
 
+  Task count_down(Process& process) {
+    ++counted_;
+    const sysv::Result taken = co_await process.call(operate(id_, op(kCountdown, -1, IPC_NOWAIT)));
+    if (taken.value == -EAGAIN) {
+      --counted_;
+      const int units = random_.between(1, 2);
+      co_await change(process, op(kCountdown, units));
+      refilled_ += units;
+      co_return;
+    }
+    if (taken.value != 0) co_return unexpected(process, "hand-overs: a countdown", taken);
+    if (random_.percent(20)) co_await think(process);
+    const int refilled = refilled_;
+    const Interruption limit{random_.spread(10ms, 3s), EAGAIN};
+    const sysv::Result result = co_await process.call(operate(id_, op(kCountdown, 0)), limit);
+    if (result.value != 0 && result.value != -EAGAIN)
+      unexpected(process, "hand-overs: a countdown's end", result);
+    sim_.require(result.value != 0 || refilled <= counted_,
+                 "hand-overs: {} passed a countdown that had not ended", process.name());
+  }
+
   Task look(Process& process) {
     const bool was_free = is_lock_free();
     const int turn = locks_begun_;
@@ -163,6 +186,8 @@ class HandoverWorkload final : public Workload {
   int locks_begun_ = 0;
   Tally posted_;
   Tally taken_;
+  int refilled_ = 0;                           // at least
+  int counted_ = 0;                            // at most
   std::map<const Process*, Instant> readers_;  // since when
 };
 

@@ -107,6 +107,22 @@ void server_of_a_full_queue_takes_one_round_trip(Simulation& sim) {
   s.expect_settled_hops(2, [&] { s.call(server, receive(queue, 0)); });
 }
 
+// Each attach makes a new sharer, which those that are waiting need not hear.
+void crowd_attaches_in_a_few_hops(Simulation& sim) {
+  Course s(sim);
+  Process& first = s.spawn(0);
+  const int32_t segment = s.make_away_from({&first}, sysv::Kind::Segment);
+  s.call(first, attach(segment));
+  int attached = 0;
+  for (int machine = 1; machine < 10; ++machine) {
+    s.spawn(machine).call(attach(segment)).then([&](const sysv::Result& result) {
+      attached += result.value >= 0 ? 1 : 0;
+    });
+  }
+  // Three for the call, six for two questions to the first sharer, and four to meet the chain.
+  sim.require(sim.run_until([&] { return attached == 9; }, 14 * kHop), "only {} have attached", attached);
+}
+
 void request_and_reply_take_six_hops(Simulation& sim) {
   Course s(sim);
   Process &client = s.spawn(8), &server = s.spawn(9);
@@ -323,6 +339,7 @@ std::vector<Scenario> hop_scenarios() {
   return {
       {"master-takes-two-round-trips-a-task", master_takes_two_round_trips_a_task},
       {"server-of-a-full-queue-takes-one-round-trip", server_of_a_full_queue_takes_one_round_trip},
+      {"crowd-attaches-in-a-few-hops", crowd_attaches_in_a_few_hops},
       {"request-and-reply-take-six-hops", request_and_reply_take_six_hops},
       {"lone-locker-takes-one-round-trip", lone_locker_takes_one_round_trip},
       {"barrier-draws-the-head-to-its-master", barrier_draws_the_head_to_its_master},

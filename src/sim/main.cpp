@@ -22,9 +22,10 @@ void name_seed_on_abort(uint64_t seed) {
 std::vector<Scenario> find_kinds(const std::string& name) {
   if (name == "random") return {{"random", run_at_random}};
   std::vector<Scenario> kinds;
-  for (const auto group : {sleeper_scenarios, failover_scenarios, lease_scenarios, council_scenarios,
-                           page_scenarios, creation_scenarios, crowd_scenarios, cut_scenarios, hop_scenarios,
-                           semaphore_scenarios, sweep_scenarios, working_set_scenarios}) {
+  for (const auto group :
+       {sleeper_scenarios, failover_scenarios, lease_scenarios, council_scenarios, page_scenarios,
+        creation_scenarios, crowd_scenarios, cut_scenarios, hop_scenarios, semaphore_scenarios,
+        stencil_scenarios, sweep_scenarios, working_set_scenarios, barrier_scenarios, lock_scenarios}) {
     std::ranges::copy(group(), std::back_inserter(kinds));
   }
   std::erase_if(kinds, [&](const Scenario& kind) { return name != "all" && name != kind.name; });
@@ -40,6 +41,7 @@ int run(int argc, char** argv) {
   Fleet fleet;
   bool council_only = false;
   bool spread = false;
+  std::string barrier;
   bool list = false;
   app.add_option("--seed", seed, "Run one seed in this process");
   app.add_flag("-v,--trace", verbosity,
@@ -81,6 +83,9 @@ int run(int argc, char** argv) {
       ->needs(sized);
   app.add_flag("--council", council_only, "Run no programs, and try the leader instead")->needs(sized);
   app.add_flag("--spread", spread, "Have every node call every shard at a fixed rate instead")->needs(sized);
+  app.add_option("--barrier", barrier, "Time a barrier of this kind instead")
+      ->check(CLI::IsMember({"zero", "master"}))
+      ->needs(sized);
   CLI11_PARSE(app, argc, argv);
 
   if (list) {
@@ -101,6 +106,8 @@ int run(int argc, char** argv) {
     run_council_at_scale(sim, fleet);
   } else if (spread) {
     run_spread_load(sim, fleet);
+  } else if (!barrier.empty()) {
+    run_barrier_at_scale(sim, fleet, barrier == "master");
   } else if (fleet.nodes > 0) {
     run_at_scale(sim, fleet);
   } else {

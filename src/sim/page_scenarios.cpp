@@ -21,6 +21,53 @@ void write_waits_for_a_stalled_reader(Simulation& sim) {
   s.expect(reader.alive() ? s.load(reader, segment) == 1 : stall > 2s);
 }
 
+// A page that one stranger writes and another reads, until it is delegated to them.
+struct Passing : Stage {
+  explicit Passing(Simulation& simulation) : Stage(simulation) {
+    for (char value = 1; value <= kLast; ++value) {
+      publish(value);
+      expect(load(reader, segment) == value);
+      call(reader, operate(set, op(0, -1)));
+      sim.run_for(30ms);
+    }
+    expect(writer.programs().agent().node().cache().stats().delegated_pages == 1);
+  }
+
+  void publish(char value) {
+    store(writer, segment, value);
+    call(writer, operate(set, op(0, 1)));
+  }
+
+  static constexpr char kLast = 8;
+  Process& writer = stranger();
+  Process& reader = stranger();
+  Process& third = stranger();
+  const SegmentInfo segment = share({&writer, &reader, &third});
+  const int32_t set = make_set(third, 0);
+};
+
+// The page cannot reach the partner at first, but the call could reach its home.
+void delegated_page_is_safe_at_its_release(Simulation& sim) {
+  Passing s(sim);
+  s.store(s.writer, s.segment, 20);
+  s.faults.cut({machine_of(s.writer)}, {machine_of(s.reader)}, true);
+  s.call(s.writer, operate(s.set, op(0, 1)));
+  s.faults.crash(machine_of(s.writer));
+  s.expect(s.load(s.third, s.segment) == 20);
+}
+
+// One settlement gives the contents, but the other delegate still has its copy.
+void write_waits_for_a_stalled_delegate(Simulation& sim) {
+  Passing s(sim);
+  s.expect(s.load(s.reader, s.segment) == Passing::kLast);
+  const Duration stall = sim.random().between(500ms, 1500ms);
+  const Instant resumes = sim.now() + stall;
+  sim.after(stall, s.faults.stall_agent(machine_of(s.reader)));
+  s.store(s.third, s.segment, 20);
+  s.expect(sim.now() >= resumes);
+  s.expect(s.load(s.reader, s.segment) == 20);
+}
+
 void lost_page_is_handed_back(Simulation& sim) {
   Stage s(sim);
   Process &writer = s.stranger(), &reader = s.stranger();
@@ -115,6 +162,8 @@ void lost_shard_never_reads_as_zeros(Simulation& sim) {
 std::vector<Scenario> page_scenarios() {
   return {
       {"write-waits-for-a-stalled-reader", write_waits_for_a_stalled_reader},
+      {"delegated-page-is-safe-at-its-release", delegated_page_is_safe_at_its_release},
+      {"write-waits-for-a-stalled-delegate", write_waits_for_a_stalled_delegate},
       {"lost-page-is-handed-back", lost_page_is_handed_back},
       {"access-waits-out-a-short-cut", access_waits_out_a_short_cut},
       {"access-waits-for-no-restarted-holder", access_waits_for_no_restarted_holder},

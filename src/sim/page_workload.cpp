@@ -55,10 +55,11 @@ class PageWorkload final : public Workload {
       // Most accesses go to a few pages, so that nodes contend. Some are scans, which ask for ranges.
       PageIndex page =
           random_.percent(60) ? random_.below(3) * (page_count_ / 3) : random_.below(page_count_);
-      for (int left = random_.percent(5) ? random_.between(2, 24) : 1; left > 0 && page < page_count_;
-           --left) {
-        co_await touch(process, attached.segment, page++, access);
-      }
+      const PageIndex end =
+          std::min<PageIndex>(page + (random_.percent(5) ? random_.between(2, 24) : 1), page_count_);
+      if (access == Access::Write && random_.percent(30)) prove(process, {page, end - page});
+      for (; page < end; ++page) co_await touch(process, attached.segment, page, access);
+      process.bound_to_write.clear();
       // Some pages are hammered, so that they are pinned while others go on asking for them.
       const Duration pause = random_.percent(20) ? 30us : 2ms;
       const PageIndex hot = random_.below(2) * (page_count_ / 3);
@@ -149,6 +150,13 @@ class PageWorkload final : public Workload {
     const NodeId node = process.programs().agent().id();
     if (authors.last != kNoNode && authors.last != node) ++authors.handovers;
     authors.last = node;
+  }
+
+  // The process may then take all these pages at once, whoever wrote them.
+  void prove(Process& process, pages::PageRange range) {
+    process.bound_to_write = {range};
+    for (PageIndex page = range.first; page < range.end(); ++page) writers_[&process].pages.insert(page);
+    writers_[&process].last_write = sim_.now();
   }
 
   // A remote execution takes effect at some moment between its start and its end, and only once.

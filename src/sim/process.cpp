@@ -54,13 +54,32 @@ Pending<sysv::Result> Process::call(sysv::Request request, Interruption interrup
   });
 }
 
+Pending<sysv::Result> Process::lock(sysv::Request request, pages::Section section,
+                                    Interruption interruption) {
+  section_ = std::move(section);
+  return call(std::move(request), interruption);
+}
+
+sysv::SectionStarter Process::take_section() {
+  std::optional<pages::Section> section = std::exchange(section_, std::nullopt);
+  if (!section) return nullptr;
+  programs_.age_permits();
+  return [this, section = std::move(*section)](const auto& done) {
+    programs_.agent().node().cache().run_section(serial(), section,
+                                                 [this, done](std::optional<pages::SectionEnd> end) {
+                                                   if (end) section_registers_ = std::move(end->registers);
+                                                   done(end ? std::optional(end->at) : std::nullopt);
+                                                 });
+  };
+}
+
 void Process::begin_call(sysv::Request request, Interruption interruption) {
   programs_.notice_deaths();
   if (!alive()) return;
   const auto* attach = std::get_if<sysv::Attach>(&request);
   attaching_ = attach != nullptr ? std::optional(attach->id) : std::nullopt;
   interrupted_ = false;
-  call_ = programs_.caller().call(subject_, std::move(request), *this);
+  call_ = programs_.caller().call(subject_, std::move(request), *this, take_section());
   if (interruption.error == 0) return;
   step(interruption.after, [this, call = call_, error = interruption.error] {
     programs_.tell_agent([this, call, error] {

@@ -33,6 +33,11 @@ class Process final : sysv::Waiter {
   // A successful Attach also maps the segment, until the process ends.
   Pending<sysv::Result> call(sysv::Request request, Interruption interruption = {});
 
+  // A lock that comes with its critical section. If the result says that it ran, section_registers() are
+  // those at its end.
+  Pending<sysv::Result> lock(sysv::Request request, pages::Section section, Interruption interruption = {});
+  const x86::Registers& section_registers() const { return section_registers_; }
+
   // Ends with the page's bytes, good for this instant only, or with null for SIGBUS.
   Pending<char*> touch(const SegmentInfo& segment, pages::PageIndex page, pages::Access access);
 
@@ -45,6 +50,9 @@ class Process final : sysv::Waiter {
   void set_space(sysv::SpaceId space) { subject_.credentials.space = space; }
 
   void kill();
+
+  // What its code would show, of the segment that it is writing.
+  std::vector<pages::PageRange> bound_to_write;
 
   bool alive() const { return died_at_ == kEndOfTime; }
   bool exited() const { return exited_; }  // by reaching its end
@@ -72,6 +80,7 @@ class Process final : sysv::Waiter {
   Task run_and_exit();
   void step(Duration delay, Action action);
   void begin_call(sysv::Request request, Interruption interruption);
+  sysv::SectionStarter take_section();
   void try_access(pages::Fault fault, Pending<char*>::Done done);
 
   void on_result(sysv::CallId call, sysv::Result result) override;
@@ -94,6 +103,8 @@ class Process final : sysv::Waiter {
 
   std::vector<std::pair<int32_t, SegmentInfo>> attachments_;
   std::function<void(bool lost)> on_fault_end_;
+  std::optional<pages::Section> section_;  // of its next call
+  x86::Registers section_registers_;
   pages::Journey journey_;
   Outcome exec_result_;
   bool woken_ = false;

@@ -78,6 +78,13 @@ void Programs::on_death(Process& process) {
   sim_.after(sim_.random().spread(10us, 5ms), [this] { tell_agent([this] { notice_deaths(); }); });
 }
 
+void Programs::age_permits() {
+  if (std::exchange(ages_permits_, true)) return;
+  sim_.every(100ms, [this] {
+    if (!ended_) tell_agent([this] { caller().age_permits(); });
+  });
+}
+
 void Programs::notice_deaths() {
   for (Process* process : std::exchange(unnoticed_deaths_, {})) {
     process->on_death_noticed();

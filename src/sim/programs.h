@@ -41,6 +41,7 @@ class Programs final : public Ram::Threads, sysv::Waiter, sysv::Lookout {
   void tell_agent(Action action);
   void when_running(Action action) { parked_.push_back(std::move(action)); }
   void on_death(Process& process);
+  void age_permits();  // from now on
   void notice_deaths();
   void map(const SegmentInfo& segment);
   void unmap(const sysv::Subject& subject, int32_t id, const SegmentInfo& segment);
@@ -57,6 +58,9 @@ class Programs final : public Ram::Threads, sysv::Waiter, sysv::Lookout {
     processes_[thread - 1]->end_remote_exec(registers);
   }
   void end_fault(uint32_t thread, bool lost) override { processes_[thread - 1]->end_fault(lost); }
+  std::vector<pages::PageRange> foresee_writes(uint32_t thread) override {
+    return processes_[thread - 1]->bound_to_write;
+  }
   bool has_run(uint32_t thread) override { return !exists(thread) || processes_[thread - 1]->has_run(); }
   bool deaths_committed() override;
 
@@ -73,6 +77,7 @@ class Programs final : public Ram::Threads, sysv::Waiter, sysv::Lookout {
   std::vector<Process*> unnoticed_deaths_;
   std::vector<Action> parked_;
   std::map<pages::SegmentId, int> mappings_;
+  bool ages_permits_ = false;
   bool paused_ = false;
   bool condemned_ = false;
   bool winding_up_ = false;

@@ -49,13 +49,16 @@ void Ram::fill_zeros(SegmentId segment, PageRange range) {
 
 void Ram::resume(const pages::Fault& fault, std::span<const PageRange> ranges, Access access) {
   if (threads_ == nullptr || !threads_->exists(fault.thread)) return;
-  for (const PageRange& range : ranges) {
-    for (PageIndex index = range.first; index < range.end(); ++index) {
-      Access& right = filled(fault.segment, index).mapped[fault.thread];
-      right = std::max(right, access);
-    }
-  }
+  for (const PageRange& range : ranges) map_ahead(fault, range, access);
   threads_->end_fault(fault.thread, false);
+}
+
+void Ram::map_ahead(const pages::Fault& earlier, PageRange range, Access access) {
+  if (threads_ == nullptr || !threads_->exists(earlier.thread)) return;
+  for (PageIndex index = range.first; index < range.end(); ++index) {
+    Access& right = filled(earlier.segment, index).mapped[earlier.thread];
+    right = std::max(right, access);
+  }
 }
 
 void Ram::fail(const pages::Fault& fault) {

@@ -56,6 +56,8 @@ void run_at_random(Simulation& sim) {
              : kind < 6 ? make_handover_workload(cluster, crew.tempo())
                         : make_page_workload(cluster, crew.tempo()));
   }
+  if (random.percent(20)) crew.add(make_section_workload(cluster, crew.tempo()));
+  if (random.percent(5)) crew.add(make_spin_workload(cluster, crew.tempo()));
   crew.start();
 
   Nemesis nemesis(cluster, crew);

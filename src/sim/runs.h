@@ -16,6 +16,7 @@ struct Scenario {
   const char* name;
   void (*run)(Simulation&);
 };
+std::vector<Scenario> barrier_scenarios();
 std::vector<Scenario> council_scenarios();
 std::vector<Scenario> creation_scenarios();
 std::vector<Scenario> crowd_scenarios();
@@ -23,9 +24,11 @@ std::vector<Scenario> cut_scenarios();
 std::vector<Scenario> failover_scenarios();
 std::vector<Scenario> hop_scenarios();
 std::vector<Scenario> lease_scenarios();
+std::vector<Scenario> lock_scenarios();
 std::vector<Scenario> page_scenarios();
 std::vector<Scenario> semaphore_scenarios();
 std::vector<Scenario> sleeper_scenarios();
+std::vector<Scenario> stencil_scenarios();
 std::vector<Scenario> sweep_scenarios();
 std::vector<Scenario> working_set_scenarios();
 
@@ -42,6 +45,9 @@ void run_at_scale(Simulation& sim, const Fleet& fleet);
 
 // Start-up, then calls at the customer's rate from every node to every shard, and a crash among them.
 void run_spread_load(Simulation& sim, const Fleet& fleet);
+
+// A barrier of six processes a node, at zero or with a master, across round trips of 1.7 ms. Prints its hops.
+void run_barrier_at_scale(Simulation& sim, const Fleet& fleet, bool with_master);
 
 // Start-up, rest, and a leader that stalls, loses some paths and crashes. No programs run, and no healthy
 // node may be expelled.

@@ -19,6 +19,8 @@ void dead_receiver_swallows_nothing(Simulation& sim) {
   s.expect(text_of(s.call(live, receive(queue, 0))) == "second");
 }
 
+// With too few units the live sleeper waits for the dead one's offer to lapse. With enough, nobody waits.
+template <int kUnits>
 void dead_sleeper_takes_no_units(Simulation& sim) {
   Stage s(sim);
   Process &dead = s.stranger(), &live = s.stranger(), &poster = s.stranger();
@@ -26,10 +28,17 @@ void dead_sleeper_takes_no_units(Simulation& sim) {
   s.begin_to_sleep(dead, operate(set, op(0, -1)));
   const Stage::Answer answer = s.begin_to_sleep(live, operate(set, op(0, -1)));
   s.faults.crash(machine_of(dead));
-  s.call(poster, operate(set, op(0, 1)));
+  s.call(poster, operate(set, op(0, kUnits)));
   s.expect(s.finish(answer).value == 0);
+  constexpr bool kEnough = kUnits > 2;
+  if (kEnough) {
+    s.expect(s.call(poster, operate(set, op(0, -1))).value == 0);
+    s.expect(!s.cluster.map().find(dead.programs().agent().id())->suspected);
+  }
+  const auto is_right = [&] { return s.call(poster, get_value(set, 0)).value == (kEnough ? kUnits - 2 : 0); };
+  s.expect(is_right());
   s.await([&] { return s.is_expelled(dead); });
-  s.expect(s.call(poster, get_value(set, 0)).value == 0);
+  s.expect(is_right());
 }
 
 void suspected_sleeper_keeps_its_place(Simulation& sim) {
@@ -119,7 +128,8 @@ void previewed_offer_dies_with_its_head(Simulation& sim) {
 std::vector<Scenario> sleeper_scenarios() {
   return {
       {"dead-receiver-swallows-nothing", dead_receiver_swallows_nothing},
-      {"dead-sleeper-takes-no-units", dead_sleeper_takes_no_units},
+      {"dead-sleeper-takes-no-units", dead_sleeper_takes_no_units<1>},
+      {"equal-takes-pass-a-dead-sleeper", dead_sleeper_takes_no_units<3>},
       {"suspected-sleeper-keeps-its-place", suspected_sleeper_keeps_its_place},
       {"newcomer-cannot-steal-an-offer", newcomer_cannot_steal_an_offer},
       {"removal-awards-open-offers", removal_awards_open_offers},

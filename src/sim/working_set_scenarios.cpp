@@ -1,104 +1,12 @@
 // What repeating programs wait for once their working sets are known, and what a crash then costs.
 
-#include <cstring>
-
+#include "sim/job.h"
 #include "sim/runs.h"
-#include "sim/stage.h"
 
 namespace keyspan::sim {
 namespace {
 
-using pages::Access;
-using pages::kPageSize;
 using pages::PageIndex;
-
-constexpr Duration kHop = 1ms;
-constexpr PageIndex kPages = 4096;
-constexpr int kWarmUp = 30;  // rounds
-constexpr int kRounds = 40;
-
-// Programs that run by themselves on one segment, across hops of a fixed length.
-class Job : public Stage {
- public:
-  explicit Job(Simulation& sim)
-      : Stage(sim, Blueprint{.machines = 10,
-                             .settings = {.object_shards = 16, .page_shards = 16},
-                             .weather = {.delay = kHop, .jitter = 1us}}),
-        owner(spawn(0)),
-        id_(static_cast<int32_t>(
-            call(owner, get(sysv::Kind::Segment, IPC_PRIVATE, kPages * kPageSize, kCreate)).value)),
-        segment_(call(owner, attach(id_)).segment) {}
-
-  Process& join(int machine) {
-    Process& process = spawn(machine);
-    call(process, attach(id_));
-    return process;
-  }
-
-  // The process stays, so that its exit saves nothing.
-  void start(Process& process, Process::Routine routine) {
-    ++running_;
-    process.run([this, routine = std::move(routine)](Process& self) { return run_and_stay(self, routine); });
-  }
-  void await_all() {
-    await([&] { return running_ == 0; });
-  }
-
-  // Each page has one word for each writer.
-  Task write(Process& process, PageIndex first, PageIndex end, int word, int value) {
-    for (PageIndex page = first; page < end; ++page) {
-      char* bytes = co_await process.touch(segment_, page, Access::Write);
-      expect(bytes != nullptr);
-      std::memcpy(bytes + word * sizeof(value), &value, sizeof(value));
-    }
-  }
-
-  // SIGBUS clears `whole`, or fails the run.
-  Task read(Process& process, PageIndex first, PageIndex end, int word, int value, bool* whole = nullptr) {
-    for (PageIndex page = first; page < end; ++page) {
-      const char* bytes = co_await process.touch(segment_, page, Access::Read);
-      if (bytes == nullptr && whole != nullptr) {
-        *whole = false;
-        continue;
-      }
-      expect(bytes != nullptr && std::memcmp(bytes + word * sizeof(value), &value, sizeof(value)) == 0);
-    }
-  }
-
-  bool survives(PageIndex first, PageIndex end, int value) {
-    bool whole = true;
-    start(join(0), [&](Process& self) { return read(self, first, end, 0, value, &whole); });
-    await_all();
-    return whole;
-  }
-
-  // Call it at the start of each round, and after the last.
-  void clock(int round) {
-    if (round == kWarmUp) began_ = sim.now();
-    if (round == kWarmUp + kRounds) took_ = sim.now() - began_;
-  }
-  void expect_hops(double most, Duration work = {}) {
-    await_all();
-    const double hops = static_cast<double>((took_ / kRounds - work).count()) / kHop.count();
-    sim.note("a round takes {:.1f} hops", hops);
-    sim.require(hops <= most, "a round took {:.1f} hops, not {}", hops, most);
-  }
-
-  Process& owner;
-
- private:
-  Task run_and_stay(Process& process, Process::Routine routine) {
-    co_await routine(process);
-    --running_;
-    co_await process.sleep(1h);
-  }
-
-  int32_t id_;
-  SegmentInfo segment_;
-  int running_ = 0;
-  Instant began_{};
-  Duration took_{};
-};
 
 Task hand_over(Job& s, Process& process, int32_t queue, int side) {
   for (int turn = 0; turn <= kWarmUp + kRounds; ++turn) {
@@ -114,14 +22,13 @@ Task hand_over(Job& s, Process& process, int32_t queue, int side) {
   }
 }
 
-// The save takes three hops, and the message three or four. The copy comes meanwhile, and the next rights
-// nearly.
-void write_send_and_read_take_eight_hops(Simulation& sim) {
+// The save takes two hops and brings the reader its copy. The message takes three or four.
+void write_send_and_read_take_six_hops(Simulation& sim) {
   Job s(sim);
   const int32_t queue = s.make_queue(s.owner);
   for (const int side : {0, 1})
     s.start(s.join(8 + side), [&, side](Process& self) { return hand_over(s, self, queue, side); });
-  s.expect_hops(8.5);
+  s.expect_hops(6.8);
 }
 
 Task update(Job& s, Process& process, int32_t lock, int rounds, Duration pause) {
@@ -150,7 +57,7 @@ void dead_waiter_takes_no_page(Simulation& sim) {
   s.await_all();
   s.call(s.owner, operate(lock, op(0, -1, SEM_UNDO)));
   s.begin(waiter, operate(lock, op(0, -1, SEM_UNDO)));
-  sim.run_for(sim.random().between(40 * kHop, 200ms));
+  sim.run_for(sim.random().between(40 * kJobHop, 200ms));
   s.faults.crash(9);
   s.expect(s.survives(7, 8, 10));
 }
@@ -172,54 +79,65 @@ void woken_worker_takes_no_buffer_before_it_touches_one(Simulation& sim) {
   s.start(s.join(9), [&](Process& self) { return take_turns(s, self, queue, 1); });
   s.await_all();
   s.call(worker, receive(queue, 1));
-  sim.run_for(sim.random().between(0s, 8 * kHop));
+  sim.run_for(sim.random().between(0s, 8 * kJobHop));
   s.faults.crash(8);
   s.expect(s.survives(100, 120, 19));
 }
 
-struct Stencil {
-  int ranks = 0;
-  PageIndex slab = 0;
-  PageIndex halo = 0;
-  Duration work{};
-  int32_t barrier = 0;
-};
-
-// Each slab's last page is the next one's first.
-Task step(Job& s, Process& process, const Stencil& plan, int rank) {
-  const PageIndex grid = (plan.ranks + 2) * plan.slab;
-  for (int round = 0; round <= kWarmUp + kRounds; ++round) {
-    if (rank == 0) s.clock(round);
-    const PageIndex to = grid * (round % 2) + (rank + 1) * plan.slab;
-    const PageIndex from = grid * (1 - round % 2) + (rank + 1) * plan.slab;
-    if (rank > 0 && round > 0) co_await s.read(process, from - plan.halo, from + 1, rank - 1, round - 1);
-    co_await s.write(process, to, to + plan.slab - plan.halo, rank, round);
-    co_await process.sleep(plan.work);
-    if (rank + 1 < plan.ranks && round > 0)
-      co_await s.read(process, from + plan.slab, from + plan.slab + plan.halo + 1, rank + 1, round - 1);
-    co_await s.write(process, to + plan.slab - plan.halo, to + plan.slab + 1, rank, round);
-    if (rank == 0) co_await process.call(operate(plan.barrier, op((round + 1) % 3, plan.ranks)));
-    co_await process.call(operate(plan.barrier, op(round % 3, -1)));
-    co_await process.call(operate(plan.barrier, op(round % 3, 0)));
+Task fill_buffers(Job& s, Process& process, int32_t queue, PageIndex length, int count, int value) {
+  for (PageIndex first = 300; count-- > 0; first += length) {
+    co_await s.write(process, first, first + length, 0, value);
+    co_await process.call(send(queue, 1, ""));
   }
 }
 
-// Six for the shared page unless the work hides them, three to save the halos, and rank 0's calls.
-void stencil_step_waits_for_one_page(Simulation& sim) {
+uint64_t misses_of(Job& s, int machine) { return s.cluster.agent(machine)->node().cache().stats().misses; }
+
+// They have changed hands twice, and the first two show how long they are. One that lies across two extents,
+// or ends where it was not thought to, costs a wait or two more.
+void pool_changes_hands_by_the_buffer(Simulation& sim) {
   Job s(sim);
-  Random& random = sim.random();
-  const Stencil plan{
-      .ranks = static_cast<int>(random.between(8, 20)),
-      .slab = static_cast<PageIndex>(random.between(40, 80)),
-      .halo = static_cast<PageIndex>(random.between(1, 10)),
-      .work = random.spread(1ms, 100ms),
-      .barrier = static_cast<int32_t>(s.call(s.owner, get(sysv::Kind::Set, IPC_PRIVATE, 3, kCreate)).value)};
-  s.call(s.owner, set_value(plan.barrier, 0, plan.ranks));
-  sim.note("{} ranks, slabs of {}, halos of {}, {} us of work", plan.ranks, plan.slab, plan.halo,
-           plan.work / 1us);
-  for (int rank = 0; rank < plan.ranks; ++rank)
-    s.start(s.join(2 + rank % 8), [&, rank](Process& self) { return step(s, self, plan, rank); });
-  s.expect_hops(20, plan.work);
+  const int32_t queue = s.make_queue(s.owner);
+  const PageIndex length = sim.random().between(30, 90);
+  constexpr int kBuffers = 12;
+  for (const int machine : {6, 7, 8, 9}) {
+    s.start(s.join(machine),
+            [&](Process& self) { return fill_buffers(s, self, queue, length, kBuffers, machine); });
+    s.await_all();
+  }
+  sim.require(misses_of(s, 9) <= 2 * length + PageIndex{4} * kBuffers, "it waited {} times for buffers of {}",
+              misses_of(s, 9), length);
+}
+
+// It has been writing buffers, and now writes a word at the start of something longer.
+void habit_of_buffers_takes_no_other_run(Simulation& sim) {
+  Job s(sim);
+  const int32_t queue = s.make_queue(s.owner);
+  s.start(s.join(8), [&](Process& self) { return s.write(self, 1030, 1130, 0, 8); });
+  s.await_all();
+  Process& writer = s.join(9);
+  s.start(writer, [&](Process& self) { return fill_buffers(s, self, queue, 40, 4, 9); });
+  s.await_all();
+  sim.run_for(300ms);
+  s.start(writer, [&](Process& self) { return s.write(self, 1030, 1031, 0, 9); });
+  s.await_all();
+  s.faults.crash(9);
+  s.expect(s.survives(1031, 1130, 8));
+}
+
+void proven_writes_come_at_once_and_take_no_more(Simulation& sim) {
+  Job s(sim);
+  const PageIndex length = sim.random().between(20, 400);
+  s.start(s.join(8), [&](Process& self) { return s.write(self, 0, 900, 0, 8); });
+  s.await_all();
+  sim.run_for(300ms);
+  Process& writer = s.join(9);
+  writer.bound_to_write = {{100, length}};
+  s.start(writer, [&](Process& self) { return s.write(self, 100, 100 + length, 0, 9); });
+  s.await_all();
+  sim.require(misses_of(s, 9) <= 4, "it waited {} times", misses_of(s, 9));
+  s.faults.crash(9);
+  s.expect(s.survives(0, 100, 8) && s.survives(100 + length, 900, 8));
 }
 
 Task write_columns(Job& s, Process& process, PageIndex stride, uint64_t& waits) {
@@ -245,6 +163,103 @@ void quiet_matrix_comes_back_in_few_waits(Simulation& sim) {
   sim.require(waits < 25, "it waited {} times", waits);
 }
 
+struct Tiles {
+  int across = 0;
+  PageIndex width = 0;  // in quarters of a page
+  PageIndex rows = 0;
+  Duration row_work{};
+  int32_t barrier = 0;
+  uint64_t waits = 0;  // of all ranks, after the first rounds
+  uint64_t saved = 0;
+};
+constexpr int kTileWarmUp = 16;
+constexpr int kTileRounds = 8;
+
+// Each row is read before it is updated. Its last page is the next tile's first.
+Task update_tile(Job& s, Process& process, Tiles& plan, int rank) {
+  for (int round = 0; round <= kTileWarmUp + kTileRounds; ++round) {
+    if (rank == 0 && (round == kTileWarmUp || round == kTileWarmUp + kTileRounds)) {
+      pages::CacheStats sum;
+      for (int machine = 2; machine < 2 + plan.across; ++machine) {
+        sum.misses += s.cluster.agent(machine)->node().cache().stats().misses;
+        sum.pages_saved += s.cluster.agent(machine)->node().cache().stats().pages_saved;
+      }
+      plan.waits = sum.misses - plan.waits;
+      plan.saved = sum.pages_saved - plan.saved;
+    }
+    for (PageIndex row = 0, done = 0; row < plan.rows; ++row) {
+      const PageIndex start = (row * plan.across + rank) * plan.width;
+      const PageIndex end = (start + plan.width) / 4 + 1;
+      if (round > 0) co_await s.read(process, std::max(start / 4, done), end, rank, round - 1);
+      co_await s.write(process, start / 4, end, rank, round);
+      done = end;
+      co_await process.sleep(plan.row_work);
+    }
+    if (rank == 0) co_await process.call(operate(plan.barrier, op((round + 1) % 3, plan.across)));
+    co_await process.call(operate(plan.barrier, op(round % 3, -1)));
+    co_await process.call(operate(plan.barrier, op(round % 3, 0)));
+  }
+}
+
+// The last tile of a row shares a page with the first of the next, so the nodes form a ring.
+void tiles_wait_once_for_many_rows(Simulation& sim) {
+  Job s(sim);
+  Random& random = sim.random();
+  Tiles plan{
+      .across = static_cast<int>(random.between(2, 6)),
+      .width = static_cast<PageIndex>(random.percent(50) ? random.between(1, 5) : random.between(6, 20)),
+      .rows = 128,
+      .row_work = random.spread(1us, 100us),
+      .barrier = static_cast<int32_t>(s.call(s.owner, get(sysv::Kind::Set, IPC_PRIVATE, 3, kCreate)).value)};
+  s.call(s.owner, set_value(plan.barrier, 0, plan.across));
+  for (int rank = 0; rank < plan.across; ++rank)
+    s.start(s.join(2 + rank), [&, rank](Process& self) { return update_tile(s, self, plan, rank); });
+  s.await_all();
+  const uint64_t waits = plan.waits / plan.across / kTileRounds;
+  const uint64_t saved = plan.saved / plan.across / kTileRounds;
+  sim.note("{} tiles {}/4 pages wide, {} us a row: {} waits and {} saves a round", plan.across, plan.width,
+           plan.row_work / 1us, waits, saved);
+  sim.require(waits <= plan.rows / 8, "a rank waited {} times in a round", waits);
+  sim.require(saved <= plan.rows * (plan.width < 8 ? 6 : 5) / 2,
+              "a rank saved {} pages in a round, and shares {}", saved, 2 * plan.rows);
+}
+
+// Two pages of every five.
+Task write_rows(Job& s, Process& process, int32_t set, PageIndex rows, int value) {
+  for (PageIndex row = 0; row < rows; ++row) co_await s.write(process, 5 * row, 5 * row + 2, 0, value);
+  if (set >= 0) co_await process.call(operate(set, op(0, 1)));
+}
+
+void route_takes_no_data_that_it_has_never_written_over(Simulation& sim) {
+  Job s(sim);
+  const int32_t set = s.make_set(s.owner, 0);
+  const auto write = [&](Process& process, int32_t release, PageIndex rows, int value) {
+    s.start(process, [&](Process& self) { return write_rows(s, self, release, rows, value); });
+    s.await_all();
+  };
+  Process& first = s.join(9);
+  for (int round = sim.random().between(1, 6); round > 0; --round) write(first, set, 100, 1);
+  write(s.join(8), set, 100, 2);
+  const PageIndex begun = sim.random().between(1, 40);
+  write(first, -1, begun, 3);
+  sim.run_for(sim.random().between(0s, 20 * kJobHop));
+  s.faults.crash(9);
+  for (PageIndex row = begun; row < 100; row += 7) s.expect(s.survives(5 * row, 5 * row + 2, 2));
+}
+
+void tile_of_results_is_safe_at_its_release(Simulation& sim) {
+  Job s(sim);
+  const int32_t set = s.make_set(s.owner, 0);
+  const int rounds = sim.random().between(1, 2);
+  Process& writer = s.join(9);
+  for (int round = 1; round <= rounds; ++round) {
+    s.start(writer, [&](Process& self) { return write_rows(s, self, set, 100, round); });
+    s.await_all();
+  }
+  s.faults.crash(9);
+  for (PageIndex row = 0; row < 100; row += 7) s.expect(s.survives(5 * row, 5 * row + 2, rounds));
+}
+
 Task rewrite(Job& s, Process& process, int32_t set, PageIndex pages, int rounds, Duration work) {
   for (int round = 1; round <= rounds; ++round) {
     co_await process.sleep(work);
@@ -268,11 +283,16 @@ void rewritten_record_is_safe_between_writes(Simulation& sim) {
 void large_result_is_safe_at_its_release(Simulation& sim) {
   Job s(sim);
   const int32_t set = s.make_set(s.owner, 0);
-  const int rounds = sim.random().between(1, 2);  // its place may have been cleared first
-  s.start(s.join(9), [&](Process& self) { return rewrite(s, self, set, 300, rounds, 5ms); });
+  Process& writer = s.join(9);
+  if (sim.random().percent(50)) {  // its place is cleared first
+    s.start(writer, [&](Process& self) { return s.write(self, 0, 300, 0, -1); });
+    s.await_all();
+    s.call(writer, operate(set, op(0, 1)));
+  }
+  s.start(writer, [&](Process& self) { return rewrite(s, self, set, 300, 1, 5ms); });
   s.await_all();
   s.faults.crash(9);
-  s.expect(s.survives(0, 300, rounds));
+  s.expect(s.survives(0, 300, 1));
 }
 
 Task sweep_in_bands(Job& s, Process& process, int32_t set, int rounds) {
@@ -314,7 +334,7 @@ void private_run_is_saved_when_it_is_left_alone(Simulation& sim) {
     writer.kill();
     sim.run_for(50ms);
   } else {
-    sim.run_for(std::max<Duration>(6 * (work + 50 * kHop), 400ms));
+    sim.run_for(std::max<Duration>(6 * (work + 50 * kJobHop), 400ms));
   }
   s.faults.crash(9);
   s.expect(s.survives(0, 300, 20));
@@ -333,13 +353,19 @@ void call_leaves_other_processes_pages_alone(Simulation& sim) {
 
 std::vector<Scenario> working_set_scenarios() {
   return {
-      {"write-send-and-read-take-eight-hops", write_send_and_read_take_eight_hops},
+      {"write-send-and-read-take-six-hops", write_send_and_read_take_six_hops},
       {"lock-write-and-unlock-take-six-hops", lock_write_and_unlock_take_six_hops},
       {"dead-waiter-takes-no-page", dead_waiter_takes_no_page},
       {"woken-worker-takes-no-buffer-before-it-touches-one",
        woken_worker_takes_no_buffer_before_it_touches_one},
-      {"stencil-step-waits-for-one-page", stencil_step_waits_for_one_page},
+      {"pool-changes-hands-by-the-buffer", pool_changes_hands_by_the_buffer},
+      {"habit-of-buffers-takes-no-other-run", habit_of_buffers_takes_no_other_run},
+      {"proven-writes-come-at-once-and-take-no-more", proven_writes_come_at_once_and_take_no_more},
       {"quiet-matrix-comes-back-in-few-waits", quiet_matrix_comes_back_in_few_waits},
+      {"tiles-wait-once-for-many-rows", tiles_wait_once_for_many_rows},
+      {"route-takes-no-data-that-it-has-never-written-over",
+       route_takes_no_data_that_it_has_never_written_over},
+      {"tile-of-results-is-safe-at-its-release", tile_of_results_is_safe_at_its_release},
       {"rewritten-record-is-safe-between-writes", rewritten_record_is_safe_between_writes},
       {"large-result-is-safe-at-its-release", large_result_is_safe_at_its_release},
       {"slab-swept-in-bands-is-private", slab_swept_in_bands_is_private},

@@ -59,6 +59,8 @@ class Workload {
 std::unique_ptr<Workload> make_key_workload(Cluster& cluster, const Tempo& tempo, int number);
 std::unique_ptr<Workload> make_semaphore_workload(Cluster& cluster, const Tempo& tempo);
 std::unique_ptr<Workload> make_handover_workload(Cluster& cluster, const Tempo& tempo);
+std::unique_ptr<Workload> make_section_workload(Cluster& cluster, const Tempo& tempo);
+std::unique_ptr<Workload> make_spin_workload(Cluster& cluster, const Tempo& tempo);
 std::unique_ptr<Workload> make_message_workload(Cluster& cluster, const Tempo& tempo);
 std::unique_ptr<Workload> make_page_workload(Cluster& cluster, const Tempo& tempo);
 

@@ -71,6 +71,8 @@ WriteAheadBound::Run& WriteAheadBound::follow_run(PageIndex page, Instant now) {
   const auto found =
       std::find_if(runs_.rbegin(), runs_.rend(), [&](const Run& run) { return run.reaches(page); });
   if (found == runs_.rend()) return runs_.emplace_back(now, page, page);
+  // A thread that makes no calls ends a spell by coming round to its own pages.
+  if (page < found->last) most_written_ = std::max(most_written_, found->length());
   found->last = std::max(found->last, page);
   std::rotate(std::prev(found.base()), found.base(), runs_.end());
   return runs_.back();

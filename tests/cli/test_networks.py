@@ -1,6 +1,7 @@
 """Agents on a machine with several networks, and on one that drops large datagrams."""
 
 import json
+import re
 import sys
 
 import pytest
@@ -68,13 +69,17 @@ for _ in range(10_000):
 """
 
 
+KEY_UPDATE = 0x1703030016  # The head of a TLS record with five bytes inside, which no message is as short as.
+
+
 def test_calls_pass_where_large_datagrams_do_not():
     """They take TLS instead, and are enough to use up one of its keys."""
     with LocalCluster(3) as cluster:
         nft = [*in_network(cluster), "nft"]
         chain = "add table ip narrow; add chain ip narrow in { type filter hook input priority 0; }"
-        run_checked([*nft, f"{chain}; add rule ip narrow in ip protocol udp meta length > 1280 counter drop"])
+        rules = ["ip protocol udp meta length > 1280 counter drop", f"ip protocol tcp @ih,0,40 {KEY_UPDATE} counter"]
+        run_checked([*nft, chain + "".join(f"; add rule ip narrow in {rule}" for rule in rules)])
         cluster.run(0, [sys.executable, "-c", EXCHANGES], timeout=300)
-        dropped = int(run_checked([*nft, "list chain ip narrow in"]).stdout.split("packets")[1].split()[0])
-        assert 0 < dropped < 500
+        dropped, key_updates = map(int, re.findall(r"packets (\d+)", run_checked([*nft, "list chain ip narrow in"]).stdout))
+        assert 0 < dropped < 500 and 0 < key_updates < 20
         assert all("refused" not in (cluster.directory / f"node{node}/log").read_text() for node in range(3))

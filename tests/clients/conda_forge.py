@@ -9,13 +9,13 @@ from localcluster import BIN, run_checked
 
 def installed(*packages):
     """The folder in which these are, from the first use on."""
-    if shutil.which("micromamba") is None:
-        pytest.skip("needs micromamba, for conda-forge's " + packages[0])
     prefix = BIN.parent / "conda" / "+".join(packages)
     prefix.parent.mkdir(exist_ok=True)
     with open(prefix.parent / "lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         if not (prefix / "complete").exists():
+            if shutil.which("micromamba") is None:
+                pytest.skip("needs micromamba, for conda-forge's " + packages[0])
             shutil.rmtree(prefix, ignore_errors=True)
             run_checked(["micromamba", "create", "--yes", "--prefix", prefix, "--channel", "conda-forge", *packages], timeout=600)
             (prefix / "complete").touch()
@@ -23,6 +23,8 @@ def installed(*packages):
 
 
 class Glibc:
+    VERSIONS = ["2.12", "2.17", "2.28", "2.34"]
+
     def __init__(self, version):
         self.root = installed(f"sysroot_linux-64={version}") / "x86_64-conda-linux-gnu/sysroot"
         self.libraries = self.root / "lib64"

@@ -66,3 +66,26 @@ def test_ipcmk_ipcs_and_ipcrm(cluster, make, kind, detail):
     assert detail in cluster.run(1, ["ipcs", kind, "-i", made]).stdout
     cluster.run(2, ["ipcrm", kind, made])
     assert not re.search(listed, cluster.run(0, ["ipcs", kind]).stdout)
+
+
+def test_a_long_listing_has_each_object_once_and_in_order(cluster):
+    """It takes several answers of the agent. The rows are compared with a walk over the slots."""
+    script = """
+import ctypes
+libc = ctypes.CDLL(None)
+libc.fopen.restype = libc.fgets.restype = ctypes.c_void_p
+made = {libc.semget(0, count, 0o600): count for count in range(1, 1101)}
+gone = list(made)[::7]
+assert all(libc.semctl(set, 0, 0) == 0 for set in gone)
+buffer = ctypes.create_string_buffer(256)
+walked = [set for slot in range(libc.semctl(0, 0, 3, buffer) + 1) if (set := libc.semctl(slot, 0, 20, buffer)) >= 0]
+file, rows = ctypes.c_void_p(libc.fopen(b"/proc/sysvipc/sem", b"r")), []
+while libc.fgets(buffer, len(buffer), file):
+    rows.append(buffer.value.split())
+listed = [(int(row[1]), int(row[3])) for row in rows[1:]]
+assert [set for set, _ in listed] == walked
+assert {set: count for set, count in listed if set in made} == {set: made[set] for set in made.keys() - gone}
+assert all(libc.semctl(set, 0, 0) == 0 for set in made.keys() - gone)
+print(len(listed))
+"""
+    assert int(cluster.run(1, ["/usr/bin/python3", "-c", script]).stdout) >= 942

@@ -9,7 +9,7 @@ from localcluster import BIN, ROOT, run_checked
 from old_program import SOURCE, check_sum
 
 SHIM = BIN.parent / "lib/libkeyspan.so"
-each_glibc = pytest.mark.parametrize("version", ["2.12", "2.17", "2.28", "2.34"])
+each_glibc = pytest.mark.parametrize("version", Glibc.VERSIONS)
 
 
 def symbols(library, which):

@@ -145,11 +145,11 @@ def make_cluster(request, tmp_path):
     """Keeps the logs and records of a failed test in build/faults."""
     clusters = []
 
-    def make(nodes=5, config=""):
+    def make(nodes=5, config="", up_options=()):
         # Short, so that accesses both outlast some losses and end in SIGBUS.
         config += ("" if "[pages]" in config else "\n[pages]\n") + "lost_wait_ms = 1000\n"
         (tmp_path / "config.toml").write_text(config)
-        clusters.append(stack.enter_context(LocalCluster(nodes, ["--config", tmp_path / "config.toml"])))
+        clusters.append(stack.enter_context(LocalCluster(nodes, ["--config", tmp_path / "config.toml", *up_options])))
         if WEATHER:
             stack.enter_context(Weather(clusters[-1], *WEATHER))
         return clusters[-1]
@@ -175,14 +175,14 @@ def scenario(make_cluster, tmp_path):
     `overrides` are options of history-record.
     """
 
-    def make(nodes=5, config="", holders=None, sleepers=2, page_load=PAGE_LOAD, begin=True, **overrides):
+    def make(nodes=5, config="", holders=None, sleepers=2, page_load=PAGE_LOAD, begin=True, up_options=(), **overrides):
         # Generous bounds: how soon a page is saved or a sleeper woken is for bench/failover to say.
         check_options = ["--save-ms", SAVE_MS, "--wake-ms", 10000]
         if "save_before_release = false" in config:
             check_options.append("--no-save-before-release")
         if "strict_saves = true" in config:
             check_options.append("--strict-saves")
-        cluster = make_cluster(nodes, config)
+        cluster = make_cluster(nodes, config, up_options)
         holders = range(nodes) if holders is None else holders
         made = Scenario(cluster, tmp_path, holders, sleepers, page_load, check_options, overrides)
         if begin:

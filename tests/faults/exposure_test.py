@@ -1,4 +1,6 @@
-"""How much a crash takes from a writer that never releases."""
+"""How much a crash takes from a writer."""
+
+import subprocess
 
 import pytest
 from conftest import SAVE_MS
@@ -124,3 +126,53 @@ def test_a_pinned_page_keeps_every_write_of_a_node_that_crashes(make_cluster, tm
     for victim in range(3):
         # On a busy machine the page may have cooled just then, and a page that moves can be lost.
         assert any(crash_a_remote_user(cluster, tmp_path, victim, page) for page in pages)
+
+
+# Clears the segment, releases, writes a result over it, releases and waits.
+RESULT = """
+import signal, struct
+w, queue = attach(0o1000), libc.msgget(7, 0o1600)
+for content in struct.pack("f", float(sys.argv[1])) * (1 << 18), struct.pack("131072Q", *range(1 << 17)):
+    ctypes.memmove(w, content, 1 << 20)
+    assert libc.msgsnd(queue, struct.pack("Q", 1), 0, 0) == 0
+print(flush=True)
+signal.pause()
+"""
+
+
+@pytest.mark.parametrize("background", [0, 1500.5])
+def test_a_large_result_over_a_cleared_array_is_safe_at_its_release(make_cluster, background):
+    cluster = make_cluster(nodes=4)
+    assert cluster.start(3, [*python(RESULT), background], stdout=subprocess.PIPE).stdout.readline()
+    cluster.drill("crash", 3)
+    cluster.run(0, python("assert attach()[:1 << 17] == list(range(1 << 17))"))
+
+
+# A writer and a reader take turns at 64 rows. After 20 rounds the writer leaves out all but two pages of each,
+# and 12 rounds later it stops half way.
+TILE = """
+import signal, struct
+w, turns = libc.shmat(libc.shmget(8, 64 * 32 * 4096, 0o1600), None, 0), libc.semget(7, 2, 0o1600)
+def change(number, by): assert libc.semop(turns, struct.pack("Hhh", number, by, 0), 1) == 0
+def words(rows, width): return [(32 * row + page) * 512 for row in range(rows) for page in range(width)]
+while sys.argv[1] == "read":
+    change(0, -1)
+    sum(w[word] for word in words(64, 6))
+    change(1, 1)
+for number, width in enumerate([6] * 20 + [2] * 12):
+    for word in words(64, width): w[word] = number + 1
+    change(0, 1)
+    change(1, -1)
+for word in words(32, 2): w[word] = 0
+print(flush=True)
+signal.pause()
+"""
+
+
+def test_a_tile_loses_no_page_that_it_gave_up_more_than_eight_rounds_ago(make_cluster):
+    cluster = make_cluster(nodes=4)
+    cluster.start(1, [*python(TILE), "read"])
+    assert cluster.start(3, [*python(TILE), "write"], stdout=subprocess.PIPE).stdout.readline()
+    cluster.drill("crash", 3)
+    wait_for("the expulsion", lambda: is_whole(cluster, [0, 1, 2]))
+    assert not [page for page in lost_pages(cluster) if page % 32 >= 2]

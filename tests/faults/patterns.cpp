@@ -6,134 +6,12 @@
 // For a worker, NUMBER is the longest pause in microseconds. For `setup` it is the half pages in a slab.
 // Whoever finds a wrong answer prints it and ends with status 1. `audit` prints each page that gave SIGBUS.
 
-#include <sys/msg.h>
-#include <sys/sem.h>
-#include <sys/shm.h>
+#include "patterns.h"
 
-#include <array>
-#include <chrono>
 #include <map>
-#include <random>
-#include <span>
 #include <string>
-#include <vector>
-
-#include "ledger.h"
 
 namespace {
-
-using namespace std::chrono_literals;
-using Clock = std::chrono::steady_clock;
-
-constexpr key_t kKey = 0x50540000;
-constexpr uint64_t kRanks = 5;
-constexpr uint64_t kSeats = 256;
-
-// A cell is half a page, so that neighbours can share one. Each area has extents of its own.
-constexpr uint64_t kExtent = 1024;
-constexpr uint64_t kGrids = 0;  // two of them
-constexpr uint64_t kGridCells = 8 * kExtent;
-constexpr uint64_t kRecords = kGrids + 2 * kGridCells;
-constexpr uint64_t kGuarded = kRecords + kExtent;
-constexpr uint64_t kBuffers = kGuarded + kExtent;
-constexpr uint64_t kResults = kBuffers + kExtent;
-constexpr uint64_t kCells = kResults + kRanks * kExtent;
-
-constexpr uint64_t kHalo = 4;
-constexpr std::array<uint64_t, 4> kLockCells{2, 6, 6, 48};
-constexpr uint64_t kLockSpacing = 48;
-constexpr uint64_t kTokens = 12;
-constexpr uint64_t kBufferCells = 40;
-
-enum Set { Ranks, Locks, Posts, Counters, OwnLocks, kSets };
-enum Queue { Pool, Echoes, kQueues };
-
-// What a page is to a process. One in use is its slab or record, or has been written or locked since its
-// last release.
-enum class Use : uint8_t { Never, Earlier, Now };
-
-struct Seat {
-  std::atomic<uint64_t> rank;
-  std::atomic<uint64_t> accesses;
-  std::atomic<uint64_t> calls;
-  std::atomic<Clock::time_point> waiting_since;
-  std::atomic<bool> may_have_token;
-  std::atomic<bool> undone;  // another process has had its lock
-  std::atomic<bool> finished;
-  std::array<Use, kCells / 2> uses;
-};
-
-// A lock that only one rank takes. Its phase is odd from the start of a take to the end of the unlock.
-struct OwnLock {
-  std::atomic<uint64_t> phase;
-  std::atomic<uint64_t> to_look_at;
-};
-
-struct Ledger {
-  uint64_t slab;
-  std::atomic<uint64_t> cornered;  // a rank plus one: the others stop, so that it has to wait
-  std::atomic<bool> stopping;
-  std::atomic<uint64_t> seats_taken;
-  std::atomic<uint64_t> looks;
-  std::array<std::atomic<uint64_t>, kLockCells.size()> holders;  // a seat plus one
-  std::array<OwnLock, kRanks> own_locks;
-  std::array<Tally, kCells> cells;
-  std::array<Seat, kSeats> seats;
-};
-
-struct Message {
-  long type = 1;
-  uint64_t number = 0;
-};
-
-Ledger* ledger = nullptr;
-Seat* seat = nullptr;
-uint64_t rank = 0;
-uint64_t longest_pause = 0;
-uint64_t* words = nullptr;
-std::array<int, kSets> sets;
-std::array<int, kQueues> queues;
-std::mt19937_64 draw{std::random_device()()};
-
-void expect(bool holds, const char* wrong) {
-  if (holds) return;
-  std::printf("rank %lu: %s\n", rank, wrong);
-  std::exit(1);
-}
-
-uint64_t seat_index() { return seat - ledger->seats.data(); }
-std::span<Seat> seats() { return std::span(ledger->seats).first(ledger->seats_taken); }
-
-sembuf op(uint64_t index, int16_t change, int16_t flags = 0) {
-  return {static_cast<uint16_t>(index), change, flags};
-}
-
-bool worked(long result, int may_give = 0) {
-  must(result >= 0 || errno == may_give, "a call");
-  ++seat->calls;
-  return result >= 0;
-}
-
-bool operate(Set set, std::vector<sembuf> operations, int may_give = 0, const timespec* timeout = nullptr) {
-  return worked(semtimedop(sets[set], operations.data(), operations.size(), timeout), may_give);
-}
-
-void send(Queue queue, Message message) {
-  worked(msgsnd(queues[queue], &message, sizeof(message.number), 0));
-}
-
-void touch(uint64_t first, uint64_t count, Access access) {
-  for (uint64_t cell = first; cell < first + count; ++cell)
-    seat->accesses += judge(words, cell * kWords / 2, ledger->cells.at(cell), access) ? 1 : 0;
-}
-
-void mark(uint64_t first, uint64_t count, Use use) {
-  for (uint64_t cell = first; cell < first + count; ++cell) seat->uses.at(cell / 2) = use;
-}
-
-void pause_a_little() {
-  if (longest_pause > 0) usleep(draw() % longest_pause);
-}
 
 void stand_aside() {
   while (ledger->cornered != 0 && ledger->cornered != rank + 1) usleep(1000);
@@ -258,8 +136,9 @@ void look_at_lock() {
 void set_up(uint64_t slab) {
   ledger->slab = slab;
   std::vector<uint16_t> ones(kSeats, 1);
-  for (const Set set : {Ranks, Locks, OwnLocks})
+  for (const Set set : {Ranks, Locks, OwnLocks, TicketLock})
     must(semctl(sets[set], 0, SETALL, ones.data()) == 0, "SETALL");
+  operate(Barriers, {op(1, kRanks)});  // for the first round
   for (uint64_t token = 0; token < kTokens; ++token) send(Pool, {1, token});
 }
 
@@ -275,6 +154,9 @@ void corner(std::chrono::microseconds time) {
 }
 
 const char* area_of(uint64_t cell) {
+  if (cell >= kTiles) return "tile";
+  if (cell >= kTickets) return "ticket";
+  if (cell >= kMailboxes) return "mail";
   if (cell >= kResults) return "result";
   if (cell >= kBuffers) return "buffer";
   if (cell >= kGuarded) return "guarded";
@@ -302,6 +184,8 @@ void audit() {
     expect(semctl(sets[Locks], lock, GETVAL) == 1 && semctl(sets[OwnLocks], lock, GETVAL) == 1,
            "an unlock or an undo is lost or repeated");
   }
+  expect(semctl(sets[TicketLock], 0, GETVAL) == 1, "the tickets' lock is not free");
+  operate(Barriers, {op(0, 1), op(1, 1), op(2, 1)});  // no permit may outlast its node
   touch(0, kCells, load);
   for (uint64_t page = 0; page < kCells / 2; ++page) {
     if (ledger->cells[2 * page].bus_errors + ledger->cells[2 * page + 1].bus_errors > 0)
@@ -328,9 +212,12 @@ void open_objects() {
 }
 
 void work(const std::string& role) {
-  const std::map<std::string, void (*)()> roles{{"stencil", step_stencil},   {"lock", update_under_lock},
-                                                {"pool", pass_buffer},       {"call", call_in_turn},
-                                                {"unlock", unlock_and_tell}, {"look", look_at_lock}};
+  const std::map<std::string, void (*)()> roles{
+      {"stencil", step_stencil}, {"lock", update_under_lock}, {"pool", pass_buffer},
+      {"call", call_in_turn},    {"unlock", unlock_and_tell}, {"look", look_at_lock},
+      {"write", write_mail},     {"read", read_mail},         {"peek", peek_at_mail},
+      {"draw", draw_ticket},     {"hold", hold_tickets},      {"meet", meet_at_barrier},
+      {"bar", bar_barrier},      {"tile", step_tile},         {"list", list_sets}};
   const auto found = roles.find(role);
   expect(found != roles.end(), "no such role");
   // Its forerunner may still be dying.
@@ -355,6 +242,8 @@ int main(int count, char** arguments) {
     ledger->cornered = 0;
   } else if (role == "stop") {
     ledger->stopping = true;
+  } else if (role == "quick-waits") {
+    std::printf("%lu\n", ledger->quick_waits.load());
   } else if (role == "totals") {
     print_totals();
   } else {

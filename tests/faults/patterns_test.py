@@ -124,7 +124,7 @@ def test_patterns_when_another_user_has_taken_all_the_memory_that_it_may(scenari
     run = scenario(config="memory_mb = 512\n[pages]\ncache_mb = 16\n")
     hog = ["setpriv", "--reuid=61001", BIN / "memory_hog", "fill", 1, 1 << 20, 1]
     assert run.cluster.run(0, hog).stdout.split()[1] == "SIGBUS"
-    play_rounds(run, random.Random(SEED + 2), slabs=[THICK])  # wide ones would make this a large user too
+    play_rounds(run, random.Random(SEED + 2), slabs=[THICK], await_move=True)  # wide ones would be a large user
     end(run)
 
 

@@ -5,6 +5,7 @@ import random
 import re
 import statistics
 import time
+from contextlib import contextmanager
 
 import pytest
 from random_test import SEED, STEPS, put_fault
@@ -15,7 +16,7 @@ WEATHERS = {
     "stormy": ["--delay-ms", 0.3, "--loss", 1, "--repeats", 5, "--late", 5],
     "stale": ["--repeats", 20, "--late", 0.5, "--late-ms", 5000],  # some outlive a lease, or their sender
 }
-CROWD = 8000  # parcels of calls a second, above which a node asks for aggregators
+CROWD = 8000  # parcels of calls a second, above which a node of two cores asks for aggregators
 
 
 @pytest.mark.parametrize("pages", [{}, {"page_load": 4}], ids=["usual_pages", "pages_hot_enough_to_pin"])
@@ -47,6 +48,17 @@ def parcels_to(run, node):
     return int(re.search(r"packets (\d+)", listing)[1]) / seconds
 
 
+@contextmanager
+def two_cores_for(node):
+    """An agent that is started meanwhile inherits them."""
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, [cores[(2 * node + i) % len(cores)] for i in range(2)])
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, cores)
+
+
 def await_aggregator(run):
     """Returns the hot queue's head, and the node that is passing on the most parcels for others."""
     rates = []
@@ -76,10 +88,12 @@ def await_aggregator(run):
 def test_aggregators_and_their_crowded_node_fail(scenario):
     run = scenario(nodes=24, holders=[0], begin=False, queues=1, load=0.1, workers=6, sleepers=0)
     with Weather(run.cluster, "--delay-ms", 0.3, "--loss", 0.05, "--repeats", 1, "--late", 0.2):
-        # An agent judges the network by the shortest round trip of its life.
-        for step in ("crash", "restart"):
-            for node in run.up:
-                run.cluster.drill(step, node)
+        # An agent judges the network by the shortest round trip of its life, and a crowd by its cores.
+        for node in run.up:
+            run.cluster.drill("crash", node)
+        for node in run.up:
+            with two_cores_for(node):
+                run.cluster.drill("restart", node)
         run.cluster.run(0, ["true"])
         wait_for("the reboot", lambda: is_whole(run.cluster, run.up))
         run.begin()
@@ -101,7 +115,8 @@ def test_aggregators_and_their_crowded_node_fail(scenario):
             victims.append(await_aggregator(run)[role])
             run.crash(victims[-1])
             run.await_whole()
-            run.restart(victims[-1])
+            with two_cores_for(victims[-1]):
+                run.restart(victims[-1])
             run.rejoin(victims[-1])
             run.await_voters()
         run.verdict(killed=set(victims))

@@ -86,7 +86,7 @@ def hold_connections(name, count):
 def hello(thread):
     """Asks for a slot, and returns the errno."""
     with connect("programs.sock") as peer:
-        peer.send(struct.pack("IiQ16x", 2, thread, 1))
+        peer.send(struct.pack("IiQ16x", 3, thread, 1))
         return struct.unpack_from("i", peer.recv(1024))[0]
 
 

@@ -1,5 +1,6 @@
 """A machine of the test's own: systemd as pid 1 on an overlay of this one's root, where the checkout is hidden."""
 
+import fcntl
 import json
 import os
 import signal
@@ -8,7 +9,7 @@ import tempfile
 from pathlib import Path
 
 from imaging_job import SUMMARY
-from localcluster import ROOT, eventually, run_checked
+from localcluster import BIN, ROOT, eventually, run_checked
 from support import cgroup_of
 
 USER = ["setpriv", "--reuid=geo", "--regid=geo", "--init-groups", "env", "-C", "/home/geo", "HOME=/home/geo", "USER=geo"]
@@ -17,14 +18,21 @@ PEERS = [2, 3, 4]
 
 
 class Guest:
+    def __init__(self, packages=(), shown=()):
+        """`packages` are Debian's, for the guest alone. `shown` are folders that it sees after all, and changes only for itself."""
+        self._options = [" ".join(["systemd", *packages]), *shown]
+
     def __enter__(self):
+        # Files that are replaced beneath an overlay go stale in it, so this machine's own dpkg must wait.
+        self._dpkg_lock = open("/var/lib/dpkg/lock-frontend", "a+")
+        fcntl.lockf(self._dpkg_lock, fcntl.LOCK_SH)
         os.umask(0o022)  # The guest inherits it, for the files of a whole system.
         self._folder = tempfile.mkdtemp(prefix="keyspan-guest-")
         self._cgroup = cgroup_of(os.getpid()) / Path(self._folder).name
         self._cgroup.mkdir()
         namespaces = ["--pid", "--mount", "--ipc", "--uts", "--cgroup", "--fork", "--kill-child", "--mount-proc"]
         self._boot = subprocess.Popen(
-            ["setpriv", "--pdeathsig=KILL", "unshare", *namespaces, Path(__file__).with_name("boot"), self._folder, ROOT],
+            ["setpriv", "--pdeathsig=KILL", "unshare", *namespaces, Path(__file__).with_name("boot"), self._folder, ROOT, *self._options],
             preexec_fn=lambda: (self._cgroup / "cgroup.procs").write_text("0"),
             stdin=subprocess.DEVNULL,
         )
@@ -47,6 +55,7 @@ class Guest:
         for cgroup, _, _ in os.walk(self._cgroup, topdown=False):
             os.rmdir(cgroup)
         os.rmdir(self._folder)
+        self._dpkg_lock.close()
 
     def _has_booted(self):
         is_systemd = Path(f"/proc/{self._init}/comm").read_text() == "systemd\n"
@@ -74,6 +83,14 @@ class Guest:
 
     def write(self, path, contents):
         self.path(path).write_bytes(contents if isinstance(contents, bytes) else contents.encode())
+
+    def install_package(self):
+        """Makes the package from the build, and leaves it in /srv/keyspan.deb."""
+        with tempfile.TemporaryDirectory(prefix="keyspan-deb-") as folder:
+            run_checked(["cpack", "-B", folder], cwd=BIN.parent, umask=0o022, timeout=600)
+            (package,) = Path(folder).glob("keyspan_*.deb")
+            self.write("/srv/keyspan.deb", package.read_bytes())
+        self.sh("dpkg --install /srv/keyspan.deb")
 
     def status(self):
         return json.loads(self.sh("keyspan status --json --run-dir /run/peer2").stdout)

@@ -9,7 +9,7 @@ from localcluster import ROOT, run_checked
 def test_make_install_from_a_clone_runs_the_imaging_job(tmp_path):
     run_checked(["git", "clone", "--quiet", "--bare", ROOT, tmp_path / "keyspan.git"])
     run_checked(["tar", "-cf", "repository.tar", "keyspan.git"], cwd=tmp_path)
-    with Guest() as guest:
+    with Guest(["git", "make"]) as guest:
         guest.write("/srv/repository.tar", (tmp_path / "repository.tar").read_bytes())
         guest.sh("""
             cd /srv; tar -xf repository.tar; git clone file:///srv/keyspan.git clone

@@ -5,23 +5,21 @@ import re
 
 import pytest
 from guest import Guest
-from localcluster import BIN, ROOT, eventually, run_checked
+from localcluster import BIN, ROOT, eventually
 from old_program import make_container
 from support import PIPES, read_line
 
+PACKAGES = """bash-completion busybox-static iproute2 man-db munge openmpi-bin openssh-client openssh-server python3-mpi4py rsync
+    slurm-client slurmctld slurmd xauth""".split()
 SSH = "-o BatchMode=yes -o StrictHostKeyChecking=no -o LogLevel=ERROR"
 PERL = "perl -MIPC::SysV=IPC_CREAT,shmat,memwrite -e"
 ELSEWHERE = "keyspan run --run-dir /run/peer2 --"
 
 
 @pytest.fixture(scope="module")
-def guest(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("deb")
-    run_checked(["cpack", "-B", folder], cwd=BIN.parent, umask=0o022, timeout=600)
-    (package,) = folder.glob("keyspan_*.deb")
-    with Guest() as machine:
-        machine.write("/srv/keyspan.deb", package.read_bytes())
-        machine.sh("dpkg --install /srv/keyspan.deb")
+def guest():
+    with Guest(PACKAGES) as machine:
+        machine.install_package()
         machine.unconfigured = machine.sh("systemctl start keyspan", check=False), unit(machine, "ExecMainStatus"), unit(machine, "ActiveState")
         machine.start_cluster()
         machine.sh(f"{ELSEWHERE} {PERL} 'msgget(0xc1c1, IPC_CREAT | 0666) // die'; {PERL} 'msgget(0xb0b0, IPC_CREAT | 0666) // die'")
@@ -75,6 +73,11 @@ def test_the_manual_and_completion_cover_every_command_and_key(guest):
     assert complete("keyspan", "doctor", "--j") == ["--json"]
     assert complete("keyspan", "drill", "--dir", "d", "restart", "--w") == ["--wipe"]
     assert complete("keyspand", "--cou") == ["--council"]
+
+
+def test_the_manual_is_the_one_that_was_checked(guest):
+    pages = [ROOT / "README.md", *ROOT.glob("docs/*.md")]
+    assert [page.name for page in pages if guest.path(f"/usr/share/doc/keyspan/{page.relative_to(ROOT)}").read_text() != page.read_text()] == []
 
 
 def test_a_user_can_watch_their_jobs(guest):

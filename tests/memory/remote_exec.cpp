@@ -290,6 +290,16 @@ void fill_a_run() {
   for (size_t i = kPages / 2 * kPage / 4; i < kPages * kPage / 4; ++i) values[i] = static_cast<float>(i);
 }
 
+// The same, by a loop that reloads its bound from far up the stack.
+void fill_by_reference() {
+  constexpr size_t kPages = 4096;
+  auto* values = static_cast<size_t*>(shmat(shmget(kKey + 1, kPages * kPage, IPC_CREAT | 0600), nullptr, 0));
+  require(values != MAP_FAILED, "the segment is attached");
+  std::array<volatile size_t, 4096> frame{};
+  frame.back() = kPages * kPage / sizeof(size_t);
+  for (size_t i = 0; i < frame.back(); ++i) values[i] = i;
+}
+
 void set_up() {
   pthread_mutexattr_t attributes;
   pthread_mutexattr_init(&attributes);
@@ -317,6 +327,7 @@ int main(int /*count*/, char** arguments) {
       {"mutex", with_a_mutex},
       {"bursts", with_bursts},
       {"fill", fill_a_run},
+      {"fill-by-reference", fill_by_reference},
       {"updates", update_scattered_pages},
   };
   shared = static_cast<Shared*>(shmat(shmget(kKey, 2 * kPage, IPC_CREAT | 0600), nullptr, 0));

@@ -93,7 +93,8 @@ def test_a_load_that_leads_to_a_store_waits_once(cluster):
     assert cluster.ask_agent(0, "activity")["counters"]["page_misses"] < 300
 
 
-def test_a_loop_over_another_nodes_data_does_not_wait_for_each_page(cluster):
-    cluster.run(1, [PROGRAM, "fill"])
-    cluster.run(0, [PROGRAM, "fill"])
+@pytest.mark.parametrize("mode", ["fill", "fill-by-reference"])
+def test_a_loop_over_another_nodes_data_does_not_wait_for_each_page(cluster, mode):
+    cluster.run(1, [PROGRAM, mode])
+    cluster.run(0, [PROGRAM, mode])
     assert cluster.ask_agent(0, "activity")["counters"]["page_misses"] < 200

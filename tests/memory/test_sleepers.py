@@ -1,5 +1,6 @@
 """Threads asleep on a futex in a segment."""
 
+import select
 import time
 from pathlib import Path
 
@@ -44,3 +45,16 @@ def test_a_wake_outlasts_a_sleeper_on_a_dead_machine(cluster):
     eventually(lambda: waker.ask("wake", 0, 2) == 1)
     assert living.answer() == 0
     assert waker.ask("wake", 0, 2) == 0
+
+
+def test_a_wake_ends_when_a_node_that_it_has_asked_is_expelled(cluster):
+    # The silent node has no copy of the page. With one, the wake would wait for the page, and ask only the living.
+    living, _silent, waker = (Puppet(cluster, node) for node in (1, 4, 0))
+    assert living.ask("load", 0) == 0
+    living.tell("sleep-once", 0, 0)
+    eventually(lambda: undisturbed_for_a_second([living]))
+    cluster.drill("crash", 4)
+    waker.tell("wake", 0, 2)
+    assert living.answer() == 0
+    assert not select.select([waker.process.stdout], [], [], 0.1)[0], "the wake did not wait for the silent node"
+    assert waker.answer() == 1

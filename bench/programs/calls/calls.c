@@ -22,6 +22,8 @@ static const struct {
     {"barrier-neighbours", row_barrier_neighbours},
     {"barrier-gates", row_barrier_gates},
     {"barrier-turnstile", row_barrier_turnstile},
+    {"last-arrival", row_last_arrival},
+    {"last-arrival-zero", row_last_arrival_zero},
     {"create", row_create},
     {"create-private", row_create_private},
     {"set-up", row_set_up},

@@ -29,6 +29,8 @@ void row_barrier_zero(void);
 void row_barrier_neighbours(void);
 void row_barrier_gates(void);
 void row_barrier_turnstile(void);
+void row_last_arrival(void);
+void row_last_arrival_zero(void);
 
 void row_create(void);
 void row_create_private(void);

@@ -1,5 +1,9 @@
-/* Locks and barriers. Both run back to back, so that one clock can time a hand-over between machines. */
+/* Locks and barriers. Most run back to back, so that one clock can time a hand-over between machines. */
+#include <math.h>
+#include <stdio.h>
+#include <string.h>
 #include <sys/sem.h>
+#include <unistd.h>
 
 #include "ipc.h"
 #include "job.h"
@@ -70,6 +74,49 @@ static void play(bool (*round)(void), bool takes_part, int first_value, int part
   job_end(1);
 }
 
+/* Once placement has settled, the last rank arrives when all the others are waiting. Reports when it did and
+ * when each node's last rank passed, by their own clocks. */
+static void play_late(bool (*round)(void), int first_value) {
+  enum { LATE_ROUNDS = 31, SETTLING_MS = 2000 };
+  volatile int64_t* first_late = ipc_memory(sizeof *first_late);
+  double(*times)[LATE_ROUNDS] =
+      ipc_memory((job.ranks + 1) * sizeof *times); /* The last row has the arrivals. */
+  set = ipc_semaphores(3);
+  if (job.rank == 0 && first_value > 0) ipc_change(set, 0, first_value);
+  job_begin();
+  const double began = job_now(), settled = began + job_lengthened(SETTLING_MS, 1) / 1e3;
+  while (*first_late == 0 || rounds < *first_late) {
+    if (job.rank == 0 && *first_late == 0 && job_now() > settled) *first_late = rounds + 1;
+    round();
+  }
+  const double period = (job_now() - began) / rounds;
+  const bool is_late = job.rank == job.ranks - 1;
+  double arrived[LATE_ROUNDS], passed[LATE_ROUNDS];
+  for (int i = 0; i < LATE_ROUNDS; i++) {
+    usleep(1e6 * period * (is_late ? 3 : 1));
+    arrived[i] = job_now();
+    round();
+    passed[i] = job_now();
+  }
+  usleep(1e6 * period);
+  memcpy(times[job.rank], passed, sizeof passed);
+  if (is_late) memcpy(times[job.ranks], arrived, sizeof arrived);
+  job_end(1);
+
+  if (job.rank != 0) return;
+  job_figure("late_node", job_node_of(job.ranks - 1));
+  for (int i = 0; i < LATE_ROUNDS; i++) {
+    for (int node = 0; node < job.nodes; node++) {
+      double last = 0;
+      for (int rank = 0; rank < job.ranks; rank++)
+        last = job_node_of(rank) == node ? fmax(last, times[rank][i]) : last;
+      char name[32];
+      snprintf(name, sizeof name, "passed %d %d", i, node);
+      job_figure(name, last - times[job.ranks][i]);
+    }
+  }
+}
+
 void row_lock(void) { play(lock_and_unlock, false, 1, 1); }
 
 void row_lock_write(void) {
@@ -88,6 +135,9 @@ void row_contended_plain_lock(void) {
 void row_barrier(void) { play(pass_barrier, true, 0, 1); }
 void row_barrier_zero(void) { play(pass_zero, true, job.ranks, 1); }
 void row_barrier_neighbours(void) { play(pass_neighbours, true, 0, 1); }
+
+void row_last_arrival(void) { play_late(pass_barrier, 0); }
+void row_last_arrival_zero(void) { play_late(pass_zero, job.ranks); }
 
 /* These two are serial, so their time is given for each rank. */
 void row_barrier_gates(void) { play(pass_gates, true, 0, job.ranks); }

@@ -8,7 +8,7 @@
 #include "job.h"
 #include "team.h"
 
-enum { MOST_OBJECTS = 4096, TEAM_OBJECTS = 2, CREATE = IPC_CREAT | 0600 };
+enum { MOST_OBJECTS = 4096, TEAM_OBJECTS = 2, FAN_IN = 48, CREATE = IPC_CREAT | 0600 };
 enum kind { SEGMENT, SET, QUEUE };
 
 struct message {
@@ -96,13 +96,15 @@ void team_join(void) {
   team_gates = ipc_semaphores(2);
 }
 
+/* Through a tree, since the meeting that ends a run is timed with it. A type names the receiver. */
 uint64_t team_gather(uint64_t value) {
-  if (job.rank != 0) ipc_send(team_queue, 1, &value, sizeof value);
-  for (int rank = 1; job.rank == 0 && rank < job.ranks; rank++) {
+  const int first_child = job.rank * FAN_IN + 1;
+  for (int child = first_child; child < first_child + FAN_IN && child < job.ranks; child++) {
     uint64_t theirs;
-    ipc_receive(team_queue, 1, &theirs, sizeof theirs);
+    ipc_receive(team_queue, 1 + job.rank, &theirs, sizeof theirs);
     value += theirs;
   }
+  if (job.rank != 0) ipc_send(team_queue, 1 + (job.rank - 1) / FAN_IN, &value, sizeof value);
   return value;
 }
 

@@ -21,23 +21,20 @@ void Aggregation::take_advice(Peer& peer, const Advice& advice) {
 
 Peer* Aggregation::aggregator_for(const Peer& peer, Time now) {
   if (peer.aggregator == kNoNode || now >= peer.aggregator_until) return nullptr;
-  const Member* member = map_.find(peer.aggregator);
-  Peer* aggregator = member == nullptr || member->suspected ? nullptr : peers_.find_or_add(peer.aggregator);
-  if (aggregator == nullptr || aggregator->relay != kNoNode || aggregator->unanswered_since != kNever)
-    return nullptr;
-  return aggregator;
+  Peer* aggregator = map_.find(peer.aggregator) == nullptr ? nullptr : peers_.find_or_add(peer.aggregator);
+  return aggregator != nullptr && peers_.may_pass_on(*aggregator) ? aggregator : nullptr;
 }
 
-void Aggregation::bundle(Parcel parcel) {
-  if (std::exchange(parcel.aggregated, true) || parcel.piece.bytes.size() > Flight::kPiece) return;
-  Peer* found = peers_.find(parcel.to);
-  if (found == nullptr) return;
+// After a pause a parcel goes on at once, since it may be a barrier's last arrival.
+void Aggregation::bundle(Peer& peer, Parcel parcel) {
+  if (std::exchange(parcel.route, Parcel::Route::PassedOn) == Parcel::Route::PassedOn ||
+      parcel.piece.bytes.size() > Flight::kPiece)
+    return;
   KS_PROBE("links: a parcel went through an aggregator");
-  Peer& peer = *found;
   const size_t size = encode(parcel, Format::Compact).size();
   if (peer.bundled + size > kBundleRoom) send_bundle(peer);
   if (peer.bundle.empty()) {
-    peer.bundle_until = clock_.now() + kBundleFor;
+    peer.bundle_until = std::max(clock_.now(), peer.bundle_sent_at + kBundleFor);
     bundles_.emplace(peer.bundle_until, peer.id);
   }
   ++parcels_bundled_;
@@ -48,14 +45,16 @@ void Aggregation::bundle(Parcel parcel) {
 void Aggregation::send_due_bundles(Time now) {
   for (; !bundles_.empty() && bundles_.top().first <= now; bundles_.pop()) {
     Peer* found = peers_.find(bundles_.top().second);
-    if (found != nullptr && found->bundle_until <= now) send_bundle(*found);
+    if (found != nullptr && found->met && found->bundle_until <= now) send_bundle(*found);
   }
 }
 
 void Aggregation::send_bundle(Peer& peer) {
   const Address* address = peers_.address_of(peer.id);
-  if (address != nullptr && !peer.bundle.empty())
+  if (peer.bundle.empty()) return;
+  if (address != nullptr)
     network_.send_datagram(*address, Topic::Parcels, encode(peer.bundle, Format::Compact));
+  peer.bundle_sent_at = clock_.now();
   peer.bundle.clear();
   peer.bundled = 0;
 }

@@ -16,15 +16,14 @@ class Aggregation {
   // Null unless the peer has named one whose path works.
   Peer* aggregator_for(const Peer& peer, Time now);
 
-  // Takes a parcel for another node.
-  void bundle(Parcel parcel);
+  // Takes another node's parcel for `peer`. Until the two have met, it waits for send_bundle().
+  void bundle(Peer& peer, Parcel parcel);
+  void send_bundle(Peer& peer);
   uint64_t parcels_bundled() const { return parcels_bundled_; }
   Time next_bundle() const { return first_time(bundles_); }
   void send_due_bundles(Time now);
 
  private:
-  void send_bundle(Peer& peer);
-
   const NodeId self_;
   const ClusterMap& map_;
   const Clock& clock_;

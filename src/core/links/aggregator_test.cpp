@@ -27,7 +27,7 @@ class AggregatorTest : public testing::Test, public TestEnd::Wire {
   };
 
   struct End : TestEnd {
-    End(AggregatorTest& test, uint32_t id) : TestEnd(test, id), test(test) {}
+    End(AggregatorTest& test, uint32_t id, int cores) : TestEnd(test, id, cores), test(test) {}
 
     void on_unreachable(NodeId) override { ADD_FAILURE(); }
     void on_message(NodeId from, Bytes message) override {
@@ -41,10 +41,10 @@ class AggregatorTest : public testing::Test, public TestEnd::Wire {
     int64_t delivered = 0;
   };
 
-  AggregatorTest() {
+  explicit AggregatorTest(int cores = 2) {
     for (uint32_t id = 1; id <= kNodes; ++id) {
       map_.members[id] = {.address = {id}, .incarnation = id};
-      ends_.try_emplace(id, *this, id);
+      ends_.try_emplace(id, *this, id, cores);
     }
   }
 
@@ -102,7 +102,8 @@ class AggregatorTest : public testing::Test, public TestEnd::Wire {
 TEST(Parcel, HasTheStatedOverhead) {
   constexpr uint64_t kMost = UINT64_MAX;
   const Piece piece{kMost, Bytes(std::string(Flight::kPiece, '.'))};
-  const Parcel parcel{kMost, kMost, Lane::Repair, kMost, true, true, {kMost, true}, piece};
+  const Parcel parcel{kMost, kMost,         Lane::Repair, kMost, true, Parcel::Route::PassedOn,
+                      true,  {kMost, true}, piece};
   EXPECT_EQ(encode(parcel, Format::Compact).size(), Parcel::kOverhead + Flight::kPiece);
 }
 
@@ -117,6 +118,18 @@ TEST_F(AggregatorTest, HalvesACrowdedNodesPacketsUntilItCools) {
   run(1500ms, 2000);
   run(500ms, 2000);
   EXPECT_TRUE(aggregators_.empty());
+  expect_all_arrive();
+}
+
+struct AggregatorOnFourCores : AggregatorTest {
+  AggregatorOnFourCores() : AggregatorTest(4) {}
+};
+
+TEST_F(AggregatorOnFourCores, WaitsForALargerCrowd) {
+  run(1500ms, 16'000);
+  EXPECT_TRUE(aggregators_.empty());
+  run(1500ms, 30'000);
+  EXPECT_FALSE(aggregators_.empty());
   expect_all_arrive();
 }
 

@@ -10,18 +10,25 @@ namespace {
 constexpr Duration kWindow = 250ms;
 constexpr Duration kForgetAfter = 1s;
 
-// Parcels a second. A small virtual machine is saturated at about 20,000, both ways together.
+// Parcels a second, for each core after the first. A virtual machine of two cores is saturated at about
+// 20,000, both ways together. A larger one is faster without aggregators, until the agent's own core is the
+// limit; see journal/funnels.md.
+constexpr int kMostCores = 4;
 constexpr int kCrowdedAbove = 8000;
 constexpr int kCalmBelow = 5000;
 constexpr int kBusyAbove = 9000;
+
+// From one peer.
 constexpr int kHeavyAbove = 600;
 constexpr int kLightBelow = 300;  // each change of path reorders a few parcels, so it must be rare
 
 }  // namespace
 
+Crowding::Crowding(int cores) : cores_(std::clamp(cores - 1, 1, kMostCores)) {}
+
 void Crowding::on_parcel(Time now) {
   if (const Duration span = now - window_; span >= kWindow) {
-    const auto rate = [&](int count) { return count * Duration(1s) / span; };
+    const auto rate = [&](int count) { return count * Duration(1s) / span / cores_; };
     busy_ = rate(parcels_) > kBusyAbove;
     crowded_ = (allowed_ && rate(from_crowd_) > (crowded_ ? kCalmBelow : kCrowdedAbove)) ||
                KS_BAD_LUCK("links: a node feels crowded");

@@ -27,6 +27,8 @@ class Crowding {
     bool heavy = false;  // it gathers its own, and an aggregator would save little
   };
 
+  explicit Crowding(int cores);
+
   // An aggregator costs a hop and a wait, which is too much on a fast network.
   void allow(bool allowed) { allowed_ = allowed; }
 
@@ -47,6 +49,7 @@ class Crowding {
     Time heard_at;
   };
 
+  int cores_;  // that can take packets
   bool allowed_ = false;
   Time window_;  // when the present one began
   int parcels_ = 0;

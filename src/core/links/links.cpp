@@ -16,6 +16,7 @@ constexpr Duration kReportParcelAfter = 380ms;  // to beat a probe
 constexpr Offset kReportFramesAbove = OutStream::kWindow / 8;
 constexpr Offset kReportParcelsAbove = Flight::kWindow / 4;
 constexpr Duration kReportGapEvery = 10ms;
+constexpr Duration kLongestDetour = 20ms;
 constexpr Duration kMeasureEvery = 100ms;
 constexpr Duration kSlowNetwork = 500us;  // a round trip
 constexpr int kUngathered = 3;  // a burst this long leaves at once: a lock's claim, release and next take
@@ -36,7 +37,7 @@ bool is_small(const OutStream& out, Lane lane) {
 }  // namespace
 
 Links::Links(NodeId self, const ClusterMap& map, const Clock& clock, Network& network, Listener& listener,
-             uint64_t seed)
+             uint64_t seed, int cores)
     : self_(self),
       map_(map),
       clock_(clock),
@@ -44,7 +45,8 @@ Links::Links(NodeId self, const ClusterMap& map, const Clock& clock, Network& ne
       listener_(listener),
       random_(seed),
       paths_(self, map, clock, network, peers_, random_,
-             [this](NodeId peer) { listener_.on_unreachable(peer); }) {}
+             [this](NodeId peer) { listener_.on_unreachable(peer); }),
+      crowding_(cores) {}
 
 void Links::send(NodeId to, Lane lane, const Bytes& message) {
   Peer* peer = peers_.find_or_add(to);
@@ -55,6 +57,8 @@ void Links::send(NodeId to, Lane lane, const Bytes& message) {
   peers_.mark_dirty(*peer, lane);
   paths_.watch(*peer);
 }
+
+bool Links::is_slow() const { return least_round_trip_ >= kSlowNetwork; }
 
 void Links::flush() {
   if (!needs_flush()) return;
@@ -68,6 +72,7 @@ void Links::flush() {
     transmit(peer, lane, now);
   }
   peers_.dirty().clear();
+  fan_out_.send(now);
   for (NodeId id : std::exchange(owed_receipt_, {})) {
     Peer* found = peers_.find(id);
     if (found != nullptr && found->owed_receipt) send_receipt(*found);
@@ -112,7 +117,12 @@ void Links::transmit(Peer& peer, Lane lane, Time now) {
   while (std::optional<Piece> piece = channel.out.take(Flight::kPiece)) {
     channel.flight.on_sent({piece->offset, piece->offset + piece->bytes.size()}, now,
                            peers_.paced(Flight::kTimeOut));
-    send_parcel(peer, lane, std::move(*piece), false, aggregator);
+    Parcel parcel = pack(peer, lane, std::move(*piece), now);
+    if (lane == Lane::Calls && aggregator == nullptr) {
+      fan_out_.add(std::move(parcel));
+    } else {
+      send_parcel(std::move(parcel), aggregator != nullptr ? aggregator : hop);
+    }
     // On so busy a stream, more will soon come to fill the last parcel.
     if (gathered && channel.out.unsent() < Flight::kPiece && gather(peer, lane, now)) {
       channel.dirty = true;
@@ -146,15 +156,21 @@ const Address* Links::aggregator_address(const Peer& peer, Time now) {
   return nullptr;
 }
 
-// What is sent again takes the direct path.
-void Links::send_parcel(Peer& peer, Lane lane, Piece piece, bool wants_receipt, const Address* aggregator) {
-  const Address* address = aggregator != nullptr ? aggregator : peers_.address_of(peer.id);
-  if (address == nullptr) return;
-  const Time now = clock_.now();
+Parcel Links::pack(Peer& peer, Lane lane, Piece piece, Time now) {
   crowding_.on_parcel(now);
+  return {.from = self_,
+          .to = peer.id,
+          .lane = lane,
+          .received = peer.channels[index(lane)].report(),
+          .may_overtake = peer.fanned_out_at > now - kLongestDetour,
+          .advice = crowding_.advice(peer.id, peer.share, now),
+          .piece = std::move(piece)};
+}
+
+void Links::send_parcel(Parcel parcel, const Address* address) {
+  if (address == nullptr) return;
   Bundle alone;
-  alone.push_back({self_, peer.id, lane, peer.channels[index(lane)].report(), wants_receipt, false,
-                   crowding_.advice(peer.id, peer.share, now), std::move(piece)});
+  alone.push_back(std::move(parcel));
   network_.send_datagram(*address, Topic::Parcels, encode(alone, Format::Compact));
 }
 
@@ -173,11 +189,13 @@ void Links::send_padding(Peer& peer, Time now) {
   network_.send_datagram(*address, Topic::Parcels, padded(kMaxParcel - overhead));
 }
 
-// The receipt for the last parcel tells of the next gap.
+// By the direct path. The receipt for the last parcel tells of the next gap.
 void Links::send_again(Peer& peer, Lane lane, Span span) {
   while (span.begin < span.end) {
     const Span next{span.begin, std::min(span.end, span.begin + Flight::kPiece)};
-    send_parcel(peer, lane, peer.channels[index(lane)].out.again(next), next.end == span.end, nullptr);
+    Parcel parcel = pack(peer, lane, peer.channels[index(lane)].out.again(next), clock_.now());
+    parcel.wants_receipt = next.end == span.end;
+    send_parcel(std::move(parcel), peers_.address_of(peer.id));
     span.begin = next.end;
   }
 }
@@ -196,10 +214,12 @@ void Links::introduce(Peer& peer, Time now) {
 void Links::on_met(Peer& peer, const Ping& ping) {
   if (ping.kind == Ping::Kind::Answer && ping.asked_at > Time()) {
     least_round_trip_ = std::min(least_round_trip_.value_or(Duration::max()), clock_.now() - ping.asked_at);
-    crowding_.allow(*least_round_trip_ >= kSlowNetwork);
+    crowding_.allow(is_slow());
   }
   if (!least_round_trip_) measure(peer, clock_.now());
-  if (!std::exchange(peer.met, true)) peers_.mark_unsent(peer);
+  if (std::exchange(peer.met, true)) return;
+  peers_.mark_unsent(peer);
+  aggregation_.send_bundle(peer);
 }
 
 void Links::on_frame(const Address& /*from*/, Lane lane, Bytes bytes) {
@@ -220,7 +240,7 @@ void Links::on_frame(const Address& /*from*/, Lane lane, Bytes bytes) {
   if (frame->piece.bytes.empty()) return peers_.send_ping({self_, peer->id, kNoNode, Ping::Kind::Connected});
 
   Channel& channel = peer->channels[index(lane)];
-  if (!accept(*peer, lane, frame->received, std::move(frame->piece), kReportFramesAbove)) return;
+  if (!accept(*peer, lane, frame->received, std::move(frame->piece), kReportFramesAbove, false)) return;
   channel.report_by = std::min(channel.report_by, clock_.now() + peers_.paced(kReportFrameAfter));
   peers_.set_alarm(*peer, channel.report_by);
 }
@@ -228,7 +248,8 @@ void Links::on_frame(const Address& /*from*/, Lane lane, Bytes bytes) {
 void Links::on_datagram(const Address& from, Topic topic, const Bytes& datagram) {
   if (topic == Topic::Parcels) {
     if (std::optional<Bundle> parcels = decode<Bundle>(datagram, Format::Compact)) {
-      for (Parcel& parcel : *parcels) on_parcel(std::move(parcel));
+      for (Parcel& parcel : *parcels)
+        parcel.to == self_ ? on_parcel(std::move(parcel)) : pass_on(std::move(parcel));
     }
   } else if (const std::optional<Ping> ping = decode<Ping>(datagram)) {
     on_ping(from, *ping);
@@ -263,8 +284,18 @@ void Links::on_ping(const Address& from, const Ping& ping) {
   }
 }
 
+void Links::pass_on(Parcel parcel) {
+  const bool fans_out = parcel.route == Parcel::Route::FansOut;
+  Peer* peer = map_.find(parcel.to) == nullptr ? nullptr : peers_.find_or_add(parcel.to);
+  if (peer == nullptr) return;
+  aggregation_.bundle(*peer, std::move(parcel));
+  if (!peer->met) return introduce(*peer, clock_.now());
+  if (!fans_out) return;
+  KS_PROBE("links: a parcel fanned out");
+  aggregation_.send_bundle(*peer);
+}
+
 void Links::on_parcel(Parcel parcel) {
-  if (parcel.to != self_) return aggregation_.bundle(std::move(parcel));
   if (parcel.lane == Parcel::kPadding)
     return peers_.send_ping({self_, parcel.from, kNoNode, Ping::Kind::Padded});
   if (std::ranges::count(kLanes, parcel.lane) == 0) return;
@@ -273,22 +304,25 @@ void Links::on_parcel(Parcel parcel) {
   const Time now = clock_.now();
   crowding_.on_parcel(now);
   if (parcel.lane == Lane::Calls) crowding_.on_calls(peer->share);
-  if (!parcel.aggregated) crowding_.on_heard(peer->id, peer->share, parcel.advice, now);
+  if (parcel.route == Parcel::Route::Plain) crowding_.on_heard(peer->id, peer->share, parcel.advice, now);
   aggregation_.take_advice(*peer, parcel.advice);
 
   Channel& channel = peer->channels[index(parcel.lane)];
   if (parcel.wants_receipt) owe_receipt(*peer);
-  if (!accept(*peer, parcel.lane, parcel.received, std::move(parcel.piece), kReportParcelsAbove)) return;
+  if (!accept(*peer, parcel.lane, parcel.received, std::move(parcel.piece), kReportParcelsAbove,
+              parcel.may_overtake))
+    return;
   channel.report_by = std::min(channel.report_by, now + peers_.paced(kReportParcelAfter));
   channel.paused_at = now + peers_.paced(kReportPauseOf);
   peers_.set_alarm(*peer, channel.report_time());
 }
 
 // True if a receipt is owed, but not at once.
-bool Links::accept(Peer& peer, Lane lane, Offset received, Piece piece, Offset report_above) {
+bool Links::accept(Peer& peer, Lane lane, Offset received, Piece piece, Offset report_above,
+                   bool may_overtake) {
   acknowledge(peer, lane, received);
   Channel& channel = peer.channels[index(lane)];
-  if (piece.offset > channel.in.received()) note_gap(peer, channel);
+  if (piece.offset > channel.in.received()) note_gap(peer, channel, may_overtake);
   channel.in.accept(std::move(piece),
                     [&](Bytes message) { listener_.on_message(peer.id, std::move(message)); });
   const Offset unreported = channel.in.received() - channel.reported;
@@ -299,12 +333,13 @@ bool Links::accept(Peer& peer, Lane lane, Offset received, Piece piece, Offset r
 }
 
 // A gap that stays open is reported again, since the report or its answer may have been lost.
-void Links::note_gap(Peer& peer, Channel& channel) {
+// One that a detour would explain is reported only then.
+void Links::note_gap(Peer& peer, Channel& channel, bool may_overtake) {
   const Time now = clock_.now();
-  if (channel.gap == channel.in.received() && now - channel.gap_reported_at < kReportGapEvery) return;
-  channel.gap = channel.in.received();
+  const bool is_new = std::exchange(channel.gap, channel.in.received()) != channel.in.received();
+  if (!is_new && now - channel.gap_reported_at < kReportGapEvery) return;
   channel.gap_reported_at = now;
-  owe_receipt(peer);
+  if (!is_new || !may_overtake) owe_receipt(peer);
 }
 
 void Links::acknowledge(Peer& peer, Lane lane, Offset received) {
@@ -372,7 +407,7 @@ void Links::on_alarm(Peer& peer, Time now) {
   for (Lane lane : kLanes) {
     Channel& channel = peer.channels[index(lane)];
     if (channel.flight.time_out() <= now) {
-      if (lane == Lane::Calls) peer.shun_aggregator(now);
+      if (lane == Lane::Calls) peer.shun_detours(now);
       send_again(peer, lane, channel.flight.on_time_out(now));
       scouts_.expect_reply(peer, now);
     }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "links/aggregation.h"
+#include "links/fan_out.h"
 #include "links/paths.h"
 #include "links/peers.h"
 #include "links/scouts.h"
@@ -16,7 +17,7 @@ namespace keyspan::links {
 //
 // Each lane is a numbered stream of bytes. Small pieces of it go as parcels, in datagrams, which cost no
 // handshake and no acknowledgement of their own. The others go as frames, on the lane's connection.
-// This class runs the streams. Paths, Scouts and Aggregation choose the way that they take.
+// This class runs the streams. Paths, Scouts, Aggregation and FanOut choose the way that they take.
 class Links final : public NetworkListener {
  public:
   class Listener {
@@ -29,7 +30,7 @@ class Links final : public NetworkListener {
   };
 
   Links(NodeId self, const ClusterMap& map, const Clock& clock, Network& network, Listener& listener,
-        uint64_t seed);
+        uint64_t seed, int cores = 1);
 
   // Any lane but the council's. Leaves at the next flush(), together with others for the same peer.
   void send(NodeId to, Lane lane, const Bytes& message);
@@ -43,6 +44,9 @@ class Links final : public NetworkListener {
   }
   void on_map(const MapChange& change);
 
+  // Whether the quickest round trip to any peer takes much longer than waking an agent.
+  bool is_slow() const;
+
   Time next_deadline() const;
   void tick();
 
@@ -55,15 +59,17 @@ class Links final : public NetworkListener {
   void transmit(Peer& peer, Lane lane, Time now);
   void send_frames(Peer& peer, Lane lane, const Address& hop);
   const Address* aggregator_address(const Peer& peer, Time now);
-  void send_parcel(Peer& peer, Lane lane, Piece piece, bool wants_receipt, const Address* aggregator);
+  Parcel pack(Peer& peer, Lane lane, Piece piece, Time now);
+  void send_parcel(Parcel parcel, const Address* address);
   void send_padding(Peer& peer, Time now);
   void send_again(Peer& peer, Lane lane, Span span);
   void introduce(Peer& peer, Time now);
   void on_met(Peer& peer, const Ping& ping);
   void on_ping(const Address& from, const Ping& ping);
+  void pass_on(Parcel parcel);
   void on_parcel(Parcel parcel);
-  bool accept(Peer& peer, Lane lane, Offset received, Piece piece, Offset report_above);
-  void note_gap(Peer& peer, Channel& channel);
+  bool accept(Peer& peer, Lane lane, Offset received, Piece piece, Offset report_above, bool may_overtake);
+  void note_gap(Peer& peer, Channel& channel, bool may_overtake);
   void acknowledge(Peer& peer, Lane lane, Offset received);
   void on_report(Peer& peer, Lane lane, Span missing);
   void owe_receipt(Peer& peer);
@@ -81,6 +87,7 @@ class Links final : public NetworkListener {
   Paths paths_;
   Scouts scouts_{self_, map_, clock_, peers_, paths_, random_};
   Aggregation aggregation_{self_, map_, clock_, network_, peers_};
+  FanOut fan_out_{network_, peers_};
   Crowding crowding_;
 
   std::vector<NodeId> owed_receipt_;

@@ -31,22 +31,26 @@ struct Frame {
 
 // A piece of a stream, in a datagram.
 struct Parcel {
-  static constexpr size_t kOverhead = 56;          // at most, beside the piece's bytes
+  static constexpr size_t kOverhead = 57;          // at most, beside the piece's bytes
   static constexpr Lane kPadding = Lane::Council;  // no stream's: such a parcel only tests the path
+
+  // A third node bundles a plain parcel with others, and passes on one that fans out at once.
+  enum class Route : uint8_t { Plain, FansOut, PassedOn };
 
   NodeId from = kNoNode;
   NodeId to = kNoNode;
   Lane lane = Lane::Calls;
   Offset received = 0;
   bool wants_receipt = false;  // at once
-  bool aggregated = false;
+  Route route = Route::Plain;
+  bool may_overtake = false;  // an earlier one that has fanned out
   Advice advice;
   Piece piece;
 
-  KS_FIELDS(from, to, lane, received, wants_receipt, aggregated, advice, piece.offset, piece.bytes)
+  KS_FIELDS(from, to, lane, received, wants_receipt, route, may_overtake, advice, piece.offset, piece.bytes)
 };
 
-// One datagram. Only an aggregator's has more than one parcel.
+// One datagram. An aggregator's has parcels from several nodes, and one that fans out has parcels to several.
 using Bundle = absl::InlinedVector<Parcel, 1>;
 inline constexpr size_t kBundleRoom = kMaxParcel - 1;  // after their count
 

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kAlarmGrain = 20ms;  // so that many peers' alarms share a wake-up
 constexpr Duration kShunFor = 5s;
+constexpr Duration kShunFanOutFor = 60s;  // the same addressee would be chosen again
 constexpr int64_t kNodesPerPace = 200;
 
 }  // namespace
@@ -29,7 +30,8 @@ std::array<Span, kLaneCount> Peer::report() {
   return missing;
 }
 
-void Peer::shun_aggregator(Time now) {
+void Peer::shun_detours(Time now) {
+  if (std::exchange(fanned_out_at, std::nullopt)) fan_out_shunned_until = now + kShunFanOutFor;
   if (std::exchange(aggregator, kNoNode) == kNoNode) return;
   KS_PROBE("links: an aggregator was shunned");
   aggregator_shunned_until = now + kShunFor;
@@ -67,6 +69,11 @@ const Address* Peers::address_of(NodeId id) const {
 
 const Address* Peers::next_hop(const Peer& peer) const {
   return address_of(peer.relay == kNoNode ? peer.id : peer.relay);
+}
+
+bool Peers::may_pass_on(const Peer& peer) const {
+  const Member* member = map_.find(peer.id);
+  return member != nullptr && !member->suspected && peer.relay == kNoNode && peer.unanswered_since == kNever;
 }
 
 void Peers::send_ping(const Ping& ping) {

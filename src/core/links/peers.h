@@ -72,9 +72,12 @@ struct Peer {
   Time aggregator_until;
   std::array<Channel, kLaneCount> channels;
   Time aggregator_shunned_until;
+  std::optional<Time> fanned_out_at;  // when a parcel last left for it through another addressee
+  Time fan_out_shunned_until;
   Bundle bundle;  // of other nodes' parcels for it
   size_t bundled = 0;
   Time bundle_until;
+  Time bundle_sent_at;
   std::optional<Address> address;  // once a frame was sent there
   Time introduce_again_at;
   // While pings pass but parcels do not, perhaps for their size: when to try a parcel of padding.
@@ -88,7 +91,9 @@ struct Peer {
   Time knock_at = kNever;          // while it is relayed for that reason: when to try a direct connection
 
   std::array<Span, kLaneCount> report();
-  void shun_aggregator(Time now);
+
+  // A parcel is overdue, and may have been lost at a third node.
+  void shun_detours(Time now);
 };
 
 // What the parts of Links share: each peer's state, where it is, and when it next needs attention.
@@ -106,6 +111,9 @@ class Peers {
 
   const Address* address_of(NodeId id) const;
   const Address* next_hop(const Peer& peer) const;
+
+  // Whether nothing suggests that it would lose parcels for others.
+  bool may_pass_on(const Peer& peer) const;
   void send_ping(const Ping& ping);
 
   // The lanes that the next flush is to look at.

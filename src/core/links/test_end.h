@@ -28,7 +28,8 @@ class TestEnd : Network, Links::Listener {
     int frames_ = 0;
   };
 
-  TestEnd(Wire& wire, uint32_t id) : id(id), links(id, wire.map_, wire, *this, *this, id), wire_(wire) {}
+  TestEnd(Wire& wire, uint32_t id, int cores = 1)
+      : id(id), links(id, wire.map_, wire, *this, *this, id, cores), wire_(wire) {}
 
   uint32_t id;
   Links links;

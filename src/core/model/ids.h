@@ -28,6 +28,10 @@ struct Origin {
   KS_FIELDS(incarnation, node)
 };
 
+// Stands for a failure domain. Two domains rarely have the same number, and then count as one.
+using Domain = uint32_t;
+inline constexpr Domain kNoDomain = 0;
+
 // Object shards come first, then page shards.
 using ShardId = uint16_t;
 

@@ -100,6 +100,13 @@ class ShardPort {
 
   // False if an expelled origin's node is known to have lost its memory.
   virtual bool may_return(const Origin& /*expelled*/) const { return false; }
+
+  // Sends a message about the shard's contents straight to another of its clients. Those between two origins
+  // arrive once and in order, until either is expelled.
+  virtual void send_direct(const Origin& /*to*/, ShardId /*shard*/, const Bytes& /*message*/) {}
+
+  // This node's. Nodes that may fail together have the same.
+  virtual Domain domain() const { return kNoDomain; }
 };
 
 // A node's side of its sessions with one kind of shard.
@@ -111,6 +118,9 @@ class ShardClient {
   // A notice from a step that is not committed, and may never be, unless the notice is assured. It may
   // overtake other notices.
   virtual void on_preview(ShardId /*shard*/, const Bytes& /*notice*/) {}
+
+  // From ShardPort::send_direct. It is not ordered against notices.
+  virtual void on_direct(const Origin& /*from*/, ShardId /*shard*/, const Bytes& /*message*/) {}
 
   // The shard's state is gone, and the session with it: no command submitted so far will be answered.
   // Comes again after each later submit, for as long as the shard stays lost.

@@ -34,6 +34,7 @@ struct SyncCall {
   Move move = Move::Other;
   bool releases = false;  // others can learn from it that the thread's work is done
   bool undone = false;    // wholly, by SEM_UNDO
+  bool section = false;   // it takes a lock, and may run the critical section and the unlock as well
 
   Lock lock() const { return {object, semaphores}; }
   bool may_lock() const { return move == Move::Take || move == Move::Exclude; }

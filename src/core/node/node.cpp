@@ -18,6 +18,19 @@ constexpr int kRoundsPerPoll = 8;
 // A larger message of a page shard is bulk. This much delays what follows it by less than a hop.
 constexpr size_t kLargestMiss = size_t{40} << 10;
 
+// Waking this many threads takes longer than a turn of the loop, so packets for other nodes leave first.
+constexpr size_t kCrowd = 4;
+
+size_t notices_in(const std::vector<Letter>& letters) {
+  size_t count = 0;
+  for (const Letter& letter : letters) {
+    const auto* message = std::get_if<replication::Message>(&letter.body);
+    if (const auto* delivery = std::get_if<replication::Delivery>(message)) count += delivery->notices.size();
+    if (const auto* preview = std::get_if<replication::Preview>(message)) count += preview->notices.size();
+  }
+  return count;
+}
+
 std::unique_ptr<Machine> make_machine(const Birth& birth) {
   return birth.settings.holds_pages(birth.shard) ? pages::make_directory(birth) : sysv::make_table(birth);
 }
@@ -31,7 +44,7 @@ Node::Node(const Options& options, const Clock& clock, Network& network, council
       host_(host),
       council_(options.identity, options.council, options.settings, clock, network, storage, *this,
                options.seed),
-      links_(id_, map(), clock, network, *this, options.seed),
+      links_(id_, map(), clock, network, *this, options.seed, options.cores),
       shards_(id_, map(), clock, *this, make_machine,
               [this](ShardId shard, Epoch epoch) { council_.activate(shard, epoch); }),
       router_(map(), clock, *this),
@@ -44,12 +57,16 @@ bool Node::poll() {
   const Time now = clock_.now();
   bool worked = shards_.send_copies();
   cache_.limit_capacity(admission().budget().cache_capacity());
+  poll_policy_.set_slow_network(links_.is_slow());
+  if (const uint64_t faults = cache_.stats().faults; std::exchange(faults_seen_, faults) != faults)
+    poll_policy_.on_fault(now);
   if (council_.next_deadline() <= now) council_.tick();
   if (links_.next_deadline() <= now) links_.tick();
   for (int round = 0; round < kRoundsPerPoll; ++round) {
     if (router_.next_deadline() <= now) router_.tick();
     if (cache_.next_deadline() <= now) cache_.tick();
-    if (to_self_.empty()) break;
+    crowd_waits_ = !crowd_waits_ && links_.needs_flush() && notices_in(to_self_) >= kCrowd;
+    if (to_self_.empty() || crowd_waits_) break;
     worked = true;
     for (Letter& letter : std::exchange(to_self_, {})) open(id_, std::move(letter));
   }
@@ -79,7 +96,7 @@ void Node::on_map_changed(const MapChange& change) {
   for (NodeId id : change.members) {
     if (map().find(id) == nullptr) page_order_.forget(id);
   }
-  const PollPolicy::Cause cause(poll_policy_, PollHint::Calm);
+  const PollPolicy::Cause cause(poll_policy_, false);
   shards_.on_map(change);
   router_.on_map(change);
   host_.on_map_changed();
@@ -103,20 +120,19 @@ void Node::programs_gone() {
 }
 
 void Node::send(NodeId to, Lane lane, replication::Message message) {
-  const PollHint hint =
+  const bool eager =
       std::visit(Overloaded{
                      [&](const replication::Submit&) { return poll_policy_.of_command(clock_.now()); },
                      [&](const replication::Preview&) { return poll_policy_.of_preview(clock_.now()); },
-                     [&](const replication::Forward&) { return poll_policy_.of_forward(); },
-                     [&](const replication::Delivery&) { return poll_policy_.of_answer(); },
-                     [&](const replication::Receipt& receipt) {
-                       return receipt.answer ? poll_policy_.of_answer() : PollHint::Calm;
-                     },
-                     [](const replication::Entrust&) { return PollHint::Claim; },
-                     [](const auto&) { return PollHint::Calm; },
+                     [&](const auto&) { return poll_policy_.of_effect(); },
                  },
                  message);
-  post(to, lane, {std::move(message), hint});
+  post(to, lane, {std::move(message), eager});
+}
+
+void Node::wake(uint32_t thread) {
+  poll_policy_.on_sleeper_served(clock_.now());
+  cache_.wake(thread);
 }
 
 void Node::send_note(NodeId to, Bytes note) { post(to, Lane::Calls, {std::move(note)}); }
@@ -124,7 +140,9 @@ void Node::send_note(NodeId to, Bytes note) { post(to, Lane::Calls, {std::move(n
 void Node::post(NodeId to, Lane lane, Letter letter) {
   if (to == id_) return to_self_.push_back(std::move(letter));
   if (lane == Lane::Pages) {
-    poll_policy_.on_page_sent(clock_.now());
+    // A miss is a chain of them: the request, perhaps a recall and its return, and the grant.
+    letter.eager = true;
+    poll_policy_.on_eager_message(clock_.now());
     letter.number = page_order_.number_next(to, shard_of(std::get<replication::Message>(letter.body)));
   }
   const Bytes bytes = encode(letter, Format::Compact);
@@ -148,12 +166,7 @@ void Node::open(NodeId from, Letter letter) {
   const Time now = clock_.now();
   auto* message = std::get_if<replication::Message>(&letter.body);
   if (message == nullptr) return host_.on_note(from, std::get<Bytes>(letter.body));
-  if (from != id_ && map().settings.holds_pages(shard_of(*message))) poll_policy_.on_page_received(now);
-  // A claim's own node waits on, for the result.
-  if (from != id_ || letter.hint != PollHint::Claim ||
-      std::holds_alternative<replication::Delivery>(*message)) {
-    poll_policy_.note(letter.hint, now);
-  }
+  if (letter.eager) poll_policy_.on_eager_message(now);
   if (auto* delivery = std::get_if<replication::Delivery>(message)) {
     poll_policy_.on_answer(now);
     return router_.on_delivery(std::move(*delivery));
@@ -162,9 +175,11 @@ void Node::open(NodeId from, Letter letter) {
     poll_policy_.on_answer(now);
     return router_.on_receipt(std::move(*receipt));
   }
-  const PollPolicy::Cause cause(poll_policy_, letter.hint);
+  const PollPolicy::Cause cause(poll_policy_, letter.eager);
   if (const auto* preview = std::get_if<replication::Preview>(message)) {
     router_.on_preview(*preview);
+  } else if (const auto* direct = std::get_if<replication::Direct>(message)) {
+    router_.on_direct(*direct);
   } else {
     shards_.on_message(from, std::move(*message));
   }

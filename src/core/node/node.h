@@ -21,6 +21,7 @@ struct Options {
   Settings settings;
   pages::CacheOptions cache;
   uint64_t seed = 0;
+  int cores = 1;  // that the agent may use
 };
 
 // What runs a node's programs: Linux in an agent, or the simulator. Called from inside the Node, which it
@@ -51,10 +52,10 @@ class Host {
 // What one node sends another.
 struct Letter {
   std::variant<replication::Message, Bytes> body;  // Bytes: a note
-  PollHint hint = PollHint::Calm;
-  uint64_t number = 0;  // of a page shard's message, for links::Resequencer
+  bool eager = false;                              // see PollPolicy
+  uint64_t number = 0;                             // of a page shard's message, for links::Resequencer
 
-  KS_FIELDS(body, hint, number)
+  KS_FIELDS(body, eager, number)
 };
 
 // All the protocol logic of one agent, wired together. It has no I/O, clock or thread of its own.
@@ -114,7 +115,7 @@ class Node final : public NetworkListener,
   Saving begin_call(const SyncCall& call, std::function<void()> saved) override {
     return cache_.begin_call(call, std::move(saved));
   }
-  void wake(uint32_t thread) override { cache_.wake(thread); }
+  void wake(uint32_t thread) override;
   void end_call(uint32_t thread, bool succeeded) override { cache_.end_call(thread, succeeded); }
   void free_segment(const SegmentInfo& segment, std::function<void()> done) override {
     cache_.free_segment(segment, std::move(done));
@@ -134,8 +135,10 @@ class Node final : public NetworkListener,
   pages::Cache cache_;
   std::optional<sysv::Caller> caller_;
   std::vector<Letter> to_self_;
+  bool crowd_waits_ = false;  // those have been put off for a turn
   links::Resequencer<Letter> page_order_;
   PollPolicy poll_policy_;
+  uint64_t faults_seen_ = 0;
 };
 
 }  // namespace keyspan::node

@@ -9,45 +9,33 @@ namespace {
 constexpr Duration kAtOnce = 250us;  // room to wake a thread and then an agent
 constexpr Duration kSlowAnswer = 1ms;
 constexpr int kStreak = 12;
-constexpr Duration kClaimTime = 400us;
-constexpr Duration kPageTime = 300us;
-constexpr Duration kLongestLinger = 4ms;
+
+// The first spans a few hops between sleeping agents. Past the second, a wake-up adds under 2% to the gap.
+constexpr Duration kShortGap = 400us;
+constexpr Duration kLongGap = 4ms;
+
+// Long gaps are polled through while a third of them or more end in time.
+constexpr int kCreditForHit = 2;
+constexpr int kMostCredit = 8;
 
 }  // namespace
 
-PollHint PollPolicy::of_command(Time now) {
-  if (cause_ == PollHint::Offer) return PollHint::Claim;
+bool PollPolicy::of_command(Time now) {
   streak_ = now - answered_at_ < kAtOnce ? std::min(streak_ + 1, kStreak * 2) : streak_ / 2;
   commanded_at_ = now;
-  if (streak_ < kStreak) return PollHint::Calm;
-  note_eager(now);
-  return PollHint::Eager;
+  const bool eager = cause_ || streak_ >= kStreak || now - waited_at_ < kLongGap;
+  if (eager) on_eager_message(now);
+  return eager;
 }
 
-PollHint PollPolicy::of_preview(Time now) {
-  if (cause_ == PollHint::Eager) return PollHint::Eager;
-  step_offers_ = true;
-  note(PollHint::Offer, now);
-  return PollHint::Offer;
+// Its claim is about to come by.
+bool PollPolicy::of_preview(Time now) {
+  on_eager_message(now);
+  return cause_ = true;
 }
 
-PollHint PollPolicy::of_forward() { return std::exchange(step_offers_, false) ? PollHint::Offer : cause_; }
-
-void PollPolicy::note(PollHint hint, Time now) {
-  if (hint == PollHint::Eager) note_eager(now);
-  if (hint == PollHint::Offer && now > claim_until_ && claims_.take_chance()) claim_until_ = now + kClaimTime;
-  if (hint != PollHint::Claim || claim_until_ == Time()) return;
-  if (now <= std::exchange(claim_until_, Time())) {
-    claims_.on_hit();
-  } else {
-    claims_.on_miss();
-  }
-}
-
-// A program spreads its calls over many homes, so each sees gaps. Poll through those that are short.
-void PollPolicy::note_eager(Time now) {
-  const Duration gap = now - std::exchange(eager_at_, now);
-  linger_ = gap > kLongestLinger ? kShortestLinger : std::clamp(4 * gap, linger_, kLongestLinger);
+void PollPolicy::on_eager_message(Time now) {
+  if (!slow_network_) note_event(now);
 }
 
 void PollPolicy::on_answer(Time now) {
@@ -55,19 +43,22 @@ void PollPolicy::on_answer(Time now) {
   if (now - commanded_at_ > kSlowAnswer) streak_ /= 2;
 }
 
-void PollPolicy::on_page_sent(Time now) {
-  if (now > pages_until_) {
-    if (std::exchange(pages_until_, Time()) != Time()) pages_.on_miss();
-    if (!pages_.take_chance()) return;
-  }
-  pages_until_ = now + kPageTime;
+void PollPolicy::on_sleeper_served(Time now) {
+  waited_at_ = now;
+  on_eager_message(now);
 }
 
-void PollPolicy::on_page_received(Time now) {
-  if (now <= pages_until_) pages_.on_hit();
-  on_page_sent(now);
+// The next may need no network.
+void PollPolicy::on_fault(Time now) {
+  waited_at_ = now;
+  note_event(now);
 }
 
-Time PollPolicy::until() const { return std::max({eager_at_ + linger_, claim_until_, pages_until_}); }
+void PollPolicy::note_event(Time now) {
+  const Duration gap = now - std::exchange(event_at_, now);
+  if (gap > kShortGap) credit_ = std::clamp(credit_ + (gap <= kLongGap ? kCreditForHit : -1), 0, kMostCredit);
+}
+
+Time PollPolicy::until() const { return event_at_ + (credit_ > 0 && !slow_network_ ? kLongGap : kShortGap); }
 
 }  // namespace keyspan::node

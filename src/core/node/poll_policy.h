@@ -1,32 +1,22 @@
 #pragma once
 
-#include <cstdint>
-
-#include "base/back_off.h"
 #include "base/time.h"
 
 namespace keyspan::node {
 
-// What a message says of the next one.
-enum class PollHint : uint8_t {
-  Calm,
-  Offer,  // its claim is about to come by
-  Claim,  // that claim, or its result
-  Eager,  // its program calls again as soon as it has an answer
-};
-
 // Decides when the next message is so near that an agent should poll for it, since waking costs more than a
-// hop does on a fast network. On a slow one, or under steady open-loop load, it stays calm.
+// hop does on a fast network.
+//
+// A message is *eager* if it serves programs that wait for each other: they fault, they sleep until another
+// posts, or they call back to back. An agent polls for a while after each such event. Calls that never block
+// and have pauses between them are calm, and so is all that crosses a slow network.
 class PollPolicy {
  public:
-  // While it lives, what the node sends is caused by one input of this hint.
+  // While it lives, what the node sends is caused by one message.
   class Cause {
    public:
-    Cause(PollPolicy& poll_policy, PollHint hint) : poll_policy_(poll_policy) { poll_policy_.cause_ = hint; }
-    ~Cause() {
-      poll_policy_.cause_ = PollHint::Calm;
-      poll_policy_.step_offers_ = false;
-    }
+    Cause(PollPolicy& poll_policy, bool eager) : poll_policy_(poll_policy) { poll_policy_.cause_ = eager; }
+    ~Cause() { poll_policy_.cause_ = false; }
     Cause(const Cause&) = delete;
     Cause& operator=(const Cause&) = delete;
 
@@ -34,39 +24,31 @@ class PollPolicy {
     PollPolicy& poll_policy_;
   };
 
-  // The hints of what this node sends. A step's previews come before its forward.
-  PollHint of_command(Time now);
-  PollHint of_preview(Time now);
-  PollHint of_forward();
-  PollHint of_answer() const { return cause_ == PollHint::Offer ? PollHint::Calm : cause_; }
+  void set_slow_network(bool slow) { slow_network_ = slow; }
 
-  // For what it receives.
-  void note(PollHint hint, Time now);
+  // Whether what this node sends is eager. A step's previews come before its other messages.
+  bool of_command(Time now);
+  bool of_preview(Time now);
+  bool of_effect() const { return cause_; }
+
+  void on_eager_message(Time now);
   void on_answer(Time now);
-
-  // For each message about pages, to or from another node. A miss is a chain of them: the request, perhaps a
-  // recall and its return, and the grant. So each suggests that another is near.
-  void on_page_sent(Time now);
-  void on_page_received(Time now);
+  void on_sleeper_served(Time now);
+  void on_fault(Time now);
 
   Time until() const;
 
  private:
-  static constexpr Duration kShortestLinger = 1ms;
+  void note_event(Time now);
 
-  void note_eager(Time now);
-
-  PollHint cause_ = PollHint::Calm;
-  bool step_offers_ = false;
+  bool slow_network_ = false;
+  bool cause_ = false;
   Time commanded_at_;
   Time answered_at_;
-  int streak_ = 0;
-  Time eager_at_;
-  Duration linger_ = kShortestLinger;
-  Time claim_until_;
-  BackOff claims_;
-  Time pages_until_;
-  BackOff pages_;
+  int streak_ = 0;  // of calls made back to back
+  Time waited_at_;  // when a thread of this node last did
+  Time event_at_;
+  int credit_ = 0;  // for polling through long gaps
 };
 
 }  // namespace keyspan::node

@@ -2,79 +2,84 @@
 
 #include <gtest/gtest.h>
 
+#include <vector>
+
 namespace keyspan::node {
 namespace {
 
-// The hint of the last of many calls, each answered after `round_trip` and followed by `pause`.
-PollHint settled_pace(Duration round_trip, Duration pause) {
+// Whether the last of many calls is eager. Each is answered after `round_trip` and followed by `pause`.
+bool settles_eager(Duration round_trip, Duration pause) {
   PollPolicy poll_policy;
   Time now(1s);
-  PollHint hint = PollHint::Calm;
+  bool eager = false;
   for (int i = 0; i < 100; ++i) {
-    hint = poll_policy.of_command(now);
+    eager = poll_policy.of_command(now);
     poll_policy.on_answer(now += round_trip);
     now += pause;
   }
-  return hint;
+  return eager;
 }
 
-TEST(PollPolicy, OnlyBackToBackCallsOnAFastNetworkAreEager) {
-  EXPECT_EQ(settled_pace(200us, 50us), PollHint::Eager);
-  EXPECT_EQ(settled_pace(200us, 1ms), PollHint::Calm);
-  EXPECT_EQ(settled_pace(3ms, 50us), PollHint::Calm);
+struct Polling {
+  int hits = 0;  // messages that found the agent polling
+  Duration spent{};
+};
+
+// For 100 rounds of eager messages with these gaps.
+Polling polling_for(const std::vector<Duration>& gaps, bool slow_network = false) {
+  PollPolicy poll_policy;
+  poll_policy.set_slow_network(slow_network);
+  Polling polling;
+  Time now(1s);
+  for (int round = 0; round < 100; ++round) {
+    for (const Duration gap : gaps) {
+      poll_policy.on_eager_message(now);
+      polling.spent += std::clamp(poll_policy.until() - now, 0ns, gap);
+      now += gap;
+      polling.hits += poll_policy.until() >= now ? 1 : 0;
+    }
+  }
+  return polling;
+}
+
+TEST(PollPolicy, CallsThatNeverBlockAreEagerOnlyBackToBackOnAFastNetwork) {
+  EXPECT_TRUE(settles_eager(200us, 50us));
+  EXPECT_FALSE(settles_eager(200us, 1ms));
+  EXPECT_FALSE(settles_eager(3ms, 50us));
+}
+
+TEST(PollPolicy, CallsSoonAfterAWaitAreEager) {
+  for (const auto wait : {&PollPolicy::on_sleeper_served, &PollPolicy::on_fault}) {
+    PollPolicy poll_policy;
+    (poll_policy.*wait)(Time(1s));
+    EXPECT_GT(poll_policy.until(), Time(1s));
+    EXPECT_TRUE(poll_policy.of_command(Time(1s + 2ms)));
+    EXPECT_FALSE(poll_policy.of_command(Time(1s + 5ms)));
+  }
 }
 
 TEST(PollPolicy, PollsThroughShortGapsOnly) {
-  const auto polls_until_next = [](Duration gap) {
-    PollPolicy poll_policy;
-    poll_policy.note(PollHint::Eager, Time(1s));
-    poll_policy.note(PollHint::Eager, Time(1s) + gap);
-    return poll_policy.until() > Time(1s) + 2 * gap;
-  };
-  EXPECT_TRUE(polls_until_next(100us));
-  EXPECT_TRUE(polls_until_next(2ms));
-  EXPECT_FALSE(polls_until_next(5ms));
+  EXPECT_EQ(polling_for({100us}).hits, 100);
+  EXPECT_EQ(polling_for({2ms}).hits, 99);
+  EXPECT_EQ(polling_for({2ms, 50ms}).hits, 99);
+  const Polling bursts = polling_for({100us, 10ms});
+  EXPECT_EQ(bursts.hits, 100);
+  EXPECT_LE(bursts.spent, 100 * 500us);
 }
 
-TEST(PollPolicy, AnOfferSetsThePaceOfItsOwnStepOnly) {
+TEST(PollPolicy, AnOfferMakesItsOwnStepEagerAndNoOther) {
   PollPolicy poll_policy;
-  const PollPolicy::Cause cause(poll_policy, PollHint::Calm);
-  EXPECT_EQ(poll_policy.of_preview(Time(1s)), PollHint::Offer);
-  EXPECT_EQ(poll_policy.of_forward(), PollHint::Offer);
-  EXPECT_EQ(poll_policy.of_forward(), PollHint::Calm);
-  EXPECT_EQ(poll_policy.of_command(Time(1s)), PollHint::Calm);
+  {
+    const PollPolicy::Cause cause(poll_policy, false);
+    EXPECT_FALSE(poll_policy.of_effect());
+    EXPECT_TRUE(poll_policy.of_preview(Time(1s)));
+    EXPECT_TRUE(poll_policy.of_effect());
+  }
+  EXPECT_FALSE(poll_policy.of_effect());
+  EXPECT_FALSE(poll_policy.of_command(Time(1s)));
 }
 
-TEST(PollPolicy, PollsForClaimsOnlyWhileTheyComeInTime) {
-  const auto polls_in_1000 = [](Duration delay) {
-    PollPolicy poll_policy;
-    int polls = 0;
-    for (Time now(1s); now < Time(11s); now += 10ms) {
-      poll_policy.note(PollHint::Offer, now);
-      polls += poll_policy.until() > now ? 1 : 0;
-      poll_policy.note(PollHint::Claim, now + delay);
-      EXPECT_LT(poll_policy.until(), now + delay);
-    }
-    return polls;
-  };
-  EXPECT_EQ(polls_in_1000(100us), 1000);
-  EXPECT_LT(polls_in_1000(2ms), 20);
-}
-
-TEST(PollPolicy, PollsForPagesOnlyWhileTheyComeInTime) {
-  const auto polls_in_1000 = [](Duration round_trip) {
-    PollPolicy poll_policy;
-    int polls = 0;
-    for (Time now(1s); now < Time(11s); now += 10ms) {
-      poll_policy.on_page_sent(now);
-      polls += poll_policy.until() > now ? 1 : 0;
-      poll_policy.on_page_received(now + round_trip);
-    }
-    return polls;
-  };
-  EXPECT_EQ(polls_in_1000(150us), 1000);
-  EXPECT_LT(polls_in_1000(2ms), 30);
-}
+TEST(PollPolicy, DoesNotPollForASlowNetwork) { EXPECT_EQ(polling_for({100us, 2ms}, true).spent, 0ns); }
 
 }  // namespace
 }  // namespace keyspan::node

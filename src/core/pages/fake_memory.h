@@ -80,14 +80,16 @@ class FakeMemory final : public Memory {
 
   void resume(const Fault& fault, std::span<const PageRange> ranges, Access access) override {
     KS_CHECK(ranges.front().first <= fault.page && fault.page < ranges.front().end());
-    for (PageRange range : ranges) {
-      for (PageIndex page = range.first; page < range.end(); ++page) {
-        Page& stored = filled(fault.segment, page);
-        stored.readers.insert(fault.thread);
-        if (access == Access::Write) stored.writers.insert(fault.thread);
-      }
-    }
+    for (PageRange range : ranges) map_ahead(fault, range, access);
     wake(fault.thread, State::Running);
+  }
+
+  void map_ahead(const Fault& earlier, PageRange range, Access access) override {
+    for (PageIndex page = range.first; page < range.end(); ++page) {
+      Page& stored = filled(earlier.segment, page);
+      stored.readers.insert(earlier.thread);
+      if (access == Access::Write) stored.writers.insert(earlier.thread);
+    }
   }
 
   std::vector<PageRange> foresee_writes(const Fault& fault) override {

@@ -57,6 +57,40 @@ TEST_F(PageLoss, ZerosThatANeighbourWroteAreItsDataToo) {
   for (PageIndex page = 600; page < 1200; ++page) ASSERT_EQ(cluster.load(2, segment, page), 0) << page;
 }
 
+struct ProcessEnd : PageLoss {
+  uint64_t lost_in_a_crash_after_it() {
+    writer.memory.end_thread(1);
+    writer.cache.on_unmapped(1, segment);
+    cluster.await([&](const auto& done) { writer.cache.when_saved(segment, done); });
+    cluster.run_for(1ms);
+    cluster.expel(0);
+    cluster.run_for(1ms);
+    return cluster.inspect(2).lost_pages;
+  }
+
+  TestCluster::Node& writer = cluster.nodes[0];
+};
+
+TEST_F(ProcessEnd, SavesASweepAndGivesBackTheRightsAheadOfIt) {
+  write(0, 0, 1500);
+  EXPECT_EQ(lost_in_a_crash_after_it(), 0);
+}
+
+TEST_F(ProcessEnd, SavesAPrivateRun) {
+  for (int step = 0; step < 6; ++step) {
+    write(0, 0, 300);
+    cluster.save(0);
+  }
+  ASSERT_TRUE(writer.cache.has_unsaved_writes());
+  EXPECT_EQ(lost_in_a_crash_after_it(), 0);
+}
+
+TEST_F(ProcessEnd, GivesBackThePageThatItWasWaitingFor) {
+  write(1, 7, 8);
+  ASSERT_EQ(writer.memory.touch(writer.cache, 1, segment, 7, Access::Write), nullptr);
+  EXPECT_EQ(lost_in_a_crash_after_it(), 0);
+}
+
 TEST_F(PageLoss, AnAccessWaitsForTheHolderAndGetsItsLastWrite) {
   cut_off_a_writer();
   begin_load(7);

@@ -19,7 +19,7 @@
 #include "base/fields.h"
 #include "base/time.h"
 #include "pages/page_set.h"
-#include "x86/program.h"
+#include "x86/section.h"
 
 namespace keyspan::pages {
 
@@ -48,6 +48,7 @@ struct Fault {
   bool may_exec_remotely = false;  // if the page is pinned, Memory can try to send the thread to it
   uint32_t process = 0;            // whose memory it is: a release saves what its own process can write
   bool in_burst = false;           // set by the cache: see Pace
+  bool contended = false;          // likewise: the thread has lost the page several times since its last call
 };
 
 // A thread on its way to a pinned page: its next instructions run at the page's shard, all in one step.
@@ -57,6 +58,23 @@ struct Journey {
   uint64_t page_address = 0;  // in its process
 
   KS_FIELDS(program, registers, page_address)
+};
+
+// A critical section whose window lies in one extent.
+struct Section {
+  SegmentId segment = 0;
+  PageIndex first = 0;  // of the window
+  x86::Section code;
+
+  KS_FIELDS(segment, first, code)
+};
+
+// A section has run to its end, all in one step.
+struct SectionEnd {
+  x86::Registers registers;  // with no vectors, and only the writable constants
+  WallTime at;
+
+  KS_FIELDS(registers, at)
 };
 
 // Filled pages of one extent, which the cache is about to give up.
@@ -109,6 +127,9 @@ class Memory {
   // first range holds the faulting page; the others may be cut or ignored. Some of the pages may be mapped
   // already, and the thread or its mapping may be gone. `access` can be Write after a read fault.
   virtual void resume(const Fault& fault, std::span<const PageRange> ranges, Access access) = 0;
+
+  // Gives the process of an earlier fault `access` to more filled pages of that segment, or does nothing.
+  virtual void map_ahead(const Fault& earlier, PageRange range, Access access) = 0;
 
   // Pages of the segment that the faulting thread is bound to write, as its code shows. In order.
   virtual std::vector<PageRange> foresee_writes(const Fault& /*fault*/) { return {}; }

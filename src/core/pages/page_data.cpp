@@ -3,14 +3,14 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
-#include <cstring>
-
 namespace keyspan::pages {
-namespace {
 
-bool is_zero(const char* page) { return page[0] == 0 && std::memcmp(page, page + 1, kPageSize - 1) == 0; }
+// Fewer pages than this may have arrived inside a much larger buffer, and are cheap to copy out of it.
+constexpr unsigned kFewPages = 16;
 
-}  // namespace
+bool is_zero(std::string_view page) {
+  return page[0] == 0 && page.substr(1) == page.substr(0, page.size() - 1);
+}
 
 PageData PageData::blank(const PageSet& pages, Block& block) {
   if (pages.none()) return {};
@@ -24,7 +24,7 @@ PageData PageData::without_zeros() const {
   const char* next = bytes.chunk_begin()->data();
   PageSet zeros;
   for (unsigned page = pages.next(0); page < kExtentPages; page = pages.next(page + 1), next += kPageSize) {
-    if (is_zero(next)) zeros |= PageSet::of(page);
+    if (is_zero({next, kPageSize})) zeros |= PageSet::of(page);
   }
   const PageData rest = select(pages - zeros);
   return rest.bytes.size() < bytes.size() / 2 ? rest.packed() : rest;
@@ -61,6 +61,15 @@ PageData PageData::packed() const {
   PageData copy = blank(pages, block);
   copy_out(bytes, block.get());
   return copy;
+}
+
+// Packing once as many have been replaced as are left keeps dead storage below live storage, at a constant
+// cost per page.
+void PageStore::store(const PageSet& pages, const PageData& source) {
+  if (pages.none()) return;
+  garbage = pages.covers(data.pages) ? 0 : garbage + (pages & data.pages).count();
+  data.replace(pages, source.pages.count() < kFewPages ? source.packed() : source);
+  if (garbage > data.pages.count()) pack();
 }
 
 uint64_t hash_of(std::string_view page) { return XXH3_64bits(page.data(), page.size()); }

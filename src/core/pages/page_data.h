@@ -34,7 +34,21 @@ struct PageData {
   KS_FIELDS(pages, bytes)
 };
 
+// Pages that are kept for long, as slices of the messages that brought them.
+struct PageStore {
+  PageData data;
+  uint32_t garbage = 0;  // replaced pages that `data` may still keep alive
+
+  // Gives `pages` the contents that they have in `source`.
+  void store(const PageSet& pages, const PageData& source);
+  void pack() { *this = {data.packed()}; }
+
+  KS_FIELDS(data, garbage)
+};
+
 // For guessing whether a page has changed.
 uint64_t hash_of(std::string_view page);
+
+bool is_zero(std::string_view page);
 
 }  // namespace keyspan::pages

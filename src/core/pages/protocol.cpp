@@ -14,6 +14,10 @@ bool valid(const PageData& data, const PageSet& within) {
   return data.well_formed() && within.covers(data.pages);
 }
 
+bool valid(const Settlement& settlement) {
+  return settlement.data.well_formed() && settlement.versions.size() == kExtentPages;
+}
+
 bool valid(const Command& command) {
   return std::visit(
       Overloaded{
@@ -21,10 +25,19 @@ bool valid(const Command& command) {
           [](const RemoteExec& c) {
             return c.page < kMaxPages && x86::well_formed(c.journey.program, c.journey.registers);
           },
-          [](const Return& c) {
-            return valid(c.extent) && c.rights.covers(c.changed) && valid(c.data, c.changed);
+          [](const RunSection& c) {
+            const auto& [segment, first, code] = c.section;
+            return first < kMaxPages && code.window.size / kPageSize <= kExtentPages - place_of(first) &&
+                   x86::well_formed(code);
           },
-          [](const HandBack& c) { return valid(c.extent) && valid(c.data, c.changed); },
+          [](const Return& c) {
+            return valid(c.extent) && c.rights.covers(c.changed) && valid(c.data, c.changed) &&
+                   (!c.settlement || valid(*c.settlement));
+          },
+          [](const HandBack& c) {
+            return valid(c.extent) && valid(c.data, c.changed) &&
+                   std::ranges::all_of(c.settlements, [](const Settlement& each) { return valid(each); });
+          },
           [](const Clear& c) { return c.range.first <= kMaxPages && c.range.count <= kMaxPages; },
           [](const auto&) { return true; },
       },
@@ -36,6 +49,7 @@ bool valid(const Command& command) {
 // A remote execution must fit a datagram.
 Bytes encode_command(const Command& command) { return encode(command, Format::Compact); }
 Bytes encode_notice(const Notice& notice) { return encode(notice); }
+Bytes encode_transfer(const Transfer& transfer) { return encode(transfer, Format::Compact); }
 
 std::optional<Command> decode_command(const Bytes& bytes) {
   std::optional<Command> command = decode<Command>(bytes, Format::Compact);
@@ -48,6 +62,12 @@ std::optional<Notice> decode_notice(const Bytes& bytes) {
   const Grant* grant = notice ? std::get_if<Grant>(&*notice) : nullptr;
   if (grant != nullptr && !(valid(grant->access) && valid(grant->data, grant->fresh))) notice.reset();
   return notice;
+}
+
+std::optional<Transfer> decode_transfer(const Bytes& bytes) {
+  std::optional<Transfer> transfer = decode<Transfer>(bytes, Format::Compact);
+  if (transfer && !valid(transfer->data, transfer->fresh)) transfer.reset();
+  return transfer;
 }
 
 }  // namespace keyspan::pages

@@ -11,6 +11,9 @@
 // A hot page may be pinned: its shard then asks threads to execute there instead of fetching it. A RemoteExec
 // waits in the page's queue and recalls copies like a Request, so the two mix freely, and no one need agree
 // on when a page was pinned.
+//
+// Pages that two nodes keep passing to each other are *delegated* to them. Each then answers its own cache
+// for those pages, as a directory would, and they talk in Transfers. See cache/delegate.h.
 
 #include <optional>
 #include <variant>
@@ -25,6 +28,15 @@ namespace keyspan::pages {
 
 // Counts a shard's write grants.
 using GrantNumber = uint64_t;
+
+// Names a delegation. A shard's later ones are greater, even after it was lost.
+struct DelegationId {
+  MapVersion lost_at = 0;  // the shard's
+  GrantNumber grant = 0;
+
+  auto operator<=>(const DelegationId&) const = default;
+  KS_FIELDS(lost_at, grant)
+};
 
 // Chosen by a cache, to match answers to its fanouts.
 using Token = uint64_t;
@@ -47,11 +59,13 @@ struct Request {
   Lock lock;           // that the thread holds
   PageSet expected;    // guessed on strong evidence: skipped only if pinned
   PageSet patterned;   // guessed from the length of earlier runs: see History::handed_on_with
-  bool patient = false;  // recalls nothing and waits behind all others, until an Insist
-  Uid creator = 0;       // the segment's
+  bool patient = false;       // recalls nothing and waits behind all others, until an Insist
+  Uid creator = 0;            // the segment's
+  Domain domain = kNoDomain;  // the sender's, if it would take a delegation
+  bool contended = false;     // see Fault. Such a page is for its shard, which can pin it and report it
 
   KS_FIELDS(extent, born, access, needed, guessed, remote_ok, burst, proven, lock, expected, patterned,
-            patient, creator)
+            patient, creator, domain, contended)
 };
 
 // Runs a thread's instructions on a pinned page. Answered by RemoteExecResult.
@@ -64,6 +78,15 @@ struct RemoteExec {
   std::optional<WallTime> waiting_since;  // from the last answer, to keep the thread's place in line
 
   KS_FIELDS(token, segment, page, journey, may_park, waiting_since)
+};
+
+// Runs a critical section, wholly or not at all, whether or not its pages are pinned. Answered by
+// SectionResult.
+struct RunSection {
+  Token token = 0;
+  Section section;
+
+  KS_FIELDS(token, section)
 };
 
 // A parked thread takes no signal, so its node sends Unpark after this long.
@@ -101,7 +124,23 @@ struct Insist {
   KS_FIELDS(extent, pages)
 };
 
-// Answered by Saved if it gives back a write right.
+// How many times each page of an extent has been written under a delegation, from 1. 0 if it is not known.
+using Versions = std::vector<uint64_t>;
+
+// A delegate's last word. It has no copy of the pages any more, and no longer hears its partner.
+struct Settlement {
+  DelegationId id;
+  PageSet current;    // of which it had a token, so that the partner has not written since
+  PageSet exclusive;  // those of which it had both, so that the partner has no copy
+  PageSet destroyed;  // as in a Return
+  PageSet own;        // it wrote them last
+  Versions versions;
+  PageData data;
+
+  KS_FIELDS(id, current, exclusive, destroyed, own, versions, data)
+};
+
+// Answered by Saved if it gives back a write right, or settles a delegation.
 struct Return {
   ExtentId extent;
   PageSet rights;   // write rights given back
@@ -112,8 +151,10 @@ struct Return {
   PageSet subscribed;     // those dropped whose next version is to be pushed to the sender
   Lock lock;              // under which the pages were changed
   bool released = false;  // by a call, and so finished
+  std::optional<Settlement> settlement;
 
-  KS_FIELDS(extent, rights, changed, dropped, data, destroyed, subscribed, lock, released)
+  bool saves() const { return rights.any() || settlement; }
+  KS_FIELDS(extent, rights, changed, dropped, data, destroyed, subscribed, lock, released, settlement)
 };
 
 // All that an earlier incarnation of the sender wrote to an extent and may not have saved. Whatever else
@@ -124,9 +165,10 @@ struct HandBack {
   GrantNumber last_grant = 0;  // the last that it received from this shard
   PageSet changed;
   PageData data;
-  PageSet destroyed;  // as in a Return
+  PageSet destroyed;                    // as in a Return
+  std::vector<Settlement> settlements;  // older than `data`
 
-  KS_FIELDS(extent, incarnation, last_grant, changed, data, destroyed)
+  KS_FIELDS(extent, incarnation, last_grant, changed, data, destroyed, settlements)
 };
 
 // Zeroes the shard's part of a range. Answered by Done.
@@ -178,7 +220,7 @@ struct Count {
 };
 
 using Command = std::variant<Request, Withdraw, Return, HandBack, Clear, Free, Inspect, RemoteExec, Unpark,
-                             Forewarn, Unwanted, Count, Insist, ClearLost>;
+                             Forewarn, Unwanted, Count, Insist, ClearLost, RunSection>;
 
 // What has happened to granted pages.
 struct Provenance {
@@ -205,6 +247,30 @@ struct Grant {
   KS_FIELDS(extent, access, number, pages, fresh, data, provenance, pushed)
 };
 
+// Goes to both delegates. Until they settle, the shard skips their requests for these pages.
+struct Delegation {
+  ExtentId extent;
+  DelegationId id;
+  Origin partner;
+  PageSet pages;
+  PageSet own;         // the receiver wrote them last
+  PageSet subscribed;  // by the receiver
+
+  // For the node whose request to write began it, and which starts with both tokens.
+  std::optional<Grant> grant;  // without its data
+  PageData data;               // of all the pages
+
+  KS_FIELDS(extent, id, partner, pages, own, subscribed, grant, data)
+};
+
+// Asks a delegate to settle.
+struct Revocation {
+  ExtentId extent;
+  DelegationId id;
+
+  KS_FIELDS(extent, id)
+};
+
 struct Refusal {
   ExtentId extent;
   PageSet skipped;  // guessed or withdrawn
@@ -226,12 +292,26 @@ struct RemoteExecResult {
   KS_FIELDS(token, registers, effect, waiting_since, awaited)
 };
 
+struct SectionResult {
+  Token token = 0;
+  std::optional<SectionEnd> end;  // empty if it did nothing
+
+  KS_FIELDS(token, end)
+};
+
+// An order in which nodes give way to each other. Consecutive ones alternate, so that lines stay short.
+constexpr bool outranks(NodeId node, NodeId other) {
+  const uint64_t differing = node ^ other;
+  return (differing & -differing & other) != 0;
+}
+
 struct Recall {
   ExtentId extent;
-  PageSet save;  // give back the write right
-  PageSet drop;  // give back everything
+  PageSet save;            // give back the write right
+  PageSet drop;            // give back everything
+  bool outranked = false;  // by a node that waits
 
-  KS_FIELDS(extent, save, drop)
+  KS_FIELDS(extent, save, drop, outranked)
 };
 
 // Answers the oldest Return or HandBack that is waiting for it.
@@ -253,13 +333,46 @@ struct Findings {
   KS_FIELDS(token, report)
 };
 
-using Notice = std::variant<Grant, Refusal, Recall, Saved, Done, Findings, RemoteExecResult>;
+using Notice = std::variant<Grant, Refusal, Recall, Saved, Done, Findings, RemoteExecResult, Delegation,
+                            Revocation, SectionResult>;
+
+// What a delegate's cache is waiting for, and its tokens do not allow.
+struct Wish {
+  PageSet read;
+  PageSet write;
+  PageSet proven;   // see Request
+  PageSet patient;  // likewise
+
+  bool operator==(const Wish&) const = default;
+  KS_FIELDS(read, write, proven, patient)
+};
+
+// From one delegate to the other.
+struct Transfer {
+  ExtentId extent;
+  DelegationId id;
+  PageSet spare;    // the sender had both tokens, and gives one
+  PageSet last;     // it gives the only one that it has left
+  PageSet fresh;    // the receiver lacks their contents, which are in `data`
+  PageSet changed;  // those of them that the sender wrote
+  PageData data;
+  PageSet seen;  // the sender's cache has had these since the last Transfer
+  Wish wish;     // replaces the sender's last
+
+  // Counts the Transfers that the sender wants confirmed, and those that it has had.
+  uint64_t sequence = 0;
+  uint64_t confirmed = 0;
+
+  KS_FIELDS(extent, id, spare, last, fresh, changed, data, seen, wish, sequence, confirmed)
+};
 
 Bytes encode_command(const Command& command);
 Bytes encode_notice(const Notice& notice);
+Bytes encode_transfer(const Transfer& transfer);
 
 // Empty if malformed.
 std::optional<Command> decode_command(const Bytes& bytes);
 std::optional<Notice> decode_notice(const Bytes& bytes);
+std::optional<Transfer> decode_transfer(const Bytes& bytes);
 
 }  // namespace keyspan::pages

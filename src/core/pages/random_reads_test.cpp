@@ -32,7 +32,7 @@ struct ReadingAtRandomInASmallCache : ReadingAtRandom {
 
 TEST_F(ReadingAtRandom, ManyReadsBringEverythingAndTheNextProcessFaultsSeldom) {
   read(1, 20'000);
-  EXPECT_LT(stats(1).misses, 300);
+  EXPECT_LT(stats(1).misses, 120);
   EXPECT_EQ(stats(1).pages_fetched, kPages);
 
   const CacheStats before = stats(1);

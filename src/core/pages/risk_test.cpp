@@ -6,6 +6,19 @@
 namespace keyspan::pages {
 namespace {
 
+using enum SyncCall::Move;
+
+SyncCall lock_call(uint32_t thread, SyncCall::Move move) {
+  return {.thread = thread,
+          .process = thread,
+          .object = 1,
+          .key = 1,
+          .semaphores = 1,
+          .move = move,
+          .releases = move == Give,
+          .undone = true};
+}
+
 struct PagesAtRisk : testing::Test {
   void write(PageIndex first, uint64_t count) {
     for (PageIndex page = first; page < first + count; ++page) cluster.store(0, segment, page, 1);
@@ -76,29 +89,87 @@ TEST_F(PagesAtRisk, AProvenRunOfAnotherNodesDataComesAtOnceAndNoMoreOfIt) {
 }
 
 // The last step of a run maps pages beyond its end, and nothing shows that they were not written.
-TEST_F(PagesAtRisk, ALocksPagesReachAtMostAnEighthBeyondWhatWasWritten) {
-  using enum SyncCall::Move;
-  const auto change_lock = [&](uint32_t thread, SyncCall::Move move) {
-    cluster.call(0, {.thread = thread,
-                     .process = thread,
-                     .object = 1,
-                     .key = 1,
-                     .semaphores = 1,
-                     .move = move,
-                     .releases = move == Give,
-                     .undone = true});
-  };
+TEST_F(PagesAtRisk, ALocksPagesAreThoseThatWereWrittenUnderIt) {
   for (int turn = 0; turn < 2; ++turn) {
-    change_lock(1, Take);
+    cluster.call(0, lock_call(1, Take));
     write(100, 96);
-    change_lock(1, Give);
+    cluster.call(0, lock_call(1, Give));
   }
-  change_lock(2, Take);
+  cluster.call(0, lock_call(2, Take));
   cluster.access(0, segment, 100, Access::Write, 2);
   cluster.run_for(500us);
-  const uint64_t lost = lost_in_a_crash();
-  EXPECT_GT(lost, 96);
-  EXPECT_LE(lost, 96 + 96 / 8);
+  EXPECT_EQ(lost_in_a_crash(), 96);
+}
+
+TEST_F(PagesAtRisk, AShorterRunEndsAHabitThoughItWasForeseen) {
+  for (const PageRange run : {PageRange{80, 96}, {90, 96}, {100, 96}, {110, 24}}) {
+    cluster.call(0, lock_call(1, Take));
+    write(run.first, run.count);
+    cluster.call(0, lock_call(1, Give));
+    for (PageIndex page = run.first; page < run.end(); ++page) cluster.load(1, segment, page);
+  }
+  cluster.call(0, lock_call(1, Take));
+  write(600, 1);
+  EXPECT_NE(cluster.nodes[0].cache.right(segment, 630), Access::Write);
+}
+
+TEST_F(PagesAtRisk, AProvenRunUnderALockTakesOneFaultThoughItIsAHabit) {
+  for (const PageIndex first : {100, 900, 400, 1700, 1300}) {
+    cluster.nodes[0].memory.bound_to_write = {first, 3};
+    cluster.call(0, lock_call(1, Take));
+    const uint64_t faults = cluster.nodes[0].cache.stats().faults;
+    write(first, 3);
+    EXPECT_EQ(cluster.nodes[0].cache.stats().faults - faults, 1) << first;
+    cluster.call(0, lock_call(1, Give));
+  }
+}
+
+// A worker reads a page, works for long, and then puts its result there.
+TEST_F(PagesAtRisk, APageIsNotTakenForWritingLongBeforeItIsWritten) {
+  for (int step = 0; step < 12; ++step) {
+    cluster.store(1, segment, 0, step);
+    cluster.save(1);
+    cluster.call(0, {.thread = 1, .process = 1, .key = 2});
+    const Duration work = step % 2 == 0 ? 80ms : 100ms;
+    for (Duration done{}; done < work; done += 2ms) {
+      if (done == 20ms) cluster.store(2, segment, 0, step);
+      cluster.load(0, segment, 0);
+      cluster.run_for(2ms);
+      ASSERT_FALSE(cluster.nodes[0].cache.has_unsaved_writes()) << step << ", " << done / 1ms;
+    }
+    write(0, 1);
+    cluster.save(0);
+  }
+}
+
+// The runs of tests/faults/sweeper.cpp, and its bound. A reader keeps them from becoming private.
+TEST(RunsUnderALock, TakeBlankPagesOnlyJustAheadOfTheSweep) {
+  constexpr PageIndex kPages = 1024;
+  for (uint64_t seed = 1; seed <= 300; ++seed) {
+    TestCluster cluster(3, {}, seed);
+    const SegmentId segment = cluster.add_segment(kPages);
+    std::vector<bool> written(kPages);
+    std::array<uint64_t, 2> last_length{};
+    for (uint64_t run = 0, length = 96; run < 16; ++run) {
+      const size_t node = cluster.below(2);
+      if (cluster.below(8) == 0) length = std::array{1, 24, 24, 96}[cluster.below(4)];
+      const PageIndex first = cluster.below(8 * length);
+      cluster.call(node, lock_call(1, Take));
+      for (PageIndex end = first + 1; end <= first + length; ++end) {
+        cluster.store(node, segment, end - 1, 1);
+        written[end - 1] = true;
+        const PageIndex reach = end + std::max(end - first, last_length[node]);
+        for (PageIndex page = 0; page < kPages && end % 4 == 0; ++page) {
+          if (written[page] || (page >= end && page < reach)) continue;
+          ASSERT_NE(cluster.nodes[node].cache.right(segment, page), Access::Write)
+              << "page " << page << " at " << first << ".." << end << " with seed " << seed;
+        }
+      }
+      cluster.call(node, lock_call(1, Give));
+      last_length[node] = length;
+      for (PageIndex page = first; page < first + length; page += 12) cluster.load(2, segment, page);
+    }
+  }
 }
 
 // After a second, the thread's own first pages become the forecast for its next ones.
@@ -150,6 +221,36 @@ TEST(ReleasedRecord, StaysSafe) {
     for (Duration rest{}; rest < 3ms; rest += 250us)
       EXPECT_EQ(lost_after_releases({.strict_saves = strict}, rest), 0);
   }
+}
+
+TEST_F(PagesAtRisk, ARecordBesideAResultInTheNextExtentIsSaved) {
+  for (int step = 0; step < 4; ++step) {
+    write(kExtentPages - 1, 1);
+    cluster.save(0);
+  }
+  write(kExtentPages, 40);
+  write(kExtentPages - 1, 1);
+  cluster.save(0);
+  EXPECT_EQ(lost_in_a_crash(), 0);
+}
+
+TEST_F(PagesAtRisk, RecordsThatAreRewrittenOneAtATimeAreSaved) {
+  for (PageIndex step = 0; step < 256; ++step) {
+    write(kExtentPages - 32 + step * 7 % 64, 1);
+    cluster.save(0);
+  }
+  EXPECT_EQ(lost_in_a_crash(), 0);
+}
+
+TEST_F(PagesAtRisk, APrivateRunMayStraddleExtents) {
+  for (int step = 0; step < 12; ++step) {
+    write(kExtentPages - 12, 24);
+    cluster.save(0);
+  }
+  const uint64_t saved = cluster.nodes[0].cache.stats().pages_saved;
+  write(kExtentPages - 12, 24);
+  cluster.save(0);
+  EXPECT_EQ(cluster.nodes[0].cache.stats().pages_saved, saved);
 }
 
 // Pages ahead of a short result may be mapped for writing, as if it were as long as earlier runs.

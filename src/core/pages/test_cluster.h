@@ -22,6 +22,10 @@ class TestCluster : public Clock {
     void submit(ShardId shard, Bytes command) override {
       cluster.send_command(origin, shard, std::move(command));
     }
+    void send_direct(const Origin& to, ShardId shard, const Bytes& message) override {
+      cluster.send_direct(origin, to, shard, message);
+    }
+    Domain domain() const override { return failure_domain.value_or(origin.node); }
     bool may_return(const Origin& expelled) const override { return cluster.awaited.contains(expelled.node); }
 
     TestCluster& cluster;
@@ -29,6 +33,7 @@ class TestCluster : public Clock {
     Cache cache;
     Origin origin;
     bool admitted = false;
+    std::optional<Domain> failure_domain;  // from its next admission
   };
 
   explicit TestCluster(size_t node_count, const CacheOptions& options = {}, uint64_t seed = 1,
@@ -241,6 +246,15 @@ class TestCluster : public Clock {
     });
   }
 
+  void send_direct(const Origin& from, const Origin& to, ShardId id, Bytes message) {
+    Time& last = last_direct_[{from, to, id}];
+    last = std::max(last, now_ + delay());
+    at(last, [this, from, to, id, message = std::move(message)] {
+      Node& node = nodes[to.node - 1];
+      if (node.admitted && node.origin == to) node.cache.on_direct(from, id, message);
+    });
+  }
+
   void step(ShardId id, const std::function<void(Machine&, Step&)>& take) {
     Output head;
     Output tail;
@@ -266,6 +280,7 @@ class TestCluster : public Clock {
   std::map<ShardId, Shard> shards_;
   std::multimap<Time, std::function<void()>> events_;
   std::map<std::tuple<Origin, ShardId, bool>, Time> last_arrival_;
+  std::map<std::tuple<Origin, Origin, ShardId>, Time> last_direct_;
 };
 
 }  // namespace keyspan::pages

@@ -140,6 +140,21 @@ TEST_F(PageTraffic, ASecondPassOfRowsTakesAfterTheFirst) {
   }
 }
 
+TEST_F(PageTraffic, AMatrixThatIsReadInStripsComesInEverWiderOnes) {
+  constexpr uint64_t kStride = 256;
+  constexpr uint64_t kWidth = 4;
+  fill(0, 1);
+  for (PageIndex offset = 0; offset < kStride; offset += kWidth) {
+    for (PageIndex row = offset; row < kPages; row += kStride) {
+      for (PageIndex page = row; page < row + kWidth; ++page)
+        ASSERT_EQ(cluster.load(1, segment, page), page + 1);
+    }
+    EXPECT_LT(stats(1).pages_fetched, 2 * (offset + 2 * kWidth) * (kPages / kStride));
+  }
+  EXPECT_LT(stats(1).misses, 60);
+  EXPECT_LT(stats(1).faults, 400);
+}
+
 TEST_F(PageTraffic, SlabsOfOneLengthWasteLittle) {
   fill(0, 1);
   constexpr uint64_t kSlab = 1500;

@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 
@@ -80,18 +81,24 @@ int64_t Budget::load() const { return std::max(used(), reading_.heap - reading_.
 
 Rationing Budget::rationing() const {
   if (load() >= hard_limit()) return {.everyone = true};
-  const int64_t most = std::max(kTimesFree * (admission_limit() - load()), hard_limit() / kSmallShare);
+  int64_t most = std::max(kTimesFree * (admission_limit() - load()), hard_limit() / kSmallShare);
   Rationing rationing;
   if (charged_ < most) return rationing;
-  // A failover can bring more of the largest user's shards here than it could have added itself. That must
-  // not take the room that it had to leave for others.
-  int64_t largest = 0;
-  for (const auto& [user, bytes] : usage_) largest = std::max(largest, bytes);
-  const int64_t excess = largest + reserved_ - admission_limit() / (kTimesFree + 1) * kTimesFree;
-  const int64_t most_for_others = std::max(most, kTimesFree * (admission_limit() - load() + excess));
-  for (const auto& [user, bytes] : usage_) {
-    if (bytes >= (bytes == largest ? most : most_for_others)) rationing.users.push_back(user);
+  absl::InlinedVector<std::pair<int64_t, Uid>, 8> by_size;
+  for (const auto& [user, bytes] : usage_) by_size.emplace_back(bytes, user);
+  std::ranges::sort(by_size, std::greater());
+  int64_t larger = 0;
+  for (const auto& [bytes, user] : by_size) {
+    if (bytes < most) break;
+    rationing.users.push_back(user);
+    // A failover can bring more of these users' shards here than they could have added themselves. That must
+    // not take the room that even the least of them had to leave for smaller ones.
+    larger += bytes;
+    const double left = static_cast<double>(bytes) / static_cast<double>(bytes + kTimesFree * larger);
+    const auto room = static_cast<int64_t>(left * static_cast<double>(admission_limit()));
+    most = std::max(most, kTimesFree * (room - (load() - reserved_ - larger)));
   }
+  std::ranges::sort(rationing.users);
   return rationing;
 }
 

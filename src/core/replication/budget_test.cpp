@@ -53,6 +53,28 @@ TEST(Budget, TheLargestUsersCopiesTakeNoRoomFromOthers) {
   EXPECT_EQ(budget.rationing(), (Rationing{.users = {1, 2}}));
 }
 
+TEST(Budget, NorDoThoseOfSeveralLargeUsers) {
+  for (Uid hogs = 2; hogs <= 3; ++hogs) {
+    Budget budget = budget_in(map_of(5, 5));
+    Rationing large;
+    for (Uid user = 1; user <= hogs; ++user) large.users.push_back(user);
+    while (budget.rationing() != large) {
+      for (const Uid user : large.users) budget.charge(user, kMegabyte);
+    }
+    const int64_t each = budget.used() / hogs;
+    const int64_t small = (budget.admission_limit() - budget.used()) / 4 * 3;
+    ASSERT_GT(small, budget.hard_limit() / 64);
+    budget.charge(9, small);
+    ASSERT_EQ(budget.rationing(), large);
+
+    for (const Uid user : large.users) budget.charge(user, each / 8 + user);
+    budget.reserve(each / 8);
+    EXPECT_EQ(budget.rationing(), large);
+    budget.charge(9, small / 2);
+    EXPECT_TRUE(budget.rationing().bars(9));
+  }
+}
+
 TEST(Budget, ARepairLeavesTheClusterAsLargeAsItWas) {
   EXPECT_NEAR(budget_in(map_of(5, 5)).admission_limit() * 5, budget_in(map_of(5, 4)).admission_limit() * 4,
               4 * kMegabyte);

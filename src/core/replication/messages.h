@@ -114,10 +114,21 @@ struct Preview {
   ShardId shard = 0;
   Epoch epoch = 0;
   Origin to;
-  Sequence number = 0;  // of the notice
-  Bytes notice;
+  Sequence number = 0;  // of the last notice
+  absl::InlinedVector<Bytes, 1> notices;
 
-  KS_FIELDS(shard, epoch, to, number, notice)
+  KS_FIELDS(shard, epoch, to, number, notices)
+};
+
+// Caller to caller: see ShardPort::send_direct.
+struct Direct {
+  ShardId shard = 0;
+  Origin from;
+  Origin to;
+  Bytes body;
+  MapVersion horizon = 0;
+
+  KS_FIELDS(shard, from, to, body, horizon)
 };
 
 // The source of a move to each other member of the promised chain: the next piece of the shard's state.
@@ -184,7 +195,7 @@ struct Invitation {
 };
 
 using Message = std::variant<Submit, Forward, Delivery, Copy, Copied, Hurry, Preview, RoomWanted, RoomGranted,
-                             Pressure, Invitation, Entrust, Receipt>;
+                             Pressure, Invitation, Entrust, Receipt, Direct>;
 
 inline ShardId shard_of(const Message& message) {
   return std::visit([](const auto& body) { return body.shard; }, message);

@@ -46,7 +46,12 @@ class Replica::Stepper final : public Step {
   void notify_early(const Origin& to, Bytes notice) override {
     Session* session = find(to);
     if (session == nullptr) return;
-    early.previews.push_back({shard_, 0, to, session->acknowledged + session->outbox.size() + 1, notice});
+    const auto [place, is_new] = preview_places_.try_emplace(to, early.previews.size());
+    Preview& preview =
+        is_new ? early.previews.emplace_back(Preview{shard_, 0, to}) : early.previews[place->second];
+    preview.number = session->acknowledged + session->outbox.size() + 1;
+    preview.notices.push_back(notice);
+    ++early.previewed;
     hold(*session, std::move(notice));
   }
 
@@ -87,6 +92,7 @@ class Replica::Stepper final : public Step {
   const Entry& entry_;
   ShardId shard_;
   Sessions& sessions_;
+  absl::btree_map<Origin, size_t> preview_places_;
 };
 
 Replica::Replica(const Birth& birth, const MachineFactory& make)

@@ -33,7 +33,8 @@ class Replica {
 
   // What a step has for callers before it commits. Only the head sends it.
   struct Early {
-    absl::InlinedVector<Preview, 1> previews;
+    absl::InlinedVector<Preview, 1> previews;  // one for each caller
+    size_t previewed = 0;                      // notices
     std::optional<Receipt> receipt;
   };
 

@@ -1,5 +1,8 @@
 #include "replication/router.h"
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -19,6 +22,9 @@ constexpr Duration kAcknowledgeAfter = 50ms;
 void Router::begin(const Origin& self, ShardClient& objects, ShardClient& pages) {
   KS_CHECK(sessions_.empty() && !map_.shards.empty());
   self_ = self;
+  const Member* member = map_.find(self.node);
+  const std::string domain = member->domain.empty() ? to_string(member->address) : member->domain;
+  domain_ = XXH32(domain.data(), domain.size(), 0) | 1U;
   objects_ = &objects;
   pages_ = &pages;
   for (const Placement& placement : map_.shards) sessions_.push_back({placement.birth, placement.epoch});
@@ -90,6 +96,16 @@ bool Router::may_return(const Origin& expelled) const {
   return !map_.knows(expelled) || (member != nullptr && !member->forgotten);
 }
 
+void Router::send_direct(const Origin& to, ShardId shard, const Bytes& message) {
+  post_.send(to.node, lane_of(shard, map_.settings), Direct{shard, self_, to, message, horizon_});
+}
+
+void Router::on_direct(const Direct& direct) {
+  if (direct.to != self_ || direct.shard >= sessions_.size()) return;
+  horizon_ = std::max(horizon_, direct.horizon);
+  client(direct.shard).on_direct(direct.from, direct.shard, direct.body);
+}
+
 void Router::hurry(ShardId shard) {
   const std::optional<Move>& move = map_.shards[shard].move;
   if (!move || !map_.settings.holds_pages(shard)) return;
@@ -136,7 +152,7 @@ void Router::on_preview(const Preview& preview) {
   if (preview.to != self_ || preview.shard >= sessions_.size()) return;
   Session& session = sessions_[preview.shard];
   session.previewed = std::max(session.previewed, {preview.epoch, preview.number});
-  client(preview.shard).on_preview(preview.shard, preview.notice);
+  for (const Bytes& notice : preview.notices) client(preview.shard).on_preview(preview.shard, notice);
 }
 
 void Router::on_receipt(Receipt receipt) {

@@ -26,6 +26,9 @@ class Router final : public ShardPort {
   void deposit(ShardId shard, Bytes command) override;
   bool is_headed_here(ShardId shard) const override;
   bool may_return(const Origin& expelled) const override;
+  void send_direct(const Origin& to, ShardId shard, const Bytes& message) override;
+  Domain domain() const override { return domain_; }
+  void on_direct(const Direct& direct);
   void on_delivery(Delivery delivery);
   void on_preview(const Preview& preview);
   void on_receipt(Receipt receipt);
@@ -64,6 +67,7 @@ class Router final : public ShardPort {
   Post& post_;
 
   Origin self_;  // the present or the last incarnation
+  Domain domain_ = kNoDomain;
   ShardClient* objects_ = nullptr;
   ShardClient* pages_ = nullptr;
   MapVersion horizon_ = 0;

@@ -49,11 +49,12 @@ void ShardHost::on_message(NodeId from, Message message) {
                  },
                  [&](Pressure& pressure) { admission_.on_pressure(from, std::move(pressure)); },
                  [&](Invitation& invitation) {
-                   if (!admission_.budget().rationing().any()) steering_.on_invitation(invitation);
+                   if (!admission_.budget().rationing().everyone) steering_.on_invitation(invitation);
                  },
                  [](Delivery&) {},
                  [](Preview&) {},
                  [](Receipt&) {},
+                 [](Direct&) {},
              },
              message);
   admission_.flush();
@@ -145,7 +146,7 @@ size_t ShardHost::step(ShardId id, Entry entry) {
     send_receipts(id);
   }
   if (!tail) post_.send(shard.successor, lane, Forward{id, shard.epoch, std::move(entry)});
-  return early.previews.size();
+  return early.previewed;
 }
 
 void ShardHost::on_map(const MapChange& change) {

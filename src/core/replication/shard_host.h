@@ -57,7 +57,7 @@ class ShardHost {
   void enter_epoch(ShardId id);
   void choose_keeper();
   void update_standings(ShardId id);
-  // These two return how many previews the step made.
+  // These two return how many notices the step previewed.
   size_t order(ShardId id, const Origin& origin, Action action);
   size_t step(ShardId id, Entry entry);
   void send_receipts(ShardId id);

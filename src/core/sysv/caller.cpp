@@ -38,7 +38,7 @@ Caller::Caller(const Settings& settings, const Origin& self, ShardPort& port, Pa
 
 // ---- A call's way out ----
 
-CallId Caller::call(const Subject& subject, Request request, Waiter& waiter) {
+CallId Caller::call(const Subject& subject, Request request, Waiter& waiter, SectionStarter section) {
   const CallId id = ++last_id_;
   const Target target = target_of(request);
   Pending& pending = calls_[id];
@@ -57,6 +57,10 @@ CallId Caller::call(const Subject& subject, Request request, Waiter& waiter) {
     return id;
   }
 
+  if (section) {
+    invoke.section = true;
+    pending.section = std::make_unique<PendingSection>(PendingSection{invoke, std::move(section)});
+  }
   pending.list = subject.undo;
   ListUse& list = lists_[subject.undo];
   ++list.calls;
@@ -76,7 +80,8 @@ void Caller::start(Invoke invoke) {
   const SaveQueue::Place place = SaveQueue::place_of(invoke);
   Saving saving = Saving::None;
   if (lists_.at(invoke.subject.undo).end) return send(std::move(invoke));
-  if (const std::optional<SyncCall> call = as_sync_call(invoke.subject, invoke.request)) {
+  if (std::optional<SyncCall> call = as_sync_call(invoke.subject, invoke.request)) {
+    call->section = invoke.section;
     calls_.at(invoke.id).thread = call->thread;
     saving = pages_.begin_call(*call, while_alive([this, place] { on_saved(place); }));
   }
@@ -102,6 +107,10 @@ void Caller::send(Invoke invoke) {
     return answer_info(invoke.id, *control, invoke.subject.credentials.space);
   }
   if (give_back(invoke)) return;
+  if (invoke.section && !frozen_ && !calls_.at(invoke.id).withdrawn) {
+    if (const std::optional<PermitName> permit = section_permits_.find(invoke))
+      return run_section(invoke.id, *permit);
+  }
   for (const PermitName& permit : permits_.give_up_for(invoke))
     port_.submit(shard_of_id(settings_, permit.set), encode_command(Surrender{permit}));
   calls_.at(invoke.id).lock = HeldPermits::take_in(invoke);
@@ -116,15 +125,37 @@ bool Caller::give_back(Invoke& invoke) {
     return false;
   }
   pending.changes = false;  // if its thread dies first, the undo does the same
-  given_back_.push_back(invoke.id);
+  permitted_.push_back(invoke.id);
   port_.submit(shard_of_id(settings_, pending.object),
                encode_command(GiveBack{invoke.subject.pid, invoke.subject.undo,
                                        std::get<Operate>(std::move(invoke.request))}));
   return true;
 }
 
+void Caller::use_zero_permit(CallId wait) {
+  const Pending& pending = calls_.at(wait);
+  const HeldZeroPermits::Use use = zero_permits_.use(*pending.wait);
+  if (use.spent) port_.submit(*pending.shard, encode_command(Surrender{*use.spent}));
+  if (!use.succeeds || frozen_ || pending.withdrawn) return;
+  KS_PROBE("sysv: a wait for zero returns under a permit");
+  permitted_.push_back(wait);
+}
+
+void Caller::on_zero_permit(const ZeroPermit& permit) {
+  zero_permits_.add(permit);
+  const auto is_unheard = [&](const Pending& pending) {
+    const HeldZeroPermits::Wait* wait = pending.wait.get();
+    return wait != nullptr && wait->set == permit.name.set && wait->number == permit.name.number &&
+           wait->call > permit.after;
+  };
+  for (const CallId wait : calls_where(is_unheard)) use_zero_permit(wait);
+}
+
+// A home on this node may have answered a wait already.
 void Caller::give_results() {
-  for (CallId call : std::exchange(given_back_, {})) finish(call, {});
+  for (CallId call : std::exchange(permitted_, {})) {
+    if (calls_.contains(call)) finish(call, {});
+  }
 }
 
 void Caller::keep_permit(CallId call, Ticket permit) {
@@ -160,7 +191,9 @@ void Caller::send_home(Invoke invoke) {
   const bool is_void = pending.withdrawn && !std::holds_alternative<Get>(invoke.request);
   invoke.interrupted = is_void ? kAbandoned : pending.interrupted;
   if (may_create(invoke.request)) pending.creation = std::make_unique<Creation>(Creation{invoke, home, {}});
+  pending.wait = HeldZeroPermits::wait_in(invoke);
   submit(pending, home, std::move(invoke));
+  if (pending.wait) use_zero_permit(pending.wait->call);
 }
 
 ShardId Caller::home_of(const Invoke& invoke) {
@@ -253,9 +286,12 @@ void Caller::on_notice(ShardId shard, const Bytes& notice) {
     return port_.submit(shard, encode_command(AttachNews{ask->segment, 0, ask->question}));
   if (const auto* question = std::get_if<Question>(&decoded->body)) return on_question(shard, *question);
   if (const auto* recall = std::get_if<Recall>(&decoded->body)) {
+    if (section_permits_.recall(recall->permit)) return surrender_sections();
     permits_.drop(recall->permit);
+    zero_permits_.drop(recall->permit);
     return port_.submit(shard, encode_command(Surrender{recall->permit}));
   }
+  if (const auto* permit = std::get_if<ZeroPermit>(&decoded->body)) return on_zero_permit(*permit);
   if (const auto* caution = std::get_if<Caution>(&decoded->body)) {
     if (lookout_ != nullptr) lookout_->on_caution(*caution);
     return;
@@ -264,6 +300,7 @@ void Caller::on_notice(ShardId shard, const Bytes& notice) {
   std::visit(Overloaded{
                  [&](Done& done) { on_done(call, std::move(done)); },
                  [&](Offer& offer) { on_offer(call, offer); },
+                 [&](SectionPermit& permit) { on_section_permit(call, permit.ticket); },
                  [&](Removed&) { finish(call, {-EIDRM, {}, {}}); },
                  [&](NeedPermit& need) { on_permit_needed(call, std::move(need)); },
                  [&](Verdict& verdict) { on_verdict(call, verdict); },
@@ -279,8 +316,10 @@ void Caller::on_done(CallId call, Done done) {
       finish(call, {static_cast<int64_t>(pages), {}, {}});
     });
   }
-  // On Linux a stopped thread is not asleep, so it does not see the removal until it calls again.
-  if (done.value == -EIDRM && !frozen_ && !calls_.at(call).waiter->can_claim(call)) {
+  // On Linux a stopped thread is not asleep, so it does not see the removal until it calls again. A Get
+  // never sleeps, and others may be riding with it.
+  if (done.value == -EIDRM && calls_.at(call).may_sleep && !frozen_ &&
+      !calls_.at(call).waiter->can_claim(call)) {
     done.value = -EINTR;
     calls_.at(call).contested = calls_.at(call).withdrawn = true;
   }
@@ -340,6 +379,8 @@ void Caller::on_shard_lost(ShardId shard) {
       calls_where([&](const Pending& pending) { return pending.shard == shard; });
   const std::vector<CallId> gatherings = gatherer_.open();
   permits_.drop_if([&](int32_t set, UndoList) { return shard_of_id(settings_, set) == shard; });
+  zero_permits_.drop_if([&](int32_t set) { return shard_of_id(settings_, set) == shard; });
+  section_permits_.drop_if([&](int32_t set) { return shard_of_id(settings_, set) == shard; });
 
   for (CallId call : waiting) {
     KS_PROBE("sysv: a call's shard is lost");
@@ -445,6 +486,7 @@ bool Caller::go_round(Pending& pending, ShardId lost) {
 // ---- The ends of processes ----
 
 void Caller::end_undo_list(UndoList list, int32_t pid) {
+  leave_sections(list);
   for (const std::function<void()>& give_result : save_queue_.take_results_of(list)) give_result();
   auto found = lists_.find(list);
   if (found == lists_.end() || found->second.end) return;
@@ -488,5 +530,16 @@ std::function<void()> Caller::while_alive(std::function<void()> action) const {
 }
 
 void Caller::inspect(std::function<void(Listing)> done) { gatherer_.inspect({++last_id_}, std::move(done)); }
+
+void Caller::find_slots(Kind kind, SpaceId space, std::function<void(std::vector<uint32_t>)> done) {
+  gatherer_.survey({.call = ++last_id_, .kind = kind, .space = space, .lists_slots = true},
+                   [done = std::move(done)](const std::vector<Tally>& tallies) {
+                     std::vector<uint32_t> slots;
+                     for (const Tally& tally : tallies)
+                       std::ranges::copy(tally.slots, std::back_inserter(slots));
+                     std::ranges::sort(slots);
+                     done(std::move(slots));
+                   });
+}
 
 }  // namespace keyspan::sysv

@@ -17,7 +17,9 @@
 #include "sysv/private_homes.h"
 #include "sysv/protocol.h"
 #include "sysv/save_queue.h"
+#include "sysv/section_permits.h"
 #include "sysv/unlock_permits.h"
+#include "sysv/zero_permits.h"
 
 namespace keyspan::sysv {
 
@@ -77,10 +79,11 @@ class Caller final : public ShardClient {
  public:
   Caller(const Settings& settings, const Origin& self, ShardPort& port, PageHooks& pages);
 
-  CallId call(const Subject& subject, Request request, Waiter& waiter);
+  // A lock for which unlock_of() has an answer may come with its `section`. See Result::ran_section.
+  CallId call(const Subject& subject, Request request, Waiter& waiter, SectionStarter section = {});
 
-  // Unlocks that were sent under a permit return at the next of these. Call it once their commands have left.
-  bool has_results() const { return !given_back_.empty(); }
+  // Calls that were sent under a permit return at the next of these. Call it once their commands have left.
+  bool has_results() const { return !permitted_.empty(); }
   void give_results();
 
   // Asks the home to end the call with -error if it is asleep, or would go to sleep. The home decides: the
@@ -124,6 +127,9 @@ class Caller final : public ShardClient {
   // Call at intervals. An end holds up bystanders for at most two.
   void age_ends() { ends_.age(); }
 
+  // Likewise. A section permit that is not used goes back within three.
+  void age_permits();
+
   // While the node's programs are frozen it claims nothing, and its sleepers keep their places.
   void set_frozen(bool frozen);
 
@@ -133,6 +139,9 @@ class Caller final : public ShardClient {
 
   // Lists every object in the cluster. Costs one command to each object shard.
   void inspect(std::function<void(Listing)> done);
+
+  // The slots that hold a space's objects of one kind, ascending. It costs the same.
+  void find_slots(Kind kind, SpaceId space, std::function<void(std::vector<uint32_t>)> done);
 
   void on_notice(ShardId shard, const Bytes& notice) override;
   void on_preview(ShardId shard, const Bytes& notice) override { on_notice(shard, notice); }
@@ -146,6 +155,12 @@ class Caller final : public ShardClient {
     Admit admit;
     ShardId census = kCensusShard;
     uint32_t homes_lost = 0;
+  };
+
+  struct PendingSection {
+    Invoke lock;
+    SectionStarter start;
+    bool running = false;
   };
 
   struct Pending {
@@ -169,6 +184,8 @@ class Caller final : public ShardClient {
     bool counts_pages = false;
     std::unique_ptr<Creation> creation;  // for a Get that may create
     std::unique_ptr<HeldPermits::Take> lock;
+    std::unique_ptr<HeldZeroPermits::Wait> wait;  // once it has been submitted
+    std::unique_ptr<PendingSection> section;
   };
 
   struct ListUse {
@@ -180,6 +197,7 @@ class Caller final : public ShardClient {
   void start(Invoke invoke);
   void send(Invoke invoke);
   bool give_back(Invoke& invoke);  // takes it, if true
+  void use_zero_permit(CallId wait);
   void answer_info(CallId call, const Control& control, SpaceId space);
   void count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done);
   void send_home(Invoke invoke);
@@ -190,9 +208,17 @@ class Caller final : public ShardClient {
   void finish(CallId call, Result result);
   void on_saved(SaveQueue::Place place);
 
+  // In caller_sections.cpp.
+  void run_section(CallId call, const PermitName& permit);
+  void end_section(CallId call, bool ran);
+  void on_section_permit(CallId call, Ticket ticket);
+  void leave_sections(UndoList list);
+  void surrender_sections();
+
   void on_done(CallId call, Done done);
   void on_offer(CallId call, const Offer& offer);
   void keep_permit(CallId call, Ticket permit);
+  void on_zero_permit(const ZeroPermit& permit);
   bool claim(CallId call);  // its last offer; false if it is withdrawn instead
   void on_question(ShardId shard, const Question& question);
   void on_permit_needed(CallId call, NeedPermit need);
@@ -217,7 +243,9 @@ class Caller final : public ShardClient {
   std::function<void(CallId)> on_save_end_;
   GetCoalescer get_coalescer_;
   HeldPermits permits_;
-  std::vector<CallId> given_back_;
+  HeldSectionPermits section_permits_;
+  HeldZeroPermits zero_permits_;
+  std::vector<CallId> permitted_;  // to return at the next give_results()
   absl::btree_set<CallId> declined_;
   absl::btree_set<CallId> deferred_;  // counted sleepers, whose offers wait for the thaw
   EndBarrier ends_;

@@ -135,6 +135,7 @@ bool Inquiry::hold_call(Object& object, const RunOrder& order, Call& call, const
     return false;
   }
   call.arrived = arrived;
+  call.waited = true;
   call.hearings += binding ? 1 : 0;
   const uint32_t questions = hold(std::move(call), std::move(demand), arrived, context);
   if constexpr (Object::kKind != Kind::Queue) object.spend(binding ? 0 : questions, context);

@@ -46,6 +46,9 @@ class ObjectTable {
     if (entry == nullptr) return context.reply(call, -EINVAL);
     entry->note_caller(call);
     call.arrived = inquiry_.stamp();
+    if constexpr (kIsSet) {
+      if (entry->object.pass_at_zero(call, context)) return entry->order.note(call.arrived, true);
+    }
     admit(*entry, std::move(call), context);
   }
 
@@ -92,10 +95,10 @@ class ObjectTable {
     drain(*entry, context);
   }
 
-  void take_back(const PermitName& permit, const StepContext& context) {
-    Entry* entry = find(permit.set, false);
+  void take_back(const Surrender& surrender, const StepContext& context) {
+    Entry* entry = find(surrender.permit.set, false);
     if (entry == nullptr) return;
-    entry->object.take_back(permit);
+    entry->object.take_back(surrender);
     drain(*entry, context);
   }
 
@@ -151,6 +154,7 @@ class ObjectTable {
         entry.object.set_standing(origin, standing, context);
       }
       if constexpr (kIsSet) {
+        if (expelled) entry.object.end_permits_of(origin);
         if (expelled) entry.enqueue(stamped({origin, std::nullopt, 0}));
       }
       drain(entry, context);
@@ -167,6 +171,7 @@ class ObjectTable {
     const auto registry = registries_.find(survey.space);
     if (registry == registries_.end()) return blank_.tally();
     Tally tally = registry->second.tally();
+    if (survey.lists_slots) std::ranges::copy(registry->second.slots(), std::back_inserter(tally.slots));
     if constexpr (Object::kKind == Kind::Queue) {
       for (const auto& [slot, entry] : entries_) {
         if (entry.object.header.space != survey.space) continue;

@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/time.h"
 #include "sysv/call.h"
 #include "sysv/listing.h"
 
@@ -40,12 +41,13 @@ struct Tally {
   Usage allowance;      // up to which it creates without asking
   Ticket recalled = 0;  // it takes no loan with an earlier ticket
   uint32_t highest_slot = 0;
-  uint64_t messages = 0;  // these three only in answer to a Survey
+  uint64_t messages = 0;  // these four only in answer to a Survey
   uint64_t message_bytes = 0;
   std::vector<SegmentInfo> segments;  // that have ever been attached
+  std::vector<uint32_t> slots;
 
   KS_FIELDS(shard, birth, version, pending, usage, allowance, recalled, highest_slot, messages, message_bytes,
-            segments)
+            segments, slots)
 };
 
 // The census's word on a creation.
@@ -74,7 +76,7 @@ enum class Matter : uint8_t {
   Mappings,  // processes that have ended or called exec
 };
 
-// See unlock_permits.h.
+// See unlock_permits.h and section_permits.h.
 struct PermitName {
   int32_t set = 0;
   uint16_t number = 0;
@@ -94,8 +96,9 @@ struct Invoke {
   Request request;
   int32_t interrupted = 0;  // if nonzero, the error that takes the place of sleep
   std::optional<Permit> permit;
+  bool section = false;  // a section permit would do in place of the lock
 
-  KS_FIELDS(id, subject, request, interrupted, permit)
+  KS_FIELDS(id, subject, request, interrupted, permit, section)
 };
 
 // A node's word on a call that may be blocked.
@@ -147,8 +150,9 @@ struct Survey {
   bool lists_segments = false;
   bool recalls = false;  // the shard's allowance
   SpaceId space = kDefaultSpace;
+  bool lists_slots = false;
 
-  KS_FIELDS(call, kind, lists_segments, recalls, space)
+  KS_FIELDS(call, kind, lists_segments, recalls, space, lists_slots)
 };
 
 struct Inspect {
@@ -209,8 +213,9 @@ struct GiveBack {
 // The node will not use this permit. Not answered.
 struct Surrender {
   PermitName permit;
+  std::optional<WallTime> last_section;  // that ran under it
 
-  KS_FIELDS(permit)
+  KS_FIELDS(permit, last_section)
 };
 
 using Command = std::variant<Invoke, Update, EndUndo, Admit, Survey, Inspect, AttachNews, Freed, Answer, Ping,
@@ -240,6 +245,13 @@ struct Offer {
   Ticket unlock_permit = 0;  // comes with the claim of a firm offer
 
   KS_FIELDS(id, firm, counted, assured, unlock_permit)
+};
+
+// Ends a lock's call at its home, with nothing done.
+struct SectionPermit {
+  Ticket ticket = 0;
+
+  KS_FIELDS(ticket)
 };
 
 // EIDRM, for a sleeper whose node has just said that it sleeps.
@@ -310,7 +322,17 @@ struct AskAttachers {
   KS_FIELDS(segment, question)
 };
 
-// Answered at once with Surrender.
+// See zero_permits.h.
+struct ZeroPermit {
+  PermitName name;
+  Header set;
+  CallId after = 0;    // the home may be holding waits up to this one, and will answer those itself
+  uint32_t waits = 0;  // that it expects
+
+  KS_FIELDS(name, set, after, waits)
+};
+
+// Answered with Surrender, once no section is under way.
 struct Recall {
   PermitName permit;
 
@@ -319,7 +341,7 @@ struct Recall {
 
 struct Notice {
   using Body = std::variant<Done, Offer, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>, AskAttachers,
-                            Free, Removed, Question, Caution, Sweep, Recall>;
+                            Free, Removed, Question, Caution, Sweep, Recall, ZeroPermit, SectionPermit>;
 
   CallId call = 0;
   Body body;

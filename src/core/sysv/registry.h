@@ -35,6 +35,7 @@ class Registry {
   void free_id(int32_t id, uint64_t units);
 
   Tally tally() const;
+  const absl::btree_set<uint32_t>& slots() const { return slots_; }
   void recall_allowance();
 
   KS_FIELDS(shard_, birth_, keys_, slots_, usage_, allowance_, recalled_, version_, creations_,

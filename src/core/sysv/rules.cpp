@@ -191,6 +191,10 @@ std::optional<SyncCall> as_sync_call(const Subject& subject, const Request& requ
   return call;
 }
 
+Control stat_any(Kind kind, uint32_t slot) {
+  return {.kind = kind, .id = static_cast<int32_t>(slot), .command = commands_of(kind).stat_any};
+}
+
 StatBySlot stat_by_slot(const Control& control) {
   if (control.command == commands_of(control.kind).stat) return StatBySlot::Checked;
   return control.command == commands_of(control.kind).stat_any ? StatBySlot::Unchecked : StatBySlot::No;

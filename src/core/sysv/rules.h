@@ -40,6 +40,7 @@ bool uses_undo(const Request& request);
 bool releases(const Request& request);
 
 enum class StatBySlot : uint8_t { No, Checked, Unchecked };
+Control stat_any(Kind kind, uint32_t slot);
 StatBySlot stat_by_slot(const Control& control);
 
 // IPC_INFO and the three *_INFO, which are answered from the tallies of all shards.

@@ -21,7 +21,9 @@ Demand Segment::demand(const Call& call, const Inquiry& inquiry, const StepConte
     return {sharers()};
   const bool attaches = std::holds_alternative<Attach>(call.request);
   if (control == nullptr && !attaches) return {};
-  Demand demand = attaches ? other_sharers(call.from, context) : Demand{{}, false};
+  // A node that has begun to share since an attach arrived has no earlier end to report. Waiting for those
+  // too would let in one node of a crowd in each round trip.
+  Demand demand = attaches && !call.waited ? other_sharers(call.from, context) : Demand{{}, false};
   if ((header.mode & SHM_DEST) == 0) return demand;
 
   // A removed segment exists while anyone maps it, so one witness is enough.

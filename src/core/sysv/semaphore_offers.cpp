@@ -86,7 +86,11 @@ bool SemaphoreSet::needs_several_groups(const Call& call) const {
 }
 
 bool SemaphoreSet::holds_up(const Call& call, const StepContext& context) {
-  if (permits_.recall_for(call, header.id, context)) return true;
+  const bool awaits_sections = sections_.is_in_the_way_of(call) && !earns_section_permit(call);
+  if (awaits_sections) sections_.recall_for(call, header.id, context);
+  if (permits_.recall_for(call, header.id, context) || zero_permits_.recall_for(call, header.id, context) ||
+      awaits_sections)
+    return true;
   const auto* control = std::get_if<Control>(&call.request);
   if (control == nullptr || zero_offers_.empty()) return false;
   if (control->command == GETPID) return semaphores_.awaits_signature(static_cast<uint16_t>(control->number));

@@ -103,6 +103,8 @@ void SemaphoreSet::operate(Call call, const StepContext& context) {
     semaphores_.open_undo_list(call);
   }
   if (const int error = refusal(call)) return context.reply(call, -error);
+  if (earns_section_permit(call)) return issue_section_permit(call, context);
+  sections_.note_call(call);
 
   const Semaphores::Attempt attempt = semaphores_.attempt(call);
   KS_CHECK(attempt.applied() || logs_.empty() || stands_apart(call));
@@ -117,6 +119,7 @@ void SemaphoreSet::operate(Call call, const StepContext& context) {
   }
 
   take_effect(call, context);
+  follow_barrier(call, context);
   const Ticket permit = in_doubt(call) ? 0 : permit_for(call);
   if (permit == 0) return reply_as_waker(call, 0, context);
   context.tell(call.from, call.id, Done{.unlock_permit = permit});
@@ -127,6 +130,8 @@ void SemaphoreSet::take_effect(const Call& call, const StepContext& context) {
   semaphores_.note_arrival(call.arrived);
   semaphores_.note_posts(call);
   record(call, context);
+  share_among_sleepers(call, context);
+  sections_.note_effect(call, last_ticket());
   wake_after(call, context);
 }
 
@@ -298,7 +303,10 @@ void SemaphoreSet::wake_after(const Call& call, const StepContext& context) {
 void SemaphoreSet::wake_after(std::span<const uint16_t> changed, const StepContext& context) {
   if (lines_.empty()) return;
   Candidates candidates;
-  for (uint16_t number : changed) stir(number, candidates, context);
+  for (uint16_t number : changed) {
+    sections_.note_change(number, last_ticket());
+    stir(number, candidates, context);
+  }
   if (std::ranges::find(semaphores_.values(), 0) != semaphores_.values().end())
     try_line({0, Need::Zeros}, context);
   nominate({0, Need::Anything}, 0, candidates);
@@ -363,6 +371,7 @@ bool SemaphoreSet::try_sleeper(Ticket ticket, const StepContext& context) {
   }
   leave_convoy(ticket);
   step_out(ticket);
+  sections_.note_effect(tried.call, last_ticket());
   offer(ticket, attempt.error, context);
   return attempt.applied();
 }

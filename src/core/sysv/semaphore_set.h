@@ -7,9 +7,11 @@
 #include "sysv/convoys.h"
 #include "sysv/groups.h"
 #include "sysv/inquiry.h"
+#include "sysv/section_permits.h"
 #include "sysv/semaphores.h"
 #include "sysv/unlock_permits.h"
 #include "sysv/waiting_room.h"
+#include "sysv/zero_permits.h"
 
 namespace keyspan::sysv {
 
@@ -42,7 +44,7 @@ class SemaphoreSet final : public WaitingRoom {
   explicit SemaphoreSet(size_t count) : semaphores_(count) {}
 
   uint64_t size() const { return semaphores_.size(); }
-  int64_t footprint() const { return semaphores_.footprint(); }
+  int64_t footprint() const { return semaphores_.footprint() + zero_permits_.footprint(); }
   bool has_offers() const { return !logs_.empty(); }
   size_t doubts() const { return logs_.size() + zero_offers_.size(); }
 
@@ -72,7 +74,11 @@ class SemaphoreSet final : public WaitingRoom {
 
   // In semaphore_permits.cpp.
   void give_back(const Call& call, const StepContext& context);
-  void take_back(const PermitName& permit) { permits_.end(permit.number, permit.ticket); }
+  void take_back(const Surrender& surrender);
+  void end_permits_of(const Origin& expelled);
+
+  // For each call as it arrives. True if it was a wait under a zero permit, and has been run.
+  bool pass_at_zero(const Call& call, const StepContext& context);
   Demand demand(const Origin& from, const Ping& ping) const;
 
   bool awaits_counted_sleeper() const;
@@ -91,8 +97,8 @@ class SemaphoreSet final : public WaitingRoom {
   Header header;
 
   KS_FIELDS(static_cast<WaitingRoom&>(*this), header, semaphores_, otime_, waits_, lines_, wants_, convoys_,
-            stakes_, groups_, logs_, zero_offers_, permits_, counted_, owed_, spare_questions_, fragile_end_,
-            ends_in_doubt_)
+            stakes_, groups_, logs_, zero_offers_, permits_, zero_permits_, sections_, counted_, owed_,
+            spare_questions_, fragile_end_, ends_in_doubt_)
 
  private:
   // Sleepers stand in lines by what could let them finish, so that a change looks only at those it may help.
@@ -163,7 +169,7 @@ class SemaphoreSet final : public WaitingRoom {
   int refusal(const Call& call) const;
   void operate(Call call, const StepContext& context);
   void take_effect(const Call& call, const StepContext& context);
-  Ticket permit_for(const Call& take);
+  void follow_barrier(const Call& applied, const StepContext& context);
   void read(const Call& call, const Control& control, const StepContext& context);
   int64_t set_value(const Call& call, const Control& control, const StepContext& context);
   int64_t set_all(const Call& call, const Control& control, const StepContext& context);
@@ -188,6 +194,14 @@ class SemaphoreSet final : public WaitingRoom {
   void nominate(Line line, Ticket from, Candidates& candidates) const;
   void try_line(Line line, const StepContext& context);
   bool try_sleeper(Ticket ticket, const StepContext& context);
+
+  // In semaphore_permits.cpp.
+  Ticket permit_for(const Call& take);
+  bool may_share(uint16_t number) const;
+  bool would_take(const Call& call);
+  bool earns_section_permit(const Call& call);
+  void issue_section_permit(const Call& call, const StepContext& context);
+  void share_among_sleepers(const Call& unlock, const StepContext& context);
 
   // In semaphore_offers.cpp.
   const Log* log_of(uint16_t number) const;
@@ -226,6 +240,8 @@ class SemaphoreSet final : public WaitingRoom {
   std::map<Groups::Id, Log> logs_;
   absl::btree_set<Ticket> zero_offers_;  // sleepers
   IssuedPermits permits_;
+  IssuedZeroPermits zero_permits_;
+  IssuedSectionPermits sections_;
   uint32_t counted_ = 0;  // sleepers
   std::vector<Owed> owed_;
   uint32_t spare_questions_ = kFirstSpareQuestions;

@@ -144,6 +144,11 @@ void Semaphores::void_signatures(uint16_t number, Ticket up_to) {
     reserved_.erase(reserved_.lower_bound({number, 0}), reserved_.upper_bound({number, up_to}));
 }
 
+void Semaphores::doubt_signature(uint16_t number) {
+  if (number >= watches_.size()) watches_.resize(number + 1);
+  watches_[number].in_doubt = true;
+}
+
 void Semaphores::write_signature(uint16_t number, const Origin& origin, int32_t pid) {
   pids_[number] = pid;
   if (number >= watches_.size()) return;

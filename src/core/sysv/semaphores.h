@@ -97,6 +97,9 @@ class Semaphores {
   void sign(const Call& call);
   void sign(uint16_t number, const Origin& origin, int32_t pid);
 
+  // The last pid may be wrong, until the next signature.
+  void doubt_signature(uint16_t number);
+
   // A signature that takes its place in the order now, though it may never be made. Any later one voids it.
   void reserve_signature(uint16_t number, Ticket place) { reserved_.emplace(number, place); }
   void sign_reserved(uint16_t number, Ticket place, const Origin& origin, int32_t pid);

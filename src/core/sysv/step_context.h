@@ -10,12 +10,17 @@ namespace keyspan::sysv {
 // A call at its home.
 struct Call : Invoke {
   Origin from;
-  Ticket arrived = 0;  // see Inquiry
-  bool heard = false;  // it has waited for every witness that it needs
+  Ticket arrived = 0;   // see Inquiry
+  bool heard = false;   // it has waited for every witness that it needs
+  bool waited = false;  // for any
   uint8_t hearings = 0;
 
-  KS_FIELDS(static_cast<Invoke&>(*this), from, arrived, heard, hearings)
+  KS_FIELDS(static_cast<Invoke&>(*this), from, arrived, heard, waited, hearings)
 };
+
+inline int64_t seconds_of(WallTime time) {
+  return std::chrono::floor<std::chrono::seconds>(time).time_since_epoch().count();
+}
 
 // What an object may know and do during one step of its table.
 struct StepContext {
@@ -24,9 +29,7 @@ struct StepContext {
   const absl::btree_set<Origin>& suspects;
   bool assured = false;  // of replies: see Step::notify_assured
 
-  int64_t now() const {
-    return std::chrono::floor<std::chrono::seconds>(step.wall).time_since_epoch().count();
-  }
+  int64_t now() const { return seconds_of(step.wall); }
 
   void tell(const Origin& to, CallId call, Notice::Body body) const {
     step.notify(to, encode_notice({call, std::move(body)}));

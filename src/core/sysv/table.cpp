@@ -117,7 +117,7 @@ class Table final : public Machine {
   }
 
   void handle(const Origin&, const Surrender& surrender, const StepContext& context) {
-    sets_.take_back(surrender.permit, context);
+    sets_.take_back(surrender, context);
   }
 
   void handle(const Origin& from, const Admit& admit, const StepContext& context) {

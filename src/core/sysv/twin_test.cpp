@@ -281,7 +281,7 @@ class Judge {
 };
 
 // What programs do with a set. Random calls seldom make the patterns that have paths of their own.
-enum class Style : uint8_t { Mixed, Locks, Barriers, Pairs };
+enum class Style : uint8_t { Mixed, Locks, Barriers, Countdowns, Pairs };
 
 class RandomRun {
  public:
@@ -419,6 +419,13 @@ class RandomRun {
       const int flags = pick(6) == 0 ? SEM_UNDO : 0;
       return Operate{id_, {op(number, std::array{-1, -1, -1, -1, 0, 0, 1, 3}[pick(8)], flags)}};
     }
+    if (style_ == Style::Countdowns) {
+      const auto* last = judge_.intents[index].as<Operate>();
+      if (last != nullptr && threads_[index]->value() == 0 && is_lone_take(last->ops))
+        return Operate{id_, {op(last->ops.front().number, 0)}};
+      if (pick(2) == 0) return control(Kind::Set, id_, SETVAL, number, 1 + pick(2));
+      return Operate{id_, {op(number, -1)}};
+    }
     if (style_ == Style::Pairs) {
       if (pick(2) == 0) return Operate{id_, {op(2 * number, -1), op(2 * number + 1, pick(4) == 0 ? 1 : -1)}};
       return Operate{id_, {op(pick(kSemaphores), 1), op(pick(kSemaphores), std::array{1, 1, -1}[pick(3)])}};
@@ -495,6 +502,8 @@ TEST(Twin, LocksActLikeOneMachine) { compare_with_model(Kind::Set, false, Style:
 TEST(Twin, LocksDoWhenNewsTakesOtherRoutes) { compare_with_model(Kind::Set, true, Style::Locks); }
 TEST(Twin, BarriersActLikeOneMachine) { compare_with_model(Kind::Set, false, Style::Barriers); }
 TEST(Twin, BarriersDoWhenNewsTakesOtherRoutes) { compare_with_model(Kind::Set, true, Style::Barriers); }
+TEST(Twin, CountdownsActLikeOneMachine) { compare_with_model(Kind::Set, false, Style::Countdowns); }
+TEST(Twin, CountdownsDoWhenNewsTakesOtherRoutes) { compare_with_model(Kind::Set, true, Style::Countdowns); }
 TEST(Twin, PairsActLikeOneMachine) { compare_with_model(Kind::Set, false, Style::Pairs); }
 TEST(Twin, QueuesActLikeOneMachine) { compare_with_model(Kind::Queue); }
 

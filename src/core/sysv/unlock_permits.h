@@ -25,6 +25,7 @@ class IssuedPermits {
   // Recalls the permits that are in the call's way. True if there are any.
   bool recall_for(const Call& call, int32_t set, const StepContext& context);
 
+  bool any_recalled() const { return recalled_ > 0; }
   bool covers(const Call& give_back) const;
   std::optional<Origin> holder_of(uint16_t number) const;
   void end(uint16_t number);

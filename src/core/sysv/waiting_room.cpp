@@ -138,15 +138,20 @@ void WaitingRoom::make_offer(Sleeper& sleeper, Firmness firmness, const StepCont
   context.step.notify_early(sleeper.call.from, encode_notice({sleeper.call.id, sleeper.offer}));
 }
 
-void WaitingRoom::finish(Ticket ticket, int64_t value, Bytes data, const StepContext& context) {
+Call WaitingRoom::remove(Ticket ticket) {
   on_leave(ticket);
-  const auto node = sleepers_.extract(ticket);
-  const Sleeper& leaving = node.mapped();
-  tickets_.erase({leaving.call.from, leaving.call.id});
+  Call call = std::move(sleepers_.extract(ticket).mapped().call);
+  tickets_.erase({call.from, call.id});
+  return call;
+}
+
+void WaitingRoom::finish(Ticket ticket, int64_t value, Bytes data, const StepContext& context) {
+  const Sleeper& leaving = sleeper(ticket);
   const bool has_result = leaving.stage == Stage::Claimed && leaving.offer.firm;
   StepContext answering = context;
   answering.assured = leaving.stage == Stage::Claimed && leaving.offer.assured;
-  if (!has_result) answer(leaving.call, value, std::move(data), answering);
+  const Call call = remove(ticket);
+  if (!has_result) answer(call, value, std::move(data), answering);
 }
 
 void WaitingRoom::end_if_interrupted(Ticket ticket, const StepContext& context) {

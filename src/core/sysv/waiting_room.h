@@ -73,6 +73,7 @@ class WaitingRoom {
   virtual void on_leave(Ticket ticket) = 0;
 
   Ticket next_ticket() { return ++last_ticket_; }
+  Ticket last_ticket() const { return last_ticket_; }
   Sleeper& sleeper(Ticket ticket) { return sleepers_.at(ticket); }
   const std::map<Ticket, Sleeper>& sleepers() const { return sleepers_; }
   const Sleeper* find_sleeper(const Origin& from, CallId call) const;
@@ -83,6 +84,9 @@ class WaitingRoom {
   Ticket add_sleeper(Call call, const StepContext& context);
   void make_offer(Sleeper& sleeper, Firmness firmness, const StepContext& context, Ticket unlock_permit = 0);
   void finish(Ticket ticket, int64_t value, Bytes data, const StepContext& context);
+
+  // Takes a sleeper that has no offer away, unanswered.
+  Call remove(Ticket ticket);
 
   // At once if it is gone, and otherwise at release_interrupted. One that is being passed over stays until
   // it can take offers again, since what it waits for may be there.

@@ -35,4 +35,6 @@ bool set_address(const ZydisDecodedOperand& operand, uint64_t next, Instruction&
 // Empty unless it works on general registers and can be run.
 std::optional<Instruction> translate_general(const Decoded& decoded, uint64_t rip);
 
+std::optional<Instruction> translate_one(const Decoded& decoded, uint64_t rip, std::vector<uint8_t>& vectors);
+
 }  // namespace keyspan::x86

@@ -64,11 +64,40 @@ void add(std::vector<Stream>& streams, const Stream& added) {
   streams.push_back(added);
 }
 
+// The stack beyond its top, where large frames and callers keep values that a loop may reload. It is read as
+// it is needed, and stores to it are not followed.
+class OuterStack {
+ public:
+  explicit OuterStack(ReadStack read) : read_(std::move(read)) {}
+
+  std::string_view bytes_at(Span span) {
+    const uint64_t start = span.start / kLine * kLine;
+    if (!lines_.contains(start) && (!read_ || lines_.size() == kMostLines)) return {};
+    const auto [line, is_new] = lines_.try_emplace(start);
+    if (is_new) line->second = read_({start, start + kLine});
+    if (span.end - start > line->second.size()) return {};
+    return std::string_view(line->second).substr(span.start - start);
+  }
+
+  bool was_read(Span span) const {
+    return std::ranges::any_of(lines_, [&](const auto& line) {
+      return !line.second.empty() && overlap(span, {line.first, line.first + kLine});
+    });
+  }
+
+ private:
+  static constexpr uint64_t kLine = 64;
+  static constexpr size_t kMostLines = 8;
+
+  ReadStack read_;
+  absl::flat_hash_map<uint64_t, std::string> lines_;
+};
+
 // What is known of a thread, at some point ahead of it.
 class Thread {
  public:
-  Thread(const Registers& registers, const Code& stack)
-      : rip(registers.rip), flags_(registers.flags), stack_(stack) {
+  Thread(const Registers& registers, const Code& stack, OuterStack& outer)
+      : rip(registers.rip), flags_(registers.flags), stack_(stack), outer_(&outer) {
     for (size_t i = 0; i < general_.size(); ++i) general_[i] = Linear{registers.general[i]};
   }
 
@@ -187,15 +216,18 @@ class Thread {
 
   Value load(const Value& address, size_t size) const {
     if (!address || address->step != 0 || !knows_stack_ || size > sizeof(uint64_t)) return std::nullopt;
-    const uint64_t offset = address->now - stack_.address;
-    if (offset >= stack_.bytes.size() || stack_.bytes.size() - offset < size) return std::nullopt;
+    if (address->now < stack_.address || address->now >= kAddressLimit) return std::nullopt;
     if (const Slot* slot = find(address->now, size)) return slot->value;
     const auto is_in_the_way = [&](const Slot& slot) {
       return overlap({slot.address, slot.address + slot.size}, {address->now, address->now + size});
     };
     if (std::ranges::any_of(slots_, is_in_the_way)) return std::nullopt;
+    const Span span{address->now, address->now + size};
+    const std::string_view bytes =
+        span.end <= stack().end ? stack_.bytes.substr(span.start - stack_.address) : outer_->bytes_at(span);
+    if (bytes.empty()) return std::nullopt;
     Linear value;
-    std::memcpy(&value.now, &stack_.bytes[offset], size);
+    std::memcpy(&value.now, bytes.data(), size);
     return value;
   }
 
@@ -340,6 +372,7 @@ class Thread {
   uint64_t flags_;
   uint32_t known_flags_ = UINT32_MAX;
   Code stack_;
+  OuterStack* outer_;
   bool knows_stack_ = true;
   absl::InlinedVector<Slot, 8> slots_;  // of the stack, that have been written
 };
@@ -348,13 +381,17 @@ class Seer {
  public:
   Seer(const Code& code, size_t most_steps) : code_(code), most_steps_(most_steps) {}
 
-  std::vector<Span> follow(Thread thread) {
+  // Empty if the thread may write what has been read of its outer stack.
+  std::optional<std::vector<Span>> follow(const Registers& registers, const Code& stack, OuterStack outer) {
+    Thread thread(registers, stack, outer);
     absl::flat_hash_map<uint64_t, Thread> loops;  // as each began its last lap
     for (uint64_t from = thread.rip; step(thread, stores_); from = thread.rip) {
       if (thread.rip > from) continue;
       const auto last = loops.extract(thread.rip);
       if (last.empty() || !skip_laps(thread, last.mapped())) loops.emplace(thread.rip, thread);
     }
+    if (std::ranges::any_of(stores_, [&](const Stream& stream) { return outer.was_read(stream.span); }))
+      return std::nullopt;
     std::erase_if(stores_, [](const Stream& stream) { return !stream.certain; });
     std::ranges::sort(stores_, {}, [](const Stream& stream) { return stream.span.start; });
     std::vector<Span> spans;
@@ -410,6 +447,7 @@ class Seer {
       } else {
         for (uint64_t lap = 0; lap < std::min(laps, kMostRows); ++lap)
           all.push_back({in_lap(lap), 0, certain});
+        if (laps > kMostRows) all.push_back({whole, 0, false});
       }
     }
     for (const Stream& stream : all) add(stores_, stream);
@@ -427,8 +465,9 @@ class Seer {
 }  // namespace
 
 std::vector<Span> foresee_stores(const Code& code, const Registers& registers, const Code& stack,
-                                 size_t most_steps) {
-  return Seer(code, most_steps).follow(Thread(registers, stack));
+                                 size_t most_steps, const ReadStack& read_stack) {
+  if (auto spans = Seer(code, most_steps).follow(registers, stack, OuterStack(read_stack))) return *spans;
+  return *Seer(code, most_steps).follow(registers, stack, OuterStack({}));
 }
 
 }  // namespace keyspan::x86

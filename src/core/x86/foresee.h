@@ -1,5 +1,8 @@
 #pragma once
 
+#include <functional>
+#include <string>
+
 #include "x86/translate.h"
 
 namespace keyspan::x86 {
@@ -14,10 +17,13 @@ struct Span {
   bool operator==(const Span&) const = default;
 };
 
+// Reads the thread's stack further up than was given. Gives nothing for other memory.
+using ReadStack = std::function<std::string(Span)>;
+
 // Pages that a thread is bound to write, unless a signal stops it, in order. Runs its code ahead from
-// `registers` up to the first call, return or branch on unknown data. Of memory it knows only `stack`, which
-// no other thread is taken to change. A counted loop costs three laps, however long it is.
+// `registers` up to the first call, return or branch on unknown data. Of memory it knows only the stack,
+// which no other thread is taken to change. A counted loop costs three laps, however long it is.
 std::vector<Span> foresee_stores(const Code& code, const Registers& registers, const Code& stack,
-                                 size_t most_steps = kUsualSteps);
+                                 size_t most_steps = kUsualSteps, const ReadStack& read_stack = {});
 
 }  // namespace keyspan::x86

@@ -203,6 +203,30 @@ TEST_F(Foresee, SeesAnUpdateAndAStringInstruction) {
     EXPECT_EQ(foreseen(code), Spans()) << testing::PrintToString(code);
 }
 
+// The bound, 100, is at [rsi], far up the stack.
+TEST_F(Foresee, ReadsABoundInAnOuterFrameUnlessTheLoopChangesIt) {
+  constexpr uint64_t kTop = 0x7000000;
+  constexpr uint64_t kBound = kTop + 0x8000;
+  const auto foreseen = [](std::string_view code) {
+    const Registers registers{.general = {0, 0, 0, 0, kTop, 0, kBound, 0x20000}, .rip = 4096};
+    const std::string top(64, 0);
+    return foresee_stores({4096, code}, registers, {kTop, top}, kUsualSteps,
+                          [](Span span) {
+                            std::string bytes(span.end - span.start, 0);
+                            if (span.start == kBound) bytes[0] = 100;
+                            return bytes;
+                          })
+        .front();
+  };
+  EXPECT_EQ(foreseen(ASSEMBLE("1: mov [rdi], rcx; add rdi, 512; inc rcx; cmp rcx, [rsi]; jl 1b")),
+            (Span{0x20000, 0x20000 + 99 * 512 + 8}));
+  for (const std::string_view code :
+       {ASSEMBLE("1: mov [rdi], rcx; add rdi, 512; inc rcx; dec qword ptr [rsi]; cmp rcx, [rsi]; jl 1b"),
+        ASSEMBLE("lea rax, [rsi-80]; 1: mov [rdi], rcx; add rdi, 512; inc rcx; mov [rax], rdx; add rax, 8;"
+                 "cmp rcx, [rsi]; jl 1b")})
+    EXPECT_EQ(foreseen(code), (Span{0x20000, 0x20008}));
+}
+
 TEST_F(Foresee, IsNotFooledByALoopThatEndsEarly) {
   // On data; as a narrow counter wraps; as its step grows; as it overwrites its own bound; on parity.
   for (const std::string_view code :

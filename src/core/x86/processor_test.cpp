@@ -251,7 +251,7 @@ TEST_F(Processor, AgreesOnRandomInstructions) {
   for (int count = 0; count < 300'000 && !HasFailure();) count += check(random_bytes()) ? 1 : 0;
   for (int operation = 0; operation <= static_cast<int>(Operation::CombineVectors); ++operation) {
     const auto known = static_cast<Operation>(operation);
-    if (known != Operation::Jump && known != Operation::JumpIf) {
+    if (known < Operation::Expect || known > Operation::JumpIf) {
       EXPECT_GT(checked_[known], 20) << "operation " << operation;
     }
   }

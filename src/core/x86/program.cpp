@@ -29,6 +29,7 @@ bool has_right_operands(const Instruction& instruction) {
   const Kind source = instruction.source.kind;
   switch (instruction.operation) {
     case Operation::Nothing:
+    case Operation::Finish:
     case Operation::Jump:
     case Operation::JumpIf:
       return target == Kind::None && source == Kind::None;
@@ -83,14 +84,14 @@ const Operand* Instruction::memory() const {
 bool Instruction::stores() const {
   if (operation == Operation::Exchange || operation == Operation::ExchangeAdd) return memory() != nullptr;
   return target.kind == Kind::Memory && operation != Operation::Compare && operation != Operation::Test &&
-         operation != Operation::BitTest &&
+         operation != Operation::BitTest && operation != Operation::Expect &&
          (operation < Operation::MultiplyWide || operation > Operation::DivideSigned);
 }
 
-bool well_formed(const Program& program, const Registers& registers) {
-  return !program.empty() && program.size() <= kMaxInstructions && registers.vectors.size() <= kMaxVectors &&
-         registers.constants.size() <= kMaxConstants && registers.mxcsr <= UINT16_MAX &&
-         (registers.mxcsr & kMaskedExceptions) == kMaskedExceptions &&
+bool well_formed(const Program& program, const Registers& registers, size_t most_instructions,
+                 size_t most_constants) {
+  return !program.empty() && program.size() <= most_instructions && registers.vectors.size() <= kMaxVectors &&
+         registers.constants.size() <= most_constants && is_safe_mxcsr(registers.mxcsr) &&
          std::ranges::all_of(program, [&](const Instruction& instruction) {
            return well_formed(instruction, program.size(), registers);
          });

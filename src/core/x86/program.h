@@ -22,7 +22,7 @@ inline constexpr size_t kMaxConstants = 8;
 inline constexpr uint8_t kNone = 0xff;
 
 // The first general registers, in the processor's own order.
-enum : uint8_t { kRax, kRcx, kRdx, kRbx, kRsp };
+enum : uint8_t { kRax, kRcx, kRdx, kRbx, kRsp, kRbp, kRsi, kRdi };
 
 enum class Operation : uint8_t {
   Nothing,
@@ -62,6 +62,8 @@ enum class Operation : uint8_t {
   ExchangeAdd,
   CompareExchange,
   CompareExchangePair,
+  Expect,  // traps unless the target equals the source
+  Finish,  // ends a Section
   Jump,
   JumpIf,
   MoveVector,
@@ -69,10 +71,11 @@ enum class Operation : uint8_t {
 };
 
 // The ways to combine two vectors. Floating point gives the same bits on every processor.
-#define KS_COMBINATIONS(each)                                                                         \
-  each(PADDD) each(PADDQ) each(PSUBD) each(PSUBQ) each(ADDSS) each(ADDSD) each(ADDPS) each(ADDPD)     \
-      each(SUBSS) each(SUBSD) each(MULSS) each(MULSD) each(MAXSS) each(MAXSD) each(MINSS) each(MINSD) \
-          each(MOVAPS) each(MOVAPD) each(MOVDQA) each(UNPCKHPD) each(PUNPCKLQDQ)
+#define KS_COMBINATIONS(each)                                                                               \
+  each(PADDD) each(PADDQ) each(PSUBD) each(PSUBQ) each(ADDSS) each(ADDSD) each(ADDPS) each(ADDPD)           \
+      each(SUBSS) each(SUBSD) each(MULSS) each(MULSD) each(MAXSS) each(MAXSD) each(MINSS) each(MINSD)       \
+          each(DIVSS) each(DIVSD) each(PXOR) each(XORPS) each(XORPD) each(MOVAPS) each(MOVAPD) each(MOVDQA) \
+              each(UNPCKHPD) each(PUNPCKLQDQ)
 #define KS_COMBINATION_NAME(name) name,
 enum class Combination : uint8_t { KS_COMBINATIONS(KS_COMBINATION_NAME) Count };
 
@@ -108,7 +111,19 @@ struct Instruction {
   // Null unless it touches memory.
   const Operand* memory() const;
   bool stores() const;
+  // A bit's number in a register reaches beyond the operand, either way.
+  bool numbers_a_bit() const {
+    return operation >= Operation::BitTest && operation <= Operation::BitFlip &&
+           source.kind == Operand::Kind::Register;
+  }
   bool jumps_back() const { return taken != kNone && immediate < 0; }
+
+  template <class Visit>
+  void for_each_vector(Visit visit) {
+    if (target.kind == Operand::Kind::Vector) visit(target.number);
+    if (source.kind == Operand::Kind::Vector) visit(source.number);
+    if (operation == Operation::CombineVectors) visit(left);
+  }
 
   KS_FIELDS(operation, target, source, condition, cleared, aligned, left, base, index, scale, displacement,
             immediate, length, next, taken)
@@ -123,12 +138,18 @@ using Vector = std::array<uint8_t, 64>;
 struct Constant {
   uint64_t address = 0;
   std::vector<uint8_t> bytes;
+  bool writable = false;  // by a Section
 
   bool operator==(const Constant&) const = default;
-  KS_FIELDS(address, bytes)
+  KS_FIELDS(address, bytes, writable)
 };
 
 inline constexpr uint32_t kMaskedExceptions = 0x1f80;  // in MXCSR
+
+// Whether floating point can run under it without a trap.
+constexpr bool is_safe_mxcsr(uint32_t mxcsr) {
+  return mxcsr <= UINT16_MAX && (mxcsr & kMaskedExceptions) == kMaskedExceptions;
+}
 
 struct Registers {
   std::array<uint64_t, 16> general{};
@@ -143,7 +164,8 @@ struct Registers {
 };
 
 // Whether run() may be given these.
-bool well_formed(const Program& program, const Registers& registers);
+bool well_formed(const Program& program, const Registers& registers,
+                 size_t most_instructions = kMaxInstructions, size_t most_constants = kMaxConstants);
 bool stores(const Program& program);
 bool has_loop(const Program& program);
 
@@ -153,6 +175,9 @@ uint64_t address_of(const Instruction& instruction, const Registers& registers);
 // or if the processor would refuse its alignment.
 std::optional<size_t> place_in_page(const Instruction& instruction, const Registers& registers,
                                     uint64_t page_address);
+
+// The operand's bytes among the constants, or null.
+char* find_constant(const Instruction& instruction, Registers& registers);
 
 enum class Flow : uint8_t { Next, Jump, Trap };
 

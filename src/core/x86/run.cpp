@@ -51,18 +51,6 @@ __m128 combine(Combination how, __m128 left, __m128 right, uint32_t& mxcsr) {
   }
 }
 
-char* find_constant(const Instruction& instruction, Registers& registers) {
-  const Operand& memory = *instruction.memory();
-  const uint64_t address = address_of(instruction, registers);
-  if (instruction.stores() || instruction.operation == BitTest ||
-      (instruction.aligned && address % memory.size != 0))
-    return nullptr;
-  const auto found = std::ranges::find_if(registers.constants, [&](const Constant& constant) {
-    return constant.address == address && constant.bytes.size() >= memory.size;
-  });
-  return found == registers.constants.end() ? nullptr : reinterpret_cast<char*>(found->bytes.data());
-}
-
 // Carries out one instruction, whose memory operand is at `memory`.
 class Executor {
  public:
@@ -78,6 +66,10 @@ class Executor {
     switch (instruction_.operation) {
       case Nothing:
         break;
+      case Finish:
+        return Flow::Trap;
+      case Expect:
+        return read(target_) == read(source_) ? Flow::Next : Flow::Trap;
       case Jump:
         return Flow::Jump;
       case JumpIf:
@@ -368,9 +360,7 @@ std::optional<size_t> place_in_page(const Instruction& instruction, const Regist
   const Operand* memory = instruction.memory();
   if (memory == nullptr) return std::nullopt;
   uint64_t address = address_of(instruction, registers);
-  // A bit's number in a register reaches beyond the operand, either way.
-  if (instruction.operation >= BitTest && instruction.operation <= BitFlip &&
-      instruction.source.kind == Kind::Register) {
+  if (instruction.numbers_a_bit()) {
     const int64_t byte = extend_sign(registers.general[instruction.source.number], memory->size) >> 3;
     address += static_cast<uint64_t>(byte) & ~uint64_t{memory->size - 1U};
   }
@@ -378,6 +368,19 @@ std::optional<size_t> place_in_page(const Instruction& instruction, const Regist
   if (place > kPageSize - memory->size || (instruction.aligned && place % memory->size != 0))
     return std::nullopt;
   return place;
+}
+
+char* find_constant(const Instruction& instruction, Registers& registers) {
+  const size_t size = instruction.memory()->size;
+  const uint64_t address = address_of(instruction, registers);
+  if (instruction.numbers_a_bit() || (instruction.aligned && address % size != 0)) return nullptr;
+  for (Constant& constant : registers.constants) {
+    const uint64_t place = address - constant.address;
+    if (place < constant.bytes.size() && size <= constant.bytes.size() - place &&
+        (constant.writable || !instruction.stores()))
+      return reinterpret_cast<char*>(&constant.bytes[place]);
+  }
+  return nullptr;
 }
 
 Flow execute(const Instruction& instruction, Registers& registers, char* memory) {

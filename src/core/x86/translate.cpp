@@ -348,12 +348,16 @@ std::optional<Instruction> translate_general(const Decoded& decoded, uint64_t ri
 
 std::optional<Instruction> translate_one(const Code& code, uint64_t rip, std::vector<uint8_t>& vectors) {
   const std::optional<Decoded> decoded = decode(code, rip);
-  if (!decoded) return std::nullopt;
-  const std::optional<VectorMove> move = vector_move(decoded->head.mnemonic);
-  Instruction instruction{.length = decoded->head.length};
-  if (move && translate_vector(*decoded, rip, *move, instruction, vectors)) return instruction;
-  const std::optional<Combination> how = combination(decoded->head.mnemonic);
-  return how ? translate_combination(*decoded, rip, *how, vectors) : translate_general(*decoded, rip);
+  return decoded ? translate_one(*decoded, rip, vectors) : std::nullopt;
+}
+
+std::optional<Instruction> translate_one(const Decoded& decoded, uint64_t rip,
+                                         std::vector<uint8_t>& vectors) {
+  const std::optional<VectorMove> move = vector_move(decoded.head.mnemonic);
+  Instruction instruction{.length = decoded.head.length};
+  if (move && translate_vector(decoded, rip, *move, instruction, vectors)) return instruction;
+  const std::optional<Combination> how = combination(decoded.head.mnemonic);
+  return how ? translate_combination(decoded, rip, *how, vectors) : translate_general(decoded, rip);
 }
 
 Translation translate(const Code& code, uint64_t rip, bool may_store) {

@@ -12,6 +12,7 @@
 #include <map>
 #include <random>
 
+#include "os/spare_cores.h"
 #include "transport/sockets.h"
 
 namespace keyspan::agent {
@@ -81,6 +82,7 @@ std::map<std::string, Setter> setters(Config& config) {
       {"pages.strict_saves", flag(config.cache.strict_saves)},
       {"pages.save_alongside", flag(config.cache.save_alongside)},
       {"pages.pin", flag(config.cache.pin)},
+      {"pages.delegate", flag(config.cache.delegate)},
       {"limits.semmsl", number(limits.semmsl, 0, 65536)},
       {"limits.semmns", number(limits.semmns, 0, INT_MAX)},
       {"limits.semopm", number(limits.semopm, 0, 10'000)},
@@ -160,7 +162,7 @@ node::Options node_options(const Config& config) {
   }
   check_label("name", config.name);
   check_label("domain", config.domain);
-  node::Options options{.settings = config.settings, .cache = config.cache};
+  node::Options options{.settings = config.settings, .cache = config.cache, .cores = os::usable_cores()};
   for (const std::string& host : config.council) options.council.push_back(resolve("council", host));
   std::sort(options.council.begin(), options.council.end());
   const Address& first = options.council.front();

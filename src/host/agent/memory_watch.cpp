@@ -47,8 +47,8 @@ int64_t MemoryWatch::read_heap() const {
 }
 
 void MemoryWatch::poll(Time now) {
-  if (now < read_at_ && loop_.time_awake() < read_when_awake_) return;
-  read_when_awake_ = loop_.time_awake() + kWorkBetweenReadings;
+  if (now < read_at_ && loop_.time_worked() < read_when_worked_) return;
+  read_when_worked_ = loop_.time_worked() + kWorkBetweenReadings;
   read_at_ = now + kReadingPeriod;
   reading_.heap = read_heap();
   reading_.idle = static_cast<int64_t>(idle_block_bytes());

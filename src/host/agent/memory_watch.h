@@ -27,7 +27,7 @@ class MemoryWatch {
   os::MemoryReserve reserve_;
   replication::MemoryReading reading_;
   Time read_at_ = Time::min();
-  Duration read_when_awake_{};  // by EventLoop::time_awake
+  Duration read_when_worked_{};  // by EventLoop::time_worked
   Time review_at_ = Time::min();
   bool rationing_ = false;
   bool refusing_copies_ = false;

@@ -27,10 +27,10 @@ using Note = std::variant<Question, Answer>;
 
 void RemoteWake::send(const pager::Wake& wake, const std::vector<Origin>& nodes,
                       std::function<void(int64_t)> done) {
-  if (searchs_.size() >= kMaxSearchs) return done(-EAGAIN);
+  if (searches_.size() >= kMaxSearches) return done(-EAGAIN);
   Question question{++last_number_, wake};
   question.wake.count = 0;
-  Search& search = searchs_[question.number] = {wake, std::move(done)};
+  Search& search = searches_[question.number] = {wake, std::move(done)};
   for (const Origin& other : nodes) {
     if (other.node == node_.id() || node_.map().standing(other) == Standing::Expelled) continue;
     search.unanswered[other.node] = other;
@@ -51,8 +51,8 @@ void RemoteWake::on_note(NodeId from, const Bytes& note) {
 }
 
 void RemoteWake::on_answer(uint64_t number, NodeId from, int64_t count) {
-  const auto found = searchs_.find(number);
-  if (found == searchs_.end()) return;
+  const auto found = searches_.find(number);
+  if (found == searches_.end()) return;
   Search& search = found->second;
   if (const auto asked = search.unanswered.extract(from)) {
     if (count > 0) search.with_sleepers.push_back(asked.mapped());
@@ -65,7 +65,7 @@ void RemoteWake::on_answer(uint64_t number, NodeId from, int64_t count) {
 }
 
 void RemoteWake::advance(uint64_t number) {
-  Search& search = searchs_.at(number);
+  Search& search = searches_.at(number);
   if (search.waking) return;
   std::erase_if(search.with_sleepers,
                 [&](const Origin& other) { return node_.map().standing(other) == Standing::Expelled; });
@@ -74,7 +74,7 @@ void RemoteWake::advance(uint64_t number) {
     search.with_sleepers.erase(search.with_sleepers.begin());
     send_note(node_, search.waking->node, Subject::Wake, encode(Note(Question{number, search.wake})));
   } else if (search.wake.count <= 0 || search.unanswered.empty()) {
-    const auto finished = searchs_.extract(number);
+    const auto finished = searches_.extract(number);
     finished.mapped().done(finished.mapped().woken);
   }
 }
@@ -82,7 +82,7 @@ void RemoteWake::advance(uint64_t number) {
 void RemoteWake::on_map_changed() {
   const ClusterMap& map = node_.map();
   std::vector<std::pair<uint64_t, NodeId>> ended;
-  for (const auto& [number, search] : searchs_) {
+  for (const auto& [number, search] : searches_) {
     for (const auto& [node, other] : search.unanswered) {
       if (map.standing(other) == Standing::Expelled) ended.emplace_back(number, node);
     }

@@ -12,7 +12,7 @@ namespace keyspan::agent {
 // allows.
 class RemoteWake {
  public:
-  static constexpr size_t kMaxSearchs = 8192;
+  static constexpr size_t kMaxSearches = 8192;
 
   RemoteWake(node::Node& node, pager::Pager& pager) : node_(node), pager_(pager) {}
 
@@ -39,7 +39,7 @@ class RemoteWake {
 
   node::Node& node_;
   pager::Pager& pager_;
-  absl::btree_map<uint64_t, Search> searchs_;
+  absl::btree_map<uint64_t, Search> searches_;
   uint64_t last_number_ = 0;
 };
 

@@ -58,13 +58,18 @@ void EventLoop::remove(Task& task) {
 void EventLoop::run(Task& output) {
   while (!stopped_) {
     std::erase(tasks_, nullptr);
-    polling_ = turn_time_ < poll_until_ && spare_cores_.any(turn_time_);
+    const bool backlogged = polling_ && !in_vain_;  // so it takes no core that it would not take anyway
+    polling_ = turn_time_ < poll_until_ && (backlogged || spare_cores_.any(turn_time_, strain_ > kStrained));
+    if (!backlogged || !polling_) offload_.catch_up();
     bool worked = polling_ ? wait(Time::min(), false) : wait(prepare_to_sleep(output), true);
     worked |= poll_tasks();
     worked |= output.poll();
-    if (polling_ && !worked) spare_cores_.give_way();
+    in_vain_ = polling_ && !worked;
+    if (in_vain_) spare_cores_.give_way();
   }
 }
+
+void EventLoop::offload(Offload::Job job) { offload_.run(std::move(job), polling_ && strain_ > kStrained); }
 
 Time EventLoop::prepare_to_sleep(Task& output) {
   Time deadline = output.prepare_to_sleep();
@@ -79,12 +84,13 @@ bool EventLoop::poll_tasks() {
   return worked;
 }
 
-bool EventLoop::is_strained() const { return strain_ + (clock_.now() - woke_) > kStrained; }
+bool EventLoop::is_strained() const { return strain_ + (clock_.now() - turn_time_) > kStrained; }
 
-void EventLoop::note_sleep(Time began) {
-  const Duration awake = began - std::exchange(woke_, turn_time_);
-  time_awake_ += awake;
-  strain_ = std::max(std::min(strain_ + awake, 2 * kStrained) - (woke_ - began), Duration::zero());
+void EventLoop::begin_turn(Time wait_began, Time now) {
+  const Duration worked = in_vain_ ? 0ns : wait_began - turn_time_;
+  const Duration rested = now - std::exchange(turn_time_, now) - worked;
+  time_worked_ += worked;
+  strain_ = std::max(std::min(strain_ + worked, 2 * kStrained) - rested, 0ns);
 }
 
 bool EventLoop::wait(Time deadline, bool asleep) {
@@ -94,9 +100,8 @@ bool EventLoop::wait(Time deadline, bool asleep) {
   std::array<epoll_event, 128> events;
   const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout, nullptr);
   if (count < 0 && errno != EINTR) must(count, "wait for events");
-  turn_time_ = timeout.tv_nsec == 0 ? now : clock_.now();
+  begin_turn(now, timeout.tv_nsec == 0 ? now : clock_.now());
   if (asleep) {
-    note_sleep(now);
     for (Task* task : tasks_) task->awake();
   }
   for (int i = 0; i < count; ++i) {

@@ -9,6 +9,7 @@
 
 #include "base/time.h"
 #include "os/fd.h"
+#include "os/offload.h"
 #include "os/spare_cores.h"
 
 namespace keyspan::os {
@@ -74,18 +75,23 @@ class EventLoop {
   // When this turn began. It saves a look at the clock where a turn's length does not matter.
   Time turn_time() const { return turn_time_; }
 
-  // All the time that the loop has not spent asleep, up to this turn.
-  Duration time_awake() const { return time_awake_ + (turn_time_ - woke_); }
+  // All the time that the loop has spent neither asleep nor polling in vain, up to this turn.
+  Duration time_worked() const { return time_worked_; }
 
-  // Whether it has lately been awake more than asleep.
+  // Whether that has lately been most of its time.
   bool is_strained() const;
+
+  // For a system call that wakes someone. A strained loop leaves it to a second thread, if a core is spare.
+  // Whatever the job uses must last until finish_offloaded().
+  void offload(Offload::Job job);
+  void finish_offloaded() { offload_.flush(); }
 
   void stop() { stopped_ = true; }
   const Clock& clock() const { return clock_; }
 
  private:
   bool wait(Time deadline, bool asleep);
-  void note_sleep(Time began);
+  void begin_turn(Time wait_began, Time now);
   bool poll_tasks();
   Time prepare_to_sleep(Task& output);
 
@@ -96,12 +102,13 @@ class EventLoop {
   std::vector<Task*> tasks_;  // null where one was removed during this turn
   SpareCores spare_cores_{clock_};
   Time turn_time_ = clock_.now();
-  Time woke_ = turn_time_;
-  Duration time_awake_{};  // as of `woke_`
-  Duration strain_{};      // time awake less time asleep, within bounds, as of `woke_`
+  Duration time_worked_{};
+  Duration strain_{};  // time worked less other time, within bounds, up to this turn
   Time poll_until_;
   bool polling_ = false;
+  bool in_vain_ = false;  // the last turn polled, and found nothing
   bool stopped_ = false;
+  Offload offload_{clock_};
 };
 
 }  // namespace keyspan::os

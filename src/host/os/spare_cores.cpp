@@ -21,23 +21,28 @@ constexpr Duration kForgetAfter = 100ms;
 
 }  // namespace
 
-SpareCores::SpareCores(const Clock& clock) : clock_(clock), rest_factor_(kLeastRestFactor) {
+int usable_cores() {
   cpu_set_t allowed;
   must(sched_getaffinity(0, sizeof(allowed), &allowed), "count this process's cores");
-  cores_ = CPU_COUNT(&allowed);
+  return CPU_COUNT(&allowed);
+}
+
+SpareCores::SpareCores(const Clock& clock)
+    : clock_(clock), cores_(usable_cores()), rest_factor_(kLeastRestFactor) {
   if (cores_ >= sysconf(_SC_NPROCESSORS_ONLN))
     load_ = Fd(must(open("/proc/loadavg", O_RDONLY | O_CLOEXEC), "open /proc/loadavg"));
 }
 
-bool SpareCores::any(Time now) {
+bool SpareCores::any(Time now, bool strained) {
   if (cores_ == 1 || now < rest_until_) return false;
   if (!load_) return true;
   if (now < next_look_) return any_;
-  next_look_ = now + 100us;
+  next_look_ = now + (strained ? 1ms : 100us);
   char line[128] = {};
   int runnable = 0;  // the caller included
   any_ = pread(load_.get(), line, sizeof(line) - 1, 0) > 0 &&
-         std::sscanf(line, "%*s %*s %*s %d", &runnable) == 1 && runnable < cores_;
+         std::sscanf(line, "%*s %*s %*s %d", &runnable) == 1 &&
+         runnable < cores_ + (strained ? cores_ / 2 : 0);
   return any_;
 }
 

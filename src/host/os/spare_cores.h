@@ -5,6 +5,9 @@
 
 namespace keyspan::os {
 
+// How many the calling thread may run on.
+int usable_cores();
+
 // Says whether the calling thread can poll without taking a core from anyone.
 //
 // The kernel counts runnable threads only for the whole machine, which says nothing about a part of it. So
@@ -13,8 +16,9 @@ class SpareCores {
  public:
   explicit SpareCores(const Clock& clock);
 
-  // Asks the kernel at most every 100 microseconds.
-  bool any(Time now);
+  // Asks the kernel at most every 100 microseconds. A `strained` thread is what the others wait for, and many
+  // that count as runnable are ones that it has just woken. So it asks less often, and allows for those.
+  bool any(Time now, bool strained = false);
 
   // Call it after each poll that found nothing.
   void give_way();

@@ -27,7 +27,7 @@ class Workers {
   size_t unfinished() const { return unfinished_; }
   bool any_idle() const { return unfinished_ < most_threads_; }
 
-  // Whether the loop has lately been awake more than asleep. A hand-over costs two wake-ups, each of which
+  // Whether the loop has lately worked most of the time. A hand-over costs two wake-ups, each of which
   // may take a core from a program, so a loop that keeps up does better by itself.
   bool needed() const { return available() && loop_.is_strained(); }
 

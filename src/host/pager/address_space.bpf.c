@@ -77,7 +77,7 @@ struct bpf_iter__task {
 };
 #pragma clang attribute pop
 
-enum { kReaderShift = 8, kReadable = 1, kWritable = 2, kMayShare = 0x80, kBusy = 16 };
+enum { kReaderShift = 8, kReadable = 1, kWritable = 2, kExecutable = 4, kMayShare = 0x80, kBusy = 16 };
 
 struct AddressSpaceCall call SEC(".data.call");
 
@@ -111,6 +111,7 @@ static long describe(struct task_struct* task, struct vm_area_struct* area, void
       .device = BPF_CORE_READ(inode, i_sb, s_dev),
       .readable = (BPF_CORE_READ(area, vm_flags) & kReadable) != 0,
       .writable = (BPF_CORE_READ(area, vm_flags) & kWritable) != 0,
+      .executable = (BPF_CORE_READ(area, vm_flags) & kExecutable) != 0,
       .shared = (BPF_CORE_READ(area, vm_flags) & kMayShare) != 0,
   };
   return 0;

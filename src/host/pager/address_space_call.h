@@ -24,6 +24,7 @@ struct KernelMapping {
   __u32 device;  // in the kernel's own encoding
   __u8 readable;
   __u8 writable;
+  __u8 executable;
   __u8 shared;
 };
 

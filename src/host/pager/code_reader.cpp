@@ -21,6 +21,7 @@ constexpr uint64_t kBytesOfALoop = 1536;  // each way
 // Of the stack, around its pointer.
 constexpr uint64_t kRedZone = 128;
 constexpr uint64_t kFrame = 2048;
+constexpr uint64_t kOuterFrames = 1 << 20;  // a coroutine's stack may lie in the heap
 
 constexpr size_t kStepsToAnUpdate = 48;
 constexpr size_t kMaxPresent = 64;
@@ -80,8 +81,14 @@ std::vector<x86::Span> CodeReader::foresee_stores(Space& space, HostThread host,
   const std::string code = read_code(space, files, around, thread->rip);
   const uint64_t top = registers.general[x86::kRsp] - kRedZone;
   const std::string stack = far ? read_memory(space, files, {top, top + kFrame}) : "";
+  std::optional<KernelMapping> frames;
+  const auto read_stack = [&](x86::Span span) -> std::string {
+    if (!far || span.end - top > kOuterFrames) return "";
+    if (!frames) frames = files.mappings.at(top + kRedZone).value_or(KernelMapping{});
+    return span.end <= frames->end && frames->shared == 0 ? read_memory(space, files, span) : "";
+  };
   std::vector<x86::Span> spans = x86::foresee_stores({around.start, code}, registers, {top, stack},
-                                                     far ? x86::kUsualSteps : kStepsToAnUpdate);
+                                                     far ? x86::kUsualSteps : kStepsToAnUpdate, read_stack);
   if (spans.empty()) return spans;
 
   const KernelMapping mapping = files.mappings.at(address).value_or(KernelMapping{});
@@ -149,7 +156,7 @@ std::shared_ptr<const x86::Translation> CodeReader::translate(const x86::Code& c
                                                               bool may_store) {
   if (known_.size() >= kMaxKnown) known_.clear();
   Known& known = known_[{rip, may_store}];
-  if (known.code != code.bytes) {
+  if (known.translation == nullptr || known.code != code.bytes) {  // unreadable code is empty
     known = {std::string(code.bytes),
              std::make_shared<x86::Translation>(x86::translate(code, rip, may_store))};
   }

@@ -44,6 +44,14 @@ class CodeReader {
   // only as far as the store of an `a[i] += x`.
   std::vector<x86::Span> foresee_stores(Space& space, HostThread host, uint64_t address, bool far);
 
+  // Empty where the kernel cannot tell, or the memory cannot be read.
+  std::optional<KernelMapping> mapping_at(SpaceId space, HostThread host, uint64_t address) {
+    return files_of(space, host).mappings.at(address);
+  }
+  std::string read_page(Space& space, HostThread host, uint64_t address) {
+    return read_memory(space, files_of(space.id(), host), {address, address + pages::kPageSize});
+  }
+
   // Closes the files of threads that have not been read since the last sweep.
   void sweep();
   void end() { threads_.clear(); }

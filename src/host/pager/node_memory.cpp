@@ -19,6 +19,7 @@ namespace {
 constexpr size_t kRevivalsPerSweep = 64;
 constexpr unsigned kLoadsToRead = 16;
 constexpr uint64_t kShortestMapperJob = 128;  // pages
+constexpr uint64_t kShortestHeadStart = 16;
 constexpr Duration kBetweenRivals = 1ms;
 
 // An access that crosses into a second page needs both at once, with no attempt at a remote execution in
@@ -83,7 +84,10 @@ bool NodeMemory::is_update(const Thread& thread, const Fault& fault, Space& spac
     return false;
   }
   const auto left = loads_to_read_.find(fault.segment);
-  if (left == loads_to_read_.end()) return false;
+  // With a copy here, reading the code would cost more than the fault that it might save.
+  if (left == loads_to_read_.end() || wiring_.cache->right(fault.segment, fault.page) == Access::Read ||
+      wiring_.cache->is_well_known(fault))
+    return false;
   const bool updates =
       std::ranges::any_of(foresee_stores(space, fault.thread, address, false), [&](x86::Span span) {
         return span.start / kPageSize <= address / kPageSize && address / kPageSize * kPageSize < span.end;
@@ -180,6 +184,13 @@ void NodeMemory::resume(const Fault& fault, std::span<const PageRange> ranges, A
   fillings_.push_back({fault, {ranges.begin(), ranges.end()}, access});
 }
 
+void NodeMemory::map_ahead(const Fault& earlier, PageRange range, Access access) {
+  const Site site = locate(earlier);
+  if (site.mapping != nullptr && segments_.file(earlier.segment).is_ready(range) &&
+      !io_holds_.holds_back(earlier.segment, range, access))
+    site.space->grant(*site.mapping, range.first, range, access);
+}
+
 bool NodeMemory::is_filled(SegmentId segment, std::span<const PageRange> ranges) const {
   return std::ranges::all_of(ranges,
                              [&](PageRange range) { return segments_.file(segment).is_ready(range); });
@@ -233,10 +244,12 @@ void NodeMemory::map(const Fault& fault, std::span<const PageRange> ranges, Acce
     segments_.file(fault.segment).allocate({fault.page, 1});
     error = site.space->grant(*site.mapping, fault.page, ranges.front(), access);
   }
-  finish(fault, site);
-  if (error != 0) return;
-  for (const PageRange& range : ranges.subspan(1))
+  // A thread would overtake the mapping of short ranges, and fault on them.
+  const bool wakes_first = ranges.front().count >= kShortestHeadStart;
+  if (wakes_first) finish(fault, site);
+  for (const PageRange& range : ranges.subspan(error == 0 ? 1 : ranges.size()))
     site.space->grant(*site.mapping, range.first, range, access);
+  if (!wakes_first) finish(fault, site);
 }
 
 // A worker takes longer to wake than a short run takes to map, and helps only if other processes need the

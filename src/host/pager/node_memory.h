@@ -43,6 +43,7 @@ class NodeMemory final : public pages::Memory {
   void fill_zeros(pages::SegmentId segment, pages::PageRange range) override;
   void resume(const pages::Fault& fault, std::span<const pages::PageRange> ranges,
               pages::Access access) override;
+  void map_ahead(const pages::Fault& earlier, pages::PageRange range, pages::Access access) override;
   std::vector<pages::PageRange> foresee_writes(const pages::Fault& fault) override;
   void fail(const pages::Fault& fault) override;
   void fail_for_memory(const pages::Fault& fault) override;
@@ -62,6 +63,8 @@ class NodeMemory final : public pages::Memory {
   void forget(pages::SegmentId segment) override;
   bool has_run(uint32_t thread) override;
   bool deaths_committed() override;
+
+  CodeReader& code() { return execs_.code(); }
 
  private:
   struct Thread {

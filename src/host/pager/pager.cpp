@@ -4,6 +4,7 @@
 #include "pager/attach_server.h"
 #include "pager/janitor.h"
 #include "pager/node_memory.h"
+#include "pager/sections.h"
 
 namespace keyspan::pager {
 namespace {
@@ -52,6 +53,7 @@ struct Pager::Parts final : os::Task {
   Spaces spaces{wiring, segments};
   FutexWatch futexes{wiring, segments, spaces};
   NodeMemory memory{wiring, segments, spaces, futexes};
+  Sections sections{wiring, segments, spaces, memory.code()};
   AttachServer attach_server;
   Janitor janitor{wiring.loop};
   Time next_sweep;
@@ -78,6 +80,7 @@ void Pager::begin(programs::Server& server, sysv::Caller& caller) {
   parts_->wiring.server = &server;
   parts_->wiring.caller = &caller;
   server.add_observer(parts_->spaces);
+  server.set_section_finder(std::bind_front(&Sections::find, &parts_->sections));
 }
 
 void Pager::observe_waits(programs::WaitObserver* observer) { parts_->wiring.waits = observer; }

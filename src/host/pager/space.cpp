@@ -15,6 +15,8 @@ using pages::PageRange;
 
 namespace {
 
+constexpr uint64_t kCrossedSingly = 8 * kPageSize;
+
 PageRange page_numbers(uint64_t address, uint64_t length) {
   return {address / kPageSize, length / kPageSize};
 }
@@ -116,14 +118,16 @@ int Space::Grant::make(Userfault& userfault, RangeSet& poisoned) const {
   const uint64_t done = std::max<uint64_t>(first.length, kPageSize);
   poisoned.erase(page_numbers(address, done));
 
-  // The kernel stops at each page that is mapped already. Ever longer strides cross a run of them cheaply,
-  // and a page that is skipped by mistake just faults later.
+  // The kernel stops at each page that is mapped already. Ever longer strides cross a long run of them
+  // cheaply, and a page that is skipped by mistake just faults later.
   for (auto [from, to] : {std::pair(address + done, end), {start, address}}) {
-    for (uint64_t stride = kPageSize; from < to;) {
+    for (uint64_t crossed = 0; from < to;) {
       const Userfault::Mapped mapped = userfault.map(from, to - from, writable);
       if (mapped.error != 0 && mapped.error != EEXIST) break;
       poisoned.erase(page_numbers(from, mapped.length));
-      stride = mapped.length > 0 ? kPageSize : stride * 2;
+      if (mapped.length > 0) crossed = 0;
+      const uint64_t stride = crossed < kCrossedSingly ? kPageSize : crossed;
+      crossed += stride;
       from += mapped.length + stride;
     }
   }

@@ -89,13 +89,13 @@ Spaces::Entry& Spaces::insert(std::unique_ptr<Space> space, const Owner& owner, 
 
 void Spaces::bind(Entry& entry, const programs::Identity& who) {
   if (!by_process_.emplace(who.process, entry.space->id()).second) return;
-  entry.owner = {who.process, who.host_pid, who.subject.pid, who.pidfd};
+  entry.owner = {who.process, who.host_pid, who.subject.pid, who.pidfd, who.job};
   entry.key_space = who.subject.credentials.space;
 }
 
 void Spaces::unbind(Entry& entry) {
   by_process_.erase(entry.owner.process);
-  entry.owner = {.pid = entry.owner.pid};
+  entry.owner = {.pid = entry.owner.pid, .job = entry.owner.job};
   entry.guest.reset();
   unwatched_.insert(entry.space->id());
 }
@@ -193,8 +193,8 @@ void Spaces::apply(Entry& entry, const uffd_msg& event) {
   switch (event.event) {
     case UFFD_EVENT_FORK:
       wiring_.cache->on_fork(entry.owner.pid);
-      publish(insert(space.fork(next_id(), Userfault(os::Fd(event.arg.fork.ufd))), {.pid = entry.owner.pid},
-                     {entry.maker.uid}));
+      publish(insert(space.fork(next_id(), Userfault(os::Fd(event.arg.fork.ufd))),
+                     {.pid = entry.owner.pid, .job = entry.owner.job}, {entry.maker.uid}));
       break;
     case UFFD_EVENT_UNMAP:
       space.on_unmap(event.arg.remove.start, event.arg.remove.end);
@@ -270,7 +270,11 @@ void Spaces::publish(Entry& entry, bool ended) {
   Space& space = *entry.space;
   for (const auto& [segment, count] : space.layout().take_changes()) {
     segments_.set_user(segment, space, space.layout().maps(segment));
-    if (!space.layout().maps(segment)) wiring_.cache->on_unmapped(entry.owner.pid, segment);
+    if (!space.layout().maps(segment)) {
+      wiring_.cache->on_unmapped(entry.owner.pid, segment);
+      wiring_.cache->when_saved(segment,
+                                wiring_.server->last_writes().begin({entry.owner.job, entry.owner.pid}));
+    }
     segments_.count(segments_.shmid(segment), count, entry.guest.value_or(entry.owner.pid), ended);
   }
 }

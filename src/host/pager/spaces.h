@@ -19,12 +19,14 @@ namespace keyspan::pager {
 // Memory, except on_trap.
 class Spaces final : public programs::ProcessObserver {
  public:
-  // What is known of a space's process. Until it is identified only `pid` is set, and is the parent's.
+  // What is known of a space's process. Until it is identified only `pid` and `job` are set, and are the
+  // parent's.
   struct Owner {
     programs::ProcessId process = 0;
     pid_t host_pid = 0;
     int32_t pid = 0;
     int pidfd = -1;  // the server's
+    pid_t job = 0;
   };
 
   Spaces(Wiring& wiring, Segments& segments);
@@ -42,6 +44,10 @@ class Spaces final : public programs::ProcessObserver {
 
   Space* find(SpaceId id);
   Space* find(const Token& token);
+  Space* space_of(programs::ProcessId process) {
+    const auto found = by_process_.find(process);
+    return found == by_process_.end() ? nullptr : find(found->second);
+  }
   const Owner& owner(SpaceId id) const { return entries_.at(id).owner; }
   uint32_t user(SpaceId id) const { return entries_.at(id).maker.uid; }
   sysv::SpaceId key_space(SpaceId id) const { return entries_.at(id).key_space; }

@@ -33,6 +33,7 @@ struct Histogram {
   }
 };
 
+// "resident" is a listing of segments, which counts their pages in memory.
 inline constexpr std::array<std::string_view, 11> kCallNames = {"semget", "msgget", "shmget",  "semctl",
                                                                 "msgctl", "shmctl", "semop",   "msgsnd",
                                                                 "msgrcv", "ftok",   "resident"};

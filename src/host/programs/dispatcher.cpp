@@ -24,10 +24,10 @@ constexpr size_t kMostPasses = 4;
 bool exists(const Thread& thread) { return tgkill(thread.process.host_pid, thread.host_tid, 0) == 0; }
 
 // False if the thread is gone, or has too many signals pending.
-bool send_wake_signal(const Thread& thread) {
+bool send_wake_signal(pid_t host_pid, pid_t host_tid) {
   siginfo_t info{.si_signo = kWakeSignal, .si_code = SI_QUEUE};
   info.si_value.sival_int = kWakeValue;
-  return syscall(SYS_rt_tgsigqueueinfo, thread.process.host_pid, thread.host_tid, kWakeSignal, &info) == 0;
+  return syscall(SYS_rt_tgsigqueueinfo, host_pid, host_tid, kWakeSignal, &info) == 0;
 }
 
 // Its last answer may have come back after its end, but before the agent knew of that.
@@ -54,6 +54,11 @@ Dispatcher::Dispatcher(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, 
   caller_.set_lookout(&lookout_);
 }
 
+Dispatcher::~Dispatcher() {
+  loop_.finish_offloaded();
+  caller_.set_lookout(nullptr);
+}
+
 Thread* Dispatcher::seat(Process& process, pid_t host_tid, int32_t tid, Rights rights, Intent intent) {
   dismiss({process.id, host_tid});
   for (int i = 0; i < 4; ++i) sweep_one();  // faster than threads can come and go
@@ -74,6 +79,7 @@ void Dispatcher::dismiss(const Key& key) {
   }
   precedence_.end(*thread);
   truces_.end(thread->truce);
+  loop_.finish_offloaded();  // its wake signal
   if (const auto changed = thread->changed; changed && died_before_result(*thread))
     caller_.report_late(changed->kind, changed->id);
   roster_.remove(key);
@@ -181,7 +187,7 @@ void Dispatcher::rouse_claimants() {
     const Thread& thread = *found->second;
     Progress sleeping = Progress::Sleeping;
     if (thread.slot->progress.compare_exchange_strong(sleeping, Progress::Polling) &&
-        !send_wake_signal(thread)) {
+        !send_wake_signal(thread.process.host_pid, thread.host_tid)) {
       thread.slot->progress.store(Progress::Sleeping);
     }
   }
@@ -227,20 +233,26 @@ void Dispatcher::start(Thread& thread, Time now) {
     case Op::Stopped:
       return notice_stop(frame.id, [done = finish_later(thread)] { done(0); });
     case Op::Exec:
+      loop_.finish_offloaded();  // see may_signal
       lives_.set_executing(thread.process, frame.number != 0);
       if (frame.number != 0) return call_truce_for(thread, thread.process.pid);  // it ends the other threads
       truces_.end(thread.truce);
       return finish(thread, 0);
     case Op::Device:
       return find_device(thread, frame);
+    case Op::List:
+      return list(thread, frame);
     case Op::Clone:
       lives_.adopt_children(thread.process, thread.host_tid);
       return finish(thread, 0);
     case Op::Unshare:
       lives_.leave_undo_list(thread.process);
-      [[fallthrough]];
+      return caller_.when_settled([done = finish_later(thread)] { done(0); });
     case Op::Reaped:
-      return caller_.when_reaped(frame.id, [done = finish_later(thread)] { done(0); });
+      return lives_.last_writes().when_saved({thread.process.job, frame.id},
+                                             [this, pid = frame.id, done = finish_later(thread)] {
+                                               caller_.when_reaped(pid, [done] { done(0); });
+                                             });
     default:
       return forward(thread, frame);
   }
@@ -252,6 +264,24 @@ void Dispatcher::find_device(Thread& thread, const Frame& frame) {
   find_device_(thread.host_tid,
                {static_cast<uint64_t>(frame.value), static_cast<uint32_t>(frame.flags), user}, frame.size,
                finish_later(thread, user));
+}
+
+void Dispatcher::list(Thread& thread, const Frame& frame) {
+  if (frame.flags < 0 || frame.flags > static_cast<int32_t>(sysv::Kind::Segment))
+    return finish(thread, -EINVAL);
+  thread.subject.undo = thread.process.undo;
+  const auto kind = static_cast<sysv::Kind>(frame.flags);
+  lister_.list({.subject = thread.subject,
+                .kind = kind,
+                .first_slot = static_cast<uint32_t>(frame.id),
+                .most = limits_.capacity / sizeof(Row),
+                .maps_ids_for = thread.has_user_namespace ? thread.host_tid : 0},
+               [this, kind, uid = thread.subject.credentials.uid, start = thread.call->start,
+                answer = answer_later(thread)](int64_t next, const Bytes& rows) {
+                 if (kind == sysv::Kind::Segment)
+                   stats_[uid][static_cast<size_t>(Op::List)].add(clock_.now() - start);
+                 answer(next, rows);
+               });
 }
 
 void Dispatcher::forward(Thread& thread, const Frame& frame) {
@@ -280,7 +310,8 @@ void Dispatcher::forward(Thread& thread, const Frame& frame) {
   }
   call.target = sysv::target_of(*request);
   thread.uses_objects = true;
-  call.id = caller_.call(thread.subject, std::move(*request), *this);
+  sysv::SectionStarter section = find_section(thread, *request);
+  call.id = caller_.call(thread.subject, std::move(*request), *this, std::move(section));
   calls_[call.id] = &thread;
   if (frame.timeout >= 0) {
     call.deadline = call.start + std::min(Duration(frame.timeout), kLongestTimeout);
@@ -307,14 +338,18 @@ void Dispatcher::send_signal(Thread& thread, const Frame& frame) {
   caller_.when_settled([route = route_signal_, signal, done = finish_later(thread)] { route(signal, done); });
 }
 
-std::function<void(int)> Dispatcher::finish_later(const Thread& thread, int64_t success) {
+std::function<void(int64_t, const Bytes&)> Dispatcher::answer_later(const Thread& thread) {
   return [self = std::weak_ptr(self_), key = Key{thread.process.id, thread.host_tid},
-          serial = thread.call->serial, success](int error) {
+          serial = thread.call->serial](int64_t value, const Bytes& data) {
     const auto dispatcher = self.lock();
     Thread* waiting = dispatcher ? (*dispatcher)->roster_.find(key) : nullptr;
     if (waiting != nullptr && waiting->call && waiting->call->serial == serial)
-      (*dispatcher)->finish(*waiting, error != 0 ? -error : success);
+      (*dispatcher)->finish(*waiting, value, data);
   };
+}
+
+std::function<void(int)> Dispatcher::finish_later(const Thread& thread, int64_t success) {
+  return [answer = answer_later(thread), success](int error) { answer(error != 0 ? -error : success, {}); };
 }
 
 void Dispatcher::attend(Thread& thread, Time now) {
@@ -397,6 +432,9 @@ void Dispatcher::on_result(sysv::CallId call, sysv::Result result) {
   if (thread.call->maps_ids) result.data = with_own_ids(thread.host_tid, result.data);
   if (result.created) thread.slot->frame.number = 1;
   if (result.direct) note_change(thread, now);
+  if (const auto& section = thread.call->section; section && section->started)
+    thread.section_odds.note(section->lock, result.ran_section);
+  if (result.ran_section) return finish_section(thread);
   if (result.value == -EINTR && (!thread.call->interrupted || result.contested)) {
     // A debugger held the thread for a moment. Or it was stopped, perhaps after it had been served: on Linux
     // that is no EINTR, but a thread may be stopped just before it calls.
@@ -445,7 +483,10 @@ void Dispatcher::finish(Thread& thread, int64_t value, const Bytes& data) {
     copy_out(data, slot.data());
   }
   if (slot.progress.exchange(Progress::Done) != Progress::Sleeping) return;
-  if (may_be_replaced || !send_wake_signal(thread)) slot.progress.store(Progress::DoneWithoutSignal);
+  if (may_be_replaced) return slot.progress.store(Progress::DoneWithoutSignal);
+  loop_.offload([pid = thread.process.host_pid, tid = thread.host_tid, &slot] {
+    if (!send_wake_signal(pid, tid)) slot.progress.store(Progress::DoneWithoutSignal);
+  });
 }
 
 }  // namespace keyspan::programs

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "programs/lister.h"
 #include "programs/lookout.h"
 #include "programs/precedence.h"
 #include "programs/roster.h"
@@ -12,7 +13,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
  public:
   Dispatcher(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, const Limits& limits,
              const std::filesystem::path& doorbell, int node_proc, std::function<bool()> greet_newcomers);
-  ~Dispatcher() override { caller_.set_lookout(nullptr); }
+  ~Dispatcher() override;
 
   // Gives a thread a new slot, in place of any that it had. Null if that would pass a limit.
   Thread* seat(Process& process, pid_t host_tid, int32_t tid, Rights rights, Intent intent);
@@ -41,6 +42,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
 
   void set_frozen(bool frozen) { frozen_until_ = frozen ? kNever : clock_.now() + kThawTime; }
   void set_device_finder(DeviceFinder finder) { find_device_ = std::move(finder); }
+  void set_section_finder(SectionFinder finder) { find_section_ = std::move(finder); }
   void set_signal_router(SignalRouter router) { route_signal_ = std::move(router); }
   const UsersCallStats& stats() const { return stats_; }
   void observe_waits(WaitObserver* observer);
@@ -73,6 +75,10 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
 
   void give_up_sleep_checks();  // in dispatcher_states.cpp
 
+  // In dispatcher_sections.cpp.
+  sysv::SectionStarter find_section(Thread& thread, const sysv::Request& request);
+  void finish_section(Thread& thread);
+
   void on_result(sysv::CallId call, sysv::Result result) override;
   bool can_claim(sysv::CallId call) override;
 
@@ -83,9 +89,11 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   void take_batch(Time now);
   void start(Thread& thread, Time now);
   void find_device(Thread& thread, const Frame& frame);
+  void list(Thread& thread, const Frame& frame);
   void forward(Thread& thread, const Frame& frame);
   static Signal signal_of(const Thread& thread, const Frame& frame);
   void send_signal(Thread& thread, const Frame& frame);
+  std::function<void(int64_t value, const Bytes& data)> answer_later(const Thread& thread);
   std::function<void(int error)> finish_later(const Thread& thread, int64_t success = 0);
   void attend(Thread& thread, Time now);
   bool examine_sleeper(sysv::CallId call, Time now, bool last_try);  // see Lookout
@@ -100,7 +108,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   void forget_call(Thread& thread);
   void finish(Thread& thread, int64_t value, const Bytes& data = {});
 
-  const os::EventLoop& loop_;
+  os::EventLoop& loop_;
   const Clock& clock_;
   sysv::Caller& caller_;
   Lives& lives_;
@@ -110,6 +118,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   std::function<bool()> greet_newcomers_;  // true if there were any
   SignalRouter route_signal_;
   DeviceFinder find_device_;
+  SectionFinder find_section_;
 
   Roster roster_{switchboard_};
   absl::flat_hash_map<sysv::CallId, Thread*> calls_;
@@ -121,6 +130,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   absl::btree_map<uint64_t, SleepCheck> sleep_checks_;
   Lookout lookout_;
   Truces truces_;
+  Lister lister_{caller_};
   std::vector<Key> barred_;
   uint64_t last_serial_ = 0;
   Time frozen_until_;

@@ -56,17 +56,19 @@ Process& Lives::add(pid_t host_tid, const proc::Status& status, sysv::SpaceId sp
   os::EventLoop::Watch watch = loop_.watch(pidfd.get(), EPOLLIN, [this, id](uint32_t) { report_exit(id); });
   epoll_event exit{.events = EPOLLIN | EPOLLONESHOT, .data = {.u64 = id}};
   epoll_ctl(exits_.get(), EPOLL_CTL_ADD, pidfd.get(), &exit);
-  const Process* sharer = nullptr;
-  if (const auto parent = proc::status(status.host_parent)) sharer = find_by_pid(parent->pid);
-  const bool shares = sharer != nullptr && sharer->may_share_undo && sharer->host_pid == status.host_parent &&
-                      proc::share_undo_list(host_tid, sharer->host_pid);
+  const Process* parent = nullptr;
+  if (const auto found = proc::status(status.host_parent)) parent = find_by_pid(found->pid);
+  if (parent != nullptr && parent->host_pid != status.host_parent) parent = nullptr;
+  const bool shares =
+      parent != nullptr && parent->may_share_undo && proc::share_undo_list(host_tid, parent->host_pid);
   Process& process = processes_[id];
   process = Process{.id = id,
                     .host_pid = status.host_pid,
                     .host_parent = status.host_parent,
+                    .job = parent != nullptr ? parent->job : job_of(status.host_parent),
                     .pid = status.pid,
                     .space = space,
-                    .undo = shares ? sharer->undo : id,
+                    .undo = shares ? parent->undo : id,
                     .memory = proc::AddressSpace(host_tid),
                     .pidfd = std::move(pidfd),
                     .watch = std::move(watch)};
@@ -74,6 +76,15 @@ Process& Lives::add(pid_t host_tid, const proc::Status& status, sysv::SpaceId sp
   by_pid_[process.pid] = id;
   by_semaphore_.emplace(exit_semaphore(process), id);
   return process;
+}
+
+pid_t Lives::job_of(pid_t host_pid) const {
+  while (proc::namespace_of(host_pid, "pid") == pid_namespace_) {
+    const std::optional<proc::Status> status = proc::status(host_pid);
+    if (!status) break;
+    host_pid = status->host_parent;
+  }
+  return host_pid;
 }
 
 Process* Lives::find(ProcessId id) {

@@ -6,6 +6,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "programs/exit_bell.h"
+#include "programs/last_writes.h"
 #include "programs/proc.h"
 #include "programs/server.h"
 
@@ -19,6 +20,7 @@ struct Process {
   ProcessId id = 0;
   pid_t host_pid = 0;
   pid_t host_parent = 0;  // when it was first followed
+  pid_t job = 0;  // its nearest ancestor outside the node then: a `keyspan run`, unless it was an orphan
   int32_t pid = 0;
   sysv::SpaceId space = sysv::kDefaultSpace;
   sysv::UndoList undo = 0;
@@ -37,6 +39,10 @@ class Lives {
   // Starts to follow the thread's process if it is new, and notices an exec. With a `pidfd`, makes sure that
   // it is still that process.
   absl::StatusOr<Process*> follow(pid_t host_tid, const proc::Status& status, os::Fd pidfd = {});
+
+  // See Process::job. A process outside the node is its own.
+  pid_t job_of(pid_t host_pid) const;
+  LastWrites& last_writes() { return last_writes_; }
 
   Process* find(ProcessId id);
   Process* find_by_pid(int32_t pid);
@@ -77,6 +83,7 @@ class Lives {
   const ino_t pid_namespace_;
   const SpaceFinder space_of_;
   ExitBell bell_;
+  LastWrites last_writes_;
   os::Fd exits_;  // an epoll of the pidfds, which lists them in the order in which they ended
 
   absl::node_hash_map<ProcessId, Process> processes_;

@@ -12,8 +12,6 @@ namespace {
 
 using sysv::Kind;
 
-constexpr size_t kLargestStatus = 128;
-
 std::optional<sysv::Request> control(Kind kind, const Frame& frame, std::span<const std::byte> input,
                                      size_t status_size) {
   const bool sets_all = kind == Kind::Set && frame.flags == SETALL;
@@ -40,7 +38,7 @@ std::optional<sysv::Request> operate(const Frame& frame, std::span<const std::by
 
 CallLimits call_limits(const Limits& limits) {
   const size_t capacity = std::max({limits.msgmax + sizeof(long), limits.semmsl * sizeof(uint16_t),
-                                    limits.semopm * sizeof(sembuf), kLargestStatus});
+                                    limits.semopm * sizeof(sembuf), sizeof(Row)});
   return {.semopm = limits.semopm, .msgmax = limits.msgmax, .capacity = capacity};
 }
 
@@ -69,8 +67,6 @@ std::optional<sysv::Request> to_request(const Frame& frame, std::span<const std:
     case Op::Msgrcv:
       if (frame.size > INT64_MAX) return std::nullopt;
       return sysv::Receive{frame.id, frame.value, static_cast<int64_t>(frame.size), frame.flags};
-    case Op::Resident:
-      return sysv::CountResident{frame.id};
     case Op::Ftok: {
       sysv::Sighting file;
       static_assert(sizeof(file) <= kLargestStatus);

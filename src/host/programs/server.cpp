@@ -31,7 +31,8 @@ Identity identity(const Process& process, int32_t tid, sysv::Credentials credent
   return {process.id,
           process.host_pid,
           process.pidfd.get(),
-          {process.pid, tid, process.undo, std::move(credentials)}};
+          {process.pid, tid, process.undo, std::move(credentials)},
+          process.job};
 }
 
 }  // namespace
@@ -62,6 +63,7 @@ class Server::Parts final : public os::Task {
     if (const Time now = loop.turn_time(); now >= next_sweep_) {
       next_sweep_ = now + kSweepInterval;
       caller.age_ends();
+      caller.age_permits();
       lives.sweep(kSweepCount);
       dispatcher.sweep(kSweepCount);
       door_.reopen();
@@ -189,11 +191,23 @@ void Server::when_settled(std::function<void()> done) {
   parts_->caller.when_settled(std::move(done));
 }
 
+void Server::when_job_settled(pid_t runner, std::function<void()> done) {
+  notice_deaths();
+  last_writes().when_saved({.job = parts_->lives.job_of(runner)},
+                           [this, done = std::move(done)] { parts_->caller.when_settled(done); });
+}
+
+LastWrites& Server::last_writes() { return parts_->lives.last_writes(); }
+
 void Server::check_sleep(int32_t tid, std::function<void(bool)> done) {
   parts_->dispatcher.check_sleep(tid, std::move(done));
 }
 
 void Server::set_frozen(bool frozen) { parts_->dispatcher.set_frozen(frozen); }
+void Server::set_section_finder(SectionFinder finder) {
+  parts_->dispatcher.set_section_finder(std::move(finder));
+}
+
 void Server::set_device_finder(DeviceFinder finder) {
   parts_->dispatcher.set_device_finder(std::move(finder));
 }
@@ -212,7 +226,8 @@ void Server::deliver(const Signal& signal, std::function<void(int error)> done) 
         return parts->dispatcher.notice_stop(signal.target, [done] { done(0); });
       // The answer may be news of a death, so its undo goes first.
       parts->lives.notice_deaths();
-      parts->caller.when_settled([done, error] { done(error); });
+      const auto answer = [=] { parts->caller.when_settled([done, error] { done(error); }); };
+      error == ESRCH ? parts->lives.last_writes().when_saved({.pid = signal.target}, answer) : answer();
     });
   };
   if (calls_for_truce(signal.number)) *truce = parts_->dispatcher.call_truce(signal, nullptr, send);

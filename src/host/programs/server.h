@@ -11,6 +11,8 @@
 #include "model/cluster_map.h"
 #include "os/event_loop.h"
 #include "programs/call_stats.h"
+#include "programs/last_writes.h"
+#include "programs/section.h"
 #include "programs/waits.h"
 #include "sysv/caller.h"
 
@@ -36,6 +38,7 @@ struct Identity {
   pid_t host_pid = 0;
   int pidfd = -1;  // borrowed; open until the process's on_exit has returned
   sysv::Subject subject;
+  pid_t job = 0;  // see Process::job
 };
 
 // Hears of every process that has been identified. Calls started here count towards Caller::settled().
@@ -119,6 +122,10 @@ class Server {
   // notice_deaths(), then calls `done` once that is so, at once if it is.
   void when_settled(std::function<void()> done);
 
+  // The same for a `keyspan run` whose program has ended. It also waits for its job's last writes.
+  void when_job_settled(pid_t runner, std::function<void()> done);
+  LastWrites& last_writes();
+
   // For a thread that has shown state S: whether it would on Linux. Not answered once the server is
   // destroyed.
   void check_sleep(int32_t tid, std::function<void(bool asleep)> done);
@@ -130,6 +137,7 @@ class Server {
   void set_signal_router(SignalRouter router);
 
   void set_device_finder(DeviceFinder finder);
+  void set_section_finder(SectionFinder finder);
 
   // Sends a signal from another node to one of this node's processes. `done` gets 0 or an errno, unless the
   // server is destroyed first.

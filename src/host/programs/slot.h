@@ -14,7 +14,7 @@
 
 namespace keyspan::programs {
 
-inline constexpr uint32_t kSlotProtocol = 2;
+inline constexpr uint32_t kSlotProtocol = 3;
 
 // Names in the node's run folder.
 inline constexpr char kSocketName[] = "programs.sock";
@@ -43,8 +43,8 @@ enum class Op : uint32_t {
   Semop,
   Msgsnd,
   Msgrcv,
-  Ftok,      // the data is a sysv::Sighting
-  Resident,  // id: a segment, whose pages in memory are counted
+  Ftok,  // the data is a sysv::Sighting
+  List,  // flags: a sysv::Kind; id: a slot. Gives Rows from there on, and the next slot or 0
 
   Kill,      // id: a pid of another node, or minus a process group; number: the signal
   Sigqueue,  // the same, with a value
@@ -83,6 +83,15 @@ struct Frame {
   uint64_t length = 0;   // of the data: the call's, then the result's
 };
 
+inline constexpr size_t kLargestStatus = 128;
+
+// One object of a listing.
+struct Row {
+  int64_t id = 0;
+  int64_t resident_pages = 0;
+  std::byte status[kLargestStatus] = {};  // as from IPC_STAT
+};
+
 // How long a thread polls for its result before it sleeps.
 inline constexpr int64_t kPollNanoseconds = 200'000;
 
@@ -119,6 +128,32 @@ struct CallSite {
   }
 };
 
+// A thread's registers as it enters semop, but for those that a call may spoil. If the agent has run the
+// critical section too, the result is kRanSection, these are the registers at the unlock, and the frame's
+// data is Patches.
+struct CallerState {
+  uint64_t rbx = 0;
+  uint64_t rbp = 0;
+  uint64_t r12_to_r15[4] = {};
+  uint64_t frame = 0;  // just below the return address, as a frame pointer is, so that a profile keeps it
+  uint64_t semop = 0;  // its address; 0 if the rest is not set
+  uint64_t thread_pointer = 0;
+  uint64_t mxcsr = 0;
+};
+
+inline constexpr int64_t kRanSection = 1;
+
+// The shim leaves this much of the stack to the section's own calls, and uses no more than this much below
+// it.
+inline constexpr uint64_t kStackForSection = 512;
+inline constexpr uint64_t kStackForShim = 32768;
+
+// Followed by the bits that a section has flipped in the thread's own memory.
+struct Patch {
+  uint64_t address = 0;
+  uint64_t size = 0;
+};
+
 // The program may write anything here at any time. The agent copies what it needs, then checks the copy.
 struct alignas(64) Slot {
   std::atomic<uint32_t> submitted;  // counts calls
@@ -130,6 +165,7 @@ struct alignas(64) Slot {
   std::atomic<int32_t> intended_id;
   Frame frame;
   CallSite site;
+  CallerState caller;
 
   void announce(const Intent& intent) {
     intended_id.store(intent.id, std::memory_order_relaxed);

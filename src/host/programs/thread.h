@@ -4,6 +4,7 @@
 
 #include "programs/credentials.h"
 #include "programs/lives.h"
+#include "programs/section.h"
 #include "programs/shared_memory.h"
 #include "programs/switchboard.h"
 #include "sysv/rules.h"
@@ -24,9 +25,10 @@ struct Thread {
     bool disturbed = false;    // the thread has been stopped, and runs again
     bool barred = false;       // by a truce
     sysv::Target target;
-    bool seen_traced = false;    // at the last sweep
-    bool maps_ids = false;       // its result is a status, for another user namespace
-    bool replaced = false;       // another thread's exec has ended this one
+    bool seen_traced = false;  // at the last sweep
+    bool maps_ids = false;     // its result is a status, for another user namespace
+    bool replaced = false;     // another thread's exec has ended this one
+    std::shared_ptr<SectionAttempt> section;
     std::shared_ptr<void> stop;  // the last call to let go of it completes Dispatcher::notice_stop
   };
 
@@ -53,6 +55,7 @@ struct Thread {
   uint64_t truce = 0;                   // that it has called
   std::optional<sysv::Target> changed;  // by its last call, if that was direct
   bool vouched = false;                 // a truce has found it alive since then
+  SectionOdds section_odds;
   std::optional<Call> call;
 };
 

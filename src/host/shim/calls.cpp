@@ -10,6 +10,7 @@
 #include "shim/ftok.h"
 #include "shim/lock_limit.h"
 #include "shim/own_memory.h"
+#include "shim/semop.h"
 
 namespace keyspan::shim {
 namespace {
@@ -44,7 +45,7 @@ long perform_blocked(const SystemCall& call, SignalHold& signals) {
   return submit(call, signals);
 }
 
-long submit(const SystemCall& call, SignalHold& signals) {
+long submit(const SystemCall& call, SignalHold& signals, programs::CallerState* caller) {
   const bool gets = call.number == SYS_semget || call.number == SYS_msgget || call.number == SYS_shmget;
   if (gets) review_key(call.arguments[0], signals);
   const auto intent = programs::Intent::now(static_cast<int32_t>(call.arguments[0]));
@@ -52,6 +53,7 @@ long submit(const SystemCall& call, SignalHold& signals) {
   if (seat == nullptr) return -ENOMEM;
   seat->slot->began.store(intent.began, std::memory_order_relaxed);
   seat->slot->site = programs::CallSite::here();
+  seat->slot->caller = caller != nullptr ? *caller : programs::CallerState{};
   OwnMemory memory;
   programs::Marshal marshal(call, seat->limits, memory, seat->slot->frame, seat->slot->data());
   if (const long error = marshal.pack(); error != 0) {
@@ -61,7 +63,9 @@ long submit(const SystemCall& call, SignalHold& signals) {
   Exchange exchange(*seat, signals);
   for (;;) {
     exchange.run();
-    const long result = marshal.unpack();
+    const bool ran_section = caller != nullptr && seat->slot->frame.result == programs::kRanSection;
+    if (ran_section) adopt_section(*seat->slot, *caller);
+    const long result = ran_section ? 0 : marshal.unpack();
     if (result >= 0 && exchange.was_stopped()) tell_agent({.op = programs::Op::Overtaken});
     if (gets && (result == -ENOENT || seat->slot->frame.number != 0))
       review_unknown_key(call.arguments[0], signals.is_for_tracer());
@@ -83,12 +87,6 @@ long perform_for_tracer(Visit& visit) {
 }
 
 KS_EXPORT int semget(key_t key, int count, int flags) noexcept { return call(SYS_semget, key, count, flags); }
-
-KS_EXPORT int semop(int id, sembuf* ops, size_t count) noexcept { return call(SYS_semop, id, ops, count); }
-
-KS_EXPORT int semtimedop(int id, sembuf* ops, size_t count, const timespec* timeout) noexcept {
-  return call(SYS_semtimedop, id, ops, count, timeout);
-}
 
 KS_EXPORT int semctl(int id, int number, int command, ...) noexcept {
   va_list rest;

@@ -13,7 +13,8 @@ long perform(const programs::SystemCall& call);
 long perform_blocked(const programs::SystemCall& call, SignalHold& signals);
 
 // The same, without the check of RLIMIT_MEMLOCK.
-long submit(const programs::SystemCall& call, SignalHold& signals);
+// With a `caller`, see programs::CallerState.
+long submit(const programs::SystemCall& call, SignalHold& signals, programs::CallerState* caller = nullptr);
 
 // The same, in a thread whose signals the tracer has blocked. No handler runs until the tracer unblocks them.
 long perform_for_tracer(Visit& visit);

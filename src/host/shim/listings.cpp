@@ -13,7 +13,6 @@
 
 #include "programs/state_file.h"
 #include "shim/absence.h"
-#include "shim/calls.h"
 #include "shim/exchange.h"
 #include "shim/kernel.h"
 #include "shim/next.h"
@@ -22,72 +21,79 @@
 namespace keyspan::shim {
 namespace {
 
+using programs::Row;
+
 KS_NEXT(fopen, FILE*(const char*, const char*))
 
 constexpr char kFolder[] = "/proc/sysvipc/";
 
-void print(FILE* file, int id, const semid_ds& set) {
+void print(FILE* file, const Row& row, const semid_ds& set) {
   const ipc_perm& owner = set.sem_perm;
-  fprintf(file, "%10d %10d  %4o %10lu %5u %5u %5u %5u %10ld %10ld\n", owner.__key, id, owner.mode,
+  fprintf(file, "%10d %10ld  %4o %10lu %5u %5u %5u %5u %10ld %10ld\n", owner.__key, row.id, owner.mode,
           set.sem_nsems, owner.uid, owner.gid, owner.cuid, owner.cgid, set.sem_otime, set.sem_ctime);
 }
 
-void print(FILE* file, int id, const msqid_ds& queue) {
+void print(FILE* file, const Row& row, const msqid_ds& queue) {
   const ipc_perm& owner = queue.msg_perm;
-  fprintf(file, "%10d %10d  %4o  %10lu %10lu %5d %5d %5u %5u %5u %5u %10ld %10ld %10ld\n", owner.__key, id,
-          owner.mode, queue.__msg_cbytes, queue.msg_qnum, queue.msg_lspid, queue.msg_lrpid, owner.uid,
+  fprintf(file, "%10d %10ld  %4o  %10lu %10lu %5d %5d %5u %5u %5u %5u %10ld %10ld %10ld\n", owner.__key,
+          row.id, owner.mode, queue.__msg_cbytes, queue.msg_qnum, queue.msg_lspid, queue.msg_lrpid, owner.uid,
           owner.gid, owner.cuid, owner.cgid, queue.msg_stime, queue.msg_rtime, queue.msg_ctime);
 }
 
-void print(FILE* file, int id, const shmid_ds& segment) {
+void print(FILE* file, const Row& row, const shmid_ds& segment) {
   const ipc_perm& owner = segment.shm_perm;
-  // One that has gone since has no pages.
-  const long pages =
-      segment.shm_atime == 0 ? 0 : std::max(tell_agent({.op = programs::Op::Resident, .id = id}), 0L);
-  fprintf(file, "%10d %10d  %4o %21zu %5d %5d  %5lu %5u %5u %5u %5u %10ld %10ld %10ld %21lu %21d\n",
-          owner.__key, id, owner.mode, segment.shm_segsz, segment.shm_cpid, segment.shm_lpid,
+  fprintf(file, "%10d %10ld  %4o %21zu %5d %5d  %5lu %5u %5u %5u %5u %10ld %10ld %10ld %21lu %21d\n",
+          owner.__key, row.id, owner.mode, segment.shm_segsz, segment.shm_cpid, segment.shm_lpid,
           segment.shm_nattch, owner.uid, owner.gid, owner.cuid, owner.cgid, segment.shm_atime,
-          segment.shm_dtime, segment.shm_ctime, pages * kPageSize, 0);
+          segment.shm_dtime, segment.shm_ctime, row.resident_pages * kPageSize, 0);
 }
+
+// The values of sysv::Kind.
+enum Kind : uint8_t { kSets, kQueues, kSegments };
 
 // Returns 0 or -errno.
 template <class Status>
-long list(FILE* file, const char* heading, long call, long stat_any) {
-  const auto control = [&](long slot, long command, void* buffer) {
-    const auto address = reinterpret_cast<long>(buffer);
-    return perform(call == SYS_semctl ? programs::SystemCall{call, {slot, 0, command, address}}
-                                      : programs::SystemCall{call, {slot, command, address}});
-  };
-  fputs(heading, file);
-  Status status{};  // larger than the limits
-  const long last = control(0, IPC_INFO, &status);
-  for (long slot = 0; slot <= last; ++slot) {
-    const long id = control(slot, stat_any, &status);
-    if (id >= 0) print(file, static_cast<int>(id), status);
-    if (id < 0 && id != -EINVAL) return id;
-  }
-  return last < 0 ? last : 0;
+long list(FILE* file, const char* heading, Kind kind) {
+  fputs(heading,
+        file);  // allocates the buffer, so no malloc, which may make a call, runs while we read the slot
+  long next = 0;
+  do {
+    SignalHold signals;
+    Seat* seat = take_seat(Need::Essential);
+    if (seat == nullptr) return -ENOMEM;
+    programs::Slot& slot = *seat->slot;
+    slot.frame = {.op = programs::Op::List, .id = static_cast<int32_t>(next), .flags = kind};
+    Exchange(*seat, signals).run();
+    next = slot.frame.result;
+    const auto* rows = reinterpret_cast<const Row*>(slot.data());
+    for (size_t i = 0; next >= 0 && i < slot.frame.length / sizeof(Row); ++i) {
+      Status status{};
+      memcpy(&status, rows[i].status, sizeof(status));
+      print(file, rows[i], status);
+    }
+  } while (next > 0);
+  return next;
 }
 
 long list(FILE* file, const char* name) {
   if (strcmp(name, "sem") == 0) {
     return list<semid_ds>(
         file, "       key      semid perms      nsems   uid   gid  cuid  cgid      otime      ctime\n",
-        SYS_semctl, SEM_STAT_ANY);
+        kSets);
   }
   if (strcmp(name, "msg") == 0) {
     return list<msqid_ds>(
         file,
         "       key      msqid perms      cbytes       qnum lspid lrpid   uid   gid  cuid  cgid"
         "      stime      rtime      ctime\n",
-        SYS_msgctl, MSG_STAT_ANY);
+        kQueues);
   }
   if (strcmp(name, "shm") != 0) return -ENOENT;
   return list<shmid_ds>(
       file,
       "       key      shmid perms                  size  cpid  lpid nattch   uid   gid  cuid"
       "  cgid      atime      dtime      ctime                   rss                  swap\n",
-      SYS_shmctl, SHM_STAT_ANY);
+      kSegments);
 }
 
 FILE* open_listing(const char* name) {

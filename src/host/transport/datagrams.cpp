@@ -25,6 +25,13 @@ void steer_by_topic(const os::Fd& socket) {
            "cannot steer datagrams");
 }
 
+// One that the kernel refuses counts as lost.
+void send_to(int socket, const Address& to, std::string_view sealed) {
+  const sockaddr_in address = to_sockaddr(to);
+  sendto(socket, sealed.data(), sealed.size(), 0, reinterpret_cast<const sockaddr*>(&address),
+         sizeof(address));
+}
+
 }  // namespace
 
 Datagrams::Batch::Batch() {
@@ -40,7 +47,8 @@ Datagrams::Socket::Socket(const Address& self, int buffer_size) : fd(bound_socke
 }
 
 Datagrams::Datagrams(os::EventLoop& loop, const Address& self, const ClusterKey& key, Handlers handlers)
-    : cipher_(key, self),
+    : loop_(loop),
+      cipher_(key, self),
       handlers_(std::move(handlers)),
       control_(self, kControlBuffer),
       parcels_(self, kParcelBuffer) {
@@ -50,20 +58,21 @@ Datagrams::Datagrams(os::EventLoop& loop, const Address& self, const ClusterKey&
 }
 
 void Datagrams::send(const Address& to, Topic topic, const Bytes& datagram) {
-  out_->addresses[queued_] = to_sockaddr(to);
-  out_->parts[queued_].iov_len = cipher_.seal(to, topic, datagram, out_->buffers[queued_]);
+  std::array<char, DatagramCipher::kLargest> room;
+  const std::string_view sealed(room.data(), cipher_.seal(to, topic, datagram, room));
   if (topic != Topic::Parcels) {
-    sendmsg(control_.fd.get(), &out_->messages[queued_].msg_hdr, 0);
-  } else if (out_->parts[queued_].iov_len > 0) {
-    if (++queued_ == Batch::kSize) flush();
+    send_to(control_.fd.get(), to, sealed);
+  } else if (!sealed.empty()) {
+    queued_.emplace_back(to, sealed);
   }
 }
 
 bool Datagrams::flush() {
-  // One that the kernel refuses counts as lost.
-  for (size_t sent = 0; sent < queued_;)
-    sent += std::max(1, sendmmsg(parcels_.fd.get(), &out_->messages[sent], queued_ - sent, 0));
-  return std::exchange(queued_, 0) > 0;
+  if (queued_.empty()) return false;
+  loop_.offload([socket = parcels_.fd.get(), parcels = std::exchange(queued_, {})] {
+    for (const auto& [to, sealed] : parcels) send_to(socket, to, sealed);
+  });
+  return true;
 }
 
 bool Datagrams::deliver(const Address& from, std::span<char> sealed) {

@@ -11,7 +11,7 @@
 
 namespace keyspan::transport {
 
-// Sealed datagrams, in batches. Parcels have a socket of their own on the same port, so that a lease never
+// Sealed datagrams. Parcels have a socket of their own on the same port, so that a lease never
 // waits behind calls.
 class Datagrams {
  public:
@@ -22,16 +22,17 @@ class Datagrams {
 
   // Throws if it cannot listen on `self`.
   Datagrams(os::EventLoop& loop, const Address& self, const ClusterKey& key, Handlers handlers);
+  ~Datagrams() { loop_.finish_offloaded(); }
 
   // A parcel may wait for flush(). Any other leaves at once.
   void send(const Address& to, Topic topic, const Bytes& datagram);
 
   // True if there was anything to send.
   bool flush();
-  bool needs_flush() const { return queued_ > 0; }
+  bool needs_flush() const { return !queued_.empty(); }
 
  private:
-  // Room for one call of sendmmsg or recvmmsg.
+  // Room for one call of recvmmsg.
   struct Batch {
     static constexpr size_t kSize = 64;
 
@@ -56,12 +57,12 @@ class Datagrams {
   void receive_parcels();
   bool deliver(const Address& from, std::span<char> sealed);
 
+  os::EventLoop& loop_;
   DatagramCipher cipher_;
   const Handlers handlers_;
   Socket control_;
   Socket parcels_;
-  std::unique_ptr<Batch> out_ = std::make_unique<Batch>();
-  size_t queued_ = 0;
+  std::vector<std::pair<Address, std::string>> queued_;  // sealed parcels
 };
 
 }  // namespace keyspan::transport

@@ -43,7 +43,7 @@ enum class EntryPacket : char {
   // in a named space, a time namespace
   Welcome = 'W',
   Ended = 'E',    // runner: the program has ended
-  Settled = 'S',  // agent: its undo and detaches are committed; any text is a likely reason for a SIGKILL
+  Settled = 'S',  // agent: its undo, detaches and pages are safe; any text is a likely reason for a SIGKILL
   Refused = 'R',  // agent: why the program may not enter, or was killed
 };
 

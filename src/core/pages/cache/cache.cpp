@@ -3,9 +3,11 @@
 #include "base/check.h"
 #include "base/overloaded.h"
 #include "base/probe.h"
+#include "pages/cache/delegates.h"
 #include "pages/cache/fanouts.h"
 #include "pages/cache/fetcher.h"
 #include "pages/cache/remote_executor.h"
+#include "pages/cache/section_runner.h"
 
 namespace keyspan::pages {
 namespace {
@@ -32,17 +34,19 @@ struct Cache::Parts {
   CacheStats stats{};
   Fanouts fanouts{};
   Outbox outbox{settings, memory};
+  Delegates delegates{settings, options, clock, outbox, stats};
   Holdings holdings{settings, memory, stats};
   Holds holds{options.hold, memory};
   Sharing sharing{};
   WorkingSets working_sets{!options.strict_saves};  // a forecast puts released pages at risk again
-  Saver saver{options, clock, memory, holdings, holds, outbox, sharing, stats};
+  Saver saver{options, clock, memory, holdings, holds, outbox, sharing, working_sets, stats};
   Requests requests{options, holdings, outbox, sharing};
   Releaser releaser{options, holdings, saver, outbox, requests, sharing, working_sets};
   Prefetcher prefetcher{clock, working_sets, requests, releaser};
   Fetcher fetcher{options,  clock,   memory,       holdings,   holds,    outbox, saver,
                   requests, sharing, working_sets, prefetcher, releaser, stats};
   RemoteExecutor executor{settings, options, clock, memory, holdings, holds, outbox, stats};
+  SectionRunner sections{settings, outbox, working_sets, stats};
 
   // A holding lasts as long as any of its requests is open.
   Holding& asking(const ExtentId& extent) {
@@ -51,7 +55,7 @@ struct Cache::Parts {
     return *holding;
   }
 
-  void on_grant(const Grant& grant) {
+  void on_grant(const Grant& grant, bool from_shard) {
     const bool attached = holdings.attached(grant.extent.segment) != nullptr;
     if (grant.pushed && !attached && holdings.find(grant.extent) == nullptr) {
       KS_PROBE("pages: a push comes after the last detach");
@@ -59,14 +63,14 @@ struct Cache::Parts {
                          Return{.extent = grant.extent, .dropped = grant.pages});
     }
     Holding& holding = grant.pushed ? holdings.get(grant.extent) : asking(grant.extent);
-    if (grant.access == Access::Write) outbox.on_write_grant(holding.shard, grant.number);
+    if (grant.number != 0) outbox.on_write_grant(holding.shard, grant.number);
     if (grant.access == Access::Write && grant.pages.count() == 1) ++stats.moves;
-    if (!attached && !grant.pushed) outbox.send(holding.shard, Unwanted{grant.extent});
+    if (!attached && !grant.pushed && from_shard) outbox.send(holding.shard, Unwanted{grant.extent});
     holdings.accept(holding, grant);
     if (attached) sharing.on_grant(grant, clock.now());
     executor.on_grant(holding);
-    holds.passes().on_grant(grant.extent, grant.pages);
     fetcher.retry_faults(holding, {});
+    if (attached) fetcher.map_ahead().on_grant(holding, grant.pages);
     saver.on_answer(holding, grant.pushed ? PageSet() : grant.pages);
   }
 
@@ -80,6 +84,49 @@ struct Cache::Parts {
     fetcher.retry_faults(holding, refusal.lost);
     saver.on_answer(holding, pages);
     holdings.tidy(holding);
+  }
+
+  void on_recall(const Recall& recall) {
+    Holding* holding = holdings.find(recall.extent);
+    if (holding == nullptr) return;
+    if (holdings.attached(recall.extent.segment) != nullptr) {
+      sharing.on_recall(recall.extent, recall.drop & holding->held, holding->writable, working_sets);
+      fetcher.on_recall(recall.extent);
+    }
+    saver.on_recall(*holding, recall);
+  }
+
+  void on_delegation(ShardId shard, const Delegation& delegation) {
+    delegates.on_delegation(shard, delegation, holdings.attached(delegation.extent.segment) != nullptr);
+    if (!delegation.grant) return;
+    Grant grant = *delegation.grant;
+    grant.data = delegation.data.select(grant.fresh);
+    on_grant(grant, false);
+  }
+
+  // Without a shard, it is from a delegate.
+  void on_notice(std::optional<ShardId> shard, const Notice& notice) {
+    std::visit(Overloaded{
+                   [&](const Grant& grant) { on_grant(grant, shard.has_value()); },
+                   [&](const Refusal& refusal) { on_refusal(refusal); },
+                   [&](const Recall& recall) { on_recall(recall); },
+                   [&](const Delegation& delegation) { on_delegation(*shard, delegation); },
+                   [&](const Revocation& revocation) { delegates.on_revocation(revocation); },
+                   [&](const RemoteExecResult& result) { executor.on_result(result); },
+                   [&](const SectionResult& result) { sections.on_result(result); },
+                   [&](const Saved&) { outbox.on_saved(*shard); },
+                   [&](const Done& done) { fanouts.on_answer(*shard, done.token, done.more, {}); },
+                   [&](const Findings& found) { fanouts.on_answer(*shard, found.token, 0, found.report); },
+               },
+               notice);
+  }
+
+  void run_delegates() {
+    while (delegates.next_deadline() <= clock.now()) {
+      const std::vector<Notice> notices = delegates.tick();
+      for (const Notice& notice : notices) on_notice({}, notice);
+      if (!notices.empty()) fetcher.feed_scans();
+    }
   }
 
   template <class Fanout>
@@ -113,10 +160,13 @@ Cache::Cache(const Settings& settings, const Clock& clock, Memory& memory, const
 
 Cache::~Cache() = default;
 
-void Cache::begin(const Origin& self, ShardPort& port) { parts_->outbox.begin(self, port); }
+void Cache::begin(const Origin& self, ShardPort& port) {
+  parts_->delegates.begin(self, port.domain());
+  parts_->outbox.begin(self, port, parts_->delegates);
+}
 
 void Cache::end() {
-  std::vector<Departure> held;
+  std::vector<Departure> held = parts_->delegates.end();
   for (const ExtentId& extent : parts_->holdings.extents()) {
     Holding& holding = *parts_->holdings.find(extent);
     const bool at_risk = parts_->holdings.at_risk().contains(extent);
@@ -135,6 +185,7 @@ void Cache::end() {
   parts_->prefetcher.clear();
   parts_->fanouts.clear();
   parts_->executor.clear();
+  parts_->sections.clear();
 }
 
 void Cache::attach(const SegmentInfo& segment) { parts_->holdings.attach(segment); }
@@ -148,6 +199,7 @@ void Cache::detach(SegmentId segment) {
   }
   parts_->fetcher.forget_segment(segment);
   parts_->holdings.detach(segment);
+  parts_->delegates.detach(segment);
 }
 
 void Cache::fault(Fault fault) {
@@ -159,6 +211,11 @@ void Cache::exec_remotely(const Fault& fault, Journey journey) {
 }
 
 void Cache::hurry_remote_exec(uint32_t thread) { parts_->executor.unpark(thread); }
+
+void Cache::run_section(uint32_t thread, Section section,
+                        std::function<void(std::optional<SectionEnd>)> done) {
+  parts_->sections.run(thread, std::move(section), std::move(done));
+}
 
 void Cache::forget_thread(uint32_t thread) {
   parts_->fetcher.forget_thread(thread);
@@ -177,6 +234,8 @@ std::optional<Access> Cache::right(SegmentId segment, PageIndex page) const {
   return holding->writable.has(place_of(page)) ? Access::Write : Access::Read;
 }
 
+bool Cache::is_well_known(const Fault& fault) { return parts_->fetcher.is_well_known(fault); }
+
 void Cache::zero(SegmentId segment, PageRange range, std::function<void()> done) {
   parts_->run_fanout(shards_of(parts_->settings, segment, range), Clear{0, segment, range}, kNever,
                      [done = std::move(done)](const Report&) { done(); });
@@ -192,11 +251,13 @@ void Cache::clear_lost(SegmentId segment, std::function<void(Report)> done) {
 Saving Cache::begin_call(const SyncCall& call, std::function<void()> saved) {
   Parts& parts = *parts_;
   const bool known = parts.fetcher.knows(call.thread);
+  parts.fetcher.map_ahead().forget(call.thread);
   if (known) parts.releaser.discount_guesses(call.thread);
+  if (known) parts.fetcher.end_route(call);
   const WorkingSets::Ending ending =
       known ? parts.working_sets.begin_call(call, parts.clock.now()) : WorkingSets::Ending();
   const WorkingSets::Outlook outlook =
-      known ? parts.working_sets.outlook(call.thread) : WorkingSets::Outlook();
+      known && !call.section ? parts.working_sets.outlook(call.thread) : WorkingSets::Outlook();
 
   const bool strict = parts.options.strict_saves;
   Saving saving = Saving::None;
@@ -206,7 +267,11 @@ Saving Cache::begin_call(const SyncCall& call, std::function<void()> saved) {
     if (outlook.locks && call.undone && !strict) {
       parts.releaser.start_saving(call.process, outlook.forecast.expected);
     } else {
-      saving = parts.releaser.release(call, ending.lock, std::move(saved));
+      // The rights for the next step, asked for at a barrier's first call, outlast its others.
+      const bool between_steps =
+          !ending.worked && ending.lock == Lock() && parts.releaser.is_exposed(call.process);
+      saving = parts.releaser.release(
+          call, ending.lock, between_steps ? outlook.next_work.written() : Footprint(), std::move(saved));
     }
   }
   if (!known) return saving;
@@ -228,7 +293,19 @@ void Cache::end_call(uint32_t thread, bool succeeded) {
 }
 
 void Cache::on_fork(uint32_t process) { parts_->releaser.disown(process); }
-void Cache::on_unmapped(uint32_t process, SegmentId segment) { parts_->releaser.leave(process, segment); }
+
+void Cache::on_unmapped(uint32_t process, SegmentId segment) {
+  parts_->fetcher.map_ahead().leave(process, segment);
+
+  parts_->fetcher.stop_writing_ahead(process);
+  parts_->releaser.leave(process, segment);
+}
+
+void Cache::when_saved(SegmentId segment, std::function<void()> done) {
+  Outbox::Marks marks = parts_->outbox.mark_all();
+  absl::erase_if(marks, [&](const auto& mark) { return mark.first.segment != segment; });
+  parts_->outbox.when_saved(marks, std::move(done));
+}
 
 bool Cache::has_unsaved_writes() const {
   return !parts_->holdings.at_risk().empty() || !parts_->outbox.all_saved();
@@ -280,27 +357,14 @@ void Cache::on_deaths_committed() { parts_->outbox.on_deaths_committed(); }
 void Cache::on_notice(ShardId shard, const Bytes& bytes) {
   const std::optional<Notice> notice = decode_notice(bytes);
   KS_CHECK(notice.has_value());
-  Parts& parts = *parts_;
-  std::visit(Overloaded{
-                 [&](const Grant& grant) { parts.on_grant(grant); },
-                 [&](const Refusal& refusal) { parts.on_refusal(refusal); },
-                 [&](const Recall& recall) {
-                   Holding* holding = parts.holdings.find(recall.extent);
-                   if (holding == nullptr) return;
-                   if (parts.holdings.attached(recall.extent.segment) != nullptr) {
-                     parts.sharing.on_recall(recall.extent, recall.drop & holding->held, holding->writable,
-                                             parts.working_sets);
-                     parts.fetcher.on_recall(recall.extent);
-                   }
-                   parts.saver.on_recall(*holding, recall);
-                 },
-                 [&](const RemoteExecResult& result) { parts.executor.on_result(result); },
-                 [&](const Saved&) { parts.outbox.on_saved(shard); },
-                 [&](const Done& done) { parts.fanouts.on_answer(shard, done.token, done.more, {}); },
-                 [&](const Findings& found) { parts.fanouts.on_answer(shard, found.token, 0, found.report); },
-             },
-             *notice);
-  parts.fetcher.feed_scans();
+  parts_->on_notice(shard, *notice);
+  parts_->fetcher.feed_scans();
+}
+
+void Cache::on_direct(const Origin& from, ShardId shard, const Bytes& message) {
+  std::optional<Transfer> transfer = decode_transfer(message);
+  KS_CHECK(transfer.has_value());
+  parts_->delegates.on_transfer(from, shard, std::move(*transfer));
 }
 
 // Copies go too: nothing would tell this node when they went stale.
@@ -313,16 +377,19 @@ void Cache::on_shard_lost(ShardId shard) {
     parts_->saver.abandon(holding);
     parts_->holdings.tidy(holding);
   }
+  parts_->delegates.on_shard_lost(shard);
   parts_->outbox.on_shard_lost(shard);
   parts_->fanouts.on_shard_lost(shard);
   parts_->executor.on_shard_lost(shard);
+  parts_->sections.on_shard_lost(shard);
 }
 
 Time Cache::next_deadline() const {
-  if (parts_->outbox.has_finished() || parts_->outbox.has_departures()) return {};
+  if (parts_->outbox.has_finished() || parts_->outbox.has_departures() || parts_->sections.has_work())
+    return {};
   return std::min({parts_->saver.next_deadline(), parts_->fanouts.next_deadline(),
                    parts_->executor.next_deadline(), parts_->fetcher.next_deadline(),
-                   parts_->prefetcher.next_deadline()});
+                   parts_->prefetcher.next_deadline(), parts_->delegates.next_deadline()});
 }
 
 void Cache::tick() {
@@ -331,10 +398,13 @@ void Cache::tick() {
   parts_->fetcher.tick();
   parts_->prefetcher.tick();
   parts_->saver.tick();
+  parts_->run_delegates();
+  parts_->sections.tick();
   while (std::function<void()> done = parts_->outbox.take_finished()) done();
   while (std::function<void()> done = parts_->fanouts.take_finished(parts_->clock.now())) done();
 }
 
+const CacheOptions& Cache::options() const { return parts_->options; }
 const CacheStats& Cache::stats() const { return parts_->stats; }
 
 }  // namespace keyspan::pages

@@ -16,6 +16,7 @@ struct CacheOptions {
   Duration hold = 200us;                  // a page stays this long after the fault that fetched it
   Duration quiet = 80ms;                  // a page is saved within twice this of its last change
   bool pin = true;                        // threads may run at a hot page's shard
+  bool delegate = true;                   // pages that two nodes share pass straight between them
   uint64_t bytes_in_flight = 16 << 20;    // for reading ahead, and again for saving
   Duration lost_wait = 30s;  // how long accesses wait for an expelled node to hand its pages back
 
@@ -41,14 +42,17 @@ struct CacheStats {
   uint64_t faults = 0;
   uint64_t misses = 0;        // faults that had to wait for a shard
   uint64_t remote_execs = 0;  // faults that were sent to a pinned page
+  uint64_t sections = 0;      // that ran at their pages
   uint64_t pages_fetched = 0;
   uint64_t pages_saved = 0;
   uint64_t pages_recalled = 0;
-  uint64_t moves = 0;  // write rights granted one page at a time
+  uint64_t pages_transferred = 0;  // straight to a partner
+  uint64_t moves = 0;              // write rights granted one page at a time
   uint64_t pages_evicted = 0;
   uint64_t lost_faults = 0;
-  uint64_t refused_faults = 0;  // for want of memory
-  uint64_t resident_pages = 0;  // now
+  uint64_t refused_faults = 0;   // for want of memory
+  uint64_t resident_pages = 0;   // now
+  uint64_t delegated_pages = 0;  // now
 };
 
 // A node's side of shared memory: turns faults into requests to the page shards, and keeps the rights
@@ -82,6 +86,10 @@ class Cache final : public ShardClient {
   // The thread has been killed. If its remote execution is waiting for a lock, it should not get it.
   void hurry_remote_exec(uint32_t thread);
 
+  // For a thread in a call that begin_call has seen, whose lock has a section permit. `done` gets nothing if
+  // the section did nothing.
+  void run_section(uint32_t thread, Section section, std::function<void(std::optional<SectionEnd>)> done);
+
   // The thread has ended. Optional: it frees what the cache remembers of its faults.
   void forget_thread(uint32_t thread);
 
@@ -91,6 +99,9 @@ class Cache final : public ShardClient {
 
   // What a fault on the page would be given at once.
   std::optional<Access> right(SegmentId segment, PageIndex page) const;
+
+  // Whether the cache knows what the thread will do without a look at its code.
+  bool is_well_known(const Fault& fault);
 
   // Makes pages of an attached segment read as zeros on every node, lost ones included.
   void zero(SegmentId segment, PageRange range, std::function<void()> done);
@@ -109,6 +120,10 @@ class Cache final : public ShardClient {
   // The process has forked, or no longer maps the segment. Neither calls Memory.
   void on_fork(uint32_t process);
   void on_unmapped(uint32_t process, SegmentId segment);
+
+  // Runs `done` once the shards have what the node is giving back of the segment. After on_unmapped(), that
+  // includes all that the process wrote or asked to write.
+  void when_saved(SegmentId segment, std::function<void()> done);
 
   // Whether a crash of this node could lose a page. Constant time.
   bool has_unsaved_writes() const;
@@ -130,12 +145,14 @@ class Cache final : public ShardClient {
 
   void on_deaths_committed();
   void on_notice(ShardId shard, const Bytes& notice) override;
+  void on_direct(const Origin& from, ShardId shard, const Bytes& message) override;
   void on_shard_lost(ShardId shard) override;
 
   // Call tick() once this time has come. It may be in the past.
   Time next_deadline() const;
   void tick();
 
+  const CacheOptions& options() const;
   const CacheStats& stats() const;
 
  private:

@@ -7,16 +7,14 @@ namespace keyspan::pages {
 namespace {
 
 constexpr Duration kThreadMemory = 10min;  // what it has taught must outlast the computing between two uses
-constexpr size_t kMaxRanges = 64;          // mapped for one fault
-
-constexpr uint64_t kExtentsMappedTogether = 4;  // for a thread that reads at random
 
 // A scan must have written this many pages before the extents behind it are saved without waiting for them to
 // go quiet.
 constexpr uint64_t kLengthToWriteBehind = 16 * uint64_t{kExtentPages};
 
-// A scan that has read this many pages may take the next from their writer.
-constexpr uint64_t kLengthToRecall = kExtentPages / 2;
+constexpr size_t kRunsBeforeRows = 4;
+
+constexpr unsigned kMostHaloMisses = 24;  // between two calls
 
 // Pages from a fault.
 constexpr uint64_t kMostTakenBack = 2 * uint64_t{kExtentPages};
@@ -52,51 +50,73 @@ void Fetcher::fault(const Fault& fault) {
   holdings_.touch(holding);
   const unsigned place = place_of(fault.page);
   const bool hit = holding.allowing(fault.access).has(place);
-  Thread& thread = thread_of(fault);
+  FaultingThread& thread = thread_of(fault);
   if (fault.access == Access::Write && holding.kept.has(place)) {
     saver_.private_runs().on_write(holding, clock_.now());
-    return resume(holding, fault);
+    return mapper_.resume(holding, fault);
   }
   forget_old_writes(thread);
   const uint64_t saved_run = hit ? 0 : run_gone_back_to(holding, fault);
-  const bool followed = is_followed(holding, fault);
+  const bool followed = mapper_.is_followed(holding, fault);
   const Forecast forecast =
-      followed || !hit ? working_sets_.on_fault(fault, followed, clock_.now()) : Forecast();
+      followed || !hit ? working_sets_.on_fault(fault, followed, thread.in_rows, clock_.now()) : Forecast();
+  const Routes::Progress progress =
+      followed || !hit ? holds_.routes().on_fault(fault, clock_.now()) : Routes::Progress();
+  if (progress.moved || (!hit && holds_.routes().is_following(fault.thread))) saver_.reconsider_recalls();
+  if (progress.on_route) return retrace(thread, holding, fault, progress.moved);
   const bool foreseen =
       working_sets_.trail(fault.thread).foreseen().has(fault.segment, fault.page, fault.access);
   // A fault that only measures a run tells a scan nothing.
   const bool measures = hit && thread.stops.erase({fault.segment, fault.page}) > 0;
-  Scan* scan = foreseen || measures ? nullptr : &follow(thread, fault, hit || holding.asked().has(place));
+  // Nor does one in a halo, which is too short for a scan, and is read in several places at once.
+  const std::optional<PageRange> halo = halo_at(thread, fault);
+  // Many runs of a usual length may be rows.
+  const bool is_row = forecast.guessed.has(fault.segment, fault.page, fault.access) &&
+                      working_sets_.trail(fault.thread).starts().size() >= kRunsBeforeRows;
+  Scan* scan = (foreseen && !is_row) || measures || halo
+                   ? nullptr
+                   : &follow(thread, fault, hit || holding.asked().has(place));
+  if (scan != nullptr && followed)
+    thread.in_rows = scan->rows_to_map() > 0 || (thread.in_rows && scan->strided());
   thread.at_random = !hit && is_random_read(holding, fault, scan);
   if (thread.at_random) random_reads_.on_miss(holding.id);
   if (fault.access == Access::Write) random_reads_.on_write(holding.id);
   const Footprint::Part pass = holds_.passes().on_fault(fault, !hit, clock_.now());
   if (hit) {
-    resume(holding, fault);
+    mapper_.resume(holding, fault);
   } else {
-    ++stats_.misses;
-    thread.waits_in_full = !holding.asked().has(place);
     thread.goes_back |=
         fault.access == Access::Write && holding.held.has(place) &&
         working_sets_.trail(fault.thread).used().has(fault.segment, fault.page, Access::Write);
-    holds_.missed(fault, clock_.now());
-    holding.faults.push_back(fault);
+    wait(thread, holding, fault);
+    if (sharing_.migratory(holding.id).has(place)) holds_.routes().on_unforeseen(fault.thread);
     come_back_for_ends(holding);
     const bool will_write =
         scan != nullptr
             ? scan->access() == Access::Write
-            : prefetcher_.writes_soon(fault.thread, forecast) &&
+            : prefetcher_.writes_soon(fault.thread, forecast) && !prefetcher_.writes_later(fault) &&
                   working_sets_.trail(fault.thread).foreseen().has(fault.segment, fault.page, Access::Write);
     // A forecast's pages are asked for with such proof as there is. A copy shows that this was not enough.
-    const bool worth_proving = !holding.asked_to_write.has(place) && (!foreseen || holding.held.has(place));
+    // Under a lock, a proof also spares the faults that would measure a habit's run while its rights are out.
+    const bool by_habit = forecast.guessed.has(fault.segment, fault.page, Access::Write) &&
+                          working_sets_.lock_of(fault.thread) != Lock();
+    const bool worth_proving = !is_well_known(fault) && !holding.asked_to_write.has(place) &&
+                               (!foreseen || by_habit || holding.held.has(place));
     demand(holding, fault, will_write ? Access::Write : fault.access);
+    // Ahead of weaker guesses, which the shard would refuse for the record's hottest page.
+    requests_.add(fault.thread, holding, pass.written, Access::Write, Requests::Basis::Expected);
+    requests_.add(fault.thread, holding, pass.used, Access::Read, Requests::Basis::Expected);
+    if (pass.used.any()) holds_.keep_nothing(fault.thread);
     // If the thread waited for each page of the run, the others would go quiet meanwhile, pass after pass.
     requests_.add(fault.thread, SegmentRange{fault.segment, {fault.page, saved_run}}, Access::Write,
                   Requests::Basis::Ahead);
+    // The page that two slabs share is missed in any phase, even while the neighbour writes its own.
+    if (halo && !foreseen && !sharing_.migratory(holding.id).has(place)) {
+      ++thread.halo_misses;
+      requests_.add(fault.thread, SegmentRange{fault.segment, *halo}, Access::Read,
+                    Requests::Basis::Expected);
+    }
     if (fault.access == Access::Write && worth_proving) prove(fault);
-    requests_.add(fault.thread, holding, pass.written, Access::Write, Requests::Basis::Expected);
-    requests_.add(fault.thread, holding, pass.used, Access::Read, Requests::Basis::Expected);
-    if (pass.used.any()) holds_.passes().on_asked(fault.thread, pass.used & holding.asked());
   }
   prefetcher_.on_fault(fault, !hit, forecast);
   if (scan != nullptr && !guess(fault.thread, *scan) &&
@@ -112,11 +132,80 @@ void Fetcher::fault(const Fault& fault) {
     forewarn(*scan, *segment);
 }
 
+void Fetcher::wait(FaultingThread& thread, Holding& holding, const Fault& fault) {
+  ++stats_.misses;
+  thread.waits_in_full = !holding.asked().has(place_of(fault.page));
+  holds_.missed(fault, clock_.now());
+  holding.faults.emplace_back(fault).contended = holds_.is_contended(fault.thread);
+}
+
+// For a fault on the thread's route. After a miss, whatever it has had to give up is asked for again.
+void Fetcher::retrace(FaultingThread& thread, Holding& holding, const Fault& fault, bool moved) {
+  const auto ask = [&](const Routes::Leg& leg, bool is_new) {
+    using enum Requests::Basis;
+    const auto add = [&](const PageSet& pages, Access access, Requests::Basis basis) {
+      requests_.add(fault.thread, leg.extent, pages, access, basis);
+    };
+    add(leg.in_turn, Access::Write, InTurn);
+    if (is_new) {
+      add(leg.sure.written, Access::Write, Expected);
+      add(leg.mapped.written, Access::Write, Ahead);
+    }
+    add(leg.sure.used - leg.sure.written, Access::Read, Expected);
+    if (is_new) add(leg.mapped.used, Access::Read, Ahead);
+  };
+  const unsigned place = place_of(fault.page);
+  const bool hit = holding.allowing(fault.access).has(place);
+  thread.at_random = false;
+  if (fault.access == Access::Write) random_reads_.on_write(holding.id);
+  if (hit) {
+    mapper_.resume(holding, fault);
+  } else {
+    const Routes::Leg& leg = *holds_.routes().leg_at(fault);
+    const bool worth_proving =
+        fault.access == Access::Write && !holding.asked_to_write.has(place) && !leg.in_turn.has(place);
+    wait(thread, holding, fault);
+    demand(holding, fault, leg.sure.written.has(place) ? Access::Write : fault.access);
+    if (worth_proving) prove(fault);
+    ask(leg, thread.waits_in_full);
+  }
+  if (moved || !hit) {
+    holds_.routes().for_each_ahead(fault.thread, [&](const Routes::Leg& leg, bool is_new) {
+      if (!requests_.has_room(Access::Read)) return false;
+      ask(leg, is_new);
+      return true;
+    });
+  }
+  requests_.send(working_sets_.lock_of(fault.thread));
+}
+
+void Fetcher::end_route(const SyncCall& call) {
+  FaultingThread& thread = threads_.at(call.thread);
+  thread.in_rows = false;
+  if (thread.halo_misses < kMostHaloMisses) thread.halo_misses = 0;
+  if (holds_.routes().is_following(call.thread)) saver_.reconsider_recalls();
+  if (holds_.routes().end(call.thread, working_sets_.unlocks(call)))
+    working_sets_.trail(call.thread).teach_nothing();
+}
+
+// A thread that has once missed too often for that reads far beyond its slab, and is left to its scans.
+std::optional<PageRange> Fetcher::halo_at(const FaultingThread& thread, const Fault& fault) const {
+  if (fault.access != Access::Read || thread.halo_misses >= kMostHaloMisses) return std::nullopt;
+  return sharing_.halo_at(fault);
+}
+
 // How many pages, from the fault on, were saved in the middle of the thread's work on them.
 uint64_t Fetcher::run_gone_back_to(const Holding& holding, const Fault& fault) {
   if (fault.access != Access::Write || !holding.held.has(place_of(fault.page))) return 0;
   const Footprint& used = working_sets_.trail(fault.thread).used();
-  return std::min(used.run_length(fault.segment, fault.page, Access::Write), kMostTakenBack);
+  const uint64_t in_this_interval = used.run_length(fault.segment, fault.page, Access::Write);
+  // A private run is saved if its writer stays away for longer than it used to.
+  const unsigned place = place_of(fault.page);
+  const unsigned once_private =
+      sharing_.rewritten(holding.id, holding.held, Sharing::kPrivateAfter + 1).run_end(place) - place;
+  return std::min(
+      std::max<uint64_t>(in_this_interval, once_private >= PrivateRuns::kShortest ? once_private : 0),
+      kMostTakenBack);
 }
 
 // Asks for the first pages that the thread is bound to write. A scan will come to the rest.
@@ -143,7 +232,8 @@ void Fetcher::prove(const Fault& fault) {
 void Fetcher::come_back_for_ends(Holding& holding) {
   Fault& fault = holding.faults.back();
   if (!working_sets_.is_between_calls(fault.thread) ||
-      !SharedEnds::is_end(working_sets_.trail(fault.thread).used(), fault))
+      !(SharedEnds::is_end(working_sets_.trail(fault.thread).used(), fault) ||
+        working_sets_.buffers(fault.thread).is_end(fault)))
     return;
   fault.may_exec_remotely = false;
   demand(holding, fault, Access::Write);
@@ -153,7 +243,7 @@ void Fetcher::come_back_for_ends(Holding& holding) {
 }
 
 // A scan loses track of a sweep that comes in rows, or waits long for other pages.
-void Fetcher::write_ahead(Thread& thread, const Fault& fault) {
+void Fetcher::write_ahead(FaultingThread& thread, const Fault& fault) {
   const bool is_scanned = std::ranges::any_of(thread.scans.all(), [&](const Scan& scan) {
     return scan.segment() == fault.segment && scan.access() == Access::Write &&
            fault.page - scan.position() < scan.ahead().count;
@@ -165,7 +255,7 @@ void Fetcher::write_ahead(Thread& thread, const Fault& fault) {
 }
 
 // Pages that another node will read can travel while the thread is still writing the next ones.
-void Fetcher::write_behind(const Thread& thread, const Fault& fault, bool foreseen) {
+void Fetcher::write_behind(const FaultingThread& thread, const Fault& fault, bool foreseen) {
   const Trail& trail = working_sets_.trail(fault.thread);
   const bool eager = foreseen && !thread.goes_back;
   if (!eager && trail.pages_used() < kLengthToWriteBehind) return;
@@ -205,7 +295,7 @@ void Fetcher::forewarn(Scan& scan, const SegmentInfo& segment) {
   }
 }
 
-Fetcher::Thread& Fetcher::thread_of(const Fault& fault) {
+FaultingThread& Fetcher::thread_of(const Fault& fault) {
   const Time now = clock_.now();
   if (now >= next_sweep_) {
     for (auto next = threads_.begin(); next != threads_.end();) {
@@ -214,21 +304,25 @@ Fetcher::Thread& Fetcher::thread_of(const Fault& fault) {
     }
     next_sweep_ = now + kThreadMemory;
   }
-  Thread& thread = threads_[fault.thread];
+  FaultingThread& thread = threads_[fault.thread];
+  thread.process = fault.process;
   thread.last_fault = now;
   return thread;
 }
 
 void Fetcher::forget_thread(uint32_t thread) {
   threads_.erase(thread);
+  mapper_.ahead().forget(thread);
   requests_.forget_proof(thread);
   saver_.shared_ends().forget(thread);
+  holds_.routes().forget_thread(thread);
+  saver_.reconsider_recalls();
   prefetcher_.forget_thread(thread);
   releaser_.forget_thread(thread);
   working_sets_.forget_thread(thread);
 }
 
-Scan& Fetcher::follow(Thread& thread, const Fault& fault, bool covered) {
+Scan& Fetcher::follow(FaultingThread& thread, const Fault& fault, bool covered) {
   Scan& scan = thread.scans.follow(fault, covered);
   scan.active(clock_.now(), thread.released);
   return scan;
@@ -245,7 +339,15 @@ void Fetcher::pause_writing() {
   }
 }
 
-void Fetcher::forget_old_writes(Thread& thread) const {
+void Fetcher::stop_writing_ahead(uint32_t process) {
+  for (auto& [id, thread] : threads_) {
+    if (thread.process != process) continue;
+    for (Scan& scan : thread.scans.all()) scan.pause_writing();
+    prefetcher_.forget_thread(id);
+  }
+}
+
+void Fetcher::forget_old_writes(FaultingThread& thread) const {
   const Time since = std::max(thread.released, clock_.now() - options_.quiet);
   for (Scan& scan : thread.scans.all()) scan.forget_writes_before(since);
 }
@@ -267,14 +369,16 @@ void Fetcher::retry_faults(Holding& holding, const PageSet& lost) {
         saver_.shared_ends().on_answered(fault.thread, prefetcher_.usual_wait(), clock_.now());
         if (thread->second.at_random) random_reads_.on_wait(waited);
       }
-      resume(holding, fault);
+      mapper_.resume(holding, fault);
       holds_.answered(fault, clock_.now());
     } else {
       holding.faults.push_back(fault);
+      const bool was_asked = holding.asked().has(place);
       demand(holding, fault, fault.access);
+      if (was_asked) continue;
       // Guesses that were refused alone may be granted with a page that is needed from the same writer.
       const Scan* scan = knows(fault.thread) ? threads_.at(fault.thread).scans.at(fault) : nullptr;
-      if (scan != nullptr && scan->access() == Access::Read)
+      if (scan != nullptr && scan->access() == Access::Read && !halo_at(threads_.at(fault.thread), fault))
         requests_.add(fault.thread, holding.id,
                       holding.id.clip({fault.page, std::max(scan->ahead().count, 2 * scan->length())}),
                       Access::Read, Requests::Basis::Guessed);
@@ -322,6 +426,7 @@ void Fetcher::forget_segment(SegmentId segment) {
 
 void Fetcher::clear() {
   lost_waits_.clear();
+  mapper_.ahead().clear();
   random_reads_ = {};
 }
 
@@ -330,110 +435,6 @@ void Fetcher::forget_faults(Holding& holding) {
 }
 
 void Fetcher::forget_fault(const Fault& fault) { holds_.forget(fault.thread); }
-
-bool Fetcher::is_followed(const Holding& holding, const Fault& fault) const {
-  return fault.access == Access::Write || sharing_.moving(holding.id).has(place_of(fault.page));
-}
-
-void Fetcher::expose(Holding& holding, const Fault& fault, const PageSet& pages, Access access) {
-  // Fetched ahead, they have had no hold.
-  const PageSet awaited = pages & (holding.foreseen - holding.open) & sharing_.moving(holding.id);
-  if (awaited.any()) holds_.keep(holding.id, awaited, clock_.now() + options_.hold, clock_.now());
-  holdings_.expose(holding, pages, access);
-  sharing_.on_use(holding.id, pages, access);
-  if (access == Access::Write) releaser_.on_writable(fault, holding.id, pages);
-}
-
-// A fault costs as much as mapping a hundred pages. So where nothing is to be learnt from the next one, the
-// whole run around it is mapped.
-Trail::Shown Fetcher::choose(const Holding& holding, const Fault& fault, const Scan* scan) {
-  const unsigned place = place_of(fault.page);
-  if (fault.access == Access::Write && holding.kept.has(place))
-    return {
-        saver_.private_runs().is_probe(holding, place) ? PageSet::of(place) : holding.kept.run_around(place),
-        Access::Write};
-  const PageSet moving = sharing_.moving(holding.id);
-  const PageIndex stop = scan == nullptr ? kExtentPages : scan->stop() - holding.id.first_page();
-  const PageSet before_stop = PageSet::span(0, std::min<PageIndex>(stop, kExtentPages));
-  if (!is_followed(holding, fault))
-    return {(holding.held - moving).run_around(place) & before_stop, Access::Read};
-
-  Trail& trail = working_sets_.trail(fault.thread);
-  // A long scan knows its own shape, and measuring its rows again would cost many faults for each.
-  const bool known =
-      fault.access == Access::Read && scan != nullptr && scan->strided() && scan->length() >= kLengthToRecall;
-  const Trail::Shown shown =
-      known ? Trail::Shown{holding.held.run_around(place) & before_stop &
-                           (holding.id.clip(scan->row_ahead(0)) | PageSet::of(place))}
-            : trail.show(fault, holding.held & before_stop, (holding.writable - holding.kept) & before_stop);
-  trail.note(holding.id, shown.pages, shown.access, sharing_.foreign(holding.id), clock_.now());
-  return shown;
-}
-
-void Fetcher::resume(Holding& holding, const Fault& fault) {
-  const auto found = threads_.find(fault.thread);
-  Scan* scan = found == threads_.end() ? nullptr : found->second.scans.at(fault);
-  const bool followed = is_followed(holding, fault);
-  const auto [pages, access] = choose(holding, fault, scan);
-  expose(holding, fault, pages, access);
-  holds_.passes().on_mapped(fault, pages, access, clock_.now());
-  std::vector<PageRange> ranges = holding.id.ranges(pages, place_of(fault.page));
-  PageRange usable = ranges.front();
-  const unsigned end = holding.allowing(access).run_end(place_of(fault.page));
-  const PageIndex reach =
-      std::min(holding.id.first_page() + end, scan == nullptr ? UINT64_MAX : scan->stop());
-  if (found != threads_.end() && usable.end() < reach && access == fault.access && followed) {
-    auto& stops = found->second.stops;
-    if (stops.size() == kMaxRanges) stops.clear();
-    stops.emplace(fault.segment, usable.end());
-    usable.count = reach - usable.first;
-  }
-  if (scan != nullptr) {
-    scan->active(clock_.now(), found->second.released);
-    scan->mapped(usable);
-    if (access == fault.access) add_rows(fault, *scan, ranges);
-    if (!followed && scan->length() == 0 && random_reads_.came_in_bulk(holding.id))
-      add_neighbours(fault, ranges);
-  }
-  memory_.resume(fault, ranges, access);
-}
-
-// The groups are aligned, so that none is mapped twice.
-void Fetcher::add_neighbours(const Fault& fault, std::vector<PageRange>& ranges) {
-  const uint64_t own = fault.page / kExtentPages;
-  const uint64_t first = own / kExtentsMappedTogether * kExtentsMappedTogether;
-  for (uint64_t index = first; index < first + kExtentsMappedTogether; ++index) {
-    Holding* holding = holdings_.find({fault.segment, index});
-    if (index == own || holding == nullptr || holding->held - sharing_.moving(holding->id) != PageSet::all())
-      continue;
-    expose(*holding, fault, PageSet::all(), Access::Read);
-    ranges.push_back(holding->id.range(0, kExtentPages));
-  }
-}
-
-// Adds the scan's next rows, as far as they have arrived.
-void Fetcher::add_rows(const Fault& fault, const Scan& scan, std::vector<PageRange>& ranges) {
-  // Fewer faults also send requests in larger batches. But a page shown to a writer must be saved, used or
-  // not.
-  const Access access = fault.access;
-  const uint64_t most = (access == Access::Read ? 4 : 1) * uint64_t{kExtentPages};
-  uint64_t pages = ranges.front().count;
-  for (uint64_t distance = 1; distance <= scan.rows_to_map(); ++distance) {
-    for (PageRange row = scan.row_ahead(distance); row.count != 0;) {
-      Holding* holding = holdings_.find(ExtentId::of(scan.segment(), row.first));
-      if (holding == nullptr || ranges.size() >= kMaxRanges || pages >= most) return;
-      const PageSet part = holding->id.clip(row);
-      if (!holding->allowing(access).covers(part)) return;
-      expose(*holding, fault, part, access);
-      const PageSet followed = access == Access::Write ? part : part & sharing_.moving(holding->id);
-      if (followed.any())
-        working_sets_.trail(fault.thread).note(holding->id, followed, access, {}, clock_.now());
-      ranges.push_back({row.first, part.count()});
-      pages += part.count();
-      row = {row.first + part.count(), row.count - part.count()};
-    }
-  }
-}
 
 // A page that is already asked for is asked for again only if the answer does not do.
 void Fetcher::demand(Holding& holding, const Fault& fault, Access access) {
@@ -444,7 +445,12 @@ void Fetcher::demand(Holding& holding, const Fault& fault, Access access) {
 bool Fetcher::guess(uint32_t thread, Scan& scan) {
   if (holdings_.attached(scan.segment()) == nullptr) return true;
   const Access access = scan.access();
-  const bool sure = access == Access::Read && !scan.strided() && scan.length() >= kLengthToRecall;
+  // A sweep of new pages that has paused is no reader, and would read far into its neighbour's slab.
+  const ExtentId here = ExtentId::of(scan.segment(), scan.position());
+  if (access == Access::Read && !scan.strided() &&
+      sharing_.rewritten(here, PageSet::of(place_of(scan.position())), 0).any())
+    return true;
+  const bool sure = access == Access::Read && !scan.strided() && scan.length() >= Scan::kLong;
   while (requests_.has_room(access)) {
     const std::optional<PageRange> next = scan.next_guess(options_.capacity / kPageSize / 8);
     if (!next) return true;

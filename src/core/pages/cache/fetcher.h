@@ -4,6 +4,7 @@
 #include <map>
 
 #include "pages/cache/lost_waits.h"
+#include "pages/cache/mapper.h"
 #include "pages/cache/prefetcher.h"
 #include "pages/cache/saver.h"
 #include "pages/policy/random_reads.h"
@@ -40,47 +41,48 @@ class Fetcher {
   // The thread has finished a piece of work, so it may not ask to write ahead before it has written again.
   void release(uint32_t thread);
 
+  // The call ends its thread's interval. WorkingSets is told after this.
+  void end_route(const SyncCall& call);
+
   // Stops every scan that asks to write ahead, until its next fault.
   void pause_writing();
+
+  // The same for one process, whose threads also give back the write rights that they have not used.
+  void stop_writing_ahead(uint32_t process);
+
+  // Whether a forecast that has long been right holds the access, so that the thread's code has nothing to
+  // add.
+  bool is_well_known(const Fault& fault) {
+    return knows(fault.thread) &&
+           working_sets_.trail(fault.thread).trusted().has(fault.segment, fault.page, fault.access) &&
+           releaser_.is_exposed(fault.process);
+  }
 
   // Whether the thread has faulted lately.
   bool knows(uint32_t thread) const { return threads_.contains(thread); }
 
-  // Readies pages to be mapped for the fault's process.
-  void expose(Holding& holding, const Fault& fault, const PageSet& pages, Access access);
+  MapAhead& map_ahead() { return mapper_.ahead(); }
 
   void forget_thread(uint32_t thread);
   void forget_segment(SegmentId segment);
   void clear();
 
  private:
-  struct Thread {
-    Scans scans;
-    Time last_fault;
-    Time released;
-    bool goes_back = false;      // to pages that were saved in the middle of its work
-    bool waits_in_full = false;  // for its last miss, since nobody had asked for the page
-    bool at_random = false;      // its last fault was such a read
-    absl::btree_set<std::pair<SegmentId, PageIndex>> stops;  // usable pages that Trail has left unmapped
-  };
-
-  Thread& thread_of(const Fault& fault);
-  Scan& follow(Thread& thread, const Fault& fault, bool covered);
-  void forget_old_writes(Thread& thread) const;
+  FaultingThread& thread_of(const Fault& fault);
+  Scan& follow(FaultingThread& thread, const Fault& fault, bool covered);
+  void forget_old_writes(FaultingThread& thread) const;
+  std::optional<PageRange> halo_at(const FaultingThread& thread, const Fault& fault) const;
   uint64_t run_gone_back_to(const Holding& holding, const Fault& fault);
+  void wait(FaultingThread& thread, Holding& holding, const Fault& fault);
+  void retrace(FaultingThread& thread, Holding& holding, const Fault& fault, bool moved);
   void prove(const Fault& fault);
   void come_back_for_ends(Holding& holding);
-  void write_ahead(Thread& thread, const Fault& fault);
-  void write_behind(const Thread& thread, const Fault& fault, bool foreseen);
+  void write_ahead(FaultingThread& thread, const Fault& fault);
+  void write_behind(const FaultingThread& thread, const Fault& fault, bool foreseen);
   bool is_random_read(const Holding& holding, const Fault& fault, const Scan* scan);
   void fetch_in_bulk();
   void forewarn(Scan& scan, const SegmentInfo& segment);
   void forget_fault(const Fault& fault);
-  void resume(Holding& holding, const Fault& fault);
-  bool is_followed(const Holding& holding, const Fault& fault) const;
-  Trail::Shown choose(const Holding& holding, const Fault& fault, const Scan* scan);
-  void add_neighbours(const Fault& fault, std::vector<PageRange>& ranges);
-  void add_rows(const Fault& fault, const Scan& scan, std::vector<PageRange>& ranges);
   void demand(Holding& holding, const Fault& fault, Access access);
   bool guess(uint32_t thread, Scan& scan);
 
@@ -99,7 +101,9 @@ class Fetcher {
   CacheStats& stats_;
   LostWaits lost_waits_{options_.lost_wait};
   RandomReads random_reads_;
-  std::map<uint32_t, Thread> threads_;
+  std::map<uint32_t, FaultingThread> threads_;
+  Mapper mapper_{options_, clock_,        memory_,     holdings_, holds_,        saver_.private_runs(),
+                 sharing_, working_sets_, prefetcher_, releaser_, random_reads_, threads_};
   Time next_sweep_;
   std::list<uint32_t> hungry_;  // threads with a scan that waits for room, in turn
 };

@@ -88,6 +88,7 @@ void Holdings::accept(Holding& holding, const Grant& grant) {
     memory_.fill(holding.id.segment, holding.id.first_page() + first, grant.data.run(first, end));
   });
   holding.held |= grant.fresh;
+  holding.shown -= grant.pages;
   holding.unfilled |= grant.fresh - grant.data.pages;
   // Only a long spell of writing asks for this much, and Memory may be able to work ahead of it.
   if (grant.access == Access::Write && grant.pages == PageSet::all()) fill_zeros(holding, grant.pages);
@@ -99,6 +100,7 @@ void Holdings::accept(Holding& holding, const Grant& grant) {
 void Holdings::expose(Holding& holding, const PageSet& pages, Access access) {
   KS_CHECK(holding.allowing(access).covers(pages));
   fill_zeros(holding, pages);
+  holding.shown |= pages;
   if (access == Access::Write) holding.open |= pages;
 }
 
@@ -107,6 +109,12 @@ void Holdings::fill_zeros(Holding& holding, const PageSet& pages) {
     memory_.fill_zeros(holding.id.segment, holding.id.range(first, end));
   });
   holding.unfilled -= pages;
+}
+
+bool Holdings::is_blank(SegmentId segment, PageIndex page) {
+  const Holding* holding = find(ExtentId::of(segment, page));
+  return holding != nullptr && (holding->held - holding->unfilled).has(place_of(page)) &&
+         is_zero(memory_.peek(segment, {page, 1}));
 }
 
 bool Holdings::protect(const Holding& holding, unsigned place) {

@@ -21,6 +21,7 @@ struct Holding {
   PageSet held;      // may be read
   PageSet unfilled;  // held, all zeros, and not yet in Memory
   PageSet writable;  // held, and out for writing in the shard's record
+  PageSet shown;     // to a process, since the node's rights to them last changed
   PageSet open;      // writable, and shown to a process as such; no other page can have changed
   PageSet asked_to_read;
   PageSet asked_to_write;
@@ -74,6 +75,9 @@ class Holdings {
 
   // Readies held pages to be mapped with `access`.
   void expose(Holding& holding, const PageSet& pages, Access access);
+
+  // Whether the node has the page, and it is all zeros.
+  bool is_blank(SegmentId segment, PageIndex page);
 
   // Has the next write to an open page fault. False if it is busy.
   bool protect(const Holding& holding, unsigned place);

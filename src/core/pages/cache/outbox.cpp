@@ -5,9 +5,10 @@
 
 namespace keyspan::pages {
 
-void Outbox::begin(const Origin& self, ShardPort& port) {
+void Outbox::begin(const Origin& self, ShardPort& port, Diversion& diversion) {
   KS_CHECK(port_ == nullptr);
   port_ = &port;
+  diversion_ = &diversion;
   incarnation_ = self.incarnation;
   for (const auto& [shard, session] : sessions_) {
     for (const auto& [handed, work] : session.hand_backs) queue(shard, {handed, false, work});
@@ -15,24 +16,23 @@ void Outbox::begin(const Origin& self, ShardPort& port) {
 }
 
 void Outbox::end(const std::vector<Departure>& held) {
-  while (!departing_.empty()) discard_departures(departing_.begin()->first);
   std::map<ExtentId, Salvaged> extents;
   auto add = [&](const Return& returned) {
     HandBack& handed = extents[returned.extent].handed;
     handed.changed |= returned.changed;
     handed.destroyed = (handed.destroyed - returned.changed) | returned.destroyed;
     handed.data.replace(returned.changed, returned.data);
+    if (returned.settlement) handed.settlements.push_back(*returned.settlement);
   };
   for (auto& [shard, session] : sessions_) {
-    for (Unsaved& unsaved : session.unsaved) {
-      if (unsaved.work != nullptr) unsaved.returned.destroyed = unsaved.work->destroyed();
-      add(unsaved.returned);
+    for (const Unsaved& unsaved : std::exchange(session.unsaved, {})) add(unsaved.returned);
+    for (const Queued& queued : take_queued(shard)) {
+      if (queued.ticket) add(std::get<Return>(queued.command));
     }
-    session.unsaved.clear();
   }
   for (const auto& [returned, work] : held) {
     add(returned);
-    extents[returned.extent].work = work;
+    if (work != nullptr) extents[returned.extent].work = work;
   }
   for (auto& [extent, salvaged] : extents) {
     HandBack& handed = salvaged.handed;
@@ -45,8 +45,6 @@ void Outbox::end(const std::vector<Departure>& held) {
   for (auto& [shard, session] : sessions_) session.last_grant = 0;
   port_ = nullptr;
   awaiting_deaths_ = false;
-  first_wave_.clear();
-  second_wave_.clear();
   unsaved_bytes_ = 0;
   open_.clear();
   waiters_.clear();
@@ -57,6 +55,7 @@ void Outbox::send(ShardId shard, const Command& command) { queue(shard, {command
 
 void Outbox::queue(ShardId shard, Queued queued) {
   KS_CHECK(port_ != nullptr);
+  sessions_.try_emplace(shard);
   if (queued.ready() && !departing_.contains(shard)) return dispatch(shard, std::move(queued));
   if (queued.work == nullptr) KS_PROBE("pages: a command waits behind a departure");
   departing_[shard].push_back(std::move(queued));
@@ -74,12 +73,23 @@ void Outbox::send_departures() {
   }
 }
 
-void Outbox::discard_departures(ShardId shard) {
-  const auto line = departing_.extract(shard);
-  if (!line) return;
-  for (const Queued& queued : line.mapped()) {
-    if (queued.work != nullptr && !std::holds_alternative<HandBack>(queued.command)) queued.work->finish();
+// In order, and with each Return made true.
+std::vector<Outbox::Queued> Outbox::take_queued(ShardId shard) {
+  std::vector<Queued> taken;
+  for (Queues* wave : {&first_wave_, &second_wave_}) {
+    if (const auto line = wave->extract(shard)) std::ranges::move(line.mapped(), std::back_inserter(taken));
   }
+  const auto line = departing_.extract(shard);
+  if (!line) return taken;
+  for (Queued& queued : line.mapped()) {
+    if (auto* returned = std::get_if<Return>(&queued.command);
+        returned != nullptr && queued.work != nullptr) {
+      queued.work->finish();
+      returned->destroyed |= queued.work->destroyed();
+    }
+    taken.push_back(std::move(queued));
+  }
+  return taken;
 }
 
 void Outbox::dispatch(ShardId shard, Queued queued) {
@@ -92,9 +102,45 @@ void Outbox::dispatch(ShardId shard, Queued queued) {
   if (queued.after_deaths) wait_for_deaths(shard);
   for (Queues* wave : {&second_wave_, &first_wave_}) {
     auto queue = wave->find(shard);
-    if (queue != wave->end()) return queue->second.push_back(encode_command(command));
+    if (queue != wave->end()) return queue->second.push_back(std::move(queued));
   }
-  port_->submit(shard, encode_command(command));
+  submit(shard, std::move(queued));
+}
+
+void Outbox::submit(ShardId shard, Queued queued) {
+  auto* returned = std::get_if<Return>(&queued.command);
+  const ExtentId extent = returned == nullptr ? ExtentId() : returned->extent;
+  const Ticket ticket = queued.ticket.value_or(ticket_);
+  if (!diversion_->divert(queued.command, ticket)) {
+    if (returned != nullptr) {
+      send_return(shard, std::move(*returned), ticket);
+    } else {
+      port_->submit(shard, encode_command(queued.command));
+    }
+  }
+  end_ticket(queued, extent);
+}
+
+void Outbox::send_return(ShardId shard, Return returned, Ticket ticket) {
+  port_->submit(shard, encode_command(returned));
+  if (!returned.saves()) return;
+  open_ticket(returned.extent, ticket);
+  unsaved_bytes_ += returned.data.bytes.size();
+  sessions_[shard].unsaved.push_back({std::move(returned), ticket});
+}
+
+// Whoever has taken the command's pages has opened its ticket again.
+void Outbox::end_ticket(const Queued& queued, const ExtentId& extent) {
+  unsaved_bytes_ -= queued.bytes;
+  if (queued.ticket) close_ticket(extent, *queued.ticket);
+}
+
+void Outbox::settle(const ExtentId& extent, Settlement settlement, Ticket ticket) {
+  send_return(shard_of(settings_, extent), {.extent = extent, .settlement = std::move(settlement)}, ticket);
+}
+
+void Outbox::send_direct(const Origin& to, const Transfer& transfer) {
+  port_->send_direct(to, shard_of(settings_, transfer.extent), encode_transfer(transfer));
 }
 
 void Outbox::wait_for_deaths(ShardId shard) {
@@ -107,11 +153,15 @@ void Outbox::send_after_deaths(ShardId shard, const Command& command) { queue(sh
 
 void Outbox::give_back(ShardId shard, Departure departure, Ticket ticket) {
   Return& returned = departure.returned;
-  queue(shard, {returned, returned.changed.any(), departure.work});
-  if (returned.rights.none()) return;
-  open_.emplace(returned.extent, ticket);
-  unsaved_bytes_ += returned.data.bytes.size();
-  sessions_[shard].unsaved.push_back({std::move(returned), ticket, std::move(departure.work)});
+  Queued queued{.after_deaths = returned.changed.any(), .work = std::move(departure.work)};
+  if (returned.rights.any()) {
+    open_ticket(returned.extent, ticket);
+    queued.ticket = ticket;
+    queued.bytes = returned.data.bytes.size();
+    unsaved_bytes_ += queued.bytes;
+  }
+  queued.command = std::move(returned);
+  queue(shard, std::move(queued));
 }
 
 void Outbox::close_ticket(const ExtentId& extent, Ticket ticket) {
@@ -177,14 +227,14 @@ void Outbox::on_deaths_committed() {
 
 void Outbox::submit(Queues queues) {
   for (auto& [shard, commands] : queues) {
-    for (Bytes& command : commands) port_->submit(shard, std::move(command));
+    for (Queued& queued : commands) submit(shard, std::move(queued));
   }
 }
 
 void Outbox::on_shard_lost(ShardId shard) {
-  discard_departures(shard);
-  first_wave_.erase(shard);
-  second_wave_.erase(shard);
+  for (const Queued& queued : take_queued(shard)) {
+    if (queued.ticket) end_ticket(queued, std::get<Return>(queued.command).extent);
+  }
   Session& session = sessions_[shard];
   while (!session.unsaved.empty()) confirm_oldest(session);
   sessions_.erase(shard);

@@ -22,10 +22,19 @@ class Outbox {
   using Ticket = uint64_t;
   using Marks = absl::btree_map<ExtentId, Ticket>;
 
+  // Sees each command just before it would leave.
+  class Diversion {
+   public:
+    virtual ~Diversion() = default;
+
+    // May take pages out of the command. True if nothing is left to send. `ticket` is a Return's.
+    virtual bool divert(Command& command, Ticket ticket) = 0;
+  };
+
   Outbox(const Settings& settings, Memory& memory) : settings_(settings), memory_(memory) {}
 
   // Sends what earlier incarnations have left to hand back.
-  void begin(const Origin& self, ShardPort& port);
+  void begin(const Origin& self, ShardPort& port, Diversion& diversion);
 
   // `held` covers each extent that the incarnation was writing or had asked to write.
   void end(const std::vector<Departure>& held);
@@ -39,12 +48,17 @@ class Outbox {
   // The pages stay unsaved under `ticket` until the shard confirms them.
   void give_back(ShardId shard, Departure departure, Ticket ticket);
 
+  // These two skip the queue: a delegate has its pages only from commands that have been through it.
+  void settle(const ExtentId& extent, Settlement settlement, Ticket ticket);
+  void send_direct(const Origin& to, const Transfer& transfer);
+
   // Sends what has been waiting for Memory's work in the background, if that is done.
   bool has_departures() const;
   void send_departures();
 
   Ticket present_ticket() const { return ticket_; }
   Ticket open_ticket(const ExtentId& extent) { return open_.emplace(extent, ticket_)->second; }
+  void open_ticket(const ExtentId& extent, Ticket ticket) { open_.emplace(extent, ticket); }
   void close_ticket(const ExtentId& extent, Ticket ticket);
 
   // Covers the tickets that are open now, and no later one.
@@ -69,7 +83,6 @@ class Outbox {
   struct Unsaved {
     Return returned;
     Ticket ticket = 0;
-    std::shared_ptr<Background> work;
   };
 
   struct Salvaged {
@@ -88,6 +101,8 @@ class Outbox {
     Command command;
     bool after_deaths = false;
     std::shared_ptr<Background> work;
+    std::optional<Ticket> ticket;  // of a Return that gives back rights
+    uint64_t bytes = 0;            // that it counts as unsaved
 
     bool ready() const { return work == nullptr || work->done(); }
   };
@@ -97,18 +112,22 @@ class Outbox {
     std::function<void()> done;
   };
 
-  using Queues = absl::btree_map<ShardId, std::vector<Bytes>>;
+  using Queues = absl::btree_map<ShardId, std::vector<Queued>>;
 
   void queue(ShardId shard, Queued queued);
   void dispatch(ShardId shard, Queued queued);
-  void discard_departures(ShardId shard);
+  std::vector<Queued> take_queued(ShardId shard);
   void wait_for_deaths(ShardId shard);
   void submit(Queues queues);
+  void submit(ShardId shard, Queued queued);
+  void send_return(ShardId shard, Return returned, Ticket ticket);
+  void end_ticket(const Queued& queued, const ExtentId& extent);
   void confirm_oldest(Session& session);
 
   const Settings& settings_;
   Memory& memory_;
   ShardPort* port_ = nullptr;
+  Diversion* diversion_ = nullptr;
   Incarnation incarnation_ = kNoIncarnation;
   std::map<ShardId, Session> sessions_;
   std::map<ShardId, std::deque<Queued>> departing_;

@@ -9,6 +9,7 @@ using Basis = Requests::Basis;
 
 constexpr uint64_t kMostGuessed = 2 * uint64_t{kExtentPages};  // before the thread has borne the guess out
 constexpr uint64_t kMostExtentsAhead = 8;
+constexpr int kMostWaitsAhead = 50;
 constexpr Duration kLongestWait = 10ms;
 constexpr Duration kShortestHope = 1ms;
 constexpr Duration kExposedHope = 500ms;
@@ -34,6 +35,14 @@ bool Prefetcher::writes_soon(uint32_t id, const Forecast& forecast) {
   return threads_[id].exposed || forecast.writes_after <= lead() || working_sets_.trail(id).has_written();
 }
 
+bool Prefetcher::writes_later(const Fault& fault) {
+  const Thread& thread = threads_[fault.thread];
+  const auto has = [&](const Footprint& pages) {
+    return pages.has(fault.segment, fault.page, Access::Write);
+  };
+  return !thread.exposed && (has(thread.writes) || has(thread.late));
+}
+
 void Prefetcher::begin_call(const SyncCall& call, const WorkingSets::Outlook& outlook, bool exposed) {
   const uint32_t id = call.thread;
   cancel_timers(id);
@@ -45,8 +54,9 @@ void Prefetcher::begin_call(const SyncCall& call, const WorkingSets::Outlook& ou
     ask(id, forecast.expected, Basis::Guessed);
     give_up_after(id, {});
   } else if (exposed && !outlook.locks) {
-    ask(id, forecast.expected, Basis::Patient);
-    if (!forecast.expected.empty()) give_up_after(id, {});
+    const Footprint& pages = forecast.expected.empty() ? outlook.next_work : forecast.expected;
+    ask(id, pages, Basis::Patient);
+    if (!pages.empty()) give_up_after(id, {});
   }
   requests_.send();
 }
@@ -66,6 +76,11 @@ void Prefetcher::end_call(uint32_t id, bool succeeded) {
   requests_.send(working_sets_.lock_of(id));
 }
 
+// A long spell of work is hard to time. The rights would be out for a good part of it, to save one wait.
+bool Prefetcher::is_worth_timing(const Thread& thread, Duration after) const {
+  return thread.exposed || after < kMostWaitsAhead * wait_;
+}
+
 void Prefetcher::plan(uint32_t id, const Forecast& forecast) {
   Thread& thread = threads_[id];
   const Time now = clock_.now();
@@ -76,14 +91,16 @@ void Prefetcher::plan(uint32_t id, const Forecast& forecast) {
     const Footprint writes = forecast.expected.written();
     ask(id, forecast.expected - writes, Basis::Expected);
     thread.writes |= writes;
-    set_timer(id, AskToWrite, now + forecast.writes_after - lead());
+    if (is_worth_timing(thread, forecast.writes_after))
+      set_timer(id, AskToWrite, now + forecast.writes_after - lead());
   }
   if (!forecast.late.empty()) {
     thread.late |= forecast.late;
     // The other node may be behind, and taking the page before its turn would cost two more waits.
-    if (forecast.late_after > 2 * lead())
-      set_timer(id, AskLate,
-                std::min(thread.due[AskLate], now + forecast.late_after - forecast.late_after / 8 - lead()));
+    const Duration after =
+        std::max(forecast.late_after / 3, forecast.late_after - forecast.late_after / 8 - lead());
+    if (is_worth_timing(thread, forecast.late_after))
+      set_timer(id, AskLate, std::min(thread.due[AskLate], now + after));
   }
   if (!forecast.expected.empty() || !forecast.late.empty()) give_up_after(id, forecast.writes_after);
 }

@@ -30,6 +30,9 @@ class Prefetcher {
   // Whether it is time to ask for the forecast's write rights.
   bool writes_soon(uint32_t thread, const Forecast& forecast);
 
+  // Whether the right to write the fault's page is being put off until it is due.
+  bool writes_later(const Fault& fault);
+
   Duration usual_wait() const { return wait_; }
   void on_miss_answered(Duration waited);
   void forget_thread(uint32_t thread);
@@ -52,6 +55,7 @@ class Prefetcher {
 
   Duration lead() const { return 2 * wait_; }
   void ask(uint32_t thread, const Footprint& pages, Requests::Basis basis, uint64_t most = UINT64_MAX);
+  bool is_worth_timing(const Thread& thread, Duration after) const;
   void plan(uint32_t thread, const Forecast& forecast);
   void give_up_after(uint32_t thread, Duration delay);
   void set_timer(uint32_t thread, Timer timer, Time due);

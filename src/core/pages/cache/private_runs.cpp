@@ -12,29 +12,29 @@ constexpr unsigned kProbeStride = 97;
 
 }  // namespace
 
-// The run may go on in a neighbouring extent.
-bool PrivateRuns::is_long(const Holding& holding, unsigned first, unsigned end) const {
-  const auto is_open = [&](uint64_t index, unsigned from) {
-    const Holding* beside = holdings_.find({holding.id.segment, index});
-    return beside != nullptr && beside->open.covers(PageSet::span(from, from + kShortest));
-  };
-  return end - first >= kShortest ||
-         (first == 0 && is_open(holding.id.index - 1, kExtentPages - kShortest)) ||
-         (end == kExtentPages && is_open(holding.id.index + 1, 0));
+// How many open pages of another extent lie in the run of rewritten ones that holds `place`.
+unsigned PrivateRuns::open_around(const ExtentId& extent, unsigned place, unsigned times) const {
+  const Holding* holding = holdings_.find(extent);
+  if (holding == nullptr) return 0;
+  const PageSet rewritten = sharing_.rewritten(extent, PageSet::all(), times);
+  return rewritten.has(place) ? (rewritten.run_around(place) & holding->open).count() : 0;
 }
 
-PageSet PrivateRuns::keep(Holding& holding, const PageSet& pages, unsigned times, Time now) {
-  const PageSet rewritten = sharing_.rewritten(holding.id, pages, times);
-  PageSet kept = rewritten & holding.kept;
-  (rewritten | holding.kept).for_each_run([&](unsigned first, unsigned end) {
-    if (is_long(holding, first, end)) kept |= PageSet::span(first, end) & rewritten;
+// Only a run's unsaved pages count towards its length. So a slab may be swept in bands or rows, with a
+// release after each, but records that lie side by side and are released one at a time make no run.
+PageSet PrivateRuns::keep(Holding& holding, const PageSet& pages, unsigned times, const PageSet& rows,
+                          Time now) {
+  const auto [segment, index] = holding.id;
+  PageSet kept = sharing_.rewritten(holding.id, pages & rows, times);
+  sharing_.rewritten(holding.id, PageSet::all(), times).for_each_run([&](unsigned first, unsigned end) {
+    const PageSet run = PageSet::span(first, end);
+    if ((run & pages).none()) return;
+    unsigned length = (run & (pages | holding.kept)).count();
+    if (length < kShortest && first == 0)
+      length += open_around({segment, index - 1}, kExtentPages - 1, times);
+    if (length < kShortest && end == kExtentPages) length += open_around({segment, index + 1}, 0, times);
+    if (length >= kShortest) kept |= run & pages;
   });
-  // A slab may be swept in bands, with a release after each. A record by itself is too small for a band.
-  if (const PageSet band = rewritten - kept; band.count() >= kShortest) {
-    sharing_.rewritten(holding.id, PageSet::all(), times).for_each_run([&](unsigned first, unsigned end) {
-      if (end - first >= kShortest) kept |= PageSet::span(first, end) & band;
-    });
-  }
   if (kept.none()) return kept;
   KS_PROBE("pages: a private run is kept");
   holding.kept |= kept;
@@ -85,7 +85,7 @@ bool PrivateRuns::check(const Holding& holding, Time now) {
   const bool stopped = end <= now;
   if (stopped) {
     KS_PROBE("pages: a private run is no longer rewritten");
-    sharing_.on_patience_ended(holding.id, period(watched));
+    sharing_.on_patience_ended(holding.id, period(watched), now);
   }
   watched.due = stopped ? now + options_.quiet : end;
   schedule_.emplace(watched.due, holding.id);

@@ -23,7 +23,8 @@ class PrivateRuns {
       : options_(options), holdings_(holdings), sharing_(sharing) {}
 
   // Returns those of the open `pages` that are private, having been written `times` before, and keeps them.
-  PageSet keep(Holding& holding, const PageSet& pages, unsigned times, Time now);
+  // The `rows` of a tile count as one run.
+  PageSet keep(Holding& holding, const PageSet& pages, unsigned times, const PageSet& rows, Time now);
 
   // Lifting the protection of pages that have none would make the kernel fault on each of them.
   bool is_probe(const Holding& holding, unsigned place) const;
@@ -49,7 +50,7 @@ class PrivateRuns {
     Time due;
   };
 
-  bool is_long(const Holding& holding, unsigned first, unsigned end) const;
+  unsigned open_around(const ExtentId& extent, unsigned place, unsigned times) const;
   Duration period(const Watched& watched) const;
 
   const CacheOptions& options_;

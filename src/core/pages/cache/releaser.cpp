@@ -18,14 +18,18 @@ void Releaser::discount_guesses(uint32_t thread) {
     if (holding != nullptr && (next == nullptr || !next->open.has(place_of(range.end()))))
       sharing_.doubt_writes(extent, extent.clip(range) - holding->kept);
   }
+  working_sets_.trail(thread).trim(std::bind_front(&Holdings::is_blank, &holdings_));
 }
 
 void Releaser::flush_writes(Process& process, const Lock& lock) {
   const Footprint written = std::exchange(process.written, {});
+  // A tile's pages may not all become private in the same step.
+  const Footprint rows =
+      written.count() < PrivateRuns::kShortest ? Footprint() : (Footprint(written) |= process.kept).rows();
   for (const auto& [extent, part] : written.parts()) {
     if (Holding* holding = holdings_.find(extent)) {
       const PageSet open = part.written & holding->open;
-      const PageSet kept = saver_.keep_private(*holding, open, Sharing::kPrivateAfter);
+      const PageSet kept = saver_.keep_private(*holding, open, Sharing::kPrivateAfter, rows.in(extent).used);
       process.kept.add(extent, kept, Access::Write);
       if (open != kept) saver_.flush_promptly(*holding, open - kept, lock);
     }
@@ -34,7 +38,8 @@ void Releaser::flush_writes(Process& process, const Lock& lock) {
   }
 }
 
-Saving Releaser::release(const SyncCall& call, const Lock& lock, std::function<void()> done) {
+Saving Releaser::release(const SyncCall& call, const Lock& lock, const Footprint& kept,
+                         std::function<void()> done) {
   if (options_.strict_saves) {
     if (holdings_.at_risk().empty() && outbox_.all_saved()) return Saving::None;
     saver_.flush_all();
@@ -44,7 +49,7 @@ Saving Releaser::release(const SyncCall& call, const Lock& lock, std::function<v
   const auto is_saved = [&](const auto& mark) { return outbox_.is_saved(mark.first, mark.second); };
   absl::erase_if(disowned_, is_saved);
   Outbox::Marks awaited = disowned_;
-  give_back_unused(call.thread, awaited);
+  give_back_unused(call.thread, kept, awaited);
 
   const auto host = process_of_.find(call.thread);
   for (const uint32_t id : {call.process, host == process_of_.end() ? call.process : host->second}) {
@@ -59,7 +64,7 @@ Saving Releaser::release(const SyncCall& call, const Lock& lock, std::function<v
   if (awaited.empty()) return Saving::None;
   outbox_.when_saved(awaited, std::move(done));
   // A crash would give this lock back too, so nobody can tell that the call overtook the pages.
-  const bool unlocks = lock != Lock() && call.undone;
+  const bool unlocks = (lock != Lock() || call.section) && call.undone;
   return unlocks || options_.save_alongside ? Saving::Alongside : Saving::First;
 }
 
@@ -72,10 +77,10 @@ void Releaser::start_saving(uint32_t id, const Footprint& needed) {
   process->second.written = staying.written();
 }
 
-void Releaser::give_back_unused(uint32_t thread) { give_back_unused(thread, disowned_); }
+void Releaser::give_back_unused(uint32_t thread) { give_back_unused(thread, {}, disowned_); }
 
-void Releaser::give_back_unused(uint32_t thread, Outbox::Marks& unsaved) {
-  const Footprint asked = requests_.take_writes_asked(thread);
+void Releaser::give_back_unused(uint32_t thread, const Footprint& kept, Outbox::Marks& unsaved) {
+  const Footprint asked = requests_.take_writes_asked(thread, kept);
   for (const auto& [extent, part] : asked.parts()) {
     const Holding* holding = holdings_.find(extent);
     if (holding == nullptr) continue;
@@ -114,6 +119,13 @@ void Releaser::disown(uint32_t id) {
 
 void Releaser::leave(uint32_t id, SegmentId segment) {
   disown(id);
+  // A thread may have been killed while it waited for a page.
+  for (const ExtentId& extent : holdings_.at_risk()) {
+    const Holding& holding = *holdings_.find(extent);
+    for (const Fault& fault : holding.faults) {
+      if (fault.process == id) saver_.flush_on_arrival(holding, PageSet::of(place_of(fault.page)));
+    }
+  }
   const auto process = processes_.find(id);
   if (process == processes_.end()) return;
   Footprint others;

@@ -30,7 +30,8 @@ class Releaser {
   void discount_guesses(uint32_t thread);
 
   // Unless the result is None, `done` runs once the pages are saved. `lock` is what the call gives back.
-  Saving release(const SyncCall& call, const Lock& lock, std::function<void()> done);
+  // Unused rights go back too, but for those to `kept`.
+  Saving release(const SyncCall& call, const Lock& lock, const Footprint& kept, std::function<void()> done);
 
   // Starts what the next release would wait for, but for the pages that are about to be used again.
   void start_saving(uint32_t process, const Footprint& needed);
@@ -60,7 +61,7 @@ class Releaser {
   };
 
   void flush_writes(Process& process, const Lock& lock);
-  void give_back_unused(uint32_t thread, Outbox::Marks& unsaved);
+  void give_back_unused(uint32_t thread, const Footprint& kept, Outbox::Marks& unsaved);
   void let_go(const ExtentId& extent, const PageSet& pages);
 
   const CacheOptions& options_;

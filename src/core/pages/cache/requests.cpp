@@ -25,12 +25,14 @@ void Requests::add(uint32_t thread, Holding& holding, const PageSet& wanted, Acc
                       .creator = segment.creator};
   Request& request = batch_.try_emplace({holding.id, access, patient}, blank).first->second;
   (basis == Basis::Needed ? request.needed : request.guessed) |= pages;
-  if (basis == Basis::Expected || basis == Basis::Late || patient) request.expected |= pages;
+  const bool expected = basis == Basis::InTurn || basis == Basis::Expected || patient;
+  if (expected || basis == Basis::Late) request.expected |= pages;
+  if (basis == Basis::InTurn) request.proven |= pages;
   if (basis != Basis::Ahead && access == Access::Write) {
     request.proven |= pages & sharing_.migratory(holding.id);
     request.patterned |= pages;
   }
-  if ((basis == Basis::Expected || patient) && access == Access::Write) holding.foreseen |= pages;
+  if (expected && access == Access::Write) holding.foreseen |= pages;
   if (const auto proof = proofs_.find(thread); proof != proofs_.end() && access == Access::Write) {
     PageSet& unasked = proof->second[holding.id];
     request.proven |= pages & unasked;
@@ -67,6 +69,7 @@ void Requests::send(const Lock& lock) {
     request.remote_ok = request.needed;
     for (const Fault& fault : holding.faults) {
       if (!fault.may_exec_remotely) request.remote_ok -= PageSet::of(place_of(fault.page));
+      request.contended |= fault.contended && request.needed.has(place_of(fault.page));
       request.burst |= fault.in_burst && request.needed.has(place_of(fault.page));
     }
     if (request.access == Access::Write) {
@@ -82,9 +85,11 @@ bool Requests::has_room(Access access) const {
          (access == Access::Read || outbox_.unsaved_bytes() < options_.bytes_in_flight);
 }
 
-Footprint Requests::take_writes_asked(uint32_t thread) {
-  auto asked = writes_asked_.extract(thread);
-  return asked ? std::move(asked.mapped()) : Footprint();
+Footprint Requests::take_writes_asked(uint32_t thread, const Footprint& kept) {
+  const auto asked = writes_asked_.extract(thread);
+  if (!asked) return {};
+  if (Footprint staying = asked.mapped() & kept; !staying.empty()) writes_asked_[thread] = std::move(staying);
+  return asked.mapped() - kept;
 }
 
 }  // namespace keyspan::pages

@@ -10,9 +10,9 @@ namespace keyspan::pages {
 // Puts together what one event makes the cache ask for: one Request for each extent and access.
 class Requests {
  public:
-  // See Request. Late pages are expected, but yield to any recall. Pages ahead of a sweep are guessed, with
-  // no claim to be migratory.
-  enum class Basis : uint8_t { Needed, Expected, Late, Guessed, Ahead, Patient };
+  // See Request. Pages in turn are expected, and known to be migratory. Late pages are expected, but yield to
+  // any recall. Pages ahead of a sweep are guessed, with no claim to be migratory.
+  enum class Basis : uint8_t { Needed, InTurn, Expected, Late, Guessed, Ahead, Patient };
 
   Requests(const CacheOptions& options, Holdings& holdings, Outbox& outbox, const Sharing& sharing)
       : options_(options), holdings_(holdings), outbox_(outbox), sharing_(sharing) {}
@@ -37,7 +37,7 @@ class Requests {
   bool has_room(Access access) const;
 
   // What the thread has asked to write since this was last called.
-  Footprint take_writes_asked(uint32_t thread);
+  Footprint take_writes_asked(uint32_t thread, const Footprint& kept);
   void clear() {
     writes_asked_.clear();
     proofs_.clear();

@@ -9,6 +9,7 @@ namespace {
 constexpr uint64_t kPagesPerTick = 2 * uint64_t{kExtentPages};
 
 constexpr int kHoldsUntilUse = 5;
+constexpr int kHoldsUntilItRuns = 50;  // a woken thread may have to wait for a core
 constexpr unsigned kProbesPerTick = 4;
 constexpr unsigned kMostPromptPages = 128;
 constexpr Duration kEvictionRetry = 10ms;
@@ -16,13 +17,15 @@ constexpr Duration kEvictionRetry = 10ms;
 }  // namespace
 
 Saver::Saver(const CacheOptions& options, const Clock& clock, Memory& memory, Holdings& holdings,
-             Holds& holds, Outbox& outbox, Sharing& sharing, CacheStats& stats)
+             Holds& holds, Outbox& outbox, Sharing& sharing, const WorkingSets& working_sets,
+             CacheStats& stats)
     : options_(options),
       clock_(clock),
       holdings_(holdings),
       holds_(holds),
       outbox_(outbox),
       sharing_(sharing),
+      working_sets_(working_sets),
       stats_(stats),
       quiet_(options.quiet, memory),
       private_runs_(options, holdings, sharing) {}
@@ -47,6 +50,7 @@ void Saver::on_recall(Holding& holding, const Recall& recall) {
   const Time now = clock_.now();
   PendingRecall& pending_recall =
       pending_recalls_.try_emplace(holding.id, PendingRecall{.since = now}).first->second;
+  holds_.routes().on_recall(holding.id, save, drop, recall.outranked);
   pending_recall.save |= save;
   // One wrong guess to write has been found out, so the rest go back too, before each is recalled in turn.
   const PageSet unused = holding.writable - holding.open - holding.foreseen;
@@ -59,14 +63,19 @@ void Saver::pay(Holding& holding, Time now) {
   PendingRecall& pending_recall = pending_recalls_.at(holding.id);
   Holds::Verdict verdict;
   if (now < pending_recall.since + options_.hold + Holds::kLongest) {
-    verdict = holds_.against_recall(holding.id, pending_recall.save | pending_recall.drop, now);
+    verdict =
+        holds_.against_recall(holding.id, pending_recall.save | pending_recall.drop, now, holding.asked());
+    if (verdict.kept.any())
+      verdict.retry = std::min(verdict.retry, pending_recall.since + options_.hold + Holds::kLongest);
     const Holds::Verdict ends =
         shared_ends_.against_recall(holding.id, pending_recall.save | pending_recall.drop, now);
     verdict = {verdict.kept | ends.kept, std::min(verdict.retry, ends.retry)};
   }
   // A thread is about to use these, and would only fetch them back.
-  const PageSet awaited = (pending_recall.save | pending_recall.drop) & (holding.foreseen - holding.open);
-  if (awaited.any() && now < pending_recall.since + kHoldsUntilUse * options_.hold) {
+  PageSet awaited = (pending_recall.save | pending_recall.drop) & (holding.foreseen - holding.open);
+  if (awaited.any() && now >= pending_recall.since + kHoldsUntilUse * options_.hold)
+    awaited &= working_sets_.imminent(holding.id);
+  if (awaited.any() && now < pending_recall.since + kHoldsUntilItRuns * options_.hold) {
     KS_PROBE("pages: a recall waits for a page's expected use");
     verdict.kept |= awaited;
     verdict.retry = std::min(verdict.retry, now + options_.hold / 2);
@@ -103,6 +112,12 @@ void Saver::withdraw(const Holding& holding, const PageSet& pages) {
   settle_accounts(holding);
 }
 
+void Saver::flush_on_arrival(const Holding& holding, const PageSet& pages) {
+  flush(holding, {});
+  write_backs_.at(holding.id).withdrawn |= pages;
+  settle_accounts(holding);
+}
+
 void Saver::flush_all() {
   for (const ExtentId& extent : holdings_.at_risk()) withdraw(*holdings_.find(extent), PageSet::all());
 }
@@ -128,8 +143,8 @@ void Saver::write_behind(Holding& holding) {
   if (holding.writable != holding.kept) flush(holding, holding.writable - holding.kept);
 }
 
-PageSet Saver::keep_private(Holding& holding, const PageSet& pages, unsigned times) {
-  const PageSet kept = private_runs_.keep(holding, pages, times, clock_.now());
+PageSet Saver::keep_private(Holding& holding, const PageSet& pages, unsigned times, const PageSet& rows) {
+  const PageSet kept = private_runs_.keep(holding, pages, times, rows, clock_.now());
   quiet_.gave_up(holding);
   return kept;
 }
@@ -256,6 +271,7 @@ void Saver::do_write_backs(Time now) {
   for (const ExtentId& extent : std::exchange(prompt_, {})) {
     if (write_backs_.contains(extent)) work += do_write_back(*holdings_.find(extent), now);
   }
+  if (work > 0) work = kPagesPerTick;  // so that they are sent before the rest is begun
   for (size_t left = write_backs_.size(); left > 0; --left) {
     if (work >= kPagesPerTick) {
       write_backs_due_ = now;

@@ -16,11 +16,16 @@ namespace keyspan::pages {
 class Saver {
  public:
   Saver(const CacheOptions& options, const Clock& clock, Memory& memory, Holdings& holdings, Holds& holds,
-        Outbox& outbox, Sharing& sharing, CacheStats& stats);
+        Outbox& outbox, Sharing& sharing, const WorkingSets& working_sets, CacheStats& stats);
 
   // A request for the holding has been answered.
   void on_answer(const Holding& holding, const PageSet& pages);
   void on_recall(Holding& holding, const Recall& recall);
+
+  // Pages that were kept against recalls may be free to go.
+  void reconsider_recalls() {
+    if (!pending_recalls_.empty()) pending_recalls_due_ = clock_.now();
+  }
 
   // Queues the holding's write rights to be given back, and its copies too if its segment is detached.
   void flush(const Holding& holding) { flush(holding, holding.writable); }
@@ -32,6 +37,9 @@ class Saver {
 
   // Flushes those of the pages that are writable, and takes back the guesses to write the others.
   void withdraw(const Holding& holding, const PageSet& pages);
+
+  // Flushes those of the pages that have been asked for writing, as soon as they come.
+  void flush_on_arrival(const Holding& holding, const PageSet& pages);
 
   // Withdraws every write right.
   void flush_all();
@@ -49,7 +57,7 @@ class Saver {
   void write_behind(Holding& holding);
 
   // See PrivateRuns.
-  PageSet keep_private(Holding& holding, const PageSet& pages, unsigned times);
+  PageSet keep_private(Holding& holding, const PageSet& pages, unsigned times, const PageSet& rows = {});
   SharedEnds& shared_ends() { return shared_ends_; }
   PrivateRuns& private_runs() { return private_runs_; }
 
@@ -98,6 +106,7 @@ class Saver {
   Holds& holds_;
   Outbox& outbox_;
   Sharing& sharing_;
+  const WorkingSets& working_sets_;
   CacheStats& stats_;
   QuietWatch quiet_;
   PrivateRuns private_runs_;

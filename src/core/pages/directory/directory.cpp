@@ -51,7 +51,7 @@ class Directory final : public Machine {
   }
 
   ExtentRecord::StepContext context_of(const ExtentId& extent, Step& step) {
-    return {extent, step, state_.last_grant, state_.heat};
+    return {extent, step, state_.last_grant, state_.heat, state_.lost_at, state_.suspects};
   }
 
   // Ends a change to a record, and returns the one after it.
@@ -74,7 +74,7 @@ class Directory final : public Machine {
     state_.suspects.insert(origin);
     for (auto extent = state_.extents.begin(); extent != state_.extents.end();
          extent = advance(extent, step)) {
-      extent->second.decline_remote_execs(origin, context_of(extent->first, step));
+      extent->second.suspect(origin, context_of(extent->first, step));
     }
   }
 
@@ -86,6 +86,15 @@ class Directory final : public Machine {
     }
     auto extent = state_.extents.try_emplace(id).first;
     extent->second.exec(from, std::move(exec));
+    advance(extent, step);
+  }
+
+  // Only a request makes a record, so a section cannot bring a freed or lost extent back.
+  void run(const Origin& from, RunSection section, Step& step) {
+    const auto extent = state_.extents.find(ExtentId::of(section.section.segment, section.section.first));
+    if (state_.suspects.contains(from) || extent == state_.extents.end())
+      return step.notify(from, encode_notice(SectionResult{section.token}));
+    extent->second.run_section(from, std::move(section), context_of(extent->first, step));
     advance(extent, step);
   }
 
@@ -154,7 +163,7 @@ class Directory final : public Machine {
 
   // Saved goes out before any new grant of the same pages, so a node never has two versions in doubt.
   void run(const Origin& from, const Return& returned, Step& step) {
-    if (returned.rights.any()) step.notify(from, encode_notice(Saved{}));
+    if (returned.saves()) step.notify(from, encode_notice(Saved{}));
     auto extent = state_.extents.find(returned.extent);
     if (extent == state_.extents.end()) return;
     extent->second.take_back(from, returned);

@@ -7,8 +7,8 @@ namespace {
 
 constexpr unsigned kCopiesAhead = 32;
 
-// Fewer pages than this may have arrived inside a much larger buffer, and are cheap to copy out of it.
-constexpr unsigned kFewPages = 16;
+constexpr unsigned kManyPages = 8;
+constexpr size_t kMostSmallDelegations = 4;  // of an extent, between two nodes
 
 constexpr int64_t kRecordBytes = 1536;
 
@@ -27,7 +27,7 @@ void remove(absl::btree_map<Origin, PageSet>& holders, const Origin& origin, con
 }  // namespace
 
 PageSet ExtentRecord::lent() const {
-  PageSet pages;
+  PageSet pages = delegations_.out();
   for (const Loan& loan : loans_) {
     if (!loan.lost) pages |= loan.pages;
   }
@@ -38,23 +38,29 @@ PageSet ExtentRecord::lent() const {
 // one page at a time. Other writers are left alone.
 PageSet ExtentRecord::lent_to_bystanders(const PageSet& needed) const {
   auto met = std::ranges::find_if(loans_, [&](const Loan& loan) { return (loan.pages & needed).any(); });
-  PageSet pages;
+  PageSet pages = (delegations_.out() & needed).any() ? PageSet() : delegations_.out();
   for (const Loan& loan : loans_) {
     if (!loan.lost && (met == loans_.end() || loan.writer != met->writer)) pages |= loan.pages;
   }
   return pages;
 }
 
+std::vector<std::pair<Origin, PageSet>> ExtentRecord::lost_by_holder() const {
+  std::vector<std::pair<Origin, PageSet>> lost = delegations_.lost();
+  for (const Loan& loan : loans_) {
+    if (loan.lost) lost.emplace_back(loan.writer, loan.pages);
+  }
+  return lost;
+}
+
 PageSet ExtentRecord::lost() const {
   PageSet pages;
-  for (const Loan& loan : loans_) {
-    if (loan.lost) pages |= loan.pages;
-  }
+  for (const auto& [holder, held] : lost_by_holder()) pages |= held;
   return pages;
 }
 
 PageSet ExtentRecord::copies_beside(const Origin& origin) const {
-  PageSet pages;
+  PageSet pages = delegations_.maybe_copied();
   for (const auto& [holder, held] : copies_) {
     if (holder != origin) pages |= held;
   }
@@ -76,7 +82,7 @@ unsigned ExtentRecord::writers_waiting_for(unsigned place) const {
 }
 
 PageSet ExtentRecord::paid_for() const {
-  PageSet pages = history_.written();
+  PageSet pages = history_.written() | delegations_.pages();
   for (const Loan& loan : loans_) pages |= loan.pages;
   for (const Waiter& waiter : queue_) {
     if (waiter.purpose == Purpose::Write) pages |= waiter.pages;
@@ -100,7 +106,7 @@ void ExtentRecord::admit(const Origin& from, Request& request, const StepContext
 }
 
 void ExtentRecord::charge(Step& step, bool freed) {
-  const auto bytes = static_cast<int64_t>((paid_for().count() + garbage_) * kPageSize);
+  const auto bytes = static_cast<int64_t>((paid_for().count() + saved_.garbage) * kPageSize);
   step.settle(creator_, charged_, freed ? 0 : kRecordBytes + bytes);
 }
 
@@ -122,13 +128,17 @@ void ExtentRecord::request(const Origin& from, const Request& request, const Pag
                PageSet::span(met, met + kCopiesAhead);
   }
   if (skipped.any()) context.tell(from, Refusal{context.extent, skipped, {}});
+  if (!request.patient && request.guessed.any())
+    recall_again(from, (request.needed | request.guessed) - skipped, context);
   (request.patient ? patient_ : queue_)
       .push_back({.origin = from,
                   .purpose = request.access == Access::Read ? Purpose::Read : Purpose::Write,
                   .pages = (request.needed | request.guessed) - skipped,
                   .remote_ok = request.remote_ok,
                   .proven = proven,
-                  .lock = request.lock});
+                  .lock = request.lock,
+                  .domain = request.domain,
+                  .delegable = PageSet::all() - pinned - (hot - request.expected)});
 }
 
 void ExtentRecord::insist(const Origin& from, const PageSet& pages) {
@@ -162,11 +172,12 @@ void ExtentRecord::turn_away(const PageSet& pinned, const StepContext& context) 
   }
 }
 
-void ExtentRecord::decline_remote_execs(const Origin& from, const StepContext& context) {
+void ExtentRecord::suspect(const Origin& from, const StepContext& context) {
+  delegations_.suspect(from);
   visitors_.dismiss([&](const Visitors::Visitor& one) { return one.origin == from; }, context.step);
   for (Waiter& waiter : queue_) {
-    if (waiter.origin != from || !waiter.exec) continue;
-    context.tell(from, RemoteExecResult{waiter.exec->token});
+    if (waiter.origin != from || !(waiter.exec || waiter.section)) continue;
+    refuse_as_lost(waiter, waiter.pages, context);
     waiter.pages = {};
   }
 }
@@ -175,12 +186,12 @@ void ExtentRecord::decline_remote_execs(const Origin& from, const StepContext& c
 void ExtentRecord::refuse_as_lost(const Waiter& waiter, const PageSet& pages,
                                   const StepContext& context) const {
   if (waiter.exec) return context.tell(waiter.origin, RemoteExecResult{waiter.exec->token});
+  if (waiter.section) return context.tell(waiter.origin, SectionResult{waiter.token});
   PageSet unheld = pages;
-  for (const Loan& loan : loans_) {
-    if (!loan.lost || (loan.pages & pages).none()) continue;
-    unheld -= loan.pages;
-    context.tell(waiter.origin,
-                 Refusal{.extent = context.extent, .lost = loan.pages & pages, .holder = loan.writer});
+  for (const auto& [holder, held] : lost_by_holder()) {
+    if ((held & pages).none()) continue;
+    unheld -= held;
+    context.tell(waiter.origin, Refusal{.extent = context.extent, .lost = held & pages, .holder = holder});
   }
   if (unheld.any()) context.tell(waiter.origin, Refusal{.extent = context.extent, .lost = unheld});
 }
@@ -204,11 +215,12 @@ void ExtentRecord::withdraw(const Origin& from, const PageSet& pages, const Step
 }
 
 void ExtentRecord::take_back(const Origin& from, const Return& returned) {
+  if (returned.settlement) settle(from, *returned.settlement);
   PageSet owned;
   for (const Loan& loan : loans_) {
     if (loan.writer == from) owned |= loan.pages;
   }
-  store(returned.changed & owned, returned.data);
+  saved_.store(returned.changed & owned, returned.data);
   history_.on_write(returned.changed & owned, from.node, returned.lock, returned.released);
   end_loans(returned.rights & owned);
   lose(returned.destroyed & returned.rights & owned);
@@ -218,9 +230,23 @@ void ExtentRecord::take_back(const Origin& from, const Return& returned) {
   remove(asked_to_drop_, from, dropped);
 }
 
+// Returns the pages that the sender alone could write.
+PageSet ExtentRecord::settle(const Origin& from, const Settlement& settlement) {
+  const Delegations::Outcome outcome = delegations_.settle(from, settlement);
+  saved_.store(outcome.taken, settlement.data);
+  history_.on_write(outcome.taken & settlement.own, from.node);
+  history_.on_write(outcome.taken - settlement.own, outcome.partner);
+  lose(outcome.exclusive & settlement.destroyed);
+  if (outcome.first.any()) sharers_.on_settled(outcome.first, std::ranges::max(settlement.versions));
+  return outcome.exclusive - settlement.destroyed;
+}
+
 void ExtentRecord::hand_back(NodeId from, const HandBack& handed) {
   PageSet found;
   PageSet seen;
+  for (const Settlement& settlement : handed.settlements)
+    seen |= settle({handed.incarnation, from}, settlement);
+  delegations_.settle_unseen({handed.incarnation, from}, handed.last_grant);
   for (const Loan& loan : loans_) {
     if (!loan.lost || loan.writer != Origin{handed.incarnation, from}) continue;
     found |= loan.pages;
@@ -232,7 +258,7 @@ void ExtentRecord::hand_back(NodeId from, const HandBack& handed) {
     }
   }
   if (found.any()) KS_PROBE("pages: lost pages handed back");
-  store(seen & handed.changed, handed.data);
+  saved_.store(seen & handed.changed, handed.data);
   history_.on_write(seen & handed.changed, from);
   end_loans(found);
   lose(seen & handed.destroyed);
@@ -258,6 +284,8 @@ void ExtentRecord::expel(const Origin& origin) {
   copies_.erase(origin);
   asked_to_drop_.erase(origin);
   history_.expel(origin);
+  sharers_.expel(origin);
+  delegations_.expel(origin);
   visitors_.expel(origin);
   for (std::vector<Waiter>* line : {&queue_, &patient_})
     std::erase_if(*line, [&](const Waiter& waiter) { return waiter.origin == origin; });
@@ -284,10 +312,12 @@ void ExtentRecord::dismiss_waiters(const StepContext& context) {
 
 void ExtentRecord::advance(const StepContext& context) {
   // Saves are never refused, so while memory is short they must leave no garbage behind.
-  if (garbage_ > saved_.pages.count() / 32 && !context.step.admits(creator_)) pack();
+  if (saved_.garbage > saved_.data.pages.count() / 32 && !context.step.admits(creator_)) saved_.pack();
+  skip_delegated(context);
 
   // A remote execution takes no time and leaves the page here, so it need not wait for those ahead of it.
-  for (const Waiter& waiter : queue_) {
+  for (Waiter& waiter : queue_) {
+    if (waiter.section && waiter.pages.any()) try_section(waiter, context);
     if (waiter.exec && (waiter.pages - lost() - obstacles(waiter)).any())
       serve_remote_execs(PageSet(waiter.pages), context);
   }
@@ -304,7 +334,7 @@ void ExtentRecord::advance(const StepContext& context) {
     waiter.pages -= gone;
 
     const bool reads = waiter.purpose == Purpose::Read;
-    const PageSet ready = available(waiter);
+    const PageSet ready = waiter.section ? PageSet() : available(waiter);
     if (ready.any() && waiter.exec) {
       serve_remote_execs(ready, context);
     } else if (ready.any()) {
@@ -315,6 +345,7 @@ void ExtentRecord::advance(const StepContext& context) {
     }
     claimed |= waiter.pages;
   }
+  skip_delegated(context);
   std::erase_if(queue_, [](const Waiter& waiter) { return waiter.pages.none(); });
 
   claimed = {};
@@ -322,13 +353,32 @@ void ExtentRecord::advance(const StepContext& context) {
     if (!claimed.covers(waiter.pages)) recall(waiter, waiter.pages - claimed, context);
     claimed |= waiter.pages;
   }
+  delegations_.revoke(claimed, [&](const Origin& to, const DelegationId& id) {
+    KS_PROBE("pages: a delegation is revoked");
+    context.tell(to, Revocation{context.extent, id});
+  });
   serve_ahead(claimed, context);
+  skip_delegated(context);
+}
+
+// A delegate's request crossed the news. It asks again, of itself.
+void ExtentRecord::skip_delegated(const StepContext& context) {
+  if (delegations_.empty()) return;
+  for (std::vector<Waiter>* line : {&queue_, &patient_}) {
+    for (Waiter& waiter : *line) {
+      const PageSet pages = waiter.pages & delegations_.pages_of(waiter.origin);
+      if (pages.none() || (waiter.purpose != Purpose::Read && waiter.purpose != Purpose::Write)) continue;
+      waiter.pages -= pages;
+      context.tell(waiter.origin, Refusal{context.extent, pages, {}});
+    }
+  }
+  std::erase_if(patient_, [](const Waiter& waiter) { return waiter.pages.none(); });
 }
 
 // Gives out what nobody waits for. Subscribers go first, or a patient writer would take their version away.
 void ExtentRecord::serve_ahead(const PageSet& claimed, const StepContext& context) {
   for (const auto& [subscriber, due] : history_.pushes_due()) {
-    const PageSet pages = due - claimed - lent() - lost();
+    const PageSet pages = due - claimed - lent() - lost() - delegations_.pages();
     if (pages.none()) continue;
     KS_PROBE("pages: a saved page is pushed to its reader");
     Grant push = make_grant(subscriber, pages, Access::Read, context);
@@ -366,11 +416,51 @@ void ExtentRecord::serve(const Waiter& waiter, const PageSet& pages, const StepC
           : pages - waiter.proven - history_.safe_to_guess(waiter.origin.node, waiter.lock);
   if (to_read.any() && waiter.purpose == Purpose::Write)
     KS_PROBE("pages: a guess may not write another node's data");
-  for (const auto& [part, access] : {std::pair(to_read, Access::Read), {pages - to_read, Access::Write}}) {
+  const PageSet to_write = pages - to_read - delegate(waiter, pages - to_read, context);
+  for (const auto& [part, access] : {std::pair(to_read, Access::Read), {to_write, Access::Write}}) {
     if (part.none()) continue;
     ++grants_;
     context.tell(waiter.origin, make_grant(waiter.origin, part, access, context));
   }
+  if (pages.any()) sharers_.set_domain(waiter.origin, waiter.domain);
+}
+
+// Grants those of the pages that are better left to the writer and one other node, and returns them.
+PageSet ExtentRecord::delegate(const Waiter& waiter, const PageSet& pages, const StepContext& context) {
+  PageSet delegated;
+  if (pages.none() || waiter.domain == kNoDomain || context.suspects.contains(waiter.origin))
+    return delegated;
+  const PageSet fit = (pages & waiter.delegable) - history_.guarded() - delegations_.pages();
+  for (const auto& [partner, part] : sharers_.partners_of(waiter.origin, fit)) {
+    if (context.suspects.contains(partner)) continue;
+    // Each delegation has its own messages, so a tile's pages wait until they are asked for together.
+    if (part.count() < kManyPages &&
+        delegations_.count_between(waiter.origin, partner) >= kMostSmallDelegations)
+      continue;
+    KS_PROBE("pages: pages are delegated");
+    Grant grant = make_grant(waiter.origin, part, Access::Write, context);
+    grant.data = {};
+    const DelegationId id{context.lost_at, grant.number};
+    const auto delegation = [&, part = part](const Origin& to, const Origin& other) {
+      return Delegation{context.extent,
+                        id,
+                        other,
+                        part,
+                        part & history_.written_by(to.node),
+                        part & history_.subscribed_by(to)};
+    };
+    Delegation first = delegation(waiter.origin, partner);
+    first.grant = std::move(grant);
+    first.data = saved_.data.select(part);
+    context.tell(waiter.origin, std::move(first));
+    context.tell(partner, delegation(partner, waiter.origin));
+    end_loans(part);
+    remove(copies_, waiter.origin, part);
+    history_.unsubscribe_all(part);
+    delegations_.begin(id, part, waiter.origin, partner);
+    delegated |= part;
+  }
+  return delegated;
 }
 
 Grant ExtentRecord::make_grant(const Origin& to, const PageSet& pages, Access access,
@@ -379,8 +469,14 @@ Grant ExtentRecord::make_grant(const Origin& to, const PageSet& pages, Access ac
   const PageSet fresh = pages - held;
   held |= pages;
   touched_ |= pages;
-  Grant grant{
-      context.extent, access, 0, pages, fresh, saved_.select(fresh), history_.on_grant(to, pages, access)};
+  Grant grant{context.extent,
+              access,
+              0,
+              pages,
+              fresh,
+              saved_.data.select(fresh),
+              history_.on_grant(to, pages, access)};
+  sharers_.on_grant(to, pages, grant.provenance.shared);
   if (access == Access::Write) {
     grant.number = ++context.last_grant;
     loans_.push_back({to, grant.number, pages});
@@ -393,7 +489,7 @@ Grant ExtentRecord::make_grant(const Origin& to, const PageSet& pages, Access ac
 
 std::array<char, kPageSize> ExtentRecord::contents(unsigned place) const {
   std::array<char, kPageSize> bytes{};
-  if (saved_.pages.has(place)) copy_out(saved_.run(place, place + 1), bytes.data());
+  if (saved_.data.pages.has(place)) copy_out(saved_.data.run(place, place + 1), bytes.data());
   return bytes;
 }
 
@@ -409,7 +505,23 @@ void ExtentRecord::serve_remote_execs(const PageSet& page, const StepContext& co
     if (writer) history_.on_write(page, *writer);
   }
   history_.unsubscribe_all(page);
-  if (bytes != before) store(page, {page, copy_bytes(bytes.data(), bytes.size())});
+  if (bytes != before) saved_.store(page, {page, copy_bytes(bytes.data(), bytes.size())});
+}
+
+bool ExtentRecord::is_outranked(const Origin& holder, const PageSet& pages) const {
+  return std::ranges::any_of(queue_, [&](const Waiter& waiter) {
+    return (waiter.pages & pages).any() && outranks(waiter.origin.node, holder.node);
+  });
+}
+
+// For a node that joins a line. Those that are keeping the pages must learn that it outranks them.
+void ExtentRecord::recall_again(const Origin& from, const PageSet& pages, const StepContext& context) const {
+  for (const auto& [holder, held] : copies_) {
+    const Recall recall{context.extent, held & pages & asked_to_save_,
+                        pages & pages_of(asked_to_drop_, holder), true};
+    const PageSet owed = recall.save | recall.drop;
+    if (owed.any() && outranks(from.node, holder.node)) context.tell(holder, recall);
+  }
 }
 
 void ExtentRecord::recall(const Waiter& waiter, const PageSet& pages, const StepContext& context) {
@@ -421,7 +533,7 @@ void ExtentRecord::recall(const Waiter& waiter, const PageSet& pages, const Step
     }
     for (const auto& [writer, save] : writers) {
       asked_to_save_ |= save;
-      context.tell(writer, Recall{context.extent, save, {}});
+      context.tell(writer, Recall{context.extent, save, {}, is_outranked(writer, save)});
     }
     return;
   }
@@ -431,28 +543,15 @@ void ExtentRecord::recall(const Waiter& waiter, const PageSet& pages, const Step
     PageSet& asked = asked_to_drop_[holder];
     const PageSet drop = (held & pages) - asked;
     asked |= drop;
-    if (drop.any()) context.tell(holder, Recall{context.extent, {}, drop});
+    if (drop.any()) context.tell(holder, Recall{context.extent, {}, drop, is_outranked(holder, drop)});
   }
 }
 
-// Saved pages are slices of the messages that brought them. Packing once as many have been replaced as
-// are left keeps dead storage below live storage, at a constant cost per page.
-void ExtentRecord::store(const PageSet& pages, const PageData& data) {
-  if (pages.none()) return;
-  garbage_ = pages.covers(saved_.pages) ? 0 : garbage_ + (pages & saved_.pages).count();
-  saved_.replace(pages, data.pages.count() < kFewPages ? data.packed() : data);
-  if (garbage_ > saved_.pages.count()) pack();
-}
-
-void ExtentRecord::pack() {
-  saved_ = saved_.packed();
-  garbage_ = 0;
-}
-
 void ExtentRecord::zero(const PageSet& pages) {
-  store(pages, {});
+  saved_.store(pages, {});
   touched_ -= pages;
   history_.on_zeroed(pages);
+  delegations_.forget(pages);
   end_loans(pages);
 }
 
@@ -463,12 +562,11 @@ void ExtentRecord::end_loans(const PageSet& pages) {
 }
 
 void ExtentRecord::add_to(Report& report, const ExtentId& extent) const {
-  report.saved_pages += saved_.pages.count();
-  for (const Loan& loan : loans_) {
-    if (!loan.lost) continue;
-    report.lost_pages += loan.pages.count();
-    loan.pages.for_each_run([&](unsigned first, unsigned end) {
-      report.lost.push_back({extent.segment, extent.range(first, end), loan.writer});
+  report.saved_pages += saved_.data.pages.count();
+  for (const auto& [holder, pages] : lost_by_holder()) {
+    report.lost_pages += pages.count();
+    pages.for_each_run([&, holder = holder](unsigned first, unsigned end) {
+      report.lost.push_back({extent.segment, extent.range(first, end), holder});
     });
   }
 }

@@ -2,10 +2,13 @@
 
 #include <absl/container/btree_map.h>
 
+#include <set>
 #include <vector>
 
 #include "model/machine.h"
+#include "pages/directory/delegations.h"
 #include "pages/directory/history.h"
+#include "pages/directory/sharers.h"
 #include "pages/directory/visitors.h"
 #include "pages/protocol.h"
 
@@ -21,6 +24,8 @@ class ExtentRecord {
     Step& step;
     GrantNumber& last_grant;
     Heat& heat;
+    MapVersion lost_at;
+    const std::set<Origin>& suspects;
 
     void tell(const Origin& to, const Notice& notice) const { step.notify(to, encode_notice(notice)); }
   };
@@ -42,11 +47,14 @@ class ExtentRecord {
                const StepContext& context);
   void insist(const Origin& from, const PageSet& pages);
   void exec(const Origin& from, RemoteExec exec);
+  void run_section(const Origin& from, RunSection run, const StepContext& context);
   void unpark(const Origin& from, Token token, Step& step);
 
   // Sends the waiters that can execute remotely on these pages to do that.
   void turn_away(const PageSet& pinned, const StepContext& context);
-  void decline_remote_execs(const Origin& from, const StepContext& context);
+
+  // Declines the node's remote executions, and ends its delegations.
+  void suspect(const Origin& origin, const StepContext& context);
   void forewarn(const Origin& from, const PageSet& hot, const StepContext& context);
   void withdraw(const Origin& from, const PageSet& pages, const StepContext& context);
   void take_back(const Origin& from, const Return& returned);
@@ -65,12 +73,12 @@ class ExtentRecord {
 
   // Whether the record says no more than a missing one would.
   bool blank() const {
-    return touched_.none() && saved_.pages.none() && history_.blank() && patient_.empty() &&
-           copies_.empty() && loans_.empty() && queue_.empty() && visitors_.empty();
+    return touched_.none() && saved_.data.pages.none() && history_.blank() && patient_.empty() &&
+           copies_.empty() && loans_.empty() && queue_.empty() && visitors_.empty() && delegations_.empty();
   }
 
   // Pages that some node has been given since they were last cleared. One of zeros counts, as on Linux.
-  unsigned resident_pages() const { return (touched_ | saved_.pages).count(); }
+  unsigned resident_pages() const { return (touched_ | saved_.data.pages).count(); }
   void discount_grant() {
     if (grants_ > 0) --grants_;
     if (grants_ == 0) touched_ = {};
@@ -78,8 +86,8 @@ class ExtentRecord {
 
   void add_to(Report& report, const ExtentId& extent) const;
 
-  KS_FIELDS(creator_, charged_, touched_, grants_, saved_, garbage_, copies_, loans_, queue_, asked_to_save_,
-            asked_to_drop_, visitors_, history_, patient_)
+  KS_FIELDS(creator_, charged_, touched_, grants_, saved_, copies_, loans_, queue_, asked_to_save_,
+            asked_to_drop_, visitors_, history_, patient_, sharers_, delegations_)
 
  private:
   // Pages out for writing under one grant.
@@ -98,13 +106,16 @@ class ExtentRecord {
     Origin origin;
     Purpose purpose = Purpose::Read;
     PageSet pages;
-    Token token = 0;  // of a Clear
+    Token token = 0;  // of a Clear or a section
     PageSet remote_ok;
     std::optional<RemoteExec> exec;
     PageSet proven;  // see Request
     Lock lock;
+    Domain domain = kNoDomain;
+    PageSet delegable;
+    std::optional<Section> section;  // then `pages` are those that it has been seen to need
 
-    KS_FIELDS(origin, purpose, pages, token, remote_ok, exec, proven, lock)
+    KS_FIELDS(origin, purpose, pages, token, remote_ok, exec, proven, lock, domain, delegable, section)
   };
 
   using Holders = absl::btree_map<Origin, PageSet>;
@@ -113,17 +124,22 @@ class ExtentRecord {
   PageSet lent() const;
   PageSet lent_to_bystanders(const PageSet& needed) const;
   PageSet lost() const;
+  std::vector<std::pair<Origin, PageSet>> lost_by_holder() const;
   PageSet copies_beside(const Origin& origin) const;
   PageSet obstacles(const Waiter& waiter) const;
   std::array<char, kPageSize> contents(unsigned place) const;
   void serve(const Waiter& waiter, const PageSet& pages, const StepContext& context);
   Grant make_grant(const Origin& to, const PageSet& pages, Access access, const StepContext& context);
+  PageSet delegate(const Waiter& waiter, const PageSet& pages, const StepContext& context);
+  void skip_delegated(const StepContext& context);
+  PageSet settle(const Origin& from, const Settlement& settlement);
   void serve_ahead(const PageSet& claimed, const StepContext& context);
   void serve_remote_execs(const PageSet& page, const StepContext& context);
+  void try_section(Waiter& waiter, const StepContext& context);  // in extent_sections.cpp
   void refuse_as_lost(const Waiter& waiter, const PageSet& pages, const StepContext& context) const;
+  bool is_outranked(const Origin& holder, const PageSet& pages) const;
+  void recall_again(const Origin& from, const PageSet& pages, const StepContext& context) const;
   void recall(const Waiter& waiter, const PageSet& pages, const StepContext& context);
-  void store(const PageSet& pages, const PageData& data);
-  void pack();
   void zero(const PageSet& pages);
   void lose(const PageSet& pages);
   void end_loans(const PageSet& pages);
@@ -132,9 +148,8 @@ class ExtentRecord {
   int64_t charged_ = 0;
   PageSet touched_;
   uint64_t grants_ = 0;  // but for unwanted ones
-  PageData saved_;
-  uint32_t garbage_ = 0;  // replaced pages that saved_ may still keep alive
-  Holders copies_;        // of readers and writers
+  PageStore saved_;
+  Holders copies_;  // of readers and writers
   std::vector<Loan> loans_;
   std::vector<Waiter> queue_;  // oldest first
   std::vector<Waiter> patient_;
@@ -142,6 +157,8 @@ class ExtentRecord {
   Holders asked_to_drop_;
   Visitors visitors_;
   History history_;
+  Sharers sharers_;
+  Delegations delegations_;
 };
 
 }  // namespace keyspan::pages

@@ -17,6 +17,22 @@ PageSet History::written() const {
   return pages;
 }
 
+PageSet History::written_by(NodeId node) const {
+  const auto found = last_writers_.find(node);
+  return found == last_writers_.end() ? PageSet() : found->second;
+}
+
+PageSet History::guarded() const {
+  PageSet pages;
+  for (const auto& [lock, guarded] : locks_) pages |= guarded;
+  return pages;
+}
+
+PageSet History::subscribed_by(const Origin& origin) const {
+  const auto found = absent_.find(origin);
+  return found == absent_.end() ? PageSet() : found->second.subscribed;
+}
+
 PageSet History::written_by_others(NodeId node) const {
   PageSet pages;
   for (const auto& [writer, written] : last_writers_) {

@@ -11,6 +11,11 @@ namespace keyspan::pages {
 class History {
  public:
   PageSet written() const;
+  PageSet written_by(NodeId node) const;
+
+  // Last written under a lock.
+  PageSet guarded() const;
+  PageSet subscribed_by(const Origin& origin) const;
 
   // Pages that hold nobody's data, or this node's, or that were last written under `lock`.
   PageSet safe_to_guess(NodeId node, const Lock& lock) const;

@@ -1,6 +1,12 @@
 #include "pages/policy/footprint.h"
 
 namespace keyspan::pages {
+namespace {
+
+constexpr size_t kFewestRows = 16;
+constexpr int64_t kSlack = 2;  // pages, by which rounding can vary a stride
+
+}  // namespace
 
 uint64_t Footprint::count() const {
   uint64_t total = 0;
@@ -17,6 +23,34 @@ Footprint Footprint::written() const {
   Footprint writes;
   for (const auto& [extent, part] : parts_) writes.add(extent, part.written, Access::Write);
   return writes;
+}
+
+Footprint Footprint::rows() const {
+  std::vector<SegmentRange> runs;
+  for (const auto& [extent, part] : parts_) {
+    part.used.for_each_run([&](unsigned first, unsigned end) {
+      const PageRange range = extent.range(first, end);
+      if (!runs.empty() && runs.back().segment == extent.segment && runs.back().range.end() == range.first) {
+        runs.back().range.count += range.count;
+      } else {
+        runs.push_back({extent.segment, range});
+      }
+    });
+  }
+  const auto stride = [&](size_t run) {
+    return static_cast<int64_t>(runs[run].range.first - runs[run - 1].range.first);
+  };
+  Footprint rows;
+  for (size_t first = 0; first + kFewestRows <= runs.size();) {
+    size_t end = first + 1;
+    while (end < runs.size() && runs[end].segment == runs[first].segment &&
+           std::abs(stride(end) - stride(first + 1)) <= kSlack)
+      ++end;
+    for (size_t run = first; end - first >= kFewestRows && run < end; ++run)
+      rows.add(runs[run].segment, runs[run].range, Access::Write);
+    first = std::max(first + 1, end - 1);
+  }
+  return rows;
 }
 
 uint64_t Footprint::run_length(SegmentId segment, PageIndex first, Access access) const {

@@ -28,6 +28,9 @@ class Footprint {
 
   Footprint written() const;
 
+  // The runs that lie at a steady stride, as the rows of a tile do, if there are many.
+  Footprint rows() const;
+
   // How many pages in a row, from `first` on, are used with `access`.
   uint64_t run_length(SegmentId segment, PageIndex first, Access access) const;
 

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kMemory = 2s;          // older misses are forgotten
 constexpr Duration kLongestToRun = 20ms;  // a resumed thread may have been stopped
+constexpr unsigned kRepeatsToContend = 4;
 constexpr Duration kPoll = 100us;
 
 }  // namespace
@@ -24,8 +25,19 @@ void Holds::missed(const Fault& fault, Time now) {
   auto earlier = std::ranges::find(misses, page, &Miss::page);
   thread.waiting = true;
   thread.insisting = earlier != misses.end();
+  const unsigned repeats = thread.insisting ? earlier->repeats + 1 : 0;
   if (thread.insisting || misses.size() == kRecent) misses.erase(thread.insisting ? earlier : misses.begin());
-  misses.push_back({page, now});
+  misses.push_back({page, now, repeats});
+}
+
+bool Holds::is_contended(uint32_t id) const {
+  const auto thread = threads_.find(id);
+  return thread != threads_.end() && thread->second.misses.back().repeats >= kRepeatsToContend;
+}
+
+void Holds::keep_nothing(uint32_t thread) {
+  auto& misses = threads_.at(thread).misses;
+  misses.erase(misses.begin(), misses.end() - 1);
 }
 
 void Holds::answered(const Fault& fault, Time now) {
@@ -46,7 +58,8 @@ void Holds::keep(const ExtentId& extent, const PageSet& pages, Time until, Time 
   kept_.push_back({extent, pages, until});
 }
 
-Holds::Verdict Holds::against_recall(const ExtentId& extent, const PageSet& pages, Time now) {
+Holds::Verdict Holds::against_recall(const ExtentId& extent, const PageSet& pages, Time now,
+                                     const PageSet& asked) {
   Verdict verdict = judge(extent, pages, window_, now);
   const auto add = [&](const PageSet& kept, Time until) {
     if (until <= now || (kept & pages).none()) return;
@@ -57,6 +70,9 @@ Holds::Verdict Holds::against_recall(const ExtentId& extent, const PageSet& page
     if (kept.extent == extent) add(kept.pages, kept.until);
   }
   passes_.for_each_kept(extent, now, add);
+  routes_.for_each_kept(
+      extent, pages - asked, [&](uint32_t id) { return threads_.contains(id) && threads_.at(id).waiting; },
+      add);
   return verdict;
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "pages/policy/passes.h"
+#include "pages/policy/routes.h"
 
 namespace keyspan::pages {
 
@@ -29,17 +30,24 @@ class Holds {
 
   void missed(const Fault& fault, Time now);
 
+  // Whether the thread keeps missing the page of its latest miss.
+  bool is_contended(uint32_t thread) const;
+
   // The wait that missed() began is over.
+  // After missed(), for a thread that has asked for all its pages together.
+  void keep_nothing(uint32_t thread);
   void answered(const Fault& fault, Time now);
   void forget(uint32_t thread);
 
   Passes& passes() { return passes_; }
+  Routes& routes() { return routes_; }
 
   // The pages stay until then, unless this node chooses to give them up.
   void keep(const ExtentId& extent, const PageSet& pages, Time until, Time now);
 
-  // For pages that another node wants.
-  Verdict against_recall(const ExtentId& extent, const PageSet& pages, Time now);
+  // For pages that another node wants. This node's own requests for the `asked` ones may be waiting behind
+  // it.
+  Verdict against_recall(const ExtentId& extent, const PageSet& pages, Time now, const PageSet& asked = {});
 
   // For pages that this node wants to give up. A releasing call must not wait out the window.
   Verdict against_saving(const ExtentId& extent, const PageSet& pages, Time now) {
@@ -53,6 +61,7 @@ class Holds {
   struct Miss {
     std::pair<SegmentId, PageIndex> page;
     Time at;  // when it was answered, or began if it has not been
+    unsigned repeats = 0;
   };
 
   struct Thread {
@@ -75,6 +84,7 @@ class Holds {
   absl::btree_map<uint32_t, Thread> threads_;
   std::vector<Kept> kept_;
   Passes passes_;
+  Routes routes_;
   Time next_sweep_;
 };
 

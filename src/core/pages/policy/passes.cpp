@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kMemory = 200ms;  // a thread that comes more rarely can afford to try again
 constexpr unsigned kMostPages = 64;
+constexpr unsigned kMostMends = 8;
 
 }  // namespace
 
@@ -18,25 +19,17 @@ Footprint::Part Passes::on_fault(const Fault& fault, bool missed, Time now) {
     thread = {.extent = extent, .began = now};
   } else if (now - thread.active > kPause || (missed && thread.present.with(fault.access).has(place))) {
     Footprint::Part last = thread.present;
-    const bool mended = thread.repeats && !thread.mended && !last.used.covers(thread.last.used);
+    const bool mended = thread.repeats && thread.mends < kMostMends && !last.used.covers(thread.last.used);
     if (mended) last = {last.used | thread.last.used, last.written | thread.last.written};
-    thread = {.extent = extent, .last = last, .began = now, .mended = mended};
+    thread = {.extent = extent, .last = last, .began = now, .mends = mended ? thread.mends + 1 : 0};
   }
   thread.active = now;
-  thread.awaited = missed ? std::optional(place) : std::nullopt;
+  thread.waiting = missed;
   const unsigned count = thread.last.used.count();
-  if (!missed || thread.repeats || !thread.last.with(fault.access).has(place) || count < 2 ||
-      count > kMostPages)
-    return {};
+  if (!missed || !thread.last.with(fault.access).has(place) || count < 2 || count > kMostPages) return {};
   KS_PROBE("pages: a pass is repeated");
   thread.repeats = true;
   return thread.last;
-}
-
-void Passes::on_grant(const ExtentId& extent, const PageSet& pages) {
-  for (auto& [id, thread] : threads_) {
-    if (thread.repeats && thread.extent == extent) thread.granted |= pages & thread.asked;
-  }
 }
 
 void Passes::on_mapped(const Fault& fault, const PageSet& pages, Access access, Time now) {
@@ -46,7 +39,7 @@ void Passes::on_mapped(const Fault& fault, const PageSet& pages, Access access, 
   thread.present.used |= pages;
   if (access == Access::Write) thread.present.written |= pages;
   thread.active = now;
-  thread.awaited.reset();
+  thread.waiting = false;
 }
 
 }  // namespace keyspan::pages

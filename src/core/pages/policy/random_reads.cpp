@@ -2,13 +2,16 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "base/probe.h"
 
 namespace keyspan::pages {
 namespace {
 
-constexpr unsigned kFewestMisses = 12;
+constexpr unsigned kFewestMisses = 12;  // of a region
+constexpr uint64_t kManyMisses = 64;    // of a segment
+constexpr uint64_t kExtentsPerMissIfDense = 3;
 
 // A quarter of the time that an extent takes in a stream, on a fast network.
 constexpr Duration kWaitWorthAnExtent = 250us;
@@ -18,13 +21,19 @@ constexpr int64_t kMostExtentsPerMiss = 4;
 
 // The shortest wait, since a busy spell makes bulk no cheaper.
 unsigned RandomReads::extents_per_miss(SegmentId segment) const {
-  if (proven_.contains(segment)) return kMostExtentsPerMiss;
+  if (tallies_.at(segment).proven) return kMostExtentsPerMiss;
   if (shortest_wait_ == Duration::max()) return 1;
   return std::clamp<int64_t>(shortest_wait_ / kWaitWorthAnExtent, 1, kMostExtentsPerMiss);
 }
 
 void RandomReads::on_miss(const ExtentId& extent) {
   Region& region = regions_[region_of(extent)];
+  // Many regions together show a density sooner than any one of them.
+  Tally& tally = tallies_[extent.segment];
+  tally.regions += std::exchange(region.missed, true) ? 0 : 1;
+  ++tally.misses;
+  tally.proven |=
+      tally.misses >= kManyMisses && tally.misses * kExtentsPerMissIfDense >= tally.regions * kRegionExtents;
   if (region.due.any()) return;
   const unsigned place = extent.index % kRegionExtents;
   region.written.reset(place);
@@ -35,16 +44,17 @@ void RandomReads::on_miss(const ExtentId& extent) {
   while (region.misses[first] == 0) ++first;
   while (region.misses[end - 1] == 0) --end;
   const unsigned misses = std::accumulate(region.misses.begin(), region.misses.end(), 0U);
-  if (misses < kFewestMisses || misses * extents_per_miss(extent.segment) < end - first) return;
+  if (misses < (region.fetched ? kFewestMisses / 4 : kFewestMisses) ||
+      misses * extents_per_miss(extent.segment) < end - first)
+    return;
 
   KS_PROBE("pages: what is read at random comes in bulk");
-  const unsigned margin = (end - first) / 8;  // the outermost extents that are read may have had no miss yet
+  const unsigned margin = (end - first) / 4;  // the outermost extents that are read may have had no miss yet
   for (unsigned index = first - std::min(first, margin); index < std::min(end + margin, kRegionExtents);
        ++index)
     region.due[index] = !region.written[index];
   region.misses = {};
-  region.fetched = true;
-  proven_.insert(extent.segment);
+  region.fetched = tally.proven = true;
   due_.push_back(region_of(extent));
 }
 
@@ -74,7 +84,7 @@ bool RandomReads::came_in_bulk(const ExtentId& extent) const {
 }
 
 void RandomReads::forget(SegmentId segment) {
-  proven_.erase(segment);
+  tallies_.erase(segment);
   regions_.erase(regions_.lower_bound({segment, 0}), regions_.upper_bound({segment, UINT64_MAX}));
   std::erase_if(due_, [&](const ExtentId& region) { return region.segment == segment; });
 }

@@ -5,7 +5,6 @@
 #include <deque>
 #include <map>
 #include <optional>
-#include <set>
 
 #include "base/time.h"
 #include "pages/layout.h"
@@ -15,9 +14,9 @@ namespace keyspan::pages {
 // Finds the parts of segments that this node reads at random and nobody writes, so that they can come in
 // bulk.
 //
-// A part is due once its misses have cost about a quarter of what fetching it would, or sooner if another
-// part of its segment has been. So no miss brings more
-// than a few extents, and a few scattered reads bring none. See journal/random-reads.md.
+// A part is due once its misses have cost about a quarter of what fetching it would, or sooner if its
+// segment as a whole is read densely. So no miss brings more than a few extents, and a few scattered reads
+// bring none. See journal/random-reads.md.
 class RandomReads {
  public:
   // A read has missed, and fits no scan or working set.
@@ -44,7 +43,15 @@ class RandomReads {
     std::array<uint8_t, kRegionExtents> misses{};
     std::bitset<kRegionExtents> written;
     std::bitset<kRegionExtents> due;
+    bool missed = false;
     bool fetched = false;
+  };
+
+  // Of a whole segment.
+  struct Tally {
+    uint64_t misses = 0;
+    uint64_t regions = 0;  // that have had any
+    bool proven = false;   // to be read densely
   };
 
   static ExtentId region_of(const ExtentId& extent) {
@@ -54,7 +61,7 @@ class RandomReads {
 
   std::map<ExtentId, Region> regions_;  // by their first extents
   std::deque<ExtentId> due_;            // regions
-  std::set<SegmentId> proven_;          // some region of theirs has been due
+  std::map<SegmentId, Tally> tallies_;
   Duration shortest_wait_ = Duration::max();
 };
 

@@ -20,6 +20,7 @@ constexpr uint64_t kMaxRowsAhead = 1024;  // when they are so far apart that eac
 constexpr uint64_t kMostArrays = 6;
 constexpr double kShortestArray = 64;
 
+constexpr uint64_t kWideRow = 24;
 constexpr uint64_t kShortestSlab = 8;
 constexpr uint64_t kStepsInASlab = 16;
 
@@ -70,6 +71,27 @@ std::vector<Scan> Scan::split(const Fault& fault) const {
     runs.emplace_back(Fault{segment_, page, index == 0 ? fault.access : Access::Read}).abreast_ = true;
   }
   return runs;
+}
+
+std::optional<Scan> Scan::next_pass(const Fault& fault) const {
+  if (fault.segment != segment_ || fault.access != Access::Read || writing_.pages != 0 || stride_ <= 0 ||
+      row_ < 2 * kShortestSlab || fault.page < origin_)
+    return std::nullopt;
+  // The first rows were taken for runs, and read ahead.
+  const auto index = static_cast<uint64_t>(static_cast<double>(fault.page - origin_) / stride_);
+  const int64_t offset = static_cast<int64_t>(fault.page) - row_start(index) - static_cast<int64_t>(width_);
+  const uint64_t behind = width_behind_ + width_;
+  const auto whole = static_cast<uint64_t>(std::ceil(stride_));
+  if (index >= kShortestSlab || offset < 0 || offset >= static_cast<int64_t>(behind) || behind >= whole)
+    return std::nullopt;
+  Scan scan(fault);
+  scan.origin_ = origin_ + width_;
+  scan.stride_ = stride_;
+  scan.width_behind_ = behind;
+  scan.width_ = std::min(behind, whole - behind);
+  scan.row_ = scan.asked_ = index;
+  scan.depth_ = std::max(kShortestSlab, row_ / 4);
+  return scan;
 }
 
 void Scan::take_after(const Scan& earlier) {
@@ -206,6 +228,8 @@ int64_t Scan::row_start(uint64_t index) const {
   return static_cast<int64_t>(origin_) + std::llround(stride_ * static_cast<double>(index));
 }
 
+bool Scan::is_exact() const { return stride_ == std::floor(stride_) || width_ >= kWideRow; }
+
 // A fractional stride is known only roughly, so its rows get a page of margin.
 PageRange Scan::row(uint64_t index) const {
   const int64_t margin = stride_ == std::floor(stride_) ? 0 : 1;
@@ -279,6 +303,10 @@ Scan& Scans::follow(const Fault& fault, bool covered) {
     return scans_.back();
   }
   for (auto run = scans_.begin(); run != scans_.end(); ++run) {
+    if (std::optional<Scan> pass = run->next_pass(fault)) {
+      scans_.erase(run);
+      return scans_.emplace_back(*pass);
+    }
     if (const std::vector<Scan> abreast = run->split(fault); !abreast.empty()) {
       scans_.erase(run);
       scans_.insert(scans_.end(), abreast.begin(), abreast.end());

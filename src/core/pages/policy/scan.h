@@ -14,6 +14,9 @@ namespace keyspan::pages {
 // guesses much further ahead than it has been right, so wrong guesses cost a fraction of the useful work.
 class Scan {
  public:
+  // A scan that has read this many pages knows its shape, and may take the next from their writer.
+  static constexpr uint64_t kLong = kExtentPages / 2;
+
   explicit Scan(const Fault& fault);
 
   // The third row of a strided scan, if the fault is as far from `second` as that is from `first`.
@@ -26,6 +29,10 @@ class Scan {
   // One run for each row, if the fault has come back to just after the first of a few. They are then arrays
   // of one size, which a loop goes through side by side.
   std::vector<Scan> split(const Fault& fault) const;
+
+  // The next pass over this scan's rows, if the fault reads just beyond one of the first. A matrix that is
+  // read in strips is a run of strips, so the pass is as wide as all before it.
+  std::optional<Scan> next_pass(const Fault& fault) const;
 
   // Work is often cut into equal slabs, so a new run is expected to be as long as an earlier one, or to be
   // the first of rows like earlier ones. The last call counts most.
@@ -71,6 +78,9 @@ class Scan {
   SegmentId segment() const { return segment_; }
   PageIndex position() const { return last_; }
   Access access() const { return writing_.proven() ? Access::Write : Access::Read; }
+
+  // Whether its rows, as it knows them, have few pages that the thread will not touch.
+  bool is_exact() const;
   bool strided() const { return stride_ != 0; }
 
   // Pages passed since the pattern began or last failed.
@@ -121,7 +131,8 @@ class Scan {
 
   double stride_ = 0;  // pages from row to row, perhaps negative or fractional; 0 for a run
   uint64_t width_ = 1;
-  uint64_t trial_width_ = 0;  // asked for in the present row, once that has turned out wider than `width_`
+  uint64_t width_behind_ = 0;  // of earlier passes
+  uint64_t trial_width_ = 0;   // asked for in the present row, once that has turned out wider than `width_`
   uint64_t row_ = 0;
   uint64_t asked_in_row_ = 0;
 };

@@ -9,6 +9,10 @@ constexpr uint8_t kVersionsToPush = 2;
 constexpr uint8_t kMostWrites = 4;
 constexpr uint8_t kMostMistakes = 7;
 constexpr unsigned kMostToDropOnAHunch = 128;  // more are dearer to fetch again than to recall
+constexpr uint64_t kThinnestSlab = 64;         // pages in one extent; a slab may lie half in each of two
+constexpr uint64_t kDeepestHalo = 512;         // pages, as are the next two
+constexpr uint64_t kWidestGap = 64;
+constexpr uint64_t kLeastHalo = 8;
 constexpr Duration kLongestPatience = 30s;
 
 }  // namespace
@@ -135,6 +139,30 @@ PageSet Sharing::rewritten(const ExtentId& id, const PageSet& pages, unsigned ti
   return (pages & extent.alone).where([&](unsigned place) { return extent.pages[place].writes >= times; });
 }
 
+std::optional<PageRange> Sharing::halo_at(const Fault& fault) const {
+  const ExtentId id = ExtentId::of(fault.segment, fault.page);
+  std::optional<PageRange> halo;
+  uint64_t nearest = kDeepestHalo;
+  for (auto next =
+           extents_.lower_bound({id.segment, id.index - std::min(id.index, kDeepestHalo / kExtentPages)});
+       next != extents_.end() && next->first <= ExtentId{id.segment, id.index + kDeepestHalo / kExtentPages};
+       ++next) {
+    (next->second.alone - next->second.moving).for_each_run([&](unsigned first, unsigned end) {
+      const PageRange slab = next->first.range(first, end);
+      const bool before = fault.page < slab.first;
+      const uint64_t depth =
+          before ? slab.first - fault.page : fault.page + 1 - std::min(fault.page + 1, slab.end());
+      if (slab.count < kThinnestSlab || depth >= nearest) return;
+      nearest = depth;
+      const uint64_t back = std::min(depth, kWidestGap);
+      const uint64_t on = depth == 0 ? 0 : kLeastHalo + depth / 16;
+      const PageIndex start = fault.page - std::min(fault.page, before ? on : back);
+      halo = {start, fault.page + (before ? back : on) - start};
+    });
+  }
+  return halo;
+}
+
 PageSet Sharing::due_to_go(const ExtentId& id, const PageSet& pages, unsigned age) const {
   const Extent& extent = in(id);
   const PageSet shared = pages - rewritten(id, pages, kPrivateAfter);
@@ -154,7 +182,11 @@ Duration Sharing::patience(const ExtentId& id) const {
   return std::min(std::max(extent.patience, 2 * extent.lap), kLongestPatience);
 }
 
-void Sharing::on_patience_ended(const ExtentId& id, Duration waited) { extents_[id].patience = 2 * waited; }
+// The next lap counts from about the last write, however long the pages were private before it.
+void Sharing::on_patience_ended(const ExtentId& id, Duration waited, Time now) {
+  extents_[id].patience = 2 * waited;
+  extents_[id].taken_at = now - waited;
+}
 
 void Sharing::forget(SegmentId segment) {
   extents_.erase(extents_.lower_bound({segment, 0}), extents_.upper_bound({segment, UINT64_MAX}));

@@ -45,6 +45,11 @@ class Sharing {
   // Those of the writable pages that another node wrote last.
   PageSet foreign(const ExtentId& extent) const { return in(extent).foreign; }
 
+  // For a read in or near a slab that this node alone writes: what to fetch if it misses. That is the gap
+  // back to the slab, and a little more. Each page too many would have to be saved by its writer, and
+  // recalled from here.
+  std::optional<PageRange> halo_at(const Fault& fault) const;
+
   // Those of the writable `pages` that this node alone has written `times` before.
   PageSet rewritten(const ExtentId& extent, const PageSet& pages, unsigned times) const;
 
@@ -54,7 +59,7 @@ class Sharing {
 
   // How long to wait for private pages to be written again. It grows each time that proves too short.
   Duration patience(const ExtentId& extent) const;
-  void on_patience_ended(const ExtentId& extent, Duration waited);
+  void on_patience_ended(const ExtentId& extent, Duration waited, Time now);
 
   void forget(SegmentId segment);
 

@@ -14,6 +14,7 @@ constexpr Duration kLongestRound = 1s;
 constexpr unsigned kMostScattered = 24;
 constexpr uint64_t kPrecision = 8;  // an unforeseen run is measured to within this part of its length
 constexpr uint64_t kLongestMeasured = 512;
+constexpr unsigned kRowsToMeasure = 12;
 constexpr uint64_t kShortestSweep = 8;
 constexpr Duration kPause = 80ms;  // of running, that ends one
 
@@ -44,7 +45,13 @@ void Trail::foresee(const Footprint& pages, bool trusted) {
 }
 
 void Trail::start(const Fault& fault, uint64_t habit, Time now) {
-  if (starts_.size() < kMostStarts) starts_.push_back({fault, uses_.size(), now - began_, habit});
+  // A fault that ran at a pinned page may come again. One interval must not pass for two samples.
+  const auto is_same = [&](const Start& start) {
+    return start.fault.segment == fault.segment && start.fault.page == fault.page &&
+           start.fault.access == fault.access;
+  };
+  if (starts_.size() < kMostStarts && std::ranges::none_of(starts_, is_same))
+    starts_.push_back({fault, uses_.size(), now - began_, habit});
 }
 
 Trail::Run* Trail::run_at(const Fault& fault) {
@@ -71,7 +78,19 @@ uint64_t Trail::write_ahead(const Fault& fault, Time now) {
   return most - (fault.page + most) % (std::bit_floor(most) / 2);
 }
 
-Trail::Shown Trail::show(const Fault& fault, const PageSet& readable, const PageSet& writable) {
+// Returns how many pages it is sure to have: as many as the shortest of the many before it.
+uint64_t Trail::begin_row(SegmentId segment) {
+  const auto last = std::find_if(runs_.rbegin(), runs_.rend(), [&](const Run& run) {
+    return run.segment == segment && run.access == Access::Write;
+  });
+  if (last == runs_.rend()) return 1;
+  Rows& rows = rows_[segment];
+  rows.shortest = std::min(rows.shortest, last->foreseen + last->unforeseen);
+  return ++rows.count < kRowsToMeasure ? 1
+                                       : std::max<uint64_t>(rows.shortest - rows.shortest / kPrecision, 1);
+}
+
+Trail::Shown Trail::show(const Fault& fault, const PageSet& readable, const PageSet& writable, bool in_rows) {
   if (signature_ == 0) signature_ = cue_of({fault.segment, fault.page});
   const ExtentId extent = ExtentId::of(fault.segment, fault.page);
   const unsigned place = place_of(fault.page);
@@ -86,13 +105,15 @@ Trail::Shown Trail::show(const Fault& fault, const PageSet& readable, const Page
 
   const PageSet foreseen = foreseen_.in(extent).with(fault.access);
   Run* run = run_at(fault);
+  uint64_t step = 1;
   if (run == nullptr) {
-    if (!foreseen.has(place) && ++scattered_ > kMostScattered)
+    if (in_rows && fault.access == Access::Write) step = begin_row(fault.segment);
+    if (!foreseen.has(place) && ++scattered_ > kMostScattered && !(in_rows && fault.access == Access::Write))
       return {usable.run_around(place), fault.access};
     if (runs_.size() == kMostRuns) runs_.erase(runs_.begin());
     run = &runs_.emplace_back(Run{fault.segment, fault.access});
   }
-  uint64_t step = run->unforeseen < kLongestMeasured ? 1 + run->unforeseen / kPrecision : kExtentPages;
+  step = run->unforeseen < kLongestMeasured ? step + run->unforeseen / kPrecision : kExtentPages;
   if (foreseen.has(place)) {
     const uint64_t left = foreseen_.run_length(fault.segment, fault.page, fault.access);
     step = std::max<uint64_t>(left - std::max<uint64_t>(left / kPrecision, 1), 1);
@@ -141,8 +162,22 @@ std::vector<SegmentRange> Trail::unreached() const {
   return ranges;
 }
 
+void Trail::trim(absl::FunctionRef<bool(SegmentId, PageIndex)> is_blank) {
+  Footprint blank;
+  for (const Run& run : runs_) {
+    if (run.access != Access::Write) continue;
+    PageIndex end = run.faulted + 1;
+    while (end < run.end && !is_blank(run.segment, end)) ++end;
+    if (end < run.end) blank.add(run.segment, {end, run.end - end}, Access::Write);
+  }
+  if (blank.empty()) return;
+  used_ = used_ - blank;
+  for (Use& use : uses_) use.pages -= blank.in(use.extent).used;
+}
+
 Trail::Sample Trail::sample_since(const Start* start) const {
-  Sample sample;
+  Sample sample{.timed = !late_};
+  if (!teaches_) return sample;
   const auto uses = std::span(uses_).subspan(start == nullptr ? 0 : start->use);
   const Duration after = start == nullptr ? Duration() : start->after;
   const auto write = std::ranges::find(uses, Access::Write, &Use::access);

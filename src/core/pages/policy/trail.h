@@ -1,7 +1,9 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
+#include <optional>
 #include <vector>
 
 #include "base/time.h"
@@ -29,6 +31,7 @@ class Trail {
     Footprint late;  // single pages that other nodes write too, and that were first needed well after it
     Duration late_after{};
     Duration writes_after{};  // the first
+    bool timed = true;        // false if pages were mapped ahead, so that their order is not known
   };
 
   struct Shown {
@@ -58,12 +61,25 @@ class Trail {
   uint64_t write_ahead(const Fault& fault, Time now);
 
   void foresee(const Footprint& pages, bool trusted);
+
+  // The trusted pages are so sure that one fault among them may map them all. See MapAhead.
+  void rely(const Footprint& late) { late_ = late; }
+  bool is_relied_on(const Fault& fault) const {
+    return late_ && trusted_.has(fault.segment, fault.page, fault.access);
+  }
+  const Footprint& trusted() const { return trusted_; }
+  const Footprint& late() const { return *late_; }
+
   void start(const Fault& fault, uint64_t habit, Time now);
   void end(Time now) { ended_after_ = now - began_; }
+
+  // The interval is a route, and so gives only empty samples.
+  void teach_nothing() { teaches_ = false; }
   void waited(Duration time) { began_ += time; }
 
-  // Which of the pages that the thread may read and write to map for this fault.
-  Shown show(const Fault& fault, const PageSet& readable, const PageSet& writable);
+  // Which of the pages that the thread may read and write to map for this fault. `in_rows` says that it is no
+  // random access.
+  Shown show(const Fault& fault, const PageSet& readable, const PageSet& writable, bool in_rows);
 
   // `foreign` pages were last written by another node.
   void note(const ExtentId& extent, const PageSet& pages, Access access, const PageSet& foreign, Time now);
@@ -73,6 +89,9 @@ class Trail {
 
   // What was mapped for writing after the last fault of each run that stopped short of its foreseen end.
   std::vector<SegmentRange> unreached() const;
+
+  // Ends each run of writes at the first blank page after its last fault, which it has hardly reached.
+  void trim(absl::FunctionRef<bool(SegmentId, PageIndex)> is_blank);
 
   // Runs that were written over other nodes' data count as only read, except the one that `start` began.
   // Nothing else says that they are this thread's to write next time.
@@ -96,21 +115,30 @@ class Trail {
     uint64_t unforeseen = 0;  // pages at its end
   };
 
+  struct Rows {
+    unsigned count = 0;
+    uint64_t shortest = UINT64_MAX;
+  };
+
   Run* run_at(const Fault& fault);
+  uint64_t begin_row(SegmentId segment);
 
   Time began_;  // later by the time spent waiting for pages
   Duration ended_after_{};
+  bool teaches_ = true;
   uint64_t signature_ = 0;
   std::vector<Use> uses_;
   std::vector<Start> starts_;
-  absl::InlinedVector<Run, 4> runs_;  // the latest last
-  unsigned scattered_ = 0;            // unforeseen runs
+  absl::InlinedVector<Run, 4> runs_;       // the latest last
+  absl::btree_map<SegmentId, Rows> rows_;  // that it has written
+  unsigned scattered_ = 0;                 // unforeseen runs
   uint64_t pages_used_ = 0;
   Duration wrote_after_{};       // last
   uint64_t written_lately_ = 0;  // with no pause
   Footprint used_;
   Footprint foreseen_;
   Footprint trusted_;
+  std::optional<Footprint> late_;  // of a forecast that is relied on
 };
 
 // Names something that happened before some pages were used.

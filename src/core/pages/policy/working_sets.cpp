@@ -10,7 +10,9 @@ namespace {
 constexpr uint64_t kMostWeight = 100'000;  // entries and their extents: about 30 MB at worst
 constexpr unsigned kSamplesOfACall = 3;
 constexpr unsigned kLongestTrust = 127;
-constexpr uint64_t kMostDrift = 2;  // pages
+constexpr unsigned kRoundsPerCheck = 8;      // that each run of a trusted forecast is still used
+constexpr uint64_t kMostMappedAhead = 1024;  // more are written behind the thread, which takes its faults
+constexpr uint64_t kMostDrift = 2;           // pages
 constexpr unsigned kFreeToCountOn = 4;
 constexpr size_t kMostHabits = 1024;
 constexpr size_t kMostKeys = 8;
@@ -21,6 +23,7 @@ constexpr uint64_t kMostRunsTold = 3;     // apart, in one interval
 constexpr double kPagesPerWait = 24;      // that could be fetched and saved in its time
 
 uint64_t lock_cue(uint64_t key) { return cue_of({key}); }
+uint64_t work_cue(uint32_t thread, uint64_t signature) { return cue_of({thread, signature}); }
 uint64_t fault_cue(const Fault& fault) {
   return cue_of({fault.segment, fault.page, static_cast<uint64_t>(fault.access)});
 }
@@ -61,7 +64,8 @@ void WorkingSets::train(Entry& entry, Trail::Sample sample) {
   entry.expected = std::move(expected);
   entry.twice = sample.pages & entry.once;
   entry.once = std::move(sample.pages);
-  entry.late = sample.late & entry.expected;
+  entry.late = (sample.timed ? sample.late : entry.late) & entry.expected;
+  if (!sample.timed) return;
   entry.late_after = sample.late_after;
   entry.writes_after = sample.writes_after;
 }
@@ -87,16 +91,22 @@ void WorkingSets::train_starts(Thread& thread) {
     lengths = {length, lengths[0]};
     // A lone page is a forecast of nothing.
     Trail::Sample sample = trail.sample_since(&start);
-    if (sample.pages.count() > 1 || fault.access == Access::Read || find(fault_cue(fault)) != nullptr)
-      train(get(fault_cue(fault)), std::move(sample));
+    if (sample.pages.count() > 1 || fault.access == Access::Read || find(fault_cue(fault)) != nullptr) {
+      Entry& entry = get(fault_cue(fault));
+      entry.teacher = fault.thread;
+      train(entry, std::move(sample));
+    }
   }
 }
 
 bool WorkingSets::close_work(Thread& thread) {
   const Trail& trail = thread.trail;
+  thread.buffers.measure(trail.used(), thread.call.object);
   if (thread.context != 0 && (!trail.used().empty() || find(thread.context) != nullptr))
     train(get(thread.context), trail.sample_since(nullptr));
   if (trail.used().empty()) return false;
+  if (thread.context != 0)
+    train(get(work_cue(thread.call.thread, thread.signature)), trail.sample_since(nullptr));
   std::ranges::rotate(thread.past, thread.past.end() - 1);
   thread.past.front() = trail.used();
   thread.signature = trail.signature();
@@ -122,14 +132,26 @@ WorkingSets::Ending WorkingSets::begin_call(const SyncCall& call, Time now) {
   if (ending.lock != Lock()) thread.call.move = SyncCall::Move::Other;
   thread.trail = Trail();
   thread.hunch.reset();
+  thread.buffers.begin_interval();
   return ending;
+}
+
+WorkingSets::Entry* WorkingSets::entry_of_work(const Thread& thread) {
+  Entry* entry = find(work_cue(thread.call.thread, thread.signature));
+  return entry != nullptr && entry->samples >= kSamplesOfACall ? entry : nullptr;
 }
 
 WorkingSets::Entry* WorkingSets::entry_of_call(const Thread& thread) {
   Entry* lock = thread.call.may_lock() ? find(lock_cue(thread.call.key)) : nullptr;
   if (lock != nullptr) return lock;
   Entry* entry = find(thread.context);
-  return entry != nullptr && entry->samples >= kSamplesOfACall ? entry : nullptr;
+  if (entry == nullptr) return nullptr;
+  // A barrier may take several semaphores in turn, and each then has fewer samples of the same work.
+  Entry* work = entry->once.empty() ? nullptr : entry_of_work(thread);
+  if (work != nullptr && work->samples > entry->samples && entry->twice.count() > entry->once.count() / 2 &&
+      (entry->twice - work->expected).count() <= entry->twice.count() / 4)
+    return work;
+  return entry->samples >= kSamplesOfACall ? entry : nullptr;
 }
 
 Forecast WorkingSets::forecast_of(const Entry& entry) {
@@ -148,19 +170,24 @@ Forecast WorkingSets::forecast_of(const Entry& entry) {
 void WorkingSets::adopt(Trail& trail, const Entry& entry, const Forecast& forecast) {
   trail.foresee(forecast.expected, entry.trust > 0);
   trail.foresee(forecast.late, entry.trust > 0);
+  if (entry.trust % kRoundsPerCheck != 0 && entry.expected.count() <= kMostMappedAhead)
+    trail.rely(forecast.late);
 }
 
 WorkingSets::Outlook WorkingSets::outlook(uint32_t id) {
   const Thread& thread = threads_[id];
   const Entry* entry = entry_of_call(thread);
-  if (entry == nullptr) return {};
+  const Entry* work = entry_of_work(thread);
+  Footprint next_work = work == nullptr ? Footprint() : work->expected - work->late;
+  if (entry == nullptr) return {.next_work = std::move(next_work)};
   return {forecast_of(*entry), entry == find(lock_cue(thread.call.key)),
-          entry->free_in_a_row >= kFreeToCountOn};
+          entry->free_in_a_row >= kFreeToCountOn, std::move(next_work)};
 }
 
 Forecast WorkingSets::end_call(uint32_t id, bool succeeded, bool slept, Time now) {
   Thread& thread = threads_[id];
   thread.trail = Trail(now);
+  thread.has_run = false;
   if (Entry* lock = thread.call.may_lock() ? find(lock_cue(thread.call.key)) : nullptr)
     lock->free_in_a_row = succeeded && !slept ? lock->free_in_a_row + 1 : 0;
   if (!succeeded) {
@@ -174,22 +201,63 @@ Forecast WorkingSets::end_call(uint32_t id, bool succeeded, bool slept, Time now
   return forecast;
 }
 
+void WorkingSets::forget_lock(uint32_t id) {
+  if (const auto thread = threads_.find(id); thread != threads_.end())
+    thread->second.call.move = SyncCall::Move::Other;
+}
+
 Lock WorkingSets::lock_of(uint32_t id) const {
   const auto thread = threads_.find(id);
   return thread != threads_.end() && thread->second.call.may_lock() ? thread->second.call.lock() : Lock();
 }
 
-Forecast WorkingSets::on_fault(const Fault& fault, bool followed, Time now) {
+uint64_t WorkingSets::habit_of(const Thread& thread, const Fault& fault) {
+  const auto is_alike = [&](const Trail::Start& start) {
+    return start.fault.segment == fault.segment && start.fault.access == fault.access;
+  };
+  const uint64_t earlier =
+      std::min<uint64_t>(std::ranges::count_if(thread.trail.starts(), is_alike), kMostRunsTold);
+  return cue_of({fault.thread, fault.segment, static_cast<uint64_t>(fault.access), earlier,
+                 thread.call.object, static_cast<uint64_t>(thread.call.move)});
+}
+
+Forecast WorkingSets::on_fault(const Fault& fault, bool followed, bool in_rows, Time now) {
   Thread& thread = threads_[fault.thread];
   Trail& trail = thread.trail;
+  thread.has_run = true;
   if (trail.is_overdue(fault, now)) {
     trail.end(now);
     train_starts(thread);
     thread.context = 0;
     trail = Trail(now);
   }
+  // The pages of a known lock have a better forecast.
+  const bool guarded = thread.call.may_lock() && find(lock_cue(thread.call.key)) != nullptr;
+  const std::optional<Buffers::Guess> buffer =
+      learns_ && !guarded ? thread.buffers.on_fault(fault, thread.call.object) : std::nullopt;
+  const bool usual = buffer && buffer->usual;
+  Forecast forecast = forecast_run(thread, fault, followed, !in_rows && !usual, now);
+  if (!usual) return forecast;
+  KS_PROBE("pages: a thread begins another buffer");
+  // Its last page may be the next buffer's.
+  const PageRange range = buffer->pages.range;
+  if (fault.access == Access::Write)
+    forecast.expected.add(fault.segment, {range.first, range.count - 1}, Access::Write);
+  forecast.guessed.add(fault.segment, range, fault.access);
+  trail.foresee(forecast.guessed, false);
+  return forecast;
+}
+
+Forecast WorkingSets::forecast_run(Thread& thread, const Fault& fault, bool followed, bool by_length,
+                                   Time now) {
+  Trail& trail = thread.trail;
   Forecast forecast;
-  if (trail.foreseen().has(fault.segment, fault.page, fault.access)) return forecast;
+  if (trail.foreseen().has(fault.segment, fault.page, fault.access)) {
+    // Or a habit would outlive the shorter runs that a lock's forecast has covered.
+    if (fault.access == Access::Write && thread.call.may_lock() && !trail.has_written())
+      trail.start(fault, habit_of(thread, fault), now);
+    return forecast;
+  }
   if (trail.continues(fault)) {
     if (fault.access == Access::Read) return forecast;
     const std::optional<SegmentRange> hunch = std::exchange(thread.hunch, {});
@@ -200,12 +268,7 @@ Forecast WorkingSets::on_fault(const Fault& fault, bool followed, Time now) {
     return forecast;
   }
 
-  const auto is_alike = [&](const Trail::Start& start) {
-    return start.fault.segment == fault.segment && start.fault.access == fault.access;
-  };
-  const uint64_t earlier = std::min<uint64_t>(std::ranges::count_if(trail.starts(), is_alike), kMostRunsTold);
-  const uint64_t habit = cue_of({fault.thread, fault.segment, static_cast<uint64_t>(fault.access), earlier,
-                                 thread.call.object, static_cast<uint64_t>(thread.call.move)});
+  const uint64_t habit = habit_of(thread, fault);
   if (followed) trail.start(fault, habit, now);
 
   const Entry* entry = find(fault_cue(fault));
@@ -214,12 +277,15 @@ Forecast WorkingSets::on_fault(const Fault& fault, bool followed, Time now) {
     adopt(trail, *entry, forecast);
     if (forecast.expected.has(fault.segment, fault.page + 1, fault.access)) return forecast;
   }
+  if (!by_length) return forecast;
   const auto known = thread.habits.find(habit);
   const auto [last, before] = known == thread.habits.end() ? std::array<uint64_t, 2>{} : known->second;
   const auto [shorter, longer] = std::minmax(last, before);
   const bool steady = shorter > 1 && longer <= kLongestHabit && longer <= shorter + shorter / 8 + 1;
-  const uint64_t seen =
-      entry == nullptr ? 0 : entry->once.run_length(fault.segment, fault.page, fault.access);
+  // What another thread did once is no reason to put pages at risk.
+  const bool believed = entry != nullptr && (fault.access == Access::Read || entry->samples > 1 ||
+                                             entry->teacher == fault.thread);
+  const uint64_t seen = !believed ? 0 : entry->once.run_length(fault.segment, fault.page, fault.access);
   guess_run(thread, fault,
             steady                  ? longer
             : seen != 0             ? seen
@@ -239,6 +305,14 @@ void WorkingSets::guess_run(Thread& thread, const Fault& fault, uint64_t length,
   }
   forecast.guessed.add(fault.segment, {fault.page, length}, fault.access);
   thread.trail.foresee(forecast.guessed, false);
+}
+
+PageSet WorkingSets::imminent(const ExtentId& extent) const {
+  PageSet pages;
+  for (const auto& [id, thread] : threads_) {
+    if (!thread.has_run) pages |= thread.trail.trusted().in(extent).written;
+  }
+  return pages;
 }
 
 PageSet WorkingSets::used_lately(const ExtentId& extent, unsigned intervals) const {

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "model/sync_call.h"
+#include "pages/policy/buffers.h"
 #include "pages/policy/trail.h"
 
 namespace keyspan::pages {
@@ -27,7 +28,9 @@ struct Forecast {
 // Learns which pages follow which cue, so that a thread waits once for all of them, or not at all. The cues:
 // - a lock, for what is used between taking it and giving it back;
 // - any other call, together with the thread's last interval of work, which tells one step from the next;
+// - that interval alone, which is learnt sooner, and is known at the first of a barrier's calls;
 // - a fault that begins a run, for the rest of the interval;
+// - the first write to what seems to be the next of a pool's Buffers;
 // - failing those, the lengths of the thread's last runs at this point of its loop.
 //
 // It follows only writes, and reads of pages that move between nodes. See journal/working-sets.md.
@@ -46,19 +49,25 @@ class WorkingSets {
     Forecast forecast;
     bool locks = false;        // the call takes a known lock
     bool uncontended = false;  // which has been free the last few times
+    Footprint next_work;       // expected after this call or a later one
   };
 
   // Unless it `learns`, it knows only the lengths of runs.
   explicit WorkingSets(bool learns = true) : learns_(learns) {}
 
+  // Whether the call gives back a lock that its thread's last one took.
+  bool unlocks(const SyncCall& call) { return call.unlocks(threads_[call.thread].call); }
   Ending begin_call(const SyncCall& call, Time now);
 
   // For the interval after the thread's open call.
   Outlook outlook(uint32_t thread);
   Forecast end_call(uint32_t thread, bool succeeded, bool slept, Time now);
 
-  // `followed` is false for a read of a page that does not move.
-  Forecast on_fault(const Fault& fault, bool followed, Time now);
+  // The thread's open call has given back the lock that it took.
+  void forget_lock(uint32_t thread);
+
+  // `followed` is false for a read of a page that does not move. A thread `in_rows` is left to its scan.
+  Forecast on_fault(const Fault& fault, bool followed, bool in_rows, Time now);
 
   Trail& trail(uint32_t thread) { return threads_[thread].trail; }
 
@@ -68,18 +77,24 @@ class WorkingSets {
   // The lock that the thread may have just taken.
   Lock lock_of(uint32_t thread) const;
 
+  const Buffers& buffers(uint32_t thread) { return threads_[thread].buffers; }
+
   // The latest first.
   const std::array<Footprint, kAges>& past(uint32_t thread) { return threads_[thread].past; }
 
   // What any thread has used in its present interval, or in its last `intervals` of work.
   PageSet used_lately(const ExtentId& extent, unsigned intervals) const;
 
+  // What threads that have yet to run since their call are sure to write.
+  PageSet imminent(const ExtentId& extent) const;
+
   void forget_thread(uint32_t thread) { threads_.erase(thread); }
 
  private:
   struct Entry {
     unsigned samples = 0;
-    Footprint once;  // the last sample
+    uint32_t teacher = 0;  // the thread of a fault's last sample
+    Footprint once;        // the last sample
     Footprint twice;
     Footprint expected;
     Footprint late;
@@ -98,7 +113,9 @@ class WorkingSets {
 
   struct Thread {
     Trail trail;
-    SyncCall call;  // the last
+    Buffers buffers;
+    SyncCall call;         // the last
+    bool has_run = false;  // since then, as a fault shows
     uint64_t context = 0;
     uint64_t signature = 0;                 // of its last interval of work
     absl::InlinedVector<uint64_t, 8> keys;  // of its calls since
@@ -109,11 +126,14 @@ class WorkingSets {
 
   Entry* find(uint64_t cue);
   Entry& get(uint64_t cue);
+  Entry* entry_of_work(const Thread& thread);
   Entry* entry_of_call(const Thread& thread);
   void train(Entry& entry, Trail::Sample sample);
   void train_lock(Entry& entry, const Trail& trail);
   void train_starts(Thread& thread);
+  static uint64_t habit_of(const Thread& thread, const Fault& fault);
   static void guess_run(Thread& thread, const Fault& fault, uint64_t length, bool sure, Forecast& forecast);
+  Forecast forecast_run(Thread& thread, const Fault& fault, bool followed, bool by_length, Time now);
   bool close_work(Thread& thread);
   static Forecast forecast_of(const Entry& entry);
   static void adopt(Trail& trail, const Entry& entry, const Forecast& forecast);
