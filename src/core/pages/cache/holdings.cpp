@@ -1,6 +1,7 @@
 #include "pages/cache/holdings.h"
 
 #include "base/check.h"
+#include "base/probe.h"
 
 namespace keyspan::pages {
 
@@ -81,17 +82,21 @@ void Holdings::answer(Holding& holding, const PageSet& pages) {
 }
 
 void Holdings::accept(Holding& holding, const Grant& grant) {
-  KS_CHECK(grant.fresh == grant.pages - holding.held);
+  // A Free that overtook the request has made the shard forget this node's copies, which then stay as they
+  // are.
+  const PageSet fresh = grant.pages - holding.held;
+  KS_CHECK(grant.fresh.covers(fresh));
+  if (fresh != grant.fresh) KS_PROBE("pages: a request comes after its segment's free");
   if (grant.access == Access::Write) holding.writable |= grant.pages;
   if (!grant.pushed) answer(holding, grant.pages);
-  grant.data.pages.for_each_run([&](unsigned first, unsigned end) {
+  (grant.data.pages & fresh).for_each_run([&](unsigned first, unsigned end) {
     memory_.fill(holding.id.segment, holding.id.first_page() + first, grant.data.run(first, end));
   });
-  holding.held |= grant.fresh;
-  holding.unfilled |= grant.fresh - grant.data.pages;
+  holding.held |= fresh;
+  holding.unfilled |= fresh - grant.data.pages;
   // Only a long spell of writing asks for this much, and Memory may be able to work ahead of it.
   if (grant.access == Access::Write && grant.pages == PageSet::all()) fill_zeros(holding, grant.pages);
-  stats_.resident_pages += grant.fresh.count();
+  stats_.resident_pages += fresh.count();
   stats_.pages_fetched += grant.data.pages.count();
   touch(holding);
 }
