@@ -70,6 +70,7 @@ void Pager::bind(pages::Cache& cache, WakeRouter route_wake) {
 }
 
 void Pager::wake(const Wake& wake, std::function<void(int64_t)> done) {
+  if (parts_->wiring.server == nullptr) return done(0);
   parts_->futexes.wake(wake, std::move(done));
 }
 

@@ -37,7 +37,7 @@ class Pager {
   // Serves one incarnation's programs. Both objects must last until end().
   void begin(programs::Server& server, sysv::Caller& caller);
 
-  // Makes another node's FUTEX_WAKE here; see FutexWatch::wake.
+  // Makes another node's FUTEX_WAKE here; see FutexWatch::wake. Between incarnations it wakes nobody.
   void wake(const Wake& wake, std::function<void(int64_t)> done);
 
   // As programs::Server's, for faults.
