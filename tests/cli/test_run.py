@@ -7,6 +7,7 @@ import select
 import shutil
 import signal
 import subprocess
+import tempfile
 
 import pytest
 from support import *
@@ -130,9 +131,16 @@ def test_the_program_sees_its_node(node):
 
 
 def test_mounts_do_not_leak_where_they_are_shared(node):
-    script = 'before=$(cat /proc/self/mountinfo); "$@" && test "$before" = "$(cat /proc/self/mountinfo)"'
-    shared = ["unshare", "--mount", "sh", "-c", f"mount --make-rshared / && {{ {script}; }}", "sh"]
-    run_checked([*shared, *node.command(0, ["true"])])
+    # The new namespace starts with copies of other tests' mounts, which vanish when their folders are removed.
+    script = """
+        findmnt --list --noheadings --output TARGET | while read -r target; do
+          case $target in "$OWN"/*) ;; "$TEMP"/* | */keyspan-shm) case $BIN in "$target"/*) ;; *) umount --lazy --no-mtab "$target" ;; esac ;; esac
+        done
+        mount --make-rshared / && cat /proc/self/mountinfo && "$@" && echo && cat /proc/self/mountinfo"""
+    places = {"OWN": str(node.run_dir), "TEMP": tempfile.gettempdir(), "BIN": str(BIN)}
+    done = run_checked(["unshare", "--mount", "sh", "-c", script, "sh", *node.command(0, ["true"])], env=os.environ | places)
+    before, after = done.stdout.split("\n\n")
+    assert after.splitlines() == before.splitlines()
 
 
 def test_a_call_that_escapes_the_shim_makes_no_private_object(node):
