@@ -5,7 +5,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from localcluster import BIN, Machines, eventually, run_checked
+from localcluster import BIN, LocalCluster, Machines, eventually, run_checked
 
 HELPERS = BIN.parent / "tests/cli/bin"
 SUBJECT = HELPERS / "subject"
@@ -124,3 +124,15 @@ class LoneNode(Machines):
         while event not in self._events:
             self._events.append(read_line(self.agent.stdout))
         self._events.remove(event)
+
+
+PERL = ["perl", "-MIPC::SysV=IPC_CREAT,shmat,memread,memwrite", "-e"]
+
+
+def configured(folder, nodes, text, *options):
+    (folder / "settings.toml").write_text(text)
+    return LocalCluster(nodes, ["--config", folder / "settings.toml", *options])
+
+
+def log(cluster, node):
+    return (cluster.directory / f"node{node}/log").read_text()

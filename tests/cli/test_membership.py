@@ -6,15 +6,9 @@ import socket
 from localcluster import LocalCluster
 from support import *
 
-PERL = ["perl", "-MIPC::SysV=IPC_CREAT,shmat,memread,memwrite", "-e"]
 KEYS = 300
 SEND = f"msgsnd(msgget($_, IPC_CREAT | 0600), pack('l! a*', 1, $_), 0) or die for 1..{KEYS}"
 RECEIVE = f"for (1..{KEYS}) {{ msgrcv(msgget($_, 0), $text, 9, 0, 04000) or die qq($_: $!); substr($text, 8) == $_ or die }}"
-
-
-def configured(folder, nodes, text, *options):
-    (folder / "settings.toml").write_text(text)
-    return LocalCluster(nodes, ["--config", folder / "settings.toml", *options])
 
 
 def ask(cluster, node, command):
@@ -26,10 +20,6 @@ def ask(cluster, node, command):
 
 def chains(cluster):
     return [each["chain"] for each in ask(cluster, 0, "objects")["objects"]]
-
-
-def log(cluster, node):
-    return (cluster.directory / f"node{node}/log").read_text()
 
 
 def test_a_whole_failure_domain_can_crash():

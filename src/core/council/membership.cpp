@@ -48,7 +48,8 @@ const char* describe(Expulsion expulsion) {
 }
 
 void Membership::drain(NodeId node) {
-  if (ledger_.map().find(node) != nullptr) to_drain_.insert(node);
+  const Member* member = ledger_.map().find(node);
+  if (member != nullptr && !member->draining) to_drain_.insert(node);
 }
 
 void Membership::forget(NodeId node) {
@@ -63,6 +64,12 @@ void Membership::decide(Delta& delta) {
   const ClusterMap& map = ledger_.map();
   hold_expulsions_if_most_are_silent();
   pid_range_taken_.clear();
+  // Each asker has checked only its own drain, so together they may be too many.
+  const auto too_many = [&] {
+    const auto stays = [&](const auto& entry) { return entry.second.stays() && !to_drain_.contains(entry.first); };
+    return std::ranges::count_if(map.members, stays) < map.settings.copies;
+  };
+  while (!to_drain_.empty() && too_many()) to_drain_.erase(to_drain_.begin());
   // Every delta goes to every member, so a crowd is let in by the batch.
   const bool door_is_open = roster_.contacts().size() <= kCrowd || context_.now() >= door_opens_at_;
   if (door_is_open)

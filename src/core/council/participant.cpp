@@ -231,7 +231,7 @@ void Participant::ask_for_head(ShardId shard, Epoch epoch, std::optional<ShardId
       {.kind = Request::Kind::Head, .shard = {shard, epoch}, .spare = spare.value_or(shard)});
 }
 
-void Participant::programs_gone() { impl_->tenant().programs_gone(); }
+void Participant::programs_gone(bool has_unsaved_pages) { impl_->tenant().programs_gone(has_unsaved_pages); }
 void Participant::force_recovery() { impl_->force_recovery(); }
 
 void Participant::activate(ShardId shard, Epoch epoch) {
@@ -244,6 +244,10 @@ void Participant::report_unreachable(NodeId peer) {
 
 void Participant::drain(NodeId node) {
   impl_->tenant().request({.kind = Request::Kind::Drain, .node = node});
+}
+
+void Participant::stop_asking_to_drain(NodeId node) {
+  impl_->tenant().withdraw({.kind = Request::Kind::Drain, .node = node});
 }
 
 void Participant::forget(NodeId node) {

@@ -94,7 +94,7 @@ class Participant {
 
   // The programs of the last incarnation that on_admitted() named are all dead. The council expels it, if
   // it has not already, and admits the node again. No on_expelled() follows for it.
-  void programs_gone();
+  void programs_gone(bool has_unsaved_pages = false);
 
   // No path, direct or relayed, reaches `peer`. The council expels one of the two and moves its shards.
   // Call it again, about once a second, for as long as that lasts.
@@ -103,9 +103,10 @@ class Participant {
   // An operator's words.
 
   // A draining node loses its shards. It is removed once its agent has seen Member::draining, let the
-  // programs end, saved their pages, and called programs_gone(). If it is expelled first, it is admitted
-  // again.
+  // programs end, saved their pages, and called programs_gone(). If it is expelled first, or has pages
+  // left, it is admitted again. The council puts off a drain that would leave too few nodes.
   void drain(NodeId node);
+  void stop_asking_to_drain(NodeId node);
   void forget(NodeId node);  // its memory is gone for good: remove it once it is expelled
   void accept_loss();        // start the lost shards again, empty
   void force_recovery();     // the voters and members that do not answer are gone: go on without them

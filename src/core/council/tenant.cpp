@@ -202,10 +202,10 @@ void Tenant::leave(const std::string& reason) {
   listener_.on_removed(retired_ ? "it has drained" : reason, retired_);
 }
 
-void Tenant::programs_gone() {
+void Tenant::programs_gone(bool has_unsaved_pages) {
   if (running_ == kNoIncarnation) return;
-  // An expelled node may still have pages to hand back, and needs another incarnation for that.
-  retired_ = !expelled_ && map().find(context_.self.node)->draining;
+  // Handing pages back takes another incarnation.
+  retired_ = !expelled_ && !has_unsaved_pages && map().find(context_.self.node)->draining;
   ended_ = std::exchange(running_, kNoIncarnation);
   expelled_ = false;
   hurry();
@@ -307,6 +307,11 @@ void Tenant::watch() {
 
 void Tenant::request(const Request& request) {
   if (requests_.insert(request).second) unsent_.push_back(request);
+}
+
+void Tenant::withdraw(const Request& request) {
+  requests_.erase(request);
+  std::erase(unsent_, request);
 }
 
 bool Tenant::is_settled(const Request& request) const {

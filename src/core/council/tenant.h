@@ -27,7 +27,8 @@ class Tenant {
   Time next_deadline() const;
 
   void request(const Request& request);
-  void programs_gone();
+  void withdraw(const Request& request);
+  void programs_gone(bool has_unsaved_pages);
 
   const ClusterMap& map() const { return copy_.map(); }
   std::optional<Address> leader() const;  // if it was heard lately

@@ -40,6 +40,7 @@ struct Member {
   bool forgotten = false;  // by an operator: it leaves the map when its lease has ended
   Expulsion expulsion = Expulsion::None;
 
+  bool stays() const { return !suspected && !draining; }
   bool operator==(const Member&) const = default;
   KS_FIELDS(address, name, domain, incarnation, pids, suspected, draining, forgotten, expulsion)
 };
@@ -93,6 +94,13 @@ struct ClusterMap {
 
   // Whether this map is new enough to know of the origin's admission.
   bool knows(const Origin& origin) const { return origin.incarnation <= last_incarnation; }
+
+  // The members that could hold the copies if `leaver` drained.
+  int staying_without(NodeId leaver) const {
+    int count = 0;
+    for (const auto& [node, member] : members) count += node != leaver && member.stays() ? 1 : 0;
+    return count;
+  }
 
   // Requires knows(origin).
   Standing standing(const Origin& origin) const {

@@ -99,7 +99,7 @@ void Node::programs_gone() {
   cache_.end();
   router_.end();
   caller_.reset();
-  council_.programs_gone();
+  council_.programs_gone(cache_.has_unsaved_writes());
 }
 
 void Node::send(NodeId to, Lane lane, replication::Message message) {

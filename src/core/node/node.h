@@ -84,6 +84,8 @@ class Node final : public NetworkListener,
   void on_memory_reading(const replication::MemoryReading& reading);
   const replication::Admission& admission() { return shards_.admission(); }
 
+  uint64_t pieces_copied() const { return shards_.pieces_copied(); }
+
   NodeId id() const { return id_; }
   const ClusterMap& map() const { return council_.map(); }
   const links::Links& links() const { return links_; }

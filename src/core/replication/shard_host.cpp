@@ -292,7 +292,11 @@ size_t ShardHost::seal_and_copy(ShardId id) {
 
 void ShardHost::confirm(NodeId target, const Copied& copied) {
   const auto copy = outgoing_.find(copied.shard);
-  if (copy == outgoing_.end() || !copy->second.confirm(target, copied)) return;
+  if (copy == outgoing_.end()) return;
+  const auto leaves = [&](NodeId node) { return map_.find(node) == nullptr || !map_.find(node)->stays(); };
+  if (map_.settings.holds_pages(copied.shard) || std::ranges::any_of(map_.shards[copied.shard].chain, leaves))
+    ++pieces_copied_;
+  if (!copy->second.confirm(target, copied)) return;
   if (!copies_.copied(copied.shard, copied.epoch, target)) return;
   outgoing_.erase(copy);
   activate_(copied.shard, copied.epoch);

@@ -31,6 +31,10 @@ class ShardHost {
   bool send_copies();
   bool has_copies_to_send() const;
 
+  // Rises while this node's copies for a change of members get anywhere. Heads that follow their callers do
+  // not count, since they may move for ever.
+  uint64_t pieces_copied() const { return pieces_copied_; }
+
   Admission& admission() { return admission_; }
   Steering& steering() { return steering_; }
 
@@ -81,6 +85,7 @@ class ShardHost {
   CopyQueue copies_;
   std::map<ShardId, OutgoingCopy> outgoing_;  // until every target has confirmed it
   ShardId advanced_last_ = 0;
+  uint64_t pieces_copied_ = 0;
   Origin keeper_;
   std::vector<std::pair<NodeId, Message>> early_;  // from nodes whose map was ahead of this one's
 };

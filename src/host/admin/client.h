@@ -11,6 +11,12 @@ using Json = nlohmann::ordered_json;
 // Left in its run folder by an agent that ended because its node had drained.
 inline constexpr char kDrainedFile[] = "drained";
 
+// Commands look here for the machine's agent. If its settings name another folder, it leaves a link here that
+// leads there. Inside a node this folder is that node's own, and has no such link.
+inline constexpr char kUsualRunDir[] = "/run/keyspan";
+inline constexpr char kMovedLink[] = "moved";
+inline constexpr char kInstalledConfig[] = "/etc/keyspan/keyspan.toml";
+
 // An agent's sockets: for root, and for any user.
 inline constexpr char kAdminSocket[] = "admin.sock";
 inline constexpr char kUsersSocket[] = "users.sock";

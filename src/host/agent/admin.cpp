@@ -1,6 +1,7 @@
 #include "agent/admin.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -90,22 +91,42 @@ Json status(Agent& agent) {
   return status;
 }
 
-NodeId named_node(const ClusterMap& map, const std::string& name) {
+// A machine that has come back at another address has its dead entry's name, so the likelier state counts first.
+NodeId named_node(const ClusterMap& map, const std::string& name, bool likely_silent) {
+  std::vector<NodeId> found;
   for (const auto& [node, member] : map.members) {
-    if (member.name == name || to_string(member.address) == name) return node;
+    if (member.name == name || to_string(member.address) == name) found.push_back(node);
   }
-  throw std::runtime_error(fmt::format("no node is called {}: see `keyspan status`", Json(name).dump()));
+  if (found.empty())
+    throw std::runtime_error(fmt::format("no node is called {}: see `keyspan status`", Json(name).dump()));
+  const auto is_unlikely = [&](NodeId node) {
+    const Member& member = *map.find(node);
+    return (member.suspected && member.incarnation == kNoIncarnation) != likely_silent;
+  };
+  if (!std::ranges::all_of(found, is_unlikely)) std::erase_if(found, is_unlikely);
+  if (found.size() > 1) {
+    throw std::runtime_error(fmt::format("{} nodes are called {}: give the address that `keyspan status` shows",
+                                         found.size(), Json(name).dump()));
+  }
+  return found.front();
 }
 
-NodeId drainable(const ClusterMap& map, NodeId node) {
-  const auto stays = [&](const auto& entry) {
-    return entry.first != node && !entry.second.draining && !entry.second.suspected;
-  };
-  if (const auto left = std::ranges::count_if(map.members, stays); left < map.settings.copies) {
-    throw std::runtime_error(fmt::format("only {} nodes would be left to hold {} copies: add a node first",
-                                         left, map.settings.copies));
+bool is_own_pid_namespace(const Agent& agent, uint64_t inode) {
+  struct stat own{};
+  return agent.warden() != nullptr && fstat(agent.warden()->pid_namespace(), &own) == 0 && own.st_ino == inode;
+}
+
+Json begin_drain(Agent& agent, const Json& request) {
+  const ClusterMap& map = agent.node().map();
+  const NodeId self = agent.node().id();
+  const NodeId node = request.contains("node") ? named_node(map, request["node"], false) : self;
+  if (map.find(node) == nullptr) return {{"outside", true}};
+  if (node == self && is_own_pid_namespace(agent, request.value("waits_in_pid_namespace", uint64_t{0}))) {
+    throw std::runtime_error(
+        "the drain would wait for this very session, which is inside Keyspan: log in as root, or use --no-wait "
+        "and log out");
   }
-  return node;
+  return agent.drains().begin(node, request.value("shards_only", false));
 }
 
 NodeId forgettable(const ClusterMap& map, NodeId node) {
@@ -128,11 +149,11 @@ void administer(Agent& agent, const Json& request, const admin::Server::Reply& r
   council::Participant& council = agent.node().council();
   if (command == "activity") return reply(activity(agent));
   if (agent.diagnosis().serve(request, 0, reply)) return;
+  if (command == "drain") return reply(begin_drain(agent, request));
+  if (command == "drain-progress") return reply(agent.drains().progress(request.at("id"), request.value("shards_only", false)));
 
-  if (command == "drain") {
-    council.drain(drainable(council.map(), named_node(council.map(), request.at("node"))));
-  } else if (command == "forget") {
-    council.forget(forgettable(council.map(), named_node(council.map(), request.at("node"))));
+  if (command == "forget") {
+    council.forget(forgettable(council.map(), named_node(council.map(), request.at("node"), true)));
   } else if (command == "accept-loss") {
     council.accept_loss();
   } else if (command == "force-council") {

@@ -1,5 +1,6 @@
 #include "agent/agent.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <fstream>
@@ -13,9 +14,8 @@ namespace {
 // Time for the council to hear that the programs are gone, so that their undo need not wait for the lease.
 constexpr Duration kFarewell = 50ms;
 
-// How long an agent that was told to stop tries to save its pages. A drain tries for as long as it takes.
-constexpr Duration kLastSave = 20s;
-constexpr Duration kDrainCheck = 100ms;
+constexpr Duration kLeavingCheck = 100ms;
+constexpr char kStopped[] = "the node's agent was stopped";
 
 }  // namespace
 
@@ -36,13 +36,17 @@ Agent::Agent(os::EventLoop& loop, const Config& config, const node::Options& opt
 
 Agent::Ending Agent::run() {
   loop_.run(*this);
+  if (const std::string rest = left_behind(); gave_up_ && !rest.empty()) {
+    throw std::runtime_error(fmt::format("no bytes moved for {} s, so the agent ends with {}: see `keyspan status`",
+                                         Headway::kPatience.count(), rest));
+  }
   return *ending_;
 }
 
 void Agent::stop() {
   ending_ = ending_.value_or(Ending::Stopped);
-  kill_programs("the node's agent was stopped");
-  limit_last_save(loop_.clock().now() + kLastSave);
+  kill_programs(kStopped);
+  check_leaving_at_ = Time::min();
 }
 
 KeySpaces& Agent::key_spaces() {
@@ -52,12 +56,9 @@ KeySpaces& Agent::key_spaces() {
 
 bool Agent::poll() {
   const Time now = loop_.turn_time();
-  if (now >= check_drain_at_) check_drain(now);
-  if (now >= end_incarnation_at_) end_incarnation();
-  if (ending_ && !warden_) {
-    leave_at_ = std::min(leave_at_, now + kFarewell);
-    if (now >= leave_at_) loop_.stop();
-  }
+  if (incarnation_is_over_) end_incarnation();
+  if (now >= check_leaving_at_) check_leaving(now);
+  if (now >= leave_at_) loop_.stop();
   roll_call_.tick();
   memory_watch_.poll(now);
   const bool worked = node_.poll();
@@ -66,13 +67,13 @@ bool Agent::poll() {
 }
 
 Time Agent::prepare_to_sleep() {
-  if (ending_ && !warden_ && leave_at_ == kNever) return Time::min();
+  if (incarnation_is_over_) return Time::min();
   return std::min({node_.next_deadline(), transport_.next_deadline(), roll_call_.next_deadline(),
-                   check_drain_at_, end_incarnation_at_, leave_at_});
+                   check_leaving_at_, leave_at_});
 }
 
 void Agent::on_admitted(PidRange pids, Time lease_end) {
-  if (ending_) return;
+  if (leave_at_ != kNever) return;
   spdlog::info("admitted, with pids {} to {}", pids.first, pids.first + pids.count - 1);
   refusal_.clear();
   draining_ = false;  // a drain that an expulsion cut short starts again
@@ -105,9 +106,13 @@ void Agent::on_admitted(PidRange pids, Time lease_end) {
   profiler_ = std::make_unique<profile::Profiler>(
       loop_, *server_, pager_, [this](sysv::SpaceId space) { return warden_->space_tags().name_of(space); });
   follow_drain();
+  if (!ending_) return;
+  kill_programs(kStopped);  // it is here only to hand its pages back
+  headway_.note();
 }
 
 void Agent::on_map_changed() {
+  drains_.on_map_changed();
   remote_kill_.on_map_changed();
   remote_wake_.on_map_changed();
   follow_drain();
@@ -120,7 +125,7 @@ void Agent::on_lease_extended(Time lease_end) {
 void Agent::on_expelled(const std::string& reason) {
   spdlog::error("expelled: {}", reason);
   kill_programs("the node was expelled: " + reason);
-  limit_last_save(Time::min());
+  incarnation_is_over_ = programs_gone_;
 }
 
 void Agent::on_refused(const std::string& reason) {
@@ -133,7 +138,9 @@ void Agent::on_removed(const std::string& reason, bool drained) {
   if (drained) std::ofstream(run_dir_ / admin::kDrainedFile).flush();
   ending_ = ending_.value_or(drained ? Ending::Stopped : Ending::Removed);
   kill_programs("the node left the cluster: " + reason);
-  limit_last_save(Time::min());
+  removed_ = true;
+  incarnation_is_over_ = programs_gone_;
+  check_leaving_at_ = Time::min();
 }
 
 void Agent::on_note(NodeId from, const Bytes& note) {
@@ -155,22 +162,40 @@ void Agent::kill_programs(const std::string& why) {
   pager_.abandon_remote_execs();
 }
 
-void Agent::limit_last_save(Time end) {
-  if (programs_gone_) end_incarnation_at_ = std::min(end_incarnation_at_, end);
-}
-
 // A draining node takes no new programs, and leaves once those that it has have ended by themselves.
 void Agent::follow_drain() {
   const Member* self = node_.map().find(node_.id());
   if (self == nullptr || !self->draining || std::exchange(draining_, true)) return;
   spdlog::info("draining: this agent ends when its programs have");
   if (warden_) warden_->refuse_new_programs("the node is draining; use another");
-  check_drain_at_ = Time::min();
+  check_leaving_at_ = Time::min();
 }
 
-void Agent::check_drain(Time now) {
+// A drain tries for as long as it takes, and a stop for as long as bytes move.
+void Agent::check_leaving(Time now) {
+  check_leaving_at_ = now + kLeavingCheck;
   if (warden_ && !warden_->has_programs()) kill_programs("the node has drained");
-  check_drain_at_ = warden_ && !killing_ ? now + kDrainCheck : kNever;
+  if (!ending_ || (warden_ && !programs_gone_)) return;
+  const uint64_t saves = node_.cache().saves_confirmed();
+  if (node_.cache().has_unsaved_writes() && std::exchange(saves_confirmed_, saves) != saves) headway_.note();
+  if (must_stay() && !headway_.stalled()) return;
+  gave_up_ |= must_stay();
+  incarnation_is_over_ = programs_gone_;
+  if (!warden_) leave_at_ = std::min(leave_at_, now + kFarewell);
+}
+
+bool Agent::must_stay() {
+  if (removed_ || gave_up_) return false;
+  return warden_ || node_.cache().has_unsaved_writes() || (draining_ && copies_on(node_.map(), node_.id()) > 0);
+}
+
+std::string Agent::left_behind() {
+  std::vector<std::string> parts;
+  if (node_.cache().has_unsaved_writes())
+    parts.push_back(fmt::format("unsaved pages, which are lost ({} of them written)", node_.cache().pages_to_hand_back()));
+  if (const int copies = copies_on(node_.map(), node_.id()); draining_ && copies > 0)
+    parts.push_back(fmt::format("its copies of {} shards, which are lost if their other holders go too", copies));
+  return fmt::format("{}", fmt::join(parts, ", and "));
 }
 
 // A node that stays hands its unsaved pages back in its next incarnation. One that leaves must save them now.
@@ -178,13 +203,12 @@ void Agent::on_programs_gone(const std::string& why) {
   spdlog::warn("this node's programs are gone: {}", why);
   killing_ = programs_gone_ = true;
   const Member* self = node_.map().find(node_.id());
-  const bool may_save = self != nullptr && self->incarnation != kNoIncarnation;
+  const bool may_save = !removed_ && self != nullptr && self->incarnation != kNoIncarnation;
   if (!may_save || !(ending_ || draining_)) {
-    end_incarnation_at_ = Time::min();
+    incarnation_is_over_ = true;
     return;
   }
-  if (ending_) limit_last_save(loop_.clock().now() + kLastSave);
-  server_->when_settled([this] { node_.cache().save_writes([this] { end_incarnation_at_ = Time::min(); }); });
+  server_->when_settled([this] { node_.cache().save_writes([this] { incarnation_is_over_ = true; }); });
 }
 
 void Agent::end_incarnation() {
@@ -195,8 +219,8 @@ void Agent::end_incarnation() {
   key_spaces_.reset();
   warden_.reset();
   node_.programs_gone();
-  killing_ = programs_gone_ = false;
-  end_incarnation_at_ = kNever;
+  killing_ = programs_gone_ = incarnation_is_over_ = false;
+  if (ending_) check_leaving_at_ = Time::min();
 }
 
 }  // namespace keyspan::agent

@@ -6,6 +6,8 @@
 
 #include "agent/config.h"
 #include "agent/diagnosis.h"
+#include "agent/drains.h"
+#include "agent/headway.h"
 #include "agent/key_spaces.h"
 #include "agent/memory_watch.h"
 #include "agent/remote_kill.h"
@@ -30,7 +32,8 @@ class Agent final : public os::Task, node::Host {
 
   Agent(os::EventLoop& loop, const Config& config, const node::Options& options);
 
-  // Serves until stop(), or until the cluster has no more use for this agent.
+  // Serves until stop(), or until the cluster has no more use for this agent. Throws what a stop had to leave
+  // behind.
   Ending run();
 
   // Kills the node's programs, saves their pages, tells the council, and ends run().
@@ -44,6 +47,8 @@ class Agent final : public os::Task, node::Host {
   const transport::Transport& transport() const { return transport_; }
   const warden::Warden* warden() const { return warden_.get(); }
   RollCall& roll_call() { return roll_call_; }
+  Headway& headway() { return headway_; }
+  Drains& drains() { return drains_; }
   KeySpaces& key_spaces();  // throws unless it is serving
   Diagnosis& diagnosis() { return diagnosis_; }
   programs::Server* server() { return server_.get(); }
@@ -62,9 +67,10 @@ class Agent final : public os::Task, node::Host {
   void on_note(NodeId from, const Bytes& note) override;
 
   void kill_programs(const std::string& why);
-  void limit_last_save(Time end);
   void follow_drain();
-  void check_drain(Time now);
+  void check_leaving(Time now);
+  std::string left_behind();
+  bool must_stay();
   void on_programs_gone(const std::string& why);
   void end_incarnation();
 
@@ -79,6 +85,8 @@ class Agent final : public os::Task, node::Host {
   RemoteWake remote_wake_{node_, pager_};
   Diagnosis diagnosis_{*this};
   RollCall roll_call_;
+  Headway headway_{node_, loop_.clock(), roll_call_};
+  Drains drains_{*this};
   MemoryWatch memory_watch_;
 
   std::unique_ptr<KeySpaces> key_spaces_;
@@ -89,8 +97,11 @@ class Agent final : public os::Task, node::Host {
   bool killing_ = false;
   bool programs_gone_ = false;
   bool draining_ = false;
-  Time check_drain_at_ = kNever;
-  Time end_incarnation_at_ = kNever;
+  bool incarnation_is_over_ = false;
+  bool removed_ = false;
+  bool gave_up_ = false;
+  std::optional<uint64_t> saves_confirmed_;
+  Time check_leaving_at_ = kNever;
 
   std::string refusal_;
   std::optional<Ending> ending_;

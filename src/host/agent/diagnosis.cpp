@@ -114,6 +114,7 @@ void Diagnosis::answer(const Json& question, const Reply& reply) {
   const std::string command = question.at("command");
   const uint32_t user = question.at("user");
   if (command == "roll-call") return reply(user == 0 ? activity(agent_) : activity(agent_, user));
+  if (command == "headway") return reply({{"pieces_copied", agent_.node().pieces_copied()}});
   if (agent_.server() == nullptr) return reply(Json::object());
   if (command == "callers") return reply(callers(*agent_.server(), user));
   const auto send = [reply](const profile::Window& window) { reply({{"processes", window}}); };

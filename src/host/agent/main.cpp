@@ -7,6 +7,7 @@
 #include <sys/file.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sysexits.h>
 #include <systemd/sd-daemon.h>
@@ -15,12 +16,15 @@
 #include <csignal>
 
 #include "admin/client.h"
+#include "admin/usage.h"
 #include "agent/admin.h"
 #include "agent/metrics.h"
 #include "os/scheduling.h"
 
 namespace keyspan::agent {
 namespace {
+
+namespace fs = std::filesystem;
 
 // The agent was taken out of its cluster; a new one can join.
 constexpr int kExitRemoved = 75;
@@ -38,16 +42,36 @@ os::Fd stop_signals() {
   return os::Fd(os::must(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK), "cannot watch signals"));
 }
 
-os::Fd claim_run_dir(const std::filesystem::path& run_dir) {
-  std::filesystem::create_directories(run_dir);
-  std::filesystem::permissions(run_dir, std::filesystem::perms(0755));
+// A folder that exists keeps its mode: it may serve others too.
+void make_folder(const fs::path& folder) {
+  const mode_t mask = umask(022);
+  fs::create_directories(folder);
+  umask(mask);
+}
+
+os::Fd claim_run_dir(const fs::path& run_dir) {
+  make_folder(run_dir);
+  if ((fs::status(run_dir).permissions() & (fs::perms::group_write | fs::perms::others_write)) != fs::perms::none) {
+    throw ConfigError(fmt::format("run_dir must be a folder that only root can write to, which {:?} is not",
+                                  run_dir.string()));
+  }
   os::Fd lock(os::must(open((run_dir / "agent.lock").c_str(), O_CREAT | O_RDWR | O_CLOEXEC, 0600),
                        "cannot make a lock file"));
   if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
     throw std::runtime_error(
         fmt::format("another agent uses {}: stop it, or give this one its own --run-dir", run_dir.string()));
   }
+  fs::remove(run_dir / admin::kMovedLink);
   return lock;
+}
+
+// The unit's stop, the Slurm scripts and ssh logins name no folder.
+void show_the_way(const fs::path& run_dir) {
+  const fs::path usual = admin::kUsualRunDir;
+  make_folder(usual);
+  if (fs::equivalent(usual, run_dir)) return;
+  fs::remove(usual / admin::kMovedLink);
+  fs::create_symlink(fs::absolute(run_dir), usual / admin::kMovedLink);
 }
 
 // An agent holds descriptors for each peer, each process and each segment.
@@ -71,7 +95,7 @@ void raise_priority() {
   os::must(scheduling.apply(), "cannot raise the agent's priority");
 }
 
-int serve(const Config& config) {
+int serve(const Config& config, bool is_installed) {
   const node::Options options = node_options(config);
   warden::check_machine();
   raise_descriptor_limit();
@@ -79,6 +103,7 @@ int serve(const Config& config) {
   std::signal(SIGPIPE, SIG_IGN);
   const os::Fd signals = stop_signals();
   const os::Fd lock = claim_run_dir(config.run_dir);
+  if (is_installed) show_the_way(config.run_dir);
 
   os::EventLoop loop;
   Agent agent(loop, config, options);
@@ -121,8 +146,12 @@ int parse_and_serve(int argc, char** argv) {
   app.add_option("--domain", config.domain, "This node's failure domain, such as its rack");
   app.add_flag("--first-start", config.first_start,
                "No cluster has had this key and council: do not wait for an earlier one's leases to end");
-  CLI11_PARSE(app, argc, argv);
-  return serve(config);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return admin::answer_usage(app, error, EX_CONFIG);
+  }
+  return serve(config, app.count("--run-dir") == 0 && app["--config"]->as<std::string>() == admin::kInstalledConfig);
 }
 
 }  // namespace

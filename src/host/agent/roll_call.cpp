@@ -35,7 +35,9 @@ void RollCall::on_note(NodeId from, const Bytes& bytes) {
   const Member* member = node_.map().find(from);
   if (round == open_.end() || member == nullptr) return;
   Json answer = Json::parse(note->json, nullptr, false);
-  if (answer.is_object()) round->second.answers[member->name] = std::move(answer);
+  Json& answers = round->second.answers;
+  if (answer.is_object())
+    answers[answers.contains(member->name) ? to_string(member->address) : member->name] = std::move(answer);
   round->second.awaited.erase(from);
   if (round->second.awaited.empty()) finish(note->number);
 }

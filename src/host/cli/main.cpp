@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "admin/usage.h"
 #include "cli/commands.h"
 
 int main(int argc, char** argv) {
@@ -23,11 +24,8 @@ int main(int argc, char** argv) {
   try {
     app.parse(dashes - argv, argv);
     return 0;
-  } catch (const CLI::Success& request) {
-    return app.exit(request);
   } catch (const CLI::ParseError& error) {
-    fmt::print(stderr, "keyspan: {}; see --help\n", error.what());
-    return 2;
+    return keyspan::admin::answer_usage(app, error, 2);
   } catch (const std::exception& error) {
     fmt::print(stderr, "keyspan: {}\n", error.what());
     return 1;

@@ -41,17 +41,24 @@ std::filesystem::path best_informed(const LocalCluster& cluster) {
   return cluster.run_dir(best.value_or(*running));
 }
 
+std::filesystem::path machines_run_dir() {
+  const std::filesystem::path usual = admin::kUsualRunDir;
+  std::error_code no_link;
+  const std::filesystem::path moved = std::filesystem::read_symlink(usual / admin::kMovedLink, no_link);
+  return no_link ? usual : moved;
+}
+
 }  // namespace
 
 void Target::add_options(CLI::App& command) {
   CLI::Option* dir =
       command.add_option("--dir", cluster_dir, "A local cluster's folder, as given to `keyspan up`");
   command.add_option("--node", node, "One of its nodes, from 0")->needs(dir);
-  command.add_option("--run-dir", own_run_dir, "The agent's --run-dir, if not /run/keyspan")->excludes(dir);
+  command.add_option("--run-dir", own_run_dir, "The agent's --run-dir, if it was given one")->excludes(dir);
 }
 
 std::filesystem::path Target::run_dir() const {
-  if (cluster_dir.empty()) return own_run_dir;
+  if (cluster_dir.empty()) return own_run_dir.empty() ? machines_run_dir() : own_run_dir;
   const LocalCluster cluster = LocalCluster::open(cluster_dir);
   return node ? cluster.run_dir(cluster.checked(*node)) : best_informed(cluster);
 }

@@ -12,7 +12,7 @@ namespace keyspan::cli {
 struct Target {
   std::filesystem::path cluster_dir;  // empty for this machine's own agent
   std::optional<int> node;
-  std::filesystem::path own_run_dir = "/run/keyspan";
+  std::filesystem::path own_run_dir;  // empty for wherever that agent is
 
   // Adds --dir, --node and --run-dir.
   void add_options(CLI::App& command);

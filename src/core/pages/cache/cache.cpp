@@ -234,6 +234,9 @@ bool Cache::has_unsaved_writes() const {
   return !parts_->holdings.at_risk().empty() || !parts_->outbox.all_saved();
 }
 
+uint64_t Cache::pages_to_hand_back() const { return parts_->outbox.pages_to_hand_back(); }
+uint64_t Cache::saves_confirmed() const { return parts_->outbox.confirmations(); }
+
 void Cache::save_writes(std::function<void()> done) {
   parts_->fetcher.pause_writing();
   parts_->saver.flush_all();

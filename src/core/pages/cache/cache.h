@@ -110,8 +110,14 @@ class Cache final : public ShardClient {
   void on_fork(uint32_t process);
   void on_unmapped(uint32_t process, SegmentId segment);
 
-  // Whether a crash of this node could lose a page. Constant time.
+  // Whether a crash of this node could lose a page, of this incarnation or an earlier one. Constant time.
   bool has_unsaved_writes() const;
+
+  // The written pages of ended incarnations that no shard has confirmed yet.
+  uint64_t pages_to_hand_back() const;
+
+  // Rises for as long as saving gets anywhere.
+  uint64_t saves_confirmed() const;
 
   // Saves everything written so far and gives back the write rights. Waits for Memory::deaths_committed.
   void save_writes(std::function<void()> done);

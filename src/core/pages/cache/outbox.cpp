@@ -49,6 +49,9 @@ void Outbox::end(const std::vector<Departure>& held) {
   second_wave_.clear();
   unsaved_bytes_ = 0;
   open_.clear();
+  for (const auto& [shard, session] : sessions_) {
+    for (const Salvaged& salvaged : session.hand_backs) open_.emplace(salvaged.handed.extent, kOldestTicket);
+  }
   waiters_.clear();
   finished_.clear();
 }
@@ -153,15 +156,23 @@ std::function<void()> Outbox::take_finished() {
 }
 
 void Outbox::on_saved(ShardId shard) {
-  Session& session = sessions_[shard];
-  if (session.hand_backs.empty()) {
-    confirm_oldest(session);
-  } else {
-    session.hand_backs.pop_front();
+  ++confirmations_;
+  confirm_oldest(sessions_[shard]);
+}
+
+uint64_t Outbox::pages_to_hand_back() const {
+  uint64_t pages = 0;
+  for (const auto& [shard, session] : sessions_) {
+    for (const Salvaged& salvaged : session.hand_backs) pages += salvaged.handed.changed.count();
   }
+  return pages;
 }
 
 void Outbox::confirm_oldest(Session& session) {
+  if (!session.hand_backs.empty()) {
+    close_ticket(session.hand_backs.front().handed.extent, kOldestTicket);
+    return session.hand_backs.pop_front();
+  }
   KS_CHECK(!session.unsaved.empty());
   close_ticket(session.unsaved.front().returned.extent, session.unsaved.front().ticket);
   unsaved_bytes_ -= session.unsaved.front().returned.data.bytes.size();
@@ -186,7 +197,7 @@ void Outbox::on_shard_lost(ShardId shard) {
   first_wave_.erase(shard);
   second_wave_.erase(shard);
   Session& session = sessions_[shard];
-  while (!session.unsaved.empty()) confirm_oldest(session);
+  while (!session.hand_backs.empty() || !session.unsaved.empty()) confirm_oldest(session);
   sessions_.erase(shard);
 }
 

@@ -59,6 +59,8 @@ class Outbox {
 
   bool all_saved() const { return open_.empty(); }
   uint64_t unsaved_bytes() const { return unsaved_bytes_; }
+  uint64_t pages_to_hand_back() const;
+  uint64_t confirmations() const { return confirmations_; }
 
   void on_write_grant(ShardId shard, GrantNumber number) { sessions_[shard].last_grant = number; }
   void on_saved(ShardId shard);
@@ -66,6 +68,9 @@ class Outbox {
   void on_shard_lost(ShardId shard);
 
  private:
+  // A hand-back's, so that every mark covers it.
+  static constexpr Ticket kOldestTicket = 0;
+
   struct Unsaved {
     Return returned;
     Ticket ticket = 0;
@@ -116,7 +121,8 @@ class Outbox {
   Queues first_wave_;   // goes once the deaths now awaited are committed
   Queues second_wave_;  // may have seen later deaths, so Memory must be asked again
   uint64_t unsaved_bytes_ = 0;
-  Ticket ticket_ = 0;
+  uint64_t confirmations_ = 0;
+  Ticket ticket_ = kOldestTicket;
   absl::btree_multiset<std::pair<ExtentId, Ticket>> open_;
   std::multimap<std::pair<ExtentId, Ticket>, std::shared_ptr<Waiter>> waiters_;
   std::deque<std::function<void()>> finished_;

@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "admin/usage.h"
 #include "cli/admin_client.h"
 #include "cli/doctor/doctor.h"
 #include "cli/local_cluster.h"
@@ -24,7 +25,8 @@ bool Report::check(const std::string& name, const std::function<void()>& test) {
 
 namespace {
 
-constexpr char kInstalledConfig[] = "/etc/keyspan/keyspan.toml";
+using admin::kInstalledConfig;
+
 constexpr const char* kResultNames[] = {"ok", "warning", "problem"};
 
 // Which node to examine: this machine's, or one of a local cluster's.
@@ -83,7 +85,11 @@ int parse_and_examine(int argc, char** argv) {
           ->excludes(config);
   app.add_option("--node", subject.node, "One of its nodes (default: 0)")->needs(dir);
   app.add_flag("--json", json, "Print JSON");
-  CLI11_PARSE(app, argc, argv);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return admin::answer_usage(app, error, 2);
+  }
 
   const Report report = examine(subject);
   cli::Json checks = cli::Json::array();

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "admin/usage.h"
 #include "cli/profile/print.h"
 #include "cli/profile/summary.h"
 #include "cli/target.h"
@@ -103,11 +104,8 @@ int parse_and_profile(int argc, char** argv) {
   app.add_flag("--json", options.json, "Print JSON");
   try {
     app.parse(argc, argv);
-  } catch (const CLI::Success& request) {
-    return app.exit(request);
   } catch (const CLI::ParseError& error) {
-    fmt::print(stderr, "keyspan: {}; see --help\n", error.what());
-    return 2;
+    return admin::answer_usage(app, error, 2);
   }
   show_profile(options);
   return 0;

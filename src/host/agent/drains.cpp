@@ -1,0 +1,87 @@
+#include "agent/drains.h"
+
+#include <fmt/format.h>
+
+#include "agent/agent.h"
+
+namespace keyspan::agent {
+namespace {
+
+// A dead node is suspected, expelled and removed, each by a version of the map.
+constexpr MapVersion kVersionsOfADeath = 3;
+
+}  // namespace
+
+Drains::Json Drains::begin(NodeId node, bool shards_only) {
+  const ClusterMap& map = agent_.node().map();
+  const Member& member = *map.find(node);
+  if (node != agent_.node().id() && member.suspected && member.incarnation == kNoIncarnation) {
+    throw std::runtime_error(fmt::format(
+        "{0} does not answer, so it cannot drain. If it will not return, run `keyspan recover forget {0}`",
+        member.name));
+  }
+  drains_[node] = {member, map.version};
+  agent_.headway().note();
+  agent_.node().council().drain(node);
+  return progress(node, shards_only);
+}
+
+Drains::Json Drains::progress(NodeId node, bool shards_only) {
+  const auto found = drains_.find(node);
+  if (found == drains_.end())
+    throw std::runtime_error("the agent has been started again, and knows of no drain: see `keyspan status`");
+  const Member& member = found->second.last_seen;
+  if (found->second.drained == false) {
+    throw std::runtime_error(fmt::format(
+        "{} has left the cluster, but was not seen to finish draining: see `keyspan status`", member.name));
+  }
+  if (!member.draining) require_room(node);
+
+  const ClusterMap& map = agent_.node().map();
+  const int copies = copies_on(map, node);
+  // An agent that is to be stopped next may be needed by the council to finish the other drains.
+  const int awaited = shards_only ? copies_on_draining_nodes(map) : copies;
+  const char* obstacle = nullptr;
+  if (!member.draining) {
+    obstacle = "the council has not answered, and the drain begins when it does";
+  } else if (member.suspected) {
+    obstacle = "the node does not answer";
+  } else if (awaited > 0) {
+    obstacle = "shards are not moving";
+  }
+  const bool stalled = obstacle != nullptr && agent_.headway().stalled();
+  return {{"id", node},
+          {"name", member.name},
+          {"is_self", node == agent_.node().id()},
+          {"accepted", member.draining},
+          {"has_programs", member.incarnation != kNoIncarnation},
+          {"copies", copies},
+          {"copies_awaited", awaited},
+          {"stalled", stalled ? Json(obstacle) : Json()},
+          {"drained", found->second.drained.has_value()}};
+}
+
+void Drains::require_room(NodeId node) {
+  const ClusterMap& map = agent_.node().map();
+  const int left = map.staying_without(node);
+  if (left >= map.settings.copies) return;
+  agent_.node().council().stop_asking_to_drain(node);
+  throw std::runtime_error(
+      fmt::format("only {} nodes would be left to hold {} copies: add a node first", left, map.settings.copies));
+}
+
+// The council removes a node that answers only when it has drained.
+void Drains::on_map_changed() {
+  const ClusterMap& map = agent_.node().map();
+  for (auto& [node, drain] : drains_) {
+    if (const Member* member = map.find(node)) {
+      drain = {*member, map.version};
+    } else if (!drain.drained) {
+      const Member& last = drain.last_seen;
+      drain.drained = last.draining && !last.suspected &&
+                      (last.expulsion == Expulsion::ProgramsGone || map.version - drain.seen_at < kVersionsOfADeath);
+    }
+  }
+}
+
+}  // namespace keyspan::agent

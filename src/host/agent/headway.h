@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "agent/roll_call.h"
+
+namespace keyspan::agent {
+
+// Tells a node that is slow to leave from one that is stuck. Leaving takes as long as bytes move, anywhere in
+// the cluster: a leaver's shard is often copied by its other holder.
+class Headway {
+ public:
+  static constexpr std::chrono::seconds kPatience{30};
+
+  Headway(const node::Node& node, const Clock& clock, RollCall& roll_call)
+      : node_(node), clock_(clock), roll_call_(roll_call) {}
+
+  // Work has begun or advanced in a way that only the caller knows.
+  void note() { moved_at_ = clock_.now(); }
+
+  // Whether nothing has moved for kPatience. It watches only while this is called every second or so.
+  bool stalled();
+
+ private:
+  void on_answers(const RollCall::Json& answers);
+
+  const node::Node& node_;
+  const Clock& clock_;
+  RollCall& roll_call_;
+  Time moved_at_;
+  Time watched_until_;
+  Time ask_at_;
+  int copies_ = 0;
+  std::map<std::string, uint64_t> pieces_;  // that each node has copied
+};
+
+// The places that a node has in active chains.
+int copies_on(const ClusterMap& map, NodeId node);
+int copies_on_draining_nodes(const ClusterMap& map);
+
+}  // namespace keyspan::agent

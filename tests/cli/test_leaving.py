@@ -1,0 +1,235 @@
+"""A node leaves only when nothing on it is the last copy, and a drain tells the truth about the node it names."""
+
+import contextlib
+import re
+import shlex
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from localcluster import ROOT, stop
+from support import *
+
+COUNCIL = ["127.1.0.100", "127.1.0.101", "127.1.0.102"]
+
+
+def members(cluster):
+    return cluster.ask_agent(0, "status")["nodes"]
+
+
+def member(cluster, ip):
+    return next((each for each in members(cluster) if each["address"].startswith(f"{ip}:")), {})
+
+
+def agent_pid(cluster, node):
+    return cluster.ask_agent(node, "status")["agent_pid"]
+
+
+def await_rest(cluster, count):
+    def at_rest():
+        status = cluster.ask_agent(0, "status")
+        return sum(each["state"] == "up" and each["copies"] > 0 for each in status["nodes"]) == count and not status["shards"]["repairing"]
+
+    eventually(at_rest)
+
+
+def start_drain(cluster, *arguments):
+    words = [BIN / "keyspan", "drain", "--dir", cluster.directory, *arguments]
+    return subprocess.Popen([str(word) for word in words], text=True, **PIPES)
+
+
+def attach(pages):
+    return f"$| = 1; $at = shmat(shmget(1, {pages} * 4096, IPC_CREAT | 0600), undef, 0);"
+
+
+def rewrite(pages):
+    """Never lets a page go quiet."""
+    sweep = f"memwrite($at, pack('l', $_ + 1) . pack('l', ++$i) x 1023, $_ * 4096, 4096) for 0..{pages - 1}"
+    return [*PERL, f"{attach(pages)} {sweep}; print qq(written\\n); while (1) {{ {sweep} }}"]
+
+
+def verify(pages):
+    return [*PERL, f"{attach(pages)} memread($at, $got, $_ * 4096, 4) && unpack('l', $got) == $_ + 1 or die for 0..{pages - 1}"]
+
+
+def throttle(cluster, rates):
+    """Limits what each node sends by TCP, in kbit/s. Leases go by UDP."""
+    lines = ["qdisc add dev lo root handle 1: htb"]
+    for node, rate in rates.items():
+        lines.append(f"class add dev lo parent 1: classid 1:{node} htb rate {rate}kbit quantum 65536")
+        lines.append(f"filter add dev lo protocol ip u32 match ip src 127.1.0.{100 + node} match ip protocol 6 0xff flowid 1:{node}")
+    run_checked([*in_network(cluster), "tc", "-batch", "-"], input="\n".join(lines))
+
+
+@contextlib.contextmanager
+def machine(cluster, home, name, ip, *options, boot=()):
+    """One more agent, which has joined. `boot` is a command to start it by."""
+    home.mkdir(exist_ok=True)
+    settings = f'council = {COUNCIL}\nkey_file = "{cluster.directory}/cluster.key"\ndata_dir = "{home}/data"\nname = "{name}"\nlisten = "{ip}"\n'
+    (home / "keyspan.toml").write_text(settings + f'run_dir = "{home}/run"\n')
+    with open(home / "log", "w") as errors:
+        agent = subprocess.Popen([*in_network(cluster), *boot, BIN / "keyspand", *(options or ["--config", home / "keyspan.toml"])], stderr=errors)
+    try:
+        eventually(lambda: member(cluster, ip).get("copies"))
+        yield agent
+    finally:
+        stop(agent)
+
+
+@pytest.mark.parametrize("way", ["drain", "stop after the return", "stop before the return"])
+def test_an_expelled_node_hands_its_pages_back_before_it_leaves(folder, way):
+    pages = 4096
+    with configured(folder, 4, "lease_ms = 2000") as cluster:
+        agent = agent_pid(cluster, 3)
+        writer = cluster.start(3, rewrite(pages), **PIPES)
+        assert read_line(writer.stdout) == "written"
+        if way == "drain":
+            drain = start_drain(cluster, "--node", 0, "node3")
+            eventually(lambda: members(cluster)[3]["copies"] == 0)
+        cluster.drill("cut", 3)
+        eventually(lambda: members(cluster)[3]["state"] == "expelled")
+        throttle(cluster, {3: 100_000})
+        if way == "stop before the return":
+            os.kill(agent, signal.SIGTERM)
+        cluster.drill("heal")
+        if way == "stop after the return":
+            eventually(lambda: log(cluster, 3).count("admitted, with") == 2)
+            os.kill(agent, signal.SIGTERM)
+        if way == "drain":
+            assert drain.communicate(timeout=PATIENCE)[0] == "node3 has drained\n"
+        eventually(lambda: is_dead(agent))
+        assert cluster.status()["pages"]["lost_pages"] == 0
+        cluster.run(0, verify(pages))
+
+
+def test_a_stop_waits_while_bytes_move_and_fails_when_none_do(folder):
+    """Each of the three takes longer than the 30 s of patience, so they run side by side."""
+
+    def slow_shard():
+        with configured(folder / "shard", 5, "limits.msgmax = 1048576\nlimits.msgmnb = 100000000") as cluster:
+            cluster.run(0, [*PERL, "msgget($_, IPC_CREAT | 0600) for 1..300"])
+            queue = next(each["id"] for each in cluster.ask_agent(0, "objects")["objects"] if set(each["chain"]) == {"node3", "node4"})
+            cluster.run(3, [*PERL, f"msgsnd({queue}, pack('l!', 1) . 'x' x 1e6, 0) or die for 1..20"])
+            agents = [agent_pid(cluster, node) for node in (3, 4)]
+            throttle(cluster, {3: 8000, 4: 8000})
+            for drain in [start_drain(cluster, "--node", node, "--shards-only") for node in (3, 4)]:
+                assert "holds no shard" in drain.communicate(timeout=5 * PATIENCE)[0]
+            for agent in agents:
+                eventually(lambda: is_dead(agent))
+            cluster.run(0, [*PERL, f"msgrcv({queue}, $text, 1e6, 0, 04000) or die for 1..20"])
+
+    def slow_save():
+        with LocalCluster(4) as cluster:
+            agent = agent_pid(cluster, 3)
+            writer = cluster.start(3, [*PERL, "$| = 1; print qq(\\n); <STDIN>;" + rewrite(4096)[-1]], **PIPES)
+            read_line(writer.stdout)
+            cluster.keyspan("drain", "--node", 3, "--shards-only")
+            throttle(cluster, {3: 4000})
+            os.write(writer.stdin.fileno(), b"\n")
+            assert read_line(writer.stdout) == "written"
+            os.kill(agent, signal.SIGTERM)
+            eventually(lambda: is_dead(agent), 5 * PATIENCE)
+            assert cluster.status()["pages"]["lost_pages"] == 0
+            cluster.run(0, verify(4096))
+
+    def no_save():
+        with LocalCluster(3) as cluster, machine(cluster, folder / "home", "last", "127.1.0.150") as agent:
+            with subprocess.Popen([BIN / "keyspan", "run", "--run-dir", folder / "home/run", "--", *rewrite(16)], **PIPES) as writer:
+                assert read_line(writer.stdout) == "written"
+                for node in range(3):
+                    cluster.drill("crash", node)
+                agent.terminate()
+                assert agent.wait(2 * PATIENCE) == 1
+            assert "unsaved pages, which are lost (16 of them written)" in (folder / "home/log").read_text()
+
+    (folder / "shard").mkdir()
+    with ThreadPoolExecutor() as pool:
+        for part in [pool.submit(each) for each in (slow_shard, slow_save, no_save)]:
+            part.result()
+
+
+def test_the_units_stop_and_every_command_find_an_agent_that_has_its_own_run_dir(folder):
+    unit = (ROOT / "packaging/keyspan.service").read_text().replace("@CMAKE_INSTALL_PREFIX@/bin", str(BIN)).replace("$$", "$")
+    stop_line = shlex.split(re.search(r"^ExecStop=(.*)", unit, re.MULTILINE)[1].removeprefix("-"))
+    script = 'mount -t tmpfs none /run; mount -t tmpfs none /etc; ln -s "$0" /etc/keyspan; exec "$@"'
+    boot = ["unshare", "--mount", "sh", "-ec", script, folder / "home"]
+    with LocalCluster(3) as cluster:
+        with machine(cluster, folder / "home", "moved", "127.1.0.150", "--config", "/etc/keyspan/keyspan.toml", boot=boot) as agent:
+            there = ["nsenter", f"--target={agent.pid}", "--mount"]
+            (folder / "home/keyspan.toml").write_text("a mistake, made before a restart")
+            run_checked([*there, BIN / "keyspan", "space", "create", "slurm:1"])
+            run_checked([*there, BIN / "keyspan", "run", "--", BIN / "keyspan", "run", "--", "true"])
+            assert run_checked([*there, *stop_line], env={"MAINPID": str(agent.pid)}).stdout == "moved holds no shard\n"
+            assert not member(cluster, "127.1.0.150").get("copies")
+
+
+def test_a_drain_knows_its_node_from_namesakes_living_and_dead(folder):
+    ips = [f"127.1.0.{last}" for last in range(150, 153)]
+    with LocalCluster(3) as cluster, contextlib.ExitStack() as stack:
+        agents = [stack.enter_context(machine(cluster, folder / ip, "twin", ip)) for ip in ips]
+        await_rest(cluster, 6)
+        agents[0].kill()
+        eventually(lambda: member(cluster, ips[0])["state"] == "expelled")
+        assert '2 nodes are called "twin"' in cluster.keyspan("drain", "twin", check=False).stderr
+        other, this = sorted(ips[1:], key=lambda ip: member(cluster, ip)["id"])
+        assert keyspan("drain", "--run-dir", folder / this / "run").stdout == "twin has drained\n"
+        eventually(lambda: not member(cluster, this))
+        assert member(cluster, other)["state"] == "up"
+
+        cluster.keyspan("recover", "forget", "twin")
+        eventually(lambda: not member(cluster, ips[0]))
+        assert member(cluster, other)["state"] == "up"
+
+
+def test_a_drain_that_cannot_end_fails_with_the_reason():
+    with LocalCluster(5) as cluster:
+        empty = cluster.keyspan("drain", "--node", 3, "", check=False)
+        assert empty.returncode == 2 and "empty" in empty.stderr
+        inside = cluster.run(3, [BIN / "keyspan", "drain"], check=False)
+        assert inside.returncode == 1 and "this very session" in inside.stderr
+        assert {each["state"] for each in members(cluster)} == {"up"}
+
+        read_line(cluster.start(3, ["sh", "-c", "echo; exec cat"], **PIPES).stdout)
+        drain = start_drain(cluster, "--node", 0, "node3")
+        eventually(lambda: members(cluster)[3]["copies"] == 0)
+        cluster.drill("restart", 3)
+        output, errors = drain.communicate(timeout=PATIENCE)
+        assert (drain.returncode, output) == (1, "") and "was not seen to finish draining" in errors
+
+        await_rest(cluster, 5)
+        cluster.drill("crash", 4)
+        eventually(lambda: members(cluster)[4]["state"] == "expelled")
+        dead = cluster.keyspan("drain", "--node", 0, "node4", check=False, timeout=PATIENCE)
+        assert dead.returncode == 1 and "keyspan recover forget node4" in dead.stderr
+
+
+def test_of_two_drains_at_once_that_leave_too_few_one_is_refused():
+    with LocalCluster(3) as cluster:
+        agents = [agent_pid(cluster, node) for node in (1, 2)]
+        for agent in agents:  # so that each has its question before either has an answer
+            os.kill(agent, signal.SIGSTOP)
+        drains = [start_drain(cluster, "--node", node) for node in (1, 2)]
+        for drain in drains:
+            eventually(lambda: "poll" in Path(f"/proc/{drain.pid}/wchan").read_text())
+        for agent in agents:
+            os.kill(agent, signal.SIGCONT)
+        said = sorted("".join(drain.communicate(timeout=PATIENCE)) for drain in drains)
+        assert sorted(drain.returncode for drain in drains) == [0, 1]
+        assert sum("add a node first" in each for each in said) == 1
+        await_rest(cluster, 2)
+
+
+def test_an_agent_leaves_a_shared_folder_as_it_is(folder):
+    keyspan("keygen", folder / "key")
+    (folder / "shared").mkdir()
+    (folder / "shared").chmod(0o1777)
+    options = ["--council", "127.0.0.1", "--key", folder / "key", "--data", folder / "data", "--run-dir", folder / "shared"]
+    done = run_checked(["unshare", "--net", "sh", "-c", 'ip link set lo up; exec "$@"', "sh", BIN / "keyspand", *options], check=False, timeout=PATIENCE)
+    assert done.returncode == 78 and "only root can write" in done.stderr
+    assert (folder / "shared").stat().st_mode & 0o7777 == 0o1777 and not list((folder / "shared").iterdir())
+
+
+@pytest.mark.parametrize("command, status", [(["keyspan", "doctor"], 2), (["keyspan", "profile"], 2), (["keyspan", "top"], 2), (["keyspand"], 78)], ids=str)
+def test_bad_usage_gives_the_documented_status(command, status):
+    done = run_checked([BIN / command[0], *command[1:], "--bogus"], check=False)
+    assert (done.returncode, done.stderr.count("\n")) == (status, 1) and "--bogus" in done.stderr
