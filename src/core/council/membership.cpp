@@ -66,7 +66,9 @@ void Membership::decide(Delta& delta) {
   pid_range_taken_.clear();
   // Each asker has checked only its own drain, so together they may be too many.
   const auto too_many = [&] {
-    const auto stays = [&](const auto& entry) { return entry.second.stays() && !to_drain_.contains(entry.first); };
+    const auto stays = [&](const auto& entry) {
+      return entry.second.stays() && !to_drain_.contains(entry.first);
+    };
     return std::ranges::count_if(map.members, stays) < map.settings.copies;
   };
   while (!to_drain_.empty() && too_many()) to_drain_.erase(to_drain_.begin());

@@ -91,7 +91,8 @@ Json status(Agent& agent) {
   return status;
 }
 
-// A machine that has come back at another address has its dead entry's name, so the likelier state counts first.
+// A machine that has come back at another address has its dead entry's name, so the likelier state counts
+// first.
 NodeId named_node(const ClusterMap& map, const std::string& name, bool likely_silent) {
   std::vector<NodeId> found;
   for (const auto& [node, member] : map.members) {
@@ -105,15 +106,17 @@ NodeId named_node(const ClusterMap& map, const std::string& name, bool likely_si
   };
   if (!std::ranges::all_of(found, is_unlikely)) std::erase_if(found, is_unlikely);
   if (found.size() > 1) {
-    throw std::runtime_error(fmt::format("{} nodes are called {}: give the address that `keyspan status` shows",
-                                         found.size(), Json(name).dump()));
+    throw std::runtime_error(
+        fmt::format("{} nodes are called {}: give the address that `keyspan status` shows", found.size(),
+                    Json(name).dump()));
   }
   return found.front();
 }
 
 bool is_own_pid_namespace(const Agent& agent, uint64_t inode) {
   struct stat own{};
-  return agent.warden() != nullptr && fstat(agent.warden()->pid_namespace(), &own) == 0 && own.st_ino == inode;
+  return agent.warden() != nullptr && fstat(agent.warden()->pid_namespace(), &own) == 0 &&
+         own.st_ino == inode;
 }
 
 Json begin_drain(Agent& agent, const Json& request) {
@@ -123,7 +126,8 @@ Json begin_drain(Agent& agent, const Json& request) {
   if (map.find(node) == nullptr) return {{"outside", true}};
   if (node == self && is_own_pid_namespace(agent, request.value("waits_in_pid_namespace", uint64_t{0}))) {
     throw std::runtime_error(
-        "the drain would wait for this very session, which is inside Keyspan: log in as root, or use --no-wait "
+        "the drain would wait for this very session, which is inside Keyspan: log in as root, or use "
+        "--no-wait "
         "and log out");
   }
   return agent.drains().begin(node, request.value("shards_only", false));
@@ -150,7 +154,8 @@ void administer(Agent& agent, const Json& request, const admin::Server::Reply& r
   if (command == "activity") return reply(activity(agent));
   if (agent.diagnosis().serve(request, 0, reply)) return;
   if (command == "drain") return reply(begin_drain(agent, request));
-  if (command == "drain-progress") return reply(agent.drains().progress(request.at("id"), request.value("shards_only", false)));
+  if (command == "drain-progress")
+    return reply(agent.drains().progress(request.at("id"), request.value("shards_only", false)));
 
   if (command == "forget") {
     council.forget(forgettable(council.map(), named_node(council.map(), request.at("node"), true)));

@@ -37,8 +37,9 @@ Agent::Agent(os::EventLoop& loop, const Config& config, const node::Options& opt
 Agent::Ending Agent::run() {
   loop_.run(*this);
   if (const std::string rest = left_behind(); gave_up_ && !rest.empty()) {
-    throw std::runtime_error(fmt::format("no bytes moved for {} s, so the agent ends with {}: see `keyspan status`",
-                                         Headway::kPatience.count(), rest));
+    throw std::runtime_error(
+        fmt::format("no bytes moved for {} s, so the agent ends with {}: see `keyspan status`",
+                    Headway::kPatience.count(), rest));
   }
   return *ending_;
 }
@@ -186,15 +187,18 @@ void Agent::check_leaving(Time now) {
 
 bool Agent::must_stay() {
   if (removed_ || gave_up_) return false;
-  return warden_ || node_.cache().has_unsaved_writes() || (draining_ && copies_on(node_.map(), node_.id()) > 0);
+  return warden_ || node_.cache().has_unsaved_writes() ||
+         (draining_ && copies_on(node_.map(), node_.id()) > 0);
 }
 
 std::string Agent::left_behind() {
   std::vector<std::string> parts;
   if (node_.cache().has_unsaved_writes())
-    parts.push_back(fmt::format("unsaved pages, which are lost ({} of them written)", node_.cache().pages_to_hand_back()));
+    parts.push_back(fmt::format("unsaved pages, which are lost ({} of them written)",
+                                node_.cache().pages_to_hand_back()));
   if (const int copies = copies_on(node_.map(), node_.id()); draining_ && copies > 0)
-    parts.push_back(fmt::format("its copies of {} shards, which are lost if their other holders go too", copies));
+    parts.push_back(
+        fmt::format("its copies of {} shards, which are lost if their other holders go too", copies));
   return fmt::format("{}", fmt::join(parts, ", and "));
 }
 

@@ -66,8 +66,8 @@ void Drains::require_room(NodeId node) {
   const int left = map.staying_without(node);
   if (left >= map.settings.copies) return;
   agent_.node().council().stop_asking_to_drain(node);
-  throw std::runtime_error(
-      fmt::format("only {} nodes would be left to hold {} copies: add a node first", left, map.settings.copies));
+  throw std::runtime_error(fmt::format("only {} nodes would be left to hold {} copies: add a node first",
+                                       left, map.settings.copies));
 }
 
 // The council removes a node that answers only when it has drained.
@@ -78,8 +78,9 @@ void Drains::on_map_changed() {
       drain = {*member, map.version};
     } else if (!drain.drained) {
       const Member& last = drain.last_seen;
-      drain.drained = last.draining && !last.suspected &&
-                      (last.expulsion == Expulsion::ProgramsGone || map.version - drain.seen_at < kVersionsOfADeath);
+      drain.drained =
+          last.draining && !last.suspected &&
+          (last.expulsion == Expulsion::ProgramsGone || map.version - drain.seen_at < kVersionsOfADeath);
     }
   }
 }

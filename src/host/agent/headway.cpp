@@ -31,10 +31,12 @@ int copies_on_draining_nodes(const ClusterMap& map) {
 bool Headway::stalled() {
   const Time now = clock_.now();
   if (now > std::exchange(watched_until_, now + kWatchGap)) note();
-  if (const int copies = copies_on_draining_nodes(node_.map()); std::exchange(copies_, copies) != copies) note();
+  if (const int copies = copies_on_draining_nodes(node_.map()); std::exchange(copies_, copies) != copies)
+    note();
   if (now >= std::max(ask_at_, moved_at_ + kAskAfter)) {
     ask_at_ = now + kAskAfter;
-    roll_call_.ask({{"command", "headway"}, {"user", 0}}, kWatchGap, std::bind_front(&Headway::on_answers, this));
+    roll_call_.ask({{"command", "headway"}, {"user", 0}}, kWatchGap,
+                   std::bind_front(&Headway::on_answers, this));
   }
   return now - moved_at_ > kPatience;
 }

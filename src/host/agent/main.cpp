@@ -51,7 +51,8 @@ void make_folder(const fs::path& folder) {
 
 os::Fd claim_run_dir(const fs::path& run_dir) {
   make_folder(run_dir);
-  if ((fs::status(run_dir).permissions() & (fs::perms::group_write | fs::perms::others_write)) != fs::perms::none) {
+  if ((fs::status(run_dir).permissions() & (fs::perms::group_write | fs::perms::others_write)) !=
+      fs::perms::none) {
     throw ConfigError(fmt::format("run_dir must be a folder that only root can write to, which {:?} is not",
                                   run_dir.string()));
   }
@@ -151,7 +152,8 @@ int parse_and_serve(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return admin::answer_usage(app, error, EX_CONFIG);
   }
-  return serve(config, app.count("--run-dir") == 0 && app["--config"]->as<std::string>() == admin::kInstalledConfig);
+  return serve(config,
+               app.count("--run-dir") == 0 && app["--config"]->as<std::string>() == admin::kInstalledConfig);
 }
 
 }  // namespace

@@ -23,7 +23,8 @@ class RollCall {
   RollCall(node::Node& node, const Clock& clock, Answerer own)
       : node_(node), clock_(clock), own_(std::move(own)) {}
 
-  // `done` gets an object with each answer under its node's name, or its address if a namesake has answered. Silent nodes are left out.
+  // `done` gets an object with each answer under its node's name, or its address if a namesake has answered.
+  // Silent nodes are left out.
   void ask(const Json& question, Duration patience, Reply done);
 
   void on_note(NodeId from, const Bytes& note);

@@ -55,14 +55,17 @@ void drain(const Options& options) {
     if (drain.at("accepted") && options.no_wait) return;
     if (drain.at("accepted") && options.shards_only && drain.at("copies_awaited") == 0) break;
     if (!drain.at("stalled").is_null()) {
-      throw std::runtime_error(fmt::format("{} has not drained, and holds copies of {} shards: {}; see `keyspan status`",
-                                           name, printable(drain.at("copies")), printable(drain["stalled"])));
+      throw std::runtime_error(
+          fmt::format("{} has not drained, and holds copies of {} shards: {}; see `keyspan status`", name,
+                      printable(drain.at("copies")), printable(drain["stalled"])));
     }
     if (turn % 20 == 0 && std::exchange(said, awaited(drain)) != awaited(drain))
       fmt::print(stderr, "waiting for {}\n", said);
     std::this_thread::sleep_for(100ms);
     try {
-      drain = ask_agent(agent, {{"command", "drain-progress"}, {"id", drain.at("id")}, {"shards_only", options.shards_only}});
+      drain = ask_agent(
+          agent,
+          {{"command", "drain-progress"}, {"id", drain.at("id")}, {"shards_only", options.shards_only}});
     } catch (const std::runtime_error&) {
       // The agent that was asked ends with its node, and leaves word if that was the drain's doing.
       if (drain.at("is_self") && std::filesystem::exists(agent / admin::kDrainedFile)) break;
@@ -79,7 +82,10 @@ void add_drain(CLI::App& keyspan) {
   CLI::App* command =
       keyspan.add_subcommand("drain", "Move a node's shards away, let its programs end, and stop its agent");
   options->target.add_options(*command);
-  command->add_option_function<std::string>("name", [options](const std::string& name) { options->name = name; }, "The node's name or address (default: this node)")
+  command
+      ->add_option_function<std::string>(
+          "name", [options](const std::string& name) { options->name = name; },
+          "The node's name or address (default: this node)")
       ->check([](const std::string& name) { return name.empty() ? "it is empty" : ""; });
   command->add_flag("--no-wait", options->no_wait, "Return once the drain has begun");
   command
