@@ -24,3 +24,15 @@ function(keyspan_library name)
     keyspan_unit_test(${name} ks_${name} ${tests})
   endif()
 endfunction()
+
+find_program(BPF_COMPILER NAMES clang-19 clang REQUIRED)
+
+# keyspan_bpf(NAME [HEADER...]) compiles NAME.bpf.c of the current folder, for NAME.cpp to embed.
+function(keyspan_bpf name)
+  set(compiled ${CMAKE_CURRENT_BINARY_DIR}/${name}.bpf.o)
+  add_custom_command(OUTPUT ${compiled} DEPENDS ${name}.bpf.c ${ARGN}
+    COMMAND ${BPF_COMPILER} -target bpf -O2 -g -Wall -Werror -I${PROJECT_SOURCE_DIR}/src/host
+      -idirafter /usr/include/${CMAKE_LIBRARY_ARCHITECTURE} -c ${CMAKE_CURRENT_SOURCE_DIR}/${name}.bpf.c -o ${compiled})
+  set_source_files_properties(${name}.cpp PROPERTIES OBJECT_DEPENDS ${compiled}
+    COMPILE_DEFINITIONS KEYSPAN_BPF_FOLDER="${CMAKE_CURRENT_BINARY_DIR}")
+endfunction()

@@ -66,5 +66,5 @@ So a second after the kill, empty cgroups count too.
 
 - A call that is restarted after a freeze starts its time-out again.
 - A thread that a debugger already traces keeps its EINTR.
-- A SIGKILL sent to the anchor together with the agent and the warden opens the gap again. A service manager should
-  therefore signal only the agent (`KillMode=process`); the others end by themselves.
+- Later changes: [killing the anchor too](zeros-after-kill.md), [moves between cgroups](moved-process-unfenced.md) and
+  [a stop during a freeze](warden-stopped-while-frozen.md).

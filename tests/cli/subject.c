@@ -31,6 +31,20 @@ static int spin(const char* file, const volatile char* page) {
   return 1;
 }
 
+static pthread_t main_thread;
+
+static void* spin_alone(void* file) {
+  pthread_join(main_thread, NULL);
+  _exit(spin(file, "x"));
+}
+
+static int spin_without_main_thread(char* file) {
+  main_thread = pthread_self();
+  pthread_t spinner;
+  if (pthread_create(&spinner, NULL, spin_alone, file) != 0) return 1;
+  pthread_exit(NULL);
+}
+
 static int spin_on_segment(const char* file) {
   char* page = shmat(shmget(IPC_PRIVATE, 4096, 0600), NULL, 0);
   *page = 1;
@@ -122,6 +136,7 @@ int main(int argc, char** argv) {
   if (argc == 2 && strcmp(argv[1], "raw-semget") == 0) return raw_semget();
   if (argc != 3) return 2;
   if (strcmp(argv[1], "spin") == 0) return spin(argv[2], "x");
+  if (strcmp(argv[1], "spin-without-main-thread") == 0) return spin_without_main_thread(argv[2]);
   if (strcmp(argv[1], "spin-on-segment") == 0) return spin_on_segment(argv[2]);
   if (strcmp(argv[1], "segment") == 0) return segment(argv[2]);
   if (strcmp(argv[1], "sleep-in") == 0) return sleep_in(argv[2]);

@@ -117,20 +117,52 @@ def test_programs_are_dead_before_their_node_is_expelled(cluster, folder, victim
         eventually(lambda: serves(cluster, 3))
 
 
-@pytest.mark.parametrize("victims", ["agent", "warden", "agent warden", "agent warden init"])
+def holders_of_pages(node):
+    """The processes that share a node's descriptors, by role."""
+    holders = {role: node[role + "_pid"] for role in ("agent", "warden", "init")}
+    children = Path("/proc/{init}/task/{init}/children".format(**holders)).read_text().split()
+    [anchor] = [int(pid) for pid in children if Path(f"/proc/{pid}/comm").read_text() == "page-anchor\n"]
+    return holders | {"anchor": anchor}
+
+
+def chosen(victims, holders):
+    if victims == "by cgroup":
+        return [pid for pid in holders.values() if cgroup_of(pid) == cgroup_of(holders["agent"])]
+    if victims == "by command line":
+        return [pid for pid in holders.values() if b"keyspan" in Path(f"/proc/{pid}/cmdline").read_bytes()]
+    return [holders[role] for role in victims.split()]
+
+
+@pytest.mark.parametrize(
+    "victims",
+    [
+        *["agent", "warden", "agent warden", "agent warden init", "agent warden anchor", "anchor warden agent"],
+        *["by cgroup", "by command line"],
+        pytest.param("agent warden init anchor", marks=pytest.mark.xfail(reason="known issue: all-holders-killed")),
+    ],
+)
 def test_programs_that_wait_for_a_page_die_without_reading_zeros(cluster, victims):
     cluster.run(0, [SUBJECT, "segment", "fill"])
     readers = [cluster.start(3, [SUBJECT, "segment", "read"], **PIPES) for _ in range(16)]
     assert all(read_line(reader.stdout) == "ready" for reader in readers)
     programs = [program_of(reader) for reader in readers]
-    node = cluster.status()["local"][3]
+    holders = holders_of_pages(cluster.status()["local"][3])
+    doomed = [os.pidfd_open(pid) for pid in chosen(victims, holders)]
+    # Init shares a busy core with the readers, and comes last there.
+    hog = cluster.start(0, ["sh", "-c", "while :; do :; done"])
+    for pid in [*programs, program_of(hog), holders["init"]]:
+        os.sched_setaffinity(pid, {min(os.sched_getaffinity(0))})
+    os.sched_setscheduler(holders["init"], os.SCHED_IDLE, os.sched_param(0))
     cluster.drill("pause", 3)
     for reader in readers:
         os.write(reader.stdin.fileno(), b"x")
     time.sleep(0.2)
-    for victim in victims.split():
+    for victim in doomed:
         with contextlib.suppress(ProcessLookupError):
-            os.kill(node[victim + "_pid"], signal.SIGKILL)
+            signal.pidfd_send_signal(victim, signal.SIGKILL)
+        os.close(victim)
+    time.sleep(0.1)
+    hog.terminate()
     eventually(lambda: all(map(is_dead, programs)))
     cluster.drill("crash", 3)
     assert [reader.communicate(timeout=PATIENCE)[0] for reader in readers] == [""] * len(readers)

@@ -1,5 +1,6 @@
 """The freeze, the fence and the pid range, with the lease in the test's hands."""
 
+import contextlib
 import os
 import select
 import signal
@@ -80,14 +81,44 @@ def test_a_stopped_agent_means_a_freeze(node, folder):
     spinner.wait_until_running()
 
 
-def test_a_stopped_warden_means_the_fence(node, folder):
+@pytest.mark.parametrize("victims", ["warden", "warden init"])
+def test_a_stopped_warden_means_the_fence(node, folder, victims):
     spinners = [Spinner(node, 0, folder) for _ in range(4)]
-    os.kill(node.warden_pid, signal.SIGSTOP)
+    for victim in victims.split():
+        os.kill(getattr(node, victim + "_pid"), signal.SIGSTOP)
     lease_end = boot_time() + node.LEASE
     for spinner in spinners:
         assert "lease ended" in spinner.last_words()
         assert spinner.last_alive() < lease_end + MARGIN
     node.expect("gone")
+
+
+def test_programs_that_a_stopped_warden_cannot_thaw_are_killed(node, folder):
+    spinner = Spinner(node, 0, folder)
+    node.tell("withhold-lease")
+    node.expect("frozen")
+    os.kill(node.warden_pid, signal.SIGSTOP)
+    node.tell("renew-lease")
+    assert "did not thaw" in spinner.last_words()
+    node.expect("gone")
+
+
+@pytest.mark.parametrize("priority", [60, 99])
+def test_a_real_time_program_cannot_keep_the_warden_from_its_core(folder, priority):
+    cores = os.sched_getaffinity(0)
+    with contextlib.ExitStack() as stack:
+        os.sched_setaffinity(0, {max(cores)})
+        stack.callback(os.sched_setaffinity, 0, cores)
+        node = stack.enter_context(LoneNode(folder / "run"))
+        spinner = Spinner(node, 0, folder)
+        os.sched_setaffinity(0, cores)
+        node.tell("withhold-lease")
+        lease_end = boot_time() + node.LEASE
+        stack.callback(os.kill, spinner.pid, signal.SIGKILL)
+        time.sleep(node.LEASE * 0.8)  # the core is taken for as short a time as will do
+        os.sched_setscheduler(spinner.pid, os.SCHED_FIFO, os.sched_param(priority))
+        time.sleep(max(0, lease_end + 2 * MARGIN - boot_time()))
+        assert spinner.last_alive() < lease_end + MARGIN
 
 
 @pytest.mark.parametrize("victim", ["warden_pid", "init_pid"])
@@ -129,9 +160,14 @@ def test_a_stopped_runner_does_not_hold_up_the_node(node, folder):
     assert "expelled" in spinner.last_words()
 
 
-def test_a_program_moved_out_of_its_cgroup_is_killed_instead_of_frozen(node, folder):
-    stray, other = Spinner(node, 0, folder), Spinner(node, 0, folder)
-    (cgroup_of(os.getpid()) / "cgroup.procs").write_text(str(stray.pid))
+def move_out(spinner):
+    (cgroup_of(os.getpid()) / "cgroup.procs").write_text(str(spinner.pid))
+
+
+@pytest.mark.parametrize("mode", ["spin", "spin-without-main-thread"])
+def test_a_program_moved_out_of_its_cgroup_is_killed_instead_of_frozen(node, folder, mode):
+    stray, other = Spinner(node, 0, folder, mode), Spinner(node, 0, folder, mode)
+    move_out(stray)
     node.tell("withhold-lease")
     lease_end = boot_time() + node.LEASE
     node.expect("frozen")
@@ -140,6 +176,33 @@ def test_a_program_moved_out_of_its_cgroup_is_killed_instead_of_frozen(node, fol
     assert stray.last_alive() < min(frozen_by, lease_end)
     node.tell("renew-lease")
     other.wait_until_running()
+
+
+@pytest.mark.parametrize("mode", ["spin", "spin-without-main-thread"])
+def test_a_frozen_program_that_is_moved_out_is_killed(node, folder, mode):
+    *strays, other = [Spinner(node, 0, folder, mode) for _ in range(3)]
+    node.tell("withhold-lease")
+    node.expect("frozen")
+    for stray in strays:
+        move_out(stray)
+        moved_at = boot_time()
+        assert "could not be frozen" in stray.last_words()
+        assert stray.last_alive() < moved_at + MARGIN
+    node.tell("renew-lease")
+    other.wait_until_running()
+
+
+@pytest.mark.xfail(reason="known issue: moved-while-frozen")
+def test_a_frozen_program_that_is_moved_out_never_runs(node, folder):
+    strays = [Spinner(node, 0, folder) for _ in range(8)]
+    node.tell("withhold-lease")
+    node.expect("frozen")
+    strays[0].wait_until_frozen()
+    frozen_by = boot_time()
+    for stray in strays:
+        move_out(stray)
+        stray.last_words()
+    assert max(stray.last_alive() for stray in strays) < frozen_by
 
 
 def test_pids_stay_in_range_through_many_times_the_range(node):

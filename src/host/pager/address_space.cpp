@@ -4,7 +4,7 @@
 #include <sys/sysmacros.h>
 
 #include "base/check.h"
-#include "pager/bpf_object.h"
+#include "bpf/object.h"
 
 KS_EMBED_BPF(address_space);
 
@@ -14,7 +14,7 @@ namespace {
 constexpr int kMinorBits = 20;
 
 struct Probe {
-  BpfObject object{address_space};
+  bpf::Object object{address_space};
   int read_state = object.program("read_state");
   int find_mapping = object.program("find_mapping");
   int read_thread = object.program("read_thread");
@@ -52,7 +52,7 @@ void load_address_space_probe() {
 
 SpaceState state_of(const os::Fd& userfault) {
   probe().call->userfault = userfault.get();
-  BpfObject::run(probe().read_state);
+  bpf::Object::run(probe().read_state);
   KS_CHECK(probe().call->error == 0);
   return probe().call->state;
 }

@@ -10,8 +10,8 @@
 #include <memory>
 
 #include "base/check.h"
+#include "bpf/object.h"
 #include "os/fd.h"
-#include "pager/bpf_object.h"
 
 KS_EMBED_BPF(page_refs);
 
@@ -34,13 +34,13 @@ class Counter {
     call->fd = fd;
     call->first = range.first;
     call->count = range.count;
-    BpfObject::run(program_);
+    bpf::Object::run(program_);
     if (call->failed != 0)
       throw std::runtime_error("the BPF program that finds pages held for I/O cannot read them");
     return {call->pages, range.count};
   }
 
-  BpfObject object{page_refs};
+  bpf::Object object{page_refs};
   PageRefsCall* call = object.map_call<PageRefsCall>();
 
  private:

@@ -29,6 +29,9 @@ struct Control {
   PidRange pids;
   Duration freeze_ahead{};  // how long before the lease's end the programs are frozen
   int agent = -1;           // a pidfd
+  int warden = -1;          // a pidfd
+  int moves = -1;           // see moves.h
+  int guards_group = -1;    // the cgroup for init
   int wake_warden = -1;     // an eventfd
   int wake_agent = -1;      // an eventfd
   int pid_cursor = -1;      // /proc/sys/kernel/ns_last_pid
@@ -42,6 +45,7 @@ struct Control {
   int failed_errno = 0;
   std::atomic<bool> ready = false;
 
+  std::atomic<bool> ending = false;  // init is to kill the programs, or is doing so
   std::atomic<Time> lease_end;
   std::atomic<Time> fence_at = kNever;  // when the kernel will kill the warden
   std::atomic<uint32_t> runs = 0;       // how many `keyspan run` commands are inside

@@ -1,7 +1,9 @@
-// Pid 1 of the node's namespace. It reaps orphans and keeps new pids inside the node's range.
+// Pid 1 of the node's namespace. It reaps orphans, keeps new pids inside the node's range, and kills the
+// programs.
 
 #include <linux/sched.h>
 #include <sys/eventfd.h>
+#include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -61,16 +63,25 @@ class PidCursor {
   Duration nap_ = kShortestNap;
 };
 
-// When the last descriptor of a userfaultfd closes, its programs read zeros from absent pages. The agent, the
-// warden and init all let go of their shared table before init's death kills anyone. The anchor is one more
-// holder, which the kernel kills last, because it goes through the namespace in the order of pids.
+// Keeps the caller out of reach of whatever ends the agent by its command line.
+void take_name(const char* name) {
+  prctl(PR_SET_NAME, name);
+  std::array<char, 4096> words;
+  const os::Fd file(open("/proc/self/cmdline", O_RDONLY | O_CLOEXEC));
+  std::fill_n(program_invocation_name, read(file.get(), words.data(), words.size()), '\0');
+}
+
+// When the last descriptor of a userfaultfd closes, its programs read zeros from absent pages. So init kills
+// them before it lets go of the shared table. If it is killed itself, it lets go first. The anchor is one
+// more holder for that, which the kernel kills last, because it goes through the namespace in the order of
+// pids.
 bool start_anchor(pid_t pid) {
   clone_args arguments{.flags = CLONE_FILES,
                        .exit_signal = SIGCHLD,
                        .set_tid = reinterpret_cast<uint64_t>(&pid),
                        .set_tid_size = 1};
   if (const long child = syscall(SYS_clone3, &arguments, sizeof arguments); child != 0) return child > 0;
-  prctl(PR_SET_NAME, "page-anchor");
+  take_name("page-anchor");
   for (;;) pause();
 }
 
@@ -88,12 +99,16 @@ int open_own_proc() {
 
 }  // namespace
 
-void run_init(Control& control, int warden) {
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (os::has_ended(warden)) _exit(1);
-  close(warden);
+void run_init(Control& control) {
+  prctl(PR_SET_PDEATHSIG, kWakeInit);
   prctl(PR_SET_NAME, "keyspan-init");
-  signal(SIGCHLD, SIG_DFL);
+  mlockall(MCL_CURRENT | MCL_ONFAULT);  // the fence must not wait for a disk
+  sigset_t others;
+  sigfillset(&others);
+  for (const int waker : {SIGCHLD, kWakeInit}) {
+    signal(waker, [](int) {});
+    sigdelset(&others, waker);
+  }
 
   PidCursor cursor(control);
   if (!start_anchor(control.anchor_pid()) || !cursor.set(control.pids.first - 1)) {
@@ -106,17 +121,19 @@ void run_init(Control& control, int warden) {
   control.ready = true;
   eventfd_write(control.wake_agent, 1);
 
-  sigset_t wakers;
-  sigemptyset(&wakers);
-  sigaddset(&wakers, SIGCHLD);
-  sigaddset(&wakers, kWakeInit);
-  for (;;) {
+  std::array<pollfd, 2> guards{{{control.warden, POLLIN}, {control.agent, POLLIN}}};
+  while (!control.ending) {
     for (pid_t child = 0; (child = waitpid(-1, nullptr, WNOHANG | __WALL)) > 0;) {
-      if (child == control.anchor_pid() && !start_anchor(child)) _exit(1);
+      if (child == control.anchor_pid() && !start_anchor(child)) control.ending = true;
     }
     const timespec nap{.tv_nsec = cursor.tend().count()};
-    sigtimedwait(&wakers, nullptr, has_programs(control) ? &nap : nullptr);
+    if (control.ending ||
+        ppoll(guards.data(), guards.size(), has_programs(control) ? &nap : nullptr, &others) > 0)
+      break;
   }
+  control.ending = true;
+  syscall(SYS_kill, -1, SIGKILL);
+  _exit(0);
 }
 
 }  // namespace keyspan::warden

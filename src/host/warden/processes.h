@@ -10,19 +10,18 @@
 
 namespace keyspan::warden {
 
-// Tells init that programs are about to start.
-inline constexpr int kWakeInit = SIGUSR1;
+// Tells init that programs are about to start, or to end. It works on a stopped init too.
+inline constexpr int kWakeInit = SIGCONT;
 
 // Like fork(), but the child shares the descriptor table and raises no SIGCHLD.
-pid_t clone_sharing_descriptors(uint64_t more_flags, int& pidfd);
+// `cgroup` is for CLONE_INTO_CGROUP.
+pid_t clone_sharing_descriptors(uint64_t more_flags, int& pidfd, int cgroup = 0);
 
 // Records why the node cannot start, and ends the calling process.
 [[noreturn]] void give_up(Control& control, const char* step);
 
 [[noreturn]] void run_warden(Control& control);
-
-// `warden` is a pidfd, which init closes.
-[[noreturn]] void run_init(Control& control, int warden);
+[[noreturn]] void run_init(Control& control);
 
 // Makes the calls that a freeze interrupted start again at the thaw. Meant for a process of its own: it may
 // wait for ever on a thread that is stuck in the kernel, and its death releases every thread that it holds.

@@ -9,38 +9,61 @@
 namespace keyspan::warden {
 namespace {
 
-bool is_stray(int process, std::string_view group_name) {
+// Calls `visit` with the id and the folder of each process or thread in a folder of /proc, until it returns
+// true.
+template <class Visit>
+bool any_task(int parent, const char* name, Visit visit) {
+  constexpr int kFlags = O_RDONLY | O_DIRECTORY | O_CLOEXEC;
+  const os::Fd folder(openat(parent, name, kFlags));
+  alignas(dirent64) std::array<char, 2048> buffer;
+  for (ssize_t size = 0; (size = getdents64(folder.get(), buffer.data(), buffer.size())) > 0;) {
+    for (ssize_t offset = 0; offset < size;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(buffer.data() + offset);
+      offset += entry->d_reclen;
+      const pid_t id = atoi(entry->d_name);
+      if (id <= 0) continue;
+      if (const os::Fd task(openat(folder.get(), entry->d_name, kFlags)); task && visit(id, task.get()))
+        return true;
+    }
+  }
+  return false;
+}
+
+bool is_stray(int thread, std::string_view group_name) {
   bool stray = false;
-  for_each_line(process, "cgroup", [&](std::string_view line) {
+  for_each_line(thread, "cgroup", [&](std::string_view line) {
     if (line.starts_with("0::")) stray = line.find(group_name) == std::string_view::npos;
   });
   return stray;
 }
 
-bool has_memory(int process) {
+bool has_memory(int thread) {
   char ignored = 0;
-  return readlinkat(process, "exe", &ignored, 1) > 0;
+  return readlinkat(thread, "exe", &ignored, 1) > 0;
+}
+
+// A move leaves threads that have ended behind, the main thread too, so only a live one tells.
+bool runs_astray(int process, std::string_view group_name) {
+  bool stray = false;
+  const auto tells = [&](pid_t, int thread) {
+    stray = is_stray(thread, group_name);
+    return has_memory(thread);
+  };
+  return any_task(process, "task", tells) && stray;
 }
 
 }  // namespace
 
 uint32_t kill_strays(const Control& control) {
   if (!control.ready) return 0;
-  const os::Fd proc(openat(control.node_proc, ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   uint32_t running = 0;
-  alignas(dirent64) std::array<char, 8192> buffer;
-  for (ssize_t size = 0; (size = getdents64(proc.get(), buffer.data(), buffer.size())) > 0;) {
-    for (ssize_t offset = 0; offset < size;) {
-      const auto* entry = reinterpret_cast<const dirent64*>(buffer.data() + offset);
-      offset += entry->d_reclen;
-      const pid_t pid = atoi(entry->d_name);
-      if (pid <= 1 || pid == control.anchor_pid()) continue;
-      const os::Fd process(openat(proc.get(), entry->d_name, O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-      if (!process || !is_stray(process.get(), control.group_name.data())) continue;
-      running += has_memory(process.get()) ? 1 : 0;
-      os::send_signal(process.get(), SIGKILL);
+  any_task(control.node_proc, ".", [&](pid_t pid, int process) {
+    if (pid != 1 && pid != control.anchor_pid() && runs_astray(process, control.group_name.data())) {
+      os::send_signal(process, SIGKILL);
+      ++running;
     }
-  }
+    return false;
+  });
   return running;
 }
 

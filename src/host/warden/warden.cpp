@@ -15,6 +15,7 @@
 #include "warden/entry_server.h"
 #include "warden/groups.h"
 #include "warden/ipc_namespace.h"
+#include "warden/moves.h"
 #include "warden/process_record.h"
 #include "warden/processes.h"
 
@@ -49,6 +50,14 @@ void drain(const os::Fd& event) {
   eventfd_read(event.get(), &ignored);
 }
 
+// Outside the agent's service, so that killing or freezing that does not reach init or the anchor. All the
+// machine's nodes share it.
+os::Fd open_guards_group() {
+  const fs::path path = cgroup_root() / "keyspan-guards";
+  fs::create_directory(path);
+  return open_file(path, O_RDONLY | O_DIRECTORY);
+}
+
 // The warden process and init, with the descriptors that they use.
 class Guards {
  public:
@@ -57,10 +66,11 @@ class Guards {
     control.wake_warden = wake_warden.get();
     control.wake_agent = wake_agent.get();
     control.pid_cursor = pid_cursor_.get();
-    int pidfd = -1;
-    warden_pid = os::must(clone_sharing_descriptors(0, pidfd), "cannot start the warden");
+    control.moves = moves_.ring();
+    control.guards_group = group_.get();
+    warden_pid = os::must(clone_sharing_descriptors(0, control.warden), "cannot start the warden");
     if (warden_pid == 0) run_warden(control);
-    warden = os::Fd(pidfd);
+    warden = os::Fd(control.warden);
   }
 
   ~Guards() {
@@ -95,6 +105,8 @@ class Guards {
   Control& control_;
   os::Fd agent_{os::must(os::open_pidfd(getpid()), "cannot open a pidfd")};
   os::Fd pid_cursor_ = open_file("/proc/sys/kernel/ns_last_pid", O_RDWR);
+  os::Fd group_ = open_guards_group();
+  MoveWatch moves_;
 };
 
 }  // namespace
@@ -103,7 +115,7 @@ class Warden::Impl {
  public:
   Impl(os::EventLoop& loop, const fs::path& run_dir, PidRange pids, const Settings& settings, Time lease_end,
        Hooks hooks)
-      : loop_(loop), hooks_(std::move(hooks)), groups_(loop, *control_, run_dir) {
+      : loop_(loop), hooks_(std::move(hooks)), lease_(settings.lease), groups_(loop, *control_, run_dir) {
     KS_CHECK(pids.first > 1 && pids.count > 0);
     control_->pids = pids;
     control_->freeze_ahead = settings.lease / 10;
@@ -122,9 +134,10 @@ class Warden::Impl {
 
     entry_.emplace(loop, run_dir, *control_, groups_, space_tags_, hooks_.find_space,
                    [this](std::function<void()> done) {
-                     // A program that died with init must hear why, not that all is well. Init loses its
-                     // memory before it kills the programs, but ends only after them.
-                     if (faccessat(control_->node_proc, "1/exe", F_OK, 0) != 0) on_guard_lost();
+                     // A program that died with init must hear why, not that all is well. A killed init
+                     // loses its memory before it kills the programs, but ends only after them.
+                     if (control_->ending || faccessat(control_->node_proc, "1/exe", F_OK, 0) != 0)
+                       on_guard_lost();
                      if (!why_killed_) hooks_.settle(std::move(done));
                    });
     freeze_watch_ = loop.watch(control_->wake_agent, EPOLLIN, [this](uint32_t) { on_freeze_or_thaw(); });
@@ -141,7 +154,8 @@ class Warden::Impl {
   void kill_programs(const std::string& why) {
     if (why_killed_) return;
     why_killed_ = why;
-    os::send_signal(control_->init, SIGKILL);
+    control_->ending = true;
+    os::send_signal(control_->init, kWakeInit);
     entry_->close(why);
     warden_watch_ = {};
 
@@ -150,6 +164,7 @@ class Warden::Impl {
     timerfd_settime(census_timer_.get(), 0, &each_period, nullptr);
     census_watch_ = loop_.watch(census_timer_.get(), EPOLLIN, [this](uint32_t) {
       drain(census_timer_);
+      os::send_signal(control_->init, SIGKILL);
       if (!groups_.any_populated()) report_gone();
     });
   }
@@ -159,6 +174,17 @@ class Warden::Impl {
     const bool fenced = control_->fence_at.load() <= loop_.clock().now();
     const char* why = fenced ? "the node's lease ended before its warden could freeze the programs"
                              : "the node's warden or init process died";
+    spdlog::error("programs killed: {}", why);
+    kill_programs(why);
+  }
+
+  // The fence is off while the programs are frozen, so a warden that is stopped then would leave them so.
+  void await_thaw() {
+    const Time now = loop_.clock().now();
+    const bool overdue = control_->frozen && now < control_->lease_end.load() - control_->freeze_ahead;
+    thaw_by_ = overdue ? std::min(thaw_by_, now + lease_) : kNever;
+    if (now < thaw_by_ || why_killed_) return;
+    const char* why = "the node's warden did not thaw the programs";
     spdlog::error("programs killed: {}", why);
     kill_programs(why);
   }
@@ -192,6 +218,8 @@ class Warden::Impl {
 
   os::EventLoop& loop_;
   Hooks hooks_;
+  Duration lease_;
+  Time thaw_by_ = kNever;
   std::unique_ptr<Control, Unmap> control_ = map_control();
   SpaceTags space_tags_;
   Groups groups_;  // outlives the guards, which use its descriptors
@@ -218,6 +246,7 @@ Warden::~Warden() = default;
 
 void Warden::extend_lease(Time lease_end) {
   if (lease_end <= impl_->control_->lease_end.load()) return;
+  impl_->await_thaw();
   impl_->control_->lease_end = lease_end;
   eventfd_write(impl_->control_->wake_warden, 1);
 }

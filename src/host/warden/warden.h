@@ -65,6 +65,7 @@ class Warden {
   ~Warden();
 
   // Programs may run until `lease_end`; frozen ones are thawed. An earlier time than before is ignored.
+  // If the warden has not thawed them a lease later, they are killed.
   void extend_lease(Time lease_end);
 
   // Kills every program, frozen or not. `keyspan run` prints `why`, such as "the node was expelled".

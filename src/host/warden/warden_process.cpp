@@ -14,12 +14,11 @@
 #include "os/event_loop.h"
 #include "os/pidfd.h"
 #include "warden/lines.h"
+#include "warden/moves.h"
 #include "warden/processes.h"
 
 namespace keyspan::warden {
 namespace {
-
-constexpr int kPriority = 50;
 
 // A thaw waits this long for hide_freeze().
 constexpr auto kHidingPatience = 250ms;
@@ -53,6 +52,14 @@ void reap(int pidfd, int options) {
   waitid(P_PIDFD, pidfd, &ignored, WEXITED | __WALL | options);
 }
 
+// So that no program can keep the warden or init from running, short of taking every core at top priority.
+bool outrank_programs() {
+  cpu_set_t all;
+  memset(&all, 0xff, sizeof all);
+  const sched_param priority{.sched_priority = sched_get_priority_max(SCHED_FIFO)};
+  return sched_setaffinity(0, sizeof all, &all) == 0 && sched_setscheduler(0, SCHED_FIFO, &priority) == 0;
+}
+
 class LeaseKeeper {
  public:
   explicit LeaseKeeper(Control& control) : control_(control) {
@@ -73,6 +80,16 @@ class LeaseKeeper {
     set_fence(lease_end);
     if (control_.frozen) thaw();
     return lease_end - control_.freeze_ahead - clock_.now();
+  }
+
+  // For frozen programs. The fence is off afterwards.
+  void end_strays() {
+    uint32_t strays = kill_strays(control_);
+    control_.strays_killed += strays;
+    if (strays > 0 && control_.fence_at.load() == kNever) set_fence(clock_.now() + control_.freeze_ahead);
+    for (; strays > 0; strays = kill_strays(control_)) usleep(1000);  // bounded by the fence
+    set_fence(kNever);
+    eventfd_write(control_.wake_agent, 1);
   }
 
  private:
@@ -96,11 +113,7 @@ class LeaseKeeper {
   void freeze() {
     control_.frozen = true;
     set_groups('1');
-    uint32_t strays = kill_strays(control_);
-    control_.strays_killed += strays;
-    for (; strays > 0; strays = kill_strays(control_)) usleep(1000);  // bounded by the fence
-    set_fence(kNever);
-    eventfd_write(control_.wake_agent, 1);
+    end_strays();
 
     hider_ = -1;
     if (clone_sharing_descriptors(0, hider_) == 0) {
@@ -132,9 +145,10 @@ class LeaseKeeper {
 
 }  // namespace
 
-pid_t clone_sharing_descriptors(uint64_t more_flags, int& pidfd) {
+pid_t clone_sharing_descriptors(uint64_t more_flags, int& pidfd, int cgroup) {
   clone_args arguments{.flags = CLONE_FILES | CLONE_PIDFD | more_flags,
-                       .pidfd = reinterpret_cast<uint64_t>(&pidfd)};
+                       .pidfd = reinterpret_cast<uint64_t>(&pidfd),
+                       .cgroup = static_cast<uint64_t>(cgroup)};
   return syscall(SYS_clone3, &arguments, sizeof arguments);
 }
 
@@ -151,33 +165,37 @@ void run_warden(Control& control) {
   prctl(PR_SET_NAME, "keyspan-warden");
   drop_agent_memory();
 
-  const sched_param priority{.sched_priority = kPriority};
-  if (sched_setscheduler(0, SCHED_FIFO, &priority) != 0) {
+  if (!outrank_programs()) {
     give_up(control, "the warden needs real-time priority (grant CAP_SYS_NICE and a real-time CPU budget)");
   }
+  const Moves moves(control.moves);
+  if (!moves.is_open()) give_up(control, "cannot watch moves between cgroups");
   LeaseKeeper keeper(control);
   keeper.enforce();
 
-  const int self = os::open_pidfd(getpid());
-  const pid_t init = clone_sharing_descriptors(CLONE_NEWPID, control.init);
-  if (init == 0) run_init(control, self);
+  const pid_t init =
+      clone_sharing_descriptors(CLONE_NEWPID | CLONE_INTO_CGROUP, control.init, control.guards_group);
+  if (init == 0) run_init(control);
   if (init < 0) give_up(control, "cannot make a pid namespace (raise the sysctl user.max_pid_namespaces)");
   control.init_pid = init;
   eventfd_write(control.wake_agent, 1);
 
-  std::array<pollfd, 3> events{
-      {{control.wake_warden, POLLIN}, {control.agent, POLLIN}, {control.init, POLLIN}}};
+  std::array<pollfd, 4> events{{{control.wake_warden, POLLIN},
+                                {control.agent, POLLIN},
+                                {control.init, POLLIN},
+                                {control.moves, POLLIN}}};
   while (events[1].revents == 0 && events[2].revents == 0) {
     eventfd_t ignored = 0;
     eventfd_read(control.wake_warden, &ignored);
+    if (moves.take() && control.frozen) keeper.end_strays();
     // A suspended machine does not count this sleep, but does count the fence.
     const timespec nap = to_timespec(std::max(keeper.enforce(), 0ns));
     ppoll(events.data(), events.size(), &nap, nullptr);
   }
 
-  // Stay to reap init, and to hold the descriptors should the anchor be missing.
-  os::send_signal(control.init, SIGKILL);
-  os::has_ended(control.init, kKillingPatience);
+  // Stay to reap init, and to hold the descriptors should it and the anchor be killed.
+  os::send_signal(control.init, kWakeInit);
+  if (!os::has_ended(control.init, kKillingPatience)) os::send_signal(control.init, SIGKILL);
   reap(control.init, WNOHANG);
   _exit(0);
 }

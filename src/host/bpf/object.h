@@ -12,14 +12,15 @@ struct bpf_object;
   extern "C" const char name##_start[], name##_end[];                                         \
   static const std::string_view name(name##_start, name##_end)
 
-namespace keyspan::pager {
+namespace keyspan::bpf {
 
 // BPF programs that have been loaded, and are attached to nothing. Failures throw, with a remedy.
-class BpfObject {
+class Object {
  public:
-  explicit BpfObject(std::string_view compiled);
+  explicit Object(std::string_view compiled);
 
   int program(const char* name) const;
+  int map(const char* name) const;
 
   // The variable that the programs keep in the section .data.call, shared with them.
   template <class Call>
@@ -36,4 +37,4 @@ class BpfObject {
   std::unique_ptr<bpf_object, void (*)(bpf_object*)> object_;
 };
 
-}  // namespace keyspan::pager
+}  // namespace keyspan::bpf

@@ -1,0 +1,1 @@
+keyspan_library(bpf ks_os bpf)
