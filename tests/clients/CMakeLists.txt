@@ -20,7 +20,7 @@ client(watcher watcher.c)
 client(watcher-static watcher.c STATIC)
 client(pinner pinner.c)
 
-foreach(name escapee grouper pestered seeker)
+foreach(name detached escapee grouper pestered seeker)
   client(${name} ${name}.c)
   client(${name}-static ${name}.c STATIC)
 endforeach()

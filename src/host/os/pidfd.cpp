@@ -7,13 +7,15 @@
 
 #include "os/bounded_call.h"
 #include "os/fd.h"
+#include "os/standard_error.h"
 
 namespace keyspan::os {
 
 void tell(int pidfd, std::string_view text, IfFull if_full) {
   const Fd stream(syscall(SYS_pidfd_getfd, pidfd, STDERR_FILENO, 0));
   pollfd room{stream.get(), POLLOUT};
-  if (!stream || (if_full == IfFull::Drop && poll(&room, 1, 0) <= 0)) return;
+  if (!is_standard_error(stream.get(), syscall) || (if_full == IfFull::Drop && poll(&room, 1, 0) <= 0))
+    return;
 
   // The program chose the file, so this thread writes there without root's capabilities.
   __user_cap_header_struct thread{_LINUX_CAPABILITY_VERSION_3};

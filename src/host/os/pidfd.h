@@ -25,7 +25,7 @@ inline bool has_ended(int pidfd, std::chrono::milliseconds patience = {}) {
 
 enum class IfFull { Drop, Wait };
 
-// Writes "keyspan: <text>" to the process's standard error, if that can be done.
+// Writes "keyspan: <text>" to the process's standard error, if it has one and that can be done.
 void tell(int pidfd, std::string_view text, IfFull if_full);
 
 // The same for an event loop, which a slow file system must not hold up. The line is dropped if there is no

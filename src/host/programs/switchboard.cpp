@@ -1,7 +1,9 @@
 #include "programs/switchboard.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <bit>
 
 #include "os/packet.h"
@@ -13,6 +15,8 @@ namespace {
 // A thread that cannot ring is likely to call again.
 constexpr Duration kNap = 1ms;
 constexpr Duration kNapping = 1s;
+
+constexpr Duration kMessageGap = 1s;  // anyone can send them
 
 // Clears the word, and calls `visit` with the place of each bit that was set.
 template <class Visit>
@@ -26,8 +30,17 @@ void take_bits(std::atomic<uint64_t>& word, Visit visit) {
 // Not a FIFO: a writer whose buffer faults would hold its lock, and the agent would wait for that.
 Switchboard::Switchboard(os::EventLoop& loop, const std::filesystem::path& doorbell)
     : doorbell_(os::listen_unix(doorbell, SOCK_DGRAM, 0666)),
-      watch_(loop.watch(doorbell_.get(), EPOLLIN,
-                        [this](uint32_t) { os::receive_packet(doorbell_.get(), nullptr, 0); })) {}
+      watch_(loop.watch(doorbell_.get(), EPOLLIN, [this, &loop](uint32_t) { answer(loop.turn_time()); })) {}
+
+// A ring is empty. A program that has no standard error sends the shim's messages this way.
+void Switchboard::answer(Time now) {
+  std::array<char, 512> text;
+  const long size =
+      std::min<long>(os::receive_packet(doorbell_.get(), text.data(), text.size()), text.size());
+  if (size <= 0 || now < next_message_) return;
+  next_message_ = now + kMessageGap;
+  spdlog::warn("from a program without standard error: {:?}", std::string_view(text.data(), size));
+}
 
 std::optional<Switchboard::Line> Switchboard::connect(uint32_t uid, Thread& thread) {
   User& user = users_[uid];

@@ -47,6 +47,7 @@ class Switchboard {
   };
 
   bool any_marked() const;
+  void answer(Time now);
 
   absl::node_hash_map<uint32_t, User> users_;
   os::ForeignFd doorbell_;
@@ -54,6 +55,7 @@ class Switchboard {
   uint32_t sleeps_ = 1;  // always odd
   bool asleep_ = false;
   Time nap_until_;
+  Time next_message_;
 };
 
 }  // namespace keyspan::programs

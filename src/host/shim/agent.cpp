@@ -1,5 +1,6 @@
 #include "shim/agent.h"
 
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 #include <sys/un.h>
@@ -7,6 +8,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "os/standard_error.h"
+#include "programs/slot.h"
 #include "shim/kernel.h"
 #include "warden/entry_protocol.h"
 
@@ -25,11 +28,36 @@ long persist(long number, Arguments... arguments) {
   return result;
 }
 
+sockaddr_un address_of(const char* name) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  stpcpy(stpcpy(stpcpy(address.sun_path, warden::kNodeDirectory), "/"), name);
+  return address;
+}
+
+bool send_to_doorbell(std::span<iovec> parts) {
+  sockaddr_un address = address_of(programs::kDoorbellName);
+  const msghdr message{&address, sizeof(address), parts.data(), parts.size()};
+  const long socket = raw(SYS_socket, AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  if (failed(socket)) return false;
+  const long sent = raw(SYS_sendmsg, socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+  raw(SYS_close, socket);
+  return !failed(sent);
+}
+
 }  // namespace
 
+bool ring_doorbell() { return send_to_doorbell({}); }
+
 void warn(const char* text, const char* more) {
-  const iovec line[] = {part("keyspan: "), part(text), part(more), part("\n")};
-  raw(SYS_writev, 2, line, std::size(line));
+  char name[16] = {};
+  iovec line[] = {part("keyspan"), part(": "), part(text), part(more), part("\n")};
+  if (os::is_standard_error(STDERR_FILENO, raw<int, int, int>)) {
+    raw(SYS_writev, STDERR_FILENO, line, std::size(line));
+    return;
+  }
+  raw(SYS_prctl, PR_GET_NAME, name);
+  line[0] = part(name);
+  send_to_doorbell(std::span(line).first(std::size(line) - 1));
 }
 
 void die(const char* text, const char* more) {
@@ -38,8 +66,7 @@ void die(const char* text, const char* more) {
 }
 
 int try_to_connect(const char* name) {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  stpcpy(stpcpy(stpcpy(address.sun_path, warden::kNodeDirectory), "/"), name);
+  const sockaddr_un address = address_of(name);
   const long socket = raw(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0);
   if (failed(socket)) return socket;
   const long result = persist(SYS_connect, socket, &address, sizeof(address));

@@ -7,7 +7,10 @@
 
 namespace keyspan::shim {
 
-// Writes "keyspan: <text><more>" as one line to standard error.
+// Wakes the agent. False if it may sleep on, as after chroot or with no descriptor free.
+bool ring_doorbell();
+
+// Writes "keyspan: <text><more>" as one line to standard error, or to the agent's log if there is none.
 void warn(const char* text, const char* more = "");
 
 // warn(), then ends the process with status 125.

@@ -1,16 +1,11 @@
 #include "shim/exchange.h"
 
-#include <fcntl.h>
 #include <sys/resource.h>
-#include <sys/socket.h>
-#include <sys/un.h>
 
-#include <cstring>
 #include <ctime>
 
 #include "shim/agent.h"
 #include "shim/process.h"
-#include "warden/entry_protocol.h"
 
 namespace keyspan::shim {
 namespace {
@@ -41,17 +36,6 @@ long take_signal(SignalSet set, siginfo_t& info, const timespec& timeout) {
 bool is_wake_signal(const siginfo_t& info) {
   return info.si_signo == kWakeSignal && info.si_code == SI_QUEUE &&
          info.si_value.sival_int == programs::kWakeValue;
-}
-
-// False if the agent may sleep on, as after chroot or with no descriptor free.
-bool ring_doorbell() {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  stpcpy(stpcpy(stpcpy(address.sun_path, warden::kNodeDirectory), "/"), programs::kDoorbellName);
-  const long socket = raw(SYS_socket, AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
-  if (failed(socket)) return false;
-  const long sent = raw(SYS_sendto, socket, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL, &address, sizeof(address));
-  raw(SYS_close, socket);
-  return !failed(sent);
 }
 
 }  // namespace

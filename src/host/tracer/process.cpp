@@ -15,6 +15,7 @@
 
 #include "os/pidfd.h"
 #include "os/proc.h"
+#include "os/standard_error.h"
 #include "os/thread_ids.h"
 #include "pager/protocol.h"
 #include "programs/state_file.h"
@@ -150,6 +151,13 @@ bool peek(pid_t thread, uint64_t address, void* to, size_t size) {
 bool poke(pid_t thread, uint64_t address, const void* from, size_t size) {
   return pwrite(os::open_proc(thread, "mem", O_WRONLY).get(), from, size, address) ==
          static_cast<ssize_t>(size);
+}
+
+void note_standard_error(pid_t thread) {
+  const os::Fd stream = copy_descriptor(thread, STDERR_FILENO);
+  if (!stream || os::is_standard_error(stream.get(), syscall)) return;
+  if (syscall(SYS_kcmp, thread, parent_of(thread), KCMP_FILE, STDERR_FILENO, STDERR_FILENO) != 0)
+    os::mark_standard_error(stream.get(), syscall);
 }
 
 void tell(pid_t thread, std::string_view text) {

@@ -70,6 +70,9 @@ std::vector<Code> code_of(pid_t thread);
 bool peek(pid_t thread, uint64_t address, void* to, size_t size);
 bool poke(pid_t thread, uint64_t address, const void* from, size_t size);
 
+// For a program that is starting: descriptor 2 is its standard error, unless it merely has its parent's.
+void note_standard_error(pid_t thread);
+
 // Writes one line to the process's standard error, unless that is full.
 void tell(pid_t thread, std::string_view text);
 

@@ -113,8 +113,7 @@ void Tracer::on_notification() {
   if (data.arch != AUDIT_ARCH_X86_64 || (data.nr & __X32_SYSCALL_BIT) != 0) {
     on_32_bit_call(notice);
   } else if (data.nr == SYS_arch_prctl) {
-    if (!tracees_.contains(thread) && !find_shim(thread) && !loads_shim_late(thread))
-      on_start(thread, data.instruction_pointer);
+    if (!tracees_.contains(thread)) on_start(thread, data.instruction_pointer);
     answer(notice, std::nullopt);
   } else if (data.nr == shim::kInspectCall) {
     inspect(notice);
@@ -147,6 +146,8 @@ void Tracer::on_32_bit_call(const seccomp_notif& notice) const {
 // Every libc sets the thread pointer as it starts: after the loader has mapped the shim, and before any
 // signal has a handler that could interrupt a wait in the filter.
 void Tracer::on_start(pid_t thread, uint64_t address) {
+  note_standard_error(thread);
+  if (find_shim(thread) || loads_shim_late(thread)) return;
   const Tracee* tracee = attach(thread, 0s);
   if (tracee == nullptr) return;
   const Traits traits = prepare_program(thread);

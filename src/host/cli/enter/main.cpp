@@ -9,6 +9,7 @@
 
 #include "cli/enter/enter.h"
 #include "os/pidfd.h"
+#include "os/standard_error.h"
 #include "warden/entry_protocol.h"
 #include "warden/ipc_namespace.h"
 
@@ -113,6 +114,7 @@ Admission admission_or_off_node(const Request& request) {
         "does");
   }
   Admission admission = admission_or_off_node(request);
+  os::mark_standard_error(STDERR_FILENO, syscall);
   const Signals callers = block_all_signals();
   const Helper tracer = start_tracer(admission);
   const Helper witness = start_witness();

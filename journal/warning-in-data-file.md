@@ -1,0 +1,21 @@
+# A warning overwrote a daemon's data file
+
+Found by the model tester `leads`. A daemon closed all its descriptors, and its output file became descriptor 2. A warning
+of the shim's then replaced 41 of 1,000 records that `pwrite` had confirmed. The tracer and the agent wrote there just as blindly.
+
+## Fix
+Three processes must agree on whether descriptor 2 is standard error, so the fact is kept on the open file itself: `F_SETSIG`
+with SIGIO, which is the default signal anyway. It is set by `keyspan run`, by `dup2`, `dup3` and `freopen` onto descriptor 2, and by
+the tracer when a program starts with another file there than its parent has. Only a marked file gets a message. The shim sends the
+others to the agent's log, which takes one a second.
+
+`clients.descriptors` shows it, for the shim and the agent, in dynamic and static programs.
+
+## Cost
+Five system calls in the tracer for each program that starts. A static program that redirects its own standard error finds the shim's
+messages in the agent's log. Without a standard error, the tracer's are dropped.
+
+## Wrong guesses
+- The file's type and flags cannot tell: `fopen("data", "w")` and `2>log` look the same.
+- Marking whatever a program starts with marks the daemon's data file as soon as the daemon runs a helper.
+- Sending `dup2` through the seccomp filter would cover every libc, but a signal would then give a shell's `dup2` EINTR.
