@@ -4,6 +4,9 @@
 //   close, unlink:NAME, post, wait, try, value, same:NAME   on the semaphore that was opened last
 //   memory:NAME                 maps memory from shm_open, and `mutex` makes a lock in it
 //   attach:KEY, count:ROUNDS    adds to a counter in the segment under the semaphore; `total` prints it
+//   file:PATH                   maps that file instead; flock, lockf and fcntl take and release a lock on it
+//   free:COUNT, key             leaves so many descriptors free; prints the key of a mapped segment
+//   system:LINE, popen:LINE     runs a command with an empty environment; LINE may have colons
 //   fork, user:UID, umask:MASK, pause   `fork` goes on in both processes; `pause` reads a line
 
 #include <errno.h>
@@ -13,13 +16,16 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/shm.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 static sem_t* semaphore;
+static int own_file;
 static void* volatile memory;
 static volatile long* counter;
 
@@ -46,11 +52,46 @@ static long map_memory(void) {
   return memory == NULL || memory == MAP_FAILED ? -1 : 0;
 }
 
+static long map_file(void) {
+  own_file = open(word(), O_CREAT | O_RDWR, 0600);
+#ifndef WITHOUT_SHM_OPEN
+  memory = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, own_file, 0);
+#endif
+  return own_file < 0 ? -1 : 0;
+}
+
+static long set_lock(short type) { return fcntl(own_file, F_SETLKW, &(struct flock){.l_type = type}); }
+
+static long leave_free(long count) {
+  enum { kLimit = 32 };
+  setrlimit(RLIMIT_NOFILE, &(struct rlimit){kLimit, kLimit});
+  for (int descriptor = 3; descriptor < kLimit - count; ++descriptor) dup2(1, descriptor);
+  return 0;
+}
+
+static long mapped_key(void) {
+  FILE* maps = fopen("/proc/self/maps", "r");
+  long key = -1;
+  for (char line[512]; fgets(line, sizeof line, maps) != NULL;) {
+    const char* name = strstr(line, "/SYSV");
+    if (name != NULL) key = strtol(name + strlen("/SYSV"), NULL, 16);
+  }
+  fclose(maps);
+  return key;
+}
+
+static long run_bare(int piped) {
+  const char* line = strtok(NULL, "");
+  clearenv();
+  return piped ? pclose(popen(line, "w")) : system(line);
+}
+
 static long make_mutex(void) {
   pthread_mutexattr_t shared;
   pthread_mutexattr_init(&shared);
   pthread_mutexattr_setpshared(&shared, PTHREAD_PROCESS_SHARED);
-  return pthread_mutex_init(memory, &shared);
+  errno = pthread_mutex_init(memory, &shared);
+  return errno != 0 ? -1 : 0;
 }
 
 static long attach(void) {
@@ -87,6 +128,14 @@ static long act(const char* action) {
   if (strcmp(action, "same") == 0) return sem_open(word(), 0) == semaphore;
   if (strcmp(action, "memory") == 0) return map_memory();
   if (strcmp(action, "mutex") == 0) return make_mutex();
+  if (strcmp(action, "file") == 0) return map_file();
+  if (strcmp(action, "flock") == 0) return flock(own_file, LOCK_EX) != 0 ? -1 : flock(own_file, LOCK_UN);
+  if (strcmp(action, "lockf") == 0) return lockf(own_file, F_LOCK, 0) != 0 ? -1 : lockf(own_file, F_ULOCK, 0);
+  if (strcmp(action, "fcntl") == 0) return set_lock(F_WRLCK) != 0 ? -1 : set_lock(F_UNLCK);
+  if (strcmp(action, "free") == 0) return leave_free(number());
+  if (strcmp(action, "key") == 0) return mapped_key();
+  if (strcmp(action, "system") == 0) return run_bare(0);
+  if (strcmp(action, "popen") == 0) return run_bare(1);
   if (strcmp(action, "attach") == 0) return attach();
   if (strcmp(action, "count") == 0) return count();
   if (strcmp(action, "total") == 0) return *counter;

@@ -1,5 +1,8 @@
 """sem_open across nodes, and locks in /dev/shm, which each node has for itself."""
 
+import os
+import re
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -44,7 +47,7 @@ def resume(*processes):
 
 
 def segments(cluster):
-    return {line.split()[1] for line in cluster.run(0, ["ipcs", "-m"]).stdout.splitlines() if line.startswith("0x")}
+    return int(re.search(r"segments allocated (\d+)", cluster.run(0, ["ipcs", "-mu"]).stdout)[1])
 
 
 def test_each_node_has_its_own_dev_shm():
@@ -101,10 +104,7 @@ def test_the_answers_are_those_of_one_machine(cluster, name, case):
 
 
 def test_another_segment_with_the_same_key_is_left_alone(cluster, name):
-    answers(cluster, 0, f"open:{name}:c:0600:0")
-    listed = set(cluster.run(0, ["ipcs", "-m"]).stdout.splitlines())
-    answers(cluster, 0, f"unlink:{name}")
-    key = (listed - set(cluster.run(0, ["ipcs", "-m"]).stdout.splitlines())).pop().split()[0]
+    key = answers(cluster, 0, f"open:{name}:c:0600:0", "key", f"unlink:{name}")[1]
     answers(cluster, 0, f"attach:{key}")
     done = cluster.run(1, [USER, f"open:{name}:-", f"open:{name}:c:0600:1", f"unlink:{name}", f"attach:{key}", "total"])
     assert done.stdout.split() == ["ENOENT", "ENOSPC", "ENOENT", "0", "0"] and "another segment" in done.stderr
@@ -213,6 +213,83 @@ def test_posix_memory_that_may_hold_a_lock_earns_a_message(cluster, key, name):
     answers(cluster, 0, f"attach:{key}")
     done = cluster.run(1, [USER, f"memory:{name}", f"attach:{key}", f"attach:{key}"])
     assert done.stderr.count("A lock in that memory cannot guard the segment") == 1
+
+
+@pytest.mark.parametrize("free", [1, 2])
+def test_a_shortage_of_descriptors_makes_no_second_semaphore(cluster, name, free):
+    answers(cluster, 0, f"open:{name}:c:0600:1", "try")
+    for program in (USER, PER_MACHINE):
+        actions = [f"free:{free}", f"open:{name}:c:0600:1", f"open:{name}:cx:0600:1", f"open:{name}:-", f"unlink:{name}"]
+        done = cluster.run(1, [program, *actions])
+        assert done.stdout.split() == ["0"] + ["ENOMEM"] * 4 and "three free descriptors" in done.stderr
+
+
+def test_one_of_racing_unlinks_succeeds(cluster, name):
+    names = [f"{name}-{i}" for i in range(100)]
+    opens = [f"open:{each}:c:0600:0" for each in names]
+    racers = [paused(cluster, i % 3, opens, [f"unlink:{each}" for each in names]) for i in range(6)]
+    assert [sorted(results) for results in zip(*resume(*racers))] == [["0"] + ["ENOENT"] * 5] * len(names)
+
+
+def test_removing_all_segments_leaves_a_semaphore_alone(cluster, name):
+    answers(cluster, 0, f"open:{name}:c:0600:1", "try")
+    cluster.run(2, ["ipcrm", "-a"])
+    assert "0x" not in cluster.run(2, ["ipcs", "-m"]).stdout
+    assert answers(cluster, 1, f"open:{name}:c:0600:1", "try") == ["0", "EAGAIN"]
+
+
+@pytest.mark.parametrize("way", ["system", "popen"])
+def test_a_command_run_without_an_environment_has_the_clusters_semaphore(cluster, name, way):
+    answers(cluster, 0, f"open:{name}:c:0600:1", "try")
+    assert answers(cluster, 1, f"{way}:{USER} open:{name}:c:0600:1 try") == ["0", "EAGAIN", "0"]
+
+
+@pytest.fixture
+def unloaded(cluster):
+    """A program for which the loader drops LD_PRELOAD."""
+    copy = shutil.copy(USER, cluster.directory.parent / "set-group-id")
+    os.chown(copy, -1, 1234)
+    os.chmod(copy, 0o2755)
+    return copy
+
+
+def test_a_program_without_the_shim_makes_no_second_semaphore(cluster, name, unloaded):
+    def is_refused(node, program, action=f"open:{name}:c:0600:1"):
+        done = cluster.run(node, [program, action])
+        return done.stdout == "ELOOP\n" and "in use on another node" in done.stderr
+
+    assert answers(cluster, 0, f"open:{name}:c:0600:1", "try", program=unloaded) == ["0", "0"]
+    for program in (unloaded, USER):
+        assert answers(cluster, 0, f"open:{name}:c:0600:1", "try", program=program) == ["0", "EAGAIN"]
+        assert is_refused(1, program) and is_refused(1, program, f"unlink:{name}")
+    assert answers(cluster, 2, "KEYSPAN_LOCKS=local", unloaded, f"open:{name}:cx:0600:1", program="env") == ["0"]
+    assert answers(cluster, 0, f"unlink:{name}", program=unloaded) == ["0"]
+    assert answers(cluster, 1, f"open:{name}:cx:0600:1") == ["0"]
+    assert is_refused(0, unloaded)
+
+
+def test_a_lock_in_a_mapped_file_is_refused_with_a_segment_of_another_node(cluster, key, tmp_path):
+    (tmp_path / "file").write_bytes(bytes(4096))
+    lock, attach = [f"file:{tmp_path}/file", "mutex"], f"attach:{key}"
+    assert answers(cluster, 0, attach, *lock) == ["0"] * 3
+    done = cluster.run(1, [USER, attach, *lock])
+    assert done.stdout.split() == ["0", "0", "EOPNOTSUPP"]
+    assert "a lock in a mapped file is refused" in done.stderr
+    done = cluster.run(1, [USER, *lock, attach], check=False)
+    assert done.returncode == 125 and REFUSAL in done.stderr
+    assert answers(cluster, 1, "KEYSPAN_LOCKS=local", USER, attach, *lock, program="env") == ["0"] * 3
+
+
+@pytest.mark.parametrize("program", [USER, STATIC], ids=["dynamic", "static"])
+@pytest.mark.parametrize("lock", ["flock", "lockf", "fcntl"])
+@pytest.mark.parametrize("contents, second", [("", "ENOLCK"), ("data", "0")])
+def test_a_local_files_lock_is_never_silent_beside_such_a_segment(cluster, key, tmp_path, program, lock, contents, second):
+    (tmp_path / "file").write_text(contents)
+    actions = [f"file:{tmp_path}/file", lock, f"attach:{key}", lock]
+    assert answers(cluster, 0, *actions, program=program) == ["0"] * 4
+    done = cluster.run(1, [program, *actions])
+    assert done.stdout.split() == ["0", "0", "0", second] and "That lock cannot guard the segment" in done.stderr
+    assert answers(cluster, 1, "KEYSPAN_LOCKS=local", program, *actions, program="env") == ["0"] * 4
 
 
 def test_a_semaphore_outlives_the_node_that_made_it(name):

@@ -10,6 +10,7 @@
 #include "sysv/closed_spaces.h"
 #include "sysv/inquiry.h"
 #include "sysv/message_queue.h"
+#include "sysv/named_semaphore.h"
 #include "sysv/object_entry.h"
 #include "sysv/object_stat.h"
 #include "sysv/permissions.h"
@@ -373,10 +374,14 @@ class ObjectTable {
     if constexpr (kIsSegment)
       ask_after(entry, entry.object.note_use(call, inquiry_, context), call.arrived, context);
     if (const auto* control = std::get_if<Control>(&call.request)) {
+      const uint32_t mode = entry.object.header.mode;
+      const bool is_named = (mode & kNamedSemaphore) != 0;
+      if (is_named && stat_by_slot(*control) != StatBySlot::No) return context.reply(call, -EINVAL);
       if (control->command == IPC_STAT || stat_by_slot(*control) != StatBySlot::No) {
         return answer_stat(entry.object, call, stat_by_slot(*control), context);
       }
-      if (control->command == IPC_SET || control->command == IPC_RMID) {
+      const bool unlinks = is_named && control->command == kUnlinkSemaphore && (mode & SHM_DEST) == 0;
+      if (control->command == IPC_SET || control->command == IPC_RMID || unlinks) {
         return context.reply(call, -administer(entry, *control, call.subject.credentials, context));
       }
     }

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "sysv/address.h"
 #include "sysv/census.h"
+#include "sysv/named_semaphore.h"
 #include "sysv/permissions.h"
 #include "sysv/rules.h"
 
@@ -123,9 +124,9 @@ void Registry::ask_permit(Call call, const StepContext& context) {
 int32_t Registry::create(const Call& call, const Objects& objects, const StepContext& context) {
   const Get& get = get_of(call);
   const Credentials& who = call.subject.credentials;
+  const uint32_t mode = get.flags & (get.kind == Kind::Segment ? kAccessBits | kNamedSemaphore : kAccessBits);
   const int32_t id = objects.create(
-      {get.key, 0, who.uid, who.gid, who.uid, who.gid, get.flags & kAccessBits, context.now(), 0, who.space},
-      call);
+      {get.key, 0, who.uid, who.gid, who.uid, who.gid, mode, context.now(), 0, who.space}, call);
   if (id < 0) return id;
   slots_.insert(slot_of(id));
   if (get.key != IPC_PRIVATE) keys_[get.key] = slot_of(id);

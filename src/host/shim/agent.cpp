@@ -75,10 +75,13 @@ int try_to_connect(const char* name) {
   return result;
 }
 
+bool is_shortage(long error) {
+  return error == -ENOMEM || error == -ENOBUFS || error == -EMFILE || error == -ENFILE;
+}
+
 int connect_to_agent(const char* name) {
   const int result = try_to_connect(name);
-  if (result >= 0 || result == -ENOMEM || result == -ENOBUFS || result == -EMFILE || result == -ENFILE)
-    return result;
+  if (result >= 0 || is_shortage(result)) return result;
   die("no agent answers; check that keyspand is running, and start this program with `keyspan run`. A "
       "container must bind-mount the folder that was tried: ",
       warden::kNodeDirectory);

@@ -24,6 +24,9 @@ int connect_to_agent(const char* name);
 // The same, but it returns -errno in every case.
 int try_to_connect(const char* name);
 
+// Of descriptors or memory.
+bool is_shortage(long error);
+
 // Sends one packet, with `descriptor` unless it is negative. Returns the size sent, or -errno.
 long send_packet(int socket, const void* data, size_t size, int descriptor = -1);
 

@@ -10,6 +10,7 @@
 #include "shim/ftok.h"
 #include "shim/lock_limit.h"
 #include "shim/own_memory.h"
+#include "sysv/named_semaphore.h"
 
 namespace keyspan::shim {
 namespace {
@@ -41,7 +42,9 @@ long cancellable_call(long number, Arguments... arguments) {
 
 long perform_blocked(const SystemCall& call, SignalHold& signals) {
   if (const std::optional<long> result = lock_within_limit(call, signals)) return *result;
-  return submit(call, signals);
+  SystemCall plain = call;
+  if (call.number == SYS_shmget) plain.arguments[2] &= ~sysv::kNamedSemaphore;  // Linux ignores that flag
+  return submit(plain, signals);
 }
 
 long submit(const SystemCall& call, SignalHold& signals) {
@@ -75,6 +78,12 @@ long submit(const SystemCall& call, SignalHold& signals) {
 long perform(const SystemCall& call) {
   SignalHold signals;
   return perform_blocked(call, signals);
+}
+
+std::optional<shmid_ds> status_of(long id) {
+  shmid_ds status{};
+  if (perform({SYS_shmctl, {id, IPC_STAT, reinterpret_cast<long>(&status)}}) != 0) return std::nullopt;
+  return status;
 }
 
 long perform_for_tracer(Visit& visit) {

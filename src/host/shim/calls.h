@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "programs/marshal.h"
 #include "shim/signal_hold.h"
 #include "shim/visit.h"
@@ -12,10 +14,14 @@ long perform(const programs::SystemCall& call);
 // The same, for a caller that has something to do before any handler runs.
 long perform_blocked(const programs::SystemCall& call, SignalHold& signals);
 
-// The same, without the check of RLIMIT_MEMLOCK.
+// The same, for the shim's own calls: it takes any flag, and does not check RLIMIT_MEMLOCK.
 long submit(const programs::SystemCall& call, SignalHold& signals);
 
-// The same, in a thread whose signals the tracer has blocked. No handler runs until the tracer unblocks them.
+// IPC_STAT of a segment.
+std::optional<shmid_ds> status_of(long id);
+
+// Like perform, in a thread whose signals the tracer has blocked. No handler runs until the tracer unblocks
+// them.
 long perform_for_tracer(Visit& visit);
 
 }  // namespace keyspan::shim

@@ -7,6 +7,8 @@
 #include <unistd.h>
 
 #include <cstdarg>
+#include <cstdio>
+#include <cstdlib>
 #include <cstring>
 
 #include "shim/exchange.h"
@@ -24,6 +26,8 @@ using Spawn = int(pid_t*, const char*, const posix_spawn_file_actions_t*, const 
 KS_NEXT(execvpe, int(const char*, Words, Words))
 KS_NEXT(posix_spawn, Spawn)
 KS_NEXT(posix_spawnp, Spawn)
+KS_NEXT(system, int(const char*))
+KS_NEXT(popen, FILE*(const char*, const char*))
 
 constexpr char kPreload[] = "LD_PRELOAD=";
 constexpr size_t kPreloadSize = sizeof(kPreload) - 1;
@@ -53,6 +57,19 @@ auto with_shim(Words environment, Use use) {
   *next++ = preload;
   *next = nullptr;
   return use(copy);
+}
+
+// Calls `use` with a command line whose programs get the shim. libc gives the shell `environ` as it is.
+template <class Use>
+auto with_shim_exported(const char* command, Use use) {
+  const char* preloaded = getenv("LD_PRELOAD");
+  if (command == nullptr || (preloaded != nullptr && std::strstr(preloaded, warden::kShimPath) != nullptr))
+    return use(command);
+  constexpr char kExport[] = "export LD_PRELOAD=\"${LD_PRELOAD:+$LD_PRELOAD:}\"";
+  char* line =
+      static_cast<char*>(alloca(sizeof(kExport) + sizeof(warden::kShimPath) + std::strlen(command) + 1));
+  stpcpy(stpcpy(stpcpy(stpcpy(line, kExport), warden::kShimPath), "; "), command);
+  return use(line);
 }
 
 // Runs `exec`, which returns only if it fails.
@@ -132,6 +149,17 @@ KS_EXPORT int execvp(const char* file, Words arguments) noexcept {
 KS_EXEC_LIST(execl, execute_path, false)
 KS_EXEC_LIST(execle, execute_path, true)
 KS_EXEC_LIST(execlp, search_and_execute, false)
+
+// It returns only once the homes know what became of the child; see wait.cpp.
+KS_EXPORT int system(const char* command) {
+  const int status = with_shim_exported(command, next_system.get());
+  settle();
+  return status;
+}
+
+KS_EXPORT FILE* popen(const char* command, const char* mode) {
+  return with_shim_exported(command, [&](const char* line) { return next_popen.get()(line, mode); });
+}
 
 KS_EXPORT int posix_spawn(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,
                           const posix_spawnattr_t* attributes, Words arguments, Words environment) {

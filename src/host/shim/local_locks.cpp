@@ -44,44 +44,43 @@ struct Latest {
 struct Range {
   std::atomic<uintptr_t> start;
   std::atomic<uintptr_t> end;
+  std::atomic<bool> in_shm;
 };
 
-constinit Latest<Range, 64> shm_files{};  // mappings of files that have a name in /dev/shm
+constinit Latest<Range, 256> mapped_files{};  // that have a name
 constinit Latest<std::atomic<int>, 1024> segments{};
 
 constinit std::atomic<bool> has_local_semaphore = false;
 constinit std::atomic<bool> has_local_lock = false;
 constinit std::atomic<bool> has_posix_memory = false;  // which may hold a lock that was not seen
-
-bool is_of_this_node(pid_t pid) {
-  const SignalsBlocked blocked;
-  const Seat* seat = take_seat(Need::Optional);
-  return seat == nullptr || pid - seat->first_pid < seat->pid_count;
-}
+constinit std::atomic<bool> has_file_lock = false;
+constinit std::atomic<bool> has_foreign_segment = false;  // among those that were reviewed
 
 void review(int id) {
   static constinit std::atomic<bool> warned = false;
   const bool has_lock = has_local_semaphore || has_local_lock;
-  if ((!has_lock && (!has_posix_memory || warned)) || declared_lock_scope() == LockScope::Local) return;
-  shmid_ds status{};
-  if (perform({SYS_shmctl, {id, IPC_STAT, reinterpret_cast<long>(&status)}}) != 0) return;
-  if (is_of_this_node(status.shm_cpid)) {
+  const bool may_have_lock = has_posix_memory || has_file_lock;
+  if ((!has_lock && (!may_have_lock || has_foreign_segment)) || declared_lock_scope() == LockScope::Local)
+    return;
+  const std::optional<shmid_ds> status = status_of(id);
+  if (!status) return;
+  if (is_of_this_node(status->shm_cpid)) {
     // Other nodes may use the cluster's semaphore of that name, and see nothing amiss.
-    if (has_local_semaphore && status.shm_perm.__key != IPC_PRIVATE && !warned.exchange(true))
+    if (has_local_semaphore && status->shm_perm.__key != IPC_PRIVATE && !warned.exchange(true))
       warn(
           "this program's named semaphore is this machine's own, and cannot keep other nodes out of its "
           "segment. ",
           kRemedy);
   } else if (has_lock) {
-    die("refused: this program has a segment from another node, and a semaphore or lock in /dev/shm, which "
-        "each "
-        "machine has for itself. ",
+    die("refused: this program has a segment from another node, and a semaphore or lock in /dev/shm or a "
+        "mapped file, which each machine has for itself. ",
         kRemedy);
-  } else if (!warned.exchange(true)) {
-    warn(
-        "this program has a segment from another node, and memory from shm_open, which each machine has for "
-        "itself. A lock in that memory cannot guard the segment. ",
-        kRemedy);
+  } else if (!has_foreign_segment.exchange(true)) {
+    warn(has_file_lock ? "this program has a segment from another node, and locks a local file, which each "
+                         "machine has for itself. That lock cannot guard the segment. "
+                       : "this program has a segment from another node, and memory from shm_open, which each "
+                         "machine has for itself. A lock in that memory cannot guard the segment. ",
+         kRemedy);
   }
 }
 
@@ -90,12 +89,15 @@ void note(std::atomic<bool>& fact) {
   for (const int id : segments.values()) review(id);
 }
 
-bool has_name_in_shm(int file) {
-  struct stat status{};
-  struct stat folder{};
-  return marked(SYS_fstat, file, &status) == 0 && status.st_nlink != 0 &&
-         marked(SYS_stat, "/dev/shm", &folder) == 0 && status.st_dev == folder.st_dev &&
-         S_ISREG(status.st_mode);
+bool is_foreign(int id) {
+  const std::optional<shmid_ds> status = status_of(id);
+  return status && !is_of_this_node(status->shm_cpid);
+}
+
+bool refuse(const char* why) {
+  static constinit std::atomic<bool> warned = false;
+  if (!warned.exchange(true)) warn(why, kRemedy);
+  return false;
 }
 
 }  // namespace
@@ -116,18 +118,40 @@ void note_segment(int id) {
 
 void note_local_semaphore() { note(has_local_semaphore); }
 
-void note_lock_at(const volatile void* address) {
+bool allows_lock_at(const volatile void* address) {
   const auto at = reinterpret_cast<uintptr_t>(address);
-  const auto holds_it = [&](const Range& range) { return range.start <= at && at < range.end; };
-  if (std::ranges::any_of(shm_files.values(), holds_it)) note(has_local_lock);
+  const std::span<Range> files = mapped_files.values();
+  const auto file =
+      std::ranges::find_if(files, [&](const Range& range) { return range.start <= at && at < range.end; });
+  if (file == files.end()) return true;
+  if (!file->in_shm && !has_local_lock && declared_lock_scope() != LockScope::Local &&
+      std::ranges::any_of(segments.values(), [](int id) { return is_foreign(id); }))
+    return refuse(
+        "a lock in a mapped file is refused: each machine would have its own, and this program has a segment "
+        "from another node. ");
+  note(has_local_lock);
+  return true;
+}
+
+bool note_file_lock(bool is_bare_lock) {
+  note(has_file_lock);
+  return !is_bare_lock || !has_foreign_segment ||
+         refuse(
+             "a lock on an empty local file is refused: each machine would have its own, and this program "
+             "has a segment from another node. ");
 }
 
 void note_shared_file(int file, uintptr_t start, size_t length) {
-  if (!has_name_in_shm(file)) return;
-  Range& range = shm_files.next();
+  struct stat status{};
+  struct stat shm{};
+  if (marked(SYS_fstat, file, &status) != 0 || status.st_nlink == 0 || !S_ISREG(status.st_mode)) return;
+  const bool in_shm = marked(SYS_stat, "/dev/shm", &shm) == 0 && status.st_dev == shm.st_dev;
+  Range& range = mapped_files.next();
   range.end = 0;
+  range.in_shm = in_shm;
   range.start = start;
   range.end = start + length;
+  if (!in_shm) return;
   // The flag tells shm_open from an MPI library's own files.
   const bool from_shm_open = (raw(SYS_fcntl, file, F_GETFL) & O_NOFOLLOW) != 0;
   // Without the loader, neither sem_open nor the making of a lock passes the shim.
@@ -137,29 +161,30 @@ void note_shared_file(int file, uintptr_t start, size_t length) {
 }
 
 void forget_shared_files(uintptr_t start, size_t length) {
-  for (Range& range : shm_files.values()) {
+  for (Range& range : mapped_files.values()) {
     if (range.start - start < length) range.end = 0;
+    if (range.start < start && start < range.end) range.end = start;
   }
 }
 
 KS_EXPORT int sem_init(sem_t* semaphore, int shared, unsigned value) noexcept {
-  note_lock_at(semaphore);
+  if (!allows_lock_at(semaphore)) return to_libc(-ENOTSUP);
   return next_sem_init.get()(semaphore, shared, value);
 }
 
 KS_EXPORT int pthread_barrier_init(pthread_barrier_t* barrier, const pthread_barrierattr_t* attributes,
                                    unsigned count) noexcept {
-  note_lock_at(barrier);
+  if (!allows_lock_at(barrier)) return ENOTSUP;
   return next_pthread_barrier_init.get()(barrier, attributes, count);
 }
 
 KS_EXPORT int pthread_rwlock_init(pthread_rwlock_t* lock, const pthread_rwlockattr_t* attributes) noexcept {
-  note_lock_at(lock);
+  if (!allows_lock_at(lock)) return ENOTSUP;
   return next_pthread_rwlock_init.get()(lock, attributes);
 }
 
 KS_EXPORT int pthread_spin_init(pthread_spinlock_t* lock, int shared) noexcept {
-  note_lock_at(lock);
+  if (!allows_lock_at(lock)) return ENOTSUP;
   return next_pthread_spin_init.get()(lock, shared);
 }
 

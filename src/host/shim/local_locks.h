@@ -1,7 +1,7 @@
 #pragma once
 
-// A lock in /dev/shm exists once on each machine, so it cannot guard a segment that several machines use. A
-// process that has such a lock and a segment made on another node is ended, whichever it gets first. Of any
+// A lock in a file exists once on each machine, so it cannot guard a segment that several machines use. A
+// process that has such a lock and a segment made on another node is refused, whichever it gets first. Of any
 // two nodes that share a segment, one did not make it. Where there may be a fault but no proof of one, the
 // process gets a message.
 
@@ -12,7 +12,7 @@
 
 namespace keyspan::shim {
 
-// What KEYSPAN_LOCKS says that named semaphores are for. Local also vouches for the locks in /dev/shm.
+// What KEYSPAN_LOCKS says that named semaphores are for. Local also vouches for the locks in files.
 enum class LockScope : uint8_t { Unsaid, Local, Cluster };
 LockScope declared_lock_scope();
 
@@ -22,15 +22,19 @@ void note_segment(int id);
 // For a named semaphore of this machine's.
 void note_local_semaphore();
 
-// Call as a lock of any kind is initialised, anywhere.
-void note_lock_at(const volatile void* address);
+// Call as a lock of any kind is initialised, anywhere. False if that must fail with ENOTSUP.
+bool allows_lock_at(const volatile void* address);
+
+// Call before the program waits for a lock on a local file, which `is_bare_lock` if it holds no data. False
+// if the lock must fail.
+bool note_file_lock(bool is_bare_lock);
 
 // Takes mmap's arguments.
 constexpr bool shares_file(long access, long flags) {
   return (access & PROT_WRITE) != 0 && (flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED;
 }
 
-// Call after such an mmap, and before any munmap.
+// Call after such an mmap, and before anything unmaps a range.
 void note_shared_file(int file, uintptr_t start, size_t length);
 void forget_shared_files(uintptr_t start, size_t length);
 

@@ -3,12 +3,15 @@
 // symbolic link stands where libc would put its file, so that a program without the shim fails and does not
 // make a second semaphore. See journal/named-semaphores.md.
 
+#include "shim/named_semaphores.h"
+
 #include <fcntl.h>
 #include <sched.h>
 #include <semaphore.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <climits>
 #include <cstdlib>
@@ -36,8 +39,10 @@ class LocalFile {
   explicit LocalFile(const char* name) {
     while (*name == '/') ++name;
     const size_t size = std::strlen(name);
-    if (size == 0 || size > sizeof(path_) - sizeof(kPrefix) || std::strchr(name, '/') != nullptr) return;
-    stpcpy(stpcpy(path_, kPrefix), name);
+    if (size == 0 || size > sizeof(path_) - sizeof(kSemaphorePrefix) ||
+        std::count(name, name + size, '/') != 0)
+      return;
+    stpcpy(stpcpy(path_, kSemaphorePrefix), name);
     name_ = {name, size};
   }
 
@@ -53,8 +58,6 @@ class LocalFile {
   }
 
  private:
-  static constexpr char kPrefix[] = "/dev/shm/sem.";
-
   mode_t type() const {
     struct stat status{};
     return marked(SYS_lstat, path_, &status) == 0 ? status.st_mode & S_IFMT : 0;
@@ -120,9 +123,7 @@ constinit OpenSemaphores open_semaphores;
 
 // Not so in a nested namespace or a jail, where there can be no segment either.
 bool may_use_cluster(const LocalFile& file) {
-  if (file.name().empty() || declared_lock_scope() == LockScope::Local) return false;
-  const SignalsBlocked blocked;
-  return take_seat(Need::Optional) != nullptr;
+  return !file.name().empty() && declared_lock_scope() != LockScope::Local && !is_beyond_cluster();
 }
 
 // Code that maps memory and never attaches a segment has its data on each machine, and wants a semaphore on
@@ -168,7 +169,7 @@ sem_t* open_on_cluster(const LocalFile& file, int flags, mode_t mode, unsigned v
   if ((flags & O_CREAT) != 0) {
     mode &= DEFFILEMODE & ~creation_mask();
     if (sem_init(&initial, 1, value) != 0) {  // the value matters only to a new semaphore
-      if ((flags & O_EXCL) != 0 || !segment.exists()) return fail(-EINVAL);
+      if ((flags & O_EXCL) != 0 || !segment.may_exist()) return fail(-EINVAL);
       flags = 0;
     }
   }
@@ -178,7 +179,30 @@ sem_t* open_on_cluster(const LocalFile& file, int flags, mode_t mode, unsigned v
   return semaphore != nullptr ? semaphore : fail(-ENOMEM);
 }
 
+// Empty if the file is libc's to remove.
+std::optional<long> unlink_on_cluster(const LocalFile& file) {
+  if (belongs_to_open_mpi(file) || !may_use_cluster(file)) return std::nullopt;
+  const SemaphoreSegment segment(file.name());
+  if (file.is_semaphore()) {
+    segment.drop_claim();
+    return std::nullopt;
+  }
+  const long result = segment.remove();
+  if (result == 0 || result == -ENOENT) file.unmark();
+  return result;
+}
+
 }  // namespace
+
+std::optional<long> semaphore_file_call(const programs::SystemCall& call) {
+  const LocalFile file(reinterpret_cast<const char*>(linked_path(call)) + sizeof(kSemaphorePrefix) - 1);
+  if (call.number == SYS_unlink) return unlink_on_cluster(file);
+  if (belongs_to_open_mpi(file) || !may_use_cluster(file) || file.is_semaphore()) return std::nullopt;
+  const long error = SemaphoreSegment(file.name()).claim();
+  if (error != 0) return error;
+  file.unmark();  // the cluster's semaphore of that name is gone
+  return std::nullopt;
+}
 
 // The last two are in registers, so they are harmless to read when they were not passed.
 KS_REPLACE(sem_t*, sem_open, const char* name, int flags, mode_t mode, unsigned value) {
@@ -190,7 +214,7 @@ KS_REPLACE(sem_t*, sem_open, const char* name, int flags, mode_t mode, unsigned 
   // Each kind of creator looks for the other's semaphore last, so that racing ones end up with the same.
   if (creates && shares_within_machine(__builtin_return_address(0))) {
     file.unmark();
-    if (!SemaphoreSegment(file.name()).exists()) {
+    if (!SemaphoreSegment(file.name()).may_exist()) {
       sem_t* semaphore = open_on_machine(name, flags, mode, value);
       if (semaphore != SEM_FAILED || errno != ELOOP) return semaphore;
     }
@@ -209,12 +233,8 @@ KS_REPLACE(int, sem_close, sem_t* semaphore) {
 }
 
 KS_REPLACE(int, sem_unlink, const char* name) {
-  const LocalFile file(name);
-  if (belongs_to_open_mpi(file) || file.is_semaphore() || !may_use_cluster(file))
-    return next_sem_unlink.get()(name);
-  const long result = SemaphoreSegment(file.name()).remove();
-  if (result == 0 || result == -ENOENT) file.unmark();
-  return to_libc(result);
+  const std::optional<long> result = unlink_on_cluster(LocalFile(name));
+  return result ? to_libc(*result) : next_sem_unlink.get()(name);
 }
 
 }  // namespace keyspan::shim

@@ -20,12 +20,7 @@ using programs::Op;
 
 // Trying the kernel first would not do: the process that delivers a signal from another node bears the
 // sender's pid for a moment, and would swallow the reply.
-bool is_elsewhere(pid_t pid) {
-  if (pid <= 1 || pid == raw(SYS_getpid)) return false;
-  const SignalsBlocked blocked;
-  const Seat* seat = take_seat(Need::Optional);
-  return seat != nullptr && pid - seat->first_pid >= seat->pid_count;
-}
+bool is_elsewhere(pid_t pid) { return pid > 1 && pid != raw(SYS_getpid) && !is_of_this_node(pid); }
 
 // Without the agent, "no such process" may be about one that lives on another node.
 long doubt_absence(long result) {

@@ -36,6 +36,7 @@ struct Seats {
 constinit std::atomic<Seats*> the_seats = nullptr;
 constinit thread_local uint32_t last_place = 0;  // only a hint
 constinit thread_local bool has_called = false;
+constinit thread_local bool was_turned_away = false;  // in take_seat, and not for a shortage
 
 Seats* seats() {
   Seats* known = the_seats.load(std::memory_order_acquire);
@@ -139,6 +140,7 @@ bool ask_for_slot(Seat& seat, const programs::Hello& hello, Need need) {
   unmap(seat);
   const int socket = (essential ? connect_to_agent : try_to_connect)(programs::kSocketName);
   if (socket < 0) {
+    was_turned_away = !is_shortage(socket);
     if (essential) warn(kShortage);
     return false;
   }
@@ -147,6 +149,7 @@ bool ask_for_slot(Seat& seat, const programs::Hello& hello, Need need) {
   send_packet(socket, &hello, sizeof(hello));  // a refusal may be waiting even if this fails
   const long size = receive_packet(socket, &welcome, sizeof(welcome), descriptors);
   raw(SYS_close, socket);
+  was_turned_away = size == sizeof(welcome) && welcome.error != 0 && welcome.error != ENOMEM;
   if (!essential && (size != sizeof(welcome) || welcome.error != 0)) return false;
   if (size != sizeof(welcome)) die("the agent hung up; see its log, and start this program again");
   if (welcome.error != 0) {
@@ -184,6 +187,18 @@ Seat* take_seat(Need need, programs::Intent intent) {
     return seat;
   seat->credentials = credentials;
   return ask_for_slot(*seat, {.tid = tid, .image = image_of(*all), .intent = intent}, need) ? seat : nullptr;
+}
+
+bool is_beyond_cluster() {
+  const SignalsBlocked blocked;
+  was_turned_away = false;
+  return take_seat(Need::Optional) == nullptr && was_turned_away;
+}
+
+bool is_of_this_node(pid_t pid) {
+  const SignalsBlocked blocked;
+  const Seat* seat = take_seat(Need::Optional);
+  return seat == nullptr || pid - seat->first_pid < seat->pid_count;
 }
 
 // The agent need not wake for this: it takes the mark along with any later call's.

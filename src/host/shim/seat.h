@@ -29,6 +29,12 @@ enum class Need : uint8_t { Essential, Optional };
 // null. If it must wait for a slot, it announces `intent` first.
 Seat* take_seat(Need need, programs::Intent intent = {});
 
+// Whether no agent will serve this thread, as in a nested namespace or a jail. A shortage is no such case.
+bool is_beyond_cluster();
+
+// True without an agent, too.
+bool is_of_this_node(pid_t pid);
+
 // While it lives, later calls on the object wait. For a call that does not go through the slot.
 class Announcement {
  public:

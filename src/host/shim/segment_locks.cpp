@@ -79,7 +79,7 @@ KS_EXPORT int pthread_mutex_init(pthread_mutex_t* mutex, const pthread_mutexattr
         kRemedy);
     return ENOTSUP;
   }
-  note_lock_at(mutex);
+  if (!allows_lock_at(mutex)) return ENOTSUP;
   return next_pthread_mutex_init.get()(mutex, attributes);
 }
 

@@ -33,6 +33,7 @@ long change(Bell bell, long number, uintptr_t start, size_t length, Rest... rest
 }
 
 long map(uintptr_t start, size_t length, int access, int flags, int fd, off_t offset) {
+  if ((flags & MAP_FIXED) != 0) forget_shared_files(start, length);
   if (start == 0) start = place_for(length, access, flags);
   const long result = (flags & MAP_FIXED) == 0
                           ? raw(SYS_mmap, start, length, access, flags, fd, offset)
@@ -48,6 +49,7 @@ long unmap(uintptr_t start, size_t length) {
 }
 
 long remap(uintptr_t from, size_t length, size_t new_length, int flags, uintptr_t to) {
+  forget_shared_files(from, length);
   const bool moves_segment = touches_segment(from, std::max<size_t>(length, 1));
   const bool covers_segment = (flags & MREMAP_FIXED) != 0 && touches_segment(to, new_length);
   const long result = raw(SYS_mremap, from, length, new_length, flags, to);

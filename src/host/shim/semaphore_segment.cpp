@@ -4,6 +4,7 @@
 #include <sys/shm.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <bit>
@@ -16,7 +17,9 @@
 #include "shim/calls.h"
 #include "shim/ftok.h"
 #include "shim/own_memory.h"
+#include "shim/seat.h"
 #include "shim/segment.h"
+#include "sysv/named_semaphore.h"
 
 namespace keyspan::shim {
 namespace {
@@ -41,10 +44,10 @@ bool create(Contents& contents, uint64_t name_hash, const sem_t& initial) {
 }
 
 void set_mode(long id, mode_t mode) {
-  shmid_ds status{};
-  if (perform({SYS_shmctl, {id, IPC_STAT, reinterpret_cast<long>(&status)}}) != 0) return;
-  status.shm_perm.mode = mode;
-  perform({SYS_shmctl, {id, IPC_SET, reinterpret_cast<long>(&status)}});
+  std::optional<shmid_ds> status = status_of(id);
+  if (!status) return;
+  status->shm_perm.mode = mode;
+  perform({SYS_shmctl, {id, IPC_SET, reinterpret_cast<long>(&*status)}});
 }
 
 bool is_gone(long error) { return error == -EINVAL || error == -EIDRM; }
@@ -53,6 +56,24 @@ bool is_gone(long error) { return error == -EINVAL || error == -EIDRM; }
 long refuse_taken_key(bool exclusive) {
   warn("sem_open is refused: another segment has the key that stands for this name. Use another name.");
   return exclusive ? -EEXIST : -ENOSPC;
+}
+
+long unlink_segment(long id) {
+  const long result = id < 0 ? id : perform({SYS_shmctl, {id, sysv::kUnlinkSemaphore}});
+  return is_gone(result) ? -ENOENT : result == -EPERM ? -EACCES : result;
+}
+
+bool was_made_here(long id) {
+  const std::optional<shmid_ds> status = status_of(id);
+  return status && is_of_this_node(status->shm_cpid);
+}
+
+long refuse_split() {
+  warn(
+      "refused: this named semaphore is in use on another node, and a program without the preloaded library, "
+      "such as a set-user-ID or musl one, can share it only within a machine. Use a System V semaphore, or "
+      "sem_unlink it where it was made. For one on each machine, set KEYSPAN_LOCKS=local.");
+  return -ELOOP;
 }
 
 }  // namespace
@@ -67,19 +88,25 @@ size_t SemaphoreSegment::size() const { return sizeof(Contents) + (hash_ & 0xfff
 
 long SemaphoreSegment::get(size_t size, int flags) const {
   exempt_from_review(key());
-  return perform({SYS_shmget, {key(), static_cast<long>(size), flags}});
+  SignalHold signals;
+  return submit({SYS_shmget, {key(), static_cast<long>(size), flags | sysv::kNamedSemaphore}}, signals);
 }
 
 // Gives EINVAL for another's segment. IPC_STAT would ask every node that has the semaphore open.
-long SemaphoreSegment::find() const {
+long SemaphoreSegment::find(size_t size) const {
   for (;;) {
-    const long id = get(size(), 0);
+    const long id = get(size, 0);
     if (id < 0) return id;
-    const long larger = get(size() + 1, 0);
+    const long larger = get(size + 1, 0);
     if (larger == -EINVAL) return id;
     if (larger == id) return -EINVAL;
     if (larger < 0) return larger;
   }
+}
+
+bool SemaphoreSegment::may_exist() const {
+  const long id = find(size());
+  return id != -ENOENT && id != -EINVAL;
 }
 
 SemaphoreSegment::Opened SemaphoreSegment::open(int flags, mode_t mode, const sem_t& initial) const {
@@ -92,8 +119,9 @@ SemaphoreSegment::Opened SemaphoreSegment::open(int flags, mode_t mode, const se
     if (id == -ENOSPC)
       warn("sem_open needs a segment, and the cluster has no more; see shmmni and `ipcs -m`");
     if (id == -EEXIST) {
-      id = find();
+      id = find(size());
       if (id == -ENOENT && creates) continue;
+      if (id == -EINVAL && find(claim_size()) >= 0) return {exclusive ? -EEXIST : refuse_split()};
       if (id == -EINVAL) return {creates ? refuse_taken_key(exclusive) : -ENOENT};
     }
     if (id < 0) return {id};
@@ -127,9 +155,22 @@ void SemaphoreSegment::close(sem_t* semaphore) {
 }
 
 long SemaphoreSegment::remove() const {
-  const long id = find();
-  const long result = id < 0 ? id : perform({SYS_shmctl, {id, IPC_RMID}});
-  return is_gone(result) ? -ENOENT : result == -EPERM ? -EACCES : result;
+  const long id = find(size());
+  if (id != -EINVAL) return unlink_segment(id);
+  const long claim = find(claim_size());
+  return claim < 0 || was_made_here(claim) ? unlink_segment(claim) : refuse_split();
+}
+
+long SemaphoreSegment::claim() const {
+  for (;;) {
+    const long made = get(claim_size(), IPC_CREAT | IPC_EXCL | kOwnerAccess | S_IRGRP | S_IROTH);
+    if (made != -EEXIST) return std::min(made, 0L);
+    if (const long id = find(claim_size()); id != -ENOENT) return was_made_here(id) ? 0 : refuse_split();
+  }
+}
+
+void SemaphoreSegment::drop_claim() const {
+  if (const long id = find(claim_size()); was_made_here(id)) unlink_segment(id);
 }
 
 }  // namespace keyspan::shim

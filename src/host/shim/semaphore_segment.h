@@ -21,7 +21,8 @@ class SemaphoreSegment {
 
   explicit SemaphoreSegment(std::string_view name);
 
-  bool exists() const { return find() >= 0; }
+  // True also if the cluster cannot be asked.
+  bool may_exist() const;
 
   // Takes sem_open's flags. With O_CREAT, a new semaphore gets `mode` and starts as a copy of `initial`.
   Opened open(int flags, mode_t mode, const sem_t& initial) const;
@@ -30,11 +31,17 @@ class SemaphoreSegment {
 
   long remove() const;
 
+  // For a semaphore that libc makes on this machine, though it is meant for the cluster: takes its key with a
+  // segment of another size, so that no other node makes a second one.
+  long claim() const;
+  void drop_claim() const;
+
  private:
   key_t key() const;
   size_t size() const;
+  size_t claim_size() const { return size() + 4096; }
   long get(size_t size, int flags) const;
-  long find() const;
+  long find(size_t size) const;
 
   uint64_t hash_;  // never 0
 };

@@ -11,10 +11,12 @@
 #include "shim/agent.h"
 #include "shim/calls.h"
 #include "shim/exchange.h"
+#include "shim/file_locks.h"
 #include "shim/forks.h"
 #include "shim/ftok.h"
 #include "shim/futexes.h"
 #include "shim/groups.h"
+#include "shim/named_semaphores.h"
 #include "shim/process.h"
 #include "shim/segment.h"
 #include "shim/segment_door.h"
@@ -68,6 +70,12 @@ std::optional<long> before(Visit& visit) {
       if (!allows_clone(call)) return -EINVAL;
       announce_clone(clone_flags(call));
       return std::nullopt;
+    case SYS_link:
+    case SYS_unlink:
+      return semaphore_file_call(call);
+    case SYS_flock:
+    case SYS_fcntl:
+      return allows_file_lock(call) ? std::nullopt : std::optional(-ENOLCK);
     case kSetRobustCall:
       return set_robust(a);
     case SYS_get_robust_list:  // by which musl asks whether it may make such a mutex

@@ -15,7 +15,6 @@ namespace {
 
 KS_NEXT(wait4, pid_t(pid_t, int*, int, rusage*))
 KS_NEXT(waitid, int(idtype_t, id_t, siginfo_t*, int))
-KS_NEXT(system, int(const char*))
 KS_NEXT(pclose, int(FILE*))
 
 pid_t wait_and_settle(pid_t pid, int* status, int options, rusage* usage) {
@@ -50,12 +49,6 @@ KS_EXPORT int waitid(idtype_t type, id_t id, siginfo_t* info, int options) {
   const int result = next_waitid.get()(type, id, info, options);
   if (result == 0 && info->si_pid != 0) settle(info->si_pid, info->si_code == CLD_STOPPED);
   return result;
-}
-
-KS_EXPORT int system(const char* command) {
-  const int status = next_system.get()(command);
-  settle();
-  return status;
 }
 
 KS_EXPORT int pclose(FILE* stream) {

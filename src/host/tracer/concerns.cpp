@@ -5,11 +5,16 @@
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 
+#include <algorithm>
+#include <array>
+
 #include "shim/absence.h"
+#include "shim/file_locks.h"
 #include "shim/forks.h"
 #include "shim/futexes.h"
 #include "shim/groups.h"
 #include "shim/local_locks.h"
+#include "shim/named_semaphores.h"
 #include "shim/segment.h"
 #include "shim/segment_locks.h"
 #include "tracer/paths.h"
@@ -49,6 +54,16 @@ bool makes_code(const programs::SystemCall& call) {
 bool may_map_local_lock(const programs::SystemCall& call, const Space* space) {
   return call.number == SYS_mmap && shim::shares_file(call.arguments[2], call.arguments[3]) &&
          space != nullptr && space->is_resident();
+}
+
+// A static program's semaphores are its machine's own.
+bool names_semaphore(pid_t thread, const programs::SystemCall& call, const Space* space) {
+  constexpr std::string_view kPrefix = shim::kSemaphorePrefix;
+  std::array<char, kPrefix.size()> start{};
+  return space != nullptr && space->is_resident() &&
+         peek(thread, shim::linked_path(call), start.data(), start.size()) &&
+         std::ranges::equal(start, kPrefix) && has_loader(thread) &&
+         variable_of(thread, "KEYSPAN_LOCKS") != "local";
 }
 
 bool may_disturb_segments(const programs::SystemCall& call) {
@@ -105,6 +120,12 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
     case SYS_unshare:
     case shim::kSetRobustCall:
       return {.before = true};
+    case SYS_link:
+    case SYS_unlink:
+      return {.before = names_semaphore(thread, call, space)};
+    case SYS_flock:
+    case SYS_fcntl:  // the preloaded shim sees these for itself
+      return {.before = shim::awaits_file_lock(call) && space != nullptr && space->is_resident()};
     case SYS_get_robust_list:
       return {.before = space != nullptr && space->is_resident()};
     case SYS_set_robust_list:
@@ -144,6 +165,7 @@ bool involves_segment(pid_t thread, const programs::SystemCall& call) {
 
 bool may_sleep(pid_t thread, const programs::SystemCall& call) {
   if (call.number == SYS_read) return may_block(thread, call.arguments[0]);
+  if (shim::awaits_file_lock(call)) return true;
   const int operation = call.arguments[1] & FUTEX_CMD_MASK;
   return call.number == SYS_futex ? operation == FUTEX_WAIT || operation == FUTEX_WAIT_BITSET
                                   : call.number == shim::kFutexWaitv || call.number == shim::kFutexWait;

@@ -1,12 +1,9 @@
 #include "tracer/executable.h"
 
-#include <elf.h>
-
 #include <algorithm>
 #include <array>
 #include <cstring>
 
-#include "os/proc.h"
 #include "shim/segment_locks.h"
 #include "tracer/concerns.h"
 
@@ -107,8 +104,8 @@ bool may_have_set_robust(std::string_view code) {
 }  // namespace
 
 Traits prepare_program(pid_t thread) {
-  const bool has_loader = os::auxiliary_value(thread, AT_BASE).value_or(0) != 0;
-  Traits traits{.uses_system_v = has_loader, .has_ftok = has_loader};  // it can always load more code
+  const bool dynamic = has_loader(thread);
+  Traits traits{.uses_system_v = dynamic, .has_ftok = dynamic};  // it can always load more code
   bool diverted = false;
   for (const Code& mapping : code_of(thread)) {
     const std::string_view code = mapping.bytes;

@@ -84,16 +84,18 @@ std::optional<LoadedShim> find_shim(pid_t thread) {
   return std::nullopt;
 }
 
-bool loads_shim_late(pid_t thread) {
-  if (os::auxiliary_value(thread, AT_BASE).value_or(0) == 0 || os::auxiliary_value(thread, AT_SECURE) != 0)
-    return false;
+bool has_loader(pid_t thread) { return os::auxiliary_value(thread, AT_BASE).value_or(0) != 0; }
+
+std::string variable_of(pid_t thread, const std::string& name) {
   const std::string environment = '\0' + os::read_proc(thread, "environ");
-  const auto value_of = [&](const std::string& name) -> std::string_view {
-    const size_t at = environment.rfind('\0' + name + '=');
-    return at == environment.npos ? "" : environment.c_str() + at + name.size() + 2;
-  };
-  return !value_of("LD_AUDIT").empty() &&
-         value_of("LD_PRELOAD").find(warden::kShimPath) != std::string_view::npos &&
+  const size_t at = environment.rfind('\0' + name + '=');
+  return at == environment.npos ? "" : environment.c_str() + at + name.size() + 2;
+}
+
+bool loads_shim_late(pid_t thread) {
+  return has_loader(thread) && os::auxiliary_value(thread, AT_SECURE) == 0 &&
+         !variable_of(thread, "LD_AUDIT").empty() &&
+         variable_of(thread, "LD_PRELOAD").find(warden::kShimPath) != std::string::npos &&
          os::open_proc(thread, std::string("root") + warden::kShimPath);
 }
 

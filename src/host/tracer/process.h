@@ -43,6 +43,11 @@ struct LoadedShim {
 
 std::optional<LoadedShim> find_shim(pid_t thread);
 
+bool has_loader(pid_t thread);
+
+// In the environment that the program started with.
+std::string variable_of(pid_t thread, const std::string& name);
+
 // With LD_AUDIT, the loader sets the thread pointer before it maps what is preloaded.
 bool loads_shim_late(pid_t thread);
 

@@ -1,6 +1,7 @@
 #include "tracer/routes.h"
 
 #include <asm/prctl.h>
+#include <fcntl.h>
 #include <linux/futex.h>
 #include <linux/sched.h>
 #include <sys/ioctl.h>
@@ -91,6 +92,9 @@ constexpr Route kFromExecutables[] = {
     {SYS_mbind},
     {shim::kSetHomeNodeCall},
     {shim::kSealCall},
+    {SYS_flock, {{1, kAll, LOCK_EX}}},
+    {SYS_fcntl, {{1, kAll, F_SETLKW}}},
+    {SYS_fcntl, {{1, kAll, F_OFD_SETLKW}}},
     {SYS_read},
     {SYS_get_robust_list},
     {SYS_set_robust_list},

@@ -1,0 +1,24 @@
+# A lock in or on a local file was silently one for each machine
+
+A known limit, scripted by the model tester `leads`. A counter in a segment, guarded by a mutex in a mapped file or by `flock`, ended
+at about 320 of 600 with no message. Only locks initialised in `/dev/shm` were noticed.
+
+## Fix
+Such a lock cannot become one for the cluster: each machine has another file, and most such locks guard just that file. So it fails loudly
+in a process that has another node's segment.
+
+| Lock | Result |
+|---|---|
+| Initialised in any mapped file | ENOTSUP, or status 125 if the segment comes later |
+| `flock`, `lockf` or `fcntl` that waits for an exclusive lock on a local file | A message |
+| The same again, on a file that is still empty | ENOLCK too: that lock guards something else |
+
+Refusing every file lock was rejected, since logs, caches and databases lock their own data. So was refusing the first lock on an empty
+file, which is how a program starts to write a new one.
+
+The last tests of `clients.named_semaphores` show it, for dynamic and static programs.
+
+## Cost, and what is left
+A `statx` for each such lock, and a stop in a static program. A program with a lock in a mapped file that guards no segment must now set
+`KEYSPAN_LOCKS=local`. A program that ignores the error, or whose lock file has contents, still runs on after the message. Hand-made locks,
+a static program's locks in mapped files, and locks that are only tried, as HDF5's and SQLite's are, stay unseen.

@@ -1,0 +1,65 @@
+#include "shim/file_locks.h"
+
+#include <unistd.h>
+
+#include <atomic>
+
+#include "shim/devices.h"
+#include "shim/kernel.h"
+#include "shim/local_locks.h"
+#include "shim/next.h"
+#include "shim/own_memory.h"
+
+namespace keyspan::shim {
+namespace {
+
+KS_NEXT(flock, int(int, int))
+KS_NEXT(lockf, int(int, int, off_t))
+KS_NEXT(fcntl, int(int, int, ...))
+
+constinit std::atomic<uint64_t> last_empty_file = 0;
+
+// A new file is empty at its first lock. One that still is at the next guards something other than itself.
+bool stays_empty(const struct statx& file) {
+  const uint64_t identity = file.stx_ino << 32 ^ file.stx_btime.tv_nsec;
+  const bool empty = file.stx_size == 0 && (file.stx_mask & STATX_BTIME) != 0;
+  return last_empty_file.exchange(empty ? identity : 0) == identity;
+}
+
+bool allows_lock_on(int descriptor) {
+  using enum sysv::Sighting::Reach;
+  struct statx file{};
+  constexpr unsigned kWanted = kMountAndTimes | STATX_TYPE | STATX_SIZE;
+  if (marked(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, kWanted, &file) != 0 ||
+      !S_ISREG(file.stx_mode))
+    return true;
+  const sysv::Sighting::Reach reach = place_of({descriptor, "", AT_EMPTY_PATH}, file).reach;
+  return (reach != Local && reach != Private) || note_file_lock(stays_empty(file));
+}
+
+}  // namespace
+
+bool allows_file_lock(const programs::SystemCall& call) {
+  struct flock lock{.l_type = F_WRLCK};
+  if (call.number == SYS_fcntl && !OwnMemory().read(call.arguments[2], &lock, sizeof(lock))) return true;
+  return lock.l_type != F_WRLCK || allows_lock_on(static_cast<int>(call.arguments[0]));
+}
+
+KS_REPLACE(int, flock, int descriptor, int operation) {
+  if (operation == LOCK_EX && !allows_lock_on(descriptor)) return to_libc(-ENOLCK);
+  return next_flock.get()(descriptor, operation);
+}
+
+KS_TWINS(int, lockf, lockf64, int descriptor, int command, off_t length) {
+  if (command == F_LOCK && !allows_lock_on(descriptor)) return to_libc(-ENOLCK);
+  return next_lockf.get()(descriptor, command, length);
+}
+
+// The last is in a register, so it is harmless to read when it was not passed.
+KS_TWINS(int, fcntl, fcntl64, int descriptor, int command, long argument) {
+  const programs::SystemCall call{SYS_fcntl, {descriptor, command, argument}};
+  if (awaits_file_lock(call) && !allows_file_lock(call)) return to_libc(-ENOLCK);
+  return next_fcntl.get()(descriptor, command, argument);
+}
+
+}  // namespace keyspan::shim

@@ -1,0 +1,23 @@
+#pragma once
+
+// flock, lockf and fcntl's locks. On a file that is not shared, each machine has its own.
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "programs/marshal.h"
+
+namespace keyspan::shim {
+
+// Whether the call waits for its turn, as for a mutex. A lock that is only tried, or shared, guards a file.
+constexpr bool awaits_file_lock(const programs::SystemCall& call) {
+  const auto command = static_cast<int>(call.arguments[1]);
+  return call.number == SYS_flock
+             ? command == LOCK_EX
+             : call.number == SYS_fcntl && (command == F_SETLKW || command == F_OFD_SETLKW);
+}
+
+// For such a call. False if it must fail with ENOLCK.
+bool allows_file_lock(const programs::SystemCall& call);
+
+}  // namespace keyspan::shim
