@@ -1,7 +1,8 @@
 // Workers load and store words of one segment. Every load gives the latest store, or SIGBUS. SIGBUS needs a
-// cause: a node that was expelled while it was writing, and has not come back with its memory. It must have
-// tried to write that very page at some time, or its lock, unless the page held no other
-// node's data, or was passing from writer to writer.
+// cause: a node that was expelled while it was writing, and has not come back with its memory. With strict
+// saves it must have tried to write that very page since its last release, unless the page held no data.
+// Without, it must have tried at some time, or taken the page's lock, unless the page held no other node's
+// data, or was passing from writer to writer.
 
 #include <cstring>
 #include <map>
@@ -96,7 +97,7 @@ class PageWorkload final : public Workload {
   struct Writer {
     WriteAheadBound bound;
     PagesAtRisk at_risk;
-    std::set<PageIndex> pages;  // written, or tried, since they were last safe
+    std::map<PageIndex, Instant> pages;  // written, or tried, since they were last safe; and when last
     std::set<PageIndex> ever;
     Instant last_write{};
     bool trying = false;
@@ -109,6 +110,11 @@ class PageWorkload final : public Workload {
     int handovers = 0;
     std::map<const Process*, NodeId> trying;  // or died trying
   };
+
+  bool holds_data(PageIndex page) const {
+    const auto found = authors_.find(page);
+    return found != authors_.end() && found->second.last != kNoNode;
+  }
 
   bool is_others_data(PageIndex page, NodeId node) const {
     const auto found = authors_.find(page);
@@ -132,7 +138,7 @@ class PageWorkload final : public Workload {
     if (access == Access::Read) return;
     writer.last_write = sim_.now();
     writer.trying = true;
-    writer.pages.insert(page);
+    writer.pages[page] = Instant::max();
     writer.ever.insert(page);
     authors_[page].trying.emplace(&process, process.programs().agent().id());
   }
@@ -143,6 +149,7 @@ class PageWorkload final : public Workload {
     if (access == Access::Read) return;
     writer.last_write = sim_.now();
     writer.trying = false;
+    writer.pages[page] = sim_.now();
     if (!worked) return;
     Authors& authors = authors_.at(page);
     authors.trying.erase(&process);
@@ -200,15 +207,18 @@ class PageWorkload final : public Workload {
       const NodeId node = other->programs().agent().id();
       const Incarnation incarnation = other->programs().incarnation();
       if (writer.returned || cluster_.map().standing({incarnation, node}) != Standing::Expelled) continue;
-      const bool guessed = writer.at_risk.contains(page) ||
-                           (!cluster_.blueprint().cache.strict_saves && writer.bound.is_habitual(page));
+      was_touched |= writer.pages.contains(page);
+      if (cluster_.map().settings.pages.strict_saves) {
+        has_cause |= writer.pages.contains(page) || !holds_data(page);
+        continue;
+      }
+      const bool guessed = writer.at_risk.contains(page) || writer.bound.is_habitual(page);
       const bool in_turn =
           (guarded_.contains(page) && lockers_.contains(other)) ||
           std::ranges::any_of(writers_, [&](const auto& entry) {
             return entry.first->programs().incarnation() == incarnation && entry.second.ever.contains(page);
           });
       has_cause |= writer.pages.contains(page) || (guessed && (in_turn || !is_others_data(page, node)));
-      was_touched |= writer.pages.contains(page);
     }
     sim_.require(has_cause, "pages: {} got SIGBUS on page {}, which no expelled node had a reason to take",
                  process.name(), page);
@@ -216,15 +226,21 @@ class PageWorkload final : public Workload {
     if (!was_touched) KS_PROBE("sim: a page was lost that its writer had not asked for");
   }
 
-  // A releasing call. Under the stronger policy, what the process wrote before it is then safe.
+  // A releasing call. What the process wrote before it is then safe, or with strict saves, what its node did.
   Task publish(Process& process, sysv::Request request) {
     Writer& writer = writers_[&process];
     writer.bound.release();
+    const Instant began = sim_.now();
     const sysv::Result result = co_await process.call(std::move(request));
     if (result.value != 0) co_return unexpected(process, "pages: a releasing semop", result);
-    if (!cluster_.map().settings.save_before_release) co_return;
+    const PagePolicy& policy = cluster_.map().settings.pages;
+    if (!policy.save_before_release) co_return;
     writer.at_risk.clear();
     writer.pages.clear();
+    for (auto& [other, neighbour] : writers_) {
+      if (policy.strict_saves && &other->programs() == &process.programs())
+        std::erase_if(neighbour.pages, [&](const auto& entry) { return entry.second < began; });
+    }
   }
 
   // The steps of a stencil whose slabs share their end pages, each with an update under a lock. Nothing keeps

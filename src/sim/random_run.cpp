@@ -15,14 +15,14 @@ Blueprint draw_blueprint(Random& random) {
   Settings& settings = plan.settings;
   settings.copies = first == 1 ? 1 : first >= 4 && random.percent(25) ? 3 : 2;
   settings.lease = random.one_of({2s, 3s, 3s});
-  settings.save_before_release = random.percent(60);
+  settings.pages.save_before_release = random.percent(60);
   settings.object_shards = random.one_of({1, 2, 4, 8});
   settings.page_shards = random.one_of({1, 2, 3, 8});
 
   if (random.percent(30)) plan.cache.capacity = random.between(2, 32) * pages::kPageSize;
   if (random.percent(30)) plan.cache.bytes_in_flight = random.between(1, 32) * pages::kPageSize;
   if (random.percent(30)) plan.cache.hold = random.spread(1us, 5ms);
-  plan.cache.strict_saves = random.percent(10);
+  settings.pages.strict_saves = random.percent(50);
   plan.cache.lost_wait = random.spread(10ms, 10s);
 
   plan.weather.delay = random.spread(20us, 3ms);
@@ -39,9 +39,11 @@ void run_at_random(Simulation& sim) {
   const Blueprint plan = draw_blueprint(random);
   const Settings& settings = plan.settings;
   sim.note(
-      "{} machines ({} spare), {} voters, {} domains, {} copies, {}+{} shards, lease {} s, {} before release",
+      "{} machines ({} spare), {} voters, {} domains, {} copies, {}+{} shards, lease {} s, {} before "
+      "release, {}",
       plan.machines, plan.spares, plan.voters, plan.domains, settings.copies, settings.object_shards,
-      settings.page_shards, seconds(settings.lease), settings.save_before_release ? "saves" : "no save");
+      settings.page_shards, seconds(settings.lease), settings.pages.save_before_release ? "saves" : "no save",
+      settings.pages.strict_saves ? "strict" : "not strict");
   sim.set_bad_luck(random.percent(75));
   Cluster cluster(sim, plan);
   cluster.boot(random.spread(1ms, 2s));

@@ -31,6 +31,10 @@ class Sweeper {
     if (page >= kPages) return;
     bound_.begin(page, access, s_.sim.now(), at_risk_);
     s_.expect(touch(writer_, page, access));
+    if (access == Access::Write) {
+      written_.insert(page);
+      with_data_.insert(page);
+    }
     if (access == Access::Write && neighbours_.erase(page) > 0) in_turn_.insert(page);
     bound_.end(s_.sim.now());
   }
@@ -40,6 +44,8 @@ class Sweeper {
     for (PageIndex page = first; page < std::min(first + count, kPages); ++page) {
       s_.expect(touch(reader_, page, Access::Write));
       neighbours_.insert(page);
+      with_data_.insert(page);
+      written_.erase(page);
     }
   }
 
@@ -47,12 +53,14 @@ class Sweeper {
     s_.sim.note("a release");
     s_.call(writer_, operate(set_, op(0, 1)));
     bound_.release();
+    written_.clear();
     at_risk_.clear();
   }
 
   void rest() {
     s_.sim.note("a rest");
     s_.sim.run_for(200ms);
+    written_.clear();
     at_risk_.clear();
   }
 
@@ -62,6 +70,11 @@ class Sweeper {
     std::vector<PageIndex> too_many;
     for (PageIndex page = 0; page < kPages; ++page) {
       if (touch(reader_, page, Access::Read)) continue;
+      if (s_.cluster.map().settings.pages.strict_saves) {
+        s_.sim.require(written_.contains(page) || !with_data_.contains(page),
+                       "pages: page {} is lost, though it held data and was not being written", page);
+        continue;
+      }
       s_.sim.require(!neighbours_.contains(page) || in_turn_.contains(page),
                      "pages: a guess cost another node page {}", page);
       if (!at_risk_.contains(page) && !bound_.is_habitual(page)) too_many.push_back(page);
@@ -89,13 +102,15 @@ class Sweeper {
   SegmentInfo segment_;
   WriteAheadBound bound_;
   PagesAtRisk at_risk_;
+  std::set<PageIndex> written_;  // since the last release or rest
+  std::set<PageIndex> with_data_;
   std::set<PageIndex> neighbours_;  // the pages that the reader's node wrote last
   std::set<PageIndex> in_turn_;     // those in which the writer has ever overwritten its data
 };
 
 // Lengths and places repeat, so that habits form and then turn out wrong.
-void crash_loses_no_more_than_a_sweep_takes(Simulation& sim) {
-  Stage s(sim);
+void sweep_and_crash(Simulation& sim, const PagePolicy& policy) {
+  Stage s(sim, {.pages = policy});
   Random& random = sim.random();
   Sweeper sweeper(s);
   const int64_t usual = random.between(6, 40);
@@ -121,10 +136,16 @@ void crash_loses_no_more_than_a_sweep_takes(Simulation& sim) {
   sweeper.crash_and_check();
 }
 
+void crash_loses_only_written_and_blank_pages(Simulation& sim) { sweep_and_crash(sim, {}); }
+void crash_loses_no_more_than_a_sweep_takes(Simulation& sim) {
+  sweep_and_crash(sim, {.strict_saves = false});
+}
+
 }  // namespace
 
 std::vector<Scenario> sweep_scenarios() {
-  return {{"crash-loses-no-more-than-a-sweep-takes", crash_loses_no_more_than_a_sweep_takes}};
+  return {{"crash-loses-only-written-and-blank-pages", crash_loses_only_written_and_blank_pages},
+          {"crash-loses-no-more-than-a-sweep-takes", crash_loses_no_more_than_a_sweep_takes}};
 }
 
 }  // namespace keyspan::sim

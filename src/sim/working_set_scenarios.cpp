@@ -1,4 +1,5 @@
-// What repeating programs wait for once their working sets are known, and what a crash then costs.
+// Without strict saves: what repeating programs wait for once their working sets are known, and what a crash
+// then costs.
 
 #include <cstring>
 
@@ -21,9 +22,11 @@ constexpr int kRounds = 40;
 class Job : public Stage {
  public:
   explicit Job(Simulation& sim)
-      : Stage(sim, Blueprint{.machines = 10,
-                             .settings = {.object_shards = 16, .page_shards = 16},
-                             .weather = {.delay = kHop, .jitter = 1us}}),
+      : Stage(
+            sim,
+            Blueprint{.machines = 10,
+                      .settings = {.pages = {.strict_saves = false}, .object_shards = 16, .page_shards = 16},
+                      .weather = {.delay = kHop, .jitter = 1us}}),
         owner(spawn(0)),
         id_(static_cast<int32_t>(
             call(owner, get(sysv::Kind::Segment, IPC_PRIVATE, kPages * kPageSize, kCreate)).value)),

@@ -12,7 +12,7 @@ namespace keyspan::sim {
 // The pages of one segment that a node's crash may lose, each with the start of the sweep that put it there.
 using PagesAtRisk = std::map<pages::PageIndex, Instant>;
 
-// The pages that one thread puts at risk, as docs/guarantees.md has it. It sees only what the program does,
+// The pages that one thread puts at risk without strict saves. It sees only what the program does,
 // and nothing of faults or rights.
 class WriteAheadBound {
  public:

@@ -16,6 +16,7 @@ SAVE_MS = int(os.environ.get("KEYSPAN_FAULT_SAVE_MS", "3000"))  # 200 on a machi
 WEATHER = os.environ.get("KEYSPAN_FAULT_WEATHER", "").split()  # options of faults-weather
 SETS = max(24, round(2000 * min(LOAD, 1)) // 2)
 PAGE_SPACING = 5  # as in the recorder
+NO_STRICT_SAVES = "[pages]\nstrict_saves = false\n"
 
 
 class Scenario(Recording):
@@ -180,8 +181,8 @@ def scenario(make_cluster, tmp_path):
         check_options = ["--save-ms", SAVE_MS, "--wake-ms", 10000]
         if "save_before_release = false" in config:
             check_options.append("--no-save-before-release")
-        if "strict_saves = true" in config:
-            check_options.append("--strict-saves")
+        if "strict_saves = false" in config:
+            check_options.append("--no-strict-saves")
         cluster = make_cluster(nodes, config)
         holders = range(nodes) if holders is None else holders
         made = Scenario(cluster, tmp_path, holders, sleepers, page_load, check_options, overrides)

@@ -1,8 +1,9 @@
-"""How much a crash takes from a writer that has updated runs of one length, releasing after each."""
+"""How much a crash takes, without strict saves, from a writer that has updated runs of one length, releasing after each."""
 
 import subprocess
 
 import pytest
+from conftest import NO_STRICT_SAVES
 from exposure_test import READER, lost_pages
 from loss_test import python
 from recording import is_whole, wait_for
@@ -27,7 +28,7 @@ while True:
 
 @pytest.mark.parametrize("length, runs, most", [(24, 1, 1), (24, 4, 24), (400, 6, 400), (600, 4, 1)])
 def test_a_habit_loses_one_run_at_most(make_cluster, length, runs, most):
-    cluster = make_cluster(nodes=4)
+    cluster = make_cluster(nodes=4, config=NO_STRICT_SAVES)
     writer = cluster.start(3, [*python(WRITER), length, runs], stdout=subprocess.PIPE)
     assert writer.stdout.readline() == "written\n"
     cluster.drill("crash", 3)

@@ -21,6 +21,7 @@ struct Tally {
   std::atomic<uint64_t> done;
   std::atomic<uint64_t> seen;  // the highest value that anyone has read or written
   std::atomic<uint64_t> bus_errors;
+  std::atomic<uint64_t> lost_blank;  // one of those met a word that nobody had written
 };
 
 inline sigjmp_buf on_bus_error;
@@ -60,8 +61,10 @@ inline uint64_t add(uint64_t* word) {
 
 // Returns false after SIGBUS. It prints a wrong value and ends with status 1.
 inline bool judge(uint64_t* words, uint64_t index, Tally& tally, Access access) {
+  const volatile bool blank = tally.done == 0;
   if (sigsetjmp(on_bus_error, 0) != 0) {
     ++tally.bus_errors;
+    if (blank) tally.lost_blank = 1;
     return false;
   }
   const uint64_t adds = access == load ? 0 : 1;

@@ -7,6 +7,7 @@ import subprocess
 from collections import Counter
 
 import pytest
+from conftest import NO_STRICT_SAVES
 from localcluster import run_checked
 from random_test import SEED, put_fault
 from recording import BIN, PATIENCE, ask, wait_for
@@ -128,8 +129,22 @@ def test_patterns_when_another_user_has_taken_all_the_memory_that_it_may(scenari
     end(run)
 
 
-def test_a_dead_waiter_takes_only_private_runs(scenario):
-    run = scenario()
+def test_learnt_patterns_without_strict_saves(scenario):
+    run = scenario(config=NO_STRICT_SAVES)
+    draw = random.Random(SEED)
+    for number in range(ROUNDS):
+        job = Job(run, f"pages{number}", draw.choice((THIN, THICK, WIDE)), ["stencil", "lock", "pool"])
+        run.work(draw.uniform(0.5, 2))
+        put_fault(run, draw)
+        run.work(0.5)
+        # A buffer is a private run when one node draws it three times in a row.
+        assert {loss for loss in job.finish() if loss[1] not in ("in_use", "blank")} <= {("buffer", "released")}
+    end(run)
+
+
+@pytest.mark.parametrize("config, private", [("", set()), (NO_STRICT_SAVES, {("grid", "in_use")})], ids=["strict", "not_strict"])
+def test_a_dead_waiter_takes_only_private_runs(scenario, config, private):
+    run = scenario(config=config)
     thin, thick = (Job(run, name, slab, ["stencil", "lock"]) for name, slab in (("thin", THIN), ("thick", THICK)))
     run.work()
     for job in thin, thick:
@@ -139,5 +154,5 @@ def test_a_dead_waiter_takes_only_private_runs(scenario):
         job.steer("free")
     run.await_whole()
     assert not {loss for loss in thin.finish() if loss[1] != "blank"}
-    assert {loss for loss in thick.finish() if loss[1] != "blank"} <= {("grid", "in_use")}
+    assert {loss for loss in thick.finish() if loss[1] != "blank"} <= private
     end(run, killed=[3])

@@ -4,6 +4,7 @@ import random
 import subprocess
 
 import pytest
+from conftest import NO_STRICT_SAVES
 from random_test import SEED, STEPS, put_fault
 from recording import BIN, PATIENCE, wait_for
 from weather import Weather
@@ -11,7 +12,7 @@ from weather import Weather
 # As in sweeper.cpp.
 LOCK_PAGES = 4096
 PAGES = 8 * LOCK_PAGES + 1024
-FIELDS = 4
+FIELDS = 5
 SEAT_FIELDS = 5
 
 MOST_AHEAD = 2048
@@ -20,8 +21,9 @@ READER = 4  # this node's sweepers only read
 
 
 class Sweepers:
-    def __init__(self, run, roles):
+    def __init__(self, run, roles, strict):
         self.run = run
+        self.strict = strict
         self.roles = roles
         self.ledger = run.folder / "ledger"
         self.seats = []  # the node and process of each
@@ -54,8 +56,10 @@ class Sweepers:
         return any(page["pinned"] and page["page"] in firsts for page in self.run.status()["pages"]["hot"])
 
     def at_risk(self, seat):
-        """The pages that guarantees.md lets this seat's death take."""
+        """The pages that guarantees.md lets this seat's death take, other than blank ones."""
         first, end, last_length = (self._column(field, seats=True)[seat] for field in range(3))
+        if self.strict:
+            return range(first, end)
         ahead = max(min(end - first, MOST_AHEAD), last_length if last_length <= LONGEST_HABIT else 0)
         lock, writes = self._column(4, seats=True)[seat], self._column(1)
         guarded = [page for page in range((lock - 1) * LOCK_PAGES, lock * LOCK_PAGES) if lock and writes[page]]
@@ -77,7 +81,9 @@ class Sweepers:
         errors = self._column(3)
         ever_lost = {page for page in range(PAGES) if errors[page]}
         print(f"{sum(self._column(3, seats=True))} accesses, {len(ever_lost)} pages gave SIGBUS")
-        assert not sorted(ever_lost.difference(*map(self.at_risk, range(len(self.seats)))))
+        lost_blank = self._column(4)
+        blank = {page for page in ever_lost if self.strict and lost_blank[page]}
+        assert not sorted(ever_lost.difference(blank, *map(self.at_risk, range(len(self.seats)))))
         return {page for page in ever_lost if errors[page] > before[page]}
 
 
@@ -91,9 +97,10 @@ ROLES = {
 }
 
 
-def begin(scenario, roles):
-    run = scenario(begin=False, config="[pages]\ncache_mb = 64\n" if roles == "runs_past_the_cap" else "")
-    sweepers = Sweepers(run, ROLES[roles])
+def begin(scenario, roles, strict=True):
+    config = "[pages]\n" if strict else NO_STRICT_SAVES
+    run = scenario(begin=False, config=config + ("cache_mb = 64\n" if roles == "runs_past_the_cap" else ""))
+    sweepers = Sweepers(run, ROLES[roles], strict)
     run.begin()
     run.work()
     if roles == "spin_locks":
@@ -101,14 +108,22 @@ def begin(scenario, roles):
     return run, sweepers
 
 
-@pytest.mark.parametrize("roles", ROLES)
-def test_sweeps_under_random_faults(scenario, roles):
+def play_random_faults(run, sweepers):
     draw = random.Random(SEED)
-    run, sweepers = begin(scenario, roles)
     for _ in range(STEPS):
         put_fault(run, draw)
         run.work(draw.uniform(0, 1))
     run.verdict(lost_elsewhere=sweepers.verdict())
+
+
+@pytest.mark.parametrize("roles", ROLES)
+def test_sweeps_under_random_faults(scenario, roles):
+    play_random_faults(*begin(scenario, roles))
+
+
+@pytest.mark.parametrize("roles", ROLES)
+def test_sweeps_without_strict_saves(scenario, roles):
+    play_random_faults(*begin(scenario, roles, strict=False))
 
 
 @pytest.mark.parametrize("roles", ROLES)

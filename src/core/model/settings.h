@@ -5,6 +5,7 @@
 #include "base/fields.h"
 #include "base/time.h"
 #include "model/ids.h"
+#include "model/page_policy.h"
 
 namespace keyspan {
 
@@ -30,8 +31,8 @@ struct Settings {
   uint8_t copies = 2;  // 1 only for a one-node cluster
   Duration lease = 3s;
   uint32_t pids_per_node = 4000;
-  bool save_before_release = true;  // dirty pages are saved before a releasing call takes effect
-  uint16_t object_shards = 1024;    // a power of two, at most 1024; the simulator uses fewer
+  PagePolicy pages;
+  uint16_t object_shards = 1024;  // a power of two, at most 1024; the simulator uses fewer
   uint16_t page_shards = 2048;
   Limits limits;
 
@@ -39,7 +40,7 @@ struct Settings {
   bool holds_pages(ShardId shard) const { return shard >= object_shards; }
 
   bool operator==(const Settings&) const = default;
-  KS_FIELDS(copies, lease, pids_per_node, save_before_release, object_shards, page_shards, limits)
+  KS_FIELDS(copies, lease, pids_per_node, pages, object_shards, page_shards, limits)
 };
 
 }  // namespace keyspan

@@ -31,10 +31,10 @@ using Token = uint64_t;
 
 // Each page is answered by one Grant or Refusal.
 //
-// A crash loses every page that the node may write, so a guess must not get the right to write another node's
-// data. A request to write a page that another node wrote last is granted only for reading, unless the page
-// is `proven`, or was written under the same `lock`. All other copies are still recalled, so the write right
-// then costs one round trip and no data.
+// A crash loses every page that the node may write. So a request to write a page is granted only for reading,
+// unless the page is `proven`, or History::safe_to_guess has it. All other copies are still recalled, so the
+// write right then costs one round trip and no data. With strict saves, only a fault or the thread's code
+// proves a page, and none is `patterned`.
 struct Request {
   ExtentId extent;
   MapVersion born = 0;  // the segment's

@@ -16,8 +16,8 @@ constexpr uint64_t kPlainSeeds = 100;  // later ones have threads that repeat th
 
 class Trial {
  public:
-  explicit Trial(uint64_t seed)
-      : cluster_(2 + seed % 4, options(seed), seed, 1 + seed % 3),
+  Trial(const PagePolicy& policy, uint64_t seed)
+      : cluster_(policy, 2 + seed % 4, options(seed), seed, 1 + seed % 3),
         expels_(seed % 3 != 0),
         loops_(seed > kPlainSeeds) {
     cluster_.stragglers = true;
@@ -240,8 +240,9 @@ class Trial {
   void check_everything_is_back() {
     EXPECT_EQ(cluster_.inspect(0).lost_pages, 0);
     // Only threads that repeat their work have private runs, which wait for up to two probes.
+    const Duration patience = loops_ && !cluster_.settings.pages.strict_saves ? 3s : 0s;
     for (TestCluster::Node& node : cluster_.nodes)
-      EXPECT_TRUE(cluster_.run_until([&] { return !node.cache.has_unsaved_writes(); }, loops_ ? 3s : 0s));
+      EXPECT_TRUE(cluster_.run_until([&] { return !node.cache.has_unsaved_writes(); }, patience));
     for (PageIndex page = 0; page < kPages && !testing::Test::HasFailure(); ++page) {
       check(cluster_.access(0, segment_, page, Access::Read, last_thread_ + 1), page);
     }
@@ -280,7 +281,7 @@ TEST(RandomPages, EveryAccessSeesTheOneTrueMemory) {
   const uint64_t seeds = wanted == nullptr ? 2 * kPlainSeeds : std::stoull(wanted);
   for (uint64_t seed = 1; seed <= seeds && !HasFailure(); ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
-    Trial(seed).run();
+    for (const bool strict : {false, true}) Trial({.strict_saves = strict}, seed).run();
   }
 }
 

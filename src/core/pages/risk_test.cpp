@@ -1,4 +1,4 @@
-// Patterns of access that look like a sweep to write ahead of, and are not.
+// Without strict saves: patterns of access that look like a sweep to write ahead of, and are not.
 
 #include "pages/policy/scan.h"
 #include "pages/test_cluster.h"
@@ -17,7 +17,7 @@ struct PagesAtRisk : testing::Test {
     return cluster.inspect(1).lost_pages;
   }
 
-  TestCluster cluster{3};
+  TestCluster cluster{kNoStrictSaves, 3};
   SegmentId segment = cluster.add_segment(10'000);
 };
 
@@ -105,7 +105,7 @@ TEST_F(PagesAtRisk, ALocksPagesReachAtMostAnEighthBeyondWhatWasWritten) {
 TEST(SlowSweep, TakesNoMoreAheadThanItHasWritten) {
   constexpr PageIndex kFirst = 705;
   for (uint64_t seed = 1; seed <= 40; ++seed) {
-    TestCluster cluster(2, {}, seed);
+    TestCluster cluster(kNoStrictSaves, 2, {}, seed);
     const SegmentId segment = cluster.add_segment(2048);
     for (uint64_t written = 1; written <= 96; ++written) {
       const PageIndex end = kFirst + written;
@@ -132,8 +132,8 @@ TEST(Scans, GoingRoundAFewContendedPagesOfOneRowIsNoSweep) {
 
 // A process rewrites one page and releases it, again and again. Its node crashes `rest` after the last
 // release.
-uint64_t lost_after_releases(const CacheOptions& options, Duration rest) {
-  TestCluster cluster(2, options);
+uint64_t lost_after_releases(const PagePolicy& policy, Duration rest) {
+  TestCluster cluster(policy, 2);
   const SegmentId segment = cluster.add_segment(8);
   for (uint64_t step = 1; step <= 10; ++step) {
     cluster.store(0, segment, 3, step);
@@ -156,7 +156,7 @@ TEST(ReleasedRecord, StaysSafe) {
 TEST(ReleasedResults, AreNotTakenForAPrivateRun) {
   constexpr PageIndex kResults = 2048;
   for (uint64_t seed = 1; seed <= 300; ++seed) {
-    TestCluster cluster(2, {}, seed);
+    TestCluster cluster(kNoStrictSaves, 2, {}, seed);
     const SegmentId segment = cluster.add_segment(4096);
     const auto update = [&](PageIndex first, uint64_t count) {
       for (PageIndex page = first; page < first + count; ++page)

@@ -14,6 +14,8 @@
 
 namespace keyspan::pages {
 
+inline constexpr PagePolicy kNoStrictSaves{.strict_saves = false};
+
 class TestCluster : public Clock {
  public:
   struct Node : ShardPort {
@@ -33,7 +35,12 @@ class TestCluster : public Clock {
 
   explicit TestCluster(size_t node_count, const CacheOptions& options = {}, uint64_t seed = 1,
                        ShardId shards = 5)
+      : TestCluster(PagePolicy(), node_count, options, seed, shards) {}
+
+  TestCluster(const PagePolicy& policy, size_t node_count, const CacheOptions& options = {},
+              uint64_t seed = 1, ShardId shards = 5)
       : random(seed) {
+    settings.pages = policy;
     settings.object_shards = 1;
     settings.page_shards = shards;
     for (ShardId shard = 1; shard <= shards; ++shard) rebirth(shard, 0);

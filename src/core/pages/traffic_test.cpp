@@ -8,7 +8,7 @@ namespace {
 constexpr uint64_t kPages = 16'384;
 
 struct PageTraffic : testing::Test {
-  explicit PageTraffic(const CacheOptions& options = {}) : cluster(3, options) {}
+  explicit PageTraffic(const PagePolicy& policy = {}) : cluster(policy, 3) {}
 
   void fill(size_t node, uint64_t salt) {
     for (PageIndex page = 0; page < kPages; ++page) cluster.store(node, segment, page, page + salt);
@@ -21,10 +21,14 @@ struct PageTraffic : testing::Test {
 };
 
 struct RiskyPageTraffic : PageTraffic {
-  RiskyPageTraffic() : PageTraffic({.risky_write_ahead = true}) {}
+  RiskyPageTraffic() : PageTraffic({.strict_saves = false, .risky_write_ahead = true}) {}
 };
 
-TEST_F(PageTraffic, FillingReadingAndRewritingRunAhead) {
+struct TrafficWithoutStrictSaves : PageTraffic {
+  TrafficWithoutStrictSaves() : PageTraffic(kNoStrictSaves) {}
+};
+
+TEST_F(TrafficWithoutStrictSaves, FillingReadingAndRewritingRunAhead) {
   fill(0, 1);
   EXPECT_LT(stats(0).misses, 50);
   for (PageIndex page = 0; page < kPages; ++page) ASSERT_EQ(cluster.load(1, segment, page), page + 1);
@@ -36,7 +40,7 @@ TEST_F(PageTraffic, FillingReadingAndRewritingRunAhead) {
   EXPECT_LT(cluster.largest_message, kExtentPages * kPageSize + 1000);
 }
 
-TEST_F(PageTraffic, ALongRewriteClearsCopiesFurtherAheadThanItRisksPages) {
+TEST_F(TrafficWithoutStrictSaves, ALongRewriteClearsCopiesFurtherAheadThanItRisksPages) {
   constexpr PageIndex kWritten = 8000;
   fill(0, 1);
   for (PageIndex page = 0; page < kPages; ++page) cluster.load(1, segment, page);
@@ -49,7 +53,7 @@ TEST_F(PageTraffic, ALongRewriteClearsCopiesFurtherAheadThanItRisksPages) {
   EXPECT_EQ(cluster.load(1, segment, beyond_rights), beyond_rights + 1);
 }
 
-TEST_F(PageTraffic, WritingOverAnotherNodesDataWaitsOnceForEachPageAndOnlyTheFirstTime) {
+TEST_F(TrafficWithoutStrictSaves, WritingOverAnotherNodesDataWaitsOnceForEachPageAndOnlyTheFirstTime) {
   fill(0, 1);
   for (PageIndex page = 0; page < kPages; ++page)
     cluster.store(1, segment, page, *cluster.load(1, segment, page) + 1);
@@ -268,7 +272,7 @@ TEST_F(TileTraffic, EachRowOfASlabNeedsFewWaitsAndTheGapsStay) {
   }
 }
 
-TEST_F(PageTraffic, ALongWriteGoesOnBesideAThreadThatKeepsReleasing) {
+TEST_F(TrafficWithoutStrictSaves, ALongWriteGoesOnBesideAThreadThatKeepsReleasing) {
   Cache& cache = cluster.nodes[0].cache;
   uint64_t releases = 0;
   std::function<void()> release = [&] {
@@ -317,7 +321,7 @@ TEST_F(PageTraffic, AGuessTakesNothingFromAWriter) {
 }
 
 TEST(PageCache, ALargeSweepSettlesWithoutDelayingOtherPages) {
-  TestCluster cluster(1);
+  TestCluster cluster(kNoStrictSaves, 1);
   const SegmentId segment = cluster.add_segment(kPages + 5000);
   const Cache& cache = cluster.nodes[0].cache;
   CacheStats settled;

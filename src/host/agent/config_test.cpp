@@ -46,7 +46,7 @@ TEST(Config, ValuesArriveInTheirUnits) {
   EXPECT_EQ(got.cache.capacity, uint64_t{8} << 30);
   EXPECT_EQ(got.settings, (Settings{.copies = 3,
                                     .lease = 5s,
-                                    .save_before_release = false,
+                                    .pages = {.save_before_release = false},
                                     .limits = {.msgmax = 100, .shmmax = uint64_t{8} << 30}}));
 }
 

@@ -383,7 +383,8 @@ TEST_F(DeadWriter, LosesNothingThatItReleased) {
   accepts();
 }
 
-TEST_F(DeadWriter, LosesAReleasedPageOnlyAfterItsCue) {
+TEST_F(DeadWriter, LosesAReleasedPageOnlyAfterItsCueAndWithoutStrictSaves) {
+  history().assumed.strict_saves = false;
   for (int turn = 1; turn <= 3; ++turn) {
     load(0, 20 * turn, 1, 0);
     store(0, 20 * turn + 5, 0, turn + 1);

@@ -35,10 +35,10 @@ struct Cache::Parts {
   Holdings holdings{settings, memory, stats};
   Holds holds{options.hold, memory};
   Sharing sharing{};
-  WorkingSets working_sets{!options.strict_saves};  // a forecast puts released pages at risk again
-  Saver saver{options, clock, memory, holdings, holds, outbox, sharing, stats};
-  Requests requests{options, holdings, outbox, sharing};
-  Releaser releaser{options, holdings, saver, outbox, requests, sharing, working_sets};
+  WorkingSets working_sets{!settings.pages.strict_saves};  // forecasts are chiefly of write rights
+  Saver saver{settings.pages, options, clock, memory, holdings, holds, outbox, sharing, stats};
+  Requests requests{settings.pages, options, holdings, outbox, sharing};
+  Releaser releaser{settings.pages, holdings, saver, outbox, requests, sharing, working_sets};
   Prefetcher prefetcher{clock, working_sets, requests, releaser};
   Fetcher fetcher{options,  clock,   memory,       holdings,   holds,    outbox, saver,
                   requests, sharing, working_sets, prefetcher, releaser, stats};
@@ -198,10 +198,10 @@ Saving Cache::begin_call(const SyncCall& call, std::function<void()> saved) {
   const WorkingSets::Outlook outlook =
       known ? parts.working_sets.outlook(call.thread) : WorkingSets::Outlook();
 
-  const bool strict = parts.options.strict_saves;
+  const bool strict = parts.settings.pages.strict_saves;
   Saving saving = Saving::None;
   if (call.releases) parts.fetcher.release(call.thread);
-  if (call.releases && parts.settings.save_before_release) {
+  if (call.releases && parts.settings.pages.save_before_release) {
     // Taking a lock that a death would give back tells nobody that any work is done.
     if (outlook.locks && call.undone && !strict) {
       parts.releaser.start_saving(call.process, outlook.forecast.expected);
@@ -227,7 +227,10 @@ void Cache::end_call(uint32_t thread, bool succeeded) {
   if (parts_->fetcher.knows(thread)) parts_->prefetcher.end_call(thread, succeeded);
 }
 
-void Cache::on_fork(uint32_t process) { parts_->releaser.disown(process); }
+void Cache::on_fork(uint32_t process) {
+  if (!parts_->settings.pages.strict_saves) parts_->releaser.disown(process);
+}
+
 void Cache::on_unmapped(uint32_t process, SegmentId segment) { parts_->releaser.leave(process, segment); }
 
 bool Cache::has_unsaved_writes() const {

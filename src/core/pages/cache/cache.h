@@ -18,23 +18,6 @@ struct CacheOptions {
   bool pin = true;                        // threads may run at a hot page's shard
   uint64_t bytes_in_flight = 16 << 20;    // for reading ahead, and again for saving
   Duration lost_wait = 30s;  // how long accesses wait for an expelled node to hand its pages back
-
-  // Lets guesses take write rights to pages that other nodes wrote last, which saves a round trip for each
-  // page. Off, since this node's crash then loses data that it never touched. Turn it on for jobs that pass
-  // long runs of pages between writers and restart after any crash. See
-  // journal/guesses-and-other-nodes-data.md.
-  bool risky_write_ahead = false;
-
-  // Saves every page that the node may write before each release takes effect, private runs included. A crash
-  // between two steps of a job then loses nothing. Off, since it holds a job to the network's speed, and a
-  // crash in mid-step loses those pages anyway. Turn it on for jobs that mostly wait, and must outlive a
-  // node. See journal/private-runs.md.
-  bool strict_saves = false;
-
-  // Sends every release together with its pages, which saves up to one and a half round trips. Off, since a
-  // crash in that moment can deliver a message and lose the pages that it speaks of. Turn it on for jobs with
-  // short steps that restart after any crash. See journal/saving-before-release.md.
-  bool save_alongside = false;
 };
 
 struct CacheStats {

@@ -7,7 +7,6 @@ namespace {
 
 // Bounds the probes' cost, and allows for a sweep at 200 MB a second.
 constexpr Duration kPeriodPerExtent = 5ms;
-constexpr Duration kStrictPeriodPerExtent = 1250us;
 constexpr unsigned kProbeStride = 97;
 
 }  // namespace
@@ -24,6 +23,7 @@ bool PrivateRuns::is_long(const Holding& holding, unsigned first, unsigned end) 
 }
 
 PageSet PrivateRuns::keep(Holding& holding, const PageSet& pages, unsigned times, Time now) {
+  if (policy_.strict_saves) return {};
   const PageSet rewritten = sharing_.rewritten(holding.id, pages, times);
   PageSet kept = rewritten & holding.kept;
   (rewritten | holding.kept).for_each_run([&](unsigned first, unsigned end) {
@@ -41,7 +41,7 @@ PageSet PrivateRuns::keep(Holding& holding, const PageSet& pages, unsigned times
   const auto [watched, added] = watched_.try_emplace(holding.id, Watched{.due = now + options_.quiet});
   if (added) schedule_.emplace(watched->second.due, holding.id);
   // A second write may be a result that follows the clearing of its place, long before.
-  if (added && !options_.strict_saves && sharing_.rewritten(holding.id, kept, Sharing::kPrivateAfter).any())
+  if (added && sharing_.rewritten(holding.id, kept, Sharing::kPrivateAfter).any())
     watched->second.patience = sharing_.patience(holding.id);
   return kept;
 }
@@ -68,8 +68,8 @@ void PrivateRuns::gave_up(const Holding& holding) {
 }
 
 Duration PrivateRuns::period(const Watched& watched) const {
-  const Duration each = options_.strict_saves ? kStrictPeriodPerExtent : kPeriodPerExtent;
-  return std::max({options_.quiet, watched.patience, each * static_cast<int64_t>(watched_.size())});
+  return std::max(
+      {options_.quiet, watched.patience, kPeriodPerExtent * static_cast<int64_t>(watched_.size())});
 }
 
 bool PrivateRuns::check(const Holding& holding, Time now) {

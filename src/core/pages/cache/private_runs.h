@@ -11,7 +11,7 @@ namespace keyspan::pages {
 
 // Large runs of pages that this node keeps rewriting, and no other node uses. They stay writable: saving them
 // would hold the program to the network's speed, and a crash would most likely find them unsaved all the
-// same.
+// same. With strict saves there are none.
 //
 // To learn when the rewriting stops, one page of each extent is protected, another each time. Checksums would
 // cost a pass over memory, and would miss a write that changes nothing.
@@ -19,8 +19,8 @@ class PrivateRuns {
  public:
   static constexpr unsigned kShortest = 16;
 
-  PrivateRuns(const CacheOptions& options, Holdings& holdings, Sharing& sharing)
-      : options_(options), holdings_(holdings), sharing_(sharing) {}
+  PrivateRuns(const PagePolicy& policy, const CacheOptions& options, Holdings& holdings, Sharing& sharing)
+      : policy_(policy), options_(options), holdings_(holdings), sharing_(sharing) {}
 
   // Returns those of the open `pages` that are private, having been written `times` before, and keeps them.
   PageSet keep(Holding& holding, const PageSet& pages, unsigned times, Time now);
@@ -52,6 +52,7 @@ class PrivateRuns {
   bool is_long(const Holding& holding, unsigned first, unsigned end) const;
   Duration period(const Watched& watched) const;
 
+  const PagePolicy& policy_;
   const CacheOptions& options_;
   Holdings& holdings_;
   Sharing& sharing_;

@@ -34,13 +34,16 @@ void Releaser::flush_writes(Process& process, const Lock& lock) {
   }
 }
 
-Saving Releaser::release(const SyncCall& call, const Lock& lock, std::function<void()> done) {
-  if (options_.strict_saves) {
-    if (holdings_.at_risk().empty() && outbox_.all_saved()) return Saving::None;
-    saver_.flush_all();
-    outbox_.when_saved(outbox_.mark_all(), std::move(done));
-    return Saving::First;
-  }
+// A proof may still name pages that its thread has since written under another thread's right.
+Outbox::Marks Releaser::flush_node() {
+  processes_.clear();
+  disowned_.clear();
+  requests_.forget_proofs();
+  saver_.flush_all();
+  return outbox_.mark_all();
+}
+
+Outbox::Marks Releaser::flush_caller(const SyncCall& call, const Lock& lock) {
   const auto is_saved = [&](const auto& mark) { return outbox_.is_saved(mark.first, mark.second); };
   absl::erase_if(disowned_, is_saved);
   Outbox::Marks awaited = disowned_;
@@ -56,11 +59,16 @@ Saving Releaser::release(const SyncCall& call, const Lock& lock, std::function<v
       awaited[extent] = std::max(awaited[extent], mark);
   }
   absl::erase_if(awaited, is_saved);
+  return awaited;
+}
+
+Saving Releaser::release(const SyncCall& call, const Lock& lock, std::function<void()> done) {
+  const Outbox::Marks awaited = policy_.strict_saves ? flush_node() : flush_caller(call, lock);
   if (awaited.empty()) return Saving::None;
   outbox_.when_saved(awaited, std::move(done));
-  // A crash would give this lock back too, so nobody can tell that the call overtook the pages.
-  const bool unlocks = lock != Lock() && call.undone;
-  return unlocks || options_.save_alongside ? Saving::Alongside : Saving::First;
+  // A crash would give this lock back too, so nobody can tell that the call overtook the process's pages.
+  const bool unlocks = !policy_.strict_saves && lock != Lock() && call.undone;
+  return unlocks || policy_.save_alongside ? Saving::Alongside : Saving::First;
 }
 
 void Releaser::start_saving(uint32_t id, const Footprint& needed) {

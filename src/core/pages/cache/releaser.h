@@ -8,13 +8,14 @@
 
 namespace keyspan::pages {
 
-// What a process gives back when it synchronizes: the pages that it has written, except private runs, the
-// write rights that it has not used, and the copies that another node is about to need.
+// What is given back when a process synchronizes. With strict saves that is every write right of the node.
+// Otherwise it is the pages that the process has written, except private runs, and the rights that it has not
+// used. Either way, so are the copies that another node is about to need.
 class Releaser {
  public:
-  Releaser(const CacheOptions& options, Holdings& holdings, Saver& saver, Outbox& outbox, Requests& requests,
+  Releaser(const PagePolicy& policy, Holdings& holdings, Saver& saver, Outbox& outbox, Requests& requests,
            Sharing& sharing, WorkingSets& working_sets)
-      : options_(options),
+      : policy_(policy),
         holdings_(holdings),
         saver_(saver),
         outbox_(outbox),
@@ -59,11 +60,13 @@ class Releaser {
     Outbox::Marks unsaved;
   };
 
+  Outbox::Marks flush_node();
+  Outbox::Marks flush_caller(const SyncCall& call, const Lock& lock);
   void flush_writes(Process& process, const Lock& lock);
   void give_back_unused(uint32_t thread, Outbox::Marks& unsaved);
   void let_go(const ExtentId& extent, const PageSet& pages);
 
-  const CacheOptions& options_;
+  const PagePolicy& policy_;
   Holdings& holdings_;
   Saver& saver_;
   Outbox& outbox_;

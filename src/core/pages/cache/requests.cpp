@@ -26,7 +26,7 @@ void Requests::add(uint32_t thread, Holding& holding, const PageSet& wanted, Acc
   Request& request = batch_.try_emplace({holding.id, access, patient}, blank).first->second;
   (basis == Basis::Needed ? request.needed : request.guessed) |= pages;
   if (basis == Basis::Expected || basis == Basis::Late || patient) request.expected |= pages;
-  if (basis != Basis::Ahead && access == Access::Write) {
+  if (!policy_.strict_saves && basis != Basis::Ahead && access == Access::Write) {
     request.proven |= pages & sharing_.migratory(holding.id);
     request.patterned |= pages;
   }
@@ -70,7 +70,7 @@ void Requests::send(const Lock& lock) {
       request.burst |= fault.in_burst && request.needed.has(place_of(fault.page));
     }
     if (request.access == Access::Write) {
-      request.proven |= options_.risky_write_ahead ? PageSet::all() : holding.faulted_to_write();
+      request.proven |= policy_.risky_write_ahead ? PageSet::all() : holding.faulted_to_write();
       request.lock = lock;
     }
     outbox_.send(holding.shard, request);

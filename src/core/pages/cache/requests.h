@@ -14,8 +14,9 @@ class Requests {
   // no claim to be migratory.
   enum class Basis : uint8_t { Needed, Expected, Late, Guessed, Ahead, Patient };
 
-  Requests(const CacheOptions& options, Holdings& holdings, Outbox& outbox, const Sharing& sharing)
-      : options_(options), holdings_(holdings), outbox_(outbox), sharing_(sharing) {}
+  Requests(const PagePolicy& policy, const CacheOptions& options, Holdings& holdings, Outbox& outbox,
+           const Sharing& sharing)
+      : policy_(policy), options_(options), holdings_(holdings), outbox_(outbox), sharing_(sharing) {}
 
   // Leaves out the pages that are held or asked for. Pages that are already asked for patiently are insisted
   // on.
@@ -28,6 +29,7 @@ class Requests {
   // its last proof.
   void prove(uint32_t thread, const Footprint& pages);
   void forget_proof(uint32_t thread) { proofs_.erase(thread); }
+  void forget_proofs() { proofs_.clear(); }
   void add(uint32_t thread, const SegmentRange& pages, Access access, Basis basis);
 
   // `lock` is what the thread that asks is holding.
@@ -44,6 +46,7 @@ class Requests {
   }
 
  private:
+  const PagePolicy& policy_;
   const CacheOptions& options_;
   Holdings& holdings_;
   Outbox& outbox_;

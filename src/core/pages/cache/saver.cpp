@@ -15,8 +15,8 @@ constexpr Duration kEvictionRetry = 10ms;
 
 }  // namespace
 
-Saver::Saver(const CacheOptions& options, const Clock& clock, Memory& memory, Holdings& holdings,
-             Holds& holds, Outbox& outbox, Sharing& sharing, CacheStats& stats)
+Saver::Saver(const PagePolicy& policy, const CacheOptions& options, const Clock& clock, Memory& memory,
+             Holdings& holdings, Holds& holds, Outbox& outbox, Sharing& sharing, CacheStats& stats)
     : options_(options),
       clock_(clock),
       holdings_(holdings),
@@ -25,7 +25,7 @@ Saver::Saver(const CacheOptions& options, const Clock& clock, Memory& memory, Ho
       sharing_(sharing),
       stats_(stats),
       quiet_(options.quiet, memory),
-      private_runs_(options, holdings, sharing) {}
+      private_runs_(policy, options, holdings, sharing) {}
 
 void Saver::on_answer(const Holding& holding, const PageSet& pages) {
   const Time now = clock_.now();
@@ -125,7 +125,8 @@ void Saver::drop_at_once(Holding& holding, const PageSet& pages) {
 
 void Saver::write_behind(Holding& holding) {
   keep_private(holding, holding.open, 1);
-  if (holding.writable != holding.kept) flush(holding, holding.writable - holding.kept);
+  const PageSet finished = holding.writable - holding.kept - sharing_.rewritten(holding.id, holding.open, 1);
+  if (finished.any()) flush(holding, finished);
 }
 
 PageSet Saver::keep_private(Holding& holding, const PageSet& pages, unsigned times) {

@@ -13,7 +13,7 @@ namespace {
 
 class Directory final : public Machine {
  public:
-  explicit Directory(const Birth& birth) { state_.lost_at = birth.lost_at; }
+  explicit Directory(const Birth& birth) : policy_(birth.settings.pages) { state_.lost_at = birth.lost_at; }
 
   void apply(const Origin& from, const Bytes& bytes, Step& step) override {
     if (is_retired(from)) return;
@@ -51,7 +51,7 @@ class Directory final : public Machine {
   }
 
   ExtentRecord::StepContext context_of(const ExtentId& extent, Step& step) {
-    return {extent, step, state_.last_grant, state_.heat};
+    return {extent, step, state_.last_grant, state_.heat, policy_};
   }
 
   // Ends a change to a record, and returns the one after it.
@@ -238,6 +238,7 @@ class Directory final : public Machine {
     step.notify(from, encode_notice(std::move(findings)));
   }
 
+  const PagePolicy policy_;
   State state_;
 };
 
