@@ -6,10 +6,12 @@
 #include <sys/mman.h>
 #include <sys/msg.h>
 #include <sys/resource.h>
+#include <sys/sem.h>
 #include <sys/shm.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <csetjmp>
 #include <functional>
 #include <iostream>
@@ -30,6 +32,8 @@ constexpr long kPages = 4096;
 sigjmp_buf recovery;
 char* base = nullptr;
 const char* file = nullptr;
+std::thread churner;
+std::atomic<bool> resting = false;
 
 volatile int& word(long page) { return *reinterpret_cast<volatile int*>(base + page * kPage); }
 
@@ -114,13 +118,28 @@ const std::map<std::string, std::function<long(long page, long value)>> kCommand
     {"churn-run",
      [](long first, long count) {
        fill(first, count);
-       std::thread([=] {
-         for (int i = 0;; usleep(1000)) {
+       churner = std::thread([=] {
+         for (int i = 0; !resting; usleep(1000)) {
            for (long page = first; page < first + count; ++page) (&word(page))[1] = ++i;
          }
-       }).detach();
+       });
        return count;
      }},
+    {"rest",
+     [](long, long) {
+       resting = true;
+       churner.join();
+       resting = false;
+       return 0;
+     }},
+    {"msgsnd", [](long, long type) { return msgsnd(msgget(IPC_PRIVATE, 0600), &type, 0, 0); }},
+    {"semop",
+     [](long, long change) {
+       sembuf operation{0, static_cast<int16_t>(change), SEM_UNDO};
+       return semop(semget(IPC_PRIVATE, 1, 0600), &operation, 1);
+     }},
+    {"setval", [](long, long value) { return semctl(semget(IPC_PRIVATE, 1, 0600), 0, SETVAL, value); }},
+    {"shmdt", [](long, long) { return shmdt(shmat(shmget(IPC_PRIVATE, 1, 0600), nullptr, 0)); }},
     {"sleep-while",
      [](long page, long value) {
        while (word(page) == value) raw(SYS_futex, &word(page), FUTEX_WAIT, value, nullptr);

@@ -87,7 +87,10 @@ void Agent::on_admitted(PidRange pids, Time lease_end) {
             node_.caller()->set_frozen(frozen);
           },
       .on_programs_gone = std::bind_front(&Agent::on_programs_gone, this),
-      .settle = [this](std::function<void()> done) { server_->when_settled(std::move(done)); },
+      .settle =
+          [this](std::function<void()> done) {
+            server_->when_settled([this, done = std::move(done)] { node_.cache().release(done); });
+          },
       .find_space = std::bind_front(&KeySpaces::enter, key_spaces_.get()),
   };
   warden_ = std::make_unique<warden::Warden>(loop_, run_dir_, pids, settings, lease_end, std::move(hooks));

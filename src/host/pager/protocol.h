@@ -27,8 +27,9 @@ enum class Bell : uint8_t {
   Settle,   // answered once the homes know of every change to the node's mappings
   Recount,  // the same, after looking for mappings that were split or merged
   Forked,   // the same, after finding the child that this thread has just made
+  Release,  // the same, and then once the node's written pages are saved
 };
-inline constexpr uint64_t kBells = 3;
+inline constexpr uint64_t kBells = 4;
 
 // The other pages list the process's attachments in order of address, as they were when the page was touched.
 // The process discards them after a change, and a child of fork finds the whole door empty.

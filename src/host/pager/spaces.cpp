@@ -258,12 +258,14 @@ void Spaces::answer_when_settled(SpaceId id, Bell bell) {
   const auto page = static_cast<uint64_t>(bell);
   const auto entry = entries_.find(id);
   if (entry == entries_.end() || entry->second.rings[page]++ > 0) return;
-  wiring_.server->when_settled([this, id, bell, page] {
+  const std::function<void()> answer = [this, id, bell, page] {
     const auto found = entries_.find(id);
     if (found == entries_.end()) return;
     if (std::exchange(found->second.rings[page], 0) > 1) return answer_when_settled(id, bell);
     found->second.space->answer(page);
-  });
+  };
+  wiring_.server->when_settled(bell != Bell::Release ? answer
+                                                     : [this, answer] { wiring_.cache->release(answer); });
 }
 
 void Spaces::publish(Entry& entry, bool ended) {

@@ -49,6 +49,8 @@ long detach_segment(const void* address) {
   const auto base = reinterpret_cast<uintptr_t>(address);
   if (base % kPageSize != 0) return -EINVAL;
   const SignalsBlocked blocked;
+  // Others can see the detach as soon as the mapping goes, so the pages are saved first.
+  ring(pager::Bell::Release);
   forget_listing();
   std::optional<uint64_t> segment;
   for (uintptr_t next = base; next - base < longest;) {
@@ -61,7 +63,7 @@ long detach_segment(const void* address) {
     raw(SYS_munmap, piece->start, piece->end - piece->start);
   }
   if (!segment) return -EINVAL;
-  ring(pager::Bell::Settle);
+  ring(pager::Bell::Release);  // the first answer may have been to another thread's earlier ring
   return 0;
 }
 

@@ -41,8 +41,8 @@ struct Hooks {
   // warden died or was fenced. The incarnation must end.
   std::function<void(const std::string& why)> on_programs_gone;
 
-  // A program started by `keyspan run` has ended. Call `done` once every death so far is committed. It
-  // may be called at once, after the Warden is destroyed, or never.
+  // A program started by `keyspan run` has ended. Call `done` once every death so far is committed, and the
+  // node's pages are saved. It may be called at once, after the Warden is destroyed, or never.
   std::function<void(std::function<void()> done)> settle;
 
   // The user of a `keyspan run` wants to enter a named key space. `done` is called as for `settle`.

@@ -219,6 +219,11 @@ Saving Cache::begin_call(const SyncCall& call, std::function<void()> saved) {
   return saving;
 }
 
+void Cache::release(std::function<void()> saved) {
+  const bool waits = parts_->settings.pages.save_before_release;
+  parts_->outbox.when_saved(waits ? parts_->releaser.flush_for_all() : Outbox::Marks(), std::move(saved));
+}
+
 void Cache::wake(uint32_t thread) {
   if (parts_->fetcher.knows(thread)) parts_->prefetcher.wake(thread);
 }

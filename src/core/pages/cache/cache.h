@@ -85,6 +85,10 @@ class Cache final : public ShardClient {
   // Unless the result is None, `saved` runs once the writes that the call releases are saved.
   Saving begin_call(const SyncCall& call, std::function<void()> saved);
 
+  // A release that is no such call: a detach, or the end of a job. Without strict saves it covers only what
+  // processes wrote before they left their segments.
+  void release(std::function<void()> saved);
+
   // The thread is alive, and its sleeping call is about to succeed.
   void wake(uint32_t thread);
   void end_call(uint32_t thread, bool succeeded);

@@ -34,36 +34,36 @@ void Releaser::flush_writes(Process& process, const Lock& lock) {
   }
 }
 
-// A proof may still name pages that its thread has since written under another thread's right.
-Outbox::Marks Releaser::flush_node() {
+void Releaser::forget_saved(Outbox::Marks& marks) const {
+  absl::erase_if(marks, [&](const auto& mark) { return outbox_.is_saved(mark.first, mark.second); });
+}
+
+Outbox::Marks Releaser::flush_for_all() {
+  forget_saved(disowned_);
+  if (!policy_.strict_saves) return disowned_;
   processes_.clear();
-  disowned_.clear();
-  requests_.forget_proofs();
+  requests_.forget_proofs();  // one may name pages that its thread has since written under another's right
   saver_.flush_all();
   return outbox_.mark_all();
 }
 
-Outbox::Marks Releaser::flush_caller(const SyncCall& call, const Lock& lock) {
-  const auto is_saved = [&](const auto& mark) { return outbox_.is_saved(mark.first, mark.second); };
-  absl::erase_if(disowned_, is_saved);
-  Outbox::Marks awaited = disowned_;
+void Releaser::flush_caller(const SyncCall& call, const Lock& lock, Outbox::Marks& awaited) {
   give_back_unused(call.thread, awaited);
-
   const auto host = process_of_.find(call.thread);
   for (const uint32_t id : {call.process, host == process_of_.end() ? call.process : host->second}) {
     const auto process = processes_.find(id);
     if (process == processes_.end()) continue;
     flush_writes(process->second, lock);
-    absl::erase_if(process->second.unsaved, is_saved);
+    forget_saved(process->second.unsaved);
     for (const auto& [extent, mark] : process->second.unsaved)
       awaited[extent] = std::max(awaited[extent], mark);
   }
-  absl::erase_if(awaited, is_saved);
-  return awaited;
+  forget_saved(awaited);
 }
 
 Saving Releaser::release(const SyncCall& call, const Lock& lock, std::function<void()> done) {
-  const Outbox::Marks awaited = policy_.strict_saves ? flush_node() : flush_caller(call, lock);
+  Outbox::Marks awaited = flush_for_all();
+  if (!policy_.strict_saves) flush_caller(call, lock, awaited);
   if (awaited.empty()) return Saving::None;
   outbox_.when_saved(awaited, std::move(done));
   // A crash would give this lock back too, so nobody can tell that the call overtook the process's pages.
@@ -133,6 +133,7 @@ void Releaser::leave(uint32_t id, SegmentId segment) {
     } else {
       KS_PROBE("pages: a private run is saved as its writer leaves");
       saver_.flush(*holding, part.written & holding->kept);
+      disowned_[extent] = outbox_.mark();
     }
   }
   process->second.kept = std::move(others);

@@ -33,6 +33,9 @@ class Releaser {
   // Unless the result is None, `done` runs once the pages are saved. `lock` is what the call gives back.
   Saving release(const SyncCall& call, const Lock& lock, std::function<void()> done);
 
+  // Starts what every release waits for, whoever makes it, and returns that.
+  Outbox::Marks flush_for_all();
+
   // Starts what the next release would wait for, but for the pages that are about to be used again.
   void start_saving(uint32_t process, const Footprint& needed);
 
@@ -44,7 +47,7 @@ class Releaser {
   // pages.
   void disown(uint32_t process);
 
-  // The process no longer maps the segment, so its private runs there are saved too.
+  // The process no longer maps the segment, so every release waits for its private runs there too.
   void leave(uint32_t process, SegmentId segment);
 
   // Whether the process has private runs, which a crash would lose.
@@ -60,8 +63,8 @@ class Releaser {
     Outbox::Marks unsaved;
   };
 
-  Outbox::Marks flush_node();
-  Outbox::Marks flush_caller(const SyncCall& call, const Lock& lock);
+  void flush_caller(const SyncCall& call, const Lock& lock, Outbox::Marks& awaited);
+  void forget_saved(Outbox::Marks& marks) const;
   void flush_writes(Process& process, const Lock& lock);
   void give_back_unused(uint32_t thread, Outbox::Marks& unsaved);
   void let_go(const ExtentId& extent, const PageSet& pages);
