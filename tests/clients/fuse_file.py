@@ -1,6 +1,7 @@
 """fuse_file.py FOLDER SOURCE: mounts a file system in which every name is a direct_io copy of SOURCE's start.
 
-While a file FOLDER.gate exists, it answers no read or write, and makes FOLDER.waiting when one has come.
+While a file FOLDER.gate exists, it answers no read or write, and makes FOLDER.waiting when one has come. While FOLDER.full
+exists, it reports a lack of room as NFS does, only when a file is synced or closed.
 """
 
 import ctypes
@@ -10,7 +11,8 @@ import sys
 import time
 
 LOOKUP, FORGET, GETATTR, OPEN, READ, WRITE, STATFS, INIT, INTERRUPT, BATCH_FORGET = 1, 2, 3, 14, 15, 16, 17, 26, 36, 42
-ROOT, FILE, DIRECT_IO, ASYNC_DIO, ENOSYS = 1, 7, 1, 1 << 15, 38
+FSYNC, FLUSH = 20, 25
+ROOT, FILE, DIRECT_IO, ASYNC_DIO, ENOSPC, ENOSYS = 1, 7, 1, 1 << 15, 28, 38
 
 contents = open(sys.argv[2], "rb").read(4096)
 device = os.open("/dev/fuse", os.O_RDWR)
@@ -43,5 +45,6 @@ while True:
         offset, size = struct.unpack_from("QI", request, 48)
         answers[READ] = contents[offset : offset + size]
         answers[WRITE] = struct.pack("II", size, 0)
+    error = ENOSPC if opcode in (FSYNC, FLUSH) and os.path.exists(f"{sys.argv[1]}.full") else ENOSYS
     body = answers.get(opcode, b"")
-    os.write(device, struct.pack("IiQ", 16 + len(body), 0 if opcode in answers else -ENOSYS, unique) + body)
+    os.write(device, struct.pack("IiQ", 16 + len(body), 0 if opcode in answers else -error, unique) + body)

@@ -77,6 +77,13 @@ def with_fuse(folder, source, script):
     return ["bash", "-ec", f"{serve}; {script}"]
 
 
+def test_a_dump_fails_if_its_file_system_reports_the_lack_of_room_late(cluster, key, tmp_path):
+    shmid = cluster.run(0, ["perl", "-e", f"print 0 + shmget({key}, 8192, 01600)"]).stdout
+    dump = f"{BIN / 'keyspan'} dump {shmid} - >>fuse/backup"
+    done = cluster.run(0, with_fuse("fuse", DYNAMIC, f"touch fuse.full; {dump}"), cwd=tmp_path, check=False)
+    assert done.returncode == 1 and "cannot write the dump: No space left" in done.stderr
+
+
 @both_ways
 def test_direct_reads_from_fuse_lose_nothing(cluster, key, tmp_path, program):
     command = with_fuse("fuse", program, f"{program} unseen {key} plain")

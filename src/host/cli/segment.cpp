@@ -72,11 +72,14 @@ uint64_t write_segment(std::span<const char> segment, int file) {
 void dump(const Options& options) {
   const std::span<char> segment = attach(options.shmid, SHM_RDONLY);
   const std::string failure = "cannot create " + options.file;
-  const os::Fd file(os::must(options.file == "-"
-                                 ? dup(STDOUT_FILENO)
-                                 : open(options.file.c_str(), O_WRONLY | O_CREAT | O_EXCL, 0600),
-                             failure));
-  if (const uint64_t lost = write_segment(segment, file.get()))
+  os::Fd file(os::must(options.file == "-" ? dup(STDOUT_FILENO)
+                                           : open(options.file.c_str(), O_WRONLY | O_CREAT | O_EXCL, 0600),
+                       failure));
+  const uint64_t lost = write_segment(segment, file.get());
+  // A network file system reports a full disk only now. A pipe or a terminal has nothing to sync.
+  if (fsync(file.get()) != 0 && errno != EINVAL) os::must(-1, "cannot write the dump");
+  os::must(close(file.release()), "cannot write the dump");
+  if (lost != 0)
     throw std::runtime_error(
         fmt::format("the dump is whole but for {} lost pages, which are zeros in it", lost));
 }
