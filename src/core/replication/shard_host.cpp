@@ -177,6 +177,11 @@ void ShardHost::choose_keeper() {
 void ShardHost::update_standings(ShardId id) {
   const Shard& shard = shards_[id];
   if (!shard.head || shard.sealed_for != 0 || keeper_.node == kNoNode) return;
+  // A shard that is born again has work for its keeper, and must not wait for a caller to give it a step.
+  if (map_.shards[id].lost_at != 0 && shard.replica->sessions().empty()) {
+    order(id, keeper_, Command{});
+    order(id, keeper_, Standing::Trusted);
+  }
   std::vector<std::pair<Origin, Standing>> changed;
   for (const auto& [origin, session] : shard.replica->sessions()) {
     KS_CHECK(map_.knows(origin));

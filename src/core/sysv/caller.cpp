@@ -249,6 +249,8 @@ void Caller::on_notice(ShardId shard, const Bytes& notice) {
       port_.submit(shard, encode_command(Swept{space}));
     });
   }
+  if (std::holds_alternative<Remind>(decoded->body))
+    return remind_of_removals(shard, port_, gatherer_, ++last_id_);
   if (const auto* ask = std::get_if<AskAttachers>(&decoded->body))
     return port_.submit(shard, encode_command(AttachNews{ask->segment, 0, ask->question}));
   if (const auto* question = std::get_if<Question>(&decoded->body)) return on_question(shard, *question);

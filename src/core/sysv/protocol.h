@@ -170,6 +170,20 @@ struct Swept {
   KS_FIELDS(space)
 };
 
+// To kSpacesShard. Answered with the ranges of all the spaces that have been removed.
+struct AskRemoved {
+  CallId call = 0;
+
+  KS_FIELDS(call)
+};
+
+// Ends a Remind.
+struct Reminder {
+  std::vector<SpaceRange> removed;
+
+  KS_FIELDS(removed)
+};
+
 // Of a node's open attaches; see AttachTimes. Not answered.
 struct AttachNews {
   int32_t segment = 0;
@@ -214,7 +228,7 @@ struct Surrender {
 };
 
 using Command = std::variant<Invoke, Update, EndUndo, Admit, Survey, Inspect, AttachNews, Freed, Answer, Ping,
-                             Swept, GiveBack, Surrender>;
+                             Swept, AskRemoved, Reminder, GiveBack, Surrender>;
 
 // ---- Notices ----
 
@@ -302,6 +316,13 @@ struct Sweep {
   KS_FIELDS(space, closes)
 };
 
+// To a keeper, from a shard that has been born again: find out which spaces are removed, then send a
+// Reminder.
+struct Remind {
+  static constexpr uint64_t id() { return 0; }
+  KS_NO_FIELDS
+};
+
 // Answered at once with AttachNews.
 struct AskAttachers {
   int32_t segment = 0;
@@ -319,7 +340,7 @@ struct Recall {
 
 struct Notice {
   using Body = std::variant<Done, Offer, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>, AskAttachers,
-                            Free, Removed, Question, Caution, Sweep, Recall>;
+                            Free, Removed, Question, Caution, Sweep, Remind, std::vector<SpaceRange>, Recall>;
 
   CallId call = 0;
   Body body;

@@ -70,6 +70,17 @@ void SpaceDirectory::on_swept(const Origin& keeper, const Swept& swept, const St
     context.tell(remover.mapped().first, remover.mapped().second, Done{static_cast<int64_t>(swept.space)});
 }
 
+std::vector<SpaceRange> SpaceDirectory::removed() const {
+  std::vector<SpaceRange> gaps;
+  SpaceId first = kDefaultSpace + 1;
+  for (const auto& [id, space] : spaces_) {
+    if (first < id) gaps.push_back({first, id - 1});
+    first = id + 1;
+  }
+  if (first <= last_id_) gaps.push_back({first, last_id_});
+  return gaps;
+}
+
 int64_t SpaceDirectory::create(const std::string& name, uint32_t owner, uint32_t creator) {
   if (creator != kRoot) {
     if (made_by_users_ == kMaxUsersSpaces || made_by_[creator] == kMaxSpacesPerUser) return -ENOSPC;

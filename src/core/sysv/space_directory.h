@@ -19,6 +19,8 @@ class SpaceDirectory {
   void call(const Call& call, const StepContext& context);
   void on_swept(const Origin& keeper, const Swept& swept, const StepContext& context);
 
+  std::vector<SpaceRange> removed() const;
+
   KeeperJobs<Sweep>& sweeps() { return sweeps_; }
 
   KS_FIELDS(last_id_, ids_, spaces_, made_by_, made_by_users_, sweeps_, removers_)

@@ -194,6 +194,20 @@ TEST_F(Spaces, TheyEndWithTheirDirectory) {
   EXPECT_GE(make(fresh, Kind::Queue, key), 0);
 }
 
+TEST_F(Spaces, AShardThatIsBornAgainLearnsWhichAreRemoved) {
+  const std::vector<Credentials> spaces{enter("a"), enter("b"), enter("c"), enter("d")};
+  for (const char* name : {"a", "c", "d"}) ask(kAda, {Verb::Remove, name});
+  for (ShardId shard = kSpacesShard + 1; shard < c.settings.object_shards; ++shard) {
+    c.lose(shard);
+    c.give_rebirth(shard);
+  }
+  objects();  // the first step, which a real head takes by itself
+  for (int32_t key = 1; key < 20; ++key) {
+    for (size_t i = 0; i < spaces.size(); ++i)
+      EXPECT_EQ(value(spaces[i], Get{Kind::Queue, key}), i == 1 ? -ENOENT : -EIDRM);
+  }
+}
+
 TEST(ClosedSpaces, AgreeWithAPlainSet) {
   std::mt19937 random(1);
   ClosedSpaces closed;

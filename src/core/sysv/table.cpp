@@ -33,6 +33,7 @@ class Table final : public Machine {
             [this](const Segment& segment, const StepContext&) { frees_.add({segment.info()}); }),
         spaces_(birth) {
     device_numbers_ = DeviceNumbers(birth.lost_at != 0);
+    if (birth.lost_at != 0) reminders_.add({});
   }
 
   void apply(const Origin& from, const Bytes& command, Step& step) override {
@@ -55,6 +56,7 @@ class Table final : public Machine {
     segments_.set_standing(origin, standing, context);
     if (standing == Standing::Expelled) {
       frees_.take_back(origin);
+      reminders_.take_back(origin);
       spaces_.sweeps().take_back(origin);
       if (step.keeper == origin) return;
     }
@@ -65,7 +67,7 @@ class Table final : public Machine {
   void decode_state(Decoder& in) override { in(*this); }
 
   KS_FIELDS(suspects_, closed_, sets_, queues_, segments_, censuses_, segments_made_, spaces_, frees_,
-            file_keys_, device_numbers_)
+            reminders_, file_keys_, device_numbers_)
 
  private:
   template <class Use>
@@ -158,6 +160,15 @@ class Table final : public Machine {
     spaces_.on_swept(from, swept, context);
   }
 
+  void handle(const Origin& from, const AskRemoved& ask, const StepContext& context) {
+    context.tell(from, ask.call, spaces_.removed());
+  }
+
+  void handle(const Origin& from, const Reminder& reminder, const StepContext& context) {
+    if (!reminders_.finish(from, Remind::id())) return;
+    for (const SpaceRange& spaces : reminder.removed) close(spaces, context);
+  }
+
   void handle(const Origin& from, const AttachNews& news, const StepContext& context) {
     segments_.hear(from, news, context);
   }
@@ -176,6 +187,7 @@ class Table final : public Machine {
 
   void assign_jobs(const StepContext& context) {
     frees_.assign(context);
+    reminders_.assign(context);
     spaces_.sweeps().assign(context);
   }
 
@@ -191,6 +203,7 @@ class Table final : public Machine {
   DeviceNumbers device_numbers_;
   SpaceDirectory spaces_;
   KeeperJobs<Free> frees_;  // of destroyed segments' pages
+  KeeperJobs<Remind> reminders_;
 };
 
 }  // namespace
