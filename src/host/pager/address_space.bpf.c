@@ -90,6 +90,7 @@ SEC("raw_tp/none") int read_state(void* unused) {
   const struct mm_struct* memory = BPF_CORE_READ(guard, mm);
   const __u64 lock = BPF_CORE_READ(memory, mmap_lock.count.counter);
   call.state = (struct SpaceState){
+      .memory = (__u64)memory,
       .table_bytes = BPF_CORE_READ(memory, pgtables_bytes.counter),
       .mappings = BPF_CORE_READ(memory, map_count),
       .users = BPF_CORE_READ(memory, mm_users.counter),
@@ -120,6 +121,7 @@ static long describe(struct task_struct* task, struct vm_area_struct* area, void
 SEC("iter/task") int find_mapping(struct bpf_iter__task* context) {
   struct task_struct* task = context->task;
   if (task == NULL || BPF_CORE_READ(task, mm) == NULL) return 0;
+  call.memory = (__u64)BPF_CORE_READ(task, mm);
   call.error = bpf_find_vma(task, call.address, describe, NULL, 0);
   return 1;
 }

@@ -67,6 +67,12 @@ std::optional<KernelMapping> ProcessMappings::at(uint64_t address) {
   return call.mapping;
 }
 
+uint64_t ProcessMappings::memory() {
+  probe().call->memory = 0;
+  at(0);
+  return probe().call->memory;
+}
+
 std::optional<SleepingThread> ThreadRegisters::read() {
   bpf_iter_link_info threads{};
   threads.task.tid = thread_;

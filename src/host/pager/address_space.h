@@ -31,6 +31,9 @@ class ProcessMappings {
   // All zeros if nothing is mapped there, or the process has gone. Empty if the kernel cannot tell just now.
   std::optional<KernelMapping> at(uint64_t address);
 
+  // Its SpaceState::memory, or 0 if that is unknown.
+  uint64_t memory();
+
   // Whether that page of the file shows at `address`.
   std::optional<bool> shows(uint64_t address, const FileId& file, pages::PageIndex page);
 

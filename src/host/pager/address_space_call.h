@@ -6,6 +6,7 @@
 
 // An address space at one moment.
 struct SpaceState {
+  __u64 memory;       // names it for as long as its userfaultfd is open
   __u64 table_bytes;  // of its page tables
   __u32 mappings;
   __u32 users;    // threads, and whoever else holds it; none after exec or exit
@@ -39,6 +40,7 @@ struct AddressSpaceCall {
   __s32 userfault;
   __s32 error;
   __u64 address;
+  __u64 memory;  // of the process whose mapping was asked for
   struct SpaceState state;
   struct KernelMapping mapping;
   struct SleepingThread thread;

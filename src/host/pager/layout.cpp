@@ -76,15 +76,41 @@ void Layout::unmap(uint64_t start, uint64_t end) {
   }
 }
 
-void Layout::alias(uint64_t from, uint64_t to, uint64_t length) {
-  // An old length of zero asks for a second view, whose length only a survey can tell.
-  const uint64_t end = from + std::max<uint64_t>(length, kPageSize);
-  for (const Mapping& mapping : overlapping(from, end)) {
-    Mapping moved = mapping.slice(std::max(mapping.start, from), std::min(mapping.end, end));
-    moved.start += to - from;
-    moved.end += to - from;
-    add(moved);
+std::vector<Move> Layout::follow(std::span<const Shift> shifts) {
+  std::vector<Move> moves;
+  Layout moved;
+  for (const auto& [start, end, to] : shifts) {
+    if (!to) {
+      unmap(start, end);
+      continue;
+    }
+    // A thread's own events are in order, so a mapping that it moves twice has left its first place by now.
+    std::vector<Mapping> sources = overlapping(start, end);
+    if (sources.empty()) sources = moved.overlapping(start, end);
+    for (const Mapping& source : sources) {
+      Mapping mapping = source.slice(std::max(source.start, start), std::min(source.end, end));
+      const uint64_t from = mapping.start;
+      mapping.start += *to - start;
+      mapping.end += *to - start;
+      moves.push_back({from, mapping});
+      moved.add(mapping);
+      record(mapping.segment, 1);
+    }
   }
+  for (const Move& move : moves) {
+    unmap(move.mapping.start, move.mapping.end);
+    insert(move.mapping);
+  }
+  return moves;
+}
+
+// A child that has both places was forked before the move.
+void Layout::inherit(std::span<const Move> moves) {
+  std::vector<Mapping> possible;
+  for (const auto& [from, mapping] : moves) {
+    if (find(from) == nullptr || overlapping(mapping.start, mapping.end).empty()) possible.push_back(mapping);
+  }
+  for (const Mapping& mapping : possible) add(mapping);
 }
 
 bool Layout::survey(Surveyor& kernel) {

@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "pages/memory.h"
@@ -34,6 +35,19 @@ struct Mapping {
   bool operator==(const Mapping&) const = default;
 };
 
+// One of the kernel's events: the range was unmapped or, as mremap does first, mapped again at `to`.
+struct Shift {
+  uint64_t start = 0;
+  uint64_t end = 0;
+  std::optional<uint64_t> to;
+};
+
+// A mapping that mremap has made of what was at `from`.
+struct Move {
+  uint64_t from = 0;
+  Mapping mapping;
+};
+
 // What the kernel can say about an address space. A question has no answer while the space is changing.
 class Surveyor {
  public:
@@ -55,8 +69,13 @@ class Layout {
   void add(const Mapping& mapping);
   void unmap(uint64_t start, uint64_t end);
 
-  // Maps at `to` what is at `from`, as mremap does before it unmaps the original.
-  void alias(uint64_t from, uint64_t to, uint64_t length);
+  // Follows the events between two moments at which none was under way. Those of different threads come in
+  // any order, so an unmap may be of what a moved mapping has replaced. Only a survey can then remove that
+  // one.
+  std::vector<Move> follow(std::span<const Shift> shifts);
+
+  // In a child, adds what its parent's moves may have made before the fork. A survey must follow.
+  void inherit(std::span<const Move> moves);
 
   // Catches up with what the kernel reports no event for: splits, merges, growth in place, and
   // MADV_DONTFORK's holes in a child. False if it has to be tried again.

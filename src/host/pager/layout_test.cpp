@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
 #include <random>
 #include <set>
 
@@ -61,9 +62,54 @@ TEST(Layout, AHoleSplitsTwiceAndRemovesOnce) {
 
 TEST(Layout, AMovedPartKeepsItsPages) {
   Layout layout = whole_segment();
-  layout.alias(at(60), at(100), 4 * kPageSize);
-  layout.unmap(at(60), at(64));
+  layout.follow(std::vector<Shift>{{at(60), at(64), at(100)}, {at(60), at(64)}});
   EXPECT_THAT(all(layout), ElementsAre(mapping(0, 60), mapping(100, 104, 60)));
+}
+
+// One thread moves the first piece away, and another then moves the second into its place.
+TEST(Layout, TwoThreadsEventsMayComeInAnyOrder) {
+  std::array threads = {0, 0, 1, 1};
+  do {
+    std::array<std::deque<Shift>, 2> events = {
+        {{{at(0), at(4), at(200)}, {at(0), at(4)}}, {{at(100), at(104), at(0)}, {at(100), at(104)}}}};
+    std::vector<Shift> shifts;
+    for (const int thread : threads) {
+      shifts.push_back(events[thread].front());
+      events[thread].pop_front();
+    }
+    Layout layout;
+    layout.add(mapping(0, 4));
+    layout.add(mapping(100, 104, 10));
+    layout.follow(shifts);
+    EXPECT_THAT(all(layout), ElementsAre(mapping(0, 4, 10), mapping(200, 204)));
+  } while (std::ranges::next_permutation(threads).found);
+}
+
+TEST(Layout, AMappingMayMoveTwice) {
+  Layout layout = whole_segment();
+  layout.follow(std::vector<Shift>{
+      {at(0), at(64), at(100)}, {at(0), at(64)}, {at(100), at(164), at(200)}, {at(100), at(164)}});
+  FakeKernel kernel;
+  kernel.mappings = {mapping(200, 264)};
+  EXPECT_TRUE(layout.survey(kernel));
+  EXPECT_EQ(all(layout), kernel.mappings);
+}
+
+TEST(Layout, AChildHasTheMovesThatCameBeforeItsFork) {
+  const std::vector<Move> moves = {{at(0), mapping(200, 204)}, {at(100), mapping(0, 4, 10)}};
+  for (const std::vector<Mapping>& at_fork : {std::vector{mapping(0, 4), mapping(100, 104, 10)},
+                                              {mapping(100, 104, 10), mapping(200, 204)},
+                                              {mapping(0, 4, 10), mapping(200, 204)}}) {
+    Layout child;
+    child.add(mapping(0, 4));
+    child.add(mapping(100, 104, 10));
+    FakeKernel kernel;
+    kernel.mappings = at_fork;
+    child.survey(kernel);
+    child.inherit(moves);
+    child.survey(kernel);
+    EXPECT_EQ(all(child), at_fork);
+  }
 }
 
 TEST(Layout, AChildCountsEveryMapping) {

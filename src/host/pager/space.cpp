@@ -15,6 +15,9 @@ using pages::PageRange;
 
 namespace {
 
+// More than the threads of a process can have under way at once.
+constexpr size_t kMostShifts = 1 << 14;
+
 PageRange page_numbers(uint64_t address, uint64_t length) {
   return {address / kPageSize, length / kPageSize};
 }
@@ -58,6 +61,7 @@ std::unique_ptr<Space> Space::fork(SpaceId id, Userfault userfault) const {
   child->layout_ = child->layout_.fork();
   child->writable_ = writable_;
   child->poisoned_ = poisoned_;
+  child->awaits_parent_ = true;
   return child;
 }
 
@@ -85,6 +89,8 @@ std::optional<uint64_t> Space::door_page(uint64_t address) const {
 }
 
 void Space::answer(uint64_t door_page) {
+  const uint64_t address = door_ + door_page * kPageSize;
+  if (!is_settled()) return userfault_.wake(address, kPageSize);
   Listing listing{.token = token_, .version = layout_.version()};
   if (door_page >= kBells) {
     if (std::exchange(runs_version_, layout_.version()) != layout_.version()) runs_ = layout_.runs();
@@ -95,7 +101,6 @@ void Space::answer(uint64_t door_page) {
       listing.pieces[i] = {run.start, run.end, run.segment, run.first, run.read_only};
     }
   }
-  const uint64_t address = door_ + door_page * kPageSize;
   if (userfault_.fill(address, &listing) != 0) userfault_.wake(address, kPageSize);
 }
 
@@ -133,7 +138,7 @@ int Space::Grant::make(Userfault& userfault, RangeSet& poisoned) const {
 int Space::grant(const Mapping& mapping, PageIndex page, PageRange range, Access access) {
   range = overlap(range, mapping.pages());
   if (range.count == 0) return 0;
-  if (userfault_.is_late()) return EAGAIN;
+  if (!is_settled() || userfault_.is_late()) return EAGAIN;
   note_mapping(mapping.segment, range);
   const int error = prepare(mapping, page, range, access).make(userfault_, poisoned_);
   if (error != ENOENT || range.count == 1) return error;
@@ -144,7 +149,7 @@ int Space::grant(const Mapping& mapping, PageIndex page, PageRange range, Access
 
 bool Space::grant_aside(os::Workers& workers, const Mapping& mapping, PageIndex page,
                         std::span<const PageRange> ranges, Access access) {
-  if (has_poison()) return false;
+  if (!is_settled() || has_poison()) return false;
   std::vector<Grant> grants;
   PageIndex first = page;
   PageIndex end = page;
@@ -178,10 +183,11 @@ PageRange Space::protect(pages::SegmentId segment, PageRange range) {
   const auto writable = writable_.find(segment);
   if (writable == writable_.end()) return {};
   range = writable->second.erase(range);
-  bool refused = false;
+  if (range.count == 0) return {};
+  bool refused = !is_settled();
   layout_.for_each(segment, [&](const Mapping& mapping) {
     const PageRange part = overlap(range, mapping.pages());
-    if (part.count == 0 || mapping.read_only) return;
+    if (part.count == 0 || mapping.read_only || !is_settled()) return;
     const int error = userfault_.protect(mapping.address_of(part.first), part.count * kPageSize);
     refused |= error != 0 && error != ESRCH;
   });
@@ -197,7 +203,7 @@ void Space::on_dropped(pages::SegmentId segment, PageRange range) {
 
 bool Space::poison(const Mapping& mapping, PageIndex page) {
   const uint64_t address = mapping.address_of(page);
-  if (userfault_.is_late()) return false;
+  if (!is_settled() || userfault_.is_late()) return false;
   note_mapping(mapping.segment, {page, 1});
   // A page that was dropped while protected leaves a marker, which poison does not replace.
   if (userfault_.unprotect(address, kPageSize) == EAGAIN) return false;
@@ -219,27 +225,39 @@ std::vector<uint64_t> Space::some_poisoned(size_t limit) {
   return addresses;
 }
 
-void Space::on_unmap(uint64_t start, uint64_t end) {
-  layout_.unmap(start, end);
-  poisoned_.erase(page_numbers(start, end - start));
-  absl::erase_if(writable_, [&](const auto& entry) { return !layout_.maps(entry.first); });
-  userfault_.wake(start, end - start);  // threads that waited for a page there now get SIGSEGV
+bool Space::can_settle() {
+  return shifts_.size() >= kMostShifts || (!awaits_parent_ && !userfault_.state().changing);
 }
 
-void Space::on_remap(uint64_t from, uint64_t to, uint64_t length) {
-  layout_.alias(from, to, length);
-  const PageRange old = page_numbers(from, length);
+std::vector<Move> Space::settle() {
+  const std::vector<Shift> shifts = std::exchange(shifts_, {});
+  const std::vector<Move> moves = layout_.follow(shifts);
+  wants_survey_ |= !moves.empty();  // besides, no event gives the new length
+  absl::erase_if(writable_, [&](const auto& entry) { return !layout_.maps(entry.first); });
+  for (const Shift& shift : shifts) {
+    move_poison(shift);
+    userfault_.wake(shift.start, shift.end - shift.start);  // threads that waited for a page may get SIGSEGV
+  }
+  return moves;
+}
+
+void Space::move_poison(const Shift& shift) {
+  const PageRange old = page_numbers(shift.start, shift.end - shift.start);
   while (const std::optional<uint64_t> page = poisoned_.next(old.first)) {
     if (*page >= old.end()) break;
     poisoned_.erase({*page, 1});
-    poisoned_.insert({*page - old.first + to / kPageSize, 1});
+    if (shift.to) poisoned_.insert({*page - old.first + *shift.to / kPageSize, 1});
   }
-  wants_survey_ = true;  // the event does not give the new length
+}
+
+void Space::inherit(std::span<const Move> moves) {
+  layout_.inherit(moves);
+  wants_survey_ |= !moves.empty();
 }
 
 void Space::survey() {
-  if (layout_.size() == 0) {
-    wants_survey_ = false;
+  if (layout_.size() == 0 || !is_settled()) {
+    wants_survey_ = !is_settled();
     return;
   }
   auto result = userfault_.attempt_series([layout = layout_, door = door_](Userfault& userfault) mutable {

@@ -24,11 +24,15 @@ struct Trap {
 };
 
 // The page tables of one address space. Threads, and a child of vfork, share their process's.
+//
+// The kernel reports a change after it has let other threads make theirs, so events are out of order. They
+// are collected until none is under way, and then followed together. Meanwhile the space is *unsettled*: its
+// layout is old, and it refuses every request, as the kernel does.
 class Space {
  public:
   Space(SpaceId id, Userfault userfault, uint64_t door);
 
-  // The child that a fork event announces.
+  // The child that a fork event announces. It is unsettled until it has been told set_parent_settled().
   std::unique_ptr<Space> fork(SpaceId id, Userfault userfault) const;
 
   SpaceId id() const { return token_.space; }
@@ -40,7 +44,8 @@ class Space {
   bool alive();
 
   // Whether a fork, munmap or mremap is under way, or its event is unread, or a call is late.
-  bool is_changing() { return userfault_.is_late() || userfault_.state().changing; }
+  bool is_changing() { return !is_settled() || userfault_.is_late() || userfault_.state().changing; }
+  bool is_settled() const { return shifts_.empty() && !awaits_parent_; }
 
   // Returns 0 or an errno, and may be repeated after EAGAIN.
   int guard_door() { return userfault_.guard_door(door_, kDoorSize); }
@@ -83,9 +88,17 @@ class Space {
   std::vector<uint64_t> some_poisoned(size_t limit);
   bool has_poison() const { return !poisoned_.empty(); }
 
-  // Keep the layout, and what hangs on it, in step with the kernel's events.
-  void on_unmap(uint64_t start, uint64_t end);
-  void on_remap(uint64_t from, uint64_t to, uint64_t length);
+  void on_event(const Shift& shift) { shifts_.push_back(shift); }
+
+  // Whether every change that has begun has been reported, or so many have that it is no use waiting.
+  bool can_settle();
+
+  // Brings the layout, and what hangs on it, into step with the events.
+  std::vector<Move> settle();
+
+  // The parent's moves whose events came near this child's fork.
+  void inherit(std::span<const Move> moves);
+  void set_parent_settled() { awaits_parent_ = false; }
 
  private:
   // The addresses to map, from `address` on and then from `start`.
@@ -102,10 +115,14 @@ class Space {
   Grant prepare(const Mapping& mapping, pages::PageIndex page, pages::PageRange range, pages::Access access);
   void note_mapping(pages::SegmentId segment, pages::PageRange range);
 
+  void move_poison(const Shift& shift);
+
   Token token_{};
   Userfault userfault_;
   uint64_t door_;
   Layout layout_;
+  std::vector<Shift> shifts_;
+  bool awaits_parent_ = false;
   pages::SegmentId last_segment_ = 0;  // with the pages of the last calls that gave access
   pages::PageRange last_pages_;
   bool wants_survey_ = false;

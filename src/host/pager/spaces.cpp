@@ -103,7 +103,10 @@ void Spaces::unbind(Entry& entry) {
 void Spaces::identify(SpaceId id, pid_t host_thread) {
   const absl::StatusOr<programs::Identity> who = wiring_.server->identify_thread(host_thread);
   const auto entry = entries_.find(id);  // the server may have noticed an end meanwhile
-  if (who.ok() && entry != entries_.end()) bind(entry->second, *who);
+  if (!who.ok() || entry == entries_.end()) return;
+  // A debugger faults in memory that is not its own, and a parent's last child may be of another fork.
+  if (ProcessMappings(who->host_pid).memory() == entry->second.space->userfault().state().memory)
+    bind(entry->second, *who);
 }
 
 int Spaces::attach(Space& space, const Mapping& mapping) {
@@ -165,14 +168,15 @@ void Spaces::read_events(SpaceId id) {
         fmt::format("process {} waits in fork or in a fault: {}", entry.owner.pid, strerror(-count)));
     entry.muted = true;
     entry.watch.set_events(0);
-    return;
+    return settle(entry);  // its children may have to end first
   }
 
-  // Once an event has been read the kernel stops refusing requests, so the layout must be right before the
-  // cache can make one.
+  // Once an event has been read the kernel stops refusing requests, so the space must know before the cache
+  // can make one.
   const std::span events(buffer.data(), count);
   for (const uffd_msg& event : events) apply(entry, event);
   entry.surveyed = false;
+  if (unsettled_.contains(id) && entry.space->can_settle()) settle(entry);
   if (entry.space->wants_survey()) survey_once(entry);
   publish(entry);
 
@@ -193,17 +197,53 @@ void Spaces::apply(Entry& entry, const uffd_msg& event) {
   switch (event.event) {
     case UFFD_EVENT_FORK:
       wiring_.cache->on_fork(entry.owner.pid);
-      publish(insert(space.fork(next_id(), Userfault(os::Fd(event.arg.fork.ufd))), {.pid = entry.owner.pid},
-                     {entry.maker.uid}));
+      entry.children.push_back(next_id());
+      publish(insert(space.fork(entry.children.back(), Userfault(os::Fd(event.arg.fork.ufd))),
+                     {.pid = entry.owner.pid}, {entry.maker.uid}));
       break;
     case UFFD_EVENT_UNMAP:
-      space.on_unmap(event.arg.remove.start, event.arg.remove.end);
+      space.on_event({event.arg.remove.start, event.arg.remove.end});
       break;
-    case UFFD_EVENT_REMAP:
-      space.on_remap(event.arg.remap.from, event.arg.remap.to, event.arg.remap.len);
+    case UFFD_EVENT_REMAP: {
+      // An old length of zero asks for a second view, whose length only a survey can tell.
+      const auto [from, to, length] = event.arg.remap;
+      space.on_event({from, from + std::max<uint64_t>(length, kPageSize), to});
       break;
+    }
     default:
-      break;
+      return;
+  }
+  unsettled_.insert(space.id());
+}
+
+// Children are counted first, since they may keep a segment that the parent has just left.
+void Spaces::settle(Entry& entry) {
+  Space& space = *entry.space;
+  hand_down(entry, space.settle());
+  for (const SpaceId id : std::exchange(entry.children, {})) {
+    if (find(id) == nullptr) continue;
+    find(id)->set_parent_settled();
+    unsettled_.insert(id);
+  }
+  if (space.wants_survey()) space.survey();
+  publish(entry);
+  for (const uint64_t page : std::exchange(entry.put_off, {})) space.userfault().wake(page, kPageSize);
+  unsettled_.erase(space.id());
+}
+
+void Spaces::hand_down(const Entry& parent, std::span<const Move> moves) {
+  for (const SpaceId id : parent.children) {
+    const auto child = entries_.find(id);
+    if (child == entries_.end()) continue;
+    child->second.space->inherit(moves);
+    publish(child->second);
+    hand_down(child->second, moves);
+  }
+}
+
+void Spaces::settle_all() {
+  for (const SpaceId id : std::vector(unsettled_.begin(), unsettled_.end())) {
+    if (find(id)->can_settle()) settle(entries_.at(id));
   }
 }
 
@@ -211,6 +251,11 @@ void Spaces::serve(SpaceId id, const Trap& trap) {
   if (find(id) != nullptr && owner(id).process == 0) identify(id, host_thread(trap.thread));
   Space* space = find(id);
   if (space == nullptr) return;
+  if (!space->is_settled()) {
+    entries_.at(id).put_off.insert(trap.address / kPageSize * kPageSize);
+    unsettled_.insert(id);
+    return;
+  }
   const Mapping* mapping = space->layout().find(trap.address);
   if (mapping != nullptr) return on_trap(*space, *mapping, trap);
   if (const std::optional<uint64_t> page = space->door_page(trap.address)) {
@@ -239,9 +284,13 @@ void Spaces::identify_child(const Owner& parent, uint32_t thread) {
   for (SpaceId id : unwatched_) {
     if (owner(id).process == 0 && owner(id).pid == parent.pid) candidates.push_back(id);
   }
-  if (candidates.size() != 1) return;
+  if (candidates.empty()) return;
   const std::vector<pid_t> children = programs::proc::children(parent.host_pid, host_thread(thread));
-  if (!children.empty()) identify(candidates.front(), children.back());
+  if (children.empty()) return;
+  const uint64_t memory = ProcessMappings(children.back()).memory();
+  const auto found =
+      std::ranges::find(candidates, memory, [&](SpaceId id) { return find(id)->userfault().state().memory; });
+  if (found != candidates.end()) identify(*found, children.back());
 }
 
 void Spaces::ring(SpaceId id, Bell bell, uint32_t thread) {
@@ -281,6 +330,7 @@ void Spaces::remove_if_dead(SpaceId id) {
   const auto found = entries_.find(id);
   if (found == entries_.end() || found->second.space->alive()) return;
   Entry& entry = found->second;
+  if (unsettled_.contains(id)) settle(entry);
   entry.space->layout().unmap(0, UINT64_MAX);
   publish(entry, true);
   unbind(entry);
@@ -301,12 +351,14 @@ void Spaces::on_exec(programs::ProcessId process) {
 void Spaces::on_exit(programs::ProcessId process) { on_exec(process); }
 
 void Spaces::on_notice() {
+  settle_all();
   if (unwatched_.empty()) return;
   for (SpaceId id : std::vector(unwatched_.begin(), unwatched_.end())) remove_if_dead(id);
 }
 
 // The kernel reports no split or merge, and the call that made one need not have passed the shim.
 bool Spaces::on_recount() {
+  settle_all();
   bool complete = true;
   for (auto& [id, entry] : entries_) {
     entry.space->survey();
@@ -317,6 +369,7 @@ bool Spaces::on_recount() {
 }
 
 void Spaces::poll() {
+  settle_all();
   absl::erase_if(late_, [&](SpaceId id) {
     const auto entry = entries_.find(id);
     if (entry == entries_.end()) return true;
@@ -326,7 +379,9 @@ void Spaces::poll() {
   });
 }
 
-Time Spaces::next_deadline() const { return late_.empty() ? kNever : wiring_.now() + kLookAtLate; }
+Time Spaces::next_deadline() const {
+  return late_.empty() && unsettled_.empty() ? kNever : wiring_.now() + kLookAtLate;
+}
 
 void Spaces::sweep() {
   for (SpaceId id : ids()) remove_if_dead(id);
@@ -345,6 +400,7 @@ void Spaces::end() {
   entries_.clear();
   by_process_.clear();
   per_user_.clear();
+  unsettled_.clear();
   unwatched_.clear();
 }
 

@@ -54,7 +54,7 @@ class Spaces final : public programs::ProcessObserver {
   // Logs a line, and writes it to the process's standard error. Only the first few of each process.
   void complain(SpaceId id, const std::string& text);
 
-  // Listens again to the spaces whose late calls have returned.
+  // Settles the spaces that can be, and listens again to those whose late calls have returned.
   void poll();
   Time next_deadline() const;
 
@@ -87,6 +87,10 @@ class Spaces final : public programs::ProcessObserver {
     bool muted = false;
     bool surveyed = false;  // since its events were last read
     int complaints = 0;
+
+    // Since the space last settled.
+    std::vector<SpaceId> children;
+    absl::flat_hash_set<uint64_t> put_off;  // the pages at which threads have faulted
   };
 
   SpaceId next_id();
@@ -98,6 +102,9 @@ class Spaces final : public programs::ProcessObserver {
   void identify(SpaceId id, pid_t host_thread);
   void read_events(SpaceId id);
   void apply(Entry& entry, const uffd_msg& event);
+  void settle(Entry& entry);
+  void settle_all();
+  void hand_down(const Entry& parent, std::span<const Move> moves);
   void serve(SpaceId id, const Trap& trap);
   void ring(SpaceId id, Bell bell, uint32_t thread);
   void note_caller(Entry& entry, uint32_t thread);
@@ -114,6 +121,7 @@ class Spaces final : public programs::ProcessObserver {
   absl::flat_hash_map<programs::ProcessId, SpaceId> by_process_;
   absl::flat_hash_map<uint32_t, size_t> per_user_;
   absl::flat_hash_set<SpaceId> late_;       // their events are left unread, since none could be answered
+  absl::flat_hash_set<SpaceId> unsettled_;  // with events, children or faults that wait for settle()
   absl::flat_hash_set<SpaceId> unwatched_;  // the server would not report their ends in time
 };
 
