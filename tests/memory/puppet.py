@@ -3,10 +3,19 @@
 import select
 import subprocess
 import tempfile
+from pathlib import Path
 
 from localcluster import BIN
 
 KEY = 0x4B53
+
+
+def host_pid(process, program):
+    """The pid of `program`, which `process` has started through `keyspan run`."""
+    pids = [process.pid]
+    while Path(f"/proc/{pids[-1]}/exe").resolve() != program.resolve():
+        pids += Path(f"/proc/{pids[-1]}/task/{pids[-1]}/children").read_text().split()
+    return int(pids[-1])
 
 
 class Puppet:

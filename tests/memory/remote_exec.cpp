@@ -50,8 +50,8 @@ struct Neighbour {
 };
 
 Shared* shared = nullptr;
-std::atomic<uint64_t>* added = nullptr;  // shared with children, but on this machine only
-std::atomic<uint64_t> handled = 0;
+std::atomic<uint64_t>* added = nullptr;    // shared with children, but on this machine only
+std::atomic<uint64_t>* handled = nullptr;  // the same
 sigjmp_buf recovery;
 
 void require(bool condition, const char* claim) {
@@ -106,19 +106,44 @@ void with_threads() {
 void with_signals() {
   std::signal(SIGRTMIN, [](int) {
     add();
-    ++handled;
+    ++*handled;
   });
-  const pthread_t target = pthread_self();
-  uint64_t sent = 0;
-  std::atomic<bool> done = false;
-  std::jthread sender([&] {
-    for (; !done; nap()) sent += sent < handled + 2 && pthread_kill(target, SIGRTMIN) == 0 ? 1 : 0;
+  std::atomic<uint64_t>& sent = added[2];
+  const pid_t sender = start_child([&] {
+    for (; input_is_open(false, 0); nap())
+      sent += sent < *handled + 2 && kill(getppid(), SIGRTMIN) == 0 ? 1 : 0;
   });
   add_steadily(true);
-  done = true;
-  sender.join();
-  sched_yield();
-  require(handled == sent, "each signal is handled once");
+  await(sender);
+  require(*handled == sent, "each signal is handled once");
+}
+
+// The kernel queues an ignored signal for a traced thread, and wakes another to take it.
+void with_ignored_signals() {
+  const pid_t sender = start_child([] {
+    for (; input_is_open(false, 0); nap()) kill(getppid(), SIGURG);
+  });
+  const std::jthread bystander([] {
+    while (input_is_open(false, 100)) continue;
+  });
+  add_steadily();
+  await(sender);
+}
+
+// An exec waits for the other threads, with a lock that tracing one of them needs.
+void with_execs() {
+  while (input_is_open()) {
+    const pid_t child = start_child([] {
+      for (int i = 0; i < 4; ++i) {
+        std::thread([] {
+          for (;; nap()) ++shared->doomed;
+        }).detach();
+      }
+      for (int i = 0; i < 10; ++i) nap();
+      execl("/bin/true", "true", nullptr);
+    });
+    require(await(child) == 0, "the child runs another program");
+  }
 }
 
 void with_stops() {
@@ -306,6 +331,8 @@ int main(int /*count*/, char** arguments) {
       {"steady", [] { add_steadily(); }},
       {"threads", with_threads},
       {"signals", with_signals},
+      {"ignored-signals", with_ignored_signals},
+      {"execs", with_execs},
       {"stops", with_stops},
       {"kills", with_kills},
       {"debugger", with_a_debugger},
@@ -323,6 +350,7 @@ int main(int /*count*/, char** arguments) {
   require(shared != MAP_FAILED, "the segment is attached");
   added = static_cast<std::atomic<uint64_t>*>(
       mmap(nullptr, kPage, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+  handled = added + 1;
   modes.at(arguments[1])();
   std::cout << *added << '\n';
 }

@@ -1,9 +1,15 @@
 """Real threads on a pinned page. Each addition to its counter must take effect exactly once."""
 
+import os
+import select
+import signal
 import subprocess
+import time
+from pathlib import Path
 
 import pytest
-from localcluster import BIN, eventually
+from localcluster import BIN, LocalCluster, eventually
+from puppet import host_pid
 
 PROGRAM = BIN / "memory_remote_exec"
 
@@ -35,11 +41,47 @@ def crowd(cluster):
     return [start(cluster, node, "steady") for node in range(3)]
 
 
-@pytest.mark.parametrize("mode", "threads signals stops kills debugger awkward read-only vectors changing-data".split())
+@pytest.mark.parametrize("mode", "signals stops kills debugger awkward read-only vectors".split())
 def test_a_remote_exec_is_invisible(cluster, crowd, mode):
     program = start(cluster, 3, mode)
     await_remote_execs(cluster, 3, 1000)
     finish(cluster, [*crowd, program])
+
+
+@pytest.mark.parametrize("mode", "threads changing-data ignored-signals execs".split())
+def test_a_process_with_threads_is_not_disturbed(cluster, crowd, mode):
+    program = start(cluster, 3, mode)
+    goal = cluster.ask_agent(3, "activity")["counters"]["page_faults"] + 1000
+    eventually(lambda: cluster.ask_agent(3, "activity")["counters"]["page_faults"] >= goal)
+    finish(cluster, [*crowd, program])
+
+
+def test_a_kill_needs_no_answer_from_the_shard(tmp_path):
+    """The lease is so long that nothing else ends the program."""
+    (tmp_path / "config.toml").write_text("lease_ms = 60000\n")
+    with LocalCluster(3, ["--config", tmp_path / "config.toml"]) as cluster:
+        cluster.run(0, [PROGRAM, "set-up"])
+        crowd = [start(cluster, node, "steady") for node in range(3)]
+        await_remote_execs(cluster, 0, 200)
+        victim = host_pid(crowd[0], PROGRAM)
+        status = Path(f"/proc/{victim}/status")
+
+        def is_held_through_a_cut():
+            cluster.drill("blackout")
+            time.sleep(0.1)
+            if "tracing stop" in status.read_text():
+                return True
+            cluster.drill("heal")
+            await_remote_execs(cluster, 0, 200)
+            return False
+
+        eventually(is_held_through_a_cut)
+        ended = os.pidfd_open(victim)
+        os.kill(victim, signal.SIGKILL)
+        assert select.select([ended], [], [], 20)[0]
+        os.close(ended)
+        cluster.drill("heal")
+        await_remote_execs(cluster, 1, 200)
 
 
 def test_a_critical_section_takes_one_remote_exec(cluster, crowd):

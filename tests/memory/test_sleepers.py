@@ -3,16 +3,13 @@
 import time
 from pathlib import Path
 
-from localcluster import eventually
-from puppet import Puppet
+from localcluster import BIN, eventually
+from puppet import Puppet, host_pid
 
 
 def sleeps(puppet):
     """How often the puppet has gone to sleep: each page that it lost and took back would add to it."""
-    pids = [puppet.process.pid]
-    while Path(f"/proc/{pids[-1]}/comm").read_text() != "memory_puppet\n":
-        pids += Path(f"/proc/{pids[-1]}/task/{pids[-1]}/children").read_text().split()
-    status = Path(f"/proc/{pids[-1]}/status").read_text()
+    status = Path(f"/proc/{host_pid(puppet.process, BIN / 'memory_puppet')}/status").read_text()
     return int(status.split("\nvoluntary_ctxt_switches:")[1].split()[0])
 
 

@@ -184,12 +184,24 @@ TEST_F(Parking, AWaiterThatComesAgainKeepsItsPlace) {
 TEST_F(Parking, NeitherAKilledThreadNorASuspectIsGivenTheLock) {
   wait(3, 1);
   wait(4, 1);
-  cluster_.nodes[3].cache.hurry_remote_exec(1000);
+  cluster_.nodes[3].cache.cancel_remote_exec(1000);
   cluster_.set_standing(4, Standing::Suspected);
   cluster_.run_for(1ms);
   wait(5, 0);
   EXPECT_EQ(served_, std::set<size_t>{5});
   EXPECT_EQ(turned_back_.size(), 2);
+}
+
+TEST_F(Parking, AKilledThreadDoesNotWaitForAPageThatIsHeldElsewhere) {
+  FakeMemory& holder = cluster_.nodes[5].memory;
+  holder.on_begin_remote_exec = nullptr;
+  ASSERT_NE(cluster_.access(5, crowd_.segment, 0, Access::Write, 1000), nullptr);
+  holder.set_io_hold(crowd_.segment, 0, FakeMemory::IoHold::Lasting);
+  wait(3, 0);
+  EXPECT_TRUE(turned_back_.empty());
+  cluster_.nodes[3].cache.cancel_remote_exec(1000);
+  cluster_.run_for(1ms);
+  EXPECT_EQ(turned_back_, std::set<size_t>{3});
 }
 
 // Threads come and go with new habits, so that pages change mode, while nodes are expelled, suspected and

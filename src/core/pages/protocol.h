@@ -73,8 +73,9 @@ inline constexpr Duration kLongestPark = 10ms;
 struct Unpark {
   ExtentId extent;
   Token token = 0;
+  bool cancels = false;  // the thread was killed, so all that the node has waiting in the extent is declined
 
-  KS_FIELDS(extent, token)
+  KS_FIELDS(extent, token, cancels)
 };
 
 // Has the sender's requests to write these pages refused, if they are still waiting.

@@ -367,14 +367,7 @@ void Caller::finish(CallId call, Result result) {
   for (CallId rider : arrival.riders) finish(rider, result);
   declined_.erase(call);
   if (pending.list) {
-    auto list = lists_.find(*pending.list);
-    if (--list->second.calls == 0) {
-      if (list->second.end) {
-        apply_undo(*pending.list);
-      } else if (list->second.shards.empty()) {
-        lists_.erase(list);
-      }
-    }
+    end_work(*pending.list);
   } else {
     ends_.confirm(call);
   }
@@ -459,13 +452,20 @@ void Caller::end_undo_list(UndoList list, int32_t pid) {
     if (const std::optional<ShardId> shard = calls_.at(call).shard) homes.insert(*shard);
   }
   ends_.open_undo(last_id_, pid, std::move(homes));
-  if (calls.empty()) return apply_undo(list);
+  if (found->second.calls == 0) return apply_undo(list);
 
   // The whole node waits for this end, so its calls must not wait for the offers made to others.
   for (CallId call : calls) withdraw(call);
 
   // A save waits for this end, so the end cannot wait for a save.
   for (Invoke& invoke : save_queue_.take_calls_of(list)) send(std::move(invoke));
+}
+
+void Caller::end_work(UndoList list) {
+  const auto use = lists_.find(list);
+  if (--use->second.calls > 0) return;
+  if (use->second.end) return apply_undo(list);
+  if (use->second.shards.empty()) lists_.erase(use);
 }
 
 void Caller::apply_undo(UndoList list) {

@@ -110,6 +110,10 @@ class Caller final : public ShardClient {
   // those calls are settled.
   void end_undo_list(UndoList list, int32_t pid);
 
+  // A user of the list has something under way, such as a store at a page's shard, that its undo must follow.
+  void begin_work(UndoList list) { ++lists_[list].calls; }
+  void end_work(UndoList list);
+
   // False from end_undo_list or a CountMappings call until the homes have confirmed it, or it is overdue.
   // Calls made in the meantime wait here; see EndBarrier.
   bool settled() const { return ends_.is_clear({}); }

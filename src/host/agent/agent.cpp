@@ -163,7 +163,6 @@ void Agent::on_note(NodeId from, const Bytes& note) {
 void Agent::kill_programs(const std::string& why) {
   if (!warden_ || std::exchange(killing_, true)) return;
   warden_->kill_programs(why);
-  pager_.abandon_remote_execs();
 }
 
 // A draining node takes no new programs, and leaves once those that it has have ended by themselves.

@@ -95,7 +95,7 @@ std::optional<CodeReader::Reading> CodeReader::read(Space& space, HostThread hos
                                                     uint64_t address) {
   Files& files = files_of(space.id(), host);
   const std::optional<SleepingThread> thread = files.registers.read();
-  if (!thread) return std::nullopt;
+  if (!thread || thread->users != 1) return std::nullopt;
   const uint64_t rip = thread->rip;
   x86::Span around{rip - kBytesBefore, rip + kBytesAfter};
   const std::string bytes = read_code(space, files, around, rip);
@@ -104,7 +104,7 @@ std::optional<CodeReader::Reading> CodeReader::read(Space& space, HostThread hos
   if (x86::stores(translation->program) && !is_writable(files.mappings, address))
     translation = translate(code, rip, false);
   if (translation->program.empty()) return std::nullopt;
-  return Reading{rip, std::move(translation), thread->users == 1};
+  return Reading{rip, std::move(translation)};
 }
 
 // A private mapping of a file shows others' changes to it, as a read-only attachment does. So of those, only
@@ -126,8 +126,7 @@ std::vector<x86::Constant> CodeReader::constants(Space& space, HostThread host, 
     const bool is_static =
         load.base == x86::kNone && load.index == x86::kNone && space.layout().find(place) == nullptr;
     const bool is_own = mapping.shared == 0 && (mapping.inode == 0 || is_static);
-    if (end > mapping.end || mapping.readable == 0 || !is_own || (mapping.writable != 0 && !reading.alone))
-      continue;
+    if (end > mapping.end || mapping.readable == 0 || !is_own) continue;
     const std::string bytes = read_memory(space, files, {place, end});
     constants.push_back({place, {bytes.begin(), bytes.end()}});
   }

@@ -26,11 +26,10 @@ class CodeReader {
   struct Reading {
     uint64_t rip = 0;
     std::shared_ptr<const x86::Translation> translation;
-    bool alone = false;  // no other thread or process uses its memory
   };
 
-  // Empty unless the thread sleeps at an instruction that can be translated, and not in a system call. The
-  // translation stores only if the program may write the page at `address`.
+  // Empty unless the thread sleeps at an instruction that can be translated, not in a system call, and has
+  // its memory to itself. The translation stores only if the program may write the page at `address`.
   std::optional<Reading> read(Space& space, HostThread host, const Mapping& mapping, uint64_t address);
 
   // Of a thread that has been stopped since `reading`, and is about to run it on the page at `address`.

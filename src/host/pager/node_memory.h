@@ -32,7 +32,6 @@ class NodeMemory final : public pages::Memory {
   void end();
 
   void visit_threads(programs::WaitVisitor visit);
-  void abandon_remote_execs() { execs_.abandon(); }
 
   // Starts remote executions, ends the faults that were held back, and tells the cache when
   // deaths_committed() has become true.

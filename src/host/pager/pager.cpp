@@ -84,8 +84,6 @@ void Pager::begin(programs::Server& server, sysv::Caller& caller) {
 void Pager::observe_waits(programs::WaitObserver* observer) { parts_->wiring.waits = observer; }
 void Pager::visit_threads(programs::WaitVisitor visit) { parts_->memory.visit_threads(visit); }
 
-void Pager::abandon_remote_execs() { parts_->memory.abandon_remote_execs(); }
-
 void Pager::end() {
   if (parts_->wiring.server == nullptr) return;
   parts_->wiring.server->remove_observer(parts_->spaces);

@@ -44,9 +44,6 @@ class Pager {
   void observe_waits(programs::WaitObserver* observer);
   void visit_threads(programs::WaitVisitor visit);
 
-  // The incarnation's programs are being killed. Soon none waits any longer for a pinned page's answer.
-  void abandon_remote_execs();
-
   // The incarnation's programs are all dead. Forgets them, but keeps the pages, which the cache may hand
   // back.
   void end();

@@ -18,6 +18,9 @@ constexpr std::array kGeneral = {&Saved::rax, &Saved::rcx, &Saved::rdx, &Saved::
                                  &Saved::rsi, &Saved::rdi, &Saved::r8,  &Saved::r9,  &Saved::r10, &Saved::r11,
                                  &Saved::r12, &Saved::r13, &Saved::r14, &Saved::r15};
 
+// Longer than a shard takes to fail over, and short enough for a kill to act within a second.
+constexpr Duration kLongestDeath = 600ms;
+
 constexpr uint64_t k64BitCode = 0x33;
 constexpr uint64_t kSingleStepFlag = 1 << 8;
 constexpr uint64_t kResumeFlag = 1 << 16;  // set by the fault, for the instruction that is now done
@@ -30,7 +33,7 @@ RemoteExecs::RemoteExecs(Wiring& wiring, Spaces& spaces, std::function<void(uint
       spaces_(spaces),
       on_end_(std::move(on_end)),
       stops_(wiring.loop, std::bind_front(&RemoteExecs::on_stop, this),
-             [this](pid_t thread) { wiring_.cache->hurry_remote_exec(exec_of(thread).fault.thread); }) {}
+             std::bind_front(&RemoteExecs::on_killed, this)) {}
 
 bool RemoteExecs::begin(const pages::Fault& fault, HostThread host, Space& space, const Mapping& mapping,
                         uint64_t address, const FileId& file) {
@@ -61,7 +64,17 @@ void RemoteExecs::on_stop(pid_t host_thread, bool held) {
   std::optional<pages::Journey> journey = pack(exec);
   if (!journey) return let_go(exec.fault.thread, true);
   exec.sent = true;
+  if (spaces_.find(exec.space) != nullptr && x86::stores(journey->program)) {
+    exec.undo = spaces_.owner(exec.space).undo;
+    wiring_.caller->begin_work(*exec.undo);
+  }
   wiring_.cache->exec_remotely(exec.fault, std::move(*journey));
+}
+
+void RemoteExecs::on_killed(pid_t host_thread) {
+  RemoteExec& exec = exec_of(host_thread);
+  exec.killed_at = std::min(exec.killed_at, wiring_.now());
+  wiring_.cache->cancel_remote_exec(exec.fault.thread);
 }
 
 std::optional<pages::Journey> RemoteExecs::pack(RemoteExec& exec) {
@@ -107,7 +120,7 @@ void RemoteExecs::unpack(RemoteExec& exec, const x86::Registers& registers) {
 void RemoteExecs::finish(const pages::Fault& fault, const std::optional<x86::Registers>& registers) {
   const auto found = execs_.find(fault.thread);
   if (found == execs_.end()) return;
-  if (registers) unpack(found->second, *registers);
+  if (registers && found->second.killed_at == kNever) unpack(found->second, *registers);
   let_go(fault.thread, false);
 }
 
@@ -117,19 +130,22 @@ void RemoteExecs::cancel(uint32_t thread) {
 }
 
 void RemoteExecs::let_go(uint32_t thread, bool needs_page) {
-  stops_.release(execs_.extract(thread).mapped().host.thread);
+  const RemoteExec exec = std::move(execs_.extract(thread).mapped());
+  stops_.release(exec.host.thread);
+  if (exec.undo) wiring_.caller->end_work(*exec.undo);
   on_end_(thread, needs_page);
 }
 
 void RemoteExecs::sweep() {
   code_.sweep();
-  if (wiring_.now() >= abandon_at_) stops_.release_dying();
+  for (auto& [thread, exec] : execs_) {
+    if (exec.killed_at < wiring_.now() - kLongestDeath) stops_.release(std::exchange(exec.host, {}).thread);
+  }
 }
 
 void RemoteExecs::end() {
   for (const auto& [thread, exec] : std::exchange(execs_, {})) stops_.release(exec.host.thread);
   code_.end();
-  abandon_at_ = kNever;
 }
 
 }  // namespace keyspan::pager

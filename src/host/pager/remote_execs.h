@@ -26,29 +26,30 @@ class RemoteExecs {
   // The thread has faulted again. If it was meant to stop, the kernel is making the access and it will not.
   void cancel(uint32_t thread);
 
-  // The node's programs are being killed, and their remote executions may never be answered.
-  void abandon() { abandon_at_ = wiring_.now() + kPatience; }
   CodeReader& code() { return code_; }
+
+  // Lets killed threads die if their shards are slow to answer.
   void sweep();
   void end();
 
  private:
-  static constexpr Duration kPatience = 200ms;
-
   struct RemoteExec {
     pages::Fault fault;
-    HostThread host;
+    HostThread host;  // zeros once it has been left to die
     SpaceId space = 0;
     uint64_t page_address = 0;
     CodeReader::Reading code;
     FileId file;
     bool sent = false;
+    std::optional<sysv::UndoList> undo;  // that must not be applied before its stores
+    Time killed_at = kNever;
     user_regs_struct registers{};
     std::vector<uint8_t> vector_area;  // only if the code uses vectors
   };
 
   RemoteExec& exec_of(pid_t host_thread);
   void on_stop(pid_t host_thread, bool held);
+  void on_killed(pid_t host_thread);
   std::optional<pages::Journey> pack(RemoteExec& exec);
   static void unpack(RemoteExec& exec, const x86::Registers& registers);
   void let_go(uint32_t thread, bool needs_page);
@@ -59,7 +60,6 @@ class RemoteExecs {
   CodeReader code_;
   ThreadStops stops_;
   absl::flat_hash_map<uint32_t, RemoteExec> execs_;  // by Fault::thread
-  Time abandon_at_ = kNever;
 };
 
 }  // namespace keyspan::pager

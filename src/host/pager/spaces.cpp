@@ -89,7 +89,7 @@ Spaces::Entry& Spaces::insert(std::unique_ptr<Space> space, const Owner& owner, 
 
 void Spaces::bind(Entry& entry, const programs::Identity& who) {
   if (!by_process_.emplace(who.process, entry.space->id()).second) return;
-  entry.owner = {who.process, who.host_pid, who.subject.pid, who.pidfd};
+  entry.owner = {who.process, who.host_pid, who.subject.pid, who.pidfd, who.subject.undo};
   entry.key_space = who.subject.credentials.space;
 }
 

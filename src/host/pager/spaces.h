@@ -25,6 +25,7 @@ class Spaces final : public programs::ProcessObserver {
     pid_t host_pid = 0;
     int32_t pid = 0;
     int pidfd = -1;  // the server's
+    sysv::UndoList undo = 0;
   };
 
   Spaces(Wiring& wiring, Segments& segments);

@@ -54,12 +54,6 @@ void ThreadStops::release(pid_t thread) {
   if (!entry.empty() && entry.mapped() != State::Stopping) ptrace(PTRACE_DETACH, thread, 0, 0);
 }
 
-void ThreadStops::release_dying() {
-  absl::erase_if(threads_, [](const auto& entry) {
-    return entry.second == State::Dying && ptrace(PTRACE_DETACH, entry.first, 0, 0) == 0;
-  });
-}
-
 // The agent's own children raise no SIGCHLD, so this wait does not see them.
 void ThreadStops::on_signal() {
   signalfd_siginfo unused{};
@@ -73,7 +67,6 @@ void ThreadStops::on_status(pid_t thread, int status) {
   const auto entry = threads_.find(thread);
   if (entry == threads_.end()) return detach_unused(thread, status);
   if (entry->second != State::Stopping) {
-    entry->second = State::Dying;
     on_killed_(thread);
   } else if (is_interrupt(status)) {
     entry->second = State::Held;

@@ -12,6 +12,9 @@ namespace keyspan::pager {
 // Holds programs' threads still for a moment, with ptrace. Their signals stay pending meanwhile, and one that
 // is killed stops again before anything can show that it has ended. Ids are those of the agent's pid
 // namespace. Every thread of the agent must block SIGCHLD.
+//
+// A thread must be its process's only one. Otherwise the kernel would give the others its signals, ignored
+// ones too, and one of them could wait for it in exec, with a lock that stop() needs.
 class ThreadStops {
  public:
   // `on_stop` answers stop(). The thread is `held` unless a signal came first, and is then on its way again.
@@ -25,11 +28,8 @@ class ThreadStops {
   // May come before on_stop, which is then not called.
   void release(pid_t thread);
 
-  // Lets the threads that have been killed finish dying.
-  void release_dying();
-
  private:
-  enum class State : uint8_t { Stopping, Held, Dying };
+  enum class State : uint8_t { Stopping, Held };
 
   void on_signal();
   void on_status(pid_t thread, int status);

@@ -158,7 +158,7 @@ void Cache::exec_remotely(const Fault& fault, Journey journey) {
   parts_->executor.send(fault, std::move(journey));
 }
 
-void Cache::hurry_remote_exec(uint32_t thread) { parts_->executor.unpark(thread); }
+void Cache::cancel_remote_exec(uint32_t thread) { parts_->executor.cancel(thread); }
 
 void Cache::forget_thread(uint32_t thread) {
   parts_->fetcher.forget_thread(thread);

@@ -59,11 +59,12 @@ class Cache final : public ShardClient {
   void fault(Fault fault);
 
   // Follows Memory::begin_remote_exec, and is answered by Memory::end_remote_exec. Until then the thread must
-  // not run, and its process must not be seen to end.
+  // not run, and its process's undo must not be applied.
   void exec_remotely(const Fault& fault, Journey journey);
 
-  // The thread has been killed. If its remote execution is waiting for a lock, it should not get it.
-  void hurry_remote_exec(uint32_t thread);
+  // The thread has been killed. If its remote execution still waits, for a lock or for the page, it is
+  // declined.
+  void cancel_remote_exec(uint32_t thread);
 
   // The thread has ended. Optional: it frees what the cache remembers of its faults.
   void forget_thread(uint32_t thread);

@@ -97,9 +97,10 @@ void RemoteExecutor::end_parking(Token token) {
     outbox_.send(home_of(fault), Unpark{ExtentId::of(fault.segment, fault.page), token});
 }
 
-void RemoteExecutor::unpark(uint32_t thread) {
+void RemoteExecutor::cancel(uint32_t thread) {
   for (const auto& [token, fault] : open_) {
-    if (fault.thread == thread) end_parking(token);
+    if (fault.thread == thread)
+      outbox_.send(home_of(fault), Unpark{ExtentId::of(fault.segment, fault.page), token, true});
   }
 }
 

@@ -25,8 +25,8 @@ class RemoteExecutor {
 
   void send(const Fault& fault, Journey journey);
 
-  // Has the thread's remote execution answered now, if it is parked.
-  void unpark(uint32_t thread);
+  // Has the thread's remote execution declined, unless it has run.
+  void cancel(uint32_t thread);
   void on_result(const RemoteExecResult& result);
   void on_shard_lost(ShardId shard);
   void clear();

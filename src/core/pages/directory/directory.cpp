@@ -93,6 +93,7 @@ class Directory final : public Machine {
     auto extent = state_.extents.find(unpark.extent);
     if (extent == state_.extents.end()) return;
     extent->second.unpark(from, unpark.token, step);
+    if (unpark.cancels) extent->second.decline_remote_execs(from, context_of(unpark.extent, step));
     advance(extent, step);
   }
 
