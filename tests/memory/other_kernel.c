@@ -2,9 +2,12 @@
 //
 // It lacks the calls that came after Linux 6.8 and that a pager might use. And a page of a segment fails as
 // it does after a hardware error, until it is punched: while the file $POISONED/AGENT_PID holds the page's
-// number and its address in a program.
+// number and its address in a program. Every other fallocate is interrupted, as any can be before Linux 6.11.
+// While the file $POISONED/hidden exists, /proc lists only the first thread of each process, as it may when
+// another ends.
 
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <linux/userfaultfd.h>
@@ -60,9 +63,20 @@ ssize_t pread(int fd, void* out, size_t size, off_t offset) {
 }
 
 int fallocate(int fd, int mode, off_t offset, off_t size) {
+  static _Thread_local unsigned calls = 0;
+  if (names(fd, "SYSV") && calls++ % 2 == 0) return fail(EINTR);
   struct Poison poison;
   if ((mode & FALLOC_FL_PUNCH_HOLE) != 0 && hits(&poison, fd, offset, size)) unlink(poison.path);
   return (int)syscall(SYS_fallocate, fd, mode, offset, size);
+}
+
+struct dirent* readdir(DIR* folder) {
+  struct dirent* entry = (struct dirent*)readdir64(folder);
+  char path[256];
+  snprintf(path, sizeof(path), "%s/hidden", getenv("POISONED"));
+  if (entry == NULL || access(path, F_OK) != 0 || !names(dirfd(folder), "/task")) return entry;
+  snprintf(path, sizeof(path), "/proc/%d/task", atoi(entry->d_name));
+  return entry->d_name[0] == '.' || names(dirfd(folder), path) ? entry : NULL;
 }
 
 ssize_t preadv2(int fd, const struct iovec* parts, int count, off_t offset, int flags) {

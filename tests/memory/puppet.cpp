@@ -31,6 +31,7 @@ constexpr long kPages = 4096;
 
 sigjmp_buf recovery;
 char* base = nullptr;
+char* second_view = nullptr;
 const char* file = nullptr;
 std::thread churner;
 std::atomic<bool> resting = false;
@@ -74,6 +75,22 @@ long await_message(long, long) {
     msgrcv(msgget(IPC_PRIVATE, 0600), &type, 0, 0, 0);
   }).detach();
   return 0;
+}
+
+// Leaves a thread asleep on a word of a second attachment. It answers when it wakes.
+long sleep_in_second_view(long page, long id) {
+  second_view = static_cast<char*>(shmat(static_cast<int>(id), nullptr, 0));
+  std::thread([=] {
+    std::cout << raw(SYS_futex, second_view + page * kPage, FUTEX_WAIT, 0, nullptr) << '\n';
+  }).detach();
+  return 0;
+}
+
+long move_second_view(long, long) {
+  void* place = mmap(nullptr, kPages * kPage, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  return mremap(second_view, kPages * kPage, kPages * kPage, MREMAP_MAYMOVE | MREMAP_FIXED, place) == place
+             ? 0
+             : -errno;
 }
 
 // Gives the process the page tables of a large heap, without the memory.
@@ -147,6 +164,10 @@ const std::map<std::string, std::function<long(long page, long value)>> kCommand
      }},
     {"sleep-once",
      [](long page, long value) { return raw(SYS_futex, &word(page), FUTEX_WAIT, value, nullptr); }},
+    {"sleep-in-second-view", sleep_in_second_view},
+    {"move-second-view", move_second_view},
+    {"detach-second-view", [](long, long) { return shmdt(second_view); }},
+    {"detach-both-views", [](long, long) { return shmdt(base) | shmdt(second_view); }},
     {"wake", [](long page, long count) { return syscall(SYS_futex, &word(page), FUTEX_WAKE, count); }},
     {"remove", [](long page, long) { return madvise(base + page * kPage, kPage, MADV_REMOVE); }},
     {"raw-remove", [](long page, long) { return marked(SYS_madvise, &word(page), kPage, MADV_REMOVE); }},

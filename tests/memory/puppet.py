@@ -5,7 +5,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from localcluster import BIN
+from localcluster import BIN, eventually
 
 KEY = 0x4B53
 
@@ -47,3 +47,9 @@ class Puppet:
     def errors(self):
         self._errors.seek(0)
         return self._errors.read()
+
+    def leave_a_thread_asleep(self):
+        """It sleeps on the first word of a second attachment, and answers when it wakes."""
+        assert self.ask("sleep-in-second-view", 0, self.id) == 0
+        threads = Path(f"/proc/{host_pid(self.process, BIN / 'memory_puppet')}/task")
+        eventually(lambda: any("futex" in (thread / "wchan").read_text() for thread in threads.iterdir()))

@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+import time
 
 import pytest
 from localcluster import BIN, LocalCluster, eventually, stop
@@ -67,3 +68,13 @@ def test_threads_execute_remotely(cluster):
     for adder in adders:
         adder.communicate(timeout=60)
         assert adder.returncode == 0
+
+
+def test_a_sleeper_that_a_search_has_missed_is_woken(cluster, tmp_path):
+    sleeper, waker = Puppet(cluster, 0), Puppet(cluster, 1)
+    (tmp_path / "hidden").touch()
+    sleeper.leave_a_thread_asleep()
+    assert waker.ask("store", 0, 1) == 1
+    time.sleep(0.5)  # for the search that the store sets off
+    (tmp_path / "hidden").unlink()
+    assert sleeper.answer() == 0

@@ -3,7 +3,8 @@
 import time
 from pathlib import Path
 
-from localcluster import BIN, eventually
+import pytest
+from localcluster import BIN, BareKernel, LocalCluster, eventually
 from puppet import Puppet, host_pid
 
 
@@ -41,3 +42,18 @@ def test_a_wake_outlasts_a_sleeper_on_a_dead_machine(cluster):
     eventually(lambda: waker.ask("wake", 0, 2) == 1)
     assert living.answer() == 0
     assert waker.ask("wake", 0, 2) == 0
+
+
+@pytest.mark.parametrize("change", ["move-second-view", "detach-second-view", "detach-both-views"])
+@pytest.mark.parametrize("machines", [BareKernel, LocalCluster])
+def test_a_sleeper_wakes_after_its_attachment_has_gone(machines, change):
+    with machines(3) as made:
+        sleeper, waker = Puppet(made, 0), Puppet(made, 1)
+        sleeper.leave_a_thread_asleep()
+        assert sleeper.ask(change, 0) == 0
+        assert waker.ask("store", 1, 1) == 1
+        assert waker.ask("load", 0) == 0
+        time.sleep(0.3)  # for the agent to forget what it no longer finds
+        assert waker.ask("store", 0, 1) == 1
+        waker.ask("wake", 0, 1)
+        assert sleeper.answer() == 0

@@ -5,8 +5,6 @@
 
 #include <algorithm>
 
-#include "pager/threads.h"
-
 namespace keyspan::pager {
 namespace {
 
@@ -33,7 +31,7 @@ bool waits_on_shared_futex(const Activity& activity) {
 }  // namespace
 
 void FutexWatch::on_dropped(pages::SegmentId segment, pages::PageRange range) {
-  if (segments_.users(segment).empty()) return;
+  if (!segments_.in_use(segment)) return;
   dropped_ = true;
   retry_ = {};
   next_search_ = earliest_search_;
@@ -52,8 +50,15 @@ void FutexWatch::on_readable(pages::SegmentId segment, pages::PageIndex page) {
   Page& watched = found->second;
   watched.fetching = 0;
   const SegmentFile& file = segments_.file(segment);
-  for (const auto& [wake, done] : std::exchange(watched.wakes, {}))
-    done(file.wake_futex(wake.offset, wake.count, wake.bits));
+  for (auto& [wake, done] : std::exchange(watched.wakes, {})) {
+    if (const std::optional<int64_t> woken = file.wake_futex(wake.offset, wake.count, wake.bits)) {
+      done(*woken);
+    } else {
+      watched.wakes.emplace_back(wake, std::move(done));
+    }
+  }
+  if (!watched.wakes.empty() && segments_.in_use(segment) && start_fetching(segment, watched))
+    fetches_.emplace(wiring_.now() + kLongestPatience, found->first);
   const size_t woken = absl::erase_if(watched.words, [&](const auto& entry) {
     const auto [offset, expected] = entry.first;
     uint32_t value = 0;
@@ -62,7 +67,7 @@ void FutexWatch::on_readable(pages::SegmentId segment, pages::PageIndex page) {
     return value != expected;
   });
   if (woken > 0) watched.patience = {};
-  if (watched.words.empty()) pages_.erase(found);
+  if (watched.words.empty() && watched.wakes.empty()) pages_.erase(found);
 }
 
 // The sleepers wake, look at their words, and get SIGBUS.
@@ -84,18 +89,50 @@ void FutexWatch::wake(const Wake& wake, std::function<void(int64_t)> done) {
 }
 
 bool FutexWatch::has_sleeper(const Wake& wake) {
+  const Place place{wake.segment, wake.offset};
+  const auto is_there = [&](const auto& entry) { return entry.second.place == place; };
+  if (std::ranges::any_of(strays_, is_there)) return true;
   residents_.refresh();
   for (Space* space : segments_.users(wake.segment)) {
     for (const pid_t thread : residents_.threads_in(space->id())) {
-      const Activity activity = activity_of(*space, thread);
-      const uint64_t address = activity.arguments[0];
-      const Mapping* mapping = waits_on_shared_futex(activity) ? space->layout().find(address) : nullptr;
-      if (mapping != nullptr && mapping->segment == wake.segment &&
-          mapping->page_at(address) * kPageSize + address % kPageSize == wake.offset)
-        return true;
+      if (std::ranges::count(places_of(*space, thread, activity_of(*space, thread)), place) > 0) return true;
     }
   }
   return false;
+}
+
+// The words that a thread may be asleep on. A stray could have woken, and slept again at the same address.
+absl::InlinedVector<FutexWatch::Place, 2> FutexWatch::places_of(Space& space, pid_t thread,
+                                                                const Activity& activity) const {
+  absl::InlinedVector<Place, 2> places;
+  if (!waits_on_shared_futex(activity)) return places;
+  const uint64_t address = activity.arguments[0];
+  if (const auto stray = strays_.find(thread); stray != strays_.end() && stray->second.address == address)
+    places.push_back(stray->second.place);
+  if (const Mapping* mapping = space.layout().find(address))
+    places.push_back({mapping->segment, mapping->page_at(address) * kPageSize + address % kPageSize});
+  return places;
+}
+
+void FutexWatch::on_shift(Space& space) {
+  if (space.userfault().state().users < 2) return;
+  for (const pid_t thread : residents_.threads_in(space.id())) {
+    const Activity activity = activity_of(space, thread);
+    const auto places = places_of(space, thread, activity);
+    const uint64_t address = activity.arguments[0];
+    if (places.empty() || !space.is_shifting(address)) continue;
+    segments_.hold(places.front().segment);
+    if (const auto old = strays_.extract(thread)) segments_.release(old.mapped().place.segment);
+    strays_[thread] = {space.id(), address, places.front()};
+  }
+}
+
+bool FutexWatch::is_asleep(pid_t thread, const Stray& stray) {
+  Space* space = spaces_.find(stray.space);
+  if (space == nullptr) return false;
+  const Activity activity = activity_of(*space, thread);
+  return space->userfault().is_late() ||
+         (waits_on_shared_futex(activity) && activity.arguments[0] == stray.address);
 }
 
 void FutexWatch::give_up_wakes(Page& page) {
@@ -104,6 +141,11 @@ void FutexWatch::give_up_wakes(Page& page) {
 
 // The cache forgets the faults that wait when a segment is detached.
 void FutexWatch::sweep() {
+  absl::erase_if(strays_, [&](const auto& entry) {
+    if (is_asleep(entry.first, entry.second)) return false;
+    segments_.release(entry.second.place.segment);
+    return true;
+  });
   for (auto it = pages_.begin(); it != pages_.end();) {
     const pages::SegmentId segment = it->first.first;
     const bool in_use = segments_.in_use(segment);
@@ -121,7 +163,7 @@ bool FutexWatch::poll() {
   if (!searching_ && now >= next_search_) {
     ++search_;
     searching_ = true;
-    dropped_ = saw_running_ = false;
+    dropped_ = false;
     spaces_left_ = spaces_.ids();
     residents_.refresh();
     cost_ = std::min(wiring_.now() - now, 2 * kSlice);
@@ -157,18 +199,13 @@ void FutexWatch::examine(SpaceId id, pid_t thread) {
   Space* space = spaces_.find(id);
   if (space == nullptr) return;
   const Activity activity = activity_of(*space, thread);
-  saw_running_ |= activity.running;
-  if (!waits_on_shared_futex(activity)) return;
-  const uint64_t address = activity.arguments[0];
-  const Mapping* mapping = space->layout().find(address);
-  if (mapping == nullptr) return;
-
-  last_found_ = wiring_.now();
-  const PageKey key{mapping->segment, mapping->page_at(address)};
-  const Word word{key.second * kPageSize + address % kPageSize, activity.arguments[2]};
-  Page& page = pages_[key];
-  const bool is_new = page.words.insert_or_assign(word, search_).second;
-  if ((is_new || !wiring_.cache->right(key.first, key.second)) && start_fetching(key.first, page)) fetch(key);
+  for (const auto& [segment, offset] : places_of(*space, thread, activity)) {
+    last_found_ = wiring_.now();
+    const PageKey key{segment, offset / kPageSize};
+    Page& page = pages_[key];
+    const bool is_new = page.words.insert_or_assign({offset, activity.arguments[2]}, search_).second;
+    if ((is_new || !wiring_.cache->right(segment, key.second)) && start_fetching(segment, page)) fetch(key);
+  }
 }
 
 void FutexWatch::finish_search() {
@@ -181,7 +218,7 @@ void FutexWatch::finish_search() {
   const Duration rest = cost_ * (now - last_found_ < kFutexMemory ? kRestWithFutexes : kRestWithout);
   earliest_search_ = now + rest;
   retry_ = dropped_ ? rest : std::max(rest, std::min(retry_ * 2, kLongestRetry));
-  next_search_ = dropped_ || saw_running_ ? now + retry_ : kNever;
+  next_search_ = spaces_.empty() ? kNever : now + retry_;
 }
 
 // False if the page is on its way already.
@@ -206,6 +243,7 @@ void FutexWatch::end() {
   for (auto& [key, page] : pages_) give_up_wakes(page);
   pages_.clear();
   fetches_.clear();
+  strays_.clear();
   spaces_left_.clear();
   threads_left_.clear();
   residents_.end();

@@ -2,10 +2,12 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <vector>
 
 #include "pager/residents.h"
+#include "pager/threads.h"
 
 namespace keyspan::pager {
 
@@ -16,6 +18,9 @@ namespace keyspan::pager {
 // this node looks for threads that sleep on a word in a segment, keeps a read copy of each such page, and
 // wakes them when the word is no longer what they expect. Idle sleepers on many nodes share the page, and
 // move nothing.
+//
+// A search can miss a sleeper, since /proc skips a thread when an older one ends. So it is repeated, ever
+// more rarely, for as long as any address space is guarded.
 class FutexWatch {
  public:
   FutexWatch(Wiring& wiring, Segments& segments, Spaces& spaces)
@@ -26,11 +31,14 @@ class FutexWatch {
   void on_readable(pages::SegmentId segment, pages::PageIndex page);
   void on_lost(pages::SegmentId segment, pages::PageIndex page);
 
+  // Some of the space's mappings have gone or moved, and its layout does not show that yet.
+  void on_shift(Space& space);
+
   // Another node's FUTEX_WAKE. `done` gets how many threads woke or, for a count of 0, whether any might.
   void wake(const Wake& wake, std::function<void(int64_t)> done);
 
   void sweep();
-  bool idle() const { return pages_.empty(); }
+  bool idle() const { return pages_.empty() && strays_.empty(); }
   bool poll();
   Time next_deadline() const;
   void end();
@@ -46,6 +54,21 @@ class FutexWatch {
     std::vector<std::pair<Wake, std::function<void(int64_t)>>> wakes;  // a wake needs the page
   };
 
+  struct Place {
+    pages::SegmentId segment = 0;
+    uint64_t offset = 0;
+    bool operator==(const Place&) const = default;
+  };
+
+  // A thread that sleeps on a word which is no longer at the address that it gave. It holds the segment.
+  struct Stray {
+    SpaceId space = 0;
+    uint64_t address = 0;
+    Place place;
+  };
+
+  absl::InlinedVector<Place, 2> places_of(Space& space, pid_t thread, const Activity& activity) const;
+  bool is_asleep(pid_t thread, const Stray& stray);
   void search_some();
   void examine(SpaceId id, pid_t thread);
   void finish_search();
@@ -60,6 +83,7 @@ class FutexWatch {
   Residents residents_;
   absl::btree_map<PageKey, Page> pages_;
   absl::btree_multimap<Time, PageKey> fetches_;
+  absl::flat_hash_map<pid_t, Stray> strays_;
 
   // The search visits every thread of every space, a few on each turn of the loop.
   uint64_t search_ = 0;
@@ -67,8 +91,7 @@ class FutexWatch {
   std::vector<SpaceId> spaces_left_;
   std::vector<std::pair<SpaceId, pid_t>> threads_left_;
   Duration cost_{0};
-  bool dropped_ = false;      // since this search began
-  bool saw_running_ = false;  // such a thread may be about to sleep on a value that it read earlier
+  bool dropped_ = false;  // since this search began
   Time earliest_search_;
   Time next_search_ = kNever;
   Duration retry_{0};

@@ -16,6 +16,7 @@ struct Pager::Parts final : os::Task {
   Parts(os::EventLoop& loop, const std::filesystem::path& run_dir)
       : wiring{loop}, attach_server(wiring, segments, spaces, run_dir) {
     spaces.on_trap = std::bind_front(&NodeMemory::on_trap, &memory);
+    spaces.on_shift = std::bind_front(&FutexWatch::on_shift, &futexes);
     spaces.on_gone = std::bind_front(&AttachServer::on_gone, &attach_server);
     loop.add(*this);
   }

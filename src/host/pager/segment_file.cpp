@@ -31,11 +31,16 @@ constexpr uint64_t kLongestTurn =
     64;                           // pages filled under the lock, while the loop may be waiting with a miss
 constexpr size_t kMostJobs = 64;  // past this, the caller does its own
 
+// Before Linux 6.11, any pending signal interrupts it.
+int change_pages(int fd, int mode, off_t offset, off_t size) {
+  return static_cast<int>(TEMP_FAILURE_RETRY(fallocate(fd, mode, offset, size)));
+}
+
 // Under strict overcommit, the kernel may refuse a memfd's pages.
 void allocate_pages(int fd, off_t offset, off_t size) {
-  int result = fallocate(fd, 0, offset, size);
+  int result = change_pages(fd, 0, offset, size);
   while (result != 0 && (errno == ENOMEM || errno == ENOSPC) && draw_on_reserve())
-    result = fallocate(fd, 0, offset, size);
+    result = change_pages(fd, 0, offset, size);
   must(result, "allocate a segment's pages");
 }
 
@@ -113,8 +118,8 @@ struct SegmentFile::Inode {
 
   void punch(pages::PageRange range) {
     const auto turn = take_turn();
-    must(fallocate(fd.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, range.first * kPageSize,
-                   range.count * kPageSize),
+    must(change_pages(fd.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, range.first * kPageSize,
+                      range.count * kPageSize),
          "discard a segment's pages");
     const std::lock_guard lock(destroyed_mutex);
     destroyed.erase(destroyed.lower_bound(range.first), destroyed.lower_bound(range.end()));
@@ -334,11 +339,11 @@ void SegmentFile::put_back(pages::PageRange forced) {
   std::erase_if(stashes_, std::mem_fn(&Stash::empty));
 }
 
-int64_t SegmentFile::wake_futex(uint64_t offset, int32_t count, uint32_t bits) const {
+std::optional<int64_t> SegmentFile::wake_futex(uint64_t offset, int32_t count, uint32_t bits) const {
   await({offset / kPageSize, 1});
   void* page =
       mmap(nullptr, kPageSize, PROT_READ, MAP_SHARED, inode_->fd.get(), offset / kPageSize * kPageSize);
-  must(page == MAP_FAILED ? -1 : 0, "map a segment's page");
+  if (page == MAP_FAILED) return std::nullopt;
   const char* word = static_cast<const char*>(page) + offset % kPageSize;
   const long woken = syscall(SYS_futex, word, FUTEX_WAKE_BITSET, count, nullptr, nullptr, bits);
   munmap(page, kPageSize);

@@ -78,8 +78,8 @@ class SegmentFile {
   bool has_stash() const { return !stashes_.empty(); }
   void put_back(pages::PageRange forced = {});
 
-  // Wakes every local thread that waits on the futex at this offset.
-  int64_t wake_futex(uint64_t offset, int32_t count = INT32_MAX, uint32_t bits = ~0U) const;  // how many woke
+  // Wakes local threads that wait on the futex at this offset, and counts them. Empty if memory is short.
+  std::optional<int64_t> wake_futex(uint64_t offset, int32_t count = INT32_MAX, uint32_t bits = ~0U) const;
 
  private:
   struct Inode;

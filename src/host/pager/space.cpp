@@ -225,6 +225,11 @@ std::vector<uint64_t> Space::some_poisoned(size_t limit) {
   return addresses;
 }
 
+bool Space::is_shifting(uint64_t address) const {
+  return std::ranges::any_of(shifts_,
+                             [&](const Shift& one) { return one.start <= address && address < one.end; });
+}
+
 bool Space::can_settle() {
   return shifts_.size() >= kMostShifts || (!awaits_parent_ && !userfault_.state().changing);
 }

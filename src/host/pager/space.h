@@ -90,6 +90,11 @@ class Space {
 
   void on_event(const Shift& shift) { shifts_.push_back(shift); }
 
+  bool has_events() const { return !shifts_.empty(); }
+
+  // Whether an event that has yet to be followed concerns the address.
+  bool is_shifting(uint64_t address) const;
+
   // Whether every change that has begun has been reported, or so many have that it is no use waiting.
   bool can_settle();
 

@@ -219,6 +219,7 @@ void Spaces::apply(Entry& entry, const uffd_msg& event) {
 // Children are counted first, since they may keep a segment that the parent has just left.
 void Spaces::settle(Entry& entry) {
   Space& space = *entry.space;
+  if (space.has_events()) on_shift(space);
   hand_down(entry, space.settle());
   for (const SpaceId id : std::exchange(entry.children, {})) {
     if (find(id) == nullptr) continue;

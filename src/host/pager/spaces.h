@@ -33,6 +33,7 @@ class Spaces final : public programs::ProcessObserver {
 
   // A fault inside a segment mapping.
   std::function<void(Space&, const Mapping&, const Trap&)> on_trap;
+  std::function<void(Space&)> on_shift;  // just before it follows its events
   std::function<void(SpaceId)> on_gone;
 
   // Takes charge of a process's address space. Returns 0 or an errno.
