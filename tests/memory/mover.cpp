@@ -138,10 +138,32 @@ void fork_beside_an_exec() {
   require(status.shm_lpid == waiting, "shm_lpid names the child that ended");
 }
 
+// Forks workers that have many segments. It prints a segment's id, and ends them all at the end of its input.
+void keep_a_crowd() {
+  constexpr int kWorkers = 250;
+  const std::vector<Segment> segments(4000);
+  std::array<int, 2> gate{};
+  require(pipe(gate.data()) == 0, "there is a pipe");
+  std::vector<pid_t> workers;
+  while (workers.size() < kWorkers) {
+    if (workers.emplace_back(fork()) != 0) continue;
+    close(gate[1]);
+    char byte = 0;
+    _exit(static_cast<int>(read(gate[0], &byte, 1)));
+  }
+  require(segments.back().status().shm_nattch == kWorkers + 1, "each worker counts");
+  std::cout << segments.back().id << std::endl;
+  std::cin.ignore();
+  close(gate[1]);
+  for (const pid_t worker : workers) await_success(worker, "a worker ends");
+  require(segments.front().status().shm_nattch == 1, "no worker counts once it has ended");
+}
+
 }  // namespace
 
 int main(int /*count*/, char** arguments) {
   const std::map<std::string, std::function<void()>> modes = {{"moves", move_together},
+                                                              {"crowd", keep_a_crowd},
                                                               {"forks-beside-changes", fork_beside_changes},
                                                               {"fork-beside-exec", fork_beside_an_exec}};
   modes.at(arguments[1])();

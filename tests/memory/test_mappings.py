@@ -1,5 +1,7 @@
 """The agent follows the mappings of a process whose threads change them, and fork, at the same time."""
 
+import subprocess
+
 import pytest
 from localcluster import BIN, BareKernel, LocalCluster
 
@@ -9,3 +11,13 @@ from localcluster import BIN, BareKernel, LocalCluster
 def test_threads_change_mappings_at_once(machines, mode):
     with machines(3) as made:
         made.run(0, [BIN / "memory_mover", mode])
+
+
+def test_a_crowd_with_thousands_of_attachments_does_not_get_its_node_expelled():
+    with LocalCluster(3) as cluster:
+        crowd = cluster.start(0, [BIN / "memory_mover", "crowd"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        segment = int(crowd.stdout.readline())
+        stat = f"shmctl({segment}, 2, $status) or die; print unpack('x88 Q', $status)"
+        assert cluster.run(1, ["perl", "-e", stat]).stdout == "251"
+        crowd.stdin.close()
+        assert crowd.wait(timeout=120) == 0

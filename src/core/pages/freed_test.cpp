@@ -63,5 +63,32 @@ TEST(FreedPagesInABusyCluster, EveryNodeEndsEmptyWheneverTheFreeComes) {
   }
 }
 
+TEST(ManyFreedSegments, ShareFewCommands) {
+  constexpr size_t kSegments = 300;
+  constexpr ShardId kShards = 100;
+  TestCluster cluster(2, {}, 1, kShards);
+  for (size_t i = 0; i < kSegments; ++i) cluster.store(1, cluster.add_segment(1 << 20), i * 1000, 1);
+  cluster.save(1);
+  cluster.run_for(1s);
+  cluster.commands_sent = 0;
+  size_t freed = 0;
+  for (const SegmentInfo& segment : cluster.segments)
+    cluster.nodes[0].cache.free_segment(segment, [&] { ++freed; });
+  cluster.run_for(cluster.least_delay);
+  ASSERT_LT(cluster.commands_sent, kShards);
+  EXPECT_TRUE(cluster.run_until([&] { return freed == kSegments; }));
+  EXPECT_LT(cluster.commands_sent, 10 * kShards);
+  EXPECT_EQ(cluster.charged, 0);
+}
+
+TEST(ManyFreedSegments, AreNotHeldUpForLongBySilentShards) {
+  TestCluster cluster(1, {}, 1, 100);
+  cluster.add_segment(1 << 20);
+  cluster.least_delay = 1h;
+  cluster.nodes[0].cache.free_segment(cluster.segments[0], [] {});
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.commands_sent, 100);
+}
+
 }  // namespace
 }  // namespace keyspan::pages

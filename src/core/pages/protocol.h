@@ -151,9 +151,9 @@ struct ClearLost {
 // Answered by Done.
 struct Free {
   Token token = 0;
-  SegmentId segment = 0;
+  std::vector<SegmentId> segments;
 
-  KS_FIELDS(token, segment)
+  KS_FIELDS(token, segments)
 };
 
 // Answered by Findings.

@@ -202,6 +202,7 @@ class TestCluster : public Clock {
   Duration extra_delay = 50us;
   bool stragglers = false;  // now and then a message takes 50 times as long
   size_t largest_message = 0;
+  size_t commands_sent = 0;
   Rationing rationing;
   int64_t charged = 0;
 
@@ -242,6 +243,7 @@ class TestCluster : public Clock {
 
   void send_command(const Origin& from, ShardId id, Bytes command) {
     const size_t size = command.size();
+    ++commands_sent;
     in_order(from, id, true, size, [this, from, id, command = std::move(command)] {
       if (shards_[id].expelled.contains(from)) return;
       step(id, [&](Machine& machine, Step& output) { machine.apply(from, command, output); });

@@ -35,6 +35,7 @@ struct Pager::Parts final : os::Task {
       futexes.sweep();
     }
     spaces.poll();
+    segments.send_sums();
     bool worked = segments.detach_unused();
     worked |= memory.poll();
     worked |= futexes.poll();
@@ -43,7 +44,7 @@ struct Pager::Parts final : os::Task {
 
   Time prepare_to_sleep() override {
     if (wiring.server == nullptr) return kNever;
-    if (segments.has_unused()) return Time();
+    if (segments.has_unused() || segments.has_sums()) return Time();
     return std::min({memory.next_deadline(), futexes.next_deadline(), spaces.next_deadline(),
                      spaces.empty() && futexes.idle() ? kNever : next_sweep});
   }

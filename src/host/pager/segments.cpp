@@ -59,10 +59,31 @@ const absl::flat_hash_set<Space*>& Segments::users(pages::SegmentId segment) con
 }
 
 void Segments::count(int32_t shmid, int32_t change, int32_t pid, bool ended) {
+  send_sum(shmid);
   wiring_.caller->call({.pid = pid}, sysv::CountMappings{shmid, change, 0, ended}, *this);
 }
 
+// The sign says which of the segment's times is set.
+void Segments::add_to_sum(int32_t shmid, int32_t change, int32_t pid, bool ended) {
+  const auto earlier = sums_.find(shmid);
+  if (earlier != sums_.end() &&
+      (earlier->second.ended != ended || (earlier->second.change > 0) != (change > 0)))
+    send_sum(shmid);
+  Sum& sum = sums_[shmid];
+  sum = {sum.change + change, pid, ended};
+}
+
+void Segments::send_sum(int32_t shmid) {
+  if (const auto sum = sums_.extract(shmid))
+    count(shmid, sum.mapped().change, sum.mapped().pid, sum.mapped().ended);
+}
+
+void Segments::send_sums() {
+  for (const auto& [shmid, sum] : std::exchange(sums_, {})) count(shmid, sum.change, sum.pid, sum.ended);
+}
+
 void Segments::take_back(int32_t shmid, sysv::CallId attach) {
+  send_sum(shmid);
   wiring_.caller->call({}, sysv::CountMappings{shmid, -1, attach}, *this);
 }
 
@@ -79,6 +100,7 @@ bool Segments::detach_unused() {
 
 void Segments::end() {
   uses_.clear();
+  sums_.clear();
   maybe_unused_.clear();
 }
 

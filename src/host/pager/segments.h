@@ -34,6 +34,11 @@ class Segments final : private sysv::Waiter {
   // Tells a segment's home that process `pid` has made or removed mappings.
   void count(int32_t shmid, int32_t change, int32_t pid, bool ended = false);
 
+  // The same, but summed with others of its kind until send_sums(). Each count is a replicated call, and many
+  // processes with thousands of segments may fork or end together.
+  void add_to_sum(int32_t shmid, int32_t change, int32_t pid, bool ended);
+  void send_sums();
+
   // Tells it that a shmat, which it has counted, has failed.
   void take_back(int32_t shmid, sysv::CallId attach);
 
@@ -52,6 +57,7 @@ class Segments final : private sysv::Waiter {
   // Detaches from the cache what nobody uses. Separate, since a use may end while the cache is running.
   bool detach_unused();
   bool has_unused() const { return !maybe_unused_.empty(); }
+  bool has_sums() const { return !sums_.empty(); }
 
   // The incarnation has ended. The memfds stay until the cache lets them go.
   void end();
@@ -64,6 +70,13 @@ class Segments final : private sysv::Waiter {
     absl::flat_hash_set<Space*> users;
   };
 
+  struct Sum {
+    int32_t change = 0;
+    int32_t pid = 0;  // the last
+    bool ended = false;
+  };
+
+  void send_sum(int32_t shmid);
   void on_result(sysv::CallId, sysv::Result) override {}
   bool can_claim(sysv::CallId) override { return false; }
 
@@ -75,6 +88,7 @@ class Segments final : private sysv::Waiter {
   absl::flat_hash_map<pages::SegmentId, SegmentFile> files_;
   absl::flat_hash_map<pages::SegmentId, Use> uses_;  // those attached to the cache
   std::vector<pages::SegmentId> maybe_unused_;
+  absl::flat_hash_map<int32_t, Sum> sums_;  // by shmid
   uint64_t attachments_ = 0;
 };
 

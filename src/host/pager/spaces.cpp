@@ -19,6 +19,10 @@ using pages::kPageSize;
 
 constexpr size_t kEventsPerTurn = 32;
 constexpr Duration kLookAtLate = 500us;
+constexpr size_t kFewChanges = 16;
+
+// A survey takes microseconds for each mapping, so a turn of the loop begins none after this long.
+constexpr Duration kLongestTurn = 20ms;
 constexpr int kMaxComplaints = 3;
 
 // Of one process. It needs a second only if another process keeps its old memory through an exec.
@@ -156,6 +160,8 @@ void Spaces::read_events(SpaceId id) {
     late_.insert(id);
     return entry.watch.set_events(0);
   }
+  if (std::exchange(turn_, wiring_.loop.turn_time()) != wiring_.loop.turn_time()) turn_began_ = wiring_.now();
+  if (wiring_.now() - turn_began_ > kLongestTurn) return;  // its events come again
   std::array<uffd_msg, kEventsPerTurn> buffer;
   // Any event may be a fork, whose child cannot be turned away.
   const bool too_many = per_user_[entry.maker.uid] >= max_spaces_ / 4 * 3;
@@ -320,10 +326,12 @@ void Spaces::answer_when_settled(SpaceId id, Bell bell) {
 
 void Spaces::publish(Entry& entry, bool ended) {
   Space& space = *entry.space;
-  for (const auto& [segment, count] : space.layout().take_changes()) {
+  const std::vector<Layout::Change> changes = space.layout().take_changes();
+  const auto tell_home = changes.size() > kFewChanges ? &Segments::add_to_sum : &Segments::count;
+  for (const auto& [segment, count] : changes) {
     segments_.set_user(segment, space, space.layout().maps(segment));
     if (!space.layout().maps(segment)) wiring_.cache->on_unmapped(entry.owner.pid, segment);
-    segments_.count(segments_.shmid(segment), count, entry.guest.value_or(entry.owner.pid), ended);
+    (segments_.*tell_home)(segments_.shmid(segment), count, entry.guest.value_or(entry.owner.pid), ended);
   }
 }
 
@@ -360,13 +368,19 @@ void Spaces::on_notice() {
 // The kernel reports no split or merge, and the call that made one need not have passed the shim.
 bool Spaces::on_recount() {
   settle_all();
+  if (unrecounted_.empty()) unrecounted_ = ids();
   bool complete = true;
-  for (auto& [id, entry] : entries_) {
+  for (const Time end = wiring_.now() + kLongestTurn; !unrecounted_.empty() && wiring_.now() < end;
+       unrecounted_.pop_back()) {
+    const auto found = entries_.find(unrecounted_.back());
+    if (found == entries_.end()) continue;
+    Entry& entry = found->second;
     entry.space->survey();
     publish(entry);
     complete &= !entry.space->wants_survey() || entry.muted;
   }
-  return complete;
+  segments_.send_sums();
+  return complete && unrecounted_.empty();
 }
 
 void Spaces::poll() {
@@ -402,6 +416,7 @@ void Spaces::end() {
   by_process_.clear();
   per_user_.clear();
   unsettled_.clear();
+  unrecounted_.clear();
   unwatched_.clear();
 }
 

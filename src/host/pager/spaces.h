@@ -69,6 +69,7 @@ class Spaces final : public programs::ProcessObserver {
   void on_exec(programs::ProcessId process) override;
   void on_exit(programs::ProcessId process) override;
   void on_notice() override;
+  void on_noticed() override { segments_.send_sums(); }
   bool on_recount() override;
 
  private:
@@ -119,6 +120,9 @@ class Spaces final : public programs::ProcessObserver {
   Segments& segments_;
   size_t max_spaces_;
   SpaceId last_id_ = 0;
+  Time turn_;        // the last in which events were read,
+  Time turn_began_;  // and when that began
+  std::vector<SpaceId> unrecounted_;
   absl::node_hash_map<SpaceId, Entry> entries_;
   absl::flat_hash_map<programs::ProcessId, SpaceId> by_process_;
   absl::flat_hash_map<uint32_t, size_t> per_user_;

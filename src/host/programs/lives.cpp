@@ -112,6 +112,7 @@ void Lives::notice_deaths() {
   }
   if (suspects.size() > 1) report_exits_in_order();
   for (const ProcessId id : suspects) examine(id);
+  for (ProcessObserver* observer : observers_) observer->on_noticed();
   noticing_ = false;
 }
 

@@ -50,6 +50,9 @@ class ProcessObserver {
   // Starts each Server::notice_deaths, for an observer that knows of processes that the server does not.
   virtual void on_notice() {}
 
+  // Ends it, for an observer that gathers its calls.
+  virtual void on_noticed() {}
+
   // A home asks what is mapped here. False if the observer cannot tell yet.
   virtual bool on_recount() { return true; }
 };

@@ -5,23 +5,10 @@
 #include "base/probe.h"
 #include "pages/cache/fanouts.h"
 #include "pages/cache/fetcher.h"
+#include "pages/cache/freer.h"
 #include "pages/cache/remote_executor.h"
 
 namespace keyspan::pages {
-namespace {
-
-// All at once, a node could be made to free its whole share of a segment in one turn of its loop.
-constexpr size_t kFreesInFlight = 32;
-constexpr Duration kFreePatience = 250ms;  // then as many again are sent
-
-struct Freeing {
-  SegmentId segment = 0;
-  std::vector<ShardId> unasked;
-  size_t unanswered = 0;
-  std::function<void()> done;
-};
-
-}  // namespace
 
 struct Cache::Parts {
   Settings settings;
@@ -32,6 +19,7 @@ struct Cache::Parts {
   CacheStats stats{};
   Fanouts fanouts{};
   Outbox outbox{settings, memory};
+  Freer freer{settings, clock, fanouts, outbox};
   Holdings holdings{settings, memory, stats};
   Holds holds{options.hold, memory};
   Sharing sharing{};
@@ -88,22 +76,6 @@ struct Cache::Parts {
     command.token = fanouts.start(shards, deadline, std::move(done));
     for (ShardId shard : shards) outbox.send(shard, command);
   }
-
-  // A shard that waits for memory must not hold up the frees that would make some.
-  void free_more(const std::shared_ptr<Freeing>& freeing) {
-    for (size_t i = 0; i < kFreesInFlight && !freeing->unasked.empty(); ++i) free_next(freeing);
-    if (freeing->unasked.empty()) return;
-    fanouts.after(clock.now() + kFreePatience, [this, freeing] { free_more(freeing); });
-  }
-
-  void free_next(const std::shared_ptr<Freeing>& freeing) {
-    const ShardId shard = freeing->unasked.back();
-    freeing->unasked.pop_back();
-    run_fanout({shard}, Free{0, freeing->segment}, kNever, [this, freeing](const Report&) {
-      if (--freeing->unanswered == 0) return freeing->done();
-      if (!freeing->unasked.empty()) free_next(freeing);
-    });
-  }
 };
 
 Cache::Cache(const Settings& settings, const Clock& clock, Memory& memory, const CacheOptions& options)
@@ -134,6 +106,7 @@ void Cache::end() {
   parts_->releaser.clear();
   parts_->prefetcher.clear();
   parts_->fanouts.clear();
+  parts_->freer.clear();
   parts_->executor.clear();
 }
 
@@ -252,12 +225,7 @@ void Cache::save_writes(std::function<void()> done) {
 }
 
 void Cache::free_segment(const SegmentInfo& segment, std::function<void()> done) {
-  std::vector<ShardId> shards = shards_of(parts_->settings, segment.id, {0, page_count(segment)});
-  const size_t count = shards.size();
-  if (count == 0) return parts_->run_fanout({}, Free{}, kNever, [done](const Report&) { done(); });
-  const auto freeing =
-      std::make_shared<Freeing>(Freeing{segment.id, std::move(shards), count, std::move(done)});
-  parts_->free_more(freeing);
+  parts_->freer.add(segment, std::move(done));
 }
 
 void Cache::count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done) {
@@ -333,7 +301,7 @@ Time Cache::next_deadline() const {
   if (parts_->outbox.has_finished() || parts_->outbox.has_departures()) return {};
   return std::min({parts_->saver.next_deadline(), parts_->fanouts.next_deadline(),
                    parts_->executor.next_deadline(), parts_->fetcher.next_deadline(),
-                   parts_->prefetcher.next_deadline()});
+                   parts_->prefetcher.next_deadline(), parts_->freer.next_deadline()});
 }
 
 void Cache::tick() {
@@ -344,6 +312,7 @@ void Cache::tick() {
   parts_->saver.tick();
   while (std::function<void()> done = parts_->outbox.take_finished()) done();
   while (std::function<void()> done = parts_->fanouts.take_finished(parts_->clock.now())) done();
+  parts_->freer.tick();
 }
 
 const CacheStats& Cache::stats() const { return parts_->stats; }

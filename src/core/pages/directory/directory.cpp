@@ -201,14 +201,16 @@ class Directory final : public Machine {
 
   // Needs no tombstone: a late Request makes a record that goes away when its sender returns the grant.
   void run(const Origin& from, const Free& free, Step& step) {
-    auto extent = state_.extents.lower_bound({free.segment, 0});
-    while (extent != state_.extents.end() && extent->first.segment == free.segment) {
-      extent->second.dismiss_waiters(context_of(extent->first, step));
-      extent->second.charge(step, true);
-      extent = state_.extents.erase(extent);
+    for (const SegmentId segment : free.segments) {
+      auto extent = state_.extents.lower_bound({segment, 0});
+      while (extent != state_.extents.end() && extent->first.segment == segment) {
+        extent->second.dismiss_waiters(context_of(extent->first, step));
+        extent->second.charge(step, true);
+        extent = state_.extents.erase(extent);
+      }
+      state_.cleared.erase(segment);
+      state_.heat.forget(segment);
     }
-    state_.cleared.erase(free.segment);
-    state_.heat.forget(free.segment);
     step.notify(from, encode_notice(Done{free.token}));
   }
 
