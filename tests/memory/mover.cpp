@@ -152,7 +152,7 @@ void keep_a_crowd() {
     _exit(static_cast<int>(read(gate[0], &byte, 1)));
   }
   require(segments.back().status().shm_nattch == kWorkers + 1, "each worker counts");
-  std::cout << segments.back().id << std::endl;
+  std::cout << segments.back().id << '\n' << std::flush;
   std::cin.ignore();
   close(gate[1]);
   for (const pid_t worker : workers) await_success(worker, "a worker ends");

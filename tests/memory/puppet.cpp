@@ -8,9 +8,11 @@
 #include <sys/resource.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
+#include <sys/uio.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <csetjmp>
 #include <functional>
@@ -93,6 +95,14 @@ long move_second_view(long, long) {
              : -errno;
 }
 
+// To this page and the next but one. The answer is in bytes, or -errno.
+long advise_process(long page, long advice) {
+  const std::array<iovec, 2> ranges = {{{base + page * kPage, kPage}, {base + (page + 2) * kPage, kPage}}};
+  const long result =
+      syscall(SYS_process_madvise, raw(SYS_pidfd_open, getpid(), 0), ranges.data(), ranges.size(), advice, 0);
+  return result < 0 ? -errno : result;
+}
+
 // Gives the process the page tables of a large heap, without the memory.
 long grow(long, long megabytes) {
   const size_t size = megabytes << 20;
@@ -170,6 +180,12 @@ const std::map<std::string, std::function<long(long page, long value)>> kCommand
     {"detach-both-views", [](long, long) { return shmdt(base) | shmdt(second_view); }},
     {"wake", [](long page, long count) { return syscall(SYS_futex, &word(page), FUTEX_WAKE, count); }},
     {"remove", [](long page, long) { return madvise(base + page * kPage, kPage, MADV_REMOVE); }},
+    {"advise",
+     [](long page, long advice) {
+       return madvise(base + page * kPage, kPage, static_cast<int>(advice)) == 0 ? 0 : -errno;
+     }},
+    {"advise-process", advise_process},
+    {"release", [](long, long) { return shmdt(shmat(shmget(IPC_PRIVATE, 1, 0600), nullptr, 0)); }},
     {"raw-remove", [](long page, long) { return marked(SYS_madvise, &word(page), kPage, MADV_REMOVE); }},
     {"raw-make-writable",
      [](long page, long) { return marked(SYS_mprotect, &word(page), kPage, PROT_READ | PROT_WRITE); }},

@@ -1,5 +1,7 @@
 """A read-only attachment is a private mapping, in which a driver's long pin leaves copies that go stale."""
 
+import contextlib
+
 import pytest
 from localcluster import eventually
 from puppet import Puppet
@@ -9,13 +11,26 @@ SHM_RDONLY = 0o10000
 
 # No driver is at hand, and a store makes the same copy.
 @pytest.mark.parametrize("node", [0, 1], ids=["same node", "other node"])
-def test_a_process_is_told_when_its_private_copy_goes_stale(cluster, node):
+def test_a_process_is_killed_when_its_private_copy_goes_stale(cluster, node):
     writer = Puppet(cluster, node)
     copier, bystander = (Puppet(cluster, 0, SHM_RDONLY) for _ in range(2))
     assert copier.ask("load", 700) == bystander.ask("load", 700) == 0
     assert copier.ask("raw-make-writable", 700) == 0
     copier.ask("store", 700, 6)
     writer.ask("store", 700, 7)
-    eventually(lambda: "They are stale" in copier.errors())
+    assert writer.ask("release", 0) == 0
+    with contextlib.suppress(BrokenPipeError):
+        assert copier.ask("load", 700) is None
+    eventually(lambda: "going stale" in copier.errors())
     assert bystander.ask("load", 700) == 7
     assert bystander.errors() == ""
+
+
+def test_a_private_copy_of_a_page_that_stays_does_no_harm(cluster):
+    writer, copier = Puppet(cluster, 0), Puppet(cluster, 0, SHM_RDONLY)
+    assert copier.ask("load", 700) == 0
+    assert copier.ask("raw-make-writable", 700) == 0
+    copier.ask("store", 700, 0)
+    writer.ask("store", 720, 7)
+    assert writer.ask("release", 0) == 0
+    assert copier.ask("load", 720) == 7

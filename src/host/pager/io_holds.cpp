@@ -79,7 +79,7 @@ pages::Busy IoHolds::secure(const Leaving& leaving) {
   Found found = find_after_drain(leaving, leaving.written | leaving.dropped);
   found.busy |= unprotected;
   if (found.busy != (leaving.written | leaving.dropped))
-    stale_copies_.on_change(leaving.segment, leaving.first);
+    stale_copies_.on_change(leaving.segment, leaving.first, (leaving.written | leaving.dropped) - found.busy);
   return note(leaving, found);
 }
 

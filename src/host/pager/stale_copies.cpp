@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 #include <sys/ioctl.h>
 
+#include <csignal>
+
+#include "os/pidfd.h"
 #include "os/proc.h"
 
 namespace keyspan::pager {
@@ -43,11 +46,16 @@ bool has_private_page(const os::Fd& pagemap, uint64_t start, uint64_t end) {
   return ioctl(pagemap.get(), _IOWR('f', 16, PagemapScan), &scan) > 0;
 }
 
-void StaleCopies::on_change(pages::SegmentId segment, pages::PageIndex extent_first) {
+// The sweep looks again, for a copy that is made while the pages leave.
+void StaleCopies::on_change(pages::SegmentId segment, pages::PageIndex extent_first,
+                            const pages::PageSet& pages) {
   for (Space* space : segments_.users(segment)) {
-    space->layout().for_each(segment, [&](const Mapping& mapping) {
-      if (mapping.read_only) changed_[space->id()].emplace(segment, extent_first);
-    });
+    bool read_only = false;
+    space->layout().for_each(segment, [&](const Mapping& mapping) { read_only |= mapping.read_only; });
+    if (!read_only) continue;
+    changed_[space->id()][{segment, extent_first}] |= pages;
+    Extents now{{{segment, extent_first}, pages}};
+    look_at(space->id(), now);
   }
 }
 
@@ -88,10 +96,13 @@ bool StaleCopies::look_at(SpaceId id, Extents& changed) {
   std::vector<Mapping> parts;
   auto next = changed.begin();
   for (int left = kExtentsPerSweep; left > 0 && next != changed.end(); --left, ++next) {
-    space->layout().for_each(next->first, [&](const Mapping& mapping) {
-      const pages::PageRange part = overlap({next->second, pages::kExtentPages}, mapping.pages());
-      if (mapping.read_only && part.count != 0)
-        parts.push_back(mapping.slice(mapping.address_of(part.first), mapping.address_of(part.end())));
+    const auto [segment, extent_first] = next->first;
+    next->second.for_each_run([&](unsigned first, unsigned end) {
+      space->layout().for_each(segment, [&](const Mapping& mapping) {
+        const pages::PageRange part = overlap({extent_first + first, end - first}, mapping.pages());
+        if (mapping.read_only && part.count != 0)
+          parts.push_back(mapping.slice(mapping.address_of(part.first), mapping.address_of(part.end())));
+      });
     });
   }
   const auto stale = space->userfault().attempt(
@@ -106,9 +117,12 @@ bool StaleCopies::look_at(SpaceId id, Extents& changed) {
   if (!stale) return false;
   if (!stale->empty()) {
     spaces_.complain(
-        id, fmt::format("shared memory segment {} has changed, but this process has private copies "
-                        "of its pages, as when a driver pins a SHM_RDONLY attachment. They are stale.",
-                        segments_.shmid(stale->front().segment)));
+        id,
+        fmt::format(
+            "killed: this process has private copies of pages of shared memory segment {}, as when a driver "
+            "pins a SHM_RDONLY attachment, and they are going stale. Give the driver a private buffer.",
+            segments_.shmid(stale->front().segment)));
+    os::send_signal(spaces_.owner(id).pidfd, SIGKILL);
     return true;
   }
   changed.erase(changed.begin(), next);

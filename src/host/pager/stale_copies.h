@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
 
 #include "pager/spaces.h"
 
@@ -9,19 +9,19 @@ namespace keyspan::pager {
 // Whether the process has a page of its own, not a file's, between the addresses. `pagemap` is in its /proc.
 bool has_private_page(const os::Fd& pagemap, uint64_t start, uint64_t end);
 
-// Reports the two ways in which a driver that holds a page only to read it can be left with an old copy.
+// Deals with the two ways in which a driver that holds a page only to read it can be left with an old copy.
 // Neither can be prevented, since nothing stops a process from holding what it may read.
-// - The I/O hold comes between the count of a read copy's references and the punch.
-// - The attachment is read-only, and so a private mapping. For a long I/O hold the kernel copies the page,
-// with no
-//   fault.
+// - The I/O hold comes between the count of a read copy's references and the punch. That is reported.
+// - The attachment is read-only, and so a private mapping. For a long I/O hold the kernel gives the process a
+//   copy of the page, with no fault. Nobody else can take that away, so the process is killed once it is
+//   stale.
 class StaleCopies {
  public:
   StaleCopies(Wiring& wiring, Segments& segments, Spaces& spaces)
       : wiring_(wiring), segments_(segments), spaces_(spaces) {}
 
-  // Pages of the extent have been written, here or elsewhere.
-  void on_change(pages::SegmentId segment, pages::PageIndex extent_first);
+  // These pages of the extent have been written here, or are about to leave.
+  void on_change(pages::SegmentId segment, pages::PageIndex extent_first, const pages::PageSet& pages);
 
   // `folios` were the pages from `first` on, and have just been punched.
   void on_punched(pages::SegmentId segment, pages::PageIndex first, std::span<const PageRefs> folios);
@@ -36,7 +36,7 @@ class StaleCopies {
     Time since;
   };
 
-  using Extents = absl::btree_set<std::pair<pages::SegmentId, pages::PageIndex>>;
+  using Extents = absl::btree_map<std::pair<pages::SegmentId, pages::PageIndex>, pages::PageSet>;
 
   bool look_at(const Orphan& orphan);
   bool look_at(SpaceId id, Extents& changed);

@@ -3,13 +3,17 @@
 // allocators call them before libc's can be looked up.
 
 #include <sys/mman.h>
+#include <sys/uio.h>
 
 #include <algorithm>
+#include <climits>
 #include <cstdarg>
+#include <span>
 
 #include "shim/agent.h"
 #include "shim/foreign_code.h"
 #include "shim/local_locks.h"
+#include "shim/own_memory.h"
 #include "shim/segment.h"
 #include "shim/segment_door.h"
 #include "shim/segment_link.h"
@@ -18,8 +22,6 @@ namespace keyspan::shim {
 namespace {
 
 using pager::Bell;
-
-constexpr int kCollapse = 25;  // MADV_COLLAPSE
 
 uint64_t whole_pages(uint64_t length) { return (length + kPageSize - 1) / kPageSize * kPageSize; }
 
@@ -137,6 +139,14 @@ long rearrange(uintptr_t start, size_t length, int access, size_t page, int flag
   return -ENOSYS;
 }
 
+// Later advice may act on the page tables in ways that the pager cannot follow, as MADV_COLLAPSE and
+// MADV_GUARD_INSTALL do.
+bool is_known(int advice) {
+  constexpr int kDontNeedLocked = 24;
+  constexpr int kSoftOffline = 101;
+  return advice <= kDontNeedLocked || advice == MADV_HWPOISON || advice == kSoftOffline;
+}
+
 long advise(uintptr_t start, size_t length, int advice) {
   const bool valid = start % kPageSize == 0 && start + whole_pages(length) > start;
   if (advice == MADV_DONTNEED || advice == MADV_FREE || !valid || !touches_segment(start, length)) {
@@ -148,8 +158,26 @@ long advise(uintptr_t start, size_t length, int advice) {
   if (advice == MADV_NORMAL || advice == MADV_RANDOM)
     return set_access_pattern(start, start + whole_pages(length), advice);
   if (advice == MADV_DODUMP) return allow_dump(start, start + whole_pages(length));
-  if (advice == kCollapse) return -EINVAL;  // as when the kernel has no huge pages for shared memory
+  if (!is_known(advice)) return -EINVAL;  // as from a kernel that lacks it
   return change(Bell::Recount, SYS_madvise, start, length, advice);
+}
+
+// The kernel takes most advice only for the caller's own memory, and then does as madvise would. So it is
+// first asked with no ranges.
+long advise_process(int pidfd, uintptr_t ranges, size_t count, int advice, unsigned flags) {
+  constexpr int kCollapse = 25;
+  const bool for_any =
+      advice == MADV_COLD || advice == MADV_PAGEOUT || advice == MADV_WILLNEED || advice == kCollapse;
+  if (for_any || !is_guarded() || count > IOV_MAX || !OwnMemory().is_readable(ranges, count * sizeof(iovec)))
+    return marked(SYS_process_madvise, pidfd, ranges, count, advice, flags);
+  if (const long error = marked(SYS_process_madvise, pidfd, ranges, 0, advice, flags)) return error;
+  long done = 0;
+  for (const iovec& range : std::span(reinterpret_cast<const iovec*>(ranges), count)) {
+    if (const long error = advise(reinterpret_cast<uintptr_t>(range.iov_base), range.iov_len, advice))
+      return done > 0 ? done : error;
+    done += static_cast<long>(range.iov_len);
+  }
+  return done;
 }
 
 std::optional<long> dispatch(long number, const long* a) {
@@ -169,6 +197,8 @@ std::optional<long> dispatch(long number, const long* a) {
       return protect(number, a[0], a[1], a[2], a[3]);
     case SYS_madvise:
       return advise(a[0], a[1], a[2]);
+    case SYS_process_madvise:
+      return advise_process(a[0], a[1], a[2], a[3], a[4]);
     case SYS_remap_file_pages:
       return rearrange(a[0], a[1], a[2], a[3], a[4]);
     case SYS_mbind:
@@ -227,6 +257,11 @@ KS_EXPORT int madvise(void* start, size_t length, int advice) noexcept {
 
 KS_EXPORT int posix_madvise(void* start, size_t length, int advice) noexcept {
   return advice == POSIX_MADV_DONTNEED ? 0 : -advise(address(start), length, advice);  // as libc's does
+}
+
+KS_EXPORT ssize_t process_madvise(int pidfd, const iovec* ranges, size_t count, int advice,
+                                  unsigned flags) noexcept {
+  return to_libc(advise_process(pidfd, address(ranges), count, advice, flags));
 }
 
 KS_EXPORT int remap_file_pages(void* start, size_t length, int access, size_t page, int flags) noexcept {

@@ -73,6 +73,7 @@ bool may_disturb_segments(const programs::SystemCall& call) {
       return (argument[3] & MAP_FIXED) != 0;
     case SYS_madvise:
       return argument[2] != MADV_DONTNEED && argument[2] != MADV_FREE;
+    case SYS_process_madvise:
     case SYS_munmap:
     case SYS_mremap:
     case SYS_mprotect:

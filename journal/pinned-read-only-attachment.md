@@ -1,0 +1,21 @@
+# A process whose read-only attachment was pinned read old data
+
+A known bug, recorded while [pinned pages](pages-pinned-for-io.md) were being handled.
+
+## How it showed
+After a driver had pinned a page of a `SHM_RDONLY` attachment for a long time, the process went on reading 0 after another node had stored 1. It got a message, within 100 ms.
+
+## Cause
+A read-only attachment is a private mapping, because the kernel guards no shared mapping of a read-only descriptor. For a long pin the kernel gives the process its own copy of the page, with no fault. Punching the memfd leaves such a copy alone.
+
+## Fix
+The read cannot be made right, so it is refused. Before a page leaves the node, or a write to it is saved, the agent looks for a private copy of it in each process with a read-only attachment, and kills one that has it, with a message.
+So no write from another node, and no write that a release has announced, can be missed. Copies of other pages do no harm.
+
+A shared mapping would make the read right, but needs a writable descriptor. Even for the segment's creator that is weaker than Linux, where a daemon may attach read-only and then drop its rights.
+
+## What is left
+A write by another process of the same node goes unseen until it is saved, at most 200 ms later. A copy that is made just as the page leaves, or while the process is changing its mappings, is found by the next sweep, within 100 ms.
+
+## Test and cost
+`memory.private_copies`, where a forced store makes the copy. Each save or recall scans the page tables of the processes that have the segment read-only.
