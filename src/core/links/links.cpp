@@ -217,7 +217,8 @@ void Links::on_frame(const Address& /*from*/, Lane lane, Bytes bytes) {
   }
   Peer* peer = frame->to == self_ ? peers_.find_or_add(frame->from) : nullptr;
   if (peer == nullptr) return;
-  if (frame->piece.bytes.empty()) return peers_.send_ping({self_, peer->id, kNoNode, Ping::Kind::Connected});
+  if (frame->piece.offset == Frame::kKnock)
+    return peers_.send_ping({self_, peer->id, kNoNode, Ping::Kind::Connected});
 
   Channel& channel = peer->channels[index(lane)];
   if (!accept(*peer, lane, frame->received, std::move(frame->piece), kReportFramesAbove)) return;
@@ -312,7 +313,8 @@ void Links::acknowledge(Peer& peer, Lane lane, Offset received) {
   if (!channel.out.acknowledge(received)) return;
   channel.moved_at = clock_.now();
   channel.patience = {};
-  peer.unreachable_at = kNever;
+  // Datagrams may carry one lane while the connections of the others are blocked.
+  if (!peer.is_retrying()) peer.unreachable_at = kNever;
   peer.search.reset();
   channel.flight.on_progress(received);
   peers_.set_alarm(peer, channel.flight.time_out());

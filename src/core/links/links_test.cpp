@@ -323,6 +323,42 @@ TEST_F(LinksTest, ReportsATrustedPeerThatNoPathReachesAndResumesAfterTheHeal) {
   EXPECT_TRUE(all_arrived());
 }
 
+TEST_F(LinksTest, KeepsItsRelayWhileTheDirectPathDropsLargePackets) {
+  drops_frame_ = [](uint32_t from, uint32_t to, const Bytes& frame) {
+    return from + to == 3 && frame.size() > 9000;
+  };
+  send(100'000);
+  run(10s);
+  ASSERT_TRUE(all_arrived());
+  for (int second = 0; second < 30; ++second) {
+    send(100'000);
+    run(1s);
+    ASSERT_TRUE(all_arrived()) << second;
+  }
+  drops_frame_ = [](uint32_t, uint32_t, const Bytes&) { return false; };
+  run(5s);
+  EXPECT_EQ(ends_.at(1).links.next_deadline(), kNever) << "back on the direct path";
+}
+
+TEST_F(LinksTest, ReportsPeersThatNoConnectionReachesThoughSmallCallsDo) {
+  std::set<NodeId> peers;
+  for (uint32_t id = 2; id <= 16; ++id) {
+    map_.members[id] = {.address = {id}, .incarnation = id};
+    ends_.try_emplace(id, *this, id);
+    peers.insert(id);
+  }
+  const auto call_all_for = [&](Duration time) {
+    for (const Time end = now_ + time; now_ < end; run(200ms)) {
+      for (const NodeId peer : peers) ends_.at(1).links.send(peer, Lane::Calls, Bytes("call"));
+    }
+  };
+  call_all_for(1s);
+  drops_frame_ = [](uint32_t from, uint32_t to, const Bytes&) { return from == 1 || to == 1; };
+  for (const NodeId peer : peers) ends_.at(1).links.send(peer, Lane::Bulk, Bytes(std::string(100'000, '.')));
+  call_all_for(20s);
+  EXPECT_EQ(ends_.at(1).unreachable, peers);
+}
+
 TEST_F(LinksTest, BoundsItsPingsWhenEveryPeerIsSilent) {
   for (uint32_t id = 4; id < 1000; ++id) {
     map_.members[id] = {.address = {id}, .incarnation = id};

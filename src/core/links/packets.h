@@ -19,6 +19,8 @@ inline size_t index(Lane lane) { return static_cast<size_t>(lane); }
 
 // A piece of a stream, on its lane's connection.
 struct Frame {
+  static constexpr Offset kKnock = UINT64_MAX;  // a piece there is padding, and only tests the path
+
   NodeId from = kNoNode;
   NodeId to = kNoNode;
   NodeId relay = kNoNode;

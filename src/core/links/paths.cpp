@@ -71,12 +71,11 @@ bool Paths::check(Peer& peer, Time now) {
   bool busy = false;
   // Only an answer ends a silence, since only then are the connections renewed.
   bool stalled = is_silent(peer, now);
-  bool retrying = false;
+  const bool retrying = peer.is_retrying();
   for (Lane lane : kLanes) {
     Channel& channel = peer.channels[index(lane)];
     const bool waiting = !channel.out.all_acknowledged();
     busy |= waiting;
-    retrying |= waiting && channel.patience > 0s;
     stalled |=
         channel.broken || channel.stale || (waiting && now - channel.moved_at >= peers_.paced(kProbeAfter));
   }
@@ -97,13 +96,14 @@ bool Paths::check(Peer& peer, Time now) {
   return busy || stalled || peer.relay != kNoNode;
 }
 
-// An empty frame on a new direct connection. Its receipt shows that the firewall has opened.
+// A frame of padding on a new direct connection. Its receipt shows that the path carries large packets again.
 void Paths::knock(Peer& peer, Time now) {
   peer.knock_at = now + peers_.paced(kKnockEvery);
   const Address* address = peers_.address_of(peer.id);
   if (address == nullptr) return;
   reconnect(*address, Lane::Pages);
-  network_.send(*address, Lane::Pages, encode(Frame{self_, peer.id}));
+  network_.send(*address, Lane::Pages,
+                encode(Frame{.from = self_, .to = peer.id, .piece = {Frame::kKnock, path_padding()}}));
 }
 
 NodeId Paths::any_member() {

@@ -59,6 +59,12 @@ struct Search {
 };
 
 struct Peer {
+  // Whether some stream has been sent again, and has not moved since.
+  bool is_retrying() const {
+    return std::ranges::any_of(
+        channels, [](const Channel& each) { return !each.out.all_acknowledged() && each.patience > 0s; });
+  }
+
   static constexpr Duration kPadEvery = 60s;
 
   NodeId id = kNoNode;

@@ -26,6 +26,9 @@ class TestEnd : Network, Links::Listener {
 
     ClusterMap map_;
     int frames_ = 0;
+    std::function<bool(uint32_t from, uint32_t to, const Bytes&)> drops_frame_ = [](auto, auto, auto&) {
+      return false;
+    };
   };
 
   TestEnd(Wire& wire, uint32_t id) : id(id), links(id, wire.map_, wire, *this, *this, id), wire_(wire) {}
@@ -36,6 +39,7 @@ class TestEnd : Network, Links::Listener {
  private:
   void send(const Address& to, Lane lane, Bytes frame) override {
     ++wire_.frames_;
+    if (wire_.drops_frame_(id, to.ip, frame)) return;
     wire_.carry(id, to.ip,
                 [from = Address{id}, lane, frame](Links& peer) { peer.on_frame(from, lane, frame); });
   }

@@ -24,6 +24,9 @@ constexpr size_t max_size(Topic topic) {
   return topic == Topic::Parcels ? kMaxParcel : topic >= Topic::Echo ? kMaxEcho : kMaxDatagram;
 }
 
+// For a frame that tests a connection. It fills several packets, even jumbo ones.
+inline Bytes path_padding() { return Bytes(std::string(size_t{20} << 10, '\0')); }
+
 // How protocol code reaches other agents. Peers are authenticated. No method calls back before it returns.
 class Network {
  public:
