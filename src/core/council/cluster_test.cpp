@@ -6,7 +6,9 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "base/codec.h"
 #include "council/delta.h"
+#include "council/messages.h"
 
 namespace keyspan::council {
 
@@ -18,7 +20,8 @@ TestAgent::TestAgent(TestCluster& cluster, int machine)
   const TestOptions& options = cluster.options;
   std::vector<Address> council(options.voters);
   for (int voter = 0; voter < options.voters; ++voter) council[voter] = TestCluster::address(voter);
-  const std::string domain = options.domains == 0 ? "" : fmt::format("rack{}", machine % options.domains);
+  const std::string domain = options.domains == 0 ? cluster.machines[machine].domain
+                                                  : fmt::format("rack{}", machine % options.domains);
   participant = std::make_unique<Participant>(
       Identity{id, TestCluster::address(machine), fmt::format("node{}", machine), domain,
                cluster.newest_.empty()},
@@ -40,7 +43,8 @@ void TestAgent::send_datagram(const Address& to, Topic /*topic*/, const Bytes& d
 std::vector<Bytes> TestAgent::load() { return cluster_.machines[machine].disk; }
 
 void TestAgent::write(Mode mode, std::vector<Bytes> records, std::function<void(bool)> done) {
-  cluster_.later(1ms * (1 + cluster_.draw(5)), machine, id,
+  const Duration hang = std::max<Duration>(cluster_.machines[machine].disk_hangs_until - cluster_.now, 0s);
+  cluster_.later(hang + 1ms * (1 + cluster_.draw(5)), machine, id,
                  [this, mode, records = std::move(records), done = std::move(done)](TestAgent&) {
                    TestCluster::Machine& host = cluster_.machines[machine];
                    if (mode == Mode::Replace || host.disk_full) host.disk.clear();
@@ -163,10 +167,19 @@ void TestCluster::arm(TestAgent& agent) {
   });
 }
 
+static bool carries_news(const Bytes& bytes) {
+  std::optional<Message> message = decode<Message>(bytes);
+  while (message && std::holds_alternative<Relayed>(*message))
+    message = decode<Message>(std::get<Relayed>(*message).message);
+  return message && std::holds_alternative<MapNews>(*message);
+}
+
 void TestCluster::carry(int from, const Address& to, const Bytes& bytes, bool datagram) {
   ++machines[from].messages_sent;
   machines[from].bytes_sent += bytes.size();
   const int target = static_cast<int>(to.ip - address(0).ip);
+  if (target == deaf_to_maps && carries_news(bytes)) return;
+  if (!datagram && walls.contains({from, target})) return;
   if (cuts.contains({from, target}) || draw(100) < loss_percent) return;
   const bool faulty = datagram && loss_percent > 0;
   for (int copies = faulty && draw(50) == 0 ? 2 : 1; copies > 0; --copies) {
@@ -207,6 +220,16 @@ void TestCluster::check_lease(const ClusterMap& map, Incarnation incarnation) {
   }
 }
 
+// A new chain may have two of three copies only if there was no third node. One who skips maps cannot tell.
+static void expect_enough_copies(const ClusterMap& before, const ClusterMap& map, const Chain& chain) {
+  const size_t reachable =
+      std::ranges::count_if(map.members, [](const auto& each) { return !each.second.suspected; });
+  const size_t distinct = std::set<NodeId>(chain.begin(), chain.end()).size();
+  const bool may_be_short = reachable < 3 || map.version != before.version + 1;
+  EXPECT_EQ(distinct, chain.size());
+  EXPECT_TRUE(distinct == map.settings.copies || (distinct == 2 && map.settings.copies == 3 && may_be_short));
+}
+
 void TestCluster::check_map(const ClusterMap& map) {
   if (options.check_maps) {
     const auto known = history_.try_emplace({map.cluster, map.version}, map).first;
@@ -235,13 +258,13 @@ void TestCluster::check_map(const ClusterMap& map) {
       EXPECT_EQ(is.chain, was.chain);
       EXPECT_TRUE(!was.move || (is.move && (is.move == was.move || is.move->epoch > was.move->epoch)));
     }
-    if (!is.chain.empty()) {
-      EXPECT_EQ(std::set<NodeId>(is.chain.begin(), is.chain.end()).size(), map.settings.copies);
+    if (is.chain != was.chain && !is.chain.empty() && !(was.move && was.move->chain == is.chain)) {
+      expect_enough_copies(before, map, is.chain);
     }
     if (is.move) {
       EXPECT_GT(is.move->epoch, is.epoch);
       EXPECT_EQ(std::ranges::count(is.chain, is.move->source), 1);
-      EXPECT_EQ(std::set<NodeId>(is.move->chain.begin(), is.move->chain.end()).size(), map.settings.copies);
+      if (is.move != was.move) expect_enough_copies(before, map, is.move->chain);
     }
     if (is.lost && is.epoch == was.epoch + 1 && !was.move) {
       for (const NodeId node : was.chain) EXPECT_EQ(map.find(node), nullptr);
@@ -268,7 +291,8 @@ bool TestCluster::healthy() const {
       return false;
   }
   return std::ranges::all_of(map->shards, [&](const Placement& placement) {
-    return !placement.move && !placement.chain.empty() &&
+    return !placement.move &&
+           placement.chain.size() == std::min<size_t>(map->settings.copies, running.size()) &&
            std::ranges::all_of(placement.chain, [&](NodeId node) { return running.contains(node); });
   });
 }

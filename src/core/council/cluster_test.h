@@ -72,8 +72,10 @@ class TestCluster {
   struct Machine {
     std::unique_ptr<TestAgent> agent;
     Settings settings;
+    std::string domain;
     std::vector<Bytes> disk;
     bool disk_full = false;
+    Time disk_hangs_until;
     Time paused_until;
     size_t messages_sent = 0;
     size_t bytes_sent = 0;
@@ -111,7 +113,9 @@ class TestCluster {
   std::mt19937_64 random;
   Time now{1h};
   std::vector<Machine> machines;
-  std::set<std::pair<int, int>> cuts;  // from, to
+  std::set<std::pair<int, int>> cuts;   // from, to
+  std::set<std::pair<int, int>> walls;  // the same, but datagrams pass
+  std::optional<int> deaf_to_maps;      // a machine that keeps its lease, but gets no news
   int loss_percent = 0;
   Duration jitter = 1ms;
   Duration copy_time = 20ms;

@@ -15,8 +15,14 @@ constexpr int kScatter = 4;
 
 }  // namespace
 
+size_t Layout::length_for(const ClusterMap& map) {
+  const size_t reachable =
+      std::ranges::count_if(map.members, [](const auto& each) { return !each.second.suspected; });
+  return std::min<size_t>(map.settings.copies, std::max<size_t>(reachable, 2));
+}
+
 Layout::Layout(const ClusterMap& map, const FullNodes& full)
-    : map_(map), copies_(map.settings.copies), holders_(map.shards.size() * copies_, kEmpty) {
+    : map_(map), copies_(length_for(map)), holders_(map.shards.size() * copies_, kEmpty) {
   absl::flat_hash_map<std::string_view, int> domains;
   for (const auto& [id, member] : map.members) {
     if (member.suspected) continue;
@@ -31,7 +37,11 @@ Layout::Layout(const ClusterMap& map, const FullNodes& full)
   shared_.resize(nodes_.size() * nodes_.size());
   for (size_t shard = 0; shard < map.shards.size(); ++shard) {
     const Placement& placement = map.shards[shard];
-    const Chain& chain = placement.move ? placement.move->chain : placement.chain;
+    Chain chain = placement.move ? placement.move->chain : placement.chain;
+    if (chain.size() > copies_) {
+      const auto gone = std::ranges::remove_if(chain, [&](NodeId node) { return !index_.contains(node); });
+      chain.erase(gone.begin(), gone.end());
+    }
     for (size_t position = 0; position < chain.size(); ++position) {
       const auto found = index_.find(chain[position]);
       if (found != index_.end()) assign({static_cast<ShardId>(shard), position}, found->second);

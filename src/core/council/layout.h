@@ -12,8 +12,11 @@ namespace keyspan::council {
 // A seat is one position in one shard's chain. Load is counted for each role: a kind of shard and a position.
 class Layout {
  public:
-  // Seats of unreachable nodes start out empty.
+  // Seats of unreachable nodes start out empty. Chains have length_for(map) seats.
   explicit Layout(const ClusterMap& map, const FullNodes& full = {});
+
+  // As many copies as the settings ask for, or two while there are only two nodes for them.
+  static size_t length_for(const ClusterMap& map);
 
   bool can_fill_a_chain() const { return nodes_.size() >= copies_; }
 

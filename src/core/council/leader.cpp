@@ -130,7 +130,8 @@ void Leader::receive(const Requests& requests) {
           head_wishes_[shard] = {shard, epoch, requests.from, request.spare};
         break;
       case Request::Kind::AcceptLoss:
-        if (placement.lost && placement.epoch == epoch) accepted_losses_.insert(request.shard);
+        if (placement.lost && placement.epoch == epoch && accepted_losses_.insert(request.shard).second)
+          losses_shown_by_ = map().version;
         break;
       case Request::Kind::Drain:
         membership_.drain(request.node);
@@ -261,6 +262,15 @@ bool Leader::layout_is_due() const {
          });
 }
 
+// A reborn shard knows of no copies of its pages. A node drops them when it hears of the loss, so all whose
+// programs might still run must have heard.
+bool Leader::may_give_rebirth() {
+  return !accepted_losses_.empty() && std::ranges::all_of(map().members, [&](const auto& entry) {
+    const std::optional<Hello>& hello = roster_.find(entry.first)->hello;
+    return entry.second.incarnation == kNoIncarnation || (hello && hello->version >= losses_shown_by_);
+  });
+}
+
 void Leader::place_shards(Delta& delta, bool members_changed) {
   if (members_changed) {
     members_changed_at_ = context_.now();
@@ -269,7 +279,8 @@ void Leader::place_shards(Delta& delta, bool members_changed) {
     full_.clear();
   }
   const bool layout_due = layout_is_due();
-  if (!repair_due_ && !layout_due && activations_.empty() && accepted_losses_.empty() && refusals_.empty() &&
+  const bool rebirth_due = may_give_rebirth();
+  if (!repair_due_ && !layout_due && activations_.empty() && !rebirth_due && refusals_.empty() &&
       head_wishes_.empty())
     return;
 
@@ -290,8 +301,10 @@ void Leader::place_shards(Delta& delta, bool members_changed) {
   redirect(next, refusals, full_);
 
   std::vector<ShardId> unborn;
-  for (const auto [shard, epoch] : std::exchange(accepted_losses_, {})) {
-    if (next.shards[shard].lost && next.shards[shard].epoch == epoch) unborn.push_back(shard);
+  if (rebirth_due) {
+    for (const auto [shard, epoch] : std::exchange(accepted_losses_, {})) {
+      if (next.shards[shard].lost && next.shards[shard].epoch == epoch) unborn.push_back(shard);
+    }
   }
   if (layout_due && next.shards.front().epoch == 0) {
     for (size_t shard = 0; shard < next.shards.size(); ++shard) unborn.push_back(shard);

@@ -53,6 +53,7 @@ class Leader {
   void decide();
   void place_shards(Delta& delta, bool members_changed);
   bool layout_is_due() const;
+  bool may_give_rebirth();
 
   Context& context_;
   Raft& raft_;
@@ -76,6 +77,7 @@ class Leader {
 
   absl::btree_set<ShardEpoch> activations_;
   absl::btree_set<ShardEpoch> accepted_losses_;
+  MapVersion losses_shown_by_ = 0;  // a map in which they all are lost
   absl::btree_set<std::pair<ShardEpoch, NodeId>> refusals_;
   FullNodes full_;  // they have refused a copy since the members last changed
   absl::btree_map<ShardId, HeadWish> head_wishes_;

@@ -9,6 +9,7 @@
 namespace keyspan::council {
 namespace {
 
+constexpr Duration kLongestHold = 60s;
 constexpr uint32_t kFirstPid = 1000;
 constexpr uint32_t kPidLimit = 4194304;
 
@@ -94,20 +95,38 @@ void Membership::decide(Delta& delta) {
   to_drain_.clear();
 }
 
-// When most nodes are silent, the fault is more likely the network's or this node's than theirs. Those
-// that come back last get some time too.
+// When most nodes are silent, and not all in one domain, the fault is more likely the network's or this
+// node's than theirs. Those that come back last get some time too. They may be dead all the same, so it has
+// an end.
 void Membership::hold_expulsions_if_most_are_silent() {
+  const Time now = context_.now();
+  const Duration lease = ledger_.map().settings.lease;
   int balance = 0;
+  absl::btree_set<std::string_view> silent_domains;
   auto contact = roster_.contacts().begin();
   for (const auto& [node, member] : ledger_.map().members) {
     while (contact->first != node) ++contact;
     if (member.incarnation == kNoIncarnation || contact->second.gone()) continue;
     balance += contact->second.silent ? 1 : -1;
+    if (contact->second.silent) silent_domains.insert(member.domain);
   }
-  if (roster_.is_behind()) no_expulsion_until_ = context_.now() + ledger_.map().settings.lease;
-  if (balance <= 0) return;
+  if (roster_.is_behind()) no_expulsion_until_ = now + lease;
+  if (balance <= 0 || (silent_domains.size() == 1 && is_one_of_several(*silent_domains.begin()))) {
+    hold_ends_at_ = kNever;
+    return;
+  }
   KS_PROBE("council: most nodes silent");
-  no_expulsion_until_ = context_.now() + ledger_.map().settings.lease;
+  if (hold_ends_at_ == kNever) {
+    spdlog::warn("council: most nodes are silent, so none is expelled for {} s", kLongestHold / 1s);
+    hold_ends_at_ = now + kLongestHold;
+  }
+  if (now < hold_ends_at_) no_expulsion_until_ = now + lease;
+}
+
+bool Membership::is_one_of_several(std::string_view domain) const {
+  return !domain.empty() && std::ranges::any_of(ledger_.map().members, [&](const auto& entry) {
+    return entry.second.domain != domain;
+  });
 }
 
 void Membership::consider_applicant(NodeId node, Contact& contact, Delta& delta) {

@@ -28,6 +28,7 @@ class Membership {
 
  private:
   void hold_expulsions_if_most_are_silent();
+  bool is_one_of_several(std::string_view domain) const;
   void consider_applicant(NodeId node, Contact& contact, Delta& delta);
   std::optional<Member> review(NodeId node, Member member, Contact& contact, Delta& delta);
   Expulsion grounds(const Member& member, const Contact& contact) const;
@@ -40,6 +41,7 @@ class Membership {
   const Seating& seating_;
   absl::btree_set<NodeId> to_drain_;
   Time no_expulsion_until_ = kLongAgo;
+  Time hold_ends_at_ = kNever;
   Time door_opens_at_ = kLongAgo;
   std::vector<bool> pid_range_taken_;  // made on demand, for one decision
 };

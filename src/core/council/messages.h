@@ -9,6 +9,7 @@
 
 #include "council/raft_messages.h"
 #include "model/cluster_map.h"
+#include "model/network.h"
 
 namespace keyspan::council {
 
@@ -200,8 +201,9 @@ struct Knock {
 
   uint64_t id = 0;
   Kind kind = Kind::First;
+  Bytes padding = path_padding();
 
-  KS_FIELDS(id, kind)
+  KS_FIELDS(id, kind, padding)
 };
 
 // The reply to a Sounding: the count so far.

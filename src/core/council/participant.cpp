@@ -38,6 +38,7 @@ class Participant::Impl {
         tenant_(context_, listener),
         lease_relay_(context_, tenant_.map()) {
     KS_CHECK(!context_.configured.empty() && settings.copies > 0 && settings.pids_per_node > 0);
+    context_.post.set_carriers(std::bind_front(&Impl::next_carrier, this));
   }
 
   void receive(const Address& from, const Bytes& bytes) {
@@ -107,7 +108,7 @@ class Participant::Impl {
                    [&](SurvivingMap& survivor) {
                      if (leader_) leader_->receive(std::move(survivor));
                    },
-                   [&](const Force&) { leader_ ? leader_->force() : raft_.force(); },
+                   [&](const Force&) { leader_ ? leader_->force() : raft_.force(member_addresses()); },
                    [&](const Sounding& sounding) { sounder_.receive(from, sounding, tenant_.map()); },
                    [&](const Knock& knock) { sounder_.receive(from, knock); },
                    [&](const Reach& reach) {
@@ -116,6 +117,25 @@ class Participant::Impl {
                    [](const Relayed&) {},
                },
                message);
+  }
+
+  std::vector<Address> member_addresses() const {
+    std::vector<Address> addresses;
+    for (const auto& [node, member] : tenant_.map().members) {
+      if (member.incarnation != kNoIncarnation) addresses.push_back(member.address);
+    }
+    return addresses;
+  }
+
+  // Each unsuspected member in turn.
+  std::optional<Address> next_carrier(const Address& to) {
+    for (int tries = 0; tries < 3; ++tries) {
+      carrier_ = watcher_of(tenant_.map(), carrier_);
+      const Member* member = tenant_.map().find(carrier_);
+      if (member != nullptr && member->address != to && carrier_ != context_.self.node)
+        return member->address;
+    }
+    return std::nullopt;
   }
 
   void note_leader(const Answer& answer) {
@@ -205,6 +225,7 @@ class Participant::Impl {
   Time force_at_ = kLongAgo;
   Time relay_at_ = kLongAgo;
   Time detours_at_ = kLongAgo;
+  NodeId carrier_ = context_.self.node;
   NodeId go_between_ = context_.self.node;
 };
 

@@ -120,6 +120,78 @@ TEST_P(Council, NobodyIsExpelledWhileMostAreSilent) {
   EXPECT_EQ(cluster.expulsions(), 0);
 }
 
+size_t count_admitted(const ClusterMap& map) {
+  return std::ranges::count_if(map.members,
+                               [](const auto& each) { return each.second.incarnation != kNoIncarnation; });
+}
+
+TEST_P(Council, MostNodesAreExpelledInTheEndIfTheyStayAway) {
+  TestCluster& cluster = boot({.nodes = 8});
+  for (int machine = 3; machine < 8; ++machine) cluster.crash(machine);
+  cluster.run(65s);
+  EXPECT_EQ(count_admitted(cluster.agent(0).map()), 3U);
+}
+
+TEST_P(Council, ADeadDomainIsExpelledAfterTheLeaseWhateverItsSize) {
+  TestCluster& cluster = make({.nodes = 9});
+  for (int machine = 3; machine < 9; ++machine) cluster.machines[machine].domain = "compute";
+  cluster.start_all();
+  ASSERT_TRUE(cluster.settles());
+  for (int machine = 3; machine < 9; ++machine) cluster.crash(machine);
+  cluster.run(5s);
+  EXPECT_EQ(count_admitted(cluster.agent(0).map()), 3U);
+}
+
+TEST_P(Council, ADrainedVotersSeatStaysInItsDomain) {
+  TestCluster& cluster = boot({.nodes = 9, .domains = 3});
+  cluster.agent(1).participant->drain(cluster.agent(0).id);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.agent(0).removed; }));
+  cluster.run(1s);
+  std::set<std::string> domains;
+  for (const Voter& voter : cluster.agent(1).participant->status().voters)
+    domains.insert(cluster.agent(1).map().find(voter.node)->domain);
+  EXPECT_EQ(domains.size(), 3U);
+}
+
+TEST_P(Council, ThreeCopiesBecomeTwoWhileOnlyTwoNodesAreLeft) {
+  TestCluster& cluster =
+      boot({.nodes = 3, .settings = {.copies = 3, .object_shards = 16, .page_shards = 32}});
+  const int victim = static_cast<int>(cluster.draw(3));
+  cluster.crash(victim);
+  EXPECT_TRUE(cluster.settles(6s));
+  cluster.start(victim);
+  EXPECT_TRUE(cluster.settles(6s));
+}
+
+// Enough shards that every repair's delta is a frame.
+constexpr Settings kManyShards{.object_shards = 128, .page_shards = 128};
+
+TEST_P(Council, AMemberThatNoConnectionFromTheLeaderReachesGetsTheMap) {
+  TestCluster& cluster = boot({.nodes = 6, .settings = kManyShards});
+  cluster.walls = {{cluster.leader(), 4}, {4, cluster.leader()}};
+  cluster.crash(5);
+  EXPECT_TRUE(cluster.settles(6s));
+  EXPECT_EQ(cluster.expulsions(), 0);
+}
+
+TEST_P(Council, AVoterThatNoConnectionFromTheLeaderReachesStillCounts) {
+  TestCluster& cluster = boot({.settings = kManyShards});
+  const int leader = cluster.leader();
+  cluster.walls = {{leader, (leader + 1) % 3}, {(leader + 1) % 3, leader}};
+  cluster.crash((leader + 2) % 3);
+  EXPECT_TRUE(cluster.settles(10s));
+  EXPECT_EQ(cluster.expulsions(), 0);
+}
+
+TEST_P(Council, AHungDiskAndACrashDoNotStopTheCouncil) {
+  TestCluster& cluster = boot();
+  const int hung = static_cast<int>(cluster.draw(3));
+  cluster.machines[hung].disk_hangs_until = cluster.now + 1h;
+  cluster.crash((hung + 1) % 3);
+  EXPECT_TRUE(cluster.settles(8s));
+  EXPECT_EQ(cluster.expulsions(), 0);
+}
+
 TEST_P(Council, StallOfTheWholeMachineRaisesNoSuspicion) {
   TestCluster& cluster = boot();
   const MapVersion version = cluster.agent(0).map().version;
@@ -293,6 +365,88 @@ TEST_P(Council, OldDisksLoseToASurvivorsMap) {
   cluster.agent(4).participant->accept_loss();
   EXPECT_TRUE(cluster.settles());
   EXPECT_EQ(cluster.expulsions(), 0);
+}
+
+TEST_P(Council, LogsFromBeforeARebootLoseToTheLivingCluster) {
+  TestCluster& cluster = boot({.nodes = 4 + static_cast<int>(GetParam() % 5)});
+  const std::vector<Bytes> old = cluster.machines[0].disk;
+  for (int machine = 0; machine < cluster.options.nodes; ++machine) cluster.crash(machine);
+  cluster.start_all();
+  ASSERT_TRUE(cluster.settles());
+  const ClusterId living = cluster.agent(3).map().cluster;
+  for (const int machine : {0, 1, 2}) {
+    cluster.machines[machine].disk = old;
+    cluster.restart(machine);
+  }
+  cluster.run(10s);
+  if (cluster.options.nodes > 5) cluster.agent(3).participant->force_recovery();
+  cluster.run(10s);
+  EXPECT_EQ(cluster.agent(0).map().cluster, living);
+  EXPECT_EQ(cluster.expulsions(), 0);
+}
+
+TEST_P(Council, AForcedCouncilPrefersTheLivingClusterToItsOldLog) {
+  TestCluster& cluster = boot({.nodes = 7});
+  const std::vector<Bytes> old = cluster.machines[0].disk;
+  for (int machine = 0; machine < 7; ++machine) cluster.crash(machine);
+  cluster.machines[6].disk = old;
+  cluster.start_all();
+  ASSERT_TRUE(cluster.settles());
+  for (const int machine : {0, 1, 2}) cluster.crash(machine);
+  cluster.run(5s);
+  cluster.agent(6).participant->force_recovery();
+  cluster.run(10s);
+  EXPECT_TRUE(cluster.agent(3).participant->status().leader);
+  EXPECT_EQ(cluster.expulsions(), 0);
+}
+
+TEST_P(Council, MembersThatNeverVotedCanBeForcedToFormOneCouncil) {
+  TestCluster& cluster = boot({.nodes = 8});
+  for (const int machine : {0, 1, 2}) cluster.crash(machine);
+  cluster.run(5s);
+  for (int machine = 3; machine <= 3 + static_cast<int>(GetParam() % 5); ++machine)
+    cluster.agent(machine).participant->force_recovery();
+  cluster.run(10s);
+  const std::optional<Address> leader = cluster.agent(3).participant->status().leader;
+  ASSERT_TRUE(leader);
+  for (int machine = 4; machine < 8; ++machine)
+    EXPECT_EQ(cluster.agent(machine).participant->status().leader, leader);
+  EXPECT_EQ(voter_addresses(cluster.agent(3)).size(), 3U);
+  EXPECT_EQ(cluster.expulsions(), 0);
+}
+
+TEST_P(Council, AFewMembersThatAreCutOffCannotBeForcedToFormACouncil) {
+  TestCluster& cluster = boot({.nodes = 8});
+  cluster.isolate({6, 7});
+  cluster.run(5s);
+  cluster.agent(7).participant->force_recovery();
+  cluster.run(10s);
+  EXPECT_FALSE(cluster.agent(7).participant->status().leader);
+}
+
+TEST_P(Council, ALostShardIsRebornOnlyOnceEveryRunningNodeKnowsOfTheLoss) {
+  TestCluster& cluster = boot({.nodes = 8, .settings = kManyShards});
+  const ClusterMap& map = cluster.agent(cluster.leader()).map();
+  const auto machine_of = [&](NodeId node) {
+    return static_cast<int>(map.find(node)->address.ip - TestCluster::address(0).ip);
+  };
+  const auto placement = std::ranges::find_if(map.shards, [&](const Placement& each) {
+    return std::ranges::all_of(each.chain,
+                               [&](NodeId node) { return machine_of(node) > 2 && machine_of(node) < 7; });
+  });
+  ASSERT_NE(placement, map.shards.end());
+  const Chain chain = placement->chain;
+  for (const NodeId node : chain) cluster.crash(machine_of(node));
+  cluster.run(10s);
+  cluster.deaf_to_maps = 7;
+  for (const NodeId node : chain) cluster.agent(1).participant->forget(node);
+  cluster.run(2s);
+  cluster.agent(1).participant->accept_loss();
+  cluster.run(5s);
+  ASSERT_EQ(count_lost(cluster.agent(7).map()), 0U);
+  EXPECT_GT(count_lost(map), 0U);
+  cluster.deaf_to_maps.reset();
+  EXPECT_TRUE(cluster.settles());
 }
 
 TEST_P(Council, ThreeVotersNeverBecomeTwo) {

@@ -31,10 +31,10 @@ void publish_move(const ClusterMap& map, Placement& placement, Chain chain) {
   placement.move = Move{next_epoch(placement), std::move(chain), source};
 }
 
-bool needs_repair(const ClusterMap& map, const Placement& placement) {
+bool needs_repair(const ClusterMap& map, const Placement& placement, size_t length) {
   const bool sound = placement.move
                          ? all_reachable(map, placement.move->chain) && reachable(map, placement.move->source)
-                         : all_reachable(map, placement.chain);
+                         : all_reachable(map, placement.chain) && placement.chain.size() >= length;
   return !sound && std::ranges::any_of(placement.chain, [&](NodeId node) { return reachable(map, node); });
 }
 
@@ -96,9 +96,10 @@ void give_birth(ClusterMap& map, const std::vector<ShardId>& shards) {
 
 void repair(ClusterMap& map) {
   std::optional<Layout> layout;
+  const size_t length = Layout::length_for(map);
   for (size_t shard = 0; shard < map.shards.size(); ++shard) {
     Placement& placement = map.shards[shard];
-    if (!needs_repair(map, placement)) continue;
+    if (!needs_repair(map, placement, length)) continue;
     if (!layout) layout.emplace(map);
     if (!layout->can_fill_a_chain()) return;
     if (placement.move) KS_PROBE("council: move replaced");
@@ -116,6 +117,7 @@ void redirect(ClusterMap& map, const std::vector<Refusal>& refusals, const FullN
     if (!move || move->epoch != epoch || !all_reachable(map, move->chain) || !reachable(map, move->source))
       continue;
     if (!layout.replace(shard, node)) continue;
+    layout.fill(shard);  // the chain may be from a time of fewer nodes
     KS_PROBE("council: a refused copy goes elsewhere");
     publish_move(map, placement, layout.chain(shard));
   }
@@ -123,10 +125,11 @@ void redirect(ClusterMap& map, const std::vector<Refusal>& refusals, const FullN
 
 void rebalance(ClusterMap& map, const FullNodes& full) {
   Layout layout(map, full);
+  const size_t length = Layout::length_for(map);
   std::vector<ShardId> movable;
   for (size_t shard = 0; shard < map.shards.size(); ++shard) {
     const Placement& placement = map.shards[shard];
-    if (!placement.chain.empty() && !placement.move && all_reachable(map, placement.chain)) {
+    if (placement.chain.size() == length && !placement.move && all_reachable(map, placement.chain)) {
       movable.push_back(shard);
     }
   }

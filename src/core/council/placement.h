@@ -34,6 +34,7 @@ size_t mark_lost(ClusterMap& map);
 void give_birth(ClusterMap& map, const std::vector<ShardId>& shards);
 
 // Publishes a move for each shard that depends on a suspected or departed node, and can do without it.
+// Also for one that has fewer copies than it now could.
 void repair(ClusterMap& map);
 
 // Replaces each refused move, if a node that is not full, or that has a copy already, can take the seat.

@@ -33,6 +33,16 @@ size_t Post::send(const Address& to, Message message) {
   return size;
 }
 
+size_t Post::resend(const Address& to, Message message) {
+  reconnect(to);
+  const Bytes bytes = encode(message);
+  if (const auto via = bytes.size() > kMaxDatagram && to != self_ ? next_carrier_(to) : std::nullopt) {
+    KS_PROBE("council: frame sent through a third node");
+    transmit(*via, encode(Message(Relayed{self_, to, false, bytes})));
+  }
+  return send(to, std::move(message));
+}
+
 void Post::send_on_connection(const Address& to, const Message& message) {
   if (to != self_) network_.send(to, Lane::Council, encode(message));
 }
@@ -119,7 +129,8 @@ std::optional<std::pair<Address, Message>> Post::open(const Address& from, const
   std::optional<Message> inner = decode<Message>(relayed->message);
   if (!inner) return std::nullopt;
   KS_PROBE("council: message relayed");
-  note_detour(*relayed, from);
+  if (relayed->message.size() <= kMaxDatagram)
+    note_detour(*relayed, from);  // a frame tells nothing of datagrams
   return std::pair(relayed->from, std::move(*inner));
 }
 

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <deque>
+#include <functional>
 #include <optional>
 
 #include "council/messages.h"
@@ -20,6 +21,15 @@ class Post {
 
   // Returns the size on the wire.
   size_t send(const Address& to, Message message);
+
+  // For a message that went unanswered. A frame takes a new connection, and a copy goes through a third node,
+  // since datagrams may pass where no connection does.
+  size_t resend(const Address& to, Message message);
+
+  // Says who might carry a frame to an address.
+  void set_carriers(std::function<std::optional<Address>(const Address& to)> next) {
+    next_carrier_ = std::move(next);
+  }
 
   // Never by datagram, and never through a third node.
   void send_on_connection(const Address& to, const Message& message);
@@ -64,6 +74,7 @@ class Post {
   Network& network_;
   absl::btree_map<Address, Detour> detours_;
   std::deque<Message> local_;
+  std::function<std::optional<Address>(const Address&)> next_carrier_;
 };
 
 }  // namespace keyspan::council

@@ -74,8 +74,8 @@ void Publisher::catch_up(const Address& address, NodeId node, MapVersion version
     KS_PROBE("council: whole map sent again");
     news.whole = ledger_.encoded_map();
   }
-  if (reader.attempts > 0) context_.post.reconnect(address);
-  const size_t bytes = context_.post.send(address, std::move(news));
+  const auto send = reader.attempts > 0 ? &Post::resend : &Post::send;
+  const size_t bytes = (context_.post.*send)(address, std::move(news));
   link_free_at_ = std::max(link_free_at_, now) + kLinkTimePerByte * static_cast<int64_t>(bytes);
   reader.retry_at = now + 2 * travel_time(bytes) * (1 << std::min(reader.attempts++, kMaxDoublings));
 }

@@ -166,10 +166,10 @@ void Raft::replicate(NodeId node, Peer& peer) {
   for (Index index = append.previous.index + 1; index <= log_.last(); ++index) {
     append.entries.push_back(log_.at(index));
   }
-  if (peer.frames_unanswered > 0) context_.post.reconnect(peer.address);
   peer.sent = log_.last();
   peer.resend_at = now + kBeat;
-  if (context_.post.send(peer.address, std::move(append)) > kMaxDatagram) {
+  const auto send = peer.frames_unanswered > 0 ? &Post::resend : &Post::send;
+  if ((context_.post.*send)(peer.address, std::move(append)) > kMaxDatagram) {
     peer.resend_at = now + kFrameResend * (1 << std::min(peer.frames_unanswered++, kMaxResendDoublings));
   }
 }

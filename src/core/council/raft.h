@@ -38,8 +38,9 @@ class Raft {
   void note_other_leader();
   // A member of a running cluster was heard: do not found a new one.
   void note_survivor();
-  // For a few seconds, an election needs only the votes of those who answer.
-  void force();
+  // For a few seconds, an election needs only the votes of those who answer. A node that has no log and no
+  // configured address may stand too, if most of `members` vote for it.
+  void force(std::vector<Address> members);
 
   const RaftLog& log() const { return log_; }
   Index commit() const { return commit_; }
@@ -110,6 +111,7 @@ class Raft {
   void count_votes(bool time_is_up);
   std::optional<Mandate> mandate(bool time_is_up) const;
   std::string describe_obstacle() const;
+  bool is_outsider() const { return log_.blank() && !context_.is_configured(context_.self.address); }
   bool logs_suffice() const;
   bool may_lead(const Position& candidate, bool forced) const;
   void take_office(Mandate mandate);
@@ -136,6 +138,7 @@ class Raft {
   Time other_leader_until_ = kLongAgo;
   Time survivor_until_ = kLongAgo;
   Time forced_until_ = kLongAgo;
+  std::vector<Address> members_;  // as of the last force()
   Time aside_until_ = kLongAgo;
   Election election_;
   std::string obstacle_;

@@ -26,7 +26,10 @@ void Raft::note_other_leader() { other_leader_until_ = context_.now() + kOtherLe
 
 void Raft::note_survivor() { survivor_until_ = context_.now() + kSurvivorMemory; }
 
-void Raft::force() { forced_until_ = context_.now() + kForceWindow; }
+void Raft::force(std::vector<Address> members) {
+  forced_until_ = context_.now() + kForceWindow;
+  members_ = std::move(members);
+}
 
 void Raft::restart_election_timer() {
   const Duration spread = kElectionTimeout / 2;
@@ -66,9 +69,8 @@ void Raft::on_election_timeout() {
   role_ = Role::Follower;
   restart_election_timer();
   if (context_.now() < other_leader_until_) return;
-  if (log_.blank() && !context_.is_configured(context_.self.address)) return;
   election_.forced = context_.now() < forced_until_;
-  canvass(true);
+  if (!is_outsider() || (election_.forced && !members_.empty())) canvass(true);
 }
 
 void Raft::canvass(bool trial) {
@@ -83,6 +85,9 @@ void Raft::canvass(bool trial) {
   election_.replies.clear();
   for (const Voter& voter : log_.voters()) election_.replies[voter.address];
   for (const Address& address : context_.configured) election_.replies[address];
+  if (is_outsider()) {
+    for (const Address& address : members_) election_.replies[address];
+  }
 
   const Position last = log_.position(log_.last());
   const VoteRequest request{election_.ballot,   trial, election_.forced, term_ + (trial ? 1 : 0),
@@ -154,6 +159,9 @@ std::optional<Mandate> Raft::mandate(bool time_is_up) const {
   const bool unanimous = granted == election_.replies.size();
   const bool nothing_lost = log_.blank() ? !election_.forced : logs_suffice();
   if (unanimous && nothing_lost) return Mandate::Unanimous;
+  // An outsider may merely be cut off, and the listed machines are the ones that it is told are gone.
+  if (is_outsider() && 2 * granted <= election_.replies.size() - context_.configured.size())
+    return std::nullopt;
   if (election_.forced && refused == 0 && (unanimous || time_is_up)) return Mandate::Forced;
   return std::nullopt;
 }
@@ -170,7 +178,9 @@ void Raft::take_office(Mandate mandate) {
   if (mandate != Mandate::Majority) {
     opening.voters.emplace();
     for (const auto& [address, reply] : election_.replies) {
-      if (reply) opening.voters->push_back({reply->voter, address});
+      const bool seated =
+          !is_outsider() || address == context_.self.address || context_.is_configured(address);
+      if (reply && seated) opening.voters->push_back({reply->voter, address});
     }
   }
   if (mandate == Mandate::Forced) KS_PROBE("council: forced recovery");

@@ -16,6 +16,7 @@ constexpr size_t kMaxEntries = 512;
 constexpr size_t kMaxEntryBytes = size_t{1} << 20;
 
 constexpr Duration kDiskRetry = 5s;
+constexpr Duration kLongestWrite = 1s;
 
 // The first record is a Snapshot and the rest are these. Each replaces all entries from its index on.
 struct EntryRecord {
@@ -141,6 +142,13 @@ void RaftLog::finish_write(Time now) {
 }
 
 void RaftLog::flush(Time now) {
+  if (writing_ && (outcome_ || !disk_hangs_)) {
+    const bool hangs = now - write_began_ > kLongestWrite;
+    if (!std::exchange(disk_hangs_, hangs) && hangs) {
+      KS_PROBE("council: disk hangs");
+      spdlog::warn("council: the log's disk does not answer; this voter goes on from memory");
+    }
+  }
   if (outcome_) finish_write(now);
   if (writing_ || blank() || inherited_ || (disk_failed_ && now < retry_at_)) return;
   if (!must_replace_ && stored_ == last()) return;
@@ -152,6 +160,7 @@ void RaftLog::flush(Time now) {
     records.push_back(encode(EntryRecord{index, at(index)}));
   }
   writing_ = last();
+  write_began_ = now;
   storage_.write(replace ? Storage::Mode::Replace : Storage::Mode::Append, std::move(records),
                  [this](bool durable) { outcome_ = durable; });
 }

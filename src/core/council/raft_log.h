@@ -12,7 +12,7 @@ namespace keyspan::council {
 //
 // A voter's id lasts only as long as its memory, so Raft itself needs no disk, and neither terms nor votes
 // are stored. The disk serves recovery alone. That is why a voter whose disk fails can go on without one:
-// after a restart it counts as wiped.
+// after a restart it counts as wiped. So can one whose disk hangs, which then counts as old.
 class RaftLog {
  public:
   explicit RaftLog(Storage& storage);
@@ -44,7 +44,7 @@ class RaftLog {
   void compact(Index index, Bytes state);
 
   // Entries up to here may be acknowledged.
-  Index durable() const { return disk_failed_ ? last() : stored_; }
+  Index durable() const { return disk_failed_ || disk_hangs_ ? last() : stored_; }
 
   // Starts the next write, if one is due.
   void flush(Time now);
@@ -69,6 +69,8 @@ class RaftLog {
   std::optional<bool> outcome_;
   bool must_replace_ = true;
   bool disk_failed_ = false;
+  bool disk_hangs_ = false;  // until a write ends in good time
+  Time write_began_;
   Time retry_at_;
 };
 

@@ -22,31 +22,60 @@ constexpr size_t kMaxNames = 8;
 
 }  // namespace
 
-bool Recovery::is_survivor(const Contact& contact) const {
-  const ClusterId ours = ledger_.map().cluster;
-  return contact.responsive() && contact.hello->cluster != 0 && (ours == 0 || contact.hello->cluster == ours);
+// The log may be from before the cluster's last restart, and a lone node may be too. A restart carries the
+// map's version on, unless it began with blank logs.
+ClusterId Recovery::living_cluster() const {
+  const ClusterMap& logged = ledger_.map();
+  struct Party {
+    size_t nodes = 0;
+    MapVersion version = 0;
+  };
+  absl::btree_map<ClusterId, Party> parties;
+  size_t answered = 0;
+  for (const auto& [node, contact] : roster_.contacts()) {
+    if (!contact.responsive()) continue;
+    ++answered;
+    if (contact.hello->cluster == 0) continue;
+    Party& party = parties[contact.hello->cluster];
+    party = {party.nodes + 1, std::max(party.version, contact.hello->version)};
+  }
+  ClusterId living = logged.cluster;
+  size_t most = parties[living].nodes;
+  for (const auto& [cluster, party] : parties) {
+    if (party.nodes <= most || (party.version <= logged.version && 2 * party.nodes <= answered)) continue;
+    living = cluster;
+    most = party.nodes;
+  }
+  return living;
 }
 
 void Recovery::offer(ClusterMap map) {
-  const ClusterId ours = ledger_.map().cluster;
-  const bool usable = (ours == 0 || map.cluster == ours) && map.shards.size() == map.settings.shard_count();
-  if (usable && map.version > offered_.version) offered_ = std::move(map);
+  const bool usable = map.cluster == living_cluster() && map.shards.size() == map.settings.shard_count();
+  if (!usable || (map.cluster == offered_.cluster && map.version <= offered_.version)) return;
+  offered_ = std::move(map);
+  // Members that the log does not name have not been called yet.
+  for (const auto& [node, member] : offered_.members) {
+    if (roster_.find(node) != nullptr) continue;
+    context_.post.send(member.address, roster_.answer(Answer::Kind::Probe, kNoNode));
+    called_at_ = context_.now();
+  }
 }
 
 std::optional<State> Recovery::decide() {
   const ClusterMap& map = ledger_.map();
+  const ClusterId living = living_cluster();
   NodeId newest = kNoNode;
   MapVersion newest_version = 0;
   // After a forced election the log may not even name the members.
   bool all_accounted_for = ledger_.state().recovery != Mandate::Forced;
   for (const auto& [node, contact] : roster_.contacts()) {
-    if (is_survivor(contact) && contact.hello->version > newest_version) {
+    if (contact.responsive() && contact.hello->cluster == living && contact.hello->version > newest_version) {
       newest = node;
       newest_version = contact.hello->version;
     }
     if (map.find(node) != nullptr && !contact.responsive() && !contact.gone()) all_accounted_for = false;
   }
-  const bool waited = context_.now() - started_ >= kRollCall;
+  const bool waited = context_.now() - called_at_ >= kRollCall;
   if (!all_accounted_for && !waited) return std::nullopt;
   return newest == kNoNode ? reboot(waited) : resume(newest, waited);
 }
@@ -71,9 +100,12 @@ void Recovery::wait_for(std::vector<std::string> missing, bool waited) {
 }
 
 std::optional<State> Recovery::resume(NodeId newest, bool waited) {
-  const ClusterMap& best = offered_.version > ledger_.map().version ? offered_ : ledger_.map();
   const Contact& survivor = *roster_.find(newest);
-  if (survivor.hello->version > best.version) {
+  const auto version_of = [&](const ClusterMap* map) {
+    return map->cluster == survivor.hello->cluster ? map->version : 0;
+  };
+  const ClusterMap& best = *std::ranges::max({&ledger_.map(), &std::as_const(offered_)}, {}, version_of);
+  if (survivor.hello->version > version_of(&best)) {
     if (context_.now() >= ask_at_) {
       context_.post.send(survivor.address, roster_.answer(Answer::Kind::SendMap, newest));
       ask_at_ = context_.now() + kAskAgain;
@@ -88,6 +120,7 @@ std::optional<State> Recovery::resume(NodeId newest, bool waited) {
     ++leased;
     if (!is_accounted_for(member, node)) missing.push_back(member.name);
   }
+  if (!missing.empty() && !waited && &best == &offered_) return std::nullopt;
   if (2 * missing.size() > leased && !is_forced()) {
     wait_for(std::move(missing), waited);
     return std::nullopt;
@@ -95,7 +128,8 @@ std::optional<State> Recovery::resume(NodeId newest, bool waited) {
   if (&best == &offered_) KS_PROBE("council: resumed from a survivor's map");
   spdlog::info("council: the cluster lives on, and resumes from map version {}", best.version);
   State state{.map = best, .resumed_from = best.version, .departed = ledger_.state().departed};
-  state.map.version = state.resumed_at = (best.version / kVersionJump + 1) * kVersionJump;
+  state.map.version = state.resumed_at =
+      (std::max(best.version, ledger_.map().version) / kVersionJump + 1) * kVersionJump;
   return state;
 }
 

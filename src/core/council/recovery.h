@@ -27,7 +27,7 @@ class Recovery {
   const std::string& obstacle() const { return obstacle_; }
 
  private:
-  bool is_survivor(const Contact& contact) const;
+  ClusterId living_cluster() const;
   bool is_forced() const { return forced_ || ledger_.state().recovery == Mandate::Forced; }
   bool is_accounted_for(const Member& member, NodeId node) const;
   void wait_for(std::vector<std::string> missing, bool waited);
@@ -38,6 +38,7 @@ class Recovery {
   const Ledger& ledger_;
   Roster& roster_;
   Time started_;
+  Time called_at_ = started_;  // the last roll call
   bool forced_ = false;
   ClusterMap offered_;
   Time ask_at_ = kLongAgo;

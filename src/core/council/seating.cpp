@@ -64,7 +64,8 @@ std::optional<Voter> Seating::best_candidate() const {
     return member != nullptr && !member->domain.empty() &&
            std::ranges::any_of(voters, [&](const Voter& voter) {
              const Member* other = map.find(voter.node);
-             return other != nullptr && !other->suspected && other->domain == member->domain;
+             return other != nullptr && !other->suspected && fitness_of_voter(voter) > Fitness::Leaving &&
+                    other->domain == member->domain;
            });
   };
   std::optional<Voter> best;
