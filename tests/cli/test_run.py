@@ -193,6 +193,18 @@ class TestOrdinaryUsers:
         show = ["grep", "-E", "^(Uid|Gid|Groups|Cap...|NoNewPrivs):", "/proc/self/status"]
         assert self.run(installed, node.run_dir, show).stdout == run_checked(show, **NOBODY).stdout
 
+    @pytest.mark.parametrize("ids", [["--euid=65534", "--egid=65534"], ["--reuid=65534", "--rgid=65534", "--egid=77"]])
+    def test_effective_ids_are_kept(self, node, installed, ids):
+        caller = ["setpriv", *ids, f"--groups={NOBODY['group']}"]
+        show = ["grep", "-E", "^(Uid|Gid|Groups|Cap...):", "/proc/self/status"]
+        inside = run_checked([*caller, installed / "keyspan", "run", "--run-dir", node.run_dir, "--", *show])
+        assert inside.stdout == run_checked([*caller, *show]).stdout
+
+    def test_an_effective_user_that_cannot_be_proved_is_refused(self, node, installed):
+        caller = ["setpriv", "--ruid=65534", "--euid=77", f"--groups={NOBODY['group']}"]
+        done = run_checked([*caller, installed / "keyspan", "run", "--run-dir", node.run_dir, "--", "true"], check=False)
+        assert done.returncode == 125 and "real and effective users differ" in done.stderr
+
     def test_the_waiting_runner_is_theirs_too(self, node, installed):
         command = [installed / "keyspan", "run", "--run-dir", node.run_dir, "--", "cat"]
         with subprocess.Popen(command, **NOBODY, **PIPES) as runner:

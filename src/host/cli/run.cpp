@@ -23,7 +23,7 @@ void exec_enter(std::string_view mode, const Target& target, const Words& comman
   rlimit stack{};
   getrlimit(RLIMIT_STACK, &stack);
   Words words{sibling_program("keyspan-enter"), std::string(mode), target.run_dir(),
-              std::to_string(stack.rlim_cur)};
+              std::to_string(stack.rlim_cur), std::to_string(geteuid())};
   words.insert(words.end(), command.begin(), command.end());
   Words variables;
   for (char** variable = environ; *variable != nullptr; ++variable) {

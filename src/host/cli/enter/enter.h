@@ -2,11 +2,11 @@
 
 // keyspan-enter: the privileged step of `keyspan run`, installed setuid root.
 //
-//     keyspan-enter MODE RUN_DIR STACK_LIMIT PROGRAM ARGV0 [ARGUMENT...]
+//     keyspan-enter MODE RUN_DIR STACK_LIMIT EFFECTIVE_UID PROGRAM ARGV0 [ARGUMENT...]
 //
 // It trusts neither its arguments nor its environment, and gives up root before the program starts. A setuid
-// exec drops variables such as LD_LIBRARY_PATH and lowers the stack limit, so the caller puts kVariableShield
-// in front of each variable and passes the limit as an argument.
+// exec drops variables such as LD_LIBRARY_PATH, lowers the stack limit and replaces the effective user, so
+// the caller puts kVariableShield in front of each variable and passes the others as arguments.
 
 #include <csignal>
 #include <functional>

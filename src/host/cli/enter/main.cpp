@@ -20,6 +20,7 @@ struct Request {
   std::string_view mode;
   const char* run_dir;
   rlim_t stack_limit;
+  uid_t effective_user;
   char** command;  // the file to run, then its argv
 };
 
@@ -37,9 +38,16 @@ Signals block_all_signals() {
   return callers;
 }
 
-void give_up_root() {
-  os::must(setresgid(getgid(), getgid(), getgid()), "cannot give up privileges");
-  os::must(setresuid(getuid(), getuid(), getuid()), "cannot give up privileges");
+// Only root is believed about its effective user, since it may take any.
+void check_effective_user(const Request& request) {
+  if (getuid() != 0 && request.effective_user != getuid())
+    throw std::runtime_error(
+        "the real and effective users differ, which only root can keep; make them the same first");
+}
+
+// The groups are still the caller's.
+void give_up_root(const Request& request) {
+  os::must(setresuid(getuid(), request.effective_user, request.effective_user), "cannot give up privileges");
 }
 
 void restore_environment() {
@@ -74,7 +82,7 @@ void restore_stack_limit(rlim_t soft) {
 
 [[noreturn]] void run_off_node(const Request& request) {
   warden::enter_empty_ipc_namespace();
-  give_up_root();
+  give_up_root(request);
   restore_environment();
   execute(request);
 }
@@ -95,7 +103,7 @@ Admission admission_or_off_node(const Request& request) {
                                  const os::Fd& supervisor, const os::Fd& tracer) {
   mount_node_view(admission);
   install_filter(tracer);
-  give_up_root();
+  give_up_root(request);
 
   prctl(PR_SET_PDEATHSIG, SIGKILL);  // SIGKILL cannot be passed on in any other way
   if (os::has_ended(supervisor.get())) _exit(kExitKeyspanFailed);
@@ -113,6 +121,7 @@ Admission admission_or_off_node(const Request& request) {
         "entering a node needs privilege; run as root, or make keyspan-enter setuid root, as the package "
         "does");
   }
+  check_effective_user(request);
   Admission admission = admission_or_off_node(request);
   os::mark_standard_error(STDERR_FILENO, syscall);
   const Signals callers = block_all_signals();
@@ -132,7 +141,7 @@ Admission admission_or_off_node(const Request& request) {
   const pid_t program =
       os::must(syscall(SYS_clone3, &arguments, sizeof arguments), "cannot start a process on the node");
   if (program == 0) become_program(request, admission, callers, supervisor, tracer.socket);
-  give_up_root();
+  give_up_root(request);
   supervise(program, admission, tracer, witness, request.command[0]);
 }
 
@@ -141,11 +150,12 @@ Admission admission_or_off_node(const Request& request) {
 
 int main(int argc, char** argv) {
   try {
-    if (argc < 6) throw std::runtime_error("keyspan-enter is a part of `keyspan run`; use that instead");
+    if (argc < 7) throw std::runtime_error("keyspan-enter is a part of `keyspan run`; use that instead");
     keyspan::enter::enter({.mode = argv[1],
                            .run_dir = argv[2],
                            .stack_limit = strtoull(argv[3], nullptr, 10),
-                           .command = argv + 4});
+                           .effective_user = static_cast<uid_t>(strtoul(argv[4], nullptr, 10)),
+                           .command = argv + 5});
   } catch (const std::exception& error) {
     fmt::print(stderr, "keyspan: {}\n", error.what());
     return keyspan::enter::kExitKeyspanFailed;
