@@ -1,7 +1,7 @@
 """Programs that load libraries later than usual."""
 
 import pytest
-from localcluster import BIN
+from localcluster import BIN, run_checked
 
 FOLDER = BIN.parent / "tests/clients"
 AUDITED = ["env", "LD_AUDIT=/usr/lib/x86_64-linux-gnu/audit/sotruss-lib.so", "SOTRUSS_FROMLIST=none"]
@@ -19,3 +19,9 @@ def test_the_program_makes_an_object_of_the_cluster(cluster, prefix):
 def test_a_static_program_is_told_that_a_plugin_makes_local_keys(cluster, library, told):
     done = cluster.run(0, [FOLDER / "plugin-host", library])
     assert done.returncode == 0 and ("may differ between nodes" in done.stderr) == told
+
+
+def test_a_program_with_a_thread_sanitizer_of_its_own(cluster, tmp_path):
+    source = "#include <sys/sem.h>\nint main(void) { return semctl(semget(IPC_PRIVATE, 1, 0600), 0, IPC_RMID); }"
+    run_checked(["gcc", "-fsanitize=thread", "-static-libtsan", "-x", "c", "-", "-o", tmp_path / "sanitized"], input=source)
+    assert cluster.run(0, ["setarch", "-R", tmp_path / "sanitized"]).stderr == ""

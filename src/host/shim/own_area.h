@@ -8,11 +8,11 @@
 
 namespace keyspan::shim {
 
-// A hint for mmap, between the executable and the libraries. It is as random as the caller's own address,
-// and half the area away from it, since the resident shim lies in this area itself.
+// A hint for mmap, just below the executable, which the sanitizers leave to the program. It is as random as
+// the caller's own address, and half the area away from it, since the resident shim lies in this area itself.
 inline uintptr_t own_address(uint64_t size) {
-  constexpr uintptr_t kStart = 0x6b00'0000'0000;
-  constexpr uint64_t kExtent = uint64_t{1} << 40;
+  constexpr uintptr_t kStart = 0x5500'0000'0000;
+  constexpr uint64_t kExtent = uint64_t{1} << 38;
   constexpr uint64_t kPage = 4096;
   static constinit std::atomic<uint64_t> pages = 0;
   const uint64_t first =
