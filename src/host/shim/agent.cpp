@@ -10,7 +10,9 @@
 
 #include "os/standard_error.h"
 #include "programs/slot.h"
+#include "shim/descriptors.h"
 #include "shim/kernel.h"
+#include "shim/signals_blocked.h"
 #include "warden/entry_protocol.h"
 
 namespace keyspan::shim {
@@ -37,6 +39,7 @@ sockaddr_un address_of(const char* name) {
 bool send_to_doorbell(std::span<iovec> parts) {
   sockaddr_un address = address_of(programs::kDoorbellName);
   const msghdr message{&address, sizeof(address), parts.data(), parts.size()};
+  const DescriptorsBorrowed borrowed;
   const long socket = raw(SYS_socket, AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
   if (failed(socket)) return false;
   const long sent = raw(SYS_sendmsg, socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
@@ -55,6 +58,7 @@ void warn(const char* text, const char* more) {
     raw(SYS_writev, STDERR_FILENO, line, std::size(line));
     return;
   }
+  const SignalsBlocked blocked;
   raw(SYS_prctl, PR_GET_NAME, name);
   line[0] = part(name);
   send_to_doorbell(std::span(line).first(std::size(line) - 1));

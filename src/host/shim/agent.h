@@ -7,7 +7,8 @@
 
 namespace keyspan::shim {
 
-// Wakes the agent. False if it may sleep on, as after chroot or with no descriptor free.
+// Wakes the agent. False if it may sleep on, as after chroot or with no descriptor free. Signals must be
+// blocked.
 bool ring_doorbell();
 
 // Writes "keyspan: <text><more>" as one line to standard error, or to the agent's log if there is none.

@@ -1,31 +1,100 @@
-// The calls by which a program chooses a descriptor's number.
+#include "shim/descriptors.h"
 
 #include <unistd.h>
 
 #include <cstdio>
 
 #include "os/standard_error.h"
-#include "shim/kernel.h"
 #include "shim/next.h"
+#include "shim/process.h"
+#include "shim/process_lock.h"
+#include "shim/signals_blocked.h"
+#include "shim/wiped_on_fork.h"
 
 namespace keyspan::shim {
+
+struct Gate {
+  static constexpr int kShut = -1;  // during a dup2
+
+  std::atomic<int> borrowers;
+  std::atomic<bool> wanted;  // by a dup2 that waits
+};
+
 namespace {
 
 KS_NEXT(dup2, int(int, int))
 KS_NEXT(dup3, int(int, int, int))
 KS_NEXT(freopen, FILE*(const char*, const char*, FILE*))
 
-int note_choice(int descriptor) {
-  if (descriptor == STDERR_FILENO) os::mark_standard_error(descriptor, raw<int, int, int>);
-  return descriptor;
+// A borrower gives way for so many pauses only: dup2 may be waiting for this very thread, or for a far node.
+constexpr int kCourtesy = 50;
+
+constinit WipedOnFork<Gate> the_gate;
+
+Gate* gate_among_threads() { return is_single_threaded() ? nullptr : the_gate.get(); }
+
+void note_choice(long descriptor) {
+  if (descriptor == STDERR_FILENO) os::mark_standard_error(STDERR_FILENO, raw<int, int, int>);
+}
+
+template <class Duplicate>
+long in_turn(int target, Duplicate duplicate) {
+  Gate* gate =
+      raw(SYS_fcntl, target, F_GETFD) == 0 ? nullptr : gate_among_threads();  // the shim's close on exec
+  if (gate == nullptr) return duplicate();
+  for (;; pause_briefly()) {
+    const SignalsBlocked blocked;
+    gate->wanted = true;
+    if (int none = 0; !gate->borrowers.compare_exchange_strong(none, Gate::kShut)) continue;
+    const long result = duplicate();
+    gate->wanted = false;
+    gate->borrowers = 0;
+    return result;
+  }
+}
+
+template <class Duplicate>
+long choose(int target, Duplicate duplicate) {
+  const long result = in_turn(target, duplicate);
+  note_choice(result);
+  return result;
 }
 
 }  // namespace
 
-KS_EXPORT int dup2(int from, int to) noexcept { return note_choice(next_dup2.get()(from, to)); }
+DescriptorsBorrowed::DescriptorsBorrowed() : gate_(gate_among_threads()) {
+  if (gate_ == nullptr) return;
+  for (int pauses = 0; gate_->wanted; pause_briefly()) {
+    if (++pauses < kCourtesy) continue;
+    gate_->wanted = false;
+    break;
+  }
+  for (;;) {
+    int count = gate_->borrowers;
+    if (count == Gate::kShut) {
+      pause_briefly();
+    } else if (gate_->borrowers.compare_exchange_weak(count, count + 1)) {
+      return;
+    }
+  }
+}
+
+DescriptorsBorrowed::~DescriptorsBorrowed() {
+  if (gate_ != nullptr) --gate_->borrowers;
+}
+
+long duplicate(const programs::SystemCall& call) {
+  const long* argument = call.arguments;
+  return choose(static_cast<int>(argument[1]),
+                [&] { return marked(call.number, argument[0], argument[1], argument[2]); });
+}
+
+KS_EXPORT int dup2(int from, int to) noexcept {
+  return choose(to, [&] { return next_dup2.get()(from, to); });
+}
 
 KS_EXPORT int dup3(int from, int to, int flags) noexcept {
-  return note_choice(next_dup3.get()(from, to, flags));
+  return choose(to, [&] { return next_dup3.get()(from, to, flags); });
 }
 
 KS_TWINS(FILE*, freopen, freopen64, const char* path, const char* mode, FILE* stream) {

@@ -6,10 +6,12 @@
 #include <cstring>
 
 #include "shim/absence.h"
+#include "shim/descriptors.h"
 #include "shim/exchange.h"
 #include "shim/ftok.h"
 #include "shim/kernel.h"
 #include "shim/own_area.h"
+#include "shim/signals_blocked.h"
 
 namespace keyspan::shim {
 namespace {
@@ -30,6 +32,8 @@ const Table* table() {
   if (known != nullptr) return known;
   char path[64];
   stpcpy(stpcpy(stpcpy(path, warden::kNodeDirectory), "/"), devices::kTableName);
+  const SignalsBlocked blocked;
+  const DescriptorsBorrowed borrowed;
   const long file = raw(SYS_open, path, O_RDONLY | O_CLOEXEC);
   if (failed(file)) return nullptr;
   const long start = raw(SYS_mmap, own_address(sizeof(Table)), sizeof(Table), PROT_READ, MAP_SHARED, file, 0);

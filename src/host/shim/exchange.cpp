@@ -1,7 +1,5 @@
 #include "shim/exchange.h"
 
-#include <sys/resource.h>
-
 #include <ctime>
 
 #include "shim/agent.h"
@@ -23,12 +21,6 @@ int64_t nanoseconds() {
   return now.tv_sec * 1'000'000'000 + now.tv_nsec;
 }
 
-long count_pauses() {
-  rusage usage{};
-  raw(SYS_getrusage, RUSAGE_THREAD, &usage);
-  return usage.ru_nvcsw;
-}
-
 long take_signal(SignalSet set, siginfo_t& info, const timespec& timeout) {
   return raw(SYS_rt_sigtimedwait, &set, &info, &timeout, sizeof(set));
 }
@@ -41,6 +33,12 @@ bool is_wake_signal(const siginfo_t& info) {
 }  // namespace
 
 void Exchange::run() {
+  do {
+    submit();
+  } while (slot_.frame.result == programs::kResubmit);
+}
+
+void Exchange::submit() {
   slot_.attention.store(signals_.handler_is_due() ? programs::kSignalled : 0, std::memory_order_relaxed);
   slot_.progress.store(Progress::Polling, std::memory_order_relaxed);
   was_stopped_ = false;
@@ -86,16 +84,13 @@ bool Exchange::poll_briefly() {
 void Exchange::sleep() {
   for (;;) {
     siginfo_t info{};
-    // EINTR means a stop, or that another thread took the signal that woke this one. A stop is a second
-    // pause.
-    const bool alone = is_surely_single_threaded();
-    const long pauses = alone ? 0 : count_pauses();
-    const long taken = take_signal(signals_.wanted() | signal_bit(kWakeSignal), info, kLongestSleep);
+    const long taken = take_signal(signals_.prepare_to_take() | signal_bit(kWakeSignal), info, kLongestSleep);
     if (taken > 0 && is_wake_signal(info)) {
       if (slot_.progress.load() != Progress::Sleeping) return;
     } else if (taken > 0) {
       on_signal(info);
-    } else if (taken == -EINTR && (alone || count_pauses() - pauses > 1)) {
+    } else if (taken == -EINTR && is_single_threaded()) {
+      // A stop. Among several threads, it may only be that another took the signal that woke this one.
       was_stopped_ = true;
       ask_for_attention(programs::kDisturbed);
     } else if (taken == -EAGAIN) {
@@ -117,7 +112,8 @@ void Exchange::ask_for_attention(uint32_t why) {
 
 bool Exchange::handler_is_due() {
   siginfo_t info{};
-  while (!signals_.handler_is_due() && take_signal(signals_.wanted(), info, kNoWait) > 0) on_signal(info);
+  while (!signals_.handler_is_due() && take_signal(signals_.prepare_to_take(), info, kNoWait) > 0)
+    on_signal(info);
   signals_.act_by_default();
   return signals_.handler_is_due();
 }

@@ -10,7 +10,7 @@ class Exchange {
  public:
   Exchange(Seat& seat, SignalHold& signals) : seat_(seat), slot_(*seat.slot), signals_(signals) {}
 
-  // Submits the slot's frame, and returns when it holds a result.
+  // Submits the slot's frame, and returns when it holds a result other than kResubmit.
   void run();
 
   // Whether a signal is waiting for its handler to run.
@@ -20,6 +20,7 @@ class Exchange {
   bool was_stopped() const { return was_stopped_; }
 
  private:
+  void submit();
   void ring();
   bool poll_briefly();
   void sleep();

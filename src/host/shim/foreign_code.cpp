@@ -10,6 +10,7 @@
 #include "shim/agent.h"
 #include "shim/kernel.h"
 #include "shim/segment_door.h"
+#include "shim/signals_blocked.h"
 #include "tracer/routes.h"
 
 namespace keyspan::shim {

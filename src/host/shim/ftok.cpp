@@ -9,6 +9,7 @@
 
 #include "devices/path_hash.h"
 #include "shim/agent.h"
+#include "shim/descriptors.h"
 #include "shim/exchange.h"
 #include "shim/foreign_code.h"
 #include "shim/kernel.h"
@@ -82,6 +83,8 @@ long sight(int descriptor, const char* given, Sighting& sighting) {
 }
 
 long sight_by_name(int folder, const char* path, Sighting& sighting) {
+  const SignalsBlocked blocked;
+  const DescriptorsBorrowed borrowed;
   const long descriptor = raw(SYS_openat, folder, path, O_PATH | O_CLOEXEC);
   if (failed(descriptor)) return descriptor;
   const long error = sight(descriptor, path, sighting);

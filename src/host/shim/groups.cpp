@@ -6,6 +6,7 @@
 #include "shim/next.h"
 #include "shim/own_memory.h"
 #include "shim/process.h"
+#include "shim/signals_blocked.h"
 
 namespace keyspan::shim {
 namespace {

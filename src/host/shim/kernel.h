@@ -61,20 +61,4 @@ inline long to_libc(long result) {
 using SignalSet = uint64_t;
 constexpr SignalSet signal_bit(int signal) { return SignalSet{1} << (signal - 1); }
 
-// Blocks every signal, glibc's own too, while it lives. Handlers that became due run in its destructor.
-class SignalsBlocked {
- public:
-  SignalsBlocked() {
-    const SignalSet all = ~SignalSet{0};
-    raw(SYS_rt_sigprocmask, SIG_SETMASK, &all, &before_, sizeof(all));
-  }
-  SignalsBlocked(const SignalsBlocked&) = delete;
-  ~SignalsBlocked() { raw(SYS_rt_sigprocmask, SIG_SETMASK, &before_, nullptr, sizeof(before_)); }
-
-  SignalSet before() const { return before_; }
-
- private:
-  SignalSet before_ = 0;
-};
-
 }  // namespace keyspan::shim

@@ -18,6 +18,7 @@
 #include <cstring>
 #include <utility>
 
+#include "shim/descriptors.h"
 #include "shim/kernel.h"
 #include "shim/loaded_object.h"
 #include "shim/local_locks.h"
@@ -25,6 +26,7 @@
 #include "shim/process_lock.h"
 #include "shim/seat.h"
 #include "shim/semaphore_segment.h"
+#include "shim/signals_blocked.h"
 
 namespace keyspan::shim {
 namespace {
@@ -141,6 +143,8 @@ bool belongs_to_open_mpi(const LocalFile& file) { return file.name().starts_with
 // umask(2) would change it for a moment, under the other threads.
 mode_t creation_mask() {
   char status[256] = {};
+  const SignalsBlocked blocked;
+  const DescriptorsBorrowed borrowed;
   const long file = raw(SYS_open, "/proc/thread-self/status", O_RDONLY | O_CLOEXEC);
   raw(SYS_read, file, status, sizeof(status) - 1);
   raw(SYS_close, file);

@@ -12,6 +12,7 @@
 #include "shim/groups.h"
 #include "shim/loaded_object.h"
 #include "shim/own_memory.h"
+#include "shim/signals_blocked.h"
 
 namespace keyspan::shim {
 namespace {
@@ -51,7 +52,7 @@ __attribute__((constructor)) void watch_exit() {
   single_threaded =
       static_cast<const char*>(LoadedObject::find("__libc_single_threaded", LoadedObject::Among::All));
   const auto call_truce = [](void*) {
-    if (!is_surely_single_threaded() && is_enrolled())
+    if (!is_single_threaded() && is_enrolled())
       tell_agent({.op = Op::Signalling, .id = static_cast<int32_t>(raw(SYS_getpid))});
   };
   abi::__cxa_atexit(call_truce, nullptr, nullptr);
@@ -59,7 +60,10 @@ __attribute__((constructor)) void watch_exit() {
 
 }  // namespace
 
-bool is_surely_single_threaded() { return single_threaded != nullptr && *single_threaded != 0; }
+// There is nothing to unshare from a process's only thread, and any other is refused.
+bool is_single_threaded() {
+  return (single_threaded != nullptr && *single_threaded != 0) || marked(SYS_unshare, CLONE_THREAD) == 0;
+}
 
 long send_signal(pid_t pid, int signal) {
   if (pid == kOutsideParent) {

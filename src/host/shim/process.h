@@ -13,7 +13,7 @@ namespace keyspan::shim {
 // any message to msgrcv. No process has this pid.
 inline constexpr pid_t kOutsideParent = 1 << 22;
 
-bool is_surely_single_threaded();
+bool is_single_threaded();
 
 pid_t parent();
 long send_signal(pid_t pid, int signal);

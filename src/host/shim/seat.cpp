@@ -11,8 +11,11 @@
 #include <utility>
 
 #include "shim/agent.h"
+#include "shim/descriptors.h"
 #include "shim/kernel.h"
 #include "shim/own_area.h"
+#include "shim/signals_blocked.h"
+#include "shim/wiped_on_fork.h"
 #include "warden/entry_protocol.h"
 
 namespace keyspan::shim {
@@ -24,8 +27,8 @@ using programs::Slot;
 constexpr char kShortage[] =
     "a thread's first System V call needs three free descriptors and a little memory; see `ulimit -a`";
 
-// The kernel empties this in a child of fork, however it was forked, and leaves the slots behind. A child
-// that shares the memory, as after vfork, differs by its tid.
+// A child of fork leaves the slots behind. A child that shares the memory, as after vfork, differs by its
+// tid.
 struct Seats {
   std::atomic<uint64_t> image;
   std::atomic<uint32_t> used;  // no seat at or after this place has ever been taken
@@ -33,23 +36,10 @@ struct Seats {
   Seat all[programs::kMaxSlotsPerProcess];
 };
 
-constinit std::atomic<Seats*> the_seats = nullptr;
+constinit WipedOnFork<Seats> the_seats;
 constinit thread_local uint32_t last_place = 0;  // only a hint
 constinit thread_local bool has_called = false;
 constinit thread_local bool was_turned_away = false;  // in take_seat, and not for a shortage
-
-Seats* seats() {
-  Seats* known = the_seats.load(std::memory_order_acquire);
-  if (known != nullptr) return known;
-  const long made = raw(SYS_mmap, own_address(sizeof(Seats)), sizeof(Seats), PROT_READ | PROT_WRITE,
-                        MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (failed(made)) return nullptr;
-  raw(SYS_madvise, made, sizeof(Seats), MADV_WIPEONFORK);
-  if (!the_seats.compare_exchange_strong(known, reinterpret_cast<Seats*>(made))) {
-    raw(SYS_munmap, made, sizeof(Seats));
-  }
-  return the_seats.load();
-}
 
 // Asking the kernel at every call is cheap, and sees changes that no wrapper of setuid would. The digest only
 // says when to ask for a new slot: the agent learns the credentials from the kernel.
@@ -138,6 +128,7 @@ T* map(int descriptor, size_t size) {
 bool ask_for_slot(Seat& seat, const programs::Hello& hello, Need need) {
   const bool essential = need == Need::Essential;
   unmap(seat);
+  const DescriptorsBorrowed borrowed;
   const int socket = (essential ? connect_to_agent : try_to_connect)(programs::kSocketName);
   if (socket < 0) {
     was_turned_away = !is_shortage(socket);
@@ -177,7 +168,7 @@ bool ask_for_slot(Seat& seat, const programs::Hello& hello, Need need) {
 }  // namespace
 
 Seat* take_seat(Need need, programs::Intent intent) {
-  Seats* all = seats();
+  Seats* all = the_seats.get();
   const int32_t tid = raw(SYS_gettid);
   Seat* seat = all != nullptr ? find_or_claim(*all, tid) : nullptr;
   if (seat == nullptr) return nullptr;
@@ -215,7 +206,7 @@ Announcement::~Announcement() {
 }
 
 bool is_enrolled() {
-  const Seats* all = the_seats.load();
+  const Seats* all = the_seats.if_made();
   if (all == nullptr) return false;
   const int32_t pid = raw(SYS_getpid);
   return std::any_of(all->all, all->all + all->used.load(),

@@ -48,7 +48,7 @@ long attach_segment(int id, const void* address, int flags) {
 long detach_segment(const void* address) {
   const auto base = reinterpret_cast<uintptr_t>(address);
   if (base % kPageSize != 0) return -EINVAL;
-  const SignalsBlocked blocked;
+  const SignalsBlocked blocked{SignalsBlocked::OnlyHandled()};
   // Others can see the detach as soon as the mapping goes, so the pages are saved first.
   ring(pager::Bell::Release);
   forget_listing();

@@ -23,6 +23,7 @@ long PagerLink::guard() {
 
 long PagerLink::ask(pager::Request request, int send, int* received) {
   if (is_guarded()) request.token = token();
+  if (!borrowed_) borrowed_.emplace();
   const std::span descriptors(received, received == nullptr ? 0 : 1);
   for (;; pause_briefly()) {
     if (socket_ < 0) socket_ = connect_to_agent(pager::kSocketName);

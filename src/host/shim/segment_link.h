@@ -1,11 +1,14 @@
 #pragma once
 
+#include <optional>
+
 #include "pager/protocol.h"
-#include "shim/kernel.h"
+#include "shim/descriptors.h"
+#include "shim/signals_blocked.h"
 
 namespace keyspan::shim {
 
-// A connection to the pager for the length of one call, with signals blocked. It is the Target of
+// A connection to the pager for the length of one call, with handlers held back. It is the Target of
 // pager/attach_steps.h.
 class PagerLink {
  public:
@@ -26,7 +29,8 @@ class PagerLink {
  private:
   void hang_up();
 
-  SignalsBlocked blocked_;
+  SignalsBlocked blocked_{SignalsBlocked::OnlyHandled()};
+  std::optional<DescriptorsBorrowed> borrowed_;  // from the first request on
   int socket_ = -1;
   bool answered_ = false;
 };

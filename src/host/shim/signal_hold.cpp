@@ -12,32 +12,26 @@ namespace {
 
 using programs::kWakeSignal;
 
-constexpr uintptr_t kDefault = 0;  // SIG_DFL
-constexpr uintptr_t kIgnore = 1;   // SIG_IGN
+constexpr SignalSet kStops = signal_bit(SIGTSTP) | signal_bit(SIGTTIN) | signal_bit(SIGTTOU);
 constexpr SignalSet kRealTime = ~SignalSet{0} << kWakeSignal;
 
 void put_back(const siginfo_t& info) {
   raw(SYS_rt_tgsigqueueinfo, raw(SYS_getpid), raw(SYS_gettid), info.si_signo, &info);
 }
 
-void change_mask(int how, SignalSet set) { raw(SYS_rt_sigprocmask, how, &set, nullptr, sizeof(set)); }
-
 }  // namespace
 
-SignalHold::Action SignalHold::action_of(int signal) {
-  Action action;
-  raw(SYS_rt_sigaction, signal, nullptr, &action, sizeof(SignalSet));
-  return action;
+SignalSet SignalHold::prepare_to_take() {
+  const SignalSet stops = with_default_action(kStops & ~(program_mask_ | kept_));
+  if ((stops_ & ~stops) != 0) change_mask(SIG_BLOCK, stops_ & ~stops);  // another thread has set a handler
+  if ((stops & ~stops_) != 0) change_mask(SIG_UNBLOCK, stops);
+  stops_ = stops;
+  return ~(program_mask_ | kept_ | deferred_ | stops_);
 }
 
-bool SignalHold::is_ignored(int signal, const Action& action) {
-  const bool harmless = signal == SIGCHLD || signal == SIGCONT || signal == SIGURG || signal == SIGWINCH;
-  return action.handler == kIgnore || (action.handler == kDefault && harmless);
-}
-
-void SignalHold::act(const siginfo_t& info, const Action& action) {
+void SignalHold::act(const siginfo_t& info, const SignalAction& action) {
   const SignalSet signal = signal_bit(info.si_signo);
-  if (action.handler == kDefault) {
+  if (action.is_default()) {
     deferred_ |= signal;
     return put_back(info);
   }
@@ -65,7 +59,7 @@ void SignalHold::act_by_default() {
 
 SignalHold::~SignalHold() {
   if ((kept_ & signal_bit(kWakeSignal)) != 0) put_back(setuid_);
-  if (real_time_action_.handler != kDefault) run_handler();
+  if (real_time_action_.has_handler()) run_handler();
 }
 
 // Does what the kernel would, except that later signals of its number wait for the handler despite

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "shim/kernel.h"
+#include "shim/signals_blocked.h"
 
 namespace keyspan::shim {
 
@@ -16,8 +16,10 @@ class SignalHold {
   SignalHold(const SignalHold&) = delete;
   ~SignalHold();
 
-  // What the program has not blocked, less what is being kept.
-  SignalSet wanted() const { return ~(program_mask_ | kept_ | deferred_); }
+  // What the program has not blocked, less what is being kept and what would stop it. Those are unblocked
+  // here, and left to the kernel: SIGCONT could not cancel one that had been taken.
+  SignalSet prepare_to_take();
+
   bool is_for_tracer() const { return for_tracer_ != nullptr; }
   bool handler_is_due() const { return kept_ != 0; }
 
@@ -25,26 +27,17 @@ class SignalHold {
   // ignored.
   template <class Interrupt>
   void accept(const siginfo_t& info, Interrupt interrupt) {
-    const Action action = action_of(info.si_signo);
-    if (is_ignored(info.si_signo, action)) return;
+    const SignalAction action = SignalAction::of(info.si_signo);
+    if (action.ignores(info.si_signo)) return;
     interrupt();
     act(info, action);
   }
 
-  // Lets the signals that have no handler stop or kill. Until then the thread can take what it was served.
+  // Lets the signals that have no handler kill. Until then the thread can take what it was served.
   void act_by_default();
 
  private:
-  struct Action {  // the kernel's
-    uintptr_t handler = 0;
-    uint64_t flags = 0;
-    uintptr_t restorer = 0;
-    SignalSet mask = 0;
-  };
-
-  static Action action_of(int signal);
-  static bool is_ignored(int signal, const Action& action);
-  void act(const siginfo_t& info, const Action& action);
+  void act(const siginfo_t& info, const SignalAction& action);
   void run_handler();
 
   SignalsBlocked blocked_;
@@ -52,9 +45,10 @@ class SignalHold {
   siginfo_t* for_tracer_ = nullptr;
   SignalSet kept_ = 0;
   SignalSet deferred_ = 0;  // for act_by_default
+  SignalSet stops_ = 0;     // unblocked
   siginfo_t setuid_;        // glibc's own use of the wake signal, if kept; it sends one at a time
   siginfo_t real_time_;     // for run_handler
-  Action real_time_action_;
+  SignalAction real_time_action_;
 };
 
 }  // namespace keyspan::shim

@@ -5,6 +5,7 @@
 
 #include "shim/absence.h"
 #include "shim/calls.h"
+#include "shim/descriptors.h"
 #include "shim/devices.h"
 #include "shim/forks.h"
 #include "shim/futexes.h"
@@ -43,6 +44,10 @@ T* pointer(long word) {
       return true;
     case SYS_rt_sigqueueinfo:
       result = queue_signal(a, b, pointer<siginfo_t>(c));
+      return true;
+    case SYS_dup2:
+    case SYS_dup3:
+      result = duplicate(call);
       return true;
     case SYS_getppid:
       result = parent();

@@ -10,6 +10,7 @@
 #include "shim/absence.h"
 #include "shim/agent.h"
 #include "shim/calls.h"
+#include "shim/descriptors.h"
 #include "shim/exchange.h"
 #include "shim/file_locks.h"
 #include "shim/forks.h"
@@ -21,6 +22,7 @@
 #include "shim/segment.h"
 #include "shim/segment_door.h"
 #include "shim/segment_locks.h"
+#include "shim/signals_blocked.h"
 #include "shim/states.h"
 
 namespace keyspan::shim {
@@ -70,6 +72,9 @@ std::optional<long> before(Visit& visit) {
       if (!allows_clone(call)) return -EINVAL;
       announce_clone(clone_flags(call));
       return std::nullopt;
+    case SYS_dup2:
+    case SYS_dup3:
+      return duplicate(call);
     case SYS_link:
     case SYS_unlink:
       return semaphore_file_call(call);
@@ -84,8 +89,10 @@ std::optional<long> before(Visit& visit) {
       suspect_robust_mutexes();
       return std::nullopt;
     case SYS_shmat:
+      unblock_unhandled(visit.signal_mask);
       return allows_segments() ? attach_segment(a, reinterpret_cast<void*>(b), c) : -ENOTSUP;
     default:
+      if (is_guarded()) unblock_unhandled(visit.signal_mask);  // these may wait for other nodes too
       if (const std::optional<long> result = segment_futex(call)) return result;
       if (long result = 0; segment_syscall(call.number, call.arguments, result)) return result;
       return std::nullopt;

@@ -7,7 +7,9 @@
 #include <cstddef>
 #include <ctime>
 
+#include "shim/descriptors.h"
 #include "shim/kernel.h"
+#include "shim/signals_blocked.h"
 
 extern "C" {
 
@@ -58,6 +60,8 @@ char* strcpy(char* to, const char* from) {
 char* getenv(const char* name) {
   using keyspan::shim::raw;
   static char value[32];
+  const keyspan::shim::SignalsBlocked blocked;
+  const keyspan::shim::DescriptorsBorrowed borrowed;
   const long file = raw(SYS_open, "/proc/self/environ", O_RDONLY | O_CLOEXEC);
   if (file < 0) return nullptr;
   const size_t name_size = strlen(name);

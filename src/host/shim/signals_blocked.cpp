@@ -1,0 +1,68 @@
+#include "shim/signals_blocked.h"
+
+#include <bit>
+
+#include "shim/process.h"
+
+namespace keyspan::shim {
+namespace {
+
+// Each costs a system call, so this leaves out the signals of faults, and the real-time ones.
+constexpr SignalSet kSentToProcesses =
+    (signal_bit(SIGSYS) - 1) & ~(signal_bit(SIGILL) | signal_bit(SIGTRAP) | signal_bit(SIGABRT) |
+                                 signal_bit(SIGBUS) | signal_bit(SIGFPE) | signal_bit(SIGKILL) |
+                                 signal_bit(SIGSEGV) | signal_bit(SIGSTKFLT) | signal_bit(SIGSTOP));
+
+template <class Test>
+SignalSet those(SignalSet signals, Test test) {
+  SignalSet found = 0;
+  for (; signals != 0; signals &= signals - 1) {
+    const int signal = std::countr_zero(signals) + 1;
+    if (test(signal, SignalAction::of(signal))) found |= signal_bit(signal);
+  }
+  return found;
+}
+
+SignalSet without_handler(SignalSet signals) {
+  return those(signals, [](int, const SignalAction& action) { return !action.has_handler(); });
+}
+
+SignalSet block(SignalSet signals) {
+  SignalSet before = 0;
+  raw(SYS_rt_sigprocmask, SIG_BLOCK, &signals, &before, sizeof(signals));
+  return before;
+}
+
+}  // namespace
+
+SignalAction SignalAction::of(int signal) {
+  SignalAction action;
+  raw(SYS_rt_sigaction, signal, nullptr, &action, sizeof(SignalSet));
+  return action;
+}
+
+bool SignalAction::ignores(int signal) const {
+  if (!is_default()) return !has_handler();
+  return signal == SIGCHLD || signal == SIGCONT || signal == SIGURG || signal == SIGWINCH;
+}
+
+SignalSet with_default_action(SignalSet signals) {
+  return those(signals, [](int, const SignalAction& action) { return action.is_default(); });
+}
+
+// A signal for the process is aimed at its first thread, and SIGCHLD at the thread that forked.
+SignalsBlocked::SignalsBlocked() {
+  SignalSet ignored = 0;
+  if (!is_single_threaded()) {
+    const SignalSet aimed_here = raw(SYS_gettid) == raw(SYS_getpid) ? kSentToProcesses : signal_bit(SIGCHLD);
+    ignored = those(aimed_here & ~block(0),
+                    [](int signal, const SignalAction& action) { return action.ignores(signal); });
+  }
+  before_ = block(~ignored);
+}
+
+SignalsBlocked::SignalsBlocked(OnlyHandled) : before_(block(~without_handler(~block(0)))) {}
+
+void unblock_unhandled(SignalSet program_mask) { change_mask(SIG_UNBLOCK, without_handler(~program_mask)); }
+
+}  // namespace keyspan::shim
