@@ -30,3 +30,8 @@ def test_a_file_that_was_made_standard_error_gets_messages(cluster, tmp_path, pr
     log.touch()
     cluster.run(0, [CLIENTS / program, log, way, cause])
     eventually(lambda: "is refused" in log.read_text(), what="the message")
+
+
+@pytest.mark.parametrize("program", ["renumberer", "renumberer-static"])
+def test_dup2_beside_other_threads_calls(cluster, program):
+    assert cluster.run(0, [CLIENTS / program], timeout=60).stderr == ""

@@ -1,7 +1,12 @@
-"""A signal that arrives while the tracer deals with a call does not change the call's result."""
+"""A signal that arrives while the shim or the tracer deals with a call acts as on Linux."""
+
+import os
+import signal
+import subprocess
+from pathlib import Path
 
 import pytest
-from localcluster import BIN, BareKernel
+from localcluster import BIN, BareKernel, LocalCluster, eventually
 
 PROGRAMS = [BIN.parent / "tests/clients" / name for name in ["pestered", "pestered-static"]]
 every_program = pytest.mark.parametrize("program", PROGRAMS, ids=lambda path: path.name)
@@ -26,3 +31,55 @@ def test_every_reported_call(cluster, program, handler):
 def test_exec_succeeds(cluster, program, handler):
     done = cluster.run(0, ["sh", "-c", f"for i in $(seq 30); do {program} {handler} exec; done"], check=False)
     assert done.stdout == "ok\n" * 30
+
+
+SLEEPER = BIN.parent / "tests/clients/sleeper"
+UNSEEN = ["ignored", "ftok", "continue"]
+
+
+@pytest.mark.parametrize("case", UNSEEN)
+def test_linux_hides_these_signals(case):
+    with BareKernel() as kernel:
+        assert kernel.run(0, [SLEEPER, case]).stdout == ""
+
+
+@pytest.mark.parametrize("linking", ["", "-static"])
+@pytest.mark.parametrize("case", UNSEEN)
+def test_a_signal_that_linux_hides_stays_hidden(cluster, case, linking):
+    done = cluster.run(0, [f"{SLEEPER}{linking}", case], check=False)
+    assert (done.returncode, done.stdout, done.stderr) == (0, "", "")
+
+
+@pytest.mark.parametrize("threads", [[], ["threads"]], ids=["alone", "threads"])
+@pytest.mark.parametrize(
+    "wait, result", [("epoll", "0"), ("signal", "EAGAIN"), ("read", "EAGAIN"), ("recv", "EAGAIN"), ("send", "EAGAIN"), ("stop", "EINTR")]
+)
+def test_a_traced_wait_ends_as_on_linux(cluster, wait, result, threads):
+    assert cluster.run(0, [BIN.parent / "tests/clients/timer-static", wait, *threads], timeout=20).stdout.split() == [result] * 2
+
+
+@pytest.fixture(scope="module")
+def patient_node(tmp_path_factory):
+    """A node whose programs are not frozen while its agent is paused."""
+    settings = tmp_path_factory.mktemp("patient") / "settings.toml"
+    settings.write_text("lease_ms = 60000\n")
+    with LocalCluster(nodes=1, up_options=["--config", settings]) as made:
+        yield made
+
+
+@pytest.mark.parametrize("linking", ["", "-static"])
+@pytest.mark.parametrize("call", ["shmat", "shmdt"])
+def test_a_signal_kills_a_program_that_waits_for_a_segment(patient_node, call, linking):
+    runner = patient_node.start(0, [f"{SLEEPER}{linking}", call], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    runner.stdout.readline()
+    pid = int(Path(f"/proc/{runner.pid}/task/{runner.pid}/children").read_text())
+    patient_node.drill("pause", 0)
+    try:
+        print(file=runner.stdin, flush=True)
+        waits = ("47", "-1")  # recvmsg, and a page fault
+        eventually(lambda: Path(f"/proc/{pid}/syscall").read_text().split()[0] in waits, what="the call to wait")
+        os.kill(pid, signal.SIGTERM)
+        eventually(lambda: not Path(f"/proc/{pid}").exists(), patience=10, what="the program to end")
+    finally:
+        patient_node.drill("resume", 0)
+    assert runner.wait(60) == -signal.SIGTERM

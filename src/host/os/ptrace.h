@@ -22,15 +22,15 @@ constexpr bool is_restart(int64_t result) {
 }
 
 // PTRACE_INTERRUPT and the freezer wake a sleeping thread as a signal would. Most calls then restart unseen,
-// but a few, such as epoll_wait, fail with EINTR. This makes them restart too.
-inline void restart_interrupted_call(pid_t thread) {
+// but a few, such as epoll_wait, fail with EINTR. This makes them restart too, and is true if it did.
+inline bool restart_interrupted_call(pid_t thread) {
   user_regs_struct registers{};
-  if (ptrace(PTRACE_GETREGS, thread, 0, &registers) != 0) return;
+  if (ptrace(PTRACE_GETREGS, thread, 0, &registers) != 0) return false;
   const auto call = static_cast<int64_t>(registers.orig_rax);
   // close() has taken effect even when it fails.
-  if (call < 0 || call == SYS_close || static_cast<int64_t>(registers.rax) != -EINTR) return;
+  if (call < 0 || call == SYS_close || static_cast<int64_t>(registers.rax) != -EINTR) return false;
   registers.rax = kRestartUnlessHandled;
-  ptrace(PTRACE_SETREGS, thread, 0, &registers);
+  return ptrace(PTRACE_SETREGS, thread, 0, &registers) == 0;
 }
 
 }  // namespace keyspan::os

@@ -19,6 +19,7 @@
 #include "shim/segment_locks.h"
 #include "tracer/paths.h"
 #include "tracer/process.h"
+#include "tracer/waits.h"
 
 namespace keyspan::tracer {
 namespace {
@@ -96,6 +97,12 @@ bool may_disturb_segments(const programs::SystemCall& call) {
 Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* space) {
   // Only a stop at its entry tells an open that slept from one that waited in the filter.
   if (shim::looks_at_path(call.number)) return {.after = !is_plain_look(thread, call)};
+  // A thread in a System V call can take the signal that woke this one, which would then not stop.
+  if (is_reported_wait(call.number)) {
+    if (space == nullptr || !space->is_shared() || !space->uses_system_v()) return {};
+    const std::optional<Timeout> timeout = timeout_of(thread, call);
+    return {.after = !timeout || timeout->length > Duration::zero()};
+  }
   switch (call.number) {
     case SYS_read:
       return {.after = space != nullptr && space->uses_system_v() &&
@@ -121,6 +128,9 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
     case SYS_unshare:
     case shim::kSetRobustCall:
       return {.before = true};
+    case SYS_dup2:
+    case SYS_dup3:
+      return {.before = space != nullptr && space->is_resident() && space->uses_system_v()};
     case SYS_link:
     case SYS_unlink:
       return {.before = names_semaphore(thread, call, space)};
@@ -174,6 +184,7 @@ bool may_sleep(pid_t thread, const programs::SystemCall& call) {
 
 bool has_news(pid_t thread, const programs::SystemCall& call, long result) {
   if (shim::looks_at_path(call.number)) return result == -ENOENT;
+  if (is_reported_wait(call.number)) return false;
   switch (call.number) {
     case SYS_execve:
     case SYS_execveat:

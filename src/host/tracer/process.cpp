@@ -41,7 +41,8 @@ struct statx file_of(pid_t thread, int descriptor) {
   return file;
 }
 
-// A pidfd names a process's first thread, which may have ended or have other files. Then this is empty.
+}  // namespace
+
 os::Fd copy_descriptor(pid_t thread, int descriptor) {
   os::Fd process(os::open_pidfd(thread));
   if (!process) process = os::Fd(os::open_pidfd(first_thread(thread)));
@@ -49,8 +50,6 @@ os::Fd copy_descriptor(pid_t thread, int descriptor) {
   return syscall(SYS_kcmp, getpid(), thread, KCMP_FILE, copy.get(), descriptor) == 0 ? std::move(copy)
                                                                                      : os::Fd();
 }
-
-}  // namespace
 
 bool Mapping::is_segment() const { return name.starts_with(fmt::format("/memfd:{}", pager::kFilePrefix)); }
 

@@ -11,6 +11,8 @@
 #include <utility>
 #include <vector>
 
+#include "os/fd.h"
+
 namespace keyspan::tracer {
 
 // A line of /proc/THREAD/maps.
@@ -59,6 +61,9 @@ pid_t parent_of(pid_t thread);
 bool share_memory(pid_t one, pid_t other);
 // Whether the file is a stat or status in /proc.
 bool is_state_file(pid_t thread, int descriptor);
+
+// A pidfd names a process's first thread, which may have ended or have other files. Then this is empty.
+os::Fd copy_descriptor(pid_t thread, int descriptor);
 
 bool is_pipe(pid_t thread, int descriptor);
 bool may_block(pid_t thread, int descriptor);  // in a read that a signal can interrupt

@@ -6,6 +6,7 @@
 #include <linux/sched.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 
@@ -94,6 +95,15 @@ constexpr Route kFromExecutables[] = {
     {SYS_mbind},
     {shim::kSetHomeNodeCall},
     {shim::kSealCall},
+    {SYS_epoll_wait},
+    {SYS_epoll_pwait},
+    {SYS_epoll_pwait2},
+    {SYS_rt_sigtimedwait},
+    {SYS_io_getevents},
+    {SYS_setsockopt, {{1, kAll, SOL_SOCKET}, {2, kAll, SO_RCVTIMEO}}},
+    {SYS_setsockopt, {{1, kAll, SOL_SOCKET}, {2, kAll, SO_SNDTIMEO}}},
+    {SYS_dup2},
+    {SYS_dup3},
     {SYS_flock, {{1, kAll, LOCK_EX}}},
     {SYS_fcntl, {{1, kAll, F_SETLKW}}},
     {SYS_fcntl, {{1, kAll, F_OFD_SETLKW}}},

@@ -43,6 +43,7 @@ class Space {
   // Threads that have this memory. True for the first.
   bool join(pid_t thread);
   void leave() { --users_; }
+  bool is_shared() const { return users_ > 1; }
 
   uint64_t first_thread_pointer() const;
 

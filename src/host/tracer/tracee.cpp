@@ -10,6 +10,7 @@
 #include <csignal>
 #include <utility>
 
+#include "os/event_loop.h"
 #include "os/ptrace.h"
 #include "shim/process.h"
 #include "tracer/groups.h"
@@ -103,6 +104,7 @@ std::optional<long> Tracee::on_notification(const SystemCall& call, uint64_t add
     return std::nullopt;
   }
   if (is_system_v(call.number)) space_->note_system_v();
+  if (is_reported_wait(call.number)) note_start(call, address);
   const Concern concern = space_->is_in_shim(address) ? Concern{} : concern_of(thread_, call, space_.get());
   if (!concern.before && !concern.after && call.number != SYS_getppid) return std::nullopt;
   ptrace(PTRACE_INTERRUPT, thread_, 0, 0);
@@ -160,6 +162,7 @@ void Tracee::on_entry() {
   const user_regs_struct at_entry = registers();
   call_ = call_in(at_entry);
   awaits_entry_ = false;
+  note_start(call_, at_entry.rip);
   const Concern concern = examine(at_entry);
   if (concern.before || concern.after) {
     if (stack_ == 0) stack_ = space_->take_stack();
@@ -194,6 +197,10 @@ void Tracee::on_exit(long result) {
     if (result == 0) set(with_result(registers(), shim::kOutsideParent));
   }
   if (result == os::kRestartIfAsked) awaits_entry_ = true;  // so that let_through_ still speaks of this call
+  if (result != -EINTR && !os::is_restart(result)) wait_.reset();
+  // Another thread may take the signal that woke this one. Then only this brings it to hide_interruption.
+  if (result == -EINTR && wait_ && !space_->is_in_shim(wait_->address))
+    ptrace(PTRACE_INTERRUPT, thread_, 0, 0);
   call_.number = -1;
 }
 
@@ -280,7 +287,44 @@ void Tracee::restart_held_call() const {
   set(now);
 }
 
+bool Tracee::is_waiting_in(const SystemCall& call, uint64_t address) const {
+  return wait_ && wait_->address == address && wait_->call.number == call.number &&
+         std::ranges::equal(wait_->call.arguments, call.arguments);
+}
+
+void Tracee::note_start(const SystemCall& call, uint64_t address) {
+  if (!is_waiting_in(call, address) || !wait_->restarted) wait_ = {call, address, os::SystemClock().now()};
+}
+
+// The call starts again unless a handler runs, and is followed to its end. If its start was not seen, its
+// time-out counts from its first interruption.
+void Tracee::hide_interruption() {
+  const user_regs_struct stopped = registers();
+  if (!os::restart_interrupted_call(thread_) || saved_ || space_->is_in_shim(stopped.rip)) return;
+  const SystemCall call = call_in(stopped);
+  if (!is_waiting_in(call, stopped.rip)) note_start(call, stopped.rip);
+  const std::optional<Timeout> timeout = timeout_of(thread_, call);
+  if (timeout) wait_->deadline = wait_->began + timeout->length;
+  if (timeout && os::SystemClock().now() >= wait_->deadline) {
+    wait_.reset();
+    return set(with_result(stopped, timeout->result));
+  }
+  wait_->restarted = awaits_entry_ = true;
+}
+
+// A stop's EINTR is Linux's own, even if it was hidden before the signal showed.
+void Tracee::let_stop_interrupt() {
+  user_regs_struct now = registers();
+  if (is_waiting_in(call_in(now), now.rip) && wait_->restarted &&
+      static_cast<int64_t>(now.rax) == os::kRestartUnlessHandled) {
+    now.rax = -EINTR;
+    set(now);
+  }
+  wait_.reset();
+}
+
 void Tracee::on_group_stop() {
+  let_stop_interrupt();
   listening_ = true;
   ptrace(PTRACE_LISTEN, thread_, 0, 0);
 }
@@ -289,7 +333,7 @@ void Tracee::on_interrupt() {
   const bool was_stopped = std::exchange(listening_, false);
   if (std::exchange(newborn_, false)) return visit(Visit::Moment::After, 0);
   restart_held_call();
-  if (!was_stopped) os::restart_interrupted_call(thread_);
+  if (!was_stopped) hide_interruption();
   const Held held = std::exchange(held_, Held::No);
   if (held == Held::Refused) on_refused_call();
   if (held == Held::Tried) on_tried_call();
@@ -320,7 +364,7 @@ int Tracee::on_signal(int signal) {
   restart_held_call();
   const bool job_control =
       signal == SIGSTOP || signal == SIGTSTP || signal == SIGTTIN || signal == SIGTTOU || signal == SIGCONT;
-  if (!job_control) os::restart_interrupted_call(thread_);
+  if (!job_control) hide_interruption();
   return signal;
 }
 

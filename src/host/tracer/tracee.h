@@ -9,6 +9,7 @@
 #include "shim/visit.h"
 #include "tracer/concerns.h"
 #include "tracer/space.h"
+#include "tracer/waits.h"
 
 namespace keyspan::tracer {
 
@@ -42,6 +43,9 @@ class Tracee {
 
   void resume(int signal = 0) const;
 
+  // When a call that was started again must be interrupted, for its time-out is over.
+  Time deadline() const { return wait_ ? wait_->deadline : kNever; }
+
  private:
   // What became of a call that the filter reported, and after which the thread will stop.
   enum class Held : uint8_t { No, Refused, Tried };
@@ -59,6 +63,19 @@ class Tracee {
     uint64_t signal_mask;
   };
 
+  // The last call that was seen to start, or that was started again after a needless EINTR.
+  struct Wait {
+    programs::SystemCall call;
+    uint64_t address = 0;
+    Time began;
+    bool restarted = false;
+    Time deadline = kNever;
+  };
+
+  bool is_waiting_in(const programs::SystemCall& call, uint64_t address) const;
+  void note_start(const programs::SystemCall& call, uint64_t address);
+  void hide_interruption();
+  void let_stop_interrupt();
   void set_signal_mask(uint64_t mask) const;
   void carry_signal(uint64_t signal_mask);
   user_regs_struct registers() const;
@@ -90,6 +107,7 @@ class Tracee {
   std::optional<user_regs_struct> before_step_;  // while it makes one of Space's calls in place of its own
   std::optional<Saved> saved_;                   // while it visits
   std::optional<Carried> carried_;
+  std::optional<Wait> wait_;
   std::map<int, siginfo_t> passed_back_;  // as they were first sent
   bool took_signal_ = false;              // in its last call
 };

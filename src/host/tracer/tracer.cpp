@@ -13,6 +13,7 @@
 #include <chrono>
 #include <csignal>
 #include <map>
+#include <set>
 #include <thread>
 
 #include "os/event_loop.h"
@@ -45,6 +46,9 @@ constexpr auto kSeizePatience = 2s;
 // One stop is usually followed by another, and waking from sleep for each costs more than the rest.
 constexpr auto kEagerness = 300us;
 
+// An interruption is lost on a thread that is stopping for something else.
+constexpr auto kLateCallRetry = 1ms;
+
 constexpr unsigned long kSetListenerFlags = SECCOMP_IOW(4, __u64);  // since Linux 6.6
 constexpr int kWakeOnSameCore = 1;
 
@@ -59,6 +63,9 @@ class Tracer {
   void interrupt_all() const {
     for (const auto& [thread, tracee] : tracees_) ptrace(PTRACE_INTERRUPT, thread, 0, 0);
   }
+
+  // Interrupts the calls whose time-outs are over. Returns when to call again.
+  Time end_late_calls(Time now);
 
  private:
   void answer(const seccomp_notif& notice, std::optional<long> result) const;
@@ -80,6 +87,7 @@ class Tracer {
   os::Fd inspector_;
   std::map<pid_t, Tracee> tracees_;
   std::map<pid_t, int> unclaimed_;  // children that stopped before their parent reported them
+  std::set<pid_t> timed_;           // threads that may have a deadline
   std::map<pid_t, Tracee>::node_type last_ended_;
 };
 
@@ -161,6 +169,10 @@ std::optional<long> Tracer::on_call(pid_t thread, const programs::SystemCall& ca
     const Concern concern = concern_of(thread, call, nullptr);
     if (!concern.before && !concern.after) return std::nullopt;
   }
+  if (call.number == SYS_setsockopt) {  // any call on that socket may now have a time-out to keep
+    if (const auto& space = tracees_.at(thread).space(); !space->is_stepped()) step(space);
+    return std::nullopt;
+  }
   const bool essential = system_v || call.number == SYS_unshare ||
                          (call.number == SYS_clone && (call.arguments[0] & CLONE_SYSVSEM) != 0);
   Tracee* tracee = attach(thread, 0s);
@@ -240,7 +252,8 @@ void Tracer::step(const std::shared_ptr<Space>& space) {
 
 void Tracer::adopt(pid_t child, const Tracee& parent, bool shares_memory) {
   const auto early = unclaimed_.extract(child);
-  if (!early.empty() && !WIFSTOPPED(early.mapped())) return;
+  if (siginfo_t info{}; waitid(P_PID, child, &info, WEXITED | WNOHANG | WNOWAIT | __WALL) != 0)
+    return;  // it has ended
   auto space = shares_memory ? parent.space() : std::make_shared<Space>(parent.space()->forked(child));
   Tracee& tracee = tracees_.try_emplace(child, child, std::move(space)).first->second;
   tracee.inherit(parent);
@@ -252,14 +265,29 @@ void Tracer::on_status(pid_t thread, int status) {
   if (found == tracees_.end() && WIFSTOPPED(status) && status >> 16 == PTRACE_EVENT_EXEC) {
     tracees_.erase(event_thread(thread));  // it has taken the id of a first thread that had exited
     ptrace(PTRACE_DETACH, thread, 0, 0);
+  } else if (found == tracees_.end() && !WIFSTOPPED(status)) {
+    unclaimed_.erase(thread);  // nothing may outlive it, since its id will name another
   } else if (found == tracees_.end()) {
     unclaimed_[thread] = status;
     adopt_orphans();
   } else if (WIFSTOPPED(status)) {
+    timed_.insert(thread);
     on_stop(thread, found->second, status);
   } else {
     on_end(thread);
   }
+}
+
+Time Tracer::end_late_calls(Time now) {
+  Time next = kNever;
+  std::erase_if(timed_, [&](pid_t thread) {
+    const auto found = tracees_.find(thread);
+    const Time deadline = found != tracees_.end() ? found->second.deadline() : kNever;
+    if (deadline <= now) ptrace(PTRACE_INTERRUPT, thread, 0, 0);
+    next = std::min(next, deadline <= now ? now + kLateCallRetry : deadline);
+    return deadline == kNever;
+  });
+  return next;
 }
 
 void Tracer::on_end(pid_t thread) {
@@ -350,7 +378,9 @@ void serve(const os::Fd& listener, const os::Fd& cgroup_events) {
     const Time now = clock.now();
     const bool eager = now < eager_until && spare_cores.any(now);
     if (eager) spare_cores.give_way();
-    if (poll(watched.data(), watched.size(), stops_left == 0 || eager ? 0 : -1) < 0) continue;
+    const Time next = tracer.end_late_calls(now);
+    const auto patience = std::chrono::ceil<std::chrono::milliseconds>(std::min<Time>(next, now + 1h) - now);
+    if (poll(watched.data(), watched.size(), stops_left == 0 || eager ? 0 : patience.count()) < 0) continue;
     if ((calls.revents & POLLHUP) != 0) return;
     if ((calls.revents & POLLIN) != 0) tracer.on_notification();
     if (cgroup.revents != 0 && is_frozen(cgroup_events)) tracer.interrupt_all();
