@@ -338,3 +338,16 @@ def test_a_call_that_outlives_its_thread_is_reported(world, end):
         log = world.machines.directory / f"node{OBSERVER}/log"
         line = f"a thread on another node was killed or stopped during a call on semaphore set {id}."
         eventually(lambda: line in log.read_text(), patience=10)
+
+
+@pytest.mark.parametrize("call, expected", [("(0, -1, NOWAIT)", "EAGAIN"), ("(0, 32767, 0)", 0)])
+def test_a_stop_does_not_fail_a_call_that_cannot_sleep(world, call, expected):
+    """The call has to wait for word from the holder's node, which is cut off."""
+    id, caller = world.set(1), world.spawn(1)
+    assert world.victim(f"semop({id}, {HOLD})") == 0
+    with world.slow(seconds=0.5):
+        caller.begin(f"semop({id}, {call})")
+        time.sleep(0.05)
+        caller.stop()
+    caller.signal(signal.SIGCONT)
+    assert caller.result() == expected

@@ -178,9 +178,9 @@ struct Result {
   int64_t value = 0;  // the call's return value, or -errno
   Bytes data;         // exactly what the kernel would copy to the program's buffer
   SegmentInfo segment;
-  bool created = false;    // a Get found no object under its key, and went to make one
-  bool direct = false;     // it changed a set or a queue as it arrived, with no claim
-  bool contested = false;  // -EINTR in place of an offer that may have been made before the thread stopped
+  bool created = false;   // a Get found no object under its key, and went to make one
+  bool direct = false;    // it changed a set or a queue as it arrived, with no claim
+  bool restarts = false;  // -EINTR for a withdrawal that did not find it asleep in a semop: call again
 };
 
 }  // namespace keyspan::sysv

@@ -182,6 +182,11 @@ void Caller::update(CallId call, const Pending& pending, Update::Verb verb) {
                                                 : port_.submit(*pending.shard, std::move(command));
 }
 
+bool Caller::has_left(CallId call) const {
+  const auto found = calls_.find(call);
+  return found != calls_.end() && found->second.shard;
+}
+
 void Caller::withdraw(CallId call) {
   const auto found = calls_.find(call);
   if (found == calls_.end() || std::exchange(found->second.withdrawn, true)) return;
@@ -282,10 +287,7 @@ void Caller::on_done(CallId call, Done done) {
     });
   }
   // On Linux a stopped thread is not asleep, so it does not see the removal until it calls again.
-  if (done.value == -EIDRM && !frozen_ && !calls_.at(call).waiter->can_claim(call)) {
-    done.value = -EINTR;
-    calls_.at(call).contested = calls_.at(call).withdrawn = true;
-  }
+  if (done.value == -EIDRM && !frozen_ && !calls_.at(call).waiter->can_claim(call)) done.value = -kNeverSlept;
   keep_permit(call, done.unlock_permit);
   Result result{done.value, std::move(done.data), done.segment.value_or(SegmentInfo{})};
   result.created = done.created;
@@ -293,7 +295,6 @@ void Caller::on_done(CallId call, Done done) {
 }
 
 void Caller::on_offer(CallId call, const Offer& offer) {
-  calls_.at(call).contested = !offer.counted;
   if (calls_.at(call).withdrawn || std::exchange(calls_.at(call).offer, offer.id) == offer.id) return;
   calls_.at(call).assured = offer.assured;
   if (!frozen_) {
@@ -372,7 +373,8 @@ void Caller::finish(CallId call, Result result) {
     ends_.confirm(call);
   }
   result.direct = pending.changes && result.value >= 0 && !pending.claiming;
-  result.contested = pending.contested && pending.withdrawn && result.value == -EINTR;
+  result.restarts = result.value == -kNeverSlept;
+  if (result.restarts) result.value = -EINTR;
   if (result.direct && pending.abandoned) report_late(pending.kind, pending.object);
   auto give_result = [this, call, waiter = pending.waiter, thread = pending.thread,
                       followers = pending.followers, result = std::move(result)]() mutable {

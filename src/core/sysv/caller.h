@@ -87,6 +87,9 @@ class Caller final : public ShardClient {
   // result may still be the call's own. For signals, time-outs and dead threads. Ignored once it has ended.
   void interrupt(CallId call, int error);
 
+  // False while the call waits on this node, for a save or for an end. It has not begun to sleep then.
+  bool has_left(CallId call) const;
+
   // The thread has stopped. Ends the call with -EINTR unless it has taken effect, and waits for nobody.
   void withdraw(CallId call);
 
@@ -168,7 +171,6 @@ class Caller final : public ShardClient {
     bool changes = false;                          // a set or a queue, if it succeeds
     bool sends = false;                            // then a claim only lets it try again
     bool claiming = false;                         // a claim will end it, unless an earlier offer lapses
-    bool contested = false;                        // see Result
     std::vector<std::function<void()>> followers;  // of catch_up
     bool counts_pages = false;
     std::unique_ptr<Creation> creation;  // for a Get that may create

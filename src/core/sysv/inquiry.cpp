@@ -1,7 +1,6 @@
 #include "sysv/inquiry.h"
 
 #include <algorithm>
-#include <cerrno>
 
 #include "base/probe.h"
 #include "sysv/address.h"
@@ -59,7 +58,7 @@ bool Inquiry::hold_command(HeldCommand command, Demand demand, const StepContext
 
 bool Inquiry::end_early(Call& call, const Update& update, const StepContext& context) {
   if (update.verb == Update::Verb::Withdraw) {
-    context.reply(call, -EINTR);
+    context.reply(call, -kNeverSlept);
     return true;
   }
   call.interrupted = update.error;

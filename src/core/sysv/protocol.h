@@ -3,6 +3,7 @@
 // What a Caller and a table say to each other.
 
 #include <algorithm>
+#include <cerrno>
 #include <optional>
 #include <utility>
 
@@ -231,6 +232,9 @@ using Command = std::variant<Invoke, Update, EndUndo, Admit, Survey, Inspect, At
                              Swept, AskRemoved, Reminder, GiveBack, Surrender>;
 
 // ---- Notices ----
+
+// The error of a call that was withdrawn, unless it was blocked in a semop. Linux fails no other for a stop.
+inline constexpr int32_t kNeverSlept = ERESTART;
 
 struct Done {
   int64_t value = 0;

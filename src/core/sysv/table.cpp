@@ -84,7 +84,7 @@ class Table final : public Machine {
 
   void handle(const Origin& from, Invoke&& invoke, const StepContext& context) {
     Call call{std::move(invoke), from};
-    if (call.interrupted == kAbandoned) return context.reply(call, -EINTR);
+    if (call.interrupted == kAbandoned) return context.reply(call, -kNeverSlept);
     if (const int error = argument_error(call.request, context.limits)) return context.reply(call, -error);
     if (std::holds_alternative<SpaceCall>(call.request)) return spaces_.call(call, context);
     if (const auto* mounted = std::get_if<FileSystem>(&call.request))

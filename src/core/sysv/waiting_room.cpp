@@ -37,7 +37,7 @@ void WaitingRoom::update(const Origin& from, const Update& update, const StepCon
       return end_if_interrupted(ticket, context);
     case Update::Verb::Withdraw:
       KS_PROBE("sysv: a dead or stopped sleeper is withdrawn");
-      asked.call.interrupted = EINTR;
+      asked.call.interrupted = is_blocked_in_semop(asked, context) ? EINTR : kNeverSlept;
       if (set_back(asked, Stage::Gone)) return on_lapse(context);
       return end_if_interrupted(ticket, context);
     case Update::Verb::Late:
@@ -107,6 +107,12 @@ void WaitingRoom::dismiss_sleepers(const StepContext& context) const {
 
 bool WaitingRoom::available(const Sleeper& sleeper, const StepContext& context) {
   return sleeper.stage == Stage::Asleep && (sleeper.counted || !context.suspects.contains(sleeper.call.from));
+}
+
+// One that has an offer, or may be owed one, is like a thread that stopped just before its call.
+bool WaitingRoom::is_blocked_in_semop(const Sleeper& sleeper, const StepContext& context) const {
+  return sleeper.counted || (std::holds_alternative<Operate>(sleeper.call.request) &&
+                             available(sleeper, context) && !in_doubt(sleeper.call));
 }
 
 SleeperStatus WaitingRoom::status_of(const Sleeper& sleeper, Awaited awaited, int64_t which,

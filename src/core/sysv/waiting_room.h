@@ -92,6 +92,8 @@ class WaitingRoom {
   // Takes away the sleeper's offer, if it has one, and says whether it did.
   static bool set_back(Sleeper& sleeper, Stage stage);
 
+  bool is_blocked_in_semop(const Sleeper& sleeper, const StepContext& context) const;
+
   std::map<Ticket, Sleeper> sleepers_;
   absl::btree_map<std::pair<Origin, CallId>, Ticket> tickets_;
   absl::btree_set<Ticket> leaving_;  // interrupted

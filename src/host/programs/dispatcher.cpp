@@ -320,7 +320,8 @@ std::function<void(int)> Dispatcher::finish_later(const Thread& thread, int64_t 
 void Dispatcher::attend(Thread& thread, Time now) {
   if (!thread.call || thread.slot->attention.load() == 0) return;
   const uint32_t attention = thread.slot->attention.exchange(0);
-  thread.call->disturbed |= (attention & kDisturbed) != 0 && now >= frozen_until_;
+  thread.call->disturbed |=
+      (attention & kDisturbed) != 0 && now >= frozen_until_ && caller_.has_left(thread.call->id);
   if ((attention & kSignalled) != 0 || thread.call->disturbed) interrupt(thread);
 }
 
@@ -397,9 +398,9 @@ void Dispatcher::on_result(sysv::CallId call, sysv::Result result) {
   if (thread.call->maps_ids) result.data = with_own_ids(thread.host_tid, result.data);
   if (result.created) thread.slot->frame.number = 1;
   if (result.direct) note_change(thread, now);
-  if (result.value == -EINTR && (!thread.call->interrupted || result.contested)) {
-    // A debugger held the thread for a moment. Or it was stopped, perhaps after it had been served: on Linux
-    // that is no EINTR, but a thread may be stopped just before it calls.
+  if (result.value == -EINTR && (!thread.call->interrupted || result.restarts)) {
+    // A debugger held the thread for a moment. Or it was stopped when its call was not asleep, which is as if
+    // it had been stopped just before the call.
     result.value = kResubmit;
     if (thread.call->deadline != kNever) {
       thread.slot->frame.timeout = std::max(thread.call->deadline - now, 0ns).count();
