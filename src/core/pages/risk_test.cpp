@@ -182,5 +182,125 @@ TEST(ReleasedResults, AreNotTakenForAPrivateRun) {
   }
 }
 
+struct WithoutStrictSaves : testing::Test {
+  void write(PageIndex first, PageIndex end, Duration each = {}) {
+    for (PageIndex page = first; page < end; ++page) {
+      cluster.store(0, segment, page, ++writes);
+      if (each != Duration::zero()) cluster.run_for(each);
+    }
+  }
+
+  void make_private(PageIndex end) {
+    for (int step = 0; step < 8; ++step) {
+      write(0, end);
+      cluster.save(0);
+      cluster.run_for(20ms);
+    }
+    ASSERT_GT(at_risk(0, end), 0);
+  }
+
+  uint64_t at_risk(PageIndex first, PageIndex end) {
+    uint64_t count = 0;
+    for (PageIndex page = first; page < end; ++page) count += cache.right(segment, page) == Access::Write;
+    return count;
+  }
+
+  void semop(uint64_t key, SyncCall::Move move) {
+    cluster.call(0, {.thread = 1,
+                     .process = 1,
+                     .object = key,
+                     .key = key,
+                     .semaphores = 1,
+                     .move = move,
+                     .releases = move != SyncCall::Move::Other,
+                     .undone = true});
+  }
+
+  TestCluster cluster{kNoStrictSaves, 2};
+  Cache& cache = cluster.nodes[0].cache;
+  SegmentId segment = cluster.add_segment(8192);
+  uint64_t writes = 0;
+};
+
+TEST_F(WithoutStrictSaves, TheUnlockOfAZeroLockSavesWhateverCallsCameBetween) {
+  using enum SyncCall::Move;
+  for (int turn = 0; turn < 12; ++turn) {
+    semop(1, Exclude);
+    if (turn % 3 == 2) semop(2, Other);
+    write(0, 2);
+    if (turn % 4 == 3) semop(3, Other);
+    semop(1, Take);
+    EXPECT_EQ(at_risk(0, 2), 0) << turn;
+  }
+}
+
+TEST_F(WithoutStrictSaves, AResultThatIsWrittenOnceIsSavedHoweverSlowly) {
+  PageIndex first = 0;
+  for (const Duration each : {1000us, 1500us, 2500us, 4000us, 6000us}) {
+    write(first, first + 768, each);
+    cluster.save(0);
+    EXPECT_EQ(at_risk(first, first + 768), 0) << each.count();
+    first += 1536;
+  }
+}
+
+TEST_F(WithoutStrictSaves, ABufferThatAnotherNodeReadsIsSavedHoweverSlowlyItIsFilled) {
+  for (int turn = 0; turn < 12; ++turn) {
+    write(0, 256, turn < 6 ? 1000us : 1500us);
+    cluster.save(0);
+    EXPECT_EQ(at_risk(0, 256), 0) << turn;
+    for (PageIndex page = 0; page < 256; ++page) cluster.load(1, segment, page);
+  }
+}
+
+TEST_F(WithoutStrictSaves, ForksInTheMiddleOfARunDoNotMakeItPrivate) {
+  for (PageIndex first = 0; first < 4000; first += 500) {
+    for (PageIndex page = first; page < first + 96; ++page) {
+      write(page, page + 1, 300us);
+      if (page % 4 == 0) cache.on_fork(1);
+    }
+    cluster.save(0);
+    EXPECT_EQ(at_risk(first, first + 96), 0) << first;
+  }
+}
+
+TEST_F(WithoutStrictSaves, APrivateRunIsSavedBeforeAnyReleaseAfterItsWritersDetach) {
+  make_private(2000);
+  cache.on_unmapped(1, segment);
+  cluster.save(0, 2);
+  EXPECT_FALSE(cache.has_unsaved_writes());
+}
+
+// The run's length, and the part of it that is then left alone.
+struct FinishedPart : WithoutStrictSaves, testing::WithParamInterface<std::array<PageIndex, 3>> {};
+
+TEST_P(FinishedPart, IsSavedWhileTheRestIsStillWritten) {
+  const auto [length, first, end] = GetParam();
+  make_private(length);
+  bool saved = false;
+  for (int step = 0; step < 24 && !saved; ++step) {  // six times the shortest period of a probe
+    write(0, first);
+    write(end, length);
+    cluster.save(0);
+    saved = cluster.run_until([&] { return at_risk(first, end) == 0; }, 20ms);
+  }
+  EXPECT_TRUE(saved);
+}
+
+// The counter's next fault may be taken for the start of another pass.
+TEST_F(WithoutStrictSaves, AResultStaysSavedBesideACounterThatGoesOn) {
+  make_private(64);
+  for (int beat = 0; beat < 3000; ++beat) {
+    write(0, 1, 1ms);
+    if (beat >= 1000) {
+      ASSERT_EQ(at_risk(1, 64), 0) << beat;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, FinishedPart,
+                         testing::ValuesIn(std::vector<std::array<PageIndex, 3>>{
+                             {64, 1, 64}, {150, 100, 150}, {200, 45, 61}, {256, 7, 23}, {256, 230, 250}}));
+
 }  // namespace
 }  // namespace keyspan::pages

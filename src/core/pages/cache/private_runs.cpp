@@ -7,7 +7,7 @@ namespace {
 
 // Bounds the probes' cost, and allows for a sweep at 200 MB a second.
 constexpr Duration kPeriodPerExtent = 5ms;
-constexpr unsigned kProbeStride = 97;
+constexpr unsigned kProbeStride = 97;  // odd, so that it comes to every place
 
 }  // namespace
 
@@ -24,6 +24,8 @@ bool PrivateRuns::is_long(const Holding& holding, unsigned first, unsigned end) 
 
 PageSet PrivateRuns::keep(Holding& holding, const PageSet& pages, unsigned times, Time now) {
   if (policy_.strict_saves) return {};
+  // A page that is still written takes the finished ones back with it. The quiet watch then sorts them out.
+  if (now < sharing_.patience_ended_at(holding.id) + 3 * options_.quiet) return {};
   const PageSet rewritten = sharing_.rewritten(holding.id, pages, times);
   PageSet kept = rewritten & holding.kept;
   (rewritten | holding.kept).for_each_run([&](unsigned first, unsigned end) {
@@ -72,12 +74,29 @@ Duration PrivateRuns::period(const Watched& watched) const {
       {options_.quiet, watched.patience, kPeriodPerExtent * static_cast<int64_t>(watched_.size())});
 }
 
+unsigned PrivateRuns::choose_probe(const Holding& holding, Watched& watched) {
+  PageSet unchanged;
+  for (unsigned place = 0; place < kExtentPages; place += kShortest) {
+    if (!holding.kept.has(place)) continue;
+    const uint64_t sum = hash_of(memory_.peek(holding.id.segment, holding.id.range(place, place + 1)));
+    if (std::exchange(watched.sums[place / kShortest], sum) == sum) unchanged |= PageSet::of(place);
+  }
+  watched.acquitted &= unchanged;
+  if (const unsigned suspect = (unchanged - watched.acquitted).next(0); suspect < kExtentPages) {
+    watched.acquitted |= PageSet::of(suspect);
+    return suspect;
+  }
+  do {
+    watched.walk = (watched.walk + kProbeStride) % kExtentPages;
+  } while (!holding.kept.has(watched.walk));
+  return watched.walk;
+}
+
 bool PrivateRuns::check(const Holding& holding, Time now) {
   Watched& watched = watched_.at(holding.id);
   schedule_.erase({watched.due, holding.id});
   if (!watched.probed_at) {
-    const unsigned next = holding.kept.next((watched.probe + kProbeStride) % kExtentPages);
-    watched.probe = next < kExtentPages ? next : holding.kept.next(0);
+    watched.probe = choose_probe(holding, watched);
     if (holdings_.protect(holding, watched.probe)) watched.probed_at = now;
   }
   // The period may have grown since the probe was set.
@@ -85,7 +104,7 @@ bool PrivateRuns::check(const Holding& holding, Time now) {
   const bool stopped = end <= now;
   if (stopped) {
     KS_PROBE("pages: a private run is no longer rewritten");
-    sharing_.on_patience_ended(holding.id, period(watched));
+    sharing_.on_patience_ended(holding.id, period(watched), now);
   }
   watched.due = stopped ? now + options_.quiet : end;
   schedule_.emplace(watched.due, holding.id);

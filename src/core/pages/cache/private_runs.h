@@ -13,14 +13,16 @@ namespace keyspan::pages {
 // would hold the program to the network's speed, and a crash would most likely find them unsaved all the
 // same. With strict saves there are none.
 //
-// To learn when the rewriting stops, one page of each extent is protected, another each time. Checksums would
-// cost a pass over memory, and would miss a write that changes nothing.
+// To learn when the rewriting stops, one page of each extent is protected, another each time. Checksums of
+// all would cost a pass over memory, and would miss a write that changes nothing. Those of a few only tell
+// where to look first, so that a finished run is found beside pages that are still written.
 class PrivateRuns {
  public:
   static constexpr unsigned kShortest = 16;
 
-  PrivateRuns(const PagePolicy& policy, const CacheOptions& options, Holdings& holdings, Sharing& sharing)
-      : policy_(policy), options_(options), holdings_(holdings), sharing_(sharing) {}
+  PrivateRuns(const PagePolicy& policy, const CacheOptions& options, Memory& memory, Holdings& holdings,
+              Sharing& sharing)
+      : policy_(policy), options_(options), memory_(memory), holdings_(holdings), sharing_(sharing) {}
 
   // Returns those of the open `pages` that are private, having been written `times` before, and keeps them.
   PageSet keep(Holding& holding, const PageSet& pages, unsigned times, Time now);
@@ -46,14 +48,19 @@ class PrivateRuns {
     Duration slowest{};             // answer to a probe
     std::optional<Time> probed_at;  // while it has had none
     unsigned probe = 0;
+    unsigned walk = 0;                                      // visits every kept page in turn
+    std::array<uint64_t, kExtentPages / kShortest> sums{};  // of pages that no run can avoid
+    PageSet acquitted;                                      // of those: probed since they last changed
     Time due;
   };
 
   bool is_long(const Holding& holding, unsigned first, unsigned end) const;
+  unsigned choose_probe(const Holding& holding, Watched& watched);
   Duration period(const Watched& watched) const;
 
   const PagePolicy& policy_;
   const CacheOptions& options_;
+  Memory& memory_;
   Holdings& holdings_;
   Sharing& sharing_;
   std::map<ExtentId, Watched> watched_;

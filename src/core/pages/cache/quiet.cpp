@@ -27,16 +27,19 @@ QuietWatch::Verdict QuietWatch::check(const Holding& holding, Time now) {
   Verdict verdict{unused - watched.spared};
   const PageSet pages = holding.open - holding.kept;
   watched.sums.resize(kExtentPages);
+  PageSet changed;
   pages.for_each_run([&](unsigned first, unsigned end) {
     const char* contents = memory_.peek(holding.id.segment, holding.id.range(first, end)).data();
     for (unsigned page = first; page < end; ++page, contents += kPageSize) {
       const uint64_t sum = hash_of({contents, kPageSize});
       if (watched.summed.has(page))
-        (watched.sums[page] == sum ? verdict.quiet : verdict.changed) |= PageSet::of(page);
+        (watched.sums[page] == sum ? verdict.quiet : changed) |= PageSet::of(page);
       watched.sums[page] = sum;
     }
   });
   watched.summed = pages;
+  // One change may be the first write to a page that was mapped ahead.
+  verdict.rewritten = changed & std::exchange(watched.changed, changed);
   return verdict;
 }
 

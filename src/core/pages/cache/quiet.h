@@ -15,8 +15,8 @@ namespace keyspan::pages {
 class QuietWatch {
  public:
   struct Verdict {
-    PageSet quiet;  // unused, or unchanged since the last check
-    PageSet changed;
+    PageSet quiet;      // unused, or unchanged since the last check
+    PageSet rewritten;  // changed since the last check, and also before it
   };
 
   QuietWatch(Duration period, Memory& memory) : period_(period), memory_(memory) {}
@@ -38,6 +38,7 @@ class QuietWatch {
     Time due;
     PageSet spared;  // unused, but expected to be
     PageSet summed;
+    PageSet changed;             // at the last check
     std::vector<uint64_t> sums;  // by place in the extent
   };
 

@@ -20,17 +20,27 @@ void Releaser::discount_guesses(uint32_t thread) {
   }
 }
 
-void Releaser::flush_writes(Process& process, const Lock& lock) {
-  const Footprint written = std::exchange(process.written, {});
+// Returns what the process had written.
+Footprint Releaser::flush_writes(Process& process, const Lock& lock) {
+  Footprint written = std::exchange(process.written, {});
   for (const auto& [extent, part] : written.parts()) {
     if (Holding* holding = holdings_.find(extent)) {
       const PageSet open = part.written & holding->open;
-      const PageSet kept = saver_.keep_private(*holding, open, Sharing::kPrivateAfter);
+      const PageSet kept =
+          saver_.keep_private(*holding, sharing_.often_released(extent, open), Sharing::kPrivateAfter);
       process.kept.add(extent, kept, Access::Write);
       if (open != kept) saver_.flush_promptly(*holding, open - kept, lock);
     }
     // Some may be on their way already.
     process.unsaved[extent] = outbox_.mark();
+  }
+  return written;
+}
+
+void Releaser::release_writes(Process& process, const Lock& lock) {
+  const Footprint written = flush_writes(process, lock);
+  for (const auto& [extent, part] : written.parts()) {
+    if (holdings_.attached(extent.segment) != nullptr) sharing_.on_release(extent, part.written);
   }
 }
 
@@ -53,7 +63,7 @@ void Releaser::flush_caller(const SyncCall& call, const Lock& lock, Outbox::Mark
   for (const uint32_t id : {call.process, host == process_of_.end() ? call.process : host->second}) {
     const auto process = processes_.find(id);
     if (process == processes_.end()) continue;
-    flush_writes(process->second, lock);
+    release_writes(process->second, lock);
     forget_saved(process->second.unsaved);
     for (const auto& [extent, mark] : process->second.unsaved)
       awaited[extent] = std::max(awaited[extent], mark);
@@ -76,7 +86,7 @@ void Releaser::start_saving(uint32_t id, const Footprint& needed) {
   if (process == processes_.end() || process->second.written.empty()) return;
   Footprint staying = process->second.written & needed;
   process->second.written = process->second.written - staying;
-  flush_writes(process->second, {});
+  release_writes(process->second, {});
   process->second.written = staying.written();
 }
 

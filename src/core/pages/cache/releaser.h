@@ -65,7 +65,8 @@ class Releaser {
 
   void flush_caller(const SyncCall& call, const Lock& lock, Outbox::Marks& awaited);
   void forget_saved(Outbox::Marks& marks) const;
-  void flush_writes(Process& process, const Lock& lock);
+  Footprint flush_writes(Process& process, const Lock& lock);
+  void release_writes(Process& process, const Lock& lock);
   void give_back_unused(uint32_t thread, Outbox::Marks& unsaved);
   void let_go(const ExtentId& extent, const PageSet& pages);
 

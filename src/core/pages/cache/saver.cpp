@@ -25,7 +25,7 @@ Saver::Saver(const PagePolicy& policy, const CacheOptions& options, const Clock&
       sharing_(sharing),
       stats_(stats),
       quiet_(options.quiet, memory),
-      private_runs_(policy, options, holdings, sharing) {}
+      private_runs_(policy, options, memory, holdings, sharing) {}
 
 void Saver::on_answer(const Holding& holding, const PageSet& pages) {
   const Time now = clock_.now();
@@ -242,7 +242,7 @@ void Saver::check_quiet(Time now) {
     if (holding.writable == holding.kept) continue;
     work += (holding.open - holding.kept).count() + 1;
     const QuietWatch::Verdict verdict = quiet_.check(holding, now);
-    sharing_.on_rewritten(holding.id, verdict.changed);
+    sharing_.on_rewritten(holding.id, verdict.rewritten);
     if (verdict.quiet.any()) flush(holding, verdict.quiet);
   }
   for (unsigned probes = 0; probes < kProbesPerTick && private_runs_.next_deadline() <= now; ++probes) {

@@ -34,6 +34,10 @@ void Sharing::on_grant(const Grant& grant, Time now) {
   if (!writes) return;
 
   extent.alone = (extent.alone | grant.pages) - past.shared;
+  past.shared.for_each([&](unsigned place) {
+    Page& page = extent.pages[place];
+    page.releases = page.writes == kMostWrites && page.releases == kPrivateAfter ? kPrivateAfter - 1 : 0;
+  });
   if ((grant.pages & extent.alone).any() && std::exchange(extent.saved, false))
     extent.lap = now - std::min(now, std::exchange(extent.taken_at, now));
   extent.foreign = (extent.foreign - grant.pages) | past.foreign;
@@ -127,7 +131,22 @@ void Sharing::on_rewritten(const ExtentId& id, const PageSet& pages) {
 }
 
 void Sharing::doubt_writes(const ExtentId& id, const PageSet& pages) {
-  pages.for_each([&](unsigned place) { extents_[id].pages[place].writes = 0; });
+  pages.for_each([&](unsigned place) {
+    Page& page = extents_[id].pages[place];
+    page.writes = page.releases = 0;
+  });
+}
+
+void Sharing::on_release(const ExtentId& id, const PageSet& pages) {
+  pages.for_each([&](unsigned place) {
+    uint8_t& releases = extents_[id].pages[place].releases;
+    releases = std::min<uint8_t>(releases + 1, kPrivateAfter);
+  });
+}
+
+PageSet Sharing::often_released(const ExtentId& id, const PageSet& pages) const {
+  const Extent& extent = in(id);
+  return pages.where([&](unsigned place) { return extent.pages[place].releases == kPrivateAfter; });
 }
 
 PageSet Sharing::rewritten(const ExtentId& id, const PageSet& pages, unsigned times) const {
@@ -154,7 +173,10 @@ Duration Sharing::patience(const ExtentId& id) const {
   return std::min(std::max(extent.patience, 2 * extent.lap), kLongestPatience);
 }
 
-void Sharing::on_patience_ended(const ExtentId& id, Duration waited) { extents_[id].patience = 2 * waited; }
+void Sharing::on_patience_ended(const ExtentId& id, Duration waited, Time now) {
+  extents_[id].patience = 2 * waited;
+  extents_[id].patience_ended_at = now;
+}
 
 void Sharing::forget(SegmentId segment) {
   extents_.erase(extents_.lower_bound({segment, 0}), extents_.upper_bound({segment, UINT64_MAX}));

@@ -35,6 +35,13 @@ class Sharing {
   // The pages have been written again under the same right.
   void on_rewritten(const ExtentId& extent, const PageSet& pages);
 
+  // A release has found the pages written.
+  void on_release(const ExtentId& extent, const PageSet& pages);
+
+  // Those of `pages` that enough releases in a row have found written for them to be private. Only releases
+  // tell writes apart: a page that is mapped long before its write may be saved many times meanwhile.
+  PageSet often_released(const ExtentId& extent, const PageSet& pages) const;
+
   // The pages were mapped for writing, but perhaps never written, so their count starts again.
   void doubt_writes(const ExtentId& extent, const PageSet& pages);
 
@@ -54,7 +61,8 @@ class Sharing {
 
   // How long to wait for private pages to be written again. It grows each time that proves too short.
   Duration patience(const ExtentId& extent) const;
-  void on_patience_ended(const ExtentId& extent, Duration waited);
+  void on_patience_ended(const ExtentId& extent, Duration waited, Time now);
+  Time patience_ended_at(const ExtentId& extent) const { return in(extent).patience_ended_at; }
 
   void forget(SegmentId segment);
 
@@ -73,6 +81,7 @@ class Sharing {
     std::array<Dropping, 2> dropping;  // by that
     uint8_t versions = 0;              // used in a row, with none skipped
     uint8_t writes = 0;                // in a row, with no other node's use between
+    uint8_t releases = 0;              // likewise
 
     Dropping& after(Access use) { return dropping[static_cast<size_t>(use)]; }
     const Dropping& now() const { return dropping[static_cast<size_t>(last_use)]; }
@@ -96,6 +105,7 @@ class Sharing {
     bool saved = true;  // since then
     Duration lap{};     // between the last two takings
     Duration patience{};
+    Time patience_ended_at = Time::min();
   };
 
   const Extent& in(const ExtentId& extent) const;

@@ -115,11 +115,16 @@ WorkingSets::Ending WorkingSets::begin_call(const SyncCall& call, Time now) {
   } else {
     ending.worked = close_work(thread);
   }
+  Entry* lock = find(lock_cue(call.key));
+  const SyncCall& taking = ending.lock != Lock() ? thread.call : call;
+  if (lock != nullptr && taking.move == SyncCall::Move::Exclude) lock->excludes = true;
+  const bool gives_back =
+      ending.lock != Lock() || (lock != nullptr && lock->excludes && call.move == SyncCall::Move::Take);
   const uint64_t repeats = std::ranges::count(thread.keys, call.key);
   if (thread.keys.size() < kMostKeys) thread.keys.push_back(call.key);
   thread.context = cue_of({call.thread, thread.signature, call.key, repeats});
   thread.call = call;
-  if (ending.lock != Lock()) thread.call.move = SyncCall::Move::Other;
+  if (gives_back) thread.call.move = SyncCall::Move::Other;
   thread.trail = Trail();
   thread.hunch.reset();
   return ending;
