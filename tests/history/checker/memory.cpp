@@ -31,11 +31,12 @@ std::vector<DeadNode> dead_nodes(const History& history) {
 }
 
 // The start of its last releasing call that returned.
-Nanos last_release(const Process& process) {
+Nanos last_release(const Process& process, bool taking_counts = false) {
   Nanos start = 0;
   for (const Record& record : process.records) {
-    if (record.succeeded() && (record.kind == Kind::Release || record.kind == Kind::Send))
-      start = record.start;
+    const bool releases = record.kind == Kind::Release || record.kind == Kind::Send ||
+                          (taking_counts && record.kind == Kind::Acquire);
+    if (record.succeeded() && releases) start = record.start;
   }
   return start;
 }
@@ -95,7 +96,7 @@ std::map<uint32_t, Nanos> pages_at_risk(const History& history, const std::vecto
     const bool strict = history.assumed.strict_saves;
     std::set<uint32_t> pages = strict ? std::set<uint32_t>() : foreseen_pages(history, node);
     Nanos by_any = 0;
-    for (const Process* process : node.processes) by_any = std::max(by_any, last_release(*process));
+    for (const Process* process : node.processes) by_any = std::max(by_any, last_release(*process, true));
     for (const Process* process : node.processes) {
       const Nanos released = strict ? by_any : last_release(*process);
       for (const Record& record : process->records) {
