@@ -3,11 +3,13 @@
 
 #include <fcntl.h>
 #include <linux/futex.h>
+#include <netinet/in.h>
 #include <sys/mman.h>
 #include <sys/msg.h>
 #include <sys/resource.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
+#include <sys/socket.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -35,6 +37,7 @@ sigjmp_buf recovery;
 char* base = nullptr;
 char* second_view = nullptr;
 const char* file = nullptr;
+std::array<int, 2> lender{};
 std::thread churner;
 std::atomic<bool> resting = false;
 
@@ -113,6 +116,25 @@ long grow(long, long megabytes) {
   return madvise(heap, size, MADV_POPULATE_READ);
 }
 
+// Sends pages without a copy to a peer that reads nothing, until the socket is full. Answers with the bytes.
+long send_unread(long first, long count) {
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  auto* name = reinterpret_cast<sockaddr*>(&address);
+  socklen_t size = sizeof(address);
+  const int listener = socket(AF_INET, SOCK_STREAM, 0);
+  const int sender = socket(AF_INET, SOCK_STREAM, 0);
+  const int on = 1;
+  if (bind(listener, name, size) != 0 || listen(listener, 1) != 0 ||
+      getsockname(listener, name, &size) != 0 ||
+      setsockopt(sender, SOL_SOCKET, SO_ZEROCOPY, &on, sizeof(on)) != 0 || connect(sender, name, size) != 0)
+    return -errno;
+  long total = 0;
+  for (long sent = 0; sent >= 0;
+       sent = send(sender, base + first * kPage, count * kPage, MSG_ZEROCOPY | MSG_DONTWAIT))
+    total += sent;
+  return total;
+}
+
 const std::map<std::string, std::function<long(long page, long value)>> kCommands = {
     {"load", [](long page, long) { return word(page); }},
     {"store", store},
@@ -159,6 +181,14 @@ const std::map<std::string, std::function<long(long page, long value)>> kCommand
        resting = false;
        return 0;
      }},
+    // Lends a page to a pipe past the shim, which takes a plain reference as an exiting process does.
+    {"lend",
+     [](long page, long) {
+       const iovec part{base + page * kPage, 1};
+       return pipe(lender.data()) == 0 ? marked(SYS_vmsplice, lender[1], &part, 1, 0) : -errno;
+     }},
+    {"send-unread", send_unread},
+    {"take-back", [](long, long) { return close(lender[0]) | close(lender[1]); }},
     {"msgsnd", [](long, long type) { return msgsnd(msgget(IPC_PRIVATE, 0600), &type, 0, 0); }},
     {"semop",
      [](long, long change) {
@@ -178,6 +208,16 @@ const std::map<std::string, std::function<long(long page, long value)>> kCommand
     {"move-second-view", move_second_view},
     {"detach-second-view", [](long, long) { return shmdt(second_view); }},
     {"detach-both-views", [](long, long) { return shmdt(base) | shmdt(second_view); }},
+    // Until the word changes, in short waits through libc.
+    {"doze-while",
+     [](long page, long value) {
+       const timespec moment{0, 5'000'000};
+       while (syscall(SYS_futex, &word(page), FUTEX_WAIT, value, &moment) == 0 || errno == ETIMEDOUT)
+         continue;
+       return word(page);
+     }},
+    {"wait-once",
+     [](long page, long value) { return syscall(SYS_futex, &word(page), FUTEX_WAIT, value, nullptr); }},
     {"wake", [](long page, long count) { return syscall(SYS_futex, &word(page), FUTEX_WAKE, count); }},
     {"remove", [](long page, long) { return madvise(base + page * kPage, kPage, MADV_REMOVE); }},
     {"advise",

@@ -1,5 +1,6 @@
 """Threads asleep on a futex in a segment."""
 
+import errno
 import time
 from pathlib import Path
 
@@ -34,10 +35,8 @@ def test_a_wake_outlasts_a_sleeper_on_a_dead_machine(cluster):
     living, dead, waker = (Puppet(cluster, node) for node in (1, 4, 0))
     for sleeper in (living, dead):
         assert sleeper.ask("load", 0) == 0
-        sleeper.tell("sleep-once", 0, 0)
-    # Going to sleep takes the page for writing, and a crash just then would lose it. A read saves it.
+        sleeper.tell("wait-once", 0, 0)
     eventually(lambda: undisturbed_for_a_second([living, dead]))
-    assert waker.ask("load", 0) == 0
     cluster.drill("crash", 4)
     eventually(lambda: waker.ask("wake", 0, 2) == 1)
     assert living.answer() == 0
@@ -57,3 +56,35 @@ def test_a_sleeper_wakes_after_its_attachment_has_gone(machines, change):
         assert waker.ask("store", 0, 1) == 1
         waker.ask("wake", 0, 1)
         assert sleeper.answer() == 0
+
+
+def test_futex_calls_through_libcs_syscall_put_no_page_at_risk(waiting):
+    owner, dozer, sleeper, waker = (Puppet(waiting, node) for node in (0, 4, 4, 4))
+    assert [owner.ask("store", page, 7) for page in range(3)] == [7] * 3
+    dozer.tell("doze-while", 0, 7)
+    sleeper.tell("wait-once", 1, 7)
+    eventually(lambda: undisturbed_for_a_second([sleeper]))
+    assert owner.ask("wake", 1, 1) == 1
+    assert sleeper.answer() == 0
+    assert waker.ask("wake", 2, 1) == 0
+    assert waiting.ask_agent(4, "activity")["counters"]["pages_saved"] == 0
+    waiting.drill("crash", 4)
+    assert [owner.ask("store", page, 8) for page in range(3)] == [8] * 3
+
+
+def test_a_sleeper_through_libcs_syscall_wakes_when_its_word_changes(cluster):
+    sleeper, writer = Puppet(cluster, 1), Puppet(cluster, 0)
+    for value in (0, 7):
+        sleeper.tell("wait-once", 0, value)
+        eventually(lambda: undisturbed_for_a_second([sleeper]))
+        assert writer.ask("store", 0, value + 7) == value + 7
+        assert sleeper.answer() == 0
+
+
+@pytest.mark.xfail(strict=True, reason="the kernel faults to write a futex's page, and the shim does not see this wait")
+def test_an_inline_futex_wait_puts_no_page_at_risk(cluster):
+    owner, sleeper = Puppet(cluster, 0), Puppet(cluster, 4)
+    assert owner.ask("store", 0, 7) == 7
+    assert sleeper.ask("sleep-once", 0, 0) == -errno.EAGAIN
+    assert owner.ask("load", 0) == 7
+    assert cluster.ask_agent(4, "activity")["counters"]["pages_saved"] == 0

@@ -80,6 +80,7 @@ void AttachServer::handle(ConnectionId id, const Request& request, os::Fd& descr
   if (request.verb == Verb::Attach && !connection.promise) return attach(id, request);
   if (request.verb == Verb::Mapped && connection.promise) return mapped(id, *space, request.address);
   if (request.verb == Verb::Zero || request.verb == Verb::ClearLost) return zero(id, *space, request);
+  if (request.verb == Verb::View) return view(id, *space, request.address);
   if (request.verb == Verb::Wake) return wake(id, *space, request);
   if (request.verb != Verb::Cancel) return close(id);
   break_promise(connection);
@@ -177,6 +178,15 @@ void AttachServer::zero(ConnectionId id, Space& space, const Request& request) {
         }
         finish(report.lost_shards == 0 ? 0 : -EIO);
       });
+}
+
+void AttachServer::view(ConnectionId id, Space& space, uint64_t address) try {
+  const Mapping* mapping = space.layout().find(address);
+  if (mapping == nullptr) return reply(id, -EFAULT);
+  const os::Fd memfd = segments_.file(mapping->segment).open(false);
+  reply(id, mapping->page_at(address) * kPageSize, memfd.get());
+} catch (const std::system_error&) {
+  reply(id, -ENOMEM);
 }
 
 void AttachServer::wake(ConnectionId id, Space& space, const Request& request) {

@@ -59,6 +59,7 @@ class AttachServer final : private sysv::Waiter {
   void attach(ConnectionId id, const Request& request);
   void mapped(ConnectionId id, Space& space, uint64_t address);
   void zero(ConnectionId id, Space& space, const Request& request);
+  void view(ConnectionId id, Space& space, uint64_t address);
   void wake(ConnectionId id, Space& space, const Request& request);
   void break_promise(Connection& connection);
   void reply(ConnectionId id, int64_t value, int descriptor = -1, std::string_view reason = {});

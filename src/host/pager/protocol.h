@@ -69,7 +69,12 @@ enum class Verb : uint32_t {
   Zero,       // MADV_REMOVE of `length` bytes at `address`, within one mapping
   ClearLost,  // kAdviceClearLost at `address`
   Wake,  // wakes up to `length` sleepers of other nodes on the futex at `address`; `flags` is the bit set
+  View,  // the reply carries a read-only memfd of the segment at `address`, and is that page's offset
 };
+
+// A futex wait through a view has this, plus the word's address in its attachment, for its unused second
+// word.
+inline constexpr uint64_t kViewTag = uint64_t{0x4B53} << 48;
 
 struct Request {
   Verb verb;

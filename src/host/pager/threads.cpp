@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <sys/syscall.h>
 
 #include <atomic>
 #include <csignal>
@@ -17,6 +18,7 @@ namespace keyspan::pager {
 namespace {
 
 constexpr int kMaxWriters = 16;
+constexpr size_t kSecondWord = 5;  // of a futex call, among the fields of /proc/THREAD/syscall
 
 std::vector<std::string> proc_fields(pid_t thread, const char* name) {
   const os::Fd file = os::open_proc(thread, name);
@@ -39,7 +41,20 @@ Activity activity_of(Space& space, pid_t thread) {
   for (size_t i = 0; i < activity.arguments.size(); ++i) {
     activity.arguments[i] = std::strtoull(fields[i + 1].c_str(), nullptr, 16);
   }
+  if ((activity.call == SYS_futex || activity.call == SYS_restart_syscall) && fields.size() > kSecondWord) {
+    const uint64_t word = std::strtoull(fields[kSecondWord].c_str(), nullptr, 16) ^ kViewTag;
+    if (word >> kAddressBits == 0 && (word - activity.arguments[0]) % pages::kPageSize == 0)
+      activity.arguments[0] = word;
+  }
   return activity;
+}
+
+bool is_direct(pid_t thread, int descriptor) {
+  const std::string info = os::read_proc(thread, "fdinfo/" + std::to_string(descriptor));
+  constexpr std::string_view kLabel = "flags:";
+  const size_t label = info.find(kLabel);
+  return label != std::string::npos &&
+         (std::strtol(&info[label + kLabel.size()], nullptr, 8) & O_DIRECT) != 0;
 }
 
 std::optional<uint64_t> turns_of(pid_t thread) {

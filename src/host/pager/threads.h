@@ -16,12 +16,15 @@ namespace keyspan::pager {
 // What a thread is doing. One that has gone is neither running nor in a call.
 struct Activity {
   bool running = false;
-  long call = -1;  // the system call that it sleeps in
-  std::array<uint64_t, 3> arguments{};
+  long call = -1;                       // the system call that it sleeps in
+  std::array<uint64_t, 3> arguments{};  // a futex in a view has its address in the attachment
 };
 
 // The kernel makes this wait for an exec, so a thread that cannot be looked at just now counts as running.
 Activity activity_of(Space& space, pid_t thread);
+
+// Whether a descriptor of the thread is open for direct I/O.
+bool is_direct(pid_t thread, int descriptor);
 
 // How many times the thread has been given a processor.
 std::optional<uint64_t> turns_of(pid_t thread);

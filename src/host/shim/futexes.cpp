@@ -1,5 +1,7 @@
 #include "shim/futexes.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 
 #include "shim/agent.h"
@@ -37,10 +39,41 @@ std::optional<long> refuse_if(bool refused) {
   return -ENOSYS;
 }
 
+// The kernel finds a futex by faulting to write its page, which this node's crash would then lose. It settles
+// for reading where it cannot write, so calls go through a read-only mapping of that page. The pager does not
+// guard this one: it shows zeros while the page is on another node.
+class View {
+ public:
+  explicit View(uintptr_t word) : word_(word) {
+    int memfd = -1;
+    const long offset = PagerLink().ask({.verb = pager::Verb::View, .address = word}, -1, &memfd);
+    if (memfd < 0) return;
+    page_ = raw(SYS_mmap, 0, kPageSize, PROT_READ, MAP_SHARED, memfd, offset);
+    raw(SYS_close, memfd);
+  }
+  View(const View&) = delete;
+  ~View() {
+    if (!failed(page_)) raw(SYS_munmap, page_, kPageSize);
+  }
+
+  // A process with no descriptor or mapping to spare uses the attachment.
+  uintptr_t word() const { return failed(page_) ? word_ : page_ + word_ % kPageSize; }
+
+ private:
+  uintptr_t word_;
+  long page_ = -ENOMEM;
+};
+
+std::optional<uint32_t> value_of(uintptr_t word) {
+  uint32_t value = 0;
+  return OwnMemory().read(word, &value, sizeof(value)) ? std::optional(value) : std::nullopt;
+}
+
 // This node's sleepers go first.
 long wake(uintptr_t word, int count, uint32_t bits) {
   count = std::max(count, 1);  // as Linux does
-  const long here = raw(SYS_futex, word, FUTEX_WAKE_BITSET, count, 0, 0, bits);
+  const long here =
+      raw(SYS_futex, value_of(word) ? View(word).word() : word, FUTEX_WAKE_BITSET, count, 0, 0, bits);
   if (failed(here) || here == count) return here;
   const long elsewhere = PagerLink().ask({.verb = pager::Verb::Wake,
                                           .flags = static_cast<int32_t>(bits),
@@ -51,6 +84,21 @@ long wake(uintptr_t word, int count, uint32_t bits) {
 }
 
 }  // namespace
+
+std::optional<long> segment_futex_wait(const programs::SystemCall& call) {
+  const auto& [word, operation, expected, timeout, unused, bits] = call.arguments;
+  const int command = static_cast<int>(operation) & ~FUTEX_CLOCK_REALTIME;
+  if (call.number != SYS_futex || (command != FUTEX_WAIT && command != FUTEX_WAIT_BITSET) ||
+      !is_in_segment(word))
+    return std::nullopt;
+  const View view(word);
+  if (!value_of(word)) return std::nullopt;
+  for (;;) {
+    const long result =
+        raw(SYS_futex, view.word(), operation, expected, timeout, pager::kViewTag + word, bits);
+    if (result != -EAGAIN || value_of(word) != static_cast<uint32_t>(expected)) return result;
+  }
+}
 
 std::optional<long> segment_futex(const programs::SystemCall& call) {
   if (!may_reach_other_nodes(call)) return std::nullopt;

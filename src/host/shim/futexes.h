@@ -1,7 +1,7 @@
 #pragma once
 
-// Futex calls on a word in a segment, other than those inside the shared libc. A wait needs nothing here; see
-// pager/futex_watch.h.
+// Futex calls on a word in a segment, other than those inside the shared libc. See pager/futex_watch.h for
+// how sleepers are woken.
 
 #include <linux/futex.h>
 
@@ -29,5 +29,8 @@ constexpr bool may_reach_other_nodes(const programs::SystemCall& call) {
 
 // Takes any system call. Returns its value or -errno if it was such a call, and has been made or refused.
 std::optional<long> segment_futex(const programs::SystemCall& call);
+
+// The same for a wait that segment_futex() has left. Not for the tracer, whose visits take no signals.
+std::optional<long> segment_futex_wait(const programs::SystemCall& call);
 
 }  // namespace keyspan::shim

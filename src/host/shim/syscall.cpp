@@ -94,6 +94,10 @@ T* pointer(long word) {
         result = *made;
         return true;
       }
+      if (const std::optional<long> made = segment_futex_wait(call)) {
+        result = *made;
+        return true;
+      }
       if (const std::optional<long> made = vectored_io(call)) {
         result = *made;
         return true;
