@@ -21,6 +21,7 @@ client(watcher-static watcher.c STATIC)
 client(pinner pinner.c)
 client(timer-static timer.c STATIC)
 client(spawner-static spawner.c STATIC)
+client(pinner-static pinner.c STATIC)
 
 foreach(name detached escapee grouper pestered renumberer seeker sleeper)
   client(${name} ${name}.c)

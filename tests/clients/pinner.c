@@ -160,17 +160,28 @@ static void work_beside(void) {
   pthread_join(thread, NULL);
 }
 
-// A pipe takes a plain reference, as NFS does. This releases with a written page in one, and reads the pipe
-// after a line of input.
+static int post(void) { return semop(semget(IPC_PRIVATE, 1, 0600), &(struct sembuf){0, 1, 0}, 1); }
+
+// Releases with a written page in a pipe, and reads the pipe after a line of input.
 static void lend_to_a_pipe(void) {
   int ends[2];
   char lent[4] = "";
-  memory[0] = 1;
+  strcpy(memory + 1, "ELF");
   if (pipe(ends) != 0 || vmsplice(ends[1], &(struct iovec){memory + 1, 3}, 1, 0) != 3) exit(1);
-  printf("%d\n", semop(semget(IPC_PRIVATE, 1, 0600), &(struct sembuf){0, 1, 0}, 1));
+  memory[0] = 1;
+  printf("%d\n", post());
+  getchar();
+  if (read(ends[0], lent, 3) == 3) puts(lent);
+}
+
+// Releases, after a line of input, beside a transfer out of a written page.
+static void release_beside_a_write(void) {
+  pthread_t thread;
+  pthread_create(&thread, NULL, transfer_once, NULL);
   getchar();
   strcpy(memory + 1, "ELF");
-  if (read(ends[0], lent, 3) == 3) puts(lent);
+  printf("%d\n", post());
+  getchar();
 }
 
 int main(int argc, char** argv) {
@@ -185,6 +196,7 @@ int main(int argc, char** argv) {
   if (!strcmp(action, "forking") || !strcmp(action, "contend")) contend();
   if (scatters) scatter(action[7] - '0');
   if (!strcmp(action, "pipe")) lend_to_a_pipe();
+  if (!strcmp(action, "sending")) release_beside_a_write();
   if (!strcmp(action, "beside")) work_beside();
   if (!strcmp(action, "once")) transfer_once(NULL), getchar();
   if (!strcmp(action, "overlap")) {

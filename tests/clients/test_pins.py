@@ -51,6 +51,10 @@ def thief(cluster, key):
     stop(process)
 
 
+def pages_saved(cluster):
+    return cluster.ask_agent(0, "activity")["counters"]["pages_saved"]
+
+
 def line_of(stream):
     assert select.select([stream], [], [], 60)[0], "no answer"
     return stream.readline()
@@ -116,14 +120,25 @@ def test_the_holder_can_store_and_release_meanwhile(start, hold, wanted):
     assert (taker or start(1, "take")).stdout.read() == "attached\nELF\n"
 
 
-def test_a_plain_reference_keeps_the_page_but_not_a_release(start):
-    holder = start(0, "pipe")
+@pytest.mark.parametrize("program", [PINNER, PINNER.with_name("pinner-static")], ids=["dynamic", "static"])
+def test_a_page_that_was_given_to_a_pipe_is_saved_at_a_release(cluster, key, start, program):
+    before = pages_saved(cluster)
+    holder = cluster.start(0, [program, "pipe", key], **PIPES)
     assert line_of(holder.stdout) == "0\n"
-    taker = start(1, "take")
-    assert "is pinned" in line_of(holder.stderr)
+    assert pages_saved(cluster) > before
+    assert start(1, "take").stdout.read() == "attached\nELF\n"
+    assert holder.communicate("\n", timeout=60)[0] == "ELF\n"
+
+
+def test_a_release_waits_for_a_transfer_out_of_a_written_page(cluster, hold):
+    holder, gate = hold("sending", "write")
     print(file=holder.stdin, flush=True)
-    assert line_of(holder.stdout) == "ELF\n"
-    assert taker.stdout.read() == "attached\nELF\n"
+    assert "releases wait for page 0" in line_of(holder.stderr)
+    assert not select.select([holder.stdout], [], [], 0)[0]
+    before = pages_saved(cluster)
+    gate.unlink()
+    assert {holder.stdout.readline(), holder.stdout.readline()} == {"right\n", "0\n"}
+    assert pages_saved(cluster) > before
 
 
 def test_pins_that_always_overlap_do_not_starve_another_node(start, hold):

@@ -77,7 +77,7 @@ struct Leaving {
 // Pages that must stay for now: the kernel holds them for I/O, which no page table can stop.
 struct Busy {
   PageSet pages;
-  PageSet lasting;   // those of them that a releasing call should not wait for
+  PageSet lasting;   // those of them that count as still being written, so that no release waits
   Duration retry{};  // when to ask again
 };
 

@@ -2,9 +2,13 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <sys/syscall.h>
 
 #include <bit>
 #include <ranges>
+
+#include "os/proc.h"
+#include "pager/threads.h"
 
 namespace keyspan::pager {
 namespace {
@@ -15,11 +19,10 @@ using pages::PageRange;
 using pages::PageSet;
 using pages::SegmentId;
 
-// How long a releasing call waits for a page. An I/O hold can outlast its read by a moment. Any other
-// reference may well be the kernel's own, such as that of a process on its way out, and is also given one
-// drain.
-constexpr Duration kPatienceWithIo = 10ms;
-constexpr Duration kPatienceWithReferences = 100ms;
+// A release waits for every reference to a page, but cannot outwait a pin that lasts as long as the program
+// likes: that of registered memory, or of a transfer into the page. Such a page is still being written.
+constexpr Duration kLongestBriefPin = 1s;
+constexpr Duration kBetweenLooksForSenders = 50ms;
 
 constexpr Duration kBetweenDrains = 1ms;
 constexpr Duration kFirstHoldBack = 250ms;
@@ -151,9 +154,8 @@ pages::Busy IoHolds::note(const Leaving& leaving, const Found& found) {
     Wait& wait = waits_.try_emplace({leaving.segment, leaving.first + place}, Wait{now}).first->second;
     if (leaving.reason == Leaving::Reason::Recalled) wait.recalled = std::min(wait.recalled, now);
     const bool held_for_io = found.held_for_io.has(place);
-    if (held_for_io ? now - wait.since >= kPatienceWithIo
-                    : now - wait.since >= kPatienceWithReferences && drained_up_to_ >= wait.since)
-      busy.lasting |= PageSet::of(place);
+    wait.lasting = held_for_io && (wait.lasting || is_lasting(leaving.segment, wait.since));
+    if (wait.lasting) busy.lasting |= PageSet::of(place);
     const Duration waited = now - (wait.recalled == kNever ? wait.since : wait.recalled);
     busy.retry = std::min(busy.retry, retry_after(waited));
     if (!held_for_io) start_drain(waited);
@@ -161,14 +163,39 @@ pages::Busy IoHolds::note(const Leaving& leaving, const Found& found) {
   return busy;
 }
 
+// A pin does not say which way its data goes, but a thread that waits for a write of its own does.
+bool IoHolds::is_lasting(SegmentId segment, Time since) {
+  const Time now = wiring_.now();
+  if (now - since < kBetweenLooksForSenders) return false;
+  Senders& senders = senders_[segment];
+  if (now >= senders.next_look) {
+    senders.next_look = now + kBetweenLooksForSenders;
+    if (has_sender(segment)) senders.seen = now;
+  }
+  return now - std::max(since, senders.seen) >= kLongestBriefPin;
+}
+
+bool IoHolds::has_sender(SegmentId segment) {
+  for (Space* space : segments_.users(segment)) {
+    for (const pid_t thread : os::threads_of(spaces_.owner(space->id()).host_pid)) {
+      const Activity activity = activity_of(*space, thread);
+      if (activity.call == SYS_write || activity.call == SYS_pwrite64) {
+        const Mapping* mapping = space->layout().find(activity.arguments[1]);
+        if (mapping != nullptr && mapping->segment == segment) return true;
+      } else if (activity.call == SYS_writev || activity.call == SYS_pwritev ||
+                 activity.call == SYS_pwritev2) {
+        if (is_direct(thread, static_cast<int>(activity.arguments[0]))) return true;
+      }
+    }
+  }
+  return false;
+}
+
 // A drain disturbs every core, so a reference that outlasts one is given ever longer to go by itself.
 void IoHolds::start_drain(Duration waited) {
   if (last_drain_ > wiring_.now() - std::max(kBetweenDrains, waited / 2)) return;
   last_drain_ = kNever;
-  drainer_.run(drain_every_core, [this, began = wiring_.now()] {
-    last_drain_ = wiring_.now();
-    drained_up_to_ = began;
-  });
+  drainer_.run(drain_every_core, [this] { last_drain_ = wiring_.now(); });
 }
 
 void IoHolds::on_dropped(SegmentId segment, PageRange range, const Folios& folios) {
@@ -178,6 +205,7 @@ void IoHolds::on_dropped(SegmentId segment, PageRange range, const Folios& folio
 
 void IoHolds::forget(SegmentId segment) {
   stashes_.erase(segment);
+  senders_.erase(segment);
   waits_.erase(waits_.lower_bound({segment, 0}), waits_.upper_bound({segment, UINT64_MAX}));
 }
 
@@ -199,8 +227,12 @@ void IoHolds::sweep() {
   const Time now = wiring_.now();
   absl::erase_if(reported_, [&](const auto& entry) { return entry.second < now - kBetweenReports; });
   for (const auto& [key, wait] : waits_) {
-    if (wait.recalled < now - kFirstReport && !reported_.contains(key.first))
+    if (reported_.contains(key.first)) continue;
+    if (wait.recalled < now - kFirstReport) {
       report(key.first, fmt::format("another machine waits for page {}, which is pinned", key.second));
+    } else if (wait.recalled == kNever && wait.since < now - kFirstReport && !wait.lasting) {
+      report(key.first, fmt::format("releases wait for page {}, which is pinned", key.second));
+    }
   }
   for (const auto& [segment, since] : stashes_) {
     if (since < now - kFirstReport && !reported_.contains(segment))
@@ -214,7 +246,7 @@ void IoHolds::report(SegmentId segment, const std::string& what) {
   const std::string name =
       segments_.in_use(segment) ? fmt::format("segment {}", segments_.shmid(segment)) : "a detached segment";
   const std::string text = fmt::format(
-      "shared memory, {}: {} on this machine by unfinished direct I/O, a pipe or a driver. "
+      "shared memory, {}: {} on this machine by unfinished direct I/O, a zero-copy send or a driver. "
       "Memory that stays registered with a device cannot be shared between machines.",
       name, what);
   spdlog::warn("{}", text);

@@ -47,6 +47,13 @@ class IoHolds {
   struct Wait {
     Time since;
     Time recalled = kNever;
+    bool lasting = false;
+  };
+
+  // Threads that write from a segment to a file.
+  struct Senders {
+    Time seen;
+    Time next_look;
   };
 
   struct Found {
@@ -60,6 +67,8 @@ class IoHolds {
   Found find_after_drain(const pages::Leaving& leaving, const pages::PageSet& pages);
   pages::PageSet protect(const pages::Leaving& leaving, const pages::PageSet& pages);
   pages::Busy note(const pages::Leaving& leaving, const Found& found);
+  bool is_lasting(pages::SegmentId segment, Time since);
+  bool has_sender(pages::SegmentId segment);
   void start_drain(Duration waited);
   void report(pages::SegmentId segment, const std::string& what);
 
@@ -71,10 +80,10 @@ class IoHolds {
   absl::btree_map<PageKey, Wait> waits_;
   absl::btree_map<pages::SegmentId, Time> stashes_;  // since when each file has had one
   Time next_put_back_;
+  absl::btree_map<pages::SegmentId, Senders> senders_;
   absl::btree_map<pages::SegmentId, Time> reported_;  // lately
   os::Workers drainer_{wiring_.loop, 1};
-  Time last_drain_;     // when it ended; kNever during one
-  Time drained_up_to_;  // when the last that has ended began
+  Time last_drain_;  // when it ended; kNever during one
 };
 
 }  // namespace keyspan::pager

@@ -1,12 +1,14 @@
 // A direct transfer keeps each page held while it faults on the next, and a held page cannot leave its
 // node. Transfers that all take pages in ascending order cannot wait for each other in a circle. Any other
-// goes through a private buffer, and so holds no page of a segment.
+// goes through a private buffer, and so holds no page of a segment. So do vmsplice and zero-copy sends, which
+// would hold their pages until somebody reads the data, so that they could be neither saved nor moved.
 
 #include "shim/vectored_io.h"
 
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/statfs.h>
 #include <sys/uio.h>
 
@@ -29,6 +31,9 @@ KS_NEXT(preadv, ssize_t(int, const iovec*, int, off_t))
 KS_NEXT(pwritev, ssize_t(int, const iovec*, int, off_t))
 KS_NEXT(preadv2, ssize_t(int, const iovec*, int, off_t, int))
 KS_NEXT(pwritev2, ssize_t(int, const iovec*, int, off_t, int))
+KS_NEXT(sendmsg, ssize_t(int, const msghdr*, int))
+KS_NEXT(sendto, ssize_t(int, const void*, size_t, int, const sockaddr*, socklen_t))
+KS_NEXT(vmsplice, ssize_t(int, const iovec*, size_t, unsigned))
 
 uintptr_t start_of(const iovec& part) { return reinterpret_cast<uintptr_t>(part.iov_base); }
 bool is_shared(const iovec& part) { return touches_segment(start_of(part), part.iov_len); }
@@ -67,14 +72,27 @@ bool may_hold_for_io(long fd) {
          ((flags & O_DIRECT) != 0 || system.f_type == FUSE_SUPER_MAGIC);
 }
 
+bool would_lend(std::span<const iovec> parts) {
+  return std::ranges::none_of(parts, [](const iovec& part) { return part.iov_len > SSIZE_MAX; }) &&
+         std::ranges::any_of(parts, is_shared);
+}
+
+// How many of the call's bytes go through a private buffer: none, or as many as it could transfer.
+size_t bytes_to_bounce(long number, long fd, std::span<const iovec> parts) {
+  if (number != SYS_vmsplice) return descends(parts) && may_hold_for_io(fd) ? kLongestTransfer : 0;
+  if (!would_lend(parts)) return 0;
+  const long capacity = raw(SYS_fcntl, fd, F_GETPIPE_SZ);
+  return failed(capacity) || (raw(SYS_fcntl, fd, F_GETFL) & O_ACCMODE) == O_RDONLY ? 0 : capacity;
+}
+
 // `buffer` has room for the list and for each shared part. Empty if one of those cannot be used: the kernel
 // then says exactly what becomes of the call.
-std::optional<long> bounce(const programs::SystemCall& call, bool reads, std::span<const iovec> parts,
-                           std::span<char> buffer) {
+template <class Call>
+std::optional<long> bounce_in(std::span<char> buffer, std::span<const iovec> parts, size_t left, bool reads,
+                              Call call) {
   const OwnMemory memory;
   const std::span copies(reinterpret_cast<iovec*>(buffer.data()), parts.size());
   buffer = buffer.subspan(whole_pages(parts.size_bytes()));
-  size_t left = kLongestTransfer;
   for (size_t i = 0; i < parts.size(); ++i) {
     const iovec part = copies[i] = {parts[i].iov_base, std::min(parts[i].iov_len, left)};
     left -= part.iov_len;
@@ -88,8 +106,7 @@ std::optional<long> bounce(const programs::SystemCall& call, bool reads, std::sp
       return std::nullopt;
   }
 
-  const auto& [fd, list, count, offset, high, flags] = call.arguments;
-  const long total = raw(call.number, fd, copies.data(), count, offset, high, flags);
+  const long total = call(copies.data());
   for (long i = 0, done = 0; reads && done < total; done += copies[i++].iov_len) {
     const size_t length = std::min<size_t>(copies[i].iov_len, total - done);
     if (copies[i].iov_base != parts[i].iov_base &&
@@ -97,6 +114,43 @@ std::optional<long> bounce(const programs::SystemCall& call, bool reads, std::sp
       return -EFAULT;
   }
   return total;
+}
+
+// `call` is given a list that names copies of the first `most` bytes.
+template <class Call>
+std::optional<long> bounce(std::span<const iovec> parts, size_t most, bool reads, Call call) {
+  size_t size = whole_pages(parts.size_bytes());
+  for (const iovec& part : parts) {
+    if (is_shared(part)) size += room_for({part.iov_base, std::min(part.iov_len, most)});
+  }
+  const long buffer =
+      raw(SYS_mmap, 0, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (failed(buffer)) return std::nullopt;
+  const std::optional<long> result =
+      bounce_in({reinterpret_cast<char*>(buffer), size}, parts, most, reads, call);
+  raw(SYS_munmap, buffer, size);
+  return result;
+}
+
+// Empty too if the kernel will refuse the list.
+std::optional<std::span<const iovec>> list_at(long address, long count) {
+  if (count <= 0 || count > IOV_MAX || !has_segments() ||
+      !OwnMemory().is_readable(address, count * sizeof(iovec)))
+    return std::nullopt;
+  return std::span(reinterpret_cast<const iovec*>(address), count);
+}
+
+std::optional<long> send_copy(int fd, const msghdr* message, int flags) {
+  msghdr copy{};
+  if ((flags & MSG_ZEROCOPY) == 0 ||
+      !OwnMemory().read(reinterpret_cast<uintptr_t>(message), &copy, sizeof(copy)))
+    return std::nullopt;
+  const auto parts = list_at(reinterpret_cast<long>(copy.msg_iov), static_cast<long>(copy.msg_iovlen));
+  if (!parts || !would_lend(*parts)) return std::nullopt;
+  return bounce(*parts, kLongestTransfer, false, [&](iovec* copies) {
+    copy.msg_iov = copies;
+    return raw(SYS_sendmsg, fd, &copy, flags);
+  });
 }
 
 template <class Function, class... Rest>
@@ -111,23 +165,16 @@ ssize_t transfer(Next<Function>& next, long number, int fd, const iovec* parts, 
 std::optional<long> vectored_io(const programs::SystemCall& call) {
   const long number = call.number;
   const bool reads = number == SYS_readv || number == SYS_preadv || number == SYS_preadv2;
-  if (!reads && number != SYS_writev && number != SYS_pwritev && number != SYS_pwritev2) return std::nullopt;
-  const auto& [fd, list, count, offset, high, flags] = call.arguments;
-  if (count <= 0 || count > IOV_MAX || !has_segments()) return std::nullopt;
-  const std::span parts(reinterpret_cast<const iovec*>(list), count);
-  if (!OwnMemory().is_readable(list, parts.size_bytes()) || !descends(parts) || !may_hold_for_io(fd))
+  if (!reads && number != SYS_writev && number != SYS_pwritev && number != SYS_pwritev2 &&
+      number != SYS_vmsplice)
     return std::nullopt;
+  const auto& [fd, list, count, offset, high, flags] = call.arguments;
+  const auto parts = list_at(list, count);
+  const size_t most = parts ? bytes_to_bounce(number, fd, *parts) : 0;
+  if (most == 0) return std::nullopt;
 
-  size_t size = whole_pages(parts.size_bytes());
-  for (const iovec& part : parts) {
-    if (is_shared(part)) size += room_for({part.iov_base, std::min(part.iov_len, kLongestTransfer)});
-  }
-  const long buffer =
-      raw(SYS_mmap, 0, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (failed(buffer)) return std::nullopt;
-  const std::optional<long> result = bounce(call, reads, parts, {reinterpret_cast<char*>(buffer), size});
-  raw(SYS_munmap, buffer, size);
-  return result;
+  return bounce(*parts, most, reads,
+                [&](iovec* copies) { return raw(number, fd, copies, count, offset, high, flags); });
 }
 
 KS_EXPORT ssize_t readv(int fd, const iovec* parts, int count) {
@@ -152,6 +199,29 @@ KS_EXPORT ssize_t preadv2(int fd, const iovec* parts, int count, off_t offset, i
 
 KS_EXPORT ssize_t pwritev2(int fd, const iovec* parts, int count, off_t offset, int flags) {
   return transfer(next_pwritev2, SYS_pwritev2, fd, parts, count, offset, flags);
+}
+
+KS_EXPORT ssize_t vmsplice(int fd, const iovec* parts, size_t count, unsigned flags) {
+  const auto made =
+      vectored_io({SYS_vmsplice, {fd, reinterpret_cast<long>(parts), static_cast<long>(count), flags}});
+  return made ? to_libc(*made) : next_vmsplice.get()(fd, parts, count, flags);
+}
+
+KS_EXPORT ssize_t sendmsg(int fd, const msghdr* message, int flags) {
+  const std::optional<long> made = send_copy(fd, message, flags);
+  return made ? to_libc(*made) : next_sendmsg.get()(fd, message, flags);
+}
+
+KS_EXPORT ssize_t sendto(int fd, const void* data, size_t size, int flags, const sockaddr* to,
+                         socklen_t length) {
+  iovec part{const_cast<void*>(data), size};
+  const msghdr message{const_cast<sockaddr*>(to), length, &part, 1};
+  const std::optional<long> made = send_copy(fd, &message, flags);
+  return made ? to_libc(*made) : next_sendto.get()(fd, data, size, flags, to, length);
+}
+
+KS_EXPORT ssize_t send(int fd, const void* data, size_t size, int flags) {
+  return sendto(fd, data, size, flags, nullptr, 0);
 }
 
 // The large-file names, which are the same functions on x86-64.

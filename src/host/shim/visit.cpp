@@ -24,6 +24,7 @@
 #include "shim/segment_locks.h"
 #include "shim/signals_blocked.h"
 #include "shim/states.h"
+#include "shim/vectored_io.h"
 
 namespace keyspan::shim {
 namespace {
@@ -88,6 +89,8 @@ std::optional<long> before(Visit& visit) {
     case SYS_set_robust_list:
       suspect_robust_mutexes();
       return std::nullopt;
+    case SYS_vmsplice:
+      return vectored_io(call);
     case SYS_shmat:
       unblock_unhandled(visit.signal_mask);
       return allows_segments() ? attach_segment(a, reinterpret_cast<void*>(b), c) : -ENOTSUP;

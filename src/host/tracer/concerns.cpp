@@ -137,6 +137,8 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
     case SYS_flock:
     case SYS_fcntl:  // the preloaded shim sees these for itself
       return {.before = shim::awaits_file_lock(call) && space != nullptr && space->is_resident()};
+    case SYS_vmsplice:
+      return {.before = may_have_segments(thread, space)};
     case SYS_get_robust_list:
       return {.before = space != nullptr && space->is_resident()};
     case SYS_set_robust_list:
@@ -176,7 +178,7 @@ bool involves_segment(pid_t thread, const programs::SystemCall& call) {
 
 bool may_sleep(pid_t thread, const programs::SystemCall& call) {
   if (call.number == SYS_read) return may_block(thread, call.arguments[0]);
-  if (shim::awaits_file_lock(call)) return true;
+  if (shim::awaits_file_lock(call) || call.number == SYS_vmsplice) return true;
   const int operation = call.arguments[1] & FUTEX_CMD_MASK;
   return call.number == SYS_futex ? operation == FUTEX_WAIT || operation == FUTEX_WAIT_BITSET
                                   : call.number == shim::kFutexWaitv || call.number == shim::kFutexWait;

@@ -108,6 +108,7 @@ constexpr Route kFromExecutables[] = {
     {SYS_fcntl, {{1, kAll, F_SETLKW}}},
     {SYS_fcntl, {{1, kAll, F_OFD_SETLKW}}},
     {SYS_read},
+    {SYS_vmsplice},
     {SYS_get_robust_list},
     {SYS_set_robust_list},
     {SYS_futex, {{1, FUTEX_PRIVATE_FLAG, 0}}},
