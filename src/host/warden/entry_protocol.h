@@ -42,11 +42,13 @@ enum class EntryPacket : char {
   // agent: that name, a blank and the shim's real path, with descriptors of init, a cgroup, a lifeline and,
   // in a named space, a time namespace
   Welcome = 'W',
+  Trace = 'T',    // runner: a socket, which is to be the standard input of `keyspan-enter kTracerMode`
   Ended = 'E',    // runner: the program has ended
   Settled = 'S',  // agent: its undo and detaches are committed; any text is a likely reason for a SIGKILL
   Refused = 'R',  // agent: why the program may not enter, or was killed
 };
 
+inline constexpr char kTracerMode[] = "tracer";
 inline constexpr int kMaxEntryPacket = 4200;
 
 }  // namespace keyspan::warden

@@ -1,7 +1,10 @@
 #include "warden/entry_server.h"
 
 #include <fmt/format.h>
+#include <spawn.h>
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
+#include <sys/wait.h>
 
 #include "os/pidfd.h"
 #include "os/unix_socket.h"
@@ -137,6 +140,8 @@ void EntryServer::on_readable(const std::shared_ptr<Runner>& runner) {
   const std::optional<Packet> packet = receive_packet(runner->socket.get());
   if (packet && packet->kind == EntryPacket::Knock && !std::exchange(runner->knocked, true))
     return on_knock(runner, packet->text);
+  if (packet && packet->kind == EntryPacket::Trace && runner->welcomed)
+    return start_tracer(packet->descriptors[0]);
   if (!packet || packet->kind != EntryPacket::Ended || !runner->welcomed ||
       std::exchange(runner->ended, true)) {
     drop(*runner);
@@ -150,6 +155,30 @@ void EntryServer::on_readable(const std::shared_ptr<Runner>& runner) {
     send_packet(waiting->socket.get(), EntryPacket::Settled, strays ? kStraysKilled : "");
     drop(*waiting);
   });
+}
+
+// If this fails, the runner finds the socket closed.
+void EntryServer::start_tracer(const os::Fd& socket) {
+  std::string program = fs::path(shim_).parent_path().parent_path() / "bin/keyspan-enter";
+  std::string mode = kTracerMode;
+  const std::array<char*, 3> words{program.data(), mode.data()};
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, socket.get(), STDIN_FILENO);
+  pid_t pid = 0;
+  const int error = posix_spawn(&pid, words[0], &actions, nullptr, words.data(), &words.back());
+  posix_spawn_file_actions_destroy(&actions);
+  try {
+    if (error != 0) throw std::system_error(error, std::generic_category(), program);
+    Starter starter{os::Fd(os::must(os::open_pidfd(pid), "cannot open a pidfd"))};
+    starter.watch = loop_.watch(starter.pidfd.get(), EPOLLIN, [this, pid](uint32_t) {
+      waitpid(pid, nullptr, WNOHANG);
+      starters_.erase(pid_t{pid});
+    });
+    starters_[pid] = std::move(starter);
+  } catch (const std::exception& failure) {
+    spdlog::error("cannot start a tracer: {}", failure.what());
+  }
 }
 
 void EntryServer::drop(const Runner& runner) { control_.runs -= runners_.erase(runner.socket.get()); }

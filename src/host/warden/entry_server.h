@@ -44,12 +44,19 @@ class EntryServer {
     bool ended = false;
   };
 
+  // A child that starts a tracer, and ends at once.
+  struct Starter {
+    os::Fd pidfd;
+    os::EventLoop::Watch watch;
+  };
+
   void accept_runner();
   void on_knock(const std::shared_ptr<Runner>& runner, const std::string& name);
   void admit(Runner& runner, const KeySpace& space);
   void refuse(const Runner& runner, std::string_view why);
   void welcome(Runner& runner);
   void on_readable(const std::shared_ptr<Runner>& runner);
+  void start_tracer(const os::Fd& socket);
   void drop(const Runner& runner);
 
   os::EventLoop& loop_;
@@ -64,6 +71,7 @@ class EntryServer {
   os::Fd listener_;
   os::EventLoop::Watch listener_watch_;
   std::map<int, std::shared_ptr<Runner>> runners_;  // by socket
+  std::map<pid_t, Starter> starters_;
 };
 
 }  // namespace keyspan::warden

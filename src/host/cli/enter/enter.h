@@ -55,13 +55,22 @@ struct Helper {
   os::Fd pidfd;
 };
 
+using Work = std::function<void(int socket)>;
+
 // Runs `work` in a process that is not the caller's child, with no descriptor but `keep` and the other end of
 // its socket. All signals must be blocked, and stay so in the helper.
-Helper start_helper(const char* name, std::vector<int> keep, const std::function<void(int socket)>& work);
+Helper start_helper(const char* name, const std::vector<int>& keep, const Work& work);
+
+// The two halves of that. `start` sees to it that some process calls become_helper with `theirs`.
+Helper meet_helper(const std::function<void(const os::Fd& ours, const os::Fd& theirs)>& start);
+[[noreturn]] void become_helper(const char* name, int socket, std::vector<int> keep, const Work& work);
 
 // Starts the tracer, which stays root and outside the node for as long as the program or any descendant
 // lives. Its socket is for install_filter.
 Helper start_tracer(Admission& admission);
+
+// For the process that the agent starts on start_tracer's behalf. All signals must be blocked.
+[[noreturn]] void become_tracer();
 
 // Sends the System V calls that escape the shim to the tracer. Needs CAP_SYS_ADMIN, in return for which
 // setuid programs keep working.

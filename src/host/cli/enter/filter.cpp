@@ -6,6 +6,7 @@
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <poll.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include <array>
@@ -14,6 +15,7 @@
 #include "cli/enter/enter.h"
 #include "os/packet.h"
 #include "tracer/tracer.h"
+#include "warden/entry_packet.h"
 
 namespace keyspan::enter {
 namespace {
@@ -29,22 +31,58 @@ int load(std::vector<sock_filter> code) {
   return syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, kFlags, &program);
 }
 
+constexpr char kTracerName[] = "keyspan-tracer";
+
+void trace(int socket, const os::Fd& events, const os::Fd& lifeline) {
+  // Out of reach of its user's signals, and of those for the job: a daemon still needs it afterwards.
+  if (setsid() < 0 || setresuid(0, 0, 0) != 0) return;
+  pollfd arrival{socket, POLLIN};
+  os::Fd listener;
+  char byte = 0;
+  if (poll(&arrival, 1, -1) > 0 && os::receive_packet(socket, &byte, 1, {&listener, 1}) > 0)
+    tracer::serve(listener, events);
+  std::ignore = write(lifeline.get(), &byte, 1);
+}
+
+os::Fd open_in(const os::Fd& cgroup, const char* name, int flags) {
+  return os::Fd(os::must(openat(cgroup.get(), name, flags | O_CLOEXEC), "cannot open the program's cgroup"));
+}
+
+bool has_cpu_limit() {
+  rlimit limit{};
+  return getrlimit(RLIMIT_CPU, &limit) == 0 && limit.rlim_max != RLIM_INFINITY;
+}
+
 }  // namespace
 
+// A limit on CPU time is meant for each process, and the tracer works for all of a job's. So it must not
+// inherit one.
 Helper start_tracer(Admission& admission) {
   const os::Fd lifeline = std::move(admission.lifeline);
-  const os::Fd events(openat(admission.cgroup.get(), "cgroup.events", O_RDONLY | O_CLOEXEC));
-  os::must(events.get(), "cannot open the program's cgroup.events");
-  return start_helper("keyspan-tracer", {events.get(), lifeline.get()}, [&](int socket) {
-    // Out of reach of its user's signals, and of those for the job: a daemon still needs it afterwards.
-    if (setsid() < 0 || setresuid(0, 0, 0) != 0) return;
-    pollfd arrival{socket, POLLIN};
-    os::Fd listener;
-    char byte = 0;
-    if (poll(&arrival, 1, -1) > 0 && os::receive_packet(socket, &byte, 1, {&listener, 1}) > 0)
-      tracer::serve(listener, events);
-    std::ignore = write(lifeline.get(), &byte, 1);
+  const os::Fd events = open_in(admission.cgroup, "cgroup.events", O_RDONLY);
+  if (!has_cpu_limit()) {
+    return start_helper(kTracerName, {events.get(), lifeline.get()},
+                        [&](int socket) { trace(socket, events, lifeline); });
+  }
+  return meet_helper([&](const os::Fd& ours, const os::Fd& theirs) {
+    const bool asked =
+        os::send_packet(ours.get(), "", 1,
+                        std::array{admission.cgroup.get(), events.get(), lifeline.get()}) &&
+        warden::send_packet(admission.agent.get(), warden::EntryPacket::Trace, {}, std::array{theirs.get()});
+    os::must(asked ? 0 : -1, "cannot ask the agent for a tracer");
   });
+}
+
+void become_tracer() {
+  std::array<os::Fd, 3> given;
+  char byte = 0;
+  if (getuid() != 0 || os::receive_packet(STDIN_FILENO, &byte, 1, given) <= 0)
+    throw std::runtime_error("only the agent starts a tracer");
+  const auto& [cgroup, events, lifeline] = given;
+  // It belongs to the job, as the runner does; see warden::Groups.
+  os::must(write(open_in(cgroup, "../cgroup.procs", O_WRONLY).get(), "0", 1), "cannot join the job's cgroup");
+  become_helper(kTracerName, STDIN_FILENO, {events.get(), lifeline.get()},
+                [&given](int socket) { trace(socket, given[1], given[2]); });
 }
 
 void install_filter(const os::Fd& tracer) {

@@ -12,6 +12,8 @@
 namespace keyspan::enter {
 namespace {
 
+constexpr char kFailure[] = "cannot start a helper process";
+
 void close_all_but(const std::vector<int>& kept) {
   const int high = std::ranges::max(kept);
   for (int descriptor = 0; descriptor < high; ++descriptor) {
@@ -22,33 +24,40 @@ void close_all_but(const std::vector<int>& kept) {
 
 }  // namespace
 
-Helper start_helper(const char* name, std::vector<int> keep, const std::function<void(int socket)>& work) {
-  constexpr char kFailure[] = "cannot start a helper process";
+void become_helper(const char* name, int socket, std::vector<int> keep, const Work& work) {
+  keep.push_back(socket);
+  close_all_but(keep);
+  prctl(PR_SET_NAME, name);
+  if (chdir("/") != 0) _exit(errno);
+  const pid_t helper = fork();
+  if (helper == 0) {
+    work(socket);
+    _exit(0);
+  }
+  const int pidfd = helper < 0 ? -1 : os::open_pidfd(helper);
+  _exit(pidfd >= 0 && os::send_packet(socket, &helper, sizeof helper, {&pidfd, 1}) ? 0 : errno);
+}
+
+Helper meet_helper(const std::function<void(const os::Fd& ours, const os::Fd& theirs)>& start) {
   std::array<int, 2> ends{};
   os::must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), kFailure);
   Helper made{.socket = os::Fd(ends[0])};
-  const os::Fd theirs(ends[1]);
-  keep.push_back(theirs.get());
-  const pid_t middle = os::must(fork(), kFailure);
-  if (middle == 0) {
-    close_all_but(keep);
-    prctl(PR_SET_NAME, name);
-    if (chdir("/") != 0) _exit(errno);
-    const pid_t helper = fork();
-    if (helper == 0) {
-      work(theirs.get());
-      _exit(0);
-    }
-    const int pidfd = helper < 0 ? -1 : os::open_pidfd(helper);
-    _exit(pidfd >= 0 && os::send_packet(theirs.get(), &helper, sizeof helper, {&pidfd, 1}) ? 0 : errno);
-  }
-  int status = 0;
-  waitpid(middle, &status, 0);
-  if (status != 0) throw std::system_error(WEXITSTATUS(status), std::generic_category(), kFailure);
-  if (const long size = os::receive_packet(made.socket.get(), &made.pid, sizeof made.pid, {&made.pidfd, 1});
-      size < 0)
-    throw std::system_error(-size, std::generic_category(), kFailure);
+  start(made.socket, os::Fd(ends[1]));
+  pollfd greeting{made.socket.get(), POLLIN};
+  poll(&greeting, 1, -1);
+  if (os::receive_packet(made.socket.get(), &made.pid, sizeof made.pid, {&made.pidfd, 1}) <= 0)
+    throw std::runtime_error(kFailure);
   return made;
+}
+
+Helper start_helper(const char* name, const std::vector<int>& keep, const Work& work) {
+  return meet_helper([&](const os::Fd&, const os::Fd& theirs) {
+    const pid_t middle = os::must(fork(), kFailure);
+    if (middle == 0) become_helper(name, theirs.get(), keep, work);
+    int status = 0;
+    waitpid(middle, &status, 0);
+    if (status != 0) throw std::system_error(WEXITSTATUS(status), std::generic_category(), kFailure);
+  });
 }
 
 }  // namespace keyspan::enter

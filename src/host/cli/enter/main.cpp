@@ -150,6 +150,10 @@ Admission admission_or_off_node(const Request& request) {
 
 int main(int argc, char** argv) {
   try {
+    if (argc == 2 && argv[1] == std::string_view(keyspan::warden::kTracerMode)) {
+      keyspan::enter::block_all_signals();
+      keyspan::enter::become_tracer();
+    }
     if (argc < 7) throw std::runtime_error("keyspan-enter is a part of `keyspan run`; use that instead");
     keyspan::enter::enter({.mode = argv[1],
                            .run_dir = argv[2],
