@@ -110,6 +110,24 @@ void lost_shard_never_reads_as_zeros(Simulation& sim) {
   s.expect(s.load(reader, segment) == -1);
 }
 
+// The last user's request is slow, and its end is not.
+void free_overtakes_a_request(Simulation& sim) {
+  Stage s(sim);
+  Process& user = s.stranger();
+  const auto id = static_cast<int32_t>(s.call(user, get(sysv::Kind::Segment, IPC_PRIVATE, 1, kCreate)).value);
+  const SegmentInfo segment = s.call(user, attach(id)).segment;
+  s.expect(s.call(user, control(sysv::Kind::Segment, id, IPC_RMID)).value == 0);
+  s.expect(s.load(user, segment) == 0);
+  const int machine = machine_of(user);
+  const int home = s.cluster.audit().agent(s.cluster.map().shards.back().chain.front()).machine();
+  sim.after(sim.random().between(20ms, 100ms), s.faults.cut({machine}, {home}, false));
+  user.touch(segment, 0, pages::Access::Write).then([](const char*) {});
+  sim.run_for(2ms);
+  user.kill();
+  s.await([&] { return s.cluster.calm_for(1s); });
+  s.expect(s.cluster.agent(machine)->node().cache().stats().resident_pages == 0);
+}
+
 }  // namespace
 
 std::vector<Scenario> page_scenarios() {
@@ -121,6 +139,7 @@ std::vector<Scenario> page_scenarios() {
       {"cleared-page-is-not-handed-back", cleared_page_is_not_handed_back},
       {"idle-writer-loses-nothing", idle_writer_loses_nothing},
       {"released-work-is-never-lost", released_work_is_never_lost},
+      {"free-overtakes-a-request", free_overtakes_a_request},
       {"lost-shard-never-reads-as-zeros", lost_shard_never_reads_as_zeros},
   };
 }

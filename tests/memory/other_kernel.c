@@ -3,6 +3,7 @@
 // It lacks the calls that came after Linux 6.8 and that a pager might use. And a page of a segment fails as
 // it does after a hardware error, until it is punched: while the file $POISONED/AGENT_PID holds the page's
 // number and its address in a program. Every other fallocate is interrupted, as any can be before Linux 6.11.
+// While the file $POISONED/short exists, there is no memory to watch a userfaultfd.
 // While the file $POISONED/hidden exists, /proc lists only the first thread of each process, as it may when
 // another ends.
 
@@ -14,6 +15,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/epoll.h>
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -70,11 +72,21 @@ int fallocate(int fd, int mode, off_t offset, off_t size) {
   return (int)syscall(SYS_fallocate, fd, mode, offset, size);
 }
 
+static int is_set(const char* name) {
+  char path[256];
+  snprintf(path, sizeof(path), "%s/%s", getenv("POISONED"), name);
+  return access(path, F_OK) == 0;
+}
+
+int epoll_ctl(int poller, int operation, int fd, struct epoll_event* event) {
+  if (operation == EPOLL_CTL_ADD && is_set("short") && names(fd, "userfaultfd")) return fail(ENOMEM);
+  return (int)syscall(SYS_epoll_ctl, poller, operation, fd, event);
+}
+
 struct dirent* readdir(DIR* folder) {
   struct dirent* entry = (struct dirent*)readdir64(folder);
-  char path[256];
-  snprintf(path, sizeof(path), "%s/hidden", getenv("POISONED"));
-  if (entry == NULL || access(path, F_OK) != 0 || !names(dirfd(folder), "/task")) return entry;
+  if (entry == NULL || !is_set("hidden") || !names(dirfd(folder), "/task")) return entry;
+  char path[32];
   snprintf(path, sizeof(path), "/proc/%d/task", atoi(entry->d_name));
   return entry->d_name[0] == '.' || names(dirfd(folder), path) ? entry : NULL;
 }

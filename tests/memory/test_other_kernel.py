@@ -78,3 +78,13 @@ def test_a_sleeper_that_a_search_has_missed_is_woken(cluster, tmp_path):
     time.sleep(0.5)  # for the search that the store sets off
     (tmp_path / "hidden").unlink()
     assert sleeper.answer() == 0
+
+
+def test_a_child_waits_until_there_is_memory_to_watch_it(cluster, tmp_path):
+    parent = Puppet(cluster, 0)
+    assert Puppet(cluster, 1).ask("store", 9, 3) == 3
+    (tmp_path / "short").touch()
+    parent.tell("load-in-child", 9)
+    eventually(lambda: "Cannot allocate memory" in (cluster.directory / "node0" / "log").read_text())
+    (tmp_path / "short").unlink()
+    assert parent.answer() == 3

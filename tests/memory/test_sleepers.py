@@ -88,3 +88,13 @@ def test_an_inline_futex_wait_puts_no_page_at_risk(cluster):
     assert sleeper.ask("sleep-once", 0, 0) == -errno.EAGAIN
     assert owner.ask("load", 0) == 7
     assert cluster.ask_agent(4, "activity")["counters"]["pages_saved"] == 0
+
+
+def test_a_wake_does_not_wait_for_a_silent_node_to_be_expelled(tmp_path):
+    (tmp_path / "config.toml").write_text("lease_ms = 300000\n")
+    with LocalCluster(5, ["--config", tmp_path / "config.toml"]) as cluster:
+        _, sleeper, waker = (Puppet(cluster, node) for node in (4, 1, 0))
+        sleeper.leave_a_thread_asleep()
+        cluster.drill("crash", 4)
+        assert waker.ask("wake", 0, 2) == 1
+        assert sleeper.answer() == 0

@@ -297,5 +297,20 @@ TEST(PageDirectory, AMalformedCommandChangesNothing) {
   EXPECT_TRUE(directory->snapshot() == before);
 }
 
+// Before a written page leaves, Memory looks for deaths. Those may start a save of their own.
+TEST(Deaths, ASaveThatOneStartsIsNotLostInAnother) {
+  TestCluster cluster(PagePolicy{.strict_saves = false}, 2);
+  TestCluster::Node& node = cluster.nodes[0];
+  const SegmentId segment = cluster.add_segment(kExtentPages);
+  *cluster.access(0, segment, 10, Access::Write, 1) = 1;
+  *cluster.access(0, segment, 200, Access::Write, 2) = 2;
+  bool saved = false;
+  node.memory.on_deaths_asked = [&] { node.cache.save_writes([&] { saved = true; }); };
+  cluster.save(0, 1);
+  ASSERT_TRUE(cluster.run_until([&] { return saved; }));
+  cluster.expel(0);
+  EXPECT_EQ(cluster.load(1, segment, 200), 2);
+}
+
 }  // namespace
 }  // namespace keyspan::pages

@@ -56,6 +56,9 @@ class FakeMemory final : public Memory {
   // What deaths_committed() says. Call Cache::on_deaths_committed after setting it again.
   bool committed = true;
 
+  // If set, runs at the next such question, as the ends that it notices do.
+  std::function<void()> on_deaths_asked;
+
   // A thread that faults in this range is bound to write the rest of it.
   PageRange bound_to_write;
 
@@ -174,7 +177,10 @@ class FakeMemory final : public Memory {
     return found == threads_.end() || found->second.has_run;
   }
 
-  bool deaths_committed() override { return committed; }
+  bool deaths_committed() override {
+    if (on_deaths_asked != nullptr) std::exchange(on_deaths_asked, nullptr)();
+    return committed;
+  }
 
  private:
   struct Page {

@@ -172,7 +172,8 @@ class Memory {
 
   // Notices every process that has ended, and says whether their ends are committed: whoever sees a write
   // made after a death must also see that death's undo. After a no, call Cache::on_deaths_committed once
-  // those ends are committed; the cache does not ask again before that.
+  // those ends are committed; the cache does not ask again before that. It asks only from tick(), between
+  // its other work, so this may call it.
   virtual bool deaths_committed() = 0;
 };
 

@@ -192,6 +192,18 @@ TEST_F(Parking, NeitherAKilledThreadNorASuspectIsGivenTheLock) {
   EXPECT_EQ(turned_back_.size(), 2);
 }
 
+TEST_F(Parking, AWaiterSeesAnUnlockThatItsHolderTakesBackAtOnce) {
+  using enum x86::Operation;
+  const x86::Operand word{x86::Operand::Kind::Memory, 0, 8};
+  wait(3, 1);
+  cluster_.nodes[4].cache.exec_remotely(
+      {crowd_.segment, 0, Access::Write, 1000},
+      {{{.operation = Increment, .target = word, .displacement = 8, .length = 1, .next = 1},
+        {.operation = Decrement, .target = word, .displacement = 8, .length = 1}}});
+  cluster_.run_for(1ms);
+  EXPECT_EQ(served_, std::set<size_t>{3});
+}
+
 TEST_F(Parking, AKilledThreadDoesNotWaitForAPageThatIsHeldElsewhere) {
   FakeMemory& holder = cluster_.nodes[5].memory;
   holder.on_begin_remote_exec = nullptr;

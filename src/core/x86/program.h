@@ -171,8 +171,9 @@ struct Effect {
 
 // Runs the program until it leads to an instruction that it does not have, or to one that traps or touches
 // anything but `page` and the constants, or until it has run long enough. The thread can go on from
-// `registers`.
+// `registers`. If the page is `watched`, it also stops before a store that would take back a change, as a
+// lock does after an unlock.
 Effect run(const Program& program, Registers& registers, uint64_t page_address,
-           std::span<char, kPageSize> page, uint8_t first = 0);
+           std::span<char, kPageSize> page, uint8_t first = 0, bool watched = false);
 
 }  // namespace keyspan::x86

@@ -384,8 +384,20 @@ Flow execute(const Instruction& instruction, Registers& registers, char* memory)
   return Executor(instruction, registers, memory).execute();
 }
 
+// Whether a store would put `original` back at a place that has changed.
+static bool would_restore(const Instruction& store, const Registers& registers, const char* memory,
+                          const char* original) {
+  const size_t size = store.memory()->size;
+  if (std::memcmp(memory, original, size) == 0) return false;
+  Registers scratch = registers;
+  std::array<char, sizeof(Vector)> result{};
+  std::memcpy(result.data(), memory, size);
+  execute(store, scratch, result.data());
+  return std::memcmp(result.data(), original, size) == 0;
+}
+
 Effect run(const Program& program, Registers& registers, uint64_t page_address,
-           std::span<char, kPageSize> page, uint8_t first) {
+           std::span<char, kPageSize> page, uint8_t first, bool watched) {
   Effect effect;
   std::array<char, kPageSize> before;
   // Where the thread has been since the page last changed. It is noted ever more rarely, to find loops of any
@@ -404,6 +416,8 @@ Effect run(const Program& program, Registers& registers, uint64_t page_address,
     Vector old;
     std::memcpy(old.data(), memory, stored);
 
+    if (watched && stored != 0 && place && would_restore(instruction, registers, memory, &before[*place]))
+      break;
     const Flow flow = execute(instruction, registers, memory);
     if (flow == Flow::Trap) break;
     const bool jumps = flow == Flow::Jump;

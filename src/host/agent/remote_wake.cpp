@@ -1,5 +1,7 @@
 #include "agent/remote_wake.h"
 
+#include <ranges>
+
 #include "agent/notes.h"
 #include "base/codec.h"
 
@@ -66,17 +68,25 @@ void RemoteWake::on_answer(uint64_t number, NodeId from, int64_t count) {
 
 void RemoteWake::advance(uint64_t number) {
   Search& search = searchs_.at(number);
-  if (search.waking) return;
-  std::erase_if(search.with_sleepers,
-                [&](const Origin& other) { return node_.map().standing(other) == Standing::Expelled; });
+  const auto stands = [&](const Origin& other, Standing standing) {
+    return node_.map().standing(other) == standing;
+  };
+  const auto is_suspected = [&](const Origin& other) { return stands(other, Standing::Suspected); };
+  if (search.waking && !is_suspected(*search.waking)) return;
+  search.waking.reset();
+  std::erase_if(search.with_sleepers, [&](const Origin& other) { return stands(other, Standing::Expelled); });
   if (search.wake.count > 0 && !search.with_sleepers.empty()) {
     search.waking = search.with_sleepers.front();
     search.with_sleepers.erase(search.with_sleepers.begin());
     send_note(node_, search.waking->node, Subject::Wake, encode(Note(Question{number, search.wake})));
-  } else if (search.wake.count <= 0 || search.unanswered.empty()) {
-    const auto finished = searchs_.extract(number);
-    finished.mapped().done(finished.mapped().woken);
+    return advance(number);
   }
+  if (search.wake.count > 0 && !std::ranges::all_of(search.unanswered | std::views::values, is_suspected))
+    return;
+  const std::function<void(int64_t)> done = std::exchange(search.done, nullptr);
+  const int64_t woken = search.woken;
+  if (search.wake.count <= 0 || search.unanswered.empty()) searchs_.erase(number);
+  if (done != nullptr) done(woken);
 }
 
 void RemoteWake::on_map_changed() {
@@ -90,6 +100,11 @@ void RemoteWake::on_map_changed() {
       ended.emplace_back(number, search.waking->node);
   }
   for (const auto& [number, node] : ended) on_answer(number, node, 0);
+  for (auto next = searchs_.begin(); next != searchs_.end();) {
+    const uint64_t number = next->first;
+    advance(number);
+    next = searchs_.upper_bound(number);
+  }
 }
 
 }  // namespace keyspan::agent

@@ -9,7 +9,8 @@ namespace keyspan::agent {
 
 // Carries a FUTEX_WAKE to the other nodes that map its segment. It asks all at once whether they have a
 // sleeper on the word, and then those that do one at a time, so that no more are woken than the caller
-// allows.
+// allows. The caller does not wait for a suspected node, but if that one answers after all, it still gets
+// what is left of the wake.
 class RemoteWake {
  public:
   static constexpr size_t kMaxSearchs = 8192;
@@ -21,13 +22,13 @@ class RemoteWake {
 
   void on_note(NodeId from, const Bytes& note);
 
-  // Stops waiting for nodes that have been expelled: their sleepers are gone.
+  // Stops waiting for nodes that have been suspected or expelled.
   void on_map_changed();
 
  private:
   struct Search {
-    pager::Wake wake;  // with the count that is left
-    std::function<void(int64_t)> done;
+    pager::Wake wake;                   // with the count that is left
+    std::function<void(int64_t)> done;  // until it has been called
     int64_t woken = 0;
     absl::btree_map<NodeId, Origin> unanswered;
     std::vector<Origin> with_sleepers;

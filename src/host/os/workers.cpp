@@ -41,7 +41,11 @@ void Workers::run(std::function<void()> work, std::function<void()> done) {
       scheduling.apply();
       serve();
     };
-    threads_.push_back(start_thread([&] { return std::thread(body); }));
+    try {
+      threads_.push_back(start_thread([&] { return std::thread(body); }));
+    } catch (const std::system_error&) {
+      if (threads_.empty()) return do_job({std::move(work), std::move(done)});
+    }
   }
   {
     const std::lock_guard lock(mutex_);
@@ -58,13 +62,18 @@ void Workers::serve() {
     Job job = std::move(waiting_.front());
     waiting_.pop_front();
     lock.unlock();
-    job.work();
-    lock.lock();
-    finished_.push_back(std::move(job));
-    lock.unlock();
-    eventfd_write(bell_.get(), 1);
+    do_job(std::move(job));
     lock.lock();
   }
+}
+
+void Workers::do_job(Job job) {
+  job.work();
+  {
+    const std::lock_guard lock(mutex_);
+    finished_.push_back(std::move(job));
+  }
+  eventfd_write(bell_.get(), 1);
 }
 
 void Workers::finish_jobs() {

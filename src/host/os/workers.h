@@ -32,7 +32,7 @@ class Workers {
   bool needed() const { return available() && loop_.is_strained(); }
 
   // Runs `work` on a worker, then `done` on the loop, where both are destroyed. Work begins in the order
-  // given, and must not throw.
+  // given, and must not throw. If no thread can be started, the caller does it.
   void run(std::function<void()> work, std::function<void()> done);
 
  private:
@@ -42,6 +42,7 @@ class Workers {
   };
 
   void serve();
+  void do_job(Job job);
   void finish_jobs();
 
   EventLoop& loop_;

@@ -46,8 +46,12 @@ void AttachServer::accept_one() {
   Connection& connection = connections_[id];
   connection.socket = std::move(socket);
   connection.uid = peer.uid;
-  connection.watch =
-      wiring_.loop.watch(connection.socket.get(), EPOLLIN, [this, id](uint32_t) { receive(id); });
+  try {
+    connection.watch =
+        wiring_.loop.watch(connection.socket.get(), EPOLLIN, [this, id](uint32_t) { receive(id); });
+  } catch (const std::system_error&) {
+    close(id);
+  }
 }
 
 void AttachServer::receive(ConnectionId id) {

@@ -83,12 +83,22 @@ Spaces::Entry& Spaces::insert(std::unique_ptr<Space> space, const Owner& owner, 
   entry.owner = owner;
   entry.maker = maker;
   ++per_user_[maker.uid];
-  entry.watch = wiring_.loop.watch(entry.space->userfault().fd(), EPOLLIN, [this, id](uint32_t events) {
-    if ((events & EPOLLERR) != 0) find(id)->userfault().stop_blocking();
-    read_events(id);
-  });
+  listen(entry);
   unwatched_.insert(id);
   return entry;
+}
+
+// A child cannot be turned away. If it cannot be watched yet, its faults wait for a sweep that tries again.
+void Spaces::listen(Entry& entry) {
+  const SpaceId id = entry.space->id();
+  try {
+    entry.watch = wiring_.loop.watch(entry.space->userfault().fd(), EPOLLIN, [this, id](uint32_t events) {
+      if ((events & EPOLLERR) != 0) find(id)->userfault().stop_blocking();
+      read_events(id);
+    });
+  } catch (const std::system_error& error) {
+    os::warn_sparingly(fmt::format("a process waits in its faults: {}", error.what()));
+  }
 }
 
 void Spaces::bind(Entry& entry, const programs::Identity& who) {
@@ -158,7 +168,7 @@ void Spaces::read_events(SpaceId id) {
   Entry& entry = entries_.at(id);
   if (entry.space->userfault().is_late()) {
     late_.insert(id);
-    return entry.watch.set_events(0);
+    return entry.watch->set_events(0);
   }
   if (std::exchange(turn_, wiring_.loop.turn_time()) != wiring_.loop.turn_time()) turn_began_ = wiring_.now();
   if (wiring_.now() - turn_began_ > kLongestTurn) return;  // its events come again
@@ -173,7 +183,7 @@ void Spaces::read_events(SpaceId id) {
     os::warn_sparingly(
         fmt::format("process {} waits in fork or in a fault: {}", entry.owner.pid, strerror(-count)));
     entry.muted = true;
-    entry.watch.set_events(0);
+    entry.watch->set_events(0);
     return settle(entry);  // its children may have to end first
   }
 
@@ -389,7 +399,7 @@ void Spaces::poll() {
     const auto entry = entries_.find(id);
     if (entry == entries_.end()) return true;
     if (entry->second.space->userfault().is_late()) return false;
-    entry->second.watch.set_events(EPOLLIN);
+    entry->second.watch->set_events(EPOLLIN);
     return true;
   });
 }
@@ -402,7 +412,8 @@ void Spaces::sweep() {
   for (SpaceId id : ids()) remove_if_dead(id);
   for (auto& [id, entry] : entries_) {
     if (wiring_.server->is_enrolled(entry.owner.process)) unwatched_.erase(id);
-    if (std::exchange(entry.muted, false)) entry.watch.set_events(EPOLLIN);
+    if (!entry.watch) listen(entry);
+    if (std::exchange(entry.muted, false)) entry.watch->set_events(EPOLLIN);
     if (entry.space->wants_survey()) entry.space->survey();
     publish(entry);
   }

@@ -81,7 +81,7 @@ class Spaces final : public programs::ProcessObserver {
 
   struct Entry {
     std::unique_ptr<Space> space;
-    os::EventLoop::Watch watch;
+    std::optional<os::EventLoop::Watch> watch;
     Owner owner;
     std::optional<int32_t> guest;  // another process that shares the memory, and is making a call
     Maker maker;
@@ -100,6 +100,7 @@ class Spaces final : public programs::ProcessObserver {
   Entry& insert(std::unique_ptr<Space> space, const Owner& owner, Maker maker);
   bool has_room(const Maker& maker);
   void survey_once(Entry& entry);
+  void listen(Entry& entry);
   void bind(Entry& entry, const programs::Identity& who);
   void unbind(Entry& entry);
   void identify(SpaceId id, pid_t host_thread);

@@ -298,7 +298,9 @@ void Cache::on_shard_lost(ShardId shard) {
 }
 
 Time Cache::next_deadline() const {
-  if (parts_->outbox.has_finished() || parts_->outbox.has_departures()) return {};
+  if (parts_->outbox.has_finished() || parts_->outbox.has_departures() ||
+      parts_->outbox.must_ask_about_deaths())
+    return {};
   return std::min({parts_->saver.next_deadline(), parts_->fanouts.next_deadline(),
                    parts_->executor.next_deadline(), parts_->fetcher.next_deadline(),
                    parts_->prefetcher.next_deadline(), parts_->freer.next_deadline()});
@@ -310,6 +312,7 @@ void Cache::tick() {
   parts_->fetcher.tick();
   parts_->prefetcher.tick();
   parts_->saver.tick();
+  parts_->outbox.ask_about_deaths();
   while (std::function<void()> done = parts_->outbox.take_finished()) done();
   while (std::function<void()> done = parts_->fanouts.take_finished(parts_->clock.now())) done();
   parts_->freer.tick();

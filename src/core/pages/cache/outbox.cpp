@@ -101,9 +101,14 @@ void Outbox::dispatch(ShardId shard, Queued queued) {
 }
 
 void Outbox::wait_for_deaths(ShardId shard) {
-  if (!awaiting_deaths_ && memory_.deaths_committed()) return;
+  (awaiting_deaths_ ? second_wave_ : first_wave_).try_emplace(shard);
+}
+
+void Outbox::ask_about_deaths() {
+  if (!must_ask_about_deaths()) return;
+  awaiting_deaths_ = true;
+  if (memory_.deaths_committed()) return on_deaths_committed();
   KS_PROBE("pages: written page waits for a death");
-  (std::exchange(awaiting_deaths_, true) ? second_wave_ : first_wave_).try_emplace(shard);
 }
 
 void Outbox::send_after_deaths(ShardId shard, const Command& command) { queue(shard, {command, true}); }
@@ -182,8 +187,7 @@ void Outbox::confirm_oldest(Session& session) {
 // Two waves get every page out even if processes end so often that some death is always uncommitted.
 void Outbox::on_deaths_committed() {
   submit(std::exchange(first_wave_, std::exchange(second_wave_, {})));
-  awaiting_deaths_ = !first_wave_.empty() && !memory_.deaths_committed();
-  if (!awaiting_deaths_) submit(std::exchange(first_wave_, {}));
+  awaiting_deaths_ = false;
 }
 
 void Outbox::submit(Queues queues) {

@@ -43,6 +43,11 @@ class Outbox {
   bool has_departures() const;
   void send_departures();
 
+  // Sends what has only that to wait for. Memory's answer may call the cache, so nothing else may be under
+  // way.
+  bool must_ask_about_deaths() const { return !awaiting_deaths_ && !first_wave_.empty(); }
+  void ask_about_deaths();
+
   Ticket present_ticket() const { return ticket_; }
   Ticket open_ticket(const ExtentId& extent) { return open_.emplace(extent, ticket_)->second; }
   void close_ticket(const ExtentId& extent, Ticket ticket);

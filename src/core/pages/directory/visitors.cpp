@@ -47,7 +47,10 @@ x86::Effect Visitors::run_one(Visitor visitor, std::span<char, kPageSize> page, 
   RemoteExec& exec = visitor.exec;
   auto& [program, registers, page_address] = exec.journey;
   const bool is_new = !std::exchange(visitor.begun, true);
-  const x86::Effect effect = x86::run(program, registers, page_address, page, visitor.next);
+  const bool awaited =
+      std::ranges::any_of(parked_, [&](const Visitor& other) { return other.exec.page == exec.page; });
+  const x86::Effect effect =
+      x86::run(program, registers, page_address, page, visitor.next, is_new && awaited);
   if (is_new || !effect.waiting)
     context.heat.count_remote_exec(exec.segment, exec.page, visitor.origin, effect.stored, context.step.wall);
   if (effect.waiting && !exec.waiting_since) exec.waiting_since = context.step.wall;
@@ -56,8 +59,7 @@ x86::Effect Visitors::run_one(Visitor visitor, std::span<char, kPageSize> page, 
     visitor.next = effect.next;
     parked_.push_back(std::move(visitor));
   } else {
-    const auto is_here = [&](const Visitor& other) { return other.exec.page == exec.page; };
-    answer(visitor, effect, std::ranges::any_of(parked_, is_here), context.step);
+    answer(visitor, effect, awaited, context.step);
   }
   return effect;
 }
