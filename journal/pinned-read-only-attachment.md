@@ -11,6 +11,7 @@ A read-only attachment is a private mapping, because the kernel guards no shared
 ## Fix
 The read cannot be made right, so it is refused. Before a page leaves the node, or a write to it is saved, the agent looks for a private copy of it in each process with a read-only attachment, and kills one that has it, with a message.
 So no write from another node, and no write that a release has announced, can be missed. Copies of other pages do no harm.
+The first version also killed a process that had forced the attachment writable, which a guard test does. That one has chosen its copies, and is only told.
 
 A shared mapping would make the read right, but needs a writable descriptor. Even for the segment's creator that is weaker than Linux, where a daemon may attach read-only and then drop its rights.
 

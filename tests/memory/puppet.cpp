@@ -227,6 +227,7 @@ const std::map<std::string, std::function<long(long page, long value)>> kCommand
     {"advise-process", advise_process},
     {"release", [](long, long) { return shmdt(shmat(shmget(IPC_PRIVATE, 1, 0600), nullptr, 0)); }},
     {"raw-remove", [](long page, long) { return marked(SYS_madvise, &word(page), kPage, MADV_REMOVE); }},
+    {"make-read-only", [](long page, long) { return mprotect(base + page * kPage, kPage, PROT_READ); }},
     {"raw-make-writable",
      [](long page, long) { return marked(SYS_mprotect, &word(page), kPage, PROT_READ | PROT_WRITE); }},
 };

@@ -45,7 +45,6 @@ def test_bad_requests_get_nothing_and_disturb_nobody(cluster):
 def test_a_read_only_attachment_cannot_change_the_segment(cluster):
     writer, reader = Puppet(cluster, 0), Puppet(cluster, 0, SHM_RDONLY)
     assert writer.ask("store", 0, 5) == 5
-    assert writer.ask("release", 0) == 0  # a later save would end the reader, for its stale copy
     assert reader.ask("load", 0) == 5
     for page in (0, 3000):
         if reader.ask("raw-make-writable", page) == 0:

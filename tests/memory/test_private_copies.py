@@ -9,14 +9,19 @@ from puppet import Puppet
 SHM_RDONLY = 0o10000
 
 
-# No driver is at hand, and a store makes the same copy.
+def make_a_copy(puppet, page):
+    """No driver is at hand, and a forced store leaves the same copy."""
+    assert puppet.ask("raw-make-writable", page) == 0
+    puppet.ask("store", page, 0)
+    assert puppet.ask("make-read-only", page) == 0
+
+
 @pytest.mark.parametrize("node", [0, 1], ids=["same node", "other node"])
 def test_a_process_is_killed_when_its_private_copy_goes_stale(cluster, node):
     writer = Puppet(cluster, node)
     copier, bystander = (Puppet(cluster, 0, SHM_RDONLY) for _ in range(2))
     assert copier.ask("load", 700) == bystander.ask("load", 700) == 0
-    assert copier.ask("raw-make-writable", 700) == 0
-    copier.ask("store", 700, 6)
+    make_a_copy(copier, 700)
     writer.ask("store", 700, 7)
     assert writer.ask("release", 0) == 0
     with contextlib.suppress(BrokenPipeError):
@@ -29,8 +34,7 @@ def test_a_process_is_killed_when_its_private_copy_goes_stale(cluster, node):
 def test_a_private_copy_of_a_page_that_stays_does_no_harm(cluster):
     writer, copier = Puppet(cluster, 0), Puppet(cluster, 0, SHM_RDONLY)
     assert copier.ask("load", 700) == 0
-    assert copier.ask("raw-make-writable", 700) == 0
-    copier.ask("store", 700, 0)
+    make_a_copy(copier, 700)
     writer.ask("store", 720, 7)
     assert writer.ask("release", 0) == 0
     assert copier.ask("load", 720) == 7

@@ -74,7 +74,7 @@ void StaleCopies::sweep() {
   absl::erase_if(changed_, [&](auto& entry) { return look_at(entry.first, entry.second); });
 }
 
-// Both return whether there is no more to look at.
+// All three return whether there is no more to look at.
 bool StaleCopies::look_at(const Orphan& orphan) {
   if (recount_refs({&orphan.refs, 1})[0].held_for_io == 0) return true;
   if (wiring_.now() < orphan.since + kLongestTransfer) return false;
@@ -85,6 +85,21 @@ bool StaleCopies::look_at(const Orphan& orphan) {
                     "the device or transfer that has it sees no later write",
                     orphan.page, segments_.shmid(orphan.segment)));
   }
+  return true;
+}
+
+// A process that has made the attachment writable has chosen to have copies, and was told so.
+bool StaleCopies::refuse(SpaceId id, const Mapping& stale) {
+  const Spaces::Owner& owner = spaces_.owner(id);
+  const std::optional<KernelMapping> mapping = ProcessMappings(owner.host_pid).at(stale.start);
+  if (!mapping) return false;
+  if (mapping->end == 0 || mapping->writable != 0) return true;
+  spaces_.complain(
+      id, fmt::format("killed: this process has private copies of pages of shared memory segment {}, as "
+                      "when a driver pins a SHM_RDONLY attachment, and they are going stale. Give the "
+                      "driver a private buffer.",
+                      segments_.shmid(stale.segment)));
+  os::send_signal(owner.pidfd, SIGKILL);
   return true;
 }
 
@@ -115,16 +130,7 @@ bool StaleCopies::look_at(SpaceId id, Extents& changed) {
       },
       UINT64_MAX);
   if (!stale) return false;
-  if (!stale->empty()) {
-    spaces_.complain(
-        id,
-        fmt::format(
-            "killed: this process has private copies of pages of shared memory segment {}, as when a driver "
-            "pins a SHM_RDONLY attachment, and they are going stale. Give the driver a private buffer.",
-            segments_.shmid(stale->front().segment)));
-    os::send_signal(spaces_.owner(id).pidfd, SIGKILL);
-    return true;
-  }
+  if (!stale->empty()) return refuse(id, stale->front());
   changed.erase(changed.begin(), next);
   return changed.empty();
 }

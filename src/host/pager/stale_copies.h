@@ -39,6 +39,7 @@ class StaleCopies {
   using Extents = absl::btree_map<std::pair<pages::SegmentId, pages::PageIndex>, pages::PageSet>;
 
   bool look_at(const Orphan& orphan);
+  bool refuse(SpaceId id, const Mapping& stale);
   bool look_at(SpaceId id, Extents& changed);
 
   Wiring& wiring_;
