@@ -2,6 +2,7 @@ import contextlib
 import os
 import select
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -59,6 +60,23 @@ def program_of(runner):
 def cgroup_of(pid):
     lines = Path(f"/proc/{pid}/cgroup").read_text().splitlines()
     return CGROUPS / next(line[4:] for line in lines if line.startswith("0::"))
+
+
+@contextlib.contextmanager
+def held_by_a_debugger(thread, at_exit=False):
+    """Stops one thread, now or as it exits, when not even SIGKILL moves it."""
+    seize, interrupt, trace_exit = 0x4206, 0x4207, 0x40
+    script = f"""
+import ctypes, sys
+ptrace = ctypes.CDLL(None).ptrace
+assert ptrace({seize}, {thread}, 0, {trace_exit if at_exit else 0}) == 0
+assert {at_exit} or ptrace({interrupt}, {thread}, 0, 0) == 0
+print("held", flush=True)
+sys.stdin.read()
+"""
+    with subprocess.Popen([sys.executable, "-c", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as debugger:
+        assert read_line(debugger.stdout) == "held"
+        yield
 
 
 def boot_time():

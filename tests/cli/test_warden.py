@@ -160,6 +160,17 @@ def test_a_stopped_runner_does_not_hold_up_the_node(node, folder):
     assert "expelled" in spinner.last_words()
 
 
+def test_a_program_that_is_stuck_in_the_kernel_does_not_hold_up_the_node(node, folder):
+    spinner = Spinner(node, 0, folder)
+    with held_by_a_debugger(spinner.pid, at_exit=True):
+        node.tell("expel")
+        node.expect("gone")
+        gone_at = boot_time()
+        assert not is_dead(spinner.pid)
+    assert "expelled" in spinner.last_words()
+    assert spinner.last_alive() < gone_at
+
+
 def move_out(spinner):
     (cgroup_of(os.getpid()) / "cgroup.procs").write_text(str(spinner.pid))
 

@@ -242,6 +242,9 @@ void Participant::on_datagram(const Address& from, const Bytes& datagram) { impl
 Time Participant::next_deadline() const { return impl_->next_deadline(); }
 void Participant::tick() { impl_->tick(); }
 const ClusterMap& Participant::map() const { return impl_->tenant().map(); }
+void Participant::when_map_is_current(std::function<void()> done) {
+  impl_->tenant().when_map_is_current(std::move(done));
+}
 Status Participant::status() const { return impl_->status(); }
 void Participant::refuse_copy(ShardId shard, Epoch epoch) {
   impl_->tenant().request({.kind = Request::Kind::NoRoom, .shard = {shard, epoch}});

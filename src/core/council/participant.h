@@ -3,6 +3,7 @@
 // A node's part in the council: it holds a lease, follows the map, watches its chain partners, and votes
 // or leads when its turn comes. Every node runs one.
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -80,6 +81,10 @@ class Participant {
   // The reference stays valid, and its contents change only just before on_map_changed().
   const ClusterMap& map() const;
   Status status() const;
+
+  // Calls `done`, later, once map() holds all that the council had decided by now, or the incarnation is
+  // over.
+  void when_map_is_current(std::function<void()> done);
 
   // The requests below never call the listener, and are repeated until the council has answered.
 

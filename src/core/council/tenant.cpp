@@ -99,7 +99,7 @@ bool Tenant::accept(const Address& from, const Answer& answer) {
     }
     return false;
   }
-  if (answer.grant && !foreign) take_grant(*answer.grant);
+  if (answer.grant && !foreign) take_grant(*answer.grant, answer.version);
   return adopt_leader(from, answer);
 }
 
@@ -150,9 +150,13 @@ void Tenant::receive(const Redirect& redirect) {
   hurry();
 }
 
-void Tenant::take_grant(const Grant& grant) {
+void Tenant::take_grant(const Grant& grant, MapVersion version) {
   if (grant.incarnation == kNoIncarnation || grant.incarnation != lease_wanted()) return;
   if (grant.from > context_.clock.real()) return;
+  // The leader made sure of its office after the request arrived, so its map is as new as any was then.
+  for (Doubt& doubt : doubts_) {
+    if (!doubt.needed && doubt.since < grant.from) doubt.needed = version;
+  }
   const Time deadline = grant.from + map().settings.lease;
   if (running_ == kNoIncarnation) {
     running_ = grant.incarnation;
@@ -209,6 +213,23 @@ void Tenant::programs_gone(bool has_unsaved_pages) {
   ended_ = std::exchange(running_, kNoIncarnation);
   expelled_ = false;
   hurry();
+}
+
+void Tenant::when_map_is_current(std::function<void()> done) {
+  doubts_.push_back({context_.clock.real_now(), std::nullopt, std::move(done)});
+  if (doubts_.size() == 1) hurry();
+}
+
+void Tenant::settle_doubts() {
+  const auto is_settled = [&](const Doubt& doubt) {
+    return running_ == kNoIncarnation || (doubt.needed && *doubt.needed <= map().version);
+  };
+  while (!doubts_.empty() && is_settled(doubts_.front())) {
+    const std::function<void()> done = std::move(doubts_.front().done);
+    doubts_.pop_front();
+    if (!doubts_.empty() && !doubts_.front().needed) hurry();
+    done();
+  }
 }
 
 // Speaking to the leader.
@@ -359,6 +380,7 @@ void Tenant::send_requests() {
 }
 
 void Tenant::step() {
+  settle_doubts();
   if (context_.now() >= beat_at_) watch();
   if (removed_) return;
   if (context_.now() >= relayed_at_) send_relayed();

@@ -29,6 +29,7 @@ class Tenant {
   void request(const Request& request);
   void withdraw(const Request& request);
   void programs_gone(bool has_unsaved_pages);
+  void when_map_is_current(std::function<void()> done);
 
   const ClusterMap& map() const { return copy_.map(); }
   std::optional<Address> leader() const;  // if it was heard lately
@@ -40,12 +41,19 @@ class Tenant {
   std::string obstacle() const;
 
  private:
+  struct Doubt {
+    Time since;
+    std::optional<MapVersion> needed;
+    std::function<void()> done;
+  };
+
   Duration renewal() const { return renewal_interval(context_.settings.lease); }
   Duration retry() const;
   Duration relay_patience() const;
   bool accept(const Address& from, const Answer& answer);
   bool adopt_leader(const Address& from, const Answer& answer);
-  void take_grant(const Grant& grant);
+  void take_grant(const Grant& grant, MapVersion version);
+  void settle_doubts();
   void follow_own_record();
   void leave(const std::string& reason);
   Incarnation lease_wanted() const;
@@ -97,6 +105,7 @@ class Tenant {
   Time ward_reported_at_ = kLongAgo;
   Time beat_at_;
 
+  std::deque<Doubt> doubts_;
   absl::btree_set<Request> requests_;
   std::vector<Request> unsent_;
   Time resend_at_;

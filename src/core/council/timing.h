@@ -51,6 +51,7 @@ class AwakeClock {
 
   Time now() const { return now_; }
   Time real() const { return read_at_; }
+  Time real_now() const { return clock_.now(); }  // between events
   Time to_real(Time awake) const { return awake + (read_at_ - now_); }
 
  private:

@@ -19,6 +19,7 @@
 #include "admin/usage.h"
 #include "agent/admin.h"
 #include "agent/metrics.h"
+#include "agent/watchdog.h"
 #include "os/scheduling.h"
 
 namespace keyspan::agent {
@@ -27,6 +28,7 @@ namespace {
 namespace fs = std::filesystem;
 
 // The agent was taken out of its cluster; a new one can join.
+constexpr int kLeasesToHang = 10;
 constexpr int kExitRemoved = 75;
 
 // Blocks them too, so call it before any thread starts.
@@ -124,6 +126,7 @@ int serve(const Config& config, bool is_installed) {
   if (const auto address = metrics_address(config, options)) metrics.emplace(*address, config.run_dir);
   const os::EventLoop::Watch on_signal =
       loop.watch(signals.get(), EPOLLIN | EPOLLET, [&](uint32_t) { agent.stop(); });
+  const Watchdog watchdog(loop, kLeasesToHang * options.settings.lease);
   sd_notify(1, "READY=1");  // `keyspan run` now waits for admission instead of failing
   return agent.run() == Agent::Ending::Removed ? kExitRemoved : 0;
 }

@@ -28,15 +28,23 @@ using Note = std::variant<Question, Answer>;
 
 }  // namespace
 
+// A pid in nobody's range may be that of a node which this one has not heard of yet.
 void RemoteKill::send(const programs::Signal& signal, std::function<void(int)> done) {
   if (unanswered_.size() >= kMaxUnanswered) return done(EAGAIN);
+  if (ask_owner(signal, done)) return;
+  node_.council().when_map_is_current([this, signal, done = std::move(done)] {
+    if (!server_ || !ask_owner(signal, done)) done(ESRCH);
+  });
+}
+
+bool RemoteKill::ask_owner(const programs::Signal& signal, const std::function<void(int)>& done) {
   for (const auto& [id, member] : node_.map().members) {
     if (member.incarnation == kNoIncarnation || !member.pids.contains(signal.leader())) continue;
-    unanswered_[++last_number_] = {{member.incarnation, id}, signal.target, std::move(done)};
-    return send_note(node_, id, Subject::Kill,
-                     encode(Note(Question{last_number_, member.incarnation, signal})));
+    unanswered_[++last_number_] = {{member.incarnation, id}, signal.target, done};
+    send_note(node_, id, Subject::Kill, encode(Note(Question{last_number_, member.incarnation, signal})));
+    return true;
   }
-  done(ESRCH);
+  return false;
 }
 
 void RemoteKill::on_note(NodeId from, const Bytes& note) {

@@ -35,6 +35,7 @@ class RemoteKill {
     std::function<void(int)> done;
   };
 
+  bool ask_owner(const programs::Signal& signal, const std::function<void(int)>& done);
   void review_states(ProcessSnapshot process,
                      const std::function<void(ProcessSnapshot)>& done);  // see shim/states.h
 

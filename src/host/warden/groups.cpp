@@ -38,6 +38,11 @@ bool is_populated(const os::Fd& events_file) {
   return std::string_view(text.data()).starts_with("populated 1");
 }
 
+bool kill_members(const os::Fd& cgroup) {
+  const os::Fd kill(openat(cgroup.get(), "cgroup.kill", O_WRONLY | O_CLOEXEC));
+  return kill && write(kill.get(), "1", 1) == 1;
+}
+
 bool remove_cgroup(const fs::path& path) { return rmdir(path.c_str()) == 0 || errno == ENOENT; }
 
 }  // namespace
@@ -103,9 +108,14 @@ void Groups::end_lifeline(Group& group, int pipe) {
   group.lost_tracer |= read(pipe, &farewell, 1) != 1;
   group.lifelines.erase(pipe);
   if (!group.lifelines.empty() || !std::exchange(group.lost_tracer, false)) return;
-  const os::Fd kill(openat(group.directory.get(), "cgroup.kill", O_WRONLY | O_CLOEXEC));
-  if (!kill || write(kill.get(), "1", 1) != 1)
+  if (!kill_members(group.directory))
     spdlog::error("cannot kill an ended job's programs: {}", strerror(errno));
+}
+
+bool Groups::kill_all() const {
+  return std::ranges::all_of(groups_, [](const auto& entry) {
+    return kill_members(entry.second->directory) || errno == ENOENT /* it was removed */;
+  });
 }
 
 // Through a descriptor of its own, so as not to take the event that removes an emptied cgroup.

@@ -41,6 +41,9 @@ class Groups {
 
   bool any_populated() const;
 
+  // True if every program has then had its SIGKILL.
+  bool kill_all() const;
+
   // Call after a thaw.
   void close_retired() {
     if (!control_.frozen) retired_.clear();

@@ -26,6 +26,7 @@ namespace fs = std::filesystem;
 
 // How long init gets to end by itself before the cgroups are asked whether the programs are gone.
 constexpr time_t kKillingSeconds = 1;
+constexpr int kLastCensus = 3;
 
 struct Unmap {
   void operator()(Control* control) const { munmap(control, sizeof(Control)); }
@@ -164,9 +165,18 @@ class Warden::Impl {
     timerfd_settime(census_timer_.get(), 0, &each_period, nullptr);
     census_watch_ = loop_.watch(census_timer_.get(), EPOLLIN, [this](uint32_t) {
       drain(census_timer_);
-      os::send_signal(control_->init, SIGKILL);
-      if (!groups_.any_populated()) report_gone();
+      take_census();
     });
+  }
+
+  // A thread that waits for a hung disk outlives its SIGKILL, but runs none of its program's code again.
+  void take_census() {
+    os::send_signal(control_->init, SIGKILL);
+    if (groups_.any_populated()) {
+      if (!groups_.kill_all() || ++censuses_ < kLastCensus) return;
+      spdlog::warn("some killed programs are stuck in the kernel, and the node goes on without their end");
+    }
+    report_gone();
   }
 
   void on_guard_lost() {
@@ -230,6 +240,7 @@ class Warden::Impl {
   os::Fd census_timer_{
       os::must(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK), "cannot make a timer")};
   std::optional<std::string> why_killed_;
+  int censuses_ = 0;
   bool reported_frozen_ = false;
   uint32_t reported_strays_ = 0;
   os::EventLoop::Watch freeze_watch_;
