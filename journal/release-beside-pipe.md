@@ -20,7 +20,8 @@
 
 **Cost.** Those calls copy their data, and their reader no longer sees stores made after the call. The first release beside a long read or registered memory takes a second.
 
-**Still open.** An *asynchronous* direct write of an unsaved page that takes over a second looks like a read, and a crash before it ends loses the page. Waiting for all pins would stop a node for as long as
+**Still open.** An *asynchronous* direct write of an unsaved page that takes over a second looks like a read, and a crash before it ends loses the page
+(`test_a_release_waits_for_an_asynchronous_transfer_out_of_a_written_page` is expected to fail). Waiting for all pins would stop a node for as long as
 any memory is registered. A zero-copy send that the shim does not see holds up releases until its peer reads.
 
 **Rejected.** Saving a snapshot and serving it after a crash would give a stale page if the holder was writing. Replacing the held page with a copy would drop that holder's data with no crash at all.

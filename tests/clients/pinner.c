@@ -55,15 +55,18 @@ static int receive_direct_file(void) {
 }
 
 static int open_source(void) {
-  const struct open_how how = {.flags = is("write") ? O_WRONLY : O_RDONLY | O_DIRECT};
+  const struct open_how how = {.flags = is("write") || is("aio_write")
+                                            ? O_WRONLY | (is("write") ? 0 : O_DIRECT)
+                                            : O_RDONLY | O_DIRECT};
   if (is("passed")) return receive_direct_file();
   if (is("read") || is("process_vm_writev") || is("child")) return open(path, O_RDONLY);
   return call(SYS_openat2, AT_FDCWD, (long)path, (long)&how, sizeof how, 0);
 }
 
-static long read_asynchronously(int fd, char* target) {
+static long submit_and_wait(int operation, int fd, char* target) {
   static _Thread_local aio_context_t context;
-  struct iocb request = {.aio_fildes = fd, .aio_buf = (long)target, .aio_nbytes = kPart};
+  struct iocb request = {
+      .aio_lio_opcode = operation, .aio_fildes = fd, .aio_buf = (long)target, .aio_nbytes = kPart};
   struct io_event event;
   if (context == 0 && call(SYS_io_setup, 1, (long)&context, 0, 0, 0) != 0) exit(kUnsupported);
   if (call(SYS_io_submit, context, 1, (long)&(struct iocb*){&request}, 0, 0) != 1) return -1;
@@ -87,8 +90,9 @@ static long write_from_child(int fd, char* target) {
 
 static int transfer(int fd, char* target) {
   if (is("write")) return call(SYS_pwrite64, fd, (long)target, kPart, 0, 0) == kPart;
+  if (is("aio_write")) return submit_and_wait(IOCB_CMD_PWRITE, fd, target) == kPart;
   memset(target, 0, kPart);
-  const long count = is("aio")                 ? read_asynchronously(fd, target)
+  const long count = is("aio")                 ? submit_and_wait(IOCB_CMD_PREAD, fd, target)
                      : is("process_vm_writev") ? write_from_outside(getpid(), fd, target)
                      : is("child")             ? write_from_child(fd, target)
                                                : call(SYS_pread64, fd, (long)target, kPart, 0, 0);

@@ -141,6 +141,15 @@ def test_a_release_waits_for_a_transfer_out_of_a_written_page(cluster, hold):
     assert pages_saved(cluster) > before
 
 
+@pytest.mark.xfail(reason="an asynchronous write cannot be told from a read, which a release must pass")
+def test_a_release_waits_for_an_asynchronous_transfer_out_of_a_written_page(cluster, hold):
+    holder, _ = hold("sending", "aio_write")
+    before = pages_saved(cluster)
+    print(file=holder.stdin, flush=True)
+    returned = select.select([holder.stdout], [], [], 3)[0]
+    assert not returned or pages_saved(cluster) > before
+
+
 def test_pins_that_always_overlap_do_not_starve_another_node(start, hold):
     holder, gate = hold("overlap", "read")
     gate.unlink()
