@@ -153,7 +153,10 @@ std::optional<Member> Membership::review(NodeId node, Member member, Contact& co
   member.draining |= to_drain_.contains(node);
   member.forgotten = contact.forgotten;
 
-  const bool suspected = contact.silent || !in_favour(contact) || (member.suspected && !contact.hello);
+  // One that still asks for its lease has not had the map that expelled it, and could take no shard.
+  const bool unaware =
+      !contact.hello || (member.incarnation == kNoIncarnation && contact.hello->renew != kNoIncarnation);
+  const bool suspected = contact.silent || !in_favour(contact) || (member.suspected && unaware);
   if (suspected && !member.suspected) {
     spdlog::warn("council: {} is suspected: {}", member.name,
                  contact.replaced    ? describe(Expulsion::Replaced)

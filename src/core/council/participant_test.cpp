@@ -183,6 +183,19 @@ TEST_P(Council, AVoterThatNoConnectionFromTheLeaderReachesStillCounts) {
   EXPECT_EQ(cluster.expulsions(), 0);
 }
 
+TEST_P(Council, AnExpelledNodeThatCannotGetTheMapIsGivenNoShards) {
+  TestCluster& cluster = boot();
+  const ClusterMap& map = cluster.agent(0).map();
+  cluster.deaf_to_maps = 4;
+  cluster.isolate({4});
+  cluster.run(5s);
+  cluster.heal();
+  cluster.run(30s);
+  EXPECT_FALSE(depends_on(map, cluster.agent(4).id));
+  cluster.deaf_to_maps.reset();
+  EXPECT_TRUE(cluster.settles());
+}
+
 TEST_P(Council, AHungDiskAndACrashDoNotStopTheCouncil) {
   TestCluster& cluster = boot();
   const int hung = static_cast<int>(cluster.draw(3));

@@ -359,6 +359,14 @@ TEST_F(LinksTest, ReportsPeersThatNoConnectionReachesThoughSmallCallsDo) {
   EXPECT_EQ(ends_.at(1).unreachable, peers);
 }
 
+TEST_F(LinksTest, ReportsAnUnsuspectedPeerThatHasNoIncarnation) {
+  map_.members[2].incarnation = kNoIncarnation;
+  cuts_ = {{1, 2}, {3, 2}};
+  send(10);
+  run(30s);
+  EXPECT_EQ(ends_.at(1).unreachable, std::set<NodeId>{2});
+}
+
 TEST_F(LinksTest, BoundsItsPingsWhenEveryPeerIsSilent) {
   for (uint32_t id = 4; id < 1000; ++id) {
     map_.members[id] = {.address = {id}, .incarnation = id};

@@ -119,10 +119,10 @@ NodeId Paths::any_member() {
 void Paths::probe(Peer& peer, Time now) {
   const Member* member = map_.find(peer.id);
   if (member == nullptr) return;
-  const bool admitted = member->incarnation != kNoIncarnation;
+  const bool needed = member->incarnation != kNoIncarnation || !member->suspected;  // for programs or shards
   const Duration interval =
       std::max<Duration>(peers_.paced(kCheckEvery / 2), kProbeSpacing * stalled_before_);
-  if (now - peer.pinged_at < (admitted || !member->suspected ? interval : peers_.paced(kSlowProbe))) return;
+  if (now - peer.pinged_at < (needed ? interval : peers_.paced(kSlowProbe))) return;
   peer.pinged_at = now;
   peer.unanswered_since = std::min(peer.unanswered_since, now);
   peers_.send_ping({self_, peer.id, kNoNode, Ping::Kind::Question, now});
@@ -135,7 +135,7 @@ void Paths::probe(Peer& peer, Time now) {
 
   // The map is stale if it is this node that is cut off, but then the council does not hear the report.
   // A suspicion stops nothing: a node with one-way paths is suspected and cleared for as long as they last.
-  if (!admitted) {
+  if (!needed) {
     peer.unreachable_at = kNever;
   } else if (peer.unreachable_at == kNever) {
     peer.unreachable_at = now + peers_.paced(kUnreachableAfter);
