@@ -7,6 +7,28 @@
 
 #include "programs/slot.h"
 
+// Calls a handler on the stack that ends at `top`, or on this one if that is 0.
+extern "C" [[gnu::visibility("hidden")]] void keyspan_call_handler(int signal, siginfo_t* info, void* context,
+                                                                   uintptr_t handler, uintptr_t top);
+asm(R"(
+  .pushsection .text
+keyspan_call_handler:
+  .cfi_startproc
+  push %rbp
+  .cfi_def_cfa_offset 16
+  .cfi_offset %rbp, -16
+  mov %rsp, %rbp
+  .cfi_def_cfa_register %rbp
+  and $-16, %r8
+  cmovnz %r8, %rsp
+  call *%rcx
+  leave
+  .cfi_def_cfa %rsp, 8
+  ret
+  .cfi_endproc
+  .popsection
+)");
+
 namespace keyspan::shim {
 namespace {
 
@@ -41,7 +63,7 @@ void SignalHold::act(const siginfo_t& info, const SignalAction& action) {
   } else if ((signal & kRealTime) != 0 && for_tracer_ != nullptr) {
     *for_tracer_ = info;
     kept_ |= kRealTime;
-  } else if ((signal & kRealTime) != 0 && (action.flags & (SA_ONSTACK | SA_RESETHAND)) == 0) {
+  } else if ((signal & kRealTime) != 0) {
     // Put back, it would queue behind later ones of its number.
     real_time_ = info;
     real_time_action_ = action;
@@ -62,16 +84,25 @@ SignalHold::~SignalHold() {
   if (real_time_action_.has_handler()) run_handler();
 }
 
-// Does what the kernel would, except that later signals of its number wait for the handler despite
-// SA_NODEFER.
+// Does what the kernel would.
 [[gnu::noinline]] void SignalHold::run_handler() {
+  const int signal = real_time_.si_signo;
+  const SignalAction& action = real_time_action_;
   const SignalSet before = blocked_.before();
   ucontext_t context{};
   getcontext(&context);
   std::memcpy(&context.uc_sigmask, &before, sizeof(before));
-  change_mask(SIG_SETMASK, before | real_time_action_.mask | signal_bit(real_time_.si_signo));
-  using Handler = void(int, siginfo_t*, void*);
-  reinterpret_cast<Handler*>(real_time_action_.handler)(real_time_.si_signo, &real_time_, &context);
+  raw(SYS_sigaltstack, nullptr, &context.uc_stack);
+  const stack_t& other = context.uc_stack;
+  const bool switches = (action.flags & SA_ONSTACK) != 0 && (other.ss_flags & (SS_DISABLE | SS_ONSTACK)) == 0;
+  if (SignalAction reset = action; (action.flags & SA_RESETHAND) != 0) {
+    reset.handler = 0;
+    raw(SYS_rt_sigaction, signal, &reset, nullptr, sizeof(SignalSet));
+  }
+  change_mask(SIG_SETMASK,
+              before | action.mask | ((action.flags & SA_NODEFER) != 0 ? 0 : signal_bit(signal)));
+  keyspan_call_handler(signal, &real_time_, &context, action.handler,
+                       switches ? reinterpret_cast<uintptr_t>(other.ss_sp) + other.ss_size : 0);
 }
 
 }  // namespace keyspan::shim

@@ -92,10 +92,8 @@ std::optional<long> before(Visit& visit) {
     case SYS_vmsplice:
       return vectored_io(call);
     case SYS_shmat:
-      unblock_unhandled(visit.signal_mask);
       return allows_segments() ? attach_segment(a, reinterpret_cast<void*>(b), c) : -ENOTSUP;
     default:
-      if (is_guarded()) unblock_unhandled(visit.signal_mask);  // these may wait for other nodes too
       if (const std::optional<long> result = segment_futex(call)) return result;
       if (long result = 0; segment_syscall(call.number, call.arguments, result)) return result;
       return std::nullopt;
@@ -128,6 +126,8 @@ void after(const SystemCall& call, long result) {
 }  // namespace
 
 extern "C" [[noreturn]] void keyspan_visit(Visit& visit) {
+  // Any visit may wait for other nodes. A marshalled call sees to the program's signals itself.
+  if (!programs::is_marshalled(visit.call.number)) unblock_unhandled(visit.signal_mask);
   std::optional<long> result = visit.result;
   if (visit.moment == Visit::Moment::Before) {
     result = before(visit);
