@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import tempfile
+import time
 
 import pytest
 from support import *
@@ -75,6 +76,23 @@ def test_killing_the_runner_kills_the_program(node, folder):
     spinner = Spinner(node, 0, folder)
     spinner.runner.kill()
     eventually(lambda: is_dead(spinner.pid))
+
+
+def test_killing_the_runner_kills_a_program_that_has_changed_its_user(node):
+    with subprocess.Popen(node.command(0, ["setpriv", "--reuid=65534", "sh", "-c", "echo; exec sleep 600"]), **PIPES) as runner:
+        runner.stdout.readline()
+        pid = program_of(runner)
+        runner.kill()
+        eventually(lambda: is_dead(pid), patience=PATIENCE)
+
+
+def test_a_signal_for_the_group_reaches_a_program_that_is_just_starting(node):
+    for pause in range(100):
+        with subprocess.Popen(node.command(0, ["sleep", PATIENCE]), start_new_session=True) as runner:
+            eventually(Path(f"/proc/{runner.pid}/task/{runner.pid}/children").read_text, pause=0)  # a helper, or the program
+            time.sleep(pause * 2e-5)
+            os.killpg(runner.pid, signal.SIGTERM)
+        assert runner.returncode == -signal.SIGTERM
 
 
 def test_it_holds_its_pipes_until_the_end_is_committed(node):
@@ -219,6 +237,11 @@ class TestOrdinaryUsers:
         )
         show = ["sh", "-c", "echo $LD_LIBRARY_PATH $TMPDIR; cat /proc/self/limits"]
         assert self.run(installed, node.run_dir, show, **options).stdout == run_checked(show, **NOBODY, **options).stdout
+
+    def test_they_keep_their_personality(self, node, installed):
+        caller, show = ["setarch", "-R"], ["cat", "/proc/self/personality"]
+        inside = run_checked([*caller, installed / "keyspan", "run", "--run-dir", node.run_dir, "--", *show], **NOBODY)
+        assert inside.stdout == run_checked([*caller, *show]).stdout
 
     def test_setuid_programs_work(self, node, installed):
         self.make_setuid(Path(shutil.copy(shutil.which("id"), installed)))

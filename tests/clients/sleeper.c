@@ -3,11 +3,15 @@
 //   ignored   no handler exists, so no thread gets EINTR, while the first makes calls and signals rain
 //   ftok      a handled signal for which Keyspan holds calls back does not make ftok fail
 //   continue  SIGCONT undoes a SIGTSTP that was sent just before it
-//   shmat, shmdt   prints a line and reads one, before a call in which a signal is to kill it
+//   order     real-time signals that interrupt a call come in order, on the alternate stack
+//   jump      a handler with SA_NODEFER jumps out of a call, and its signal is not left blocked
+//   inline    an inline call that cannot sleep gives EINTR at most as the program's first
+//   shmat, shmdt, kill   prints a line and reads one, before a call in which a signal is to kill it
 
 #include <errno.h>
 #include <fcntl.h>
 #include <pthread.h>
+#include <setjmp.h>
 #include <signal.h>
 #include <stdatomic.h>
 #include <stdio.h>
@@ -18,6 +22,8 @@
 #include <sys/prctl.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
+#include <sys/syscall.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -97,11 +103,63 @@ static void stop_and_continue(void) {
   }
 }
 
-static void call_when_told(int attaches) {
+static char other_stack[1 << 16];
+static sigjmp_buf way_out;
+
+static void check_turn(int signal, siginfo_t* info, void* context) {
+  const char* frame = __builtin_frame_address(0);
+  if (signal != SIGRTMIN || context == NULL || info->si_value.sival_int != handled++) fail("the order");
+  if (frame < other_stack || frame >= other_stack + sizeof other_stack) fail("the stack");
+}
+
+static void jump_out(int signal) {
+  ++handled;
+  siglongjmp(way_out, signal);
+}
+
+static void* sleep_for_ever(void* unused) {
+  sigaltstack(&(stack_t){.ss_sp = other_stack, .ss_size = sizeof other_stack}, NULL);
+  if (sigsetjmp(way_out, 0) == 0) handled = 0;
+  while (semop(set, &(struct sembuf){0, -1, 0}, 1) != 0) {
+  }
+  return unused;
+}
+
+static void queue_signals(const struct sigaction* action, int at_once) {
+  set = semget(IPC_PRIVATE, 1, 0600);
+  sigaction(SIGRTMIN, action, NULL);
+  pthread_t thread;
+  pthread_create(&thread, NULL, sleep_for_ever, NULL);
+  alarm(20);
+  for (int sent = 0; sent < 40;) {
+    while (semctl(set, 0, GETNCNT) == 0) usleep(100);
+    for (int i = 0; i < at_once; ++i) pthread_sigqueue(thread, SIGRTMIN, (union sigval){sent++});
+    while (handled < sent) usleep(100);
+  }
+}
+
+static void read_inline(void) {
+  const long file = open("/proc/self/exe", O_RDONLY);
+  sigaction(SIGALRM, &(struct sigaction){.sa_handler = count}, NULL);
+  for (int round = 0; handled < 300; ++round) {
+    long result = SYS_read;
+    __asm__ volatile("syscall"
+                     : "+a"(result)
+                     : "D"(file), "S"(other_stack), "d"(0L)
+                     : "rcx", "r11", "memory");
+    errno = (int)-result;
+    if (result != 0) fail("read");
+    if (round == 0) setitimer(ITIMER_REAL, &(struct itimerval){{0, 1000}, {0, 1000}}, NULL);
+  }
+}
+
+static void call_when_told(const char* call) {
   const int segment = shmget(IPC_PRIVATE, 1, 0600);
   void* attached = shmat(segment, NULL, 0);
   if (puts("ready") < 0 || fflush(stdout) != 0 || getchar() == EOF) fail("the pipe");
-  attaches ? (void)shmat(segment, NULL, 0) : (void)shmdt(attached);
+  if (strcmp(call, "shmat") == 0) shmat(segment, NULL, 0);
+  if (strcmp(call, "shmdt") == 0) shmdt(attached);
+  if (strcmp(call, "kill") == 0) kill(1 << 21, 0);  // no process of this node
 }
 
 int main(int argc, char** words) {
@@ -109,6 +167,11 @@ int main(int argc, char** words) {
   if (strcmp(words[1], "ignored") == 0) ignore_signals();
   if (strcmp(words[1], "ftok") == 0) make_keys();
   if (strcmp(words[1], "continue") == 0) stop_and_continue();
-  if (strncmp(words[1], "shm", 3) == 0) call_when_told(strcmp(words[1], "shmat") == 0);
+  if (strcmp(words[1], "order") == 0)
+    queue_signals(&(struct sigaction){.sa_sigaction = check_turn, .sa_flags = SA_SIGINFO | SA_ONSTACK}, 4);
+  if (strcmp(words[1], "jump") == 0)
+    queue_signals(&(struct sigaction){.sa_handler = jump_out, .sa_flags = SA_NODEFER}, 1);
+  if (strcmp(words[1], "inline") == 0) read_inline();
+  if (strncmp(words[1], "shm", 3) == 0 || strcmp(words[1], "kill") == 0) call_when_told(words[1]);
   return 0;
 }

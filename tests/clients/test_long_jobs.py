@@ -44,3 +44,7 @@ def test_a_cpu_limit_binds_the_program_and_not_the_tracer(cluster, key):
         assert limits == [["100"] * 2, ["unlimited"] * 2]
         assert Path(f"/proc/{tracer}/cgroup").read_text() == Path(f"/proc/{runner.pid}/cgroup").read_text()
         assert (runner.communicate("\n")[0], runner.returncode) == ("0\n0\n", 0)
+
+
+def test_a_child_whose_parent_is_killed_as_it_forks_keeps_its_segment(cluster):
+    assert cluster.run(0, [CLIENTS / "orphaner-static"]).stdout == ""

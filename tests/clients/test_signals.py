@@ -34,18 +34,18 @@ def test_exec_succeeds(cluster, program, handler):
 
 
 SLEEPER = BIN.parent / "tests/clients/sleeper"
-UNSEEN = ["ignored", "ftok", "continue"]
+CASES = ["ignored", "ftok", "continue", "order", "jump", "inline"]
 
 
-@pytest.mark.parametrize("case", UNSEEN)
-def test_linux_hides_these_signals(case):
+@pytest.mark.parametrize("case", CASES)
+def test_linux_passes_each_case(case):
     with BareKernel() as kernel:
         assert kernel.run(0, [SLEEPER, case]).stdout == ""
 
 
 @pytest.mark.parametrize("linking", ["", "-static"])
-@pytest.mark.parametrize("case", UNSEEN)
-def test_a_signal_that_linux_hides_stays_hidden(cluster, case, linking):
+@pytest.mark.parametrize("case", CASES)
+def test_signals_act_as_on_linux(cluster, case, linking):
     done = cluster.run(0, [f"{SLEEPER}{linking}", case], check=False)
     assert (done.returncode, done.stdout, done.stderr) == (0, "", "")
 
@@ -68,15 +68,15 @@ def patient_node(tmp_path_factory):
 
 
 @pytest.mark.parametrize("linking", ["", "-static"])
-@pytest.mark.parametrize("call", ["shmat", "shmdt"])
-def test_a_signal_kills_a_program_that_waits_for_a_segment(patient_node, call, linking):
+@pytest.mark.parametrize("call", ["shmat", "shmdt", "kill"])
+def test_a_signal_kills_a_program_that_waits_for_the_agent(patient_node, call, linking):
     runner = patient_node.start(0, [f"{SLEEPER}{linking}", call], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     runner.stdout.readline()
     pid = int(Path(f"/proc/{runner.pid}/task/{runner.pid}/children").read_text())
     patient_node.drill("pause", 0)
     try:
         print(file=runner.stdin, flush=True)
-        waits = ("47", "-1")  # recvmsg, and a page fault
+        waits = ("47", "128", "-1")  # recvmsg, sigtimedwait, and a page fault
         eventually(lambda: Path(f"/proc/{pid}/syscall").read_text().split()[0] in waits, what="the call to wait")
         os.kill(pid, signal.SIGTERM)
         eventually(lambda: not Path(f"/proc/{pid}").exists(), patience=10, what="the program to end")

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <pwd.h>
+#include <sys/personality.h>
 #include <sys/resource.h>
 
 #include <functional>
@@ -22,8 +23,9 @@ using Words = std::vector<std::string>;
 void exec_enter(std::string_view mode, const Target& target, const Words& command) {
   rlimit stack{};
   getrlimit(RLIMIT_STACK, &stack);
-  Words words{sibling_program("keyspan-enter"), std::string(mode), target.run_dir(),
-              std::to_string(stack.rlim_cur), std::to_string(geteuid())};
+  Words words{
+      sibling_program("keyspan-enter"), std::string(mode),         target.run_dir(),
+      std::to_string(stack.rlim_cur),   std::to_string(geteuid()), std::to_string(personality(0xffffffff))};
   words.insert(words.end(), command.begin(), command.end());
   Words variables;
   for (char** variable = environ; *variable != nullptr; ++variable) {

@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <array>
+#include <csignal>
 #include <cstring>
 #include <fstream>
 
@@ -105,6 +106,17 @@ bool has_segment(pid_t thread, uint64_t start, uint64_t length) {
 }
 
 bool has_tracer(pid_t thread) { return status_field(thread, "\nTracerPid:") != 0; }
+
+bool has_asynchronous_handler(pid_t thread) {
+  constexpr std::string_view kLabel = "\nSigCgt:";
+  const std::string status = os::read_proc(thread, "status");
+  const size_t start = status.find(kLabel);
+  uint64_t handled = start == status.npos ? 0 : strtoull(status.c_str() + start + kLabel.size(), nullptr, 16);
+  for (const int signal : {SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, SIGSYS, 32, 33})
+    handled &= ~(uint64_t{1} << (signal - 1));
+  return handled != 0;
+}
+
 bool is_on_node_of(pid_t thread, pid_t target) {
   return target == -1 ||
          os::ThreadIds(os::open_proc(thread, "ns/pid")).find(static_cast<pid_t>(std::abs(long{target}))) > 0;

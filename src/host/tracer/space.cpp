@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <sys/uio.h>
 
+#include "os/proc.h"
 #include "shim/own_area.h"
 #include "shim/visit.h"
 
@@ -36,7 +37,7 @@ bool is_stamped(pid_t thread, uint64_t address) {
 
 }  // namespace
 
-Space::Space(pid_t thread) {
+Space::Space(pid_t thread) : auxiliary_vector_(os::read_proc(thread, "auxv")) {
   if (const std::optional<LoadedShim> shim = find_shim(thread); shim && shim->entry != 0) {
     shim_ = *shim;
     preloaded_ = true;
@@ -47,13 +48,17 @@ Space::Space(pid_t thread) {
 Space Space::forked(pid_t child) const {
   Space copy = *this;
   while (!copy.stacks_.empty() && !is_stamped(child, copy.stacks_.back())) copy.stacks_.pop_back();
-  if (image_ != 0 && !is_stamped(child, first_thread_pointer())) {
+  if (image_ != 0 && !shares_image_with(child)) {
     copy.shim_ = {};
     copy.image_ = copy.segment_flag_ = 0;
   }
   copy.free_stacks_ = copy.stacks_;
   copy.users_ = 0;
   return copy;
+}
+
+bool Space::shares_image_with(pid_t child) const {
+  return image_ != 0 && is_stamped(child, first_thread_pointer());
 }
 
 bool Space::join(pid_t thread) {

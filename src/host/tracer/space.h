@@ -21,6 +21,10 @@ class Space {
   // The copy that a child of fork has.
   Space forked(pid_t child) const;
 
+  // Whether the child comes from the same exec as this memory, and whether it has the same resident shim.
+  bool shares_exec_with(const std::string& childs_vector) const { return childs_vector == auxiliary_vector_; }
+  bool shares_image_with(pid_t child) const;
+
   bool is_resident() const { return !preloaded_; }
   bool is_in_shim(uint64_t address) const { return address >= shim_.code_start && address < shim_.code_end; }
   uint64_t shim_start() const { return shim_.code_start; }
@@ -64,6 +68,7 @@ class Space {
   bool has_new_code = false;
 
  private:
+  std::string auxiliary_vector_;  // fork copies it, and each exec has its own addresses in it
   LoadedShim shim_;
   bool preloaded_ = false;
   bool stepped_ = false;

@@ -89,10 +89,15 @@ void Tracee::resume(int signal) const {
   ptrace(is_stepping() ? PTRACE_SYSCALL : PTRACE_CONT, thread_, 0, signal);
 }
 
-void Tracee::inherit(const Tracee& parent) {
-  newborn_ = parent.visit_after_ && space_ != parent.space_;
-  if (!newborn_) return;
-  call_ = parent.call_;
+Tracee::Legacy Tracee::legacy() const {
+  const bool forks = call_.number == SYS_fork || call_.number == SYS_clone || call_.number == SYS_clone3;
+  return {space_, forks && visit_after_ ? std::optional(call_) : std::nullopt};
+}
+
+void Tracee::inherit(const Legacy& parent) {
+  if (!parent.fork || space_ == parent.space) return;
+  newborn_ = true;
+  call_ = *parent.fork;
   stack_ = space_->take_stack();
 }
 

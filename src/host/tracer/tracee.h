@@ -25,8 +25,16 @@ class Tracee {
 
   const std::shared_ptr<Space>& space() const { return space_; }
 
+  // What a child takes from the thread that made it.
+  struct Legacy {
+    std::shared_ptr<Space> space;
+    std::optional<programs::SystemCall> fork;  // if the child must visit before it runs
+  };
+
+  Legacy legacy() const;
+
   // For a new thread or process, before its first stop.
-  void inherit(const Tracee& parent);
+  void inherit(const Legacy& parent);
 
   // For a thread that waits in the filter. Returns the call's result, or nothing if it is to go on.
   std::optional<long> on_notification(const programs::SystemCall& call, uint64_t address);

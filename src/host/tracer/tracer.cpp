@@ -12,6 +12,7 @@
 #include <array>
 #include <chrono>
 #include <csignal>
+#include <deque>
 #include <map>
 #include <set>
 #include <thread>
@@ -39,6 +40,7 @@ constexpr long kOptions = PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACESECCOMP | PTRACE
                           PTRACE_O_TRACEVFORK | PTRACE_O_TRACECLONE | PTRACE_O_TRACEEXEC | PTRACE_O_EXITKILL;
 constexpr int kSystemCallStop = SIGTRAP | 0x80;
 constexpr int kStopsPerTurn = 64;
+constexpr size_t kEndsRemembered = 1024;
 
 // The agent and the warden trace a thread for a moment. A debugger does for longer than this.
 constexpr auto kSeizePatience = 2s;
@@ -77,8 +79,9 @@ class Tracer {
   Tracee* attach(pid_t thread, Clock::duration patience);
   void step(const std::shared_ptr<Space>& space);
   bool is_traced(pid_t process) const;
+  Tracee::Legacy legacy_for(pid_t orphan) const;
   void adopt_orphans();
-  void adopt(pid_t child, const Tracee& parent, bool shares_memory);
+  void adopt(pid_t child, const Tracee::Legacy& parent, bool shares_memory);
   void on_stop(pid_t thread, Tracee& tracee, int status);
   void on_signal(pid_t thread, Tracee& tracee, int signal);
   void on_end(pid_t thread);
@@ -86,9 +89,9 @@ class Tracer {
   const int listener_;
   os::Fd inspector_;
   std::map<pid_t, Tracee> tracees_;
-  std::map<pid_t, int> unclaimed_;  // children that stopped before their parent reported them
-  std::set<pid_t> timed_;           // threads that may have a deadline
-  std::map<pid_t, Tracee>::node_type last_ended_;
+  std::map<pid_t, int> unclaimed_;    // children that stopped before their parent reported them
+  std::set<pid_t> timed_;             // threads that may have a deadline
+  std::deque<Tracee::Legacy> ended_;  // the latest first
 };
 
 pid_t event_thread(pid_t thread) {
@@ -167,7 +170,11 @@ std::optional<long> Tracer::on_call(pid_t thread, const programs::SystemCall& ca
   const bool system_v = is_system_v(call.number);
   if (!tracees_.contains(thread) && call.number != SYS_getppid) {
     const Concern concern = concern_of(thread, call, nullptr);
-    if (!concern.before && !concern.after) return std::nullopt;
+    if (!concern.before && !concern.after) {
+      // A handler can end a wait in the filter with EINTR, which only a tracer can put right.
+      if (has_asynchronous_handler(thread)) attach(thread, 0s);
+      return std::nullopt;
+    }
   }
   if (call.number == SYS_setsockopt) {  // any call on that socket may now have a time-out to keep
     if (const auto& space = tracees_.at(thread).space(); !space->is_stepped()) step(space);
@@ -250,11 +257,11 @@ void Tracer::step(const std::shared_ptr<Space>& space) {
   }
 }
 
-void Tracer::adopt(pid_t child, const Tracee& parent, bool shares_memory) {
+void Tracer::adopt(pid_t child, const Tracee::Legacy& parent, bool shares_memory) {
   const auto early = unclaimed_.extract(child);
   if (siginfo_t info{}; waitid(P_PID, child, &info, WEXITED | WNOHANG | WNOWAIT | __WALL) != 0)
     return;  // it has ended
-  auto space = shares_memory ? parent.space() : std::make_shared<Space>(parent.space()->forked(child));
+  auto space = shares_memory ? parent.space : std::make_shared<Space>(parent.space->forked(child));
   Tracee& tracee = tracees_.try_emplace(child, child, std::move(space)).first->second;
   tracee.inherit(parent);
   if (!early.empty()) on_stop(child, tracee, early.mapped());
@@ -291,8 +298,9 @@ Time Tracer::end_late_calls(Time now) {
 }
 
 void Tracer::on_end(pid_t thread) {
-  last_ended_ = tracees_.extract(thread);
-  last_ended_.mapped().space()->leave();
+  ended_.push_front(tracees_.extract(thread).mapped().legacy());
+  ended_.front().space->leave();
+  if (ended_.size() > kEndsRemembered) ended_.pop_back();
   adopt_orphans();
 }
 
@@ -301,14 +309,25 @@ bool Tracer::is_traced(pid_t process) const {
                              [&](pid_t thread) { return tracees_.contains(thread); });
 }
 
+// Its parent's end may have been reported, or not yet. Any thread with the same memory will do for it.
+Tracee::Legacy Tracer::legacy_for(pid_t orphan) const {
+  const std::string vector = os::read_proc(orphan, "auxv");
+  std::vector<Tracee::Legacy> kin(ended_.begin(), ended_.end());
+  for (const auto& [thread, tracee] : tracees_) kin.push_back(tracee.legacy());
+  std::erase_if(kin, [&](const Tracee::Legacy& other) { return !other.space->shares_exec_with(vector); });
+  if (kin.empty()) return {std::make_shared<Space>(orphan)};
+  return std::ranges::max(kin, {}, [&](const Tracee::Legacy& other) {
+    return std::pair(other.space->shares_image_with(orphan), other.fork.has_value());
+  });
+}
+
 // A thread that is killed as it forks never reports its child.
 void Tracer::adopt_orphans() {
-  if (last_ended_.empty()) return;
   std::vector<pid_t> orphans;
   for (const auto& [child, status] : unclaimed_) {
     if (first_thread(child) == child && !is_traced(parent_of(child))) orphans.push_back(child);
   }
-  for (const pid_t child : orphans) adopt(child, last_ended_.mapped(), false);
+  for (const pid_t child : orphans) adopt(child, legacy_for(child), false);
 }
 
 void Tracer::on_stop(pid_t thread, Tracee& tracee, int status) {
@@ -317,7 +336,8 @@ void Tracer::on_stop(pid_t thread, Tracee& tracee, int status) {
     case PTRACE_EVENT_FORK:
     case PTRACE_EVENT_VFORK:
     case PTRACE_EVENT_CLONE:
-      if (const pid_t child = event_thread(thread)) adopt(child, tracee, share_memory(thread, child));
+      if (const pid_t child = event_thread(thread))
+        adopt(child, tracee.legacy(), share_memory(thread, child));
       break;
     case PTRACE_EVENT_EXEC:  // the new program is judged afresh as it starts
       if (const pid_t former = event_thread(thread); former != thread) tracees_.erase(former);
@@ -364,13 +384,14 @@ bool is_frozen(const os::Fd& cgroup_events) {
 
 }  // namespace
 
-void serve(const os::Fd& listener, const os::Fd& cgroup_events) {
+void serve(const os::Fd& listener, const os::Fd& cgroup_events, int runner,
+           const std::function<void()>& on_hang_up) {
   Tracer tracer(listener.get());
   ioctl(listener.get(), kSetListenerFlags, kWakeOnSameCore);
   const os::Fd children = watch_children();
-  std::array<pollfd, 3> watched{
-      {{listener.get(), POLLIN}, {children.get(), POLLIN}, {cgroup_events.get(), POLLPRI}}};
-  auto& [calls, stops, cgroup] = watched;
+  std::array<pollfd, 4> watched{
+      {{listener.get(), POLLIN}, {children.get(), POLLIN}, {cgroup_events.get(), POLLPRI}, {runner, POLLIN}}};
+  auto& [calls, stops, cgroup, hang_up] = watched;
   const os::SystemClock clock;
   os::SpareCores spare_cores(clock);
   Time eager_until;
@@ -383,6 +404,10 @@ void serve(const os::Fd& listener, const os::Fd& cgroup_events) {
     if (poll(watched.data(), watched.size(), stops_left == 0 || eager ? 0 : patience.count()) < 0) continue;
     if ((calls.revents & POLLHUP) != 0) return;
     if ((calls.revents & POLLIN) != 0) tracer.on_notification();
+    if (hang_up.revents != 0) {
+      hang_up.fd = -1;
+      on_hang_up();
+    }
     if (cgroup.revents != 0 && is_frozen(cgroup_events)) tracer.interrupt_all();
     if (signalfd_siginfo info{}; stops.revents != 0) std::ignore = read(stops.fd, &info, sizeof(info));
     for (stops_left = kStopsPerTurn; stops_left > 0; --stops_left) {

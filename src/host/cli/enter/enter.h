@@ -2,11 +2,12 @@
 
 // keyspan-enter: the privileged step of `keyspan run`, installed setuid root.
 //
-//     keyspan-enter MODE RUN_DIR STACK_LIMIT EFFECTIVE_UID PROGRAM ARGV0 [ARGUMENT...]
+//     keyspan-enter MODE RUN_DIR STACK_LIMIT EFFECTIVE_UID PERSONALITY PROGRAM ARGV0 [ARGUMENT...]
 //
 // It trusts neither its arguments nor its environment, and gives up root before the program starts. A setuid
-// exec drops variables such as LD_LIBRARY_PATH, lowers the stack limit and replaces the effective user, so
-// the caller puts kVariableShield in front of each variable and passes the others as arguments.
+// exec drops variables such as LD_LIBRARY_PATH, lowers the stack limit and changes the effective user and the
+// personality, so the caller puts kVariableShield in front of each variable and passes the others as
+// arguments.
 
 #include <csignal>
 #include <functional>
@@ -81,8 +82,8 @@ void install_filter(const os::Fd& tracer);
 Helper start_witness();
 
 // Stands in for `program` until it has ended and its undo is committed, then ends as it did. All signals
-// must be blocked.
+// must be blocked, and the program must keep them so until `latch` is closed.
 [[noreturn]] void supervise(pid_t program, const Admission& admission, const Helper& tracer,
-                            const Helper& witness, const char* name);
+                            const Helper& witness, os::Fd latch, const char* name);
 
 }  // namespace keyspan::enter

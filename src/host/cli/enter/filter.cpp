@@ -14,6 +14,7 @@
 
 #include "cli/enter/enter.h"
 #include "os/packet.h"
+#include "os/pidfd.h"
 #include "tracer/tracer.h"
 #include "warden/entry_packet.h"
 
@@ -33,15 +34,29 @@ int load(std::vector<sock_filter> code) {
 
 constexpr char kTracerName[] = "keyspan-tracer";
 
+// With the rights of the user who killed its runner. The kernel's signal for a parent's death is not enough:
+// any change of credentials cancels it.
+void kill_program(const os::Fd& program, uid_t user) {
+  if (os::has_ended(program.get()) || fork() != 0) return;
+  if (setresuid(user, user, user) == 0) os::send_signal(program.get(), SIGKILL);
+  _exit(0);
+}
+
 void trace(int socket, const os::Fd& events, const os::Fd& lifeline) {
   // Out of reach of its user's signals, and of those for the job: a daemon still needs it afterwards.
   if (setsid() < 0 || setresuid(0, 0, 0) != 0) return;
-  pollfd arrival{socket, POLLIN};
-  os::Fd listener;
-  char byte = 0;
-  if (poll(&arrival, 1, -1) > 0 && os::receive_packet(socket, &byte, 1, {&listener, 1}) > 0)
-    tracer::serve(listener, events);
-  std::ignore = write(lifeline.get(), &byte, 1);
+  pollfd runner{socket, POLLIN};
+  std::array<os::Fd, 2> given;
+  uid_t user = 0;
+  if (poll(&runner, 1, -1) > 0 && os::receive_packet(socket, &user, sizeof user, given) > 0) {
+    const auto on_hang_up = [&] { kill_program(given[0], user); };
+    if (given[1]) {
+      tracer::serve(given[1], events, socket, on_hang_up);
+    } else if (poll(&runner, 1, -1) > 0) {
+      on_hang_up();
+    }
+  }
+  std::ignore = write(lifeline.get(), "", 1);
 }
 
 os::Fd open_in(const os::Fd& cgroup, const char* name, int flags) {
@@ -89,12 +104,17 @@ void install_filter(const os::Fd& tracer) {
   const os::Fd listener(load(tracer::filter()));
   if (!listener && errno == EBUSY) {
     // Under an outer `keyspan run`, whose filter refuses io_uring, its tracer serves this program too.
-    if (syscall(SYS_io_uring_setup, 0, nullptr) < 0 && errno == ENOSYS) return;
-    throw std::runtime_error("another program already listens to this one's system calls through seccomp");
+    if (syscall(SYS_io_uring_setup, 0, nullptr) >= 0 || errno != ENOSYS)
+      throw std::runtime_error("another program already listens to this one's system calls through seccomp");
+  } else {
+    os::must(listener.get(), kFailure);
   }
-  os::must(listener.get(), kFailure);
-  os::must(os::send_packet(tracer.get(), "", 1, std::array{listener.get()}) ? 0 : -1,
-           "cannot reach the tracer");
+  const os::Fd program(os::must(os::open_pidfd(getpid()), "cannot open a pidfd"));
+  const std::array given{program.get(), listener.get()};
+  const uid_t user = getuid();
+  os::must(
+      os::send_packet(tracer.get(), &user, sizeof user, std::span(given).first(listener ? 2 : 1)) ? 0 : -1,
+      "cannot reach the tracer");
 }
 
 }  // namespace keyspan::enter

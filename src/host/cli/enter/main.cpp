@@ -1,9 +1,12 @@
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/sched.h>
 #include <sched.h>
+#include <sys/personality.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
+#include <array>
 #include <cstring>
 #include <vector>
 
@@ -21,6 +24,7 @@ struct Request {
   const char* run_dir;
   rlim_t stack_limit;
   uid_t effective_user;
+  unsigned long persona;
   char** command;  // the file to run, then its argv
 };
 
@@ -74,6 +78,7 @@ void restore_stack_limit(rlim_t soft) {
 
 [[noreturn]] void execute(const Request& request) {
   restore_stack_limit(request.stack_limit);
+  personality(request.persona);
   execvp(request.command[0], request.command + 1);
   const int error = errno;
   fmt::print(stderr, "keyspan: cannot run {:?}: {}\n", request.command[0], strerror(error));
@@ -100,7 +105,7 @@ Admission admission_or_off_node(const Request& request) {
 }
 
 [[noreturn]] void become_program(const Request& request, const Admission& admission, const Signals& callers,
-                                 const os::Fd& supervisor, const os::Fd& tracer) {
+                                 const os::Fd& supervisor, const os::Fd& tracer, const os::Fd& gate) {
   mount_node_view(admission);
   install_filter(tracer);
   give_up_root(request);
@@ -110,6 +115,8 @@ Admission admission_or_off_node(const Request& request) {
   restore_environment();
   preload_shim();
   if (!admission.space.empty()) setenv(warden::kSpaceVariable, admission.space.c_str(), 1);
+  char nothing = 0;
+  std::ignore = read(gate.get(), &nothing, 1);
   std::signal(SIGCHLD, callers.on_child);
   sigprocmask(SIG_SETMASK, &callers.mask, nullptr);
   execute(request);
@@ -134,15 +141,23 @@ Admission admission_or_off_node(const Request& request) {
     os::must(setns(admission.time_namespace.get(), CLONE_NEWTIME), "cannot enter the key space");
   const os::Fd supervisor(os::must(os::open_pidfd(getpid()), "cannot open a pidfd"));
 
+  std::array<int, 2> ends{};
+  os::must(pipe2(ends.data(), O_CLOEXEC), "cannot make a pipe");
+  const os::Fd gate(ends[0]);
+  os::Fd latch(ends[1]);
+
   // Born in its cgroup, the program has no moment at which a freeze would miss it.
   clone_args arguments{.flags = CLONE_INTO_CGROUP,
                        .exit_signal = SIGCHLD,
                        .cgroup = static_cast<uint64_t>(admission.cgroup.get())};
   const pid_t program =
       os::must(syscall(SYS_clone3, &arguments, sizeof arguments), "cannot start a process on the node");
-  if (program == 0) become_program(request, admission, callers, supervisor, tracer.socket);
+  if (program == 0) {
+    latch = {};
+    become_program(request, admission, callers, supervisor, tracer.socket, gate);
+  }
   give_up_root(request);
-  supervise(program, admission, tracer, witness, request.command[0]);
+  supervise(program, admission, tracer, witness, std::move(latch), request.command[0]);
 }
 
 }  // namespace
@@ -154,12 +169,13 @@ int main(int argc, char** argv) {
       keyspan::enter::block_all_signals();
       keyspan::enter::become_tracer();
     }
-    if (argc < 7) throw std::runtime_error("keyspan-enter is a part of `keyspan run`; use that instead");
+    if (argc < 8) throw std::runtime_error("keyspan-enter is a part of `keyspan run`; use that instead");
     keyspan::enter::enter({.mode = argv[1],
                            .run_dir = argv[2],
                            .stack_limit = strtoull(argv[3], nullptr, 10),
                            .effective_user = static_cast<uid_t>(strtoul(argv[4], nullptr, 10)),
-                           .command = argv + 5});
+                           .persona = strtoul(argv[5], nullptr, 10),
+                           .command = argv + 6});
   } catch (const std::exception& error) {
     fmt::print(stderr, "keyspan: {}\n", error.what());
     return keyspan::enter::kExitKeyspanFailed;

@@ -65,7 +65,9 @@ void suffer(int signal) {
   sigprocmask(SIG_BLOCK, &only, nullptr);
 }
 
-int relay_until_end(pid_t program, const Helper& witness) {
+// A signal that is here before `latch` is closed may be older than the program, so it is passed on in any
+// case. A copy that the program has is still pending, and merges with it.
+int relay_until_end(pid_t program, const Helper& witness, os::Fd latch) {
   sigset_t all;
   sigfillset(&all);
   // A stop that was aimed at the program alone is not copied: the SIGCONT would be too, and this would sleep
@@ -75,11 +77,13 @@ int relay_until_end(pid_t program, const Helper& witness) {
   Merged merged{};
   for (;;) {
     siginfo_t info{};
-    const int signal = sigwaitinfo(&all, &info);
+    const timespec no_wait{};
+    const int signal = sigtimedwait(&all, &info, latch ? &no_wait : nullptr);
+    if (signal < 0 && errno == EAGAIN) latch = {};
     if (signal < 0) continue;
     if (stops(signal)) asked_to_stop = signal;
     if (signal == SIGCONT) asked_to_stop = 0;
-    if (signal != SIGCHLD && !program_has_it_too(info, program, witness, merged)) {
+    if (signal != SIGCHLD && (!program_has_it_too(info, program, witness, merged) || latch)) {
       if (info.si_code == SI_QUEUE) {
         sigqueue(program, signal, info.si_value);
       } else {
@@ -142,8 +146,8 @@ Helper start_witness() {
 }
 
 void supervise(pid_t program, const Admission& admission, const Helper& tracer, const Helper& witness,
-               const char* name) {
-  const int status = relay_until_end(program, witness);
+               os::Fd latch, const char* name) {
+  const int status = relay_until_end(program, witness, std::move(latch));
   const int fatal_signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
   const auto say = [name](std::string_view what) {
     fputs(fmt::format("keyspan: {:?} {}\n", name, what).c_str(), stderr);
