@@ -14,6 +14,7 @@ Stopping before any second store to one place would be simpler, but would cost a
 
 ## What is left
 This helps only where threads run at the shard. With `pages.pin = false`, or in a program with several threads, the page moves instead, and a recall can still find the holder inside its lock every time.
+The holder faults at its unlock and has locked again two instructions later. Taking the page in between would need single steps, and so tracing, which is [unsafe with threads](exec-deadlock.md).
 
 ## Test and cost
-`Parking.AWaiterSeesAnUnlockThatItsHolderTakesBackAtOnce` in `unit.pages`. A thread that takes and frees another lock in a page that has waiters needs two executions, not one.
+`Parking.AWaiterSeesAnUnlockThatItsHolderTakesBackAtOnce` in `unit.pages`, and `memory.turns`, which also has an expected failure for what is left. A thread that takes and frees another lock in a page that has waiters needs two executions, not one.

@@ -21,6 +21,10 @@ constexpr Duration kLongestRetry = 1s;
 constexpr Duration kFirstPatience = 50us;
 constexpr Duration kLongestPatience = 10ms;
 
+// A busy lock is free only just after the write that took its page away. See LockTurns.
+constexpr unsigned kFetchesPerPrompt = 2;
+constexpr uint64_t kLockSize = 16;  // an unlock may first write the owner, which follows the word
+
 bool waits_on_shared_futex(const Activity& activity) {
   // A timed wait that was stopped and continued shows as restart_syscall, with its arguments as they were.
   if (activity.call != SYS_futex && activity.call != SYS_restart_syscall) return false;
@@ -39,7 +43,8 @@ void FutexWatch::on_dropped(pages::SegmentId segment, pages::PageRange range) {
   for (auto it = pages_.lower_bound({segment, range.first}); it != pages_.end() && it->first < end; ++it) {
     Page& page = it->second;
     if (!start_fetching(segment, page)) continue;
-    fetches_.emplace(wiring_.now() + page.patience, it->first);
+    const bool prompt = random_() % kFetchesPerPrompt == 0;
+    fetches_.emplace(wiring_.now() + (prompt ? Duration() : page.patience), it->first);
     page.patience = std::clamp(page.patience * 2, kFirstPatience, kLongestPatience);
   }
 }
@@ -77,6 +82,13 @@ void FutexWatch::on_lost(pages::SegmentId segment, pages::PageIndex page) {
   for (const auto& [word, search] : found->second.words) segments_.file(segment).wake_futex(word.first);
   give_up_wakes(found->second);
   pages_.erase(found);
+}
+
+bool FutexWatch::is_watched(pages::SegmentId segment, uint64_t offset) const {
+  const auto page = pages_.find({segment, offset / kPageSize});
+  return page != pages_.end() && std::ranges::any_of(page->second.words, [&](const auto& entry) {
+           return offset - entry.first.first < kLockSize;
+         });
 }
 
 void FutexWatch::wake(const Wake& wake, std::function<void(int64_t)> done) {

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <random>
 #include <vector>
 
 #include "pager/residents.h"
@@ -33,6 +34,11 @@ class FutexWatch {
 
   // Some of the space's mappings have gone or moved, and its layout does not show that yet.
   void on_shift(Space& space);
+
+  // Whether the last search found a thread of this node asleep on a word of the lock at that offset.
+  bool is_watched(pages::SegmentId segment, uint64_t offset) const;
+
+  void search_soon() { next_search_ = std::min(next_search_, earliest_search_); }
 
   // Another node's FUTEX_WAKE. `done` gets how many threads woke or, for a count of 0, whether any might.
   void wake(const Wake& wake, std::function<void(int64_t)> done);
@@ -96,6 +102,7 @@ class FutexWatch {
   Time next_search_ = kNever;
   Duration retry_{0};
   Time last_found_;
+  std::minstd_rand random_;
 };
 
 }  // namespace keyspan::pager

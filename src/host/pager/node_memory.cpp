@@ -50,6 +50,7 @@ void NodeMemory::on_trap(Space& space, const Mapping& mapping, const Trap& trap)
   }
 
   execs_.cancel(trap.thread);
+  if (fault.access == Access::Write && waits_its_turn(fault, trap.address)) return;
   Thread& thread = threads_[trap.thread];
   // A signal makes a waiting thread fault again, without pause if it is inside a system call.
   if (thread.waiting && thread.waiting->cookie == fault.cookie && thread.waiting->segment == fault.segment &&
@@ -72,6 +73,16 @@ void NodeMemory::on_trap(Space& space, const Mapping& mapping, const Trap& trap)
     segments_.discard(fault.segment, fault.page);
   }
   wiring_.cache->fault(fault);
+}
+
+bool NodeMemory::waits_its_turn(const Fault& fault, uint64_t address) {
+  const std::optional<Access> right = wiring_.cache->right(fault.segment, fault.page);
+  if (right == Access::Read) futexes_.search_soon();
+  const bool may_unlock = right != Access::Write &&
+                          futexes_.is_watched(fault.segment, fault.page * kPageSize + address % kPageSize);
+  const std::optional<Time> until = lock_turns_.delay(fault, may_unlock, wiring_.now());
+  if (until) delayed_.emplace(*until, fault.cookie);
+  return until.has_value();
 }
 
 // Fetching a page to read it and again to write it takes two waits. Once a thread has done that, the code is
@@ -372,12 +383,17 @@ Time NodeMemory::next_deadline() const {
       std::ranges::any_of(fillings_,
                           [&](const Filling& one) { return is_filled(one.fault.segment, one.ranges); }) ||
       std::ranges::any_of(held_back_, [&](const auto& entry) { return can_go_on(entry.second); });
-  return has_news ? Time() : io_holds_.next_deadline();
+  return has_news ? Time()
+                  : std::min(io_holds_.next_deadline(), delayed_.empty() ? kNever : delayed_.begin()->first);
 }
 
 bool NodeMemory::poll() {
   io_holds_.poll();
   follow_drops();
+  while (!delayed_.empty() && delayed_.begin()->first <= wiring_.now()) {
+    const Site site = locate({.cookie = delayed_.extract(delayed_.begin()).value().second});
+    if (site.space != nullptr) site.space->userfault().wake(site.address, kPageSize);
+  }
   // The page may have left meanwhile, so the thread must fault again.
   const size_t woken = absl::erase_if(held_back_, [&](const auto& entry) {
     const HeldBack& held = entry.second;
@@ -397,6 +413,7 @@ bool NodeMemory::poll() {
 
 void NodeMemory::sweep() {
   execs_.sweep();
+  lock_turns_.sweep(wiring_.now());
   io_holds_.sweep();
 
   // The kernel can replace poison with a page, but cannot just remove it.
@@ -428,6 +445,7 @@ void NodeMemory::end() {
   execs_.end();
   execs_to_start_.clear();
   held_back_.clear();
+  delayed_.clear();
   fillings_.clear();
   dropping_.clear();
   threads_.clear();

@@ -8,6 +8,7 @@
 
 #include "pager/futex_watch.h"
 #include "pager/io_holds.h"
+#include "pager/lock_turns.h"
 #include "pager/remote_execs.h"
 #include "pager/spaces.h"
 
@@ -82,6 +83,7 @@ class NodeMemory final : public pages::Memory {
     uint64_t address = 0;
   };
 
+  bool waits_its_turn(const pages::Fault& fault, uint64_t address);
   bool is_update(const Thread& thread, const pages::Fault& fault, Space& space, uint64_t address);
   std::vector<x86::Span> foresee_stores(Space& space, uint32_t thread, uint64_t address, bool far);
   pid_t own_thread(const Space& space, uint32_t thread) const;  // its host id, or 0
@@ -125,6 +127,8 @@ class NodeMemory final : public pages::Memory {
   IoHolds io_holds_;
   absl::btree_map<std::pair<uint32_t, uint64_t>, HeldBack> held_back_;  // by thread and cookie
   std::vector<Filling> fillings_;
+  LockTurns lock_turns_;
+  absl::btree_set<std::pair<Time, uint64_t>> delayed_;  // by it: until when, and the fault's cookie
   RemoteExecs execs_;
   std::vector<pages::Fault> execs_to_start_;
   absl::flat_hash_map<uint32_t, Thread> threads_;

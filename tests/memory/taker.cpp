@@ -1,0 +1,62 @@
+// Takes turns at a lock, and sleeps while it holds it. Ends once the lock has passed between nodes often
+// enough. Usage: memory_taker set-up, or memory_taker mutex|spin NODE
+
+#include <pthread.h>
+#include <sys/shm.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <string>
+
+namespace {
+
+struct Shared {
+  pthread_mutex_t mutex;
+  std::atomic<int> spin;
+  alignas(4096) int last_node;
+  int crossings;
+};
+
+constexpr int kEnoughCrossings = 20;
+
+// Returns whether another turn is needed.
+bool take_turn(Shared& shared, int node, useconds_t length) {
+  if (shared.last_node != node) {
+    shared.last_node = node;
+    ++shared.crossings;
+  }
+  usleep(length);
+  return shared.crossings < kEnoughCrossings;
+}
+
+// The pause lets a woken sleeper go first, as it would on Linux.
+void use_mutex(Shared& shared, int node) {
+  for (bool again = true; again; usleep(2000)) {
+    pthread_mutex_lock(&shared.mutex);
+    again = take_turn(shared, node, 25'000);
+    pthread_mutex_unlock(&shared.mutex);
+  }
+}
+
+void use_spin_lock(Shared& shared, int node) {
+  for (bool again = true; again; shared.spin.store(0, std::memory_order_release)) {
+    while (shared.spin.exchange(1, std::memory_order_acquire) != 0) {
+      while (shared.spin.load(std::memory_order_relaxed) != 0) __builtin_ia32_pause();
+    }
+    again = take_turn(shared, node, 1000);
+  }
+}
+
+}  // namespace
+
+int main(int /*count*/, char** arguments) {
+  auto* shared = static_cast<Shared*>(shmat(shmget(0x4B57, sizeof(Shared), IPC_CREAT | 0600), nullptr, 0));
+  const std::string mode = arguments[1];
+  if (mode == "set-up") {
+    pthread_mutexattr_t attributes;
+    pthread_mutexattr_init(&attributes);
+    pthread_mutexattr_setpshared(&attributes, PTHREAD_PROCESS_SHARED);
+    return pthread_mutex_init(&shared->mutex, &attributes);
+  }
+  (mode == "mutex" ? use_mutex : use_spin_lock)(*shared, std::stoi(arguments[2]));
+}

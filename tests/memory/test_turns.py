@@ -1,0 +1,27 @@
+"""A lock that one node keeps busy still reaches the others."""
+
+import pytest
+from localcluster import BIN, LocalCluster
+
+TAKER = BIN / "memory_taker"
+
+
+def take_turns(cluster, lock, nodes, patience=120):
+    cluster.run(0, [TAKER, "set-up"])
+    takers = [cluster.start(node, [TAKER, lock, node]) for node in nodes]
+    assert [taker.wait(timeout=patience) for taker in takers] == [0] * len(takers)
+
+
+def test_a_mutex_reaches_sleepers(cluster):
+    take_turns(cluster, "mutex", [0, 1] * 4)
+
+
+def test_a_spin_lock_that_is_taken_again_at_once_reaches_spinners(cluster):
+    take_turns(cluster, "spin", [0, 1])
+
+
+@pytest.mark.xfail(reason="known issue: spin-lock-on-a-moving-page")
+def test_a_spin_lock_reaches_spinners_though_its_page_moves(tmp_path):
+    (tmp_path / "config.toml").write_text("[pages]\npin = false\n")
+    with LocalCluster(3, ["--config", tmp_path / "config.toml"]) as cluster:
+        take_turns(cluster, "spin", [0, 1], patience=3)
