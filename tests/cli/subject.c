@@ -14,6 +14,7 @@
 #include <sys/shm.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
@@ -87,6 +88,44 @@ static int sleep_in(const char* call) {
   return 0;
 }
 
+// Waits for nothing, and prints how many milliseconds that took.
+static int time_out(int milliseconds) {
+  struct timespec start;
+  struct timespec end;
+  struct epoll_event event;
+  say("ready");
+  clock_gettime(CLOCK_MONOTONIC, &start);
+  if (epoll_wait(epoll_create1(0), &event, 1, milliseconds) != 0) return 1;
+  clock_gettime(CLOCK_MONOTONIC, &end);
+  printf("%ld\n", (end.tv_sec - start.tv_sec) * 1000 + (end.tv_nsec - start.tv_nsec) / 1000000);
+  return 0;
+}
+
+static void on_signal(int signal) { (void)signal; }
+
+// Moves 1 MB through standard input with one call, and prints how much it moved. Byte i is i % 251.
+static int transfer(const char* call) {
+  static unsigned char bytes[1 << 20];
+  for (size_t i = 0; i < sizeof bytes; ++i) bytes[i] = strncmp(call, "recv", 4) == 0 ? 0 : i % 251;
+  struct iovec pieces[] = {
+      {bytes, 1000}, {bytes + 1000, 500000}, {bytes, 0}, {bytes + 501000, sizeof bytes - 501000}};
+  struct msghdr message = {.msg_iov = pieces, .msg_iovlen = 4};
+  signal(SIGUSR1, on_signal);
+  say("ready");
+  long moved = 0;
+  if (strcmp(call, "write") == 0) moved = write(STDIN_FILENO, bytes, sizeof bytes);
+  if (strcmp(call, "writev") == 0) moved = writev(STDIN_FILENO, pieces, 4);
+  if (strcmp(call, "send") == 0) moved = send(STDIN_FILENO, bytes, sizeof bytes, 0);
+  if (strcmp(call, "sendmsg") == 0) moved = sendmsg(STDIN_FILENO, &message, 0);
+  if (strcmp(call, "recv") == 0) moved = recv(STDIN_FILENO, bytes, sizeof bytes, MSG_WAITALL);
+  if (strcmp(call, "recvmsg") == 0) moved = recvmsg(STDIN_FILENO, &message, MSG_WAITALL);
+  for (long i = 0; i < moved; ++i) {
+    if (bytes[i] != i % 251) return 1;
+  }
+  printf("%ld\n", moved);
+  return 0;
+}
+
 static void* report_tid(void* unused) {
   (void)unused;
   return (void*)(intptr_t)gettid();
@@ -140,6 +179,8 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "spin-on-segment") == 0) return spin_on_segment(argv[2]);
   if (strcmp(argv[1], "segment") == 0) return segment(argv[2]);
   if (strcmp(argv[1], "sleep-in") == 0) return sleep_in(argv[2]);
+  if (strcmp(argv[1], "transfer") == 0) return transfer(argv[2]);
+  if (strcmp(argv[1], "time-out") == 0) return time_out(atoi(argv[2]));
   if (strcmp(argv[1], "take-pids") == 0) return take_pids(atoi(argv[2]));
   if (strcmp(argv[1], "semaphore") == 0) return semaphore(argv[2]);
   return 2;

@@ -1,14 +1,17 @@
 """The freeze, the fence and the pid range, with the lease in the test's hands."""
 
 import contextlib
+import fcntl
 import os
 import select
 import signal
 import socket
 import subprocess
+import termios
 import time
 
 import pytest
+from localcluster import LocalCluster
 from support import *
 
 # How late the fence's timer and the kill may be. The council's margin is no shorter.
@@ -40,6 +43,77 @@ def test_a_sleeping_program_cannot_tell_that_it_was_frozen(node, call):
     ours.send(b"x")
     runner.send_signal(signal.SIGUSR1)
     assert read_line(runner.stdout) == "woken"
+
+
+MEGABYTE = bytes(i % 251 for i in range(1 << 20))
+
+
+def start_transfer(node, call, program=SUBJECT):
+    ours, theirs = socket.socketpair()
+    ours.settimeout(PATIENCE)
+    with theirs:
+        runner = node.start(0, [program, "transfer", call], stdin=theirs, stdout=subprocess.PIPE)
+    assert read_line(runner.stdout) == "ready"
+    return ours, runner
+
+
+def receive(ours, count):
+    got = b""
+    while len(got) < count and (more := ours.recv(count - len(got))):
+        got += more
+    return got
+
+
+def freeze_and_thaw(node):
+    node.tell("withhold-lease")
+    node.expect("frozen")
+    node.tell("renew-lease")
+    node.expect("thawed")
+
+
+def test_a_transfer_goes_on_through_freezes_and_ignored_signals(node):
+    calls = {call: start_transfer(node, call) for call in ["write", "writev", "send", "sendmsg", "recv", "recvmsg"]}
+    for start, end in [(0, 600), (600, 300_000), (300_000, 1 << 20)]:
+        if start > 0:
+            freeze_and_thaw(node)
+        for call, (ours, runner) in calls.items():
+            os.kill(program_of(runner), signal.SIGWINCH)
+            if call.startswith("recv"):
+                ours.sendall(MEGABYTE[start:end])
+            else:
+                assert receive(ours, end - start) == MEGABYTE[start:end], call
+    assert {call: int(read_line(runner.stdout)) for call, (_, runner) in calls.items()} == dict.fromkeys(calls, 1 << 20)
+
+
+@pytest.mark.parametrize("ending", ["handler", "end of file"])
+def test_a_transfer_that_was_frozen_still_ends_early_when_it_should(node, ending):
+    ours, runner = start_transfer(node, "recv")
+    ours.sendall(MEGABYTE[:100])
+    freeze_and_thaw(node)
+    ours.sendall(MEGABYTE[100:300])
+    eventually(lambda: fcntl.ioctl(ours, termios.TIOCOUTQ, bytes(4)) == bytes(4))
+    os.kill(program_of(runner), signal.SIGUSR1) if ending == "handler" else ours.close()
+    assert read_line(runner.stdout) == "300"
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: freeze-cuts-traced-write")
+def test_a_traced_programs_transfer_goes_on_through_a_freeze():
+    with LocalCluster(1) as cluster:
+        ours, runner = start_transfer(cluster, "write", HELPERS / "subject-static")
+        first = receive(ours, 1)
+        events = cgroup_of(program_of(runner)) / "cgroup.events"
+        cluster.drill("pause", 0)
+        eventually(lambda: "frozen 1" in events.read_text())
+        cluster.drill("resume", 0)
+        assert len(first + receive(ours, 1 << 20)) == 1 << 20
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: freeze-restarts-time-out")
+def test_a_freeze_does_not_start_a_time_out_again(node):
+    runner = node.start(0, [SUBJECT, "time-out", 6000], stdout=subprocess.PIPE)
+    assert read_line(runner.stdout) == "ready"
+    freeze_and_thaw(node)
+    assert int(read_line(runner.stdout)) < 6000 + 1000 * node.LEASE / 2
 
 
 def test_a_thaw_leaves_a_stopped_program_stopped(node, folder):

@@ -1,34 +1,109 @@
 // The freezer wakes sleeping threads as a signal would. Most calls then restart unseen, but a few, such as
-// epoll_wait and sigtimedwait, fail with EINTR. A frozen thread has not seen its result yet, so it can be
-// changed.
+// epoll_wait and sigtimedwait, fail with EINTR, and a transfer returns the part that it has done. A frozen
+// thread has not seen its result yet, so it can be changed.
 
+#include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/wait.h>
 
 #include <charconv>
+#include <utility>
 
 #include "os/ptrace.h"
 #include "warden/lines.h"
 #include "warden/processes.h"
+#include "warden/transfer.h"
 
 namespace keyspan::warden {
+namespace {
+
+constexpr int kAttached = SIGUSR1;
+constexpr int kCallStop = SIGTRAP | 0x80;
+
+bool is_ignored(pid_t thread, int signal) {
+  const auto has_it = [&](std::string_view set) {
+    return (status_field(thread, set, 16) >> (signal - 1) & 1) != 0;
+  };
+  const bool by_default = signal == SIGCHLD || signal == SIGURG || signal == SIGWINCH || signal == SIGCONT;
+  return has_it("SigIgn:") || (by_default && !has_it("SigCgt:"));
+}
+
+// Has the thread make calls until the transfer is whole, or ends as it would have without a freeze.
+void see_through(pid_t thread, Transfer transfer) {
+  int signal = 0;
+  bool in_call = false;
+  for (bool more = transfer.go_on(); more;) {
+    int status = 0;
+    ptrace(PTRACE_SYSCALL, thread, 0, 0);
+    if (waitpid(thread, &status, __WALL) != thread || !WIFSTOPPED(status)) return;
+    if (status >> 16 != 0) {
+      more = WSTOPSIG(status) == SIGTRAP;  // frozen, and not stopped
+    } else if (WSTOPSIG(status) != kCallStop) {
+      more = is_ignored(thread, WSTOPSIG(status));
+      signal = more ? 0 : WSTOPSIG(status);
+    } else if (std::exchange(in_call, !in_call)) {
+      const long result = ptrace(PTRACE_PEEKUSER, thread, offsetof(user_regs_struct, rax), 0);
+      if (result > 0) transfer.add(result);
+      more = (result > 0 || result == -EINTR || os::is_restart(result)) && transfer.go_on();
+    }
+  }
+  transfer.finish();
+  ptrace(PTRACE_DETACH, thread, 0, signal);
+}
+
+// The rest may take any time, so it gets a process of its own, which outlasts the freeze.
+void start_finisher(pid_t thread) {
+  const pid_t hider = getpid();
+  const long finisher = syscall(SYS_clone, kAttached, 0, 0, 0, 0);  // its early end raises that too
+  if (finisher != 0) {
+    sigset_t attached;
+    sigemptyset(&attached);
+    sigaddset(&attached, kAttached);
+    if (finisher > 0) sigwaitinfo(&attached, nullptr);
+    return;
+  }
+  close_range(0, ~0U, 0);
+  prctl(PR_SET_NAME, "keyspan-finish");
+  int status = 0;
+  // If this process is killed, the thread must not go on with the registers of another call.
+  if (ptrace(PTRACE_SEIZE, thread, 0, PTRACE_O_TRACESYSGOOD | PTRACE_O_EXITKILL) != 0) _exit(1);
+  ptrace(PTRACE_INTERRUPT, thread, 0, 0);
+  if (waitpid(thread, &status, __WALL) != thread || !WIFSTOPPED(status)) _exit(1);
+  const bool for_signal = status >> 16 == 0;
+  const std::optional<Transfer> transfer = for_signal ? std::nullopt : Transfer::cut_short(thread);
+  if (!transfer || WSTOPSIG(status) != SIGTRAP) {
+    ptrace(PTRACE_DETACH, thread, 0, for_signal ? WSTOPSIG(status) : 0);
+    _exit(0);
+  }
+  if (getppid() == hider) kill(hider, kAttached);
+  see_through(thread, *transfer);
+  _exit(0);
+}
+
+}  // namespace
 
 void hide_freeze(const Control& control) {
+  size_t held = 0;
   for (const GroupSlot& group : control.groups) {
     if (group.freeze_file < 0) continue;
-    for_each_line(group.directory, "cgroup.threads", [](std::string_view line) {
+    for_each_line(group.directory, "cgroup.threads", [&](std::string_view line) {
       pid_t thread = 0;
       std::from_chars(line.begin(), line.end(), thread);
-      if (ptrace(PTRACE_SEIZE, thread, 0, 0) == 0) ptrace(PTRACE_INTERRUPT, thread, 0, 0);
+      if (ptrace(PTRACE_SEIZE, thread, 0, 0) != 0) return;
+      ptrace(PTRACE_INTERRUPT, thread, 0, 0);
+      ++held;
     });
   }
   int status = 0;
-  for (pid_t thread = 0; (thread = waitpid(-1, &status, __WALL)) > 0;) {
+  // Without __WALL this sees every traced thread, but no finisher.
+  for (pid_t thread = 0; held > 0 && (thread = waitpid(-1, &status, 0)) > 0; --held) {
     if (!WIFSTOPPED(status)) continue;
     const bool for_signal = status >> 16 == 0;
     const bool only_frozen = !for_signal && WSTOPSIG(status) == SIGTRAP;  // SIGSTOP's own EINTR stays
     if (only_frozen) os::restart_interrupted_call(thread);
+    const bool cut_short = only_frozen && Transfer::cut_short(thread);
     ptrace(PTRACE_DETACH, thread, 0, for_signal ? WSTOPSIG(status) : 0);
+    if (cut_short) start_finisher(thread);
   }
 }
 

@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <array>
+#include <charconv>
 #include <cstring>
 #include <string_view>
 
@@ -29,6 +31,17 @@ bool for_each_line(int directory, const char* name, Visit visit) {
     held = text.size();
   }
   return false;
+}
+
+// The number after `label` in /proc/THREAD/status, or 0.
+inline uint64_t status_field(pid_t thread, std::string_view label, int base) {
+  std::array<char, 32> path{"/proc/"};
+  std::ranges::copy("/status", std::to_chars(path.begin() + strlen(path.data()), path.end(), thread).ptr);
+  uint64_t value = 0;
+  for_each_line(AT_FDCWD, path.data(), [&](std::string_view line) {
+    if (line.starts_with(label)) std::from_chars(line.begin() + label.size() + 1, line.end(), value, base);
+  });
+  return value;
 }
 
 }  // namespace keyspan::warden

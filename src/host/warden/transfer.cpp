@@ -1,0 +1,134 @@
+#include "warden/transfer.h"
+
+#include <sys/ptrace.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <sys/uio.h>
+
+#include <utility>
+
+#include "os/pidfd.h"
+#include "warden/lines.h"
+
+namespace keyspan::warden {
+namespace {
+
+constexpr uint64_t kSyscallLength = 2;
+constexpr unsigned kMemoryDevices = 1;  // the major number of /dev/zero and /dev/urandom
+
+template <class Value>
+std::optional<Value> peek(pid_t thread, uint64_t address) {
+  Value value{};
+  const iovec ours{&value, sizeof value};
+  const iovec theirs{reinterpret_cast<void*>(address), sizeof value};
+  if (process_vm_readv(thread, &ours, 1, &theirs, 1, 0) != sizeof value) return std::nullopt;
+  return value;
+}
+
+// The rest of the piece in which byte `offset` lies.
+std::optional<iovec> piece_at(pid_t thread, uint64_t pieces, uint64_t count, uint64_t offset) {
+  for (uint64_t index = 0; index < count; ++index) {
+    const std::optional<iovec> piece = peek<iovec>(thread, pieces + index * sizeof(iovec));
+    if (!piece) break;
+    if (offset < piece->iov_len)
+      return iovec{static_cast<char*>(piece->iov_base) + offset, piece->iov_len - offset};
+    offset -= piece->iov_len;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<Transfer> Transfer::cut_short(pid_t thread) {
+  user_regs_struct registers{};
+  if (ptrace(PTRACE_GETREGS, thread, 0, &registers) != 0 || static_cast<int64_t>(registers.rax) <= 0)
+    return std::nullopt;
+  const Transfer transfer(thread, registers);
+  return transfer.next_call() && transfer.waits_for_all() ? std::optional(transfer) : std::nullopt;
+}
+
+std::optional<user_regs_struct> Transfer::next_call() const {
+  user_regs_struct next = first_;
+  const auto advance = [&](unsigned long long& length) {
+    return done_ < std::exchange(length, length - done_) ? std::optional(next) : std::nullopt;
+  };
+  const auto take_piece = [&](long call, uint64_t pieces, uint64_t count) -> std::optional<user_regs_struct> {
+    const std::optional<iovec> piece = piece_at(thread_, pieces, count, done_);
+    if (!piece) return std::nullopt;
+    next.orig_rax = call;
+    next.rsi = reinterpret_cast<uint64_t>(piece->iov_base);
+    next.rdx = piece->iov_len;
+    next.r10 = first_.rdx;
+    next.r8 = next.r9 = 0;
+    return next;
+  };
+  switch (first_.orig_rax) {
+    case SYS_getrandom:
+      next.rdi += done_;
+      return advance(next.rsi);
+    case SYS_sendfile:
+      return advance(next.r10);
+    case SYS_sendto:
+    case SYS_recvfrom:
+      next.r8 = next.r9 = 0;
+      [[fallthrough]];
+    case SYS_read:
+    case SYS_write:
+      next.rsi += done_;
+      return advance(next.rdx);
+    case SYS_writev:
+      return take_piece(SYS_write, first_.rsi, first_.rdx);
+    case SYS_sendmsg:
+    case SYS_recvmsg: {
+      const bool sends = first_.orig_rax == SYS_sendmsg;
+      const std::optional<msghdr> message = peek<msghdr>(thread_, first_.rsi);
+      // Ancillary data ends a receive, and a plain one would drop it.
+      if (!message || (!sends && message->msg_control != nullptr)) return std::nullopt;
+      return take_piece(sends ? SYS_sendto : SYS_recvfrom, reinterpret_cast<uint64_t>(message->msg_iov),
+                        message->msg_iovlen);
+    }
+    default:
+      return std::nullopt;
+  }
+}
+
+// Other calls may return a part whenever they like, and their callers know it.
+bool Transfer::waits_for_all() const {
+  const uint64_t call = first_.orig_rax;
+  if (call == SYS_getrandom) return true;
+  const os::Fd process(os::open_pidfd(static_cast<pid_t>(status_field(thread_, "Tgid:", 10))));
+  const os::Fd file(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), first_.rdi, 0)));
+  struct stat kind{};
+  if (fstat(file.get(), &kind) != 0 || (fcntl(file.get(), F_GETFL) & O_NONBLOCK) != 0) return false;
+  if (call == SYS_read) return S_ISCHR(kind.st_mode) && major(kind.st_rdev) == kMemoryDevices;
+  if (!S_ISSOCK(kind.st_mode)) return !S_ISREG(kind.st_mode) || call == SYS_sendfile;
+
+  int type = 0;
+  socklen_t size = sizeof type;
+  getsockopt(file.get(), SOL_SOCKET, SO_TYPE, &type, &size);
+  const uint64_t flags = call == SYS_sendto || call == SYS_recvfrom   ? first_.r10
+                         : call == SYS_sendmsg || call == SYS_recvmsg ? first_.rdx
+                                                                      : 0;
+  const bool receives = call == SYS_recvfrom || call == SYS_recvmsg;
+  return type == SOCK_STREAM &&
+         (flags & (MSG_DONTWAIT | MSG_PEEK | MSG_OOB | MSG_FASTOPEN | MSG_ZEROCOPY)) == 0 &&
+         (!receives || (flags & MSG_WAITALL) != 0);
+}
+
+bool Transfer::go_on() const {
+  std::optional<user_regs_struct> next = next_call();
+  if (!next) return false;
+  next->rax = std::exchange(next->orig_rax, -1);
+  next->rip -= kSyscallLength;
+  return ptrace(PTRACE_SETREGS, thread_, 0, &*next) == 0;
+}
+
+void Transfer::finish() const {
+  user_regs_struct registers = first_;
+  registers.rax = done_;
+  registers.orig_rax = -1;
+  ptrace(PTRACE_SETREGS, thread_, 0, &registers);
+}
+
+}  // namespace keyspan::warden
