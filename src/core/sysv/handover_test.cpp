@@ -234,6 +234,18 @@ TEST_F(Handover, ExpulsionAppliesUndoOnceAndDropsSleepers) {
   EXPECT_EQ(semctl(GETNCNT).value(), 0);
 }
 
+TEST_F(Handover, AnUndoWaitsForWorkAtAPage) {
+  Thread& holder = semop(1, +1, SEM_UNDO);
+  Caller& caller = c.node(1).caller;
+  caller.begin_work(holder.subject.undo);
+  c.exit(holder);
+  c.settle();
+  EXPECT_NE(semctl(GETVAL).value(), 0);
+  caller.end_work(holder.subject.undo);
+  c.settle();
+  EXPECT_EQ(semctl(GETVAL).value(), 0);
+}
+
 TEST_F(Handover, CallsAfterADeathSeeItsUndo) {
   for (int round = 0; round < 20; ++round) {
     c.exit(semop(1, +1, SEM_UNDO));
