@@ -1,0 +1,30 @@
+"""Silent differences from one machine. Each test states what Linux does, and is expected to fail."""
+
+import subprocess
+
+import pytest
+
+
+def known(name):
+    return pytest.mark.xfail(raises=AssertionError, reason=f"known issue: {name}")
+
+
+@known("listings-miss-other-nodes")
+def test_a_listing_of_processes_has_those_of_other_nodes(cluster):
+    holder = cluster.start(1, ["sh", "-c", "echo $$; read end"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    pid = holder.stdout.readline().strip()
+    assert pid in cluster.run(0, ["ls", "/proc"]).stdout.split()
+
+
+@known("one-parent-for-all-jobs")
+def test_programs_of_different_parents_get_different_getppid(cluster):
+    command = cluster.command(0, ["perl", "-e", "print getppid"])
+    direct = subprocess.check_output(command)
+    assert direct != subprocess.check_output(["sh", "-c", '"$@"; true', "sh", *command])
+
+
+@known("local-files-give-other-keys")
+def test_ftok_of_one_path_on_two_machines_own_disks_gives_one_key(cluster):
+    ftok = "import ctypes; open('/dev/shm/key', 'w'); print(ctypes.CDLL(None).ftok(b'/dev/shm/key', 1))"
+    cluster.run(0, ["touch", "/dev/shm/takes-an-inode"])
+    assert len({cluster.run(node, ["/usr/bin/python3", "-c", ftok]).stdout for node in (0, 1)}) == 1
