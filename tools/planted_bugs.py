@@ -39,13 +39,6 @@ BUGS = {
         "values_[number] + adjustment,",
         "values_[number] + adjustment * (undo.list ? 1 : 2),",
     ),
-    "permit-not-recalled": Bug(
-        "src/core/sysv/unlock_permits.cpp", "if (permits_.empty()) return false;", "if (set >= 0) return false;"
-    ),
-    "permit-used-after-recall": Bug("src/core/sysv/caller.cpp", "permits_.drop(recall->permit);", ""),
-    "permit-outlives-its-holder": Bug(
-        "src/core/sysv/semaphore_set.cpp", "for (const uint16_t number : *changed) permits_.end(number);", ""
-    ),
     "zero-offer-signs-unclaimed": Bug(
         "src/core/sysv/semaphore_offers.cpp",
         "semaphores_.reserve_signature(op.number, chosen.offer.id.number);",

@@ -156,7 +156,7 @@ class HandoverWorkload final : public Workload {
                  "hand-overs: the pool has {} units, which is not what was left", values[kPool]);
   }
 
-  const int curiosity_;  // percent of calls; these recall permits
+  const int curiosity_;  // percent of calls
   int32_t id_ = 0;
   const Process* owner_ = nullptr;
   std::set<const Process*> contenders_;

@@ -120,12 +120,12 @@ void request_and_reply_take_six_hops(Simulation& sim) {
   s.expect_settled_hops(6, ask);
 }
 
-void lone_locker_takes_one_round_trip(Simulation& sim) {
+void lone_locker_takes_two_round_trips(Simulation& sim) {
   Course s(sim);
   Process& locker = s.spawn(9);
   const int32_t set = s.make_away_from({&locker}, sysv::Kind::Set);
   s.call(locker, set_value(set, 0, 1));
-  s.expect_settled_hops(2, [&] {
+  s.expect_settled_hops(4, [&] {
     for (const int change : {-1, 1})
       s.expect(s.call(locker, operate(set, op(0, change, SEM_UNDO))).value == 0);
   });
@@ -324,7 +324,7 @@ std::vector<Scenario> hop_scenarios() {
       {"master-takes-two-round-trips-a-task", master_takes_two_round_trips_a_task},
       {"server-of-a-full-queue-takes-one-round-trip", server_of_a_full_queue_takes_one_round_trip},
       {"request-and-reply-take-six-hops", request_and_reply_take_six_hops},
-      {"lone-locker-takes-one-round-trip", lone_locker_takes_one_round_trip},
+      {"lone-locker-takes-two-round-trips", lone_locker_takes_two_round_trips},
       {"barrier-draws-the-head-to-its-master", barrier_draws_the_head_to_its_master},
       {"hand-over-takes-four-hops", hand_over_takes_four_hops},
       {"private-objects-start-near-and-end-up-even", private_objects_start_near_and_end_up_even},

@@ -148,7 +148,7 @@ void barrier_with_gates(Simulation& sim) {
 }
 
 void barrier_at_turnstile(Simulation& sim) {
-  Barrier(sim, 8, kRanks).expect_hops(&Barrier::turnstile, 3 + kClaimed, 9);
+  Barrier(sim, 8, kRanks).expect_hops(&Barrier::turnstile, 3 + kClaimed, 12);
 }
 
 void barrier_of_neighbours(Simulation& sim) {
@@ -164,8 +164,7 @@ Task lock_and_unlock(Course& course, Process& process, int rounds, std::vector<I
   co_await process.sleep(24h);
 }
 
-// The first unlock has no permit, and is left out.
-void time_lock(Simulation& sim, int processes, int rounds) {
+void time_lock(Simulation& sim, int processes, int rounds, int hops) {
   Course course(sim, 8, 1);
   std::vector<Instant> unlocks;
   for (int index = 0; index < processes; ++index)
@@ -173,63 +172,25 @@ void time_lock(Simulation& sim, int processes, int rounds) {
   sim.run_for(1s);
   course.call(course.next(), operate(course.set, op(0, 1)));
   course.await([&] { return std::ssize(unlocks) == int64_t{processes} * rounds; });
-  course.expect_hops("a turn", (unlocks.back() - unlocks[2]) / (unlocks.size() - 3), 3);
+  course.expect_hops("a turn", (unlocks.back() - unlocks[2]) / (unlocks.size() - 3), hops);
 }
 
-void uncontended_lock(Simulation& sim) { time_lock(sim, 1, 20); }
-void contended_lock(Simulation& sim) { time_lock(sim, 8, 10); }
-void long_line_at_a_lock(Simulation& sim) { time_lock(sim, 500, 1); }
+void uncontended_lock(Simulation& sim) { time_lock(sim, 1, 20, 6); }
+void contended_lock(Simulation& sim) { time_lock(sim, 8, 10, 3); }
+void long_line_at_a_lock(Simulation& sim) { time_lock(sim, 500, 1, 3); }
 
-// A set whose lock `holder` has, with a permit.
-int32_t hold_with_permit(Stage& s, Process& holder) {
+void cut_off_unlock_never_returns(Simulation& sim) {
+  Stage s(sim);
+  Process &holder = s.stranger(), &other = s.stranger();
   const int32_t set = s.make_set(holder, 1);
   for (const int change : {-1, 1, -1})
     s.expect(s.call(holder, operate(set, op(0, change, SEM_UNDO))).value == 0);
-  return set;
-}
-
-void removal_recalls_a_permit(Simulation& sim) {
-  Stage s(sim);
-  Process &holder = s.stranger(), &remover = s.stranger();
-  const int32_t set = hold_with_permit(s, holder);
-  s.expect(s.call(remover, control(sysv::Kind::Set, set, IPC_RMID)).value == 0);
-  s.expect(s.call(holder, operate(set, op(0, 1, SEM_UNDO))).value == -EINVAL);
-}
-
-void unheard_unlock_comes_before_later_calls(Simulation& sim) {
-  Stage s(sim);
-  Process &holder = s.stranger(), &other = s.stranger();
-  const int32_t set = hold_with_permit(s, holder);
-  const Action heal = s.faults.blip(machine_of(holder));
-  s.expect(s.call(holder, operate(set, op(0, 1, SEM_UNDO))).value == 0);
-  sim.after(100ms, heal);
-  s.expect(s.call(other, operate(set, op(0, 1))).value == 0);
-  sim.run_for(2s);
-  s.expect(s.call(other, control(sysv::Kind::Set, set, GETPID)).value == other.pid());
-  s.expect(s.call(other, get_value(set, 0)).value == 2);
-}
-
-void unheard_unlock_is_made_once_by_the_undo(Simulation& sim) {
-  Stage s(sim);
-  Process &holder = s.stranger(), &other = s.stranger();
-  const int32_t set = hold_with_permit(s, holder);
   const Action heal = s.faults.isolate({machine_of(holder)});
-  s.expect(s.call(holder, operate(set, op(0, 1, SEM_UNDO))).value == 0);
-  s.expect(s.call(other, get_value(set, 0)).value == 1 && s.is_expelled(holder));
+  const Stage::Answer unlock = s.begin(holder, operate(set, op(0, 1, SEM_UNDO)));
+  s.expect(s.call(other, get_value(set, 0)).value == 1 && s.is_expelled(holder) && !*unlock);
   heal();
   s.await_health();
   s.expect(s.call(other, get_value(set, 0)).value == 1);
-}
-
-void permit_survives_a_failover(Simulation& sim) {
-  Stage s(sim);
-  Process &holder = s.stranger(), &sleeper = s.stranger();
-  const int32_t set = hold_with_permit(s, holder);
-  const Stage::Answer answer = s.begin_to_sleep(sleeper, operate(set, op(0, -1, SEM_UNDO)));
-  s.faults.crash(sim.random().percent(50) ? s.head() : s.tail());
-  const Instant crash = sim.now();
-  s.expect(s.call(holder, operate(set, op(0, 1, SEM_UNDO))).value == 0 && sim.now() < crash + 10ms);
-  s.expect(s.finish(answer).value == 0 && s.call(holder, get_value(set, 0)).value == 0);
 }
 
 // The dead sleeper's offer is the last, so it would give the last pid.
@@ -297,10 +258,7 @@ std::vector<Scenario> semaphore_scenarios() {
       {"uncontended-lock", uncontended_lock},
       {"contended-lock", contended_lock},
       {"long-line-at-a-lock", long_line_at_a_lock},
-      {"removal-recalls-a-permit", removal_recalls_a_permit},
-      {"unheard-unlock-comes-before-later-calls", unheard_unlock_comes_before_later_calls},
-      {"unheard-unlock-is-made-once-by-the-undo", unheard_unlock_is_made_once_by_the_undo},
-      {"permit-survives-a-failover", permit_survives_a_failover},
+      {"cut-off-unlock-never-returns", cut_off_unlock_never_returns},
       {"dead-waiter-for-zero-leaves-no-pid", dead_waiter_for_zero_leaves_no_pid},
       {"slow-waiter-for-zero-gives-the-last-pid", slow_waiter_for_zero_gives_the_last_pid},
       {"equal-takes-pass-a-dead-sleeper", equal_takes_pass_a_dead_sleeper},

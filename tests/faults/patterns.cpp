@@ -1,5 +1,5 @@
 // Repeats the patterns that Keyspan learns from, so that it keeps private runs, pushes pages, asks for them
-// ahead and with a lock, moves heads and gives permits. Every access and answer is judged against a ledger.
+// ahead and with a lock, and moves heads. Every access and answer is judged against a ledger.
 //
 //     faults-patterns LEDGER ROLE RANK NUMBER
 //
@@ -226,7 +226,6 @@ void call_in_turn() {
   if (static_cast<uint64_t>(Clock::now().time_since_epoch() / 2s) % kRanks != rank) usleep(400'000);
 }
 
-// A look recalls the permit, and the set then gives none for a while. So looks are rare.
 void unlock_and_tell() {
   OwnLock& own = ledger->own_locks[rank];
   for (int left = 48; left > 0; --left) {

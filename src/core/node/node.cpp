@@ -55,16 +55,11 @@ bool Node::poll() {
   }
   worked |= links_.needs_flush();
   links_.flush();
-  if (caller_ && caller_->has_results()) {
-    caller_->give_results();
-    worked = true;
-  }
   return worked;
 }
 
 Time Node::next_deadline() const {
   if (!to_self_.empty() || links_.needs_flush() || shards_.has_copies_to_send()) return Time::min();
-  if (caller_ && caller_->has_results()) return Time::min();
   return std::min(
       {council_.next_deadline(), links_.next_deadline(), router_.next_deadline(), cache_.next_deadline()});
 }

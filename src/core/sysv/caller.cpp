@@ -101,34 +101,7 @@ void Caller::send(Invoke invoke) {
       control != nullptr && asks_for_info(*control)) {
     return answer_info(invoke.id, *control, invoke.subject.credentials.space);
   }
-  if (give_back(invoke)) return;
-  for (const PermitName& permit : permits_.give_up_for(invoke))
-    port_.submit(shard_of_id(settings_, permit.set), encode_command(Surrender{permit}));
-  calls_.at(invoke.id).lock = HeldPermits::take_in(invoke);
   if (std::optional<Invoke> driver = get_coalescer_.join(std::move(invoke))) send_home(std::move(*driver));
-}
-
-// A frozen node's lease may be over, and the lock another's.
-bool Caller::give_back(Invoke& invoke) {
-  Pending& pending = calls_.at(invoke.id);
-  if (frozen_ || pending.withdrawn || argument_error(invoke.request, settings_.limits) != 0 ||
-      !permits_.redeem(invoke)) {
-    return false;
-  }
-  pending.changes = false;  // if its thread dies first, the undo does the same
-  given_back_.push_back(invoke.id);
-  port_.submit(shard_of_id(settings_, pending.object),
-               encode_command(GiveBack{invoke.subject.pid, invoke.subject.undo,
-                                       std::get<Operate>(std::move(invoke.request))}));
-  return true;
-}
-
-void Caller::give_results() {
-  for (CallId call : std::exchange(given_back_, {})) finish(call, {});
-}
-
-void Caller::keep_permit(CallId call, Ticket permit) {
-  if (permit != 0) permits_.add(*calls_.at(call).lock, permit);
 }
 
 // The homes name the segments, since the pages of a removed one are freed only later.
@@ -209,7 +182,7 @@ void Caller::catch_up(CallId call, std::function<void()> done) {
   Pending& pending = found->second;
   if (!pending.shard || !pending.may_sleep) return pending.followers.push_back(std::move(done));
   const CallId id = ++last_id_;
-  gatherer_.gather(id, Ping{id, pending.object, call}, {*pending.shard},
+  gatherer_.gather(id, Ping{id}, {*pending.shard},
                    [this, call, offer = pending.offer, done = std::move(done)](const auto&) {
                      const auto open = calls_.find(call);
                      if (open == calls_.end() || open->second.offer != offer) return catch_up(call, done);
@@ -259,10 +232,6 @@ void Caller::on_notice(ShardId shard, const Bytes& notice) {
   if (const auto* ask = std::get_if<AskAttachers>(&decoded->body))
     return port_.submit(shard, encode_command(AttachNews{ask->segment, 0, ask->question}));
   if (const auto* question = std::get_if<Question>(&decoded->body)) return on_question(shard, *question);
-  if (const auto* recall = std::get_if<Recall>(&decoded->body)) {
-    permits_.drop(recall->permit);
-    return port_.submit(shard, encode_command(Surrender{recall->permit}));
-  }
   if (const auto* caution = std::get_if<Caution>(&decoded->body)) {
     if (lookout_ != nullptr) lookout_->on_caution(*caution);
     return;
@@ -288,7 +257,6 @@ void Caller::on_done(CallId call, Done done) {
   }
   // On Linux a stopped thread is not asleep, so it does not see the removal until it calls again.
   if (done.value == -EIDRM && !frozen_ && !calls_.at(call).waiter->can_claim(call)) done.value = -kNeverSlept;
-  keep_permit(call, done.unlock_permit);
   Result result{done.value, std::move(done.data), done.segment.value_or(SegmentInfo{})};
   result.created = done.created;
   finish(call, std::move(result));
@@ -298,9 +266,7 @@ void Caller::on_offer(CallId call, const Offer& offer) {
   if (calls_.at(call).withdrawn || std::exchange(calls_.at(call).offer, offer.id) == offer.id) return;
   calls_.at(call).assured = offer.assured;
   if (!frozen_) {
-    if (!claim(call) || !offer.firm) return;
-    keep_permit(call, offer.unlock_permit);
-    finish(call, {});
+    if (claim(call) && offer.firm) finish(call, {});
   } else if (offer.counted) {
     deferred_.insert(call);
   } else {
@@ -342,7 +308,6 @@ void Caller::on_shard_lost(ShardId shard) {
   const std::vector<CallId> waiting =
       calls_where([&](const Pending& pending) { return pending.shard == shard; });
   const std::vector<CallId> gatherings = gatherer_.open();
-  permits_.drop_if([&](int32_t set, UndoList) { return shard_of_id(settings_, set) == shard; });
 
   for (CallId call : waiting) {
     KS_PROBE("sysv: a call's shard is lost");
@@ -473,7 +438,6 @@ void Caller::end_work(UndoList list) {
 void Caller::apply_undo(UndoList list) {
   ListUse use = std::move(lists_.extract(list).mapped());
   const EndUndo end = *use.end;
-  permits_.drop_if([&](int32_t, UndoList holder) { return holder == list; });
   if (use.shards.empty()) return ends_.confirm(end.call);
   gatherer_.gather(end.call, end, std::move(use.shards),
                    [this, end](const auto&) { ends_.confirm(end.call); });

@@ -17,7 +17,6 @@
 #include "sysv/private_homes.h"
 #include "sysv/protocol.h"
 #include "sysv/save_queue.h"
-#include "sysv/unlock_permits.h"
 
 namespace keyspan::sysv {
 
@@ -78,10 +77,6 @@ class Caller final : public ShardClient {
   Caller(const Settings& settings, const Origin& self, ShardPort& port, PageHooks& pages);
 
   CallId call(const Subject& subject, Request request, Waiter& waiter);
-
-  // Unlocks that were sent under a permit return at the next of these. Call it once their commands have left.
-  bool has_results() const { return !given_back_.empty(); }
-  void give_results();
 
   // Asks the home to end the call with -error if it is asleep, or would go to sleep. The home decides: the
   // result may still be the call's own. For signals, time-outs and dead threads. Ignored once it has ended.
@@ -174,7 +169,6 @@ class Caller final : public ShardClient {
     std::vector<std::function<void()>> followers;  // of catch_up
     bool counts_pages = false;
     std::unique_ptr<Creation> creation;  // for a Get that may create
-    std::unique_ptr<HeldPermits::Take> lock;
   };
 
   struct ListUse {
@@ -185,7 +179,6 @@ class Caller final : public ShardClient {
 
   void start(Invoke invoke);
   void send(Invoke invoke);
-  bool give_back(Invoke& invoke);  // takes it, if true
   void answer_info(CallId call, const Control& control, SpaceId space);
   void count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done);
   void send_home(Invoke invoke);
@@ -198,7 +191,6 @@ class Caller final : public ShardClient {
 
   void on_done(CallId call, Done done);
   void on_offer(CallId call, const Offer& offer);
-  void keep_permit(CallId call, Ticket permit);
   bool claim(CallId call);  // its last offer; false if it is withdrawn instead
   void on_question(ShardId shard, const Question& question);
   void on_permit_needed(CallId call, NeedPermit need);
@@ -222,8 +214,6 @@ class Caller final : public ShardClient {
   SaveQueue save_queue_;
   std::function<void(CallId)> on_save_end_;
   GetCoalescer get_coalescer_;
-  HeldPermits permits_;
-  std::vector<CallId> given_back_;
   absl::btree_set<CallId> declined_;
   absl::btree_set<CallId> deferred_;  // counted sleepers, whose offers wait for the thaw
   EndBarrier ends_;

@@ -46,7 +46,7 @@ class Inquiry {
  public:
   struct HeldCommand {
     Origin from;
-    std::variant<Update, Survey, Ping> command;
+    std::variant<Update, Survey> command;
 
     KS_FIELDS(from, command)
   };

@@ -81,33 +81,6 @@ class ObjectTable {
     pass_on(*entry, from, update, context);
   }
 
-  void give_back(const Origin& from, GiveBack given, const StepContext& context) {
-    Entry* entry = find(given.operate.id, false);
-    if (entry == nullptr) return;
-    const Call call{{.subject = {.pid = given.pid, .undo = given.list}, .request = std::move(given.operate)},
-                    from,
-                    inquiry_.stamp()};
-    entry->note_caller(call);
-    entry->order.note(call.arrived, true);
-    entry->object.give_back(call, context);
-    drain(*entry, context);
-  }
-
-  void take_back(const PermitName& permit, const StepContext& context) {
-    Entry* entry = find(permit.set, false);
-    if (entry == nullptr) return;
-    entry->object.take_back(permit);
-    drain(*entry, context);
-  }
-
-  void ping(const Origin& from, const Ping& ping, const StepContext& context) {
-    Entry* entry = find(ping.object, false);
-    if (entry == nullptr ||
-        !inquiry_.hold_command({from, ping}, entry->without_expelled(entry->object.demand(from, ping)),
-                               context))
-      context.tell(from, ping.call, Done{});
-  }
-
   // Confirmed at once, even if a set must put it off: no later call can pass it there.
   void undo(const Origin& from, const EndUndo& end, const StepContext& context) {
     const Undo undo = stamped({from, end.list, end.pid});
@@ -306,8 +279,6 @@ class ObjectTable {
       const auto& [from, command] = std::get<Inquiry::HeldCommand>(held);
       if (const auto* survey = std::get_if<Survey>(&command)) {
         context.tell(from, survey->call, tally(*survey));
-      } else if (const auto* ping = std::get_if<Ping>(&command)) {
-        context.tell(from, ping->call, Done{});
       } else if (Entry* entry = find(std::get<Update>(command).object, false)) {
         pass_on(*entry, from, std::get<Update>(command), context);
       }

@@ -75,15 +75,6 @@ enum class Matter : uint8_t {
   Mappings,  // processes that have ended or called exec
 };
 
-// See unlock_permits.h.
-struct PermitName {
-  int32_t set = 0;
-  uint16_t number = 0;
-  Ticket ticket = 0;
-
-  KS_FIELDS(set, number, ticket)
-};
-
 // ---- Commands ----
 
 // Invoke::interrupted, for a call whose thread was gone before the call left its node. It does nothing.
@@ -202,34 +193,15 @@ struct Answer {
   KS_FIELDS(matter, number)
 };
 
-// Answered with Done, which comes after every offer made so far, and any that an unlock which has returned
-// is yet to make to this sleeper.
+// Answered with Done, which comes after every offer made so far.
 struct Ping {
   CallId call = 0;
-  int32_t object = 0;
-  CallId sleeper = 0;
 
-  KS_FIELDS(call, object, sleeper)
-};
-
-// An unlock under a permit. It has returned already, and is not answered.
-struct GiveBack {
-  int32_t pid = 0;
-  UndoList list = 0;
-  Operate operate;
-
-  KS_FIELDS(pid, list, operate)
-};
-
-// The node will not use this permit. Not answered.
-struct Surrender {
-  PermitName permit;
-
-  KS_FIELDS(permit)
+  KS_FIELDS(call)
 };
 
 using Command = std::variant<Invoke, Update, EndUndo, Admit, Survey, Inspect, AttachNews, Freed, Answer, Ping,
-                             Swept, AskRemoved, Reminder, GiveBack, Surrender>;
+                             Swept, AskRemoved, Reminder>;
 
 // ---- Notices ----
 
@@ -241,9 +213,8 @@ struct Done {
   Bytes data;
   std::optional<SegmentInfo> segment;
   bool created = false;  // see Result
-  Ticket unlock_permit = 0;
 
-  KS_FIELDS(value, data, segment, created, unlock_permit)
+  KS_FIELDS(value, data, segment, created)
 };
 
 // A firm offer stands until its node is expelled, so a node that claims it has the result, 0, at once.
@@ -255,9 +226,8 @@ struct Offer {
   bool firm = false;
   bool counted = false;  // GETNCNT or GETZCNT has shown that the thread sleeps
   bool assured = false;
-  Ticket unlock_permit = 0;  // comes with the claim of a firm offer
 
-  KS_FIELDS(id, firm, counted, assured, unlock_permit)
+  KS_FIELDS(id, firm, counted, assured)
 };
 
 // EIDRM, for a sleeper whose node has just said that it sleeps.
@@ -335,16 +305,9 @@ struct AskAttachers {
   KS_FIELDS(segment, question)
 };
 
-// Answered at once with Surrender.
-struct Recall {
-  PermitName permit;
-
-  KS_FIELDS(permit)
-};
-
 struct Notice {
   using Body = std::variant<Done, Offer, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>, AskAttachers,
-                            Free, Removed, Question, Caution, Sweep, Remind, std::vector<SpaceRange>, Recall>;
+                            Free, Removed, Question, Caution, Sweep, Remind, std::vector<SpaceRange>>;
 
   CallId call = 0;
   Body body;

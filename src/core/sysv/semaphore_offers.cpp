@@ -86,7 +86,6 @@ bool SemaphoreSet::needs_several_groups(const Call& call) const {
 }
 
 bool SemaphoreSet::holds_up(const Call& call, const StepContext& context) {
-  if (permits_.recall_for(call, header.id, context)) return true;
   const auto* control = std::get_if<Control>(&call.request);
   if (control == nullptr || zero_offers_.empty()) return false;
   if (control->command == GETPID) return semaphores_.awaits_signature(static_cast<uint16_t>(control->number));
@@ -133,7 +132,7 @@ void SemaphoreSet::offer(Ticket ticket, int error, const StepContext& context) {
   // A counted sleeper's offer is never firm, since a frozen node keeps it unanswered.
   const bool is_certain = error == 0 && (log.empty() || peer) && !chosen.counted;
   if (is_certain && log.empty() && leaves_no_trace(ops)) {
-    make_offer(chosen, Firmness::Firm, context, permit_for(chosen.call));
+    make_offer(chosen, Firmness::Firm, context);
   } else {
     const bool is_assured = is_certain && (log.empty() || sleepers().size() <= kMostAssured);
     make_offer(chosen, is_assured ? Firmness::Assured : Firmness::Open, context);
@@ -267,7 +266,6 @@ void SemaphoreSet::decide_again(Groups::Id group, size_t kept, const StepContext
   const auto cancel = [&](const Entry& entry) {
     Sleeper& loser = sleeper(entry.sleeper);
     if (entry.error == 0) semaphores_.revert(loser.call);
-    permits_.end(ops_of(loser.call).front().number, loser.offer.unlock_permit);
     if (loser.has_offer()) {
       KS_PROBE("sysv: a lapse cancels a later semop offer");
       loser.stage = Stage::Asleep;

@@ -59,7 +59,6 @@ void SemaphoreSet::apply_one(const Undo& undo, const StepContext& context) {
   semaphores_.note_arrival(undo.arrived);
   if (auto changed = semaphores_.apply_one(undo)) {
     otime_ = context.now();
-    for (const uint16_t number : *changed) permits_.end(number);
     wake_after(*changed, context);
   }
 }
@@ -116,18 +115,10 @@ void SemaphoreSet::operate(Call call, const StepContext& context) {
     return end_if_interrupted(ticket, context);
   }
 
-  take_effect(call, context);
-  const Ticket permit = in_doubt(call) ? 0 : permit_for(call);
-  if (permit == 0) return reply_as_waker(call, 0, context);
-  context.tell(call.from, call.id, Done{.unlock_permit = permit});
-}
-
-// For a semop that has been applied to the values.
-void SemaphoreSet::take_effect(const Call& call, const StepContext& context) {
   semaphores_.note_arrival(call.arrived);
-  semaphores_.note_posts(call);
   record(call, context);
   wake_after(call, context);
+  reply_as_waker(call, 0, context);
 }
 
 void SemaphoreSet::read(const Call& call, const Control& control, const StepContext& context) {

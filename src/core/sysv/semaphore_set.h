@@ -8,7 +8,6 @@
 #include "sysv/groups.h"
 #include "sysv/inquiry.h"
 #include "sysv/semaphores.h"
-#include "sysv/unlock_permits.h"
 #include "sysv/waiting_room.h"
 
 namespace keyspan::sysv {
@@ -70,11 +69,6 @@ class SemaphoreSet final : public WaitingRoom {
     spare_questions_ -= std::min(spare_questions_, questions);
   }
 
-  // In semaphore_permits.cpp.
-  void give_back(const Call& call, const StepContext& context);
-  void take_back(const PermitName& permit) { permits_.end(permit.number, permit.ticket); }
-  Demand demand(const Origin& from, const Ping& ping) const;
-
   bool awaits_counted_sleeper() const;
   void owe(const Owed& owed) { owed_.push_back(owed); }
   std::vector<Owed> take_due();
@@ -91,7 +85,7 @@ class SemaphoreSet final : public WaitingRoom {
   Header header;
 
   KS_FIELDS(static_cast<WaitingRoom&>(*this), header, semaphores_, otime_, waits_, lines_, wants_, convoys_,
-            stakes_, groups_, logs_, zero_offers_, permits_, counted_, owed_, spare_questions_, fragile_end_,
+            stakes_, groups_, logs_, zero_offers_, counted_, owed_, spare_questions_, fragile_end_,
             ends_in_doubt_)
 
  private:
@@ -162,8 +156,6 @@ class SemaphoreSet final : public WaitingRoom {
 
   int refusal(const Call& call) const;
   void operate(Call call, const StepContext& context);
-  void take_effect(const Call& call, const StepContext& context);
-  Ticket permit_for(const Call& take);
   void read(const Call& call, const Control& control, const StepContext& context);
   int64_t set_value(const Call& call, const Control& control, const StepContext& context);
   int64_t set_all(const Call& call, const Control& control, const StepContext& context);
@@ -225,7 +217,6 @@ class SemaphoreSet final : public WaitingRoom {
   Groups groups_;
   std::map<Groups::Id, Log> logs_;
   absl::btree_set<Ticket> zero_offers_;  // sleepers
-  IssuedPermits permits_;
   uint32_t counted_ = 0;  // sleepers
   std::vector<Owed> owed_;
   uint32_t spare_questions_ = kFirstSpareQuestions;

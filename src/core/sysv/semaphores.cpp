@@ -148,15 +148,7 @@ void Semaphores::write_signature(uint16_t number, const Origin& origin, int32_t 
   pids_[number] = pid;
   if (number >= watches_.size()) return;
   Watch& watch = watches_[number];
-  watch = {watch.exposure, origin, latest_arrival_, false, watch.unlocked};
-}
-
-void Semaphores::note_posts(const Call& applied) {
-  for (const SemOp& op : ops_of(applied)) {
-    if (op.change <= 0 || op.number >= watches_.size()) continue;
-    watches_[op.number].unlocked =
-        (op.flags & SEM_UNDO) != 0 && adjustment({applied.from, applied.subject.undo}, op.number) == 0;
-  }
+  watch = {watch.exposure, origin, latest_arrival_, false};
 }
 
 void Semaphores::set(uint16_t number, uint16_t value, int32_t pid) {

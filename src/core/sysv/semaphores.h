@@ -74,12 +74,6 @@ class Semaphores {
     return number < watches_.size() && watches_[number].in_doubt;
   }
 
-  // Whether the last post to it gave back all that its caller had taken with SEM_UNDO.
-  bool is_used_as_lock(uint16_t number) const {
-    return number < watches_.size() && watches_[number].unlocked;
-  }
-  void note_posts(const Call& applied);
-
   // Whatever is signed from now on may follow from a command that arrived then.
   void note_arrival(Ticket arrived) { latest_arrival_ = std::max(latest_arrival_, arrived); }
 
@@ -128,9 +122,8 @@ class Semaphores {
     Origin signer;
     Ticket signed_at = 0;
     bool in_doubt = false;
-    bool unlocked = false;
 
-    KS_FIELDS(exposure, signer, signed_at, in_doubt, unlocked)
+    KS_FIELDS(exposure, signer, signed_at, in_doubt)
   };
 
   void write_signature(uint16_t number, const Origin& origin, int32_t pid);

@@ -111,15 +111,7 @@ class Table final : public Machine {
   }
 
   void handle(const Origin& from, const Ping& ping, const StepContext& context) {
-    sets_.ping(from, ping, context);
-  }
-
-  void handle(const Origin& from, GiveBack&& given, const StepContext& context) {
-    if (!given.operate.ops.empty()) sets_.give_back(from, std::move(given), context);
-  }
-
-  void handle(const Origin&, const Surrender& surrender, const StepContext& context) {
-    sets_.take_back(surrender.permit, context);
+    context.tell(from, ping.call, Done{});
   }
 
   void handle(const Origin& from, const Admit& admit, const StepContext& context) {

@@ -15,6 +15,7 @@
 
 #include "sysv/address.h"
 #include "sysv/caller.h"
+#include "sysv/semaphores.h"
 #include "sysv/table.h"
 
 namespace keyspan::sysv {
@@ -166,11 +167,6 @@ class TestCluster {
 
   // Delivers one message, if any can be.
   bool deliver() {
-    for (Node& node : nodes_) {
-      if (!node.caller.has_results()) continue;
-      node.caller.give_results();
-      return true;
-    }
     std::vector<std::tuple<Node*, bool, ShardId>> ready;
     for (Node& node : nodes_) {
       if (node.silent) continue;

@@ -423,8 +423,9 @@ class RandomRun {
       if (pick(2) == 0) return Operate{id_, {op(2 * number, -1), op(2 * number + 1, pick(4) == 0 ? 1 : -1)}};
       return Operate{id_, {op(pick(kSemaphores), 1), op(pick(kSemaphores), std::array{1, 1, -1}[pick(3)])}};
     }
+    const auto locks = [](SemOp each) { return each.change < 0 && (each.flags & SEM_UNDO) != 0; };
     if (const auto* last = judge_.intents[index].as<Operate>();
-        last != nullptr && threads_[index]->value() == 0 && is_lock(last->ops)) {
+        last != nullptr && threads_[index]->value() == 0 && std::ranges::all_of(last->ops, locks)) {
       Operate unlock = *last;
       for (SemOp& each : unlock.ops) each.change = static_cast<int16_t>(-each.change);
       return unlock;

@@ -81,7 +81,7 @@ class WaitingRoom {
   static SleeperStatus status_of(const Sleeper& sleeper, Awaited awaited, int64_t which, int32_t last_pid);
 
   Ticket add_sleeper(Call call, const StepContext& context);
-  void make_offer(Sleeper& sleeper, Firmness firmness, const StepContext& context, Ticket unlock_permit = 0);
+  void make_offer(Sleeper& sleeper, Firmness firmness, const StepContext& context);
   void finish(Ticket ticket, int64_t value, Bytes data, const StepContext& context);
 
   // At once if it is gone, and otherwise at release_interrupted. One that is being passed over stays until

@@ -41,7 +41,6 @@ struct LoneHome final : ShardPort, Step, sysv::PageHooks {
     while (!commands.empty()) {
       for (const Bytes& command : std::exchange(commands, {})) table->apply(kSelf, command, *this);
       for (const Bytes& notice : std::exchange(notices, {})) caller.on_notice(0, notice);
-      caller.give_results();
     }
   }
 
