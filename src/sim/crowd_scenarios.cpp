@@ -86,12 +86,12 @@ Task send_and_receive(Simulation& sim, Process& process, int32_t queue) {
   sim.require(sent.value == 0 && text_of(received) == text, "crowd: a message went astray");
 }
 
-// The queue holds 64 of these messages. If each had to sleep and claim its room, it would move 11,400 a
-// second.
+// The queue holds 64 of these messages, and each keeps its room until its receiver has claimed it. If each
+// also had to sleep and claim that room, the queue would fall behind.
 void full_queue_recovers(Simulation& sim) {
   Crowd crowd(sim);
   const auto queue = static_cast<int32_t>(crowd.call(get(sysv::Kind::Queue, IPC_PRIVATE, 0, kCreate)));
-  crowd.run(12'000, [&](Process& process) { return send_and_receive(sim, process, queue); });
+  crowd.run(8'000, [&](Process& process) { return send_and_receive(sim, process, queue); });
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 import ctypes
 import errno
 import os  # noqa: F401 (for the lines)
+import resource
 import socket
 import struct
 import sys
@@ -14,6 +15,8 @@ libc.shmat.restype = ctypes.c_long
 UNDO, NOWAIT = 0x1000, 0o4000
 RMID, STAT, GETPID, GETVAL, GETALL, GETNCNT, GETZCNT, SETVAL = 0, 2, 11, 12, 13, 14, 15, 16
 SHM_INFO = 14
+
+ballast = []
 
 
 def outcome(result):
@@ -57,6 +60,16 @@ def last_pid(id):
 
 def segments():
     return field(libc.shmctl, 0, SHM_INFO, 0)
+
+
+def leave_on(number):
+    """A handler that never returns to the call, and runs at once, as Python's own do not."""
+    libc.signal(number, libc._exit)
+
+
+def prepare_core(megabytes):
+    resource.setrlimit(resource.RLIMIT_CORE, (megabytes << 21, megabytes << 21))
+    ballast.append(b"x" * (megabytes << 20))
 
 
 def in_thread(call):

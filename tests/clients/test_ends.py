@@ -67,6 +67,31 @@ class Puppet:
         self.signal(signal.SIGSTOP)
         self.await_stop()
 
+    def is_about_to_handle(self, number):
+        """Whether no thread has yet taken a signal that was sent to the process."""
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            pending = Path(f"/proc/{self.host_pid}/status").read_text().split("ShdPnd:")[1].split()[0]
+            return int(pending, 16) >> number - 1 & 1
+        return False
+
+    @contextlib.contextmanager
+    def frozen(self):
+        """In a cgroup below its own, as a scheduler suspends a job."""
+        mounts = (line.split() for line in Path("/proc/mounts").read_text().splitlines())
+        root = next(words[1] for words in mounts if words[2] == "cgroup2")
+        own = Path(root + Path(f"/proc/{self.host_pid}/cgroup").read_text().split("0::")[1].strip())
+        job = own / f"suspended{self.host_pid}"
+        job.mkdir()
+        try:
+            (job / "cgroup.procs").write_text(str(self.host_pid))
+            (job / "cgroup.freeze").write_text("1")
+            eventually(lambda: "frozen 1" in (job / "cgroup.events").read_text(), pause=0.001)
+            eventually(lambda: Path(f"/proc/{self.host_pid}/wchan").read_text() != "0", pause=0.001)
+            yield
+        finally:
+            (own / "cgroup.procs").write_text(str(self.host_pid))
+            job.rmdir()
+
     def await_call(self):
         """Until some thread sleeps in semop or msgrcv, or in the shim's sigtimedwait."""
         threads = Path(f"/proc/{self.host_pid}/task")
@@ -351,3 +376,67 @@ def test_a_stop_does_not_fail_a_call_that_cannot_sleep(world, call, expected):
         caller.stop()
     caller.signal(signal.SIGCONT)
     assert caller.result() == expected
+
+
+def taking(world, kind):
+    """An empty object's calls: one that sleeps, one that would serve it, and one that gives 0 if that is left."""
+    id = world.set(0) if kind == "value" else world.make("libc.msgget({key}, 0o1600)")
+    if kind == "value":
+        return f"semop({id}, (0, -1, 0))", f"semop({id}, (0, 1, 0))", f"semop({id}, (0, -1, NOWAIT))"
+    return f"msgrcv({id})", f"msgsnd({id})", f"msgrcv({id}, NOWAIT) != 4"
+
+
+@pytest.mark.parametrize("end", [Puppet.kill, Puppet.stop])
+def test_a_receive_on_its_way_takes_no_later_message(world, end):
+    take, give, left = taking(world, "message")
+    with world.slow(seconds=0.2):
+        world.victim.begin(take)
+        world.victim.await_call()
+        end(world.victim)
+        assert world.observer(give) == 0
+    world.spawn(VICTIM)(take.replace(")", ", NOWAIT | 0o40000)"))  # a copy, which follows the victim's call
+    assert world.observer(left) == 0
+
+
+@pytest.mark.parametrize("kind", ["message", "value"])
+def test_a_signalled_sleeper_leaves_what_comes_later_if_its_handler_does_not_return(world, kind):
+    take, give, left = taking(world, kind)
+    world.victim(f"leave_on({int(signal.SIGALRM)})")
+    world.victim.begin(take)
+    world.settle(world.victim)
+    with world.slow(seconds=0.2):
+        world.victim.signal(signal.SIGALRM)
+        eventually(lambda: not world.victim.is_about_to_handle(signal.SIGALRM), pause=0.001)
+        assert world.observer(give) == 0
+    assert world.victim.result() == "ended"
+    assert world.observer(left) == 0
+
+
+@pytest.mark.parametrize("kind", ["message", "value"])
+def test_a_frozen_sleeper_takes_nothing_until_it_is_thawed(world, kind):
+    take, give, left = taking(world, kind)
+    world.victim.begin(take)
+    world.settle(world.victim)
+    with world.victim.frozen():
+        assert world.observer(give) == 0
+        assert world.observer(left) == 0
+    assert world.observer(give) == 0
+    assert world.victim.result() in (0, 4, "EINTR")
+
+
+@pytest.mark.parametrize("kind", ["message", "value"])
+def test_a_sleeper_takes_nothing_while_its_core_is_written(world, kind, tmp_path):
+    if Path("/proc/sys/kernel/core_pattern").read_text()[0] in "|/@":
+        pytest.skip("this machine keeps cores in a place of its own")
+    take, give, left = taking(world, kind)
+    victim = world.victim
+    victim(f"os.chdir({str(tmp_path)!r}), prepare_core(256)")
+    victim(f"in_thread(lambda: {take})")
+    world.settle(victim)
+    victim.signal(signal.SIGSEGV)
+    eventually(lambda: list(tmp_path.glob("core*")), pause=0.001)
+    assert world.observer(give) == 0
+    assert world.observer(left) == 0
+    assert victim.result() == "ended"
+    for core in tmp_path.glob("core*"):
+        core.unlink()

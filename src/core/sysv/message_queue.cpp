@@ -10,7 +10,7 @@ namespace keyspan::sysv {
 namespace {
 
 // Blocked senders are offered one part in this many of a queue's room, and more only while it is half empty.
-constexpr uint64_t kSleepersShare = 4;
+constexpr uint64_t kSleepersShare = 8;
 
 constexpr int64_t kBytesPerMessage = 160;  // beside its text
 
@@ -43,6 +43,7 @@ bool MessageQueue::commutes(const Call& call) const {
   if (any_leaving()) return false;  // or a busy queue could put off an interrupt for ever
   if (const auto* receive = std::get_if<Receive>(&call.request)) return (receive->flags & MSG_COPY) == 0;
   if (!is_send(call)) return false;
+  if ((send_of(call).flags & IPC_NOWAIT) == 0 && call.interrupted == 0) return true;  // it can wait for room
   const Load after = held_ + Load::of(send_of(call).text);
   return fits(after) || !fits(after - offered_);
 }
@@ -115,30 +116,16 @@ void MessageQueue::send(Call call, const StepContext& context) {
   line_up_sender(add_sleeper(std::move(call), context));
 }
 
+// The thread may have died since it called, and the message may have been sent since then. So even one that
+// is there already is only offered.
 void MessageQueue::receive(Call call, const StepContext& context) {
-  const Receive receive = receive_of(call);
-  const bool may_wait = (receive.flags & IPC_NOWAIT) == 0;
-  const std::optional<Ticket> message = free_.select(receive);
-
-  if ((message || !may_wait) && in_doubt_.select(receive)) {
-    // An open offer may yet lapse and leave it an older message. It has just called, so it needs no claim.
-    KS_PROBE("sysv: a receive lines up behind an open offer");
-    const Ticket receiver = add_sleeper(std::move(call), context);
-    sleeper(receiver).stage = Stage::Claimed;
-    deliver(receiver, message, context);
-  } else if (message) {
-    if (too_big(messages_.at(*message).text, receive)) return context.reply(call, -E2BIG);
-    free_.erase(messages_.at(*message).type, *message);
-    auto [size, data] = take(*message, receive, {call.subject.pid, context.now(), next_ticket()});
-    context.reply(call, size, std::move(data));
-    invite_senders(context);
-  } else if (!may_wait) {
-    context.reply(call, -ENOMSG);
-  } else {
-    const Ticket receiver = add_sleeper(std::move(call), context);
-    line_up_receiver(receiver);
-    end_if_interrupted(receiver, context);
-  }
+  const Receive& receive = receive_of(call);
+  if ((receive.flags & IPC_NOWAIT) != 0 && !free_.select(receive) && !in_doubt_.select(receive))
+    return context.reply(call, -ENOMSG);
+  const Ticket receiver = add_sleeper(std::move(call), context);
+  line_up_receiver(receiver);
+  match(receiver, context);
+  end_if_interrupted(receiver, context);
 }
 
 void MessageQueue::copy(const Call& call, const StepContext& context) const {
@@ -225,7 +212,7 @@ void MessageQueue::serve(Candidates& candidates, const StepContext& context) {
 }
 
 // Finds a receiver in line what it would have got had it been served on time. One whose offer was cancelled
-// keeps its claim if there is something else for it.
+// keeps its claim if there is something else for it that is older than the offer.
 void MessageQueue::match(Ticket receiver, const StepContext& context) {
   Sleeper& waiting = sleeper(receiver);
   if (!waiting.has_offer() && !available(waiting, context)) return;
@@ -241,7 +228,9 @@ void MessageQueue::match(Ticket receiver, const StepContext& context) {
 // Opens an offer. True if it takes the message.
 bool MessageQueue::deliver(Ticket receiver, std::optional<Ticket> message, const StepContext& context) {
   Sleeper& waiting = sleeper(receiver);
-  Delivery delivery{next_ticket(), receiver, 0, 0, ENOMSG};
+  const bool fresh = receiver == last_ticket();  // nothing has happened since it called
+  Delivery delivery{
+      next_ticket(), receiver, 0, 0, ENOMSG, fresh && !in_doubt_.select(receive_of(waiting.call))};
   if (message) {
     const Message& offered = messages_.at(*message);
     delivery.message = *message;
@@ -256,7 +245,8 @@ bool MessageQueue::deliver(Ticket receiver, std::optional<Ticket> message, const
   step_out(receiver);
   const bool assured =
       deliveries_.empty() && message && messages_.at(*message).text.size() <= kLargestAssured;
-  if (!waiting.has_offer()) make_offer(waiting, assured ? Firmness::Assured : Firmness::Open, context);
+  if (!waiting.has_offer() || delivery.message > waiting.offer.id.number)
+    make_offer(waiting, assured ? Firmness::Assured : Firmness::Open, context);
   deliveries_.push_back(delivery);
   return delivery.error == 0;
 }
@@ -266,21 +256,21 @@ void MessageQueue::close(const Delivery& delivery) {
   if (delivery.error == 0) offered_ = offered_ - Load::of(messages_.at(delivery.message).text);
 }
 
+void MessageQueue::commit(const std::deque<Delivery>::const_iterator& claimed, const StepContext& context) {
+  const Delivery delivery = *claimed;
+  deliveries_.erase(claimed);
+  close(delivery);
+  if (delivery.error != 0) return finish(delivery.receiver, -delivery.error, {}, context);
+  const Call& call = sleeper(delivery.receiver).call;
+  const bool handed_over = delivery.receiver < delivery.message;  // then Linux records the thread's id
+  const Stamp stamp{handed_over ? call.subject.tid : call.subject.pid, context.now(), delivery.number};
+  auto [size, data] = take(delivery.message, receive_of(call), stamp);
+  finish(delivery.receiver, size, std::move(data), context);
+}
+
 void MessageQueue::commit(const StepContext& context) {
-  while (!deliveries_.empty() && sleeper(deliveries_.front().receiver).stage == Stage::Claimed) {
-    const Delivery delivery = deliveries_.front();
-    deliveries_.pop_front();
-    close(delivery);
-    if (delivery.error != 0) {
-      finish(delivery.receiver, -delivery.error, {}, context);
-      continue;
-    }
-    const Call& call = sleeper(delivery.receiver).call;
-    const bool handed_over = delivery.receiver < delivery.message;  // then Linux records the thread's id
-    const Stamp stamp{handed_over ? call.subject.tid : call.subject.pid, context.now(), delivery.number};
-    auto [size, data] = take(delivery.message, receive_of(call), stamp);
-    finish(delivery.receiver, size, std::move(data), context);
-  }
+  while (!deliveries_.empty() && sleeper(deliveries_.front().receiver).stage == Stage::Claimed)
+    commit(deliveries_.begin(), context);
   invite_senders(context);
 }
 
@@ -340,6 +330,9 @@ void MessageQueue::on_claim(Ticket ticket, const StepContext& context) {
       claimant.stage = Stage::Asleep;
       end_if_interrupted(ticket, context);
     }
+  } else if (const auto own = std::ranges::find(deliveries_, ticket, &Delivery::receiver);
+             own->stands_apart) {
+    commit(own, context);
   }
   commit(context);
 }

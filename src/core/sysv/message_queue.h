@@ -11,9 +11,10 @@ namespace keyspan::sysv {
 
 // A message queue and its sleepers.
 //
-// An offered message keeps its place and its room until the claim commits. Offers to receivers commit in
-// order, and a lapse cancels the later ones. Linux hands nothing to a blocked sender, but wakes it to try
-// again; so an offer to a sender only sets room aside, and nobody waits for it.
+// Every message that is received is first offered. It keeps its place and its room until the claim commits.
+// Offers to receivers that compete commit in order, and a lapse cancels the later ones. Linux hands nothing
+// to a blocked sender, but wakes it to try again; so an offer to a sender only sets room aside, and nobody
+// waits for it.
 class MessageQueue final : public WaitingRoom {
  public:
   using Description = msqid_ds;
@@ -67,8 +68,9 @@ class MessageQueue final : public WaitingRoom {
     Ticket message = 0;  // 0 with ENOMSG
     int64_t type = 0;
     int32_t error = 0;
+    bool stands_apart = false;  // no earlier one's message would suit its receiver
 
-    KS_FIELDS(number, receiver, message, type, error)
+    KS_FIELDS(number, receiver, message, type, error, stands_apart)
   };
 
   // The last send or receive.
@@ -107,6 +109,7 @@ class MessageQueue final : public WaitingRoom {
   void match(Ticket receiver, const StepContext& context);
   bool deliver(Ticket receiver, std::optional<Ticket> message, const StepContext& context);
   void close(const Delivery& delivery);
+  void commit(const std::deque<Delivery>::const_iterator& claimed, const StepContext& context);
   void commit(const StepContext& context);
 
   void line_up_sender(Ticket sender);

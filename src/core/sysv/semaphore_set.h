@@ -217,7 +217,7 @@ class SemaphoreSet final : public WaitingRoom {
   Groups groups_;
   std::map<Groups::Id, Log> logs_;
   absl::btree_set<Ticket> zero_offers_;  // sleepers
-  uint32_t counted_ = 0;  // sleepers
+  uint32_t counted_ = 0;                 // sleepers
   std::vector<Owed> owed_;
   uint32_t spare_questions_ = kFirstSpareQuestions;
   Ticket fragile_end_ = 0;      // the last whose effect another end could have changed

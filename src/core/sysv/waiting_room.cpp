@@ -132,10 +132,8 @@ Ticket WaitingRoom::add_sleeper(Call call, const StepContext& context) {
 void WaitingRoom::make_offer(Sleeper& sleeper, Firmness firmness, const StepContext& context) {
   const bool firm = firmness == Firmness::Firm;
   sleeper.stage = Stage::Offered;
-  sleeper.offer = {{context.step.map_version, next_ticket()},
-                   firm,
-                   sleeper.counted,
-                   firmness == Firmness::Assured};
+  sleeper.offer = {
+      {context.step.map_version, next_ticket()}, firm, sleeper.counted, firmness == Firmness::Assured};
   // A preview costs the head a packet. Senders sleep when a queue is overloaded, and then packets are scarce.
   const bool sends = std::holds_alternative<Send>(sleeper.call.request);
   if (firm || sends) return context.tell(sleeper.call.from, sleeper.call.id, sleeper.offer);

@@ -73,6 +73,7 @@ class WaitingRoom {
   virtual void on_leave(Ticket ticket) = 0;
 
   Ticket next_ticket() { return ++last_ticket_; }
+  Ticket last_ticket() const { return last_ticket_; }
   Sleeper& sleeper(Ticket ticket) { return sleepers_.at(ticket); }
   const std::map<Ticket, Sleeper>& sleepers() const { return sleepers_; }
   const Sleeper* find_sleeper(const Origin& from, CallId call) const;

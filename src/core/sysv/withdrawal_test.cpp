@@ -65,5 +65,16 @@ TEST_F(Withdrawal, ASleeperThatWasPassedOverRestarts) {
   EXPECT_EQ(value(), 1);
 }
 
+TEST_F(Withdrawal, AReceiveThatArrivesAfterItsThreadsEndTakesNothing) {
+  for (const int flags : {0, IPC_NOWAIT}) {
+    c.node(1).silent = true;
+    c.vanish(c.call(1, Receive{queue, 0, 9, flags}));
+    c.call(0, Send{queue, 1, Bytes("later"), 0});
+    c.node(1).silent = false;
+    c.settle();
+    ASSERT_EQ(c.call(2, Receive{queue, 0, 9, IPC_NOWAIT}).value(), 5);
+  }
+}
+
 }  // namespace
 }  // namespace keyspan::sysv

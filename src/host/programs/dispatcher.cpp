@@ -98,10 +98,17 @@ void Dispatcher::sweep(size_t count) {
   }
 }
 
+// Sleepers keep their places through the node's own freeze.
+proc::Condition Dispatcher::condition_of(Thread& thread) const {
+  const proc::Condition condition = thread.probe.read();
+  const bool by_node = condition == proc::Condition::Frozen && frozen_until_ == kNever;
+  return by_node ? proc::Condition::Asleep : condition;
+}
+
 // The kernel tells only a process's parent that it has stopped.
 void Dispatcher::look_for_stop(Thread& thread) {
   if (!thread.call || thread.call->id == 0 || thread.call->interrupted) return;
-  const proc::Condition condition = thread.probe.read();
+  const proc::Condition condition = condition_of(thread);
   // A traced thread's stop looks like one of the many that last only a moment.
   const bool traced = condition == proc::Condition::Traced;
   const bool still_traced = std::exchange(thread.call->seen_traced, traced) && traced;
@@ -322,6 +329,7 @@ void Dispatcher::attend(Thread& thread, Time now) {
   const uint32_t attention = thread.slot->attention.exchange(0);
   thread.call->disturbed |=
       (attention & kDisturbed) != 0 && now >= frozen_until_ && caller_.has_left(thread.call->id);
+  thread.call->handler_due |= (attention & kHandlerDue) != 0;
   if ((attention & kSignalled) != 0 || thread.call->disturbed) interrupt(thread);
 }
 
@@ -329,12 +337,13 @@ bool Dispatcher::examine_sleeper(sysv::CallId call, Time now, bool last_try) {
   const auto found = calls_.find(call);
   if (found == calls_.end()) return true;
   Thread& thread = *found->second;
-  const proc::Condition condition = thread.probe.read();
+  const proc::Condition condition = condition_of(thread);
   attend(thread, now);
   const bool held = condition == proc::Condition::Traced && last_try && frozen_until_ != kNever;
   if (condition == proc::Condition::Stopped || held || thread.call->disturbed) {
     withdraw(thread);
-  } else if (condition == proc::Condition::Dying || is_replaced(thread)) {
+  } else if (condition == proc::Condition::Dying || condition == proc::Condition::Frozen ||
+             is_replaced(thread)) {
     caller_.withdraw(thread.call->id);
   } else {
     return condition == proc::Condition::Asleep || last_try;
@@ -372,7 +381,7 @@ void Dispatcher::notice_stop(int32_t pid, std::function<void()> done) {
     Thread& thread = *roster_.find(key);
     if (!thread.call || thread.call->id == 0 || thread.call->stop) continue;
     // A traced thread's stop shows as a stop for its tracer.
-    if (!pending && !status->stopped && proc::is_live(thread.probe.read())) continue;
+    if (!pending && !status->stopped && proc::is_live(condition_of(thread))) continue;
     thread.call->stop = stop;
     withdraw(thread);
   }
@@ -382,9 +391,14 @@ bool Dispatcher::can_claim(sysv::CallId call) {
   const auto found = calls_.find(call);
   if (found == calls_.end()) return false;
   Thread& thread = *found->second;
-  const proc::Condition condition = thread.probe.read();
+  const proc::Condition condition = condition_of(thread);
   if (condition == proc::Condition::Stopped) thread.call->interrupted = true;
   if (is_replaced(thread) || !proc::is_live(condition)) return false;
+  // The offer may be younger than the signal, and the handler may jump past the result.
+  if (thread.call->handler_due || (thread.slot->attention.load() & kHandlerDue) != 0) {
+    thread.call->yields_to_handler = true;
+    return false;
+  }
   claimed_.push_back(call);
   return true;
 }
@@ -398,7 +412,9 @@ void Dispatcher::on_result(sysv::CallId call, sysv::Result result) {
   if (thread.call->maps_ids) result.data = with_own_ids(thread.host_tid, result.data);
   if (result.created) thread.slot->frame.number = 1;
   if (result.direct) note_change(thread, now);
-  if (result.value == -EINTR && (!thread.call->interrupted || result.restarts)) {
+  if (result.value == -EINTR && thread.call->yields_to_handler) {
+    result.value = kHandleFirst;
+  } else if (result.value == -EINTR && (!thread.call->interrupted || result.restarts)) {
     // A debugger held the thread for a moment. Or it was stopped when its call was not asleep, which is as if
     // it had been stopped just before the call.
     result.value = kResubmit;

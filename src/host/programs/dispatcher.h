@@ -93,6 +93,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   void withdraw(Thread& thread);
   static bool is_replaced(Thread& thread);
   Thread* sweep_one();  // null unless it has found a thread that lives
+  proc::Condition condition_of(Thread& thread) const;
   void look_for_stop(Thread& thread);
   bool may_signal(const Thread& thread) const;
   void rouse_claimants();

@@ -22,6 +22,9 @@ namespace {
 
 constexpr uint64_t kExitingFlag = 4;  // the kernel's PF_EXITING
 
+// With PF_POSTCOREDUMP and PF_SIGNALED. While a core is written, the dead threads have only those.
+constexpr uint64_t kDyingFlags = kExitingFlag | 0x8 | 0x400;
+
 template <class Number>
 std::vector<Number> numbers(absl::string_view text) {
   std::vector<Number> found;
@@ -58,6 +61,13 @@ bool is_exiting(pid_t pid, pid_t tid) {
   const os::Fd file = open_stat(pid, tid);
   if (!file) return errno == ENOENT || errno == ESRCH;
   return (read_stat(file).value_or(Stat{}).flags & kExitingFlag) != 0;
+}
+
+// A frozen thread shows state S, or D under cgroup v1, so only where it waits tells.
+bool is_frozen(pid_t pid, pid_t tid) {
+  const std::string function = os::read_proc(pid, fmt::format("task/{}/wchan", tid));
+  return std::ranges::any_of(std::array{"do_freezer_trap", "get_signal", "__refrigerator"},
+                             [&](const char* trap) { return absl::StartsWith(function, trap); });
 }
 
 }  // namespace
@@ -167,11 +177,13 @@ Condition ThreadProbe::read() {
     if (!stat_ && errno != ENOENT && errno != ESRCH) return Condition::Asleep;  // the agent's own shortage
     stat = read_stat(stat_);
   }
-  if (!stat || (stat->flags & kExitingFlag) != 0 || (stat->pending_signals >> (SIGKILL - 1) & 1) != 0) {
+  if (!stat || (stat->flags & kDyingFlags) != 0 || (stat->pending_signals >> (SIGKILL - 1) & 1) != 0) {
     return Condition::Dying;
   }
   if (stat->state == 'T' || stat->state == 't')
     return stat->state == 'T' ? Condition::Stopped : Condition::Traced;
+  if (stat->state == 'R') return Condition::Running;
+  if (is_frozen(pid_, tid_)) return Condition::Frozen;
   return stat->state == 'S' ? Condition::Asleep : Condition::Running;
 }
 

@@ -53,11 +53,11 @@ bool has_ended(pid_t pid);
 // Whether a thread of the node is in state S, and neither in the seccomp filter nor waiting for a page.
 bool sleeps_by_itself(int node_proc, int32_t tid);
 
-enum class Condition : uint8_t { Asleep, Running, Stopped, Traced, Dying };
+enum class Condition : uint8_t { Asleep, Running, Stopped, Traced, Frozen, Dying };
 
 inline bool is_live(Condition condition) { return condition <= Condition::Running; }
 
-// Reads one thread's condition again and again, with one system call each time.
+// Reads one thread's condition again and again.
 class ThreadProbe {
  public:
   ThreadProbe(pid_t pid, pid_t tid) : pid_(pid), tid_(tid) {}

@@ -32,6 +32,9 @@ inline constexpr int kWakeValue = 0x6b737770;
 // A result that never reaches the program: submit the frame again.
 inline constexpr int64_t kResubmit = -514;
 
+// Nor does this: let the handlers that are due run, then make the call again, without sleeping.
+inline constexpr int64_t kHandleFirst = -513;
+
 enum class Op : uint32_t {
   // In the order of kCallNames.
   Semget,
@@ -94,8 +97,9 @@ enum class Progress : uint32_t {
 };
 
 // Bits of Slot::attention.
-inline constexpr uint32_t kSignalled = 1;  // a signal must be handled: end the call if it sleeps
-inline constexpr uint32_t kDisturbed = 2;  // the thread was stopped or frozen, and runs again
+inline constexpr uint32_t kSignalled = 1;   // a signal must be handled: end the call if it sleeps
+inline constexpr uint32_t kDisturbed = 2;   // the thread was stopped or frozen, and runs again
+inline constexpr uint32_t kHandlerDue = 4;  // with kSignalled: take no offer before the handler has run
 
 // A call that has begun, but may sleep before the agent has it. See Precedence.
 struct Intent {

@@ -22,7 +22,9 @@ struct Thread {
     Time deadline = kNever;
     bool interrupted = false;  // as Linux would have
     bool disturbed = false;    // the thread has been stopped, and runs again
-    bool barred = false;       // by a truce
+    bool handler_due = false;
+    bool yields_to_handler = false;  // it has refused an offer for that reason
+    bool barred = false;             // by a truce
     sysv::Target target;
     bool seen_traced = false;    // at the last sweep
     bool maps_ids = false;       // its result is a status, for another user namespace

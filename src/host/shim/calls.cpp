@@ -31,8 +31,11 @@ long cancellable_call(long number, Arguments... arguments) {
   pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, &type);  // NOLINT(*-thread-canceltype-asynchronous)
   {
     SignalHold signals;
-    result = perform_blocked({number, {(long)arguments...}}, signals);
-    pthread_setcanceltype(type, nullptr);
+    result = signals.around([&] {
+      const long attempt = perform_blocked({number, {(long)arguments...}}, signals);
+      pthread_setcanceltype(type, nullptr);
+      return attempt;
+    });
   }
   if (result == -EINTR) pthread_testcancel();
   return to_libc(result);
@@ -65,6 +68,7 @@ long submit(const SystemCall& call, SignalHold& signals) {
   for (;;) {
     exchange.run();
     const long result = marshal.unpack();
+    if (result == programs::kHandleFirst) return result;
     if (result >= 0 && exchange.was_stopped()) tell_agent({.op = programs::Op::Overtaken});
     if (gets && (result == -ENOENT || seat->slot->frame.number != 0))
       review_unknown_key(call.arguments[0], signals.is_for_tracer());
@@ -77,7 +81,7 @@ long submit(const SystemCall& call, SignalHold& signals) {
 
 long perform(const SystemCall& call) {
   SignalHold signals;
-  return perform_blocked(call, signals);
+  return signals.around([&] { return perform_blocked(call, signals); });
 }
 
 std::optional<shmid_ds> status_of(long id) {
@@ -88,7 +92,7 @@ std::optional<shmid_ds> status_of(long id) {
 
 long perform_for_tracer(Visit& visit) {
   SignalHold signals(visit.signal_mask, visit.signal);
-  return perform_blocked(visit.call, signals);
+  return signals.around([&] { return perform_blocked(visit.call, signals); });
 }
 
 KS_EXPORT int semget(key_t key, int count, int flags) noexcept { return call(SYS_semget, key, count, flags); }

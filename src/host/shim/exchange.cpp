@@ -39,7 +39,7 @@ void Exchange::run() {
 }
 
 void Exchange::submit() {
-  slot_.attention.store(signals_.handler_is_due() ? programs::kSignalled : 0, std::memory_order_relaxed);
+  slot_.attention.store(signals_.handler_is_due() ? signal_bits(true) : 0, std::memory_order_relaxed);
   slot_.progress.store(Progress::Polling, std::memory_order_relaxed);
   was_stopped_ = false;
   slot_.submitted.fetch_add(1);
@@ -102,7 +102,12 @@ void Exchange::sleep() {
 }
 
 void Exchange::on_signal(const siginfo_t& info) {
-  signals_.accept(info, [this] { ask_for_attention(programs::kSignalled); });
+  signals_.accept(info, [this](bool has_handler) { ask_for_attention(signal_bits(has_handler)); });
+}
+
+// A call yields only once, or a stream of signals could keep it from ever taking anything.
+uint32_t Exchange::signal_bits(bool has_handler) const {
+  return programs::kSignalled | (has_handler && !signals_.has_yielded() ? programs::kHandlerDue : 0);
 }
 
 void Exchange::ask_for_attention(uint32_t why) {

@@ -25,6 +25,7 @@ class Exchange {
   bool poll_briefly();
   void sleep();
   void on_signal(const siginfo_t& info);
+  uint32_t signal_bits(bool has_handler) const;
   void ask_for_attention(uint32_t why);
 
   Seat& seat_;

@@ -3,6 +3,7 @@
 #include <ucontext.h>
 
 #include <cstring>
+#include <memory>
 #include <utility>
 
 #include "programs/slot.h"
@@ -79,7 +80,17 @@ void SignalHold::act_by_default() {
   change_mask(SIG_BLOCK, std::exchange(deferred_, 0));
 }
 
-SignalHold::~SignalHold() {
+void SignalHold::yield_to_handlers() {
+  has_yielded_ = true;
+  if (is_for_tracer()) return;
+  hand_over();
+  kept_ = deferred_ = stops_ = 0;
+  real_time_action_ = {};
+  std::destroy_at(&blocked_);
+  std::construct_at(&blocked_);
+}
+
+void SignalHold::hand_over() {
   if ((kept_ & signal_bit(kWakeSignal)) != 0) put_back(setuid_);
   if (real_time_action_.has_handler()) run_handler();
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "programs/slot.h"
 #include "shim/signals_blocked.h"
 
 namespace keyspan::shim {
@@ -14,22 +15,32 @@ class SignalHold {
   SignalHold(SignalSet program_mask, siginfo_t& for_tracer)
       : program_mask_(program_mask), for_tracer_(&for_tracer) {}
   SignalHold(const SignalHold&) = delete;
-  ~SignalHold();
+  ~SignalHold() { hand_over(); }
 
   // What the program has not blocked, less what is being kept and what would stop it. Those are unblocked
   // here, and left to the kernel: SIGCONT could not cancel one that had been taken.
   SignalSet prepare_to_take();
 
   bool is_for_tracer() const { return for_tracer_ != nullptr; }
-  bool handler_is_due() const { return kept_ != 0; }
+  bool handler_is_due() const { return kept_ != 0 || has_yielded_; }
+
+  // Attempts a call. If that gives kHandleFirst, runs the handlers, which need not return, and attempts it
+  // again. A thread that visits for the tracer cannot run any.
+  template <class Attempt>
+  long around(Attempt attempt) {
+    for (;; yield_to_handlers()) {
+      if (const long result = attempt(); result != programs::kHandleFirst) return result;
+    }
+  }
+  bool has_yielded() const { return has_yielded_; }
 
   // Deals with a signal that was taken from the kernel. Calls `interrupt` first, unless the signal is
-  // ignored.
+  // ignored, and tells it whether there is a handler.
   template <class Interrupt>
   void accept(const siginfo_t& info, Interrupt interrupt) {
     const SignalAction action = SignalAction::of(info.si_signo);
     if (action.ignores(info.si_signo)) return;
-    interrupt();
+    interrupt(!action.is_default());
     act(info, action);
   }
 
@@ -38,11 +49,14 @@ class SignalHold {
 
  private:
   void act(const siginfo_t& info, const SignalAction& action);
+  void yield_to_handlers();
+  void hand_over();
   void run_handler();
 
   SignalsBlocked blocked_;
   SignalSet program_mask_ = blocked_.before();
   siginfo_t* for_tracer_ = nullptr;
+  bool has_yielded_ = false;
   SignalSet kept_ = 0;
   SignalSet deferred_ = 0;  // for act_by_default
   SignalSet stops_ = 0;     // unblocked

@@ -55,10 +55,12 @@ void* exchange_thread_pointer(void* next) {
 
 extern "C" [[gnu::used]] long keyspan_take_shortcut(const programs::SystemCall& call) {
   SignalHold signals;  // its handlers run with the program's thread pointer
-  void* programs = exchange_thread_pointer(&keyspan_first_thread.pointer);
-  const long result = perform_blocked(call, signals);
-  exchange_thread_pointer(programs);
-  return result;
+  return signals.around([&] {
+    void* programs = exchange_thread_pointer(&keyspan_first_thread.pointer);
+    const long result = perform_blocked(call, signals);
+    exchange_thread_pointer(programs);
+    return result;
+  });
 }
 
 }  // namespace keyspan::shim

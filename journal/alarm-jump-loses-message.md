@@ -1,0 +1,19 @@
+# A call that an alarm had timed out took a later message or lock
+
+Found by the second model tester of clients. A program bounded `msgrcv` with `alarm`, and its handler left by `siglongjmp`. During a cut the
+alarm fired, a message was sent later, and at the heal the call took it. The handler then jumped past the result. A lock went the same way after
+its holder's machine crashed.
+
+## Cause
+The handler waits until the call is settled, and an interrupted call still claimed offers.
+
+## Fix
+The node cannot tell whether the offer or the signal came first. EINTR would be wrong if the message had been there all along. But a signal can
+always arrive just before a call. So a thread with a handler due refuses the offer, runs the handler, and if that returns makes the call once
+more, without sleeping. That costs a second call in this race only.
+
+## Test
+`test_a_signalled_sleeper_leaves_what_comes_later_if_its_handler_does_not_return` in `tests/clients/test_ends.py`.
+
+## What is left
+A call that the tracer carries out cannot run a handler, and takes the offer as before. So does a `semop` that finds its units as it arrives.
