@@ -12,8 +12,7 @@ others to the agent's log, which takes one a second.
 `clients.descriptors` shows it, for the shim and the agent, in dynamic and static programs.
 
 ## Cost
-Five system calls in the tracer for each program that starts. A static program that redirects its own standard error finds the shim's
-messages in the agent's log. Without a standard error, the tracer's are dropped.
+Five system calls in the tracer for each program that starts. Without a standard error, the tracer's are dropped.
 
 ## Wrong guesses
 - The file's type and flags cannot tell: `fopen("data", "w")` and `2>log` look the same.

@@ -24,7 +24,7 @@ def test_the_agent_logs_a_message_that_has_nowhere_to_go():
 
 
 @pytest.mark.parametrize("cause", ["shim", "agent"])
-@pytest.mark.parametrize("program, way", [("detached", "dup2"), ("detached", "freopen"), ("detached", "spawn"), ("detached-static", "spawn")])
+@pytest.mark.parametrize("program, way", [("detached", "dup2"), ("detached", "freopen"), ("detached", "spawn"), ("detached-static", "dup2"), ("detached-static", "spawn")])
 def test_a_file_that_was_made_standard_error_gets_messages(cluster, tmp_path, program, way, cause):
     log = tmp_path / "log"
     log.touch()

@@ -292,6 +292,13 @@ def test_a_local_files_lock_is_never_silent_beside_such_a_segment(cluster, key, 
     assert answers(cluster, 1, "KEYSPAN_LOCKS=local", program, *actions, program="env") == ["0"] * 4
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: file-lock-splits")
+def test_a_static_programs_lock_in_a_mapped_file_is_refused_too(cluster, key, tmp_path):
+    (tmp_path / "file").write_bytes(bytes(4096))
+    answers(cluster, 0, f"attach:{key}")
+    assert cluster.run(1, [STATIC, f"attach:{key}", f"file:{tmp_path}/file", "mutex"], check=False).stderr != ""
+
+
 def test_a_semaphore_outlives_the_node_that_made_it(name):
     with LocalCluster(nodes=3) as cluster:
         maker = paused(cluster, 0, [f"open:{name}:cx:0600:4", "wait"], [])

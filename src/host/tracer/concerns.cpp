@@ -130,7 +130,8 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
       return {.before = true};
     case SYS_dup2:
     case SYS_dup3:
-      return {.before = space != nullptr && space->is_resident() && space->uses_system_v()};
+      return {.before = space != nullptr && space->is_resident() &&
+                        (space->uses_system_v() || call.arguments[1] == STDERR_FILENO)};
     case SYS_link:
     case SYS_unlink:
       return {.before = names_semaphore(thread, call, space)};
