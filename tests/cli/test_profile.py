@@ -1,6 +1,8 @@
 """Why a job is slow: profile, top and blocked, as its owner and as somebody else."""
 
 import json
+import os
+import re
 import shutil
 import signal
 import subprocess
@@ -203,6 +205,42 @@ def test_blocked_groups_like_sleepers(site):
     rows = sorted(line.split() for line in site.text(0, "blocked").splitlines()[1:])
     assert [row[:3] for row in rows] == [["1", "root", "perl"], ["5", str(ADA), "perl"]]
     assert rows[1][-2:] == ["2", "more"]
+
+
+def test_blocked_tells_the_ways_of_receiving_apart(site):
+    for kind, flags in [(5, 0), (5, 0o20000), (-5, 0), (-5, 0o20000), (0, 0o20000)]:
+        site.start(ADA, 1, "perl", "-e", f"msgrcv(msgget(8, 01600), $text, 8, {kind}, {flags})")
+    eventually(lambda: len(site.ask(ADA, "blocked")) == 5)
+    rows = [re.search(r"^(\d+) .* 0x00000008 +(.+?)  ", line).groups() for line in site.text(ADA, "blocked").splitlines()[1:]]
+    assert sorted(rows) == [("1", "a message of any type but 5"), ("1", "a message of type 5"), ("1", "any message"), ("2", "a message of type 5 or lower")]
+
+
+def test_a_user_sees_their_own_sleepers_on_anothers_object_and_no_more(site):
+    take = "$| = 1; semop(semget(4, 1, 01666), pack('s!3', 0, {}, 010000)); print qq(\\n); <STDIN>"
+    read_line(site.start(ADA, 0, "perl", "-e", take.format(1)).stdout)
+    for user in (ADA, BOB):
+        site.start(user, 1, "perl", "-e", take.format(0))
+    eventually(lambda: [len(each["holders"]) for each in site.ask(ADA, "blocked")] == [1, 1])
+    assert [(each["uid"], each["key"], each["holders"], each["last_pid"]) for each in site.ask(BOB, "blocked")] == [(BOB, 4, [], 0)]
+
+
+def test_listings_are_whole_though_they_come_in_parts(site):
+    script = """$| = 1; msgget(0, 0600) for 1..20000; $set = semget(3, 200, 01600);
+        for (1..100) { fork or do { semop($set, pack('s!*', map { $_, 1, 010000 } 0..199)); sleep } }
+        select(undef, undef, undef, 0.01) until semctl($set, 199, 12, 0) == 100;
+        for $number (0..99) { fork or semop($set, pack('s!3', $number, 0, 0)) }
+        print qq(\\n); $busy = msgget(2, 01600); msgrcv($busy, $text, 1, 0, 04000) while 1"""
+    job = site.cluster.start(0, [*site.acting_as(ADA), "perl", "-e", script], cwd="/", env=os.environ | {"KEYSPAN_SPACE": "big"}, **PIPES)
+    read_line(job.stdout)
+    eventually(lambda: len(site.ask(0, "blocked")) == 100)
+    sleepers = site.ask(0, "blocked")
+    assert sum(len(each["holders"]) for each in sleepers) < 5000
+    assert {each["holder_count"] for each in sleepers} == {100} and site.text(ADA, "blocked").count("and 97 more") == 100
+    assert site.ask(ADA, "top")["hot_objects"][0]["key"] == 2
+    (space,) = [each for each in json.loads(site.text(0, "space", "list", "--json")) if each["name"] == "big"]
+    assert (space["queues"], space["sets"], space["sleepers"]) == (20001, 1, 100)
+    site.text(0, "space", "remove", "big")
+    assert site.cluster.ask_agent(0, "objects")["objects"] == []
 
 
 def test_a_user_sees_nobody_elses(site):

@@ -104,16 +104,27 @@ void Caller::send(Invoke invoke) {
   if (std::optional<Invoke> driver = get_coalescer_.join(std::move(invoke))) send_home(std::move(*driver));
 }
 
-// The homes name the segments, since the pages of a removed one are freed only later.
 void Caller::answer_info(CallId call, const Control& control, SpaceId space) {
-  const Survey survey{++last_id_, control.kind, control.command == SHM_INFO, false, space};
-  gatherer_.survey(survey, [this, call, control](std::vector<Tally> tallies) {
-    std::vector<SegmentInfo> segments;
-    for (const Tally& tally : tallies) std::ranges::copy(tally.segments, std::back_inserter(segments));
-    count_resident(segments, [this, call, control, tallies = std::move(tallies)](uint64_t pages) {
-      finish(call, info(control, settings_.limits, tallies, pages));
-    });
-  });
+  const auto [topic, is_new] = info_calls_.try_emplace({control.kind, control.command == SHM_INFO, space});
+  topic->second.emplace_back(call, control);
+  if (is_new) survey_for_info(topic->first);
+}
+
+// The homes name the segments, since the pages of a removed one are freed only later.
+void Caller::survey_for_info(const InfoTopic& topic) {
+  const auto calls = std::exchange(info_calls_.at(topic), {});
+  if (calls.empty()) return static_cast<void>(info_calls_.erase(topic));
+  const auto [kind, lists_segments, space] = topic;
+  gatherer_.survey(
+      {++last_id_, kind, lists_segments, false, space}, [this, topic, calls](std::vector<Tally> tallies) {
+        std::vector<SegmentInfo> segments;
+        for (const Tally& tally : tallies) std::ranges::copy(tally.segments, std::back_inserter(segments));
+        count_resident(segments, [this, topic, calls, tallies = std::move(tallies)](uint64_t pages) {
+          for (const auto& [call, control] : calls)
+            finish(call, info(control, settings_.limits, tallies, pages));
+          survey_for_info(topic);
+        });
+      });
 }
 
 void Caller::count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done) {
@@ -455,6 +466,18 @@ std::function<void()> Caller::while_alive(std::function<void()> action) const {
   };
 }
 
-void Caller::inspect(std::function<void(Listing)> done) { gatherer_.inspect({++last_id_}, std::move(done)); }
+void Caller::inspect(std::function<void(Listing)> done, const Scope& scope,
+                     const std::vector<ShardId>& shards) {
+  gatherer_.inspect({++last_id_, {}, scope}, shards, std::move(done));
+}
+
+void Caller::inspect_in_parts(const Scope& scope, std::function<void(const Listing&)> take,
+                              std::function<void()> done) {
+  const auto take_part = [take = std::move(take)](const Listing& part, const std::function<void()>& next) {
+    take(part);
+    next();
+  };
+  gatherer_.inspect_in_parts({++last_id_, {}, scope}, take_part, std::move(done));
+}
 
 }  // namespace keyspan::sysv

@@ -134,13 +134,18 @@ class Caller final : public ShardClient {
   absl::flat_hash_set<CallId> calls_awaiting_saves() const { return save_queue_.calls(); }
 
   // Lists every object in the cluster. Costs one command to each object shard.
-  void inspect(std::function<void(Listing)> done);
+  void inspect(std::function<void(Listing)> done, const Scope& scope = {},
+               const std::vector<ShardId>& shards = {});
+  void inspect_in_parts(const Scope& scope, std::function<void(const Listing&)> take,
+                        std::function<void()> done);
 
   void on_notice(ShardId shard, const Bytes& notice) override;
   void on_preview(ShardId shard, const Bytes& notice) override { on_notice(shard, notice); }
   void on_shard_lost(ShardId shard) override;
 
  private:
+  using InfoTopic = std::tuple<Kind, bool, SpaceId>;  // the flag is Survey::lists_segments
+
   // A creation on its way, perhaps through the census.
   struct Creation {
     Invoke invoke;
@@ -180,6 +185,7 @@ class Caller final : public ShardClient {
   void start(Invoke invoke);
   void send(Invoke invoke);
   void answer_info(CallId call, const Control& control, SpaceId space);
+  void survey_for_info(const InfoTopic& topic);
   void count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done);
   void send_home(Invoke invoke);
   ShardId home_of(const Invoke& invoke);
@@ -218,6 +224,8 @@ class Caller final : public ShardClient {
   absl::btree_set<CallId> deferred_;  // counted sleepers, whose offers wait for the thaw
   EndBarrier ends_;
   Gatherer gatherer_;
+  // A topic is here while its survey is out, with the calls that have come since. They share the next.
+  std::map<InfoTopic, std::vector<std::pair<CallId, Control>>> info_calls_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // the page layer outlives a Caller
 };
 

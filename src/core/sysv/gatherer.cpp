@@ -6,18 +6,45 @@
 
 namespace keyspan::sysv {
 
-void Gatherer::inspect(const Inspect& inspect, std::function<void(Listing)> done) {
-  gather(
-      inspect.call, inspect, all_shards(), [this, done = std::move(done)](std::vector<Notice::Body> answers) {
-        Listing listing{{}, static_cast<uint32_t>(shards_ - answers.size())};
-        for (Notice::Body& answer : answers) {
-          std::ranges::move(std::get<std::vector<ObjectStatus>>(answer), std::back_inserter(listing.objects));
-        }
-        std::ranges::sort(listing.objects, {}, [](const ObjectStatus& object) {
-          return std::pair(object.kind(), slot_of(object.header.id));
-        });
-        done(std::move(listing));
-      });
+void Gatherer::inspect(const Inspect& inspect, const std::vector<ShardId>& shards,
+                       std::function<void(Listing)> done) {
+  const absl::btree_set<ShardId> asked =
+      shards.empty() ? all_shards() : absl::btree_set<ShardId>(shards.begin(), shards.end());
+  gather(inspect.call, inspect, asked,
+         [count = asked.size(), done = std::move(done)](std::vector<Notice::Body> answers) {
+           Listing listing{{}, static_cast<uint32_t>(count - answers.size())};
+           for (Notice::Body& answer : answers) {
+             if (const auto* crowded = std::get_if<Crowded>(&answer)) {
+               listing.crowded.push_back(crowded->shard);
+             } else {
+               std::ranges::move(std::get<std::vector<ObjectStatus>>(answer),
+                                 std::back_inserter(listing.objects));
+             }
+           }
+           std::ranges::sort(listing.objects, {}, [](const ObjectStatus& object) {
+             return std::pair(object.kind(), slot_of(object.header.id));
+           });
+           done(std::move(listing));
+         });
+}
+
+void Gatherer::inspect_in_parts(Inspect inspect, TakePart take, std::function<void()> done) {
+  inspect.scope.most = Scope::kMostFromEach;
+  ask_part(std::make_shared<Tour>(inspect, std::vector<ShardId>(), std::move(take), std::move(done)), {});
+}
+
+void Gatherer::ask_part(const std::shared_ptr<Tour>& tour, const std::vector<ShardId>& shards) {
+  inspect(tour->inspect, shards, [this, tour](Listing part) {
+    std::ranges::copy(part.crowded, std::back_inserter(tour->crowded));
+    tour->inspect.scope.most = UINT32_MAX;
+    tour->take(std::move(part), [this, tour] {
+      std::vector<ShardId>& left = tour->crowded;
+      if (left.empty()) return tour->done();
+      const std::vector<ShardId> next(left.end() - std::min(left.size(), Scope::kShardsInPart), left.end());
+      left.resize(left.size() - next.size());
+      ask_part(tour, next);
+    });
+  });
 }
 
 void Gatherer::survey(const Survey& survey, std::function<void(std::vector<Tally>)> done) {

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 
 #include "model/machine.h"
 #include "sysv/protocol.h"
@@ -19,8 +20,14 @@ class Gatherer {
   void gather(CallId id, const Command& command, absl::btree_set<ShardId> shards,
               std::function<void(std::vector<Notice::Body>)> done);
 
-  // These two ask every object shard.
-  void inspect(const Inspect& inspect, std::function<void(Listing)> done);
+  // These ask every object shard, unless some are named.
+  void inspect(const Inspect& inspect, const std::vector<ShardId>& shards, std::function<void(Listing)> done);
+
+  // Gives a listing of any length in short parts, each when `take` has called `next` for the last. The shards
+  // that have little come first, all together.
+  using TakePart = std::function<void(Listing part, std::function<void()> next)>;
+  void inspect_in_parts(Inspect inspect, TakePart take, std::function<void()> done);
+
   void survey(const Survey& survey, std::function<void(std::vector<Tally>)> done);
 
   void hear(ShardId shard, CallId gathering, std::optional<Notice::Body> answer);
@@ -33,6 +40,14 @@ class Gatherer {
     std::function<void(std::vector<Notice::Body>)> done;
   };
 
+  struct Tour {
+    Inspect inspect;
+    std::vector<ShardId> crowded;
+    TakePart take;
+    std::function<void()> done;
+  };
+
+  void ask_part(const std::shared_ptr<Tour>& tour, const std::vector<ShardId>& shards);
   absl::btree_set<ShardId> all_shards() const;
 
   ShardPort& port_;

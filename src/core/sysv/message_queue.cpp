@@ -99,6 +99,8 @@ ObjectStatus MessageQueue::status() const {
         is_send(blocked.call)
             ? status_of(blocked, Awaited::Room, send_of(blocked.call).type, received_.pid)
             : status_of(blocked, Awaited::Message, receive_of(blocked.call).type, sent_.pid));
+    status.sleepers.back().except = !is_send(blocked.call) && receive_of(blocked.call).type > 0 &&
+                                    (receive_of(blocked.call).flags & MSG_EXCEPT) != 0;
   }
   return status;
 }

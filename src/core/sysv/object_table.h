@@ -165,10 +165,13 @@ class ObjectTable {
     }
   }
 
-  void list(const SpaceRange& spaces, std::vector<ObjectStatus>& out) const {
+  void list(Lister& lister) const {
     for (const auto& [slot, entry] : entries_) {
-      if (spaces.contains(entry.object.header.space))
-        out.emplace_back(entry.object.status()).footprint = entry.charged;
+      if (lister.is_crowded()) return;
+      bool has_sleepers = false;
+      if constexpr (!kIsSegment) has_sleepers = entry.object.has_sleepers();
+      if (lister.may_want(entry.object.header, Object::kKind, has_sleepers))
+        lister.add(entry.object.status(), entry.charged);
     }
   }
 

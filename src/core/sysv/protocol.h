@@ -146,8 +146,9 @@ struct Survey {
 struct Inspect {
   CallId call = 0;
   std::optional<SpaceRange> closes;  // for good, and then lists only their objects
+  Scope scope;
 
-  KS_FIELDS(call, closes)
+  KS_FIELDS(call, closes, scope)
 };
 
 struct Freed {
@@ -305,9 +306,17 @@ struct AskAttachers {
   KS_FIELDS(segment, question)
 };
 
+// In place of a shard's objects, if they are more than the Scope allows.
+struct Crowded {
+  ShardId shard = 0;
+
+  KS_FIELDS(shard)
+};
+
 struct Notice {
-  using Body = std::variant<Done, Offer, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>, AskAttachers,
-                            Free, Removed, Question, Caution, Sweep, Remind, std::vector<SpaceRange>>;
+  using Body =
+      std::variant<Done, Offer, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>, Crowded, AskAttachers,
+                   Free, Removed, Question, Caution, Sweep, Remind, std::vector<SpaceRange>>;
 
   CallId call = 0;
   Body body;

@@ -1,5 +1,7 @@
 #include "sysv/semaphore_set.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <cerrno>
 #include <numeric>
@@ -75,16 +77,27 @@ int SemaphoreSet::reconfigure(const semid_ds& wanted, const Credentials&, const 
 }
 
 ObjectStatus SemaphoreSet::status() const {
-  ObjectStatus status{header};
-  absl::btree_set<uint16_t> contested;
+  ObjectStatus status{header, SetStatus{static_cast<uint32_t>(size()), otime_}};
+  // How many processes' ends would raise, or lower, each semaphore whose sleepers need that.
+  absl::flat_hash_map<std::pair<uint16_t, bool>, uint32_t> counts;
   for (const auto& [ticket, blocked] : sleepers()) {
     const SemOp& op = ops_of(blocked.call)[waits_.at(ticket).blocked_at];
     const Awaited awaited = op.change == 0 ? Awaited::Zero : Awaited::Increase;
     status.sleepers.push_back(status_of(blocked, awaited, op.number, semaphores_.last_pid(op.number)));
-    contested.insert(op.number);
+    counts[{op.number, op.change != 0}] = 0;
   }
-  status.detail = SetStatus{static_cast<uint32_t>(size()), otime_,
-                            semaphores_.holders([&](uint16_t number) { return contested.contains(number); })};
+  if (counts.empty()) return status;
+
+  constexpr size_t kHoldersListed = 4096;
+  constexpr size_t kFewestOfEach = 3;
+  const size_t most = std::max(kHoldersListed / counts.size(), kFewestOfEach);
+  semaphores_.visit_holders([&](const Holder& holder) {
+    const auto count = counts.find({holder.number, holder.adjustment > 0});
+    if (count != counts.end() && ++count->second <= most)
+      std::get<SetStatus>(status.detail).holders.push_back(holder);
+  });
+  for (SleeperStatus& sleeper : status.sleepers)
+    sleeper.holders = counts.at({sleeper.which, sleeper.awaited == Awaited::Increase});
   return status;
 }
 

@@ -22,15 +22,11 @@ int32_t Semaphores::adjustment(const ListName& name, uint16_t number) const {
   return found == list->second.by_number.end() ? 0 : found->second;
 }
 
-std::vector<Holder> Semaphores::holders(Filter matters) const {
-  std::vector<Holder> holders;
+void Semaphores::visit_holders(absl::FunctionRef<void(const Holder&)> visit) const {
   for (const ListName& owner : holding_) {
     const Adjustments& list = lists_.at(owner);
-    for (auto [number, adjustment] : list.by_number) {
-      if (matters(number)) holders.push_back({owner.first, list.pid, number, adjustment});
-    }
+    for (auto [number, adjustment] : list.by_number) visit({owner.first, list.pid, number, adjustment});
   }
-  return holders;
 }
 
 Exposure Semaphores::exposure(uint16_t number, const ListName& except) const {

@@ -65,7 +65,7 @@ class Semaphores {
 
   // Those with an adjustment to some semaphore that matters.
   using Filter = absl::FunctionRef<bool(uint16_t number)>;
-  std::vector<Holder> holders(Filter matters) const;
+  void visit_holders(absl::FunctionRef<void(const Holder&)> visit) const;
   std::vector<Origin> origins(Filter matters, const ListName& except) const;
   std::vector<Origin> all_origins() const;  // that have a list
 

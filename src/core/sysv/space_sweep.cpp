@@ -10,19 +10,20 @@ namespace keyspan::sysv {
 
 void sweep_spaces(SpaceRange spaces, const Settings& settings, Gatherer& gatherer, CallId& last_id,
                   std::function<void()> done) {
-  gatherer.inspect({++last_id, spaces}, [&, done = std::move(done)](const Listing& listing) {
-    if (listing.objects.empty()) return done();
-    const auto left = std::make_shared<size_t>(listing.objects.size());
-    for (const ObjectStatus& object : listing.objects) {
+  const auto remove = [&](const Listing& part, const std::function<void()>& next) {
+    if (part.objects.empty()) return next();
+    const auto left = std::make_shared<size_t>(part.objects.size());
+    for (const ObjectStatus& object : part.objects) {
       const Invoke removal{.id = ++last_id,
                            .subject = {.credentials = {.cap_sys_admin = true, .space = object.header.space}},
                            .request = Control{object.kind(), object.header.id, IPC_RMID}};
       gatherer.gather(removal.id, removal, {shard_of_id(settings, object.header.id)},
-                      [left, done](const auto&) {
-                        if (--*left == 0) done();
+                      [left, next](const auto&) {
+                        if (--*left == 0) next();
                       });
     }
-  });
+  };
+  gatherer.inspect_in_parts({++last_id, spaces, {Scope::View::Outlines}}, remove, std::move(done));
 }
 
 void remind_of_removals(ShardId shard, ShardPort& port, Gatherer& gatherer, CallId id) {

@@ -208,6 +208,48 @@ TEST_F(Spaces, AShardThatIsBornAgainLearnsWhichAreRemoved) {
   }
 }
 
+TEST_F(Spaces, AListingComesInPartsOfAFewShards) {
+  Settings settings = TestCluster::few_shards(16);
+  TestCluster many(settings);
+  many.check_snapshots = false;
+  for (int32_t key = 1; key <= 400; ++key) many.call(0, Get{Kind::Queue, key, 0, IPC_CREAT | 0600});
+  std::set<int32_t> keys;
+  bool done = false;
+  const auto take = [&](const Listing& part) {
+    std::set<ShardId> shards;
+    for (const ObjectStatus& object : part.objects) {
+      EXPECT_TRUE(keys.insert(object.header.key).second);
+      shards.insert(shard_of_id(settings, object.header.id));
+    }
+    EXPECT_LE(shards.size(), Scope::kShardsInPart);
+  };
+  many.node(1).caller.inspect_in_parts({}, take, [&] { done = true; });
+  many.settle();
+  EXPECT_TRUE(done);
+  EXPECT_EQ(keys.size(), 400);
+}
+
+TEST_F(Spaces, ACrowdOfInfoCallsSharesItsSurveysAndNoneGetsAnOldOne) {
+  const auto messages_for = [&](int callers) {
+    for (int i = 0; i < callers; ++i) begin({}, control(Kind::Set, 0, SEM_INFO));
+    int messages = 0;
+    while (c.deliver()) ++messages;
+    return messages;
+  };
+  const int alone = messages_for(1);
+  EXPECT_LE(messages_for(100), 2 * alone);
+
+  for (int round = 0; round < 50; ++round) {
+    const Thread& maker = begin({}, Get{Kind::Set, IPC_PRIVATE, 1, 0600}, 2);
+    while (!maker.result) {
+      begin({}, control(Kind::Set, 0, SEM_INFO));
+      c.deliver();
+    }
+    EXPECT_EQ(read_as<seminfo>(call({}, control(Kind::Set, 0, SEM_INFO)).result->data).semusz, 1);
+    call({}, control(Kind::Set, static_cast<int32_t>(*maker.value()), IPC_RMID));
+  }
+}
+
 TEST(ClosedSpaces, AgreeWithAPlainSet) {
   std::mt19937 random(1);
   ClosedSpaces closed;

@@ -133,11 +133,12 @@ class Table final : public Machine {
       if (spaces.first == kDefaultSpace || spaces.first > spaces.last) return;
       close(spaces, context);
     }
-    std::vector<ObjectStatus> objects;
-    sets_.list(spaces, objects);
-    queues_.list(spaces, objects);
-    segments_.list(spaces, objects);
-    context.tell(from, inspect.call, std::move(objects));
+    Lister lister(inspect.scope, spaces);
+    sets_.list(lister);
+    queues_.list(lister);
+    segments_.list(lister);
+    if (lister.is_crowded()) return context.tell(from, inspect.call, Crowded{birth_.shard});
+    context.tell(from, inspect.call, lister.take());
   }
 
   void close(const SpaceRange& spaces, const StepContext& context) {

@@ -118,8 +118,15 @@ bool WaitingRoom::is_blocked_in_semop(const Sleeper& sleeper, const StepContext&
 SleeperStatus WaitingRoom::status_of(const Sleeper& sleeper, Awaited awaited, int64_t which,
                                      int32_t last_pid) {
   const Call& call = sleeper.call;
-  return {call.from, call.subject.pid, call.subject.tid, awaited,
-          which,     last_pid,         sleeper.since,    sleeper.has_offer()};
+  return {call.from,
+          call.subject.pid,
+          call.subject.tid,
+          awaited,
+          which,
+          last_pid,
+          sleeper.since,
+          sleeper.has_offer(),
+          call.subject.credentials.uid};
 }
 
 Ticket WaitingRoom::add_sleeper(Call call, const StepContext& context) {

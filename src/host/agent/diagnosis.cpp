@@ -1,5 +1,7 @@
 #include "agent/diagnosis.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "agent/activity.h"
@@ -16,19 +18,18 @@ constexpr int kPagePatienceMs = 300;  // unless the asker names another
 constexpr int kRollCallPatienceMs = 2000;
 constexpr int kMostPatienceMs = 60'000;
 
-sysv::Listing seen_by(uint32_t user, sysv::Listing listing) {
-  std::erase_if(listing.objects, [&](const sysv::ObjectStatus& object) {
-    return user != 0 && object.header.uid != user && object.header.cuid != user;
-  });
-  return listing;
+sysv::Scope::View view_named(const std::string& name) {
+  using View = sysv::Scope::View;
+  static const std::map<std::string, View> views{{"everything", View::Everything},
+                                                 {"sleepers", View::Sleepers},
+                                                 {"outlines", View::Outlines},
+                                                 {"segments", View::Segments}};
+  const auto view = views.find(name);
+  if (view == views.end()) throw std::runtime_error(fmt::format("unknown view {:?}", name));
+  return view->second;
 }
 
-pages::Report only_of(const sysv::Listing& listing, pages::Report report) {
-  absl::flat_hash_set<pages::SegmentId> segments;
-  for (const sysv::ObjectStatus& object : listing.objects) {
-    if (const auto* segment = std::get_if<sysv::SegmentStatus>(&object.detail))
-      segments.insert(segment->info.id);
-  }
+pages::Report only_of(const absl::flat_hash_set<pages::SegmentId>& segments, pages::Report report) {
   const auto is_foreign = [&](const auto& entry) { return !segments.contains(entry.segment); };
   std::erase_if(report.hot, is_foreign);
   std::erase_if(report.lost, is_foreign);
@@ -63,7 +64,7 @@ bool Diagnosis::serve(const Json& request, uint32_t user, Reply reply) {
   if (command == "health") {
     reply(health(agent_));
   } else if (command == "objects") {
-    list_objects(user, reply);
+    list_objects(request, user, reply);
   } else if (command == "pages") {
     list_pages(user, patience(kPagePatienceMs), reply);
   } else if (command == "roll-call" || command == "callers") {
@@ -78,15 +79,23 @@ bool Diagnosis::serve(const Json& request, uint32_t user, Reply reply) {
   return true;
 }
 
-void Diagnosis::list_objects(uint32_t user, const Reply& reply) {
+// The answer names the shards that were too crowded to list, and the asker comes back for a few at a time.
+// Only root may have everything in one piece, by naming no view.
+void Diagnosis::list_objects(const Json& request, uint32_t user, const Reply& reply) {
   node::Node& node = agent_.node();
   KeySpaces& spaces = agent_.key_spaces();
-  node.caller()->inspect([&node, &spaces, user, reply](sysv::Listing all) {
-    const sysv::Listing listing = seen_by(user, std::move(all));
+  const auto shards = request.value("shards", std::vector<ShardId>());
+  const auto holds_pages = [&](ShardId shard) { return shard >= node.map().settings.object_shards; };
+  if (shards.size() > sysv::Scope::kShardsInPart || std::ranges::any_of(shards, holds_pages))
+    throw std::runtime_error("too many shards, or one that holds no objects");
+  sysv::Scope scope{view_named(request.value("view", "everything")), user};
+  if (shards.empty() && (user != 0 || request.contains("view"))) scope.most = sysv::Scope::kMostFromEach;
+  const auto answer = [&node, &spaces, reply](const sysv::Listing& listing) {
     spaces.name(listing, [&node, listing, reply](const KeySpaces::Names& names) {
       reply(describe(listing, names, node.map()));
     });
-  });
+  };
+  node.caller()->inspect(answer, scope, shards);
 }
 
 void Diagnosis::list_pages(uint32_t user, Duration patience, const Reply& reply) {
@@ -94,8 +103,13 @@ void Diagnosis::list_pages(uint32_t user, Duration patience, const Reply& reply)
   node::Node& node = agent_.node();
   node.cache().inspect(patience, [&node, user, reply](const pages::Report& report) {
     if (user == 0) return reply(describe(report, node.map()));
-    node.caller()->inspect([&node, user, report, reply](sysv::Listing all) {
-      Json pages = describe(only_of(seen_by(user, std::move(all)), report), node.map());
+    const auto own = std::make_shared<absl::flat_hash_set<pages::SegmentId>>();
+    const auto take = [own](const sysv::Listing& part) {
+      for (const sysv::ObjectStatus& object : part.objects)
+        own->insert(std::get<sysv::SegmentStatus>(object.detail).info.id);
+    };
+    node.caller()->inspect_in_parts({sysv::Scope::View::Segments, user}, take, [&node, own, report, reply] {
+      Json pages = describe(only_of(*own, report), node.map());
       pages["saved_pages"] = nullptr;
       reply(pages);
     });

@@ -23,7 +23,7 @@ class Diagnosis {
   void answer(const Json& question, const Reply& reply);
 
  private:
-  void list_objects(uint32_t user, const Reply& reply);
+  void list_objects(const Json& request, uint32_t user, const Reply& reply);
   void list_pages(uint32_t user, Duration patience, const Reply& reply);
   void ask_every_node(const Json& question, Duration patience, const Reply& reply);
 

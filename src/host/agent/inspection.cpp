@@ -30,6 +30,7 @@ Json describe(const sysv::ObjectStatus& object, const ClusterMap& map) {
       {"id", object.header.id},
       {"key", object.header.key},
       {"calls", object.header.calls},
+      {"sleeper_count", object.sleeper_count},
   };
   for (NodeId node : map.shards[sysv::shard_of_id(map.settings, object.header.id)].chain) {
     json["chain"].push_back(name_of(node, map));
@@ -41,6 +42,8 @@ Json describe(const sysv::ObjectStatus& object, const ClusterMap& map) {
         {"node", name_of(sleeper.origin.node, map)},
         {"awaits", kAwaited.at(static_cast<size_t>(sleeper.awaited))},
         {"which", sleeper.which},
+        {"except", sleeper.except},
+        {"holder_count", sleeper.holders},
         {"since", sleeper.since},
         {"last_pid", sleeper.last_pid},
         {"last_node", node_of_pid(sleeper.last_pid, map)},
@@ -71,7 +74,8 @@ Json describe(const sysv::Listing& listing, const std::map<sysv::SpaceId, std::s
     objects.emplace_back(describe(object, map))["space"] =
         space != spaces.end() ? Json(space->second) : Json();
   }
-  return {{"objects", std::move(objects)}, {"lost_shards", listing.lost_shards}};
+  return {
+      {"objects", std::move(objects)}, {"lost_shards", listing.lost_shards}, {"crowded", listing.crowded}};
 }
 
 Json describe(const pages::Report& report, const ClusterMap& map) {

@@ -84,16 +84,19 @@ struct Report {
   size_t awaited = 1;
 };
 
-void measure(pages::Cache& cache, const sysv::Listing& listing, const std::shared_ptr<Report>& report) {
+void add_up(const std::shared_ptr<Report>& report, const sysv::Listing& listing) {
   for (const sysv::ObjectStatus& object : listing.objects) {
     Contents& held = report->contents[object.header.space];
     ++held.objects.at(object.detail.index());
-    held.sleepers += object.sleepers.size();
+    held.sleepers += object.sleeper_count;
     held.bytes += object.footprint;
     const auto* segment = std::get_if<sysv::SegmentStatus>(&object.detail);
     if (segment != nullptr && (segment->atime != 0 || segment->mappings != 0))
       held.segments.push_back(segment->info);
   }
+}
+
+void measure(pages::Cache& cache, const std::shared_ptr<Report>& report) {
   for (const sysv::SpaceRecord& space : report->spaces) {
     Contents& held = report->contents[space.id];
     if (held.segments.empty()) continue;
@@ -148,8 +151,8 @@ void KeySpaces::list(const sysv::Credentials& who, const admin::Server::Reply& r
     if (result.value < 0) return report->reply({{"error", explain({}, result.value)}});
     report->spaces = records_in(result);
     report->spaces.insert(report->spaces.begin(), {.name = std::string(sysv::kDefaultSpaceName)});
-    node_.caller()->inspect(
-        [this, report](const sysv::Listing& listing) { measure(node_.cache(), listing, report); });
+    node_.caller()->inspect_in_parts({sysv::Scope::View::Outlines}, std::bind_front(add_up, report),
+                                     [this, report] { measure(node_.cache(), report); });
   });
 }
 

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include "sysv/space.h"
+#include "sysv/listing.h"
 
 namespace keyspan::cli {
 
@@ -20,13 +20,23 @@ Json ask_as_user(const std::filesystem::path& run_dir, const Json& request,
   return ask_agent(run_dir, request, patience, geteuid() == 0 ? admin::kAdminSocket : admin::kUsersSocket);
 }
 
-Json ask_objects(const std::filesystem::path& run_dir) {
+Json ask_objects(const std::filesystem::path& run_dir, const char* view) {
   const Json waiting = ask_as_user(run_dir, {{"command", "health"}}).at("shards").at("waiting");
   if (waiting != 0) {
     throw std::runtime_error(fmt::format(
         "calls on {} shards wait for nodes that are silent; see `keyspan status`", waiting.dump()));
   }
-  return std::move(ask_as_user(run_dir, {{"command", "objects"}}).at("objects"));
+  Json request{{"command", "objects"}, {"view", view}};
+  Json first = ask_as_user(run_dir, request);
+  Json objects = std::move(first.at("objects"));
+  const Json& crowded = first.at("crowded");
+  for (size_t i = 0; i < crowded.size(); i += sysv::Scope::kShardsInPart) {
+    request["shards"] =
+        Json(crowded.begin() + i, crowded.begin() + std::min(i + sysv::Scope::kShardsInPart, crowded.size()));
+    Json part = ask_as_user(run_dir, request);
+    for (Json& object : part.at("objects")) objects.push_back(std::move(object));
+  }
+  return objects;
 }
 
 std::string printable(const Json& value) {

@@ -16,8 +16,9 @@ std::optional<Json> try_status(const std::filesystem::path& run_dir, std::chrono
 Json ask_as_user(const std::filesystem::path& run_dir, const Json& request,
                  std::chrono::milliseconds patience = std::chrono::seconds(10));
 
-// Every object that this user may see. Throws, as ask_agent does, and says why if a shard is not answering.
-Json ask_objects(const std::filesystem::path& run_dir);
+// The objects that this user may see, in one of sysv::Scope's views. Throws, as ask_agent does, and says why
+// if a shard is not answering.
+Json ask_objects(const std::filesystem::path& run_dir, const char* view);
 
 // Text from an agent, made safe to print on a terminal.
 std::string printable(const Json& value);

@@ -17,14 +17,13 @@ struct Options {
   bool json = false;
 };
 
-// A process holds a semaphore if its end would move the value the way that the sleeper needs.
-Json holders_for(const Json& sleeper, const Json& object) {
-  Json holders = Json::array();
+// By semaphore, and by whether their ends would raise it. A process holds a semaphore if its end would move
+// the value the way that the sleeper needs.
+std::map<std::pair<int64_t, bool>, Json::array_t> holders_of(const Json& object) {
+  std::map<std::pair<int64_t, bool>, Json::array_t> holders;
   for (const Json& holder : object.value("holders", Json::array())) {
-    const bool end_raises = holder.at("adjustment") > 0;
-    if (holder.at("semaphore") == sleeper.at("which") && end_raises == (sleeper.at("awaits") == "increase")) {
-      holders.push_back({{"pid", holder.at("pid")}, {"node", holder.at("node")}});
-    }
+    holders[{holder.at("semaphore"), holder.at("adjustment") > 0}].push_back(
+        {{"pid", holder.at("pid")}, {"node", holder.at("node")}});
   }
   return holders;
 }
@@ -32,6 +31,7 @@ Json holders_for(const Json& sleeper, const Json& object) {
 Json list_sleepers(const Json& objects) {
   Json sleepers = Json::array();
   for (const Json& object : objects) {
+    auto holders = holders_of(object);
     for (Json sleeper : object.value("sleepers", Json::array())) {
       sleeper.update(
           {{"kind", object.at("kind")},
@@ -39,7 +39,7 @@ Json list_sleepers(const Json& objects) {
            {"key", object.at("key")},
            {"space", object.at("space")},
            {"seconds", std::max<int64_t>(std::time(nullptr) - sleeper.at("since").get<int64_t>(), 0)},
-           {"holders", holders_for(sleeper, object)}});
+           {"holders", holders[{sleeper.at("which"), sleeper.at("awaits") == "increase"}]}});
       sleeper.erase("since");
       sleepers.push_back(std::move(sleeper));
     }
@@ -75,7 +75,7 @@ std::vector<std::vector<const Json*>> group_alike(const Json& sleepers) {
   std::map<std::string, size_t> places;
   for (const Json& sleeper : sleepers) {
     Json likeness;
-    for (const char* field : {"kind", "id", "awaits", "which", "uid", "command"})
+    for (const char* field : {"kind", "id", "awaits", "which", "except", "uid", "command"})
       likeness.push_back(sleeper.at(field));
     const auto [place, is_new] = places.emplace(likeness.dump(), groups.size());
     if (is_new) groups.emplace_back();
@@ -94,20 +94,22 @@ std::string wait_text(const Json& sleeper) {
   if (awaits == "increase") return fmt::format("semaphore {} to rise", which);
   if (awaits == "zero") return fmt::format("semaphore {} to reach 0", which);
   if (awaits == "room") return "room to send";
-  return which == 0 ? "any message" : fmt::format("a message of type {}", which);
+  if (which == 0) return "any message";
+  if (which < 0) return fmt::format("a message of type {} or lower", -static_cast<uint64_t>(which));
+  return fmt::format("a message of {} {}", sleeper.at("except") ? "any type but" : "type", which);
 }
 
 std::string holder_text(const Json& sleeper) {
   const Json& holders = sleeper.at("holders");
   if (!holders.empty() || sleeper.at("last_pid") == 0)
-    return first_few(holders, holders.size(), process_text);
+    return first_few(holders, sleeper.at("holder_count"), process_text);
   return fmt::format("(last used by {} on {})", printable(sleeper["last_pid"]),
                      node_text(sleeper.at("last_node")));
 }
 
 void show_blocked(const Options& options) {
   const std::filesystem::path agent = options.target.run_dir();
-  Json sleepers = list_sleepers(ask_objects(agent));
+  Json sleepers = list_sleepers(ask_objects(agent, "sleepers"));
   if (!sleepers.empty())
     name_processes(sleepers, nlohmann::json(ask_as_user(agent, {{"command", "callers"}})));
   if (options.json) return fmt::print("{}\n", sleepers.dump(2));

@@ -41,7 +41,7 @@ Json ask_pages(const std::filesystem::path& run_dir, std::chrono::milliseconds p
     pages = ask_as_user(run_dir, {{"command", "pages"}, {"patience_ms", patience.count()}},
                         patience + kAgentPatience);
     if (!pages.at("lost").empty() || !pages.at("hot").empty()) {
-      name_segments(ask_objects(run_dir), pages);
+      name_segments(ask_objects(run_dir, "segments"), pages);
     }
     return pages;
   } catch (const std::runtime_error&) {

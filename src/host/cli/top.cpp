@@ -26,7 +26,7 @@ struct Options {
 
 struct Sample {
   explicit Sample(const std::filesystem::path& agent)
-      : nodes(ask_as_user(agent, {{"command", "roll-call"}})), objects(ask_objects(agent)) {}
+      : nodes(ask_as_user(agent, {{"command", "roll-call"}})), objects(ask_objects(agent, "outlines")) {}
 
   std::chrono::steady_clock::time_point time = std::chrono::steady_clock::now();
   Json nodes;
@@ -101,7 +101,7 @@ Json compare(const Sample& before, const Sample& after) {
                        {"key", object.at("key")},
                        {"space", object.at("space")},
                        {"calls_per_second", rate(count)},
-                       {"sleepers", object.value("sleepers", Json::array()).size()}});
+                       {"sleepers", object.at("sleeper_count")}});
   }
   return {{"seconds", seconds},
           {"nodes_answering", nodes.size()},

@@ -54,7 +54,7 @@ class Interrupt {
 // A profile is of use even while shards are out of reach, and then has no keys.
 void name_objects(const std::filesystem::path& agent, Summary& summary) {
   try {
-    summary.name(ask_objects(agent));
+    summary.name(ask_objects(agent, "outlines"));
   } catch (const std::runtime_error& error) {
     fmt::print(stderr, "keyspan: some keys are unknown: {}\n", error.what());
   }
