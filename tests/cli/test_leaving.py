@@ -113,7 +113,8 @@ def test_a_stop_waits_while_bytes_move_and_fails_when_none_do(folder):
             agents = [agent_pid(cluster, node) for node in (3, 4)]
             throttle(cluster, {3: 8000, 4: 8000})
             for drain in [start_drain(cluster, "--node", node, "--shards-only") for node in (3, 4)]:
-                assert "holds no shard" in drain.communicate(timeout=5 * PATIENCE)[0]
+                output, errors = drain.communicate(timeout=5 * PATIENCE)
+                assert "holds no shard" in output, errors
             for agent in agents:
                 eventually(lambda: is_dead(agent))
             cluster.run(0, [*PERL, f"msgrcv({queue}, $text, 1e6, 0, 04000) or die for 1..20"])

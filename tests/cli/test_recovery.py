@@ -47,3 +47,49 @@ def test_accept_loss_removes_the_spaces_of_a_lost_directory_by_itself():
         assert queues() > 40
         lose_and_accept(cluster, victims, witness)
         eventually(lambda: queues() == 0, 30)
+
+
+def attach(key):
+    return f"$| = 1; $at = shmat(shmget({key}, 0, 0), undef, 0);"
+
+
+def test_lost_pages_stay_listed_until_cleared_and_orphans_are_freed_once_detached():
+    pages, stride = 32768, 8
+    with LocalCluster(NODES) as cluster:
+        cluster.run(0, [*PERL, f"shmget($_, {pages} * 4096, IPC_CREAT | 0600) for 1..200"])
+        homes = {each["key"]: each for each in objects(cluster, 0)}
+        victims = next(set(holders(each)) for each in homes.values() if min(holders(each)) > 1)
+        idle, used, *_ = [key for key, each in homes.items() if set(holders(each)) == victims]
+        kept = next(key for key, each in homes.items() if set(holders(each)) != victims)
+        fill = f"memwrite($at, 'x', $_ * 4096 * {stride}, 1) for 0..{pages // stride - 1};"
+        # A write of the kernel's gives EFAULT where a load would give SIGBUS.
+        count = f"open $sink, '+>', undef; print 0 + grep({{ syscall(1, fileno $sink, unpack('Q', $at) + $_ * 4096, 1) < 0 }} 0..{pages - 1}), qq(\\n)"
+        for key in (idle, used, kept):
+            cluster.run(0, [*PERL, attach(key) + fill])
+        quietly = PIPES | {"stderr": subprocess.DEVNULL}
+        user, survivor = (cluster.start(1, [*PERL, f"{attach(key)} print qq(\\n); while (<STDIN>) {{ {count} }}"], **quietly) for key in (used, kept))
+        for program in (user, survivor):
+            read_line(program.stdout)
+
+        def unreadable(program):
+            os.write(program.stdin.fileno(), b"\n")
+            return int(read_line(program.stdout))
+
+        def report():
+            return eventually(lambda: (found := cluster.status()["pages"]) and not found["silent_shards"] and found)
+
+        def listed():
+            found = report()
+            return sum(each["pages"] for each in found["lost"] + found.get("more_lost", []) if each["key"] == kept)
+
+        lose_and_accept(cluster, sorted(victims), 0)
+        lost, lost_by_user = unreadable(survivor), unreadable(user)
+        assert 0 < lost == listed()
+        eventually(lambda: report()["saved_pages"] == (2 * pages - lost - lost_by_user) // stride)
+        assert cluster.ask_agent(1, "activity")["counters"]["lost_page_faults"] == lost + lost_by_user
+
+        cluster.keyspan("recover", "--node", 0, "clear-pages", homes[kept]["id"])
+        assert (unreadable(survivor), listed()) == (0, 0)
+
+        user.communicate(timeout=PATIENCE)
+        eventually(lambda: report()["saved_pages"] == (pages - lost) // stride)

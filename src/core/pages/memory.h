@@ -43,7 +43,7 @@ struct Fault {
   SegmentId segment = 0;
   PageIndex page = 0;
   Access access = Access::Read;
-  uint32_t thread = 0;             // scans are followed, and progress is guaranteed, per thread
+  uint32_t thread = 0;             // scans are followed, and progress is guaranteed, per thread; 0 is Memory
   uint64_t cookie = 0;             // Memory's own, to find the process and mapping again
   bool may_exec_remotely = false;  // if the page is pinned, Memory can try to send the thread to it
   uint32_t process = 0;            // whose memory it is: a release saves what its own process can write

@@ -163,6 +163,14 @@ struct Inspect {
   KS_FIELDS(token)
 };
 
+// Answered by Findings, with only Report::found: the segments in these spans of ids that have records here.
+struct Find {
+  Token token = 0;
+  std::vector<IdSpan> spans;
+
+  KS_FIELDS(token, spans)
+};
+
 // A Grant came after the node's last detach, so it brought no page into use. Not answered.
 struct Unwanted {
   ExtentId extent;
@@ -178,8 +186,8 @@ struct Count {
   KS_FIELDS(token, segments)
 };
 
-using Command = std::variant<Request, Withdraw, Return, HandBack, Clear, Free, Inspect, RemoteExec, Unpark,
-                             Forewarn, Unwanted, Count, Insist, ClearLost>;
+using Command = std::variant<Request, Withdraw, Return, HandBack, Clear, Free, Inspect, Find, RemoteExec,
+                             Unpark, Forewarn, Unwanted, Count, Insist, ClearLost>;
 
 // What has happened to granted pages.
 struct Provenance {

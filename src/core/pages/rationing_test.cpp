@@ -28,6 +28,19 @@ TEST(Rationing, OnlyNewPagesAreRefused) {
   EXPECT_EQ(cluster.load(0, segment, 200), 6U);
 }
 
+TEST(Rationing, ReadingIsFreeAndLeavesLittleBehind) {
+  constexpr uint64_t kExtents = 20'000;
+  TestCluster cluster(1);
+  const SegmentId segment = cluster.add_segment(kExtents * kExtent);
+  cluster.rationing.everyone = true;
+  for (uint64_t extent = 0; extent < kExtents; extent += 2)
+    ASSERT_EQ(cluster.load(0, segment, extent * kExtent), 0U);
+  EXPECT_EQ(cluster.charged, 0);
+  cluster.nodes[0].cache.detach(segment);
+  cluster.run_for(1s);
+  EXPECT_LT(cluster.snapshot_bytes(), 4096U * cluster.settings.page_shards);
+}
+
 TEST(Rationing, UnusedGuessesAndFreedPagesAreRefunded) {
   constexpr int64_t kWritten = 3 * kExtent;
   constexpr int64_t kBytes = kWritten * kPageSize;

@@ -2,17 +2,22 @@
 
 // What the page shards tell an operator.
 
+#include <map>
+#include <set>
 #include <vector>
 
 #include "model/ids.h"
+#include "model/settings.h"
 #include "pages/memory.h"
 
 namespace keyspan::pages {
 
+using IdSpan = std::pair<SegmentId, SegmentId>;  // the second is past its end
+
 struct LostPages {
   SegmentId segment = 0;
   PageRange range;
-  Origin writer;  // had them out for writing when it was expelled
+  Origin writer;  // had them out for writing when it was expelled; none if their shard was lost
 
   KS_FIELDS(segment, range, writer)
 };
@@ -27,6 +32,14 @@ struct HotPage {
   KS_FIELDS(segment, page, conflicts_per_second, nodes, pinned)
 };
 
+// A page shard that was lost and has begun again. It refuses every older segment that has not been cleared.
+struct Rebirth {
+  MapVersion lost_at = 0;
+  std::set<SegmentId> cleared;
+
+  KS_FIELDS(lost_at, cleared)
+};
+
 struct Report {
   uint64_t saved_pages = 0;     // that hold anything but zeros
   uint64_t resident_pages = 0;  // of the segments that a Count names
@@ -37,10 +50,18 @@ struct Report {
   uint32_t silent_shards = 0;   // that did not answer in time
   uint32_t cleared_shards = 0;  // lost ones, whose whole share of a segment a ClearLost has zeroed
 
-  KS_FIELDS(saved_pages, resident_pages, lost_pages, lost, hot, lost_shards, silent_shards, cleared_shards)
+  std::map<SegmentId, uint64_t> lost_of;  // each segment's share of lost_pages, never cut short
+  std::map<ShardId, Rebirth> rebirths;
+  std::map<SegmentId, PageIndex> found;  // by a Find, each with a page that no record of it lies beyond
+
+  KS_FIELDS(saved_pages, resident_pages, lost_pages, lost, hot, lost_shards, silent_shards, cleared_shards,
+            lost_of, rebirths, found)
 };
 
 // Adds `part` to `whole`, puts the lists in order, joins neighbouring ranges and cuts the lists short.
 void merge(Report& whole, const Report& part);
+
+// Adds the segment's pages that went with the shards in `report.rebirths`, which cannot know of them.
+void add_pages_of_lost_shards(Report& report, const Settings& settings, const SegmentInfo& segment);
 
 }  // namespace keyspan::pages

@@ -170,10 +170,8 @@ class Table final : public Machine {
     frees_.finish(from, freed.segment);
   }
 
-  // The page layer's id: 10 bits of shard, 20 of birth and 34 of count.
   Segment make_segment(const Call& call, const StepContext& context) {
-    const uint64_t id =
-        uint64_t{birth_.shard} << 54 | uint64_t{birth_.epoch % (1U << 20)} << 34 | ++segments_made_;
+    const uint64_t id = storage_id(birth_.shard, birth_.epoch, ++segments_made_);
     return Segment({id, size_asked(call), context.step.map_version, call.subject.credentials.uid},
                    call.subject.pid);
   }

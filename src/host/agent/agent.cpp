@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kFarewell = 50ms;
 
 constexpr Duration kLeavingCheck = 100ms;
+constexpr Duration kRevivalPatience = 5min;
 constexpr char kStopped[] = "the node's agent was stopped";
 
 }  // namespace
@@ -30,7 +31,8 @@ Agent::Agent(os::EventLoop& loop, const Config& config, const node::Options& opt
       memory_watch_(loop, node_, config.memory) {
   std::filesystem::remove(run_dir_ / admin::kDrainedFile);
   transport_.set_listener(node_);
-  pager_.bind(node_.cache(), std::bind_front(&RemoteWake::send, &remote_wake_));
+  pager_.bind(node_.cache(), std::bind_front(&RemoteWake::send, &remote_wake_),
+              std::bind_front(&Agent::revive_everywhere, this));
   spdlog::info("{} listens on {}", options.identity.name, to_string(options.identity.address));
 }
 
@@ -61,6 +63,7 @@ bool Agent::poll() {
   if (now >= check_leaving_at_) check_leaving(now);
   if (now >= leave_at_) loop_.stop();
   roll_call_.tick();
+  orphans_.poll(now);
   memory_watch_.poll(now);
   const bool worked = node_.poll();
   loop_.poll_until(node_.eager_until());
@@ -70,7 +73,7 @@ bool Agent::poll() {
 Time Agent::prepare_to_sleep() {
   if (incarnation_is_over_) return Time::min();
   return std::min({node_.next_deadline(), transport_.next_deadline(), roll_call_.next_deadline(),
-                   check_leaving_at_, leave_at_});
+                   orphans_.next_deadline(), check_leaving_at_, leave_at_});
 }
 
 void Agent::on_admitted(PidRange pids, Time lease_end) {
@@ -117,6 +120,8 @@ void Agent::on_admitted(PidRange pids, Time lease_end) {
 
 void Agent::on_map_changed() {
   drains_.on_map_changed();
+  orphans_.on_map_changed();
+  roll_call_.on_map_changed();
   remote_kill_.on_map_changed();
   remote_wake_.on_map_changed();
   follow_drain();
@@ -163,6 +168,13 @@ void Agent::on_note(NodeId from, const Bytes& note) {
 void Agent::kill_programs(const std::string& why) {
   if (!warden_ || std::exchange(killing_, true)) return;
   warden_->kill_programs(why);
+}
+
+void Agent::revive_everywhere(pages::SegmentId segment, std::function<void()> done) {
+  roll_call_.ask({{"command", "revive"}, {"user", 0}, {"segment", segment}}, kRevivalPatience,
+                 [this, ended = incarnations_ended_, done = std::move(done)](const RollCall::Json&) {
+                   if (ended == incarnations_ended_) done();
+                 });
 }
 
 // A draining node takes no new programs, and leaves once those that it has have ended by themselves.
@@ -218,6 +230,7 @@ void Agent::on_programs_gone(const std::string& why) {
 }
 
 void Agent::end_incarnation() {
+  ++incarnations_ended_;
   profiler_.reset();
   pager_.end();
   server_.reset();

@@ -10,6 +10,7 @@
 #include "agent/headway.h"
 #include "agent/key_spaces.h"
 #include "agent/memory_watch.h"
+#include "agent/orphans.h"
 #include "agent/remote_kill.h"
 #include "agent/remote_wake.h"
 #include "agent/roll_call.h"
@@ -48,6 +49,8 @@ class Agent final : public os::Task, node::Host {
   const warden::Warden* warden() const { return warden_.get(); }
   RollCall& roll_call() { return roll_call_; }
   Headway& headway() { return headway_; }
+  Orphans& orphans() { return orphans_; }
+  pager::Pager& pager() { return pager_; }
   Drains& drains() { return drains_; }
   KeySpaces& key_spaces();  // throws unless it is serving
   Diagnosis& diagnosis() { return diagnosis_; }
@@ -67,6 +70,7 @@ class Agent final : public os::Task, node::Host {
   void on_note(NodeId from, const Bytes& note) override;
 
   void kill_programs(const std::string& why);
+  void revive_everywhere(pages::SegmentId segment, std::function<void()> done);
   void follow_drain();
   void check_leaving(Time now);
   std::string left_behind();
@@ -87,6 +91,7 @@ class Agent final : public os::Task, node::Host {
   RollCall roll_call_;
   Headway headway_{node_, loop_.clock(), roll_call_};
   Drains drains_{*this};
+  Orphans orphans_{node_, roll_call_};
   MemoryWatch memory_watch_;
 
   std::unique_ptr<KeySpaces> key_spaces_;
@@ -94,6 +99,7 @@ class Agent final : public os::Task, node::Host {
   std::unique_ptr<programs::Server> server_;
   std::unique_ptr<profile::Profiler> profiler_;
   std::unique_ptr<warden::Warden> warden_;  // last, so that the programs die before what serves them
+  uint64_t incarnations_ended_ = 0;
   bool killing_ = false;
   bool programs_gone_ = false;
   bool draining_ = false;

@@ -34,7 +34,8 @@ pages::Report only_of(const absl::flat_hash_set<pages::SegmentId>& segments, pag
   std::erase_if(report.hot, is_foreign);
   std::erase_if(report.lost, is_foreign);
   report.saved_pages = report.lost_pages = 0;
-  for (const pages::LostPages& lost : report.lost) report.lost_pages += lost.range.count;
+  std::erase_if(report.lost_of, [&](const auto& entry) { return !segments.contains(entry.first); });
+  for (const auto& [segment, count] : report.lost_of) report.lost_pages += count;
   return report;
 }
 
@@ -102,17 +103,23 @@ void Diagnosis::list_pages(uint32_t user, Duration patience, const Reply& reply)
   if (!agent_.serving()) throw std::runtime_error("this node is not serving: see `keyspan status`");
   node::Node& node = agent_.node();
   node.cache().inspect(patience, [&node, user, reply](const pages::Report& report) {
-    if (user == 0) return reply(describe(report, node.map()));
+    if (user == 0 && report.rebirths.empty()) return reply(describe(report, node.map()));
+    const auto whole = std::make_shared<pages::Report>(report);
     const auto own = std::make_shared<absl::flat_hash_set<pages::SegmentId>>();
-    const auto take = [own](const sysv::Listing& part) {
-      for (const sysv::ObjectStatus& object : part.objects)
-        own->insert(std::get<sysv::SegmentStatus>(object.detail).info.id);
+    const auto take = [&node, whole, own](const sysv::Listing& part) {
+      for (const sysv::ObjectStatus& object : part.objects) {
+        const SegmentInfo& segment = std::get<sysv::SegmentStatus>(object.detail).info;
+        own->insert(segment.id);
+        pages::add_pages_of_lost_shards(*whole, node.map().settings, segment);
+      }
     };
-    node.caller()->inspect_in_parts({sysv::Scope::View::Segments, user}, take, [&node, own, report, reply] {
-      Json pages = describe(only_of(*own, report), node.map());
-      pages["saved_pages"] = nullptr;
-      reply(pages);
-    });
+    node.caller()->inspect_in_parts({sysv::Scope::View::Segments, user}, take,
+                                    [&node, whole, own, user, reply] {
+                                      if (user == 0) return reply(describe(*whole, node.map()));
+                                      Json pages = describe(only_of(*own, *whole), node.map());
+                                      pages["saved_pages"] = nullptr;
+                                      reply(pages);
+                                    });
   });
 }
 
@@ -129,7 +136,10 @@ void Diagnosis::answer(const Json& question, const Reply& reply) {
   const uint32_t user = question.at("user");
   if (command == "roll-call") return reply(user == 0 ? activity(agent_) : activity(agent_, user));
   if (command == "headway") return reply({{"pieces_copied", agent_.node().pieces_copied()}});
+  if (command == "orphans") return reply(agent_.orphans().attached_here());
   if (agent_.server() == nullptr) return reply(Json::object());
+  if (command == "revive")
+    return agent_.pager().revive(question.at("segment"), [reply] { reply(Json::object()); });
   if (command == "callers") return reply(callers(*agent_.server(), user));
   const auto send = [reply](const profile::Window& window) { reply({{"processes", window}}); };
   if (!agent_.profiler()->record(user, question.at("window_ms").get<int>() * 1ms, send))

@@ -88,6 +88,12 @@ Json describe(const pages::Report& report, const ClusterMap& map) {
         {"writer", name_of(pages.writer.node, map)},
     });
   }
+  std::map<pages::SegmentId, uint64_t> rest = report.lost_of;
+  for (const pages::LostPages& pages : report.lost) rest[pages.segment] -= pages.range.count;
+  Json unlisted = Json::array();
+  for (const auto& [segment, count] : rest) {
+    if (count > 0) unlisted.push_back({{"storage", segment}, {"pages", count}});
+  }
   Json hot = Json::array();
   for (const pages::HotPage& page : report.hot) {
     Json nodes = Json::array();
@@ -102,9 +108,13 @@ Json describe(const pages::Report& report, const ClusterMap& map) {
     });
   }
   return {
-      {"saved_pages", report.saved_pages}, {"lost_pages", report.lost_pages},
-      {"lost", std::move(lost)},           {"hot", std::move(hot)},
-      {"lost_shards", report.lost_shards}, {"silent_shards", report.silent_shards},
+      {"saved_pages", report.saved_pages},
+      {"lost_pages", report.lost_pages},
+      {"lost", std::move(lost)},
+      {"hot", std::move(hot)},
+      {"more_lost", std::move(unlisted)},
+      {"lost_shards", report.lost_shards},
+      {"silent_shards", report.silent_shards},
   };
 }
 

@@ -54,6 +54,16 @@ void RollCall::answer(NodeId asker, uint64_t number, const std::string& question
   }
 }
 
+void RollCall::on_map_changed() {
+  for (auto& [number, round] : open_) {
+    absl::erase_if(round.awaited, [&](NodeId node) {
+      const Member* member = node_.map().find(node);
+      return member == nullptr || member->incarnation == kNoIncarnation;
+    });
+    if (round.awaited.empty()) round.deadline = clock_.now();
+  }
+}
+
 Time RollCall::next_deadline() const {
   Time next = kNever;
   for (const auto& [number, round] : open_) next = std::min(next, round.deadline);

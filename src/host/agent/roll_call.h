@@ -28,6 +28,7 @@ class RollCall {
   void ask(const Json& question, Duration patience, Reply done);
 
   void on_note(NodeId from, const Bytes& note);
+  void on_map_changed();  // no round waits for a node that has been expelled
   Time next_deadline() const;
   void tick();
 

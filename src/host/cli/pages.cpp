@@ -14,7 +14,7 @@ void name_segments(const Json& objects, Json& pages) {
   for (const Json& object : objects) {
     if (object.contains("storage")) segments[object["storage"]] = &object;
   }
-  for (const char* list : {"lost", "hot"}) {
+  for (const char* list : {"lost", "more_lost", "hot"}) {
     for (Json& entry : pages.at(list)) {
       const auto segment = segments.find(entry.at("storage"));
       if (segment != segments.end())
@@ -40,7 +40,7 @@ Json ask_pages(const std::filesystem::path& run_dir, std::chrono::milliseconds p
   try {
     pages = ask_as_user(run_dir, {{"command", "pages"}, {"patience_ms", patience.count()}},
                         patience + kAgentPatience);
-    if (!pages.at("lost").empty() || !pages.at("hot").empty()) {
+    if (pages.at("lost_pages") != 0 || !pages.at("hot").empty()) {
       name_segments(ask_objects(run_dir, "segments"), pages);
     }
     return pages;
@@ -58,7 +58,7 @@ void print_pages(const Json& pages) {
     fmt::print("\n{} page shards did not answer in time. Their lost and hot pages are not listed.\n",
                printable(pages["silent_shards"]));
   }
-  if (!pages.at("lost").empty()) {
+  if (pages.at("lost_pages") != 0) {
     fmt::print(
         "\nLost pages: {}. They come back if their writer returns with its memory; `keyspan recover "
         "clear-pages SHMID` gives them up.\n",
@@ -68,6 +68,8 @@ void print_pages(const Json& pages) {
       table.add(row_for(lost, {printable(lost.at("first_page")), printable(lost.at("pages")),
                                node_text(lost.at("writer"))}));
     }
+    for (const Json& more : pages.at("more_lost"))
+      table.add(row_for(more, {"(not listed)", printable(more.at("pages"))}));
     table.print();
   }
   if (!pages.at("hot").empty()) {

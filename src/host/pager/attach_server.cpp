@@ -175,12 +175,12 @@ void AttachServer::zero(ConnectionId id, Space& space, const Request& request) {
   };
   if (request.verb == Verb::Zero) return wiring_.cache->zero(segment, range, [finish] { finish(0); });
   wiring_.cache->clear_lost(
-      segment, [finish, uid, shmid = segments_.shmid(segment)](const pages::Report& report) {
+      segment, [this, finish, uid, segment, shmid = segments_.shmid(segment)](const pages::Report& report) {
         if (report.lost_pages != 0 || report.cleared_shards != 0) {
           spdlog::warn("user {} cleared {} lost pages of segment {}, and its pages at {} lost shards", uid,
                        report.lost_pages, shmid, report.cleared_shards);
         }
-        finish(report.lost_shards == 0 ? 0 : -EIO);
+        wiring_.route_revival(segment, std::bind_front(finish, report.lost_shards == 0 ? 0 : -EIO));
       });
 }
 

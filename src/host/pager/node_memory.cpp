@@ -16,7 +16,6 @@ using pages::SegmentId;
 
 namespace {
 
-constexpr size_t kRevivalsPerSweep = 64;
 constexpr unsigned kLoadsToRead = 16;
 constexpr uint64_t kShortestMapperJob = 128;  // pages
 constexpr Duration kBetweenRivals = 1ms;
@@ -142,7 +141,7 @@ NodeMemory::Site NodeMemory::locate(const Fault& fault) {
 // Whatever went wrong, waking is safe: the thread then faults again.
 void NodeMemory::finish(const Fault& fault, const Site& site) {
   if (wiring_.waits != nullptr) report_wait(fault.thread, false);
-  if (fault.thread == 0) reviving_.erase(fault.cookie);
+  if (fault.thread == 0) revival_.on_answer(fault.cookie >> kPageNumberBits, locate(fault).address);
   if (const auto found = threads_.find(fault.thread); found != threads_.end()) {
     Thread& thread = found->second;
     thread.waiting.reset();
@@ -287,12 +286,12 @@ void NodeMemory::fail(const Fault& fault) {
   const Site site = locate(fault);
   // Poison needs an empty place, and a copy of a page whose shard is lost may still be there.
   if (site.mapping != nullptr && fault.thread != 0) segments_.file(fault.segment).punch({fault.page, 1});
-  refuse(fault, site, "was lost with the machine that had its only current copy (see keyspan status)");
+  refuse(fault, site, "was lost with the machine that had its only current copy (see keyspan top)");
 }
 
 void NodeMemory::fail_for_memory(const Fault& fault) {
   if (fault.cookie == 0) return futexes_.on_lost(fault.segment, fault.page);
-  refuse(fault, locate(fault), "does not fit in the cluster's memory (see keyspan status)");
+  refuse(fault, locate(fault), "does not fit in the cluster's memory (see keyspan space list)");
 }
 
 void NodeMemory::refuse(const Fault& fault, const Site& site, std::string_view why) {
@@ -379,7 +378,7 @@ bool NodeMemory::can_go_on(const HeldBack& held) const {
 
 Time NodeMemory::next_deadline() const {
   const bool has_news =
-      deaths_settled_ || !execs_to_start_.empty() ||
+      deaths_settled_ || revival_.has_work() || !execs_to_start_.empty() ||
       std::ranges::any_of(fillings_,
                           [&](const Filling& one) { return is_filled(one.fault.segment, one.ranges); }) ||
       std::ranges::any_of(held_back_, [&](const auto& entry) { return can_go_on(entry.second); });
@@ -403,7 +402,7 @@ bool NodeMemory::poll() {
   });
   const bool mapped =
       map_fillings([&](const Filling& filling) { return is_filled(filling.fault.segment, filling.ranges); });
-  const bool worked = mapped || woken > 0 || !execs_to_start_.empty();
+  const bool worked = revival_.poll() || mapped || woken > 0 || !execs_to_start_.empty();
   for (const Fault& fault : std::exchange(execs_to_start_, {})) start_remote_exec(fault);
   if (!std::exchange(deaths_settled_, false)) return worked;
   awaiting_deaths_ = false;
@@ -411,28 +410,16 @@ bool NodeMemory::poll() {
   return true;
 }
 
+void NodeMemory::fetch_for_revival(const Space& space, const Mapping& mapping, uint64_t address) {
+  wiring_.cache->fault(
+      {mapping.segment, mapping.page_at(address), Access::Read, 0, cookie_for(space, address)});
+}
+
 void NodeMemory::sweep() {
   execs_.sweep();
   lock_turns_.sweep(wiring_.now());
   io_holds_.sweep();
-
-  // The kernel can replace poison with a page, but cannot just remove it.
-  for (SpaceId id : spaces_.ids()) {
-    Space* space = spaces_.find(id);
-    if (space == nullptr || !space->has_poison()) continue;
-    std::vector<Fault> faults;
-    for (uint64_t address : space->some_poisoned(kRevivalsPerSweep)) {
-      const Mapping* mapping = space->layout().find(address);
-      if (mapping == nullptr) continue;
-      faults.push_back(
-          {mapping->segment, mapping->page_at(address), Access::Read, 0, cookie_for(*space, address)});
-    }
-    for (const Fault& fault : faults) {
-      if (reviving_.insert(fault.cookie).second) wiring_.cache->fault(fault);
-    }
-  }
-  absl::erase_if(reviving_,
-                 [&](uint64_t cookie) { return spaces_.find(cookie >> kPageNumberBits) == nullptr; });
+  revival_.sweep();
 
   absl::erase_if(threads_, [&](const auto& entry) {
     if (wiring_.server->has_thread(static_cast<pid_t>(entry.first))) return false;
@@ -449,7 +436,7 @@ void NodeMemory::end() {
   fillings_.clear();
   dropping_.clear();
   threads_.clear();
-  reviving_.clear();
+  revival_.end();
   awaiting_deaths_ = deaths_settled_ = false;
 }
 

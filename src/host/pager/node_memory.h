@@ -10,6 +10,7 @@
 #include "pager/io_holds.h"
 #include "pager/lock_turns.h"
 #include "pager/remote_execs.h"
+#include "pager/revival.h"
 #include "pager/spaces.h"
 
 namespace keyspan::pager {
@@ -29,6 +30,7 @@ class NodeMemory final : public pages::Memory {
 
   // Asks again for poisoned pages, which may have been handed back, and forgets threads that have ended.
   void sweep();
+  Revival& revival() { return revival_; }
   bool idle() const { return threads_.empty(); }
   void end();
 
@@ -120,6 +122,8 @@ class NodeMemory final : public pages::Memory {
   void on_remote_exec_end(uint32_t id, bool needs_page);
   void refuse(const pages::Fault& fault, const Site& site, std::string_view why);
 
+  void fetch_for_revival(const Space& space, const Mapping& mapping, uint64_t address);
+
   Wiring& wiring_;
   Segments& segments_;
   Spaces& spaces_;
@@ -140,8 +144,8 @@ class NodeMemory final : public pages::Memory {
     uint32_t thread = 0;
     Time at;
   } last_long_map_;
-  Time rivals_at_;                          // when two threads last had long runs mapped close together
-  absl::flat_hash_set<uint64_t> reviving_;  // cookies of poisoned pages that have been asked for again
+  Time rivals_at_;  // when two threads last had long runs mapped close together
+  Revival revival_{spaces_, std::bind_front(&NodeMemory::fetch_for_revival, this)};
   bool awaiting_deaths_ = false;
   bool deaths_settled_ = false;
 };

@@ -66,7 +66,8 @@ Pager::~Pager() = default;
 
 pages::Memory& Pager::memory() { return parts_->memory; }
 
-void Pager::bind(pages::Cache& cache, WakeRouter route_wake) {
+void Pager::bind(pages::Cache& cache, WakeRouter route_wake, RevivalRouter route_revival) {
+  parts_->wiring.route_revival = std::move(route_revival);
   parts_->wiring.cache = &cache;
   parts_->wiring.route_wake = std::move(route_wake);
 }
@@ -74,6 +75,10 @@ void Pager::bind(pages::Cache& cache, WakeRouter route_wake) {
 void Pager::wake(const Wake& wake, std::function<void(int64_t)> done) {
   if (parts_->wiring.server == nullptr) return done(0);
   parts_->futexes.wake(wake, std::move(done));
+}
+
+void Pager::revive(pages::SegmentId segment, std::function<void()> done) {
+  parts_->memory.revival().revive(segment, std::move(done));
 }
 
 void Pager::begin(programs::Server& server, sysv::Caller& caller) {

@@ -5,11 +5,11 @@
 
 #include "os/event_loop.h"
 #include "pager/wake.h"
+#include "pages/memory.h"
 #include "programs/waits.h"
 
 namespace keyspan::pages {
 class Cache;
-class Memory;
 }  // namespace keyspan::pages
 namespace keyspan::programs {
 class Server;
@@ -31,14 +31,20 @@ class Pager {
   // The node's real memory, to make the cache with.
   pages::Memory& memory();
 
+  // Has every node revive() the segment. `done` is dropped if the incarnation ends first.
+  using RevivalRouter = std::function<void(pages::SegmentId segment, std::function<void()> done)>;
+
   // Once, before the first begin().
-  void bind(pages::Cache& cache, WakeRouter route_wake);
+  void bind(pages::Cache& cache, WakeRouter route_wake, RevivalRouter route_revival);
 
   // Serves one incarnation's programs. Both objects must last until end().
   void begin(programs::Server& server, sysv::Caller& caller);
 
   // Makes another node's FUTEX_WAKE here; see FutexWatch::wake. Between incarnations it wakes nobody.
   void wake(const Wake& wake, std::function<void(int64_t)> done);
+
+  // The segment's lost pages have been cleared. Once `done` is called, none gives SIGBUS here any more.
+  void revive(pages::SegmentId segment, std::function<void()> done);
 
   // As programs::Server's, for faults.
   void observe_waits(programs::WaitObserver* observer);

@@ -86,6 +86,10 @@ class Space {
 
   // Addresses of at most `limit` poisoned pages, a different part of them each time.
   std::vector<uint64_t> some_poisoned(size_t limit);
+  std::optional<uint64_t> next_poisoned(uint64_t address) const {
+    const std::optional<uint64_t> page = poisoned_.next(address / pages::kPageSize);
+    return page ? std::optional(*page * pages::kPageSize) : std::nullopt;
+  }
   bool has_poison() const { return !poisoned_.empty(); }
 
   void on_event(const Shift& shift) { shifts_.push_back(shift); }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "os/event_loop.h"
-#include "pager/wake.h"
+#include "pager/pager.h"
 #include "pages/cache/cache.h"
 #include "programs/server.h"
 #include "sysv/caller.h"
@@ -13,6 +13,7 @@ struct Wiring {
   os::EventLoop& loop;
   pages::Cache* cache = nullptr;
   WakeRouter route_wake;
+  Pager::RevivalRouter route_revival;
   programs::WaitObserver* waits = nullptr;  // only during a profile
 
   // Null between incarnations.

@@ -228,6 +228,23 @@ void Cache::free_segment(const SegmentInfo& segment, std::function<void()> done)
   parts_->freer.add(segment, std::move(done));
 }
 
+void Cache::find_segments(std::vector<IdSpan> spans, std::function<void(std::vector<SegmentInfo>)> done) {
+  parts_->run_fanout(shards_of(parts_->settings, 0, {0, UINT64_MAX}), Find{0, std::move(spans)}, kNever,
+                     [done = std::move(done)](const Report& report) {
+                       std::vector<SegmentInfo> segments;
+                       segments.reserve(report.found.size());
+                       for (const auto& [id, last] : report.found)
+                         segments.push_back({id, (last + 1) * kPageSize});
+                       done(std::move(segments));
+                     });
+}
+
+std::vector<SegmentId> Cache::attached_in(const std::vector<IdSpan>& spans) const {
+  std::vector<SegmentId> found;
+  for (const auto& [first, end] : spans) parts_->holdings.list_attached(first, end, found);
+  return found;
+}
+
 void Cache::count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done) {
   std::map<ShardId, Count> counts;
   std::vector<ShardId> shards;

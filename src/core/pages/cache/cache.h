@@ -113,6 +113,11 @@ class Cache final : public ShardClient {
   // Frees a destroyed segment's pages everywhere. Safe to repeat.
   void free_segment(const SegmentInfo& segment, std::function<void()> done);
 
+  // Lists the segments with ids in these spans of which any shard holds something. Each is given a size that
+  // is enough to free it by.
+  void find_segments(std::vector<IdSpan> spans, std::function<void(std::vector<SegmentInfo>)> done);
+  std::vector<SegmentId> attached_in(const std::vector<IdSpan>& spans) const;
+
   // Counts the pages that any node has been given, and that have not been zeroed since.
   void count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done);
 

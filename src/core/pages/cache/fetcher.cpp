@@ -254,7 +254,7 @@ void Fetcher::retry_faults(Holding& holding, const PageSet& lost) {
   for (const Fault& fault : std::exchange(holding.faults, {})) {
     const unsigned place = place_of(fault.page);
     if (lost.has(place)) {
-      ++stats_.lost_faults;
+      if (fault.thread != 0) ++stats_.lost_faults;
       forget_fault(fault);
       memory_.fail(fault);
     } else if (holding.allowing(fault.access).has(place)) {
@@ -289,7 +289,7 @@ void Fetcher::fail_for_memory(Holding& holding, const PageSet& pages) {
     const unsigned place = place_of(fault.page);
     if (!pages.has(place) || (fault.access == Access::Read && holding.asked_to_write.has(place)))
       return false;
-    ++stats_.refused_faults;
+    if (fault.thread != 0) ++stats_.refused_faults;
     forget_fault(fault);
     memory_.fail_for_memory(fault);
     return true;

@@ -133,6 +133,12 @@ Departure Holdings::give_up(Holding& holding, const PageSet& save, const PageSet
   return {std::move(returned), std::move(work)};
 }
 
+void Holdings::list_attached(SegmentId first, SegmentId end, std::vector<SegmentId>& out) const {
+  for (auto at = segments_.lower_bound(first); at != segments_.end() && at->first < end; ++at) {
+    if (at->second.attached) out.push_back(at->first);
+  }
+}
+
 Departure Holdings::salvage(Holding& holding) {
   Block block;
   auto [returned, leaving] = strike(holding, {}, holding.held, block);

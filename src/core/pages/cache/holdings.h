@@ -55,6 +55,7 @@ class Holdings {
 
   // Null unless attached.
   const SegmentInfo* attached(SegmentId segment) const;
+  void list_attached(SegmentId first, SegmentId end, std::vector<SegmentId>& out) const;
 
   Holding* find(const ExtentId& extent);
   const Holding* find(const ExtentId& extent) const;

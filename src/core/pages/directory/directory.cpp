@@ -11,9 +11,15 @@
 namespace keyspan::pages {
 namespace {
 
+// Of each shard, so about 64 GB of segments in all. Past that, pages that were only read do not count as
+// resident.
+constexpr size_t kMostOnlyRead = 64;
+
 class Directory final : public Machine {
  public:
-  explicit Directory(const Birth& birth) : policy_(birth.settings.pages) { state_.lost_at = birth.lost_at; }
+  explicit Directory(const Birth& birth) : shard_(birth.shard), policy_(birth.settings.pages) {
+    state_.lost_at = birth.lost_at;
+  }
 
   void apply(const Origin& from, const Bytes& bytes, Step& step) override {
     if (is_retired(from)) return;
@@ -41,8 +47,10 @@ class Directory final : public Machine {
     std::map<NodeId, Incarnation> retired;  // each node's last incarnation to have handed pages back
     std::set<Origin> suspects;
     std::set<SegmentId> cleared;  // segments from before the loss, whose pages here have begun again as zeros
+    std::map<ExtentId, PageSet>
+        only_read;  // resident pages of extents that need no record, for `ipcs` to count
 
-    KS_FIELDS(lost_at, last_grant, extents, heat, retired, suspects, cleared)
+    KS_FIELDS(lost_at, last_grant, extents, heat, retired, suspects, cleared, only_read)
   };
 
   bool is_retired(const Origin& origin) const {
@@ -58,7 +66,11 @@ class Directory final : public Machine {
   Extents::iterator advance(Extents::iterator extent, Step& step) {
     extent->second.advance(context_of(extent->first, step));
     extent->second.charge(step, extent->second.blank());
-    return extent->second.blank() ? state_.extents.erase(extent) : std::next(extent);
+    if (!extent->second.blank()) return std::next(extent);
+    const PageSet read = extent->second.resident();
+    if (read.any() && (state_.only_read.size() < kMostOnlyRead || state_.only_read.contains(extent->first)))
+      state_.only_read[extent->first] |= read;
+    return state_.extents.erase(extent);
   }
 
   void expel(const Origin& origin, Step& step) {
@@ -176,6 +188,9 @@ class Directory final : public Machine {
   }
 
   void run(const Origin& from, const Clear& clear, Step& step) {
+    for (auto& [id, read] : state_.only_read) {
+      if (id.segment == clear.segment) read -= id.clip(clear.range);
+    }
     auto extent = state_.extents.lower_bound(ExtentId::of(clear.segment, clear.range.first));
     auto end = extent;
     while (end != state_.extents.end() && end->first.segment == clear.segment &&
@@ -208,6 +223,7 @@ class Directory final : public Machine {
         extent->second.charge(step, true);
         extent = state_.extents.erase(extent);
       }
+      std::erase_if(state_.only_read, [&](const auto& read) { return read.first.segment == segment; });
       state_.cleared.erase(segment);
       state_.heat.forget(segment);
     }
@@ -226,8 +242,30 @@ class Directory final : public Machine {
     for (const SegmentId segment : count.segments) {
       for (auto at = state_.extents.lower_bound({segment, 0});
            at != state_.extents.end() && at->first.segment == segment; ++at)
-        findings.report.resident_pages += at->second.resident_pages();
+        findings.report.resident_pages += at->second.resident().count();
+      for (auto at = state_.only_read.lower_bound({segment, 0});
+           at != state_.only_read.end() && at->first.segment == segment; ++at) {
+        const auto record = state_.extents.find(at->first);
+        const PageSet counted = record != state_.extents.end() ? record->second.resident() : PageSet();
+        findings.report.resident_pages += (at->second - counted).count();
+      }
     }
+    step.notify(from, encode_notice(std::move(findings)));
+  }
+
+  void run(const Origin& from, const Find& find, Step& step) {
+    Findings findings{find.token};
+    const auto look_in = [&](const auto& extents) {
+      for (const auto& [first, end] : find.spans) {
+        for (auto at = extents.lower_bound({first, 0}); at != extents.end() && at->first.segment < end;
+             ++at) {
+          PageIndex& last = findings.report.found[at->first.segment];
+          last = std::max(last, at->first.first_page());
+        }
+      }
+    };
+    look_in(state_.extents);
+    look_in(state_.only_read);
     step.notify(from, encode_notice(std::move(findings)));
   }
 
@@ -236,11 +274,13 @@ class Directory final : public Machine {
     for (const auto& [id, record] : state_.extents) record.add_to(all, id);
     state_.heat.add_to(all, step.wall);
     all.lost_shards = state_.lost_at != 0 ? 1 : 0;
+    if (state_.lost_at != 0) all.rebirths[shard_] = {state_.lost_at, state_.cleared};
     Findings findings{inspect.token};
     merge(findings.report, all);
     step.notify(from, encode_notice(std::move(findings)));
   }
 
+  const ShardId shard_;
   const PagePolicy policy_;
   State state_;
 };

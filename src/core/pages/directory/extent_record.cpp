@@ -85,10 +85,11 @@ PageSet ExtentRecord::paid_for() const {
   return pages;
 }
 
-// Reading costs only the record.
+// Reading is free, and is never refused. A record for readers alone lasts only while their caches hold
+// copies.
 void ExtentRecord::admit(const Origin& from, Request& request, const StepContext& context) {
   if (charged_ == 0) creator_ = request.creator;
-  if (context.step.admits(creator_) || (request.access == Access::Read && !blank())) return;
+  if (context.step.admits(creator_) || request.access == Access::Read) return;
   const PageSet refused = (request.needed | request.guessed) - paid_for();
   if (refused.none()) return;
   KS_PROBE("pages: no memory for new pages");
@@ -101,7 +102,7 @@ void ExtentRecord::admit(const Origin& from, Request& request, const StepContext
 
 void ExtentRecord::charge(Step& step, bool freed) {
   const auto bytes = static_cast<int64_t>((paid_for().count() + garbage_) * kPageSize);
-  step.settle(creator_, charged_, freed ? 0 : kRecordBytes + bytes);
+  step.settle(creator_, charged_, freed || bytes == 0 ? 0 : kRecordBytes + bytes);
 }
 
 void ExtentRecord::request(const Origin& from, const Request& request, const PageSet& hot,
@@ -467,6 +468,7 @@ void ExtentRecord::add_to(Report& report, const ExtentId& extent) const {
   for (const Loan& loan : loans_) {
     if (!loan.lost) continue;
     report.lost_pages += loan.pages.count();
+    report.lost_of[extent.segment] += loan.pages.count();
     loan.pages.for_each_run([&](unsigned first, unsigned end) {
       report.lost.push_back({extent.segment, extent.range(first, end), loan.writer});
     });

@@ -64,14 +64,14 @@ class ExtentRecord {
   // Serves the waiters that can be served, and recalls what the first in line for each page needs.
   void advance(const StepContext& context);
 
-  // Whether the record says no more than a missing one would.
+  // Whether the record says no more than a missing one would, but for resident().
   bool blank() const {
-    return touched_.none() && saved_.pages.none() && history_.blank() && patient_.empty() &&
-           copies_.empty() && loans_.empty() && queue_.empty() && visitors_.empty();
+    return saved_.pages.none() && history_.blank() && patient_.empty() && copies_.empty() && loans_.empty() &&
+           queue_.empty() && visitors_.empty();
   }
 
   // Pages that some node has been given since they were last cleared. One of zeros counts, as on Linux.
-  unsigned resident_pages() const { return (touched_ | saved_.pages).count(); }
+  PageSet resident() const { return touched_ | saved_.pages; }
   void discount_grant() {
     if (grants_ > 0) --grants_;
     if (grants_ == 0) touched_ = {};
