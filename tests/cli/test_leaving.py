@@ -61,6 +61,13 @@ def throttle(cluster, rates):
     run_checked([*in_network(cluster), "tc", "-batch", "-"], input="\n".join(lines))
 
 
+def large_queue_on_nodes_3_and_4(cluster, megabytes):
+    cluster.run(0, [*PERL, "msgget($_, IPC_CREAT | 0600) for 1..300"])
+    queue = next(each["id"] for each in cluster.ask_agent(0, "objects")["objects"] if set(each["chain"]) == {"node3", "node4"})
+    cluster.run(3, [*PERL, f"msgsnd({queue}, pack('l!', 1) . 'x' x 1e6, 0) or die for 1..{megabytes}"])
+    return queue
+
+
 @contextlib.contextmanager
 def machine(cluster, home, name, ip, *options, boot=()):
     """One more agent, which has joined. `boot` is a command to start it by."""
@@ -107,9 +114,7 @@ def test_a_stop_waits_while_bytes_move_and_fails_when_none_do(folder):
 
     def slow_shard():
         with configured(folder / "shard", 5, "limits.msgmax = 1048576\nlimits.msgmnb = 100000000") as cluster:
-            cluster.run(0, [*PERL, "msgget($_, IPC_CREAT | 0600) for 1..300"])
-            queue = next(each["id"] for each in cluster.ask_agent(0, "objects")["objects"] if set(each["chain"]) == {"node3", "node4"})
-            cluster.run(3, [*PERL, f"msgsnd({queue}, pack('l!', 1) . 'x' x 1e6, 0) or die for 1..20"])
+            queue = large_queue_on_nodes_3_and_4(cluster, 20)
             agents = [agent_pid(cluster, node) for node in (3, 4)]
             throttle(cluster, {3: 8000, 4: 8000})
             for drain in [start_drain(cluster, "--node", node, "--shards-only") for node in (3, 4)]:
@@ -147,6 +152,35 @@ def test_a_stop_waits_while_bytes_move_and_fails_when_none_do(folder):
     with ThreadPoolExecutor() as pool:
         for part in [pool.submit(each) for each in (slow_shard, slow_save, no_save)]:
             part.result()
+
+
+def test_a_restart_of_every_node_at_once_loses_nothing():
+    with LocalCluster(5) as cluster:
+        cluster.run(0, [*PERL, "msgsnd(msgget($_, IPC_CREAT | 0600), pack('l!', 1), 0) or die for 1..200"])
+        agents = [agent_pid(cluster, node) for node in range(5)]
+
+        def restart(node):
+            cluster.keyspan("drain", "--node", node, "--shards-only")
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(agents[node], signal.SIGTERM)
+            eventually(lambda: is_dead(agents[node]))
+            cluster.drill("restart", node)
+
+        with ThreadPoolExecutor(5) as pool:
+            list(pool.map(restart, range(5)))
+        cluster.run(0, [*PERL, "msgrcv(msgget($_, 0), $text, 0, 0, 04000) or die for 1..200"])
+
+
+def test_an_agent_that_is_signalled_first_finishes_copying_what_only_it_has(folder):
+    with configured(folder, 5, "limits.msgmax = 1048576\nlimits.msgmnb = 100000000") as cluster:
+        queue = large_queue_on_nodes_3_and_4(cluster, 4)
+        agent = agent_pid(cluster, 3)
+        throttle(cluster, {3: 8000})
+        cluster.drill("crash", 4)
+        eventually(lambda: cluster.ask_agent(3, "status")["shards"]["repairing"])
+        os.kill(agent, signal.SIGTERM)
+        eventually(lambda: is_dead(agent))
+        cluster.run(0, [*PERL, f"msgrcv({queue}, $text, 1e6, 0, 04000) or die for 1..4"], timeout=PATIENCE)
 
 
 def test_the_units_stop_and_every_command_find_an_agent_that_has_its_own_run_dir(folder):

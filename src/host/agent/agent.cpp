@@ -49,6 +49,7 @@ Agent::Ending Agent::run() {
 void Agent::stop() {
   ending_ = ending_.value_or(Ending::Stopped);
   kill_programs(kStopped);
+  headway_.note();
   check_leaving_at_ = Time::min();
 }
 
@@ -77,7 +78,7 @@ Time Agent::prepare_to_sleep() {
 }
 
 void Agent::on_admitted(PidRange pids, Time lease_end) {
-  if (leave_at_ != kNever) return;
+  if (leave_at_ != kNever || (ending_ && !node_.cache().has_unsaved_writes())) return;
   spdlog::info("admitted, with pids {} to {}", pids.first, pids.first + pids.count - 1);
   refusal_.clear();
   draining_ = false;  // a drain that an expulsion cut short starts again
@@ -190,19 +191,32 @@ void Agent::follow_drain() {
 void Agent::check_leaving(Time now) {
   check_leaving_at_ = now + kLeavingCheck;
   if (warden_ && !warden_->has_programs()) kill_programs("the node has drained");
-  if (!ending_ || (warden_ && !programs_gone_)) return;
+  if (!ending_) return;
   const uint64_t saves = node_.cache().saves_confirmed();
   if (node_.cache().has_unsaved_writes() && std::exchange(saves_confirmed_, saves) != saves) headway_.note();
   if (must_stay() && !headway_.stalled()) return;
+  if (warden_ && !programs_gone_) {
+    // Programs that still exist must keep their userfaultfds, which the warden sees to after a crash.
+    spdlog::error(
+        "killed programs have not ended in {} s, so the agent ends without them, and their unsaved pages are "
+        "lost",
+        Headway::kPatience.count());
+    std::_Exit(1);
+  }
   gave_up_ |= must_stay();
   incarnation_is_over_ = programs_gone_;
   if (!warden_) leave_at_ = std::min(leave_at_, now + kFarewell);
 }
 
 bool Agent::must_stay() {
+  if (warden_ && !programs_gone_) return true;
   if (removed_ || gave_up_) return false;
-  return warden_ || node_.cache().has_unsaved_writes() ||
-         (draining_ && copies_on(node_.map(), node_.id()) > 0);
+  return warden_ || node_.cache().has_unsaved_writes() || copies_to_move() > 0;
+}
+
+// Even a node that was not asked to drain finishes a repair that only it can.
+int Agent::copies_to_move() const {
+  return draining_ ? copies_on(node_.map(), node_.id()) : last_copies_in_transit(node_.map(), node_.id());
 }
 
 std::string Agent::left_behind() {
@@ -210,7 +224,7 @@ std::string Agent::left_behind() {
   if (node_.cache().has_unsaved_writes())
     parts.push_back(fmt::format("unsaved pages, which are lost ({} of them written)",
                                 node_.cache().pages_to_hand_back()));
-  if (const int copies = copies_on(node_.map(), node_.id()); draining_ && copies > 0)
+  if (const int copies = copies_to_move(); copies > 0)
     parts.push_back(
         fmt::format("its copies of {} shards, which are lost if their other holders go too", copies));
   return fmt::format("{}", fmt::join(parts, ", and "));

@@ -75,6 +75,7 @@ class Agent final : public os::Task, node::Host {
   void check_leaving(Time now);
   std::string left_behind();
   bool must_stay();
+  int copies_to_move() const;
   void on_programs_gone(const std::string& why);
   void end_incarnation();
 

@@ -135,7 +135,8 @@ void Diagnosis::answer(const Json& question, const Reply& reply) {
   const std::string command = question.at("command");
   const uint32_t user = question.at("user");
   if (command == "roll-call") return reply(user == 0 ? activity(agent_) : activity(agent_, user));
-  if (command == "headway") return reply({{"pieces_copied", agent_.node().pieces_copied()}});
+  if (command == "headway")
+    return reply({{"id", agent_.node().id()}, {"pieces_copied", agent_.node().pieces_copied()}});
   if (command == "orphans") return reply(agent_.orphans().attached_here());
   if (agent_.server() == nullptr) return reply(Json::object());
   if (command == "revive")

@@ -35,7 +35,6 @@ Drains::Json Drains::progress(NodeId node, bool shards_only) {
     throw std::runtime_error(fmt::format(
         "{} has left the cluster, but was not seen to finish draining: see `keyspan status`", member.name));
   }
-  if (!member.draining) require_room(node);
 
   const ClusterMap& map = agent_.node().map();
   const int copies = copies_on(map, node);
@@ -50,6 +49,9 @@ Drains::Json Drains::progress(NodeId node, bool shards_only) {
     obstacle = "shards are not moving";
   }
   const bool stalled = obstacle != nullptr && agent_.headway().stalled();
+  // A stop goes ahead even if it is refused, so it waits for room: the other nodes may be restarting too.
+  const bool waits_for_room = shards_only && !stalled && map.members.size() > 1;
+  if (!member.draining && !waits_for_room) require_room(node);
   return {{"id", node},
           {"name", member.name},
           {"is_self", node == agent_.node().id()},

@@ -6,7 +6,8 @@ namespace keyspan::agent {
 namespace {
 
 constexpr Duration kWatchGap = 2s;
-constexpr Duration kAskAfter = 5s;  // of standing still, and as long again between questions
+constexpr Duration kAnswerPatience = 10s;  // the answer may share a full link with the copies
+constexpr Duration kAskAfter = 5s;         // of standing still, and as long again between questions
 
 template <class Test>
 int count_copies(const ClusterMap& map, const Test& test) {
@@ -28,6 +29,16 @@ int copies_on_draining_nodes(const ClusterMap& map) {
   });
 }
 
+int last_copies_in_transit(const ClusterMap& map, NodeId node) {
+  const auto is_no_help = [&](NodeId holder) {
+    const Member* member = map.find(holder);
+    return holder == node || member == nullptr || member->suspected;
+  };
+  return static_cast<int>(std::ranges::count_if(map.shards, [&](const Placement& shard) {
+    return shard.move && shard.move->source == node && std::ranges::all_of(shard.chain, is_no_help);
+  }));
+}
+
 bool Headway::stalled() {
   const Time now = clock_.now();
   if (now > std::exchange(watched_until_, now + kWatchGap)) note();
@@ -35,16 +46,19 @@ bool Headway::stalled() {
     note();
   if (now >= std::max(ask_at_, moved_at_ + kAskAfter)) {
     ask_at_ = now + kAskAfter;
-    roll_call_.ask({{"command", "headway"}, {"user", 0}}, kWatchGap,
+    roll_call_.ask({{"command", "headway"}, {"user", 0}}, kAnswerPatience,
                    std::bind_front(&Headway::on_answers, this));
   }
   return now - moved_at_ > kPatience;
 }
 
 void Headway::on_answers(const RollCall::Json& answers) {
-  for (const auto& [name, answer] : answers.items()) {
+  for (const RollCall::Json& answer : answers) {
     const uint64_t pieces = answer.value("pieces_copied", uint64_t{0});
-    if (std::exchange(pieces_.try_emplace(name, pieces).first->second, pieces) < pieces) note();
+    const auto last = pieces_.try_emplace(answer.value("id", kNoNode), pieces).first;
+    if (pieces <= last->second) continue;
+    last->second = pieces;
+    note();
   }
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <string>
 
 #include "agent/roll_call.h"
 
@@ -32,11 +31,14 @@ class Headway {
   Time watched_until_;
   Time ask_at_;
   int copies_ = 0;
-  std::map<std::string, uint64_t> pieces_;  // that each node has copied
+  std::map<NodeId, uint64_t> pieces_;  // that each node has copied
 };
 
 // The places that a node has in active chains.
 int copies_on(const ClusterMap& map, NodeId node);
 int copies_on_draining_nodes(const ClusterMap& map);
+
+// The shards that a repair is copying from this node, and that no other node which answers holds.
+int last_copies_in_transit(const ClusterMap& map, NodeId node);
 
 }  // namespace keyspan::agent
