@@ -5,8 +5,8 @@ from localcluster import ROOT
 from support import *
 
 STAND_INS = {
-    "squeue": 'case "$*" in *%N*) cat "$HOME/queue" ;; *) cut -d" " -f1,2 "$HOME/queue" ;; esac; echo >>"$HOME/questions"',
-    "keyspan": 'echo "$@" >>"$HOME/removals"',
+    "squeue": 'case "$*" in *RestartCnt*) echo "7   $(cat "$HOME/restarts")  " ;; *) cat "$HOME/queue"; echo >>"$HOME/questions" ;; esac',
+    "keyspan": 'test ! -e "$HOME/down" && echo "$@" >>"$HOME/removals"',
     "logger": 'cat >>"$HOME/log"',
 }
 REMOVAL = "space remove slurm:7 --if-exists\n"
@@ -15,7 +15,8 @@ REMOVAL = "space remove slurm:7 --if-exists\n"
 @pytest.fixture
 def slurm(folder):
     class Slurm:
-        def shows(self, rows):
+        def shows(self, rows, restarts=0):
+            (folder / "restarts").write_text(str(restarts))
             (folder / "next").write_text(rows + "\n")
             (folder / "next").rename(folder / "queue")
 
@@ -52,3 +53,12 @@ def test_the_space_stays_while_tasks_end_elsewhere_and_goes_though_no_epilog_was
     assert slurm.read("removals") == ""
     slurm.shows("7 CANCELLED n[1-2]")
     eventually(lambda: slurm.read("removals") == 2 * REMOVAL)
+
+
+def test_the_space_goes_when_a_drained_nodes_agent_is_back_but_not_that_of_the_next_run(slurm, folder):
+    (folder / "down").touch()
+    slurm.shows("7 PENDING ", restarts=2)
+    slurm.run_epilog("n1")
+    eventually(lambda: len(slurm.read("questions")) >= 2)
+    (folder / "down").unlink()
+    eventually(lambda: slurm.read("removals") == REMOVAL + "space remove slurm:7.1 --if-exists\n")

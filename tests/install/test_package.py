@@ -345,6 +345,22 @@ def test_each_slurm_job_has_a_space_until_it_ends(guest, slurm):
     assert "no agent is running" in guest.sh("journalctl -t keyspan-prolog").stdout
 
 
+@pytest.mark.parametrize("slurm", [OWN_SPACES], indirect=True, ids=["prolog"])
+def test_a_requeued_job_never_finds_its_last_runs_objects(guest, slurm):
+    guest.write("/home/geo/again.sh", f"""#!/bin/sh -e
+        srun keyspan run -- {PERL} 'msgget(0xc1c1, 03666) // die; print qq($ENV{{KEYSPAN_SPACE}}\\n)' >>runs
+        [ "$SLURM_RESTART_COUNT" ] || exec sleep 777""")
+    job = guest.sh("touch runs; sbatch --parsable --requeue again.sh", user=True).stdout.strip()
+    eventually(lambda: guest.sh("cat runs", user=True).stdout)
+    guest.sh(f"scontrol requeue {job}")
+    eventually(lambda: guest.sh(f"squeue -h -j {job} -o %T").stdout == "PENDING\n")
+    guest.sh(f"""keyspan space create slurm:{job} --owner geo  # as if no epilog had run
+        keyspan run --space slurm:{job} -- {PERL} 'msgget(0xc1c1, 01666) // die'
+        sleep 2; scontrol update JobId={job} StartTime=now  # Slurm refuses a credential from the second of its revocation""")
+    eventually(lambda: guest.sh("cat runs", user=True).stdout.split() == [f"slurm:{job}", f"slurm:{job}.1"], 180, pause=0.2)
+    eventually(lambda: not {f"slurm:{job}", f"slurm:{job}.1"} & spaces(guest).keys())
+
+
 def test_as_the_task_of_mpirun(guest):
     guest.write("/home/geo/ranks.py", """
 import subprocess
