@@ -11,6 +11,7 @@ from localcluster import ROOT, stop
 from support import *
 
 COUNCIL = ["127.1.0.100", "127.1.0.101", "127.1.0.102"]
+ALONE = ["unshare", "--net", "sh", "-c", 'ip link set lo up; exec "$@"', "sh"]
 
 
 def members(cluster):
@@ -254,12 +255,32 @@ def test_of_two_drains_at_once_that_leave_too_few_one_is_refused():
         await_rest(cluster, 2)
 
 
+def test_an_agent_joins_though_a_dead_council_machine_has_lost_its_name(folder):
+    (folder / "hosts").write_text("127.1.0.100 first\n127.1.0.101 second\n")
+    (folder / "nsswitch.conf").write_text("hosts: files\n")
+    boot = ["unshare", "--mount", "sh", "-ec", 'for name in hosts nsswitch.conf; do mount --bind "$0/$name" "/etc/$name"; done; exec "$@"', folder]
+    options = ["--config", folder / "home/keyspan.toml", "--council", "first,second,third"]
+    with LocalCluster(3) as cluster:
+        cluster.drill("crash", 2)
+        with machine(cluster, folder / "home", "late", "127.1.0.150", *options, boot=boot):
+            keyspan("run", "--run-dir", folder / "home/run", "--", "ipcmk", "-Q")
+            assert 'no IPv4 address for "third"' in (folder / "home/log").read_text()
+
+
+def test_a_key_that_a_user_owns_is_refused(folder):
+    keyspan("keygen", folder / "key")
+    os.chown(folder / "key", 65534, 65534)
+    options = ["--council", "127.0.0.1", "--key", folder / "key", "--data", folder / "data", "--run-dir", folder / "run"]
+    done = run_checked([*ALONE, BIN / "keyspand", *options], check=False, timeout=PATIENCE)
+    assert done.returncode == 1 and "another user owns the cluster key" in done.stderr
+
+
 def test_an_agent_leaves_a_shared_folder_as_it_is(folder):
     keyspan("keygen", folder / "key")
     (folder / "shared").mkdir()
     (folder / "shared").chmod(0o1777)
     options = ["--council", "127.0.0.1", "--key", folder / "key", "--data", folder / "data", "--run-dir", folder / "shared"]
-    done = run_checked(["unshare", "--net", "sh", "-c", 'ip link set lo up; exec "$@"', "sh", BIN / "keyspand", *options], check=False, timeout=PATIENCE)
+    done = run_checked([*ALONE, BIN / "keyspand", *options], check=False, timeout=PATIENCE)
     assert done.returncode == 78 and "only root can write" in done.stderr
     assert (folder / "shared").stat().st_mode & 0o7777 == 0o1777 and not list((folder / "shared").iterdir())
 

@@ -15,6 +15,7 @@ constexpr size_t kMaxDetours = 4096;
 }  // namespace
 
 size_t Post::send(const Address& to, Message message) {
+  if (to.is_nowhere()) return 0;
   if (to == self_) {
     local_.push_back(std::move(message));
     return 0;
@@ -44,7 +45,7 @@ size_t Post::resend(const Address& to, Message message) {
 }
 
 void Post::send_on_connection(const Address& to, const Message& message) {
-  if (to != self_) network_.send(to, Lane::Council, encode(message));
+  if (to != self_ && !to.is_nowhere()) network_.send(to, Lane::Council, encode(message));
 }
 
 void Post::transmit(const Address& to, Bytes bytes) {

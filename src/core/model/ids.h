@@ -42,6 +42,10 @@ struct Address {
   uint32_t ip = 0;
   uint16_t port = 0;
 
+  // Stands for a machine whose address is unknown. Nothing is sent there.
+  static Address nowhere(uint32_t number) { return {number, 0}; }
+  bool is_nowhere() const { return port == 0; }
+
   auto operator<=>(const Address&) const = default;
   template <class Hash>
   friend Hash AbslHashValue(Hash hash, const Address& address) {

@@ -16,6 +16,7 @@ constexpr Duration kFarewell = 50ms;
 
 constexpr Duration kLeavingCheck = 100ms;
 constexpr Duration kRevivalPatience = 5min;
+constexpr Duration kJoiningPatience = 20s;
 constexpr char kStopped[] = "the node's agent was stopped";
 
 }  // namespace
@@ -53,6 +54,11 @@ void Agent::stop() {
   check_leaving_at_ = Time::min();
 }
 
+void Agent::fail_unless_it_joins(std::string reason) {
+  failure_to_join_ = std::move(reason);
+  join_by_ = loop_.clock().now() + kJoiningPatience;
+}
+
 KeySpaces& Agent::key_spaces() {
   if (!serving()) throw std::runtime_error("this node is not serving: see `keyspan status`");
   return *key_spaces_;
@@ -60,6 +66,11 @@ KeySpaces& Agent::key_spaces() {
 
 bool Agent::poll() {
   const Time now = loop_.turn_time();
+  if (now >= join_by_) {
+    join_by_ = kNever;
+    if (node_.map().version == 0 && !node_.council().status().leader)
+      throw std::runtime_error(failure_to_join_);
+  }
   if (incarnation_is_over_) end_incarnation();
   if (now >= check_leaving_at_) check_leaving(now);
   if (now >= leave_at_) loop_.stop();
@@ -74,7 +85,7 @@ bool Agent::poll() {
 Time Agent::prepare_to_sleep() {
   if (incarnation_is_over_) return Time::min();
   return std::min({node_.next_deadline(), transport_.next_deadline(), roll_call_.next_deadline(),
-                   orphans_.next_deadline(), check_leaving_at_, leave_at_});
+                   orphans_.next_deadline(), check_leaving_at_, leave_at_, join_by_});
 }
 
 void Agent::on_admitted(PidRange pids, Time lease_end) {

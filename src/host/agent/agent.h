@@ -40,6 +40,9 @@ class Agent final : public os::Task, node::Host {
   // Kills the node's programs, saves their pages, tells the council, and ends run().
   void stop();
 
+  // Has run() throw this unless a running cluster answers soon. To found one takes every council address.
+  void fail_unless_it_joins(std::string reason);
+
   // Whether a program started now would be served.
   bool serving() const { return warden_ && !warden_->frozen() && !killing_; }
   const std::string& refusal() const { return refusal_; }
@@ -111,6 +114,8 @@ class Agent final : public os::Task, node::Host {
   Time check_leaving_at_ = kNever;
 
   std::string refusal_;
+  std::string failure_to_join_;
+  Time join_by_ = kNever;
   std::optional<Ending> ending_;
   Time leave_at_ = kNever;
 };

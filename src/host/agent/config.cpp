@@ -147,7 +147,7 @@ void read_config_file(const std::filesystem::path& file, Config& config) {
   }
 }
 
-node::Options node_options(const Config& config) {
+node::Options node_options(const Config& config, std::string* unresolved) {
   const auto require = [](bool given, const char* key, const char* option) {
     if (!given)
       throw ConfigError(fmt::format("{} is not set: add it to the settings file, or give {}", key, option));
@@ -161,9 +161,17 @@ node::Options node_options(const Config& config) {
   check_label("name", config.name);
   check_label("domain", config.domain);
   node::Options options{.settings = config.settings, .cache = config.cache};
-  for (const std::string& host : config.council) options.council.push_back(resolve("council", host));
+  size_t unknown = 0;
+  for (const std::string& host : config.council) {
+    try {
+      options.council.push_back(resolve("council", host));
+    } catch (const std::runtime_error& error) {
+      if (unresolved == nullptr || ++unknown == config.council.size()) throw;
+      *unresolved = error.what();
+    }
+  }
   std::sort(options.council.begin(), options.council.end());
-  const Address& first = options.council.front();
+  const Address first = options.council.front();
   if (std::adjacent_find(options.council.begin(), options.council.end()) != options.council.end()) {
     throw ConfigError("the council names one address twice: list 3 or 5 different machines");
   }
@@ -172,6 +180,7 @@ node::Options node_options(const Config& config) {
     throw ConfigError(
         "a council name resolves to a loopback address here: fix /etc/hosts, or list IP addresses");
   }
+  for (uint32_t number = 1; number <= unknown; ++number) options.council.push_back(Address::nowhere(number));
   if (options.cache.capacity == 0) options.cache.capacity = sysconf(_SC_PHYS_PAGES) / 2 * pages::kPageSize;
 
   std::random_device entropy;

@@ -33,7 +33,10 @@ struct Config {
 void read_config_file(const std::filesystem::path& file, Config& config);
 
 // Resolves the addresses and fills in the defaults. Throws with the remedy.
-node::Options node_options(const Config& config);
+//
+// A council name that has no address may be a dead machine's. Given `unresolved`, the reason goes there, and
+// the name keeps its place in the council with an Address that is nowhere. That only makes quorums harder.
+node::Options node_options(const Config& config, std::string* unresolved = nullptr);
 
 // Where to serve Prometheus, if at all.
 std::optional<Address> metrics_address(const Config& config, const node::Options& options);

@@ -99,7 +99,9 @@ void raise_priority() {
 }
 
 int serve(const Config& config, bool is_installed) {
-  const node::Options options = node_options(config);
+  std::string unresolved;
+  const node::Options options = node_options(config, &unresolved);
+  if (!unresolved.empty()) spdlog::warn("{}; trying to join through the others", unresolved);
   warden::check_machine();
   raise_descriptor_limit();
   raise_priority();
@@ -110,6 +112,7 @@ int serve(const Config& config, bool is_installed) {
 
   os::EventLoop loop;
   Agent agent(loop, config, options);
+  if (!unresolved.empty()) agent.fail_unless_it_joins(unresolved);
   const admin::Server admin(loop, config.run_dir / admin::kAdminSocket, admin::Server::Access::Root,
                             [&](const admin::Server::Json& request, int, const admin::Server::Reply& reply) {
                               administer(agent, request, reply);

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <openssl/crypto.h>
 #include <openssl/hmac.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -22,6 +24,10 @@ ClusterKey ClusterKey::read(const std::filesystem::path& file) {
     throw std::runtime_error(
         fmt::format("other users can open the cluster key {}: chmod 600 it", file.string()));
   }
+  if (struct stat status{};
+      stat(file.c_str(), &status) != 0 || (status.st_uid != 0 && status.st_uid != geteuid()))
+    throw std::runtime_error(
+        fmt::format("another user owns the cluster key {}: chown root it", file.string()));
   std::string digits;
   in.width(128);
   in >> digits;
