@@ -226,9 +226,9 @@ def test_a_user_sees_their_own_sleepers_on_anothers_object_and_no_more(site):
 
 def test_listings_are_whole_though_they_come_in_parts(site):
     script = """$| = 1; msgget(0, 0600) for 1..20000; $set = semget(3, 200, 01600);
-        for (1..100) { fork or do { semop($set, pack('s!*', map { $_, 1, 010000 } 0..199)); sleep } }
+        for (1..100) { fork or do { semop($set, pack('s!*', map { $_, 1, 010000 } 0..199)); sleep; exit } }
         select(undef, undef, undef, 0.01) until semctl($set, 199, 12, 0) == 100;
-        for $number (0..99) { fork or semop($set, pack('s!3', $number, 0, 0)) }
+        for $number (0..99) { fork or do { semop($set, pack('s!3', $number, 0, 0)); exit } }
         print qq(\\n); $busy = msgget(2, 01600); msgrcv($busy, $text, 1, 0, 04000) while 1"""
     job = site.cluster.start(0, [*site.acting_as(ADA), "perl", "-e", script], cwd="/", env=os.environ | {"KEYSPAN_SPACE": "big"}, **PIPES)
     read_line(job.stdout)
