@@ -17,3 +17,6 @@ unit.sysv, and `test_listings_are_whole_though_they_come_in_parts` in tests/cli/
 **Cost.** Above about 8,000 objects a listing takes up to 256 more round trips. An `*_INFO` call can wait for one more survey.
 
 **Set aside.** A cap alone would not do for `top`, which needs every object's count twice to find the busiest.
+
+**What went wrong on the way.** The test's first version forked without end once its set was removed, and used up the machine's
+tasks. Agents of another cluster then ended with "Resource temporarily unavailable".
