@@ -19,3 +19,114 @@ The first complete version is tagged `baseline`: commit 9f4b502f68d7e8c9f08e8486
 | A node | [freeze and fence](freeze-and-fence.md), [pid ranges](pid-ranges.md), [entering a node](entering-a-node.md), [guarding the agent](guarding-the-agent.md), [ssh logins](ssh-logins.md), [packaging](packaging.md), [profiling a job](profiling-a-job.md) |
 | Speed | [benchmark method](benchmark-method.md), [polling and previews](polling-and-previews.md), [cost of a call](cost-of-a-call.md), [packets](packets.md), [waking cold cores](waking-cold-cores.md), [open storm](open-storm.md), [page bandwidth](page-bandwidth.md), [time to an image](time-to-an-image.md), [failover times](failover-times.md), [scale](scale.md), [150 machines at 0.4.0](150-machines-at-0.4.0.md), [the figures of 0.3.0](figures-of-0.3.0.md), [of 0.4.0](figures-of-0.4.0.md), [moving a page](moving-a-page.md), [misses and bulk](misses-and-bulk.md), [roofline of a call](roofline-of-a-call.md), [calls in round trips](calls-in-round-trips.md) |
 | Evidence | [imaging job](imaging-job.md), [judging against the kernel](judging-against-the-kernel.md), [simulator](simulator.md), [history checker](history-checker.md), [hunting unlisted differences](hunting-unlisted-differences.md), [final check](final-check.md) |
+
+## Bugs
+
+One file for each bug found since 0.4.0: who found it, its cause, the fix, its test and its cost. All testers are models.
+
+| Bug | What went wrong |
+|---|---|
+| [accept-loss-hides-lost-pages](accept-loss-hides-lost-pages.md) | After `accept-loss`, pages gave SIGBUS and nothing was listed as lost |
+| [accept-loss-leaks-pages](accept-loss-leaks-pages.md) | The pages of a segment whose record was lost were never freed |
+| [agent-exits](agent-exits.md) | Shortages and signals could end the agent |
+| [alarm-jump-loses-message](alarm-jump-loses-message.md) | A call that an alarm had timed out took a later message or lock |
+| [blocked-expels-node](blocked-expels-node.md) | One `keyspan blocked` got a node expelled |
+| [blocked-hides-own](blocked-hides-own.md) | `keyspan blocked` hid a user's own sleeping process |
+| [blocked-misreads-msgrcv](blocked-misreads-msgrcv.md) | `keyspan blocked` showed a MSG_EXCEPT receiver as waiting for the type that it refuses |
+| [clang-tsan-dies](clang-tsan-dies.md) | A program with its own ThreadSanitizer died before main |
+| [clear-pages-still-sigbus](clear-pages-still-sigbus.md) | Cleared pages went on giving SIGBUS for minutes |
+| [cpu-limit-kills-job](cpu-limit-kills-job.md) | ulimit -t killed a job whose processes were all far below it |
+| [cut-off-unlock](cut-off-unlock.md) | A cut-off node's unlock returned 0 |
+| [dead-council-name-blocks-start](dead-council-name-blocks-start.md) | No agent could start once a dead council machine's name was gone |
+| [dead-rack-no-undo](dead-rack-no-undo.md) | A dead rack's undo was never applied if it held most of the nodes |
+| [detach-then-send](detach-then-send.md) | A private run was unsaved after `shmdt` and a later `msgsnd` |
+| [double-sem-unlink](double-sem-unlink.md) | Two racing sem_unlink calls both succeeded |
+| [drain-dead-node](drain-dead-node.md) | A drain of a dead node never ended |
+| [drain-drops-hand-back](drain-drops-hand-back.md) | A node that was cut off during a drain left with its pages unsent |
+| [drain-empty-name](drain-empty-name.md) | `keyspan drain ""` drained the local node |
+| [drain-leaks-job-space](drain-leaks-job-space.md) | A job's space outlived a drain, and its rerun found the old objects |
+| [drain-says-drained-after-crash](drain-says-drained-after-crash.md) | A drain took a crash for success |
+| [drain-wrong-namesake](drain-wrong-namesake.md) | A drain stopped another machine of the same name |
+| [dump-ignores-close](dump-ignores-close.md) | `keyspan dump` reported a truncated backup as whole |
+| [dump-invents-lost-pages](dump-invents-lost-pages.md) | `keyspan dump` reported lost pages that were not lost |
+| [dumping-receiver](dumping-receiver.md) | A crashed program's threads took messages while its core was written |
+| [dup2-loses-file](dup2-loses-file.md) | dup2 beside another thread's call lost the descriptor |
+| [eintr-without-handler](eintr-without-handler.md) | Calls gave EINTR in a program without handlers |
+| [epilog-removes-running-job](epilog-removes-running-job.md) | One node's epilog removed the objects of tasks that still ran |
+| [exec-deadlock](exec-deadlock.md) | `exec` in a threaded program hung its agent for ever |
+| [exit-many-attachments](exit-many-attachments.md) | Workers with many attachments got their node expelled |
+| [file-lock-splits](file-lock-splits.md) | A lock in or on a local file was silently one for each machine |
+| [force-council-needs-a-voter](force-council-needs-a-voter.md) | `force-council` did nothing once every voter was gone |
+| [force-council-wipes-cluster](force-council-wipes-cluster.md) | A council log from before a restart made a recovery throw out a living cluster |
+| [forked-child-loses-pages](forked-child-loses-pages.md) | A forked child's memory was booked to another process |
+| [freeze-cuts-write](freeze-cuts-write.md) | A freeze ended a blocked `write` or `recv` short |
+| [frozen-receiver](frozen-receiver.md) | A suspended job's sleepers took messages and locks |
+| [ftok-errno-514](ftok-errno-514.md) | ftok failed with errno 514 |
+| [futex-wait-loses-page](futex-wait-loses-page.md) | A node that only waited on a futex took the page with it |
+| [group-signal-lost-at-start](group-signal-lost-at-start.md) | A signal for the process group was lost while keyspan run started |
+| [hung-agent-never-ends](hung-agent-never-ends.md) | An agent that hung stayed so for ever |
+| [hung-disk-then-crash](hung-disk-then-crash.md) | One voter's hung disk and another's crash froze the cluster |
+| [ignored-signal](ignored-signal.md) | At a hot page, an ignored signal interrupted another thread |
+| [inline-calls-keep-eintr](inline-calls-keep-eintr.md) | A dynamic program's inline calls gave EINTR again and again |
+| [ipcrm-splits-named-lock](ipcrm-splits-named-lock.md) | ipcrm -a unlinked named semaphores |
+| [key-owned-by-user](key-owned-by-user.md) | The agent accepted a cluster key that an ordinary user owned |
+| [late-request](late-request.md) | A request that came after its segment's free aborted the agent |
+| [late-space-removal](late-space-removal.md) | A read-only `space list` destroyed messages sent since a recovery |
+| [listing-stalls-agent](listing-stalls-agent.md) | Listing many objects froze or expelled the node |
+| [lost-list-hides-segments](lost-list-hides-segments.md) | A long list of lost pages left whole segments out |
+| [lost-wakeup](lost-wakeup.md) | A futex sleeper on another node was never woken |
+| [metric-counts-no-access](metric-counts-no-access.md) | `lost_page_faults_total` rose with no access |
+| [mount-test-flake](mount-test-flake.md) | A test of mounts failed when another test ended |
+| [moved-process-unfenced](moved-process-unfenced.md) | A process that changed cgroup ran on after its undo was applied |
+| [named-semaphore-splits](named-semaphore-splits.md) | Dynamic programs without the shim each took one named semaphore |
+| [narrow-path-flaps](narrow-path-flaps.md) | A path that dropped large packets was left and retaken for ever |
+| [new-advice](new-advice.md) | Newer advice removed nothing, or never returned |
+| [new-node-looks-dead](new-node-looks-dead.md) | A node that was cut off for a moment said that a live process did not exist |
+| [own-exit-late-call](own-exit-late-call.md) | A dead process's msgrcv took a message that was sent after its end |
+| [pinned-read-only-attachment](pinned-read-only-attachment.md) | A process whose read-only attachment was pinned read old data |
+| [read-costs-memory](read-costs-memory.md) | Reading unwritten pages used up the owner's memory for good |
+| [release-beside-pipe](release-beside-pipe.md) | A release went ahead without a page that the kernel held for I/O |
+| [released-pages](released-pages.md) | A crash lost pages that a program had finished and announced |
+| [remove-large-segments](remove-large-segments.md) | Removing many large segments hung the cluster |
+| [removed-space-reopens](removed-space-reopens.md) | A removed space gave ENOENT and ENOSPC after `accept-loss` |
+| [restart-all-loses-shards](restart-all-loses-shards.md) | Restarting every machine at once lost some shards and kept the rest |
+| [rt-signal-order-and-mask](rt-signal-order-and-mask.md) | A real-time signal that interrupted a call came last, or stayed blocked |
+| [run-changes-credentials](run-changes-credentials.md) | keyspan run changed its caller's effective ids |
+| [run-returns-unsaved](run-returns-unsaved.md) | `keyspan run` and `shmdt` returned with pages unsaved |
+| [sem-open-few-descriptors](sem-open-few-descriptors.md) | Short of descriptors, sem_open made a second semaphore |
+| [setuid-enter-drops-setarch](setuid-enter-drops-setarch.md) | keyspan run turned address randomization back on |
+| [shmat-ignores-sigterm](shmat-ignores-sigterm.md) | SIGTERM did not end a shmat whose home was out of reach |
+| [sigcont-lost](sigcont-lost.md) | SIGTSTP and then SIGCONT left a sleeper stopped |
+| [sigkill-misses-setuid-program](sigkill-misses-setuid-program.md) | kill -9 of keyspan run left a program that had changed its ids running |
+| [sleeper-starves](sleeper-starves.md) | A sleeper on a mutex starved while another node had takers |
+| [slow-exit](slow-exit.md) | A release went ahead unsaved while another process was slow to exit |
+| [slow-fill](slow-fill.md) | A slowly filled buffer was taken for a private run |
+| [spin-livelock](spin-livelock.md) | A spin lock never reached another node if its holder locked again at once |
+| [stale-after-accept-loss](stale-after-accept-loss.md) | A node that was behind with the map read old data after a recovery |
+| [static-fork-hangs](static-fork-hangs.md) | A static program's child never ran |
+| [static-orphan-wrong-state](static-orphan-wrong-state.md) | A static child whose parent was killed as it forked lost its segments |
+| [static-wait-ignores-sigterm](static-wait-ignores-sigterm.md) | SIGTERM did not end a static program that waited outside a System V call |
+| [stop-after-new-address](stop-after-new-address.md) | After a machine returned at a new address, its stop moved no shard |
+| [stop-fails-post](stop-fails-post.md) | A stop made a semop that cannot sleep fail with EINTR |
+| [stop-gives-up-on-large-shard](stop-gives-up-on-large-shard.md) | A stop called a shard that was being copied at full speed stuck |
+| [stop-gives-up-saving](stop-gives-up-saving.md) | A stop abandoned its last save after 20 s, in silence |
+| [stop-ignores-run-dir](stop-ignores-run-dir.md) | With `run_dir` set, a stop moved no shard |
+| [stuck-probe](stuck-probe.md) | A finished result stayed unsaved beside a counter |
+| [stuck-program-holds-node](stuck-program-holds-node.md) | One program on a hung disk kept its node out of the cluster |
+| [tcp-block-starves-map](tcp-block-starves-map.md) | One blocked connection kept a node on an old map for ever |
+| [tcp-block-stops-council](tcp-block-stops-council.md) | One blocked connection and one crash stopped the council |
+| [tcp-wall-never-expelled](tcp-wall-never-expelled.md) | A node whose TCP was blocked was never expelled while small calls went on |
+| [three-copies-one-crash](three-copies-one-crash.md) | With three copies on three nodes, one crash stopped every call |
+| [traced-timeout-never-ends](traced-timeout-never-ends.md) | A traced program's time-outs started again at each ignored signal |
+| [two-drains-hang](two-drains-hang.md) | Two drains at once left too few nodes, and both hung |
+| [two-mremaps](two-mremaps.md) | Two threads that moved attachments made the agent forget one |
+| [unkillable](unkillable.md) | SIGKILL did not end a process at a hot page |
+| [unlock-not-saved](unlock-not-saved.md) | The unlock of a wait-for-zero lock returned with its pages unsaved |
+| [usage-status](usage-status.md) | `doctor` and `keyspand` ended with 109 on bad usage |
+| [voter-in-wrong-rack](voter-in-wrong-rack.md) | A drained voter's seat went to a rack that already had one |
+| [wake-kills-agent](wake-kills-agent.md) | A futex wake between incarnations crashed the agent |
+| [wake-waits-for-lease](wake-waits-for-lease.md) | After a crash, `FUTEX_WAKE` waited for the lease |
+| [walled-node-gets-shards](walled-node-gets-shards.md) | A node whose TCP was blocked was expelled, and then given shards again |
+| [warden-stopped-while-frozen](warden-stopped-while-frozen.md) | A warden that was stopped during a freeze left its programs frozen for ever |
+| [warning-in-data-file](warning-in-data-file.md) | A warning overwrote a daemon's data file |
+| [zeros-after-kill](zeros-after-kill.md) | Programs read zeros when the agent, the warden and the anchor were killed together |

@@ -141,7 +141,7 @@ def test_a_release_waits_for_a_transfer_out_of_a_written_page(cluster, hold):
     assert pages_saved(cluster) > before
 
 
-@pytest.mark.xfail(reason="an asynchronous write cannot be told from a read, which a release must pass")
+@pytest.mark.xfail(reason="known issue: release-passes-slow-aio")
 def test_a_release_waits_for_an_asynchronous_transfer_out_of_a_written_page(cluster, hold):
     holder, _ = hold("sending", "aio_write")
     before = pages_saved(cluster)

@@ -63,6 +63,13 @@ def test_the_manual_is_short():
     assert sum(len(page.read_text().split()) for page in MANUAL) < 10_000
 
 
+def test_each_known_issue_has_a_test_and_each_expected_failure_is_a_known_issue():
+    section = (ROOT / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
+    listed = set(re.findall(r"^\| `([a-z-]+)`", section, re.MULTILINE))
+    tests = "".join(file.read_text() for file in (ROOT / "tests").rglob("*.py"))
+    assert listed and listed == set(re.findall(r'(?:"known issue: |@known\(")([a-z-]+)"', tests))
+
+
 def test_every_command_is_documented():
     commands = subcommands()
     assert len(commands) > 10
