@@ -261,3 +261,20 @@ class TestOrdinaryUsers:
         (installed / "keyspan-enter").chmod(0o755)
         done = self.run(installed, node.run_dir, ["true"], check=False)
         assert done.returncode == 125 and "setuid" in done.stderr
+
+
+def test_a_nested_run_that_ends_before_it_has_a_tracer_spares_earlier_runs_programs(node):
+    """The knock stands for a run that is killed just after it was let in."""
+    script = """
+import socket, subprocess, sys
+nested = sys.argv[1:]
+server = subprocess.Popen([*nested, "sh", "-c", "exec 3<&0; cat <&3 &"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+server.wait()
+with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as door:
+    door.connect("/run/keyspan/entry.sock")
+    door.send(b"K")
+    assert door.recv(5000).startswith(b"W")
+subprocess.run([*nested, "true"], check=True)
+print(server.communicate(b"alive")[0].decode())
+"""
+    assert node.run(0, ["python3", "-c", script, *node.command(0, [])]).stdout == "alive\n"

@@ -98,14 +98,14 @@ os::Fd Groups::make_lifeline(const Hold& hold) {
   os::Fd theirs(ends[1]);
   Lifeline lifeline{.pipe = os::Fd(ends[0])};
   lifeline.watch =
-      loop_.watch(ends[0], EPOLLIN, [&group, pipe = ends[0]](uint32_t) { end_lifeline(group, pipe); });
+      loop_.watch(ends[0], EPOLLHUP, [&group, pipe = ends[0]](uint32_t) { end_lifeline(group, pipe); });
   group.lifelines.emplace(ends[0], std::move(lifeline));
   return theirs;
 }
 
 void Groups::end_lifeline(Group& group, int pipe) {
-  char farewell = 0;
-  group.lost_tracer |= read(pipe, &farewell, 1) != 1;
+  std::array<char, 2> greeting_and_farewell;  // neither, if the run ended before it had a tracer
+  group.lost_tracer |= read(pipe, greeting_and_farewell.data(), greeting_and_farewell.size()) == 1;
   group.lifelines.erase(pipe);
   if (!group.lifelines.empty() || !std::exchange(group.lost_tracer, false)) return;
   if (!kill_members(group.directory))

@@ -35,8 +35,8 @@ class Groups {
 
   // A scheduler such as Slurm ends a job by killing the members of its cgroup, and overlooks a child cgroup.
   // Each run's tracer is such a member while the run has processes, and holds the descriptor that this
-  // returns. It writes a byte there if it ends by itself. Once a group's tracers are gone and one of them
-  // did not, the programs are killed. Throws if there are no descriptors.
+  // returns. It writes a byte there as it starts, and another if it ends by itself. Once a group's tracers
+  // are gone and one of them did not, the programs are killed. Throws if there are no descriptors.
   os::Fd make_lifeline(const Hold& hold);
 
   bool any_populated() const;

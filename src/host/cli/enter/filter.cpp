@@ -45,6 +45,7 @@ void kill_program(const os::Fd& program, uid_t user) {
 void trace(int socket, const os::Fd& events, const os::Fd& lifeline) {
   // Out of reach of its user's signals, and of those for the job: a daemon still needs it afterwards.
   if (setsid() < 0 || setresuid(0, 0, 0) != 0) return;
+  std::ignore = write(lifeline.get(), "", 1);
   pollfd runner{socket, POLLIN};
   std::array<os::Fd, 2> given;
   uid_t user = 0;
