@@ -21,6 +21,7 @@ add_executable(keyspan-profile ${sources} admin_client.cpp files.cpp keeper.cpp 
 target_link_libraries(keyspan-profile PRIVATE ks_admin ks_warden dw xxhash)
 
 add_library(keyspan_login MODULE login/hook.c login/restart.c)
+target_link_options(keyspan_login PRIVATE LINKER:-z,initfirst)
 add_library(keyspan_sshd MODULE login/sshd.c login/restart.c)
 foreach(name login sshd)
   target_compile_definitions(keyspan_${name} PRIVATE _GNU_SOURCE)
