@@ -263,6 +263,19 @@ def test_a_program_moved_out_of_its_cgroup_is_killed_instead_of_frozen(node, fol
     other.wait_until_running()
 
 
+def test_a_freeze_does_not_take_a_signals_relay_for_a_program(node):
+    """Like the agent's relay, the child is born from outside the node, and has no exit signal."""
+    script = f"""$| = 1; open $node, '/proc/{node.init_pid}/ns/pid'; syscall(308, fileno $node, 0) == 0 or die;
+        if (syscall 56, 0, 0, 0, 0, 0) {{ waitpid -1, 0x40000000 }} else {{ syswrite STDOUT, $_ while sysread STDIN, $_, 99 }}"""
+    with subprocess.Popen(["perl", "-e", script], bufsize=0, **PIPES) as relay:
+        relay.stdin.write(b"born\n")
+        assert read_line(relay.stdout) == "born"
+        node.tell("withhold-lease")
+        node.expect("frozen")
+        relay.stdin.write(b"alive\n")
+        assert read_line(relay.stdout) == "alive"
+
+
 @pytest.mark.parametrize("mode", ["spin", "spin-without-main-thread"])
 def test_a_frozen_program_that_is_moved_out_is_killed(node, folder, mode):
     *strays, other = [Spinner(node, 0, folder, mode) for _ in range(3)]

@@ -22,16 +22,21 @@ constexpr size_t kMaxUnfinished = 4096;
 constexpr size_t kMaxFile = 32 << 10;
 constexpr char kFailure[] = "cannot mirror a process";
 
+constexpr size_t kFieldOfName = 2;
+constexpr size_t kFieldOfBirth = 22;
+
+// From the name's end on.
+std::vector<std::string> fields_of(const std::string& stat) {
+  return absl::StrSplit(stat.substr(stat.rfind(')')), absl::ByAnyChar(" \n"), absl::SkipEmpty());
+}
+
 // Linux shows these fields of `stat` only to those who may trace the process.
 std::string without_addresses(const std::string& stat) {
-  constexpr size_t kFieldOfName = 2;
-  const size_t name_end = stat.rfind(')');
-  std::vector<std::string> fields =
-      absl::StrSplit(stat.substr(name_end), absl::ByAnyChar(" \n"), absl::SkipEmpty());
+  std::vector<std::string> fields = fields_of(stat);
   for (const size_t field : {26, 27, 28, 29, 30, 45, 46, 47, 48, 49, 50, 51, 52}) {
     if (field - kFieldOfName < fields.size()) fields[field - kFieldOfName] = "0";
   }
-  return stat.substr(0, name_end) + absl::StrJoin(fields, " ") + '\n';
+  return stat.substr(0, stat.rfind(')')) + absl::StrJoin(fields, " ") + '\n';
 }
 
 ProcessSnapshot read_snapshot(int process) {
@@ -48,7 +53,9 @@ ProcessSnapshot read_snapshot(int process) {
     const os::Fd file(os::must(openat(process, name, O_RDONLY | O_CLOEXEC), kFailure));
     std::string& text = snapshot.files.emplace_back(kMaxFile, '\0');
     text.resize(os::must(read(file.get(), text.data(), text.size()), kFailure));
-    if (name == std::string_view("stat")) text = without_addresses(text);
+    if (name != std::string_view("stat")) continue;
+    snapshot.birth = std::stoull(fields_of(text).at(kFieldOfBirth - kFieldOfName)) % INT32_MAX;
+    text = without_addresses(text);
   }
   return snapshot;
 }
@@ -59,9 +66,20 @@ void make_folder(const fs::path& path, uid_t user, gid_t group, mode_t mode) {
   os::must(chmod(path.c_str(), mode), kFailure);
 }
 
+// A listing would change its time of access, which a program that holds it still needs.
+void remove_folder(const fs::path& folder) {
+  for (const char* name : kMirroredFiles) fs::remove(folder / name);
+  fs::remove_all(folder / warden::kOwnersFolder);
+  fs::remove(folder);
+}
+
 // Programs may be reading the last snapshot, so each entry is replaced whole, by way of `draft`.
 void write_snapshot(const fs::path& folder, const fs::path& draft, const ProcessSnapshot& snapshot) {
+  if (struct stat last{}; stat(folder.c_str(), &last) == 0 && last.st_atim.tv_sec != snapshot.birth)
+    remove_folder(folder);
+  const timespec times[] = {{.tv_sec = snapshot.birth}, {.tv_nsec = UTIME_OMIT}};
   make_folder(folder, snapshot.uid, snapshot.gid, 0555);
+  os::must(utimensat(AT_FDCWD, folder.c_str(), times, 0), kFailure);
   make_folder(folder / warden::kOwnersFolder, snapshot.links_uid, 0, 0500);
   fs::remove(draft);
   for (size_t i = 0; i < std::size(kMirroredFiles); ++i) {
@@ -71,6 +89,7 @@ void write_snapshot(const fs::path& folder, const fs::path& draft, const Process
       throw std::system_error(ENOSPC, std::generic_category());
     os::must(fchown(file.get(), snapshot.links_uid, snapshot.gid), kFailure);
     os::must(fchmod(file.get(), 0444), kFailure);
+    os::must(futimens(file.get(), times), kFailure);
     fs::rename(draft, folder / kMirroredFiles[i]);
   }
   for (size_t i = 0; i < std::size(kMirroredLinks); ++i) {
@@ -129,7 +148,7 @@ void ProcMirror::show(int32_t pid, ProcessSnapshot snapshot, std::function<void(
     std::erase(shown_, pid);
     shown_.push_back(pid);
     for (; shown_.size() > kMaxFolders; shown_.pop_front())
-      fs::remove_all(folder_ / std::to_string(shown_.front()));
+      remove_folder(folder_ / std::to_string(shown_.front()));
     write_snapshot(folder_ / std::to_string(pid), folder_.parent_path() / "draft", snapshot);
   };
   // ENOENT would say that the process is dead.

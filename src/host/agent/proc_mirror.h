@@ -15,10 +15,11 @@ struct ProcessSnapshot {
   uint32_t uid = 0;
   uint32_t gid = 0;
   uint32_t links_uid = 0;          // root if the process is not dumpable
+  uint32_t birth = 0;              // tells it from another process with its pid
   std::vector<std::string> files;  // as in warden::kMirroredFiles
   std::vector<std::string> links;  // as in warden::kMirroredLinks; empty if it has none
 
-  KS_FIELDS(uid, gid, links_uid, files, links)
+  KS_FIELDS(uid, gid, links_uid, birth, files, links)
 };
 
 // Takes snapshots of this node's processes, and shows those of other nodes as folders, to which the shim

@@ -67,12 +67,12 @@ void AttachServer::receive(ConnectionId id) {
 
 void AttachServer::handle(ConnectionId id, const Request& request, os::Fd& descriptor) {
   if (request.verb == Verb::Device) {
-    if (identify(id)) reply(id, 0, device_.get());
+    if (identify(id, request)) reply(id, 0, device_.get());
     return;
   }
   if (request.verb == Verb::Guard) {
     if (!is_userfault(descriptor)) return reply(id, -EBADF);
-    const std::optional<programs::Identity> who = identify(id);
+    const std::optional<programs::Identity> who = identify(id, request);
     if (who) reply(id, -spaces_.add(*who, Userfault(std::move(descriptor)), request.address));
     return;
   }
@@ -92,15 +92,16 @@ void AttachServer::handle(ConnectionId id, const Request& request, os::Fd& descr
 }
 
 // Refuses the request if it returns nothing. The server may notice ends here, which can close any connection.
-std::optional<programs::Identity> AttachServer::identify(ConnectionId id) {
-  absl::StatusOr<programs::Identity> who = wiring_.server->identify_peer(connections_.at(id).socket.get());
+std::optional<programs::Identity> AttachServer::identify(ConnectionId id, const Request& request) {
+  absl::StatusOr<programs::Identity> who =
+      wiring_.server->identify_peer(connections_.at(id).socket.get(), request.image);
   if (!who.ok()) reply(id, -EPERM, -1, std::string(who.status().message()));
   if (!who.ok() || !connections_.contains(id)) return std::nullopt;
   return *std::move(who);
 }
 
 void AttachServer::attach(ConnectionId id, const Request& request) {
-  const std::optional<programs::Identity> who = identify(id);
+  const std::optional<programs::Identity> who = identify(id, request);
   if (!who) return;
   const sysv::Subject& subject = who->subject;
   wiring_.server->notice_deaths();  // the last detach of a removed segment may be among them

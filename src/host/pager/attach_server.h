@@ -55,7 +55,7 @@ class AttachServer final : private sysv::Waiter {
   void accept_one();
   void receive(ConnectionId id);
   void handle(ConnectionId id, const Request& request, os::Fd& descriptor);
-  std::optional<programs::Identity> identify(ConnectionId id);
+  std::optional<programs::Identity> identify(ConnectionId id, const Request& request);
   void attach(ConnectionId id, const Request& request);
   void mapped(ConnectionId id, Space& space, uint64_t address);
   void zero(ConnectionId id, Space& space, const Request& request);

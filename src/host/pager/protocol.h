@@ -84,6 +84,7 @@ struct Request {
   uint64_t address;
   uint64_t length;
   Token token;
+  uint64_t image;  // as in programs::Hello
 };
 
 struct Reply {

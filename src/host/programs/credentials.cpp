@@ -1,11 +1,24 @@
 #include "programs/credentials.h"
 
+#include <elf.h>
 #include <linux/capability.h>
+
+#include "os/proc.h"
+#include "programs/image_secret.h"
 
 namespace keyspan::programs {
 namespace {
 
 constexpr int kPeerPidfd = 77;  // SO_PEERPIDFD, since Linux 6.5
+
+bool is_proof_of_exec(pid_t host_tid, uint64_t image) {
+  ImageSecret secret;
+  const std::optional<uint64_t> address = os::auxiliary_value(host_tid, AT_RANDOM);
+  return address &&
+         pread(os::open_proc(host_tid, "mem").get(), &secret, sizeof(secret), static_cast<off_t>(*address)) ==
+             sizeof(secret) &&
+         secret.image() == image;
+}
 
 }  // namespace
 
@@ -41,14 +54,15 @@ Rights rights_of(pid_t host_tid, const proc::Status& status) {
           .has_user_namespace = !counts};
 }
 
-Rights rights_of(pid_t host_tid, const proc::Status& status, const Peer& peer) {
+Rights rights_of(pid_t host_tid, const proc::Status& status, const Peer& peer, uint64_t image) {
   proc::Status then = status;
   then.effective_uid = peer.ids.uid;
   then.effective_gid = peer.ids.gid;
   then.groups = peer.groups;
   const bool has_more = status.capabilities != 0 || status.real_uid != peer.ids.uid;
   if (peer.ids.uid != 0 && has_more &&
-      (status.effective_uid != peer.ids.uid || proc::gained_privileges(host_tid))) {
+      (status.effective_uid != peer.ids.uid ||
+       (proc::gained_privileges(host_tid) && !is_proof_of_exec(host_tid, image)))) {
     then.capabilities = 0;
     then.real_uid = peer.ids.uid;
   }

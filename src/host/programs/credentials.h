@@ -27,7 +27,8 @@ struct Rights {
 Rights rights_of(pid_t host_tid, const proc::Status& status);
 
 // What a thread of the peer could do when it connected. Someone else may hold the socket by now, while the
-// peer runs a privileged program: so nothing that the peer has gained since then counts.
-Rights rights_of(pid_t host_tid, const proc::Status& status, const Peer& peer);
+// peer runs a privileged program: so nothing that the peer has gained since then counts. The `image` of a
+// Hello may show that the program itself is asking: see ImageSecret.
+Rights rights_of(pid_t host_tid, const proc::Status& status, const Peer& peer, uint64_t image);
 
 }  // namespace keyspan::programs

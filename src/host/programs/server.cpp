@@ -101,7 +101,7 @@ void Server::Parts::greet(int socket, const Hello& hello) {
     status = proc::status(host_tid);
   }
   if (!status || status->host_pid != peer->ids.pid) return Door::refuse(socket, EPERM, kOutsideNamespace);
-  Rights rights = rights_of(host_tid, *status, *peer);
+  Rights rights = rights_of(host_tid, *status, *peer, hello.image);
 
   const absl::StatusOr<Process*> followed = lives.follow(host_tid, *status, std::move(peer->pidfd));
   if (!followed.ok()) {
@@ -138,13 +138,13 @@ Server::Server(os::EventLoop& loop, sysv::Caller& caller, const Settings& settin
 
 Server::~Server() = default;
 
-absl::StatusOr<Identity> Server::identify_peer(int socket) {
+absl::StatusOr<Identity> Server::identify_peer(int socket, uint64_t image) {
   std::optional<Peer> peer = peer_of(socket);
   if (!peer) return ended();
   const pid_t host_tid = proc::living_thread(peer->ids.pid);
   const std::optional<proc::Status> status = proc::status(host_tid);
   if (!status) return ended();
-  Rights rights = rights_of(host_tid, *status, *peer);
+  Rights rights = rights_of(host_tid, *status, *peer, image);
   const absl::StatusOr<Process*> process = parts_->lives.follow(host_tid, *status, std::move(peer->pidfd));
   if (!process.ok()) return process.status();
   return identity(**process, status->pid, std::move(rights.credentials));

@@ -94,8 +94,8 @@ class Server {
 
   // The process that connected a Unix socket, with the credentials that it had at that moment. The server
   // follows it from now on, and first reports an exec that it has not yet noticed. An error's message is one
-  // line for the program's user.
-  absl::StatusOr<Identity> identify_peer(int socket);
+  // line for the program's user. `image` is as in a Hello.
+  absl::StatusOr<Identity> identify_peer(int socket, uint64_t image = 0);
 
   // The same for a thread that is known by its id in the agent's pid namespace, with its present credentials.
   absl::StatusOr<Identity> identify_thread(pid_t host_tid);

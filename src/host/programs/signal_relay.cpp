@@ -33,12 +33,12 @@ long clone_and_call(clone_args& child, long real_uid, long effective_uid, long c
   return result;
 }
 
-// Returns the errno of the process's call.
-int reap(const os::Fd& pidfd) {
+// Returns the errno of the process's call, or nothing if it was killed.
+std::optional<int> reap(const os::Fd& pidfd) {
   siginfo_t end{};
   waitid(P_PIDFD, pidfd.get(), &end, WEXITED | __WALL);
   prctl(PR_SET_DUMPABLE, 1);  // its change of uid turned off the agent's core dumps too
-  return end.si_code == CLD_EXITED ? end.si_status : EAGAIN;
+  return end.si_code == CLD_EXITED ? std::optional(end.si_status) : std::nullopt;
 }
 
 }  // namespace
@@ -73,7 +73,8 @@ void SignalRelay::run_next(int32_t pid) {
     }
     sender.watch = loop_.watch(sender.pidfd.get(), EPOLLIN, [this, pid, &sender](uint32_t) {
       sender.watch = {};
-      finish_first(sender, reap(sender.pidfd));
+      // If the node is losing its programs, the next try says so.
+      if (const std::optional<int> error = reap(sender.pidfd)) finish_first(sender, *error);
       run_next(pid);
     });
     return;
@@ -109,6 +110,7 @@ int SignalRelay::spawn(Sender& sender) {
   syscall(SYS_rt_sigprocmask, SIG_SETMASK, &blocked, nullptr, sizeof(blocked));
   KS_CHECK(setns(own_pid_namespace_.get(), CLONE_NEWPID) == 0);
 
+  if (pid == -EEXIST) return EPERM;  // this node has outgrown its range, and given out the sender's pid
   if (pid < 0) return pid == -ENOMEM ? ESRCH : EAGAIN;  // ENOMEM: the namespace has ended
   sender.pidfd = os::Fd(pidfd);
   return 0;

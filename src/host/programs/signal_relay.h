@@ -11,7 +11,7 @@ namespace keyspan::programs {
 
 // Delivers signals from other nodes. For each it starts a process in the node's pid namespace, with the
 // sender's pid and user ids, that sends the signal and exits. So the kernel finds the target, makes its own
-// permission check, and fills in si_pid and si_uid.
+// permission check, and fills in si_pid and si_uid. See relay_mark.h.
 class SignalRelay {
  public:
   static constexpr size_t kMaxDeliveries = 4096;

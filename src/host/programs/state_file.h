@@ -18,6 +18,14 @@ constexpr bool is_state_file(std::string_view path) {
          (path.ends_with("/stat") || path.ends_with("/status"));
 }
 
+constexpr bool begins_like_state_file(std::string_view text) {
+  size_t digits = 0;
+  while (digits < text.size() && digits < kStateFileHead && text[digits] >= '0' && text[digits] <= '9')
+    ++digits;
+  text.remove_prefix(digits);
+  return text.starts_with(digits > 0 ? " (" : "Name:\t");
+}
+
 struct ShownAsleep {
   int32_t tid = 0;
   size_t place = 0;  // of the letter S

@@ -13,8 +13,10 @@
 #include <string_view>
 
 #include "shim/agent.h"
+#include "shim/held_copies.h"
 #include "shim/kernel.h"
 #include "shim/next.h"
+#include "shim/numbered_path.h"
 #include "shim/process.h"
 
 namespace keyspan::shim {
@@ -35,35 +37,21 @@ KS_NEXT(getpriority, int(int, id_t))
 KS_NEXT(sched_getscheduler, int(pid_t))
 KS_NEXT(sched_getparam, int(pid_t, sched_param*))
 
-constexpr ino_t kProcRootInode = 1;
-
 // Tells the user, once a process, of a look at a live process that cannot be answered.
 void warn_of_look(pid_t pid) {
   static constinit std::atomic<pid_t> told = 0;  // a pid, so that a child of fork is told too
   const pid_t self = raw(SYS_getpid);
   if (told.exchange(self) == self) return;
-  char digits[8] = {};
-  char* first = std::end(digits) - 1;
-  for (; pid != 0; pid /= 10) *--first = static_cast<char>('0' + pid % 10);
   warn(
       "this program asked for something that only a process's own node can tell, and may take that process "
       "for "
       "dead. It is alive on another node, as kill(pid, 0) and /proc/PID/stat show. The pid is ",
-      first);
+      NumberedPath("", pid).text);
 }
 
 int reviewed_for(pid_t pid, int result) {
   if (result == -1 && errno == ESRCH && pid < kOutsideParent && lives_elsewhere(pid)) warn_of_look(pid);
   return result;
-}
-
-// Takes the first name from a path, and the slashes after it.
-std::string_view take_name(const char*& path) {
-  const char* start = path;
-  while (*path != '\0' && *path != '/') ++path;
-  const std::string_view name(start, path);
-  while (*path == '/') ++path;
-  return name;
 }
 
 // Not inlined, so that a path without a number needs little stack.
@@ -74,32 +62,41 @@ std::string_view take_name(const char*& path) {
   return is_proc(folder, copy);
 }
 
-// `rest` is what follows `name`, the pid, in the path.
-Mirrored mirror(pid_t pid, std::string_view name, const char* rest) {
+template <class Call>
+int open_on_any_node(int folder, const char* path, Call call) {
+  return on_any_node(folder, path, call, [](int descriptor) { raw(SYS_close, descriptor); });
+}
+
+}  // namespace
+
+std::string_view take_name(const char*& path) {
+  const char* start = path;
+  while (*path != '\0' && *path != '/') ++path;
+  const std::string_view name(start, path);
+  while (*path == '/') ++path;
+  return name;
+}
+
+Mirrored mirror(pid_t pid, const char* rest) {
   if (const long result = mirror_process(pid); result != 0)
     return {.error = result == -ESRCH ? ENOENT : static_cast<int>(-result)};
   std::string_view entry = take_name(rest);
   while (entry == ".") entry = take_name(rest);
-  const auto is_entry = [&](const char* known) { return entry == known; };
-  const bool is_link = std::ranges::any_of(warden::kMirroredLinks, is_entry);
-  if (*rest != '\0' || !(entry.empty() || is_link || std::ranges::any_of(warden::kMirroredFiles, is_entry))) {
+  if (*rest != '\0' || !(entry.empty() || warden::is_mirrored(entry))) {
     if (entry != "environ" && entry != "ctty") warn_of_look(pid);  // ps tries these, and does without
     return {.error = EACCES};
   }
+  expect_held_copies();
   Mirrored copy{.error = 0};
-  char* end = stpcpy(copy.path, warden::kNodeDirectory);
+  char* end = stpcpy(copy.path, NumberedPath(warden::kMirrorPath, pid).text);
   const auto append = [&](std::string_view part) {
     *end++ = '/';
     for (const char letter : part) *end++ = letter;
   };
-  append(warden::kMirrorDirectory);
-  append(name);
-  if (is_link) append(warden::kOwnersFolder);
+  if (warden::is_mirrored_link(entry)) append(warden::kOwnersFolder);
   append(entry);
   return copy;
 }
-
-}  // namespace
 
 bool is_proc(int folder, const char* path) {
   struct stat given{};
@@ -108,35 +105,45 @@ bool is_proc(int folder, const char* path) {
          marked(SYS_stat, "/proc", &proc) == 0 && given.st_dev == proc.st_dev && given.st_ino == proc.st_ino;
 }
 
-Mirrored find_mirrored(int folder, const char* path) {
-  for (const char* rest = path; rest != nullptr && *rest != '\0';) {
+std::optional<Mirrored> find_mirrored(int folder, const char* path, int error) {
+  if (path == nullptr || !may_be_mistaken(error)) return std::nullopt;
+  if (const std::optional<Mirrored> newest = renew_in_folder(folder, path)) return newest;
+  // Most looks succeed, and should not pay a system call for each number in their path.
+  bool likely = true;
+  for (const char* rest = path; *rest != '\0';) {
     const std::string_view name = take_name(rest);
-    if (const pid_t pid = pid_named(name); pid != 0 && leads_to_proc(folder, {path, name.begin()}))
-      return mirror(pid, name, rest);
+    const pid_t pid = likely || error != 0 ? pid_named(name) : 0;
+    if (pid != 0 && leads_to_proc(folder, {path, name.begin()}))
+      return has_own_task(pid) || !is_elsewhere(pid) ? std::nullopt : std::optional(mirror(pid, rest));
+    if (name != ".") likely = name == "proc";
   }
-  return {};
+  return std::nullopt;
 }
 
-long retry_in_mirror(programs::SystemCall call) {
+long review_look(programs::SystemCall call, long result) {
   auto& [a, b, c, d, e, f] = call.arguments;
   const bool has_folder = takes_folder(call.number);
   long& path = has_folder ? b : a;
-  const Mirrored copy =
-      find_mirrored(has_folder ? static_cast<int>(a) : AT_FDCWD, reinterpret_cast<const char*>(path));
-  if (copy.error != 0) return -copy.error;
-  path = reinterpret_cast<long>(copy.path);
+  const std::optional<Mirrored> copy =
+      find_mirrored(has_folder ? static_cast<int>(a) : AT_FDCWD, reinterpret_cast<const char*>(path),
+                    failed(result) ? static_cast<int>(-result) : 0);
+  if (!copy) return result;
+  if (!failed(result) && (call.number == SYS_open || call.number == SYS_openat)) raw(SYS_close, result);
+  if (copy->error != 0) return -copy->error;
+  path = reinterpret_cast<long>(copy->path);
   return marked(call.number, a, b, c, d, e);
 }
 
 // The mode is in a register, so it is harmless to read when it was not passed.
 
 KS_TWINS(int, open, open64, const char* path, int flags, mode_t mode) {
-  return on_any_node(AT_FDCWD, path, [&](const char* name) { return next_open.get()(name, flags, mode); });
+  return open_on_any_node(AT_FDCWD, path,
+                          [&](const char* name) { return next_open.get()(name, flags, mode); });
 }
 
 KS_TWINS(int, openat, openat64, int folder, const char* path, int flags, mode_t mode) {
-  return on_any_node(folder, path,
-                     [&](const char* name) { return next_openat.get()(folder, name, flags, mode); });
+  return open_on_any_node(folder, path,
+                          [&](const char* name) { return next_openat.get()(folder, name, flags, mode); });
 }
 
 KS_REPLACE(int, access, const char* path, int mode) {
@@ -177,12 +184,12 @@ KS_REPLACE(int, sched_getparam, pid_t pid, sched_param* parameters) {
 // What programs built with _FORTIFY_SOURCE call.
 
 KS_TWINS(int, __open_2, __open64_2, const char* path, int flags) {
-  return on_any_node(AT_FDCWD, path, [&](const char* name) { return next___open_2.get()(name, flags); });
+  return open_on_any_node(AT_FDCWD, path, [&](const char* name) { return next___open_2.get()(name, flags); });
 }
 
 KS_TWINS(int, __openat_2, __openat64_2, int folder, const char* path, int flags) {
-  return on_any_node(folder, path,
-                     [&](const char* name) { return next___openat_2.get()(folder, name, flags); });
+  return open_on_any_node(folder, path,
+                          [&](const char* name) { return next___openat_2.get()(folder, name, flags); });
 }
 
 KS_REPLACE(ssize_t, __readlink_chk, const char* path, char* target, size_t size, size_t capacity) {

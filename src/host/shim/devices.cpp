@@ -131,7 +131,7 @@ std::optional<long> stat_call(const programs::SystemCall& call) {
     const long result = marked(call.number, a, b, c, d, e);
     if (result == 0 && call.number == SYS_statx) correct(name, *reinterpret_cast<struct statx*>(buffer));
     if (result == 0 && call.number != SYS_statx) correct(name, *reinterpret_cast<struct stat*>(buffer));
-    return result == -ENOENT ? retry_in_mirror(call) : result;
+    return call.number == SYS_fstat ? result : review_look(call, result);
   };
   switch (call.number) {
     case SYS_stat:

@@ -111,12 +111,13 @@ KS_EXPORT FILE* fopen(const char* path, const char* mode) {
   const char* volatile given = path;
   const bool is_listing =
       given != nullptr && strncmp(path, kFolder, sizeof(kFolder) - 1) == 0 && mode[0] == 'r';
-  return is_listing ? open_listing(path + sizeof(kFolder) - 1)
-                    : on_any_node(AT_FDCWD, given, [&](const char* name) {
-                        const bool reads_state = given != nullptr && programs::is_state_file(name) &&
-                                                 mode[0] == 'r' && strchr(mode, '+') == nullptr;
-                        return reads_state ? open_state_file(name, mode) : next_fopen.get()(name, mode);
-                      });
+  if (is_listing) return open_listing(path + sizeof(kFolder) - 1);
+  const auto open = [&](const char* name) {
+    const bool is_reviewed = given != nullptr && (name != given || programs::is_state_file(name)) &&
+                             mode[0] == 'r' && strchr(mode, '+') == nullptr;
+    return is_reviewed ? open_state_file(name, mode) : next_fopen.get()(name, mode);
+  };
+  return on_any_node(AT_FDCWD, given, open, fclose);
 }
 
 KS_EXPORT FILE* fopen64(const char* path, const char* mode) { return shim::fopen(path, mode); }

@@ -3,14 +3,18 @@
 #include "shim/process.h"
 
 #include <cxxabi.h>
+#include <fcntl.h>
 #include <sched.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 
+#include "programs/relay_mark.h"
 #include "shim/agent.h"
+#include "shim/descriptors.h"
 #include "shim/exchange.h"
 #include "shim/groups.h"
 #include "shim/loaded_object.h"
+#include "shim/numbered_path.h"
 #include "shim/own_memory.h"
 #include "shim/signals_blocked.h"
 
@@ -19,9 +23,30 @@ namespace {
 
 using programs::Op;
 
-// Trying the kernel first would not do: the process that delivers a signal from another node bears the
-// sender's pid for a moment, and would swallow the reply.
-bool is_elsewhere(pid_t pid) { return pid > 1 && pid != raw(SYS_getpid) && !is_of_this_node(pid); }
+// EAGAIN from a kill means that an agent has too many under way.
+long ask_to_kill(pid_t pid, int signal) {
+  constexpr timespec kPause{.tv_nsec = 1'000'000};
+  for (;; raw(SYS_nanosleep, &kPause, nullptr)) {
+    if (const long result = tell_agent({.op = Op::Kill, .id = pid, .number = signal}); result != -EAGAIN)
+      return result;
+  }
+}
+
+enum class Route { Here, Elsewhere, Refused };
+
+// For a process, or the negated id of a group. A node with more processes and threads than its range holds
+// gives out pids beyond it, which another node may give out too.
+Route route_of(pid_t pid, int signal) {
+  if (pid == INT32_MIN || !is_elsewhere(pid < 0 ? -pid : pid)) return Route::Here;
+  const bool is_here_too = pid < 0 ? marked(SYS_kill, pid, 0) != -ESRCH
+                                   : marked(SYS_tgkill, pid, pid, 0) != -ESRCH && has_own_task(pid);
+  if (!is_here_too) return Route::Elsewhere;
+  if (signal == 0 || ask_to_kill(pid, 0) == -ESRCH) return Route::Here;
+  warn(
+      "a signal is refused: this node has run out of pids, and shares the target's with another. Run fewer "
+      "processes and threads here, or raise pids_per_node");
+  return Route::Refused;
+}
 
 // Without the agent, "no such process" may be about one that lives on another node.
 long doubt_absence(long result) {
@@ -65,6 +90,21 @@ bool is_single_threaded() {
   return (single_threaded != nullptr && *single_threaded != 0) || marked(SYS_unshare, CLONE_THREAD) == 0;
 }
 
+bool is_elsewhere(pid_t pid) { return pid > 1 && pid != raw(SYS_getpid) && !is_of_this_node(pid); }
+
+bool has_own_task(pid_t pid) {
+  const SignalsBlocked blocked;
+  const DescriptorsBorrowed borrowed;
+  char stat[768];  // enough for the fields that tell
+  long size = marked(SYS_open, NumberedPath("/proc/", pid, "/stat").text, O_RDONLY | O_CLOEXEC);
+  if (const long file = size; !failed(file)) {
+    size = raw(SYS_pread64, file, stat, sizeof(stat), 0);
+    raw(SYS_close, file);
+  }
+  if (failed(size)) return size != -ENOENT && size != -ESRCH;
+  return !programs::is_relay({stat, static_cast<size_t>(size)});
+}
+
 long send_signal(pid_t pid, int signal) {
   if (pid == kOutsideParent) {
     if (signal != 0) warn("this program's parent is outside the cluster, and cannot be sent a signal");
@@ -81,8 +121,8 @@ long send_signal(pid_t pid, int signal) {
     return -EPERM;
   }
   // A process group is on the node whose range has its id.
-  if (pid != INT32_MIN && is_elsewhere(pid < 0 ? -pid : pid))
-    return tell_agent({.op = Op::Kill, .id = pid, .number = signal});
+  if (const Route route = route_of(pid, signal); route != Route::Here)
+    return route == Route::Refused ? -EPERM : ask_to_kill(pid, signal);
   const long result = doubt_absence(kill_here(pid, signal));
   if (result == 0 && signal == SIGSTOP && pid > 1) tell_agent({.op = Op::Stopped, .id = pid});
   return result;
@@ -90,7 +130,7 @@ long send_signal(pid_t pid, int signal) {
 
 bool lives_elsewhere(pid_t pid) {
   if (!is_elsewhere(pid)) return false;
-  const long result = tell_agent({.op = Op::Kill, .id = pid});
+  const long result = ask_to_kill(pid, 0);
   return result == 0 || result == -EPERM;
 }
 
@@ -109,7 +149,9 @@ pid_t pid_named(std::string_view name) {
 }
 
 long queue_signal(pid_t pid, int signal, const siginfo_t* info) {
-  if (!is_elsewhere(pid)) return doubt_absence(marked(SYS_rt_sigqueueinfo, pid, signal, info));
+  const Route route = pid > 0 ? route_of(pid, signal) : Route::Here;
+  if (route == Route::Refused) return -EPERM;
+  if (route == Route::Here) return doubt_absence(marked(SYS_rt_sigqueueinfo, pid, signal, info));
   siginfo_t copy;
   if (!OwnMemory().read(reinterpret_cast<uintptr_t>(info), &copy, sizeof(copy))) return -EFAULT;
   if (copy.si_code != SI_QUEUE) return -EPERM;

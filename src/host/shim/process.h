@@ -20,6 +20,12 @@ long send_signal(pid_t pid, int signal);
 long queue_signal(pid_t pid, int signal, const siginfo_t* info);
 long unshare_from_others(int flags);
 
+// Whether the pid is outside this node's range.
+bool is_elsewhere(pid_t pid);
+
+// Whether a process or thread of this node has this id, and is not a relay that bears it for a moment.
+bool has_own_task(pid_t pid);
+
 // Whether signal 0 finds this process, and on another node.
 bool lives_elsewhere(pid_t pid);
 

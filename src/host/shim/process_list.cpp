@@ -58,6 +58,11 @@ constinit std::atomic<DIR*> listing = nullptr;
 constinit Numbers unlisted;
 constinit dirent added{};
 
+bool is_passing_relay(DIR* folder, const dirent& entry) {
+  const pid_t pid = pid_named(entry.d_name);
+  return pid != 0 && !has_own_task(pid) && is_proc(dirfd(folder), ".");
+}
+
 dirent* next_elsewhere(DIR* folder) {
   if (!is_proc(dirfd(folder), ".")) return nullptr;  // it was closed, and its memory used again
   for (std::string_view number; !(number = unlisted.next()).empty();) {
@@ -73,7 +78,7 @@ dirent* next_elsewhere(DIR* folder) {
 }  // namespace
 
 KS_REPLACE(DIR*, opendir, const char* path) {
-  DIR* folder = on_any_node(AT_FDCWD, path, next_opendir.get());
+  DIR* folder = on_any_node(AT_FDCWD, path, next_opendir.get(), closedir);
   if (folder != nullptr && (std::strcmp(path, "/proc") == 0 || std::strcmp(path, "/proc/") == 0))
     listing = folder;
   return folder;
@@ -82,6 +87,7 @@ KS_REPLACE(DIR*, opendir, const char* path) {
 KS_TWINS(dirent*, readdir, readdir64, DIR* folder) {
   dirent* entry = next_readdir.get()(folder);
   if (folder != listing.load(std::memory_order_relaxed)) return entry;
+  while (entry != nullptr && is_passing_relay(folder, *entry)) entry = next_readdir.get()(folder);
   if (entry == nullptr) return next_elsewhere(folder);
   unlisted = {};
   return entry;

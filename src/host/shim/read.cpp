@@ -26,14 +26,14 @@ bool is_pipe(int fd) {
 KS_EXPORT ssize_t read(int fd, void* buffer, size_t size) {
   const ssize_t count = next_read.get()(fd, buffer, size);
   if (count == 0 && size != 0 && is_pipe(fd)) settle();
-  if (count > 0) review_state(fd, std::span(static_cast<char*>(buffer), count));
-  return count;
+  if (count <= 0) return count;
+  return to_libc(review_read(fd, std::span(static_cast<char*>(buffer), size), count, Reading::AtPosition));
 }
 
 KS_TWINS(ssize_t, pread, pread64, int fd, void* buffer, size_t size, off_t offset) {
   const ssize_t count = next_pread.get()(fd, buffer, size, offset);
-  if (count > 1 && offset == 0) review_state(fd, std::span(static_cast<char*>(buffer), count));
-  return count;
+  if (count <= 0 || offset != 0) return count;
+  return to_libc(review_read(fd, std::span(static_cast<char*>(buffer), size), count, Reading::AtStart));
 }
 
 KS_EXPORT ssize_t __read_chk(int fd, void* buffer, size_t size, size_t capacity) {

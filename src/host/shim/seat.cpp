@@ -1,5 +1,6 @@
 #include "shim/seat.h"
 
+#include <elf.h>
 #include <linux/capability.h>
 #include <sys/mman.h>
 #include <sys/sem.h>
@@ -10,10 +11,12 @@
 #include <ctime>
 #include <utility>
 
+#include "programs/image_secret.h"
 #include "shim/agent.h"
 #include "shim/descriptors.h"
 #include "shim/kernel.h"
 #include "shim/own_area.h"
+#include "shim/own_memory.h"
 #include "shim/signals_blocked.h"
 #include "shim/wiped_on_fork.h"
 #include "warden/entry_protocol.h"
@@ -105,11 +108,24 @@ Seat* find_or_claim(Seats& seats, int32_t tid) {
   return nullptr;
 }
 
-uint64_t image_of(Seats& seats) {
+[[gnu::noinline]] uint64_t name_image() {
+  constexpr int kGetAuxv = 0x41555856;  // PR_GET_AUXV, since Linux 6.4
+  Elf64_auxv_t vector[32] = {};
+  raw(SYS_prctl, kGetAuxv, vector, sizeof(vector), 0, 0);
+  const auto value = [&](uint64_t type) {
+    const auto* entry = std::ranges::find(vector, type, &Elf64_auxv_t::a_type);
+    return entry != std::end(vector) ? entry->a_un.a_val : 0;
+  };
+  if (programs::ImageSecret secret;
+      value(AT_SECURE) != 0 && OwnMemory().read(value(AT_RANDOM), &secret, sizeof(secret)))
+    return secret.image();
   timespec now{};
   raw(SYS_clock_gettime, CLOCK_MONOTONIC, &now);
-  uint64_t none = 0;
-  seats.image.compare_exchange_strong(none, now.tv_sec * 1'000'000'000 + now.tv_nsec);
+  return now.tv_sec * 1'000'000'000 + now.tv_nsec;
+}
+
+uint64_t image_of(Seats& seats) {
+  if (uint64_t none = 0; seats.image.load() == none) seats.image.compare_exchange_strong(none, name_image());
   return seats.image.load();
 }
 
@@ -178,6 +194,11 @@ Seat* take_seat(Need need, programs::Intent intent) {
     return seat;
   seat->credentials = credentials;
   return ask_for_slot(*seat, {.tid = tid, .image = image_of(*all), .intent = intent}, need) ? seat : nullptr;
+}
+
+uint64_t own_image() {
+  Seats* all = the_seats.get();
+  return all != nullptr ? image_of(*all) : 0;
 }
 
 bool is_beyond_cluster() {

@@ -55,4 +55,7 @@ bool is_enrolled();
 // Has the kernel tell the agent when the calling thread's undo list ends. See programs/exit_bell.h.
 void arm_exit_bell(const Seat& seat);
 
+// As in programs::Hello.
+uint64_t own_image();
+
 }  // namespace keyspan::shim

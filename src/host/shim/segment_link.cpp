@@ -3,6 +3,7 @@
 #include "pager/attach_steps.h"
 #include "shim/agent.h"
 #include "shim/process_lock.h"
+#include "shim/seat.h"
 #include "shim/segment_door.h"
 
 namespace keyspan::shim {
@@ -23,6 +24,7 @@ long PagerLink::guard() {
 
 long PagerLink::ask(pager::Request request, int send, int* received) {
   if (is_guarded()) request.token = token();
+  request.image = own_image();
   if (!borrowed_) borrowed_.emplace();
   const std::span descriptors(received, received == nullptr ? 0 : 1);
   for (;; pause_briefly()) {

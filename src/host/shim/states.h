@@ -7,10 +7,13 @@
 #include <cstdio>
 #include <span>
 
+#include "shim/held_copies.h"
+
 namespace keyspan::shim {
 
-// Call it with what has just been read from any descriptor. It leaves errno alone.
-void review_state(int descriptor, std::span<char> text);
+// Call it when `count` bytes have just been read from any descriptor. Returns the read's true result, or
+// -errno. It leaves errno alone.
+long review_read(int descriptor, std::span<char> buffer, long count, Reading reading);
 
 // fopen, for reading such a file. libc's own streams read where the shim cannot see.
 FILE* open_state_file(const char* path, const char* mode);

@@ -34,8 +34,7 @@ T* pointer(long word) {
     return true;
   }
   if (looks_at_path(call.number)) {
-    result = raw(call.number, a, b, c, d);
-    if (result == -ENOENT) result = retry_in_mirror(call);
+    result = review_look(call, raw(call.number, a, b, c, d));
     return true;
   }
   switch (call.number) {

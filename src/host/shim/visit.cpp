@@ -116,10 +116,8 @@ void after(const SystemCall& call, long result) {
       if ((flags & CLONE_VM) == 0) note_fork(result);
       return;
     }
-    default:  // a read that found the end of a pipe, or a state in /proc
-      if (result == 0) return settle();
-      return review_state(static_cast<int>(call.arguments[0]),
-                          std::span(reinterpret_cast<char*>(call.arguments[1]), result));
+    default:  // a read that found the end of a pipe
+      return settle();
   }
 }
 
@@ -132,7 +130,11 @@ extern "C" [[noreturn]] void keyspan_visit(Visit& visit) {
   if (visit.moment == Visit::Moment::Before) {
     result = before(visit);
   } else if (looks_at_path(visit.call.number)) {
-    result = retry_in_mirror(visit.call);
+    result = review_look(visit.call, visit.result);
+  } else if (visit.call.number == SYS_read && visit.result > 0) {
+    const auto& [descriptor, buffer, size, d, e, f] = visit.call.arguments;
+    result = review_read(static_cast<int>(descriptor), std::span(reinterpret_cast<char*>(buffer), size),
+                         visit.result, Reading::AtPosition);
   } else {
     after(visit.call, visit.result);
   }

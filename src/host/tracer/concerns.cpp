@@ -105,8 +105,9 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
   }
   switch (call.number) {
     case SYS_read:
-      return {.after = space != nullptr && space->uses_system_v() &&
-                       (is_pipe(thread, call.arguments[0]) || is_state_file(thread, call.arguments[0]))};
+      if (space == nullptr) return {};
+      if (!space->uses_system_v()) return {.after = is_mirrored_file(thread, call.arguments[0])};
+      return {.after = is_pipe(thread, call.arguments[0]) || is_state_file(thread, call.arguments[0])};
     case SYS_stat:
     case SYS_lstat:
     case SYS_fstat:
@@ -186,7 +187,9 @@ bool may_sleep(pid_t thread, const programs::SystemCall& call) {
 }
 
 bool has_news(pid_t thread, const programs::SystemCall& call, long result) {
-  if (shim::looks_at_path(call.number)) return result == -ENOENT;
+  if (shim::looks_at_path(call.number))
+    return result == -ENOENT ||
+           (shim::may_be_mistaken(std::max(-result, 0L)) && may_find_stand_in(thread, call));
   if (is_reported_wait(call.number)) return false;
   switch (call.number) {
     case SYS_execve:

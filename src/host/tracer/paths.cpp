@@ -10,7 +10,10 @@
 #include <filesystem>
 
 #include "os/proc.h"
+#include "programs/relay_mark.h"
 #include "shim/absence.h"
+#include "tracer/process.h"
+#include "warden/entry_protocol.h"
 
 namespace keyspan::tracer {
 namespace {
@@ -19,33 +22,77 @@ bool is_number(const std::filesystem::path& name) {
   return !name.empty() && name.native().find_first_not_of("0123456789") == std::string::npos;
 }
 
-// From the kernel's cache of names: the file's type, or -errno.
-int cached_type(pid_t thread, int folder, const char* path) {
-  const bool absolute = path[0] == '/';
-  const std::string start = absolute ? "root" : folder == AT_FDCWD ? "cwd" : fmt::format("fd/{}", folder);
+struct Look {
+  int folder;
+  std::filesystem::path path;
+};
+
+// Empty if the path cannot be read, or is too long to be judged.
+std::optional<Look> look_of(pid_t thread, const programs::SystemCall& call) {
+  const bool has_folder = shim::takes_folder(call.number);
+  std::array<char, 512> path{};
+  const ssize_t size =
+      pread(os::open_proc(thread, "mem").get(), path.data(), path.size(), call.arguments[has_folder ? 1 : 0]);
+  if (size <= 0 || std::count(path.begin(), path.begin() + size, '\0') == 0) return std::nullopt;
+  return Look{has_folder ? static_cast<int>(call.arguments[0]) : AT_FDCWD, path.data()};
+}
+
+// From the kernel's cache of names alone.
+os::Fd open_cached(pid_t thread, const Look& look) {
+  const bool absolute = look.path.is_absolute();
+  const std::string start = absolute                  ? "root"
+                            : look.folder == AT_FDCWD ? "cwd"
+                                                      : fmt::format("fd/{}", look.folder);
   const os::Fd base = os::open_proc(thread, start, O_PATH);
   open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_CACHED};
   how.resolve |= absolute ? RESOLVE_IN_ROOT : RESOLVE_NO_SYMLINKS;  // a link could lead to the tracer's root
-  const os::Fd file(syscall(SYS_openat2, base.get(), path, &how, sizeof(how)));
-  struct statx status{};
-  if (!file || statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE, &status) != 0)
-    return -errno;
-  return status.stx_mode & S_IFMT;
+  return os::Fd(syscall(SYS_openat2, base.get(), look.path.c_str(), &how, sizeof(how)));
+}
+
+// Returns 0 or -errno.
+int cached_status(pid_t thread, const Look& look, struct statx& status) {
+  const os::Fd file = open_cached(thread, look);
+  return file && statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE, &status) == 0 ? 0
+                                                                                                     : -errno;
+}
+
+bool is_proc(pid_t thread, const Look& look) {
+  struct statx given{};
+  struct statx proc{};
+  return cached_status(thread, look, given) == 0 && given.stx_ino == shim::kProcRootInode &&
+         cached_status(thread, {AT_FDCWD, "/proc"}, proc) == 0 && given.stx_dev_major == proc.stx_dev_major &&
+         given.stx_dev_minor == proc.stx_dev_minor;
+}
+
+bool may_find_stand_in(pid_t thread, const Look& look) {
+  if (look.folder != AT_FDCWD && warden::is_mirrored(look.path.native()))
+    return is_mirrored_file(thread, look.folder);
+  Look before{look.folder, "."};
+  for (const std::filesystem::path& name : look.path) {
+    if (is_number(name) && is_proc(thread, before)) {
+      const std::string stat = os::read_proc(thread, fmt::format("root/proc/{}/stat", name.native()));
+      return stat.empty() || programs::is_relay(stat);
+    }
+    before.path /= name;
+  }
+  return false;
 }
 
 }  // namespace
 
+bool may_find_stand_in(pid_t thread, const programs::SystemCall& call) {
+  const std::optional<Look> look = look_of(thread, call);
+  return look && may_find_stand_in(thread, *look);
+}
+
 bool is_plain_look(pid_t thread, const programs::SystemCall& call) {
-  const bool has_folder = shim::takes_folder(call.number);
-  std::array<char, 512> path{};  // a longer one is not judged
-  const ssize_t size =
-      pread(os::open_proc(thread, "mem").get(), path.data(), path.size(), call.arguments[has_folder ? 1 : 0]);
-  if (size <= 0 || std::count(path.begin(), path.begin() + size, '\0') == 0) return false;
-  const bool may_name_process = std::ranges::any_of(std::filesystem::path(path.data()), is_number);
+  const std::optional<Look> look = look_of(thread, call);
+  if (!look || may_find_stand_in(thread, *look)) return false;
+  const bool may_name_process = std::ranges::any_of(look->path, is_number);
   if (!may_name_process && call.number != SYS_open && call.number != SYS_openat) return true;
-  const int type =
-      cached_type(thread, has_folder ? static_cast<int>(call.arguments[0]) : AT_FDCWD, path.data());
-  return type == S_IFREG || type == S_IFDIR || (type == -ENOENT && !may_name_process);
+  struct statx status{};
+  const int error = cached_status(thread, *look, status);
+  return S_ISREG(status.stx_mode) || S_ISDIR(status.stx_mode) || (error == -ENOENT && !may_name_process);
 }
 
 }  // namespace keyspan::tracer

@@ -10,4 +10,7 @@ namespace keyspan::tracer {
 // the open of a FIFO does. It asks no file system, because a FUSE server may be waiting for this tracer.
 bool is_plain_look(pid_t thread, const programs::SystemCall& call);
 
+// Whether the kernel may answer such a call from a signal's relay, or from an old copy of a /proc/PID.
+bool may_find_stand_in(pid_t thread, const programs::SystemCall& call);
+
 }  // namespace keyspan::tracer

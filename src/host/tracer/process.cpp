@@ -42,6 +42,14 @@ struct statx file_of(pid_t thread, int descriptor) {
   return file;
 }
 
+// Only its start, if it is long.
+std::string path_of(pid_t thread, int descriptor) {
+  std::array<char, 64> path{};
+  std::ignore =
+      readlink(fmt::format("/proc/{}/fd/{}", thread, descriptor).c_str(), path.data(), path.size() - 1);
+  return path.data();
+}
+
 }  // namespace
 
 os::Fd copy_descriptor(pid_t thread, int descriptor) {
@@ -128,10 +136,12 @@ pid_t parent_of(pid_t thread) { return status_field(thread, "\nPPid:"); }
 bool share_memory(pid_t one, pid_t other) { return syscall(SYS_kcmp, one, other, KCMP_VM, 0, 0) == 0; }
 
 bool is_state_file(pid_t thread, int descriptor) {
-  std::array<char, 64> path{};
-  return readlink(fmt::format("/proc/{}/fd/{}", thread, descriptor).c_str(), path.data(), path.size() - 1) >
-             0 &&
-         programs::is_state_file(path.data());
+  const std::string path = path_of(thread, descriptor);
+  return programs::is_state_file(path) || warden::is_in_mirror(path);
+}
+
+bool is_mirrored_file(pid_t thread, int descriptor) {
+  return warden::is_in_mirror(path_of(thread, descriptor));
 }
 
 bool is_pipe(pid_t thread, int descriptor) {

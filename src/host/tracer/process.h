@@ -60,8 +60,10 @@ bool is_on_node_of(pid_t thread, pid_t target);  // which is as the thread gives
 pid_t first_thread(pid_t thread);                // of its process; 0 if it is gone
 pid_t parent_of(pid_t thread);
 bool share_memory(pid_t one, pid_t other);
-// Whether the file is a stat or status in /proc.
+// Whether the file is a stat or status in /proc, or is mirrored: a part of a copy of another node's
+// /proc/PID.
 bool is_state_file(pid_t thread, int descriptor);
+bool is_mirrored_file(pid_t thread, int descriptor);
 
 // A pidfd names a process's first thread, which may have ended or have other files. Then this is empty.
 os::Fd copy_descriptor(pid_t thread, int descriptor);

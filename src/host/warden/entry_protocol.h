@@ -3,7 +3,9 @@
 // What `keyspan run` promises a program, and how it asks the agent to let the program in.
 // Needs no C++ runtime, so that the shim can include it.
 
+#include <algorithm>
 #include <cstdint>
+#include <string_view>
 
 namespace keyspan::warden {
 
@@ -32,6 +34,19 @@ inline constexpr char kMirrorDirectory[] = "proc";
 inline constexpr char kMirroredFiles[][8] = {"stat", "statm", "status", "comm", "cmdline"};
 inline constexpr char kMirroredLinks[][8] = {"exe", "cwd"};
 inline constexpr char kOwnersFolder[] = ".own";  // has the links, which other users may not read
+// Where programs see them. A folder's or file's time of access stands for its process's time of birth.
+inline constexpr char kMirrorPath[] = "/run/keyspan/proc/";
+
+constexpr bool is_in_mirror(std::string_view path) { return path.starts_with(kMirrorPath); }
+
+constexpr bool is_mirrored_link(std::string_view entry) {
+  return std::ranges::any_of(kMirroredLinks, [&](const char* known) { return entry == known; });
+}
+
+constexpr bool is_mirrored(std::string_view entry) {
+  return is_mirrored_link(entry) ||
+         std::ranges::any_of(kMirroredFiles, [&](const char* known) { return entry == known; });
+}
 
 // On a node of a local cluster, a tmpfs of this name is mounted here, and is its programs' /dev/shm.
 inline constexpr char kOwnShm[] = "keyspan-shm";

@@ -3,6 +3,7 @@
 #include <cstdlib>
 
 #include "os/pidfd.h"
+#include "programs/relay_mark.h"
 #include "warden/lines.h"
 #include "warden/processes.h"
 
@@ -52,13 +53,23 @@ bool runs_astray(int process, std::string_view group_name) {
   return any_task(process, "task", tells) && stray;
 }
 
+// A relay runs in the agent's cgroup. It may have been reaped by now.
+bool is_relay(int process) {
+  std::array<char, 1024> stat;
+  const os::Fd file(openat(process, "stat", O_RDONLY | O_CLOEXEC));
+  const ssize_t size = read(file.get(), stat.data(), stat.size());
+  return size > 0 ? programs::is_relay({stat.data(), static_cast<size_t>(size)})
+                  : faccessat(process, "stat", F_OK, 0) != 0;
+}
+
 }  // namespace
 
 uint32_t kill_strays(const Control& control) {
   if (!control.ready) return 0;
   uint32_t running = 0;
   any_task(control.node_proc, ".", [&](pid_t pid, int process) {
-    if (pid != 1 && pid != control.anchor_pid() && runs_astray(process, control.group_name.data())) {
+    if (pid != 1 && pid != control.anchor_pid() && runs_astray(process, control.group_name.data()) &&
+        !is_relay(process)) {
       os::send_signal(process, SIGKILL);
       ++running;
     }

@@ -1,0 +1,24 @@
+#pragma once
+
+// A descriptor for another node's /proc/PID is of a copy, which does not change or die by itself. So each use
+// of it asks for the process again. Everything here is async-signal-safe, and leaves errno alone.
+
+#include <optional>
+#include <span>
+
+#include "shim/absence.h"
+
+namespace keyspan::shim {
+
+// From now on this program's reads are worth a look.
+void expect_held_copies();
+
+// The newest copy of `entry` in the folder, if the folder is a copy. ESRCH if its process has gone.
+std::optional<Mirrored> renew_in_folder(int folder, const char* entry);
+
+// Call it when a read has put `count` bytes, at least one, in `buffer`. If they are the start of a copy, it
+// reads the newest one instead. Returns the read's true result, or -errno.
+enum class Reading { AtPosition, AtStart };  // by read, or by pread
+long renew_read(int descriptor, std::span<char> buffer, long count, Reading reading);
+
+}  // namespace keyspan::shim
