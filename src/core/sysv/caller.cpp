@@ -215,7 +215,9 @@ void Caller::confirm_attach(int32_t segment, CallId attach) {
 void Caller::set_frozen(bool frozen) {
   frozen_ = frozen;
   if (frozen) return;
-  for (CallId call : std::exchange(declined_, {})) update(call, calls_.at(call), Update::Verb::Resume);
+  for (const auto& [kind, object] : std::exchange(declined_, {}))
+    port_.submit(shard_of_id(settings_, object),
+                 encode_command(Update{kind, object, 0, Update::Verb::Resume}));
   for (CallId call : std::exchange(deferred_, {})) {
     if (const auto open = calls_.find(call); open != calls_.end() && !open->second.withdrawn) claim(call);
   }
@@ -281,7 +283,7 @@ void Caller::on_offer(CallId call, const Offer& offer) {
   } else if (offer.counted) {
     deferred_.insert(call);
   } else {
-    declined_.insert(call);
+    declined_.emplace(calls_.at(call).kind, calls_.at(call).object);
     update(call, calls_.at(call), Update::Verb::Decline);
   }
 }
@@ -342,7 +344,6 @@ void Caller::finish(CallId call, Result result) {
   GetCoalescer::Arrival arrival = get_coalescer_.arrive(call);
   if (arrival.next) send_home(std::move(*arrival.next));
   for (CallId rider : arrival.riders) finish(rider, result);
-  declined_.erase(call);
   if (pending.list) {
     end_work(*pending.list);
   } else {

@@ -220,8 +220,8 @@ class Caller final : public ShardClient {
   SaveQueue save_queue_;
   std::function<void(CallId)> on_save_end_;
   GetCoalescer get_coalescer_;
-  absl::btree_set<CallId> declined_;
-  absl::btree_set<CallId> deferred_;  // counted sleepers, whose offers wait for the thaw
+  absl::btree_set<std::pair<Kind, int32_t>> declined_;  // objects
+  absl::btree_set<CallId> deferred_;                    // counted sleepers, whose offers wait for the thaw
   EndBarrier ends_;
   Gatherer gatherer_;
   // A topic is here while its survey is out, with the calls that have come since. They share the next.

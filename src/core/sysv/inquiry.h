@@ -53,8 +53,8 @@ class Inquiry {
   using Held = std::variant<Call, HeldCommand>;
 
   // A call that others have overtaken is heard again. On a set it then bars later calls, unless a witness is
-  // suspected. Ends and counts of mappings cannot be barred, so there is a limit, past which its caller's
-  // node is told.
+  // suspected. So the ends that can overtake it run out. Forks cannot be barred, and would keep a call on a
+  // segment waiting for ever, so there it has a limit, past which its caller's node is told.
   static constexpr uint8_t kMaxHearings = 6;
 
   // Numbers arrivals.
@@ -127,7 +127,7 @@ bool Inquiry::hold_call(Object& object, const RunOrder& order, Call& call, const
   const bool binding = demand.binding;
   const Ticket arrived = binding ? since : call.arrived;
   if (demand.witnesses.empty() || !narrow(demand, arrived, context)) return false;
-  if (call.heard && call.hearings >= kMaxHearings) {
+  if (Object::kKind == Kind::Segment && call.heard && call.hearings >= kMaxHearings) {
     if (binding) {
       context.tell(call.from, 0,
                    Caution{Caution::Cause::Overtaken, call.subject.pid, Object::kKind, object.header.id});
@@ -135,7 +135,7 @@ bool Inquiry::hold_call(Object& object, const RunOrder& order, Call& call, const
     return false;
   }
   call.arrived = arrived;
-  call.hearings += binding ? 1 : 0;
+  if (binding && call.hearings < kMaxHearings) ++call.hearings;
   const uint32_t questions = hold(std::move(call), std::move(demand), arrived, context);
   if constexpr (Object::kKind != Kind::Queue) object.spend(binding ? 0 : questions, context);
   return true;

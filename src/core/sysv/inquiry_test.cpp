@@ -25,6 +25,17 @@ class Witnesses : public testing::Test {
     c.settle();
   }
 
+  void let_answer_once(int silent_node, ShardId home) {
+    TestCluster::Node& witness = c.node(silent_node);
+    const Ticket before = c.commands_to[home];
+    witness.silent = false;
+    witness.caller.on_notice(home, witness.notices.at(home).front());
+    witness.notices.erase(home);
+    while (c.commands_to[home] == before) ASSERT_TRUE(c.deliver());
+    witness.silent = true;
+    c.settle();
+  }
+
   // Node 1 holds a unit of a counter that node 2 has used heavily since.
   Thread& hold_busy_counter() {
     semctl(SETVAL, 100);
@@ -84,6 +95,43 @@ TEST_F(Witnesses, EndsWhoseOrderMattersComeWithACautionOnlyIfTheyRace) {
     semctl(GETVAL);
     EXPECT_EQ(c.node(0).cautions.size(), race ? 1 : 0);
   }
+}
+
+TEST_F(Witnesses, ACrashedHoldersUndoGoesBeforeThatOfALaterExit) {
+  for (const int crashed : {1, 3}) {
+    Thread& giver = semop(2, +1);
+    semop(crashed, -1);
+    c.node(crashed).silent = true;
+    if (crashed == 3) declare(crashed, Standing::Suspected);
+    c.exit(giver);
+    c.settle();
+    EXPECT_TRUE(c.node(2).caller.settled());
+    declare(crashed, Standing::Expelled);
+    EXPECT_EQ(semctl(GETVAL).value(), 0);
+  }
+}
+
+TEST_F(Witnesses, AWaitForZeroThatFollowsAnEndMissesTheZeroThatItPassedThrough) {
+  const Operate lock{set, {{0, 0, 0}, {0, +1, SEM_UNDO}}};
+  Thread& holder = c.call(1, lock);
+  Thread& next = c.call(2, lock);
+  c.vanish(holder);
+  Thread& late = semop(3, 0, 0);
+  c.node(1).notice_deaths();
+  c.settle();
+  EXPECT_EQ(next.value(), 0);
+  EXPECT_EQ(late.value(), kBlocked);
+}
+
+TEST_F(Witnesses, ATakeThatFollowsTwoEndsMissesTheUnitBetweenThem) {
+  Thread& giver = semop(1, +1);
+  Thread& taker = semop(1, -1);
+  c.vanish(taker);
+  c.vanish(giver);
+  Thread& late = semop(3, -1, 0);
+  c.node(1).notice_deaths();
+  c.settle();
+  EXPECT_EQ(late.value(), kBlocked);
 }
 
 TEST_F(Witnesses, ASilentHolderDelaysOnlyWhatItsEndCouldChange) {
@@ -162,6 +210,25 @@ TEST_F(Witnesses, TheWakerOfACountedSleeperWaitsUntilExpulsion) {
   EXPECT_EQ(semctl(GETVAL).value(), 1);
 }
 
+TEST_F(Witnesses, ACallOnASetIsHeardAsOftenAsEndsOvertakeIt) {
+  constexpr int kOvertakers = 3 * Inquiry::kMaxHearings;
+  semctl(SETVAL, 100);
+  Thread& last = semop(1, -1);
+  std::vector<Thread*> holders(kOvertakers);
+  for (Thread*& holder : holders) holder = &semop(2, -1);
+  c.node(1).silent = true;
+  Thread& asker = semctl(GETVAL);
+  for (Thread* holder : holders) {
+    c.exit(*holder);
+    c.settle();
+    let_answer_once(1, shard_of_id(c.settings, set));
+  }
+  c.vanish(last);
+  c.node(1).silent = false;
+  c.settle();
+  EXPECT_EQ(asker.value(), 100);
+}
+
 TEST_F(Witnesses, ACallThatIsOvertakenInEveryHearingComesWithACaution) {
   for (const int overtakers : {Inquiry::kMaxHearings - 1, +Inquiry::kMaxHearings}) {
     const int32_t segment = make(c, Kind::Segment, 1);
@@ -172,13 +239,7 @@ TEST_F(Witnesses, ACallThatIsOvertakenInEveryHearingComesWithACaution) {
     Thread& asker = c.call(0, control(Kind::Segment, segment, IPC_STAT));
     for (int i = 0; i < overtakers; ++i) {
       c.call(2, CountMappings{segment, +1});
-      const Ticket before = c.commands_to[home];
-      witness.silent = false;
-      witness.caller.on_notice(home, witness.notices.at(home).front());
-      witness.notices.erase(home);
-      while (c.commands_to[home] == before) ASSERT_TRUE(c.deliver());
-      witness.silent = true;
-      c.settle();
+      let_answer_once(1, home);
     }
     witness.silent = false;
     c.settle();

@@ -63,7 +63,7 @@ struct ObjectEntry {
   // call that waits for one group gets its turn. One that needs several might never find them all closed, so
   // behind it no call may go to sleep. An undo has been confirmed already, so nothing may pass it.
   bool may_pass_backlog(const Call& call) const {
-    if (!object.has_offers()) return true;
+    if (!object.has_offers()) return undos_waiting == 0;
     if constexpr (kIsSet) {
       const auto needs_several_groups = [&](const Task& task) {
         return object.needs_several_groups(std::get<Call>(task));
@@ -93,17 +93,30 @@ struct ObjectEntry {
     int64_t bytes = 1024;
     if constexpr (Object::kKind != Kind::Segment) bytes += object.footprint();
     context.step.settle(object.header.cuid, charged, removed ? 0 : bytes);
+    if constexpr (kIsSet) {
+      for (const auto& [user, lists] : object.semaphores().openers()) lists_charged.try_emplace(user);
+      for (auto& [user, paid] : lists_charged)
+        context.step.settle(user, paid, removed ? 0 : object.semaphores().list_bytes(user));
+      absl::erase_if(lists_charged, [](const auto& entry) { return entry.second == 0; });
+    }
+  }
+
+  int64_t footprint() const {
+    int64_t bytes = charged;
+    for (const auto& [user, paid] : lists_charged) bytes += paid;
+    return bytes;
   }
 
   Object object;
-  int64_t charged = 0;
+  int64_t charged = 0;  // to its creator
+  absl::btree_map<Uid, int64_t> lists_charged;
   std::list<Task> backlog;  // empty unless some node's word is awaited
   uint32_t undos_waiting = 0;
   RunOrder order;
   std::array<User, 2> callers;  // the last, and the last from another node than that
   bool removed = false;         // only within a step
 
-  KS_FIELDS(object, charged, backlog, undos_waiting, callers, order)
+  KS_FIELDS(object, charged, lists_charged, backlog, undos_waiting, callers, order)
 };
 
 }  // namespace keyspan::sysv

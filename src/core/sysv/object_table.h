@@ -94,6 +94,9 @@ class ObjectTable {
 
   void hear(const Origin& from, const Answer& answer, const StepContext& context) {
     inquiry_.on_answer(from, answer, context);
+    for (const int32_t id : std::exchange(postponed_, {})) {
+      if (Entry* entry = find(id, false)) drain(*entry, context);
+    }
     resume(context);
   }
 
@@ -171,11 +174,11 @@ class ObjectTable {
       bool has_sleepers = false;
       if constexpr (!kIsSegment) has_sleepers = entry.object.has_sleepers();
       if (lister.may_want(entry.object.header, Object::kKind, has_sleepers))
-        lister.add(entry.object.status(), entry.charged);
+        lister.add(entry.object.status(), entry.footprint());
     }
   }
 
-  KS_FIELDS(registries_, slots_, entries_, inquiry_)
+  KS_FIELDS(registries_, slots_, entries_, inquiry_, postponed_)
 
  private:
   static constexpr bool kIsSet = Object::kKind == Kind::Set;
@@ -293,6 +296,16 @@ class ObjectTable {
     for (auto at = entries_.begin(); at != entries_.end();) visit((at++)->second);
   }
 
+  // True if the undo must wait for witnesses.
+  bool postpone(const Entry& entry, const Undo& undo, const StepContext& context) {
+    Demand demand = entry.object.demand(undo);
+    if (!inquiry_.narrow(demand, undo.arrived, context)) return false;
+    KS_PROBE("sysv: an undo waits for witnesses");
+    inquiry_.ask(demand, undo.arrived, context);
+    postponed_.insert(entry.object.header.id);
+    return true;
+  }
+
   void run_backlog(Entry& entry, const StepContext& context) {
     Object& object = entry.object;
     bool may_sleep = true;
@@ -309,7 +322,7 @@ class ObjectTable {
         return;
       } else if (call == nullptr) {
         const Undo& undo = std::get<Undo>(*task);
-        if (!object.commutes(undo)) return;
+        if (!object.commutes(undo) || postpone(entry, undo, context)) return;
         entry.order.note(undo.arrived, true);
         object.apply_one(undo, context);
         if (object.has_list(undo)) continue;
@@ -391,6 +404,7 @@ class ObjectTable {
   Slots slots_;
   std::map<uint32_t, Entry> entries_;  // by slot
   Inquiry inquiry_;
+  absl::btree_set<int32_t> postponed_;  // objects with an undo that waits for an answer
 };
 
 }  // namespace keyspan::sysv

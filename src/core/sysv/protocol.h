@@ -95,8 +95,8 @@ struct Update {
   enum class Verb : uint8_t {
     Interrupt,  // end it with `error`, unless an offer that is open goes through
     Claim,
-    Decline,  // the node is frozen, so make no more until Resume
-    Resume,
+    Decline,   // the node is frozen, so make no more until Resume
+    Resume,    // for all its calls on the object
     Withdraw,  // the thread is dead or stopped
     Late,      // the call has taken effect, perhaps only after its thread had ended or stopped
   };

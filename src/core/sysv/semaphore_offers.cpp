@@ -33,10 +33,12 @@ const SemaphoreSet::Log* SemaphoreSet::log_of(uint16_t number) const {
 }
 
 bool SemaphoreSet::in_doubt(const Call& call) const {
-  return std::ranges::any_of(ops_of(call), [&](const SemOp& op) { return log_of(op.number) != nullptr; });
+  return !unwoken_.empty() ||
+         std::ranges::any_of(ops_of(call), [&](const SemOp& op) { return log_of(op.number) != nullptr; });
 }
 
 bool SemaphoreSet::commutes(const Call& call) const {
+  if (!unwoken_.empty()) return false;
   if (const auto* control = std::get_if<Control>(&call.request))
     return concerns_one_semaphore(*control) && log_of(static_cast<uint16_t>(control->number)) == nullptr;
   if (refusal(call) != 0) return false;
@@ -51,7 +53,10 @@ bool SemaphoreSet::commutes(const Call& call) const {
       return ops.size() == 1 && op.change < 0 && log->back().peer != 0 &&
              !first_in({op.number, Need::Increase}, 0);
     };
-    if (log != nullptr && !(op.change > 0 ? log->size() < kMaxLog : is_spare())) return false;
+    const auto has_room = [&] {  // a lapse replays it all in one step
+      return log->size() * ops_of(sleepers().at(log->front().sleeper).call).size() < kMaxLog;
+    };
+    if (log != nullptr && !(op.change > 0 ? has_room() : is_spare())) return false;
     const int32_t value = semaphores_.value(op.number) + (moved[op.number] += op.change);
     if (op.change == 0 ? value != 0 : value < 0) return false;
     const auto stake = stakes_.find(op.number);
@@ -64,6 +69,7 @@ bool SemaphoreSet::commutes(const Call& call) const {
 }
 
 bool SemaphoreSet::commutes(const Undo& undo) const {
+  if (!unwoken_.empty()) return false;
   const auto is_its_own = [&](const Entry& entry) {
     return entry.answered && entry.answered->from == undo.origin &&
            undo.list.value_or(entry.answered->subject.undo) == entry.answered->subject.undo;
@@ -183,9 +189,8 @@ bool SemaphoreSet::awaits_counted_sleeper() const {
   const auto is_counted = [&](const Entry& entry) {
     return !entry.answered && sleepers().at(entry.sleeper).counted;
   };
-  return counted_ > 0 && std::ranges::any_of(logs_, [&](const auto& log) {
-           return std::ranges::any_of(log.second, is_counted);
-         });
+  const auto has_counted = [&](const auto& log) { return std::ranges::any_of(log.second, is_counted); };
+  return counted_ > 0 && (!unwoken_.empty() || std::ranges::any_of(logs_, has_counted));
 }
 
 std::vector<SemaphoreSet::Owed> SemaphoreSet::take_due() {
@@ -225,6 +230,8 @@ void SemaphoreSet::close_if_settled(Groups::Id group, const StepContext& context
   if (!log.empty()) return;
   logs_.erase(group);
   groups_.untie(group);
+  Candidates none;
+  wake(none, context);
 }
 
 void SemaphoreSet::on_claim(Ticket ticket, const StepContext& context) {
@@ -288,6 +295,7 @@ void SemaphoreSet::decide_again(Groups::Id group, size_t kept, const StepContext
   std::erase_if(log, lapsed);
   commit(log, context);
 
+  window_ = replay.empty() ? kWindowAfterLapse : SIZE_MAX;  // a post must follow all the waking before it
   on_return(context);
   for (const Call& call : replay) {
     KS_PROBE("sysv: a semop is replayed after a lapse");
@@ -297,6 +305,7 @@ void SemaphoreSet::decide_again(Groups::Id group, size_t kept, const StepContext
     commit(log, context);
     wake_after(call, context);
   }
+  window_ = kWindow;
   close_if_settled(group, context);
   for (Ticket ticket : cancelled) end_if_interrupted(ticket, context);
 }

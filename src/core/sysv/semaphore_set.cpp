@@ -110,8 +110,10 @@ int SemaphoreSet::refusal(const Call& call) const {
 void SemaphoreSet::operate(Call call, const StepContext& context) {
   // Linux opens the list before any check, and a list's end sets sem_otime.
   if (std::ranges::any_of(ops_of(call), [](const SemOp& op) { return (op.flags & SEM_UNDO) != 0; })) {
-    if (!context.step.admits(header.cuid) && semaphores_.needs_memory_to_undo(call))
+    if ((!context.step.admits(call.subject.credentials.uid) && semaphores_.opens_list(call)) ||
+        (!context.step.admits(header.cuid) && semaphores_.reaches_far(call))) {
       return context.reply(call, -ENOMEM);
+    }
     semaphores_.open_undo_list(call);
   }
   if (const int error = refusal(call)) return context.reply(call, -error);
@@ -310,12 +312,21 @@ void SemaphoreSet::wake_after(std::span<const uint16_t> changed, const StepConte
 }
 
 void SemaphoreSet::wake(Candidates& candidates, const StepContext& context) {
-  while (!candidates.empty()) {
+  candidates.merge(unwoken_);
+  unwoken_.clear();
+  for (size_t offered = 0; !candidates.empty();) {
+    if (offered >= window_) {
+      KS_PROBE("sysv: a waking pauses");
+      return unwoken_.swap(candidates);
+    }
     const auto [ticket, line] = *candidates.begin();
     candidates.erase(candidates.begin());
     if (!may_end_some(line)) continue;
-    if (line.second == Need::Overflow) leave_convoy(ticket);
-    if (try_sleeper(ticket, context)) stir(sleeper(ticket).call, candidates, context);
+    if (waits_.contains(ticket) && !sleeper(ticket).has_offer()) {  // it may have left during a pause
+      if (line.second == Need::Overflow) leave_convoy(ticket);
+      if (try_sleeper(ticket, context)) stir(sleeper(ticket).call, candidates, context);
+      if (sleeper(ticket).has_offer()) offered += ops_of(sleeper(ticket).call).size();
+    }
     nominate(line, ticket + 1, candidates);
   }
 }

@@ -20,6 +20,9 @@ bool concerns_one_semaphore(const Control& control);
 // While a group has a log its values are provisional, and only posts to them may run, or takes of what no
 // sleeper wants. They join the log, and the posts are replayed if an offer lapses.
 //
+// A step offers only so much. It leaves the rest of its waking until a log closes, and meanwhile nothing
+// runs.
+//
 // A wait for zero changes no value, so it needs no log. Its offer is firm, and only its pid is in doubt.
 class SemaphoreSet final : public WaitingRoom {
  public:
@@ -42,6 +45,7 @@ class SemaphoreSet final : public WaitingRoom {
 
   uint64_t size() const { return semaphores_.size(); }
   int64_t footprint() const { return semaphores_.footprint(); }
+  const Semaphores& semaphores() const { return semaphores_; }
   bool has_offers() const { return !logs_.empty(); }
   size_t doubts() const { return logs_.size() + zero_offers_.size(); }
 
@@ -63,6 +67,7 @@ class SemaphoreSet final : public WaitingRoom {
   // In semaphore_witnesses.cpp. `spend` counts the questions for demands that do not bind.
   Demand demand(const Call& call, const StepContext& context) const;
   Demand demand(const Origin& from, const Update& interrupt) const;
+  Demand demand(const Undo& undo) const;
   Demand demand_after(const Undo& undo) const;
   Demand note_withdrawal(const Origin& from, CallId call, Ticket arrived);
   void spend(uint32_t questions, const StepContext&) {
@@ -85,7 +90,7 @@ class SemaphoreSet final : public WaitingRoom {
   Header header;
 
   KS_FIELDS(static_cast<WaitingRoom&>(*this), header, semaphores_, otime_, waits_, lines_, wants_, convoys_,
-            stakes_, groups_, logs_, zero_offers_, counted_, owed_, spare_questions_, fragile_end_,
+            stakes_, groups_, logs_, zero_offers_, unwoken_, counted_, owed_, spare_questions_, fragile_end_,
             ends_in_doubt_)
 
  private:
@@ -147,6 +152,10 @@ class SemaphoreSet final : public WaitingRoom {
   static constexpr uint32_t kFirstSpareQuestions = 16;
   static constexpr uint32_t kSpareQuestionsAfterGetpid = 256;
 
+  // How many ops one waking may offer. Lapses come in crowds, and each takes back what the last one offered.
+  static constexpr size_t kWindow = 4096;
+  static constexpr size_t kWindowAfterLapse = 32;
+
   bool in_doubt(const Call& call) const override;
   void on_claim(Ticket ticket, const StepContext& context) override;
   void on_lapse(const StepContext& context) override;
@@ -202,8 +211,12 @@ class SemaphoreSet final : public WaitingRoom {
   std::vector<Witness> witnesses_of(const Call& call, const Control& control,
                                     const StepContext& context) const;
   Reliance reliance_of(const Call& call) const;
+  Reliance reliance_of_sleep(std::span<const SemOp> ops, const ListName& own) const;
+  void visit_groups(std::span<const SemOp> ops, absl::FunctionRef<void(uint16_t number)> visit) const;
   Reliance reliance_on_sleepers(std::span<const SemOp> ops, const ListName& own) const;
   bool is_fragile(uint16_t number, int64_t before, int64_t change, Exposure exposure) const;
+  std::vector<SemOp> ops_to_undo(const Undo& undo) const;
+  bool depends_on_order(const Undo& undo) const;
   void check_order(const Undo& undo);
 
   Semaphores semaphores_;
@@ -217,6 +230,8 @@ class SemaphoreSet final : public WaitingRoom {
   Groups groups_;
   std::map<Groups::Id, Log> logs_;
   absl::btree_set<Ticket> zero_offers_;  // sleepers
+  Candidates unwoken_;                   // only while there are logs
+  size_t window_ = kWindow;              // another only within a step
   uint32_t counted_ = 0;                 // sleepers
   std::vector<Owed> owed_;
   uint32_t spare_questions_ = kFirstSpareQuestions;

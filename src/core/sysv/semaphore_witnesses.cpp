@@ -1,7 +1,7 @@
 // Which calls on a set could come out differently if a process had ended or stopped, and who would know.
 //
 // Most semops cannot: whichever holders have died, they succeed, wake the same sleepers and leave the same
-// values. A semop that sleeps needs no witness either, since the undo wakes it. So a lock and its unlock,
+// values. Nor do most that sleep, since the undo wakes them. So a lock and its unlock,
 // and a counter that stays clear of zero, ask nobody.
 
 #include <algorithm>
@@ -33,6 +33,12 @@ Demand SemaphoreSet::demand(const Origin& from, const Update& interrupt) const {
   const Sleeper* blocked = find_sleeper(from, interrupt.call);
   if (blocked == nullptr) return {};
   return {holders_around(ops_of(blocked->call), {from, blocked->call.subject.undo})};
+}
+
+// A holder whose node has crashed ended long before its undo comes. If that node is expelled, it goes first.
+Demand SemaphoreSet::demand(const Undo& undo) const {
+  if (!undo.list || !has_list(undo) || !depends_on_order(undo)) return {};
+  return {others(undo.origin, holders_around(ops_to_undo(undo), semaphores_.name_of(undo)))};
 }
 
 Demand SemaphoreSet::demand_after(const Undo& undo) const {
@@ -127,13 +133,41 @@ SemaphoreSet::Reliance SemaphoreSet::reliance_of(const Call& call) const {
     for (const SemOp& earlier : ops.first(index)) before += earlier.number == op.number ? earlier.change : 0;
     const Exposure exposure = semaphores_.exposure(op.number, own);
     const bool blocks = op.change == 0 ? before != 0 : before + op.change < 0;
-    if (blocks && (op.flags & IPC_NOWAIT) == 0 && call.interrupted == 0) return Reliance::None;
+    if (blocks && (op.flags & IPC_NOWAIT) == 0 && call.interrupted == 0) return reliance_of_sleep(ops, own);
     fails = blocks || before + op.change > kMaxSemaphoreValue;
     exposed |= exposure.any();
     fragile |= exposure.any() && (fails || is_fragile(op.number, before, op.change, exposure));
   }
   if (fragile || (fails && exposed)) return Reliance::Outcome;
   return std::max(reliance_on_sleepers(ops, own), exposed ? Reliance::Order : Reliance::None);
+}
+
+// A call that began after some ends must not be served by a state that they only passed through. There are
+// such states between opposite undos, before a counted sleeper has enough, and between two sleepers' turns,
+// which only a wait for zero can see.
+SemaphoreSet::Reliance SemaphoreSet::reliance_of_sleep(std::span<const SemOp> ops,
+                                                       const ListName& own) const {
+  Exposure sum;
+  bool has_movers = false;
+  visit_groups(ops, [&](uint16_t number) {
+    const Exposure exposure = semaphores_.exposure(number, own);
+    sum = {sum.rise + exposure.rise, sum.fall + exposure.fall};
+    const auto stake = stakes_.find(number);
+    has_movers |= stake != stakes_.end() && (stake->second.takes > 0 || stake->second.most_posted > 0);
+  });
+  const bool passing = (sum.rise > 0 && sum.fall > 0) || counted_ > 0 || (has_movers && !alters(ops));
+  return sum.any() && passing ? Reliance::Outcome : Reliance::None;
+}
+
+void SemaphoreSet::visit_groups(std::span<const SemOp> ops, absl::FunctionRef<void(uint16_t)> visit) const {
+  absl::btree_set<Groups::Id> seen;
+  for (const SemOp& op : ops) {
+    if (!groups_.is_tied(op.number)) {
+      visit(op.number);
+    } else if (const Groups::Id group = groups_.of(op.number); seen.insert(group).second) {
+      std::ranges::for_each(groups_.members(group), visit);
+    }
+  }
 }
 
 // Whether the change could fail after some undo, be clamped away, or hide a zero from a sleeper.
@@ -162,36 +196,37 @@ SemaphoreSet::Reliance SemaphoreSet::reliance_on_sleepers(std::span<const SemOp>
                          value + exposure.rise + stake.reach > kMaxSemaphoreValue;
     reliance = std::max(reliance, at_risk || counted_ > 0 ? Reliance::Outcome : Reliance::Order);
   };
-  absl::btree_set<Groups::Id> seen;
-  for (const SemOp& op : ops) {
-    if (!groups_.is_tied(op.number)) {
-      consider(op.number);
-    } else if (const Groups::Id group = groups_.of(op.number); seen.insert(group).second) {
-      std::ranges::for_each(groups_.members(group), consider);
-    }
-  }
+  visit_groups(ops, consider);
   return reliance;
 }
 
-// Two ends cannot be ordered by asking, since both have happened. Notes when their order could matter.
-void SemaphoreSet::check_order(const Undo& undo) {
-  const ListName own = semaphores_.name_of(undo);
+std::vector<SemOp> SemaphoreSet::ops_to_undo(const Undo& undo) const {
   std::vector<SemOp> ops;
-  bool fragile = false;
-  for (const uint16_t number : semaphores_.adjusted(undo)) {
-    const auto change = static_cast<int16_t>(semaphores_.adjustment(own, number));
-    const Exposure exposure = semaphores_.exposure(number, own);
-    ops.push_back({number, change});
-    fragile |= (change > 0 ? exposure.fall : exposure.rise) > 0 &&
-               is_fragile(number, semaphores_.value(number), change, exposure);
-  }
-  if (ops.empty()) return;
+  for (const uint16_t number : semaphores_.adjusted(undo))
+    ops.push_back({number, static_cast<int16_t>(semaphores_.adjustment(semaphores_.name_of(undo), number))});
+  return ops;
+}
+
+// A sleeper may have called after both ends, even if their own node has put them in order.
+bool SemaphoreSet::depends_on_order(const Undo& undo) const {
+  const ListName own = semaphores_.name_of(undo);
+  const std::vector<SemOp> ops = ops_to_undo(undo);
+  const auto meets_opposite = [&](const SemOp& op) {
+    const Exposure exposure = semaphores_.exposure(op.number, own);
+    return (op.change > 0 ? exposure.fall : exposure.rise) > 0 &&
+           is_fragile(op.number, semaphores_.value(op.number), op.change, exposure);
+  };
+  return std::ranges::any_of(ops, meets_opposite) || reliance_on_sleepers(ops, own) == Reliance::Outcome;
+}
+
+// Two ends that are both reported cannot be ordered by asking. Notes when their order could matter.
+void SemaphoreSet::check_order(const Undo& undo) {
+  if (semaphores_.adjusted(undo).empty()) return;
   if (fragile_end_ > undo.vouched) {
     KS_PROBE("sysv: two ends may have been applied out of order");
     ends_in_doubt_ = true;
   }
-  // A sleeper may have called after both ends, even if their own node has put them in order.
-  if (fragile || reliance_on_sleepers(ops, own) == Reliance::Outcome) fragile_end_ = undo.arrived;
+  if (depends_on_order(undo)) fragile_end_ = undo.arrived;
 }
 
 }  // namespace keyspan::sysv

@@ -73,25 +73,31 @@ bool Semaphores::adjust(const ListName& name, uint16_t number, int32_t change) {
   return fits;
 }
 
-// As on Linux, a list is paid for in full when it is opened, so giving back a lock never needs memory.
 int64_t Semaphores::footprint() const {
-  constexpr size_t kBytesPerList = 160;
   constexpr size_t kBytesPerWatch = 48;
   return static_cast<int64_t>(size() * (sizeof(uint16_t) + sizeof(int32_t)) +
-                              watches_.size() * kBytesPerWatch +
-                              lists_.size() * (kBytesPerList + size() * sizeof(int16_t)));
+                              watches_.size() * kBytesPerWatch);
 }
 
-bool Semaphores::needs_memory_to_undo(const Call& call) const {
+// As on Linux, a list is paid for in full when it is opened, so giving back a lock never needs memory.
+int64_t Semaphores::list_bytes(Uid opener) const {
+  constexpr size_t kBytesPerList = 160;
+  const auto lists = openers_.find(opener);
+  if (lists == openers_.end()) return 0;
+  return static_cast<int64_t>(lists->second * (kBytesPerList + size() * sizeof(int16_t)));
+}
+
+bool Semaphores::reaches_far(const Call& call) const {
   constexpr size_t kFewWatches = 256;
-  return !lists_.contains({call.from, call.subject.undo}) ||
-         std::ranges::any_of(ops_of(call), [&](const SemOp& op) {
-           return (op.flags & SEM_UNDO) != 0 && op.number < size() &&
-                  op.number >= watches_.size() + kFewWatches;
-         });
+  return std::ranges::any_of(ops_of(call), [&](const SemOp& op) {
+    return (op.flags & SEM_UNDO) != 0 && op.number < size() && op.number >= watches_.size() + kFewWatches;
+  });
 }
 
-void Semaphores::open_undo_list(const Call& call) { list_of(call).pid = call.subject.pid; }
+void Semaphores::open_undo_list(const Call& call) {
+  if (opens_list(call)) ++openers_[list_of(call).opener = call.subject.credentials.uid];
+  list_of(call).pid = call.subject.pid;
+}
 
 Semaphores::Attempt Semaphores::attempt(const Call& call) {
   const std::span<const SemOp> ops = ops_of(call);
@@ -182,6 +188,7 @@ std::optional<std::vector<uint16_t>> Semaphores::apply_one(const Undo& undo) {
     watch.in_doubt = in_doubt;
   }
   holding_.erase(list->first);
+  if (const Uid opener = list->second.opener; --openers_.at(opener) == 0) openers_.erase(opener);
   lists_.erase(list);
   return changed;
 }

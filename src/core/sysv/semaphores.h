@@ -77,10 +77,14 @@ class Semaphores {
   // Whatever is signed from now on may follow from a command that arrived then.
   void note_arrival(Ticket arrived) { latest_arrival_ = std::max(latest_arrival_, arrived); }
 
+  // The undo lists are apart from the rest, since each is charged to the user who opened it.
   int64_t footprint() const;
+  int64_t list_bytes(Uid opener) const;
 
   // Whether a call that uses SEM_UNDO would open a list, or reach far beyond all adjustments so far.
-  bool needs_memory_to_undo(const Call& call) const;
+  bool opens_list(const Call& call) const { return !lists_.contains({call.from, call.subject.undo}); }
+  bool reaches_far(const Call& call) const;
+  const absl::btree_map<Uid, uint32_t>& openers() const { return openers_; }
 
   // Must come before the first attempt of a call that uses SEM_UNDO.
   void open_undo_list(const Call& call);
@@ -106,14 +110,15 @@ class Semaphores {
   bool has_list(const Undo& undo) const { return find_list(undo) != lists_.end(); }
   ListName name_of(const Undo& undo) const { return find_list(undo)->first; }  // requires has_list
 
-  KS_FIELDS(values_, pids_, reserved_, lists_, holding_, watches_, latest_arrival_)
+  KS_FIELDS(values_, pids_, reserved_, lists_, openers_, holding_, watches_, latest_arrival_)
 
  private:
   struct Adjustments {
     int32_t pid = 0;
+    Uid opener = 0;
     absl::btree_map<uint16_t, int16_t> by_number;  // none is zero
 
-    KS_FIELDS(pid, by_number)
+    KS_FIELDS(pid, opener, by_number)
   };
   using Lists = absl::btree_map<ListName, Adjustments>;
 
@@ -138,8 +143,9 @@ class Semaphores {
   std::vector<int32_t> pids_;
   absl::btree_set<std::pair<uint16_t, Ticket>> reserved_;
   Lists lists_;
-  absl::btree_set<ListName> holding_;  // the lists that have adjustments
-  std::vector<Watch> watches_;         // up to the highest semaphore that has had an adjustment
+  absl::btree_map<Uid, uint32_t> openers_;  // how many of them each user has opened
+  absl::btree_set<ListName> holding_;       // the lists that have adjustments
+  std::vector<Watch> watches_;              // up to the highest semaphore that has had an adjustment
   Ticket latest_arrival_ = 0;
 };
 

@@ -201,11 +201,16 @@ class TestCluster {
   std::mt19937_64 random;
   bool check_snapshots = true;
   std::map<ShardId, size_t> commands_to;
+  std::map<Uid, int64_t> charged;
+  size_t notices_sent = 0;
+  size_t most_notices_of_a_step = 0;
 
  private:
   struct Recorder final : Step {
     void notify(const Origin& to, Bytes notice) override { sent.emplace_back(to, std::move(notice)); }
+    void charge(Uid user, int64_t bytes) override { charged[user] += bytes; }
     std::vector<std::pair<Origin, Bytes>> sent;
+    std::map<Uid, int64_t> charged;
   };
 
   void step(ShardId shard, const std::function<void(Machine&, Step&)>& take) {
@@ -225,6 +230,9 @@ class TestCluster {
     } else {
       take(*table, original);
     }
+    for (const auto& [user, bytes] : original.charged) charged[user] += bytes;
+    notices_sent += original.sent.size();
+    most_notices_of_a_step = std::max(most_notices_of_a_step, original.sent.size());
     for (auto& [to, notice] : original.sent)
       node(to.incarnation - 1).notices[shard].push_back(std::move(notice));
   }

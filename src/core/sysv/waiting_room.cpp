@@ -7,6 +7,7 @@
 namespace keyspan::sysv {
 
 void WaitingRoom::update(const Origin& from, const Update& update, const StepContext& context) {
+  if (update.verb == Update::Verb::Resume) return resume(from, context);
   auto found = tickets_.find({from, update.call});
   if (found == tickets_.end()) return;
   const Ticket ticket = found->second;
@@ -29,20 +30,42 @@ void WaitingRoom::update(const Origin& from, const Update& update, const StepCon
       if (!current) return;
       KS_PROBE("sysv: a frozen node declines");
       asked.stage = Stage::Paused;
+      if (!asked.offer.firm) pause(from);
       return on_lapse(context);
-    case Update::Verb::Resume:
-      if (asked.stage != Stage::Paused) return;
-      asked.stage = Stage::Asleep;
-      on_return(context);
-      return end_if_interrupted(ticket, context);
     case Update::Verb::Withdraw:
       KS_PROBE("sysv: a dead or stopped sleeper is withdrawn");
       asked.call.interrupted = is_blocked_in_semop(asked, context) ? EINTR : kNeverSlept;
       if (set_back(asked, Stage::Gone)) return on_lapse(context);
       return end_if_interrupted(ticket, context);
+    case Update::Verb::Resume:
     case Update::Verb::Late:
       return;
   }
+}
+
+std::vector<Ticket> WaitingRoom::tickets_of(const Origin& origin) const {
+  std::vector<Ticket> tickets;
+  for (auto at = tickets_.lower_bound({origin, 0}); at != tickets_.end() && at->first.first == origin; ++at)
+    tickets.push_back(at->second);
+  return tickets;
+}
+
+// The node's other sleepers would decline too, each after a new round of offers.
+void WaitingRoom::pause(const Origin& origin) {
+  for (Ticket ticket : tickets_of(origin)) {
+    Sleeper& frozen = sleeper(ticket);
+    if (!frozen.counted &&
+        (frozen.stage == Stage::Asleep || (frozen.stage == Stage::Offered && !frozen.offer.firm)))
+      frozen.stage = Stage::Paused;
+  }
+}
+
+void WaitingRoom::resume(const Origin& origin, const StepContext& context) {
+  std::vector<Ticket> thawed = tickets_of(origin);
+  std::erase_if(thawed, [&](Ticket ticket) { return sleeper(ticket).stage != Stage::Paused; });
+  for (Ticket ticket : thawed) sleeper(ticket).stage = Stage::Asleep;
+  if (!thawed.empty()) on_return(context);
+  for (Ticket ticket : thawed) end_if_interrupted(ticket, context);
 }
 
 const WaitingRoom::Sleeper* WaitingRoom::find_sleeper(const Origin& from, CallId call) const {
@@ -51,10 +74,7 @@ const WaitingRoom::Sleeper* WaitingRoom::find_sleeper(const Origin& from, CallId
 }
 
 void WaitingRoom::set_standing(const Origin& origin, Standing standing, const StepContext& context) {
-  std::vector<Ticket> affected;
-  for (auto at = tickets_.lower_bound({origin, 0}); at != tickets_.end() && at->first.first == origin; ++at) {
-    affected.push_back(at->second);
-  }
+  const std::vector<Ticket> affected = tickets_of(origin);
   if (affected.empty()) return;
   if (standing == Standing::Trusted) {
     on_return(context);

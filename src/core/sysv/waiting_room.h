@@ -94,6 +94,9 @@ class WaitingRoom {
   // Takes away the sleeper's offer, if it has one, and says whether it did.
   static bool set_back(Sleeper& sleeper, Stage stage);
 
+  std::vector<Ticket> tickets_of(const Origin& origin) const;
+  void pause(const Origin& origin);
+  void resume(const Origin& origin, const StepContext& context);
   bool is_blocked_in_semop(const Sleeper& sleeper, const StepContext& context) const;
 
   std::map<Ticket, Sleeper> sleepers_;

@@ -1,0 +1,14 @@
+# A wait for zero saw a zero that was gone before it began
+
+Found by the model tester of calls. A lock's holder died during a short cut, with another process asleep for the lock. A third saw the death and
+then waited for zero. The undo arrived last, and the wait returned 0, though on Linux the sleeper had held the lock since the death.
+
+## Cause
+A call that would sleep asked no witness, since the undo would wake it. That is wrong if the undo passes through a state that serves it.
+
+## Fix
+A call asks before it sleeps if there can be such a state: it waits for zero beside sleepers that change the value, the holders' adjustments
+have both signs, or a counted sleeper is ahead of it. Those calls take a round trip more to fall asleep.
+
+## Tests
+`Witnesses.AWaitForZeroThatFollowsAnEndMissesTheZeroThatItPassedThrough` and `Witnesses.ATakeThatFollowsTwoEndsMissesTheUnitBetweenThem`.

@@ -1,0 +1,30 @@
+// Who pays for the memory of an undo list.
+
+#include "sysv/test_cluster.h"
+
+namespace keyspan::sysv {
+namespace {
+
+TEST(UndoCharge, AListCostsItsOpenerAndNotTheSetsCreator) {
+  constexpr Uid kStranger = 4001;
+  TestCluster c;
+  const int32_t set = make(c, Kind::Set, 1000);
+  const int64_t creators = c.charged[0];
+  for (const bool removes : {false, true}) {
+    Thread& stranger = c.spawn(1);
+    stranger.subject.credentials = {.uid = kStranger, .gid = kStranger};
+    c.begin(stranger, Operate{set, {{0, 1, SEM_UNDO}}});
+    c.settle();
+    EXPECT_EQ(stranger.value(), -EACCES);
+    EXPECT_EQ(c.charged[0], creators);
+    EXPECT_GT(c.charged[kStranger], 2000);
+
+    removes ? void(c.call(0, control(Kind::Set, set, IPC_RMID))) : c.exit(stranger);
+    c.settle();
+    EXPECT_EQ(c.charged[kStranger], 0);
+  }
+  EXPECT_EQ(c.charged[0], 0);
+}
+
+}  // namespace
+}  // namespace keyspan::sysv
