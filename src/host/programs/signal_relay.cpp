@@ -71,13 +71,18 @@ void SignalRelay::run_next(int32_t pid) {
       finish_first(sender, error);
       continue;
     }
-    sender.watch = loop_.watch(sender.pidfd.get(), EPOLLIN, [this, pid, &sender](uint32_t) {
-      sender.watch = {};
-      // If the node is losing its programs, the next try says so.
-      if (const std::optional<int> error = reap(sender.pidfd)) finish_first(sender, *error);
-      run_next(pid);
-    });
-    return;
+    try {
+      sender.watch = loop_.watch(sender.pidfd.get(), EPOLLIN, [this, pid, &sender](uint32_t) {
+        sender.watch = {};
+        // If the node is losing its programs, the next try says so.
+        if (const std::optional<int> error = reap(sender.pidfd)) finish_first(sender, *error);
+        run_next(pid);
+      });
+      return;
+    } catch (const std::exception&) {  // the kernel has no room for another watch
+      os::send_signal(sender.pidfd.get(), SIGKILL);
+      finish_first(sender, reap(sender.pidfd).value_or(EAGAIN));
+    }
   }
   senders_.erase(pid);
 }
