@@ -440,3 +440,29 @@ def test_a_sleeper_takes_nothing_while_its_core_is_written(world, kind, tmp_path
     assert victim.result() == "ended"
     for core in tmp_path.glob("core*"):
         core.unlink()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: late-semop")
+@pytest.mark.parametrize("machines", ["cluster"], indirect=True)
+def test_a_take_on_its_way_takes_no_later_post(world):
+    take, give, left = taking(world, "value")
+    with world.slow(seconds=0.2):
+        world.victim.begin(take)
+        world.victim.await_call()
+        time.sleep(0.02)
+        world.victim.kill()
+        assert world.observer(give) == 0
+    assert world.spawn(VICTIM)(left) == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: two-ends-order")
+@pytest.mark.parametrize("machines", ["cluster"], indirect=True)
+def test_two_ends_on_two_nodes_keep_their_order(world):
+    id, giver = world.set(0), world.spawn(1)
+    assert giver(f"semop({id}, (0, 1, UNDO))") == 0
+    assert world.victim(f"semop({id}, {HOLD})") == 0
+    with world.slow(seconds=0.2):
+        world.victim.kill()
+        select.select([world.victim.pidfd], [], [])
+        giver.kill()
+    assert world.observer(f"semctl({id}, GETVAL)") == 0
