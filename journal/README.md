@@ -36,6 +36,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [clang-tsan-dies](clang-tsan-dies.md) | A program with its own ThreadSanitizer died before main |
 | [clear-pages-still-sigbus](clear-pages-still-sigbus.md) | Cleared pages went on giving SIGBUS for minutes |
 | [cpu-limit-kills-job](cpu-limit-kills-job.md) | ulimit -t killed a job whose processes were all far below it |
+| [crash-undo-order](crash-undo-order.md) | A crashed machine's undo came after that of a later exit |
 | [cut-off-unlock](cut-off-unlock.md) | A cut-off node's unlock returned 0 |
 | [dead-council-name-blocks-start](dead-council-name-blocks-start.md) | No agent could start once a dead council machine's name was gone |
 | [dead-rack-no-undo](dead-rack-no-undo.md) | A dead rack's undo was never applied if it held most of the nodes |
@@ -70,8 +71,11 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [inline-calls-keep-eintr](inline-calls-keep-eintr.md) | A dynamic program's inline calls gave EINTR again and again |
 | [ipcrm-splits-named-lock](ipcrm-splits-named-lock.md) | ipcrm -a unlinked named semaphores |
 | [key-owned-by-user](key-owned-by-user.md) | The agent accepted a cluster key that an ordinary user owned |
+| [kill-eagain](kill-eagain.md) | kill gave EAGAIN while the target's node lost its programs |
+| [kill-hits-other-node](kill-hits-other-node.md) | A node that ran out of pids killed another node's processes |
 | [late-request](late-request.md) | A request that came after its segment's free aborted the agent |
 | [late-space-removal](late-space-removal.md) | A read-only `space list` destroyed messages sent since a recovery |
+| [late-zero](late-zero.md) | A wait for zero saw a zero that was gone before it began |
 | [listing-stalls-agent](listing-stalls-agent.md) | Listing many objects froze or expelled the node |
 | [lost-list-hides-segments](lost-list-hides-segments.md) | A long list of lost pages left whole segments out |
 | [lost-wakeup](lost-wakeup.md) | A futex sleeper on another node was never woken |
@@ -80,11 +84,15 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [moved-process-unfenced](moved-process-unfenced.md) | A process that changed cgroup ran on after its undo was applied |
 | [named-semaphore-splits](named-semaphore-splits.md) | Dynamic programs without the shim each took one named semaphore |
 | [narrow-path-flaps](narrow-path-flaps.md) | A path that dropped large packets was left and retaken for ever |
+| [nested-run-kills-server](nested-run-kills-server.md) | Ending a nested run as it started killed earlier runs' programs |
 | [new-advice](new-advice.md) | Newer advice removed nothing, or never returned |
 | [new-node-looks-dead](new-node-looks-dead.md) | A node that was cut off for a moment said that a live process did not exist |
 | [own-exit-late-call](own-exit-late-call.md) | A dead process's msgrcv took a message that was sent after its end |
 | [pinned-read-only-attachment](pinned-read-only-attachment.md) | A process whose read-only attachment was pinned read old data |
+| [privileged-programs-refused](privileged-programs-refused.md) | Privileged programs lost their real user and their capabilities |
+| [proc-descriptor-stale](proc-descriptor-stale.md) | An open /proc/PID of another node said "alive" for ever |
 | [read-costs-memory](read-costs-memory.md) | Reading unwritten pages used up the owner's memory for good |
+| [refused-undo-charged](refused-undo-charged.md) | Refused SEM_UNDO calls used up the memory of the set's owner |
 | [release-beside-pipe](release-beside-pipe.md) | A release went ahead without a page that the kernel held for I/O |
 | [released-pages](released-pages.md) | A crash lost pages that a program had finished and announced |
 | [remove-large-segments](remove-large-segments.md) | Removing many large segments hung the cluster |
@@ -94,6 +102,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [run-changes-credentials](run-changes-credentials.md) | keyspan run changed its caller's effective ids |
 | [run-returns-unsaved](run-returns-unsaved.md) | `keyspan run` and `shmdt` returned with pages unsaved |
 | [sem-open-few-descriptors](sem-open-few-descriptors.md) | Short of descriptors, sem_open made a second semaphore |
+| [sender-in-proc](sender-in-proc.md) | A process that signalled another node looked dead there |
 | [setuid-enter-drops-setarch](setuid-enter-drops-setarch.md) | keyspan run turned address randomization back on |
 | [shmat-ignores-sigterm](shmat-ignores-sigterm.md) | SIGTERM did not end a shmat whose home was out of reach |
 | [sigcont-lost](sigcont-lost.md) | SIGTSTP and then SIGCONT left a sleeper stopped |
@@ -113,6 +122,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [stop-ignores-run-dir](stop-ignores-run-dir.md) | With `run_dir` set, a stop moved no shard |
 | [stuck-probe](stuck-probe.md) | A finished result stayed unsaved beside a counter |
 | [stuck-program-holds-node](stuck-program-holds-node.md) | One program on a hung disk kept its node out of the cluster |
+| [task-hook-too-late](task-hook-too-late.md) | A batch task's libraries started outside Keyspan |
 | [tcp-block-starves-map](tcp-block-starves-map.md) | One blocked connection kept a node on an old map for ever |
 | [tcp-block-stops-council](tcp-block-stops-council.md) | One blocked connection and one crash stopped the council |
 | [tcp-wall-never-expelled](tcp-wall-never-expelled.md) | A node whose TCP was blocked was never expelled while small calls went on |
@@ -126,6 +136,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [voter-in-wrong-rack](voter-in-wrong-rack.md) | A drained voter's seat went to a rack that already had one |
 | [wake-kills-agent](wake-kills-agent.md) | A futex wake between incarnations crashed the agent |
 | [wake-waits-for-lease](wake-waits-for-lease.md) | After a crash, `FUTEX_WAKE` waited for the lease |
+| [wake-wide-sleepers](wake-wide-sleepers.md) | One post to thousands of wide semops hung an agent |
 | [walled-node-gets-shards](walled-node-gets-shards.md) | A node whose TCP was blocked was expelled, and then given shards again |
 | [warden-stopped-while-frozen](warden-stopped-while-frozen.md) | A warden that was stopped during a freeze left its programs frozen for ever |
 | [warning-in-data-file](warning-in-data-file.md) | A warning overwrote a daemon's data file |

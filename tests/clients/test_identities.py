@@ -119,7 +119,7 @@ class TestANodeWithNoPidsLeft:
         bystander.communicate()
         assert ask(parent, f"kill(9, {pid}) && wait && $?") == "9"
 
-    @pytest.mark.xfail(strict=True, reason="only the node that gave out the pid knows that two processes have it")
+    @pytest.mark.xfail(strict=True, reason="known issue: kill-hits-other-node")
     def test_a_third_nodes_signal_for_a_shared_pid_is_refused(self, cluster, twins):
         assert cluster.run(2, ["sh", "-c", f"kill {twins[0]}"], check=False).returncode != 0
 
