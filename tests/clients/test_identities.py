@@ -70,9 +70,10 @@ def test_open_entries_do_not_pass_to_the_pids_next_owner(cluster, onlooker):
                 assert ask(holder).split() == ["ESRCH"] * 3
 
 
-def test_a_descriptor_that_came_across_an_exec_knows_of_the_end(cluster):
+@pytest.mark.parametrize("entry", ["stat", "status", pytest.param("comm", marks=pytest.mark.xfail(strict=True, reason="known issue: proc-descriptor-stale"))])
+def test_a_descriptor_that_came_across_an_exec_knows_of_the_end(cluster, entry):
     with cluster.start(1, NAMED, **PIPES) as watched:
-        script = f"exec 3</proc/{watched.stdout.readline().strip()}/status; echo open; read line; cat <&3 2>&1"
+        script = f"exec 3</proc/{watched.stdout.readline().strip()}/{entry}; echo open; read line; cat <&3 2>&1"
         with cluster.start(0, ["sh", "-c", script], **PIPES) as shell:
             assert shell.stdout.readline() == "open\n"
             watched.communicate()
