@@ -118,6 +118,30 @@ TEST_P(PlacingOn, AJoinMovesLittleMoreThanTheNewShare) {
   EXPECT_LE(imbalance(), 1);
 }
 
+// A segment's consecutive megabytes are on consecutive shards.
+TEST_F(Placing, NeighbouringShardsStayApartWhenEveryNodeIsRestarted) {
+  constexpr size_t kRun = 200;
+  for (const int nodes : {3, 5, 8}) {
+    map_ = {};
+    start(nodes);
+    for (const auto& [node, member] : ClusterMap(map_).members) {
+      map_.members[node].draining = true;
+      settle();
+      map_.members.erase(node);
+      join(1);
+      settle();
+    }
+    size_t most = 0;
+    for (size_t from = map_.settings.object_shards; from + kRun <= map_.shards.size(); ++from) {
+      std::map<NodeId, size_t> seats;
+      for (size_t shard = from; shard < from + kRun; ++shard) {
+        for (const NodeId node : map_.shards[shard].chain) most = std::max(most, ++seats[node]);
+      }
+    }
+    EXPECT_LE(most, kRun * map_.settings.copies / nodes * 5 / 4) << nodes;
+  }
+}
+
 TEST_P(PlacingOn, ACrashAndAReturnEachMoveOneShare) {
   start(GetParam());
   const size_t seats = seats_of(first());
