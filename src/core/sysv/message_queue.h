@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "base/debris.h"
 #include "sysv/type_index.h"
 #include "sysv/waiting_room.h"
 
@@ -39,7 +40,7 @@ class MessageQueue final : public WaitingRoom {
 
   Header header;
 
-  KS_FIELDS(static_cast<WaitingRoom&>(*this), header, capacity_, messages_, held_, offered_, reserved_, free_,
+  KS_FIELDS(static_cast<WaitingRoom&>(*this), header, capacity_, messages_.contents(), held_, offered_, reserved_, free_,
             in_doubt_, deliveries_, receivers_, reaches_, senders_, sender_sizes_, invited_, sent_, received_)
 
  private:
@@ -119,7 +120,7 @@ class MessageQueue final : public WaitingRoom {
   void invite_senders(const StepContext& context);
 
   uint64_t capacity_ = 0;
-  absl::btree_map<Ticket, Message> messages_;
+  Piecemeal<absl::btree_map<Ticket, Message>> messages_;
   Load held_;           // all of messages_
   Load offered_;        // the part of it that is offered
   Load reserved_;       // what the invited senders will bring

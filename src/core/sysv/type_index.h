@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "base/debris.h"
 #include "sysv/protocol.h"
 
 namespace keyspan::sysv {
@@ -20,13 +21,13 @@ class TypeIndex {
   // match.
   std::optional<Ticket> select(const Receive& receive, Ticket arrival = UINT64_MAX) const;
 
-  KS_FIELDS(by_type_, oldest_)
+  KS_FIELDS(by_type_.contents(), oldest_.contents())
 
  private:
   std::optional<Ticket> oldest_of(int64_t type) const;
 
-  absl::btree_set<std::pair<int64_t, Ticket>> by_type_;
-  absl::btree_set<std::pair<Ticket, int64_t>> oldest_;  // of each type
+  Piecemeal<absl::btree_set<std::pair<int64_t, Ticket>>> by_type_;
+  Piecemeal<absl::btree_set<std::pair<Ticket, int64_t>>> oldest_;  // of each type
 };
 
 }  // namespace keyspan::sysv

@@ -77,13 +77,14 @@ bool Agent::poll() {
   roll_call_.tick();
   orphans_.poll(now);
   memory_watch_.poll(now);
+  debris_.free_a_piece();
   const bool worked = node_.poll();
   loop_.poll_until(node_.eager_until());
   return transport_.flush() || worked;
 }
 
 Time Agent::prepare_to_sleep() {
-  if (incarnation_is_over_) return Time::min();
+  if (incarnation_is_over_ || !debris_.empty()) return Time::min();
   return std::min({node_.next_deadline(), transport_.next_deadline(), roll_call_.next_deadline(),
                    orphans_.next_deadline(), check_leaving_at_, leave_at_, join_by_});
 }

@@ -14,6 +14,7 @@
 #include "agent/remote_kill.h"
 #include "agent/remote_wake.h"
 #include "agent/roll_call.h"
+#include "base/debris.h"
 #include "devices/translator.h"
 #include "disk/record_file.h"
 #include "node/node.h"
@@ -87,6 +88,7 @@ class Agent final : public os::Task, node::Host {
   transport::Transport transport_;
   disk::RecordFile disk_;
   pager::Pager pager_;
+  Debris debris_;
   node::Node node_;
   ProcMirror proc_mirror_{loop_, run_dir_};
   RemoteKill remote_kill_{node_, proc_mirror_, server_, warden_};
