@@ -1,13 +1,13 @@
 #pragma once
 
-// Where an object lives. id = sequence << kSlotBits | slot, and slot = local index * object shards + shard.
+// Where an object lives. As on Linux, id = sequence << kSlotBits | slot. Ids and slots both end in the shard.
 
 #include "model/settings.h"
 #include "sysv/call.h"
 
 namespace keyspan::sysv {
 
-inline constexpr int kSlotBits = 18;
+inline constexpr int kSlotBits = 15;
 inline constexpr uint32_t kSlotCount = 1U << kSlotBits;
 inline constexpr uint32_t kSequenceCount = 1U << (31 - kSlotBits);
 
@@ -17,6 +17,7 @@ inline constexpr ShardId kCensusShard = 0;
 inline constexpr ShardId kDeviceNumbersShard = 0;
 inline constexpr ShardId kSpacesShard = 0;
 
+// In a crowded shard, an object may be in another; see Slots.
 inline uint32_t slot_of(int32_t id) { return static_cast<uint32_t>(id) % kSlotCount; }
 
 // Also takes a slot, and gives some shard for an invalid id.

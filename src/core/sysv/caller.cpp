@@ -10,6 +10,7 @@
 #include "base/overloaded.h"
 #include "base/probe.h"
 #include "sysv/address.h"
+#include "sysv/census.h"
 #include "sysv/rules.h"
 #include "sysv/space_sweep.h"
 
@@ -138,8 +139,8 @@ void Caller::send_home(Invoke invoke) {
   Pending& pending = calls_.at(invoke.id);
   const ShardId home = home_of(invoke);
   if (const auto* control = std::get_if<Control>(&invoke.request);
-      control != nullptr && control->command == IPC_RMID)
-    private_homes_.on_removal(home);
+      control != nullptr && control->command == IPC_RMID && control->kind != Kind::Segment)
+    private_homes_.on_removal(control->kind, home);  // a segment outlives its removal
   // Others may be riding with a Get.
   const bool is_void = pending.withdrawn && !std::holds_alternative<Get>(invoke.request);
   invoke.interrupted = is_void ? kAbandoned : pending.interrupted;
@@ -150,7 +151,7 @@ void Caller::send_home(Invoke invoke) {
 ShardId Caller::home_of(const Invoke& invoke) {
   const auto* get = std::get_if<Get>(&invoke.request);
   if (get == nullptr) return shard_of_id(settings_, target_of(invoke.request).id);
-  if (get->key == IPC_PRIVATE) return private_homes_.choose();
+  if (get->key == IPC_PRIVATE) return private_homes_.choose(get->kind);
   return shard_of_key(settings_, get->kind, get->key, invoke.subject.credentials.space);
 }
 
@@ -385,6 +386,7 @@ void Caller::on_verdict(CallId call, const Verdict& verdict) {
     Admit admit = recounted.creation->admit;
     admit.tallies.insert(admit.tallies.end(), tallies.begin(), tallies.end());
     admit.recounted = true;
+    admit.lasting = lasting_usage(std::exchange(recounted.creation->recount, tallies), tallies);
     submit(recounted, recounted.creation->census, std::move(admit));
   });
 }

@@ -153,6 +153,7 @@ class Caller final : public ShardClient {
     Admit admit;
     ShardId census = kCensusShard;
     uint32_t homes_lost = 0;
+    std::vector<Tally> recount;  // the last
   };
 
   struct Pending {

@@ -21,22 +21,37 @@ Usage standard_loan(const Usage& limit, uint32_t shards) {
   return objects == 0 ? Usage() : Usage{objects, limit.units / 2 / shards};
 }
 
+Usage lasting_usage(const std::vector<Tally>& earlier, const std::vector<Tally>& later) {
+  absl::btree_map<std::pair<ShardId, Epoch>, Usage> made;
+  for (const Tally& tally : earlier) made[{tally.shard, tally.birth}] = tally.made;
+  Usage lasting;
+  for (const Tally& tally : later) {
+    const Usage before = made[{tally.shard, tally.birth}];
+    const auto old = [&](uint64_t Usage::* part) {
+      return tally.usage.*part - std::min(tally.usage.*part, tally.made.*part - before.*part);
+    };
+    lasting = lasting + Usage{old(&Usage::objects), old(&Usage::units)};
+  }
+  return lasting;
+}
+
 Verdict Census::admit(const Admit& admit, WallTime now) {
   if (accounts_.empty() && !ignorant_) {
     for (ShardId shard = 0; shard < shards_; ++shard)
       accounts_[shard].allowance = standard_loan(limit_, shards_);
   }
   for (const Tally& tally : admit.tallies) learn(tally);
+  Usage certain;
   if (admit.recounted) {
-    write_off_loans_to_the_lost(admit.tallies);
+    certain = admit.lasting + write_off_the_lost(admit.tallies);
     ignorant_ = false;
   }
 
   const Usage cost{1, admit.units};
-  const auto [used, bound] = totals();
+  const Usage bound = upper_bound();
   if (ignorant_ || !(bound + cost).fits(limit_)) {
     KS_PROBE("sysv: the census is at a limit");
-    if (admit.recounted && !(used + cost).fits(limit_)) return {Verdict::Outcome::Refused};
+    if (admit.recounted && !(certain + cost).fits(limit_)) return {Verdict::Outcome::Refused};
     recalled_at_ = now;
     return {Verdict::Outcome::Recount};
   }
@@ -66,28 +81,32 @@ void Census::learn(const Tally& tally) {
   account.allowance = tally.allowance;
 }
 
-// Only a lost shard is missing from a recount. It is born again with no allowance.
-void Census::write_off_loans_to_the_lost(const std::vector<Tally>& recount) {
+// Only a lost shard is missing from a recount. It is born again with no allowance. Returns what such shards
+// may have held, which counts until then.
+Usage Census::write_off_the_lost(const std::vector<Tally>& recount) {
   absl::btree_set<ShardId> counted;
   for (const Tally& tally : recount | std::views::drop(1)) counted.insert(tally.shard);
+  Usage held;
   for (auto& [shard, account] : accounts_) {
     if (counted.contains(shard)) continue;
     account.allowance = {};
-    for (auto& [ticket, grant] : account.grants) grant.loan = {};
-  }
-}
-
-Census::Totals Census::totals() const {
-  Totals totals;
-  for (const auto& [shard, account] : accounts_) {
-    totals.used = totals.used + account.usage;
-    totals.bound = totals.bound + Usage::larger(account.usage, account.allowance);
-    for (const auto& [ticket, grant] : account.grants) {
-      totals.used = totals.used + Usage{1, grant.units};
-      totals.bound = totals.bound + Usage{1, grant.units} + grant.loan;
+    held = held + account.usage;
+    for (auto& [ticket, grant] : account.grants) {
+      grant.loan = {};
+      held = held + Usage{1, grant.units};
     }
   }
-  return totals;
+  return held;
+}
+
+// If every allowance is spent.
+Usage Census::upper_bound() const {
+  Usage bound;
+  for (const auto& [shard, account] : accounts_) {
+    bound = bound + Usage::larger(account.usage, account.allowance);
+    for (const auto& [ticket, grant] : account.grants) bound = bound + Usage{1, grant.units} + grant.loan;
+  }
+  return bound;
 }
 
 }  // namespace keyspan::sysv

@@ -10,12 +10,16 @@ namespace keyspan::sysv {
 // What each shard may use without asking when a space is new, and what the census adds at a time.
 Usage standard_loan(const Usage& limit, uint32_t shards);
 
+// The objects that two surveys, one after the other, have both found, or fewer. A survey's tallies are from
+// different moments, but all these existed at once, between the two.
+Usage lasting_usage(const std::vector<Tally>& earlier, const std::vector<Tally>& later);
+
 // Keeps one space's objects of one kind within the limits, by lending shards allowances out of them.
 //
 // It holds an upper bound on each shard's usage: the larger of the usage and the allowance in the newest
 // tally that it has seen, plus the creations and loans that it has granted and the tally does not yet cover.
 // Nobody reports removals or deaths, so nothing can leak: when the bound is at the limit, the creator recalls
-// the allowances and fetches fresh tallies, and only then can it be refused.
+// the allowances and fetches fresh tallies, and it is refused only for objects that have existed at once.
 class Census {
  public:
   Census() = default;
@@ -47,14 +51,9 @@ class Census {
     KS_FIELDS(birth, version, usage, allowance, grants)
   };
 
-  struct Totals {
-    Usage used;   // at most
-    Usage bound;  // the same, if every allowance is spent
-  };
-
   void learn(const Tally& tally);
-  void write_off_loans_to_the_lost(const std::vector<Tally>& recount);
-  Totals totals() const;
+  Usage write_off_the_lost(const std::vector<Tally>& recount);
+  Usage upper_bound() const;
 
   Usage limit_;
   ShardId shards_ = 0;

@@ -22,7 +22,7 @@ void Gatherer::inspect(const Inspect& inspect, const std::vector<ShardId>& shard
              }
            }
            std::ranges::sort(listing.objects, {}, [](const ObjectStatus& object) {
-             return std::pair(object.kind(), slot_of(object.header.id));
+             return std::tuple(object.kind(), slot_of(object.header.id), object.header.id);
            });
            done(std::move(listing));
          });

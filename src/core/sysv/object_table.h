@@ -105,7 +105,7 @@ class ObjectTable {
       registry->recall_allowance();
     Demand demand;
     if constexpr (kIsSegment) {
-      for (const auto& [slot, entry] : entries_) {
+      for (const auto& [id, entry] : entries_) {
         if (entry.object.header.space == survey.space && (entry.object.header.mode & SHM_DEST) != 0)
           std::ranges::copy(entry.object.sharers(), std::back_inserter(demand.witnesses));
       }
@@ -145,15 +145,15 @@ class ObjectTable {
     if (registry == registries_.end()) return blank_.tally();
     Tally tally = registry->second.tally();
     if constexpr (Object::kKind == Kind::Queue) {
-      for (const auto& [slot, entry] : entries_) {
+      for (const auto& [id, entry] : entries_) {
         if (entry.object.header.space != survey.space) continue;
         tally.messages += entry.object.totals().messages;
         tally.message_bytes += entry.object.totals().bytes;
       }
     } else if constexpr (kIsSegment) {
-      for (const auto& [slot, entry] : entries_) {
+      for (const auto& [id, entry] : entries_) {
         if (survey.lists_segments && entry.object.header.space == survey.space &&
-            entry.object.may_have_pages())
+            (entry.object.header.mode & kNamedSemaphore) == 0 && entry.object.may_have_pages())
           tally.segments.push_back(entry.object.info());
       }
     }
@@ -169,7 +169,7 @@ class ObjectTable {
   }
 
   void list(Lister& lister) const {
-    for (const auto& [slot, entry] : entries_) {
+    for (const auto& [id, entry] : entries_) {
       if (lister.is_crowded()) return;
       bool has_sleepers = false;
       if constexpr (!kIsSegment) has_sleepers = entry.object.has_sleepers();
@@ -193,26 +193,26 @@ class ObjectTable {
   }
 
   Registry::Objects objects(const StepContext& context) {
-    return {[this](uint32_t slot) {
-              const Object& object = entries_.at(slot).object;
+    return {[this](int32_t id) {
+              const Object& object = entries_.at(id).object;
               return std::pair(&object.header, object.size());
             },
             [this, &context](Header header, const Call& call) {
               const std::optional<int32_t> id = slots_.take(header.space);
               if (!id) return -ENOSPC;
               header.id = *id;
-              Entry& entry = entries_[slot_of(header.id)];
+              Entry& entry = entries_[header.id];
               entry.object = make_(call, context);
               entry.object.header = header;
               entry.charge(context);
               return *id;
-            }};
+            },
+            [this](int32_t id) { return slots_.slot(id); }};
   }
 
   Entry* find(int32_t id, bool by_slot) {
-    auto found = entries_.find(slot_of(id));
-    return found != entries_.end() && (by_slot || found->second.object.header.id == id) ? &found->second
-                                                                                        : nullptr;
+    const auto found = entries_.find(by_slot ? slots_.occupant(id).value_or(id) : id);
+    return found != entries_.end() ? &found->second : nullptr;
   }
 
   Entry* find(const Call& call) {
@@ -350,9 +350,9 @@ class ObjectTable {
     }
     if (bury_) bury_(object, context);
     if (Registry* registry = registry_of(object.header.space))
-      registry->free_id(object.header.id, units_of(Object::kKind, object.size()));
+      registry->free_slot(slots_.slot(object.header.id), cost_of(Object::kKind, object.size(), object.header.mode));
     slots_.give_back(object.header.id, object.header.space);
-    entries_.erase(slot_of(object.header.id));
+    entries_.erase(int32_t{object.header.id});
   }
 
   void run(Entry& entry, Call&& call, const StepContext& context) {
@@ -402,7 +402,7 @@ class ObjectTable {
   const Registry blank_;  // what each space starts with
   std::map<SpaceId, Registry> registries_;
   Slots slots_;
-  std::map<uint32_t, Entry> entries_;  // by slot
+  std::map<int32_t, Entry> entries_;  // by id
   Inquiry inquiry_;
   absl::btree_set<int32_t> postponed_;  // objects with an undo that waits for an answer
 };

@@ -38,6 +38,7 @@ struct Tally {
   Ticket version = 0;           // no creation has a later ticket
   std::vector<Ticket> pending;  // creations that wait for the census, ascending
   Usage usage;
+  Usage made;  // since its birth, whether removed or not; wraps round
   Usage allowance;      // up to which it creates without asking
   Ticket recalled = 0;  // it takes no loan with an earlier ticket
   uint32_t highest_slot = 0;
@@ -45,7 +46,7 @@ struct Tally {
   uint64_t message_bytes = 0;
   std::vector<SegmentInfo> segments;  // that have ever been attached
 
-  KS_FIELDS(shard, birth, version, pending, usage, allowance, recalled, highest_slot, messages, message_bytes,
+  KS_FIELDS(shard, birth, version, pending, usage, made, allowance, recalled, highest_slot, messages, message_bytes,
             segments)
 };
 
@@ -129,8 +130,9 @@ struct Admit {
   std::vector<Tally> tallies;
   bool recounted = false;
   SpaceId space = kDefaultSpace;
+  Usage lasting;  // what this recount and the one before have both found
 
-  KS_FIELDS(call, kind, ticket, units, tallies, recounted, space)
+  KS_FIELDS(call, kind, ticket, units, tallies, recounted, space, lasting)
 };
 
 struct Survey {

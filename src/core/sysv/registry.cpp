@@ -3,7 +3,6 @@
 #include <cerrno>
 
 #include "base/probe.h"
-#include "sysv/address.h"
 #include "sysv/census.h"
 #include "sysv/named_semaphore.h"
 #include "sysv/permissions.h"
@@ -13,9 +12,16 @@ namespace keyspan::sysv {
 namespace {
 
 const Get& get_of(const Call& call) { return std::get<Get>(call.request); }
-Usage cost_of(const Get& get) { return {1, units_of(get.kind, get.size)}; }
+Usage cost_of(const Get& get) { return sysv::cost_of(get.kind, get.size, get.flags); }
 
 }  // namespace
+
+// On Linux a named semaphore is a small file, which no System V limit counts.
+Usage cost_of(Kind kind, uint64_t size, uint32_t mode) {
+  const uint64_t units = units_of(kind, size);
+  const bool is_semaphore = kind == Kind::Segment && (mode & kNamedSemaphore) != 0 && units <= 2;
+  return is_semaphore ? Usage() : Usage{1, units};
+}
 
 Registry::Registry(const Birth& birth, const Usage& limit)
     : shard_(birth.shard),
@@ -53,16 +59,16 @@ void Registry::dismiss_rivals(const StepContext& context) const {
   }
 }
 
-void Registry::free_id(int32_t id, uint64_t units) {
-  slots_.erase(slot_of(id));
-  usage_.objects -= 1;
-  usage_.units -= units;
+void Registry::free_slot(uint32_t slot, const Usage& cost) {
+  slots_.erase(slot);
+  usage_.objects -= cost.objects;
+  usage_.units -= cost.units;
   ++version_;
 }
 
 Tally Registry::tally() const {
   Tally tally{shard_, birth_,     version_,  {},
-              usage_, allowance_, recalled_, slots_.empty() ? 0 : *slots_.rbegin()};
+              usage_, made_, allowance_, recalled_, slots_.empty() ? 0 : *slots_.rbegin()};
   for (const auto& [ticket, creation] : creations_) tally.pending.push_back(ticket);
   return tally;
 }
@@ -97,7 +103,8 @@ void Registry::look_up_or_create(Call call, bool permitted, const Objects& objec
   if (!context.step.admits(who.uid)) return context.reply(call, -ENOMEM);
   const int32_t refusal = call.permit ? call.permit->error : 0;
   // If the key's creation is already with the census, a second would count twice for a while.
-  const bool allowed = (usage_ + cost_of(get)).fits(allowance_) && !creation_of_key_.contains(get.key);
+  const Usage cost = cost_of(get);
+  const bool allowed = (cost.objects == 0 || (usage_ + cost).fits(allowance_)) && !creation_of_key_.contains(get.key);
   if (refusal == 0 && !permitted && !allowed) return ask_permit(std::move(call), context);
   context.tell(call.from, call.id,
                Done{.value = refusal != 0 ? -refusal : create(call, objects, context), .created = true});
@@ -128,9 +135,11 @@ int32_t Registry::create(const Call& call, const Objects& objects, const StepCon
   const int32_t id = objects.create(
       {get.key, 0, who.uid, who.gid, who.uid, who.gid, mode, context.now(), 0, who.space}, call);
   if (id < 0) return id;
-  slots_.insert(slot_of(id));
-  if (get.key != IPC_PRIVATE) keys_[get.key] = slot_of(id);
-  usage_ = usage_ + cost_of(get);
+  slots_.insert(objects.slot(id));
+  if (get.key != IPC_PRIVATE) keys_[get.key] = id;
+  const Usage cost = cost_of(get);
+  usage_ = usage_ + cost;
+  made_ = {made_.objects + cost.objects, made_.units + cost.units};
   ++version_;
   return id;
 }

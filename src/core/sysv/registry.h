@@ -9,6 +9,9 @@
 
 namespace keyspan::sysv {
 
+// What an object counts for against the limits. `mode` may be the flags that create it.
+Usage cost_of(Kind kind, uint64_t size, uint32_t mode);
+
 // One shard's keys for one kind of object in one space. It creates at once within its allowance, and beyond
 // that the creation waits for the census.
 //
@@ -17,8 +20,9 @@ class Registry {
  public:
   // How the registry reaches the objects, which it does not hold.
   struct Objects {
-    std::function<std::pair<const Header*, uint64_t>(uint32_t slot)> header_and_size;
+    std::function<std::pair<const Header*, uint64_t>(int32_t id)> header_and_size;
     std::function<int32_t(Header header, const Call& call)> create;  // gives it an id, or -errno
+    std::function<uint32_t(int32_t id)> slot;
   };
 
   Registry() = default;
@@ -32,12 +36,12 @@ class Registry {
   void dismiss_rivals(const StepContext& context) const;
 
   void free_key(int32_t key) { keys_.erase(key); }
-  void free_id(int32_t id, uint64_t units);
+  void free_slot(uint32_t slot, const Usage& cost);
 
   Tally tally() const;
   void recall_allowance();
 
-  KS_FIELDS(shard_, birth_, keys_, slots_, usage_, allowance_, recalled_, version_, creations_,
+  KS_FIELDS(shard_, birth_, keys_, slots_, usage_, made_, allowance_, recalled_, version_, creations_,
             creation_of_key_)
 
  private:
@@ -58,9 +62,10 @@ class Registry {
 
   ShardId shard_ = 0;
   Epoch birth_ = 0;
-  absl::btree_map<int32_t, uint32_t> keys_;  // to slots
+  absl::btree_map<int32_t, int32_t> keys_;  // to ids
   absl::btree_set<uint32_t> slots_;
   Usage usage_;
+  Usage made_;  // see Tally
   Usage allowance_;
   Ticket recalled_ = 0;
   Ticket version_ = 0;

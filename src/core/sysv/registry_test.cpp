@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sysv/named_semaphore.h"
+#include "sysv/slots.h"
 #include "sysv/test_cluster.h"
 
 namespace keyspan::sysv {
@@ -86,10 +88,102 @@ TEST(Registry, DeadIdsStayDead) {
   TestCluster c;
   c.check_snapshots = false;
   std::set<int32_t> seen;
-  for (uint32_t round = 0; round < 2 * kSequenceCount + 10; ++round) {
+  for (int kept = 0; kept < 20; ++kept) seen.insert(make(c, Kind::Queue, 0));
+  for (uint32_t round = 0; round < 20'000; ++round) {
     const int32_t id = make(c, Kind::Queue, 0, 42);
     ASSERT_TRUE(id >= 0 && seen.insert(id).second);
     c.call(0, control(Kind::Queue, id, IPC_RMID));
+  }
+}
+
+TEST(Slots, NoIdComesBackSoonWhateverElseTheShardHolds) {
+  for (const int kept : {0, 1, 31, 200}) {
+    Slots slots({5, Settings(), 1, 0});
+    std::vector<bool> seen(1U << 21);
+    for (int round = 0; round < 200'000; ++round) {
+      const int32_t id = slots.take(kDefaultSpace).value_or(-1);
+      ASSERT_TRUE(id >= 0 && shard_of_id(Settings(), id) == 5 && !seen[id >> 10]) << kept << " " << round;
+      seen[id >> 10] = true;
+      if (round >= kept) slots.give_back(id, kDefaultSpace);
+    }
+  }
+}
+
+TEST(Slots, ABusyShardsIdsDoNotComeBackAfterItsLoss) {
+  std::vector<bool> seen(1U << 21);
+  for (const Birth& birth : {Birth{5, Settings(), 1, 0}, {5, Settings(), 4, 9}, {5, Settings(), 7, 20}}) {
+    Slots slots(birth);
+    for (int round = 0; round < 100'000; ++round) {
+      const int32_t id = slots.take(kDefaultSpace).value_or(-1);
+      ASSERT_TRUE(id >= 0 && !seen[id >> 10]) << birth.epoch << " " << round;
+      seen[id >> 10] = true;
+      slots.give_back(id, kDefaultSpace);
+    }
+  }
+}
+
+TEST(Registry, OneKeyCanMakeEverySegmentAndEachHasASlot) {
+  Settings settings;
+  settings.limits.shmmni = 300;
+  TestCluster c(settings);
+  c.check_snapshots = false;
+  std::multiset<int64_t> ids;
+  for (int count = 0; count < 300; ++count) {
+    const int32_t id = make(c, Kind::Segment, 1, 77);
+    ASSERT_GE(id, 0) << count;
+    ids.insert(id);
+    c.call(1, Attach{id, 0});
+    c.call(1, control(Kind::Segment, id, IPC_RMID));
+    EXPECT_EQ(c.call(1, control(Kind::Segment, id, SHM_STAT)).value(), id);
+  }
+  EXPECT_EQ(make(c, Kind::Segment, 1, 77), -ENOSPC);
+
+  const int64_t highest = c.call(2, control(Kind::Segment, 0, IPC_INFO)).value().value_or(0);
+  std::multiset<int64_t> walked;
+  for (int slot = shard_of_key(settings, Kind::Segment, 77); slot <= highest; slot += settings.object_shards)
+    walked.insert(c.call(2, control(Kind::Segment, slot, SHM_STAT)).value().value_or(0));
+  EXPECT_EQ(walked, ids);
+}
+
+TEST(Registry, NamedSemaphoresCountAgainstNoLimit) {
+  Settings settings = TestCluster::few_shards();
+  settings.limits.shmmni = 1;
+  TestCluster c(settings);
+  for (int32_t key = 1; key <= 10; ++key) {
+    if (key == 5) {
+      ASSERT_GE(make(c, Kind::Segment, 1), 0);
+    }
+    const int64_t id = c.call(1, Get{Kind::Segment, key, 100, IPC_CREAT | kNamedSemaphore}).value().value_or(-1);
+    ASSERT_GE(id, 0);
+    if (key % 2 == 0) c.call(1, control(Kind::Segment, static_cast<int32_t>(id), kUnlinkSemaphore));
+  }
+  EXPECT_EQ(make(c, Kind::Segment, 1), -ENOSPC);
+  EXPECT_EQ(read_as<shm_info>(c.call(2, control(Kind::Segment, 0, SHM_INFO)).result->data).used_ids, 1);
+}
+
+// Each worker has one set at most, and there is room for one each.
+TEST(Registry, NobodyIsRefusedBelowTheLimitWhileOthersCreateAndRemove) {
+  constexpr int kWorkers = 3;
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    Settings settings = TestCluster::few_shards(32);
+    settings.limits.semmni = kWorkers;
+    TestCluster c(settings, seed);
+    c.check_snapshots = false;
+    int32_t key = 0;
+    std::vector<std::pair<Thread*, bool>> workers(kWorkers);
+    for (int node = 0; node < kWorkers; ++node) workers[node].first = &c.spawn(node);
+    while (key < 100) {
+      for (auto& [worker, creates] : workers) {
+        if (worker->call != 0 && !worker->result) continue;
+        const auto last = static_cast<int32_t>(worker->value().value_or(0));
+        ASSERT_GE(last, 0) << seed;
+        creates = !creates;
+        creates ? c.begin(*worker, Get{Kind::Set, ++key, 1, IPC_CREAT | 0600})
+                : c.begin(*worker, control(Kind::Set, last, IPC_RMID));
+      }
+      c.node(0).silent = c.random() % 8 != 0;
+      c.deliver();
+    }
   }
 }
 

@@ -91,7 +91,7 @@ TEST(SpaceSlots, NamedSpacesLeaveIdsForTheDefault) {
   int unnamed = 0;
   while (slots.take(1 + named % 5)) ++named;
   while (slots.take(kDefaultSpace)) ++unnamed;
-  EXPECT_EQ(std::pair(named, unnamed), std::pair(192, 64));
+  EXPECT_EQ(std::pair(named, unnamed), std::pair(98'304, 32'768));
 }
 
 TEST_F(Spaces, OnlyTheOwnerRootAndGuestsEnter) {

@@ -116,8 +116,6 @@ SemaphoreSegment::Opened SemaphoreSegment::open(int flags, mode_t mode, const se
     // Its creator may use a semaphore whatever the mode.
     long id = creates ? get(size(), IPC_CREAT | IPC_EXCL | mode | kOwnerAccess) : -EEXIST;
     const bool made_segment = id >= 0;
-    if (id == -ENOSPC)
-      warn("sem_open needs a segment, and the cluster has no more; see shmmni and `ipcs -m`");
     if (id == -EEXIST) {
       id = find(size());
       if (id == -ENOENT && creates) continue;
