@@ -7,6 +7,8 @@ drained and started again.
 order of their numbers, so it got long runs, and with them most of some segments.
 
 **Fix.** Seats are offered in the order of their shards' multiples of the golden ratio, of which any stretch is spread evenly.
+Drains and repairs use the same order. With it for joins alone, one of five nodes still held 121 of 200, since a drain gives a
+node seats until it is full and then turns to the next. The worst of eight now holds 65, where its share is 50, as chance would give.
 
 **Test.** `Placing.NeighbouringShardsStayApartWhenEveryNodeIsRestarted`. Before, one of five nodes held 172 of 200
 neighbouring shards, where its share is 80. **Cost.** None.

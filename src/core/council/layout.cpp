@@ -13,10 +13,6 @@ namespace {
 // crashes at once take both copies of some shard.
 constexpr int kScatter = 4;
 
-// An order of which every stretch is spread evenly over the shards: by multiples of the golden ratio. A
-// segment lies on neighbouring shards, so a node that took a run of them would hold most of it.
-uint32_t scattered(ShardId shard) { return shard * 0x9e3779b9U; }
-
 }  // namespace
 
 size_t Layout::length_for(const ClusterMap& map) {
@@ -180,11 +176,10 @@ void Layout::improve(const std::vector<ShardId>& shards) {
   for (const ShardId shard : shards) {
     for (size_t position = 0; position < copies_; ++position) seats.push_back({shard, position});
   }
+  std::ranges::stable_sort(seats, {}, [](Seat seat) { return scattered(seat.shard); });
   for (const Seat seat : seats) evict_misfit(seat);
   // Taking seats from rare chains first undoes the scattering that a repair or a drain caused.
-  std::ranges::sort(seats, {}, [&](Seat seat) {
-    return std::tuple(popularity(seat.shard), scattered(seat.shard), seat.position);
-  });
+  std::ranges::stable_sort(seats, {}, [&](Seat seat) { return popularity(seat.shard); });
   for (const Seat seat : seats) shed(seat, false);
   for (const Seat seat : seats) shed(seat, true);
 }

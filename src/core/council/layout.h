@@ -8,6 +8,10 @@
 
 namespace keyspan::council {
 
+// An order of which every stretch is spread evenly over the shards: by multiples of the golden ratio. A
+// segment lies on neighbouring shards, so a node that took a run of them would hold most of it.
+inline uint32_t scattered(ShardId shard) { return shard * 0x9e3779b9U; }
+
 // A scratch model of the chains that shards have or are moving to, with the arithmetic for choosing nodes.
 // A seat is one position in one shard's chain. Load is counted for each role: a kind of shard and a position.
 class Layout {

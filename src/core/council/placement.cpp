@@ -95,16 +95,20 @@ void give_birth(ClusterMap& map, const std::vector<ShardId>& shards) {
 }
 
 void repair(ClusterMap& map) {
-  std::optional<Layout> layout;
   const size_t length = Layout::length_for(map);
+  std::vector<ShardId> damaged;
   for (size_t shard = 0; shard < map.shards.size(); ++shard) {
+    if (needs_repair(map, map.shards[shard], length)) damaged.push_back(shard);
+  }
+  if (damaged.empty()) return;
+  Layout layout(map);
+  if (!layout.can_fill_a_chain()) return;
+  std::ranges::sort(damaged, {}, scattered);
+  for (const ShardId shard : damaged) {
     Placement& placement = map.shards[shard];
-    if (!needs_repair(map, placement, length)) continue;
-    if (!layout) layout.emplace(map);
-    if (!layout->can_fill_a_chain()) return;
     if (placement.move) KS_PROBE("council: move replaced");
-    layout->fill(shard);
-    publish_move(map, placement, layout->chain(shard));
+    layout.fill(shard);
+    publish_move(map, placement, layout.chain(shard));
   }
 }
 

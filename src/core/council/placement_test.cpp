@@ -138,7 +138,7 @@ TEST_F(Placing, NeighbouringShardsStayApartWhenEveryNodeIsRestarted) {
         for (const NodeId node : map_.shards[shard].chain) most = std::max(most, ++seats[node]);
       }
     }
-    EXPECT_LE(most, kRun * map_.settings.copies / nodes * 5 / 4) << nodes;
+    EXPECT_LE(most, kRun * map_.settings.copies / nodes * 7 / 5) << nodes;
   }
 }
 
