@@ -140,7 +140,7 @@ void Caller::send_home(Invoke invoke) {
   const ShardId home = home_of(invoke);
   if (const auto* control = std::get_if<Control>(&invoke.request);
       control != nullptr && control->command == IPC_RMID && control->kind != Kind::Segment)
-    private_homes_.on_removal(control->kind, home);  // a segment outlives its removal
+    private_homes_.on_removal(home);  // a segment outlives its removal
   // Others may be riding with a Get.
   const bool is_void = pending.withdrawn && !std::holds_alternative<Get>(invoke.request);
   invoke.interrupted = is_void ? kAbandoned : pending.interrupted;
@@ -151,7 +151,7 @@ void Caller::send_home(Invoke invoke) {
 ShardId Caller::home_of(const Invoke& invoke) {
   const auto* get = std::get_if<Get>(&invoke.request);
   if (get == nullptr) return shard_of_id(settings_, target_of(invoke.request).id);
-  if (get->key == IPC_PRIVATE) return private_homes_.choose(get->kind);
+  if (get->key == IPC_PRIVATE) return private_homes_.choose();
   return shard_of_key(settings_, get->kind, get->key, invoke.subject.credentials.space);
 }
 

@@ -40,8 +40,9 @@ class MessageQueue final : public WaitingRoom {
 
   Header header;
 
-  KS_FIELDS(static_cast<WaitingRoom&>(*this), header, capacity_, messages_.contents(), held_, offered_, reserved_, free_,
-            in_doubt_, deliveries_, receivers_, reaches_, senders_, sender_sizes_, invited_, sent_, received_)
+  KS_FIELDS(static_cast<WaitingRoom&>(*this), header, capacity_, messages_.contents(), held_, offered_,
+            reserved_, free_, in_doubt_, deliveries_, receivers_, reaches_, senders_, sender_sizes_, invited_,
+            sent_, received_)
 
  private:
   struct Message {

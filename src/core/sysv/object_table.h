@@ -350,7 +350,8 @@ class ObjectTable {
     }
     if (bury_) bury_(object, context);
     if (Registry* registry = registry_of(object.header.space))
-      registry->free_slot(slots_.slot(object.header.id), cost_of(Object::kKind, object.size(), object.header.mode));
+      registry->free_slot(slots_.slot(object.header.id),
+                          cost_of(Object::kKind, object.size(), object.header.mode));
     slots_.give_back(object.header.id, object.header.space);
     entries_.erase(int32_t{object.header.id});
   }

@@ -4,23 +4,22 @@
 
 namespace keyspan::sysv {
 
-ShardId PrivateHomes::choose(Kind kind) {
-  std::vector<bool>& had_turn = used(kind);
+ShardId PrivateHomes::choose() {
   std::optional<ShardId> chosen;
-  for (size_t i = 0; i < shards_; ++i) {
-    const auto shard = static_cast<ShardId>((next_ + i) % shards_);
-    if (had_turn[shard]) continue;
+  for (size_t i = 0; i < used_.size(); ++i) {
+    const auto shard = static_cast<ShardId>((next_ + i) % used_.size());
+    if (used_[shard]) continue;
     chosen = chosen.value_or(shard);
     if (!port_.is_headed_here(shard)) continue;
     chosen = shard;
     break;
   }
   if (!chosen) {
-    had_turn.assign(shards_, false);
-    return choose(kind);
+    used_.assign(used_.size(), false);
+    return choose();
   }
-  had_turn[*chosen] = true;
-  next_ = (*chosen + 1) % shards_;
+  used_[*chosen] = true;
+  next_ = (*chosen + 1) % used_.size();
   return *chosen;
 }
 

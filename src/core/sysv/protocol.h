@@ -38,7 +38,7 @@ struct Tally {
   Ticket version = 0;           // no creation has a later ticket
   std::vector<Ticket> pending;  // creations that wait for the census, ascending
   Usage usage;
-  Usage made;  // since its birth, whether removed or not; wraps round
+  Usage made;           // since its birth, whether removed or not; wraps round
   Usage allowance;      // up to which it creates without asking
   Ticket recalled = 0;  // it takes no loan with an earlier ticket
   uint32_t highest_slot = 0;
@@ -46,8 +46,8 @@ struct Tally {
   uint64_t message_bytes = 0;
   std::vector<SegmentInfo> segments;  // that have ever been attached
 
-  KS_FIELDS(shard, birth, version, pending, usage, made, allowance, recalled, highest_slot, messages, message_bytes,
-            segments)
+  KS_FIELDS(shard, birth, version, pending, usage, made, allowance, recalled, highest_slot, messages,
+            message_bytes, segments)
 };
 
 // The census's word on a creation.

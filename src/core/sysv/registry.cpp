@@ -67,8 +67,9 @@ void Registry::free_slot(uint32_t slot, const Usage& cost) {
 }
 
 Tally Registry::tally() const {
-  Tally tally{shard_, birth_,     version_,  {},
-              usage_, made_, allowance_, recalled_, slots_.empty() ? 0 : *slots_.rbegin()};
+  Tally tally{shard_,     birth_,    version_,
+              {},         usage_,    made_,
+              allowance_, recalled_, slots_.empty() ? 0 : *slots_.rbegin()};
   for (const auto& [ticket, creation] : creations_) tally.pending.push_back(ticket);
   return tally;
 }
@@ -104,7 +105,8 @@ void Registry::look_up_or_create(Call call, bool permitted, const Objects& objec
   const int32_t refusal = call.permit ? call.permit->error : 0;
   // If the key's creation is already with the census, a second would count twice for a while.
   const Usage cost = cost_of(get);
-  const bool allowed = (cost.objects == 0 || (usage_ + cost).fits(allowance_)) && !creation_of_key_.contains(get.key);
+  const bool allowed =
+      (cost.objects == 0 || (usage_ + cost).fits(allowance_)) && !creation_of_key_.contains(get.key);
   if (refusal == 0 && !permitted && !allowed) return ask_permit(std::move(call), context);
   context.tell(call.from, call.id,
                Done{.value = refusal != 0 ? -refusal : create(call, objects, context), .created = true});

@@ -153,7 +153,8 @@ TEST(Registry, NamedSemaphoresCountAgainstNoLimit) {
     if (key == 5) {
       ASSERT_GE(make(c, Kind::Segment, 1), 0);
     }
-    const int64_t id = c.call(1, Get{Kind::Segment, key, 100, IPC_CREAT | kNamedSemaphore}).value().value_or(-1);
+    const int64_t id =
+        c.call(1, Get{Kind::Segment, key, 100, IPC_CREAT | kNamedSemaphore}).value().value_or(-1);
     ASSERT_GE(id, 0);
     if (key % 2 == 0) c.call(1, control(Kind::Segment, static_cast<int32_t>(id), kUnlinkSemaphore));
   }

@@ -10,8 +10,8 @@
 
 namespace keyspan::sysv {
 
-// Gives out one shard's ids for one kind of object, and the slots by which the *_STAT commands walk over them.
-// All spaces draw on them, so an id names one object in the whole cluster.
+// Gives out one shard's ids for one kind of object, and the slots by which the *_STAT commands walk over
+// them. All spaces draw on them, so an id names one object in the whole cluster.
 //
 // An id can spell only a few of the shard's slots. Each of those has a series of ids, which is used to its
 // end and then rests while the others are. If the slot that an id spells is taken, the object gets a spare
@@ -48,7 +48,7 @@ class Slots {
   ShardId shard_;
   uint32_t shard_count_;
   uint32_t first_series_ = 0;
-  uint64_t offset_ = 0;  // at which each series begins
+  uint64_t offset_ = 0;                       // at which each series begins
   absl::btree_map<uint32_t, Series> series_;  // by slot, once begun
   absl::btree_map<int32_t, uint32_t> slots_;  // by id
   absl::btree_map<uint32_t, int32_t> ids_;    // by slot
