@@ -1,5 +1,8 @@
 """The network loses some of its packets, or the large parcels."""
 
+import subprocess
+import sys
+
 import pytest
 from recording import run_checked
 from weather import inside
@@ -21,3 +24,28 @@ def test_calls_stay_right_on_a_lossy_network(scenario, network):
     # The network is never mended, so the audit crosses it too.
     run.verdict(killed=[], lost_pages=0)
     assert "packets 0 " not in run_checked([*nft, "list table ip lossy"]).stdout
+
+
+RELAY = """$| = 1; @queues = map msgget($_, 01600), 1..16; $text = pack "l!", 1;
+msgsnd $queues[0], $text, 0; print "ready\\n";
+for ($at = 0; ; $at = $next) {
+    $next = ($at + 1) % @queues;
+    msgsnd $queues[$next], $text, 0 and msgrcv $queues[$at], $got, 0, 0, 0 or die;
+}"""
+WATCH = """import ctypes, time
+info, end = (ctypes.c_int * 8)(0, 1), time.monotonic() + 15
+while info[1] in (1, 2) and time.monotonic() < end:
+    ctypes.CDLL(None).msgctl(0, 12, info)  # MSG_INFO
+print(info[1])"""
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: torn-info")
+def test_msg_info_counts_the_messages_of_one_moment(make_cluster):
+    cluster = make_cluster(nodes=4)
+    relay = cluster.start(1, ["perl", "-e", RELAY], stdout=subprocess.PIPE)
+    relay.stdout.readline()
+    chain = "type filter hook input priority 0; meta length > 600 numgen random mod 100 < 20 drop;"
+    run_checked([*inside(cluster, "nft"), f"table ip lossy {{ chain in {{ {chain} }}; }}"])
+    messages = int(cluster.run(0, [sys.executable, "-c", WATCH]).stdout)
+    relay.terminate()
+    assert messages in (1, 2)
