@@ -33,6 +33,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [blocked-expels-node](blocked-expels-node.md) | One `keyspan blocked` got a node expelled |
 | [blocked-hides-own](blocked-hides-own.md) | `keyspan blocked` hid a user's own sleeping process |
 | [blocked-misreads-msgrcv](blocked-misreads-msgrcv.md) | `keyspan blocked` showed a MSG_EXCEPT receiver as waiting for the type that it refuses |
+| [capacity-after-restarts](capacity-after-restarts.md) | After a rolling restart, a segment that had fitted gave SIGBUS |
 | [clang-tsan-dies](clang-tsan-dies.md) | A program with its own ThreadSanitizer died before main |
 | [clear-pages-still-sigbus](clear-pages-still-sigbus.md) | Cleared pages went on giving SIGBUS for minutes |
 | [cpu-limit-kills-job](cpu-limit-kills-job.md) | ulimit -t killed a job whose processes were all far below it |
@@ -56,6 +57,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [epilog-removes-running-job](epilog-removes-running-job.md) | One node's epilog removed the objects of tasks that still ran |
 | [exec-deadlock](exec-deadlock.md) | `exec` in a threaded program hung its agent for ever |
 | [exit-many-attachments](exit-many-attachments.md) | Workers with many attachments got their node expelled |
+| [false-enospc](false-enospc.md) | ENOSPC came below the limit while others created and removed |
 | [file-lock-splits](file-lock-splits.md) | A lock in or on a local file was silently one for each machine |
 | [force-council-needs-a-voter](force-council-needs-a-voter.md) | `force-council` did nothing once every voter was gone |
 | [force-council-wipes-cluster](force-council-wipes-cluster.md) | A council log from before a restart made a recovery throw out a living cluster |
@@ -67,6 +69,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [group-signal-lost-at-start](group-signal-lost-at-start.md) | A signal for the process group was lost while keyspan run started |
 | [hung-agent-never-ends](hung-agent-never-ends.md) | An agent that hung stayed so for ever |
 | [hung-disk-then-crash](hung-disk-then-crash.md) | One voter's hung disk and another's crash froze the cluster |
+| [id-comes-back](id-comes-back.md) | A removed id named a new object after 8,192 creations |
 | [ignored-signal](ignored-signal.md) | At a hot page, an ignored signal interrupted another thread |
 | [inline-calls-keep-eintr](inline-calls-keep-eintr.md) | A dynamic program's inline calls gave EINTR again and again |
 | [ipcrm-splits-named-lock](ipcrm-splits-named-lock.md) | ipcrm -a unlinked named semaphores |
@@ -77,6 +80,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [late-space-removal](late-space-removal.md) | A read-only `space list` destroyed messages sent since a recovery |
 | [late-zero](late-zero.md) | A wait for zero saw a zero that was gone before it began |
 | [listing-stalls-agent](listing-stalls-agent.md) | Listing many objects froze or expelled the node |
+| [long-queue-cascade](long-queue-cascade.md) | Dropping a copy of a very long queue got the node suspected |
 | [lost-list-hides-segments](lost-list-hides-segments.md) | A long list of lost pages left whole segments out |
 | [lost-wakeup](lost-wakeup.md) | A futex sleeper on another node was never woken |
 | [metric-counts-no-access](metric-counts-no-access.md) | `lost_page_faults_total` rose with no access |
@@ -89,6 +93,8 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [new-node-looks-dead](new-node-looks-dead.md) | A node that was cut off for a moment said that a live process did not exist |
 | [own-exit-late-call](own-exit-late-call.md) | A dead process's msgrcv took a message that was sent after its end |
 | [pinned-read-only-attachment](pinned-read-only-attachment.md) | A process whose read-only attachment was pinned read old data |
+| [private-enospc](private-enospc.md) | Objects without a key got ENOSPC far below the limit |
+| [private-ids-run-out](private-ids-run-out.md) | Private sets and queues made in turn ran out at half the stated number |
 | [privileged-programs-refused](privileged-programs-refused.md) | Privileged programs lost their real user and their capabilities |
 | [proc-descriptor-stale](proc-descriptor-stale.md) | An open /proc/PID of another node said "alive" for ever |
 | [read-costs-memory](read-costs-memory.md) | Reading unwritten pages used up the owner's memory for good |
@@ -101,6 +107,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [rt-signal-order-and-mask](rt-signal-order-and-mask.md) | A real-time signal that interrupted a call came last, or stayed blocked |
 | [run-changes-credentials](run-changes-credentials.md) | keyspan run changed its caller's effective ids |
 | [run-returns-unsaved](run-returns-unsaved.md) | `keyspan run` and `shmdt` returned with pages unsaved |
+| [same-key-enospc](same-key-enospc.md) | ENOSPC came at the 257th object of one shard |
 | [sem-open-few-descriptors](sem-open-few-descriptors.md) | Short of descriptors, sem_open made a second semaphore |
 | [sender-in-proc](sender-in-proc.md) | A process that signalled another node looked dead there |
 | [setuid-enter-drops-setarch](setuid-enter-drops-setarch.md) | keyspan run turned address randomization back on |
@@ -127,6 +134,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [tcp-block-stops-council](tcp-block-stops-council.md) | One blocked connection and one crash stopped the council |
 | [tcp-wall-never-expelled](tcp-wall-never-expelled.md) | A node whose TCP was blocked was never expelled while small calls went on |
 | [three-copies-one-crash](three-copies-one-crash.md) | With three copies on three nodes, one crash stopped every call |
+| [torn-info](torn-info.md) | MSG_INFO can give a count that was never true (open) |
 | [traced-timeout-never-ends](traced-timeout-never-ends.md) | A traced program's time-outs started again at each ignored signal |
 | [two-drains-hang](two-drains-hang.md) | Two drains at once left too few nodes, and both hung |
 | [two-mremaps](two-mremaps.md) | Two threads that moved attachments made the agent forget one |

@@ -81,7 +81,7 @@ def test_a_sleeper_through_libcs_syscall_wakes_when_its_word_changes(cluster):
         assert sleeper.answer() == 0
 
 
-@pytest.mark.xfail(strict=True, reason="the kernel faults to write a futex's page, and the shim does not see this wait")
+@pytest.mark.xfail(strict=True, reason="known issue: futex-wait-loses-page")
 def test_an_inline_futex_wait_puts_no_page_at_risk(cluster):
     owner, sleeper = Puppet(cluster, 0), Puppet(cluster, 4)
     assert owner.ask("store", 0, 7) == 7
