@@ -122,7 +122,7 @@ def send_lingering(name, kind, packets):
 
 
 def request(verb, id=0, flags=0, address=0, length=0, token=bytes(16)):
-    return struct.pack("IiiIQQ", verb, id, flags, 0, address, length) + token
+    return struct.pack("IiiIQQ16sQ", verb, id, flags, 0, address, length, token, 0)
 
 
 class Pager:
