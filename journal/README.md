@@ -92,6 +92,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [new-advice](new-advice.md) | Newer advice removed nothing, or never returned |
 | [new-node-looks-dead](new-node-looks-dead.md) | A node that was cut off for a moment said that a live process did not exist |
 | [own-exit-late-call](own-exit-late-call.md) | A dead process's msgrcv took a message that was sent after its end |
+| [patient-request-never-ends](patient-request-never-ends.md) | A guess at a write right stayed open for ever |
 | [pinned-read-only-attachment](pinned-read-only-attachment.md) | A process whose read-only attachment was pinned read old data |
 | [private-enospc](private-enospc.md) | Objects without a key got ENOSPC far below the limit |
 | [private-ids-run-out](private-ids-run-out.md) | Private sets and queues made in turn ran out at half the stated number |

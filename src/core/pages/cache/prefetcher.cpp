@@ -12,6 +12,7 @@ constexpr uint64_t kMostExtentsAhead = 8;
 constexpr Duration kLongestWait = 10ms;
 constexpr Duration kShortestHope = 1ms;
 constexpr Duration kExposedHope = 500ms;
+constexpr Duration kLongestPatience = 2 * kExposedHope;
 
 }  // namespace
 
@@ -20,7 +21,11 @@ void Prefetcher::ask(uint32_t thread, const Footprint& pages, Basis basis, uint6
   for (const auto& [extent, part] : pages.parts()) {
     if (asked >= most || !requests_.has_room(Access::Read)) return;
     requests_.add(thread, extent, part.written, Access::Write, basis);
-    if (basis != Basis::Patient) requests_.add(thread, extent, part.used - part.written, Access::Read, basis);
+    if (basis == Basis::Patient) {
+      next_lapse_ = std::min(next_lapse_, lapses_[extent] = clock_.now() + kLongestPatience);
+    } else {
+      requests_.add(thread, extent, part.used - part.written, Access::Read, basis);
+    }
     asked += part.used.count();
   }
 }
@@ -127,8 +132,19 @@ void Prefetcher::cancel_timers(uint32_t id) {
   for (const Timer timer : {AskToWrite, AskLate, GiveUp}) set_timer(id, timer, kNever);
 }
 
+void Prefetcher::withdraw_lapsed(Time now) {
+  next_lapse_ = kNever;
+  std::erase_if(lapses_, [&](const auto& entry) {
+    const auto& [extent, due] = entry;
+    if (due <= now) releaser_.withdraw_patient(extent);
+    if (due > now) next_lapse_ = std::min(next_lapse_, due);
+    return due <= now;
+  });
+}
+
 void Prefetcher::tick() {
-  while (!timers_.empty() && next_deadline() <= clock_.now()) {
+  if (next_lapse_ <= clock_.now()) withdraw_lapsed(clock_.now());
+  while (next_timer() <= clock_.now()) {
     const auto [due, id, timer] = *timers_.begin();
     set_timer(id, timer, kNever);
     Thread& thread = threads_.at(id);
@@ -155,6 +171,8 @@ void Prefetcher::forget_thread(uint32_t id) {
 void Prefetcher::clear() {
   threads_.clear();
   timers_.clear();
+  lapses_.clear();
+  next_lapse_ = kNever;
 }
 
 }  // namespace keyspan::pages

@@ -35,7 +35,7 @@ class Prefetcher {
   void forget_thread(uint32_t thread);
   void clear();
 
-  Time next_deadline() const { return timers_.empty() ? kNever : std::get<Time>(*timers_.begin()); }
+  Time next_deadline() const { return std::min(next_timer(), next_lapse_); }
   void tick();
 
  private:
@@ -51,11 +51,13 @@ class Prefetcher {
   };
 
   Duration lead() const { return 2 * wait_; }
+  Time next_timer() const { return timers_.empty() ? kNever : std::get<Time>(*timers_.begin()); }
   void ask(uint32_t thread, const Footprint& pages, Requests::Basis basis, uint64_t most = UINT64_MAX);
   void plan(uint32_t thread, const Forecast& forecast);
   void give_up_after(uint32_t thread, Duration delay);
   void set_timer(uint32_t thread, Timer timer, Time due);
   void cancel_timers(uint32_t thread);
+  void withdraw_lapsed(Time now);
 
   const Clock& clock_;
   WorkingSets& working_sets_;
@@ -63,6 +65,12 @@ class Prefetcher {
   Releaser& releaser_;
   std::map<uint32_t, Thread> threads_;
   absl::btree_set<std::tuple<Time, uint32_t, Timer>> timers_;
+
+  // When each extent's patient requests lapse, whatever their thread does. Nothing else need ever answer
+  // them.
+  std::map<ExtentId, Time> lapses_;
+  Time next_lapse_ = kNever;
+
   Duration wait_ = 200us;  // for a page, as a rule
 };
 

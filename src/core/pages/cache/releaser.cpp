@@ -106,6 +106,12 @@ void Releaser::give_back_unused(uint32_t thread, Outbox::Marks& unsaved) {
   }
 }
 
+void Releaser::withdraw_patient(const ExtentId& extent) {
+  const Holding* holding = holdings_.find(extent);
+  if (holding != nullptr && holding->asked_patiently.any())
+    saver_.withdraw(*holding, holding->asked_patiently);
+}
+
 void Releaser::let_go(uint32_t thread, const WorkingSets::Ending& ending) {
   for (const auto& [extent, part] : ending.critical.parts())
     let_go(extent, sharing_.due_at_unlock(extent, part) - working_sets_.used_lately(extent, 0));

@@ -42,6 +42,7 @@ class Releaser {
   // Drops the pages that the ending has finished with. Written ones go only with a release.
   void let_go(uint32_t thread, const WorkingSets::Ending& ending);
   void give_back_unused(uint32_t thread);
+  void withdraw_patient(const ExtentId& extent);
 
   // Another process may now write what this one can, as after a fork, and every release waits for those
   // pages.
