@@ -91,6 +91,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [nested-run-kills-server](nested-run-kills-server.md) | Ending a nested run as it started killed earlier runs' programs |
 | [new-advice](new-advice.md) | Newer advice removed nothing, or never returned |
 | [new-node-looks-dead](new-node-looks-dead.md) | A node that was cut off for a moment said that a live process did not exist |
+| [no-descriptors-kills](no-descriptors-kills.md) | An agent that was short of descriptors killed programs, and one short of tasks ended |
 | [own-exit-late-call](own-exit-late-call.md) | A dead process's msgrcv took a message that was sent after its end |
 | [patient-request-never-ends](patient-request-never-ends.md) | A guess at a write right stayed open for ever |
 | [pinned-read-only-attachment](pinned-read-only-attachment.md) | A process whose read-only attachment was pinned read old data |
@@ -142,6 +143,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [unkillable](unkillable.md) | SIGKILL did not end a process at a hot page |
 | [unlock-not-saved](unlock-not-saved.md) | The unlock of a wait-for-zero lock returned with its pages unsaved |
 | [usage-status](usage-status.md) | `doctor` and `keyspand` ended with 109 on bad usage |
+| [user-keeps-a-page](user-keeps-a-page.md) | Any user could get a node expelled, or keep a page |
 | [voter-in-wrong-rack](voter-in-wrong-rack.md) | A drained voter's seat went to a rack that already had one |
 | [wake-kills-agent](wake-kills-agent.md) | A futex wake between incarnations crashed the agent |
 | [wake-waits-for-lease](wake-waits-for-lease.md) | After a crash, `FUTEX_WAKE` waited for the lease |

@@ -99,6 +99,17 @@ def take_slots(count):
     return sum(hello(thread.native_id) == 0 for thread in threads)
 
 
+def call_in_a_child():
+    """Returns the errno of a new process's first call. The process stays."""
+    answer, tell = os.pipe()
+    if os.fork() == 0:
+        os.close(2)
+        os.write(tell, bytes([max(0, -c("semget", 0, 1, 0o600))]))
+        time.sleep(600)
+    os.close(tell)
+    return os.read(answer, 1)[0]
+
+
 def lingering_socket():
     """A socket of our own whose last close waits 20 s for unsent data."""
     with socket.create_server(("127.0.0.1", 0)) as server:
@@ -197,14 +208,27 @@ def stalled_buffer():
     return address
 
 
-def stall_a_write(descriptor, spin=False):
+def stall_a_write(descriptor, spin=False, buffer=None):
     """Leaves a thread in the middle of a write, with whatever locks the kernel takes for it."""
-    thread = threading.Thread(target=kernel, args=["write", descriptor, stalled_buffer(), 2 * PAGE], daemon=True)
+    thread = threading.Thread(target=kernel, args=["write", descriptor, buffer or stalled_buffer(), 2 * PAGE], daemon=True)
     thread.start()
     time.sleep(0.2)
     if spin:  # with a signal pending, the kernel retries the fault without sleeping
         signal.signal(signal.SIGUSR1, lambda *_: None)
         signal.pthread_kill(thread.ident, signal.SIGUSR1)
+
+
+def stall_in_a_child(descriptor):
+    """The child leaves the node's IPC namespace first, where users may."""
+    stalled, announce = os.pipe()
+    if child := os.fork():
+        os.read(stalled, 1)
+        return child
+    buffer = stalled_buffer()
+    kernel("unshare", 0x18000000)  # new user and IPC namespaces
+    stall_a_write(descriptor, spin=True, buffer=buffer)
+    os.write(announce, b".")
+    time.sleep(600)
 
 
 def shred(pages):

@@ -52,6 +52,15 @@ def test_a_stalled_write_that_keeps_running(site):
     site.assert_unharmed()
 
 
+def test_a_stalled_write_that_keeps_running_outside_the_node(site):
+    segment = site.rogue("c('shmget', 0, 16 * PAGE, 0o666)")
+    address = site.bystander(f"c('shmat', {segment}, 0, 0)")
+    child = site.rogue(f"stall_in_a_child(descriptor_of({segment}, 0))")
+    assert site.bystander(f"store({address} + 9 * PAGE, 5)") == 5
+    assert site.rogue(f"os.waitpid({child}, 0)[1]") == signal.SIGKILL, "only the holder is killed"
+    site.assert_unharmed()
+
+
 def test_an_attachment_in_shreds(site):
     site.rogue.begin("shred(60000)")
     time.sleep(2 * PAST_THE_LEASE)

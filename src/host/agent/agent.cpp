@@ -7,6 +7,7 @@
 
 #include "admin/client.h"
 #include "agent/notes.h"
+#include "os/foreign.h"
 
 namespace keyspan::agent {
 namespace {
@@ -15,9 +16,15 @@ namespace {
 constexpr Duration kFarewell = 50ms;
 
 constexpr Duration kLeavingCheck = 100ms;
+constexpr Duration kShortageCheck = 500ms;
 constexpr Duration kRevivalPatience = 5min;
 constexpr Duration kJoiningPatience = 20s;
 constexpr char kStopped[] = "the node's agent was stopped";
+
+bool is_shortage(const std::system_error& error) {
+  const int code = error.code().value();
+  return code == EAGAIN || code == EMFILE || code == ENFILE || code == ENOMEM;
+}
 
 }  // namespace
 
@@ -72,6 +79,7 @@ bool Agent::poll() {
       throw std::runtime_error(failure_to_join_);
   }
   if (incarnation_is_over_) end_incarnation();
+  if (now >= serve_at_) try_to_serve();
   if (now >= check_leaving_at_) check_leaving(now);
   if (now >= leave_at_) loop_.stop();
   roll_call_.tick();
@@ -86,7 +94,7 @@ bool Agent::poll() {
 Time Agent::prepare_to_sleep() {
   if (incarnation_is_over_ || !debris_.empty()) return Time::min();
   return std::min({node_.next_deadline(), transport_.next_deadline(), roll_call_.next_deadline(),
-                   orphans_.next_deadline(), check_leaving_at_, leave_at_, join_by_});
+                   orphans_.next_deadline(), check_leaving_at_, leave_at_, join_by_, serve_at_});
 }
 
 void Agent::on_admitted(PidRange pids, Time lease_end) {
@@ -94,6 +102,31 @@ void Agent::on_admitted(PidRange pids, Time lease_end) {
   spdlog::info("admitted, with pids {} to {}", pids.first, pids.first + pids.count - 1);
   refusal_.clear();
   draining_ = false;  // a drain that an expulsion cut short starts again
+  unserved_ = pids;
+  lease_end_ = lease_end;
+  try_to_serve();
+}
+
+// An agent that cannot run programs yet still keeps its shards, its vote and its unsaved pages.
+void Agent::try_to_serve() {
+  serve_at_ = kNever;
+  try {
+    serve(*unserved_);
+  } catch (const std::system_error& error) {
+    if (!is_shortage(error)) throw;
+    os::warn_sparingly(fmt::format("cannot serve programs yet, and will try again: {}", error.what()));
+    stop_serving();
+    serve_at_ = loop_.clock().now() + kShortageCheck;
+    return;
+  }
+  unserved_.reset();
+  follow_drain();
+  if (!ending_) return;
+  kill_programs(kStopped);  // it is here only to hand its pages back
+  headway_.note();
+}
+
+void Agent::serve(PidRange pids) {
   const Settings& settings = node_.map().settings;
   key_spaces_ = std::make_unique<KeySpaces>(node_);
   warden::Hooks hooks{
@@ -109,7 +142,7 @@ void Agent::on_admitted(PidRange pids, Time lease_end) {
           },
       .find_space = std::bind_front(&KeySpaces::enter, key_spaces_.get()),
   };
-  warden_ = std::make_unique<warden::Warden>(loop_, run_dir_, pids, settings, lease_end, std::move(hooks));
+  warden_ = std::make_unique<warden::Warden>(loop_, run_dir_, pids, settings, lease_end_, std::move(hooks));
   const auto space_of = [this](pid_t thread) -> absl::StatusOr<sysv::SpaceId> {
     const absl::StatusOr<warden::KeySpace> space = warden_->space_tags().space_of(thread);
     if (!space.ok()) return space.status();
@@ -125,10 +158,15 @@ void Agent::on_admitted(PidRange pids, Time lease_end) {
   pager_.begin(*server_, *node_.caller());
   profiler_ = std::make_unique<profile::Profiler>(
       loop_, *server_, pager_, [this](sysv::SpaceId space) { return warden_->space_tags().name_of(space); });
-  follow_drain();
-  if (!ending_) return;
-  kill_programs(kStopped);  // it is here only to hand its pages back
-  headway_.note();
+}
+
+void Agent::stop_serving() {
+  profiler_.reset();
+  pager_.end();
+  server_.reset();
+  devices_.reset();
+  key_spaces_.reset();
+  warden_.reset();
 }
 
 void Agent::on_map_changed() {
@@ -141,13 +179,14 @@ void Agent::on_map_changed() {
 }
 
 void Agent::on_lease_extended(Time lease_end) {
+  lease_end_ = std::max(lease_end_, lease_end);
   if (warden_) warden_->extend_lease(lease_end);
 }
 
 void Agent::on_expelled(const std::string& reason) {
   spdlog::error("expelled: {}", reason);
   kill_programs("the node was expelled: " + reason);
-  incarnation_is_over_ = programs_gone_;
+  incarnation_is_over_ = programs_gone_ || unserved_;
 }
 
 void Agent::on_refused(const std::string& reason) {
@@ -161,7 +200,7 @@ void Agent::on_removed(const std::string& reason, bool drained) {
   ending_ = ending_.value_or(drained ? Ending::Stopped : Ending::Removed);
   kill_programs("the node left the cluster: " + reason);
   removed_ = true;
-  incarnation_is_over_ = programs_gone_;
+  incarnation_is_over_ = programs_gone_ || unserved_;
   check_leaving_at_ = Time::min();
 }
 
@@ -216,7 +255,7 @@ void Agent::check_leaving(Time now) {
     std::_Exit(1);
   }
   gave_up_ |= must_stay();
-  incarnation_is_over_ = programs_gone_;
+  incarnation_is_over_ = programs_gone_ || unserved_;
   if (!warden_) leave_at_ = std::min(leave_at_, now + kFarewell);
 }
 
@@ -257,12 +296,9 @@ void Agent::on_programs_gone(const std::string& why) {
 
 void Agent::end_incarnation() {
   ++incarnations_ended_;
-  profiler_.reset();
-  pager_.end();
-  server_.reset();
-  devices_.reset();
-  key_spaces_.reset();
-  warden_.reset();
+  stop_serving();
+  unserved_.reset();
+  serve_at_ = kNever;
   node_.programs_gone();
   killing_ = programs_gone_ = incarnation_is_over_ = false;
   if (ending_) check_leaving_at_ = Time::min();

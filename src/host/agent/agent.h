@@ -73,6 +73,9 @@ class Agent final : public os::Task, node::Host {
   void on_removed(const std::string& reason, bool drained) override;
   void on_note(NodeId from, const Bytes& note) override;
 
+  void try_to_serve();
+  void serve(PidRange pids);
+  void stop_serving();
   void kill_programs(const std::string& why);
   void revive_everywhere(pages::SegmentId segment, std::function<void()> done);
   void follow_drain();
@@ -105,6 +108,9 @@ class Agent final : public os::Task, node::Host {
   std::unique_ptr<programs::Server> server_;
   std::unique_ptr<profile::Profiler> profiler_;
   std::unique_ptr<warden::Warden> warden_;  // last, so that the programs die before what serves them
+  std::optional<PidRange> unserved_;  // admitted with these pids, but a shortage has kept it from serving
+  Time serve_at_ = kNever;
+  Time lease_end_;
   uint64_t incarnations_ended_ = 0;
   bool killing_ = false;
   bool programs_gone_ = false;

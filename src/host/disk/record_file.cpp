@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
-#include <sys/eventfd.h>
 #include <sys/file.h>
 #include <xxhash.h>
 
@@ -13,9 +12,6 @@
 #include <stdexcept>
 #include <string>
 #include <string_view>
-
-#include "base/check.h"
-#include "os/start_thread.h"
 
 namespace keyspan::disk {
 namespace {
@@ -46,7 +42,7 @@ void write_all(int fd, std::string_view data) {
 }  // namespace
 
 RecordFile::RecordFile(os::EventLoop& loop, const std::filesystem::path& folder)
-    : path_(folder / "council.log"), scratch_path_(folder / "council.log.new") {
+    : path_(folder / "council.log"), scratch_path_(folder / "council.log.new"), writer_(loop, 1) {
   std::filesystem::create_directories(folder);
   folder_ =
       os::Fd(os::must(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "open " + folder.string()));
@@ -55,12 +51,7 @@ RecordFile::RecordFile(os::EventLoop& loop, const std::filesystem::path& folder)
         fmt::format("another agent is using {}; give each agent a data folder of its own", folder.string()));
   }
   read_records();
-  finished_ = os::Fd(os::must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd"));
-  watch_ = loop.watch(finished_.get(), EPOLLIN, [this](uint32_t) { finish(); });
-}
-
-RecordFile::~RecordFile() {
-  if (outcome_.valid()) outcome_.wait();
+  writer_.run([] {}, [] {});  // starts its thread now, since later the machine may have no task to spare
 }
 
 void RecordFile::read_records() {
@@ -89,14 +80,9 @@ void RecordFile::read_records() {
 }
 
 void RecordFile::write(Mode mode, std::vector<Bytes> records, std::function<void(bool)> done) {
-  KS_CHECK(!outcome_.valid());
-  done_ = std::move(done);
-  const auto job = [this, mode, records = std::move(records)] {
-    const bool durable = store(mode, records);
-    eventfd_write(finished_.get(), 1);
-    return durable;
-  };
-  outcome_ = os::start_thread([&] { return std::async(std::launch::async, job); });
+  const auto durable = std::make_shared<bool>();
+  writer_.run([this, mode, durable, records = std::move(records)] { *durable = store(mode, records); },
+              [durable, done = std::move(done)] { done(*durable); });
 }
 
 bool RecordFile::store(Mode mode, const std::vector<Bytes>& records) {
@@ -124,13 +110,6 @@ bool RecordFile::store(Mode mode, const std::vector<Bytes>& records) {
     fsync(folder_.get());
     return false;
   }
-}
-
-void RecordFile::finish() {
-  eventfd_t count = 0;
-  if (eventfd_read(finished_.get(), &count) != 0) return;
-  const bool durable = outcome_.get();
-  std::exchange(done_, nullptr)(durable);
 }
 
 }  // namespace keyspan::disk

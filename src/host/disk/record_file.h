@@ -2,11 +2,11 @@
 
 #include <filesystem>
 #include <functional>
-#include <future>
 
 #include "council/storage.h"
 #include "os/event_loop.h"
 #include "os/fd.h"
+#include "os/workers.h"
 
 namespace keyspan::disk {
 
@@ -17,7 +17,6 @@ class RecordFile final : public council::Storage {
   // Makes the folder if need be, and locks it. Throws, with a cause and a remedy, if another agent has it or
   // the file is of an unknown format.
   RecordFile(os::EventLoop& loop, const std::filesystem::path& folder);
-  ~RecordFile() override;
 
   std::vector<Bytes> load() override { return std::move(loaded_); }
   void write(Mode mode, std::vector<Bytes> records, std::function<void(bool durable)> done) override;
@@ -25,17 +24,13 @@ class RecordFile final : public council::Storage {
  private:
   void read_records();
   bool store(Mode mode, const std::vector<Bytes>& records);
-  void finish();
 
   std::filesystem::path path_;
   std::filesystem::path scratch_path_;
   os::Fd folder_;
   os::Fd file_;  // the writing thread's
-  os::Fd finished_;
-  os::EventLoop::Watch watch_;
   std::vector<Bytes> loaded_;
-  std::function<void(bool)> done_;
-  std::future<bool> outcome_;
+  os::Workers writer_;  // last, so that it ends first
 };
 
 }  // namespace keyspan::disk

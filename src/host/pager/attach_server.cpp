@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "base/codec.h"
+#include "os/descriptors.h"
 #include "os/packet.h"
 #include "os/unix_socket.h"
 #include "pages/layout.h"
@@ -25,7 +26,7 @@ AttachServer::AttachServer(Wiring& wiring, Segments& segments, Spaces& spaces,
       device_(os::must(open("/dev/userfaultfd", O_RDWR | O_CLOEXEC), "open /dev/userfaultfd")),
       listener_(os::listen_unix(run_dir / kSocketName, SOCK_SEQPACKET, 0666)),
       listening_(wiring.loop.watch(listener_.get(), EPOLLIN, [this](uint32_t) { accept_one(); })),
-      max_connections_(std::min<size_t>(descriptor_limit() / 8, 4096)) {}
+      max_connections_(std::min<size_t>(os::descriptor_limit() / 8, 4096)) {}
 
 void AttachServer::accept_one() {
   os::ForeignFd socket(os::Fd(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)));
@@ -95,7 +96,11 @@ void AttachServer::handle(ConnectionId id, const Request& request, os::Fd& descr
 std::optional<programs::Identity> AttachServer::identify(ConnectionId id, const Request& request) {
   absl::StatusOr<programs::Identity> who =
       wiring_.server->identify_peer(connections_.at(id).socket.get(), request.image);
-  if (!who.ok()) reply(id, -EPERM, -1, std::string(who.status().message()));
+  if (absl::IsUnavailable(who.status())) {
+    reply(id, -ENOMEM);
+  } else if (!who.ok()) {
+    reply(id, -EPERM, -1, std::string(who.status().message()));
+  }
   if (!who.ok() || !connections_.contains(id)) return std::nullopt;
   return *std::move(who);
 }
@@ -126,7 +131,6 @@ void AttachServer::on_result(sysv::CallId call_id, sysv::Result result) {
   if (connection != connections_.end() && pages < (uint64_t{1} << kAddressBits) / kPageSize) {
     try {
       const os::Fd memfd = segments_.hold(result.segment, call.shmid, result.value, !call.read_only);
-      if (!call.read_only) segments_.file(result.segment.id).add_writer(connection->second.uid);
       connection->second.promise = {call.shmid,
                                     call_id,
                                     {.end = pages * kPageSize,

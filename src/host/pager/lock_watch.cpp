@@ -1,73 +1,45 @@
 #include "pager/lock_watch.h"
 
-#include <absl/strings/numbers.h>
-#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <condition_variable>
 #include <csignal>
-#include <filesystem>
-#include <fstream>
 #include <mutex>
 #include <thread>
 
 #include "base/time.h"
-#include "os/proc.h"
+#include "bpf/object.h"
 #include "os/start_thread.h"
+#include "pager/lock_watch_call.h"
 #include "programs/proc.h"
+
+KS_EMBED_BPF(lock_watch);
 
 namespace keyspan::pager {
 namespace {
 
-constexpr Duration kLookEvery = 200ms;
+constexpr Duration kLookEvery = 100ms;
 
-// Looks after which a holder that hides is sought among all of its user's programs.
-constexpr int kLooksToHide = 4;
+// Looks at a use of the lock that find a program holding it, before the killing starts.
+constexpr int kPatientLooks = 3;
 
-bool is_inside(pid_t thread, std::string_view kernel_function) {
-  std::ifstream stack(fmt::format("/proc/{}/stack", thread));
-  for (std::string line; std::getline(stack, line);) {
-    if (line.find(kernel_function) != std::string::npos) return true;
-  }
-  return false;
-}
+// Any number of holders may be queued ahead of the agent.
+constexpr Duration kBetweenKills = 100us;
 
-// These sleep only for the file's lock. A thread that merely lacks a core shows no function.
-bool awaits_lock(pid_t thread) {
-  std::string function;
-  std::ifstream(fmt::format("/proc/{}/wchan", thread)) >> function;
-  return function.starts_with("shmem_fallocate") || function.starts_with("shmem_file_write_iter") ||
-         function.starts_with("rwsem_down_write");
-}
-
-// The kernel does not say who holds the lock, and shows no stack of a thread that is running.
-void kill_holders(const Users& writers, pid_t agent, bool whole_node) {
-  const ino_t node = programs::proc::namespace_of(agent, "ipc");
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry("/proc", error), end; !error && entry != end;
-       entry.increment(error)) {
-    pid_t pid = 0;
-    if (!absl::SimpleAtoi(entry->path().filename().native(), &pid)) continue;
-    const auto status = programs::proc::status(pid);
-    if (!status || status->real_uid == 0 || !writers.contains(status->real_uid)) continue;
-    const auto is_suspect = [&](pid_t thread) {
-      return is_inside(thread, "shmem_file_write_iter") ||
-             (whole_node && programs::proc::namespace_of(thread, "ipc") == node);
-    };
-    if (std::ranges::none_of(os::threads_of(pid), is_suspect)) continue;
-    // First, so that whoever sees the death finds the reason.
-    spdlog::error(
-        "killing process {} of user {}, who is suspected of blocking the agent through a segment's file", pid,
-        status->real_uid);
-    kill(pid, SIGKILL);
-  }
+void kill_holder(pid_t pid) {
+  const auto status = programs::proc::status(pid);
+  if (!status || status->real_uid == 0) return;
+  // First, so that whoever sees the death finds the reason.
+  spdlog::error("killing process {} of user {}, which blocks the agent through a segment's file", pid,
+                status->real_uid);
+  kill(pid, SIGKILL);
 }
 
 class Watcher {
  public:
-  void note(const Users* writers) {
+  void note(int memfd) {
     const std::lock_guard lock(mutex_);
-    writers_ = writers;
+    memfd_ = memfd;
     looks_ = 0;
   }
 
@@ -75,20 +47,34 @@ class Watcher {
   void run(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
     std::condition_variable_any nap;
-    while (!nap.wait_for(lock, stop, kLookEvery, [&] { return stop.stop_requested(); })) {
-      if (writers_ == nullptr || ++looks_ < 2 || std::ranges::none_of(os::threads_of(getpid()), awaits_lock))
-        continue;
-      const Users writers = *writers_;
-      const bool hides = looks_ > kLooksToHide;
-      lock.unlock();
-      kill_holders(writers, agent_, hides);
-      lock.lock();
+    pid_t last = 0;
+    while (!nap.wait_for(lock, stop, looks_ > kPatientLooks ? kBetweenKills : kLookEvery,
+                         [&] { return stop.stop_requested(); })) {
+      const pid_t holder = find_holder();
+      if (holder == 0 || holder == getpid()) continue;
+      looks_ = std::min(looks_, kPatientLooks) + 1;
+      if (looks_ <= kPatientLooks) {
+        last = 0;
+      } else if (std::exchange(last, holder) != holder) {
+        lock.unlock();
+        kill_holder(holder);
+        lock.lock();
+      }
     }
   }
 
-  const pid_t agent_ = gettid();
+  pid_t find_holder() {
+    if (memfd_ < 0) return 0;
+    call_->fd = memfd_;
+    bpf::Object::run(program_);
+    return call_->holder;
+  }
+
+  const bpf::Object object_{lock_watch};
+  LockHolderCall* const call_ = object_.map_call<LockHolderCall>();
+  const int program_ = object_.program("find_holder");
   std::mutex mutex_;
-  const Users* writers_ = nullptr;  // null while the agent needs no lock
+  int memfd_ = -1;  // while the agent needs no lock
   int looks_ = 0;
   std::jthread thread_ =
       os::start_thread([this] { return std::jthread([this](const std::stop_token& stop) { run(stop); }); });
@@ -101,7 +87,8 @@ Watcher& watcher() {
 
 }  // namespace
 
-LockWatch::LockWatch(const Users& writers) { watcher().note(&writers); }
-LockWatch::~LockWatch() { watcher().note(nullptr); }
+void LockWatch::prepare() { watcher(); }
+LockWatch::LockWatch(int memfd) { watcher().note(memfd); }
+LockWatch::~LockWatch() { watcher().note(-1); }
 
 }  // namespace keyspan::pager

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "pager/attach_server.h"
 #include "pager/janitor.h"
+#include "pager/lock_watch.h"
 #include "pager/node_memory.h"
 
 namespace keyspan::pager {
@@ -18,6 +19,7 @@ struct Pager::Parts final : os::Task {
     spaces.on_trap = std::bind_front(&NodeMemory::on_trap, &memory);
     spaces.on_shift = std::bind_front(&FutexWatch::on_shift, &futexes);
     spaces.on_gone = std::bind_front(&AttachServer::on_gone, &attach_server);
+    LockWatch::prepare();
     loop.add(*this);
   }
   ~Parts() override { wiring.loop.remove(*this); }

@@ -17,6 +17,7 @@
 
 #include "base/check.h"
 #include "base/reserve.h"
+#include "pager/lock_watch.h"
 #include "pager/protocol.h"
 #include "pages/layout.h"
 
@@ -126,7 +127,6 @@ struct SegmentFile::Inode {
   }
 
   os::Fd fd;
-  Users writers;  // only the loop uses this
   std::mutex gate;
   std::mutex mutex;
   std::mutex destroyed_mutex;
@@ -144,7 +144,7 @@ struct SegmentFile::Job final : pages::Background {
   // For the loop's thread.
   void finish() override {
     if (finished) return;
-    const LockWatch watch(inode->writers);
+    const LockWatch watch(inode->fd.get());
     run();
   }
 
@@ -187,8 +187,6 @@ os::Fd SegmentFile::open(bool writable) const {
   return os::Fd(must(::open(path.c_str(), (writable ? O_RDWR : O_RDONLY) | O_CLOEXEC), "reopen a memfd"));
 }
 
-void SegmentFile::add_writer(uint32_t uid) { inode_->writers.insert(uid); }
-
 void SegmentFile::write(pages::PageIndex first, const Bytes& data) {
   if (!data.empty()) fill({first, data.size() / kPageSize}, data);
 }
@@ -205,7 +203,7 @@ void SegmentFile::fill(pages::PageRange range, const Bytes& data) {
     });
     return;
   }
-  const LockWatch watch(inode_->writers);
+  const LockWatch watch(inode_->fd.get());
   inode_->fill(range, data);
 }
 
@@ -300,7 +298,7 @@ std::vector<pages::PageIndex> SegmentFile::destroyed() const {
 void SegmentFile::punch(pages::PageRange range) {
   await(range);
   for (Stash& stash : stashes_) stash.cancel(range);
-  const LockWatch watch(inode_->writers);
+  const LockWatch watch(inode_->fd.get());
   inode_->punch(range);
 }
 
@@ -333,7 +331,7 @@ bool SegmentFile::stashed(pages::PageRange range) const {
 
 void SegmentFile::put_back(pages::PageRange forced) {
   if (stashes_.empty()) return;
-  const LockWatch watch(inode_->writers);
+  const LockWatch watch(inode_->fd.get());
   const auto turn = inode_->take_turn();
   for (Stash& stash : stashes_) stash.put_back(inode_->fd.get(), forced);
   std::erase_if(stashes_, std::mem_fn(&Stash::empty));

@@ -9,7 +9,6 @@
 #include "os/fd.h"
 #include "os/workers.h"
 #include "pager/address_space.h"
-#include "pager/lock_watch.h"
 #include "pager/stash.h"
 #include "pages/memory.h"
 
@@ -28,7 +27,6 @@ class SegmentFile {
   // A descriptor for a program to map.
   os::Fd open(bool writable) const;
   FileId id() const { return id_; }
-  void add_writer(uint32_t uid);
 
   void write(pages::PageIndex first, const Bytes& data);
 

@@ -2,14 +2,18 @@
 
 #include <fmt/format.h>
 
+#include "os/descriptors.h"
 #include "os/foreign.h"
 #include "pages/layout.h"
 
 namespace keyspan::pager {
 
 os::Fd Segments::hold(const SegmentInfo& info, int32_t shmid, uint32_t key, bool writable) {
-  if (!files_.contains(info.id))
+  if (!files_.contains(info.id)) {
+    if (!os::has_descriptors_for(os::DescriptorUse::Segment))
+      throw std::system_error(EMFILE, std::generic_category(), "keep another segment's memfd");
     files_.emplace(info.id, SegmentFile(key, pages::page_count(info), &filler_, &emptiers_));
+  }
   const auto [use, first] = uses_.try_emplace(info.id, Use{.shmid = shmid, .attachment = ++attachments_});
   if (first) wiring_.cache->attach(info);
   maybe_unused_.push_back(info.id);  // in case opening fails

@@ -2,12 +2,12 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <array>
 #include <csignal>
 
+#include "os/descriptors.h"
 #include "os/foreign.h"
 #include "pager/threads.h"
 #include "programs/proc.h"
@@ -30,14 +30,8 @@ constexpr int kMaxGuards = 8;
 
 }  // namespace
 
-size_t descriptor_limit() {
-  rlimit limit{};
-  os::must(getrlimit(RLIMIT_NOFILE, &limit), "read the limit on descriptors");
-  return limit.rlim_cur;
-}
-
 Spaces::Spaces(Wiring& wiring, Segments& segments)
-    : wiring_(wiring), segments_(segments), max_spaces_(descriptor_limit() / 2) {
+    : wiring_(wiring), segments_(segments), max_spaces_(os::descriptor_limit() / 2) {
   load_address_space_probe();
 }
 

@@ -133,6 +133,4 @@ class Spaces final : public programs::ProcessObserver {
 };
 
 // The agent's limit on open descriptors.
-size_t descriptor_limit();
-
 }  // namespace keyspan::pager

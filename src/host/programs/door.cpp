@@ -7,6 +7,7 @@
 #include <array>
 #include <cstring>
 
+#include "os/descriptors.h"
 #include "os/packet.h"
 #include "os/unix_socket.h"
 
@@ -73,7 +74,8 @@ void Door::wait_for_hello(os::ForeignFd socket) {
   ucred peer{};
   socklen_t size = sizeof(peer);
   if (getsockopt(fd, SOL_SOCKET, SO_PEERCRED, &peer, &size) < 0) return;
-  if (waiting_.size() >= kMaxWaiting || waiting_per_user_[peer.uid] >= kMaxWaitingPerUser) {
+  if (waiting_.size() >= kMaxWaiting || waiting_per_user_[peer.uid] >= kMaxWaitingPerUser ||
+      !os::has_descriptors_for(os::DescriptorUse::Program)) {
     return refuse(fd, ENOMEM, "too many silent connections to the agent; end the programs that hold them");
   }
   ++waiting_per_user_[peer.uid];

@@ -5,6 +5,7 @@
 
 #include <cstring>
 
+#include "os/descriptors.h"
 #include "os/pidfd.h"
 
 namespace keyspan::programs {
@@ -43,6 +44,8 @@ absl::StatusOr<Process*> Lives::follow(pid_t host_tid, const proc::Status& statu
   }
   Process* process = find_by_pid(status.pid);
   if (process == nullptr) {
+    if (!os::has_descriptors_for(os::DescriptorUse::Program))
+      return absl::UnavailableError(kOutOfDescriptors);
     const absl::StatusOr<sysv::SpaceId> space = space_of_(host_tid);
     if (!space.ok()) return space.status();
     return &add(host_tid, status, *space, std::move(pidfd));

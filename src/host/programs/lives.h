@@ -11,6 +11,9 @@
 
 namespace keyspan::programs {
 
+inline constexpr char kOutOfDescriptors[] =
+    "the agent is short of descriptors; end some of this node's programs, or raise the agent's limit";
+
 inline constexpr char kOutsideNamespace[] =
     "this process is not in the node's pid namespace, so its pid may not be unique in the cluster; start it "
     "with `keyspan run`, and not inside a pid namespace of its own";

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "os/descriptors.h"
 #include "os/proc.h"
 #include "os/thread_ids.h"
 #include "programs/dispatcher.h"
@@ -92,6 +93,8 @@ class Server::Parts final : public os::Task {
 };
 
 void Server::Parts::greet(int socket, const Hello& hello) {
+  if (!os::has_descriptors_for(os::DescriptorUse::Program))
+    return Door::refuse(socket, ENOMEM, kOutOfDescriptors);
   std::optional<Peer> peer = peer_of(socket);
   if (!peer) return;
   pid_t host_tid = peer->ids.pid;
@@ -108,7 +111,7 @@ void Server::Parts::greet(int socket, const Hello& hello) {
     const std::string why(followed.status().message());
     if (!absl::IsNotFound(followed.status()))
       os::warn_sparingly(fmt::format("refused process {}: {}", peer->ids.pid, why));
-    return Door::refuse(socket, EPERM, why);
+    return Door::refuse(socket, absl::IsUnavailable(followed.status()) ? ENOMEM : EPERM, why);
   }
   if (proc::namespace_of(host_tid, "ipc") != ipc_namespace_)
     return Door::refuse(socket, EPERM, kOwnIpcNamespace);
@@ -139,6 +142,7 @@ Server::Server(os::EventLoop& loop, sysv::Caller& caller, const Settings& settin
 Server::~Server() = default;
 
 absl::StatusOr<Identity> Server::identify_peer(int socket, uint64_t image) {
+  if (!os::has_descriptors_for(os::DescriptorUse::Program)) return absl::UnavailableError(kOutOfDescriptors);
   std::optional<Peer> peer = peer_of(socket);
   if (!peer) return ended();
   const pid_t host_tid = proc::living_thread(peer->ids.pid);

@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 #include <sys/wait.h>
 
+#include "os/descriptors.h"
 #include "os/pidfd.h"
 #include "os/unix_socket.h"
 #include "warden/entry_packet.h"
@@ -70,24 +71,26 @@ void EntryServer::accept_runner() {
   if (!socket) return;
   listener_watch_.set_events(EPOLLIN | EPOLLET);  // comes back on the next turn if more are waiting
 
+  const int key = socket.get();
   auto runner = std::make_shared<Runner>();
   try {
     if (refusal_) throw std::runtime_error(*refusal_);
     if (runners_.size() >= control_.pids.count / 2) {
       throw std::runtime_error("the node has no pids to spare; raise pids_per_node, or use more nodes");
     }
+    if (!os::has_descriptors_for(os::DescriptorUse::Program))
+      throw std::runtime_error("the agent is short of descriptors; raise its limit, or use more nodes");
     ucred peer{};
     socklen_t size = sizeof peer;
     os::must(getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size), "cannot identify the caller");
     runner->pid = peer.pid;
+    runner->watch =
+        loop_.watch(key, EPOLLIN, [this, key](uint32_t) { on_readable(std::shared_ptr(runners_.at(key))); });
   } catch (const std::exception& error) {
     send_packet(socket.get(), EntryPacket::Refused, error.what());
     return;
   }
-  const int key = socket.get();
   runner->socket = std::move(socket);
-  runner->watch =
-      loop_.watch(key, EPOLLIN, [this, key](uint32_t) { on_readable(std::shared_ptr(runners_.at(key))); });
   runners_[key] = runner;
   if (control_.runs++ == 0) os::send_signal(control_.init, kWakeInit);
 }

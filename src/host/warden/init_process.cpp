@@ -112,8 +112,9 @@ void run_init(Control& control) {
 
   PidCursor cursor(control);
   if (!start_anchor(control.anchor_pid()) || !cursor.set(control.pids.first - 1)) {
-    give_up(control,
-            "the node's pids are above this machine's limit (set the sysctl kernel.pid_max to 4194304)");
+    give_up(control, errno == EAGAIN ? "cannot start the anchor"
+                                     : "the node's pids are above this machine's limit (set the sysctl "
+                                       "kernel.pid_max to 4194304)");
   }
   control.node_proc = open_own_proc();
   if (control.node_proc < 0)

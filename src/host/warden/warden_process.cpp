@@ -176,6 +176,7 @@ void run_warden(Control& control) {
   const pid_t init =
       clone_sharing_descriptors(CLONE_NEWPID | CLONE_INTO_CGROUP, control.init, control.guards_group);
   if (init == 0) run_init(control);
+  if (init < 0 && errno == EAGAIN) give_up(control, "cannot start init");
   if (init < 0) give_up(control, "cannot make a pid namespace (raise the sysctl user.max_pid_namespaces)");
   control.init_pid = init;
   eventfd_write(control.wake_agent, 1);
