@@ -1,7 +1,6 @@
 """sem_open across nodes, and locks in /dev/shm, which each node has for itself."""
 
 import os
-import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -47,7 +46,8 @@ def resume(*processes):
 
 
 def segments(cluster):
-    return int(re.search(r"segments allocated (\d+)", cluster.run(0, ["ipcs", "-mu"]).stdout)[1])
+    """Asks the agent, since ipcs leaves named semaphores out."""
+    return {each["id"] for each in cluster.ask_agent(0, "objects")["objects"] if each["kind"] == "segment"}
 
 
 def test_each_node_has_its_own_dev_shm():
@@ -76,10 +76,11 @@ def test_a_post_wakes_another_node_after_the_name_is_gone(cluster, name):
     before = segments(cluster)
     waiter = paused(cluster, 0, [f"open:{name}:cx:0600:0"], ["wait", "value"], NO_MEMORY)
     poster = paused(cluster, 1, [f"open:{name}:-"], ["post"], NO_MEMORY)
+    assert len(segments(cluster) - before) == 1
     again = [f"unlink:{name}", f"open:{name}:-", f"open:{name}:cx:0600:7", "value", f"unlink:{name}"]
     assert answers(cluster, 2, *again) == ["0", "ENOENT", "0", "7", "0"]
     assert resume(waiter, poster) == [["0", "0"], ["0"]]
-    eventually(lambda: segments(cluster) == before, what="the semaphores' segments to go")
+    eventually(lambda: segments(cluster) <= before, what="the semaphores' segments to go")
 
 
 CASES = {
@@ -115,7 +116,7 @@ def test_python_multiprocessing(cluster, method):
     before = segments(cluster)
     done = cluster.run(0, ["/usr/bin/python3", HERE / "pool.py", method])
     assert (done.stdout, done.stderr) == ("600 5050\n", "")
-    eventually(lambda: segments(cluster) == before, what="the semaphores' segments to go")
+    eventually(lambda: segments(cluster) <= before, what="the semaphores' segments to go")
 
 
 def test_a_python_lock_guards_a_segment_across_nodes(cluster, key, name):
