@@ -59,6 +59,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [exit-many-attachments](exit-many-attachments.md) | Workers with many attachments got their node expelled |
 | [false-enospc](false-enospc.md) | ENOSPC came below the limit while others created and removed |
 | [file-lock-splits](file-lock-splits.md) | A lock in or on a local file was silently one for each machine |
+| [force-council-former-voter](force-council-former-voter.md) | Beside former voters, `force-council` did nothing or made two councils |
 | [force-council-needs-a-voter](force-council-needs-a-voter.md) | `force-council` did nothing once every voter was gone |
 | [force-council-wipes-cluster](force-council-wipes-cluster.md) | A council log from before a restart made a recovery throw out a living cluster |
 | [forked-child-loses-pages](forked-child-loses-pages.md) | A forked child's memory was booked to another process |
@@ -106,6 +107,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [remove-large-segments](remove-large-segments.md) | Removing many large segments hung the cluster |
 | [removed-space-reopens](removed-space-reopens.md) | A removed space gave ENOENT and ENOSPC after `accept-loss` |
 | [restart-all-loses-shards](restart-all-loses-shards.md) | Restarting every machine at once lost some shards and kept the rest |
+| [restart-all-when-full](restart-all-when-full.md) | Restarting every machine at once lost nearly all shards, if the data did not fit on two |
 | [rt-signal-order-and-mask](rt-signal-order-and-mask.md) | A real-time signal that interrupted a call came last, or stayed blocked |
 | [run-changes-credentials](run-changes-credentials.md) | keyspan run changed its caller's effective ids |
 | [run-returns-unsaved](run-returns-unsaved.md) | `keyspan run` and `shmdt` returned with pages unsaved |

@@ -11,4 +11,6 @@ Drains and repairs use the same order. With it for joins alone, one of five node
 node seats until it is full and then turns to the next. The worst of eight now holds 65, where its share is 50, as chance would give.
 
 **Test.** `Placing.NeighbouringShardsStayApartWhenEveryNodeIsRestarted`. Before, one of five nodes held 172 of 200
-neighbouring shards, where its share is 80. **Cost.** None.
+neighbouring shards, where its share is 80. The test's bound began at 5/4 of a share and is 7/5, since chance alone gave 65 against 62.
+
+**Cost.** None.

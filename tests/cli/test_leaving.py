@@ -155,21 +155,25 @@ def test_a_stop_waits_while_bytes_move_and_fails_when_none_do(folder):
             part.result()
 
 
-def test_a_restart_of_every_node_at_once_loses_nothing():
-    with LocalCluster(5) as cluster:
+@pytest.mark.parametrize("pages", [1, 190 * 256], ids=["nearly empty", "more than two nodes hold"])
+def test_a_restart_of_every_node_at_once_loses_nothing(folder, pages):
+    with configured(folder, 6, "memory_mb = 256") as cluster:
+        await_rest(cluster, 6)
         cluster.run(0, [*PERL, "msgsnd(msgget($_, IPC_CREAT | 0600), pack('l!', 1), 0) or die for 1..200"])
-        agents = [agent_pid(cluster, node) for node in range(5)]
+        cluster.run(0, [*PERL, f"{attach(pages)} memwrite($at, pack('l', $_ + 1) x 1024, $_ * 4096, 4096) for 0..{pages - 1}"], timeout=PATIENCE)
+        agents = [agent_pid(cluster, node) for node in range(6)]
 
         def restart(node):
-            cluster.keyspan("drain", "--node", node, "--shards-only")
+            cluster.keyspan("drain", "--node", node, "--shards-only", timeout=3 * PATIENCE)
             with contextlib.suppress(ProcessLookupError):
                 os.kill(agents[node], signal.SIGTERM)
             eventually(lambda: is_dead(agents[node]))
             cluster.drill("restart", node)
 
-        with ThreadPoolExecutor(5) as pool:
-            list(pool.map(restart, range(5)))
+        with ThreadPoolExecutor(6) as pool:
+            list(pool.map(restart, range(6)))
         cluster.run(0, [*PERL, "msgrcv(msgget($_, 0), $text, 0, 0, 04000) or die for 1..200"])
+        cluster.run(0, verify(pages), timeout=PATIENCE)
 
 
 def test_an_agent_that_is_signalled_first_finishes_copying_what_only_it_has(folder):

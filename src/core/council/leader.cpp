@@ -136,6 +136,9 @@ void Leader::receive(const Requests& requests) {
       case Request::Kind::Drain:
         membership_.drain(request.node);
         break;
+      case Request::Kind::Stop:
+        membership_.stop(request.node);
+        break;
       case Request::Kind::Forget:
         membership_.forget(request.node);
         break;

@@ -58,6 +58,8 @@ void Membership::drain(NodeId node) {
   if (member != nullptr && !member->draining) to_drain_.insert(node);
 }
 
+void Membership::stop(NodeId node) { to_stop_ = node; }
+
 void Membership::forget(NodeId node) {
   if (ledger_.map().find(node) != nullptr) roster_.find(node)->forgotten = true;
 }
@@ -70,14 +72,7 @@ void Membership::decide(Delta& delta) {
   const ClusterMap& map = ledger_.map();
   hold_expulsions_if_most_are_silent();
   pid_range_taken_.clear();
-  // Each asker has checked only its own drain, so together they may be too many.
-  const auto too_many = [&] {
-    const auto stays = [&](const auto& entry) {
-      return entry.second.stays() && !to_drain_.contains(entry.first);
-    };
-    return std::ranges::count_if(map.members, stays) < map.settings.copies;
-  };
-  while (!to_drain_.empty() && too_many()) to_drain_.erase(to_drain_.begin());
+  choose_drains();
   // Every delta goes to every member, so a crowd is let in by the batch.
   const bool door_is_open = roster_.contacts().size() <= kCrowd || context_.now() >= door_opens_at_;
   if (door_is_open)
@@ -93,6 +88,26 @@ void Membership::decide(Delta& delta) {
     ++member;
   }
   to_drain_.clear();
+}
+
+void Membership::choose_drains() {
+  const ClusterMap& map = ledger_.map();
+  // A stop goes ahead even if its shards find no room, and the others keep room for one node's only.
+  const bool shards_are_leaving = std::ranges::any_of(map.members, [&](const auto& entry) {
+    return entry.second.draining && !entry.second.suspected && holds_shards(entry.first);
+  });
+  if (shards_are_leaving) next_stop_at_ = context_.now() + kPauseBetweenStops;
+  const NodeId stopper = std::exchange(to_stop_, kNoNode);
+  if (to_drain_.empty() && context_.now() >= next_stop_at_) drain(stopper);
+
+  // Each asker has checked only its own drain, so together they may be too many.
+  const auto too_many = [&] {
+    const auto stays = [&](const auto& entry) {
+      return entry.second.stays() && !to_drain_.contains(entry.first);
+    };
+    return std::ranges::count_if(map.members, stays) < map.settings.copies;
+  };
+  while (!to_drain_.empty() && too_many()) to_drain_.erase(to_drain_.begin());
 }
 
 // When most nodes are silent, and not all in one domain, the fault is more likely the network's or this

@@ -18,6 +18,7 @@ class Membership {
       : context_(context), ledger_(ledger), roster_(roster), seating_(seating) {}
 
   void drain(NodeId node);
+  void stop(NodeId node);  // a drain that waits its turn
   void forget(NodeId node);
 
   // Whether the contact's lease may be renewed, as far as the leader's own plans for it go.
@@ -27,6 +28,10 @@ class Membership {
   void decide(Delta& delta);
 
  private:
+  // The last to stop sees its shards gone, and leaves, before the next one's begin to move.
+  static constexpr Duration kPauseBetweenStops = 1s;
+
+  void choose_drains();
   void hold_expulsions_if_most_are_silent();
   bool is_one_of_several(std::string_view domain) const;
   void consider_applicant(NodeId node, Contact& contact, Delta& delta);
@@ -40,6 +45,8 @@ class Membership {
   Roster& roster_;
   const Seating& seating_;
   absl::btree_set<NodeId> to_drain_;
+  NodeId to_stop_ = kNoNode;
+  Time next_stop_at_ = context_.now() + kPauseBetweenStops;
   Time no_expulsion_until_ = kLongAgo;
   Time hold_ends_at_ = kNever;
   Time door_opens_at_ = kLongAgo;

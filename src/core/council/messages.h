@@ -146,7 +146,7 @@ struct ShardEpoch {
 
 // One wish of a node or its operator. The map shows when it is settled.
 struct Request {
-  enum class Kind : uint8_t { Activate, AcceptLoss, Drain, Forget, Unreachable, NoRoom, Head };
+  enum class Kind : uint8_t { Activate, AcceptLoss, Drain, Forget, Unreachable, NoRoom, Head, Stop };
 
   Kind kind = Kind::Activate;
   ShardEpoch shard;

@@ -83,7 +83,10 @@ class Participant::Impl {
  private:
   void route(const Address& from, Message message) {
     std::visit(Overloaded{
-                   [&](const VoteRequest& request) { raft_.receive(from, request); },
+                   [&](const VoteRequest& request) {
+                     if (raft_.should_stand_instead(request)) raft_.force(member_addresses());
+                     raft_.receive(from, request);
+                   },
                    [&](const VoteReply& reply) { raft_.receive(from, reply); },
                    [&](Append& append) { raft_.receive(from, std::move(append)); },
                    [&](const AppendReply& reply) { raft_.receive(from, reply); },
@@ -270,8 +273,13 @@ void Participant::drain(NodeId node) {
   impl_->tenant().request({.kind = Request::Kind::Drain, .node = node});
 }
 
+void Participant::drain_in_turn(NodeId node) {
+  impl_->tenant().request({.kind = Request::Kind::Stop, .node = node});
+}
+
 void Participant::stop_asking_to_drain(NodeId node) {
-  impl_->tenant().withdraw({.kind = Request::Kind::Drain, .node = node});
+  for (const Request::Kind kind : {Request::Kind::Drain, Request::Kind::Stop})
+    impl_->tenant().withdraw({.kind = kind, .node = node});
 }
 
 void Participant::forget(NodeId node) {

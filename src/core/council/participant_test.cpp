@@ -428,6 +428,36 @@ TEST_P(Council, MembersThatNeverVotedCanBeForcedToFormOneCouncil) {
   EXPECT_EQ(cluster.expulsions(), 0);
 }
 
+// Two survivors have logs, as one has that stood in for a voter. The word goes to one without, or to all.
+TEST_P(Council, FormerVotersAreForcedIntoOneCouncil) {
+  TestCluster& cluster = boot({.nodes = 8});
+  for (const int machine : {6, 7}) {
+    cluster.machines[machine].disk = cluster.machines[0].disk;
+    cluster.restart(machine);
+    ASSERT_TRUE(cluster.settles());
+  }
+  const int expulsions = cluster.expulsions();
+  for (const int machine : {0, 1, 2}) cluster.crash(machine);
+  cluster.run(5s);
+  for (int machine = 3; machine <= (GetParam() % 2 == 0 ? 3 : 7); ++machine)
+    cluster.agent(machine).participant->force_recovery();
+  cluster.run(10s);
+  const std::optional<Address> leader = cluster.agent(3).participant->status().leader;
+  ASSERT_TRUE(leader);
+  for (int machine = 4; machine < 8; ++machine) {
+    cluster.isolate({machine});  // it then looks for a leader everywhere, and would find a rival
+    cluster.run(2s);
+    cluster.heal();
+    cluster.run(4s);
+  }
+  for (int machine = 4; machine < 8; ++machine) {
+    EXPECT_EQ(cluster.agent(machine).map().cluster, cluster.agent(3).map().cluster);
+    EXPECT_EQ(cluster.agent(machine).participant->status().leader,
+              cluster.agent(3).participant->status().leader);
+  }
+  EXPECT_EQ(cluster.expulsions(), expulsions);
+}
+
 TEST_P(Council, AFewMembersThatAreCutOffCannotBeForcedToFormACouncil) {
   TestCluster& cluster = boot({.nodes = 8});
   cluster.isolate({6, 7});

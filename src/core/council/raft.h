@@ -38,9 +38,11 @@ class Raft {
   void note_other_leader();
   // A member of a running cluster was heard: do not found a new one.
   void note_survivor();
-  // For a few seconds, an election needs only the votes of those who answer. A node that has no log and no
-  // configured address may stand too, if most of `members` vote for it.
+  // For a few seconds, an election needs only the votes of those who answer. It asks all `members`, since any
+  // may once have been a voter. A node that has no log and no configured address needs most of them.
   void force(std::vector<Address> members);
+  // The candidate has an operator's word and an older log, so the word should pass to this node.
+  bool should_stand_instead(const VoteRequest& request) const;
 
   const RaftLog& log() const { return log_; }
   Index commit() const { return commit_; }

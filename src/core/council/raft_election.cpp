@@ -85,7 +85,7 @@ void Raft::canvass(bool trial) {
   election_.replies.clear();
   for (const Voter& voter : log_.voters()) election_.replies[voter.address];
   for (const Address& address : context_.configured) election_.replies[address];
-  if (is_outsider()) {
+  if (election_.forced) {
     for (const Address& address : members_) election_.replies[address];
   }
 
@@ -105,6 +105,10 @@ bool Raft::may_lead(const Position& candidate, bool forced) const {
   // Two lineages of one count are two clusters, and only an operator may choose between them.
   const bool rivals = candidate.lineage.count == log_.lineage().count && candidate.lineage != log_.lineage();
   return candidate >= log_.position(log_.last()) && (!rivals || forced);
+}
+
+bool Raft::should_stand_instead(const VoteRequest& request) const {
+  return request.forced && !may_lead(request.last, true);
 }
 
 void Raft::receive(const Address& from, const VoteRequest& request) {
@@ -178,8 +182,8 @@ void Raft::take_office(Mandate mandate) {
   if (mandate != Mandate::Majority) {
     opening.voters.emplace();
     for (const auto& [address, reply] : election_.replies) {
-      const bool seated =
-          !is_outsider() || address == context_.self.address || context_.is_configured(address);
+      const bool seated = address == context_.self.address || context_.is_configured(address) ||
+                          std::ranges::count(log_.voters(), address, &Voter::address) > 0;
       if (reply && seated) opening.voters->push_back({reply->voter, address});
     }
   }

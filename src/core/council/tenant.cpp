@@ -348,6 +348,7 @@ bool Tenant::is_settled(const Request& request) const {
     case Request::Kind::AcceptLoss:
       return placement.epoch != epoch;
     case Request::Kind::Drain:
+    case Request::Kind::Stop:
       return member == nullptr || member->draining;
     case Request::Kind::Forget:
       return member == nullptr || member->forgotten;

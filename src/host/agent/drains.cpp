@@ -22,7 +22,8 @@ Drains::Json Drains::begin(NodeId node, bool shards_only) {
   }
   drains_[node] = {member, map.version};
   agent_.headway().note();
-  agent_.node().council().drain(node);
+  council::Participant& council = agent_.node().council();
+  shards_only ? council.drain_in_turn(node) : council.drain(node);
   return progress(node, shards_only);
 }
 
@@ -41,7 +42,9 @@ Drains::Json Drains::progress(NodeId node, bool shards_only) {
   // An agent that is to be stopped next may be needed by the council to finish the other drains.
   const int awaited = shards_only ? copies_on_draining_nodes(map) : copies;
   const char* obstacle = nullptr;
-  if (!member.draining) {
+  if (!member.draining && shards_only && awaited > 0) {
+    obstacle = "another node's shards are not moving, and the drain begins when they have";
+  } else if (!member.draining) {
     obstacle = "the council has not answered, and the drain begins when it does";
   } else if (member.suspected) {
     obstacle = "the node does not answer";

@@ -33,7 +33,7 @@ Json begin(const Options& options, const std::filesystem::path& agent) {
 }
 
 const char* awaited(const Json& drain) {
-  if (!drain.at("accepted")) return "the council, or for other nodes to take its shards";
+  if (!drain.at("accepted")) return "its turn, or for other nodes to take its shards";
   if (drain.at("copies") != 0) return "its shards to move";
   return drain.at("has_programs") ? "its programs to end and their pages to be saved"
                                   : "the council to do without it";
