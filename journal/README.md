@@ -63,6 +63,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [force-council-needs-a-voter](force-council-needs-a-voter.md) | `force-council` did nothing once every voter was gone |
 | [force-council-wipes-cluster](force-council-wipes-cluster.md) | A council log from before a restart made a recovery throw out a living cluster |
 | [forked-child-loses-pages](forked-child-loses-pages.md) | A forked child's memory was booked to another process |
+| [freeze-cuts-traced-write](freeze-cuts-traced-write.md) | A freeze or an ignored signal ended a static program's `write` short |
 | [freeze-cuts-write](freeze-cuts-write.md) | A freeze ended a blocked `write` or `recv` short |
 | [frozen-receiver](frozen-receiver.md) | A suspended job's sleepers took messages and locks |
 | [ftok-errno-514](ftok-errno-514.md) | ftok failed with errno 514 |

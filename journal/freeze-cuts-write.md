@@ -14,11 +14,9 @@ and reads of `/dev/zero`, on blocking streams only.
 
 **Cost.** A process for each such thread, and no debugger can attach to it, until its transfer ends.
 
-## What is still open: freeze-cuts-traced-write
+Traced programs had [the same bug](freeze-cuts-traced-write.md).
 
-A traced program already has a tracer, so the warden cannot hold it, and its transfer still ends short. The tracer would have to do the same. `test_a_traced_programs_transfer_goes_on_through_a_freeze` shows it, as an expected failure.
-
-## Also open: freeze-restarts-time-out
+## Still open: freeze-restarts-time-out
 
 `epoll_wait`, `sigtimedwait` and a socket call with a time-out start it again after a freeze, so they end late, never early. The kernel keeps no deadline for them, and the warden cannot see when the call began. The shim could note that
 for libc's calls. `test_a_freeze_does_not_start_a_time_out_again` is expected to fail.

@@ -22,4 +22,7 @@ range's owner. An expected failure in that class shows the first. Only refusing 
 | a BPF program on `security_task_alloc` | a function takes at most 38, and a machine may have 150 local nodes |
 | the same hook for each cgroup (`BPF_LSM_CGROUP`) | the likeliest. It needs `CONFIG_BPF_LSM` and `lsm=bpf`, which 0.4.0 does not, misses a run's first process, and attaches under the lock that a freeze needs |
 
-These obstacles come from our knowledge of the kernel. We built none of these.
+These obstacles come from our knowledge of the kernel. We wrote only the last: a program that counts the free pids between the cursor and the range's end, and gives EAGAIN when 32 are left.
+The test machine's kernel refused to load it, with EPERM, so it never ran and is not in the tree.
+
+From Linux 6.14, init could instead lower its namespace's `pid_max` while the range is full. But a signal's relay takes its sender's pid, which must be below that limit, so a full node could not be signalled.

@@ -64,6 +64,10 @@ def receive(ours, count):
     return got
 
 
+def wait_until_taken(ours):
+    eventually(lambda: fcntl.ioctl(ours, termios.TIOCOUTQ, bytes(4)) == bytes(4))
+
+
 def freeze_and_thaw(node):
     node.tell("withhold-lease")
     node.expect("frozen")
@@ -91,21 +95,37 @@ def test_a_transfer_that_was_frozen_still_ends_early_when_it_should(node, ending
     ours.sendall(MEGABYTE[:100])
     freeze_and_thaw(node)
     ours.sendall(MEGABYTE[100:300])
-    eventually(lambda: fcntl.ioctl(ours, termios.TIOCOUTQ, bytes(4)) == bytes(4))
+    wait_until_taken(ours)
     os.kill(program_of(runner), signal.SIGUSR1) if ending == "handler" else ours.close()
     assert read_line(runner.stdout) == "300"
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: freeze-cuts-traced-write")
-def test_a_traced_programs_transfer_goes_on_through_a_freeze():
+def test_a_traced_programs_transfers_go_on_through_a_freeze_and_ignored_signals():
     with LocalCluster(1) as cluster:
-        ours, runner = start_transfer(cluster, "write", HELPERS / "subject-static")
-        first = receive(ours, 1)
-        events = cgroup_of(program_of(runner)) / "cgroup.events"
+        writes, reads, handled = (start_transfer(cluster, call, HELPERS / "subject-static") for call in ["writev", "recv", "recv"])
+        first = receive(writes[0], 1)
+        for ours, _ in reads, handled:
+            ours.sendall(MEGABYTE[:100])
+            wait_until_taken(ours)
+        events = cgroup_of(program_of(reads[1])) / "cgroup.events"
         cluster.drill("pause", 0)
         eventually(lambda: "frozen 1" in events.read_text())
         cluster.drill("resume", 0)
-        assert len(first + receive(ours, 1 << 20)) == 1 << 20
+        for ours, runner in reads, handled:
+            os.kill(program_of(runner), signal.SIGWINCH)
+            ours.sendall(MEGABYTE[100:300])
+            wait_until_taken(ours)
+        os.kill(program_of(handled[1]), signal.SIGUSR1)
+        reads[0].sendall(MEGABYTE[300:])
+        assert first + receive(writes[0], 1 << 20) == MEGABYTE
+        assert [int(read_line(runner.stdout)) for _, runner in (writes, reads, handled)] == [1 << 20, 1 << 20, 300]
+
+
+def test_an_ignored_signal_does_not_cut_a_traced_programs_transfer(node):
+    ours, runner = start_transfer(node, "write", HELPERS / "subject-static")
+    first = receive(ours, 1)
+    os.kill(program_of(runner), signal.SIGWINCH)
+    assert first + receive(ours, 1 << 20) == MEGABYTE
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="known issue: freeze-restarts-time-out")

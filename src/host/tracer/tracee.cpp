@@ -82,7 +82,7 @@ void Tracee::set(const user_regs_struct& registers) const { ptrace(PTRACE_SETREG
 void Tracee::set_signal_mask(uint64_t mask) const { ptrace(PTRACE_SETSIGMASK, thread_, sizeof(mask), &mask); }
 
 bool Tracee::is_stepping() const {
-  return !saved_ && (space_->is_stepped() || awaits_entry_ || call_.number >= 0);
+  return !saved_ && (space_->is_stepped() || awaits_entry_ || call_.number >= 0 || transfer_);
 }
 
 void Tracee::resume(int signal) const {
@@ -104,6 +104,7 @@ void Tracee::inherit(const Legacy& parent) {
 std::optional<long> Tracee::on_notification(const SystemCall& call, uint64_t address) {
   if (call.number == SYS_getppid && parent_is_outside_)
     return *parent_is_outside_ ? std::optional(shim::kOutsideParent) : std::nullopt;
+  if (transfer_) return std::nullopt;
   if (saved_ || call_.number >= 0) {  // it has stopped for this call already
     let_through_ = true;
     return std::nullopt;
@@ -157,6 +158,10 @@ void Tracee::serve(Concern concern) {
 void Tracee::on_system_call() {
   __ptrace_syscall_info info{};
   ptrace(PTRACE_GET_SYSCALL_INFO, thread_, sizeof(info), &info);
+  if (transfer_) {
+    if (info.op == PTRACE_SYSCALL_INFO_EXIT && !transfer_->go_on_after(info.exit.rval)) end_transfer();
+    return;
+  }
   if (info.op == PTRACE_SYSCALL_INFO_EXIT) return on_exit(info.exit.rval);
   // The filter deals with 32-bit calls.
   if (info.op == PTRACE_SYSCALL_INFO_ENTRY && info.arch == AUDIT_ARCH_X86_64) on_entry();
@@ -317,6 +322,17 @@ void Tracee::hide_interruption() {
   wait_->restarted = awaits_entry_ = true;
 }
 
+// A transfer that has moved some bytes returns their count instead of EINTR, so it cannot start again.
+void Tracee::resume_transfer() {
+  if (saved_ || transfer_) return;
+  transfer_ = warden::Transfer::cut_short(thread_);
+  if (transfer_ && !transfer_->go_on()) transfer_.reset();
+}
+
+void Tracee::end_transfer() {
+  if (transfer_) std::exchange(transfer_, std::nullopt)->finish();
+}
+
 // A stop's EINTR is Linux's own, even if it was hidden before the signal showed.
 void Tracee::let_stop_interrupt() {
   user_regs_struct now = registers();
@@ -329,6 +345,7 @@ void Tracee::let_stop_interrupt() {
 }
 
 void Tracee::on_group_stop() {
+  end_transfer();
   let_stop_interrupt();
   listening_ = true;
   ptrace(PTRACE_LISTEN, thread_, 0, 0);
@@ -342,6 +359,7 @@ void Tracee::on_interrupt() {
   const Held held = std::exchange(held_, Held::No);
   if (held == Held::Refused) on_refused_call();
   if (held == Held::Tried) on_tried_call();
+  if (!was_stopped) resume_transfer();
 }
 
 bool Tracee::pass_signal_back(int signal, Tracee& first) const {
@@ -370,6 +388,8 @@ int Tracee::on_signal(int signal) {
   const bool job_control =
       signal == SIGSTOP || signal == SIGTSTP || signal == SIGTTIN || signal == SIGTTOU || signal == SIGCONT;
   if (!job_control) hide_interruption();
+  if (!job_control) resume_transfer();
+  if (transfer_ && !warden::is_ignored(thread_, signal)) end_transfer();
   return signal;
 }
 

@@ -10,6 +10,7 @@
 #include "tracer/concerns.h"
 #include "tracer/space.h"
 #include "tracer/waits.h"
+#include "warden/transfer.h"
 
 namespace keyspan::tracer {
 
@@ -83,6 +84,8 @@ class Tracee {
   bool is_waiting_in(const programs::SystemCall& call, uint64_t address) const;
   void note_start(const programs::SystemCall& call, uint64_t address);
   void hide_interruption();
+  void resume_transfer();
+  void end_transfer();
   void let_stop_interrupt();
   void set_signal_mask(uint64_t mask) const;
   void carry_signal(uint64_t signal_mask);
@@ -116,8 +119,9 @@ class Tracee {
   std::optional<Saved> saved_;                   // while it visits
   std::optional<Carried> carried_;
   std::optional<Wait> wait_;
-  std::map<int, siginfo_t> passed_back_;  // as they were first sent
-  bool took_signal_ = false;              // in its last call
+  std::optional<warden::Transfer> transfer_;  // while it makes calls for the rest of one
+  std::map<int, siginfo_t> passed_back_;      // as they were first sent
+  bool took_signal_ = false;                  // in its last call
 };
 
 }  // namespace keyspan::tracer

@@ -20,14 +20,6 @@ namespace {
 constexpr int kAttached = SIGUSR1;
 constexpr int kCallStop = SIGTRAP | 0x80;
 
-bool is_ignored(pid_t thread, int signal) {
-  const auto has_it = [&](std::string_view set) {
-    return (status_field(thread, set, 16) >> (signal - 1) & 1) != 0;
-  };
-  const bool by_default = signal == SIGCHLD || signal == SIGURG || signal == SIGWINCH || signal == SIGCONT;
-  return has_it("SigIgn:") || (by_default && !has_it("SigCgt:"));
-}
-
 // Has the thread make calls until the transfer is whole, or ends as it would have without a freeze.
 void see_through(pid_t thread, Transfer transfer) {
   int signal = 0;
@@ -43,8 +35,7 @@ void see_through(pid_t thread, Transfer transfer) {
       signal = more ? 0 : WSTOPSIG(status);
     } else if (std::exchange(in_call, !in_call)) {
       const long result = ptrace(PTRACE_PEEKUSER, thread, offsetof(user_regs_struct, rax), 0);
-      if (result > 0) transfer.add(result);
-      more = (result > 0 || result == -EINTR || os::is_restart(result)) && transfer.go_on();
+      more = transfer.go_on_after(result);
     }
   }
   transfer.finish();

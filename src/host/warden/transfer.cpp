@@ -6,9 +6,11 @@
 #include <sys/sysmacros.h>
 #include <sys/uio.h>
 
+#include <csignal>
 #include <utility>
 
 #include "os/pidfd.h"
+#include "os/ptrace.h"
 #include "warden/lines.h"
 
 namespace keyspan::warden {
@@ -39,6 +41,14 @@ std::optional<iovec> piece_at(pid_t thread, uint64_t pieces, uint64_t count, uin
 }
 
 }  // namespace
+
+bool is_ignored(pid_t thread, int signal) {
+  const auto has_it = [&](std::string_view set) {
+    return (status_field(thread, set, 16) >> (signal - 1) & 1) != 0;
+  };
+  const bool by_default = signal == SIGCHLD || signal == SIGURG || signal == SIGWINCH || signal == SIGCONT;
+  return has_it("SigIgn:") || (by_default && !has_it("SigCgt:"));
+}
 
 std::optional<Transfer> Transfer::cut_short(pid_t thread) {
   user_regs_struct registers{};
@@ -122,6 +132,11 @@ bool Transfer::go_on() const {
   next->rax = std::exchange(next->orig_rax, -1);
   next->rip -= kSyscallLength;
   return ptrace(PTRACE_SETREGS, thread_, 0, &*next) == 0;
+}
+
+bool Transfer::go_on_after(long result) {
+  if (result > 0) done_ += result;
+  return (result > 0 || result == -EINTR || os::is_restart(result)) && go_on();
 }
 
 void Transfer::finish() const {

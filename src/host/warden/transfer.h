@@ -8,16 +8,20 @@
 
 namespace keyspan::warden {
 
+// Whether an untraced thread would sleep through the signal.
+bool is_ignored(pid_t thread, int signal);
+
 // A blocking transfer, such as a write to a pipe, that has returned with only a part done. Allocates nothing.
 class Transfer {
  public:
   // From the registers of a thread that is stopped under ptrace, on its way out of a call.
   static std::optional<Transfer> cut_short(pid_t thread);
 
-  void add(uint64_t bytes) { done_ += bytes; }
-
   // Sets the thread up to make a call for more of it. False if nothing is left.
   bool go_on() const;
+
+  // The same, once that call has given `result`. False too if that ends the transfer.
+  bool go_on_after(long result);
 
   // Sets the thread up to return from the first call, with all that has been done.
   void finish() const;
