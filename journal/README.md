@@ -69,6 +69,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [ftok-errno-514](ftok-errno-514.md) | ftok failed with errno 514 |
 | [futex-wait-loses-page](futex-wait-loses-page.md) | A node that only waited on a futex took the page with it |
 | [group-signal-lost-at-start](group-signal-lost-at-start.md) | A signal for the process group was lost while keyspan run started |
+| [handler-runs-inside-call](handler-runs-inside-call.md) | A handler ran inside a call, which then never returned |
 | [hung-agent-never-ends](hung-agent-never-ends.md) | An agent that hung stayed so for ever |
 | [hung-disk-then-crash](hung-disk-then-crash.md) | One voter's hung disk and another's crash froze the cluster |
 | [id-comes-back](id-comes-back.md) | A removed id named a new object after 8,192 creations |

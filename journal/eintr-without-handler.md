@@ -18,4 +18,4 @@ The case `ignored` of `clients.signals` shows it, for dynamic and static program
 ## Cost, and what is left
 With several threads, a call makes 26 more system calls in the first thread and 5 in the others. A threaded static program's `epoll_wait`
 takes three stops. A threaded program's `semop` sleeps on after a brief stop from outside, where Linux gives EINTR. Ignored real-time signals are
-still blocked. A handler that another thread installs for an ignored signal during a call may run inside that call.
+still blocked. A handler that another thread installs for an ignored signal during a call [may run inside that call](handler-runs-inside-call.md).

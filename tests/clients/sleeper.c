@@ -6,6 +6,9 @@
 //   order     real-time signals that interrupt a call come in order, on the alternate stack
 //   jump      a handler with SA_NODEFER jumps out of a call, and its signal is not left blocked
 //   inline    an inline call that cannot sleep gives EINTR at most as the program's first
+//   late      a signal that gets its handler while a call sleeps interrupts that call
+//   system    no handler runs inside a call, while another thread ignores its signal at times, as system does
+//   fickle    the same for SIGWINCH
 //   shmat, shmdt, kill   prints a line and reads one, before a call in which a signal is to kill it
 
 #include <errno.h>
@@ -58,10 +61,10 @@ static void start_rain(int signal, int other) {
 static void ignore_signals(void) {
   signal(SIGUSR1, SIG_IGN);
   set = semget(IPC_PRIVATE, 1, 0600);
-  start_rain(SIGUSR1, SIGWINCH);
   pthread_t thread;
   pthread_create(&thread, NULL, sleep_in_epoll, NULL);
   pthread_create(&thread, NULL, sleep_in_semop, NULL);
+  start_rain(SIGUSR1, SIGWINCH);  // only now, since pthread_create blocks every signal for a moment
   for (int round = 0; round < 300; ++round) {
     const pid_t child = fork();
     if (child == 0) _exit(0);
@@ -153,6 +156,54 @@ static void read_inline(void) {
   }
 }
 
+// Inside a call, Keyspan has blocked signals that this program never does.
+static void check_outside(int signal, siginfo_t* info, void* context) {
+  if (sigismember(&((ucontext_t*)context)->uc_sigmask, SIGUSR2)) fail("a handler ran inside a call");
+  handled += signal == info->si_signo;
+}
+
+static const struct sigaction kChecking = {.sa_sigaction = check_outside, .sa_flags = SA_SIGINFO};
+
+static void* handle_late(void* sleeper) {
+  while (semctl(set, 0, GETNCNT) == 0) usleep(100);
+  usleep(100000);
+  sigaction(SIGWINCH, &kChecking, NULL);
+  pthread_kill(*(pthread_t*)sleeper, SIGWINCH);
+  return NULL;
+}
+
+static void sleep_before_handler(void) {
+  set = semget(IPC_PRIVATE, 1, 0600);
+  pthread_t self = pthread_self();
+  pthread_t thread;
+  pthread_create(&thread, NULL, handle_late, &self);
+  alarm(20);
+  if (semop(set, &(struct sembuf){0, -1, 0}, 1) == 0 || errno != EINTR || handled != 1) fail("semop");
+}
+
+static void* ignore_at_times(void* signal) {
+  sigset_t all;
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, NULL);
+  for (;; usleep(50)) {
+    sigaction(*(int*)signal, &(struct sigaction){.sa_handler = SIG_IGN}, NULL);
+    usleep(50);
+    sigaction(*(int*)signal, &kChecking, NULL);
+  }
+  return NULL;
+}
+
+static void call_while_action_changes(int signal) {
+  static int changing;
+  changing = signal;
+  sigaction(signal, &kChecking, NULL);
+  set = semget(IPC_PRIVATE, 1, 0600);
+  start_rain(signal, 0);
+  pthread_t thread;
+  pthread_create(&thread, NULL, ignore_at_times, &changing);
+  while (handled < (signal == SIGINT ? 500 : 3000)) semctl(set, 0, GETVAL);
+}
+
 static void call_when_told(const char* call) {
   const int segment = shmget(IPC_PRIVATE, 1, 0600);
   void* attached = shmat(segment, NULL, 0);
@@ -172,6 +223,9 @@ int main(int argc, char** words) {
   if (strcmp(words[1], "jump") == 0)
     queue_signals(&(struct sigaction){.sa_handler = jump_out, .sa_flags = SA_NODEFER}, 1);
   if (strcmp(words[1], "inline") == 0) read_inline();
+  if (strcmp(words[1], "late") == 0) sleep_before_handler();
+  if (strcmp(words[1], "system") == 0) call_while_action_changes(SIGINT);
+  if (strcmp(words[1], "fickle") == 0) call_while_action_changes(SIGWINCH);
   if (strncmp(words[1], "shm", 3) == 0 || strcmp(words[1], "kill") == 0) call_when_told(words[1]);
   return 0;
 }

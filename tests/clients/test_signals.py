@@ -34,10 +34,10 @@ def test_exec_succeeds(cluster, program, handler):
 
 
 SLEEPER = BIN.parent / "tests/clients/sleeper"
-CASES = ["ignored", "ftok", "continue", "order", "jump", "inline"]
+CASES = ["ignored", "ftok", "continue", "order", "jump", "inline", "late", "system"]
 
 
-@pytest.mark.parametrize("case", CASES)
+@pytest.mark.parametrize("case", [*CASES, "fickle"])
 def test_linux_passes_each_case(case):
     with BareKernel() as kernel:
         assert kernel.run(0, [SLEEPER, case]).stdout == ""
@@ -48,6 +48,11 @@ def test_linux_passes_each_case(case):
 def test_signals_act_as_on_linux(cluster, case, linking):
     done = cluster.run(0, [f"{SLEEPER}{linking}", case], check=False)
     assert (done.returncode, done.stdout, done.stderr) == (0, "", "")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: handler-runs-inside-call")
+def test_a_handler_that_is_set_during_a_call_never_runs_inside_it(cluster):
+    assert cluster.run(0, [SLEEPER, "fickle"], check=False).stdout == ""
 
 
 @pytest.mark.parametrize("threads", [[], ["threads"]], ids=["alone", "threads"])

@@ -21,10 +21,6 @@ int64_t nanoseconds() {
   return now.tv_sec * 1'000'000'000 + now.tv_nsec;
 }
 
-long take_signal(SignalSet set, siginfo_t& info, const timespec& timeout) {
-  return raw(SYS_rt_sigtimedwait, &set, &info, &timeout, sizeof(set));
-}
-
 bool is_wake_signal(const siginfo_t& info) {
   return info.si_signo == kWakeSignal && info.si_code == SI_QUEUE &&
          info.si_value.sival_int == programs::kWakeValue;
@@ -84,7 +80,7 @@ bool Exchange::poll_briefly() {
 void Exchange::sleep() {
   for (;;) {
     siginfo_t info{};
-    const long taken = take_signal(signals_.prepare_to_take() | signal_bit(kWakeSignal), info, kLongestSleep);
+    const long taken = signals_.take(info, kLongestSleep, signal_bit(kWakeSignal));
     if (taken > 0 && is_wake_signal(info)) {
       if (slot_.progress.load() != Progress::Sleeping) return;
     } else if (taken > 0) {
@@ -117,8 +113,7 @@ void Exchange::ask_for_attention(uint32_t why) {
 
 bool Exchange::handler_is_due() {
   siginfo_t info{};
-  while (!signals_.handler_is_due() && take_signal(signals_.prepare_to_take(), info, kNoWait) > 0)
-    on_signal(info);
+  while (!signals_.handler_is_due() && signals_.take(info, kNoWait) > 0) on_signal(info);
   signals_.act_by_default();
   return signals_.handler_is_due();
 }

@@ -44,6 +44,15 @@ void put_back(const siginfo_t& info) {
 
 }  // namespace
 
+long SignalHold::take(siginfo_t& info, const timespec& timeout, SignalSet also) {
+  const SignalSet wanted = prepare_to_take() | also;
+  const long taken = raw(SYS_rt_sigtimedwait, &wanted, &info, &timeout, sizeof(wanted));
+  blocked_.review();
+  return taken;
+}
+
+// Leaves out what is being kept, and what would stop the program. That is unblocked, and left to the kernel:
+// SIGCONT could not cancel one that had been taken.
 SignalSet SignalHold::prepare_to_take() {
   const SignalSet stops = with_default_action(kStops & ~(program_mask_ | kept_));
   if ((stops_ & ~stops) != 0) change_mask(SIG_BLOCK, stops_ & ~stops);  // another thread has set a handler
@@ -54,6 +63,7 @@ SignalSet SignalHold::prepare_to_take() {
 
 void SignalHold::act(const siginfo_t& info, const SignalAction& action) {
   const SignalSet signal = signal_bit(info.si_signo);
+  change_mask(SIG_BLOCK, signal);  // its action may be newer than the mask
   if (action.is_default()) {
     deferred_ |= signal;
     return put_back(info);

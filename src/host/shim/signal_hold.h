@@ -17,9 +17,8 @@ class SignalHold {
   SignalHold(const SignalHold&) = delete;
   ~SignalHold() { hand_over(); }
 
-  // What the program has not blocked, less what is being kept and what would stop it. Those are unblocked
-  // here, and left to the kernel: SIGCONT could not cancel one that had been taken.
-  SignalSet prepare_to_take();
+  // As sigtimedwait, for `also` and what the program has not blocked.
+  long take(siginfo_t& info, const timespec& timeout, SignalSet also = 0);
 
   bool is_for_tracer() const { return for_tracer_ != nullptr; }
   bool handler_is_due() const { return kept_ != 0 || has_yielded_; }
@@ -48,6 +47,7 @@ class SignalHold {
   void act_by_default();
 
  private:
+  SignalSet prepare_to_take();
   void act(const siginfo_t& info, const SignalAction& action);
   void yield_to_handlers();
   void hand_over();

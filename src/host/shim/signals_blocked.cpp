@@ -27,6 +27,12 @@ SignalSet without_handler(SignalSet signals) {
   return those(signals, [](int, const SignalAction& action) { return !action.has_handler(); });
 }
 
+// system() ignores these two while its command runs, and gives no flags.
+bool stays_ignored(int signal, const SignalAction& action) {
+  constexpr uint64_t kRestorer = 0x04000000;  // SA_RESTORER, which libc adds and exec clears
+  return action.ignores(signal) && !((signal == SIGINT || signal == SIGQUIT) && action.flags == kRestorer);
+}
+
 SignalSet block(SignalSet signals) {
   SignalSet before = 0;
   raw(SYS_rt_sigprocmask, SIG_BLOCK, &signals, &before, sizeof(signals));
@@ -52,13 +58,17 @@ SignalSet with_default_action(SignalSet signals) {
 
 // A signal for the process is aimed at its first thread, and SIGCHLD at the thread that forked.
 SignalsBlocked::SignalsBlocked() {
-  SignalSet ignored = 0;
   if (!is_single_threaded()) {
     const SignalSet aimed_here = raw(SYS_gettid) == raw(SYS_getpid) ? kSentToProcesses : signal_bit(SIGCHLD);
-    ignored = those(aimed_here & ~block(0),
-                    [](int signal, const SignalAction& action) { return action.ignores(signal); });
+    ignored_ = those(aimed_here & ~block(0), stays_ignored);
   }
-  before_ = block(~ignored);
+  before_ = block(~ignored_);
+}
+
+void SignalsBlocked::review() {
+  const SignalSet still = those(ignored_, stays_ignored);
+  if (still != ignored_) block(ignored_ & ~still);
+  ignored_ = still;
 }
 
 SignalsBlocked::SignalsBlocked(OnlyHandled) : before_(block(~without_handler(~block(0)))) {}
