@@ -42,6 +42,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [dead-council-name-blocks-start](dead-council-name-blocks-start.md) | No agent could start once a dead council machine's name was gone |
 | [dead-rack-no-undo](dead-rack-no-undo.md) | A dead rack's undo was never applied if it held most of the nodes |
 | [detach-then-send](detach-then-send.md) | A private run was unsaved after `shmdt` and a later `msgsnd` |
+| [direct-writes-stop-releases](direct-writes-stop-releases.md) | Direct writes that never paused held up a node's releases |
 | [double-sem-unlink](double-sem-unlink.md) | Two racing sem_unlink calls both succeeded |
 | [drain-dead-node](drain-dead-node.md) | A drain of a dead node never ended |
 | [drain-drops-hand-back](drain-drops-hand-back.md) | A node that was cut off during a drain left with its pages unsent |
@@ -67,7 +68,9 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [freeze-cuts-write](freeze-cuts-write.md) | A freeze ended a blocked `write` or `recv` short |
 | [frozen-receiver](frozen-receiver.md) | A suspended job's sleepers took messages and locks |
 | [ftok-errno-514](ftok-errno-514.md) | ftok failed with errno 514 |
+| [futex-view-takes-address](futex-view-takes-address.md) | The shim's brief mappings took addresses that the program had freed |
 | [futex-wait-loses-page](futex-wait-loses-page.md) | A node that only waited on a futex took the page with it |
+| [futex-wait-sees-zeros](futex-wait-sees-zeros.md) | A futex wait for 0 slept on a word that was not 0 |
 | [group-signal-lost-at-start](group-signal-lost-at-start.md) | A signal for the process group was lost while keyspan run started |
 | [handler-runs-inside-call](handler-runs-inside-call.md) | A handler ran inside a call, which then never returned |
 | [hung-agent-never-ends](hung-agent-never-ends.md) | An agent that hung stayed so for ever |
@@ -85,6 +88,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [listing-stalls-agent](listing-stalls-agent.md) | Listing many objects froze or expelled the node |
 | [long-queue-cascade](long-queue-cascade.md) | Dropping a copy of a very long queue got the node suspected |
 | [lost-list-hides-segments](lost-list-hides-segments.md) | A long list of lost pages left whole segments out |
+| [lost-page-stops-releases](lost-page-stops-releases.md) | A direct write that met a lost page held up a node's releases |
 | [lost-wakeup](lost-wakeup.md) | A futex sleeper on another node was never woken |
 | [metric-counts-no-access](metric-counts-no-access.md) | `lost_page_faults_total` rose with no access |
 | [mount-test-flake](mount-test-flake.md) | A test of mounts failed when another test ended |
@@ -105,6 +109,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [read-costs-memory](read-costs-memory.md) | Reading unwritten pages used up the owner's memory for good |
 | [refused-undo-charged](refused-undo-charged.md) | Refused SEM_UNDO calls used up the memory of the set's owner |
 | [release-beside-pipe](release-beside-pipe.md) | A release went ahead without a page that the kernel held for I/O |
+| [release-passes-slow-aio](release-passes-slow-aio.md) | A release passes a written page that stays pinned |
 | [released-pages](released-pages.md) | A crash lost pages that a program had finished and announced |
 | [remove-large-segments](remove-large-segments.md) | Removing many large segments hung the cluster |
 | [removed-space-reopens](removed-space-reopens.md) | A removed space gave ENOENT and ENOSPC after `accept-loss` |

@@ -12,7 +12,7 @@
 |---|---|
 | `vmsplice`, also in static programs, and libc's zero-copy sends | The shim gives the kernel a copy, so no page is held. |
 | any other plain reference | [The release waits](slow-exit.md). |
-| a pin, while a thread of the segment's users waits in a write from it | The release waits. |
+| a pin, while a thread waits in a write of that page to a file | The release waits. [libc's direct writes save first](direct-writes-stop-releases.md). |
 | any other pin | The release waits for a second. Then the page counts as still being written, which is true of a read and of registered memory. |
 
 **Tests.** In `tests/clients/test_pins.py`, `test_a_page_that_was_given_to_a_pipe_is_saved_at_a_release` and `test_a_release_waits_for_a_transfer_out_of_a_written_page`. In `tests/memory/test_releases.py`,
@@ -20,8 +20,6 @@
 
 **Cost.** Those calls copy their data, and their reader no longer sees stores made after the call. The first release beside a long read or registered memory takes a second.
 
-**Still open.** An *asynchronous* direct write of an unsaved page that takes over a second looks like a read, and a crash before it ends loses the page
-(`test_a_release_waits_for_an_asynchronous_transfer_out_of_a_written_page` is expected to fail). Waiting for all pins would stop a node for as long as
-any memory is registered. A zero-copy send that the shim does not see holds up releases until its peer reads.
+**Still open.** [A slow asynchronous write](release-passes-slow-aio.md), and [transfers that the shim does not see](direct-writes-stop-releases.md).
 
 **Rejected.** Saving a snapshot and serving it after a crash would give a stale page if the holder was writing. Replacing the held page with a copy would drop that holder's data with no crash at all.

@@ -33,6 +33,8 @@ static long call(long number, long a, long b, long c, long d, long e) {
 
 static int is(const char* name) { return strcmp(route, name) == 0; }
 
+static int writes(void) { return is("write") || is("aio_write") || is("libc_write") || is("libaio_write"); }
+
 static int receive_direct_file(void) {
   int ends[2], fd = -1;
   char byte = 0;
@@ -55,9 +57,7 @@ static int receive_direct_file(void) {
 }
 
 static int open_source(void) {
-  const struct open_how how = {.flags = is("write") || is("aio_write")
-                                            ? O_WRONLY | (is("write") ? 0 : O_DIRECT)
-                                            : O_RDONLY | O_DIRECT};
+  const struct open_how how = {.flags = is("write") ? O_WRONLY : (writes() ? O_WRONLY : O_RDONLY) | O_DIRECT};
   if (is("passed")) return receive_direct_file();
   if (is("read") || is("process_vm_writev") || is("child")) return open(path, O_RDONLY);
   return call(SYS_openat2, AT_FDCWD, (long)path, (long)&how, sizeof how, 0);
@@ -69,7 +69,10 @@ static long submit_and_wait(int operation, int fd, char* target) {
       .aio_lio_opcode = operation, .aio_fildes = fd, .aio_buf = (long)target, .aio_nbytes = kPart};
   struct io_event event;
   if (context == 0 && call(SYS_io_setup, 1, (long)&context, 0, 0, 0) != 0) exit(kUnsupported);
-  if (call(SYS_io_submit, context, 1, (long)&(struct iocb*){&request}, 0, 0) != 1) return -1;
+  struct iocb* list = &request;
+  if ((is("libaio_write") ? syscall(SYS_io_submit, context, 1, &list)
+                          : call(SYS_io_submit, context, 1, (long)&list, 0, 0)) != 1)
+    return -1;
   return call(SYS_io_getevents, context, 1, 1, (long)&event, 0) == 1 ? event.res : -1;
 }
 
@@ -90,7 +93,8 @@ static long write_from_child(int fd, char* target) {
 
 static int transfer(int fd, char* target) {
   if (is("write")) return call(SYS_pwrite64, fd, (long)target, kPart, 0, 0) == kPart;
-  if (is("aio_write")) return submit_and_wait(IOCB_CMD_PWRITE, fd, target) == kPart;
+  if (is("libc_write")) return pwrite(fd, target, kPart, 0) == kPart;
+  if (writes()) return submit_and_wait(IOCB_CMD_PWRITE, fd, target) == kPart;
   memset(target, 0, kPart);
   const long count = is("aio")                 ? submit_and_wait(IOCB_CMD_PREAD, fd, target)
                      : is("process_vm_writev") ? write_from_outside(getpid(), fd, target)
@@ -178,6 +182,23 @@ static void lend_to_a_pipe(void) {
   if (read(ends[0], lent, 3) == 3) puts(lent);
 }
 
+// Stores and releases, for each line of input, while threads keep transferring the page.
+static void release_beside_many(void) {
+  pthread_t thread;
+  for (long i = 0; i < 8; i++) pthread_create(&thread, NULL, transfer_for_ever, memory + i % 3 * kPart);
+  while (getchar() != EOF) {
+    memory[kPage - 2]++;
+    printf("%d\n", post());
+  }
+}
+
+static void* fill_a_pipe(void* unused) {
+  int ends[2];
+  if (pipe(ends) != 0) exit(1);
+  while (write(ends[1], memory, kPage) > 0) continue;
+  return unused;
+}
+
 // Releases, after a line of input, beside a transfer out of a written page.
 static void release_beside_a_write(void) {
   pthread_t thread;
@@ -201,7 +222,10 @@ int main(int argc, char** argv) {
   if (scatters) scatter(action[7] - '0');
   if (!strcmp(action, "pipe")) lend_to_a_pipe();
   if (!strcmp(action, "sending")) release_beside_a_write();
-  if (!strcmp(action, "beside")) work_beside();
+  if (!strcmp(action, "streaming")) release_beside_many();
+  if (!strcmp(action, "piping")) pthread_create(&thread, NULL, fill_a_pipe, NULL);
+  if (!strcmp(action, "piping") || !strcmp(action, "beside")) work_beside();
+  if (!strcmp(action, "dirty")) memory[kPage - 2]++, transfer_once(NULL);
   if (!strcmp(action, "once")) transfer_once(NULL), getchar();
   if (!strcmp(action, "overlap")) {
     for (long i = 0; i < 3; i++) pthread_create(&thread, NULL, transfer_for_ever, memory + i * kPart);

@@ -1,12 +1,14 @@
-// renumberer: one thread keeps putting a pipe under the lowest free descriptor, while others make System V
-// calls. Prints what went wrong.
+// renumberer: one thread keeps putting a pipe under the two lowest free descriptors, while others make System
+// V calls. Prints what went wrong.
 
+#include <linux/futex.h>
 #include <pthread.h>
 #include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 enum { kLeastRounds = 300 };
@@ -23,7 +25,9 @@ static void require(int holds, const char* what) {
 static void* call_once(void* unused) {
   require(semctl(set, 0, GETVAL) == 0, "semctl");
   require(ftok("/", 1) != -1, "ftok");
-  require(shmdt(shmat(segment, NULL, 0)) == 0, "shmat");
+  void* word = shmat(segment, NULL, 0);
+  for (int i = 0; i < 4; i++) require(syscall(SYS_futex, word, FUTEX_WAKE, 1, 0, 0, 0) == 0, "futex");
+  require(shmdt(word) == 0, "shmat");
   return unused;
 }
 
@@ -44,10 +48,11 @@ int main(void) {
   segment = shmget(IPC_PRIVATE, 1, 0600);
   pthread_t starter;
   pthread_create(&starter, NULL, start_callers, NULL);
-  for (char byte = 0; rounds < kLeastRounds; usleep(100)) {
-    require(dup2(ends[1], lowest) == lowest, "dup2");
+  for (char byte = 0; rounds < kLeastRounds; usleep(100), byte ^= 1) {
+    const int number = lowest + byte;
+    require(dup2(ends[1], number) == number, "dup2");
     usleep(100);
-    require(write(lowest, &byte, 1) == 1 && close(lowest) == 0 && read(ends[0], &byte, 1) == 1, "the pipe");
+    require(write(number, &byte, 1) == 1 && close(number) == 0 && read(ends[0], &byte, 1) == 1, "the pipe");
   }
   pthread_join(starter, NULL);
   return semctl(set, 0, IPC_RMID) != 0 || shmctl(segment, IPC_RMID, NULL) != 0;

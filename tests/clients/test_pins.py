@@ -141,7 +141,23 @@ def test_a_release_waits_for_a_transfer_out_of_a_written_page(cluster, hold):
     assert pages_saved(cluster) > before
 
 
-@pytest.mark.xfail(reason="known issue: release-passes-slow-aio")
+@pytest.mark.parametrize(("action", "route"), [("streaming", "libc_write"), ("piping", "aio")])
+def test_writes_that_never_end_hold_up_no_release(hold, action, route):
+    holder, gate = hold(action, route)
+    if action == "streaming":
+        gate.unlink()
+    for _ in range(5):
+        print(file=holder.stdin, flush=True)
+        assert line_of(holder.stdout) == "0\n"
+
+
+def test_a_page_is_saved_before_an_asynchronous_write_takes_it(cluster, hold):
+    before = pages_saved(cluster)
+    hold("dirty", "libaio_write")
+    assert pages_saved(cluster) > before
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: release-passes-slow-aio")
 def test_a_release_waits_for_an_asynchronous_transfer_out_of_a_written_page(cluster, hold):
     holder, _ = hold("sending", "aio_write")
     before = pages_saved(cluster)

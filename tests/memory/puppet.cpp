@@ -10,6 +10,7 @@
 #include <sys/sem.h>
 #include <sys/shm.h>
 #include <sys/socket.h>
+#include <sys/time.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -22,6 +23,7 @@
 #include <map>
 #include <string>
 #include <thread>
+#include <utility>
 
 #include "shim/kernel.h"
 
@@ -117,7 +119,7 @@ long grow(long, long megabytes) {
 }
 
 // Sends pages without a copy to a peer that reads nothing, until the socket is full. Answers with the bytes.
-long send_unread(long first, long count) {
+long send_unread(long first, long count, long (*send_some)(int socket, char* data, long size, int flags)) {
   sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   auto* name = reinterpret_cast<sockaddr*>(&address);
   socklen_t size = sizeof(address);
@@ -130,9 +132,60 @@ long send_unread(long first, long count) {
     return -errno;
   long total = 0;
   for (long sent = 0; sent >= 0;
-       sent = send(sender, base + first * kPage, count * kPage, MSG_ZEROCOPY | MSG_DONTWAIT))
+       sent = send_some(sender, base + first * kPage, count * kPage, MSG_ZEROCOPY | MSG_DONTWAIT))
     total += sent;
   return total;
+}
+
+// Makes a call that blocks, and runs `action` in a handler meanwhile. The answer is the call's, or -errno.
+long interrupt(const std::function<long()>& call, int flags, const std::function<void()>& action) {
+  static std::function<void()> handler;
+  handler = action;
+  struct sigaction handling{};
+  handling.sa_handler = [](int) { handler(); };
+  handling.sa_flags = flags;
+  const itimerval often{{0, 200'000}, {0, 200'000}};
+  const itimerval never{};
+  sigaction(SIGALRM, &handling, nullptr);
+  setitimer(ITIMER_REAL, &often, nullptr);
+  const long result = call() < 0 ? -errno : 0;
+  setitimer(ITIMER_REAL, &never, nullptr);
+  return result;
+}
+
+long wait_for(long page, long value, const timespec* timeout = nullptr) {
+  return syscall(SYS_futex, &word(page), FUTEX_WAIT, value, timeout);
+}
+
+// Whether the place that the kernel has for so many pages stays free during the call.
+long leaves_hole(size_t pages, const std::function<long()>& call) {
+  const auto find_hole = [=] {
+    void* hole = mmap(nullptr, pages * kPage, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    munmap(hole, pages * kPage);
+    return hole;
+  };
+  const void* before = find_hole();
+  const void* during = nullptr;
+  interrupt(call, 0, [&] { during = find_hole(); });
+  return before == during ? 1 : 0;
+}
+
+long vmsplice_beside_hole(long page, long pages) {
+  const iovec part{base + page * kPage, 1};
+  if (pipe(lender.data()) != 0) return -errno;
+  while (vmsplice(lender[1], &part, 1, SPLICE_F_NONBLOCK) == 1) continue;
+  return leaves_hole(pages, [&] { return vmsplice(lender[1], &part, 1, 0); });
+}
+
+// The handler answers 1, and the wait is restarted after the next word of input.
+long wait_across_handler(long page, long value) {
+  bool first = true;
+  return interrupt([=] { return wait_for(page, value); }, SA_RESTART,
+                   [&] {
+                     std::string ignored;
+                     if (std::exchange(first, false) && std::cout << "1\n")
+                       std::cin >> ignored >> ignored >> ignored;
+                   });
 }
 
 const std::map<std::string, std::function<long(long page, long value)>> kCommands = {
@@ -187,7 +240,40 @@ const std::map<std::string, std::function<long(long page, long value)>> kCommand
        const iovec part{base + page * kPage, 1};
        return pipe(lender.data()) == 0 ? marked(SYS_vmsplice, lender[1], &part, 1, 0) : -errno;
      }},
-    {"send-unread", send_unread},
+    {"send-unread",
+     [](long first, long count) {
+       return send_unread(first, count, [](int to, char* data, long size, int flags) {
+         return send(to, data, size, flags);
+       });
+     }},
+    {"sendmmsg-unread",
+     [](long first, long count) {
+       return send_unread(first, count, [](int to, char* data, long size, int flags) -> long {
+         iovec part{data, static_cast<size_t>(size)};
+         mmsghdr message{{.msg_iov = &part, .msg_iovlen = 1}};
+         return sendmmsg(to, &message, 1, flags) == 1 ? message.msg_len : -1L;
+       });
+     }},
+    {"syscall-unread",
+     [](long first, long count) {
+       return send_unread(first, count, [](int to, char* data, long size, int flags) {
+         return syscall(SYS_sendto, to, data, size, flags, nullptr, 0);
+       });
+     }},
+    {"inline-unread",
+     [](long first, long count) {
+       return send_unread(first, count, [](int to, char* data, long size, int flags) {
+         return raw(SYS_sendto, to, data, size, flags, nullptr, 0);
+       });
+     }},
+    // Leaves a thread writing pages directly to a new file in the folder FILE.
+    {"write-direct",
+     [](long first, long count) {
+       const int sink = open(file, O_WRONLY | O_TMPFILE | O_DIRECT, 0600);
+       if (sink < 0) return -errno;
+       std::thread([=] { return pwrite(sink, base + first * kPage, count * kPage, 0); }).detach();
+       return 0;
+     }},
     {"take-back", [](long, long) { return close(lender[0]) | close(lender[1]); }},
     {"msgsnd", [](long, long type) { return msgsnd(msgget(IPC_PRIVATE, 0600), &type, 0, 0); }},
     {"semop",
@@ -212,12 +298,19 @@ const std::map<std::string, std::function<long(long page, long value)>> kCommand
     {"doze-while",
      [](long page, long value) {
        const timespec moment{0, 5'000'000};
-       while (syscall(SYS_futex, &word(page), FUTEX_WAIT, value, &moment) == 0 || errno == ETIMEDOUT)
-         continue;
+       while (wait_for(page, value, &moment) == 0 || errno == ETIMEDOUT) continue;
        return word(page);
      }},
-    {"wait-once",
-     [](long page, long value) { return syscall(SYS_futex, &word(page), FUTEX_WAIT, value, nullptr); }},
+    {"wait-once", [](long page, long value) { return wait_for(page, value); }},
+    {"wait-across-handler", wait_across_handler},
+    {"wait-a-minute",
+     [](long page, long handler_flags) {
+       const timespec minute{60};
+       return interrupt([&] { return wait_for(page, 0, &minute); }, static_cast<int>(handler_flags), [] {});
+     }},
+    {"wait-beside-hole",
+     [](long page, long pages) { return leaves_hole(pages, [=] { return wait_for(page, 0); }); }},
+    {"vmsplice-beside-hole", vmsplice_beside_hole},
     {"wake", [](long page, long count) { return syscall(SYS_futex, &word(page), FUTEX_WAKE, count); }},
     {"remove", [](long page, long) { return madvise(base + page * kPage, kPage, MADV_REMOVE); }},
     {"advise",

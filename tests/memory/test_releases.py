@@ -1,8 +1,10 @@
 """Each kind of release saves what any process of its node has written."""
 
 import select
+import time
 
-from localcluster import eventually
+import pytest
+from localcluster import BIN, eventually
 from puppet import Puppet
 
 NODE, PAGES = 3, 200
@@ -10,6 +12,16 @@ NODE, PAGES = 3, 200
 
 def pages_saved(cluster):
     return cluster.ask_agent(NODE, "activity")["counters"]["pages_saved"]
+
+
+def has_answered(puppet):
+    return bool(select.select([puppet.process.stdout], [], [], 0)[0])
+
+
+def is_released(puppet):
+    """Whether its release returns, before the agent says that it waits for a held page."""
+    eventually(lambda: has_answered(puppet) or "releases wait" in puppet.errors())
+    return has_answered(puppet) and puppet.answer() == 0
 
 
 def test_a_release_saves_another_processs_pages_and_a_crash_then_loses_none(waiting):
@@ -36,18 +48,39 @@ def test_a_release_outwaits_any_reference_to_a_written_page(waiting):
     assert writer.ask("store", 5, 42) == 42
     teller.tell("msgsnd", 0, 1)
     eventually(lambda: "releases wait for page 5" in writer.errors())
-    assert not select.select([teller.process.stdout], [], [], 0)[0]
+    assert not has_answered(teller)
     assert writer.ask("take-back", 0) == 0
     assert teller.answer() == 0
     waiting.drill("crash", NODE)
     assert Puppet(waiting, 0).ask("load", 5) == 42
 
 
-def test_a_zero_copy_send_that_nobody_reads_holds_up_no_save(waiting):
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: unseen-transfer-stops-releases")
+
+
+@pytest.mark.parametrize("call", ["send", "sendmmsg", "syscall", pytest.param("inline", marks=UNSEEN)])
+def test_a_zero_copy_send_that_nobody_reads_holds_up_no_save(waiting, call):
     writer = Puppet(waiting, NODE)
-    assert writer.ask("send-unread", 0, 16) > 0
+    assert writer.ask(f"{call}-unread", 0, 16) > 0
     assert writer.ask("fill", 0, 16) == 16
-    assert writer.ask("msgsnd", 0, 1) == 0
+    writer.tell("msgsnd", 0, 1)
+    assert is_released(writer)
     waiting.drill("crash", NODE)
     reader = Puppet(waiting, 0)
     assert [reader.ask("load", page) for page in range(16)] == list(range(16))
+
+
+@pytest.mark.parametrize("waiting", [600_000], indirect=True)
+@pytest.mark.parametrize("access", [("store", 1, 9), ("send", 1), ("write-direct", 0, 2)], ids=lambda access: access[0])
+def test_an_access_that_waits_for_a_lost_page_holds_up_no_release(waiting, access):
+    stuck, teller, victim = Puppet(waiting, NODE, file=BIN.parent), Puppet(waiting, NODE), Puppet(waiting, 4)
+    assert victim.ask("churn", 1, 42) == 42
+    waiting.drill("cut", 4)
+    eventually(lambda: waiting.ask_agent(1, "pages")["lost_pages"] == 1, pause=0.2)
+    assert teller.ask("churn", 0, 7) == 7
+    stuck.tell(*access)
+    if access[0] == "write-direct" and stuck.answer() != 0:
+        pytest.skip("the build's file system has no direct I/O")
+    time.sleep(0.3)
+    teller.tell("msgsnd", 0, 1)
+    assert is_released(teller)

@@ -8,6 +8,8 @@ import pytest
 from localcluster import BIN, BareKernel, LocalCluster, eventually
 from puppet import Puppet, host_pid
 
+SA_RESTART = 0x10000000
+
 
 def sleeps(puppet):
     """How often the puppet has gone to sleep: each page that it lost and took back would add to it."""
@@ -58,11 +60,12 @@ def test_a_sleeper_wakes_after_its_attachment_has_gone(machines, change):
         assert sleeper.answer() == 0
 
 
-def test_futex_calls_through_libcs_syscall_put_no_page_at_risk(waiting):
+@pytest.mark.parametrize("value", [0, 7])
+def test_futex_calls_through_libcs_syscall_put_no_page_at_risk(waiting, value):
     owner, dozer, sleeper, waker = (Puppet(waiting, node) for node in (0, 4, 4, 4))
-    assert [owner.ask("store", page, 7) for page in range(3)] == [7] * 3
-    dozer.tell("doze-while", 0, 7)
-    sleeper.tell("wait-once", 1, 7)
+    assert [owner.ask("store", page, value) for page in range(3)] == [value] * 3
+    dozer.tell("doze-while", 0, value)
+    sleeper.tell("wait-once", 1, value)
     eventually(lambda: undisturbed_for_a_second([sleeper]))
     assert owner.ask("wake", 1, 1) == 1
     assert sleeper.answer() == 0
@@ -81,7 +84,30 @@ def test_a_sleeper_through_libcs_syscall_wakes_when_its_word_changes(cluster):
         assert sleeper.answer() == 0
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: futex-wait-loses-page")
+@pytest.mark.parametrize("machines", [BareKernel, LocalCluster])
+def test_a_wait_for_zero_does_not_sleep_on_a_word_that_is_elsewhere(machines):
+    with machines(3) as made:
+        sleeper, writer = Puppet(made, 0), Puppet(made, 1)
+        assert sleeper.ask("wait-across-handler", 0, 0) == 1
+        for value in range(1, 4):  # the agent fetches the page again until it misses the sleeper
+            assert writer.ask("store", 0, value) == value
+            time.sleep(0.3)
+        assert sleeper.ask("go-on", 0) == -errno.EAGAIN
+
+
+@pytest.mark.parametrize("machines", [BareKernel, LocalCluster])
+def test_any_handler_ends_a_timed_wait(machines):
+    with machines(3) as made:
+        sleeper = Puppet(made, 0)
+        assert [sleeper.ask("wait-a-minute", 0, flags) for flags in (0, SA_RESTART)] == [-errno.EINTR] * 2
+
+
+@pytest.mark.parametrize(("call", "pages"), [("wait-beside-hole", 1), ("vmsplice-beside-hole", 2)])
+def test_a_blocked_call_takes_no_address_that_the_program_has_freed(cluster, call, pages):
+    assert Puppet(cluster, 0).ask(call, 0, pages) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: futex-wait-loses-page")
 def test_an_inline_futex_wait_puts_no_page_at_risk(cluster):
     owner, sleeper = Puppet(cluster, 0), Puppet(cluster, 4)
     assert owner.ask("store", 0, 7) == 7

@@ -1,5 +1,7 @@
 """A lock that one node keeps busy still reaches the others."""
 
+import subprocess
+
 import pytest
 from localcluster import BIN, LocalCluster
 
@@ -20,7 +22,7 @@ def test_a_spin_lock_that_is_taken_again_at_once_reaches_spinners(cluster):
     take_turns(cluster, "spin", [0, 1])
 
 
-@pytest.mark.xfail(reason="known issue: spin-lock-on-a-moving-page")
+@pytest.mark.xfail(raises=subprocess.TimeoutExpired, reason="known issue: spin-lock-on-a-moving-page")
 def test_a_spin_lock_reaches_spinners_though_its_page_moves(tmp_path):
     (tmp_path / "config.toml").write_text("[pages]\npin = false\n")
     with LocalCluster(3, ["--config", tmp_path / "config.toml"]) as cluster:

@@ -151,10 +151,11 @@ pages::Busy IoHolds::note(const Leaving& leaving, const Found& found) {
   const Time now = wiring_.now();
   pages::Busy busy{.pages = found.busy, .retry = Duration::max()};
   for_each_page(found.busy, [&](unsigned place) {
-    Wait& wait = waits_.try_emplace({leaving.segment, leaving.first + place}, Wait{now}).first->second;
+    const PageKey key{leaving.segment, leaving.first + place};
+    Wait& wait = waits_.try_emplace(key, Wait{now}).first->second;
     if (leaving.reason == Leaving::Reason::Recalled) wait.recalled = std::min(wait.recalled, now);
     const bool held_for_io = found.held_for_io.has(place);
-    wait.lasting = held_for_io && (wait.lasting || is_lasting(leaving.segment, wait.since));
+    wait.lasting = held_for_io && (wait.lasting || is_lasting(key, wait));
     if (wait.lasting) busy.lasting |= PageSet::of(place);
     const Duration waited = now - (wait.recalled == kNever ? wait.since : wait.recalled);
     busy.retry = std::min(busy.retry, retry_after(waited));
@@ -164,31 +165,39 @@ pages::Busy IoHolds::note(const Leaving& leaving, const Found& found) {
 }
 
 // A pin does not say which way its data goes, but a thread that waits for a write of its own does.
-bool IoHolds::is_lasting(SegmentId segment, Time since) {
+bool IoHolds::is_lasting(const PageKey& key, Wait& wait) {
   const Time now = wiring_.now();
-  if (now - since < kBetweenLooksForSenders) return false;
-  Senders& senders = senders_[segment];
-  if (now >= senders.next_look) {
-    senders.next_look = now + kBetweenLooksForSenders;
-    if (has_sender(segment)) senders.seen = now;
-  }
-  return now - std::max(since, senders.seen) >= kLongestBriefPin;
+  if (now - wait.since < kBetweenLooksForSenders) return false;
+  Senders& senders = senders_[key.first];
+  if (now >= senders.next_look) senders = {pages_being_sent(key.first), now + kBetweenLooksForSenders};
+  const auto has_page = [&](PageRange range) { return key.second - range.first < range.count; };
+  if (std::ranges::any_of(senders.pages, has_page)) wait.sent = now;
+  return now - std::max(wait.since, wait.sent) >= kLongestBriefPin;
 }
 
-bool IoHolds::has_sender(SegmentId segment) {
+// A list of buffers is not read, and so stands for every page.
+std::vector<PageRange> IoHolds::pages_being_sent(SegmentId segment) {
+  std::vector<PageRange> sent;
   for (Space* space : segments_.users(segment)) {
     for (const pid_t thread : os::threads_of(spaces_.owner(space->id()).host_pid)) {
       const Activity activity = activity_of(*space, thread);
-      if (activity.call == SYS_write || activity.call == SYS_pwrite64) {
-        const Mapping* mapping = space->layout().find(activity.arguments[1]);
-        if (mapping != nullptr && mapping->segment == segment) return true;
-      } else if (activity.call == SYS_writev || activity.call == SYS_pwritev ||
-                 activity.call == SYS_pwritev2) {
-        if (is_direct(thread, static_cast<int>(activity.arguments[0]))) return true;
-      }
+      const bool listed =
+          activity.call == SYS_writev || activity.call == SYS_pwritev || activity.call == SYS_pwritev2;
+      if (!listed && activity.call != SYS_write && activity.call != SYS_pwrite64) continue;
+      const auto descriptor = static_cast<int>(activity.arguments[0]);
+      if (!is_storage(thread, descriptor)) continue;
+      if (listed && is_direct(thread, descriptor)) return {{0, UINT64_MAX}};
+      if (listed) continue;
+      const uint64_t start = activity.arguments[1];
+      space->layout().for_each(segment, [&](const Mapping& mapping) {
+        const uint64_t from = std::max(start, mapping.start);
+        const uint64_t to = std::min(start + activity.arguments[2], mapping.end);
+        if (from < to)
+          sent.push_back({mapping.page_at(from), mapping.page_at(to - 1) + 1 - mapping.page_at(from)});
+      });
     }
   }
-  return false;
+  return sent;
 }
 
 // A drain disturbs every core, so a reference that outlasts one is given ever longer to go by itself.

@@ -47,12 +47,13 @@ class IoHolds {
   struct Wait {
     Time since;
     Time recalled = kNever;
+    Time sent;  // when a thread was last seen to be writing it out
     bool lasting = false;
   };
 
-  // Threads that write from a segment to a file.
+  // What threads were last seen to be writing from a segment to storage.
   struct Senders {
-    Time seen;
+    std::vector<pages::PageRange> pages;
     Time next_look;
   };
 
@@ -67,8 +68,8 @@ class IoHolds {
   Found find_after_drain(const pages::Leaving& leaving, const pages::PageSet& pages);
   pages::PageSet protect(const pages::Leaving& leaving, const pages::PageSet& pages);
   pages::Busy note(const pages::Leaving& leaving, const Found& found);
-  bool is_lasting(pages::SegmentId segment, Time since);
-  bool has_sender(pages::SegmentId segment);
+  bool is_lasting(const PageKey& key, Wait& wait);
+  std::vector<pages::PageRange> pages_being_sent(pages::SegmentId segment);
   void start_drain(Duration waited);
   void report(pages::SegmentId segment, const std::string& what);
 

@@ -28,8 +28,9 @@ enum class Bell : uint8_t {
   Recount,  // the same, after looking for mappings that were split or merged
   Forked,   // the same, after finding the child that this thread has just made
   Release,  // the same, and then once the node's written pages are saved
+  Save,     // the same, with those that a release may leave unsaved under the cluster's settings
 };
-inline constexpr uint64_t kBells = 4;
+inline constexpr uint64_t kBells = 5;
 
 // The other pages list the process's attachments in order of address, as they were when the page was touched.
 // The process discards them after a change, and a child of fork finds the whole door empty.
@@ -72,8 +73,8 @@ enum class Verb : uint32_t {
   View,  // the reply carries a read-only memfd of the segment at `address`, and is that page's offset
 };
 
-// A futex wait through a view has this, plus the word's address in its attachment, for its unused second
-// word.
+// A futex_waitv that stands for a wait through a view has this, plus the word's address in its attachment,
+// for an unused sixth argument. The value that it expects is in the unused upper half of its second.
 inline constexpr uint64_t kViewTag = uint64_t{0x4B53} << 48;
 
 struct Request {

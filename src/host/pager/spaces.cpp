@@ -324,8 +324,11 @@ void Spaces::answer_when_settled(SpaceId id, Bell bell) {
     if (std::exchange(found->second.rings[page], 0) > 1) return answer_when_settled(id, bell);
     found->second.space->answer(page);
   };
-  wiring_.server->when_settled(bell != Bell::Release ? answer
-                                                     : [this, answer] { wiring_.cache->release(answer); });
+  wiring_.server->when_settled([this, bell, answer] {
+    if (bell == Bell::Release) return wiring_.cache->release(answer);
+    if (bell == Bell::Save) return wiring_.cache->save_writes(answer);
+    answer();
+  });
 }
 
 void Spaces::publish(Entry& entry, bool ended) {

@@ -2,6 +2,9 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <linux/futex.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <atomic>
@@ -18,7 +21,7 @@ namespace keyspan::pager {
 namespace {
 
 constexpr int kMaxWriters = 16;
-constexpr size_t kSecondWord = 5;  // of a futex call, among the fields of /proc/THREAD/syscall
+constexpr size_t kSixthArgument = 6;  // among the fields of /proc/THREAD/syscall
 
 std::vector<std::string> proc_fields(pid_t thread, const char* name) {
   const os::Fd file = os::open_proc(thread, name);
@@ -41,12 +44,21 @@ Activity activity_of(Space& space, pid_t thread) {
   for (size_t i = 0; i < activity.arguments.size(); ++i) {
     activity.arguments[i] = std::strtoull(fields[i + 1].c_str(), nullptr, 16);
   }
-  if ((activity.call == SYS_futex || activity.call == SYS_restart_syscall) && fields.size() > kSecondWord) {
-    const uint64_t word = std::strtoull(fields[kSecondWord].c_str(), nullptr, 16) ^ kViewTag;
-    if (word >> kAddressBits == 0 && (word - activity.arguments[0]) % pages::kPageSize == 0)
-      activity.arguments[0] = word;
+  if (activity.call == SYS_futex_waitv && fields.size() > kSixthArgument) {
+    const uint64_t word = std::strtoull(fields[kSixthArgument].c_str(), nullptr, 16) ^ kViewTag;
+    if (word >> kAddressBits == 0)
+      return {.call = SYS_futex, .arguments = {word, FUTEX_WAIT, activity.arguments[1] >> 32}};
   }
   return activity;
+}
+
+// Without the flag, a file system's server could hold this up.
+bool is_storage(pid_t thread, int descriptor) {
+  const os::Fd link = os::open_proc(thread, "fd");
+  struct statx status{};
+  return statx(link.get(), std::to_string(descriptor).c_str(), AT_STATX_DONT_SYNC, STATX_TYPE, &status) ==
+             0 &&
+         (S_ISREG(status.stx_mode) || S_ISBLK(status.stx_mode));
 }
 
 bool is_direct(pid_t thread, int descriptor) {

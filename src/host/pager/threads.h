@@ -17,13 +17,14 @@ namespace keyspan::pager {
 struct Activity {
   bool running = false;
   long call = -1;                       // the system call that it sleeps in
-  std::array<uint64_t, 3> arguments{};  // a futex in a view has its address in the attachment
+  std::array<uint64_t, 3> arguments{};  // a wait through a view shows as the program's own call
 };
 
 // The kernel makes this wait for an exec, so a thread that cannot be looked at just now counts as running.
 Activity activity_of(Space& space, pid_t thread);
 
-// Whether a descriptor of the thread is open for direct I/O.
+// Whether a descriptor of the thread is of a file or disk, and whether it is open for direct I/O.
+bool is_storage(pid_t thread, int descriptor);
 bool is_direct(pid_t thread, int descriptor);
 
 // How many times the thread has been given a processor.

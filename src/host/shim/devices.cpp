@@ -36,7 +36,7 @@ const Table* table() {
   const DescriptorsBorrowed borrowed;
   const long file = raw(SYS_open, path, O_RDONLY | O_CLOEXEC);
   if (failed(file)) return nullptr;
-  const long start = raw(SYS_mmap, own_address(sizeof(Table)), sizeof(Table), PROT_READ, MAP_SHARED, file, 0);
+  const long start = map_own(sizeof(Table), PROT_READ, MAP_SHARED, file);
   raw(SYS_close, file);
   if (failed(start)) return nullptr;
   user = raw(SYS_geteuid);

@@ -3,8 +3,10 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <ctime>
 
 #include "shim/agent.h"
+#include "shim/own_area.h"
 #include "shim/own_memory.h"
 #include "shim/segment_door.h"
 #include "shim/segment_link.h"
@@ -46,9 +48,10 @@ class View {
  public:
   explicit View(uintptr_t word) : word_(word) {
     int memfd = -1;
-    const long offset = PagerLink().ask({.verb = pager::Verb::View, .address = word}, -1, &memfd);
+    PagerLink link;  // borrows the descriptor
+    const long offset = link.ask({.verb = pager::Verb::View, .address = word}, -1, &memfd);
     if (memfd < 0) return;
-    page_ = raw(SYS_mmap, 0, kPageSize, PROT_READ, MAP_SHARED, memfd, offset);
+    page_ = map_own(kPageSize, PROT_READ, MAP_SHARED, memfd, offset);
     raw(SYS_close, memfd);
   }
   View(const View&) = delete;
@@ -69,6 +72,52 @@ std::optional<uint32_t> value_of(uintptr_t word) {
   return OwnMemory().read(word, &value, sizeof(value)) ? std::optional(value) : std::nullopt;
 }
 
+// Any handler ends a timed FUTEX_WAIT, but these would restart a futex_waitv. Those of faults, and libc's own
+// two, are not there to end waits.
+bool has_restarting_handler() {
+  constexpr SignalSet kLeftOut = signal_bit(SIGILL) | signal_bit(SIGBUS) | signal_bit(SIGFPE) |
+                                 signal_bit(SIGSEGV) | signal_bit(32) | signal_bit(33);
+  for (int signal = 1; signal < NSIG; ++signal) {
+    const SignalAction action = SignalAction::of(signal);
+    if ((signal_bit(signal) & kLeftOut) == 0 && action.has_handler() && (action.flags & SA_RESTART) != 0)
+      return true;
+  }
+  return false;
+}
+
+// Empty if the time-out is invalid.
+std::optional<timespec> deadline_of(uintptr_t timeout, bool relative) {
+  constexpr long kSecond = 1'000'000'000;
+  timespec given{};
+  if (!OwnMemory().read(timeout, &given, sizeof(given)) || given.tv_sec < 0 || given.tv_nsec < 0 ||
+      given.tv_nsec >= kSecond)
+    return std::nullopt;
+  if (!relative) return given;
+  timespec now{};
+  raw(SYS_clock_gettime, CLOCK_MONOTONIC, &now);
+  const long nanoseconds = now.tv_nsec + given.tv_nsec;
+  return timespec{now.tv_sec + std::min(given.tv_sec, INT64_MAX / kSecond) + nanoseconds / kSecond,
+                  nanoseconds % kSecond};
+}
+
+// The view puts the thread in the word's queue, but may show zeros. So the kernel also compares the word in
+// the attachment, as a private futex, which it only reads. Empty if it refuses the call.
+std::optional<long> wait(uintptr_t word, uint32_t expected, const timespec* deadline, clockid_t clock) {
+  const View view(word);
+  const futex_waitv both[] = {{.val = expected, .uaddr = view.word(), .flags = FUTEX_32},
+                              {.val = expected, .uaddr = word, .flags = FUTEX_32 | FUTEX_PRIVATE_FLAG}};
+  const uint64_t count = uint64_t{expected} << 32 | std::size(both);
+  for (;;) {
+    const std::optional<uint32_t> value = value_of(word);
+    if (!value) return std::nullopt;
+    if (*value != expected) return -EAGAIN;
+    const long result = raw(kFutexWaitv, both, count, 0, deadline, clock, pager::kViewTag + word);
+    if (result >= 0) return 0;
+    if (result == -ETIMEDOUT || result == -EINTR) return result;
+    if (result != -EAGAIN) return std::nullopt;
+  }
+}
+
 // This node's sleepers go first.
 long wake(uintptr_t word, int count, uint32_t bits) {
   count = std::max(count, 1);  // as Linux does
@@ -87,17 +136,17 @@ long wake(uintptr_t word, int count, uint32_t bits) {
 
 std::optional<long> segment_futex_wait(const programs::SystemCall& call) {
   const auto& [word, operation, expected, timeout, unused, bits] = call.arguments;
-  const int command = static_cast<int>(operation) & ~FUTEX_CLOCK_REALTIME;
-  if (call.number != SYS_futex || (command != FUTEX_WAIT && command != FUTEX_WAIT_BITSET) ||
+  const auto command = static_cast<int>(operation);
+  const bool absolute = (command & ~FUTEX_CLOCK_REALTIME) == FUTEX_WAIT_BITSET &&
+                        static_cast<uint32_t>(bits) == FUTEX_BITSET_MATCH_ANY;
+  if (call.number != SYS_futex || (command != FUTEX_WAIT && !absolute) || word % sizeof(uint32_t) != 0 ||
       !is_in_segment(word))
     return std::nullopt;
-  const View view(word);
-  if (!value_of(word)) return std::nullopt;
-  for (;;) {
-    const long result =
-        raw(SYS_futex, view.word(), operation, expected, timeout, pager::kViewTag + word, bits);
-    if (result != -EAGAIN || value_of(word) != static_cast<uint32_t>(expected)) return result;
-  }
+  const clockid_t clock = (command & FUTEX_CLOCK_REALTIME) != 0 ? CLOCK_REALTIME : CLOCK_MONOTONIC;
+  if (timeout == 0) return wait(word, expected, nullptr, clock);
+  const std::optional<timespec> deadline = deadline_of(timeout, !absolute);
+  if (!deadline || has_restarting_handler()) return std::nullopt;
+  return wait(word, expected, &*deadline, clock);
 }
 
 std::optional<long> segment_futex(const programs::SystemCall& call) {

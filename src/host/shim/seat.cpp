@@ -61,8 +61,7 @@ uint64_t digest_credentials() {
   };
   if (gid_t few[256]; !mix_groups(few, std::size(few))) {
     constexpr size_t kSize = NGROUPS_MAX * sizeof(gid_t);
-    const long all =
-        raw(SYS_mmap, nullptr, kSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    const long all = map_own(kSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
     if (!failed(all) && mix_groups(reinterpret_cast<gid_t*>(all), NGROUPS_MAX)) raw(SYS_munmap, all, kSize);
   }
   __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
@@ -133,8 +132,7 @@ uint64_t image_of(Seats& seats) {
 template <class T>
 T* map(int descriptor, size_t size) {
   if (descriptor < 0) return nullptr;
-  const long start =
-      raw(SYS_mmap, own_address(size), size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+  const long start = map_own(size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor);
   raw(SYS_close, descriptor);
   if (failed(start)) return nullptr;
   raw(SYS_madvise, start, size, MADV_DONTFORK);

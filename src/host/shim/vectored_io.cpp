@@ -16,7 +16,9 @@
 #include <climits>
 #include <span>
 
+#include "shim/direct_writes.h"
 #include "shim/next.h"
+#include "shim/own_area.h"
 #include "shim/own_memory.h"
 #include "shim/segment_door.h"
 
@@ -32,6 +34,7 @@ KS_NEXT(pwritev, ssize_t(int, const iovec*, int, off_t))
 KS_NEXT(preadv2, ssize_t(int, const iovec*, int, off_t, int))
 KS_NEXT(pwritev2, ssize_t(int, const iovec*, int, off_t, int))
 KS_NEXT(sendmsg, ssize_t(int, const msghdr*, int))
+KS_NEXT(sendmmsg, int(int, mmsghdr*, unsigned, int))
 KS_NEXT(sendto, ssize_t(int, const void*, size_t, int, const sockaddr*, socklen_t))
 KS_NEXT(vmsplice, ssize_t(int, const iovec*, size_t, unsigned))
 
@@ -123,8 +126,7 @@ std::optional<long> bounce(std::span<const iovec> parts, size_t most, bool reads
   for (const iovec& part : parts) {
     if (is_shared(part)) size += room_for({part.iov_base, std::min(part.iov_len, most)});
   }
-  const long buffer =
-      raw(SYS_mmap, 0, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  const long buffer = map_own(size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE);
   if (failed(buffer)) return std::nullopt;
   const std::optional<long> result =
       bounce_in({reinterpret_cast<char*>(buffer), size}, parts, most, reads, call);
@@ -153,6 +155,31 @@ std::optional<long> send_copy(int fd, const msghdr* message, int flags) {
   });
 }
 
+std::optional<long> send_copy(int fd, const void* data, size_t size, int flags, const sockaddr* to,
+                              socklen_t length) {
+  iovec part{const_cast<void*>(data), size};
+  const msghdr message{const_cast<sockaddr*>(to), length, &part, 1};
+  return send_copy(fd, &message, flags);
+}
+
+// As in the kernel, an error or a short send ends the batch.
+std::optional<long> send_copies(int fd, mmsghdr* messages, unsigned count, int flags) {
+  if ((flags & MSG_ZEROCOPY) == 0 || count == 0 || !has_segments()) return std::nullopt;
+  for (long done = 0; done < std::min<long>(count, IOV_MAX); ++done) {
+    msghdr& message = messages[done].msg_hdr;
+    const std::optional<long> copied = send_copy(fd, &message, flags);
+    long sent = copied ? *copied : raw(SYS_sendmsg, fd, &message, flags);
+    const auto length = static_cast<unsigned>(sent);
+    if (!failed(sent) &&
+        !OwnMemory().write(reinterpret_cast<uintptr_t>(&messages[done].msg_len), &length, sizeof(length)))
+      sent = -EFAULT;
+    if (failed(sent)) return done > 0 ? done : sent;
+    for (const iovec& part : std::span(message.msg_iov, message.msg_iovlen)) sent -= part.iov_len;
+    if (sent < 0) return done + 1;
+  }
+  return std::min<long>(count, IOV_MAX);
+}
+
 template <class Function, class... Rest>
 ssize_t transfer(Next<Function>& next, long number, int fd, const iovec* parts, int count, Rest... rest) {
   const long more[2] = {rest...};  // the offset and the flags
@@ -164,11 +191,17 @@ ssize_t transfer(Next<Function>& next, long number, int fd, const iovec* parts, 
 
 std::optional<long> vectored_io(const programs::SystemCall& call) {
   const long number = call.number;
+  const auto& [fd, list, count, offset, high, flags] = call.arguments;
+  if (number == SYS_sendmsg) return send_copy(fd, reinterpret_cast<msghdr*>(list), count);
+  if (number == SYS_sendmmsg) return send_copies(fd, reinterpret_cast<mmsghdr*>(list), count, offset);
+  if (number == SYS_sendto)
+    return send_copy(fd, reinterpret_cast<void*>(list), count, offset, reinterpret_cast<sockaddr*>(high),
+                     flags);
+  prepare_direct_write(call);
   const bool reads = number == SYS_readv || number == SYS_preadv || number == SYS_preadv2;
   if (!reads && number != SYS_writev && number != SYS_pwritev && number != SYS_pwritev2 &&
       number != SYS_vmsplice)
     return std::nullopt;
-  const auto& [fd, list, count, offset, high, flags] = call.arguments;
   const auto parts = list_at(list, count);
   const size_t most = parts ? bytes_to_bounce(number, fd, *parts) : 0;
   if (most == 0) return std::nullopt;
@@ -212,11 +245,14 @@ KS_EXPORT ssize_t sendmsg(int fd, const msghdr* message, int flags) {
   return made ? to_libc(*made) : next_sendmsg.get()(fd, message, flags);
 }
 
+KS_EXPORT int sendmmsg(int fd, mmsghdr* messages, unsigned count, int flags) {
+  const std::optional<long> made = send_copies(fd, messages, count, flags);
+  return made ? to_libc(*made) : next_sendmmsg.get()(fd, messages, count, flags);
+}
+
 KS_EXPORT ssize_t sendto(int fd, const void* data, size_t size, int flags, const sockaddr* to,
                          socklen_t length) {
-  iovec part{const_cast<void*>(data), size};
-  const msghdr message{const_cast<sockaddr*>(to), length, &part, 1};
-  const std::optional<long> made = send_copy(fd, &message, flags);
+  const std::optional<long> made = send_copy(fd, data, size, flags, to, length);
   return made ? to_libc(*made) : next_sendto.get()(fd, data, size, flags, to, length);
 }
 

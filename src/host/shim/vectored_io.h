@@ -6,7 +6,8 @@
 
 namespace keyspan::shim {
 
-// Makes a call of the readv or writev family, or vmsplice, if the kernel must not be given it as it is.
+// Takes any system call. Makes a transfer to or from a segment if the kernel must not be given it as it is,
+// and prepares it otherwise.
 std::optional<long> vectored_io(const programs::SystemCall& call);
 
 }  // namespace keyspan::shim

@@ -17,8 +17,7 @@ class WipedOnFork {
   T* get() {
     T* known = if_made();
     if (known != nullptr) return known;
-    const long made = raw(SYS_mmap, own_address(sizeof(T)), sizeof(T), PROT_READ | PROT_WRITE,
-                          MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    const long made = map_own(sizeof(T), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
     if (failed(made)) return nullptr;
     raw(SYS_madvise, made, sizeof(T), MADV_WIPEONFORK);
     if (!state_.compare_exchange_strong(known, reinterpret_cast<T*>(made))) raw(SYS_munmap, made, sizeof(T));

@@ -1,0 +1,23 @@
+# Direct writes that never paused held up a node's releases
+
+**Found by** a model tester of [the fix that makes releases wait for writes](release-beside-pipe.md). It was never released.
+
+**How it showed.** Threads kept writing a page to a file with `O_DIRECT`. After one store to it, no `semop` on that node returned. A thread that was blocked in an ordinary write to a pipe did the same beside a long read.
+
+**Cause.** A release waits until a written page has no pin, and a new transfer needs no fault, so overlapping ones never leave a gap. And any thread in any write from the segment counted as the holder of all its pages.
+
+**Fix.** libc's direct writes, `io_submit` through `syscall()` included, first wait until the node's pages are saved. So the transfers under way drain, and most begin on pages that no release cares about. The agent counts only
+a write to a file or disk, and only for the pages in its buffer. `sendmmsg`, and zero-copy sends through `syscall()`, now lend a copy as the others do.
+
+**Tests.** `test_writes_that_never_end_hold_up_no_release` in `tests/clients/test_pins.py`, and `test_a_zero_copy_send_that_nobody_reads_holds_up_no_save` in `tests/memory/test_releases.py`.
+
+**Cost.** Each direct write from a segment costs a release, also without strict saves. Any other `write` from one costs an `fcntl`.
+
+**Still open** (`unseen-transfer-stops-releases`). The shim does not see a static program's writes and sends, inline calls, io_uring, or that a FUSE server has chosen direct I/O. Releases wait for those, with a message, and lose nothing.
+Tracing them would stop a static program at every `write`, and a visit to the shim takes no signals.
+
+| Idea | Why not |
+|---|---|
+| Write from a copy | A checkpoint would need its own size again in memory. |
+| Pass the page after one transfer's time | That is the loss again. |
+| Take the page out of the file, so that new transfers fault | If one of its pins lasts, nobody can touch it again. |

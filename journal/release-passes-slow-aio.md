@@ -1,0 +1,20 @@
+# A release passes a written page that stays pinned
+
+**Found** while fixing [releases beside held pages](release-beside-pipe.md).
+
+**How it shows.** A program writes a page and announces it while an asynchronous write, a read or a device has had it pinned for a second. A crash before the pin ends loses the page, with SIGBUS.
+
+**Cause.** A pinned page may still change, so it cannot be saved, and the pin may never end, so the release cannot wait.
+
+**Partly fixed.** `io_submit` through libc, as libaio makes it, [saves the node's pages first](direct-writes-stop-releases.md). So what was written before the request is safe. What is left is a store to a page during its transfer,
+and requests that the shim does not see. For a read or a device the page really is being written.
+
+**Tests.** `test_a_page_is_saved_before_an_asynchronous_write_takes_it` in `tests/clients/test_pins.py`. `test_a_release_waits_for_an_asynchronous_transfer_out_of_a_written_page` is expected to fail.
+
+**Why the rest stays.** A release beside a pin can wait, save or pass.
+
+| Choice | Result |
+|---|---|
+| Wait | A program that has registered a buffer, or whose read ends only after its release, stops its node for ever. |
+| Save a snapshot | After a crash others would read it, with no error, without what the device wrote later and the program may have acted on. A loud loss becomes a wrong answer. |
+| Tell writes from reads, and wait for writes | The count of pins has no direction, and the kernel keeps no list of a process's requests in flight. It would take a hook on every pin on the machine, at entry points that change between versions. |
