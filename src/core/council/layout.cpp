@@ -32,6 +32,7 @@ Layout::Layout(const ClusterMap& map, const FullNodes& full)
     index_[id] = index;
     nodes_.push_back({.id = id, .domain = domain, .draining = member.draining, .full = full.contains(id)});
     nodes_.back().load.resize(2 * copies_);
+    nodes_.back().nearby.resize(map.shards.size() / kStretch + 1);
     if (!member.draining) ++staying_;
   }
   shared_.resize(nodes_.size() * nodes_.size());
@@ -91,6 +92,7 @@ void Layout::count(Seat seat, int step) {
   if (node == kEmpty) return;
   nodes_[node].load[role(seat)] += step;
   nodes_[node].seats += step;
+  nodes_[node].nearby[seat.shard / kStretch] += step;
   for (size_t position = 0; position < copies_; ++position) {
     const int other = holder({seat.shard, position});
     if (position == seat.position || other == kEmpty) continue;
@@ -105,12 +107,13 @@ void Layout::count(Seat seat, int step) {
 
 // A lower bound on cost(): what the node would cost with the best of partners.
 auto Layout::least_cost(Seat seat) const {
-  return [&active = map_.shards[seat.shard].chain, its_role = role(seat), floor = fair_share(seat, false),
-          ceiling = fair_share(seat, true)](const Node& candidate) {
+  return [&active = map_.shards[seat.shard].chain, stretch = seat.shard / kStretch, its_role = role(seat),
+          floor = fair_share(seat, false), ceiling = fair_share(seat, true)](const Node& candidate) {
     const int load = candidate.load[its_role];
     return Cost{.draining = candidate.draining,
                 .lacks_copy = std::ranges::find(active, candidate.id) == active.end(),
                 .fullness = int{load >= floor} + int{load >= ceiling},
+                .nearby = candidate.nearby[stretch],
                 .load = load,
                 .seats = candidate.seats};
   };
@@ -180,6 +183,10 @@ void Layout::improve(const std::vector<ShardId>& shards) {
   for (const Seat seat : seats) evict_misfit(seat);
   // Taking seats from rare chains first undoes the scattering that a repair or a drain caused.
   std::ranges::stable_sort(seats, {}, [&](Seat seat) { return popularity(seat.shard); });
+  // Where nodes have several seats in each stretch, the most uneven stretches give first.
+  for (int gap = static_cast<int>(kStretch * copies_) / std::max(staying_, 1); gap > 1; --gap) {
+    for (const Seat seat : seats) shed(seat, false, gap);
+  }
   for (const Seat seat : seats) shed(seat, false);
   for (const Seat seat : seats) shed(seat, true);
 }
@@ -197,8 +204,8 @@ void Layout::evict_misfit(Seat seat) {
   if (other != kEmpty && misfit(other) < present) assign(seat, other);
 }
 
-// Hands the seat from a node with more than its share to one with less.
-void Layout::shed(Seat seat, bool allow_new_copyset) {
+// Hands the seat from a node with more than its share to one with less, and `least_gap` fewer nearby.
+void Layout::shed(Seat seat, bool allow_new_copyset, int least_gap) {
   const size_t its_role = role(seat);
   const int load = nodes_[holder(seat)].load[its_role];
   if (load <= fair_share(seat, false)) return;
@@ -208,6 +215,7 @@ void Layout::shed(Seat seat, bool allow_new_copyset) {
   });
   if (other == kEmpty) return;
   const Cost price = cost(seat, other);
+  if (nodes_[holder(seat)].nearby[seat.shard / kStretch] - price.nearby < least_gap) return;
   if (price.shares_domain && !cost(seat, holder(seat)).shares_domain) return;
   if (allow_new_copyset || price.pairing != Pairing::Surplus) assign(seat, other);
 }

@@ -37,6 +37,7 @@ class Layout {
 
  private:
   static constexpr int kEmpty = -1;
+  static constexpr size_t kStretch = 32;  // neighbouring shards
 
   struct Node {
     NodeId id = kNoNode;
@@ -46,6 +47,7 @@ class Layout {
     int seats = 0;
     int partners = 0;
     absl::InlinedVector<int, 6> load;  // by role
+    std::vector<uint8_t> nearby;       // seats, by stretch
   };
 
   struct Seat {
@@ -63,6 +65,7 @@ class Layout {
     bool lacks_copy = false;
     int fullness = 0;  // how many of its fair share, rounded down and rounded up, it has reached
     Pairing pairing = Pairing::Wanted;
+    int nearby = 0;  // its seats in the same stretch of shards
     int shared = 0;  // chains that it already has with the others
     int load = 0;
     int seats = 0;
@@ -83,7 +86,7 @@ class Layout {
   int cheapest(Seat seat, Filter filter) const;
 
   void evict_misfit(Seat seat);
-  void shed(Seat seat, bool allow_new_copyset);
+  void shed(Seat seat, bool allow_new_copyset, int least_gap = -int{kStretch});
 
   const ClusterMap& map_;
   size_t copies_;

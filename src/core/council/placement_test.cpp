@@ -138,7 +138,9 @@ TEST_F(Placing, NeighbouringShardsStayApartWhenEveryNodeIsRestarted) {
         for (const NodeId node : map_.shards[shard].chain) most = std::max(most, ++seats[node]);
       }
     }
-    EXPECT_LE(most, kRun * map_.settings.copies / nodes * 7 / 5) << nodes;
+    // Beyond five nodes, each has only some of the others for partners, which leaves less choice.
+    const size_t share = kRun * map_.settings.copies / nodes;
+    EXPECT_LE(most, share + share / (nodes <= 5 ? 10 : 4)) << nodes;
   }
 }
 
