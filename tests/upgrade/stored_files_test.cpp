@@ -1,5 +1,6 @@
-// The files that 0.3.0 wrote open whole. Its cluster of four lost a voter, was rebooted, and was forced on
-// without two voters. The figures below are from its configuration and its last `keyspan status`.
+// The files of earlier releases open whole. 0.3.0's cluster of four lost a voter, was rebooted, and was
+// forced on without two voters. 0.4.0's was rebooted and lost a voter. The figures below are from their
+// configurations and their last `keyspan status`.
 
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
@@ -7,6 +8,7 @@
 
 #include <set>
 
+#include "agent/config.h"
 #include "base/codec.h"
 #include "council/ledger.h"
 #include "disk/record_file.h"
@@ -21,11 +23,15 @@ const std::filesystem::path stored_files = STORED_FILES;
 
 class StoredLog : public testing::Test {
  protected:
+  explicit StoredLog(const char* release) : file_(loop_, stored_files / release) {}
+
   void SetUp() override {
     ASSERT_FALSE(log_.blank());
-    std::optional<State> first = decode<State>(log_.snapshot().state);
-    ASSERT_TRUE(first);
-    state_ = *first;
+    if (log_.first() > 0) {
+      const std::optional<State> first = decode<State>(log_.snapshot().state);
+      ASSERT_TRUE(first);
+      state_ = *first;
+    }
     for (Index index = log_.first() + 1; index <= log_.last(); ++index) {
       const Entry& entry = log_.at(index);
       mandates_.insert(entry.mandate);
@@ -49,15 +55,40 @@ class StoredLog : public testing::Test {
     for (const auto& [shard, placement] : delta.shards) kinds_.insert(placement.move ? "move" : "chain");
   }
 
+  std::set<std::string> members() const {
+    const ClusterMap& map = state_.map;
+    std::set<std::string> members;
+    for (const auto& [node, member] : map.members) {
+      int heads = 0;
+      int64_t copies = 0;
+      for (const Placement& placement : map.shards) {
+        heads += !placement.chain.empty() && placement.chain.front() == node ? 1 : 0;
+        copies += std::ranges::count(placement.chain, node);
+      }
+      members.insert(fmt::format("{} {:x} {} {} #{} pids {}+{} heads {} of {}", member.name, node,
+                                 to_string(member.address), member.domain, member.incarnation,
+                                 member.pids.first, member.pids.count, heads, copies));
+    }
+    return members;
+  }
+
   os::EventLoop loop_;
-  disk::RecordFile file_{loop_, stored_files};
+  disk::RecordFile file_;
   RaftLog log_{file_};
   State state_;
   std::set<Mandate> mandates_;
   std::set<std::string> kinds_;
 };
 
-TEST_F(StoredLog, HasItsSnapshotAndEveryEntry) {
+struct LogOf030 : StoredLog {
+  LogOf030() : StoredLog("0.3.0") {}
+};
+
+struct LogOf040 : StoredLog {
+  LogOf040() : StoredLog("0.4.0") {}
+};
+
+TEST_F(LogOf030, HasItsSnapshotAndEveryEntry) {
   EXPECT_GT(log_.first(), 0U);
   EXPECT_EQ(log_.last() - log_.first(), 28U);
   EXPECT_THAT(mandates_, ElementsAre(Mandate::Majority, Mandate::Unanimous, Mandate::Forced));
@@ -67,7 +98,7 @@ TEST_F(StoredLog, HasItsSnapshotAndEveryEntry) {
   EXPECT_THAT(voters, ElementsAre(0x1806fbb3d7e1bbe8U, 0x18168fd5249184e3U, 0x4c8b70551db7e9b7U));
 }
 
-TEST_F(StoredLog, GivesItsSettingsAndDefaultsForLaterOnes) {
+TEST_F(LogOf030, GivesItsSettingsAndDefaultsForLaterOnes) {
   Settings settings;
   settings.lease = 2500ms;
   settings.limits.msgmax = 9000;
@@ -76,36 +107,77 @@ TEST_F(StoredLog, GivesItsSettingsAndDefaultsForLaterOnes) {
   EXPECT_TRUE(state_.map.settings == settings);
 }
 
-TEST_F(StoredLog, GivesTheMapThatItsWriterShowed) {
+TEST_F(LogOf030, GivesTheMapThatItsWriterShowed) {
   const ClusterMap& map = state_.map;
   EXPECT_EQ(map.version, 8589934599U);
   EXPECT_EQ(map.last_incarnation, 6U);
   EXPECT_EQ(map.shards.size(), 3072U);
   EXPECT_EQ(std::ranges::count_if(map.shards, &Placement::lost), 512);
-  std::set<std::string> members;
-  for (const auto& [node, member] : map.members) {
-    int heads = 0;
-    int64_t copies = 0;
-    for (const Placement& placement : map.shards) {
-      heads += !placement.chain.empty() && placement.chain.front() == node ? 1 : 0;
-      copies += std::ranges::count(placement.chain, node);
-    }
-    members.insert(fmt::format("{} {:x} {} {} #{} pids {}+{} heads {} of {}", member.name, node,
-                               to_string(member.address), member.domain, member.incarnation,
-                               member.pids.first, member.pids.count, heads, copies));
-  }
   EXPECT_THAT(
-      members,
+      members(),
       ElementsAre("node0 4c8b70551db7e9b7 127.1.0.100:7460 rack0 #1 pids 1000+4000 heads 1024 of 2560",
                   "node1 1806fbb3d7e1bbe8 127.1.0.101:7460 rack1 #5 pids 17000+4000 heads 0 of 0",
                   "node2 18168fd5249184e3 127.1.0.102:7460 rack2 #6 pids 21000+4000 heads 0 of 0",
                   "node3 baf0129217bb4160 127.1.0.103:7460 rack3 #2 pids 5000+4000 heads 1536 of 2560"));
 }
 
+TEST_F(LogOf040, GivesItsSettingsAndTheMapThatItsWriterShowed) {
+  EXPECT_TRUE(state_.map.settings == (Settings{.lease = 2500ms,
+                                               .pages = {.save_before_release = false},
+                                               .limits = {.semmni = 777, .msgmax = 9000}}));
+  EXPECT_EQ(state_.map.version, 14U);
+  EXPECT_THAT(members(),
+              ElementsAre("node0 b647790c8e58bd68 127.1.0.100:7460  #4 pids 13000+4000 heads 1024 of 2047",
+                          "node1 334c41539e881c49 127.1.0.101:7460  #0 pids 0+0 heads 0 of 0",
+                          "node2 b5b1a462aba1c6bd 127.1.0.102:7460  #3 pids 9000+4000 heads 1024 of 2049",
+                          "node3 271e3129b363b01f 127.1.0.103:7460  #1 pids 1000+4000 heads 1024 of 2048"));
+}
+
 TEST(StoredKey, GivesItsSecret) {
-  const auto secret = transport::ClusterKey::read(stored_files / "cluster.key").derive("a purpose");
-  EXPECT_EQ(absl::BytesToHexString(std::string(secret.begin(), secret.end())),
-            "9936682449d6977193f07c516a9c325ca48ef320e965a68690fc62ca60922017");  // HMAC-SHA256
+  const auto hmac = [](const char* release) {
+    const auto secret =
+        transport::ClusterKey::read(stored_files / release / "cluster.key").derive("a purpose");
+    return absl::BytesToHexString(std::string(secret.begin(), secret.end()));
+  };
+  EXPECT_EQ(hmac("0.3.0"), "9936682449d6977193f07c516a9c325ca48ef320e965a68690fc62ca60922017");
+  EXPECT_EQ(hmac("0.4.0"), "ced87c91a394ea839151bf2e71a8ecd9a120eedb686c962be8ea965959b3229c");
+}
+
+// Reads a release's settings file, and checks the keys that both releases have, but for the page policy.
+agent::Config read_settings(const char* release) {
+  agent::Config config;
+  agent::read_config_file(stored_files / release / "keyspan.toml", config);
+  EXPECT_THAT(config.council, ElementsAre("127.0.0.1:7000", "127.0.0.2:7000", "127.0.0.3:7000"));
+  EXPECT_EQ(config.key_file, "/etc/site/key");
+  EXPECT_EQ(config.data_dir, "/srv/site");
+  EXPECT_EQ(config.run_dir, "/run/site");
+  const node::Options options = agent::node_options(config);
+  EXPECT_EQ(to_string(options.identity.address), "127.0.0.9:7001");
+  EXPECT_EQ(options.identity.name, "n9");
+  EXPECT_EQ(options.identity.domain, "rack2");
+  EXPECT_FALSE(agent::metrics_address(config, options));
+  EXPECT_EQ(options.settings.copies, 3);
+  EXPECT_EQ(options.settings.lease, 2500ms);
+  EXPECT_EQ(options.settings.pids_per_node, 5000U);
+  EXPECT_TRUE(options.settings.limits == (Limits{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}));
+  EXPECT_EQ(options.cache.capacity, 64U << 20);
+  EXPECT_EQ(options.cache.hold, 300us);
+  EXPECT_FALSE(options.cache.pin);
+  return config;
+}
+
+TEST(StoredSettings, Of030KeepTheirMeaning) {
+  EXPECT_TRUE(read_settings("0.3.0").settings.pages == PagePolicy{.save_before_release = false});
+}
+
+TEST(StoredSettings, Of040KeepTheirMeaning) {
+  const agent::Config config = read_settings("0.4.0");
+  EXPECT_EQ(config.memory, 512 << 20);
+  EXPECT_EQ(config.cache.lost_wait, 5ms);
+  EXPECT_TRUE(config.settings.pages == (PagePolicy{.strict_saves = true,
+                                                   .save_before_release = false,
+                                                   .save_alongside = true,
+                                                   .risky_write_ahead = true}));
 }
 
 }  // namespace

@@ -1,18 +1,19 @@
-"""A cluster starts from the council log and the key that 0.3.0 left."""
+"""A cluster starts from the council log and the key that an earlier release left."""
 
 import shutil
 import tarfile
 from pathlib import Path
 
+import pytest
 from localcluster import LocalCluster
 
-STORED_MAP_VERSION = 8589934599
 NODES = range(4)
 VOTERS = range(3)
 
 
-def test_a_cluster_starts_from_the_files_of_0_3_0(tmp_path):
-    with tarfile.open(Path(__file__).with_name("0.3.0.tar.xz")) as archive:
+@pytest.mark.parametrize("release, stored_map_version", [("0.3.0", 8589934599), ("0.4.0", 14)])
+def test_a_cluster_starts_from_the_files_of(tmp_path, release, stored_map_version):
+    with tarfile.open(Path(__file__).with_name(f"{release}.tar.xz")) as archive:
         for name in ("council.log", "cluster.key"):
             (tmp_path / name).write_bytes(archive.extractfile(name).read())
     with LocalCluster(len(NODES)) as cluster:
@@ -27,4 +28,4 @@ def test_a_cluster_starts_from_the_files_of_0_3_0(tmp_path):
         queue = cluster.run(0, ["ipcmk", "-Q"]).stdout.split()[-1]
         cluster.run(3, ["ipcrm", "-q", queue])
         # A log that counted as wiped, or was read only in part, would give a lower version.
-        assert cluster.status()["map_version"] > STORED_MAP_VERSION
+        assert cluster.status()["map_version"] > stored_map_version
