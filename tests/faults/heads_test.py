@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 import pytest
-from recording import FIRST_SET_KEY, PATIENCE, ask, wait_for
+from recording import BIN, FIRST_SET_KEY, PATIENCE, ask, wait_for
 from weather import Weather
 
 # Asks for the status of one set and one queue, flat out, which changes neither.
@@ -54,6 +54,15 @@ def draw_heads(run, node):
 def test_heads_follow_a_caller_from_node_to_node(scenario, copies):
     run = scenario(config=f"copies = {copies}\n", load=0.004, sets=8, queues=2)
     for node in itertools.islice(itertools.cycle(run.up), 7):
+        draw_heads(run, node)
+    run.verdict(killed=[], lost_pages=0)
+
+
+def test_heads_reach_a_node_where_a_memory_hog_is_stopped(scenario):
+    run = scenario(config="memory_mb = 512\n", load=0.004, sets=8, queues=2)
+    hog = ["setpriv", "--reuid=61001", BIN / "memory_hog", "fill", 1, 1 << 20, 1]
+    assert run.cluster.run(0, hog).stdout.split()[1] == "SIGBUS"
+    for node in [*run.up, 0]:  # node 0 may have had them at first
         draw_heads(run, node)
     run.verdict(killed=[], lost_pages=0)
 

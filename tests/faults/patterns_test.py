@@ -93,11 +93,11 @@ def end(run, **expected):
     run.verdict(**expected)
 
 
-def play_rounds(run, draw, slabs=(THICK, WIDE), await_move=False):
+def play_rounds(run, draw, slabs=(THICK, WIDE)):
     """A lost page stays lost, so each fault meets two new jobs."""
     for number in range(ROUNDS):
         jobs = [Job(run, f"calls{number}", THIN, ["stencil", "call", "unlock", "look"])]
-        if await_move and number == 0:
+        if number == 0:
             jobs[0].await_moving_head()
         jobs.append(Job(run, f"pages{number}", draw.choice(slabs), ["stencil", "lock", "pool"]))
         run.work(draw.uniform(0.5, 2))
@@ -109,7 +109,7 @@ def play_rounds(run, draw, slabs=(THICK, WIDE), await_move=False):
 
 def test_patterns_under_random_faults(scenario):
     run = scenario()
-    play_rounds(run, random.Random(SEED), await_move=True)
+    play_rounds(run, random.Random(SEED))
     end(run)
 
 
@@ -117,7 +117,7 @@ def test_patterns_in_bad_weather(scenario):
     run = scenario()
     with Weather(run.cluster, "--delay-ms", 0.2, "--loss", 0.5, "--repeats", 2, "--late", 2):
         run.note("disturb", *run.up)
-        play_rounds(run, random.Random(SEED + 1), slabs=[THICK])
+        play_rounds(run, random.Random(SEED + 1))
     end(run)
 
 

@@ -42,6 +42,7 @@ class Budget {
   int64_t hard_limit() const;
 
   bool fits_copy(int64_t bytes) const { return load() + bytes <= copy_limit(); }
+  bool fits_beside_repair(int64_t bytes) const { return load() + bytes <= admission_limit(); }
   Rationing rationing() const;
 
   // What shard copies and buffers leave.

@@ -49,7 +49,8 @@ void ShardHost::on_message(NodeId from, Message message) {
                  },
                  [&](Pressure& pressure) { admission_.on_pressure(from, std::move(pressure)); },
                  [&](Invitation& invitation) {
-                   if (!admission_.budget().rationing().any()) steering_.on_invitation(invitation);
+                   if (admission_.budget().fits_beside_repair(Steering::kLargestShard))
+                     steering_.on_invitation(invitation);
                  },
                  [](Delivery&) {},
                  [](Preview&) {},

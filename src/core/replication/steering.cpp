@@ -22,9 +22,6 @@ constexpr int64_t kUnanswered = -1;
 constexpr int64_t kWoken = 2 * kAnswered;
 constexpr int kWakesInARow = 4;
 
-// Calls stall while their shard is copied.
-constexpr int64_t kLargestShard = 4 << 20;
-
 // By half, and by three standard deviations of chance besides.
 bool outweighs(int64_t score, int64_t other) {
   const int64_t lead = score - other * 3 / 2;

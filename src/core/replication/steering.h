@@ -16,6 +16,9 @@ namespace keyspan::replication {
 // asks the council to exchange the two chains. See journal/moving-heads.md.
 class Steering {
  public:
+  // Larger ones stay, since calls stall while their shard is copied.
+  static constexpr int64_t kLargestShard = 4 << 20;
+
   // Gives the size of this node's copy of a shard that it heads.
   using SizeOf = std::function<int64_t(ShardId)>;
 
