@@ -73,6 +73,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [futex-wait-sees-zeros](futex-wait-sees-zeros.md) | A futex wait for 0 slept on a word that was not 0 |
 | [group-signal-lost-at-start](group-signal-lost-at-start.md) | A signal for the process group was lost while keyspan run started |
 | [handler-runs-inside-call](handler-runs-inside-call.md) | A handler ran inside a call, which then never returned |
+| [heads-stay-beside-a-hog](heads-stay-beside-a-hog.md) | No head moved to a node on which a user was stopped for memory |
 | [hung-agent-never-ends](hung-agent-never-ends.md) | An agent that hung stayed so for ever |
 | [hung-disk-then-crash](hung-disk-then-crash.md) | One voter's hung disk and another's crash froze the cluster |
 | [id-comes-back](id-comes-back.md) | A removed id named a new object after 8,192 creations |
@@ -95,6 +96,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [moved-process-unfenced](moved-process-unfenced.md) | A process that changed cgroup ran on after its undo was applied |
 | [named-semaphore-splits](named-semaphore-splits.md) | Dynamic programs without the shim each took one named semaphore |
 | [narrow-path-flaps](narrow-path-flaps.md) | A path that dropped large packets was left and retaken for ever |
+| [narrow-port-expels-healthy](narrow-port-expels-healthy.md) | The council's knock could not tell which node had the narrow port |
 | [nested-run-kills-server](nested-run-kills-server.md) | Ending a nested run as it started killed earlier runs' programs |
 | [new-advice](new-advice.md) | Newer advice removed nothing, or never returned |
 | [new-node-looks-dead](new-node-looks-dead.md) | A node that was cut off for a moment said that a live process did not exist |

@@ -115,6 +115,7 @@ class TestCluster {
   std::vector<Machine> machines;
   std::set<std::pair<int, int>> cuts;   // from, to
   std::set<std::pair<int, int>> walls;  // the same, but datagrams pass
+  std::optional<int> narrow;            // a machine whose port drops packets of over 1,500 bytes
   std::optional<int> deaf_to_maps;      // a machine that keeps its lease, but gets no news
   int loss_percent = 0;
   Duration jitter = 1ms;

@@ -289,6 +289,23 @@ TEST_P(Council, ALinkDisputeIsBlamedOnTheNodeThatIsAlsoCutFromTheLeader) {
   EXPECT_EQ(cluster.expulsions(), 1);
 }
 
+TEST_P(Council, ALinkDisputeIsBlamedOnTheNodeWhosePortDropsLargePackets) {
+  for (const int narrow : {3, 4}) {
+    TestCluster& cluster = boot();
+    cluster.narrow = narrow;
+    for (int report = 0; report < 5; ++report) {
+      cluster.agent(3).participant->report_unreachable(cluster.agent(4).id);
+      cluster.agent(4).participant->report_unreachable(cluster.agent(3).id);
+      cluster.run(1s);
+    }
+    cluster.run(5s);
+    cluster.narrow.reset();
+    EXPECT_TRUE(cluster.settles());
+    EXPECT_EQ(cluster.agent(narrow).expulsions, 1);
+    EXPECT_EQ(cluster.expulsions(), 1);
+  }
+}
+
 TEST_P(Council, LostVotersAreReplacedAndNewcomersStillJoin) {
   TestCluster& cluster = boot({.nodes = 8});
   for (const int machine : {0, 1}) {
