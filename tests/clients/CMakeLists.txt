@@ -15,6 +15,7 @@ function(client name)
 endfunction()
 
 client(crosser crosser.c)
+client(crosser-static crosser.c STATIC)
 client(old_kernel old_kernel.c)
 client(watcher watcher.c)
 client(watcher-static watcher.c STATIC)

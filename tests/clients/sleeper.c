@@ -6,6 +6,7 @@
 //   order     real-time signals that interrupt a call come in order, on the alternate stack
 //   jump      a handler with SA_NODEFER jumps out of a call, and its signal is not left blocked
 //   inline    an inline call that cannot sleep gives EINTR at most as the program's first
+//   first     nor as its first
 //   late      a signal that gets its handler while a call sleeps interrupts that call
 //   system    no handler runs inside a call, while another thread ignores its signal at times, as system does
 //   fickle    the same for SIGWINCH
@@ -141,9 +142,16 @@ static void queue_signals(const struct sigaction* action, int at_once) {
   }
 }
 
-static void read_inline(void) {
+// The storm must end by itself, since a traced program gets nothing else done during it.
+static void count_a_storm(int signal) {
+  count(signal);
+  if (handled == 200) setitimer(ITIMER_REAL, &(struct itimerval){{0, 1000}, {0, 1000}}, NULL);
+}
+
+static void read_inline(int from_the_first) {
   const long file = open("/proc/self/exe", O_RDONLY);
-  sigaction(SIGALRM, &(struct sigaction){.sa_handler = count}, NULL);
+  sigaction(SIGALRM, &(struct sigaction){.sa_handler = count_a_storm}, NULL);
+  if (from_the_first) setitimer(ITIMER_REAL, &(struct itimerval){{0, 15}, {0, 15}}, NULL);
   for (int round = 0; handled < 300; ++round) {
     long result = SYS_read;
     __asm__ volatile("syscall"
@@ -222,7 +230,8 @@ int main(int argc, char** words) {
     queue_signals(&(struct sigaction){.sa_sigaction = check_turn, .sa_flags = SA_SIGINFO | SA_ONSTACK}, 4);
   if (strcmp(words[1], "jump") == 0)
     queue_signals(&(struct sigaction){.sa_handler = jump_out, .sa_flags = SA_NODEFER}, 1);
-  if (strcmp(words[1], "inline") == 0) read_inline();
+  if (strcmp(words[1], "inline") == 0) read_inline(0);
+  if (strcmp(words[1], "first") == 0) read_inline(1);
   if (strcmp(words[1], "late") == 0) sleep_before_handler();
   if (strcmp(words[1], "system") == 0) call_while_action_changes(SIGINT);
   if (strcmp(words[1], "fickle") == 0) call_while_action_changes(SIGWINCH);

@@ -1,22 +1,24 @@
 """Direct transfers that take the same pages in opposite orders. Each would pin a page that the other needs."""
 
+from subprocess import TimeoutExpired
+
 import pytest
-from localcluster import BareKernel
+from localcluster import BareKernel, LocalCluster
 from test_escapes import DYNAMIC, PIPES
 
 CROSSER = DYNAMIC.with_name("crosser")
 UNSUPPORTED = 77
 
 
-def cross(machines, key, route):
+def cross(machines, key, route, program=CROSSER, patience=120):
     files = [CROSSER.with_name(f"crosser.{key}.{route}.{part}") for part in range(3)]
-    movers = [machines.start(part, [CROSSER, key, part, files[part], route], **PIPES) for part in range(3)]
+    movers = [machines.start(part, [program, key, part, files[part], route], **PIPES) for part in range(3)]
     if not all(mover.stdout.readline() for mover in movers):
         assert movers[0].wait(60) == UNSUPPORTED
         pytest.skip("the build's file system has no direct I/O")
     for mover in movers:
         print(file=mover.stdin, flush=True)
-    return [mover.communicate(timeout=120)[0] for mover in movers]
+    return [mover.communicate(timeout=patience)[0] for mover in movers]
 
 
 @pytest.mark.parametrize("route", ["libc", "syscall"])
@@ -24,3 +26,9 @@ def test_they_finish_as_on_the_kernel(cluster, key, route):
     with BareKernel(3) as kernel:
         assert cross(kernel, key, route) == ["0\n"] * 3
     assert cross(cluster, key, route) == ["0\n"] * 3
+
+
+@pytest.mark.xfail(raises=TimeoutExpired, reason="known issue: crossed-transfers-hang")
+def test_a_static_programs_finish_too(key):
+    with LocalCluster(3) as cluster:
+        assert cross(cluster, key, "libc", CROSSER.with_name("crosser-static"), patience=20) == ["0\n"] * 3

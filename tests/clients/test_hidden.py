@@ -1,6 +1,7 @@
 """Code in which the tracer cannot find what it looks for."""
 
 import pytest
+from localcluster import eventually
 from test_inline import FOLDER, Inliner
 
 everywhere = pytest.mark.parametrize("where", ["operand", "stack", "mem"])
@@ -19,6 +20,14 @@ def test_a_hidden_split_is_counted(cluster, key, where, call, node):
     assert [observer.ask("attachments"), caller.ask(call), observer.ask("attachments")] == [1, 0, 3]
     assert not caller.is_traced()
     assert caller.end() == observer.end() == (0, "")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: hidden-wake")
+def test_a_hidden_wake_reaches_another_node(cluster, key):
+    caller, sleeper = hider(cluster, key, "operand"), Inliner(cluster, 1, key, commands=["attach"])
+    sleeper.send("sleep")
+    eventually(lambda: "futex" in sleeper.proc("wchan"))
+    assert caller.ask("wake") == 1
 
 
 def warnings(cluster, program, actions):

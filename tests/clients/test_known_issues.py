@@ -3,6 +3,9 @@
 import subprocess
 
 import pytest
+from localcluster import BIN
+
+CLIENTS = BIN.parent / "tests/clients"
 
 
 def known(name):
@@ -28,3 +31,14 @@ def test_ftok_of_one_path_on_two_machines_own_disks_gives_one_key(cluster):
     ftok = "import ctypes; open('/dev/shm/key', 'w'); print(ctypes.CDLL(None).ftok(b'/dev/shm/key', 1))"
     cluster.run(0, ["touch", "/dev/shm/takes-an-inode"])
     assert len({cluster.run(node, ["/usr/bin/python3", "-c", ftok]).stdout for node in (0, 1)}) == 1
+
+
+@known("first-inline-call-eintr")
+def test_a_first_inline_call_that_cannot_sleep_gives_no_eintr(cluster):
+    for _ in range(20):
+        assert "Interrupted" not in cluster.run(0, [CLIENTS / "sleeper", "first"], check=False).stdout
+
+
+@known("state-s-in-a-call")
+def test_whoever_sees_state_s_by_readv_finds_the_call_made(cluster):
+    assert cluster.run(0, [CLIENTS / "watcher", "several", 100, "readv"]).stdout == "0\n"

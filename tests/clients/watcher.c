@@ -15,6 +15,7 @@
 #include <sys/msg.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
+#include <sys/uio.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -37,6 +38,8 @@ static char state_of(pid_t child) {
   const int file = open(path, O_RDONLY);
   if (is(reader, "bytes")) {
     for (size_t size = 0; size < 40;) size += read(file, text + size, 1) == 1 ? 1 : 40;
+  } else if (is(reader, "readv")) {
+    if (readv(file, &(struct iovec){text, sizeof(text) - 1}, 1) <= 0) exit(2);
   } else if ((is(reader, "pread") ? pread(file, text, sizeof(text) - 1, 0)
                                   : read(file, text, sizeof(text) - 1)) <= 0) {
     exit(2);

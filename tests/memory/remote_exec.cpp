@@ -246,12 +246,8 @@ void with_a_ring() {
   shared->counter += *added;
 }
 
-// Memory that another thread writes must be loaded after the page, if the code says so.
-void with_changing_data() {
-  static std::atomic<uint64_t> latest = 0;
-  const std::jthread announcer([](const std::stop_token& stop) {
-    for (; !stop.stop_requested(); nap()) std::atomic_ref(shared->announced) = ++latest;
-  });
+// Memory that others write must be loaded after the page, if the code says so.
+void load_in_order(const std::atomic<uint64_t>& latest) {
   while (input_is_open()) {
     uint64_t announced = 0;
     uint64_t seen = 0;
@@ -260,6 +256,21 @@ void with_changing_data() {
                  : "m"(shared->announced), "m"(latest));
     require(seen >= announced, "loads keep their order");
   }
+}
+
+void with_changing_data() {
+  static std::atomic<uint64_t> latest = 0;
+  const std::jthread announcer([](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); nap()) std::atomic_ref(shared->announced) = ++latest;
+  });
+  load_in_order(latest);
+}
+
+// First prints the address that another process is to write.
+void with_data_from_outside() {
+  static std::atomic<uint64_t> latest = 0;
+  std::cout << &latest << '\n' << std::flush;
+  load_in_order(latest);
 }
 
 void with_a_mutex() {
@@ -341,6 +352,8 @@ int main(int /*count*/, char** arguments) {
       {"vectors", with_vectors},
       {"ring", with_a_ring},
       {"changing-data", with_changing_data},
+      {"outside-data", with_data_from_outside},
+      {"announce", [] { ++std::atomic_ref(shared->announced); }},
       {"mutex", with_a_mutex},
       {"bursts", with_bursts},
       {"fill", fill_a_run},

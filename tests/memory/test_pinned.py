@@ -27,12 +27,12 @@ def finish(cluster, programs):
     return added
 
 
-def await_remote_execs(cluster, node, count):
+def await_remote_execs(cluster, node, count, unless=lambda: False):
     def counted():
         return cluster.ask_agent(node, "activity")["counters"]["page_visits"]
 
     goal = counted() + count
-    eventually(lambda: counted() >= goal)
+    eventually(lambda: counted() >= goal or unless())
 
 
 @pytest.fixture
@@ -56,6 +56,42 @@ def test_a_process_with_threads_is_not_disturbed(cluster, crowd, mode):
     finish(cluster, [*crowd, program])
 
 
+def hold_in_a_remote_exec(cluster, node, pid, *cut):
+    """Makes that cut again and again, until it has caught the process in a remote execution."""
+
+    def is_held_through_a_cut():
+        cluster.drill(*cut)
+        time.sleep(0.1)
+        if "tracing stop" in Path(f"/proc/{pid}/status").read_text():
+            return True
+        cluster.drill("heal")
+        await_remote_execs(cluster, node, 200)
+        return False
+
+    eventually(is_held_through_a_cut)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: hot-page-misses-outside-write")
+def test_a_remote_exec_sees_what_another_process_wrote_to_its_private_memory(tmp_path):
+    (tmp_path / "config.toml").write_text("lease_ms = 60000\n")
+    with LocalCluster(5, ["--config", tmp_path / "config.toml"]) as cluster:
+        cluster.run(0, [PROGRAM, "set-up"])
+        for node in range(3):
+            start(cluster, node, "steady")
+        loader = start(cluster, 4, "outside-data")
+        address = int(loader.stdout.readline(), 16)
+        await_remote_execs(cluster, 4, 100)
+        pid = host_pid(loader, PROGRAM)
+        with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
+            for value in range(1, 9):  # a cut may hold up only the answer
+                hold_in_a_remote_exec(cluster, 4, pid, "cut", "4")
+                os.pwrite(memory.fileno(), bytes([value]), address)
+                cluster.run(0, [PROGRAM, "announce"])
+                cluster.drill("heal")
+                await_remote_execs(cluster, 4, 100, unless=loader.poll)
+                assert loader.poll() is None
+
+
 def test_a_kill_needs_no_answer_from_the_shard(tmp_path):
     """The lease is so long that nothing else ends the program."""
     (tmp_path / "config.toml").write_text("lease_ms = 60000\n")
@@ -64,18 +100,7 @@ def test_a_kill_needs_no_answer_from_the_shard(tmp_path):
         crowd = [start(cluster, node, "steady") for node in range(3)]
         await_remote_execs(cluster, 0, 200)
         victim = host_pid(crowd[0], PROGRAM)
-        status = Path(f"/proc/{victim}/status")
-
-        def is_held_through_a_cut():
-            cluster.drill("blackout")
-            time.sleep(0.1)
-            if "tracing stop" in status.read_text():
-                return True
-            cluster.drill("heal")
-            await_remote_execs(cluster, 0, 200)
-            return False
-
-        eventually(is_held_through_a_cut)
+        hold_in_a_remote_exec(cluster, 0, victim, "blackout")
         ended = os.pidfd_open(victim)
         os.kill(victim, signal.SIGKILL)
         assert select.select([ended], [], [], 20)[0]

@@ -38,3 +38,13 @@ def test_a_private_copy_of_a_page_that_stays_does_no_harm(cluster):
     writer.ask("store", 720, 7)
     assert writer.ask("release", 0) == 0
     assert copier.ask("load", 720) == 7
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: pinned-read-only-stale")
+def test_a_private_copy_hides_no_unsaved_write(cluster):
+    writer, copier = Puppet(cluster, 0), Puppet(cluster, 0, SHM_RDONLY)
+    copier.ask("load", 700)
+    make_a_copy(copier, 700)
+    writer.ask("store", 700, 7)
+    with contextlib.suppress(BrokenPipeError):
+        assert copier.ask("load", 700) in (7, None)
