@@ -160,6 +160,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [wake-waits-for-lease](wake-waits-for-lease.md) | After a crash, `FUTEX_WAKE` waited for the lease |
 | [wake-wide-sleepers](wake-wide-sleepers.md) | One post to thousands of wide semops hung an agent |
 | [walled-node-gets-shards](walled-node-gets-shards.md) | A node whose TCP was blocked was expelled, and then given shards again |
+| [walled-node-keeps-old-map](walled-node-keeps-old-map.md) | A node that no connection reached kept its lease on an old map |
 | [warden-stopped-while-frozen](warden-stopped-while-frozen.md) | A warden that was stopped during a freeze left its programs frozen for ever |
 | [warning-in-data-file](warning-in-data-file.md) | A warning overwrote a daemon's data file |
 | [zeros-after-kill](zeros-after-kill.md) | Programs read zeros when the agent, the warden and the anchor were killed together |

@@ -87,6 +87,10 @@ void Leader::receive(const Address& from, const Hello& hello, const std::optiona
     }
     if (hello.silent_ward != kNoNode) roster_.take_report(hello.node, hello.silent_ward);
     if (!roster_.is_behind()) publisher_.catch_up(from, hello.node, hello.version);
+    if (publisher_.cannot_reach(hello.node)) {
+      stirred_at_ = context_.now();
+      link_disputes_.complain(context_.self.node, hello.node);
+    }
     if (hello.renew != kNoIncarnation && renewals_.size() < kMaxRenewals) {
       renewals_.push_back(
           {raft_.next_round(), hello.node, {hello.renew, hello.sent}, context_.now(), lease_relay});

@@ -174,6 +174,20 @@ TEST_P(Council, AMemberThatNoConnectionFromTheLeaderReachesGetsTheMap) {
   EXPECT_EQ(cluster.expulsions(), 0);
 }
 
+TEST_P(Council, AMemberThatNoConnectionAtAllReachesIsExpelledOnceItMissesAMap) {
+  TestCluster& cluster = boot({.nodes = 6, .settings = kManyShards});
+  const ClusterMap& map = cluster.agent(0).map();
+  for (int machine = 0; machine < 6; ++machine) {
+    if (machine != 4) cluster.walls.insert({{machine, 4}, {4, machine}});
+  }
+  cluster.crash(5);
+  cluster.run(25s);
+  EXPECT_EQ(map.find(cluster.agent(4).id)->incarnation, kNoIncarnation);
+  EXPECT_EQ(cluster.expulsions(), 0);  // the others are spared, and it has yet to hear of its own
+  cluster.walls.clear();
+  EXPECT_TRUE(cluster.settles());
+}
+
 TEST_P(Council, AVoterThatNoConnectionFromTheLeaderReachesStillCounts) {
   TestCluster& cluster = boot({.settings = kManyShards});
   const int leader = cluster.leader();

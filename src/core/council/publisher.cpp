@@ -12,6 +12,10 @@ constexpr Duration kMaxBurst = 100ms;
 
 constexpr int kMaxDoublings = 3;
 
+// A member is out of reach after both.
+constexpr int kMostAttempts = 4;
+constexpr Duration kPatience = 10s;
+
 constexpr Duration kWelcome = 150ms;
 constexpr Duration kCrowdedWelcome = 2s;
 
@@ -59,10 +63,10 @@ void Publisher::publish() {
 void Publisher::catch_up(const Address& address, NodeId node, MapVersion version) {
   const Time now = context_.now();
   const auto found = readers_.find(node);
-  if (found == readers_.end() || version >= ledger_.map().version) return;
+  if (found == readers_.end()) return;
   Reader& reader = found->second;
   if (std::exchange(reader.stuck_at, version) != version) reader = {.stuck_at = version};
-  if (now < reader.retry_at || link_free_at_ > now + kMaxBurst) return;
+  if (version >= ledger_.map().version || now < reader.retry_at || link_free_at_ > now + kMaxBurst) return;
 
   MapNews news{.cluster = ledger_.map().cluster};
   if (const auto recent = version == 0 ? std::nullopt : ledger_.since(version)) {
@@ -78,6 +82,13 @@ void Publisher::catch_up(const Address& address, NodeId node, MapVersion version
   const size_t bytes = (context_.post.*send)(address, std::move(news));
   link_free_at_ = std::max(link_free_at_, now) + kLinkTimePerByte * static_cast<int64_t>(bytes);
   reader.retry_at = now + 2 * travel_time(bytes) * (1 << std::min(reader.attempts++, kMaxDoublings));
+  reader.first_attempt_at = std::min(reader.first_attempt_at, now);
+}
+
+bool Publisher::cannot_reach(NodeId node) const {
+  const auto found = readers_.find(node);
+  return found != readers_.end() && found->second.attempts > kMostAttempts &&
+         context_.now() - found->second.first_attempt_at > kPatience;
 }
 
 }  // namespace keyspan::council

@@ -18,11 +18,15 @@ class Publisher {
   // Repairs a push that the member has missed.
   void catch_up(const Address& address, NodeId node, MapVersion version);
 
+  // Whether the member has stayed on one version through many repairs, by every path.
+  bool cannot_reach(NodeId node) const;
+
  private:
   struct Reader {
     Time retry_at = kLongAgo;
     MapVersion stuck_at = 0;
     int attempts = 0;
+    Time first_attempt_at = kNever;
   };
 
   Context& context_;
