@@ -1,30 +1,55 @@
 #include "restart.h"
 
-#include <dlfcn.h>
-#include <libgen.h>
-#include <limits.h>
-#include <stdio.h>
-#include <stdlib.h>
-#include <string.h>
-#include <sys/syscall.h>
-#include <unistd.h>
+#include <fcntl.h>
+#include <link.h>
+
+#include "early.h"
+
+const char* own_library(void) {
+  const struct link_map* object = _r_debug.r_map;
+  while (object->l_ld != _DYNAMIC) object = object->l_next;
+  return object->l_name;
+}
+
+bool read_link(const char* link, char target[PATH_MAX]) {
+  const long size = KERNEL(readlink, (long)link, (long)target, PATH_MAX - 1);
+  if (size >= 0) target[size] = '\0';
+  return size >= 0;
+}
+
+static bool resolve(const char* path, char resolved[PATH_MAX]) {
+  const long file = KERNEL(open, (long)path, O_PATH | O_CLOEXEC);
+  if (file < 0) return false;
+  char link[32] = "/proc/self/fd/";
+  char* digit = after(link, "/proc/self/fd/");
+  for (long rest = file; rest >= 10; rest /= 10) ++digit;
+  for (long rest = file; *digit != '/'; rest /= 10) *digit-- = (char)('0' + rest % 10);
+  const bool found = read_link(link, resolved);
+  KERNEL(close, file);
+  return found;
+}
 
 const char* find_keyspan(void) {
-  static char keyspan[PATH_MAX];
-  char library[PATH_MAX];
-  Dl_info self;
-  if (dladdr((void*)find_keyspan, &self) == 0 || realpath(self.dli_fname, library) == NULL) return NULL;
-  return snprintf(keyspan, sizeof keyspan, "%s/bin/keyspan", dirname(dirname(library))) < PATH_MAX ? keyspan
-                                                                                                   : NULL;
+  static char path[PATH_MAX];
+  if (!resolve(own_library(), path)) return NULL;
+  char* prefix_end = path;
+  char* last_slash = path;
+  for (char* at = path; *at != '\0'; ++at) {
+    if (*at != '/') continue;
+    prefix_end = last_slash;
+    last_slash = at;
+  }
+  copy_text(prefix_end, "/bin/keyspan");  // shorter than the library's name
+  return path;
 }
 
 void log_in(const char* keyspan, const char* program, char* const* arguments, char* const* environment) {
   const char* const own[] = {keyspan, "login", "--", program};
-  size_t count = 0;
-  while (arguments[count] != NULL) ++count;
-  char* words = calloc(1, sizeof own + (count + 1) * sizeof *arguments);
+  const size_t first = sizeof own / sizeof *own;
+  size_t count = first;
+  while (arguments[count - first] != NULL) ++count;
+  const char** words = (const char**)take_memory((count + 1) * sizeof *words);
   if (words == NULL) return;
-  memcpy(mempcpy(words, (const void*)own, sizeof own), (const void*)arguments, count * sizeof *arguments);
-  syscall(SYS_execve, keyspan, words, environment);
-  free(words);
+  for (size_t i = 0; i < count; ++i) words[i] = i < first ? own[i] : arguments[i - first];
+  KERNEL(execve, (long)keyspan, (long)words, (long)environment);
 }

@@ -1,7 +1,16 @@
 #pragma once
 
-// Each of these is hidden from the process that the library is in.
+#include <limits.h>
+#include <stdbool.h>
+
+// Each of these is hidden from the process that the library is in, and keeps the rule of early.h.
 #pragma GCC visibility push(hidden)
+
+// The name by which the calling library was loaded.
+const char* own_library(void);
+
+// As readlink, for a string.
+bool read_link(const char* link, char target[PATH_MAX]);
 
 // The path of the `keyspan` that was installed with the calling library, or NULL.
 const char* find_keyspan(void);
