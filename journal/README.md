@@ -34,6 +34,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [blocked-hides-own](blocked-hides-own.md) | `keyspan blocked` hid a user's own sleeping process |
 | [blocked-misreads-msgrcv](blocked-misreads-msgrcv.md) | `keyspan blocked` showed a MSG_EXCEPT receiver as waiting for the type that it refuses |
 | [capacity-after-restarts](capacity-after-restarts.md) | After a rolling restart, a segment that had fitted gave SIGBUS |
+| [claimed-name-dead-for-ever](claimed-name-dead-for-ever.md) | A semaphore's name was refused for ever after its node restarted |
 | [clang-tsan-dies](clang-tsan-dies.md) | A program with its own ThreadSanitizer died before main |
 | [clear-pages-still-sigbus](clear-pages-still-sigbus.md) | Cleared pages went on giving SIGBUS for minutes |
 | [cpu-limit-kills-job](cpu-limit-kills-job.md) | ulimit -t killed a job whose processes were all far below it |
@@ -94,6 +95,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [metric-counts-no-access](metric-counts-no-access.md) | `lost_page_faults_total` rose with no access |
 | [mount-test-flake](mount-test-flake.md) | A test of mounts failed when another test ended |
 | [moved-process-unfenced](moved-process-unfenced.md) | A process that changed cgroup ran on after its undo was applied |
+| [musl-semaphore-splits](musl-semaphore-splits.md) | musl programs on three nodes each took one named semaphore |
 | [named-semaphore-splits](named-semaphore-splits.md) | Dynamic programs without the shim each took one named semaphore |
 | [narrow-path-flaps](narrow-path-flaps.md) | A path that dropped large packets was left and retaken for ever |
 | [narrow-port-expels-healthy](narrow-port-expels-healthy.md) | The council's knock could not tell which node had the narrow port |
@@ -149,6 +151,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [three-copies-one-crash](three-copies-one-crash.md) | With three copies on three nodes, one crash stopped every call |
 | [torn-info](torn-info.md) | MSG_INFO can give a count that was never true (open) |
 | [traced-timeout-never-ends](traced-timeout-never-ends.md) | A traced program's time-outs started again at each ignored signal |
+| [tsan-dies-at-login](tsan-dies-at-login.md) | A batch task with ThreadSanitizer died before main |
 | [two-drains-hang](two-drains-hang.md) | Two drains at once left too few nodes, and both hung |
 | [two-mremaps](two-mremaps.md) | Two threads that moved attachments made the agent forget one |
 | [unkillable](unkillable.md) | SIGKILL did not end a process at a hot page |

@@ -18,4 +18,4 @@ Two tests in `clients.named_semaphores` show it: `test_a_command_run_without_an_
 
 ## Cost
 A call to the cluster for each such creation, and for each unlink of a machine's own semaphore. Such a program that wants one name on each
-machine must set `KEYSPAN_LOCKS=local`. A claim of a machine that never returns lasts as long as its key space.
+machine must set `KEYSPAN_LOCKS=local`. Two later fixes cover [musl](musl-semaphore-splits.md) and [dead nodes](claimed-name-dead-for-ever.md).

@@ -254,6 +254,14 @@ def unloaded(cluster):
     return copy
 
 
+@pytest.fixture(scope="module")
+def musl(tmp_path_factory):
+    program = tmp_path_factory.mktemp("musl") / "posix-user"
+    names = "".join(f'e == {error} ? "{error}" : ' for error in ["ENOENT", "EAGAIN", "ELOOP", "EIO"]) + "strerror(e)"
+    run_checked(["musl-gcc", "-D_GNU_SOURCE", f"-Dstrerrorname_np(e)={names}", HERE / "posix_user.c", "-o", program])
+    return program
+
+
 def test_a_program_without_the_shim_makes_no_second_semaphore(cluster, name, unloaded):
     def is_refused(node, program, action=f"open:{name}:c:0600:1"):
         done = cluster.run(node, [program, action])
@@ -267,6 +275,33 @@ def test_a_program_without_the_shim_makes_no_second_semaphore(cluster, name, unl
     assert answers(cluster, 0, f"unlink:{name}", program=unloaded) == ["0"]
     assert answers(cluster, 1, f"open:{name}:cx:0600:1") == ["0"]
     assert is_refused(0, unloaded)
+
+
+def test_a_musl_program_makes_no_second_semaphore(cluster, name, musl):
+    take = [f"open:{name}:c:0600:1", "try"]
+    assert [answers(cluster, 0, *take, program=musl) for _ in range(2)] == [["0", "0"], ["0", "EAGAIN"]]
+    done = cluster.run(1, [musl, take[0], f"unlink:{name}"])
+    assert done.stdout.split() == ["ELOOP"] * 2 and "in use on another node" in done.stderr
+    assert answers(cluster, 2, *take) == ["0", "0"]  # as on Linux, glibc's of that name is another
+    assert answers(cluster, 0, f"unlink:{name}", f"unlink:{name}", program=musl) == ["0", "ENOENT"]
+    assert answers(cluster, 1, *take, program=musl) == ["0", "0"]
+    assert answers(cluster, 2, *take) == ["0", "EAGAIN"]
+
+
+def test_a_musl_programs_posix_memory_is_each_nodes(cluster, name, musl):
+    assert [answers(cluster, node, f"memory:{name}", program=musl) for node in range(2)] == [["0"]] * 2
+    assert [answers(cluster, node, f"unlink:{name}", program=musl) for node in range(3)] == [["0"], ["0"], ["ENOENT"]]
+
+
+def test_a_name_that_was_a_dead_nodes_can_be_freed_anywhere(name, unloaded, musl):
+    create = f"open:{name}:c:0600:1"
+    with LocalCluster(nodes=3) as cluster:
+        for program in (unloaded, musl):
+            assert answers(cluster, 2, create, program=program) == ["0"]
+        cluster.drill("crash", 2)
+        for program in (unloaded, musl):
+            done = cluster.run(0, [program, create, f"unlink:{name}", create])
+            assert done.stdout.split() == ["EIO", "0", "0"] and "sem_unlink frees its name" in done.stderr
 
 
 def test_a_lock_in_a_mapped_file_is_refused_with_a_segment_of_another_node(cluster, key, tmp_path):

@@ -63,6 +63,7 @@ void RemoteKill::on_note(NodeId from, const Bytes& note) {
   };
   const Member* self = node_.map().find(node_.id());
   if (!server_ || self == nullptr || self->incarnation != question.incarnation) return reply(ESRCH);
+  if (question.signal.finds_node) return reply(0);
   if (!question.signal.mirror) return server_->deliver(question.signal, reply);
   mirror_.take(warden_->node_proc(), question.signal.target,
                [this, reply](int error, ProcessSnapshot process) {

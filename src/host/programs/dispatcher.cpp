@@ -228,6 +228,7 @@ void Dispatcher::start(Thread& thread, Time now) {
     case Op::Kill:
     case Op::Sigqueue:
     case Op::Mirror:
+    case Op::FindNode:
       return send_signal(thread, frame);
     case Op::Asleep:
       return check_sleep(frame.id, [done = finish_later(thread)](bool asleep) { done(asleep ? 0 : EAGAIN); });
@@ -304,7 +305,8 @@ Signal Dispatcher::signal_of(const Thread& thread, const Frame& frame) {
           .real_uid = thread.real_uid,
           .effective_uid = thread.subject.credentials.uid,
           .cap_kill = thread.cap_kill,
-          .mirror = frame.op == Op::Mirror};
+          .mirror = frame.op == Op::Mirror,
+          .finds_node = frame.op == Op::FindNode};
 }
 
 void Dispatcher::send_signal(Thread& thread, const Frame& frame) {

@@ -67,12 +67,13 @@ struct Signal {
   uint32_t real_uid = 0;
   uint32_t effective_uid = 0;
   bool cap_kill = false;
-  bool mirror = false;  // no signal, but a request for a copy of the target's /proc/PID
+  bool mirror = false;      // no signal, but a request for a copy of the target's /proc/PID
+  bool finds_node = false;  // no signal either: the target's node only answers
 
   // The pid in whose range the target is.
   int32_t leader() const { return static_cast<int32_t>(std::abs(int64_t{target})); }
 
-  KS_FIELDS(target, number, queued, value, sender, real_uid, effective_uid, cap_kill, mirror)
+  KS_FIELDS(target, number, queued, value, sender, real_uid, effective_uid, cap_kill, mirror, finds_node)
 };
 
 // Takes a signal to its target's node, and calls `done` exactly once with 0 or an errno.

@@ -52,6 +52,7 @@ enum class Op : uint32_t {
   Kill,      // id: a pid of another node, or minus a process group; number: the signal
   Sigqueue,  // the same, with a value
   Mirror,    // id: a pid of another node, whose /proc/PID is to be copied
+  FindNode,  // id: a pid of another node; ESRCH if that node is gone
   Asleep,    // id: a thread of this node that shows state S; EAGAIN if on Linux it would be running
   Stopped,   // id: a pid of this node that was just sent SIGSTOP, or seen to stop
   Reaped,    // a child has ended: answer once its exit step is confirmed

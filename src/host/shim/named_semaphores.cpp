@@ -12,6 +12,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <climits>
 #include <cstdlib>
@@ -23,6 +24,7 @@
 #include "shim/loaded_object.h"
 #include "shim/local_locks.h"
 #include "shim/next.h"
+#include "shim/own_memory.h"
 #include "shim/process_lock.h"
 #include "shim/seat.h"
 #include "shim/semaphore_segment.h"
@@ -35,7 +37,9 @@ KS_NEXT(sem_open, sem_t*(const char*, int, ...))
 KS_NEXT(sem_close, int(sem_t*))
 KS_NEXT(sem_unlink, int(const char*))
 
-// Where libc keeps the semaphore of this name.
+constexpr char kSemaphorePrefix[] = "/dev/shm/sem.";
+
+// Where glibc keeps the semaphore of this name.
 class LocalFile {
  public:
   explicit LocalFile(const char* name) {
@@ -124,9 +128,9 @@ class OpenSemaphores {
 constinit OpenSemaphores open_semaphores;
 
 // Not so in a nested namespace or a jail, where there can be no segment either.
-bool may_use_cluster(const LocalFile& file) {
-  return !file.name().empty() && declared_lock_scope() != LockScope::Local && !is_beyond_cluster();
-}
+bool may_use_cluster() { return declared_lock_scope() != LockScope::Local && !is_beyond_cluster(); }
+
+bool may_use_cluster(const LocalFile& file) { return !file.name().empty() && may_use_cluster(); }
 
 // Code that maps memory and never attaches a segment has its data on each machine, and wants a semaphore on
 // each.
@@ -196,10 +200,35 @@ std::optional<long> unlink_on_cluster(const LocalFile& file) {
   return result;
 }
 
+bool is_musls_draft(uintptr_t path) {
+  constexpr std::string_view kDraft = "/dev/shm/tmp-";
+  std::array<char, kDraft.size()> start{};
+  return OwnMemory().read(path, start.data(), start.size()) && std::ranges::equal(start, kDraft);
+}
+
+// musl's files have no prefix, so only their making and their size tell them from shm_open's. They are not
+// glibc's semaphores of the same names, so each is claimed by its whole path.
+std::optional<long> musl_file_call(const programs::SystemCall& call, const char* path) {
+  const SemaphoreSegment segment(path);
+  struct stat file{};
+  const long found = marked(SYS_lstat, path, &file);
+  if (call.number == SYS_link) {
+    if (found != -ENOENT || !is_musls_draft(call.arguments[0]) || !may_use_cluster()) return std::nullopt;
+    if (const long error = segment.claim(); error != 0) return error;
+  } else if (found == -ENOENT) {
+    if (may_use_cluster()) return segment.remove();
+  } else if (S_ISREG(file.st_mode) && file.st_size == sizeof(sem_t) && may_use_cluster()) {
+    segment.drop_claim();
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<long> semaphore_file_call(const programs::SystemCall& call) {
-  const LocalFile file(reinterpret_cast<const char*>(linked_path(call)) + sizeof(kSemaphorePrefix) - 1);
+  const auto* path = reinterpret_cast<const char*>(linked_path(call));
+  if (!std::string_view(path).starts_with(kSemaphorePrefix)) return musl_file_call(call, path);
+  const LocalFile file(path + sizeof(kSemaphorePrefix) - 1);
   if (call.number == SYS_unlink) return unlink_on_cluster(file);
   if (belongs_to_open_mpi(file) || !may_use_cluster(file) || file.is_semaphore()) return std::nullopt;
   const long error = SemaphoreSegment(file.name()).claim();

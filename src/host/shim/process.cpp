@@ -134,6 +134,8 @@ bool lives_elsewhere(pid_t pid) {
   return result == 0 || result == -EPERM;
 }
 
+bool has_node(pid_t pid) { return tell_agent({.op = Op::FindNode, .id = pid}) != -ESRCH; }
+
 long mirror_process(pid_t pid) {
   return is_elsewhere(pid) ? tell_agent({.op = Op::Mirror, .id = pid}) : -ESRCH;
 }

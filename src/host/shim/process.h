@@ -29,6 +29,9 @@ bool has_own_task(pid_t pid);
 // Whether signal 0 finds this process, and on another node.
 bool lives_elsewhere(pid_t pid);
 
+// False once the node that gave out `pid` has left or been expelled.
+bool has_node(pid_t pid);
+
 // Has the agent copy /proc/PID from another node. -ESRCH if the process is not alive on one.
 long mirror_process(pid_t pid);
 

@@ -17,6 +17,7 @@
 #include "shim/calls.h"
 #include "shim/ftok.h"
 #include "shim/own_memory.h"
+#include "shim/process.h"
 #include "shim/seat.h"
 #include "shim/segment.h"
 #include "sysv/named_semaphore.h"
@@ -63,9 +64,19 @@ long unlink_segment(long id) {
   return is_gone(result) ? -ENOENT : result == -EPERM ? -EACCES : result;
 }
 
-bool was_made_here(long id) {
-  const std::optional<shmid_ds> status = status_of(id);
-  return status && is_of_this_node(status->shm_cpid);
+long refuse_lost() {
+  warn("this named semaphore was lost with a machine; sem_unlink frees its name");
+  return -EIO;
+}
+
+enum class Holder { ThisNode, Another, Gone };
+
+// A node that restarts is a new one, with other pids.
+Holder holder_of(long claim) {
+  const std::optional<shmid_ds> status = status_of(claim);
+  if (!status) return Holder::Another;
+  if (is_of_this_node(status->shm_cpid)) return Holder::ThisNode;
+  return has_node(status->shm_cpid) ? Holder::Another : Holder::Gone;
 }
 
 long refuse_split() {
@@ -75,6 +86,9 @@ long refuse_split() {
       "sem_unlink it where it was made. For one on each machine, set KEYSPAN_LOCKS=local.");
   return -ELOOP;
 }
+
+// The name is not simply taken over, since a machine whose agent has restarted still has the file.
+long refuse(Holder holder) { return holder == Holder::Gone ? refuse_lost() : refuse_split(); }
 
 }  // namespace
 
@@ -119,8 +133,11 @@ SemaphoreSegment::Opened SemaphoreSegment::open(int flags, mode_t mode, const se
     if (id == -EEXIST) {
       id = find(size());
       if (id == -ENOENT && creates) continue;
-      if (id == -EINVAL && find(claim_size()) >= 0) return {exclusive ? -EEXIST : refuse_split()};
-      if (id == -EINVAL) return {creates ? refuse_taken_key(exclusive) : -ENOENT};
+      if (id == -EINVAL) {
+        if (const long claim = find(claim_size()); claim >= 0)
+          return {exclusive ? -EEXIST : refuse(holder_of(claim))};
+        return {creates ? refuse_taken_key(exclusive) : -ENOENT};
+      }
     }
     if (id < 0) return {id};
 
@@ -133,9 +150,9 @@ SemaphoreSegment::Opened SemaphoreSegment::open(int flags, mode_t mode, const se
     if (made_segment && (mode & kOwnerAccess) != kOwnerAccess) set_mode(id, mode);
 
     if (!OwnMemory().is_readable(address, sizeof(Contents))) {
-      warn("this named semaphore was lost with a machine; sem_unlink frees its name");
+      const long error = refuse_lost();
       detach_segment(reinterpret_cast<void*>(address));
-      return {exclusive ? -EEXIST : -EIO};
+      return {exclusive ? -EEXIST : error};
     }
 
     auto& contents = *reinterpret_cast<Contents*>(address);
@@ -156,19 +173,22 @@ long SemaphoreSegment::remove() const {
   const long id = find(size());
   if (id != -EINVAL) return unlink_segment(id);
   const long claim = find(claim_size());
-  return claim < 0 || was_made_here(claim) ? unlink_segment(claim) : refuse_split();
+  return claim < 0 || holder_of(claim) != Holder::Another ? unlink_segment(claim) : refuse_split();
 }
 
 long SemaphoreSegment::claim() const {
   for (;;) {
     const long made = get(claim_size(), IPC_CREAT | IPC_EXCL | kOwnerAccess | S_IRGRP | S_IROTH);
     if (made != -EEXIST) return std::min(made, 0L);
-    if (const long id = find(claim_size()); id != -ENOENT) return was_made_here(id) ? 0 : refuse_split();
+    if (const long id = find(claim_size()); id != -ENOENT) {
+      const Holder holder = holder_of(id);
+      return holder == Holder::ThisNode ? 0 : refuse(holder);
+    }
   }
 }
 
 void SemaphoreSegment::drop_claim() const {
-  if (const long id = find(claim_size()); was_made_here(id)) unlink_segment(id);
+  if (const long id = find(claim_size()); holder_of(id) != Holder::Another) unlink_segment(id);
 }
 
 }  // namespace keyspan::shim

@@ -58,8 +58,8 @@ bool may_map_local_lock(const programs::SystemCall& call, const Space* space) {
 }
 
 // A static program's semaphores are its machine's own.
-bool names_semaphore(pid_t thread, const programs::SystemCall& call, const Space* space) {
-  constexpr std::string_view kPrefix = shim::kSemaphorePrefix;
+bool may_name_semaphore(pid_t thread, const programs::SystemCall& call, const Space* space) {
+  constexpr std::string_view kPrefix = shim::kSemaphoreFolder;
   std::array<char, kPrefix.size()> start{};
   return space != nullptr && space->is_resident() &&
          peek(thread, shim::linked_path(call), start.data(), start.size()) &&
@@ -135,7 +135,7 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
                         (space->uses_system_v() || call.arguments[1] == STDERR_FILENO)};
     case SYS_link:
     case SYS_unlink:
-      return {.before = names_semaphore(thread, call, space)};
+      return {.before = may_name_semaphore(thread, call, space)};
     case SYS_flock:
     case SYS_fcntl:  // the preloaded shim sees these for itself
       return {.before = shim::awaits_file_lock(call) && space != nullptr && space->is_resident()};
