@@ -121,6 +121,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [restart-all-when-full](restart-all-when-full.md) | Restarting every machine at once lost nearly all shards, if the data did not fit on two |
 | [rt-signal-order-and-mask](rt-signal-order-and-mask.md) | A real-time signal that interrupted a call came last, or stayed blocked |
 | [run-changes-credentials](run-changes-credentials.md) | keyspan run changed its caller's effective ids |
+| [run-loses-ambient](run-loses-ambient.md) | `keyspan run` lost its caller's ambient capabilities |
 | [run-returns-unsaved](run-returns-unsaved.md) | `keyspan run` and `shmdt` returned with pages unsaved |
 | [same-key-enospc](same-key-enospc.md) | ENOSPC came at the 257th object of one shard |
 | [sem-open-few-descriptors](sem-open-few-descriptors.md) | Short of descriptors, sem_open made a second semaphore |

@@ -12,7 +12,10 @@ Our first version missed static programs that make no System V call: the tracer 
 Opening and reading a file now takes two round trips instead of one. A program that has looked at another node's process pays one
 or two system calls more for each `read`, and a static one a `readlink` in the tracer.
 
-Still stale: reads by `readv`, `sendfile` or a stream from `fdopen`, and a dynamic program's descriptor for `comm`, `cmdline` or `statm`
-that came across an exec.
+A second pass added `readv` and its kin, streams from `fdopen`, and descriptors that come across an exec. For the last, the shim lists
+its descriptors as each program starts, which costs four system calls and a `readlink` for each.
 
-Tests: the three about open entries and descriptors in tests/clients/test_identities.py.
+Still stale: libc's own `stdin`, which reads where the shim cannot see; `sendfile` and `splice`; a static program's calls other than `read`;
+and a `comm`, `cmdline` or `statm` that came over a socket. Only a file system that asks at each read would end them all.
+
+Tests: those about open entries and descriptors in tests/clients/test_identities.py.

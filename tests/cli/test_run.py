@@ -218,6 +218,24 @@ class TestOrdinaryUsers:
         inside = run_checked([*caller, installed / "keyspan", "run", "--run-dir", node.run_dir, "--", *show])
         assert inside.stdout == run_checked([*caller, *show]).stdout
 
+    @pytest.mark.parametrize("user", ["--reuid=65534", "--euid=65534"])
+    def test_ambient_capabilities_are_kept(self, node, installed, user):
+        caller = ["setpriv", user, f"--groups={NOBODY['group']}", "--inh-caps=+ipc_lock,+kill,+wake_alarm", "--ambient-caps=+ipc_lock,+wake_alarm"]
+        show = ["grep", "^Cap", "/proc/self/status"]
+        inside = run_checked([*caller, installed / "keyspan", "run", "--run-dir", node.run_dir, "--", *show])
+        assert (inside.stdout, inside.stderr) == (run_checked([*caller, *show]).stdout, "")
+
+    @pytest.mark.parametrize("voucher", ["1", "traced", "traced in a user namespace"])
+    def test_ambient_capabilities_that_are_only_claimed_are_not_given(self, node, installed, voucher):
+        script = f"""$voucher = 1;
+            if ("{voucher}" ne "1") {{
+                unless ($voucher = fork) {{ syscall 101, 0, 0, 0, 0; syscall 272, 0x10000000 if "{voucher}" =~ /user/; kill STOP, $$; exit }}
+                waitpid $voucher, 0 }}
+            exec "{installed}/keyspan-enter", "on-node", "{node.run_dir}", 1 << 23, 65534, 0, 1 << 14, $voucher,
+                "/bin/grep", "grep", "^Cap[PEA]", "/proc/self/status";"""
+        done = run_checked(["setpriv", "--reuid=65534", f"--groups={NOBODY['group']}", "--inh-caps=+ipc_lock", "perl", "-e", script])
+        assert done.stdout.split()[1::2] == ["0" * 16] * 3 and "loses its ambient" in done.stderr
+
     def test_an_effective_user_that_cannot_be_proved_is_refused(self, node, installed):
         caller = ["setpriv", "--ruid=65534", "--euid=77", f"--groups={NOBODY['group']}"]
         done = run_checked([*caller, installed / "keyspan", "run", "--run-dir", node.run_dir, "--", "true"], check=False)

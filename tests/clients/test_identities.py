@@ -70,7 +70,7 @@ def test_open_entries_do_not_pass_to_the_pids_next_owner(cluster, onlooker):
                 assert ask(holder).split() == ["ESRCH"] * 3
 
 
-@pytest.mark.parametrize("entry", ["stat", "status", pytest.param("comm", marks=pytest.mark.xfail(strict=True, reason="known issue: proc-descriptor-stale"))])
+@pytest.mark.parametrize("entry", ["stat", "status", "comm"])
 def test_a_descriptor_that_came_across_an_exec_knows_of_the_end(cluster, entry):
     with cluster.start(1, NAMED, **PIPES) as watched:
         script = f"exec 3</proc/{watched.stdout.readline().strip()}/{entry}; echo open; read line; cat <&3 2>&1"
@@ -78,6 +78,33 @@ def test_a_descriptor_that_came_across_an_exec_knows_of_the_end(cluster, entry):
             assert shell.stdout.readline() == "open\n"
             watched.communicate()
             assert "No such process" in ask(shell)
+
+
+STALE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: proc-descriptor-stale")
+
+
+@pytest.mark.parametrize("read", [
+    "os.readv(file, [bytearray(9)])",
+    "os.preadv(file, [bytearray(9)], 0)",
+    "libc.fgetc(ctypes.c_void_p(libc.fdopen(file, b'r')))",
+    pytest.param("os.dup2(file, 0), libc.getchar()", marks=STALE),
+], ids=["readv", "preadv", "fdopen", "stdin"])
+def test_every_way_to_read_a_descriptor_knows_of_the_end(cluster, read):
+    with cluster.start(1, NAMED, **PIPES) as watched:
+        script = f"""import ctypes, os
+libc = ctypes.CDLL(None, use_errno=True)
+libc.fdopen.restype = ctypes.c_void_p
+file = os.open("/proc/{watched.stdout.readline().strip()}/comm", os.O_RDONLY)
+input("open\\n")
+try:
+    {read}
+    print(ctypes.get_errno())
+except OSError as error:
+    print(error.errno)"""
+        with cluster.start(0, ["/usr/bin/python3", "-c", script], **PIPES) as reader:
+            assert reader.stdout.readline() == "open\n"
+            watched.communicate()
+            assert ask(reader) == str(errno.ESRCH)
 
 
 def test_kill_gives_esrch_when_the_targets_node_loses_its_programs():

@@ -3,8 +3,12 @@
 #include <fmt/format.h>
 #include <pwd.h>
 #include <sys/personality.h>
+#include <sys/prctl.h>
+#include <sys/ptrace.h>
 #include <sys/resource.h>
+#include <sys/wait.h>
 
+#include <csignal>
 #include <functional>
 
 #include "cli/commands.h"
@@ -19,13 +23,40 @@ namespace {
 
 using Words = std::vector<std::string>;
 
+// Those that the exec of keyspan-enter would clear. Root's stay.
+uint64_t ambient_capabilities() {
+  uint64_t found = 0;
+  for (unsigned long number = 0; number < 64 && (getuid() != 0 || geteuid() != 0); ++number) {
+    if (prctl(PR_CAP_AMBIENT, PR_CAP_AMBIENT_IS_SET, number, 0, 0) == 1) found |= uint64_t{1} << number;
+  }
+  return found;
+}
+
+// See enter/ambient.cpp. Returns 0 if ptrace is forbidden.
+pid_t start_voucher() {
+  const pid_t child = os::must(fork(), "cannot start a process");
+  if (child == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (ptrace(PTRACE_TRACEME, 0, 0, 0) == 0) raise(SIGSTOP);
+    _exit(0);
+  }
+  int status = 0;
+  return waitpid(child, &status, 0) == child && WIFSTOPPED(status) ? child : 0;
+}
+
 // `command` is the file to run, then its argv.
 void exec_enter(std::string_view mode, const Target& target, const Words& command) {
   rlimit stack{};
   getrlimit(RLIMIT_STACK, &stack);
-  Words words{
-      sibling_program("keyspan-enter"), std::string(mode),         target.run_dir(),
-      std::to_string(stack.rlim_cur),   std::to_string(geteuid()), std::to_string(personality(0xffffffff))};
+  const uint64_t ambient = ambient_capabilities();
+  Words words{sibling_program("keyspan-enter"),
+              std::string(mode),
+              target.run_dir(),
+              std::to_string(stack.rlim_cur),
+              std::to_string(geteuid()),
+              std::to_string(personality(0xffffffff)),
+              std::to_string(ambient),
+              std::to_string(ambient != 0 ? start_voucher() : 0)};
   words.insert(words.end(), command.begin(), command.end());
   Words variables;
   for (char** variable = environ; *variable != nullptr; ++variable) {

@@ -1,5 +1,6 @@
 #include "shim/held_copies.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
@@ -19,12 +20,17 @@ namespace {
 
 constinit std::atomic<bool> expected = false;
 
+using Target = char[sizeof(Mirrored::path)];
+
+bool leads_to_copy(int descriptor, Target& target) {
+  const NumberedPath link("/proc/thread-self/fd/", descriptor);
+  return !failed(marked(SYS_readlink, link.text, target, sizeof(target) - 1)) && warden::is_in_mirror(target);
+}
+
 // Without `entry`, of the descriptor's own file.
 [[gnu::noinline]] std::optional<Mirrored> renew(int descriptor, const char* entry) {
-  char target[sizeof(Mirrored::path)] = {};
-  const NumberedPath link("/proc/thread-self/fd/", descriptor);
-  if (failed(marked(SYS_readlink, link.text, target, sizeof(target) - 1)) || !warden::is_in_mirror(target))
-    return std::nullopt;
+  Target target = {};
+  if (!leads_to_copy(descriptor, target)) return std::nullopt;
   std::ranges::replace(target, ' ', '\0');  // the kernel adds " (deleted)"
   const char* rest = target + sizeof(warden::kMirrorPath) - 1;
   const pid_t pid = pid_named(take_name(rest));
@@ -57,12 +63,44 @@ long reopen(int descriptor, const char* path) {
 
 void expect_held_copies() { expected.store(true, std::memory_order_relaxed); }
 
+[[gnu::noinline]] bool is_held_copy(int descriptor) {
+  Target target = {};
+  return expected.load(std::memory_order_relaxed) && leads_to_copy(descriptor, target);
+}
+
+void look_for_held_copies() {
+  const DescriptorsBorrowed borrowed;
+  const long folder = marked(SYS_open, "/proc/thread-self/fd", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (failed(folder)) return expect_held_copies();
+  alignas(dirent64) char entries[1024];
+  for (long size = 0; (size = raw(SYS_getdents64, folder, entries, sizeof(entries))) > 0;) {
+    for (long offset = 0; offset < size;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(entries + offset);
+      offset += entry->d_reclen;
+      Target target = {};
+      if (entry->d_type == DT_LNK && leads_to_copy(pid_named(entry->d_name), target)) expect_held_copies();
+    }
+  }
+  raw(SYS_close, folder);
+}
+
+long renew_before_read(int descriptor, std::optional<long> offset) {
+  if (!expected.load(std::memory_order_relaxed) || offset.value_or(0) != 0) return 0;
+  const long position = raw(SYS_lseek, descriptor, 0, SEEK_CUR);
+  if (failed(position) || (!offset && position != 0)) return 0;
+  const std::optional<Mirrored> newest = renew(descriptor, nullptr);
+  if (!newest) return 0;
+  const long result = newest->error != 0 ? -newest->error : reopen(descriptor, newest->path);
+  raw(SYS_lseek, descriptor, position, SEEK_SET);
+  return std::min(result, 0L);
+}
+
 std::optional<Mirrored> renew_in_folder(int folder, const char* entry) {
   return folder != AT_FDCWD && warden::is_mirrored(entry) ? renew(folder, entry) : std::nullopt;
 }
 
 long renew_read(int descriptor, std::span<char> buffer, long count, Reading reading) {
-  // The text gives away a descriptor that came across an exec.
+  // The text gives away a descriptor that came over a socket.
   if (!expected.load(std::memory_order_relaxed) &&
       !programs::begins_like_state_file({buffer.data(), static_cast<size_t>(count)}))
     return count;

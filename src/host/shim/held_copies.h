@@ -13,6 +13,11 @@ namespace keyspan::shim {
 // From now on this program's reads are worth a look.
 void expect_held_copies();
 
+// Calls that if a descriptor came across the exec.
+void look_for_held_copies();
+
+bool is_held_copy(int descriptor);
+
 // The newest copy of `entry` in the folder, if the folder is a copy. ESRCH if its process has gone.
 std::optional<Mirrored> renew_in_folder(int folder, const char* entry);
 
@@ -20,5 +25,9 @@ std::optional<Mirrored> renew_in_folder(int folder, const char* entry);
 // reads the newest one instead. Returns the read's true result, or -errno.
 enum class Reading { AtPosition, AtStart };  // by read, or by pread
 long renew_read(int descriptor, std::span<char> buffer, long count, Reading reading);
+
+// For a call that reads into no single buffer: puts the newest copy in place if a read from `offset`, or else
+// from the position, would start at the start of one. Returns 0 or -errno.
+long renew_before_read(int descriptor, std::optional<long> offset);
 
 }  // namespace keyspan::shim

@@ -3,6 +3,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <cstring>
+
 #include "shim/kernel.h"
 #include "shim/next.h"
 #include "shim/process.h"
@@ -15,6 +17,10 @@ namespace {
 
 KS_NEXT(read, ssize_t(int, void*, size_t))
 KS_NEXT(pread, ssize_t(int, void*, size_t, off_t))
+
+KS_NEXT(fdopen, FILE*(int, const char*))
+
+__attribute__((constructor)) void start() { look_for_held_copies(); }
 
 bool is_pipe(int fd) {
   struct stat status{};
@@ -34,6 +40,11 @@ KS_TWINS(ssize_t, pread, pread64, int fd, void* buffer, size_t size, off_t offse
   const ssize_t count = next_pread.get()(fd, buffer, size, offset);
   if (count <= 0 || offset != 0) return count;
   return to_libc(review_read(fd, std::span(static_cast<char*>(buffer), size), count, Reading::AtStart));
+}
+
+KS_REPLACE(FILE*, fdopen, int fd, const char* mode) {
+  const bool is_reviewed = mode[0] == 'r' && strchr(mode, '+') == nullptr && is_held_copy(fd);
+  return is_reviewed ? state_stream(fd) : next_fdopen.get()(fd, mode);
 }
 
 KS_EXPORT ssize_t __read_chk(int fd, void* buffer, size_t size, size_t capacity) {

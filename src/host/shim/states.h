@@ -18,4 +18,7 @@ long review_read(int descriptor, std::span<char> buffer, long count, Reading rea
 // fopen, for reading such a file. libc's own streams read where the shim cannot see.
 FILE* open_state_file(const char* path, const char* mode);
 
+// The same for an open descriptor, which stays open if this fails.
+FILE* state_stream(int descriptor);
+
 }  // namespace keyspan::shim

@@ -17,6 +17,7 @@
 #include <span>
 
 #include "shim/direct_writes.h"
+#include "shim/held_copies.h"
 #include "shim/next.h"
 #include "shim/own_area.h"
 #include "shim/own_memory.h"
@@ -202,6 +203,10 @@ std::optional<long> vectored_io(const programs::SystemCall& call) {
   if (!reads && number != SYS_writev && number != SYS_pwritev && number != SYS_pwritev2 &&
       number != SYS_vmsplice)
     return std::nullopt;
+  const bool at_position = number == SYS_readv || offset == -1;
+  if (const long error =
+          reads ? renew_before_read(fd, at_position ? std::nullopt : std::optional(offset)) : 0)
+    return error;
   const auto parts = list_at(list, count);
   const size_t most = parts ? bytes_to_bounce(number, fd, *parts) : 0;
   if (most == 0) return std::nullopt;

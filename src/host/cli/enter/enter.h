@@ -42,6 +42,13 @@ struct Admission {
   std::string shim;
 };
 
+// Those of the caller's `claimed` ambient capabilities that its child `voucher` shows it had. Ends that
+// child.
+uint64_t prove_ambient(uint64_t claimed, pid_t voucher);
+
+// After root was given up with PR_SET_KEEPCAPS. An ordinary user keeps no others.
+void raise_ambient(uint64_t capabilities);
+
 // Waits while the node is joining its cluster or frozen. Throws if there is no agent, or it refuses.
 // With no `space`, the program stays in the caller's.
 Admission ask_to_enter(const char* run_dir, std::string_view space);

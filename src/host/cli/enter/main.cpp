@@ -25,6 +25,7 @@ struct Request {
   rlim_t stack_limit;
   uid_t effective_user;
   unsigned long persona;
+  uint64_t ambient;
   char** command;  // the file to run, then its argv
 };
 
@@ -51,7 +52,9 @@ void check_effective_user(const Request& request) {
 
 // The groups are still the caller's.
 void give_up_root(const Request& request) {
+  if (request.ambient != 0) os::must(prctl(PR_SET_KEEPCAPS, 1), "cannot keep ambient capabilities");
   os::must(setresuid(getuid(), request.effective_user, request.effective_user), "cannot give up privileges");
+  if (request.ambient != 0) raise_ambient(request.ambient);
 }
 
 void restore_environment() {
@@ -169,13 +172,15 @@ int main(int argc, char** argv) {
       keyspan::enter::block_all_signals();
       keyspan::enter::become_tracer();
     }
-    if (argc < 8) throw std::runtime_error("keyspan-enter is a part of `keyspan run`; use that instead");
-    keyspan::enter::enter({.mode = argv[1],
-                           .run_dir = argv[2],
-                           .stack_limit = strtoull(argv[3], nullptr, 10),
-                           .effective_user = static_cast<uid_t>(strtoul(argv[4], nullptr, 10)),
-                           .persona = strtoul(argv[5], nullptr, 10),
-                           .command = argv + 6});
+    if (argc < 10) throw std::runtime_error("keyspan-enter is a part of `keyspan run`; use that instead");
+    keyspan::enter::enter(
+        {.mode = argv[1],
+         .run_dir = argv[2],
+         .stack_limit = strtoull(argv[3], nullptr, 10),
+         .effective_user = static_cast<uid_t>(strtoul(argv[4], nullptr, 10)),
+         .persona = strtoul(argv[5], nullptr, 10),
+         .ambient = keyspan::enter::prove_ambient(strtoull(argv[6], nullptr, 10), atoi(argv[7])),
+         .command = argv + 8});
   } catch (const std::exception& error) {
     fmt::print(stderr, "keyspan: {}\n", error.what());
     return keyspan::enter::kExitKeyspanFailed;
