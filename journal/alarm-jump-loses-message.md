@@ -15,5 +15,11 @@ more, without sleeping. That costs a second call in this race only.
 ## Test
 `test_a_signalled_sleeper_leaves_what_comes_later_if_its_handler_does_not_return` in `tests/clients/test_ends.py`.
 
+## A call that the tracer carries out
+No handler can run during a visit, so at first such a call took the offer as before. Now the tracer ends the visit, and sets the thread up to make the call
+again with a mark in the upper half of its number, which the kernel ignores. The handler runs first. If it returns, the mark comes back with the registers,
+and that call does not sleep. A note in the tracer would not do: after a `longjmp` it would give the program's next call a false EINTR.
+The last test in `tests/clients/test_inline_ends.py` shows it.
+
 ## What is left
-A call that the tracer carries out cannot run a handler, and takes the offer as before. So does a `semop` that finds its units as it arrives.
+A `semop` that finds its units as it arrives takes them.

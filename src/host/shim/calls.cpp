@@ -91,7 +91,7 @@ std::optional<shmid_ds> status_of(long id) {
 }
 
 long perform_for_tracer(Visit& visit) {
-  SignalHold signals(visit.signal_mask, visit.signal);
+  SignalHold signals(visit.signal_mask, visit.signal, visit.has_yielded);
   return signals.around([&] { return perform_blocked(visit.call, signals); });
 }
 

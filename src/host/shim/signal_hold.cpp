@@ -92,7 +92,6 @@ void SignalHold::act_by_default() {
 
 void SignalHold::yield_to_handlers() {
   has_yielded_ = true;
-  if (is_for_tracer()) return;
   hand_over();
   kept_ = deferred_ = stops_ = 0;
   real_time_action_ = {};

@@ -12,8 +12,8 @@ class SignalHold {
   SignalHold() = default;
   // For a thread whose signals the tracer has blocked. No handler runs here: a real-time signal is left in
   // `for_tracer`, and any other stays pending.
-  SignalHold(SignalSet program_mask, siginfo_t& for_tracer)
-      : program_mask_(program_mask), for_tracer_(&for_tracer) {}
+  SignalHold(SignalSet program_mask, siginfo_t& for_tracer, bool has_yielded)
+      : program_mask_(program_mask), for_tracer_(&for_tracer), has_yielded_(has_yielded) {}
   SignalHold(const SignalHold&) = delete;
   ~SignalHold() { hand_over(); }
 
@@ -24,11 +24,11 @@ class SignalHold {
   bool handler_is_due() const { return kept_ != 0 || has_yielded_; }
 
   // Attempts a call. If that gives kHandleFirst, runs the handlers, which need not return, and attempts it
-  // again. A thread that visits for the tracer cannot run any.
+  // again. In a visit, the tracer does that.
   template <class Attempt>
   long around(Attempt attempt) {
     for (;; yield_to_handlers()) {
-      if (const long result = attempt(); result != programs::kHandleFirst) return result;
+      if (const long result = attempt(); result != programs::kHandleFirst || is_for_tracer()) return result;
     }
   }
   bool has_yielded() const { return has_yielded_; }

@@ -22,6 +22,7 @@ struct Visit {
   long result = 0;           // after the call: the kernel's
   uint64_t signal_mask = 0;  // the program's
   bool for_ftok = false;     // a stat that the program's own libc makes for that
+  bool has_yielded = false;  // the call is made again, after it gave programs::kHandleFirst
   siginfo_t signal{};        // a real-time signal that the shim took, and the tracer must deliver
 };
 

@@ -12,6 +12,7 @@
 
 #include "os/event_loop.h"
 #include "os/ptrace.h"
+#include "programs/slot.h"
 #include "shim/process.h"
 #include "tracer/groups.h"
 #include "tracer/own_libc.h"
@@ -27,6 +28,12 @@ using shim::Visit;
 constexpr uint64_t kNoCall = -1;
 constexpr uint64_t kInstructionSize = 2;  // of `syscall`
 constexpr uint64_t kDirectionFlag = 0x400;
+
+// In a call's number, of which the kernel reads only the lower half: the call has given way to a handler. The
+// handler's return brings the register back, and a jump out of it does not.
+constexpr uint64_t kYielded = 0x4B53'5949;
+constexpr int kYieldedShift = 32;
+
 constexpr int kCarrier = SIGSTKFLT;
 constexpr size_t kLargestVectorState = 16 << 10;
 
@@ -38,7 +45,8 @@ struct alignas(64) StackTop {
 
 SystemCall call_in(const user_regs_struct& r) {
   const auto word = [](uint64_t value) { return static_cast<long>(value); };
-  return {word(r.orig_rax), {word(r.rdi), word(r.rsi), word(r.rdx), word(r.r10), word(r.r8), word(r.r9)}};
+  return {static_cast<int32_t>(r.orig_rax),
+          {word(r.rdi), word(r.rsi), word(r.rdx), word(r.r10), word(r.r8), word(r.r9)}};
 }
 
 user_regs_struct with_call(user_regs_struct r, const SystemCall& call) {
@@ -227,6 +235,7 @@ void Tracee::visit(Visit::Moment moment, long result) {
 
   const uint64_t address = stack_ - sizeof(StackTop);
   StackTop top{.visit = {call_, moment, result, saved.signal_mask}};
+  top.visit.has_yielded = saved.registers.orig_rax >> kYieldedShift == kYielded;
   top.visit.for_ftok =
       is_stat(call_.number) && space_->has_ftok() && is_called_by_ftok(thread_, saved.registers);
   top.thread.pointer = address + offsetof(StackTop, thread.pointer);
@@ -260,6 +269,9 @@ void Tracee::on_seccomp() {
     set_signal_mask(saved_->signal_mask);
   }
   user_regs_struct back = saved_->registers;
+  const bool yields = has_result && programs::is_marshalled(call_.number) &&
+                      static_cast<long>(leaving.rsi) == programs::kHandleFirst;
+  if (yields) back.orig_rax = call_.number | kYielded << kYieldedShift;
   if (has_result) {
     // The kernel acts on a restart code only at the exit of the call that gave it, which is past.
     back = os::is_restart(leaving.rsi) ? about_to_repeat(back) : with_result(back, leaving.rsi);
@@ -273,7 +285,7 @@ void Tracee::on_seccomp() {
     visit_after_ = false;
     call_.number = -1;
   }
-  took_signal_ = has_result && static_cast<long>(leaving.rsi) == -EINTR;
+  took_signal_ = yields || (has_result && static_cast<long>(leaving.rsi) == -EINTR);
   saved_.reset();
 }
 
