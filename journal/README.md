@@ -158,6 +158,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [unkillable](unkillable.md) | SIGKILL did not end a process at a hot page |
 | [unlock-not-saved](unlock-not-saved.md) | The unlock of a wait-for-zero lock returned with its pages unsaved |
 | [usage-status](usage-status.md) | `doctor` and `keyspand` ended with 109 on bad usage |
+| [user-gets-userfaultfd](user-gets-userfaultfd.md) | Any user can get a privileged userfaultfd |
 | [user-keeps-a-page](user-keeps-a-page.md) | Any user could get a node expelled, or keep a page |
 | [voter-in-wrong-rack](voter-in-wrong-rack.md) | A drained voter's seat went to a rack that already had one |
 | [wake-kills-agent](wake-kills-agent.md) | A futex wake between incarnations crashed the agent |
