@@ -17,6 +17,8 @@ WEATHER = os.environ.get("KEYSPAN_FAULT_WEATHER", "").split()  # options of faul
 SETS = max(24, round(2000 * min(LOAD, 1)) // 2)
 PAGE_SPACING = 5  # as in the recorder
 NO_STRICT_SAVES = "[pages]\nstrict_saves = false\n"
+ALL_DEFAULTS = "# No setting, not even the wait for a lost page.\n"
+both_policies = pytest.mark.parametrize("config", ["", NO_STRICT_SAVES], ids=["strict", "not_strict"])
 
 
 class Scenario(Recording):
@@ -32,6 +34,7 @@ class Scenario(Recording):
         self.sets = options["sets"]
         self.on_start = []  # each is called with a node as its load starts
         self.up = list(range(cluster.nodes))
+        self.strict_saves = "--no-strict-saves" not in check_options
         self._check_options = check_options
 
     def start(self, *nodes):
@@ -147,8 +150,8 @@ def make_cluster(request, tmp_path):
     clusters = []
 
     def make(nodes=5, config=""):
-        # Short, so that accesses both outlast some losses and end in SIGBUS.
-        config += ("" if "[pages]" in config else "\n[pages]\n") + "lost_wait_ms = 1000\n"
+        if config != ALL_DEFAULTS:  # a short wait, so that accesses both outlast some losses and end in SIGBUS
+            config += ("" if "[pages]" in config else "\n[pages]\n") + "lost_wait_ms = 1000\n"
         (tmp_path / "config.toml").write_text(config)
         clusters.append(stack.enter_context(LocalCluster(nodes, ["--config", tmp_path / "config.toml"])))
         if WEATHER:

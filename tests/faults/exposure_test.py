@@ -1,7 +1,11 @@
-"""How much a crash takes from a writer that never releases."""
+"""How much a crash takes from a writer that never releases, or has only just done so."""
+
+import os
+import signal
+import subprocess
 
 import pytest
-from conftest import SAVE_MS
+from conftest import ALL_DEFAULTS, SAVE_MS, both_policies
 from localcluster import stop
 from loss_test import python
 from recording import ask, is_whole, members, status_from, wait_for
@@ -52,23 +56,58 @@ def crash_a_writer(cluster, tmp_path, stride, pause, writes):
 
 
 # A sweep passes the pages in its small gaps too, but not those between its rows.
+@both_policies
 @pytest.mark.parametrize(
     "stride, passed, writes", [(1, 1, 100), (1, 1, 8000), (3, 3, 100), (16, 1, 100)], ids=["short", "long", "gaps", "rows"]
 )
-def test_a_sweep_loses_no_more_ahead_than_it_has_passed(make_cluster, tmp_path, stride, passed, writes):
-    times, lost = crash_a_writer(make_cluster(nodes=4), tmp_path, stride, 0.1 / writes, writes)
+def test_a_sweep_loses_no_more_ahead_than_it_has_passed(make_cluster, tmp_path, config, stride, passed, writes):
+    times, lost = crash_a_writer(make_cluster(4, config), tmp_path, stride, 0.1 / writes, writes)
     ahead = [page for page in lost if page > len(times) * stride]  # beyond the write in flight
     print(f"{len(times)} pages written, {len(lost)} lost, {len(ahead)} of them ahead")
     assert len(ahead) <= min((len(times) + 1) * passed, MOST_AHEAD)
 
 
-def test_a_page_that_was_left_alone_is_not_lost(make_cluster, tmp_path):
+@both_policies
+def test_a_page_that_was_left_alone_is_not_lost(make_cluster, tmp_path, config):
     stride, pause = 7, 0.02
     writes = round((SAVE_MS / 1000 + 1) / pause)
-    times, lost = crash_a_writer(make_cluster(nodes=4), tmp_path, stride, pause, writes)
+    times, lost = crash_a_writer(make_cluster(4, config), tmp_path, stride, pause, writes)
     ages_ms = [(times[-1] - at) / 1e6 for i, at in enumerate(times) if i * stride in lost]
     print(f"the oldest lost write was {max(ages_ms, default=0):.0f} ms before the last")
     assert max(ages_ms, default=0) < SAVE_MS
+
+
+# Its pages keep changing, and are too few to be saved behind a sweep. So the release has them all to save, which
+# takes far longer than a kill.
+ANNOUNCED, PASSES = 3500, 5
+ANNOUNCER = f"""
+import struct, time
+w = libc.shmat(libc.shmget(8, {ANNOUNCED * 4096}, 0o1600), None, 0)
+queue, semaphore = libc.msgget(0, 0o600), libc.semget(0, 1, 0o600)
+for value in range(1, {PASSES} + 1):
+    for page in range({ANNOUNCED}):
+        w[page * 512] = value
+print(eval(sys.argv[1]), flush=True)
+time.sleep(600)
+"""
+RELEASES = {
+    "msgsnd": "libc.msgsnd(queue, struct.pack('q', 1), 0, 0)",
+    "semop": "libc.semop(semaphore, struct.pack('3h', 0, 1, 0), 1)",
+}
+
+
+@pytest.mark.parametrize("call", RELEASES)
+def test_a_crash_just_after_a_release_loses_nothing(make_cluster, call):
+    cluster = make_cluster(4, ALL_DEFAULTS)
+    agent = status_from(cluster, 0)["local"][3]["agent_pid"]
+    writer = cluster.start(3, [*python(ANNOUNCER), RELEASES[call]], stdout=subprocess.PIPE)
+    assert writer.stdout.readline() == "0\n"
+    os.kill(agent, signal.SIGKILL)  # sooner than a drill
+    cluster.drill("crash", 3)
+    wait_for("the expulsion", lambda: is_whole(cluster, [0, 1, 2]))
+    assert status_from(cluster, 0)["pages"]["lost_pages"] == 0
+    values = cluster.run(0, python(READER), input="".join(f"{page}\n" for page in range(ANNOUNCED))).stdout.split()
+    assert values == [str(PASSES)] * ANNOUNCED
 
 
 # Adds to its own word of a page. `log` holds the last value that it stored.
@@ -118,8 +157,9 @@ def crash_a_remote_user(cluster, tmp_path, victim, page):
     return only_remote
 
 
-def test_a_pinned_page_keeps_every_write_of_a_node_that_crashes(make_cluster, tmp_path):
-    cluster = make_cluster(nodes=3)
+@both_policies
+def test_a_pinned_page_keeps_every_write_of_a_node_that_crashes(make_cluster, tmp_path, config):
+    cluster = make_cluster(3, config)
     pages = iter(range(0, 200, 10))
     for victim in range(3):
         # On a busy machine the page may have cooled just then, and a page that moves can be lost.

@@ -49,8 +49,8 @@ enum Set { Ranks, Locks, Posts, Counters, OwnLocks, kSets };
 enum Queue { Pool, Echoes, kQueues };
 
 // What a page is to a process. One in use is its slab or record, or has been written or locked since its
-// last release.
-enum class Use : uint8_t { Never, Earlier, Now };
+// last release. A private one is in a buffer that it has filled three times with no other node between.
+enum class Use : uint8_t { Never, Earlier, Private, Now };
 
 struct Seat {
   std::atomic<uint64_t> rank;
@@ -69,6 +69,11 @@ struct OwnLock {
   std::atomic<uint64_t> to_look_at;
 };
 
+struct Streak {
+  std::atomic<uint64_t> seat;
+  std::atomic<uint64_t> length;
+};
+
 struct Ledger {
   uint64_t slab;
   std::atomic<uint64_t> cornered;  // a rank plus one: the others stop, so that it has to wait
@@ -77,6 +82,7 @@ struct Ledger {
   std::atomic<uint64_t> looks;
   std::array<std::atomic<uint64_t>, kLockCells.size()> holders;  // a seat plus one
   std::array<OwnLock, kRanks> own_locks;
+  std::array<Streak, kTokens> streaks;
   std::array<Tally, kCells> cells;
   std::array<Seat, kSeats> seats;
 };
@@ -204,9 +210,12 @@ void pass_buffer() {
   worked(msgrcv(queues[Pool], &token, sizeof(token.number), 0, 0));
   const uint64_t first = kBuffers + token.number * kBufferCells;
   mark(first, kBufferCells, Use::Now);
+  Streak& streak = ledger->streaks.at(token.number);
+  if (streak.seat.exchange(seat_index()) != seat_index()) streak.length = 0;
+  const bool is_private = ++streak.length >= 3;
   touch(first, kBufferCells, add);
   send(Pool, token);
-  mark(first, kBufferCells, Use::Earlier);
+  mark(first, kBufferCells, is_private ? Use::Private : Use::Earlier);
   seat->may_have_token = false;
   pause_a_little();
 }
@@ -286,6 +295,7 @@ const char* cause_of_loss(uint64_t page) {
   for (const Seat& other : seats()) {
     if (!other.finished) use = std::max(use, other.uses[page]);
   }
+  if (use == Use::Private) return "private";
   if (use != Use::Never) return use == Use::Now ? "in_use" : "released";
   return ledger->cells[2 * page].done + ledger->cells[2 * page + 1].done == 0 ? "blank" : "foreign";
 }

@@ -7,7 +7,7 @@ import subprocess
 from collections import Counter
 
 import pytest
-from conftest import NO_STRICT_SAVES
+from conftest import NO_STRICT_SAVES, both_policies
 from localcluster import run_checked
 from random_test import SEED, put_fault
 from recording import BIN, PATIENCE, ask, wait_for
@@ -78,6 +78,10 @@ class Job:
         self.run.cluster.run(self.run.witness(), [BIN / "keyspan", "space", "remove", self.name])
         return lost
 
+    def finish_and_count_wrong_losses(self):
+        allowed = ("in_use", "blank") if self.run.strict_saves else ("in_use", "blank", "private")
+        return {loss: count for loss, count in self.finish().items() if loss[1] not in allowed}
+
     def await_moving_head(self):
         def head():
             objects = ask(self.run.cluster, self.run.witness(), "objects")["objects"]
@@ -104,7 +108,7 @@ def play_rounds(run, draw, slabs=(THICK, WIDE)):
         put_fault(run, draw)
         run.work(0.5)
         for job in jobs:
-            assert not {loss: count for loss, count in job.finish().items() if loss[1] not in ("in_use", "blank")}
+            assert not job.finish_and_count_wrong_losses()
 
 
 def test_patterns_under_random_faults(scenario):
@@ -113,8 +117,9 @@ def test_patterns_under_random_faults(scenario):
     end(run)
 
 
-def test_patterns_in_bad_weather(scenario):
-    run = scenario()
+@both_policies
+def test_patterns_in_bad_weather(scenario, config):
+    run = scenario(config=config)
     with Weather(run.cluster, "--delay-ms", 0.2, "--loss", 0.5, "--repeats", 2, "--late", 2):
         run.note("disturb", *run.up)
         play_rounds(run, random.Random(SEED + 1))
@@ -137,8 +142,7 @@ def test_learnt_patterns_without_strict_saves(scenario):
         run.work(draw.uniform(0.5, 2))
         put_fault(run, draw)
         run.work(0.5)
-        # A buffer is a private run when one node draws it three times in a row.
-        assert {loss for loss in job.finish() if loss[1] not in ("in_use", "blank")} <= {("buffer", "released")}
+        assert not job.finish_and_count_wrong_losses()
     end(run)
 
 

@@ -4,6 +4,7 @@ import os
 import random
 
 import pytest
+from conftest import ALL_DEFAULTS
 from recording import wait_for
 
 SEED = int(os.environ.get("KEYSPAN_FAULT_SEED", "1"))
@@ -56,12 +57,19 @@ def put_fault(run, draw):
     run.rejoin(*expelled)
 
 
-@pytest.mark.parametrize("pages", [{}, {"page_load": 4}], ids=["usual_pages", "pages_hot_enough_to_pin"])
-def test_random_faults(scenario, pages):
+def play(run):
     draw = random.Random(SEED)
-    run = scenario(nodes=NODES, **pages)
     for _ in range(STEPS):
         put_fault(run, draw)
         run.work(draw.uniform(0, 1))
     wait_for("load on every node", lambda: all(map(run.runs, run.up)))
     run.verdict()
+
+
+@pytest.mark.parametrize("pages", [{}, {"page_load": 4}], ids=["usual_pages", "pages_hot_enough_to_pin"])
+def test_random_faults(scenario, pages):
+    play(scenario(nodes=NODES, **pages))
+
+
+def test_random_faults_with_every_setting_at_its_default(scenario):
+    play(scenario(nodes=NODES, config=ALL_DEFAULTS))

@@ -126,9 +126,7 @@ def test_sweeps_without_strict_saves(scenario, roles):
     play_random_faults(*begin(scenario, roles, strict=False))
 
 
-@pytest.mark.parametrize("roles", ROLES)
-def test_sweeps_in_bad_weather_while_a_writer_is_cut_off_and_a_reader_crashes(scenario, roles):
-    run, sweepers = begin(scenario, roles)
+def play_bad_weather(run, sweepers):
     with Weather(run.cluster, "--delay-ms", 0.1, "--loss", 0.5, "--repeats", 2, "--late", 2):
         run.note("disturb", *run.up)
         run.work(3)
@@ -140,3 +138,13 @@ def test_sweeps_in_bad_weather_while_a_writer_is_cut_off_and_a_reader_crashes(sc
     run.crash(READER)
     assert not sweepers.verdict()
     run.verdict(killed=[3, READER])
+
+
+@pytest.mark.parametrize("roles", ROLES)
+def test_sweeps_in_bad_weather_while_a_writer_is_cut_off_and_a_reader_crashes(scenario, roles):
+    play_bad_weather(*begin(scenario, roles))
+
+
+@pytest.mark.parametrize("roles", ROLES)
+def test_sweeps_in_bad_weather_without_strict_saves(scenario, roles):
+    play_bad_weather(*begin(scenario, roles, strict=False))

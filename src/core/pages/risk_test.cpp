@@ -155,8 +155,8 @@ TEST(ReleasedRecord, StaysSafe) {
 // Pages ahead of a short result may be mapped for writing, as if it were as long as earlier runs.
 TEST(ReleasedResults, AreNotTakenForAPrivateRun) {
   constexpr PageIndex kResults = 2048;
-  for (uint64_t seed = 1; seed <= 300; ++seed) {
-    TestCluster cluster(kNoStrictSaves, 2, {}, seed);
+  for (uint64_t seed = 1; seed <= 400; ++seed) {
+    TestCluster cluster({.strict_saves = seed > 300}, 2, {}, seed);
     const SegmentId segment = cluster.add_segment(4096);
     const auto update = [&](PageIndex first, uint64_t count) {
       for (PageIndex page = first; page < first + count; ++page)

@@ -24,6 +24,11 @@ struct RiskyPageTraffic : PageTraffic {
   RiskyPageTraffic() : PageTraffic({.strict_saves = false, .risky_write_ahead = true}) {}
 };
 
+struct TrafficOfEitherPolicy : PageTraffic, testing::WithParamInterface<bool> {
+  TrafficOfEitherPolicy() : PageTraffic({.strict_saves = GetParam()}) {}
+};
+INSTANTIATE_TEST_SUITE_P(StrictSaves, TrafficOfEitherPolicy, testing::Bool());
+
 struct TrafficWithoutStrictSaves : PageTraffic {
   TrafficWithoutStrictSaves() : PageTraffic(kNoStrictSaves) {}
 };
@@ -37,6 +42,20 @@ TEST_F(TrafficWithoutStrictSaves, FillingReadingAndRewritingRunAhead) {
   EXPECT_LT(stats(0).misses, 100);
   EXPECT_EQ(stats(0).pages_fetched, 0) << "an upgrade needs no data";
   for (PageIndex page = 0; page < kPages; ++page) ASSERT_EQ(cluster.load(1, segment, page), page + 2);
+  EXPECT_LT(cluster.largest_message, kExtentPages * kPageSize + 1000);
+}
+
+TEST_F(PageTraffic, ARewriteAndAnotherNodesUpdateAreSeenAndSaved) {
+  fill(0, 1);
+  for (PageIndex page = 0; page < kPages; ++page) ASSERT_EQ(cluster.load(1, segment, page), page + 1);
+  EXPECT_LT(stats(1).misses, 25);
+  fill(0, 2);
+  EXPECT_EQ(stats(0).pages_fetched, 0) << "an upgrade needs no data";
+  for (PageIndex page = 0; page < kPages; ++page)
+    cluster.store(1, segment, page, *cluster.load(1, segment, page) + 1);
+  cluster.save(1);
+  cluster.expel(1);
+  for (PageIndex page = 0; page < kPages; ++page) ASSERT_EQ(cluster.load(2, segment, page), page + 3);
   EXPECT_LT(cluster.largest_message, kExtentPages * kPageSize + 1000);
 }
 
@@ -72,7 +91,7 @@ TEST_F(RiskyPageTraffic, ReadingEachPageBeforeWritingItRunsAhead) {
   EXPECT_LT(stats(1).misses, 60);
 }
 
-TEST_F(PageTraffic, InterleavedScansEachRunAhead) {
+TEST_P(TrafficOfEitherPolicy, InterleavedScansEachRunAhead) {
   fill(0, 1);
   for (PageIndex page = 0; page < kPages / 4; ++page) {
     for (PageIndex start : {0UL, 5000UL, 10'000UL})
@@ -85,11 +104,13 @@ struct Slab {
   double stride;
   uint64_t width;
 };
-struct SlabTraffic : PageTraffic, testing::WithParamInterface<Slab> {};
+struct SlabTraffic : PageTraffic, testing::WithParamInterface<std::tuple<Slab, bool>> {
+  SlabTraffic() : PageTraffic({.strict_saves = std::get<bool>(GetParam())}) {}
+};
 
 TEST_P(SlabTraffic, RunsAheadAndFetchesLittleElse) {
   fill(0, 1);
-  const auto [stride, width] = GetParam();
+  const auto [stride, width] = std::get<Slab>(GetParam());
   uint64_t touched = 0;
   for (double row = stride > 0 ? 0 : kPages - width; row >= 0 && row + width <= kPages; row += stride) {
     const auto first = static_cast<PageIndex>(row);
@@ -102,7 +123,7 @@ TEST_P(SlabTraffic, RunsAheadAndFetchesLittleElse) {
 }
 
 TEST_P(SlabTraffic, WritingRunsAhead) {
-  const auto [stride, width] = GetParam();
+  const auto [stride, width] = std::get<Slab>(GetParam());
   for (double row = stride > 0 ? 0 : kPages - width; row >= 0 && row + width <= kPages; row += stride) {
     for (uint64_t i = 0; i < width; ++i) cluster.store(0, segment, static_cast<PageIndex>(row) + i, 1);
   }
@@ -110,8 +131,8 @@ TEST_P(SlabTraffic, WritingRunsAhead) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Shapes, SlabTraffic,
-                         testing::Values(Slab{16, 1}, Slab{64, 16}, Slab{37.3, 3}, Slab{1024, 256},
-                                         Slab{256, 32}, Slab{-1, 1}, Slab{-50, 4}, Slab{2, 1}, Slab{5, 1}));
+                         testing::Combine(testing::Values(Slab{16, 1}, Slab{64, 16}, Slab{37.3, 3}, Slab{1024, 256},
+                                         Slab{256, 32}, Slab{-1, 1}, Slab{-50, 4}, Slab{2, 1}, Slab{5, 1}), testing::Bool()));
 
 TEST(PageCache, RowsOfAnyShapeAreReadAhead) {
   std::mt19937 random(1);
@@ -130,7 +151,7 @@ TEST(PageCache, RowsOfAnyShapeAreReadAhead) {
   }
 }
 
-TEST_F(PageTraffic, ASecondPassOfRowsTakesAfterTheFirst) {
+TEST_P(TrafficOfEitherPolicy, ASecondPassOfRowsTakesAfterTheFirst) {
   constexpr uint64_t kStride = 256;
   constexpr uint64_t kWidth = 64;
   fill(0, 1);
@@ -144,7 +165,7 @@ TEST_F(PageTraffic, ASecondPassOfRowsTakesAfterTheFirst) {
   }
 }
 
-TEST_F(PageTraffic, SlabsOfOneLengthWasteLittle) {
+TEST_P(TrafficOfEitherPolicy, SlabsOfOneLengthWasteLittle) {
   fill(0, 1);
   constexpr uint64_t kSlab = 1500;
   for (PageIndex first : {100UL, 9000UL, 3000UL, 14'000UL, 6100UL}) {
@@ -173,7 +194,7 @@ TEST(PageCache, SlabsOfAnyLengthWasteLittleAndWaitLittle) {
   }
 }
 
-TEST_F(PageTraffic, ANeighboursUnusedGuessesComeBackTogether) {
+TEST_P(TrafficOfEitherPolicy, ANeighboursUnusedGuessesComeBackTogether) {
   for (PageIndex page = 0; page < 600; ++page) cluster.store(0, segment, page, 1);
   for (PageIndex page = 800; page < 1500; ++page) cluster.store(1, segment, page, 1);
   EXPECT_LT(stats(1).misses, 30);
@@ -272,7 +293,7 @@ TEST_F(TileTraffic, EachRowOfASlabNeedsFewWaitsAndTheGapsStay) {
   }
 }
 
-TEST_F(TrafficWithoutStrictSaves, ALongWriteGoesOnBesideAThreadThatKeepsReleasing) {
+TEST_P(TrafficOfEitherPolicy, ALongWriteGoesOnBesideAThreadThatKeepsReleasing) {
   Cache& cache = cluster.nodes[0].cache;
   uint64_t releases = 0;
   std::function<void()> release = [&] {
@@ -284,6 +305,8 @@ TEST_F(TrafficWithoutStrictSaves, ALongWriteGoesOnBesideAThreadThatKeepsReleasin
   release();
   fill(0, 1);
   EXPECT_GT(releases, 5);
+  for (PageIndex page = 0; page < kPages; ++page) ASSERT_EQ(cluster.load(1, segment, page), page + 1);
+  if (GetParam()) return;  // each strict release takes the writer's guesses back
   EXPECT_LT(stats(0).misses, 100 + 2 * releases);
 }
 
@@ -301,19 +324,19 @@ TEST_F(TileTraffic, AnotherThreadsReleaseBreaksNoHabit) {
   EXPECT_EQ(stats(0).misses - misses, 2);
 }
 
-TEST_F(PageTraffic, AScanTakesOverAnotherNodesUnsavedRunInBatches) {
+TEST_P(TrafficOfEitherPolicy, AScanTakesOverAnotherNodesUnsavedRunInBatches) {
   for (PageIndex page = 0; page < 200; ++page) cluster.store(0, segment, page, 1);
   for (PageIndex page = 0; page < 200; ++page) ASSERT_EQ(cluster.load(1, segment, page), 1);
   EXPECT_LE(stats(1).misses, 15);
 }
 
-TEST_F(PageTraffic, SparseRandomMissesFetchLittleElse) {
+TEST_P(TrafficOfEitherPolicy, SparseRandomMissesFetchLittleElse) {
   const SegmentId large = cluster.add_segment(64 * kPages);
   for (int i = 0; i < 1000; ++i) cluster.load(1, large, cluster.below(64 * kPages));
   EXPECT_LT(stats(1).resident_pages, 1200);
 }
 
-TEST_F(PageTraffic, AGuessTakesNothingFromAWriter) {
+TEST_P(TrafficOfEitherPolicy, AGuessTakesNothingFromAWriter) {
   cluster.store(0, segment, 100, 1);
   for (PageIndex page = 0; page < 100; ++page) cluster.store(1, segment, page, 1);
   cluster.run_for(5ms);
