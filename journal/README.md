@@ -60,6 +60,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [exec-deadlock](exec-deadlock.md) | `exec` in a threaded program hung its agent for ever |
 | [exit-many-attachments](exit-many-attachments.md) | Workers with many attachments got their node expelled |
 | [false-enospc](false-enospc.md) | ENOSPC came below the limit while others created and removed |
+| [fault-tests-missed-a-release](fault-tests-missed-a-release.md) | No fault test saw a release that did not wait |
 | [file-lock-splits](file-lock-splits.md) | A lock in or on a local file was silently one for each machine |
 | [force-council-former-voter](force-council-former-voter.md) | Beside former voters, `force-council` did nothing or made two councils |
 | [force-council-needs-a-voter](force-council-needs-a-voter.md) | `force-council` did nothing once every voter was gone |
@@ -75,6 +76,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [group-signal-lost-at-start](group-signal-lost-at-start.md) | A signal for the process group was lost while keyspan run started |
 | [handler-runs-inside-call](handler-runs-inside-call.md) | A handler ran inside a call, which then never returned |
 | [heads-stay-beside-a-hog](heads-stay-beside-a-hog.md) | No head moved to a node on which a user was stopped for memory |
+| [hot-page-misses-outside-write](hot-page-misses-outside-write.md) | A thread at a hot page missed a write to its own memory |
 | [hung-agent-never-ends](hung-agent-never-ends.md) | An agent that hung stayed so for ever |
 | [hung-disk-then-crash](hung-disk-then-crash.md) | One voter's hung disk and another's crash froze the cluster |
 | [id-comes-back](id-comes-back.md) | A removed id named a new object after 8,192 creations |

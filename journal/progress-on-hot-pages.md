@@ -38,7 +38,7 @@ and at every load of a global. It now divides, and adds vectors and floating poi
 
 The thread's own words travel with it, but only if nothing can change them meanwhile: private memory, of a process with one
 thread or in a mapping that nobody can write. Checking them afterwards would come too late, since the stores have been made. The gap
-that remains is `process_vm_writev` or a device writing to such a word during that round trip.
+that remains is `process_vm_writev` or a device writing to such a word during that round trip. ([Since closed](hot-page-misses-outside-write.md): only memory that cannot be written travels.)
 
 A loop that steps through the page and uses other memory too is left to the thread, which fetches the page. A stencil whose first
 row shares a page with its barrier's counter made 44 remote executions a step for 12 ranks.

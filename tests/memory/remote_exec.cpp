@@ -225,12 +225,11 @@ void with_vectors() {
   }
 }
 
-// One remote execution should do all of a round, with the size from static data.
+// One remote execution should do all of a round, with the size from constant data.
 void with_a_ring() {
-  static uint64_t size = 7;
+  static constexpr uint64_t kSize = 7;
   double sum = 0;
   for (uint64_t round = 0; input_is_open(); ++round) {
-    size = 3 + round % 5;
     const double addend = 0.1 * static_cast<double>(round);
     uint64_t place = 0;
     double total = 0;
@@ -238,9 +237,9 @@ void with_a_ring() {
         "mov %[put], %%rax; incq %[put]; xor %%edx, %%edx; divq %[size]; mov %%rax, (%[ring],%%rdx,8);"
         "movsd %[sum], %[total]; addsd %[addend], %[total]; movsd %[total], %[sum]"
         : "=&d"(place), [total] "=&x"(total), [put] "+m"(shared->put), [sum] "+m"(shared->sum)
-        : [size] "m"(size), [ring] "r"(shared->ring), [addend] "x"(addend)
+        : [size] "m"(kSize), [ring] "r"(shared->ring), [addend] "x"(addend)
         : "rax", "memory");
-    require(place == round % size && total == (sum += addend), "a critical section computes what it should");
+    require(place == round % kSize && total == (sum += addend), "a critical section computes what it should");
     ++*added;
   }
   shared->counter += *added;
@@ -339,6 +338,11 @@ int main(int /*count*/, char** arguments) {
   const std::map<std::string, std::function<void()>> modes = {
       {"set-up", set_up},
       {"total", [] { *added = shared->counter.load(); }},
+      {"doomed",
+       [] {
+         for (; input_is_open(); ++shared->doomed) continue;
+       }},
+      {"doomed-total", [] { *added = shared->doomed.load(); }},
       {"steady", [] { add_steadily(); }},
       {"threads", with_threads},
       {"signals", with_signals},

@@ -1,12 +1,14 @@
 // Takes turns at a lock, and sleeps while it holds it. Ends once the lock has passed between nodes often
-// enough. Usage: memory_taker set-up, or memory_taker mutex|spin NODE
+// enough. Usage: memory_taker set-up, or memory_taker mutex|spin|threads NODE
 
 #include <pthread.h>
 #include <sys/shm.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <string>
+#include <thread>
 
 namespace {
 
@@ -58,5 +60,10 @@ int main(int /*count*/, char** arguments) {
     pthread_mutexattr_setpshared(&attributes, PTHREAD_PROCESS_SHARED);
     return pthread_mutex_init(&shared->mutex, &attributes);
   }
-  (mode == "mutex" ? use_mutex : use_spin_lock)(*shared, std::stoi(arguments[2]));
+  const int node = std::stoi(arguments[2]);
+  std::array<std::jthread, 3> others;
+  if (mode == "threads") {
+    for (std::jthread& other : others) other = std::jthread(use_mutex, std::ref(*shared), node);
+  }
+  (mode == "spin" ? use_spin_lock : use_mutex)(*shared, node);
 }

@@ -71,42 +71,57 @@ def hold_in_a_remote_exec(cluster, node, pid, *cut):
     eventually(is_held_through_a_cut)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: hot-page-misses-outside-write")
-def test_a_remote_exec_sees_what_another_process_wrote_to_its_private_memory(tmp_path):
+@pytest.fixture
+def patient(tmp_path):
+    """A cluster whose lease is so long that it ends no program, and a crowd on its first three nodes."""
     (tmp_path / "config.toml").write_text("lease_ms = 60000\n")
     with LocalCluster(5, ["--config", tmp_path / "config.toml"]) as cluster:
         cluster.run(0, [PROGRAM, "set-up"])
-        for node in range(3):
-            start(cluster, node, "steady")
-        loader = start(cluster, 4, "outside-data")
-        address = int(loader.stdout.readline(), 16)
-        await_remote_execs(cluster, 4, 100)
-        pid = host_pid(loader, PROGRAM)
-        with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
-            for value in range(1, 9):  # a cut may hold up only the answer
-                hold_in_a_remote_exec(cluster, 4, pid, "cut", "4")
-                os.pwrite(memory.fileno(), bytes([value]), address)
-                cluster.run(0, [PROGRAM, "announce"])
-                cluster.drill("heal")
-                await_remote_execs(cluster, 4, 100, unless=loader.poll)
-                assert loader.poll() is None
+        yield cluster, [start(cluster, node, "steady") for node in range(3)]
 
 
-def test_a_kill_needs_no_answer_from_the_shard(tmp_path):
-    """The lease is so long that nothing else ends the program."""
-    (tmp_path / "config.toml").write_text("lease_ms = 60000\n")
-    with LocalCluster(3, ["--config", tmp_path / "config.toml"]) as cluster:
-        cluster.run(0, [PROGRAM, "set-up"])
-        crowd = [start(cluster, node, "steady") for node in range(3)]
-        await_remote_execs(cluster, 0, 200)
-        victim = host_pid(crowd[0], PROGRAM)
-        hold_in_a_remote_exec(cluster, 0, victim, "blackout")
-        ended = os.pidfd_open(victim)
-        os.kill(victim, signal.SIGKILL)
-        assert select.select([ended], [], [], 20)[0]
-        os.close(ended)
+def test_a_remote_exec_sees_what_another_process_wrote_to_its_private_memory(patient):
+    cluster, _ = patient
+    loader = start(cluster, 4, "outside-data")
+    address = int(loader.stdout.readline(), 16)
+    await_remote_execs(cluster, 4, 100)
+    pid = host_pid(loader, PROGRAM)
+    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
+        for value in range(1, 9):  # a cut may hold up only the answer
+            hold_in_a_remote_exec(cluster, 4, pid, "cut", "4")
+            os.pwrite(memory.fileno(), bytes([value]), address)
+            cluster.run(0, [PROGRAM, "announce"])
+            cluster.drill("heal")
+            await_remote_execs(cluster, 4, 100, unless=loader.poll)
+            assert loader.poll() is None
+
+
+def kill_in_a_remote_exec(cluster, node, program, *cut):
+    """Returns once the program is dead, with the cut still on."""
+    await_remote_execs(cluster, node, 200)
+    victim = host_pid(program, PROGRAM)
+    hold_in_a_remote_exec(cluster, node, victim, *cut)
+    ended = os.pidfd_open(victim)
+    os.kill(victim, signal.SIGKILL)
+    assert select.select([ended], [], [], 20)[0]
+    os.close(ended)
+
+
+def test_a_kill_needs_no_answer_from_the_shard(patient):
+    cluster, crowd = patient
+    kill_in_a_remote_exec(cluster, 0, crowd[0], "blackout")
+    cluster.drill("heal")
+    await_remote_execs(cluster, 1, 200)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: late-semop")
+def test_a_process_that_died_during_a_cut_stores_nothing_later(patient):
+    cluster, _ = patient
+    for _ in range(10):  # the shard declines the store if it still suspects the node
+        kill_in_a_remote_exec(cluster, 4, start(cluster, 4, "doomed"), "cut", "4")
+        before = cluster.run(0, [PROGRAM, "doomed-total"]).stdout
         cluster.drill("heal")
-        await_remote_execs(cluster, 1, 200)
+        assert cluster.run(4, [PROGRAM, "doomed-total"]).stdout == before
 
 
 def test_a_critical_section_takes_one_remote_exec(cluster, crowd):

@@ -18,6 +18,11 @@ def test_a_mutex_reaches_sleepers(cluster):
     take_turns(cluster, "mutex", [0, 1] * 4)
 
 
+@pytest.mark.xfail(raises=subprocess.TimeoutExpired, reason="known issue: threads-keep-a-mutex")
+def test_a_mutex_reaches_sleepers_past_a_processs_threads(cluster):
+    take_turns(cluster, "threads", [0, 1], patience=10)
+
+
 def test_a_spin_lock_that_is_taken_again_at_once_reaches_spinners(cluster):
     take_turns(cluster, "spin", [0, 1])
 

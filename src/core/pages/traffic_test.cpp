@@ -131,8 +131,10 @@ TEST_P(SlabTraffic, WritingRunsAhead) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Shapes, SlabTraffic,
-                         testing::Combine(testing::Values(Slab{16, 1}, Slab{64, 16}, Slab{37.3, 3}, Slab{1024, 256},
-                                         Slab{256, 32}, Slab{-1, 1}, Slab{-50, 4}, Slab{2, 1}, Slab{5, 1}), testing::Bool()));
+                         testing::Combine(testing::Values(Slab{16, 1}, Slab{64, 16}, Slab{37.3, 3},
+                                                          Slab{1024, 256}, Slab{256, 32}, Slab{-1, 1},
+                                                          Slab{-50, 4}, Slab{2, 1}, Slab{5, 1}),
+                                          testing::Bool()));
 
 TEST(PageCache, RowsOfAnyShapeAreReadAhead) {
   std::mt19937 random(1);

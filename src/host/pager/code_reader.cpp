@@ -107,8 +107,8 @@ std::optional<CodeReader::Reading> CodeReader::read(Space& space, HostThread hos
   return Reading{rip, std::move(translation)};
 }
 
-// A private mapping of a file shows others' changes to it, as a read-only attachment does. So of those, only
-// static data will do.
+// Another process or a device can write any memory that the thread can. A private mapping of a file shows
+// others' changes to it, as a read-only attachment does, so of those only static data will do.
 std::vector<x86::Constant> CodeReader::constants(Space& space, HostThread host, const Reading& reading,
                                                  const x86::Registers& registers, uint64_t address) {
   Files& files = files_of(space.id(), host);
@@ -125,8 +125,8 @@ std::vector<x86::Constant> CodeReader::constants(Space& space, HostThread host, 
       mapping = files.mappings.at(place).value_or(KernelMapping{});
     const bool is_static =
         load.base == x86::kNone && load.index == x86::kNone && space.layout().find(place) == nullptr;
-    const bool is_own = mapping.shared == 0 && (mapping.inode == 0 || is_static);
-    if (end > mapping.end || mapping.readable == 0 || !is_own) continue;
+    const bool is_fixed = mapping.shared == 0 && mapping.writable == 0 && (mapping.inode == 0 || is_static);
+    if (end > mapping.end || mapping.readable == 0 || !is_fixed) continue;
     const std::string bytes = read_memory(space, files, {place, end});
     constants.push_back({place, {bytes.begin(), bytes.end()}});
   }
