@@ -76,6 +76,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [group-signal-lost-at-start](group-signal-lost-at-start.md) | A signal for the process group was lost while keyspan run started |
 | [handler-runs-inside-call](handler-runs-inside-call.md) | A handler ran inside a call, which then never returned |
 | [heads-stay-beside-a-hog](heads-stay-beside-a-hog.md) | No head moved to a node on which a user was stopped for memory |
+| [hop-counts-flake](hop-counts-flake.md) | Three scenarios that count hops failed for a few seeds in a thousand |
 | [hot-page-misses-outside-write](hot-page-misses-outside-write.md) | A thread at a hot page missed a write to its own memory |
 | [hung-agent-never-ends](hung-agent-never-ends.md) | An agent that hung stayed so for ever |
 | [hung-disk-then-crash](hung-disk-then-crash.md) | One voter's hung disk and another's crash froze the cluster |
@@ -87,6 +88,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [kill-eagain](kill-eagain.md) | kill gave EAGAIN while the target's node lost its programs |
 | [kill-hits-other-node](kill-hits-other-node.md) | A node that ran out of pids killed another node's processes |
 | [late-request](late-request.md) | A request that came after its segment's free aborted the agent |
+| [late-semop](late-semop.md) | A semop or msgsnd took effect after its thread's death was seen |
 | [late-space-removal](late-space-removal.md) | A read-only `space list` destroyed messages sent since a recovery |
 | [late-zero](late-zero.md) | A wait for zero saw a zero that was gone before it began |
 | [listing-stalls-agent](listing-stalls-agent.md) | Listing many objects froze or expelled the node |
@@ -121,6 +123,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [removed-space-reopens](removed-space-reopens.md) | A removed space gave ENOENT and ENOSPC after `accept-loss` |
 | [restart-all-loses-shards](restart-all-loses-shards.md) | Restarting every machine at once lost some shards and kept the rest |
 | [restart-all-when-full](restart-all-when-full.md) | Restarting every machine at once lost nearly all shards, if the data did not fit on two |
+| [rmid-gives-einval](rmid-gives-einval.md) | A sleeper that was signalled as its object was removed got EINVAL |
 | [rt-signal-order-and-mask](rt-signal-order-and-mask.md) | A real-time signal that interrupted a call came last, or stayed blocked |
 | [run-changes-credentials](run-changes-credentials.md) | keyspan run changed its caller's effective ids |
 | [run-loses-ambient](run-loses-ambient.md) | `keyspan run` lost its caller's ambient capabilities |
@@ -132,6 +135,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [shmat-ignores-sigterm](shmat-ignores-sigterm.md) | SIGTERM did not end a shmat whose home was out of reach |
 | [sigcont-lost](sigcont-lost.md) | SIGTSTP and then SIGCONT left a sleeper stopped |
 | [sigkill-misses-setuid-program](sigkill-misses-setuid-program.md) | kill -9 of keyspan run left a program that had changed its ids running |
+| [six-hearings](six-hearings.md) | A busy segment's status could miss an exit |
 | [sleeper-starves](sleeper-starves.md) | A sleeper on a mutex starved while another node had takers |
 | [slow-exit](slow-exit.md) | A release went ahead unsaved while another process was slow to exit |
 | [slow-fill](slow-fill.md) | A slowly filled buffer was taken for a private run |

@@ -19,5 +19,4 @@ The set waits a round trip at such an exit, or for the lease if one of those hol
 ## What is left
 - Two ends that are both reported are applied as they arrive. Nothing but a common clock could order them.
 - A node that was only cut off counts as having ended first, though its programs ran on until its lease was over.
-- The limit of six hearings stays on segments. Without it, one `IPC_STAT` waited for the whole of a 4 s storm of forks on four nodes. Forks
-  cannot be barred, and each end that a round reports may follow one that it missed.
+- The limit of six hearings on segments went later: see [six-hearings](six-hearings.md).

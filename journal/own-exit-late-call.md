@@ -17,10 +17,7 @@ of other types. A receive that no open offer competes with now commits by itself
 `tests/clients/test_ends.py`.
 
 ## Cost
-A `msgrcv` that finds its message takes a second round trip, and the message keeps its room meanwhile. In the simulator, at 1.8 ms a round trip,
-a full queue of 64 messages caught up at 12,000 a second, and now does at 8,000. At that rate it stayed behind in 2 of 10 seeds, until senders
-slept rather than waited behind the offers, and sleepers were offered an eighth of the room rather than a quarter.
+A `msgrcv` that finds its message takes a second round trip, and the message keeps its room meanwhile. [late-semop](late-semop.md) has what that does to a full queue.
 
 ## What is left
-A post, a send or a `semop` that finds its units can still take effect after its thread's end was seen. To claim those too would make every
-call on a semaphore wait a round trip for the one before it.
+Posts, takes and sends were left, and are fixed in [late-semop](late-semop.md).

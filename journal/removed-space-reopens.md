@@ -5,8 +5,8 @@ answered as if the space were open.
 
 **Cause.** A shard that is born again has forgotten which spaces it had closed.
 
-**Fix.** Its first job for its keeper is to fetch the removed ranges from the directory. That takes two round trips, in which a
-look-up in a removed space can still give ENOENT.
+**Fix.** Its first job for its keeper is to fetch the removed ranges from the directory. That takes two round trips. At first a
+look-up in a removed space could give ENOENT meanwhile. Now the shard holds all look-ups outside the default space until it knows.
 
 **Test.** `Spaces.AShardThatIsBornAgainLearnsWhichAreRemoved` in unit.sysv.
 

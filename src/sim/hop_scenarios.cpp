@@ -131,7 +131,8 @@ void lone_locker_takes_two_round_trips(Simulation& sim) {
   });
 }
 
-// Arrivals reach the master in 3 hops, and its post wakes them in 3.
+// Arrivals reach the master in 3 hops, and its post wakes them in 3. Those that come to the gate after
+// it has opened are summoned, which takes 2.
 void barrier_draws_the_head_to_its_master(Simulation& sim) {
   constexpr int kOthers = 47;
   Course s(sim);
@@ -147,10 +148,11 @@ void barrier_draws_the_head_to_its_master(Simulation& sim) {
     }));
   }
   int round = 0;
-  s.expect_settled_hops(6, [&] {
+  s.expect_settled_hops(8, [&] {
     s.call(master, operate(set, op(2, -kOthers)));
     s.call(master, operate(set, op(round++ % 2, kOthers)));
   });
+  s.expect(s.heads(master, set));
 }
 
 // Waker to head, head to sleeper, sleeper to the whole chain, and back. A lock needs no claim first.

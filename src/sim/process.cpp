@@ -139,7 +139,7 @@ void Process::try_access(pages::Fault fault, Pending<char*>::Done done) {
     woken_ = true;
     held_up_since_ = kEndOfTime;
     // Now and then the thread waits long for a processor.
-    step(sim_.random().percent(2) ? sim_.random().spread(100us, 5ms) : 0ns, [=, this] {
+    step(!has_processor_ && sim_.random().percent(2) ? sim_.random().spread(100us, 5ms) : 0ns, [=, this] {
       woken_ = false;
       if (lost || exec_result_) return done(nullptr);
       try_access(fault, done);
@@ -164,7 +164,7 @@ void Process::kill() {
 }
 
 void Process::on_death_noticed() {
-  if (call_ != 0) programs_.caller().abandon(call_);
+  if (call_ != 0) programs_.caller().withdraw(call_);
   programs_.caller().end_undo_list(subject_.undo, pid());
   for (const auto& [id, segment] : std::exchange(attachments_, {})) programs_.unmap(subject_, id, segment);
 }

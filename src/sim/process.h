@@ -49,6 +49,7 @@ class Process final : sysv::Waiter {
   bool alive() const { return died_at_ == kEndOfTime; }
   bool exited() const { return exited_; }  // by reaching its end
   Instant died_at() const { return died_at_; }
+  void reserve_processor() { has_processor_ = true; }
   bool can_act() const;
   int32_t pid() const { return subject_.pid; }
   uint32_t serial() const { return subject_.undo; }
@@ -96,6 +97,7 @@ class Process final : sysv::Waiter {
   std::function<void(bool lost)> on_fault_end_;
   pages::Journey journey_;
   Outcome exec_result_;
+  bool has_processor_ = false;
   bool woken_ = false;
 };
 

@@ -125,6 +125,7 @@ class Barrier {
 
 // A call takes 3 hops. So does the waking of a sleeper by a firm offer; with a claim it takes kClaimed.
 constexpr int kClaimed = 4;
+constexpr int kSummons = 2;  // more, for a take that finds its units after another node's call
 constexpr int kRanks = 48;
 
 void barrier_with_master(Simulation& sim) {
@@ -138,7 +139,7 @@ void large_barrier_with_master(Simulation& sim) {
 
 template <int kMachines, int kCount>
 void barrier_at_zero(Simulation& sim) {
-  Barrier(sim, kMachines, kCount).expect_hops(&Barrier::zero, 3, 6);
+  Barrier(sim, kMachines, kCount).expect_hops(&Barrier::zero, 3 + kSummons, 6 + kSummons);
 }
 
 // Each of the master's posts must survive its crash before the next is made.
@@ -148,11 +149,11 @@ void barrier_with_gates(Simulation& sim) {
 }
 
 void barrier_at_turnstile(Simulation& sim) {
-  Barrier(sim, 8, kRanks).expect_hops(&Barrier::turnstile, 3 + kClaimed, 12);
+  Barrier(sim, 8, kRanks).expect_hops(&Barrier::turnstile, 3 + kSummons + kClaimed, 12 + kSummons);
 }
 
 void barrier_of_neighbours(Simulation& sim) {
-  Barrier(sim, 8, kRanks).expect_hops(&Barrier::neighbours, kClaimed, 6);
+  Barrier(sim, 8, kRanks).expect_hops(&Barrier::neighbours, kClaimed, 6 + kSummons);
 }
 
 Task lock_and_unlock(Course& course, Process& process, int rounds, std::vector<Instant>& unlocks) {

@@ -43,6 +43,11 @@ class Job : public Stage {
     ++running_;
     process.run([this, routine = std::move(routine)](Process& self) { return run_and_stay(self, routine); });
   }
+  // For a count of hops, to which a wait for a processor would add.
+  void start_timed(Process& process, Process::Routine routine) {
+    process.reserve_processor();
+    start(process, std::move(routine));
+  }
   void await_all() {
     await([&] { return running_ == 0; });
   }
@@ -103,8 +108,9 @@ class Job : public Stage {
   Duration took_{};
 };
 
+// Its warm-up is short, so that it ends before the queue's head moves to one of the two.
 Task hand_over(Job& s, Process& process, int32_t queue, int side) {
-  for (int turn = 0; turn <= kWarmUp + kRounds; ++turn) {
+  for (int turn = 10; turn <= kWarmUp + kRounds; ++turn) {
     if (side == 0) s.clock(turn);
     const PageIndex page = PageIndex{1000} * (turn % 2);
     if (turn % 2 == side) {
@@ -117,14 +123,14 @@ Task hand_over(Job& s, Process& process, int32_t queue, int side) {
   }
 }
 
-// The save takes three hops, and the message three or four. The copy comes meanwhile, and the next rights
-// nearly.
-void write_send_and_read_take_eight_hops(Simulation& sim) {
+// The save takes three hops, the sender's summons two, and the message three or four. The copy comes
+// meanwhile, and the next rights nearly.
+void write_send_and_read_take_ten_hops(Simulation& sim) {
   Job s(sim);
   const int32_t queue = s.make_queue(s.owner);
   for (const int side : {0, 1})
-    s.start(s.join(8 + side), [&, side](Process& self) { return hand_over(s, self, queue, side); });
-  s.expect_hops(8.5);
+    s.start_timed(s.join(8 + side), [&, side](Process& self) { return hand_over(s, self, queue, side); });
+  s.expect_hops(10.5);
 }
 
 Task update(Job& s, Process& process, int32_t lock, int rounds, Duration pause) {
@@ -140,7 +146,7 @@ Task update(Job& s, Process& process, int32_t lock, int rounds, Duration pause) 
 void lock_write_and_unlock_take_six_hops(Simulation& sim) {
   Job s(sim);
   const int32_t lock = s.make_set(s.owner, 1);
-  s.start(s.join(9), [&](Process& self) { return update(s, self, lock, kWarmUp + kRounds, 0s); });
+  s.start_timed(s.join(9), [&](Process& self) { return update(s, self, lock, kWarmUp + kRounds, 0s); });
   s.expect_hops(6.5);
 }
 
@@ -207,7 +213,8 @@ Task step(Job& s, Process& process, const Stencil& plan, int rank) {
   }
 }
 
-// Six for the shared page unless the work hides them, three to save the halos, and rank 0's calls.
+// Six for the shared page unless the work hides them, three to save the halos, rank 0's calls, and two
+// for the last arrival's summons.
 void stencil_step_waits_for_one_page(Simulation& sim) {
   Job s(sim);
   Random& random = sim.random();
@@ -221,8 +228,8 @@ void stencil_step_waits_for_one_page(Simulation& sim) {
   sim.note("{} ranks, slabs of {}, halos of {}, {} us of work", plan.ranks, plan.slab, plan.halo,
            plan.work / 1us);
   for (int rank = 0; rank < plan.ranks; ++rank)
-    s.start(s.join(2 + rank % 8), [&, rank](Process& self) { return step(s, self, plan, rank); });
-  s.expect_hops(20, plan.work);
+    s.start_timed(s.join(2 + rank % 8), [&, rank](Process& self) { return step(s, self, plan, rank); });
+  s.expect_hops(22, plan.work);
 }
 
 Task write_columns(Job& s, Process& process, PageIndex stride, uint64_t& waits) {
@@ -336,7 +343,7 @@ void call_leaves_other_processes_pages_alone(Simulation& sim) {
 
 std::vector<Scenario> working_set_scenarios() {
   return {
-      {"write-send-and-read-take-eight-hops", write_send_and_read_take_eight_hops},
+      {"write-send-and-read-take-ten-hops", write_send_and_read_take_ten_hops},
       {"lock-write-and-unlock-take-six-hops", lock_write_and_unlock_take_six_hops},
       {"dead-waiter-takes-no-page", dead_waiter_takes_no_page},
       {"woken-worker-takes-no-buffer-before-it-touches-one",

@@ -344,25 +344,34 @@ def test_a_dead_sleeper_takes_nothing(world):
 
 
 @pytest.mark.parametrize("end", [Puppet.kill, Puppet.stop])
-def test_a_call_that_outlives_its_thread_is_reported(world, end):
-    if not world.is_cluster:
-        pytest.skip("a kernel has no call in flight")
+@pytest.mark.parametrize("call", ["semop({id}, (0, 1, 0))", "semctl({id}, SETVAL, 0, 1)"])
+@pytest.mark.parametrize("machines", ["cluster"], indirect=True)
+def test_a_call_on_its_way_changes_no_value_after_its_threads_end(world, call, end):
     id = world.set(0)
     with world.slow(seconds=0.2):
-        world.victim.begin(f"semop({id}, (0, 1, 0))")
+        world.victim.begin(call.format(id=id))
         world.victim.await_call()
         time.sleep(0.02)
         end(world.victim)
         seen = world.observer(f"semctl({id}, GETVAL)")
-        if end is Puppet.stop:
-            world.victim.signal(signal.SIGCONT)
+    assert world.spawn(VICTIM)(f"semctl({id}, GETVAL)") == seen
     if end is Puppet.stop:
+        world.victim.signal(signal.SIGCONT)
         assert world.victim.result() == 0
-    world.spawn(VICTIM)(f"semctl({id}, GETVAL)")
-    if world.observer(f"semctl({id}, GETVAL)") != seen:
-        log = world.machines.directory / f"node{OBSERVER}/log"
-        line = f"a thread on another node was killed or stopped during a call on semaphore set {id}."
-        eventually(lambda: line in log.read_text(), patience=10)
+        assert world.observer(f"semctl({id}, GETVAL)") == 1
+
+
+@pytest.mark.parametrize("end", [Puppet.kill, Puppet.stop])
+@pytest.mark.parametrize("machines", ["cluster"], indirect=True)
+def test_a_send_on_its_way_adds_no_message_after_its_threads_end(world, end):
+    id = world.make("libc.msgget({key}, 0o1600)")
+    with world.slow(seconds=0.2):
+        world.victim.begin(f"msgsnd({id})")
+        world.victim.await_call()
+        time.sleep(0.02)
+        end(world.victim)
+        world.observer(f"msgrcv({id}, NOWAIT)")
+    assert world.spawn(VICTIM)(f"msgrcv({id}, NOWAIT)") == "ENOMSG"
 
 
 @pytest.mark.parametrize("call, expected", [("(0, -1, NOWAIT)", "EAGAIN"), ("(0, 32767, 0)", 0)])
@@ -442,17 +451,42 @@ def test_a_sleeper_takes_nothing_while_its_core_is_written(world, kind, tmp_path
         core.unlink()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: late-semop")
-@pytest.mark.parametrize("machines", ["cluster"], indirect=True)
-def test_a_take_on_its_way_takes_no_later_post(world):
+@pytest.mark.parametrize("end", [Puppet.kill, Puppet.stop])
+def test_a_take_on_its_way_takes_no_later_post(world, end):
     take, give, left = taking(world, "value")
     with world.slow(seconds=0.2):
         world.victim.begin(take)
         world.victim.await_call()
         time.sleep(0.02)
-        world.victim.kill()
+        end(world.victim)
         assert world.observer(give) == 0
     assert world.spawn(VICTIM)(left) == 0
+
+
+def test_a_take_on_its_way_takes_no_later_post_if_its_handler_does_not_return(world):
+    take, give, left = taking(world, "value")
+    world.victim(f"leave_on({int(signal.SIGALRM)})")
+    with world.slow(seconds=0.2):
+        world.victim.begin(take)
+        world.victim.await_call()
+        world.victim.signal(signal.SIGALRM)
+        eventually(lambda: not world.victim.is_about_to_handle(signal.SIGALRM), pause=0.001)
+        assert world.observer(give) == 0
+    assert world.victim.result() == "ended"
+    assert world.observer(left) == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: late-control")
+@pytest.mark.parametrize("machines", ["cluster"], indirect=True)
+def test_a_removal_on_its_way_removes_nothing_after_its_threads_end(world):
+    id = world.set(0)
+    with world.slow(seconds=0.2):
+        world.victim.begin(f"semctl({id}, RMID)")
+        world.victim.await_call()
+        time.sleep(0.02)
+        world.victim.kill()
+        seen = world.observer(f"semctl({id}, GETVAL)")
+    assert world.spawn(VICTIM)(f"semctl({id}, GETVAL)") == seen
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="known issue: two-ends-order")

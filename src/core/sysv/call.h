@@ -179,7 +179,6 @@ struct Result {
   Bytes data;         // exactly what the kernel would copy to the program's buffer
   SegmentInfo segment;
   bool created = false;   // a Get found no object under its key, and went to make one
-  bool direct = false;    // it changed a set or a queue as it arrived, with no claim
   bool restarts = false;  // -EINTR for a withdrawal that did not find it asleep in a semop: call again
 };
 

@@ -47,8 +47,6 @@ CallId Caller::call(const Subject& subject, Request request, Waiter& waiter) {
   pending.kind = target.kind;
   pending.object = target.id;
   pending.may_sleep = may_sleep(request);
-  pending.sends = std::holds_alternative<Send>(request);
-  pending.changes = releases(request) || std::holds_alternative<Receive>(request);
   pending.counts_pages = std::holds_alternative<CountResident>(request);
 
   Invoke invoke{id, subject, std::move(request), 0, std::nullopt};
@@ -68,7 +66,10 @@ CallId Caller::call(const Subject& subject, Request request, Waiter& waiter) {
     start(std::move(invoke));
   } else {
     KS_PROBE("sysv: a call waits for a death to be committed");
-    ends_.hold(id, concern, [this, invoke = std::move(invoke)]() mutable { start(std::move(invoke)); });
+    ends_.hold(id, concern, [this, invoke = std::move(invoke)]() mutable {
+      check_after_wait(invoke);
+      start(std::move(invoke));
+    });
   }
   return id;
 }
@@ -89,6 +90,7 @@ void Caller::start(Invoke invoke) {
 void Caller::on_saved(SaveQueue::Place place) {
   for (Invoke& ready : save_queue_.on_saved(place)) {
     if (on_save_end_) on_save_end_(ready.id);
+    check_after_wait(ready);
     send(std::move(ready));
   }
   if (const std::function<void()> give_result = save_queue_.take_result(place.call)) {
@@ -178,28 +180,20 @@ void Caller::withdraw(CallId call) {
   if (found->second.shard) update(call, found->second, Update::Verb::Withdraw);
 }
 
-void Caller::abandon(CallId call) {
-  if (const auto found = calls_.find(call); found != calls_.end()) found->second.abandoned = true;
-  withdraw(call);
-}
-
-void Caller::report_late(Kind kind, int32_t object) {
-  KS_PROBE("sysv: a call may have outlived its thread");
-  port_.submit(shard_of_id(settings_, object), encode_command(Update{kind, object, 0, Update::Verb::Late}));
-}
-
 void Caller::catch_up(CallId call, std::function<void()> done) {
   const auto found = calls_.find(call);
   if (found == calls_.end()) return done();
   Pending& pending = found->second;
   if (!pending.shard || !pending.may_sleep) return pending.followers.push_back(std::move(done));
   const CallId id = ++last_id_;
-  gatherer_.gather(id, Ping{id}, {*pending.shard},
-                   [this, call, offer = pending.offer, done = std::move(done)](const auto&) {
-                     const auto open = calls_.find(call);
-                     if (open == calls_.end() || open->second.offer != offer) return catch_up(call, done);
-                     open->second.claiming ? open->second.followers.push_back(done) : done();
-                   });
+  gatherer_.gather(
+      id, Ping{id}, {*pending.shard},
+      [this, call, offer = pending.offer, summons = pending.summons, done = std::move(done)](const auto&) {
+        const auto open = calls_.find(call);
+        if (open == calls_.end() || open->second.offer != offer || open->second.summons != summons)
+          return catch_up(call, done);
+        open->second.claiming ? open->second.followers.push_back(done) : done();
+      });
 }
 
 void Caller::interrupt(CallId call, int error) {
@@ -254,6 +248,7 @@ void Caller::on_notice(ShardId shard, const Bytes& notice) {
   std::visit(Overloaded{
                  [&](Done& done) { on_done(call, std::move(done)); },
                  [&](Offer& offer) { on_offer(call, offer); },
+                 [&](Summons& summons) { on_summons(call, summons.id); },
                  [&](Removed&) { finish(call, {-EIDRM, {}, {}}); },
                  [&](NeedPermit& need) { on_permit_needed(call, std::move(need)); },
                  [&](Verdict& verdict) { on_verdict(call, verdict); },
@@ -270,7 +265,8 @@ void Caller::on_done(CallId call, Done done) {
     });
   }
   // On Linux a stopped thread is not asleep, so it does not see the removal until it calls again.
-  if (done.value == -EIDRM && !frozen_ && !calls_.at(call).waiter->can_claim(call)) done.value = -kNeverSlept;
+  if (done.value == -EIDRM && !frozen_ && !calls_.at(call).waiter->is_running(call))
+    done.value = -kNeverSlept;
   Result result{done.value, std::move(done.data), done.segment.value_or(SegmentInfo{})};
   result.created = done.created;
   finish(call, std::move(result));
@@ -289,6 +285,22 @@ void Caller::on_offer(CallId call, const Offer& offer) {
   }
 }
 
+// A frozen node answers too, since the call was made before the freeze.
+void Caller::on_summons(CallId call, const OfferId& summons) {
+  if (calls_.at(call).withdrawn || std::exchange(calls_.at(call).summons, summons) == summons) return;
+  if (!calls_.at(call).waiter->can_claim(call)) return withdraw(call);
+  const Pending& pending = calls_.at(call);
+  port_.submit(*pending.shard,
+               encode_command(Update{pending.kind, pending.object, call, Update::Verb::Present, 0, summons}));
+}
+
+// A home trusts that a call's thread lived when the call left its node.
+void Caller::check_after_wait(const Invoke& invoke) {
+  const Pending& pending = calls_.at(invoke.id);
+  if (releases(invoke.request) && !pending.withdrawn && !pending.waiter->can_claim(invoke.id))
+    withdraw(invoke.id);
+}
+
 bool Caller::claim(CallId call) {
   if (!calls_.at(call).waiter->can_claim(call)) {
     withdraw(call);
@@ -296,7 +308,7 @@ bool Caller::claim(CallId call) {
   }
   update(call, calls_.at(call), Update::Verb::Claim);
   Pending& pending = calls_.at(call);
-  pending.claiming = !pending.sends;
+  pending.claiming = true;
   if (pending.thread) pages_.wake(*pending.thread);
   return true;
 }
@@ -350,10 +362,8 @@ void Caller::finish(CallId call, Result result) {
   } else {
     ends_.confirm(call);
   }
-  result.direct = pending.changes && result.value >= 0 && !pending.claiming;
   result.restarts = result.value == -kNeverSlept;
   if (result.restarts) result.value = -EINTR;
-  if (result.direct && pending.abandoned) report_late(pending.kind, pending.object);
   auto give_result = [this, call, waiter = pending.waiter, thread = pending.thread,
                       followers = pending.followers, result = std::move(result)]() mutable {
     const bool succeeded = result.value >= 0;

@@ -28,9 +28,12 @@ class Waiter {
   // Exactly once for each call, and never before Caller::call returns.
   virtual void on_result(CallId call, Result result) = 0;
 
-  // The home offers to finish a blocked call: is its thread alive and not stopped at this moment? If not,
-  // the call is withdrawn and ends with -EINTR.
+  // The call is about to take effect: is its thread alive and not stopped at this moment? If not, the call
+  // is withdrawn and ends with -EINTR.
   virtual bool can_claim(CallId call) = 0;
+
+  // The same for a result that takes nothing, and so need not give way to a signal's handler.
+  virtual bool is_running(CallId call) { return can_claim(call); }
 };
 
 // What watches the node's processes, for the homes.
@@ -85,14 +88,9 @@ class Caller final : public ShardClient {
   // False while the call waits on this node, for a save or for an end. It has not begun to sleep then.
   bool has_left(CallId call) const;
 
-  // The thread has stopped. Ends the call with -EINTR unless it has taken effect, and waits for nobody.
+  // The thread has stopped or is gone. Ends the call with -EINTR unless it has taken effect, and waits for
+  // nobody.
   void withdraw(CallId call);
-
-  // The same for a thread that is gone. If the call takes effect after all, that is reported as late.
-  void abandon(CallId call);
-
-  // A direct call on this object may have taken effect after its thread had stopped.
-  void report_late(Kind kind, int32_t object);
 
   // Calls `done` once the call has taken all that its home has offered so far, or has ended. In a rare race
   // that is never, so set a limit.
@@ -165,12 +163,10 @@ class Caller final : public ShardClient {
     int interrupted = 0;
     OfferId offer;                   // the last one answered
     bool assured = false;            // that offer is
+    OfferId summons;                 // the last one answered
     std::optional<uint32_t> thread;  // if the page layer follows the call
     bool may_sleep = false;
     bool withdrawn = false;
-    bool abandoned = false;
-    bool changes = false;                          // a set or a queue, if it succeeds
-    bool sends = false;                            // then a claim only lets it try again
     bool claiming = false;                         // a claim will end it, unless an earlier offer lapses
     std::vector<std::function<void()>> followers;  // of catch_up
     bool counts_pages = false;
@@ -198,6 +194,8 @@ class Caller final : public ShardClient {
 
   void on_done(CallId call, Done done);
   void on_offer(CallId call, const Offer& offer);
+  void on_summons(CallId call, const OfferId& summons);
+  void check_after_wait(const Invoke& invoke);
   bool claim(CallId call);  // its last offer; false if it is withdrawn instead
   void on_question(ShardId shard, const Question& question);
   void on_permit_needed(CallId call, NeedPermit need);

@@ -42,6 +42,9 @@ struct RunOrder {
 // would know. Each reports what it has not yet reported, and then answers.
 //
 // A witness has one question open at a time, and all that arrives meanwhile shares the next.
+//
+// A call that others have overtaken is heard again, as often as that takes. It then bars later calls, unless
+// a witness is suspected, so the ends that can overtake it run out. Only forks cannot be barred.
 class Inquiry {
  public:
   struct HeldCommand {
@@ -51,11 +54,6 @@ class Inquiry {
     KS_FIELDS(from, command)
   };
   using Held = std::variant<Call, HeldCommand>;
-
-  // A call that others have overtaken is heard again. On a set it then bars later calls, unless a witness is
-  // suspected. So the ends that can overtake it run out. Forks cannot be barred, and would keep a call on a
-  // segment waiting for ever, so there it has a limit, past which its caller's node is told.
-  static constexpr uint8_t kMaxHearings = 6;
 
   // Numbers arrivals.
   Ticket stamp() { return ++clock_; }
@@ -117,7 +115,8 @@ class Inquiry {
 
 template <class Object>
 bool Inquiry::hold_call(Object& object, const RunOrder& order, Call& call, const StepContext& context) {
-  if (Object::kKind == Kind::Set && hold_behind_barrier(call, context)) return true;
+  const bool can_be_barred = Object::kKind == Kind::Set || std::holds_alternative<Attach>(call.request);
+  if (can_be_barred && hold_behind_barrier(call, context)) return true;
   // A call that has overtaken this one may follow from a death that came after the witnesses spoke.
   const Ticket since = std::max(call.arrived, releases(call.request) ? order.last_call : order.last_change);
   if (call.heard && since == call.arrived) return false;
@@ -127,15 +126,8 @@ bool Inquiry::hold_call(Object& object, const RunOrder& order, Call& call, const
   const bool binding = demand.binding;
   const Ticket arrived = binding ? since : call.arrived;
   if (demand.witnesses.empty() || !narrow(demand, arrived, context)) return false;
-  if (Object::kKind == Kind::Segment && call.heard && call.hearings >= kMaxHearings) {
-    if (binding) {
-      context.tell(call.from, 0,
-                   Caution{Caution::Cause::Overtaken, call.subject.pid, Object::kKind, object.header.id});
-    }
-    return false;
-  }
   call.arrived = arrived;
-  if (binding && call.hearings < kMaxHearings) ++call.hearings;
+  if (binding && call.hearings < UINT8_MAX) ++call.hearings;
   const uint32_t questions = hold(std::move(call), std::move(demand), arrived, context);
   if constexpr (Object::kKind != Kind::Queue) object.spend(binding ? 0 : questions, context);
   return true;

@@ -51,8 +51,9 @@ class Witnesses : public testing::Test {
 
 TEST_F(Witnesses, ALockThatIsHandedRoundAsksNobody) {
   semctl(SETVAL, 1);
+  Thread* waiter = &semop(2, -1);
+  semop(*waiter, +1);  // both nodes have been summoned since the SETVAL
   Thread* holder = &semop(1, -1);
-  Thread* waiter = &c.spawn(2);
   const size_t before = commands();
   for (int i = 0; i < 10; ++i) {
     semop(*waiter, -1);
@@ -65,6 +66,7 @@ TEST_F(Witnesses, ALockThatIsHandedRoundAsksNobody) {
 
 TEST_F(Witnesses, ABusyCounterAsksNobody) {
   hold_busy_counter();
+  semop(3, -1);  // a node's first call after another's is summoned
   const size_t before = commands();
   EXPECT_EQ(semop(3, -1).value(), 0);
   EXPECT_EQ(commands() - before, 1);
@@ -211,7 +213,7 @@ TEST_F(Witnesses, TheWakerOfACountedSleeperWaitsUntilExpulsion) {
 }
 
 TEST_F(Witnesses, ACallOnASetIsHeardAsOftenAsEndsOvertakeIt) {
-  constexpr int kOvertakers = 3 * Inquiry::kMaxHearings;
+  constexpr int kOvertakers = 18;
   semctl(SETVAL, 100);
   Thread& last = semop(1, -1);
   std::vector<Thread*> holders(kOvertakers);
@@ -229,26 +231,24 @@ TEST_F(Witnesses, ACallOnASetIsHeardAsOftenAsEndsOvertakeIt) {
   EXPECT_EQ(asker.value(), 100);
 }
 
-TEST_F(Witnesses, ACallThatIsOvertakenInEveryHearingComesWithACaution) {
-  for (const int overtakers : {Inquiry::kMaxHearings - 1, +Inquiry::kMaxHearings}) {
-    const int32_t segment = make(c, Kind::Segment, 1);
-    const ShardId home = shard_of_id(c.settings, segment);
-    for (const int node : {1, 2}) c.call(node, Attach{segment});
-    TestCluster::Node& witness = c.node(1);
-    witness.silent = true;
-    Thread& asker = c.call(0, control(Kind::Segment, segment, IPC_STAT));
-    for (int i = 0; i < overtakers; ++i) {
-      c.call(2, CountMappings{segment, +1});
-      let_answer_once(1, home);
-    }
-    witness.silent = false;
-    c.settle();
-    EXPECT_EQ(asker.value(), 0);
-    const auto is_told = [&](const Caution& caution) {
-      return caution.cause == Caution::Cause::Overtaken && caution.pid == asker.subject.pid;
-    };
-    EXPECT_EQ(std::ranges::count_if(c.node(0).cautions, is_told), overtakers / Inquiry::kMaxHearings);
+TEST_F(Witnesses, ACallOnASegmentIsHeardAsOftenAsForksOvertakeIt) {
+  constexpr int kForks = 18;
+  const int32_t segment = make(c, Kind::Segment, 1);
+  for (const int node : {1, 2}) c.call(node, Attach{segment});
+  c.node(1).silent = true;
+  Thread& asker = c.call(0, control(Kind::Segment, segment, IPC_STAT));
+  for (int i = 0; i < kForks; ++i) {
+    c.call(2, CountMappings{segment, +1});
+    let_answer_once(1, shard_of_id(c.settings, segment));
+    ASSERT_EQ(asker.value(), kBlocked);
   }
+  Thread& attacher = c.call(3, Attach{segment});
+  EXPECT_EQ(attacher.value(), kBlocked);
+  c.call(1, CountMappings{segment, -1, 0, true});
+  c.node(1).silent = false;
+  c.settle();
+  ASSERT_EQ(asker.value(), 0);
+  EXPECT_EQ(attacher.value(), 0);
 }
 
 TEST_F(Witnesses, ACallThatHasNotLeftItsDeadThreadsNodeDoesNothing) {

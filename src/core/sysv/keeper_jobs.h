@@ -16,6 +16,8 @@ class KeeperJobs {
  public:
   void add(Job job) { unassigned_.push_back(std::move(job)); }
 
+  bool empty() const { return unassigned_.empty() && assigned_.empty(); }
+
   void assign(const StepContext& context) {
     const Origin& keeper = context.step.keeper;
     if (keeper.incarnation == kNoIncarnation) return;

@@ -9,9 +9,6 @@
 namespace keyspan::sysv {
 namespace {
 
-// Blocked senders are offered one part in this many of a queue's room, and more only while it is half empty.
-constexpr uint64_t kSleepersShare = 8;
-
 constexpr int64_t kBytesPerMessage = 160;  // beside its text
 
 // An assured message crosses the network twice.
@@ -20,6 +17,11 @@ constexpr size_t kLargestAssured = 1024;
 const Send& send_of(const Call& call) { return std::get<Send>(call.request); }
 const Receive& receive_of(const Call& call) { return std::get<Receive>(call.request); }
 bool is_send(const Call& call) { return std::holds_alternative<Send>(call.request); }
+
+// What a send gives in place of sleep, or 0.
+int impatience(const Call& call) {
+  return (send_of(call).flags & IPC_NOWAIT) != 0 ? EAGAIN : call.interrupted;
+}
 
 bool too_big(const Bytes& text, const Receive& receive) {
   return std::cmp_greater(text.size(), receive.capacity) && (receive.flags & MSG_NOERROR) == 0;
@@ -43,9 +45,26 @@ bool MessageQueue::commutes(const Call& call) const {
   if (any_leaving()) return false;  // or a busy queue could put off an interrupt for ever
   if (const auto* receive = std::get_if<Receive>(&call.request)) return (receive->flags & MSG_COPY) == 0;
   if (!is_send(call)) return false;
-  if ((send_of(call).flags & IPC_NOWAIT) == 0 && call.interrupted == 0) return true;  // it can wait for room
+  if (impatience(call) == 0) return true;  // it can wait for room
+  return !awaits_room(call);
+}
+
+bool MessageQueue::awaits_room(const Call& call) const {
+  if (!is_send(call)) return false;
   const Load after = held_ + Load::of(send_of(call).text);
-  return fits(after) || !fits(after - offered_);
+  return !fits(after) && fits(after - offered_);
+}
+
+// A receive that waits for the oldest message of its types gets the same one, whatever is sent late.
+Bearing MessageQueue::bearing_of(const Call& call, const StepContext& context) const {
+  if (const auto* receive = std::get_if<Receive>(&call.request)) {
+    const bool waits = (receive->flags & IPC_NOWAIT) == 0 && call.interrupted == 0;
+    if (!waits || receive->type < 0) return Bearing::Look;
+    return fits(held_ + Load{1, context.limits.msgmax}) ? Bearing::None : Bearing::Vacate;
+  }
+  if (!is_send(call)) return Bearing::Look;
+  if (fits(held_ + Load::of(send_of(call).text))) return Bearing::Change;
+  return impatience(call) == 0 ? Bearing::None : Bearing::Look;
 }
 
 void MessageQueue::run(Call call, const StepContext& context) {
@@ -79,7 +98,6 @@ int MessageQueue::reconfigure(const msqid_ds& wanted, const Credentials& who, co
     if (!permits(header, sleeper(receiver).call.subject.credentials, kRead))
       finish(receiver, -EACCES, {}, context);
   }
-  invite_senders(context);
   return 0;
 }
 
@@ -105,17 +123,18 @@ ObjectStatus MessageQueue::status() const {
   return status;
 }
 
+// It may pass blocked senders, as on Linux.
 void MessageQueue::send(Call call, const StepContext& context) {
-  const Send& send = send_of(call);
-  if (!context.step.admits(header.cuid)) return context.reply(call, -ENOMEM);
-  const int error = (send.flags & IPC_NOWAIT) != 0 ? EAGAIN : call.interrupted;
-  // It may pass blocked senders, as on Linux. But if it can wait, it leaves the invited ones their room.
-  if (fits(held_ + Load::of(send.text) + (error == 0 ? reserved_ : Load{}))) {
+  if (!call.woken && !context.step.admits(header.cuid)) return context.reply(call, -ENOMEM);
+  const Load load = Load::of(send_of(call).text);
+  if (fits(held_ + load)) {
     store(call, context);
     return context.reply(call, 0);
   }
-  if (error != 0) return context.reply(call, -int64_t{error});
-  line_up_sender(add_sleeper(std::move(call), context));
+  if (const int error = impatience(call)) return context.reply(call, -int64_t{error});
+  const Ticket sender = add_sleeper(std::move(call), context);
+  senders_.insert(sender);
+  sender_sizes_.emplace(load.bytes, sender);
 }
 
 // The thread may have died since it called, and the message may have been sent since then. So even one that
@@ -273,79 +292,44 @@ void MessageQueue::commit(const std::deque<Delivery>::const_iterator& claimed, c
 void MessageQueue::commit(const StepContext& context) {
   while (!deliveries_.empty() && sleeper(deliveries_.front().receiver).stage == Stage::Claimed)
     commit(deliveries_.begin(), context);
-  invite_senders(context);
 }
 
 // ---- Senders ----
 
-void MessageQueue::line_up_sender(Ticket sender) {
-  senders_.insert(sender);
-  sender_sizes_.emplace(send_of(sleeper(sender).call).text.size(), sender);
-}
-
-void MessageQueue::release_room(Ticket sender) {
-  invited_.erase(sender);
-  reserved_ = reserved_ - Load::of(send_of(sleeper(sender).call).text);
-  line_up_sender(sender);
-}
-
-void MessageQueue::invite(Ticket sender, const StepContext& context) {
-  Sleeper& waiting = sleeper(sender);
-  const Load load = Load::of(send_of(waiting.call).text);
-  reserved_ = reserved_ + load;
-  invited_.insert(sender);
-  senders_.erase(sender);
-  sender_sizes_.erase({load.bytes, sender});
-  make_offer(waiting, Firmness::Open, context);
-}
-
-// An invitation keeps room empty for a round trip, and its message costs half as many packets again. If the
-// sleepers had all the room, every newcomer would have to join them, and the queue would never catch up.
-bool MessageQueue::has_room_to_offer() const {
-  return !senders_.empty() && fits(held_ + reserved_ + Load{1, sender_sizes_.begin()->first}) &&
-         (fits(reserved_ * kSleepersShare + Load{1, 1}) || fits((held_ + reserved_) * 2));
-}
-
-void MessageQueue::invite_senders(const StepContext& context) {
-  for (auto at = senders_.begin(); at != senders_.end() && has_room_to_offer();) {
+// Offered messages count as gone, so that the senders' summonses overlap the receivers' claims.
+std::vector<Call> MessageQueue::wake_senders(const RollCall& line, const StepContext& context) {
+  std::vector<Call> woken;
+  Load expected = held_ - offered_;
+  const auto has_room = [&] {
+    return !senders_.empty() && fits(expected + Load{1, sender_sizes_.begin()->first});
+  };
+  if (!has_room()) return woken;
+  line.visit_calls(context, [&](const Call& call) {
+    if (is_send(call)) expected = expected + Load::of(send_of(call).text);
+  });
+  for (auto at = senders_.begin(); at != senders_.end() && has_room();) {
     const Ticket sender = *at;
-    const Sleeper& waiting = sleeper(sender);
-    if (available(waiting, context) && fits(held_ + reserved_ + Load::of(send_of(waiting.call).text)))
-      invite(sender, context);
+    const Load load = Load::of(send_of(sleeper(sender).call).text);
+    if (available(sleeper(sender), context) && fits(expected + load)) {
+      expected = expected + load;
+      woken.push_back(remove_sleeper(sender).call);
+      woken.back().woken = true;
+    }
     at = senders_.upper_bound(sender);
   }
+  return woken;
 }
 
 // ---- Offers ----
 
 void MessageQueue::on_claim(Ticket ticket, const StepContext& context) {
-  Sleeper& claimant = sleeper(ticket);
-  if (is_send(claimant.call)) {
-    release_room(ticket);
-    if (!permits(header, claimant.call.subject.credentials, kWrite)) {
-      finish(ticket, -EACCES, {}, context);
-    } else if (fits(held_ + Load::of(send_of(claimant.call).text))) {
-      store(claimant.call, context);
-      finish(ticket, 0, {}, context);
-    } else {
-      KS_PROBE("sysv: an invited sender loses its room");
-      claimant.stage = Stage::Asleep;
-      end_if_interrupted(ticket, context);
-    }
-  } else if (const auto own = std::ranges::find(deliveries_, ticket, &Delivery::receiver);
-             own->stands_apart) {
-    commit(own, context);
-  }
+  const auto own = std::ranges::find(deliveries_, ticket, &Delivery::receiver);
+  if (own->stands_apart) commit(own, context);
   commit(context);
 }
 
 void MessageQueue::on_lapse(const StepContext& context) {
   std::vector<Ticket> cancelled;
-  for (Ticket sender : invited_) {
-    if (!sleeper(sender).has_offer()) cancelled.push_back(sender);
-  }
-  for (Ticket sender : cancelled) release_room(sender);
-
   Candidates candidates;
   auto lapsed = [&](const Delivery& delivery) { return !sleeper(delivery.receiver).has_offer(); };
   const size_t kept = std::ranges::find_if(deliveries_, lapsed) - deliveries_.begin();
@@ -368,12 +352,6 @@ void MessageQueue::on_return(const StepContext& context) {
   Candidates candidates;
   for (const auto& [type, receiver] : receivers_) candidates.emplace(receiver, 0);
   serve(candidates, context);
-}
-
-// A sender that slept only out of courtesy must not fail: on Linux it would not have slept.
-void MessageQueue::on_last_chance(Ticket ticket, const StepContext& context) {
-  const Call& call = sleeper(ticket).call;
-  if (is_send(call) && fits(held_ + Load::of(send_of(call).text))) invite(ticket, context);
 }
 
 void MessageQueue::on_leave(Ticket ticket) {

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "base/debris.h"
+#include "sysv/roll_call.h"
 #include "sysv/type_index.h"
 #include "sysv/waiting_room.h"
 
@@ -14,8 +15,8 @@ namespace keyspan::sysv {
 //
 // Every message that is received is first offered. It keeps its place and its room until the claim commits.
 // Offers to receivers that compete commit in order, and a lapse cancels the later ones. Linux hands nothing
-// to a blocked sender, but wakes it to try again; so an offer to a sender only sets room aside, and nobody
-// waits for it.
+// to a blocked sender, but wakes it to try again; so a sender that has room is handed back, to be
+// summoned and run anew.
 class MessageQueue final : public WaitingRoom {
  public:
   using Description = msqid_ds;
@@ -31,7 +32,14 @@ class MessageQueue final : public WaitingRoom {
   // Whether the call may run though offers are open.
   bool commutes(const Call& call) const;
 
+  Bearing bearing_of(const Call& call, const StepContext& context) const;
   void run(Call call, const StepContext& context);
+
+  // Whether it is a send that will fit once the open offers are claimed, but not before.
+  bool awaits_room(const Call& call) const;
+
+  // Removes the blocked senders for which there will be room, beside the sends that are in line.
+  std::vector<Call> wake_senders(const RollCall& line, const StepContext& context);
 
   void describe(msqid_ds& out) const;
   int reconfigure(const msqid_ds& wanted, const Credentials& who, const StepContext& context);
@@ -40,9 +48,8 @@ class MessageQueue final : public WaitingRoom {
 
   Header header;
 
-  KS_FIELDS(static_cast<WaitingRoom&>(*this), header, capacity_, messages_.contents(), held_, offered_,
-            reserved_, free_, in_doubt_, deliveries_, receivers_, reaches_, senders_, sender_sizes_, invited_,
-            sent_, received_)
+  KS_FIELDS(static_cast<WaitingRoom&>(*this), header, capacity_, messages_.contents(), held_, offered_, free_,
+            in_doubt_, deliveries_, receivers_, reaches_, senders_, sender_sizes_, sent_, received_)
 
  private:
   struct Message {
@@ -59,7 +66,6 @@ class MessageQueue final : public WaitingRoom {
     static Load of(const Bytes& text) { return {1, text.size()}; }
     Load operator+(const Load& other) const { return {messages + other.messages, bytes + other.bytes}; }
     Load operator-(const Load& other) const { return {messages - other.messages, bytes - other.bytes}; }
-    Load operator*(uint64_t factor) const { return {messages * factor, bytes * factor}; }
     KS_FIELDS(messages, bytes)
   };
 
@@ -91,7 +97,6 @@ class MessageQueue final : public WaitingRoom {
   void on_claim(Ticket ticket, const StepContext& context) override;
   void on_lapse(const StepContext& context) override;
   void on_return(const StepContext& context) override;
-  void on_last_chance(Ticket ticket, const StepContext& context) override;
   void on_leave(Ticket ticket) override;
 
   bool fits(const Load& load) const { return load.messages <= capacity_ && load.bytes <= capacity_; }
@@ -114,25 +119,17 @@ class MessageQueue final : public WaitingRoom {
   void commit(const std::deque<Delivery>::const_iterator& claimed, const StepContext& context);
   void commit(const StepContext& context);
 
-  void line_up_sender(Ticket sender);
-  void release_room(Ticket sender);
-  void invite(Ticket sender, const StepContext& context);
-  bool has_room_to_offer() const;
-  void invite_senders(const StepContext& context);
-
   uint64_t capacity_ = 0;
   Piecemeal<absl::btree_map<Ticket, Message>> messages_;
   Load held_;           // all of messages_
   Load offered_;        // the part of it that is offered
-  Load reserved_;       // what the invited senders will bring
   TypeIndex free_;      // messages that are not offered
   TypeIndex in_doubt_;  // deliveries, by their message's type
   std::deque<Delivery> deliveries_;
   absl::btree_set<std::pair<int64_t, Ticket>> receivers_;  // with no offer, by the one type they want, or 0
   absl::btree_set<std::pair<int64_t, Ticket>> reaches_;    // those under 0, by the highest type they may take
-  absl::btree_set<Ticket> senders_;                        // with no offer
+  absl::btree_set<Ticket> senders_;
   absl::btree_set<std::pair<uint64_t, Ticket>> sender_sizes_;
-  absl::btree_set<Ticket> invited_;
   Stamp sent_;
   Stamp received_;
 };

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <list>
 
 #include "sysv/inquiry.h"
+#include "sysv/roll_call.h"
 #include "sysv/rules.h"
 #include "sysv/semaphore_set.h"
 
@@ -16,26 +16,6 @@ struct ObjectEntry {
   static constexpr bool kIsSet = Object::kKind == Kind::Set;
 
   using Task = std::variant<Call, Undo>;
-
-  struct User {
-    Origin origin;
-    int32_t pid = 0;
-
-    KS_FIELDS(origin, pid)
-  };
-
-  void note_caller(const Call& call) {
-    ++object.header.calls;
-    if (callers[0].origin != call.from) callers[1] = callers[0];
-    callers[0] = {call.from, call.subject.pid};
-  }
-
-  void caution_of_late_call(const Origin& from, const StepContext& context) const {
-    const User& other = callers[callers[0].origin == from ? 1 : 0];
-    if (other.pid == 0) return;
-    context.tell(other.origin, 0,
-                 Caution{Caution::Cause::LateCall, other.pid, Object::kKind, object.header.id});
-  }
 
   Demand without_expelled(Demand demand) const {
     for (const Task& task : backlog) {
@@ -56,6 +36,11 @@ struct ObjectEntry {
 
   bool holds_up(const Call& call, const StepContext& context) {
     if constexpr (kIsSet) return object.holds_up(call, context);
+    return false;
+  }
+
+  bool awaits_room(const Call& call) const {
+    if constexpr (Object::kKind == Kind::Queue) return object.awaits_room(call);
     return false;
   }
 
@@ -113,10 +98,10 @@ struct ObjectEntry {
   std::list<Task> backlog;  // empty unless some node's word is awaited
   uint32_t undos_waiting = 0;
   RunOrder order;
-  std::array<User, 2> callers;  // the last, and the last from another node than that
-  bool removed = false;         // only within a step
+  RollCall roll_call;
+  bool removed = false;  // only within a step
 
-  KS_FIELDS(object, charged, lists_charged, backlog, undos_waiting, callers, order)
+  KS_FIELDS(object, charged, lists_charged, backlog, undos_waiting, order, roll_call)
 };
 
 }  // namespace keyspan::sysv

@@ -45,8 +45,10 @@ class ObjectTable {
     }
     Entry* entry = find(call);
     if (entry == nullptr) return context.reply(call, -EINVAL);
-    entry->note_caller(call);
-    call.arrived = inquiry_.stamp();
+    ++entry->object.header.calls;
+    call.entered = call.arrived = inquiry_.stamp();
+    if (const auto known = present_at_.find(call.from); known != present_at_.end())
+      call.alive_at = known->second;
     admit(*entry, std::move(call), context);
   }
 
@@ -58,7 +60,14 @@ class ObjectTable {
     }
     Entry* entry = find(update.object, false);
     if (entry == nullptr) return;
-    if (update.verb == Update::Verb::Late) return entry->caution_of_late_call(from, context);
+    if (update.verb == Update::Verb::Present) {
+      present_at_[from] = std::max(present_at_[from], entry->roll_call.on_present(from, update));
+      return call_roll(update.object, context);
+    }
+    if (ends && entry->roll_call.end_early(from, update, inquiry_, context)) {
+      drain(*entry, context);
+      return call_roll(update.object, context);
+    }
     if (ends) {
       const auto task = std::ranges::find_if(entry->backlog, [&](const Task& waiting) {
         const auto* call = std::get_if<Call>(&waiting);
@@ -79,6 +88,7 @@ class ObjectTable {
       }
     }
     pass_on(*entry, from, update, context);
+    call_roll(update.object, context);
   }
 
   // Confirmed at once, even if a set must put it off: no later call can pass it there.
@@ -130,9 +140,14 @@ class ObjectTable {
       if constexpr (kIsSet) {
         if (expelled) entry.enqueue(stamped({origin, std::nullopt, 0}));
       }
+      if (expelled) entry.roll_call.expel(origin);
       drain(entry, context);
     });
-    if (expelled) inquiry_.expel(origin);
+    if (expelled) {
+      inquiry_.expel(origin);
+      present_at_.erase(origin);
+    }
+    for_each([&](Entry& entry) { call_roll(entry.object.header.id, context); });
     resume(context);
   }
 
@@ -178,7 +193,7 @@ class ObjectTable {
     }
   }
 
-  KS_FIELDS(registries_, slots_, entries_, inquiry_, postponed_)
+  KS_FIELDS(registries_, slots_, entries_, inquiry_, postponed_, present_at_)
 
  private:
   static constexpr bool kIsSet = Object::kKind == Kind::Set;
@@ -238,7 +253,36 @@ class ObjectTable {
     drain(entry, context);
   }
 
+  // Lets through what need not wait for a summons any longer. That may remove the object.
+  void call_roll(int32_t id, const StepContext& context) {
+    while (Entry* entry = find(id, false)) {
+      std::optional<RollCall::Place> next =
+          entry->roll_call.release([&](const Call& call) { return entry->awaits_room(call); }, context);
+      if (!next) return;
+      if (auto* call = std::get_if<Call>(&next->held)) {
+        admit(*entry, std::move(*call), context);
+      } else {
+        const auto& [from, command] = std::get<Inquiry::HeldCommand>(next->held);
+        const Update& interrupt = std::get<Update>(command);
+        entry->roll_call.note(Bearing::Look, from, next->stamp);
+        // A sender may have been woken meanwhile.
+        if (!entry->roll_call.end_early(from, interrupt, inquiry_, context))
+          apply(*entry, from, interrupt, context);
+      }
+    }
+  }
+
+  // A sleeper that an interrupt ends has seen that nothing came.
   void pass_on(Entry& entry, const Origin& from, const Update& update, const StepContext& context) {
+    if (update.verb == Update::Verb::Interrupt) {
+      const Ticket stamp = inquiry_.stamp();
+      if (entry.roll_call.hold_interrupt(from, update, stamp, context)) return;
+      entry.roll_call.note(Bearing::Look, from, stamp);
+    }
+    apply(entry, from, update, context);
+  }
+
+  void apply(Entry& entry, const Origin& from, const Update& update, const StepContext& context) {
     if constexpr (kIsSet) {
       if (update.verb == Update::Verb::Interrupt || update.verb == Update::Verb::Withdraw)
         entry.order.note(inquiry_.stamp(), true);
@@ -324,6 +368,8 @@ class ObjectTable {
         const Undo& undo = std::get<Undo>(*task);
         if (!object.commutes(undo) || postpone(entry, undo, context)) return;
         entry.order.note(undo.arrived, true);
+        if (!object.semaphores().adjusted(undo).empty())
+          entry.roll_call.note(Bearing::Reset, undo.origin, undo.arrived);
         object.apply_one(undo, context);
         if (object.has_list(undo)) continue;
         --entry.undos_waiting;
@@ -337,17 +383,28 @@ class ObjectTable {
     }
   }
 
+  void wake_senders(Entry& entry, const StepContext& context) {
+    if constexpr (Object::kKind == Kind::Queue) {
+      if (entry.removed) return;
+      for (Call& sender : entry.object.wake_senders(entry.roll_call, context))
+        entry.roll_call.summon(std::move(sender), inquiry_.stamp(), context);
+    }
+  }
+
   // Runs what has waited, as far as it can, then deletes the entry if the object is gone.
   void drain(Entry& entry, const StepContext& context) {
     Object& object = entry.object;
+    wake_senders(entry, context);  // before an interrupted one fails
     run_backlog(entry, context);
+    wake_senders(entry, context);
     if constexpr (kIsSet) pay(entry, context);
     if constexpr (kIsSegment) entry.removed = object.abandoned();
     entry.charge(context);
     if (!entry.removed) return;
     for (const Task& task : entry.backlog) {
-      if (const auto* late = std::get_if<Call>(&task)) context.reply(*late, -EINVAL);
+      if (const auto* late = std::get_if<Call>(&task)) context.reply(*late, removal_error(*late));
     }
+    entry.roll_call.dismiss(context);
     if (bury_) bury_(object, context);
     if (Registry* registry = registry_of(object.header.space))
       registry->free_slot(slots_.slot(object.header.id),
@@ -357,8 +414,12 @@ class ObjectTable {
   }
 
   void run(Entry& entry, Call&& call, const StepContext& context) {
+    Bearing bearing = Bearing::None;
+    if constexpr (!kIsSegment) bearing = entry.object.bearing_of(call, context);
+    if (entry.roll_call.hold_call(call, bearing, inquiry_.stamp(), context)) return;
     if (inquiry_.hold_call(entry.object, entry.order, call, context)) return;
-    entry.order.note(call.arrived, !std::holds_alternative<Control>(call.request) || releases(call.request));
+    entry.roll_call.note(bearing, call.from, call.arrived);
+    entry.order.note(call.arrived, !only_reads(call.request));
     if constexpr (kIsSegment)
       ask_after(entry, entry.object.note_use(call, inquiry_, context), call.arrived, context);
     if (const auto* control = std::get_if<Control>(&call.request)) {
@@ -406,6 +467,8 @@ class ObjectTable {
   std::map<int32_t, Entry> entries_;  // by id
   Inquiry inquiry_;
   absl::btree_set<int32_t> postponed_;  // objects with an undo that waits for an answer
+  // The last summons that each node has answered. It sent its later calls after that, for live threads.
+  absl::btree_map<Origin, Ticket> present_at_;
 };
 
 }  // namespace keyspan::sysv

@@ -99,7 +99,7 @@ struct Update {
     Decline,   // the node is frozen, so make no more until Resume
     Resume,    // for all its calls on the object
     Withdraw,  // the thread is dead or stopped
-    Late,      // the call has taken effect, perhaps only after its thread had ended or stopped
+    Present,   // in answer to a Summons
   };
 
   Kind kind = Kind::Set;
@@ -107,7 +107,7 @@ struct Update {
   CallId call = 0;
   Verb verb = Verb::Interrupt;
   int32_t error = 0;
-  OfferId offer;  // claimed or declined
+  OfferId offer;  // claimed or declined, or the summons
 
   KS_FIELDS(kind, object, call, verb, error, offer)
 };
@@ -233,6 +233,13 @@ struct Offer {
   KS_FIELDS(id, firm, counted, assured)
 };
 
+// Is the call's thread alive and not stopped? Previewed, and answered with Present or Withdraw; see RollCall.
+struct Summons {
+  OfferId id;
+
+  KS_FIELDS(id)
+};
+
 // EIDRM, for a sleeper whose node has just said that it sleeps.
 struct Removed {
   KS_NO_FIELDS
@@ -247,7 +254,7 @@ struct Question {
 
 // For the agent's log: the home cannot tell in which order two things happened.
 struct Caution {
-  enum class Cause : uint8_t { LastPid, TwoEnds, LateCall, Overtaken };
+  enum class Cause : uint8_t { LastPid, TwoEnds };
 
   Cause cause = Cause::LastPid;
   int32_t pid = 0;
@@ -318,7 +325,7 @@ struct Crowded {
 struct Notice {
   using Body =
       std::variant<Done, Offer, NeedPermit, Verdict, Tally, std::vector<ObjectStatus>, Crowded, AskAttachers,
-                   Free, Removed, Question, Caution, Sweep, Remind, std::vector<SpaceRange>>;
+                   Free, Removed, Question, Caution, Sweep, Remind, std::vector<SpaceRange>, Summons>;
 
   CallId call = 0;
   Body body;

@@ -161,6 +161,11 @@ bool releases(const Request& request) {
          (control->command == SETVAL || (control->command == SETALL && !control->input.empty()));
 }
 
+bool only_reads(const Request& request) {
+  return (std::holds_alternative<Control>(request) && !releases(request)) ||
+         std::holds_alternative<FindSharers>(request) || std::holds_alternative<CountResident>(request);
+}
+
 std::optional<SyncCall> as_sync_call(const Subject& subject, const Request& request) {
   const auto* operate = std::get_if<Operate>(&request);
   SyncCall call{.thread = static_cast<uint32_t>(subject.tid),

@@ -39,6 +39,9 @@ bool uses_undo(const Request& request);
 // Whether the request can let another process go on, and so see what the caller has written.
 bool releases(const Request& request);
 
+// Whether it leaves values, messages and counts of mappings as they are.
+bool only_reads(const Request& request);
+
 enum class StatBySlot : uint8_t { No, Checked, Unchecked };
 StatBySlot stat_by_slot(const Control& control);
 

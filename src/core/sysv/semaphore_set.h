@@ -7,6 +7,7 @@
 #include "sysv/convoys.h"
 #include "sysv/groups.h"
 #include "sysv/inquiry.h"
+#include "sysv/roll_call.h"
 #include "sysv/semaphores.h"
 #include "sysv/waiting_room.h"
 
@@ -60,6 +61,8 @@ class SemaphoreSet final : public WaitingRoom {
 
   // Whether the call must wait for some node's word, apart from the offers in the logs.
   bool holds_up(const Call& call, const StepContext& context);
+
+  Bearing bearing_of(const Call& call, const StepContext& context) const;
 
   // A semop, or a semctl that only sets have.
   void run(Call call, const StepContext& context);
@@ -210,6 +213,7 @@ class SemaphoreSet final : public WaitingRoom {
   std::vector<Witness> holders_around(std::span<const SemOp> ops, const ListName& except) const;
   std::vector<Witness> witnesses_of(const Call& call, const Control& control,
                                     const StepContext& context) const;
+  int64_t value_before(std::span<const SemOp> ops, size_t index) const;
   Reliance reliance_of(const Call& call) const;
   Reliance reliance_of_sleep(std::span<const SemOp> ops, const ListName& own) const;
   void visit_groups(std::span<const SemOp> ops, absl::FunctionRef<void(uint16_t number)> visit) const;

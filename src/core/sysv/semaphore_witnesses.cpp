@@ -14,6 +14,10 @@ namespace keyspan::sysv {
 namespace {
 
 bool any_semaphore(uint16_t) { return true; }
+bool blocks(const SemOp& op, int64_t before) { return op.change == 0 ? before != 0 : before + op.change < 0; }
+bool may_wait(const SemOp& op, const Call& call) {
+  return (op.flags & IPC_NOWAIT) == 0 && call.interrupted == 0;
+}
 
 }  // namespace
 
@@ -121,6 +125,32 @@ std::vector<Witness> SemaphoreSet::witnesses_of(const Call& call, const Control&
   }
 }
 
+int64_t SemaphoreSet::value_before(std::span<const SemOp> ops, size_t index) const {
+  int64_t value = semaphores_.value(ops[index].number);
+  for (const SemOp& earlier : ops.first(index))
+    value += earlier.number == ops[index].number ? earlier.change : 0;
+  return value;
+}
+
+// A take that succeeds beside a sleeper shows that no post has served that one.
+Bearing SemaphoreSet::bearing_of(const Call& call, const StepContext&) const {
+  if (const auto* control = std::get_if<Control>(&call.request))
+    return control->command != IPC_RMID && releases(call.request) ? Bearing::Reset : Bearing::Look;
+  if (refusal(call) != 0) return Bearing::None;
+  const std::span<const SemOp> ops = ops_of(call);
+  Bearing bearing = Bearing::Post;
+  for (size_t index = 0; index < ops.size(); ++index) {
+    const SemOp& op = ops[index];
+    const int64_t before = value_before(ops, index);
+    if (blocks(op, before)) return may_wait(op, call) ? Bearing::None : Bearing::Look;
+    if (before + op.change > kMaxSemaphoreValue) return Bearing::Look;
+    if (op.change > 0) continue;
+    bearing =
+        std::max(bearing, op.change == 0 || stakes_.contains(op.number) ? Bearing::Reset : Bearing::Change);
+  }
+  return alters(ops) ? bearing : Bearing::Look;
+}
+
 SemaphoreSet::Reliance SemaphoreSet::reliance_of(const Call& call) const {
   const std::span<const SemOp> ops = ops_of(call);
   const ListName own{call.from, call.subject.undo};
@@ -129,12 +159,10 @@ SemaphoreSet::Reliance SemaphoreSet::reliance_of(const Call& call) const {
   bool fails = false;
   for (size_t index = 0; index < ops.size() && !fails; ++index) {
     const SemOp& op = ops[index];
-    int64_t before = semaphores_.value(op.number);
-    for (const SemOp& earlier : ops.first(index)) before += earlier.number == op.number ? earlier.change : 0;
+    const int64_t before = value_before(ops, index);
     const Exposure exposure = semaphores_.exposure(op.number, own);
-    const bool blocks = op.change == 0 ? before != 0 : before + op.change < 0;
-    if (blocks && (op.flags & IPC_NOWAIT) == 0 && call.interrupted == 0) return reliance_of_sleep(ops, own);
-    fails = blocks || before + op.change > kMaxSemaphoreValue;
+    if (blocks(op, before) && may_wait(op, call)) return reliance_of_sleep(ops, own);
+    fails = blocks(op, before) || before + op.change > kMaxSemaphoreValue;
     exposed |= exposure.any();
     fragile |= exposure.any() && (fails || is_fragile(op.number, before, op.change, exposure));
   }

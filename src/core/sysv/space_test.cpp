@@ -201,7 +201,6 @@ TEST_F(Spaces, AShardThatIsBornAgainLearnsWhichAreRemoved) {
     c.lose(shard);
     c.give_rebirth(shard);
   }
-  objects();  // the first step, which a real head takes by itself
   for (int32_t key = 1; key < 20; ++key) {
     for (size_t i = 0; i < spaces.size(); ++i)
       EXPECT_EQ(value(spaces[i], Get{Kind::Queue, key}), i == 1 ? -ENOENT : -EIDRM);

@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_set.h>
 
+#include <cerrno>
+
 #include "model/machine.h"
 #include "sysv/protocol.h"
 
@@ -13,9 +15,15 @@ struct Call : Invoke {
   Ticket arrived = 0;  // see Inquiry
   bool heard = false;  // it has waited for every witness that it needs
   uint8_t hearings = 0;
+  Ticket entered = 0;   // its first `arrived`
+  Ticket alive_at = 0;  // its thread was seen after this arrival; see RollCall
+  bool woken = false;   // a send that has slept
 
-  KS_FIELDS(static_cast<Invoke&>(*this), from, arrived, heard, hearings)
+  KS_FIELDS(static_cast<Invoke&>(*this), from, arrived, heard, hearings, entered, alive_at, woken)
 };
+
+// For a call that was still waiting to run when its object was removed.
+inline int64_t removal_error(const Call& call) { return call.woken ? -EIDRM : -EINVAL; }
 
 // What an object may know and do during one step of its table.
 struct StepContext {

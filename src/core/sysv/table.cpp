@@ -57,6 +57,7 @@ class Table final : public Machine {
     if (standing == Standing::Expelled) {
       frees_.take_back(origin);
       reminders_.take_back(origin);
+      std::erase_if(unsure_, [&](const Call& call) { return call.from == origin; });
       spaces_.sweeps().take_back(origin);
       if (step.keeper == origin) return;
     }
@@ -67,7 +68,7 @@ class Table final : public Machine {
   void decode_state(Decoder& in) override { in(*this); }
 
   KS_FIELDS(suspects_, closed_, sets_, queues_, segments_, censuses_, segments_made_, spaces_, frees_,
-            reminders_, file_keys_, device_numbers_)
+            reminders_, unsure_, file_keys_, device_numbers_)
 
  private:
   template <class Use>
@@ -93,6 +94,9 @@ class Table final : public Machine {
       const int bits = file_keys_.resolve(from.node, *file);
       return context.reply(call, bits >= 0 && birth_.lost_at != 0 ? bits + Sighting::kRecordLost : bits);
     }
+    if (!reminders_.empty() && std::holds_alternative<Get>(call.request) &&
+        call.subject.credentials.space != kDefaultSpace)
+      return unsure_.push_back(std::move(call));
     with_object_table(target_of(call.request).kind,
                       [&](auto& object_table) { object_table.call(std::move(call), context); });
   }
@@ -160,6 +164,7 @@ class Table final : public Machine {
   void handle(const Origin& from, const Reminder& reminder, const StepContext& context) {
     if (!reminders_.finish(from, Remind::id())) return;
     for (const SpaceRange& spaces : reminder.removed) close(spaces, context);
+    for (Call& call : std::exchange(unsure_, {})) handle(Origin(call.from), std::move(call), context);
   }
 
   void handle(const Origin& from, const AttachNews& news, const StepContext& context) {
@@ -195,6 +200,7 @@ class Table final : public Machine {
   SpaceDirectory spaces_;
   KeeperJobs<Free> frees_;  // of destroyed segments' pages
   KeeperJobs<Remind> reminders_;
+  std::vector<Call> unsure_;  // look-ups in spaces that the reminder may show to be removed
 };
 
 }  // namespace

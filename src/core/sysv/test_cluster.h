@@ -27,7 +27,8 @@ struct Thread final : Waiter {
     result = std::move(ended);
     if (observer) observer();
   }
-  bool can_claim(CallId) override { return running; }
+  bool can_claim(CallId) override { return running && !handler_due; }
+  bool is_running(CallId) override { return running; }
 
   std::optional<int64_t> value() const { return result ? std::optional(result->value) : std::nullopt; }
   std::string text() const { return std::string(result->data).substr(sizeof(int64_t)); }
@@ -36,6 +37,7 @@ struct Thread final : Waiter {
   Subject subject;
   CallId call = 0;
   bool running = true;
+  bool handler_due = false;
   std::optional<Result> result;
   std::function<void()> observer;
 };
@@ -57,7 +59,7 @@ class TestCluster {
 
     void notice_deaths() {
       for (const Thread* dead : std::exchange(unnoticed, {})) {
-        caller.abandon(dead->call);
+        caller.withdraw(dead->call);
         caller.end_undo_list(dead->subject.undo, dead->subject.pid);
       }
     }

@@ -38,7 +38,7 @@ void WaitingRoom::update(const Origin& from, const Update& update, const StepCon
       if (set_back(asked, Stage::Gone)) return on_lapse(context);
       return end_if_interrupted(ticket, context);
     case Update::Verb::Resume:
-    case Update::Verb::Late:
+    case Update::Verb::Present:
       return;
   }
 }
@@ -110,8 +110,7 @@ void WaitingRoom::release_interrupted(const StepContext& context) {
       leaving_.insert(ticket);
       continue;
     }
-    on_last_chance(ticket, context);
-    if (!interrupted.has_offer()) finish(ticket, -int64_t{interrupted.call.interrupted}, {}, context);
+    finish(ticket, -int64_t{interrupted.call.interrupted}, {}, context);
   }
 }
 
@@ -161,17 +160,19 @@ void WaitingRoom::make_offer(Sleeper& sleeper, Firmness firmness, const StepCont
   sleeper.stage = Stage::Offered;
   sleeper.offer = {
       {context.step.map_version, next_ticket()}, firm, sleeper.counted, firmness == Firmness::Assured};
-  // A preview costs the head a packet. Senders sleep when a queue is overloaded, and then packets are scarce.
-  const bool sends = std::holds_alternative<Send>(sleeper.call.request);
-  if (firm || sends) return context.tell(sleeper.call.from, sleeper.call.id, sleeper.offer);
+  if (firm) return context.tell(sleeper.call.from, sleeper.call.id, sleeper.offer);
   context.step.notify_early(sleeper.call.from, encode_notice({sleeper.call.id, sleeper.offer}));
 }
 
-void WaitingRoom::finish(Ticket ticket, int64_t value, Bytes data, const StepContext& context) {
+WaitingRoom::Sleeper WaitingRoom::remove_sleeper(Ticket ticket) {
   on_leave(ticket);
-  const auto node = sleepers_.extract(ticket);
-  const Sleeper& leaving = node.mapped();
+  Sleeper leaving = std::move(sleepers_.extract(ticket).mapped());
   tickets_.erase({leaving.call.from, leaving.call.id});
+  return leaving;
+}
+
+void WaitingRoom::finish(Ticket ticket, int64_t value, Bytes data, const StepContext& context) {
+  const Sleeper leaving = remove_sleeper(ticket);
   const bool has_result = leaving.stage == Stage::Claimed && leaving.offer.firm;
   StepContext answering = context;
   answering.assured = leaving.stage == Stage::Claimed && leaving.offer.assured;

@@ -62,9 +62,6 @@ class WaitingRoom {
   // Some sleepers that were passed over can take offers again.
   virtual void on_return(const StepContext& context) = 0;
 
-  // An interrupted sleeper is about to fail, unless this makes it an offer.
-  virtual void on_last_chance(Ticket, const StepContext&) {}
-
   // Gives a sleeper, which has been removed, its result.
   virtual void answer(const Call& call, int64_t value, Bytes data, const StepContext& context) {
     context.reply(call, value, std::move(data));
@@ -83,6 +80,7 @@ class WaitingRoom {
   static SleeperStatus status_of(const Sleeper& sleeper, Awaited awaited, int64_t which, int32_t last_pid);
 
   Ticket add_sleeper(Call call, const StepContext& context);
+  Sleeper remove_sleeper(Ticket ticket);
   void make_offer(Sleeper& sleeper, Firmness firmness, const StepContext& context);
   void finish(Ticket ticket, int64_t value, Bytes data, const StepContext& context);
 

@@ -76,5 +76,135 @@ TEST_F(Withdrawal, AReceiveThatArrivesAfterItsThreadsEndTakesNothing) {
   }
 }
 
+TEST_F(Withdrawal, ASleeperWhoseHandlerIsDueSeesTheRemoval) {
+  Thread& sleeper = semop(2, -1);
+  sleeper.handler_due = true;
+  c.call(0, control(Kind::Set, set, IPC_RMID));
+  EXPECT_EQ(sleeper.value(), -EIDRM);
+}
+
+TEST_F(Withdrawal, ACallCatchesUpWithItsOfferOrSummonsBeforeItsThreadIsKilled) {
+  for (const bool sleeps : {true, false}) {
+    c.node(2).silent = !sleeps;
+    Thread& taker = semop(2, -1);
+    c.node(2).silent = true;
+    semop(0, +1);
+    c.node(2).caller.catch_up(taker.call, [&] { c.exit(taker); });
+    c.node(2).silent = false;
+    c.settle();
+    EXPECT_FALSE(taker.running);
+    EXPECT_EQ(taker.value(), 0);
+  }
+}
+
+// Each is on its way when its thread ends, and another node acts on that end first.
+class LateCall : public Withdrawal {
+ protected:
+  void overtake(Request late, const std::function<void()>& meanwhile) {
+    c.node(1).silent = true;
+    c.vanish(c.call(1, std::move(late)));
+    meanwhile();
+    c.node(1).silent = false;
+    c.settle();
+  }
+  int64_t receive_now() { return c.call(2, Receive{queue, 0, 9, IPC_NOWAIT}).value().value(); }
+};
+
+TEST_F(LateCall, ATakeGetsNoLaterPost) {
+  for (const int16_t flags : {0, IPC_NOWAIT}) {
+    overtake(Operate{set, {{0, -1, flags}}}, [&] { EXPECT_EQ(semop(0, +1).value(), 0); });
+    EXPECT_EQ(semop(2, -1, IPC_NOWAIT).value(), 0);
+  }
+}
+
+TEST_F(LateCall, ATakeGetsNothingFromALaterUndo) {
+  semop(0, +1);
+  Thread& holder = semop(2, -1, SEM_UNDO);
+  semop(1, +1);
+  semop(1, -1);
+  overtake(Operate{set, {{0, -1, 0}}}, [&] {
+    c.exit(holder);
+    c.settle();
+  });
+  EXPECT_EQ(value(), 1);
+}
+
+TEST_F(LateCall, APostOrSetvalChangesNoValueThatWasReadSince) {
+  for (const Request& late :
+       {Request(Operate{set, {{0, 1, 0}}}), Request(control(Kind::Set, set, SETVAL, 0, 5))}) {
+    overtake(late, [&] { EXPECT_EQ(value(), 0); });
+    EXPECT_EQ(value(), 0);
+  }
+}
+
+TEST_F(LateCall, APostDoesNotFollowALaterTimeOut) {
+  Thread& sleeper = semop(2, -1);
+  overtake(Operate{set, {{0, 1, 0}}}, [&] {
+    c.interrupt(sleeper, EAGAIN);
+    c.settle();
+    EXPECT_EQ(sleeper.value(), -EAGAIN);
+  });
+  EXPECT_EQ(value(), 0);
+}
+
+TEST_F(LateCall, ASendReachesNoQueueThatWasFoundEmptySince) {
+  overtake(Send{queue, 1, Bytes("late"), 0}, [&] { EXPECT_EQ(receive_now(), -ENOMSG); });
+  EXPECT_EQ(receive_now(), -ENOMSG);
+}
+
+TEST_F(LateCall, ASendDoesNotFollowALaterOne) {
+  overtake(Send{queue, 1, Bytes("late"), 0}, [&] { c.call(0, Send{queue, 1, Bytes("end"), 0}); });
+  EXPECT_EQ(receive_now(), 3);
+  EXPECT_EQ(receive_now(), -ENOMSG);
+}
+
+TEST_F(LateCall, ASendGetsNoRoomThatWasMadeSince) {
+  c.call(0, resize_queue(queue, 4));
+  c.call(1, Send{queue, 1, Bytes("full"), 0});
+  overtake(Send{queue, 1, Bytes("late"), 0},
+           [&] { EXPECT_EQ(c.call(2, Receive{queue, 0, 9, 0}).value(), 4); });
+  EXPECT_EQ(receive_now(), -ENOMSG);
+}
+
+TEST_F(LateCall, AWokenSenderKeepsItsPlaceBeforeWhatFollowsItsEnd) {
+  c.call(0, resize_queue(queue, 8));
+  c.call(0, Send{queue, 1, Bytes("12345678"), 0});
+  Thread& sender = c.call(1, Send{queue, 1, Bytes("woken"), 0});
+  c.node(1).silent = true;
+  c.call(2, Receive{queue, 0, 9, 0});
+  const ShardId home = shard_of_id(c.settings, queue);
+  c.node(1).caller.on_notice(home, c.node(1).notices.at(home).front());
+  c.vanish(sender);
+  c.call(0, Send{queue, 1, Bytes("end"), 0});
+  c.node(1).silent = false;
+  c.settle();
+  EXPECT_EQ(receive_now(), 5);
+  EXPECT_EQ(receive_now(), 3);
+}
+
+TEST_F(LateCall, OneWhoseThreadStopsWhileItWaitsForItsSaveDoesNothing) {
+  c.node(1).saving = Saving::First;
+  semop(1, +1).running = false;
+  for (const auto& saved : c.node(1).saves) saved();
+  c.settle();
+  EXPECT_EQ(value(), 0);
+}
+
+TEST_F(LateCall, ASummonsHoldsUpOthersOnlyUntilItsNodeIsSuspected) {
+  semop(0, +1);
+  Thread& taker = c.spawn(1);
+  c.begin(taker, Operate{set, {{0, -1, 0}}});
+  c.deliver();
+  c.node(1).silent = true;
+  const Thread& reader = c.call(0, control(Kind::Set, set, GETVAL));
+  EXPECT_FALSE(reader.result);
+  c.set_standing(1, Standing::Suspected);
+  c.settle();
+  EXPECT_EQ(reader.value(), 1);
+  c.node(1).silent = false;
+  c.settle();
+  EXPECT_EQ(taker.value(), 0);
+}
+
 }  // namespace
 }  // namespace keyspan::sysv

@@ -16,7 +16,6 @@ namespace keyspan::programs {
 namespace {
 
 constexpr Duration kLongestTimeout = 24h * 365 * 100;
-constexpr Duration kLongestPoll = std::chrono::nanoseconds(kPollNanoseconds);
 
 constexpr Duration kHoldStep = 200us;  // nothing rings when an shmat ends
 constexpr size_t kMostPasses = 4;
@@ -28,12 +27,6 @@ bool send_wake_signal(const Thread& thread) {
   siginfo_t info{.si_signo = kWakeSignal, .si_code = SI_QUEUE};
   info.si_value.sival_int = kWakeValue;
   return syscall(SYS_rt_tgsigqueueinfo, thread.process.host_pid, thread.host_tid, kWakeSignal, &info) == 0;
-}
-
-// Its last answer may have come back after its end, but before the agent knew of that.
-bool died_before_result(const Thread& thread) {
-  const Progress progress = thread.slot->progress.load();
-  return !thread.vouched && (progress == Progress::Done || progress == Progress::DoneWithoutSignal);
 }
 
 }  // namespace
@@ -74,10 +67,8 @@ void Dispatcher::dismiss(const Key& key) {
   }
   precedence_.end(*thread);
   truces_.end(thread->truce);
-  if (const auto changed = thread->changed; changed && died_before_result(*thread))
-    caller_.report_late(changed->kind, changed->id);
   roster_.remove(key);
-  if (call != 0) caller_.abandon(call);
+  if (call != 0) caller_.withdraw(call);
 }
 
 void Dispatcher::dismiss_all(ProcessId process) {
@@ -211,7 +202,6 @@ void Dispatcher::start(Thread& thread, Time now) {
   if (std::exchange(thread.is_new, false))
     thread.has_undo_list = proc::has_own_undo_list(thread.process.host_pid, thread.host_tid);
   thread.call = Thread::Call{.serial = ++last_serial_, .op = frame.op, .start = now};
-  const std::optional<sysv::Target> changed = std::exchange(thread.changed, std::nullopt);
   if (names_object(frame.op)) {
     precedence_.end(thread);
     thread.slot->announce({});
@@ -221,9 +211,6 @@ void Dispatcher::start(Thread& thread, Time now) {
       return call_truce_for(thread, frame.id);
     case Op::Signalled:
       truces_.end(thread.truce);
-      return finish(thread, 0);
-    case Op::Overtaken:
-      if (changed && now >= frozen_until_) caller_.report_late(changed->kind, changed->id);
       return finish(thread, 0);
     case Op::Kill:
     case Op::Sigqueue:
@@ -389,13 +376,18 @@ void Dispatcher::notice_stop(int32_t pid, std::function<void()> done) {
   }
 }
 
-bool Dispatcher::can_claim(sysv::CallId call) {
+bool Dispatcher::is_running(sysv::CallId call) {
   const auto found = calls_.find(call);
   if (found == calls_.end()) return false;
   Thread& thread = *found->second;
   const proc::Condition condition = condition_of(thread);
   if (condition == proc::Condition::Stopped) thread.call->interrupted = true;
-  if (is_replaced(thread) || !proc::is_live(condition)) return false;
+  return !is_replaced(thread) && proc::is_live(condition);
+}
+
+bool Dispatcher::can_claim(sysv::CallId call) {
+  if (!is_running(call)) return false;
+  Thread& thread = *calls_.at(call);
   // The offer may be younger than the signal, and the handler may jump past the result.
   if (thread.call->handler_due || (thread.slot->attention.load() & kHandlerDue) != 0) {
     thread.call->yields_to_handler = true;
@@ -413,7 +405,6 @@ void Dispatcher::on_result(sysv::CallId call, sysv::Result result) {
   stats_[thread.subject.credentials.uid][static_cast<size_t>(thread.call->op)].add(now - thread.call->start);
   if (thread.call->maps_ids) result.data = with_own_ids(thread.host_tid, result.data);
   if (result.created) thread.slot->frame.number = 1;
-  if (result.direct) note_change(thread, now);
   if (result.value == -EINTR && thread.call->yields_to_handler) {
     result.value = kHandleFirst;
   } else if (result.value == -EINTR && (!thread.call->interrupted || result.restarts)) {
@@ -425,17 +416,6 @@ void Dispatcher::on_result(sysv::CallId call, sysv::Result result) {
     }
   }
   finish(thread, result.value, result.data);
-}
-
-// A thread that is stopped in its sleep says so when it goes on. One that is stopped before it sleeps cannot.
-void Dispatcher::note_change(Thread& thread, Time now) {
-  const sysv::Target target = thread.call->target;
-  thread.changed = target;
-  thread.vouched = truces_.bars(thread.process.id, thread.host_tid);
-  if (now - thread.call->start > kLongestPoll && thread.slot->progress.load() == Progress::Polling &&
-      thread.probe.read() == proc::Condition::Stopped) {
-    caller_.report_late(target.kind, target.id);
-  }
 }
 
 void Dispatcher::forget_call(Thread& thread) {

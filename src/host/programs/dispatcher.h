@@ -74,6 +74,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   void give_up_sleep_checks();  // in dispatcher_states.cpp
 
   void on_result(sysv::CallId call, sysv::Result result) override;
+  bool is_running(sysv::CallId call) override;
   bool can_claim(sysv::CallId call) override;
 
   void dismiss(const Key& key);
@@ -97,7 +98,6 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   void look_for_stop(Thread& thread);
   bool may_signal(const Thread& thread) const;
   void rouse_claimants();
-  void note_change(Thread& thread, Time now);
   void forget_call(Thread& thread);
   void finish(Thread& thread, int64_t value, const Bytes& data = {});
 

@@ -26,7 +26,6 @@ Truces::Id Dispatcher::call_truce(const Signal& signal, const Thread* sender, st
     for (const Key& key : roster_.threads_of(process.id)) {
       Thread& thread = *roster_.find(key);
       if (&thread == sender || (!may_send(signal, thread) && process.pid != signal.sender)) continue;
-      thread.vouched = true;
       if (processes.empty() || processes.back() != process.id) processes.push_back(process.id);
       if (thread.call && thread.call->id != 0) calls.push_back(thread.call->id);
     }

@@ -26,22 +26,11 @@ std::string wording(const sysv::Caution& caution) {
           "use",
           caution.kind == sysv::Kind::Set ? "GETPID" : "shm_lpid", object);
     case sysv::Caution::Cause::TwoEnds:
-      return fmt::format(
-          "a process with SEM_UNDO adjustments to {} ended at about the same time as another was ended or "
-          "stopped. The values depend on which came first, and follow the order in which the news arrived",
-          object);
-    case sysv::Caution::Cause::Overtaken:
-      return fmt::format(
-          "a call on {} was overtaken by others each time that it asked which processes had ended. "
-          "It went ahead, and its answer may miss an end that came during the call",
-          object);
-    case sysv::Caution::Cause::LateCall:
       break;
   }
   return fmt::format(
-      "a thread on another node was killed or stopped during a call on {}. The call took effect, perhaps "
-      "only "
-      "afterwards",
+      "a process with SEM_UNDO adjustments to {} ended at about the same time as another was ended or "
+      "stopped. The values depend on which came first, and follow the order in which the news arrived",
       object);
 }
 

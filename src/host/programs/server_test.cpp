@@ -27,12 +27,7 @@ constexpr uint32_t kNobody = 65534;
 
 // One unreplicated shard, and no pages.
 struct LoneHome final : ShardPort, Step, sysv::PageHooks {
-  void submit(ShardId, Bytes command) override {
-    const sysv::Command decoded = sysv::decode_command(command).value_or(sysv::Ping{});
-    const auto* update = std::get_if<sysv::Update>(&decoded);
-    if (update != nullptr && update->verb == sysv::Update::Verb::Late) ++late_calls;
-    commands.push_back(std::move(command));
-  }
+  void submit(ShardId, Bytes command) override { commands.push_back(std::move(command)); }
   void notify(const Origin&, Bytes notice) override { notices.push_back(std::move(notice)); }
   void free_segment(const SegmentInfo&, std::function<void()>) override {}
 
@@ -48,7 +43,6 @@ struct LoneHome final : ShardPort, Step, sysv::PageHooks {
   std::unique_ptr<Machine> table = sysv::make_table({.settings = settings});
   sysv::Caller caller{settings, kSelf, *this, *this};
   std::vector<Bytes> commands, notices;
-  int late_calls = 0;
 };
 
 struct Client {
@@ -216,18 +210,6 @@ TEST_F(ServerTest, SeesAnExitThatRingsNoBell) {
   kill(child, SIGKILL);
   waitpid(child, nullptr, 0);
   turn();
-}
-
-TEST_F(ServerTest, AChangeIsLateIfItsThreadEndsWithoutSeeingTheResult) {
-  uint64_t image = 1;
-  Client client = greet(knock());
-  const int32_t set = call(client, {.op = Op::Semget, .flags = 0600, .size = 1});
-  for (const bool seen : {true, false}) {
-    EXPECT_EQ(call(client, {.op = Op::Semctl, .id = set, .flags = SETVAL, .value = 7}), 0);
-    if (seen) client.slot->progress = Progress::Polling;
-    client = greet(knock(), {.tid = gettid(), .image = ++image});
-    EXPECT_EQ(home_.late_calls, seen ? 0 : 1);
-  }
 }
 
 TEST_F(ServerTest, ANewImageEndsTheOldOnesSlots) {

@@ -63,7 +63,6 @@ enum class Op : uint32_t {
 
   Signalling,  // id: as for kill, on this node. Those threads are about to be ended or stopped; see Truces
   Signalled,   // follows if that gave 1
-  Overtaken,   // the thread was stopped during its last call, which succeeded
 };
 
 constexpr bool names_object(Op op) { return op <= Op::Msgrcv; }

@@ -48,13 +48,11 @@ struct Thread {
   bool cap_kill = false;
   bool has_user_namespace = false;
   bool is_new = true;
-  bool uses_objects = false;            // a shell has a slot too, for its stat and wait
-  bool has_undo_list = false;           // of its own
-  uint32_t taken = 0;                   // Slot::submitted of the last call
-  uint64_t last_intent = 0;             // see Precedence
-  uint64_t truce = 0;                   // that it has called
-  std::optional<sysv::Target> changed;  // by its last call, if that was direct
-  bool vouched = false;                 // a truce has found it alive since then
+  bool uses_objects = false;   // a shell has a slot too, for its stat and wait
+  bool has_undo_list = false;  // of its own
+  uint32_t taken = 0;          // Slot::submitted of the last call
+  uint64_t last_intent = 0;    // see Precedence
+  uint64_t truce = 0;          // that it has called
   std::optional<Call> call;
 };
 

@@ -69,7 +69,6 @@ long submit(const SystemCall& call, SignalHold& signals) {
     exchange.run();
     const long result = marshal.unpack();
     if (result == programs::kHandleFirst) return result;
-    if (result >= 0 && exchange.was_stopped()) tell_agent({.op = programs::Op::Overtaken});
     if (gets && (result == -ENOENT || seat->slot->frame.number != 0))
       review_unknown_key(call.arguments[0], signals.is_for_tracer());
     // After a stop, semop fails but the message calls start again.

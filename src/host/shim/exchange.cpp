@@ -37,7 +37,6 @@ void Exchange::run() {
 void Exchange::submit() {
   slot_.attention.store(signals_.handler_is_due() ? signal_bits(true) : 0, std::memory_order_relaxed);
   slot_.progress.store(Progress::Polling, std::memory_order_relaxed);
-  was_stopped_ = false;
   slot_.submitted.fetch_add(1);
   ring();
   while (!poll_briefly()) {
@@ -87,7 +86,6 @@ void Exchange::sleep() {
       on_signal(info);
     } else if (taken == -EINTR && is_single_threaded()) {
       // A stop. Among several threads, it may only be that another took the signal that woke this one.
-      was_stopped_ = true;
       ask_for_attention(programs::kDisturbed);
     } else if (taken == -EAGAIN) {
       signals_.act_by_default();

@@ -16,9 +16,6 @@ class Exchange {
   // Whether a signal is waiting for its handler to run.
   bool handler_is_due();
 
-  // During the last run, before its result had come.
-  bool was_stopped() const { return was_stopped_; }
-
  private:
   void submit();
   void ring();
@@ -31,7 +28,6 @@ class Exchange {
   Seat& seat_;
   programs::Slot& slot_;
   SignalHold& signals_;
-  bool was_stopped_ = false;
 };
 
 // Sends the agent a frame without data, and returns its result, or -ENOMEM if it cannot be reached.

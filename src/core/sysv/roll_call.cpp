@@ -1,0 +1,114 @@
+#include "sysv/roll_call.h"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/probe.h"
+
+namespace keyspan::sysv {
+
+const Origin& RollCall::Place::from() const {
+  return std::visit([](const auto& each) -> const Origin& { return each.from; }, held);
+}
+
+void RollCall::Marks::note(const Origin& from, Ticket arrived) {
+  if (from != by) last_of_others = std::max(last_of_others, std::min(last, arrived));
+  if (arrived <= last) return;
+  last = arrived;
+  by = from;
+}
+
+// A node sends a call only for a live thread, so what it sent before is no news to that call.
+bool RollCall::Marks::may_follow_end_of(const Call& call) const {
+  return (by == call.from && last < call.entered ? last_of_others : last) > call.alive_at;
+}
+
+void RollCall::note(Bearing bearing, const Origin& from, Ticket arrived) {
+  if (bearing == Bearing::Look || bearing == Bearing::Reset) looks_.note(from, arrived);
+  // Receives pass the line, and would have its sends summoned for ever.
+  if (bearing >= Bearing::Post || (bearing == Bearing::Vacate && line_.empty())) changes_.note(from, arrived);
+}
+
+bool RollCall::hold_call(Call& call, Bearing bearing, Ticket stamp, const StepContext& context) {
+  if (bearing <= Bearing::Vacate) return false;
+  const auto first = front(context);
+  const bool is_behind = first != line_.end() && first->stamp < call.entered;
+  const bool is_in_doubt = (bearing >= Bearing::Post && looks_.may_follow_end_of(call)) ||
+                           (bearing >= Bearing::Change && (is_behind || changes_.may_follow_end_of(call)));
+  if (is_in_doubt) {
+    summon(std::move(call), stamp, context);
+  } else if (is_behind) {
+    line_.push_back({std::move(call), stamp, std::nullopt});
+  }
+  return is_in_doubt || is_behind;
+}
+
+void RollCall::summon(Call call, Ticket stamp, const StepContext& context) {
+  KS_PROBE("sysv: a call's thread is summoned");
+  const OfferId summons{context.step.map_version, stamp};
+  context.step.notify_early(call.from, encode_notice({call.id, Summons{summons}}));
+  line_.push_back({std::move(call), stamp, summons});
+}
+
+bool RollCall::hold_interrupt(const Origin& from, const Update& interrupt, Ticket stamp,
+                              const StepContext& context) {
+  if (front(context) == line_.end()) return false;
+  line_.push_back({Inquiry::HeldCommand{from, interrupt}, stamp, std::nullopt});
+  return true;
+}
+
+Ticket RollCall::on_present(const Origin& from, const Update& answer) {
+  const auto place = find(from, answer.call);
+  if (place == line_.end() || place->summons != answer.offer) return 0;
+  place->summons.reset();
+  return std::get<Call>(place->held).alive_at = place->stamp;
+}
+
+bool RollCall::end_early(const Origin& from, const Update& update, Inquiry& inquiry,
+                         const StepContext& context) {
+  const auto place = find(from, update.call);
+  if (place == line_.end()) return false;
+  if (inquiry.end_early(std::get<Call>(place->held), update, context)) line_.erase(place);
+  return true;
+}
+
+void RollCall::expel(const Origin& origin) {
+  std::erase_if(line_, [&](const Place& place) { return place.from() == origin; });
+}
+
+std::optional<RollCall::Place> RollCall::release(absl::FunctionRef<bool(const Call&)> must_wait,
+                                                 const StepContext& context) {
+  const auto first = front(context);
+  if (first == line_.end() || first->summons) return std::nullopt;
+  if (const auto* call = std::get_if<Call>(&first->held); call != nullptr && must_wait(*call))
+    return std::nullopt;
+  Place released = std::move(*first);
+  line_.erase(first);
+  return released;
+}
+
+void RollCall::visit_calls(const StepContext& context, absl::FunctionRef<void(const Call&)> visit) const {
+  for (const Place& place : line_) {
+    if (const auto* call = std::get_if<Call>(&place.held); call != nullptr && !place.stands_aside(context))
+      visit(*call);
+  }
+}
+
+void RollCall::dismiss(const StepContext& context) const {
+  for (const Place& place : line_) {
+    if (const auto* call = std::get_if<Call>(&place.held)) context.reply(*call, removal_error(*call));
+  }
+}
+
+RollCall::Line::iterator RollCall::find(const Origin& from, CallId call) {
+  return std::ranges::find_if(line_, [&](const Place& place) {
+    const auto* held = std::get_if<Call>(&place.held);
+    return held != nullptr && held->id == call && held->from == from;
+  });
+}
+
+RollCall::Line::iterator RollCall::front(const StepContext& context) {
+  return std::ranges::find_if(line_, [&](const Place& place) { return !place.stands_aside(context); });
+}
+
+}  // namespace keyspan::sysv
