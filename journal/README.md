@@ -73,6 +73,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [futex-view-takes-address](futex-view-takes-address.md) | The shim's brief mappings took addresses that the program had freed |
 | [futex-wait-loses-page](futex-wait-loses-page.md) | A node that only waited on a futex took the page with it |
 | [futex-wait-sees-zeros](futex-wait-sees-zeros.md) | A futex wait for 0 slept on a word that was not 0 |
+| [get-never-refused](get-never-refused.md) | A creation over the limit was neither granted nor refused |
 | [group-signal-lost-at-start](group-signal-lost-at-start.md) | A signal for the process group was lost while keyspan run started |
 | [handler-runs-inside-call](handler-runs-inside-call.md) | A handler ran inside a call, which then never returned |
 | [heads-stay-beside-a-hog](heads-stay-beside-a-hog.md) | No head moved to a node on which a user was stopped for memory |
@@ -156,10 +157,11 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [tcp-block-stops-council](tcp-block-stops-council.md) | One blocked connection and one crash stopped the council |
 | [tcp-wall-never-expelled](tcp-wall-never-expelled.md) | A node whose TCP was blocked was never expelled while small calls went on |
 | [three-copies-one-crash](three-copies-one-crash.md) | With three copies on three nodes, one crash stopped every call |
-| [torn-info](torn-info.md) | MSG_INFO can give a count that was never true (open) |
+| [torn-info](torn-info.md) | MSG_INFO gave a count that was never true (open for messages) |
 | [traced-timeout-never-ends](traced-timeout-never-ends.md) | A traced program's time-outs started again at each ignored signal |
 | [tsan-dies-at-login](tsan-dies-at-login.md) | A batch task with ThreadSanitizer died before main |
 | [two-drains-hang](two-drains-hang.md) | Two drains at once left too few nodes, and both hung |
+| [two-ends-order](two-ends-order.md) | Two ends on two nodes can be applied in the wrong order (open) |
 | [two-mremaps](two-mremaps.md) | Two threads that moved attachments made the agent forget one |
 | [unkillable](unkillable.md) | SIGKILL did not end a process at a hot page |
 | [unlock-not-saved](unlock-not-saved.md) | The unlock of a wait-for-zero lock returned with its pages unsaved |

@@ -12,4 +12,5 @@ creator counts again. That happens only when another call has just made or remov
 **Test.** `Registry.NobodyIsRefusedBelowTheLimitWhileOthersCreateAndRemove`.
 
 **Cost.** A refusal takes two surveys of all shards in place of one. If the last place is granted to a node that falls
-silent, other creators keep counting until it returns or is expelled; they used to be refused.
+silent, other creators keep counting until it returns or is expelled; they used to be refused. Counting could go on for ever:
+see [get-never-refused](get-never-refused.md).

@@ -1,7 +1,5 @@
 #include "sysv/census.h"
 
-#include <absl/container/btree_set.h>
-
 #include <algorithm>
 #include <ranges>
 
@@ -35,7 +33,55 @@ Usage lasting_usage(const std::vector<Tally>& earlier, const std::vector<Tally>&
   return lasting;
 }
 
-Verdict Census::admit(const Admit& admit, WallTime now) {
+bool agree(const std::vector<Tally>& earlier, const std::vector<Tally>& later) {
+  const auto summary = [](const std::vector<Tally>& tallies) {
+    absl::btree_set<std::tuple<ShardId, Epoch, uint64_t, uint64_t>> shards;
+    for (const Tally& tally : tallies) {
+      if (tally.made.objects != 0)
+        shards.emplace(tally.shard, tally.birth, tally.made.objects, tally.usage.objects);
+    }
+    return shards;
+  };
+  return summary(earlier) == summary(later);
+}
+
+void Census::admit(const Origin& from, const Admit& admit, const StepContext& context) {
+  const Verdict::Outcome outcome = judge(admit);
+  if (outcome == Verdict::Outcome::Granted && !counters_.empty() && !counters_.contains({from, admit.call})) {
+    KS_PROBE("sysv: a creation waits for a count");
+    waiting_.emplace_back(from, admit);
+    return;
+  }
+  answer(from, admit, outcome, context);
+  if (outcome != Verdict::Outcome::Recount) end_count(from, admit.call, context);
+}
+
+void Census::begin_count(const Origin& from, CallId call, const StepContext& context) {
+  recalled_at_ = context.step.wall;
+  if (!context.suspects.contains(from)) counters_.emplace(from, call);
+}
+
+// Those who wait go on even if others still count, or counts that overlap could starve them.
+void Census::end_count(const Origin& from, CallId call, const StepContext& context) {
+  if (counters_.erase({from, call}) > 0) answer_waiting(context);
+}
+
+void Census::set_standing(const Origin& origin, Standing standing, const StepContext& context) {
+  const auto is_its = [&](const auto& entry) { return entry.first == origin; };
+  if (standing == Standing::Expelled) std::erase_if(waiting_, is_its);
+  if (standing != Standing::Trusted && absl::erase_if(counters_, is_its) > 0) answer_waiting(context);
+}
+
+void Census::dismiss(const StepContext& context) const {
+  for (const auto& [from, admit] : waiting_)
+    context.tell(from, admit.call, Verdict{Verdict::Outcome::Refused});
+}
+
+void Census::answer_waiting(const StepContext& context) {
+  for (const auto& [from, admit] : std::exchange(waiting_, {})) answer(from, admit, judge(admit), context);
+}
+
+Verdict::Outcome Census::judge(const Admit& admit) {
   if (accounts_.empty() && !ignorant_) {
     for (ShardId shard = 0; shard < shards_; ++shard)
       accounts_[shard].allowance = standard_loan(limit_, shards_);
@@ -48,20 +94,31 @@ Verdict Census::admit(const Admit& admit, WallTime now) {
   }
 
   const Usage cost{1, admit.units};
-  const Usage bound = upper_bound();
-  if (ignorant_ || !(bound + cost).fits(limit_)) {
-    KS_PROBE("sysv: the census is at a limit");
-    if (admit.recounted && !(certain + cost).fits(limit_)) return {Verdict::Outcome::Refused};
+  if (!ignorant_ && (upper_bound() + cost).fits(limit_)) return Verdict::Outcome::Granted;
+  KS_PROBE("sysv: the census is at a limit");
+  return admit.recounted && !(certain + cost).fits(limit_) ? Verdict::Outcome::Refused
+                                                           : Verdict::Outcome::Recount;
+}
+
+void Census::answer(const Origin& from, const Admit& admit, Verdict::Outcome outcome,
+                    const StepContext& context) {
+  const WallTime now = context.step.wall;
+  Verdict verdict{outcome};
+  if (outcome == Verdict::Outcome::Recount) {
     recalled_at_ = now;
-    return {Verdict::Outcome::Recount};
+    if (admit.recounted) begin_count(from, admit.call, context);
+  } else if (outcome == Verdict::Outcome::Granted) {
+    // The last quarter is never lent, so that recalls are rare until the limit is really near.
+    const Usage loan = standard_loan(limit_, shards_);
+    const Usage kept{1 + limit_.objects / 4, limit_.units / 4};
+    const bool lends = counters_.empty() &&
+                       (upper_bound() + Usage{0, admit.units} + loan + kept).fits(limit_) &&
+                       std::chrono::abs(now - recalled_at_) >= kNoLoansAfterRecall;
+    auto& grants = accounts_[admit.tallies.front().shard].grants;
+    verdict.loan =
+        grants.try_emplace(admit.ticket, Grant{admit.units, lends ? loan : Usage()}).first->second.loan;
   }
-  // The last quarter is never lent, so that recalls are rare until the limit is really near.
-  const Usage loan = standard_loan(limit_, shards_);
-  const bool lends = (bound + cost + loan + Usage{limit_.objects / 4, limit_.units / 4}).fits(limit_) &&
-                     std::chrono::abs(now - recalled_at_) >= kNoLoansAfterRecall;
-  auto& grants = accounts_[admit.tallies.front().shard].grants;
-  const auto grant = grants.try_emplace(admit.ticket, Grant{admit.units, lends ? loan : Usage()}).first;
-  return {Verdict::Outcome::Granted, grant->second.loan};
+  context.tell(from, admit.call, verdict);
 }
 
 void Census::learn(const Tally& tally) {

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "base/time.h"
-#include "sysv/protocol.h"
+#include "sysv/step_context.h"
 
 namespace keyspan::sysv {
 
@@ -14,12 +15,18 @@ Usage standard_loan(const Usage& limit, uint32_t shards);
 // different moments, but all these existed at once, between the two.
 Usage lasting_usage(const std::vector<Tally>& earlier, const std::vector<Tally>& later);
 
+// Whether no object came or went between two surveys. Each then gives the usage of one moment.
+bool agree(const std::vector<Tally>& earlier, const std::vector<Tally>& later);
+
 // Keeps one space's objects of one kind within the limits, by lending shards allowances out of them.
 //
 // It holds an upper bound on each shard's usage: the larger of the usage and the allowance in the newest
 // tally that it has seen, plus the creations and loans that it has granted and the tally does not yet cover.
 // Nobody reports removals or deaths, so nothing can leak: when the bound is at the limit, the creator recalls
 // the allowances and fetches fresh tallies, and it is refused only for objects that have existed at once.
+//
+// Others' creations can keep a count undecided for ever. So they wait here while someone counts for a second
+// time, unless its node is suspected.
 class Census {
  public:
   Census() = default;
@@ -28,10 +35,17 @@ class Census {
   Census(const Usage& limit, ShardId shards, bool ignorant)
       : limit_(limit), shards_(shards), ignorant_(ignorant) {}
 
-  // Requires at least one tally.
-  Verdict admit(const Admit& admit, WallTime now);
+  // Answers with a Verdict, now or when a count has ended. Requires at least one tally.
+  void admit(const Origin& from, const Admit& admit, const StepContext& context);
 
-  KS_FIELDS(limit_, shards_, ignorant_, recalled_at_, accounts_)
+  void begin_count(const Origin& from, CallId call, const StepContext& context);
+  void end_count(const Origin& from, CallId call, const StepContext& context);
+  void set_standing(const Origin& origin, Standing standing, const StepContext& context);
+
+  // The space is closed.
+  void dismiss(const StepContext& context) const;
+
+  KS_FIELDS(limit_, shards_, ignorant_, recalled_at_, accounts_, counters_, waiting_)
 
  private:
   struct Grant {
@@ -51,6 +65,9 @@ class Census {
     KS_FIELDS(birth, version, usage, allowance, grants)
   };
 
+  Verdict::Outcome judge(const Admit& admit);
+  void answer(const Origin& from, const Admit& admit, Verdict::Outcome outcome, const StepContext& context);
+  void answer_waiting(const StepContext& context);
   void learn(const Tally& tally);
   Usage write_off_the_lost(const std::vector<Tally>& recount);
   Usage upper_bound() const;
@@ -60,6 +77,8 @@ class Census {
   bool ignorant_ = false;
   WallTime recalled_at_;
   absl::btree_map<ShardId, Account> accounts_;  // empty until it is first asked
+  absl::btree_set<std::pair<Origin, CallId>> counters_;
+  std::vector<std::pair<Origin, Admit>> waiting_;
 };
 
 }  // namespace keyspan::sysv

@@ -135,6 +135,16 @@ struct Admit {
   KS_FIELDS(call, kind, ticket, units, tallies, recounted, space, lasting)
 };
 
+// To the census, which then grants no creation until the same is sent without `holds`. Not answered.
+struct HoldCreations {
+  CallId call = 0;
+  Kind kind = Kind::Set;
+  SpaceId space = kDefaultSpace;
+  bool holds = false;
+
+  KS_FIELDS(call, kind, space, holds)
+};
+
 struct Survey {
   CallId call = 0;
   Kind kind = Kind::Set;
@@ -204,7 +214,7 @@ struct Ping {
 };
 
 using Command = std::variant<Invoke, Update, EndUndo, Admit, Survey, Inspect, AttachNews, Freed, Answer, Ping,
-                             Swept, AskRemoved, Reminder>;
+                             Swept, AskRemoved, Reminder, HoldCreations>;
 
 // ---- Notices ----
 

@@ -188,6 +188,54 @@ TEST(Registry, NobodyIsRefusedBelowTheLimitWhileOthersCreateAndRemove) {
   }
 }
 
+// Node 1 always has one or two sets: it makes the next, and then removes the last. Node 0 is slow.
+void churn_until_answered(TestCluster& c, const Request& request,
+                          const std::function<void(const Result&)>& check) {
+  c.check_snapshots = false;
+  int32_t key = 1;
+  std::deque<int32_t> ids{make(c, Kind::Set, 5, key)};
+  Thread &worker = c.spawn(1), &asker = c.spawn(0);
+  const auto create = [&] { c.begin(worker, Get{Kind::Set, ++key, 5, IPC_CREAT | 0600}); };
+  worker.observer = [&] {
+    ASSERT_GE(worker.value(), 0);
+    if (ids.size() == 2) {
+      ids.pop_front();
+      return create();
+    }
+    ids.push_back(static_cast<int32_t>(worker.result->value));
+    c.begin(worker, control(Kind::Set, ids.front(), IPC_RMID));
+  };
+  create();
+  c.begin(asker, request);
+  while (!asker.result) {
+    ASSERT_LT(key, 2000);
+    c.node(0).silent = c.random() % 8 != 0;
+    c.deliver();
+  }
+  check(*asker.result);
+  for (const int32_t last = key + 2; key < last;) ASSERT_TRUE(c.deliver());
+}
+
+TEST(Registry, ACreationThatCannotFitIsRefusedWhileOthersComeAndGo) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    Settings settings = TestCluster::few_shards(32);
+    settings.limits.semmns = 20;
+    TestCluster c(settings, seed);
+    churn_until_answered(c, Get{Kind::Set, IPC_PRIVATE, 16, 0600},
+                         [](const Result& result) { EXPECT_EQ(result.value, -ENOSPC); });
+  }
+}
+
+TEST(Registry, InfoCountsTheObjectsOfOneMoment) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    TestCluster c(TestCluster::few_shards(32), seed);
+    churn_until_answered(c, control(Kind::Set, 0, SEM_INFO), [](const Result& result) {
+      const auto info = read_as<seminfo>(result.data);
+      EXPECT_TRUE(info.semusz == 1 || info.semusz == 2) << info.semusz;
+    });
+  }
+}
+
 TEST(Registry, InfoAndStatWalkEveryObject) {
   TestCluster c;
   std::set<int64_t> ids;

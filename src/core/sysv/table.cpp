@@ -54,6 +54,7 @@ class Table final : public Machine {
     sets_.set_standing(origin, standing, context);
     queues_.set_standing(origin, standing, context);
     segments_.set_standing(origin, standing, context);
+    for (auto& [name, census] : censuses_) census.set_standing(origin, standing, context);
     if (standing == Standing::Expelled) {
       frees_.take_back(origin);
       reminders_.take_back(origin);
@@ -122,9 +123,17 @@ class Table final : public Machine {
     if (!is_valid(admit.kind) || admit.tallies.empty()) return;
     if (closed_.contains(admit.space))
       return context.tell(from, admit.call, Verdict{Verdict::Outcome::Refused});
-    Census& census =
-        censuses_.try_emplace({admit.space, admit.kind}, make_census(admit.kind, birth_)).first->second;
-    context.tell(from, admit.call, census.admit(admit, context.step.wall));
+    census_of(admit.space, admit.kind).admit(from, admit, context);
+  }
+
+  void handle(const Origin& from, const HoldCreations& hold, const StepContext& context) {
+    if (!is_valid(hold.kind) || closed_.contains(hold.space)) return;
+    Census& census = census_of(hold.space, hold.kind);
+    hold.holds ? census.begin_count(from, hold.call, context) : census.end_count(from, hold.call, context);
+  }
+
+  Census& census_of(SpaceId space, Kind kind) {
+    return censuses_.try_emplace({space, kind}, make_census(kind, birth_)).first->second;
   }
 
   void handle(const Origin& from, const Survey& survey, const StepContext& context) {
@@ -150,6 +159,9 @@ class Table final : public Machine {
     sets_.close(spaces, context);
     queues_.close(spaces, context);
     segments_.close(spaces, context);
+    for (const auto& [name, census] : censuses_) {
+      if (spaces.contains(name.first)) census.dismiss(context);
+    }
     std::erase_if(censuses_, [&](const auto& census) { return spaces.contains(census.first.first); });
   }
 
