@@ -168,6 +168,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [usage-status](usage-status.md) | `doctor` and `keyspand` ended with 109 on bad usage |
 | [user-gets-userfaultfd](user-gets-userfaultfd.md) | Any user can get a privileged userfaultfd |
 | [user-keeps-a-page](user-keeps-a-page.md) | Any user could get a node expelled, or keep a page |
+| [user-sees-past-hidepid](user-sees-past-hidepid.md) | A node's /proc ignored hidepid |
 | [voter-in-wrong-rack](voter-in-wrong-rack.md) | A drained voter's seat went to a rack that already had one |
 | [wake-kills-agent](wake-kills-agent.md) | A futex wake between incarnations crashed the agent |
 | [wake-waits-for-lease](wake-waits-for-lease.md) | After a crash, `FUTEX_WAKE` waited for the lease |

@@ -138,7 +138,7 @@ def chosen(victims, holders):
     [
         *["agent", "warden", "agent warden", "agent warden init", "agent warden anchor", "anchor warden agent"],
         *["by cgroup", "by command line"],
-        pytest.param("agent warden init anchor", marks=pytest.mark.xfail(reason="known issue: all-holders-killed")),
+        pytest.param("agent warden init anchor", marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: all-holders-killed")),
     ],
 )
 def test_programs_that_wait_for_a_page_die_without_reading_zeros(cluster, victims):

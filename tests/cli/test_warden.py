@@ -310,7 +310,7 @@ def test_a_frozen_program_that_is_moved_out_is_killed(node, folder, mode):
     other.wait_until_running()
 
 
-@pytest.mark.xfail(reason="known issue: moved-while-frozen")
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: moved-while-frozen")
 def test_a_frozen_program_that_is_moved_out_never_runs(node, folder):
     strays = [Spinner(node, 0, folder) for _ in range(8)]
     node.tell("withhold-lease")

@@ -61,6 +61,16 @@ def test_a_stalled_write_that_keeps_running_outside_the_node(site):
     site.assert_unharmed()
 
 
+def test_a_queue_of_stalled_writes(site):
+    segment = site.rogue("c('shmget', 0, 16 * PAGE, 0o666)")
+    address = site.bystander(f"c('shmat', {segment}, 0, 0)")
+    memfd = site.rogue(f"descriptor_of({segment}, 0)")
+    site.rogue(f"[os.fork() or kernel('pwrite', {memfd}, stalled_buffer(), 2 * PAGE, 0) and os._exit(0) for _ in range(60)]")
+    time.sleep(1)
+    assert site.bystander(f"store({address} + 9 * PAGE, 5)") == 5
+    site.assert_unharmed()
+
+
 def test_an_attachment_in_shreds(site):
     site.rogue.begin("shred(60000)")
     time.sleep(2 * PAST_THE_LEASE)

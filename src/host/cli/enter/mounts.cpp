@@ -1,9 +1,12 @@
 #include <fcntl.h>
+#include <mntent.h>
 #include <sched.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 
+#include <cstring>
 #include <filesystem>
+#include <memory>
 
 #include "cli/enter/enter.h"
 #include "warden/entry_protocol.h"
@@ -25,6 +28,20 @@ void bind_read_only(const fs::path& source, const fs::path& target) {
 // The machine's later mounts, such as an automounter's, still come in. Ours do not go out.
 void stop_propagation(const char* path) {
   os::must(mount(nullptr, path, nullptr, MS_REC | MS_SLAVE, nullptr), "cannot make mounts private");
+}
+
+// Those by which the caller's /proc hides other users' processes.
+std::string privacy_options() {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"), endmntent);
+  std::string options;
+  while (const mntent* entry = table ? getmntent(table.get()) : nullptr) {
+    if (std::string_view(entry->mnt_dir) != "/proc") continue;
+    options.clear();  // a later mount covers an earlier one
+    for (const char* name : {"hidepid", "gid"}) {
+      if (const char* option = hasmntopt(entry, name)) options.append(option, strcspn(option, ",")) += ',';
+    }
+  }
+  return options;
 }
 
 }  // namespace
@@ -54,7 +71,7 @@ void mount_node_view(const Admission& admission) {
     os::must(mount(shm.c_str(), "/dev/shm", nullptr, MS_BIND, nullptr), "cannot mount the node's /dev/shm");
 
   // The kernel would show the sealed IPC namespace. The shim makes up the files of /proc/sysvipc.
-  os::must(mount("proc", "/proc", "proc", kInert, nullptr), "cannot mount /proc");
+  os::must(mount("proc", "/proc", "proc", kInert, privacy_options().c_str()), "cannot mount /proc");
   os::must(mount("none", "/proc/sysvipc", "tmpfs", kInert | MS_RDONLY, "mode=555"),
            "cannot hide /proc/sysvipc");
   for (const fs::directory_entry& limit :
