@@ -8,4 +8,6 @@ set up. The sanitizer's jumped to address 0.
 The hook now calls libc only to report a failure. It makes its own system calls, and finds its path in the loader's list. Fetching libc's
 functions with `dlsym` would not do, since they call the program's `malloc`.
 
-`test_a_task_with_functions_of_its_own_that_are_not_ready_yet` in `clients.tasks` failed before. It costs nothing.
+A dynamic musl task died there too, as in 0.4.0: musl gives a constructor no arguments, and has no `_r_debug`. The hook then uses `environ` and `dladdr`.
+
+`test_a_task_whose_libc_is_not_plain_glibc` in `clients.tasks` failed before, both ways. It costs nothing.

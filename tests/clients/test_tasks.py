@@ -1,5 +1,6 @@
 """A batch task has the LD_PRELOAD of the program that submitted it, and no `keyspan run`."""
 
+import pytest
 from localcluster import run_checked
 
 EARLY_CALLER = """
@@ -32,8 +33,9 @@ def test_a_loader_keeps_its_arguments(cluster):
     assert run_as_task(cluster, "printf", "%s", *["x" * 100_000] * 3) == "x" * 300_000
 
 
-def test_a_task_with_functions_of_its_own_that_are_not_ready_yet(cluster, key, tmp_path):
+@pytest.mark.parametrize("compiler", ["gcc -fsanitize=thread -static-libtsan", "musl-gcc"], ids=["sanitizer", "musl"])
+def test_a_task_whose_libc_is_not_plain_glibc(cluster, key, tmp_path, compiler):
     source = f"#include <stdio.h>\n#include <sys/sem.h>\nint main(void) {{ return printf(\"%d\", semget({key}, 1, 01600)) < 0; }}"
-    run_checked(["gcc", "-fsanitize=thread", "-static-libtsan", "-xc", "-", "-o", tmp_path / "task"], input=source)
+    run_checked([*compiler.split(), "-xc", "-", "-o", tmp_path / "task"], input=source)
     made = cluster.run(1, ["perl", "-e", f"print 0 + semget({key}, 1, 01600)"]).stdout
     assert run_as_task(cluster, tmp_path / "task", launcher=["setarch", "-R"]) == made

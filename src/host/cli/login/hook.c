@@ -4,6 +4,7 @@
 
 #include <err.h>
 #include <fcntl.h>
+#include <unistd.h>
 
 #include "early.h"
 #include "restart.h"
@@ -50,10 +51,12 @@ static char** original_arguments(void) {
   return words;
 }
 
-// It runs before every other library's constructor, and so before libc's has set `environ`.
+// It runs before every other library's constructor, and so before glibc's has set `environ`. musl has set
+// it, and passes no arguments.
 __attribute__((constructor)) static void start_again(int argc __attribute__((unused)),
                                                      char** argv __attribute__((unused)),
                                                      char** environment) {
+  if (environ != NULL) environment = environ;
   char program[PATH_MAX];
   const char* keyspan = find_keyspan();
   if (keyspan == NULL || !read_link("/proc/self/exe", program))

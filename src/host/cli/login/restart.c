@@ -1,11 +1,16 @@
 #include "restart.h"
 
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <link.h>
 
 #include "early.h"
 
+#pragma weak _r_debug  // musl has none
+
 const char* own_library(void) {
+  Dl_info self;
+  if (&_r_debug == NULL) return dladdr((void*)own_library, &self) != 0 ? self.dli_fname : "";
   const struct link_map* object = _r_debug.r_map;
   while (object->l_ld != _DYNAMIC) object = object->l_next;
   return object->l_name;
