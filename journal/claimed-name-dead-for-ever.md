@@ -10,5 +10,11 @@ and `sem_unlink` frees the name from any node. The question travels as a signal 
 
 `test_a_name_that_was_a_dead_nodes_can_be_freed_anywhere` in `clients.named_semaphores` failed before.
 
+## A file can outlive its claim
+Reading the fix showed a way to two semaphores. A machine keeps its file when its agent restarts, and when the claim's key space is removed.
+libc opened that file unseen, while another node made a new one. So the file now has the sticky bit as a mark, and whoever opens it claims
+the name again. That takes it back from a dead node, and gives ELOOP if a living one has it. Two more tests there failed before:
+`test_a_file_that_outlives_its_claim_makes_no_second_semaphore` and `test_a_machine_that_still_has_the_file_takes_a_dead_nodes_name_back`.
+
 ## Cost
-One more field in a signal between nodes, and a round trip for each refusal.
+Each `sem_open` of such a file makes four calls to the cluster. One more field in a signal between nodes, and a round trip for each refusal.

@@ -8,4 +8,4 @@ now claims the path in the cluster, and the file's unlink drops the claim. As on
 `test_a_musl_program_makes_no_second_semaphore` in `clients.named_semaphores` failed before.
 
 ## Cost
-A dynamic program without the shim visits it for each link and unlink in `/dev/shm`. Unlinking a missing file there asks the cluster.
+A dynamic program without the shim visits it for each link, unlink and `shm_open` in `/dev/shm`. Unlinking a missing file there asks the cluster.

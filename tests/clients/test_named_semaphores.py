@@ -293,6 +293,28 @@ def test_a_musl_programs_posix_memory_is_each_nodes(cluster, name, musl):
     assert [answers(cluster, node, f"unlink:{name}", program=musl) for node in range(3)] == [["0"], ["0"], ["ENOENT"]]
 
 
+@pytest.mark.parametrize("maker, opener", [("unloaded", "unloaded"), ("unloaded", "preloaded"), ("musl", "musl")])
+def test_a_file_that_outlives_its_claim_makes_no_second_semaphore(cluster, key, name, unloaded, musl, maker, opener):
+    def create(space, node, kind):
+        program = {"unloaded": unloaded, "preloaded": USER, "musl": musl}[kind]
+        return cluster.keyspan("run", "--node", node, "--space", f"{space}-{key}", "--", program, f"open:{name}:c:0600:1").stdout.strip()
+
+    assert create("first", 0, maker) == "0"
+    assert [create("second", 0, opener), create("second", 1, opener)] == ["0", "ELOOP"]
+    assert [create("third", 2, opener), create("third", 0, opener)] == ["0", "ELOOP"]
+
+
+def test_a_machine_that_still_has_the_file_takes_a_dead_nodes_name_back(name, unloaded, tmp_path):
+    create, file = f"open:{name}:c:0600:1", f"/dev/shm/sem.{name[1:]}"
+    with LocalCluster(nodes=3) as cluster:
+        assert answers(cluster, 2, create, "try", program=unloaded) == ["0", "0"]
+        cluster.run(2, ["cp", "-p", file, tmp_path / "kept"])
+        cluster.drill("crash", 2)
+        cluster.run(1, ["cp", "-p", tmp_path / "kept", file])  # as if this were that machine, with a new agent
+        assert answers(cluster, 1, create, "try", program=unloaded) == ["0", "EAGAIN"]
+        assert cluster.run(0, [unloaded, create, f"unlink:{name}"]).stdout.split() == ["ELOOP"] * 2
+
+
 def test_a_name_that_was_a_dead_nodes_can_be_freed_anywhere(name, unloaded, musl):
     create = f"open:{name}:c:0600:1"
     with LocalCluster(nodes=3) as cluster:

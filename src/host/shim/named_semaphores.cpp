@@ -12,19 +12,18 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <atomic>
 #include <climits>
 #include <cstdlib>
 #include <cstring>
 #include <utility>
 
+#include "shim/claimed_files.h"
 #include "shim/descriptors.h"
 #include "shim/kernel.h"
 #include "shim/loaded_object.h"
 #include "shim/local_locks.h"
 #include "shim/next.h"
-#include "shim/own_memory.h"
 #include "shim/process_lock.h"
 #include "shim/seat.h"
 #include "shim/semaphore_segment.h"
@@ -54,6 +53,8 @@ class LocalFile {
 
   // Without its slash. Empty if libc will refuse it.
   std::string_view name() const { return name_; }
+
+  const char* path() const { return path_; }
 
   bool is_semaphore() const { return type() == S_IFREG; }
 
@@ -127,10 +128,7 @@ class OpenSemaphores {
 
 constinit OpenSemaphores open_semaphores;
 
-// Not so in a nested namespace or a jail, where there can be no segment either.
-bool may_use_cluster() { return declared_lock_scope() != LockScope::Local && !is_beyond_cluster(); }
-
-bool may_use_cluster(const LocalFile& file) { return !file.name().empty() && may_use_cluster(); }
+bool may_use_cluster(const LocalFile& file) { return !file.name().empty() && names_may_span_nodes(); }
 
 // Code that maps memory and never attaches a segment has its data on each machine, and wants a semaphore on
 // each.
@@ -200,41 +198,19 @@ std::optional<long> unlink_on_cluster(const LocalFile& file) {
   return result;
 }
 
-bool is_musls_draft(uintptr_t path) {
-  constexpr std::string_view kDraft = "/dev/shm/tmp-";
-  std::array<char, kDraft.size()> start{};
-  return OwnMemory().read(path, start.data(), start.size()) && std::ranges::equal(start, kDraft);
-}
-
-// musl's files have no prefix, so only their making and their size tell them from shm_open's. They are not
-// glibc's semaphores of the same names, so each is claimed by its whole path.
-std::optional<long> musl_file_call(const programs::SystemCall& call, const char* path) {
-  const SemaphoreSegment segment(path);
-  struct stat file{};
-  const long found = marked(SYS_lstat, path, &file);
-  if (call.number == SYS_link) {
-    if (found != -ENOENT || !is_musls_draft(call.arguments[0]) || !may_use_cluster()) return std::nullopt;
-    if (const long error = segment.claim(); error != 0) return error;
-  } else if (found == -ENOENT) {
-    if (may_use_cluster()) return segment.remove();
-  } else if (S_ISREG(file.st_mode) && file.st_size == sizeof(sem_t) && may_use_cluster()) {
-    segment.drop_claim();
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 std::optional<long> semaphore_file_call(const programs::SystemCall& call) {
-  const auto* path = reinterpret_cast<const char*>(linked_path(call));
+  const auto* path = reinterpret_cast<const char*>(semaphore_path(call));
   if (!std::string_view(path).starts_with(kSemaphorePrefix)) return musl_file_call(call, path);
   const LocalFile file(path + sizeof(kSemaphorePrefix) - 1);
   if (call.number == SYS_unlink) return unlink_on_cluster(file);
-  if (belongs_to_open_mpi(file) || !may_use_cluster(file) || file.is_semaphore()) return std::nullopt;
-  const long error = SemaphoreSegment(file.name()).claim();
-  if (error != 0) return error;
-  file.unmark();  // the cluster's semaphore of that name is gone
-  return std::nullopt;
+  if (belongs_to_open_mpi(file) || !may_use_cluster(file)) return std::nullopt;
+  if (call.number != SYS_link) return refusal_to_open(path, file.name());
+  if (file.is_semaphore()) return std::nullopt;
+  const std::optional<long> refusal = refusal_to_link(call.arguments[0], file.name());
+  if (!refusal) file.unmark();  // the cluster's semaphore of that name is gone
+  return refusal;
 }
 
 // The last two are in registers, so they are harmless to read when they were not passed.
@@ -243,7 +219,12 @@ KS_REPLACE(sem_t*, sem_open, const char* name, int flags, mode_t mode, unsigned 
   const bool creates = (flags & O_CREAT) != 0;
   if (belongs_to_open_mpi(file)) return next_sem_open.get()(name, flags, mode, value);
   if (declared_lock_scope() == LockScope::Local) file.unmark();
-  if (!may_use_cluster(file) || file.is_semaphore()) return open_on_machine(name, flags, mode, value);
+  if (!may_use_cluster(file)) return open_on_machine(name, flags, mode, value);
+  if (file.is_semaphore()) {
+    if (creates && (flags & O_EXCL) != 0) return fail(-EEXIST);
+    const std::optional<long> refusal = refusal_to_open(file.path(), file.name());
+    return refusal ? fail(*refusal) : open_on_machine(name, flags, mode, value);
+  }
   // Each kind of creator looks for the other's semaphore last, so that racing ones end up with the same.
   if (creates && shares_within_machine(__builtin_return_address(0))) {
     file.unmark();

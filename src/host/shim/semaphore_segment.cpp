@@ -87,7 +87,6 @@ long refuse_split() {
   return -ELOOP;
 }
 
-// The name is not simply taken over, since a machine whose agent has restarted still has the file.
 long refuse(Holder holder) { return holder == Holder::Gone ? refuse_lost() : refuse_split(); }
 
 }  // namespace
@@ -176,13 +175,15 @@ long SemaphoreSegment::remove() const {
   return claim < 0 || holder_of(claim) != Holder::Another ? unlink_segment(claim) : refuse_split();
 }
 
-long SemaphoreSegment::claim() const {
+long SemaphoreSegment::claim(File file) const {
   for (;;) {
     const long made = get(claim_size(), IPC_CREAT | IPC_EXCL | kOwnerAccess | S_IRGRP | S_IROTH);
     if (made != -EEXIST) return std::min(made, 0L);
     if (const long id = find(claim_size()); id != -ENOENT) {
       const Holder holder = holder_of(id);
-      return holder == Holder::ThisNode ? 0 : refuse(holder);
+      if (holder == Holder::ThisNode) return 0;
+      if (holder == Holder::Another || file == File::New) return refuse(holder);
+      if (const long error = unlink_segment(id); error != 0 && error != -ENOENT) return refuse_lost();
     }
   }
 }

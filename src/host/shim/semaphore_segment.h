@@ -19,6 +19,8 @@ class SemaphoreSegment {
     sem_t* semaphore = nullptr;
   };
 
+  enum class File { New, Kept };
+
   explicit SemaphoreSegment(std::string_view name);
 
   // True also if the cluster cannot be asked.
@@ -32,8 +34,9 @@ class SemaphoreSegment {
   long remove() const;
 
   // For a semaphore that libc makes on this machine, though it is meant for the cluster: takes its key with a
-  // segment of another size, so that no other node makes a second one.
-  long claim() const;
+  // segment of another size, so that no other node makes a second one. Only a kept file takes over from a
+  // dead node.
+  long claim(File file) const;
   void drop_claim() const;
 
  private:

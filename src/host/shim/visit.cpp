@@ -76,6 +76,8 @@ std::optional<long> before(Visit& visit) {
     case SYS_dup2:
     case SYS_dup3:
       return duplicate(call);
+    case SYS_open:
+    case SYS_openat:
     case SYS_link:
     case SYS_unlink:
       return semaphore_file_call(call);

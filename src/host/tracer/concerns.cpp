@@ -61,10 +61,10 @@ bool may_map_local_lock(const programs::SystemCall& call, const Space* space) {
 bool may_name_semaphore(pid_t thread, const programs::SystemCall& call, const Space* space) {
   constexpr std::string_view kPrefix = shim::kSemaphoreFolder;
   std::array<char, kPrefix.size()> start{};
-  return space != nullptr && space->is_resident() &&
-         peek(thread, shim::linked_path(call), start.data(), start.size()) &&
-         std::ranges::equal(start, kPrefix) && has_loader(thread) &&
-         variable_of(thread, "KEYSPAN_LOCKS") != "local";
+  const uintptr_t path = shim::semaphore_path(call);
+  return path != 0 && space != nullptr && space->is_resident() &&
+         peek(thread, path, start.data(), start.size()) && std::ranges::equal(start, kPrefix) &&
+         has_loader(thread) && variable_of(thread, "KEYSPAN_LOCKS") != "local";
 }
 
 bool may_disturb_segments(const programs::SystemCall& call) {
@@ -96,7 +96,8 @@ bool may_disturb_segments(const programs::SystemCall& call) {
 
 Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* space) {
   // Only a stop at its entry tells an open that slept from one that waited in the filter.
-  if (shim::looks_at_path(call.number)) return {.after = !is_plain_look(thread, call)};
+  if (shim::looks_at_path(call.number))
+    return {.before = may_name_semaphore(thread, call, space), .after = !is_plain_look(thread, call)};
   // A thread in a System V call can take the signal that woke this one, which would then not stop.
   if (is_reported_wait(call.number)) {
     if (space == nullptr || !space->is_shared() || !space->uses_system_v()) return {};
