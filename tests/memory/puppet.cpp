@@ -84,11 +84,13 @@ long await_message(long, long) {
   return 0;
 }
 
-// Leaves a thread asleep on a word of a second attachment. It answers when it wakes.
-long sleep_in_second_view(long page, long id) {
+// Leaves a thread asleep on the first word of a second attachment. It answers when it wakes.
+long sleep_in_second_view(long through_libc, long id) {
   second_view = static_cast<char*>(shmat(static_cast<int>(id), nullptr, 0));
   std::thread([=] {
-    std::cout << raw(SYS_futex, second_view + page * kPage, FUTEX_WAIT, 0, nullptr) << '\n';
+    std::cout << (through_libc != 0 ? syscall(SYS_futex, second_view, FUTEX_WAIT, 0, nullptr)
+                                    : raw(SYS_futex, second_view, FUTEX_WAIT, 0, nullptr))
+              << '\n';
   }).detach();
   return 0;
 }

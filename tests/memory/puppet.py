@@ -48,8 +48,8 @@ class Puppet:
         self._errors.seek(0)
         return self._errors.read()
 
-    def leave_a_thread_asleep(self):
+    def leave_a_thread_asleep(self, through_libc=False):
         """It sleeps on the first word of a second attachment, and answers when it wakes."""
-        assert self.ask("sleep-in-second-view", 0, self.id) == 0
+        assert self.ask("sleep-in-second-view", int(through_libc), self.id) == 0
         threads = Path(f"/proc/{host_pid(self.process, BIN / 'memory_puppet')}/task")
         eventually(lambda: any("futex" in (thread / "wchan").read_text() for thread in threads.iterdir()))

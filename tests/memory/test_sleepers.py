@@ -46,11 +46,11 @@ def test_a_wake_outlasts_a_sleeper_on_a_dead_machine(cluster):
 
 
 @pytest.mark.parametrize("change", ["move-second-view", "detach-second-view", "detach-both-views"])
-@pytest.mark.parametrize("machines", [BareKernel, LocalCluster])
-def test_a_sleeper_wakes_after_its_attachment_has_gone(machines, change):
+@pytest.mark.parametrize(("machines", "through_libc"), [(BareKernel, False), (LocalCluster, False), (LocalCluster, True)])
+def test_a_sleeper_wakes_after_its_attachment_has_gone(machines, through_libc, change):
     with machines(3) as made:
         sleeper, waker = Puppet(made, 0), Puppet(made, 1)
-        sleeper.leave_a_thread_asleep()
+        sleeper.leave_a_thread_asleep(through_libc)
         assert sleeper.ask(change, 0) == 0
         assert waker.ask("store", 1, 1) == 1
         assert waker.ask("load", 0) == 0
