@@ -20,7 +20,7 @@ An empty cgroup stays on the machine.
 
 ## What is still open: all-holders-killed
 
-SIGKILL to all four by pid opens the gap again. The same test shows it, as an expected failure. Closing it takes a holder that SIGKILL cannot end before the programs, and none was found:
+SIGKILL to all four by pid opens the gap again. The same test shows it, as an expected failure, though the race is lost in only about five runs of six. Closing it takes a holder that SIGKILL cannot end before the programs, and none was found:
 
 | Holder | Why not |
 |---|---|

@@ -157,6 +157,8 @@ def test_programs_that_wait_for_a_page_die_without_reading_zeros(cluster, victim
     for reader in readers:
         os.write(reader.stdin.fileno(), b"x")
     time.sleep(0.2)
+    for pid in [*programs, program_of(hog)]:
+        os.sched_setscheduler(pid, os.SCHED_FIFO, os.sched_param(1))
     for victim in doomed:
         with contextlib.suppress(ProcessLookupError):
             signal.pidfd_send_signal(victim, signal.SIGKILL)
