@@ -140,6 +140,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [sleeper-starves](sleeper-starves.md) | A sleeper on a mutex starved while another node had takers |
 | [slow-exit](slow-exit.md) | A release went ahead unsaved while another process was slow to exit |
 | [slow-fill](slow-fill.md) | A slowly filled buffer was taken for a private run |
+| [slow-link-expels](slow-link-expels.md) | A node with a slow uplink was expelled as unreachable |
 | [spin-livelock](spin-livelock.md) | A spin lock never reached another node if its holder locked again at once |
 | [stale-after-accept-loss](stale-after-accept-loss.md) | A node that was behind with the map read old data after a recovery |
 | [static-fork-hangs](static-fork-hangs.md) | A static program's child never ran |
@@ -173,6 +174,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [wake-kills-agent](wake-kills-agent.md) | A futex wake between incarnations crashed the agent |
 | [wake-waits-for-lease](wake-waits-for-lease.md) | After a crash, `FUTEX_WAKE` waited for the lease |
 | [wake-wide-sleepers](wake-wide-sleepers.md) | One post to thousands of wide semops hung an agent |
+| [walled-newcomer](walled-newcomer.md) | A machine that joined with its TCP blocked stalled every job, again and again |
 | [walled-node-gets-shards](walled-node-gets-shards.md) | A node whose TCP was blocked was expelled, and then given shards again |
 | [walled-node-keeps-old-map](walled-node-keeps-old-map.md) | A node that no connection reached kept its lease on an old map |
 | [warden-stopped-while-frozen](warden-stopped-while-frozen.md) | A warden that was stopped during a freeze left its programs frozen for ever |

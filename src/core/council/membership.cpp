@@ -168,9 +168,11 @@ std::optional<Member> Membership::review(NodeId node, Member member, Contact& co
   member.draining |= to_drain_.contains(node);
   member.forgotten = contact.forgotten;
 
-  // One that still asks for its lease has not had the map that expelled it, and could take no shard.
+  // One that still asks for its lease, or has no map, has missed the map that expelled it, and could take no
+  // shard.
   const bool unaware =
-      !contact.hello || (member.incarnation == kNoIncarnation && contact.hello->renew != kNoIncarnation);
+      !contact.hello || (member.incarnation == kNoIncarnation &&
+                         (contact.hello->renew != kNoIncarnation || contact.hello->version == 0));
   const bool suspected = contact.silent || !in_favour(contact) || (member.suspected && unaware);
   if (suspected && !member.suspected) {
     spdlog::warn("council: {} is suspected: {}", member.name,

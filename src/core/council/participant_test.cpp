@@ -210,6 +210,20 @@ TEST_P(Council, AnExpelledNodeThatCannotGetTheMapIsGivenNoShards) {
   EXPECT_TRUE(cluster.settles());
 }
 
+TEST_P(Council, ANewcomerThatCannotGetTheMapIsExpelledOnlyOnce) {
+  TestCluster& cluster = boot();
+  const ClusterMap& map = cluster.agent(0).map();
+  cluster.deaf_to_maps = 4;
+  cluster.restart(4);
+  cluster.run(40s);
+  const MapVersion version = map.version;
+  cluster.run(60s);
+  EXPECT_EQ(map.version, version);
+  EXPECT_FALSE(depends_on(map, cluster.agent(4).id));
+  cluster.deaf_to_maps.reset();
+  EXPECT_TRUE(cluster.settles());
+}
+
 TEST_P(Council, AHungDiskAndACrashDoNotStopTheCouncil) {
   TestCluster& cluster = boot();
   const int hung = static_cast<int>(cluster.draw(3));

@@ -129,7 +129,9 @@ void Links::send_frames(Peer& peer, Lane lane, const Address& hop) {
   } else {
     paths_.note_sharing(peer.relay, lane);
   }
-  while (std::optional<Piece> piece = channel.out.take()) {
+  // Only a whole piece shows progress, so a stream that stood still may be slow rather than blocked.
+  const size_t most = channel.patience > 0s ? OutStream::kRetriedPiece : OutStream::kMaxPiece;
+  while (std::optional<Piece> piece = channel.out.take(most)) {
     channel.framed = piece->offset + piece->bytes.size();
     const bool doubts = std::exchange(channel.doubts_relay, false);
     network_.send(hop, lane,

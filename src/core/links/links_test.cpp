@@ -359,6 +359,25 @@ TEST_F(LinksTest, ReportsPeersThatNoConnectionReachesThoughSmallCallsDo) {
   EXPECT_EQ(ends_.at(1).unreachable, peers);
 }
 
+// Node 1 gets 100 KB through in each 2 s, which is how long a link waits before it drops the connection.
+TEST_F(LinksTest, ASlowConnectionIsNotTakenForABlockedOne) {
+  meet();
+  size_t room = 0;
+  drops_frame_ = [&](uint32_t from, uint32_t, const Bytes& frame) {
+    if (from != 1) return false;
+    const bool too_late = frame.size() > room;
+    room = too_late ? 0 : room - frame.size();
+    return too_late;
+  };
+  send(1'000'000);
+  for (int turn = 0; turn < 30; ++turn) {
+    room = 100'000;
+    run(2s);
+  }
+  EXPECT_TRUE(all_arrived());
+  EXPECT_TRUE(ends_.at(1).unreachable.empty());
+}
+
 TEST_F(LinksTest, ReportsAnUnsuspectedPeerThatHasNoIncarnation) {
   map_.members[2].incarnation = kNoIncarnation;
   cuts_ = {{1, 2}, {3, 2}};

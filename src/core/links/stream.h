@@ -30,6 +30,7 @@ struct Piece {
 class OutStream {
  public:
   static constexpr size_t kMaxPiece = size_t{256} << 10;
+  static constexpr size_t kRetriedPiece = size_t{16} << 10;
   static constexpr size_t kWindow = size_t{8} << 20;
 
   void write(const Bytes& message);
