@@ -27,12 +27,9 @@ def test_calls_stay_right_on_a_lossy_network(scenario, network):
     assert "packets 0 " not in run_checked([*nft, "list table ip lossy"]).stdout
 
 
-RELAY = """$| = 1; @queues = map msgget($_, 0), @ARGV; $text = pack "l!", 1;
-msgsnd $queues[0], $text, 0; print "ready\\n";
-for ($at = 0; ; $at = $next) {
-    $next = ($at + 1) % @queues;
-    msgsnd $queues[$next], $text, 0 and msgrcv $queues[$at], $got, 0, 0, 0 or die;
-}"""
+MOVER = """$| = 1; ($from, $to) = map msgget($_, 0), @ARGV; $text = pack "l!", 1;
+msgsnd $from, $text, 0; print "ready\\n";
+<STDIN>; msgsnd $to, $text, 0 and msgrcv $from, $got, 0, 0, 0 or die;"""
 WATCH = """import ctypes, sys
 info = (ctypes.c_int * 8)()
 for line in sys.stdin:
@@ -42,20 +39,20 @@ for line in sys.stdin:
 
 @pytest.mark.xfail(raises=AssertionError, reason="known issue: torn-info")
 def test_msg_info_counts_the_messages_of_one_moment(make_cluster):
-    """One or two messages go round queues that node 0 has no copy of. Node 0 counts them, and reaches node 2 late."""
+    """Node 0 counts, and reaches node 2 late. Meanwhile a queue on node 1 gets a message, and then one on node 2 loses its own."""
     cluster = make_cluster(nodes=4)
-    cluster.run(1, ["perl", "-e", "msgget $_, 01600 for 1..64"])
-    keys = [str(found["key"]) for found in cluster.ask_agent(0, "objects")["objects"] if "node0" not in found["chain"]]
-    relay = cluster.start(1, ["perl", "-e", RELAY, *keys], stdout=subprocess.PIPE)
-    relay.stdout.readline()
-    watch = cluster.start(0, [sys.executable, "-c", WATCH], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-    for _ in range(40):
-        cluster.drill("cut", 0, "--from", 2)
-        print(file=watch.stdin, flush=True)
-        time.sleep(0.05)
-        cluster.drill("heal")
-        if (messages := int(watch.stdout.readline())) not in (1, 2):
-            break
-    relay.terminate()
-    watch.terminate()
-    assert messages in (1, 2)
+    cluster.run(1, ["perl", "-e", "msgget $_, 01600 for 1..200"])
+    queues = [found for found in cluster.ask_agent(0, "objects")["objects"] if "node0" not in found["chain"]]
+    keys = [next(str(found["key"]) for found in queues if found["chain"][0] == head) for head in ("node2", "node1")]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    mover = cluster.start(3, ["perl", "-e", MOVER, *keys], **pipes)
+    watch = cluster.start(0, [sys.executable, "-c", WATCH], **pipes)
+    print(file=watch.stdin, flush=True)
+    mover.stdout.readline()
+    watch.stdout.readline()
+    cluster.drill("cut", 0, "--from", 2)
+    print(file=watch.stdin, flush=True)
+    time.sleep(0.05)
+    mover.communicate("\n")
+    cluster.drill("heal")
+    assert int(watch.communicate()[0]) in (1, 2)
