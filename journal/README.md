@@ -160,6 +160,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [three-copies-one-crash](three-copies-one-crash.md) | With three copies on three nodes, one crash stopped every call |
 | [torn-info](torn-info.md) | MSG_INFO gave a count that was never true (open for messages) |
 | [traced-timeout-never-ends](traced-timeout-never-ends.md) | A traced program's time-outs started again at each ignored signal |
+| [trylock-starves](trylock-starves.md) | A try-lock never returned while others' time-outs went off |
 | [tsan-dies-at-login](tsan-dies-at-login.md) | A batch task with ThreadSanitizer died before main |
 | [two-drains-hang](two-drains-hang.md) | Two drains at once left too few nodes, and both hung |
 | [two-ends-order](two-ends-order.md) | Two ends on two nodes can be applied in the wrong order (open) |

@@ -67,18 +67,28 @@ bool Inquiry::end_early(Call& call, const Update& update, const StepContext& con
   return false;
 }
 
-bool Inquiry::hold_behind_barrier(Call& call, const StepContext& context) {
+const Inquiry::Hearing* Inquiry::barrier_before(int32_t object, Ticket entered,
+                                                const StepContext& context) const {
   const auto is_suspect = [&](const Witness& witness) { return context.suspects.contains(witness.origin); };
   const auto barrier = std::ranges::find_if(hearings_, [&](const Hearing& hearing) {
     const auto* held = std::get_if<Call>(&hearing.held);
-    return held != nullptr && hearing.binding && held->hearings > 1 && hearing.arrived < call.arrived &&
-           slot_of(target_of(held->request).id) == slot_of(target_of(call.request).id) &&
+    return held != nullptr && hearing.binding && held->hearings > 1 && held->entered < entered &&
+           slot_of(target_of(held->request).id) == slot_of(object) &&
            std::ranges::none_of(hearing.awaited, is_suspect);
   });
-  if (barrier == hearings_.end()) return false;
+  return barrier == hearings_.end() ? nullptr : &*barrier;
+}
+
+void Inquiry::hold_behind(const Hearing& barrier, Held held) {
   KS_PROBE("sysv: a call waits behind another's hearing");
-  hearings_.push_back({std::move(call), barrier->awaited, barrier->arrived, false});
-  return true;
+  hearings_.push_back({std::move(held), barrier.awaited, barrier.arrived, false});
+}
+
+bool Inquiry::bar_interrupt(const HeldCommand& interrupt, const StepContext& context) {
+  const Hearing* barrier =
+      barrier_before(std::get<Update>(interrupt.command).object, interrupt.entered, context);
+  if (barrier != nullptr) hold_behind(*barrier, interrupt);
+  return barrier != nullptr;
 }
 
 void Inquiry::on_answer(const Origin& from, const Answer& answer, const StepContext& context) {
@@ -117,6 +127,9 @@ std::vector<Inquiry::Held> Inquiry::release(const StepContext& context) {
     released.push_back(std::move(hearing->held));
     hearing = hearings_.erase(hearing);
   }
+  std::ranges::sort(released, {}, [](const Held& held) {
+    return std::visit([](const auto& each) { return each.entered; }, held);
+  });
   return released;
 }
 

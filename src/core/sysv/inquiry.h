@@ -43,15 +43,17 @@ struct RunOrder {
 //
 // A witness has one question open at a time, and all that arrives meanwhile shares the next.
 //
-// A call that others have overtaken is heard again, as often as that takes. It then bars later calls, unless
-// a witness is suspected, so the ends that can overtake it run out. Only forks cannot be barred.
+// A call that others have overtaken is heard again, as often as that takes. It then bars later calls and
+// interrupts, unless a witness is suspected, so the ends that can overtake it run out. Only forks cannot be
+// barred.
 class Inquiry {
  public:
   struct HeldCommand {
     Origin from;
     std::variant<Update, Survey> command;
+    Ticket entered = 0;  // as Call's
 
-    KS_FIELDS(from, command)
+    KS_FIELDS(from, command, entered)
   };
   using Held = std::variant<Call, HeldCommand>;
 
@@ -67,7 +69,8 @@ class Inquiry {
   // Returns how many more questions that takes.
   uint32_t ask(const Demand& demand, Ticket arrived, const StepContext& context);
 
-  // These two are true if it must wait for witnesses, and then take it.
+  // These three are true if it must wait for witnesses, and then take it.
+  bool bar_interrupt(const HeldCommand& interrupt, const StepContext& context);
   bool hold_command(HeldCommand command, Demand demand, const StepContext& context);
   template <class Object>
   bool hold_call(Object& object, const RunOrder& order, Call& call, const StepContext& context);
@@ -105,7 +108,8 @@ class Inquiry {
   };
 
   uint32_t hold(Held held, Demand demand, Ticket arrived, const StepContext& context);  // as ask
-  bool hold_behind_barrier(Call& call, const StepContext& context);                     // takes it, if true
+  const Hearing* barrier_before(int32_t object, Ticket entered, const StepContext& context) const;
+  void hold_behind(const Hearing& barrier, Held held);
   void put_question(const Witness& witness, Testimony& testimony, const StepContext& context) const;
 
   Ticket clock_ = 0;
@@ -116,7 +120,11 @@ class Inquiry {
 template <class Object>
 bool Inquiry::hold_call(Object& object, const RunOrder& order, Call& call, const StepContext& context) {
   const bool can_be_barred = Object::kKind == Kind::Set || std::holds_alternative<Attach>(call.request);
-  if (can_be_barred && hold_behind_barrier(call, context)) return true;
+  if (const Hearing* barrier =
+          can_be_barred ? barrier_before(object.header.id, call.entered, context) : nullptr) {
+    hold_behind(*barrier, std::move(call));
+    return true;
+  }
   // A call that has overtaken this one may follow from a death that came after the witnesses spoke.
   const Ticket since = std::max(call.arrived, releases(call.request) ? order.last_call : order.last_change);
   if (call.heard && since == call.arrived) return false;

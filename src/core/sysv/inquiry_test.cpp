@@ -231,6 +231,31 @@ TEST_F(Witnesses, ACallOnASetIsHeardAsOftenAsEndsOvertakeIt) {
   EXPECT_EQ(asker.value(), 100);
 }
 
+TEST_F(Witnesses, ACallIsNotStarvedByWaitersThatTimeOutOneAfterAnother) {
+  semctl(SETVAL, 1);
+  semop(1, -1);
+  std::vector<Thread*> waiters(20);
+  for (Thread*& waiter : waiters) waiter = &semop(2, -1);
+  c.node(1).silent = true;
+  const auto time_out = [&](Thread& waiter) {
+    c.interrupt(waiter, EAGAIN);
+    c.settle();
+  };
+  time_out(*waiters[0]);
+  time_out(*waiters[1]);
+  const Thread& asker = semctl(GETVAL);
+  for (int round = 2; round < 10 && !asker.result; ++round) {
+    time_out(*waiters[round]);
+    let_answer_once(1, shard_of_id(c.settings, set));
+  }
+  EXPECT_EQ(asker.value(), 0);
+  c.node(1).silent = false;
+  for (Thread* waiter : waiters) {
+    time_out(*waiter);
+    EXPECT_EQ(waiter->value(), -EAGAIN);
+  }
+}
+
 TEST_F(Witnesses, ACallOnASegmentIsHeardAsOftenAsForksOvertakeIt) {
   constexpr int kForks = 18;
   const int32_t segment = make(c, Kind::Segment, 1);

@@ -77,10 +77,13 @@ class ObjectTable {
         entry->backlog.erase(task);
     }
     if constexpr (kIsSet) {
-      if (update.verb == Update::Verb::Interrupt &&
-          inquiry_.hold_command({from, update}, entry->without_expelled(entry->object.demand(from, update)),
-                                context)) {
-        return;
+      if (update.verb == Update::Verb::Interrupt) {
+        const Inquiry::HeldCommand interrupt{from, update, inquiry_.stamp()};
+        if (inquiry_.hold_command(interrupt, entry->without_expelled(entry->object.demand(from, update)),
+                                  context) ||
+            inquiry_.bar_interrupt(interrupt, context)) {
+          return;
+        }
       }
       if (update.verb == Update::Verb::Withdraw) {
         const Ticket arrived = inquiry_.stamp();
@@ -120,7 +123,7 @@ class ObjectTable {
           std::ranges::copy(entry.object.sharers(), std::back_inserter(demand.witnesses));
       }
     }
-    if (!inquiry_.hold_command({from, survey}, std::move(demand), context))
+    if (!inquiry_.hold_command({from, survey, inquiry_.stamp()}, std::move(demand), context))
       context.tell(from, survey.call, tally(survey));
   }
 
@@ -262,9 +265,9 @@ class ObjectTable {
       if (auto* call = std::get_if<Call>(&next->held)) {
         admit(*entry, std::move(*call), context);
       } else {
-        const auto& [from, command] = std::get<Inquiry::HeldCommand>(next->held);
+        const auto& [from, command, entered] = std::get<Inquiry::HeldCommand>(next->held);
         const Update& interrupt = std::get<Update>(command);
-        entry->roll_call.note(Bearing::Look, from, next->stamp);
+        entry->roll_call.note(Bearing::Look, from, entered);
         // A sender may have been woken meanwhile.
         if (!entry->roll_call.end_early(from, interrupt, inquiry_, context))
           apply(*entry, from, interrupt, context);
@@ -326,11 +329,13 @@ class ObjectTable {
         entry != nullptr ? admit(*entry, std::move(*call), context) : context.reply(*call, -EINVAL);
         continue;
       }
-      const auto& [from, command] = std::get<Inquiry::HeldCommand>(held);
+      const auto& waiting = std::get<Inquiry::HeldCommand>(held);
+      const auto& [from, command, entered] = waiting;
       if (const auto* survey = std::get_if<Survey>(&command)) {
         context.tell(from, survey->call, tally(*survey));
       } else if (Entry* entry = find(std::get<Update>(command).object, false)) {
-        pass_on(*entry, from, std::get<Update>(command), context);
+        if (!inquiry_.bar_interrupt(waiting, context))
+          pass_on(*entry, from, std::get<Update>(command), context);
       }
     }
   }

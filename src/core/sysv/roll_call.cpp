@@ -53,7 +53,7 @@ void RollCall::summon(Call call, Ticket stamp, const StepContext& context) {
 bool RollCall::hold_interrupt(const Origin& from, const Update& interrupt, Ticket stamp,
                               const StepContext& context) {
   if (front(context) == line_.end()) return false;
-  line_.push_back({Inquiry::HeldCommand{from, interrupt}, stamp, std::nullopt});
+  line_.push_back({Inquiry::HeldCommand{from, interrupt, stamp}, stamp, std::nullopt});
   return true;
 }
 
