@@ -97,13 +97,13 @@ def end(run, **expected):
     run.verdict(**expected)
 
 
-def play_rounds(run, draw, slabs=(THICK, WIDE)):
+def play_rounds(run, draw):
     """A lost page stays lost, so each fault meets two new jobs."""
     for number in range(ROUNDS):
         jobs = [Job(run, f"calls{number}", THIN, ["stencil", "call", "unlock", "look"])]
         if number == 0:
             jobs[0].await_moving_head()
-        jobs.append(Job(run, f"pages{number}", draw.choice(slabs), ["stencil", "lock", "pool"]))
+        jobs.append(Job(run, f"pages{number}", draw.choice((THICK, WIDE)), ["stencil", "lock", "pool"]))
         run.work(draw.uniform(0.5, 2))
         put_fault(run, draw)
         run.work(0.5)
@@ -130,7 +130,7 @@ def test_patterns_when_another_user_has_taken_all_the_memory_that_it_may(scenari
     run = scenario(config="memory_mb = 512\n[pages]\ncache_mb = 16\n")
     hog = ["setpriv", "--reuid=61001", BIN / "memory_hog", "fill", 1, 1 << 20, 1]
     assert run.cluster.run(0, hog).stdout.split()[1] == "SIGBUS"
-    play_rounds(run, random.Random(SEED + 2), slabs=[THICK])  # wide ones would make this a large user too
+    play_rounds(run, random.Random(SEED + 2))
     end(run)
 
 

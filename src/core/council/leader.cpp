@@ -297,6 +297,7 @@ void Leader::place_shards(Delta& delta, bool members_changed) {
   if (const size_t lost = mark_lost(next); lost > 0) {
     spdlog::error("council: {} shards are lost: every node that held them has left the cluster", lost);
   }
+  note_former_chains(next, former_chains_);
   repair(next);
   repair_due_ = false;
 
@@ -319,7 +320,8 @@ void Leader::place_shards(Delta& delta, bool members_changed) {
   give_birth(next, unborn);
 
   if (layout_due) {
-    rebalance(next, full_);
+    // Balancing beside those moves could take only the shards that had been too large to leave.
+    if (!undo_repairs(next, former_chains_)) rebalance(next, full_);
     // Shards that are moving now may have to move again.
     const bool moving =
         std::ranges::any_of(next.shards, [](const Placement& each) { return each.move.has_value(); });

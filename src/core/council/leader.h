@@ -80,6 +80,7 @@ class Leader {
   MapVersion losses_shown_by_ = 0;  // a map in which they all are lost
   absl::btree_set<std::pair<ShardEpoch, NodeId>> refusals_;
   FullNodes full_;  // they have refused a copy since the members last changed
+  FormerChains former_chains_;
   absl::btree_map<ShardId, HeadWish> head_wishes_;
   bool repair_due_ = true;
   std::optional<Time> untidy_since_;  // the layout may not suit the members

@@ -242,6 +242,24 @@ TEST_P(Council, StallOfTheWholeMachineRaisesNoSuspicion) {
   EXPECT_TRUE(cluster.healthy());
 }
 
+TEST_P(Council, NodesThatWereCutOffBrieflyGetTheirOwnShardsBack) {
+  TestCluster& cluster = boot({.nodes = 7});
+  const auto chains = [&] {
+    std::vector<Chain> all;
+    for (const Placement& placement : cluster.agent(0).map().shards) all.push_back(placement.chain);
+    return all;
+  };
+  const std::vector<Chain> before = chains();
+  for (int machine = 4; machine < 7; ++machine) {
+    for (int other = 0; other < 7; ++other) cluster.cuts.insert({{machine, other}, {other, machine}});
+  }
+  cluster.run(1s + 1ms * cluster.draw(1500));
+  EXPECT_NE(chains(), before);
+  cluster.heal();
+  cluster.run(10s);
+  EXPECT_EQ(chains(), before);
+}
+
 TEST_P(Council, NodeThatCannotHearIsExpelledAndReturns) {
   TestCluster& cluster = boot();
   for (int machine = 0; machine < 4; ++machine) cluster.cuts.emplace(machine, 4);

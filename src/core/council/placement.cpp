@@ -112,6 +112,34 @@ void repair(ClusterMap& map) {
   }
 }
 
+void note_former_chains(const ClusterMap& map, FormerChains& former) {
+  for (size_t shard = 0; shard < map.shards.size(); ++shard) {
+    const Placement& placement = map.shards[shard];
+    if (needs_repair(map, placement, 0))
+      former.try_emplace(shard, FormerChain{placement.move ? placement.move->chain : placement.chain});
+  }
+}
+
+bool undo_repairs(ClusterMap& map, FormerChains& former) {
+  const size_t length = Layout::length_for(map);
+  const auto stays = [&](NodeId node) { return map.find(node) != nullptr && !map.find(node)->draining; };
+  bool moved = false;
+  for (auto& [shard, earlier] : former) {
+    Placement& placement = map.shards[shard];
+    const Chain& chain = earlier.chain;
+    if (placement.chain.empty() || !std::ranges::all_of(chain, stays)) {
+      earlier.tries_left = 0;
+    } else if (!placement.move && all_reachable(map, placement.chain) && all_reachable(map, chain)) {
+      const bool goes_back = chain != placement.chain && chain.size() == length;
+      if (goes_back) publish_move(map, placement, chain);
+      moved |= goes_back;
+      earlier.tries_left = goes_back ? earlier.tries_left - 1 : 0;
+    }
+  }
+  absl::erase_if(former, [](const auto& entry) { return entry.second.tries_left == 0; });
+  return moved;
+}
+
 void redirect(ClusterMap& map, const std::vector<Refusal>& refusals, const FullNodes& full) {
   if (refusals.empty()) return;
   Layout layout(map, full);

@@ -2,6 +2,7 @@
 
 // Where shards live. Each function edits the shards of a map whose members are already up to date.
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include "model/cluster_map.h"
@@ -36,6 +37,21 @@ void give_birth(ClusterMap& map, const std::vector<ShardId>& shards);
 // Publishes a move for each shard that depends on a suspected or departed node, and can do without it.
 // Also for one that has fewer copies than it now could.
 void repair(ClusterMap& map);
+
+// The chain from which a repair has moved a shard.
+struct FormerChain {
+  Chain chain;
+  int tries_left = 3;  // a node may refuse its own shards until it is rid of others'
+};
+using FormerChains = absl::btree_map<ShardId, FormerChain>;
+
+// Adds the shards that repair() would move now.
+void note_former_chains(const ClusterMap& map, FormerChains& former);
+
+// Moves shards back once their former chain is sound again, and forgets those for which it never will be.
+// Evening out the seats alone would leave the bytes uneven, since a repair moves only what fits.
+// Returns whether it published a move.
+bool undo_repairs(ClusterMap& map, FormerChains& former);
 
 // Replaces each refused move, if a node that is not full, or that has a copy already, can take the seat.
 void redirect(ClusterMap& map, const std::vector<Refusal>& refusals, const FullNodes& full);

@@ -238,6 +238,25 @@ TEST_F(Placing, CopiesShareADomainOnlyWhileThereIsNoOther) {
   EXPECT_TRUE(domains_differ());
 }
 
+TEST_F(Placing, AMoveBackThatIsRefusedIsTriedAgainButNotForEver) {
+  start(4);
+  const Chain before = map_.shards[0].chain;
+  FormerChains former;
+  map_.members[before[0]].suspected = true;
+  note_former_chains(map_, former);
+  settle();
+  map_.members[before[0]].suspected = false;
+  for (int round = 0; round < 3; ++round) {
+    undo_repairs(map_, former);
+    const std::optional<Move> move = map_.shards[0].move;
+    ASSERT_TRUE(move);
+    EXPECT_EQ(move->chain, before);
+    redirect(map_, {{0, move->epoch, before[0]}}, {before[0]});
+    finish_moves();
+  }
+  EXPECT_TRUE(former.empty());
+}
+
 TEST_F(Placing, WaitsRatherThanRunShort) {
   start(2);
   map_.members[first()].suspected = true;
