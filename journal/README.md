@@ -18,7 +18,7 @@ The first complete version is tagged `baseline`: commit 9f4b502f68d7e8c9f08e8486
 | Hot pages | [the rules of 0.3.0](hot-page-rules.md), [pinning](pinning-hot-pages.md), [lodging](lodging-pinned-pages.md), [turns for bursts](turns-for-bursts.md), [under a lock](hot-pages-under-a-lock.md), [progress for spinners and readers](progress-on-hot-pages.md) |
 | A node | [freeze and fence](freeze-and-fence.md), [pid ranges](pid-ranges.md), [entering a node](entering-a-node.md), [guarding the agent](guarding-the-agent.md), [ssh logins](ssh-logins.md), [packaging](packaging.md), [profiling a job](profiling-a-job.md) |
 | Speed | [benchmark method](benchmark-method.md), [polling and previews](polling-and-previews.md), [cost of a call](cost-of-a-call.md), [packets](packets.md), [waking cold cores](waking-cold-cores.md), [open storm](open-storm.md), [page bandwidth](page-bandwidth.md), [time to an image](time-to-an-image.md), [failover times](failover-times.md), [scale](scale.md), [150 machines at 0.4.0](150-machines-at-0.4.0.md), [the figures of 0.3.0](figures-of-0.3.0.md), [of 0.4.0](figures-of-0.4.0.md), [moving a page](moving-a-page.md), [misses and bulk](misses-and-bulk.md), [roofline of a call](roofline-of-a-call.md), [calls in round trips](calls-in-round-trips.md) |
-| Evidence | [imaging job](imaging-job.md), [judging against the kernel](judging-against-the-kernel.md), [simulator](simulator.md), [history checker](history-checker.md), [hunting unlisted differences](hunting-unlisted-differences.md), [final check](final-check.md) |
+| Evidence | [imaging job](imaging-job.md), [judging against the kernel](judging-against-the-kernel.md), [simulator](simulator.md), [history checker](history-checker.md), [hunting unlisted differences](hunting-unlisted-differences.md), [final check](final-check.md), [verdicts on 0.4.0's known bugs](verdicts.md), [weak tests](weak-tests.md) |
 
 ## Bugs
 
@@ -165,6 +165,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [two-drains-hang](two-drains-hang.md) | Two drains at once left too few nodes, and both hung |
 | [two-ends-order](two-ends-order.md) | Two ends on two nodes can be applied in the wrong order (open) |
 | [two-mremaps](two-mremaps.md) | Two threads that moved attachments made the agent forget one |
+| [uneven-after-refusals](uneven-after-refusals.md) | After a short cut, a full cluster stayed full on some nodes and half empty on others |
 | [unkillable](unkillable.md) | SIGKILL did not end a process at a hot page |
 | [unlock-not-saved](unlock-not-saved.md) | The unlock of a wait-for-zero lock returned with its pages unsaved |
 | [usage-status](usage-status.md) | `doctor` and `keyspand` ended with 109 on bad usage |
