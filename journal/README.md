@@ -40,6 +40,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [cpu-limit-kills-job](cpu-limit-kills-job.md) | ulimit -t killed a job whose processes were all far below it |
 | [crash-undo-order](crash-undo-order.md) | A crashed machine's undo came after that of a later exit |
 | [cut-off-unlock](cut-off-unlock.md) | A cut-off node's unlock returned 0 |
+| [data-file-marked-by-shell](data-file-marked-by-shell.md) | A shell made a daemon's data file its standard error |
 | [dead-council-name-blocks-start](dead-council-name-blocks-start.md) | No agent could start once a dead council machine's name was gone |
 | [dead-rack-no-undo](dead-rack-no-undo.md) | A dead rack's undo was never applied if it held most of the nodes |
 | [detach-then-send](detach-then-send.md) | A private run was unsaved after `shmdt` and a later `msgsnd` |
@@ -59,8 +60,10 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [epilog-removes-running-job](epilog-removes-running-job.md) | One node's epilog removed the objects of tasks that still ran |
 | [exec-deadlock](exec-deadlock.md) | `exec` in a threaded program hung its agent for ever |
 | [exit-many-attachments](exit-many-attachments.md) | Workers with many attachments got their node expelled |
+| [failed-remap-unmaps](failed-remap-unmaps.md) | A refused `SHM_REMAP` unmapped what was there |
 | [false-enospc](false-enospc.md) | ENOSPC came below the limit while others created and removed |
 | [fault-tests-missed-a-release](fault-tests-missed-a-release.md) | No fault test saw a release that did not wait |
+| [file-lock-refused-needlessly](file-lock-refused-needlessly.md) | Locks that guarded no segment were refused |
 | [file-lock-splits](file-lock-splits.md) | A lock in or on a local file was silently one for each machine |
 | [force-council-former-voter](force-council-former-voter.md) | Beside former voters, `force-council` did nothing or made two councils |
 | [force-council-needs-a-voter](force-council-needs-a-voter.md) | `force-council` did nothing once every voter was gone |
@@ -110,6 +113,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [no-descriptors-kills](no-descriptors-kills.md) | An agent that was short of descriptors killed programs, and one short of tasks ended |
 | [own-exit-late-call](own-exit-late-call.md) | A dead process's msgrcv took a message that was sent after its end |
 | [patient-request-never-ends](patient-request-never-ends.md) | A guess at a write right stayed open for ever |
+| [pid-1-not-listed](pid-1-not-listed.md) | `ps -p 1` found nothing |
 | [pinned-read-only-attachment](pinned-read-only-attachment.md) | A process whose read-only attachment was pinned read old data |
 | [private-enospc](private-enospc.md) | Objects without a key got ENOSPC far below the limit |
 | [private-ids-run-out](private-ids-run-out.md) | Private sets and queues made in turn ran out at half the stated number |
@@ -120,6 +124,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [release-beside-pipe](release-beside-pipe.md) | A release went ahead without a page that the kernel held for I/O |
 | [release-passes-slow-aio](release-passes-slow-aio.md) | A release passes a written page that stays pinned |
 | [released-pages](released-pages.md) | A crash lost pages that a program had finished and announced |
+| [remote-proc-offset-splits](remote-proc-offset-splits.md) | Commands did not share the offset of another node's /proc file |
 | [remove-large-segments](remove-large-segments.md) | Removing many large segments hung the cluster |
 | [removed-space-reopens](removed-space-reopens.md) | A removed space gave ENOENT and ENOSPC after `accept-loss` |
 | [restart-all-loses-shards](restart-all-loses-shards.md) | Restarting every machine at once lost some shards and kept the rest |
@@ -128,6 +133,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [rt-signal-order-and-mask](rt-signal-order-and-mask.md) | A real-time signal that interrupted a call came last, or stayed blocked |
 | [run-changes-credentials](run-changes-credentials.md) | keyspan run changed its caller's effective ids |
 | [run-loses-ambient](run-loses-ambient.md) | `keyspan run` lost its caller's ambient capabilities |
+| [run-needs-more-descriptors](run-needs-more-descriptors.md) | `keyspan run` needed one descriptor more than in 0.4.0 |
 | [run-returns-unsaved](run-returns-unsaved.md) | `keyspan run` and `shmdt` returned with pages unsaved |
 | [same-key-enospc](same-key-enospc.md) | ENOSPC came at the 257th object of one shard |
 | [sem-open-few-descriptors](sem-open-few-descriptors.md) | Short of descriptors, sem_open made a second semaphore |
@@ -168,6 +174,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [uneven-after-refusals](uneven-after-refusals.md) | After a short cut, a full cluster stayed full on some nodes and half empty on others |
 | [unkillable](unkillable.md) | SIGKILL did not end a process at a hot page |
 | [unlock-not-saved](unlock-not-saved.md) | The unlock of a wait-for-zero lock returned with its pages unsaved |
+| [unshare-in-sandbox](unshare-in-sandbox.md) | A program's own seccomp filter killed it |
 | [usage-status](usage-status.md) | `doctor` and `keyspand` ended with 109 on bad usage |
 | [user-gets-userfaultfd](user-gets-userfaultfd.md) | Any user can get a privileged userfaultfd |
 | [user-keeps-a-page](user-keeps-a-page.md) | Any user could get a node expelled, or keep a page |

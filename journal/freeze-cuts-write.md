@@ -10,6 +10,8 @@
 then puts back the registers with the total. A signal that is not ignored, a stop, an error or the end of the file ends it early, as on Linux. It covers `write`, `writev`, `sendfile`, the sends, receives with MSG_WAITALL, `getrandom`
 and reads of `/dev/zero`, on blocking streams only.
 
+The model tester `t-clients` later found that it missed `pwritev2` and `sendmmsg`. The second counts messages, so the finisher completes the last one, adds to its `msg_len`, and then sends the others.
+
 **Tests.** `test_a_transfer_goes_on_through_freezes_and_ignored_signals` in `tests/cli/test_warden.py`; `test_a_transfer_that_was_frozen_still_ends_early_when_it_should` guards the other side.
 
 **Cost.** A process for each such thread, and no debugger can attach to it, until its transfer ends.

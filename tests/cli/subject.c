@@ -115,6 +115,12 @@ static int transfer(const char* call) {
   long moved = 0;
   if (strcmp(call, "write") == 0) moved = write(STDIN_FILENO, bytes, sizeof bytes);
   if (strcmp(call, "writev") == 0) moved = writev(STDIN_FILENO, pieces, 4);
+  if (strcmp(call, "pwritev2") == 0) moved = pwritev2(STDIN_FILENO, pieces, 4, -1, 0);
+  if (strcmp(call, "sendmmsg") == 0) {
+    struct mmsghdr halves[] = {{.msg_hdr = {.msg_iov = pieces, .msg_iovlen = 2}},
+                               {.msg_hdr = {.msg_iov = pieces + 2, .msg_iovlen = 2}}};
+    if (sendmmsg(STDIN_FILENO, halves, 2, 0) == 2) moved = halves[0].msg_len + halves[1].msg_len;
+  }
   if (strcmp(call, "send") == 0) moved = send(STDIN_FILENO, bytes, sizeof bytes, 0);
   if (strcmp(call, "sendmsg") == 0) moved = sendmsg(STDIN_FILENO, &message, 0);
   if (strcmp(call, "recv") == 0) moved = recv(STDIN_FILENO, bytes, sizeof bytes, MSG_WAITALL);

@@ -53,6 +53,11 @@ def test_the_program_gets_the_callers_descriptors_and_no_others(node):
     assert node.run(0, ["cat"], input="through").stdout == "through"
 
 
+def test_a_low_limit_on_descriptors(node):
+    lower = lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (15, 15))
+    assert node.run(0, ["sh", "-c", "ulimit -n"], preexec_fn=lower).stdout == "15\n"
+
+
 def test_blocked_and_ignored_signals_are_inherited(node):
     def arrange():
         signal.signal(signal.SIGCHLD, signal.SIG_IGN)

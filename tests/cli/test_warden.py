@@ -76,7 +76,7 @@ def freeze_and_thaw(node):
 
 
 def test_a_transfer_goes_on_through_freezes_and_ignored_signals(node):
-    calls = {call: start_transfer(node, call) for call in ["write", "writev", "send", "sendmsg", "recv", "recvmsg"]}
+    calls = {call: start_transfer(node, call) for call in ["write", "writev", "pwritev2", "send", "sendmsg", "sendmmsg", "recv", "recvmsg"]}
     for start, end in [(0, 600), (600, 300_000), (300_000, 1 << 20)]:
         if start > 0:
             freeze_and_thaw(node)

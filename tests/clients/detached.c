@@ -1,6 +1,7 @@
 // detached FILE WAY CAUSE gets FILE as descriptor 2, and then earns a message from Keyspan.
 //
-//   WAY    open: by chance, as a daemon does; dup2, freopen: by choice; spawn: for a child that it starts
+//   WAY    open: by chance, as a daemon does; dup2, freopen: by choice; spawn: for a child that it starts;
+//          shell, orphan, restore: by chance, and then a shell, an orphan or the program itself handles it
 //   CAUSE  shim: kill(-1); agent: SEM_UNDO in a thread with an undo list of its own
 
 #include <fcntl.h>
@@ -38,12 +39,33 @@ static int run(char** command, const posix_spawn_file_actions_t* actions) {
   return status != 0;
 }
 
+static int start_orphan(void) {
+  int ends[2];
+  if (pipe(ends) != 0) return 1;
+  if (fork() == 0) {
+    const pid_t parent = getpid();
+    if (fork() != 0) _exit(0);
+    while (getppid() == parent) usleep(1000);
+    execl("/bin/true", "true", NULL);
+  }
+  close(ends[1]);
+  return read(ends[0], ends, 1) != 0;
+}
+
+static int handle(const char* way) {
+  if (strcmp(way, "shell") == 0) return system("/bin/true & /bin/true 2>/dev/null; wait");
+  if (strcmp(way, "orphan") == 0) return start_orphan();
+  if (strcmp(way, "open") == 0) return run((char*[]){"/bin/true", NULL}, NULL);
+  const int saved = dup(2);
+  return dup2(1, 2) != 2 || dup2(saved, 2) != 2;
+}
+
 int main(int count, char** words) {
   if (count != 4) return 2;
   const char* way = words[2];
-  if (strcmp(way, "open") == 0) {
+  if (strstr("open shell orphan restore", way) != NULL) {
     close(2);
-    if (open(words[1], O_WRONLY) != 2 || run((char*[]){"/bin/true", NULL}, NULL) != 0) return 2;
+    if (open(words[1], O_WRONLY) != 2 || handle(way) != 0) return 2;
   } else if (strcmp(way, "dup2") == 0) {
     if (dup2(open(words[1], O_WRONLY), 2) != 2) return 2;
   } else if (strcmp(way, "freopen") == 0) {

@@ -5,6 +5,7 @@
 //   memory:NAME                 maps memory from shm_open, and `mutex` makes a lock in it
 //   attach:KEY, count:ROUNDS    adds to a counter in the segment under the semaphore; `total` prints it
 //   file:PATH                   maps that file instead; flock, lockf and fcntl take and release a lock on it
+//   range, detach, remove:KEY   locks and unlocks some of the file's bytes; shmdt; IPC_RMID
 //   free:COUNT, key             leaves so many descriptors free; prints the key of a mapped segment
 //   system:LINE, popen:LINE     runs a command with an empty environment; LINE may have colons
 //   fork, user:UID, umask:MASK, pause   `fork` goes on in both processes; `pause` reads a line
@@ -60,7 +61,9 @@ static long map_file(void) {
   return own_file < 0 ? -1 : 0;
 }
 
-static long set_lock(short type) { return fcntl(own_file, F_SETLKW, &(struct flock){.l_type = type}); }
+static long set_lock(short type, off_t length) {
+  return fcntl(own_file, F_SETLKW, &(struct flock){.l_type = type, .l_len = length});
+}
 
 static long leave_free(long count) {
   enum { kLimit = 32 };
@@ -131,7 +134,12 @@ static long act(const char* action) {
   if (strcmp(action, "file") == 0) return map_file();
   if (strcmp(action, "flock") == 0) return flock(own_file, LOCK_EX) != 0 ? -1 : flock(own_file, LOCK_UN);
   if (strcmp(action, "lockf") == 0) return lockf(own_file, F_LOCK, 0) != 0 ? -1 : lockf(own_file, F_ULOCK, 0);
-  if (strcmp(action, "fcntl") == 0) return set_lock(F_WRLCK) != 0 ? -1 : set_lock(F_UNLCK);
+  if (strcmp(action, "fcntl") == 0) return set_lock(F_WRLCK, 0) != 0 ? -1 : set_lock(F_UNLCK, 0);
+  if (strcmp(action, "range") == 0) return set_lock(F_WRLCK, 8) != 0 ? -1 : set_lock(F_UNLCK, 8);
+#ifndef WITHOUT_SEGMENTS
+  if (strcmp(action, "detach") == 0) return shmdt((const void*)counter);
+  if (strcmp(action, "remove") == 0) return shmctl(shmget(number(), 0, 0), IPC_RMID, NULL);
+#endif
   if (strcmp(action, "free") == 0) return leave_free(number());
   if (strcmp(action, "key") == 0) return mapped_key();
   if (strcmp(action, "system") == 0) return run_bare(0);

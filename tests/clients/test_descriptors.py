@@ -9,10 +9,11 @@ RECORDS = "record\n" * 100
 
 @pytest.mark.parametrize("cause", ["shim", "agent"])
 @pytest.mark.parametrize("program", ["detached", "detached-static"])
-def test_no_message_lands_in_a_file_that_merely_has_descriptor_2(cluster, tmp_path, program, cause):
+@pytest.mark.parametrize("way", ["open", "shell", "orphan", "restore"])
+def test_no_message_lands_in_a_file_that_merely_has_descriptor_2(cluster, tmp_path, way, program, cause):
     data = tmp_path / "data"
     data.write_text(RECORDS)
-    cluster.run(0, [CLIENTS / program, data, "open", cause])
+    cluster.run(0, [CLIENTS / program, data, way, cause])
     assert data.read_text() == RECORDS
 
 

@@ -137,3 +137,8 @@ def test_a_traced_program_notices_no_freeze_and_no_ignored_signal():
         cluster.drill("heal")
         cluster.run(0, ["true"])
         assert runner.communicate("\n", timeout=60)[0] == "1\n"
+
+
+@pytest.mark.parametrize("program", ["sandboxed", "sandboxed-static"])
+def test_a_program_may_forbid_itself_unshare(cluster, program):
+    cluster.run(0, [BIN.parent / "tests/clients" / program])

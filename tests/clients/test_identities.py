@@ -107,6 +107,33 @@ except OSError as error:
             assert ask(reader) == str(errno.ESRCH)
 
 
+def test_a_listing_has_pid_1(cluster):
+    assert "1" in cluster.run(0, ["ls", "/proc"]).stdout.split()
+
+
+def test_an_entry_can_be_copied(cluster, tmp_path):
+    with cluster.start(1, NAMED, **PIPES) as watched:
+        cluster.run(0, ["cp", f"/proc/{watched.stdout.readline().strip()}/status", tmp_path])
+    assert (tmp_path / "status").read_text().startswith("Name:\tperl\n")
+
+
+@pytest.mark.parametrize("first", ["read line", "(read line)", "head -n 1 >/dev/null"])
+def test_commands_that_share_a_descriptor_share_its_offset(cluster, first):
+    with cluster.start(1, NAMED, **PIPES) as watched:
+        script = f"{{ {first}; cat; }} </proc/{watched.stdout.readline().strip()}/status"
+        assert cluster.run(0, ["sh", "-c", script]).stdout.startswith("Umask:")
+
+
+@STALE
+def test_the_first_read_of_an_inherited_descriptor_is_fresh(cluster):
+    with cluster.start(1, NAMED, **PIPES) as watched:
+        script = f"exec 3</proc/{watched.stdout.readline().strip()}/comm; echo open; read line; head <&3; true"
+        with cluster.start(0, ["sh", "-c", script], **PIPES) as shell:
+            shell.stdout.readline()
+            ask(watched, "renamed")
+            assert ask(shell) == "renamed"
+
+
 def test_kill_gives_esrch_when_the_targets_node_loses_its_programs():
     errors = collections.Counter()
     with LocalCluster(nodes=3) as own:

@@ -350,6 +350,18 @@ def test_a_local_files_lock_is_never_silent_beside_such_a_segment(cluster, key, 
     assert answers(cluster, 1, "KEYSPAN_LOCKS=local", program, *actions, program="env") == ["0"] * 4
 
 
+@pytest.mark.parametrize("program", [USER, STATIC], ids=["dynamic", "static"])
+def test_a_lock_on_bytes_that_are_yet_to_be_written_is_granted(cluster, key, tmp_path, program):
+    answers(cluster, 0, f"attach:{key}")
+    assert cluster.run(1, [program, f"attach:{key}", f"file:{tmp_path}/file", *["range"] * 3]).stdout.split() == ["0"] * 5
+
+
+def test_a_lock_is_refused_until_the_segment_is_removed(cluster, key, tmp_path):
+    answers(cluster, 0, f"attach:{key}")
+    done = cluster.run(1, [USER, f"attach:{key}", "detach", f"file:{tmp_path}/file", "flock", "flock", f"remove:{key}", "flock"])
+    assert done.stdout.split() == ["0"] * 4 + ["ENOLCK", "0", "0"]
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="known issue: file-lock-splits")
 def test_a_static_programs_lock_in_a_mapped_file_is_refused_too(cluster, key, tmp_path):
     (tmp_path / "file").write_bytes(bytes(4096))

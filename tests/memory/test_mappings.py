@@ -1,5 +1,6 @@
 """The agent follows the mappings of a process whose threads change them, and fork, at the same time."""
 
+import errno
 import subprocess
 
 import pytest
@@ -21,3 +22,15 @@ def test_a_crowd_with_thousands_of_attachments_does_not_get_its_node_expelled():
         assert cluster.run(1, ["perl", "-e", stat]).stdout == "251"
         crowd.stdin.close()
         assert crowd.wait(timeout=120) == 0
+
+
+def test_a_remap_at_the_limit_of_attachments_loses_nothing():
+    script = """$segment = shmget(0, 4096, 0600);
+        $attached = syscall 30, 0 + $segment, 0, 0 for 1 .. 8192;
+        $private = syscall 9, 0, 4096, 3, 0x22, -1, 0;
+        for $address ($attached, $private) {
+            print syscall(30, 0 + $segment, $address, 040000) == $address ? 0 : 0 + $!, " ";
+            print unpack("C", unpack "P1", pack "Q", $address), " ";
+        }"""
+    with LocalCluster(1) as cluster:
+        assert cluster.run(0, ["perl", "-e", script]).stdout.split() == ["0", "0", str(errno.ENOMEM), "0"]

@@ -82,7 +82,10 @@ void AttachServer::handle(ConnectionId id, const Request& request, os::Fd& descr
   Space* space = spaces_.find(request.token);
   if (space == nullptr) return close(id);
   connection.space = space->id();
-  if (request.verb == Verb::Attach && !connection.promise) return attach(id, request);
+  if (request.verb == Verb::Attach && !connection.promise) {
+    const int error = space->check_room((request.flags & SHM_REMAP) != 0 ? request.address : 0);
+    return error != 0 ? reply(id, -error) : attach(id, request);
+  }
   if (request.verb == Verb::Mapped && connection.promise) return mapped(id, *space, request.address);
   if (request.verb == Verb::Zero || request.verb == Verb::ClearLost) return zero(id, *space, request);
   if (request.verb == Verb::View) return view(id, *space, request.address);

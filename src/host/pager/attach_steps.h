@@ -59,7 +59,8 @@ struct Attached {
 template <class Target>
 Attached attach(Target& target, int id, uint64_t wanted, int flags) {
   int memfd = -1;
-  const long length = target.ask({.verb = Verb::Attach, .id = id, .flags = flags}, -1, &memfd);
+  const long length =
+      target.ask({.verb = Verb::Attach, .id = id, .flags = flags, .address = wanted}, -1, &memfd);
   if (length < 0) return {length};
 
   // The kernel guards no shared mapping of a read-only descriptor. A private one that is never written shows

@@ -64,7 +64,7 @@ inline constexpr int kAdviceClearLost = 0x4B530001;
 enum class Verb : uint32_t {
   Device,     // the reply carries /dev/userfaultfd
   Guard,      // carries a new userfaultfd; `address` is the door
-  Attach,     // `id` and `flags` are shmat's; the reply is the size, and carries the memfd
+  Attach,     // `id`, `address` and `flags` are shmat's; the reply is the size, and carries the memfd
   Mapped,     // the memfd is mapped at `address`, with no access yet
   Cancel,     // it could not be mapped
   Zero,       // MADV_REMOVE of `length` bytes at `address`, within one mapping

@@ -73,9 +73,15 @@ bool Space::alive() {
   return userfault_.state().users != 0;
 }
 
+int Space::check_room(uint64_t replaced) {
+  // Replacing the middle of an attachment makes three pieces of one.
+  if (layout_.size() < (layout_.find(replaced) != nullptr ? kMaxPieces - 2 : kMaxAttachments)) return 0;
+  return is_changing() ? EAGAIN : ENOMEM;
+}
+
 int Space::guard(const Mapping& mapping) {
   if (mapping.end <= mapping.start || mapping.end > uint64_t{1} << kAddressBits) return EINVAL;
-  if (layout_.size() >= kMaxAttachments) return ENOMEM;
+  if (layout_.size() >= kMaxPieces) return ENOMEM;
   // An unread event may be about what was at this address before.
   if (is_changing()) return EAGAIN;
   if (const int error = userfault_.guard_segment(mapping.start, mapping.end - mapping.start)) return error;

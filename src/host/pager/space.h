@@ -50,6 +50,10 @@ class Space {
   // Returns 0 or an errno, and may be repeated after EAGAIN.
   int guard_door() { return userfault_.guard_door(door_, kDoorSize); }
 
+  // Whether there is room for an attachment that replaces what is at `replaced`, or at 0 nothing. Returns 0
+  // or an errno. Ask first: what a mapping has replaced cannot be put back.
+  int check_room(uint64_t replaced);
+
   // Starts guarding a new attachment. Returns 0 or an errno.
   int guard(const Mapping& mapping);
 

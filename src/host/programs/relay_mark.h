@@ -6,8 +6,8 @@
 
 namespace keyspan::programs {
 
-// From the text of /proc/PID/stat. Only a relay has both a parent outside the node and no exit signal. A
-// process that is being reaped reads the same.
+// From the text of /proc/PID/stat. Only a relay and init have both a parent outside the node and no exit
+// signal. A process that is being reaped reads as a relay.
 constexpr bool is_relay(std::string_view stat) {
   constexpr int kName = 2;
   constexpr int kParent = 4;
@@ -18,7 +18,7 @@ constexpr bool is_relay(std::string_view stat) {
     for (int field = kName; field < wanted && at < stat.size(); ++at) field += stat[at] == ' ' ? 1 : 0;
     return at < stat.size() && stat[at] == '0';
   };
-  return is_zero(kParent) && is_zero(kExitSignal);
+  return !stat.starts_with("1 ") && is_zero(kParent) && is_zero(kExitSignal);
 }
 
 }  // namespace keyspan::programs

@@ -107,14 +107,18 @@ bool is_proc(int folder, const char* path) {
 
 std::optional<Mirrored> find_mirrored(int folder, const char* path, int error) {
   if (path == nullptr || !may_be_mistaken(error)) return std::nullopt;
-  if (const std::optional<Mirrored> newest = renew_in_folder(folder, path)) return newest;
+  const auto found = [](const Mirrored& copy) {
+    note_own_look();
+    return std::optional(copy);
+  };
+  if (const std::optional<Mirrored> newest = renew_in_folder(folder, path)) return found(*newest);
   // Most looks succeed, and should not pay a system call for each number in their path.
   bool likely = true;
   for (const char* rest = path; *rest != '\0';) {
     const std::string_view name = take_name(rest);
     const pid_t pid = likely || error != 0 ? pid_named(name) : 0;
     if (pid != 0 && leads_to_proc(folder, {path, name.begin()}))
-      return has_own_task(pid) || !is_elsewhere(pid) ? std::nullopt : std::optional(mirror(pid, rest));
+      return has_own_task(pid) || !is_elsewhere(pid) ? std::nullopt : found(mirror(pid, rest));
     if (name != ".") likely = name == "proc";
   }
   return std::nullopt;

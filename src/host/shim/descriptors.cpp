@@ -34,7 +34,7 @@ constinit WipedOnFork<Gate> the_gate;
 Gate* gate_among_threads() { return is_single_threaded() ? nullptr : the_gate.get(); }
 
 void note_choice(long descriptor) {
-  if (descriptor == STDERR_FILENO) os::mark_standard_error(STDERR_FILENO, raw<int, int, int>);
+  if (descriptor == STDERR_FILENO) os::mark_standard_error(STDERR_FILENO, raw<int, int, long>);
 }
 
 template <class Duplicate>
@@ -54,7 +54,8 @@ long in_turn(int target, Duplicate duplicate) {
 }
 
 template <class Duplicate>
-long choose(int target, Duplicate duplicate) {
+long choose(int source, int target, Duplicate duplicate) {
+  if (target == STDERR_FILENO && source != target) os::rule_out_standard_error(target, raw<int, int, long>);
   const long result = in_turn(target, duplicate);
   note_choice(result);
   return result;
@@ -85,16 +86,16 @@ DescriptorsBorrowed::~DescriptorsBorrowed() {
 
 long duplicate(const programs::SystemCall& call) {
   const long* argument = call.arguments;
-  return choose(static_cast<int>(argument[1]),
+  return choose(static_cast<int>(argument[0]), static_cast<int>(argument[1]),
                 [&] { return marked(call.number, argument[0], argument[1], argument[2]); });
 }
 
 KS_EXPORT int dup2(int from, int to) noexcept {
-  return choose(to, [&] { return next_dup2.get()(from, to); });
+  return choose(from, to, [&] { return next_dup2.get()(from, to); });
 }
 
 KS_EXPORT int dup3(int from, int to, int flags) noexcept {
-  return choose(to, [&] { return next_dup3.get()(from, to, flags); });
+  return choose(from, to, [&] { return next_dup3.get()(from, to, flags); });
 }
 
 KS_TWINS(FILE*, freopen, freopen64, const char* path, const char* mode, FILE* stream) {

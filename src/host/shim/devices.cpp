@@ -9,6 +9,7 @@
 #include "shim/descriptors.h"
 #include "shim/exchange.h"
 #include "shim/ftok.h"
+#include "shim/held_copies.h"
 #include "shim/kernel.h"
 #include "shim/own_area.h"
 #include "shim/signals_blocked.h"
@@ -116,12 +117,16 @@ bool user_has_doubts() {
   return known != nullptr && known->has_doubts(user);
 }
 
-void correct(const FileName& name, struct stat& file) { file.st_dev = cluster_device(name, file.st_dev); }
+void correct(const FileName& name, struct stat& file) {
+  file.st_dev = cluster_device(name, file.st_dev);
+  if (S_ISREG(file.st_mode)) file.st_ino = inode_of_copy(name.folder, name.path).value_or(file.st_ino);
+}
 
 void correct(const FileName& name, struct statx& file) {
   const dev_t number = cluster_device(name, device_of(file));
   file.stx_dev_major = major_of(number);
   file.stx_dev_minor = minor_of(number);
+  if (S_ISREG(file.stx_mode)) file.stx_ino = inode_of_copy(name.folder, name.path).value_or(file.stx_ino);
 }
 
 std::optional<long> stat_call(const programs::SystemCall& call) {

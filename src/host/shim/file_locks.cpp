@@ -26,7 +26,8 @@ bool stays_empty(const struct statx& file) {
   return last_empty_file.exchange(empty ? identity : 0) == identity;
 }
 
-bool allows_lock_on(int descriptor) {
+// A lock on several bytes is for the data that will be there. A `length` of 0 stands for the whole file.
+bool allows_lock_on(int descriptor, off_t length = 0) {
   using enum sysv::Sighting::Reach;
   struct statx file{};
   constexpr unsigned kWanted = kMountAndTimes | STATX_TYPE | STATX_SIZE;
@@ -34,7 +35,8 @@ bool allows_lock_on(int descriptor) {
       !S_ISREG(file.stx_mode))
     return true;
   const sysv::Sighting::Reach reach = place_of({descriptor, "", AT_EMPTY_PATH}, file).reach;
-  return (reach != Local && reach != Private) || note_file_lock(stays_empty(file));
+  return (reach != Local && reach != Private) ||
+         note_file_lock((length == 0 || length == 1) && stays_empty(file));
 }
 
 }  // namespace
@@ -42,7 +44,7 @@ bool allows_lock_on(int descriptor) {
 bool allows_file_lock(const programs::SystemCall& call) {
   struct flock lock{.l_type = F_WRLCK};
   if (call.number == SYS_fcntl && !OwnMemory().read(call.arguments[2], &lock, sizeof(lock))) return true;
-  return lock.l_type != F_WRLCK || allows_lock_on(static_cast<int>(call.arguments[0]));
+  return lock.l_type != F_WRLCK || allows_lock_on(static_cast<int>(call.arguments[0]), lock.l_len);
 }
 
 KS_REPLACE(int, flock, int descriptor, int operation) {
@@ -51,7 +53,7 @@ KS_REPLACE(int, flock, int descriptor, int operation) {
 }
 
 KS_TWINS(int, lockf, lockf64, int descriptor, int command, off_t length) {
-  if (command == F_LOCK && !allows_lock_on(descriptor)) return to_libc(-ENOLCK);
+  if (command == F_LOCK && !allows_lock_on(descriptor, length)) return to_libc(-ENOLCK);
   return next_lockf.get()(descriptor, command, length);
 }
 

@@ -19,6 +19,7 @@ namespace keyspan::shim {
 namespace {
 
 constinit std::atomic<bool> expected = false;
+constinit std::atomic<pid_t> last_to_look = 0;  // a pid, since a child of fork has only inherited
 
 using Target = char[sizeof(Mirrored::path)];
 
@@ -47,6 +48,11 @@ bool leads_to_copy(int descriptor, Target& target) {
   return newest;
 }
 
+// The first call for an open file gives true, in whichever process. The mark has no other effect.
+bool begin_reading(int descriptor) {
+  return raw(SYS_fcntl, descriptor, F_GETSIG) == 0 && raw(SYS_fcntl, descriptor, F_SETSIG, SIGURG) == 0;
+}
+
 // Puts the file under the descriptor's number, so that the rest is read from the same copy.
 long reopen(int descriptor, const char* path) {
   const SignalsBlocked blocked;
@@ -55,8 +61,19 @@ long reopen(int descriptor, const char* path) {
   if (failed(file)) return file;
   const long result =
       marked(SYS_dup3, file, descriptor, raw(SYS_fcntl, descriptor, F_GETFD) == FD_CLOEXEC ? O_CLOEXEC : 0);
+  begin_reading(static_cast<int>(file));
   raw(SYS_close, file);
   return result;
+}
+
+// A new copy has an offset of its own. So a file that was inherited is first read as it was opened, as by a
+// shell's commands in turn. Empty if the descriptor stays as it is; else not negative, or -errno.
+std::optional<long> renew_file(int descriptor) {
+  const std::optional<Mirrored> newest = renew(descriptor, nullptr);
+  if (!newest) return std::nullopt;
+  if (newest->error != 0) return -newest->error;
+  if (begin_reading(descriptor) && last_to_look != raw(SYS_getpid)) return std::nullopt;
+  return reopen(descriptor, newest->path);
 }
 
 }  // namespace
@@ -66,6 +83,18 @@ void expect_held_copies() { expected.store(true, std::memory_order_relaxed); }
 [[gnu::noinline]] bool is_held_copy(int descriptor) {
   Target target = {};
   return expected.load(std::memory_order_relaxed) && leads_to_copy(descriptor, target);
+}
+
+void note_own_look() { last_to_look = static_cast<pid_t>(raw(SYS_getpid)); }
+
+[[gnu::noinline]] std::optional<uint64_t> inode_of_copy(int descriptor, const char* path) {
+  if (!expected.load(std::memory_order_relaxed)) return std::nullopt;
+  Target target = {};
+  if (*path == '\0' ? !leads_to_copy(descriptor, target) : !warden::is_in_mirror(path)) return std::nullopt;
+  uint64_t hash = 0;
+  for (const char* at = *path == '\0' ? target : path; *at != '\0' && *at != ' '; ++at)
+    hash = hash * 131 + *at;
+  return hash;
 }
 
 void look_for_held_copies() {
@@ -88,11 +117,9 @@ long renew_before_read(int descriptor, std::optional<long> offset) {
   if (!expected.load(std::memory_order_relaxed) || offset.value_or(0) != 0) return 0;
   const long position = raw(SYS_lseek, descriptor, 0, SEEK_CUR);
   if (failed(position) || (!offset && position != 0)) return 0;
-  const std::optional<Mirrored> newest = renew(descriptor, nullptr);
-  if (!newest) return 0;
-  const long result = newest->error != 0 ? -newest->error : reopen(descriptor, newest->path);
-  raw(SYS_lseek, descriptor, position, SEEK_SET);
-  return std::min(result, 0L);
+  const std::optional<long> result = renew_file(descriptor);
+  if (result) raw(SYS_lseek, descriptor, position, SEEK_SET);
+  return std::min(result.value_or(0), 0L);
 }
 
 std::optional<Mirrored> renew_in_folder(int folder, const char* entry) {
@@ -106,10 +133,10 @@ long renew_read(int descriptor, std::span<char> buffer, long count, Reading read
     return count;
   const long position = raw(SYS_lseek, descriptor, 0, SEEK_CUR);
   if (failed(position) || (reading == Reading::AtPosition && position != count)) return count;
-  const std::optional<Mirrored> newest = renew(descriptor, nullptr);
-  if (!newest) return count;
-  long result = newest->error != 0 ? -newest->error : reopen(descriptor, newest->path);
-  if (!failed(result)) result = raw(SYS_pread64, descriptor, buffer.data(), buffer.size(), 0);
+  const std::optional<long> renewed = renew_file(descriptor);
+  if (!renewed) return count;
+  const long result =
+      failed(*renewed) ? *renewed : raw(SYS_pread64, descriptor, buffer.data(), buffer.size(), 0);
   raw(SYS_lseek, descriptor, reading == Reading::AtStart ? position : std::max(result, 0L), SEEK_SET);
   return result;
 }

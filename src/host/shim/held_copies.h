@@ -18,6 +18,13 @@ void look_for_held_copies();
 
 bool is_held_copy(int descriptor);
 
+// Call when this process has itself asked for a copy by name.
+void note_own_look();
+
+// A number that all copies of one entry share, since `cp` compares stat with fstat. An empty path stands for
+// the descriptor.
+std::optional<uint64_t> inode_of_copy(int descriptor, const char* path);
+
 // The newest copy of `entry` in the folder, if the folder is a copy. ESRCH if its process has gone.
 std::optional<Mirrored> renew_in_folder(int folder, const char* entry);
 

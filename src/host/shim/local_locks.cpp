@@ -89,9 +89,12 @@ void note(std::atomic<bool>& fact) {
   for (const int id : segments.values()) review(id);
 }
 
-bool is_foreign(int id) {
-  const std::optional<shmid_ds> status = status_of(id);
-  return status && !is_of_this_node(status->shm_cpid);
+// One that was detached counts until it is removed: many programs attach only while they hold the lock.
+bool knows_foreign_segment() {
+  return std::ranges::any_of(segments.values(), [](int id) {
+    const std::optional<shmid_ds> status = status_of(id);
+    return status && !is_of_this_node(status->shm_cpid);
+  });
 }
 
 bool refuse(const char* why) {
@@ -125,7 +128,7 @@ bool allows_lock_at(const volatile void* address) {
       std::ranges::find_if(files, [&](const Range& range) { return range.start <= at && at < range.end; });
   if (file == files.end()) return true;
   if (!file->in_shm && !has_local_lock && declared_lock_scope() != LockScope::Local &&
-      std::ranges::any_of(segments.values(), [](int id) { return is_foreign(id); }))
+      knows_foreign_segment())
     return refuse(
         "a lock in a mapped file is refused: each machine would have its own, and this program has a segment "
         "from another node. ");
@@ -135,6 +138,7 @@ bool allows_lock_at(const volatile void* address) {
 
 bool note_file_lock(bool is_bare_lock) {
   note(has_file_lock);
+  if (is_bare_lock && has_foreign_segment && !knows_foreign_segment()) has_foreign_segment = false;
   return !is_bare_lock || !has_foreign_segment ||
          refuse(
              "a lock on an empty local file is refused: each machine would have its own, and this program "

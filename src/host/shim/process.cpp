@@ -70,6 +70,12 @@ long kill_here(pid_t pid, int signal) {
   return result;
 }
 
+// 0 without /proc. The folder has two links of its own, and one for each thread.
+uint64_t count_threads() {
+  struct stat threads{};
+  return marked(SYS_newfstatat, AT_FDCWD, "/proc/self/task", &threads, 0) == 0 ? threads.st_nlink - 2 : 0;
+}
+
 constinit const char* single_threaded = nullptr;  // libc's flag, from glibc 2.32 on
 
 // An exit ends the other threads too. With no library named, this runs after every destructor.
@@ -77,7 +83,7 @@ __attribute__((constructor)) void watch_exit() {
   single_threaded =
       static_cast<const char*>(LoadedObject::find("__libc_single_threaded", LoadedObject::Among::All));
   const auto call_truce = [](void*) {
-    if (!is_single_threaded() && is_enrolled())
+    if (is_enrolled() && !is_single_threaded())
       tell_agent({.op = Op::Signalling, .id = static_cast<int32_t>(raw(SYS_getpid))});
   };
   abi::__cxa_atexit(call_truce, nullptr, nullptr);
@@ -85,9 +91,9 @@ __attribute__((constructor)) void watch_exit() {
 
 }  // namespace
 
-// There is nothing to unshare from a process's only thread, and any other is refused.
+// unshare(CLONE_THREAD) would tell sooner, but a program's own seccomp filter may kill it for that call.
 bool is_single_threaded() {
-  return (single_threaded != nullptr && *single_threaded != 0) || marked(SYS_unshare, CLONE_THREAD) == 0;
+  return (single_threaded != nullptr && *single_threaded != 0) || count_threads() == 1;
 }
 
 bool is_elsewhere(pid_t pid) { return pid > 1 && pid != raw(SYS_getpid) && !is_of_this_node(pid); }
@@ -168,9 +174,7 @@ pid_t parent() {
 
 long unshare_from_others(int flags) {
   if ((flags & (CLONE_SYSVSEM | CLONE_NEWIPC)) == 0) return raw(SYS_unshare, flags);
-  // The folder has two links of its own, and one for each thread.
-  if (struct stat threads{}; (flags & CLONE_NEWIPC) == 0 && raw(SYS_stat, "/proc/self/task", &threads) == 0 &&
-                             threads.st_nlink > 3) {
+  if ((flags & CLONE_NEWIPC) == 0 && count_threads() > 1) {
     warn("unshare(CLONE_SYSVSEM) is refused: one thread of several cannot have a SEM_UNDO list of its own");
     return -EINVAL;
   }

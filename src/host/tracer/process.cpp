@@ -35,6 +35,11 @@ pid_t status_field(pid_t thread, std::string_view label) {
   return start == status.npos ? 0 : atoi(status.c_str() + start + label.size());
 }
 
+// The line before that one ends with its innermost pid.
+bool is_init(pid_t process) {
+  return os::read_proc(process, "status").find("\t1\nNSpgid:") != std::string::npos;
+}
+
 // It asks the file system nothing, because a FUSE server may be waiting for this tracer.
 struct statx file_of(pid_t thread, int descriptor) {
   struct statx file{};
@@ -179,8 +184,12 @@ bool poke(pid_t thread, uint64_t address, const void* from, size_t size) {
 void note_standard_error(pid_t thread) {
   const os::Fd stream = copy_descriptor(thread, STDERR_FILENO);
   if (!stream || os::is_standard_error(stream.get(), syscall)) return;
-  if (syscall(SYS_kcmp, thread, parent_of(thread), KCMP_FILE, STDERR_FILENO, STDERR_FILENO) != 0)
+  const pid_t parent = parent_of(thread);
+  if (syscall(SYS_kcmp, thread, parent, KCMP_FILE, STDERR_FILENO, STDERR_FILENO) == 0) {
+    os::rule_out_standard_error(stream.get(), syscall);
+  } else if (!is_init(parent)) {  // an orphan has nobody to be compared with
     os::mark_standard_error(stream.get(), syscall);
+  }
 }
 
 void tell(pid_t thread, std::string_view text) {

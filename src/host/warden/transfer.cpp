@@ -6,6 +6,7 @@
 #include <sys/sysmacros.h>
 #include <sys/uio.h>
 
+#include <algorithm>
 #include <csignal>
 #include <utility>
 
@@ -26,6 +27,13 @@ std::optional<Value> peek(pid_t thread, uint64_t address) {
   const iovec theirs{reinterpret_cast<void*>(address), sizeof value};
   if (process_vm_readv(thread, &ours, 1, &theirs, 1, 0) != sizeof value) return std::nullopt;
   return value;
+}
+
+void add_to(pid_t thread, uint64_t address, unsigned more) {
+  unsigned sum = peek<unsigned>(thread, address).value_or(0) + more;
+  const iovec ours{&sum, sizeof sum};
+  const iovec theirs{reinterpret_cast<void*>(address), sizeof sum};
+  process_vm_writev(thread, &ours, 1, &theirs, 1, 0);
 }
 
 // The rest of the piece in which byte `offset` lies.
@@ -63,13 +71,14 @@ std::optional<user_regs_struct> Transfer::next_call() const {
   const auto advance = [&](unsigned long long& length) {
     return done_ < std::exchange(length, length - done_) ? std::optional(next) : std::nullopt;
   };
-  const auto take_piece = [&](long call, uint64_t pieces, uint64_t count) -> std::optional<user_regs_struct> {
-    const std::optional<iovec> piece = piece_at(thread_, pieces, count, done_);
+  const auto take_piece = [&](long call, uint64_t pieces, uint64_t count,
+                              uint64_t offset) -> std::optional<user_regs_struct> {
+    const std::optional<iovec> piece = piece_at(thread_, pieces, count, offset);
     if (!piece) return std::nullopt;
     next.orig_rax = call;
     next.rsi = reinterpret_cast<uint64_t>(piece->iov_base);
     next.rdx = piece->iov_len;
-    next.r10 = first_.rdx;
+    next.r10 = socket_flags();
     next.r8 = next.r9 = 0;
     return next;
   };
@@ -87,8 +96,21 @@ std::optional<user_regs_struct> Transfer::next_call() const {
     case SYS_write:
       next.rsi += done_;
       return advance(next.rdx);
+    case SYS_pwritev2:
+      if (static_cast<int64_t>(first_.r10) != -1 || (first_.r9 & RWF_NOWAIT) != 0) return std::nullopt;
+      [[fallthrough]];
     case SYS_writev:
-      return take_piece(SYS_write, first_.rsi, first_.rdx);
+      return take_piece(SYS_write, first_.rsi, first_.rdx, done_);
+    case SYS_sendmmsg: {
+      const std::optional<mmsghdr> last = peek<mmsghdr>(thread_, last_message());
+      if (!last) return std::nullopt;
+      if (take_piece(SYS_sendto, reinterpret_cast<uint64_t>(last->msg_hdr.msg_iov), last->msg_hdr.msg_iovlen,
+                     last->msg_len))
+        return next;
+      next.rsi += done_ * sizeof(mmsghdr);
+      next.rdx = std::min<uint32_t>(next.rdx, UIO_MAXIOV);
+      return advance(next.rdx);
+    }
     case SYS_sendmsg:
     case SYS_recvmsg: {
       const bool sends = first_.orig_rax == SYS_sendmsg;
@@ -96,11 +118,19 @@ std::optional<user_regs_struct> Transfer::next_call() const {
       // Ancillary data ends a receive, and a plain one would drop it.
       if (!message || (!sends && message->msg_control != nullptr)) return std::nullopt;
       return take_piece(sends ? SYS_sendto : SYS_recvfrom, reinterpret_cast<uint64_t>(message->msg_iov),
-                        message->msg_iovlen);
+                        message->msg_iovlen, done_);
     }
     default:
       return std::nullopt;
   }
+}
+
+uint64_t Transfer::last_message() const { return first_.rsi + (done_ - 1) * sizeof(mmsghdr); }
+
+uint64_t Transfer::socket_flags() const {
+  const uint64_t call = first_.orig_rax;
+  if (call == SYS_sendto || call == SYS_recvfrom || call == SYS_sendmmsg) return first_.r10;
+  return call == SYS_sendmsg || call == SYS_recvmsg ? first_.rdx : 0;
 }
 
 // Other calls may return a part whenever they like, and their callers know it.
@@ -117,11 +147,9 @@ bool Transfer::waits_for_all() const {
   int type = 0;
   socklen_t size = sizeof type;
   getsockopt(file.get(), SOL_SOCKET, SO_TYPE, &type, &size);
-  const uint64_t flags = call == SYS_sendto || call == SYS_recvfrom   ? first_.r10
-                         : call == SYS_sendmsg || call == SYS_recvmsg ? first_.rdx
-                                                                      : 0;
+  const uint64_t flags = socket_flags();
   const bool receives = call == SYS_recvfrom || call == SYS_recvmsg;
-  return type == SOCK_STREAM &&
+  return (type == SOCK_STREAM || call == SYS_sendmmsg) &&
          (flags & (MSG_DONTWAIT | MSG_PEEK | MSG_OOB | MSG_FASTOPEN | MSG_ZEROCOPY)) == 0 &&
          (!receives || (flags & MSG_WAITALL) != 0);
 }
@@ -135,7 +163,11 @@ bool Transfer::go_on() const {
 }
 
 bool Transfer::go_on_after(long result) {
-  if (result > 0) done_ += result;
+  if (result > 0 && first_.orig_rax == SYS_sendmmsg && next_call().value_or(first_).orig_rax == SYS_sendto) {
+    add_to(thread_, last_message() + offsetof(mmsghdr, msg_len), result);
+  } else if (result > 0) {
+    done_ += result;
+  }
   return (result > 0 || result == -EINTR || os::is_restart(result)) && go_on();
 }
 

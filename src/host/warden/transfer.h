@@ -30,11 +30,13 @@ class Transfer {
   Transfer(pid_t thread, const user_regs_struct& first) : thread_(thread), first_(first), done_(first.rax) {}
 
   std::optional<user_regs_struct> next_call() const;
+  uint64_t last_message() const;  // the address of the last that sendmmsg has begun
+  uint64_t socket_flags() const;
   bool waits_for_all() const;
 
   pid_t thread_;
   user_regs_struct first_;
-  uint64_t done_;
+  uint64_t done_;  // bytes, or sendmmsg's messages
 };
 
 }  // namespace keyspan::warden

@@ -156,7 +156,8 @@ Admission admission_or_off_node(const Request& request) {
   const pid_t program =
       os::must(syscall(SYS_clone3, &arguments, sizeof arguments), "cannot start a process on the node");
   if (program == 0) {
-    latch = {};
+    // The mounts need descriptors, and the caller's limit may be low.
+    for (os::Fd* unused : {&latch, &admission.agent, &admission.init, &admission.cgroup}) *unused = {};
     become_program(request, admission, callers, supervisor, tracer.socket, gate);
   }
   give_up_root(request);
