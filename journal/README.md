@@ -121,6 +121,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [proc-descriptor-stale](proc-descriptor-stale.md) | An open /proc/PID of another node said "alive" for ever |
 | [read-costs-memory](read-costs-memory.md) | Reading unwritten pages used up the owner's memory for good |
 | [refused-undo-charged](refused-undo-charged.md) | Refused SEM_UNDO calls used up the memory of the set's owner |
+| [relay-seen-beside-mounts](relay-seen-beside-mounts.md) | A static program still took a signal's relay for its sender |
 | [release-beside-pipe](release-beside-pipe.md) | A release went ahead without a page that the kernel held for I/O |
 | [release-passes-slow-aio](release-passes-slow-aio.md) | A release passes a written page that stays pinned |
 | [released-pages](released-pages.md) | A crash lost pages that a program had finished and announced |

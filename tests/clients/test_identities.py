@@ -43,6 +43,17 @@ def test_a_process_that_sends_signals_here_still_looks_like_itself(cluster, onlo
         assert listed.split() == ["perl"] * 20
 
 
+def test_a_sender_looks_like_itself_while_something_is_mounted(cluster):
+    mounts = ["unshare", "--mount", "perl", "-e", "syscall 272, 0x20000 while 1"]  # unshare(CLONE_NEWNS)
+    with cluster.start(0, NAMED, **PIPES) as target, cluster.start(1, pollers(target.stdout.readline(), 1), **PIPES) as sender:
+        with subprocess.Popen(mounts) as mounter:
+            try:
+                seen = cluster.run(0, [BIN.parent / "tests/clients/onlooker-static", "stare", sender.stdout.readline().strip(), 1000])
+            finally:
+                mounter.kill()
+    assert set(seen.stdout.split()) == {"perl"}
+
+
 @every_onlooker
 @pytest.mark.parametrize("home", [0, 1], ids=["same-node", "other-node"])
 def test_open_entries_follow_their_process_to_its_end(cluster, onlooker, home):

@@ -56,12 +56,14 @@ int cached_status(pid_t thread, const Look& look, struct statx& status) {
                                                                                                      : -errno;
 }
 
-bool is_proc(pid_t thread, const Look& look) {
+// The cache gives EAGAIN even for /proc whenever anything on the machine is being mounted.
+bool may_be_proc(pid_t thread, const Look& look) {
   struct statx given{};
   struct statx proc{};
-  return cached_status(thread, look, given) == 0 && given.stx_ino == shim::kProcRootInode &&
-         cached_status(thread, {AT_FDCWD, "/proc"}, proc) == 0 && given.stx_dev_major == proc.stx_dev_major &&
-         given.stx_dev_minor == proc.stx_dev_minor;
+  if (const int error = cached_status(thread, look, given)) return error == -EAGAIN;
+  if (given.stx_ino != shim::kProcRootInode) return false;
+  if (const int error = cached_status(thread, {AT_FDCWD, "/proc"}, proc)) return error == -EAGAIN;
+  return given.stx_dev_major == proc.stx_dev_major && given.stx_dev_minor == proc.stx_dev_minor;
 }
 
 bool may_find_stand_in(pid_t thread, const Look& look) {
@@ -69,7 +71,7 @@ bool may_find_stand_in(pid_t thread, const Look& look) {
     return is_mirrored_file(thread, look.folder);
   Look before{look.folder, "."};
   for (const std::filesystem::path& name : look.path) {
-    if (is_number(name) && is_proc(thread, before)) {
+    if (is_number(name) && may_be_proc(thread, before)) {
       const std::string stat = os::read_proc(thread, fmt::format("root/proc/{}/stat", name.native()));
       return stat.empty() || programs::is_relay(stat);
     }
