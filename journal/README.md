@@ -71,6 +71,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [forked-child-loses-pages](forked-child-loses-pages.md) | A forked child's memory was booked to another process |
 | [freeze-cuts-traced-write](freeze-cuts-traced-write.md) | A freeze or an ignored signal ended a static program's `write` short |
 | [freeze-cuts-write](freeze-cuts-write.md) | A freeze ended a blocked `write` or `recv` short |
+| [freeze-drops-counted-sleeper](freeze-drops-counted-sleeper.md) | After an agent's stall, a counted sleeper missed its zero |
 | [frozen-receiver](frozen-receiver.md) | A suspended job's sleepers took messages and locks |
 | [ftok-errno-514](ftok-errno-514.md) | ftok failed with errno 514 |
 | [futex-view-takes-address](futex-view-takes-address.md) | The shim's brief mappings took addresses that the program had freed |

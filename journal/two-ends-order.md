@@ -20,3 +20,7 @@ both runs. So the home does the same in both, and is wrong in one.
 None was built. The home notices when the order could have mattered, and the next caller's agent logs it.
 
 **Test.** `test_two_ends_on_two_nodes_keep_their_order`, which is expected to fail.
+
+**A gap in the log line.** After [late-semop](late-semop.md), the model in `twin_test.cpp` found 5 runs in 8,000 in which an undo served a counted
+sleeper that had stopped, and nobody was told; 6,000 runs before it had found none. The doubt was noted only while the end's confirmation
+was owed, which it is not if the undo had to wait. It is now noted for any offer that an undo may have made, and those seeds pass.

@@ -152,8 +152,10 @@ class World:
 
 
 @pytest.fixture(scope="module", params=["kernel", "cluster"])
-def machines(request):
-    with BareKernel(4) if request.param == "kernel" else LocalCluster(4) as made:
+def machines(request, tmp_path_factory):
+    config = tmp_path_factory.mktemp("machines") / "config.toml"
+    config.write_text("lease_ms = 10000\n" if request.param == "long lease" else "")
+    with BareKernel(4) if request.param == "kernel" else LocalCluster(4, ["--config", config]) as made:
         yield made
 
 
@@ -296,6 +298,21 @@ def test_a_counted_sleeper_keeps_what_it_was_served_through_a_long_silence(world
         assert world.observer(f"semop({id}, (0, 1, 0))") == 0
         world.victim.signal(signal.SIGKILL)
     assert world.observer(f"semctl({id}, GETVAL)") == 0
+
+
+@pytest.mark.parametrize("machines", ["long lease"], indirect=True)
+def test_a_counted_sleeper_sees_a_zero_that_passed_while_its_stalled_node_froze(world):
+    id = world.set(1)
+    world.victim.begin(f"semop({id}, (0, 0, 0))")
+    world.count(id, "GETZCNT")
+    where = Path(f"/proc/{world.victim.host_pid}/wchan").read_text
+    eventually(lambda: "sigtimedwait" in where())
+    world.machines.drill("pause", VICTIM)
+    world.observer.begin(f"semop({id}, (0, -1, 0)), semop({id}, (0, 1, 0))")
+    eventually(lambda: (place := where()) != "0" and "sigtimedwait" not in place, pause=0.003)
+    world.machines.drill("resume", VICTIM)
+    assert world.victim.result() == 0
+    assert world.observer.result() == (0, 0)
 
 
 @pytest.mark.parametrize("how", ["kill", "stop", "group", "term", "exit", "exec"])

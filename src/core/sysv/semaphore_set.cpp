@@ -62,6 +62,7 @@ void SemaphoreSet::apply_one(const Undo& undo, const StepContext& context) {
   if (auto changed = semaphores_.apply_one(undo)) {
     otime_ = context.now();
     wake_after(*changed, context);
+    last_offer_of_end_ = last_ticket();
   }
 }
 

@@ -94,7 +94,7 @@ class SemaphoreSet final : public WaitingRoom {
 
   KS_FIELDS(static_cast<WaitingRoom&>(*this), header, semaphores_, otime_, waits_, lines_, wants_, convoys_,
             stakes_, groups_, logs_, zero_offers_, unwoken_, counted_, owed_, spare_questions_, fragile_end_,
-            ends_in_doubt_)
+            last_offer_of_end_, ends_in_doubt_)
 
  private:
   // Sleepers stand in lines by what could let them finish, so that a change looks only at those it may help.
@@ -239,8 +239,9 @@ class SemaphoreSet final : public WaitingRoom {
   uint32_t counted_ = 0;                 // sleepers
   std::vector<Owed> owed_;
   uint32_t spare_questions_ = kFirstSpareQuestions;
-  Ticket fragile_end_ = 0;      // the last whose effect another end could have changed
-  bool ends_in_doubt_ = false;  // the next caller is told
+  Ticket fragile_end_ = 0;        // the last whose effect another end could have changed
+  Ticket last_offer_of_end_ = 0;  // no later offer was made by an undo
+  bool ends_in_doubt_ = false;    // the next caller is told
 };
 
 }  // namespace keyspan::sysv

@@ -55,7 +55,8 @@ Demand SemaphoreSet::demand_after(const Undo& undo) const {
 Demand SemaphoreSet::note_withdrawal(const Origin& from, CallId call, Ticket arrived) {
   const Sleeper* leaving = find_sleeper(from, call);
   if (leaving == nullptr || !leaving->counted) return {};
-  ends_in_doubt_ |= leaving->has_offer() && std::ranges::any_of(owed_, &Owed::for_end);
+  ends_in_doubt_ |= leaving->has_offer() && (leaving->offer.id.number <= last_offer_of_end_ ||
+                                             std::ranges::any_of(owed_, &Owed::for_end));
   Demand demand{holders_around(ops_of(leaving->call), {from, leaving->call.subject.undo}), false};
   if (!demand.witnesses.empty()) fragile_end_ = arrived;
   return demand;

@@ -153,6 +153,7 @@ void Agent::serve(PidRange pids) {
       programs::Namespaces{warden_->pid_namespace(), warden_->ipc_namespace(), warden_->node_proc(),
                            space_of});
   devices_ = std::make_unique<devices::Translator>(loop_, *node_.caller(), run_dir_);
+  server_->set_freeze_probe([this] { return warden_->frozen(); });
   server_->set_device_finder(std::bind_front(&devices::Translator::translate, devices_.get()));
   server_->set_signal_router(std::bind_front(&RemoteKill::send, &remote_kill_));
   pager_.begin(*server_, *node_.caller());

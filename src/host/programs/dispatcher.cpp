@@ -89,10 +89,11 @@ void Dispatcher::sweep(size_t count) {
   }
 }
 
-// Sleepers keep their places through the node's own freeze.
+// Sleepers keep their places through the node's own freeze, which may begin or end during the look.
 proc::Condition Dispatcher::condition_of(Thread& thread) const {
+  const bool was_frozen = is_node_frozen();
   const proc::Condition condition = thread.probe.read();
-  const bool by_node = condition == proc::Condition::Frozen && frozen_until_ == kNever;
+  const bool by_node = condition == proc::Condition::Frozen && (was_frozen || is_node_frozen());
   return by_node ? proc::Condition::Asleep : condition;
 }
 
@@ -103,7 +104,7 @@ void Dispatcher::look_for_stop(Thread& thread) {
   // A traced thread's stop looks like one of the many that last only a moment.
   const bool traced = condition == proc::Condition::Traced;
   const bool still_traced = std::exchange(thread.call->seen_traced, traced) && traced;
-  if (condition == proc::Condition::Stopped || (still_traced && frozen_until_ != kNever)) withdraw(thread);
+  if (condition == proc::Condition::Stopped || (still_traced && !is_node_frozen())) withdraw(thread);
 }
 
 bool Dispatcher::poll() {
@@ -328,7 +329,7 @@ bool Dispatcher::examine_sleeper(sysv::CallId call, Time now, bool last_try) {
   Thread& thread = *found->second;
   const proc::Condition condition = condition_of(thread);
   attend(thread, now);
-  const bool held = condition == proc::Condition::Traced && last_try && frozen_until_ != kNever;
+  const bool held = condition == proc::Condition::Traced && last_try && !is_node_frozen();
   if (condition == proc::Condition::Stopped || held || thread.call->disturbed) {
     withdraw(thread);
   } else if (condition == proc::Condition::Dying || condition == proc::Condition::Frozen ||

@@ -40,6 +40,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   void end_truce(Truces::Id truce) { truces_.end(truce); }
 
   void set_frozen(bool frozen) { frozen_until_ = frozen ? kNever : clock_.now() + kThawTime; }
+  void set_freeze_probe(std::function<bool()> probe) { freeze_probe_ = std::move(probe); }
   void set_device_finder(DeviceFinder finder) { find_device_ = std::move(finder); }
   void set_signal_router(SignalRouter router) { route_signal_ = std::move(router); }
   const UsersCallStats& stats() const { return stats_; }
@@ -94,6 +95,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   void withdraw(Thread& thread);
   static bool is_replaced(Thread& thread);
   Thread* sweep_one();  // null unless it has found a thread that lives
+  bool is_node_frozen() const { return frozen_until_ == kNever || (freeze_probe_ && freeze_probe_()); }
   proc::Condition condition_of(Thread& thread) const;
   void look_for_stop(Thread& thread);
   bool may_signal(const Thread& thread) const;
@@ -124,6 +126,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   Truces truces_;
   std::vector<Key> barred_;
   uint64_t last_serial_ = 0;
+  std::function<bool()> freeze_probe_;
   Time frozen_until_;
   UsersCallStats stats_;
   WaitObserver* waits_ = nullptr;

@@ -198,6 +198,9 @@ void Server::check_sleep(int32_t tid, std::function<void(bool)> done) {
 }
 
 void Server::set_frozen(bool frozen) { parts_->dispatcher.set_frozen(frozen); }
+void Server::set_freeze_probe(std::function<bool()> probe) {
+  parts_->dispatcher.set_freeze_probe(std::move(probe));
+}
 void Server::set_device_finder(DeviceFinder finder) {
   parts_->dispatcher.set_device_finder(std::move(finder));
 }

@@ -130,6 +130,9 @@ class Server {
   // Tell it of each freeze and thaw: the freezer disturbs a sleeping call just as SIGSTOP does.
   void set_frozen(bool frozen);
 
+  // Says whether the programs are frozen now. An agent that has stalled may hear of that after an offer.
+  void set_freeze_probe(std::function<bool()> probe);
+
   // Without a router, pids of other nodes give ESRCH.
   void set_signal_router(SignalRouter router);
 
