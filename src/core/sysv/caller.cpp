@@ -118,9 +118,7 @@ void Caller::survey_for_info(const InfoTopic& topic) {
   const auto calls = std::exchange(info_calls_.at(topic), {});
   if (calls.empty()) return static_cast<void>(info_calls_.erase(topic));
   const auto [kind, lists_segments, space] = topic;
-  const bool counts =
-      std::ranges::any_of(calls, [](const auto& call) { return call.second.command != IPC_INFO; });
-  (gatherer_.*(counts ? &Gatherer::count : &Gatherer::survey))(
+  gatherer_.survey(
       {++last_id_, kind, lists_segments, false, space}, [this, topic, calls](std::vector<Tally> tallies) {
         std::vector<SegmentInfo> segments;
         for (const Tally& tally : tallies) std::ranges::copy(tally.segments, std::back_inserter(segments));

@@ -33,18 +33,6 @@ Usage lasting_usage(const std::vector<Tally>& earlier, const std::vector<Tally>&
   return lasting;
 }
 
-bool agree(const std::vector<Tally>& earlier, const std::vector<Tally>& later) {
-  const auto summary = [](const std::vector<Tally>& tallies) {
-    absl::btree_set<std::tuple<ShardId, Epoch, uint64_t, uint64_t>> shards;
-    for (const Tally& tally : tallies) {
-      if (tally.made.objects != 0)
-        shards.emplace(tally.shard, tally.birth, tally.made.objects, tally.usage.objects);
-    }
-    return shards;
-  };
-  return summary(earlier) == summary(later);
-}
-
 void Census::admit(const Origin& from, const Admit& admit, const StepContext& context) {
   const Verdict::Outcome outcome = judge(admit);
   if (outcome == Verdict::Outcome::Granted && !counters_.empty() && !counters_.contains({from, admit.call})) {
@@ -53,17 +41,9 @@ void Census::admit(const Origin& from, const Admit& admit, const StepContext& co
     return;
   }
   answer(from, admit, outcome, context);
-  if (outcome != Verdict::Outcome::Recount) end_count(from, admit.call, context);
-}
-
-void Census::begin_count(const Origin& from, CallId call, const StepContext& context) {
-  recalled_at_ = context.step.wall;
-  if (!context.suspects.contains(from)) counters_.emplace(from, call);
-}
-
-// Those who wait go on even if others still count, or counts that overlap could starve them.
-void Census::end_count(const Origin& from, CallId call, const StepContext& context) {
-  if (counters_.erase({from, call}) > 0) answer_waiting(context);
+  // Those who wait go on even if others still count, or counts that overlap could starve them.
+  if (outcome != Verdict::Outcome::Recount && counters_.erase({from, admit.call}) > 0)
+    answer_waiting(context);
 }
 
 void Census::set_standing(const Origin& origin, Standing standing, const StepContext& context) {
@@ -106,7 +86,7 @@ void Census::answer(const Origin& from, const Admit& admit, Verdict::Outcome out
   Verdict verdict{outcome};
   if (outcome == Verdict::Outcome::Recount) {
     recalled_at_ = now;
-    if (admit.recounted) begin_count(from, admit.call, context);
+    if (admit.recounted && !context.suspects.contains(from)) counters_.emplace(from, admit.call);
   } else if (outcome == Verdict::Outcome::Granted) {
     // The last quarter is never lent, so that recalls are rare until the limit is really near.
     const Usage loan = standard_loan(limit_, shards_);

@@ -15,9 +15,6 @@ Usage standard_loan(const Usage& limit, uint32_t shards);
 // different moments, but all these existed at once, between the two.
 Usage lasting_usage(const std::vector<Tally>& earlier, const std::vector<Tally>& later);
 
-// Whether no object came or went between two surveys. Each then gives the usage of one moment.
-bool agree(const std::vector<Tally>& earlier, const std::vector<Tally>& later);
-
 // Keeps one space's objects of one kind within the limits, by lending shards allowances out of them.
 //
 // It holds an upper bound on each shard's usage: the larger of the usage and the allowance in the newest
@@ -38,8 +35,6 @@ class Census {
   // Answers with a Verdict, now or when a count has ended. Requires at least one tally.
   void admit(const Origin& from, const Admit& admit, const StepContext& context);
 
-  void begin_count(const Origin& from, CallId call, const StepContext& context);
-  void end_count(const Origin& from, CallId call, const StepContext& context);
   void set_standing(const Origin& origin, Standing standing, const StepContext& context);
 
   // The space is closed.

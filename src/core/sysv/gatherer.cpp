@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "sysv/address.h"
-#include "sysv/census.h"
 
 namespace keyspan::sysv {
 
@@ -54,26 +53,6 @@ void Gatherer::survey(const Survey& survey, std::function<void(std::vector<Tally
     tallies.reserve(answers.size());
     for (Notice::Body& answer : answers) tallies.push_back(std::get<Tally>(std::move(answer)));
     done(std::move(tallies));
-  });
-}
-
-void Gatherer::count(const Survey& survey, std::function<void(std::vector<Tally>)> done) {
-  this->survey(survey, [this, survey, done = std::move(done)](std::vector<Tally> first) {
-    count_again(survey, std::move(first), done);
-  });
-}
-
-// The hold is renewed each time, since a suspicion ends it.
-void Gatherer::count_again(Survey survey, std::vector<Tally> earlier,
-                           std::function<void(std::vector<Tally>)> done) {
-  this->survey(survey, [this, survey, earlier = std::move(earlier),
-                        done = std::move(done)](std::vector<Tally> later) mutable {
-    const bool changed = !agree(earlier, later);
-    if (changed || survey.recalls)
-      port_.submit(kCensusShard,
-                   encode_command(HoldCreations{survey.call, survey.kind, survey.space, changed}));
-    survey.recalls = true;
-    changed ? count_again(survey, std::move(later), std::move(done)) : done(std::move(earlier));
   });
 }
 

@@ -30,9 +30,6 @@ class Gatherer {
 
   void survey(const Survey& survey, std::function<void(std::vector<Tally>)> done);
 
-  // Surveys until the objects are those of one moment. If they keep changing, it holds creations meanwhile.
-  void count(const Survey& survey, std::function<void(std::vector<Tally>)> done);
-
   void hear(ShardId shard, CallId gathering, std::optional<Notice::Body> answer);
   std::vector<CallId> open() const;
 
@@ -50,7 +47,6 @@ class Gatherer {
     std::function<void()> done;
   };
 
-  void count_again(Survey survey, std::vector<Tally> earlier, std::function<void(std::vector<Tally>)> done);
   void ask_part(const std::shared_ptr<Tour>& tour, const std::vector<ShardId>& shards);
   absl::btree_set<ShardId> all_shards() const;
 

@@ -135,16 +135,6 @@ struct Admit {
   KS_FIELDS(call, kind, ticket, units, tallies, recounted, space, lasting)
 };
 
-// To the census, which then grants no creation until the same is sent without `holds`. Not answered.
-struct HoldCreations {
-  CallId call = 0;
-  Kind kind = Kind::Set;
-  SpaceId space = kDefaultSpace;
-  bool holds = false;
-
-  KS_FIELDS(call, kind, space, holds)
-};
-
 struct Survey {
   CallId call = 0;
   Kind kind = Kind::Set;
@@ -214,7 +204,7 @@ struct Ping {
 };
 
 using Command = std::variant<Invoke, Update, EndUndo, Admit, Survey, Inspect, AttachNews, Freed, Answer, Ping,
-                             Swept, AskRemoved, Reminder, HoldCreations>;
+                             Swept, AskRemoved, Reminder>;
 
 // ---- Notices ----
 

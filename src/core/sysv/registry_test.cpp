@@ -226,16 +226,6 @@ TEST(Registry, ACreationThatCannotFitIsRefusedWhileOthersComeAndGo) {
   }
 }
 
-TEST(Registry, InfoCountsTheObjectsOfOneMoment) {
-  for (uint64_t seed = 0; seed < 20; ++seed) {
-    TestCluster c(TestCluster::few_shards(32), seed);
-    churn_until_answered(c, control(Kind::Set, 0, SEM_INFO), [](const Result& result) {
-      const auto info = read_as<seminfo>(result.data);
-      EXPECT_TRUE(info.semusz == 1 || info.semusz == 2) << info.semusz;
-    });
-  }
-}
-
 TEST(Registry, InfoAndStatWalkEveryObject) {
   TestCluster c;
   std::set<int64_t> ids;

@@ -123,17 +123,9 @@ class Table final : public Machine {
     if (!is_valid(admit.kind) || admit.tallies.empty()) return;
     if (closed_.contains(admit.space))
       return context.tell(from, admit.call, Verdict{Verdict::Outcome::Refused});
-    census_of(admit.space, admit.kind).admit(from, admit, context);
-  }
-
-  void handle(const Origin& from, const HoldCreations& hold, const StepContext& context) {
-    if (!is_valid(hold.kind) || closed_.contains(hold.space)) return;
-    Census& census = census_of(hold.space, hold.kind);
-    hold.holds ? census.begin_count(from, hold.call, context) : census.end_count(from, hold.call, context);
-  }
-
-  Census& census_of(SpaceId space, Kind kind) {
-    return censuses_.try_emplace({space, kind}, make_census(kind, birth_)).first->second;
+    Census& census =
+        censuses_.try_emplace({admit.space, admit.kind}, make_census(admit.kind, birth_)).first->second;
+    census.admit(from, admit, context);
   }
 
   void handle(const Origin& from, const Survey& survey, const StepContext& context) {
