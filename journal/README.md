@@ -68,6 +68,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [force-council-former-voter](force-council-former-voter.md) | Beside former voters, `force-council` did nothing or made two councils |
 | [force-council-needs-a-voter](force-council-needs-a-voter.md) | `force-council` did nothing once every voter was gone |
 | [force-council-wipes-cluster](force-council-wipes-cluster.md) | A council log from before a restart made a recovery throw out a living cluster |
+| [force-council-word-splits](force-council-word-splits.md) | `force-council` beside a cut-off former voter split the cluster |
 | [forked-child-loses-pages](forked-child-loses-pages.md) | A forked child's memory was booked to another process |
 | [freeze-cuts-traced-write](freeze-cuts-traced-write.md) | A freeze or an ignored signal ended a static program's `write` short |
 | [freeze-cuts-write](freeze-cuts-write.md) | A freeze ended a blocked `write` or `recv` short |
@@ -118,8 +119,10 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [pinned-read-only-attachment](pinned-read-only-attachment.md) | A process whose read-only attachment was pinned read old data |
 | [private-enospc](private-enospc.md) | Objects without a key got ENOSPC far below the limit |
 | [private-ids-run-out](private-ids-run-out.md) | Private sets and queues made in turn ran out at half the stated number |
+| [private-table-thrashes](private-table-thrashes.md) | Random stores to a private table stay at a round trip each |
 | [privileged-programs-refused](privileged-programs-refused.md) | Privileged programs lost their real user and their capabilities |
 | [proc-descriptor-stale](proc-descriptor-stale.md) | An open /proc/PID of another node said "alive" for ever |
+| [rack-stop-sigbus](rack-stop-sigbus.md) | Stopping one rack gave SIGBUS to a job on the other |
 | [read-costs-memory](read-costs-memory.md) | Reading unwritten pages used up the owner's memory for good |
 | [refused-undo-charged](refused-undo-charged.md) | Refused SEM_UNDO calls used up the memory of the set's owner |
 | [relay-seen-beside-mounts](relay-seen-beside-mounts.md) | A static program still took a signal's relay for its sender |

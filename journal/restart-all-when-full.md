@@ -6,7 +6,7 @@ empty cluster. With six nodes of 256 MB and a segment of 190 MB, 3,000 of 3,072 
 **Cause.** The council accepted all stops but two, so every shard was sent to those two. They filled up, and after 30 s their own stops went ahead, with both
 copies of almost everything. The four draining agents kept the old map alive, so it was not even a clean restart.
 
-**Fix.** Stops take turns, because the nodes keep room for the shards of one node only. The leader accepts a stop once no node that answers is giving up shards,
+**Fix.** Stops take turns ([a domain at a time](rack-stop-sigbus.md), if there are several), because the nodes keep room for the shards of one node only. The leader accepts a stop once no node that answers is giving up shards,
 and a second has passed, in which the last one's command sees that it is done. A stop that gives up then takes only one copy with it. `keyspan drain` is not
 queued, since it fails harmlessly.
 

@@ -58,7 +58,7 @@ void Membership::drain(NodeId node) {
   if (member != nullptr && !member->draining) to_drain_.insert(node);
 }
 
-void Membership::stop(NodeId node) { to_stop_ = node; }
+void Membership::stop(NodeId node) { to_stop_.insert(node); }
 
 void Membership::forget(NodeId node) {
   if (ledger_.map().find(node) != nullptr) roster_.find(node)->forgotten = true;
@@ -90,16 +90,32 @@ void Membership::decide(Delta& delta) {
   to_drain_.clear();
 }
 
+// A stop goes ahead even if its shards find no room, and the others keep room for one node's or one domain's.
+// A domain must go together, or its leavers would hand their shards to each other.
+void Membership::choose_stops() {
+  const ClusterMap& map = ledger_.map();
+  const Time now = context_.now();
+  for (const auto& [node, member] : map.members) {
+    if (!to_drain_.contains(node) && (!member.draining || member.suspected || !holds_shards(node))) continue;
+    next_stop_at_ = now + kPauseBetweenStops;
+    if (member.domain != leaving_domain_) leaving_domain_.reset();
+  }
+  for (const NodeId node : std::exchange(to_stop_, {})) {
+    const Member* member = map.find(node);
+    if (member == nullptr || member->draining) continue;
+    if (now >= next_stop_at_) {
+      next_stop_at_ = now + kPauseBetweenStops;
+      leaving_domain_ = member->domain;
+    } else if (member->domain != leaving_domain_ || !is_one_of_several(member->domain)) {
+      continue;
+    }
+    to_drain_.insert(node);
+  }
+}
+
 void Membership::choose_drains() {
   const ClusterMap& map = ledger_.map();
-  // A stop goes ahead even if its shards find no room, and the others keep room for one node's only.
-  const bool shards_are_leaving = std::ranges::any_of(map.members, [&](const auto& entry) {
-    return entry.second.draining && !entry.second.suspected && holds_shards(entry.first);
-  });
-  if (shards_are_leaving) next_stop_at_ = context_.now() + kPauseBetweenStops;
-  const NodeId stopper = std::exchange(to_stop_, kNoNode);
-  if (to_drain_.empty() && context_.now() >= next_stop_at_) drain(stopper);
-
+  choose_stops();
   // Each asker has checked only its own drain, so together they may be too many.
   const auto too_many = [&] {
     const auto stays = [&](const auto& entry) {

@@ -32,6 +32,7 @@ class Membership {
   static constexpr Duration kPauseBetweenStops = 1s;
 
   void choose_drains();
+  void choose_stops();
   void hold_expulsions_if_most_are_silent();
   bool is_one_of_several(std::string_view domain) const;
   void consider_applicant(NodeId node, Contact& contact, Delta& delta);
@@ -45,7 +46,8 @@ class Membership {
   Roster& roster_;
   const Seating& seating_;
   absl::btree_set<NodeId> to_drain_;
-  NodeId to_stop_ = kNoNode;
+  absl::btree_set<NodeId> to_stop_;
+  std::optional<std::string> leaving_domain_;  // of those whose turn it is, if they share one
   Time next_stop_at_ = context_.now() + kPauseBetweenStops;
   Time no_expulsion_until_ = kLongAgo;
   Time hold_ends_at_ = kNever;

@@ -84,7 +84,7 @@ class Participant::Impl {
   void route(const Address& from, Message message) {
     std::visit(Overloaded{
                    [&](const VoteRequest& request) {
-                     if (raft_.should_stand_instead(request)) raft_.force(member_addresses());
+                     if (raft_.should_stand_instead(request)) force_election();
                      raft_.receive(from, request);
                    },
                    [&](const VoteReply& reply) { raft_.receive(from, reply); },
@@ -111,7 +111,7 @@ class Participant::Impl {
                    [&](SurvivingMap& survivor) {
                      if (leader_) leader_->receive(std::move(survivor));
                    },
-                   [&](const Force&) { leader_ ? leader_->force() : raft_.force(member_addresses()); },
+                   [&](const Force&) { leader_ ? leader_->force() : force_election(); },
                    [&](const Sounding& sounding) { sounder_.receive(from, sounding, tenant_.map()); },
                    [&](const Knock& knock) { sounder_.receive(from, knock); },
                    [&](const Reach& reach) {
@@ -122,12 +122,13 @@ class Participant::Impl {
                message);
   }
 
-  std::vector<Address> member_addresses() const {
+  void force_election() {
     std::vector<Address> addresses;
     for (const auto& [node, member] : tenant_.map().members) {
       if (member.incarnation != kNoIncarnation) addresses.push_back(member.address);
     }
-    return addresses;
+    const bool has_lost_its_seat = !addresses.empty() && !has_voter(tenant_.voters(), context_.self.node);
+    raft_.force(std::move(addresses), has_lost_its_seat);
   }
 
   // Each unsuspected member in turn.

@@ -111,7 +111,7 @@ class Participant {
   // programs end, saved their pages, and called programs_gone(). If it is expelled first, or has pages
   // left, it is admitted again. The council puts off a drain that would leave too few nodes.
   void drain(NodeId node);
-  void drain_in_turn(NodeId node);  // for a stop: once no other node is giving up shards
+  void drain_in_turn(NodeId node);  // for a stop: once no node of another domain is giving up shards
   void stop_asking_to_drain(NodeId node);
   void forget(NodeId node);  // its memory is gone for good: remove it once it is expelled
   void accept_loss();        // start the lost shards again, empty

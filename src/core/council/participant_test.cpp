@@ -530,6 +530,39 @@ TEST_P(Council, AFewMembersThatAreCutOffCannotBeForcedToFormACouncil) {
   EXPECT_FALSE(cluster.agent(7).participant->status().leader);
 }
 
+TEST_P(Council, NorCanTheyIfOneOfThemWasOnceAVoter) {
+  TestCluster& cluster = boot({.nodes = 8});
+  cluster.machines[6].disk = cluster.machines[0].disk;
+  cluster.restart(6);
+  ASSERT_TRUE(cluster.settles());
+  cluster.isolate({6, 7});
+  cluster.run(5s);
+  cluster.agent(6 + static_cast<int>(GetParam() % 2)).participant->force_recovery();
+  cluster.run(10s);
+  EXPECT_FALSE(cluster.agent(6).participant->status().leader);
+  EXPECT_FALSE(cluster.agent(7).participant->status().leader);
+}
+
+TEST_P(Council, StopsTakeTurnsButThoseOfOneDomainGoTogether) {
+  TestCluster& cluster = boot({.nodes = 9, .domains = 3});
+  const ClusterMap& map = cluster.agent(0).map();
+  for (const int machine : {4, 7, 5, 8})
+    cluster.agent(machine).participant->drain_in_turn(cluster.agent(machine).id);
+  const auto draining = [&] {
+    std::multiset<std::string> domains;
+    for (const auto& [node, member] : map.members) {
+      if (member.draining) domains.insert(member.domain);
+    }
+    return domains;
+  };
+  ASSERT_TRUE(cluster.run_until([&] { return !draining().empty(); }));
+  cluster.run(500ms);
+  const std::multiset<std::string> first = draining();
+  EXPECT_EQ(first.size(), 2U);
+  EXPECT_EQ(first.count(*first.begin()), 2U);
+  EXPECT_TRUE(cluster.run_until([&] { return draining().size() > draining().count(*first.begin()); }));
+}
+
 TEST_P(Council, ALostShardIsRebornOnlyOnceEveryRunningNodeKnowsOfTheLoss) {
   TestCluster& cluster = boot({.nodes = 8, .settings = kManyShards});
   const ClusterMap& map = cluster.agent(cluster.leader()).map();

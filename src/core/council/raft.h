@@ -39,8 +39,9 @@ class Raft {
   // A member of a running cluster was heard: do not found a new one.
   void note_survivor();
   // For a few seconds, an election needs only the votes of those who answer. It asks all `members`, since any
-  // may once have been a voter. A node that has no log and no configured address needs most of them.
-  void force(std::vector<Address> members);
+  // may once have been a voter. A node at no configured address needs most of them if it has no log or no
+  // seat.
+  void force(std::vector<Address> members, bool has_lost_its_seat);
   // The candidate has an operator's word and an older log, so the word should pass to this node.
   bool should_stand_instead(const VoteRequest& request) const;
 
@@ -140,7 +141,8 @@ class Raft {
   Time other_leader_until_ = kLongAgo;
   Time survivor_until_ = kLongAgo;
   Time forced_until_ = kLongAgo;
-  std::vector<Address> members_;  // as of the last force()
+  std::vector<Address> members_;    // as of the last force()
+  bool has_lost_its_seat_ = false;  // likewise
   Time aside_until_ = kLongAgo;
   Election election_;
   std::string obstacle_;

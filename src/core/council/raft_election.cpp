@@ -26,7 +26,8 @@ void Raft::note_other_leader() { other_leader_until_ = context_.now() + kOtherLe
 
 void Raft::note_survivor() { survivor_until_ = context_.now() + kSurvivorMemory; }
 
-void Raft::force(std::vector<Address> members) {
+void Raft::force(std::vector<Address> members, bool has_lost_its_seat) {
+  has_lost_its_seat_ = has_lost_its_seat && !context_.is_configured(context_.self.address);
   forced_until_ = context_.now() + kForceWindow;
   members_ = std::move(members);
 }
@@ -164,7 +165,8 @@ std::optional<Mandate> Raft::mandate(bool time_is_up) const {
   const bool nothing_lost = log_.blank() ? !election_.forced : logs_suffice();
   if (unanimous && nothing_lost) return Mandate::Unanimous;
   // An outsider may merely be cut off, and the listed machines are the ones that it is told are gone.
-  if (is_outsider() && 2 * granted <= election_.replies.size() - context_.configured.size())
+  if ((is_outsider() || has_lost_its_seat_) &&
+      2 * granted <= election_.replies.size() - context_.configured.size())
     return std::nullopt;
   if (election_.forced && refused == 0 && (unanimous || time_is_up)) return Mandate::Forced;
   return std::nullopt;
