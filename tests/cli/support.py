@@ -34,6 +34,12 @@ def read_line(stream):
     return line.decode().strip()
 
 
+def comes_true(condition, patience):
+    with contextlib.suppress(TimeoutError):
+        return eventually(condition, patience)
+    return False
+
+
 def state(pid):
     """The letter that ps shows, or None if there is no such process."""
     try:

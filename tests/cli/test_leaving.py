@@ -259,16 +259,36 @@ def test_of_two_drains_at_once_that_leave_too_few_one_is_refused():
         await_rest(cluster, 2)
 
 
-def test_an_agent_joins_though_a_dead_council_machine_has_lost_its_name(folder):
-    (folder / "hosts").write_text("127.1.0.100 first\n127.1.0.101 second\n")
+def with_hosts(folder, text):
+    """A command to start an agent by, so that it knows only the names in the folder's `hosts`."""
+    (folder / "hosts").write_text(text)
     (folder / "nsswitch.conf").write_text("hosts: files\n")
-    boot = ["unshare", "--mount", "sh", "-ec", 'for name in hosts nsswitch.conf; do mount --bind "$0/$name" "/etc/$name"; done; exec "$@"', folder]
+    return ["unshare", "--mount", "sh", "-ec", 'for name in hosts nsswitch.conf; do mount --bind "$0/$name" "/etc/$name"; done; exec "$@"', folder]
+
+
+def test_an_agent_joins_though_a_dead_council_machine_has_lost_its_name(folder):
+    boot = with_hosts(folder, "127.1.0.100 first\n127.1.0.101 second\n")
     options = ["--config", folder / "home/keyspan.toml", "--council", "first,second,third"]
     with LocalCluster(3) as cluster:
         cluster.drill("crash", 2)
         with machine(cluster, folder / "home", "late", "127.1.0.150", *options, boot=boot):
             keyspan("run", "--run-dir", folder / "home/run", "--", "ipcmk", "-Q")
             assert 'no IPv4 address for "third"' in (folder / "home/log").read_text()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: council-name-tried-once")
+def test_an_agent_finds_council_machines_whose_names_come_back(folder):
+    boot = with_hosts(folder, "127.1.0.102 third\n")
+    with LocalCluster(3) as cluster, open(folder / "log", "w") as errors:
+        cluster.drill("crash", 2)
+        options = ["--council", "first,second,third", "--listen", "127.1.0.150", "--key", cluster.directory / "cluster.key", "--data", folder / "data", "--run-dir", folder / "run"]
+        agent = subprocess.Popen([*in_network(cluster), *boot, BIN / "keyspand", *options], stderr=errors)
+        try:
+            eventually(lambda: "no IPv4 address" in (folder / "log").read_text())
+            (folder / "hosts").write_text("127.1.0.100 first\n127.1.0.101 second\n127.1.0.102 third\n")
+            assert comes_true(lambda: member(cluster, "127.1.0.150"), 5)
+        finally:
+            stop(agent)
 
 
 def test_a_key_that_a_user_owns_is_refused(folder):

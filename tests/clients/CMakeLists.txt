@@ -60,6 +60,8 @@ endforeach()
 client(plugin plugin_host.c SHARED DEFINE PLUGIN)
 client(plugin-host plugin_host.c STATIC)
 
+client(sharer sharer.c)
+
 client(other-libc other_libc.c STATIC)
 foreach(level O0 O2 Os)
   client(other-libc-${level} other_libc.c STATIC DEFINE OWN_SETROBUST)

@@ -1,7 +1,7 @@
 """fuse_file.py FOLDER SOURCE: mounts a file system in which every name is a direct_io copy of SOURCE's start.
 
 While a file FOLDER.gate exists, it answers no read or write, and makes FOLDER.waiting when one has come. While FOLDER.full
-exists, it reports a lack of room as NFS does, only when a file is synced or closed.
+exists, it reports a lack of room as NFS does, only when a file is synced or closed. With GATE_CLOSES set, the gate holds closes too.
 """
 
 import ctypes
@@ -25,6 +25,12 @@ def attributes(node):
     return struct.pack("6Q10I", node, len(contents), *[0] * 7, 0o40755 if node == ROOT else 0o100644, 1, *[0] * 5)
 
 
+def wait_at_the_gate():
+    while os.path.exists(f"{sys.argv[1]}.gate"):
+        open(f"{sys.argv[1]}.waiting", "w").close()
+        time.sleep(0.005)
+
+
 while True:
     request = os.read(device, 1 << 20)
     _, opcode, unique, node = struct.unpack_from("IIQQ", request)
@@ -37,11 +43,11 @@ while True:
         OPEN: struct.pack("QII", 0, DIRECT_IO | PARALLEL_WRITES, 0),
         STATFS: bytes(80),
     }
+    if opcode == FLUSH and "GATE_CLOSES" in os.environ:
+        wait_at_the_gate()
     if opcode in (READ, WRITE):
         time.sleep(0.005)  # with the caller's page pinned
-        while os.path.exists(f"{sys.argv[1]}.gate"):
-            open(f"{sys.argv[1]}.waiting", "w").close()
-            time.sleep(0.005)
+        wait_at_the_gate()
         offset, size = struct.unpack_from("QI", request, 48)
         answers[READ] = contents[offset : offset + size]
         answers[WRITE] = struct.pack("II", size, 0)

@@ -17,6 +17,15 @@ def test_no_message_lands_in_a_file_that_merely_has_descriptor_2(cluster, tmp_pa
     assert data.read_text() == RECORDS
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: warning-in-data-file")
+def test_nor_after_a_subreaper_has_adopted_the_orphan(cluster, tmp_path):
+    data = tmp_path / "data"
+    data.write_text(RECORDS)
+    subreaper = ["perl", "-e", "syscall 157, 36, 1; exit !!system @ARGV"]  # prctl(PR_SET_CHILD_SUBREAPER)
+    cluster.run(0, [*subreaper, CLIENTS / "detached", data, "orphan", "shim"])
+    assert data.read_text() == RECORDS
+
+
 def test_the_agent_logs_a_message_that_has_nowhere_to_go():
     with LocalCluster(nodes=1) as alone:
         alone.run(0, [CLIENTS / "detached", "/dev/null", "open", "shim"])

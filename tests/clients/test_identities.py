@@ -136,6 +136,17 @@ def test_commands_that_share_a_descriptor_share_its_offset(cluster, first):
 
 
 @STALE
+@pytest.mark.parametrize("steps", [
+    "other = os.dup(file); os.read(file, 5)",
+    "os.read(file, 9); other = os.dup(file); os.lseek(file, 0, os.SEEK_SET); os.read(file, 5)",
+], ids=["dup", "rewind"])
+def test_copies_of_a_descriptor_keep_one_offset(cluster, steps):
+    with cluster.start(1, NAMED, **PIPES) as watched:
+        script = f"import os; file = os.open('/proc/{watched.stdout.readline().strip()}/status', os.O_RDONLY); {steps}; os.read(file, 5); print(os.lseek(other, 0, os.SEEK_CUR))"
+        assert cluster.run(0, ["/usr/bin/python3", "-c", script]).stdout == "10\n"
+
+
+@STALE
 def test_the_first_read_of_an_inherited_descriptor_is_fresh(cluster):
     with cluster.start(1, NAMED, **PIPES) as watched:
         script = f"exec 3</proc/{watched.stdout.readline().strip()}/comm; echo open; read line; head <&3; true"

@@ -1,5 +1,6 @@
 """Silent differences from one machine. Each test states what Linux does, and is expected to fail."""
 
+import os
 import subprocess
 
 import pytest
@@ -42,3 +43,26 @@ def test_a_first_inline_call_that_cannot_sleep_gives_no_eintr(cluster):
 @known("state-s-in-a-call")
 def test_whoever_sees_state_s_by_readv_finds_the_call_made(cluster):
     assert cluster.run(0, [CLIENTS / "watcher", "several", 100, "readv"]).stdout == "0\n"
+
+
+@known("robust-mutex-stays-held")
+def test_an_unknown_libcs_robust_lock_shows_its_owners_death(cluster):
+    segment = int(cluster.run(0, ["perl", "-e", "print shmget 0, 16, 0600"]).stdout)
+    look = ["perl", "-e", f"shmread {segment}, $word, 0, 4 or die; print unpack 'L', $word"]
+    with cluster.start(0, [CLIENTS / "other-libc", "list", "hold", segment], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as owner:
+        owner.stdout.readline()
+        cluster.run(1, look)
+    assert int(cluster.run(1, look).stdout) == 1 << 30  # FUTEX_OWNER_DIED
+
+
+@known("inexact-statistics")
+def test_shm_rss_counts_only_touched_pages(cluster, key):
+    script = """$at = shmat(shmget(0, 1 << 20, 0600), undef, 0); memwrite($at, 'x', $_ * 4096, 1) for 0..99;
+        $usage = "\\0" x 48; shmctl(0, 14, unpack 'Q', pack 'p', $usage) or die; print unpack 'x16 Q', $usage"""  # SHM_INFO
+    alone = os.environ | {"KEYSPAN_SPACE": f"rss{key}"}
+    assert int(cluster.run(0, ["perl", "-MIPC::SysV=shmat,memwrite", "-e", script], env=alone).stdout) == 100
+
+
+@known("inexact-statistics")
+def test_shm_lpid_tells_apart_processes_that_share_their_memory(cluster):
+    assert cluster.run(0, [CLIENTS / "sharer"]).stdout == "last\n"

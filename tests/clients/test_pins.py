@@ -2,6 +2,7 @@
 
 import select
 import subprocess
+from pathlib import Path
 
 import pytest
 from localcluster import eventually, stop
@@ -68,6 +69,19 @@ def test_direct_reads_from_a_disk_lose_nothing(cluster, key, action, route):
     if done.returncode == UNSUPPORTED:
         pytest.skip("the build's file system has no direct I/O")
     assert done.stdout == "0\n", done.stderr
+
+
+def shared_memory_has_huge_pages():
+    settings = Path("/sys/kernel/mm/transparent_hugepage").glob("**/shmem_enabled")
+    return any(f"[{mode}]" in each.read_text() for each in settings for mode in ("always", "force"))
+
+
+@pytest.mark.skipif(not shared_memory_has_huge_pages(), reason="shared memory has no huge pages here, and the setting is the whole machine's")
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: huge-page-hides-transfer")
+@pytest.mark.usefixtures("thief")
+def test_reads_into_a_huge_page_lose_nothing_beside_forks(start):
+    """The race spans three loads, so a pass proves little."""
+    assert line_of(start(0, "forking", "read").stdout) == "0\n"
 
 
 def test_three_nodes_read_into_the_same_pages_at_once(cluster, key):

@@ -321,7 +321,11 @@ def hammer(address, seconds):
 
 
 def hammer_as(thread, address, seconds):
-    """Does so in a child that has this thread id in a pid namespace of its own. Returns its exit status."""
+    return act_as(thread, lambda: hammer(address, seconds), seconds)
+
+
+def act_as(thread, action, seconds):
+    """Acts in a child that has this thread id in a pid namespace of its own. Returns its exit status."""
     if (outer := os.fork()) == 0:
         if kernel("unshare", 0x30000000) != 0:  # new user and pid namespaces
             os._exit(77)
@@ -330,10 +334,28 @@ def hammer_as(thread, address, seconds):
             arguments = struct.pack("10Q", 0, 0, 0, 0, signal.SIGCHLD, 0, 0, 0, ctypes.addressof(wanted), 1)
             if kernel("syscall", 435, arguments, len(arguments)) == 0:  # clone3
                 signal.alarm(seconds + 20)  # a fault that is credited to another thread never ends
-                hammer(address, seconds)
+                action()
                 os._exit(os.getpid() != thread)
         os._exit(os.waitstatus_to_exitcode(os.wait()[1]))
     return os.waitstatus_to_exitcode(os.waitpid(outer, 0)[1])
+
+
+def detach_as(thread, address):
+    return act_as(thread, lambda: (c("shmdt", address), time.sleep(1)), 1)
+
+
+def last_pid(segment):
+    status = ctypes.create_string_buffer(128)
+    c("shmctl", segment, 2, status)  # IPC_STAT
+    return struct.unpack_from("i", status, 84)[0]
+
+
+def refuse_getresuid():
+    """Adds a seccomp filter, as a sandbox might."""
+    rules = [(0x20, 0, 0, 0), (0x15, 0, 1, 118), (6, 0, 0, 0x50000 | errno.EPERM), (6, 0, 0, 0x7FFF0000)]
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *rule) for rule in rules))
+    if c("prctl", 22, 2, struct.pack("HP", len(rules), ctypes.addressof(code))) != 0:  # PR_SET_SECCOMP
+        raise OSError("no seccomp filter")
 
 
 if __name__ == "__main__":

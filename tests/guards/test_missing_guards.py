@@ -1,9 +1,17 @@
 """What a user can still do to others. Each test states the guard that is missing, and is expected to fail."""
 
+import errno
+import os
 import select
 import subprocess
+import time
+from pathlib import Path
 
 import pytest
+from localcluster import eventually
+from support import program_of
+from test_escapes import with_fuse
+from test_shortages import agents_of, descriptors
 
 
 def known(name):
@@ -33,3 +41,80 @@ def test_a_user_cannot_keep_a_page_from_other_nodes(site):
     other = site.user(61005, 1)
     other.begin(f"store(c('shmat', {segment}, 0, 0), 2)")
     assert select.select([other.process.stdout], [], [], 8)[0]
+
+
+@known("user-stalls-agent")
+def test_a_file_whose_close_never_returns_stalls_nobody_else(site, tmp_path):
+    (tmp_path / "send.py").write_text(f"""import sys
+sys.path.append("{Path(__file__).parent}")
+from rogue import *
+file = os.open("fuse/file", os.O_RDONLY)
+os.setuid(61002)
+pager = connect("pager.sock")
+socket.send_fds(pager, [request(GUARD)], [file])
+pager.recv(256)""")
+    gate = tmp_path / "fuse.gate"
+    gate.touch()
+    site.start(0, with_fuse("fuse", "send.py", "/usr/bin/python3 -B send.py"), cwd=tmp_path, env=os.environ | {"GATE_CLOSES": "1"})
+    try:
+        eventually((tmp_path / "fuse.waiting").exists)
+        site.bystander.begin("work()")
+        assert select.select([site.bystander.process.stdout], [], [], 2)[0]
+    finally:
+        gate.unlink()
+
+
+@known("user-stalls-agent")
+def test_one_stalled_write_after_another_stalls_nobody_else(site):
+    reader = site.user(61002)
+    for earlier in range(3):
+        segment = site.rogue("c('shmget', 0, 16 * PAGE, 0o600)")
+        address = reader(f"c('shmat', {segment}, 0, 0)")
+        site.rogue(f"stall_in_a_child(descriptor_of({segment}, 0))")
+        reader.begin(f"store({address} + 9 * PAGE, 5)")
+        time.sleep(0.1)
+        site.bystander("work()")
+        waited_for_the_kill = site.log().count("of user 61002") > earlier
+        reader.process.stdout.readline()
+        assert earlier == 0 or not waited_for_the_kill
+
+
+@known("user-takes-all")
+def test_a_users_attachments_leave_room_for_another_users(site):
+    with descriptors(agents_of(site), 512):
+        site.rogue("[c('shmat', c('shmget', 0, PAGE, 0o600), 0, 0) for _ in range(512)]")
+        assert site.bystander("c('shmat', c('shmget', 0, PAGE, 0o600), 0, 0)") > 0
+
+
+@known("dropped-rights-stay")
+def test_a_process_that_hides_its_change_of_user_loses_its_rights(site):
+    script = f"""import sys
+sys.path.append("{Path(__file__).parent}")
+from rogue import *
+segment = c("shmget", 0, PAGE, 0o600)
+refuse_getresuid()
+os.setuid(61002)
+print(c("shmctl", segment, IPC_RMID, 0))"""
+    assert int(site.run(0, ["/usr/bin/python3", "-B", "-c", script]).stdout) == -errno.EPERM
+
+
+@known("user-misleads-agent")
+def test_a_user_cannot_put_another_users_pid_in_shm_lpid(site):
+    victim = site.bystander("os.getpid()")
+    segment = site.rogue("c('shmget', 0, PAGE, 0o600)")
+    watcher, named = site.user(61002), set()
+    site.rogue.begin(f"detach_as({victim}, c('shmat', {segment}, 0, 0))")
+    while not select.select([site.rogue.process.stdout], [], [], 0.05)[0]:
+        named.add(watcher(f"last_pid({segment})"))
+    if site.rogue.process.stdout.readline() == "77\n":
+        pytest.skip("ordinary users cannot make user namespaces here")
+    assert victim not in named
+
+
+@known("user-misleads-agent")
+def test_a_user_cannot_mute_the_exit_bell(site):
+    """SETVAL erases every process's adjustment, so that the agent hears of their ends late. It goes straight to the kernel, as the shim's own calls do."""
+    user = ["setpriv", "--reuid=61002", "--regid=61002", "--clear-groups"]
+    mute = ["perl", "-MIPC::SysV=SETVAL", "-e", "print semctl(0, 0, SETVAL, 0) ? 'muted' : 'refused'"]
+    namespace = f"--ipc=/proc/{program_of(site.rogue.process)}/ns/ipc"
+    assert subprocess.check_output(["nsenter", namespace, *user, *mute], text=True) == "refused"

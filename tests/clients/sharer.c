@@ -1,0 +1,34 @@
+// A process that shares its parent's memory outlives it, and so its exit detaches their segment.
+// Prints whom shm_lpid then names.
+
+#include <sched.h>
+#include <signal.h>
+#include <stdio.h>
+#include <sys/prctl.h>
+#include <sys/shm.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+static int outlive(void* parent) {
+  while (getppid() == *(pid_t*)parent) usleep(1000);
+  return 0;
+}
+
+int main(void) {
+  static _Alignas(16) char stack[1 << 16];
+  static pid_t parent;
+  const int segment = shmget(IPC_PRIVATE, 1, 0600);
+  prctl(PR_SET_CHILD_SUBREAPER, 1);
+  const pid_t first = fork();
+  if (first == 0) {
+    parent = getpid();
+    shmat(segment, NULL, 0);
+    _exit(clone(outlive, stack + sizeof stack, CLONE_VM | SIGCHLD, &parent) < 0);
+  }
+  waitpid(first, NULL, 0);
+  const pid_t last = wait(NULL);
+  struct shmid_ds status;
+  if (last < 0 || shmctl(segment, IPC_STAT, &status) != 0) return 1;
+  puts(status.shm_lpid == last ? "last" : "another");
+  return shmctl(segment, IPC_RMID, NULL);
+}
