@@ -14,7 +14,7 @@
 
 A user who names the pid of another node's process still gets its copy, which is that test's expected failure. All of a node's users share one folder of copies, so refusing the request would not hide a copy that its owner had fetched.
 
-These other powers of a user were read again, and not changed. They have no test.
+These other powers of a user were read again, and not changed. They are `user-takes-all` and `dropped-rights-stay`.
 
 | A user can | Why it stays |
 |---|---|

@@ -31,7 +31,7 @@ A row with several parts has the verdict of its worst. A name in `code` is one o
 | KA12 | All objects end when every machine stops, or every listed one returns empty behind a cut | Outside | Objects live in memory, as on Linux. Empty machines that hear nobody cannot tell a cut from a first start. |
 | KA13 | A message goes to a receiver whose machine then dies | No fix is possible | Nobody can tell whether the machine died just before or just after `msgrcv` returned, so giving the message out again could deliver it twice. The case with no fault is KB1. |
 | KA14 | Three settings lose announced data | Outside | Each is off by default, and exists to make that trade. |
-| KA15 | In a huge page, a device's pin could go unseen | Not yet tried | It was [reasoned](pages-pinned-for-io.md) and never seen. The machine must give shared memory huge pages, which the requirements forbid forcing and `doctor` reports. It has no test: that setting is the whole machine's, and the race spans three loads. |
+| KA15 | In a huge page, a device's pin could go unseen | Not yet tried | It was [reasoned](pages-pinned-for-io.md) and never seen. The machine must give shared memory huge pages, which the requirements forbid forcing and `doctor` reports. The test of `huge-page-hides-transfer` skips without them, so it has never run with them. The race spans three loads, and it may well pass. |
 | KA16 | Announced pages were lost in three real programs | Fixed | [released-pages](released-pages.md) |
 | KA17 | Fault tests of an unreleased version lost released pages | Fixed | [released-pages](released-pages.md), with [slow-exit](slow-exit.md) and [slow-fill](slow-fill.md) as the likely causes beside forks. |
 
@@ -50,11 +50,11 @@ A row with several parts has the verdict of its worst. A name in `code` is one o
 | KB9 | `pgrep`, `ps -e`, pidfds and the like miss other nodes' processes | Not yet tried | `listings-miss-other-nodes` |
 | KB10 | Keys from local files differ, and `getppid` is the same in every job | Not yet tried | `local-files-give-other-keys` and `one-parent-for-all-jobs`. The rules for real NFS and btrfs have still not been run. |
 | KB11 | A thread at a hot page misses a write to its private memory | Fixed | [hot-page-misses-outside-write](hot-page-misses-outside-write.md) |
-| KB12 | A hidden `FUTEX_WAKE` misses other nodes | Not yet tried | `hidden-wake`. The row's early wake-ups are allowed by futex(2), and POSIX leaves a copied mutex undefined. An unknown libc's robust mutex gets only a warning, and has no such test. |
+| KB12 | A hidden `FUTEX_WAKE` misses other nodes | Not yet tried | `hidden-wake`. The row's early wake-ups are allowed by futex(2), and POSIX leaves a copied mutex undefined. An unknown libc's robust mutex gets only a warning: `robust-mutex-stays-held`. |
 | KB13 | Two `sem_unlink` calls both succeeded | Fixed | [double-sem-unlink](double-sem-unlink.md). A name that stays local is [refused](../docs/compatibility.md#named-posix-semaphores) beside another node's segment. |
 | KB14 | An old id came back, and ids did not spell their slots | Fixed | [id-comes-back](id-comes-back.md) and [same-key-enospc](same-key-enospc.md). After a shard's loss, which is KA11, an old id is only unlikely. |
 | KB15 | A freeze starts a time-out again | Not yet tried | `freeze-restarts-time-out`. Short transfers are [fixed](freeze-cuts-write.md). |
-| KB16 | State S during a call, EINTR from a first inline call, and inexact statistics | Tried and failed | Earlier fixes for [the state](state-s.md) and [later calls](inline-calls-keep-eintr.md) left `state-s-in-a-call` and `first-inline-call-eintr`. A killed sleeper that takes nothing was, for all that anyone can see, killed earlier. Nothing was tried for `shm_rss`, `shm_lpid` under `CLONE_VM`, or a group number's collision, and they have no such test. |
+| KB16 | State S during a call, EINTR from a first inline call, and inexact statistics | Tried and failed | Earlier fixes for [the state](state-s.md) and [later calls](inline-calls-keep-eintr.md) left `state-s-in-a-call` and `first-inline-call-eintr`. A killed sleeper that takes nothing was, for all that anyone can see, killed earlier. Nothing was tried for `inexact-statistics`, or for a group number's collision, which comes once in 500 million and has no test. |
 
 ## Crashes and hangs
 
@@ -63,7 +63,7 @@ No speed work was done for 0.5.0. Times have benchmarks and no tests, so the row
 | | What happened | Verdict | |
 |---|---|---|---|
 | KC1 | Crossed direct transfers wait for ever | Tried and failed | [Fixed](pages-pinned-for-io.md) for libc's calls, and [for `vmsplice`](release-beside-pipe.md). The rest is `crossed-transfers-hang` and `user-keeps-a-page`. |
-| KC2 | A user blocks an agent until its node is expelled | Tried and failed | [Fixed](user-keeps-a-page.md) for one holder of a segment's lock. Repeated stalls and FUSE are under `user-keeps-a-page`, whose test shows only the kept page. |
+| KC2 | A user blocks an agent until its node is expelled | Tried and failed | [Fixed](user-keeps-a-page.md) for one holder of a segment's lock. Repeated stalls and a FUSE file's close are `user-stalls-agent`. |
 | KC3 | Ranks that write the same pages barely finish | Not yet tried | It is time alone, and strict saves make it worse. |
 | KC4 | A repair stops when the survivors lack memory | Outside | Room is kept for the loss of one node or domain. Past that it waits, says so, and loses nothing. |
 | KC5 | Several hogs and a repair get a small user refused | Outside | The memory really is used up, and the largest users were stopped first. A cause that needed only one hog is [fixed](uneven-after-refusals.md). |
@@ -85,9 +85,29 @@ No speed work was done for 0.5.0. Times have benchmarks and no tests, so the row
 | | What happened | Verdict | |
 |---|---|---|---|
 | KD1 | Any user gets a privileged userfaultfd | Tried and failed | An unprivileged one [fails system calls](user-gets-userfaultfd.md), so `user-gets-userfaultfd` stays. |
-| KD2 | Any user can get a node expelled, or keep a page | Tried and failed | As KC1 and KC2: `user-keeps-a-page`. |
-| KD3 | Any user can use up memory, ids, pids or `ftok`'s records | Outside | No share is promised to a user, and Linux's default limits give none. Charges to the wrong user, for [reads](read-costs-memory.md) and [undo](refused-undo-charged.md), are fixed. |
-| KD4 | A hostile user sees past `hidepid`, forges `shm_lpid`, or delays its own undo | Tried and failed | `hidepid` is [fixed](user-sees-past-hidepid.md) for the user's own node, and the rest is `user-sees-past-hidepid`. The other two take forged requests, reach no object whose mode forbids it, and are [outside](../docs/security.md#what-a-user-can-still-do). |
-| KD5 | A process that drops privileges can keep its old slot | Outside | Only a program that forges requests can, since the shim checks its ids at each call. The slot is like a descriptor that was opened before. |
+| KD2 | Any user can get a node expelled, or keep a page | Tried and failed | As KC1 and KC2: `user-keeps-a-page` and `user-stalls-agent`. |
+| KD3 | Any user can use up memory, ids, pids or `ftok`'s records | Not yet tried | `user-takes-all`, whose test shows only the agent's descriptors. No share is promised to a user. Charges to the wrong user, for [reads](read-costs-memory.md) and [undo](refused-undo-charged.md), are fixed. |
+| KD4 | A hostile user sees past `hidepid`, forges `shm_lpid`, or delays its own undo | Tried and failed | `hidepid` is [fixed](user-sees-past-hidepid.md) for the user's own node, and the rest is `user-sees-past-hidepid`. Nothing was tried for the other two, which are `user-misleads-agent`. Its tests show the forged pid and the muted exit bell, but not the late undo that can follow. |
+| KD5 | A process that drops privileges can keep its old slot | Not yet tried | `dropped-rights-stay`. We had thought that it takes forged requests. A seccomp filter that refuses `getresuid` and `capget` is enough, since the shim then sees no change. |
 | KD6 | The first user to enter a space owns it | Outside | That is the documented rule, and only root makes Slurm's names. |
 | KD7 | A leaked key opens recorded votes, and metrics need no key | Outside | Only programs' data is promised to stay secret, and metrics listen on loopback. |
+
+## Left by the fixes
+
+| What is left | Known issue |
+|---|---|
+| [A subreaper's orphan marks a data file](data-file-marked-by-shell.md) | `warning-in-data-file` |
+| [Offsets of another node's `/proc` file part](remote-proc-offset-splits.md) | `proc-descriptor-stale` |
+| [A forced election needs most of the unlisted nodes](force-council-word-splits.md), and the command reports success without them | `force-council-does-nothing` |
+| [A council name that failed at the start is not tried again](dead-council-name-blocks-start.md) | `council-name-tried-once` |
+| [One user's segments use up an agent's descriptors](no-descriptors-kills.md) | `user-takes-all` |
+| [A status call's counts are torn](torn-info.md), since the fix was undone | `torn-info` |
+
+These have no test. The first four are narrow races.
+
+- A threaded program's `semop` [sleeps on after a brief stop](eintr-without-handler.md), where Linux gives EINTR.
+- A thread that has [only just been frozen](frozen-receiver.md) can still take a message.
+- The tracer can [miss a short freeze](freeze-cuts-traced-write.md), which then cuts a write short.
+- A stalled agent can [carry out a stopped thread's call](late-semop.md).
+- A thawed `semop` [may go on sleeping](frozen-receiver.md), and a call that the tracer carries out [cannot yield to a handler](late-semop.md).
+- Stopping one of two racks a machine at a time [gathers its shards on the last](rack-stop-sigbus.md), which can fill up.

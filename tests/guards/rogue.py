@@ -350,9 +350,9 @@ def last_pid(segment):
     return struct.unpack_from("i", status, 84)[0]
 
 
-def refuse_getresuid():
-    """Adds a seccomp filter, as a sandbox might."""
-    rules = [(0x20, 0, 0, 0), (0x15, 0, 1, 118), (6, 0, 0, 0x50000 | errno.EPERM), (6, 0, 0, 0x7FFF0000)]
+def hide_own_rights():
+    """Adds a seccomp filter that refuses getresuid and capget, as a sandbox might."""
+    rules = [(0x20, 0, 0, 0), (0x15, 1, 0, 118), (0x15, 0, 1, 125), (6, 0, 0, 0x50000 | errno.EPERM), (6, 0, 0, 0x7FFF0000)]
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *rule) for rule in rules))
     if c("prctl", 22, 2, struct.pack("HP", len(rules), ctypes.addressof(code))) != 0:  # PR_SET_SECCOMP
         raise OSError("no seccomp filter")

@@ -91,8 +91,8 @@ def test_a_process_that_hides_its_change_of_user_loses_its_rights(site):
     script = f"""import sys
 sys.path.append("{Path(__file__).parent}")
 from rogue import *
+hide_own_rights()
 segment = c("shmget", 0, PAGE, 0o600)
-refuse_getresuid()
 os.setuid(61002)
 print(c("shmctl", segment, IPC_RMID, 0))"""
     assert int(site.run(0, ["/usr/bin/python3", "-B", "-c", script]).stdout) == -errno.EPERM
