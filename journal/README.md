@@ -37,6 +37,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [claimed-name-dead-for-ever](claimed-name-dead-for-ever.md) | A semaphore's name was refused for ever after its node restarted |
 | [clang-tsan-dies](clang-tsan-dies.md) | A program with its own ThreadSanitizer died before main |
 | [clear-pages-still-sigbus](clear-pages-still-sigbus.md) | Cleared pages went on giving SIGBUS for minutes |
+| [cost-of-0.5.0](cost-of-0.5.0.md) | What the fixes of 0.5.0 cost |
 | [cpu-limit-kills-job](cpu-limit-kills-job.md) | ulimit -t killed a job whose processes were all far below it |
 | [crash-undo-order](crash-undo-order.md) | A crashed machine's undo came after that of a later exit |
 | [cut-off-unlock](cut-off-unlock.md) | A cut-off node's unlock returned 0 |
@@ -113,6 +114,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [new-advice](new-advice.md) | Newer advice removed nothing, or never returned |
 | [new-node-looks-dead](new-node-looks-dead.md) | A node that was cut off for a moment said that a live process did not exist |
 | [no-descriptors-kills](no-descriptors-kills.md) | An agent that was short of descriptors killed programs, and one short of tasks ended |
+| [open-finds](open-finds.md) | Seven open bugs that have no test yet |
 | [own-exit-late-call](own-exit-late-call.md) | A dead process's msgrcv took a message that was sent after its end |
 | [patient-request-never-ends](patient-request-never-ends.md) | A guess at a write right stayed open for ever |
 | [pid-1-not-listed](pid-1-not-listed.md) | `ps -p 1` found nothing |

@@ -1,0 +1,29 @@
+# What the fixes of 0.5.0 cost
+
+0.4.0 (671d199) and 7bc0de6 took turns, three times each, on an idle machine with 32 AMD EPYC cores. Every program gave the right answer. SETTINGS was empty, or set `pages.strict_saves = false`.
+
+    bench/programs/run PROGRAM... --length 0.05 --seed 42 --repeats 1 --config SETTINGS
+    bench/run imaging --on keyspan kernel --megabytes 256 --seed 42 --up-options "--config SETTINGS"
+    bench/run semop msgsnd handoff --on keyspan --seconds 1 --seed 42
+
+The programs' runs last 0.05 to 0.35 s on the kernel, so first steps weigh more than in the manual's other tables, and the ratios are noisy.
+
+| Times the kernel | 0.4.0 | Default | Without strict saves |
+|---|---|---|---|
+| imaging | 0.97, 1.14, 1.09 | 1.16, 1.23, 1.16 | 1.09, 1.07, 1.18 |
+| stencil2d-zero | 4.7, 5.1, 6.1 | 78, 119, 136 | 5.1, 4.9, 5.3 |
+| stencil3d-zero | 10.7, 10.2, 11.4 | 425, 374, 492 | 11.0, 9.1, 11.2 |
+| stencil-fortran | 6.6, 8.6, 8.3 | 115, 124, 100 | 8.4, 7.1, 9.6 |
+| farm | 1.9, 2.0, 1.9 | 2.5, 2.3, 2.5 | 2.0, 2.0, 1.7 |
+| pipeline | 7.2, 7.2, 6.9 | 64, 51, 42 | 7.3, 7.0, 8.1 |
+| transpose | 4.1, 4.0, 3.7 | 19, 20, 19 | 3.7, 3.4, 4.0 |
+| inversion | 2.2, 1.9, 1.9 | 2.3, 2.0, 1.8 | 2.0, 2.2, 1.6 |
+| table | 2.9, 2.7, 3.0 | 2.5, 2.9, 3.0 | 3.4, 3.3, 2.6 |
+| ring | 1.9, 1.8, 1.5 | 2.3, 2.2, 1.9 | 2.0, 1.7, 1.8 |
+
+| p50, µs | 0.4.0 | Default |
+|---|---|---|
+| `semop` | 53, 48, 58 | 53, 58, 47 |
+| `msgsnd` | 50, 55, 58 | 55, 56, 47 |
+| `msgrcv` | 46, 50, 53 | 72, 74, 66 |
+| a message to a blocked receiver | 463, 532, 440 | 573, 541, 500 |
