@@ -13,6 +13,6 @@ by a second inert mark. A program whose parent is init marks nothing.
 
 **Cost.** Up to three system calls for a `dup2` onto descriptor 2. A program whose spawner has ended before it starts may lose messages to the agent's log.
 
-**Left.** A subreaper's orphan is still compared with the wrong parent, if no program started with that file before. That is `warning-in-data-file`.
+**Left.** A subreaper's orphan was still compared with the wrong parent, until [a later fix](warning-in-data-file.md).
 
 **Rejected.** Another value of `F_SETSIG` for the second mark would change the signal of a socket or a lease.

@@ -18,3 +18,16 @@ Five system calls in the tracer for each program that starts. Without a standard
 - The file's type and flags cannot tell: `fopen("data", "w")` and `2>log` look the same.
 - Marking whatever a program starts with marks the daemon's data file as soon as the daemon runs a helper.
 - Sending `dup2` through the seccomp filter would cover every libc, but a signal would then give a shell's `dup2` EINTR.
+
+## Under a subreaper, and across a daemon's own exec
+The tracer still guessed: a file that a new program had and its parent lacked counted as chosen. A subreaper is the wrong parent. We then found that no
+subreaper is needed: a daemon that opened its data file and started its next stage with `exec` lost records too.
+
+Now the process that has the file judges it before it starts any program. The shim does that in `exec`, `posix_spawn`, `system` and `popen`, and the tracer at a traced
+program's `vfork` and `exec`. Only a file action of `posix_spawn` can bring a file that nobody has judged. `dup(1)`, `login_tty` and `forkpty` had relied on
+the guess, and now count as choices.
+
+The way `exec` of `clients.descriptors` and `test_nor_after_a_subreaper_has_adopted_the_orphan` failed before, for dynamic and static programs.
+
+It costs one to three system calls for each start. `close(2)`, `open` and `exec` is how some programs choose a log, and cannot be told from the daemon. Their
+messages now go to the agent's log.

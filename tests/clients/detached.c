@@ -1,7 +1,9 @@
 // detached FILE WAY CAUSE gets FILE as descriptor 2, and then earns a message from Keyspan.
 //
-//   WAY    open: by chance, as a daemon does; dup2, freopen: by choice; spawn: for a child that it starts;
-//          shell, orphan, restore: by chance, and then a shell, an orphan or the program itself handles it
+//   WAY    open: by chance, as a daemon does; dup, dup2, freopen: by choice; spawn: for a child that it
+//   starts;
+//          shell, orphan, restore: by chance, and then a shell, an orphan or the program itself handles it;
+//          exec: by chance, and then the program starts itself anew
 //   CAUSE  shim: kill(-1); agent: SEM_UNDO in a thread with an undo list of its own
 
 #include <fcntl.h>
@@ -66,6 +68,14 @@ int main(int count, char** words) {
   if (strstr("open shell orphan restore", way) != NULL) {
     close(2);
     if (open(words[1], O_WRONLY) != 2 || handle(way) != 0) return 2;
+  } else if (strcmp(way, "exec") == 0) {
+    close(2);
+    words[2] = "inherit";
+    if (open(words[1], O_WRONLY) != 2 || execv(words[0], words) != 0) return 2;
+  } else if (strcmp(way, "dup") == 0) {
+    words[2] = "inherit";
+    if (close(1) != 0 || open(words[1], O_WRONLY) != 1 || close(2) != 0 || dup(1) != 2) return 2;
+    return execv(words[0], words);
   } else if (strcmp(way, "dup2") == 0) {
     if (dup2(open(words[1], O_WRONLY), 2) != 2) return 2;
   } else if (strcmp(way, "freopen") == 0) {

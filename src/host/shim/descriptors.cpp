@@ -1,5 +1,6 @@
 #include "shim/descriptors.h"
 
+#include <pty.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -22,9 +23,12 @@ struct Gate {
 
 namespace {
 
+KS_NEXT(dup, int(int))
 KS_NEXT(dup2, int(int, int))
 KS_NEXT(dup3, int(int, int, int))
 KS_NEXT(freopen, FILE*(const char*, const char*, FILE*))
+KS_NEXT(login_tty, int(int))
+KS_NEXT(forkpty, int(int*, char*, const termios*, const winsize*))
 
 // A borrower gives way for so many pauses only: dup2 may be waiting for this very thread, or for a far node.
 constexpr int kCourtesy = 50;
@@ -55,7 +59,7 @@ long in_turn(int target, Duplicate duplicate) {
 
 template <class Duplicate>
 long choose(int source, int target, Duplicate duplicate) {
-  if (target == STDERR_FILENO && source != target) os::rule_out_standard_error(target, raw<int, int, long>);
+  if (target == STDERR_FILENO && source != target) judge_standard_error();
   const long result = in_turn(target, duplicate);
   note_choice(result);
   return result;
@@ -84,10 +88,20 @@ DescriptorsBorrowed::~DescriptorsBorrowed() {
   if (gate_ != nullptr) --gate_->borrowers;
 }
 
+void judge_standard_error() { os::rule_out_standard_error(STDERR_FILENO, raw<int, int, long>); }
+
 long duplicate(const programs::SystemCall& call) {
   const long* argument = call.arguments;
   return choose(static_cast<int>(argument[0]), static_cast<int>(argument[1]),
                 [&] { return marked(call.number, argument[0], argument[1], argument[2]); });
+}
+
+// Old programs, csh among them, close descriptor 2 and then copy standard output there.
+KS_EXPORT int dup(int from) noexcept {
+  if (from == STDERR_FILENO) judge_standard_error();  // it may be put back with dup2
+  const int copy = next_dup.get()(from);
+  if (from == STDOUT_FILENO) note_choice(copy);
+  return copy;
 }
 
 KS_EXPORT int dup2(int from, int to) noexcept {
@@ -102,6 +116,18 @@ KS_TWINS(FILE*, freopen, freopen64, const char* path, const char* mode, FILE* st
   FILE* reopened = next_freopen.get()(path, mode, stream);
   if (reopened == stderr) note_choice(fileno(reopened));
   return reopened;
+}
+
+KS_REPLACE(int, login_tty, int terminal) {
+  const int result = next_login_tty.get()(terminal);
+  if (result == 0) note_choice(STDERR_FILENO);
+  return result;
+}
+
+KS_REPLACE(int, forkpty, int* master, char* name, const termios* modes, const winsize* size) {
+  const int child = next_forkpty.get()(master, name, modes, size);
+  if (child == 0) note_choice(STDERR_FILENO);
+  return child;
 }
 
 }  // namespace keyspan::shim

@@ -18,6 +18,10 @@ class DescriptorsBorrowed {
   struct Gate* gate_;
 };
 
+// Call before starting a program, which must not take a file that is at descriptor 2 by chance for a chosen
+// one.
+void judge_standard_error();
+
 // dup2 or dup3. Returns its value or -errno.
 long duplicate(const programs::SystemCall& call);
 

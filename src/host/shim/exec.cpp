@@ -11,6 +11,7 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "shim/descriptors.h"
 #include "shim/exchange.h"
 #include "shim/next.h"
 #include "shim/process.h"
@@ -75,6 +76,7 @@ auto with_shim_exported(const char* command, Use use) {
 // Runs `exec`, which returns only if it fails.
 template <class Exec>
 long announced(Words environment, Exec exec) {
+  judge_standard_error();
   const bool enrolled = is_enrolled();
   if (enrolled) tell_agent({.op = programs::Op::Exec, .number = 1});
   const long error = with_shim(environment, exec);
@@ -152,17 +154,20 @@ KS_EXEC_LIST(execlp, search_and_execute, false)
 
 // It returns only once the homes know what became of the child; see wait.cpp.
 KS_EXPORT int system(const char* command) {
+  judge_standard_error();
   const int status = with_shim_exported(command, next_system.get());
   settle();
   return status;
 }
 
 KS_EXPORT FILE* popen(const char* command, const char* mode) {
+  judge_standard_error();
   return with_shim_exported(command, [&](const char* line) { return next_popen.get()(line, mode); });
 }
 
 KS_EXPORT int posix_spawn(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,
                           const posix_spawnattr_t* attributes, Words arguments, Words environment) {
+  judge_standard_error();
   return with_shim(environment, [&](Words full) {
     return next_posix_spawn.get()(pid, path, actions, attributes, arguments, full);
   });
@@ -170,6 +175,7 @@ KS_EXPORT int posix_spawn(pid_t* pid, const char* path, const posix_spawn_file_a
 
 KS_EXPORT int posix_spawnp(pid_t* pid, const char* file, const posix_spawn_file_actions_t* actions,
                            const posix_spawnattr_t* attributes, Words arguments, Words environment) {
+  judge_standard_error();
   return with_shim(environment, [&](Words full) {
     return next_posix_spawnp.get()(pid, file, actions, attributes, arguments, full);
   });

@@ -181,6 +181,10 @@ bool poke(pid_t thread, uint64_t address, const void* from, size_t size) {
          static_cast<ssize_t>(size);
 }
 
+void judge_standard_error(pid_t thread) {
+  os::rule_out_standard_error(copy_descriptor(thread, STDERR_FILENO).get(), syscall);
+}
+
 void note_standard_error(pid_t thread) {
   const os::Fd stream = copy_descriptor(thread, STDERR_FILENO);
   if (!stream || os::is_standard_error(stream.get(), syscall)) return;

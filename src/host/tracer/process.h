@@ -83,7 +83,11 @@ std::vector<Code> code_of(pid_t thread);
 bool peek(pid_t thread, uint64_t address, void* to, size_t size);
 bool poke(pid_t thread, uint64_t address, const void* from, size_t size);
 
-// For a program that is starting: descriptor 2 is its standard error, unless it merely has its parent's.
+// Call before a program is started, as shim::judge_standard_error is.
+void judge_standard_error(pid_t thread);
+
+// For a program that is starting. A file at descriptor 2 that nobody has judged comes from a file action of
+// posix_spawn, so it is standard error, unless the parent has it too.
 void note_standard_error(pid_t thread);
 
 // Writes one line to the process's standard error, unless that is full.

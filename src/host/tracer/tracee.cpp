@@ -97,12 +97,13 @@ void Tracee::resume(int signal) const {
   ptrace(is_stepping() ? PTRACE_SYSCALL : PTRACE_CONT, thread_, 0, signal);
 }
 
-Tracee::Legacy Tracee::legacy() const {
+Tracee::Legacy Tracee::legacy(bool by_vfork) const {
   const bool forks = call_.number == SYS_fork || call_.number == SYS_clone || call_.number == SYS_clone3;
-  return {space_, forks && visit_after_ ? std::optional(call_) : std::nullopt};
+  return {space_, forks && visit_after_ ? std::optional(call_) : std::nullopt, by_vfork};
 }
 
 void Tracee::inherit(const Legacy& parent) {
+  is_spawned_ = parent.by_vfork;
   if (!parent.fork || space_ == parent.space) return;
   newborn_ = true;
   call_ = *parent.fork;

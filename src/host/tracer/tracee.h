@@ -30,9 +30,13 @@ class Tracee {
   struct Legacy {
     std::shared_ptr<Space> space;
     std::optional<programs::SystemCall> fork;  // if the child must visit before it runs
+    bool by_vfork = false;
   };
 
-  Legacy legacy() const;
+  Legacy legacy(bool by_vfork = false) const;
+
+  // Made by vfork, as by posix_spawn, so the files that it opens are for the program that it starts.
+  bool is_spawned() const { return is_spawned_; }
 
   // For a new thread or process, before its first stop.
   void inherit(const Legacy& parent);
@@ -104,6 +108,7 @@ class Tracee {
   const pid_t thread_;
   const std::shared_ptr<Space> space_;
   const bool is_first_;  // to have that memory
+  bool is_spawned_ = false;
   uint64_t stack_ = 0;
   bool stack_is_new_ = true;
 

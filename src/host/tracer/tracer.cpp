@@ -271,6 +271,7 @@ void Tracer::on_status(pid_t thread, int status) {
   const auto found = tracees_.find(thread);
   if (found == tracees_.end() && WIFSTOPPED(status) && status >> 16 == PTRACE_EVENT_EXEC) {
     tracees_.erase(event_thread(thread));  // it has taken the id of a first thread that had exited
+    judge_standard_error(thread);
     ptrace(PTRACE_DETACH, thread, 0, 0);
   } else if (found == tracees_.end() && !WIFSTOPPED(status)) {
     unclaimed_.erase(thread);  // nothing may outlive it, since its id will name another
@@ -333,14 +334,17 @@ void Tracer::adopt_orphans() {
 void Tracer::on_stop(pid_t thread, Tracee& tracee, int status) {
   const int signal = WSTOPSIG(status);
   switch (status >> 16) {
-    case PTRACE_EVENT_FORK:
     case PTRACE_EVENT_VFORK:
+      judge_standard_error(thread);
+      [[fallthrough]];
+    case PTRACE_EVENT_FORK:
     case PTRACE_EVENT_CLONE:
       if (const pid_t child = event_thread(thread))
-        adopt(child, tracee.legacy(), share_memory(thread, child));
+        adopt(child, tracee.legacy(status >> 16 == PTRACE_EVENT_VFORK), share_memory(thread, child));
       break;
     case PTRACE_EVENT_EXEC:  // the new program is judged afresh as it starts
       if (const pid_t former = event_thread(thread); former != thread) tracees_.erase(former);
+      if (!tracee.is_spawned()) judge_standard_error(thread);
       ptrace(PTRACE_DETACH, thread, 0, 0);
       return on_end(thread);
     case PTRACE_EVENT_SECCOMP:
