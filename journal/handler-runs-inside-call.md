@@ -20,10 +20,18 @@ The cases `late` and `system` of `clients.signals` failed before.
 About five system calls for each sleep of a threaded program's first thread. An ignored SIGINT or SIGQUIT of that form can again give EINTR
 to another thread's `epoll_wait`.
 
-## What is left
-Another signal's handler can be set, and the signal come, while the calling thread is awake or waits in `shmat` or `shmdt`. The case `fickle`
-shows it, as an expected failure. No mask is right: a blocked signal wakes another thread, and an unblocked one runs whatever handler it has by
-then. `sigaction` would have to wait for the calls under way, and libc's own uses of it pass no wrapper.
+## The second fix
+Another signal's handler could be set, and the signal come, while the calling thread was awake or waited in `shmat` or `shmdt`. In a static program that handler
+ran with the shim's thread pointer, and crashed. No mask is right: a blocked signal wakes another thread, and an unblocked one runs whatever handler it has by then.
+
+So a handler that is set among threads gets a guard (shim/handlers.cpp). The guard knows a call by the mask that it interrupted, and then blocks its signal and leaves
+it pending. `sigaction` and its kin show only the program's handlers. In a visit the tracer does the same. The cases `fickle` and `once` failed before.
+
+It costs a few instructions for each handled signal of a threaded program. A handler goes unguarded if a dynamic program sets it by a raw system call, or if it
+has already had 64 others.
+
+Rejected: `sigaction` could wait for the calls under way, but a sleeper looks at its mask only once a second. A sleeper could block everything, but two ignored
+signals at once would then give another thread EINTR.
 
 ## A flaky test
 The case `ignored` failed on the bare kernel in 103 runs of 300. Its signals began before `pthread_create`, which blocks them all for a moment.

@@ -10,7 +10,8 @@
 //   late      a signal that gets its handler while a call sleeps interrupts that call
 //   system    no handler runs inside a call, while another thread ignores its signal at times, as system does
 //   fickle    the same for SIGWINCH
-//   shmat, shmdt, kill   prints a line and reads one, before a call in which a signal is to kill it
+//   once      a handler that is set among threads for one signal only runs once, and sigaction shows it as
+//   given shmat, shmdt, kill   prints a line and reads one, before a call in which a signal is to kill it
 
 #include <errno.h>
 #include <fcntl.h>
@@ -166,7 +167,8 @@ static void read_inline(int from_the_first) {
 
 // Inside a call, Keyspan has blocked signals that this program never does.
 static void check_outside(int signal, siginfo_t* info, void* context) {
-  if (sigismember(&((ucontext_t*)context)->uc_sigmask, SIGUSR2)) fail("a handler ran inside a call");
+  const sigset_t* mask = &((ucontext_t*)context)->uc_sigmask;
+  if (sigismember(mask, SIGUSR2) || sigismember(mask, SIGALRM)) fail("a handler ran inside a call");
   handled += signal == info->si_signo;
 }
 
@@ -212,6 +214,34 @@ static void call_while_action_changes(int signal) {
   while (handled < (signal == SIGINT ? 500 : 3000)) semctl(set, 0, GETVAL);
 }
 
+static void* handle_once_at_a_time(void* caller) {
+  struct sigaction once = kChecking;
+  once.sa_flags |= SA_RESETHAND | SA_NODEFER;
+  for (int round = 0; round < 1000; ++round) {
+    struct sigaction shown;
+    sigaction(SIGWINCH, &once, NULL);
+    sigaction(SIGWINCH, NULL, &shown);
+    if (shown.sa_sigaction != check_outside) fail("the handler that sigaction shows");
+    pthread_kill(*(pthread_t*)caller, SIGWINCH);
+    while (handled == round) usleep(20);
+    if (signal(SIGWINCH, count) != SIG_DFL || signal(SIGWINCH, SIG_DFL) != count) fail("signal");
+    usleep(round % 200);
+  }
+  exit(0);
+}
+
+static void call_while_handled_once(void) {
+  set = semget(IPC_PRIVATE, 1, 0600);
+  pthread_t self = pthread_self();
+  pthread_t thread;
+  pthread_create(&thread, NULL, handle_once_at_a_time, &self);
+  signal(SIGALRM, _exit);  // a wait for an attachment blocks only the signals that have a handler
+  alarm(40);
+  for (const int segment = shmget(IPC_PRIVATE, 1, 0600);;) {
+    if (semctl(set, 0, GETVAL) != 0 || shmdt(shmat(segment, NULL, 0)) != 0) fail("a call");
+  }
+}
+
 static void call_when_told(const char* call) {
   const int segment = shmget(IPC_PRIVATE, 1, 0600);
   void* attached = shmat(segment, NULL, 0);
@@ -235,6 +265,7 @@ int main(int argc, char** words) {
   if (strcmp(words[1], "late") == 0) sleep_before_handler();
   if (strcmp(words[1], "system") == 0) call_while_action_changes(SIGINT);
   if (strcmp(words[1], "fickle") == 0) call_while_action_changes(SIGWINCH);
+  if (strcmp(words[1], "once") == 0) call_while_handled_once();
   if (strncmp(words[1], "shm", 3) == 0 || strcmp(words[1], "kill") == 0) call_when_told(words[1]);
   return 0;
 }

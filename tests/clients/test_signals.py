@@ -34,7 +34,7 @@ def test_exec_succeeds(cluster, program, handler):
 
 
 SLEEPER = BIN.parent / "tests/clients/sleeper"
-CASES = ["ignored", "ftok", "continue", "order", "jump", "inline", "late", "system"]
+CASES = ["ignored", "ftok", "continue", "order", "jump", "inline", "late", "system", "once"]
 
 
 @pytest.mark.parametrize("case", [*CASES, "fickle"])
@@ -50,9 +50,8 @@ def test_signals_act_as_on_linux(cluster, case, linking):
     assert (done.returncode, done.stdout, done.stderr) == (0, "", "")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: handler-runs-inside-call")
 def test_a_handler_that_is_set_during_a_call_never_runs_inside_it(cluster):
-    assert cluster.run(0, [SLEEPER, "fickle"], check=False).stdout == ""
+    assert cluster.run(0, [SLEEPER, "fickle"]).stdout == ""
 
 
 @pytest.mark.parametrize("threads", [[], ["threads"]], ids=["alone", "threads"])

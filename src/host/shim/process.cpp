@@ -91,10 +91,10 @@ __attribute__((constructor)) void watch_exit() {
 
 }  // namespace
 
+bool may_have_threads() { return single_threaded == nullptr || *single_threaded == 0; }
+
 // unshare(CLONE_THREAD) would tell sooner, but a program's own seccomp filter may kill it for that call.
-bool is_single_threaded() {
-  return (single_threaded != nullptr && *single_threaded != 0) || count_threads() == 1;
-}
+bool is_single_threaded() { return !may_have_threads() || count_threads() == 1; }
 
 bool is_elsewhere(pid_t pid) { return pid > 1 && pid != raw(SYS_getpid) && !is_of_this_node(pid); }
 

@@ -15,6 +15,9 @@ inline constexpr pid_t kOutsideParent = 1 << 22;
 
 bool is_single_threaded();
 
+// As far as libc can say without a system call.
+bool may_have_threads();
+
 pid_t parent();
 long send_signal(pid_t pid, int signal);
 long queue_signal(pid_t pid, int signal, const siginfo_t* info);

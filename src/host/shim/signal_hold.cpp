@@ -38,10 +38,6 @@ using programs::kWakeSignal;
 constexpr SignalSet kStops = signal_bit(SIGTSTP) | signal_bit(SIGTTIN) | signal_bit(SIGTTOU);
 constexpr SignalSet kRealTime = ~SignalSet{0} << kWakeSignal;
 
-void put_back(const siginfo_t& info) {
-  raw(SYS_rt_tgsigqueueinfo, raw(SYS_getpid), raw(SYS_gettid), info.si_signo, &info);
-}
-
 }  // namespace
 
 long SignalHold::take(siginfo_t& info, const timespec& timeout, SignalSet also) {

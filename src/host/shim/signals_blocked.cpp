@@ -1,5 +1,6 @@
 #include "shim/signals_blocked.h"
 
+#include <atomic>
 #include <bit>
 
 #include "shim/process.h"
@@ -12,6 +13,19 @@ constexpr SignalSet kSentToProcesses =
     (signal_bit(SIGSYS) - 1) & ~(signal_bit(SIGILL) | signal_bit(SIGTRAP) | signal_bit(SIGABRT) |
                                  signal_bit(SIGBUS) | signal_bit(SIGFPE) | signal_bit(SIGKILL) |
                                  signal_bit(SIGSEGV) | signal_bit(SIGSTKFLT) | signal_bit(SIGSTOP));
+
+// Every call blocks these. No program can block the first two through libc, and none that runs on blocks the
+// third.
+constexpr SignalSet kSignOfCall = signal_bit(__SIGRTMIN) | signal_bit(__SIGRTMIN + 1) | signal_bit(SIGFPE);
+
+// False if the program has that sign in its own mask, which it may have inherited.
+constinit std::atomic<bool> is_sign_ours = false;
+
+// Call before leaving any signal open among threads. Returns those that the program has not blocked.
+SignalSet open_under(SignalSet program_mask) {
+  if ((program_mask & kSignOfCall) != kSignOfCall && !is_sign_ours) is_sign_ours = true;
+  return ~(program_mask | kSignOfCall);
+}
 
 template <class Test>
 SignalSet those(SignalSet signals, Test test) {
@@ -52,6 +66,14 @@ bool SignalAction::ignores(int signal) const {
   return signal == SIGCHLD || signal == SIGCONT || signal == SIGURG || signal == SIGWINCH;
 }
 
+void put_back(const siginfo_t& info) {
+  raw(SYS_rt_tgsigqueueinfo, raw(SYS_getpid), raw(SYS_gettid), info.si_signo, &info);
+}
+
+bool is_left_open(int signal, SignalSet mask) {
+  return is_sign_ours && (mask & (kSignOfCall | signal_bit(signal))) == kSignOfCall;
+}
+
 SignalSet with_default_action(SignalSet signals) {
   return those(signals, [](int, const SignalAction& action) { return action.is_default(); });
 }
@@ -60,7 +82,7 @@ SignalSet with_default_action(SignalSet signals) {
 SignalsBlocked::SignalsBlocked() {
   if (!is_single_threaded()) {
     const SignalSet aimed_here = raw(SYS_gettid) == raw(SYS_getpid) ? kSentToProcesses : signal_bit(SIGCHLD);
-    ignored_ = those(aimed_here & ~block(0), stays_ignored);
+    ignored_ = those(aimed_here & open_under(block(0)), stays_ignored);
   }
   before_ = block(~ignored_);
 }
@@ -71,8 +93,10 @@ void SignalsBlocked::review() {
   ignored_ = still;
 }
 
-SignalsBlocked::SignalsBlocked(OnlyHandled) : before_(block(~without_handler(~block(0)))) {}
+SignalsBlocked::SignalsBlocked(OnlyHandled) : before_(block(~without_handler(open_under(block(0))))) {}
 
-void unblock_unhandled(SignalSet program_mask) { change_mask(SIG_UNBLOCK, without_handler(~program_mask)); }
+void unblock_unhandled(SignalSet program_mask) {
+  change_mask(SIG_UNBLOCK, without_handler(open_under(program_mask)));
+}
 
 }  // namespace keyspan::shim

@@ -23,6 +23,12 @@ SignalSet with_default_action(SignalSet signals);
 
 inline void change_mask(int how, SignalSet set) { raw(SYS_rt_sigprocmask, how, &set, nullptr, sizeof(set)); }
 
+// Makes a signal that was taken pending again, for this thread.
+void put_back(const siginfo_t& info);
+
+// Whether `mask` is that of a thread inside a call, which has left `signal` unblocked for want of a handler.
+bool is_left_open(int signal, SignalSet mask);
+
 // While it lives no handler runs, not even glibc's own. Those that became due run in its destructor.
 //
 // The kernel drops an ignored signal only if its target does not block it. Otherwise it wakes another thread,

@@ -120,11 +120,15 @@ bool has_segment(pid_t thread, uint64_t start, uint64_t length) {
 
 bool has_tracer(pid_t thread) { return status_field(thread, "\nTracerPid:") != 0; }
 
-bool has_asynchronous_handler(pid_t thread) {
+uint64_t handled_signals(pid_t thread) {
   constexpr std::string_view kLabel = "\nSigCgt:";
   const std::string status = os::read_proc(thread, "status");
   const size_t start = status.find(kLabel);
-  uint64_t handled = start == status.npos ? 0 : strtoull(status.c_str() + start + kLabel.size(), nullptr, 16);
+  return start == status.npos ? 0 : strtoull(status.c_str() + start + kLabel.size(), nullptr, 16);
+}
+
+bool has_asynchronous_handler(pid_t thread) {
+  uint64_t handled = handled_signals(thread);
   for (const int signal : {SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, SIGSYS, 32, 33})
     handled &= ~(uint64_t{1} << (signal - 1));
   return handled != 0;

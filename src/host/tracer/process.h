@@ -55,7 +55,10 @@ bool loads_shim_late(pid_t thread);
 
 bool has_segment(pid_t thread, uint64_t start = 0, uint64_t length = UINT64_MAX);
 bool has_tracer(pid_t thread);
-bool has_asynchronous_handler(pid_t thread);     // for any signal but those of faults, and libc's own
+bool has_asynchronous_handler(pid_t thread);
+
+// In the kernel's form.
+uint64_t handled_signals(pid_t thread);          // for any signal but those of faults, and libc's own
 bool is_on_node_of(pid_t thread, pid_t target);  // which is as the thread gives it to kill
 pid_t first_thread(pid_t thread);                // of its process; 0 if it is gone
 pid_t parent_of(pid_t thread);

@@ -87,6 +87,12 @@ user_regs_struct Tracee::registers() const {
 
 void Tracee::set(const user_regs_struct& registers) const { ptrace(PTRACE_SETREGS, thread_, 0, &registers); }
 
+uint64_t Tracee::signal_mask() const {
+  uint64_t mask = 0;
+  ptrace(PTRACE_GETSIGMASK, thread_, sizeof(mask), &mask);
+  return mask;
+}
+
 void Tracee::set_signal_mask(uint64_t mask) const { ptrace(PTRACE_SETSIGMASK, thread_, sizeof(mask), &mask); }
 
 bool Tracee::is_stepping() const {
@@ -224,11 +230,11 @@ void Tracee::on_exit(long result) {
 }
 
 void Tracee::visit(Visit::Moment moment, long result) {
-  Saved& saved = saved_.emplace(Saved{registers(), 0, std::vector<std::byte>(kLargestVectorState)});
+  Saved& saved =
+      saved_.emplace(Saved{registers(), signal_mask(), std::vector<std::byte>(kLargestVectorState)});
   iovec state{saved.vector_state.data(), saved.vector_state.size()};
   ptrace(PTRACE_GETREGSET, thread_, NT_X86_XSTATE, &state);
   saved.vector_state.resize(state.iov_len);
-  ptrace(PTRACE_GETSIGMASK, thread_, sizeof(saved.signal_mask), &saved.signal_mask);
   set_signal_mask(~uint64_t{0});
 
   if (is_first_ && programs::is_marshalled(call_.number))
@@ -403,6 +409,15 @@ int Tracee::on_signal(int signal) {
   if (!job_control) hide_interruption();
   if (!job_control) resume_transfer();
   if (transfer_ && !warden::is_ignored(thread_, signal)) end_transfer();
+  return saved_ ? keep_handler_out(signal) : signal;
+}
+
+// A visit unblocks the signals that have no handler, and another thread may have set one since. The kernel
+// leaves a signal pending if it is blocked now.
+int Tracee::keep_handler_out(int signal) const {
+  if (warden::is_ignored(thread_, signal)) return 0;
+  const uint64_t bit = uint64_t{1} << (signal - 1);
+  if ((handled_signals(thread_) & bit) != 0) set_signal_mask(signal_mask() | bit);
   return signal;
 }
 

@@ -91,6 +91,8 @@ class Tracee {
   void resume_transfer();
   void end_transfer();
   void let_stop_interrupt();
+  int keep_handler_out(int signal) const;
+  uint64_t signal_mask() const;
   void set_signal_mask(uint64_t mask) const;
   void carry_signal(uint64_t signal_mask);
   user_regs_struct registers() const;
