@@ -83,9 +83,9 @@ def hold_connections(name, count):
     kept.extend(connect(name) for _ in range(count))
 
 
-def hello(thread):
+def hello(thread, connection=None):
     """Asks for a slot, and returns the errno."""
-    with connect("programs.sock") as peer:
+    with connection or connect("programs.sock") as peer:
         peer.send(struct.pack("IiQ16x", 2, thread, 1))
         return struct.unpack_from("i", peer.recv(1024))[0]
 
@@ -344,15 +344,24 @@ def detach_as(thread, address):
     return act_as(thread, lambda: (c("shmdt", address), time.sleep(1)), 1)
 
 
-def last_pid(segment):
+def status_word(segment, offset):
     status = ctypes.create_string_buffer(128)
     c("shmctl", segment, 2, status)  # IPC_STAT
-    return struct.unpack_from("i", status, 84)[0]
+    return struct.unpack_from("i", status, offset)[0]
 
 
-def hide_own_rights():
+def owner_of(segment):
+    return status_word(segment, 4)
+
+
+def last_pid(segment):
+    return status_word(segment, 84)
+
+
+def hide_own_rights(*more):
     """Adds a seccomp filter that refuses getresuid and capget, as a sandbox might."""
-    rules = [(0x20, 0, 0, 0), (0x15, 1, 0, 118), (0x15, 0, 1, 125), (6, 0, 0, 0x50000 | errno.EPERM), (6, 0, 0, 0x7FFF0000)]
+    refusals = [rule for call in (118, 125, *more) for rule in ((0x15, 0, 1, call), (6, 0, 0, 0x50000 | errno.EPERM))]
+    rules = [(0x20, 0, 0, 0), *refusals, (6, 0, 0, 0x7FFF0000)]
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *rule) for rule in rules))
     if c("prctl", 22, 2, struct.pack("HP", len(rules), ctypes.addressof(code))) != 0:  # PR_SET_SECCOMP
         raise OSError("no seccomp filter")

@@ -1,6 +1,5 @@
 """What a user can still do to others. Each test states the guard that is missing, and is expected to fail."""
 
-import errno
 import os
 import select
 import subprocess
@@ -84,18 +83,6 @@ def test_a_users_attachments_leave_room_for_another_users(site):
     with descriptors(agents_of(site), 512):
         site.rogue("[c('shmat', c('shmget', 0, PAGE, 0o600), 0, 0) for _ in range(512)]")
         assert site.bystander("c('shmat', c('shmget', 0, PAGE, 0o600), 0, 0)") > 0
-
-
-@known("dropped-rights-stay")
-def test_a_process_that_hides_its_change_of_user_loses_its_rights(site):
-    script = f"""import sys
-sys.path.append("{Path(__file__).parent}")
-from rogue import *
-hide_own_rights()
-segment = c("shmget", 0, PAGE, 0o600)
-os.setuid(61002)
-print(c("shmctl", segment, IPC_RMID, 0))"""
-    assert int(site.run(0, ["/usr/bin/python3", "-B", "-c", script]).stdout) == -errno.EPERM
 
 
 @known("user-misleads-agent")

@@ -101,6 +101,8 @@ std::optional<programs::Identity> AttachServer::identify(ConnectionId id, const 
       wiring_.server->identify_peer(connections_.at(id).socket.get(), request.image);
   if (absl::IsUnavailable(who.status())) {
     reply(id, -ENOMEM);
+  } else if (absl::IsAborted(who.status())) {
+    reply(id, -ESTALE);
   } else if (!who.ok()) {
     reply(id, -EPERM, -1, std::string(who.status().message()));
   }

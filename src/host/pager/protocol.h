@@ -89,7 +89,7 @@ struct Request {
 };
 
 struct Reply {
-  int64_t value;     // or -errno; -EAGAIN means ask again shortly
+  int64_t value;     // or -errno; -EAGAIN means ask again shortly, and -ESTALE on a new connection
   char reason[248];  // if not empty, this process can never be served, and should say so
 };
 

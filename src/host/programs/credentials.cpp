@@ -3,6 +3,8 @@
 #include <elf.h>
 #include <linux/capability.h>
 
+#include <algorithm>
+
 #include "os/proc.h"
 #include "programs/image_secret.h"
 
@@ -37,6 +39,20 @@ std::optional<Peer> peer_of(int socket) {
   return peer;
 }
 
+bool Peer::matches(const proc::Status& status) const {
+  return status.effective_uid == ids.uid && status.effective_gid == ids.gid && status.groups == groups;
+}
+
+pid_t matching_thread(const Peer& peer) {
+  const auto matches = [&](pid_t tid) {
+    const std::optional<proc::Status> status = proc::status(tid);
+    return status && peer.matches(*status) && Stamp(tid).holds();
+  };
+  const std::vector<pid_t> threads = os::threads_of(peer.ids.pid);
+  const auto found = std::ranges::find_if(threads, matches);
+  return found == threads.end() ? 0 : *found;
+}
+
 Rights rights_of(pid_t host_tid, const proc::Status& status) {
   // Anyone can have every capability in a user namespace of their own.
   static const ino_t own_namespace = proc::namespace_of(getpid(), "user");
@@ -56,13 +72,9 @@ Rights rights_of(pid_t host_tid, const proc::Status& status) {
 
 Rights rights_of(pid_t host_tid, const proc::Status& status, const Peer& peer, uint64_t image) {
   proc::Status then = status;
-  then.effective_uid = peer.ids.uid;
-  then.effective_gid = peer.ids.gid;
-  then.groups = peer.groups;
   const bool has_more = status.capabilities != 0 || status.real_uid != peer.ids.uid;
-  if (peer.ids.uid != 0 && has_more &&
-      (status.effective_uid != peer.ids.uid ||
-       (proc::gained_privileges(host_tid) && !is_proof_of_exec(host_tid, image)))) {
+  if (peer.ids.uid != 0 && has_more && proc::gained_privileges(host_tid) &&
+      !is_proof_of_exec(host_tid, image)) {
     then.capabilities = 0;
     then.real_uid = peer.ids.uid;
   }

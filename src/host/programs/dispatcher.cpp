@@ -207,6 +207,7 @@ void Dispatcher::start(Thread& thread, Time now) {
     precedence_.end(thread);
     thread.slot->announce({});
   }
+  if (!thread.stamp.holds()) return finish(thread, kRenewSlot);
   switch (frame.op) {
     case Op::Signalling:
       return call_truce_for(thread, frame.id);

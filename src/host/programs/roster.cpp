@@ -13,6 +13,7 @@ Thread* Roster::add(Process& process, pid_t host_tid, int32_t tid, Rights rights
   thread->line = *line;
   thread->subject = {.pid = process.pid, .tid = tid, .credentials = std::move(rights.credentials)};
   thread->subject.credentials.space = process.space;
+  thread->stamp = rights.stamp;
   thread->real_uid = rights.real_uid;
   thread->cap_kill = rights.cap_kill;
   thread->has_user_namespace = rights.has_user_namespace;

@@ -25,6 +25,8 @@ constexpr char kOwnIpcNamespace[] =
     "use "
     "`keyspan run --space` for keys of its own";
 
+constexpr char kOtherCredentials[] = "this process has changed its user or groups since it connected";
+
 absl::Status ended() { return absl::NotFoundError("the process has ended"); }
 
 Identity identity(const Process& process, int32_t tid, sysv::Credentials credentials) {
@@ -52,6 +54,7 @@ class Server::Parts final : public os::Task {
         thread_ids(os::Fd(os::must(fcntl(namespaces.pid, F_DUPFD_CLOEXEC, 0), "keep the pid namespace"))),
         ipc_namespace_(proc::namespace_of(gettid(), "ipc")),
         door_(loop, run_dir / kSocketName, [this](int socket, const Hello& hello) { greet(socket, hello); }) {
+    Stamp::load();
     lives.add_observer(dispatcher);
     loop.add(*this);
   }
@@ -98,13 +101,17 @@ void Server::Parts::greet(int socket, const Hello& hello) {
   std::optional<Peer> peer = peer_of(socket);
   if (!peer) return;
   pid_t host_tid = peer->ids.pid;
+  Stamp stamp(host_tid);  // first, so that a change meanwhile voids the slot
   std::optional<proc::Status> status = proc::status(host_tid);
   if (status && status->tid != hello.tid) {  // not the process's first thread
     host_tid = thread_ids.find(hello.tid);
+    stamp = Stamp(host_tid);
     status = proc::status(host_tid);
   }
   if (!status || status->host_pid != peer->ids.pid) return Door::refuse(socket, EPERM, kOutsideNamespace);
+  if (!peer->matches(*status)) return Door::refuse(socket, EPERM, kOtherCredentials);
   Rights rights = rights_of(host_tid, *status, *peer, hello.image);
+  rights.stamp = stamp;
 
   const absl::StatusOr<Process*> followed = lives.follow(host_tid, *status, std::move(peer->pidfd));
   if (!followed.ok()) {
@@ -145,9 +152,14 @@ absl::StatusOr<Identity> Server::identify_peer(int socket, uint64_t image) {
   if (!os::has_descriptors_for(os::DescriptorUse::Program)) return absl::UnavailableError(kOutOfDescriptors);
   std::optional<Peer> peer = peer_of(socket);
   if (!peer) return ended();
-  const pid_t host_tid = proc::living_thread(peer->ids.pid);
-  const std::optional<proc::Status> status = proc::status(host_tid);
+  pid_t host_tid = proc::living_thread(peer->ids.pid);
+  std::optional<proc::Status> status = proc::status(host_tid);
   if (!status) return ended();
+  if (!peer->matches(*status)) {  // threads can differ
+    host_tid = matching_thread(*peer);
+    status = proc::status(host_tid);
+  }
+  if (!status || !peer->matches(*status)) return absl::AbortedError(kOtherCredentials);
   Rights rights = rights_of(host_tid, *status, *peer, image);
   const absl::StatusOr<Process*> process = parts_->lives.follow(host_tid, *status, std::move(peer->pidfd));
   if (!process.ok()) return process.status();

@@ -93,9 +93,9 @@ class Server {
          const std::filesystem::path& run_dir, PidRange pids, const Namespaces& namespaces);
   ~Server();
 
-  // The process that connected a Unix socket, with the credentials that it had at that moment. The server
-  // follows it from now on, and first reports an exec that it has not yet noticed. An error's message is one
-  // line for the program's user. `image` is as in a Hello.
+  // The process that connected a Unix socket, with the credentials that it had then, and still has. The
+  // server follows it from now on, and first reports an exec that it has not yet noticed. An error's message
+  // is one line for the program's user. `image` is as in a Hello. Aborted if the credentials have changed.
   absl::StatusOr<Identity> identify_peer(int socket, uint64_t image = 0);
 
   // The same for a thread that is known by its id in the agent's pid namespace, with its present credentials.

@@ -153,11 +153,10 @@ TEST_F(ServerTest, RefusesAThreadOfAnotherProcess) {
 }
 
 TEST_F(ServerTest, RightsGainedAfterConnectingDoNotCount) {
-  const int32_t set = call(greet(knock()), {.op = Op::Semget, .flags = 0600, .size = 1});
   ASSERT_EQ(seteuid(kNobody), 0);
   const os::Fd socket = knock();
   ASSERT_EQ(seteuid(0), 0);
-  EXPECT_EQ(call(greet(socket), {.op = Op::Semctl, .id = set, .flags = GETVAL}), -EACCES);
+  EXPECT_EQ(greet(socket).welcome.error, EPERM);
 }
 
 TEST_F(ServerTest, SharedMemoryCannotShrink) {

@@ -35,6 +35,9 @@ inline constexpr int64_t kResubmit = -514;
 // Nor does this: let the handlers that are due run, then make the call again, without sleeping.
 inline constexpr int64_t kHandleFirst = -513;
 
+// Nor this: the thread's credentials have changed. Ask for a new slot, and submit the frame there.
+inline constexpr int64_t kRenewSlot = -515;
+
 enum class Op : uint32_t {
   // In the order of kCallNames.
   Semget,

@@ -31,6 +31,8 @@ bool is_wake_signal(const siginfo_t& info) {
 void Exchange::run() {
   do {
     submit();
+    if (slot_.frame.result == programs::kRenewSlot)
+      slot_.frame.result = renew_slot(seat_) ? programs::kResubmit : -ENOMEM;
   } while (slot_.frame.result == programs::kResubmit);
 }
 

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <bit>
 #include <climits>
+#include <cstring>
 #include <ctime>
 #include <utility>
 
@@ -44,8 +45,8 @@ constinit thread_local uint32_t last_place = 0;  // only a hint
 constinit thread_local bool has_called = false;
 constinit thread_local bool was_turned_away = false;  // in take_seat, and not for a shortage
 
-// Asking the kernel at every call is cheap, and sees changes that no wrapper of setuid would. The digest only
-// says when to ask for a new slot: the agent learns the credentials from the kernel.
+// The agent checks the credentials at every call. This digest only says when to ask for a new slot before
+// calling, so that the call does not sleep unannounced.
 uint64_t digest_credentials() {
   uint64_t digest = 0;
   const auto mix = [&](uint64_t value) { digest = std::rotl((digest ^ value) * 0x9e3779b97f4a7c15, 29) + 1; };
@@ -192,6 +193,31 @@ Seat* take_seat(Need need, programs::Intent intent) {
     return seat;
   seat->credentials = credentials;
   return ask_for_slot(*seat, {.tid = tid, .image = image_of(*all), .intent = intent}, need) ? seat : nullptr;
+}
+
+bool renew_slot(Seat& seat) {
+  const programs::Frame& frame = seat.slot->frame;
+  const bool on_object = programs::names_object(frame.op);
+  const programs::Intent intent{on_object ? seat.slot->began.load() : 0, frame.id};
+  Seat fresh{};
+  if (!ask_for_slot(fresh, {.tid = seat.tid.load(), .image = own_image(), .intent = intent},
+                    on_object ? Need::Essential : Need::Optional)) {
+    return false;
+  }
+  fresh.slot->began.store(seat.slot->began.load());
+  fresh.slot->site = seat.slot->site;
+  fresh.slot->frame = frame;
+  std::memcpy(fresh.slot->data(), seat.slot->data(), std::min(frame.length, seat.limits.capacity));
+  const size_t size = sizeof(Slot) + seat.limits.capacity;
+  const bool moved =
+      !failed(raw(SYS_mremap, fresh.slot, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, seat.slot));
+  if (moved) {
+    fresh.slot = nullptr;
+    std::swap(seat.bell, fresh.bell);
+    seat.index = fresh.index;
+  }
+  unmap(fresh);
+  return moved;
 }
 
 uint64_t own_image() {

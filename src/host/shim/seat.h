@@ -29,6 +29,10 @@ enum class Need : uint8_t { Essential, Optional };
 // null. If it must wait for a slot, it announces `intent` first.
 Seat* take_seat(Need need, programs::Intent intent = {});
 
+// For a change of credentials that only the agent has seen. The new slot takes the old one's address and
+// call. If there is none to be had, the seat is as it was.
+bool renew_slot(Seat& seat);
+
 // Whether no agent will serve this thread, as in a nested namespace or a jail. A shortage is no such case.
 bool is_beyond_cluster();
 

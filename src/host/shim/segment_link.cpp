@@ -39,7 +39,11 @@ long PagerLink::ask(pager::Request request, int send, int* received) {
       hang_up();  // it has too many connections
       continue;
     }
-    answered_ = true;
+    answered_ = reply.value != -ESTALE;
+    if (!answered_) {  // the credentials have changed since it connected, as by another thread's setuid
+      hang_up();
+      continue;
+    }
     if (reply.reason[0] != '\0') die(reply.reason);
     if (reply.value != -EAGAIN) return reply.value;
   }

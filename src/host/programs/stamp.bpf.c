@@ -1,0 +1,119 @@
+// Runs in the kernel, when the agent asks, and only reads. It digests a thread's credentials. See stamp.h.
+
+#include <linux/bpf.h>
+// Those below need the one above.
+#include <bpf/bpf_core_read.h>
+#include <bpf/bpf_helpers.h>
+
+#include "programs/stamp_call.h"
+
+char terms[] SEC("license") = "Dual MIT/GPL";
+
+#pragma clang attribute push(__attribute__((preserve_access_index)), apply_to = record)
+typedef struct {
+  unsigned val;
+} kuid_t;
+typedef struct {
+  unsigned val;
+} kgid_t;
+typedef struct {
+  __u64 val;
+} kernel_cap_t;
+struct group_info {
+  int ngroups;
+  kgid_t gid[1];
+};
+struct cred {
+  kuid_t uid;
+  kuid_t euid;
+  kgid_t egid;
+  kernel_cap_t cap_effective;
+  struct user_namespace* user_ns;
+  struct group_info* group_info;
+};
+struct xa_node {
+  unsigned char shift;
+  void* slots[1];
+};
+struct xarray {
+  void* xa_head;
+};
+struct idr {
+  struct xarray idr_rt;
+};
+struct pid_namespace {
+  struct idr idr;
+};
+struct upid {
+  struct pid_namespace* ns;
+};
+struct hlist_node {
+  struct hlist_node* next;
+};
+struct hlist_head {
+  struct hlist_node* first;
+};
+struct pid {
+  unsigned level;
+  struct hlist_head tasks[1];
+  struct upid numbers[1];
+};
+struct task_struct {
+  unsigned flags;
+  __u64 start_time;
+  struct pid* thread_pid;
+  struct hlist_node pid_links[1];
+  const struct cred* real_cred;
+};
+#pragma clang attribute pop
+
+enum { kExiting = 4, kTagBits = 3, kInnerNode = 2, kMostLevels = 8 };
+
+struct StampCall call SEC(".data.call");
+
+// Walks the namespace's tree of pids, as the kernel does. Linux 6.8 has no helper that can.
+static const struct task_struct* find_thread(__u64 id) {
+  const struct task_struct* self = (const struct task_struct*)bpf_get_current_task();
+  const struct pid* own = BPF_CORE_READ(self, thread_pid);
+  const struct upid* number =
+      (const void*)&own->numbers + (__u64)BPF_CORE_READ(own, level) * bpf_core_type_size(struct upid);
+  __u64 entry = (__u64)BPF_CORE_READ(number, ns, idr.idr_rt.xa_head);
+  for (int level = 0; level < kMostLevels && (entry & kTagBits) == kInnerNode; ++level) {
+    const struct xa_node* node = (const struct xa_node*)(entry - kInnerNode);
+    const __u64 places = bpf_core_field_size(node->slots) / sizeof(entry);
+    const __u64 place = id >> BPF_CORE_READ(node, shift) & (places - 1);
+    bpf_probe_read_kernel(&entry, sizeof(entry), (const void*)&node->slots + place * sizeof(entry));
+  }
+  const void* link = BPF_CORE_READ((const struct pid*)entry, tasks[0].first);
+  return link == NULL ? NULL : link - bpf_core_field_offset(struct task_struct, pid_links);
+}
+
+static void mix(__u64 value) {
+  const __u64 product = (call.stamp ^ value) * 0x9e3779b97f4a7c15;
+  call.stamp = (product << 29 | product >> 35) + 1;
+}
+
+static long mix_group(__u32 index, const __u32** groups) {
+  __u32 group = 0;
+  bpf_probe_read_kernel(&group, sizeof(group), *groups + index);
+  mix(group);
+  return 0;
+}
+
+SEC("raw_tp/none") int read_stamp(void* unused) {
+  call.stamp = 0;
+  const struct task_struct* task = find_thread(call.thread);
+  if (task == NULL || (BPF_CORE_READ(task, flags) & kExiting) != 0) return 0;
+  const struct cred* cred = BPF_CORE_READ(task, real_cred);
+  mix(BPF_CORE_READ(task, start_time));
+  mix(BPF_CORE_READ(cred, uid.val));
+  mix(BPF_CORE_READ(cred, euid.val));
+  mix(BPF_CORE_READ(cred, egid.val));
+  mix(BPF_CORE_READ(cred, cap_effective.val));
+  mix((__u64)BPF_CORE_READ(cred, user_ns));
+  const struct group_info* info = BPF_CORE_READ(cred, group_info);
+  const __u32* groups = (const __u32*)&info->gid;
+  bpf_loop(BPF_CORE_READ(info, ngroups), mix_group, &groups, 0);
+  call.stamp |= 1;
+  return 0;
+}

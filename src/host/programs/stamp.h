@@ -1,0 +1,27 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+
+namespace keyspan::programs {
+
+// A digest of a thread's identity and of all that its Rights depend on, as the kernel had them at one moment.
+// It is cheap enough to check at every call, which /proc is not. For one thread of the agent.
+class Stamp {
+ public:
+  // Loads the BPF program. Throws, with a remedy, if it cannot.
+  static void load();
+
+  Stamp() = default;
+  explicit Stamp(pid_t host_tid);
+
+  // False once the thread has other credentials, or has begun to exit.
+  bool holds() const;
+
+ private:
+  pid_t host_tid_ = 0;
+  uint64_t digest_ = 0;
+};
+
+}  // namespace keyspan::programs

@@ -1,0 +1,10 @@
+#pragma once
+
+// What the agent and stamp.bpf.c share. The second is C.
+
+#include <linux/types.h>
+
+struct StampCall {
+  __u32 thread;  // in the agent's pid namespace
+  __u64 stamp;   // 0 if there is no such thread, or it is exiting
+};
