@@ -103,6 +103,34 @@ void reboot_waits_for_a_leased_node(Simulation& sim) {
   s.expect(s.call(survivor, get_value(set, 0)).value < 0 && s.cluster.audit().objects_lost());
 }
 
+// The other machines are back, with no shard, before the holders stop. What does a call on one of them give?
+int64_t outlive_the_holders(Simulation& sim, bool has_seen_the_set) {
+  Stage s(sim);
+  s.call(s.stranger(), get(sysv::Kind::Set, 7, 1, kCreate));
+  Group holders;
+  for (const Placement& placement : s.cluster.map().shards) {
+    for (const NodeId node : placement.chain) holders.push_back(s.cluster.audit().agent(node).machine());
+  }
+  const Group newcomers = s.cluster.except(holders);
+  for (int machine : newcomers) {
+    s.faults.crash(machine)();
+    s.await([&] { return s.cluster.calm_for(1s); });
+  }
+  Process& caller = s.spawn(newcomers.back());
+  if (has_seen_the_set) s.expect(s.call(caller, get(sysv::Kind::Set, 7, 1, 0)).value >= 0);
+  for (int machine : s.cluster.except(newcomers))
+    sim.after(sim.random().between(0s, 5s), s.faults.crash(machine));
+  return s.call(caller, get(sysv::Kind::Set, 7, 1, 0)).value;
+}
+
+void newcomers_see_a_reboot(Simulation& sim) {
+  sim.require(outlive_the_holders(sim, false) == -ENOENT, "the key is not free");
+}
+
+void newcomer_that_saw_an_object_sees_its_loss(Simulation& sim) {
+  sim.require(outlive_the_holders(sim, true) == -EIO, "the loss is hidden");
+}
+
 // Substitutes take the council's seats while its machines are reinstalled one by one, behind a cut.
 void lose_council_behind_a_cut(Stage& s, const std::function<void(int voter)>& replace_disk) {
   Process& survivor = s.stranger();
@@ -168,6 +196,8 @@ std::vector<Scenario> council_scenarios() {
       {"applicant-finds-a-way-round", applicant_finds_a_way_round},
       {"reboot-starts-empty", reboot_starts_empty},
       {"reboot-waits-for-a-leased-node", reboot_waits_for_a_leased_node},
+      {"newcomers-see-a-reboot", newcomers_see_a_reboot},
+      {"newcomer-that-saw-an-object-sees-its-loss", newcomer_that_saw_an_object_sees_its_loss},
       {"wiped-council-stops-the-old-cluster", wiped_council_stops_the_old_cluster},
       {"restored-council-stops-the-old-cluster", restored_council_stops_the_old_cluster},
       {"restored-council-does-not-revive-a-minority", restored_council_does_not_revive_a_minority},

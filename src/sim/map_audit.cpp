@@ -30,9 +30,10 @@ void MapAudit::on_map(const ClusterMap& map) {
   check_pids(map);
   newest_.settings = map.settings;
   newest_.shards.resize(map.shards.size());
+  const bool rebooted = is_reboot(map);
   for (size_t shard = 0; shard < map.shards.size(); ++shard) {
     if (newest_.shards[shard] != map.shards[shard])
-      check_shard(shard, newest_.shards[shard], map.shards[shard]);
+      check_shard(shard, newest_.shards[shard], map.shards[shard], rebooted);
   }
   newest_ = recent_[map.version] = map;
   if (recent_.size() > kVersionsKept) recent_.erase(recent_.begin());
@@ -69,7 +70,13 @@ void MapAudit::check_pids(const ClusterMap& map) const {
   }
 }
 
-void MapAudit::check_shard(ShardId shard, const Placement& before, const Placement& after) {
+// Every shard is born again, and no member has ever held one.
+bool MapAudit::is_reboot(const ClusterMap& map) const {
+  return std::ranges::equal(newest_.shards, map.shards, std::less(), &Placement::birth, &Placement::birth) &&
+         std::ranges::none_of(map.members, [&](const auto& entry) { return holders_.contains(entry.first); });
+}
+
+void MapAudit::check_shard(ShardId shard, const Placement& before, const Placement& after, bool is_reboot) {
   if (newest_.shards.size() <= kMostShardsTraced) {
     sim_.note("map: shard {} epoch {} is on {}{}{}", shard, after.epoch, describe(after.chain),
               after.lost ? " lost" : "",
@@ -80,6 +87,7 @@ void MapAudit::check_shard(ShardId shard, const Placement& before, const Placeme
   }
   sim_.require(after.epoch >= before.epoch, "council: the epoch of shard {} went back", shard);
 
+  holders_.insert(after.chain.begin(), after.chain.end());
   std::set<int> machines;
   for (NodeId id : after.chain) machines.insert(agent(id).machine());
   sim_.require(after.chain.empty() || std::ssize(machines) >= std::min<int>(newest_.settings.copies, 2),
@@ -91,8 +99,8 @@ void MapAudit::check_shard(ShardId shard, const Placement& before, const Placeme
   };
   sim_.require(all_dead(before.chain) || (before.move && all_dead(before.move->chain)),
                "council: shard {} was given up while a copy lived on {}", shard, describe(before.chain));
-  sim_.require(after.lost || after.lost_at > before.lost_at, "council: shard {} restarted empty in silence",
-               shard);
+  sim_.require(after.lost || after.lost_at > before.lost_at || is_reboot,
+               "council: shard {} restarted empty in silence", shard);
   KS_PROBE("sim: a shard lost every copy");
   (newest_.settings.holds_pages(shard) ? pages_lost_ : objects_lost_) = true;
 }

@@ -32,13 +32,15 @@ class MapAudit {
  private:
   void check_members(const ClusterMap& map);
   void check_pids(const ClusterMap& map) const;
-  void check_shard(ShardId shard, const Placement& before, const Placement& after);
+  bool is_reboot(const ClusterMap& map) const;
+  void check_shard(ShardId shard, const Placement& before, const Placement& after, bool is_reboot);
   std::string describe(const Chain& chain) const;
 
   Simulation& sim_;
   std::map<NodeId, Agent*> agents_;
   ClusterMap newest_;
   std::map<MapVersion, ClusterMap> recent_;
+  std::set<NodeId> holders_;  // at any time
   std::set<int> excused_;
   bool new_cluster_allowed_ = false;
   bool objects_lost_ = false;

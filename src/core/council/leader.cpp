@@ -109,7 +109,8 @@ void Leader::receive(const Address& lease_relay, const Renewals& renewals) {
                       .version = renewal.version,
                       .sent = renewal.wanted.from,
                       .echo = {renewals.tenure, renewal.echo},
-                      .renew = renewal.wanted.incarnation};
+                      .renew = renewal.wanted.incarnation,
+                      .witness = renewal.witness};
     receive(member->address, hello, lease_relay);
   }
 }
@@ -278,6 +279,35 @@ bool Leader::may_give_rebirth() {
   });
 }
 
+// Shards are lost if a node that knew the cluster's objects lives on. If only newcomers do, every other
+// machine has stopped, which is a reboot. False until one of the two is known.
+bool Leader::settle_losses(ClusterMap& next) {
+  if (std::ranges::none_of(next.shards, [&](const Placement& each) { return is_abandoned(next, each); }))
+    return true;
+  const auto is_witness = [&](const auto& entry) {
+    const Contact& contact = *roster_.find(entry.first);
+    return contact.responsive() && contact.hello->witness;
+  };
+  if (std::ranges::any_of(next.members, is_witness)) {
+    spdlog::error("council: {} shards are lost: every node that held them has left the cluster",
+                  mark_lost(next));
+    return true;
+  }
+  const auto is_gone = [&](const Placement& each) { return each.lost || is_abandoned(map(), each); };
+  if (!std::ranges::all_of(map().shards, is_gone)) return false;
+  // A node that has this map takes no more answers from the old holders. One that is silent must not return.
+  bool all_are_newcomers = true;
+  for (const auto& [node, member] : map().members) {
+    const Contact& contact = *roster_.find(node);
+    if (contact.silent && member.incarnation == kNoIncarnation) membership_.forget(node);
+    all_are_newcomers &= contact.responsive() && contact.hello->version >= map().version;
+  }
+  if (!all_are_newcomers || !start_afresh(next)) return false;
+  KS_PROBE("council: newcomers outlived the whole cluster");
+  spdlog::info("council: the whole cluster has restarted, and starts with no objects");
+  return true;
+}
+
 void Leader::place_shards(Delta& delta, bool members_changed) {
   if (members_changed) {
     members_changed_at_ = context_.now();
@@ -294,12 +324,9 @@ void Leader::place_shards(Delta& delta, bool members_changed) {
   ClusterMap next = map();
   apply(delta, next);
   for (const auto [shard, epoch] : std::exchange(activations_, {})) activate(next, shard, epoch);
-  if (const size_t lost = mark_lost(next); lost > 0) {
-    spdlog::error("council: {} shards are lost: every node that held them has left the cluster", lost);
-  }
+  repair_due_ = !settle_losses(next);
   note_former_chains(next, former_chains_);
   repair(next);
-  repair_due_ = false;
 
   std::vector<Refusal> refusals;
   for (const auto& [move, node] : std::exchange(refusals_, {})) {

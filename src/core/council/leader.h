@@ -54,6 +54,7 @@ class Leader {
   void place_shards(Delta& delta, bool members_changed);
   bool layout_is_due() const;
   bool may_give_rebirth();
+  bool settle_losses(ClusterMap& next);
 
   Context& context_;
   Raft& raft_;

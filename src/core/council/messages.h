@@ -42,10 +42,11 @@ struct Hello {
   bool vacant = false;                 // it runs no programs, and wants an incarnation
   bool retired = false;                // it has drained, and wants no other
   bool stranded = false;  // its leader does not answer: whoever hears the leader may pass this on
+  bool witness = false;   // it has held a shard, or had an answer from one
   NodeId silent_ward = kNoNode;
   std::optional<Application> application;  // until it has a map
 
-  KS_FIELDS(node, cluster, version, sent, echo, renew, ended, vacant, retired, stranded, silent_ward,
+  KS_FIELDS(node, cluster, version, sent, echo, renew, ended, vacant, retired, stranded, witness, silent_ward,
             application)
 };
 
@@ -80,8 +81,9 @@ struct Renewal {
   MapVersion version = 0;
   Time echo;  // Stamp::at
   Grant wanted;
+  bool witness = false;
 
-  KS_FIELDS(node, version, echo, wanted)
+  KS_FIELDS(node, version, echo, wanted, witness)
 };
 
 // From a node to its lease relay, in place of a Hello.

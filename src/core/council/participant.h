@@ -101,6 +101,9 @@ class Participant {
   // it has not already, and admits the node again. No on_expelled() follows for it.
   void programs_gone(bool has_unsaved_pages = false);
 
+  // A shard has answered this node, so the loss of all of them can no longer pass for a reboot.
+  void note_shard_answer();
+
   // No path, direct or relayed, reaches `peer`. The council expels one of the two and moves its shards.
   // Call it again, about once a second, for as long as that lasts.
   void report_unreachable(NodeId peer);

@@ -618,6 +618,33 @@ TEST_P(Council, RestartOfEveryNodeIsACleanReboot) {
   for (const Placement& placement : cluster.agent(0).map().shards) EXPECT_EQ(placement.lost_at, 0U);
 }
 
+// The first machine is back, with no shard yet, as the last two stop.
+TEST_P(Council, ANewcomerThatOutlivesTheClusterSeesALossOnlyIfItHadAnAnswer) {
+  for (const bool had_an_answer : {false, true}) {
+    TestCluster& cluster = make();
+    cluster.start_all();
+    ASSERT_TRUE(cluster.settles());
+    for (const int machine : {0, 1, 2}) {
+      cluster.agent(3).participant->drain(cluster.agent(machine).id);
+      cluster.run(10s);
+    }
+    cluster.crash(0);
+    cluster.crash(1);
+    cluster.crash(2);
+    for (const int machine : {0, 1, 2}) cluster.start(machine);
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.agent(0).incarnation != kNoIncarnation; }));
+    if (had_an_answer) cluster.agent(0).participant->note_shard_answer();
+    for (const int machine : {3, 4}) cluster.crash(machine);
+    cluster.run(1s * cluster.draw(8));
+    cluster.start_all();
+    cluster.run(15s);
+    const ClusterMap& map = cluster.agent(0).map();
+    EXPECT_EQ(count_lost(map), had_an_answer ? map.shards.size() : 0);
+    EXPECT_EQ(cluster.healthy(), !had_an_answer);
+    for (const Placement& placement : map.shards) EXPECT_EQ(placement.lost_at, 0U);
+  }
+}
+
 TEST_P(Council, FullDisksDoNotStopTheCouncil) {
   TestCluster& cluster = boot();
   for (TestCluster::Machine& machine : cluster.machines) machine.disk_full = true;

@@ -1,6 +1,7 @@
 #include "council/placement.h"
 
 #include <algorithm>
+#include <numeric>
 #include <span>
 
 #include "base/probe.h"
@@ -66,11 +67,15 @@ void activate(ClusterMap& map, ShardId shard, Epoch epoch) {
   placement.move.reset();
 }
 
+bool is_abandoned(const ClusterMap& map, const Placement& placement) {
+  return !placement.chain.empty() &&
+         std::ranges::none_of(placement.chain, [&](NodeId node) { return map.find(node); });
+}
+
 size_t mark_lost(ClusterMap& map) {
   size_t lost = 0;
   for (Placement& placement : map.shards) {
-    if (placement.chain.empty()) continue;
-    if (std::ranges::any_of(placement.chain, [&](NodeId node) { return map.find(node); })) continue;
+    if (!is_abandoned(map, placement)) continue;
     KS_PROBE("council: shard lost");
     placement.epoch = next_epoch(placement);
     placement.chain.clear();
@@ -79,6 +84,15 @@ size_t mark_lost(ClusterMap& map) {
     ++lost;
   }
   return lost;
+}
+
+bool start_afresh(ClusterMap& map) {
+  if (!Layout(map).can_fill_a_chain()) return false;
+  for (Placement& placement : map.shards) placement = {.epoch = next_epoch(placement)};
+  std::vector<ShardId> all(map.shards.size());
+  std::iota(all.begin(), all.end(), 0);
+  give_birth(map, all);
+  return true;
 }
 
 void give_birth(ClusterMap& map, const std::vector<ShardId>& shards) {

@@ -28,8 +28,14 @@ using FullNodes = absl::btree_set<NodeId>;
 // Makes the move of this epoch the active chain, if it is still the shard's move.
 void activate(ClusterMap& map, ShardId shard, Epoch epoch);
 
-// Marks the shards whose members have all left the map. Returns how many.
+// Whether the shard's members have all left the map, and it is not yet marked as lost.
+bool is_abandoned(const ClusterMap& map, const Placement& placement);
+
+// Marks the abandoned shards. Returns how many.
 size_t mark_lost(ClusterMap& map);
+
+// Starts every shard empty, with no record of a loss. False if nodes are too few.
+bool start_afresh(ClusterMap& map);
 
 // Starts a shard empty: one that never had a chain, or a lost one. Does nothing if nodes are too few.
 void give_birth(ClusterMap& map, const std::vector<ShardId>& shards);

@@ -184,6 +184,9 @@ void Tenant::receive(const MapNews& news) {
     if (std::exchange(ward_, ward) != ward)
       ward_heard_at_ = context_.now() + (is_in_crowd() ? kFirstBeat : kBeat);
   }
+  witness_ = witness_ || std::ranges::any_of(change->shards, [&](ShardId shard) {
+               return std::ranges::count(map().shards[shard].chain, context_.self.node) > 0;
+             });
   listener_.on_map_changed(*change);
   follow_own_record();
 }
@@ -255,7 +258,8 @@ void Tenant::send_relayed() {
   relayed_at_ = context_.now() + renewal();
   if (!leader_ || running_ == kNoIncarnation || expelled_) return;
   if (const std::optional<Address> lease_relay = lease_relay_of(map(), *leader_, context_.self.address)) {
-    const Renewal wish{context_.self.node, map().version, stamp_.at, {running_, context_.clock.real()}};
+    const Renewal wish{
+        context_.self.node, map().version, stamp_.at, {running_, context_.clock.real()}, witness_};
     context_.post.send(*lease_relay, RelayedRenewal{*leader_, map().cluster, stamp_.tenure, wish});
   }
 }
@@ -271,6 +275,7 @@ void Tenant::say_hello() {
               .ended = ended_,
               .vacant = running_ == kNoIncarnation && !retired_,
               .retired = retired_,
+              .witness = witness_,
               .silent_ward = ward_is_silent() ? ward_ : kNoNode};
   if (map().version == 0) {
     hello.application = Application{context_.self.name, context_.self.domain, context_.settings};

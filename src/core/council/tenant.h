@@ -29,6 +29,7 @@ class Tenant {
   void request(const Request& request);
   void withdraw(const Request& request);
   void programs_gone(bool has_unsaved_pages);
+  void note_shard_answer() { witness_ = true; }
   void when_map_is_current(std::function<void()> done);
 
   const ClusterMap& map() const { return copy_.map(); }
@@ -97,6 +98,7 @@ class Tenant {
   Time deadline_;
   bool retired_ = false;
   bool removed_ = false;
+  bool witness_ = false;
   std::string refusal_;
 
   NodeId watcher_ = kNoNode;

@@ -151,14 +151,17 @@ void Node::open(NodeId from, Letter letter) {
   }
   if (auto* delivery = std::get_if<replication::Delivery>(message)) {
     poll_policy_.on_answer(now);
+    council_.note_shard_answer();
     return router_.on_delivery(std::move(*delivery));
   }
   if (auto* receipt = std::get_if<replication::Receipt>(message)) {
     poll_policy_.on_answer(now);
+    council_.note_shard_answer();
     return router_.on_receipt(std::move(*receipt));
   }
   const PollPolicy::Cause cause(poll_policy_, letter.hint);
   if (const auto* preview = std::get_if<replication::Preview>(message)) {
+    council_.note_shard_answer();
     router_.on_preview(*preview);
   } else {
     shards_.on_message(from, std::move(*message));

@@ -162,7 +162,9 @@ void Router::on_map(const MapChange& change) {
 void Router::follow_placement(ShardId shard) {
   const Placement& placement = map_.shards[shard];
   Session& session = sessions_[shard];
-  if (placement.lost || (placement.birth != session.birth && session.birth != 0)) {
+  // Commands that waited for a cluster that was stopping go to the new one, as if they had come later.
+  const bool only_waited = placement.lost_at == 0 && session.confirmed + session.received == 0;
+  if (placement.lost || (placement.birth != session.birth && session.birth != 0 && !only_waited)) {
     if (session.confirmed + session.unconfirmed.size() + session.received > 0) {
       KS_PROBE("replication: a session ended with its shard");
       lost_.insert(shard);
