@@ -10,7 +10,7 @@ ROUTES = """
 link set weather mtu 1500 txqueuelen 10000 up
 route add default dev weather table 7
 rule add priority 2 lookup local
-rule add priority 1 iif lo lookup 7
+rule add priority 1 from {source} iif lo lookup 7
 rule delete priority 0
 """
 SWITCHES = """
@@ -26,14 +26,14 @@ def inside(cluster: LocalCluster, *command: Word) -> list[str]:
 
 
 class Weather:
-    """`options` go to faults-weather. The network is mended when the `with` block ends."""
+    """`options` go to faults-weather. It takes what `source` sends. The network is mended when the `with` block ends."""
 
-    def __init__(self, cluster: LocalCluster, *options: Word) -> None:
+    def __init__(self, cluster: LocalCluster, *options: Word, source: str = "all") -> None:
         command = inside(cluster, BIN / "faults-weather", *options)
         self._line = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
         self.counts()
         run_checked(inside(cluster, "sh", "-ec", SWITCHES))
-        run_checked(inside(cluster, "ip", "-batch", "-"), input=ROUTES)
+        run_checked(inside(cluster, "ip", "-batch", "-"), input=ROUTES.format(source=source))
 
     def __enter__(self) -> Self:
         return self

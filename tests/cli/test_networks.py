@@ -1,4 +1,4 @@
-"""Agents on a machine with several networks, and on one that drops large datagrams."""
+"""Agents on a machine with several networks, and on networks that drop large datagrams or hold packets long."""
 
 import json
 import sys
@@ -6,6 +6,7 @@ import sys
 import pytest
 from localcluster import LocalCluster
 from support import *
+from weather import Weather
 
 NETWORKS = """ip link set lo up
 ip link add eth0 type veth peer name ib0
@@ -78,3 +79,15 @@ def test_calls_pass_where_large_datagrams_do_not():
         dropped = int(run_checked([*nft, "list chain ip narrow in"]).stdout.split("packets")[1].split()[0])
         assert 0 < dropped < 500
         assert all("refused" not in (cluster.directory / f"node{node}/log").read_text() for node in range(3))
+
+
+def test_a_node_behind_a_long_queue_reads_pages_and_takes_its_shards_back():
+    attach = "$at = shmat(shmget(1, 1 << 18, IPC_CREAT | 0600), undef, 0);"
+    with LocalCluster(4) as cluster:
+        cluster.run(0, [*PERL, attach + "memwrite($at, 'x' x (1 << 18), 0, 1 << 18)"])
+        before = cluster.ask_agent(0, "status")["nodes"][3]
+        with Weather(cluster, "--delay-ms", 400, source=before["address"].partition(":")[0]):
+            cluster.run(3, [*PERL, attach + "memread($at, $got, 0, 1 << 18); $got eq 'x' x (1 << 18) or die"], timeout=PATIENCE)
+            cluster.drill("crash", 2)
+            eventually(lambda: cluster.ask_agent(0, "status")["nodes"][3]["copies"] >= 2000)
+            assert cluster.ask_agent(0, "status")["nodes"][3]["incarnation"] == before["incarnation"]

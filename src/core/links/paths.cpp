@@ -19,6 +19,9 @@ constexpr Duration kProbeSpacing = 1ms;  // for each stalled peer
 constexpr size_t kMostRelayTrials = 24;  // in one round of probes
 constexpr Duration kFirstPatience = 2s;
 constexpr Duration kLastPatience = 16s;
+// A new connection takes this many round trips to deliver a whole piece, which counts on a slow path.
+constexpr int kRoundTripsToProgress = 8;
+constexpr Duration kLongestRoundTrip = 750ms;  // that is allowed for
 constexpr Duration kUnreachableAfter = 10s;
 // With more peers stalled than this, connections are probably slow, not blocked, and relays would add to
 // them.
@@ -151,8 +154,12 @@ void Paths::probe(Peer& peer, Time now) {
 void Paths::on_answer(Peer& peer, const Ping& answer) {
   const Time now = clock_.now();
   const bool was_silent = is_silent(peer, now);
-  // A slow peer answers the first ping first. An answer to a later one shows that the path dropped packets.
-  const bool was_down = was_silent || answer.asked_at > peer.unanswered_since;
+  // A slow peer or path answers the first ping first, however late. An answer to a later one shows that the
+  // path dropped packets. The trial of a relay bears no time.
+  const bool is_timed = answer.asked_at > Time();
+  const bool was_down = is_timed ? answer.asked_at > peer.unanswered_since : was_silent;
+  const Duration slack =
+      is_timed ? kRoundTripsToProgress * std::min(now - answer.asked_at, kLongestRoundTrip) : 0ns;
   if (answer.relay != peer.relay) {
     if (answer.relay == kNoNode) {
       if (peer.knock_at != kNever && !was_silent) return;
@@ -181,13 +188,14 @@ void Paths::on_answer(Peer& peer, const Ping& answer) {
       continue;
     }
     const Duration patience = channel.suspect ? peers_.paced(kProbeAfter) : peers_.paced(kFirstPatience);
-    const bool overdue = now - channel.moved_at >= std::max(channel.patience, patience);
+    const bool overdue = now - channel.moved_at >= std::max(channel.patience, patience) + slack;
     if (overdue) channel.suspect = false;
     // Pings pass, yet a new connection has carried nothing either.
     peer.seeks_relay |=
         overdue && !stale && channel.patience > 0s && channel.out.acknowledged() < channel.framed &&
         (peer.relay == kNoNode || peer.knock_at != kNever) && stalled_before_ <= kMostBlockedPeers;
-    if (!was_down && now - channel.moved_at >= peers_.paced(kFirstPatience) && !channel.flight.empty()) {
+    if (!was_down && now - channel.moved_at >= peers_.paced(kFirstPatience) + slack &&
+        !channel.flight.empty()) {
       KS_PROBE("links: a peer gave up datagrams");
       peer.pad_at = now + Peer::kPadEvery;
     }
