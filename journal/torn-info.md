@@ -1,22 +1,27 @@
-# MSG_INFO can give a count that was never true (open)
+# MSG_INFO gave a count that was never true (partly open)
 
 **Found by** the model tester `calls`. A process always had one or two queues, and under 3% packet loss MSG_INFO on another
-node said 0 or 3. SEM_INFO and SHM_INFO share the code, and the totals of messages are torn in the same way.
+node said 0 or 3. SEM_INFO and SHM_INFO share the code.
 
-**Cause.** The answer adds up the shards' tallies, which are taken at different moments.
+**Cause.** The answer added up the shards' tallies, which are taken at different moments.
 
-**Tried, and undone.** For objects, the caller surveyed until two surveys agreed, and had the census hold creations meanwhile
-([get-never-refused](get-never-refused.md)). The counts were then right. But the model tester `b-core` ran `ipcs -s -u` during a job's teardown, and every
-creation in the space waited 5 to 6.6 s for the last removal. Removals need not be waited for, since a count that only falls passes through every
-value. But the hold would still last as long as any one shard is silent, and a status call must not stop jobs. That is worse than the bug.
+**Fix.** A survey counts only if one before it and one after it show no creation or removal. If they do, the next try holds the space's
+creations and removals (`Standstill`) from its first survey to its last, as Linux's lock on the table of ids does. Tries with and without a hold alternate, so
+every shard has just answered when a hold begins. A crowd of callers cannot keep creations waiting: while they wait, tries without a hold succeed.
+A suspected node holds nothing.
 
-These other ways were reasoned, not built.
+**What failed first.** The census held creations until two surveys agreed. The model tester `b-core` ran `ipcs -s -u` during a job's teardown, and every
+creation waited 5 to 6.6 s for the last removal, so that was undone. A hold must last for a fixed number of surveys, not until something happens.
 
-| way | what stands against it |
-|---|---|
-| survey until two agree | never ends beside a program that keeps sending |
-| bounds from two surveys, as in [false-enospc](false-enospc.md) | they meet only when nothing changes |
-| a cut by markers or by clocks | programs order their calls by means that shards cannot see, and clocks differ |
-| hold every change between two surveys | exact, but each `ipcs` would stop every queue for as long as the slowest shard takes, which behind a cut has no bound |
+**A wrong guess.** We took the totals of messages to be part of the bug, and making them exact would stop every queue. But Linux has kept them in
+counters for each CPU since 6.1, and adds those up with no lock. On a bare kernel, with one queue that holds one message at most, a sender on one CPU and
+a receiver on another, 34 of 1.5 million MSG_INFO calls gave an impossible `msgmap`, down to -29. So the test of messages became one of queues.
 
-**Test.** `test_msg_info_counts_the_messages_of_one_moment`, which is expected to fail.
+**Left open.** A segment that ends at its last detach cannot be held, since an exit detaches too. `used_ids` is right even so, because a number
+that only falls passes through every value. But `shm_tot` can count two such ends in the wrong order. Trying again until none falls within the
+surveys would never end beside a job that keeps replacing its segments.
+
+**Test.** `test_msg_info_counts_the_queues_of_one_moment`, `Registry.InfoGivesACountThatWasTrue` and
+`Registry.InfoIsOfOneMomentOfATeardownAndDoesNotWaitForItsEnd`. `test_shm_info_counts_the_pages_of_one_moment_beside_last_detaches` is expected to fail.
+
+**Cost.** A status call takes three surveys in place of one, and six beside creations or removals. Those wait for three of them.

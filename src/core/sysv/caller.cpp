@@ -22,11 +22,6 @@ bool may_sleep(const Request& request) {
          std::holds_alternative<Receive>(request);
 }
 
-bool may_create(const Request& request) {
-  const auto* get = std::get_if<Get>(&request);
-  return get != nullptr && (get->key == IPC_PRIVATE || (get->flags & IPC_CREAT) != 0);
-}
-
 }  // namespace
 
 Caller::Caller(const Settings& settings, const Origin& self, ShardPort& port, PageHooks& pages)
@@ -118,7 +113,7 @@ void Caller::survey_for_info(const InfoTopic& topic) {
   const auto calls = std::exchange(info_calls_.at(topic), {});
   if (calls.empty()) return static_cast<void>(info_calls_.erase(topic));
   const auto [kind, lists_segments, space] = topic;
-  gatherer_.survey(
+  gatherer_.survey_one_moment(
       {++last_id_, kind, lists_segments, false, space}, [this, topic, calls](std::vector<Tally> tallies) {
         std::vector<SegmentInfo> segments;
         for (const Tally& tally : tallies) std::ranges::copy(tally.segments, std::back_inserter(segments));

@@ -1,5 +1,7 @@
 #include "sysv/census.h"
 
+#include <absl/container/btree_set.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -34,71 +36,91 @@ Usage lasting_usage(const std::vector<Tally>& earlier, const std::vector<Tally>&
 }
 
 void Census::admit(const Origin& from, const Admit& admit, const StepContext& context) {
-  const Verdict::Outcome outcome = judge(admit);
-  if (outcome == Verdict::Outcome::Granted && !counters_.empty() && !counters_.contains({from, admit.call})) {
-    KS_PROBE("sysv: a creation waits for a count");
-    waiting_.emplace_back(from, admit);
-    return;
+  const Usage certain = learn(admit);
+  if (!line_.empty() && line_.front().from == from && line_.front().call == admit.call) {
+    line_.front().has_counted = true;
+    return serve_line(certain, context);
   }
-  answer(from, admit, outcome, context);
-  // Those who wait go on even if others still count, or counts that overlap could starve them.
-  if (outcome != Verdict::Outcome::Recount && counters_.erase({from, admit.call}) > 0)
-    answer_waiting(context);
+  const Applicant applicant{from, admit.call, admit.tallies.front().shard, admit.ticket, admit.units};
+  if (Usage bound = upper_bound(); decide(applicant, certain, bound, context)) return;
+  KS_PROBE("sysv: the census is at a limit");
+  line_.push_back(applicant);
+  if (line_.size() == 1) order_count(context);
 }
 
 void Census::set_standing(const Origin& origin, Standing standing, const StepContext& context) {
-  const auto is_its = [&](const auto& entry) { return entry.first == origin; };
-  if (standing == Standing::Expelled) std::erase_if(waiting_, is_its);
-  if (standing != Standing::Trusted && absl::erase_if(counters_, is_its) > 0) answer_waiting(context);
+  if (standing == Standing::Trusted || line_.empty()) return;
+  const bool was_counting = line_.front().from == origin;
+  if (was_counting) line_.erase(line_.begin());
+  if (standing == Standing::Expelled)
+    std::erase_if(line_, [&](const Applicant& applicant) { return applicant.from == origin; });
+  if (was_counting) serve_line({}, context);
 }
 
+// The first is refused when it comes back.
 void Census::dismiss(const StepContext& context) const {
-  for (const auto& [from, admit] : waiting_)
-    context.tell(from, admit.call, Verdict{Verdict::Outcome::Refused});
+  for (const Applicant& applicant : line_ | std::views::drop(1))
+    context.tell(applicant.from, applicant.call, Verdict{Verdict::Outcome::Refused});
 }
 
-void Census::answer_waiting(const StepContext& context) {
-  for (const auto& [from, admit] : std::exchange(waiting_, {})) answer(from, admit, judge(admit), context);
+// Answers if the usage is known well enough: it has been at least `certain`, and is at most `bound`.
+bool Census::decide(const Applicant& applicant, const Usage& certain, Usage& bound,
+                    const StepContext& context) {
+  const Usage cost{1, applicant.units};
+  if (ignorant_ || !(bound + cost).fits(limit_)) {
+    if ((certain + cost).fits(limit_)) return false;
+    context.tell(applicant.from, applicant.call, Verdict{Verdict::Outcome::Refused});
+    return true;
+  }
+  if (!line_.empty() && line_.front().has_counted) {
+    KS_PROBE("sysv: a creation waits for a count");
+    return false;
+  }
+  // The last quarter is never lent, so that recalls are rare until the limit is really near.
+  const Usage loan = standard_loan(limit_, shards_);
+  const Usage kept{limit_.objects / 4, limit_.units / 4};
+  const bool lends = line_.empty() && (bound + cost + loan + kept).fits(limit_) &&
+                     std::chrono::abs(context.step.wall - recalled_at_) >= kNoLoansAfterRecall;
+  auto& grants = accounts_[applicant.home].grants;
+  const Grant& grant =
+      grants.try_emplace(applicant.ticket, Grant{applicant.units, lends ? loan : Usage()}).first->second;
+  bound = bound + cost + grant.loan;
+  context.tell(applicant.from, applicant.call, Verdict{Verdict::Outcome::Granted, grant.loan});
+  return true;
 }
 
-Verdict::Outcome Census::judge(const Admit& admit) {
+// No count is running.
+void Census::serve_line(const Usage& certain, const StepContext& context) {
+  Usage bound = upper_bound();
+  for (const Applicant& applicant : std::exchange(line_, {})) {
+    if (!decide(applicant, applicant.is_covered ? certain : Usage(), bound, context))
+      line_.push_back(applicant);
+  }
+  order_count(context);
+}
+
+// Nobody waits for a suspected node: it counts for itself alone.
+void Census::order_count(const StepContext& context) {
+  for (Applicant& applicant : line_) applicant.is_covered = true;
+  auto counter = line_.begin();
+  for (; counter != line_.end(); ++counter) {
+    recalled_at_ = context.step.wall;
+    context.tell(counter->from, counter->call, Verdict{Verdict::Outcome::Recount});
+    if (!context.suspects.contains(counter->from)) break;
+  }
+  line_.erase(line_.begin(), counter);
+}
+
+// Returns what is certain to have existed at once, when the creator's last count was ordered.
+Usage Census::learn(const Admit& admit) {
   if (accounts_.empty() && !ignorant_) {
     for (ShardId shard = 0; shard < shards_; ++shard)
       accounts_[shard].allowance = standard_loan(limit_, shards_);
   }
   for (const Tally& tally : admit.tallies) learn(tally);
-  Usage certain;
-  if (admit.recounted) {
-    certain = admit.lasting + write_off_the_lost(admit.tallies);
-    ignorant_ = false;
-  }
-
-  const Usage cost{1, admit.units};
-  if (!ignorant_ && (upper_bound() + cost).fits(limit_)) return Verdict::Outcome::Granted;
-  KS_PROBE("sysv: the census is at a limit");
-  return admit.recounted && !(certain + cost).fits(limit_) ? Verdict::Outcome::Refused
-                                                           : Verdict::Outcome::Recount;
-}
-
-void Census::answer(const Origin& from, const Admit& admit, Verdict::Outcome outcome,
-                    const StepContext& context) {
-  const WallTime now = context.step.wall;
-  Verdict verdict{outcome};
-  if (outcome == Verdict::Outcome::Recount) {
-    recalled_at_ = now;
-    if (admit.recounted && !context.suspects.contains(from)) counters_.emplace(from, admit.call);
-  } else if (outcome == Verdict::Outcome::Granted) {
-    // The last quarter is never lent, so that recalls are rare until the limit is really near.
-    const Usage loan = standard_loan(limit_, shards_);
-    const Usage kept{1 + limit_.objects / 4, limit_.units / 4};
-    const bool lends = counters_.empty() &&
-                       (upper_bound() + Usage{0, admit.units} + loan + kept).fits(limit_) &&
-                       std::chrono::abs(now - recalled_at_) >= kNoLoansAfterRecall;
-    auto& grants = accounts_[admit.tallies.front().shard].grants;
-    verdict.loan =
-        grants.try_emplace(admit.ticket, Grant{admit.units, lends ? loan : Usage()}).first->second.loan;
-  }
-  context.tell(from, admit.call, verdict);
+  if (!admit.recounted) return {};
+  ignorant_ = false;
+  return admit.lasting + write_off_the_lost(admit.tallies);
 }
 
 void Census::learn(const Tally& tally) {

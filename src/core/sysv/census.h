@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include "base/time.h"
 #include "sysv/step_context.h"
@@ -22,8 +21,8 @@ Usage lasting_usage(const std::vector<Tally>& earlier, const std::vector<Tally>&
 // Nobody reports removals or deaths, so nothing can leak: when the bound is at the limit, the creator recalls
 // the allowances and fetches fresh tallies, and it is refused only for objects that have existed at once.
 //
-// Others' creations can keep a count undecided for ever. So they wait here while someone counts for a second
-// time, unless its node is suspected.
+// Creators that need a count stand in line, and the first counts for all. Others' creations could keep its
+// count undecided for ever, so nobody is granted anything while it counts again.
 class Census {
  public:
   Census() = default;
@@ -40,7 +39,7 @@ class Census {
   // The space is closed.
   void dismiss(const StepContext& context) const;
 
-  KS_FIELDS(limit_, shards_, ignorant_, recalled_at_, accounts_, counters_, waiting_)
+  KS_FIELDS(limit_, shards_, ignorant_, recalled_at_, accounts_, line_)
 
  private:
   struct Grant {
@@ -60,9 +59,22 @@ class Census {
     KS_FIELDS(birth, version, usage, allowance, grants)
   };
 
-  Verdict::Outcome judge(const Admit& admit);
-  void answer(const Origin& from, const Admit& admit, Verdict::Outcome outcome, const StepContext& context);
-  void answer_waiting(const StepContext& context);
+  struct Applicant {
+    Origin from;
+    CallId call = 0;
+    ShardId home = 0;
+    Ticket ticket = 0;
+    uint64_t units = 0;
+    bool has_counted = false;
+    bool is_covered = false;  // it was here when the running count was ordered, so that count can refuse it
+
+    KS_FIELDS(from, call, home, ticket, units, has_counted, is_covered)
+  };
+
+  bool decide(const Applicant& applicant, const Usage& certain, Usage& bound, const StepContext& context);
+  void serve_line(const Usage& certain, const StepContext& context);
+  void order_count(const StepContext& context);
+  Usage learn(const Admit& admit);
   void learn(const Tally& tally);
   Usage write_off_the_lost(const std::vector<Tally>& recount);
   Usage upper_bound() const;
@@ -72,8 +84,7 @@ class Census {
   bool ignorant_ = false;
   WallTime recalled_at_;
   absl::btree_map<ShardId, Account> accounts_;  // empty until it is first asked
-  absl::btree_set<std::pair<Origin, CallId>> counters_;
-  std::vector<std::pair<Origin, Admit>> waiting_;
+  std::vector<Applicant> line_;                 // the first is away, counting
 };
 
 }  // namespace keyspan::sysv

@@ -5,6 +5,17 @@
 #include "sysv/address.h"
 
 namespace keyspan::sysv {
+namespace {
+
+// How many objects each shard has ever made, and how many it has if removals matter.
+auto history(const std::vector<Tally>& tallies, bool with_removals) {
+  std::map<std::pair<ShardId, Epoch>, std::pair<uint64_t, uint64_t>> counts;
+  for (const Tally& tally : tallies)
+    counts[{tally.shard, tally.birth}] = {tally.made.objects, with_removals ? tally.usage.objects : 0};
+  return counts;
+}
+
+}  // namespace
 
 void Gatherer::inspect(const Inspect& inspect, const std::vector<ShardId>& shards,
                        std::function<void(Listing)> done) {
@@ -47,12 +58,28 @@ void Gatherer::ask_part(const std::shared_ptr<Tour>& tour, const std::vector<Sha
   });
 }
 
-void Gatherer::survey(const Survey& survey, std::function<void(std::vector<Tally>)> done) {
+void Gatherer::survey(const Survey& survey, TakeTallies done) {
   gather(survey.call, survey, all_shards(), [done = std::move(done)](std::vector<Notice::Body> answers) {
     std::vector<Tally> tallies;
     tallies.reserve(answers.size());
     for (Notice::Body& answer : answers) tallies.push_back(std::get<Tally>(std::move(answer)));
     done(std::move(tallies));
+  });
+}
+
+void Gatherer::survey_one_moment(const Survey& asked, TakeTallies done, bool holds) {
+  const auto bound = [asked](Survey::Hold hold) {
+    return Survey{.call = asked.call, .kind = asked.kind, .space = asked.space, .hold = hold};
+  };
+  const Survey opening = bound(holds ? Survey::Hold::Begin : Survey::Hold::None);
+  const Survey closing = bound(holds ? Survey::Hold::End : Survey::Hold::None);
+  const bool with_removals = !holds || asked.kind != Kind::Segment;
+  survey(opening, [=, this, done = std::move(done)](const std::vector<Tally>& before) {
+    survey(asked, [=, this, earlier = history(before, with_removals)](std::vector<Tally> tallies) {
+      survey(closing, [=, this, tallies = std::move(tallies)](const std::vector<Tally>& after) {
+        history(after, with_removals) == earlier ? done(tallies) : survey_one_moment(asked, done, !holds);
+      });
+    });
   });
 }
 

@@ -28,7 +28,13 @@ class Gatherer {
   using TakePart = std::function<void(Listing part, std::function<void()> next)>;
   void inspect_in_parts(Inspect inspect, TakePart take, std::function<void()> done);
 
-  void survey(const Survey& survey, std::function<void(std::vector<Tally>)> done);
+  using TakeTallies = std::function<void(std::vector<Tally>)>;
+  void survey(const Survey& survey, TakeTallies done);
+
+  // Surveys between two other surveys that show the objects unchanged. After a try that fails, the next one
+  // holds creations and removals. A last detach cannot wait, but a number that only falls passes through
+  // every sum of its parts.
+  void survey_one_moment(const Survey& survey, TakeTallies done, bool holds = false);
 
   void hear(ShardId shard, CallId gathering, std::optional<Notice::Body> answer);
   std::vector<CallId> open() const;

@@ -19,6 +19,7 @@
 #include "sysv/segment.h"
 #include "sysv/semaphore_set.h"
 #include "sysv/slots.h"
+#include "sysv/standstill.h"
 
 namespace keyspan::sysv {
 
@@ -41,6 +42,7 @@ class ObjectTable {
     if (std::holds_alternative<Get>(call.request)) {
       Registry* registry = registry_of(call.subject.credentials.space);
       if (registry == nullptr) return context.reply(call, -EIDRM);
+      if (standstill_.hold(call)) return;
       return registry->get(std::move(call), objects(context), context);
     }
     Entry* entry = find(call);
@@ -53,6 +55,7 @@ class ObjectTable {
   }
 
   void update(const Origin& from, const Update& update, const StepContext& context) {
+    if (update.verb == Update::Verb::Withdraw && standstill_.withdraw(from, update.call, context)) return;
     const bool ends = update.verb == Update::Verb::Interrupt || update.verb == Update::Verb::Withdraw;
     if (Call* held = ends ? inquiry_.find(from, update.call) : nullptr) {
       if (inquiry_.end_early(*held, update, context)) inquiry_.erase(*held);
@@ -114,6 +117,10 @@ class ObjectTable {
   }
 
   void survey(const Origin& from, const Survey& survey, const StepContext& context) {
+    if (survey.hold != Survey::Hold::None) {
+      context.tell(from, survey.call, tally(survey));
+      return go_on(standstill_.on_survey(from, survey, context), context);
+    }
     if (Registry* registry = survey.recalls ? registry_of(survey.space) : nullptr)
       registry->recall_allowance();
     Demand demand;
@@ -152,6 +159,7 @@ class ObjectTable {
     }
     for_each([&](Entry& entry) { call_roll(entry.object.header.id, context); });
     resume(context);
+    go_on(standstill_.set_standing(origin, standing), context);
   }
 
   void hear(const Origin& from, const AttachNews& news, const StepContext& context) {
@@ -196,7 +204,7 @@ class ObjectTable {
     }
   }
 
-  KS_FIELDS(registries_, slots_, entries_, inquiry_, postponed_, present_at_)
+  KS_FIELDS(registries_, slots_, entries_, inquiry_, postponed_, present_at_, standstill_)
 
  private:
   static constexpr bool kIsSet = Object::kKind == Kind::Set;
@@ -322,11 +330,22 @@ class ObjectTable {
       entry.object.spend(inquiry_.ask(demand, arrived, context), context);
   }
 
+  void readmit(Call&& call, const StepContext& context) {
+    Entry* entry = find(call);
+    entry != nullptr ? admit(*entry, std::move(call), context) : context.reply(call, -EINVAL);
+  }
+
+  void go_on(std::list<Call> held, const StepContext& context) {
+    for (Call& waited : held) {
+      std::holds_alternative<Get>(waited.request) ? call(std::move(waited), context)
+                                                  : readmit(std::move(waited), context);
+    }
+  }
+
   void resume(const StepContext& context) {
     for (Inquiry::Held& held : inquiry_.release(context)) {
       if (auto* call = std::get_if<Call>(&held)) {
-        Entry* entry = find(*call);
-        entry != nullptr ? admit(*entry, std::move(*call), context) : context.reply(*call, -EINVAL);
+        readmit(std::move(*call), context);
         continue;
       }
       const auto& waiting = std::get<Inquiry::HeldCommand>(held);
@@ -419,6 +438,7 @@ class ObjectTable {
   }
 
   void run(Entry& entry, Call&& call, const StepContext& context) {
+    if (standstill_.hold(call)) return;
     Bearing bearing = Bearing::None;
     if constexpr (!kIsSegment) bearing = entry.object.bearing_of(call, context);
     if (entry.roll_call.hold_call(call, bearing, inquiry_.stamp(), context)) return;
@@ -474,6 +494,7 @@ class ObjectTable {
   absl::btree_set<int32_t> postponed_;  // objects with an undo that waits for an answer
   // The last summons that each node has answered. It sent its later calls after that, for live threads.
   absl::btree_map<Origin, Ticket> present_at_;
+  Standstill standstill_;
 };
 
 }  // namespace keyspan::sysv

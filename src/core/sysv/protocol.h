@@ -136,13 +136,16 @@ struct Admit {
 };
 
 struct Survey {
+  enum class Hold : uint8_t { None, Begin, End };  // see Standstill
+
   CallId call = 0;
   Kind kind = Kind::Set;
   bool lists_segments = false;
   bool recalls = false;  // the shard's allowance
   SpaceId space = kDefaultSpace;
+  Hold hold = Hold::None;
 
-  KS_FIELDS(call, kind, lists_segments, recalls, space)
+  KS_FIELDS(call, kind, lists_segments, recalls, space, hold)
 };
 
 struct Inspect {

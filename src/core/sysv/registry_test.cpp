@@ -226,6 +226,104 @@ TEST(Registry, ACreationThatCannotFitIsRefusedWhileOthersComeAndGo) {
   }
 }
 
+// Sixteen workers share room for two sets, and each removes its own at once.
+TEST(Registry, CreatorsAtTheLimitAreAnsweredInTurn) {
+  constexpr int kWorkers = 16;
+  for (uint64_t seed = 0; seed < 5; ++seed) {
+    Settings settings = TestCluster::few_shards(32);
+    settings.limits.semmni = 2;
+    TestCluster c(settings, seed);
+    c.check_snapshots = false;
+    int32_t key = 0;
+    std::map<Thread*, int32_t> creating;  // which key
+    const auto create = [&](Thread& worker) {
+      creating[&worker] = ++key;
+      c.begin(worker, Get{Kind::Set, key, 1, IPC_CREAT | 0600});
+    };
+    for (int index = 0; index < kWorkers; ++index) {
+      Thread& worker = c.spawn(index % 4);
+      worker.observer = [&] {
+        const int64_t id = worker.result->value;
+        if (creating.erase(&worker) == 0 || id == -ENOSPC) return create(worker);
+        c.begin(worker, control(Kind::Set, static_cast<int32_t>(id), IPC_RMID));
+      };
+      create(worker);
+    }
+    while (key < 20 * kWorkers) {
+      ASSERT_TRUE(c.deliver());
+      for (const auto& [worker, own] : creating) ASSERT_LT(key - own, 3 * kWorkers) << seed;
+    }
+  }
+}
+
+TEST(Registry, TheNextInLineCountsForASuspectedCreator) {
+  TestCluster c(with_few_sets(1));
+  make(c, Kind::Set, 1);
+  Thread& first = c.spawn(1);
+  c.begin(first, Get{Kind::Set, key_outside_census(c.settings), 1, IPC_CREAT | 0600});
+  for (const size_t before = c.commands_to[kCensusShard]; c.commands_to[kCensusShard] == before;) c.deliver();
+  c.node(1).silent = true;
+  const Thread& second = c.call(2, Get{Kind::Set, IPC_PRIVATE, 1, 0600});
+  c.set_standing(1, Standing::Suspected);
+  c.settle();
+  EXPECT_EQ(second.value(), -ENOSPC);
+  c.node(1).silent = false;
+  c.settle();
+  EXPECT_EQ(first.value(), -ENOSPC);
+}
+
+TEST(Registry, InfoGivesACountThatWasTrue) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    TestCluster c(TestCluster::few_shards(32), seed);
+    churn_until_answered(c, control(Kind::Set, 0, SEM_INFO), [](const Result& result) {
+      const auto info = read_as<seminfo>(result.data);
+      EXPECT_TRUE(info.semusz == 1 || info.semusz == 2) << info.semusz;
+      EXPECT_EQ(info.semaem, 5 * info.semusz);
+    });
+  }
+}
+
+TEST(Registry, CreationsPassASuspectedNodesCount) {
+  TestCluster c;
+  Thread& asker = c.spawn(1);
+  c.begin(asker, control(Kind::Set, 0, SEM_INFO));
+  const Thread* creator = nullptr;
+  for (int32_t key = 1; creator == nullptr || creator->result; ++key) {
+    c.node(1).silent = false;
+    ASSERT_TRUE(c.deliver());
+    c.node(1).silent = true;
+    creator = &c.call(2, Get{Kind::Set, key, 1, IPC_CREAT | 0600});
+  }
+  c.set_standing(1, Standing::Suspected);
+  c.settle();
+  EXPECT_GE(creator->value(), 0);
+  c.node(1).silent = false;
+  c.settle();
+  EXPECT_TRUE(asker.result);
+}
+
+// Set n has n semaphores, and the largest goes first.
+TEST(Registry, InfoIsOfOneMomentOfATeardownAndDoesNotWaitForItsEnd) {
+  for (uint64_t seed = 0; seed < 5; ++seed) {
+    TestCluster c(TestCluster::few_shards(8), seed);
+    c.check_snapshots = false;
+    std::vector<int32_t> ids;
+    for (int32_t size = 1; size <= 300; ++size) ids.push_back(make(c, Kind::Set, size, size));
+    Thread &remover = c.spawn(1), &asker = c.spawn(2);
+    remover.observer = [&] {
+      c.begin(remover, control(Kind::Set, ids.back(), IPC_RMID));
+      ids.pop_back();
+    };
+    remover.observer();
+    while (ids.size() > 150) {
+      c.begin(asker, control(Kind::Set, 0, SEM_INFO));
+      while (!asker.result) ASSERT_TRUE(!ids.empty() && c.deliver());
+      const auto info = read_as<seminfo>(asker.result->data);
+      EXPECT_EQ(info.semaem, info.semusz * (info.semusz + 1) / 2);
+    }
+  }
+}
+
 TEST(Registry, InfoAndStatWalkEveryObject) {
   TestCluster c;
   std::set<int64_t> ids;

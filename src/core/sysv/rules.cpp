@@ -201,6 +201,11 @@ StatBySlot stat_by_slot(const Control& control) {
   return control.command == commands_of(control.kind).stat_any ? StatBySlot::Unchecked : StatBySlot::No;
 }
 
+bool may_create(const Request& request) {
+  const auto* get = std::get_if<Get>(&request);
+  return get != nullptr && (get->key == IPC_PRIVATE || (get->flags & IPC_CREAT) != 0);
+}
+
 bool asks_for_info(const Control& control) {
   return is_valid(control.kind) && control.id >= 0 &&
          (control.command == IPC_INFO || control.command == commands_of(control.kind).info);

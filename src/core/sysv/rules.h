@@ -45,6 +45,8 @@ bool only_reads(const Request& request);
 enum class StatBySlot : uint8_t { No, Checked, Unchecked };
 StatBySlot stat_by_slot(const Control& control);
 
+bool may_create(const Request& request);
+
 // IPC_INFO and the three *_INFO, which are answered from the tallies of all shards.
 bool asks_for_info(const Control& control);
 Result info(const Control& control, const Limits& limits, std::span<const Tally> tallies,
