@@ -276,7 +276,6 @@ def test_an_agent_joins_though_a_dead_council_machine_has_lost_its_name(folder):
             assert 'no IPv4 address for "third"' in (folder / "home/log").read_text()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: council-name-tried-once")
 def test_an_agent_finds_council_machines_whose_names_come_back(folder):
     boot = with_hosts(folder, "127.1.0.102 third\n")
     with LocalCluster(3) as cluster, open(folder / "log", "w") as errors:

@@ -78,6 +78,12 @@ class Participant::Impl {
   }
 
   void force_recovery() { forces_left_ = kForceRepeats; }
+  void add_listed_address(const Address& address) {
+    const auto place = std::ranges::find_if(context_.configured, &Address::is_nowhere);
+    KS_CHECK(place != context_.configured.end());
+    *place = address;
+  }
+
   Tenant& tenant() { return tenant_; }
 
  private:
@@ -241,6 +247,7 @@ Participant::Participant(const Identity& identity, std::vector<Address> council,
 
 Participant::~Participant() = default;
 
+void Participant::add_listed_address(const Address& address) { impl_->add_listed_address(address); }
 void Participant::on_frame(const Address& from, const Bytes& frame) { impl_->receive(from, frame); }
 void Participant::on_datagram(const Address& from, const Bytes& datagram) { impl_->receive(from, datagram); }
 Time Participant::next_deadline() const { return impl_->next_deadline(); }

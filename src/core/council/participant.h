@@ -70,6 +70,9 @@ class Participant {
   Participant(const Participant&) = delete;
   Participant& operator=(const Participant&) = delete;
 
+  // Takes the place of a configured address that is nowhere, of which there must be one.
+  void add_listed_address(const Address& address);
+
   // Frames of Lane::Council and datagrams of Topic::Council. Malformed ones are dropped.
   void on_frame(const Address& from, const Bytes& frame);
   void on_datagram(const Address& from, const Bytes& datagram);

@@ -28,7 +28,8 @@ bool is_shortage(const std::system_error& error) {
 
 }  // namespace
 
-Agent::Agent(os::EventLoop& loop, const Config& config, const node::Options& options)
+Agent::Agent(os::EventLoop& loop, const Config& config, const node::Options& options,
+             std::vector<UnknownName> unknown)
     : loop_(loop),
       run_dir_(config.run_dir),
       transport_(loop, options.identity.address, transport::ClusterKey::read(config.key_file)),
@@ -36,7 +37,9 @@ Agent::Agent(os::EventLoop& loop, const Config& config, const node::Options& opt
       pager_(loop, run_dir_),
       node_(options, loop.clock(), transport_, disk_, pager_.memory(), *this),
       roll_call_(node_, loop.clock(), std::bind_front(&Diagnosis::answer, &diagnosis_)),
-      memory_watch_(loop, node_, config.memory) {
+      memory_watch_(loop, node_, config.memory),
+      council_names_(node_.council(), options.council, std::move(unknown)) {
+  if (!council_names_.unknown().empty()) join_by_ = loop.clock().now() + kJoiningPatience;
   std::filesystem::remove(run_dir_ / admin::kDrainedFile);
   transport_.set_listener(node_);
   pager_.bind(node_.cache(), std::bind_front(&RemoteWake::send, &remote_wake_),
@@ -61,11 +64,6 @@ void Agent::stop() {
   check_leaving_at_ = Time::min();
 }
 
-void Agent::fail_unless_it_joins(std::string reason) {
-  failure_to_join_ = std::move(reason);
-  join_by_ = loop_.clock().now() + kJoiningPatience;
-}
-
 KeySpaces& Agent::key_spaces() {
   if (!serving()) throw std::runtime_error("this node is not serving: see `keyspan status`");
   return *key_spaces_;
@@ -75,9 +73,10 @@ bool Agent::poll() {
   const Time now = loop_.turn_time();
   if (now >= join_by_) {
     join_by_ = kNever;
-    if (node_.map().version == 0 && !node_.council().status().leader)
-      throw std::runtime_error(failure_to_join_);
+    if (!council_names_.unknown().empty() && node_.map().version == 0 && !node_.council().status().leader)
+      throw std::runtime_error(council_names_.unknown().back().reason);
   }
+  council_names_.poll(now);
   if (incarnation_is_over_) end_incarnation();
   if (now >= serve_at_) try_to_serve();
   if (now >= check_leaving_at_) check_leaving(now);
@@ -94,7 +93,8 @@ bool Agent::poll() {
 Time Agent::prepare_to_sleep() {
   if (incarnation_is_over_ || !debris_.empty()) return Time::min();
   return std::min({node_.next_deadline(), transport_.next_deadline(), roll_call_.next_deadline(),
-                   orphans_.next_deadline(), check_leaving_at_, leave_at_, join_by_, serve_at_});
+                   orphans_.next_deadline(), council_names_.next_deadline(), check_leaving_at_, leave_at_,
+                   join_by_, serve_at_});
 }
 
 void Agent::on_admitted(PidRange pids, Time lease_end) {

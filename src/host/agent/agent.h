@@ -5,6 +5,7 @@
 #include <string>
 
 #include "agent/config.h"
+#include "agent/council_names.h"
 #include "agent/diagnosis.h"
 #include "agent/drains.h"
 #include "agent/headway.h"
@@ -32,7 +33,10 @@ class Agent final : public os::Task, node::Host {
  public:
   enum class Ending : uint8_t { Stopped, Removed };
 
-  Agent(os::EventLoop& loop, const Config& config, const node::Options& options);
+  // To found a cluster takes every council address. So while some are `unknown`, run() throws unless a
+  // running one answers soon.
+  Agent(os::EventLoop& loop, const Config& config, const node::Options& options,
+        std::vector<UnknownName> unknown);
 
   // Serves until stop(), or until the cluster has no more use for this agent. Throws what a stop had to leave
   // behind.
@@ -40,9 +44,6 @@ class Agent final : public os::Task, node::Host {
 
   // Kills the node's programs, saves their pages, tells the council, and ends run().
   void stop();
-
-  // Has run() throw this unless a running cluster answers soon. To found one takes every council address.
-  void fail_unless_it_joins(std::string reason);
 
   // Whether a program started now would be served.
   bool serving() const { return warden_ && !warden_->frozen() && !killing_; }
@@ -102,6 +103,7 @@ class Agent final : public os::Task, node::Host {
   Drains drains_{*this};
   Orphans orphans_{node_, roll_call_};
   MemoryWatch memory_watch_;
+  CouncilNames council_names_;
 
   std::unique_ptr<KeySpaces> key_spaces_;
   std::unique_ptr<devices::Translator> devices_;
@@ -122,7 +124,6 @@ class Agent final : public os::Task, node::Host {
   Time check_leaving_at_ = kNever;
 
   std::string refusal_;
-  std::string failure_to_join_;
   Time join_by_ = kNever;
   std::optional<Ending> ending_;
   Time leave_at_ = kNever;

@@ -128,8 +128,6 @@ Address resolve(std::string_view key, const std::string& text, uint16_t port = t
   throw std::runtime_error(fmt::format("{}: {}", key, error.what()));
 }
 
-bool is_loopback(const Address& address) { return address.ip >> 24 == 127; }
-
 }  // namespace
 
 void read_config_file(const std::filesystem::path& file, Config& config) {
@@ -147,7 +145,7 @@ void read_config_file(const std::filesystem::path& file, Config& config) {
   }
 }
 
-node::Options node_options(const Config& config, std::string* unresolved) {
+node::Options node_options(const Config& config, std::vector<UnknownName>* unknown) {
   const auto require = [](bool given, const char* key, const char* option) {
     if (!given)
       throw ConfigError(fmt::format("{} is not set: add it to the settings file, or give {}", key, option));
@@ -161,13 +159,12 @@ node::Options node_options(const Config& config, std::string* unresolved) {
   check_label("name", config.name);
   check_label("domain", config.domain);
   node::Options options{.settings = config.settings, .cache = config.cache};
-  size_t unknown = 0;
   for (const std::string& host : config.council) {
     try {
       options.council.push_back(resolve("council", host));
     } catch (const std::runtime_error& error) {
-      if (unresolved == nullptr || ++unknown == config.council.size()) throw;
-      *unresolved = error.what();
+      if (unknown == nullptr || unknown->size() + 1 == config.council.size()) throw;
+      unknown->push_back({host, error.what()});
     }
   }
   std::sort(options.council.begin(), options.council.end());
@@ -180,7 +177,8 @@ node::Options node_options(const Config& config, std::string* unresolved) {
     throw ConfigError(
         "a council name resolves to a loopback address here: fix /etc/hosts, or list IP addresses");
   }
-  for (uint32_t number = 1; number <= unknown; ++number) options.council.push_back(Address::nowhere(number));
+  for (uint32_t number = 1; options.council.size() < config.council.size(); ++number)
+    options.council.push_back(Address::nowhere(number));
   if (options.cache.capacity == 0) options.cache.capacity = sysconf(_SC_PHYS_PAGES) / 2 * pages::kPageSize;
 
   std::random_device entropy;

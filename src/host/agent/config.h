@@ -32,11 +32,18 @@ struct Config {
 // Overwrites what the file names. Throws, naming the key and its line, on anything unknown or out of range.
 void read_config_file(const std::filesystem::path& file, Config& config);
 
+struct UnknownName {
+  std::string host;
+  std::string reason;
+};
+
+inline bool is_loopback(const Address& address) { return address.ip >> 24 == 127; }
+
 // Resolves the addresses and fills in the defaults. Throws with the remedy.
 //
-// A council name that has no address may be a dead machine's. Given `unresolved`, the reason goes there, and
-// the name keeps its place in the council with an Address that is nowhere. That only makes quorums harder.
-node::Options node_options(const Config& config, std::string* unresolved = nullptr);
+// A council name that has no address may be a dead machine's. Given `unknown`, it goes there, and
+// keeps its place in the council with an Address that is nowhere. That only makes quorums harder.
+node::Options node_options(const Config& config, std::vector<UnknownName>* unknown = nullptr);
 
 // Where to serve Prometheus, if at all.
 std::optional<Address> metrics_address(const Config& config, const node::Options& options);

@@ -99,9 +99,9 @@ void raise_priority() {
 }
 
 int serve(const Config& config, bool is_installed) {
-  std::string unresolved;
-  const node::Options options = node_options(config, &unresolved);
-  if (!unresolved.empty()) spdlog::warn("{}; trying to join through the others", unresolved);
+  std::vector<UnknownName> unknown;
+  const node::Options options = node_options(config, &unknown);
+  for (const UnknownName& name : unknown) spdlog::warn("{}; trying to join through the others", name.reason);
   warden::check_machine();
   raise_descriptor_limit();
   raise_priority();
@@ -111,8 +111,7 @@ int serve(const Config& config, bool is_installed) {
   if (is_installed) show_the_way(config.run_dir);
 
   os::EventLoop loop;
-  Agent agent(loop, config, options);
-  if (!unresolved.empty()) agent.fail_unless_it_joins(unresolved);
+  Agent agent(loop, config, options, std::move(unknown));
   const admin::Server admin(loop, config.run_dir / admin::kAdminSocket, admin::Server::Access::Root,
                             [&](const admin::Server::Json& request, int, const admin::Server::Reply& reply) {
                               administer(agent, request, reply);

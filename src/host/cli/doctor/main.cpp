@@ -66,10 +66,11 @@ Report examine(const Subject& subject) {
     config = subject.cluster_dir.empty()
                  ? own_config(subject.config_file)
                  : local_config(cli::LocalCluster::open(subject.cluster_dir), subject.node);
-    std::string unresolved;
-    options = agent::node_options(config, &unresolved);
+    std::vector<agent::UnknownName> unknown;
+    options = agent::node_options(config, &unknown);
     std::erase_if(options->council, std::mem_fn(&Address::is_nowhere));
-    if (!unresolved.empty()) throw Warning(unresolved + "; this node can join a cluster, but not start one");
+    if (!unknown.empty())
+      throw Warning(unknown.back().reason + "; this node can join a cluster, but not start one");
     if (options->settings.copies == 1)
       throw Warning("a crash loses objects; list 3 or 5 machines as the council");
   });
