@@ -20,5 +20,13 @@ The last tests of `clients.named_semaphores` show it, for dynamic and static pro
 
 ## Cost, and what is left
 A `statx` for each such lock, and a stop in a static program. A program with a lock in a mapped file that guards no segment must now set
-`KEYSPAN_LOCKS=local`. A program that ignores the error, or whose lock file has contents, still runs on after the message. Hand-made locks,
-a static program's locks in mapped files, and locks that are only tried, as HDF5's and SQLite's are, stay unseen.
+`KEYSPAN_LOCKS=local`. A program that ignores the error, or whose lock file has contents, still runs on after the message.
+
+## Two more kinds get the message
+One is a tried lock on a whole file or its first byte. The other is any file that a static program maps shared and writable, since its locks pass no wrapper. The tests of
+tried locks and of locks made unseen failed before. A static program now stops at each tried lock.
+
+Neither is refused. HDF5 tries a lock on a file that it has just truncated, and most mapped files hold only data.
+
+A dynamic program's hand-made or zeroed lock in a mapped file is still silent. Taking it is a plain store, so nothing tells it from the files that MPI libraries and Java map.
+A message for every such mapping would come from every rank of every job.

@@ -5,6 +5,8 @@
 //   memory:NAME                 maps memory from shm_open, and `mutex` makes a lock in it
 //   attach:KEY, count:ROUNDS    adds to a counter in the segment under the semaphore; `total` prints it
 //   file:PATH                   maps that file instead; flock, lockf and fcntl take and release a lock on it
+//   try-flock, try-lockf, try-fcntl   the same, without waiting
+//   spin                        takes a hand-made lock in the memory or the file
 //   range, detach, remove:KEY   locks and unlocks some of the file's bytes; shmdt; IPC_RMID
 //   free:COUNT, key             leaves so many descriptors free; prints the key of a mapped segment
 //   system:LINE, popen:LINE     runs a command with an empty environment; LINE may have colons
@@ -131,10 +133,14 @@ static long act(const char* action) {
   if (strcmp(action, "same") == 0) return sem_open(word(), 0) == semaphore;
   if (strcmp(action, "memory") == 0) return map_memory();
   if (strcmp(action, "mutex") == 0) return make_mutex();
+  if (strcmp(action, "spin") == 0) return __sync_lock_test_and_set((int*)memory, 1);
   if (strcmp(action, "file") == 0) return map_file();
   if (strcmp(action, "flock") == 0) return flock(own_file, LOCK_EX) != 0 ? -1 : flock(own_file, LOCK_UN);
   if (strcmp(action, "lockf") == 0) return lockf(own_file, F_LOCK, 0) != 0 ? -1 : lockf(own_file, F_ULOCK, 0);
   if (strcmp(action, "fcntl") == 0) return set_lock(F_WRLCK, 0) != 0 ? -1 : set_lock(F_UNLCK, 0);
+  if (strcmp(action, "try-flock") == 0) return flock(own_file, LOCK_EX | LOCK_NB);
+  if (strcmp(action, "try-lockf") == 0) return lockf(own_file, F_TLOCK, 0);
+  if (strcmp(action, "try-fcntl") == 0) return fcntl(own_file, F_SETLK, &(struct flock){.l_type = F_WRLCK});
   if (strcmp(action, "range") == 0) return set_lock(F_WRLCK, 8) != 0 ? -1 : set_lock(F_UNLCK, 8);
 #ifndef WITHOUT_SEGMENTS
   if (strcmp(action, "detach") == 0) return shmdt((const void*)counter);

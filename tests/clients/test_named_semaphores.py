@@ -362,11 +362,23 @@ def test_a_lock_is_refused_until_the_segment_is_removed(cluster, key, tmp_path):
     assert done.stdout.split() == ["0"] * 4 + ["ENOLCK", "0", "0"]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: file-lock-splits")
-def test_a_static_programs_lock_in_a_mapped_file_is_refused_too(cluster, key, tmp_path):
+@pytest.mark.parametrize("program", [USER, STATIC], ids=["dynamic", "static"])
+@pytest.mark.parametrize("lock", ["try-flock", "try-lockf", "try-fcntl"])
+def test_a_lock_that_is_only_tried_is_granted_with_a_message(cluster, key, tmp_path, program, lock):
+    actions = [f"file:{tmp_path}/file", lock, f"attach:{key}", lock]
+    assert answers(cluster, 0, *actions, program=program) == ["0"] * 4
+    done = cluster.run(1, [program, *actions])
+    assert done.stdout.split() == ["0"] * 4 and done.stderr.count("That lock cannot guard the segment") == 1
+
+
+@pytest.mark.parametrize("program, lock", [
+    (STATIC, "mutex"),
+    pytest.param(USER, "spin", marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: file-lock-splits")),
+], ids=["static", "hand-made"])
+def test_a_lock_that_is_made_unseen_in_a_mapped_file_is_not_silent(cluster, key, tmp_path, program, lock):
     (tmp_path / "file").write_bytes(bytes(4096))
     answers(cluster, 0, f"attach:{key}")
-    assert cluster.run(1, [STATIC, f"attach:{key}", f"file:{tmp_path}/file", "mutex"], check=False).stderr != ""
+    assert "cannot guard the segment" in cluster.run(1, [program, f"attach:{key}", f"file:{tmp_path}/file", lock]).stderr
 
 
 def test_a_semaphore_outlives_the_node_that_made_it(name):

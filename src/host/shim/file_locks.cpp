@@ -27,16 +27,18 @@ bool stays_empty(const struct statx& file) {
 }
 
 // A lock on several bytes is for the data that will be there. A `length` of 0 stands for the whole file.
-bool allows_lock_on(int descriptor, off_t length = 0) {
+// One that is only tried is never refused: HDF5 tries a file that it has just truncated.
+bool allows_lock_on(int descriptor, off_t length, bool waits) {
   using enum sysv::Sighting::Reach;
+  const bool is_token = length == 0 || length == 1;
   struct statx file{};
   constexpr unsigned kWanted = kMountAndTimes | STATX_TYPE | STATX_SIZE;
-  if (marked(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, kWanted, &file) != 0 ||
+  if ((!waits && !is_token) ||
+      marked(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, kWanted, &file) != 0 ||
       !S_ISREG(file.stx_mode))
     return true;
   const sysv::Sighting::Reach reach = place_of({descriptor, "", AT_EMPTY_PATH}, file).reach;
-  return (reach != Local && reach != Private) ||
-         note_file_lock((length == 0 || length == 1) && stays_empty(file));
+  return (reach != Local && reach != Private) || note_file_lock(waits && is_token && stays_empty(file));
 }
 
 }  // namespace
@@ -44,23 +46,27 @@ bool allows_lock_on(int descriptor, off_t length = 0) {
 bool allows_file_lock(const programs::SystemCall& call) {
   struct flock lock{.l_type = F_WRLCK};
   if (call.number == SYS_fcntl && !OwnMemory().read(call.arguments[2], &lock, sizeof(lock))) return true;
-  return lock.l_type != F_WRLCK || allows_lock_on(static_cast<int>(call.arguments[0]), lock.l_len);
+  const bool waits = awaits_file_lock(call);
+  if (!waits && lock.l_start != 0) return true;  // as databases lock their own files
+  return lock.l_type != F_WRLCK || allows_lock_on(static_cast<int>(call.arguments[0]), lock.l_len, waits);
 }
 
 KS_REPLACE(int, flock, int descriptor, int operation) {
-  if (operation == LOCK_EX && !allows_lock_on(descriptor)) return to_libc(-ENOLCK);
+  const programs::SystemCall call{SYS_flock, {descriptor, operation}};
+  if (takes_file_lock(call) && !allows_file_lock(call)) return to_libc(-ENOLCK);
   return next_flock.get()(descriptor, operation);
 }
 
 KS_TWINS(int, lockf, lockf64, int descriptor, int command, off_t length) {
-  if (command == F_LOCK && !allows_lock_on(descriptor, length)) return to_libc(-ENOLCK);
+  if ((command == F_LOCK || command == F_TLOCK) && !allows_lock_on(descriptor, length, command == F_LOCK))
+    return to_libc(-ENOLCK);
   return next_lockf.get()(descriptor, command, length);
 }
 
 // The last is in a register, so it is harmless to read when it was not passed.
 KS_TWINS(int, fcntl, fcntl64, int descriptor, int command, long argument) {
   const programs::SystemCall call{SYS_fcntl, {descriptor, command, argument}};
-  if (awaits_file_lock(call) && !allows_file_lock(call)) return to_libc(-ENOLCK);
+  if (takes_file_lock(call) && !allows_file_lock(call)) return to_libc(-ENOLCK);
   return next_fcntl.get()(descriptor, command, argument);
 }
 

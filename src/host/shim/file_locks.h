@@ -9,12 +9,23 @@
 
 namespace keyspan::shim {
 
-// Whether the call waits for its turn, as for a mutex. A lock that is only tried, or shared, guards a file.
+// Whether the call waits for its turn, as for a mutex. A shared lock guards a file.
 constexpr bool awaits_file_lock(const programs::SystemCall& call) {
   const auto command = static_cast<int>(call.arguments[1]);
   return call.number == SYS_flock
              ? command == LOCK_EX
              : call.number == SYS_fcntl && (command == F_SETLKW || command == F_OFD_SETLKW);
+}
+
+constexpr bool tries_file_lock(const programs::SystemCall& call) {
+  const auto command = static_cast<int>(call.arguments[1]);
+  return call.number == SYS_flock
+             ? command == (LOCK_EX | LOCK_NB)
+             : call.number == SYS_fcntl && (command == F_SETLK || command == F_OFD_SETLK);
+}
+
+constexpr bool takes_file_lock(const programs::SystemCall& call) {
+  return awaits_file_lock(call) || tries_file_lock(call);
 }
 
 // For such a call. False if it must fail with ENOLCK.

@@ -52,14 +52,14 @@ constinit Latest<std::atomic<int>, 1024> segments{};
 
 constinit std::atomic<bool> has_local_semaphore = false;
 constinit std::atomic<bool> has_local_lock = false;
-constinit std::atomic<bool> has_posix_memory = false;  // which may hold a lock that was not seen
+constinit std::atomic<bool> has_local_memory = false;  // which may hold a lock that was not seen
 constinit std::atomic<bool> has_file_lock = false;
 constinit std::atomic<bool> has_foreign_segment = false;  // among those that were reviewed
 
 void review(int id) {
   static constinit std::atomic<bool> warned = false;
   const bool has_lock = has_local_semaphore || has_local_lock;
-  const bool may_have_lock = has_posix_memory || has_file_lock;
+  const bool may_have_lock = has_local_memory || has_file_lock;
   if ((!has_lock && (!may_have_lock || has_foreign_segment)) || declared_lock_scope() == LockScope::Local)
     return;
   const std::optional<shmid_ds> status = status_of(id);
@@ -78,7 +78,8 @@ void review(int id) {
   } else if (!has_foreign_segment.exchange(true)) {
     warn(has_file_lock ? "this program has a segment from another node, and locks a local file, which each "
                          "machine has for itself. That lock cannot guard the segment. "
-                       : "this program has a segment from another node, and memory from shm_open, which each "
+                       : "this program has a segment from another node, and memory from shm_open or a mapped "
+                         "file, which each "
                          "machine has for itself. A lock in that memory cannot guard the segment. ",
          kRemedy);
   }
@@ -155,13 +156,13 @@ void note_shared_file(int file, uintptr_t start, size_t length) {
   range.in_shm = in_shm;
   range.start = start;
   range.end = start + length;
-  if (!in_shm) return;
   // The flag tells shm_open from an MPI library's own files.
-  const bool from_shm_open = (raw(SYS_fcntl, file, F_GETFL) & O_NOFOLLOW) != 0;
+  const bool from_shm_open = in_shm && (raw(SYS_fcntl, file, F_GETFL) & O_NOFOLLOW) != 0;
   // Without the loader, neither sem_open nor the making of a lock passes the shim.
   const bool hides_locks = _r_debug.r_brk == 0;
-  if (hides_locks && length == sizeof(sem_t)) return note_local_semaphore();
-  if (from_shm_open) note(hides_locks ? has_local_lock : has_posix_memory);
+  if (hides_locks && in_shm && length == sizeof(sem_t)) return note_local_semaphore();
+  if (hides_locks && from_shm_open) return note(has_local_lock);
+  if (hides_locks || from_shm_open) note(has_local_memory);
 }
 
 void forget_shared_files(uintptr_t start, size_t length) {

@@ -25,7 +25,7 @@ void note_local_semaphore();
 // Call as a lock of any kind is initialised, anywhere. False if that must fail with ENOTSUP.
 bool allows_lock_at(const volatile void* address);
 
-// Call before the program waits for a lock on a local file, which `is_bare_lock` if it holds no data. False
+// Call before the program takes a lock on a local file, which `is_bare_lock` if it holds no data. False
 // if the lock must fail.
 bool note_file_lock(bool is_bare_lock);
 

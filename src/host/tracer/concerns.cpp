@@ -139,7 +139,7 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
       return {.before = may_name_semaphore(thread, call, space)};
     case SYS_flock:
     case SYS_fcntl:  // the preloaded shim sees these for itself
-      return {.before = shim::awaits_file_lock(call) && space != nullptr && space->is_resident()};
+      return {.before = shim::takes_file_lock(call) && space != nullptr && space->is_resident()};
     case SYS_vmsplice:
       return {.before = may_have_segments(thread, space)};
     case SYS_get_robust_list:
