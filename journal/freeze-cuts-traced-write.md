@@ -12,4 +12,10 @@
 
 **Cost.** One more read of the registers at each of those stops.
 
-**Left, by reading.** The tracer learns of a freeze from its cgroup's events. It misses one that is over before it wakes, or that a thread stuck on a disk keeps from completing.
+## The tracer missed some freezes
+It learnt of one from its cgroup's events. Those never come while a thread is stuck in the kernel, as on a network disk during the same outage, and can come after the thaw.
+
+The warden now signals the tracer of each thread that it cannot attach to. The tracer takes that signal only after interrupting its threads, and the thaw waits for that
+as it waits for the warden's own work: at most 250 ms. `test_so_they_do_if_the_freeze_is_never_complete` failed before. We could not make a freeze brief enough to be missed.
+
+A suspended job's tracer costs each thaw that wait. inotify on `cgroup.freeze` was rejected: root gets 128 instances, and each run has a tracer.

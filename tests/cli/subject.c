@@ -2,6 +2,7 @@
 
 #include <errno.h>
 #include <fcntl.h>
+#include <linux/userfaultfd.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdint.h>
@@ -9,6 +10,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
@@ -132,6 +134,23 @@ static int transfer(const char* call) {
   return 0;
 }
 
+static void* read_page(void* page) {
+  process_vm_readv(getpid(), &(struct iovec){&(char){0}, 1}, 1, &(struct iovec){page, 1}, 1, 0);
+  _exit(1);
+}
+
+// Leaves a thread waiting in the kernel, as for a disk, so that no freeze is ever complete.
+static int strand_thread(void) {
+  const int faults = syscall(SYS_userfaultfd, 0);
+  void* page = mmap(NULL, 4096, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  struct uffdio_register missing = {.range = {(uintptr_t)page, 4096}, .mode = UFFDIO_REGISTER_MODE_MISSING};
+  pthread_t thread;
+  struct uffd_msg fault;
+  return ioctl(faults, UFFDIO_API, &(struct uffdio_api){.api = UFFD_API}) != 0 ||
+         ioctl(faults, UFFDIO_REGISTER, &missing) != 0 ||
+         pthread_create(&thread, NULL, read_page, page) != 0 || read(faults, &fault, sizeof fault) <= 0;
+}
+
 static void* report_tid(void* unused) {
   (void)unused;
   return (void*)(intptr_t)gettid();
@@ -186,6 +205,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "segment") == 0) return segment(argv[2]);
   if (strcmp(argv[1], "sleep-in") == 0) return sleep_in(argv[2]);
   if (strcmp(argv[1], "transfer") == 0) return transfer(argv[2]);
+  if (strcmp(argv[1], "transfer-beside-stranded") == 0) return strand_thread() || transfer(argv[2]);
   if (strcmp(argv[1], "time-out") == 0) return time_out(atoi(argv[2]));
   if (strcmp(argv[1], "take-pids") == 0) return take_pids(atoi(argv[2]));
   if (strcmp(argv[1], "semaphore") == 0) return semaphore(argv[2]);

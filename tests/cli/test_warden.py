@@ -48,11 +48,11 @@ def test_a_sleeping_program_cannot_tell_that_it_was_frozen(node, call):
 MEGABYTE = bytes(i % 251 for i in range(1 << 20))
 
 
-def start_transfer(node, call, program=SUBJECT):
+def start_transfer(node, call, program=SUBJECT, mode="transfer"):
     ours, theirs = socket.socketpair()
     ours.settimeout(PATIENCE)
     with theirs:
-        runner = node.start(0, [program, "transfer", call], stdin=theirs, stdout=subprocess.PIPE)
+        runner = node.start(0, [program, mode, call], stdin=theirs, stdout=subprocess.PIPE)
     assert read_line(runner.stdout) == "ready"
     return ours, runner
 
@@ -119,6 +119,16 @@ def test_a_traced_programs_transfers_go_on_through_a_freeze_and_ignored_signals(
         reads[0].sendall(MEGABYTE[300:])
         assert first + receive(writes[0], 1 << 20) == MEGABYTE
         assert [int(read_line(runner.stdout)) for _, runner in (writes, reads, handled)] == [1 << 20, 1 << 20, 300]
+
+
+def test_so_they_do_if_the_freeze_is_never_complete(node):
+    ours, runner = start_transfer(node, "recv", HELPERS / "subject-static", "transfer-beside-stranded")
+    ours.sendall(MEGABYTE[:100])
+    wait_until_taken(ours)
+    freeze_and_thaw(node)
+    with contextlib.suppress(ConnectionError):
+        ours.sendall(MEGABYTE[100:])
+    assert int(read_line(runner.stdout)) == 1 << 20
 
 
 def test_an_ignored_signal_does_not_cut_a_traced_programs_transfer(node):

@@ -29,6 +29,7 @@
 #include "tracer/plugins.h"
 #include "tracer/routes.h"
 #include "tracer/tracee.h"
+#include "warden/entry_protocol.h"
 
 namespace keyspan::tracer {
 namespace {
@@ -371,13 +372,17 @@ void Tracer::on_signal(pid_t thread, Tracee& tracee, int signal) {
   tracee.resume(passed ? 0 : delivered);
 }
 
-os::Fd watch_children() {
-  sigset_t child;
-  sigemptyset(&child);
-  sigaddset(&child, SIGCHLD);
-  std::signal(SIGCHLD, SIG_DFL);
-  sigprocmask(SIG_BLOCK, &child, nullptr);
-  return os::Fd(os::must(signalfd(-1, &child, SFD_NONBLOCK), "cannot watch for SIGCHLD"));
+os::Fd watch(int signal) {
+  sigset_t wanted;
+  sigemptyset(&wanted);
+  sigaddset(&wanted, signal);
+  std::signal(signal, SIG_DFL);
+  sigprocmask(SIG_BLOCK, &wanted, nullptr);
+  return os::Fd(os::must(signalfd(-1, &wanted, SFD_NONBLOCK), "cannot watch for a signal"));
+}
+
+void take_signal(const pollfd& watched) {
+  if (signalfd_siginfo info{}; watched.revents != 0) std::ignore = read(watched.fd, &info, sizeof(info));
 }
 
 bool is_frozen(const os::Fd& cgroup_events) {
@@ -392,10 +397,14 @@ void serve(const os::Fd& listener, const os::Fd& cgroup_events, int runner,
            const std::function<void()>& on_hang_up) {
   Tracer tracer(listener.get());
   ioctl(listener.get(), kSetListenerFlags, kWakeOnSameCore);
-  const os::Fd children = watch_children();
-  std::array<pollfd, 4> watched{
-      {{listener.get(), POLLIN}, {children.get(), POLLIN}, {cgroup_events.get(), POLLPRI}, {runner, POLLIN}}};
-  auto& [calls, stops, cgroup, hang_up] = watched;
+  const os::Fd children = watch(SIGCHLD);
+  const os::Fd freezes = watch(warden::kFreezeSignal);
+  std::array<pollfd, 5> watched{{{listener.get(), POLLIN},
+                                 {children.get(), POLLIN},
+                                 {cgroup_events.get(), POLLPRI},
+                                 {freezes.get(), POLLIN},
+                                 {runner, POLLIN}}};
+  auto& [calls, stops, cgroup, freeze, hang_up] = watched;
   const os::SystemClock clock;
   os::SpareCores spare_cores(clock);
   Time eager_until;
@@ -412,8 +421,9 @@ void serve(const os::Fd& listener, const os::Fd& cgroup_events, int runner,
       hang_up.fd = -1;
       on_hang_up();
     }
-    if (cgroup.revents != 0 && is_frozen(cgroup_events)) tracer.interrupt_all();
-    if (signalfd_siginfo info{}; stops.revents != 0) std::ignore = read(stops.fd, &info, sizeof(info));
+    if ((cgroup.revents != 0 && is_frozen(cgroup_events)) || freeze.revents != 0) tracer.interrupt_all();
+    take_signal(freeze);
+    take_signal(stops);
     for (stops_left = kStopsPerTurn; stops_left > 0; --stops_left) {
       int status = 0;
       const pid_t thread = waitpid(-1, &status, __WALL | WNOHANG);

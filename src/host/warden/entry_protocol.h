@@ -4,6 +4,7 @@
 // Needs no C++ runtime, so that the shim can include it.
 
 #include <algorithm>
+#include <csignal>
 #include <cstdint>
 #include <string_view>
 
@@ -64,6 +65,11 @@ enum class EntryPacket : char {
 };
 
 inline constexpr char kTracerMode[] = "tracer";
+inline constexpr char kTracerName[] = "keyspan-tracer";
+
+// The warden sends this to a tracer whose threads it has frozen. It stays pending until they are interrupted.
+inline constexpr int kFreezeSignal = SIGURG;
+
 inline constexpr int kMaxEntryPacket = 4200;
 
 }  // namespace keyspan::warden

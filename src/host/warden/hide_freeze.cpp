@@ -2,14 +2,17 @@
 // epoll_wait and sigtimedwait, fail with EINTR, and a transfer returns the part that it has done. A frozen
 // thread has not seen its result yet, so it can be changed.
 
+#include <fmt/format.h>
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/wait.h>
 
 #include <charconv>
+#include <span>
 #include <utility>
 
 #include "os/ptrace.h"
+#include "warden/entry_protocol.h"
 #include "warden/lines.h"
 #include "warden/processes.h"
 #include "warden/transfer.h"
@@ -71,16 +74,47 @@ void start_finisher(pid_t thread) {
   _exit(0);
 }
 
+// Keyspan's tracers, which hide the freeze from their own threads if they learn of it before the thaw.
+class Tracers {
+ public:
+  void alert_tracer_of(pid_t thread) {
+    const auto tracer = static_cast<pid_t>(status_field(thread, "TracerPid:", 10));
+    if (std::ranges::count(alerted(), tracer) != 0 || !is_ours(tracer)) return;
+    if (kill(tracer, kFreezeSignal) == 0 && count_ < alerted_.size()) alerted_[count_++] = tracer;
+  }
+
+  void await_all() const {
+    for (const pid_t tracer : alerted()) {
+      while ((status_field(tracer, "ShdPnd:", 16) >> (kFreezeSignal - 1) & 1) != 0) usleep(200);
+    }
+  }
+
+ private:
+  static bool is_ours(pid_t tracer) {
+    std::array<char, 32> path{};
+    fmt::format_to_n(path.data(), path.size() - 1, "/proc/{}/comm", tracer);
+    bool found = false;
+    for_each_line(AT_FDCWD, path.data(), [&](std::string_view name) { found = name == kTracerName; });
+    return found;
+  }
+
+  std::span<const pid_t> alerted() const { return {alerted_.data(), count_}; }
+
+  std::array<pid_t, 4096> alerted_{};
+  size_t count_ = 0;
+};
+
 }  // namespace
 
 void hide_freeze(const Control& control) {
+  Tracers tracers;
   size_t held = 0;
   for (const GroupSlot& group : control.groups) {
     if (group.freeze_file < 0) continue;
     for_each_line(group.directory, "cgroup.threads", [&](std::string_view line) {
       pid_t thread = 0;
       std::from_chars(line.begin(), line.end(), thread);
-      if (ptrace(PTRACE_SEIZE, thread, 0, 0) != 0) return;
+      if (ptrace(PTRACE_SEIZE, thread, 0, 0) != 0) return tracers.alert_tracer_of(thread);
       ptrace(PTRACE_INTERRUPT, thread, 0, 0);
       ++held;
     });
@@ -96,6 +130,7 @@ void hide_freeze(const Control& control) {
     ptrace(PTRACE_DETACH, thread, 0, for_signal ? WSTOPSIG(status) : 0);
     if (cut_short) start_finisher(thread);
   }
+  tracers.await_all();
 }
 
 }  // namespace keyspan::warden

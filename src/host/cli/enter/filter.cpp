@@ -32,8 +32,6 @@ int load(std::vector<sock_filter> code) {
   return syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, kFlags, &program);
 }
 
-constexpr char kTracerName[] = "keyspan-tracer";
-
 // With the rights of the user who killed its runner. The kernel's signal for a parent's death is not enough:
 // any change of credentials cancels it.
 void kill_program(const os::Fd& program, uid_t user) {
@@ -77,7 +75,7 @@ Helper start_tracer(Admission& admission) {
   const os::Fd lifeline = std::move(admission.lifeline);
   const os::Fd events = open_in(admission.cgroup, "cgroup.events", O_RDONLY);
   if (!has_cpu_limit()) {
-    return start_helper(kTracerName, {events.get(), lifeline.get()},
+    return start_helper(warden::kTracerName, {events.get(), lifeline.get()},
                         [&](int socket) { trace(socket, events, lifeline); });
   }
   return meet_helper([&](const os::Fd& ours, const os::Fd& theirs) {
@@ -97,7 +95,7 @@ void become_tracer() {
   const auto& [cgroup, events, lifeline] = given;
   // It belongs to the job, as the runner does; see warden::Groups.
   os::must(write(open_in(cgroup, "../cgroup.procs", O_WRONLY).get(), "0", 1), "cannot join the job's cgroup");
-  become_helper(kTracerName, STDIN_FILENO, {events.get(), lifeline.get()},
+  become_helper(warden::kTracerName, STDIN_FILENO, {events.get(), lifeline.get()},
                 [&given](int socket) { trace(socket, given[1], given[2]); });
 }
 
