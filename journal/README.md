@@ -38,6 +38,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [clang-tsan-dies](clang-tsan-dies.md) | A program with its own ThreadSanitizer died before main |
 | [clear-pages-still-sigbus](clear-pages-still-sigbus.md) | Cleared pages went on giving SIGBUS for minutes |
 | [cost-of-0.5.0](cost-of-0.5.0.md) | What the fixes of 0.5.0 cost |
+| [counters-starve-each-other](counters-starve-each-other.md) | With several creators at a limit, `semget` blocked for seconds |
 | [cpu-limit-kills-job](cpu-limit-kills-job.md) | ulimit -t killed a job whose processes were all far below it |
 | [crash-undo-order](crash-undo-order.md) | A crashed machine's undo came after that of a later exit |
 | [cut-off-unlock](cut-off-unlock.md) | A cut-off node's unlock returned 0 |
@@ -53,6 +54,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [drain-leaks-job-space](drain-leaks-job-space.md) | A job's space outlived a drain, and its rerun found the old objects |
 | [drain-says-drained-after-crash](drain-says-drained-after-crash.md) | A drain took a crash for success |
 | [drain-wrong-namesake](drain-wrong-namesake.md) | A drain stopped another machine of the same name |
+| [dropped-rights-stay](dropped-rights-stay.md) | A process kept the rights that it had dropped |
 | [dump-ignores-close](dump-ignores-close.md) | `keyspan dump` reported a truncated backup as whole |
 | [dump-invents-lost-pages](dump-invents-lost-pages.md) | `keyspan dump` reported lost pages that were not lost |
 | [dumping-receiver](dumping-receiver.md) | A crashed program's threads took messages while its core was written |
@@ -100,6 +102,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [late-zero](late-zero.md) | A wait for zero saw a zero that was gone before it began |
 | [listing-stalls-agent](listing-stalls-agent.md) | Listing many objects froze or expelled the node |
 | [long-queue-cascade](long-queue-cascade.md) | Dropping a copy of a very long queue got the node suspected |
+| [long-queue-expels](long-queue-expels.md) | A node behind a lossless queue of 400 ms was expelled |
 | [lost-list-hides-segments](lost-list-hides-segments.md) | A long list of lost pages left whole segments out |
 | [lost-page-stops-releases](lost-page-stops-releases.md) | A direct write that met a lost page held up a node's releases |
 | [lost-wakeup](lost-wakeup.md) | A futex sleeper on another node was never woken |
@@ -126,6 +129,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [proc-descriptor-stale](proc-descriptor-stale.md) | An open /proc/PID of another node said "alive" for ever |
 | [rack-stop-sigbus](rack-stop-sigbus.md) | Stopping one rack gave SIGBUS to a job on the other |
 | [read-costs-memory](read-costs-memory.md) | Reading unwritten pages used up the owner's memory for good |
+| [reboot-all-window](reboot-all-window.md) | A machine that returned as the last ones stopped turned a reboot into a loss of every shard |
 | [refused-undo-charged](refused-undo-charged.md) | Refused SEM_UNDO calls used up the memory of the set's owner |
 | [relay-seen-beside-mounts](relay-seen-beside-mounts.md) | A static program still took a signal's relay for its sender |
 | [release-beside-pipe](release-beside-pipe.md) | A release went ahead without a page that the kernel held for I/O |
@@ -171,7 +175,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [tcp-block-stops-council](tcp-block-stops-council.md) | One blocked connection and one crash stopped the council |
 | [tcp-wall-never-expelled](tcp-wall-never-expelled.md) | A node whose TCP was blocked was never expelled while small calls went on |
 | [three-copies-one-crash](three-copies-one-crash.md) | With three copies on three nodes, one crash stopped every call |
-| [torn-info](torn-info.md) | MSG_INFO can give a count that was never true (open) |
+| [torn-info](torn-info.md) | MSG_INFO gave a count that was never true (partly open) |
 | [traced-timeout-never-ends](traced-timeout-never-ends.md) | A traced program's time-outs started again at each ignored signal |
 | [trylock-starves](trylock-starves.md) | A try-lock never returned while others' time-outs went off |
 | [tsan-dies-at-login](tsan-dies-at-login.md) | A batch task with ThreadSanitizer died before main |

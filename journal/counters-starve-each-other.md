@@ -13,3 +13,4 @@ was ordered, oldest first. A suspected node is passed over and counts for itself
 `Registry.TheNextInLineCountsForASuspectedCreator` covers the new wait.
 
 **Cost.** If the first in line falls silent, the others wait until it is suspected. A crowd at a limit makes one survey at a time, not one each.
+With 24 workers on 4 nodes and room for 4 sets, the slowest call of 6 s went from 1.5 and 2.3 s to 0.15 and 0.27 s (sets held for 0 and 20 ms; one run each, on 3 busy cores).

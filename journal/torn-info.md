@@ -25,3 +25,4 @@ surveys would never end beside a job that keeps replacing its segments.
 `Registry.InfoIsOfOneMomentOfATeardownAndDoesNotWaitForItsEnd`. `test_shm_info_counts_the_pages_of_one_moment_beside_last_detaches` is expected to fail.
 
 **Cost.** A status call takes three surveys in place of one, and six beside creations or removals. Those wait for three of them.
+Beside 16 processes on 8 nodes that call SEM_INFO flat out, 8 creators made 556 sets in 6 s in place of 2,352, and waited 0.2 s at most (one run, on 3 busy cores).
