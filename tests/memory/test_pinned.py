@@ -114,7 +114,6 @@ def test_a_kill_needs_no_answer_from_the_shard(patient):
     await_remote_execs(cluster, 1, 200)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: late-hot-write")
 def test_a_process_that_died_during_a_cut_stores_nothing_later(patient):
     cluster, _ = patient
     for _ in range(10):  # the shard declines the store if it still suspects the node

@@ -23,6 +23,19 @@ enum class Standing : uint8_t {
   Expelled,   // its programs can no longer act; final
 };
 
+// A reading of the steady clock of a shard's head. Each epoch may have another head.
+struct Moment {
+  Epoch epoch = 0;
+  Time time;
+
+  // Whether it is known to be at most `limit` after the other.
+  bool is_within(Duration limit, const Moment& earlier) const {
+    return epoch == earlier.epoch && time - limit <= earlier.time;
+  }
+
+  KS_FIELDS(epoch, time)
+};
+
 // The inputs that all copies of a shard share for one step, and the step's only output.
 class Step {
  public:
@@ -50,8 +63,9 @@ class Step {
   }
   virtual void charge(Uid /*user*/, int64_t /*bytes*/) {}
 
-  Rationing rationing;         // of any member of the chain, as far as the head knows
-  WallTime wall;               // the head's
+  Rationing rationing;  // of any member of the chain, as far as the head knows
+  WallTime wall;        // the head's
+  Moment moment;
   MapVersion map_version = 0;  // the head's
   Origin keeper;               // a live origin, to which the shard may hand work that must get done
 };

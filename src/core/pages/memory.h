@@ -59,6 +59,9 @@ struct Journey {
   KS_FIELDS(program, registers, page_address)
 };
 
+// A journey runs within this time of Cache::exec_remotely, or never, whatever the network does.
+inline constexpr Duration kLongestJourney = 500ms;
+
 // Filled pages of one extent, which the cache is about to give up.
 struct Leaving {
   enum class Reason : uint8_t {

@@ -216,6 +216,27 @@ TEST_F(Parking, AKilledThreadDoesNotWaitForAPageThatIsHeldElsewhere) {
   EXPECT_EQ(turned_back_, std::set<size_t>{3});
 }
 
+TEST_F(Parking, AJourneyThatWasHeldUpChangesNothing) {
+  crowd_.stop();
+  const Duration usual = std::exchange(cluster_.least_delay, kLongestJourney);
+  wait(3, 0);
+  cluster_.least_delay = usual;
+  cluster_.run_for(1ms);
+  for (size_t node = 0; node < 3; ++node) crowd_.start(node, {});
+  cluster_.run_for(kLongestJourney);
+  EXPECT_TRUE(cluster_.inspect(0).hot.at(0).pinned);
+  EXPECT_TRUE(served_.empty());
+  EXPECT_EQ(turned_back_, std::set<size_t>{3});
+}
+
+TEST_F(Parking, ANewHeadRunsNoJourneyThatWasTimedByTheOldOne) {
+  wait(3, 1);
+  ++cluster_.epoch;
+  wait(4, 0);
+  EXPECT_TRUE(served_.empty());
+  EXPECT_GT(crowd_.growth(&CacheStats::remote_execs, 20ms), 20);
+}
+
 // Threads come and go with new habits, so that pages change mode, while nodes are expelled, suspected and
 // detached. KEYSPAN_SEEDS sets how many seeds run.
 TEST(RandomPinning, EveryAccessSeesTheOneTrueMemory) {

@@ -15,6 +15,7 @@
 #include <optional>
 #include <variant>
 
+#include "model/machine.h"
 #include "model/rationing.h"
 #include "model/sync_call.h"
 #include "pages/layout.h"
@@ -62,8 +63,9 @@ struct RemoteExec {
   Journey journey;
   bool may_park = false;                  // if it spins, it is answered once it can go on, or after an Unpark
   std::optional<WallTime> waiting_since;  // from the last answer, to keep the thread's place in line
+  Moment heard;  // the shard's latest that the sender knows of. It is declined kLongestJourney after that
 
-  KS_FIELDS(token, segment, page, journey, may_park, waiting_since)
+  KS_FIELDS(token, segment, page, journey, may_park, waiting_since, heard)
 };
 
 // A parked thread takes no signal, so its node sends Unpark after this long.
@@ -221,8 +223,9 @@ struct Refusal {
   PageSet pinned;
   Origin holder;    // of the lost pages, if a node had them
   PageSet no_room;  // needed, never written, and their segment may not grow
+  Moment moment;    // if some are pinned
 
-  KS_FIELDS(extent, skipped, lost, pinned, holder, no_room)
+  KS_FIELDS(extent, skipped, lost, pinned, holder, no_room, moment)
 };
 
 struct RemoteExecResult {
@@ -231,8 +234,9 @@ struct RemoteExecResult {
   x86::Effect effect;
   std::optional<WallTime> waiting_since;  // if the thread has had to wait for another
   bool awaited = false;                   // another thread waits for the page to change
+  Moment moment;                          // unless it was declined
 
-  KS_FIELDS(token, registers, effect, waiting_since, awaited)
+  KS_FIELDS(token, registers, effect, waiting_since, awaited, moment)
 };
 
 struct Recall {

@@ -203,6 +203,7 @@ class TestCluster : public Clock {
   bool stragglers = false;  // now and then a message takes 50 times as long
   size_t largest_message = 0;
   size_t commands_sent = 0;
+  Epoch epoch = 0;  // of every shard
   Rationing rationing;
   int64_t charged = 0;
 
@@ -254,6 +255,7 @@ class TestCluster : public Clock {
     Output head;
     Output tail;
     head.wall = tail.wall = wall();
+    head.moment = tail.moment = {epoch, now_ - 1h};
     head.map_version = tail.map_version = map_version_;
     head.rationing = tail.rationing = rationing;
     take(*shards_[id].head, head);

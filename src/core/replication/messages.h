@@ -46,13 +46,14 @@ using Action = std::variant<Command, Standing, Deposit>;
 // One step of a shard, with everything that the head chose for it.
 struct Entry {
   WallTime wall;
+  Moment moment;
   MapVersion map_version = 0;
   Origin keeper;
   Origin origin;
   Action action;
   Rationing rationing;
 
-  KS_FIELDS(wall, map_version, keeper, origin, action, rationing)
+  KS_FIELDS(wall, moment, map_version, keeper, origin, action, rationing)
 };
 
 // Caller to head.

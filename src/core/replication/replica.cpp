@@ -32,6 +32,7 @@ class Replica::Stepper final : public Step {
       : replica_(replica), entry_(entry), shard_(replica.shard_), sessions_(replica.sessions_) {
     rationing = entry.rationing;
     wall = entry.wall;
+    moment = entry.moment;
     map_version = entry.map_version;
     keeper = entry.keeper;
   }

@@ -128,8 +128,9 @@ void ShardHost::send_receipts(ShardId id) {
 }
 
 size_t ShardHost::order(ShardId id, const Origin& origin, Action action) {
-  return step(id,
-              {clock_.wall(), map_.version, keeper_, origin, std::move(action), admission_.rationing(id)});
+  const Moment now{shards_[id].epoch, clock_.now()};
+  return step(
+      id, {clock_.wall(), now, map_.version, keeper_, origin, std::move(action), admission_.rationing(id)});
 }
 
 size_t ShardHost::step(ShardId id, Entry entry) {

@@ -18,8 +18,8 @@ constexpr std::array kGeneral = {&Saved::rax, &Saved::rcx, &Saved::rdx, &Saved::
                                  &Saved::rsi, &Saved::rdi, &Saved::r8,  &Saved::r9,  &Saved::r10, &Saved::r11,
                                  &Saved::r12, &Saved::r13, &Saved::r14, &Saved::r15};
 
-// Longer than a shard takes to fail over, and short enough for a kill to act within a second.
-constexpr Duration kLongestDeath = 600ms;
+// After this, a killed thread's journey can no longer run, even by a slower clock.
+constexpr Duration kLongestDeath = pages::kLongestJourney + 100ms;
 
 constexpr uint64_t k64BitCode = 0x33;
 constexpr uint64_t kSingleStepFlag = 1 << 8;
@@ -63,7 +63,7 @@ void RemoteExecs::on_stop(pid_t host_thread, bool held) {
     return let_go(exec.fault.thread, true);
   std::optional<pages::Journey> journey = pack(exec);
   if (!journey) return let_go(exec.fault.thread, true);
-  exec.sent = true;
+  exec.sent = wiring_.now();
   if (spaces_.find(exec.space) != nullptr && x86::stores(journey->program)) {
     exec.undo = spaces_.owner(exec.space).undo;
     wiring_.caller->begin_work(*exec.undo);
@@ -121,12 +121,13 @@ void RemoteExecs::finish(const pages::Fault& fault, const std::optional<x86::Reg
   const auto found = execs_.find(fault.thread);
   if (found == execs_.end()) return;
   if (registers && found->second.killed_at == kNever) unpack(found->second, *registers);
-  let_go(fault.thread, false);
+  // Over so slow a path, the next journey could be late too.
+  let_go(fault.thread, !registers && found->second.sent < wiring_.now() - pages::kLongestJourney / 2);
 }
 
 void RemoteExecs::cancel(uint32_t thread) {
   const auto found = execs_.find(thread);
-  if (found != execs_.end() && !found->second.sent) let_go(thread, true);
+  if (found != execs_.end() && found->second.sent == kNever) let_go(thread, true);
 }
 
 void RemoteExecs::let_go(uint32_t thread, bool needs_page) {

@@ -40,7 +40,7 @@ class RemoteExecs {
     uint64_t page_address = 0;
     CodeReader::Reading code;
     FileId file;
-    bool sent = false;
+    Time sent = kNever;
     std::optional<sysv::UndoList> undo;  // that must not be applied before its stores
     Time killed_at = kNever;
     user_regs_struct registers{};

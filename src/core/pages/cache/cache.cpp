@@ -63,7 +63,7 @@ struct Cache::Parts {
     const PageSet pages = refusal.skipped | refusal.lost | refusal.pinned | refusal.no_room;
     if (refusal.no_room.any()) fetcher.fail_for_memory(holding, refusal.no_room);
     holdings.answer(holding, pages);
-    executor.on_pinned(holding, refusal.pinned);
+    executor.on_pinned(holding, refusal.pinned, refusal.moment);
     fetcher.put_off_faults(holding, refusal.lost, refusal.holder);
     fetcher.retry_faults(holding, refusal.lost);
     saver.on_answer(holding, pages);

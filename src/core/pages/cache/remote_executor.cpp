@@ -61,8 +61,9 @@ void RemoteExecutor::sweep(Time now) {
   absl::erase_if(paces_, [&](const auto& entry) { return now > entry.second.last_seen() + kMemory; });
 }
 
-void RemoteExecutor::on_pinned(Holding& holding, const PageSet& pages) {
+void RemoteExecutor::on_pinned(Holding& holding, const PageSet& pages, const Moment& moment) {
   if (pages.none()) return;
+  heard_[holding.shard] = moment;
   const Time now = clock_.now();
   std::erase_if(holding.faults, [&](const Fault& fault) {
     if (!fault.may_exec_remotely || !pages.has(place_of(fault.page))) return false;
@@ -86,8 +87,9 @@ void RemoteExecutor::send(const Fault& fault, Journey journey) {
   const bool may_park = x86::has_loop(journey.program);
   if (may_park) parkable_[last_token_] = clock_.now() + kLongestPark;
   const bool stores = x86::stores(journey.program);
-  const RemoteExec exec{last_token_,        fault.segment, fault.page,
-                        std::move(journey), may_park,      pace_of(fault).waiting_since()};
+  const RemoteExec exec{last_token_,           fault.segment, fault.page,
+                        std::move(journey),    may_park,      pace_of(fault).waiting_since(),
+                        heard_[home_of(fault)]};
   stores ? outbox_.send_after_deaths(home_of(fault), exec) : outbox_.send(home_of(fault), exec);
 }
 
@@ -113,6 +115,7 @@ void RemoteExecutor::on_result(const RemoteExecResult& result) {
   const PageKey page(fault.segment, fault.page);
   if (result.registers) {
     pinned_[page] = clock_.now();
+    heard_[home_of(fault)] = result.moment;
     pace_of(fault).on_result(result, clock_.now());
   } else {
     pinned_.erase(page);
@@ -133,6 +136,7 @@ void RemoteExecutor::on_shard_lost(ShardId shard) {
 void RemoteExecutor::clear() {
   pinned_.clear();
   paces_.clear();
+  heard_.clear();
   open_.clear();
   parkable_.clear();
 }

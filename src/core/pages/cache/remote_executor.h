@@ -20,7 +20,7 @@ class RemoteExecutor {
   bool divert(Fault& fault);
 
   // The shard will not send these pages. The faults that may execute remotely do so.
-  void on_pinned(Holding& holding, const PageSet& pages);
+  void on_pinned(Holding& holding, const PageSet& pages, const Moment& moment);
   void on_grant(const Holding& holding);
 
   void send(const Fault& fault, Journey journey);
@@ -52,6 +52,7 @@ class RemoteExecutor {
   CacheStats& stats_;
   absl::btree_map<PageKey, Time> pinned_;  // when a shard last confirmed it
   absl::btree_map<uint32_t, Pace> paces_;  // by thread
+  absl::btree_map<ShardId, Moment> heard_;
   absl::btree_map<Token, Fault> open_;
   absl::btree_map<Token, Time> parkable_;  // of those, and until when
   Token last_token_ = 0;

@@ -158,7 +158,9 @@ void ExtentRecord::turn_away(const PageSet& pinned, const StepContext& context) 
   const PageSet kept = pinned - lost();
   for (Waiter& waiter : queue_) {
     const PageSet pages = waiter.pages & waiter.remote_ok & kept;
-    if (pages.any()) context.tell(waiter.origin, Refusal{.extent = context.extent, .pinned = pages});
+    if (pages.any())
+      context.tell(waiter.origin,
+                   Refusal{.extent = context.extent, .pinned = pages, .moment = context.step.moment});
     waiter.pages -= pages;
   }
 }
@@ -405,8 +407,8 @@ void ExtentRecord::serve_remote_execs(const PageSet& page, const StepContext& co
   for (Waiter& waiter : queue_) {
     if (!waiter.exec || waiter.pages != page || obstacles(waiter).has(place)) continue;
     waiter.pages = {};
-    const std::optional<NodeId> writer =
-        visitors_.run({waiter.origin, *waiter.exec, context.step.wall}, bytes, {context.step, context.heat});
+    const std::optional<NodeId> writer = visitors_.run({waiter.origin, *waiter.exec, context.step.moment},
+                                                       bytes, {context.step, context.heat});
     if (writer) history_.on_write(page, *writer);
   }
   history_.unsubscribe_all(page);

@@ -8,14 +8,26 @@ namespace {
 void answer(Visitors::Visitor& visitor, const x86::Effect& effect, bool awaited, Step& step) {
   RemoteExec& exec = visitor.exec;
   exec.journey.registers.constants.clear();
-  step.notify(visitor.origin, encode_notice(RemoteExecResult{exec.token, std::move(exec.journey.registers),
-                                                             effect, exec.waiting_since, awaited}));
+  step.notify(visitor.origin,
+              encode_notice(RemoteExecResult{exec.token, std::move(exec.journey.registers), effect,
+                                             exec.waiting_since, awaited, step.moment}));
+}
+
+// Its process may be dead by now, and known to be.
+bool is_late(const Visitors::Visitor& visitor, const Step& step) {
+  return !step.moment.is_within(kLongestJourney, visitor.exec.heard);
 }
 
 }  // namespace
 
 std::optional<NodeId> Visitors::run(Visitor visitor, std::span<char, kPageSize> page,
                                     const Context& context) {
+  Step& step = context.step;
+  if (is_late(visitor, step)) {
+    KS_PROBE("pages: a remote execution comes too late");
+    step.notify(visitor.origin, encode_notice(RemoteExecResult{visitor.exec.token}));
+    return std::nullopt;
+  }
   const PageIndex index = visitor.exec.page;
   const NodeId node = visitor.origin.node;
   const x86::Effect first = run_one(std::move(visitor), page, context);
@@ -23,8 +35,11 @@ std::optional<NodeId> Visitors::run(Visitor visitor, std::span<char, kPageSize> 
   if (!first.changed) return writer;
 
   // A node that has not unparked its thread in time may be dead, and must not be given a lock.
-  dismiss([&](const Visitor& one) { return context.step.wall - one.arrived > 2 * kLongestPark; },
-          context.step);
+  dismiss(
+      [&](const Visitor& one) {
+        return is_late(one, step) || !step.moment.is_within(2 * kLongestPark, one.arrived);
+      },
+      step);
   for (bool changed = true; std::exchange(changed, false);) {
     const auto here =
         std::ranges::stable_partition(parked_, [&](const Visitor& one) { return one.exec.page != index; });

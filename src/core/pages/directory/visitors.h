@@ -21,7 +21,7 @@ class Visitors {
   struct Visitor {
     Origin origin;
     RemoteExec exec;
-    WallTime arrived;
+    Moment arrived;
     bool begun = false;
     uint8_t next = 0;  // the instruction from which it goes on
 
