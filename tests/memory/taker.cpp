@@ -1,5 +1,5 @@
 // Takes turns at a lock, and sleeps while it holds it. Ends once the lock has passed between nodes often
-// enough. Usage: memory_taker set-up, or memory_taker mutex|spin|threads NODE
+// enough. Usage: memory_taker set-up, or memory_taker mutex|spin|global|threads NODE
 
 #include <pthread.h>
 #include <sys/shm.h>
@@ -9,17 +9,24 @@
 #include <atomic>
 #include <string>
 #include <thread>
+#include <utility>
 
 namespace {
+
+constexpr int kRivals = 4;
 
 struct Shared {
   pthread_mutex_t mutex;
   std::atomic<int> spin;
   alignas(4096) int last_node;
   int crossings;
+  int turns;
+  int turns_in_order;
+  std::array<int, kRivals> last_turns;
 };
 
 constexpr int kEnoughCrossings = 20;
+constexpr int kEnoughInOrder = 60;
 
 // Returns whether another turn is needed.
 bool take_turn(Shared& shared, int node, useconds_t length) {
@@ -49,6 +56,24 @@ void use_spin_lock(Shared& shared, int node) {
   }
 }
 
+Shared* volatile global = nullptr;
+
+// Reaches the lock through a pointer that is loaded for each access. Ends once the rivals have had a long run
+// of turns in a fixed order, which chance does not give.
+void use_spin_lock_in_order(int node) {
+  for (bool again = true; again; global->spin.store(0, std::memory_order_release)) {
+    do {
+      while (global->spin.load(std::memory_order_relaxed) != 0) __builtin_ia32_pause();
+    } while (global->spin.exchange(1, std::memory_order_acquire) != 0);
+    const int turn = ++global->turns;
+    const bool in_order = turn - std::exchange(global->last_turns.at(node), turn) == kRivals;
+    if (global->turns_in_order < kEnoughInOrder)
+      global->turns_in_order = in_order ? global->turns_in_order + 1 : 0;
+    again = global->turns_in_order < kEnoughInOrder;
+    usleep(1000);
+  }
+}
+
 }  // namespace
 
 int main(int /*count*/, char** arguments) {
@@ -61,6 +86,11 @@ int main(int /*count*/, char** arguments) {
     return pthread_mutex_init(&shared->mutex, &attributes);
   }
   const int node = std::stoi(arguments[2]);
+  if (mode == "global") {
+    global = shared;
+    use_spin_lock_in_order(node);
+    return 0;
+  }
   std::array<std::jthread, 3> others;
   if (mode == "threads") {
     for (std::jthread& other : others) other = std::jthread(use_mutex, std::ref(*shared), node);

@@ -27,6 +27,10 @@ def test_a_spin_lock_that_is_taken_again_at_once_reaches_spinners(cluster):
     take_turns(cluster, "spin", [0, 1])
 
 
+def test_a_spin_lock_behind_a_global_pointer_passes_in_order(cluster):
+    take_turns(cluster, "global", range(4))
+
+
 @pytest.mark.xfail(raises=subprocess.TimeoutExpired, reason="known issue: spin-lock-on-a-moving-page")
 def test_a_spin_lock_reaches_spinners_though_its_page_moves(tmp_path):
     (tmp_path / "config.toml").write_text("[pages]\npin = false\n")

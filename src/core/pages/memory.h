@@ -56,7 +56,11 @@ struct Journey {
   x86::Registers registers;
   uint64_t page_address = 0;  // in its process
 
-  KS_FIELDS(program, registers, page_address)
+  // Words of its own that it would load. They may have changed since, so they can only show whom it waits
+  // for.
+  std::vector<x86::Constant> variables;
+
+  KS_FIELDS(program, registers, page_address, variables)
 };
 
 // A journey runs within this time of Cache::exec_remotely, or never, whatever the network does.

@@ -216,6 +216,47 @@ TEST_F(Parking, AKilledThreadDoesNotWaitForAPageThatIsHeldElsewhere) {
   EXPECT_EQ(turned_back_, std::set<size_t>{3});
 }
 
+// The same, but each lap loads the turn from a variable at the address 0x2000.
+Journey wait_for_turn_in_variable(uint8_t turn) {
+  Journey journey = wait_for_turn(turn);
+  journey.program[1].taken = 3;
+  journey.program.push_back({.operation = x86::Operation::Move,
+                             .target = journey.program[0].source,
+                             .source = journey.program[0].target,
+                             .displacement = 0x2000,
+                             .next = 0});
+  journey.variables = {{0x2000, {turn, 0, 0, 0, 0, 0, 0, 0}}};
+  return journey;
+}
+
+class ParkingWithVariables : public Parking {
+ protected:
+  void wait_with_variable(size_t node, uint8_t turn) {
+    cluster_.nodes[node].cache.exec_remotely({crowd_.segment, 0, Access::Write, 1000},
+                                             wait_for_turn_in_variable(turn));
+    cluster_.run_for(1ms);
+  }
+};
+
+TEST_F(ParkingWithVariables, AWaiterIsLetGoToLoadItsVariableAndKeepsItsPlace) {
+  wait_with_variable(4, 1);
+  EXPECT_TRUE(turned_back_.empty());
+  wait(5, 0);
+  EXPECT_EQ(turned_back_, std::set<size_t>{4});
+  wait(3, 1);
+  EXPECT_EQ(served_, std::set<size_t>{5});
+  wait_with_variable(4, 1);
+  EXPECT_EQ(served_, std::set<size_t>({4, 5}));
+}
+
+TEST_F(ParkingWithVariables, AWaiterThatDoesNotComeBackLosesItsTurn) {
+  wait_with_variable(4, 1);
+  wait(5, 0);
+  cluster_.run_for(kLongestPark);
+  wait(3, 1);
+  EXPECT_EQ(served_, std::set<size_t>({3, 5}));
+}
+
 TEST_F(Parking, AJourneyThatWasHeldUpChangesNothing) {
   crowd_.stop();
   const Duration usual = std::exchange(cluster_.least_delay, kLongestJourney);

@@ -164,7 +164,7 @@ struct Effect {
   bool changed = false;  // the page differs from what it was
   bool looping = false;  // the thread would have gone on for long
   bool waiting = false;  // it would spin until another thread changed the page
-  uint8_t next = 0;      // the instruction at which it waits
+  uint8_t next = 0;      // the instruction at which it stopped, if the program has it
 
   KS_FIELDS(stored, changed, looping, waiting, next)
 };

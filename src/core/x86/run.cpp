@@ -405,7 +405,8 @@ Effect run(const Program& program, Registers& registers, uint64_t page_address,
   std::optional<std::tuple<uint8_t, std::array<uint64_t, 16>, uint64_t>> been;
   unsigned laps = 0;
   unsigned steps = 0;
-  for (uint8_t next = first; next != kNone;) {
+  uint8_t& next = effect.next = first;
+  while (next != kNone) {
     const Instruction& instruction = program[next];
     const std::optional<size_t> place = place_in_page(instruction, registers, page_address);
     char* memory = &page[place.value_or(0)];
@@ -431,7 +432,6 @@ Effect run(const Program& program, Registers& registers, uint64_t page_address,
     // A lap that changed nothing is a wait for another thread, which cannot come while this one is here.
     const std::tuple here(next, registers.general, registers.flags);
     effect.waiting = been == here;
-    effect.next = next;
     if (effect.waiting) break;
     if (!been) laps = 0;
     if (std::has_single_bit(++laps)) been = here;

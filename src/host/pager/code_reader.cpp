@@ -109,28 +109,30 @@ std::optional<CodeReader::Reading> CodeReader::read(Space& space, HostThread hos
 
 // Another process or a device can write any memory that the thread can. A private mapping of a file shows
 // others' changes to it, as a read-only attachment does, so of those only static data will do.
-std::vector<x86::Constant> CodeReader::constants(Space& space, HostThread host, const Reading& reading,
-                                                 const x86::Registers& registers, uint64_t address) {
+void CodeReader::add_own_words(Space& space, HostThread host, const Reading& reading,
+                               pages::Journey& journey) {
   Files& files = files_of(space.id(), host);
-  std::vector<x86::Constant> constants;
+  const bool may_wait = x86::has_loop(journey.program);
   KernelMapping mapping{};
   for (const uint8_t number : reading.translation->fixed_loads) {
     const x86::Instruction& load = reading.translation->program[number];
-    const uint64_t place = x86::address_of(load, registers);
+    const uint64_t place = x86::address_of(load, journey.registers);
     const uint64_t end = place + load.memory()->size;
-    if (place - address < kPageSize || constants.size() == x86::kMaxConstants ||
-        std::ranges::find(constants, place, &x86::Constant::address) != constants.end())
-      continue;
+    if (place - journey.page_address < kPageSize) continue;
     if (place < mapping.start || place >= mapping.end)
       mapping = files.mappings.at(place).value_or(KernelMapping{});
     const bool is_static =
         load.base == x86::kNone && load.index == x86::kNone && space.layout().find(place) == nullptr;
-    const bool is_fixed = mapping.shared == 0 && mapping.writable == 0 && (mapping.inode == 0 || is_static);
-    if (end > mapping.end || mapping.readable == 0 || !is_fixed) continue;
+    const bool is_own = mapping.shared == 0 && (mapping.inode == 0 || is_static);
+    if (end > mapping.end || mapping.readable == 0 || !is_own || (mapping.writable != 0 && !may_wait))
+      continue;
+    auto& words = mapping.writable != 0 ? journey.variables : journey.registers.constants;
+    if (words.size() == x86::kMaxConstants ||
+        std::ranges::find(words, place, &x86::Constant::address) != words.end())
+      continue;
     const std::string bytes = read_memory(space, files, {place, end});
-    constants.push_back({place, {bytes.begin(), bytes.end()}});
+    words.push_back({place, {bytes.begin(), bytes.end()}});
   }
-  return constants;
 }
 
 CodeReader::Files& CodeReader::files_of(SpaceId space, HostThread host) {

@@ -32,9 +32,8 @@ class CodeReader {
   // its memory to itself. The translation stores only if the program may write the page at `address`.
   std::optional<Reading> read(Space& space, HostThread host, const Mapping& mapping, uint64_t address);
 
-  // Of a thread that has been stopped since `reading`, and is about to run it on the page at `address`.
-  std::vector<x86::Constant> constants(Space& space, HostThread host, const Reading& reading,
-                                       const x86::Registers& registers, uint64_t address);
+  // Adds the constants and variables to the journey of a thread that has been stopped since `reading`.
+  void add_own_words(Space& space, HostThread host, const Reading& reading, pages::Journey& journey);
 
   // Whether the memory that the thread has now is known to show that page of the file at `address`.
   bool maps_page(SpaceId space, HostThread host, uint64_t address, const FileId& file, pages::PageIndex page);

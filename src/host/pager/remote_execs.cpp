@@ -95,9 +95,9 @@ std::optional<pages::Journey> RemoteExecs::pack(RemoteExec& exec) {
     registers.mxcsr = x86::SavedVectors(exec.vector_area).mxcsr();
     if (!x86::well_formed(program, registers)) return std::nullopt;  // floating point may trap
   }
-  if (Space* space = spaces_.find(exec.space))
-    registers.constants = code_.constants(*space, exec.host, exec.code, registers, exec.page_address);
-  return pages::Journey{program, std::move(registers), exec.page_address};
+  pages::Journey journey{program, std::move(registers), exec.page_address};
+  if (Space* space = spaces_.find(exec.space)) code_.add_own_words(*space, exec.host, exec.code, journey);
+  return journey;
 }
 
 // These calls fail only for a thread that has been killed.

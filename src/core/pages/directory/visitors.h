@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
 #include "model/machine.h"
@@ -11,6 +12,9 @@ namespace keyspan::pages {
 // Runs remote executions on the pages of one extent, and keeps those that are *parked*: they spin until the
 // page changes. After each change they run again, longest waiter first, so a spin lock is handed over in
 // order and costs its waiters no messages.
+//
+// A thread must load its own variables itself, so it may need several executions to take a lock. It is then
+// given a *turn*, until which younger loops on that page are parked before they run.
 class Visitors {
  public:
   struct Context {
@@ -37,12 +41,21 @@ class Visitors {
 
   bool empty() const { return parked_.empty(); }
 
-  KS_FIELDS(parked_)
+  KS_FIELDS(parked_, turns_)
 
  private:
+  struct Turn {
+    WallTime waiting_since;  // of its thread
+    Moment given;
+
+    KS_FIELDS(waiting_since, given)
+  };
+
+  bool must_give_way(const RemoteExec& exec) const;
   x86::Effect run_one(Visitor visitor, std::span<char, kPageSize> page, const Context& context);
 
   std::vector<Visitor> parked_;
+  absl::btree_map<PageIndex, Turn> turns_;
 };
 
 }  // namespace keyspan::pages
