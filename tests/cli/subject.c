@@ -134,6 +134,22 @@ static int transfer(const char* call) {
   return 0;
 }
 
+// After the transfer, returns the errno of the next such call.
+static int transfer_twice(const char* call) {
+  char byte = 0;
+  if (transfer(call) != 0) return 1;
+  return (strncmp(call, "recv", 4) == 0 ? read(STDIN_FILENO, &byte, 1) : write(STDIN_FILENO, &byte, 1)) < 0
+             ? errno
+             : 0;
+}
+
+static int transfer_for_a_second(const char* call) {
+  const struct timeval second = {.tv_sec = 1};
+  setsockopt(STDIN_FILENO, SOL_SOCKET, SO_RCVTIMEO, &second, sizeof second);
+  setsockopt(STDIN_FILENO, SOL_SOCKET, SO_SNDTIMEO, &second, sizeof second);
+  return transfer(call);
+}
+
 static void* read_page(void* page) {
   process_vm_readv(getpid(), &(struct iovec){&(char){0}, 1}, 1, &(struct iovec){page, 1}, 1, 0);
   _exit(1);
@@ -206,6 +222,8 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "sleep-in") == 0) return sleep_in(argv[2]);
   if (strcmp(argv[1], "transfer") == 0) return transfer(argv[2]);
   if (strcmp(argv[1], "transfer-beside-stranded") == 0) return strand_thread() || transfer(argv[2]);
+  if (strcmp(argv[1], "transfer-twice") == 0) return transfer_twice(argv[2]);
+  if (strcmp(argv[1], "transfer-for-a-second") == 0) return transfer_for_a_second(argv[2]);
   if (strcmp(argv[1], "time-out") == 0) return time_out(atoi(argv[2]));
   if (strcmp(argv[1], "take-pids") == 0) return take_pids(atoi(argv[2]));
   if (strcmp(argv[1], "semaphore") == 0) return semaphore(argv[2]);

@@ -1,14 +1,17 @@
 """The freeze, the fence and the pid range, with the lease in the test's hands."""
 
 import contextlib
+import errno
 import fcntl
 import os
 import select
 import signal
 import socket
+import struct
 import subprocess
 import termios
 import time
+from pathlib import Path
 
 import pytest
 from localcluster import LocalCluster
@@ -48,8 +51,17 @@ def test_a_sleeping_program_cannot_tell_that_it_was_frozen(node, call):
 MEGABYTE = bytes(i % 251 for i in range(1 << 20))
 
 
-def start_transfer(node, call, program=SUBJECT, mode="transfer"):
-    ours, theirs = socket.socketpair()
+def tcp_pair():
+    """With buffers far smaller than a transfer."""
+    with socket.create_server(("127.0.0.1", 0)) as door:
+        door.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
+        theirs = socket.create_connection(door.getsockname())
+        theirs.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 16)
+        return door.accept()[0], theirs
+
+
+def start_transfer(node, call, program=SUBJECT, mode="transfer", pair=socket.socketpair):
+    ours, theirs = pair()
     ours.settimeout(PATIENCE)
     with theirs:
         runner = node.start(0, [program, mode, call], stdin=theirs, stdout=subprocess.PIPE)
@@ -129,6 +141,52 @@ def test_so_they_do_if_the_freeze_is_never_complete(node):
     with contextlib.suppress(ConnectionError):
         ours.sendall(MEGABYTE[100:])
     assert int(read_line(runner.stdout)) == 1 << 20
+
+
+def start_part(node, call, program, mode, pair):
+    """A transfer that has moved some bytes, and sleeps."""
+    ours, runner = start_transfer(node, call, HELPERS / program, mode, pair)
+    ours.sendall(MEGABYTE[:100]) if call == "recv" else receive(ours, 1)
+    wait_until_taken(ours)
+    calls = Path(f"/proc/{program_of(runner)}/syscall")
+    eventually(lambda: calls.read_text().split()[:2] == ["45" if call == "recv" else "1", "0x0"] and state(program_of(runner)) == "S")
+    return ours, runner
+
+
+def test_a_transfer_over_tcp_goes_on_too(node):
+    calls = {call: start_part(node, call, "subject", "transfer", tcp_pair) for call in ["write", "recv"]}
+    freeze_and_thaw(node)
+    calls["recv"][0].sendall(MEGABYTE[100:])
+    assert receive(calls["write"][0], 1 << 20) == MEGABYTE[1:]
+    assert [int(read_line(runner.stdout)) for _, runner in calls.values()] == [1 << 20] * 2
+
+
+def test_a_transfer_that_goes_on_leaves_a_reset_to_the_next_call(node):
+    transfers = [start_part(node, call, program, "transfer-twice", tcp_pair) for call in ["write", "recv"] for program in ["subject", "subject-static"]]
+    freeze_and_thaw(node)
+    for ours, runner in transfers:
+        calls = Path(f"/proc/{program_of(runner)}/syscall")
+        eventually(lambda: "freezer" not in calls.with_name("wchan").read_text() and state(program_of(runner)) == "S")
+        ours.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        ours.close()
+        assert runner.wait(PATIENCE) == errno.ECONNRESET
+        assert int(read_line(runner.stdout)) >= 100
+
+
+@pytest.mark.parametrize("pair", [socket.socketpair, tcp_pair])
+@pytest.mark.parametrize("call", ["write", "recv"])
+def test_ignored_signals_do_not_put_off_a_transfers_time_out(node, call, pair):
+    ours, runner = start_transfer(node, call, HELPERS / "subject-static", "transfer-for-a-second", pair)
+    pid = program_of(runner)
+    with contextlib.suppress(ConnectionError):
+        ours.sendall(MEGABYTE[:100])
+
+    def has_ended():
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGWINCH)
+        return runner.poll() is not None
+
+    eventually(has_ended, patience=10, what="the time-out")
 
 
 def test_an_ignored_signal_does_not_cut_a_traced_programs_transfer(node):

@@ -222,7 +222,7 @@ void Tracee::on_exit(long result) {
     if (result == 0) set(with_result(registers(), shim::kOutsideParent));
   }
   if (result == os::kRestartIfAsked) awaits_entry_ = true;  // so that let_through_ still speaks of this call
-  if (result != -EINTR && !os::is_restart(result)) wait_.reset();
+  if (result != -EINTR && !os::is_restart(result)) ended_wait_ = std::exchange(wait_, std::nullopt);
   // Another thread may take the signal that woke this one. Then only this brings it to hide_interruption.
   if (result == -EINTR && wait_ && !space_->is_in_shim(wait_->address))
     ptrace(PTRACE_INTERRUPT, thread_, 0, 0);
@@ -345,7 +345,12 @@ void Tracee::hide_interruption() {
 void Tracee::resume_transfer() {
   if (saved_ || transfer_) return;
   transfer_ = warden::Transfer::cut_short(thread_);
-  if (transfer_ && !transfer_->go_on()) transfer_.reset();
+  if (!transfer_) return;
+  // A socket's time-out makes the program stop at every call, so this one was the last to end.
+  transfer_->time_from(space_->is_stepped() && ended_wait_ && ended_wait_->address == registers().rip
+                           ? ended_wait_->began
+                           : os::SystemClock().now());
+  if (!transfer_->go_on()) transfer_.reset();
 }
 
 void Tracee::end_transfer() {

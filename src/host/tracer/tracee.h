@@ -126,6 +126,7 @@ class Tracee {
   std::optional<Saved> saved_;                   // while it visits
   std::optional<Carried> carried_;
   std::optional<Wait> wait_;
+  std::optional<Wait> ended_wait_;
   std::optional<warden::Transfer> transfer_;  // while it makes calls for the rest of one
   std::map<int, siginfo_t> passed_back_;      // as they were first sent
   bool took_signal_ = false;                  // in its last call

@@ -11,6 +11,7 @@
 #include <span>
 #include <utility>
 
+#include "os/event_loop.h"
 #include "os/ptrace.h"
 #include "warden/entry_protocol.h"
 #include "warden/lines.h"
@@ -27,6 +28,7 @@ constexpr int kCallStop = SIGTRAP | 0x80;
 void see_through(pid_t thread, Transfer transfer) {
   int signal = 0;
   bool in_call = false;
+  bool has_thawed = false;
   for (bool more = transfer.go_on(); more;) {
     int status = 0;
     ptrace(PTRACE_SYSCALL, thread, 0, 0);
@@ -39,6 +41,8 @@ void see_through(pid_t thread, Transfer transfer) {
     } else if (std::exchange(in_call, !in_call)) {
       const long result = ptrace(PTRACE_PEEKUSER, thread, offsetof(user_regs_struct, rax), 0);
       more = transfer.go_on_after(result);
+    } else if (!std::exchange(has_thawed, true)) {
+      transfer.time_from(os::SystemClock().now());
     }
   }
   transfer.finish();

@@ -1,5 +1,7 @@
 #include "warden/transfer.h"
 
+#include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/ptrace.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -7,9 +9,11 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <climits>
 #include <csignal>
 #include <utility>
 
+#include "os/event_loop.h"
 #include "os/pidfd.h"
 #include "os/ptrace.h"
 #include "warden/lines.h"
@@ -18,6 +22,8 @@ namespace keyspan::warden {
 namespace {
 
 constexpr uint64_t kSyscallLength = 2;
+constexpr uint64_t kRedZone = 128;
+constexpr long kRestartByBlock = -516;  // ERESTART_RESTARTBLOCK, from poll
 constexpr unsigned kMemoryDevices = 1;  // the major number of /dev/zero and /dev/urandom
 
 template <class Value>
@@ -29,11 +35,23 @@ std::optional<Value> peek(pid_t thread, uint64_t address) {
   return value;
 }
 
+template <class Value>
+bool poke(pid_t thread, uint64_t address, Value value) {
+  const iovec ours{&value, sizeof value};
+  const iovec theirs{reinterpret_cast<void*>(address), sizeof value};
+  return process_vm_writev(thread, &ours, 1, &theirs, 1, 0) == sizeof value;
+}
+
 void add_to(pid_t thread, uint64_t address, unsigned more) {
-  unsigned sum = peek<unsigned>(thread, address).value_or(0) + more;
-  const iovec ours{&sum, sizeof sum};
-  const iovec theirs{reinterpret_cast<void*>(address), sizeof sum};
-  process_vm_writev(thread, &ours, 1, &theirs, 1, 0);
+  poke(thread, address, peek<unsigned>(thread, address).value_or(0) + more);
+}
+
+template <class Value>
+Value option_of(const os::Fd& socket, int name) {
+  Value value{};
+  socklen_t size = sizeof value;
+  getsockopt(socket.get(), SOL_SOCKET, name, &value, &size);
+  return value;
 }
 
 // The rest of the piece in which byte `offset` lies.
@@ -62,7 +80,7 @@ std::optional<Transfer> Transfer::cut_short(pid_t thread) {
   user_regs_struct registers{};
   if (ptrace(PTRACE_GETREGS, thread, 0, &registers) != 0 || static_cast<int64_t>(registers.rax) <= 0)
     return std::nullopt;
-  const Transfer transfer(thread, registers);
+  Transfer transfer(thread, registers);
   return transfer.next_call() && transfer.waits_for_all() ? std::optional(transfer) : std::nullopt;
 }
 
@@ -133,47 +151,112 @@ uint64_t Transfer::socket_flags() const {
   return call == SYS_sendmsg || call == SYS_recvmsg ? first_.rdx : 0;
 }
 
+bool Transfer::receives() const { return first_.orig_rax == SYS_recvfrom || first_.orig_rax == SYS_recvmsg; }
+
+os::Fd Transfer::copy_file() const {
+  const os::Fd process(os::open_pidfd(static_cast<pid_t>(status_field(thread_, "Tgid:", 10))));
+  return os::Fd(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), first_.rdi, 0)));
+}
+
 // Other calls may return a part whenever they like, and their callers know it.
-bool Transfer::waits_for_all() const {
+bool Transfer::waits_for_all() {
   const uint64_t call = first_.orig_rax;
   if (call == SYS_getrandom) return true;
-  const os::Fd process(os::open_pidfd(static_cast<pid_t>(status_field(thread_, "Tgid:", 10))));
-  const os::Fd file(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), first_.rdi, 0)));
+  const os::Fd file = copy_file();
   struct stat kind{};
   if (fstat(file.get(), &kind) != 0 || (fcntl(file.get(), F_GETFL) & O_NONBLOCK) != 0) return false;
   if (call == SYS_read) return S_ISCHR(kind.st_mode) && major(kind.st_rdev) == kMemoryDevices;
   if (!S_ISSOCK(kind.st_mode)) return !S_ISREG(kind.st_mode) || call == SYS_sendfile;
 
-  int type = 0;
-  socklen_t size = sizeof type;
-  getsockopt(file.get(), SOL_SOCKET, SO_TYPE, &type, &size);
+  if (option_of<int>(file, SO_TYPE) == SOCK_STREAM) {
+    const auto timeout = option_of<timeval>(file, receives() ? SO_RCVTIMEO : SO_SNDTIMEO);
+    stream_ = {option_of<int>(file, SO_DOMAIN) == AF_UNIX,
+               std::chrono::seconds(std::min<time_t>(timeout.tv_sec, INT_MAX)) +
+                   std::chrono::microseconds(timeout.tv_usec)};
+  }
   const uint64_t flags = socket_flags();
-  const bool receives = call == SYS_recvfrom || call == SYS_recvmsg;
-  return (type == SOCK_STREAM || call == SYS_sendmmsg) &&
+  return (stream_ || call == SYS_sendmmsg) &&
          (flags & (MSG_DONTWAIT | MSG_PEEK | MSG_OOB | MSG_FASTOPEN | MSG_ZEROCOPY)) == 0 &&
-         (!receives || (flags & MSG_WAITALL) != 0);
+         (!receives() || (flags & MSG_WAITALL) != 0);
 }
 
-bool Transfer::go_on() const {
-  std::optional<user_regs_struct> next = next_call();
-  if (!next) return false;
-  next->rax = std::exchange(next->orig_rax, -1);
-  next->rip -= kSyscallLength;
-  return ptrace(PTRACE_SETREGS, thread_, 0, &*next) == 0;
+bool Transfer::times_each_piece() const { return stream_ && stream_->is_local && !receives(); }
+
+void Transfer::time_from(Time began) { began_ = times_each_piece() ? os::SystemClock().now() : began; }
+
+std::optional<Duration> Transfer::time_left() const {
+  if (!stream_ || stream_->timeout == 0ns) return std::nullopt;
+  return began_ ? std::max(*began_ + stream_->timeout - os::SystemClock().now(), 0ns) : stream_->timeout;
 }
+
+// A receive first takes what has arrived.
+bool Transfer::has_error_for_program() const {
+  if (!stream_ || stream_->is_local) return false;
+  const os::Fd socket = copy_file();
+  pollfd state{socket.get()};
+  int unread = 0;
+  return poll(&state, 1, 0) > 0 && state.revents == (POLLERR | POLLHUP) &&
+         (!receives() || ioctl(socket.get(), FIONREAD, &unread) != 0 || unread == 0);
+}
+
+bool Transfer::start(std::optional<user_regs_struct> call) const {
+  if (!call) return false;
+  call->rax = std::exchange(call->orig_rax, -1);
+  call->rip -= kSyscallLength;
+  return ptrace(PTRACE_SETREGS, thread_, 0, &*call) == 0;
+}
+
+// Its argument lies where a signal's frame would.
+std::optional<user_regs_struct> Transfer::next_wait() const {
+  const std::optional<Duration> left = time_left();
+  user_regs_struct next = first_;
+  next.orig_rax = SYS_poll;
+  next.rdi = first_.rsp - kRedZone - sizeof(pollfd);
+  next.rsi = 1;
+  next.rdx = left ? std::min<int64_t>(ceil<std::chrono::milliseconds>(*left).count(), INT_MAX) : -1;
+  const pollfd wanted{static_cast<int>(first_.rdi), static_cast<short>(receives() ? POLLIN : POLLOUT)};
+  return poke(thread_, next.rdi, wanted) ? std::optional(next) : std::nullopt;
+}
+
+bool Transfer::wait() {
+  is_waiting_ = true;
+  return next_call() && start(next_wait());
+}
+
+bool Transfer::move_more() {
+  is_waiting_ = false;
+  std::optional<user_regs_struct> next = next_call();
+  if (!next || has_error_for_program()) return false;
+  if (stream_ && next->orig_rax == SYS_write) {
+    next->orig_rax = SYS_sendto;
+    next->r10 = next->r8 = next->r9 = 0;
+  }
+  if (stream_ && next->orig_rax != SYS_sendfile) next->r10 |= MSG_DONTWAIT;
+  if (next->orig_rax == SYS_sendto) next->r10 |= MSG_NOSIGNAL;  // only a send of nothing raises SIGPIPE
+  return start(next);
+}
+
+bool Transfer::go_on() { return stream_ && receives() ? wait() : move_more(); }
 
 bool Transfer::go_on_after(long result) {
+  const bool interrupted = result == -EINTR || result == kRestartByBlock || os::is_restart(result);
+  if (!began_ || (result > 0 && times_each_piece())) began_ = os::SystemClock().now();
+  if (is_waiting_)
+    return result > 0 ? move_more() : (interrupted || (result == 0 && time_left() != 0ns)) && wait();
+  if (stream_ && (result == -EAGAIN || interrupted)) return time_left() != 0ns && wait();
+  // A reset can still come just before a send, or during sendfile. It matters more than the count.
+  was_reset_ = result == -ECONNRESET && stream_ && !stream_->is_local && !receives();
   if (result > 0 && first_.orig_rax == SYS_sendmmsg && next_call().value_or(first_).orig_rax == SYS_sendto) {
     add_to(thread_, last_message() + offsetof(mmsghdr, msg_len), result);
   } else if (result > 0) {
     done_ += result;
   }
-  return (result > 0 || result == -EINTR || os::is_restart(result)) && go_on();
+  return (result > 0 || interrupted) && go_on();
 }
 
 void Transfer::finish() const {
   user_regs_struct registers = first_;
-  registers.rax = done_;
+  registers.rax = was_reset_ ? -ECONNRESET : done_;
   registers.orig_rax = -1;
   ptrace(PTRACE_SETREGS, thread_, 0, &registers);
 }
