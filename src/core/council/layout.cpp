@@ -174,13 +174,22 @@ bool Layout::replace(ShardId shard, NodeId node) {
   return other != kEmpty;
 }
 
-void Layout::improve(const std::vector<ShardId>& shards) {
+std::vector<Layout::Seat> Layout::seats_of(const std::vector<ShardId>& shards) const {
   std::vector<Seat> seats;
   for (const ShardId shard : shards) {
     for (size_t position = 0; position < copies_; ++position) seats.push_back({shard, position});
   }
   std::ranges::stable_sort(seats, {}, [](Seat seat) { return scattered(seat.shard); });
-  for (const Seat seat : seats) evict_misfit(seat);
+  return seats;
+}
+
+void Layout::evict_misfits(const std::vector<ShardId>& shards) {
+  for (const Seat seat : seats_of(shards)) evict_misfit(seat);
+}
+
+void Layout::improve(const std::vector<ShardId>& shards) {
+  evict_misfits(shards);
+  std::vector<Seat> seats = seats_of(shards);
   // Taking seats from rare chains first undoes the scattering that a repair or a drain caused.
   std::ranges::stable_sort(seats, {}, [&](Seat seat) { return popularity(seat.shard); });
   // Where nodes have several seats in each stretch, the most uneven stretches give first.
@@ -191,7 +200,6 @@ void Layout::improve(const std::vector<ShardId>& shards) {
   for (const Seat seat : seats) shed(seat, true);
 }
 
-// Replaces a holder that is draining or shares a domain with the rest of its chain, if another would not.
 void Layout::evict_misfit(Seat seat) {
   const auto misfit = [&](int node) {
     const Cost price = cost(seat, node);

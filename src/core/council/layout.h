@@ -30,6 +30,9 @@ class Layout {
   // Gives the seat that `node` has in the shard to a node that may have room. False if there is none.
   bool replace(ShardId shard, NodeId node);
 
+  // Replaces the holders of these shards that are draining or share a domain, where another would not.
+  void evict_misfits(const std::vector<ShardId>& shards);
+
   // Reseats as little of these shards as it takes to reach an even, well-separated layout.
   void improve(const std::vector<ShardId>& shards);
 
@@ -85,6 +88,7 @@ class Layout {
   template <class Filter>
   int cheapest(Seat seat, Filter filter) const;
 
+  std::vector<Seat> seats_of(const std::vector<ShardId>& shards) const;
   void evict_misfit(Seat seat);
   void shed(Seat seat, bool allow_new_copyset, int least_gap = -int{kStretch});
 

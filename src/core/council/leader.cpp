@@ -348,7 +348,7 @@ void Leader::place_shards(Delta& delta, bool members_changed) {
 
   if (layout_due) {
     // Balancing beside those moves could take only the shards that had been too large to leave.
-    if (!undo_repairs(next, former_chains_)) rebalance(next, full_);
+    undo_repairs(next, former_chains_) ? evict_misfits(next, full_) : rebalance(next, full_);
     // Shards that are moving now may have to move again.
     const bool moving =
         std::ranges::any_of(next.shards, [](const Placement& each) { return each.move.has_value(); });

@@ -260,6 +260,34 @@ TEST_P(Council, NodesThatWereCutOffBrieflyGetTheirOwnShardsBack) {
   EXPECT_EQ(chains(), before);
 }
 
+TEST_P(Council, ANodeThatStallsNowAndThenHoldsUpNoDrainAndNoBalancing) {
+  TestCluster& cluster = make({.nodes = 7});
+  for (int machine = 0; machine < 7; ++machine) cluster.machines[machine].domain = machine < 5 ? "a" : "b";
+  for (int machine = 0; machine < 5; ++machine) cluster.start(machine);
+  ASSERT_TRUE(cluster.settles());
+  const ClusterMap& map = cluster.agent(0).map();
+  const auto stall = [&](int times) {
+    for (; times > 0; --times) {
+      cluster.pause(4, 600ms);
+      cluster.run(2500ms + 50ms * GetParam());
+    }
+  };
+  stall(2);
+  cluster.agent(0).participant->drain(cluster.agent(3).id);
+  stall(2);
+  EXPECT_FALSE(depends_on(map, cluster.agent(3).id));
+
+  cluster.start(5);
+  stall(2);
+  for (const Placement& placement : map.shards)
+    EXPECT_NE(map.find(placement.chain[0])->domain, map.find(placement.chain[1])->domain);
+
+  cluster.start(6);
+  stall(6);
+  EXPECT_TRUE(depends_on(map, cluster.agent(6).id));
+  EXPECT_EQ(cluster.expulsions(), 0);
+}
+
 TEST_P(Council, NodeThatCannotHearIsExpelledAndReturns) {
   TestCluster& cluster = boot();
   for (int machine = 0; machine < 4; ++machine) cluster.cuts.emplace(machine, 4);

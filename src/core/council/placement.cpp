@@ -39,6 +39,33 @@ bool needs_repair(const ClusterMap& map, const Placement& placement, size_t leng
   return !sound && std::ranges::any_of(placement.chain, [&](NodeId node) { return reachable(map, node); });
 }
 
+size_t count_domains(const ClusterMap& map, const Chain& chain) {
+  absl::btree_set<std::pair<std::string_view, NodeId>> domains;
+  for (const NodeId node : chain) {
+    const std::string& domain = map.find(node)->domain;
+    domains.emplace(domain, domain.empty() ? node : kNoNode);
+  }
+  return domains.size();
+}
+
+// Publishes what `change` does to the shards that are neither moving nor waiting.
+void reseat(ClusterMap& map, const FullNodes& full, void (Layout::*change)(const std::vector<ShardId>&)) {
+  Layout layout(map, full);
+  const size_t length = Layout::length_for(map);
+  std::vector<ShardId> movable;
+  for (size_t shard = 0; shard < map.shards.size(); ++shard) {
+    const Placement& placement = map.shards[shard];
+    if (placement.chain.size() == length && !placement.move && all_reachable(map, placement.chain)) {
+      movable.push_back(shard);
+    }
+  }
+  (layout.*change)(movable);
+  for (const ShardId shard : movable) {
+    Chain chain = layout.chain(shard);
+    if (chain != map.shards[shard].chain) publish_move(map, map.shards[shard], std::move(chain));
+  }
+}
+
 // An existing chain, turned so that the node is its head. One of sets and queues is best.
 std::optional<Chain> chain_to_lend(const ClusterMap& map, NodeId node) {
   const auto objects = std::span(map.shards).first(map.settings.object_shards);
@@ -144,13 +171,14 @@ bool undo_repairs(ClusterMap& map, FormerChains& former) {
     if (placement.chain.empty() || !std::ranges::all_of(chain, stays)) {
       earlier.tries_left = 0;
     } else if (!placement.move && all_reachable(map, placement.chain) && all_reachable(map, chain)) {
-      const bool goes_back = chain != placement.chain && chain.size() == length;
+      const bool goes_back = earlier.tries_left > 0 && chain != placement.chain && chain.size() == length &&
+                             count_domains(map, chain) >= count_domains(map, placement.chain);
       if (goes_back) publish_move(map, placement, chain);
       moved |= goes_back;
       earlier.tries_left = goes_back ? earlier.tries_left - 1 : 0;
     }
   }
-  absl::erase_if(former, [](const auto& entry) { return entry.second.tries_left == 0; });
+  if (!moved) absl::erase_if(former, [](const auto& entry) { return entry.second.tries_left == 0; });
   return moved;
 }
 
@@ -169,22 +197,9 @@ void redirect(ClusterMap& map, const std::vector<Refusal>& refusals, const FullN
   }
 }
 
-void rebalance(ClusterMap& map, const FullNodes& full) {
-  Layout layout(map, full);
-  const size_t length = Layout::length_for(map);
-  std::vector<ShardId> movable;
-  for (size_t shard = 0; shard < map.shards.size(); ++shard) {
-    const Placement& placement = map.shards[shard];
-    if (placement.chain.size() == length && !placement.move && all_reachable(map, placement.chain)) {
-      movable.push_back(shard);
-    }
-  }
-  layout.improve(movable);
-  for (const ShardId shard : movable) {
-    Chain chain = layout.chain(shard);
-    if (chain != map.shards[shard].chain) publish_move(map, map.shards[shard], std::move(chain));
-  }
-}
+void evict_misfits(ClusterMap& map, const FullNodes& full) { reseat(map, full, &Layout::evict_misfits); }
+
+void rebalance(ClusterMap& map, const FullNodes& full) { reseat(map, full, &Layout::improve); }
 
 void move_head(ClusterMap& map, const HeadWish& wish, const FullNodes& full) {
   const auto is_fit = [&](const Chain& chain) {

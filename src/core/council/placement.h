@@ -56,14 +56,17 @@ void note_former_chains(const ClusterMap& map, FormerChains& former);
 
 // Moves shards back once their former chain is sound again, and forgets those for which it never will be.
 // Evening out the seats alone would leave the bytes uneven, since a repair moves only what fits.
-// Returns whether it published a move.
+// Returns whether it published a move. Tries are renewed only after a call that publishes none, so one comes.
 bool undo_repairs(ClusterMap& map, FormerChains& former);
 
 // Replaces each refused move, if a node that is not full, or that has a copy already, can take the seat.
 void redirect(ClusterMap& map, const std::vector<Refusal>& refusals, const FullNodes& full);
 
-// Publishes the moves that empty draining nodes, part copies that share a domain, and even out the load.
-// Shards that are moving or waiting are left alone.
+// Publishes the moves that empty draining nodes and part copies that share a domain. Shards that are moving
+// or waiting are left alone.
+void evict_misfits(ClusterMap& map, const FullNodes& full);
+
+// Likewise, and those that even out the load.
 void rebalance(ClusterMap& map, const FullNodes& full = {});
 
 // Exchanges the chains of the shard and the spare, which leaves the layout as even as it was. A node that

@@ -254,6 +254,7 @@ TEST_F(Placing, AMoveBackThatIsRefusedIsTriedAgainButNotForEver) {
     redirect(map_, {{0, move->epoch, before[0]}}, {before[0]});
     finish_moves();
   }
+  EXPECT_FALSE(undo_repairs(map_, former));
   EXPECT_TRUE(former.empty());
 }
 
