@@ -35,6 +35,7 @@ Layout::Layout(const ClusterMap& map, const FullNodes& full)
     nodes_.back().nearby.resize(map.shards.size() / kStretch + 1);
     if (!member.draining) ++staying_;
   }
+  share_out();
   shared_.resize(nodes_.size() * nodes_.size());
   for (size_t shard = 0; shard < map.shards.size(); ++shard) {
     const Placement& placement = map.shards[shard];
@@ -62,11 +63,29 @@ size_t Layout::role(Seat seat) const {
   return (map_.settings.holds_pages(seat.shard) ? copies_ : 0) + seat.position;
 }
 
-int Layout::fair_share(Seat seat, bool round_up) const {
-  const Settings& settings = map_.settings;
-  const int shards = settings.holds_pages(seat.shard) ? settings.page_shards : settings.object_shards;
-  const int nodes = std::max(staying_, 1);
-  return (shards + (round_up ? nodes - 1 : 0)) / nodes;
+// A domain has one seat in a chain at most, so the nodes of a very large one get less than the others.
+void Layout::share_out() {
+  std::vector<int> sizes(nodes_.size());  // by domain
+  for (const Node& node : nodes_) sizes[node.domain] += node.draining ? 0 : 1;
+  std::vector<int> largest = sizes;
+  std::ranges::sort(largest, std::greater());
+  const int copies = static_cast<int>(copies_);
+  int seats_left = copies;
+  int nodes_left = std::max(staying_, 1);
+  if (largest.size() >= copies_ && largest[copies_ - 1] > 0) {
+    for (auto size = largest.begin(); *size * seats_left > nodes_left; ++size, --seats_left)
+      nodes_left -= *size;
+  }
+  for (Node& node : nodes_) {
+    const int size = sizes[node.domain];
+    const bool is_large = seats_left < copies && size * seats_left > nodes_left;
+    const int sharers = copies * (is_large ? size : nodes_left);
+    for (const bool pages : {false, true}) {
+      const int shards = pages ? map_.settings.page_shards : map_.settings.object_shards;
+      const int seats = shards * (is_large ? 1 : seats_left);
+      node.share[pages] = {seats / sharers, (seats + sharers - 1) / sharers};
+    }
+  }
 }
 
 int Layout::position_of(ShardId shard, int node) const {
@@ -108,8 +127,9 @@ void Layout::count(Seat seat, int step) {
 // A lower bound on cost(): what the node would cost with the best of partners.
 auto Layout::least_cost(Seat seat) const {
   return [&active = map_.shards[seat.shard].chain, stretch = seat.shard / kStretch, its_role = role(seat),
-          floor = fair_share(seat, false), ceiling = fair_share(seat, true)](const Node& candidate) {
+          pages = map_.settings.holds_pages(seat.shard)](const Node& candidate) {
     const int load = candidate.load[its_role];
+    const auto [floor, ceiling] = candidate.share[pages];
     return Cost{.draining = candidate.draining,
                 .lacks_copy = std::ranges::find(active, candidate.id) == active.end(),
                 .fullness = int{load >= floor} + int{load >= ceiling},
@@ -198,6 +218,27 @@ void Layout::improve(const std::vector<ShardId>& shards) {
   }
   for (const Seat seat : seats) shed(seat, false);
   for (const Seat seat : seats) shed(seat, true);
+  for (const Seat seat : seats) turn(seat);
+}
+
+// A seat can pass only within its domain if the chain has all the others. A domain that holds too many of one
+// position must give them to the chain's other members.
+void Layout::turn(Seat seat) {
+  const int node = holder(seat);
+  if (nodes_[node].load[role(seat)] <= fair_share(seat).ceiling) return;
+  for (size_t position = 0; position < copies_; ++position) {
+    const Seat other{seat.shard, position};
+    const int partner = holder(other);
+    const auto lead = [&](int each) {
+      return nodes_[each].load[role(seat)] - nodes_[each].load[role(other)];
+    };
+    if (lead(node) - lead(partner) <= 2) continue;
+    assign(other, kEmpty);
+    assign(seat, partner);
+    assign(other, node);
+    shed(seat, true);
+    return shed(other, true);
+  }
 }
 
 void Layout::evict_misfit(Seat seat) {
@@ -216,10 +257,11 @@ void Layout::evict_misfit(Seat seat) {
 void Layout::shed(Seat seat, bool allow_new_copyset, int least_gap) {
   const size_t its_role = role(seat);
   const int load = nodes_[holder(seat)].load[its_role];
-  if (load <= fair_share(seat, false)) return;
-  const int wanting_below = fair_share(seat, load > fair_share(seat, true));
+  if (load <= fair_share(seat).floor) return;
+  const auto wanting_below = load > fair_share(seat).ceiling ? &Share::ceiling : &Share::floor;
+  const bool pages = map_.settings.holds_pages(seat.shard);
   const int other = cheapest(seat, [&](const Node& node) {
-    return !node.draining && !node.full && node.load[its_role] < wanting_below;
+    return !node.draining && !node.full && node.load[its_role] < node.share[pages].*wanting_below;
   });
   if (other == kEmpty) return;
   const Cost price = cost(seat, other);

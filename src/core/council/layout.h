@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <vector>
 
 #include "council/placement.h"
@@ -42,6 +43,12 @@ class Layout {
   static constexpr int kEmpty = -1;
   static constexpr size_t kStretch = 32;  // neighbouring shards
 
+  // Of the seats in one role.
+  struct Share {
+    int floor = 0;
+    int ceiling = 0;
+  };
+
   struct Node {
     NodeId id = kNoNode;
     int domain = 0;
@@ -50,6 +57,7 @@ class Layout {
     int seats = 0;
     int partners = 0;
     absl::InlinedVector<int, 6> load;  // by role
+    std::array<Share, 2> share;        // of object shards, and of page shards
     std::vector<uint8_t> nearby;       // seats, by stretch
   };
 
@@ -78,7 +86,10 @@ class Layout {
 
   int holder(Seat seat) const { return holders_[seat.shard * copies_ + seat.position]; }
   size_t role(Seat seat) const;
-  int fair_share(Seat seat, bool round_up) const;
+  void share_out();
+  Share fair_share(Seat seat) const {
+    return nodes_[holder(seat)].share[map_.settings.holds_pages(seat.shard)];
+  }
   int position_of(ShardId shard, int node) const;
   int popularity(ShardId shard) const;
   void assign(Seat seat, int node);
@@ -90,6 +101,7 @@ class Layout {
 
   std::vector<Seat> seats_of(const std::vector<ShardId>& shards) const;
   void evict_misfit(Seat seat);
+  void turn(Seat seat);
   void shed(Seat seat, bool allow_new_copyset, int least_gap = -int{kStretch});
 
   const ClusterMap& map_;

@@ -41,9 +41,9 @@ class Placing : public testing::Test {
     return copies;
   }
 
-  size_t settle() {
+  size_t settle(int most_rounds = 4) {
     size_t copies = 0;
-    for (int round = 0; round < 4; ++round) {
+    for (int round = 0; round < most_rounds; ++round) {
       const ClusterMap before = map_;
       repair(map_);
       rebalance(map_);
@@ -236,6 +236,39 @@ TEST_F(Placing, CopiesShareADomainOnlyWhileThereIsNoOther) {
   map_.members[1].domain = "other";
   settle();
   EXPECT_TRUE(domains_differ());
+}
+
+TEST_F(Placing, ARackThatReturnsAMachineAtATimeIsFilledEvenly) {
+  for (const int size : {2, 3, 6}) {
+    map_ = {};
+    domains_ = 1;
+    start(size);
+    for (int machine = 0; machine < size; ++machine) {
+      map_.members[random_()].domain = "other";
+      settle();
+      for (const auto& [node, member] : map_.members) {
+        const size_t share = map_.shards.size() / (member.domain == "other" ? machine + 1 : size);
+        EXPECT_LE(seats_of(node), share + share / 50) << size << " and " << machine + 1;
+      }
+    }
+    EXPECT_TRUE(domains_differ());
+    EXPECT_LE(imbalance(), 2) << size;
+  }
+}
+
+TEST_F(Placing, TheLayoutComesToRestWithDomainsOfAnySize) {
+  for (int run = 0; run < 40; ++run) {
+    map_ = {};
+    map_.settings.object_shards = 128;
+    map_.settings.page_shards = 256;
+    domains_ = 1 + random_() % 3;
+    start(3 + static_cast<int>(random_() % 8), 2 + run % 2);
+    for (int change = 0; change < 8; ++change) {
+      map_.members[random_()].domain = std::to_string(random_() % 4);
+      if (random_() % 3 == 0) std::next(map_.members.begin(), change % 3)->second.draining = true;
+      settle(12);
+    }
+  }
 }
 
 TEST_F(Placing, AMoveBackThatIsRefusedIsTriedAgainButNotForEver) {
