@@ -43,5 +43,5 @@ it in proportion, up to 25,000 pids.
 ## What remains
 
 This is a race that init wins by a wide margin, not a proof. A burst from idle faster than 250,000 pids a second,
-or more live threads than the range holds, gives a pid outside it. The agent refuses such a process's calls, with
+or, [before Linux 6.14](kill-hits-other-node.md), more live threads than the range holds, gives a pid outside it. The agent refuses such a process's calls, with
 a message.

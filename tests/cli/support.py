@@ -160,3 +160,9 @@ def configured(folder, nodes, text, *options):
 
 def log(cluster, node):
     return (cluster.directory / f"node{node}/log").read_text()
+
+
+def child_named(parent, name):
+    children = Path(f"/proc/{parent}/task/{parent}/children").read_text().split()
+    [child] = [int(pid) for pid in children if Path(f"/proc/{pid}/comm").read_text() == f"{name}\n"]
+    return child

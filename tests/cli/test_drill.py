@@ -118,11 +118,9 @@ def test_programs_are_dead_before_their_node_is_expelled(cluster, folder, victim
 
 
 def holders_of_pages(node):
-    """The processes that share a node's descriptors, by role."""
+    """The processes that share a node's descriptors, and the one whose end kills its programs, by role."""
     holders = {role: node[role + "_pid"] for role in ("agent", "warden", "init")}
-    children = Path("/proc/{init}/task/{init}/children".format(**holders)).read_text().split()
-    [anchor] = [int(pid) for pid in children if Path(f"/proc/{pid}/comm").read_text() == "page-anchor\n"]
-    return holders | {"anchor": anchor}
+    return holders | {"anchor": child_named(holders["init"], "page-anchor"), "limit": child_named(holders["warden"], "task-limit")}
 
 
 def chosen(victims, holders):
@@ -136,7 +134,7 @@ def chosen(victims, holders):
 @pytest.mark.parametrize(
     "victims",
     [
-        *["agent", "warden", "agent warden", "agent warden init", "agent warden anchor", "anchor warden agent"],
+        *["agent", "warden", "agent warden", "agent warden init", "agent warden anchor", "anchor warden agent", "limit agent warden"],
         *["by cgroup", "by command line"],
         pytest.param("agent warden init anchor", marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: all-holders-killed")),
     ],

@@ -291,6 +291,15 @@ def test_programs_die_with_their_guards(node, folder, victim):
     node.expect("gone")
 
 
+@pytest.mark.parametrize("victim", ["warden", "limit"])
+def test_the_task_limit_ends_with_the_programs(node, folder, victim):
+    spinner = Spinner(node, 0, folder)
+    pids = {"warden": node.warden_pid, "limit": child_named(node.warden_pid, "task-limit")}
+    os.kill(pids[victim], signal.SIGKILL)
+    assert "was killed" in spinner.last_words()
+    eventually(lambda: is_dead(pids["limit"]))
+
+
 def test_programs_die_with_the_agent_and_the_next_one_tidies_up(node, folder):
     spinner = Spinner(node, 0, folder)
     cgroup = cgroup_of(spinner.pid)

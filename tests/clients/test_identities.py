@@ -174,7 +174,7 @@ class TestANodeWithNoPidsLeft:
     @pytest.fixture
     def twins(self, cluster):
         """A process of node 1, and one of node 0 that evaluates lines. Its child has the first one's pid, as
-        it would get by itself once its node's range was full."""
+        it would get by itself before Linux 6.14, once its node's range was full."""
         with cluster.start(1, NAMED, **PIPES) as bystander:
             pid = int(bystander.stdout.readline())
             script = f"""$| = 1; $tid = pack 'i', {pid}; $arguments = pack 'Q8 P Q', 0, 0, 0, 0, 17, 0, 0, 0, $tid, 1;
@@ -196,7 +196,7 @@ class TestANodeWithNoPidsLeft:
         bystander.communicate()
         assert ask(parent, f"kill(9, {pid}) && wait && $?") == "9"
 
-    @pytest.mark.xfail(strict=True, reason="known issue: kill-hits-other-node")
+    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: kill-hits-other-node")
     def test_a_third_nodes_signal_for_a_shared_pid_is_refused(self, cluster, twins):
         assert cluster.run(2, ["sh", "-c", f"kill {twins[0]}"], check=False).returncode != 0
 

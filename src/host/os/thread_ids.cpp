@@ -13,12 +13,10 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "os/spare_pids.h"
 
 namespace keyspan::os {
 namespace {
-
-// The kernel hands out no pid below this one once it has passed it, so messengers use up none of a node's.
-constexpr pid_t kReservedPids = 300;
 
 // Too short for the machine's ids to come round.
 constexpr std::chrono::milliseconds kNoReuseWithin{10};
@@ -59,12 +57,11 @@ bool send_from(int pid_namespace, int socket, const msghdr& message) {
   if (!before || setns(pid_namespace, CLONE_NEWPID) < 0) return false;
   uint64_t blocked = ~uint64_t{0};  // a handler would run on the caller's stack
   syscall(SYS_rt_sigprocmask, SIG_SETMASK, &blocked, &blocked, sizeof(blocked));
-  long messenger = -EEXIST;
+  long messenger = -EEXIST;  // it takes a reserved pid, so as to use up none of the node's
   for (pid_t pid = kReservedPids - 1; pid > 1 && messenger == -EEXIST; --pid) {
-    const clone_args child{.flags = CLONE_VM | CLONE_FILES | CLONE_FS,
-                           .set_tid = reinterpret_cast<uintptr_t>(&pid),
-                           .set_tid_size = 1};
-    messenger = clone_and_send(child, socket, message);
+    messenger =
+        clone_with_pid({.flags = CLONE_VM | CLONE_FILES | CLONE_FS}, pid,
+                       [&](const clone_args& child) { return clone_and_send(child, socket, message); });
   }
   siginfo_t end{};
   const auto id = static_cast<pid_t>(messenger);

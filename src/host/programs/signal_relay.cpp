@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "os/pidfd.h"
+#include "os/spare_pids.h"
 
 namespace keyspan::programs {
 namespace {
@@ -101,17 +102,17 @@ int SignalRelay::spawn(Sender& sender) {
   sender.info.si_uid = signal.real_uid;
   sender.info.si_value.sival_ptr = reinterpret_cast<void*>(signal.value);
   int pidfd = -1;
-  clone_args child{.flags = CLONE_VM | CLONE_FILES | CLONE_FS | CLONE_PIDFD,
-                   .pidfd = reinterpret_cast<uintptr_t>(&pidfd),
-                   .set_tid = reinterpret_cast<uintptr_t>(&signal.sender),
-                   .set_tid_size = 1};
+  const clone_args relay{.flags = CLONE_VM | CLONE_FILES | CLONE_FS | CLONE_PIDFD,
+                         .pidfd = reinterpret_cast<uintptr_t>(&pidfd)};
 
   if (setns(pid_namespace_, CLONE_NEWPID) < 0) return ESRCH;
   uint64_t blocked = ~uint64_t{0};  // a handler would run on the agent's stack
   syscall(SYS_rt_sigprocmask, SIG_SETMASK, &blocked, &blocked, sizeof(blocked));
-  const long pid = clone_and_call(child, signal.real_uid, signal.cap_kill ? 0 : signal.effective_uid,
-                                  signal.queued ? SYS_rt_sigqueueinfo : SYS_kill, signal.target,
-                                  signal.number, &sender.info);
+  const long pid = os::clone_with_pid(relay, signal.sender, [&](clone_args& child) {
+    return clone_and_call(child, signal.real_uid, signal.cap_kill ? 0 : signal.effective_uid,
+                          signal.queued ? SYS_rt_sigqueueinfo : SYS_kill, signal.target, signal.number,
+                          &sender.info);
+  });
   syscall(SYS_rt_sigprocmask, SIG_SETMASK, &blocked, nullptr, sizeof(blocked));
   KS_CHECK(setns(own_pid_namespace_.get(), CLONE_NEWPID) == 0);
 

@@ -40,6 +40,7 @@ struct Control {
   // Set by the warden and init as they start, or give up.
   std::atomic<pid_t> init_pid = 0;
   int init = -1;                      // a pidfd
+  pid_t outer_pid_max = 0;            // see task_limit.h
   int node_proc = -1;                 // the root of the pid namespace's own /proc
   const char* failed_step = nullptr;  // a literal: the three have one address layout
   int failed_errno = 0;

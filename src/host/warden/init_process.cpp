@@ -2,6 +2,7 @@
 // programs.
 
 #include <linux/sched.h>
+#include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
@@ -13,7 +14,9 @@
 
 #include "os/fd.h"
 #include "os/pidfd.h"
+#include "warden/lines.h"
 #include "warden/processes.h"
+#include "warden/task_limit.h"
 
 namespace keyspan::warden {
 namespace {
@@ -24,31 +27,44 @@ constexpr Duration kFastestPid = 4us;
 constexpr Duration kShortestNap = 500us;
 constexpr Duration kLongestNap = 100ms;
 constexpr uint32_t kBusyPids = 32;  // taken during one nap
+constexpr uint32_t kLooksPerCount = 256;
 
 class PidCursor {
  public:
   explicit PidCursor(const Control& control) : file_(control.pid_cursor), pids_(control.pids) {}
 
-  bool set(uint32_t last_pid) {
-    std::array<char, 16> text;
-    const ssize_t size = std::to_chars(text.begin(), text.end(), last_pid).ptr - text.begin();
-    seen_ = last_pid;
-    return pwrite(file_, text.data(), size, 0) == size;
+  bool rewind() {
+    seen_ = pids_.first - 1;
+    const bool done = write_number(file_, seen_);
+    count_reserve();
+    return done;
   }
 
-  // Rewinds the cursor once it is past the middle of the range. Returns when to look again.
+  // Rewinds the cursor once it is past the middle of the range, or may soon skip to the end. Returns when to
+  // look again.
   Duration tend() {
     const uint32_t last_pid = get();
-    const bool busy = last_pid - seen_ >= kBusyPids;
-    seen_ = last_pid;
-    if (last_pid + 1 - pids_.first > pids_.count / 2) set(pids_.first - 1);
-    const int64_t left = int64_t{pids_.first} + pids_.count - last_pid;
-    nap_ = std::clamp(busy ? nap_ / 4 : nap_ * 2, kShortestNap,
-                      std::clamp(left * kFastestPid, kShortestNap, kLongestNap));
+    const uint32_t taken = last_pid - std::exchange(seen_, last_pid);
+    if (last_pid + 1 - pids_.first > pids_.count / 2 || (taken > 0 && reserve_ < kSparePids)) {
+      rewind();
+    } else if (++looks_ % kLooksPerCount == 0 && reserve_ < pids_.count / 4) {
+      count_reserve();
+    }
+    nap_ = std::clamp(taken >= kBusyPids ? nap_ / 4 : nap_ * 2, kShortestNap,
+                      std::clamp(reserve_ * kFastestPid, kShortestNap, kLongestNap));
     return nap_;
   }
 
  private:
+  // The count can only rise until the cursor has passed the middle again.
+  void count_reserve() {
+    reserve_ = 0;
+    for (uint32_t place = pids_.count - 1; place >= pids_.count / 2 && reserve_ * kFastestPid < kLongestNap;
+         --place) {
+      if (sched_getscheduler(static_cast<pid_t>(pids_.first + place)) < 0) ++reserve_;
+    }
+  }
+
   uint32_t get() const {
     std::array<char, 16> text;
     const ssize_t size = pread(file_, text.data(), text.size(), 0);
@@ -60,26 +76,21 @@ class PidCursor {
   int file_;
   PidRange pids_;
   uint32_t seen_ = 0;
+  uint32_t reserve_ = 0;  // free pids in the upper half
+  uint32_t looks_ = 0;
   Duration nap_ = kShortestNap;
 };
 
-// Keeps the caller out of reach of whatever ends the agent by its command line.
-void take_name(const char* name) {
-  prctl(PR_SET_NAME, name);
-  std::array<char, 4096> words;
-  const os::Fd file(open("/proc/self/cmdline", O_RDONLY | O_CLOEXEC));
-  std::fill_n(program_invocation_name, read(file.get(), words.data(), words.size()), '\0');
-}
-
 // When the last descriptor of a userfaultfd closes, its programs read zeros from absent pages. So init kills
 // them before it lets go of the shared table. If it is killed itself, it lets go first. The anchor is one
-// more holder for that, which the kernel kills last, because it goes through the namespace in the order of
+// more holder for that, which the kernel kills last, because it goes through a namespace in the order of
 // pids.
-bool start_anchor(pid_t pid) {
+bool start_anchor(const Control& control) {
+  const std::array inner_and_outer{control.anchor_pid(), control.outer_pid_max - 1};
   clone_args arguments{.flags = CLONE_FILES,
                        .exit_signal = SIGCHLD,
-                       .set_tid = reinterpret_cast<uint64_t>(&pid),
-                       .set_tid_size = 1};
+                       .set_tid = reinterpret_cast<uint64_t>(inner_and_outer.data()),
+                       .set_tid_size = inner_and_outer.size()};
   if (const long child = syscall(SYS_clone3, &arguments, sizeof arguments); child != 0) return child > 0;
   take_name("page-anchor");
   for (;;) pause();
@@ -99,6 +110,13 @@ int open_own_proc() {
 
 }  // namespace
 
+void take_name(const char* name) {
+  prctl(PR_SET_NAME, name);
+  std::array<char, 4096> words;
+  const os::Fd file(open("/proc/self/cmdline", O_RDONLY | O_CLOEXEC));
+  std::fill_n(program_invocation_name, read(file.get(), words.data(), words.size()), '\0');
+}
+
 void run_init(Control& control) {
   prctl(PR_SET_PDEATHSIG, kWakeInit);
   prctl(PR_SET_NAME, "keyspan-init");
@@ -111,7 +129,7 @@ void run_init(Control& control) {
   }
 
   PidCursor cursor(control);
-  if (!start_anchor(control.anchor_pid()) || !cursor.set(control.pids.first - 1)) {
+  if (!start_anchor(control) || !cursor.rewind()) {
     give_up(control, errno == EAGAIN ? "cannot start the anchor"
                                      : "the node's pids are above this machine's limit (set the sysctl "
                                        "kernel.pid_max to 4194304)");
@@ -125,7 +143,7 @@ void run_init(Control& control) {
   std::array<pollfd, 2> guards{{{control.warden, POLLIN}, {control.agent, POLLIN}}};
   while (!control.ending) {
     for (pid_t child = 0; (child = waitpid(-1, nullptr, WNOHANG | __WALL)) > 0;) {
-      if (child == control.anchor_pid() && !start_anchor(child)) control.ending = true;
+      if (child == control.anchor_pid() && !start_anchor(control)) control.ending = true;
     }
     const timespec nap{.tv_nsec = cursor.tend().count()};
     if (control.ending ||

@@ -33,15 +33,26 @@ bool for_each_line(int directory, const char* name, Visit visit) {
   return false;
 }
 
-// The number after `label` in /proc/THREAD/status, or 0.
-inline uint64_t status_field(pid_t thread, std::string_view label, int base) {
-  std::array<char, 32> path{"/proc/"};
-  std::ranges::copy("/status", std::to_chars(path.begin() + strlen(path.data()), path.end(), thread).ptr);
+// The number after `label` in the file whose short path is `before`, `id` and `after`, or 0.
+inline uint64_t proc_field(std::string_view before, int id, std::string_view after, std::string_view label,
+                           int base) {
+  std::array<char, 48> path{};
+  std::ranges::copy(after, std::to_chars(std::ranges::copy(before, path.begin()).out, path.end(), id).ptr);
   uint64_t value = 0;
   for_each_line(AT_FDCWD, path.data(), [&](std::string_view line) {
     if (line.starts_with(label)) std::from_chars(line.begin() + label.size() + 1, line.end(), value, base);
   });
   return value;
+}
+
+inline uint64_t status_field(pid_t thread, std::string_view label, int base) {
+  return proc_field("/proc/", thread, "/status", label, base);
+}
+
+inline bool write_number(int file, uint32_t number) {
+  std::array<char, 16> text;
+  const ssize_t size = std::to_chars(text.begin(), text.end(), number).ptr - text.begin();
+  return pwrite(file, text.data(), size, 0) == size;
 }
 
 }  // namespace keyspan::warden

@@ -20,6 +20,9 @@ pid_t clone_sharing_descriptors(uint64_t more_flags, int& pidfd, int cgroup = 0)
 // Records why the node cannot start, and ends the calling process.
 [[noreturn]] void give_up(Control& control, const char* step);
 
+// Keeps the caller out of reach of whatever ends the agent by its command line.
+void take_name(const char* name);
+
 [[noreturn]] void run_warden(Control& control);
 [[noreturn]] void run_init(Control& control);
 

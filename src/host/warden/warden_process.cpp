@@ -16,6 +16,7 @@
 #include "warden/lines.h"
 #include "warden/moves.h"
 #include "warden/processes.h"
+#include "warden/task_limit.h"
 
 namespace keyspan::warden {
 namespace {
@@ -173,12 +174,7 @@ void run_warden(Control& control) {
   LeaseKeeper keeper(control);
   keeper.enforce();
 
-  const pid_t init =
-      clone_sharing_descriptors(CLONE_NEWPID | CLONE_INTO_CGROUP, control.init, control.guards_group);
-  if (init == 0) run_init(control);
-  if (init < 0 && errno == EAGAIN) give_up(control, "cannot start init");
-  if (init < 0) give_up(control, "cannot make a pid namespace (raise the sysctl user.max_pid_namespaces)");
-  control.init_pid = init;
+  start_init(control);
   eventfd_write(control.wake_agent, 1);
 
   std::array<pollfd, 4> events{{{control.wake_warden, POLLIN},
