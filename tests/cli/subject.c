@@ -2,7 +2,9 @@
 
 #include <errno.h>
 #include <fcntl.h>
+#include <linux/aio_abi.h>
 #include <linux/userfaultfd.h>
+#include <poll.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdint.h>
@@ -150,6 +152,27 @@ static int transfer_for_a_second(const char* call) {
   return transfer(call);
 }
 
+// Waits in one call for two things, of which the second is a byte of input. Prints how many it got.
+static int await_batch(const char* call) {
+  char byte = 0;
+  struct iovec piece = {&byte, 1};
+  struct mmsghdr messages[] = {{.msg_hdr = {.msg_iov = &piece, .msg_iovlen = 1}},
+                               {.msg_hdr = {.msg_iov = &piece, .msg_iovlen = 1}}};
+  struct iocb room = {
+      .aio_data = 1, .aio_lio_opcode = IOCB_CMD_POLL, .aio_fildes = STDOUT_FILENO, .aio_buf = POLLOUT};
+  struct iocb input = {
+      .aio_data = 2, .aio_lio_opcode = IOCB_CMD_POLL, .aio_fildes = STDIN_FILENO, .aio_buf = POLLIN};
+  struct io_event events[2] = {0};
+  aio_context_t context = 0;
+  say("ready");
+  if (strcmp(call, "recvmmsg") == 0) return printf("%d\n", recvmmsg(STDIN_FILENO, messages, 2, 0, NULL)) < 0;
+  if (read(STDIN_FILENO, &byte, 1) != 1 || syscall(SYS_io_setup, 2, &context) != 0 ||
+      syscall(SYS_io_submit, context, 2, (struct iocb*[]){&room, &input}) != 2)
+    return 1;
+  syscall(SYS_io_getevents, context, 2, 2, events, NULL);
+  return printf("%d\n", (events[0].data == 1) + (events[1].data == 2)) < 0;
+}
+
 static void* read_page(void* page) {
   process_vm_readv(getpid(), &(struct iovec){&(char){0}, 1}, 1, &(struct iovec){page, 1}, 1, 0);
   _exit(1);
@@ -224,6 +247,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "transfer-beside-stranded") == 0) return strand_thread() || transfer(argv[2]);
   if (strcmp(argv[1], "transfer-twice") == 0) return transfer_twice(argv[2]);
   if (strcmp(argv[1], "transfer-for-a-second") == 0) return transfer_for_a_second(argv[2]);
+  if (strcmp(argv[1], "batch") == 0) return await_batch(argv[2]);
   if (strcmp(argv[1], "time-out") == 0) return time_out(atoi(argv[2]));
   if (strcmp(argv[1], "take-pids") == 0) return take_pids(atoi(argv[2]));
   if (strcmp(argv[1], "semaphore") == 0) return semaphore(argv[2]);

@@ -189,6 +189,24 @@ def test_ignored_signals_do_not_put_off_a_transfers_time_out(node, call, pair):
     eventually(has_ended, patience=10, what="the time-out")
 
 
+@pytest.mark.parametrize("call, number, program", [
+    ("io_getevents", "208", "subject"),
+    ("io_getevents", "208", "subject-static"),
+    pytest.param("recvmmsg", "299", "subject", marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: freeze-cuts-batches")),
+])
+def test_a_wait_for_a_batch_goes_on_through_a_freeze(node, call, number, program):
+    ours, runner = start_transfer(node, call, HELPERS / program, "batch")
+    pid = program_of(runner)
+    ours.send(b"1")
+    wait_until_taken(ours)
+    eventually(lambda: Path(f"/proc/{pid}/syscall").read_text().split()[0] == number and "seccomp" not in Path(f"/proc/{pid}/wchan").read_text())
+    freeze_and_thaw(node)
+    select.select([runner.stdout], [], [], 0.2)
+    with contextlib.suppress(ConnectionError):
+        ours.send(b"2")
+    assert read_line(runner.stdout) == "2"
+
+
 def test_an_ignored_signal_does_not_cut_a_traced_programs_transfer(node):
     ours, runner = start_transfer(node, "write", HELPERS / "subject-static")
     first = receive(ours, 1)

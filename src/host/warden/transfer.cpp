@@ -1,5 +1,6 @@
 #include "warden/transfer.h"
 
+#include <linux/aio_abi.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/ptrace.h>
@@ -104,6 +105,11 @@ std::optional<user_regs_struct> Transfer::next_call() const {
     case SYS_getrandom:
       next.rdi += done_;
       return advance(next.rsi);
+    case SYS_io_getevents:
+      if (first_.r8 != 0) return std::nullopt;  // its time-out would start again
+      next.rdx -= done_;
+      next.r10 += done_ * sizeof(io_event);
+      return advance(next.rsi);
     case SYS_sendfile:
       return advance(next.r10);
     case SYS_sendto:
@@ -161,7 +167,7 @@ os::Fd Transfer::copy_file() const {
 // Other calls may return a part whenever they like, and their callers know it.
 bool Transfer::waits_for_all() {
   const uint64_t call = first_.orig_rax;
-  if (call == SYS_getrandom) return true;
+  if (call == SYS_getrandom || call == SYS_io_getevents) return true;
   const os::Fd file = copy_file();
   struct stat kind{};
   if (fstat(file.get(), &kind) != 0 || (fcntl(file.get(), F_GETFL) & O_NONBLOCK) != 0) return false;

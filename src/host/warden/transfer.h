@@ -59,7 +59,7 @@ class Transfer {
 
   pid_t thread_;
   user_regs_struct first_;
-  uint64_t done_;  // bytes, or sendmmsg's messages
+  uint64_t done_;  // bytes, messages or events
   std::optional<Stream> stream_;
   std::optional<Time> began_;
   bool is_waiting_ = false;
