@@ -43,6 +43,14 @@ def test_a_process_that_sends_signals_here_still_looks_like_itself(cluster, onlo
         assert listed.split() == ["perl"] * 20
 
 
+def test_hidepid_does_not_keep_a_reply_from_a_sender(cluster):
+    user = ["setpriv", "--reuid=61007", "--regid=61007", "--clear-groups"]
+    with cluster.start(0, [*user, *NAMED], **PIPES) as target, cluster.start(1, [*user, *pollers(target.stdout.readline(), 1)], **PIPES) as sender:
+        replies = cluster.command(0, [*user, "perl", "-e", f"print scalar grep {{ kill 'WINCH', {sender.stdout.readline()} }} 1..500"])
+        hidden = ["unshare", "--mount", "sh", "-c", 'mount -t proc -o hidepid=noaccess proc /proc && exec "$@"', "sh", *replies]
+        assert subprocess.run(hidden, cwd="/", capture_output=True, text=True, timeout=60).stdout == "500"
+
+
 def test_a_sender_looks_like_itself_while_something_is_mounted(cluster):
     mounts = ["unshare", "--mount", "perl", "-e", "syscall 272, 0x20000 while 1"]  # unshare(CLONE_NEWNS)
     with cluster.start(0, NAMED, **PIPES) as target, cluster.start(1, pollers(target.stdout.readline(), 1), **PIPES) as sender:
@@ -120,6 +128,12 @@ except OSError as error:
 
 def test_a_listing_has_pid_1(cluster):
     assert "1" in cluster.run(0, ["ls", "/proc"]).stdout.split()
+
+
+def test_a_programs_file_is_found_through_its_entry(cluster):
+    with cluster.start(1, NAMED, **PIPES) as watched:
+        script = f"test /proc/{watched.stdout.readline().strip()}/exe -ef $(command -v perl)"
+        assert cluster.run(0, ["sh", "-c", script], check=False).returncode == 0
 
 
 def test_an_entry_can_be_copied(cluster, tmp_path):

@@ -91,6 +91,9 @@ void note_own_look() { last_to_look = static_cast<pid_t>(raw(SYS_getpid)); }
   if (!expected.load(std::memory_order_relaxed)) return std::nullopt;
   Target target = {};
   if (*path == '\0' ? !leads_to_copy(descriptor, target) : !warden::is_in_mirror(path)) return std::nullopt;
+  const std::string_view name = path;
+  if (warden::is_mirrored_link({name.begin() + (name.rfind('/') + 1), name.end()}))
+    return std::nullopt;  // no copy
   uint64_t hash = 0;
   for (const char* at = *path == '\0' ? target : path; *at != '\0' && *at != ' '; ++at)
     hash = hash * 131 + *at;

@@ -107,7 +107,8 @@ bool has_own_task(pid_t pid) {
     size = raw(SYS_pread64, file, stat, sizeof(stat), 0);
     raw(SYS_close, file);
   }
-  if (failed(size)) return size != -ENOENT && size != -ESRCH;
+  // hidepid gives EPERM or ENOENT for a relay, and for a task that is not this user's to signal.
+  if (failed(size)) return size != -ENOENT && size != -ESRCH && size != -EPERM;
   return !programs::is_relay({stat, static_cast<size_t>(size)});
 }
 

@@ -60,7 +60,7 @@ constinit dirent added{};
 
 bool is_passing_relay(DIR* folder, const dirent& entry) {
   const pid_t pid = pid_named(entry.d_name);
-  return pid != 0 && !has_own_task(pid) && is_proc(dirfd(folder), ".");
+  return pid != 0 && !has_own_task(pid) && is_proc(dirfd(folder), ".") && is_elsewhere(pid);
 }
 
 dirent* next_elsewhere(DIR* folder) {
