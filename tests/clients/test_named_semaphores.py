@@ -288,6 +288,35 @@ def test_a_musl_program_makes_no_second_semaphore(cluster, name, musl):
     assert answers(cluster, 2, *take) == ["0", "EAGAIN"]
 
 
+@pytest.mark.parametrize("maker, opener", [("musl", "musl"), ("unloaded", "unloaded"), ("preloaded", "unloaded")])
+def test_nor_is_it_told_that_another_nodes_semaphore_is_missing(cluster, name, musl, unloaded, maker, opener):
+    programs = {"unloaded": unloaded, "preloaded": USER, "musl": musl}
+    assert answers(cluster, 1, f"open:{name}:-", program=programs[opener]) == ["ENOENT"]
+    assert answers(cluster, 0, f"open:{name}:c:0600:1", program=programs[maker]) == ["0"]
+    done = cluster.run(1, [programs[opener], f"open:{name}:-"])
+    assert done.stdout.split() == ["ELOOP"] and "in use on another node" in done.stderr
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: semaphore-file-spans-spaces")
+def test_two_key_spaces_on_one_node_do_not_share_a_musl_semaphore(cluster, key, name, musl):
+    def run(space, *actions):
+        return cluster.command(0, [musl, *actions]), os.environ | {"KEYSPAN_SPACE": f"{space}-{key}"}
+
+    command, environment = run("first", f"open:{name}:c:0600:3", "pause")
+    with subprocess.Popen(command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as first:
+        first.stdout.readline()
+        command, environment = run("second", f"open:{name}:c:0600:5", "value")
+        assert subprocess.run(command, env=environment, capture_output=True, text=True).stdout.split()[-1] != "3"
+
+
+@pytest.mark.parametrize("node", [0, 1])
+@pytest.mark.parametrize("removal", ["rm -f /dev/shm/{}", "cd /dev/shm; unlink {}"], ids=["rm", "unlink"])
+def test_removing_a_semaphores_file_unlinks_it(cluster, name, node, removal):
+    assert answers(cluster, 0, f"open:{name}:c:0600:0") == ["0"]
+    cluster.run(node, ["sh", "-c", removal.format(f"sem.{name[1:]}")])
+    assert answers(cluster, 0, f"open:{name}:c:0600:1", "value") == ["0", "1"]
+
+
 def test_a_musl_programs_posix_memory_is_each_nodes(cluster, name, musl):
     assert [answers(cluster, node, f"memory:{name}", program=musl) for node in range(2)] == [["0"]] * 2
     assert [answers(cluster, node, f"unlink:{name}", program=musl) for node in range(3)] == [["0"], ["0"], ["ENOENT"]]

@@ -43,8 +43,10 @@ std::optional<long> refusal_to_link(uintptr_t draft, std::string_view name) {
 }
 
 std::optional<long> refusal_to_open(const char* path, std::string_view name) {
-  if (!is_marked(path) || !names_may_span_nodes()) return std::nullopt;
-  const long error = SemaphoreSegment(name).claim(SemaphoreSegment::File::Kept);
+  const bool is_kept = is_marked(path);
+  if ((!is_kept && !is_missing(path)) || !names_may_span_nodes()) return std::nullopt;
+  const SemaphoreSegment segment(name);
+  const long error = is_kept ? segment.claim(SemaphoreSegment::File::Kept) : segment.check_absence();
   return error != 0 ? std::optional(error) : std::nullopt;
 }
 

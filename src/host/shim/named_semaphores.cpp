@@ -35,6 +35,9 @@ namespace {
 KS_NEXT(sem_open, sem_t*(const char*, int, ...))
 KS_NEXT(sem_close, int(sem_t*))
 KS_NEXT(sem_unlink, int(const char*))
+KS_NEXT(unlink, int(const char*))
+KS_NEXT(unlinkat, int(int, const char*, int))
+KS_NEXT(remove, int(const char*))
 
 constexpr char kSemaphorePrefix[] = "/dev/shm/sem.";
 
@@ -198,6 +201,34 @@ std::optional<long> unlink_on_cluster(const LocalFile& file) {
   return result;
 }
 
+bool is_semaphore_folder(int folder, std::string_view path) {
+  char text[NAME_MAX + 1] = ".";
+  if (path.size() >= sizeof(text)) return false;
+  std::ranges::copy(path, text);
+  struct stat given{};
+  struct stat shm{};
+  return marked(SYS_newfstatat, folder, text, &given, 0) == 0 &&
+         marked(SYS_stat, kSemaphoreFolder, &shm) == 0 && given.st_dev == shm.st_dev &&
+         given.st_ino == shm.st_ino;
+}
+
+// Removing a semaphore's file unlinks the semaphore. `result` is libc's for the path, and only some show that
+// the path can be read.
+[[gnu::noinline]] int review_removal(int folder, const char* path, int result) {
+  if (result != 0 && errno != ENOENT) return result;
+  constexpr std::string_view kPrefix = kSemaphorePrefix + sizeof(kSemaphoreFolder) - 1;
+  const char* slash = std::strrchr(path, '/');
+  const char* name = slash != nullptr ? slash + 1 : path;
+  if (!std::string_view(name).starts_with(kPrefix) || !is_semaphore_folder(folder, {path, name}))
+    return result;
+  const LocalFile file(name + kPrefix.size());
+  const long removed = unlink_on_cluster(file).value_or(-ENOENT);
+  if (removed == -EACCES && result == 0) file.mark();  // the link was an opener's
+  if (removed == 0 || removed == -EACCES || result != 0)
+    return to_libc(removed == -EACCES ? -EPERM : removed);
+  return 0;
+}
+
 }  // namespace
 
 std::optional<long> semaphore_file_call(const programs::SystemCall& call) {
@@ -249,6 +280,15 @@ KS_REPLACE(int, sem_close, sem_t* semaphore) {
 KS_REPLACE(int, sem_unlink, const char* name) {
   const std::optional<long> result = unlink_on_cluster(LocalFile(name));
   return result ? to_libc(*result) : next_sem_unlink.get()(name);
+}
+
+KS_REPLACE(int, unlink, const char* path) { return review_removal(AT_FDCWD, path, next_unlink.get()(path)); }
+
+KS_REPLACE(int, remove, const char* path) { return review_removal(AT_FDCWD, path, next_remove.get()(path)); }
+
+KS_REPLACE(int, unlinkat, int folder, const char* path, int flags) {
+  const int result = next_unlinkat.get()(folder, path, flags);
+  return flags == 0 ? review_removal(folder, path, result) : result;
 }
 
 }  // namespace keyspan::shim

@@ -188,6 +188,14 @@ long SemaphoreSegment::claim(File file) const {
   }
 }
 
+long SemaphoreSegment::check_absence() const {
+  const long id = find(size());
+  if (id != -EINVAL) return id >= 0 ? refuse_split() : 0;
+  const long claim = find(claim_size());
+  const Holder holder = claim >= 0 ? holder_of(claim) : Holder::ThisNode;
+  return holder == Holder::ThisNode ? 0 : refuse(holder);
+}
+
 void SemaphoreSegment::drop_claim() const {
   if (const long id = find(claim_size()); holder_of(id) != Holder::Another) unlink_segment(id);
 }

@@ -39,6 +39,9 @@ class SemaphoreSegment {
   long claim(File file) const;
   void drop_claim() const;
 
+  // For libc, which is about to find no file of this name: 0, unless the cluster has the semaphore.
+  long check_absence() const;
+
  private:
   key_t key() const;
   size_t size() const;

@@ -1,0 +1,14 @@
+# Removing a named semaphore's file left the semaphore
+
+Found by the model tester `t-clients`. `rm /dev/shm/sem.NAME` succeeded, and the next `sem_open` with O_CREAT got the old value.
+
+**Cause.** It removed only [the link](named-semaphores.md) that stands in the file's place.
+
+**Fix.** `unlink`, `unlinkat` and `remove` of such a path now unlink the semaphore, also on a node that has no link. They look at the path after the kernel has,
+so a bad pointer still gives EFAULT.
+
+**Test.** `test_removing_a_semaphores_file_unlinks_it`.
+
+**Cost.** Each removal scans its path. One of a file named `sem.*` takes two system calls more, and round trips if it is in `/dev/shm`.
+
+**Left.** A static `rm`, or one outside Keyspan, still removes only the link. A pattern finds only this node's links, and `chmod` and `test -e` find no file behind one.
