@@ -236,10 +236,23 @@ class TestOrdinaryUsers:
             if ("{voucher}" ne "1") {{
                 unless ($voucher = fork) {{ syscall 101, 0, 0, 0, 0; syscall 272, 0x10000000 if "{voucher}" =~ /user/; kill STOP, $$; exit }}
                 waitpid $voucher, 0 }}
-            exec "{installed}/keyspan-enter", "on-node", "{node.run_dir}", 1 << 23, 65534, 0, 1 << 14, $voucher,
+            exec "{installed}/keyspan-enter", "on-node", "{node.run_dir}", 1 << 23, 65534, 0, 1 << 14, $voucher, 0, 0,
                 "/bin/grep", "grep", "^Cap[PEA]", "/proc/self/status";"""
         done = run_checked(["setpriv", "--reuid=65534", f"--groups={NOBODY['group']}", "--inh-caps=+ipc_lock", "perl", "-e", script])
         assert done.stdout.split()[1::2] == ["0" * 16] * 3 and "loses its ambient" in done.stderr
+
+    def test_ambient_capabilities_that_cannot_be_kept_do_not_stop_the_run(self, node, installed):
+        caller = ["setpriv", "--reuid=65534", f"--groups={NOBODY['group']}", "--inh-caps=+ipc_lock", "--ambient-caps=+ipc_lock", "--securebits=+keep_caps_locked"]
+        done = run_checked([*caller, installed / "keyspan", "run", "--run-dir", node.run_dir, "--", "grep", "^Cap[PEA]", "/proc/self/status"])
+        assert done.stdout.split()[1::2] == ["0" * 16] * 3 and "keep_caps_locked" in done.stderr
+
+    @pytest.mark.parametrize("death_signal", ["KILL", "TERM"])
+    def test_the_signal_for_a_launchers_death_is_kept(self, node, installed, death_signal):
+        run = ["setpriv", f"--pdeathsig={death_signal}", installed / "keyspan", "run", "--run-dir", node.run_dir, "--", "sh", "-c", "echo ready; exec sleep 600"]
+        with subprocess.Popen(["sh", "-c", '"$@" & wait', "sh", *run], **NOBODY, **PIPES) as launcher:
+            assert read_line(launcher.stdout) == "ready"
+            launcher.kill()
+            assert select.select([launcher.stdout], [], [], PATIENCE)[0] and not launcher.stdout.read()
 
     def test_an_effective_user_that_cannot_be_proved_is_refused(self, node, installed):
         caller = ["setpriv", "--ruid=65534", "--euid=77", f"--groups={NOBODY['group']}"]

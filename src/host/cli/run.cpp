@@ -49,6 +49,9 @@ void exec_enter(std::string_view mode, const Target& target, const Words& comman
   rlimit stack{};
   getrlimit(RLIMIT_STACK, &stack);
   const uint64_t ambient = ambient_capabilities();
+  const pid_t parent = getppid();
+  int death_signal = 0;
+  prctl(PR_GET_PDEATHSIG, &death_signal);
   Words words{sibling_program("keyspan-enter"),
               std::string(mode),
               target.run_dir(),
@@ -56,7 +59,9 @@ void exec_enter(std::string_view mode, const Target& target, const Words& comman
               std::to_string(geteuid()),
               std::to_string(personality(0xffffffff)),
               std::to_string(ambient),
-              std::to_string(ambient != 0 ? start_voucher() : 0)};
+              std::to_string(ambient != 0 ? start_voucher() : 0),
+              std::to_string(parent),
+              std::to_string(death_signal)};
   words.insert(words.end(), command.begin(), command.end());
   Words variables;
   for (char** variable = environ; *variable != nullptr; ++variable) {

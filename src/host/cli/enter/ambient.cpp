@@ -53,8 +53,12 @@ uint64_t prove_ambient(uint64_t claimed, pid_t voucher) {
     kill(voucher, SIGKILL);
     waitpid(voucher, nullptr, __WALL);
   }
-  if ((claimed & ~proved) != 0)
-    fmt::print(stderr, "keyspan: the program loses its ambient capabilities; keeping them needs ptrace\n");
+  const bool locked = prctl(PR_SET_KEEPCAPS, 0) != 0;  // so that none would outlast giving up root
+  if (locked) proved = 0;
+  if ((claimed & ~proved) != 0) {
+    fmt::print(stderr, "keyspan: the program loses its ambient capabilities; keeping them needs {}\n",
+               locked ? "the secure bit keep_caps_locked off" : "ptrace");
+  }
   return claimed & proved;
 }
 

@@ -2,12 +2,13 @@
 
 // keyspan-enter: the privileged step of `keyspan run`, installed setuid root.
 //
-//     keyspan-enter MODE RUN_DIR STACK_LIMIT EFFECTIVE_UID PERSONALITY PROGRAM ARGV0 [ARGUMENT...]
+//     keyspan-enter MODE RUN_DIR STACK_LIMIT EFFECTIVE_UID PERSONALITY AMBIENT VOUCHER PARENT DEATH_SIGNAL
+//                   PROGRAM ARGV0 [ARGUMENT...]
 //
 // It trusts neither its arguments nor its environment, and gives up root before the program starts. A setuid
-// exec drops variables such as LD_LIBRARY_PATH, lowers the stack limit and changes the effective user and the
-// personality, so the caller puts kVariableShield in front of each variable and passes the others as
-// arguments.
+// exec drops variables such as LD_LIBRARY_PATH, lowers the stack limit, changes the effective user and the
+// personality, and clears ambient capabilities and the signal for a parent's death, so the caller puts
+// kVariableShield in front of each variable and passes the others as arguments.
 
 #include <csignal>
 #include <functional>

@@ -26,7 +26,9 @@ struct Request {
   uid_t effective_user;
   unsigned long persona;
   uint64_t ambient;
-  char** command;  // the file to run, then its argv
+  pid_t parent;
+  int death_signal;  // for the parent's death, or 0
+  char** command;    // the file to run, then its argv
 };
 
 // The caller's signal state, which the program inherits.
@@ -55,6 +57,13 @@ void give_up_root(const Request& request) {
   if (request.ambient != 0) os::must(prctl(PR_SET_KEEPCAPS, 1), "cannot keep ambient capabilities");
   os::must(setresuid(getuid(), request.effective_user, request.effective_user), "cannot give up privileges");
   if (request.ambient != 0) raise_ambient(request.ambient);
+}
+
+// Only after giving up root, which clears it. By then the caller may send this process any signal anyway.
+void restore_death_signal(const Request& request) {
+  if (request.death_signal == 0) return;
+  prctl(PR_SET_PDEATHSIG, request.death_signal);
+  if (getppid() != request.parent) kill(getpid(), request.death_signal);
 }
 
 void restore_environment() {
@@ -91,6 +100,7 @@ void restore_stack_limit(rlim_t soft) {
 [[noreturn]] void run_off_node(const Request& request) {
   warden::enter_empty_ipc_namespace();
   give_up_root(request);
+  restore_death_signal(request);
   restore_environment();
   execute(request);
 }
@@ -161,6 +171,7 @@ Admission admission_or_off_node(const Request& request) {
     become_program(request, admission, callers, supervisor, tracer.socket, gate);
   }
   give_up_root(request);
+  restore_death_signal(request);
   supervise(program, admission, tracer, witness, std::move(latch), request.command[0]);
 }
 
@@ -173,7 +184,7 @@ int main(int argc, char** argv) {
       keyspan::enter::block_all_signals();
       keyspan::enter::become_tracer();
     }
-    if (argc < 10) throw std::runtime_error("keyspan-enter is a part of `keyspan run`; use that instead");
+    if (argc < 12) throw std::runtime_error("keyspan-enter is a part of `keyspan run`; use that instead");
     keyspan::enter::enter(
         {.mode = argv[1],
          .run_dir = argv[2],
@@ -181,7 +192,9 @@ int main(int argc, char** argv) {
          .effective_user = static_cast<uid_t>(strtoul(argv[4], nullptr, 10)),
          .persona = strtoul(argv[5], nullptr, 10),
          .ambient = keyspan::enter::prove_ambient(strtoull(argv[6], nullptr, 10), atoi(argv[7])),
-         .command = argv + 8});
+         .parent = atoi(argv[8]),
+         .death_signal = atoi(argv[9]),
+         .command = argv + 10});
   } catch (const std::exception& error) {
     fmt::print(stderr, "keyspan: {}\n", error.what());
     return keyspan::enter::kExitKeyspanFailed;
