@@ -549,6 +549,26 @@ TEST_P(Council, FormerVotersAreForcedIntoOneCouncil) {
   EXPECT_EQ(cluster.expulsions(), expulsions);
 }
 
+// The cut-off leader's log ends in a change that was never committed, and the members have another.
+TEST_P(Council, AForcedCouncilPrefersTheMembersMapToItsOwnOfTheSameVersion) {
+  TestCluster& cluster = boot({.nodes = 6});
+  const int leader = cluster.leader();
+  const ClusterMap& map = cluster.agent(3).map();
+  const MapVersion version = map.version;
+  cluster.copy_time = 10s;
+  cluster.isolate({leader});
+  ASSERT_TRUE(cluster.run_until([&] { return map.version > version; }));
+  for (const int other : {1, 2}) cluster.crash((leader + other) % 3);
+  const ClusterMap before = map;
+  cluster.heal();
+  cluster.run(1s);
+  cluster.agent(leader).participant->force_recovery();
+  for (const Time end = cluster.now + 10s; map.version == before.version && cluster.now < end;)
+    cluster.run(100us);
+  EXPECT_GT(map.version, before.version);
+  EXPECT_TRUE(map.shards == before.shards);
+}
+
 TEST_P(Council, AFewMembersThatAreCutOffCannotBeForcedToFormACouncil) {
   TestCluster& cluster = boot({.nodes = 8});
   cluster.isolate({6, 7});

@@ -104,8 +104,13 @@ std::optional<State> Recovery::resume(NodeId newest, bool waited) {
   const auto version_of = [&](const ClusterMap* map) {
     return map->cluster == survivor.hello->cluster ? map->version : 0;
   };
-  const ClusterMap& best = *std::ranges::max({&ledger_.map(), &std::as_const(offered_)}, {}, version_of);
-  if (survivor.hello->version > version_of(&best)) {
+  // After a forced election the log's last change may be one that was never committed. Members may then have
+  // another map of that version, and theirs is the true one.
+  const bool doubts_log = ledger_.state().recovery == Mandate::Forced && version_of(&ledger_.map()) > 0;
+  const bool takes_offer = version_of(&offered_) + (doubts_log ? 1 : 0) > version_of(&ledger_.map());
+  const ClusterMap& best = takes_offer ? offered_ : ledger_.map();
+  const MapVersion sure = version_of(&best) - (doubts_log && !takes_offer ? 1 : 0);
+  if (survivor.hello->version > sure) {
     if (context_.now() >= ask_at_) {
       context_.post.send(survivor.address, roster_.answer(Answer::Kind::SendMap, newest));
       ask_at_ = context_.now() + kAskAgain;
@@ -120,14 +125,14 @@ std::optional<State> Recovery::resume(NodeId newest, bool waited) {
     ++leased;
     if (!is_accounted_for(member, node)) missing.push_back(member.name);
   }
-  if (!missing.empty() && !waited && &best == &offered_) return std::nullopt;
+  if (!missing.empty() && !waited && takes_offer) return std::nullopt;
   if (2 * missing.size() > leased && !is_forced()) {
     wait_for(std::move(missing), waited);
     return std::nullopt;
   }
-  if (&best == &offered_) KS_PROBE("council: resumed from a survivor's map");
+  if (takes_offer) KS_PROBE("council: resumed from a survivor's map");
   spdlog::info("council: the cluster lives on, and resumes from map version {}", best.version);
-  State state{.map = best, .resumed_from = best.version, .departed = ledger_.state().departed};
+  State state{.map = best, .resumed_from = sure, .departed = ledger_.state().departed};
   state.map.version = state.resumed_at =
       (std::max(best.version, ledger_.map().version) / kVersionJump + 1) * kVersionJump;
   return state;
