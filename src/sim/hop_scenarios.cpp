@@ -131,8 +131,8 @@ void lone_locker_takes_two_round_trips(Simulation& sim) {
   });
 }
 
-// Arrivals reach the master in 3 hops, and its post wakes them in 3. Those that come to the gate after
-// it has opened are summoned, which takes 2.
+// Arrivals reach the master in 5 hops, with their summonses, and its post wakes them in 3. Those that come to
+// the gate after it has opened are summoned, which takes 2.
 void barrier_draws_the_head_to_its_master(Simulation& sim) {
   constexpr int kOthers = 47;
   Course s(sim);
@@ -148,7 +148,7 @@ void barrier_draws_the_head_to_its_master(Simulation& sim) {
     }));
   }
   int round = 0;
-  s.expect_settled_hops(8, [&] {
+  s.expect_settled_hops(10, [&] {
     s.call(master, operate(set, op(2, -kOthers)));
     s.call(master, operate(set, op(round++ % 2, kOthers)));
   });
@@ -156,18 +156,19 @@ void barrier_draws_the_head_to_its_master(Simulation& sim) {
 }
 
 // Waker to head, head to sleeper, sleeper to the whole chain, and back. A lock needs no claim first.
+// A waker that never sleeps itself is summoned every other time.
 void hand_over_takes_four_hops(Simulation& sim) {
   const auto copies = static_cast<uint8_t>(sim.random().one_of({2, 3}));
   Course s(sim, 64, copies);
   Process &waker = s.spawn(8), &sleeper = s.spawn(9);
   const int32_t queue = s.make_away_from({&waker, &sleeper}, sysv::Kind::Queue);
   const int32_t set = s.make_away_from({&waker, &sleeper}, sysv::Kind::Set);
-  const auto hops = [&](const sysv::Request& wait, const sysv::Request& wake, int rounds = 3) {
-    int64_t count = 0;
+  const auto hops = [&](const sysv::Request& wait, const sysv::Request& wake, int rounds = 4) {
+    int64_t count = INT64_MAX;
     for (int round = 0; round < rounds; ++round) {  // the first ones open paths
       const Stage::Answer woken = s.begin_to_sleep(sleeper, wait);
       const Stage::Answer woke = s.begin(waker, wake);
-      count = s.hops_of([&] { s.expect(s.finish(woken).value >= 0); });
+      count = std::min(count, s.hops_of([&] { s.expect(s.finish(woken).value >= 0); }));
       s.finish(woke);
     }
     return count;

@@ -229,7 +229,7 @@ void stencil_step_waits_for_one_page(Simulation& sim) {
            plan.work / 1us);
   for (int rank = 0; rank < plan.ranks; ++rank)
     s.start_timed(s.join(2 + rank % 8), [&, rank](Process& self) { return step(s, self, plan, rank); });
-  s.expect_hops(22, plan.work);
+  s.expect_hops(24, plan.work);
 }
 
 Task write_columns(Job& s, Process& process, PageIndex stride, uint64_t& waits) {

@@ -33,12 +33,16 @@ def semctl(id, command, number=0, value=0):
     return outcome(libc.semctl(id, number, command, value))
 
 
-def msgsnd(id):
-    return outcome(libc.msgsnd(id, struct.pack("q4s", 1, b"text"), 4, 0))
+def msgsnd(id, type=1, size=4):
+    return outcome(libc.msgsnd(id, struct.pack("q", type) + bytes(size), size, 0))
 
 
-def msgrcv(id, flags=0):
-    return outcome(libc.msgrcv(id, ctypes.create_string_buffer(16), 8, ctypes.c_long(0), flags))
+def msgrcv(id, flags=0, type=0):
+    return outcome(libc.msgrcv(id, ctypes.create_string_buffer(8200), 8192, ctypes.c_long(type), flags))
+
+
+def queued(id):
+    return field(libc.msgctl, id, STAT, 80)
 
 
 def shmat(id):

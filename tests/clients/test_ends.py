@@ -109,13 +109,13 @@ class World:
         self.puppets.append(Puppet(self.machines, node, self.folder))
         return self.puppets[-1]
 
-    def make(self, call):
+    def make(self, call, apart=(VICTIM,)):
         """An object of which the victim's node holds no copy, or everyone would wait for that node."""
         while True:
             key = next(KEYS)
             id = self.observer(call.format(key=key))
             objects = self.machines.ask_agent(OBSERVER, "objects")["objects"] if self.is_cluster else []
-            if all(f"node{VICTIM}" not in found["chain"] for found in objects if found["key"] == key):
+            if all(f"node{n}" not in found["chain"] for n in apart for found in objects if found["key"] == key):
                 return id
 
     def set(self, *values):
@@ -136,6 +136,16 @@ class World:
         if self.is_cluster:
             found = lambda: self.machines.ask_agent(OBSERVER, "objects")["objects"]  # noqa: E731
             eventually(lambda: any(s["pid"] == sleeper.pid for object in found() for s in object.get("sleepers", [])))
+
+    @contextlib.contextmanager
+    def overtaking(self, call):
+        """The victim dies with this call on its way, and the body runs before that call arrives."""
+        with self.slow(seconds=0.2):
+            self.victim.begin(call)
+            self.victim.await_call()
+            time.sleep(0.02)
+            self.victim.kill()
+            yield
 
     @contextlib.contextmanager
     def slow(self, seconds=0.1, fault=("cut", VICTIM), cure=("heal",)):
@@ -493,17 +503,69 @@ def test_a_take_on_its_way_takes_no_later_post_if_its_handler_does_not_return(wo
     assert world.observer(left) == 0
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: late-control")
 @pytest.mark.parametrize("machines", ["cluster"], indirect=True)
 def test_a_removal_on_its_way_removes_nothing_after_its_threads_end(world):
     id = world.set(0)
-    with world.slow(seconds=0.2):
-        world.victim.begin(f"semctl({id}, RMID)")
-        world.victim.await_call()
-        time.sleep(0.02)
-        world.victim.kill()
+    with world.overtaking(f"semctl({id}, RMID)"):
         seen = world.observer(f"semctl({id}, GETVAL)")
     assert world.spawn(VICTIM)(f"semctl({id}, GETVAL)") == seen
+
+
+@pytest.mark.parametrize("machines", ["cluster"], indirect=True)
+def test_a_post_on_its_way_sets_no_pid_after_a_later_one(world):
+    id = world.set(0)
+    assert world.victim(f"semop({id}, (0, 1, 0))") == 0
+    with world.overtaking(f"semop({id}, (0, 1, 0))"):
+        assert world.observer(f"semop({id}, (0, 1, 0))") == 0
+    assert world.spawn(VICTIM)(f"semctl({id}, GETPID)") == world.observer.pid
+
+
+@pytest.mark.parametrize("value, change, wait", [(0, 1, -1), (1, -1, 0)])
+@pytest.mark.parametrize("machines", ["cluster"], indirect=True)
+def test_a_semop_on_its_way_that_undo_reverses_serves_no_later_sleeper(world, value, change, wait):
+    id = world.set(0)
+    assert world.victim(f"semctl({id}, SETVAL, 0, {value})") == 0
+    with world.overtaking(f"semop({id}, (0, {change}, UNDO))"):
+        assert world.observer(f"semop({id}, (0, {wait}, 0), seconds=0.7)") == "EAGAIN"
+
+
+@pytest.mark.parametrize("machines", ["cluster"], indirect=True)
+def test_a_post_on_its_way_follows_no_zero_that_a_sleeper_saw(world):
+    id, sleeper = world.set(0, 0), world.spawn(1)
+    assert world.victim(f"semctl({id}, SETVAL, 0, 0)") == 0
+    sleeper.begin(f"semop({id}, (0, 0, 0), (1, -1, 0))")
+    world.settle(sleeper)
+    with world.overtaking(f"semop({id}, (0, 1, 0))"):
+        assert world.observer(f"semop({id}, (1, 1, 0))") == 0
+        assert sleeper.result() == 0
+    assert world.spawn(VICTIM)(f"semctl({id}, GETVAL)") == 0
+
+
+@pytest.mark.parametrize("machines", ["long lease"], indirect=True)
+def test_a_send_on_its_way_gets_no_later_room_while_another_senders_node_is_paused(world):
+    id, blocked = world.make("libc.msgget({key}, 0o1600)", apart=(VICTIM, 1)), world.spawn(1)
+    fill = f"msgsnd({id}, size=8192)"
+    assert world.observer(f"{fill}, {fill}") == (0, 0)
+    blocked.begin(f"msgsnd({id}, type=2)")
+    world.settle(blocked)
+    world.machines.drill("pause", 1)
+    try:
+        assert world.observer(f"msgrcv({id}), queued({id})") == (8192, 1)
+        assert world.victim(fill) == 0
+        with world.overtaking(f"msgsnd({id}, type=3)"):
+            assert world.observer(f"msgrcv({id})") == 8192
+        assert world.spawn(VICTIM)(f"msgrcv({id}, NOWAIT, type=3)") == "ENOMSG"
+    finally:
+        world.machines.drill("resume", 1)
+
+
+def test_a_receiver_that_was_passed_over_takes_the_lowest_type(world):
+    id = world.make("libc.msgget({key}, 0o1600)")
+    world.victim.begin(f"msgrcv({id}, type=-3)")
+    world.settle(world.victim)
+    with world.slow(seconds=1):
+        _, _, queued = world.observer(f"msgsnd({id}, type=2, size=2), msgsnd({id}, type=1, size=1), queued({id})")
+    assert world.victim.result() == (1 if queued == 2 else 2)
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="known issue: two-ends-order")

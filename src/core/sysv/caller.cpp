@@ -292,7 +292,7 @@ void Caller::on_summons(CallId call, const OfferId& summons) {
 // A home trusts that a call's thread lived when the call left its node.
 void Caller::check_after_wait(const Invoke& invoke) {
   const Pending& pending = calls_.at(invoke.id);
-  if (releases(invoke.request) && !pending.withdrawn && !pending.waiter->can_claim(invoke.id))
+  if (needs_live_thread(invoke) && !pending.withdrawn && !pending.waiter->can_claim(invoke.id))
     withdraw(invoke.id);
 }
 

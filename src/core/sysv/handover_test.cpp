@@ -93,6 +93,7 @@ TEST_F(Handover, RemovalLetsTheLiveReceiverHaveTheMessage) {
   Thread& stopped = receive(1);
   Thread& live = receive(2);
   Thread& last = receive(3);
+  c.call(0, resize_queue(queue, 100));  // its summons spares the removal one
   stopped.running = false;
   c.node(1).silent = true;
   send("a");

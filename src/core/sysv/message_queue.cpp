@@ -31,6 +31,14 @@ int64_t highest_type(const Receive& receive) {
   return receive.type < 0 && receive.type != INT64_MIN ? -receive.type : INT64_MAX;
 }
 
+Load load_of(const RollCall& line, const StepContext& context) {
+  Load load;
+  line.visit_calls(context, [&](const Call& call) {
+    if (is_send(call)) load = load + Load::of(send_of(call).text);
+  });
+  return load;
+}
+
 Bytes with_type(int64_t type, Bytes text) {
   Bytes data = bytes_of(type);
   data.Append(std::move(text));
@@ -57,14 +65,15 @@ bool MessageQueue::awaits_room(const Call& call) const {
 
 // A receive that waits for the oldest message of its types gets the same one, whatever is sent late.
 Bearing MessageQueue::bearing_of(const Call& call, const StepContext& context) const {
+  if (!permits(header, call.subject.credentials, is_send(call) ? kWrite : kRead)) return Bearing::Look;
   if (const auto* receive = std::get_if<Receive>(&call.request)) {
     const bool waits = (receive->flags & IPC_NOWAIT) == 0 && call.interrupted == 0;
     if (!waits || receive->type < 0) return Bearing::Look;
-    return fits(held_ + Load{1, context.limits.msgmax}) ? Bearing::None : Bearing::Vacate;
+    return fits(held_ + Load{1, context.limits.msgmax}) ? Bearing::Pass : Bearing::Vacate;
   }
-  if (!is_send(call)) return Bearing::Look;
-  if (fits(held_ + Load::of(send_of(call).text))) return Bearing::Change;
-  return impatience(call) == 0 ? Bearing::None : Bearing::Look;
+  const Load after = held_ + Load::of(send_of(call).text);
+  if (!fits(after)) return impatience(call) == 0 ? Bearing::Pass : Bearing::Look;
+  return fits(after - offered_ + (ever_offered_ - call.ever_offered)) ? Bearing::Add : Bearing::Fill;
 }
 
 void MessageQueue::run(Call call, const StepContext& context) {
@@ -132,9 +141,14 @@ void MessageQueue::send(Call call, const StepContext& context) {
     return context.reply(call, 0);
   }
   if (const int error = impatience(call)) return context.reply(call, -int64_t{error});
+  block(std::move(call), context);
+}
+
+void MessageQueue::block(Call call, const StepContext& context) {
+  const size_t size = send_of(call).text.size();
   const Ticket sender = add_sleeper(std::move(call), context);
   senders_.insert(sender);
-  sender_sizes_.emplace(load.bytes, sender);
+  sender_sizes_.emplace(size, sender);
 }
 
 // The thread may have died since it called, and the message may have been sent since then. So even one that
@@ -238,7 +252,7 @@ void MessageQueue::match(Ticket receiver, const StepContext& context) {
   Sleeper& waiting = sleeper(receiver);
   if (!waiting.has_offer() && !available(waiting, context)) return;
   const Receive& receive = receive_of(waiting.call);
-  const std::optional<Ticket> message = free_.select(receive, receiver);
+  const std::optional<Ticket> message = free_.select(receive, std::max(receiver, last_return_));
   if (message || (receive.flags & IPC_NOWAIT) != 0) {
     deliver(receiver, message, context);
   } else {
@@ -261,6 +275,7 @@ bool MessageQueue::deliver(Ticket receiver, std::optional<Ticket> message, const
     if (delivery.error == 0) {
       free_.erase(offered.type, *message);
       offered_ = offered_ + Load::of(offered.text);
+      ever_offered_ = ever_offered_ + Load::of(offered.text);
     }
   }
   step_out(receiver);
@@ -296,6 +311,11 @@ void MessageQueue::commit(const StepContext& context) {
 
 // ---- Senders ----
 
+bool MessageQueue::would_lose_room(const Call& send, const RollCall& line, const StepContext& context) const {
+  return impatience(send) == 0 && (send.woken || context.step.admits(header.cuid)) &&
+         !fits(held_ - offered_ + load_of(line, context) + Load::of(send_of(send).text));
+}
+
 // Offered messages count as gone, so that the senders' summonses overlap the receivers' claims.
 std::vector<Call> MessageQueue::wake_senders(const RollCall& line, const StepContext& context) {
   std::vector<Call> woken;
@@ -304,9 +324,7 @@ std::vector<Call> MessageQueue::wake_senders(const RollCall& line, const StepCon
     return !senders_.empty() && fits(expected + Load{1, sender_sizes_.begin()->first});
   };
   if (!has_room()) return woken;
-  line.visit_calls(context, [&](const Call& call) {
-    if (is_send(call)) expected = expected + Load::of(send_of(call).text);
-  });
+  expected = expected + load_of(line, context);
   for (auto at = senders_.begin(); at != senders_.end() && has_room();) {
     const Ticket sender = *at;
     const Load load = Load::of(send_of(sleeper(sender).call).text);
@@ -314,6 +332,7 @@ std::vector<Call> MessageQueue::wake_senders(const RollCall& line, const StepCon
       expected = expected + load;
       woken.push_back(remove_sleeper(sender).call);
       woken.back().woken = true;
+      note_room(woken.back());
     }
     at = senders_.upper_bound(sender);
   }
@@ -348,7 +367,9 @@ void MessageQueue::on_lapse(const StepContext& context) {
   for (Ticket ticket : cancelled) end_if_interrupted(ticket, context);
 }
 
+// Calls have seen the messages that passed a receiver by, so it must seem to have called only now.
 void MessageQueue::on_return(const StepContext& context) {
+  last_return_ = next_ticket();
   Candidates candidates;
   for (const auto& [type, receiver] : receivers_) candidates.emplace(receiver, 0);
   serve(candidates, context);

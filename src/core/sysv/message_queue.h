@@ -32,11 +32,19 @@ class MessageQueue final : public WaitingRoom {
   // Whether the call may run though offers are open.
   bool commutes(const Call& call) const;
 
-  Bearing bearing_of(const Call& call, const StepContext& context) const;
+  Bearing bearing_of(const Call& call, const StepContext& context) const;  // of a send or a receive
+
+  // For a send that is being summoned. Its thread will have been seen after the room that is offered by now.
+  void note_room(Call& call) const { call.ever_offered = ever_offered_; }
+
   void run(Call call, const StepContext& context);
 
   // Whether it is a send that will fit once the open offers are claimed, but not before.
   bool awaits_room(const Call& call) const;
+
+  // Whether a send that fits now would have to block once those in line have run.
+  bool would_lose_room(const Call& send, const RollCall& line, const StepContext& context) const;
+  void block(Call call, const StepContext& context);
 
   // Removes the blocked senders for which there will be room, beside the sends that are in line.
   std::vector<Call> wake_senders(const RollCall& line, const StepContext& context);
@@ -48,8 +56,9 @@ class MessageQueue final : public WaitingRoom {
 
   Header header;
 
-  KS_FIELDS(static_cast<WaitingRoom&>(*this), header, capacity_, messages_.contents(), held_, offered_, free_,
-            in_doubt_, deliveries_, receivers_, reaches_, senders_, sender_sizes_, sent_, received_)
+  KS_FIELDS(static_cast<WaitingRoom&>(*this), header, capacity_, messages_.contents(), held_, offered_,
+            ever_offered_, free_, in_doubt_, deliveries_, receivers_, reaches_, senders_, sender_sizes_,
+            last_return_, sent_, received_)
 
  private:
   struct Message {
@@ -57,16 +66,6 @@ class MessageQueue final : public WaitingRoom {
     Bytes text;
 
     KS_FIELDS(type, text)
-  };
-
-  struct Load {
-    uint64_t messages = 0;
-    uint64_t bytes = 0;
-
-    static Load of(const Bytes& text) { return {1, text.size()}; }
-    Load operator+(const Load& other) const { return {messages + other.messages, bytes + other.bytes}; }
-    Load operator-(const Load& other) const { return {messages - other.messages, bytes - other.bytes}; }
-    KS_FIELDS(messages, bytes)
   };
 
   // An open offer to a receiver: of a message, of E2BIG for one, or of ENOMSG.
@@ -123,6 +122,7 @@ class MessageQueue final : public WaitingRoom {
   Piecemeal<absl::btree_map<Ticket, Message>> messages_;
   Load held_;           // all of messages_
   Load offered_;        // the part of it that is offered
+  Load ever_offered_;   // counts again after a lapse
   TypeIndex free_;      // messages that are not offered
   TypeIndex in_doubt_;  // deliveries, by their message's type
   std::deque<Delivery> deliveries_;
@@ -130,6 +130,7 @@ class MessageQueue final : public WaitingRoom {
   absl::btree_set<std::pair<int64_t, Ticket>> reaches_;    // those under 0, by the highest type they may take
   absl::btree_set<Ticket> senders_;
   absl::btree_set<std::pair<uint64_t, Ticket>> sender_sizes_;
+  Ticket last_return_ = 0;  // no receiver chooses as if it had come earlier
   Stamp sent_;
   Stamp received_;
 };

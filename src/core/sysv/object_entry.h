@@ -39,6 +39,13 @@ struct ObjectEntry {
     return false;
   }
 
+  Bearing bearing_of(const Call& call, const StepContext& context) const {
+    if (std::holds_alternative<Control>(call.request))
+      return needs_live_thread(call) ? Bearing::Change : Bearing::Look;
+    if constexpr (Object::kKind != Kind::Segment) return object.bearing_of(call, context);
+    return std::holds_alternative<Attach>(call.request) ? Bearing::Look : Bearing::None;
+  }
+
   bool awaits_room(const Call& call) const {
     if constexpr (Object::kKind == Kind::Queue) return object.awaits_room(call);
     return false;

@@ -67,6 +67,10 @@ class ObjectTable {
       present_at_[from] = std::max(present_at_[from], entry->roll_call.on_present(from, update));
       return call_roll(update.object, context);
     }
+    if constexpr (!kIsSegment) {
+      if (update.verb == Update::Verb::Claim)
+        present_at_[from] = std::max(present_at_[from], entry->object.arrival_before(from, update));
+    }
     if (ends && entry->roll_call.end_early(from, update, inquiry_, context)) {
       drain(*entry, context);
       return call_roll(update.object, context);
@@ -90,6 +94,7 @@ class ObjectTable {
       }
       if (update.verb == Update::Verb::Withdraw) {
         const Ticket arrived = inquiry_.stamp();
+        entry->roll_call.note(Bearing::Look, from, arrived);  // its EINTR shows that it was still blocked
         ask_after(*entry, entry->object.note_withdrawal(from, update.call, arrived), arrived, context);
       }
     }
@@ -157,7 +162,6 @@ class ObjectTable {
       inquiry_.expel(origin);
       present_at_.erase(origin);
     }
-    for_each([&](Entry& entry) { call_roll(entry.object.header.id, context); });
     resume(context);
     go_on(standstill_.set_standing(origin, standing), context);
   }
@@ -267,8 +271,11 @@ class ObjectTable {
   // Lets through what need not wait for a summons any longer. That may remove the object.
   void call_roll(int32_t id, const StepContext& context) {
     while (Entry* entry = find(id, false)) {
-      std::optional<RollCall::Place> next =
-          entry->roll_call.release([&](const Call& call) { return entry->awaits_room(call); }, context);
+      // Out of the line it would be overtaken, and summoned again.
+      const auto is_held_up = [&](const Call& call) {
+        return entry->awaits_room(call) || standstill_.would_hold(call);
+      };
+      std::optional<RollCall::Place> next = entry->roll_call.release(is_held_up, context);
       if (!next) return;
       if (auto* call = std::get_if<Call>(&next->held)) {
         admit(*entry, std::move(*call), context);
@@ -340,6 +347,7 @@ class ObjectTable {
       std::holds_alternative<Get>(waited.request) ? call(std::move(waited), context)
                                                   : readmit(std::move(waited), context);
     }
+    for_each([&](Entry& entry) { call_roll(entry.object.header.id, context); });
   }
 
   void resume(const StepContext& context) {
@@ -393,7 +401,7 @@ class ObjectTable {
         if (!object.commutes(undo) || postpone(entry, undo, context)) return;
         entry.order.note(undo.arrived, true);
         if (!object.semaphores().adjusted(undo).empty())
-          entry.roll_call.note(Bearing::Reset, undo.origin, undo.arrived);
+          entry.roll_call.note(Bearing::Change, undo.origin, undo.arrived);
         object.apply_one(undo, context);
         if (object.has_list(undo)) continue;
         --entry.undos_waiting;
@@ -411,7 +419,7 @@ class ObjectTable {
     if constexpr (Object::kKind == Kind::Queue) {
       if (entry.removed) return;
       for (Call& sender : entry.object.wake_senders(entry.roll_call, context))
-        entry.roll_call.summon(std::move(sender), inquiry_.stamp(), context);
+        entry.roll_call.summon(std::move(sender), Bearing::Fill, inquiry_.stamp(), context);
     }
   }
 
@@ -439,9 +447,20 @@ class ObjectTable {
 
   void run(Entry& entry, Call&& call, const StepContext& context) {
     if (standstill_.hold(call)) return;
-    Bearing bearing = Bearing::None;
-    if constexpr (!kIsSegment) bearing = entry.object.bearing_of(call, context);
-    if (entry.roll_call.hold_call(call, bearing, inquiry_.stamp(), context)) return;
+    const Bearing bearing = entry.bearing_of(call, context);
+    const Ticket stamp = inquiry_.stamp();
+    if constexpr (!kIsSegment) entry.object.note_arrival(stamp);
+    if constexpr (Object::kKind == Kind::Queue) {
+      if (const bool sends = bearing == Bearing::Add || bearing == Bearing::Fill;
+          sends && entry.roll_call.must_wait(call, bearing, context)) {
+        if (entry.object.would_lose_room(call, entry.roll_call, context)) {
+          entry.roll_call.note(Bearing::Pass, call.from, call.arrived);
+          return entry.object.block(std::move(call), context);
+        }
+        entry.object.note_room(call);
+      }
+    }
+    if (entry.roll_call.hold_call(call, bearing, stamp, context)) return;
     if (inquiry_.hold_call(entry.object, entry.order, call, context)) return;
     entry.roll_call.note(bearing, call.from, call.arrived);
     entry.order.note(call.arrived, !only_reads(call.request));
@@ -492,7 +511,8 @@ class ObjectTable {
   std::map<int32_t, Entry> entries_;  // by id
   Inquiry inquiry_;
   absl::btree_set<int32_t> postponed_;  // objects with an undo that waits for an answer
-  // The last summons that each node has answered. It sent its later calls after that, for live threads.
+  // The last summons or offer that each node has answered. It sent its later calls after that, for live
+  // threads.
   absl::btree_map<Origin, Ticket> present_at_;
   Standstill standstill_;
 };

@@ -35,6 +35,18 @@ TEST_P(PassedOver, AReceiverGetsItsMessage) {
   EXPECT_EQ(interrupt_after(Receive{queue, 0, 9, 0}, Send{queue, 1, Bytes("a"), 0}, EINTR).value(), 1);
 }
 
+TEST_P(PassedOver, AReceiverGetsTheLowestTypeThatIsQueuedWhenItReturns) {
+  const int32_t queue = make(c, Kind::Queue, 0);
+  const Thread& sleeper = c.call(1, Receive{queue, -3, 9, 0});
+  set_away(true);
+  for (const auto& [type, text] : {std::pair(2, "higher"), {1, "first"}, {1, "second"}})
+    c.call(0, Send{queue, type, Bytes(text), 0});
+  EXPECT_EQ(read_as<msqid_ds>(c.call(0, control(Kind::Queue, queue, IPC_STAT)).result->data).msg_qnum, 3);
+  set_away(false);
+  c.settle();
+  EXPECT_EQ(sleeper.text(), "first");
+}
+
 TEST_P(PassedOver, ATimedSemopGetsItsSemaphore) {
   const int32_t set = make(c, Kind::Set, 1);
   EXPECT_EQ(interrupt_after(Operate{set, {{0, -1, 0}}}, Operate{set, {{0, 1, 0}}}, EAGAIN).value(), 0);

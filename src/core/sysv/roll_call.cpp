@@ -24,30 +24,42 @@ bool RollCall::Marks::may_follow_end_of(const Call& call) const {
 }
 
 void RollCall::note(Bearing bearing, const Origin& from, Ticket arrived) {
-  if (bearing == Bearing::Look || bearing == Bearing::Reset) looks_.note(from, arrived);
-  // Receives pass the line, and would have its sends summoned for ever.
-  if (bearing >= Bearing::Post || (bearing == Bearing::Vacate && line_.empty())) changes_.note(from, arrived);
+  if (bearing >= Bearing::Pass) all_.note(from, arrived);
+  if (bearing == Bearing::Vacate) vacates_.note(from, arrived);
+  if (bearing >= Bearing::Sleep) lined_.note(from, arrived);
+  if (bearing >= Bearing::Look) shown_ = lined_;
+}
+
+bool RollCall::is_in_doubt(const Call& call, Bearing bearing) const {
+  if (bearing == Bearing::Change) return all_.may_follow_end_of(call);
+  return (bearing >= Bearing::Add && shown_.may_follow_end_of(call)) ||
+         (bearing == Bearing::Fill && vacates_.may_follow_end_of(call));
+}
+
+bool RollCall::is_behind(const Call& call, Bearing bearing, const StepContext& context) const {
+  if (bearing == Bearing::None) return false;
+  for (const Place& place : line_) {
+    if (place.stamp >= call.entered) break;
+    if (!place.stands_aside(context) && (bearing >= Bearing::Sleep || place.stops_all)) return true;
+  }
+  return false;
 }
 
 bool RollCall::hold_call(Call& call, Bearing bearing, Ticket stamp, const StepContext& context) {
-  if (bearing <= Bearing::Vacate) return false;
-  const auto first = front(context);
-  const bool is_behind = first != line_.end() && first->stamp < call.entered;
-  const bool is_in_doubt = (bearing >= Bearing::Post && looks_.may_follow_end_of(call)) ||
-                           (bearing >= Bearing::Change && (is_behind || changes_.may_follow_end_of(call)));
-  if (is_in_doubt) {
-    summon(std::move(call), stamp, context);
-  } else if (is_behind) {
+  const bool waits = must_wait(call, bearing, context);
+  if (waits && bearing >= Bearing::Add) {
+    summon(std::move(call), bearing, stamp, context);
+  } else if (waits) {
     line_.push_back({std::move(call), stamp, std::nullopt});
   }
-  return is_in_doubt || is_behind;
+  return waits;
 }
 
-void RollCall::summon(Call call, Ticket stamp, const StepContext& context) {
+void RollCall::summon(Call call, Bearing bearing, Ticket stamp, const StepContext& context) {
   KS_PROBE("sysv: a call's thread is summoned");
   const OfferId summons{context.step.map_version, stamp};
   context.step.notify_early(call.from, encode_notice({call.id, Summons{summons}}));
-  line_.push_back({std::move(call), stamp, summons});
+  line_.push_back({std::move(call), stamp, summons, bearing == Bearing::Change});
 }
 
 bool RollCall::hold_interrupt(const Origin& from, const Update& interrupt, Ticket stamp,
@@ -76,11 +88,11 @@ void RollCall::expel(const Origin& origin) {
   std::erase_if(line_, [&](const Place& place) { return place.from() == origin; });
 }
 
-std::optional<RollCall::Place> RollCall::release(absl::FunctionRef<bool(const Call&)> must_wait,
+std::optional<RollCall::Place> RollCall::release(absl::FunctionRef<bool(const Call&)> is_held_up,
                                                  const StepContext& context) {
   const auto first = front(context);
   if (first == line_.end() || first->summons) return std::nullopt;
-  if (const auto* call = std::get_if<Call>(&first->held); call != nullptr && must_wait(*call))
+  if (const auto* call = std::get_if<Call>(&first->held); call != nullptr && is_held_up(*call))
     return std::nullopt;
   Place released = std::move(*first);
   line_.erase(first);

@@ -9,20 +9,22 @@
 
 namespace keyspan::sysv {
 
-// What a call would do to its set or queue if it ran now.
+// What a call would do to its object if it ran now.
 enum class Bearing : uint8_t {
-  None,    // it goes to sleep or gets an offer, and shows nothing that an earlier change could alter
+  None,    // it only keeps a node's books
+  Pass,    // a receive or a blocked send, which does the same whatever is sent late
   Vacate,  // the same, but it makes room that a send may have lacked
+  Sleep,   // a semop that blocks
   Look,    // it shows the state, if only by failing
-  Post,    // it only adds to values, and so commutes with any Post or Change
-  Change,  // it takes units or adds a message
-  Reset,   // a Change that is a Look as well
+  Add,     // a send, or a post that gives each sleeper what it would have found had it come later
+  Fill,    // a send that may need the room of a Vacate
+  Change,  // any other change
 };
 
 // A call may reach its home after its thread has died or stopped, and after other calls that followed from
-// that. It must not take effect behind those. So a change runs only if its thread was seen alive since each
-// call that has run, and with which it does not commute, arrived. Otherwise it is summoned, and waits here
-// until its node says that the thread is present.
+// that. It must not take effect behind those. So a change runs only if its thread was seen alive since every
+// call that has run arrived. Otherwise it is summoned, and waits here until its node says that the thread is
+// present. Only an Add or a Fill may overlook any: those that pass, and those that have just gone to sleep.
 //
 // What arrives meanwhile stands in line behind it, and is summoned at once. So a call waits for one round
 // trip, however long the line. Nobody waits for a suspect.
@@ -32,22 +34,27 @@ class RollCall {
     std::variant<Call, Inquiry::HeldCommand> held;
     Ticket stamp = 0;
     std::optional<OfferId> summons;  // until it is answered
+    bool stops_all = false;          // nothing may pass it
 
     const Origin& from() const;
     bool stands_aside(const StepContext& context) const {
       return summons && context.suspects.contains(from());
     }
-    KS_FIELDS(held, stamp, summons)
+    KS_FIELDS(held, stamp, summons, stops_all)
   };
 
   // Something that arrived then is running.
   void note(Bearing bearing, const Origin& from, Ticket arrived);
 
+  bool must_wait(const Call& call, Bearing bearing, const StepContext& context) const {
+    return is_in_doubt(call, bearing) || is_behind(call, bearing, context);
+  }
+
   // These two are true if it must wait, and then take it. `stamp` is a new number from Inquiry::stamp.
   bool hold_call(Call& call, Bearing bearing, Ticket stamp, const StepContext& context);
   bool hold_interrupt(const Origin& from, const Update& interrupt, Ticket stamp, const StepContext& context);
 
-  void summon(Call call, Ticket stamp, const StepContext& context);
+  void summon(Call call, Bearing bearing, Ticket stamp, const StepContext& context);
 
   // Returns the stamp of the summons, or 0 if that is not open.
   Ticket on_present(const Origin& from, const Update& answer);
@@ -58,7 +65,7 @@ class RollCall {
   void expel(const Origin& origin);
 
   // Takes the first in line, if it need wait no longer.
-  std::optional<Place> release(absl::FunctionRef<bool(const Call&)> must_wait, const StepContext& context);
+  std::optional<Place> release(absl::FunctionRef<bool(const Call&)> is_held_up, const StepContext& context);
 
   // Those that the next call would stand behind.
   void visit_calls(const StepContext& context, absl::FunctionRef<void(const Call&)> visit) const;
@@ -66,10 +73,10 @@ class RollCall {
   // The object has been removed.
   void dismiss(const StepContext& context) const;
 
-  KS_FIELDS(line_, looks_, changes_)
+  KS_FIELDS(line_, all_, lined_, shown_, vacates_)
 
  private:
-  // The latest arrivals of one bearing that have run.
+  // The latest arrivals of some bearings that have run.
   struct Marks {
     Ticket last = 0;
     Origin by;
@@ -82,12 +89,16 @@ class RollCall {
 
   using Line = std::list<Place>;
 
+  bool is_in_doubt(const Call& call, Bearing bearing) const;
+  bool is_behind(const Call& call, Bearing bearing, const StepContext& context) const;
   Line::iterator find(const Origin& from, CallId call);
   Line::iterator front(const StepContext& context);
 
   Line line_;
-  Marks looks_;
-  Marks changes_;
+  Marks all_;
+  Marks lined_;  // those that cannot pass the line
+  Marks shown_;  // the same at the last that did not sleep, since that may have served or counted any sleeper
+  Marks vacates_;
 };
 
 }  // namespace keyspan::sysv

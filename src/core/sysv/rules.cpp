@@ -11,6 +11,7 @@
 
 #include "base/overloaded.h"
 #include "sysv/address.h"
+#include "sysv/named_semaphore.h"
 #include "sysv/semaphores.h"
 
 namespace keyspan::sysv {
@@ -159,6 +160,17 @@ bool releases(const Request& request) {
   if (control->command == IPC_RMID) return control->kind != Kind::Segment;
   return control->kind == Kind::Set &&
          (control->command == SETVAL || (control->command == SETALL && !control->input.empty()));
+}
+
+bool needs_live_thread(const Invoke& invoke) {
+  if (invoke.subject.tid == 0) return false;  // an agent's own
+  if (releases(invoke.request) || std::holds_alternative<Operate>(invoke.request)) return true;
+  const auto* control = std::get_if<Control>(&invoke.request);
+  if (control == nullptr) return false;
+  const int command = control->command;
+  return command == IPC_SET || command == IPC_RMID ||
+         (control->kind == Kind::Segment &&
+          (command == SHM_LOCK || command == SHM_UNLOCK || command == kUnlinkSemaphore));
 }
 
 bool only_reads(const Request& request) {

@@ -62,7 +62,7 @@ class SemaphoreSet final : public WaitingRoom {
   // Whether the call must wait for some node's word, apart from the offers in the logs.
   bool holds_up(const Call& call, const StepContext& context);
 
-  Bearing bearing_of(const Call& call, const StepContext& context) const;
+  Bearing bearing_of(const Call& call, const StepContext& context) const;  // of a semop
 
   // A semop, or a semctl that only sets have.
   void run(Call call, const StepContext& context);

@@ -133,23 +133,22 @@ int64_t SemaphoreSet::value_before(std::span<const SemOp> ops, size_t index) con
   return value;
 }
 
-// A take that succeeds beside a sleeper shows that no post has served that one.
+// Even a wait for zero sets the last pid. A sleeper that came after a late post's thread had ended would have
+// found what the undo left of that post, and what other sleepers or semaphores made of it.
 Bearing SemaphoreSet::bearing_of(const Call& call, const StepContext&) const {
-  if (const auto* control = std::get_if<Control>(&call.request))
-    return control->command != IPC_RMID && releases(call.request) ? Bearing::Reset : Bearing::Look;
-  if (refusal(call) != 0) return Bearing::None;
+  if (refusal(call) != 0) return Bearing::Look;
   const std::span<const SemOp> ops = ops_of(call);
-  Bearing bearing = Bearing::Post;
+  Bearing bearing = Bearing::Add;
   for (size_t index = 0; index < ops.size(); ++index) {
     const SemOp& op = ops[index];
     const int64_t before = value_before(ops, index);
-    if (blocks(op, before)) return may_wait(op, call) ? Bearing::None : Bearing::Look;
+    if (blocks(op, before)) return may_wait(op, call) ? Bearing::Sleep : Bearing::Look;
     if (before + op.change > kMaxSemaphoreValue) return Bearing::Look;
-    if (op.change > 0) continue;
-    bearing =
-        std::max(bearing, op.change == 0 || stakes_.contains(op.number) ? Bearing::Reset : Bearing::Change);
+    const int64_t undone = (op.flags & SEM_UNDO) != 0 ? before + op.change - semaphores_.value(op.number) : 0;
+    const bool lasts = semaphores_.adjustment({call.from, call.subject.undo}, op.number) >= undone;
+    if (op.change <= 0 || !lasts || !has_only_lone_takes(op.number)) bearing = Bearing::Change;
   }
-  return alters(ops) ? bearing : Bearing::Look;
+  return bearing;
 }
 
 SemaphoreSet::Reliance SemaphoreSet::reliance_of(const Call& call) const {

@@ -16,6 +16,8 @@ class Standstill {
   std::list<Call> on_survey(const Origin& from, const Survey& survey, const StepContext& context);
   std::list<Call> set_standing(const Origin& origin, Standing standing);
 
+  bool would_hold(const Call& call) const;
+
   // True if the call must wait, and then takes it.
   bool hold(Call& call);
 

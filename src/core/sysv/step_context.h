@@ -9,6 +9,17 @@
 
 namespace keyspan::sysv {
 
+// Of a message queue.
+struct Load {
+  uint64_t messages = 0;
+  uint64_t bytes = 0;
+
+  static Load of(const Bytes& text) { return {1, text.size()}; }
+  Load operator+(const Load& other) const { return {messages + other.messages, bytes + other.bytes}; }
+  Load operator-(const Load& other) const { return {messages - other.messages, bytes - other.bytes}; }
+  KS_FIELDS(messages, bytes)
+};
+
 // A call at its home.
 struct Call : Invoke {
   Origin from;
@@ -18,8 +29,10 @@ struct Call : Invoke {
   Ticket entered = 0;   // its first `arrived`
   Ticket alive_at = 0;  // its thread was seen after this arrival; see RollCall
   bool woken = false;   // a send that has slept
+  Load ever_offered;    // see MessageQueue::note_room
 
-  KS_FIELDS(static_cast<Invoke&>(*this), from, arrived, heard, hearings, entered, alive_at, woken)
+  KS_FIELDS(static_cast<Invoke&>(*this), from, arrived, heard, hearings, entered, alive_at, woken,
+            ever_offered)
 };
 
 // For a call that was still waiting to run when its object was removed.

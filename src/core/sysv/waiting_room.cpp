@@ -73,6 +73,11 @@ const WaitingRoom::Sleeper* WaitingRoom::find_sleeper(const Origin& from, CallId
   return found == tickets_.end() ? nullptr : &sleepers_.at(found->second);
 }
 
+Ticket WaitingRoom::arrival_before(const Origin& from, const Update& claim) const {
+  const Sleeper* claimant = find_sleeper(from, claim.call);
+  return claimant != nullptr && claimant->offer.id == claim.offer ? claimant->offered_after : 0;
+}
+
 void WaitingRoom::set_standing(const Origin& origin, Standing standing, const StepContext& context) {
   const std::vector<Ticket> affected = tickets_of(origin);
   if (affected.empty()) return;
@@ -158,6 +163,7 @@ Ticket WaitingRoom::add_sleeper(Call call, const StepContext& context) {
 void WaitingRoom::make_offer(Sleeper& sleeper, Firmness firmness, const StepContext& context) {
   const bool firm = firmness == Firmness::Firm;
   sleeper.stage = Stage::Offered;
+  sleeper.offered_after = last_arrival_;
   sleeper.offer = {
       {context.step.map_version, next_ticket()}, firm, sleeper.counted, firmness == Firmness::Assured};
   if (firm) return context.tell(sleeper.call.from, sleeper.call.id, sleeper.offer);

@@ -26,7 +26,11 @@ class WaitingRoom {
   void dismiss_sleepers(const StepContext& context) const;
   bool has_sleepers() const { return !sleepers_.empty(); }
 
-  KS_FIELDS(sleepers_, tickets_, leaving_, last_ticket_)
+  // Offers from now on follow this arrival. A claim gives back the one that its offer followed, or 0.
+  void note_arrival(Ticket arrived) { last_arrival_ = arrived; }
+  Ticket arrival_before(const Origin& from, const Update& claim) const;
+
+  KS_FIELDS(sleepers_, tickets_, leaving_, last_ticket_, last_arrival_)
 
  protected:
   // A paused sleeper's node is frozen. One that is gone has been withdrawn, or its node expelled.
@@ -43,9 +47,10 @@ class WaitingRoom {
     // By GETNCNT or GETZCNT. Until then no call can tell that it has begun, so it may be passed over while
     // its node is frozen or suspected. From then on it may not.
     bool counted = false;
+    Ticket offered_after = 0;  // an arrival
 
     bool has_offer() const { return stage == Stage::Offered || stage == Stage::Claimed; }
-    KS_FIELDS(call, since, stage, offer, counted)
+    KS_FIELDS(call, since, stage, offer, counted, offered_after)
   };
 
   ~WaitingRoom() = default;
@@ -101,6 +106,7 @@ class WaitingRoom {
   absl::btree_map<std::pair<Origin, CallId>, Ticket> tickets_;
   absl::btree_set<Ticket> leaving_;  // interrupted
   Ticket last_ticket_ = 0;
+  Ticket last_arrival_ = 0;
 };
 
 }  // namespace keyspan::sysv

@@ -1,5 +1,6 @@
 // What becomes of a call whose thread stops or dies, wherever the call is at that moment.
 
+#include "sysv/rules.h"
 #include "sysv/test_cluster.h"
 
 namespace keyspan::sysv {
@@ -147,6 +148,77 @@ TEST_F(LateCall, APostDoesNotFollowALaterTimeOut) {
   EXPECT_EQ(value(), 0);
 }
 
+TEST_F(LateCall, APostThatUndoReversesServesNoLaterSleeper) {
+  const Thread* sleeper = nullptr;
+  overtake(Operate{set, {{0, 1, SEM_UNDO}}}, [&] { sleeper = &semop(2, -1); });
+  EXPECT_FALSE(sleeper->result);
+}
+
+TEST_F(LateCall, APostThatAnEarlierOnesUndoReversesServesNoLaterSleeper) {
+  Thread& poster = semop(1, +1, SEM_UNDO);
+  semop(1, -1);
+  c.node(1).silent = true;
+  c.begin(poster, Operate{set, {{0, 1, 0}}});
+  c.vanish(poster);
+  const Thread& sleeper = semop(2, -1);
+  c.node(1).silent = false;
+  c.settle();
+  EXPECT_FALSE(sleeper.result);
+}
+
+TEST_F(LateCall, ATakeThatUndoReversesShowsNoLaterSleeperAZero) {
+  semop(1, +1);
+  const Thread* sleeper = nullptr;
+  overtake(Operate{set, {{0, -1, SEM_UNDO}}}, [&] { sleeper = &semop(2, 0); });
+  EXPECT_FALSE(sleeper->result);
+}
+
+TEST_F(LateCall, APostDoesNotFollowAZeroThatAServedSleeperSaw) {
+  set = make(c, Kind::Set, 2);
+  const Thread& sleeper = c.call(2, Operate{set, {{0, 0, 0}, {1, -1, 0}}});
+  overtake(Operate{set, {{0, 1, 0}}}, [&] { c.call(0, Operate{set, {{1, 1, 0}}}); });
+  EXPECT_EQ(sleeper.value(), 0);
+  EXPECT_EQ(value(), 0);
+}
+
+TEST_F(LateCall, APostDoesNotFollowALaterStopsError) {
+  Thread& sleeper = semop(2, -1);
+  overtake(Operate{set, {{0, 1, 0}}}, [&] {
+    sleeper.running = false;
+    c.node(2).caller.withdraw(sleeper.call);
+    c.settle();
+    EXPECT_FALSE(sleeper.result.value().restarts);
+  });
+  EXPECT_EQ(value(), 0);
+}
+
+TEST_F(LateCall, APostOrAWaitForZeroSetsNoPidAfterALaterCall) {
+  for (const int16_t change : {0, 1}) {
+    const Thread* later = nullptr;
+    overtake(Operate{set, {{0, change, 0}}}, [&] { later = &semop(0, change); });
+    EXPECT_EQ(c.call(0, control(Kind::Set, set, GETPID)).value(), later->subject.pid);
+  }
+}
+
+TEST_F(LateCall, ARemovalFollowsNoLaterUse) {
+  const int32_t segment = make(c, Kind::Segment, 1);
+  c.call(1, Send{queue, 1, Bytes("a"), 0});
+  for (const Request& use :
+       std::vector<Request>{Operate{set, {{0, -1, 0}}}, Receive{queue, 0, 9, 0}, Attach{segment},
+                            control(Kind::Segment, segment, IPC_STAT)}) {
+    const auto [kind, id] = target_of(use);
+    overtake(control(kind, id, IPC_RMID), [&] { c.call(0, use); });
+    const Thread& stat = c.call(0, control(kind, id, IPC_STAT));
+    ASSERT_EQ(stat.value(), 0);
+    EXPECT_TRUE(kind != Kind::Segment || read_as<shmid_ds>(stat.result->data).shm_perm.mode == 0600);
+  }
+}
+
+TEST_F(LateCall, ASettingFollowsNoLaterUse) {
+  overtake(resize_queue(queue, 1), [&] { c.call(0, Send{queue, 1, Bytes("long"), 0}); });
+  EXPECT_EQ(c.call(0, Send{queue, 1, Bytes("long"), IPC_NOWAIT}).value(), 0);
+}
+
 TEST_F(LateCall, ASendReachesNoQueueThatWasFoundEmptySince) {
   overtake(Send{queue, 1, Bytes("late"), 0}, [&] { EXPECT_EQ(receive_now(), -ENOMSG); });
   EXPECT_EQ(receive_now(), -ENOMSG);
@@ -163,6 +235,40 @@ TEST_F(LateCall, ASendGetsNoRoomThatWasMadeSince) {
   c.call(1, Send{queue, 1, Bytes("full"), 0});
   overtake(Send{queue, 1, Bytes("late"), 0},
            [&] { EXPECT_EQ(c.call(2, Receive{queue, 0, 9, 0}).value(), 4); });
+  EXPECT_EQ(receive_now(), -ENOMSG);
+}
+
+TEST_F(LateCall, ASendGetsNoRoomThatWasMadeBesideASuspectsSummons) {
+  c.call(0, resize_queue(queue, 8));
+  c.call(0, Send{queue, 1, Bytes("1"), 0});
+  c.begin(c.spawn(3), Send{queue, 1, Bytes("paused"), 0});
+  c.deliver();
+  c.node(3).silent = true;
+  c.set_standing(3, Standing::Suspected);
+  c.call(1, Send{queue, 2, Bytes("1234567"), 0});
+  overtake(Send{queue, 1, Bytes("late"), 0},
+           [&] { EXPECT_EQ(c.call(2, Receive{queue, 2, 9, 0}).value(), 7); });
+  EXPECT_EQ(receive_now(), 1);
+  EXPECT_EQ(receive_now(), -ENOMSG);
+}
+
+TEST_F(LateCall, ASendGetsNoRoomThatWasMadeSinceItsSummons) {
+  c.call(0, resize_queue(queue, 8));
+  c.call(0, Send{queue, 1, Bytes("full"), 0});
+  const auto answer_summons = [&](int node, const char* text) -> Thread& {
+    Thread& sender = c.spawn(node);
+    c.begin(sender, Send{queue, 1, Bytes(text), 0});
+    c.deliver();
+    c.deliver();
+    c.node(node).silent = true;
+    return sender;
+  };
+  answer_summons(3, "one");
+  c.vanish(answer_summons(1, "late"));
+  EXPECT_EQ(c.call(2, Receive{queue, 0, 9, 0}).value(), 4);
+  c.node(1).silent = c.node(3).silent = false;
+  c.settle();
+  EXPECT_EQ(receive_now(), 3);
   EXPECT_EQ(receive_now(), -ENOMSG);
 }
 
