@@ -15,7 +15,12 @@ or two system calls more for each `read`, and a static one a `readlink` in the t
 A second pass added `readv` and its kin, streams from `fdopen`, and descriptors that come across an exec. For the last, the shim lists
 its descriptors as each program starts, which costs four system calls and a `readlink` for each.
 
-Still stale: libc's own `stdin`, which reads where the shim cannot see; `sendfile` and `splice`; a static program's calls other than `read`;
+Still stale: libc's own `stdin`, which reads where the shim cannot see; a static program's calls other than `read`;
 and a `comm`, `cmdline` or `statm` that came over a socket. Only a file system that asks at each read would end them all.
+
+A dynamic program's `sendfile` and `splice` now give EINVAL, as Linux does for these files.
+
+We weighed a private memfd for each `open`, rewritten in place, which would keep offsets together. It would not mend `stdin`. Writing it counts against the program's
+`RLIMIT_FSIZE`, and fails after a change of user. So it was not built.
 
 Tests: those about open entries and descriptors in tests/clients/test_identities.py.

@@ -46,5 +46,8 @@ seemed to rule this out; but `fopen` can return a cookie stream for these two fi
   The conformance suite hung on it.
 
 ## What is left
-Not corrected: a reader outside `keyspan run`, one that uses `readv`, `fdopen` or an inline instruction, and a static reader
+Not corrected: a reader outside `keyspan run`, one that uses `fdopen` or an inline instruction, and a static reader
 that uses `pread` or has no System V calls of its own. A sleeper whose home is out of reach shows R, after up to 0.2 s.
+
+`readv` is now corrected too. For a reader outside Keyspan, no code of ours runs in the reader, so the caller itself would have to show R or D. The table above rules out
+each way to do that. That is `state-s-in-a-call`.

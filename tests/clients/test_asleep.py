@@ -44,7 +44,7 @@ def test_parent_and_child_may_be_linked_differently(machines, parent, child, cas
     assert machines.run(0, [CLIENTS / parent, case, 30, "read", CLIENTS / child]).stdout == "0\n"
 
 
-@pytest.mark.parametrize("reader", ["fscanf", "status", "pread", "bytes"])
+@pytest.mark.parametrize("reader", ["fscanf", "status", "pread", "readv", "bytes"])
 def test_each_way_to_read_the_state(machines, reader):
     assert machines.run(0, [CLIENTS / "watcher", "several", 30, reader]).stdout == "0\n"
 

@@ -126,6 +126,14 @@ except OSError as error:
             assert ask(reader) == str(errno.ESRCH)
 
 
+@pytest.mark.parametrize("home", [0, 1], ids=["same-node", "other-node"])
+@pytest.mark.parametrize("move", ["os.sendfile(1, file, None, 9)", "os.splice(file, 1, 9)"], ids=["sendfile", "splice"])
+def test_an_entry_cannot_be_spliced(cluster, move, home):
+    with cluster.start(home, NAMED, **PIPES) as watched:
+        script = f"import os; file = os.open('/proc/{watched.stdout.readline().strip()}/comm', os.O_RDONLY); {move}"
+        assert "Invalid argument" in cluster.run(0, ["/usr/bin/python3", "-c", script], check=False).stderr
+
+
 def test_a_listing_has_pid_1(cluster):
     assert "1" in cluster.run(0, ["ls", "/proc"]).stdout.split()
 

@@ -1,10 +1,12 @@
 """Silent differences from one machine. Each test states what Linux does, and is expected to fail."""
 
 import os
+import signal
 import subprocess
 
 import pytest
-from localcluster import BIN
+from localcluster import BIN, eventually
+from support import comes_true, program_of, state
 
 CLIENTS = BIN.parent / "tests/clients"
 
@@ -41,8 +43,30 @@ def test_a_first_inline_call_that_cannot_sleep_gives_no_eintr(cluster):
 
 
 @known("state-s-in-a-call")
-def test_whoever_sees_state_s_by_readv_finds_the_call_made(cluster):
-    assert cluster.run(0, [CLIENTS / "watcher", "several", 100, "readv"]).stdout == "0\n"
+def test_a_reader_outside_sees_no_state_s_during_calls_that_cannot_sleep(cluster):
+    script = '$| = 1; $set = semget 0, 1, 0600; print "\\n"; 1 while semctl $set, 0, 12, 0'  # GETVAL
+    with cluster.start(0, ["perl", "-e", script], stdout=subprocess.PIPE) as caller:
+        caller.stdout.readline()
+        pid = program_of(caller)
+        slept = comes_true(lambda: state(pid) == "S", 10)
+        os.kill(pid, signal.SIGKILL)
+    assert not slept
+
+
+@known("brief-stop-gives-no-eintr")
+def test_a_stop_from_outside_interrupts_a_threaded_programs_semop(cluster):
+    set = int(cluster.run(0, ["perl", "-e", "print semget 0, 1, 0600"]).stdout)
+    script = f"""import ctypes, struct, threading, time
+threading.Thread(target=time.sleep, args=[60], daemon=True).start()
+print(ctypes.CDLL(None).semop({set}, struct.pack("Hhh", 0, -1, 0), 1))"""
+    with cluster.start(0, ["/usr/bin/python3", "-c", script], stdout=subprocess.PIPE) as sleeper:
+        cluster.run(0, ["perl", "-e", f"1 until semctl({set}, 0, 14, 0) == 1"])  # GETNCNT
+        pid = program_of(sleeper)
+        os.kill(pid, signal.SIGSTOP)
+        eventually(lambda: state(pid) == "T", pause=0)
+        os.kill(pid, signal.SIGCONT)
+        cluster.run(0, ["perl", "-e", f"semop {set}, pack 's3', 0, 1, 0"])
+        assert sleeper.stdout.readline() == "-1\n"
 
 
 @known("robust-mutex-stays-held")

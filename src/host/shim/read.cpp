@@ -18,6 +18,8 @@ namespace {
 KS_NEXT(read, ssize_t(int, void*, size_t))
 KS_NEXT(pread, ssize_t(int, void*, size_t, off_t))
 
+KS_NEXT(sendfile, ssize_t(int, int, off_t*, size_t))
+KS_NEXT(splice, ssize_t(int, off_t*, int, off_t*, size_t, unsigned))
 KS_NEXT(fdopen, FILE*(int, const char*))
 
 __attribute__((constructor)) void start() { look_for_held_copies(); }
@@ -40,6 +42,17 @@ KS_TWINS(ssize_t, pread, pread64, int fd, void* buffer, size_t size, off_t offse
   const ssize_t count = next_pread.get()(fd, buffer, size, offset);
   if (count <= 0 || offset != 0) return count;
   return to_libc(review_read(fd, std::span(static_cast<char*>(buffer), size), count, Reading::AtStart));
+}
+
+// Linux refuses these two for a process's files, and programs then read.
+KS_TWINS(ssize_t, sendfile, sendfile64, int to, int from, off_t* offset, size_t size) {
+  return is_held_copy(from) ? to_libc(-EINVAL) : next_sendfile.get()(to, from, offset, size);
+}
+
+KS_REPLACE(ssize_t, splice, int from, off_t* from_offset, int to, off_t* to_offset, size_t size,
+           unsigned flags) {
+  return is_held_copy(from) ? to_libc(-EINVAL)
+                            : next_splice.get()(from, from_offset, to, to_offset, size, flags);
 }
 
 KS_REPLACE(FILE*, fdopen, int fd, const char* mode) {

@@ -48,13 +48,13 @@ constexpr cookie_io_functions_t kStateStream{
         },
     .close = [](void* cookie) { return close(descriptor_of(cookie)); }};
 
+}  // namespace
+
 void review_state(int descriptor, std::span<char> text) {
   if (text.size() == 1 && text[0] == 'S') return review_letter(descriptor, text[0]);
   const auto shown = ShownAsleep::find(text);
   if (shown && is_in_proc(descriptor) && is_running(shown->tid)) shown->show_running(text);
 }
-
-}  // namespace
 
 long review_read(int descriptor, std::span<char> buffer, long count, Reading reading) {
   count = renew_read(descriptor, buffer, count, reading);

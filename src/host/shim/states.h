@@ -15,6 +15,9 @@ namespace keyspan::shim {
 // -errno. It leaves errno alone.
 long review_read(int descriptor, std::span<char> buffer, long count, Reading reading);
 
+// The same for text from a descriptor that has been renewed already.
+void review_state(int descriptor, std::span<char> text);
+
 // fopen, for reading such a file. libc's own streams read where the shim cannot see.
 FILE* open_state_file(const char* path, const char* mode);
 

@@ -22,6 +22,7 @@
 #include "shim/own_area.h"
 #include "shim/own_memory.h"
 #include "shim/segment_door.h"
+#include "shim/states.h"
 
 namespace keyspan::shim {
 namespace {
@@ -216,7 +217,10 @@ std::optional<long> vectored_io(const programs::SystemCall& call) {
 }
 
 KS_EXPORT ssize_t readv(int fd, const iovec* parts, int count) {
-  return transfer(next_readv, SYS_readv, fd, parts, count);
+  const ssize_t total = transfer(next_readv, SYS_readv, fd, parts, count);
+  if (total > 0 && parts->iov_len > 0 && !is_shared(*parts))
+    review_state(fd, {static_cast<char*>(parts->iov_base), std::min<size_t>(parts->iov_len, total)});
+  return total;
 }
 
 KS_EXPORT ssize_t writev(int fd, const iovec* parts, int count) {
