@@ -96,13 +96,15 @@ def test_lost_pages_stay_listed_until_cleared_and_orphans_are_freed_once_detache
         eventually(lambda: report()["saved_pages"] == (pages - lost) // stride)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: force-council-does-nothing")
-def test_force_council_works_though_half_of_the_other_nodes_died_with_the_voters():
+def test_force_council_says_why_it_fails_and_then_works_though_half_of_the_other_nodes_died_with_the_voters():
     with LocalCluster(5) as cluster:
         cluster.drill("cut", 4)
         for node in (3, 0, 1, 2):
             cluster.drill("crash", node)
         cluster.drill("heal")
         eventually(lambda: cluster.ask_agent(4, "status")["frozen"])
-        cluster.keyspan("recover", "--node", 4, "force-council")
+        refused = cluster.keyspan("recover", "--node", 4, "force-council", check=False)
+        assert refused.returncode == 1 and "127.1.0.103" in refused.stderr and "--minority" in refused.stderr
+        assert cluster.ask_agent(4, "status")["frozen"]
+        cluster.keyspan("recover", "--node", 4, "force-council", "--minority")
         assert comes_true(lambda: not cluster.ask_agent(4, "status")["frozen"], 8)

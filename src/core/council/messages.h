@@ -185,9 +185,10 @@ struct SurvivingMap {
   KS_FIELDS(map)
 };
 
-// An operator's word that whoever does not answer is gone.
 struct Force {
-  KS_NO_FIELDS
+  Word word = Word::OfTheCouncil;
+
+  KS_FIELDS(word)
 };
 
 // From the leader to a party to a link dispute, over and over: count the members that you connect to.

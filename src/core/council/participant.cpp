@@ -77,7 +77,13 @@ class Participant::Impl {
     return status;
   }
 
-  void force_recovery() { forces_left_ = kForceRepeats; }
+  void force_recovery(bool even_in_a_minority) {
+    const bool is_voter =
+        has_voter(tenant_.voters(), context_.self.node) || context_.is_configured(context_.self.address);
+    word_ = even_in_a_minority || is_voter ? Word::OfAnyNode : Word::OfTheCouncil;
+    forces_left_ = kForceRepeats;
+  }
+
   void add_listed_address(const Address& address) {
     const auto place = std::ranges::find_if(context_.configured, &Address::is_nowhere);
     KS_CHECK(place != context_.configured.end());
@@ -90,7 +96,7 @@ class Participant::Impl {
   void route(const Address& from, Message message) {
     std::visit(Overloaded{
                    [&](const VoteRequest& request) {
-                     if (raft_.should_stand_instead(request)) force_election();
+                     if (raft_.should_stand_instead(request)) force_election(request.word);
                      raft_.receive(from, request);
                    },
                    [&](const VoteReply& reply) { raft_.receive(from, reply); },
@@ -117,7 +123,7 @@ class Participant::Impl {
                    [&](SurvivingMap& survivor) {
                      if (leader_) leader_->receive(std::move(survivor));
                    },
-                   [&](const Force&) { leader_ ? leader_->force() : force_election(); },
+                   [&](const Force& force) { leader_ ? leader_->force() : force_election(force.word); },
                    [&](const Sounding& sounding) { sounder_.receive(from, sounding, tenant_.map()); },
                    [&](const Knock& knock) { sounder_.receive(from, knock); },
                    [&](const Reach& reach) {
@@ -128,13 +134,12 @@ class Participant::Impl {
                message);
   }
 
-  void force_election() {
+  void force_election(Word word) {
     std::vector<Address> addresses;
     for (const auto& [node, member] : tenant_.map().members) {
       if (member.incarnation != kNoIncarnation) addresses.push_back(member.address);
     }
-    const bool has_lost_its_seat = !addresses.empty() && !has_voter(tenant_.voters(), context_.self.node);
-    raft_.force(std::move(addresses), has_lost_its_seat);
+    raft_.force(std::move(addresses), word);
   }
 
   // Each unsuspected member in turn.
@@ -221,7 +226,7 @@ class Participant::Impl {
     std::vector<Address> addresses = tenant_.council_addresses();
     addresses.push_back(context_.self.address);
     for (const Voter& voter : raft_.log().voters()) addresses.push_back(voter.address);
-    for (const Address& address : addresses) context_.post.send(address, Force{});
+    for (const Address& address : addresses) context_.post.send(address, Force{word_});
   }
 
   Context context_;
@@ -231,6 +236,7 @@ class Participant::Impl {
   Tenant tenant_;
   Sounder sounder_{context_};
   LeaseRelay lease_relay_;
+  Word word_ = Word::None;
   int forces_left_ = 0;
   Time force_at_ = kLongAgo;
   Time relay_at_ = kLongAgo;
@@ -268,7 +274,7 @@ void Participant::ask_for_head(ShardId shard, Epoch epoch, std::optional<ShardId
 
 void Participant::programs_gone(bool has_unsaved_pages) { impl_->tenant().programs_gone(has_unsaved_pages); }
 void Participant::note_shard_answer() { impl_->tenant().note_shard_answer(); }
-void Participant::force_recovery() { impl_->force_recovery(); }
+void Participant::force_recovery(bool even_in_a_minority) { impl_->force_recovery(even_in_a_minority); }
 
 void Participant::activate(ShardId shard, Epoch epoch) {
   impl_->tenant().request({.kind = Request::Kind::Activate, .shard = {shard, epoch}});

@@ -121,7 +121,10 @@ class Participant {
   void stop_asking_to_drain(NodeId node);
   void forget(NodeId node);  // its memory is gone for good: remove it once it is expelled
   void accept_loss();        // start the lost shards again, empty
-  void force_recovery();     // the voters and members that do not answer are gone: go on without them
+
+  // The voters and members that do not answer are gone: go on without them. A node that is no voter takes it
+  // that it is itself cut off if half of the unlisted members are silent, unless told `even_in_a_minority`.
+  void force_recovery(bool even_in_a_minority = false);
 
  private:
   class Impl;

@@ -591,6 +591,22 @@ TEST_P(Council, NorCanTheyIfOneOfThemWasOnceAVoter) {
   EXPECT_FALSE(cluster.agent(7).participant->status().leader);
 }
 
+TEST_P(Council, NorIfOneOfThemStandsInAsAVoter) {
+  TestCluster& cluster = boot({.nodes = 9});
+  cluster.crash(0);
+  ASSERT_TRUE(cluster.settles());
+  cluster.run(3s);
+  const int stand_in =
+      static_cast<int>(voter_addresses(cluster.agent(8)).rbegin()->ip - TestCluster::address(0).ip);
+  const int other = stand_in == 8 ? 7 : 8;
+  ASSERT_GT(stand_in, 2);
+  cluster.isolate({stand_in, other});
+  cluster.run(5s);
+  cluster.agent(other).participant->force_recovery();
+  cluster.run(10s);
+  EXPECT_FALSE(cluster.agent(stand_in).participant->status().leader);
+}
+
 TEST_P(Council, StopsTakeTurnsButThoseOfOneDomainGoTogether) {
   TestCluster& cluster = boot({.nodes = 9, .domains = 3});
   const ClusterMap& map = cluster.agent(0).map();

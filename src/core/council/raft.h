@@ -39,9 +39,9 @@ class Raft {
   // A member of a running cluster was heard: do not found a new one.
   void note_survivor();
   // For a few seconds, an election needs only the votes of those who answer. It asks all `members`, since any
-  // may once have been a voter. A node at no configured address needs most of them if it has no log or no
-  // seat.
-  void force(std::vector<Address> members, bool has_lost_its_seat);
+  // may once have been a voter. A node at no configured address needs most of them, unless the word is of any
+  // node.
+  void force(std::vector<Address> members, Word word);
   // The candidate has an operator's word and an older log, so the word should pass to this node.
   bool should_stand_instead(const VoteRequest& request) const;
 
@@ -86,7 +86,7 @@ class Raft {
   struct Election {
     uint64_t ballot = 0;
     bool trial = true;
-    bool forced = false;
+    Word word = Word::None;
     absl::btree_map<Address, std::optional<VoteReply>> replies;
   };
 
@@ -115,6 +115,8 @@ class Raft {
   std::optional<Mandate> mandate(bool time_is_up) const;
   std::string describe_obstacle() const;
   bool is_outsider() const { return log_.blank() && !context_.is_configured(context_.self.address); }
+  bool is_forced() const { return election_.word != Word::None; }
+  bool may_be_cut_off() const;
   bool logs_suffice() const;
   bool may_lead(const Position& candidate, bool forced) const;
   void take_office(Mandate mandate);
@@ -141,8 +143,8 @@ class Raft {
   Time other_leader_until_ = kLongAgo;
   Time survivor_until_ = kLongAgo;
   Time forced_until_ = kLongAgo;
-  std::vector<Address> members_;    // as of the last force()
-  bool has_lost_its_seat_ = false;  // likewise
+  std::vector<Address> members_;  // as of the last force()
+  Word word_ = Word::None;        // likewise
   Time aside_until_ = kLongAgo;
   Election election_;
   std::string obstacle_;

@@ -26,8 +26,8 @@ void Raft::note_other_leader() { other_leader_until_ = context_.now() + kOtherLe
 
 void Raft::note_survivor() { survivor_until_ = context_.now() + kSurvivorMemory; }
 
-void Raft::force(std::vector<Address> members, bool has_lost_its_seat) {
-  has_lost_its_seat_ = has_lost_its_seat && !context_.is_configured(context_.self.address);
+void Raft::force(std::vector<Address> members, Word word) {
+  word_ = context_.now() < forced_until_ ? std::max(word_, word) : word;
   forced_until_ = context_.now() + kForceWindow;
   members_ = std::move(members);
 }
@@ -70,8 +70,8 @@ void Raft::on_election_timeout() {
   role_ = Role::Follower;
   restart_election_timer();
   if (context_.now() < other_leader_until_) return;
-  election_.forced = context_.now() < forced_until_;
-  if (!is_outsider() || (election_.forced && !members_.empty())) canvass(true);
+  election_.word = context_.now() < forced_until_ ? word_ : Word::None;
+  if (!is_outsider() || (is_forced() && !members_.empty())) canvass(true);
 }
 
 void Raft::canvass(bool trial) {
@@ -86,15 +86,15 @@ void Raft::canvass(bool trial) {
   election_.replies.clear();
   for (const Voter& voter : log_.voters()) election_.replies[voter.address];
   for (const Address& address : context_.configured) election_.replies[address];
-  if (election_.forced) {
+  if (is_forced()) {
     for (const Address& address : members_) election_.replies[address];
   }
 
   const Position last = log_.position(log_.last());
-  const VoteRequest request{election_.ballot,   trial, election_.forced, term_ + (trial ? 1 : 0),
+  const VoteRequest request{election_.ballot,   trial, election_.word, term_ + (trial ? 1 : 0),
                             context_.self.node, last};
   election_.replies[context_.self.address] =
-      VoteReply{election_.ballot, term_, context_.self.node, may_lead(last, election_.forced), log_.blank()};
+      VoteReply{election_.ballot, term_, context_.self.node, may_lead(last, is_forced()), log_.blank()};
   for (const auto& [address, reply] : election_.replies) {
     if (!reply) context_.post.send(address, request);
   }
@@ -109,7 +109,7 @@ bool Raft::may_lead(const Position& candidate, bool forced) const {
 }
 
 bool Raft::should_stand_instead(const VoteRequest& request) const {
-  return request.forced && !may_lead(request.last, true);
+  return request.word != Word::None && !may_lead(request.last, true);
 }
 
 void Raft::receive(const Address& from, const VoteRequest& request) {
@@ -118,7 +118,7 @@ void Raft::receive(const Address& from, const VoteRequest& request) {
       role_ == Role::Leader || now < leader_heard_at_ + kLeaderLoyalty || now < other_leader_until_;
   const bool free_to_vote =
       request.term > term_ || (request.term == term_ && voted_for_ == request.candidate);
-  const bool granted = !led && free_to_vote && may_lead(request.last, request.forced);
+  const bool granted = !led && free_to_vote && may_lead(request.last, request.word != Word::None);
   if (granted && !request.trial) {
     follow(request.term);
     voted_for_ = request.candidate;
@@ -146,6 +146,16 @@ bool Raft::logs_suffice() const {
   return balance > 0;
 }
 
+// The listed machines are the ones that it is told are gone, so it counts only the others.
+bool Raft::may_be_cut_off() const {
+  if (election_.word != Word::OfTheCouncil || members_.empty() ||
+      context_.is_configured(context_.self.address))
+    return false;
+  const size_t granted = std::ranges::count_if(
+      election_.replies, [](const auto& each) { return each.second && each.second->granted; });
+  return 2 * granted <= election_.replies.size() - context_.configured.size();
+}
+
 std::optional<Mandate> Raft::mandate(bool time_is_up) const {
   size_t granted = 0;
   size_t refused = 0;
@@ -162,13 +172,9 @@ std::optional<Mandate> Raft::mandate(bool time_is_up) const {
     return Mandate::Majority;
 
   const bool unanimous = granted == election_.replies.size();
-  const bool nothing_lost = log_.blank() ? !election_.forced : logs_suffice();
+  const bool nothing_lost = log_.blank() ? !is_forced() : logs_suffice();
   if (unanimous && nothing_lost) return Mandate::Unanimous;
-  // An outsider may merely be cut off, and the listed machines are the ones that it is told are gone.
-  if ((is_outsider() || has_lost_its_seat_) &&
-      2 * granted <= election_.replies.size() - context_.configured.size())
-    return std::nullopt;
-  if (election_.forced && refused == 0 && (unanimous || time_is_up)) return Mandate::Forced;
+  if (is_forced() && !may_be_cut_off() && refused == 0 && (unanimous || time_is_up)) return Mandate::Forced;
   return std::nullopt;
 }
 

@@ -55,15 +55,22 @@ struct Snapshot {
   KS_FIELDS(at, voters, state)
 };
 
+// An operator's word that whoever does not answer is gone.
+enum class Word : uint8_t {
+  None,
+  OfTheCouncil,  // most of the other members must answer, or it may be this side that is cut off
+  OfAnyNode,
+};
+
 struct VoteRequest {
   uint64_t ballot = 0;
   bool trial = false;  // a pre-vote, which changes nothing
-  bool forced = false;
+  Word word = Word::None;
   Term term = 0;
   NodeId candidate = kNoNode;
   Position last;
 
-  KS_FIELDS(ballot, trial, forced, term, candidate, last)
+  KS_FIELDS(ballot, trial, word, term, candidate, last)
 };
 
 struct VoteReply {

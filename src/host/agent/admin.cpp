@@ -162,7 +162,7 @@ void administer(Agent& agent, const Json& request, const admin::Server::Reply& r
   } else if (command == "accept-loss") {
     council.accept_loss();
   } else if (command == "force-council") {
-    council.force_recovery();
+    council.force_recovery(request.value("minority", false));
   } else if (command != "status") {
     throw std::runtime_error("unknown command " + Json(command).dump());
   }

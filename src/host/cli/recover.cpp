@@ -2,15 +2,43 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "cli/commands.h"
 #include "cli/target.h"
 
 namespace keyspan::cli {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The word holds for 3 s on each node that it passes to.
+constexpr auto kElectionPatience = 8s;
+
+void force_council(const std::filesystem::path& agent, bool minority) {
+  Json status = ask_agent(agent, {{"command", "force-council"}, {"minority", minority}});
+  const auto deadline = std::chrono::steady_clock::now() + kElectionPatience;
+  for (; status.at("leader").is_null(); status = ask_agent(agent, {{"command", "status"}})) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw std::runtime_error(fmt::format(
+          "no council has formed: {}.{}", printable(status.at("waiting_for")),
+          minority
+              ? ""
+              : " This node may be the one that is cut off. If every node that does not answer is off, add "
+                "--minority"));
+    }
+    std::this_thread::sleep_for(100ms);
+  }
+  fmt::print("The council has a leader; see `keyspan status`.\n");
+}
+
+}  // namespace
 
 void add_recover(CLI::App& keyspan) {
   struct Options {
     Target target;
     std::string name;
+    bool minority = false;
   };
   auto options = std::make_shared<Options>();
   CLI::App* recover =
@@ -28,8 +56,12 @@ void add_recover(CLI::App& keyspan) {
       ->required();
   add_clear_pages(*recover, options->target);
   add("accept-loss", "Start lost shards again, empty: their keys become free");
-  add("force-council",
-      "Restart the council from the voters that answer. The others must be off, not cut off");
+  recover
+      ->add_subcommand("force-council",
+                       "Restart the council from the voters that answer. The others must be off, not cut off")
+      ->fallthrough()
+      ->callback([options] { force_council(options->target.run_dir(), options->minority); })
+      ->add_flag("--minority", options->minority, "Half or more of the other nodes are off too");
 }
 
 }  // namespace keyspan::cli
