@@ -1,6 +1,8 @@
 """Threads asleep on a futex in a segment."""
 
 import errno
+import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -124,3 +126,36 @@ def test_a_wake_does_not_wait_for_a_silent_node_to_be_expelled(tmp_path):
         cluster.drill("crash", 4)
         assert waker.ask("wake", 0, 2) == 1
         assert sleeper.answer() == 0
+
+
+CROWD = """import ctypes, sys, threading
+libc = ctypes.CDLL(None)
+libc.shmat.restype = ctypes.c_size_t
+words = libc.shmat(libc.shmget(77, 4096, 0o1600), None, 0)
+count = int(sys.argv[1])
+start, results = threading.Barrier(count + 1), []
+def call(index):
+    start.wait()
+    results.append(libc.syscall(202, ctypes.c_size_t(words + 4 * index), 1, 1))  # FUTEX_WAKE
+threads = [threading.Thread(target=call, args=[index]) for index in range(count)]
+for thread in threads:
+    thread.start()
+print("ready", flush=True)
+sys.stdin.readline()
+start.wait()
+for thread in threads:
+    thread.join()
+print(set(results))"""
+
+
+def test_a_burst_of_wakes_does_not_stall_a_node_with_many_threads():
+    """Node 2's threads never start, and so sleep outside the segment. Each wake must look at them all."""
+    with LocalCluster(3) as made:
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        idlers = made.start(2, [sys.executable, "-c", CROWD, 900], **pipes)
+        wakers = made.start(1, [sys.executable, "-c", CROWD, 500], **pipes)
+        assert idlers.stdout.readline() == wakers.stdout.readline() == "ready\n"
+        assert wakers.communicate("\n")[0] == "{0}\n"
+        made.run(2, ["ipcs"])
+        assert idlers.poll() is None
+        assert "frozen" not in (made.directory / "node2/log").read_text()

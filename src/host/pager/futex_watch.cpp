@@ -92,25 +92,23 @@ bool FutexWatch::is_watched(pages::SegmentId segment, uint64_t offset) const {
 }
 
 void FutexWatch::wake(const Wake& wake, std::function<void(int64_t)> done) {
-  const bool wanted = has_sleeper(wake);
-  if (!wanted || wake.count <= 0) return done(wanted ? 1 : 0);
+  if (!segments_.in_use(wake.segment)) return done(0);
+  if (wake.count <= 0) {
+    next_questions_.emplace(Place{wake.segment, wake.offset}, std::move(done));
+    return;
+  }
   const PageKey key{wake.segment, wake.offset / kPageSize};
   Page& page = pages_[key];
   page.wakes.emplace_back(wake, std::move(done));
   if (start_fetching(key.first, page)) fetch(key);
 }
 
-bool FutexWatch::has_sleeper(const Wake& wake) {
-  const Place place{wake.segment, wake.offset};
-  const auto is_there = [&](const auto& entry) { return entry.second.place == place; };
-  if (std::ranges::any_of(strays_, is_there)) return true;
-  residents_.refresh();
-  for (Space* space : segments_.users(wake.segment)) {
-    for (const pid_t thread : residents_.threads_in(space->id())) {
-      if (std::ranges::count(places_of(*space, thread, activity_of(*space, thread)), place) > 0) return true;
-    }
-  }
-  return false;
+void FutexWatch::report_sleeper(const Place& place) {
+  while (const auto question = questions_.extract(place)) question.mapped()(1);
+}
+
+void FutexWatch::report_none(Questions& questions) {
+  for (const auto& [place, done] : std::exchange(questions, {})) done(0);
 }
 
 // The words that a thread may be asleep on. A stray could have woken, and slept again at the same address.
@@ -167,12 +165,13 @@ void FutexWatch::sweep() {
 }
 
 bool FutexWatch::poll() {
-  if (!searching_ && next_search_ == kNever && fetches_.empty()) return false;
+  if (next_deadline() == kNever) return false;
   const Time now = wiring_.now();
   if (now < next_deadline()) return false;
   while (!fetches_.empty() && fetches_.begin()->first <= now)
     fetch(fetches_.extract(fetches_.begin()).mapped());
-  if (!searching_ && now >= next_search_) {
+  if (!searching_ && (now >= next_search_ || !next_questions_.empty())) {
+    questions_ = std::exchange(next_questions_, {});
     ++search_;
     searching_ = true;
     dropped_ = false;
@@ -185,7 +184,7 @@ bool FutexWatch::poll() {
 }
 
 Time FutexWatch::next_deadline() const {
-  if (searching_) return Time();
+  if (searching_ || !next_questions_.empty()) return Time();
   return std::min(next_search_, fetches_.empty() ? kNever : fetches_.begin()->first);
 }
 
@@ -213,6 +212,7 @@ void FutexWatch::examine(SpaceId id, pid_t thread) {
   const Activity activity = activity_of(*space, thread);
   for (const auto& [segment, offset] : places_of(*space, thread, activity)) {
     last_found_ = wiring_.now();
+    report_sleeper({segment, offset});
     const PageKey key{segment, offset / kPageSize};
     Page& page = pages_[key];
     const bool is_new = page.words.insert_or_assign({offset, activity.arguments[2]}, search_).second;
@@ -222,6 +222,8 @@ void FutexWatch::examine(SpaceId id, pid_t thread) {
 
 void FutexWatch::finish_search() {
   searching_ = false;
+  for (const auto& [thread, stray] : strays_) report_sleeper(stray.place);
+  report_none(questions_);
   for (auto it = pages_.begin(); it != pages_.end();) {
     absl::erase_if(it->second.words, [&](const auto& entry) { return entry.second != search_; });
     it = it->second.words.empty() && it->second.wakes.empty() ? pages_.erase(it) : std::next(it);
@@ -253,6 +255,8 @@ void FutexWatch::fetch(const PageKey& key) {
 
 void FutexWatch::end() {
   for (auto& [key, page] : pages_) give_up_wakes(page);
+  report_none(questions_);
+  report_none(next_questions_);
   pages_.clear();
   fetches_.clear();
   strays_.clear();

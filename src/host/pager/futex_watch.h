@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <map>
 #include <random>
 #include <vector>
 
@@ -41,6 +42,7 @@ class FutexWatch {
   void search_soon() { next_search_ = std::min(next_search_, earliest_search_); }
 
   // Another node's FUTEX_WAKE. `done` gets how many threads woke or, for a count of 0, whether any might.
+  // The next search answers all questions of that kind together.
   void wake(const Wake& wake, std::function<void(int64_t)> done);
 
   void sweep();
@@ -63,8 +65,9 @@ class FutexWatch {
   struct Place {
     pages::SegmentId segment = 0;
     uint64_t offset = 0;
-    bool operator==(const Place&) const = default;
+    auto operator<=>(const Place&) const = default;
   };
+  using Questions = std::multimap<Place, std::function<void(int64_t)>>;
 
   // A thread that sleeps on a word which is no longer at the address that it gave. It holds the segment.
   struct Stray {
@@ -80,7 +83,8 @@ class FutexWatch {
   void finish_search();
   bool start_fetching(pages::SegmentId segment, Page& page);
   void fetch(const PageKey& key);
-  bool has_sleeper(const Wake& wake);
+  void report_sleeper(const Place& place);
+  static void report_none(Questions& questions);
   static void give_up_wakes(Page& page);
 
   Wiring& wiring_;
@@ -96,6 +100,8 @@ class FutexWatch {
   bool searching_ = false;
   std::vector<SpaceId> spaces_left_;
   std::vector<std::pair<SpaceId, pid_t>> threads_left_;
+  Questions questions_;  // from before this search began
+  Questions next_questions_;
   Duration cost_{0};
   bool dropped_ = false;  // since this search began
   Time earliest_search_;
