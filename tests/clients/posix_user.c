@@ -8,6 +8,7 @@
 //   try-flock, try-lockf, try-fcntl   the same, without waiting
 //   spin                        takes a hand-made lock in the memory or the file
 //   range, detach, remove:KEY   locks and unlocks some of the file's bytes; shmdt; IPC_RMID
+//   alarm                       a handler interrupts whatever waits a second from now
 //   free:COUNT, key             leaves so many descriptors free; prints the key of a mapped segment
 //   system:LINE, popen:LINE     runs a command with an empty environment; LINE may have colons
 //   fork, user:UID, umask:MASK, pause   `fork` goes on in both processes; `pause` reads a line
@@ -16,6 +17,7 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <semaphore.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -65,6 +67,12 @@ static long map_file(void) {
 
 static long set_lock(short type, off_t length) {
   return fcntl(own_file, F_SETLKW, &(struct flock){.l_type = type, .l_len = length});
+}
+
+static void do_nothing(int signal) { (void)signal; }
+
+static long set_alarm(void) {
+  return sigaction(SIGALRM, &(struct sigaction){.sa_handler = do_nothing}, NULL) != 0 ? -1 : (long)alarm(1);
 }
 
 static long leave_free(long count) {
@@ -156,6 +164,7 @@ static long act(const char* action) {
   if (strcmp(action, "fork") == 0) return fork() < 0 ? -1 : 0;
   if (strcmp(action, "user") == 0) return setuid(number());
   if (strcmp(action, "umask") == 0) return umask(number()) & 0;
+  if (strcmp(action, "alarm") == 0) return set_alarm();
   if (strcmp(action, "pause") == 0) return getchar() == '\n' ? 0 : -1;
   abort();
 }

@@ -1,8 +1,10 @@
 """A signal that arrives while the shim or the tracer deals with a call acts as on Linux."""
 
+import fcntl
 import os
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -87,3 +89,20 @@ def test_a_signal_kills_a_program_that_waits_for_the_agent(patient_node, call, l
     finally:
         patient_node.drill("resume", 0)
     assert runner.wait(60) == -signal.SIGTERM
+
+
+@pytest.mark.parametrize("linking", ["", "-static"])
+@pytest.mark.parametrize("lock", ["flock", "fcntl"])
+def test_an_alarm_ends_the_wait_for_a_file_lock_while_the_agent_is_silent(patient_node, key, tmp_path, lock, linking):
+    actions = [f"attach:{key}", f"file:{tmp_path}/file", "pause", "alarm", lock]
+    with (tmp_path / "file").open("w") as held:
+        (fcntl.flock if lock == "flock" else fcntl.lockf)(held, fcntl.LOCK_EX)
+        runner = patient_node.start(0, [SLEEPER.with_name(f"posix-user{linking}"), *actions], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        assert [runner.stdout.readline() for _ in range(2)] == ["0\n"] * 2
+        patient_node.drill("pause", 0)
+        try:
+            print(file=runner.stdin, flush=True)
+            time.sleep(1.5)
+        finally:
+            patient_node.drill("resume", 0)
+        assert runner.communicate(timeout=10)[0].split() == ["0", "0", "EINTR"]

@@ -41,6 +41,14 @@ bool allows_lock_on(int descriptor, off_t length, bool waits) {
   return (reach != Local && reach != Private) || note_file_lock(waits && is_token && stays_empty(file));
 }
 
+template <class Lock, class Review>
+int reviewed(Lock lock, Review allows) {
+  if (may_refuse_file_locks()) return allows() ? lock() : to_libc(-ENOLCK);
+  const int result = lock();
+  if (result == 0) allows();
+  return result;
+}
+
 }  // namespace
 
 bool allows_file_lock(const programs::SystemCall& call) {
@@ -53,21 +61,21 @@ bool allows_file_lock(const programs::SystemCall& call) {
 
 KS_REPLACE(int, flock, int descriptor, int operation) {
   const programs::SystemCall call{SYS_flock, {descriptor, operation}};
-  if (takes_file_lock(call) && !allows_file_lock(call)) return to_libc(-ENOLCK);
-  return next_flock.get()(descriptor, operation);
+  const auto lock = [&] { return next_flock.get()(descriptor, operation); };
+  return takes_file_lock(call) ? reviewed(lock, [&] { return allows_file_lock(call); }) : lock();
 }
 
 KS_TWINS(int, lockf, lockf64, int descriptor, int command, off_t length) {
-  if ((command == F_LOCK || command == F_TLOCK) && !allows_lock_on(descriptor, length, command == F_LOCK))
-    return to_libc(-ENOLCK);
-  return next_lockf.get()(descriptor, command, length);
+  const auto lock = [&] { return next_lockf.get()(descriptor, command, length); };
+  if (command != F_LOCK && command != F_TLOCK) return lock();
+  return reviewed(lock, [&] { return allows_lock_on(descriptor, length, command == F_LOCK); });
 }
 
 // The last is in a register, so it is harmless to read when it was not passed.
 KS_TWINS(int, fcntl, fcntl64, int descriptor, int command, long argument) {
   const programs::SystemCall call{SYS_fcntl, {descriptor, command, argument}};
-  if (takes_file_lock(call) && !allows_file_lock(call)) return to_libc(-ENOLCK);
-  return next_fcntl.get()(descriptor, command, argument);
+  const auto lock = [&] { return next_fcntl.get()(descriptor, command, argument); };
+  return takes_file_lock(call) ? reviewed(lock, [&] { return allows_file_lock(call); }) : lock();
 }
 
 }  // namespace keyspan::shim

@@ -137,6 +137,8 @@ bool allows_lock_at(const volatile void* address) {
   return true;
 }
 
+bool may_refuse_file_locks() { return has_file_lock && has_foreign_segment; }
+
 bool note_file_lock(bool is_bare_lock) {
   note(has_file_lock);
   if (is_bare_lock && has_foreign_segment && !knows_foreign_segment()) has_foreign_segment = false;

@@ -25,9 +25,13 @@ void note_local_semaphore();
 // Call as a lock of any kind is initialised, anywhere. False if that must fail with ENOTSUP.
 bool allows_lock_at(const volatile void* address);
 
-// Call before the program takes a lock on a local file, which `is_bare_lock` if it holds no data. False
+// Call as the program takes a lock on a local file, which `is_bare_lock` if it holds no data. False
 // if the lock must fail.
 bool note_file_lock(bool is_bare_lock);
+
+// Until this is true, note a lock only once it is held. That may wait for other nodes, and a handler that ran
+// meanwhile would not have interrupted the lock.
+bool may_refuse_file_locks();
 
 // Takes mmap's arguments.
 constexpr bool shares_file(long access, long flags) {

@@ -17,6 +17,7 @@
 #include "shim/ftok.h"
 #include "shim/futexes.h"
 #include "shim/groups.h"
+#include "shim/local_locks.h"
 #include "shim/named_semaphores.h"
 #include "shim/process.h"
 #include "shim/segment.h"
@@ -83,7 +84,7 @@ std::optional<long> before(Visit& visit) {
       return semaphore_file_call(call);
     case SYS_flock:
     case SYS_fcntl:
-      return allows_file_lock(call) ? std::nullopt : std::optional(-ENOLCK);
+      return !may_refuse_file_locks() || allows_file_lock(call) ? std::nullopt : std::optional(-ENOLCK);
     case kSetRobustCall:
       return set_robust(a);
     case SYS_get_robust_list:  // by which musl asks whether it may make such a mutex
@@ -110,6 +111,10 @@ void after(const SystemCall& call, long result) {
     case SYS_execve:
     case SYS_execveat:
       return announce_exec(false);
+    case SYS_flock:
+    case SYS_fcntl:
+      if (!may_refuse_file_locks()) allows_file_lock(call);
+      return;
     case SYS_fork:
     case SYS_clone:
     case SYS_clone3: {

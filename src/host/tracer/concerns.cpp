@@ -138,8 +138,10 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
     case SYS_unlink:
       return {.before = may_name_semaphore(thread, call, space)};
     case SYS_flock:
-    case SYS_fcntl:  // the preloaded shim sees these for itself
-      return {.before = shim::takes_file_lock(call) && space != nullptr && space->is_resident()};
+    case SYS_fcntl: {  // the preloaded shim sees these for itself
+      const bool unseen = shim::takes_file_lock(call) && space != nullptr && space->is_resident();
+      return {.before = unseen, .after = unseen};
+    }
     case SYS_vmsplice:
       return {.before = may_have_segments(thread, space)};
     case SYS_get_robust_list:
@@ -197,6 +199,8 @@ bool has_news(pid_t thread, const programs::SystemCall& call, long result) {
     case SYS_execveat:
       return true;
     case SYS_waitid:
+    case SYS_flock:
+    case SYS_fcntl:
       return result == 0;
     case SYS_read:
       return result >= 0 && (result > 0) == is_state_file(thread, call.arguments[0]);
