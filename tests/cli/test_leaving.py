@@ -111,7 +111,7 @@ def test_an_expelled_node_hands_its_pages_back_before_it_leaves(folder, way):
 
 
 def test_a_stop_waits_while_bytes_move_and_fails_when_none_do(folder):
-    """Each of the three takes longer than the 30 s of patience, so they run side by side."""
+    """Each part takes longer than the 30 s of patience, so they run side by side."""
 
     def slow_shard():
         with configured(folder / "shard", 5, "limits.msgmax = 1048576\nlimits.msgmnb = 100000000") as cluster:
@@ -149,9 +149,23 @@ def test_a_stop_waits_while_bytes_move_and_fails_when_none_do(folder):
                 assert agent.wait(2 * PATIENCE) == 1
             assert "unsaved pages, which are lost (16 of them written)" in (folder / "home/log").read_text()
 
-    (folder / "shard").mkdir()
+    def behind_a_stuck_drain():
+        with configured(folder / "queue", 4, "memory_mb = 256\nlimits.msgmax = 1048576\nlimits.msgmnb = 100000000") as cluster:
+            await_rest(cluster, 4)
+            cluster.run(0, [*PERL, "msgget($_, IPC_CREAT | 0600) for 1..300"])
+            for holders in ({"node0", "node1"}, {"node2", "node3"}):  # no node has room for both
+                queue = next(each["id"] for each in cluster.ask_agent(0, "objects")["objects"] if set(each["chain"]) == holders)
+                cluster.run(int(min(holders)[-1]), [*PERL, f"msgsnd({queue}, pack('l!', 1) . 'x' x 1e6, 0) or die for 1..76"])
+            stuck = start_drain(cluster, "--node", 3)
+            eventually(lambda: members(cluster)[3]["state"] == "draining")
+            stops = [start_drain(cluster, "--node", node, "--shards-only") for node in (0, 1)]
+            assert "shards are not moving" in stuck.communicate(timeout=2 * PATIENCE)[1]
+            assert not comes_true(lambda: all(each.poll() is not None for each in stops), 8), "both holders of a queue go"
+
+    for name in ("shard", "queue"):
+        (folder / name).mkdir()
     with ThreadPoolExecutor() as pool:
-        for part in [pool.submit(each) for each in (slow_shard, slow_save, no_save)]:
+        for part in [pool.submit(each) for each in (slow_shard, slow_save, no_save, behind_a_stuck_drain)]:
             part.result()
 
 

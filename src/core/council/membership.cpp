@@ -90,15 +90,27 @@ void Membership::decide(Delta& delta) {
   to_drain_.clear();
 }
 
+bool Membership::has_turn(NodeId node, const Member& member) {
+  const size_t shards = member.draining && !member.suspected ? count_shards(node) : 0;
+  if (shards == 0) return false;
+  Turn& turn = turns_[node];
+  if (turn.shards != shards) turn = {shards, context_.now()};
+  return context_.now() - turn.moved_at < kLongestIdleTurn;
+}
+
 // A stop goes ahead even if its shards find no room, and the others keep room for one node's or one domain's.
 // A domain must go together, or its leavers would hand their shards to each other.
 void Membership::choose_stops() {
   const ClusterMap& map = ledger_.map();
   const Time now = context_.now();
+  absl::erase_if(turns_, [&](const auto& turn) { return map.find(turn.first) == nullptr; });
+  absl::btree_set<std::string> leaving;
   for (const auto& [node, member] : map.members) {
-    if (!to_drain_.contains(node) && (!member.draining || member.suspected || !holds_shards(node))) continue;
+    if (to_drain_.contains(node) || has_turn(node, member)) leaving.insert(member.domain);
+  }
+  if (!leaving.empty()) {
     next_stop_at_ = now + kPauseBetweenStops;
-    if (member.domain != leaving_domain_) leaving_domain_.reset();
+    leaving_domain_ = leaving.size() == 1 ? std::optional(*leaving.begin()) : std::nullopt;
   }
   for (const NodeId node : std::exchange(to_stop_, {})) {
     const Member* member = map.find(node);
@@ -212,7 +224,7 @@ std::optional<Member> Membership::review(NodeId node, Member member, Contact& co
     return member;
   }
 
-  const bool drained = contact.hello && contact.hello->retired && !holds_shards(node);
+  const bool drained = contact.hello && contact.hello->retired && count_shards(node) == 0;
   // Its agent stops when it leaves the map, which must not cost the council its leader or its quorum.
   const auto can_stop = [&] {
     // A council of one address has no successor to wait for.
@@ -265,9 +277,9 @@ void Membership::admit(Member& member, Contact& contact, Delta& delta) {
       fmt::format("all {} pid ranges are taken; restart the cluster with a smaller pids_per_node", ranges);
 }
 
-bool Membership::holds_shards(NodeId node) const {
+size_t Membership::count_shards(NodeId node) const {
   const auto holds = [&](const Chain& chain) { return std::ranges::find(chain, node) != chain.end(); };
-  return std::ranges::any_of(ledger_.map().shards, [&](const Placement& placement) {
+  return std::ranges::count_if(ledger_.map().shards, [&](const Placement& placement) {
     return holds(placement.chain) || (placement.move && holds(placement.move->chain));
   });
 }

@@ -31,6 +31,15 @@ class Membership {
   // The last to stop sees its shards gone, and leaves, before the next one's begin to move.
   static constexpr Duration kPauseBetweenStops = 1s;
 
+  // A stop whose shards do not move has given up and gone by then. A drain never does.
+  static constexpr Duration kLongestIdleTurn = 70s;
+
+  struct Turn {
+    size_t shards = 0;
+    Time moved_at;
+  };
+
+  bool has_turn(NodeId node, const Member& member);
   void choose_drains();
   void choose_stops();
   void hold_expulsions_if_most_are_silent();
@@ -39,7 +48,7 @@ class Membership {
   std::optional<Member> review(NodeId node, Member member, Contact& contact, Delta& delta);
   Expulsion grounds(const Member& member, const Contact& contact) const;
   void admit(Member& member, Contact& contact, Delta& delta);
-  bool holds_shards(NodeId node) const;
+  size_t count_shards(NodeId node) const;
 
   Context& context_;
   const Ledger& ledger_;
@@ -47,6 +56,7 @@ class Membership {
   const Seating& seating_;
   absl::btree_set<NodeId> to_drain_;
   absl::btree_set<NodeId> to_stop_;
+  absl::btree_map<NodeId, Turn> turns_;        // of draining members
   std::optional<std::string> leaving_domain_;  // of those whose turn it is, if they share one
   Time next_stop_at_ = context_.now() + kPauseBetweenStops;
   Time no_expulsion_until_ = kLongAgo;

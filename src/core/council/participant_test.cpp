@@ -627,6 +627,38 @@ TEST_P(Council, StopsTakeTurnsButThoseOfOneDomainGoTogether) {
   EXPECT_TRUE(cluster.run_until([&] { return draining().size() > draining().count(*first.begin()); }));
 }
 
+TEST_P(Council, ALateStopJoinsItsDomainsTurnThoughTheLeaderHasLeftWithIt) {
+  TestCluster& cluster = boot({.nodes = 9, .domains = 3});
+  const int leader = cluster.leader();
+  const ClusterMap& map = cluster.agent((leader + 1) % 3).map();
+  const auto stop = [&](int machine) {
+    cluster.agent(machine).participant->drain_in_turn(cluster.agent(machine).id);
+  };
+  cluster.copy_time = 10s;
+  stop(leader);
+  stop(leader + 3);
+  cluster.run(3s);
+  ASSERT_NE(cluster.leader(), leader);
+  stop(leader + 6);
+  cluster.run(500ms);
+  EXPECT_TRUE(map.find(cluster.agent(leader + 6).id)->draining);
+}
+
+TEST_P(Council, AStuckDrainKeepsItsTurnForLongerThanAStopLastsButNotForEver) {
+  TestCluster& cluster = boot({.nodes = 6});
+  const ClusterMap& map = cluster.agent(0).map();
+  const auto drains = [&](int machine) { return map.find(cluster.agent(machine).id)->draining; };
+  cluster.copy_time = 1h;
+  cluster.agent(3).participant->drain(cluster.agent(3).id);
+  cluster.run(1s);
+  for (const int machine : {4, 5})
+    cluster.agent(machine).participant->drain_in_turn(cluster.agent(machine).id);
+  cluster.run(62s);
+  EXPECT_FALSE(drains(4) || drains(5));
+  cluster.run(20s);
+  EXPECT_NE(drains(4), drains(5));
+}
+
 TEST_P(Council, ALostShardIsRebornOnlyOnceEveryRunningNodeKnowsOfTheLoss) {
   TestCluster& cluster = boot({.nodes = 8, .settings = kManyShards});
   const ClusterMap& map = cluster.agent(cluster.leader()).map();

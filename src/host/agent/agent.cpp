@@ -101,7 +101,6 @@ void Agent::on_admitted(PidRange pids, Time lease_end) {
   if (leave_at_ != kNever || (ending_ && !node_.cache().has_unsaved_writes())) return;
   spdlog::info("admitted, with pids {} to {}", pids.first, pids.first + pids.count - 1);
   refusal_.clear();
-  draining_ = false;  // a drain that an expulsion cut short starts again
   unserved_ = pids;
   lease_end_ = lease_end;
   try_to_serve();
@@ -117,9 +116,10 @@ void Agent::try_to_serve() {
     os::warn_sparingly(fmt::format("cannot serve programs yet, and will try again: {}", error.what()));
     stop_serving();
     serve_at_ = loop_.clock().now() + kShortageCheck;
-    return;
+    return follow_drain();
   }
   unserved_.reset();
+  draining_ = false;  // a drain that an expulsion cut short starts again
   follow_drain();
   if (!ending_) return;
   kill_programs(kStopped);  // it is here only to hand its pages back
@@ -243,6 +243,7 @@ void Agent::follow_drain() {
 void Agent::check_leaving(Time now) {
   check_leaving_at_ = now + kLeavingCheck;
   if (warden_ && !warden_->has_programs()) kill_programs("the node has drained");
+  if (unserved_ && draining_ && !node_.cache().has_unsaved_writes()) incarnation_is_over_ = true;
   if (!ending_) return;
   const uint64_t saves = node_.cache().saves_confirmed();
   if (node_.cache().has_unsaved_writes() && std::exchange(saves_confirmed_, saves) != saves) headway_.note();

@@ -10,6 +10,17 @@ namespace {
 // A dead node is suspected, expelled and removed, each by a version of the map.
 constexpr MapVersion kVersionsOfADeath = 3;
 
+// Stops that gave up together would take every copy of some shards with them. So a stop waits for its turn,
+// which is sure to come, unless an earlier loss is still unrepaired.
+bool is_sure_of_a_turn(const ClusterMap& map, NodeId node) {
+  const auto answers = [&](NodeId holder) {
+    return map.find(holder) != nullptr && !map.find(holder)->suspected;
+  };
+  return map.staying_without(node) >= map.settings.copies &&
+         std::ranges::all_of(
+             map.shards, [&](const Placement& shard) { return std::ranges::all_of(shard.chain, answers); });
+}
+
 }  // namespace
 
 Drains::Json Drains::begin(NodeId node, bool shards_only) {
@@ -44,6 +55,7 @@ Drains::Json Drains::progress(NodeId node, bool shards_only) {
   const char* obstacle = nullptr;
   if (!member.draining && shards_only && awaited > 0) {
     obstacle = "another node's shards are not moving, and the drain begins when they have";
+    if (agent_.node().council().status().leader && is_sure_of_a_turn(map, node)) agent_.headway().note();
   } else if (!member.draining) {
     obstacle = "the council has not answered, and the drain begins when it does";
   } else if (member.suspected) {
