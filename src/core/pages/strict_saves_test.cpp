@@ -1,5 +1,7 @@
 // What a node may write, and so lose, under the default policy.
 
+#include <malloc.h>
+
 #include "pages/test_cluster.h"
 
 namespace keyspan::pages {
@@ -104,6 +106,28 @@ TEST(StrictSaves, BlankAndProvenRunsStillComeAhead) {
     cluster.nodes[0].memory.bound_to_write = {0, kPages};
   }
   EXPECT_LT(cluster.nodes[0].cache.stats().misses, 80);
+}
+
+// Flushing an extent reads the clock, and waiting for one by itself takes memory.
+TEST(StrictSaves, ReleasesThatComeTogetherShareTheirWork) {
+  constexpr uint32_t kExtents = 500;
+  constexpr uint32_t kCallers = 500;
+  TestCluster cluster(2, {.quiet = 10s});
+  const SegmentId segment = cluster.add_segment(uint64_t{kExtents} * kExtentPages);
+  for (PageIndex extent = 0; extent < kExtents; ++extent) cluster.store(0, segment, extent * kExtentPages, 1);
+  Cache& cache = cluster.nodes[0].cache;
+  uint32_t released = 0;
+  const auto release = [&](uint32_t id) {
+    const SyncCall call{.thread = id, .process = id, .key = 1, .releases = true};
+    EXPECT_EQ(cache.begin_call(call, [&] { released += cache.has_unsaved_writes() ? 0 : 1; }), Saving::First);
+  };
+  release(2);
+  const size_t readings = cluster.clock_readings;
+  const size_t memory = mallinfo2().uordblks;
+  for (uint32_t id = 3; id < 2 + kCallers; ++id) release(id);
+  EXPECT_LT(cluster.clock_readings, readings + 10 * kCallers);
+  EXPECT_LT(mallinfo2().uordblks, memory + 1000 * kCallers);
+  EXPECT_TRUE(cluster.run_until([&] { return released == kCallers; }));
 }
 
 }  // namespace

@@ -50,7 +50,10 @@ class TestCluster : public Clock {
     }
   }
 
-  Time now() const override { return now_; }
+  Time now() const override {
+    ++clock_readings;
+    return now_;
+  }
   WallTime wall() const override { return WallTime(now_.time_since_epoch()); }
   uint64_t below(uint64_t bound) { return random() % bound; }
 
@@ -203,6 +206,7 @@ class TestCluster : public Clock {
   bool stragglers = false;  // now and then a message takes 50 times as long
   size_t largest_message = 0;
   size_t commands_sent = 0;
+  mutable size_t clock_readings = 0;
   Epoch epoch = 0;  // of every shard
   Rationing rationing;
   int64_t charged = 0;

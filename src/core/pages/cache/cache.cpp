@@ -193,8 +193,8 @@ Saving Cache::begin_call(const SyncCall& call, std::function<void()> saved) {
 }
 
 void Cache::release(std::function<void()> saved) {
-  const bool waits = parts_->settings.pages.save_before_release;
-  parts_->outbox.when_saved(waits ? parts_->releaser.flush_for_all() : Outbox::Marks(), std::move(saved));
+  if (parts_->settings.pages.save_before_release) return parts_->releaser.release(std::move(saved));
+  parts_->outbox.when_saved({}, std::move(saved));
 }
 
 void Cache::wake(uint32_t thread) {
@@ -221,7 +221,7 @@ uint64_t Cache::saves_confirmed() const { return parts_->outbox.confirmations();
 void Cache::save_writes(std::function<void()> done) {
   parts_->fetcher.pause_writing();
   parts_->saver.flush_all();
-  parts_->outbox.when_saved(parts_->outbox.mark_all(), std::move(done));
+  parts_->outbox.when_all_saved(std::move(done));
 }
 
 void Cache::free_segment(const SegmentInfo& segment, std::function<void()> done) {

@@ -172,8 +172,10 @@ std::pair<Return, Leaving> Holdings::strike(Holding& holding, const PageSet& sav
 void Holdings::update_risk(const Holding& holding) {
   if ((holding.writable | holding.asked_to_write).any()) {
     at_risk_.insert(holding.id);
+    new_risks_.insert(holding.id);
   } else {
     at_risk_.erase(holding.id);
+    new_risks_.erase(holding.id);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <list>
 #include <map>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "pages/cache/cache.h"
@@ -96,6 +97,12 @@ class Holdings {
   // The extents that have write rights or have asked for some: those in which a crash could lose a page.
   const absl::btree_set<ExtentId>& at_risk() const { return at_risk_; }
 
+  // Those of them whose rights have changed since the last call, or that recheck() has named.
+  absl::btree_set<ExtentId> take_new_risks() { return std::exchange(new_risks_, {}); }
+  void recheck(const ExtentId& extent) {
+    if (at_risk_.contains(extent)) new_risks_.insert(extent);
+  }
+
  private:
   struct Segment {
     SegmentInfo info;
@@ -116,6 +123,7 @@ class Holdings {
   std::list<ExtentId> by_age_;
   uint64_t asked_pages_ = 0;
   absl::btree_set<ExtentId> at_risk_;
+  absl::btree_set<ExtentId> new_risks_;
 };
 
 }  // namespace keyspan::pages

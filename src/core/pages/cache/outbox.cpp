@@ -49,10 +49,12 @@ void Outbox::end(const std::vector<Departure>& held) {
   second_wave_.clear();
   unsaved_bytes_ = 0;
   open_.clear();
+  open_by_age_.clear();
   for (const auto& [shard, session] : sessions_) {
-    for (const Salvaged& salvaged : session.hand_backs) open_.emplace(salvaged.handed.extent, kOldestTicket);
+    for (const Salvaged& salvaged : session.hand_backs) open_ticket(salvaged.handed.extent, kOldestTicket);
   }
   waiters_.clear();
+  waiters_for_all_.clear();
   finished_.clear();
 }
 
@@ -117,13 +119,21 @@ void Outbox::give_back(ShardId shard, Departure departure, Ticket ticket) {
   Return& returned = departure.returned;
   queue(shard, {returned, returned.changed.any(), departure.work});
   if (returned.rights.none()) return;
-  open_.emplace(returned.extent, ticket);
+  open_ticket(returned.extent, ticket);
   unsaved_bytes_ += returned.data.bytes.size();
   sessions_[shard].unsaved.push_back({std::move(returned), ticket, std::move(departure.work)});
 }
 
+Outbox::Ticket Outbox::open_ticket(const ExtentId& extent, Ticket ticket) {
+  open_.emplace(extent, ticket);
+  open_by_age_.insert(ticket);
+  return ticket;
+}
+
 void Outbox::close_ticket(const ExtentId& extent, Ticket ticket) {
   open_.erase(open_.find({extent, ticket}));
+  open_by_age_.erase(open_by_age_.find(ticket));
+  finish_waiters_for_all();
   for (auto next = waiters_.lower_bound({extent, 0});
        next != waiters_.end() && next->first.first == extent && is_saved(extent, next->first.second);
        next = waiters_.erase(next)) {
@@ -131,11 +141,15 @@ void Outbox::close_ticket(const ExtentId& extent, Ticket ticket) {
   }
 }
 
-Outbox::Marks Outbox::mark_all() {
-  Marks marks;
-  const Ticket present = mark();
-  for (const auto& [extent, ticket] : open_) marks[extent] = present;
-  return marks;
+void Outbox::when_all_saved(std::function<void()> done) {
+  waiters_for_all_.emplace_back(mark(), std::move(done));
+  finish_waiters_for_all();
+}
+
+void Outbox::finish_waiters_for_all() {
+  const Ticket oldest = open_by_age_.empty() ? ticket_ : *open_by_age_.begin();
+  for (; !waiters_for_all_.empty() && waiters_for_all_.front().first < oldest; waiters_for_all_.pop_front())
+    finished_.push_back(std::move(waiters_for_all_.front().second));
 }
 
 bool Outbox::is_saved(const ExtentId& extent, Ticket mark) const {

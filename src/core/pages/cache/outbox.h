@@ -49,16 +49,16 @@ class Outbox {
   void ask_about_deaths();
 
   Ticket present_ticket() const { return ticket_; }
-  Ticket open_ticket(const ExtentId& extent) { return open_.emplace(extent, ticket_)->second; }
+  Ticket open_ticket(const ExtentId& extent) { return open_ticket(extent, ticket_); }
   void close_ticket(const ExtentId& extent, Ticket ticket);
 
   // Covers the tickets that are open now, and no later one.
   Ticket mark() { return ticket_++; }
-  Marks mark_all();
   bool is_saved(const ExtentId& extent, Ticket mark) const;
 
   // take_finished() gives `done` back once the tickets that the marks cover have been closed.
   void when_saved(const Marks& marks, std::function<void()> done);
+  void when_all_saved(std::function<void()> done);  // for a mark of every extent, in constant time
   bool has_finished() const { return !finished_.empty(); }
   std::function<void()> take_finished();
 
@@ -109,6 +109,8 @@ class Outbox {
 
   using Queues = absl::btree_map<ShardId, std::vector<Bytes>>;
 
+  Ticket open_ticket(const ExtentId& extent, Ticket ticket);
+  void finish_waiters_for_all();
   void queue(ShardId shard, Queued queued);
   void dispatch(ShardId shard, Queued queued);
   void discard_departures(ShardId shard);
@@ -129,7 +131,9 @@ class Outbox {
   uint64_t confirmations_ = 0;
   Ticket ticket_ = kOldestTicket;
   absl::btree_multiset<std::pair<ExtentId, Ticket>> open_;
+  absl::btree_multiset<Ticket> open_by_age_;  // the same tickets
   std::multimap<std::pair<ExtentId, Ticket>, std::shared_ptr<Waiter>> waiters_;
+  std::deque<std::pair<Ticket, std::function<void()>>> waiters_for_all_;  // by mark
   std::deque<std::function<void()>> finished_;
 };
 

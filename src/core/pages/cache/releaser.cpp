@@ -48,13 +48,20 @@ void Releaser::forget_saved(Outbox::Marks& marks) const {
   absl::erase_if(marks, [&](const auto& mark) { return outbox_.is_saved(mark.first, mark.second); });
 }
 
-Outbox::Marks Releaser::flush_for_all() {
-  forget_saved(disowned_);
-  if (!policy_.strict_saves) return disowned_;
+void Releaser::flush_everything() {
+  disowned_.clear();
   processes_.clear();
   requests_.forget_proofs();  // one may name pages that its thread has since written under another's right
   saver_.flush_all();
-  return outbox_.mark_all();
+}
+
+void Releaser::release(std::function<void()> done) {
+  if (policy_.strict_saves) {
+    flush_everything();
+    return outbox_.when_all_saved(std::move(done));
+  }
+  forget_saved(disowned_);
+  outbox_.when_saved(disowned_, std::move(done));
 }
 
 void Releaser::flush_caller(const SyncCall& call, const Lock& lock, Outbox::Marks& awaited) {
@@ -72,10 +79,17 @@ void Releaser::flush_caller(const SyncCall& call, const Lock& lock, Outbox::Mark
 }
 
 Saving Releaser::release(const SyncCall& call, const Lock& lock, std::function<void()> done) {
-  Outbox::Marks awaited = flush_for_all();
-  if (!policy_.strict_saves) flush_caller(call, lock, awaited);
-  if (awaited.empty()) return Saving::None;
-  outbox_.when_saved(awaited, std::move(done));
+  if (policy_.strict_saves) {
+    flush_everything();
+    if (outbox_.all_saved()) return Saving::None;
+    outbox_.when_all_saved(std::move(done));
+  } else {
+    forget_saved(disowned_);
+    Outbox::Marks awaited = disowned_;
+    flush_caller(call, lock, awaited);
+    if (awaited.empty()) return Saving::None;
+    outbox_.when_saved(awaited, std::move(done));
+  }
   // A crash would give this lock back too, so nobody can tell that the call overtook the process's pages.
   const bool unlocks = !policy_.strict_saves && lock != Lock() && call.undone;
   return unlocks || policy_.save_alongside ? Saving::Alongside : Saving::First;

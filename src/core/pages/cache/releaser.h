@@ -33,8 +33,8 @@ class Releaser {
   // Unless the result is None, `done` runs once the pages are saved. `lock` is what the call gives back.
   Saving release(const SyncCall& call, const Lock& lock, std::function<void()> done);
 
-  // Starts what every release waits for, whoever makes it, and returns that.
-  Outbox::Marks flush_for_all();
+  // The same for what every release waits for, whoever makes it. `done` always runs.
+  void release(std::function<void()> done);
 
   // Starts what the next release would wait for, but for the pages that are about to be used again.
   void start_saving(uint32_t process, const Footprint& needed);
@@ -64,6 +64,7 @@ class Releaser {
     Outbox::Marks unsaved;
   };
 
+  void flush_everything();
   void flush_caller(const SyncCall& call, const Lock& lock, Outbox::Marks& awaited);
   void forget_saved(Outbox::Marks& marks) const;
   Footprint flush_writes(Process& process, const Lock& lock);

@@ -103,8 +103,9 @@ void Saver::withdraw(const Holding& holding, const PageSet& pages) {
   settle_accounts(holding);
 }
 
+// The others are still in the write-backs that the last call began.
 void Saver::flush_all() {
-  for (const ExtentId& extent : holdings_.at_risk()) withdraw(*holdings_.find(extent), PageSet::all());
+  for (const ExtentId& extent : holdings_.take_new_risks()) withdraw(*holdings_.find(extent), PageSet::all());
 }
 
 PageSet Saver::let_go(const Holding& holding, const PageSet& wanted) {
@@ -161,6 +162,7 @@ uint64_t Saver::do_write_back(Holding& holding, Time now) {
 }
 
 void Saver::end_write_back(const ExtentId& extent) {
+  holdings_.recheck(extent);
   if (auto write_back = write_backs_.extract(extent))
     outbox_.close_ticket(extent, write_back.mapped().ticket);
 }
