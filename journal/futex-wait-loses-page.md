@@ -10,12 +10,15 @@
 mapping, which shows zeros while the page is elsewhere, so a wait [also compares the word in the attachment](futex-wait-sees-zeros.md). It carries the word's
 real address in an unused argument, so [the futex watch](futexes-across-nodes.md) finds the sleeper as before. The mapping brought two more bugs: [its address, and its descriptor](futex-view-takes-address.md).
 
-**Tests.** `test_futex_calls_through_libcs_syscall_put_no_page_at_risk` and `test_a_sleeper_through_libcs_syscall_wakes_when_its_word_changes` in `tests/memory/test_sleepers.py`.
+A static program's waits, and an executable's inline ones, now do the same in a visit to the shim. A visit runs no handler, so the tracer makes the sleep itself: it puts the program's mask in place as the call starts, and takes it away at the stop after the call,
+before any signal is delivered. The shim then ends the wait as the kernel would have.
 
-**Cost.** Each such call makes an exchange with the agent and maps a page. It no longer takes the page from other nodes.
+**Tests.** `test_futex_calls_put_no_page_at_risk`, `test_a_sleeper_wakes_when_its_word_changes` and `test_an_inline_futex_wait_puts_no_page_at_risk` in `tests/memory/test_sleepers.py`. The tests of signals there run both ways.
 
-**Still open.** The shim does not see libc's inline futex calls, though each of those belongs to a lock, condition, barrier or semaphore that writes the same page. A traced program's waits are left to the kernel, since a visit to the
-shim takes no signals. So are waits with a bit set, and timed waits in a process with an `SA_RESTART` handler, which `futex_waitv` cannot express. `test_an_inline_futex_wait_puts_no_page_at_risk` is expected to fail.
+**Cost.** Each such call makes an exchange with the agent and maps a page. It no longer takes the page from other nodes. A traced wait also stops four times, and a dynamic program that makes one is traced from then on.
+
+**Still open.** The shim does not see the shared libc's inline futex calls, though each of those belongs to a lock, condition, barrier or semaphore that writes the same page. Also left to the kernel are waits under a debugger,
+and those that `futex_waitv` cannot express: with a bit set, or timed and through `syscall()` in a process with an `SA_RESTART` handler. `test_an_inline_futex_wait_puts_no_page_at_risk[wait-for-bit]` is expected to fail.
 
 | Idea | Why not |
 |---|---|
@@ -23,5 +26,5 @@ shim takes no signals. So are waits with a bit set, and timed waits in a process
 | Map the page writable without the right | The thread can store as soon as the call returns. |
 | Forbid writes with a protection key during the call | Only the shim's own calls could, and the kernel writes to the thread's memory meanwhile. |
 | Give the right back at once | That narrows the window, and doubles the round trips of every real lock. |
-| Have the tracer send a static program's wait through a view | The mapping must outlive the visit, and go at a return that the tracer does not stop at. That is a second stop for every sleep; not built. |
+| Have the shim unblock signals for its sleep in a visit | One that comes just before the call is held back by the tracer, and the sleep never ends. |
 | Patch libc's inline calls | Their locks store to the page just before they sleep, so it would be at risk all the same. |

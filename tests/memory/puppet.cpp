@@ -42,6 +42,7 @@ const char* file = nullptr;
 std::array<int, 2> lender{};
 std::thread churner;
 std::atomic<bool> resting = false;
+bool waits_inline = false;
 
 volatile int& word(long page) { return *reinterpret_cast<volatile int*>(base + page * kPage); }
 
@@ -156,7 +157,8 @@ long interrupt(const std::function<long()>& call, int flags, const std::function
 }
 
 long wait_for(long page, long value, const timespec* timeout = nullptr) {
-  return syscall(SYS_futex, &word(page), FUTEX_WAIT, value, timeout);
+  return waits_inline ? keyspan::shim::to_libc(raw(SYS_futex, &word(page), FUTEX_WAIT, value, timeout))
+                      : syscall(SYS_futex, &word(page), FUTEX_WAIT, value, timeout);
 }
 
 // Whether the place that the kernel has for so many pages stays free during the call.
@@ -276,6 +278,18 @@ const std::map<std::string, std::function<long(long page, long value)>> kCommand
        std::thread([=] { return pwrite(sink, base + first * kPage, count * kPage, 0); }).detach();
        return 0;
      }},
+    // Writes a page directly to a new file in the folder FILE, under a timer. The answer is bytes or -errno.
+    {"write-direct-ticking",
+     [](long page, long microseconds) -> long {
+       const int sink = open(file, O_WRONLY | O_TMPFILE | O_DIRECT, 0600);
+       if (sink < 0) return -errno;
+       std::signal(SIGALRM, [](int) {});
+       ualarm(microseconds, microseconds);
+       const long written = pwrite(sink, base + page * kPage, kPage, 0);
+       ualarm(0, 0);
+       close(sink);
+       return written;
+     }},
     {"take-back", [](long, long) { return close(lender[0]) | close(lender[1]); }},
     {"msgsnd", [](long, long type) { return msgsnd(msgget(IPC_PRIVATE, 0600), &type, 0, 0); }},
     {"semop",
@@ -296,12 +310,24 @@ const std::map<std::string, std::function<long(long page, long value)>> kCommand
     {"move-second-view", move_second_view},
     {"detach-second-view", [](long, long) { return shmdt(second_view); }},
     {"detach-both-views", [](long, long) { return shmdt(base) | shmdt(second_view); }},
-    // Until the word changes, in short waits through libc.
+    // Until the word changes, in short waits.
     {"doze-while",
      [](long page, long value) {
        const timespec moment{0, 5'000'000};
        while (wait_for(page, value, &moment) == 0 || errno == ETIMEDOUT) continue;
        return word(page);
+     }},
+    {"wait-inline", [](long, long is_inline) { return waits_inline = is_inline != 0; }},
+    {"wait-for-bit",
+     [](long page, long value) { return raw(SYS_futex, &word(page), FUTEX_WAIT_BITSET, value, 0, 0, 1); }},
+    // With a handler for SIGUSR1. The answer is 0 or -errno.
+    {"wait-for-signal",
+     [](long page, long value) {
+       struct sigaction handling{};
+       handling.sa_handler = [](int) {};
+       sigaction(SIGUSR1, &handling, nullptr);
+       const timespec patience{20};
+       return wait_for(page, value, &patience) < 0 ? -errno : 0;
      }},
     {"wait-once", [](long page, long value) { return wait_for(page, value); }},
     {"wait-across-handler", wait_across_handler},
@@ -323,6 +349,13 @@ const std::map<std::string, std::function<long(long page, long value)>> kCommand
     {"release", [](long, long) { return shmdt(shmat(shmget(IPC_PRIVATE, 1, 0600), nullptr, 0)); }},
     {"raw-remove", [](long page, long) { return marked(SYS_madvise, &word(page), kPage, MADV_REMOVE); }},
     {"make-read-only", [](long page, long) { return mprotect(base + page * kPage, kPage, PROT_READ); }},
+    // Leaves a read-only attachment with a private copy of the page.
+    {"raw-make-copy",
+     [](long page, long) {
+       marked(SYS_mprotect, &word(page), kPage, PROT_READ | PROT_WRITE);
+       store(page, word(page));
+       return marked(SYS_mprotect, &word(page), kPage, PROT_READ);
+     }},
     {"raw-make-writable",
      [](long page, long) { return marked(SYS_mprotect, &word(page), kPage, PROT_READ | PROT_WRITE); }},
 };

@@ -84,3 +84,14 @@ def test_an_access_that_waits_for_a_lost_page_holds_up_no_release(waiting, acces
     time.sleep(0.3)
     teller.tell("msgsnd", 0, 1)
     assert is_released(teller)
+
+
+def test_a_timer_does_not_keep_a_direct_write_from_starting(cluster):
+    writer = Puppet(cluster, NODE, file=BIN.parent)
+    for first in range(1, 9):
+        assert Puppet(cluster, NODE).ask("churn-run", first * 256, PAGES) == PAGES
+    for _ in range(5):
+        written = writer.ask("write-direct-ticking", 0, 100)
+        if written < 0:
+            pytest.skip("the build's file system has no direct I/O")
+        assert written == 4096

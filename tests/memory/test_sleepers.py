@@ -1,6 +1,8 @@
 """Threads asleep on a futex in a segment."""
 
 import errno
+import os
+import signal
 import subprocess
 import sys
 import time
@@ -13,9 +15,25 @@ from puppet import Puppet, host_pid
 SA_RESTART = 0x10000000
 
 
+@pytest.fixture(params=[0, 1], ids=["libc", "inline"])
+def waiter(request):
+    """Makes a puppet whose futex waits go through libc's syscall(), or come from its own code."""
+
+    def make(machines, node):
+        puppet = Puppet(machines, node)
+        puppet.ask("wait-inline", 0, request.param)
+        return puppet
+
+    return make
+
+
+def process_of(puppet):
+    return Path(f"/proc/{host_pid(puppet.process, BIN / 'memory_puppet')}")
+
+
 def sleeps(puppet):
     """How often the puppet has gone to sleep: each page that it lost and took back would add to it."""
-    status = Path(f"/proc/{host_pid(puppet.process, BIN / 'memory_puppet')}/status").read_text()
+    status = (process_of(puppet) / "status").read_text()
     return int(status.split("\nvoluntary_ctxt_switches:")[1].split()[0])
 
 
@@ -63,8 +81,8 @@ def test_a_sleeper_wakes_after_its_attachment_has_gone(machines, through_libc, c
 
 
 @pytest.mark.parametrize("value", [0, 7])
-def test_futex_calls_through_libcs_syscall_put_no_page_at_risk(waiting, value):
-    owner, dozer, sleeper, waker = (Puppet(waiting, node) for node in (0, 4, 4, 4))
+def test_futex_calls_put_no_page_at_risk(waiting, waiter, value):
+    owner, dozer, sleeper, waker = (waiter(waiting, node) for node in (0, 4, 4, 4))
     assert [owner.ask("store", page, value) for page in range(3)] == [value] * 3
     dozer.tell("doze-while", 0, value)
     sleeper.tell("wait-once", 1, value)
@@ -77,8 +95,8 @@ def test_futex_calls_through_libcs_syscall_put_no_page_at_risk(waiting, value):
     assert [owner.ask("store", page, 8) for page in range(3)] == [8] * 3
 
 
-def test_a_sleeper_through_libcs_syscall_wakes_when_its_word_changes(cluster):
-    sleeper, writer = Puppet(cluster, 1), Puppet(cluster, 0)
+def test_a_sleeper_wakes_when_its_word_changes(cluster, waiter):
+    sleeper, writer = waiter(cluster, 1), Puppet(cluster, 0)
     for value in (0, 7):
         sleeper.tell("wait-once", 0, value)
         eventually(lambda: undisturbed_for_a_second([sleeper]))
@@ -87,9 +105,9 @@ def test_a_sleeper_through_libcs_syscall_wakes_when_its_word_changes(cluster):
 
 
 @pytest.mark.parametrize("machines", [BareKernel, LocalCluster])
-def test_a_wait_for_zero_does_not_sleep_on_a_word_that_is_elsewhere(machines):
+def test_a_wait_for_zero_does_not_sleep_on_a_word_that_is_elsewhere(machines, waiter):
     with machines(3) as made:
-        sleeper, writer = Puppet(made, 0), Puppet(made, 1)
+        sleeper, writer = waiter(made, 0), Puppet(made, 1)
         assert sleeper.ask("wait-across-handler", 0, 0) == 1
         for value in range(1, 4):  # the agent fetches the page again until it misses the sleeper
             assert writer.ask("store", 0, value) == value
@@ -98,10 +116,33 @@ def test_a_wait_for_zero_does_not_sleep_on_a_word_that_is_elsewhere(machines):
 
 
 @pytest.mark.parametrize("machines", [BareKernel, LocalCluster])
-def test_any_handler_ends_a_timed_wait(machines):
+def test_any_handler_ends_a_timed_wait(machines, waiter):
     with machines(3) as made:
-        sleeper = Puppet(made, 0)
+        sleeper = waiter(made, 0)
         assert [sleeper.ask("wait-a-minute", 0, flags) for flags in (0, SA_RESTART)] == [-errno.EINTR] * 2
+
+
+def test_a_handler_ends_a_wait_whose_page_is_still_being_fetched(cluster, waiter):
+    sleeper, holder = waiter(cluster, 0), Puppet(cluster, 1)
+    assert holder.ask("lend", 0) == 1
+    assert holder.ask("store", 0, 7) == 7
+    sleeper.tell("wait-for-signal", 0, 7)
+    eventually(lambda: "another machine waits" in holder.errors())
+    os.kill(int(process_of(sleeper).name), signal.SIGUSR1)
+    assert holder.ask("take-back", 0) == 0
+    assert sleeper.answer() == -errno.EINTR
+
+
+def test_jumps_out_of_a_wait_pile_up_no_mappings(cluster, waiter):
+    sleeper = waiter(cluster, 0)
+    counts = set()
+    for _ in range(5):
+        sleeper.tell("wait-once", 0, 0)
+        eventually(lambda: "futex" in (process_of(sleeper) / "wchan").read_text())
+        os.kill(int(process_of(sleeper).name), signal.SIGBUS)
+        assert sleeper.answer() == -signal.SIGBUS
+        counts.add((process_of(sleeper) / "maps").read_text().count("/SYSV"))
+    assert len(counts) == 1
 
 
 @pytest.mark.parametrize(("call", "pages"), [("wait-beside-hole", 1), ("vmsplice-beside-hole", 2)])
@@ -109,11 +150,14 @@ def test_a_blocked_call_takes_no_address_that_the_program_has_freed(cluster, cal
     assert Puppet(cluster, 0).ask(call, 0, pages) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: futex-wait-loses-page")
-def test_an_inline_futex_wait_puts_no_page_at_risk(cluster):
+TAKES_PAGE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: futex-wait-loses-page")
+
+
+@pytest.mark.parametrize("call", ["sleep-once", pytest.param("wait-for-bit", marks=TAKES_PAGE)])
+def test_an_inline_futex_wait_puts_no_page_at_risk(cluster, call):
     owner, sleeper = Puppet(cluster, 0), Puppet(cluster, 4)
     assert owner.ask("store", 0, 7) == 7
-    assert sleeper.ask("sleep-once", 0, 0) == -errno.EAGAIN
+    assert sleeper.ask(call, 0, 0) == -errno.EAGAIN
     assert owner.ask("load", 0) == 7
     assert cluster.ask_agent(4, "activity")["counters"]["pages_saved"] == 0
 

@@ -3,10 +3,12 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <bit>
 #include <ctime>
 
+#include "programs/slot.h"
 #include "shim/agent.h"
-#include "shim/own_area.h"
+#include "shim/brief_mapping.h"
 #include "shim/own_memory.h"
 #include "shim/segment_door.h"
 #include "shim/segment_link.h"
@@ -51,12 +53,8 @@ class View {
     PagerLink link;  // borrows the descriptor
     const long offset = link.ask({.verb = pager::Verb::View, .address = word}, -1, &memfd);
     if (memfd < 0) return;
-    page_ = map_own(kPageSize, PROT_READ, MAP_SHARED, memfd, offset);
+    page_ = mapping_.map(kPageSize, PROT_READ, MAP_SHARED, memfd, offset);
     raw(SYS_close, memfd);
-  }
-  View(const View&) = delete;
-  ~View() {
-    if (!failed(page_)) raw(SYS_munmap, page_, kPageSize);
   }
 
   // A process with no descriptor or mapping to spare uses the attachment.
@@ -64,6 +62,7 @@ class View {
 
  private:
   uintptr_t word_;
+  BriefMapping mapping_;
   long page_ = -ENOMEM;
 };
 
@@ -100,9 +99,29 @@ std::optional<timespec> deadline_of(uintptr_t timeout, bool relative) {
                   nanoseconds % kSecond};
 }
 
+// What the kernel would make of a wait that the signals now pending had interrupted. Empty if there are none.
+std::optional<long> interruption(SignalSet program_mask, bool timed) {
+  SignalSet pending = 0;
+  raw(SYS_rt_sigpending, &pending, sizeof(pending));
+  pending &= ~program_mask;
+  if (pending == 0) return std::nullopt;
+  for (; pending != 0; pending &= pending - 1) {
+    const SignalAction action = SignalAction::of(std::countr_zero(pending) + 1);
+    if (action.has_handler())
+      return timed || (action.flags & SA_RESTART) == 0 ? -EINTR : programs::kHandleFirst;
+  }
+  return programs::kHandleFirst;
+}
+
 // The view puts the thread in the word's queue, but may show zeros. So the kernel also compares the word in
 // the attachment, as a private futex, which it only reads. Empty if it refuses the call.
-std::optional<long> wait(uintptr_t word, uint32_t expected, const timespec* deadline, clockid_t clock) {
+//
+// Fetching the page may take long, so handlers are held back until the sleep, and count as ending it.
+std::optional<long> wait(uintptr_t word, uint32_t expected, const timespec* deadline, clockid_t clock,
+                         const Visit* visit) {
+  std::optional<SignalsBlocked> blocked;
+  if (visit == nullptr) blocked.emplace(SignalsBlocked::OnlyHandled());
+  const SignalSet program_mask = blocked ? blocked->before() : visit->signal_mask;
   const View view(word);
   const futex_waitv both[] = {{.val = expected, .uaddr = view.word(), .flags = FUTEX_32},
                               {.val = expected, .uaddr = word, .flags = FUTEX_32 | FUTEX_PRIVATE_FLAG}};
@@ -111,10 +130,19 @@ std::optional<long> wait(uintptr_t word, uint32_t expected, const timespec* dead
     const std::optional<uint32_t> value = value_of(word);
     if (!value) return std::nullopt;
     if (*value != expected) return -EAGAIN;
-    const long result = raw(kFutexWaitv, both, count, 0, deadline, clock, pager::kViewTag + word);
+    if (const std::optional<long> result = interruption(program_mask, deadline != nullptr)) return result;
+    blocked.reset();
+    const long tag = pager::kViewTag + word;
+    const long result = visit == nullptr ? raw(kFutexWaitv, both, count, 0, deadline, clock, tag)
+                                         : raw(kLeaveCall, both, count, kOnlyToSleep, deadline, clock, tag);
     if (result >= 0) return 0;
+    if (result == -EINTR && visit != nullptr) {
+      if (const std::optional<long> due = interruption(program_mask, deadline != nullptr)) return due;
+      continue;
+    }
     if (result == -ETIMEDOUT || result == -EINTR) return result;
     if (result != -EAGAIN) return std::nullopt;
+    if (visit == nullptr) blocked.emplace(SignalsBlocked::OnlyHandled());
   }
 }
 
@@ -134,19 +162,19 @@ long wake(uintptr_t word, int count, uint32_t bits) {
 
 }  // namespace
 
-std::optional<long> segment_futex_wait(const programs::SystemCall& call) {
+std::optional<long> segment_futex_wait(const programs::SystemCall& call, const Visit* visit) {
   const auto& [word, operation, expected, timeout, unused, bits] = call.arguments;
-  const auto command = static_cast<int>(operation);
-  const bool absolute = (command & ~FUTEX_CLOCK_REALTIME) == FUTEX_WAIT_BITSET &&
-                        static_cast<uint32_t>(bits) == FUTEX_BITSET_MATCH_ANY;
-  if (call.number != SYS_futex || (command != FUTEX_WAIT && !absolute) || word % sizeof(uint32_t) != 0 ||
-      !is_in_segment(word))
-    return std::nullopt;
-  const clockid_t clock = (command & FUTEX_CLOCK_REALTIME) != 0 ? CLOCK_REALTIME : CLOCK_MONOTONIC;
-  if (timeout == 0) return wait(word, expected, nullptr, clock);
-  const std::optional<timespec> deadline = deadline_of(timeout, !absolute);
-  if (!deadline || has_restarting_handler()) return std::nullopt;
-  return wait(word, expected, &*deadline, clock);
+  if (!is_plain_wait(call) || !is_in_segment(word)) return std::nullopt;
+  const clockid_t clock = (operation & FUTEX_CLOCK_REALTIME) != 0 ? CLOCK_REALTIME : CLOCK_MONOTONIC;
+  std::optional<timespec> deadline;
+  if (timeout != 0) {
+    deadline = deadline_of(timeout, static_cast<int>(operation) == FUTEX_WAIT);
+    if (!deadline || (visit == nullptr && has_restarting_handler())) return std::nullopt;
+  }
+  for (;;) {
+    const std::optional<long> result = wait(word, expected, deadline ? &*deadline : nullptr, clock, visit);
+    if (result != programs::kHandleFirst || visit != nullptr) return result;
+  }
 }
 
 std::optional<long> segment_futex(const programs::SystemCall& call) {

@@ -3,7 +3,7 @@
 #include <atomic>
 
 #include "shim/agent.h"
-#include "shim/kernel.h"
+#include "shim/signals_blocked.h"
 
 namespace keyspan::shim {
 namespace {
@@ -54,6 +54,8 @@ pager::Token token() { return {door[kBells].token.space, door[kBells].token.secr
 
 void ring(pager::Bell bell) {
   if (!guarded) return;
+  // After each handler the thread would ring again, and the pager would start afresh.
+  const SignalsBlocked blocked{SignalsBlocked::OnlyHandled()};
   discard(0);
   [[maybe_unused]] const uint64_t answer = door[static_cast<size_t>(bell)].version;
   if (bell == pager::Bell::Recount) forget_listing();  // another thread may have read it before the recount

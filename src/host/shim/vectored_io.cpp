@@ -16,10 +16,10 @@
 #include <climits>
 #include <span>
 
+#include "shim/brief_mapping.h"
 #include "shim/direct_writes.h"
 #include "shim/held_copies.h"
 #include "shim/next.h"
-#include "shim/own_area.h"
 #include "shim/own_memory.h"
 #include "shim/segment_door.h"
 #include "shim/states.h"
@@ -128,12 +128,10 @@ std::optional<long> bounce(std::span<const iovec> parts, size_t most, bool reads
   for (const iovec& part : parts) {
     if (is_shared(part)) size += room_for({part.iov_base, std::min(part.iov_len, most)});
   }
-  const long buffer = map_own(size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE);
+  BriefMapping mapping;
+  const long buffer = mapping.map(size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE);
   if (failed(buffer)) return std::nullopt;
-  const std::optional<long> result =
-      bounce_in({reinterpret_cast<char*>(buffer), size}, parts, most, reads, call);
-  raw(SYS_munmap, buffer, size);
-  return result;
+  return bounce_in({reinterpret_cast<char*>(buffer), size}, parts, most, reads, call);
 }
 
 // Empty too if the kernel will refuse the list.

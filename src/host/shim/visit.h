@@ -31,6 +31,10 @@ struct Visit {
 // a result, the program's call goes on to the kernel.
 inline constexpr long kLeaveCall = SYS_tuxcall;
 
+// With this as its third argument, that call is a futex_waitv with no flags, and the visit goes on after it.
+// The thread sleeps under the program's mask, and a signal gives EINTR and stays pending.
+inline constexpr long kOnlyToSleep = -1;
+
 // The start of the resident shim's image. Offsets are from this header.
 struct ResidentHeader {
   uint32_t entry;

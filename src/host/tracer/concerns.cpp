@@ -104,6 +104,8 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
     const std::optional<Timeout> timeout = timeout_of(thread, call);
     return {.after = !timeout || timeout->length > Duration::zero()};
   }
+  if (shim::is_plain_wait(call) && !shim::may_reach_other_nodes(call))
+    return {.before = may_have_segments(thread, space) && has_segment(thread, call.arguments[0], 1)};
   switch (call.number) {
     case SYS_read:
       if (space == nullptr) return {};
@@ -172,8 +174,10 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
 
 bool involves_segment(pid_t thread, const programs::SystemCall& call) {
   const long* argument = call.arguments;
-  if (call.number == SYS_futex)
-    return has_segment(thread, argument[0], 1) || has_segment(thread, argument[4], 1);
+  if (call.number == SYS_futex) {
+    return shim::may_reach_other_nodes(call) &&
+           (has_segment(thread, argument[0], 1) || has_segment(thread, argument[4], 1));
+  }
   const bool has_range =
       may_disturb_segments(call) && !shim::may_reach_other_nodes(call) && !makes_code(call);
   if (has_range && call.number != SYS_mremap) return has_segment(thread, argument[0], argument[1]);

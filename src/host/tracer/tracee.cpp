@@ -13,6 +13,7 @@
 #include "os/event_loop.h"
 #include "os/ptrace.h"
 #include "programs/slot.h"
+#include "shim/futexes.h"
 #include "shim/process.h"
 #include "tracer/groups.h"
 #include "tracer/own_libc.h"
@@ -96,6 +97,7 @@ uint64_t Tracee::signal_mask() const {
 void Tracee::set_signal_mask(uint64_t mask) const { ptrace(PTRACE_SETSIGMASK, thread_, sizeof(mask), &mask); }
 
 bool Tracee::is_stepping() const {
+  if (mask_after_sleep_) return true;
   return !saved_ && (space_->is_stepped() || awaits_entry_ || call_.number >= 0 || transfer_);
 }
 
@@ -171,6 +173,7 @@ void Tracee::serve(Concern concern) {
 }
 
 void Tracee::on_system_call() {
+  if (mask_after_sleep_) return end_sleep();
   __ptrace_syscall_info info{};
   ptrace(PTRACE_GET_SYSCALL_INFO, thread_, sizeof(info), &info);
   if (transfer_) {
@@ -266,6 +269,7 @@ void Tracee::on_seccomp() {
   const user_regs_struct leaving = registers();
   // A filter of the program's own has asked for a tracer that it does not have.
   if (!saved_ || leaving.orig_rax != shim::kLeaveCall) return set(with_result(leaving, -ENOSYS));
+  if (static_cast<long>(leaving.rdx) == shim::kOnlyToSleep) return begin_sleep(leaving);
 
   const bool has_result = leaving.rdi != 0;
   iovec state{saved_->vector_state.data(), saved_->vector_state.size()};
@@ -294,6 +298,23 @@ void Tracee::on_seccomp() {
   }
   took_signal_ = yields || (has_result && static_cast<long>(leaving.rsi) == -EINTR);
   saved_.reset();
+}
+
+void Tracee::begin_sleep(user_regs_struct at_entry) {
+  mask_after_sleep_ = signal_mask();
+  set_signal_mask(saved_->signal_mask);
+  at_entry.orig_rax = shim::kFutexWaitv;
+  at_entry.rdx = 0;
+  set(at_entry);
+}
+
+// This stop comes before any signal is taken.
+void Tracee::end_sleep() {
+  set_signal_mask(*std::exchange(mask_after_sleep_, std::nullopt));
+  user_regs_struct at_exit = registers();
+  at_exit.rdx = shim::kOnlyToSleep;
+  const auto result = static_cast<long>(at_exit.rax);
+  set(with_result(at_exit, os::is_restart(result) ? -EINTR : result));
 }
 
 // Sent again, the signal would queue behind later ones of its number. So the thread gets one that nobody

@@ -105,6 +105,8 @@ class Tracee {
   void serve(Concern concern);
   void on_exit(long result);
   void visit(shim::Visit::Moment moment, long result);
+  void begin_sleep(user_regs_struct at_entry);
+  void end_sleep();
   void restart_held_call() const;
 
   const pid_t thread_;
@@ -124,6 +126,7 @@ class Tracee {
   bool listening_ = false;                       // stopped by a signal
   std::optional<user_regs_struct> before_step_;  // while it makes one of Space's calls in place of its own
   std::optional<Saved> saved_;                   // while it visits
+  std::optional<uint64_t> mask_after_sleep_;     // see shim::kOnlyToSleep
   std::optional<Carried> carried_;
   std::optional<Wait> wait_;
   std::optional<Wait> ended_wait_;
