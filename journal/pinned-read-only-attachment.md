@@ -16,7 +16,10 @@ The first version also killed a process that had forced the attachment writable,
 A shared mapping would make the read right, but needs a writable descriptor. Even for the segment's creator that is weaker than Linux, where a daemon may attach read-only and then drop its rights.
 
 ## What is left
-A write by another process of the same node goes unseen until it is saved, at most 200 ms later. A copy that is made just as the page leaves, or while the process is changing its mappings, is found by the next sweep, within 100 ms.
+The agent also looks before it gives a process of the same node write access, and keeps looking while the page stays writable. Before, such a write went unseen until it was saved, which for a page that never went quiet was for ever, not the 200 ms that the manual gave.
+
+A copy that is made while another process of the node can already write the page is stale until the next look, within 200 ms. Neither the copy nor the store makes a fault, so the agent hears of neither; it would have to keep every page from being mapped by a reader and a writer at once.
+That is `pinned-read-only-stale`, and `test_a_copy_of_a_page_that_is_being_written_hides_no_write` is expected to fail. A copy that is made just as the page leaves, or while the process is changing its mappings, is found by the next sweep, within 100 ms.
 
 ## Test and cost
-`memory.private_copies`, where a forced store makes the copy. Each save or recall scans the page tables of the processes that have the segment read-only.
+`memory.private_copies`, where a forced store makes the copy. Each write fault, save or recall scans the page tables of the processes that have the segment read-only.

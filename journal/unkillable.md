@@ -12,8 +12,7 @@ The agent holds a killed thread at its exit until the shard has answered, so tha
 A kill now has the shard decline whatever of that node is still queued in the extent, which takes one round trip. If the shard is silent for 600 ms, the thread is left to die.
 
 Letting go alone would have been a new bug: the store could land after the process's undo had passed its lock on. So an execution that stores counts as a call of its process, and the undo waits for its answer.
-What remains is that, during a cut, one store which the process had begun can reach the page after its death has been seen. A limit on the command's age would need the two machines' clocks to agree.
-Declining what was sent before a suspicion would miss a cut that raises none. It is listed as `late-hot-write`, and `test_a_process_that_died_during_a_cut_stores_nothing_later` is expected to fail.
+A store could still reach the page after its death had been seen, until [commands got an age limit](late-hot-write.md).
 
 ## Tests and cost
 `test_a_kill_needs_no_answer_from_the_shard` in `memory.pinned`, and `Parking.AKilledThreadDoesNotWaitForAPageThatIsHeldElsewhere` in `unit.pages`. When a whole node's programs are killed, one that is at a hot page takes 0.4 s longer to go.

@@ -1,6 +1,7 @@
 """A read-only attachment is a private mapping, in which a driver's long pin leaves copies that go stale."""
 
 import contextlib
+import time
 
 import pytest
 from localcluster import eventually
@@ -40,7 +41,6 @@ def test_a_private_copy_of_a_page_that_stays_does_no_harm(cluster):
     assert copier.ask("load", 720) == 7
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: pinned-read-only-stale")
 def test_a_private_copy_hides_no_unsaved_write(cluster):
     writer, copier = Puppet(cluster, 0), Puppet(cluster, 0, SHM_RDONLY)
     copier.ask("load", 700)
@@ -48,3 +48,26 @@ def test_a_private_copy_hides_no_unsaved_write(cluster):
     writer.ask("store", 700, 7)
     with contextlib.suppress(BrokenPipeError):
         assert copier.ask("load", 700) in (7, None)
+
+
+def test_a_process_is_killed_for_a_copy_of_a_page_that_never_goes_quiet(cluster):
+    writer, copier = Puppet(cluster, 0), Puppet(cluster, 0, SHM_RDONLY)
+    assert writer.ask("churn", 700, 7) == 7
+    assert copier.ask("load", 700) == 7
+    time.sleep(0.3)
+    with contextlib.suppress(BrokenPipeError):
+        copier.ask("raw-make-copy", 700)
+    eventually(lambda: "going stale" in copier.errors())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: pinned-read-only-stale")
+def test_a_copy_of_a_page_that_is_being_written_hides_no_write(cluster):
+    writer = Puppet(cluster, 0)
+    assert writer.ask("churn", 700, 0) == 0
+    for value in range(1, 21):  # a sweep may come between the copy and the load
+        copier = Puppet(cluster, 0, SHM_RDONLY)
+        copier.ask("load", 700)
+        with contextlib.suppress(BrokenPipeError):
+            copier.ask("raw-make-copy", 700)
+            writer.ask("store", 700, value)
+            assert copier.ask("load", 700) in (value, None)

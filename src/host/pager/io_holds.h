@@ -31,6 +31,8 @@ class IoHolds {
   // Pages that secure() let go have been punched.
   void on_dropped(pages::SegmentId segment, pages::PageRange range, const Folios& folios);
 
+  StaleCopies& stale_copies() { return stale_copies_; }
+
   void forget(pages::SegmentId segment);
 
   // Puts stashed pages back.
@@ -67,6 +69,7 @@ class IoHolds {
   Found find(const pages::Leaving& leaving, const pages::PageSet& pages);
   Found find_after_drain(const pages::Leaving& leaving, const pages::PageSet& pages);
   pages::PageSet protect(const pages::Leaving& leaving, const pages::PageSet& pages);
+  pages::PageSet unmap(const pages::Leaving& leaving, const pages::PageSet& pages);
   pages::Busy note(const pages::Leaving& leaving, const Found& found);
   bool is_lasting(const PageKey& key, Wait& wait);
   std::vector<pages::PageRange> pages_being_sent(pages::SegmentId segment);

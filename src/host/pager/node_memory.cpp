@@ -231,6 +231,9 @@ void NodeMemory::map(const Fault& fault, std::span<const PageRange> ranges, Acce
   }
 
   for (const PageRange& range : ranges) segments_.file(fault.segment).await(range);
+  if (access == Access::Write) {
+    for (const PageRange& range : ranges) io_holds_.stale_copies().on_writable(fault.segment, range);
+  }
   if (is_worth_a_mapper(fault, ranges) &&
       site.space->grant_aside(mappers_, *site.mapping, fault.page, ranges, access))
     return finish(fault, {});
@@ -343,6 +346,7 @@ pages::PageSet NodeMemory::copy(SegmentId segment, PageRange range, char* out) {
 }
 
 std::string_view NodeMemory::peek(SegmentId segment, PageRange range) {
+  io_holds_.stale_copies().on_still_writable(segment, range);
   const size_t size = range.count * kPageSize;
   peeked_.resize(std::max(peeked_.size(), size));
   copy(segment, range, peeked_.data());

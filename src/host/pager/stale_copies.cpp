@@ -7,6 +7,7 @@
 
 #include "os/pidfd.h"
 #include "os/proc.h"
+#include "pages/layout.h"
 
 namespace keyspan::pager {
 namespace {
@@ -38,6 +39,12 @@ struct PagemapScan {
   uint64_t reported = kIsPresent;
 };
 
+bool has_read_only(Space& space, pages::SegmentId segment) {
+  bool found = false;
+  space.layout().for_each(segment, [&](const Mapping& mapping) { found |= mapping.read_only; });
+  return found;
+}
+
 }  // namespace
 
 bool has_private_page(const os::Fd& pagemap, uint64_t start, uint64_t end) {
@@ -50,13 +57,21 @@ bool has_private_page(const os::Fd& pagemap, uint64_t start, uint64_t end) {
 void StaleCopies::on_change(pages::SegmentId segment, pages::PageIndex extent_first,
                             const pages::PageSet& pages) {
   for (Space* space : segments_.users(segment)) {
-    bool read_only = false;
-    space->layout().for_each(segment, [&](const Mapping& mapping) { read_only |= mapping.read_only; });
-    if (!read_only) continue;
+    if (!has_read_only(*space, segment)) continue;
     changed_[space->id()][{segment, extent_first}] |= pages;
     Extents now{{{segment, extent_first}, pages}};
     look_at(space->id(), now);
   }
+}
+
+void StaleCopies::on_writable(pages::SegmentId segment, pages::PageRange range) {
+  const auto extent = pages::ExtentId::of(segment, range.first);
+  on_change(segment, extent.first_page(), extent.clip(range));
+}
+
+void StaleCopies::on_still_writable(pages::SegmentId segment, pages::PageRange range) {
+  const auto extent = pages::ExtentId::of(segment, range.first);
+  open_[{segment, extent.first_page()}] |= extent.clip(range);
 }
 
 void StaleCopies::on_punched(pages::SegmentId segment, pages::PageIndex first,
@@ -69,7 +84,23 @@ void StaleCopies::on_punched(pages::SegmentId segment, pages::PageIndex first,
   }
 }
 
+// A process with more to look at than one sweep can do gets through that first.
+void StaleCopies::queue_open_pages() {
+  const Extents open = std::exchange(open_, {});
+  for (auto first = open.begin(), end = first; first != open.end(); first = end) {
+    const pages::SegmentId segment = first->first.first;
+    end = open.upper_bound({segment, UINT64_MAX});
+    for (Space* space : segments_.users(segment)) {
+      if (!has_read_only(*space, segment)) continue;
+      Extents& changed = changed_[space->id()];
+      if (changed.size() > kExtentsPerSweep) continue;
+      for (auto next = first; next != end; ++next) changed[next->first] |= next->second;
+    }
+  }
+}
+
 void StaleCopies::sweep() {
+  queue_open_pages();
   std::erase_if(orphans_, [&](const Orphan& orphan) { return look_at(orphan); });
   absl::erase_if(changed_, [&](auto& entry) { return look_at(entry.first, entry.second); });
 }

@@ -23,6 +23,10 @@ class StaleCopies {
   // These pages of the extent have been written here, or are about to leave.
   void on_change(pages::SegmentId segment, pages::PageIndex extent_first, const pages::PageSet& pages);
 
+  // Both are for pages of one extent. A process is about to be given write access, or has had it for a while.
+  void on_writable(pages::SegmentId segment, pages::PageRange range);
+  void on_still_writable(pages::SegmentId segment, pages::PageRange range);
+
   // `folios` were the pages from `first` on, and have just been punched.
   void on_punched(pages::SegmentId segment, pages::PageIndex first, std::span<const PageRefs> folios);
 
@@ -38,6 +42,7 @@ class StaleCopies {
 
   using Extents = absl::btree_map<std::pair<pages::SegmentId, pages::PageIndex>, pages::PageSet>;
 
+  void queue_open_pages();
   bool look_at(const Orphan& orphan);
   bool refuse(SpaceId id, const Mapping& stale);
   bool look_at(SpaceId id, Extents& changed);
@@ -47,6 +52,7 @@ class StaleCopies {
   Spaces& spaces_;
   std::vector<Orphan> orphans_;
   absl::flat_hash_map<SpaceId, Extents> changed_;  // under read-only attachments
+  Extents open_;                                   // since the last sweep
 };
 
 }  // namespace keyspan::pager
