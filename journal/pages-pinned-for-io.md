@@ -135,6 +135,6 @@ was older than this work, in the part that its entry calls reasoned and not test
 - `MADV_COLLAPSE` of an empty range drains every core on 6.12, more cheaply than `move_pages`, and none on 7.3.
 
 ## The large folio's count, again
-The race in "What makes the count hard" stays. It needs huge pages in shared memory, a holder with a plain reference such as NFS (pins have an exact count of their own), and one mapping to go and a fork to add one within a few loads.
+The race in "What makes the count hard" needs huge pages in shared memory, a holder with a plain reference such as NFS (pins have an exact count of their own), and one mapping to go and a fork to add one within a few loads.
 The two counts of a large folio lie in different words, and a BPF program can take no lock that covers them. A memfd cannot refuse huge pages, since the machine's setting decides. Counting a large folio as busy during any fork would close it,
-and would stop releases beside a program that keeps forking. That was not built: it can be tested only where huge pages can be turned on, and it has never been seen.
+and would stop releases beside a program that keeps forking. That was not built. It was [closed another way](huge-page-hides-transfer.md).

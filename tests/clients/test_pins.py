@@ -77,10 +77,8 @@ def shared_memory_has_huge_pages():
 
 
 @pytest.mark.skipif(not shared_memory_has_huge_pages(), reason="shared memory has no huge pages here, and the setting is the whole machine's")
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: huge-page-hides-transfer")
 @pytest.mark.usefixtures("thief")
 def test_reads_into_a_huge_page_lose_nothing_beside_forks(start):
-    """The race spans three loads, so a pass proves little."""
     assert line_of(start(0, "forking", "read").stdout) == "0\n"
 
 

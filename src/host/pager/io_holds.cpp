@@ -80,6 +80,15 @@ pages::Busy IoHolds::secure(const Leaving& leaving) {
   PageSet unprotected = find_after_drain(leaving, known & leaving.written).busy;
   unprotected |= protect(leaving, leaving.written - unprotected);
   Found found = find_after_drain(leaving, leaving.written | leaving.dropped);
+  // Only once a large folio has left the file, and so every mapping, is its count exact.
+  PageSet large;
+  for_each_page(leaving.written - found.busy - unprotected, [&](unsigned place) {
+    if (folios_[place].large != 0) large |= PageSet::of(place);
+  });
+  if (large.any()) {
+    unprotected |= unmap(leaving, large);
+    found = find_after_drain(leaving, leaving.written | leaving.dropped);
+  }
   found.busy |= unprotected;
   if (found.busy != (leaving.written | leaving.dropped))
     stale_copies_.on_change(leaving.segment, leaving.first, (leaving.written | leaving.dropped) - found.busy);
@@ -101,8 +110,16 @@ PageSet IoHolds::protect(const Leaving& leaving, const PageSet& pages) {
 
   // The kernel refuses during a fork, munmap or mremap, for as long as the program likes. A busy page would
   // only be stashed.
+  const PageSet busy = find_after_drain(leaving, refused).busy;
+  return busy | unmap(leaving, refused - busy);
+}
+
+// Returns the pages that are still mapped.
+PageSet IoHolds::unmap(const Leaving& leaving, const PageSet& pages) {
+  const SegmentId segment = leaving.segment;
   SegmentFile& file = segments_.file(segment);
-  (refused - find_after_drain(leaving, refused).busy).for_each_run([&](unsigned first, unsigned end) {
+  PageSet refused = pages;
+  pages.for_each_run([&](unsigned first, unsigned end) {
     const PageRange range{leaving.first + first, end - first};
     if (!file.unmap(range)) return;
     for (Space* space : segments_.users(segment)) space->on_dropped(segment, range);

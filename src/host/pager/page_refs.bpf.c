@@ -108,6 +108,7 @@ static void examine(const struct folio* folio, const struct address_space* file,
   // Whoever keeps a folio off its LRU list holds one reference.
   const int off_list = !HAS_FLAG(words[0], PG_lru) && !HAS_FLAG(word_at(folio), PG_lru);
   out->folio = (__u64)folio;
+  out->large = pages > 1;
   out->extra = unmapped - (file != NULL ? pages : 0) - off_list;
   // It is being moved, or has been freed and is now something else.
   if (WORD_OF(words, mapping) != (__u64)file || !HAS_FLAG(words[0], PG_swapbacked)) {

@@ -198,6 +198,23 @@ TEST_F(Stashing, KeepsOnlyTheHeldPageOutAndOnlyWhileItIsHeld) {
   EXPECT_TRUE(contents == std::string(600 * kPageSize, 'a'));
 }
 
+TEST_F(Stashing, KeepsTheBytesOfAHugePageAndSeesItsHolder) {
+  constexpr int kCollapse = 25;
+  constexpr size_t kHuge = 512 * kPageSize;
+  const Mapped room(file.open(true).get(), 1024);
+  char* aligned = room.page(0) + -reinterpret_cast<uintptr_t>(room.page(0)) % kHuge;
+  ASSERT_EQ(mmap(aligned, kHuge, PROT_READ, MAP_SHARED | MAP_FIXED, file.open(true).get(), 0), aligned);
+  drain_every_core();
+  if (madvise(aligned, kHuge, kCollapse) != 0) GTEST_SKIP() << "no huge page was to be had";
+  EXPECT_TRUE(file.refs({7, 1})[0].large);
+  os::Fd reference = refer_to(memory.page(7));
+  ASSERT_TRUE(file.unmap({7, 1}));
+  EXPECT_TRUE(file.stashed({7, 1}));
+  reference = {};
+  EXPECT_TRUE(settles([&] { return file.put_back(), !file.has_stash(); }));
+  EXPECT_EQ(std::string_view(memory.page(0), 600 * kPageSize).find_first_not_of('a'), std::string_view::npos);
+}
+
 TEST_F(Stashing, ALaterFillWins) {
   os::Fd reference = refer_to(memory.page(7));
   ASSERT_TRUE(file.unmap({7, 1}));

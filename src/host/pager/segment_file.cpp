@@ -311,7 +311,10 @@ bool SegmentFile::unmap(pages::PageRange range) {
   // Punching part of a huge page would clear that part in place.
   struct stat status{};
   must(fstat(inode_->fd.get(), &status), "examine a memfd");
-  const uint64_t folio = std::clamp<uint64_t>(status.st_blksize / kPageSize, 1, Stash::kMostPages);
+  const auto is_large = [&](pages::PageIndex page) { return refs({page, 1})[0].large != 0; };
+  const uint64_t folio = is_large(range.first) || is_large(range.end() - 1)
+                             ? Stash::kMostPages
+                             : std::clamp<uint64_t>(status.st_blksize / kPageSize, 1, Stash::kMostPages);
   const pages::PageIndex end = std::min((range.end() + folio - 1) / folio * folio, page_count_);
 
   for (pages::PageIndex first = range.first / folio * folio; first < end; first += Stash::kMostPages) {
