@@ -87,11 +87,20 @@ def test_an_access_that_waits_for_a_lost_page_holds_up_no_release(waiting, acces
 
 
 def test_a_timer_does_not_keep_a_direct_write_from_starting(cluster):
+    """Some written page is always held, so every save lasts for many ticks."""
     writer = Puppet(cluster, NODE, file=BIN.parent)
-    for first in range(1, 9):
-        assert Puppet(cluster, NODE).ask("churn-run", first * 256, PAGES) == PAGES
-    for _ in range(5):
-        written = writer.ask("write-direct-ticking", 0, 100)
-        if written < 0:
-            pytest.skip("the build's file system has no direct I/O")
-        assert written == 4096
+    holders = [Puppet(cluster, NODE) for _ in range(2)]
+    for turn in range(15):
+        page = 256 * (turn + 1)
+        assert holders[turn % 2].ask("lend", page) == holders[turn % 2].ask("store", page, 1) == 1
+        if turn == 0:
+            writer.tell("write-direct-ticking", 0, 1000)
+        else:
+            assert holders[1 - turn % 2].ask("take-back", 0) == 0
+        if select.select([writer.process.stdout], [], [], 0.5)[0]:
+            break
+    assert has_answered(writer)
+    written = writer.answer()
+    if written < 0:
+        pytest.skip("the build's file system has no direct I/O")
+    assert written == 4096

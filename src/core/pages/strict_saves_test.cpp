@@ -125,8 +125,8 @@ TEST(StrictSaves, ReleasesThatComeTogetherShareTheirWork) {
   const size_t readings = cluster.clock_readings;
   const size_t memory = mallinfo2().uordblks;
   for (uint32_t id = 3; id < 2 + kCallers; ++id) release(id);
-  EXPECT_LT(cluster.clock_readings, readings + 10 * kCallers);
-  EXPECT_LT(mallinfo2().uordblks, memory + 1000 * kCallers);
+  EXPECT_LT(cluster.clock_readings, readings + size_t{10} * kCallers);
+  EXPECT_LT(mallinfo2().uordblks, memory + size_t{1000} * kCallers);
   EXPECT_TRUE(cluster.run_until([&] { return released == kCallers; }));
 }
 
