@@ -1,11 +1,13 @@
 """Each kind of release saves what any process of its node has written."""
 
+import os
 import select
+import signal
 import time
 
 import pytest
 from localcluster import BIN, eventually
-from puppet import Puppet
+from puppet import Puppet, host_pid
 
 NODE, PAGES = 3, 200
 
@@ -104,3 +106,17 @@ def test_a_timer_does_not_keep_a_direct_write_from_starting(cluster):
     if written < 0:
         pytest.skip("the build's file system has no direct I/O")
     assert written == 4096
+
+
+def test_a_store_that_was_killed_as_it_waited_puts_no_page_at_risk(waiting):
+    holder, victim, _ = (Puppet(waiting, node) for node in (0, NODE, NODE))
+    assert holder.ask("lend", 5) == 1
+    assert holder.ask("store", 5, 42) == 42
+    victim.tell("store", 5, 43)
+    eventually(lambda: "another machine waits" in holder.errors())
+    os.kill(host_pid(victim.process, BIN / "memory_puppet"), signal.SIGKILL)
+    victim.process.wait(60)
+    assert waiting.run(NODE, ["true"]).returncode == 0
+    waiting.drill("crash", NODE)
+    assert holder.ask("take-back", 0) == 0
+    assert Puppet(waiting, 1).ask("load", 5) == 42

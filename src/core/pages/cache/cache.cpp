@@ -209,7 +209,10 @@ void Cache::on_fork(uint32_t process) {
   if (!parts_->settings.pages.strict_saves) parts_->releaser.disown(process);
 }
 
-void Cache::on_unmapped(uint32_t process, SegmentId segment) { parts_->releaser.leave(process, segment); }
+void Cache::on_unmapped(uint32_t process, SegmentId segment) {
+  parts_->fetcher.on_unmapped(process, segment);
+  parts_->releaser.leave(process, segment);
+}
 
 bool Cache::has_unsaved_writes() const {
   return !parts_->holdings.at_risk().empty() || !parts_->outbox.all_saved();

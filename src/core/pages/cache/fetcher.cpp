@@ -81,6 +81,7 @@ void Fetcher::fault(const Fault& fault) {
         working_sets_.trail(fault.thread).used().has(fault.segment, fault.page, Access::Write);
     holds_.missed(fault, clock_.now());
     holding.faults.push_back(fault);
+    awaited_.insert(holding.id);
     come_back_for_ends(holding);
     const bool will_write =
         scan != nullptr
@@ -280,7 +281,29 @@ void Fetcher::retry_faults(Holding& holding, const PageSet& lost) {
                       Access::Read, Requests::Basis::Guessed);
     }
   }
+  if (holding.faults.empty()) {
+    awaited_.erase(holding.id);
+  } else {
+    awaited_.insert(holding.id);
+  }
   requests_.send();
+}
+
+void Fetcher::on_unmapped(uint32_t process, SegmentId segment) {
+  const auto disarm = [&](Fault& fault) {
+    return fault.process == process && fault.segment == segment &&
+           std::exchange(fault.access, Access::Read) == Access::Write;
+  };
+  for (Fault& fault : lost_waits_.faults()) disarm(fault);
+  for (auto next = awaited_.lower_bound({segment, 0}); next != awaited_.end() && next->segment == segment;
+       ++next) {
+    Holding& holding = *holdings_.find(*next);
+    PageSet unwanted;
+    for (Fault& fault : holding.faults) {
+      if (disarm(fault)) unwanted |= PageSet::of(place_of(fault.page));
+    }
+    if (unwanted.any()) saver_.withdraw(holding, unwanted);
+  }
 }
 
 void Fetcher::fail_for_memory(Holding& holding, const PageSet& pages) {
@@ -326,6 +349,7 @@ void Fetcher::clear() {
 }
 
 void Fetcher::forget_faults(Holding& holding) {
+  awaited_.erase(holding.id);
   for (const Fault& fault : std::exchange(holding.faults, {})) forget_fault(fault);
 }
 

@@ -27,6 +27,10 @@ class Fetcher {
   void fail_for_memory(Holding& holding, const PageSet& pages);
   void forget_faults(Holding& holding);
 
+  // The process no longer maps the segment, so its waiting faults there are no reason to take a write right.
+  // They are still answered, as if they were to read.
+  void on_unmapped(uint32_t process, SegmentId segment);
+
   // Keeps the faults on `lost` from failing, for as long as their holder is worth waiting for.
   void put_off_faults(Holding& holding, const PageSet& lost, const Origin& holder);
   Time next_deadline() const { return lost_waits_.next_deadline(); }
@@ -98,6 +102,7 @@ class Fetcher {
   Releaser& releaser_;
   CacheStats& stats_;
   LostWaits lost_waits_{options_.lost_wait};
+  absl::btree_set<ExtentId> awaited_;  // the extents with waiting faults
   RandomReads random_reads_;
   std::map<uint32_t, Thread> threads_;
   Time next_sweep_;

@@ -21,6 +21,7 @@ class LostWaits {
   // a program which survives SIGBUS does not wait anew for each page.
   bool add(const Fault& fault, const Origin& holder, Time now);
 
+  std::span<Fault> faults() { return faults_; }
   void forget(SegmentId segment);
   void clear() { faults_.clear(); }
 
