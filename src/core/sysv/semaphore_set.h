@@ -209,7 +209,7 @@ class SemaphoreSet final : public WaitingRoom {
 
   // In semaphore_witnesses.cpp.
   static std::vector<Witness> others(const Origin& origin, std::vector<Witness> witnesses);
-  std::vector<Witness> holders(Semaphores::Filter matters, const ListName& except) const;
+  std::vector<Witness> holders(Semaphores::Selection numbers, const ListName& except) const;
   std::vector<Witness> holders_around(std::span<const SemOp> ops, const ListName& except) const;
   std::vector<Witness> witnesses_of(const Call& call, const Control& control,
                                     const StepContext& context) const;

@@ -13,7 +13,8 @@
 namespace keyspan::sysv {
 namespace {
 
-bool any_semaphore(uint16_t) { return true; }
+constexpr Semaphores::Selection kAnySemaphore;
+
 bool blocks(const SemOp& op, int64_t before) { return op.change == 0 ? before != 0 : before + op.change < 0; }
 bool may_wait(const SemOp& op, const Call& call) {
   return (op.flags & IPC_NOWAIT) == 0 && call.interrupted == 0;
@@ -47,7 +48,7 @@ Demand SemaphoreSet::demand(const Undo& undo) const {
 
 Demand SemaphoreSet::demand_after(const Undo& undo) const {
   if (spare_questions_ == 0 || semaphores_.adjusted(undo).empty()) return {};
-  return {holders(any_semaphore, {undo.origin, undo.list.value_or(0)}), false};
+  return {holders(kAnySemaphore, {undo.origin, undo.list.value_or(0)}), false};
 }
 
 // The death or stop of a counted sleeper is an end too, whose order with an undo decides whether it is
@@ -67,20 +68,21 @@ std::vector<Witness> SemaphoreSet::others(const Origin& origin, std::vector<Witn
   return witnesses;
 }
 
-std::vector<Witness> SemaphoreSet::holders(Semaphores::Filter matters, const ListName& except) const {
+std::vector<Witness> SemaphoreSet::holders(Semaphores::Selection numbers, const ListName& except) const {
   std::vector<Witness> witnesses;
-  for (const Origin& origin : semaphores_.origins(matters, except))
+  for (const Origin& origin : semaphores_.origins(numbers, except))
     witnesses.push_back({origin, Matter::Undo});
   return witnesses;
 }
 
 // An undo reaches other semaphores through a sleeper that names several.
 std::vector<Witness> SemaphoreSet::holders_around(std::span<const SemOp> ops, const ListName& except) const {
-  const auto matters = [&](uint16_t number) {
-    return std::ranges::any_of(
-        ops, [&, group = groups_.of(number)](const SemOp& op) { return groups_.of(op.number) == group; });
-  };
-  return holders(matters, except);
+  std::vector<uint16_t> held;
+  visit_groups(ops, [&](uint16_t number) {
+    if (semaphores_.exposure(number, except).any()) held.push_back(number);
+  });
+  std::ranges::sort(held);
+  return holders(held, except);
 }
 
 std::vector<Witness> SemaphoreSet::witnesses_of(const Call& call, const Control& control,
@@ -88,7 +90,7 @@ std::vector<Witness> SemaphoreSet::witnesses_of(const Call& call, const Control&
   const ListName own{call.from, call.subject.undo};
   const SemOp one{static_cast<uint16_t>(control.number)};
   const auto holders_here = [&] {
-    return concerns_one_semaphore(control) ? holders_around({&one, 1}, own) : holders(any_semaphore, own);
+    return concerns_one_semaphore(control) ? holders_around({&one, 1}, own) : holders(kAnySemaphore, own);
   };
   const auto with_sleepers = [&](const auto& matters) {
     std::vector<Witness> witnesses = holders_here();

@@ -6,6 +6,20 @@
 #include <cerrno>
 
 namespace keyspan::sysv {
+namespace {
+
+// Each side skips to the other's next number, so long runs that do not meet cost one step.
+bool adjusts_any(const absl::btree_map<uint16_t, int16_t>& adjustments, std::span<const uint16_t> numbers) {
+  for (auto number = numbers.begin(); number != numbers.end();) {
+    const auto next = adjustments.lower_bound(*number);
+    if (next == adjustments.end()) return false;
+    if (next->first == *number) return true;
+    number = std::lower_bound(number, numbers.end(), next->first);
+  }
+  return false;
+}
+
+}  // namespace
 
 bool alters(std::span<const SemOp> ops) {
   return std::ranges::any_of(ops, [](const SemOp& op) { return op.change != 0; });
@@ -36,12 +50,11 @@ Exposure Semaphores::exposure(uint16_t number, const ListName& except) const {
   return exposure;
 }
 
-std::vector<Origin> Semaphores::origins(Filter matters, const ListName& except) const {
-  const auto counts = [&](const auto& entry) { return matters(entry.first); };
+std::vector<Origin> Semaphores::origins(Selection numbers, const ListName& except) const {
   std::vector<Origin> found;
   for (const ListName& name : holding_) {
     if (name == except || (!found.empty() && found.back() == name.first)) continue;
-    if (std::ranges::any_of(lists_.at(name).by_number, counts)) found.push_back(name.first);
+    if (!numbers || adjusts_any(lists_.at(name).by_number, *numbers)) found.push_back(name.first);
   }
   return found;
 }

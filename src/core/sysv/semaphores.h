@@ -63,10 +63,11 @@ class Semaphores {
   bool ever_adjusted() const { return !watches_.empty(); }
   Exposure exposure(uint16_t number, const ListName& except) const;
 
-  // Those with an adjustment to some semaphore that matters.
-  using Filter = absl::FunctionRef<bool(uint16_t number)>;
   void visit_holders(absl::FunctionRef<void(const Holder&)> visit) const;
-  std::vector<Origin> origins(Filter matters, const ListName& except) const;
+
+  // Those with an adjustment to one of these semaphores, which must be ascending, or else to any.
+  using Selection = std::optional<std::span<const uint16_t>>;
+  std::vector<Origin> origins(Selection numbers, const ListName& except) const;
   std::vector<Origin> all_origins() const;  // that have a list
 
   // Whether the last pid is that of an ended process, which may have ended before the call ahead of it.
