@@ -118,11 +118,23 @@ void Membership::choose_stops() {
     if (now >= next_stop_at_) {
       next_stop_at_ = now + kPauseBetweenStops;
       leaving_domain_ = member->domain;
-    } else if (member->domain != leaving_domain_ || !is_one_of_several(member->domain)) {
+    } else if (member->domain != leaving_domain_ || !can_do_without(member->domain)) {
       continue;
     }
     to_drain_.insert(node);
   }
+}
+
+// Even if its stops give up, every shard keeps a copy.
+bool Membership::can_do_without(std::string_view domain) const {
+  const ClusterMap& map = ledger_.map();
+  const auto stays_elsewhere = [&](NodeId node) {
+    const Member* member = map.find(node);
+    return member != nullptr && member->stays() && member->domain != domain;
+  };
+  return !domain.empty() && std::ranges::all_of(map.shards, [&](const Placement& placement) {
+    return placement.chain.empty() || std::ranges::any_of(placement.chain, stays_elsewhere);
+  });
 }
 
 void Membership::choose_drains() {

@@ -43,6 +43,7 @@ class Membership {
   void choose_drains();
   void choose_stops();
   void hold_expulsions_if_most_are_silent();
+  bool can_do_without(std::string_view domain) const;
   bool is_one_of_several(std::string_view domain) const;
   void consider_applicant(NodeId node, Contact& contact, Delta& delta);
   std::optional<Member> review(NodeId node, Member member, Contact& contact, Delta& delta);

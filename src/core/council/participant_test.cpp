@@ -627,6 +627,21 @@ TEST_P(Council, StopsTakeTurnsButThoseOfOneDomainGoTogether) {
   EXPECT_TRUE(cluster.run_until([&] { return draining().size() > draining().count(*first.begin()); }));
 }
 
+TEST_P(Council, StopsOfADomainThatHoldsEveryCopyOfAShardTakeTurns) {
+  TestCluster& cluster = make({.nodes = 7});
+  for (int machine = 0; machine < 7; ++machine) cluster.machines[machine].domain = machine < 5 ? "a" : "b";
+  cluster.start_all();
+  ASSERT_TRUE(cluster.settles());
+  for (const int machine : {5, 6}) cluster.crash(machine);
+  ASSERT_TRUE(cluster.settles());
+  cluster.copy_time = 1h;
+  for (const int machine : {3, 4})
+    cluster.agent(machine).participant->drain_in_turn(cluster.agent(machine).id);
+  cluster.run(10s);
+  const ClusterMap& map = cluster.agent(0).map();
+  EXPECT_NE(map.find(cluster.agent(3).id)->draining, map.find(cluster.agent(4).id)->draining);
+}
+
 TEST_P(Council, ALateStopJoinsItsDomainsTurnThoughTheLeaderHasLeftWithIt) {
   TestCluster& cluster = boot({.nodes = 9, .domains = 3});
   const int leader = cluster.leader();
