@@ -511,6 +511,21 @@ def test_a_removal_on_its_way_removes_nothing_after_its_threads_end(world):
     assert world.spawn(VICTIM)(f"semctl({id}, GETVAL)") == seen
 
 
+@pytest.mark.parametrize("exists", [False, True])
+@pytest.mark.parametrize("get", ["msgget({key}, {flags})", "shmget({key}, 1, {flags})"])
+@pytest.mark.parametrize("machines", ["cluster"], indirect=True)
+def test_a_call_on_its_way_changes_no_key_after_its_threads_end(world, get, exists):
+    id = world.make("libc." + get.replace("{flags}", "0o1600"))
+    key = next(KEYS) - 1
+    remove = f"libc.{get[:3]}ctl({id}, RMID, None)"
+    create, look_up = (f"outcome(libc.{get.format(key=key, flags=flags)})" for flags in (0o1600, 0))
+    assert world.victim(look_up) == id
+    assert exists or world.victim(remove) == 0
+    with world.overtaking(remove if exists else create):
+        seen = world.observer(look_up)
+    assert world.spawn(VICTIM)(look_up) == seen
+
+
 @pytest.mark.parametrize("machines", ["cluster"], indirect=True)
 def test_a_post_on_its_way_sets_no_pid_after_a_later_one(world):
     id = world.set(0)

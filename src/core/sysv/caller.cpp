@@ -138,9 +138,7 @@ void Caller::send_home(Invoke invoke) {
   if (const auto* control = std::get_if<Control>(&invoke.request);
       control != nullptr && control->command == IPC_RMID && control->kind != Kind::Segment)
     private_homes_.on_removal(home);  // a segment outlives its removal
-  // Others may be riding with a Get.
-  const bool is_void = pending.withdrawn && !std::holds_alternative<Get>(invoke.request);
-  invoke.interrupted = is_void ? kAbandoned : pending.interrupted;
+  invoke.interrupted = pending.withdrawn ? kAbandoned : pending.interrupted;
   if (may_create(invoke.request)) pending.creation = std::make_unique<Creation>(Creation{invoke, home, {}});
   submit(pending, home, std::move(invoke));
 }
@@ -282,7 +280,9 @@ void Caller::on_offer(CallId call, const Offer& offer) {
 
 // A frozen node answers too, since the call was made before the freeze.
 void Caller::on_summons(CallId call, const OfferId& summons) {
-  if (calls_.at(call).withdrawn || std::exchange(calls_.at(call).summons, summons) == summons) return;
+  if (!calls_.at(call).shard || std::exchange(calls_.at(call).summons, summons) == summons) return;
+  // A creation's withdrawal may have missed it.
+  if (calls_.at(call).withdrawn) return update(call, calls_.at(call), Update::Verb::Withdraw);
   if (!calls_.at(call).waiter->can_claim(call)) return withdraw(call);
   const Pending& pending = calls_.at(call);
   port_.submit(*pending.shard,
@@ -350,8 +350,18 @@ std::vector<CallId> Caller::calls_where(const std::function<bool(const Pending&)
 void Caller::finish(CallId call, Result result) {
   const Pending pending = std::move(calls_.extract(call).mapped());
   GetCoalescer::Arrival arrival = get_coalescer_.arrive(call);
-  if (arrival.next) send_home(std::move(*arrival.next));
-  for (CallId rider : arrival.riders) finish(rider, result);
+  if (arrival.next) {
+    check_after_wait(*arrival.next);
+    send_home(std::move(*arrival.next));
+  }
+  for (Invoke& rider : arrival.riders) {
+    if (result.value != -kNeverSlept || calls_.at(rider.id).withdrawn) {
+      finish(rider.id, result);
+    } else {
+      check_after_wait(rider);
+      send(std::move(rider));
+    }
+  }
   if (pending.list) {
     end_work(*pending.list);
   } else {
@@ -399,6 +409,14 @@ void Caller::on_verdict(CallId call, const Verdict& verdict) {
 void Caller::return_with_permit(Pending& pending, int error, const Usage& loan) {
   Creation& creation = *pending.creation;
   creation.invoke.permit = {creation.admit.ticket, error, loan};
+  resubmit_creation(pending);
+}
+
+void Caller::resubmit_creation(Pending& pending) {
+  Creation& creation = *pending.creation;
+  pending.shard.reset();
+  check_after_wait(creation.invoke);
+  if (pending.withdrawn) abandon_creation(creation.invoke);
   submit(pending, creation.home, creation.invoke);
 }
 
@@ -419,7 +437,7 @@ bool Caller::go_round(Pending& pending, ShardId lost) {
   creation.home = (lost + 1) % settings_.object_shards;
   creation.census = kCensusShard;
   creation.invoke.permit.reset();
-  submit(pending, creation.home, creation.invoke);
+  resubmit_creation(pending);
   return true;
 }
 

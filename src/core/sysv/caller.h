@@ -201,6 +201,7 @@ class Caller final : public ShardClient {
   void on_permit_needed(CallId call, NeedPermit need);
   void on_verdict(CallId call, const Verdict& verdict);
   void return_with_permit(Pending& pending, int error, const Usage& loan = {});
+  void resubmit_creation(Pending& pending);
   bool go_round(Pending& pending, ShardId lost);
 
   void apply_undo(UndoList list);

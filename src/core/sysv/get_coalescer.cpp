@@ -26,7 +26,7 @@ std::optional<Invoke> GetCoalescer::join(Invoke invoke) {
   }
   if (trip->second.next) {
     KS_PROBE("sysv: a get shares another's command");
-    trip->second.next_riders.push_back(invoke.id);
+    trip->second.next_riders.push_back(std::move(invoke));
   } else {
     trip->second.next = std::move(invoke);
   }

@@ -18,7 +18,7 @@ namespace keyspan::sysv {
 class GetCoalescer {
  public:
   struct Arrival {
-    std::vector<CallId> riders;  // their result is the driver's
+    std::vector<Invoke> riders;  // their result is the driver's, unless that was withdrawn
     std::optional<Invoke> next;  // to be sent now
   };
 
@@ -30,9 +30,9 @@ class GetCoalescer {
 
  private:
   struct Trip {
-    std::vector<CallId> riders;
+    std::vector<Invoke> riders;
     std::optional<Invoke> next;
-    std::vector<CallId> next_riders;
+    std::vector<Invoke> next_riders;
   };
   using Trips = std::map<std::pair<Get, Credentials>, Trip>;
 

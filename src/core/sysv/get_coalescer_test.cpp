@@ -71,7 +71,8 @@ TEST_F(GetCoalescerTest, RidersOutliveTheirDriver) {
   c_.exit(*crowd_[0]);
   c_.exit(*crowd_[1]);
   c_.settle();
-  EXPECT_EQ(count(make(c_, Kind::Set, 1, kKey)), 5);
+  EXPECT_EQ(count(make(c_, Kind::Set, 1, kKey)), 4);
+  EXPECT_EQ(crowd_[1]->value(), -EINTR);  // it ended before its turn
   EXPECT_TRUE(c_.node(0).caller.settled());
 }
 

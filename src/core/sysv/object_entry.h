@@ -41,7 +41,7 @@ struct ObjectEntry {
 
   Bearing bearing_of(const Call& call, const StepContext& context) const {
     if (std::holds_alternative<Control>(call.request))
-      return needs_live_thread(call) ? Bearing::Change : Bearing::Look;
+      return needs_live_thread(call) ? Bearing::Govern : Bearing::Look;
     if constexpr (Object::kKind != Kind::Segment) return object.bearing_of(call, context);
     return std::holds_alternative<Attach>(call.request) ? Bearing::Look : Bearing::None;
   }

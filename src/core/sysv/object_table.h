@@ -39,23 +39,22 @@ class ObjectTable {
         slots_(birth) {}
 
   void call(Call call, const StepContext& context) {
-    if (std::holds_alternative<Get>(call.request)) {
-      Registry* registry = registry_of(call.subject.credentials.space);
-      if (registry == nullptr) return context.reply(call, -EIDRM);
-      if (standstill_.hold(call)) return;
-      return registry->get(std::move(call), objects(context), context);
-    }
-    Entry* entry = find(call);
-    if (entry == nullptr) return context.reply(call, -EINVAL);
-    ++entry->object.header.calls;
     call.entered = call.arrived = inquiry_.stamp();
     if (const auto known = present_at_.find(call.from); known != present_at_.end())
       call.alive_at = known->second;
+    if (std::holds_alternative<Get>(call.request)) return get(std::move(call), context);
+    Entry* entry = find(call);
+    if (entry == nullptr) {
+      vacancies_.note(Bearing::List, call.from, call.arrived);
+      return context.reply(call, -EINVAL);
+    }
+    ++entry->object.header.calls;
     admit(*entry, std::move(call), context);
   }
 
   void update(const Origin& from, const Update& update, const StepContext& context) {
     if (update.verb == Update::Verb::Withdraw && standstill_.withdraw(from, update.call, context)) return;
+    if (update_creation(from, update, context)) return;
     const bool ends = update.verb == Update::Verb::Interrupt || update.verb == Update::Verb::Withdraw;
     if (Call* held = ends ? inquiry_.find(from, update.call) : nullptr) {
       if (inquiry_.end_early(*held, update, context)) inquiry_.erase(*held);
@@ -128,6 +127,7 @@ class ObjectTable {
     }
     if (Registry* registry = survey.recalls ? registry_of(survey.space) : nullptr)
       registry->recall_allowance();
+    if (!survey.recalls) note_listing(from);
     Demand demand;
     if constexpr (kIsSegment) {
       for (const auto& [id, entry] : entries_) {
@@ -140,9 +140,11 @@ class ObjectTable {
   }
 
   void set_standing(const Origin& origin, Standing standing, const StepContext& context) {
-    for (auto& [space, registry] : registries_)
-      registry.set_standing(origin, standing, objects(context), context);
     const bool expelled = standing == Standing::Expelled;
+    std::vector<Call> rivals;
+    for (auto& [space, registry] : registries_)
+      std::ranges::move(registry.set_standing(origin, standing), std::back_inserter(rivals));
+    if (expelled) vacancies_.expel(origin);
     for_each([&](Entry& entry) {
       if constexpr (kIsSegment) {
         if (expelled) entry.object.drop_mappings(origin, context);
@@ -162,6 +164,7 @@ class ObjectTable {
       inquiry_.expel(origin);
       present_at_.erase(origin);
     }
+    for (Call& rival : rivals) get(std::move(rival), context);
     resume(context);
     go_on(standstill_.set_standing(origin, standing), context);
   }
@@ -198,6 +201,12 @@ class ObjectTable {
     }
   }
 
+  void note_listing(const Origin& from) {
+    const Ticket arrived = inquiry_.stamp();
+    vacancies_.note(Bearing::List, from, arrived);
+    for (auto& [id, entry] : entries_) entry.roll_call.note(Bearing::List, from, arrived);
+  }
+
   void list(Lister& lister) const {
     for (const auto& [id, entry] : entries_) {
       if (lister.is_crowded()) return;
@@ -208,7 +217,7 @@ class ObjectTable {
     }
   }
 
-  KS_FIELDS(registries_, slots_, entries_, inquiry_, postponed_, present_at_, standstill_)
+  KS_FIELDS(registries_, slots_, entries_, inquiry_, postponed_, present_at_, standstill_, vacancies_)
 
  private:
   static constexpr bool kIsSet = Object::kKind == Kind::Set;
@@ -257,6 +266,43 @@ class ObjectTable {
                : nullptr;
   }
 
+  void get(Call&& call, const StepContext& context) {
+    Registry* registry = registry_of(call.subject.credentials.space);
+    if (registry == nullptr) return context.reply(call, -EIDRM);
+    if (standstill_.hold(call)) return;
+    const std::optional<int32_t> id = registry->id_of(std::get<Get>(call.request).key);
+    const bool creates = needs_live_thread(call) && !(call.permit && call.permit->error != 0);
+    const Bearing bearing = id ? Bearing::Pass : creates ? Bearing::Govern : Bearing::Look;
+    RollCall& line = id ? entries_.at(*id).roll_call : vacancies_;
+    if (line.hold_call(call, bearing, inquiry_.stamp(), context)) return;
+    line.note(bearing, call.from, call.arrived);
+    for (Call& rival : registry->get(std::move(call), objects(context), context))
+      get(std::move(rival), context);
+  }
+
+  // False if it is about no call in the line for keys.
+  bool update_creation(const Origin& from, const Update& update, const StepContext& context) {
+    if (update.verb == Update::Verb::Present) {
+      const Ticket stamp = vacancies_.on_present(from, update);
+      if (stamp == 0) return false;
+      present_at_[from] = std::max(present_at_[from], stamp);
+    } else {
+      std::optional<Call> call =
+          update.verb == Update::Verb::Withdraw ? vacancies_.take(from, update.call) : std::nullopt;
+      if (!call) return false;
+      abandon_creation(*call);
+      get(std::move(*call), context);
+    }
+    call_creators(context);
+    return true;
+  }
+
+  void call_creators(const StepContext& context) {
+    const auto is_held_up = [&](const Call& call) { return standstill_.would_hold(call); };
+    while (std::optional<RollCall::Place> next = vacancies_.release(is_held_up, context))
+      get(std::get<Call>(std::move(next->held)), context);
+  }
+
   void admit(Entry& entry, Call&& call, const StepContext& context) {
     if (!entry.holds_up(call, context) && entry.may_pass_backlog(call)) {
       run(entry, std::move(call), context);
@@ -278,7 +324,7 @@ class ObjectTable {
       std::optional<RollCall::Place> next = entry->roll_call.release(is_held_up, context);
       if (!next) return;
       if (auto* call = std::get_if<Call>(&next->held)) {
-        admit(*entry, std::move(*call), context);
+        readmit(std::move(*call), context);
       } else {
         const auto& [from, command, entered] = std::get<Inquiry::HeldCommand>(next->held);
         const Update& interrupt = std::get<Update>(command);
@@ -338,15 +384,14 @@ class ObjectTable {
   }
 
   void readmit(Call&& call, const StepContext& context) {
+    if (std::holds_alternative<Get>(call.request)) return get(std::move(call), context);
     Entry* entry = find(call);
     entry != nullptr ? admit(*entry, std::move(call), context) : context.reply(call, -EINVAL);
   }
 
   void go_on(std::list<Call> held, const StepContext& context) {
-    for (Call& waited : held) {
-      std::holds_alternative<Get>(waited.request) ? call(std::move(waited), context)
-                                                  : readmit(std::move(waited), context);
-    }
+    for (Call& waited : held) readmit(std::move(waited), context);
+    call_creators(context);
     for_each([&](Entry& entry) { call_roll(entry.object.header.id, context); });
   }
 
@@ -436,13 +481,14 @@ class ObjectTable {
     for (const Task& task : entry.backlog) {
       if (const auto* late = std::get_if<Call>(&task)) context.reply(*late, removal_error(*late));
     }
-    entry.roll_call.dismiss(context);
+    std::vector<Call> gets = entry.roll_call.dismiss(context);
     if (bury_) bury_(object, context);
     if (Registry* registry = registry_of(object.header.space))
       registry->free_slot(slots_.slot(object.header.id),
                           cost_of(Object::kKind, object.size(), object.header.mode));
     slots_.give_back(object.header.id, object.header.space);
     entries_.erase(int32_t{object.header.id});
+    for (Call& call : gets) get(std::move(call), context);
   }
 
   void run(Entry& entry, Call&& call, const StepContext& context) {
@@ -475,6 +521,7 @@ class ObjectTable {
       }
       const bool unlinks = is_named && control->command == kUnlinkSemaphore && (mode & SHM_DEST) == 0;
       if (control->command == IPC_SET || control->command == IPC_RMID || unlinks) {
+        if (control->command != IPC_SET) vacancies_.note(Bearing::Look, call.from, call.arrived);
         return context.reply(call, -administer(entry, *control, call.subject.credentials, context));
       }
     }
@@ -515,6 +562,7 @@ class ObjectTable {
   // threads.
   absl::btree_map<Origin, Ticket> present_at_;
   Standstill standstill_;
+  RollCall vacancies_;  // for all the keys that have no object
 };
 
 }  // namespace keyspan::sysv

@@ -214,6 +214,12 @@ using Command = std::variant<Invoke, Update, EndUndo, Admit, Survey, Inspect, At
 // The error of a call that was withdrawn, unless it was blocked in a semop. Linux fails no other for a stop.
 inline constexpr int32_t kNeverSlept = ERESTART;
 
+// For a creation whose thread is gone. It must still come to its home's registry, which may hold its key.
+inline void abandon_creation(Invoke& invoke) {
+  if (!invoke.permit) invoke.permit.emplace();
+  invoke.permit->error = kNeverSlept;
+}
+
 struct Done {
   int64_t value = 0;
   Bytes data;

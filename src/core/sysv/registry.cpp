@@ -28,19 +28,19 @@ Registry::Registry(const Birth& birth, const Usage& limit)
       birth_(birth.epoch),
       allowance_(birth.lost_at == 0 ? standard_loan(limit, birth.settings.object_shards) : Usage()) {}
 
-void Registry::get(Call call, const Objects& objects, const StepContext& context) {
+std::vector<Call> Registry::get(Call call, const Objects& objects, const StepContext& context) {
   auto own = call.permit ? creations_.find(call.permit->ticket) : creations_.end();
   const bool permitted =
       own != creations_.end() && own->second.creator == call.from && own->second.call == call.id;
   if (permitted) take_loan(*call.permit, cost_of(get_of(call)));
   std::vector<Call> rivals = permitted ? close(own->first) : std::vector<Call>();
   look_up_or_create(std::move(call), permitted, objects, context);
-  for (Call& rival : rivals) look_up_or_create(std::move(rival), false, objects, context);
+  return rivals;
 }
 
-void Registry::set_standing(const Origin& origin, Standing standing, const Objects& objects,
-                            const StepContext& context) {
-  if (standing == Standing::Trusted) return;
+std::vector<Call> Registry::set_standing(const Origin& origin, Standing standing) {
+  std::vector<Call> rivals;
+  if (standing == Standing::Trusted) return rivals;
   const bool expelled = standing == Standing::Expelled;
   std::vector<Ticket> stalled;
   for (auto& [ticket, creation] : creations_) {
@@ -49,8 +49,14 @@ void Registry::set_standing(const Origin& origin, Standing standing, const Objec
   }
   for (Ticket ticket : stalled) {
     KS_PROBE("sysv: a silent creator loses its turn");
-    for (Call& rival : close(ticket)) look_up_or_create(std::move(rival), false, objects, context);
+    std::ranges::move(close(ticket), std::back_inserter(rivals));
   }
+  return rivals;
+}
+
+std::optional<int32_t> Registry::id_of(int32_t key) const {
+  const auto found = keys_.find(key);
+  return found == keys_.end() ? std::nullopt : std::optional(found->second);
 }
 
 void Registry::dismiss_rivals(const StepContext& context) const {
@@ -93,8 +99,10 @@ void Registry::look_up_or_create(Call call, bool permitted, const Objects& objec
                                  const StepContext& context) {
   const Get& get = get_of(call);
   const Credentials& who = call.subject.credentials;
-  if (auto found = keys_.find(get.key); found != keys_.end()) {
-    const auto [header, size] = objects.header_and_size(found->second);
+  const int32_t refusal = call.permit ? call.permit->error : 0;
+  if (refusal == kNeverSlept) return context.reply(call, -refusal);
+  if (const std::optional<int32_t> id = id_of(get.key)) {
+    const auto [header, size] = objects.header_and_size(*id);
     if ((get.flags & IPC_CREAT) != 0 && (get.flags & IPC_EXCL) != 0) return context.reply(call, -EEXIST);
     if (get.kind != Kind::Queue && get.size > size) return context.reply(call, -EINVAL);
     return context.reply(call, permits(*header, who, get.flags & kAccessBits) ? header->id : -EACCES);
@@ -102,7 +110,6 @@ void Registry::look_up_or_create(Call call, bool permitted, const Objects& objec
   if (get.key != IPC_PRIVATE && (get.flags & IPC_CREAT) == 0) return context.reply(call, -ENOENT);
   if (const int error = creation_error(get, who, context.limits)) return context.reply(call, -error);
   if (!context.step.admits(who.uid)) return context.reply(call, -ENOMEM);
-  const int32_t refusal = call.permit ? call.permit->error : 0;
   // If the key's creation is already with the census, a second would count twice for a while.
   const Usage cost = cost_of(get);
   const bool allowed =

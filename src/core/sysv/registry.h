@@ -28,9 +28,11 @@ class Registry {
   Registry() = default;
   Registry(const Birth& birth, const Usage& limit);
 
-  void get(Call call, const Objects& objects, const StepContext& context);
-  void set_standing(const Origin& origin, Standing standing, const Objects& objects,
-                    const StepContext& context);
+  // These two return the rivals that need wait no longer, to be run anew.
+  std::vector<Call> get(Call call, const Objects& objects, const StepContext& context);
+  std::vector<Call> set_standing(const Origin& origin, Standing standing);
+
+  std::optional<int32_t> id_of(int32_t key) const;
 
   // The space is closed: ends the calls that wait here.
   void dismiss_rivals(const StepContext& context) const;

@@ -6,6 +6,12 @@
 #include "base/probe.h"
 
 namespace keyspan::sysv {
+namespace {
+
+// Listings that came in every round trip would otherwise stop all changes.
+constexpr uint8_t kMostSummonsesForListings = 3;
+
+}  // namespace
 
 const Origin& RollCall::Place::from() const {
   return std::visit([](const auto& each) -> const Origin& { return each.from; }, held);
@@ -24,6 +30,7 @@ bool RollCall::Marks::may_follow_end_of(const Call& call) const {
 }
 
 void RollCall::note(Bearing bearing, const Origin& from, Ticket arrived) {
+  if (bearing == Bearing::List) listings_.note(from, arrived);
   if (bearing >= Bearing::Pass) all_.note(from, arrived);
   if (bearing == Bearing::Vacate) vacates_.note(from, arrived);
   if (bearing >= Bearing::Sleep) lined_.note(from, arrived);
@@ -31,9 +38,10 @@ void RollCall::note(Bearing bearing, const Origin& from, Ticket arrived) {
 }
 
 bool RollCall::is_in_doubt(const Call& call, Bearing bearing) const {
-  if (bearing == Bearing::Change) return all_.may_follow_end_of(call);
-  return (bearing >= Bearing::Add && shown_.may_follow_end_of(call)) ||
-         (bearing == Bearing::Fill && vacates_.may_follow_end_of(call));
+  if (bearing < Bearing::Add) return false;
+  const Marks& heeded = bearing == Bearing::Govern ? all_ : bearing == Bearing::Change ? lined_ : shown_;
+  return heeded.may_follow_end_of(call) || (bearing == Bearing::Fill && vacates_.may_follow_end_of(call)) ||
+         (call.summonses < kMostSummonsesForListings && listings_.may_follow_end_of(call));
 }
 
 bool RollCall::is_behind(const Call& call, Bearing bearing, const StepContext& context) const {
@@ -59,7 +67,8 @@ void RollCall::summon(Call call, Bearing bearing, Ticket stamp, const StepContex
   KS_PROBE("sysv: a call's thread is summoned");
   const OfferId summons{context.step.map_version, stamp};
   context.step.notify_early(call.from, encode_notice({call.id, Summons{summons}}));
-  line_.push_back({std::move(call), stamp, summons, bearing == Bearing::Change});
+  if (call.summonses < UINT8_MAX) ++call.summonses;
+  line_.push_back({std::move(call), stamp, summons, bearing == Bearing::Govern});
 }
 
 bool RollCall::hold_interrupt(const Origin& from, const Update& interrupt, Ticket stamp,
@@ -74,6 +83,14 @@ Ticket RollCall::on_present(const Origin& from, const Update& answer) {
   if (place == line_.end() || place->summons != answer.offer) return 0;
   place->summons.reset();
   return std::get<Call>(place->held).alive_at = place->stamp;
+}
+
+std::optional<Call> RollCall::take(const Origin& from, CallId call) {
+  const auto place = find(from, call);
+  if (place == line_.end()) return std::nullopt;
+  Call taken = std::get<Call>(std::move(place->held));
+  line_.erase(place);
+  return taken;
 }
 
 bool RollCall::end_early(const Origin& from, const Update& update, Inquiry& inquiry,
@@ -106,10 +123,15 @@ void RollCall::visit_calls(const StepContext& context, absl::FunctionRef<void(co
   }
 }
 
-void RollCall::dismiss(const StepContext& context) const {
+std::vector<Call> RollCall::dismiss(const StepContext& context) const {
+  std::vector<Call> gets;
   for (const Place& place : line_) {
-    if (const auto* call = std::get_if<Call>(&place.held)) context.reply(*call, removal_error(*call));
+    const auto* call = std::get_if<Call>(&place.held);
+    if (call == nullptr) continue;
+    std::holds_alternative<Get>(call->request) ? gets.push_back(*call)
+                                               : context.reply(*call, removal_error(*call));
   }
+  return gets;
 }
 
 RollCall::Line::iterator RollCall::find(const Origin& from, CallId call) {

@@ -12,19 +12,21 @@ namespace keyspan::sysv {
 // What a call would do to its object if it ran now.
 enum class Bearing : uint8_t {
   None,    // it only keeps a node's books
-  Pass,    // a receive or a blocked send, which does the same whatever is sent late
+  List,    // a listing or a count, which waits for nothing
+  Pass,    // a look-up, a receive or a blocked send, which only a late Govern could alter
   Vacate,  // the same, but it makes room that a send may have lacked
   Sleep,   // a semop that blocks
   Look,    // it shows the state, if only by failing
   Add,     // a send, or a post that gives each sleeper what it would have found had it come later
   Fill,    // a send that may need the room of a Vacate
-  Change,  // any other change
+  Change,  // any other semop that succeeds
+  Govern,  // a creation, or a control that changes something
 };
 
 // A call may reach its home after its thread has died or stopped, and after other calls that followed from
 // that. It must not take effect behind those. So a change runs only if its thread was seen alive since every
 // call that has run arrived. Otherwise it is summoned, and waits here until its node says that the thread is
-// present. Only an Add or a Fill may overlook any: those that pass, and those that have just gone to sleep.
+// present. It overlooks only those that pass, and as an Add those that have just gone to sleep.
 //
 // What arrives meanwhile stands in line behind it, and is summoned at once. So a call waits for one round
 // trip, however long the line. Nobody waits for a suspect.
@@ -59,6 +61,8 @@ class RollCall {
   // Returns the stamp of the summons, or 0 if that is not open.
   Ticket on_present(const Origin& from, const Update& answer);
 
+  std::optional<Call> take(const Origin& from, CallId call);
+
   // As Inquiry::end_early, if the call is here.
   bool end_early(const Origin& from, const Update& update, Inquiry& inquiry, const StepContext& context);
 
@@ -70,10 +74,10 @@ class RollCall {
   // Those that the next call would stand behind.
   void visit_calls(const StepContext& context, absl::FunctionRef<void(const Call&)> visit) const;
 
-  // The object has been removed.
-  void dismiss(const StepContext& context) const;
+  // The object has been removed. Returns the look-ups of its key, and fails the rest.
+  std::vector<Call> dismiss(const StepContext& context) const;
 
-  KS_FIELDS(line_, all_, lined_, shown_, vacates_)
+  KS_FIELDS(line_, all_, lined_, shown_, vacates_, listings_)
 
  private:
   // The latest arrivals of some bearings that have run.
@@ -99,6 +103,7 @@ class RollCall {
   Marks lined_;  // those that cannot pass the line
   Marks shown_;  // the same at the last that did not sleep, since that may have served or counted any sleeper
   Marks vacates_;
+  Marks listings_;
 };
 
 }  // namespace keyspan::sysv

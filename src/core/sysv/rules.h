@@ -39,7 +39,8 @@ bool uses_undo(const Request& request);
 // Whether the request can let another process go on, and so see what the caller has written.
 bool releases(const Request& request);
 
-// Whether it could change its object, and so must not take effect after its thread's end; see RollCall.
+// Whether it could make or change an object, and so must not take effect after its thread's end; see
+// RollCall.
 bool needs_live_thread(const Invoke& invoke);
 
 // Whether it leaves values, messages and counts of mappings as they are.

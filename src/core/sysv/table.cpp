@@ -138,6 +138,8 @@ class Table final : public Machine {
       if (spaces.first == kDefaultSpace || spaces.first > spaces.last) return;
       close(spaces, context);
     }
+    for (const Kind kind : {Kind::Set, Kind::Queue, Kind::Segment})
+      with_object_table(kind, [&](auto& object_table) { object_table.note_listing(from); });
     Lister lister(inspect.scope, spaces);
     sets_.list(lister);
     queues_.list(lister);

@@ -108,6 +108,8 @@ class LateCall : public Withdrawal {
     c.node(1).silent = false;
     c.settle();
   }
+  static constexpr int32_t kKey = 77;
+  int64_t look_up() { return c.call(2, Get{Kind::Queue, kKey, 0, 0}).value().value(); }
   int64_t receive_now() { return c.call(2, Receive{queue, 0, 9, IPC_NOWAIT}).value().value(); }
 };
 
@@ -211,6 +213,69 @@ TEST_F(LateCall, ARemovalFollowsNoLaterUse) {
     const Thread& stat = c.call(0, control(kind, id, IPC_STAT));
     ASSERT_EQ(stat.value(), 0);
     EXPECT_TRUE(kind != Kind::Segment || read_as<shmid_ds>(stat.result->data).shm_perm.mode == 0600);
+  }
+}
+
+TEST_F(LateCall, ARemovalFollowsNoLaterLookUp) {
+  const int32_t keyed = make(c, Kind::Queue, 0, kKey);
+  c.call(1, resize_queue(keyed, 9));
+  overtake(control(Kind::Queue, keyed, IPC_RMID), [&] { EXPECT_EQ(look_up(), keyed); });
+  EXPECT_EQ(look_up(), keyed);
+}
+
+TEST_F(LateCall, ALookUpBehindARemovalFindsNothing) {
+  const int32_t keyed = make(c, Kind::Queue, 0, kKey);
+  look_up();
+  c.begin(c.spawn(1), control(Kind::Queue, keyed, IPC_RMID));
+  c.deliver();
+  c.node(1).silent = true;
+  const Thread& behind = c.call(2, Get{Kind::Queue, kKey, 0, 0});
+  c.node(1).silent = false;
+  c.settle();
+  EXPECT_EQ(behind.value(), -ENOENT);
+}
+
+TEST_F(LateCall, ACreationFollowsNoLaterLookUpOrRemoval) {
+  const Get creation{Kind::Queue, kKey, 0, IPC_CREAT | 0600};
+  overtake(creation, [&] { EXPECT_EQ(look_up(), -ENOENT); });
+  ASSERT_EQ(look_up(), -ENOENT);
+  const auto keyed = static_cast<int32_t>(c.call(1, creation).value().value());
+  overtake(creation, [&] { c.call(0, control(Kind::Queue, keyed, IPC_RMID)); });
+  EXPECT_EQ(look_up(), -ENOENT);
+}
+
+TEST_F(LateCall, ACreationOrASendFollowsNoLaterCount) {
+  const auto count = [&] {
+    const auto info = read_as<msginfo>(c.call(0, control(Kind::Queue, 0, MSG_INFO)).result->data);
+    return std::pair(info.msgpool, info.msgmap);
+  };
+  for (const Request& late :
+       {Request(Send{queue, 1, Bytes("late"), 0}), Request(Get{Kind::Queue, IPC_PRIVATE})}) {
+    overtake(late, [&] { EXPECT_EQ(count(), std::pair(1, 0)); });
+    ASSERT_EQ(count(), std::pair(1, 0));
+  }
+}
+
+// The limit is so low that each creation asks the census.
+TEST(LateCreation, HoldsNoKeyAndFollowsNoLookUpWhereverItsThreadEnds) {
+  Settings settings = TestCluster::few_shards();
+  settings.limits.msgmni = 1;
+  const Get creation{Kind::Queue, 77, 0, IPC_CREAT | IPC_EXCL | 0600};
+  for (int steps = 0; steps < 30; ++steps) {
+    TestCluster c(settings);
+    const auto look_up = [&] { return c.call(2, Get{Kind::Queue, 77, 0, 0}).value(); };
+    look_up();
+    Thread& creator = c.spawn(1);
+    c.begin(creator, creation);
+    for (int step = 0; step < steps; ++step) c.deliver();
+    c.vanish(creator);
+    c.node(1).silent = true;
+    const std::optional<int64_t> seen = look_up();
+    c.node(1).silent = false;
+    c.settle();
+    const int64_t found = look_up().value();
+    EXPECT_EQ(seen.value_or(found), found) << steps;
+    EXPECT_EQ(c.call(0, creation).value().value() >= 0, found < 0) << steps;
   }
 }
 
