@@ -134,6 +134,20 @@ def test_an_entry_cannot_be_spliced(cluster, move, home):
         assert "Invalid argument" in cluster.run(0, ["/usr/bin/python3", "-c", script], check=False).stderr
 
 
+@pytest.mark.parametrize("home", [0, 1], ids=["same-node", "other-node"])
+def test_an_entry_has_no_size_and_no_end_to_seek(cluster, home):
+    with cluster.start(home, NAMED, **PIPES) as watched:
+        script = f"open F, '/proc/{watched.stdout.readline().strip()}/status'; print 0 + -s F, ' ', sysseek(F, 0, 2) // 0 + $!"
+        assert cluster.run(0, ["perl", "-e", script]).stdout == f"0 {errno.EINVAL}"
+
+
+@pytest.mark.parametrize("home", [0, 1], ids=["same-node", "other-node"])
+def test_an_entry_can_be_read_as_wide_characters(cluster, home):
+    with cluster.start(home, NAMED, **PIPES) as watched:
+        path = f"/proc/{watched.stdout.readline().strip()}/status"
+        assert cluster.run(0, [BIN.parent / "tests/clients/wide-reader", path]).stdout == "Name:\tperl\n"
+
+
 def test_a_listing_has_pid_1(cluster):
     assert "1" in cluster.run(0, ["ls", "/proc"]).stdout.split()
 

@@ -119,14 +119,20 @@ bool user_has_doubts() {
 
 void correct(const FileName& name, struct stat& file) {
   file.st_dev = cluster_device(name, file.st_dev);
-  if (S_ISREG(file.st_mode)) file.st_ino = inode_of_copy(name.folder, name.path).value_or(file.st_ino);
+  if (const auto inode = S_ISREG(file.st_mode) ? inode_of_copy(name.folder, name.path) : std::nullopt) {
+    file.st_ino = *inode;
+    file.st_size = file.st_blocks = 0;  // as in /proc
+  }
 }
 
 void correct(const FileName& name, struct statx& file) {
   const dev_t number = cluster_device(name, device_of(file));
   file.stx_dev_major = major_of(number);
   file.stx_dev_minor = minor_of(number);
-  if (S_ISREG(file.stx_mode)) file.stx_ino = inode_of_copy(name.folder, name.path).value_or(file.stx_ino);
+  if (const auto inode = S_ISREG(file.stx_mode) ? inode_of_copy(name.folder, name.path) : std::nullopt) {
+    file.stx_ino = *inode;
+    file.stx_size = file.stx_blocks = 0;
+  }
 }
 
 std::optional<long> stat_call(const programs::SystemCall& call) {

@@ -106,7 +106,8 @@ FILE* open_listing(const char* name) {
 
 }  // namespace
 
-KS_EXPORT FILE* fopen(const char* path, const char* mode) {
+KS_TWINS(FILE*, fopen, fopen64, const char* path, const char* mode) {
+  const void* caller = __builtin_return_address(0);
   // libc's gives EFAULT for a null path, as from getenv, though its header says that there is none.
   const char* volatile given = path;
   const bool is_listing =
@@ -114,12 +115,10 @@ KS_EXPORT FILE* fopen(const char* path, const char* mode) {
   if (is_listing) return open_listing(path + sizeof(kFolder) - 1);
   const auto open = [&](const char* name) {
     const bool is_reviewed = given != nullptr && (name != given || programs::is_state_file(name)) &&
-                             mode[0] == 'r' && strchr(mode, '+') == nullptr;
+                             suits_state_stream(mode, caller);
     return is_reviewed ? open_state_file(name, mode) : next_fopen.get()(name, mode);
   };
   return on_any_node(AT_FDCWD, given, open, fclose);
 }
-
-KS_EXPORT FILE* fopen64(const char* path, const char* mode) { return shim::fopen(path, mode); }
 
 }  // namespace keyspan::shim

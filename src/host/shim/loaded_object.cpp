@@ -85,10 +85,12 @@ void* LoadedObject::find(const char* name, Among among) {
   return found;
 }
 
-bool LoadedObject::imports(const char* name) const {
+bool LoadedObject::imports_any(std::span<const char* const> wanted) const {
   const auto names_it = [&](const Elf64_Rela& relocation) {
     const Elf64_Sym& symbol = symbols[ELF64_R_SYM(relocation.r_info)];
-    return symbol.st_shndx == SHN_UNDEF && std::strcmp(names + symbol.st_name, name) == 0;
+    return symbol.st_shndx == SHN_UNDEF && symbol.st_name != 0 &&
+           std::ranges::any_of(
+               wanted, [&](const char* name) { return std::strcmp(names + symbol.st_name, name) == 0; });
   };
   return std::ranges::any_of(calls_, names_it) || std::ranges::any_of(references_, names_it);
 }

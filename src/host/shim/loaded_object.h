@@ -24,7 +24,8 @@ class LoadedObject {
   enum class Among : uint8_t { All, ThoseAfterTheShim };
   static void* find(const char* name, Among among);
 
-  bool imports(const char* name) const;
+  bool imports(const char* name) const { return imports_any({&name, 1}); }
+  bool imports_any(std::span<const char* const> wanted) const;
   void* default_version_of(const char* name) const;
 
   // Needs a GNU hash table.

@@ -3,8 +3,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <cstring>
-
 #include "shim/kernel.h"
 #include "shim/next.h"
 #include "shim/process.h"
@@ -20,6 +18,7 @@ KS_NEXT(pread, ssize_t(int, void*, size_t, off_t))
 
 KS_NEXT(sendfile, ssize_t(int, int, off_t*, size_t))
 KS_NEXT(splice, ssize_t(int, off_t*, int, off_t*, size_t, unsigned))
+KS_NEXT(lseek, off_t(int, off_t, int))
 KS_NEXT(fdopen, FILE*(int, const char*))
 
 __attribute__((constructor)) void start() { look_for_held_copies(); }
@@ -55,8 +54,14 @@ KS_REPLACE(ssize_t, splice, int from, off_t* from_offset, int to, off_t* to_offs
                             : next_splice.get()(from, from_offset, to, to_offset, size, flags);
 }
 
+// Nor have those files an end to seek. A copy's would move when a read renews it.
+KS_TWINS(off_t, lseek, lseek64, int fd, off_t offset, int whence) {
+  return whence == SEEK_END && is_held_copy(fd) ? to_libc(-EINVAL) : next_lseek.get()(fd, offset, whence);
+}
+
 KS_REPLACE(FILE*, fdopen, int fd, const char* mode) {
-  const bool is_reviewed = mode[0] == 'r' && strchr(mode, '+') == nullptr && is_held_copy(fd);
+  const bool is_reviewed =
+      mode[0] == 'r' && is_held_copy(fd) && suits_state_stream(mode, __builtin_return_address(0));
   return is_reviewed ? state_stream(fd) : next_fdopen.get()(fd, mode);
 }
 

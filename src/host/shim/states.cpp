@@ -9,11 +9,17 @@
 
 #include "programs/state_file.h"
 #include "shim/exchange.h"
+#include "shim/loaded_object.h"
+#include "shim/process.h"
 
 namespace keyspan::shim {
 namespace {
 
 using programs::ShownAsleep;
+
+constinit std::optional<LoadedObject> executable;
+
+__attribute__((constructor)) void find_executable() { executable = LoadedObject::executable(); }
 
 bool is_in_proc(int descriptor) {
   struct stat file{};
@@ -60,6 +66,28 @@ long review_read(int descriptor, std::span<char> buffer, long count, Reading rea
   count = renew_read(descriptor, buffer, count, reading);
   if (count > (reading == Reading::AtStart ? 1 : 0)) review_state(descriptor, buffer.first(count));
   return count;
+}
+
+bool suits_state_stream(const char* mode, const void* caller) {
+  constexpr const char* kWideReaders[] = {"fwide",
+                                          "fgetwc",
+                                          "fgetwc_unlocked",
+                                          "getwc",
+                                          "getwc_unlocked",
+                                          "fgetws",
+                                          "fgetws_unlocked",
+                                          "__fgetws_chk",
+                                          "__fgetws_unlocked_chk",
+                                          "fwscanf",
+                                          "__isoc99_fwscanf",
+                                          "__isoc23_fwscanf",
+                                          "vfwscanf",
+                                          "__isoc99_vfwscanf",
+                                          "__isoc23_vfwscanf"};
+  // Finding the caller takes a lock, which another thread may have held at a fork.
+  return mode[0] == 'r' && strpbrk(mode, "+,") == nullptr &&
+         !(may_have_threads() && executable ? *executable : LoadedObject::around(caller))
+              .imports_any(kWideReaders);
 }
 
 FILE* open_state_file(const char* path, const char* mode) {

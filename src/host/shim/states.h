@@ -18,6 +18,9 @@ long review_read(int descriptor, std::span<char> buffer, long count, Reading rea
 // The same for text from a descriptor that has been renewed already.
 void review_state(int descriptor, std::span<char> text);
 
+// Whether the next two can stand in for libc's stream, which `caller` is opening. Theirs only reads bytes.
+bool suits_state_stream(const char* mode, const void* caller);
+
 // fopen, for reading such a file. libc's own streams read where the shim cannot see.
 FILE* open_state_file(const char* path, const char* mode);
 
