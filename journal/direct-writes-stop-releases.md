@@ -13,8 +13,8 @@ a write to a file or disk, and only for the pages in its buffer. `sendmmsg`, and
 
 **Cost.** Each direct write from a segment costs a release, also without strict saves. Any other `write` from one costs an `fcntl`.
 
-**Still open** (`unseen-transfer-stops-releases`). The shim does not see a static program's writes and sends, inline calls, io_uring, or that a FUSE server has chosen direct I/O. Releases wait for those, with a message, and lose nothing.
-Tracing them would stop a static program at every `write`, and a visit to the shim takes no signals.
+**Still open** (`unseen-transfer-stops-releases`). The shim now sees [a static program's direct writes](crossed-transfers-hang.md), but not its zero-copy sends, a dynamic program's inline calls, io_uring, or that a FUSE server has chosen direct I/O. Releases wait for those, with a message, and lose nothing.
+A send may block for long, and a visit to the shim takes no signals.
 
 | Idea | Why not |
 |---|---|

@@ -92,8 +92,7 @@ each way for it to break the circle can give a wrong answer. These were reasoned
 | Fetch all the call's pages in order at its first fault | Pages that were present are pinned by then, with no fault. |
 | Kill one side | An NFS server that pauses looks the same from one node, and Linux kills neither. |
 
-A hang with a message loses nothing, so it stays for those routes. A static program's calls could be bounced too, by tracing every
-`readv` and `writev`. That would tax its ordinary output, since the filter cannot see the descriptor's flags.
+A hang with a message loses nothing, so it stays for those routes. [A static program's calls](crossed-transfers-hang.md) have since been bounced too.
 
 ## Cost
 On a shared 32-core machine at a load of 20 to 60, one build with and without the counting, four runs each in turn.

@@ -6,7 +6,7 @@
 
 **Cause.** A pinned page may still change, so it cannot be saved, and the pin may never end, so the release cannot wait.
 
-**Partly fixed.** `io_submit` through libc, as libaio makes it, [saves the node's pages first](direct-writes-stop-releases.md). So what was written before the request is safe. What is left is a store to a page during its transfer,
+**Partly fixed.** `io_submit` through libc, as libaio makes it, or in a static program, [saves the node's pages first](direct-writes-stop-releases.md). So what was written before the request is safe. What is left is a store to a page during its transfer,
 and requests that the shim does not see. For a read or a device the page really is being written.
 
 **Tests.** `test_a_page_is_saved_before_an_asynchronous_write_takes_it` in `tests/clients/test_pins.py`. `test_a_release_waits_for_an_asynchronous_transfer_out_of_a_written_page` is expected to fail.
@@ -18,3 +18,6 @@ and requests that the shim does not see. For a read or a device the page really 
 | Wait | A program that has registered a buffer, or whose read ends only after its release, stops its node for ever. |
 | Save a snapshot | After a crash others would read it, with no error, without what the device wrote later and the program may have acted on. A loud loss becomes a wrong answer. |
 | Tell writes from reads, and wait for writes | The count of pins has no direction, and the kernel keeps no list of a process's requests in flight. It would take a hook on every pin on the machine, at entry points that change between versions. |
+| Save a snapshot, and serve it only if it is provably right | It is right if no pin on the page can write. That is known only while no process can write the page either, and a page that was written since it was pinned has had a writable mapping, through which a pin needs no fault. One pin can also end and another begin between two counts. |
+| Give the store a fresh copy of a page that was pinned while it was protected | Right for a transfer, but a device that has registered the page to read would go on reading the old one. |
+| Have `io_submit` write from a copy | The request's own address comes back in its event, so the shim must change the program's request for the call, and another thread can reap it before it is put back. |

@@ -1,7 +1,8 @@
 // Moves a part of every page of a segment to and from a file with direct I/O, and prints how many results
-// were wrong. Odd parts take the pages in descending order. Usage: crosser KEY PART FILE libc|syscall
+// were wrong. Odd parts take the pages in descending order. Usage: crosser KEY PART FILE libc|syscall|aio
 #include <errno.h>
 #include <fcntl.h>
+#include <linux/aio_abi.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -15,14 +16,29 @@ enum { kPage = 4096, kPages = 8, kPart = 1024, kWhole = kPages * kPart, kRounds 
 
 static struct iovec parts[kPages];
 static int fd, by_number;
+static aio_context_t context;
+
+static long submit_and_wait(int operation, off_t offset) {
+  struct iocb request = {.aio_lio_opcode = operation,
+                         .aio_fildes = fd,
+                         .aio_buf = (long)parts,
+                         .aio_nbytes = kPages,
+                         .aio_offset = offset};
+  struct iocb* list = &request;
+  struct io_event event;
+  if (syscall(SYS_io_submit, context, 1, &list) != 1) return -1;
+  return syscall(SYS_io_getevents, context, 1, 1, &event, NULL) == 1 ? event.res : -1;
+}
 
 static long store(int round) {
+  if (context != 0) return submit_and_wait(IOCB_CMD_PWRITEV, 0);
   if (by_number) return syscall(SYS_pwritev, fd, parts, kPages, 0, 0);
   if (round % 3 == 0) return lseek(fd, 0, SEEK_SET) + writev(fd, parts, kPages);
   return round % 3 == 1 ? pwritev(fd, parts, kPages, 0) : pwritev64v2(fd, parts, kPages, 0, 0);
 }
 
 static long fetch(int round, off_t offset) {
+  if (context != 0) return submit_and_wait(IOCB_CMD_PREADV, offset);
   if (by_number) return syscall(SYS_preadv2, fd, parts, kPages, offset, 0, 0);
   if (round % 3 == 0) return lseek(fd, offset, SEEK_SET) == offset ? readv(fd, parts, kPages) : -1;
   return round % 3 == 1 ? preadv64(fd, parts, kPages, offset) : preadv2(fd, parts, kPages, offset, 0);
@@ -50,6 +66,7 @@ int main(int argc, char** argv) {
   const long part = atoi(argv[2]);
   char* memory = shmat(id, NULL, 0);
   by_number = strcmp(argv[4], "syscall") == 0;
+  if (strcmp(argv[4], "aio") == 0 && syscall(SYS_io_setup, 1, &context) != 0) return kUnsupported;
   fd = open(argv[3], O_RDWR | O_CREAT | O_DIRECT, 0600);
   unlink(argv[3]);
   for (long i = 0; i < kPages; i++)

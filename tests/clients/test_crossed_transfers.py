@@ -28,7 +28,13 @@ def test_they_finish_as_on_the_kernel(cluster, key, route):
     assert cross(cluster, key, route) == ["0\n"] * 3
 
 
-@pytest.mark.xfail(raises=TimeoutExpired, reason="known issue: crossed-transfers-hang")
-def test_a_static_programs_finish_too(key):
+def test_a_static_programs_finish_too(cluster, key):
+    assert cross(cluster, key, "libc", CROSSER.with_name("crosser-static")) == ["0\n"] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutExpired, reason="known issue: crossed-transfers-hang")
+def test_asynchronous_ones_finish_too(key):
+    with BareKernel(3) as kernel:
+        assert cross(kernel, key, "aio") == ["0\n"] * 3
     with LocalCluster(3) as cluster:
-        assert cross(cluster, key, "libc", CROSSER.with_name("crosser-static"), patience=20) == ["0\n"] * 3
+        assert cross(cluster, key, "aio", patience=20) == ["0\n"] * 3

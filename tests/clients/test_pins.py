@@ -10,6 +10,7 @@ from test_escapes import DYNAMIC, PIPES, with_fuse
 
 PINNER = DYNAMIC.with_name("pinner")
 UNSUPPORTED = 77
+both_programs = pytest.mark.parametrize("program", [PINNER, PINNER.with_name("pinner-static")], ids=["dynamic", "static"])
 
 
 @pytest.fixture
@@ -17,10 +18,10 @@ def start(cluster, key, tmp_path):
     """Starts the pinner. With a route, its file is on a slow FUSE server."""
     started = []
 
-    def start_one(node, action, route=None):
-        command = [PINNER, action, key]
+    def start_one(node, action, route=None, program=PINNER):
+        command = [program, action, key]
         if route:
-            command = with_fuse("fuse", PINNER, f"{PINNER} {action} {key} {route} fuse/file")
+            command = with_fuse("fuse", program, f"{program} {action} {key} {route} fuse/file")
         started.append(cluster.start(node, command, cwd=tmp_path, stderr=subprocess.PIPE, **PIPES))
         return started[-1]
 
@@ -35,10 +36,10 @@ def start(cluster, key, tmp_path):
 def hold(start, tmp_path):
     """Starts a transfer that stays open until the gate is removed."""
 
-    def hold_one(action, route):
+    def hold_one(action, route, program=PINNER):
         gate = tmp_path / "fuse.gate"
         gate.touch()
-        holder = start(0, action, route)
+        holder = start(0, action, route, program)
         eventually((tmp_path / "fuse.waiting").exists)
         return holder, gate
 
@@ -132,7 +133,7 @@ def test_the_holder_can_store_and_release_meanwhile(start, hold, wanted):
     assert (taker or start(1, "take")).stdout.read() == "attached\nELF\n"
 
 
-@pytest.mark.parametrize("program", [PINNER, PINNER.with_name("pinner-static")], ids=["dynamic", "static"])
+@both_programs
 def test_a_page_that_was_given_to_a_pipe_is_saved_at_a_release(cluster, key, start, program):
     before = pages_saved(cluster)
     holder = cluster.start(0, [program, "pipe", key], **PIPES)
@@ -154,8 +155,9 @@ def test_a_release_waits_for_a_transfer_out_of_a_written_page(cluster, hold):
 
 
 @pytest.mark.parametrize(("action", "route"), [("streaming", "libc_write"), ("piping", "aio")])
-def test_writes_that_never_end_hold_up_no_release(hold, action, route):
-    holder, gate = hold(action, route)
+@both_programs
+def test_writes_that_never_end_hold_up_no_release(hold, action, route, program):
+    holder, gate = hold(action, route, program)
     if action == "streaming":
         gate.unlink()
     for _ in range(5):
@@ -163,9 +165,10 @@ def test_writes_that_never_end_hold_up_no_release(hold, action, route):
         assert line_of(holder.stdout) == "0\n"
 
 
-def test_a_page_is_saved_before_an_asynchronous_write_takes_it(cluster, hold):
+@both_programs
+def test_a_page_is_saved_before_an_asynchronous_write_takes_it(cluster, hold, program):
     before = pages_saved(cluster)
-    hold("dirty", "libaio_write")
+    hold("dirty", "libaio_write", program)
     assert pages_saved(cluster) > before
 
 

@@ -38,6 +38,14 @@ std::vector<pid_t> threads_of(pid_t thread) {
   return ids_in(AT_FDCWD, fmt::format("/proc/{}/task", thread).c_str());
 }
 
+bool is_direct(pid_t thread, int descriptor) {
+  const std::string info = read_proc(thread, "fdinfo/" + std::to_string(descriptor));
+  constexpr std::string_view kLabel = "flags:";
+  const size_t label = info.find(kLabel);
+  return label != std::string::npos &&
+         (std::strtol(&info[label + kLabel.size()], nullptr, 8) & O_DIRECT) != 0;
+}
+
 std::optional<uint64_t> auxiliary_value(pid_t thread, uint64_t type) {
   const std::string vector = read_proc(thread, "auxv");
   for (size_t at = 0; at + sizeof(Elf64_auxv_t) <= vector.size(); at += sizeof(Elf64_auxv_t)) {

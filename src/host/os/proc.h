@@ -24,6 +24,9 @@ std::vector<pid_t> ids_in(int base, const char* path);
 // Every thread of its process, oldest first.
 std::vector<pid_t> threads_of(pid_t thread);
 
+// Whether a descriptor of its is open for direct I/O.
+bool is_direct(pid_t thread, int descriptor);
+
 // An entry of its program's auxiliary vector, such as AT_SECURE.
 std::optional<uint64_t> auxiliary_value(pid_t thread, uint64_t type);
 

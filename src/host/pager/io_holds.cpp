@@ -203,7 +203,7 @@ std::vector<PageRange> IoHolds::pages_being_sent(SegmentId segment) {
       if (!listed && activity.call != SYS_write && activity.call != SYS_pwrite64) continue;
       const auto descriptor = static_cast<int>(activity.arguments[0]);
       if (!is_storage(thread, descriptor)) continue;
-      if (listed && is_direct(thread, descriptor)) return {{0, UINT64_MAX}};
+      if (listed && os::is_direct(thread, descriptor)) return {{0, UINT64_MAX}};
       if (listed) continue;
       const uint64_t start = activity.arguments[1];
       space->layout().for_each(segment, [&](const Mapping& mapping) {

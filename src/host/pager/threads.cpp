@@ -61,14 +61,6 @@ bool is_storage(pid_t thread, int descriptor) {
          (S_ISREG(status.stx_mode) || S_ISBLK(status.stx_mode));
 }
 
-bool is_direct(pid_t thread, int descriptor) {
-  const std::string info = os::read_proc(thread, "fdinfo/" + std::to_string(descriptor));
-  constexpr std::string_view kLabel = "flags:";
-  const size_t label = info.find(kLabel);
-  return label != std::string::npos &&
-         (std::strtol(&info[label + kLabel.size()], nullptr, 8) & O_DIRECT) != 0;
-}
-
 std::optional<uint64_t> turns_of(pid_t thread) {
   const std::vector<std::string> fields = proc_fields(thread, "schedstat");
   uint64_t turns = 0;

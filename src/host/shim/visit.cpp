@@ -92,6 +92,15 @@ std::optional<long> before(Visit& visit) {
     case SYS_set_robust_list:
       suspect_robust_mutexes();
       return std::nullopt;
+    case SYS_write:
+    case SYS_pwrite64:
+    case SYS_writev:
+    case SYS_pwritev:
+    case SYS_pwritev2:
+    case SYS_readv:
+    case SYS_preadv:
+    case SYS_preadv2:
+    case SYS_io_submit:
     case SYS_vmsplice:
       return vectored_io(call);
     case SYS_shmat:

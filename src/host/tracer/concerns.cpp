@@ -17,6 +17,7 @@
 #include "shim/named_semaphores.h"
 #include "shim/segment.h"
 #include "shim/segment_locks.h"
+#include "tracer/direct_io.h"
 #include "tracer/paths.h"
 #include "tracer/process.h"
 #include "tracer/waits.h"
@@ -104,6 +105,7 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
     const std::optional<Timeout> timeout = timeout_of(thread, call);
     return {.after = !timeout || timeout->length > Duration::zero()};
   }
+  if (space != nullptr && is_direct_transfer(thread, call, *space)) return {.before = true};
   if (shim::is_plain_wait(call) && !shim::may_reach_other_nodes(call))
     return {.before = may_have_segments(thread, space) && has_segment(thread, call.arguments[0], 1)};
   switch (call.number) {

@@ -110,6 +110,8 @@ constexpr Route kFromExecutables[] = {
     {SYS_fcntl, {{1, kAll, F_OFD_SETLK}}},
     {SYS_fcntl, {{1, kAll, F_SETLKW}}},
     {SYS_fcntl, {{1, kAll, F_OFD_SETLKW}}},
+    {SYS_fcntl, {{1, kAll, F_SETFL}, {2, O_DIRECT, O_DIRECT}}},
+    {SYS_openat2},
     {SYS_read},
     {SYS_vmsplice},
     {SYS_get_robust_list},

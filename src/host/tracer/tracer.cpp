@@ -23,6 +23,7 @@
 #include "os/spare_cores.h"
 #include "shim/foreign_code.h"
 #include "tracer/concerns.h"
+#include "tracer/direct_io.h"
 #include "tracer/executable.h"
 #include "tracer/groups.h"
 #include "tracer/inspector.h"
@@ -201,9 +202,11 @@ std::optional<long> Tracer::on_call(pid_t thread, const programs::SystemCall& ca
     return -ENOSYS;
   }
   doubt_key(thread, call, address, *tracee->space());
-  if (!system_v || is_in_executable(address) || tracee->space()->is_stepped())
+  const Space& space = *tracee->space();
+  if (space.is_stepped() ||
+      ((!system_v || is_in_executable(address)) && !begins_direct_io(thread, call, space)))
     return tracee->on_notification(call, address);
-  step(tracee->space());  // the filter would not report the other calls of that code
+  step(tracee->space());  // the filter would not report the calls that now matter
   return os::kRestartAlways;
 }
 
