@@ -218,6 +218,23 @@ def stall_a_write(descriptor, spin=False, buffer=None):
         signal.pthread_kill(thread.ident, signal.SIGUSR1)
 
 
+def make_locked_pipe():
+    """Keeps a pipe whose lock a stalled write holds. Each end's last close waits for that."""
+    reader, writer = os.pipe()
+    stall_a_write(writer)
+    kept.append(reader)
+
+
+def send_locked_pipe(name, kind, before, packet):
+    """Sends it with `packet`, and keeps no copy."""
+    reader, peer = kept.pop(), connect(name, kind)
+    kept.append(peer)
+    if before:
+        peer.send(before)
+    socket.send_fds(peer, [packet], [reader])
+    os.close(reader)
+
+
 def stall_in_a_child(descriptor):
     """The child leaves the node's IPC namespace first, where users may."""
     stalled, announce = os.pipe()

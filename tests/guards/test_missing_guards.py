@@ -1,15 +1,11 @@
 """What a user can still do to others. Each test states the guard that is missing, and is expected to fail."""
 
-import os
 import select
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
-from localcluster import eventually
 from support import program_of
-from test_escapes import with_fuse
 from test_shortages import agents_of, descriptors
 
 
@@ -40,27 +36,6 @@ def test_a_user_cannot_keep_a_page_from_other_nodes(site):
     other = site.user(61005, 1)
     other.begin(f"store(c('shmat', {segment}, 0, 0), 2)")
     assert select.select([other.process.stdout], [], [], 8)[0]
-
-
-@known("user-stalls-agent")
-def test_a_file_whose_close_never_returns_stalls_nobody_else(site, tmp_path):
-    (tmp_path / "send.py").write_text(f"""import sys
-sys.path.append("{Path(__file__).parent}")
-from rogue import *
-file = os.open("fuse/file", os.O_RDONLY)
-os.setuid(61002)
-pager = connect("pager.sock")
-socket.send_fds(pager, [request(GUARD)], [file])
-pager.recv(256)""")
-    gate = tmp_path / "fuse.gate"
-    gate.touch()
-    site.start(0, with_fuse("fuse", "send.py", "/usr/bin/python3 -B send.py"), cwd=tmp_path, env=os.environ | {"GATE_CLOSES": "1"})
-    try:
-        eventually((tmp_path / "fuse.waiting").exists)
-        site.bystander.begin("work()")
-        assert select.select([site.bystander.process.stdout], [], [], 2)[0]
-    finally:
-        gate.unlink()
 
 
 @known("user-stalls-agent")

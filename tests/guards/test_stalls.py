@@ -1,11 +1,16 @@
 """A user tries to block or crash the agent. Were it blocked for a lease, the node's programs would be killed."""
 
 import os
+import select
 import signal
 import socket
+import subprocess
 import time
+from pathlib import Path
 
 import pytest
+from localcluster import eventually
+from test_escapes import with_fuse
 
 PAST_THE_LEASE = 4
 
@@ -24,6 +29,50 @@ def test_descriptors_that_are_slow_to_close(site, name, kind, packets):
     site.rogue(f"send_lingering('{name}', {int(kind)}, {packets})")
     os.kill(agent, signal.SIGCONT)
     time.sleep(PAST_THE_LEASE)
+    site.assert_unharmed()
+
+
+def test_a_file_whose_close_never_returns_stalls_nobody_else(site, tmp_path):
+    (tmp_path / "send.py").write_text(f"""import sys
+sys.path.append("{Path(__file__).parent}")
+from rogue import *
+file = os.open("fuse/file", os.O_RDONLY)
+os.setuid(61002)
+pager = connect("pager.sock")
+socket.send_fds(pager, [request(GUARD)], [file])
+with contextlib.suppress(ConnectionError):
+    pager.recv(256)
+print("answered", flush=True)
+time.sleep(600)""")
+    gate = tmp_path / "fuse.gate"
+    gate.touch()
+    sender = site.start(0, with_fuse("fuse", "send.py", "/usr/bin/python3 -B send.py"), cwd=tmp_path, env=os.environ | {"GATE_CLOSES": "1"}, stdout=subprocess.PIPE)
+    try:
+        eventually(lambda: (tmp_path / "fuse.waiting").exists() or select.select([sender.stdout], [], [], 0)[0])
+        site.bystander.begin("work()")
+        assert select.select([site.bystander.process.stdout], [], [], 2)[0]
+        assert sender.stdout.readline() == "answered\n"
+    finally:
+        gate.unlink()
+
+
+@pytest.mark.parametrize(
+    "name, kind, packets",
+    [
+        ("programs.sock", socket.SOCK_SEQPACKET, "bytes(32), b'unread'"),
+        ("programs.sock", socket.SOCK_SEQPACKET, "None, bytes(32)"),
+        ("pager.sock", socket.SOCK_SEQPACKET, "None, request(GUARD)"),
+        ("pager.sock", socket.SOCK_SEQPACKET, "b'bad', b'unread'"),
+        ("programs.bell", socket.SOCK_DGRAM, "None, b'ring'"),
+        ("users.sock", socket.SOCK_STREAM, "None, b'{}'"),
+    ],
+)
+def test_files_whose_last_close_never_returns(site, name, kind, packets):
+    site.rogue("make_locked_pipe()")
+    agent = site.pid("node0/agent.pid")
+    os.kill(agent, signal.SIGSTOP)  # so that the agent is sure to have the last copies
+    site.rogue(f"send_locked_pipe('{name}', {int(kind)}, {packets})")
+    os.kill(agent, signal.SIGCONT)
     site.assert_unharmed()
 
 

@@ -22,6 +22,8 @@ void Server::accept_one() {
   ucred peer{};
   socklen_t size = sizeof peer;
   if (getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return;
+  const int on = 1;  // or reading would drop urgent data, with any descriptors that came along
+  setsockopt(socket.get(), SOL_SOCKET, SO_OOBINLINE, &on, sizeof on);
   if (clients_.size() >= max_clients_) drop_one();
   const uint64_t id = ++last_client_;
   Client& client = *(clients_[id] = std::make_unique<Client>());
@@ -50,10 +52,7 @@ void Server::on_ready(uint64_t id, uint32_t events) {
     return;
   }
   char chunk[kMaxRequest];
-  const ssize_t count = [&] {
-    const os::Impatience impatience;  // it closes any descriptors that were sent along
-    return recv(client.socket.get(), chunk, sizeof(chunk), 0);
-  }();
+  const long count = os::receive_plain(client.socket.get(), chunk, sizeof(chunk));
   if (count <= 0 || client.buffer.append(chunk, count).size() > kMaxRequest) {
     clients_.erase(id);
   } else if (client.buffer.find('\n') != std::string::npos) {

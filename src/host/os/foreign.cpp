@@ -1,12 +1,16 @@
 #include "os/foreign.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
 
 #include <chrono>
 #include <csignal>
 #include <ctime>
 
 #include "base/check.h"
+#include "os/disposal.h"
+#include "os/packet.h"
+#include "os/proc.h"
 
 namespace keyspan::os {
 namespace {
@@ -34,8 +38,20 @@ Impatience::~Impatience() { set_alarm(0); }
 
 ForeignFd::~ForeignFd() {
   if (!*this) return;
-  const Impatience impatience;
-  close(release());
+  // After the shutdown, no more can come.
+  const bool is_empty = shutdown(get(), SHUT_RDWR) == 0 &&
+      read_proc(getpid(), fmt::format("fdinfo/{}", get())).find("scm_fds: 0\n") != std::string::npos;
+  if (!is_empty) dispose_of(Fd(release()));
+}
+
+long receive_plain(int socket, void* data, size_t size) {
+  iovec part{data, size};
+  msghdr message{.msg_iov = &part, .msg_iovlen = 1};
+  const ssize_t seen = recvmsg(socket, &message, MSG_DONTWAIT | MSG_TRUNC | MSG_PEEK);
+  if (seen < 0) return -errno;
+  if ((message.msg_flags & MSG_CTRUNC) != 0) return -EBADMSG;
+  take_peeked(socket, data, std::min<size_t>(seen, size));
+  return seen;
 }
 
 void warn_sparingly(std::string_view text) {

@@ -18,7 +18,7 @@ class Impatience {
   ~Impatience();
 };
 
-// A descriptor that came from a user, or a socket in which one may wait unread.
+// A socket of the agent's in which a user's descriptors may wait unread. See dispose_of().
 class ForeignFd : public Fd {
  public:
   ForeignFd() = default;
@@ -27,6 +27,10 @@ class ForeignFd : public Fd {
   ForeignFd& operator=(ForeignFd&&) = default;
   ~ForeignFd();
 };
+
+// As receive_packet(), and for streams too. What brings descriptors gives -EBADMSG and stays in the socket,
+// since taking it would close them.
+long receive_plain(int socket, void* data, size_t size);
 
 // For warnings that a user can cause at will: at most one a second is logged.
 void warn_sparingly(std::string_view text);

@@ -4,10 +4,8 @@
 
 #include <array>
 #include <cstring>
-#include <optional>
 
 #include "base/check.h"
-#include "os/foreign.h"
 
 namespace keyspan::os {
 namespace {
@@ -47,13 +45,13 @@ long receive_packet(int socket, void* data, size_t size, std::span<Fd> descripto
     for (size_t i = 0; i < (header->cmsg_len - CMSG_LEN(0)) / sizeof(int); ++i)
       descriptors[i] = Fd(numbers[i]);
   }
-  // Taking the packet closes the descriptors that did not fit.
-  std::optional<Impatience> impatience;
-  if ((message.msg_flags & MSG_CTRUNC) != 0) impatience.emplace();
-  // A hang-up since the first look is reported ahead of the packet.
-  if (recv(socket, nullptr, 0, MSG_DONTWAIT) < 0 && errno == ECONNRESET)
-    recv(socket, nullptr, 0, MSG_DONTWAIT);
+  take_peeked(socket, nullptr, 0);
   return received;
+}
+
+// A hang-up since the first look is reported ahead of the packet.
+void take_peeked(int socket, void* data, size_t size) {
+  if (recv(socket, data, size, MSG_DONTWAIT) < 0 && errno == ECONNRESET) recv(socket, data, size, MSG_DONTWAIT);
 }
 
 }  // namespace keyspan::os

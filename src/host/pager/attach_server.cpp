@@ -10,6 +10,7 @@
 
 #include "base/codec.h"
 #include "os/descriptors.h"
+#include "os/disposal.h"
 #include "os/packet.h"
 #include "os/unix_socket.h"
 #include "pages/layout.h"
@@ -58,12 +59,18 @@ void AttachServer::accept_one() {
 void AttachServer::receive(ConnectionId id) {
   Connection& connection = connections_.at(id);
   Request request{};
-  os::ForeignFd descriptor;
-  const long size = os::receive_packet(connection.socket.get(), &request, sizeof(request),
-                                       {static_cast<os::Fd*>(&descriptor), 1});
+  os::Fd descriptor;
+  const int socket = connection.socket.get();
+  long size = os::receive_plain(socket, &request, sizeof(request));
+  if (size == -EBADMSG && enclosures_.is_harmless(socket))
+    size = os::receive_packet(socket, &request, sizeof(request), {&descriptor, 1});
   if (size == -EAGAIN) return;
-  if (size != sizeof(request) || std::exchange(connection.busy, true)) return close(id);
-  handle(id, request, descriptor);
+  if (size != sizeof(request) || std::exchange(connection.busy, true)) {
+    close(id);
+  } else {
+    handle(id, request, descriptor);
+  }
+  if (descriptor) os::dispose_of(std::move(descriptor));
 }
 
 void AttachServer::handle(ConnectionId id, const Request& request, os::Fd& descriptor) {

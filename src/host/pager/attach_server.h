@@ -7,6 +7,7 @@
 #include <set>
 
 #include "os/foreign.h"
+#include "pager/enclosure.h"
 #include "pager/spaces.h"
 
 namespace keyspan::pager {
@@ -71,6 +72,7 @@ class AttachServer final : private sysv::Waiter {
   Wiring& wiring_;
   Segments& segments_;
   Spaces& spaces_;
+  Enclosures enclosures_;
   os::Fd device_;
   os::ForeignFd listener_;
   os::EventLoop::Watch listening_;

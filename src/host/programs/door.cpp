@@ -93,7 +93,7 @@ void Door::dismiss(int socket) {
 // False if nothing has come yet.
 bool Door::try_to_greet(int socket) {
   Hello hello;
-  const long size = os::receive_packet(socket, &hello, sizeof(hello));
+  const long size = os::receive_plain(socket, &hello, sizeof(hello));
   if (size == -EAGAIN) return false;
   if (size != sizeof(hello) || hello.protocol != kSlotProtocol) {
     refuse(socket, EPROTO, "this program's libkeyspan.so does not match the agent; start the program again");

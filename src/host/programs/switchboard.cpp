@@ -6,7 +6,6 @@
 #include <array>
 #include <bit>
 
-#include "os/packet.h"
 #include "os/unix_socket.h"
 
 namespace keyspan::programs {
@@ -29,14 +28,25 @@ void take_bits(std::atomic<uint64_t>& word, Visit visit) {
 
 // Not a FIFO: a writer whose buffer faults would hold its lock, and the agent would wait for that.
 Switchboard::Switchboard(os::EventLoop& loop, const std::filesystem::path& doorbell)
-    : doorbell_(os::listen_unix(doorbell, SOCK_DGRAM, 0666)),
-      watch_(loop.watch(doorbell_.get(), EPOLLIN, [this, &loop](uint32_t) { answer(loop.turn_time()); })) {}
+    : loop_(loop), path_(doorbell) {
+  hang_doorbell();
+}
+
+void Switchboard::hang_doorbell() {
+  os::ForeignFd doorbell(os::listen_unix(path_, SOCK_DGRAM, 0666));
+  watch_ = loop_.watch(doorbell.get(), EPOLLIN, [this](uint32_t) { answer(loop_.turn_time()); });
+  doorbell_ = std::move(doorbell);
+}
 
 // A ring is empty. A program that has no standard error sends the shim's messages this way.
 void Switchboard::answer(Time now) {
   std::array<char, 512> text;
   const long size =
-      std::min<long>(os::receive_packet(doorbell_.get(), text.data(), text.size()), text.size());
+      std::min<long>(os::receive_plain(doorbell_.get(), text.data(), text.size()), text.size());
+  if (size == -EBADMSG) {  // the socket goes with it
+    watch_ = {};
+    doorbell_ = {};
+  }
   if (size <= 0 || now < next_message_) return;
   next_message_ = now + kMessageGap;
   spdlog::warn("from a program without standard error: {:?}", std::string_view(text.data(), size));
@@ -89,6 +99,11 @@ bool Switchboard::any_marked() const {
 
 Time Switchboard::prepare_to_sleep(Time now) {
   set_polling(false);
+  try {
+    if (!doorbell_) hang_doorbell();
+  } catch (const std::system_error&) {
+    nap_until_ = now + kNapping;
+  }
   if (any_marked()) return Time::min();
   // A program marks, then reads `asleep`. The agent does the reverse, so at least one sees the other.
   sleeps_ += 2;

@@ -47,8 +47,11 @@ class Switchboard {
   };
 
   bool any_marked() const;
+  void hang_doorbell();
   void answer(Time now);
 
+  os::EventLoop& loop_;
+  const std::filesystem::path path_;
   absl::node_hash_map<uint32_t, User> users_;
   os::ForeignFd doorbell_;
   os::EventLoop::Watch watch_;
