@@ -99,6 +99,13 @@ def take_slots(count):
     return sum(hello(thread.native_id) == 0 for thread in threads)
 
 
+def start_threads(most):
+    threading.stack_size(1 << 16)
+    with contextlib.suppress(RuntimeError):
+        for _ in range(most):
+            threading.Thread(target=time.sleep, args=[600], daemon=True).start()
+
+
 def call_in_a_child():
     """Returns the errno of a new process's first call. The process stays."""
     answer, tell = os.pipe()

@@ -5,8 +5,8 @@ import subprocess
 import time
 
 import pytest
-from support import program_of
-from test_shortages import agents_of, descriptors
+from conftest import User
+from support import configured, program_of
 
 
 def known(name):
@@ -54,10 +54,11 @@ def test_one_stalled_write_after_another_stalls_nobody_else(site):
 
 
 @known("user-takes-all")
-def test_a_users_attachments_leave_room_for_another_users(site):
-    with descriptors(agents_of(site), 512):
-        site.rogue("[c('shmat', c('shmget', 0, PAGE, 0o600), 0, 0) for _ in range(512)]")
-        assert site.bystander("c('shmat', c('shmget', 0, PAGE, 0o600), 0, 0)") > 0
+def test_a_users_threads_leave_pids_for_another_user(tmp_path):
+    with configured(tmp_path, 1, "pids_per_node = 1000") as cluster:
+        rogue, other = User(cluster, 61002), User(cluster, 61001)
+        rogue("start_threads(1000)")
+        assert other("os.waitpid(child, 0)[0] if (child := kernel('fork') or os._exit(0)) > 0 else 0") // 1000 == other("os.getpid()") // 1000
 
 
 @known("user-misleads-agent")

@@ -51,6 +51,19 @@ def test_attachments_leave_descriptors_for_programs(site):
         assert site.user(61001)(f"store(c('shmat', {segment}, 0, 0), 7)") == 7
 
 
+def test_a_users_attachments_leave_room_for_another_users(site):
+    with descriptors(agents_of(site), 512):
+        site.rogue("[c('shmat', c('shmget', 0, PAGE, 0o600), 0, 0) for _ in range(512)]")
+        assert site.bystander("c('shmat', c('shmget', 0, PAGE, 0o600), 0, 0)") > 0
+
+
+@pytest.mark.parametrize("taking", ["[call_in_a_child() for _ in range(300)]", "hold_connections('programs.sock', 600)"], ids=["processes", "connections"])
+def test_a_users_programs_leave_room_for_another_users(site, taking):
+    with descriptors(agents_of(site), 512):
+        site.rogue(taking)
+        site.assert_unharmed()
+
+
 def test_programs_past_the_last_descriptors_get_enomem(site):
     with descriptors(agents_of(site), 256):
         assert set(site.rogue("[call_in_a_child() for _ in range(200)]")) == {0, errno.ENOMEM}

@@ -2,17 +2,17 @@
 
 #include <fmt/format.h>
 
-#include "os/descriptors.h"
 #include "os/foreign.h"
 #include "pages/layout.h"
 
 namespace keyspan::pager {
 
-os::Fd Segments::hold(const SegmentInfo& info, int32_t shmid, uint32_t key, bool writable) {
+os::Fd Segments::hold(const SegmentInfo& info, int32_t shmid, uint32_t key, bool writable, uid_t user) {
   if (!files_.contains(info.id)) {
-    if (!os::has_descriptors_for(os::DescriptorUse::Segment))
+    if (!os::has_descriptors_for(os::DescriptorUse::Segment, user))
       throw std::system_error(EMFILE, std::generic_category(), "keep another segment's memfd");
     files_.emplace(info.id, SegmentFile(key, pages::page_count(info), &filler_, &emptiers_));
+    charges_[info.id] = {user, 1};
   }
   const auto [use, first] = uses_.try_emplace(info.id, Use{.shmid = shmid, .attachment = ++attachments_});
   if (first) wiring_.cache->attach(info);
@@ -24,6 +24,7 @@ os::Fd Segments::hold(const SegmentInfo& info, int32_t shmid, uint32_t key, bool
 
 void Segments::forget(pages::SegmentId segment) {
   if (const auto file = files_.extract(segment)) file.mapped().close(closer_);
+  charges_.erase(segment);
 }
 
 void Segments::discard(pages::SegmentId segment, pages::PageIndex page) {

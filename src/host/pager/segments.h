@@ -5,6 +5,7 @@
 
 #include <vector>
 
+#include "os/descriptors.h"
 #include "pager/segment_file.h"
 #include "pager/space.h"
 #include "pager/wiring.h"
@@ -18,7 +19,7 @@ class Segments final : private sysv::Waiter {
 
   // Keeps a segment attached until release(), and returns a descriptor for a program to map. Throws
   // std::system_error, having held nothing.
-  os::Fd hold(const SegmentInfo& info, int32_t shmid, uint32_t key, bool writable);
+  os::Fd hold(const SegmentInfo& info, int32_t shmid, uint32_t key, bool writable, uid_t user);
   void hold(pages::SegmentId segment) { ++uses_.at(segment).holds; }
   void release(pages::SegmentId segment);
 
@@ -86,6 +87,7 @@ class Segments final : private sysv::Waiter {
   os::Workers emptiers_{wiring_.loop, std::min<size_t>(os::Workers::worthwhile(), 2)};
   os::Workers closer_{wiring_.loop, 1};
   absl::flat_hash_map<pages::SegmentId, SegmentFile> files_;
+  absl::flat_hash_map<pages::SegmentId, os::DescriptorCharge> charges_;  // for each file, to its first user
   absl::flat_hash_map<pages::SegmentId, Use> uses_;  // those attached to the cache
   std::vector<pages::SegmentId> maybe_unused_;
   absl::flat_hash_map<int32_t, Sum> sums_;  // by shmid

@@ -7,7 +7,6 @@
 #include <array>
 #include <cstring>
 
-#include "os/descriptors.h"
 #include "os/packet.h"
 #include "os/unix_socket.h"
 
@@ -75,11 +74,11 @@ void Door::wait_for_hello(os::ForeignFd socket) {
   socklen_t size = sizeof(peer);
   if (getsockopt(fd, SOL_SOCKET, SO_PEERCRED, &peer, &size) < 0) return;
   if (waiting_.size() >= kMaxWaiting || waiting_per_user_[peer.uid] >= kMaxWaitingPerUser ||
-      !os::has_descriptors_for(os::DescriptorUse::Program)) {
+      !os::has_descriptors_for(os::DescriptorUse::Program, peer.uid)) {
     return refuse(fd, ENOMEM, "too many silent connections to the agent; end the programs that hold them");
   }
   ++waiting_per_user_[peer.uid];
-  waiting_[fd] = {peer.uid, std::move(socket)};
+  waiting_[fd] = {peer.uid, std::move(socket), {peer.uid, 1}};
   watch(fd, EPOLL_CTL_ADD, EPOLLIN);
 }
 

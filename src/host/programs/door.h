@@ -7,6 +7,7 @@
 #include <functional>
 #include <span>
 
+#include "os/descriptors.h"
 #include "os/event_loop.h"
 #include "os/foreign.h"
 #include "programs/slot.h"
@@ -37,6 +38,7 @@ class Door {
   struct Visitor {
     uint32_t uid = 0;
     os::ForeignFd socket;
+    os::DescriptorCharge charge;
   };
 
   bool attend_some();  // false if nothing was ready

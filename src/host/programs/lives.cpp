@@ -5,7 +5,6 @@
 
 #include <cstring>
 
-#include "os/descriptors.h"
 #include "os/pidfd.h"
 
 namespace keyspan::programs {
@@ -44,7 +43,7 @@ absl::StatusOr<Process*> Lives::follow(pid_t host_tid, const proc::Status& statu
   }
   Process* process = find_by_pid(status.pid);
   if (process == nullptr) {
-    if (!os::has_descriptors_for(os::DescriptorUse::Program))
+    if (!os::has_descriptors_for(os::DescriptorUse::Program, status.effective_uid))
       return absl::UnavailableError(kOutOfDescriptors);
     const absl::StatusOr<sysv::SpaceId> space = space_of_(host_tid);
     if (!space.ok()) return space.status();
@@ -72,6 +71,7 @@ Process& Lives::add(pid_t host_tid, const proc::Status& status, sysv::SpaceId sp
                     .undo = shares ? sharer->undo : id,
                     .memory = proc::AddressSpace(host_tid),
                     .pidfd = std::move(pidfd),
+                    .charge = {status.effective_uid, 2},
                     .watch = std::move(watch)};
   ++undo_users_[process.undo];
   by_pid_[process.pid] = id;

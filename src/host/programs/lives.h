@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
+#include "os/descriptors.h"
 #include "programs/exit_bell.h"
 #include "programs/proc.h"
 #include "programs/server.h"
@@ -29,6 +30,7 @@ struct Process {
   uint64_t image = 0;           // Hello::image, once one has come
   proc::AddressSpace memory;
   os::Fd pidfd;
+  os::DescriptorCharge charge;  // for those two
   os::EventLoop::Watch watch;
 };
 
