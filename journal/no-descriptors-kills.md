@@ -20,4 +20,4 @@ The same kind, for tasks:
 
 **Cost.** An `open` and a `close` for each `shmat` and each thread's first call. An agent holds a quarter fewer segments under one limit.
 
-**Left.** One user's segments can still use up the segments' part, so that others get ENOMEM for new ones. That takes a limit far below the package's 524,288.
+One user's segments could still use up the segments' part, which was [fixed later](user-takes-all.md).

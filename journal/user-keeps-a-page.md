@@ -17,7 +17,7 @@ writers' programs on the node. A holder that kept running outside the node's IPC
 
 ## Still open
 
-A user can stall the agent for 0.4 s again and again, with a new process each time, and can pass it a FUSE file whose close never returns. Only doing all work on users' files away from the loop would end these. That was not built.
+Repeated stalls, and files whose close never returns, have [their own entry](user-stalls-agent.md).
 
 A page that sits in a pipe stays on its node, which `test_a_user_cannot_keep_a_page_from_other_nodes` shows as an expected failure. These cures were weighed against the code, and none was built:
 

@@ -23,3 +23,14 @@ The same kind needs no FUSE. The last close of a pipe takes its lock, which a wr
 | `SO_PASSRIGHTS` | it needs Linux 6.16, and cannot serve the pager |
 | close FUSE files on the other thread too | each would stay in the agent's table until its turn, and init and the anchor would have to close it |
 | fetch the userfaultfd with `pidfd_getfd` | the program can put another file under that number after any check |
+
+## Repeated stalls
+
+A user who [held a segment file's lock](user-keeps-a-page.md) got 0.4 s of patience each time, so a new process for each stall kept the agent stopped nearly all the time. Patience is now counted for each user, over all
+uses of all locks, and is restored by a minute without a wait. For a minute after a kill the watching thread looks every 2 ms, so each further stall lasts about that long.
+`test_a_user_who_has_stalled_the_agent_gets_no_more_patience` shows it.
+
+## Still open
+
+The agent still waits for each holder's death, which `test_one_stalled_write_after_another_stalls_nobody_else` shows as an expected failure. A holder that lets go before each look is never seen, and each of a user's
+subordinate ids gets its own patience. Only doing all work on users' files away from the loop would end these. Floods of requests were not looked at again.

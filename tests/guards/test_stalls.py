@@ -13,6 +13,7 @@ from localcluster import eventually
 from test_escapes import with_fuse
 
 PAST_THE_LEASE = 4
+PATIENCE_WITH_A_USER = 0.3
 
 
 @pytest.mark.parametrize(
@@ -108,6 +109,19 @@ def test_a_stalled_write_that_keeps_running_outside_the_node(site):
     assert site.bystander(f"store({address} + 9 * PAGE, 5)") == 5
     assert site.rogue(f"os.waitpid({child}, 0)[1]") == signal.SIGKILL, "only the holder is killed"
     site.assert_unharmed()
+
+
+def test_a_user_who_has_stalled_the_agent_gets_no_more_patience(site):
+    reader, waits = site.user(61002), []
+    for _ in range(6):
+        segment = site.rogue("c('shmget', 0, 16 * PAGE, 0o600)")
+        address = reader(f"c('shmat', {segment}, 0, 0)")
+        site.rogue(f"stall_in_a_child(descriptor_of({segment}, 0))")
+        began = time.monotonic()
+        reader(f"store({address} + 9 * PAGE, 5)")
+        waits.append(time.monotonic() - began)
+    assert site.log().count("of user 61002") == 6
+    assert min(waits) < PATIENCE_WITH_A_USER <= waits[0]
 
 
 def test_a_queue_of_stalled_writes(site):

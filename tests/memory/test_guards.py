@@ -23,7 +23,10 @@ for _ in range(500):
     request = struct.pack("IiiIQQQQ", verb, ID, 0, 0, random.getrandbits(64), random.getrandbits(64), space, 0)
     with connect() as peer:
         socket.send_fds(peer, [request[: random.choice([48, 48, 48, 7])]], [0] * random.randrange(4))
-        reply, descriptors, _, _ = socket.recv_fds(peer, 256, 4)
+        try:
+            reply, descriptors, _, _ = socket.recv_fds(peer, 256, 4)
+        except ConnectionResetError:  # it hung up without taking the packet
+            continue
         assert not descriptors and (not reply or struct.unpack_from("q", reply)[0] < 0)
 
 idle = [connect() for _ in range(900)]

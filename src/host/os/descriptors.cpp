@@ -31,7 +31,9 @@ DescriptorCharge& DescriptorCharge::operator=(DescriptorCharge&& other) noexcept
 }
 
 DescriptorCharge::~DescriptorCharge() {
-  if (count_ > 0 && (charged[user_] -= count_) == 0) charged.erase(user_);
+  if (count_ == 0) return;
+  charged[user_] -= count_;
+  if (charged[user_] == 0) charged.erase(user_);
 }
 
 size_t descriptor_limit() {

@@ -39,7 +39,8 @@ Impatience::~Impatience() { set_alarm(0); }
 ForeignFd::~ForeignFd() {
   if (!*this) return;
   // After the shutdown, no more can come.
-  const bool is_empty = shutdown(get(), SHUT_RDWR) == 0 &&
+  const bool is_empty =
+      shutdown(get(), SHUT_RDWR) == 0 &&
       read_proc(getpid(), fmt::format("fdinfo/{}", get())).find("scm_fds: 0\n") != std::string::npos;
   if (!is_empty) dispose_of(Fd(release()));
 }

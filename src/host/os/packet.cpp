@@ -51,7 +51,8 @@ long receive_packet(int socket, void* data, size_t size, std::span<Fd> descripto
 
 // A hang-up since the first look is reported ahead of the packet.
 void take_peeked(int socket, void* data, size_t size) {
-  if (recv(socket, data, size, MSG_DONTWAIT) < 0 && errno == ECONNRESET) recv(socket, data, size, MSG_DONTWAIT);
+  if (recv(socket, data, size, MSG_DONTWAIT) < 0 && errno == ECONNRESET)
+    recv(socket, data, size, MSG_DONTWAIT);
 }
 
 }  // namespace keyspan::os

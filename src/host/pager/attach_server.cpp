@@ -142,7 +142,8 @@ void AttachServer::on_result(sysv::CallId call_id, sysv::Result result) {
   const uint64_t pages = pages::page_count(result.segment);
   if (connection != connections_.end() && pages < (uint64_t{1} << kAddressBits) / kPageSize) {
     try {
-      const os::Fd memfd = segments_.hold(result.segment, call.shmid, result.value, !call.read_only, connection->second.uid);
+      const os::Fd memfd =
+          segments_.hold(result.segment, call.shmid, result.value, !call.read_only, connection->second.uid);
       connection->second.promise = {call.shmid,
                                     call_id,
                                     {.end = pages * kPageSize,

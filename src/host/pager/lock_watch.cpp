@@ -4,7 +4,9 @@
 
 #include <condition_variable>
 #include <csignal>
+#include <map>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "base/time.h"
@@ -18,49 +20,67 @@ KS_EMBED_BPF(lock_watch);
 namespace keyspan::pager {
 namespace {
 
+using Instant = std::chrono::steady_clock::time_point;
+
 constexpr Duration kLookEvery = 100ms;
 
-// Looks at a use of the lock that find a program holding it, before the killing starts.
-constexpr int kPatientLooks = 3;
+// How long one user's programs may keep the agent waiting, in all, before the killing starts. The sum is
+// forgotten after kMemory without a wait.
+constexpr Duration kPatience = 300ms;
+constexpr Duration kMemory = 60s;
 
-// Any number of holders may be queued ahead of the agent.
+// Between looks, after a kill. At first any number of holders may be queued ahead of the agent.
 constexpr Duration kBetweenKills = 100us;
-
-void kill_holder(pid_t pid) {
-  const auto status = programs::proc::status(pid);
-  if (!status || status->real_uid == 0) return;
-  // First, so that whoever sees the death finds the reason.
-  spdlog::error("killing process {} of user {}, which blocks the agent through a segment's file", pid,
-                status->real_uid);
-  kill(pid, SIGKILL);
-}
+constexpr Duration kWaryLook = 2ms;
 
 class Watcher {
  public:
   void note(int memfd) {
     const std::lock_guard lock(mutex_);
     memfd_ = memfd;
-    looks_ = 0;
   }
 
  private:
+  struct Delay {
+    Duration sum{};
+    Instant last;
+  };
+
   void run(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
     std::condition_variable_any nap;
-    pid_t last = 0;
-    while (!nap.wait_for(lock, stop, looks_ > kPatientLooks ? kBetweenKills : kLookEvery,
-                         [&] { return stop.stop_requested(); })) {
+    for (Duration gap = kLookEvery; !nap.wait_for(lock, stop, gap, [&] { return stop.stop_requested(); });
+         gap = next_gap()) {
       const pid_t holder = find_holder();
       if (holder == 0 || holder == getpid()) continue;
-      looks_ = std::min(looks_, kPatientLooks) + 1;
-      if (looks_ <= kPatientLooks) {
-        last = 0;
-      } else if (std::exchange(last, holder) != holder) {
-        lock.unlock();
-        kill_holder(holder);
-        lock.lock();
-      }
+      lock.unlock();
+      blame(holder, gap);
+      lock.lock();
     }
+  }
+
+  Duration next_gap() const {
+    if (!last_kill_) return kLookEvery;
+    const Duration since = std::chrono::steady_clock::now() - *last_kill_;
+    if (since < kLookEvery) return kBetweenKills;
+    return since < kMemory ? kWaryLook : kLookEvery;
+  }
+
+  void blame(pid_t holder, Duration wait) {
+    const auto status = programs::proc::status(holder);
+    if (!status || status->real_uid == 0) return;
+    const Instant now = std::chrono::steady_clock::now();
+    std::erase_if(delays_, [&](const auto& entry) { return now - entry.second.last > kMemory; });
+    Delay& delay = delays_[status->real_uid];
+    delay = {delay.sum + wait, now};
+    if (delay.sum <= kPatience) return;
+    if (std::exchange(last_killed_, holder) != holder) {
+      last_kill_ = now;
+      // First, so that whoever sees the death finds the reason.
+      spdlog::error("killing process {} of user {}, which blocks the agent through a segment's file", holder,
+                    status->real_uid);
+    }
+    kill(holder, SIGKILL);
   }
 
   pid_t find_holder() {
@@ -75,7 +95,9 @@ class Watcher {
   const int program_ = object_.program("find_holder");
   std::mutex mutex_;
   int memfd_ = -1;  // while the agent needs no lock
-  int looks_ = 0;
+  std::map<uid_t, Delay> delays_;
+  pid_t last_killed_ = 0;
+  std::optional<Instant> last_kill_;
   std::jthread thread_ =
       os::start_thread([this] { return std::jthread([this](const std::stop_token& stop) { run(stop); }); });
 };

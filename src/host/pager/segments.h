@@ -88,7 +88,7 @@ class Segments final : private sysv::Waiter {
   os::Workers closer_{wiring_.loop, 1};
   absl::flat_hash_map<pages::SegmentId, SegmentFile> files_;
   absl::flat_hash_map<pages::SegmentId, os::DescriptorCharge> charges_;  // for each file, to its first user
-  absl::flat_hash_map<pages::SegmentId, Use> uses_;  // those attached to the cache
+  absl::flat_hash_map<pages::SegmentId, Use> uses_;                      // those attached to the cache
   std::vector<pages::SegmentId> maybe_unused_;
   absl::flat_hash_map<int32_t, Sum> sums_;  // by shmid
   uint64_t attachments_ = 0;

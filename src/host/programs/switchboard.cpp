@@ -41,8 +41,7 @@ void Switchboard::hang_doorbell() {
 // A ring is empty. A program that has no standard error sends the shim's messages this way.
 void Switchboard::answer(Time now) {
   std::array<char, 512> text;
-  const long size =
-      std::min<long>(os::receive_plain(doorbell_.get(), text.data(), text.size()), text.size());
+  const long size = std::min<long>(os::receive_plain(doorbell_.get(), text.data(), text.size()), text.size());
   if (size == -EBADMSG) {  // the socket goes with it
     watch_ = {};
     doorbell_ = {};
