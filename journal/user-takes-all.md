@@ -11,6 +11,9 @@ The others go on to 12/16 and 14/16, as before. The large user's two marks diffe
 
 **Tests.** The two named `test_a_users_..._leave_room_for_another_users` in `tests/guards/test_shortages.py`. The first was an expected failure.
 
+**A second bug.** One run in ten of the new test hung, because a child had ended with status 125. The agent may refuse a connection before its request has come. If that arrives just before the close, the kernel reports a reset ahead of
+the refusal, and the shim took the agent for gone. It now reads once more. `test_a_refusal_that_crosses_the_request_ends_no_program` makes 30,000 such calls.
+
 **Cost.** A lone user holds a sixth fewer segments, and a fifth fewer processes, under one limit.
 
 ## Still open

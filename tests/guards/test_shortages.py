@@ -64,6 +64,15 @@ def test_a_users_programs_leave_room_for_another_users(site, taking):
         site.assert_unharmed()
 
 
+def test_a_refusal_that_crosses_the_request_ends_no_program(site):
+    with descriptors(agents_of(site), 512):
+        site.rogue("[call_in_a_child() for _ in range(150)]")
+        with descriptors(agents_of(site), 448):
+            # The agent may find room meanwhile, and then the key's absence is the answer.
+            calls = "os.close(2) or os._exit(next((error for _ in range(30000) if (error := -c('semget', 1, 1, 0)) != errno.ENOMEM), 0))"
+            assert site.rogue(f"os.waitstatus_to_exitcode(os.waitpid(os.fork() or {calls}, 0)[1])") in (0, errno.ENOENT)
+
+
 def test_programs_past_the_last_descriptors_get_enomem(site):
     with descriptors(agents_of(site), 256):
         assert set(site.rogue("[call_in_a_child() for _ in range(200)]")) == {0, errno.ENOMEM}

@@ -115,7 +115,9 @@ long receive_packet(int socket, void* data, size_t size, std::span<int> descript
                  .msg_iovlen = 1,
                  .msg_control = control,
                  .msg_controllen = CMSG_LEN(std::min(descriptors.size(), kMostDescriptors) * sizeof(int))};
-  const long result = persist(SYS_recvmsg, socket, &message, MSG_CMSG_CLOEXEC);
+  long result = persist(SYS_recvmsg, socket, &message, MSG_CMSG_CLOEXEC);
+  // A hang-up that left the request unread is reported ahead of the refusal.
+  if (result == -ECONNRESET) result = persist(SYS_recvmsg, socket, &message, MSG_CMSG_CLOEXEC);
   const cmsghdr* header = failed(result) ? nullptr : CMSG_FIRSTHDR(&message);
   if (header != nullptr && header->cmsg_type == SCM_RIGHTS && !descriptors.empty()) {
     std::memcpy(descriptors.data(), CMSG_DATA(header), header->cmsg_len - CMSG_LEN(0));
