@@ -8,6 +8,6 @@
 
 **Fix.** A release flushes only the extents whose rights have changed, or whose write-back has ended, since the last. It waits with one mark, until no older ticket is open.
 
-**Test.** `StrictSaves.ReleasesThatComeTogetherShareTheirWork` in `unit.pages`.
+**Test.** `StrictSaves.ReleasesThatComeTogetherShareTheirWork` in `unit.pages`, and `NoStrictSaves.ReleasesShareTheWorkOfAWriterThatHasLeft` for the same mistake under the other policy.
 
-**Cost.** Two more sets to keep. Without strict saves, a release still goes through the extents that ended processes have left unsaved.
+**Cost.** Two more sets to keep. Without strict saves, while more than 256 extents of ended or forked processes are unsaved, a release waits for every save under way.

@@ -144,7 +144,7 @@ BUGS = {
         "src/core/pages/cache/private_runs.cpp", "if (is_long(holding, first, end)) kept", "if (first < end) kept"
     ),
     "no-save-before-release": Bug(
-        "src/core/pages/cache/releaser.cpp", "if (awaited.empty()) return Saving::None;", "return Saving::None;"
+        "src/core/pages/cache/releaser.cpp", "if (!awaits_all && awaited.empty()) return Saving::None;", "return Saving::None;"
     ),
 }
 

@@ -109,13 +109,14 @@ TEST(StrictSaves, BlankAndProvenRunsStillComeAhead) {
 }
 
 // Flushing an extent reads the clock, and waiting for one by itself takes memory.
-TEST(StrictSaves, ReleasesThatComeTogetherShareTheirWork) {
+void expect_releases_to_share_their_work(const PagePolicy& policy) {
   constexpr uint32_t kExtents = 500;
   constexpr uint32_t kCallers = 500;
-  TestCluster cluster(2, {.quiet = 10s});
+  TestCluster cluster(policy, 2, {.quiet = 10s});
   const SegmentId segment = cluster.add_segment(uint64_t{kExtents} * kExtentPages);
   for (PageIndex extent = 0; extent < kExtents; ++extent) cluster.store(0, segment, extent * kExtentPages, 1);
   Cache& cache = cluster.nodes[0].cache;
+  if (!policy.strict_saves) cache.on_unmapped(1, segment);
   uint32_t released = 0;
   const auto release = [&](uint32_t id) {
     const SyncCall call{.thread = id, .process = id, .key = 1, .releases = true};
@@ -128,6 +129,12 @@ TEST(StrictSaves, ReleasesThatComeTogetherShareTheirWork) {
   EXPECT_LT(cluster.clock_readings, readings + size_t{10} * kCallers);
   EXPECT_LT(mallinfo2().uordblks, memory + size_t{1000} * kCallers);
   EXPECT_TRUE(cluster.run_until([&] { return released == kCallers; }));
+}
+
+TEST(StrictSaves, ReleasesThatComeTogetherShareTheirWork) { expect_releases_to_share_their_work({}); }
+
+TEST(NoStrictSaves, ReleasesShareTheWorkOfAWriterThatHasLeft) {
+  expect_releases_to_share_their_work(kNoStrictSaves);
 }
 
 }  // namespace

@@ -147,8 +147,8 @@ void Outbox::when_all_saved(std::function<void()> done) {
 }
 
 void Outbox::finish_waiters_for_all() {
-  const Ticket oldest = open_by_age_.empty() ? ticket_ : *open_by_age_.begin();
-  for (; !waiters_for_all_.empty() && waiters_for_all_.front().first < oldest; waiters_for_all_.pop_front())
+  for (; !waiters_for_all_.empty() && is_all_saved(waiters_for_all_.front().first);
+       waiters_for_all_.pop_front())
     finished_.push_back(std::move(waiters_for_all_.front().second));
 }
 

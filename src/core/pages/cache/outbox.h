@@ -55,6 +55,7 @@ class Outbox {
   // Covers the tickets that are open now, and no later one.
   Ticket mark() { return ticket_++; }
   bool is_saved(const ExtentId& extent, Ticket mark) const;
+  bool is_all_saved(Ticket mark) const { return open_by_age_.empty() || *open_by_age_.begin() > mark; }
 
   // take_finished() gives `done` back once the tickets that the marks cover have been closed.
   void when_saved(const Marks& marks, std::function<void()> done);

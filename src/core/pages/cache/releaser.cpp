@@ -3,6 +3,11 @@
 #include "base/probe.h"
 
 namespace keyspan::pages {
+namespace {
+
+constexpr size_t kMostDisowned = 256;  // extents
+
+}  // namespace
 
 void Releaser::on_writable(const Fault& fault, const ExtentId& extent, const PageSet& pages) {
   processes_[fault.process].written.add(extent, pages, Access::Write);
@@ -55,12 +60,19 @@ void Releaser::flush_everything() {
   saver_.flush_all();
 }
 
-void Releaser::release(std::function<void()> done) {
-  if (policy_.strict_saves) {
-    flush_everything();
-    return outbox_.when_all_saved(std::move(done));
-  }
+bool Releaser::has_many_disowned() {
   forget_saved(disowned_);
+  if (disowned_.size() > kMostDisowned) {
+    disowned_.clear();
+    many_disowned_ = outbox_.mark();
+  }
+  if (many_disowned_ && outbox_.is_all_saved(*many_disowned_)) many_disowned_.reset();
+  return many_disowned_.has_value();
+}
+
+void Releaser::release(std::function<void()> done) {
+  if (policy_.strict_saves) flush_everything();
+  if (policy_.strict_saves || has_many_disowned()) return outbox_.when_all_saved(std::move(done));
   outbox_.when_saved(disowned_, std::move(done));
 }
 
@@ -79,17 +91,12 @@ void Releaser::flush_caller(const SyncCall& call, const Lock& lock, Outbox::Mark
 }
 
 Saving Releaser::release(const SyncCall& call, const Lock& lock, std::function<void()> done) {
-  if (policy_.strict_saves) {
-    flush_everything();
-    if (outbox_.all_saved()) return Saving::None;
-    outbox_.when_all_saved(std::move(done));
-  } else {
-    forget_saved(disowned_);
-    Outbox::Marks awaited = disowned_;
-    flush_caller(call, lock, awaited);
-    if (awaited.empty()) return Saving::None;
-    outbox_.when_saved(awaited, std::move(done));
-  }
+  if (policy_.strict_saves) flush_everything();
+  const bool awaits_all = policy_.strict_saves ? !outbox_.all_saved() : has_many_disowned();
+  Outbox::Marks awaited = disowned_;
+  if (!policy_.strict_saves) flush_caller(call, lock, awaited);
+  if (!awaits_all && awaited.empty()) return Saving::None;
+  awaits_all ? outbox_.when_all_saved(std::move(done)) : outbox_.when_saved(awaited, std::move(done));
   // A crash would give this lock back too, so nobody can tell that the call overtook the process's pages.
   const bool unlocks = !policy_.strict_saves && lock != Lock() && call.undone;
   return unlocks || policy_.save_alongside ? Saving::Alongside : Saving::First;
@@ -184,6 +191,7 @@ bool Releaser::is_exposed(uint32_t id) {
 void Releaser::clear() {
   processes_.clear();
   process_of_.clear();
+  many_disowned_.reset();
   disowned_.clear();
 }
 

@@ -65,6 +65,7 @@ class Releaser {
   };
 
   void flush_everything();
+  bool has_many_disowned();
   void flush_caller(const SyncCall& call, const Lock& lock, Outbox::Marks& awaited);
   void forget_saved(Outbox::Marks& marks) const;
   Footprint flush_writes(Process& process, const Lock& lock);
@@ -83,6 +84,7 @@ class Releaser {
   std::map<uint32_t, uint32_t>
       process_of_;  // a thread that writes the memory of another process than its own
   Outbox::Marks disowned_;
+  std::optional<Outbox::Ticket> many_disowned_;  // stands for too many marks to go through at each release
 };
 
 }  // namespace keyspan::pages
