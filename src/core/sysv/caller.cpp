@@ -476,9 +476,26 @@ void Caller::apply_undo(UndoList list) {
   ListUse use = std::move(lists_.extract(list).mapped());
   const EndUndo end = *use.end;
   if (use.shards.empty()) return ends_.confirm(end.call);
-  gatherer_.gather(end.call, end, std::move(use.shards),
-                   [this, end](const auto&) { ends_.confirm(end.call); });
-  ends_.on_sent(end.call);
+  undo_queue_.push({end, std::move(use.shards)});
+  send_undos();
+}
+
+void Caller::send_undos() {
+  while (std::optional<UndoQueue::Entry> next = undo_queue_.pop()) {
+    const CallId end = next->end.call;
+    gatherer_.gather(end, next->end, std::move(next->homes), [this, end](const auto&) {
+      undo_queue_.confirm(end);
+      ends_.confirm(end);
+      send_undos();
+    });
+    ends_.on_sent(end);
+  }
+}
+
+void Caller::age_ends() {
+  undo_queue_.age();
+  send_undos();
+  ends_.age();
 }
 
 void Caller::after_ends(EndBarrier::Concern concern, std::function<void()> done) {

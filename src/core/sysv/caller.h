@@ -17,6 +17,7 @@
 #include "sysv/private_homes.h"
 #include "sysv/protocol.h"
 #include "sysv/save_queue.h"
+#include "sysv/undo_queue.h"
 
 namespace keyspan::sysv {
 
@@ -122,7 +123,7 @@ class Caller final : public ShardClient {
   void when_reaped(int32_t pid, std::function<void()> done) { after_ends({.pid = pid}, std::move(done)); }
 
   // Call at intervals. An end holds up bystanders for at most two.
-  void age_ends() { ends_.age(); }
+  void age_ends();
 
   // While the node's programs are frozen it claims nothing, and its sleepers keep their places.
   void set_frozen(bool frozen);
@@ -205,6 +206,7 @@ class Caller final : public ShardClient {
   bool go_round(Pending& pending, ShardId lost);
 
   void apply_undo(UndoList list);
+  void send_undos();
   void after_ends(EndBarrier::Concern concern, std::function<void()> done);
   std::function<void()> while_alive(std::function<void()> action) const;
 
@@ -223,6 +225,7 @@ class Caller final : public ShardClient {
   absl::btree_set<std::pair<Kind, int32_t>> declined_;  // objects
   absl::btree_set<CallId> deferred_;                    // counted sleepers, whose offers wait for the thaw
   EndBarrier ends_;
+  UndoQueue undo_queue_;
   Gatherer gatherer_;
   // A topic is here while its survey is out, with the calls that have come since. They share the next.
   std::map<InfoTopic, std::vector<std::pair<CallId, Control>>> info_calls_;
