@@ -51,12 +51,20 @@ bool Admission::on_room(NodeId from, const RoomGranted& granted) {
   return targets.empty();
 }
 
+bool Admission::fits(const RoomWanted& wanted) const {
+  const Chain& chain = map_.shards[wanted.shard].chain;
+  const bool is_whole = chain.size() == map_.settings.copies && std::ranges::all_of(chain, [&](NodeId node) {
+                          return map_.find(node) != nullptr && !map_.find(node)->suspected;
+                        });
+  return is_whole ? budget_.fits_spare_copy(wanted.bytes) : budget_.fits_copy(wanted.bytes);
+}
+
 void Admission::on_room_wanted(NodeId from, const RoomWanted& wanted) {
   if (!is_current(wanted.shard, wanted.epoch) || map_.shards[wanted.shard].move->source != from ||
       granted_.contains(wanted.shard) || wanted.bytes < 0 || wanted.bytes > MemoryReading().limit)
     return;
   wanted_[wanted.shard] = wanted;
-  if (budget_.fits_copy(wanted.bytes)) return;
+  if (fits(wanted)) return;
   KS_PROBE("replication: a copy does not fit");
   on_refusal(wanted.shard, wanted.epoch);
 }
@@ -98,7 +106,7 @@ void Admission::flush() {
 void Admission::grant_room() {
   for (auto next = wanted_.begin(); next != wanted_.end();) {
     const RoomWanted wanted = next->second;
-    if (!budget_.fits_copy(wanted.bytes)) {
+    if (!fits(wanted)) {
       if (!budget_.fits_copy(0)) return;
       ++next;
       continue;

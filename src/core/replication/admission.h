@@ -53,6 +53,7 @@ class Admission {
   };
 
   bool is_current(ShardId shard, Epoch epoch) const;
+  bool fits(const RoomWanted& wanted) const;
   void grant_room();
   void tell_heads();
 

@@ -21,6 +21,31 @@ constexpr int64_t kSmallShare = 64;
 // Shards differ in size, so a repair loads some nodes more than others.
 constexpr double kEvenness = 15.0 / 16;
 
+// A node is crowded with this many times the seats that a failure could bring it. The first machine of a
+// returning domain is offered a copy of every shard.
+constexpr double kCrowded = 1.1;
+
+// How long a domain may take to start or stop, a machine at a time.
+constexpr Duration kDomainStart = 30min;
+
+// Those that are on their way, and those for which another domain has had no room yet.
+bool has_copies_to_give(const ClusterMap& map, NodeId self) {
+  const Member* own = map.find(self);
+  if (own == nullptr) return false;
+  const auto is_neighbour = [&](NodeId node) {
+    return map.find(node) != nullptr && map.find(node)->domain == own->domain;
+  };
+  const bool has_other_domain =
+      !own->domain.empty() && std::ranges::any_of(map.members, [&](const auto& entry) {
+        return entry.second.stays() && !is_neighbour(entry.first);
+      });
+  return std::ranges::any_of(map.shards, [&](const Placement& placement) {
+    if (!absl::c_linear_search(placement.chain, self)) return false;
+    if (placement.move && !absl::c_linear_search(placement.move->chain, self)) return true;
+    return has_other_domain && std::ranges::all_of(placement.chain, is_neighbour);
+  });
+}
+
 }  // namespace
 
 void add(Usage& usage, Uid user, int64_t bytes) {
@@ -36,6 +61,7 @@ void Budget::on_reading(const MemoryReading& reading) {
     ceiling_ = used() + *reading.last_reserve / 4;
   }
   reading_ = reading;
+  if (survivors_ != survivors_for_now_ && !outnumbered_since_) outnumbered_since_ = reading.at;
 }
 
 // The cluster may hold what would fit without its largest failure domain, and this node its shards' share of
@@ -46,20 +72,37 @@ void Budget::on_map(const ClusterMap& map, NodeId self) {
   for (const auto& [node, member] : map.members) {
     if (!member.domain.empty()) ++domains[member.domain];
   }
-  int survivors = nodes > map.settings.copies ? nodes - 1 : nodes;
+  nodes_ = nodes;
+  staying_ = map.staying_without(kNoNode);
+  survivors_ = survivors_for_now_ = nodes > map.settings.copies ? nodes - 1 : nodes;
   for (const auto& [name, size] : domains) {
-    if (nodes - size >= map.settings.copies) survivors = std::min(survivors, nodes - size);
+    if (nodes - size < map.settings.copies) continue;
+    survivors_ = std::min(survivors_, nodes - size);
+    survivors_for_now_ = std::min(survivors_for_now_, std::max(nodes - size, size - 1));
   }
-  if (survivors == nodes) {
-    kept_ = 1;
-    return;
-  }
+  if (survivors_ == survivors_for_now_) outnumbered_since_.reset();
   const auto seats = std::ranges::count_if(map.shards, [&](const Placement& placement) {
     return absl::c_linear_search(placement.chain, self) ||
            (placement.move && absl::c_linear_search(placement.move->chain, self));
   });
   const double share = static_cast<double>(seats) / (map.settings.shard_count() * map.settings.copies);
-  kept_ = kEvenness * std::min(1.0, std::max(share, 1.0 / nodes) * survivors);
+  // Empty shards leave first, so the share falls only when the others have too.
+  share_ = has_copies_to_give(map, self) ? std::max(share_, share) : share;
+}
+
+// A domain that is partly there must not leave less room than none of it would.
+int Budget::survivors() const {
+  const bool lasts = outnumbered_since_ && reading_.at - *outnumbered_since_ >= kDomainStart;
+  return lasts ? survivors_ : survivors_for_now_;
+}
+
+double Budget::kept() const {
+  return survivors_ == nodes_ ? 1 : kEvenness * std::min(1.0, std::max(share_, 1.0 / nodes_) * survivors());
+}
+
+bool Budget::fits_spare_copy(int64_t bytes) const {
+  const bool is_crowded = share_ * std::min(survivors(), staying_) > kCrowded;
+  return is_crowded ? load() + bytes <= admission_limit() / 4 * 3 : fits_copy(bytes);
 }
 
 void Budget::charge(Uid user, int64_t bytes) {

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "base/time.h"
 #include "model/cluster_map.h"
 #include "model/rationing.h"
 
@@ -16,6 +17,7 @@ void add(Usage& usage, Uid user, int64_t bytes);
 
 // What a host knows of its agent's memory.
 struct MemoryReading {
+  Time at;
   int64_t limit = int64_t{1} << 56;
   int64_t heap = 0;  // resident, without the page cache
   int64_t idle = 0;  // the part of `heap` that is ready for reuse
@@ -37,11 +39,13 @@ class Budget {
   int64_t used() const { return charged_ + reserved_; }
 
   // Large users stop before used() reaches the first, repairs at the second, and everyone at the third.
-  int64_t admission_limit() const { return static_cast<int64_t>(static_cast<double>(copy_limit()) * kept_); }
+  int64_t admission_limit() const { return static_cast<int64_t>(static_cast<double>(copy_limit()) * kept()); }
   int64_t copy_limit() const { return hard_limit() - hard_limit() / 16; }
   int64_t hard_limit() const;
 
   bool fits_copy(int64_t bytes) const { return load() + bytes <= copy_limit(); }
+  // One that no repair needs. A node with more than its part of the shards leaves room for them to grow.
+  bool fits_spare_copy(int64_t bytes) const;
   bool fits_beside_repair(int64_t bytes) const { return load() + bytes <= admission_limit(); }
   Rationing rationing() const;
 
@@ -52,12 +56,20 @@ class Budget {
   int64_t buffers() const;
   int64_t least_cache() const;
   int64_t load() const;
+  int survivors() const;
+  double kept() const;  // the part of copy_limit() that is not set aside for a repair
 
   MemoryReading reading_;
   Usage usage_;
   int64_t charged_ = 0;
   int64_t reserved_ = 0;
-  double kept_ = 1;                 // the part of copy_limit() that is not set aside for a repair
+  int nodes_ = 0;
+  int staying_ = 0;
+  double share_ = 0;   // this node's, of all seats
+  int survivors_ = 0;  // of the worst failure
+  int survivors_for_now_ =
+      0;  // more while a domain is outnumbered, which may be because it is starting or stopping
+  std::optional<Time> outnumbered_since_;
   std::optional<int64_t> ceiling_;  // on used(), while the kernel refuses allocations
 };
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 namespace keyspan::replication {
 namespace {
 
@@ -61,6 +63,56 @@ TEST(Budget, ARepairLeavesTheClusterAsLargeAsItWas) {
 TEST(Budget, RoomIsKeptForAWholeDomain) {
   const Budget budget = budget_in(map_of(12, 12, 3));
   EXPECT_LE(budget.admission_limit() * 12 / 8, budget.copy_limit());
+}
+
+// Node 1 is the first of `returned` in its domain, which has one copy of every shard. Four others have the
+// rest.
+ClusterMap half_returned(NodeId returned) {
+  ClusterMap map = map_of(returned + 4, 2);
+  for (auto& [node, member] : map.members) member.domain = node <= returned ? "returning" : "other";
+  for (NodeId shard = 0; shard < map.shards.size(); ++shard)
+    map.shards[shard].chain = {shard % returned + 1, returned + shard % 4 + 1};
+  return map;
+}
+
+TEST(Budget, AHalfReturnedDomainTakesNoRoomAwayUnlessItStaysSo) {
+  Budget budget = budget_in(half_returned(2));
+  budget.on_reading({.at = Time(1h), .limit = kLimit});
+  EXPECT_GE(budget.admission_limit() * 2 * 2, budget_in(map_of(4, 4)).admission_limit() * 4);
+  budget.on_reading({.at = Time(2h), .limit = kLimit});
+  EXPECT_LE(budget.admission_limit() * 2, budget.copy_limit());
+}
+
+TEST(Budget, TheFirstMachineOfADomainTakesOnlyTheCopiesThatStopNoUser) {
+  Budget budget = budget_in(half_returned(1));
+  while (budget.fits_spare_copy(kMegabyte)) budget.charge(1, kMegabyte);
+  budget.charge(1, budget.used() / 8);
+  EXPECT_FALSE(budget.rationing().any());
+  EXPECT_TRUE(budget.fits_copy(budget.used() / 8));
+
+  const Budget usual = budget_in(half_returned(4));
+  EXPECT_TRUE(usual.fits_spare_copy(usual.copy_limit()));
+}
+
+TEST(Budget, TheLimitFallsOnlyOnceTheLastCopyHasLeft) {
+  Budget budget = budget_in(map_of(5, 4));
+  const int64_t before = budget.admission_limit();
+  ClusterMap map = map_of(5, 5);
+  map.shards[0].move = Move{.chain = {5, 2}};
+  budget.on_map(map, 1);
+  EXPECT_EQ(budget.admission_limit(), before);
+  budget.on_map(map_of(5, 5), 1);
+  EXPECT_LT(budget.admission_limit(), before);
+}
+
+TEST(Budget, NorWhileAnotherDomainHasYetToTakeACopy) {
+  ClusterMap map = map_of(8, 4);
+  for (auto& [node, member] : map.members) member.domain = node <= 4 ? "own" : "other";
+  Budget budget = budget_in(map);
+  const int64_t before = budget.admission_limit();
+  for (Placement& placement : map.shards | std::views::drop(1)) placement.chain.back() = 5;
+  budget.on_map(map, 1);
+  EXPECT_EQ(budget.admission_limit(), before);
 }
 
 TEST(Budget, MemoryThatNoChargeExplainsCountsToo) {

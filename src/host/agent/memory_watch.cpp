@@ -50,6 +50,7 @@ void MemoryWatch::poll(Time now) {
   if (now < read_at_ && loop_.time_awake() < read_when_awake_) return;
   read_when_awake_ = loop_.time_awake() + kWorkBetweenReadings;
   read_at_ = now + kReadingPeriod;
+  reading_.at = now;
   reading_.heap = read_heap();
   reading_.idle = static_cast<int64_t>(idle_block_bytes());
   const auto reserve = reserve_.replenish(std::max(kLeastReserve, reading_.limit / 16));

@@ -1,0 +1,17 @@
+# A rack's return killed a job on the other rack with SIGBUS
+
+**Found by** the model tester `t-ops`, also in 0.4.0. Eight nodes in two racks held two thirds of the manual's figure, and one rack came back. Stopping a rack a machine at a time did the same.
+
+| Cause | Fix |
+|---|---|
+| The rack's first machine was offered a copy of every shard, and took them until it had to stop the largest user. | A node with more seats than a failure could bring it keeps a quarter of its room, unless the copy repairs a shard. The rest wait for the next machine. |
+| With two of four machines in the map, room was kept for the loss of the larger rack, which halved it. | A domain that is outnumbered leaves as much room as its absence would, for 30 minutes. |
+| The other rack gave away its empty shards first, or only those, and its limit fell with its seats while its bytes stayed. | A node's share falls only once it has no copy left to give. |
+
+The third showed only after the first two were fixed.
+
+**Tests.** The four that follow `RoomIsKeptForAWholeDomain` in src/core/replication/budget_test.cpp. The tester's script, with machines 0 to 4 s apart and 130 to 150 MB, kept its job in 11 runs of 12.
+
+**Cost.** For 30 minutes after an agent first sees one domain outnumbered, users may fill room that a repair of the larger domain's loss would need. A rack's lone machine holds fewer copies, but only beyond the manual's figure for that cluster.
+
+**What is left.** The twelfth run had seven nodes in the map and 91% of the manual's figure for them. The council evens out seats and knows no sizes, and one node held 49 MB where the mean was 36.
