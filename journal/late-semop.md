@@ -45,8 +45,6 @@ So 0.4.0's workload is carried again, but its backlog outlasts the scenario's 1.
 their own could not keep up with that: 74 in seven hops is 11,700.
 
 **What is left.**
-- Posts commute in all but the last pid, so a late one can still set GETPID. Creations, `IPC_SET` and `IPC_RMID` are not summoned.
-  That is the known issue `late-control`. Segments and keys have no line, and agents remove objects with no thread to ask.
-- An agent learns of deaths before it takes a call from a slot, but not of stops. If it stalls just then, and answers another thread's summons
-  first, a stopped thread's call can go unasked. This was reasoned, not seen.
+- Since fixed: [controls, creations and the last pid](late-control.md), [sleepers and full queues](late-undo-op-serves-later-sleeper.md),
+  and [a call that lay in its slot](stale-call-follows-claim.md). Posts no longer count as commuting.
 - A call that the tracer carries out cannot yield to a handler.

@@ -85,8 +85,7 @@ class Puppet:
         try:
             (job / "cgroup.procs").write_text(str(self.host_pid))
             (job / "cgroup.freeze").write_text("1")
-            eventually(lambda: "frozen 1" in (job / "cgroup.events").read_text(), pause=0.001)
-            eventually(lambda: Path(f"/proc/{self.host_pid}/wchan").read_text() != "0", pause=0.001)
+            eventually(lambda: "frozen 1" in (job / "cgroup.events").read_text(), pause=0)
             yield
         finally:
             (own / "cgroup.procs").write_text(str(self.host_pid))
@@ -458,6 +457,31 @@ def test_a_frozen_sleeper_takes_nothing_until_it_is_thawed(world, kind):
         assert world.observer(left) == 0
     assert world.observer(give) == 0
     assert world.victim.result() in (0, 4, "EINTR")
+
+
+def test_a_sleeper_that_has_only_just_been_frozen_takes_nothing(world):
+    """Beside a busy process it stays on its run queue for a while, and the kernel hides where it waits."""
+    take, give, left = taking(world, "message")
+    hog = world.spawn(VICTIM)
+    for puppet in hog, world.victim:
+        os.sched_setaffinity(puppet.host_pid, {max(os.sched_getaffinity(0))})
+    hog.begin("any(iter(int, 1))")
+    for _ in range(60):
+        world.victim.begin(take)
+        world.settle(world.victim)
+        with world.victim.frozen():
+            assert world.observer(f"{give}, {left}") == (0, False)
+        assert world.observer(give) == 0
+        assert world.victim.result() == 4
+
+
+def test_a_thawed_semop_fails(world):
+    id = world.set(0)
+    world.victim.begin(f"semop({id}, (0, -1, 0), seconds=0.9)")
+    world.count(id)
+    with world.victim.frozen():
+        assert world.observer(f"semctl({id}, GETNCNT)") == 0
+    assert world.victim.result() == "EINTR"
 
 
 @pytest.mark.parametrize("kind", ["message", "value"])

@@ -97,6 +97,12 @@ proc::Condition Dispatcher::condition_of(Thread& thread) const {
   return by_node ? proc::Condition::Asleep : condition;
 }
 
+// Either fails a semop on Linux. A thread that a fault has frozen must not see that, however the news comes.
+bool Dispatcher::is_stop(proc::Condition condition) const {
+  return condition == proc::Condition::Stopped ||
+         (condition == proc::Condition::Frozen && clock_.now() >= frozen_until_);
+}
+
 // The kernel tells only a process's parent that it has stopped.
 void Dispatcher::look_for_stop(Thread& thread) {
   if (!thread.call || thread.call->id == 0 || thread.call->interrupted) return;
@@ -104,7 +110,7 @@ void Dispatcher::look_for_stop(Thread& thread) {
   // A traced thread's stop looks like one of the many that last only a moment.
   const bool traced = condition == proc::Condition::Traced;
   const bool still_traced = std::exchange(thread.call->seen_traced, traced) && traced;
-  if (condition == proc::Condition::Stopped || (still_traced && !is_node_frozen())) withdraw(thread);
+  if (is_stop(condition) || (still_traced && !is_node_frozen())) withdraw(thread);
 }
 
 bool Dispatcher::poll() {
@@ -251,12 +257,21 @@ void Dispatcher::find_device(Thread& thread, const Frame& frame) {
                finish_later(thread, user));
 }
 
+// A home takes each call that follows a claim for one whose thread ran after the offer. A traced thread stops
+// as it rings, and would never get a call through.
+bool Dispatcher::is_stale(Thread& thread) const {
+  if (thread.slot->began.load(std::memory_order_relaxed) > last_claim_) return false;
+  const proc::Condition condition = condition_of(thread);
+  return !proc::is_live(condition) && condition != proc::Condition::Traced;
+}
+
 void Dispatcher::forward(Thread& thread, const Frame& frame) {
   if (truces_.bars(thread.process.id, thread.host_tid)) {
     thread.call->barred = true;
     barred_.emplace_back(thread.process.id, thread.host_tid);
     return;
   }
+  if (names_object(frame.op) && is_stale(thread)) return finish(thread, kResubmit);
   std::optional<sysv::Request> request = to_request(frame, {thread.slot->data(), limits_.capacity}, limits_);
   if (!request) return finish(thread, -EINVAL);
   if (thread.has_undo_list && sysv::uses_undo(*request)) {
@@ -331,7 +346,7 @@ bool Dispatcher::examine_sleeper(sysv::CallId call, Time now, bool last_try) {
   const proc::Condition condition = condition_of(thread);
   attend(thread, now);
   const bool held = condition == proc::Condition::Traced && last_try && !is_node_frozen();
-  if (condition == proc::Condition::Stopped || held || thread.call->disturbed) {
+  if (is_stop(condition) || held || thread.call->disturbed) {
     withdraw(thread);
   } else if (condition == proc::Condition::Dying || condition == proc::Condition::Frozen ||
              is_replaced(thread)) {
@@ -383,7 +398,7 @@ bool Dispatcher::is_running(sysv::CallId call) {
   if (found == calls_.end()) return false;
   Thread& thread = *found->second;
   const proc::Condition condition = condition_of(thread);
-  if (condition == proc::Condition::Stopped) thread.call->interrupted = true;
+  if (is_stop(condition)) thread.call->interrupted = true;
   return !is_replaced(thread) && proc::is_live(condition);
 }
 
@@ -396,6 +411,7 @@ bool Dispatcher::can_claim(sysv::CallId call) {
     return false;
   }
   claimed_.push_back(call);
+  last_claim_ = Intent::now(0).began;
   return true;
 }
 

@@ -85,6 +85,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   void take_batch(Time now);
   void start(Thread& thread, Time now);
   void find_device(Thread& thread, const Frame& frame);
+  bool is_stale(Thread& thread) const;
   void forward(Thread& thread, const Frame& frame);
   static Signal signal_of(const Thread& thread, const Frame& frame);
   void send_signal(Thread& thread, const Frame& frame);
@@ -97,6 +98,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   Thread* sweep_one();  // null unless it has found a thread that lives
   bool is_node_frozen() const { return frozen_until_ == kNever || (freeze_probe_ && freeze_probe_()); }
   proc::Condition condition_of(Thread& thread) const;
+  bool is_stop(proc::Condition condition) const;
   void look_for_stop(Thread& thread);
   bool may_signal(const Thread& thread) const;
   void rouse_claimants();
@@ -121,6 +123,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   std::vector<Submission> batch_;  // between polls, the calls that Precedence holds
   Precedence precedence_;
   std::vector<sysv::CallId> claimed_;  // since the loop last slept
+  uint64_t last_claim_ = 0;            // or answer to a summons, by Intent's clock
   absl::btree_map<uint64_t, SleepCheck> sleep_checks_;
   Lookout lookout_;
   Truces truces_;

@@ -16,6 +16,7 @@
 #include <cstring>
 
 #include "os/proc.h"
+#include "programs/slot.h"
 
 namespace keyspan::programs::proc {
 namespace {
@@ -32,6 +33,14 @@ std::vector<Number> numbers(absl::string_view text) {
     if (Number number = 0; absl::SimpleAtoi(word, &number)) found.push_back(number);
   }
   return found;
+}
+
+// Of a status file.
+absl::string_view field_of(absl::string_view text, absl::string_view label) {
+  const size_t start = text.find(label);
+  if (start == absl::string_view::npos) return {};
+  const absl::string_view rest = text.substr(start + label.size());
+  return rest.substr(0, rest.find('\n'));
 }
 
 struct Stat {
@@ -63,9 +72,25 @@ bool is_exiting(pid_t pid, pid_t tid) {
   return (read_stat(file).value_or(Stat{}).flags & kExitingFlag) != 0;
 }
 
-// A frozen thread shows state S, or D under cgroup v1, so only where it waits tells.
-bool is_frozen(pid_t pid, pid_t tid) {
+// A thread that is in a call unblocks the wake signal only while it waits for it. The first reading may be
+// torn by a wake-up, but then the second differs.
+bool sleeps_outside_its_wait(pid_t pid, pid_t tid) {
+  const auto switches_while_outside = [&]() -> std::string {
+    const std::string text = os::read_proc(pid, fmt::format("task/{}/status", tid));
+    uint64_t blocked = 0;
+    const bool is_outside = absl::SimpleHexAtoi(field_of(text, "\nSigBlk:"), &blocked) &&
+                            (blocked >> (kWakeSignal - 1) & 1) != 0 && !field_of(text, "\nState:\tS").empty();
+    return is_outside ? std::string(field_of(text, "\nvoluntary_ctxt_switches:")) : "";
+  };
+  const std::string switches = switches_while_outside();
+  return !switches.empty() && switches == switches_while_outside();
+}
+
+// A frozen thread shows state S, or D under cgroup v1, so only where it waits tells. The kernel hides that
+// until the thread has left its run queue.
+bool is_frozen(pid_t pid, pid_t tid, char state) {
   const std::string function = os::read_proc(pid, fmt::format("task/{}/wchan", tid));
+  if (function == "0") return state == 'S' && sleeps_outside_its_wait(pid, tid);
   return std::ranges::any_of(std::array{"do_freezer_trap", "get_signal", "__refrigerator"},
                              [&](const char* trap) { return absl::StartsWith(function, trap); });
 }
@@ -74,12 +99,7 @@ bool is_frozen(pid_t pid, pid_t tid) {
 
 std::optional<Status> status(pid_t tid) {
   const std::string text = os::read_proc(tid, fmt::format("task/{}/status", tid));
-  const auto field = [&](const char* label) -> absl::string_view {
-    const size_t start = text.find(label);
-    if (start == std::string::npos) return {};
-    const absl::string_view rest = absl::string_view(text).substr(start + std::strlen(label));
-    return rest.substr(0, rest.find('\n'));
-  };
+  const auto field = [&](const char* label) { return field_of(text, label); };
   const auto pids = numbers<pid_t>(field("\nNStgid:"));
   const auto tids = numbers<pid_t>(field("\nNSpid:"));
   const auto uids = numbers<uint32_t>(field("\nUid:"));
@@ -183,7 +203,7 @@ Condition ThreadProbe::read() {
   if (stat->state == 'T' || stat->state == 't')
     return stat->state == 'T' ? Condition::Stopped : Condition::Traced;
   if (stat->state == 'R') return Condition::Running;
-  if (is_frozen(pid_, tid_)) return Condition::Frozen;
+  if (is_frozen(pid_, tid_, stat->state)) return Condition::Frozen;
   return stat->state == 'S' ? Condition::Asleep : Condition::Running;
 }
 

@@ -57,7 +57,7 @@ enum class Condition : uint8_t { Asleep, Running, Stopped, Traced, Frozen, Dying
 
 inline bool is_live(Condition condition) { return condition <= Condition::Running; }
 
-// Reads one thread's condition again and again.
+// Reads the condition of one thread, which is in a call, again and again.
 class ThreadProbe {
  public:
   ThreadProbe(pid_t pid, pid_t tid) : pid_(pid), tid_(tid) {}

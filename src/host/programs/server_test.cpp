@@ -80,7 +80,7 @@ class ServerTest : public testing::Test, os::Task {
 
   struct TurnIsOver {};  // a loop that is stopped cannot run again
   bool poll() override {
-    home_.run();
+    if (!home_is_slow_) home_.run();
     throw TurnIsOver();
   }
   Time prepare_to_sleep() override { return Time::min(); }
@@ -92,7 +92,9 @@ class ServerTest : public testing::Test, os::Task {
     send(socket.get(), &hello, sizeof(hello), 0);
     Client client;
     std::array<os::Fd, 2> files;
-    while (os::receive_packet(socket.get(), &client.welcome, sizeof(Welcome), files) < 0) turn();
+    while (os::receive_packet(socket.get(), &client.welcome, sizeof(Welcome), files) < 0) {
+      if (!is_child_) turn();
+    }
     if (client.welcome.error != 0) return client;
     const auto map = [](int file, size_t size) {
       return mmap(nullptr, size, PROT_WRITE, MAP_SHARED, file, 0);
@@ -119,6 +121,8 @@ class ServerTest : public testing::Test, os::Task {
   std::filesystem::path folder_;
   const os::Fd pid_namespace_{open("/proc/self/ns/pid", O_RDONLY)};
   LoneHome home_;
+  bool home_is_slow_ = false;
+  bool is_child_ = false;  // and so must leave the loop to its parent
   std::optional<os::EventLoop> loop_;
   std::optional<Server> server_;
 };
@@ -218,6 +222,36 @@ TEST_F(ServerTest, ANewImageEndsTheOldOnesSlots) {
   EXPECT_CALL(observer, on_exec);
   greet(knock(), {.tid = gettid(), .image = 2});
   EXPECT_EQ(old.slot->closed, 1);
+}
+
+// The home would take it for a call that was made after the claim.
+TEST_F(ServerTest, AStoppedThreadsCallDoesNotFollowAnothersClaim) {
+  const Client client = greet(knock());
+  const auto set = static_cast<int32_t>(call(client, {.op = Op::Semget, .flags = 0600, .size = 1}));
+  const auto queue = static_cast<int32_t>(call(client, {.op = Op::Msgget, .flags = 0600}));
+  ASSERT_EQ(call(client, {.op = Op::Msgsnd, .id = queue, .value = 1}), 0);
+  const pid_t child = fork();
+  if (child == 0) {
+    is_child_ = true;
+    const Client own = greet(knock());
+    raise(SIGSTOP);
+    own.slot->began = Intent::now(set).began;
+    own.submit({.op = Op::Semctl, .id = set, .flags = SETVAL, .value = 1});
+    _exit(raise(SIGSTOP));
+  }
+  while (waitpid(child, nullptr, WUNTRACED | WNOHANG) == 0) turn();
+  home_is_slow_ = true;
+  client.submit({.op = Op::Msgrcv, .id = queue});
+  while (home_.commands.empty()) turn();
+  kill(child, SIGCONT);
+  waitpid(child, nullptr, WUNTRACED);
+  home_.run();
+  home_is_slow_ = false;
+  EXPECT_TRUE(client.done());
+  turn();
+  EXPECT_EQ(call(client, {.op = Op::Semctl, .id = set, .flags = GETVAL}), 0);
+  kill(child, SIGKILL);
+  waitpid(child, nullptr, 0);
 }
 
 }  // namespace
