@@ -836,6 +836,18 @@ TEST_P(Council, ANodeWithAnotherPagePolicyIsRefused) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Council, testing::Range<uint64_t>(0, 10));
 
+TEST(LargeCouncil, AMemberThatGetsNoMapHasAsLongAsALinkWouldGiveIt) {
+  TestCluster cluster({.nodes = 400, .check_maps = false});
+  cluster.start_all();
+  ASSERT_TRUE(cluster.settles());
+  const ClusterMap& map = cluster.agent(0).map();
+  cluster.deaf_to_maps = 399;
+  cluster.agent(398).end_programs();
+  const auto is_out = [&] { return map.find(cluster.agent(399).id)->suspected; };
+  EXPECT_FALSE(cluster.run_until(is_out, 20s));
+  EXPECT_TRUE(cluster.run_until(is_out, 20s));
+}
+
 TEST(LargeCouncil, AThousandNodesStartAndLoseTheirLeader) {
   TestCluster cluster({.nodes = 1000, .voters = 5, .domains = 25, .settings = {}, .check_maps = false});
   for (int machine = 999; machine >= 0; --machine) cluster.start(machine);

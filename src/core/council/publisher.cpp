@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "council/tree.h"
+#include "model/pace.h"
 
 namespace keyspan::council {
 namespace {
@@ -88,7 +89,7 @@ void Publisher::catch_up(const Address& address, NodeId node, MapVersion version
 bool Publisher::cannot_reach(NodeId node) const {
   const auto found = readers_.find(node);
   return found != readers_.end() && found->second.attempts > kMostAttempts &&
-         context_.now() - found->second.first_attempt_at > kPatience;
+         context_.now() - found->second.first_attempt_at > paced(kPatience, ledger_.map());
 }
 
 }  // namespace keyspan::council

@@ -4,13 +4,13 @@
 
 #include "base/codec.h"
 #include "base/probe.h"
+#include "model/pace.h"
 
 namespace keyspan::links {
 namespace {
 
 constexpr Duration kAlarmGrain = 20ms;  // so that many peers' alarms share a wake-up
 constexpr Duration kShunFor = 5s;
-constexpr int64_t kNodesPerPace = 200;
 
 }  // namespace
 
@@ -36,10 +36,8 @@ void Peer::shun_aggregator(Time now) {
 }
 
 // The more nodes, the rarer the traffic between any two, and the longer a receipt must wait for a piece to
-// ride on. And a node that is slow is then asked again by all the others at once.
-Duration Peers::paced(Duration time) const {
-  return time * std::max<int64_t>(std::ssize(map_.members), kNodesPerPace) / kNodesPerPace;
-}
+// ride on.
+Duration Peers::paced(Duration time) const { return keyspan::paced(time, map_); }
 
 Peer* Peers::find(NodeId id) {
   const auto found = peers_.find(id);
