@@ -30,3 +30,5 @@ Neither is refused. HDF5 tries a lock on a file that it has just truncated, and 
 
 A dynamic program's hand-made or zeroed lock in a mapped file is still silent. Taking it is a plain store, so nothing tells it from the files that MPI libraries and Java map.
 A message for every such mapping would come from every rank of every job.
+
+The model tester `b-clients` found that each of a static SQLite's locks then took two visits of the shim, 280 µs. The tracer now reads the lock first, and visits only for one that may be a mutex.

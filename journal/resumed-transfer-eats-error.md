@@ -17,3 +17,7 @@ error. Local sockets keep Linux's own ways: they drop the error, and time each p
 
 **Left.** No call can put an error back. If a reset comes in the microseconds before a send, or while `sendfile` has moved nothing new, the transfer gives ECONNRESET in
 place of its count.
+
+## The fix killed sandboxed programs
+Found by the model tester `b-clients`: a program whose own seccomp filter forbids `poll` or `sendto` died of SIGSYS. A thread with such a filter now repeats its blocking call, as before. Its
+time-out is checked at each interruption, but a reset can still be lost to its reader. The mode `transfer-in-sandbox` of `test_a_transfer_over_tcp_goes_on_too` shows it.

@@ -3,6 +3,8 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <linux/aio_abi.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <linux/userfaultfd.h>
 #include <poll.h>
 #include <pthread.h>
@@ -173,6 +175,15 @@ static int await_batch(const char* call) {
   return printf("%d\n", (events[0].data == 1) + (events[1].data == 2)) < 0;
 }
 
+static int forbid_poll_and_sendto(void) {
+  struct sock_filter rules[] = {
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_poll, 1, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_sendto, 0, 1), BPF_STMT(BPF_RET, SECCOMP_RET_KILL_PROCESS),
+      BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)};
+  return syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0,
+                 &(struct sock_fprog){sizeof rules / sizeof *rules, rules}) != 0;
+}
+
 static void* read_page(void* page) {
   process_vm_readv(getpid(), &(struct iovec){&(char){0}, 1}, 1, &(struct iovec){page, 1}, 1, 0);
   _exit(1);
@@ -248,6 +259,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "transfer-twice") == 0) return transfer_twice(argv[2]);
   if (strcmp(argv[1], "transfer-for-a-second") == 0) return transfer_for_a_second(argv[2]);
   if (strcmp(argv[1], "batch") == 0) return await_batch(argv[2]);
+  if (strcmp(argv[1], "transfer-in-sandbox") == 0) return forbid_poll_and_sendto() || transfer(argv[2]);
   if (strcmp(argv[1], "time-out") == 0) return time_out(atoi(argv[2]));
   if (strcmp(argv[1], "take-pids") == 0) return take_pids(atoi(argv[2]));
   if (strcmp(argv[1], "semaphore") == 0) return semaphore(argv[2]);

@@ -153,8 +153,9 @@ def start_part(node, call, program, mode, pair):
     return ours, runner
 
 
-def test_a_transfer_over_tcp_goes_on_too(node):
-    calls = {call: start_part(node, call, "subject", "transfer", tcp_pair) for call in ["write", "recv"]}
+@pytest.mark.parametrize("mode", ["transfer", "transfer-in-sandbox"])
+def test_a_transfer_over_tcp_goes_on_too(node, mode):
+    calls = {call: start_part(node, call, "subject", mode, tcp_pair) for call in ["write", "recv"]}
     freeze_and_thaw(node)
     calls["recv"][0].sendall(MEGABYTE[100:])
     assert receive(calls["write"][0], 1 << 20) == MEGABYTE[1:]

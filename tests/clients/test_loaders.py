@@ -25,3 +25,13 @@ def test_a_program_with_a_thread_sanitizer_of_its_own(cluster, tmp_path):
     source = "#include <sys/sem.h>\nint main(void) { return semctl(semget(IPC_PRIVATE, 1, 0600), 0, IPC_RMID); }"
     run_checked(["gcc", "-fsanitize=thread", "-static-libtsan", "-x", "c", "-", "-o", tmp_path / "sanitized"], input=source)
     assert cluster.run(0, ["setarch", "-R", tmp_path / "sanitized"]).stderr == ""
+
+
+@pytest.mark.parametrize("library", [
+    "int signal, sigset, dup, remove, unlink, splice; int use(void) { return signal = sigset = dup = remove = unlink = splice = 0; }",
+    "int __sigaction(int, void*, void*); int sigaction(int s, void* a, void* o) { return __sigaction(s, a, o); } int use(void) { return sigaction(1, 0, 0); }",
+], ids=["variables", "wrapper"])
+def test_a_library_may_define_names_that_the_shim_has(cluster, tmp_path, library):
+    run_checked(["gcc", "-w", "-shared", "-fPIC", "-x", "c", "-", "-o", tmp_path / "library.so"], input=library)
+    run_checked(["gcc", "-x", "c", "-", "-x", "none", tmp_path / "library.so", "-o", tmp_path / "user"], input="int use(void); int main(void) { return use(); }")
+    cluster.run(0, [tmp_path / "user"])

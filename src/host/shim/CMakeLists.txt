@@ -8,7 +8,7 @@ set(shim_options -O2 -fno-exceptions -fno-rtti -fno-threadsafe-statics -fno-sani
   -ftls-model=initial-exec -U_FORTIFY_SOURCE)
 target_compile_options(keyspan_shim PRIVATE ${shim_options})
 target_link_options(keyspan_shim PRIVATE -fno-sanitize=all -nodefaultlibs LINKER:-z,now LINKER:--no-undefined
-  LINKER:--entry=keyspan_visit)
+  LINKER:--entry=keyspan_visit LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/versions.map)
 target_link_libraries(keyspan_shim PRIVATE c gcc)
 set_target_properties(keyspan_shim PROPERTIES OUTPUT_NAME keyspan LINKER_LANGUAGE C CXX_VISIBILITY_PRESET hidden)
 

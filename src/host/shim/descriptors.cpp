@@ -97,7 +97,7 @@ long duplicate(const programs::SystemCall& call) {
 }
 
 // Old programs, csh among them, close descriptor 2 and then copy standard output there.
-KS_EXPORT int dup(int from) noexcept {
+KS_REPLACE_FOR_LIBC(int, dup, "2.2.5", int from) {
   if (from == STDERR_FILENO) judge_standard_error();  // it may be put back with dup2
   const int copy = next_dup.get()(from);
   if (from == STDOUT_FILENO) note_choice(copy);

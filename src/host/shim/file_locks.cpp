@@ -54,9 +54,8 @@ int reviewed(Lock lock, Review allows) {
 bool allows_file_lock(const programs::SystemCall& call) {
   struct flock lock{.l_type = F_WRLCK};
   if (call.number == SYS_fcntl && !OwnMemory().read(call.arguments[2], &lock, sizeof(lock))) return true;
-  const bool waits = awaits_file_lock(call);
-  if (!waits && lock.l_start != 0) return true;  // as databases lock their own files
-  return lock.l_type != F_WRLCK || allows_lock_on(static_cast<int>(call.arguments[0]), lock.l_len, waits);
+  return !may_be_mutex(call, lock) ||
+         allows_lock_on(static_cast<int>(call.arguments[0]), lock.l_len, awaits_file_lock(call));
 }
 
 KS_REPLACE(int, flock, int descriptor, int operation) {

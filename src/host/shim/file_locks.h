@@ -28,7 +28,12 @@ constexpr bool takes_file_lock(const programs::SystemCall& call) {
   return awaits_file_lock(call) || tries_file_lock(call);
 }
 
-// For such a call. False if it must fail with ENOLCK.
+// Whether fcntl's lock may stand for a mutex. Databases try locks far into their own files.
+constexpr bool may_be_mutex(const programs::SystemCall& call, const struct flock& lock) {
+  return lock.l_type == F_WRLCK && (awaits_file_lock(call) || lock.l_start == 0);
+}
+
+// For a call that takes a lock. False if it must fail with ENOLCK.
 bool allows_file_lock(const programs::SystemCall& call);
 
 }  // namespace keyspan::shim

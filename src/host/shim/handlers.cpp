@@ -17,10 +17,14 @@ namespace {
 
 using Handler = uintptr_t;  // or SIG_DFL and its kin
 using Setter = Handler(int, Handler);
+using ActionSetter = int(int, const struct sigaction*, struct sigaction*);
 
-KS_NEXT(sigaction, int(int, const struct sigaction*, struct sigaction*))
+KS_NEXT(sigaction, ActionSetter)
+KS_NEXT(__sigaction, ActionSetter)
 KS_NEXT(signal, Setter)
+KS_NEXT(bsd_signal, Setter)
 KS_NEXT(sysv_signal, Setter)
+KS_NEXT(__sysv_signal, Setter)
 KS_NEXT(sigset, Setter)
 
 // A guard stands for one handler for good, so one that libc has saved and puts back is still right.
@@ -88,30 +92,41 @@ Handler set_with(Next<Setter>& setter, int signal, Handler handler) {
   return without_guard(setter.get()(signal, with_guard(signal, handler)));
 }
 
-}  // namespace
-
-KS_TWINS(int, sigaction, __sigaction, int signal, const struct sigaction* action, struct sigaction* old) {
+int set_with(Next<ActionSetter>& setter, int signal, const struct sigaction* action, struct sigaction* old) {
   struct sigaction copy{};
   if (action != nullptr) {
     copy = *action;
     copy.sa_handler =
         reinterpret_cast<sighandler_t>(with_guard(signal, reinterpret_cast<Handler>(copy.sa_handler)));
   }
-  const int result = next_sigaction.get()(signal, action != nullptr ? &copy : nullptr, old);
+  const int result = setter.get()(signal, action != nullptr ? &copy : nullptr, old);
   if (result == 0 && old != nullptr)
     old->sa_handler =
         reinterpret_cast<sighandler_t>(without_guard(reinterpret_cast<Handler>(old->sa_handler)));
   return result;
 }
 
-KS_TWINS(Handler, signal, bsd_signal, int signal, Handler handler) {
-  return set_with(next_signal, signal, handler);
+}  // namespace
+
+// Each goes on to its own namesake, since a library may build one from another.
+
+KS_REPLACE(int, sigaction, int signal, const struct sigaction* action, struct sigaction* old) {
+  return set_with(next_sigaction, signal, action, old);
 }
 
-KS_TWINS(Handler, sysv_signal, __sysv_signal, int signal, Handler handler) {
-  return set_with(next_sysv_signal, signal, handler);
+KS_REPLACE(int, __sigaction, int signal, const struct sigaction* action, struct sigaction* old) {
+  return set_with(next___sigaction, signal, action, old);
 }
 
-KS_REPLACE(Handler, sigset, int signal, Handler handler) { return set_with(next_sigset, signal, handler); }
+#define KS_SETTER(name)                                                      \
+  KS_REPLACE_FOR_LIBC(Handler, name, "2.2.5", int signal, Handler handler) { \
+    return set_with(next_##name, signal, handler);                           \
+  }
+
+KS_SETTER(signal)
+KS_SETTER(bsd_signal)
+KS_SETTER(sysv_signal)
+KS_SETTER(__sysv_signal)
+KS_SETTER(sigset)
 
 }  // namespace keyspan::shim

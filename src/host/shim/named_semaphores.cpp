@@ -282,9 +282,13 @@ KS_REPLACE(int, sem_unlink, const char* name) {
   return result ? to_libc(*result) : next_sem_unlink.get()(name);
 }
 
-KS_REPLACE(int, unlink, const char* path) { return review_removal(AT_FDCWD, path, next_unlink.get()(path)); }
+KS_REPLACE_FOR_LIBC(int, unlink, "2.2.5", const char* path) {
+  return review_removal(AT_FDCWD, path, next_unlink.get()(path));
+}
 
-KS_REPLACE(int, remove, const char* path) { return review_removal(AT_FDCWD, path, next_remove.get()(path)); }
+KS_REPLACE_FOR_LIBC(int, remove, "2.2.5", const char* path) {
+  return review_removal(AT_FDCWD, path, next_remove.get()(path));
+}
 
 KS_REPLACE(int, unlinkat, int folder, const char* path, int flags) {
   const int result = next_unlinkat.get()(folder, path, flags);

@@ -66,3 +66,8 @@ class Next {
 #define KS_TWINS(result, name, twin, ...)                                                \
   KS_EXPORT result replace_##twin(__VA_ARGS__) asm(#twin) __attribute__((alias(#name))); \
   KS_REPLACE(result, name, __VA_ARGS__)
+
+// The same, but only for code that was linked to libc's function. So a library keeps a variable of that name.
+#define KS_REPLACE_FOR_LIBC(result, name, version, ...)       \
+  asm(".symver keyspan_" #name ", " #name "@GLIBC_" version); \
+  KS_EXPORT result keyspan_##name(__VA_ARGS__)

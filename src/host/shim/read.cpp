@@ -48,8 +48,8 @@ KS_TWINS(ssize_t, sendfile, sendfile64, int to, int from, off_t* offset, size_t 
   return is_held_copy(from) ? to_libc(-EINVAL) : next_sendfile.get()(to, from, offset, size);
 }
 
-KS_REPLACE(ssize_t, splice, int from, off_t* from_offset, int to, off_t* to_offset, size_t size,
-           unsigned flags) {
+KS_REPLACE_FOR_LIBC(ssize_t, splice, "2.5", int from, off_t* from_offset, int to, off_t* to_offset,
+                    size_t size, unsigned flags) {
   return is_held_copy(from) ? to_libc(-EINVAL)
                             : next_splice.get()(from, from_offset, to, to_offset, size, flags);
 }

@@ -143,8 +143,11 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
       return {.before = may_name_semaphore(thread, call, space)};
     case SYS_flock:
     case SYS_fcntl: {  // the preloaded shim sees these for itself
-      const bool unseen = shim::takes_file_lock(call) && space != nullptr && space->is_resident();
-      return {.before = unseen, .after = unseen};
+      if (!shim::takes_file_lock(call) || space == nullptr || !space->is_resident()) return {};
+      struct flock lock{.l_type = F_WRLCK};
+      if (call.number == SYS_fcntl) peek(thread, call.arguments[2], &lock, sizeof(lock));
+      const bool matters = shim::may_be_mutex(call, lock);
+      return {.before = matters && shim::awaits_file_lock(call), .after = matters};
     }
     case SYS_vmsplice:
       return {.before = may_have_segments(thread, space)};

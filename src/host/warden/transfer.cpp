@@ -175,6 +175,8 @@ bool Transfer::waits_for_all() {
   if (!S_ISSOCK(kind.st_mode)) return !S_ISREG(kind.st_mode) || call == SYS_sendfile;
 
   if (option_of<int>(file, SO_TYPE) == SOCK_STREAM) {
+    is_sandboxed_ =
+        status_field(thread_, "Seccomp_filters:", 10) > status_field(getpid(), "Seccomp_filters:", 10) + 1;
     const auto timeout = option_of<timeval>(file, receives() ? SO_RCVTIMEO : SO_SNDTIMEO);
     stream_ = {option_of<int>(file, SO_DOMAIN) == AF_UNIX,
                std::chrono::seconds(std::min<time_t>(timeout.tv_sec, INT_MAX)) +
@@ -225,6 +227,7 @@ std::optional<user_regs_struct> Transfer::next_wait() const {
 }
 
 bool Transfer::wait() {
+  if (is_sandboxed_) return move_more();
   is_waiting_ = true;
   return next_call() && start(next_wait());
 }
@@ -233,6 +236,7 @@ bool Transfer::move_more() {
   is_waiting_ = false;
   std::optional<user_regs_struct> next = next_call();
   if (!next || has_error_for_program()) return false;
+  if (is_sandboxed_) return start(next);
   if (stream_ && next->orig_rax == SYS_write) {
     next->orig_rax = SYS_sendto;
     next->r10 = next->r8 = next->r9 = 0;

@@ -62,6 +62,7 @@ class Transfer {
   uint64_t done_;  // bytes, messages or events
   std::optional<Stream> stream_;
   std::optional<Time> began_;
+  bool is_sandboxed_ = false;  // by a filter besides Keyspan's, which may forbid poll, so its calls block
   bool is_waiting_ = false;
   bool was_reset_ = false;
 };
