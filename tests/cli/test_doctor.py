@@ -175,3 +175,9 @@ def test_an_agent_refuses_a_peer_of_another_release():
         peer.wait(PATIENCE)
         log = (cluster.directory / "node0/log").read_text()
         assert "refused 127.4.0.1:7460: it speaks protocol version 99" in log and "install the same release" in log
+
+
+def test_a_user_other_than_root_gets_no_remedies():
+    """A user may not read the key or make a namespace, and was told to mend the machine."""
+    done = run_checked(["unshare", "--map-user=1234", BIN / "keyspan", "doctor"], check=False)
+    assert (done.returncode, done.stdout) == (2, "") and "only root" in done.stderr

@@ -108,3 +108,12 @@ def test_force_council_says_why_it_fails_and_then_works_though_half_of_the_other
         assert cluster.ask_agent(4, "status")["frozen"]
         cluster.keyspan("recover", "--node", 4, "force-council", "--minority")
         assert comes_true(lambda: not cluster.ask_agent(4, "status")["frozen"], 8)
+
+
+def test_accept_loss_fails_while_the_shards_only_wait():
+    with LocalCluster(5) as cluster:
+        assert cluster.keyspan("recover", "accept-loss").stdout.startswith("0 lost shards")
+        cluster.drill("cut", "3,4")
+        eventually(lambda: cluster.status()["shards"]["waiting"] > 0 and not cluster.status()["shards"]["repairing"])
+        early = cluster.keyspan("recover", "accept-loss", check=False)
+        assert early.returncode == 1 and "no shard is lost yet" in early.stderr

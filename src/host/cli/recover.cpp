@@ -32,6 +32,20 @@ void force_council(const std::filesystem::path& agent, bool minority) {
   fmt::print("The council has a leader; see `keyspan status`.\n");
 }
 
+void accept_loss(const Target& target) {
+  const Json shards = target.ask({{"command", "accept-loss"}}).at("shards");
+  const int lost = shards.at("lost");
+  const int waiting = shards.at("waiting");
+  if (lost == 0 && waiting > 0) {
+    throw std::runtime_error(
+        fmt::format("no shard is lost yet, but {} wait for machines. Forget those that will not return, and "
+                    "try again when "
+                    "`keyspan status` shows lost shards",
+                    waiting));
+  }
+  fmt::print("{} lost shards will start again, and {} others wait for machines.\n", lost, waiting);
+}
+
 }  // namespace
 
 void add_recover(CLI::App& keyspan) {
@@ -45,22 +59,21 @@ void add_recover(CLI::App& keyspan) {
       keyspan.add_subcommand("recover", "Go on without machines or data that will not come back");
   recover->require_subcommand(1)->fallthrough();
   options->target.add_options(*recover);
-  const auto add = [&](const char* name, const char* description) {
-    return recover->add_subcommand(name, description)->fallthrough()->callback([options, name] {
-      options->target.ask({{"command", name}, {"node", options->name}});
-      fmt::print("The council has been asked; see `keyspan status`.\n");
-    });
+  const auto add = [&](const char* name, const char* description, std::function<void()> action) {
+    return recover->add_subcommand(name, description)->fallthrough()->callback(std::move(action));
   };
-  add("forget", "Declare that an expelled node's memory is gone for good")
+  const auto forget = [options] {
+    options->target.ask({{"command", "forget"}, {"node", options->name}});
+    fmt::print("The council has been asked; see `keyspan status`.\n");
+  };
+  add("forget", "Declare that an expelled node's memory is gone for good", forget)
       ->add_option("name", options->name, "The node's name or address")
       ->required();
   add_clear_pages(*recover, options->target);
-  add("accept-loss", "Start lost shards again, empty: their keys become free");
-  recover
-      ->add_subcommand("force-council",
-                       "Restart the council from the voters that answer. The others must be off, not cut off")
-      ->fallthrough()
-      ->callback([options] { force_council(options->target.run_dir(), options->minority); })
+  add("accept-loss", "Start lost shards again, empty: their keys become free",
+      [options] { accept_loss(options->target); });
+  add("force-council", "Restart the council from the voters that answer. The others must be off, not cut off",
+      [options] { force_council(options->target.run_dir(), options->minority); })
       ->add_flag("--minority", options->minority, "Half or more of the other nodes are off too");
 }
 

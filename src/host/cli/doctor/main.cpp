@@ -1,6 +1,7 @@
 // keyspan doctor: says what would keep this machine from being a good node, and what to do about it.
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 
@@ -91,6 +92,7 @@ int parse_and_examine(int argc, char** argv) {
   app.add_flag("--json", json, "Print JSON");
   try {
     app.parse(argc, argv);
+    if (geteuid() != 0) throw CLI::ValidationError("only root can make these checks");
   } catch (const CLI::ParseError& error) {
     return admin::answer_usage(app, error, 2);
   }
