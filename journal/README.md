@@ -26,6 +26,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 
 | Bug | What went wrong |
 |---|---|
+| [accept-loss-does-nothing](accept-loss-does-nothing.md) | `accept-loss` reported success when nothing was lost yet |
 | [accept-loss-hides-lost-pages](accept-loss-hides-lost-pages.md) | After `accept-loss`, pages gave SIGBUS and nothing was listed as lost |
 | [accept-loss-leaks-pages](accept-loss-leaks-pages.md) | The pages of a segment whose record was lost were never freed |
 | [agent-exits](agent-exits.md) | Shortages and signals could end the agent |
@@ -35,18 +36,25 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [blocked-misreads-msgrcv](blocked-misreads-msgrcv.md) | `keyspan blocked` showed a MSG_EXCEPT receiver as waiting for the type that it refuses |
 | [capacity-after-restarts](capacity-after-restarts.md) | After a rolling restart, a segment that had fitted gave SIGBUS |
 | [claimed-name-dead-for-ever](claimed-name-dead-for-ever.md) | A semaphore's name was refused for ever after its node restarted |
+| [claimed-semaphore-seen-wrongly](claimed-semaphore-seen-wrongly.md) | A program without the shim was told that another node's semaphore did not exist |
 | [clang-tsan-dies](clang-tsan-dies.md) | A program with its own ThreadSanitizer died before main |
 | [clear-pages-still-sigbus](clear-pages-still-sigbus.md) | Cleared pages went on giving SIGBUS for minutes |
 | [cost-of-0.5.0](cost-of-0.5.0.md) | What the fixes of 0.5.0 cost |
+| [council-name-tried-once](council-name-tried-once.md) | An agent never looked up a `council` name again |
 | [counters-starve-each-other](counters-starve-each-other.md) | With several creators at a limit, `semget` blocked for seconds |
 | [cpu-limit-kills-job](cpu-limit-kills-job.md) | ulimit -t killed a job whose processes were all far below it |
 | [crash-undo-order](crash-undo-order.md) | A crashed machine's undo came after that of a later exit |
+| [crossed-transfers-hang](crossed-transfers-hang.md) | Static programs' direct transfers waited for each other's pages for ever |
 | [cut-off-unlock](cut-off-unlock.md) | A cut-off node's unlock returned 0 |
 | [data-file-marked-by-shell](data-file-marked-by-shell.md) | A shell made a daemon's data file its standard error |
 | [dead-council-name-blocks-start](dead-council-name-blocks-start.md) | No agent could start once a dead council machine's name was gone |
 | [dead-rack-no-undo](dead-rack-no-undo.md) | A dead rack's undo was never applied if it held most of the nodes |
+| [dead-rack-stops-go-together](dead-rack-stops-go-together.md) | With one rack off, restarting two machines of the other lost pages |
+| [dead-writer-loses-page](dead-writer-loses-page.md) | A killed process's waiting store cost a saved page |
 | [detach-then-send](detach-then-send.md) | A private run was unsaved after `shmdt` and a later `msgsnd` |
+| [differences-that-stay](differences-that-stay.md) | Six differences for which we found no safe fix |
 | [direct-writes-stop-releases](direct-writes-stop-releases.md) | Direct writes that never paused held up a node's releases |
+| [doctor-misleads-users](doctor-misleads-users.md) | `doctor` gave a user false remedies |
 | [double-sem-unlink](double-sem-unlink.md) | Two racing sem_unlink calls both succeeded |
 | [drain-dead-node](drain-dead-node.md) | A drain of a dead node never ended |
 | [drain-drops-hand-back](drain-drops-hand-back.md) | A node that was cut off during a drain left with its pages unsent |
@@ -63,16 +71,21 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [epilog-removes-running-job](epilog-removes-running-job.md) | One node's epilog removed the objects of tasks that still ran |
 | [exec-deadlock](exec-deadlock.md) | `exec` in a threaded program hung its agent for ever |
 | [exit-many-attachments](exit-many-attachments.md) | Workers with many attachments got their node expelled |
+| [exits-with-many-sets-expel](exits-with-many-sets-expel.md) | A job's normal end got its node expelled |
 | [failed-remap-unmaps](failed-remap-unmaps.md) | A refused `SHM_REMAP` unmapped what was there |
 | [false-enospc](false-enospc.md) | ENOSPC came below the limit while others created and removed |
 | [fault-tests-missed-a-release](fault-tests-missed-a-release.md) | No fault test saw a release that did not wait |
 | [file-lock-refused-needlessly](file-lock-refused-needlessly.md) | Locks that guarded no segment were refused |
 | [file-lock-splits](file-lock-splits.md) | A lock in or on a local file was silently one for each machine |
+| [flock-misses-alarm](flock-misses-alarm.md) | An alarm did not end the wait for a file lock |
+| [force-council-does-nothing](force-council-does-nothing.md) | `force-council` silently failed if half of the other nodes had died with the voters |
+| [force-council-forks-map](force-council-forks-map.md) | `force-council` on a leader that had been cut off aborted its agent, and lost last copies |
 | [force-council-former-voter](force-council-former-voter.md) | Beside former voters, `force-council` did nothing or made two councils |
 | [force-council-needs-a-voter](force-council-needs-a-voter.md) | `force-council` did nothing once every voter was gone |
 | [force-council-wipes-cluster](force-council-wipes-cluster.md) | A council log from before a restart made a recovery throw out a living cluster |
 | [force-council-word-splits](force-council-word-splits.md) | `force-council` beside a cut-off former voter split the cluster |
 | [forked-child-loses-pages](forked-child-loses-pages.md) | A forked child's memory was booked to another process |
+| [freeze-cuts-batches](freeze-cuts-batches.md) | A freeze ended a wait for several events or messages early |
 | [freeze-cuts-traced-write](freeze-cuts-traced-write.md) | A freeze or an ignored signal ended a static program's `write` short |
 | [freeze-cuts-write](freeze-cuts-write.md) | A freeze ended a blocked `write` or `recv` short |
 | [freeze-drops-counted-sleeper](freeze-drops-counted-sleeper.md) | After an agent's stall, a counted sleeper missed its zero |
@@ -80,25 +93,33 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [ftok-errno-514](ftok-errno-514.md) | ftok failed with errno 514 |
 | [futex-view-takes-address](futex-view-takes-address.md) | The shim's brief mappings took addresses that the program had freed |
 | [futex-wait-loses-page](futex-wait-loses-page.md) | A node that only waited on a futex took the page with it |
+| [futex-wait-misses-signal](futex-wait-misses-signal.md) | A futex wait slept on after a handler that should have ended it |
 | [futex-wait-sees-zeros](futex-wait-sees-zeros.md) | A futex wait for 0 slept on a word that was not 0 |
+| [futex-wakes-expel](futex-wakes-expel.md) | A burst of futex wakes got another node expelled |
 | [get-never-refused](get-never-refused.md) | A creation over the limit was neither granted nor refused |
 | [group-signal-lost-at-start](group-signal-lost-at-start.md) | A signal for the process group was lost while keyspan run started |
 | [handler-runs-inside-call](handler-runs-inside-call.md) | A handler ran inside a call, which then never returned |
 | [heads-stay-beside-a-hog](heads-stay-beside-a-hog.md) | No head moved to a node on which a user was stopped for memory |
+| [hidepid-refuses-reply](hidepid-refuses-reply.md) | Under hidepid, a reply to another node's signal gave EPERM |
 | [hop-counts-flake](hop-counts-flake.md) | Three scenarios that count hops failed for a few seeds in a thousand |
 | [hot-page-misses-outside-write](hot-page-misses-outside-write.md) | A thread at a hot page missed a write to its own memory |
+| [huge-page-hides-transfer](huge-page-hides-transfer.md) | A transfer into a huge page could go unseen |
 | [hung-agent-never-ends](hung-agent-never-ends.md) | An agent that hung stayed so for ever |
 | [hung-disk-then-crash](hung-disk-then-crash.md) | One voter's hung disk and another's crash froze the cluster |
 | [id-comes-back](id-comes-back.md) | A removed id named a new object after 8,192 creations |
 | [ignored-signal](ignored-signal.md) | At a hot page, an ignored signal interrupted another thread |
 | [inline-calls-keep-eintr](inline-calls-keep-eintr.md) | A dynamic program's inline calls gave EINTR again and again |
 | [ipcrm-splits-named-lock](ipcrm-splits-named-lock.md) | ipcrm -a unlinked named semaphores |
+| [just-frozen-takes-message](just-frozen-takes-message.md) | A thread that had only just been frozen took a message |
 | [key-owned-by-user](key-owned-by-user.md) | The agent accepted a cluster key that an ordinary user owned |
 | [kill-eagain](kill-eagain.md) | kill gave EAGAIN while the target's node lost its programs |
 | [kill-hits-other-node](kill-hits-other-node.md) | A node that ran out of pids killed another node's processes |
+| [late-control](late-control.md) | A creation, removal, setting or last pid took effect after its process's death was seen |
+| [late-hot-write](late-hot-write.md) | A write to a hot page landed after its process's death was seen |
 | [late-request](late-request.md) | A request that came after its segment's free aborted the agent |
 | [late-semop](late-semop.md) | A semop or msgsnd took effect after its thread's death was seen |
 | [late-space-removal](late-space-removal.md) | A read-only `space list` destroyed messages sent since a recovery |
+| [late-undo-op-serves-later-sleeper](late-undo-op-serves-later-sleeper.md) | A dead process's call got past the summons |
 | [late-zero](late-zero.md) | A wait for zero saw a zero that was gone before it began |
 | [listing-stalls-agent](listing-stalls-agent.md) | Listing many objects froze or expelled the node |
 | [long-queue-cascade](long-queue-cascade.md) | Dropping a copy of a very long queue got the node suspected |
@@ -106,6 +127,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [lost-list-hides-segments](lost-list-hides-segments.md) | A long list of lost pages left whole segments out |
 | [lost-page-stops-releases](lost-page-stops-releases.md) | A direct write that met a lost page held up a node's releases |
 | [lost-wakeup](lost-wakeup.md) | A futex sleeper on another node was never woken |
+| [map-patience-not-paced](map-patience-not-paced.md) | In a large cluster, a member that got no map was given up sooner than the manual says |
 | [metric-counts-no-access](metric-counts-no-access.md) | `lost_page_faults_total` rose with no access |
 | [mount-test-flake](mount-test-flake.md) | A test of mounts failed when another test ended |
 | [moved-process-unfenced](moved-process-unfenced.md) | A process that changed cgroup ran on after its undo was applied |
@@ -117,8 +139,8 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [new-advice](new-advice.md) | Newer advice removed nothing, or never returned |
 | [new-node-looks-dead](new-node-looks-dead.md) | A node that was cut off for a moment said that a live process did not exist |
 | [no-descriptors-kills](no-descriptors-kills.md) | An agent that was short of descriptors killed programs, and one short of tasks ended |
-| [open-finds](open-finds.md) | Seven open bugs that have no test yet |
 | [own-exit-late-call](own-exit-late-call.md) | A dead process's msgrcv took a message that was sent after its end |
+| [passed-over-takes-higher-type](passed-over-takes-higher-type.md) | A receiver that had been passed over took a higher type than was queued |
 | [patient-request-never-ends](patient-request-never-ends.md) | A guess at a write right stayed open for ever |
 | [pid-1-not-listed](pid-1-not-listed.md) | `ps -p 1` found nothing |
 | [pinned-read-only-attachment](pinned-read-only-attachment.md) | A process whose read-only attachment was pinned read old data |
@@ -127,6 +149,8 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [private-table-thrashes](private-table-thrashes.md) | Random stores to a private table stay at a round trip each |
 | [privileged-programs-refused](privileged-programs-refused.md) | Privileged programs lost their real user and their capabilities |
 | [proc-descriptor-stale](proc-descriptor-stale.md) | An open /proc/PID of another node said "alive" for ever |
+| [rack-return-sigbus](rack-return-sigbus.md) | A rack's return killed a job on the other rack with SIGBUS |
+| [rack-stop-forgets-turn](rack-stop-forgets-turn.md) | Stopping the leader's rack still gave SIGBUS to a job on the other |
 | [rack-stop-sigbus](rack-stop-sigbus.md) | Stopping one rack gave SIGBUS to a job on the other |
 | [read-costs-memory](read-costs-memory.md) | Reading unwritten pages used up the owner's memory for good |
 | [reboot-all-window](reboot-all-window.md) | A machine that returned as the last ones stopped turned a reboot into a loss of every shard |
@@ -134,22 +158,29 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [relay-seen-beside-mounts](relay-seen-beside-mounts.md) | A static program still took a signal's relay for its sender |
 | [release-beside-pipe](release-beside-pipe.md) | A release went ahead without a page that the kernel held for I/O |
 | [release-passes-slow-aio](release-passes-slow-aio.md) | A release passes a written page that stays pinned |
+| [release-storm-expels](release-storm-expels.md) | Many releases at once got a node expelled |
 | [released-pages](released-pages.md) | A crash lost pages that a program had finished and announced |
+| [remote-exe-has-wrong-inode](remote-exe-has-wrong-inode.md) | Another node's /proc/PID/exe had a made-up inode |
 | [remote-proc-offset-splits](remote-proc-offset-splits.md) | Commands did not share the offset of another node's /proc file |
 | [remove-large-segments](remove-large-segments.md) | Removing many large segments hung the cluster |
 | [removed-space-reopens](removed-space-reopens.md) | A removed space gave ENOENT and ENOSPC after `accept-loss` |
 | [restart-all-loses-shards](restart-all-loses-shards.md) | Restarting every machine at once lost some shards and kept the rest |
 | [restart-all-when-full](restart-all-when-full.md) | Restarting every machine at once lost nearly all shards, if the data did not fit on two |
+| [resumed-transfer-eats-error](resumed-transfer-eats-error.md) | A resumed transfer swallowed its socket's error, and never timed out |
+| [returning-rack-lopsided](returning-rack-lopsided.md) | The first machine of a returning rack kept three times its share |
+| [rm-leaves-named-semaphore](rm-leaves-named-semaphore.md) | Removing a named semaphore's file left the semaphore |
 | [rmid-gives-einval](rmid-gives-einval.md) | A sleeper that was signalled as its object was removed got EINVAL |
 | [rt-signal-order-and-mask](rt-signal-order-and-mask.md) | A real-time signal that interrupted a call came last, or stayed blocked |
 | [run-changes-credentials](run-changes-credentials.md) | keyspan run changed its caller's effective ids |
 | [run-loses-ambient](run-loses-ambient.md) | `keyspan run` lost its caller's ambient capabilities |
+| [run-loses-parent-death-signal](run-loses-parent-death-signal.md) | A user's program outlived the launcher that it had asked to die with |
 | [run-needs-more-descriptors](run-needs-more-descriptors.md) | `keyspan run` needed one descriptor more than in 0.4.0 |
 | [run-returns-unsaved](run-returns-unsaved.md) | `keyspan run` and `shmdt` returned with pages unsaved |
 | [same-key-enospc](same-key-enospc.md) | ENOSPC came at the 257th object of one shard |
 | [sem-open-few-descriptors](sem-open-few-descriptors.md) | Short of descriptors, sem_open made a second semaphore |
 | [sender-in-proc](sender-in-proc.md) | A process that signalled another node looked dead there |
 | [setuid-enter-drops-setarch](setuid-enter-drops-setarch.md) | keyspan run turned address randomization back on |
+| [shim-takes-library-names](shim-takes-library-names.md) | The shim's new wrappers took names from a program's libraries |
 | [shmat-ignores-sigterm](shmat-ignores-sigterm.md) | SIGTERM did not end a shmat whose home was out of reach |
 | [sigcont-lost](sigcont-lost.md) | SIGTSTP and then SIGCONT left a sleeper stopped |
 | [sigkill-misses-setuid-program](sigkill-misses-setuid-program.md) | kill -9 of keyspan run left a program that had changed its ids running |
@@ -159,7 +190,9 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [slow-fill](slow-fill.md) | A slowly filled buffer was taken for a private run |
 | [slow-link-expels](slow-link-expels.md) | A node with a slow uplink was expelled as unreachable |
 | [spin-livelock](spin-livelock.md) | A spin lock never reached another node if its holder locked again at once |
+| [spin-lock-out-of-order](spin-lock-out-of-order.md) | A spin lock behind a global pointer no longer passed in order |
 | [stale-after-accept-loss](stale-after-accept-loss.md) | A node that was behind with the map read old data after a recovery |
+| [stale-call-follows-claim](stale-call-follows-claim.md) | A slow agent carried out a stopped thread's call |
 | [static-fork-hangs](static-fork-hangs.md) | A static program's child never ran |
 | [static-orphan-wrong-state](static-orphan-wrong-state.md) | A static child whose parent was killed as it forked lost its segments |
 | [static-wait-ignores-sigterm](static-wait-ignores-sigterm.md) | SIGTERM did not end a static program that waited outside a System V call |
@@ -168,13 +201,17 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [stop-gives-up-on-large-shard](stop-gives-up-on-large-shard.md) | A stop called a shard that was being copied at full speed stuck |
 | [stop-gives-up-saving](stop-gives-up-saving.md) | A stop abandoned its last save after 20 s, in silence |
 | [stop-ignores-run-dir](stop-ignores-run-dir.md) | With `run_dir` set, a stop moved no shard |
+| [stops-give-up-together](stops-give-up-together.md) | Stops that waited behind a stuck drain gave up together |
 | [stuck-probe](stuck-probe.md) | A finished result stayed unsaved beside a counter |
 | [stuck-program-holds-node](stuck-program-holds-node.md) | One program on a hung disk kept its node out of the cluster |
+| [tail-of-remote-proc-torn](tail-of-remote-proc-torn.md) | `tail` printed a torn line of another node's /proc/PID/status |
 | [task-hook-too-late](task-hook-too-late.md) | A batch task's libraries started outside Keyspan |
 | [tcp-block-starves-map](tcp-block-starves-map.md) | One blocked connection kept a node on an old map for ever |
 | [tcp-block-stops-council](tcp-block-stops-council.md) | One blocked connection and one crash stopped the council |
 | [tcp-wall-never-expelled](tcp-wall-never-expelled.md) | A node whose TCP was blocked was never expelled while small calls went on |
+| [thawed-semop-sleeps-on](thawed-semop-sleeps-on.md) | A thawed semop went on sleeping, where Linux gives EINTR |
 | [three-copies-one-crash](three-copies-one-crash.md) | With three copies on three nodes, one crash stopped every call |
+| [timer-starves-direct-write](timer-starves-direct-write.md) | A timer kept a direct write from starting |
 | [torn-info](torn-info.md) | MSG_INFO gave a count that was never true (partly open) |
 | [traced-timeout-never-ends](traced-timeout-never-ends.md) | A traced program's time-outs started again at each ignored signal |
 | [trylock-starves](trylock-starves.md) | A try-lock never returned while others' time-outs went off |
@@ -182,14 +219,18 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [two-drains-hang](two-drains-hang.md) | Two drains at once left too few nodes, and both hung |
 | [two-ends-order](two-ends-order.md) | Two ends on two nodes can be applied in the wrong order (open) |
 | [two-mremaps](two-mremaps.md) | Two threads that moved attachments made the agent forget one |
+| [undo-repairs-starves-layout](undo-repairs-starves-layout.md) | One node that stalled now and then kept every copy in one rack, and hung every drain |
 | [uneven-after-refusals](uneven-after-refusals.md) | After a short cut, a full cluster stayed full on some nodes and half empty on others |
 | [unkillable](unkillable.md) | SIGKILL did not end a process at a hot page |
 | [unlock-not-saved](unlock-not-saved.md) | The unlock of a wait-for-zero lock returned with its pages unsaved |
+| [unserved-drain-hangs](unserved-drain-hangs.md) | The drain of a node that could not start its warden never ended |
 | [unshare-in-sandbox](unshare-in-sandbox.md) | A program's own seccomp filter killed it |
 | [usage-status](usage-status.md) | `doctor` and `keyspand` ended with 109 on bad usage |
 | [user-gets-userfaultfd](user-gets-userfaultfd.md) | Any user can get a privileged userfaultfd |
 | [user-keeps-a-page](user-keeps-a-page.md) | Any user could get a node expelled, or keep a page |
 | [user-sees-past-hidepid](user-sees-past-hidepid.md) | A node's /proc ignored hidepid |
+| [user-stalls-agent](user-stalls-agent.md) | A user could stop an agent by passing it a file |
+| [user-takes-all](user-takes-all.md) | One user could use up an agent's descriptors |
 | [voter-in-wrong-rack](voter-in-wrong-rack.md) | A drained voter's seat went to a rack that already had one |
 | [wake-kills-agent](wake-kills-agent.md) | A futex wake between incarnations crashed the agent |
 | [wake-waits-for-lease](wake-waits-for-lease.md) | After a crash, `FUTEX_WAKE` waited for the lease |
@@ -199,4 +240,6 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [walled-node-keeps-old-map](walled-node-keeps-old-map.md) | A node that no connection reached kept its lease on an old map |
 | [warden-stopped-while-frozen](warden-stopped-while-frozen.md) | A warden that was stopped during a freeze left its programs frozen for ever |
 | [warning-in-data-file](warning-in-data-file.md) | A warning overwrote a daemon's data file |
+| [wide-read-of-proc-crashes](wide-read-of-proc-crashes.md) | `fgetws` on /proc/PID/status crashed |
+| [wide-undo-hangs-cluster](wide-undo-hangs-cluster.md) | Wide `SEM_UNDO` calls beside other holders stalled the agents |
 | [zeros-after-kill](zeros-after-kill.md) | Programs read zeros when the agent, the warden and the anchor were killed together |

@@ -47,4 +47,3 @@ their own could not keep up with that: 74 in seven hops is 11,700.
 **What is left.**
 - Since fixed: [controls, creations and the last pid](late-control.md), [sleepers and full queues](late-undo-op-serves-later-sleeper.md),
   and [a call that lay in its slot](stale-call-follows-claim.md). Posts no longer count as commuting.
-- A call that the tracer carries out cannot yield to a handler.

@@ -22,7 +22,7 @@ A row with several parts has the verdict of its worst. A name in `code` is one o
 | KA3 | A guess took another node's data, and a crash lost it | Fixed | [released-pages](released-pages.md). A right is still taken for a page that the thread's code is bound to write, which a crash a moment later would lose too. |
 | KA4 | Released records were asked for again, and so at risk | Fixed | [released-pages](released-pages.md) |
 | KA5 | A lost page takes earlier, saved writes with it | No fix is possible | The dead node may have written the page and shown the result outside Keyspan, so the saved copy may be stale. Only saving every store before it takes effect would tell, and then nothing would be mapped writable. |
-| KA6 | A node that only waited in a futex lost the page | Tried and failed | [Fixed](futex-wait-loses-page.md) for calls that the shim sees. Inline and traced ones are `futex-wait-loses-page`. |
+| KA6 | A node that only waited in a futex lost the page | Tried and failed | [Fixed](futex-wait-loses-page.md) for calls that the shim sees, and for traced ones. The rest is `futex-wait-loses-page`. |
 | KA7 | A release did not cover the node's other processes | Fixed | [released-pages](released-pages.md) |
 | KA8 | An unlock, or an exit's undo, took effect before the pages were safe | Fixed | [unlock-not-saved](unlock-not-saved.md). An undo is no release: a holder that dies has announced nothing. |
 | KA9 | A release passed a page that I/O held | Tried and failed | Fixed for [pipes](release-beside-pipe.md) and [libc's writes](release-passes-slow-aio.md). The rest is `release-passes-slow-aio`. |
@@ -31,7 +31,7 @@ A row with several parts has the verdict of its worst. A name in `code` is one o
 | KA12 | All objects end when every machine stops, or every listed one returns empty behind a cut | Outside | Objects live in memory, as on Linux. Empty machines that hear nobody cannot tell a cut from a first start. |
 | KA13 | A message goes to a receiver whose machine then dies | No fix is possible | Nobody can tell whether the machine died just before or just after `msgrcv` returned, so giving the message out again could deliver it twice. The case with no fault is KB1. |
 | KA14 | Three settings lose announced data | Outside | Each is off by default, and exists to make that trade. |
-| KA15 | In a huge page, a device's pin could go unseen | Not yet tried | It was [reasoned](pages-pinned-for-io.md) and never seen. The machine must give shared memory huge pages, which the requirements forbid forcing and `doctor` reports. The test of `huge-page-hides-transfer` skips without them, so it has never run with them. The race spans three loads, and it may well pass. |
+| KA15 | In a huge page, a device's pin could go unseen | Fixed | [huge-page-hides-transfer](huge-page-hides-transfer.md). The race itself was never reproduced; the test shows that a huge page's holder is seen. |
 | KA16 | Announced pages were lost in three real programs | Fixed | [released-pages](released-pages.md) |
 | KA17 | Fault tests of an unreleased version lost released pages | Fixed | [released-pages](released-pages.md), with [slow-exit](slow-exit.md) and [slow-fill](slow-fill.md) as the likely causes beside forks. |
 
@@ -39,15 +39,15 @@ A row with several parts has the verdict of its worst. A name in `code` is one o
 
 | | What happened | Verdict | |
 |---|---|---|---|
-| KB1 | A dead process's call took effect after its death was seen | Tried and failed | Fixed for [`msgrcv`](own-exit-late-call.md), [`semop` and `msgsnd`](late-semop.md). The rest is `late-control` and `late-hot-write`. |
+| KB1 | A dead process's call took effect after its death was seen | Fixed | [`msgrcv`](own-exit-late-call.md), [`semop` and `msgsnd`](late-semop.md), [controls and creations](late-control.md), and [writes to a hot page](late-hot-write.md). Two narrow cases are [left](#left-by-the-fixes). |
 | KB2 | Two ends were applied in the wrong order | No fix is possible | Fixed for [a crash and a later exit](crash-undo-order.md), and [an overtaken call](six-hearings.md). The rest is `two-ends-order`: [both orders can give the same packets](two-ends-order.md). |
 | KB3 | A lock in or on a local file is one for each machine | Tried and failed | Most such locks now [fail loudly](file-lock-splits.md). The rest is `file-lock-splits`. |
 | KB4 | A process from `cron` or plain ssh has its machine's own objects | Outside | Keyspan serves what `keyspan run` or its login hook starts. |
 | KB5 | A virtual machine that was suspended with its clock reads stale pages | No fix is possible | A mapped page is read with no message, so only the node's clock can end its lease. Its unlock is [fixed](cut-off-unlock.md). |
-| KB6 | A read-only attachment that a driver had pinned stayed stale | Tried and failed | The process is now [killed](pinned-read-only-attachment.md). The time until then is `pinned-read-only-stale`. |
+| KB6 | A read-only attachment that a driver had pinned stayed stale | Tried and failed | The process is now [killed](pinned-read-only-attachment.md). If its own node was writing the page already, the time until then is `pinned-read-only-stale`. |
 | KB7 | Programs read zeros when the agent and its helpers were killed together | Tried and failed | [Fixed](zeros-after-kill.md) for three of them. All four is `all-holders-killed`. |
 | KB8 | The council resumed from an old map | Outside | It takes most voters returning with old folders, behind a cut that hides every newer map. Nothing that they can reach is newer. Without the cut it is [fixed](force-council-wipes-cluster.md). |
-| KB9 | `pgrep`, `ps -e`, pidfds and the like miss other nodes' processes | Not yet tried | `listings-miss-other-nodes` |
+| KB9 | `pgrep`, `ps -e`, pidfds and the like miss other nodes' processes | Not yet tried | `listings-miss-other-nodes`. [Designs were weighed](differences-that-stay.md) for this row and the next. |
 | KB10 | Keys from local files differ, and `getppid` is the same in every job | Not yet tried | `local-files-give-other-keys` and `one-parent-for-all-jobs`. The rules for real NFS and btrfs have still not been run. |
 | KB11 | A thread at a hot page misses a write to its private memory | Fixed | [hot-page-misses-outside-write](hot-page-misses-outside-write.md) |
 | KB12 | A hidden `FUTEX_WAKE` misses other nodes | Not yet tried | `hidden-wake`. The row's early wake-ups are allowed by futex(2), and POSIX leaves a copied mutex undefined. An unknown libc's robust mutex gets only a warning: `robust-mutex-stays-held`. |
@@ -62,8 +62,8 @@ No speed work was done for 0.5.0. Times have benchmarks and no tests, so the row
 
 | | What happened | Verdict | |
 |---|---|---|---|
-| KC1 | Crossed direct transfers wait for ever | Tried and failed | [Fixed](pages-pinned-for-io.md) for libc's calls, and [for `vmsplice`](release-beside-pipe.md). The rest is `crossed-transfers-hang` and `user-keeps-a-page`. |
-| KC2 | A user blocks an agent until its node is expelled | Tried and failed | [Fixed](user-keeps-a-page.md) for one holder of a segment's lock. Repeated stalls and a FUSE file's close are `user-stalls-agent`. |
+| KC1 | Crossed direct transfers wait for ever | Tried and failed | Fixed for [libc's calls](pages-pinned-for-io.md), [`vmsplice`](release-beside-pipe.md) and [static programs](crossed-transfers-hang.md). The rest is `crossed-transfers-hang` and `user-keeps-a-page`. |
+| KC2 | A user blocks an agent until its node is expelled | Tried and failed | Fixed for [a segment's lock](user-keeps-a-page.md), and [files that are slow to close](user-stalls-agent.md). Brief stalls and floods are `user-stalls-agent`. |
 | KC3 | Ranks that write the same pages barely finish | Not yet tried | It is time alone, and strict saves make it worse. |
 | KC4 | A repair stops when the survivors lack memory | Outside | Room is kept for the loss of one node or domain. Past that it waits, says so, and loses nothing. |
 | KC5 | Several hogs and a repair get a small user refused | Outside | The memory really is used up, and the largest users were stopped first. A cause that needed only one hog is [fixed](uneven-after-refusals.md). |
@@ -76,7 +76,7 @@ No speed work was done for 0.5.0. Times have benchmarks and no tests, so the row
 | KC12 | A large shard takes no calls while it is copied | Not yet tried | It is time alone. |
 | KC13 | The agent's loop stalls behind large processes | Not yet tried | What is left is time alone. Stalls at [`exec`](exec-deadlock.md), [exits](exit-many-attachments.md) and [removals](remove-large-segments.md) expelled nodes, and are fixed. |
 | KC14 | Seqlock readers stall for 0.3 s on busy cores | Not yet tried | It is time alone. |
-| KC15 | A node runs out of pids | Tried and failed | Its own signals are [fixed](kill-hits-other-node.md). The rest is `kill-hits-other-node`. |
+| KC15 | A node runs out of pids | Tried and failed | [Fixed](kill-hits-other-node.md) from Linux 6.14, where a fork is refused. The rest is `kill-hits-other-node`. |
 | KC16 | A narrow path stalls calls once, and three stalls or failures were never traced | Not yet tried | It is time alone. A path that stalled for ever is [fixed](narrow-path-flaps.md). |
 | KC17 | 32-bit calls, nested namespaces and some locks end a program | Outside | Each is [refused](../docs/compatibility.md#what-is-refused) with a message, in place of a wrong answer. |
 
@@ -86,9 +86,9 @@ No speed work was done for 0.5.0. Times have benchmarks and no tests, so the row
 |---|---|---|---|
 | KD1 | Any user gets a privileged userfaultfd | Tried and failed | An unprivileged one [fails system calls](user-gets-userfaultfd.md), so `user-gets-userfaultfd` stays. |
 | KD2 | Any user can get a node expelled, or keep a page | Tried and failed | As KC1 and KC2: `user-keeps-a-page` and `user-stalls-agent`. |
-| KD3 | Any user can use up memory, ids, pids or `ftok`'s records | Not yet tried | `user-takes-all`, whose test shows only the agent's descriptors. No share is promised to a user. Charges to the wrong user, for [reads](read-costs-memory.md) and [undo](refused-undo-charged.md), are fixed. |
+| KD3 | Any user can use up memory, ids, pids or `ftok`'s records | Not yet tried | `user-takes-all`. No share of these is promised to a user. [An agent's descriptors](user-takes-all.md) are fixed, and so are charges to the wrong user, for [reads](read-costs-memory.md) and [undo](refused-undo-charged.md). |
 | KD4 | A hostile user sees past `hidepid`, forges `shm_lpid`, or delays its own undo | Tried and failed | `hidepid` is [fixed](user-sees-past-hidepid.md) for the user's own node, and the rest is `user-sees-past-hidepid`. Nothing was tried for the other two, which are `user-misleads-agent`. Its tests show the forged pid and the muted exit bell, but not the late undo that can follow. |
-| KD5 | A process that drops privileges can keep its old slot | Not yet tried | `dropped-rights-stay`. We had thought that it takes forged requests. A seccomp filter that refuses `getresuid` and `capget` is enough, since the shim then sees no change. |
+| KD5 | A process that drops privileges can keep its old slot | Fixed | [dropped-rights-stay](dropped-rights-stay.md) |
 | KD6 | The first user to enter a space owns it | Outside | That is the documented rule, and only root makes Slurm's names. |
 | KD7 | A leaked key opens recorded votes, and metrics need no key | Outside | Only programs' data is promised to stay secret, and metrics listen on loopback. |
 
@@ -96,18 +96,17 @@ No speed work was done for 0.5.0. Times have benchmarks and no tests, so the row
 
 | What is left | Known issue |
 |---|---|
-| [A subreaper's orphan marks a data file](data-file-marked-by-shell.md) | `warning-in-data-file` |
 | [Offsets of another node's `/proc` file part](remote-proc-offset-splits.md) | `proc-descriptor-stale` |
-| [A forced election needs most of the unlisted nodes](force-council-word-splits.md), and the command reports success without them | `force-council-does-nothing` |
-| [A council name that failed at the start is not tried again](dead-council-name-blocks-start.md) | `council-name-tried-once` |
-| [One user's segments use up an agent's descriptors](no-descriptors-kills.md) | `user-takes-all` |
-| [A status call's counts are torn](torn-info.md), since the fix was undone | `torn-info` |
+| [Last detaches tear a total of pages](torn-info.md) | `torn-info` |
+| [A stop that no thread saw ends no sleep](eintr-without-handler.md) | `brief-stop-gives-no-eintr` |
+| [A claimed semaphore's file knows no key space](claimed-semaphore-seen-wrongly.md) | `semaphore-file-spans-spaces` |
+| [A batch that has begun cannot go on](freeze-cuts-batches.md) | `freeze-cuts-batches` |
 
-These have no test. The first four are narrow races.
+These have no test.
 
-- A threaded program's `semop` [sleeps on after a brief stop](eintr-without-handler.md), where Linux gives EINTR.
-- A thread that has [only just been frozen](frozen-receiver.md) can still take a message.
-- The tracer can [miss a short freeze](freeze-cuts-traced-write.md), which then cuts a write short.
-- A stalled agent can [carry out a stopped thread's call](late-semop.md).
-- A thawed `semop` [may go on sleeping](frozen-receiver.md), and a call that the tracer carries out [cannot yield to a handler](late-semop.md).
-- Stopping one of two racks a machine at a time [gathers its shards on the last](rack-stop-sigbus.md), which can fill up.
+- A dead process's `shmat` can take effect late, and so can a change that [three listings have crossed](late-control.md).
+- A handler can [run inside a call](handler-runs-inside-call.md) if a raw system call set it, or if the program has more than 64.
+- After a freeze, a program with a seccomp filter of its own can [miss a socket's reset](resumed-transfer-eats-error.md).
+- A library that reads `/proc` [as wide characters](wide-read-of-proc-crashes.md) can crash.
+- A job that fills nine tenths of the capacity can [get SIGBUS when a rack returns](rack-return-sigbus.md).
+- The crash of a node with [millions of undo lists](exits-with-many-sets-expel.md) stalls the others for seconds.
