@@ -42,7 +42,7 @@ second. `full-queue-recovers` offers 12,000, and had been lowered to 8,000 when 
 
 So 0.4.0's workload is carried again, but its backlog outlasts the scenario's 1.75 s; given 7.75 s, 20 seeds of 20 pass. The scenario is back at
 12,000 a second, with its stall and deadline, and has room for 74 messages. As before, a queue whose blocked senders take a round trip of
-their own could not keep up with that: 74 in seven hops is 11,700.
+their own could not keep up with that: 74 in seven hops is 11,700. That easing [has been undone](full-queue-eased.md).
 
 **What is left.**
 - Since fixed: [controls, creations and the last pid](late-control.md), [sleepers and full queues](late-undo-op-serves-later-sleeper.md),

@@ -79,15 +79,15 @@ class Crowd {
 };
 
 Task send_and_receive(Simulation& sim, Process& process, int32_t queue) {
-  const std::string text(220, 'x');
+  const std::string text(256, 'x');
   const int64_t type = sim.random().between(1, 4);
   const sysv::Result sent = co_await process.call(send(queue, type, text));
   const sysv::Result received = co_await process.call(receive(queue, type));
   sim.require(sent.value == 0 && text_of(received) == text, "crowd: a message went astray");
 }
 
-// The queue holds 74 of these messages, and each keeps its room for five hops, until its receiver has claimed
-// it. If a blocked sender were summoned only then, it would move 11,700 a second.
+// The queue holds 64 of these messages, and each keeps its room for five hops, until its receiver has claimed
+// it. If a blocked sender were summoned only then, it would move 10,200 a second.
 void full_queue_recovers(Simulation& sim) {
   Crowd crowd(sim);
   const auto queue = static_cast<int32_t>(crowd.call(get(sysv::Kind::Queue, IPC_PRIVATE, 0, kCreate)));

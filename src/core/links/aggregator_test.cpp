@@ -106,6 +106,25 @@ TEST(Parcel, HasTheStatedOverhead) {
   EXPECT_EQ(encode(parcel, Format::Compact).size(), Parcel::kOverhead + Flight::kPiece);
 }
 
+TEST(Crowding, TakesHeavyCallersForNoCrowdWhereverInAWindowTheyBegin) {
+  for (const Duration idle : {10ms, 100ms, 150ms, 200ms}) {
+    Crowding crowding;
+    crowding.allow(true);
+    std::array<Crowding::Share, 30> callers;
+    const Time start(100s);
+    crowding.on_parcel(start);
+    for (Time now = start + idle; now < start + 1s; now += 1ms) {
+      for (uint32_t id = 1; Crowding::Share & caller : callers) {
+        crowding.on_parcel(now);
+        crowding.on_calls(caller);
+        crowding.on_heard(id++, caller, {}, now);
+      }
+      ASSERT_EQ(crowding.advice(99, {}, now).aggregator, kNoNode) << idle / 1ms;
+      ASSERT_EQ(crowding.advice(30, callers.back(), now).aggregator, kNoNode) << idle / 1ms;
+    }
+  }
+}
+
 TEST_F(AggregatorTest, HalvesACrowdedNodesPacketsUntilItCools) {
   run(1500ms, 16'000);
   run(1s, 16'000);

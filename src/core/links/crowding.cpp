@@ -1,6 +1,7 @@
 #include "links/crowding.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/probe.h"
 
@@ -23,8 +24,10 @@ void Crowding::on_parcel(Time now) {
   if (const Duration span = now - window_; span >= kWindow) {
     const auto rate = [&](int count) { return count * Duration(1s) / span; };
     busy_ = rate(parcels_) > kBusyAbove;
-    crowded_ = (allowed_ && rate(from_crowd_) > (crowded_ ? kCalmBelow : kCrowdedAbove)) ||
-               KS_BAD_LUCK("links: a node feels crowded");
+    // In the window in which they begin, heavy callers look like a crowd.
+    const bool was_high =
+        std::exchange(is_high_, rate(from_crowd_) > (crowded_ ? kCalmBelow : kCrowdedAbove));
+    crowded_ = (allowed_ && was_high && is_high_) || KS_BAD_LUCK("links: a node feels crowded");
     for (Aggregator& aggregator : aggregators_) {
       if (!crowded_ || now - aggregator.heard_at > kForgetAfter) aggregator = {};
     }
@@ -36,8 +39,11 @@ void Crowding::on_parcel(Time now) {
 
 void Crowding::on_calls(Share& peer) {
   if (peer.window != window_) peer = {window_, 0, peer.heavy && peer.parcels * (1s / kWindow) >= kLightBelow};
-  peer.heavy |= ++peer.parcels * (1s / kWindow) > kHeavyAbove;
-  if (!peer.heavy) ++from_crowd_;
+  ++peer.parcels;
+  if (peer.heavy) return;
+  ++from_crowd_;
+  peer.heavy = peer.parcels * (1s / kWindow) > kHeavyAbove;
+  if (peer.heavy) from_crowd_ -= peer.parcels;
 }
 
 void Crowding::on_heard(NodeId id, const Share& peer, const Advice& advice, Time now) {

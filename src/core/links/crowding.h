@@ -52,6 +52,7 @@ class Crowding {
   int parcels_ = 0;
   int from_crowd_ = 0;  // parcels of calls from peers that are not heavy
   bool busy_ = false;
+  bool is_high_ = false;  // from_crowd_, in the last window
   bool crowded_ = false;
   std::array<Aggregator, 4> aggregators_;
 };

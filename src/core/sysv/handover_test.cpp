@@ -89,6 +89,24 @@ TEST_F(Handover, OnlyCallsThatCouldTellWaitBehindAnOffer) {
   EXPECT_EQ(read_as<msqid_ds>(stat.result->data).msg_qnum, 0);
 }
 
+TEST_F(Handover, AReceiveWaitsOnlyForEarlierOffersThatCompeteWithIt) {
+  for (const int64_t type : {1, 2, 2}) send("a", type);
+  const auto offer_to = [&](int node, int64_t type) -> Thread& {
+    Thread& receiver = c.spawn(node);
+    c.begin(receiver, Receive{queue, type, 100, 0});
+    c.deliver();
+    c.node(node).silent = true;
+    return receiver;
+  };
+  offer_to(1, 1);
+  offer_to(2, 2);
+  const Thread& last = receive(3, 2);
+  EXPECT_EQ(last.value(), kBlocked);
+  c.node(2).silent = false;
+  c.settle();
+  EXPECT_EQ(last.value(), 1);
+}
+
 TEST_F(Handover, RemovalLetsTheLiveReceiverHaveTheMessage) {
   Thread& stopped = receive(1);
   Thread& live = receive(2);

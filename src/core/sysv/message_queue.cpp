@@ -264,8 +264,7 @@ void MessageQueue::match(Ticket receiver, const StepContext& context) {
 bool MessageQueue::deliver(Ticket receiver, std::optional<Ticket> message, const StepContext& context) {
   Sleeper& waiting = sleeper(receiver);
   const bool fresh = receiver == last_ticket();  // nothing has happened since it called
-  Delivery delivery{
-      next_ticket(), receiver, 0, 0, ENOMSG, fresh && !in_doubt_.select(receive_of(waiting.call))};
+  Delivery delivery{next_ticket(), receiver, 0, 0, ENOMSG, fresh};
   if (message) {
     const Message& offered = messages_.at(*message);
     delivery.message = *message;
@@ -341,9 +340,22 @@ std::vector<Call> MessageQueue::wake_senders(const RollCall& line, const StepCon
 
 // ---- Offers ----
 
+// Whether no earlier offer's lapse could give its receiver another message.
+bool MessageQueue::stands_apart(const Delivery& delivery) const {
+  const std::optional<Ticket> rival = in_doubt_.select(receive_of(sleepers().at(delivery.receiver).call), 0);
+  return delivery.fresh && rival.value_or(delivery.number) >= delivery.number;
+}
+
 void MessageQueue::on_claim(Ticket ticket, const StepContext& context) {
   const auto own = std::ranges::find(deliveries_, ticket, &Delivery::receiver);
-  if (own->stands_apart) commit(own, context);
+  const int64_t type = own->type;
+  if (stands_apart(*own)) commit(own, context);
+  // Later claims of its type may have waited only for this one.
+  while (const std::optional<Ticket> oldest = type == 0 ? std::nullopt : in_doubt_.select({.type = type})) {
+    const auto next = std::ranges::lower_bound(deliveries_, *oldest, {}, &Delivery::number);
+    if (sleeper(next->receiver).stage != Stage::Claimed || !stands_apart(*next)) break;
+    commit(next, context);
+  }
   commit(context);
 }
 

@@ -75,9 +75,9 @@ class MessageQueue final : public WaitingRoom {
     Ticket message = 0;  // 0 with ENOMSG
     int64_t type = 0;
     int32_t error = 0;
-    bool stands_apart = false;  // no earlier one's message would suit its receiver
+    bool fresh = false;  // made as its receiver called
 
-    KS_FIELDS(number, receiver, message, type, error, stands_apart)
+    KS_FIELDS(number, receiver, message, type, error, fresh)
   };
 
   // The last send or receive.
@@ -114,6 +114,7 @@ class MessageQueue final : public WaitingRoom {
   void serve(Candidates& candidates, const StepContext& context);
   void match(Ticket receiver, const StepContext& context);
   bool deliver(Ticket receiver, std::optional<Ticket> message, const StepContext& context);
+  bool stands_apart(const Delivery& delivery) const;
   void close(const Delivery& delivery);
   void commit(const std::deque<Delivery>::const_iterator& claimed, const StepContext& context);
   void commit(const StepContext& context);
