@@ -28,7 +28,7 @@ So a handler that is set among threads gets a guard (shim/handlers.cpp). The gua
 it pending. `sigaction` and its kin show only the program's handlers. In a visit the tracer does the same. The cases `fickle` and `once` failed before.
 
 It costs a few instructions for each handled signal of a threaded program. A handler goes unguarded if a dynamic program sets it by a raw system call, or if it
-has already had 64 others.
+has already had 64 others. That is what is left of `handler-runs-inside-call`; the case `raw` is expected to fail.
 
 Rejected: `sigaction` could wait for the calls under way, but a sleeper looks at its mask only once a second. A sleeper could block everything, but two ignored
 signals at once would then give another thread EINTR.

@@ -21,3 +21,4 @@ place of its count.
 ## The fix killed sandboxed programs
 Found by the model tester `b-clients`: a program whose own seccomp filter forbids `poll` or `sendto` died of SIGSYS. A thread with such a filter now repeats its blocking call, as before. Its
 time-out is checked at each interruption, but a reset can still be lost to its reader. The mode `transfer-in-sandbox` of `test_a_transfer_over_tcp_goes_on_too` shows it.
+What is left is `resumed-transfer-eats-error`, whose case `sandboxed` is expected to fail.

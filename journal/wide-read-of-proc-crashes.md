@@ -8,4 +8,4 @@ Found by the model tester `t-clients`, in a program that used no IPC.
 
 **Cost.** Such code's streams are not reviewed or renewed. Each opening of a state file searches the caller's imports.
 
-**Left.** It still crashes if one library opens the stream and another reads it, or if a library does both in a threaded program, where only the executable is searched.
+**Left.** It still crashes if one library opens the stream and another reads it, or if a library does both in a threaded program, where only the executable is searched. That is `wide-read-of-proc-crashes`.

@@ -260,6 +260,8 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "transfer-for-a-second") == 0) return transfer_for_a_second(argv[2]);
   if (strcmp(argv[1], "batch") == 0) return await_batch(argv[2]);
   if (strcmp(argv[1], "transfer-in-sandbox") == 0) return forbid_poll_and_sendto() || transfer(argv[2]);
+  if (strcmp(argv[1], "transfer-twice-in-sandbox") == 0)
+    return forbid_poll_and_sendto() || transfer_twice(argv[2]);
   if (strcmp(argv[1], "time-out") == 0) return time_out(atoi(argv[2]));
   if (strcmp(argv[1], "take-pids") == 0) return take_pids(atoi(argv[2]));
   if (strcmp(argv[1], "semaphore") == 0) return semaphore(argv[2]);

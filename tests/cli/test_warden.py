@@ -162,8 +162,12 @@ def test_a_transfer_over_tcp_goes_on_too(node, mode):
     assert [int(read_line(runner.stdout)) for _, runner in calls.values()] == [1 << 20] * 2
 
 
-def test_a_transfer_that_goes_on_leaves_a_reset_to_the_next_call(node):
-    transfers = [start_part(node, call, program, "transfer-twice", tcp_pair) for call in ["write", "recv"] for program in ["subject", "subject-static"]]
+@pytest.mark.parametrize("mode, kinds", [
+    ("transfer-twice", ["write", "recv"]),
+    pytest.param("transfer-twice-in-sandbox", ["recv"], marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: resumed-transfer-eats-error")),
+], ids=["plain", "sandboxed"])
+def test_a_transfer_that_goes_on_leaves_a_reset_to_the_next_call(node, mode, kinds):
+    transfers = [start_part(node, call, program, mode, tcp_pair) for call in kinds for program in ["subject", "subject-static"]]
     freeze_and_thaw(node)
     for ours, runner in transfers:
         calls = Path(f"/proc/{program_of(runner)}/syscall")

@@ -10,6 +10,7 @@
 //   late      a signal that gets its handler while a call sleeps interrupts that call
 //   system    no handler runs inside a call, while another thread ignores its signal at times, as system does
 //   fickle    the same for SIGWINCH
+//   raw       the same, if the handler is set without libc
 //   once      a handler that is set among threads for one signal only runs once, and sigaction shows it as
 //   given shmat, shmdt, kill   prints a line and reads one, before a call in which a signal is to kill it
 
@@ -191,14 +192,19 @@ static void sleep_before_handler(void) {
   if (semop(set, &(struct sembuf){0, -1, 0}, 1) == 0 || errno != EINTR || handled != 1) fail("semop");
 }
 
+static int bypasses_libc;
+
 static void* ignore_at_times(void* signal) {
+  long handling[4];  // in the kernel's form
+  syscall(SYS_rt_sigaction, *(int*)signal, NULL, handling, 8);
   sigset_t all;
   sigfillset(&all);
   pthread_sigmask(SIG_BLOCK, &all, NULL);
   for (;; usleep(50)) {
     sigaction(*(int*)signal, &(struct sigaction){.sa_handler = SIG_IGN}, NULL);
     usleep(50);
-    sigaction(*(int*)signal, &kChecking, NULL);
+    if (bypasses_libc) syscall(SYS_rt_sigaction, *(int*)signal, handling, NULL, 8);
+    if (!bypasses_libc) sigaction(*(int*)signal, &kChecking, NULL);
   }
   return NULL;
 }
@@ -264,7 +270,8 @@ int main(int argc, char** words) {
   if (strcmp(words[1], "first") == 0) read_inline(1);
   if (strcmp(words[1], "late") == 0) sleep_before_handler();
   if (strcmp(words[1], "system") == 0) call_while_action_changes(SIGINT);
-  if (strcmp(words[1], "fickle") == 0) call_while_action_changes(SIGWINCH);
+  bypasses_libc = strcmp(words[1], "raw") == 0;
+  if (strcmp(words[1], "fickle") == 0 || bypasses_libc) call_while_action_changes(SIGWINCH);
   if (strcmp(words[1], "once") == 0) call_while_handled_once();
   if (strncmp(words[1], "shm", 3) == 0 || strcmp(words[1], "kill") == 0) call_when_told(words[1]);
   return 0;

@@ -5,7 +5,7 @@ import signal
 import subprocess
 
 import pytest
-from localcluster import BIN, eventually
+from localcluster import BIN, eventually, run_checked
 from support import comes_true, program_of, state
 
 CLIENTS = BIN.parent / "tests/clients"
@@ -90,3 +90,17 @@ def test_shm_rss_counts_only_touched_pages(cluster, key):
 @known("inexact-statistics")
 def test_shm_lpid_tells_apart_processes_that_share_their_memory(cluster):
     assert cluster.run(0, [CLIENTS / "sharer"]).stdout == "last\n"
+
+
+@known("wide-read-of-proc-crashes")
+def test_a_library_can_read_the_programs_status_stream_as_wide_characters(cluster, tmp_path):
+    library = "#include <wchar.h>\nint first(void* file) { wchar_t line[9]; return fgetws(line, 9, file) ? line[0] : 0; }"
+    program = "#include <stdio.h>\nint first(void*); int main(void) { return first(fopen(\"/proc/self/status\", \"r\")); }"
+    run_checked(["gcc", "-shared", "-fPIC", "-x", "c", "-", "-o", tmp_path / "library.so"], input=library)
+    run_checked(["gcc", "-x", "c", "-", "-x", "none", tmp_path / "library.so", "-o", tmp_path / "user"], input=program)
+    assert cluster.run(0, [tmp_path / "user"], check=False).returncode == ord("N")
+
+
+@known("handler-runs-inside-call")
+def test_a_handler_that_a_raw_system_call_sets_never_runs_inside_a_call(cluster):
+    assert cluster.run(0, [CLIENTS / "sleeper", "raw"], check=False).stdout == ""

@@ -317,6 +317,15 @@ def test_removing_a_semaphores_file_unlinks_it(cluster, name, node, removal):
     assert answers(cluster, 0, f"open:{name}:c:0600:1", "value") == ["0", "1"]
 
 
+def test_removing_a_machines_own_file_frees_only_that(cluster, name, musl):
+    assert answers(cluster, 0, f"open:{name}:c:0600:3") == ["0"]
+    assert answers(cluster, 1, "KEYSPAN_LOCKS=local", USER, f"open:{name}:c:0600:1", program="env") == ["0"]
+    assert answers(cluster, 1, f"open:{name}:c:0600:1", program=musl) == ["0"]
+    cluster.run(1, ["rm", f"/dev/shm/sem.{name[1:]}", f"/dev/shm{name}"])
+    assert answers(cluster, 0, f"open:{name}:-", "value") == ["0", "3"]
+    assert answers(cluster, 0, f"open:{name}:c:0600:1", program=musl) == ["0"]
+
+
 def test_a_musl_programs_posix_memory_is_each_nodes(cluster, name, musl):
     assert [answers(cluster, node, f"memory:{name}", program=musl) for node in range(2)] == [["0"]] * 2
     assert [answers(cluster, node, f"unlink:{name}", program=musl) for node in range(3)] == [["0"], ["0"], ["ENOENT"]]

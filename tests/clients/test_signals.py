@@ -39,7 +39,7 @@ SLEEPER = BIN.parent / "tests/clients/sleeper"
 CASES = ["ignored", "ftok", "continue", "order", "jump", "inline", "late", "system", "once"]
 
 
-@pytest.mark.parametrize("case", [*CASES, "fickle"])
+@pytest.mark.parametrize("case", [*CASES, "fickle", "raw"])
 def test_linux_passes_each_case(case):
     with BareKernel() as kernel:
         assert kernel.run(0, [SLEEPER, case]).stdout == ""

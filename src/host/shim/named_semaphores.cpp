@@ -212,21 +212,24 @@ bool is_semaphore_folder(int folder, std::string_view path) {
          given.st_ino == shm.st_ino;
 }
 
-// Removing a semaphore's file unlinks the semaphore. `result` is libc's for the path, and only some show that
-// the path can be read.
-[[gnu::noinline]] int review_removal(int folder, const char* path, int result) {
-  if (result != 0 && errno != ENOENT) return result;
-  constexpr std::string_view kPrefix = kSemaphorePrefix + sizeof(kSemaphoreFolder) - 1;
+// Removing a semaphore's file unlinks the semaphore. Empty if the file is libc's to remove.
+[[gnu::noinline]] std::optional<int> review_removal(int folder, const char* path) {
+  struct stat file{};
+  const long found = marked(SYS_newfstatat, folder, path, &file, AT_SYMLINK_NOFOLLOW);
+  if (found != 0 && found != -ENOENT) return std::nullopt;  // the path may be unreadable
   const char* slash = std::strrchr(path, '/');
   const char* name = slash != nullptr ? slash + 1 : path;
-  if (!std::string_view(name).starts_with(kPrefix) || !is_semaphore_folder(folder, {path, name}))
-    return result;
-  const LocalFile file(name + kPrefix.size());
-  const long removed = unlink_on_cluster(file).value_or(-ENOENT);
-  if (removed == -EACCES && result == 0) file.mark();  // the link was an opener's
-  if (removed == 0 || removed == -EACCES || result != 0)
-    return to_libc(removed == -EACCES ? -EPERM : removed);
-  return 0;
+  const bool may_be_one =
+      std::string_view(name).starts_with(kSemaphorePrefix + sizeof(kSemaphoreFolder) - 1) ||
+      (S_ISREG(file.st_mode) && (file.st_mode & S_ISVTX) != 0);  // musl's, under a claim
+  if (!may_be_one || std::strlen(name) > NAME_MAX || !is_semaphore_folder(folder, {path, name}))
+    return std::nullopt;
+  char whole[sizeof(kSemaphoreFolder) + NAME_MAX];
+  stpcpy(stpcpy(whole, kSemaphoreFolder), name);
+  const std::optional<long> result = semaphore_file_call({SYS_unlink, {reinterpret_cast<long>(whole)}});
+  if (!result) return std::nullopt;
+  if (*result == -ENOENT && found == 0) return 0;  // the link had outlived its semaphore
+  return to_libc(*result == -EACCES ? -EPERM : *result);
 }
 
 }  // namespace
@@ -283,16 +286,18 @@ KS_REPLACE(int, sem_unlink, const char* name) {
 }
 
 KS_REPLACE_FOR_LIBC(int, unlink, "2.2.5", const char* path) {
-  return review_removal(AT_FDCWD, path, next_unlink.get()(path));
+  const std::optional<int> result = review_removal(AT_FDCWD, path);
+  return result ? *result : next_unlink.get()(path);
 }
 
 KS_REPLACE_FOR_LIBC(int, remove, "2.2.5", const char* path) {
-  return review_removal(AT_FDCWD, path, next_remove.get()(path));
+  const std::optional<int> result = review_removal(AT_FDCWD, path);
+  return result ? *result : next_remove.get()(path);
 }
 
 KS_REPLACE(int, unlinkat, int folder, const char* path, int flags) {
-  const int result = next_unlinkat.get()(folder, path, flags);
-  return flags == 0 ? review_removal(folder, path, result) : result;
+  const std::optional<int> result = flags == 0 ? review_removal(folder, path) : std::nullopt;
+  return result ? *result : next_unlinkat.get()(folder, path, flags);
 }
 
 }  // namespace keyspan::shim
