@@ -1,6 +1,7 @@
 """An ordinary user who bypasses the shim gets no more than the modes allow."""
 
 import errno
+import select
 
 import pytest
 from localcluster import eventually
@@ -76,6 +77,18 @@ def test_a_forged_thread_id_gets_no_other_users_thread_stopped(site):
     assert site.bystander(f"switches({victim})") == before
     assert status == 0
     site.assert_unharmed()
+
+
+def test_a_user_cannot_put_another_users_pid_in_shm_lpid(site):
+    victim = site.bystander("os.getpid()")
+    segment = site.rogue("c('shmget', 0, PAGE, 0o600)")
+    watcher, named = site.user(61002), set()
+    site.rogue.begin(f"detach_as({victim}, c('shmat', {segment}, 0, 0))")
+    while not select.select([site.rogue.process.stdout], [], [], 0.05)[0]:
+        named.add(watcher(f"last_pid({segment})"))
+    if site.rogue.process.stdout.readline() == "77\n":
+        pytest.skip("ordinary users cannot make user namespaces here")
+    assert victim not in named
 
 
 def test_what_is_roots_stays_closed(site):

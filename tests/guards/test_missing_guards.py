@@ -62,19 +62,6 @@ def test_a_users_threads_leave_pids_for_another_user(tmp_path):
 
 
 @known("user-misleads-agent")
-def test_a_user_cannot_put_another_users_pid_in_shm_lpid(site):
-    victim = site.bystander("os.getpid()")
-    segment = site.rogue("c('shmget', 0, PAGE, 0o600)")
-    watcher, named = site.user(61002), set()
-    site.rogue.begin(f"detach_as({victim}, c('shmat', {segment}, 0, 0))")
-    while not select.select([site.rogue.process.stdout], [], [], 0.05)[0]:
-        named.add(watcher(f"last_pid({segment})"))
-    if site.rogue.process.stdout.readline() == "77\n":
-        pytest.skip("ordinary users cannot make user namespaces here")
-    assert victim not in named
-
-
-@known("user-misleads-agent")
 def test_a_user_cannot_mute_the_exit_bell(site):
     """SETVAL erases every process's adjustment, so that the agent hears of their ends late. It goes straight to the kernel, as the shim's own calls do."""
     user = ["setpriv", "--reuid=61002", "--regid=61002", "--clear-groups"]

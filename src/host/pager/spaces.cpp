@@ -286,7 +286,10 @@ void Spaces::note_caller(Entry& entry, uint32_t thread) {
   if (std::cmp_equal(thread, entry.owner.pid)) return;
   const pid_t host = host_thread(thread);
   if (tgkill(entry.owner.host_pid, host, 0) == 0) return;
-  if (const auto status = programs::proc::status(host)) entry.guest = status->pid;
+  // A thread in a pid namespace of its own can have any id.
+  const auto status = programs::proc::status(host);
+  if (status && ProcessMappings(status->host_pid).memory() == entry.space->userfault().state().memory)
+    entry.guest = status->pid;
 }
 
 // A child can be killed before it has run at all, and shm_lpid must name it even then.
