@@ -27,3 +27,6 @@ SIGKILL to all four by pid opens the gap again. The same test shows it, as an ex
 | a process stopped at PTRACE_EVENT_EXIT | its tracer's exit releases it just before the namespace is killed; two that trace each other never end |
 | an AIO poll on the descriptor, in the program's own address space | the right lifetime, but a fork does not inherit it, and every exit would wait for an RCU grace period |
 | the descriptor in flight on a socket | that socket needs a holder in turn |
+| an io_uring that has the descriptor registered, and is mapped in each program | the best lead. In a small program outside Keyspan, a read of an absent page then went on waiting after the last close, where it had given zero. It was not built into the agent: every program would get a mapping, the ring would have to be closed to its user, and many sites turn io_uring off |
+
+Any holder that is a process, or is kept by one, can be killed with the rest. So a cure must lie in the programs' own address spaces or descriptor tables.
