@@ -17,7 +17,7 @@ before any signal is delivered. The shim then ends the wait as the kernel would 
 
 **Cost.** Each such call makes an exchange with the agent and maps a page. It no longer takes the page from other nodes. A traced wait also stops four times, and a dynamic program that makes one is traced from then on.
 
-**Still open.** The shim does not see the shared libc's inline futex calls, though each of those belongs to a lock, condition, barrier or semaphore that writes the same page. Also left to the kernel are waits under a debugger,
+**Still open.** The shim does not see the shared libc's inline futex calls, though each of those belongs to a lock, condition, barrier or semaphore that writes the same page. Also left to the kernel are waits under a debugger, in a chroot without the agent's folder or in a traced program with its own seccomp filter,
 and those that `futex_waitv` cannot express: with a bit set, or timed and through `syscall()` in a process with an `SA_RESTART` handler. `test_an_inline_futex_wait_puts_no_page_at_risk[wait-for-bit]` is expected to fail.
 
 | Idea | Why not |

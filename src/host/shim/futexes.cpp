@@ -9,6 +9,7 @@
 #include "programs/slot.h"
 #include "shim/agent.h"
 #include "shim/brief_mapping.h"
+#include "shim/due_signals.h"
 #include "shim/own_memory.h"
 #include "shim/segment_door.h"
 #include "shim/segment_link.h"
@@ -51,13 +52,15 @@ class View {
   explicit View(uintptr_t word) : word_(word) {
     int memfd = -1;
     PagerLink link;  // borrows the descriptor
+    if (!link.can_connect()) return;
     const long offset = link.ask({.verb = pager::Verb::View, .address = word}, -1, &memfd);
     if (memfd < 0) return;
     page_ = mapping_.map(kPageSize, PROT_READ, MAP_SHARED, memfd, offset);
     raw(SYS_close, memfd);
   }
 
-  // A process with no descriptor or mapping to spare uses the attachment.
+  // A process with no descriptor or mapping to spare, or that has left the agent behind in a chroot, uses the
+  // attachment.
   uintptr_t word() const { return failed(page_) ? word_ : page_ + word_ % kPageSize; }
 
  private:
@@ -99,11 +102,9 @@ std::optional<timespec> deadline_of(uintptr_t timeout, bool relative) {
                   nanoseconds % kSecond};
 }
 
-// What the kernel would make of a wait that the signals now pending had interrupted. Empty if there are none.
+// What the kernel would make of a wait that the signals now due had interrupted. Empty if there are none.
 std::optional<long> interruption(SignalSet program_mask, bool timed) {
-  SignalSet pending = 0;
-  raw(SYS_rt_sigpending, &pending, sizeof(pending));
-  pending &= ~program_mask;
+  SignalSet pending = claim_due_signals(program_mask);
   if (pending == 0) return std::nullopt;
   for (; pending != 0; pending &= pending - 1) {
     const SignalAction action = SignalAction::of(std::countr_zero(pending) + 1);

@@ -19,6 +19,9 @@ class PagerLink {
   // Puts the address space under guard, unless it is. Returns 0 or -errno.
   long guard();
 
+  // For a request that can be done without, since ask() ends a program that cannot reach the agent.
+  bool can_connect();
+
   long ask(pager::Request request, int send = -1, int* received = nullptr);
 
   template <class... Arguments>

@@ -21,6 +21,7 @@
 #include "tracer/paths.h"
 #include "tracer/process.h"
 #include "tracer/waits.h"
+#include "warden/transfer.h"
 
 namespace keyspan::tracer {
 namespace {
@@ -106,8 +107,10 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
     return {.after = !timeout || timeout->length > Duration::zero()};
   }
   if (space != nullptr && is_direct_transfer(thread, call, *space)) return {.before = true};
-  if (shim::is_plain_wait(call) && !shim::may_reach_other_nodes(call))
-    return {.before = may_have_segments(thread, space) && has_segment(thread, call.arguments[0], 1)};
+  if (shim::is_plain_wait(call) && !shim::may_reach_other_nodes(call)) {
+    return {.before = may_have_segments(thread, space) && has_segment(thread, call.arguments[0], 1) &&
+                      !warden::has_own_filter(thread)};
+  }
   switch (call.number) {
     case SYS_read:
       if (space == nullptr) return {};

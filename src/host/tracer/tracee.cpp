@@ -410,8 +410,9 @@ void Tracee::on_interrupt() {
 bool Tracee::pass_signal_back(int signal, Tracee& first) const {
   // The kernel never aims these at one thread by itself.
   constexpr std::array kForProcess{SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGTERM, SIGWINCH};
-  const bool first_wants_it =
-      first.saved_ && is_system_v(first.call_.number) && (first.saved_->signal_mask >> (signal - 1) & 1) == 0;
+  const bool first_wants_it = first.saved_ &&
+                              (is_system_v(first.call_.number) || shim::is_plain_wait(first.call_)) &&
+                              (first.saved_->signal_mask >> (signal - 1) & 1) == 0;
   if (!first_wants_it || saved_ || took_signal_ || std::ranges::count(kForProcess, signal) == 0) return false;
   const siginfo_t info = info_of(thread_);
   if (info.si_code != SI_USER && info.si_code != SI_KERNEL) return false;

@@ -51,7 +51,8 @@ class Tracee {
   int on_signal(int signal);  // returns the signal to deliver
 
   // Linux gives a signal for the process to its first thread, but another that leaves a ptrace stop can get
-  // there first. True if this thread's signal has gone back to `first`, which is in a System V call.
+  // there first. True if this thread's signal has gone back to `first`, which is in a System V call or a
+  // futex wait.
   bool pass_signal_back(int signal, Tracee& first) const;
 
   void resume(int signal = 0) const;

@@ -77,6 +77,10 @@ bool is_ignored(pid_t thread, int signal) {
   return has_it("SigIgn:") || (by_default && !has_it("SigCgt:"));
 }
 
+bool has_own_filter(pid_t thread) {
+  return status_field(thread, "Seccomp_filters:", 10) > status_field(getpid(), "Seccomp_filters:", 10) + 1;
+}
+
 std::optional<Transfer> Transfer::cut_short(pid_t thread) {
   user_regs_struct registers{};
   if (ptrace(PTRACE_GETREGS, thread, 0, &registers) != 0 || static_cast<int64_t>(registers.rax) <= 0)
@@ -175,8 +179,7 @@ bool Transfer::waits_for_all() {
   if (!S_ISSOCK(kind.st_mode)) return !S_ISREG(kind.st_mode) || call == SYS_sendfile;
 
   if (option_of<int>(file, SO_TYPE) == SOCK_STREAM) {
-    is_sandboxed_ =
-        status_field(thread_, "Seccomp_filters:", 10) > status_field(getpid(), "Seccomp_filters:", 10) + 1;
+    is_sandboxed_ = has_own_filter(thread_);
     const auto timeout = option_of<timeval>(file, receives() ? SO_RCVTIMEO : SO_SNDTIMEO);
     stream_ = {option_of<int>(file, SO_DOMAIN) == AF_UNIX,
                std::chrono::seconds(std::min<time_t>(timeout.tv_sec, INT_MAX)) +

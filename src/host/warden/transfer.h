@@ -14,6 +14,9 @@ namespace keyspan::warden {
 // Whether an untraced thread would sleep through the signal.
 bool is_ignored(pid_t thread, int signal);
 
+// Whether the thread has a seccomp filter besides Keyspan's, which may forbid any call that is made for it.
+bool has_own_filter(pid_t thread);
+
 // A blocking transfer, such as a write to a pipe, that has returned with only a part done. Allocates nothing.
 //
 // A new call on a stream socket would start its time-out again, and take an error that belongs to the

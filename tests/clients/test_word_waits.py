@@ -1,0 +1,17 @@
+"""A futex wait on a segment goes through the shim, which the program must not notice."""
+
+import pytest
+from test_escapes import DYNAMIC
+
+WAITERS = [DYNAMIC.with_name(name) for name in ("word-waiter", "word-waiter-static")]
+
+
+@pytest.mark.parametrize("how", ["signals", "main-blocks"])
+@pytest.mark.parametrize("program", WAITERS, ids=["dynamic", "static"])
+def test_only_a_thread_that_runs_a_handler_gets_eintr(cluster, program, how):
+    assert cluster.run(0, [program, how]).stdout == "0\n"
+
+
+@pytest.mark.parametrize("jail", ["chroot", "filter"])
+def test_a_static_program_can_wait_in_a_jail(cluster, tmp_path, jail):
+    assert cluster.run(0, [WAITERS[1], jail], cwd=tmp_path).stdout == "0\n"

@@ -1,0 +1,81 @@
+// Waits on words in a segment, and prints how many waits went wrong.
+// Usage: word-waiter signals|main-blocks|chroot|filter
+#include <errno.h>
+#include <linux/filter.h>
+#include <linux/futex.h>
+#include <linux/seccomp.h>
+#include <pthread.h>
+#include <semaphore.h>
+#include <signal.h>
+#include <stdatomic.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/prctl.h>
+#include <sys/shm.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+static struct {
+  sem_t semaphore;
+  int word;
+}* shared;
+
+static _Thread_local volatile sig_atomic_t handled;
+static atomic_int wrong, done;
+
+static void count(int signal) { handled += signal; }
+
+static void* doze(void* unused) {
+  while (!done) {
+    const int before = handled;
+    const struct timespec moment = {0, 500000};
+    if (syscall(SYS_futex, &shared->word, FUTEX_WAIT, 0, &moment) != 0 && errno == EINTR)
+      wrong += handled == before;
+  }
+  return unused;
+}
+
+// EINTR is wrong in a thread that has run no handler.
+static int wait_among_signals(int main_blocks) {
+  sigaction(SIGUSR1, &(struct sigaction){.sa_handler = count}, NULL);
+  const pid_t parent = getpid();
+  if (fork() == 0) {
+    for (int i = 0; i < 1000 && kill(parent, SIGUSR1) == 0; i++) usleep(1000);
+    _exit(0);
+  }
+  pthread_t threads[4];
+  for (int i = 0; i < 4; i++) pthread_create(&threads[i], NULL, doze, NULL);
+  sigset_t blocked;
+  sigemptyset(&blocked);
+  if (main_blocks) sigaddset(&blocked, SIGUSR1);
+  pthread_sigmask(SIG_BLOCK, &blocked, NULL);
+  while (wait(NULL) < 0) continue;
+  done = 1;
+  for (int i = 0; i < 4; i++) pthread_join(threads[i], NULL);
+  return wrong;
+}
+
+static int allow_only_futexes(void) {
+  struct sock_filter code[] = {
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),        BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_futex, 3, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_write, 2, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_exit_group, 1, 0),
+      BPF_STMT(BPF_RET, SECCOMP_RET_KILL_PROCESS),  BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)};
+  return prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){sizeof code / sizeof *code, code});
+}
+
+int main(int argc, char** argv) {
+  if (argc != 2) return 2;
+  const int id = shmget(IPC_PRIVATE, sizeof *shared, 0600);
+  shared = shmat(id, NULL, 0);
+  shmctl(id, IPC_RMID, NULL);
+  const int chroots = strcmp(argv[1], "chroot") == 0;
+  if (!chroots && strcmp(argv[1], "filter") != 0) {
+    printf("%d\n", wait_among_signals(strcmp(argv[1], "main-blocks") == 0));
+    return 0;
+  }
+  sem_init(&shared->semaphore, 1, 0);
+  if (fork() == 0) _exit(usleep(300000) || sem_post(&shared->semaphore));
+  if ((chroots ? chroot(".") : allow_only_futexes()) != 0) return 2;
+  _exit(write(STDOUT_FILENO, sem_wait(&shared->semaphore) == 0 ? "0\n" : "1\n", 2) != 2);
+}
