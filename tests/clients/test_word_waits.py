@@ -12,6 +12,10 @@ def test_only_a_thread_that_runs_a_handler_gets_eintr(cluster, program, how):
     assert cluster.run(0, [program, how]).stdout == "0\n"
 
 
+def test_a_waiting_thread_hears_of_its_childs_end(cluster):
+    assert cluster.run(0, [WAITERS[1], "child"]).stdout == "0\n"
+
+
 @pytest.mark.parametrize("jail", ["chroot", "filter"])
 def test_a_static_program_can_wait_in_a_jail(cluster, tmp_path, jail):
     assert cluster.run(0, [WAITERS[1], jail], cwd=tmp_path).stdout == "0\n"

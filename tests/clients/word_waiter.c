@@ -1,5 +1,5 @@
 // Waits on words in a segment, and prints how many waits went wrong.
-// Usage: word-waiter signals|main-blocks|chroot|filter
+// Usage: word-waiter signals|main-blocks|child|chroot|filter
 #include <errno.h>
 #include <linux/filter.h>
 #include <linux/futex.h>
@@ -56,6 +56,26 @@ static int wait_among_signals(int main_blocks) {
   return wrong;
 }
 
+static void post(int signal) {
+  handled += signal;
+  sem_post(&shared->semaphore);
+}
+
+// Linux wakes only this thread for the child's end.
+static void* await_child(void* unused) {
+  signal(SIGCHLD, post);
+  if (fork() == 0) _exit(usleep(300000));
+  struct timespec deadline;
+  clock_gettime(CLOCK_REALTIME, &deadline);
+  deadline.tv_sec += 20;
+  while (sem_timedwait(&shared->semaphore, &deadline) != 0) {
+    if (errno == EINTR) continue;
+    wrong++;
+    break;
+  }
+  return unused;
+}
+
 static int allow_only_futexes(void) {
   struct sock_filter code[] = {
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),        BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_futex, 3, 0),
@@ -69,12 +89,19 @@ int main(int argc, char** argv) {
   const int id = shmget(IPC_PRIVATE, sizeof *shared, 0600);
   shared = shmat(id, NULL, 0);
   shmctl(id, IPC_RMID, NULL);
+  sem_init(&shared->semaphore, 1, 0);
+  if (strcmp(argv[1], "child") == 0) {
+    pthread_t thread;
+    pthread_create(&thread, NULL, await_child, NULL);
+    pthread_join(thread, NULL);
+    printf("%d\n", wrong);
+    return 0;
+  }
   const int chroots = strcmp(argv[1], "chroot") == 0;
   if (!chroots && strcmp(argv[1], "filter") != 0) {
     printf("%d\n", wait_among_signals(strcmp(argv[1], "main-blocks") == 0));
     return 0;
   }
-  sem_init(&shared->semaphore, 1, 0);
   if (fork() == 0) _exit(usleep(300000) || sem_post(&shared->semaphore));
   if ((chroots ? chroot(".") : allow_only_futexes()) != 0) return 2;
   _exit(write(STDOUT_FILENO, sem_wait(&shared->semaphore) == 0 ? "0\n" : "1\n", 2) != 2);

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "shim/descriptors.h"
+#include "shim/process_lock.h"
 #include "shim/signals_blocked.h"
 
 namespace keyspan::shim {
@@ -13,6 +14,8 @@ namespace {
 
 constexpr char kOwnStatus[] = "/proc/thread-self/status";
 constexpr char kFirstThreadsStatus[] = "/proc/self/status";
+
+constexpr int kMostPauses = 40;  // about 10 ms
 
 // The hexadecimal digits after a label, which starts with its only newline. Empty if it is not there.
 std::optional<SignalSet> field_of(const char* path, std::string_view label) {
@@ -36,27 +39,42 @@ std::optional<SignalSet> field_of(const char* path, std::string_view label) {
   return ended ? std::optional(value) : std::nullopt;
 }
 
-// A signal for the process goes to its first thread, unless that blocks it or has ended.
+// Most signals for the process go to its first thread, unless that blocks them or has ended.
 SignalSet left_to_this_thread() {
   if (raw(SYS_gettid) == raw(SYS_getpid) || field_of(kFirstThreadsStatus, "\nState:\tZ"))
     return ~SignalSet{0};
   return field_of(kFirstThreadsStatus, "\nSigBlk:\t").value_or(~SignalSet{0});
 }
 
-}  // namespace
-
-SignalSet claim_due_signals(SignalSet program_mask) {
+SignalSet pending_under(SignalSet program_mask) {
   SignalSet pending = 0;
   raw(SYS_rt_sigpending, &pending, sizeof(pending));
-  pending &= ~program_mask;
-  if (pending == 0) return 0;
-  if (const SignalSet own = pending & field_of(kOwnStatus, "\nSigPnd:\t").value_or(pending)) return own;
-  const SignalSet wanted = pending & left_to_this_thread();
+  return pending & ~program_mask;
+}
+
+SignalSet claim_one(SignalSet wanted) {
   const timespec at_once{};
   siginfo_t info{};
   if (failed(marked(SYS_rt_sigtimedwait, &wanted, &info, &at_once, sizeof(wanted)))) return 0;
   put_back(info);
   return signal_bit(info.si_signo);
+}
+
+}  // namespace
+
+// Nothing shows which thread the kernel has woken for a signal. If none comes for it, that was this one, as
+// for the end of its own child.
+SignalSet claim_due_signals(SignalSet program_mask) {
+  SignalSet awaited = ~SignalSet{0};  // pending at every look
+  for (int pauses = 0;; ++pauses) {
+    const SignalSet pending = pending_under(program_mask);
+    awaited &= pending;
+    if (awaited == 0) return 0;
+    if (const SignalSet own = pending & field_of(kOwnStatus, "\nSigPnd:\t").value_or(pending)) return own;
+    if (pauses == kMostPauses) return claim_one(awaited);
+    if (const SignalSet wanted = pending & left_to_this_thread()) return claim_one(wanted);
+    pause_briefly();
+  }
 }
 
 }  // namespace keyspan::shim
