@@ -15,3 +15,5 @@ The third showed only after the first two were fixed.
 **Cost.** For 30 minutes after an agent first sees one domain outnumbered, users may fill room that a repair of the larger domain's loss would need. A rack's lone machine holds fewer copies, but only beyond the manual's figure for that cluster.
 
 **What is left.** The twelfth run had seven nodes in the map and 91% of the manual's figure for them. The council evens out seats and knows no sizes, and one node held 49 MB where the mean was 36.
+Choosing which copy leaves a rack by its neighbouring shards barely helped (41 of 140 for 43), and was undone. And a lone machine takes every empty shard, so a job that goes on growing fills it first.
+Refusing those would leave both copies in one rack. `test_what_fits_without_a_rack_fits_when_one_of_its_machines_is_back` in tests/cli/test_leaving.py is expected to fail.

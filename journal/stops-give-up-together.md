@@ -10,4 +10,4 @@ So stuck stops go one at a time, each after the repair of the last. If that repa
 
 **Tests.** `Council.AStuckDrainKeepsItsTurnForLongerThanAStopLastsButNotForEver`, and a part of `test_a_stop_waits_while_bytes_move_and_fails_when_none_do` in tests/cli/test_leaving.py.
 
-**Cost.** Shutting down a cluster that is too full to drain takes up to a minute longer. Restarting one takes a minute for each machine that finds no room.
+**Cost.** On a cluster that is too full to drain, each stop that finds no room takes one or two minutes, for as long as its loss can be repaired. Eight nodes at 81% of the manual's figure had not all stopped after 200 s, where they took about a minute.

@@ -190,6 +190,42 @@ def test_a_restart_of_every_node_at_once_loses_nothing(folder, pages):
         cluster.run(0, verify(pages), timeout=PATIENCE)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: reboot-all-when-full")
+def test_a_stop_of_every_machine_is_a_reboot_though_one_could_not_drain(folder):
+    def lost():
+        return cluster.ask_agent(0, "status")["shards"]["lost"]
+
+    with configured(folder, 5, "limits.msgmax = 1048576\nlimits.msgmnb = 100000000") as cluster:
+        await_rest(cluster, 5)
+        large_queue_on_nodes_3_and_4(cluster, 20)
+        last, others = agent_pid(cluster, 3), (0, 1, 2, 4)
+        throttle(cluster, {3: 4000, 4: 4000})
+        cluster.keyspan("drain", "--node", 3, "--no-wait")
+        os.kill(last, signal.SIGTERM)
+        cluster.drill("blackout")
+        for node in others:
+            cluster.drill("restart", node)
+        cluster.drill("heal")
+        eventually(lambda: is_dead(last) or lost())
+        cluster.drill("restart", 3)
+        eventually(lambda: [each["state"] for each in members(cluster)] == ["up"] * 5)
+        assert lost() == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: rack-return-sigbus")
+def test_what_fits_without_a_rack_fits_when_one_of_its_machines_is_back(folder):
+    with configured(folder, 8, "memory_mb = 256", "--domains", 2) as cluster:
+        await_rest(cluster, 8)
+        for node in (3, 5, 7, 1):
+            cluster.drill("crash", node)
+        await_rest(cluster, 4)
+        cluster.drill("restart", 1)
+        await_rest(cluster, 5)
+        pages = 140 * 256
+        fill = f"{attach(pages)} memwrite($at, 'x' x 4096, $_ * 4096, 4096) for 0..{pages - 1}"
+        assert cluster.run(0, [*PERL, fill], check=False, timeout=PATIENCE).returncode == 0
+
+
 def test_an_agent_that_is_signalled_first_finishes_copying_what_only_it_has(folder):
     with configured(folder, 5, "limits.msgmax = 1048576\nlimits.msgmnb = 100000000") as cluster:
         queue = large_queue_on_nodes_3_and_4(cluster, 4)
