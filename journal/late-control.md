@@ -8,7 +8,7 @@
 
 A look-up is noted at its key's object. All of a shard's keys that have none share one line, where a creation is summoned if another node has looked, created or removed since. A creator that dies while it asks the census still comes home, to give up its key. Gets that rode with a withdrawn one are sent again.
 
-Listings and `*_INFO` counts are noted too, but they cannot stand in line, and a stream of them would stop all changes. So they cause three summonses at most.
+Listings and `*_INFO` counts are noted too, but they cannot stand in line, and a stream of them would stop all changes. So the next one waits while a call that one has overtaken is summoned. A first version let a call ignore listings after three summonses, which left a hole.
 
 A late post's pid cannot be put right afterwards. The other post may have begun after the death, or have returned before the dead call began, and the two cases need different pids. So every `semop` that succeeds is a change.
 
@@ -16,4 +16,4 @@ A late post's pid cannot be put right afterwards. The other post may have begun 
 
 **Cost.** Two hops for such a call if it follows another node's. [The barriers](late-undo-op-serves-later-sleeper.md) pay that for the last pid.
 
-**What is left.** A change can still follow a listing that missed it, if other listings crossed its first two summonses and its thread dies while the third answer is on its way. A dead process's `shmat` is not summoned.
+**What is left.** `shmat` is not summoned, since the pager has no way to look at its thread or to have it call again. So one that is on its way as its thread is *stopped* raises `shm_nattch` afterwards: the known issue `late-shmat`. After a death that does no harm. It sets no pid or time, since its program never confirms it, and `IPC_STAT` asks its node, which takes the count back first. `test_an_attach_on_its_way_never_shows_after_its_threads_end` watches for it.

@@ -8,6 +8,7 @@ import socket
 import struct
 import sys
 import threading
+import time
 
 libc = ctypes.CDLL(None, use_errno=True)
 libc.shmat.restype = ctypes.c_long
@@ -64,6 +65,12 @@ def last_pid(id):
 
 def segments():
     return field(libc.shmctl, 0, SHM_INFO, 0)
+
+
+def watch(look, seconds):
+    end = time.monotonic() + seconds
+    while time.monotonic() < end:
+        yield look()
 
 
 def leave_on(number):

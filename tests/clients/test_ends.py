@@ -23,6 +23,7 @@ from localcluster import BareKernel, LocalCluster, eventually
 VICTIM, OBSERVER = 3, 0
 KEYS = itertools.count(1)
 HOLD = "(0, -1, UNDO)"
+RECVMSG = "47"  # in which shmat waits for its agent
 
 
 class Puppet:
@@ -262,6 +263,34 @@ def test_detach_is_seen(world, end, removed, call, expected):
     with world.slow():
         assert world.victim(end) == "ended"
         assert world.observer(call.format(id=id)) == (before - 1 if expected is None else expected)
+
+
+@pytest.mark.parametrize("machines", ["cluster"], indirect=True)
+def test_an_attach_on_its_way_never_shows_after_its_threads_end(world):
+    id = world.segment()
+    assert world.victim(f"shmat({world.segment()})") == 0
+    status = f"(nattch({id}), last_pid({id}), field(libc.shmctl, {id}, STAT, 56))"
+    with world.slow(seconds=0.2):
+        world.victim.begin(f"shmat({id})")
+        time.sleep(0.05)
+        world.victim.kill()
+        world.observer.begin(f"set(watch(lambda: {status}, seconds=0.7))")
+    assert world.observer.result() == {(0, 0, 0)}
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: late-shmat")
+@pytest.mark.parametrize("machines", ["cluster"], indirect=True)
+def test_an_attach_on_its_way_does_not_count_after_its_threads_stop(world):
+    id = world.segment()
+    world.victim(f"shmat({world.segment()})")
+    waits_in = lambda: Path(f"/proc/{world.victim.host_pid}/syscall").read_text().split()[0]  # noqa: E731
+    world.machines.drill("cut", VICTIM)
+    world.victim.begin(f"shmat({id})")
+    eventually(lambda: waits_in() == RECVMSG, pause=0.001)
+    world.victim.stop()
+    seen = world.observer(f"nattch({id})")
+    world.machines.drill("heal")
+    assert world.spawn(VICTIM)(f"nattch({id})") == seen
 
 
 def test_a_long_silence_changes_no_answer(world):

@@ -201,6 +201,12 @@ class ObjectTable {
     }
   }
 
+  bool stops_listings(const StepContext& context) const {
+    return vacancies_.stops_listings(context) || std::ranges::any_of(entries_, [&](const auto& each) {
+             return each.second.roll_call.stops_listings(context);
+           });
+  }
+
   void note_listing(const Origin& from) {
     const Ticket arrived = inquiry_.stamp();
     vacancies_.note(Bearing::List, from, arrived);

@@ -6,12 +6,6 @@
 #include "base/probe.h"
 
 namespace keyspan::sysv {
-namespace {
-
-// Listings that came in every round trip would otherwise stop all changes.
-constexpr uint8_t kMostSummonsesForListings = 3;
-
-}  // namespace
 
 const Origin& RollCall::Place::from() const {
   return std::visit([](const auto& each) -> const Origin& { return each.from; }, held);
@@ -41,7 +35,7 @@ bool RollCall::is_in_doubt(const Call& call, Bearing bearing) const {
   if (bearing < Bearing::Add) return false;
   const Marks& heeded = bearing == Bearing::Govern ? all_ : bearing == Bearing::Change ? lined_ : shown_;
   return heeded.may_follow_end_of(call) || (bearing == Bearing::Fill && vacates_.may_follow_end_of(call)) ||
-         (call.summonses < kMostSummonsesForListings && listings_.may_follow_end_of(call));
+         listings_.may_follow_end_of(call);
 }
 
 bool RollCall::is_behind(const Call& call, Bearing bearing, const StepContext& context) const {
@@ -67,8 +61,8 @@ void RollCall::summon(Call call, Bearing bearing, Ticket stamp, const StepContex
   KS_PROBE("sysv: a call's thread is summoned");
   const OfferId summons{context.step.map_version, stamp};
   context.step.notify_early(call.from, encode_notice({call.id, Summons{summons}}));
-  if (call.summonses < UINT8_MAX) ++call.summonses;
-  line_.push_back({std::move(call), stamp, summons, bearing == Bearing::Govern});
+  const bool was_listed_over = listings_.may_follow_end_of(call);
+  line_.push_back({std::move(call), stamp, summons, bearing == Bearing::Govern, was_listed_over});
 }
 
 bool RollCall::hold_interrupt(const Origin& from, const Update& interrupt, Ticket stamp,
@@ -114,6 +108,12 @@ std::optional<RollCall::Place> RollCall::release(absl::FunctionRef<bool(const Ca
   Place released = std::move(*first);
   line_.erase(first);
   return released;
+}
+
+bool RollCall::stops_listings(const StepContext& context) const {
+  return std::ranges::any_of(line_, [&](const Place& place) {
+    return place.stops_listings && place.summons && !place.stands_aside(context);
+  });
 }
 
 void RollCall::visit_calls(const StepContext& context, absl::FunctionRef<void(const Call&)> visit) const {

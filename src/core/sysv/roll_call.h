@@ -12,7 +12,7 @@ namespace keyspan::sysv {
 // What a call would do to its object if it ran now.
 enum class Bearing : uint8_t {
   None,    // it only keeps a node's books
-  List,    // a listing or a count, which waits for nothing
+  List,    // a listing or a count, which stands in no line; see stops_listings
   Pass,    // a look-up, a receive or a blocked send, which only a late Govern could alter
   Vacate,  // the same, but it makes room that a send may have lacked
   Sleep,   // a semop that blocks
@@ -37,12 +37,13 @@ class RollCall {
     Ticket stamp = 0;
     std::optional<OfferId> summons;  // until it is answered
     bool stops_all = false;          // nothing may pass it
+    bool stops_listings = false;
 
     const Origin& from() const;
     bool stands_aside(const StepContext& context) const {
       return summons && context.suspects.contains(from());
     }
-    KS_FIELDS(held, stamp, summons, stops_all)
+    KS_FIELDS(held, stamp, summons, stops_all, stops_listings)
   };
 
   // Something that arrived then is running.
@@ -70,6 +71,10 @@ class RollCall {
 
   // Takes the first in line, if it need wait no longer.
   std::optional<Place> release(absl::FunctionRef<bool(const Call&)> is_held_up, const StepContext& context);
+
+  // Whether a call that one listing has overtaken is being summoned. The next must wait, or a stream of them
+  // would stop all changes.
+  bool stops_listings(const StepContext& context) const;
 
   // Those that the next call would stand behind.
   void visit_calls(const StepContext& context, absl::FunctionRef<void(const Call&)> visit) const;

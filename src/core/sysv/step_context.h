@@ -26,13 +26,12 @@ struct Call : Invoke {
   Ticket arrived = 0;  // see Inquiry
   bool heard = false;  // it has waited for every witness that it needs
   uint8_t hearings = 0;
-  uint8_t summonses = 0;
   Ticket entered = 0;   // its first `arrived`
   Ticket alive_at = 0;  // its thread was seen after this arrival; see RollCall
   bool woken = false;   // a send that has slept
   Load ever_offered;    // see MessageQueue::note_room
 
-  KS_FIELDS(static_cast<Invoke&>(*this), from, arrived, heard, hearings, summonses, entered, alive_at, woken,
+  KS_FIELDS(static_cast<Invoke&>(*this), from, arrived, heard, hearings, entered, alive_at, woken,
             ever_offered)
 };
 

@@ -19,6 +19,12 @@ Census make_census(Kind kind, const Birth& birth) {
           birth.lost_at != 0 || birth.shard != kCensusShard};
 }
 
+bool is_listing(const Command& command) {
+  if (const auto* survey = std::get_if<Survey>(&command))
+    return !survey->recalls && survey->hold != Survey::Hold::End;
+  return std::holds_alternative<Inspect>(command);
+}
+
 class Table final : public Machine {
  public:
   explicit Table(const Birth& birth)
@@ -40,7 +46,12 @@ class Table final : public Machine {
     std::optional<Command> decoded = decode_command(command);
     if (!decoded) return;
     const StepContext context{step, birth_.settings.limits, suspects_};
-    std::visit([&](auto& body) { handle(from, std::move(body), context); }, *decoded);
+    if (is_listing(*decoded)) {
+      listings_.emplace_back(from, std::move(*decoded));
+    } else {
+      dispatch(from, *decoded, context);
+    }
+    answer_listings(context);
     assign_jobs(context);
   }
 
@@ -59,17 +70,18 @@ class Table final : public Machine {
       frees_.take_back(origin);
       reminders_.take_back(origin);
       std::erase_if(unsure_, [&](const Call& call) { return call.from == origin; });
+      std::erase_if(listings_, [&](const auto& listing) { return listing.first == origin; });
       spaces_.sweeps().take_back(origin);
-      if (step.keeper == origin) return;
     }
-    assign_jobs(context);
+    answer_listings(context);
+    if (standing != Standing::Expelled || step.keeper != origin) assign_jobs(context);
   }
 
   void encode_state(Encoder& out) const override { out(*this); }
   void decode_state(Decoder& in) override { in(*this); }
 
   KS_FIELDS(suspects_, closed_, sets_, queues_, segments_, censuses_, segments_made_, spaces_, frees_,
-            reminders_, unsure_, file_keys_, device_numbers_)
+            reminders_, unsure_, listings_, file_keys_, device_numbers_)
 
  private:
   template <class Use>
@@ -82,6 +94,17 @@ class Table final : public Machine {
       case Kind::Segment:
         return use(segments_);
     }
+  }
+
+  void dispatch(const Origin& from, Command& command, const StepContext& context) {
+    std::visit([&](auto& body) { handle(from, std::move(body), context); }, command);
+  }
+
+  void answer_listings(const StepContext& context) {
+    if (listings_.empty() || sets_.stops_listings(context) || queues_.stops_listings(context) ||
+        segments_.stops_listings(context))
+      return;
+    for (auto& [from, command] : std::exchange(listings_, {})) dispatch(from, command, context);
   }
 
   void handle(const Origin& from, Invoke&& invoke, const StepContext& context) {
@@ -207,6 +230,7 @@ class Table final : public Machine {
   KeeperJobs<Free> frees_;  // of destroyed segments' pages
   KeeperJobs<Remind> reminders_;
   std::vector<Call> unsure_;  // look-ups in spaces that the reminder may show to be removed
+  std::vector<std::pair<Origin, Command>> listings_;  // see RollCall::stops_listings
 };
 
 }  // namespace

@@ -256,6 +256,31 @@ TEST_F(LateCall, ACreationOrASendFollowsNoLaterCount) {
   }
 }
 
+TEST_F(LateCall, ASendFollowsNoLaterListingAndOutlastsAStreamOfThem) {
+  for (int crossings = 0; crossings < 8; ++crossings) {
+    Thread& sender = c.spawn(1);
+    std::vector<uint64_t> seen;
+    const auto list = [&] {
+      c.node(1).silent = true;
+      c.node(2).caller.inspect([&](const Listing& listing) {
+        seen.push_back(std::get<QueueStatus>(listing.objects.back().detail).messages);
+      });
+      c.settle();
+      c.node(1).silent = false;
+    };
+    c.begin(sender, Send{queue, 1, Bytes("a"), 0});
+    for (int hop = 0; hop < crossings; ++hop) {
+      list();
+      c.deliver();
+    }
+    c.vanish(sender);
+    list();
+    c.settle();
+    EXPECT_EQ(receive_now(), seen.back() == 1 ? 1 : -ENOMSG) << crossings;
+    EXPECT_TRUE(crossings < 2 || seen.back() == 1) << crossings;
+  }
+}
+
 // The limit is so low that each creation asks the census.
 TEST(LateCreation, HoldsNoKeyAndFollowsNoLookUpWhereverItsThreadEnds) {
   Settings settings = TestCluster::few_shards();
