@@ -35,3 +35,23 @@ def test_a_library_may_define_names_that_the_shim_has(cluster, tmp_path, library
     run_checked(["gcc", "-w", "-shared", "-fPIC", "-x", "c", "-", "-o", tmp_path / "library.so"], input=library)
     run_checked(["gcc", "-x", "c", "-", "-x", "none", tmp_path / "library.so", "-o", tmp_path / "user"], input="int use(void); int main(void) { return use(); }")
     cluster.run(0, [tmp_path / "user"])
+
+
+def test_a_thread_sanitizer_runs_no_handler_inside_a_call(cluster, tmp_path):
+    source = """#include <signal.h>
+#include <sys/sem.h>
+#include <sys/time.h>
+#include <time.h>
+int set; volatile int handled;
+void post(int signal) { semop(set, &(struct sembuf){1, 1, 0}, 1); if (++handled == 500) setitimer(ITIMER_REAL, &(struct itimerval){0}, 0); }
+int main(void) {
+  set = semget(IPC_PRIVATE, 2, 0600);
+  signal(SIGALRM, post);
+  setitimer(ITIMER_REAL, &(struct itimerval){{0, 2000}, {0, 2000}}, 0);
+  while (time(0) > 0 && handled < 500) {  // the sanitizer runs handlers in time()
+    for (volatile int spins = 0; spins < 20000; ++spins) {}
+    if (semctl(set, 0, GETVAL) != 0) return 1;
+  }
+}"""
+    run_checked(["gcc", "-fsanitize=thread", "-x", "c", "-", "-o", tmp_path / "sanitized"], input=source)
+    cluster.run(0, ["env", "TSAN_OPTIONS=report_bugs=0", "setarch", "-R", tmp_path / "sanitized"], timeout=20)

@@ -2,6 +2,7 @@
 // libpthread beside it, and the loader refuses a library that names a newer symbol. These hidden definitions
 // take the place of such names.
 
+#include <gnu/libc-version.h>
 #include <pthread.h>
 
 #include "shim/kernel.h"
@@ -19,7 +20,14 @@ int ask_kernel_the_time(clockid_t clock, timespec* time) {
 }
 void do_nothing() {}
 
-KS_NEXT_OR(clock_gettime, ask_kernel_the_time, int(clockid_t, timespec*))
+// libc's own, since ThreadSanitizer's would run a handler that it has put off, inside a call.
+constinit decltype(&ask_kernel_the_time) read_clock = ask_kernel_the_time;
+
+__attribute__((constructor(101))) void find_clock() {
+  if (void* found = LoadedObject::around(&gnu_get_libc_version).default_version_of("clock_gettime"))
+    read_clock = reinterpret_cast<decltype(read_clock)>(found);
+}
+
 KS_NEXT_OR(pthread_testcancel, do_nothing, void())
 
 // A program that gets as far as these has their library.
@@ -44,9 +52,7 @@ KS_HIDDEN(int, memfd_create, const char* name, unsigned flags) {
   return to_libc(raw(SYS_memfd_create, name, flags));
 }
 
-KS_HIDDEN(int, clock_gettime, clockid_t clock, timespec* time) {
-  return next_clock_gettime.get()(clock, time);
-}
+KS_HIDDEN(int, clock_gettime, clockid_t clock, timespec* time) { return read_clock(clock, time); }
 
 KS_HIDDEN(void, pthread_testcancel) { next_pthread_testcancel.get()(); }
 
