@@ -16,6 +16,10 @@ def test_a_waiting_thread_hears_of_its_childs_end(cluster):
     assert cluster.run(0, [WAITERS[1], "child"]).stdout == "0\n"
 
 
+def test_other_waiters_leave_the_first_thread_its_alarms(cluster):
+    assert cluster.run(0, [WAITERS[1], "alarms"]).stdout == "0\n"
+
+
 @pytest.mark.parametrize("jail", ["chroot", "filter"])
 def test_a_static_program_can_wait_in_a_jail(cluster, tmp_path, jail):
     assert cluster.run(0, [WAITERS[1], jail], cwd=tmp_path).stdout == "0\n"

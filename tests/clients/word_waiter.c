@@ -1,6 +1,7 @@
 // Waits on words in a segment, and prints how many waits went wrong.
-// Usage: word-waiter signals|main-blocks|child|chroot|filter
+// Usage: word-waiter signals|main-blocks|child|alarms|chroot|filter
 #include <errno.h>
+#include <fcntl.h>
 #include <linux/filter.h>
 #include <linux/futex.h>
 #include <linux/seccomp.h>
@@ -19,6 +20,7 @@
 static struct {
   sem_t semaphore;
   int word;
+  atomic_int round;
 }* shared;
 
 static _Thread_local volatile sig_atomic_t handled;
@@ -76,6 +78,36 @@ static void* await_child(void* unused) {
   return unused;
 }
 
+static int sleeps_in_futex(pid_t process) {
+  char text[64] = {0};
+  snprintf(text, sizeof text, "/proc/%d/wchan", process);
+  const int file = open(text, O_RDONLY);
+  const int found = read(file, text, sizeof text - 1) > 0 && strstr(text, "futex") != NULL;
+  close(file);
+  return found;
+}
+
+// Each alarm must end the first thread's wait, although others wait too.
+static int wait_for_alarms(void) {
+  enum { kAlarms = 100 };
+  sigaction(SIGALRM, &(struct sigaction){.sa_handler = count}, NULL);
+  const pid_t parent = getpid();
+  if (fork() == 0) {
+    for (int i = 0; i < kAlarms && shared->round >= 0; i++) {
+      while (shared->round >= 0 && (shared->round != i || !sleeps_in_futex(parent))) usleep(1000);
+      if (shared->round >= 0) kill(parent, SIGALRM);
+    }
+    _exit(0);
+  }
+  pthread_t thread;
+  for (int i = 0; i < 4; i++) pthread_create(&thread, NULL, doze, NULL);
+  const struct timespec patience = {20, 0};
+  while (shared->round < kAlarms && syscall(SYS_futex, &shared->word, FUTEX_WAIT, 0, &patience) != 0 &&
+         errno == EINTR)
+    shared->round++;
+  return atomic_exchange(&shared->round, -1) != kAlarms;
+}
+
 static int allow_only_futexes(void) {
   struct sock_filter code[] = {
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),        BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_futex, 3, 0),
@@ -97,6 +129,7 @@ int main(int argc, char** argv) {
     printf("%d\n", wrong);
     return 0;
   }
+  if (strcmp(argv[1], "alarms") == 0) return printf("%d\n", wait_for_alarms()) < 0;
   const int chroots = strcmp(argv[1], "chroot") == 0;
   if (!chroots && strcmp(argv[1], "filter") != 0) {
     printf("%d\n", wait_among_signals(strcmp(argv[1], "main-blocks") == 0));

@@ -15,7 +15,9 @@ namespace {
 constexpr char kOwnStatus[] = "/proc/thread-self/status";
 constexpr char kFirstThreadsStatus[] = "/proc/self/status";
 
-constexpr int kMostPauses = 40;  // about 10 ms
+// How many brief pauses another thread is given to come for a signal, if it is in the shim and if it is not.
+constexpr int kPausesForShim = 2000;
+constexpr int kPauses = 40;
 
 // The hexadecimal digits after a label, which starts with its only newline. Empty if it is not there.
 std::optional<SignalSet> field_of(const char* path, std::string_view label) {
@@ -39,11 +41,14 @@ std::optional<SignalSet> field_of(const char* path, std::string_view label) {
   return ended ? std::optional(value) : std::nullopt;
 }
 
-// Most signals for the process go to its first thread, unless that blocks them or has ended.
-SignalSet left_to_this_thread() {
+// Most signals for the process go to its first thread, unless that blocks them or has ended. Empty while its
+// mask is not the program's, which cannot block libc's own signals.
+std::optional<SignalSet> left_to_this_thread() {
   if (raw(SYS_gettid) == raw(SYS_getpid) || field_of(kFirstThreadsStatus, "\nState:\tZ"))
     return ~SignalSet{0};
-  return field_of(kFirstThreadsStatus, "\nSigBlk:\t").value_or(~SignalSet{0});
+  const std::optional<SignalSet> blocked = field_of(kFirstThreadsStatus, "\nSigBlk:\t");
+  if (!blocked) return ~SignalSet{0};
+  return (*blocked & signal_bit(__SIGRTMIN + 1)) != 0 ? std::nullopt : blocked;
 }
 
 SignalSet pending_under(SignalSet program_mask) {
@@ -66,14 +71,15 @@ SignalSet claim_one(SignalSet wanted) {
 // for the end of its own child.
 SignalSet claim_due_signals(SignalSet program_mask) {
   SignalSet awaited = ~SignalSet{0};  // pending at every look
-  for (int pauses = 0;; ++pauses) {
+  for (int patience = kPausesForShim;; pause_briefly()) {
     const SignalSet pending = pending_under(program_mask);
     awaited &= pending;
     if (awaited == 0) return 0;
     if (const SignalSet own = pending & field_of(kOwnStatus, "\nSigPnd:\t").value_or(pending)) return own;
-    if (pauses == kMostPauses) return claim_one(awaited);
-    if (const SignalSet wanted = pending & left_to_this_thread()) return claim_one(wanted);
-    pause_briefly();
+    if (patience <= 0) return claim_one(awaited);
+    const std::optional<SignalSet> left = left_to_this_thread();
+    if (const SignalSet wanted = pending & left.value_or(0)) return claim_one(wanted);
+    patience -= left ? kPausesForShim / kPauses : 1;
   }
 }
 
