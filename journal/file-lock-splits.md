@@ -32,3 +32,5 @@ A dynamic program's hand-made or zeroed lock in a mapped file is still silent. T
 A message for every such mapping would come from every rank of every job.
 
 The model tester `b-clients` found that each of a static SQLite's locks then took two visits of the shim, 280 µs. The tracer now reads the lock first, and visits only for one that may be a mutex.
+It also found that every Java program got the message, for the one lock that the JVM tries on a file of its own. A tried lock now counts from its second use
+(`test_a_lock_that_is_tried_once_earns_none`).

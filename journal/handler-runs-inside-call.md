@@ -36,3 +36,7 @@ signals at once would then give another thread EINTR.
 ## A flaky test
 The case `ignored` failed on the bare kernel in 103 runs of 300. Its signals began before `pthread_create`, which blocks them all for a moment.
 They now begin after it, and 300 runs passed.
+
+## The guard still interrupted questions to the tracer
+Found by the model tester `b-clients`. EINTR from a first `shmat`'s inspection was taken for a missing tracer, so inline calls went unseen. Such questions are now asked again.
+`test_a_handler_that_is_set_during_an_inspection_does_not_end_it` shows it.

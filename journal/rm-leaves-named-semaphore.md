@@ -4,14 +4,15 @@ Found by the model tester `t-clients`. `rm /dev/shm/sem.NAME` succeeded, and the
 
 **Cause.** It removed only [the link](named-semaphores.md) that stands in the file's place.
 
-**Fix.** `unlink`, `unlinkat` and `remove` of such a path now unlink the semaphore, also on a node that has no link. They look the file up first,
-so a bad pointer still gives EFAULT.
+**Fix.** `unlink`, `unlinkat` and `remove` of such a path now unlink the semaphore, also on a node that has no link. A null
+path still gives EFAULT, but another bad pointer crashes, as in `fopen`.
 
 **Test.** `test_removing_a_semaphores_file_unlinks_it`.
 
-**Cost.** One system call for each removal. One of a file named `sem.*` takes two more, and round trips if it is in `/dev/shm`.
+**Cost.** Each removal scans its path. One of a file named `sem.*` takes three system calls more, and round trips if it is in `/dev/shm`.
 
 **Left.** A static `rm`, or one outside Keyspan, still removes only the link. A pattern finds only this node's links, and `chmod` and `test -e` find no file behind one.
 
 Our first version looked after the removal. The model tester `b-clients` showed that removing a machine's own semaphore then unlinked the cluster's of that name, and that a musl
 semaphore kept its claim. `test_removing_a_machines_own_file_frees_only_that` shows both.
+The second made a `stat` of every path, which a sandbox may forbid and NFS pays for. Now only the path's text decides (`test_another_files_removal_makes_no_other_call`). So a musl semaphore must be named by its whole path.

@@ -326,6 +326,17 @@ def test_removing_a_machines_own_file_frees_only_that(cluster, name, musl):
     assert answers(cluster, 0, f"open:{name}:c:0600:1", program=musl) == ["0"]
 
 
+def test_another_files_removal_makes_no_other_call(cluster, tmp_path):
+    (tmp_path / "file").touch()
+    rules = "0x20, 0, 0, 0, 0x15, 1, 0, 262, 0x15, 0, 1, 14, 6, 0, 0, 0x80000000, 6, 0, 0, 0x7fff0000"  # no newfstatat or sigprocmask
+    script = f"""import ctypes, struct
+libc, rules = ctypes.CDLL(None), ctypes.create_string_buffer(struct.pack("HBBI" * 5, {rules}))
+unlink, leave, filter = libc.unlink, libc._exit, struct.pack("HP", 5, ctypes.addressof(rules))
+leave(libc.prctl(22, 2, filter, 0, 0) or unlink(b"file"))"""
+    cluster.run(0, ["/usr/bin/python3", "-c", script], cwd=tmp_path)
+    assert not (tmp_path / "file").exists()
+
+
 def test_a_musl_programs_posix_memory_is_each_nodes(cluster, name, musl):
     assert [answers(cluster, node, f"memory:{name}", program=musl) for node in range(2)] == [["0"]] * 2
     assert [answers(cluster, node, f"unlink:{name}", program=musl) for node in range(3)] == [["0"], ["0"], ["ENOENT"]]
@@ -403,10 +414,15 @@ def test_a_lock_is_refused_until_the_segment_is_removed(cluster, key, tmp_path):
 @pytest.mark.parametrize("program", [USER, STATIC], ids=["dynamic", "static"])
 @pytest.mark.parametrize("lock", ["try-flock", "try-lockf", "try-fcntl"])
 def test_a_lock_that_is_only_tried_is_granted_with_a_message(cluster, key, tmp_path, program, lock):
-    actions = [f"file:{tmp_path}/file", lock, f"attach:{key}", lock]
+    actions = [f"file:{tmp_path}/file", lock, lock, f"attach:{key}"]
     assert answers(cluster, 0, *actions, program=program) == ["0"] * 4
     done = cluster.run(1, [program, *actions])
     assert done.stdout.split() == ["0"] * 4 and done.stderr.count("That lock cannot guard the segment") == 1
+
+
+def test_a_lock_that_is_tried_once_earns_none(cluster, key, tmp_path):
+    answers(cluster, 0, f"attach:{key}")
+    assert answers(cluster, 1, f"attach:{key}", f"file:{tmp_path}/file", "try-flock") == ["0"] * 3
 
 
 @pytest.mark.parametrize("program, lock", [

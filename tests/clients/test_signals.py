@@ -1,5 +1,6 @@
 """A signal that arrives while the shim or the tracer deals with a call acts as on Linux."""
 
+import contextlib
 import fcntl
 import os
 import signal
@@ -9,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from localcluster import BIN, BareKernel, LocalCluster, eventually
+from support import program_of, state
 
 PROGRAMS = [BIN.parent / "tests/clients" / name for name in ["pestered", "pestered-static"]]
 every_program = pytest.mark.parametrize("program", PROGRAMS, ids=lambda path: path.name)
@@ -106,3 +108,40 @@ def test_an_alarm_ends_the_wait_for_a_file_lock_while_the_agent_is_silent(patien
         finally:
             patient_node.drill("resume", 0)
         assert runner.communicate(timeout=10)[0].split() == ["0", "0", "EINTR"]
+
+
+def tracer_of(program):
+    """It holds a pidfd of its run's first program."""
+    for name in Path("/proc").glob("[0-9]*/comm"):
+        with contextlib.suppress(OSError):
+            if name.read_text() == "keyspan-tracer\n" and any(f"\nPid:\t{program}\n" in file.read_text() for file in name.parent.glob("fdinfo/*")):
+                return int(name.parent.name)
+    raise LookupError(program)
+
+
+def test_a_handler_that_is_set_during_an_inspection_does_not_end_it(cluster):
+    script = """import ctypes, signal, sys, threading
+libc = ctypes.CDLL(None)
+def interrupt():
+    sys.stdin.readline()
+    libc.sigaction(signal.SIGWINCH, (ctypes.c_void_p * 19)(ctypes.cast(libc.getpid, ctypes.c_void_p)), None)
+    signal.pthread_kill(threading.main_thread().ident, signal.SIGWINCH)
+    print("sent", flush=True)
+segment = libc.shmget(0, 1, 0o600)
+input("ready\\n")
+threading.Thread(target=interrupt).start()
+libc.shmat(segment, None, 0)"""
+    with cluster.start(0, ["/usr/bin/python3", "-c", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as runner:
+        runner.stdout.readline()
+        pid = program_of(runner)
+        tracer = tracer_of(pid)
+        os.kill(tracer, signal.SIGSTOP)
+        try:
+            eventually(lambda: state(tracer) == "T")
+            print(file=runner.stdin, flush=True)
+            eventually(lambda: Path(f"/proc/{pid}/syscall").read_text().split()[0] == "183", what="the inspection")
+            print(file=runner.stdin, flush=True)
+            runner.stdout.readline()
+        finally:
+            os.kill(tracer, signal.SIGCONT)
+        assert runner.communicate(timeout=60)[1] == ""

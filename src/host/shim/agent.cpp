@@ -22,14 +22,6 @@ constexpr size_t kMostDescriptors = 4;
 
 iovec part(const char* text) { return {const_cast<char*>(text), std::strlen(text)}; }
 
-// Being stopped or frozen can interrupt a system call even while signals are blocked.
-template <class... Arguments>
-long persist(long number, Arguments... arguments) {
-  long result = -EINTR;
-  while (result == -EINTR) result = raw(number, arguments...);
-  return result;
-}
-
 sockaddr_un address_of(const char* name) {
   sockaddr_un address{.sun_family = AF_UNIX};
   stpcpy(stpcpy(stpcpy(address.sun_path, warden::kNodeDirectory), "/"), name);

@@ -32,8 +32,8 @@ void inspect(uintptr_t start, uint64_t length, void (*hook)() = nullptr) {
   if (followed) return;
   const SignalsBlocked blocked;
   long verdict =
-      raw(kInspectCall, start, length, &gnu_get_libc_version, _r_debug.r_brk, hook, Sought::SegmentCalls);
-  if (verdict > kFollowed) verdict = raw(kFollowCall, verdict);
+      persist(kInspectCall, start, length, &gnu_get_libc_version, _r_debug.r_brk, hook, Sought::SegmentCalls);
+  if (verdict > kFollowed) verdict = persist(kFollowCall, verdict);
   if (verdict == -ENOTSUP) die("so this program cannot use shared memory under a debugger");
   if (failed(verdict)) warn("keyspan-tracer does not answer; inline system calls on segments will be missed");
   if (verdict != kHarmless) followed = true;
@@ -56,7 +56,7 @@ void on_libraries_changed() {
 bool may_have_unseen_stats(Sought sought) {
   // The resident shim has no loader to ask, and runs only where the tracer has seen every stat.
   if (_r_debug.r_brk == 0 || sought_stats.exchange(true)) return false;
-  return raw(kInspectCall, 0, kAllMemory, &gnu_get_libc_version, _r_debug.r_brk, 0, sought) > kFollowed;
+  return persist(kInspectCall, 0, kAllMemory, &gnu_get_libc_version, _r_debug.r_brk, 0, sought) > kFollowed;
 }
 
 void note_new_library() { sought_stats = false; }

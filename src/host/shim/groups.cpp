@@ -15,7 +15,7 @@ KS_NEXT(ioctl, int(int, unsigned long, void*))
 
 long outside_id(Circle circle, pid_t pid) {
   const SignalsBlocked blocked;  // a handler would interrupt the wait in the filter
-  return raw(kOutsideIdCall, circle, pid);
+  return persist(kOutsideIdCall, circle, pid);
 }
 
 long id_of(Circle circle, pid_t pid) {

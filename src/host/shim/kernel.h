@@ -34,7 +34,16 @@ long raw(long number, Arguments... arguments) {
   return raw_words(number, (long)arguments...);
 }
 
-// The same for a call that the seccomp filter would otherwise send to the tracer.
+// The same, until it is not interrupted. A stop, a freeze or a handler's guard can do that even inside a
+// call.
+template <class... Arguments>
+long persist(long number, Arguments... arguments) {
+  long result = -EINTR;
+  while (result == -EINTR) result = raw(number, arguments...);
+  return result;
+}
+
+// As raw, for a call that the seccomp filter would otherwise send to the tracer.
 template <class... Arguments>
 long marked(long number, Arguments... arguments) {
   const long words[5] = {(long)arguments...};

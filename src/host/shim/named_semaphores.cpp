@@ -214,16 +214,16 @@ bool is_semaphore_folder(int folder, std::string_view path) {
 
 // Removing a semaphore's file unlinks the semaphore. Empty if the file is libc's to remove.
 [[gnu::noinline]] std::optional<int> review_removal(int folder, const char* path) {
-  struct stat file{};
-  const long found = marked(SYS_newfstatat, folder, path, &file, AT_SYMLINK_NOFOLLOW);
-  if (found != 0 && found != -ENOENT) return std::nullopt;  // the path may be unreadable
+  if (path == nullptr) return std::nullopt;
   const char* slash = std::strrchr(path, '/');
   const char* name = slash != nullptr ? slash + 1 : path;
-  const bool may_be_one =
-      std::string_view(name).starts_with(kSemaphorePrefix + sizeof(kSemaphoreFolder) - 1) ||
-      (S_ISREG(file.st_mode) && (file.st_mode & S_ISVTX) != 0);  // musl's, under a claim
-  if (!may_be_one || std::strlen(name) > NAME_MAX || !is_semaphore_folder(folder, {path, name}))
+  const bool is_glibcs = std::string_view(name).starts_with(kSemaphorePrefix + sizeof(kSemaphoreFolder) - 1);
+  if ((!is_glibcs && std::string_view(path, name) != kSemaphoreFolder) || std::strlen(name) > NAME_MAX ||
+      !is_semaphore_folder(folder, {path, name}))
     return std::nullopt;
+  struct stat file{};
+  const long found = marked(SYS_newfstatat, folder, path, &file, AT_SYMLINK_NOFOLLOW);
+  if (!is_glibcs && found != 0) return std::nullopt;
   char whole[sizeof(kSemaphoreFolder) + NAME_MAX];
   stpcpy(stpcpy(whole, kSemaphoreFolder), name);
   const std::optional<long> result = semaphore_file_call({SYS_unlink, {reinterpret_cast<long>(whole)}});
