@@ -91,10 +91,12 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [freeze-drops-counted-sleeper](freeze-drops-counted-sleeper.md) | After an agent's stall, a counted sleeper missed its zero |
 | [frozen-receiver](frozen-receiver.md) | A suspended job's sleepers took messages and locks |
 | [ftok-errno-514](ftok-errno-514.md) | ftok failed with errno 514 |
+| [full-queue-eased](full-queue-eased.md) | A fault scenario was eased when a fix slowed a full queue |
 | [futex-view-takes-address](futex-view-takes-address.md) | The shim's brief mappings took addresses that the program had freed |
 | [futex-wait-loses-page](futex-wait-loses-page.md) | A node that only waited on a futex took the page with it |
 | [futex-wait-misses-signal](futex-wait-misses-signal.md) | A futex wait slept on after a handler that should have ended it |
 | [futex-wait-sees-zeros](futex-wait-sees-zeros.md) | A futex wait for 0 slept on a word that was not 0 |
+| [futex-wait-takes-others-eintr](futex-wait-takes-others-eintr.md) | A futex wait gave EINTR for a signal that another thread handled |
 | [futex-wakes-expel](futex-wakes-expel.md) | A burst of futex wakes got another node expelled |
 | [get-never-refused](get-never-refused.md) | A creation over the limit was neither granted nor refused |
 | [group-signal-lost-at-start](group-signal-lost-at-start.md) | A signal for the process group was lost while keyspan run started |
@@ -153,6 +155,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [rack-stop-forgets-turn](rack-stop-forgets-turn.md) | Stopping the leader's rack still gave SIGBUS to a job on the other |
 | [rack-stop-sigbus](rack-stop-sigbus.md) | Stopping one rack gave SIGBUS to a job on the other |
 | [read-costs-memory](read-costs-memory.md) | Reading unwritten pages used up the owner's memory for good |
+| [reboot-all-when-full](reboot-all-when-full.md) | On a full cluster, one agent outlives a stop of all, and a reboot becomes a loss |
 | [reboot-all-window](reboot-all-window.md) | A machine that returned as the last ones stopped turned a reboot into a loss of every shard |
 | [refused-undo-charged](refused-undo-charged.md) | Refused SEM_UNDO calls used up the memory of the set's owner |
 | [relay-seen-beside-mounts](relay-seen-beside-mounts.md) | A static program still took a signal's relay for its sender |
@@ -216,6 +219,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [traced-timeout-never-ends](traced-timeout-never-ends.md) | A traced program's time-outs started again at each ignored signal |
 | [trylock-starves](trylock-starves.md) | A try-lock never returned while others' time-outs went off |
 | [tsan-dies-at-login](tsan-dies-at-login.md) | A batch task with ThreadSanitizer died before main |
+| [tsan-program-dies-of-wake](tsan-program-dies-of-wake.md) | A ThreadSanitizer program that handled a signal was killed by the wake signal |
 | [two-drains-hang](two-drains-hang.md) | Two drains at once left too few nodes, and both hung |
 | [two-ends-order](two-ends-order.md) | Two ends on two nodes can be applied in the wrong order (open) |
 | [two-mremaps](two-mremaps.md) | Two threads that moved attachments made the agent forget one |
@@ -228,6 +232,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [usage-status](usage-status.md) | `doctor` and `keyspand` ended with 109 on bad usage |
 | [user-gets-userfaultfd](user-gets-userfaultfd.md) | Any user can get a privileged userfaultfd |
 | [user-keeps-a-page](user-keeps-a-page.md) | Any user could get a node expelled, or keep a page |
+| [user-misleads-agent](user-misleads-agent.md) | A user could put another's pid in shm_lpid |
 | [user-sees-past-hidepid](user-sees-past-hidepid.md) | A node's /proc ignored hidepid |
 | [user-stalls-agent](user-stalls-agent.md) | A user could stop an agent by passing it a file |
 | [user-takes-all](user-takes-all.md) | One user could use up an agent's descriptors |

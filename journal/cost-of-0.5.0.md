@@ -27,3 +27,24 @@ The programs' runs last 0.05 to 0.35 s on the kernel, so first steps weigh more 
 | `msgsnd` | 50, 55, 58 | 55, 56, 47 |
 | `msgrcv` | 46, 50, 53 | 72, 74, 66 |
 | a message to a blocked receiver | 463, 532, 440 | 573, 541, 500 |
+
+## The later fixes
+
+cf09cf4 and 0d6586c took turns in the same way, with the default settings. The differences are within the noise.
+
+| Times the kernel | cf09cf4 | 0d6586c |
+|---|---|---|
+| stencil2d-zero | 138, 110, 124 | 100, 103, 114 |
+| farm | 2.5, 2.5, 2.3 | 1.9, 2.0, 2.7 |
+| pipeline | 44, 41, 42 | 43, 39, 46 |
+| transpose | 21, 16, 16 | 17, 15, 18 |
+| inversion | 1.8, 1.9, 1.8 | 1.6, 1.9, 2.0 |
+| table | 2.8, 3.0, 2.7 | 2.8, 2.6, 3.3 |
+| ring | 1.9, 1.8, 2.1 | 1.9, 2.0, 2.9 |
+
+| p50, µs | cf09cf4 | 0d6586c |
+|---|---|---|
+| `semop` | 54, 52, 64 | 56, 53, 72 |
+| `msgsnd` | 55, 64, 51 | 65, 56, 79 |
+| `msgrcv` | 73, 83, 69 | 79, 76, 96 |
+| a message to a blocked receiver | 561, 537, 541 | 516, 449, 578 |

@@ -39,7 +39,7 @@ A row with several parts has the verdict of its worst. A name in `code` is one o
 
 | | What happened | Verdict | |
 |---|---|---|---|
-| KB1 | A dead process's call took effect after its death was seen | Fixed | [`msgrcv`](own-exit-late-call.md), [`semop` and `msgsnd`](late-semop.md), [controls and creations](late-control.md), and [writes to a hot page](late-hot-write.md). Two narrow cases are [left](#left-by-the-fixes). |
+| KB1 | A dead process's call took effect after its death was seen | Tried and failed | Fixed for [`msgrcv`](own-exit-late-call.md), [`semop` and `msgsnd`](late-semop.md), [controls and creations](late-control.md), and [writes to a hot page](late-hot-write.md). The rest is `late-shmat`. |
 | KB2 | Two ends were applied in the wrong order | No fix is possible | Fixed for [a crash and a later exit](crash-undo-order.md), and [an overtaken call](six-hearings.md). The rest is `two-ends-order`: [both orders can give the same packets](two-ends-order.md). |
 | KB3 | A lock in or on a local file is one for each machine | Tried and failed | Most such locks now [fail loudly](file-lock-splits.md). The rest is `file-lock-splits`. |
 | KB4 | A process from `cron` or plain ssh has its machine's own objects | Outside | Keyspan serves what `keyspan run` or its login hook starts. |
@@ -101,12 +101,18 @@ No speed work was done for 0.5.0. Times have benchmarks and no tests, so the row
 | [A stop that no thread saw ends no sleep](eintr-without-handler.md) | `brief-stop-gives-no-eintr` |
 | [A claimed semaphore's file knows no key space](claimed-semaphore-seen-wrongly.md) | `semaphore-file-spans-spaces` |
 | [A batch that has begun cannot go on](freeze-cuts-batches.md) | `freeze-cuts-batches` |
+| [A `shmat` is not summoned](late-control.md) | `late-shmat` |
+| [A raw system call's handler has no guard](handler-runs-inside-call.md) | `handler-runs-inside-call` |
+| [A sandboxed transfer misses a reset](resumed-transfer-eats-error.md) | `resumed-transfer-eats-error` |
+| [A library reads `/proc` as wide characters](wide-read-of-proc-crashes.md) | `wide-read-of-proc-crashes` |
+| [A rack's lone machine fills up](rack-return-sigbus.md) | `rack-return-sigbus` |
 
-These have no test.
+These have no test. The model tester `t-final` found the first three, on 0d6586c.
 
-- A dead process's `shmat` can take effect late, and so can a change that [three listings have crossed](late-control.md).
-- A handler can [run inside a call](handler-runs-inside-call.md) if a raw system call set it, or if the program has more than 64.
-- After a freeze, a program with a seccomp filter of its own can [miss a socket's reset](resumed-transfer-eats-error.md).
-- A library that reads `/proc` [as wide characters](wide-read-of-proc-crashes.md) can crash.
-- A job that fills nine tenths of the capacity can [get SIGBUS when a rack returns](rack-return-sigbus.md).
+- With no fault, a blocking `msgsnd` that always has room sleeps behind other nodes' large `IPC_NOWAIT` sends, and a signal then gives it EINTR (108 of 3,539). By reading, `would_lose_room`, from 998de91, counts sends in line that will never be stored.
+- `unlink` of an unreadable pointer crashes, where Linux gives EFAULT. It came with 0d6586c.
+- Two tried file locks that are used in turn never earn the message about local locks.
+- A threaded program with Clang's ThreadSanitizer [can hang in a call](tsan-program-dies-of-wake.md) when it takes signals.
+- Seeking the end of another node's `cmdline` gives EINVAL, and a static `rm` removes only a named semaphore's link.
+- A thread that was only just frozen by the first cgroup freezer can take a message, and a call of a thread that a debugger holds can still run.
 - The crash of a node with [millions of undo lists](exits-with-many-sets-expel.md) stalls the others for seconds.
