@@ -15,8 +15,8 @@ constexpr Duration kForgetAfter = 1s;
 constexpr int kCrowdedAbove = 8000;
 constexpr int kCalmBelow = 5000;
 constexpr int kBusyAbove = 9000;
-constexpr int kHeavyAbove = 600;
-constexpr int kLightBelow = 300;  // each change of path reorders a few parcels, so it must be rare
+constexpr int kHeavyAbove = 900;
+constexpr int kLightBelow = 450;  // each change of path reorders a few parcels, so it must be rare
 
 }  // namespace
 
