@@ -11,6 +11,10 @@ their machine had started a moment later. Expelled members that are silent are t
 
 **Tests.** The simulator's `newcomers-see-a-reboot` and `newcomer-that-saw-an-object-sees-its-loss`, and
 `Council.ANewcomerThatOutlivesTheClusterSeesALossOnlyIfItHadAnAnswer`. On five real agents, a call that waited got EIO before and ENOENT after.
+With the fix taken out again, the first scenario and the unit test each fail for 10 seeds of 10.
+
+The second scenario first looked only at the call in flight, which gets EIO from the end of its session whatever the council records. It passed though no answer made a node a witness, and so did
+the map's audit, which cannot see answers. It now repeats the call, and with that bug planted it fails for 10 seeds of 10.
 
 **Cost.** One byte in a renewal. While no witness answers and an old holder is still in the map, calls wait for it or for `forget`, where some gave EIO.
 

@@ -120,7 +120,10 @@ int64_t outlive_the_holders(Simulation& sim, bool has_seen_the_set) {
   if (has_seen_the_set) s.expect(s.call(caller, get(sysv::Kind::Set, 7, 1, 0)).value >= 0);
   for (int machine : s.cluster.except(newcomers))
     sim.after(sim.random().between(0s, 5s), s.faults.crash(machine));
-  return s.call(caller, get(sysv::Kind::Set, 7, 1, 0)).value;
+  const int64_t in_flight = s.call(caller, get(sysv::Kind::Set, 7, 1, 0)).value;
+  // The end of a session fails its calls by itself. Only a later call shows what the council has recorded.
+  s.expect(s.call(caller, get(sysv::Kind::Set, 7, 1, 0)).value == in_flight);
+  return in_flight;
 }
 
 void newcomers_see_a_reboot(Simulation& sim) {
