@@ -19,5 +19,6 @@ A claim behind any competing offer used to wait for all earlier offers, of every
 **Cost.** Aggregators start 250 ms later.
 
 **What is left.** The margin is thin. The ten seeds that the tests run pass, but in 3 of 100 a process is still late at the deadline, and any change of protocol deals the seeds anew. Of the 4.9 ms that a message keeps its room, 4.5 are hops.
+[Since fixed](handshakes-stall-a-crowd.md).
 
 **Reasoned and dropped.** A sender cannot be summoned before the offer that makes its room, or pass an earlier one in line: either lets a dead sender use room that was made after its death.

@@ -18,6 +18,10 @@ bool Flight::admits(const OutStream& out, Time now) const {
   return out.unacknowledged() <= kWindow && forgiven_at_ <= now + kTolerance;
 }
 
+bool Flight::is_wavering(Time now) const {
+  return forgiven_at_ > now + kTolerance / 2 && forgiven_at_ <= now + kTolerance;
+}
+
 void Flight::on_sent(Span span, Time now, Duration patience) {
   if (!spans_.empty() && spans_.back().end == span.begin) {
     spans_.back().end = span.end;

@@ -21,6 +21,9 @@ class Flight {
   // Whether datagrams may carry what `out` has not sent, if that is no more than a burst.
   bool admits(const OutStream& out, Time now) const;
 
+  // Whether a few more losses would move the stream to its connection.
+  bool is_wavering(Time now) const;
+
   void on_sent(Span span, Time now, Duration patience);
   void on_progress(Offset acknowledged);
 

@@ -326,8 +326,21 @@ void Links::acknowledge(Peer& peer, Lane lane, Offset received) {
 void Links::on_report(Peer& peer, Lane lane, Span missing) {
   acknowledge(peer, lane, missing.begin);
   if (missing.end == missing.begin) return;
-  if (const std::optional<Span> lost = peer.channels[index(lane)].flight.on_gap(missing, clock_.now()))
-    send_again(peer, lane, *lost);
+  Flight& flight = peer.channels[index(lane)].flight;
+  const std::optional<Span> lost = flight.on_gap(missing, clock_.now());
+  if (!lost) return;
+  send_again(peer, lane, *lost);
+  if (flight.is_wavering(clock_.now())) open_connection(peer, lane);
+}
+
+// With an empty frame, so that the stream will not wait for the handshakes. One late stream holds up all the
+// callers of a crowded object.
+void Links::open_connection(Peer& peer, Lane lane) {
+  const Address* address = peers_.address_of(peer.id);
+  if (address == nullptr || peer.relay != kNoNode) return;
+  peer.address = *address;
+  paths_.note_sharing(peer.id, lane);
+  network_.send(*address, lane, encode(Frame{.from = self_, .to = peer.id}));
 }
 
 // At the next flush(), by when a gap may have closed by itself.

@@ -66,6 +66,7 @@ class Links final : public NetworkListener {
   void note_gap(Peer& peer, Channel& channel);
   void acknowledge(Peer& peer, Lane lane, Offset received);
   void on_report(Peer& peer, Lane lane, Span missing);
+  void open_connection(Peer& peer, Lane lane);
   void owe_receipt(Peer& peer);
   void send_receipt(Peer& peer);
   void on_alarm(Peer& peer, Time now);

@@ -221,6 +221,22 @@ TEST_F(LinksTest, MovesToTheConnectionWhileManyParcelsAreLost) {
   EXPECT_EQ(frames_, 0);
 }
 
+TEST_F(LinksTest, OpensTheConnectionBeforeLossesMoveAStreamToIt) {
+  meet();
+  drops_frame_ = [](uint32_t, uint32_t, const Bytes& frame) {
+    EXPECT_TRUE(decode<Frame>(frame)->piece.bytes.empty());
+    return true;  // as if the handshakes took for ever
+  };
+  for (int losses = 1; losses <= 3; ++losses) {
+    EXPECT_EQ(frames_, 0) << "a rare loss is worth no handshake";
+    drop_next(Topic::Parcels);
+    send(2 * Flight::kPiece);
+    run(40ms);
+    EXPECT_TRUE(all_arrived());
+  }
+  EXPECT_EQ(frames_, 1);
+}
+
 TEST_F(LinksTest, SendsNoMoreThanAWindowOfParcelsToASilentPeer) {
   meet();
   cuts_ = {{2, 1}, {2, 3}};
