@@ -125,6 +125,30 @@ TEST(Crowding, TakesHeavyCallersForNoCrowdWhereverInAWindowTheyBegin) {
   }
 }
 
+// Callers catch up after any stall, and then go on at the rate that they had.
+TEST(Crowding, ABurstDoesNotHideACrowdForGood) {
+  for (const int rate : {400, 500, 620, 750, 850}) {
+    Crowding crowding;
+    crowding.allow(true);
+    std::array<Crowding::Share, 22> callers;
+    Time now(100s);
+    const auto is_crowded_after = [&](Duration time, int parcels_a_second) {
+      for (const Time end = now + time; now < end; now += Duration(1s) / parcels_a_second) {
+        for (uint32_t id = 1; Crowding::Share & caller : callers) {
+          crowding.on_parcel(now);
+          crowding.on_calls(caller);
+          crowding.on_heard(id++, caller, {}, now);
+        }
+      }
+      return crowding.advice(22, callers.back(), now).aggregator != kNoNode;
+    };
+    EXPECT_TRUE(is_crowded_after(1s, rate)) << rate;
+    EXPECT_FALSE(is_crowded_after(1s, 2000));
+    EXPECT_FALSE(is_crowded_after(750ms, rate)) << "paths must not change often";
+    EXPECT_TRUE(is_crowded_after(1250ms, rate)) << rate;
+  }
+}
+
 TEST_F(AggregatorTest, HalvesACrowdedNodesPacketsUntilItCools) {
   run(1500ms, 16'000);
   run(1s, 16'000);

@@ -16,7 +16,9 @@ constexpr int kCrowdedAbove = 8000;
 constexpr int kCalmBelow = 5000;
 constexpr int kBusyAbove = 9000;
 constexpr int kHeavyAbove = 900;
-constexpr int kLightBelow = 450;  // each change of path reorders a few parcels, so it must be rare
+
+// Each change of path reorders a few parcels, so it must be rare.
+constexpr Duration kHeavyFor = 1s;
 
 }  // namespace
 
@@ -38,12 +40,12 @@ void Crowding::on_parcel(Time now) {
 }
 
 void Crowding::on_calls(Share& peer) {
-  if (peer.window != window_) peer = {window_, 0, peer.heavy && peer.parcels * (1s / kWindow) >= kLightBelow};
+  if (peer.window != window_) peer = {window_, 0, window_ < peer.heavy_until, peer.heavy_until};
   ++peer.parcels;
-  if (peer.heavy) return;
-  ++from_crowd_;
-  peer.heavy = peer.parcels * (1s / kWindow) > kHeavyAbove;
-  if (peer.heavy) from_crowd_ -= peer.parcels;
+  if (!peer.heavy) ++from_crowd_;
+  if (peer.parcels * (1s / kWindow) <= kHeavyAbove) return;
+  peer.heavy_until = window_ + kHeavyFor;
+  if (!std::exchange(peer.heavy, true)) from_crowd_ -= peer.parcels;
 }
 
 void Crowding::on_heard(NodeId id, const Share& peer, const Advice& advice, Time now) {

@@ -25,6 +25,7 @@ class Crowding {
     Time window;
     int parcels = 0;
     bool heavy = false;  // it gathers its own, and an aggregator would save little
+    Time heavy_until;
   };
 
   // An aggregator costs a hop and a wait, which is too much on a fast network.
