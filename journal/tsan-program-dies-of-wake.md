@@ -6,4 +6,4 @@ Found by the model tester `b-clients`. With a timer of 1 ms, a program that loop
 
 **Fix.** The shim takes that function from libc itself, at no cost. `test_a_thread_sanitizer_runs_no_handler_inside_a_call` shows it.
 
-**Left, by reading.** The shim's string functions can still be a sanitizer's. The tester also saw a threaded Clang build hang, and that was not traced.
+The shim's string functions had [the same fault](clang-tsan-call-hangs.md).

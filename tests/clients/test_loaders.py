@@ -55,3 +55,24 @@ int main(void) {
 }"""
     run_checked(["gcc", "-fsanitize=thread", "-x", "c", "-", "-o", tmp_path / "sanitized"], input=source)
     cluster.run(0, ["env", "TSAN_OPTIONS=report_bugs=0", "setarch", "-R", tmp_path / "sanitized"], timeout=20)
+
+
+def test_a_call_runs_none_of_the_programs_string_functions(cluster, tmp_path):
+    """A sanitizer has such functions, and runs handlers in them."""
+    source = """#include <sys/msg.h>
+#include <sys/shm.h>
+typedef unsigned long size;
+int used;
+void* memmove(char* to, char* from, size n) { for (used = 1; n--;) to[n] = from[n]; return to; }
+void* memset(char* to, int byte, size n) { for (used = 1; n--;) to[n] = byte; return to; }
+size strlen(char* text) { used = 1; return *text ? 1 + strlen(text + 1) : 0; }
+char* stpcpy(char* to, char* from) { used = 1; return (*to = *from) ? stpcpy(to + 1, from + 1) : to; }
+int main(void) {
+  static long message[100] = {1};
+  used = 0;
+  const int queue = msgget(IPC_PRIVATE, 0600);
+  if (msgsnd(queue, message, 700, 0) != 0 || msgrcv(queue, message, 700, 0, 0) != 700) return 2;
+  return shmdt(shmat(shmget(IPC_PRIVATE, 1, 0600), 0, 0)) != 0 ? 2 : used;
+}"""
+    run_checked(["gcc", "-w", "-fno-builtin", "-rdynamic", "-x", "c", "-", "-o", tmp_path / "user"], input=source)
+    cluster.run(0, [tmp_path / "user"])

@@ -15,7 +15,6 @@ set_target_properties(keyspan_shim PROPERTIES OUTPUT_NAME keyspan LINKER_LANGUAG
 # The resident shim: the same code without libc, as a flat image that the tracer copies into a program.
 add_library(resident_libc OBJECT resident/libc.cpp resident/shortcut.cpp)
 target_include_directories(resident_libc PRIVATE ${KEYSPAN_HEADERS})
-# With builtins, these functions would be compiled into calls to themselves.
 target_compile_options(resident_libc PRIVATE ${shim_options} -fno-builtin -fno-stack-protector -fvisibility=hidden)
 add_executable(resident_shim ${sources} $<TARGET_OBJECTS:resident_libc>)
 target_include_directories(resident_shim PRIVATE ${KEYSPAN_HEADERS})
@@ -26,4 +25,6 @@ target_link_options(resident_shim PRIVATE -fno-sanitize=all -fuse-ld=bfd -nostdl
   LINKER:--gc-sections LINKER:--build-id=none)
 set_target_properties(resident_shim PROPERTIES LINKER_LANGUAGE C CXX_VISIBILITY_PRESET hidden
   LINK_DEPENDS ${layout} RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR} EXPORT_COMPILE_COMMANDS OFF)
+# With builtins, these functions would be compiled into calls to themselves.
+set_source_files_properties(strings.cpp PROPERTIES COMPILE_OPTIONS -fno-builtin)
 set_source_files_properties(semaphore_segment.cpp PROPERTIES COMPILE_OPTIONS -mcx16)

@@ -39,15 +39,6 @@ KS_NEXT(pthread_mutexattr_getrobust, int(const pthread_mutexattr_t*, int*))
 
 }  // namespace
 
-asm(R"(
-  .pushsection .text
-  .globl memcpy
-  .hidden memcpy
-  .type memcpy, @function
-  memcpy: jmp memmove@PLT
-  .popsection
-)");
-
 KS_HIDDEN(int, memfd_create, const char* name, unsigned flags) {
   return to_libc(raw(SYS_memfd_create, name, flags));
 }

@@ -4,7 +4,7 @@
 #include <gnu/libc-version.h>
 #include <link.h>
 
-#include <cstddef>
+#include <cstring>
 #include <ctime>
 
 #include "shim/descriptors.h"
@@ -16,45 +16,6 @@ extern "C" {
 // There is no loader, and no shared libc.
 r_debug no_loader asm("_r_debug");
 const char* gnu_get_libc_version() { return ""; }
-
-void* memcpy(void* to, const void* from, size_t size) {
-  void* next = to;
-  asm volatile("rep movsb" : "+D"(next), "+S"(from), "+c"(size) : : "memory");
-  return to;
-}
-
-void* memset(void* to, int byte, size_t size) {
-  void* next = to;
-  asm volatile("rep stosb" : "+D"(next), "+c"(size) : "a"(byte) : "memory");
-  return to;
-}
-
-int memcmp(const void* one, const void* other, size_t size) {
-  const auto* left = static_cast<const unsigned char*>(one);
-  const auto* right = static_cast<const unsigned char*>(other);
-  for (size_t i = 0; i < size; ++i) {
-    if (left[i] != right[i]) return left[i] - right[i];
-  }
-  return 0;
-}
-
-int bcmp(const void* one, const void* other, size_t size) { return memcmp(one, other, size); }
-
-size_t strlen(const char* text) {
-  size_t length = 0;
-  while (text[length] != '\0') ++length;
-  return length;
-}
-
-char* stpcpy(char* to, const char* from) {
-  while ((*to = *from++) != '\0') ++to;
-  return to;
-}
-
-char* strcpy(char* to, const char* from) {
-  stpcpy(to, from);
-  return to;
-}
 
 // From the environment that the program started with. Only the start of the value is given.
 char* getenv(const char* name) {
