@@ -84,6 +84,12 @@ def test_scripts_see_what_the_home_node_does(cluster, holder, dead, script, user
         assert pid == dead or home.returncode == 0
 
 
+@pytest.mark.parametrize("entry", ["cmdline", "comm", "stat", "statm", "status", ""])
+def test_a_seek_from_the_end_is_as_on_the_home_node(cluster, holder, entry):
+    script = f"open F, '/proc/{holder}/{entry}' or die; print sysseek(F, $_, 2) // $!, ' ' for -1, 0, 2"
+    assert cluster.run(0, ["perl", "-e", script]).stdout == cluster.run(1, ["perl", "-e", script]).stdout
+
+
 def test_a_watchdog_sees_its_process_end(cluster):
     command = cluster.command(1, [*NOBODY, "sh", "-c", "echo $$; read line"])
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, cwd="/") as process:

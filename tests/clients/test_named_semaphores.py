@@ -317,6 +317,21 @@ def test_removing_a_semaphores_file_unlinks_it(cluster, name, node, removal):
     assert answers(cluster, 0, f"open:{name}:c:0600:1", "value") == ["0", "1"]
 
 
+@pytest.mark.parametrize("program", ["remover", "remover-static"])
+@pytest.mark.parametrize("call, folder, prefix", [("unlink", "/", "/dev/shm/"), ("unlinkat", "/dev/shm", "")])
+def test_so_does_a_removal_that_passes_no_wrapper(cluster, name, program, call, folder, prefix):
+    for node in (0, 1):
+        assert answers(cluster, 0, f"open:{name}:cx:0600:0") == ["0"]
+        cluster.run(node, [USER.with_name(program), call, folder, f"{prefix}sem.{name[1:]}"])
+        assert answers(cluster, 2, f"open:{name}:-") == ["ENOENT"]
+
+
+def test_a_static_removal_frees_a_musl_semaphores_name(cluster, name, musl):
+    assert answers(cluster, 0, f"open:{name}:c:0600:1", program=musl) == ["0"]
+    cluster.run(0, [USER.with_name("remover-static"), "unlinkat", "/", f"/dev/shm{name}"])
+    assert answers(cluster, 1, f"open:{name}:c:0600:1", program=musl) == ["0"]
+
+
 def test_removing_a_machines_own_file_frees_only_that(cluster, name, musl):
     assert answers(cluster, 0, f"open:{name}:c:0600:3") == ["0"]
     assert answers(cluster, 1, "KEYSPAN_LOCKS=local", USER, f"open:{name}:c:0600:1", program="env") == ["0"]
@@ -418,6 +433,19 @@ def test_a_lock_that_is_only_tried_is_granted_with_a_message(cluster, key, tmp_p
     assert answers(cluster, 0, *actions, program=program) == ["0"] * 4
     done = cluster.run(1, [program, *actions])
     assert done.stdout.split() == ["0"] * 4 and done.stderr.count("That lock cannot guard the segment") == 1
+
+
+@pytest.mark.parametrize("files", [2, 300])
+def test_locks_that_are_tried_in_turn_earn_it_too(cluster, key, tmp_path, files):
+    answers(cluster, 0, f"attach:{key}")
+    turn = [action for file in range(files) for action in (f"file:{tmp_path}/{file}", "try-lockf")]
+    assert "That lock cannot guard the segment" in cluster.run(1, [USER, f"attach:{key}", *turn, *turn]).stderr
+
+
+def test_empty_files_that_are_locked_in_turn_are_refused_too(cluster, key, tmp_path):
+    answers(cluster, 0, f"attach:{key}")
+    turn = [f"file:{tmp_path}/a", "flock", f"file:{tmp_path}/b", "flock"]
+    assert cluster.run(1, [USER, f"attach:{key}", *turn, *turn]).stdout.split()[2::2] == ["0", "0", "ENOLCK", "ENOLCK"]
 
 
 def test_a_lock_that_is_tried_once_earns_none(cluster, key, tmp_path):

@@ -65,10 +65,10 @@ constexpr bool looks_at_path(long number) {
          number == SYS_faccessat2 || number == SYS_readlink || number == SYS_readlinkat;
 }
 
-// For one of those or of the stat family: whether a folder's descriptor comes before the path.
+// For one of those, a stat or a removal: whether a folder's descriptor comes before the path.
 constexpr bool takes_folder(long number) {
   return number != SYS_open && number != SYS_access && number != SYS_readlink && number != SYS_stat &&
-         number != SYS_lstat;
+         number != SYS_lstat && number != SYS_unlink;
 }
 
 // For such a call that has given `result`. Returns its true result, or -errno.

@@ -11,6 +11,7 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "shim/bad_pointers.h"
 #include "shim/descriptors.h"
 #include "shim/exchange.h"
 #include "shim/next.h"
@@ -36,6 +37,7 @@ constexpr size_t kPreloadSize = sizeof(kPreload) - 1;
 // Calls `use` with an environment that preloads the shim. On the stack, because this may follow vfork.
 template <class Use>
 auto with_shim(Words environment, Use use) {
+  if (is_bad_list(environment)) return use(environment);
   size_t count = 0;
   const char* others = nullptr;  // the loader heeds the last
   for (; environment != nullptr && environment[count] != nullptr; ++count) {
@@ -64,7 +66,8 @@ auto with_shim(Words environment, Use use) {
 template <class Use>
 auto with_shim_exported(const char* command, Use use) {
   const char* preloaded = getenv("LD_PRELOAD");
-  if (command == nullptr || (preloaded != nullptr && std::strstr(preloaded, warden::kShimPath) != nullptr))
+  if ((preloaded != nullptr && std::strstr(preloaded, warden::kShimPath) != nullptr) ||
+      is_bad_string(command))
     return use(command);
   constexpr char kExport[] = "export LD_PRELOAD=\"${LD_PRELOAD:+$LD_PRELOAD:}\"";
   char* line =

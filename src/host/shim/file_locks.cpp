@@ -6,6 +6,7 @@
 
 #include "shim/devices.h"
 #include "shim/kernel.h"
+#include "shim/latest.h"
 #include "shim/local_locks.h"
 #include "shim/next.h"
 #include "shim/own_memory.h"
@@ -17,16 +18,23 @@ KS_NEXT(flock, int(int, int))
 KS_NEXT(lockf, int(int, int, off_t))
 KS_NEXT(fcntl, int(int, int, ...))
 
-constinit std::atomic<uint64_t> last_empty_file = 0;
-constinit std::atomic<uint64_t> last_tried_file = 0;
+constinit Latest<std::atomic<uint64_t>, 64> empty_files{};
+constinit Latest<std::atomic<uint64_t>, 256> tried_files{};
 
 uint64_t identity_of(const struct statx& file) { return file.stx_ino << 32 ^ file.stx_btime.tv_nsec; }
 
 // A new file is empty at its first lock. One that still is at the next guards something other than itself.
 bool stays_empty(const struct statx& file) {
-  const uint64_t identity = identity_of(file);
-  const bool empty = file.stx_size == 0 && (file.stx_mask & STATX_BTIME) != 0;
-  return last_empty_file.exchange(empty ? identity : 0) == identity;
+  if (file.stx_size == 0 && (file.stx_mask & STATX_BTIME) != 0) return !empty_files.add(identity_of(file));
+  for (std::atomic<uint64_t>& known : empty_files.values()) {
+    if (known == identity_of(file)) known = 0;
+  }
+  return false;
+}
+
+// A mutex is taken again. Java, for one, tries a file of its own once.
+bool may_be_tried_again(const struct statx& file) {
+  return tried_files.is_full() || !tried_files.add(identity_of(file));
 }
 
 // A lock on several bytes is for the data that will be there. A `length` of 0 stands for the whole file.
@@ -40,8 +48,7 @@ bool allows_lock_on(int descriptor, off_t length, bool waits) {
       marked(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, kWanted, &file) != 0 ||
       !S_ISREG(file.stx_mode))
     return true;
-  // A mutex is taken again. Java, for one, tries a file of its own once.
-  if (!waits && last_tried_file.exchange(identity_of(file)) != identity_of(file)) return true;
+  if (!waits && !may_be_tried_again(file)) return true;
   const sysv::Sighting::Reach reach = place_of({descriptor, "", AT_EMPTY_PATH}, file).reach;
   return (reach != Local && reach != Private) || note_file_lock(waits && is_token && stays_empty(file));
 }

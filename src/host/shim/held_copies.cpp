@@ -85,6 +85,16 @@ void expect_held_copies() { expected.store(true, std::memory_order_relaxed); }
   return expected.load(std::memory_order_relaxed) && leads_to_copy(descriptor, target);
 }
 
+// A folder and `cmdline` end at 0, and the other entries have no end.
+[[gnu::noinline]] std::optional<long> seek_end_of_copy(int descriptor, long offset) {
+  Target target = {};
+  if (!expected.load(std::memory_order_relaxed) || !leads_to_copy(descriptor, target)) return std::nullopt;
+  const char* entry = target + sizeof(warden::kMirrorPath) - 1;
+  take_name(entry);
+  const bool has_end = *entry == '\0' || std::string_view(entry).starts_with("cmdline");
+  return has_end ? raw(SYS_lseek, descriptor, offset, SEEK_SET) : -EINVAL;
+}
+
 void note_own_look() { last_to_look = static_cast<pid_t>(raw(SYS_getpid)); }
 
 [[gnu::noinline]] std::optional<uint64_t> inode_of_copy(int descriptor, const char* path) {

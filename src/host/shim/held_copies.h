@@ -18,6 +18,10 @@ void look_for_held_copies();
 
 bool is_held_copy(int descriptor);
 
+// lseek from the end as in /proc, since a copy's own end moves when a read renews it. Empty for any other
+// file.
+std::optional<long> seek_end_of_copy(int descriptor, long offset);
+
 // Call when this process has itself asked for a copy by name.
 void note_own_look();
 

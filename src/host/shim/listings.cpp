@@ -108,17 +108,18 @@ FILE* open_listing(const char* name) {
 
 KS_TWINS(FILE*, fopen, fopen64, const char* path, const char* mode) {
   const void* caller = __builtin_return_address(0);
-  // libc's gives EFAULT for a null path, as from getenv, though its header says that there is none.
-  const char* volatile given = path;
-  const bool is_listing =
-      given != nullptr && strncmp(path, kFolder, sizeof(kFolder) - 1) == 0 && mode[0] == 'r';
-  if (is_listing) return open_listing(path + sizeof(kFolder) - 1);
+  // libc goes first, since the path may be unreadable.
   const auto open = [&](const char* name) {
-    const bool is_reviewed = given != nullptr && (name != given || programs::is_state_file(name)) &&
+    FILE* file = next_fopen.get()(name, mode);
+    if (file == nullptr && !may_be_mistaken(errno)) return file;
+    const bool is_listing = std::string_view(name).starts_with(kFolder) && mode[0] == 'r';
+    const bool is_reviewed = file != nullptr && (name != path || programs::is_state_file(name)) &&
                              suits_state_stream(mode, caller);
-    return is_reviewed ? open_state_file(name, mode) : next_fopen.get()(name, mode);
+    if (!is_listing && !is_reviewed) return file;
+    if (file != nullptr) fclose(file);
+    return is_listing ? open_listing(name + sizeof(kFolder) - 1) : open_state_file(name, mode);
   };
-  return on_any_node(AT_FDCWD, given, open, fclose);
+  return on_any_node(AT_FDCWD, path, open, fclose);
 }
 
 }  // namespace keyspan::shim

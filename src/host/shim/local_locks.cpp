@@ -16,6 +16,7 @@
 #include "shim/agent.h"
 #include "shim/calls.h"
 #include "shim/kernel.h"
+#include "shim/latest.h"
 #include "shim/next.h"
 #include "shim/seat.h"
 
@@ -30,16 +31,6 @@ KS_NEXT(pthread_spin_init, int(pthread_spinlock_t*, int))
 constexpr char kRemedy[] =
     "Put the lock in a System V segment, or use sem_open in a dynamic program with KEYSPAN_LOCKS=cluster. If "
     "no such lock guards a segment, set KEYSPAN_LOCKS=local.";
-
-// Keeps the last Size values that were added.
-template <class Value, size_t Size>
-struct Latest {
-  Value& next() { return all[added++ % Size]; }
-  std::span<Value> values() { return {all, std::min<size_t>(added, Size)}; }
-
-  Value all[Size];
-  std::atomic<size_t> added;
-};
 
 struct Range {
   std::atomic<uintptr_t> start;
@@ -116,7 +107,7 @@ LockScope declared_lock_scope() {
 }
 
 void note_segment(int id) {
-  if (std::ranges::none_of(segments.values(), [&](int known) { return known == id; })) segments.next() = id;
+  segments.add(id);
   review(id);
 }
 

@@ -18,6 +18,7 @@
 #include <cstring>
 #include <utility>
 
+#include "shim/bad_pointers.h"
 #include "shim/claimed_files.h"
 #include "shim/descriptors.h"
 #include "shim/kernel.h"
@@ -212,27 +213,26 @@ bool is_semaphore_folder(int folder, std::string_view path) {
          given.st_ino == shm.st_ino;
 }
 
-// Removing a semaphore's file unlinks the semaphore. Empty if the file is libc's to remove.
-[[gnu::noinline]] std::optional<int> review_removal(int folder, const char* path) {
-  if (path == nullptr) return std::nullopt;
-  const char* slash = std::strrchr(path, '/');
-  const char* name = slash != nullptr ? slash + 1 : path;
-  const bool is_glibcs = std::string_view(name).starts_with(kSemaphorePrefix + sizeof(kSemaphoreFolder) - 1);
-  if ((!is_glibcs && std::string_view(path, name) != kSemaphoreFolder) || std::strlen(name) > NAME_MAX ||
-      !is_semaphore_folder(folder, {path, name}))
+}  // namespace
+
+[[gnu::noinline]] std::optional<long> review_removal(const programs::SystemCall& call, bool may_be_musls) {
+  const auto& [a, b, c, d, e, f] = call.arguments;
+  const bool has_folder = call.number == SYS_unlinkat;
+  const int folder = has_folder ? static_cast<int>(a) : AT_FDCWD;
+  const auto* path = reinterpret_cast<const char*>(has_folder ? b : a);
+  if ((has_folder && static_cast<int>(c) != 0) || is_bad_string(path) || !may_be_semaphore_file(path))
     return std::nullopt;
+  const std::string_view name = last_name(path);
+  if (name.size() > NAME_MAX || !is_semaphore_folder(folder, {path, name.begin()})) return std::nullopt;
   struct stat file{};
   const long found = marked(SYS_newfstatat, folder, path, &file, AT_SYMLINK_NOFOLLOW);
-  if (!is_glibcs && found != 0) return std::nullopt;
+  if (found != 0 && !name.starts_with(kGlibcsPrefix) && !may_be_musls) return std::nullopt;
   char whole[sizeof(kSemaphoreFolder) + NAME_MAX];
-  stpcpy(stpcpy(whole, kSemaphoreFolder), name);
+  stpcpy(stpcpy(whole, kSemaphoreFolder), name.begin());
   const std::optional<long> result = semaphore_file_call({SYS_unlink, {reinterpret_cast<long>(whole)}});
-  if (!result) return std::nullopt;
-  if (*result == -ENOENT && found == 0) return 0;  // the link had outlived its semaphore
-  return to_libc(*result == -EACCES ? -EPERM : *result);
+  if (result == -ENOENT && found == 0) return 0;  // the link had outlived its semaphore
+  return result == -EACCES ? -EPERM : result;
 }
-
-}  // namespace
 
 std::optional<long> semaphore_file_call(const programs::SystemCall& call) {
   const auto* path = reinterpret_cast<const char*>(semaphore_path(call));
@@ -286,18 +286,19 @@ KS_REPLACE(int, sem_unlink, const char* name) {
 }
 
 KS_REPLACE_FOR_LIBC(int, unlink, "2.2.5", const char* path) {
-  const std::optional<int> result = review_removal(AT_FDCWD, path);
-  return result ? *result : next_unlink.get()(path);
+  const std::optional<long> result = review_removal({SYS_unlink, {reinterpret_cast<long>(path)}});
+  return result ? to_libc(*result) : next_unlink.get()(path);
 }
 
 KS_REPLACE_FOR_LIBC(int, remove, "2.2.5", const char* path) {
-  const std::optional<int> result = review_removal(AT_FDCWD, path);
-  return result ? *result : next_remove.get()(path);
+  const std::optional<long> result = review_removal({SYS_unlink, {reinterpret_cast<long>(path)}});
+  return result ? to_libc(*result) : next_remove.get()(path);
 }
 
 KS_REPLACE(int, unlinkat, int folder, const char* path, int flags) {
-  const std::optional<int> result = flags == 0 ? review_removal(folder, path) : std::nullopt;
-  return result ? *result : next_unlinkat.get()(folder, path, flags);
+  const std::optional<long> result =
+      review_removal({SYS_unlinkat, {folder, reinterpret_cast<long>(path), flags}});
+  return result ? to_libc(*result) : next_unlinkat.get()(folder, path, flags);
 }
 
 }  // namespace keyspan::shim

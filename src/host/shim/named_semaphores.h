@@ -6,12 +6,26 @@
 #include <fcntl.h>
 
 #include <optional>
+#include <string_view>
 
 #include "programs/marshal.h"
 
 namespace keyspan::shim {
 
 inline constexpr char kSemaphoreFolder[] = "/dev/shm/";
+inline constexpr std::string_view kGlibcsPrefix = "sem.";
+
+constexpr std::string_view last_name(std::string_view path) {
+  path.remove_prefix(path.rfind('/') + 1);
+  return path;
+}
+
+// By its text alone. musl's files have no prefix, so one must be named by its whole path.
+constexpr bool may_be_semaphore_file(std::string_view path) {
+  const std::string_view name = last_name(path);
+  path.remove_suffix(name.size());
+  return name.starts_with(kGlibcsPrefix) || path == kSemaphoreFolder;
+}
 
 // The address of the name that the call makes, removes or opens as sem_open would; 0 for any other call.
 constexpr uintptr_t semaphore_path(const programs::SystemCall& call) {
@@ -24,5 +38,9 @@ constexpr uintptr_t semaphore_path(const programs::SystemCall& call) {
 
 // For a call whose semaphore_path is in that folder. Empty if it is to go on to the kernel.
 std::optional<long> semaphore_file_call(const programs::SystemCall& call);
+
+// For unlink or unlinkat: removing a semaphore's file unlinks the semaphore. Empty if the file is the
+// kernel's to remove. `may_be_musls` if the call may be musl's sem_unlink, whose file can be on another node.
+std::optional<long> review_removal(const programs::SystemCall& call, bool may_be_musls = false);
 
 }  // namespace keyspan::shim

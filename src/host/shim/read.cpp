@@ -54,9 +54,9 @@ KS_REPLACE_FOR_LIBC(ssize_t, splice, "2.5", int from, off_t* from_offset, int to
                             : next_splice.get()(from, from_offset, to, to_offset, size, flags);
 }
 
-// Nor have those files an end to seek. A copy's would move when a read renews it.
 KS_TWINS(off_t, lseek, lseek64, int fd, off_t offset, int whence) {
-  return whence == SEEK_END && is_held_copy(fd) ? to_libc(-EINVAL) : next_lseek.get()(fd, offset, whence);
+  const std::optional<long> result = whence == SEEK_END ? seek_end_of_copy(fd, offset) : std::nullopt;
+  return result ? to_libc(*result) : next_lseek.get()(fd, offset, whence);
 }
 
 KS_REPLACE(FILE*, fdopen, int fd, const char* mode) {

@@ -4,6 +4,7 @@
 #include <sched.h>
 
 #include "shim/absence.h"
+#include "shim/bad_pointers.h"
 #include "shim/calls.h"
 #include "shim/descriptors.h"
 #include "shim/devices.h"
@@ -11,6 +12,7 @@
 #include "shim/futexes.h"
 #include "shim/groups.h"
 #include "shim/kernel.h"
+#include "shim/named_semaphores.h"
 #include "shim/next.h"
 #include "shim/process.h"
 #include "shim/segment.h"
@@ -57,6 +59,16 @@ T* pointer(long word) {
       result = raw(call.number, wait.arguments[0], wait.arguments[1], c, d, e);
       settle_wait(call, result);
       return true;
+    }
+    case SYS_prctl:
+    case SYS_seccomp:
+      note_possible_filter(call.number, a);
+      return false;
+    case SYS_unlink:
+    case SYS_unlinkat: {
+      const std::optional<long> made = review_removal(call);
+      result = made.value_or(0);
+      return made.has_value();
     }
     case SYS_unshare:
       result = unshare_from_others(a);

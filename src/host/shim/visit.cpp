@@ -80,8 +80,10 @@ std::optional<long> before(Visit& visit) {
     case SYS_open:
     case SYS_openat:
     case SYS_link:
-    case SYS_unlink:
       return semaphore_file_call(call);
+    case SYS_unlink:
+    case SYS_unlinkat:
+      return review_removal(call, call.number == SYS_unlink);
     case SYS_flock:
     case SYS_fcntl:
       return !may_refuse_file_locks() || allows_file_lock(call) ? std::nullopt : std::optional(-ENOLCK);

@@ -142,8 +142,11 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
       return {.before = space != nullptr && space->is_resident() &&
                         (space->uses_system_v() || call.arguments[1] == STDERR_FILENO)};
     case SYS_link:
-    case SYS_unlink:
       return {.before = may_name_semaphore(thread, call, space)};
+    case SYS_unlink:
+    case SYS_unlinkat:
+      return {.before = space != nullptr && space->is_resident() && may_remove_semaphore(thread, call) &&
+                        variable_of(thread, "KEYSPAN_LOCKS") != "local"};
     case SYS_flock:
     case SYS_fcntl: {  // the preloaded shim sees these for itself
       if (!shim::takes_file_lock(call) || space == nullptr || !space->is_resident()) return {};

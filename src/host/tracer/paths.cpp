@@ -12,6 +12,7 @@
 #include "os/proc.h"
 #include "programs/relay_mark.h"
 #include "shim/absence.h"
+#include "shim/named_semaphores.h"
 #include "tracer/process.h"
 #include "warden/entry_protocol.h"
 
@@ -85,6 +86,11 @@ bool may_find_stand_in(pid_t thread, const Look& look) {
 bool may_find_stand_in(pid_t thread, const programs::SystemCall& call) {
   const std::optional<Look> look = look_of(thread, call);
   return look && may_find_stand_in(thread, *look);
+}
+
+bool may_remove_semaphore(pid_t thread, const programs::SystemCall& call) {
+  const std::optional<Look> look = look_of(thread, call);
+  return look && shim::may_be_semaphore_file(look->path.native());
 }
 
 bool is_plain_look(pid_t thread, const programs::SystemCall& call) {

@@ -13,4 +13,7 @@ bool is_plain_look(pid_t thread, const programs::SystemCall& call);
 // Whether the kernel may answer such a call from a signal's relay, or from an old copy of a /proc/PID.
 bool may_find_stand_in(pid_t thread, const programs::SystemCall& call);
 
+// For unlink or unlinkat.
+bool may_remove_semaphore(pid_t thread, const programs::SystemCall& call);
+
 }  // namespace keyspan::tracer

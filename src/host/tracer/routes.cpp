@@ -80,6 +80,8 @@ constexpr Route kFromExecutables[] = {
     {SYS_faccessat2},
     {SYS_readlink},
     {SYS_readlinkat},
+    {SYS_unlink},
+    {SYS_unlinkat},
     {SYS_mmap, {{3, MAP_FIXED, MAP_FIXED}}},
     {SYS_mmap, {{2, PROT_EXEC, PROT_EXEC}}},
     {SYS_mmap, {{3, MAP_SHARED | MAP_ANONYMOUS, MAP_SHARED}, {2, PROT_WRITE, PROT_WRITE}}},
