@@ -2,6 +2,8 @@
 //
 //   ignored   no handler exists, so no thread gets EINTR, while the first makes calls and signals rain
 //   ftok      a handled signal for which Keyspan holds calls back does not make ftok fail
+//   name      nor does a timer make sem_open fail
+//   profile   a timer of processor time ends no sleep
 //   continue  SIGCONT undoes a SIGTSTP that was sent just before it
 //   order     real-time signals that interrupt a call come in order, on the alternate stack
 //   jump      a handler with SA_NODEFER jumps out of a call, and its signal is not left blocked
@@ -17,6 +19,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <pthread.h>
+#include <semaphore.h>
 #include <setjmp.h>
 #include <signal.h>
 #include <stdatomic.h>
@@ -85,6 +88,26 @@ static void make_keys(void) {
   start_rain(SIGHUP, 0);
   while (handled < 300) {
     if (ftok("/", 1) != key) fail("ftok");
+  }
+}
+
+static void make_names(void) {
+  signal(SIGALRM, count);
+  for (int round = 0; round < 80; ++round) {
+    setitimer(ITIMER_REAL, &(struct itimerval){.it_value = {0, 1 + 3L * round}}, NULL);
+    sem_t* made = sem_open("/sleeper", O_CREAT, 0600, 0);
+    if (made == SEM_FAILED || sem_close(made) != 0) fail("sem_open");
+    if (sem_unlink("/sleeper") != 0 && errno != ENOENT) fail("sem_unlink");
+  }
+}
+
+static void sleep_under_profiler(void) {
+  set = semget(IPC_PRIVATE, 1, 0600);
+  signal(SIGPROF, count);
+  setitimer(ITIMER_PROF, &(struct itimerval){{0, 1000}, {0, 1000}}, NULL);
+  for (int round = 0; round < 4000 && handled < 20; ++round) {
+    semtimedop(set, &(struct sembuf){0, -1, 0}, 1, &(struct timespec){0, 100000});
+    if (errno != EAGAIN) fail("semtimedop");
   }
 }
 
@@ -261,6 +284,8 @@ int main(int argc, char** words) {
   if (argc != 2) return 2;
   if (strcmp(words[1], "ignored") == 0) ignore_signals();
   if (strcmp(words[1], "ftok") == 0) make_keys();
+  if (strcmp(words[1], "name") == 0) make_names();
+  if (strcmp(words[1], "profile") == 0) sleep_under_profiler();
   if (strcmp(words[1], "continue") == 0) stop_and_continue();
   if (strcmp(words[1], "order") == 0)
     queue_signals(&(struct sigaction){.sa_sigaction = check_turn, .sa_flags = SA_SIGINFO | SA_ONSTACK}, 4);

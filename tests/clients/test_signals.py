@@ -38,7 +38,7 @@ def test_exec_succeeds(cluster, program, handler):
 
 
 SLEEPER = BIN.parent / "tests/clients/sleeper"
-CASES = ["ignored", "ftok", "continue", "order", "jump", "inline", "late", "system", "once"]
+CASES = ["ignored", "ftok", "profile", "continue", "order", "jump", "inline", "late", "system", "once"]
 
 
 @pytest.mark.parametrize("case", [*CASES, "fickle", "raw"])
@@ -52,6 +52,11 @@ def test_linux_passes_each_case(case):
 def test_signals_act_as_on_linux(cluster, case, linking):
     done = cluster.run(0, [f"{SLEEPER}{linking}", case], check=False)
     assert (done.returncode, done.stdout, done.stderr) == (0, "", "")
+
+
+def test_a_handler_makes_no_contended_sem_open_fail(cluster):
+    racers = [cluster.start(i % 3, [SLEEPER, "name"], stdout=subprocess.PIPE) for i in range(6)]
+    assert [(racer.stdout.read(), racer.wait()) for racer in racers] == [("", 0)] * 6
 
 
 def test_a_handler_that_is_set_during_a_call_never_runs_inside_it(cluster):

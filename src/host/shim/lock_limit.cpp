@@ -39,7 +39,8 @@ std::optional<long> lock_within_limit(const programs::SystemCall& call, SignalHo
   const uint64_t limit = lock_limit();
   if (limit == UINT64_MAX) return std::nullopt;
 
-  shmid_ds status{};  // larger than the limits
+  signals.stop_yielding();  // a step that gave way to a handler would be left out
+  shmid_ds status{};        // larger than the limits
   const auto control = [&](long id, long command) {
     return submit({SYS_shmctl, {id, command, reinterpret_cast<long>(&status)}}, signals);
   };

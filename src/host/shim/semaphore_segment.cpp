@@ -102,7 +102,9 @@ size_t SemaphoreSegment::size() const { return sizeof(Contents) + (hash_ & 0xfff
 long SemaphoreSegment::get(size_t size, int flags) const {
   exempt_from_review(key());
   SignalHold signals;
-  return submit({SYS_shmget, {key(), static_cast<long>(size), flags | sysv::kNamedSemaphore}}, signals);
+  const programs::SystemCall call{SYS_shmget,
+                                  {key(), static_cast<long>(size), flags | sysv::kNamedSemaphore}};
+  return signals.around([&] { return submit(call, signals); });
 }
 
 // Gives EINVAL for another's segment. IPC_STAT would ask every node that has the semaphore open.

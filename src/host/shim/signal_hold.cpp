@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "programs/slot.h"
+#include "shim/process.h"
 
 // Calls a handler on the stack that ends at `top`, or on this one if that is 0.
 extern "C" [[gnu::visibility("hidden")]] void keyspan_call_handler(int signal, siginfo_t* info, void* context,
@@ -36,6 +37,7 @@ namespace {
 using programs::kWakeSignal;
 
 constexpr SignalSet kStops = signal_bit(SIGTSTP) | signal_bit(SIGTTIN) | signal_bit(SIGTTOU);
+constexpr SignalSet kForProcessorTime = signal_bit(SIGPROF) | signal_bit(SIGVTALRM) | signal_bit(SIGXCPU);
 constexpr SignalSet kRealTime = ~SignalSet{0} << kWakeSignal;
 
 }  // namespace
@@ -47,6 +49,17 @@ long SignalHold::take(siginfo_t& info, const timespec& timeout, SignalSet also) 
   return taken;
 }
 
+// On Linux a lone thread uses no processor time while it sleeps, so these never end its sleep.
+bool SignalHold::is_for_own_time(const siginfo_t& info) {
+  return (signal_bit(info.si_signo) & kForProcessorTime) != 0 && info.si_code == SI_KERNEL &&
+         is_single_threaded();
+}
+
+void SignalHold::postpone(const siginfo_t& info) {
+  postponed_ |= signal_bit(info.si_signo);
+  put_back(info);
+}
+
 // Leaves out what is being kept, and what would stop the program. That is unblocked, and left to the kernel:
 // SIGCONT could not cancel one that had been taken.
 SignalSet SignalHold::prepare_to_take() {
@@ -54,7 +67,7 @@ SignalSet SignalHold::prepare_to_take() {
   if ((stops_ & ~stops) != 0) change_mask(SIG_BLOCK, stops_ & ~stops);  // another thread has set a handler
   if ((stops & ~stops_) != 0) change_mask(SIG_UNBLOCK, stops);
   stops_ = stops;
-  return ~(program_mask_ | kept_ | deferred_ | stops_);
+  return ~(program_mask_ | kept_ | deferred_ | postponed_ | stops_);
 }
 
 void SignalHold::act(const siginfo_t& info, const SignalAction& action) {
@@ -89,7 +102,7 @@ void SignalHold::act_by_default() {
 void SignalHold::yield_to_handlers() {
   has_yielded_ = true;
   hand_over();
-  kept_ = deferred_ = stops_ = 0;
+  kept_ = deferred_ = postponed_ = stops_ = 0;
   real_time_action_ = {};
   std::destroy_at(&blocked_);
   std::construct_at(&blocked_);

@@ -33,12 +33,16 @@ class SignalHold {
   }
   bool has_yielded() const { return has_yielded_; }
 
+  // For calls that cannot sleep: none gives kHandleFirst from now on.
+  void stop_yielding() { has_yielded_ = true; }
+
   // Deals with a signal that was taken from the kernel. Calls `interrupt` first, unless the signal is
-  // ignored, and tells it whether there is a handler.
+  // ignored or can wait, and tells it whether there is a handler.
   template <class Interrupt>
   void accept(const siginfo_t& info, Interrupt interrupt) {
     const SignalAction action = SignalAction::of(info.si_signo);
     if (action.ignores(info.si_signo)) return;
+    if (action.has_handler() && is_for_own_time(info)) return postpone(info);
     interrupt(!action.is_default());
     act(info, action);
   }
@@ -47,6 +51,8 @@ class SignalHold {
   void act_by_default();
 
  private:
+  static bool is_for_own_time(const siginfo_t& info);
+  void postpone(const siginfo_t& info);
   SignalSet prepare_to_take();
   void act(const siginfo_t& info, const SignalAction& action);
   void yield_to_handlers();
@@ -58,10 +64,11 @@ class SignalHold {
   siginfo_t* for_tracer_ = nullptr;
   bool has_yielded_ = false;
   SignalSet kept_ = 0;
-  SignalSet deferred_ = 0;  // for act_by_default
-  SignalSet stops_ = 0;     // unblocked
-  siginfo_t setuid_;        // glibc's own use of the wake signal, if kept; it sends one at a time
-  siginfo_t real_time_;     // for run_handler
+  SignalSet deferred_ = 0;   // for act_by_default
+  SignalSet postponed_ = 0;  // pending until the call ends by itself
+  SignalSet stops_ = 0;      // unblocked
+  siginfo_t setuid_;         // glibc's own use of the wake signal, if kept; it sends one at a time
+  siginfo_t real_time_;      // for run_handler
   SignalAction real_time_action_;
 };
 
