@@ -15,7 +15,7 @@ error. Local sockets keep Linux's own ways: they drop the error, and time each p
 
 **Cost.** Up to six stops for each buffer of such a transfer. With unread entries in the socket's error queue, its wait spins.
 
-**Left.** No call can put an error back. If a reset comes in the microseconds before a send, or while `sendfile` has moved nothing new, the transfer gives ECONNRESET in
+**Left.** No call can put an error back. If a reset comes in the microseconds before a send, the transfer gives ECONNRESET in
 place of its count.
 
 ## The fix killed sandboxed programs

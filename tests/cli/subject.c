@@ -17,6 +17,7 @@
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/sem.h>
+#include <sys/sendfile.h>
 #include <sys/shm.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -128,6 +129,10 @@ static int transfer(const char* call) {
     if (sendmmsg(STDIN_FILENO, halves, 2, 0) == 2) moved = halves[0].msg_len + halves[1].msg_len;
   }
   if (strcmp(call, "send") == 0) moved = send(STDIN_FILENO, bytes, sizeof bytes, 0);
+  if (strcmp(call, "sendfile") == 0) {
+    const int file = memfd_create("bytes", 0);
+    if (pwrite(file, bytes, sizeof bytes, 0) > 0) moved = sendfile(STDIN_FILENO, file, NULL, sizeof bytes);
+  }
   if (strcmp(call, "sendmsg") == 0) moved = sendmsg(STDIN_FILENO, &message, 0);
   if (strcmp(call, "recv") == 0) moved = recv(STDIN_FILENO, bytes, sizeof bytes, MSG_WAITALL);
   if (strcmp(call, "recvmsg") == 0) moved = recvmsg(STDIN_FILENO, &message, MSG_WAITALL);

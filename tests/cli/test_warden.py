@@ -149,7 +149,7 @@ def start_part(node, call, program, mode, pair):
     ours.sendall(MEGABYTE[:100]) if call == "recv" else receive(ours, 1)
     wait_until_taken(ours)
     calls = Path(f"/proc/{program_of(runner)}/syscall")
-    eventually(lambda: calls.read_text().split()[:2] == ["45" if call == "recv" else "1", "0x0"] and state(program_of(runner)) == "S")
+    eventually(lambda: calls.read_text().split()[:2] == [{"recv": "45", "write": "1", "sendfile": "40"}[call], "0x0"] and state(program_of(runner)) == "S")
     return ours, runner
 
 
@@ -176,6 +176,27 @@ def test_a_transfer_that_goes_on_leaves_a_reset_to_the_next_call(node, mode, kin
         ours.close()
         assert runner.wait(PATIENCE) == errno.ECONNRESET
         assert int(read_line(runner.stdout)) >= 100
+
+
+@pytest.mark.parametrize("call, mode", [("sendfile", "transfer"), ("write", "transfer-in-sandbox")])
+def test_a_local_peer_that_leaves_during_a_freeze_raises_no_sigpipe(node, call, mode):
+    ours, runner = start_part(node, call, "subject", mode, socket.socketpair)
+    node.tell("withhold-lease")
+    node.expect("frozen")
+    ours.close()
+    node.tell("renew-lease")
+    node.expect("thawed")
+    assert runner.wait(PATIENCE) == 0
+    assert int(read_line(runner.stdout)) > 0
+
+
+def test_a_sendfile_that_goes_on_gives_its_count_after_a_reset(node):
+    ours, runner = start_part(node, "sendfile", "subject", "transfer", tcp_pair)
+    freeze_and_thaw(node)
+    pid = program_of(runner)
+    eventually(lambda: "freezer" not in Path(f"/proc/{pid}/wchan").read_text() and state(pid) == "S")
+    ours.close()  # with unread bytes
+    assert int(read_line(runner.stdout)) > 0
 
 
 @pytest.mark.parametrize("pair", [socket.socketpair, tcp_pair])

@@ -200,10 +200,12 @@ std::optional<Duration> Transfer::time_left() const {
   return began_ ? std::max(*began_ + stream_->timeout - os::SystemClock().now(), 0ns) : stream_->timeout;
 }
 
-// A receive first takes what has arrived.
+// A receive first takes what has arrived. On a local socket that is shut, a new call could raise SIGPIPE.
 bool Transfer::has_error_for_program() const {
-  if (!stream_ || stream_->is_local) return false;
+  if (!stream_) return false;
   const os::Fd socket = copy_file();
+  if (stream_->is_local)
+    return !receives() && send(socket.get(), "", 0, MSG_DONTWAIT | MSG_NOSIGNAL) < 0 && errno == EPIPE;
   pollfd state{socket.get()};
   int unread = 0;
   return poll(&state, 1, 0) > 0 && state.revents == (POLLERR | POLLHUP) &&
@@ -257,8 +259,9 @@ bool Transfer::go_on_after(long result) {
   if (is_waiting_)
     return result > 0 ? move_more() : (interrupted || (result == 0 && time_left() != 0ns)) && wait();
   if (stream_ && (result == -EAGAIN || interrupted)) return time_left() != 0ns && wait();
-  // A reset can still come just before a send, or during sendfile. It matters more than the count.
-  was_reset_ = result == -ECONNRESET && stream_ && !stream_->is_local && !receives();
+  // A reset can still come just before a send. It matters more than the count, but Linux's sendfile drops it.
+  was_reset_ = result == -ECONNRESET && stream_ && !stream_->is_local && !receives() &&
+               first_.orig_rax != SYS_sendfile;
   if (result > 0 && first_.orig_rax == SYS_sendmmsg && next_call().value_or(first_).orig_rax == SYS_sendto) {
     add_to(thread_, last_message() + offsetof(mmsghdr, msg_len), result);
   } else if (result > 0) {
