@@ -32,5 +32,5 @@ uses of all locks, and is restored by a minute without a wait. For a minute afte
 
 ## Still open
 
-The agent still waits for each holder's death, which `test_one_stalled_write_after_another_stalls_nobody_else` shows as an expected failure. A holder that lets go before each look is never seen, and each of a user's
+The agent still waits for each holder's death, which `test_one_stalled_write_after_another_stalls_nobody_else` shows as an expected failure. That test once failed even without its bystander, since the quicker kill came during its pause. It now takes a new user id for each stall, and passes without the bystander's call. A holder that lets go before each look is never seen, and each of a user's
 subordinate ids gets its own patience. Only doing all work on users' files away from the loop would end these. Floods of requests were not looked at again.

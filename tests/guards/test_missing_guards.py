@@ -3,9 +3,11 @@
 import select
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from conftest import User
+from localcluster import eventually
 from support import configured, program_of
 
 
@@ -40,17 +42,25 @@ def test_a_user_cannot_keep_a_page_from_other_nodes(site):
 
 @known("user-stalls-agent")
 def test_one_stalled_write_after_another_stalls_nobody_else(site):
-    reader = site.user(61002)
-    for earlier in range(3):
-        segment = site.rogue("c('shmget', 0, 16 * PAGE, 0o600)")
+    """A user with subordinate ids gets patience for each. The bystander must be served while the holder lives."""
+    served_in_time = []
+    for uid in range(61010, 61013):
+        rogue, reader = site.user(uid), site.user(uid)
+        segment = rogue("c('shmget', 0, 16 * PAGE, 0o600)")
         address = reader(f"c('shmat', {segment}, 0, 0)")
-        site.rogue(f"stall_in_a_child(descriptor_of({segment}, 0))")
+        rogue(f"stall_in_a_child(descriptor_of({segment}, 0))")
+        where = Path(f"/proc/{program_of(reader.process)}/wchan")
+
+        def is_killed():
+            return f"of user {uid}" in site.log()
+
         reader.begin(f"store({address} + 9 * PAGE, 5)")
-        time.sleep(0.1)
+        eventually(lambda: "userfault" in where.read_text() or is_killed())
+        time.sleep(0.05)
         site.bystander("work()")
-        waited_for_the_kill = site.log().count("of user 61002") > earlier
+        served_in_time.append(not is_killed())
         reader.process.stdout.readline()
-        assert earlier == 0 or not waited_for_the_kill
+    assert all(served_in_time)
 
 
 @known("user-takes-all")

@@ -18,16 +18,19 @@ def connect():
     peer.connect("/run/keyspan/pager.sock")
     return peer
 
+refusals = 0
 for _ in range(500):
     verb, space = random.randrange(1, 8), random.randrange(4)
-    request = struct.pack("IiiIQQQQ", verb, ID, 0, 0, random.getrandbits(64), random.getrandbits(64), space, 0)
+    request = struct.pack("IiiIQQQQ8x", verb, ID, 0, 0, random.getrandbits(64), random.getrandbits(64), space, 0)
     with connect() as peer:
-        socket.send_fds(peer, [request[: random.choice([48, 48, 48, 7])]], [0] * random.randrange(4))
+        socket.send_fds(peer, [request[: random.choice([56, 56, 56, 7])]], [0] * random.randrange(4))
         try:
             reply, descriptors, _, _ = socket.recv_fds(peer, 256, 4)
         except ConnectionResetError:  # it hung up without taking the packet
             continue
         assert not descriptors and (not reply or struct.unpack_from("q", reply)[0] < 0)
+        refusals += bool(reply)
+assert refusals > 0, "no request reached a handler"
 
 idle = [connect() for _ in range(900)]
 print("holding", flush=True)
