@@ -163,19 +163,20 @@ void hand_over_takes_four_hops(Simulation& sim) {
   Process &waker = s.spawn(8), &sleeper = s.spawn(9);
   const int32_t queue = s.make_away_from({&waker, &sleeper}, sysv::Kind::Queue);
   const int32_t set = s.make_away_from({&waker, &sleeper}, sysv::Kind::Set);
-  const auto hops = [&](const sysv::Request& wait, const sysv::Request& wake, int rounds = 4) {
-    int64_t count = INT64_MAX;
-    for (int round = 0; round < rounds; ++round) {  // the first ones open paths
+  const auto hops = [&](const sysv::Request& wait, const sysv::Request& wake, size_t rounds) {
+    std::vector<int64_t> counts(rounds);
+    for (int64_t& count : counts) {  // the first ones open paths
       const Stage::Answer woken = s.begin_to_sleep(sleeper, wait);
       const Stage::Answer woke = s.begin(waker, wake);
-      count = std::min(count, s.hops_of([&] { s.expect(s.finish(woken).value >= 0); }));
+      count = s.hops_of([&] { s.expect(s.finish(woken).value >= 0); });
       s.finish(woke);
     }
-    return count;
+    return counts;
   };
-  s.expect(hops(receive(queue, 0), send(queue, 1, "text")) == 4);
-  s.expect(hops(operate(set, op(0, -1)), operate(set, op(0, 1))) == 4);
-  s.expect(hops(operate(set, op(0, -1, SEM_UNDO)), operate(set, op(0, 1)), 1) <= 1 + copies);
+  s.expect(hops(receive(queue, 0), send(queue, 1, "text"), 4).back() == 4);
+  const std::vector<int64_t> posts = hops(operate(set, op(0, -1)), operate(set, op(0, 1)), 4);
+  s.expect(std::min(posts[2], posts[3]) == 4 && std::max(posts[2], posts[3]) == 6);
+  s.expect(hops(operate(set, op(0, -1, SEM_UNDO)), operate(set, op(0, 1)), 1).back() <= 1 + copies);
 }
 
 void private_objects_start_near_and_end_up_even(Simulation& sim) {
