@@ -23,6 +23,7 @@ from localcluster import BareKernel, LocalCluster, eventually
 VICTIM, OBSERVER = 3, 0
 KEYS = itertools.count(1)
 HOLD = "(0, -1, UNDO)"
+SUSPECTED = 0.8  # seconds of silence
 RECVMSG = "47"  # in which shmat waits for its agent
 
 
@@ -200,10 +201,11 @@ def test_undo_is_seen(world, value, held, call, expected):
         assert world.observer(call.format(id=id)) == expected
 
 
-def test_the_last_pid_is_the_later_callers(world):
+@pytest.mark.parametrize("seconds", [0.1, SUSPECTED])
+def test_the_last_pid_is_the_later_callers(world, seconds):
     id = world.set(5)
     assert world.victim(f"semop({id}, {HOLD})") == 0
-    with world.slow():
+    with world.slow(seconds):
         world.victim.kill()
         assert world.observer(f"semop({id}, (0, -1, 0))") == 0
     assert world.spawn(VICTIM)(f"semctl({id}, GETPID)") == world.observer.pid
@@ -263,6 +265,14 @@ def test_detach_is_seen(world, end, removed, call, expected):
     with world.slow():
         assert world.victim(end) == "ended"
         assert world.observer(call.format(id=id)) == (before - 1 if expected is None else expected)
+
+
+def test_the_last_pid_is_the_later_attachers_through_a_long_silence(world):
+    id = world.segment()
+    assert world.victim(f"shmat({id})") == 0
+    with world.slow(SUSPECTED):
+        assert world.victim("os._exit(0)") == "ended"
+        assert world.observer(f"shmat({id}), last_pid({id})") == (0, world.observer.pid)
 
 
 @pytest.mark.parametrize("machines", ["cluster"], indirect=True)

@@ -41,13 +41,11 @@ TEST_F(OpenAttaches, AStatWaitsForNewsThatIsOnItsWay) {
 
 TEST_F(OpenAttaches, LateNewsDoesNotHideALaterUse) {
   const Thread& first = attach(1);
-  cluster_.node(1).silent = true;
-  cluster_.set_standing(1, Standing::Suspected);  // or the second attach would wait for it
-  succeed(first);
   const Thread& second = attach(2);
   succeed(second);
   cluster_.settle();
-  cluster_.node(1).silent = false;
+  succeed(first);
+  cluster_.settle();
   EXPECT_EQ(answer(ask()).shm_lpid, second.subject.pid);
 }
 

@@ -58,6 +58,8 @@ TEST_F(LockInDoubt, AnotherLocksWaiterTimesOut) {
 }
 
 TEST_F(LockInDoubt, PostToTwoGroupsSurvivesTheLapseOnce) {
+  semop(3, {{3, +9, 0}, {3, -1, SEM_UNDO}});
+  for (int i = 0; i < 50; ++i) semop(2, {{3, +1, 0}});  // a busy set asks nobody for the last pid's sake
   Thread& waiter = semop(2, {{1, -1, 0}});
   EXPECT_EQ(semop(0, {{0, +1, 0}, {1, +2, 0}}).value(), 0);
   EXPECT_EQ(waiter.value(), 0);

@@ -13,12 +13,18 @@ Ticket Inquiry::vouched(const Witness& witness) const {
   return found == testimonies_.end() ? 0 : found->second.vouched;
 }
 
+bool Inquiry::has_spoken(const Witness& witness, Ticket arrived, Demand::Force force,
+                         const StepContext& context) const {
+  return vouched(witness) >= arrived ||
+         (force == Demand::Force::Loose && context.suspects.contains(witness.origin));
+}
+
 bool Inquiry::narrow(Demand& demand, Ticket arrived, const StepContext& context) const {
   std::vector<Witness>& witnesses = demand.witnesses;
   std::ranges::sort(witnesses);
   witnesses.erase(std::unique(witnesses.begin(), witnesses.end()), witnesses.end());
   std::erase_if(witnesses, [&](const Witness& witness) {
-    return vouched(witness) >= arrived || (!demand.binding && context.suspects.contains(witness.origin));
+    return has_spoken(witness, arrived, demand.force, context);
   });
   return !witnesses.empty();
 }
@@ -44,7 +50,7 @@ void Inquiry::put_question(const Witness& witness, Testimony& testimony, const S
 uint32_t Inquiry::hold(Held held, Demand demand, Ticket arrived, const StepContext& context) {
   KS_PROBE("sysv: a command waits for witnesses");
   const uint32_t questions = ask(demand, arrived, context);
-  hearings_.push_back({std::move(held), std::move(demand.witnesses), arrived, demand.binding});
+  hearings_.push_back({std::move(held), std::move(demand.witnesses), arrived, demand.force});
   return questions;
 }
 
@@ -72,7 +78,7 @@ const Inquiry::Hearing* Inquiry::barrier_before(int32_t object, Ticket entered,
   const auto is_suspect = [&](const Witness& witness) { return context.suspects.contains(witness.origin); };
   const auto barrier = std::ranges::find_if(hearings_, [&](const Hearing& hearing) {
     const auto* held = std::get_if<Call>(&hearing.held);
-    return held != nullptr && hearing.binding && held->hearings > 1 && held->entered < entered &&
+    return held != nullptr && hearing.is_binding() && held->hearings > 1 && held->entered < entered &&
            slot_of(target_of(held->request).id) == slot_of(object) &&
            std::ranges::none_of(hearing.awaited, is_suspect);
   });
@@ -81,7 +87,7 @@ const Inquiry::Hearing* Inquiry::barrier_before(int32_t object, Ticket entered,
 
 void Inquiry::hold_behind(const Hearing& barrier, Held held) {
   KS_PROBE("sysv: a call waits behind another's hearing");
-  hearings_.push_back({std::move(held), barrier.awaited, barrier.arrived, false});
+  hearings_.push_back({std::move(held), barrier.awaited, barrier.arrived, Demand::Force::Loose});
 }
 
 bool Inquiry::bar_interrupt(const HeldCommand& interrupt, const StepContext& context) {
@@ -113,17 +119,15 @@ std::vector<Inquiry::Held> Inquiry::release(const StepContext& context) {
   std::vector<Held> released;
   for (auto hearing = hearings_.begin(); hearing != hearings_.end();) {
     std::vector<Witness>& awaited = hearing->awaited;
-    while (!awaited.empty() && (vouched(awaited.back()) >= hearing->arrived ||
-                                (!hearing->binding && context.suspects.contains(awaited.back().origin)))) {
+    while (!awaited.empty() && has_spoken(awaited.back(), hearing->arrived, hearing->force, context))
       awaited.pop_back();
-    }
     if (!awaited.empty()) {
       ++hearing;
       continue;
     }
     // An interrupt is a new arrival, since it may carry news too.
     if (auto* call = std::get_if<Call>(&hearing->held))
-      call->heard = hearing->binding && call->arrived == hearing->arrived;
+      call->heard = hearing->is_binding() && call->arrived == hearing->arrived;
     released.push_back(std::move(hearing->held));
     hearing = hearings_.erase(hearing);
   }

@@ -20,8 +20,14 @@ struct Witness {
 
 // Whom a command must hear before it runs.
 struct Demand {
+  enum class Force : uint8_t {
+    Binding,
+    Once,   // it is not heard again for those that overtake it, which is enough for the last pid
+    Loose,  // the same, but it waits for no suspect, and is then looked at again
+  };
+
   std::vector<Witness> witnesses;
-  bool binding = true;  // if not, it waits for no suspect, and is then looked at again
+  Force force = Force::Binding;
 };
 
 // The latest arrivals that have run on an object.
@@ -102,11 +108,14 @@ class Inquiry {
     Held held;
     std::vector<Witness> awaited;
     Ticket arrived = 0;
-    bool binding = true;
+    Demand::Force force = Demand::Force::Binding;
 
-    KS_FIELDS(held, awaited, arrived, binding)
+    bool is_binding() const { return force == Demand::Force::Binding; }
+    KS_FIELDS(held, awaited, arrived, force)
   };
 
+  bool has_spoken(const Witness& witness, Ticket arrived, Demand::Force force,
+                  const StepContext& context) const;  // or need not
   uint32_t hold(Held held, Demand demand, Ticket arrived, const StepContext& context);  // as ask
   const Hearing* barrier_before(int32_t object, Ticket entered, const StepContext& context) const;
   void hold_behind(const Hearing& barrier, Held held);
@@ -131,7 +140,7 @@ bool Inquiry::hold_call(Object& object, const RunOrder& order, Call& call, const
   Demand demand;
   if constexpr (Object::kKind == Kind::Set) demand = object.demand(call, context);
   if constexpr (Object::kKind == Kind::Segment) demand = object.demand(call, *this, context);
-  const bool binding = demand.binding;
+  const bool binding = demand.force == Demand::Force::Binding;
   const Ticket arrived = binding ? since : call.arrived;
   if (demand.witnesses.empty() || !narrow(demand, arrived, context)) return false;
   call.arrived = arrived;

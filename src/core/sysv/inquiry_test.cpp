@@ -136,7 +136,26 @@ TEST_F(Witnesses, ATakeThatFollowsTwoEndsMissesTheUnitBetweenThem) {
   EXPECT_EQ(late.value(), kBlocked);
 }
 
+TEST_F(Witnesses, ASuspectsEndGoesBeforeALaterSemopOrAttach) {
+  const int32_t segment = make(c, Kind::Segment, 1);
+  c.call(1, Attach{segment});
+  semctl(SETVAL, 2);
+  Thread& holder = semop(1, -1);
+  c.node(1).silent = true;
+  declare(1, Standing::Suspected);
+  c.exit(holder);
+  c.call(1, CountMappings{segment, -1, 0, true});
+  const Thread& taker = semop(2, -1, 0);
+  const Thread& attacher = c.call(2, Attach{segment});
+  c.node(1).silent = false;
+  c.settle();
+  EXPECT_EQ(semctl(GETPID).value(), taker.subject.pid);
+  const Thread& stat = c.call(0, control(Kind::Segment, segment, IPC_STAT));
+  EXPECT_EQ(read_as<shmid_ds>(stat.result.value().data).shm_lpid, attacher.subject.pid);
+}
+
 TEST_F(Witnesses, ASilentHolderDelaysOnlyWhatItsEndCouldChange) {
+  hold_busy_counter();  // or that would include the last pid
   semctl(SETVAL, 2);
   semop(1, -1);
   c.node(1).silent = true;
@@ -180,9 +199,12 @@ TEST_F(Witnesses, OneLiveSharerVouchesForARemovedSegment) {
   c.call(2, Attach{segment});
   c.call(0, control(Kind::Segment, segment, IPC_RMID));
   c.node(1).silent = true;
-  Thread& third = c.call(3, Attach{segment});
+  Thread& remover = c.call(3, control(Kind::Segment, segment, IPC_RMID));
+  Thread& attacher = c.call(3, Attach{segment});
   declare(1, Standing::Suspected);
-  EXPECT_EQ(third.value(), 0);
+  EXPECT_EQ(remover.value(), 0);
+  declare(1, Standing::Expelled);
+  EXPECT_EQ(attacher.value(), 0);
 }
 
 TEST_F(Witnesses, ASegmentsLastPidComesWithACautionOnlyIfEndsRace) {

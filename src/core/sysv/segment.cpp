@@ -21,7 +21,7 @@ Demand Segment::demand(const Call& call, const Inquiry& inquiry, const StepConte
     return {sharers()};
   const bool attaches = std::holds_alternative<Attach>(call.request);
   if (control == nullptr && !attaches) return {};
-  Demand demand = attaches ? other_sharers(call.from, context) : Demand{{}, false};
+  Demand demand = attaches ? other_sharers(call.from, context) : Demand{{}, Demand::Force::Loose};
   if ((header.mode & SHM_DEST) == 0) return demand;
 
   // A removed segment exists while anyone maps it, so one witness is enough.
@@ -36,8 +36,8 @@ Demand Segment::demand(const Call& call, const Inquiry& inquiry, const StepConte
 }
 
 Demand Segment::other_sharers(const Origin& origin, const StepContext& context) const {
-  if (second_ == context.now() && questions_ >= kSpareQuestionsPerSecond) return {{}, false};
-  Demand demand{sharers(), false};
+  if (second_ == context.now() && questions_ >= kSpareQuestionsPerSecond) return {{}, Demand::Force::Loose};
+  Demand demand{sharers(), Demand::Force::Once};
   std::erase(demand.witnesses, Witness{origin, Matter::Mappings});
   return demand;
 }

@@ -30,7 +30,7 @@ Demand SemaphoreSet::demand(const Call& call, const StepContext& context) const 
   if (reliance == Reliance::None || (reliance == Reliance::Order && spare_questions_ == 0)) return {};
   // Its own node has reported the ends before the call, but a later one may have led to an earlier arrival.
   std::vector<Witness> witnesses = holders_around(ops_of(call), {call.from, call.subject.undo});
-  if (reliance == Reliance::Order) return {others(call.from, std::move(witnesses)), false};
+  if (reliance == Reliance::Order) return {others(call.from, std::move(witnesses)), Demand::Force::Once};
   return {std::move(witnesses)};
 }
 
@@ -48,7 +48,7 @@ Demand SemaphoreSet::demand(const Undo& undo) const {
 
 Demand SemaphoreSet::demand_after(const Undo& undo) const {
   if (spare_questions_ == 0 || semaphores_.adjusted(undo).empty()) return {};
-  return {holders(kAnySemaphore, {undo.origin, undo.list.value_or(0)}), false};
+  return {holders(kAnySemaphore, {undo.origin, undo.list.value_or(0)}), Demand::Force::Loose};
 }
 
 // The death or stop of a counted sleeper is an end too, whose order with an undo decides whether it is
@@ -58,7 +58,7 @@ Demand SemaphoreSet::note_withdrawal(const Origin& from, CallId call, Ticket arr
   if (leaving == nullptr || !leaving->counted) return {};
   ends_in_doubt_ |= leaving->has_offer() && (leaving->offer.id.number <= last_offer_of_end_ ||
                                              std::ranges::any_of(owed_, &Owed::for_end));
-  Demand demand{holders_around(ops_of(leaving->call), {from, leaving->call.subject.undo}), false};
+  Demand demand{holders_around(ops_of(leaving->call), {from, leaving->call.subject.undo}), Demand::Force::Loose};
   if (!demand.witnesses.empty()) fragile_end_ = arrived;
   return demand;
 }
