@@ -44,10 +44,7 @@ class ObjectTable {
       call.alive_at = known->second;
     if (std::holds_alternative<Get>(call.request)) return get(std::move(call), context);
     Entry* entry = find(call);
-    if (entry == nullptr) {
-      vacancies_.note(Bearing::List, call.from, call.arrived);
-      return context.reply(call, -EINVAL);
-    }
+    if (entry == nullptr) return miss(std::move(call), context);
     ++entry->object.header.calls;
     admit(*entry, std::move(call), context);
   }
@@ -286,18 +283,32 @@ class ObjectTable {
       get(std::move(rival), context);
   }
 
-  // False if it is about no call in the line for keys.
+  // A late creation could take the id or the slot that it finds empty, so it is a look-up too.
+  void miss(Call&& call, const StepContext& context) {
+    const Bearing bearing = call.subject.tid == 0 ? Bearing::None : Bearing::Look;  // an agent's own
+    if (vacancies_.hold_call(call, bearing, inquiry_.stamp(), context)) return;
+    vacancies_.note(bearing, call.from, call.arrived);
+    context.reply(call, -EINVAL);
+  }
+
+  // False if it is about no call in the line of vacancies.
   bool update_creation(const Origin& from, const Update& update, const StepContext& context) {
     if (update.verb == Update::Verb::Present) {
       const Ticket stamp = vacancies_.on_present(from, update);
       if (stamp == 0) return false;
       present_at_[from] = std::max(present_at_[from], stamp);
+    } else if (update.verb == Update::Verb::Interrupt) {
+      return vacancies_.end_early(from, update, inquiry_, context);
     } else {
       std::optional<Call> call =
           update.verb == Update::Verb::Withdraw ? vacancies_.take(from, update.call) : std::nullopt;
       if (!call) return false;
-      abandon_creation(*call);
-      get(std::move(*call), context);
+      if (std::holds_alternative<Get>(call->request)) {
+        abandon_creation(*call);
+        get(std::move(*call), context);
+      } else {
+        context.reply(*call, -kNeverSlept);
+      }
     }
     call_creators(context);
     return true;
@@ -306,7 +317,7 @@ class ObjectTable {
   void call_creators(const StepContext& context) {
     const auto is_held_up = [&](const Call& call) { return standstill_.would_hold(call); };
     while (std::optional<RollCall::Place> next = vacancies_.release(is_held_up, context))
-      get(std::get<Call>(std::move(next->held)), context);
+      readmit(std::get<Call>(std::move(next->held)), context);
   }
 
   void admit(Entry& entry, Call&& call, const StepContext& context) {
@@ -392,7 +403,7 @@ class ObjectTable {
   void readmit(Call&& call, const StepContext& context) {
     if (std::holds_alternative<Get>(call.request)) return get(std::move(call), context);
     Entry* entry = find(call);
-    entry != nullptr ? admit(*entry, std::move(call), context) : context.reply(call, -EINVAL);
+    entry != nullptr ? admit(*entry, std::move(call), context) : miss(std::move(call), context);
   }
 
   void go_on(std::list<Call> held, const StepContext& context) {
@@ -527,8 +538,11 @@ class ObjectTable {
       }
       const bool unlinks = is_named && control->command == kUnlinkSemaphore && (mode & SHM_DEST) == 0;
       if (control->command == IPC_SET || control->command == IPC_RMID || unlinks) {
-        if (control->command != IPC_SET) vacancies_.note(Bearing::Look, call.from, call.arrived);
-        return context.reply(call, -administer(entry, *control, call.subject.credentials, context));
+        const int error = administer(entry, *control, call.subject.credentials, context);
+        // It stands behind no creation, so it must not count if it can be repeated.
+        if (entry.removed || (entry.object.header.mode & ~mode & SHM_DEST) != 0)
+          vacancies_.note(Bearing::Look, call.from, call.arrived);
+        return context.reply(call, -error);
       }
     }
     entry.object.run(std::move(call), context);
@@ -568,7 +582,7 @@ class ObjectTable {
   // threads.
   absl::btree_map<Origin, Ticket> present_at_;
   Standstill standstill_;
-  RollCall vacancies_;  // for all the keys that have no object
+  RollCall vacancies_;  // for all the keys, ids and slots that have no object
 };
 
 }  // namespace keyspan::sysv
