@@ -1,5 +1,6 @@
 // The work of waking many sleepers, counted in notices: bounded in each step, and linear in all.
 
+#include "base/probe.h"
 #include "sysv/test_cluster.h"
 
 namespace keyspan::sysv {
@@ -54,6 +55,24 @@ TEST_F(Crowd, EachDeadSleeperCostsAFewOffers) {
   open_gate();
   EXPECT_EQ(passed(), 0);
   EXPECT_LT(c.notices_sent, 10 * kSleepers);
+}
+
+TEST_F(Crowd, OffersToDeadOrSilentReceiversLapseWithoutASearchForEach) {
+  const auto name = [](const Probe* probe) { return std::string_view(probe->name); };
+  const Probe& steps = **std::ranges::find(Probe::all(), "sysv: a message passes a receiver over", name);
+  c.check_snapshots = false;
+  for (const int node : {1, 2}) {
+    const int32_t queue = make(c, Kind::Queue, 0);
+    for (int i = 0; i < kSleepers / 2; ++i) c.call(node, Receive{queue, 0, 9, 0}).running = false;
+    c.node(node).silent = true;
+    for (int i = 0; i < kSleepers / 2; ++i) c.call(0, Send{queue, 1, Bytes(std::to_string(i)), 0});
+    const uint64_t before = steps.hits;
+    node == 1 ? c.set_standing(node, Standing::Suspected) : void(c.node(node).silent = false);
+    c.settle();
+    EXPECT_LT(steps.hits - before, kSleepers);
+    for (int i = 0; i < kSleepers / 2; ++i)
+      ASSERT_EQ(c.call(0, Receive{queue, 0, 9, IPC_NOWAIT}).text(), std::to_string(i));
+  }
 }
 
 }  // namespace

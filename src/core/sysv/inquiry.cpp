@@ -23,9 +23,8 @@ bool Inquiry::narrow(Demand& demand, Ticket arrived, const StepContext& context)
   std::vector<Witness>& witnesses = demand.witnesses;
   std::ranges::sort(witnesses);
   witnesses.erase(std::unique(witnesses.begin(), witnesses.end()), witnesses.end());
-  std::erase_if(witnesses, [&](const Witness& witness) {
-    return has_spoken(witness, arrived, demand.force, context);
-  });
+  std::erase_if(witnesses,
+                [&](const Witness& witness) { return has_spoken(witness, arrived, demand.force, context); });
   return !witnesses.empty();
 }
 

@@ -115,7 +115,7 @@ class Inquiry {
   };
 
   bool has_spoken(const Witness& witness, Ticket arrived, Demand::Force force,
-                  const StepContext& context) const;  // or need not
+                  const StepContext& context) const;                                    // or need not
   uint32_t hold(Held held, Demand demand, Ticket arrived, const StepContext& context);  // as ask
   const Hearing* barrier_before(int32_t object, Ticket entered, const StepContext& context) const;
   void hold_behind(const Hearing& barrier, Held held);

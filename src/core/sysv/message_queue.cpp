@@ -31,14 +31,6 @@ int64_t highest_type(const Receive& receive) {
   return receive.type < 0 && receive.type != INT64_MIN ? -receive.type : INT64_MAX;
 }
 
-Load load_of(const RollCall& line, const StepContext& context) {
-  Load load;
-  line.visit_calls(context, [&](const Call& call) {
-    if (is_send(call)) load = load + Load::of(send_of(call).text);
-  });
-  return load;
-}
-
 Bytes with_type(int64_t type, Bytes text) {
   Bytes data = bytes_of(type);
   data.Append(std::move(text));
@@ -50,7 +42,7 @@ Bytes with_type(int64_t type, Bytes text) {
 // ---- Calls ----
 
 bool MessageQueue::commutes(const Call& call) const {
-  if (any_leaving()) return false;  // or a busy queue could put off an interrupt for ever
+  if (!leaving().empty()) return false;  // or a busy queue could put off an interrupt for ever
   if (const auto* receive = std::get_if<Receive>(&call.request)) return (receive->flags & MSG_COPY) == 0;
   if (!is_send(call)) return false;
   if (impatience(call) == 0) return true;  // it can wait for room
@@ -223,7 +215,11 @@ std::optional<Ticket> MessageQueue::first_receiver(int64_t type, const StepConte
     for (auto at = receivers_.lower_bound({line, 0}); at != receivers_.end() && at->first == line; ++at) {
       if (first && *first < at->second) break;
       const Sleeper& waiting = sleeper(at->second);
-      if (available(waiting, context) && matches(receive_of(waiting.call), type)) first = at->second;
+      if (!available(waiting, context)) {
+        KS_PROBE("sysv: a message passes a receiver over");
+      } else if (matches(receive_of(waiting.call), type)) {
+        first = at->second;
+      }
     }
   }
   return first;
@@ -240,13 +236,13 @@ void MessageQueue::serve(Candidates& candidates, const StepContext& context) {
   while (!candidates.empty()) {
     const auto [receiver, type] = *candidates.begin();
     candidates.erase(candidates.begin());
-    if (receivers_.contains(place_of(receiver))) match(receiver, context);
+    if (type == 0 || receivers_.contains(place_of(receiver))) match(receiver, context);
     nominate(type, candidates, context);
   }
   commit(context);
 }
 
-// Finds a receiver in line what it would have got had it been served on time. One whose offer was cancelled
+// Finds a receiver what it would have got had it been served on time. One whose offer was cancelled
 // keeps its claim if there is something else for it that is older than the offer.
 void MessageQueue::match(Ticket receiver, const StepContext& context) {
   Sleeper& waiting = sleeper(receiver);
@@ -257,6 +253,7 @@ void MessageQueue::match(Ticket receiver, const StepContext& context) {
     deliver(receiver, message, context);
   } else {
     waiting.stage = Stage::Asleep;
+    line_up_receiver(receiver);
   }
 }
 
@@ -310,9 +307,18 @@ void MessageQueue::commit(const StepContext& context) {
 
 // ---- Senders ----
 
+Load MessageQueue::load_after(const RollCall& line, const StepContext& context) const {
+  Load load = held_ - offered_;
+  line.visit_calls(context, [&](const Call& call) {
+    if (!is_send(call)) return;
+    if (const Load after = load + Load::of(send_of(call).text); fits(after)) load = after;
+  });
+  return load;
+}
+
 bool MessageQueue::would_lose_room(const Call& send, const RollCall& line, const StepContext& context) const {
   return impatience(send) == 0 && (send.woken || context.step.admits(header.cuid)) &&
-         !fits(held_ - offered_ + load_of(line, context) + Load::of(send_of(send).text));
+         !fits(load_after(line, context) + Load::of(send_of(send).text));
 }
 
 // Offered messages count as gone, so that the senders' summonses overlap the receivers' claims.
@@ -323,15 +329,24 @@ std::vector<Call> MessageQueue::wake_senders(const RollCall& line, const StepCon
     return !senders_.empty() && fits(expected + Load{1, sender_sizes_.begin()->first});
   };
   if (!has_room()) return woken;
-  expected = expected + load_of(line, context);
+  const auto wake = [&](Ticket sender) {
+    woken.push_back(remove_sleeper(sender).call);
+    woken.back().woken = true;
+    note_room(woken.back());
+  };
+  // Those in line may yet be withdrawn, so they must not be the reason why it fails.
+  for (const Ticket ticket : leaving()) {
+    if (senders_.contains(ticket) && available(sleeper(ticket), context) &&
+        fits(expected + Load::of(send_of(sleeper(ticket).call).text)))
+      wake(ticket);
+  }
+  expected = load_after(line, context);
   for (auto at = senders_.begin(); at != senders_.end() && has_room();) {
     const Ticket sender = *at;
     const Load load = Load::of(send_of(sleeper(sender).call).text);
     if (available(sleeper(sender), context) && fits(expected + load)) {
       expected = expected + load;
-      woken.push_back(remove_sleeper(sender).call);
-      woken.back().woken = true;
-      note_room(woken.back());
+      wake(sender);
     }
     at = senders_.upper_bound(sender);
   }
@@ -361,6 +376,7 @@ void MessageQueue::on_claim(Ticket ticket, const StepContext& context) {
 
 void MessageQueue::on_lapse(const StepContext& context) {
   std::vector<Ticket> cancelled;
+  absl::btree_set<int64_t> types;
   Candidates candidates;
   auto lapsed = [&](const Delivery& delivery) { return !sleeper(delivery.receiver).has_offer(); };
   const size_t kept = std::ranges::find_if(deliveries_, lapsed) - deliveries_.begin();
@@ -369,12 +385,14 @@ void MessageQueue::on_lapse(const StepContext& context) {
     if (!lapsed(delivery)) KS_PROBE("sysv: a lapse cancels a later message offer");
     close(delivery);
     if (delivery.error == 0) free_.insert(delivery.type, delivery.message);
-    line_up_receiver(delivery.receiver);
+    // The others could not be nominated, and each nomination would have to step over them.
+    if (lapsed(delivery)) line_up_receiver(delivery.receiver);
     cancelled.push_back(delivery.receiver);
-    candidates.emplace(delivery.receiver, delivery.type);
-    nominate(delivery.type, candidates, context);
+    candidates.emplace(delivery.receiver, 0);
+    types.insert(delivery.type);
   }
 
+  for (const int64_t type : types) nominate(type, candidates, context);
   serve(candidates, context);
   for (Ticket ticket : cancelled) end_if_interrupted(ticket, context);
 }

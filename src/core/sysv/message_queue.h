@@ -46,7 +46,8 @@ class MessageQueue final : public WaitingRoom {
   bool would_lose_room(const Call& send, const RollCall& line, const StepContext& context) const;
   void block(Call call, const StepContext& context);
 
-  // Removes the blocked senders for which there will be room, beside the sends that are in line.
+  // Removes the blocked senders for which there will be room, beside the sends that are in line, and the
+  // interrupted ones for which there is room now.
   std::vector<Call> wake_senders(const RollCall& line, const StepContext& context);
 
   void describe(msqid_ds& out) const;
@@ -99,6 +100,7 @@ class MessageQueue final : public WaitingRoom {
   void on_leave(Ticket ticket) override;
 
   bool fits(const Load& load) const { return load.messages <= capacity_ && load.bytes <= capacity_; }
+  Load load_after(const RollCall& line, const StepContext& context) const;  // if nothing is withdrawn
 
   void send(Call call, const StepContext& context);
   void receive(Call call, const StepContext& context);

@@ -58,7 +58,8 @@ Demand SemaphoreSet::note_withdrawal(const Origin& from, CallId call, Ticket arr
   if (leaving == nullptr || !leaving->counted) return {};
   ends_in_doubt_ |= leaving->has_offer() && (leaving->offer.id.number <= last_offer_of_end_ ||
                                              std::ranges::any_of(owed_, &Owed::for_end));
-  Demand demand{holders_around(ops_of(leaving->call), {from, leaving->call.subject.undo}), Demand::Force::Loose};
+  Demand demand{holders_around(ops_of(leaving->call), {from, leaving->call.subject.undo}),
+                Demand::Force::Loose};
   if (!demand.witnesses.empty()) fragile_end_ = arrived;
   return demand;
 }

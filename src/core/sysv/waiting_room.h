@@ -80,7 +80,7 @@ class WaitingRoom {
   Sleeper& sleeper(Ticket ticket) { return sleepers_.at(ticket); }
   const std::map<Ticket, Sleeper>& sleepers() const { return sleepers_; }
   const Sleeper* find_sleeper(const Origin& from, CallId call) const;
-  bool any_leaving() const { return !leaving_.empty(); }
+  const absl::btree_set<Ticket>& leaving() const { return leaving_; }  // some may have left
   static bool available(const Sleeper& sleeper, const StepContext& context);
   static SleeperStatus status_of(const Sleeper& sleeper, Awaited awaited, int64_t which, int32_t last_pid);
 

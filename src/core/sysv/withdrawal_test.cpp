@@ -244,6 +244,42 @@ TEST_F(LateCall, ACreationFollowsNoLaterLookUpOrRemoval) {
   EXPECT_EQ(look_up(), -ENOENT);
 }
 
+TEST_F(LateCall, ACreationOutlastsAStreamOfCallsThatFindOrRemoveNothing) {
+  TestCluster one(TestCluster::few_shards(1));
+  const int32_t gone = make(one, Kind::Segment, 1), lingering = make(one, Kind::Segment, 1);
+  one.call(2, Attach{lingering});
+  for (const int32_t id : {gone, lingering}) one.call(0, control(Kind::Segment, id, IPC_RMID));
+  for (const Control& futile : {control(Kind::Segment, gone, IPC_STAT), control(Kind::Segment, 9, SHM_STAT),
+                                control(Kind::Segment, lingering, IPC_RMID)}) {
+    Thread& creator = one.spawn(1);
+    one.begin(creator, Get{Kind::Segment, IPC_PRIVATE, 1, 0600});
+    std::vector<const Thread*> others;
+    for (int hop = 0; hop < 12 && !creator.result; ++hop) {
+      one.node(1).silent = true;
+      others.push_back(&one.call(2, futile));
+      one.node(1).silent = false;
+      one.deliver();
+    }
+    EXPECT_TRUE(creator.result) << futile.command;
+    one.settle();
+    for (const Thread* other : others) EXPECT_EQ(other->value(), futile.command == IPC_RMID ? 0 : -EINVAL);
+  }
+}
+
+TEST_F(LateCall, ACallThatFindsNothingIsWithdrawnFromBehindACreation) {
+  TestCluster one(TestCluster::few_shards(1));
+  const Operate futile{12345, {{0, -1, 0}}};
+  one.call(2, futile);
+  one.begin(one.spawn(1), Get{Kind::Set, IPC_PRIVATE, 1, 0600});
+  one.deliver();
+  one.node(1).silent = true;
+  Thread& behind = one.call(2, futile);
+  ASSERT_FALSE(behind.result);
+  one.exit(behind);
+  one.settle();
+  EXPECT_EQ(behind.value(), -EINTR);
+}
+
 TEST_F(LateCall, ACreationOrASendFollowsNoLaterCount) {
   const auto count = [&] {
     const auto info = read_as<msginfo>(c.call(0, control(Kind::Queue, 0, MSG_INFO)).result->data);
@@ -360,6 +396,44 @@ TEST_F(LateCall, ASendGetsNoRoomThatWasMadeSinceItsSummons) {
   c.settle();
   EXPECT_EQ(receive_now(), 3);
   EXPECT_EQ(receive_now(), -ENOMSG);
+}
+
+class SendsInLine : public Withdrawal {
+ protected:
+  SendsInLine() { c.call(0, resize_queue(queue, 8)); }
+
+  // It is summoned, and its node does not answer.
+  Thread& line_up(int node, const char* text) {
+    Thread& sender = c.spawn(node);
+    c.begin(sender, Send{queue, 1, Bytes(text), IPC_NOWAIT});
+    c.deliver();
+    c.node(node).silent = true;
+    return sender;
+  }
+};
+
+TEST_F(SendsInLine, OneThatWillNotFitPutsNobodyToSleep) {
+  line_up(1, "123456");
+  line_up(3, "123456");
+  c.call(2, Send{queue, 1, Bytes("78"), 0});
+  std::optional<size_t> sleepers;
+  c.node(0).caller.inspect(
+      [&](const Listing& listing) { sleepers = listing.objects.back().sleepers.size(); });
+  c.settle();
+  EXPECT_EQ(sleepers, 0);
+}
+
+TEST_F(SendsInLine, ThoseThatAreWithdrawnCauseNoEintr) {
+  c.vanish(line_up(1, "12345678"));
+  Thread& sender = c.call(2, Send{queue, 1, Bytes("9"), 0});
+  c.interrupt(sender, EINTR);
+  c.settle();
+  c.vanish(line_up(3, "12345678"));
+  for (const int node : {1, 3}) {
+    c.node(node).silent = false;
+    c.settle();
+  }
+  EXPECT_EQ(sender.value(), 0);
 }
 
 TEST_F(LateCall, AWokenSenderKeepsItsPlaceBeforeWhatFollowsItsEnd) {
