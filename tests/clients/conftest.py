@@ -4,9 +4,15 @@ import pytest
 from localcluster import LocalCluster
 
 
+class PatientCluster(LocalCluster):
+    def run(self, node, program, timeout=600, **options):
+        """The time-out only ends a hang. A traced program is 35 times slower when a host takes the cores away."""
+        return super().run(node, program, timeout=timeout, **options)
+
+
 @pytest.fixture(scope="module")
 def cluster():
-    with LocalCluster(nodes=3) as made:
+    with PatientCluster(nodes=3) as made:
         yield made
 
 

@@ -32,14 +32,24 @@ static volatile sig_atomic_t signals;
 
 static void count(int signal) { signals += signal != 0; }
 
+// Each signal comes 1 ms after the last one's handler, so that even a slow tracer lets the program get on.
+static void count_and_rearm(int signal) {
+  count(signal);
+  setitimer(ITIMER_REAL, &(struct itimerval){.it_value = {0, 1000}}, NULL);
+}
+
+static void start_signals(void) {
+  sigaction(SIGALRM, &(struct sigaction){.sa_handler = count_and_rearm}, NULL);
+  setitimer(ITIMER_REAL, &(struct itimerval){.it_value = {0, 1000}}, NULL);
+}
+
 static char* attach(key_t key) { return shmat(shmget(key, kPage, IPC_CREAT | 0600), NULL, 0); }
 
 // Posts under a timer whose handler does not ask for restarts. A call that need not sleep never gives EINTR.
 static void post_under_signals(int posts) {
   const int set = semget(IPC_PRIVATE, 1, 0600);
   int failures = inline_semop(set, 0) != 0;
-  sigaction(SIGALRM, &(struct sigaction){.sa_handler = count}, NULL);
-  setitimer(ITIMER_REAL, &(struct itimerval){{0, 1000}, {0, 1000}}, NULL);
+  start_signals();
   for (int i = 0; i < posts; i++) failures += inline_semop(set, 1) != 0;
   setitimer(ITIMER_REAL, &(struct itimerval){0}, NULL);
   printf("%d %d %d\n", failures, semctl(set, 0, GETVAL), signals);
@@ -119,8 +129,7 @@ static void read_unseen(key_t key, const char* how) {
 // Opens a file for O_DIRECT under a timer whose handler does not ask for restarts.
 static void open_under_signals(int opens) {
   if (open("/proc/self/exe", O_RDONLY | O_DIRECT) < 0) exit(77);
-  sigaction(SIGALRM, &(struct sigaction){.sa_handler = count}, NULL);
-  setitimer(ITIMER_REAL, &(struct itimerval){{0, 1000}, {0, 1000}}, NULL);
+  start_signals();
   int failures = 0;
   for (int i = 0; i < opens; i++) failures += close(open("/proc/self/exe", O_RDONLY | O_DIRECT)) != 0;
   setitimer(ITIMER_REAL, &(struct itimerval){0}, NULL);
@@ -223,8 +232,7 @@ static void routed_under_signals(int rounds) {
   char* memory = attach(IPC_PRIVATE);
   const int file = open("/proc/self/exe", O_RDONLY), parent = getppid();
   int ends[2], failures = pipe(ends) != 0;
-  sigaction(SIGALRM, &(struct sigaction){.sa_handler = count}, NULL);
-  setitimer(ITIMER_REAL, &(struct itimerval){{0, 1000}, {0, 1000}}, NULL);
+  start_signals();
   for (int i = 0; i < rounds; i++) {
     char byte = 0;
     failures += read(file, &byte, 1) != 1;

@@ -10,7 +10,7 @@ CROSSER = DYNAMIC.with_name("crosser")
 UNSUPPORTED = 77
 
 
-def cross(machines, key, route, program=CROSSER, patience=120):
+def cross(machines, key, route, program=CROSSER, patience=600):
     files = [CROSSER.with_name(f"crosser.{key}.{route}.{part}") for part in range(3)]
     movers = [machines.start(part, [program, key, part, files[part], route], **PIPES) for part in range(3)]
     if not all(mover.stdout.readline() for mover in movers):

@@ -52,8 +52,8 @@ def test_fakeroot_remembers_an_owner_for_other_nodes(cluster, tmp_path, monkeypa
 def test_stress_ng(cluster, tmp_path, stressor, operations):
     command = ["stress-ng", f"--{stressor}", 1, f"--{stressor}-ops", operations, "--verify", "--metrics-brief"]
     options = dict(cwd=tmp_path, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
-    for run in [cluster.start(node, [*command, "--timeout", 100], **options) for node in range(3)]:
-        output = run.communicate(timeout=150)[0]
+    for run in [cluster.start(node, [*command, "--timeout", 600], **options) for node in range(3)]:
+        output = run.communicate(timeout=650)[0]
         assert run.returncode == 0 and "fail:" not in output and "skipping" not in output, output
         assert int(re.search(rf"\] {stressor} +(\d+)", output)[1]) >= operations, output
 

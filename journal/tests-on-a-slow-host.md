@@ -1,0 +1,11 @@
+# Four suites failed while the host took the cores away
+
+CI failed on 20b88a1 in `clients.debian`, `ends`, `escapes` and `identities`. Every suite that ran in the same five minutes took 2 to 10 times as long as usual, and those before and after did not.
+
+**Cause.** A traced call is a chain of wake-ups, and each waits while a virtual machine's host runs something else. A real-time task on each core, which spins for 1.5 ms and sleeps for 0.3 on average, gave the same picture: 10,000 inline calls under a timer took 84 s in place of 2.4, and the looks beside mounts 65 s in place of 7. That the host did so is inferred, since CI keeps no such figure.
+
+Three of the four had only run into a time limit that was meant to end a hang. The fourth was a wrong `shm_lpid`, and a bug.
+
+**Fix.** Those limits are 600 s: the default in tests/clients, stress-ng's, and that of the crossed transfers. The counts of work are as they were. No fault test's limit changed. `escapee` arms its timer from its handler, since a fixed period that is shorter than a traced signal's delivery lets the program do nothing else.
+
+**Wrong guess.** That the loop of mounts in `clients.identities` slowed the others. The same eight suites together, on a quiet host, took their usual time.
