@@ -4,9 +4,9 @@ import random
 import subprocess
 from contextlib import ExitStack
 
-from loss_test import python
+from loss_test import lose_together, python
 from random_test import SEED
-from recording import BIN, ask, is_whole, run_checked, wait_for
+from recording import BIN, ask, chains_of_sets, is_whole, members, run_checked, status_from, wait_for
 
 NODES, STEP = 4, 20
 
@@ -62,3 +62,32 @@ def test_device_numbers_and_keys_agree_while_every_node_crashes_in_turn(make_clu
     names, numbers, keys = (set(map(int, column)) for column in zip(*map(str.split, answers), strict=True))
     assert len(answers) == len(names) == len(numbers) == len(keys) == NODES * STEP, sorted(answers)
     assert min(keys) > 0
+
+
+def test_device_numbers_agree_again_once_their_shard_is_reborn(make_cluster):
+    cluster = make_cluster(nodes=6)
+    in_shard_0 = """
+for key in range(1, 1 << 20):
+    made = libc.semget(key, 1, 0o1600)
+    if made % 1024 == 0: break
+    libc.semctl(made, 0, 0)
+"""
+    cluster.run(0, python(in_shard_0))
+    (victims,) = chains_of_sets(cluster).values()
+    witness = next(node for node in range(6) if node not in victims)
+    lose_together(cluster, victims)
+
+    def is_reported():
+        status = status_from(cluster, witness)
+        return status["shards"]["lost"] > 0 and all(node["state"] == "up" for node in members(status).values())
+
+    def number(node):
+        return int(cluster.run(node, ["stat", "-c", "%d", BIN]).stdout)
+
+    wait_for("the loss to be reported", is_reported)
+    meanwhile = number(victims[0])
+    assert number(victims[0]) == meanwhile
+
+    cluster.keyspan("recover", "--node", witness, "accept-loss")
+    wait_for("a whole cluster", lambda: is_whole(cluster, range(6)))
+    assert {number(node) for node in range(6)} == {number(witness)} != {meanwhile}

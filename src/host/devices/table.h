@@ -30,6 +30,7 @@ struct Place {
   sysv::Sighting::Reach reach = sysv::Sighting::Reach::Local;
   bool doubtful = false;        // another node may have it under another number
   bool has_folder = false;      // its source is SERVER:/FOLDER
+  bool provisional = false;     // the cluster's numbers are lost for now, so ask again
   uint32_t point_length = 0;    // of the mount point's path
   uint32_t machine = 0;         // differs for each boot
   uint64_t path_on_server = 0;  // a PathHash of what is at the mount point

@@ -75,8 +75,12 @@ const Translator::Known* Translator::recall(const Job& job) const {
 }
 
 void Translator::on_result(sysv::CallId call, sysv::Result result) {
-  const Job job = std::move(asked_.extract(call).mapped());
+  Job job = std::move(asked_.extract(call).mapped());
   if (const Known* meanwhile = recall(job)) return publish(job, meanwhile);
+  if (result.value < 0) {
+    job.description.place.doubtful = job.description.place.provisional = true;
+    return publish(job, nullptr);
+  }
   const Description& description = job.description;
   Known known{description.question->names, description.volume, static_cast<uint32_t>(result.value),
               (result.value & sysv::DeviceNumbers::kDoubtful) != 0};
@@ -87,7 +91,7 @@ void Translator::on_result(sysv::CallId call, sysv::Result result) {
            std::ranges::count(other->second.names, beside.second) != 0 &&
            (known.volume == 0 || other->second.volume != known.volume);
   });
-  if (result.value < 0 || taken) {
+  if (taken) {
     known.number = description.place.number;
     known.doubtful = true;
   }

@@ -86,7 +86,7 @@ Place place_of(const FileName& name, const struct statx& file) {
   const Table* known = table();
   const Name wanted{file.stx_mnt_id, device_of(file), user};
   std::optional<Place> place = known != nullptr ? known->find(wanted) : std::nullopt;
-  if (!place && known != nullptr) place = ask_agent(*known, name, wanted);
+  if ((!place || place->provisional) && known != nullptr) place = ask_agent(*known, name, wanted);
   if (!place && known != nullptr) place = known->find({0, wanted.device, user});
   return place.value_or(Place{.number = wanted.device, .doubtful = true});
 }
