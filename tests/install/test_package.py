@@ -262,6 +262,7 @@ PartitionName=all Nodes=guest Default=YES
 """
 OWN_SPACES = """
 SelectTypeParameters=CR_CPU
+PrologFlags=Alloc
 Prolog=/usr/share/keyspan/slurm/prolog
 TaskProlog=/usr/share/keyspan/slurm/task-prolog
 Epilog=/usr/share/keyspan/slurm/epilog
@@ -359,6 +360,19 @@ def test_a_requeued_job_never_finds_its_last_runs_objects(guest, slurm):
         sleep 2; scontrol update JobId={job} StartTime=now  # Slurm refuses a credential from the second of its revocation""")
     eventually(lambda: guest.sh("cat runs", user=True).stdout.split() == [f"slurm:{job}", f"slurm:{job}.1"], 180, pause=0.2)
     eventually(lambda: not {f"slurm:{job}", f"slurm:{job}.1"} & spaces(guest).keys())
+
+
+@pytest.mark.parametrize("slurm, space", [(OWN_SPACES, "slurm:{job}"), ("", "")], indirect=["slurm"], ids=["prolog", "none"])
+@pytest.mark.parametrize("submit", ["salloc -Q", "SLURM_RESTART_COUNT=2 sbatch -Q --wait"], ids=["salloc", "by-a-requeued-job"])
+def test_a_jobs_script_shares_the_space_of_its_tasks(guest, slurm, space, submit):
+    guest.write("/home/geo/both.sh", """#!/bin/sh
+        exec >seen 2>&1
+        echo $SLURM_JOB_ID
+        keyspan run -- sh -c 'echo "[$KEYSPAN_SPACE]"'
+        srun -n 1 keyspan run -- sh -c 'echo "[$KEYSPAN_SPACE]"'""")
+    job, *seen = guest.sh(f"install both.sh runnable.sh; {submit} ./runnable.sh; cat seen", user=True).stdout.splitlines()
+    assert seen == [f"[{space.format(job=job)}]"] * 2
+    eventually(lambda: f"slurm:{job}" not in spaces(guest) and not guest.sh(f"ls /run/keyspan-slurm/{job}", check=False).stdout)
 
 
 def test_as_the_task_of_mpirun(guest):

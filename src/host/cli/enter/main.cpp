@@ -105,11 +105,28 @@ void restore_stack_limit(rlim_t soft) {
   execute(request);
 }
 
+std::string_view callers_variable(std::string_view name) {
+  const char* value = getenv(fmt::format("{}{}", kVariableShield, name).c_str());
+  return value != nullptr ? value : "";
+}
+
+// Slurm's task prolog names a task's space, but salloc's own command is no task.
+Admission admission_to_space(const char* run_dir) {
+  const std::string_view space = callers_variable(warden::kSpaceVariable);
+  const std::string_view job = callers_variable("SLURM_JOB_ID");
+  if (!space.empty() || job.empty() || !callers_variable("SLURM_TASK_PID").empty())
+    return ask_to_enter(run_dir, space);
+  try {
+    return ask_to_enter(run_dir, fmt::format("slurm:{}", job));
+  } catch (const Refusal&) {
+    return ask_to_enter(run_dir, space);  // the site gives its jobs no spaces
+  }
+}
+
 Admission admission_or_off_node(const Request& request) {
   if (request.mode == kOffNode) run_off_node(request);
   try {
-    const char* space = getenv(fmt::format("{}{}", kVariableShield, warden::kSpaceVariable).c_str());
-    return ask_to_enter(request.run_dir, space != nullptr ? space : "");
+    return admission_to_space(request.run_dir);
   } catch (const std::exception& error) {
     if (request.mode != kOnNodeIfServing) throw;
     fmt::print(stderr, "keyspan: System V IPC will fail in this session: {}\n", error.what());
