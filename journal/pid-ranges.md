@@ -17,7 +17,7 @@ A shell loop passes 4,000 pids in seconds.
 | rewind the cursor from a 1 ms real-time poll | known to hold at 107,000 forks a second, but 150 local nodes would wake 150,000 times a second |
 | **poll as seldom as the pids that are left allow** | chosen; the only one that we built |
 
-Init rewinds the cursor once it passes the middle of the range. It then sleeps for as long as the remaining pids
+Init rewinds the cursor once it passes the middle of the range (later, [of its free pids](pids-come-back-soon.md)). It then sleeps for as long as the remaining pids
 would last at 250,000 a second: 8 to 16 ms. While pids are being taken it shortens that, down to 0.5 ms. On a node
 with no programs it does not wake at all.
 

@@ -1,4 +1,4 @@
-"""A node that runs out of pids refuses forks, and so gives out no other node's."""
+"""A node goes round its own pids. When they run out it refuses forks, and so gives out no other node's."""
 
 import ast
 import errno
@@ -66,7 +66,7 @@ for line in sys.stdin:
     print(eval(line), flush=True)"""
 
 has_own_pid_max = tuple(map(int, re.findall(r"\d+", platform.release())[:2])) >= (6, 14)
-pytestmark = pytest.mark.xfail(not has_own_pid_max, strict=True, raises=AssertionError, reason="known issue: kill-hits-other-node")
+needs_own_pid_max = pytest.mark.xfail(not has_own_pid_max, strict=True, raises=AssertionError, reason="known issue: kill-hits-other-node")
 
 
 class FullNode:
@@ -92,6 +92,7 @@ def cluster(tmp_path):
         yield made
 
 
+@needs_own_pid_max
 def test_a_fork_fails_rather_than_leave_the_range(cluster):
     node = FullNode(cluster)
     assert node("fork()") == -errno.EAGAIN
@@ -100,12 +101,14 @@ def test_a_fork_fails_rather_than_leave_the_range(cluster):
     assert set(node("[take_pid() for _ in range(400)]")) <= set(node.range)
 
 
+@needs_own_pid_max
 def test_a_full_node_can_be_signalled(cluster):
     node = FullNode(cluster)
     cluster.run(2, ["sh", "-c", f"kill {node.pid}"])
     assert node.process.wait(30) == -signal.SIGTERM
 
 
+@needs_own_pid_max
 def test_the_last_thread_of_a_full_node_can_call(cluster):
     node = FullNode(cluster)
     node(f"end({node.threads[:1]})")
@@ -113,8 +116,32 @@ def test_the_last_thread_of_a_full_node_can_call(cluster):
     assert node("call_in_a_new_thread()") >= 0
 
 
+@needs_own_pid_max
 def test_pids_do_not_skip_past_an_upper_half_that_is_full(cluster):
     node = FullNode(cluster)
     node(f"end({[thread for thread in node.threads if thread < node.range[PIDS // 2]]})")
     node(f"[occupy(pid) for pid in {node.range[PIDS // 2 : -1]} if pid not in threads]")
     assert set(node(f"[take_pid() for _ in range({PIDS})]")) <= set(node.range)
+
+
+def shortest_return(cluster, live, turns):
+    """The fewest threads that were made between two with one id, beside `live` others."""
+    lines = f"len(fill({live}))\n[take_pid() for _ in range({turns})]\n"
+    made, ids = map(ast.literal_eval, cluster.run(0, ["/usr/bin/python3", "-c", CROWD], input=lines).stdout.splitlines())
+    assert made == live
+    last, shortest = {}, turns
+    for turn, id in enumerate(ids):
+        shortest = min(shortest, turn - last.get(id, -turns))
+        last[id] = turn
+    return shortest
+
+
+def test_pids_go_round_beside_a_lower_half_that_is_full(cluster):
+    live = PIDS // 2 + 50
+    assert shortest_return(cluster, live, PIDS) > (PIDS - live) // 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: pids-come-back-soon")
+def test_no_pid_comes_back_before_linuxs_smallest_round():
+    with LocalCluster(3) as cluster:
+        assert shortest_return(cluster, 0, 4500) == 4500

@@ -40,29 +40,38 @@ class PidCursor {
     return done;
   }
 
-  // Rewinds the cursor once it is past the middle of the range, or may soon skip to the end. Returns when to
-  // look again.
+  // Rewinds the cursor once it has reached the reserve. Returns when to look again.
   Duration tend() {
     const uint32_t last_pid = get();
     const uint32_t taken = last_pid - std::exchange(seen_, last_pid);
-    if (last_pid + 1 - pids_.first > pids_.count / 2 || (taken > 0 && reserve_ < kSparePids)) {
+    if (taken >= kBusyPids) nap_ /= 4;
+    if (last_pid + 1 - pids_.first > reserve_start_) {
       rewind();
-    } else if (++looks_ % kLooksPerCount == 0 && reserve_ < pids_.count / 4) {
-      count_reserve();
+      return {};  // counting took the time of a nap
     }
-    nap_ = std::clamp(taken >= kBusyPids ? nap_ / 4 : nap_ * 2, kShortestNap,
+    if (++looks_ % kLooksPerCount == 0 && reserve_ < pids_.count / 4) count_reserve();
+    nap_ = std::clamp(taken >= kBusyPids ? nap_ : nap_ * 2, kShortestNap,
                       std::clamp(reserve_ * kFastestPid, kShortestNap, kLongestNap));
     return nap_;
   }
 
  private:
-  // The count can only rise until the cursor has passed the middle again.
+  // The reserve is the upper half of the free pids, and at least the spare ones. The others go round, so that
+  // none comes back sooner than it must. The count can only rise until the cursor has reached the reserve.
   void count_reserve() {
     reserve_ = 0;
-    for (uint32_t place = pids_.count - 1; place >= pids_.count / 2 && reserve_ * kFastestPid < kLongestNap;
-         --place) {
-      if (sched_getscheduler(static_cast<pid_t>(pids_.first + place)) < 0) ++reserve_;
+    reserve_start_ = pids_.count;
+    uint32_t low = 0;  // below it are as many free pids as the reserve has
+    while (reserve_start_ > (reserve_ < kSparePids ? 0 : low) && reserve_ * kFastestPid < kLongestNap) {
+      if (!is_free(--reserve_start_)) continue;
+      ++reserve_;
+      while (low < reserve_start_ && !is_free(low)) ++low;
+      ++low;
     }
+  }
+
+  bool is_free(uint32_t place) const {
+    return sched_getscheduler(static_cast<pid_t>(pids_.first + place)) < 0;
   }
 
   uint32_t get() const {
@@ -76,7 +85,8 @@ class PidCursor {
   int file_;
   PidRange pids_;
   uint32_t seen_ = 0;
-  uint32_t reserve_ = 0;  // free pids in the upper half
+  uint32_t reserve_ = 0;
+  uint32_t reserve_start_ = 0;  // its place in the range
   uint32_t looks_ = 0;
   Duration nap_ = kShortestNap;
 };
