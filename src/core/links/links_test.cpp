@@ -356,6 +356,20 @@ TEST_F(LinksTest, KeepsItsRelayWhileTheDirectPathDropsLargePackets) {
   EXPECT_EQ(ends_.at(1).links.next_deadline(), kNever) << "back on the direct path";
 }
 
+TEST_F(LinksTest, ASlowPathWithBlockedConnectionsIsRelayedBeforeItIsReported) {
+  step_ = 250ms;
+  drops_frame_ = [](uint32_t from, uint32_t to, const Bytes&) { return from + to == 3; };
+  send(100'000);
+  run(30s);
+  EXPECT_TRUE(all_arrived());
+  EXPECT_TRUE(ends_.at(1).unreachable.empty());
+
+  drops_frame_ = [](uint32_t, uint32_t, const Bytes&) { return true; };
+  send(100'000);
+  run(30s);
+  EXPECT_EQ(ends_.at(1).unreachable, std::set<NodeId>{2});
+}
+
 TEST_F(LinksTest, ReportsPeersThatNoConnectionReachesThoughSmallCallsDo) {
   std::set<NodeId> peers;
   for (uint32_t id = 2; id <= 16; ++id) {

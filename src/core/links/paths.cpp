@@ -23,6 +23,7 @@ constexpr Duration kLastPatience = 16s;
 constexpr int kRoundTripsToProgress = 8;
 constexpr Duration kLongestRoundTrip = 750ms;  // that is allowed for
 constexpr Duration kUnreachableAfter = 10s;
+constexpr int kConnectionsToRelay = 4;  // two direct tries, then both halves of the way round
 // With more peers stalled than this, connections are probably slow, not blocked, and relays would add to
 // them.
 constexpr size_t kMostBlockedPeers = 8;
@@ -142,9 +143,10 @@ void Paths::probe(Peer& peer, Time now) {
     peer.unreachable_at = kNever;
   } else if (peer.unreachable_at == kNever) {
     peer.unreachable_at = now + peers_.paced(kUnreachableAfter);
-  } else if (now >= peer.unreachable_at) {
+    peer.slack = {};
+  } else if (now >= peer.unreachable_at + kConnectionsToRelay * peer.slack) {
     KS_PROBE("links: an admitted peer was unreachable");
-    peer.unreachable_at = now + kSlowProbe;
+    peer.unreachable_at = now + kSlowProbe - kConnectionsToRelay * peer.slack;
     on_unreachable_(peer.id);
     // The next report may cost a node its programs, so it must rest on a fresh attempt.
     for (Channel& channel : peer.channels) channel.stale |= !channel.out.all_acknowledged();
@@ -160,6 +162,7 @@ void Paths::on_answer(Peer& peer, const Ping& answer) {
   const bool was_down = is_timed ? answer.asked_at > peer.unanswered_since : was_silent;
   const Duration slack =
       is_timed ? kRoundTripsToProgress * std::min(now - answer.asked_at, kLongestRoundTrip) : 0ns;
+  if (is_timed) peer.slack = slack;
   if (answer.relay != peer.relay) {
     if (answer.relay == kNoNode) {
       if (peer.knock_at != kNever && !was_silent) return;

@@ -90,6 +90,7 @@ struct Peer {
   Time unanswered_since = kNever;  // the first ping that has had no answer
   Time relay_answered_at;          // the first time in the present silence
   Time unreachable_at = kNever;    // when to tell the listener
+  Duration slack{};                // what a new connection needs for a piece, by the latest answer
   bool seeks_relay = false;        // though pings pass, since connections do not
   Time knock_at = kNever;          // while it is relayed for that reason: when to try a direct connection
 

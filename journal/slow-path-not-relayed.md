@@ -1,0 +1,13 @@
+# A node on a slow path was expelled, not relayed, when TCP to one peer was blocked
+
+**Found by** the model tester `b3-cluster`, before any release, in the fix of [long-queue-expels](long-queue-expels.md). With a round trip of 330 ms the node was expelled in 3 runs of 3, though three others could relay.
+
+**Cause.** That fix gave each try of a connection eight round trips more, so a relay was sought after 4 s and sixteen round trips. The peer was still reported as unreachable after 10 s.
+
+**Fix.** The report waits for the same allowance, four times over: two direct tries, and both halves of the way round. It is measured only by answers since the stream stalled, so a peer that is silent is reported as soon as before.
+
+**Test.** `LinksTest.ASlowPathWithBlockedConnectionsIsRelayedBeforeItIsReported`.
+
+**Cost.** A peer that answers pings slowly and that no connection reaches is expelled 32 round trips later, and at most 24 s.
+
+**Left alone.** The tester's script now keeps the node at 330 and 450 ms. Above 350 ms a late direct answer can still end the relaying, which then starts again, so one read took 21 s.
