@@ -190,7 +190,6 @@ def test_a_restart_of_every_node_at_once_loses_nothing(folder, pages):
         cluster.run(0, verify(pages), timeout=PATIENCE)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: reboot-all-when-full")
 def test_a_stop_of_every_machine_is_a_reboot_though_one_could_not_drain(folder):
     def lost():
         return cluster.ask_agent(0, "status")["shards"]["lost"]

@@ -43,11 +43,12 @@ struct Hello {
   bool retired = false;                // it has drained, and wants no other
   bool stranded = false;  // its leader does not answer: whoever hears the leader may pass this on
   bool witness = false;   // it has held a shard, or had an answer from one
+  bool stopping = false;  // its agent stays only to hand over what it holds
   NodeId silent_ward = kNoNode;
   std::optional<Application> application;  // until it has a map
 
-  KS_FIELDS(node, cluster, version, sent, echo, renew, ended, vacant, retired, stranded, witness, silent_ward,
-            application)
+  KS_FIELDS(node, cluster, version, sent, echo, renew, ended, vacant, retired, stranded, witness, stopping,
+            silent_ward, application)
 };
 
 struct Grant {

@@ -107,6 +107,9 @@ class Participant {
   // A shard has answered this node, so the loss of all of them can no longer pass for a reboot.
   void note_shard_answer();
 
+  // The agent has been told to stop, and will start no program again.
+  void note_stop();
+
   // No path, direct or relayed, reaches `peer`. The council expels one of the two and moves its shards.
   // Call it again, about once a second, for as long as that lasts.
   void report_unreachable(NodeId peer);

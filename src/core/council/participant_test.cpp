@@ -756,6 +756,45 @@ TEST_P(Council, ANewcomerThatOutlivesTheClusterSeesALossOnlyIfItHadAnAnswer) {
   }
 }
 
+// One agent is still trying to hand its shards over when the others return.
+TEST_P(Council, AnAgentThatOutlivesAStopOfAllMakesNoLossOfIt) {
+  for (const bool is_stopping : {true, false}) {
+    TestCluster& cluster = boot();
+    const auto last = static_cast<int>(cluster.draw(5));
+    const int late = last == 4 ? 3 : 4;
+    if (is_stopping) cluster.agent(last).participant->note_stop();
+    for (int machine = 0; machine < 5; ++machine) {
+      if (machine != last) cluster.crash(machine);
+    }
+    for (int machine = 0; machine < 5; ++machine) {
+      if (machine != last && machine != late) cluster.start(machine);
+    }
+    cluster.run(1s * cluster.draw(15));
+    cluster.start(late);
+    cluster.run(15s);
+    const ClusterMap& map = cluster.agent(late).map();
+    EXPECT_EQ(count_lost(map) == 0, is_stopping);
+    EXPECT_EQ(map.members.size(), is_stopping ? 4 : 5);
+    if (!is_stopping) continue;
+    cluster.restart(last);
+    EXPECT_TRUE(cluster.settles());
+  }
+}
+
+TEST_P(Council, AnAgentThatStopsKeepsTheClusterAliveWhileNothingIsLost) {
+  TestCluster& cluster = boot();
+  for (const int machine : {0, 1, 2}) {
+    cluster.agent(3).participant->drain(cluster.agent(machine).id);
+    cluster.run(10s);
+  }
+  const ClusterId before = cluster.agent(3).map().cluster;
+  cluster.agent(3).participant->note_stop();
+  for (const int machine : {0, 1, 2, 4}) cluster.crash(machine);
+  cluster.start_all();
+  ASSERT_TRUE(cluster.settles());
+  EXPECT_EQ(cluster.agent(0).map().cluster, before);
+}
+
 TEST_P(Council, FullDisksDoNotStopTheCouncil) {
   TestCluster& cluster = boot();
   for (TestCluster::Machine& machine : cluster.machines) machine.disk_full = true;

@@ -77,7 +77,7 @@ std::optional<State> Recovery::decide() {
   }
   const bool waited = context_.now() - called_at_ >= kRollCall;
   if (!all_accounted_for && !waited) return std::nullopt;
-  return newest == kNoNode ? reboot(waited) : resume(newest, waited);
+  return newest == kNoNode ? reboot(map, waited) : resume(newest, waited);
 }
 
 // It has answered, or another agent has from its address.
@@ -85,6 +85,22 @@ bool Recovery::is_accounted_for(const Member& member, NodeId node) const {
   if (const Contact* contact = roster_.find(node)) return contact->gone() || contact->responsive();
   return std::ranges::any_of(roster_.contacts(), [&](const auto& other) {
     return other.second.address == member.address && other.second.responsive();
+  });
+}
+
+// Whether every member that answers is stopping, and all holders of some shard have restarted.
+bool Recovery::has_stopped(const ClusterMap& map) const {
+  const bool runs_on = std::ranges::any_of(roster_.contacts(), [&](const auto& entry) {
+    const Contact& contact = entry.second;
+    return contact.responsive() && contact.hello->cluster == map.cluster && !contact.hello->stopping;
+  });
+  const auto is_gone = [&](NodeId node) {
+    const Contact* contact = roster_.find(node);
+    if (contact != nullptr && contact->responsive()) return false;
+    return map.find(node) == nullptr || is_accounted_for(*map.find(node), node);
+  };
+  return !runs_on && std::ranges::any_of(map.shards, [&](const Placement& placement) {
+    return !placement.chain.empty() && std::ranges::all_of(placement.chain, is_gone);
   });
 }
 
@@ -117,6 +133,7 @@ std::optional<State> Recovery::resume(NodeId newest, bool waited) {
     }
     return std::nullopt;
   }
+  if (!is_forced() && has_stopped(best)) return reboot(best, waited);
   // The logs and a few survivors may all be out of date together.
   std::vector<std::string> missing;
   size_t leased = 0;
@@ -138,8 +155,7 @@ std::optional<State> Recovery::resume(NodeId newest, bool waited) {
   return state;
 }
 
-std::optional<State> Recovery::reboot(bool waited) {
-  const ClusterMap& map = ledger_.map();
+std::optional<State> Recovery::reboot(const ClusterMap& map, bool waited) {
   absl::btree_set<NodeId> holders;
   for (const Placement& placement : map.shards)
     holders.insert(placement.chain.begin(), placement.chain.end());
@@ -151,7 +167,7 @@ std::optional<State> Recovery::reboot(bool waited) {
   for (const NodeId node : holders) {
     const Member* member = map.find(node);
     if (member == nullptr) continue;
-    // One that answers without a map has never held anything.
+    // One that answers has never held anything, or is stopping.
     if (!is_accounted_for(*member, node)) missing.push_back(member->name);
   }
   if (!missing.empty() && !is_forced()) {
@@ -176,7 +192,7 @@ std::optional<State> Recovery::reboot(bool waited) {
   }
   State state;
   state.map.cluster = context_.random() | 1;
-  state.map.version = map.version + 1;
+  state.map.version = std::max(map.version, ledger_.map().version) + 1;
   state.map.settings = context_.settings;
   state.map.shards.resize(context_.settings.shard_count());
   return state;

@@ -11,7 +11,8 @@ namespace keyspan::council {
 //
 // If any member survives, and most are accounted for, the cluster resumes from the newest map that the log or
 // a survivor has. If every node that held a shard has restarted, it is a reboot, and the cluster starts
-// empty. Until one of the two is known, nobody is admitted.
+// empty. So it is if the only survivors are stopping, and too late to save every shard. Until one of the two
+// is known, nobody is admitted.
 class Recovery {
  public:
   Recovery(Context& context, const Ledger& ledger, Roster& roster)
@@ -30,9 +31,10 @@ class Recovery {
   ClusterId living_cluster() const;
   bool is_forced() const { return forced_ || ledger_.state().recovery == Mandate::Forced; }
   bool is_accounted_for(const Member& member, NodeId node) const;
+  bool has_stopped(const ClusterMap& map) const;
   void wait_for(std::vector<std::string> missing, bool waited);
   std::optional<State> resume(NodeId newest, bool waited);
-  std::optional<State> reboot(bool waited);
+  std::optional<State> reboot(const ClusterMap& map, bool waited);
 
   Context& context_;
   const Ledger& ledger_;

@@ -276,6 +276,7 @@ void Tenant::say_hello() {
               .vacant = running_ == kNoIncarnation && !retired_,
               .retired = retired_,
               .witness = witness_,
+              .stopping = stopping_,
               .silent_ward = ward_is_silent() ? ward_ : kNoNode};
   if (map().version == 0) {
     hello.application = Application{context_.self.name, context_.self.domain, context_.settings};

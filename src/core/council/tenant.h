@@ -30,6 +30,7 @@ class Tenant {
   void withdraw(const Request& request);
   void programs_gone(bool has_unsaved_pages);
   void note_shard_answer() { witness_ = true; }
+  void note_stop() { stopping_ = true; }
   void when_map_is_current(std::function<void()> done);
 
   const ClusterMap& map() const { return copy_.map(); }
@@ -99,6 +100,7 @@ class Tenant {
   bool retired_ = false;
   bool removed_ = false;
   bool witness_ = false;
+  bool stopping_ = false;
   std::string refusal_;
 
   NodeId watcher_ = kNoNode;

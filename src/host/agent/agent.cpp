@@ -59,6 +59,7 @@ Agent::Ending Agent::run() {
 
 void Agent::stop() {
   ending_ = ending_.value_or(Ending::Stopped);
+  node_.council().note_stop();
   kill_programs(kStopped);
   headway_.note();
   check_leaving_at_ = Time::min();
