@@ -219,6 +219,38 @@ void Layout::improve(const std::vector<ShardId>& shards) {
   for (const Seat seat : seats) shed(seat, false);
   for (const Seat seat : seats) shed(seat, true);
   for (const Seat seat : seats) turn(seat);
+  // Among more nodes, each has only a seat or two in a stretch.
+  if (staying_ <= int{kStretch}) spread(std::move(seats));
+}
+
+// Full nodes refuse the shards that hold data, so even counts can hide uneven bytes. This trades seats of
+// different stretches, which leaves every count as it was and both stretches more even.
+void Layout::spread(std::vector<Seat> seats) {
+  std::erase_if(seats, [&](Seat seat) { return !map_.settings.holds_pages(seat.shard); });
+  const auto may_take = [&](int node, Seat seat, int least_gap) {
+    const Node& taker = nodes_[node];
+    const size_t stretch = seat.shard / kStretch;
+    if (nodes_[holder(seat)].nearby[stretch] - taker.nearby[stretch] < least_gap) return false;
+    if (taker.draining || taker.full || position_of(seat.shard, node) != kEmpty) return false;
+    const Cost price = cost(seat, node);
+    return !price.shares_domain && price.pairing != Pairing::Surplus;
+  };
+  absl::btree_set<std::tuple<int, int, size_t>> searched_in_vain;
+  for (const Seat seat : seats) {
+    const int node = holder(seat);
+    for (int other = 0; other < std::ssize(nodes_) && holder(seat) == node; ++other) {
+      if (!may_take(other, seat, 3) || searched_in_vain.contains({node, other, seat.position})) continue;
+      const auto in_return = std::ranges::find_if(seats, [&](Seat each) {
+        return each.position == seat.position && holder(each) == other && may_take(node, each, 1);
+      });
+      if (in_return == seats.end()) {
+        searched_in_vain.emplace(node, other, seat.position);
+      } else {
+        assign(seat, other);
+        assign(*in_return, node);
+      }
+    }
+  }
 }
 
 // A seat can pass only within its domain if the chain has all the others. A domain that holds too many of one

@@ -102,6 +102,7 @@ class Layout {
   std::vector<Seat> seats_of(const std::vector<ShardId>& shards) const;
   void evict_misfit(Seat seat);
   void turn(Seat seat);
+  void spread(std::vector<Seat> seats);
   void shed(Seat seat, bool allow_new_copyset, int least_gap = -int{kStretch});
 
   const ClusterMap& map_;

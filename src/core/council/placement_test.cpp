@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <random>
+#include <ranges>
 #include <set>
 
 namespace keyspan::council {
@@ -253,6 +254,37 @@ TEST_F(Placing, ARackThatReturnsAMachineAtATimeIsFilledEvenly) {
     }
     EXPECT_TRUE(domains_differ());
     EXPECT_LE(imbalance(), 2) << size;
+  }
+}
+
+// A segment lies on neighbouring shards, and a domain's lone machine has room only for the empty ones.
+TEST_F(Placing, ASegmentIsSpreadEvenlyThoughTheFirstMachineOfARackRefusedIt) {
+  for (const int size : {2, 3, 4}) {
+    map_ = {};
+    domains_ = 1;
+    start(size);
+    const auto segment = std::views::iota(ShardId{1500}, ShardId{1500 + 128});
+    for (int machine = 0; machine < size; ++machine) {
+      const NodeId node = random_();
+      map_.members[node].domain = "other";
+      if (machine > 0) {
+        settle(12);
+        continue;
+      }
+      rebalance(map_);
+      std::vector<Refusal> refusals;
+      for (const ShardId shard : segment) refusals.push_back({shard, map_.shards[shard].move->epoch, node});
+      redirect(map_, refusals, {node});
+      finish_moves();
+      for (int round = 0; round < 3; ++round) {
+        rebalance(map_, {node});
+        finish_moves();
+      }
+    }
+    for (const auto& [node, member] : map_.members) {
+      const auto holds = [&](ShardId shard) { return std::ranges::count(map_.shards[shard].chain, node); };
+      EXPECT_LE(std::ranges::count_if(segment, holds), 128 / size * 9 / 8) << size;
+    }
   }
 }
 
