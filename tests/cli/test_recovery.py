@@ -1,5 +1,7 @@
 """After shards are lost, the documented steps give the memory back, hide nothing, and leave nothing for later."""
 
+import signal
+
 import pytest
 from support import *
 
@@ -108,6 +110,16 @@ def test_force_council_says_why_it_fails_and_then_works_though_half_of_the_other
         assert cluster.ask_agent(4, "status")["frozen"]
         cluster.keyspan("recover", "--node", 4, "force-council", "--minority")
         assert comes_true(lambda: not cluster.ask_agent(4, "status")["frozen"], 8)
+
+
+def test_force_council_is_not_misled_by_a_leader_that_has_just_lost_its_voters():
+    with LocalCluster(5) as cluster:
+        leader = int(cluster.ask_agent(0, "status")["leader"].partition(":")[0][-1])
+        others = [cluster.ask_agent(node, "status")["agent_pid"] for node in range(3) if node != leader]
+        for agent in others:
+            os.kill(agent, signal.SIGKILL)
+        cluster.keyspan("recover", "--node", leader, "force-council")
+        eventually(lambda: sum(node["state"] == "expelled" for node in cluster.ask_agent(leader, "status")["nodes"]) == 2)
 
 
 def test_accept_loss_fails_while_the_shards_only_wait():

@@ -15,8 +15,18 @@ using namespace std::chrono_literals;
 // The word holds for 3 s on each node that it passes to.
 constexpr auto kElectionPatience = 8s;
 
+// A leader whose voters are gone steps down, and is forgotten, within this time.
+constexpr auto kLeaderLingers = 3s;
+
 void force_council(const std::filesystem::path& agent, bool minority) {
-  Json status = ask_agent(agent, {{"command", "force-council"}, {"minority", minority}});
+  const Json word{{"command", "force-council"}, {"minority", minority}};
+  Json status = ask_agent(agent, word);
+  const auto sure_at = std::chrono::steady_clock::now() + kLeaderLingers;
+  while (!status.at("leader").is_null() && std::chrono::steady_clock::now() < sure_at) {
+    std::this_thread::sleep_for(100ms);
+    status = ask_agent(agent, {{"command", "status"}});
+    if (status.at("leader").is_null()) ask_agent(agent, word);  // the old leader ignored it
+  }
   const auto deadline = std::chrono::steady_clock::now() + kElectionPatience;
   for (; status.at("leader").is_null(); status = ask_agent(agent, {{"command", "status"}})) {
     if (std::chrono::steady_clock::now() > deadline) {
