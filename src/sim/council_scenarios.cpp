@@ -106,7 +106,7 @@ void reboot_waits_for_a_leased_node(Simulation& sim) {
 // The other machines are back, with no shard, before the holders stop. What does a call on one of them give?
 int64_t outlive_the_holders(Simulation& sim, bool has_seen_the_set) {
   Stage s(sim);
-  s.call(s.stranger(), get(sysv::Kind::Set, 7, 1, kCreate));
+  const int64_t set = s.call(s.stranger(), get(sysv::Kind::Set, 7, 1, kCreate)).value;
   Group holders;
   for (const Placement& placement : s.cluster.map().shards) {
     for (const NodeId node : placement.chain) holders.push_back(s.cluster.audit().agent(node).machine());
@@ -123,6 +123,8 @@ int64_t outlive_the_holders(Simulation& sim, bool has_seen_the_set) {
   const int64_t in_flight = s.call(caller, get(sysv::Kind::Set, 7, 1, 0)).value;
   // The end of a session fails its calls by itself. Only a later call shows what the council has recorded.
   s.expect(s.call(caller, get(sysv::Kind::Set, 7, 1, 0)).value == in_flight);
+  // The caller may have been told the old id by other means.
+  s.expect(s.call(caller, get(sysv::Kind::Set, 7, 1, kCreate)).value != set);
   return in_flight;
 }
 

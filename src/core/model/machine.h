@@ -76,6 +76,9 @@ struct Birth {
   Settings settings;
   Epoch epoch = 0;         // differs at each birth of this shard, for ids that must not come back
   MapVersion lost_at = 0;  // nonzero if an earlier state of this shard was lost
+
+  // A later one follows a loss, or a reboot that a newcomer lived through.
+  bool is_first() const { return epoch <= 1; }
 };
 
 // A shard's state. Every copy takes the same steps and must reach the same state and notices: no clock,

@@ -23,7 +23,7 @@ constexpr uint64_t kRebirthStride = 37'971;
 
 // Nobody knows which ids a lost shard gave out, but they were likeliest of the first series.
 Slots::Slots(const Birth& birth) : shard_(birth.shard), shard_count_(birth.settings.object_shards) {
-  if (birth.lost_at == 0) return;
+  if (birth.is_first()) return;
   first_series_ = kSeriesCount / 4 + birth.epoch % (kSeriesCount / 4);
   offset_ = 1 + birth.epoch * kRebirthStride % kSeriesLength;
 }

@@ -27,7 +27,7 @@ bool may_enter(const SpaceRecord& space, const Credentials& who) {
 }  // namespace
 
 SpaceDirectory::SpaceDirectory(const Birth& birth)
-    : last_id_(birth.lost_at == 0 ? kDefaultSpace : SpaceId{birth.epoch} << kCountBits) {
+    : last_id_(birth.is_first() ? kDefaultSpace : SpaceId{birth.epoch} << kCountBits) {
   if (birth.shard == kSpacesShard && last_id_ != kDefaultSpace)
     sweeps_.add({last_id_, {kDefaultSpace + 1, last_id_}});
 }
