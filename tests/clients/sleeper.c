@@ -10,6 +10,7 @@
 //   inline    an inline call that cannot sleep gives EINTR at most as the program's first
 //   first     nor as its first
 //   late      a signal that gets its handler while a call sleeps interrupts that call
+//   first-thread  a signal for the process is left to the first thread, while another ends a call
 //   system    no handler runs inside a call, while another thread ignores its signal at times, as system does
 //   fickle    the same for SIGWINCH
 //   raw       the same, if the handler is set without libc
@@ -19,6 +20,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <pthread.h>
+#include <sched.h>
 #include <semaphore.h>
 #include <setjmp.h>
 #include <signal.h>
@@ -215,6 +217,34 @@ static void sleep_before_handler(void) {
   if (semop(set, &(struct sembuf){0, -1, 0}, 1) == 0 || errno != EINTR || handled != 1) fail("semop");
 }
 
+static void note_thread(int signal) { handled = signal != 0 ? gettid() : 0; }
+
+static atomic_int has_returned;
+
+static void* wait_once(void* unused) {
+  semop(set, &(struct sembuf){0, -1, 0}, 1);
+  has_returned = 1;
+  return unused;
+}
+
+static int signal_and_post(void* unused) {
+  kill(getppid(), SIGUSR1);
+  syscall(SYS_semop, set, &(struct sembuf){0, 1, 0}, 1);
+  while (!has_returned) sched_yield();
+  return unused != NULL;
+}
+
+// Until its child ends, the first thread cannot come for the signal.
+static void signal_slow_first_thread(void) {
+  set = semget(IPC_PRIVATE, 1, 0600);
+  signal(SIGUSR1, note_thread);
+  pthread_t thread;
+  pthread_create(&thread, NULL, wait_once, NULL);
+  while (semctl(set, 0, GETNCNT) == 0) usleep(100);
+  clone(signal_and_post, other_stack + sizeof other_stack, CLONE_VM | CLONE_VFORK, NULL);
+  if (handled != getpid()) fail("another thread took the signal");
+}
+
 static int bypasses_libc;
 
 static void* ignore_at_times(void* signal) {
@@ -294,6 +324,7 @@ int main(int argc, char** words) {
   if (strcmp(words[1], "inline") == 0) read_inline(0);
   if (strcmp(words[1], "first") == 0) read_inline(1);
   if (strcmp(words[1], "late") == 0) sleep_before_handler();
+  if (strcmp(words[1], "first-thread") == 0) signal_slow_first_thread();
   if (strcmp(words[1], "system") == 0) call_while_action_changes(SIGINT);
   bypasses_libc = strcmp(words[1], "raw") == 0;
   if (strcmp(words[1], "fickle") == 0 || bypasses_libc) call_while_action_changes(SIGWINCH);

@@ -104,3 +104,8 @@ def test_a_library_can_read_the_programs_status_stream_as_wide_characters(cluste
 @known("handler-runs-inside-call")
 def test_a_handler_that_a_raw_system_call_sets_never_runs_inside_a_call(cluster):
     assert cluster.run(0, [CLIENTS / "sleeper", "raw"], check=False).stdout == ""
+
+
+@known("worker-steals-mains-signal")
+def test_a_call_takes_no_signal_that_is_due_in_the_first_thread(cluster):
+    assert cluster.run(0, [CLIENTS / "sleeper", "first-thread"], check=False).stdout == ""

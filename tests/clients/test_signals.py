@@ -41,7 +41,7 @@ SLEEPER = BIN.parent / "tests/clients/sleeper"
 CASES = ["ignored", "ftok", "profile", "continue", "order", "jump", "inline", "late", "system", "once"]
 
 
-@pytest.mark.parametrize("case", [*CASES, "fickle", "raw"])
+@pytest.mark.parametrize("case", [*CASES, "fickle", "raw", "first-thread"])
 def test_linux_passes_each_case(case):
     with BareKernel() as kernel:
         assert kernel.run(0, [SLEEPER, case]).stdout == ""

@@ -20,6 +20,10 @@ def test_other_waiters_leave_the_first_thread_its_alarms(cluster):
     assert cluster.run(0, [WAITERS[1], "alarms"]).stdout == "0\n"
 
 
+def test_no_signal_is_held_back_for_a_first_thread_that_blocks_them_all(cluster):
+    assert cluster.run(0, [WAITERS[1], "full-mask"], timeout=60).stdout == "0\n"
+
+
 @pytest.mark.parametrize("jail", ["chroot", "filter"])
 def test_a_static_program_can_wait_in_a_jail(cluster, tmp_path, jail):
     assert cluster.run(0, [WAITERS[1], jail], cwd=tmp_path).stdout == "0\n"

@@ -1,5 +1,5 @@
 // Waits on words in a segment, and prints how many waits went wrong.
-// Usage: word-waiter signals|main-blocks|child|alarms|chroot|filter
+// Usage: word-waiter signals|main-blocks|child|alarms|full-mask|chroot|filter
 #include <errno.h>
 #include <fcntl.h>
 #include <linux/filter.h>
@@ -108,6 +108,31 @@ static int wait_for_alarms(void) {
   return atomic_exchange(&shared->round, -1) != kAlarms;
 }
 
+static void* wait_for_ever(void* unused) {
+  while (sem_wait(&shared->semaphore) != 0) continue;
+  return unused;
+}
+
+static void count_round(int signal) { shared->round += signal != 0; }
+
+// Each signal is sent once the last was handled. Held back for the first thread, they would take over 3
+// minutes.
+static int leave_signals_to_waiter(void) {
+  sigaction(SIGUSR1, &(struct sigaction){.sa_handler = count_round}, NULL);
+  pthread_t thread;
+  pthread_create(&thread, NULL, wait_for_ever, NULL);
+  syscall(SYS_rt_sigprocmask, SIG_SETMASK, &(long){-1}, NULL, sizeof(long));
+  const pid_t parent = getpid();
+  if (fork() == 0) {
+    for (int i = 0; i < 400 && kill(parent, SIGUSR1) == 0; i++) {
+      while (shared->round == i && getppid() == parent) usleep(500);
+      usleep(1000);
+    }
+    _exit(0);
+  }
+  return wait(NULL) < 0;
+}
+
 static int allow_only_futexes(void) {
   struct sock_filter code[] = {
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),        BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_futex, 3, 0),
@@ -130,6 +155,7 @@ int main(int argc, char** argv) {
     return 0;
   }
   if (strcmp(argv[1], "alarms") == 0) return printf("%d\n", wait_for_alarms()) < 0;
+  if (strcmp(argv[1], "full-mask") == 0) return printf("%d\n", leave_signals_to_waiter()) < 0;
   const int chroots = strcmp(argv[1], "chroot") == 0;
   if (!chroots && strcmp(argv[1], "filter") != 0) {
     printf("%d\n", wait_among_signals(strcmp(argv[1], "main-blocks") == 0));

@@ -31,6 +31,19 @@ print(send())"""
     assert as_root(site, script) == -errno.EACCES
 
 
+@pytest.mark.parametrize("dropper, result", [("first", 1), ("second", -errno.EACCES)])
+def test_shmat_goes_by_its_own_threads_capabilities(site, dropper, result):
+    segment = site.bystander("c('shmget', 0, PAGE, 0o600)")
+    script = f"""ready = threading.Event()
+def attach():
+    assert ready.wait() and ("{dropper}" != "second" or {WITHOUT_CAPABILITIES} == 0)
+    print(min(c("shmat", {segment}, 0, 0), 1))
+threading.Thread(target=attach).start()
+assert "{dropper}" != "first" or {WITHOUT_CAPABILITIES} == 0
+ready.set()"""
+    assert as_root(site, script) == result
+
+
 def test_the_call_that_meets_a_hidden_change_is_made_whole(site):
     queue = site.bystander("c('msgget', 0, 0o666)")
     script = f"""hide_own_rights()

@@ -105,7 +105,7 @@ void AttachServer::handle(ConnectionId id, const Request& request, os::Fd& descr
 // Refuses the request if it returns nothing. The server may notice ends here, which can close any connection.
 std::optional<programs::Identity> AttachServer::identify(ConnectionId id, const Request& request) {
   absl::StatusOr<programs::Identity> who =
-      wiring_.server->identify_peer(connections_.at(id).socket.get(), request.image);
+      wiring_.server->identify_peer(connections_.at(id).socket.get(), request.image, request.tid);
   if (absl::IsUnavailable(who.status())) {
     reply(id, -ENOMEM);
   } else if (absl::IsAborted(who.status())) {

@@ -81,7 +81,7 @@ struct Request {
   Verb verb;
   int32_t id;
   int32_t flags;
-  uint32_t unused;
+  int32_t tid;  // of the caller, whose own capabilities count; or 0
   uint64_t address;
   uint64_t length;
   Token token;

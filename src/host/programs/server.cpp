@@ -148,13 +148,18 @@ Server::Server(os::EventLoop& loop, sysv::Caller& caller, const Settings& settin
 
 Server::~Server() = default;
 
-absl::StatusOr<Identity> Server::identify_peer(int socket, uint64_t image) {
+absl::StatusOr<Identity> Server::identify_peer(int socket, uint64_t image, pid_t tid) {
   if (!os::has_descriptors_for(os::DescriptorUse::Program)) return absl::UnavailableError(kOutOfDescriptors);
   std::optional<Peer> peer = peer_of(socket);
   if (!peer) return ended();
   pid_t host_tid = proc::living_thread(peer->ids.pid);
   std::optional<proc::Status> status = proc::status(host_tid);
   if (!status) return ended();
+  if (const pid_t caller = tid > 0 && tid != status->tid ? host_thread(tid) : 0) {
+    std::optional<proc::Status> own = proc::status(caller);
+    if (own && own->host_pid == peer->ids.pid && Stamp(caller).holds())
+      std::tie(host_tid, status) = std::pair(caller, std::move(own));
+  }
   if (!peer->matches(*status)) {  // threads can differ
     host_tid = matching_thread(*peer);
     status = proc::status(host_tid);

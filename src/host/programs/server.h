@@ -95,8 +95,9 @@ class Server {
 
   // The process that connected a Unix socket, with the credentials that it had then, and still has. The
   // server follows it from now on, and first reports an exec that it has not yet noticed. An error's message
-  // is one line for the program's user. `image` is as in a Hello. Aborted if the credentials have changed.
-  absl::StatusOr<Identity> identify_peer(int socket, uint64_t image = 0);
+  // is one line for the program's user. `image` and `tid` are as in a Hello. Aborted if the credentials have
+  // changed.
+  absl::StatusOr<Identity> identify_peer(int socket, uint64_t image = 0, pid_t tid = 0);
 
   // The same for a thread that is known by its id in the agent's pid namespace, with its present credentials.
   absl::StatusOr<Identity> identify_thread(pid_t host_tid);

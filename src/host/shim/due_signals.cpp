@@ -9,6 +9,9 @@
 #include "shim/process_lock.h"
 #include "shim/signals_blocked.h"
 
+// The bounds of the shim's code, from the linker.
+extern "C" [[gnu::visibility("hidden")]] const char __ehdr_start[], __etext[];
+
 namespace keyspan::shim {
 namespace {
 
@@ -18,6 +21,10 @@ constexpr char kFirstThreadsStatus[] = "/proc/self/status";
 // How many brief pauses another thread is given to come for a signal, if it is in the shim and if it is not.
 constexpr int kPausesForShim = 2000;
 constexpr int kPauses = 40;
+
+uint64_t with_digit(uint64_t value, char hex) {
+  return value * 16 + (hex <= '9' ? hex - '0' : hex - 'a' + 10);
+}
 
 // The hexadecimal digits after a label, which starts with its only newline. Empty if it is not there.
 std::optional<SignalSet> field_of(const char* path, std::string_view label) {
@@ -33,7 +40,7 @@ std::optional<SignalSet> field_of(const char* path, std::string_view label) {
       if (matched < label.size()) {
         matched = next == label[matched] ? matched + 1 : next == '\n' ? 1 : 0;
       } else if (ended |= next < '0'; !ended) {
-        value = value * 16 + (next <= '9' ? next - '0' : next - 'a' + 10);
+        value = with_digit(value, next);
       }
     }
   }
@@ -41,14 +48,32 @@ std::optional<SignalSet> field_of(const char* path, std::string_view label) {
   return ended ? std::optional(value) : std::nullopt;
 }
 
+// False too if that cannot be told. The file ends with the thread's instruction pointer.
+bool first_thread_sleeps_in_program() {
+  if (!field_of(kFirstThreadsStatus, "\nState:\tS")) return false;
+  const DescriptorsBorrowed borrowed;
+  const long file = marked(SYS_open, "/proc/self/syscall", O_RDONLY | O_CLOEXEC);
+  if (failed(file)) return false;
+  char text[192] = {};
+  marked(SYS_read, file, text, sizeof(text) - 1);
+  raw(SYS_close, file);
+  const size_t last = std::string_view(text).rfind('x');
+  if (last == std::string_view::npos) return false;
+  uintptr_t address = 0;
+  for (const char* next = text + last + 1; *next >= '0'; ++next) address = with_digit(address, *next);
+  return address < reinterpret_cast<uintptr_t>(__ehdr_start) ||
+         address >= reinterpret_cast<uintptr_t>(__etext);
+}
+
 // Most signals for the process go to its first thread, unless that blocks them or has ended. Empty while its
-// mask is not the program's, which cannot block libc's own signals.
+// mask may be the shim's: only a raw system call lets a program block libc's own signals too.
 std::optional<SignalSet> left_to_this_thread() {
   if (raw(SYS_gettid) == raw(SYS_getpid) || field_of(kFirstThreadsStatus, "\nState:\tZ"))
     return ~SignalSet{0};
   const std::optional<SignalSet> blocked = field_of(kFirstThreadsStatus, "\nSigBlk:\t");
   if (!blocked) return ~SignalSet{0};
-  return (*blocked & signal_bit(__SIGRTMIN + 1)) != 0 ? std::nullopt : blocked;
+  return (*blocked & signal_bit(__SIGRTMIN + 1)) == 0 || first_thread_sleeps_in_program() ? blocked
+                                                                                          : std::nullopt;
 }
 
 SignalSet pending_under(SignalSet program_mask) {

@@ -30,6 +30,7 @@ bool PagerLink::can_connect() {
 
 long PagerLink::ask(pager::Request request, int send, int* received) {
   if (is_guarded()) request.token = token();
+  request.tid = static_cast<int32_t>(raw(SYS_gettid));
   request.image = own_image();
   if (!borrowed_) borrowed_.emplace();
   const std::span descriptors(received, received == nullptr ? 0 : 1);

@@ -3,6 +3,7 @@ ENTRY(keyspan_visit)
 SECTIONS {
   . = 0;
   .text : {
+    __ehdr_start = .;
     LONG(keyspan_visit - ADDR(.text))
     LONG(keyspan_shortcut - ADDR(.text))
     LONG(keyspan_first_thread - ADDR(.text))
@@ -10,6 +11,7 @@ SECTIONS {
     LONG(ADDR(.bss) + SIZEOF(.bss) - ADDR(.text))
     KEEP(*(.text.keyspan_shortcut))
     *(.text .text.* .rodata .rodata.*)
+    __etext = .;
   }
   .rela.dyn : { *(.rela.*) }
   .data ALIGN(4096) : { LONG(0) *(.data .data.* .got .got.plt) }

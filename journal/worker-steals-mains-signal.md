@@ -1,0 +1,13 @@
+# A thread in a System V call takes a signal that is due in the first thread
+
+Found by the model tester `t3-clients`, and still open. A server's first thread slept in `sigsuspend` while workers passed messages. One time in eight a worker ran the SIGTERM handler, and the server never ended.
+POSIX allows that, but Linux wakes the first thread and leaves the signal to it.
+
+**Cause.** A signal for the process waits in one queue until the woken thread runs. Any thread that unblocks it meanwhile takes it, and each call does that: as it sleeps, and as it ends.
+
+**Tried.** Before both steps, a worker looked for such a signal and gave the first thread time, as [futex waits do](futex-wait-takes-others-eintr.md). Of 600 servers, 11 hung in place of 75. A signal
+can come between the look and the step, and no system call unblocks without taking. It was undone, since it also held workers up for as long as half a second, and left the bug.
+
+Handing a signal back needs a guard on every handler, even one that was set before any thread. And Linux lets no thread send another a signal with its sender's details.
+
+A program avoids it by blocking those signals in its workers. `test_a_call_takes_no_signal_that_is_due_in_the_first_thread` is expected to fail.
