@@ -9,4 +9,10 @@ signal wrapper calls its own namesake. `test_a_library_may_define_names_that_the
 
 **Cost.** `dlsym` may find libc's own function for those names.
 
-**Left.** Older wrappers, such as `read`, `wait` and `send`, still win over a library's variable.
+## Older wrappers
+The model tester `t3-clients` found that a Fortran library's own routine `wait` silently never ran. So `wait`, `send`, `kill`, `access`, `flock`, `system` and `clone` now have libc's version too
+(`test_a_library_keeps_what_it_calls_by_a_common_word`). A sanitizer that wraps one of them now passes the shim by: its `wait` does not wait for the homes, and its zero-copy `send` lends a segment's pages.
+
+## Still open: shim-takes-library-names
+The other wrappers, such as `read`, `write`, `open` and `stat`, still win. With `read` versioned, a program with Clang's AddressSanitizer read a dead process's `/proc` entry as alive, so that was undone.
+Sanitizers and tools like fakeroot find the next function with `dlsym`, and the loader shows `dlsym` no symbol that it hides from a library's own references.

@@ -217,7 +217,9 @@ static void sleep_before_handler(void) {
   if (semop(set, &(struct sembuf){0, -1, 0}, 1) == 0 || errno != EINTR || handled != 1) fail("semop");
 }
 
-static void note_thread(int signal) { handled = signal != 0 ? gettid() : 0; }
+static _Thread_local volatile sig_atomic_t handled_here;
+
+static void note_thread(int signal) { handled_here = signal; }
 
 static atomic_int has_returned;
 
@@ -242,7 +244,7 @@ static void signal_slow_first_thread(void) {
   pthread_create(&thread, NULL, wait_once, NULL);
   while (semctl(set, 0, GETNCNT) == 0) usleep(100);
   clone(signal_and_post, other_stack + sizeof other_stack, CLONE_VM | CLONE_VFORK, NULL);
-  if (handled != getpid()) fail("another thread took the signal");
+  if (handled_here == 0) fail("another thread took the signal");
 }
 
 static int bypasses_libc;

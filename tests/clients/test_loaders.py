@@ -1,5 +1,7 @@
 """Programs that load libraries later than usual."""
 
+import subprocess
+
 import pytest
 from localcluster import BIN, run_checked
 
@@ -35,6 +37,26 @@ def test_a_library_may_define_names_that_the_shim_has(cluster, tmp_path, library
     run_checked(["gcc", "-w", "-shared", "-fPIC", "-x", "c", "-", "-o", tmp_path / "library.so"], input=library)
     run_checked(["gcc", "-x", "c", "-", "-x", "none", tmp_path / "library.so", "-o", tmp_path / "user"], input="int use(void); int main(void) { return use(); }")
     cluster.run(0, [tmp_path / "user"])
+
+
+@pytest.mark.parametrize("names", [
+    "wait send kill access flock system clone",
+    pytest.param("read write open stat", marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: shim-takes-library-names")),
+], ids=["versioned", "plain"])
+@pytest.mark.parametrize("definition, use", [("int NAME = 7;", "NAME"), ("int NAME(void) { return 7; }", "NAME()")], ids=["variable", "function"])
+def test_a_library_keeps_what_it_calls_by_a_common_word(cluster, tmp_path, names, definition, use):
+    library = "".join(definition.replace("NAME", name) for name in names.split())
+    library += "int use(void) { return %s ? 7 : 1; }" % " && ".join(f"{use.replace('NAME', name)} == 7" for name in names.split())
+    run_checked(["gcc", "-fno-builtin", "-shared", "-fPIC", "-x", "c", "-", "-o", tmp_path / "library.so"], input=library)
+    run_checked(["gcc", "-x", "c", "-", "-x", "none", tmp_path / "library.so", "-o", tmp_path / "user"], input="int use(void); int main(void) { return use(); }")
+    assert cluster.run(0, [tmp_path / "user"], check=False, stdin=subprocess.DEVNULL).returncode == 7
+
+
+def test_a_search_for_the_next_stat_reaches_the_shim(cluster, tmp_path):
+    """This is why not every wrapper can have libc's version."""
+    program = "int main(void) { Dl_info found; return !dladdr(dlsym(RTLD_NEXT, \"stat\"), &found) || puts(found.dli_fname) < 0; }"
+    run_checked(["gcc", "-D_GNU_SOURCE", "-include", "dlfcn.h", "-include", "stdio.h", "-x", "c", "-", "-o", tmp_path / "user"], input=program)
+    assert "keyspan" in cluster.run(0, [tmp_path / "user"]).stdout
 
 
 def test_a_thread_sanitizer_runs_no_handler_inside_a_call(cluster, tmp_path):

@@ -332,6 +332,13 @@ def test_a_static_removal_frees_a_musl_semaphores_name(cluster, name, musl):
     assert answers(cluster, 1, f"open:{name}:c:0600:1", program=musl) == ["0"]
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: semaphore-file-is-dangling")
+def test_chmod_of_a_semaphores_file_lets_others_open_it(cluster, name):
+    answers(cluster, 0, f"open:{name}:c:0600:0")
+    cluster.run(0, ["chmod", "666", f"/dev/shm/sem.{name[1:]}"], check=False)
+    assert answers(cluster, 0, "user:1234", f"open:{name}:-") == ["0", "0"]
+
+
 def test_removing_a_machines_own_file_frees_only_that(cluster, name, musl):
     assert answers(cluster, 0, f"open:{name}:c:0600:3") == ["0"]
     assert answers(cluster, 1, "KEYSPAN_LOCKS=local", USER, f"open:{name}:c:0600:1", program="env") == ["0"]

@@ -150,7 +150,7 @@ KS_TWINS(int, openat, openat64, int folder, const char* path, int flags, mode_t 
                           [&](const char* name) { return next_openat.get()(folder, name, flags, mode); });
 }
 
-KS_REPLACE(int, access, const char* path, int mode) {
+KS_REPLACE_FOR_LIBC(int, access, "2.2.5", const char* path, int mode) {
   return on_any_node(AT_FDCWD, path, [&](const char* name) { return next_access.get()(name, mode); });
 }
 

@@ -70,7 +70,7 @@ bool allows_file_lock(const programs::SystemCall& call) {
          allows_lock_on(static_cast<int>(call.arguments[0]), lock.l_len, awaits_file_lock(call));
 }
 
-KS_REPLACE(int, flock, int descriptor, int operation) {
+KS_REPLACE_FOR_LIBC(int, flock, "2.2.5", int descriptor, int operation) {
   const programs::SystemCall call{SYS_flock, {descriptor, operation}};
   const auto lock = [&] { return next_flock.get()(descriptor, operation); };
   return takes_file_lock(call) ? reviewed(lock, [&] { return allows_file_lock(call); }) : lock();

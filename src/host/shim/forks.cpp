@@ -73,7 +73,7 @@ KS_EXPORT int pthread_create(pthread_t* thread, const pthread_attr_t* attributes
 
 KS_EXPORT pid_t _Fork() noexcept { return note_fork(next__Fork.get()()); }
 
-KS_EXPORT int clone(Body* body, void* stack, int flags, void* argument, ...) noexcept {
+KS_REPLACE_FOR_LIBC(int, clone, "2.2.5", Body* body, void* stack, int flags, void* argument, ...) {
   va_list rest;
   va_start(rest, argument);
   void* parent_tid = va_arg(rest, void*);  // harmless to read when they were not passed

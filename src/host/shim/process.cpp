@@ -14,6 +14,7 @@
 #include "shim/exchange.h"
 #include "shim/groups.h"
 #include "shim/loaded_object.h"
+#include "shim/next.h"
 #include "shim/numbered_path.h"
 #include "shim/own_memory.h"
 #include "shim/signals_blocked.h"
@@ -217,7 +218,7 @@ void settle_wait(const programs::SystemCall& call, long result) {
   }
 }
 
-KS_EXPORT int kill(pid_t pid, int signal) noexcept { return to_libc(send_signal(pid, signal)); }
+KS_REPLACE_FOR_LIBC(int, kill, "2.2.5", pid_t pid, int signal) { return to_libc(send_signal(pid, signal)); }
 
 KS_EXPORT int killpg(pid_t group, int signal) noexcept {
   return to_libc(group < 0 ? -EINVAL : send_signal(-group, signal));

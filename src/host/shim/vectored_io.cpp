@@ -263,7 +263,7 @@ KS_EXPORT ssize_t sendto(int fd, const void* data, size_t size, int flags, const
   return made ? to_libc(*made) : next_sendto.get()(fd, data, size, flags, to, length);
 }
 
-KS_EXPORT ssize_t send(int fd, const void* data, size_t size, int flags) {
+KS_REPLACE_FOR_LIBC(ssize_t, send, "2.2.5", int fd, const void* data, size_t size, int flags) {
   return sendto(fd, data, size, flags, nullptr, 0);
 }
 

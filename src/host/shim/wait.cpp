@@ -40,7 +40,7 @@ KS_EXPORT pid_t waitpid(pid_t pid, int* status, int options) {
   return wait_and_settle(pid, status, options, nullptr);
 }
 
-KS_EXPORT pid_t wait(int* status) { return wait_and_settle(-1, status, 0, nullptr); }
+KS_REPLACE_FOR_LIBC(pid_t, wait, "2.2.5", int* status) { return wait_and_settle(-1, status, 0, nullptr); }
 
 KS_EXPORT int waitid(idtype_t type, id_t id, siginfo_t* info, int options) {
   siginfo_t own_info{};
