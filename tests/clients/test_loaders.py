@@ -59,6 +59,23 @@ def test_a_search_for_the_next_stat_reaches_the_shim(cluster, tmp_path):
     assert "keyspan" in cluster.run(0, [tmp_path / "user"]).stdout
 
 
+def test_an_inline_open_leaves_a_program_without_handlers_untraced(cluster, tmp_path):
+    """LeakSanitizer opens files like this, and later must trace the program."""
+    source = """#include <sys/ptrace.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+int main(void) {
+  long result = SYS_open;
+  __asm__ volatile("syscall" : "+a"(result) : "D"("/dev/null"), "S"(0L) : "rcx", "r11", "memory");
+  if (fork() == 0) return ptrace(PTRACE_SEIZE, getppid(), 0, 0) != 0;
+  int status = 0;
+  return result < 0 || wait(&status) < 0 || status != 0;
+}"""
+    run_checked(["gcc", "-x", "c", "-", "-o", tmp_path / "user"], input=source)
+    cluster.run(0, [tmp_path / "user"])
+
+
 def test_a_thread_sanitizer_runs_no_handler_inside_a_call(cluster, tmp_path):
     source = """#include <signal.h>
 #include <sys/sem.h>

@@ -99,7 +99,8 @@ bool may_disturb_segments(const programs::SystemCall& call) {
 Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* space) {
   // Only a stop at its entry tells an open that slept from one that waited in the filter.
   if (shim::looks_at_path(call.number))
-    return {.before = may_name_semaphore(thread, call, space), .after = !is_plain_look(thread, call)};
+    return {.before = may_name_semaphore(thread, call, space),
+            .after = !is_plain_look(thread, call, space != nullptr)};
   // A thread in a System V call can take the signal that woke this one, which would then not stop.
   if (is_reported_wait(call.number)) {
     if (space == nullptr || !space->is_shared() || !space->uses_system_v()) return {};

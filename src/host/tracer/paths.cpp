@@ -93,11 +93,12 @@ bool may_remove_semaphore(pid_t thread, const programs::SystemCall& call) {
   return look && shim::may_be_semaphore_file(look->path.native());
 }
 
-bool is_plain_look(pid_t thread, const programs::SystemCall& call) {
+bool is_plain_look(pid_t thread, const programs::SystemCall& call, bool is_traced) {
   const std::optional<Look> look = look_of(thread, call);
   if (!look || may_find_stand_in(thread, *look)) return false;
   const bool may_name_process = std::ranges::any_of(look->path, is_number);
-  if (!may_name_process && call.number != SYS_open && call.number != SYS_openat) return true;
+  const bool opens = call.number == SYS_open || call.number == SYS_openat;
+  if (!may_name_process && !(opens && (is_traced || has_asynchronous_handler(thread)))) return true;
   struct statx status{};
   const int error = cached_status(thread, *look, status);
   return S_ISREG(status.stx_mode) || S_ISDIR(status.stx_mode) || (error == -ENOENT && !may_name_process);

@@ -8,7 +8,8 @@ namespace keyspan::tracer {
 
 // For a call that shim::looks_at_path: true only if it surely neither names a process in /proc nor sleeps, as
 // the open of a FIFO does. It asks no file system, because a FUSE server may be waiting for this tracer.
-bool is_plain_look(pid_t thread, const programs::SystemCall& call);
+// An untraced thread without handlers may sleep too, since nothing interrupts it.
+bool is_plain_look(pid_t thread, const programs::SystemCall& call, bool is_traced);
 
 // Whether the kernel may answer such a call from a signal's relay, or from an old copy of a /proc/PID.
 bool may_find_stand_in(pid_t thread, const programs::SystemCall& call);
