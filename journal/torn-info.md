@@ -8,7 +8,7 @@ node said 0 or 3. SEM_INFO and SHM_INFO share the code.
 **Fix.** A survey counts only if one before it and one after it show no creation or removal. If they do, the next try holds the space's
 creations and removals (`Standstill`) from its first survey to its last, as Linux's lock on the table of ids does. Tries with and without a hold alternate, so
 every shard has just answered when a hold begins. A crowd of callers cannot keep creations waiting: while they wait, tries without a hold succeed.
-A suspected node holds nothing.
+A suspected node holds nothing, and a hold has [a time limit](info-call-freezes-all-keys.md).
 
 **What failed first.** The census held creations until two surveys agreed. The model tester `b-core` ran `ipcs -s -u` during a job's teardown, and every
 creation waited 5 to 6.6 s for the last removal, so that was undone. A hold must last for a fixed number of surveys, not until something happens.
@@ -20,6 +20,10 @@ a receiver on another, 34 of 1.5 million MSG_INFO calls gave an impossible `msgm
 **Left open.** A segment that ends at its last detach cannot be held, since an exit detaches too. `used_ids` is right even so, because a number
 that only falls passes through every value. But `shm_tot` can count two such ends in the wrong order. Trying again until none falls within the
 surveys would never end beside a job that keeps replacing its segments.
+
+**Why no answer can be both prompt and exact.** Let segments end by their processes' exits, on several nodes, each within a round trip of the last. An answer during that stream
+must count some ends and not the next, and the two at that split could have come in either order with every packet the same ([two-ends-order](two-ends-order.md)). So it is wrong in one of the two runs,
+or it waits for a gap that need never come. Holding only the `shmdt`s was considered: a held count would let its node vouch for mappings that the home has yet to lose, and an [overdue](overdue-ends.md) `shmdt` returns anyway.
 
 **Test.** `test_msg_info_counts_the_queues_of_one_moment`, `Registry.InfoGivesACountThatWasTrue` and
 `Registry.InfoIsOfOneMomentOfATeardownAndDoesNotWaitForItsEnd`. `test_shm_info_counts_the_pages_of_one_moment_beside_last_detaches` is expected to fail.

@@ -16,8 +16,11 @@ both runs. So the home does the same in both, and is wrong in one.
 | stamp ends with the wall clock | it would be right when the gap exceeds the clocks' error, which Keyspan has no bound for; and a stalled agent stamps late |
 | bound each end by the node's last packet from the home | it orders only ends that are a round trip of working network apart, which asking does already |
 | hold an exit until its undo is confirmed | a SIGKILL cannot be held; see [ordering-ends](ordering-ends.md) |
+| send each end's age by its node's monotonic clock | that would narrow a cut to about a round trip, but not to nothing, and a stalled agent still stamps late |
 
 None was built. The home notices when the order could have mattered, and the next caller's agent logs it.
+
+The last pid has two more such pairs: an end and another node's `shmdt` or fork, which have happened before anyone can be asked; and an end and a call on an object that is too busy to [ask](suspects-end-sets-last-pid.md) for the pid alone.
 
 **Test.** `test_two_ends_on_two_nodes_keep_their_order`, which is expected to fail.
 

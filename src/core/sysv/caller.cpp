@@ -492,7 +492,8 @@ void Caller::send_undos() {
   }
 }
 
-void Caller::age_ends() {
+void Caller::age() {
+  gatherer_.age();
   undo_queue_.age();
   send_undos();
   ends_.age();

@@ -122,8 +122,8 @@ class Caller final : public ShardClient {
   // The same for whoever has seen this process end. It also waits for the calls that were under way.
   void when_reaped(int32_t pid, std::function<void()> done) { after_ends({.pid = pid}, std::move(done)); }
 
-  // Call at intervals. An end holds up bystanders for at most two.
-  void age_ends();
+  // Call at intervals. An end holds up bystanders for at most two; see also Gatherer::age.
+  void age();
 
   // While the node's programs are frozen it claims nothing, and its sleepers keep their places.
   void set_frozen(bool frozen);

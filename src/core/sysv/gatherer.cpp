@@ -67,20 +67,31 @@ void Gatherer::survey(const Survey& survey, TakeTallies done) {
   });
 }
 
-void Gatherer::survey_one_moment(const Survey& asked, TakeTallies done, bool holds) {
+void Gatherer::try_one_moment(const Survey& asked, TakeTallies done, bool holds, uint64_t patience) {
   const auto bound = [asked](Survey::Hold hold) {
     return Survey{.call = asked.call, .kind = asked.kind, .space = asked.space, .hold = hold};
   };
   const Survey opening = bound(holds ? Survey::Hold::Begin : Survey::Hold::None);
   const Survey closing = bound(holds ? Survey::Hold::End : Survey::Hold::None);
   const bool with_removals = !holds || asked.kind != Kind::Segment;
+  if (holds) holds_[asked.call] = {bound(Survey::Hold::Drop), patience};
   survey(opening, [=, this, done = std::move(done)](const std::vector<Tally>& before) {
     survey(asked, [=, this, earlier = history(before, with_removals)](std::vector<Tally> tallies) {
+      if (holds && holds_.erase(asked.call) == 0) return try_one_moment(asked, done, false, 2 * patience);
       survey(closing, [=, this, tallies = std::move(tallies)](const std::vector<Tally>& after) {
-        history(after, with_removals) == earlier ? done(tallies) : survey_one_moment(asked, done, !holds);
+        history(after, with_removals) == earlier ? done(tallies)
+                                                 : try_one_moment(asked, done, !holds, patience);
       });
     });
   });
+}
+
+void Gatherer::age() {
+  for (auto& [call, hold] : holds_) {
+    if (--hold.intervals_left > 0) continue;
+    for (const ShardId shard : all_shards()) port_.submit(shard, encode_command(hold.drop));
+  }
+  std::erase_if(holds_, [](const auto& hold) { return hold.second.intervals_left == 0; });
 }
 
 absl::btree_set<ShardId> Gatherer::all_shards() const {

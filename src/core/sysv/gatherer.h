@@ -34,12 +34,25 @@ class Gatherer {
   // Surveys between two other surveys that show the objects unchanged. After a try that fails, the next one
   // holds creations and removals. A last detach cannot wait, but a number that only falls passes through
   // every sum of its parts.
-  void survey_one_moment(const Survey& survey, TakeTallies done, bool holds = false);
+  void survey_one_moment(const Survey& survey, TakeTallies done) {
+    try_one_moment(survey, std::move(done), false, kFirstPatience);
+  }
+
+  // Call at intervals. A hold that waits too long, as for a shard that is cut off, is dropped. Its try fails,
+  // and the next hold may last twice as long.
+  void age();
 
   void hear(ShardId shard, CallId gathering, std::optional<Notice::Body> answer);
   std::vector<CallId> open() const;
 
  private:
+  static constexpr uint64_t kFirstPatience = 10;  // intervals
+
+  struct Hold {
+    Survey drop;
+    uint64_t intervals_left = 0;
+  };
+
   struct Gathering {
     absl::btree_set<ShardId> awaited;
     std::vector<Notice::Body> answers;
@@ -53,12 +66,14 @@ class Gatherer {
     std::function<void()> done;
   };
 
+  void try_one_moment(const Survey& asked, TakeTallies done, bool holds, uint64_t patience);
   void ask_part(const std::shared_ptr<Tour>& tour, const std::vector<ShardId>& shards);
   absl::btree_set<ShardId> all_shards() const;
 
   ShardPort& port_;
   ShardId shards_;
   std::map<CallId, Gathering> gatherings_;
+  std::map<CallId, Hold> holds_;
 };
 
 }  // namespace keyspan::sysv

@@ -119,7 +119,7 @@ class ObjectTable {
 
   void survey(const Origin& from, const Survey& survey, const StepContext& context) {
     if (survey.hold != Survey::Hold::None) {
-      context.tell(from, survey.call, tally(survey));
+      if (survey.hold != Survey::Hold::Drop) context.tell(from, survey.call, tally(survey));
       return go_on(standstill_.on_survey(from, survey, context), context);
     }
     if (Registry* registry = survey.recalls ? registry_of(survey.space) : nullptr)

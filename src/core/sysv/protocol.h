@@ -136,7 +136,7 @@ struct Admit {
 };
 
 struct Survey {
-  enum class Hold : uint8_t { None, Begin, End };  // see Standstill
+  enum class Hold : uint8_t { None, Begin, End, Drop };  // see Standstill; a Drop is not answered
 
   CallId call = 0;
   Kind kind = Kind::Set;

@@ -302,6 +302,36 @@ TEST(Registry, CreationsPassASuspectedNodesCount) {
   EXPECT_TRUE(asker.result);
 }
 
+TEST(Registry, CreationsPassACountThatWaitsForAShardThatIsCutOff) {
+  TestCluster c;
+  const auto create = [&]() -> Thread& { return c.call(2, Get{Kind::Set, IPC_PRIVATE, 1, 0600}); };
+  Thread& asker = c.spawn(1);
+  c.begin(asker, control(Kind::Set, 0, SEM_INFO));
+  const Thread* creator = nullptr;
+  int made = 0;
+  for (; creator == nullptr || creator->result; ++made) {
+    c.node(1).silent = false;
+    ASSERT_TRUE(c.deliver());
+    c.node(1).silent = true;
+    creator = &create();
+  }
+  // Its answer stays on the way, while the counter's commands pass.
+  const auto late = c.node(1).notices.extract(c.node(1).notices.begin());
+  c.node(1).silent = false;
+  for (int interval = 0; interval < 10; ++interval) {
+    c.settle();
+    ASSERT_FALSE(creator->result);
+    c.node(1).caller.age();
+  }
+  c.settle();
+  EXPECT_GE(creator->value(), 0);
+  EXPECT_FALSE(asker.result);
+  c.node(1).notices[late.key()] = late.mapped();
+  c.settle();
+  EXPECT_EQ(read_as<seminfo>(asker.result.value().data).semusz, made);
+  EXPECT_GE(create().value(), 0);
+}
+
 // Set n has n semaphores, and the largest goes first.
 TEST(Registry, InfoIsOfOneMomentOfATeardownAndDoesNotWaitForItsEnd) {
   for (uint64_t seed = 0; seed < 5; ++seed) {

@@ -17,7 +17,7 @@ bool removes(const Call& call) {
 }  // namespace
 
 std::list<Call> Standstill::on_survey(const Origin& from, const Survey& survey, const StepContext& context) {
-  if (survey.hold == Survey::Hold::End) {
+  if (survey.hold != Survey::Hold::Begin) {
     counts_.erase({survey.space, from, survey.call});
   } else if (!context.suspects.contains(from)) {
     counts_.insert({survey.space, from, survey.call});

@@ -48,8 +48,8 @@ TEST_F(ManyEnds, FewGoAtOnceAndNoCallOvertakesTheRest) {
 }
 
 TEST_F(ManyEnds, SilenceOnlySlowsThem) {
-  c.node(1).caller.age_ends();
-  c.node(1).caller.age_ends();
+  c.node(1).caller.age();
+  c.node(1).caller.age();
   EXPECT_EQ(under_way(), kWorkers * kShards);
 }
 

@@ -65,7 +65,7 @@ class Server::Parts final : public os::Task {
     if (lives.any_executing()) lives.notice_deaths();
     if (const Time now = loop.turn_time(); now >= next_sweep_) {
       next_sweep_ = now + kSweepInterval;
-      caller.age_ends();
+      caller.age();
       lives.sweep(kSweepCount);
       dispatcher.sweep(kSweepCount);
       door_.reopen();
