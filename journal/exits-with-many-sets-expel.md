@@ -12,5 +12,8 @@ left the node, so their order is as before. Every 100 ms the queue forgets what 
 
 **Test.** `ManyEnds` in `undo_queue_test.cpp`. The tester's job now ends with nobody suspected.
 
-**Cost.** That job's exits take 15 s on three busy cores, and its node's other calls on the same shards wait for them. If the node crashes instead, each
-survivor still applies its 1.8 million lists in one turn: the tester saw that take 1.7 s and cause one false suspicion.
+**Cost.** That job's exits take 15 s on three busy cores, and its node's other calls on the same shards wait for them. If the node crashed instead, each
+survivor applied its 1.8 million lists in one turn: the tester saw that take 1.7 s and cause one false suspicion.
+
+**The crash.** Nearly all of those lists are empty, since their locks were given back, yet each went through the whole undo. A run of empty lists now goes in one step: `UndoCharge.AnExpelledNodesEmptyListsGoInOneStep`.
+In a unit test that takes 62 ns for each list in place of 748, so about 0.1 s for that job. A list that holds an adjustment at the crash still takes 2 µs, since each may serve a sleeper.

@@ -201,8 +201,13 @@ std::optional<std::vector<uint16_t>> Semaphores::apply_one(const Undo& undo) {
     watch.in_doubt = in_doubt;
   }
   holding_.erase(list->first);
-  if (const Uid opener = list->second.opener; --openers_.at(opener) == 0) openers_.erase(opener);
-  lists_.erase(list);
+  auto end = list;
+  do {  // an expelled node may have millions
+    if (const Uid opener = end->second.opener; --openers_.at(opener) == 0) openers_.erase(opener);
+    ++end;
+  } while (!undo.list && end != lists_.end() && end->first.first == undo.origin &&
+           end->second.by_number.empty());
+  lists_.erase(list, end);
   return changed;
 }
 

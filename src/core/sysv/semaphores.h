@@ -106,6 +106,7 @@ class Semaphores {
   void set_all(std::vector<uint16_t> values, int32_t pid);
 
   // Applies and forgets one list that `undo` names, and gives the semaphores changed. Empty if none is left.
+  // Those that follow it and have no adjustments go with it.
   std::optional<std::vector<uint16_t>> apply_one(const Undo& undo);
   std::vector<uint16_t> adjusted(const Undo& undo) const;  // those that it would change
   bool has_list(const Undo& undo) const { return find_list(undo) != lists_.end(); }

@@ -26,5 +26,23 @@ TEST(UndoCharge, AListCostsItsOpenerAndNotTheSetsCreator) {
   EXPECT_EQ(c.charged[0], 0);
 }
 
+TEST(UndoCharge, AnExpelledNodesEmptyListsGoInOneStep) {
+  constexpr Origin kDead{1, 1}, kAlive{2, 2};
+  Semaphores semaphores(1);
+  for (const Origin& origin : {kDead, kAlive}) {
+    for (UndoList list = 1; list <= 100; ++list) {
+      Call call{{.subject = {.undo = list}, .request = Operate{0, {{0, +1, SEM_UNDO}}}}, origin};
+      semaphores.open_undo_list(call);
+      if (list == 50) semaphores.attempt(call);
+    }
+  }
+  const int64_t bytes = semaphores.list_bytes(0);
+  int steps = 0;
+  while (semaphores.apply_one({kDead})) ++steps;
+  EXPECT_EQ(steps, 2);
+  EXPECT_EQ(semaphores.value(0), 1);
+  EXPECT_EQ(semaphores.list_bytes(0), bytes / 2);
+}
+
 }  // namespace
 }  // namespace keyspan::sysv
