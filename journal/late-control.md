@@ -16,4 +16,4 @@ A late post's pid cannot be put right afterwards. The other post may have begun 
 
 **Cost.** Two hops for such a call if it follows another node's. [The barriers](late-undo-op-serves-later-sleeper.md) pay that for the last pid.
 
-**What is left.** `shmat` is not summoned, since the pager has no way to look at its thread or to have it call again. So one that is on its way as its thread is *stopped* raises `shm_nattch` afterwards: the known issue `late-shmat`. After a death that does no harm. It sets no pid or time, since its program never confirms it, and `IPC_STAT` asks its node, which takes the count back first. `test_an_attach_on_its_way_never_shows_after_its_threads_end` watches for it.
+**What is left.** Nothing. `shmat` was left out at first: see [late-shmat](late-shmat.md).

@@ -93,6 +93,24 @@ class Puppet:
             (own / "cgroup.procs").write_text(str(self.host_pid))
             job.rmdir()
 
+    @contextlib.contextmanager
+    def frozen_by_v1(self):
+        mounts = (line.split() for line in Path("/proc/mounts").read_text().splitlines())
+        root = next((words[1] for words in mounts if words[2] == "cgroup" and "freezer" in words[3]), None)
+        if root is None:
+            pytest.skip("this machine has no freezer of cgroup v1")
+        own = Path(root + Path(f"/proc/{self.host_pid}/cgroup").read_text().split("freezer:")[1].split()[0])
+        job = own / f"suspended{self.host_pid}"
+        job.mkdir()
+        try:
+            (job / "cgroup.procs").write_text(str(self.host_pid))
+            (job / "freezer.state").write_text("FROZEN")
+            eventually(lambda: "FROZEN" in (job / "freezer.state").read_text(), pause=0)
+            yield
+        finally:
+            (own / "cgroup.procs").write_text(str(self.host_pid))
+            job.rmdir()
+
     def await_call(self):
         """Until some thread sleeps in semop or msgrcv, or in the shim's sigtimedwait."""
         threads = Path(f"/proc/{self.host_pid}/task")
@@ -288,7 +306,6 @@ def test_an_attach_on_its_way_never_shows_after_its_threads_end(world):
     assert world.observer.result() == {(0, 0, 0)}
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: late-shmat")
 @pytest.mark.parametrize("machines", ["cluster"], indirect=True)
 def test_an_attach_on_its_way_does_not_count_after_its_threads_stop(world):
     id = world.segment()
@@ -301,6 +318,8 @@ def test_an_attach_on_its_way_does_not_count_after_its_threads_stop(world):
     seen = world.observer(f"nattch({id})")
     world.machines.drill("heal")
     assert world.spawn(VICTIM)(f"nattch({id})") == seen
+    world.victim.signal(signal.SIGCONT)
+    assert (world.victim.result(), world.observer(f"nattch({id})")) == (0, 1)
 
 
 def test_a_long_silence_changes_no_answer(world):
@@ -486,12 +505,13 @@ def test_a_signalled_sleeper_leaves_what_comes_later_if_its_handler_does_not_ret
     assert world.observer(left) == 0
 
 
+@pytest.mark.parametrize("frozen", [Puppet.frozen, Puppet.frozen_by_v1])
 @pytest.mark.parametrize("kind", ["message", "value"])
-def test_a_frozen_sleeper_takes_nothing_until_it_is_thawed(world, kind):
+def test_a_frozen_sleeper_takes_nothing_until_it_is_thawed(world, kind, frozen):
     take, give, left = taking(world, kind)
     world.victim.begin(take)
     world.settle(world.victim)
-    with world.victim.frozen():
+    with frozen(world.victim):
         assert world.observer(give) == 0
         assert world.observer(left) == 0
     assert world.observer(give) == 0

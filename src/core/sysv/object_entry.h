@@ -43,7 +43,7 @@ struct ObjectEntry {
     if (std::holds_alternative<Control>(call.request))
       return needs_live_thread(call) ? Bearing::Govern : Bearing::Look;
     if constexpr (Object::kKind != Kind::Segment) return object.bearing_of(call, context);
-    return std::holds_alternative<Attach>(call.request) ? Bearing::Look : Bearing::None;
+    return std::holds_alternative<Attach>(call.request) ? Bearing::Change : Bearing::None;
   }
 
   bool awaits_room(const Call& call) const {

@@ -19,7 +19,7 @@ enum class Bearing : uint8_t {
   Look,    // it shows the state, if only by failing
   Add,     // a send, or a post that gives each sleeper what it would have found had it come later
   Fill,    // a send that may need the room of a Vacate
-  Change,  // any other semop that succeeds
+  Change,  // any other semop that succeeds, or an attach
   Govern,  // a creation, or a control that changes something
 };
 

@@ -165,7 +165,7 @@ bool releases(const Request& request) {
 bool needs_live_thread(const Invoke& invoke) {
   if (invoke.subject.tid == 0) return false;  // an agent's own
   if (releases(invoke.request) || may_create(invoke.request) ||
-      std::holds_alternative<Operate>(invoke.request))
+      std::holds_alternative<Operate>(invoke.request) || std::holds_alternative<Attach>(invoke.request))
     return true;
   const auto* control = std::get_if<Control>(&invoke.request);
   if (control == nullptr) return false;

@@ -14,6 +14,7 @@
 #include "os/packet.h"
 #include "os/unix_socket.h"
 #include "pages/layout.h"
+#include "programs/proc.h"
 
 namespace keyspan::pager {
 
@@ -120,11 +121,18 @@ std::optional<programs::Identity> AttachServer::identify(ConnectionId id, const 
 void AttachServer::attach(ConnectionId id, const Request& request) {
   const std::optional<programs::Identity> who = identify(id, request);
   if (!who) return;
+  if (programs::proc::is_halted(who->host_pid, who->host_tid)) return reply(id, -EAGAIN);
   const sysv::Subject& subject = who->subject;
   wiring_.server->notice_deaths();  // the last detach of a removed segment may be among them
   const sysv::CallId call =
       wiring_.caller->call(subject, sysv::Attach{request.id, request.flags, true}, *this);
-  calls_[call] = {id, request.id, subject.pid, (request.flags & SHM_RDONLY) != 0};
+  calls_[call] = {id,           request.id, subject.pid, (request.flags & SHM_RDONLY) != 0, who->host_pid,
+                  who->host_tid};
+}
+
+bool AttachServer::can_claim(sysv::CallId call) {
+  const auto found = calls_.find(call);
+  return found != calls_.end() && !programs::proc::is_halted(found->second.host_pid, found->second.host_tid);
 }
 
 void AttachServer::on_result(sysv::CallId call_id, sysv::Result result) {
@@ -136,7 +144,7 @@ void AttachServer::on_result(sysv::CallId call_id, sysv::Result result) {
   const auto node = calls_.extract(call_id);
   if (node.empty()) return;
   const Call& call = node.mapped();
-  if (result.value < 0) return reply(call.connection, result.value);
+  if (result.value < 0) return reply(call.connection, result.restarts ? -EAGAIN : result.value);
 
   const auto connection = connections_.find(call.connection);
   const uint64_t pages = pages::page_count(result.segment);

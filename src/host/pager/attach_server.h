@@ -51,6 +51,8 @@ class AttachServer final : private sysv::Waiter {
     int32_t shmid = 0;
     int32_t pid = 0;
     bool read_only = false;
+    pid_t host_pid = 0;
+    pid_t host_tid = 0;
   };
 
   void accept_one();
@@ -67,7 +69,7 @@ class AttachServer final : private sysv::Waiter {
   void close(ConnectionId id);
 
   void on_result(sysv::CallId call, sysv::Result result) override;
-  bool can_claim(sysv::CallId) override { return false; }
+  bool can_claim(sysv::CallId call) override;
 
   Wiring& wiring_;
   Segments& segments_;

@@ -18,6 +18,7 @@ namespace {
 constexpr Duration kLongestTimeout = 24h * 365 * 100;
 
 constexpr Duration kHoldStep = 200us;  // nothing rings when an shmat ends
+constexpr Duration kLongestTraceStop = 100ms;
 constexpr size_t kMostPasses = 4;
 
 bool exists(const Thread& thread) { return tgkill(thread.process.host_pid, thread.host_tid, 0) == 0; }
@@ -149,7 +150,8 @@ void Dispatcher::collect() {
   }
   for (Thread* thread : marked_) {
     const uint32_t submitted = thread->slot->submitted.load();
-    batch_.push_back({thread, submitted, thread->slot->began.load(std::memory_order_relaxed)});
+    batch_.push_back(
+        {thread, submitted, thread->slot->began.load(std::memory_order_relaxed), loop_.turn_time()});
   }
 }
 
@@ -163,7 +165,7 @@ void Dispatcher::take_batch(Time now) {
     Thread* thread = entry.thread;
     if (thread != nullptr && !thread->call && thread->taken != entry.submitted &&
         thread->slot->submitted.load() == entry.submitted) {
-      if (precedence_.holds(*thread, entry.began, now)) continue;
+      if (precedence_.holds(*thread, entry.began, now) || awaits_tracer(entry, now)) continue;
       thread->taken = entry.submitted;
       start(*thread, now);
     }
@@ -257,12 +259,18 @@ void Dispatcher::find_device(Thread& thread, const Frame& frame) {
                finish_later(thread, user));
 }
 
-// A home takes each call that follows a claim for one whose thread ran after the offer. A traced thread stops
-// as it rings, and would never get a call through.
+// A home takes each call that follows a claim for one whose thread ran after the offer.
 bool Dispatcher::is_stale(Thread& thread) const {
   if (thread.slot->began.load(std::memory_order_relaxed) > last_claim_) return false;
   const proc::Condition condition = condition_of(thread);
-  return !proc::is_live(condition) && condition != proc::Condition::Traced;
+  thread.was_held |= condition == proc::Condition::Traced;
+  return !proc::is_live(condition);
+}
+
+// Under strace a thread stops each time that it rings, so it would be stale for ever.
+bool Dispatcher::awaits_tracer(const Submission& entry, Time now) const {
+  return entry.thread->was_held && entry.began <= last_claim_ && now < entry.found + kLongestTraceStop &&
+         condition_of(*entry.thread) == proc::Condition::Traced;
 }
 
 void Dispatcher::forward(Thread& thread, const Frame& frame) {
@@ -387,7 +395,7 @@ void Dispatcher::notice_stop(int32_t pid, std::function<void()> done) {
     Thread& thread = *roster_.find(key);
     if (!thread.call || thread.call->id == 0 || thread.call->stop) continue;
     // A traced thread's stop shows as a stop for its tracer.
-    if (!pending && !status->stopped && proc::is_live(condition_of(thread))) continue;
+    if (!pending && !status->stopped && condition_of(thread) <= proc::Condition::Hidden) continue;
     thread.call->stop = stop;
     withdraw(thread);
   }

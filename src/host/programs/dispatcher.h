@@ -58,6 +58,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
     Thread* thread = nullptr;  // null once dismissed
     uint32_t submitted = 0;
     uint64_t began = 0;
+    Time found;
   };
 
   struct SleepCheck {
@@ -86,6 +87,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   void start(Thread& thread, Time now);
   void find_device(Thread& thread, const Frame& frame);
   bool is_stale(Thread& thread) const;
+  bool awaits_tracer(const Submission& entry, Time now) const;
   void forward(Thread& thread, const Frame& frame);
   static Signal signal_of(const Thread& thread, const Frame& frame);
   void send_signal(Thread& thread, const Frame& frame);
@@ -120,7 +122,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   absl::flat_hash_map<sysv::CallId, Thread*> calls_;
   absl::btree_set<std::pair<Time, sysv::CallId>> deadlines_;
   std::vector<Thread*> marked_;    // scratch for poll()
-  std::vector<Submission> batch_;  // between polls, the calls that Precedence holds
+  std::vector<Submission> batch_;  // between polls, the calls that are held
   Precedence precedence_;
   std::vector<sysv::CallId> claimed_;  // since the loop last slept
   uint64_t last_claim_ = 0;            // or answer to a summons, by Intent's clock

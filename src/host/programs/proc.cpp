@@ -86,13 +86,19 @@ bool sleeps_outside_its_wait(pid_t pid, pid_t tid) {
   return !switches.empty() && switches == switches_while_outside();
 }
 
-// A frozen thread shows state S, or D under cgroup v1, so only where it waits tells. The kernel hides that
-// until the thread has left its run queue.
-bool is_frozen(pid_t pid, pid_t tid, char state) {
-  const std::string function = os::read_proc(pid, fmt::format("task/{}/wchan", tid));
-  if (function == "0") return state == 'S' && sleeps_outside_its_wait(pid, tid);
+bool is_dying(const std::optional<Stat>& stat) {
+  return !stat || (stat->flags & kDyingFlags) != 0 || (stat->pending_signals >> (SIGKILL - 1) & 1) != 0;
+}
+
+// "0" until the thread has left its run queue.
+std::string place_of_wait(pid_t pid, pid_t tid) {
+  return os::read_proc(pid, fmt::format("task/{}/wchan", tid));
+}
+
+// A frozen thread shows state S, or D under cgroup v1, so only where it waits tells.
+bool is_freezer(const std::string& place) {
   return std::ranges::any_of(std::array{"do_freezer_trap", "get_signal", "__refrigerator"},
-                             [&](const char* trap) { return absl::StartsWith(function, trap); });
+                             [&](const char* trap) { return absl::StartsWith(place, trap); });
 }
 
 }  // namespace
@@ -190,6 +196,14 @@ bool sleeps_by_itself(int node_proc, int32_t tid) {
   return read_stat(open_own("stat")).value_or(Stat{}).state == 'S' && waits_in() == function;
 }
 
+bool is_halted(pid_t pid, pid_t tid) {
+  const os::Fd file = open_stat(pid, tid);
+  if (!file) return errno == ENOENT || errno == ESRCH;
+  const std::optional<Stat> stat = read_stat(file);
+  return is_dying(stat) || stat->state == 'T' ||
+         (stat->state != 't' && stat->state != 'R' && is_freezer(place_of_wait(pid, tid)));
+}
+
 Condition ThreadProbe::read() {
   std::optional<Stat> stat = stat_ ? read_stat(stat_) : std::nullopt;
   if (!stat) {  // the first reading, or a new thread has the old one's id
@@ -197,14 +211,18 @@ Condition ThreadProbe::read() {
     if (!stat_ && errno != ENOENT && errno != ESRCH) return Condition::Asleep;  // the agent's own shortage
     stat = read_stat(stat_);
   }
-  if (!stat || (stat->flags & kDyingFlags) != 0 || (stat->pending_signals >> (SIGKILL - 1) & 1) != 0) {
-    return Condition::Dying;
-  }
+  if (is_dying(stat)) return Condition::Dying;
   if (stat->state == 'T' || stat->state == 't')
     return stat->state == 'T' ? Condition::Stopped : Condition::Traced;
   if (stat->state == 'R') return Condition::Running;
-  if (is_frozen(pid_, tid_, stat->state)) return Condition::Frozen;
-  return stat->state == 'S' ? Condition::Asleep : Condition::Running;
+  const std::string place = place_of_wait(pid_, tid_);
+  if (is_freezer(place)) return Condition::Frozen;
+  if (stat->state == 'S')
+    return place == "0" && sleeps_outside_its_wait(pid_, tid_) ? Condition::Frozen : Condition::Asleep;
+  if (place == "0") return Condition::Hidden;
+  // From Linux 6.1, cgroup v1 freezes a thread where it sleeps. It may also have gone there only just now.
+  if (!absl::StrContains(place, "sigtimedwait")) return Condition::Running;
+  return read_stat(stat_).value_or(Stat{}).state == 'D' ? Condition::Frozen : Condition::Hidden;
 }
 
 AddressSpace::AddressSpace(pid_t tid) : map_(os::open_proc(tid, "pagemap")) {}

@@ -53,7 +53,12 @@ bool has_ended(pid_t pid);
 // Whether a thread of the node is in state S, and neither in the seccomp filter nor waiting for a page.
 bool sleeps_by_itself(int node_proc, int32_t tid);
 
-enum class Condition : uint8_t { Asleep, Running, Stopped, Traced, Frozen, Dying };
+// Whether a thread that waits outside a call is stopped, frozen or dying. One that is traced does not count,
+// since it stops at each system call.
+bool is_halted(pid_t pid, pid_t tid);
+
+// Hidden is frozen, or else in a brief wait that no signal ends. The kernel does not yet say which.
+enum class Condition : uint8_t { Asleep, Running, Hidden, Stopped, Traced, Frozen, Dying };
 
 inline bool is_live(Condition condition) { return condition <= Condition::Running; }
 

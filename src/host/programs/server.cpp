@@ -168,7 +168,9 @@ absl::StatusOr<Identity> Server::identify_peer(int socket, uint64_t image, pid_t
   Rights rights = rights_of(host_tid, *status, *peer, image);
   const absl::StatusOr<Process*> process = parts_->lives.follow(host_tid, *status, std::move(peer->pidfd));
   if (!process.ok()) return process.status();
-  return identity(**process, status->pid, std::move(rights.credentials));
+  Identity who = identity(**process, status->pid, std::move(rights.credentials));
+  who.host_tid = host_tid;
+  return who;
 }
 
 absl::StatusOr<Identity> Server::identify_thread(pid_t host_tid) {

@@ -36,6 +36,7 @@ struct Identity {
   pid_t host_pid = 0;
   int pidfd = -1;  // borrowed; open until the process's on_exit has returned
   sysv::Subject subject;
+  pid_t host_tid = 0;  // of a peer
 };
 
 // Hears of every process that has been identified. Calls started here count towards Caller::settled().

@@ -7,6 +7,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <sys/ptrace.h>
 #include <sys/sem.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -225,7 +226,11 @@ TEST_F(ServerTest, ANewImageEndsTheOldOnesSlots) {
 }
 
 // The home would take it for a call that was made after the claim.
-TEST_F(ServerTest, AStoppedThreadsCallDoesNotFollowAnothersClaim) {
+class HaltedCaller : public ServerTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(ByASignalOrADebugger, HaltedCaller, testing::Bool());
+
+TEST_P(HaltedCaller, ItsCallDoesNotFollowAnothersClaim) {
+  const bool is_traced = GetParam();
   const Client client = greet(knock());
   const auto set = static_cast<int32_t>(call(client, {.op = Op::Semget, .flags = 0600, .size = 1}));
   const auto queue = static_cast<int32_t>(call(client, {.op = Op::Msgget, .flags = 0600}));
@@ -234,6 +239,7 @@ TEST_F(ServerTest, AStoppedThreadsCallDoesNotFollowAnothersClaim) {
   if (child == 0) {
     is_child_ = true;
     const Client own = greet(knock());
+    if (is_traced && ptrace(PTRACE_TRACEME, 0, 0, 0) != 0) _exit(1);
     raise(SIGSTOP);
     own.slot->began = Intent::now(set).began;
     own.submit({.op = Op::Semctl, .id = set, .flags = SETVAL, .value = 1});
@@ -243,7 +249,7 @@ TEST_F(ServerTest, AStoppedThreadsCallDoesNotFollowAnothersClaim) {
   home_is_slow_ = true;
   client.submit({.op = Op::Msgrcv, .id = queue});
   while (home_.commands.empty()) turn();
-  kill(child, SIGCONT);
+  ASSERT_EQ(is_traced ? ptrace(PTRACE_CONT, child, 0, 0) : kill(child, SIGCONT), 0);
   waitpid(child, nullptr, WUNTRACED);
   home_.run();
   home_is_slow_ = false;

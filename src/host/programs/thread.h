@@ -49,6 +49,7 @@ struct Thread {
   bool cap_kill = false;
   bool has_user_namespace = false;
   bool is_new = true;
+  bool was_held = false;       // by a tracer, so that a call was handed back
   bool uses_objects = false;   // a shell has a slot too, for its stat and wait
   bool has_undo_list = false;  // of its own
   uint32_t taken = 0;          // Slot::submitted of the last call
