@@ -42,6 +42,7 @@ CallId Caller::call(const Subject& subject, Request request, Waiter& waiter) {
   pending.kind = target.kind;
   pending.object = target.id;
   pending.may_sleep = may_sleep(request);
+  pending.receives = std::holds_alternative<Receive>(request);
   pending.counts_pages = std::holds_alternative<CountResident>(request);
 
   Invoke invoke{id, subject, std::move(request), 0, std::nullopt};
@@ -447,6 +448,7 @@ void Caller::end_undo_list(UndoList list, int32_t pid) {
   for (const std::function<void()>& give_result : save_queue_.take_results_of(list)) give_result();
   auto found = lists_.find(list);
   if (found == lists_.end() || found->second.end) return;
+  if (found->second.calls > 0) leave_receives_behind(list);
   found->second.end = {++last_id_, list, pid};
   const std::vector<CallId> calls =
       found->second.calls == 0 ? std::vector<CallId>()
@@ -463,6 +465,19 @@ void Caller::end_undo_list(UndoList list, int32_t pid) {
 
   // A save waits for this end, so the end cannot wait for a save.
   for (Invoke& invoke : save_queue_.take_calls_of(list)) send(std::move(invoke));
+}
+
+// One that has not claimed never will, so the undo need not wait for its home.
+void Caller::leave_receives_behind(UndoList list) {
+  const auto is_harmless = [&](const Pending& pending) {
+    return pending.list == list && pending.receives && pending.shard && !pending.claiming;
+  };
+  for (const CallId call : calls_where(is_harmless)) {
+    withdraw(call);
+    calls_.at(call).list.reset();
+    --lists_.at(list).calls;
+    ends_.open_count(call, *calls_.at(call).shard);
+  }
 }
 
 void Caller::end_work(UndoList list) {

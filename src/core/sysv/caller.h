@@ -157,7 +157,7 @@ class Caller final : public ShardClient {
 
   struct Pending {
     Waiter* waiter = nullptr;
-    std::optional<UndoList> list;  // none for CountMappings
+    std::optional<UndoList> list;  // whose undo must follow it; if none, the barrier waits for it
     Kind kind = Kind::Set;
     int32_t object = 0;
     std::optional<ShardId> shard;  // the one that owes it a notice
@@ -167,6 +167,7 @@ class Caller final : public ShardClient {
     OfferId summons;                 // the last one answered
     std::optional<uint32_t> thread;  // if the page layer follows the call
     bool may_sleep = false;
+    bool receives = false;
     bool withdrawn = false;
     bool claiming = false;                         // a claim will end it, unless an earlier offer lapses
     std::vector<std::function<void()>> followers;  // of catch_up
@@ -205,6 +206,7 @@ class Caller final : public ShardClient {
   void resubmit_creation(Pending& pending);
   bool go_round(Pending& pending, ShardId lost);
 
+  void leave_receives_behind(UndoList list);
   void apply_undo(UndoList list);
   void send_undos();
   void after_ends(EndBarrier::Concern concern, std::function<void()> done);

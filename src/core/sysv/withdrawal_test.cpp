@@ -98,6 +98,32 @@ TEST_F(Withdrawal, ACallCatchesUpWithItsOfferOrSummonsBeforeItsThreadIsKilled) {
   }
 }
 
+TEST_F(Withdrawal, ADeadReceiverWhoseHomeIsSilentHoldsUpNoUndoUnlessItHasClaimed) {
+  const ShardId home = shard_of_id(c.settings, queue);
+  while (shard_of_id(c.settings, set) == home) set = make(c, Kind::Set, 1);
+  for (const bool claims : {false, true}) {
+    TestCluster::Node& node = c.node(1);
+    Thread& holder = semop(1, +1, SEM_UNDO);
+    c.begin(holder, Receive{queue, 0, 9, 0});
+    c.settle();
+    node.silent = true;
+    c.call(0, Send{queue, 1, Bytes("a"), 0});
+    if (claims) node.caller.on_notice(home, node.notices.extract(home).mapped().front());
+    c.exit(holder);
+    auto cut_off = node.commands.extract(home);
+    node.silent = false;
+    EXPECT_FALSE(node.caller.settled());
+    for (int interval = 0; interval < 3; ++interval) node.caller.age();
+    const Thread& reader = c.call(1, control(Kind::Set, set, GETVAL));
+    EXPECT_EQ(reader.value(), claims ? std::nullopt : std::optional(0));
+
+    node.commands.insert(std::move(cut_off));
+    c.settle();
+    EXPECT_EQ(reader.value(), 0);
+    EXPECT_EQ(c.call(0, Receive{queue, 0, 9, IPC_NOWAIT}).value(), claims ? -ENOMSG : 1);
+  }
+}
+
 // Each is on its way when its thread ends, and another node acts on that end first.
 class LateCall : public Withdrawal {
  protected:
