@@ -41,6 +41,16 @@ def findings(done):
     return found
 
 
+def test_a_run_dir_that_the_agent_refuses(cluster, folder):
+    config = settings(cluster, folder)
+    (folder / "run").mkdir()
+    for owner, mode in ((65534, 0o755), (0, 0o775)):
+        os.chown(folder / "run", owner, 0)
+        (folder / "run").chmod(mode)
+        assert "only root can write" in doctor(cluster, config)["run_dir"]
+        assert run_checked([*in_network(cluster), BIN / "keyspand", "--config", config], check=False, timeout=PATIENCE).returncode == 78
+
+
 def test_a_running_node_and_one_that_is_ready_to_start(cluster, folder):
     running = doctor(cluster, settings(cluster, folder, listen="127.1.0.100", run_dir=str(cluster.directory / "node0/run")))
     assert {running[check] for check in ["kernel", "key", "agent", "members", "peer 127.1.0.102:7460"]} == {"ok: "}

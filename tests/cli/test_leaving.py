@@ -162,10 +162,31 @@ def test_a_stop_waits_while_bytes_move_and_fails_when_none_do(folder):
             assert "shards are not moving" in stuck.communicate(timeout=2 * PATIENCE)[1]
             assert not comes_true(lambda: all(each.poll() is not None for each in stops), 8), "both holders of a queue go"
 
+    def behind_a_council_that_waits():
+        with LocalCluster(9) as cluster:
+            agents = [agent_pid(cluster, node) for node in range(8)]
+            read_line(cluster.start(7, ["sh", "-c", "echo; exec cat"], **PIPES).stdout)
+            cluster.keyspan("drain", "--node", 8, "node7", "--no-wait")
+            for agent in agents:
+                os.kill(agent, signal.SIGKILL)
+            for node in range(3):
+                cluster.drill("restart", node)
+            assert cluster.keyspan("drain", "--node", 8, "--shards-only", check=False, timeout=2 * PATIENCE).returncode == 1
+
+    def on_a_hung_disk():
+        with LocalCluster(3) as cluster:
+            cluster.drill("crash", 2)
+            os.mkfifo(cluster.directory / "node2/data/council.log.new")  # opening it never ends
+            cluster.drill("restart", 2)
+            agent = agent_pid(cluster, 2)
+            eventually(lambda: "disk does not answer" in log(cluster, 2))
+            os.kill(agent, signal.SIGTERM)
+            eventually(lambda: is_dead(agent), 2 * PATIENCE)
+
     for name in ("shard", "queue"):
         (folder / name).mkdir()
     with ThreadPoolExecutor() as pool:
-        for part in [pool.submit(each) for each in (slow_shard, slow_save, no_save, behind_a_stuck_drain)]:
+        for part in [pool.submit(each) for each in (slow_shard, slow_save, no_save, behind_a_stuck_drain, behind_a_council_that_waits, on_a_hung_disk)]:
             part.result()
 
 

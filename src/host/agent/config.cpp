@@ -1,6 +1,7 @@
 #include "agent/config.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <toml++/toml.h>
 #include <unistd.h>
 
@@ -206,6 +207,14 @@ node::Options node_options(const Config& config, std::vector<UnknownName>* unkno
     options.settings.copies = options.council.size() == 1 ? 1 : 2;
   }
   return options;
+}
+
+void check_run_dir(const std::filesystem::path& run_dir) {
+  struct stat folder{};
+  if (stat(run_dir.c_str(), &folder) != 0) return;
+  if (folder.st_uid == 0 && (folder.st_mode & (S_IWGRP | S_IWOTH)) == 0) return;
+  throw ConfigError(fmt::format("run_dir must be a folder that only root can write to, which {:?} is not",
+                                run_dir.string()));
 }
 
 std::optional<Address> metrics_address(const Config& config, const node::Options& options) {

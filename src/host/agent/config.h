@@ -45,6 +45,9 @@ inline bool is_loopback(const Address& address) { return address.ip >> 24 == 127
 // keeps its place in the council with an Address that is nowhere. That only makes quorums harder.
 node::Options node_options(const Config& config, std::vector<UnknownName>* unknown = nullptr);
 
+// Throws if the folder exists, and anyone but root could change it.
+void check_run_dir(const std::filesystem::path& run_dir);
+
 // Where to serve Prometheus, if at all.
 std::optional<Address> metrics_address(const Config& config, const node::Options& options);
 

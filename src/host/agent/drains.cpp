@@ -55,7 +55,8 @@ Drains::Json Drains::progress(NodeId node, bool shards_only) {
   const char* obstacle = nullptr;
   if (!member.draining && shards_only && awaited > 0) {
     obstacle = "another node's shards are not moving, and the drain begins when they have";
-    if (agent_.node().council().status().leader && is_sure_of_a_turn(map, node)) agent_.headway().note();
+    // Only a council that renews leases gives turns, and keeps the map up to date.
+    if (agent_.serving() && is_sure_of_a_turn(map, node)) agent_.headway().note();
   } else if (!member.draining) {
     obstacle = "the council has not answered, and the drain begins when it does";
   } else if (member.suspected) {

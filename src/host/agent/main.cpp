@@ -53,11 +53,7 @@ void make_folder(const fs::path& folder) {
 
 os::Fd claim_run_dir(const fs::path& run_dir) {
   make_folder(run_dir);
-  if ((fs::status(run_dir).permissions() & (fs::perms::group_write | fs::perms::others_write)) !=
-      fs::perms::none) {
-    throw ConfigError(fmt::format("run_dir must be a folder that only root can write to, which {:?} is not",
-                                  run_dir.string()));
-  }
+  check_run_dir(run_dir);
   os::Fd lock(os::must(open((run_dir / "agent.lock").c_str(), O_CREAT | O_RDWR | O_CLOEXEC, 0600),
                        "cannot make a lock file"));
   if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
@@ -111,6 +107,7 @@ int serve(const Config& config, bool is_installed) {
   if (is_installed) show_the_way(config.run_dir);
 
   os::EventLoop loop;
+  std::optional<Watchdog> watchdog;  // outlives the agent, whose end waits for its disk
   Agent agent(loop, config, options, std::move(unknown));
   const admin::Server admin(loop, config.run_dir / admin::kAdminSocket, admin::Server::Access::Root,
                             [&](const admin::Server::Json& request, int, const admin::Server::Reply& reply) {
@@ -128,7 +125,7 @@ int serve(const Config& config, bool is_installed) {
   if (const auto address = metrics_address(config, options)) metrics.emplace(*address, config.run_dir);
   const os::EventLoop::Watch on_signal =
       loop.watch(signals.get(), EPOLLIN | EPOLLET, [&](uint32_t) { agent.stop(); });
-  const Watchdog watchdog(loop, kLeasesToHang * options.settings.lease);
+  watchdog.emplace(loop, kLeasesToHang * options.settings.lease);
   sd_notify(1, "READY=1");  // `keyspan run` now waits for admission instead of failing
   return agent.run() == Agent::Ending::Removed ? kExitRemoved : 0;
 }

@@ -58,7 +58,8 @@ void check_neighbours(size_t nodes) {
 }
 
 void check_agent(const std::optional<Json>& status) {
-  if (!status) throw Warning("none answers; start it with `systemctl start keyspan`");
+  if (!status)
+    throw Warning("none answers; start it with `systemctl start keyspan`, and see its log if it ends again");
   if (!status->at("serving")) {
     throw std::runtime_error(
         fmt::format("not serving: {}; if most of the council's peers are ok below, open their UDP port too, "
@@ -87,6 +88,7 @@ void examine_cluster(Report& report, const agent::Config& config, const node::Op
   const Address& self = options.identity.address;
   std::optional<transport::ClusterKey> key;
   report.check("key", [&] { key = transport::ClusterKey::read(config.key_file); });
+  report.check("run_dir", [&] { agent::check_run_dir(config.run_dir); });
 
   const std::optional<Json> status = cli::try_status(config.run_dir, kPatience);
   std::set<Address> peers(options.council.begin(), options.council.end());
