@@ -50,7 +50,8 @@ def test_top_and_metrics_count_calls(cluster):
 
     host = cluster.status()["nodes"][0]["address"].partition(":")[0]
     holder = (cluster.directory / "network.pid").read_text().split()[0]
-    fetch = f"import http.client as h; c = h.HTTPConnection('{host}', 7461); c.request('GET', '/metrics'); print(c.getresponse().read().decode())"
+    idle = f"import socket; idle = socket.create_connection(('{host}', 7461))"  # must not hold the scrape up
+    fetch = f"{idle}; import http.client as h; c = h.HTTPConnection('{host}', 7461, timeout=25); c.request('GET', '/metrics'); print(c.getresponse().read().decode())"
     metrics = run_checked(["nsenter", f"--net=/proc/{holder}/ns/net", sys.executable, "-c", fetch]).stdout
     assert 'keyspan_call_seconds_count{call="semop"} 1\n' in metrics
     assert "keyspan_nodes 4\n" in metrics

@@ -62,7 +62,9 @@ class Source final : public prometheus::Collectable {
 Metrics::Metrics(const Address& listen, const std::filesystem::path& run_dir)
     : source_(std::make_shared<Source>(run_dir)) {
   try {
-    exposer_ = std::make_unique<prometheus::Exposer>(to_string(listen), 1);
+    // A client that sends nothing holds the one thread for that long.
+    exposer_ = std::make_unique<prometheus::Exposer>(std::vector<std::string>{
+        "listening_ports", to_string(listen), "num_threads", "1", "request_timeout_ms", "2000"});
   } catch (const std::exception&) {
     throw std::runtime_error(
         fmt::format("cannot serve metrics on {}: free that port, or set `metrics`", to_string(listen)));
