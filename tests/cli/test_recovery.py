@@ -30,6 +30,7 @@ def lose_and_accept(cluster, victims, witness):
 
     eventually(lambda: is_whole(lost=True))
     cluster.keyspan("recover", "--node", witness, "accept-loss")
+    assert cluster.ask_agent(witness, "status")["shards"]["lost"] == 0
     eventually(lambda: is_whole(lost=False))
 
 

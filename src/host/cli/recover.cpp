@@ -42,6 +42,9 @@ void force_council(const std::filesystem::path& agent, bool minority) {
   fmt::print("The council has a leader; see `keyspan status`.\n");
 }
 
+// The council may first wait a minute to expel silent nodes.
+constexpr auto kRebirthPatience = 90s;
+
 void accept_loss(const Target& target) {
   const Json shards = target.ask({{"command", "accept-loss"}}).at("shards");
   const int lost = shards.at("lost");
@@ -53,7 +56,17 @@ void accept_loss(const Target& target) {
                     "`keyspan status` shows lost shards",
                     waiting));
   }
-  fmt::print("{} lost shards will start again, and {} others wait for machines.\n", lost, waiting);
+  // A segment that is made before they have started would count as one of those that lost pages.
+  const auto deadline = std::chrono::steady_clock::now() + kRebirthPatience;
+  while (target.ask({{"command", "status"}}).at("shards").at("lost") != 0) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw std::runtime_error(
+          "shards are still lost. They start again when the council has heard from every node that runs "
+          "programs, and enough nodes are up: see `keyspan status`");
+    }
+    std::this_thread::sleep_for(100ms);
+  }
+  fmt::print("{} lost shards have started again, and {} others wait for machines.\n", lost, waiting);
 }
 
 }  // namespace
