@@ -17,3 +17,16 @@ The third showed only after the first two were fixed.
 **What is left.** The twelfth run had seven nodes in the map and 91% of the manual's figure for them. The council evens out seats and knows no sizes, and one node held 49 MB where the mean was 36.
 Choosing which copy leaves a rack by its neighbouring shards barely helped (41 of 140 for 43), and was undone. And a lone machine takes every empty shard, so a job that goes on growing fills it first.
 Refusing those would leave both copies in one rack. `test_what_fits_without_a_rack_fits_when_one_of_its_machines_is_back` in tests/cli/test_leaving.py is expected to fail.
+
+The uneven bytes at rest [have been fixed](returned-rack-leaves-bytes-uneven.md) on up to 32 nodes.
+
+**A second attempt, undone.** The layout gave no node more seats than the loss of one machine could bring it. The test's 140 MB then fitted. But 1,536 of 3,072 shards kept both copies in one rack, even with 1 MB stored,
+and that rack's loss would take them. That trades a refusal for lost data.
+
+**Why no placement fixes it.** With a copy in each rack, the lone machine holds everything, and the other rack alone held more than that. So a page beyond it must be refused, kept in one rack, or made to wait for the next machine.
+Only waiting breaks no promise. It needs a third answer to a request for room, beside yes and no, in the page directory and in every call that allocates, and a limit for a rack that never returns. That was not built.
+Giving copies back only under pressure would also need such a wait, since a fill outruns the council.
+
+**Nor can the room be had back.** With four machines in one rack and two in the other, a repair after the loss of the four puts everything on each of the two. So keeping that room allows one machine's worth,
+where the four alone allowed one and a half. Between the two figures a page is either refused, which kills a job because machines came back, or admitted without that room. No node can tell a rack that is starting
+from one that stays small, but by waiting. A repair without room only waits and loses nothing, so the 30 minutes stay.
