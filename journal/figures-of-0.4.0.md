@@ -100,6 +100,19 @@ These are three runs of `6807885` alone, on another such guest, with the command
 runs, writing pages that were already touched went from 11.9, 10.6 and 13.4 GB/s to 10.6, 9.3 and 10.2. Random misses and the calls' p99 look slower too, but
 were not timed in turn.
 
+## Calls, in round trips
+
+Many calls have gained a round trip since. On 8 virtual machines of 4 cores, 1.4 to 2 ms apart, each step runs for over a second while placement settles. Its time is divided by their raw TCP round trip.
+
+    bench/programs/machines --index I --hosts A,B,… calls --length 0.7    # on each machine
+
+| Step | p50 |
+|---|---|
+| a request and its reply | 3.5 (3.7) |
+| a contended lock's hand-over | 2.2 (2.2) |
+| a barrier of 48 processes that wait for zero | 4.9 (4.9) |
+| creating an object with a key | 2.1 (2.2) |
+
 ## Not measured
 
 Each of those three runs reached its limit of 80 s during `semop-900` and `messages-900`, which came last, so they have no figures. Time also ran out for the small cases,
