@@ -92,6 +92,15 @@ def test_shm_lpid_tells_apart_processes_that_share_their_memory(cluster):
     assert cluster.run(0, [CLIENTS / "sharer"]).stdout == "last\n"
 
 
+@known("inexact-statistics")
+def test_shm_nattch_counts_the_pieces_of_an_attachment_whose_protection_was_restored(cluster):
+    script = """$id = shmget(0, 8192, 0600); $start = unpack 'Q', shmat($id, undef, 0);
+        syscall(10, $start, 4096, $_) == 0 or die for 1, 3;  # mprotect
+        shmctl($id, IPC_STAT, $status) or die; shmctl($id, IPC_RMID, 0); print unpack 'x88 Q', $status"""
+    program = ["perl", "-MIPC::SysV=shmat,IPC_STAT,IPC_RMID", "-e", script]
+    assert cluster.run(0, program).stdout == run_checked(program).stdout
+
+
 @known("wide-read-of-proc-crashes")
 def test_a_library_can_read_the_programs_status_stream_as_wide_characters(cluster, tmp_path):
     library = "#include <wchar.h>\nint first(void* file) { wchar_t line[9]; return fgetws(line, 9, file) ? line[0] : 0; }"

@@ -96,20 +96,21 @@ def test_a_remote_exec_sees_what_another_process_wrote_to_its_private_memory(pat
             assert loader.poll() is None
 
 
-def kill_in_a_remote_exec(cluster, node, program, *cut):
+def kill_in_a_remote_exec(cluster, node, program, *cut, by=signal.SIGKILL):
     """Returns once the program is dead, with the cut still on."""
     await_remote_execs(cluster, node, 200)
     victim = host_pid(program, PROGRAM)
     hold_in_a_remote_exec(cluster, node, victim, *cut)
     ended = os.pidfd_open(victim)
-    os.kill(victim, signal.SIGKILL)
+    os.kill(victim, by)
     assert select.select([ended], [], [], 20)[0]
     os.close(ended)
 
 
-def test_a_kill_needs_no_answer_from_the_shard(patient):
+@pytest.mark.parametrize("fatal", [signal.SIGKILL, signal.SIGTERM])
+def test_a_kill_needs_no_answer_from_the_shard(patient, fatal):
     cluster, crowd = patient
-    kill_in_a_remote_exec(cluster, 0, crowd[0], "blackout")
+    kill_in_a_remote_exec(cluster, 0, crowd[0], "blackout", by=fatal)
     cluster.drill("heal")
     await_remote_execs(cluster, 1, 200)
 

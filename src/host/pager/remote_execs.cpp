@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "os/ptrace.h"
+#include "programs/proc.h"
 #include "x86/saved_vectors.h"
 
 namespace keyspan::pager {
@@ -20,6 +21,9 @@ constexpr std::array kGeneral = {&Saved::rax, &Saved::rcx, &Saved::rdx, &Saved::
 
 // After this, a killed thread's journey can no longer run, even by a slower clock.
 constexpr Duration kLongestDeath = pages::kLongestJourney + 100ms;
+
+// Only SIGKILL ends a ptrace stop, so a thread that is held for longer is checked for other fatal signals.
+constexpr Duration kLongHold = 100ms;
 
 constexpr uint64_t k64BitCode = 0x33;
 constexpr uint64_t kSingleStepFlag = 1 << 8;
@@ -139,9 +143,16 @@ void RemoteExecs::let_go(uint32_t thread, bool needs_page) {
 
 void RemoteExecs::sweep() {
   code_.sweep();
+  std::vector<uint32_t> doomed;
   for (auto& [thread, exec] : execs_) {
     if (exec.killed_at < wiring_.now() - kLongestDeath) stops_.release(std::exchange(exec.host, {}).thread);
+    if (exec.killed_at == kNever && exec.sent < wiring_.now() - kLongHold &&
+        programs::proc::has_fatal_signal(exec.host.thread)) {
+      exec.killed_at = wiring_.now();
+      doomed.push_back(thread);
+    }
   }
+  for (const uint32_t thread : doomed) wiring_.cache->cancel_remote_exec(thread);
 }
 
 void RemoteExecs::end() {

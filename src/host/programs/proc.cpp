@@ -131,6 +131,18 @@ std::optional<Status> status(pid_t tid) {
   return status;
 }
 
+bool has_fatal_signal(pid_t tid) {
+  const std::string text = os::read_proc(tid, fmt::format("task/{}/status", tid));
+  const auto signals = [&](const char* label) {
+    uint64_t set = 0;
+    return absl::SimpleHexAtoi(field_of(text, label), &set) ? set : 0;
+  };
+  uint64_t harmless = signals("\nSigBlk:") | signals("\nSigIgn:") | signals("\nSigCgt:");
+  for (const int signal : {SIGCHLD, SIGCONT, SIGURG, SIGWINCH, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU})
+    harmless |= uint64_t{1} << (signal - 1);
+  return ((signals("\nSigPnd:") | signals("\nShdPnd:")) & ~harmless) != 0;
+}
+
 pid_t living_thread(pid_t pid) {
   if (!is_exiting(pid, pid)) return pid;
   const std::vector<pid_t> all = os::threads_of(pid);
