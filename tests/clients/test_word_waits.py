@@ -1,5 +1,8 @@
 """A futex wait on a segment goes through the shim, which the program must not notice."""
 
+import subprocess
+import time
+
 import pytest
 from test_escapes import DYNAMIC
 
@@ -22,6 +25,16 @@ def test_other_waiters_leave_the_first_thread_its_alarms(cluster):
 
 def test_no_signal_is_held_back_for_a_first_thread_that_blocks_them_all(cluster):
     assert cluster.run(0, [WAITERS[1], "full-mask"], timeout=60).stdout == "0\n"
+
+
+@pytest.mark.parametrize("linking", ["", "-static"])
+def test_no_wait_times_out_on_a_lock_that_another_node_freed_in_time(cluster, linking):
+    program = DYNAMIC.with_name("timed-waiter")
+    arguments = [cluster.run(0, [program, "make"]).stdout.strip(), int(time.time() * 1000) + 500]
+    with cluster.start(1, [program, "free", *arguments], stdout=subprocess.PIPE) as freer:
+        timed_out = cluster.run(2, [f"{program}{linking}", "wait", *arguments]).stdout.split()
+        assert set(timed_out) & set(freer.stdout.read().split()) == set()
+    assert freer.returncode == 0
 
 
 @pytest.mark.parametrize("jail", ["chroot", "filter"])

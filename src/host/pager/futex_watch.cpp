@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "pager/search_pace.h"
+
 namespace keyspan::pager {
 namespace {
 
@@ -12,12 +14,8 @@ using pages::kPageSize;
 
 constexpr Duration kSlice = 100us;  // of searching, in one turn of the loop
 
-// The rest after a search, as a multiple of its cost.
-constexpr int kRestWithFutexes = 3;
-constexpr int kRestWithout = 100;
 constexpr Duration kFutexMemory = 5s;  // how long a sleeper counts as a sign of more
 
-constexpr Duration kLongestRetry = 1s;
 constexpr Duration kFirstPatience = 50us;
 constexpr Duration kLongestPatience = 10ms;
 
@@ -229,9 +227,9 @@ void FutexWatch::finish_search() {
     it = it->second.words.empty() && it->second.wakes.empty() ? pages_.erase(it) : std::next(it);
   }
   const Time now = wiring_.now();
-  const Duration rest = cost_ * (now - last_found_ < kFutexMemory ? kRestWithFutexes : kRestWithout);
-  earliest_search_ = now + rest;
-  retry_ = dropped_ ? rest : std::max(rest, std::min(retry_ * 2, kLongestRetry));
+  const SearchPace pace(cost_, now - last_found_ < kFutexMemory);
+  earliest_search_ = now + pace.rest;
+  retry_ = dropped_ ? pace.rest : std::clamp(retry_ * 2, pace.rest, pace.longest_retry);
   next_search_ = spaces_.empty() ? kNever : now + retry_;
 }
 

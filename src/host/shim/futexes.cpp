@@ -141,7 +141,9 @@ std::optional<long> wait(uintptr_t word, uint32_t expected, const timespec* dead
       if (const std::optional<long> due = interruption(program_mask, deadline != nullptr)) return due;
       continue;
     }
-    if (result == -ETIMEDOUT || result == -EINTR) return result;
+    // Another node's wake-up may still be on its way.
+    if (result == -ETIMEDOUT) return value_of(word).value_or(expected) != expected ? 0 : result;
+    if (result == -EINTR) return result;
     if (result != -EAGAIN) return std::nullopt;
     if (visit == nullptr) blocked.emplace(SignalsBlocked::OnlyHandled());
   }

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace keyspan::pager {
+
+// How long FutexWatch rests after a search, by what that cost.
+struct SearchPace {
+  SearchPace(Duration cost, bool has_futexes) {
+    constexpr int kRestWithFutexes = 3;
+    constexpr int kRestWithout = 100;
+    constexpr Duration kLongestRest = 50ms;  // a first sleeper's wake-up is this late
+    constexpr Duration kLongestRetry = 1s;
+    const Duration thrifty = cost * (has_futexes ? kRestWithFutexes : kRestWithout);
+    rest = std::max(std::min(thrifty, kLongestRest), cost * kRestWithFutexes);
+    longest_retry = std::max(thrifty, kLongestRetry);
+  }
+
+  Duration rest;           // even if a page leaves
+  Duration longest_retry;  // while none does
+};
+
+}  // namespace keyspan::pager
