@@ -128,7 +128,8 @@ class Inquiry {
 
 template <class Object>
 bool Inquiry::hold_call(Object& object, const RunOrder& order, Call& call, const StepContext& context) {
-  const bool can_be_barred = Object::kKind == Kind::Set || std::holds_alternative<Attach>(call.request);
+  bool can_be_barred = Object::kKind == Kind::Set;
+  if constexpr (Object::kKind == Kind::Segment) can_be_barred = object.can_be_barred(call);
   if (const Hearing* barrier =
           can_be_barred ? barrier_before(object.header.id, call.entered, context) : nullptr) {
     hold_behind(*barrier, std::move(call));

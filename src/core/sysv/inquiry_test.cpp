@@ -298,6 +298,23 @@ TEST_F(Witnesses, ACallOnASegmentIsHeardAsOftenAsForksOvertakeIt) {
   EXPECT_EQ(attacher.value(), 0);
 }
 
+TEST_F(Witnesses, AnAttachPassesACallThatForksKeepOvertaking) {
+  const int32_t segment = make(c, Kind::Segment, 1);
+  for (const int node : {1, 2}) c.call(node, Attach{segment});
+  c.node(1).silent = true;
+  c.call(0, control(Kind::Segment, segment, IPC_STAT));
+  const auto fork_in_each_round = [&] {
+    for (int round = 0; round < 4; ++round) {
+      c.call(2, CountMappings{segment, +1});
+      let_answer_once(1, shard_of_id(c.settings, segment));
+    }
+  };
+  fork_in_each_round();
+  const Thread& attacher = c.call(3, Attach{segment});
+  fork_in_each_round();
+  EXPECT_EQ(attacher.value(), 0);
+}
+
 TEST_F(Witnesses, ACallThatHasNotLeftItsDeadThreadsNodeDoesNothing) {
   c.node(1).saving = Saving::First;
   c.exit(semop(1, +1, 0));

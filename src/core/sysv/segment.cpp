@@ -51,6 +51,7 @@ Demand Segment::note_use(const Call& call, const Inquiry& inquiry, const StepCon
   if (count != nullptr ? count->failed != 0 || count->change == 0
                        : !std::holds_alternative<Attach>(call.request))
     return {};
+  if (count != nullptr && count->change > 0) forked_at_ = call.arrived;
   if (count != nullptr && count->ended) {
     // A node orders its own calls and ends.
     const bool in_doubt = signer_ == call.from ? doubted_ == status_.lpid

@@ -31,6 +31,11 @@ class Segment {
   Demand demand(const Call& call, const Inquiry& inquiry, const StepContext& context) const;
   std::vector<Witness> sharers() const;
 
+  // Whether it waits behind another's hearing. Forks cannot, and may keep that from ever ending.
+  bool can_be_barred(const Call& call) const {
+    return std::holds_alternative<Attach>(call.request) && forked_at_ < call.entered;
+  }
+
   // For each call as it runs. Gives those whose ends, if they have happened, should have set shm_lpid first.
   Demand note_use(const Call& call, const Inquiry& inquiry, const StepContext& context);
   void spend(uint32_t questions, const StepContext& context);
@@ -46,7 +51,8 @@ class Segment {
 
   Header header;
 
-  KS_FIELDS(header, status_, mappings_, times_, signer_, signed_at_, doubted_, told_, second_, questions_)
+  KS_FIELDS(header, status_, mappings_, times_, signer_, signed_at_, forked_at_, doubted_, told_, second_,
+            questions_)
 
  private:
   // For the order of shm_lpid alone. Past that, an IPC_STAT that could be wrong says so.
@@ -62,6 +68,7 @@ class Segment {
   AttachTimes times_;
   Origin signer_;  // of shm_lpid
   Ticket signed_at_ = 0;
+  Ticket forked_at_ = 0;
   int32_t doubted_ = 0;  // a process that may have ended before the use that it replaced in shm_lpid
   int32_t told_ = 0;     // the last that was cautioned about it
   int64_t second_ = 0;
