@@ -1,4 +1,4 @@
-"""Slurm's epilog, with stand-ins for squeue and keyspan. tests/install runs it under the real ones, on one node."""
+"""Slurm's epilog and prolog, with stand-ins for squeue and keyspan. tests/install runs it under the real ones, on one node."""
 
 import pytest
 from localcluster import ROOT
@@ -62,3 +62,14 @@ def test_the_space_goes_when_a_drained_nodes_agent_is_back_but_not_that_of_the_n
     eventually(lambda: len(slurm.read("questions")) >= 2)
     (folder / "down").unlink()
     eventually(lambda: slurm.read("removals") == REMOVAL + "space remove slurm:7.1 --if-exists\n")
+
+
+@pytest.mark.parametrize("error, tries", [("this node is not serving", 2), ("no agent is running", 1)])
+def test_the_prolog_waits_for_a_node_that_is_joining_but_not_for_one_with_no_agent(slurm, folder, error, tries):
+    slurm.shows("7 RUNNING n1")
+    (folder / "bin/keyspan").write_text(f'#!/bin/sh\necho "$@" >>"$HOME/tries"; [ $(wc -l <"$HOME/tries") = 2 ] || {{ echo {error} >&2; exit 1; }}\n')
+    script = 'mount -t tmpfs none /run; mount --bind "$HOME/bin" /usr/local/bin; exec "$0"'
+    variables = {"HOME": str(folder), "PATH": os.environ["PATH"], "SLURM_JOB_ID": "7", "SLURM_JOB_UID": "5"}
+    run_checked(["unshare", "--mount", "sh", "-ec", script, ROOT / "packaging/slurm/prolog"], env=variables)
+    assert slurm.read("tries") == tries * "space create slurm:7 --owner 5\n"
+    assert slurm.read("log") == ("" if tries == 2 else error + "\n")
