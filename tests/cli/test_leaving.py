@@ -173,6 +173,21 @@ def test_a_stop_waits_while_bytes_move_and_fails_when_none_do(folder):
                 cluster.drill("restart", node)
             assert cluster.keyspan("drain", "--node", 8, "--shards-only", check=False, timeout=2 * PATIENCE).returncode == 1
 
+    def with_pages_for_dead_machines():
+        with LocalCluster(5) as cluster:
+            agents = [agent_pid(cluster, node) for node in (2, 4)]
+            sweep = "memwrite($at, pack('l', ++$i), $_ << 20, 4) for 0..127"
+            writer = cluster.start(3, [*PERL, f"{attach(128 * 256)} print qq(\\n); <STDIN>; {sweep}; print qq(\\n); while (1) {{ {sweep} }}"], **PIPES)
+            read_line(writer.stdout)
+            cluster.keyspan("drain", "--node", 3, "--shards-only")
+            os.write(writer.stdin.fileno(), b"\n")
+            read_line(writer.stdout)
+            for agent in agents:
+                os.kill(agent, signal.SIGKILL)
+            writer.kill()
+            drain = cluster.keyspan("drain", "--node", 3, check=False, timeout=2 * PATIENCE)
+            assert drain.returncode == 0 or "pages are not being saved" in drain.stderr  # a stalled writer leaves none
+
     def on_a_hung_disk():
         with LocalCluster(3) as cluster:
             cluster.drill("crash", 2)
@@ -186,7 +201,7 @@ def test_a_stop_waits_while_bytes_move_and_fails_when_none_do(folder):
     for name in ("shard", "queue"):
         (folder / name).mkdir()
     with ThreadPoolExecutor() as pool:
-        for part in [pool.submit(each) for each in (slow_shard, slow_save, no_save, behind_a_stuck_drain, behind_a_council_that_waits, on_a_hung_disk)]:
+        for part in [pool.submit(each) for each in (slow_shard, slow_save, no_save, behind_a_stuck_drain, behind_a_council_that_waits, with_pages_for_dead_machines, on_a_hung_disk)]:
             part.result()
 
 

@@ -245,9 +245,10 @@ void Agent::check_leaving(Time now) {
   check_leaving_at_ = now + kLeavingCheck;
   if (warden_ && !warden_->has_programs()) kill_programs("the node has drained");
   if (unserved_ && draining_ && !node_.cache().has_unsaved_writes()) incarnation_is_over_ = true;
-  if (!ending_) return;
+  if (!ending_ && !is_saving_last_pages()) return;
   const uint64_t saves = node_.cache().saves_confirmed();
   if (node_.cache().has_unsaved_writes() && std::exchange(saves_confirmed_, saves) != saves) headway_.note();
+  if (!ending_) return;
   if (must_stay() && !headway_.stalled()) return;
   if (warden_ && !programs_gone_) {
     // Programs that still exist must keep their userfaultfds, which the warden sees to after a crash.

@@ -47,6 +47,7 @@ class Agent final : public os::Task, node::Host {
 
   // Whether a program started now would be served.
   bool serving() const { return warden_ && !warden_->frozen() && !killing_; }
+  bool is_saving_last_pages() { return programs_gone_ && node_.cache().has_unsaved_writes(); }
   const std::string& refusal() const { return refusal_; }
 
   node::Node& node() { return node_; }

@@ -63,6 +63,8 @@ Drains::Json Drains::progress(NodeId node, bool shards_only) {
     obstacle = "the node does not answer";
   } else if (awaited > 0) {
     obstacle = "shards are not moving";
+  } else if (node == agent_.node().id() && agent_.is_saving_last_pages()) {
+    obstacle = "its last pages are not being saved, perhaps because their shards wait for machines";
   }
   const bool stalled = obstacle != nullptr && agent_.headway().stalled();
   // A stop goes ahead even if it is refused, so it waits for room: the other nodes may be restarting too.
