@@ -666,14 +666,16 @@ def test_a_receiver_that_was_passed_over_takes_the_lowest_type(world):
     assert world.victim.result() == (1 if queued == 2 else 2)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: two-ends-order")
-@pytest.mark.parametrize("machines", ["cluster"], indirect=True)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: two-ends-order")
+@pytest.mark.parametrize("machines", ["long lease"], indirect=True)
 def test_two_ends_on_two_nodes_keep_their_order(world):
-    id, giver = world.set(0), world.spawn(1)
+    id, other, giver, neighbour = world.set(0), world.set(0), world.spawn(1), world.spawn(1)
     assert giver(f"semop({id}, (0, 1, UNDO))") == 0
     assert world.victim(f"semop({id}, {HOLD})") == 0
-    with world.slow(seconds=0.2):
-        world.victim.kill()
-        select.select([world.victim.pidfd], [], [])
-        giver.kill()
+    world.machines.drill("cut", VICTIM)
+    for puppet in world.victim, giver:
+        puppet.kill()
+        select.select([puppet.pidfd], [], [])
+    neighbour(f"semctl({other}, GETVAL)")  # which follows the giver's undo
+    world.machines.drill("heal")
     assert world.observer(f"semctl({id}, GETVAL)") == 0
