@@ -13,4 +13,6 @@ A `semop` that asks only for the sake of `GETPID` did the same. Both are as old 
 
 **Cost.** After a crash, `shmat` of a segment that the dead machine had attached waits for its lease, in place of 0.2 s. So does a `semop` beside its adjustments, while the set has questions to spend.
 
+Two tests of `tests/memory/test_pinned.py` started a program during a sharer's cut, under a lease of a minute. It now attaches before the cut, and acts during it.
+
 **What is left.** As before, a `shmdt`, a fork, and a call on an object that has spent its questions ask nobody first, and the agent logs a last pid that could be wrong. That is part of [two-ends-order](two-ends-order.md).

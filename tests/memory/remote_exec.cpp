@@ -334,7 +334,7 @@ void set_up() {
 
 }  // namespace
 
-int main(int /*count*/, char** arguments) {
+int main(int count, char** arguments) {
   const std::map<std::string, std::function<void()>> modes = {
       {"set-up", set_up},
       {"total", [] { *added = shared->counter.load(); }},
@@ -368,6 +368,10 @@ int main(int /*count*/, char** arguments) {
   added = static_cast<std::atomic<uint64_t>*>(
       mmap(nullptr, kPage, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
   handled = added + 1;
+  if (count > 2) {  // on cue, which is the end of its input
+    std::cout << "attached\n" << std::flush;
+    std::cin.get();
+  }
   modes.at(arguments[1])();
   std::cout << *added << '\n';
 }

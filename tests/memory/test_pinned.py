@@ -18,6 +18,19 @@ def start(cluster, node, mode):
     return cluster.start(node, [PROGRAM, mode], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 
 
+def prepare(cluster, node, mode):
+    """Attaches now, since shmat waits for a sharer that is cut off. The result runs the mode, and gives its output."""
+    program = cluster.start(node, [PROGRAM, mode, "on-cue"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert program.stdout.readline() == "attached\n"
+
+    def run():
+        output, _ = program.communicate(timeout=120)
+        assert program.returncode == 0
+        return output
+
+    return run
+
+
 def finish(cluster, programs):
     for program in programs:
         program.stdin.close()
@@ -88,9 +101,10 @@ def test_a_remote_exec_sees_what_another_process_wrote_to_its_private_memory(pat
     pid = host_pid(loader, PROGRAM)
     with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
         for value in range(1, 9):  # a cut may hold up only the answer
+            announce = prepare(cluster, 0, "announce")
             hold_in_a_remote_exec(cluster, 4, pid, "cut", "4")
             os.pwrite(memory.fileno(), bytes([value]), address)
-            cluster.run(0, [PROGRAM, "announce"])
+            announce()
             cluster.drill("heal")
             await_remote_execs(cluster, 4, 100, unless=loader.poll)
             assert loader.poll() is None
@@ -118,8 +132,9 @@ def test_a_kill_needs_no_answer_from_the_shard(patient, fatal):
 def test_a_process_that_died_during_a_cut_stores_nothing_later(patient):
     cluster, _ = patient
     for _ in range(10):  # the shard declines the store if it still suspects the node
+        read_total = prepare(cluster, 0, "doomed-total")
         kill_in_a_remote_exec(cluster, 4, start(cluster, 4, "doomed"), "cut", "4")
-        before = cluster.run(0, [PROGRAM, "doomed-total"]).stdout
+        before = read_total()
         cluster.drill("heal")
         assert cluster.run(4, [PROGRAM, "doomed-total"]).stdout == before
 
