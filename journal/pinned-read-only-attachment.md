@@ -22,4 +22,4 @@ A copy that is made while another process of the node can already write the page
 That is `pinned-read-only-stale`, and `test_a_copy_of_a_page_that_is_being_written_hides_no_write` is expected to fail. A copy that is made just as the page leaves, or while the process is changing its mappings, is found by the next sweep, within 100 ms.
 
 ## Test and cost
-`memory.private_copies`, where a forced store makes the copy. Each write fault, save or recall scans the page tables of the processes that have the segment read-only.
+`memory.private_copies`, where a forced store makes the copy. Each write fault, save or recall scans the page tables of the processes that have the segment read-only, [a slice in each turn](read-only-readers-expel.md).

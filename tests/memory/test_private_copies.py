@@ -4,7 +4,7 @@ import contextlib
 import time
 
 import pytest
-from localcluster import eventually
+from localcluster import BIN, LocalCluster, eventually
 from puppet import Puppet
 
 SHM_RDONLY = 0o10000
@@ -71,3 +71,8 @@ def test_a_copy_of_a_page_that_is_being_written_hides_no_write(cluster):
             copier.ask("raw-make-copy", 700)
             writer.ask("store", 700, value)
             assert copier.ask("load", 700) in (value, None)
+
+
+def test_looking_at_many_readers_does_not_stall_the_agent():
+    with LocalCluster(3) as cluster:
+        cluster.run(0, [BIN / "memory_audience", 600, 300])

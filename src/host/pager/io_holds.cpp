@@ -24,6 +24,7 @@ using pages::SegmentId;
 constexpr Duration kLongestBriefPin = 1s;
 constexpr Duration kBetweenLooksForSenders = 50ms;
 
+constexpr Duration kRetryForLook = 2ms;
 constexpr Duration kBetweenDrains = 1ms;
 constexpr Duration kFirstHoldBack = 250ms;
 constexpr Duration kFirstReport = 2s;
@@ -72,6 +73,9 @@ pages::Busy IoHolds::secure(const Leaving& leaving) {
     return note(leaving, {});
   }
 
+  if (stale_copies_.is_looking_at(leaving))
+    return {.pages = leaving.written | leaving.dropped, .retry = kRetryForLook};
+
   // Protecting a page that stays would only cost its writer a fault.
   PageSet known;
   for (const auto& [key, wait] : waits_in(leaving.segment, extent)) {
@@ -90,9 +94,14 @@ pages::Busy IoHolds::secure(const Leaving& leaving) {
     found = find_after_drain(leaving, leaving.written | leaving.dropped);
   }
   found.busy |= unprotected;
-  if (found.busy != (leaving.written | leaving.dropped))
-    stale_copies_.on_change(leaving.segment, leaving.first, (leaving.written | leaving.dropped) - found.busy);
-  return note(leaving, found);
+  pages::Busy busy = note(leaving, found);
+  const PageSet unseen =
+      stale_copies_.before_leaving(leaving, (leaving.written | leaving.dropped) - found.busy);
+  if (unseen.any()) {
+    busy.pages |= unseen;
+    busy.retry = kRetryForLook;
+  }
+  return busy;
 }
 
 // Returns the pages that some process can still write.

@@ -32,6 +32,7 @@ class IoHolds {
   void on_dropped(pages::SegmentId segment, pages::PageRange range, const Folios& folios);
 
   StaleCopies& stale_copies() { return stale_copies_; }
+  const StaleCopies& stale_copies() const { return stale_copies_; }
 
   void forget(pages::SegmentId segment);
 

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "pager/threads.h"
+#include "pages/layout.h"
 
 namespace keyspan::pager {
 
@@ -185,9 +186,15 @@ void NodeMemory::resume(const Fault& fault, std::span<const PageRange> ranges, A
   // A scan always catches up with the worker, and other nodes would wait while the loop did. A thread that
   // keeps losing its page gets no further delay.
   const auto thread = threads_.find(fault.thread);
-  if (is_filled(fault.segment, ranges) || thread == threads_.end() || thread->second.repeating)
-    return map(fault, ranges, access);
-  fillings_.push_back({fault, {ranges.begin(), ranges.end()}, access});
+  const bool due = is_filled(fault.segment, ranges) || thread == threads_.end() || thread->second.repeating;
+  StaleCopies& copies = io_holds_.stale_copies();
+  const StaleCopies::Ticket look = access == Access::Write ? copies.before_writing(fault.segment, ranges) : 0;
+  if (due && copies.is_done(look)) return map(fault, ranges, access);
+  fillings_.push_back({fault, {ranges.begin(), ranges.end()}, access, look});
+}
+
+bool NodeMemory::is_ready(const Filling& filling) const {
+  return io_holds_.stale_copies().is_done(filling.look) && is_filled(filling.fault.segment, filling.ranges);
 }
 
 bool NodeMemory::is_filled(SegmentId segment, std::span<const PageRange> ranges) const {
@@ -209,9 +216,20 @@ pages::Busy NodeMemory::secure(const pages::Leaving& leaving) {
     return overlap(range, {leaving.first, pages::kExtentPages}).count != 0;
   };
   map_fillings([&](const Filling& filling) {
-    return filling.fault.segment == leaving.segment && std::ranges::any_of(filling.ranges, is_leaving);
+    return filling.fault.segment == leaving.segment && std::ranges::any_of(filling.ranges, is_leaving) &&
+           io_holds_.stale_copies().is_done(filling.look);
   });
-  return io_holds_.secure(leaving);
+  const pages::Busy busy = io_holds_.secure(leaving);
+  const pages::PageSet secured = (leaving.written | leaving.dropped) - busy.pages;
+  const auto extent = pages::ExtentId::of(leaving.segment, leaving.first);
+  const auto is_secured = [&](PageRange range) { return (extent.clip(range) & secured).any(); };
+  std::erase_if(fillings_, [&](const Filling& filling) {
+    if (filling.fault.segment != leaving.segment || std::ranges::none_of(filling.ranges, is_secured))
+      return false;
+    finish(filling.fault, locate(filling.fault));
+    return true;
+  });
+  return busy;
 }
 
 void NodeMemory::map(const Fault& fault, std::span<const PageRange> ranges, Access access) {
@@ -346,7 +364,7 @@ pages::PageSet NodeMemory::copy(SegmentId segment, PageRange range, char* out) {
 }
 
 std::string_view NodeMemory::peek(SegmentId segment, PageRange range) {
-  io_holds_.stale_copies().on_still_writable(segment, range);
+  io_holds_.stale_copies().on_writable(segment, range);
   const size_t size = range.count * kPageSize;
   peeked_.resize(std::max(peeked_.size(), size));
   copy(segment, range, peeked_.data());
@@ -383,8 +401,8 @@ bool NodeMemory::can_go_on(const HeldBack& held) const {
 Time NodeMemory::next_deadline() const {
   const bool has_news =
       deaths_settled_ || revival_.has_work() || !execs_to_start_.empty() ||
-      std::ranges::any_of(fillings_,
-                          [&](const Filling& one) { return is_filled(one.fault.segment, one.ranges); }) ||
+      io_holds_.stale_copies().has_work() ||
+      std::ranges::any_of(fillings_, std::bind_front(&NodeMemory::is_ready, this)) ||
       std::ranges::any_of(held_back_, [&](const auto& entry) { return can_go_on(entry.second); });
   return has_news ? Time()
                   : std::min(io_holds_.next_deadline(), delayed_.empty() ? kNever : delayed_.begin()->first);
@@ -404,9 +422,9 @@ bool NodeMemory::poll() {
     finish(held.fault, locate(held.fault));
     return true;
   });
-  const bool mapped =
-      map_fillings([&](const Filling& filling) { return is_filled(filling.fault.segment, filling.ranges); });
-  const bool worked = revival_.poll() || mapped || woken > 0 || !execs_to_start_.empty();
+  const bool looked = io_holds_.stale_copies().poll();
+  const bool mapped = map_fillings(std::bind_front(&NodeMemory::is_ready, this));
+  const bool worked = revival_.poll() || looked || mapped || woken > 0 || !execs_to_start_.empty();
   for (const Fault& fault : std::exchange(execs_to_start_, {})) start_remote_exec(fault);
   if (!std::exchange(deaths_settled_, false)) return worked;
   awaiting_deaths_ = false;

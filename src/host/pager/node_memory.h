@@ -101,13 +101,16 @@ class NodeMemory final : public pages::Memory {
     pages::Access access;
   };
 
-  // A fault that has been answered, but whose pages a worker is still storing.
+  // A fault that has been answered, but whose pages a worker is still storing, or which waits for a look for
+  // stale copies.
   struct Filling {
     pages::Fault fault;
     std::vector<pages::PageRange> ranges;
     pages::Access access;
+    StaleCopies::Ticket look = 0;
   };
 
+  bool is_ready(const Filling& filling) const;
   bool is_filled(pages::SegmentId segment, std::span<const pages::PageRange> ranges) const;
   void map(const pages::Fault& fault, std::span<const pages::PageRange> ranges, pages::Access access);
   bool is_worth_a_mapper(const pages::Fault& fault, std::span<const pages::PageRange> ranges);

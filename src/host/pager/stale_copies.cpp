@@ -16,7 +16,9 @@ namespace {
 // contents.
 constexpr Duration kLongestTransfer = 2s;
 constexpr size_t kMostOrphans = 1024;
-constexpr int kExtentsPerSweep = 256;  // of one process
+constexpr size_t kExtentsPerBatch = 32;
+constexpr Duration kSliceOfTurn = 2ms;
+constexpr Duration kSliceOfSweep = 10ms;
 
 // The kernel's struct pm_scan_arg and struct page_region, since Linux 6.7.
 constexpr uint64_t kIsFile = 1 << 2;
@@ -45,6 +47,23 @@ bool has_read_only(Space& space, pages::SegmentId segment) {
   return found;
 }
 
+// A run of these pages of the extent, of which the process has a copy.
+std::optional<Mapping> find_copy(const os::Fd& pagemap, const Mapping& mapping, pages::PageIndex extent_first,
+                                 const pages::PageSet& pages) {
+  const auto copy_in = [&](unsigned first, unsigned end) -> std::optional<Mapping> {
+    const pages::PageRange range = overlap({extent_first + first, end - first}, mapping.pages());
+    if (range.count == 0) return std::nullopt;
+    const Mapping part = mapping.slice(mapping.address_of(range.first), mapping.address_of(range.end()));
+    return has_private_page(pagemap, part.start, part.end) ? std::optional(part) : std::nullopt;
+  };
+  if (!copy_in(pages.next(0), pages::kExtentPages)) return std::nullopt;
+  std::optional<Mapping> found;
+  pages.for_each_run([&](unsigned first, unsigned end) {
+    if (!found) found = copy_in(first, end);
+  });
+  return found;
+}
+
 }  // namespace
 
 bool has_private_page(const os::Fd& pagemap, uint64_t start, uint64_t end) {
@@ -53,25 +72,87 @@ bool has_private_page(const os::Fd& pagemap, uint64_t start, uint64_t end) {
   return ioctl(pagemap.get(), _IOWR('f', 16, PagemapScan), &scan) > 0;
 }
 
-// The sweep looks again, for a copy that is made while the pages leave.
-void StaleCopies::on_change(pages::SegmentId segment, pages::PageIndex extent_first,
-                            const pages::PageSet& pages) {
-  for (Space* space : segments_.users(segment)) {
-    if (!has_read_only(*space, segment)) continue;
-    changed_[space->id()][{segment, extent_first}] |= pages;
-    Extents now{{{segment, extent_first}, pages}};
-    look_at(space->id(), now);
+bool StaleCopies::has_readers(pages::SegmentId segment) const {
+  return std::ranges::any_of(segments_.users(segment),
+                             [&](Space* space) { return has_read_only(*space, segment); });
+}
+
+StaleCopies::Ticket StaleCopies::before_writing(pages::SegmentId segment,
+                                                std::span<const pages::PageRange> ranges) {
+  if (!has_readers(segment)) return 0;
+  for (const pages::PageRange range : ranges) {
+    const auto extent = pages::ExtentId::of(segment, range.first);
+    urgent_.wanted[{segment, extent.first_page()}] |= extent.clip(range);
   }
+  const Ticket ticket = urgent_.begun + 1;
+  poll();
+  return ticket;
 }
 
 void StaleCopies::on_writable(pages::SegmentId segment, pages::PageRange range) {
   const auto extent = pages::ExtentId::of(segment, range.first);
-  on_change(segment, extent.first_page(), extent.clip(range));
+  repeated_.wanted[{segment, extent.first_page()}] |= extent.clip(range);
 }
 
-void StaleCopies::on_still_writable(pages::SegmentId segment, pages::PageRange range) {
-  const auto extent = pages::ExtentId::of(segment, range.first);
-  open_[{segment, extent.first_page()}] |= extent.clip(range);
+bool StaleCopies::is_looking_at(const pages::Leaving& leaving) const {
+  const auto found = departures_.find({leaving.segment, leaving.first});
+  return found != departures_.end() && !is_done(found->second.ticket);
+}
+
+// The sweep looks again, for a copy that is made while the pages leave.
+pages::PageSet StaleCopies::before_leaving(const pages::Leaving& leaving, const pages::PageSet& pages) {
+  if (pages.none() || !has_readers(leaving.segment)) return {};
+  const ExtentKey key{leaving.segment, leaving.first};
+  repeated_.wanted[key] |= pages;
+  Departure& departure = departures_[key];
+  const pages::PageSet unseen = is_done(departure.ticket) ? pages - departure.pages : pages;
+  departure.pages -= pages;
+  if (unseen.none()) return {};
+  urgent_.wanted[key] |= departure.pages | unseen;
+  departure = {departure.pages | unseen, urgent_.begun + 1};
+  poll();
+  if (!is_done(departure.ticket)) return unseen;
+  departure.pages -= unseen;
+  return {};
+}
+
+bool StaleCopies::poll() {
+  if (!has_work()) return false;
+  if (std::exchange(turn_, wiring_.loop.turn_time()) != wiring_.loop.turn_time()) spent_ = {};
+  if (spent_ >= kSliceOfTurn) return false;
+  const Time start = wiring_.now();
+  while (has_work() && spent_ + (wiring_.now() - start) < kSliceOfTurn) step(urgent_);
+  spent_ += wiring_.now() - start;
+  return true;
+}
+
+// A process that cannot be looked at just now holds nobody up, and is left to the sweep.
+void StaleCopies::step(Search& search) {
+  if (search.readers.empty()) {
+    take_batch(search);
+  } else {
+    if (!look_at(search.readers.back(), search.batch)) {
+      for (const auto& [key, pages] : search.batch) repeated_.wanted[key] |= pages;
+    }
+    search.readers.pop_back();
+  }
+  if (search.readers.empty() && search.left.empty()) search.done = search.begun;
+}
+
+void StaleCopies::take_batch(Search& search) {
+  if (search.left.empty()) {
+    search.left = std::exchange(search.wanted, {});
+    ++search.begun;
+  }
+  const pages::SegmentId segment = search.left.begin()->first.first;
+  search.batch.clear();
+  while (search.batch.size() < kExtentsPerBatch && !search.left.empty() &&
+         search.left.begin()->first.first == segment) {
+    search.batch.insert(search.left.extract(search.left.begin()));
+  }
+  for (Space* space : segments_.users(segment)) {
+    if (has_read_only(*space, segment)) search.readers.push_back(space->id());
+  }
 }
 
 void StaleCopies::on_punched(pages::SegmentId segment, pages::PageIndex first,
@@ -84,25 +165,16 @@ void StaleCopies::on_punched(pages::SegmentId segment, pages::PageIndex first,
   }
 }
 
-// A process with more to look at than one sweep can do gets through that first.
-void StaleCopies::queue_open_pages() {
-  const Extents open = std::exchange(open_, {});
-  for (auto first = open.begin(), end = first; first != open.end(); first = end) {
-    const pages::SegmentId segment = first->first.first;
-    end = open.upper_bound({segment, UINT64_MAX});
-    for (Space* space : segments_.users(segment)) {
-      if (!has_read_only(*space, segment)) continue;
-      Extents& changed = changed_[space->id()];
-      if (changed.size() > kExtentsPerSweep) continue;
-      for (auto next = first; next != end; ++next) changed[next->first] |= next->second;
-    }
-  }
-}
-
 void StaleCopies::sweep() {
-  queue_open_pages();
   std::erase_if(orphans_, [&](const Orphan& orphan) { return look_at(orphan); });
-  absl::erase_if(changed_, [&](auto& entry) { return look_at(entry.first, entry.second); });
+  absl::erase_if(departures_, [&](auto& entry) {
+    Departure& departure = entry.second;
+    return is_done(departure.ticket) && std::exchange(departure.expiring, true);
+  });
+  // What a round could not look at waits for the next sweep.
+  const Ticket last = repeated_.begun + 1;
+  const Time end = wiring_.now() + kSliceOfSweep;
+  while (repeated_.has_work() && repeated_.done < last && wiring_.now() < end) step(repeated_);
 }
 
 // All three return whether there is no more to look at.
@@ -134,36 +206,26 @@ bool StaleCopies::refuse(SpaceId id, const Mapping& stale) {
   return true;
 }
 
-bool StaleCopies::look_at(SpaceId id, Extents& changed) {
+bool StaleCopies::look_at(SpaceId id, const Extents& batch) {
   Space* space = spaces_.find(id);
   if (space == nullptr) return true;
   if (space->is_changing()) return false;
-  const pid_t process = spaces_.owner(id).host_pid;
-  std::vector<Mapping> parts;
-  auto next = changed.begin();
-  for (int left = kExtentsPerSweep; left > 0 && next != changed.end(); --left, ++next) {
-    const auto [segment, extent_first] = next->first;
-    next->second.for_each_run([&](unsigned first, unsigned end) {
-      space->layout().for_each(segment, [&](const Mapping& mapping) {
-        const pages::PageRange part = overlap({extent_first + first, end - first}, mapping.pages());
-        if (mapping.read_only && part.count != 0)
-          parts.push_back(mapping.slice(mapping.address_of(part.first), mapping.address_of(part.end())));
-      });
-    });
-  }
+  std::vector<Mapping> mappings;
+  space->layout().for_each(batch.begin()->first.first, [&](const Mapping& mapping) {
+    if (mapping.read_only) mappings.push_back(mapping);
+  });
   const auto stale = space->userfault().attempt(
-      [process, parts]() -> std::vector<Mapping> {
+      [process = spaces_.owner(id).host_pid, mappings, batch]() -> std::vector<Mapping> {
         const os::Fd pagemap = os::open_proc(process, "pagemap");
-        for (const Mapping& part : parts) {
-          if (has_private_page(pagemap, part.start, part.end)) return {part};
+        for (const Mapping& mapping : mappings) {
+          for (const auto& [key, pages] : batch) {
+            if (const auto part = find_copy(pagemap, mapping, key.second, pages)) return {*part};
+          }
         }
         return {};
       },
       UINT64_MAX);
-  if (!stale) return false;
-  if (!stale->empty()) return refuse(id, stale->front());
-  changed.erase(changed.begin(), next);
-  return changed.empty();
+  return stale && (stale->empty() || refuse(id, stale->front()));
 }
 
 }  // namespace keyspan::pager

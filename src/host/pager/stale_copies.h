@@ -15,21 +15,33 @@ bool has_private_page(const os::Fd& pagemap, uint64_t start, uint64_t end);
 // - The attachment is read-only, and so a private mapping. For a long I/O hold the kernel gives the process a
 //   copy of the page, with no fault. Nobody else can take that away, so the process is killed once it is
 //   stale.
+//
+// A look for such copies takes a time that grows with the readers and the pages, so each turn of the loop
+// does only a slice, and what needs the look waits.
 class StaleCopies {
  public:
   StaleCopies(Wiring& wiring, Segments& segments, Spaces& spaces)
       : wiring_(wiring), segments_(segments), spaces_(spaces) {}
 
-  // These pages of the extent have been written here, or are about to leave.
-  void on_change(pages::SegmentId segment, pages::PageIndex extent_first, const pages::PageSet& pages);
+  using Ticket = uint64_t;  // 0 needs no look
 
-  // Both are for pages of one extent. A process is about to be given write access, or has had it for a while.
+  // A process wants write access, and may have it once is_done().
+  Ticket before_writing(pages::SegmentId segment, std::span<const pages::PageRange> ranges);
+  bool is_done(Ticket ticket) const { return ticket <= urgent_.done; }
+
+  // A process has write access to these pages of one extent.
   void on_writable(pages::SegmentId segment, pages::PageRange range);
-  void on_still_writable(pages::SegmentId segment, pages::PageRange range);
+
+  // These pages of the extent are about to be saved, or to leave. Returns those that must be asked for again,
+  // which is of no use while is_looking_at() the extent.
+  pages::PageSet before_leaving(const pages::Leaving& leaving, const pages::PageSet& pages);
+  bool is_looking_at(const pages::Leaving& leaving) const;
 
   // `folios` were the pages from `first` on, and have just been punched.
   void on_punched(pages::SegmentId segment, pages::PageIndex first, std::span<const PageRefs> folios);
 
+  bool poll();
+  bool has_work() const { return urgent_.has_work(); }
   void sweep();
 
  private:
@@ -40,19 +52,43 @@ class StaleCopies {
     Time since;
   };
 
-  using Extents = absl::btree_map<std::pair<pages::SegmentId, pages::PageIndex>, pages::PageSet>;
+  using ExtentKey = std::pair<pages::SegmentId, pages::PageIndex>;
+  using Extents = absl::btree_map<ExtentKey, pages::PageSet>;
 
-  void queue_open_pages();
+  // Goes in rounds. Each looks at all that was wanted when it began.
+  struct Search {
+    Extents wanted;
+    Extents left;                  // of this round
+    Extents batch;                 // taken from those, and all of one segment
+    std::vector<SpaceId> readers;  // whose turn at the batch is to come
+    Ticket begun = 0;
+    Ticket done = 0;
+
+    bool has_work() const { return done != begun || !wanted.empty(); }
+  };
+
+  struct Departure {
+    pages::PageSet pages;
+    Ticket ticket = 0;
+    bool expiring = false;  // a sweep has found its look done
+  };
+
+  bool has_readers(pages::SegmentId segment) const;
+  void step(Search& search);
+  void take_batch(Search& search);
   bool look_at(const Orphan& orphan);
   bool refuse(SpaceId id, const Mapping& stale);
-  bool look_at(SpaceId id, Extents& changed);
+  bool look_at(SpaceId id, const Extents& batch);
 
   Wiring& wiring_;
   Segments& segments_;
   Spaces& spaces_;
   std::vector<Orphan> orphans_;
-  absl::flat_hash_map<SpaceId, Extents> changed_;  // under read-only attachments
-  Extents open_;                                   // since the last sweep
+  Search urgent_;    // faults and departures wait for it
+  Search repeated_;  // for copies that are made later; it advances only in sweeps
+  absl::btree_map<ExtentKey, Departure> departures_;
+  Time turn_;
+  Duration spent_{};  // on `urgent_` in that turn
 };
 
 }  // namespace keyspan::pager
