@@ -14,9 +14,8 @@ After one of those in each 20 ms it holds other threads' write faults on that pa
 
 The first version matched the word exactly, and mutexes still waited 3 s: glibc's unlock writes the owner first. With it matching 16 bytes, the longest wait in the tester's 8 s runs was mostly 0.2 to 0.5 s, and once 1.4 s on a busy machine.
 
-## What is left
-Threads of one process share their page tables, so the woken one does not fault and cannot be held back. If they keep a lock among themselves, another node gets it only by luck. With four threads on each of two nodes, one run on overloaded cores passed the lock across 20 times in 6 s, and another had not in two minutes.
-That is `threads-keep-a-mutex`, and `test_a_mutex_reaches_sleepers_past_a_processs_threads` is expected to fail. The agent could move its node's sleepers to another futex for the pause, but a program's own wakes would then miscount. Not built.
+## Threads of one process
+They share their page tables, so the woken one does not fault and cannot be held back. That is [dealt with separately](threads-keep-a-mutex.md).
 
 ## Test and cost
 `test_a_mutex_reaches_sleepers` in `memory.turns`. A contended lock whose page other nodes use can be idle for a tenth of the time. A page with an idle sleeper is fetched about twice as often while others write it, and a node that

@@ -12,9 +12,8 @@ The holder faults at its unlock. Its remote execution ran the unlock and the nex
 While threads are parked on the page, a new execution stops before a store that would put back what it has changed. The waiters run, and the holder comes again and queues behind them.
 Stopping before any second store to one place would be simpler, but would cost a critical section with a loop one round trip for each lap.
 
-## What is left
-This helps only where threads run at the shard. With `pages.pin = false`, or in a program with several threads, the page moves instead, and a recall can still find the holder inside its lock every time.
-The holder faults at its unlock and has locked again two instructions later. Taking the page in between would need single steps, and so tracing, which is [unsafe with threads](exec-deadlock.md).
+## Where the page moves
+This helps only where threads run at the shard. With `pages.pin = false`, or in a program with several threads, the agent [catches the lock while it is free](threads-keep-a-mutex.md).
 
 ## Test and cost
-`Parking.AWaiterSeesAnUnlockThatItsHolderTakesBackAtOnce` in `unit.pages`, and `memory.turns`, which also has an expected failure for what is left. A thread that takes and frees another lock in a page that has waiters needs two executions, not one.
+`Parking.AWaiterSeesAnUnlockThatItsHolderTakesBackAtOnce` in `unit.pages`, and `memory.turns`. A thread that takes and frees another lock in a page that has waiters needs two executions, not one.

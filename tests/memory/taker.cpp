@@ -1,5 +1,5 @@
 // Takes turns at a lock, and sleeps while it holds it. Ends once the lock has passed between nodes often
-// enough. Usage: memory_taker set-up, or memory_taker mutex|spin|global|threads NODE
+// enough. Usage: memory_taker set-up, or memory_taker mutex|spin|ring|global|threads NODE
 
 #include <pthread.h>
 #include <sys/shm.h>
@@ -18,6 +18,7 @@ constexpr int kRivals = 4;
 struct Shared {
   pthread_mutex_t mutex;
   std::atomic<int> spin;
+  std::array<volatile size_t, 64> ring;
   alignas(4096) int last_node;
   int crossings;
   int turns;
@@ -47,12 +48,16 @@ void use_mutex(Shared& shared, int node) {
   }
 }
 
-void use_spin_lock(Shared& shared, int node) {
+// With a `ring`, each turn ends with a store to another word of the lock's page.
+void use_spin_lock(Shared& shared, int node, bool ring) {
+  size_t laps = 0;
   for (bool again = true; again; shared.spin.store(0, std::memory_order_release)) {
     while (shared.spin.exchange(1, std::memory_order_acquire) != 0) {
       while (shared.spin.load(std::memory_order_relaxed) != 0) __builtin_ia32_pause();
     }
     again = take_turn(shared, node, 1000);
+    ++laps;
+    if (ring) shared.ring.at(laps % shared.ring.size()) = laps;
   }
 }
 
@@ -95,5 +100,9 @@ int main(int /*count*/, char** arguments) {
   if (mode == "threads") {
     for (std::jthread& other : others) other = std::jthread(use_mutex, std::ref(*shared), node);
   }
-  (mode == "spin" ? use_spin_lock : use_mutex)(*shared, node);
+  if (mode == "spin" || mode == "ring") {
+    use_spin_lock(*shared, node, mode == "ring");
+  } else {
+    use_mutex(*shared, node);
+  }
 }

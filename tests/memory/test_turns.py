@@ -1,26 +1,23 @@
 """A lock that one node keeps busy still reaches the others."""
 
-import subprocess
-
 import pytest
 from localcluster import BIN, LocalCluster
 
 TAKER = BIN / "memory_taker"
 
 
-def take_turns(cluster, lock, nodes, patience=120):
+def take_turns(cluster, lock, nodes):
     cluster.run(0, [TAKER, "set-up"])
     takers = [cluster.start(node, [TAKER, lock, node]) for node in nodes]
-    assert [taker.wait(timeout=patience) for taker in takers] == [0] * len(takers)
+    assert [taker.wait(timeout=120) for taker in takers] == [0] * len(takers)
 
 
 def test_a_mutex_reaches_sleepers(cluster):
     take_turns(cluster, "mutex", [0, 1] * 4)
 
 
-@pytest.mark.xfail(raises=subprocess.TimeoutExpired, reason="known issue: threads-keep-a-mutex")
 def test_a_mutex_reaches_sleepers_past_a_processs_threads(cluster):
-    take_turns(cluster, "threads", [0, 1], patience=10)
+    take_turns(cluster, "threads", [0, 1])
 
 
 def test_a_spin_lock_that_is_taken_again_at_once_reaches_spinners(cluster):
@@ -31,8 +28,8 @@ def test_a_spin_lock_behind_a_global_pointer_passes_in_order(cluster):
     take_turns(cluster, "global", range(4))
 
 
-@pytest.mark.xfail(raises=subprocess.TimeoutExpired, reason="known issue: spin-lock-on-a-moving-page")
-def test_a_spin_lock_reaches_spinners_though_its_page_moves(tmp_path):
+@pytest.mark.parametrize("lock", ["spin", "ring"])
+def test_a_spin_lock_reaches_spinners_though_its_page_moves(tmp_path, lock):
     (tmp_path / "config.toml").write_text("[pages]\npin = false\n")
     with LocalCluster(3, ["--config", tmp_path / "config.toml"]) as cluster:
-        take_turns(cluster, "spin", [0, 1], patience=3)
+        take_turns(cluster, lock, [0, 1])

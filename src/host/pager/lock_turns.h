@@ -19,24 +19,26 @@ class LockTurns {
   std::optional<Time> delay(const pages::Fault& fault, bool may_unlock, Time now) {
     const std::pair page(fault.segment, fault.page);
     const auto pause = pauses_.find(page);
-    if (pause != pauses_.end() && now < pause->second.began + kPause &&
-        fault.thread != pause->second.unlocker)
-      return pause->second.began + kPause;
-    if (may_unlock && (pause == pauses_.end() || now >= pause->second.began + kPeriod))
-      pauses_[page] = {now, fault.thread};
+    if (pause != pauses_.end() && now < pause->second.end && fault.thread != pause->second.unlocker)
+      return pause->second.end;
+    if (may_unlock && (pause == pauses_.end() || now >= pause->second.end + kRest))
+      pauses_[page] = {now + kPause, fault.thread};
     return std::nullopt;
   }
 
+  // A lock on the fault's page has been caught free, and every thread waits. See UnlockWatch.
+  void pause(const pages::Fault& fault, Time end) { pauses_[{fault.segment, fault.page}] = {end}; }
+
   void sweep(Time now) {
-    absl::erase_if(pauses_, [&](const auto& entry) { return now >= entry.second.began + kPeriod; });
+    absl::erase_if(pauses_, [&](const auto& entry) { return now >= entry.second.end + kRest; });
   }
 
  private:
   static constexpr Duration kPause = 2ms;
-  static constexpr Duration kPeriod = 20ms;
+  static constexpr Duration kRest = 18ms;
 
   struct Pause {
-    Time began;
+    Time end;
     uint32_t unlocker = 0;
   };
 

@@ -61,6 +61,7 @@ void NodeMemory::on_trap(Space& space, const Mapping& mapping, const Trap& trap)
   thread.address = trap.address;
   fault.may_exec_remotely = thread.since >= thread.remote_execs_from && fault.access == trap.access;
   if (!mapping.read_only && is_update(thread, fault, space, trap.address)) fault.access = Access::Write;
+  if (fault.access == Access::Write) unlocks_.on_write_fault(trap.thread, trap.address);
   thread.last_access = fault.access;
   thread.waiting = fault;
   thread.attachment = segments_.attachment(fault.segment);
@@ -151,6 +152,15 @@ void NodeMemory::finish(const Fault& fault, const Site& site) {
   if (site.space != nullptr) site.space->userfault().wake(site.address, kPageSize);
 }
 
+void NodeMemory::finish_write(const Fault& fault, const Site& site) {
+  const std::optional<uint64_t> word = unlocks_.choose(fault, *site.mapping);
+  const pid_t host = word ? own_thread(*site.space, fault.thread) : 0;
+  if (!word || host == 0) return finish(fault, site);
+  if (const auto pause =
+          unlocks_.watch(*site.space, *site.mapping, host, *word, [&] { finish(fault, site); }))
+    lock_turns_.pause(fault, wiring_.now() + *pause);
+}
+
 std::optional<programs::Wait> NodeMemory::wait_of(uint32_t id, const Thread& thread) {
   const SpaceId space = thread.recent[0] >> kPageNumberBits;
   if (spaces_.find(space) == nullptr || spaces_.owner(space).process == 0) return std::nullopt;
@@ -219,6 +229,7 @@ pages::Busy NodeMemory::secure(const pages::Leaving& leaving) {
     return filling.fault.segment == leaving.segment && std::ranges::any_of(filling.ranges, is_leaving) &&
            io_holds_.stale_copies().is_done(filling.look);
   });
+  if (leaving.reason == pages::Leaving::Reason::Recalled) unlocks_.on_recall(leaving);
   const pages::Busy busy = io_holds_.secure(leaving);
   const pages::PageSet secured = (leaving.written | leaving.dropped) - busy.pages;
   const auto extent = pages::ExtentId::of(leaving.segment, leaving.first);
@@ -264,8 +275,8 @@ void NodeMemory::map(const Fault& fault, std::span<const PageRange> ranges, Acce
     segments_.file(fault.segment).allocate({fault.page, 1});
     error = site.space->grant(*site.mapping, fault.page, ranges.front(), access);
   }
-  finish(fault, site);
-  if (error != 0) return;
+  if (error != 0) return finish(fault, site);
+  access == Access::Write ? finish_write(fault, site) : finish(fault, site);
   for (const PageRange& range : ranges.subspan(1))
     site.space->grant(*site.mapping, range.first, range, access);
 }
@@ -440,12 +451,14 @@ void NodeMemory::fetch_for_revival(const Space& space, const Mapping& mapping, u
 void NodeMemory::sweep() {
   execs_.sweep();
   lock_turns_.sweep(wiring_.now());
+  unlocks_.sweep();
   io_holds_.sweep();
   revival_.sweep();
 
   absl::erase_if(threads_, [&](const auto& entry) {
     if (wiring_.server->has_thread(static_cast<pid_t>(entry.first))) return false;
     wiring_.cache->forget_thread(entry.first);
+    unlocks_.forget(entry.first);
     return true;
   });
 }
@@ -458,6 +471,7 @@ void NodeMemory::end() {
   fillings_.clear();
   dropping_.clear();
   threads_.clear();
+  unlocks_.end();
   revival_.end();
   awaiting_deaths_ = deaths_settled_ = false;
 }

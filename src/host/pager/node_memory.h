@@ -12,6 +12,7 @@
 #include "pager/remote_execs.h"
 #include "pager/revival.h"
 #include "pager/spaces.h"
+#include "pager/unlock_watch.h"
 
 namespace keyspan::pager {
 
@@ -118,6 +119,7 @@ class NodeMemory final : public pages::Memory {
   bool can_go_on(const HeldBack& held) const;
   Site locate(const pages::Fault& fault);
   void finish(const pages::Fault& fault, const Site& site);
+  void finish_write(const pages::Fault& fault, const Site& site);
   std::optional<programs::Wait> wait_of(uint32_t id, const Thread& thread);
   void report_wait(uint32_t id, bool remote);
   void follow_drops();
@@ -134,6 +136,7 @@ class NodeMemory final : public pages::Memory {
   IoHolds io_holds_;
   absl::btree_map<std::pair<uint32_t, uint64_t>, HeldBack> held_back_;  // by thread and cookie
   std::vector<Filling> fillings_;
+  UnlockWatch unlocks_{wiring_, segments_};
   LockTurns lock_turns_;
   absl::btree_set<std::pair<Time, uint64_t>> delayed_;  // by it: until when, and the fault's cookie
   RemoteExecs execs_;

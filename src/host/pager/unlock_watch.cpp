@@ -1,0 +1,112 @@
+#include "pager/unlock_watch.h"
+
+#include <linux/hw_breakpoint.h>
+#include <linux/perf_event.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+
+#include <bit>
+
+#include "pages/layout.h"
+
+KS_EMBED_BPF(unlock_watch);
+
+namespace keyspan::pager {
+namespace {
+
+using pages::kPageSize;
+
+constexpr int kWordsOfAPage = 3;
+constexpr Duration kStuck = 50ms;
+constexpr Duration kLongestWatch = 1ms;
+constexpr Duration kShortestPause = 2ms;
+constexpr int kRest = 25;  // as a multiple of the time that a watch or its pause took
+
+// A waiter needs two round trips, so one pause in 8 is 4 times as long, and one in 64 is 16 times.
+Duration pause_for(uint32_t catches) {
+  return kShortestPause * (1 << 2 * std::min(std::countr_zero(catches) / 3, 2));
+}
+
+// Waits for an exec of the thread's process. Empty if the processor has no watchpoint to spare.
+os::Fd set_watchpoint(pid_t thread, uint64_t address, int program) {
+  perf_event_attr attributes{.type = PERF_TYPE_BREAKPOINT, .size = sizeof(attributes)};
+  attributes.sample_period = 1;
+  attributes.exclude_kernel = 1;
+  attributes.bp_type = HW_BREAKPOINT_W;
+  attributes.bp_addr = address;
+  attributes.bp_len = HW_BREAKPOINT_LEN_4;
+  os::Fd event(
+      static_cast<int>(syscall(SYS_perf_event_open, &attributes, thread, -1, -1, PERF_FLAG_FD_CLOEXEC)));
+  if (event) ioctl(event.get(), PERF_EVENT_IOC_SET_BPF, program);
+  return event;
+}
+
+}  // namespace
+
+UnlockWatch::UnlockWatch(Wiring& wiring, Segments& segments)
+    : wiring_(wiring), segments_(segments), object_(unlock_watch), linger_(object_.program("linger")) {}
+
+// A lock is touched before what it guards, so a page keeps its first words, and its latest.
+void UnlockWatch::on_write_fault(uint32_t thread, uint64_t address) {
+  address -= address % sizeof(Word::value);
+  auto& words = words_[thread];
+  if (std::ranges::find(words, address, &Word::address) != words.end()) return;
+  const auto is_beside = [&](const Word& word) { return word.is_beside(address); };
+  if (std::ranges::count_if(words, is_beside) == kWordsOfAPage) {
+    words.erase(std::find_if(words.rbegin(), words.rend(), is_beside).base() - 1);
+  } else if (words.size() == kWords) {
+    words.erase(words.begin());
+  }
+  words.push_back({address});
+}
+
+void UnlockWatch::on_recall(const pages::Leaving& leaving) {
+  recalled_[{leaving.segment, leaving.first}] |= leaving.written;
+}
+
+uint32_t UnlockWatch::value_at(const Mapping& mapping, uint64_t address) {
+  uint32_t value = 0;
+  segments_.file(mapping.segment)
+      .read(mapping.page_at(address) * kPageSize + address % kPageSize, sizeof(value), &value);
+  return value;
+}
+
+std::optional<uint64_t> UnlockWatch::choose(const pages::Fault& fault, const Mapping& mapping) {
+  const auto recalled =
+      recalled_.find({fault.segment, pages::ExtentId::of(fault.segment, fault.page).first_page()});
+  const auto words = words_.find(fault.thread);
+  if (recalled == recalled_.end() || !recalled->second.has(pages::place_of(fault.page)) ||
+      words == words_.end())
+    return std::nullopt;
+  const Time now = wiring_.now();
+  absl::InlinedVector<uint64_t, kWords> stuck;
+  const uint64_t page = mapping.address_of(fault.page);
+  const auto is_elsewhere = [&](const Word& word) { return !word.is_beside(page); };
+  for (Word& word : std::ranges::stable_partition(words->second, is_elsewhere)) {
+    const uint32_t value = value_at(mapping, word.address);
+    word.since = std::exchange(word.value, value) == value ? std::min(word.since, now) : now;
+    if (now - word.since >= kStuck) stuck.push_back(word.address);
+  }
+  if (stuck.empty() || now < next_watch_) return std::nullopt;
+  return stuck[random_() % stuck.size()];
+}
+
+std::optional<Duration> UnlockWatch::watch(Space& space, const Mapping& mapping, pid_t host_thread,
+                                           uint64_t address, absl::FunctionRef<void()> resume) {
+  const std::optional<os::Fd> watchpoint =
+      space.userfault().bounded()(std::bind_front(set_watchpoint, host_thread, address, linger_));
+  const uint32_t held = value_at(mapping, address);
+  resume();
+  const Time end = wiring_.now() + kLongestWatch;
+  next_watch_ = end + kRest * kLongestWatch;
+  while (value_at(mapping, address) == held) {
+    if (wiring_.now() >= end) return std::nullopt;
+  }
+  space.protect(mapping.segment, {mapping.page_at(address), 1});
+  if (value_at(mapping, address) == held) return std::nullopt;
+  const Duration pause = pause_for(++catches_);
+  next_watch_ = wiring_.now() + kRest * pause;
+  return pause;
+}
+
+}  // namespace keyspan::pager
