@@ -37,6 +37,10 @@ def test_exec_succeeds(cluster, program, handler):
     assert done.stdout == "ok\n" * 30
 
 
+def test_a_second_threads_exec_beside_a_first_call_gets_no_wake_signal(cluster):
+    assert cluster.run(0, [BIN.parent / "tests/clients/restarter-static"]).stdout == ""
+
+
 SLEEPER = BIN.parent / "tests/clients/sleeper"
 CASES = ["ignored", "ftok", "profile", "continue", "order", "jump", "inline", "late", "system", "once"]
 

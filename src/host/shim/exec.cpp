@@ -13,7 +13,7 @@
 
 #include "shim/bad_pointers.h"
 #include "shim/descriptors.h"
-#include "shim/exchange.h"
+#include "shim/kernel.h"
 #include "shim/next.h"
 #include "shim/process.h"
 #include "warden/entry_protocol.h"
@@ -80,10 +80,9 @@ auto with_shim_exported(const char* command, Use use) {
 template <class Exec>
 long announced(Words environment, Exec exec) {
   judge_standard_error();
-  const bool enrolled = is_enrolled();
-  if (enrolled) tell_agent({.op = programs::Op::Exec, .number = 1});
+  announce_exec(true);
   const long error = with_shim(environment, exec);
-  if (enrolled) tell_agent({.op = programs::Op::Exec, .number = 0});
+  announce_exec(false);
   return error;
 }
 

@@ -192,6 +192,11 @@ long unshare_from_others(int flags) {
   return result;
 }
 
+// A later thread's exec takes over the id of the first, which may enrol at any moment until then.
+void announce_exec(bool starting) {
+  if (is_enrolled() || raw(SYS_gettid) != raw(SYS_getpid)) tell_agent({.op = Op::Exec, .number = starting});
+}
+
 uint64_t clone_flags(const programs::SystemCall& call) {
   uint64_t flags = call.number == SYS_clone ? call.arguments[0] : 0;
   if (call.number == SYS_clone3) OwnMemory().read(call.arguments[0], &flags, sizeof(flags));

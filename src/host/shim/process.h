@@ -41,6 +41,9 @@ long mirror_process(pid_t pid);
 // The pid for a name in /proc, or 0.
 pid_t pid_named(std::string_view name);
 
+// Call before an exec, and again if it has failed.
+void announce_exec(bool starting);
+
 // Of clone or clone3; 0 for any other call.
 uint64_t clone_flags(const programs::SystemCall& call);
 

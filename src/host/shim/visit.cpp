@@ -30,12 +30,7 @@
 namespace keyspan::shim {
 namespace {
 
-using programs::Op;
 using programs::SystemCall;
-
-void announce_exec(bool starting) {
-  if (is_enrolled()) tell_agent({.op = Op::Exec, .number = starting});
-}
 
 // A traced program can run a loader of its own, as Valgrind does. Two shims would take each other's slots.
 bool maps_second_shim(const SystemCall& call) {
