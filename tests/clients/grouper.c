@@ -60,6 +60,15 @@ static void signal_often(pid_t group) {
   }
 }
 
+// As a job script cleans up. Only a group's leader can.
+static void signal_as_leader(void) {
+  const pid_t child = sleeping_child();
+  int status = 0;
+  CHECK(kill(-child, 0) == -1 && errno == ESRCH);
+  CHECK(signal(SIGTERM, SIG_IGN) != SIG_ERR && kill(-getpid(), SIGTERM) == 0);
+  CHECK(waitpid(child, &status, 0) == child && WTERMSIG(status) == SIGTERM);
+}
+
 static void use_terminal(pid_t group) {
   pid_t foreground = 0;
   CHECK(ioctl(0, TIOCGPGRP, &foreground) == 0 && foreground == group);
@@ -75,6 +84,8 @@ int main(int argc, char** argv) {
   if (!strcmp(action, "key")) use_as_key(group);
   if (!strcmp(action, "signal")) signal_and_wait(group);
   if (!strcmp(action, "often")) signal_often(group);
+  if (!strcmp(action, "leader")) signal_as_leader();
+  if (!strcmp(action, "member")) CHECK(kill(-getpid(), 0) == -1 && errno == ESRCH);
   if (!strcmp(action, "foreground")) use_terminal(group);
   if (!strcmp(action, "background")) CHECK(tcgetpgrp(0) > 0 && tcgetpgrp(0) != group);
   if (!strcmp(action, "killpg")) CHECK(killpg(atoi(argv[2]), SIGTERM) == 0);

@@ -38,11 +38,16 @@ def converse():
 
 
 @both_ways
-@pytest.mark.parametrize("action", ["key", "signal", "often"])
+@pytest.mark.parametrize("action", ["key", "signal", "often", "leader"])
 def test_the_group_works_as_on_linux(cluster, program, action):
     run_checked(["unshare", "--ipc", program, action], start_new_session=True)
     done = cluster.run(0, [program, action], start_new_session=True, check=False)
     assert (done.returncode, done.stderr) == (0, ""), done.stdout
+
+
+@both_ways
+def test_a_program_that_was_not_started_as_a_leader_leads_no_group(cluster, program):
+    run_checked(["sh", "-c", f"{on_node(cluster, program, 'member')} && true"], start_new_session=True)
 
 
 def test_each_group_has_one_id_of_its_own(cluster):

@@ -77,6 +77,11 @@ int control(int descriptor, unsigned long request, void* argument) {
 
 bool is_own_outside(Circle circle, pid_t id) { return is_outside_id(id) && id_of(circle, 0) == id; }
 
+std::optional<pid_t> outside_group_led_by(pid_t pid) {
+  const long id = marked(SYS_getpgid, pid) == 0 ? outside_id(Circle::LedGroup, pid) : -ESRCH;
+  return failed(id) ? std::nullopt : std::optional<pid_t>(id);
+}
+
 programs::SystemCall wait_for_kernel(const programs::SystemCall& call) {
   return is_own_outside(Circle::Group, awaited_outside_group(call)) ? awaiting_own_group(call) : call;
 }

@@ -15,7 +15,8 @@ namespace keyspan::shim {
 
 // Asks the tracer for such an id. Its arguments are a Circle, and a pid or 0 for the caller.
 inline constexpr int kOutsideIdCall = SYS_getpmsg;
-enum class Circle : uint8_t { Group, Session, Foreground };
+// LedGroup is the group that a job's first program would lead, had `keyspan run` not taken its place.
+enum class Circle : uint8_t { Group, Session, Foreground, LedGroup };
 
 inline constexpr pid_t kFirstOutsideId = 1 << 30;
 inline constexpr pid_t kOutsideIds = 1 << 29;
@@ -40,6 +41,9 @@ constexpr programs::SystemCall awaiting_own_group(programs::SystemCall call) {
 
 // Whether this is an outside id, and the caller's.
 bool is_own_outside(Circle circle, pid_t id);
+
+// The id of the process's LedGroup, if it has one.
+std::optional<pid_t> outside_group_led_by(pid_t pid);
 
 // A wait, as the kernel must be given it.
 programs::SystemCall wait_for_kernel(const programs::SystemCall& call);

@@ -132,6 +132,9 @@ long send_signal(pid_t pid, int signal) {
   if (const Route route = route_of(pid, signal); route != Route::Here)
     return route == Route::Refused ? -EPERM : ask_to_kill(pid, signal);
   const long result = doubt_absence(kill_here(pid, signal));
+  if (result == -ESRCH && pid < -1 && pid != INT32_MIN) {
+    if (const std::optional<pid_t> group = outside_group_led_by(-pid)) return send_signal(-*group, signal);
+  }
   if (result == 0 && signal == SIGSTOP && pid > 1) tell_agent({.op = Op::Stopped, .id = pid});
   return result;
 }

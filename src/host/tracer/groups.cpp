@@ -27,6 +27,14 @@ pid_t foreground_group(pid_t thread) {
   return group;
 }
 
+// The thread's group if its parent leads that.
+pid_t group_led_by_parent(pid_t thread) {
+  const std::string line = os::read_proc(thread, "stat");
+  pid_t parent = 0;
+  sscanf(line.c_str() + (line.rfind(')') + 1), "%*s %d", &parent);  // NOLINT(cert-err34-c)
+  return getpgid(thread) == parent ? parent : -1;
+}
+
 }  // namespace
 
 long outside_id(pid_t thread, shim::Circle circle, pid_t pid) {
@@ -34,6 +42,7 @@ long outside_id(pid_t thread, shim::Circle circle, pid_t pid) {
   if (subject <= 0) return -ESRCH;
   const pid_t id = circle == shim::Circle::Group     ? getpgid(subject)
                    : circle == shim::Circle::Session ? getsid(subject)
+                   : circle == shim::Circle::LedGroup ? group_led_by_parent(subject)
                                                      : foreground_group(subject);
   if (id < 0) return -ESRCH;
   static const uint32_t offset = offset_of_machine();
