@@ -71,6 +71,11 @@ long kill_here(pid_t pid, int signal) {
   return result;
 }
 
+bool has_launcher_ended() {
+  const SignalsBlocked blocked;  // a handler would interrupt the wait in the filter
+  return persist(SYS_getppid, kAskForOutsideParent) == kAdopter;
+}
+
 // 0 without /proc. The folder has two links of its own, and one for each thread.
 uint64_t count_threads() {
   struct stat threads{};
@@ -115,6 +120,7 @@ bool has_own_task(pid_t pid) {
 
 long send_signal(pid_t pid, int signal) {
   if (pid == kOutsideParent) {
+    if (has_launcher_ended()) return -ESRCH;
     if (signal != 0) warn("this program's parent is outside the cluster, and cannot be sent a signal");
     return signal == 0 ? 0 : -EPERM;
   }
@@ -174,7 +180,8 @@ long queue_signal(pid_t pid, int signal, const siginfo_t* info) {
 
 pid_t parent() {
   const pid_t pid = marked(SYS_getppid);
-  return pid != 0 ? pid : kOutsideParent;
+  if (pid != 0) return pid;
+  return has_launcher_ended() ? kAdopter : kOutsideParent;
 }
 
 long unshare_from_others(int flags) {

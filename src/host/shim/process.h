@@ -13,6 +13,12 @@ namespace keyspan::shim {
 // any message to msgrcv. No process has this pid.
 inline constexpr pid_t kOutsideParent = 1 << 22;
 
+// What it gives once the process that started `keyspan run` has ended, as for any other orphan.
+inline constexpr pid_t kAdopter = 1;
+
+// With this argument, getppid asks the tracer for outside_parent(). A sandbox might forbid any other call.
+inline constexpr uint64_t kAskForOutsideParent = 0x6b73'7061'7265'6e74;
+
 bool is_single_threaded();
 
 // As far as libc can say without a system call.

@@ -14,8 +14,8 @@
 #include "os/ptrace.h"
 #include "programs/slot.h"
 #include "shim/futexes.h"
-#include "shim/process.h"
 #include "tracer/groups.h"
+#include "tracer/launcher.h"
 #include "tracer/own_libc.h"
 #include "tracer/routes.h"
 #include "warden/entry_protocol.h"
@@ -120,7 +120,7 @@ void Tracee::inherit(const Legacy& parent) {
 
 std::optional<long> Tracee::on_notification(const SystemCall& call, uint64_t address) {
   if (call.number == SYS_getppid && parent_is_outside_)
-    return *parent_is_outside_ ? std::optional(shim::kOutsideParent) : std::nullopt;
+    return *parent_is_outside_ ? std::optional(outside_parent()) : std::nullopt;
   if (transfer_) return std::nullopt;
   if (saved_ || call_.number >= 0) {  // it has stopped for this call already
     let_through_ = true;
@@ -222,7 +222,7 @@ void Tracee::on_exit(long result) {
     visit(Visit::Moment::After, result);
   } else if (call_.number == SYS_getppid && result >= 0) {
     parent_is_outside_ = result == 0;  // a later parent is on the same side
-    if (result == 0) set(with_result(registers(), shim::kOutsideParent));
+    if (result == 0) set(with_result(registers(), outside_parent()));
   }
   if (result == os::kRestartIfAsked) awaits_entry_ = true;  // so that let_through_ still speaks of this call
   if (result != -EINTR && !os::is_restart(result)) ended_wait_ = std::exchange(wait_, std::nullopt);

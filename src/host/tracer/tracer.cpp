@@ -22,11 +22,13 @@
 #include "os/ptrace.h"
 #include "os/spare_cores.h"
 #include "shim/foreign_code.h"
+#include "shim/process.h"
 #include "tracer/concerns.h"
 #include "tracer/direct_io.h"
 #include "tracer/executable.h"
 #include "tracer/groups.h"
 #include "tracer/inspector.h"
+#include "tracer/launcher.h"
 #include "tracer/plugins.h"
 #include "tracer/routes.h"
 #include "tracer/tracee.h"
@@ -132,6 +134,8 @@ void Tracer::on_notification() {
     inspect(notice);
   } else if (data.nr == shim::kOutsideIdCall) {
     answer(notice, outside_id(thread, static_cast<shim::Circle>(data.args[0]), data.args[1]));
+  } else if (data.nr == SYS_getppid && data.args[0] == shim::kAskForOutsideParent) {
+    answer(notice, outside_parent());
   } else if (data.nr == shim::kFollowCall) {
     answer(notice, follow(thread, data.args[0]));
   } else {

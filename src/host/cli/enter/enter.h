@@ -88,7 +88,7 @@ Helper start_tracer(Admission& admission);
 
 // Sends the System V calls that escape the shim to the tracer. Needs CAP_SYS_ADMIN, in return for which
 // setuid programs keep working.
-void install_filter(const os::Fd& tracer);
+void install_filter(const os::Fd& tracer, pid_t launcher);
 
 // Starts a helper in the caller's process group, by which supervise tells a signal for the group, which the
 // program has too, from one for the caller alone.

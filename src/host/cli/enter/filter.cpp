@@ -15,6 +15,7 @@
 #include "cli/enter/enter.h"
 #include "os/packet.h"
 #include "os/pidfd.h"
+#include "tracer/launcher.h"
 #include "tracer/tracer.h"
 #include "warden/entry_packet.h"
 
@@ -22,6 +23,12 @@ namespace keyspan::enter {
 namespace {
 
 constexpr char kFailure[] = "cannot install the seccomp filter (the kernel needs CONFIG_SECCOMP_FILTER)";
+
+// What the tracer hears from the program, with its pidfd and the listener.
+struct Origin {
+  uid_t user;
+  pid_t launcher;
+};
 
 // Returns the listener, or -1.
 int load(std::vector<sock_filter> code) {
@@ -46,9 +53,10 @@ void trace(int socket, const os::Fd& events, const os::Fd& lifeline) {
   std::ignore = write(lifeline.get(), "", 1);
   pollfd runner{socket, POLLIN};
   std::array<os::Fd, 2> given;
-  uid_t user = 0;
-  if (poll(&runner, 1, -1) > 0 && os::receive_packet(socket, &user, sizeof user, given) > 0) {
-    const auto on_hang_up = [&] { kill_program(given[0], user); };
+  Origin origin{};
+  if (poll(&runner, 1, -1) > 0 && os::receive_packet(socket, &origin, sizeof origin, given) > 0) {
+    tracer::watch_launcher(origin.launcher);
+    const auto on_hang_up = [&] { kill_program(given[0], origin.user); };
     if (given[1]) {
       tracer::serve(given[1], events, socket, on_hang_up);
     } else if (poll(&runner, 1, -1) > 0) {
@@ -99,7 +107,7 @@ void become_tracer() {
                 [&given](int socket) { trace(socket, given[1], given[2]); });
 }
 
-void install_filter(const os::Fd& tracer) {
+void install_filter(const os::Fd& tracer, pid_t launcher) {
   const os::Fd listener(load(tracer::filter()));
   if (!listener && errno == EBUSY) {
     // Under an outer `keyspan run`, whose filter refuses io_uring, its tracer serves this program too.
@@ -110,9 +118,9 @@ void install_filter(const os::Fd& tracer) {
   }
   const os::Fd program(os::must(os::open_pidfd(getpid()), "cannot open a pidfd"));
   const std::array given{program.get(), listener.get()};
-  const uid_t user = getuid();
+  const Origin origin{getuid(), launcher};
   os::must(
-      os::send_packet(tracer.get(), &user, sizeof user, std::span(given).first(listener ? 2 : 1)) ? 0 : -1,
+      os::send_packet(tracer.get(), &origin, sizeof origin, std::span(given).first(listener ? 2 : 1)) ? 0 : -1,
       "cannot reach the tracer");
 }
 

@@ -137,7 +137,7 @@ Admission admission_or_off_node(const Request& request) {
 [[noreturn]] void become_program(const Request& request, const Admission& admission, const Signals& callers,
                                  const os::Fd& supervisor, const os::Fd& tracer, const os::Fd& gate) {
   mount_node_view(admission);
-  install_filter(tracer);
+  install_filter(tracer, request.parent);
   give_up_root(request);
 
   prctl(PR_SET_PDEATHSIG, SIGKILL);  // SIGKILL cannot be passed on in any other way

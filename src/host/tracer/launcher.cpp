@@ -1,0 +1,25 @@
+#include "tracer/launcher.h"
+
+#include <cerrno>
+
+#include "os/pidfd.h"
+#include "shim/process.h"
+
+namespace keyspan::tracer {
+namespace {
+
+int launcher_pidfd = -1;  // none for a launcher in an outer pid namespace, whose end goes unseen
+bool ended_earlier = false;
+
+}  // namespace
+
+void watch_launcher(pid_t launcher) {
+  launcher_pidfd = os::open_pidfd(launcher);
+  ended_earlier = launcher_pidfd < 0 && errno == ESRCH;
+}
+
+pid_t outside_parent() {
+  return ended_earlier || os::has_ended(launcher_pidfd) ? shim::kAdopter : shim::kOutsideParent;
+}
+
+}  // namespace keyspan::tracer
