@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from localcluster import BIN, LocalCluster
+from support import program_of
 
 DYNAMIC, STATIC = (BIN.parent / "tests/clients" / name for name in ["escapee", "escapee-static"])
 FUSE = Path(__file__).resolve().with_name("fuse_file.py")
@@ -37,7 +38,7 @@ def test_programs_that_need_no_tracer_have_none(cluster):
     script = f"{STATIC} post 1 && ipcs >/dev/null && echo done; read line"
     runner = cluster.start(0, ["sh", "-c", script], **PIPES)
     runner.stdout.readline(), runner.stdout.readline()
-    shell = open(f"/proc/{runner.pid}/task/{runner.pid}/children").read().strip()
+    shell = program_of(runner)
     assert "TracerPid:\t0\n" in open(f"/proc/{shell}/status").read()
 
 
@@ -97,7 +98,7 @@ def test_direct_reads_from_fuse_lose_nothing(cluster, key, tmp_path, program):
 def test_a_static_program_is_traced_from_its_start(cluster, call):
     runner = cluster.start(0, [STATIC.with_name(f"raw-{call}")], **PIPES)
     assert runner.stdout.readline() == "ready\n"
-    program = open(f"/proc/{runner.pid}/task/{runner.pid}/children").read().strip()
+    program = program_of(runner)
     assert "TracerPid:\t0\n" not in open(f"/proc/{program}/status").read()
     output = runner.communicate("", timeout=60)[0]
     assert runner.returncode == 0

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from localcluster import BIN, eventually
+from support import program_of
 
 FOLDER = BIN.parent / "tests/clients"
 LIBRARY = FOLDER / "libinline_calls.so"
@@ -49,8 +50,7 @@ class Inliner:
         return self.answer()
 
     def proc(self, name):
-        program = Path(f"/proc/{self.runner.pid}/task/{self.runner.pid}/children").read_text().strip()
-        return Path(f"/proc/{program}/{name}").read_text()
+        return Path(f"/proc/{program_of(self.runner)}/{name}").read_text()
 
     def is_traced(self):
         return "TracerPid:\t0\n" not in self.proc("status")

@@ -1,10 +1,14 @@
 """What passes between a program and the process that started its `keyspan run`."""
 
 import errno
+import os
+import signal
 import subprocess
+from pathlib import Path
 
 import pytest
-from localcluster import BIN
+from localcluster import BIN, eventually
+from support import child_named, program_of, state
 
 DEPENDANT = BIN.parent / "tests/clients/dependant"
 PIPES = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
@@ -28,3 +32,72 @@ def test_a_program_sees_that_its_launcher_has_ended(cluster, linking):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: own-death-signal-never-comes")
 def test_a_program_gets_the_signal_that_it_asked_for_at_its_launchers_end(cluster):
     assert first_and_last_words_of_orphan(cluster.command(0, [DEPENDANT, "asks"])) == ("4194304 0\n", "")
+
+
+# Prints how many SIGRTMIN came before SIGRTMIN + 1, which is delivered after any that are pending.
+COUNTER = """
+import signal
+both = [signal.SIGRTMIN, signal.SIGRTMIN + 1]
+signal.pthread_sigmask(signal.SIG_BLOCK, [*both, signal.SIGHUP])
+print(flush=True)
+count = 0
+while signal.sigwait(both) == both[0]:
+    count += 1
+print(count, signal.SIGHUP in signal.sigpending())"""
+
+
+def start_counter(cluster, *wrapper, **options):
+    runner = cluster.start(0, [*wrapper, "/usr/bin/python3", "-c", COUNTER], stdout=subprocess.PIPE, **options)
+    runner.stdout.readline()
+    return runner
+
+
+def report(runner):
+    runner.send_signal(signal.SIGRTMIN + 1)
+    return runner.communicate(timeout=600)[0]
+
+
+def pending(pid):
+    return int(Path(f"/proc/{pid}/status").read_text().split("ShdPnd:")[1].split()[0], 16)
+
+
+def signal_children(runner):
+    for child in Path(f"/proc/{runner.pid}/task/{runner.pid}/children").read_text().split():
+        os.kill(int(child), signal.SIGRTMIN)
+
+
+def test_a_signal_for_each_process_of_a_task_arrives_once(cluster):
+    """In Slurm's order."""
+    runner = start_counter(cluster)
+    runner.send_signal(signal.SIGSTOP)  # so that no delay here can part the copies
+    eventually(lambda: state(runner.pid) == "T")
+    signal_children(runner)
+    for number in (signal.SIGRTMIN, signal.SIGCONT):
+        runner.send_signal(number)
+    assert report(runner) == "1 False\n"
+
+
+def test_a_signal_for_the_runners_children_does_not_cancel_a_later_one_for_the_runner(cluster):
+    runner = start_counter(cluster)
+    signal_children(runner)
+    eventually(lambda: pending(child_named(runner.pid, "keyspan-witness")) == 0)
+    runner.send_signal(signal.SIGRTMIN)
+    assert report(runner) == "2 False\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: runner-first-signal-comes-twice")
+def test_a_signal_for_each_process_arrives_once_if_the_runner_is_first(cluster):
+    """In systemd's order."""
+    runner = start_counter(cluster)
+    runner.send_signal(signal.SIGRTMIN)
+    eventually(lambda: pending(runner.pid) == 0)
+    os.kill(program_of(runner), signal.SIGRTMIN)
+    assert report(runner) == "1 False\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: detached-worker-gets-hangup")
+def test_a_program_that_has_left_its_group_gets_none_of_its_signals(cluster):
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE, process_group=0) as leader:
+        runner = start_counter(cluster, "setsid", process_group=leader.pid)
+        os.killpg(leader.pid, signal.SIGHUP)
+        assert report(runner) == "0 False\n"

@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 
 from localcluster import BIN, ROOT, run_checked
+from support import program_of
 
 CLIENTS = BIN.parent / "tests/clients"
 
@@ -38,7 +39,7 @@ def test_a_cpu_limit_binds_the_program_and_not_the_tracer(cluster, key):
     program = [CLIENTS / "posix-user-static", f"attach:{key}", "pause", "total"]
     with subprocess.Popen(["prlimit", "--cpu=100", *cluster.command(0, program)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as runner:
         assert runner.stdout.readline() == "0\n"
-        child = int(Path(f"/proc/{runner.pid}/task/{runner.pid}/children").read_text())
+        child = program_of(runner)
         tracer = int(re.search(r"TracerPid:\s*(\d+)", Path(f"/proc/{child}/status").read_text())[1])
         limits = [Path(f"/proc/{pid}/limits").read_text().splitlines()[1].split()[3:5] for pid in (child, tracer)]
         assert limits == [["100"] * 2, ["unlimited"] * 2]

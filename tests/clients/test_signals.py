@@ -89,7 +89,7 @@ def patient_node(tmp_path_factory):
 def test_a_signal_kills_a_program_that_waits_for_the_agent(patient_node, call, linking):
     runner = patient_node.start(0, [f"{SLEEPER}{linking}", call], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     runner.stdout.readline()
-    pid = int(Path(f"/proc/{runner.pid}/task/{runner.pid}/children").read_text())
+    pid = program_of(runner)
     patient_node.drill("pause", 0)
     try:
         print(file=runner.stdin, flush=True)

@@ -12,16 +12,16 @@ RECORDERS = [
 ]
 
 
-def descendants(pid):
+def family(pid):
     children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
-    return [found for child in children for found in (child, *descendants(child))]
+    return [pid, *(found for child in children for found in family(child))]
 
 
 @pytest.fixture(params=RECORDERS)
 def run(request, scenario, monkeypatch):
     monkeypatch.setattr(recording, "RECORDER", request.param)
     made = scenario()
-    programs = [Path(f"/proc/{pid}") for pid in descendants(made._recorders[0].pid)]
+    programs = [Path(f"/proc/{pid}") for pid in family(program_of(made._recorders[0]))]
     if "static" not in request.param:
         programs = [program for program in programs if "SYSV" in (program / "maps").read_text()]
     assert programs and not any("TracerPid:\t0\n" in (program / "status").read_text() for program in programs)

@@ -79,6 +79,9 @@ Helper start_helper(const char* name, const std::vector<int>& keep, const Work& 
 Helper meet_helper(const std::function<void(const os::Fd& ours, const os::Fd& theirs)>& start);
 [[noreturn]] void become_helper(const char* name, int socket, std::vector<int> keep, const Work& work);
 
+// As start_helper, but in a child of the caller.
+Helper start_child_helper(const char* name, const Work& work);
+
 // Starts the tracer, which stays root and outside the node for as long as the program or any descendant
 // lives. Its socket is for install_filter.
 Helper start_tracer(Admission& admission);
@@ -90,8 +93,8 @@ Helper start_tracer(Admission& admission);
 // setuid programs keep working.
 void install_filter(const os::Fd& tracer, pid_t launcher);
 
-// Starts a helper in the caller's process group, by which supervise tells a signal for the group, which the
-// program has too, from one for the caller alone.
+// Starts a sibling of the program in the caller's process group. By it supervise tells a signal for the group
+// or for all of a job's processes, which the program has too, from one for the caller alone.
 Helper start_witness();
 
 // Stands in for `program` until it has ended and its undo is committed, then ends as it did. All signals

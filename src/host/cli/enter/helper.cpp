@@ -22,13 +22,23 @@ void close_all_but(const std::vector<int>& kept) {
   close_range(high + 1, ~0U, 0);
 }
 
+void set_apart(const char* name, const std::vector<int>& kept) {
+  close_all_but(kept);
+  prctl(PR_SET_NAME, name);
+  if (chdir("/") != 0) _exit(errno);
+}
+
+std::array<os::Fd, 2> socket_pair() {
+  std::array<int, 2> ends{};
+  os::must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), kFailure);
+  return {os::Fd(ends[0]), os::Fd(ends[1])};
+}
+
 }  // namespace
 
 void become_helper(const char* name, int socket, std::vector<int> keep, const Work& work) {
   keep.push_back(socket);
-  close_all_but(keep);
-  prctl(PR_SET_NAME, name);
-  if (chdir("/") != 0) _exit(errno);
+  set_apart(name, keep);
   const pid_t helper = fork();
   if (helper == 0) {
     work(socket);
@@ -39,10 +49,9 @@ void become_helper(const char* name, int socket, std::vector<int> keep, const Wo
 }
 
 Helper meet_helper(const std::function<void(const os::Fd& ours, const os::Fd& theirs)>& start) {
-  std::array<int, 2> ends{};
-  os::must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), kFailure);
-  Helper made{.socket = os::Fd(ends[0])};
-  start(made.socket, os::Fd(ends[1]));
+  auto [ours, theirs] = socket_pair();
+  Helper made{.socket = std::move(ours)};
+  start(made.socket, os::Fd(std::move(theirs)));
   pollfd greeting{made.socket.get(), POLLIN};
   poll(&greeting, 1, -1);
   if (os::receive_packet(made.socket.get(), &made.pid, sizeof made.pid, {&made.pidfd, 1}) <= 0)
@@ -58,6 +67,18 @@ Helper start_helper(const char* name, const std::vector<int>& keep, const Work& 
     waitpid(middle, &status, 0);
     if (status != 0) throw std::system_error(WEXITSTATUS(status), std::generic_category(), kFailure);
   });
+}
+
+Helper start_child_helper(const char* name, const Work& work) {
+  auto [ours, theirs] = socket_pair();
+  const pid_t child = os::must(fork(), kFailure);
+  if (child == 0) {
+    set_apart(name, {theirs.get()});
+    work(theirs.get());
+    _exit(0);
+  }
+  theirs = {};
+  return {.socket = std::move(ours), .pid = child, .pidfd = os::Fd(os::must(os::open_pidfd(child), kFailure))};
 }
 
 }  // namespace keyspan::enter

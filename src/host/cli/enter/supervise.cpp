@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/prctl.h>
+#include <sys/signalfd.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -19,13 +20,15 @@ namespace keyspan::enter {
 namespace {
 
 constexpr int kWitnessPatienceMs = 100;
+constexpr int kUnclaimedAfterMs = 500;
 constexpr std::chrono::seconds kExitPatience{2};
 
 using Merged = std::array<bool, NSIG>;
 
 bool stops(int signal) { return signal == SIGTSTP || signal == SIGTTIN || signal == SIGTTOU; }
 
-// The kernel signals a group's newest members first, so the witness has its copy by the time that we do.
+// The kernel signals a group's newest members first, and Slurm a task's children, so the witness has its copy
+// by the time that we do.
 bool take_from_witness(int signal, const Helper& witness) {
   bool had_it = false;
   send(witness.socket.get(), &signal, sizeof signal, MSG_NOSIGNAL);
@@ -52,6 +55,13 @@ bool program_has_it_too(const siginfo_t& info, pid_t program, const Helper& witn
   merged.at(signal) =
       witnessed && signal <= SIGSYS && !stops(signal) && signal != SIGCONT && is_pending(signal);
   return (witnessed || was_merged) && getpgid(program) == getpgrp();
+}
+
+// A copy that came without one for us would otherwise stand for our next.
+void drop_unclaimed(const Helper& witness, Merged& merged) {
+  for (int signal = 1; signal < NSIG; ++signal) {
+    if (!is_pending(signal) && take_from_witness(signal, witness)) merged.at(signal) = is_pending(signal);
+  }
 }
 
 // Takes the signal's default action.
@@ -83,6 +93,7 @@ int relay_until_end(pid_t program, const Helper& witness, os::Fd latch) {
     if (signal < 0) continue;
     if (stops(signal)) asked_to_stop = signal;
     if (signal == SIGCONT) asked_to_stop = 0;
+    if (signal == SIGCHLD && info.si_code == SI_USER && info.si_pid == witness.pid) drop_unclaimed(witness, merged);
     if (signal != SIGCHLD && (!program_has_it_too(info, program, witness, merged) || latch)) {
       if (info.si_code == SI_QUEUE) {
         sigqueue(program, signal, info.si_value);
@@ -126,15 +137,27 @@ void dismiss(const Helper& tracer, const Helper& witness, const os::Fd& program_
   os::send_signal(witness.pidfd.get(), SIGKILL);
   shutdown(tracer.socket.get(), SHUT_WR);  // it may still be waiting for a filter
   if (!has_processes(program_cgroup)) os::has_ended(tracer.pidfd.get(), kExitPatience);
-  os::has_ended(witness.pidfd.get(), kExitPatience);
+  if (os::has_ended(witness.pidfd.get(), kExitPatience)) waitpid(witness.pid, nullptr, 0);
+}
+
+// For the witness. While it has a signal that the runner does not ask about, it sends the runner SIGCHLD.
+void await_question(int socket, const os::Fd& signals, pid_t runner) {
+  std::array<pollfd, 2> watched{{{socket, POLLIN}, {signals.get(), POLLIN}}};
+  poll(watched.data(), watched.size(), -1);
+  while (poll(watched.data(), 1, kUnclaimedAfterMs) == 0) kill(runner, SIGCHLD);
 }
 
 }  // namespace
 
 Helper start_witness() {
-  return start_helper("keyspan-witness", {}, [](int socket) {
+  return start_child_helper("keyspan-witness", [runner = getpid()](int socket) {
     if (setresuid(getuid(), getuid(), getuid()) != 0) return;
-    for (int signal = 0; recv(socket, &signal, sizeof signal, 0) > 0;) {
+    sigset_t all;
+    sigfillset(&all);
+    const os::Fd signals(signalfd(-1, &all, 0));
+    for (int signal = 0;;) {
+      await_question(socket, signals, runner);
+      if (recv(socket, &signal, sizeof signal, 0) <= 0) return;
       const uint64_t only = uint64_t{1} << (signal - 1);
       const timespec no_wait{};
       siginfo_t info{};
