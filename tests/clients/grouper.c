@@ -62,6 +62,7 @@ static void signal_often(pid_t group) {
 
 // As a job script cleans up. Only a group's leader can.
 static void signal_as_leader(void) {
+  CHECK(kill(-getpid(), 0) == 0);
   const pid_t child = sleeping_child();
   int status = 0;
   CHECK(kill(-child, 0) == -1 && errno == ESRCH);

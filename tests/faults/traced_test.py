@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 import recording
+from support import program_of
 
 RECORDERS = [
     "history-record-static",  # has shortcuts into the resident shim

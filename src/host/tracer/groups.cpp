@@ -40,10 +40,10 @@ pid_t group_led_by_parent(pid_t thread) {
 long outside_id(pid_t thread, shim::Circle circle, pid_t pid) {
   const pid_t subject = pid == 0 ? thread : os::ThreadIds(os::open_proc(thread, "ns/pid")).find(pid);
   if (subject <= 0) return -ESRCH;
-  const pid_t id = circle == shim::Circle::Group     ? getpgid(subject)
-                   : circle == shim::Circle::Session ? getsid(subject)
+  const pid_t id = circle == shim::Circle::Group      ? getpgid(subject)
+                   : circle == shim::Circle::Session  ? getsid(subject)
                    : circle == shim::Circle::LedGroup ? group_led_by_parent(subject)
-                                                     : foreground_group(subject);
+                                                      : foreground_group(subject);
   if (id < 0) return -ESRCH;
   static const uint32_t offset = offset_of_machine();
   return shim::kFirstOutsideId + (offset + id) % shim::kOutsideIds;

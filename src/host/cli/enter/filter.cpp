@@ -119,9 +119,10 @@ void install_filter(const os::Fd& tracer, pid_t launcher) {
   const os::Fd program(os::must(os::open_pidfd(getpid()), "cannot open a pidfd"));
   const std::array given{program.get(), listener.get()};
   const Origin origin{getuid(), launcher};
-  os::must(
-      os::send_packet(tracer.get(), &origin, sizeof origin, std::span(given).first(listener ? 2 : 1)) ? 0 : -1,
-      "cannot reach the tracer");
+  os::must(os::send_packet(tracer.get(), &origin, sizeof origin, std::span(given).first(listener ? 2 : 1))
+               ? 0
+               : -1,
+           "cannot reach the tracer");
 }
 
 }  // namespace keyspan::enter

@@ -78,7 +78,8 @@ Helper start_child_helper(const char* name, const Work& work) {
     _exit(0);
   }
   theirs = {};
-  return {.socket = std::move(ours), .pid = child, .pidfd = os::Fd(os::must(os::open_pidfd(child), kFailure))};
+  return {
+      .socket = std::move(ours), .pid = child, .pidfd = os::Fd(os::must(os::open_pidfd(child), kFailure))};
 }
 
 }  // namespace keyspan::enter

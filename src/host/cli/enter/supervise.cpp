@@ -93,7 +93,8 @@ int relay_until_end(pid_t program, const Helper& witness, os::Fd latch) {
     if (signal < 0) continue;
     if (stops(signal)) asked_to_stop = signal;
     if (signal == SIGCONT) asked_to_stop = 0;
-    if (signal == SIGCHLD && info.si_code == SI_USER && info.si_pid == witness.pid) drop_unclaimed(witness, merged);
+    if (signal == SIGCHLD && info.si_code == SI_USER && info.si_pid == witness.pid)
+      drop_unclaimed(witness, merged);
     if (signal != SIGCHLD && (!program_has_it_too(info, program, witness, merged) || latch)) {
       if (info.si_code == SI_QUEUE) {
         sigqueue(program, signal, info.si_value);
