@@ -74,6 +74,12 @@ siginfo_t info_of(pid_t thread) {
   return info;
 }
 
+// False once another thread's exec has ended it, though its id may then name the new program.
+bool is_still_stopped(pid_t thread) {
+  unsigned long message = 0;
+  return ptrace(PTRACE_GETEVENTMSG, thread, 0, &message) == 0;
+}
+
 }  // namespace
 
 Tracee::~Tracee() {
@@ -211,7 +217,7 @@ void Tracee::on_exit(long result) {
   if (was_altered && !before_step_) set(with_call(registers(), call_));
   if (before_step_) {
     user_regs_struct again = about_to_repeat(*before_step_);
-    if (!space_->finish_step(thread_, call_in(registers()), result)) {
+    if (!space_->finish_step(thread_, call_in(registers()), result) && is_still_stopped(thread_)) {
       tell(thread_, "there is no memory for Keyspan's code in this program; see `ulimit -v`");
       again = with_result(*before_step_, -ENOMEM);
     }
@@ -251,7 +257,7 @@ void Tracee::visit(Visit::Moment moment, long result) {
   top.thread.pointer = address + offsetof(StackTop, thread.pointer);
   const iovec from{&top, std::exchange(stack_is_new_, false) ? sizeof(top) : sizeof(top.visit)};
   const iovec to{reinterpret_cast<void*>(address), from.iov_len};
-  if (process_vm_writev(thread_, &from, 1, &to, 1, 0) < 0 && errno != ESRCH) {
+  if (process_vm_writev(thread_, &from, 1, &to, 1, 0) < 0 && is_still_stopped(thread_)) {
     tell(thread_, "this program has unmapped the memory that Keyspan put into it");
     kill(thread_, SIGKILL);
   }
