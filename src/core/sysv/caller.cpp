@@ -47,6 +47,7 @@ CallId Caller::call(const Subject& subject, Request request, Waiter& waiter) {
 
   Invoke invoke{id, subject, std::move(request), 0, std::nullopt};
   if (std::holds_alternative<CountMappings>(invoke.request)) {
+    pending.end = id;
     ends_.open_count(id, shard_of_id(settings_, target.id));
     send(std::move(invoke));
     return id;
@@ -366,7 +367,7 @@ void Caller::finish(CallId call, Result result) {
   if (pending.list) {
     end_work(*pending.list);
   } else {
-    ends_.confirm(call);
+    ends_.confirm(pending.end);
   }
   result.restarts = result.value == -kNeverSlept;
   if (result.restarts) result.value = -EINTR;
@@ -474,9 +475,11 @@ void Caller::leave_receives_behind(UndoList list) {
   };
   for (const CallId call : calls_where(is_harmless)) {
     withdraw(call);
-    calls_.at(call).list.reset();
+    Pending& pending = calls_.at(call);
+    pending.list.reset();
+    pending.end = ++last_id_;
     --lists_.at(list).calls;
-    ends_.open_count(call, *calls_.at(call).shard);
+    ends_.open_count(pending.end, *pending.shard);
   }
 }
 

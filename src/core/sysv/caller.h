@@ -157,7 +157,8 @@ class Caller final : public ShardClient {
 
   struct Pending {
     Waiter* waiter = nullptr;
-    std::optional<UndoList> list;  // whose undo must follow it; if none, the barrier waits for it
+    std::optional<UndoList> list;  // whose undo must follow it
+    CallId end = 0;                // or else the barrier waits for it, under this number
     Kind kind = Kind::Set;
     int32_t object = 0;
     std::optional<ShardId> shard;  // the one that owes it a notice

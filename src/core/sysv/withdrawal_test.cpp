@@ -124,6 +124,21 @@ TEST_F(Withdrawal, ADeadReceiverWhoseHomeIsSilentHoldsUpNoUndoUnlessItHasClaimed
   }
 }
 
+TEST_F(Withdrawal, ACallWaitsForNoReceiverThatDiesAfterIt) {
+  Thread& first = c.call(1, Receive{queue, 0, 9, 0});
+  const int32_t other = make(c, Kind::Queue, 0);
+  const ShardId slow = shard_of_id(c.settings, other);
+  ASSERT_NE(slow, shard_of_id(c.settings, queue));
+  Thread& second = c.call(1, Receive{other, 0, 9, 0});
+  c.exit(first);
+  Thread& bystander = c.spawn(1);
+  c.begin(bystander, control(Kind::Queue, queue, IPC_STAT));
+  c.exit(second);
+  c.node(1).commands.erase(slow);
+  c.settle();
+  EXPECT_EQ(bystander.value(), 0);
+}
+
 // Each is on its way when its thread ends, and another node acts on that end first.
 class LateCall : public Withdrawal {
  protected:
