@@ -13,12 +13,16 @@ real address in an unused argument, so [the futex watch](futexes-across-nodes.md
 A static program's waits, and an executable's inline ones, now do the same in a visit to the shim. A visit runs no handler, so the tracer makes the sleep itself: it puts the program's mask in place as the call starts, and takes it away at the stop after the call,
 before any signal is delivered. The shim then ends the wait as the kernel would have.
 
-**Tests.** `test_futex_calls_put_no_page_at_risk`, `test_a_sleeper_wakes_when_its_word_changes` and `test_an_inline_futex_wait_puts_no_page_at_risk` in `tests/memory/test_sleepers.py`. The tests of signals there run both ways.
+`futex_waitv` has no bit set, and `SA_RESTART` restarts it even with a time-out. Those waits read the word in the attachment, and then sleep in `FUTEX_WAIT_BITSET` on the view alone. If the page leaves in between, or during a stop, a wait for 0 sleeps on zeros
+until the futex watch wakes it, and returns 0 where Linux could give EAGAIN.
+
+**Tests.** `test_waits_for_bits_put_no_page_at_risk`, `test_futex_calls_put_no_page_at_risk`, `test_a_sleeper_wakes_when_its_word_changes` and `test_an_inline_futex_wait_puts_no_page_at_risk` in `tests/memory/test_sleepers.py`. The tests of signals there run both ways.
 
 **Cost.** Each such call makes an exchange with the agent and maps a page. It no longer takes the page from other nodes. A traced wait also stops four times, and a dynamic program that makes one is traced from then on.
 
 **Still open.** The shim does not see the shared libc's inline futex calls, though each of those belongs to a lock, condition, barrier or semaphore that writes the same page. Also left to the kernel are waits under a debugger, in a chroot without the agent's folder or in a traced program with its own seccomp filter,
-and those that `futex_waitv` cannot express: with a bit set, or timed and through `syscall()` in a process with an `SA_RESTART` handler. `test_an_inline_futex_wait_puts_no_page_at_risk[wait-for-bit]` is expected to fail.
+and an untimed wait for 0 with a bit set, through `syscall()`, in a process with an `SA_RESTART` handler: the kernel would restart it on the view's zeros. That case of
+`test_a_wait_beside_a_restarting_handler_puts_no_page_at_risk` is expected to fail.
 
 | Idea | Why not |
 |---|---|

@@ -11,7 +11,7 @@ both again at each restart. A relative time-out becomes a deadline once, so a re
 
 **Tests.** `test_a_wait_for_zero_does_not_sleep_on_a_word_that_is_elsewhere` and `test_any_handler_ends_a_timed_wait` in `tests/memory/test_sleepers.py`, each also on the bare kernel.
 
-**Cost.** `futex_waitv` has no bit set, and `SA_RESTART` restarts it even with a time-out. Those waits are left to the kernel again, and so take their page. A timed wait reads 64 signal actions to find out.
+**Cost.** `futex_waitv` has no bit set, and `SA_RESTART` restarts it even with a time-out. Those waits [mostly sleep on the view alone](futex-wait-loses-page.md). A timed wait reads 64 signal actions to find out.
 A handler that is installed during the wait, or one for a fault's signal, restarts it. A private wake at the same address wakes it too.
 
 | Idea | Why not |

@@ -43,6 +43,7 @@ std::array<int, 2> lender{};
 std::thread churner;
 std::atomic<bool> resting = false;
 bool waits_inline = false;
+long wait_bits = 0;
 
 volatile int& word(long page) { return *reinterpret_cast<volatile int*>(base + page * kPage); }
 
@@ -157,8 +158,18 @@ long interrupt(const std::function<long()>& call, int flags, const std::function
 }
 
 long wait_for(long page, long value, const timespec* timeout = nullptr) {
-  return waits_inline ? keyspan::shim::to_libc(raw(SYS_futex, &word(page), FUTEX_WAIT, value, timeout))
-                      : syscall(SYS_futex, &word(page), FUTEX_WAIT, value, timeout);
+  const int operation = wait_bits != 0 ? FUTEX_WAIT_BITSET : FUTEX_WAIT;
+  timespec deadline{};
+  if (wait_bits != 0 && timeout != nullptr) {
+    clock_gettime(CLOCK_MONOTONIC, &deadline);
+    const long nanoseconds = deadline.tv_nsec + timeout->tv_nsec;
+    deadline = {deadline.tv_sec + timeout->tv_sec + nanoseconds / std::nano::den,
+                nanoseconds % std::nano::den};
+    timeout = &deadline;
+  }
+  return waits_inline
+             ? keyspan::shim::to_libc(raw(SYS_futex, &word(page), operation, value, timeout, 0, wait_bits))
+             : syscall(SYS_futex, &word(page), operation, value, timeout, 0, wait_bits);
 }
 
 // Whether the place that the kernel has for so many pages stays free during the call.
@@ -318,6 +329,9 @@ const std::map<std::string, std::function<long(long page, long value)>> kCommand
        return word(page);
      }},
     {"wait-inline", [](long, long is_inline) { return waits_inline = is_inline != 0; }},
+    {"wait-bits", [](long, long bits) { return wait_bits = bits; }},
+    {"wake-bits",
+     [](long page, long bits) { return syscall(SYS_futex, &word(page), FUTEX_WAKE_BITSET, 1, 0, 0, bits); }},
     {"wait-for-bit",
      [](long page, long value) { return raw(SYS_futex, &word(page), FUTEX_WAIT_BITSET, value, 0, 0, 1); }},
     // With a handler for SIGUSR1. The answer is 0 or -errno.

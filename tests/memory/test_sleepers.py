@@ -150,14 +150,46 @@ def test_a_blocked_call_takes_no_address_that_the_program_has_freed(cluster, cal
     assert Puppet(cluster, 0).ask(call, 0, pages) == 1
 
 
-TAKES_PAGE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: futex-wait-loses-page")
-
-
-@pytest.mark.parametrize("call", ["sleep-once", pytest.param("wait-for-bit", marks=TAKES_PAGE)])
+@pytest.mark.parametrize("call", ["sleep-once", "wait-for-bit"])
 def test_an_inline_futex_wait_puts_no_page_at_risk(cluster, call):
     owner, sleeper = Puppet(cluster, 0), Puppet(cluster, 4)
     assert owner.ask("store", 0, 7) == 7
     assert sleeper.ask(call, 0, 0) == -errno.EAGAIN
+    assert owner.ask("load", 0) == 7
+    assert cluster.ask_agent(4, "activity")["counters"]["pages_saved"] == 0
+
+
+def test_waits_for_bits_put_no_page_at_risk(cluster, waiter):
+    owner, sleeper = Puppet(cluster, 0), waiter(cluster, 4)
+    assert sleeper.ask("wait-bits", 0, 1) == 1
+    assert owner.ask("store", 0, 0) == 0
+    sleeper.tell("wait-once", 0, 0)
+    eventually(lambda: "futex" in (process_of(sleeper) / "wchan").read_text())
+    assert owner.ask("wake-bits", 0, 2) == 0
+    eventually(lambda: owner.ask("wake-bits", 0, 1) == 1)
+    assert sleeper.answer() == 0
+    assert sleeper.ask("wait-a-minute", 0, SA_RESTART) == -errno.EINTR
+    sleeper.tell("doze-while", 0, 0)
+    assert owner.ask("store", 0, 7) == 7
+    assert sleeper.answer() == 7
+    assert cluster.ask_agent(4, "activity")["counters"]["pages_saved"] == 0
+
+
+@pytest.mark.parametrize(
+    ("call", "value", "bits"),
+    [
+        ("wait-a-minute", SA_RESTART, 0),
+        pytest.param(
+            "wait-across-handler", 0, 1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: futex-wait-loses-page")
+        ),
+    ],
+)
+def test_a_wait_beside_a_restarting_handler_puts_no_page_at_risk(cluster, call, value, bits):
+    owner, sleeper = Puppet(cluster, 0), Puppet(cluster, 4)
+    assert owner.ask("store", 0, 7) == 7
+    sleeper.ask("wait-bits", 0, bits)
+    if sleeper.ask(call, 0, value) == 1:  # the handler has run first
+        sleeper.ask("go-on", 0)
     assert owner.ask("load", 0) == 7
     assert cluster.ask_agent(4, "activity")["counters"]["pages_saved"] == 0
 

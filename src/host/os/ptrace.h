@@ -16,6 +16,7 @@ namespace keyspan::os {
 inline constexpr int64_t kRestartIfAsked = -512;        // ERESTARTSYS: EINTR if a handler lacks SA_RESTART
 inline constexpr int64_t kRestartAlways = -513;         // ERESTARTNOINTR
 inline constexpr int64_t kRestartUnlessHandled = -514;  // ERESTARTNOHAND: EINTR if a handler runs
+inline constexpr int64_t kRestartByBlock = -516;        // ERESTART_RESTARTBLOCK, from a timed wait
 
 constexpr bool is_restart(int64_t result) {
   return result >= kRestartUnlessHandled && result <= kRestartIfAsked;

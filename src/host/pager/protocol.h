@@ -75,6 +75,7 @@ enum class Verb : uint32_t {
 
 // A futex_waitv that stands for a wait through a view has this, plus the word's address in its attachment,
 // for an unused sixth argument. The value that it expects is in the unused upper half of its second.
+// A FUTEX_WAIT_BITSET on a view has the same for its unused fifth.
 inline constexpr uint64_t kViewTag = uint64_t{0x4B53} << 48;
 
 struct Request {

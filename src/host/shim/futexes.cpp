@@ -114,31 +114,58 @@ std::optional<long> interruption(SignalSet program_mask, bool timed) {
   return programs::kHandleFirst;
 }
 
+struct Wait {
+  uintptr_t word;
+  uint32_t expected;
+  uint32_t bits;
+  clockid_t clock;
+  std::optional<timespec> deadline;
+  bool fits_waitv;
+
+  const timespec* timeout() const { return deadline ? &*deadline : nullptr; }
+};
+
 // The view puts the thread in the word's queue, but may show zeros. So the kernel also compares the word in
-// the attachment, as a private futex, which it only reads. Empty if it refuses the call.
+// the attachment, as a private futex, which it only reads.
+long sleep_on_both(const Wait& wait, const View& view, bool in_visit) {
+  const futex_waitv both[] = {
+      {.val = wait.expected, .uaddr = view.word(), .flags = FUTEX_32},
+      {.val = wait.expected, .uaddr = wait.word, .flags = FUTEX_32 | FUTEX_PRIVATE_FLAG}};
+  const uint64_t count = uint64_t{wait.expected} << 32 | std::size(both);
+  return raw(in_visit ? kLeaveCall : kFutexWaitv, both, count, in_visit ? kOnlyToSleep : 0, wait.timeout(),
+             wait.clock, pager::kViewTag + wait.word);
+}
+
+// If the page has left since the word was read, a wait for 0 sleeps on zeros. The futex watch then wakes it
+// once the real word differs, as if it had slept since that read.
+long sleep_on_view(const Wait& wait, const View& view, bool in_visit) {
+  const int operation = FUTEX_WAIT_BITSET | (wait.clock == CLOCK_REALTIME ? FUTEX_CLOCK_REALTIME : 0);
+  return raw(in_visit ? kLeaveCall : SYS_futex, view.word(), operation,
+             (in_visit ? kOnlyToSleepInFutex : 0) | wait.expected, wait.timeout(),
+             pager::kViewTag + wait.word, wait.bits);
+}
+
+// Empty if the kernel refuses the call.
 //
 // Fetching the page may take long, so handlers are held back until the sleep, and count as ending it.
-std::optional<long> wait(uintptr_t word, uint32_t expected, const timespec* deadline, clockid_t clock,
-                         const Visit* visit) {
+std::optional<long> make(const Wait& wait, const Visit* visit) {
+  const uintptr_t word = wait.word;
+  const uint32_t expected = wait.expected;
+  const bool timed = wait.deadline.has_value();
   std::optional<SignalsBlocked> blocked;
   if (visit == nullptr) blocked.emplace(SignalsBlocked::OnlyHandled());
   const SignalSet program_mask = blocked ? blocked->before() : visit->signal_mask;
   const View view(word);
-  const futex_waitv both[] = {{.val = expected, .uaddr = view.word(), .flags = FUTEX_32},
-                              {.val = expected, .uaddr = word, .flags = FUTEX_32 | FUTEX_PRIVATE_FLAG}};
-  const uint64_t count = uint64_t{expected} << 32 | std::size(both);
   for (;;) {
     const std::optional<uint32_t> value = value_of(word);
     if (!value) return std::nullopt;
     if (*value != expected) return -EAGAIN;
-    if (const std::optional<long> result = interruption(program_mask, deadline != nullptr)) return result;
+    if (const std::optional<long> result = interruption(program_mask, timed)) return result;
     blocked.reset();
-    const long tag = pager::kViewTag + word;
-    const long result = visit == nullptr ? raw(kFutexWaitv, both, count, 0, deadline, clock, tag)
-                                         : raw(kLeaveCall, both, count, kOnlyToSleep, deadline, clock, tag);
+    const long result = (wait.fits_waitv ? sleep_on_both : sleep_on_view)(wait, view, visit != nullptr);
     if (result >= 0) return 0;
     if (result == -EINTR && visit != nullptr) {
-      if (const std::optional<long> due = interruption(program_mask, deadline != nullptr)) return due;
+      if (const std::optional<long> due = interruption(program_mask, timed)) return due;
       continue;
     }
     // Another node's wake-up may still be on its way.
@@ -168,14 +195,19 @@ long wake(uintptr_t word, int count, uint32_t bits) {
 std::optional<long> segment_futex_wait(const programs::SystemCall& call, const Visit* visit) {
   const auto& [word, operation, expected, timeout, unused, bits] = call.arguments;
   if (!is_plain_wait(call) || !is_in_segment(word)) return std::nullopt;
-  const clockid_t clock = (operation & FUTEX_CLOCK_REALTIME) != 0 ? CLOCK_REALTIME : CLOCK_MONOTONIC;
-  std::optional<timespec> deadline;
-  if (timeout != 0) {
-    deadline = deadline_of(timeout, static_cast<int>(operation) == FUTEX_WAIT);
-    if (!deadline || (visit == nullptr && has_restarting_handler())) return std::nullopt;
-  }
+  const bool is_relative = static_cast<int>(operation) == FUTEX_WAIT;
+  Wait wait{.word = static_cast<uintptr_t>(word),
+            .expected = static_cast<uint32_t>(expected),
+            .bits = is_relative ? FUTEX_BITSET_MATCH_ANY : static_cast<uint32_t>(bits),
+            .clock = (operation & FUTEX_CLOCK_REALTIME) != 0 ? CLOCK_REALTIME : CLOCK_MONOTONIC,
+            .deadline = timeout != 0 ? deadline_of(timeout, is_relative) : std::nullopt};
+  if (timeout != 0 && !wait.deadline) return std::nullopt;
+  const auto would_restart = [&] { return visit == nullptr && has_restarting_handler(); };
+  wait.fits_waitv = wait.bits == FUTEX_BITSET_MATCH_ANY && !(wait.deadline && would_restart());
+  // After a handler of any length, the kernel would compare only the view's zeros.
+  if (!wait.fits_waitv && !wait.deadline && wait.expected == 0 && would_restart()) return std::nullopt;
   for (;;) {
-    const std::optional<long> result = wait(word, expected, deadline ? &*deadline : nullptr, clock, visit);
+    const std::optional<long> result = make(wait, visit);
     if (result != programs::kHandleFirst || visit != nullptr) return result;
   }
 }

@@ -27,13 +27,13 @@ constexpr bool may_reach_other_nodes(const programs::SystemCall& call) {
          (call.arguments[2] & FUTEX_WAITERS) != 0;
 }
 
-// Whether futex_waitv can stand for the call.
+// Whether the call is a wait that the kernel would not refuse for its operation, bits or alignment.
 constexpr bool is_plain_wait(const programs::SystemCall& call) {
   const auto& [word, operation, expected, timeout, unused, bits] = call.arguments;
   const auto command = static_cast<int>(operation);
-  const bool for_any_bit = (command & ~FUTEX_CLOCK_REALTIME) == FUTEX_WAIT_BITSET &&
-                           static_cast<uint32_t>(bits) == FUTEX_BITSET_MATCH_ANY;
-  return call.number == SYS_futex && (command == FUTEX_WAIT || for_any_bit) && word % sizeof(uint32_t) == 0;
+  const bool for_bits =
+      (command & ~FUTEX_CLOCK_REALTIME) == FUTEX_WAIT_BITSET && static_cast<uint32_t>(bits) != 0;
+  return call.number == SYS_futex && (command == FUTEX_WAIT || for_bits) && word % sizeof(uint32_t) == 0;
 }
 
 // Takes any system call. Returns its value or -errno if it was such a call, and has been made or refused.

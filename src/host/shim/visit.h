@@ -35,6 +35,9 @@ inline constexpr long kLeaveCall = SYS_tuxcall;
 // The thread sleeps under the program's mask, and a signal gives EINTR and stays pending.
 inline constexpr long kOnlyToSleep = -1;
 
+// The same for a futex call, whose third argument is added to this.
+inline constexpr long kOnlyToSleepInFutex = long{1} << 32;
+
 // The start of the resident shim's image. Offsets are from this header.
 struct ResidentHeader {
   uint32_t entry;

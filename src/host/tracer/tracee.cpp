@@ -275,7 +275,8 @@ void Tracee::on_seccomp() {
   const user_regs_struct leaving = registers();
   // A filter of the program's own has asked for a tracer that it does not have.
   if (!saved_ || leaving.orig_rax != shim::kLeaveCall) return set(with_result(leaving, -ENOSYS));
-  if (static_cast<long>(leaving.rdx) == shim::kOnlyToSleep) return begin_sleep(leaving);
+  if (static_cast<long>(leaving.rdx) == shim::kOnlyToSleep || (leaving.rdx & shim::kOnlyToSleepInFutex) != 0)
+    return begin_sleep(leaving);
 
   const bool has_result = leaving.rdi != 0;
   iovec state{saved_->vector_state.data(), saved_->vector_state.size()};
@@ -309,8 +310,9 @@ void Tracee::on_seccomp() {
 void Tracee::begin_sleep(user_regs_struct at_entry) {
   mask_after_sleep_ = signal_mask();
   set_signal_mask(saved_->signal_mask);
-  at_entry.orig_rax = shim::kFutexWaitv;
-  at_entry.rdx = 0;
+  const bool is_waitv = static_cast<long>(at_entry.rdx) == shim::kOnlyToSleep;
+  at_entry.orig_rax = is_waitv ? shim::kFutexWaitv : SYS_futex;
+  if (is_waitv) at_entry.rdx = 0;
   set(at_entry);
 }
 
@@ -318,9 +320,9 @@ void Tracee::begin_sleep(user_regs_struct at_entry) {
 void Tracee::end_sleep() {
   set_signal_mask(*std::exchange(mask_after_sleep_, std::nullopt));
   user_regs_struct at_exit = registers();
-  at_exit.rdx = shim::kOnlyToSleep;
+  if (at_exit.orig_rax == shim::kFutexWaitv) at_exit.rdx = shim::kOnlyToSleep;
   const auto result = static_cast<long>(at_exit.rax);
-  set(with_result(at_exit, os::is_restart(result) ? -EINTR : result));
+  set(with_result(at_exit, os::is_restart(result) || result == os::kRestartByBlock ? -EINTR : result));
 }
 
 // Sent again, the signal would queue behind later ones of its number. So the thread gets one that nobody

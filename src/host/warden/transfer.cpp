@@ -24,7 +24,6 @@ namespace {
 
 constexpr uint64_t kSyscallLength = 2;
 constexpr uint64_t kRedZone = 128;
-constexpr long kRestartByBlock = -516;  // ERESTART_RESTARTBLOCK, from poll
 constexpr unsigned kMemoryDevices = 1;  // the major number of /dev/zero and /dev/urandom
 
 template <class Value>
@@ -254,7 +253,7 @@ bool Transfer::move_more() {
 bool Transfer::go_on() { return stream_ && receives() ? wait() : move_more(); }
 
 bool Transfer::go_on_after(long result) {
-  const bool interrupted = result == -EINTR || result == kRestartByBlock || os::is_restart(result);
+  const bool interrupted = result == -EINTR || result == os::kRestartByBlock || os::is_restart(result);
   if (!began_ || (result > 0 && times_each_piece())) began_ = os::SystemClock().now();
   if (is_waiting_)
     return result > 0 ? move_more() : (interrupted || (result == 0 && time_left() != 0ns)) && wait();
