@@ -11,6 +11,12 @@ and requests that the shim does not see. For a read or a device the page really 
 
 **Tests.** `test_a_page_is_saved_before_an_asynchronous_write_takes_it` in `tests/clients/test_pins.py`. `test_a_release_waits_for_an_asynchronous_transfer_out_of_a_written_page` is expected to fail.
 
+**An attempt that failed.** A pin that is already there at the first store to a saved page was taken while nobody could write the page, so it is outgoing. We counted such pins at that fault, and had releases wait without limit while the count stayed the same.
+The expected failure then passed. But a program that submits a read into the page before its write ends, and releases before the read can end, hung its node's releases, which it does not today: the count is 1 before and after.
+A device that has registered a page only to read it would do the same. We undid it.
+
+**For reads, no fix is possible.** The read may end only after the release, so the release cannot wait. If the node then crashes, the others cannot know whether the data arrived and was acted on, so they cannot serve a saved copy.
+
 **Why the rest stays.** A release beside a pin can wait, save or pass.
 
 | Choice | Result |
