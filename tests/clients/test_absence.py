@@ -5,7 +5,7 @@ import os
 import subprocess
 
 import pytest
-from localcluster import BIN, LocalCluster
+from localcluster import BIN, LocalCluster, run_checked
 
 DYNAMIC, STATIC = (BIN.parent / "tests/clients" / name for name in ["seeker", "seeker-static"])
 STATS = ["stat", "lstat", "fstatat", "statx", "syscall"]
@@ -45,6 +45,24 @@ def test_a_path_finds_the_living_and_not_the_dead(cluster, holder, dead, program
         for pid, error in [(holder, 0), (dead, errno.ENOENT)]:
             done = cluster.run(node, [program, way, pid])
             assert (done.stdout, done.stderr) == (f"{error}\n" * 2, "")
+
+
+@pytest.mark.parametrize("options", ["-Wl,-z,lazy", "-Wl,-z,now,-z,relro", "-fno-plt", "-DTABLE"])
+@pytest.mark.parametrize("opened", [False, True], ids=["linked", "opened"])
+def test_a_library_that_was_linked_without_libc_finds_the_living(cluster, holder, dead, tmp_path, options, opened):
+    """Its references name no version."""
+    library, user = tmp_path / "library.so", tmp_path / "user"
+    source = """int access(const char*, int);
+#ifdef TABLE
+int (*pointer)(const char*, int) = access;
+#define access pointer
+#endif
+int look(char* path) { return access(path, 0); }"""
+    run_checked(["gcc", "-shared", "-fPIC", "-nostdlib", options, "-x", "c", "-", "-o", library], input=source)
+    look = f'((int (*)(char*))dlsym(dlopen("{library}", RTLD_LAZY), "look"))' if opened else "look"
+    source = f"#include <dlfcn.h>\nint look(char*); int main(int count, char** words) {{ return -{look}(words[1]); }}"
+    run_checked(["gcc", "-x", "c", "-", "-o", user, *([] if opened else ["-x", "none", library])], input=source)
+    assert [cluster.run(0, [user, f"/proc/{pid}"], check=False).returncode for pid in (holder, dead)] == [0, 1]
 
 
 @pytest.mark.parametrize("way", SCHEDULER)

@@ -61,6 +61,22 @@ void redirect_libc() {
   for (const LoadedObject& part : parts) set_symbols_writable(part, false);
 }
 
+// A library that was linked without libc names no versions, so the loader gave it none of the functions of
+// KS_REPLACE_FOR_LIBC. One that is opened later finds them in libc's table.
+void rebind(const LoadedObject::Import& import, uintptr_t replacement) {
+  const void* found = LoadedObject::find(import.name, LoadedObject::Among::All);
+  const uintptr_t owner = LoadedObject::around(found).base;
+  const auto owns = [&](auto* code) { return code != nullptr && LoadedObject::around(code).base == owner; };
+  if (!owns(&gnu_get_libc_version) && !owns(in_libpthread)) return;
+  if (!import.is_call && *import.slot != reinterpret_cast<uintptr_t>(found)) return;
+  const uintptr_t page = reinterpret_cast<uintptr_t>(import.slot) / kPageSize * kPageSize;
+  const size_t size = reinterpret_cast<uintptr_t>(import.slot + 1) - page;
+  const bool is_read_only = (import.protection & PROT_WRITE) == 0;
+  if (is_read_only && marked(SYS_mprotect, page, size, import.protection | PROT_WRITE) != 0) return;
+  *import.slot = replacement;
+  if (is_read_only) marked(SYS_mprotect, page, size, import.protection);
+}
+
 constinit std::atomic<bool> started = false;
 constinit std::atomic<bool> has_opened = false;
 
@@ -77,6 +93,7 @@ constinit std::atomic<bool> has_opened = false;
 
 __attribute__((constructor)) void start() {
   in_libpthread = LoadedObject::find("_pthread_cleanup_push", LoadedObject::Among::ThoseAfterTheShim);
+  LoadedObject::around(&start).for_each_unversioned_import(rebind);
   redirect_when(started);
 }
 

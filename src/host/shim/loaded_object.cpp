@@ -1,7 +1,11 @@
 #include "shim/loaded_object.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <array>
+
+#include "shim/kernel.h"
 
 namespace keyspan::shim {
 namespace {
@@ -25,6 +29,20 @@ bool holds(const dl_phdr_info& object, const void* code) {
   return std::ranges::any_of(parts_of(object), [&](const Elf64_Phdr& part) {
     return part.p_type == PT_LOAD && offset - part.p_vaddr < part.p_memsz;
   });
+}
+
+int protection_at(const dl_phdr_info& object, uintptr_t offset) {
+  int protection = 0;
+  for (const Elf64_Phdr& part : parts_of(object)) {
+    const uintptr_t end = part.p_vaddr + part.p_memsz;
+    if (offset / kPageSize < part.p_vaddr / kPageSize || offset >= end) continue;
+    if (part.p_type == PT_GNU_RELRO && offset / kPageSize < end / kPageSize) return PROT_READ;
+    if (part.p_type == PT_LOAD) {
+      protection = PROT_READ | ((part.p_flags & PF_W) != 0 ? PROT_WRITE : 0) |
+                   ((part.p_flags & PF_X) != 0 ? PROT_EXEC : 0);
+    }
+  }
+  return protection;
 }
 
 }  // namespace
@@ -83,6 +101,29 @@ void* LoadedObject::find(const char* name, Among among) {
     return found != nullptr;
   });
   return found;
+}
+
+void LoadedObject::for_each_unversioned_import(void (*visit)(const Import&, uintptr_t exported)) const {
+  for_each_object([&](const dl_phdr_info& loaded) {
+    const LoadedObject object(loaded);
+    for (const std::span relocations : {object.calls_, object.references_}) {
+      for (const Elf64_Rela& relocation : relocations) {
+        const size_t index = ELF64_R_SYM(relocation.r_info);
+        if (index == 0 || object.symbols[index].st_shndx != SHN_UNDEF ||
+            (object.versions_ != nullptr && object.versions_[index] > VER_NDX_GLOBAL))
+          continue;
+        const char* name = object.names + object.symbols[index].st_name;
+        for_each_export(name, [&](const Elf64_Sym& exported) {
+          visit({.name = name,
+                 .slot = reinterpret_cast<uintptr_t*>(object.base + relocation.r_offset),
+                 .is_call = ELF64_R_TYPE(relocation.r_info) == R_X86_64_JUMP_SLOT,
+                 .protection = protection_at(loaded, relocation.r_offset)},
+                base + exported.st_value);
+        });
+      }
+    }
+    return false;
+  });
 }
 
 bool LoadedObject::imports_any(std::span<const char* const> wanted) const {

@@ -24,6 +24,15 @@ class LoadedObject {
   enum class Among : uint8_t { All, ThoseAfterTheShim };
   static void* find(const char* name, Among among);
 
+  struct Import {
+    const char* name;
+    uintptr_t* slot;
+    bool is_call;    // the loader may not have filled its slot yet
+    int protection;  // of the slot's page
+  };
+  // What any object imports without a version, by a name that this one exports.
+  void for_each_unversioned_import(void (*visit)(const Import&, uintptr_t exported)) const;
+
   bool imports(const char* name) const { return imports_any({&name, 1}); }
   bool imports_any(std::span<const char* const> wanted) const;
   void* default_version_of(const char* name) const;
