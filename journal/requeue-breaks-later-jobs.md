@@ -6,6 +6,6 @@ The model tester `t3-clients` found it. After one requeue, every later job of a 
 
 **Fix.** The prolog alone names the space, and leaves the name in `/run/keyspan-slurm/JOBID` for the tasks. The epilog removes the file. A job that began before the upgrade has no file, and keeps `slurm:JOBID`.
 
-**Test.** `test_a_jobs_script_shares_the_space_of_its_tasks[by-a-requeued-job-prolog]` in tests/install/test_package.py.
+**Test.** `test_a_job_that_a_requeued_one_submits_has_its_space` in tests/install/test_package.py.
 
 **Cost.** None. Asking `squeue` from each task would have put 900 requests on the controller at each start.

@@ -4,10 +4,12 @@ The model tester `t3-clients` found it. A script run by `salloc` started its mas
 
 **Cause.** Only the task prolog named the job's space, and Slurm does not run it for `salloc`'s own command.
 
-**Fix.** `keyspan run` tries `slurm:JOBID` itself when it has a job's id but is no task and was given no space. If that is refused, the site has no hooks, and it enters the default space as before. The space must exist before the first `srun`, so the manual's lines for `slurm.conf` now have `PrologFlags=Alloc`. Without that line, a master that starts before the first `srun` is still in the default space.
+**Fix.** `keyspan run` refuses, and gives the line that names the space, if it has a job's id, is no task, was given no space, and `slurm:JOBID` exists. Where that does not exist the site has no hooks, and nothing changes. The space must exist before the first `srun`, so the manual's lines for `slurm.conf` now have `PrologFlags=Alloc`. Without that line, a master that starts before the first `srun` is still in the default space.
 
-**Test.** `test_a_jobs_script_shares_the_space_of_its_tasks[salloc-prolog]` in tests/install/test_package.py, and the same without hooks.
+**What failed.** The first fix entered the job's space by itself. The model tester `b4-clients` showed that this split a job whose workers start by `ssh`, since `salloc`'s shell has no `KEYSPAN_SPACE` to send (`salloc-ssh-splits`). Only the script can set it for all three ways of starting. A plug-in for Slurm could too, but must be built for each of its versions.
 
-**Cost.** One more request for each such `keyspan run`.
+**Tests.** `test_sallocs_command_is_told_how_to_join_its_tasks` and `test_salloc_needs_no_space_where_jobs_get_none` in tests/install/test_package.py.
 
-**Not taken.** Leaving an `salloc` job's tasks in the default space too would have needed no flag, but two such jobs would then share their keys.
+**Cost.** One more request for each such `keyspan run`, and one more line in such a script.
+
+**What stays** is `nested-salloc-splits`. An `salloc` inside another job inherits that job's space and looks like its task. `keyspan run` cannot tell this from a task that names another job's space on purpose.

@@ -362,17 +362,45 @@ def test_a_requeued_job_never_finds_its_last_runs_objects(guest, slurm):
     eventually(lambda: not {f"slurm:{job}", f"slurm:{job}.1"} & spaces(guest).keys())
 
 
-@pytest.mark.parametrize("slurm, space", [(OWN_SPACES, "slurm:{job}"), ("", "")], indirect=["slurm"], ids=["prolog", "none"])
-@pytest.mark.parametrize("submit", ["salloc -Q", "SLURM_RESTART_COUNT=2 sbatch -Q --wait"], ids=["salloc", "by-a-requeued-job"])
-def test_a_jobs_script_shares_the_space_of_its_tasks(guest, slurm, space, submit):
-    guest.write("/home/geo/both.sh", """#!/bin/sh
+def spaces_in_a_job(guest, submit, first=""):
+    """The job's id, and what its own command and one of its tasks print for their spaces."""
+    guest.write("/home/geo/both.sh", f"""#!/bin/sh
         exec >seen 2>&1
         echo $SLURM_JOB_ID
+        {first}
         keyspan run -- sh -c 'echo "[$KEYSPAN_SPACE]"'
         srun -n 1 keyspan run -- sh -c 'echo "[$KEYSPAN_SPACE]"'""")
     job, *seen = guest.sh(f"install both.sh runnable.sh; {submit} ./runnable.sh; cat seen", user=True).stdout.splitlines()
-    assert seen == [f"[{space.format(job=job)}]"] * 2
     eventually(lambda: f"slurm:{job}" not in spaces(guest) and not guest.sh(f"ls /run/keyspan-slurm/{job}", check=False).stdout)
+    return job, *seen
+
+
+@pytest.mark.parametrize("slurm", [OWN_SPACES], indirect=True, ids=["prolog"])
+def test_a_job_that_a_requeued_one_submits_has_its_space(guest, slurm):
+    job, own, tasks = spaces_in_a_job(guest, "SLURM_RESTART_COUNT=2 sbatch -Q --wait")
+    assert own == tasks == f"[slurm:{job}]"
+
+
+@pytest.mark.parametrize("slurm", [OWN_SPACES], indirect=True, ids=["prolog"])
+def test_sallocs_command_is_told_how_to_join_its_tasks(guest, slurm):
+    _, refusal, _ = spaces_in_a_job(guest, "salloc -Q")
+    job, own, tasks = spaces_in_a_job(guest, "salloc -Q", re.search("`(export .*)`", refusal)[1])
+    assert own == tasks == f"[slurm:{job}]"
+
+
+def test_salloc_needs_no_space_where_jobs_get_none(guest, slurm):
+    assert spaces_in_a_job(guest, "salloc -Q")[1:] == ("[]", "[]")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: nested-salloc-splits")
+@pytest.mark.parametrize("slurm", [OWN_SPACES], indirect=True, ids=["prolog"])
+def test_salloc_inside_another_job_does_not_split_in_silence(guest, slurm):
+    guest.sh("keyspan space create slurm:0 --owner geo")
+    try:
+        _, own, tasks = spaces_in_a_job(guest, "KEYSPAN_SPACE=slurm:0 SLURM_TASK_PID=1 salloc -Q")
+    finally:
+        guest.sh("keyspan space remove slurm:0")
+    assert own == tasks or own.startswith("keyspan: ")
 
 
 def test_as_the_task_of_mpirun(guest):

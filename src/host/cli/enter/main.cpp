@@ -110,23 +110,27 @@ std::string_view callers_variable(std::string_view name) {
   return value != nullptr ? value : "";
 }
 
-// Slurm's task prolog names a task's space, but salloc's own command is no task.
-Admission admission_to_space(const char* run_dir) {
-  const std::string_view space = callers_variable(warden::kSpaceVariable);
+// Slurm's task prolog names a task's space, but salloc's own command is no task. Its srun would go to the
+// job's space and its ssh to the default one, so no choice that is made here would keep the job together.
+void refuse_job_without_space(const char* run_dir) {
   const std::string_view job = callers_variable("SLURM_JOB_ID");
-  if (!space.empty() || job.empty() || !callers_variable("SLURM_TASK_PID").empty())
-    return ask_to_enter(run_dir, space);
+  if (job.empty() || !callers_variable("SLURM_TASK_PID").empty()) return;
   try {
-    return ask_to_enter(run_dir, fmt::format("slurm:{}", job));
+    ask_to_enter(run_dir, fmt::format("slurm:{}", job));
   } catch (const Refusal&) {
-    return ask_to_enter(run_dir, space);  // the site gives its jobs no spaces
+    return;  // the site gives its jobs no spaces
   }
+  throw std::runtime_error(
+      "this Slurm job's tasks have a key space that this command was not given; first run `export "
+      "KEYSPAN_SPACE=slurm:$SLURM_JOB_ID`");
 }
 
 Admission admission_or_off_node(const Request& request) {
   if (request.mode == kOffNode) run_off_node(request);
   try {
-    return admission_to_space(request.run_dir);
+    const std::string_view space = callers_variable(warden::kSpaceVariable);
+    if (space.empty() && request.mode == kOnNode) refuse_job_without_space(request.run_dir);
+    return ask_to_enter(request.run_dir, space);
   } catch (const std::exception& error) {
     if (request.mode != kOnNodeIfServing) throw;
     fmt::print(stderr, "keyspan: System V IPC will fail in this session: {}\n", error.what());
