@@ -283,6 +283,29 @@ def flood_and_run(seconds):
             peer.send(request(ZERO, address=address, length=size, token=pager.token))
 
 
+def call_widely_at_once(count):
+    """Threads sleep in the widest semop together, and one post wakes them. Returns how many passed."""
+    gate, start, results = c("semget", 0, 20001, 0o600), threading.Barrier(count), []
+    greeted = threading.Semaphore(0)
+
+    def call(number):
+        posts = b"".join(struct.pack("Hhh", 1 + (number * 7 + i) % 20000, 1, 0x1000) for i in range(499))  # SEM_UNDO
+        c("semctl", gate, 0, 12)  # a thread's first call is slow, and would spread the others out
+        greeted.release()
+        start.wait()
+        results.append(c("semop", gate, posts + struct.pack("Hhh", 0, -1, 0), 500))
+
+    threads = [threading.Thread(target=call, args=[number]) for number in range(count)]
+    for thread in threads:
+        thread.start()
+        greeted.acquire()
+    time.sleep(2)  # the post stands behind the calls that have begun
+    c("semop", gate, struct.pack("Hhh", 0, count, 0), 1)
+    for thread in threads:
+        thread.join()
+    return results.count(0)
+
+
 def random_requests(seed, count):
     """Requests with a true token and wild arguments, between changes to the mappings."""
     draw = random.Random(seed)

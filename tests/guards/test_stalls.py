@@ -140,6 +140,12 @@ def test_an_attachment_in_shreds(site):
     site.assert_unharmed()
 
 
+def test_a_backlog_of_wide_calls(site):
+    assert site.rogue("call_widely_at_once(2500)") == 2500
+    site.assert_unharmed()
+    assert "frozen" not in site.log()
+
+
 def test_a_flood_of_abandoned_requests(site):
     site.rogue("flood_and_run(6)")
     site.assert_unharmed()

@@ -15,6 +15,9 @@ namespace {
 // Enough for a call that starts and ends on this node, without letting local traffic starve the network.
 constexpr int kRoundsPerPoll = 8;
 
+// A call can take milliseconds, and thousands can come at once. Heartbeats must get in between them.
+constexpr Duration kTurn = 10ms;
+
 // A larger message of a page shard is bulk. This much delays what follows it by less than a hop.
 constexpr size_t kLargestMiss = size_t{40} << 10;
 
@@ -46,12 +49,15 @@ bool Node::poll() {
   cache_.limit_capacity(admission().budget().cache_capacity());
   if (council_.next_deadline() <= now) council_.tick();
   if (links_.next_deadline() <= now) links_.tick();
+  worked |= !backlog_.empty();
+  open_until(now + kTurn, backlog_);
+  turn_ends_ = kNever;
   for (int round = 0; round < kRoundsPerPoll; ++round) {
     if (router_.next_deadline() <= now) router_.tick();
     if (cache_.next_deadline() <= now) cache_.tick();
     if (to_self_.empty()) break;
     worked = true;
-    for (Letter& letter : std::exchange(to_self_, {})) open(id_, std::move(letter));
+    open_until(now + 2 * kTurn, to_self_);
   }
   worked |= links_.needs_flush();
   links_.flush();
@@ -59,7 +65,8 @@ bool Node::poll() {
 }
 
 Time Node::next_deadline() const {
-  if (!to_self_.empty() || links_.needs_flush() || shards_.has_copies_to_send()) return Time::min();
+  if (!to_self_.empty() || !backlog_.empty() || links_.needs_flush() || shards_.has_copies_to_send())
+    return Time::min();
   return std::min(
       {council_.next_deadline(), links_.next_deadline(), router_.next_deadline(), cache_.next_deadline()});
 }
@@ -72,7 +79,9 @@ void Node::on_memory_reading(const replication::MemoryReading& reading) {
 void Node::on_map_changed(const MapChange& change) {
   links_.on_map(change);
   for (NodeId id : change.members) {
-    if (map().find(id) == nullptr) page_order_.forget(id);
+    if (map().find(id) != nullptr) continue;
+    page_order_.forget(id);
+    std::erase_if(backlog_, [&](const auto& waiting) { return waiting.first == id; });
   }
   const PollPolicy::Cause cause(poll_policy_, PollHint::Calm);
   shards_.on_map(change);
@@ -117,7 +126,10 @@ void Node::send(NodeId to, Lane lane, replication::Message message) {
 void Node::send_note(NodeId to, Bytes note) { post(to, Lane::Calls, {std::move(note)}); }
 
 void Node::post(NodeId to, Lane lane, Letter letter) {
-  if (to == id_) return to_self_.push_back(std::move(letter));
+  if (to == id_) {
+    to_self_.emplace_back(id_, std::move(letter));
+    return;
+  }
   if (lane == Lane::Pages) {
     poll_policy_.on_page_sent(clock_.now());
     letter.number = page_order_.number_next(to, shard_of(std::get<replication::Message>(letter.body)));
@@ -132,11 +144,28 @@ void Node::on_message(NodeId from, Bytes message) {
   std::optional<Letter> letter = decode<Letter>(message, Format::Compact);
   if (!letter) return;
   const auto* body = std::get_if<replication::Message>(&letter->body);
-  if (body == nullptr || letter->number == 0) return open(from, std::move(*letter));
+  if (body == nullptr || letter->number == 0) {
+    const Time now = clock_.now();
+    turn_ends_ = std::min(turn_ends_, now + kTurn);
+    if (backlog_.empty() && now < turn_ends_ && !KS_BAD_LUCK("node: a turn has no time left"))
+      return open(from, std::move(*letter));
+    backlog_.emplace_back(from, std::move(*letter));
+    return;
+  }
   const ShardId shard = shard_of(*body);
   const uint64_t number = letter->number;
   page_order_.accept(from, shard, number, std::move(*letter),
                      [&](Letter next) { open(from, std::move(next)); });
+}
+
+// Opens at least one, and none that are added meanwhile.
+void Node::open_until(Time until, Letters& letters) {
+  for (size_t left = letters.size(); left > 0 && !letters.empty(); --left) {
+    auto [from, letter] = std::move(letters.front());
+    letters.pop_front();
+    open(from, std::move(letter));
+    if (clock_.now() >= until || KS_BAD_LUCK("node: letters are left for the next turn")) return;
+  }
 }
 
 void Node::open(NodeId from, Letter letter) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
@@ -98,7 +99,10 @@ class Node final : public NetworkListener,
   void on_connection_lost(const Address& peer, Lane lane) override;
 
  private:
+  using Letters = std::deque<std::pair<NodeId, Letter>>;  // with their senders
+
   void post(NodeId to, Lane lane, Letter letter);
+  void open_until(Time until, Letters& letters);
   void open(NodeId from, Letter letter);
 
   void on_map_changed(const MapChange& change) override;
@@ -135,7 +139,9 @@ class Node final : public NetworkListener,
   replication::Router router_;
   pages::Cache cache_;
   std::optional<sysv::Caller> caller_;
-  std::vector<Letter> to_self_;
+  Letters to_self_;
+  Letters backlog_;          // from others, which came when a turn had no time left
+  Time turn_ends_ = kNever;  // for letters that are opened as they come
   links::Resequencer<Letter> page_order_;
   PollPolicy poll_policy_;
 };
