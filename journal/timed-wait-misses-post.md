@@ -5,11 +5,11 @@ Found by the model tester `t3-clients`, with no fault. Beside 900 idle attached 
 **Cause.** The agent [searches for sleepers](futexes-across-nodes.md) when a page leaves. If it had found none lately, it first rested 100 times as long as a search takes, without limit. And after a time-out
 libc does not look at the word again, so any late wake-up could become a wrong answer.
 
-**Fix.** The rest is at most 50 ms, or three times a search's cost. The tester's waits then woke within 44 ms. After a time-out in a segment, the shim tries a semaphore or a mutex once more. A wait that
+**Fix.** The rest is at most 50 ms, or three times a search's cost. The tester's waits then woke within 44 ms. After a time-out in a segment, the shim tries a semaphore, a mutex or a read-write lock once more. A wait that
 passes the shim, as a static program's does, ends as woken if its word has changed.
 
 **Tests.** `test_no_wait_times_out_on_a_lock_that_another_node_freed_in_time`, and `SearchPace` in `unit.pager`.
 
 **Cost.** While pages keep leaving, a node with hundreds of attached threads spends up to a quarter of its agent's time on searches, as one with sleepers already did. A time-out may fetch its page.
 
-**Left.** A dynamic program's timed wait for a condition variable or a read-write lock can still time out while its wake-up is on the way.
+**Left.** [Condition variables](timed-wait-misses-signal.md). Of read-write locks only writers were seen to miss, and only the symbols of glibc 2.34 are tested, not those of 2.30.

@@ -4,6 +4,7 @@
 //   ftok      a handled signal for which Keyspan holds calls back does not make ftok fail
 //   name      nor does a timer make sem_open fail
 //   profile   a timer of processor time ends no sleep
+//   clock     nor does one from timer_create
 //   continue  SIGCONT undoes a SIGTSTP that was sent just before it
 //   order     real-time signals that interrupt a call come in order, on the alternate stack
 //   jump      a handler with SA_NODEFER jumps out of a call, and its signal is not left blocked
@@ -108,6 +109,18 @@ static void sleep_under_profiler(void) {
   signal(SIGPROF, count);
   setitimer(ITIMER_PROF, &(struct itimerval){{0, 1000}, {0, 1000}}, NULL);
   for (int round = 0; round < 4000 && handled < 20; ++round) {
+    semtimedop(set, &(struct sembuf){0, -1, 0}, 1, &(struct timespec){0, 100000});
+    if (errno != EAGAIN) fail("semtimedop");
+  }
+}
+
+static void sleep_under_processor_clock(void) {
+  set = semget(IPC_PRIVATE, 1, 0600);
+  signal(SIGALRM, count);
+  timer_t timer;
+  timer_create(CLOCK_PROCESS_CPUTIME_ID, NULL, &timer);
+  timer_settime(timer, 0, &(struct itimerspec){{0, 1000000}, {0, 1000000}}, NULL);
+  while (handled < 1000) {
     semtimedop(set, &(struct sembuf){0, -1, 0}, 1, &(struct timespec){0, 100000});
     if (errno != EAGAIN) fail("semtimedop");
   }
@@ -318,6 +331,7 @@ int main(int argc, char** words) {
   if (strcmp(words[1], "ftok") == 0) make_keys();
   if (strcmp(words[1], "name") == 0) make_names();
   if (strcmp(words[1], "profile") == 0) sleep_under_profiler();
+  if (strcmp(words[1], "clock") == 0) sleep_under_processor_clock();
   if (strcmp(words[1], "continue") == 0) stop_and_continue();
   if (strcmp(words[1], "order") == 0)
     queue_signals(&(struct sigaction){.sa_sigaction = check_turn, .sa_flags = SA_SIGINFO | SA_ONSTACK}, 4);

@@ -58,6 +58,11 @@ def test_signals_act_as_on_linux(cluster, case, linking):
     assert (done.returncode, done.stdout, done.stderr) == (0, "", "")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: cpu-timer-gives-eintr")
+def test_a_timer_on_a_processor_clock_ends_no_sleep(cluster):
+    assert "Interrupted" not in cluster.run(0, [SLEEPER, "clock"], check=False).stdout
+
+
 def test_a_handler_makes_no_contended_sem_open_fail(cluster):
     racers = [cluster.start(i % 3, [SLEEPER, "name"], stdout=subprocess.PIPE) for i in range(6)]
     assert [(racer.stdout.read(), racer.wait()) for racer in racers] == [("", 0)] * 6

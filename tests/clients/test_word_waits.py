@@ -27,14 +27,27 @@ def test_no_signal_is_held_back_for_a_first_thread_that_blocks_them_all(cluster)
     assert cluster.run(0, [WAITERS[1], "full-mask"], timeout=60).stdout == "0\n"
 
 
-@pytest.mark.parametrize("linking", ["", "-static"])
-def test_no_wait_times_out_on_a_lock_that_another_node_freed_in_time(cluster, linking):
+def missed_rounds(cluster, linking, kind, slowness=1):
     program = DYNAMIC.with_name("timed-waiter")
-    arguments = [cluster.run(0, [program, "make"]).stdout.strip(), int(time.time() * 1000) + 500]
+    arguments = [cluster.run(0, [program, "make"]).stdout.strip(), int(time.time() * 1000) + 500 * slowness, kind, slowness]
     with cluster.start(1, [program, "free", *arguments], stdout=subprocess.PIPE) as freer:
         timed_out = cluster.run(2, [f"{program}{linking}", "wait", *arguments]).stdout.split()
-        assert set(timed_out) & set(freer.stdout.read().split()) == set()
-    assert freer.returncode == 0
+        freed = freer.stdout.read().split()
+    if freer.returncode != 0:
+        raise subprocess.CalledProcessError(freer.returncode, freer.args)
+    return set(timed_out) & set(freed)
+
+
+@pytest.mark.parametrize("linking, kind", [("", "lock"), ("-static", "lock"), ("", "rwlock"), ("-static", "condition")])
+def test_no_wait_times_out_on_a_lock_that_another_node_freed_in_time(cluster, linking, kind):
+    assert missed_rounds(cluster, linking, kind) == set()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: timed-wait-misses-signal")
+def test_no_wait_times_out_on_a_condition_that_another_node_signalled_in_time(cluster):
+    """Goes ever slower, since on a slow machine no signal may be in time."""
+    for slowness in [1, 1, 2, 4, 8, 16, 32, 64]:
+        assert missed_rounds(cluster, "", "condition", slowness) == set()
 
 
 @pytest.mark.parametrize("jail", ["chroot", "filter"])

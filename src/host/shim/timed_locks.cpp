@@ -17,6 +17,12 @@ KS_NEXT(sem_trywait, int(sem_t*))
 KS_NEXT(pthread_mutex_timedlock, int(pthread_mutex_t*, const timespec*))
 KS_NEXT(pthread_mutex_clocklock, int(pthread_mutex_t*, clockid_t, const timespec*))
 KS_NEXT(pthread_mutex_trylock, int(pthread_mutex_t*))
+KS_NEXT(pthread_rwlock_timedrdlock, int(pthread_rwlock_t*, const timespec*))
+KS_NEXT(pthread_rwlock_clockrdlock, int(pthread_rwlock_t*, clockid_t, const timespec*))
+KS_NEXT(pthread_rwlock_tryrdlock, int(pthread_rwlock_t*))
+KS_NEXT(pthread_rwlock_timedwrlock, int(pthread_rwlock_t*, const timespec*))
+KS_NEXT(pthread_rwlock_clockwrlock, int(pthread_rwlock_t*, clockid_t, const timespec*))
+KS_NEXT(pthread_rwlock_trywrlock, int(pthread_rwlock_t*))
 
 bool is_shared(const void* lock) { return touches_segment(reinterpret_cast<uintptr_t>(lock), 1); }
 
@@ -25,29 +31,39 @@ int reviewed(sem_t* semaphore, int result) {
   return next_sem_trywait.get()(semaphore) == 0 ? 0 : to_libc(-ETIMEDOUT);
 }
 
-int reviewed(pthread_mutex_t* mutex, int error) {
-  return error == ETIMEDOUT && is_shared(mutex) && next_pthread_mutex_trylock.get()(mutex) == 0 ? 0 : error;
+template <class Lock>
+int reviewed(Lock* lock, int error, Next<int(Lock*)>& try_lock) {
+  return error == ETIMEDOUT && is_shared(lock) && try_lock.get()(lock) == 0 ? 0 : error;
 }
 
 }  // namespace
+
+// Programs look for the functions that take a clock, which an old libc lacks, and must not find the shim's.
+// They came in 2.30, and moved in 2.34.
+#define KS_REPLACE_CLOCKED(name, Pointer)                 \
+  asm(".symver keyspan_" #name ", " #name "@GLIBC_2.30"); \
+  KS_REPLACE_FOR_LIBC(int, name, "2.34", Pointer lock, clockid_t clock, const timespec* deadline)
+
+#define KS_TIMED_LOCK(Pointer, timed, clocked, tried)                                 \
+  KS_REPLACE(int, timed, Pointer lock, const timespec* deadline) {                    \
+    return reviewed(lock, next_##timed.get()(lock, deadline), next_##tried);          \
+  }                                                                                   \
+  KS_REPLACE_CLOCKED(clocked, Pointer) {                                              \
+    return reviewed(lock, next_##clocked.get()(lock, clock, deadline), next_##tried); \
+  }
 
 KS_REPLACE(int, sem_timedwait, sem_t* semaphore, const timespec* deadline) {
   return reviewed(semaphore, next_sem_timedwait.get()(semaphore, deadline));
 }
 
-KS_REPLACE(int, pthread_mutex_timedlock, pthread_mutex_t* mutex, const timespec* deadline) {
-  return reviewed(mutex, next_pthread_mutex_timedlock.get()(mutex, deadline));
+KS_REPLACE_CLOCKED(sem_clockwait, sem_t*) {
+  return reviewed(lock, next_sem_clockwait.get()(lock, clock, deadline));
 }
 
-// Programs look for these two, which an old libc lacks, and must not find the shim's.
-
-KS_REPLACE_FOR_LIBC(int, sem_clockwait, "2.34", sem_t* semaphore, clockid_t clock, const timespec* deadline) {
-  return reviewed(semaphore, next_sem_clockwait.get()(semaphore, clock, deadline));
-}
-
-KS_REPLACE_FOR_LIBC(int, pthread_mutex_clocklock, "2.34", pthread_mutex_t* mutex, clockid_t clock,
-                    const timespec* deadline) {
-  return reviewed(mutex, next_pthread_mutex_clocklock.get()(mutex, clock, deadline));
-}
+KS_TIMED_LOCK(pthread_mutex_t*, pthread_mutex_timedlock, pthread_mutex_clocklock, pthread_mutex_trylock)
+KS_TIMED_LOCK(pthread_rwlock_t*, pthread_rwlock_timedrdlock, pthread_rwlock_clockrdlock,
+              pthread_rwlock_tryrdlock)
+KS_TIMED_LOCK(pthread_rwlock_t*, pthread_rwlock_timedwrlock, pthread_rwlock_clockwrlock,
+              pthread_rwlock_trywrlock)
 
 }  // namespace keyspan::shim
