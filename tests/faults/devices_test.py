@@ -85,9 +85,12 @@ for key in range(1, 1 << 20):
         return int(cluster.run(node, ["stat", "-c", "%d", BIN]).stdout)
 
     wait_for("the loss to be reported", is_reported)
-    meanwhile = number(victims[0])
+    look_twice = f"import os\nfor _ in range(2): print(os.stat('{BIN}').st_dev, flush=True); input()"
+    walker = cluster.start(victims[0], python(look_twice), stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    meanwhile = int(walker.stdout.readline())
     assert number(victims[0]) == meanwhile
 
     cluster.keyspan("recover", "--node", witness, "accept-loss")
     wait_for("a whole cluster", lambda: is_whole(cluster, range(6)))
     assert {number(node) for node in range(6)} == {number(witness)} != {meanwhile}
+    assert int(walker.communicate("\n\n", timeout=60)[0]) == meanwhile

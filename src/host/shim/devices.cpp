@@ -28,6 +28,26 @@ constinit std::atomic<const Table*> the_table = nullptr;
 constinit std::atomic<uint32_t> user = 0;  // as the agent last saw it
 constinit std::atomic<long> refused_at = 0;
 
+// Provisional numbers that this program has been given, each below its device. It keeps them, since it may
+// compare a later number with one.
+constinit std::array<std::atomic<uint64_t>, 32> stopgaps{};
+
+std::optional<uint32_t> stopgap_of(uint32_t device) {
+  for (const std::atomic<uint64_t>& entry : stopgaps) {
+    const uint64_t pair = entry.load();
+    if (pair == 0) break;
+    if (pair >> 32 == device) return static_cast<uint32_t>(pair);
+  }
+  return std::nullopt;
+}
+
+void keep_stopgap(uint32_t device, uint32_t number) {
+  for (std::atomic<uint64_t>& entry : stopgaps) {
+    uint64_t none = 0;
+    if (entry.compare_exchange_strong(none, uint64_t{device} << 32 | number)) return;
+  }
+}
+
 const Table* table() {
   const Table* known = the_table.load(std::memory_order_acquire);
   if (known != nullptr) return known;
@@ -86,8 +106,16 @@ Place place_of(const FileName& name, const struct statx& file) {
   const Table* known = table();
   const Name wanted{file.stx_mnt_id, device_of(file), user};
   std::optional<Place> place = known != nullptr ? known->find(wanted) : std::nullopt;
-  if ((!place || place->provisional) && known != nullptr) place = ask_agent(*known, name, wanted);
+  const std::optional<uint32_t> stopgap = stopgap_of(wanted.device);
+  if ((!place || (place->provisional && !stopgap)) && known != nullptr)
+    place = ask_agent(*known, name, wanted);
   if (!place && known != nullptr) place = known->find({0, wanted.device, user});
+  if (place && stopgap) {
+    place->number = *stopgap;
+    place->doubtful = true;
+  } else if (place && place->provisional) {
+    keep_stopgap(wanted.device, place->number);
+  }
   return place.value_or(Place{.number = wanted.device, .doubtful = true});
 }
 
