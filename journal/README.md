@@ -47,6 +47,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [council-name-tried-once](council-name-tried-once.md) | An agent never looked up a `council` name again |
 | [counters-starve-each-other](counters-starve-each-other.md) | With several creators at a limit, `semget` blocked for seconds |
 | [cpu-limit-kills-job](cpu-limit-kills-job.md) | ulimit -t killed a job whose processes were all far below it |
+| [cpu-timer-gives-eintr](cpu-timer-gives-eintr.md) | A POSIX timer of processor time can end a lone thread's sleep |
 | [crash-undo-order](crash-undo-order.md) | A crashed machine's undo came after that of a later exit |
 | [crossed-transfers-hang](crossed-transfers-hang.md) | Static programs' direct transfers waited for each other's pages for ever |
 | [crowd-taken-for-heavy](crowd-taken-for-heavy.md) | A crowded node got no aggregators |
@@ -265,6 +266,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [threads-keep-a-mutex](threads-keep-a-mutex.md) | A process that took a lock again with no fault kept it from other nodes |
 | [three-copies-one-crash](three-copies-one-crash.md) | With three copies on three nodes, one crash stopped every call |
 | [timed-wait-misses-post](timed-wait-misses-post.md) | `sem_timedwait` timed out although another node had posted in time |
+| [timed-wait-misses-signal](timed-wait-misses-signal.md) | `pthread_cond_timedwait` can time out although another node signalled in time |
 | [timer-starves-direct-write](timer-starves-direct-write.md) | A timer kept a direct write from starting |
 | [torn-info](torn-info.md) | MSG_INFO gave a count that was never true (partly open) |
 | [traced-timeout-never-ends](traced-timeout-never-ends.md) | A traced program's time-outs started again at each ignored signal |

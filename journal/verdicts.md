@@ -39,7 +39,7 @@ A row with several parts has the verdict of its worst. A name in `code` is one o
 
 | | What happened | Verdict | |
 |---|---|---|---|
-| KB1 | A dead process's call took effect after its death was seen | Tried and failed | Fixed for [`msgrcv`](own-exit-late-call.md), [`semop` and `msgsnd`](late-semop.md), [controls and creations](late-control.md), and [writes to a hot page](late-hot-write.md). The rest is `late-shmat`. |
+| KB1 | A dead process's call took effect after its death was seen | Fixed | For [`msgrcv`](own-exit-late-call.md), [`semop` and `msgsnd`](late-semop.md), [controls and creations](late-control.md), [`shmat`](late-shmat.md) and [writes to a hot page](late-hot-write.md). |
 | KB2 | Two ends were applied in the wrong order | No fix is possible | Fixed for [a crash and a later exit](crash-undo-order.md), and [an overtaken call](six-hearings.md). The rest is `two-ends-order`: [both orders can give the same packets](two-ends-order.md). |
 | KB3 | A lock in or on a local file is one for each machine | Tried and failed | Most such locks now [fail loudly](file-lock-splits.md). The rest is `file-lock-splits`. |
 | KB4 | A process from `cron` or plain ssh has its machine's own objects | Outside | Keyspan serves what `keyspan run` or its login hook starts. |
@@ -87,7 +87,7 @@ No speed work was done for 0.5.0. Times have benchmarks and no tests, so the row
 | KD1 | Any user gets a privileged userfaultfd | Tried and failed | An unprivileged one [fails system calls](user-gets-userfaultfd.md), so `user-gets-userfaultfd` stays. |
 | KD2 | Any user can get a node expelled, or keep a page | Tried and failed | As KC1 and KC2: `user-keeps-a-page` and `user-stalls-agent`. |
 | KD3 | Any user can use up memory, ids, pids or `ftok`'s records | Not yet tried | `user-takes-all`. No share of these is promised to a user. [An agent's descriptors](user-takes-all.md) are fixed, and so are charges to the wrong user, for [reads](read-costs-memory.md) and [undo](refused-undo-charged.md). |
-| KD4 | A hostile user sees past `hidepid`, forges `shm_lpid`, or delays its own undo | Tried and failed | `hidepid` is [fixed](user-sees-past-hidepid.md) for the user's own node, and the rest is `user-sees-past-hidepid`. Nothing was tried for the other two, which are `user-misleads-agent`. Its tests show the forged pid and the muted exit bell, but not the late undo that can follow. |
+| KD4 | A hostile user sees past `hidepid`, forges `shm_lpid`, or delays its own undo | Tried and failed | `hidepid` is [fixed](user-sees-past-hidepid.md) for the user's own node, and the rest is `user-sees-past-hidepid`. The forged pid is [fixed](user-misleads-agent.md). Nothing was tried for the late undo, which is `user-misleads-agent`. Its test shows the muted exit bell, but not the late undo that can follow. |
 | KD5 | A process that drops privileges can keep its old slot | Fixed | [dropped-rights-stay](dropped-rights-stay.md) |
 | KD6 | The first user to enter a space owns it | Outside | That is the documented rule, and only root makes Slurm's names. |
 | KD7 | A leaked key opens recorded votes, and metrics need no key | Outside | Only programs' data is promised to stay secret, and metrics listen on loopback. |
@@ -101,18 +101,19 @@ No speed work was done for 0.5.0. Times have benchmarks and no tests, so the row
 | [A stop that no thread saw ends no sleep](eintr-without-handler.md) | `brief-stop-gives-no-eintr` |
 | [A claimed semaphore's file knows no key space](claimed-semaphore-seen-wrongly.md) | `semaphore-file-spans-spaces` |
 | [A batch that has begun cannot go on](freeze-cuts-batches.md) | `freeze-cuts-batches` |
-| [A `shmat` is not summoned](late-control.md) | `late-shmat` |
 | [A raw system call's handler has no guard](handler-runs-inside-call.md) | `handler-runs-inside-call` |
 | [A sandboxed transfer misses a reset](resumed-transfer-eats-error.md) | `resumed-transfer-eats-error` |
 | [A library reads `/proc` as wide characters](wide-read-of-proc-crashes.md) | `wide-read-of-proc-crashes` |
 | [A rack's lone machine fills up](rack-return-sigbus.md) | `rack-return-sigbus` |
+| [A probe of a pointer could trip a filter](unlink-bad-pointer-crashes.md) | `sandboxed-bad-pointer-crashes` |
+| [Four common names stay the shim's](shim-takes-library-names.md) | `shim-takes-library-names` |
+| [A worker takes the first thread's signal](worker-steals-mains-signal.md) | `worker-steals-mains-signal` |
+| [A range of pids is small](pids-come-back-soon.md) | `pids-come-back-soon` |
+| [An `salloc` looks like another job's task](salloc-splits-job.md) | `nested-salloc-splits` |
 
-These have no test. The model tester `t-final` found the first three, on 0d6586c.
+These have no test. All but the first two are time alone.
 
-- With no fault, a blocking `msgsnd` that always has room sleeps behind other nodes' large `IPC_NOWAIT` sends, and a signal then gives it EINTR (108 of 3,539). By reading, `would_lose_room`, from 998de91, counts sends in line that will never be stored.
-- `unlink` of an unreadable pointer crashes, where Linux gives EFAULT. It came with 0d6586c.
-- Two tried file locks that are used in turn never earn the message about local locks.
-- A threaded program with Clang's ThreadSanitizer [can hang in a call](tsan-program-dies-of-wake.md) when it takes signals.
-- Seeking the end of another node's `cmdline` gives EINVAL, and a static `rm` removes only a named semaphore's link.
-- A thread that was only just frozen by the first cgroup freezer can take a message, and a call of a thread that a debugger holds can still run.
-- The crash of a node with [millions of undo lists](exits-with-many-sets-expel.md) stalls the others for seconds.
+- A dynamic program's timed condition-variable or read-write wait [can time out](timed-wait-misses-post.md) while its wake-up is on the way.
+- A busy lock [can stay on one node](threads-keep-a-mutex.md) that has one core or no watchpoints. That is by reasoning.
+- The crash of a node with [millions of undo lists](exits-with-many-sets-expel.md) that hold adjustments stalls the others for seconds.
+- GETNCNT beside thousands of the widest sleepers [stalls an agent](call-backlog-expels.md) for 0.3 s.
