@@ -154,21 +154,31 @@ CASE(segments, locks_add_up_to_the_limit) {
   EQ(join(SPAWN(1, lock_within_eight_pages(five, four, three))), 0);
 }
 
-static int lock_at_the_signal(int gate, int segment) {
-  OK(setrlimit(RLIMIT_MEMLOCK, &(struct rlimit){8 * PAGE, 8 * PAGE}) ?: setuid(kCarol));
-  OK(dup2(OK(memfd_create("messages", 0)), STDERR_FILENO));
-  OK(SEMOP(gate, {0, -1}));
-  OK(SEMOP(gate, {0, 0}));
-  return shmctl(segment, SHM_LOCK, NULL) == 0 ? 0 : errno;
+static int signal_once_locked(int segment) {
+  while ((stat_segment(segment).shm_perm.mode & SHM_LOCKED) == 0) usleep(500);
+  return kill(getppid(), SIGUSR1);
 }
 
-CASE(segments, one_of_two_locks_at_once_passes_the_limit) {
+static int lock_at_the_signal(int gate, int segment, bool is_disturbed) {
+  on_signal(SIGUSR1, do_nothing);
+  OK(setrlimit(RLIMIT_MEMLOCK, &(struct rlimit){8 * PAGE, 8 * PAGE}) ?: setuid(kCarol));
+  OK(dup2(OK(memfd_create("messages", 0)), STDERR_FILENO));
+  const pid_t watcher = is_disturbed ? OK(fork()) : -1;
+  if (watcher == 0) _exit(signal_once_locked(segment));
+  OK(SEMOP(gate, {0, -1}));
+  OK(SEMOP(gate, {0, 0}));
+  const int error = shmctl(segment, SHM_LOCK, NULL) == 0 ? 0 : errno;
+  if (is_disturbed) OK(kill(watcher, SIGKILL) ?: waitpid(watcher, NULL, 0));
+  return error;
+}
+
+static void race_two_locks(bool is_disturbed) {
   int gate = OK(AS(0, kCarol, semget(IPC_PRIVATE, 1, 0600)));
   int segments[] = {segment_of_carol(5 * PAGE), segment_of_carol(5 * PAGE)};
   for (int round = 0; round < 10; round++) {
     OK(AT(0, shmctl(segments[0], SHM_UNLOCK, NULL) ?: shmctl(segments[1], SHM_UNLOCK, NULL) ?: set_value(gate, 0, 2)));
-    Task tasks[] = {SPAWN(1, lock_at_the_signal(gate, segments[0])),
-                    SPAWN(2, lock_at_the_signal(gate, segments[1]))};
+    Task tasks[] = {SPAWN(1, lock_at_the_signal(gate, segments[0], is_disturbed)),
+                    SPAWN(2, lock_at_the_signal(gate, segments[1], is_disturbed))};
     long errors[] = {join(tasks[0]), join(tasks[1])};
     EQ(errors[0] + errors[1], ENOMEM);
     for (int i = 0; i < 2; i++)
@@ -176,6 +186,10 @@ CASE(segments, one_of_two_locks_at_once_passes_the_limit) {
   }
   OK(AT(0, semctl(gate, 0, IPC_RMID)));
 }
+
+CASE(segments, one_of_two_locks_at_once_passes_the_limit) { race_two_locks(false); }
+
+CASE_WITHIN(segments, a_handler_leaves_the_loser_of_two_locks_unlocked, 300) { race_two_locks(true); }
 
 // Returns whether kill found the process, or said why it could not look.
 static bool probe_without_descriptors(pid_t pid) {
