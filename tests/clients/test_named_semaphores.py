@@ -326,6 +326,10 @@ def test_so_does_a_removal_that_passes_no_wrapper(cluster, name, program, call, 
         assert answers(cluster, 2, f"open:{name}:-") == ["ENOENT"]
 
 
+def test_musl_processes_of_one_node_may_race_for_a_name(cluster, name, musl):
+    assert set(answers(cluster, 0, "fork", *[f"open:{name}:c:0600:1", f"unlink:{name}"] * 200, program=musl)) <= {"0", "ENOENT"}
+
+
 def test_a_static_removal_frees_a_musl_semaphores_name(cluster, name, musl):
     assert answers(cluster, 0, f"open:{name}:c:0600:1", program=musl) == ["0"]
     cluster.run(0, [USER.with_name("remover-static"), "unlinkat", "/", f"/dev/shm{name}"])

@@ -69,14 +69,17 @@ long refuse_lost() {
   return -EIO;
 }
 
-enum class Holder { ThisNode, Another, Gone };
+enum class Holder { ThisNode, Another, Gone, None };  // None if there is no claim, or no longer
 
 // A node that restarts is a new one, with other pids.
 Holder holder_of(long claim) {
-  const std::optional<shmid_ds> status = status_of(claim);
-  if (!status) return Holder::Another;
-  if (is_of_this_node(status->shm_cpid)) return Holder::ThisNode;
-  return has_node(status->shm_cpid) ? Holder::Another : Holder::Gone;
+  if (claim < 0) return claim == -ENOENT ? Holder::None : Holder::Another;
+  shmid_ds status{};
+  if (const long error = perform({SYS_shmctl, {claim, IPC_STAT, reinterpret_cast<long>(&status)}});
+      error != 0)
+    return is_gone(error) ? Holder::None : Holder::Another;
+  if (is_of_this_node(status.shm_cpid)) return Holder::ThisNode;
+  return has_node(status.shm_cpid) ? Holder::Another : Holder::Gone;
 }
 
 long refuse_split() {
@@ -135,8 +138,10 @@ SemaphoreSegment::Opened SemaphoreSegment::open(int flags, mode_t mode, const se
       id = find(size());
       if (id == -ENOENT && creates) continue;
       if (id == -EINVAL) {
-        if (const long claim = find(claim_size()); claim >= 0)
-          return {exclusive ? -EEXIST : refuse(holder_of(claim))};
+        const long claim = find(claim_size());
+        const Holder holder = holder_of(claim);
+        if (holder == Holder::None) continue;
+        if (claim >= 0) return {exclusive ? -EEXIST : refuse(holder)};
         return {creates ? refuse_taken_key(exclusive) : -ENOENT};
       }
     }
@@ -181,8 +186,8 @@ long SemaphoreSegment::claim(File file) const {
   for (;;) {
     const long made = get(claim_size(), IPC_CREAT | IPC_EXCL | kOwnerAccess | S_IRGRP | S_IROTH);
     if (made != -EEXIST) return std::min(made, 0L);
-    if (const long id = find(claim_size()); id != -ENOENT) {
-      const Holder holder = holder_of(id);
+    const long id = find(claim_size());
+    if (const Holder holder = holder_of(id); holder != Holder::None) {
       if (holder == Holder::ThisNode) return 0;
       if (holder == Holder::Another || file == File::New) return refuse(holder);
       if (const long error = unlink_segment(id); error != 0 && error != -ENOENT) return refuse_lost();
@@ -194,8 +199,8 @@ long SemaphoreSegment::check_absence() const {
   const long id = find(size());
   if (id != -EINVAL) return id >= 0 ? refuse_split() : 0;
   const long claim = find(claim_size());
-  const Holder holder = claim >= 0 ? holder_of(claim) : Holder::ThisNode;
-  return holder == Holder::ThisNode ? 0 : refuse(holder);
+  const Holder holder = claim >= 0 ? holder_of(claim) : Holder::None;
+  return holder == Holder::ThisNode || holder == Holder::None ? 0 : refuse(holder);
 }
 
 void SemaphoreSegment::drop_claim() const {
