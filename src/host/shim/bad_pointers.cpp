@@ -51,6 +51,8 @@ bool is_bad_list(char* const* words) {
   return true;
 }
 
+bool may_have_own_filter() { return may_have_filter; }
+
 // The last of these comes before most filters, even those that an inline instruction installs.
 void note_possible_filter(long number, long operation) {
   const auto option = static_cast<int>(operation);

@@ -10,6 +10,8 @@ bool is_bad_string(const char* text);
 // For a list of strings that ends in null, or is null.
 bool is_bad_list(char* const* words);
 
+bool may_have_own_filter();
+
 // Call before a prctl or seccomp call, with its first argument.
 void note_possible_filter(long number, long operation);
 

@@ -223,6 +223,8 @@ bool is_semaphore_folder(int folder, std::string_view path) {
   if ((has_folder && static_cast<int>(c) != 0) || is_bad_string(path) || !may_be_semaphore_file(path))
     return std::nullopt;
   const std::string_view name = last_name(path);
+  // Few files without the prefix are semaphores, and the filter may kill the program for a look.
+  if (!name.starts_with(kGlibcsPrefix) && may_have_own_filter()) return std::nullopt;
   if (name.size() > NAME_MAX || !is_semaphore_folder(folder, {path, name.begin()})) return std::nullopt;
   struct stat file{};
   const long found = marked(SYS_newfstatat, folder, path, &file, AT_SYMLINK_NOFOLLOW);

@@ -147,7 +147,8 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
     case SYS_unlink:
     case SYS_unlinkat:
       return {.before = space != nullptr && space->is_resident() && may_remove_semaphore(thread, call) &&
-                        variable_of(thread, "KEYSPAN_LOCKS") != "local"};
+                        variable_of(thread, "KEYSPAN_LOCKS") != "local" &&
+                        (!warden::has_own_filter(thread) || may_name_semaphore(thread, call, space))};
     case SYS_flock:
     case SYS_fcntl: {  // the preloaded shim sees these for itself
       if (!shim::takes_file_lock(call) || space == nullptr || !space->is_resident()) return {};
