@@ -6,7 +6,7 @@ function(keyspan_test name)
   cmake_parse_arguments(test "" CORES COMMAND ${ARGN})
   add_test(NAME ${name} COMMAND ${test_COMMAND})
   set_tests_properties(${name} PROPERTIES
-    PROCESSORS ${test_CORES} ENVIRONMENT KEYSPAN_BUILD=${PROJECT_BINARY_DIR} TIMEOUT 1800)
+    PROCESSORS ${test_CORES} ENVIRONMENT KEYSPAN_BUILD=${PROJECT_BINARY_DIR} TIMEOUT 900)
 endfunction()
 
 # keyspan_unit_test(NAME LIBRARY SOURCE...) makes the GoogleTest program NAME_test, and the test unit.NAME.

@@ -6,6 +6,8 @@ CI failed on 20b88a1 in `clients.debian`, `ends`, `escapes` and `identities`. Ev
 
 Three of the four had only run into a time limit that was meant to end a hang. The fourth was a wrong `shm_lpid`, and a bug.
 
-**Fix.** Those limits are 600 s: the default in tests/clients, stress-ng's, and that of the crossed transfers. The counts of work are as they were. No fault test's limit changed. `escapee` arms its timer from its handler, since a fixed period that is shorter than a traced signal's delivery lets the program do nothing else.
+**Fix.** Those limits are 600 s: the default in tests/clients, stress-ng's, and that of the crossed transfers. A whole suite there has 1,800 s. The counts of work are as they were. No fault test's limit changed. `escapee` arms its timer from its handler, since a fixed period that is shorter than a traced signal's delivery lets the program do nothing else. That gives about a quarter fewer signals, and a model that checked the change saw a planted EINTR still fail.
 
 **Wrong guess.** That the loop of mounts in `clients.identities` slowed the others. The same eight suites together, on a quiet host, took their usual time.
+
+**Another chance failure,** in the next run: `segments.locks_add_up_to_the_limit` got ENOMEM on the bare kernel. The dynamic and the static suite ran in step as one user, whose locked segments the kernel adds up over all IPC namespaces. They now take turns.

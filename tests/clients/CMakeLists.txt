@@ -75,3 +75,5 @@ foreach(level O0 O2 Os)
 endforeach()
 
 keyspan_pytests(clients)
+get_property(suites DIRECTORY PROPERTY TESTS)
+set_tests_properties(${suites} PROPERTIES TIMEOUT 1800)  # traced programs crawl on a slow host

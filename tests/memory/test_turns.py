@@ -6,10 +6,10 @@ from localcluster import BIN, LocalCluster
 TAKER = BIN / "memory_taker"
 
 
-def take_turns(cluster, lock, nodes):
+def take_turns(cluster, lock, nodes, patience=120):
     cluster.run(0, [TAKER, "set-up"])
     takers = [cluster.start(node, [TAKER, lock, node]) for node in nodes]
-    assert [taker.wait(timeout=120) for taker in takers] == [0] * len(takers)
+    assert [taker.wait(timeout=patience) for taker in takers] == [0] * len(takers)
 
 
 def test_a_mutex_reaches_sleepers(cluster):
@@ -17,7 +17,7 @@ def test_a_mutex_reaches_sleepers(cluster):
 
 
 def test_a_mutex_reaches_sleepers_past_a_processs_threads(cluster):
-    take_turns(cluster, "threads", [0, 1])
+    take_turns(cluster, "threads", [0, 1], patience=45)  # by chance alone it takes over 70 s
 
 
 def test_a_spin_lock_that_is_taken_again_at_once_reaches_spinners(cluster):

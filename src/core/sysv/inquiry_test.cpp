@@ -207,6 +207,17 @@ TEST_F(Witnesses, OneLiveSharerVouchesForARemovedSegment) {
   EXPECT_EQ(attacher.value(), 0);
 }
 
+TEST_F(Witnesses, OneLiveSharerVouchesForAnAttachToABusyRemovedSegment) {
+  const int32_t segment = make(c, Kind::Segment, 1);
+  for (const int node : {1, 2}) c.call(node, Attach{segment});
+  c.call(0, control(Kind::Segment, segment, IPC_RMID));
+  for (int i = 0; i < 8192; ++i) c.call(2, Attach{segment});  // spends the questions for the last pid
+  c.node(1).silent = true;
+  Thread& third = c.call(3, Attach{segment});
+  declare(1, Standing::Suspected);
+  EXPECT_EQ(third.value(), 0);
+}
+
 TEST_F(Witnesses, ASegmentsLastPidComesWithACautionOnlyIfEndsRace) {
   for (const bool race : {false, true}) {
     const int32_t segment = make(c, Kind::Segment, 1);
