@@ -118,6 +118,14 @@ void with_signals() {
   require(*handled == sent, "each signal is handled once");
 }
 
+void with_an_orderly_shutdown() {
+  struct sigaction action{};
+  action.sa_handler = [](int) { std::signal(SIGTERM, SIG_IGN); };
+  sigfillset(&action.sa_mask);
+  sigaction(SIGUSR1, &action, nullptr);
+  add_steadily(true);
+}
+
 // The kernel queues an ignored signal for a traced thread, and wakes another to take it.
 void with_ignored_signals() {
   const pid_t sender = start_child([] {
@@ -347,6 +355,7 @@ int main(int count, char** arguments) {
       {"threads", with_threads},
       {"signals", with_signals},
       {"ignored-signals", with_ignored_signals},
+      {"shutdown", with_an_orderly_shutdown},
       {"execs", with_execs},
       {"stops", with_stops},
       {"kills", with_kills},

@@ -1,5 +1,6 @@
 """Real threads on a pinned page. Each addition to its counter must take effect exactly once."""
 
+import contextlib
 import os
 import select
 import signal
@@ -69,13 +70,19 @@ def test_a_process_with_threads_is_not_disturbed(cluster, crowd, mode):
     finish(cluster, [*crowd, program])
 
 
+def is_held(pid):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return "tracing stop" in Path(f"/proc/{pid}/status").read_text()
+    return False
+
+
 def hold_in_a_remote_exec(cluster, node, pid, *cut):
     """Makes that cut again and again, until it has caught the process in a remote execution."""
 
     def is_held_through_a_cut():
         cluster.drill(*cut)
         time.sleep(0.1)
-        if "tracing stop" in Path(f"/proc/{pid}/status").read_text():
+        if is_held(pid):
             return True
         cluster.drill("heal")
         await_remote_execs(cluster, node, 200)
@@ -127,6 +134,24 @@ def test_a_kill_needs_no_answer_from_the_shard(patient, fatal):
     kill_in_a_remote_exec(cluster, 0, crowd[0], "blackout", by=fatal)
     cluster.drill("heal")
     await_remote_execs(cluster, 1, 200)
+
+
+def test_no_handler_saves_a_process_that_was_given_up_for_dead(patient):
+    """It would repeat its addition."""
+    cluster, _ = patient
+    for _ in range(3):  # it rightly survives if the shard's answer was already on the node
+        program = start(cluster, 4, "shutdown")
+        await_remote_execs(cluster, 4, 200)
+        victim = host_pid(program, PROGRAM)
+        hold_in_a_remote_exec(cluster, 4, victim, "blackout")
+        for number in signal.SIGUSR1, signal.SIGTERM:
+            os.kill(victim, number)
+        eventually(lambda: not is_held(victim))
+        cluster.drill("heal")
+        program.stdin.close()
+        if program.wait(timeout=60) != 0:
+            break
+    assert program.returncode == -signal.SIGTERM
 
 
 def test_a_process_that_died_during_a_cut_stores_nothing_later(patient):

@@ -30,6 +30,13 @@ constexpr uint64_t kSingleStepFlag = 1 << 8;
 constexpr uint64_t kResumeFlag = 1 << 16;  // set by the fault, for the instruction that is now done
 constexpr uint64_t kAlignmentCheckFlag = 1 << 18;
 
+// If the held thread has a fatal signal pending, blocks all others, so that no handler can save it.
+bool doom(pid_t thread) {
+  const uint64_t fatal = programs::proc::fatal_signals(thread);
+  const uint64_t others = ~fatal;
+  return fatal != 0 && ptrace(PTRACE_SETSIGMASK, thread, sizeof(others), &others) == 0;
+}
+
 }  // namespace
 
 RemoteExecs::RemoteExecs(Wiring& wiring, Spaces& spaces, std::function<void(uint32_t, bool)> on_end)
@@ -146,8 +153,7 @@ void RemoteExecs::sweep() {
   std::vector<uint32_t> doomed;
   for (auto& [thread, exec] : execs_) {
     if (exec.killed_at < wiring_.now() - kLongestDeath) stops_.release(std::exchange(exec.host, {}).thread);
-    if (exec.killed_at == kNever && exec.sent < wiring_.now() - kLongHold &&
-        programs::proc::has_fatal_signal(exec.host.thread)) {
+    if (exec.killed_at == kNever && exec.sent < wiring_.now() - kLongHold && doom(exec.host.thread)) {
       exec.killed_at = wiring_.now();
       doomed.push_back(thread);
     }

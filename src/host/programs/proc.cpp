@@ -131,8 +131,10 @@ std::optional<Status> status(pid_t tid) {
   return status;
 }
 
-bool has_fatal_signal(pid_t tid) {
+uint64_t fatal_signals(pid_t tid) {
   const std::string text = os::read_proc(tid, fmt::format("task/{}/status", tid));
+  // The kernel spares a pid namespace's first process.
+  if (absl::EndsWith(field_of(text, "\nNStgid:"), "\t1")) return 0;
   const auto signals = [&](const char* label) {
     uint64_t set = 0;
     return absl::SimpleHexAtoi(field_of(text, label), &set) ? set : 0;
@@ -140,7 +142,7 @@ bool has_fatal_signal(pid_t tid) {
   uint64_t harmless = signals("\nSigBlk:") | signals("\nSigIgn:") | signals("\nSigCgt:");
   for (const int signal : {SIGCHLD, SIGCONT, SIGURG, SIGWINCH, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU})
     harmless |= uint64_t{1} << (signal - 1);
-  return ((signals("\nSigPnd:") | signals("\nShdPnd:")) & ~harmless) != 0;
+  return (signals("\nSigPnd:") | signals("\nShdPnd:")) & ~harmless;
 }
 
 pid_t living_thread(pid_t pid) {

@@ -31,8 +31,8 @@ struct Status {
 // Empty if the thread is gone.
 std::optional<Status> status(pid_t tid);
 
-// Whether a pending signal will end the thread as soon as it runs.
-bool has_fatal_signal(pid_t tid);
+// The mask of pending signals that will end the thread, unless a handler runs first.
+uint64_t fatal_signals(pid_t tid);
 
 // The process's first thread, or another if that one has exited.
 pid_t living_thread(pid_t pid);
