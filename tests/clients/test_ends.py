@@ -679,3 +679,23 @@ def test_two_ends_on_two_nodes_keep_their_order(world):
     neighbour(f"semctl({other}, GETVAL)")  # which follows the giver's undo
     world.machines.drill("heal")
     assert world.observer(f"semctl({id}, GETVAL)") == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: dead-caller-holds-undo")
+def test_a_death_in_a_call_at_a_silent_home_holds_up_no_other_set(tmp_path):
+    (tmp_path / "config.toml").write_text("lease_ms = 60000\n")
+    with LocalCluster(4, ["--config", tmp_path / "config.toml"]) as cluster:
+        world = World(cluster, tmp_path)
+        lock, far = (world.make("libc.semget({key}, 1, 0o1600)", apart) for apart in [(2, 3), (0, 1)])
+        holder, neighbour = world.spawn(1), world.spawn(1)
+        holder(f"semop({lock}, (0, 1, UNDO))")
+        holder.begin(f"semop({far}, (0, -1, 0))")
+        world.settle(holder)
+        cluster.drill("cut", "2,3")
+        neighbour(f"semctl({lock}, GETVAL)")  # the cut alone does not hold it up
+        holder.kill()
+        select.select([holder.pidfd], [], [])
+        neighbour.begin(f"semctl({lock}, GETVAL)")
+        answered = select.select([neighbour.link], [], [], 2)[0]
+        cluster.drill("heal")
+        assert neighbour.result() == 0 and answered

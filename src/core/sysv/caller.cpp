@@ -22,6 +22,12 @@ bool may_sleep(const Request& request) {
          std::holds_alternative<Receive>(request);
 }
 
+// Whether nobody but its caller can tell when it took effect.
+bool is_inert(const Invoke& invoke) {
+  return invoke.subject.tid != 0 && !needs_live_thread(invoke) &&
+         (only_reads(invoke.request) || std::holds_alternative<Get>(invoke.request));
+}
+
 }  // namespace
 
 Caller::Caller(const Settings& settings, const Origin& self, ShardPort& port, PageHooks& pages)
@@ -46,6 +52,7 @@ CallId Caller::call(const Subject& subject, Request request, Waiter& waiter) {
   pending.counts_pages = std::holds_alternative<CountResident>(request);
 
   Invoke invoke{id, subject, std::move(request), 0, std::nullopt};
+  pending.inert = is_inert(invoke);
   if (std::holds_alternative<CountMappings>(invoke.request)) {
     pending.end = id;
     ends_.open_count(id, shard_of_id(settings_, target.id));
@@ -74,7 +81,7 @@ CallId Caller::call(const Subject& subject, Request request, Waiter& waiter) {
 void Caller::start(Invoke invoke) {
   const SaveQueue::Place place = SaveQueue::place_of(invoke);
   Saving saving = Saving::None;
-  if (lists_.at(invoke.subject.undo).end) return send(std::move(invoke));
+  if (!calls_.at(invoke.id).list || lists_.at(invoke.subject.undo).end) return send(std::move(invoke));
   if (const std::optional<SyncCall> call = as_sync_call(invoke.subject, invoke.request)) {
     calls_.at(invoke.id).thread = call->thread;
     saving = pages_.begin_call(*call, while_alive([this, place] { on_saved(place); }));
@@ -366,7 +373,7 @@ void Caller::finish(CallId call, Result result) {
   }
   if (pending.list) {
     end_work(*pending.list);
-  } else {
+  } else if (!pending.inert) {
     ends_.confirm(pending.end);
   }
   result.restarts = result.value == -kNeverSlept;
@@ -449,7 +456,7 @@ void Caller::end_undo_list(UndoList list, int32_t pid) {
   for (const std::function<void()>& give_result : save_queue_.take_results_of(list)) give_result();
   auto found = lists_.find(list);
   if (found == lists_.end() || found->second.end) return;
-  if (found->second.calls > 0) leave_receives_behind(list);
+  if (found->second.calls > 0) leave_harmless_calls(list);
   found->second.end = {++last_id_, list, pid};
   const std::vector<CallId> calls =
       found->second.calls == 0 ? std::vector<CallId>()
@@ -468,17 +475,19 @@ void Caller::end_undo_list(UndoList list, int32_t pid) {
   for (Invoke& invoke : save_queue_.take_calls_of(list)) send(std::move(invoke));
 }
 
-// One that has not claimed never will, so the undo need not wait for its home.
-void Caller::leave_receives_behind(UndoList list) {
+// The undo need not wait for their homes. A receive that has not claimed never will.
+void Caller::leave_harmless_calls(UndoList list) {
   const auto is_harmless = [&](const Pending& pending) {
-    return pending.list == list && pending.receives && pending.shard && !pending.claiming;
+    return pending.list == list &&
+           (pending.inert || (pending.receives && pending.shard && !pending.claiming));
   };
   for (const CallId call : calls_where(is_harmless)) {
     withdraw(call);
     Pending& pending = calls_.at(call);
     pending.list.reset();
-    pending.end = ++last_id_;
     --lists_.at(list).calls;
+    if (pending.inert) continue;
+    pending.end = ++last_id_;
     ends_.open_count(pending.end, *pending.shard);
   }
 }

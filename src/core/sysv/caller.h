@@ -158,7 +158,7 @@ class Caller final : public ShardClient {
   struct Pending {
     Waiter* waiter = nullptr;
     std::optional<UndoList> list;  // whose undo must follow it
-    CallId end = 0;                // or else the barrier waits for it, under this number
+    CallId end = 0;                // or else the barrier waits for it, under this number, unless it is inert
     Kind kind = Kind::Set;
     int32_t object = 0;
     std::optional<ShardId> shard;  // the one that owes it a notice
@@ -169,6 +169,7 @@ class Caller final : public ShardClient {
     std::optional<uint32_t> thread;  // if the page layer follows the call
     bool may_sleep = false;
     bool receives = false;
+    bool inert = false;  // a read or a look-up
     bool withdrawn = false;
     bool claiming = false;                         // a claim will end it, unless an earlier offer lapses
     std::vector<std::function<void()>> followers;  // of catch_up
@@ -207,7 +208,7 @@ class Caller final : public ShardClient {
   void resubmit_creation(Pending& pending);
   bool go_round(Pending& pending, ShardId lost);
 
-  void leave_receives_behind(UndoList list);
+  void leave_harmless_calls(UndoList list);
   void apply_undo(UndoList list);
   void send_undos();
   void after_ends(EndBarrier::Concern concern, std::function<void()> done);

@@ -124,6 +124,45 @@ TEST_F(Withdrawal, ADeadReceiverWhoseHomeIsSilentHoldsUpNoUndoUnlessItHasClaimed
   }
 }
 
+TEST_F(Withdrawal, ADeadProcessHoldsUpItsUndoOnlyWithACallThatChangesSomething) {
+  const ShardId home = shard_of_id(c.settings, queue);
+  while (shard_of_id(c.settings, set) == home) set = make(c, Kind::Set, 1);
+  int32_t key = 1;
+  while (shard_of_key(c.settings, Kind::Queue, key) != home) ++key;
+  const std::vector<std::pair<Request, bool>> cases = {{control(Kind::Queue, queue, IPC_STAT), false},
+                                                       {control(Kind::Queue, 0, MSG_INFO), false},
+                                                       {Get{Kind::Queue, key, 0, 0}, false},
+                                                       {Get{Kind::Queue, key, 0, IPC_CREAT}, true},
+                                                       {control(Kind::Queue, queue, IPC_RMID), true}};
+  for (const auto& [request, changes] : cases) {
+    TestCluster::Node& node = c.node(1);
+    Thread& holder = semop(1, +1, SEM_UNDO);
+    c.begin(holder, request);
+    c.exit(holder);
+    auto cut_off = node.commands.extract(home);
+    for (int interval = 0; interval < 3; ++interval) node.caller.age();
+    const Thread& reader = c.call(1, control(Kind::Set, set, GETVAL));
+    EXPECT_EQ(reader.value(), changes ? std::nullopt : std::optional(0));
+
+    for (Bytes& later : node.commands[home]) cut_off.mapped().push_back(std::move(later));
+    node.commands[home] = std::move(cut_off.mapped());
+    c.settle();
+    EXPECT_EQ(reader.value(), 0);
+    EXPECT_TRUE(holder.result);
+  }
+}
+
+TEST_F(Withdrawal, AReadThatHasNotLeftItsNodeOutlivesItsUndoList) {
+  c.exit(semop(1, +1, SEM_UNDO));
+  Thread& reader = c.spawn(1);
+  c.begin(reader, control(Kind::Queue, queue, IPC_STAT));
+  ASSERT_FALSE(c.node(1).caller.has_left(reader.call));
+  c.exit(reader);
+  c.settle();
+  EXPECT_TRUE(reader.result);
+  EXPECT_TRUE(c.node(1).caller.settled());
+}
+
 TEST_F(Withdrawal, ACallWaitsForNoReceiverThatDiesAfterIt) {
   Thread& first = c.call(1, Receive{queue, 0, 9, 0});
   const int32_t other = make(c, Kind::Queue, 0);
