@@ -69,6 +69,20 @@ def large_queue_on_nodes_3_and_4(cluster, megabytes):
     return queue
 
 
+def strand_pages_on_node_3(cluster):
+    """Leaves it with no shard and no program, but with unsaved pages for the shards of two dead machines."""
+    agents = [agent_pid(cluster, node) for node in (2, 4)]
+    sweep = "memwrite($at, pack('l', ++$i), $_ << 20, 4) for 0..127"
+    writer = cluster.start(3, [*PERL, f"{attach(128 * 256)} print qq(\\n); <STDIN>; {sweep}; print qq(\\n); while (1) {{ {sweep} }}"], **PIPES)
+    read_line(writer.stdout)
+    cluster.keyspan("drain", "--node", 3, "--shards-only")
+    os.write(writer.stdin.fileno(), b"\n")
+    read_line(writer.stdout)
+    for agent in agents:
+        os.kill(agent, signal.SIGKILL)
+    writer.kill()
+
+
 @contextlib.contextmanager
 def machine(cluster, home, name, ip, *options, boot=()):
     """One more agent, which has joined. `boot` is a command to start it by."""
@@ -175,16 +189,7 @@ def test_a_stop_waits_while_bytes_move_and_fails_when_none_do(folder):
 
     def with_pages_for_dead_machines():
         with LocalCluster(5) as cluster:
-            agents = [agent_pid(cluster, node) for node in (2, 4)]
-            sweep = "memwrite($at, pack('l', ++$i), $_ << 20, 4) for 0..127"
-            writer = cluster.start(3, [*PERL, f"{attach(128 * 256)} print qq(\\n); <STDIN>; {sweep}; print qq(\\n); while (1) {{ {sweep} }}"], **PIPES)
-            read_line(writer.stdout)
-            cluster.keyspan("drain", "--node", 3, "--shards-only")
-            os.write(writer.stdin.fileno(), b"\n")
-            read_line(writer.stdout)
-            for agent in agents:
-                os.kill(agent, signal.SIGKILL)
-            writer.kill()
+            strand_pages_on_node_3(cluster)
             drain = cluster.keyspan("drain", "--node", 3, check=False, timeout=2 * PATIENCE)
             assert drain.returncode == 0 or "pages are not being saved" in drain.stderr  # a stalled writer leaves none
 
