@@ -1,6 +1,7 @@
 """A read-only attachment is a private mapping, in which a driver's long pin leaves copies that go stale."""
 
 import contextlib
+import subprocess
 import time
 
 import pytest
@@ -76,3 +77,20 @@ def test_a_copy_of_a_page_that_is_being_written_hides_no_write(cluster):
 def test_looking_at_many_readers_does_not_stall_the_agent():
     with LocalCluster(3) as cluster:
         cluster.run(0, [BIN / "memory_audience", 600, 300])
+
+
+def test_recalls_of_its_neighbours_do_not_starve_the_save_of_a_page_with_many_readers(tmp_path):
+    def perl(flags, script):
+        attach = f"$| = 1; $at = shmat(shmget(1, 1 << 20, 01600), undef, {flags});"
+        return ["perl", "-MIPC::SysV=shmat,memwrite", "-e", attach + script]
+
+    def store(page):
+        return f"memwrite($at, pack('l', ++$i), {page} * 4096, 4)"
+
+    readers = perl(SHM_RDONLY, "fork or last for 1..600; print qq(\\n); sleep")
+    rivals = perl(0, f"for $page (map 4 + 3 * $_, 1..40) {{ next if fork; {store('$page')}; print qq(\\n); while (1) {{ {store('$page')}; select $_, $_, $_, rand 0.1 }} }} sleep")
+    (tmp_path / "config.toml").write_text("pages.pin = false\n")
+    with LocalCluster(3, ["--config", tmp_path / "config.toml"]) as cluster:
+        for node, program, count in (0, readers, 601), (0, rivals, 40), (1, rivals, 40):
+            assert cluster.start(node, program, stdout=subprocess.PIPE).stdout.read(count) == "\n" * count
+        cluster.run(0, perl(0, f"$set = semget(0, 1, 0600); for (1..3) {{ {store(1)}; semop($set, pack 's3', 0, 1, 0) or die }}"))

@@ -96,7 +96,12 @@ void StaleCopies::on_writable(pages::SegmentId segment, pages::PageRange range) 
 
 bool StaleCopies::is_looking_at(const pages::Leaving& leaving) const {
   const auto found = departures_.find({leaving.segment, leaving.first});
-  return found != departures_.end() && !is_done(found->second.ticket);
+  if (found == departures_.end()) return false;
+  pages::PageSet awaited;
+  for (const Departure& departure : found->second) {
+    if (!is_done(departure.ticket)) awaited |= departure.pages;
+  }
+  return awaited.any() && awaited.covers(leaving.written | leaving.dropped);
 }
 
 // The sweep looks again, for a copy that is made while the pages leave.
@@ -104,16 +109,22 @@ pages::PageSet StaleCopies::before_leaving(const pages::Leaving& leaving, const 
   if (pages.none() || !has_readers(leaving.segment)) return {};
   const ExtentKey key{leaving.segment, leaving.first};
   repeated_.wanted[key] |= pages;
-  Departure& departure = departures_[key];
-  const pages::PageSet unseen = is_done(departure.ticket) ? pages - departure.pages : pages;
-  departure.pages -= pages;
-  if (unseen.none()) return {};
-  urgent_.wanted[key] |= departure.pages | unseen;
-  departure = {departure.pages | unseen, urgent_.begun + 1};
-  poll();
-  if (!is_done(departure.ticket)) return unseen;
-  departure.pages -= unseen;
-  return {};
+  std::vector<Departure>& departures = departures_[key];
+  pages::PageSet unasked = pages;
+  for (const Departure& departure : departures) unasked -= departure.pages;
+  if (unasked.any()) {
+    urgent_.wanted[key] |= unasked;
+    departures.push_back({unasked, urgent_.begun + 1});
+    poll();
+  }
+  pages::PageSet unseen = pages;
+  for (Departure& departure : departures) {
+    if (!is_done(departure.ticket)) continue;
+    unseen -= departure.pages;
+    departure.pages -= pages;
+  }
+  std::erase_if(departures, [](const Departure& departure) { return departure.pages.none(); });
+  return unseen;
 }
 
 bool StaleCopies::poll() {
@@ -168,8 +179,9 @@ void StaleCopies::on_punched(pages::SegmentId segment, pages::PageIndex first,
 void StaleCopies::sweep() {
   std::erase_if(orphans_, [&](const Orphan& orphan) { return look_at(orphan); });
   absl::erase_if(departures_, [&](auto& entry) {
-    Departure& departure = entry.second;
-    return is_done(departure.ticket) && std::exchange(departure.expiring, true);
+    std::erase_if(entry.second, [](const Departure& departure) { return departure.expiring; });
+    for (Departure& departure : entry.second) departure.expiring = is_done(departure.ticket);
+    return entry.second.empty();
   });
   // What a round could not look at waits for the next sweep.
   const Ticket last = repeated_.begun + 1;

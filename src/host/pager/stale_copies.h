@@ -33,7 +33,7 @@ class StaleCopies {
   void on_writable(pages::SegmentId segment, pages::PageRange range);
 
   // These pages of the extent are about to be saved, or to leave. Returns those that must be asked for again,
-  // which is of no use while is_looking_at() the extent.
+  // which is of no use while is_looking_at() them.
   pages::PageSet before_leaving(const pages::Leaving& leaving, const pages::PageSet& pages);
   bool is_looking_at(const pages::Leaving& leaving) const;
 
@@ -86,7 +86,7 @@ class StaleCopies {
   std::vector<Orphan> orphans_;
   Search urgent_;    // faults and departures wait for it
   Search repeated_;  // for copies that are made later; it advances only in sweeps
-  absl::btree_map<ExtentKey, Departure> departures_;
+  absl::btree_map<ExtentKey, std::vector<Departure>> departures_;  // no two share a page
   Time turn_;
   Duration spent_{};  // on `urgent_` in that turn
 };
