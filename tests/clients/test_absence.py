@@ -65,6 +65,12 @@ int look(char* path) { return access(path, 0); }"""
     assert [cluster.run(0, [user, f"/proc/{pid}"], check=False).returncode for pid in (holder, dead)] == [0, 1]
 
 
+def test_a_preloaded_wrapper_that_passes_a_call_on_finds_the_living(cluster, holder, tmp_path):
+    wrapper = '#include <dlfcn.h>\nint access(const char* path, int mode) { return ((int (*)(const char*, int))dlsym(RTLD_NEXT, "access"))(path, mode); }'
+    run_checked(["gcc", "-D_GNU_SOURCE", "-shared", "-fPIC", "-x", "c", "-", "-o", tmp_path / "wrapper.so"], input=wrapper)
+    assert cluster.run(0, ["env", f"LD_PRELOAD={tmp_path}/wrapper.so", DYNAMIC, "access", holder]).stdout == "0\n" * 2
+
+
 @pytest.mark.parametrize("way", SCHEDULER)
 def test_the_scheduler_gives_one_message_for_the_living(cluster, holder, dead, way):
     done = cluster.run(0, [DYNAMIC, way, holder])

@@ -52,6 +52,20 @@ def test_a_library_keeps_what_it_calls_by_a_common_word(cluster, tmp_path, names
     assert cluster.run(0, [tmp_path / "user"], check=False, stdin=subprocess.DEVNULL).returncode == 7
 
 
+def test_a_deeply_bound_plugin_that_a_constructor_opens_keeps_its_own_send(cluster, tmp_path):
+    def build(name, source, *more):
+        run_checked(["gcc", "-D_GNU_SOURCE", "-fPIC", "-x", "c", "-", "-x", "none", "-o", tmp_path / name, *more], input=source)
+        return tmp_path / name
+
+    own = build("own.so", "int send(void) { return 7; }", "-shared")
+    plugin = build("plugin.so", "int send(void); int use(void) { return send(); }", "-shared", own)
+    opener = build("opener.so", f"""#include <dlfcn.h>
+void* plugin;
+__attribute__((constructor)) void load(void) {{ plugin = dlopen("{plugin}", RTLD_LAZY | RTLD_DEEPBIND); }}
+int run(void) {{ return ((int (*)(void))dlsym(plugin, "use"))(); }}""", "-shared")
+    assert cluster.run(0, [build("user", "int run(void); int main(void) { return run(); }", opener)], check=False).returncode == 7
+
+
 def test_a_search_for_the_next_stat_reaches_the_shim(cluster, tmp_path):
     """This is why not every wrapper can have libc's version."""
     program = "int main(void) { Dl_info found; return !dladdr(dlsym(RTLD_NEXT, \"stat\"), &found) || puts(found.dli_fname) < 0; }"
@@ -59,21 +73,32 @@ def test_a_search_for_the_next_stat_reaches_the_shim(cluster, tmp_path):
     assert "keyspan" in cluster.run(0, [tmp_path / "user"]).stdout
 
 
-def test_an_inline_open_leaves_a_program_without_handlers_untraced(cluster, tmp_path):
+def status_of_tracing_after_an_inline_open(cluster, tmp_path, prelude):
     """LeakSanitizer opens files like this, and later must trace the program."""
-    source = """#include <sys/ptrace.h>
+    source = """#include <signal.h>
+#include <sys/ptrace.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 int main(void) {
+  PRELUDE;
   long result = SYS_open;
   __asm__ volatile("syscall" : "+a"(result) : "D"("/dev/null"), "S"(0L) : "rcx", "r11", "memory");
   if (fork() == 0) return ptrace(PTRACE_SEIZE, getppid(), 0, 0) != 0;
   int status = 0;
   return result < 0 || wait(&status) < 0 || status != 0;
 }"""
-    run_checked(["gcc", "-x", "c", "-", "-o", tmp_path / "user"], input=source)
-    cluster.run(0, [tmp_path / "user"])
+    run_checked(["gcc", f"-DPRELUDE={prelude}", "-x", "c", "-", "-o", tmp_path / "user"], input=source)
+    return cluster.run(0, [tmp_path / "user"], check=False).returncode
+
+
+def test_an_inline_open_leaves_a_program_without_handlers_untraced(cluster, tmp_path):
+    assert status_of_tracing_after_an_inline_open(cluster, tmp_path, "") == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: leak-sanitizer-fails-with-handler")
+def test_an_inline_open_leaves_a_program_with_a_handler_untraced(cluster, tmp_path):
+    assert status_of_tracing_after_an_inline_open(cluster, tmp_path, "signal(SIGINT, _exit)") == 0
 
 
 def test_a_thread_sanitizer_runs_no_handler_inside_a_call(cluster, tmp_path):

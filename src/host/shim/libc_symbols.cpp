@@ -1,11 +1,14 @@
 // Preloading wins only a search that starts at the program. One that starts at libc, as with Python's ctypes,
 // dlsym on libc's handle or RTLD_DEEPBIND, would find libc's own ftok and the rest. So libc's symbol table is
-// pointed at the shim's functions too. That waits for the first dlopen, which such a search needs.
+// pointed at the shim's functions too. That waits for the first dlopen, or another sign of such a search.
 
 #include <dlfcn.h>
 #include <gnu/libc-version.h>
 #include <link.h>
 #include <sys/mman.h>
+
+#include <cstdlib>
+#include <string_view>
 
 #include "shim/agent.h"
 #include "shim/foreign_code.h"
@@ -13,6 +16,7 @@
 #include "shim/loaded_object.h"
 #include "shim/next.h"
 #include "shim/process_lock.h"
+#include "warden/entry_protocol.h"
 
 namespace keyspan::shim {
 namespace {
@@ -61,14 +65,18 @@ void redirect_libc() {
   for (const LoadedObject& part : parts) set_symbols_writable(part, false);
 }
 
+constinit std::atomic<bool> started = false;
+constinit std::atomic<bool> is_needed = false;  // a search may find libc's table
+
 // A library that was linked without libc names no versions, so the loader gave it none of the functions of
-// KS_REPLACE_FOR_LIBC. One that is opened later finds them in libc's table.
+// KS_REPLACE_FOR_LIBC. What it has yet to bind will find them in libc's table.
 void rebind(const LoadedObject::Import& import, uintptr_t replacement) {
   const void* found = LoadedObject::find(import.name, LoadedObject::Among::All);
   const uintptr_t owner = LoadedObject::around(found).base;
   const auto owns = [&](auto* code) { return code != nullptr && LoadedObject::around(code).base == owner; };
   if (!owns(&gnu_get_libc_version) && !owns(in_libpthread)) return;
-  if (!import.is_call && *import.slot != reinterpret_cast<uintptr_t>(found)) return;
+  is_needed = true;
+  if (*import.slot != reinterpret_cast<uintptr_t>(found)) return;
   const uintptr_t page = reinterpret_cast<uintptr_t>(import.slot) / kPageSize * kPageSize;
   const size_t size = reinterpret_cast<uintptr_t>(import.slot + 1) - page;
   const bool is_read_only = (import.protection & PROT_WRITE) == 0;
@@ -77,23 +85,27 @@ void rebind(const LoadedObject::Import& import, uintptr_t replacement) {
   if (is_read_only) marked(SYS_mprotect, page, size, import.protection);
 }
 
-constinit std::atomic<bool> started = false;
-constinit std::atomic<bool> has_opened = false;
-
 // Another library's constructor can call dlopen before the shim has found libc's functions.
 [[gnu::noinline]] void redirect_when(std::atomic<bool>& condition) {
   static constinit ProcessLock lock;
   static constinit std::atomic<bool> done = false;
   condition = true;
-  if (done || !started || !has_opened) return;
+  if (done || !started || !is_needed) return;
   const ProcessLock::Held held(lock);
   if (!done) redirect_libc();
   done = true;
 }
 
+// Their dlsym(RTLD_NEXT) does not find the functions of KS_REPLACE_FOR_LIBC, except in libc's table.
+bool follows_other_preloads() {
+  const char* preloads = getenv("LD_PRELOAD");
+  return preloads != nullptr && !std::string_view(preloads).starts_with(warden::kShimPath);
+}
+
 __attribute__((constructor)) void start() {
   in_libpthread = LoadedObject::find("_pthread_cleanup_push", LoadedObject::Among::ThoseAfterTheShim);
   LoadedObject::around(&start).for_each_unversioned_import(rebind);
+  if (follows_other_preloads()) is_needed = true;
   redirect_when(started);
 }
 
@@ -101,13 +113,13 @@ __attribute__((constructor)) void start() {
 
 // These two end in a jump, so that the loader sees the real caller and searches its RUNPATH.
 KS_EXPORT void* dlopen(const char* path, int flags) noexcept {
-  redirect_when(has_opened);
+  redirect_when(is_needed);
   note_new_library();
   return next_dlopen.get()(path, flags);
 }
 
 KS_EXPORT void* dlmopen(Lmid_t space, const char* path, int flags) noexcept {
-  redirect_when(has_opened);
+  redirect_when(is_needed);
   if (space == LM_ID_NEWLM) {
     warn(
         "dlmopen loads a second libc. System V calls through it work, but its ftok gives keys that other "

@@ -116,7 +116,6 @@ void LoadedObject::for_each_unversioned_import(void (*visit)(const Import&, uint
         for_each_export(name, [&](const Elf64_Sym& exported) {
           visit({.name = name,
                  .slot = reinterpret_cast<uintptr_t*>(object.base + relocation.r_offset),
-                 .is_call = ELF64_R_TYPE(relocation.r_info) == R_X86_64_JUMP_SLOT,
                  .protection = protection_at(loaded, relocation.r_offset)},
                 base + exported.st_value);
         });

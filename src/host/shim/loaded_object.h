@@ -27,7 +27,6 @@ class LoadedObject {
   struct Import {
     const char* name;
     uintptr_t* slot;
-    bool is_call;    // the loader may not have filled its slot yet
     int protection;  // of the slot's page
   };
   // What any object imports without a version, by a name that this one exports.
