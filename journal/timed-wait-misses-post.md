@@ -10,6 +10,6 @@ passes the shim, as a static program's does, ends as woken if its word has chang
 
 **Tests.** `test_no_wait_times_out_on_a_lock_that_another_node_freed_in_time`, and `SearchPace` in `unit.pager`.
 
-**Cost.** While pages keep leaving, a node with hundreds of attached threads spends up to a quarter of its agent's time on searches, as one with sleepers already did. A time-out may fetch its page.
+**Cost.** While pages keep leaving, a node with hundreds of attached threads spends up to a quarter of its agent's time on searches, as one with sleepers already did. A time-out may [wait for its page](time-out-needs-its-page.md).
 
-**Left.** [Condition variables](timed-wait-misses-signal.md). Of read-write locks only writers were seen to miss, and only the symbols of glibc 2.34 are tested, not those of 2.30.
+**Left.** [Condition variables](timed-wait-misses-signal.md). Of read-write locks only writers were seen to miss. The model tester `b5-clients` found the first fix passed by in programs built on glibc 2.30 to 2.33, whose versions the wrappers now have too.

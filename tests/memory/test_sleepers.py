@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from localcluster import BIN, BareKernel, LocalCluster, eventually
-from puppet import Puppet, host_pid
+from puppet import KEY, Puppet, host_pid
 
 SA_RESTART = 0x10000000
 
@@ -202,6 +202,27 @@ def test_a_wake_does_not_wait_for_a_silent_node_to_be_expelled(tmp_path):
         cluster.drill("crash", 4)
         assert waker.ask("wake", 0, 2) == 1
         assert sleeper.answer() == 0
+
+
+def test_a_timed_lock_whose_page_is_lost_meanwhile_times_out(waiting):
+    """It waits for a mutex that it holds itself, which no wake-up can end."""
+    script = f"""import ctypes, os, struct, threading, time
+libc = ctypes.CDLL(None)
+libc.shmat.restype = ctypes.c_size_t
+mutex = ctypes.c_size_t(libc.shmat(libc.shmget({KEY}, 0, 0), None, 0) + 4096 + 2048)
+def report_sleep():
+    while not open("/proc/self/syscall").read().startswith("202 " + hex(mutex.value)):
+        time.sleep(0.01)
+    print("asleep", flush=True)
+threading.Thread(target=report_sleep).start()
+libc.pthread_mutex_lock(mutex)
+os._exit(libc.pthread_mutex_timedlock(mutex, struct.pack("ll", int(time.time()) + 2, 0)))"""
+    writer = Puppet(waiting, 4)
+    with waiting.start(0, [sys.executable, "-c", script], stdout=subprocess.PIPE) as waiter:
+        waiter.stdout.readline()
+        assert writer.ask("churn", 1, 42) == 42
+        waiting.drill("crash", 4)
+        assert waiter.wait() == errno.ETIMEDOUT
 
 
 CROWD = """import ctypes, sys, threading

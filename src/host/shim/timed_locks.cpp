@@ -6,6 +6,7 @@
 
 #include "shim/kernel.h"
 #include "shim/next.h"
+#include "shim/own_memory.h"
 #include "shim/segment_door.h"
 
 namespace keyspan::shim {
@@ -24,16 +25,21 @@ KS_NEXT(pthread_rwlock_timedwrlock, int(pthread_rwlock_t*, const timespec*))
 KS_NEXT(pthread_rwlock_clockwrlock, int(pthread_rwlock_t*, clockid_t, const timespec*))
 KS_NEXT(pthread_rwlock_trywrlock, int(pthread_rwlock_t*))
 
-bool is_shared(const void* lock) { return touches_segment(reinterpret_cast<uintptr_t>(lock), 1); }
+// A try on a page that was lost during the wait would give SIGBUS.
+template <class Lock>
+bool deserves_try(const Lock* lock) {
+  const auto address = reinterpret_cast<uintptr_t>(lock);
+  return touches_segment(address, 1) && OwnMemory().is_readable(address, sizeof(Lock));
+}
 
 int reviewed(sem_t* semaphore, int result) {
-  if (result == 0 || errno != ETIMEDOUT || !is_shared(semaphore)) return result;
+  if (result == 0 || errno != ETIMEDOUT || !deserves_try(semaphore)) return result;
   return next_sem_trywait.get()(semaphore) == 0 ? 0 : to_libc(-ETIMEDOUT);
 }
 
 template <class Lock>
 int reviewed(Lock* lock, int error, Next<int(Lock*)>& try_lock) {
-  return error == ETIMEDOUT && is_shared(lock) && try_lock.get()(lock) == 0 ? 0 : error;
+  return error == ETIMEDOUT && deserves_try(lock) && try_lock.get()(lock) == 0 ? 0 : error;
 }
 
 }  // namespace
