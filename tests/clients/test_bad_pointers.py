@@ -37,3 +37,21 @@ int main(int count, char** words) {
 }"""
     run_checked(["gcc", linking, "-x", "c", "-", "-o", tmp_path / "user"], input=source)
     cluster.run(0, ["sh", "-c", 'touch $1 && exec $0 $1', tmp_path / "user", f"/dev/shm/test-{key}"])
+
+
+def test_a_second_thread_can_exec_under_a_filter_that_forbids_sockets(cluster, tmp_path):
+    source = """#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <pthread.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+void* run(void* path) { _exit(execl(path, path, (char*)0)); }
+int main(int count, char** words) {
+  struct sock_filter rules[] = {BPF_STMT(BPF_LD | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_socket, 0, 1),
+                                BPF_STMT(BPF_RET, SECCOMP_RET_KILL_PROCESS), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)};
+  pthread_t thread;
+  return prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, rules}) || pthread_create(&thread, 0, run, "/bin/true") || pause();
+}"""
+    run_checked(["gcc", "-x", "c", "-", "-o", tmp_path / "user"], input=source)
+    cluster.run(0, [tmp_path / "user"])

@@ -10,6 +10,7 @@
 
 #include "programs/relay_mark.h"
 #include "shim/agent.h"
+#include "shim/bad_pointers.h"
 #include "shim/descriptors.h"
 #include "shim/exchange.h"
 #include "shim/groups.h"
@@ -202,9 +203,11 @@ long unshare_from_others(int flags) {
   return result;
 }
 
-// A later thread's exec takes over the id of the first, which may enrol at any moment until then.
+// A later thread's exec takes over the id of the first, which may enrol at any moment until then. But a
+// program's own filter may kill it for enrolling.
 void announce_exec(bool starting) {
-  if (is_enrolled() || raw(SYS_gettid) != raw(SYS_getpid)) tell_agent({.op = Op::Exec, .number = starting});
+  if (is_enrolled() || (!may_have_own_filter() && raw(SYS_gettid) != raw(SYS_getpid)))
+    tell_agent({.op = Op::Exec, .number = starting});
 }
 
 uint64_t clone_flags(const programs::SystemCall& call) {
