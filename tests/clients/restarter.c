@@ -1,9 +1,11 @@
-// restarter: in each of many children, a second thread calls exec about when the first makes the process's
-// first System V call. Prints a line for each new program that fails.
+// restarter [failing]: in each of many children, a second thread calls exec about when the first makes the
+// process's first System V call. Prints a line for each new program that fails. With `failing`, a third
+// thread keeps making execs that fail.
 
 #include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/sem.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -18,14 +20,26 @@ static void* restart(void* unused) {
   return unused;
 }
 
+static void* fail_to_restart(void* unused) {
+  while (execl("/missing", self, NULL) != 0) continue;
+  return unused;
+}
+
+static void sleep_beside_failures(int set) {
+  if (pthread_create(&(pthread_t){0}, NULL, fail_to_restart, NULL) != 0) abort();
+  for (;;) semtimedop(set, &(struct sembuf){0, -1, 0}, 1, &(struct timespec){0, 1000000});
+}
+
 int main(int count, char** words) {
-  if (count > 1) return usleep(2000);
+  if (count > 1 && strcmp(words[1], "restarted") == 0) return usleep(2000);
   self = words[0];
   const int set = semget(IPC_PRIVATE, 1, 0600);
   if (set < 0) abort();
-  for (delay = 0; delay < 300; ++delay) {
+  for (int round = 0; round < 300; ++round) {
+    delay = count > 1 ? 500 + 5 * round : round;
     if (fork() == 0) {
       if (pthread_create(&(pthread_t){0}, NULL, restart, NULL) != 0) abort();
+      if (count > 1) sleep_beside_failures(set);
       for (;;) semop(set, (struct sembuf[]){{0, 1, 0}, {0, -1, 0}}, 2);
     }
     int status = -1;

@@ -41,6 +41,11 @@ def test_a_second_threads_exec_beside_a_first_call_gets_no_wake_signal(cluster):
     assert cluster.run(0, [BIN.parent / "tests/clients/restarter-static"]).stdout == ""
 
 
+def test_an_exec_that_fails_leaves_another_threads_guarded(cluster):
+    racers = [cluster.start(0, [BIN.parent / "tests/clients/restarter", "failing"], stdout=subprocess.PIPE) for _ in range(4)]
+    assert [(racer.stdout.read(), racer.wait()) for racer in racers] == [("", 0)] * 4
+
+
 SLEEPER = BIN.parent / "tests/clients/sleeper"
 CASES = ["ignored", "ftok", "profile", "continue", "order", "jump", "inline", "late", "system", "once"]
 

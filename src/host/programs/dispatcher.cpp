@@ -232,7 +232,7 @@ void Dispatcher::start(Thread& thread, Time now) {
     case Op::Stopped:
       return notice_stop(frame.id, [done = finish_later(thread)] { done(0); });
     case Op::Exec:
-      lives_.set_executing(thread.process, frame.number != 0);
+      lives_.set_executing(thread.process, thread.host_tid, frame.number != 0);
       if (frame.number != 0) return call_truce_for(thread, thread.process.pid);  // it ends the other threads
       truces_.end(thread.truce);
       return finish(thread, 0);

@@ -110,8 +110,8 @@ void Lives::notice_deaths() {
       if (undo_users_[process.undo] > 1) suspects.push_back(id);
     }
   }
-  for (const auto& [id, since] : executing_) {
-    if (find(id)->memory.gone()) suspects.push_back(id);
+  for (const auto& [thread, since] : executing_) {
+    if (find(thread.first)->memory.gone()) suspects.push_back(thread.first);
   }
   if (suspects.size() > 1) report_exits_in_order();
   for (const ProcessId id : suspects) examine(id);
@@ -147,7 +147,7 @@ void Lives::examine(ProcessId id) {
 void Lives::report_exec(Process& process, pid_t host_tid) {
   process.memory = proc::AddressSpace(host_tid);
   process.image = 0;
-  executing_.erase(process.id);
+  forget_execs(process.id);
   for (ProcessObserver* observer : std::vector(observers_)) observer->on_exec(process.id);
 }
 
@@ -157,7 +157,7 @@ void Lives::report_exit(ProcessId id) {
   const Process& process = node.mapped();
   by_pid_.erase(process.pid);
   by_semaphore_.erase({exit_semaphore(process), id});
-  executing_.erase(id);
+  forget_execs(id);
   for (ProcessObserver* observer : std::vector(observers_)) observer->on_exit(id);
   release(process.undo, process.pid);
 }
@@ -174,12 +174,21 @@ void Lives::set_image(Process& process, uint64_t image) {
   process.image = image;
 }
 
-void Lives::set_executing(const Process& process, bool executing) {
+void Lives::set_executing(const Process& process, pid_t host_tid, bool executing) {
   if (executing) {
-    executing_[process.id] = loop_.clock().now();
+    executing_[{process.id, host_tid}] = loop_.clock().now();
   } else {
-    executing_.erase(process.id);
+    executing_.erase({process.id, host_tid});
   }
+}
+
+bool Lives::is_executing(const Process& process) const {
+  const auto first = executing_.lower_bound({process.id, 0});
+  return first != executing_.end() && first->first.first == process.id;
+}
+
+void Lives::forget_execs(ProcessId id) {
+  absl::erase_if(executing_, [&](const auto& entry) { return entry.first.first == id; });
 }
 
 void Lives::adopt_children(Process& parent, pid_t host_tid) {

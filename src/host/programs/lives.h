@@ -62,8 +62,8 @@ class Lives {
 
   // What the shim announces. None of it can harm another process.
   void set_image(Process& process, uint64_t image);
-  void set_executing(const Process& process, bool executing);
-  bool is_executing(const Process& process) const { return executing_.contains(process.id); }
+  void set_executing(const Process& process, pid_t host_tid, bool executing);
+  bool is_executing(const Process& process) const;
   bool any_executing() const { return !executing_.empty(); }
   void adopt_children(Process& parent, pid_t host_tid);
   void leave_undo_list(Process& process);
@@ -74,6 +74,7 @@ class Lives {
   void examine(ProcessId id);
   void report_exec(Process& process, pid_t host_tid);
   void report_exit(ProcessId id);
+  void forget_execs(ProcessId id);
   void release(sysv::UndoList list, int32_t pid);
 
   os::EventLoop& loop_;
@@ -87,7 +88,7 @@ class Lives {
   absl::node_hash_map<ProcessId, Process> processes_;
   absl::flat_hash_map<int32_t, ProcessId> by_pid_;
   absl::btree_set<std::pair<uint16_t, ProcessId>> by_semaphore_;
-  absl::btree_map<ProcessId, Time> executing_;  // since when
+  absl::btree_map<std::pair<ProcessId, pid_t>, Time> executing_;  // which threads, and since when
   absl::flat_hash_map<sysv::UndoList, uint32_t> undo_users_;
   std::vector<ProcessObserver*> observers_;
   uint64_t last_id_ = 0;  // of processes and of undo lists

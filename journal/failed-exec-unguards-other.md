@@ -1,0 +1,7 @@
+# One thread's failed `exec` let the wake signal kill another's new program
+
+Found by the model tester `b5-clients`. In a tight race of two execs beside a first thread in a call, 4 to 18% of the new programs died of signal 33.
+
+**Cause.** The agent kept one flag for a process's [announced execs](exec-killed-by-wake.md), which the failure cleared.
+
+**Fix.** It keeps one for each thread, at no cost. `test_an_exec_that_fails_leaves_another_threads_guarded` shows it. That needs four racers at once: one alone met the race about once in 300 execs.
