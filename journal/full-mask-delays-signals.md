@@ -6,4 +6,4 @@ Found by the model tester `b3-calls`, in [an earlier fix](futex-wait-takes-other
 
 **Fix.** It is the program's own if that thread sleeps outside the shim's code. `test_no_signal_is_held_back_for_a_first_thread_that_blocks_them_all` shows it.
 
-**Cost, and what is left.** Two more reads of `/proc` while a signal is pending under that mask. The delay stays if the first thread never sleeps, or the process cannot be dumped.
+**Cost, and what is left.** Two more reads of `/proc` while a signal is pending under that mask. [The delay stays](full-mask-still-delays.md) if the first thread never sleeps, or the process cannot be dumped.

@@ -4,6 +4,7 @@ import subprocess
 import time
 
 import pytest
+from localcluster import run_checked
 from test_escapes import DYNAMIC
 
 WAITERS = [DYNAMIC.with_name(name) for name in ("word-waiter", "word-waiter-static")]
@@ -25,6 +26,36 @@ def test_other_waiters_leave_the_first_thread_its_alarms(cluster):
 
 def test_no_signal_is_held_back_for_a_first_thread_that_blocks_them_all(cluster):
     assert cluster.run(0, [WAITERS[1], "full-mask"], timeout=60).stdout == "0\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: full-mask-still-delays")
+def test_nor_if_that_thread_computes(cluster, tmp_path):
+    """Once the worker waits, it should get 20 ticks in a second. A slow machine only gives it fewer."""
+    source = """#include <linux/futex.h>
+#include <pthread.h>
+#include <signal.h>
+#include <sys/shm.h>
+#include <sys/syscall.h>
+#include <sys/time.h>
+#include <time.h>
+#include <unistd.h>
+volatile int ticks, is_masked;
+void count(int signal) { ++ticks; }
+long milliseconds(void) { struct timespec now; clock_gettime(CLOCK_MONOTONIC, &now); return now.tv_sec * 1000 + now.tv_nsec / 1000000; }
+void* work(void* word) {
+  while (!is_masked) syscall(SYS_futex, word, FUTEX_WAIT, 0, &(struct timespec){0, 1000000});
+  setitimer(ITIMER_REAL, &(struct itimerval){{0, 50000}, {0, 50000}}, 0);
+  for (const long end = milliseconds() + 1000; milliseconds() < end;) syscall(SYS_futex, word, FUTEX_WAIT, 0, &(struct timespec){1, 0});
+  _exit(ticks);
+}
+int main(void) {
+  sigaction(SIGALRM, &(struct sigaction){.sa_handler = count}, 0);
+  pthread_create(&(pthread_t){0}, 0, work, shmat(shmget(IPC_PRIVATE, 1, 0600), 0, 0));
+  syscall(SYS_rt_sigprocmask, SIG_SETMASK, &(long){-1}, 0, sizeof(long));
+  for (;;) is_masked = 1;
+}"""
+    run_checked(["gcc", "-static", "-x", "c", "-", "-o", tmp_path / "user"], input=source)
+    assert cluster.run(0, [tmp_path / "user"], check=False).returncode >= 18
 
 
 def missed_rounds(cluster, linking, kind, slowness=1):
