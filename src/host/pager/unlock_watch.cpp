@@ -22,6 +22,9 @@ constexpr Duration kLongestWatch = 1ms;
 constexpr Duration kShortestPause = 2ms;
 constexpr int kRest = 25;  // as a multiple of the time that a watch or its pause took
 
+// Most locks are free at 0, and a catch then pauses their next holder. But glibc's spin lock is held at 0.
+constexpr int kRestAtZero = 32 * kRest;
+
 // A waiter needs two round trips, so one pause in 8 is 4 times as long, and one in 64 is 16 times.
 Duration pause_for(uint32_t catches) {
   return kShortestPause * (1 << 2 * std::min(std::countr_zero(catches) / 3, 2));
@@ -85,7 +88,8 @@ std::optional<uint64_t> UnlockWatch::choose(const pages::Fault& fault, const Map
   for (Word& word : std::ranges::stable_partition(words->second, is_elsewhere)) {
     const uint32_t value = value_at(mapping, word.address);
     word.since = std::exchange(word.value, value) == value ? std::min(word.since, now) : now;
-    if (now - word.since >= kStuck) stuck.push_back(word.address);
+    if (now - word.since >= kStuck && (value != 0 || now >= next_watch_at_zero_))
+      stuck.push_back(word.address);
   }
   if (stuck.empty() || now < next_watch_) return std::nullopt;
   return stuck[random_() % stuck.size()];
@@ -98,15 +102,20 @@ std::optional<Duration> UnlockWatch::watch(Space& space, const Mapping& mapping,
   const uint32_t held = value_at(mapping, address);
   resume();
   const Time end = wiring_.now() + kLongestWatch;
-  next_watch_ = end + kRest * kLongestWatch;
+  rest(end, kLongestWatch, held);
   while (value_at(mapping, address) == held) {
     if (wiring_.now() >= end) return std::nullopt;
   }
   space.protect(mapping.segment, {mapping.page_at(address), 1});
   if (value_at(mapping, address) == held) return std::nullopt;
   const Duration pause = pause_for(++catches_);
-  next_watch_ = wiring_.now() + kRest * pause;
+  rest(wiring_.now(), pause, held);
   return pause;
+}
+
+void UnlockWatch::rest(Time from, Duration spent, uint32_t value) {
+  next_watch_ = from + kRest * spent;
+  if (value == 0) next_watch_at_zero_ = from + kRestAtZero * spent;
 }
 
 }  // namespace keyspan::pager

@@ -47,6 +47,7 @@ class UnlockWatch {
   };
 
   uint32_t value_at(const Mapping& mapping, uint64_t address);
+  void rest(Time from, Duration spent, uint32_t value);
 
   Wiring& wiring_;
   Segments& segments_;
@@ -56,6 +57,7 @@ class UnlockWatch {
       words_;  // by thread; the last in use at the end
   absl::flat_hash_map<std::pair<pages::SegmentId, pages::PageIndex>, pages::PageSet> recalled_;  // lately
   Time next_watch_;
+  Time next_watch_at_zero_;
   uint32_t catches_ = 0;
   std::minstd_rand random_;
 };
