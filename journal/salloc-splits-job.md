@@ -8,7 +8,9 @@ The model tester `t3-clients` found it. A script run by `salloc` started its mas
 
 **What failed.** The first fix entered the job's space by itself. The model tester `b4-clients` showed that this split a job whose workers start by `ssh`, since `salloc`'s shell has no `KEYSPAN_SPACE` to send (`salloc-ssh-splits`). Only the script can set it for all three ways of starting. A plug-in for Slurm could too, but must be built for each of its versions.
 
-**Tests.** `test_sallocs_command_is_told_how_to_join_its_tasks` and `test_salloc_needs_no_space_where_jobs_get_none` in tests/install/test_package.py.
+The second took every refusal for a site without hooks. The model tester `b5-clients` showed that a node's expulsion then put the master in the default space (`salloc-check-fooled-by-rejoin`). Now only a missing space means that.
+
+**Tests.** `test_only_a_missing_space_lets_sallocs_command_into_the_default` in tests/clients/test_schedulers.py, and `test_sallocs_command_is_told_how_to_join_its_tasks` and `test_salloc_needs_no_space_where_jobs_get_none` in tests/install/test_package.py.
 
 **Cost.** One more request for each such `keyspan run`, and one more line in such a script.
 

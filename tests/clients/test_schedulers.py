@@ -82,3 +82,12 @@ def test_a_daemon_outlives_its_runner_and_a_killed_neighbour(cluster, job, key, 
         assert value(cluster, key) == 0
         os.write(daemon.stdin.fileno(), b"alive\n")
         assert read_line(daemon.stdout) == "alive"
+
+
+def test_only_a_missing_space_lets_sallocs_command_into_the_default(cluster, key):
+    inside = os.environ | {"SLURM_JOB_ID": str(key)}
+    cluster.run(0, ["true"], env=inside)
+    cluster.keyspan("space", "create", f"slurm:{key}", "--node", 0)
+    assert "KEYSPAN_SPACE" in cluster.run(0, ["true"], env=inside, check=False).stderr
+    too_long = os.environ | {"SLURM_JOB_ID": "9" * 300}  # stands for any other refusal
+    assert cluster.run(0, ["true"], env=too_long, check=False).returncode == 125

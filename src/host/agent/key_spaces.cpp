@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "pages/layout.h"
 #include "programs/credentials.h"
+#include "warden/entry_protocol.h"
 
 namespace keyspan::agent {
 namespace {
@@ -23,8 +24,8 @@ std::string explain(const sysv::SpaceCall& call, int64_t error) {
     case ENOENT:
       if (call.verb != Verb::Enter)
         return fmt::format("there is no space {}: see `keyspan space list`", name);
-      return fmt::format("there is no space {}, and a name with a colon needs root's `keyspan space create`",
-                         name);
+      return fmt::format("{} {}, and a name with a colon needs root's `keyspan space create`",
+                         warden::kNoSuchSpace, name);
     case EACCES:
       return fmt::format("the space {} is another user's{}", name,
                          call.verb == Verb::Enter ? ", who can let you in with `keyspan space allow`" : "");

@@ -64,6 +64,9 @@ enum class EntryPacket : char {
   Refused = 'R',  // agent: why the program may not enter, or was killed
 };
 
+// How the text of a refusal begins if the space does not exist, and the runner may not make it.
+inline constexpr char kNoSuchSpace[] = "there is no space";
+
 inline constexpr char kTracerMode[] = "tracer";
 inline constexpr char kTracerName[] = "keyspan-tracer";
 

@@ -62,7 +62,7 @@ Admission ask_to_enter(const char* run_dir, std::string_view space) {
     if (agent) warden::send_packet(agent.get(), warden::EntryPacket::Knock, space);
     if (std::optional<warden::Packet> answer = warden::await_packet(agent)) {
       if (answer->kind != warden::EntryPacket::Welcome)
-        throw Refusal("cannot enter the node: " + answer->text);
+        throw std::runtime_error("cannot enter the node: " + answer->text);
       auto& [init, cgroup, lifeline, time_namespace] = answer->descriptors;
       const size_t blank = answer->text.find(' ');
       return {std::move(directory),

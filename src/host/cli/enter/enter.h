@@ -12,7 +12,6 @@
 
 #include <csignal>
 #include <functional>
-#include <stdexcept>
 #include <string>
 #include <vector>
 
@@ -51,11 +50,7 @@ uint64_t prove_ambient(uint64_t claimed, pid_t voucher);
 // After root was given up with PR_SET_KEEPCAPS. An ordinary user keeps no others.
 void raise_ambient(uint64_t capabilities);
 
-struct Refusal : std::runtime_error {
-  using std::runtime_error::runtime_error;
-};
-
-// Waits while the node is joining its cluster or frozen. Throws if there is no agent, and an agent's Refusal.
+// Waits while the node is joining its cluster or frozen. Throws if there is no agent, or it refuses.
 // With no `space`, the program stays in the caller's.
 Admission ask_to_enter(const char* run_dir, std::string_view space);
 

@@ -117,8 +117,9 @@ void refuse_job_without_space(const char* run_dir) {
   if (job.empty() || !callers_variable("SLURM_TASK_PID").empty()) return;
   try {
     ask_to_enter(run_dir, fmt::format("slurm:{}", job));
-  } catch (const Refusal&) {
-    return;  // the site gives its jobs no spaces
+  } catch (const std::runtime_error& error) {
+    if (strstr(error.what(), warden::kNoSuchSpace) != nullptr) return;  // the site gives its jobs none
+    throw;
   }
   throw std::runtime_error(
       "this Slurm job's tasks have a key space that this command was not given; first run `export "
