@@ -56,6 +56,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [dead-council-name-blocks-start](dead-council-name-blocks-start.md) | No agent could start once a dead council machine's name was gone |
 | [dead-rack-no-undo](dead-rack-no-undo.md) | A dead rack's undo was never applied if it held most of the nodes |
 | [dead-rack-stops-go-together](dead-rack-stops-go-together.md) | With one rack off, restarting two machines of the other lost pages |
+| [dead-reader-blocks-healthy-sets](dead-reader-blocks-healthy-sets.md) | A process that was killed in a mere read held up its undo until a cut healed |
 | [dead-receivers-stall-home](dead-receivers-stall-home.md) | Many dead receivers of one queue could stall its home |
 | [dead-sleeper-blocks-healthy-sets](dead-sleeper-blocks-healthy-sets.md) | A killed receiver held up its node's other processes until a cut healed |
 | [dead-writer-loses-page](dead-writer-loses-page.md) | A killed process's waiting store cost a saved page |
@@ -85,6 +86,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [exec-killed-by-wake](exec-killed-by-wake.md) | Keyspan's wake signal killed a program that a second thread had just executed |
 | [exit-many-attachments](exit-many-attachments.md) | Workers with many attachments got their node expelled |
 | [exits-with-many-sets-expel](exits-with-many-sets-expel.md) | A job's normal end got its node expelled |
+| [failed-exec-unguards-other](failed-exec-unguards-other.md) | One thread's failed `exec` let the wake signal kill another's new program |
 | [failed-remap-unmaps](failed-remap-unmaps.md) | A refused `SHM_REMAP` unmapped what was there |
 | [false-enospc](false-enospc.md) | ENOSPC came below the limit while others created and removed |
 | [fault-tests-missed-a-release](fault-tests-missed-a-release.md) | No fault test saw a release that did not wait |
@@ -99,6 +101,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [force-council-wipes-cluster](force-council-wipes-cluster.md) | A council log from before a restart made a recovery throw out a living cluster |
 | [force-council-word-splits](force-council-word-splits.md) | `force-council` beside a cut-off former voter split the cluster |
 | [forked-child-loses-pages](forked-child-loses-pages.md) | A forked child's memory was booked to another process |
+| [free-mutex-caught-held](free-mutex-caught-held.md) | The watch for busy locks slowed down healthy ones |
 | [freeze-cuts-batches](freeze-cuts-batches.md) | A freeze ended a wait for several events or messages early |
 | [freeze-cuts-traced-write](freeze-cuts-traced-write.md) | A freeze or an ignored signal ended a static program's `write` short |
 | [freeze-cuts-write](freeze-cuts-write.md) | A freeze ended a blocked `write` or `recv` short |
@@ -106,6 +109,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [frozen-receiver](frozen-receiver.md) | A suspended job's sleepers took messages and locks |
 | [ftok-errno-514](ftok-errno-514.md) | ftok failed with errno 514 |
 | [full-mask-delays-signals](full-mask-delays-signals.md) | A waiting thread got each signal half a second late |
+| [full-mask-still-delays](full-mask-still-delays.md) | A waiting thread's signals are late beside a busy first thread that blocks them all |
 | [full-queue-eased](full-queue-eased.md) | A fault scenario was eased when a fix slowed a full queue |
 | [futex-view-takes-address](futex-view-takes-address.md) | The shim's brief mappings took addresses that the program had freed |
 | [futex-wait-loses-page](futex-wait-loses-page.md) | A node that only waited on a futex took the page with it |
@@ -149,6 +153,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [late-undo-op-serves-later-sleeper](late-undo-op-serves-later-sleeper.md) | A dead process's call got past the summons |
 | [late-zero](late-zero.md) | A wait for zero saw a zero that was gone before it began |
 | [leak-sanitizer-fails-at-times](leak-sanitizer-fails-at-times.md) | A program with Clang's AddressSanitizer failed now and then as it ended |
+| [leak-sanitizer-fails-with-handler](leak-sanitizer-fails-with-handler.md) | A program with Clang's AddressSanitizer and a signal handler fails as it ends |
 | [listing-stalls-agent](listing-stalls-agent.md) | Listing many objects froze or expelled the node |
 | [long-queue-cascade](long-queue-cascade.md) | Dropping a copy of a very long queue got the node suspected |
 | [long-queue-expels](long-queue-expels.md) | A node behind a lossless queue of 400 ms was expelled |
@@ -159,6 +164,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [metric-counts-no-access](metric-counts-no-access.md) | `lost_page_faults_total` rose with no access |
 | [mount-test-flake](mount-test-flake.md) | A test of mounts failed when another test ended |
 | [moved-process-unfenced](moved-process-unfenced.md) | A process that changed cgroup ran on after its undo was applied |
+| [musl-name-refused-on-own-node](musl-name-refused-on-own-node.md) | Two musl processes of one node were refused their own semaphore |
 | [musl-semaphore-splits](musl-semaphore-splits.md) | musl programs on three nodes each took one named semaphore |
 | [named-semaphore-splits](named-semaphore-splits.md) | Dynamic programs without the shim each took one named semaphore |
 | [narrow-path-flaps](narrow-path-flaps.md) | A path that dropped large packets was left and retaken for ever |
@@ -190,6 +196,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [reboot-all-when-full](reboot-all-when-full.md) | On a full cluster, one agent outlived a stop of all, and a reboot became a loss |
 | [reboot-all-window](reboot-all-window.md) | A machine that returned as the last ones stopped turned a reboot into a loss of every shard |
 | [reboot-reuses-ids](reboot-reuses-ids.md) | A reboot that a newcomer lived through gave out the old ids again |
+| [recalls-starve-saves](recalls-starve-saves.md) | Beside many read-only attachments, recalls starved the save of a page |
 | [refused-undo-charged](refused-undo-charged.md) | Refused SEM_UNDO calls used up the memory of the set's owner |
 | [relay-seen-beside-mounts](relay-seen-beside-mounts.md) | A static program still took a signal's relay for its sender |
 | [release-beside-pipe](release-beside-pipe.md) | A release went ahead without a page that the kernel held for I/O |
@@ -227,6 +234,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [sender-in-proc](sender-in-proc.md) | A process that signalled another node looked dead there |
 | [setuid-enter-drops-setarch](setuid-enter-drops-setarch.md) | keyspan run turned address randomization back on |
 | [shim-takes-library-names](shim-takes-library-names.md) | The shim's new wrappers took names from a program's libraries |
+| [shm-lock-walks-all-slots](shm-lock-walks-all-slots.md) | An ordinary user's `SHM_LOCK` is slow |
 | [shmat-ignores-sigterm](shmat-ignores-sigterm.md) | SIGTERM did not end a shmat whose home was out of reach |
 | [shmat-uses-first-threads-capabilities](shmat-uses-first-threads-capabilities.md) | `shmat` was judged by the first thread's capabilities |
 | [sigcont-lost](sigcont-lost.md) | SIGTSTP and then SIGCONT left a sleeper stopped |
@@ -237,6 +245,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [slow-fill](slow-fill.md) | A slowly filled buffer was taken for a private run |
 | [slow-link-expels](slow-link-expels.md) | A node with a slow uplink was expelled as unreachable |
 | [slow-path-not-relayed](slow-path-not-relayed.md) | A node on a slow path was expelled, not relayed, when TCP to one peer was blocked |
+| [spared-process-repeats-store](spared-process-repeats-store.md) | A process that was given up for dead survived, and repeated its store |
 | [spin-livelock](spin-livelock.md) | A spin lock never reached another node if its holder locked again at once |
 | [spin-lock-out-of-order](spin-lock-out-of-order.md) | A spin lock behind a global pointer no longer passed in order |
 | [stale-after-accept-loss](stale-after-accept-loss.md) | A node that was behind with the map read old data after a recovery |
@@ -245,6 +254,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [static-fork-hangs](static-fork-hangs.md) | A static program's child never ran |
 | [static-orphan-wrong-state](static-orphan-wrong-state.md) | A static child whose parent was killed as it forked lost its segments |
 | [static-rm-leaves-semaphore](static-rm-leaves-semaphore.md) | A static program's removal of a named semaphore took only its link |
+| [static-sandbox-unlink-killed](static-sandbox-unlink-killed.md) | A program's own seccomp filter killed it at an `unlink` in `/dev/shm` |
 | [static-wait-ignores-sigterm](static-wait-ignores-sigterm.md) | SIGTERM did not end a static program that waited outside a System V call |
 | [stop-after-new-address](stop-after-new-address.md) | After a machine returned at a new address, its stop moved no shard |
 | [stop-fails-post](stop-fails-post.md) | A stop made a semop that cannot sleep fail with EINTR |
@@ -263,8 +273,10 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [tcp-wall-never-expelled](tcp-wall-never-expelled.md) | A node whose TCP was blocked was never expelled while small calls went on |
 | [tests-on-a-slow-host](tests-on-a-slow-host.md) | Four suites failed while the host took the cores away |
 | [thawed-semop-sleeps-on](thawed-semop-sleeps-on.md) | A thawed semop went on sleeping, where Linux gives EINTR |
+| [thread-exec-trips-sandbox](thread-exec-trips-sandbox.md) | A program's own seccomp filter killed it at a second thread's `exec` |
 | [threads-keep-a-mutex](threads-keep-a-mutex.md) | A process that took a lock again with no fault kept it from other nodes |
 | [three-copies-one-crash](three-copies-one-crash.md) | With three copies on three nodes, one crash stopped every call |
+| [time-out-needs-its-page](time-out-needs-its-page.md) | A timed lock died of SIGBUS when its holder's node had crashed |
 | [timed-wait-misses-post](timed-wait-misses-post.md) | `sem_timedwait` timed out although another node had posted in time |
 | [timed-wait-misses-signal](timed-wait-misses-signal.md) | `pthread_cond_timedwait` can time out although another node signalled in time |
 | [timer-starves-direct-write](timer-starves-direct-write.md) | A timer kept a direct write from starting |

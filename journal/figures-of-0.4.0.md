@@ -113,6 +113,20 @@ Many calls have gained a round trip since. On 8 virtual machines of 4 cores, 1.4
 | a barrier of 48 processes that wait for zero | 4.9 (4.9) |
 | creating an object with a key | 2.1 (2.2) |
 
+## Pages, as the manual summed them up
+
+On one machine, one of 8 nodes fills a 2 GB segment, the others read it, and it is then rewritten.
+
+    bench/run pages miss --megabytes 2048 --seconds 1 --repeats 3
+
+| | Keyspan |
+|---|---|
+| fill, GB/s | 1.47 (1.46) |
+| read in order, GB/s a node | 0.98 (0.96) |
+| read in strides, GB/s a node | 0.33 (0.32) |
+| rewrite, GB/s | 1.34 (1.31) |
+| a random miss, p50, µs | 212 (252) |
+
 ## Not measured
 
 Each of those three runs reached its limit of 80 s during `semop-900` and `messages-900`, which came last, so they have no figures. Time also ran out for the small cases,
