@@ -10,4 +10,4 @@ Suspected by a model that read [an earlier fix](resumed-transfer-eats-error.md),
 
 **Tests.** `test_a_local_peer_that_leaves_during_a_freeze_raises_no_sigpipe` and `test_a_sendfile_that_goes_on_gives_its_count_after_a_reset` in `cli.warden`.
 
-**Cost, and what is left.** A few system calls in the warden or tracer for each piece. A peer can still leave in the microseconds after that look.
+**Cost, and what is left.** A few system calls in the warden or tracer for each piece. A peer can still leave just after that look, which [a thaw makes likely](sendfile-sigpipe-at-thaw.md).

@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 import pytest
-from localcluster import LocalCluster
+from localcluster import LocalCluster, run_checked
 from support import *
 
 # How late the fence's timer and the kill may be. The council's margin is no shorter.
@@ -188,6 +188,40 @@ def test_a_local_peer_that_leaves_during_a_freeze_raises_no_sigpipe(node, call, 
     node.expect("thawed")
     assert runner.wait(PATIENCE) == 0
     assert int(read_line(runner.stdout)) > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: sendfile-sigpipe-at-thaw")
+def test_a_local_peer_that_leaves_at_the_thaw_raises_no_sigpipe(node, tmp_path):
+    """A race, so ten pairs run it until one loses."""
+    source = """#include <sys/mman.h>
+#include <sys/sendfile.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
+int main(void) {
+  int file = memfd_create("zeros", 0), killed = 0, ends[2];
+  ftruncate(file, 1 << 24);
+  for (int i = 0; i < 10; ++i) {
+    socketpair(AF_UNIX, SOCK_STREAM, 0, ends);
+    if (fork() == 0) _exit(close(ends[1]) || sendfile(ends[0], file, &(off_t){0}, 1 << 24) <= 0);
+    recv(ends[1], &(char){0}, 1, MSG_PEEK);
+    if (fork() == 0) _exit(read(0, &(char){0}, 1));
+    close(ends[1]);
+  }
+  write(1, "ready\\n", 6);
+  for (int status = 0; wait(&status) > 0;) killed += WIFSIGNALED(status);
+  return killed;
+}"""
+    run_checked(["gcc", "-D_GNU_SOURCE", "-x", "c", "-", "-o", tmp_path / "pairs"], input=source)
+    for _ in range(20):
+        runner = node.start(0, [tmp_path / "pairs"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        read_line(runner.stdout)
+        node.tell("withhold-lease")
+        node.expect("frozen")
+        runner.stdin.close()
+        node.tell("renew-lease")
+        node.expect("thawed")
+        assert runner.wait(PATIENCE) == 0
 
 
 def test_a_sendfile_that_goes_on_gives_its_count_after_a_reset(node):
