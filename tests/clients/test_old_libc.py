@@ -47,6 +47,14 @@ def test_named_semaphores(cluster, key, tmp_path, version):
     assert cluster.run(0, [program, f"attach:{key}", "total"]).stdout.split() == ["0", "600"]
 
 
+def test_a_program_without_threads_finds_no_timed_locks(cluster, tmp_path):
+    names = ["sem_timedwait", "pthread_mutex_timedlock", "pthread_rwlock_timedrdlock", "pthread_rwlock_timedwrlock"]
+    source = tmp_path / "weak.c"
+    source.write_text("".join(f"int {name}(void) __attribute__((weak));" for name in names) + "int main(void) { return %s; }" % " || ".join(names))
+    glibc = Glibc("2.17")
+    cluster.run(0, [glibc.build(tmp_path / "weak", source, "-fPIC", "-pie", f"-Wl,--dynamic-linker={glibc.loader},-rpath,{glibc.libraries}")])
+
+
 def build_with_recent_names(version, program, *arguments):
     glibc = Glibc(version)
     headers = ["-idirafter", Path(__file__).with_name("old_headers"), "-include", "recent.h"]

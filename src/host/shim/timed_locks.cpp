@@ -44,26 +44,26 @@ int reviewed(Lock* lock, int error, Next<int(Lock*)>& try_lock) {
 
 }  // namespace
 
-// Programs look for the functions that take a clock, which an old libc lacks, and must not find the shim's.
-// They came in 2.30, and moved in 2.34.
-#define KS_REPLACE_CLOCKED(name, Pointer)                 \
-  asm(".symver keyspan_" #name ", " #name "@GLIBC_2.30"); \
-  KS_REPLACE_FOR_LIBC(int, name, "2.34", Pointer lock, clockid_t clock, const timespec* deadline)
+// Programs look for these functions, which an old libc lacks or keeps in libpthread, and must not find the
+// shim's. Each has the version in which it came, and that in which it moved into libc.
+#define KS_REPLACE_SINCE(name, version, ...)                  \
+  asm(".symver keyspan_" #name ", " #name "@GLIBC_" version); \
+  KS_REPLACE_FOR_LIBC(int, name, "2.34", __VA_ARGS__)
 
-#define KS_TIMED_LOCK(Pointer, timed, clocked, tried)                                 \
-  KS_REPLACE(int, timed, Pointer lock, const timespec* deadline) {                    \
-    return reviewed(lock, next_##timed.get()(lock, deadline), next_##tried);          \
-  }                                                                                   \
-  KS_REPLACE_CLOCKED(clocked, Pointer) {                                              \
-    return reviewed(lock, next_##clocked.get()(lock, clock, deadline), next_##tried); \
+#define KS_TIMED_LOCK(Pointer, timed, clocked, tried)                                          \
+  KS_REPLACE_SINCE(timed, "2.2.5", Pointer lock, const timespec* deadline) {                   \
+    return reviewed(lock, next_##timed.get()(lock, deadline), next_##tried);                   \
+  }                                                                                            \
+  KS_REPLACE_SINCE(clocked, "2.30", Pointer lock, clockid_t clock, const timespec* deadline) { \
+    return reviewed(lock, next_##clocked.get()(lock, clock, deadline), next_##tried);          \
   }
 
-KS_REPLACE(int, sem_timedwait, sem_t* semaphore, const timespec* deadline) {
+KS_REPLACE_SINCE(sem_timedwait, "2.2.5", sem_t* semaphore, const timespec* deadline) {
   return reviewed(semaphore, next_sem_timedwait.get()(semaphore, deadline));
 }
 
-KS_REPLACE_CLOCKED(sem_clockwait, sem_t*) {
-  return reviewed(lock, next_sem_clockwait.get()(lock, clock, deadline));
+KS_REPLACE_SINCE(sem_clockwait, "2.30", sem_t* semaphore, clockid_t clock, const timespec* deadline) {
+  return reviewed(semaphore, next_sem_clockwait.get()(semaphore, clock, deadline));
 }
 
 KS_TIMED_LOCK(pthread_mutex_t*, pthread_mutex_timedlock, pthread_mutex_clocklock, pthread_mutex_trylock)
