@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
-from localcluster import BIN, BareKernel, LocalCluster, eventually
+from localcluster import BIN, BareKernel, LocalCluster, eventually, run_checked
 from support import program_of, state
 
 PROGRAMS = [BIN.parent / "tests/clients" / name for name in ["pestered", "pestered-static"]]
@@ -44,6 +44,27 @@ def test_a_second_threads_exec_beside_a_first_call_gets_no_wake_signal(cluster):
 def test_an_exec_that_fails_leaves_another_threads_guarded(cluster):
     racers = [cluster.start(0, [BIN.parent / "tests/clients/restarter", "failing"], stdout=subprocess.PIPE) for _ in range(4)]
     assert [(racer.stdout.read(), racer.wait()) for racer in racers] == [("", 0)] * 4
+
+
+def test_a_first_thread_that_polls_getppid_gets_the_signals(cluster, tmp_path):
+    """Each is sent once the last was handled. Only the first can find it with signals blocked, in pthread_create."""
+    source = """#include <pthread.h>
+#include <signal.h>
+#include <unistd.h>
+_Thread_local volatile int here;
+volatile int handled;
+void count(int signal) { ++here, ++handled; }
+void* send_all(void* unused) {
+  for (int sent = 1; sent <= 100; ++sent)
+    for (kill(getpid(), SIGUSR1); handled < sent;) usleep(500);
+  _exit(here > 1);
+}
+int main(void) {
+  sigaction(SIGUSR1, &(struct sigaction){.sa_handler = count, .sa_flags = SA_NODEFER}, 0);
+  for (pthread_create(&(pthread_t){0}, 0, send_all, 0);;) getppid();
+}"""
+    run_checked(["gcc", "-x", "c", "-", "-o", tmp_path / "user"], input=source)
+    cluster.run(0, [tmp_path / "user"])
 
 
 SLEEPER = BIN.parent / "tests/clients/sleeper"

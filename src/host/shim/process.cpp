@@ -72,10 +72,7 @@ long kill_here(pid_t pid, int signal) {
   return result;
 }
 
-bool has_launcher_ended() {
-  const SignalsBlocked blocked;  // a handler would interrupt the wait in the filter
-  return persist(SYS_getppid, kAskForOutsideParent) == kAdopter;
-}
+bool has_launcher_ended() { return persist(SYS_getppid, kAskForOutsideParent) == kAdopter; }
 
 // 0 without /proc. The folder has two links of its own, and one for each thread.
 uint64_t count_threads() {
