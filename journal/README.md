@@ -118,6 +118,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [futex-wait-takes-others-eintr](futex-wait-takes-others-eintr.md) | A futex wait gave EINTR for a signal that another thread handled |
 | [futex-wakes-expel](futex-wakes-expel.md) | A burst of futex wakes got another node expelled |
 | [get-never-refused](get-never-refused.md) | A creation over the limit was neither granted nor refused |
+| [getppid-diverts-signals](getppid-diverts-signals.md) | A thread that polled `getppid` lost its signals to other threads |
 | [gprof-gives-eintr](gprof-gives-eintr.md) | A profiled program's `semop` gave EINTR |
 | [group-signal-lost-at-start](group-signal-lost-at-start.md) | A signal for the process group was lost while keyspan run started |
 | [handler-runs-inside-call](handler-runs-inside-call.md) | A handler ran inside a call, which then never returned |
@@ -232,6 +233,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [semaphore-file-is-dangling](semaphore-file-is-dangling.md) | `chmod` and `test -e` find no file for a named semaphore |
 | [send-with-room-gets-eintr](send-with-room-gets-eintr.md) | A msgsnd that always had room gave EINTR |
 | [sender-in-proc](sender-in-proc.md) | A process that signalled another node looked dead there |
+| [sendfile-sigpipe-at-thaw](sendfile-sigpipe-at-thaw.md) | A resumed `sendfile` dies of SIGPIPE if its peer leaves as the node thaws |
 | [setuid-enter-drops-setarch](setuid-enter-drops-setarch.md) | keyspan run turned address randomization back on |
 | [shim-takes-library-names](shim-takes-library-names.md) | The shim's new wrappers took names from a program's libraries |
 | [shm-lock-walks-all-slots](shm-lock-walks-all-slots.md) | An ordinary user's `SHM_LOCK` is slow |
@@ -313,6 +315,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [walled-node-keeps-old-map](walled-node-keeps-old-map.md) | A node that no connection reached kept its lease on an old map |
 | [warden-stopped-while-frozen](warden-stopped-while-frozen.md) | A warden that was stopped during a freeze left its programs frozen for ever |
 | [warning-in-data-file](warning-in-data-file.md) | A warning overwrote a daemon's data file |
+| [weak-timedlock-finds-shim](weak-timedlock-finds-shim.md) | A program without libpthread found the shim's `pthread_mutex_timedlock` |
 | [wide-read-of-proc-crashes](wide-read-of-proc-crashes.md) | `fgetws` on /proc/PID/status crashed |
 | [wide-undo-hangs-cluster](wide-undo-hangs-cluster.md) | Wide `SEM_UNDO` calls beside other holders stalled the agents |
 | [worker-steals-mains-signal](worker-steals-mains-signal.md) | A thread in a System V call takes a signal that is due in the first thread |

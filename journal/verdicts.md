@@ -111,9 +111,12 @@ No speed work was done for 0.5.0. Times have benchmarks and no tests, so the row
 | [A range of pids is small](pids-come-back-soon.md) | `pids-come-back-soon` |
 | [An `salloc` looks like another job's task](salloc-splits-job.md) | `nested-salloc-splits` |
 
-These have no test. All but the first are time alone.
+These have no test. All but the first three are time alone.
 
+- Under a program's own seccomp filter, a thread's [`exec`](thread-exec-trips-sandbox.md) or the [removal of a semaphore's file](static-sandbox-unlink-killed.md) can still kill it.
+- On one node, a timed `FUTEX_WAIT` whose word changed with no wake returns 0, which futex(2) allows, where Linux times out.
 - A busy lock [can stay on one node](threads-keep-a-mutex.md) that has one core or no watchpoints. That is by reasoning.
 - The crash of a node with [millions of undo lists](exits-with-many-sets-expel.md) that hold adjustments stalls the others for seconds.
 - An ordinary user's [`SHM_LOCK`](shm-lock-walks-all-slots.md) takes up to a second.
+- A timed lock [times out late](time-out-needs-its-page.md) while its page is out of reach.
 - GETNCNT beside thousands of the widest sleepers [stalls an agent](call-backlog-expels.md) for 0.3 s.
