@@ -64,7 +64,7 @@ def test_the_space_goes_when_a_drained_nodes_agent_is_back_but_not_that_of_the_n
     eventually(lambda: slurm.read("removals") == REMOVAL + "space remove slurm:7.1 --if-exists\n")
 
 
-@pytest.mark.parametrize("error, tries", [("this node is not serving", 2), ("no agent is running", 1)])
+@pytest.mark.parametrize("error, tries", [("this node is not serving", 2), ("the agent did not answer", 2), ("no agent is running", 1)])
 def test_the_prolog_waits_for_a_node_that_is_joining_but_not_for_one_with_no_agent(slurm, folder, error, tries):
     slurm.shows("7 RUNNING n1")
     (folder / "bin/keyspan").write_text(f'#!/bin/sh\necho "$@" >>"$HOME/tries"; [ $(wc -l <"$HOME/tries") = 2 ] || {{ echo {error} >&2; exit 1; }}\n')
