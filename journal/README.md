@@ -175,6 +175,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [new-advice](new-advice.md) | Newer advice removed nothing, or never returned |
 | [new-node-looks-dead](new-node-looks-dead.md) | A node that was cut off for a moment said that a live process did not exist |
 | [no-descriptors-kills](no-descriptors-kills.md) | An agent that was short of descriptors killed programs, and one short of tasks ended |
+| [one-thread-keeps-a-mutex](one-thread-keeps-a-mutex.md) | A worker that retakes a mutex at once keeps it from other nodes |
 | [orphan-never-learns](orphan-never-learns.md) | A first program never saw its launcher end |
 | [own-death-signal-never-comes](own-death-signal-never-comes.md) | A first program's own `PR_SET_PDEATHSIG` does not fire when its launcher ends |
 | [own-exit-late-call](own-exit-late-call.md) | A dead process's msgrcv took a message that was sent after its end |
@@ -188,6 +189,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [private-table-thrashes](private-table-thrashes.md) | Random stores to a private table stay at a round trip each |
 | [privileged-programs-refused](privileged-programs-refused.md) | Privileged programs lost their real user and their capabilities |
 | [proc-descriptor-stale](proc-descriptor-stale.md) | An open /proc/PID of another node said "alive" for ever |
+| [prolog-lost-at-expulsion](prolog-lost-at-expulsion.md) | A prolog that began early in a cut left its job with no space |
 | [prolog-misses-joining-node](prolog-misses-joining-node.md) | Slurm's prolog gave up on a node that was joining or frozen |
 | [rack-return-sigbus](rack-return-sigbus.md) | A rack's return killed a job on the other rack with SIGBUS |
 | [rack-stop-forgets-turn](rack-stop-forgets-turn.md) | Stopping the leader's rack still gave SIGBUS to a job on the other |

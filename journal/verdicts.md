@@ -119,4 +119,5 @@ These have no test. All but the first three are time alone.
 - The crash of a node with [millions of undo lists](exits-with-many-sets-expel.md) that hold adjustments stalls the others for seconds.
 - An ordinary user's [`SHM_LOCK`](shm-lock-walks-all-slots.md) takes up to a second.
 - A timed lock [times out late](time-out-needs-its-page.md) while its page is out of reach.
+- The watch for busy locks [slows healthy ones](free-mutex-caught-held.md) that are free at a value other than 0.
 - GETNCNT beside thousands of the widest sleepers [stalls an agent](call-backlog-expels.md) for 0.3 s.

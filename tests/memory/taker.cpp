@@ -1,5 +1,5 @@
 // Takes turns at a lock, and sleeps while it holds it. Ends once the lock has passed between nodes often
-// enough. Usage: memory_taker set-up, or memory_taker mutex|spin|ring|global|threads NODE
+// enough. Usage: memory_taker set-up, or memory_taker mutex|spin|ring|global|threads|eager NODE
 
 #include <pthread.h>
 #include <sys/shm.h>
@@ -45,6 +45,13 @@ void use_mutex(Shared& shared, int node) {
     pthread_mutex_lock(&shared.mutex);
     again = take_turn(shared, node, 25'000);
     pthread_mutex_unlock(&shared.mutex);
+  }
+}
+
+void use_mutex_without_a_pause(Shared& shared, int node) {
+  for (bool again = true; again; pthread_mutex_unlock(&shared.mutex)) {
+    pthread_mutex_lock(&shared.mutex);
+    again = take_turn(shared, node, 200);
   }
 }
 
@@ -94,6 +101,10 @@ int main(int /*count*/, char** arguments) {
   if (mode == "global") {
     global = shared;
     use_spin_lock_in_order(node);
+    return 0;
+  }
+  if (mode == "eager") {
+    std::jthread(use_mutex_without_a_pause, std::ref(*shared), node).join();
     return 0;
   }
   std::array<std::jthread, 3> others;

@@ -1,5 +1,7 @@
 """A lock that one node keeps busy still reaches the others."""
 
+import subprocess
+
 import pytest
 from localcluster import BIN, LocalCluster
 
@@ -33,3 +35,9 @@ def test_a_spin_lock_reaches_spinners_though_its_page_moves(tmp_path, lock):
     (tmp_path / "config.toml").write_text("[pages]\npin = false\n")
     with LocalCluster(3, ["--config", tmp_path / "config.toml"]) as cluster:
         take_turns(cluster, lock, [0, 1])
+
+
+@pytest.mark.xfail(raises=subprocess.TimeoutExpired, reason="known issue: one-thread-keeps-a-mutex")
+def test_a_mutex_that_a_worker_takes_again_at_once_reaches_another_node():
+    with LocalCluster(3) as cluster:
+        take_turns(cluster, "eager", [0, 1], patience=10)
