@@ -34,6 +34,15 @@ def test_a_program_gets_the_signal_that_it_asked_for_at_its_launchers_end(cluste
     assert first_and_last_words_of_orphan(cluster.command(0, [DEPENDANT, "asks"])) == ("4194304 0\n", "")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: own-death-signal-never-comes")
+def test_a_program_sees_that_its_launcher_ended_before_it_started(cluster):
+    script = 'exec 3<&0; (read go <&3; exec "$@") &'
+    with subprocess.Popen(["sh", "-c", script, "sh", *cluster.command(0, [DEPENDANT])], **PIPES) as launcher:
+        launcher.wait()
+        launcher.stdin.close()
+        assert launcher.stdout.read().split()[0] == "1"
+
+
 # Prints how many SIGRTMIN came before SIGRTMIN + 1, which is delivered after any that are pending.
 COUNTER = """
 import signal
@@ -66,6 +75,16 @@ def signal_children(runner):
         os.kill(int(child), signal.SIGRTMIN)
 
 
+def witness_of(runner):
+    return child_named(runner.pid, "keyspan-witness")
+
+
+def await_drop_of_witness_copy(runner):
+    eventually(lambda: pending(witness_of(runner)) == 0)
+    runner.send_signal(signal.SIGWINCH)  # which the runner takes only once the drop is complete
+    eventually(lambda: pending(runner.pid) == 0)
+
+
 def test_a_signal_for_each_process_of_a_task_arrives_once(cluster):
     """In Slurm's order."""
     runner = start_counter(cluster)
@@ -80,7 +99,7 @@ def test_a_signal_for_each_process_of_a_task_arrives_once(cluster):
 def test_a_signal_for_the_runners_children_does_not_cancel_a_later_one_for_the_runner(cluster):
     runner = start_counter(cluster)
     signal_children(runner)
-    eventually(lambda: pending(child_named(runner.pid, "keyspan-witness")) == 0)
+    await_drop_of_witness_copy(runner)
     runner.send_signal(signal.SIGRTMIN)
     assert report(runner) == "2 False\n"
 
@@ -92,6 +111,36 @@ def test_a_signal_for_each_process_arrives_once_if_the_runner_is_first(cluster):
     runner.send_signal(signal.SIGRTMIN)
     eventually(lambda: pending(runner.pid) == 0)
     os.kill(program_of(runner), signal.SIGRTMIN)
+    assert report(runner) == "1 False\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: runner-first-signal-comes-twice")
+def test_a_signal_for_each_process_arrives_once_if_the_program_has_its_own_group(cluster):
+    runner = start_counter(cluster, "setsid")
+    signal_children(runner)
+    runner.send_signal(signal.SIGRTMIN)
+    assert report(runner) == "1 False\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: runner-first-signal-comes-twice")
+def test_a_signal_for_each_process_arrives_once_if_the_sender_is_slow(cluster):
+    runner = start_counter(cluster)
+    os.kill(witness_of(runner), signal.SIGRTMIN)
+    await_drop_of_witness_copy(runner)
+    os.kill(program_of(runner), signal.SIGRTMIN)
+    runner.send_signal(signal.SIGRTMIN)
+    assert report(runner) == "1 False\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: early-tree-signal-lost")
+def test_a_signal_for_the_processes_that_are_older_than_the_program_reaches_it(cluster):
+    """As from a sender that listed the task's processes just before the program's birth."""
+    runner = start_counter(cluster)
+    runner.send_signal(signal.SIGSTOP)  # so that no delay here can part the copies
+    eventually(lambda: state(runner.pid) == "T")
+    os.kill(witness_of(runner), signal.SIGRTMIN)
+    for number in (signal.SIGRTMIN, signal.SIGCONT):
+        runner.send_signal(number)
     assert report(runner) == "1 False\n"
 
 
