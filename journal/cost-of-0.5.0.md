@@ -48,3 +48,23 @@ cf09cf4 and 0d6586c took turns in the same way, with the default settings. The d
 | `msgsnd` | 55, 64, 51 | 65, 56, 79 |
 | `msgrcv` | 73, 83, 69 | 79, 76, 96 |
 | a message to a blocked receiver | 561, 537, 541 | 516, 449, 578 |
+
+20b88a1 and f1809b8 then took turns. The programs are within the noise. Every single call was slower, by 6 to 17% in the quietest run. In the other two the host made the cores wait for 77 and 34 s, against 11 to 26 in the older commit's runs.
+
+| Times the kernel | 20b88a1 | f1809b8 |
+|---|---|---|
+| imaging | 1.16, 1.20, 1.28 | 1.14, 1.05, 1.14 |
+| stencil2d-zero | 130, 121, 107 | 98, 91, 112 |
+| farm | 2.3, 2.6, 2.3 | 2.1, 2.5, 2.3 |
+| pipeline | 39, 39, 41 | 43, 45, 43 |
+| transpose | 19, 19, 15 | 18, 17, 19 |
+| inversion | 1.8, 1.9, 1.8 | 1.7, 1.8, 2.0 |
+| table | 2.7, 3.2, 3.1 | 2.7, 3.6, 2.7 |
+| ring | 1.7, 2.4, 1.8 | 1.9, 1.9, 2.4 |
+
+| p50, µs | 20b88a1 | f1809b8 |
+|---|---|---|
+| `semop` | 52, 52, 52 | 79, 58, 78 |
+| `msgsnd` | 57, 55, 52 | 96, 60, 81 |
+| `msgrcv` | 75, 72, 71 | 120, 77, 103 |
+| a message to a blocked receiver | 500, 412, 434 | 610, 506, 532 |
