@@ -80,6 +80,8 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [dump-invents-lost-pages](dump-invents-lost-pages.md) | `keyspan dump` reported lost pages that were not lost |
 | [dumping-receiver](dumping-receiver.md) | A crashed program's threads took messages while its core was written |
 | [dup2-loses-file](dup2-loses-file.md) | dup2 beside another thread's call lost the descriptor |
+| [early-orphan-never-learns](early-orphan-never-learns.md) | A program whose launcher ended before `keyspan run` started never learns of it |
+| [early-tree-signal-lost](early-tree-signal-lost.md) | A signal for each process of a task that has only just started can be lost |
 | [eintr-without-handler](eintr-without-handler.md) | Calls gave EINTR in a program without handlers |
 | [epilog-removes-running-job](epilog-removes-running-job.md) | One node's epilog removed the objects of tasks that still ran |
 | [exec-deadlock](exec-deadlock.md) | `exec` in a threaded program hung its agent for ever |
@@ -179,6 +181,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [orphan-never-learns](orphan-never-learns.md) | A first program never saw its launcher end |
 | [own-death-signal-never-comes](own-death-signal-never-comes.md) | A first program's own `PR_SET_PDEATHSIG` does not fire when its launcher ends |
 | [own-exit-late-call](own-exit-late-call.md) | A dead process's msgrcv took a message that was sent after its end |
+| [own-group-signal-still-twice](own-group-signal-still-twice.md) | A program in a process group of its own gets a scheduler's signal twice |
 | [passed-over-takes-higher-type](passed-over-takes-higher-type.md) | A receiver that had been passed over took a higher type than was queued |
 | [patient-request-never-ends](patient-request-never-ends.md) | A guess at a write right stayed open for ever |
 | [pid-1-not-listed](pid-1-not-listed.md) | `ps -p 1` found nothing |
@@ -249,6 +252,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [slow-fill](slow-fill.md) | A slowly filled buffer was taken for a private run |
 | [slow-link-expels](slow-link-expels.md) | A node with a slow uplink was expelled as unreachable |
 | [slow-path-not-relayed](slow-path-not-relayed.md) | A node on a slow path was expelled, not relayed, when TCP to one peer was blocked |
+| [slow-tree-kill-comes-twice](slow-tree-kill-comes-twice.md) | A slow walk of the process tree signals the program twice |
 | [spared-process-repeats-store](spared-process-repeats-store.md) | A process that was given up for dead survived, and repeated its store |
 | [spin-livelock](spin-livelock.md) | A spin lock never reached another node if its holder locked again at once |
 | [spin-lock-out-of-order](spin-lock-out-of-order.md) | A spin lock behind a global pointer no longer passed in order |
