@@ -20,3 +20,7 @@ They share their page tables, so the woken one does not fault and cannot be held
 ## Test and cost
 `test_a_mutex_reaches_sleepers` in `memory.turns`. A contended lock whose page other nodes use can be idle for a tenth of the time. A page with an idle sleeper is fetched about twice as often while others write it, and a node that
 upgrades read copies now searches for sleepers, as one that loses pages does.
+
+## The waits vary with the machine
+The tester's case fails if one wait is over 2 s. It passed in two runs of the whole table of cases and failed in a third, with 2.3 s. In the minutes after that, cf09cf4, 20b88a1 and the newest build all gave longest waits of 1 to 8 s, though every
+worker had turns. Our guess is that a host which wakes idle cores slowly makes the other node miss the 2 ms. Nothing was built for it. It is the mild end of `one-thread-keeps-a-mutex`.

@@ -4,7 +4,7 @@ After 0.4.0, a model listed the checks that had been weakened after a failure, o
 
 | | The weakness | Now |
 |---|---|---|
-| KF1 | A test saved a futex sleeper's page before the crash. | It no longer does. It waits through `syscall()`, and also inline. A wait with a bit set is an [expected failure](futex-wait-loses-page.md). |
+| KF1 | A test saved a futex sleeper's page before the crash. | It no longer does. It waits through `syscall()`, and also inline. [One rare wait](futex-wait-loses-page.md) is an expected failure. |
 | KF2 | The checker let a release cover only its process, and excused cued pages. | It allows neither by default. Both excuses remain for `strict_saves = false`. |
 | KF3 | Only the plain pattern test waited for a head to move. | They all wait again. Beside a hog the cause was [a bug](heads-stay-beside-a-hog.md). In bad weather it has not recurred. |
 | KF4 | Bad weather lost its wide slabs, after a cluster was not whole for 90 s. | They are back, and passed six runs of six on three cores. The old failure was not reproduced, so its cause is unproved. Bad weather and the hog are still two tests. |
