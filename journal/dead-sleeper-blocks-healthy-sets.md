@@ -8,6 +8,6 @@
 
 **Test.** `Withdrawal.ADeadReceiverWhoseHomeIsSilentHoldsUpNoUndoUnlessItHasClaimed`. **Cost.** None.
 
-**What went wrong.** The barrier first knew the withdrawal by the receive's old number, so it also held calls that came before the death, and a stream of deaths stalled the node. The model tester `b4-core` found that. Its test is `Withdrawal.ACallWaitsForNoReceiverThatDiesAfterIt`.
+**What went wrong.** The first form of this fix [let a stream of deaths stall the node](killed-receivers-stall-node.md).
 
 **What is left.** The undo still waits for a `semop` or a `msgsnd` at a silent home. Either may have taken effect or be about to, and the node cannot tell. That is time alone.

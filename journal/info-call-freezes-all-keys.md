@@ -1,6 +1,6 @@
 # A status call that met a cut stopped every creation and removal
 
-**Found by** the model testers `t3-core` and `b3-calls`. A minority was cut off while `MSG_INFO` held its space's creations, and those on healthy shards waited for the heal too. It came with [our own fix](torn-info.md).
+**Found by** the model testers `t3-core` and `b3-calls`, who called it `info-holds-creations-through-cut`. A minority was cut off while `MSG_INFO` held its space's creations, and those on healthy shards waited for the heal too. It came with [our own fix](torn-info.md).
 
 **Cause.** The hold ended only when every shard had answered two surveys, or when the counting node was suspected.
 

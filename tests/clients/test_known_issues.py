@@ -48,7 +48,7 @@ def test_a_reader_outside_sees_no_state_s_during_calls_that_cannot_sleep(cluster
     with cluster.start(0, ["perl", "-e", script], stdout=subprocess.PIPE) as caller:
         caller.stdout.readline()
         pid = program_of(caller)
-        slept = comes_true(lambda: state(pid) == "S", 10)
+        slept = comes_true(lambda: any(state(pid) == "S" for _ in range(1000)), 10)
         os.kill(pid, signal.SIGKILL)
     assert not slept
 
