@@ -2,10 +2,13 @@
 // Usage: memory_puppet KEY [SHMAT_FLAGS [FILE]]
 
 #include <fcntl.h>
+#include <linux/filter.h>
 #include <linux/futex.h>
+#include <linux/seccomp.h>
 #include <netinet/in.h>
 #include <sys/mman.h>
 #include <sys/msg.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
@@ -155,6 +158,13 @@ long interrupt(const std::function<long()>& call, int flags, const std::function
   const long result = call() < 0 ? -errno : 0;
   setitimer(ITIMER_REAL, &never, nullptr);
   return result;
+}
+
+// From now on SIGUSR1 interrupts calls.
+long handle_signal() {
+  struct sigaction handling{};
+  handling.sa_handler = [](int) {};
+  return sigaction(SIGUSR1, &handling, nullptr);
 }
 
 long wait_for(long page, long value, const timespec* timeout = nullptr) {
@@ -337,11 +347,18 @@ const std::map<std::string, std::function<long(long page, long value)>> kCommand
     // With a handler for SIGUSR1. The answer is 0 or -errno.
     {"wait-for-signal",
      [](long page, long value) {
-       struct sigaction handling{};
-       handling.sa_handler = [](int) {};
-       sigaction(SIGUSR1, &handling, nullptr);
+       handle_signal();
        const timespec patience{20};
        return wait_for(page, value, &patience) < 0 ? -errno : 0;
+     }},
+    {"handle-signal", [](long, long) { return handle_signal(); }},
+    // Sets a seccomp filter that allows everything.
+    {"sandbox",
+     [](long, long) {
+       sock_filter allow = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
+       const sock_fprog program{1, &allow};
+       prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+       return prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program);
      }},
     {"wait-once", [](long page, long value) { return wait_for(page, value); }},
     {"wait-across-handler", wait_across_handler},

@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 from localcluster import BIN, BareKernel, LocalCluster, eventually
 from puppet import KEY, Puppet, host_pid
+from test_releases import has_answered
 
 SA_RESTART = 0x10000000
 
@@ -104,10 +105,12 @@ def test_a_sleeper_wakes_when_its_word_changes(cluster, waiter):
         assert sleeper.answer() == 0
 
 
+@pytest.mark.parametrize("bits", [0, 1])
 @pytest.mark.parametrize("machines", [BareKernel, LocalCluster])
-def test_a_wait_for_zero_does_not_sleep_on_a_word_that_is_elsewhere(machines, waiter):
+def test_a_wait_for_zero_does_not_sleep_on_a_word_that_is_elsewhere(machines, waiter, bits):
     with machines(3) as made:
         sleeper, writer = waiter(made, 0), Puppet(made, 1)
+        assert sleeper.ask("wait-bits", 0, bits) == bits
         assert sleeper.ask("wait-across-handler", 0, 0) == 1
         for value in range(1, 4):  # the agent fetches the page again until it misses the sleeper
             assert writer.ask("store", 0, value) == value
@@ -175,15 +178,7 @@ def test_waits_for_bits_put_no_page_at_risk(cluster, waiter):
     assert cluster.ask_agent(4, "activity")["counters"]["pages_saved"] == 0
 
 
-@pytest.mark.parametrize(
-    ("call", "value", "bits"),
-    [
-        ("wait-a-minute", SA_RESTART, 0),
-        pytest.param(
-            "wait-across-handler", 0, 1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: futex-wait-loses-page")
-        ),
-    ],
-)
+@pytest.mark.parametrize(("call", "value", "bits"), [("wait-a-minute", SA_RESTART, 0), ("wait-across-handler", 0, 1)])
 def test_a_wait_beside_a_restarting_handler_puts_no_page_at_risk(cluster, call, value, bits):
     owner, sleeper = Puppet(cluster, 0), Puppet(cluster, 4)
     assert owner.ask("store", 0, 7) == 7
@@ -191,6 +186,30 @@ def test_a_wait_beside_a_restarting_handler_puts_no_page_at_risk(cluster, call, 
     if sleeper.ask(call, 0, value) == 1:  # the handler has run first
         sleeper.ask("go-on", 0)
     assert owner.ask("load", 0) == 7
+    assert cluster.ask_agent(4, "activity")["counters"]["pages_saved"] == 0
+
+
+def test_a_wait_for_bits_beside_both_kinds_of_handler_ends_as_each_says_and_puts_no_page_at_risk(cluster):
+    owner, sleeper = Puppet(cluster, 0), Puppet(cluster, 4)
+    assert owner.ask("store", 0, 0) == 0
+    assert sleeper.ask("wait-bits", 0, 1) == 1
+    assert sleeper.ask("handle-signal", 0) == 0
+    assert sleeper.ask("wait-across-handler", 0, 0) == 1
+    sleeper.tell("go-on", 0)
+    eventually(lambda: "futex" in (process_of(sleeper) / "wchan").read_text())
+    eventually(lambda: os.kill(int(process_of(sleeper).name), signal.SIGUSR1) or has_answered(sleeper))
+    assert sleeper.answer() == -errno.EINTR
+    assert owner.ask("store", 0, 7) == 7
+    assert cluster.ask_agent(4, "activity")["counters"]["pages_saved"] == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: futex-wait-loses-page")
+def test_an_inline_wait_in_a_sandbox_puts_no_page_at_risk(cluster):
+    owner, sleeper = Puppet(cluster, 0), Puppet(cluster, 4)
+    owner.ask("store", 0, 7)
+    sleeper.ask("sandbox", 0)
+    sleeper.ask("sleep-once", 0, 0)
+    owner.ask("load", 0)
     assert cluster.ask_agent(4, "activity")["counters"]["pages_saved"] == 0
 
 

@@ -74,14 +74,16 @@ std::optional<uint32_t> value_of(uintptr_t word) {
   return OwnMemory().read(word, &value, sizeof(value)) ? std::optional(value) : std::nullopt;
 }
 
-// Any handler ends a timed FUTEX_WAIT, but these would restart a futex_waitv. Those of faults, and libc's own
-// two, are not there to end waits.
-bool has_restarting_handler() {
+enum class Handling : uint64_t { Interrupts = 0, Restarts = SA_RESTART };
+
+// Those of faults, and libc's own two, are not there to end waits.
+bool has_handler_that(Handling handling) {
   constexpr SignalSet kLeftOut = signal_bit(SIGILL) | signal_bit(SIGBUS) | signal_bit(SIGFPE) |
                                  signal_bit(SIGSEGV) | signal_bit(32) | signal_bit(33);
   for (int signal = 1; signal < NSIG; ++signal) {
     const SignalAction action = SignalAction::of(signal);
-    if ((signal_bit(signal) & kLeftOut) == 0 && action.has_handler() && (action.flags & SA_RESTART) != 0)
+    if ((signal_bit(signal) & kLeftOut) == 0 && action.has_handler() &&
+        Handling{action.flags & SA_RESTART} == handling)
       return true;
   }
   return false;
@@ -121,8 +123,13 @@ struct Wait {
   clockid_t clock;
   std::optional<timespec> deadline;
   bool fits_waitv;
+  bool restarts_itself;  // the kernel gets a time-out that never comes, so that any handler ends the sleep
 
-  const timespec* timeout() const { return deadline ? &*deadline : nullptr; }
+  const timespec* timeout() const {
+    static constexpr timespec kNever{INT64_MAX};
+    if (deadline) return &*deadline;
+    return restarts_itself ? &kNever : nullptr;
+  }
 };
 
 // The view puts the thread in the word's queue, but may show zeros. So the kernel also compares the word in
@@ -170,6 +177,8 @@ std::optional<long> make(const Wait& wait, const Visit* visit) {
     }
     // Another node's wake-up may still be on its way.
     if (result == -ETIMEDOUT) return value_of(word).value_or(expected) != expected ? 0 : result;
+    if (result == -EINTR && wait.restarts_itself && !has_handler_that(Handling::Interrupts))
+      return programs::kHandleFirst;
     if (result == -EINTR) return result;
     if (result != -EAGAIN) return std::nullopt;
     if (visit == nullptr) blocked.emplace(SignalsBlocked::OnlyHandled());
@@ -202,11 +211,13 @@ std::optional<long> segment_futex_wait(const programs::SystemCall& call, const V
             .clock = (operation & FUTEX_CLOCK_REALTIME) != 0 ? CLOCK_REALTIME : CLOCK_MONOTONIC,
             .deadline = timeout != 0 ? deadline_of(timeout, is_relative) : std::nullopt};
   if (timeout != 0 && !wait.deadline) return std::nullopt;
-  const auto would_restart = [&] { return visit == nullptr && has_restarting_handler(); };
+  const auto would_restart = [&] { return visit == nullptr && has_handler_that(Handling::Restarts); };
+  // Any handler ends a timed FUTEX_WAIT, but not a futex_waitv.
   wait.fits_waitv = wait.bits == FUTEX_BITSET_MATCH_ANY && !(wait.deadline && would_restart());
-  // After a handler of any length, the kernel would compare only the view's zeros.
-  if (!wait.fits_waitv && !wait.deadline && wait.expected == 0 && would_restart()) return std::nullopt;
   for (;;) {
+    // The kernel's restart may compare the view's zeros. But only it knows which of two kinds of handler ran.
+    wait.restarts_itself = !wait.fits_waitv && !wait.deadline && wait.expected == 0 && would_restart() &&
+                           !has_handler_that(Handling::Interrupts);
     const std::optional<long> result = make(wait, visit);
     if (result != programs::kHandleFirst || visit != nullptr) return result;
   }
