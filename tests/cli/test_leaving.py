@@ -202,6 +202,7 @@ def test_a_stop_waits_while_bytes_move_and_fails_when_none_do(folder):
             eventually(lambda: "disk does not answer" in log(cluster, 2))
             os.kill(agent, signal.SIGTERM)
             eventually(lambda: is_dead(agent), 2 * PATIENCE)
+            assert "last write is given up" in log(cluster, 2) and "has hung" not in log(cluster, 2)
 
     for name in ("shard", "queue"):
         (folder / name).mkdir()

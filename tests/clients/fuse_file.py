@@ -11,7 +11,7 @@ import sys
 import time
 
 LOOKUP, FORGET, GETATTR, OPEN, READ, WRITE, STATFS, INIT, INTERRUPT, BATCH_FORGET = 1, 2, 3, 14, 15, 16, 17, 26, 36, 42
-FSYNC, FLUSH, PARALLEL_WRITES = 20, 25, 1 << 6
+SETATTR, FSYNC, FLUSH, PARALLEL_WRITES = 4, 20, 25, 1 << 6
 ROOT, FILE, DIRECT_IO, ASYNC_DIO, ENOSPC, ENOSYS = 1, 7, 1, 1 << 15, 28, 38
 
 contents = open(sys.argv[2], "rb").read(4096)
@@ -40,6 +40,7 @@ while True:
         INIT: struct.pack("6I", 7, 22, 0, ASYNC_DIO, 0, 4096),
         LOOKUP: struct.pack("4Q2I", FILE, *[0] * 5) + attributes(FILE),
         GETATTR: bytes(16) + attributes(node),
+        SETATTR: bytes(16) + attributes(node),
         OPEN: struct.pack("QII", 0, DIRECT_IO | PARALLEL_WRITES, 0),
         STATFS: bytes(80),
     }

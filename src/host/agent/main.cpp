@@ -107,7 +107,7 @@ int serve(const Config& config, bool is_installed) {
   if (is_installed) show_the_way(config.run_dir);
 
   os::EventLoop loop;
-  std::optional<Watchdog> watchdog;  // outlives the agent, whose end waits for its disk
+  std::optional<Watchdog> watchdog;  // outlives the agent, whose end may hang too
   Agent agent(loop, config, options, std::move(unknown));
   const admin::Server admin(loop, config.run_dir / admin::kAdminSocket, admin::Server::Access::Root,
                             [&](const admin::Server::Json& request, int, const admin::Server::Reply& reply) {

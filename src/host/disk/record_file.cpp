@@ -13,12 +13,18 @@
 #include <string>
 #include <string_view>
 
+#include "os/fd.h"
+#include "os/workers.h"
+
 namespace keyspan::disk {
 namespace {
 
 // The file is this line, then each record behind a RecordHeader. The number changes with the layout of the
 // file or of what the council stores in it.
 constexpr std::string_view kFormatLine = "keyspan council log, format 1\n";
+
+constexpr char kLogName[] = "council.log";
+constexpr Duration kLastWritePatience = 3s;
 
 struct RecordHeader {
   uint64_t size;
@@ -41,74 +47,100 @@ void write_all(int fd, std::string_view data) {
 
 }  // namespace
 
-RecordFile::RecordFile(os::EventLoop& loop, const std::filesystem::path& folder)
-    : path_(folder / "council.log"), scratch_path_(folder / "council.log.new"), writer_(loop, 1) {
-  std::filesystem::create_directories(folder);
-  folder_ =
-      os::Fd(os::must(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "open " + folder.string()));
-  if (flock(folder_.get(), LOCK_EX | LOCK_NB) != 0) {
-    throw std::runtime_error(
-        fmt::format("another agent is using {}; give each agent a data folder of its own", folder.string()));
-  }
-  read_records();
-  writer_.run([] {}, [] {});  // starts its thread now, since later the machine may have no task to spare
-}
-
-void RecordFile::read_records() {
-  if (!std::filesystem::exists(path_)) return;
-  std::ifstream file(path_, std::ios::binary);
-  if (!file) throw std::system_error(errno, std::generic_category(), "read " + path_.string());
+std::vector<Bytes> read_records(const std::filesystem::path& folder) {
+  const std::filesystem::path path = folder / kLogName;
+  if (!std::filesystem::exists(path)) return {};
+  std::ifstream file(path, std::ios::binary);
+  if (!file) throw std::system_error(errno, std::generic_category(), "read " + path.string());
   const std::string contents(std::istreambuf_iterator<char>(file), {});
-  if (contents.empty()) return;
+  if (contents.empty()) return {};
   if (!contents.starts_with(kFormatLine)) {
     throw std::runtime_error(fmt::format(
         "{} has a format that this keyspand does not know; run the version that wrote it, or remove the file",
-        path_.string()));
+        path.string()));
   }
   std::string_view rest = std::string_view(contents).substr(kFormatLine.size());
+  std::vector<Bytes> records;
   RecordHeader header{};
   while (rest.size() >= sizeof(header)) {
     std::memcpy(&header, rest.data(), sizeof(header));
     const std::string_view record = rest.substr(sizeof(header), header.size);
     if (record.size() != header.size || checksum(record) != header.checksum) break;
-    loaded_.push_back(copy_bytes(record.data(), record.size()));
+    records.push_back(copy_bytes(record.data(), record.size()));
     rest.remove_prefix(sizeof(header) + record.size());
   }
   // What is left is an older log, which the council allows for.
   if (!rest.empty())
-    spdlog::warn("{}: ignoring {} torn or damaged bytes at its end", path_.string(), rest.size());
+    spdlog::warn("{}: ignoring {} torn or damaged bytes at its end", path.string(), rest.size());
+  return records;
+}
+
+struct RecordFile::Writer {
+  std::string store(Mode mode, const std::vector<Bytes>& records);
+
+  std::filesystem::path path;
+  std::filesystem::path scratch_path;
+  os::Fd folder;
+  os::Fd file;
+  os::Workers thread;  // last, so that it ends first
+};
+
+RecordFile::RecordFile(os::EventLoop& loop, const std::filesystem::path& folder)
+    : writer_(new Writer{folder / kLogName, folder / "council.log.new", {}, {}, {loop, 1}}) {
+  std::filesystem::create_directories(folder);
+  writer_->folder =
+      os::Fd(os::must(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "open " + folder.string()));
+  if (flock(writer_->folder.get(), LOCK_EX | LOCK_NB) != 0) {
+    throw std::runtime_error(
+        fmt::format("another agent is using {}; give each agent a data folder of its own", folder.string()));
+  }
+  loaded_ = read_records(folder);
+  // Starts the thread now, since later the machine may have no task to spare.
+  writer_->thread.run([] {}, [] {});
+}
+
+RecordFile::~RecordFile() {
+  if (!last_write_.valid() || last_write_.wait_for(kLastWritePatience) == std::future_status::ready) return;
+  spdlog::warn("{}: the disk does not answer, so the last write is given up", writer_->path.string());
+  std::ignore = writer_.release();
 }
 
 void RecordFile::write(Mode mode, std::vector<Bytes> records, std::function<void(bool)> done) {
-  const auto durable = std::make_shared<bool>();
-  writer_.run([this, mode, durable, records = std::move(records)] { *durable = store(mode, records); },
-              [durable, done = std::move(done)] { done(*durable); });
+  const auto store = std::make_shared<std::packaged_task<std::string()>>(
+      [writer = writer_.get(), mode, records = std::move(records)] { return writer->store(mode, records); });
+  last_write_ = store->get_future();
+  writer_->thread.run([store] { (*store)(); },
+                      [this, outcome = last_write_, done = std::move(done)] {
+                        const std::string& error = outcome.get();
+                        if (!error.empty()) spdlog::warn("{}: {}", writer_->path.string(), error);
+                        done(error.empty());
+                      });
 }
 
-bool RecordFile::store(Mode mode, const std::vector<Bytes>& records) {
+// It may run while the process ends, so it does not log.
+std::string RecordFile::Writer::store(Mode mode, const std::vector<Bytes>& records) {
   const bool replace = mode == Mode::Replace;
   std::string data(replace ? kFormatLine : "");
   for (const Bytes& record : records) append_record(data, std::string(record));
   try {
     if (replace) {
-      file_ = os::Fd(
-          os::must(open(scratch_path_.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), "open"));
+      file = os::Fd(
+          os::must(open(scratch_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), "open"));
     }
-    write_all(file_.get(), data);
-    os::must(fdatasync(file_.get()), "sync");
+    write_all(file.get(), data);
+    os::must(fdatasync(file.get()), "sync");
     if (replace) {
-      os::must(rename(scratch_path_.c_str(), path_.c_str()), "rename");
-      os::must(fsync(folder_.get()), "sync the folder");
+      os::must(rename(scratch_path.c_str(), path.c_str()), "rename");
+      os::must(fsync(folder.get()), "sync the folder");
     }
-    return true;
+    return "";
   } catch (const std::system_error& error) {
     // A log that lacks what its voter goes on to acknowledge is worse than none.
-    spdlog::warn("{}: {}", path_.string(), error.what());
-    file_ = os::Fd();
-    unlink(scratch_path_.c_str());
-    unlink(path_.c_str());
-    fsync(folder_.get());
-    return false;
+    file = os::Fd();
+    unlink(scratch_path.c_str());
+    unlink(path.c_str());
+    fsync(folder.get());
+    return error.what();
   }
 }
 

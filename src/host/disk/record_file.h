@@ -2,35 +2,37 @@
 
 #include <filesystem>
 #include <functional>
+#include <future>
+#include <memory>
 
 #include "council/storage.h"
 #include "os/event_loop.h"
-#include "os/fd.h"
-#include "os/workers.h"
 
 namespace keyspan::disk {
+
+// The records in a data folder's log, if it has one. Throws, with a cause and a remedy, if the log cannot be
+// read or is of an unknown format.
+std::vector<Bytes> read_records(const std::filesystem::path& folder);
 
 // The council's storage: one file of checksummed records in the data folder. Writes and fsync run on
 // another thread, and `done` is called from the loop.
 class RecordFile final : public council::Storage {
  public:
-  // Makes the folder if need be, and locks it. Throws, with a cause and a remedy, if another agent has it or
-  // the file is of an unknown format.
+  // Makes the folder if need be, and locks it. Throws like read_records(), or if another agent has it.
   RecordFile(os::EventLoop& loop, const std::filesystem::path& folder);
+
+  // Waits a few seconds for a write. After that the writer, with the lock, is left to end with the process.
+  ~RecordFile() override;
 
   std::vector<Bytes> load() override { return std::move(loaded_); }
   void write(Mode mode, std::vector<Bytes> records, std::function<void(bool durable)> done) override;
 
  private:
-  void read_records();
-  bool store(Mode mode, const std::vector<Bytes>& records);
+  struct Writer;
 
-  std::filesystem::path path_;
-  std::filesystem::path scratch_path_;
-  os::Fd folder_;
-  os::Fd file_;  // the writing thread's
+  std::unique_ptr<Writer> writer_;
   std::vector<Bytes> loaded_;
-  os::Workers writer_;  // last, so that it ends first
+  std::shared_future<std::string> last_write_;  // what went wrong, if anything
 };
 
 }  // namespace keyspan::disk
