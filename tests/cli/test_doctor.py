@@ -51,6 +51,24 @@ def test_a_run_dir_that_the_agent_refuses(cluster, folder):
         assert run_checked([*in_network(cluster), BIN / "keyspand", "--config", config], check=False, timeout=PATIENCE).returncode == 78
 
 
+def test_a_data_dir_that_the_agent_refuses(cluster, folder):
+    (folder / "zeroed").mkdir()
+    (folder / "zeroed/council.log").write_bytes(bytes(4096))
+    for place, remedy in (("zeroed", "or remove the file"), ("zeroed/council.log/below", "change `data_dir`")):
+        config = settings(cluster, folder, data_dir=str(folder / place))
+        found = doctor(cluster, config)["data_dir"]
+        assert found.startswith("problem") and remedy in found
+        assert run_checked([*in_network(cluster), BIN / "keyspand", "--config", config], check=False, timeout=PATIENCE).returncode == 1
+
+
+def test_a_data_dir_that_is_missing_or_whose_log_is_torn_will_do(cluster, folder):
+    config = settings(cluster, folder)
+    assert doctor(cluster, config)["data_dir"] == "ok: " and not (folder / "data").exists()
+    (folder / "data").mkdir()
+    (folder / "data/council.log").write_text("keyspan council log, format 1\ntorn")
+    assert doctor(cluster, config)["data_dir"] == "ok: "
+
+
 def test_a_running_node_and_one_that_is_ready_to_start(cluster, folder):
     running = doctor(cluster, settings(cluster, folder, listen="127.1.0.100", run_dir=str(cluster.directory / "node0/run")))
     assert {running[check] for check in ["kernel", "key", "agent", "members", "peer 127.1.0.102:7460"]} == {"ok: "}

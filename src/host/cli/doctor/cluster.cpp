@@ -1,13 +1,16 @@
 #include <fmt/format.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <future>
 #include <set>
+#include <thread>
 
 #include "cli/admin_client.h"
 #include "cli/doctor/doctor.h"
 #include "cli/doctor/peer.h"
+#include "disk/record_file.h"
 #include "transport/sockets.h"
 
 namespace keyspan::doctor {
@@ -57,6 +60,27 @@ void check_neighbours(size_t nodes) {
     throw Warning(fmt::format("it keeps forgetting some of {} nodes, which delays calls; {}", nodes, remedy));
 }
 
+// The agent makes a missing folder, and must understand the log in one that exists.
+void read_data_dir(const std::filesystem::path& data_dir) {
+  std::filesystem::path nearest = std::filesystem::absolute(data_dir);
+  const bool is_missing = !exists(nearest);
+  while (!exists(symlink_status(nearest))) nearest = nearest.parent_path();
+  if (!is_directory(nearest) || (is_missing && access(nearest.c_str(), W_OK) != 0))
+    throw std::runtime_error(
+        fmt::format("{} is not a folder that can be written to; change `data_dir`", nearest.string()));
+  disk::read_records(data_dir);
+}
+
+void check_data_dir(const std::filesystem::path& data_dir) {
+  constexpr Duration kDiskPatience = 10s;
+  std::packaged_task<void()> reading(std::bind_front(read_data_dir, data_dir));
+  std::future<void> outcome = reading.get_future();
+  std::thread(std::move(reading)).detach();
+  if (outcome.wait_for(kDiskPatience) != std::future_status::ready)
+    throw std::runtime_error("its disk does not answer; mend it, or change `data_dir`");
+  outcome.get();
+}
+
 void check_agent(const std::optional<Json>& status) {
   if (!status)
     throw Warning("none answers; start it with `systemctl start keyspan`, and see its log if it ends again");
@@ -97,6 +121,7 @@ void examine_cluster(Report& report, const agent::Config& config, const node::Op
     report.check("members", [&] { check_members(*status); });
     for (const Json& node : status->at("nodes")) peers.insert(transport::resolve(node.at("address")));
   } else {
+    report.check("data_dir", [&] { check_data_dir(config.data_dir); });
     report.check("ports", [&] {
       for (const int type : {SOCK_STREAM, SOCK_DGRAM}) check_free(type, self, "listen");
       if (const auto metrics = agent::metrics_address(config, options))

@@ -1,6 +1,7 @@
 // keyspan doctor: says what would keep this machine from being a good node, and what to do about it.
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -114,4 +115,7 @@ int parse_and_examine(int argc, char** argv) {
 }  // namespace
 }  // namespace keyspan::doctor
 
-int main(int argc, char** argv) { return keyspan::doctor::parse_and_examine(argc, argv); }
+int main(int argc, char** argv) {
+  spdlog::set_level(spdlog::level::off);  // the agent's code would log into the report
+  return keyspan::doctor::parse_and_examine(argc, argv);
+}
