@@ -15,3 +15,5 @@ is left.
 
 **Set aside.** Freeing them all at the rebirth would be simpler, but programs that have such a segment attached still use it, and
 would read zeros.
+
+**The tester's script** stops in its set-up in one run of five, which is no fault of Keyspan's. It needs a shard on nodes 4 and 5, and six nodes form only 12 of their 15 pairs, by design. That pair was missing in 5 clusters of 25.

@@ -1,5 +1,6 @@
 """After shards are lost, the documented steps give the memory back, hide nothing, and leave nothing for later."""
 
+import itertools
 import signal
 
 import pytest
@@ -130,3 +131,36 @@ def test_accept_loss_fails_while_the_shards_only_wait():
         eventually(lambda: cluster.status()["shards"]["waiting"] > 0 and not cluster.status()["shards"]["repairing"])
         early = cluster.keyspan("recover", "accept-loss", check=False)
         assert early.returncode == 1 and "no shard is lost yet" in early.stderr
+
+
+def test_accept_loss_also_takes_shards_that_are_lost_while_it_waits():
+    def shards():
+        return cluster.ask_agent(0, "status")["shards"]
+
+    with LocalCluster(NODES) as cluster:
+        cluster.run(0, [*PERL, "msgget($_, IPC_CREAT | 0600) for 1..300"])
+        chains = {frozenset(holders(each)) for each in objects(cluster, 0)}
+        pairs = itertools.combinations([chain for chain in chains if 0 not in chain], 2)
+        first, victims = next((one, one | other) for one, other in pairs if one & other and not {1, 2} <= one | other)
+        cluster.drill("cut", ",".join(map(str, victims)))
+        eventually(lambda: [node["state"] for node in cluster.ask_agent(0, "status")["nodes"]].count("expelled") == 3, 2 * PATIENCE)
+        for node in first:
+            cluster.keyspan("recover", "--node", 0, "forget", f"node{node}")
+        early = eventually(lambda: shards()["lost"])
+
+        agent = cluster.ask_agent(0, "status")["agent_pid"]
+        os.kill(agent, signal.SIGSTOP)  # so that the command can be stopped between its question and the answer
+        command = subprocess.Popen([BIN / "keyspan", "recover", "--dir", cluster.directory, "--node", "0", "accept-loss"], text=True, **PIPES)
+        try:
+            eventually(lambda: "poll" in Path(f"/proc/{command.pid}/wchan").read_text())
+            command.send_signal(signal.SIGSTOP)
+            eventually(lambda: state(command.pid) == "T")
+            os.kill(agent, signal.SIGCONT)
+            eventually(lambda: shards()["lost"] == 0)
+            cluster.keyspan("recover", "--node", 0, "forget", f"node{min(victims - first)}")
+            late = eventually(lambda: shards()["lost"])
+            command.send_signal(signal.SIGCONT)
+            assert command.communicate(timeout=PATIENCE)[0].startswith(f"{early + late} lost shards have started again")
+        finally:
+            command.kill()
+        assert shards()["lost"] == 0

@@ -302,13 +302,16 @@ void Participant::forget(NodeId node) {
   impl_->tenant().request({.kind = Request::Kind::Forget, .node = node});
 }
 
-void Participant::accept_loss() {
+std::vector<ShardId> Participant::accept_loss() {
+  std::vector<ShardId> lost;
   for (size_t shard = 0; shard < map().shards.size(); ++shard) {
     const Placement& placement = map().shards[shard];
     if (!placement.lost) continue;
     impl_->tenant().request(
         {.kind = Request::Kind::AcceptLoss, .shard = {static_cast<ShardId>(shard), placement.epoch}});
+    lost.push_back(shard);
   }
+  return lost;
 }
 
 }  // namespace keyspan::council

@@ -122,8 +122,8 @@ class Participant {
   void drain(NodeId node);
   void drain_in_turn(NodeId node);  // for a stop: once no node of another domain is giving up shards
   void stop_asking_to_drain(NodeId node);
-  void forget(NodeId node);  // its memory is gone for good: remove it once it is expelled
-  void accept_loss();        // start the lost shards again, empty
+  void forget(NodeId node);            // its memory is gone for good: remove it once it is expelled
+  std::vector<ShardId> accept_loss();  // start the lost shards again, empty; returns them
 
   // The voters and members that do not answer are gone: go on without them. A node that is no voter takes it
   // that it is itself cut off if half of the unlisted members are silent, unless told `even_in_a_minority`.

@@ -156,11 +156,11 @@ void administer(Agent& agent, const Json& request, const admin::Server::Reply& r
   if (command == "drain") return reply(begin_drain(agent, request));
   if (command == "drain-progress")
     return reply(agent.drains().progress(request.at("id"), request.value("shards_only", false)));
+  if (command == "accept-loss")
+    return reply({{"accepted", council.accept_loss()}, {"shards", describe_shards(council.map())}});
 
   if (command == "forget") {
     council.forget(forgettable(council.map(), named_node(council.map(), request.at("node"), true)));
-  } else if (command == "accept-loss") {
-    council.accept_loss();
   } else if (command == "force-council") {
     council.force_recovery(request.value("minority", false));
   } else if (command != "status") {

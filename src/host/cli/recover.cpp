@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <set>
 #include <thread>
 
 #include "cli/commands.h"
@@ -46,19 +47,22 @@ void force_council(const std::filesystem::path& agent, bool minority) {
 constexpr auto kRebirthPatience = 90s;
 
 void accept_loss(const Target& target) {
-  const Json shards = target.ask({{"command", "accept-loss"}}).at("shards");
-  const int lost = shards.at("lost");
-  const int waiting = shards.at("waiting");
-  if (lost == 0 && waiting > 0) {
+  const Json word{{"command", "accept-loss"}};
+  Json answer = target.ask(word);
+  const auto waiting = [&]() -> int { return answer.at("shards").at("waiting"); };
+  if (answer.at("accepted").empty() && waiting() > 0) {
     throw std::runtime_error(
         fmt::format("no shard is lost yet, but {} wait for machines. Forget those that will not return, and "
                     "try again when "
                     "`keyspan status` shows lost shards",
-                    waiting));
+                    waiting()));
   }
   // A segment that is made before they have started would count as one of those that lost pages.
   const auto deadline = std::chrono::steady_clock::now() + kRebirthPatience;
-  while (target.ask({{"command", "status"}}).at("shards").at("lost") != 0) {
+  std::set<int> lost;
+  // The word is repeated, since a `forget` that was still on its way can lose more shards.
+  for (; !answer.at("accepted").empty(); answer = target.ask(word)) {
+    for (const int shard : answer["accepted"]) lost.insert(shard);
     if (std::chrono::steady_clock::now() > deadline) {
       throw std::runtime_error(
           "shards are still lost. They start again when the council has heard from every node that runs "
@@ -66,7 +70,7 @@ void accept_loss(const Target& target) {
     }
     std::this_thread::sleep_for(100ms);
   }
-  fmt::print("{} lost shards have started again, and {} others wait for machines.\n", lost, waiting);
+  fmt::print("{} lost shards have started again, and {} others wait for machines.\n", lost.size(), waiting());
 }
 
 }  // namespace
