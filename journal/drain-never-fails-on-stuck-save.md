@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Left alone.** `keyspan drain NAME` on another node still waits, since the map does not tell a last save from a program that runs. That is `remote-drain-waits`, whose expected failure is in tests/cli/test_remote_drain.py.
+`keyspan drain NAME` on another node [was fixed later](remote-drain-waits.md).

@@ -1,22 +1,52 @@
 """A drain that is run on another node than the one it names."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from support import *
-from test_leaving import start_drain, strand_pages_on_node_3
+from test_leaving import members, start_drain, strand_pages_on_node_3
 
 REASON = "pages are not being saved"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: remote-drain-waits")
-def test_a_drain_from_another_node_fails_when_the_last_save_stands_still():
-    with LocalCluster(5) as cluster:
-        strand_pages_on_node_3(cluster)
-        with start_drain(cluster, "--node", 0, "node3") as remote:
-            try:
+def errors_of(drain):
+    try:
+        errors = drain.communicate(timeout=2 * PATIENCE)[1]
+    finally:
+        drain.kill()
+    assert drain.returncode == 1
+    return errors
+
+
+def test_a_drain_from_another_node_waits_without_limit_only_for_programs():
+    """Each part takes longer than the 30 s of patience, so they run side by side."""
+
+    def last_save():
+        with LocalCluster(5) as cluster:
+            strand_pages_on_node_3(cluster)
+            with start_drain(cluster, "--node", 0, "node3") as remote:
                 local = cluster.keyspan("drain", "--node", 3, check=False, timeout=2 * PATIENCE)
                 if REASON not in local.stderr:
+                    remote.kill()
                     pytest.skip("the writer stalled, and left no page unsaved")
-                comes_true(remote.poll, 3)
-            finally:
-                remote.kill()
-            assert REASON in remote.stderr.read()
+                assert REASON in errors_of(remote)
+
+    def last_listed_machine():
+        with LocalCluster(5) as cluster:
+            for node in (1, 2):
+                cluster.keyspan("drain", "--node", node, timeout=2 * PATIENCE)
+            assert "council cannot do without it" in errors_of(start_drain(cluster, "--node", 3, "node0"))
+
+    def program():
+        with LocalCluster(4) as cluster:
+            job = cluster.start(3, ["sh", "-c", "echo; exec cat"], **PIPES)
+            read_line(job.stdout)
+            drain = start_drain(cluster, "--node", 0, "node3")
+            eventually(lambda: members(cluster)[3]["copies"] == 0)
+            assert not comes_true(lambda: drain.poll() is not None, 33)
+            job.communicate(timeout=PATIENCE)
+            assert drain.communicate(timeout=PATIENCE)[0] == "node3 has drained\n"
+
+    with ThreadPoolExecutor() as pool:
+        for part in [pool.submit(each) for each in (program, last_listed_machine, last_save)]:
+            part.result()

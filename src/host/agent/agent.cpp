@@ -245,12 +245,11 @@ void Agent::check_leaving(Time now) {
   check_leaving_at_ = now + kLeavingCheck;
   if (warden_ && !warden_->has_programs()) kill_programs("the node has drained");
   if (unserved_ && draining_ && !node_.cache().has_unsaved_writes()) incarnation_is_over_ = true;
-  if (!ending_ && !is_saving_last_pages()) return;
+  if (!ending_) return;
   const uint64_t saves = node_.cache().saves_confirmed();
   if (node_.cache().has_unsaved_writes() && std::exchange(saves_confirmed_, saves) != saves) headway_.note();
-  if (!ending_) return;
   if (must_stay() && !headway_.stalled()) return;
-  if (warden_ && !programs_gone_) {
+  if (has_programs()) {
     // Programs that still exist must keep their userfaultfds, which the warden sees to after a crash.
     spdlog::error(
         "killed programs have not ended in {} s, so the agent ends without them, and their unsaved pages are "
@@ -264,7 +263,7 @@ void Agent::check_leaving(Time now) {
 }
 
 bool Agent::must_stay() {
-  if (warden_ && !programs_gone_) return true;
+  if (has_programs()) return true;
   if (removed_ || gave_up_) return false;
   return warden_ || node_.cache().has_unsaved_writes() || copies_to_move() > 0;
 }

@@ -47,7 +47,8 @@ class Agent final : public os::Task, node::Host {
 
   // Whether a program started now would be served.
   bool serving() const { return warden_ && !warden_->frozen() && !killing_; }
-  bool is_saving_last_pages() { return programs_gone_ && node_.cache().has_unsaved_writes(); }
+  bool has_programs() const { return warden_ && !programs_gone_; }
+  bool is_saving_last_pages() { return warden_ ? programs_gone_ : node_.cache().has_unsaved_writes(); }
   const std::string& refusal() const { return refusal_; }
 
   node::Node& node() { return node_; }
@@ -101,7 +102,7 @@ class Agent final : public os::Task, node::Host {
   Diagnosis diagnosis_{*this};
   RollCall roll_call_;
   Headway headway_{node_, loop_.clock(), roll_call_};
-  Drains drains_{*this};
+  Drains drains_{*this, loop_.clock()};
   Orphans orphans_{node_, roll_call_};
   MemoryWatch memory_watch_;
   CouncilNames council_names_;

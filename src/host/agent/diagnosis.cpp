@@ -137,6 +137,7 @@ void Diagnosis::answer(const Json& question, const Reply& reply) {
   if (command == "roll-call") return reply(user == 0 ? activity(agent_) : activity(agent_, user));
   if (command == "headway")
     return reply({{"id", agent_.node().id()}, {"pieces_copied", agent_.node().pieces_copied()}});
+  if (command == "last-steps") return reply(agent_.drains().last_steps());
   if (command == "orphans") return reply(agent_.orphans().attached_here());
   if (agent_.server() == nullptr) return reply(Json::object());
   if (command == "revive")

@@ -10,6 +10,9 @@ namespace {
 // A dead node is suspected, expelled and removed, each by a version of the map.
 constexpr MapVersion kVersionsOfADeath = 3;
 
+constexpr Duration kAskInterval = 1s;
+constexpr char kNoAnswer[] = "the node does not answer";
+
 // Stops that gave up together would take every copy of some shards with them. So a stop waits for its turn,
 // which is sure to come, unless an earlier loss is still unrepaired.
 bool is_sure_of_a_turn(const ClusterMap& map, NodeId node) {
@@ -60,11 +63,11 @@ Drains::Json Drains::progress(NodeId node, bool shards_only) {
   } else if (!member.draining) {
     obstacle = "the council has not answered, and the drain begins when it does";
   } else if (member.suspected) {
-    obstacle = "the node does not answer";
+    obstacle = kNoAnswer;
   } else if (awaited > 0) {
     obstacle = "shards are not moving";
-  } else if (node == agent_.node().id() && agent_.is_saving_last_pages()) {
-    obstacle = "its last pages are not being saved, perhaps because their shards wait for machines";
+  } else {
+    obstacle = last_obstacle(node, found->second);
   }
   const bool stalled = obstacle != nullptr && agent_.headway().stalled();
   // A stop goes ahead even if it is refused, so it waits for room: the other nodes may be restarting too.
@@ -81,6 +84,31 @@ Drains::Json Drains::progress(NodeId node, bool shards_only) {
           {"drained", found->second.drained.has_value()}};
 }
 
+Drains::Json Drains::last_steps() {
+  Json steps{{"has_programs", agent_.has_programs()}};
+  if (agent_.is_saving_last_pages()) steps["saves_confirmed"] = agent_.node().cache().saves_confirmed();
+  return steps;
+}
+
+// Only programs may take for ever.
+const char* Drains::last_obstacle(NodeId node, Drain& drain) {
+  if (clock_.now() >= drain.ask_at) {
+    drain.ask_at = kNever;
+    const auto take = [this, node](const Json& answers) {
+      Drain& asked = drains_.at(node);
+      asked.ask_at = clock_.now() + kAskInterval;
+      const Json steps = answers.empty() ? Json() : answers.front();
+      if (std::exchange(asked.last_steps, steps) != steps && !steps.is_null()) agent_.headway().note();
+    };
+    agent_.roll_call().ask({{"command", "last-steps"}, {"user", 0}}, Headway::kAnswerPatience, take, node);
+  }
+  if (drain.last_steps.is_null()) return kNoAnswer;
+  if (drain.last_steps.value("has_programs", false)) return nullptr;
+  return drain.last_steps.contains("saves_confirmed")
+             ? "its last pages are not being saved, perhaps because their shards wait for machines"
+             : "the council cannot do without it yet, or does not answer";
+}
+
 void Drains::require_room(NodeId node) {
   const ClusterMap& map = agent_.node().map();
   const int left = map.staying_without(node);
@@ -95,7 +123,9 @@ void Drains::on_map_changed() {
   const ClusterMap& map = agent_.node().map();
   for (auto& [node, drain] : drains_) {
     if (const Member* member = map.find(node)) {
-      drain = {*member, map.version};
+      drain.last_seen = *member;
+      drain.seen_at = map.version;
+      drain.drained.reset();
     } else if (!drain.drained) {
       const Member& last = drain.last_seen;
       drain.drained =

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/time.h"
 #include "model/cluster_map.h"
 
 namespace keyspan::agent {
@@ -15,11 +16,14 @@ class Drains {
  public:
   using Json = nlohmann::json;
 
-  explicit Drains(Agent& agent) : agent_(agent) {}
+  Drains(Agent& agent, const Clock& clock) : agent_(agent), clock_(clock) {}
 
   // Both say how far the drain has come, or throw why it cannot go on.
   Json begin(NodeId node, bool shards_only);
   Json progress(NodeId node, bool shards_only);
+
+  // What keeps this node, once it holds no shard. The map does not tell.
+  Json last_steps();
 
   void on_map_changed();
 
@@ -28,11 +32,15 @@ class Drains {
     Member last_seen;
     MapVersion seen_at = 0;
     std::optional<bool> drained;  // once it has left the map
+    Json last_steps;              // the node's latest answer, if it gave one
+    Time ask_at;
   };
 
+  const char* last_obstacle(NodeId node, Drain& drain);
   void require_room(NodeId node);
 
   Agent& agent_;
+  const Clock& clock_;
   absl::btree_map<NodeId, Drain> drains_;
 };
 

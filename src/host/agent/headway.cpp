@@ -6,8 +6,7 @@ namespace keyspan::agent {
 namespace {
 
 constexpr Duration kWatchGap = 2s;
-constexpr Duration kAnswerPatience = 10s;  // the answer may share a full link with the copies
-constexpr Duration kAskAfter = 5s;         // of standing still, and as long again between questions
+constexpr Duration kAskAfter = 5s;  // of standing still, and as long again between questions
 
 template <class Test>
 int count_copies(const ClusterMap& map, const Test& test) {

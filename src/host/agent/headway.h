@@ -11,6 +11,8 @@ namespace keyspan::agent {
 class Headway {
  public:
   static constexpr std::chrono::seconds kPatience{30};
+  static constexpr std::chrono::seconds kAnswerPatience{
+      10};  // an answer may share a full link with the copies
 
   Headway(const node::Node& node, const Clock& clock, RollCall& roll_call)
       : node_(node), clock_(clock), roll_call_(roll_call) {}

@@ -16,12 +16,12 @@ struct Note {
 
 }  // namespace
 
-void RollCall::ask(const Json& question, Duration patience, Reply done) {
+void RollCall::ask(const Json& question, Duration patience, Reply done, NodeId only) {
   Round& round = open_[++last_number_];
   round.deadline = clock_.now() + patience;
   round.done = std::move(done);
   for (const auto& [id, member] : node_.map().members) {
-    if (member.suspected) continue;
+    if (member.suspected || (only != kNoNode && id != only)) continue;
     round.awaited.insert(id);
     send_note(node_, id, Subject::RollCall, encode(Note{last_number_, false, question.dump()}));
   }

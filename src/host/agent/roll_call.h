@@ -24,8 +24,8 @@ class RollCall {
       : node_(node), clock_(clock), own_(std::move(own)) {}
 
   // `done` gets an object with each answer under its node's name, or its address if a namesake has answered.
-  // Silent nodes are left out.
-  void ask(const Json& question, Duration patience, Reply done);
+  // Silent nodes are left out. Given `only`, no other node is asked.
+  void ask(const Json& question, Duration patience, Reply done, NodeId only = kNoNode);
 
   void on_note(NodeId from, const Bytes& note);
   void on_map_changed();  // no round waits for a node that has been expelled
