@@ -1,6 +1,6 @@
 // The calls that change mappings. The pager hears of most changes from the kernel; these wrappers tell it of
-// the rest, and return only when shm_nattch is right on every node. They go straight to the kernel, because
-// allocators call them before libc's can be looked up.
+// the rest, and return only when shm_nattch is right on every node. They go straight to the kernel, except
+// where ordinary memory goes away, which another library's hook may have to hear.
 
 #include <sys/mman.h>
 #include <sys/uio.h>
@@ -13,6 +13,7 @@
 #include "shim/agent.h"
 #include "shim/foreign_code.h"
 #include "shim/local_locks.h"
+#include "shim/memory_hooks.h"
 #include "shim/own_memory.h"
 #include "shim/segment.h"
 #include "shim/segment_door.h"
@@ -81,6 +82,7 @@ long protect(long number, uintptr_t start, size_t length, int access, int key) {
     }
   }
   const long result = change(Bell::Recount, number, start, length, access, key);
+  if ((access & PROT_WRITE) != 0 && result == 0) expect_patches(start, whole_pages(length));
   if ((access & PROT_EXEC) != 0) inspect_new_code(start, whole_pages(length));
   return result;
 }
@@ -217,6 +219,14 @@ std::optional<long> dispatch(long number, const long* a) {
 
 uintptr_t address(const void* pointer) { return reinterpret_cast<uintptr_t>(pointer); }
 
+// The function that is to take a range away, or null if that is for the shim to do.
+template <class Function>
+Function* leave_to_successor(Hookable function, const void* start, size_t length) {
+  if (touches_segment(address(start), std::max<size_t>(length, 1))) return nullptr;
+  forget_shared_files(address(start), length);
+  return reinterpret_cast<Function*>(successor_of(function));
+}
+
 }  // namespace
 
 bool segment_syscall(long number, const long (&arguments)[6], long& result) {
@@ -226,6 +236,10 @@ bool segment_syscall(long number, const long (&arguments)[6], long& result) {
 }
 
 KS_EXPORT void* mmap(void* start, size_t length, int access, int flags, int fd, off_t offset) noexcept {
+  if ((flags & MAP_FIXED) != 0 && (access & PROT_EXEC) == 0 && !shares_file(access, flags)) {
+    if (auto* next = leave_to_successor<decltype(::mmap)>(Hookable::Map, start, length))
+      return next(start, length, access, flags, fd, offset);
+  }
   return reinterpret_cast<void*>(to_libc(map(address(start), length, access, flags, fd, offset)));
 }
 
@@ -233,13 +247,20 @@ KS_EXPORT void* mmap64(void* start, size_t length, int access, int flags, int fd
   return shim::mmap(start, length, access, flags, fd, offset);
 }
 
-KS_EXPORT int munmap(void* start, size_t length) noexcept { return to_libc(unmap(address(start), length)); }
+KS_EXPORT int munmap(void* start, size_t length) noexcept {
+  auto* next = leave_to_successor<decltype(::munmap)>(Hookable::Unmap, start, length);
+  return next != nullptr ? next(start, length) : to_libc(unmap(address(start), length));
+}
 
 KS_EXPORT void* mremap(void* from, size_t length, size_t new_length, int flags, ...) noexcept {
   va_list rest;
   va_start(rest, flags);
   void* to = (flags & (MREMAP_FIXED | MREMAP_DONTUNMAP)) != 0 ? va_arg(rest, void*) : nullptr;
   va_end(rest);
+  if (!is_placed_code(address(from)) && (to == nullptr || !touches_segment(address(to), new_length))) {
+    if (auto* next = leave_to_successor<decltype(::mremap)>(Hookable::Remap, from, length))
+      return next(from, length, new_length, flags, to);
+  }
   return reinterpret_cast<void*>(to_libc(remap(address(from), length, new_length, flags, address(to))));
 }
 
@@ -252,6 +273,10 @@ KS_EXPORT int pkey_mprotect(void* start, size_t length, int access, int key) noe
 }
 
 KS_EXPORT int madvise(void* start, size_t length, int advice) noexcept {
+  if (advice == MADV_DONTNEED || advice == MADV_FREE) {
+    if (auto* next = reinterpret_cast<decltype(&::madvise)>(successor_of(Hookable::Advise)))
+      return next(start, length, advice);
+  }
   return to_libc(advise(address(start), length, advice));
 }
 

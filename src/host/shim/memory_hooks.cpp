@@ -1,0 +1,76 @@
+#include "shim/memory_hooks.h"
+
+#include <gnu/libc-version.h>
+#include <sys/mman.h>
+
+#include <atomic>
+
+#include "shim/agent.h"
+#include "shim/kernel.h"
+#include "shim/loaded_object.h"
+
+namespace keyspan::shim {
+namespace {
+
+struct Pair {
+  void* own = nullptr;
+  void* libcs = nullptr;
+  void* landing = nullptr;  // of libc's jump
+  std::atomic<void*> successor = nullptr;
+};
+
+constinit Pair pairs[4];
+
+Pair& pair_of(Hookable function) { return pairs[static_cast<size_t>(function)]; }
+
+// Of libc's own mappings, only those that replace memory concern a hook, and none concerns the shim.
+void* map_for_libc(void* start, size_t length, int access, int flags, int fd, off_t offset) {
+  auto* own = reinterpret_cast<decltype(&map_for_libc)>(pair_of(Hookable::Map).own);
+  if ((flags & MAP_FIXED) != 0) return own(start, length, access, flags, fd, offset);
+  return reinterpret_cast<void*>(to_libc(raw(SYS_mmap, start, length, access, flags, fd, offset)));
+}
+
+Pair& find_pair(Hookable function, const char* name) {
+  Pair& pair = pair_of(function);
+  pair.own = pair.landing = LoadedObject::around(&find_pair).default_version_of(name);
+  pair.libcs = LoadedObject::around(&gnu_get_libc_version).default_version_of(name);
+  pair.successor = LoadedObject::find(name, LoadedObject::Among::ThoseAfterTheShim);
+  return pair;
+}
+
+// Before libc's table is pointed at the shim. Until now, allocators' calls have gone straight to the kernel.
+__attribute__((constructor(101))) void find_pairs() {
+  find_pair(Hookable::Unmap, "munmap");
+  find_pair(Hookable::Remap, "mremap");
+  find_pair(Hookable::Advise, "madvise");
+  Pair& maps = find_pair(Hookable::Map, "mmap");
+  maps.landing = reinterpret_cast<void*>(&map_for_libc);
+  maps.successor = maps.libcs;  // a library's mmap may call mmap64, which would call it back
+}
+
+struct [[gnu::packed]] Jump {
+  uint8_t code[6] = {0xff, 0x25};  // jmp *0(%rip)
+  void* target;
+};
+
+void write_jump(void* from, void* to) {
+  const uintptr_t page = reinterpret_cast<uintptr_t>(from) / kPageSize * kPageSize;
+  const size_t size = reinterpret_cast<uintptr_t>(from) + sizeof(Jump) - page;
+  if (marked(SYS_mprotect, page, size, PROT_READ | PROT_WRITE | PROT_EXEC) != 0)
+    die("a library is hooking munmap or its kin, and libc's calls of them cannot be led to it");
+  *static_cast<Jump*>(from) = {.target = to};
+  marked(SYS_mprotect, page, size, PROT_READ | PROT_EXEC);
+}
+
+}  // namespace
+
+void* successor_of(Hookable function) { return pair_of(function).successor; }
+
+void expect_patches(uintptr_t start, size_t length) {
+  for (Pair& pair : pairs) {
+    if (reinterpret_cast<uintptr_t>(pair.own) - start < length && pair.successor.exchange(nullptr) != nullptr)
+      write_jump(pair.libcs, pair.landing);
+  }
+}
+
+}  // namespace keyspan::shim
