@@ -6,6 +6,9 @@
 #include <sys/sem.h>
 #include <sys/stat.h>
 
+#include <fstream>
+#include <map>
+
 #include "os/fd.h"
 #include "warden/entry_protocol.h"
 
@@ -13,6 +16,12 @@ namespace keyspan::warden {
 namespace {
 
 namespace fs = std::filesystem;
+
+void write_limit(const fs::path& path, const std::string& text) {
+  const std::string failure = fmt::format("cannot write {:?}", path.string());
+  const os::Fd file(os::must(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644), failure));
+  os::must(write(file.get(), text.data(), text.size()), failure);
+}
 
 void write_limits(const fs::path& directory, const Limits& limits) {
   const std::pair<const char*, std::string> files[] = {
@@ -24,12 +33,17 @@ void write_limits(const fs::path& directory, const Limits& limits) {
       {"shmall", fmt::format("{}\n", limits.shmall)},
       {"shmmni", fmt::format("{}\n", limits.shmmni)},
   };
-  for (const auto& [name, text] : files) {
-    const fs::path path = directory / name;
-    const std::string failure = fmt::format("cannot write {:?}", path.string());
-    const os::Fd file(os::must(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644), failure));
-    os::must(write(file.get(), text.data(), text.size()), failure);
-  }
+  for (const auto& [name, text] : files) write_limit(directory / name, text);
+}
+
+// A new namespace has POSIX queues of its own too, and would give them the kernel's default limits.
+void enter_new_namespace(const char* failure) {
+  std::map<fs::path, std::string> queue_limits;
+  std::error_code no_queues;
+  for (const auto& file : fs::directory_iterator("/proc/sys/fs/mqueue", no_queues))
+    std::ifstream(file.path()) >> queue_limits[file.path()];
+  os::must(unshare(CLONE_NEWIPC), failure);
+  for (const auto& [path, text] : queue_limits) write_limit(path, text);
 }
 
 // The files under /proc/sys/kernel belong to the opener's namespace.
@@ -49,14 +63,14 @@ void leave_no_room() {
 }  // namespace
 
 void enter_sealed_ipc_namespace() {
-  os::must(unshare(CLONE_NEWIPC), "cannot make an IPC namespace (run keyspand as root)");
+  enter_new_namespace("cannot make an IPC namespace (run keyspand as root)");
   os::must(semget(IPC_PRIVATE, kLifeSemaphores, 0666),
            "cannot make a semaphore (the kernel needs CONFIG_SYSVIPC)");
   leave_no_room();
 }
 
 void enter_empty_ipc_namespace() {
-  os::must(unshare(CLONE_NEWIPC), "cannot make an IPC namespace");
+  enter_new_namespace("cannot make an IPC namespace");
   leave_no_room();
 }
 
