@@ -71,6 +71,20 @@ def test_a_preloaded_wrapper_that_passes_a_call_on_finds_the_living(cluster, hol
     assert cluster.run(0, ["env", f"LD_PRELOAD={tmp_path}/wrapper.so", DYNAMIC, "access", holder]).stdout == "0\n" * 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: early-wrapper-passes-shim")
+def test_so_does_one_that_a_librarys_constructor_calls_first(cluster, holder, tmp_path):
+    def build(name, source, *more):
+        run_checked(["gcc", "-w", "-D_GNU_SOURCE", "-fPIC", "-x", "c", "-", "-x", "none", "-o", tmp_path / name, *more], input=source)
+        return tmp_path / name
+
+    wrapper = build("wrapper.so", """#include <dlfcn.h>
+static int (*next)(const char*, int);
+int access(const char* path, int mode) { return (next = next ?: dlsym(RTLD_NEXT, "access"))(path, mode); }""", "-shared")
+    early = build("early.so", '__attribute__((constructor)) void look(void) { access("/", 0); }', "-shared")
+    user = build("user", "int main(int count, char** words) { return access(words[1], 0) != 0; }", "-Wl,--no-as-needed", early)
+    assert cluster.run(0, ["env", f"LD_PRELOAD={wrapper}", user, f"/proc/{holder}"], check=False).returncode == 0
+
+
 @pytest.mark.parametrize("way", SCHEDULER)
 def test_the_scheduler_gives_one_message_for_the_living(cluster, holder, dead, way):
     done = cluster.run(0, [DYNAMIC, way, holder])
