@@ -124,6 +124,24 @@ def test_an_expelled_node_hands_its_pages_back_before_it_leaves(folder, way):
         cluster.run(0, verify(pages))
 
 
+@pytest.mark.parametrize("spoilt", ["limits/sem", "cgroups/stray"], ids=["as it serves again", "as it tidies up"])
+def test_an_expelled_node_whose_run_dir_fails_hands_its_pages_back(folder, spoilt):
+    with configured(folder, 4, "lease_ms = 2000") as cluster:
+        agent = agent_pid(cluster, 3)
+        assert read_line(cluster.start(3, rewrite(256), **PIPES).stdout) == "written"
+        obstacle = cluster.directory / "node3/run" / spoilt
+        obstacle.unlink(missing_ok=True)
+        obstacle.mkdir()
+        cluster.drill("cut", 3)
+        eventually(lambda: members(cluster)[3]["state"] == "expelled")
+        cluster.drill("heal")
+        eventually(lambda: spoilt in log(cluster, 3))
+        cluster.run(0, verify(256), timeout=PATIENCE)
+        obstacle.rmdir()
+        eventually(lambda: cluster.run(3, verify(256), check=False).returncode == 0)
+        assert agent_pid(cluster, 3) == agent
+
+
 def test_a_stop_waits_while_bytes_move_and_fails_when_none_do(folder):
     """Each part takes longer than the 30 s of patience, so they run side by side."""
 

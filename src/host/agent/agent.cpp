@@ -21,8 +21,9 @@ constexpr Duration kRevivalPatience = 5min;
 constexpr Duration kJoiningPatience = 20s;
 constexpr char kStopped[] = "the node's agent was stopped";
 
-bool is_shortage(const std::system_error& error) {
-  const int code = error.code().value();
+bool is_shortage(const std::exception& error) {
+  const auto* system = dynamic_cast<const std::system_error*>(&error);
+  const int code = system != nullptr ? system->code().value() : 0;
   return code == EAGAIN || code == EMFILE || code == ENFILE || code == ENOMEM;
 }
 
@@ -107,13 +108,14 @@ void Agent::on_admitted(PidRange pids, Time lease_end) {
   try_to_serve();
 }
 
-// An agent that cannot run programs yet still keeps its shards, its vote and its unsaved pages.
+// An agent that cannot run programs yet still keeps its shards, its vote and its unsaved pages. Only a
+// new one ends for an error that may last, since it has nothing that no other has.
 void Agent::try_to_serve() {
   serve_at_ = kNever;
   try {
     serve(*unserved_);
-  } catch (const std::system_error& error) {
-    if (!is_shortage(error)) throw;
+  } catch (const std::exception& error) {
+    if (incarnations_ended_ == 0 && !is_shortage(error)) throw;
     os::warn_sparingly(fmt::format("cannot serve programs yet, and will try again: {}", error.what()));
     stop_serving();
     serve_at_ = loop_.clock().now() + kShortageCheck;

@@ -73,7 +73,13 @@ Groups::Groups(os::EventLoop& loop, Control& control, const fs::path& run_dir)
   fs::create_directory(records_);
 }
 
-Groups::~Groups() { remove_old_groups(records_.parent_path()); }
+Groups::~Groups() {
+  try {
+    remove_old_groups(records_.parent_path());
+  } catch (const std::system_error& error) {
+    spdlog::warn("old cgroups are left for the next warden: {}", error.what());
+  }
+}
 
 Groups::Hold Groups::hold_for(pid_t runner, std::shared_ptr<const SpaceTags::Tag> tag) {
   fs::path path = root_ / cgroup_of(runner) / control_.group_name.data();
