@@ -26,6 +26,14 @@ Duration batch_time(const ClusterMap& map) {
   return std::max<Duration>(5ms, 50us * static_cast<int64_t>(map.members.size()));
 }
 
+// No node can have an object or a running program.
+bool is_deserted(const ClusterMap& map) {
+  const auto holds_nothing = [&](const auto& entry) {
+    return entry.second.incarnation == kNoIncarnation && map.shards.front().epoch == 0;
+  };
+  return std::ranges::all_of(map.members, holds_nothing);
+}
+
 }  // namespace
 
 Leader::Leader(Context& context, Raft& raft, Ledger& ledger)
@@ -174,6 +182,7 @@ Time Leader::next_deadline() const {
 void Leader::step() {
   const Time now = context_.now();
   if (std::exchange(seen_version_, map().version) != map().version) {
+    if (started_anew_) return raft_.abdicate();  // all that this leader knows is of the old cluster
     if (recovery_ || !proposed_.members.empty()) roster_.update();
     recovery_.reset();
     proposed_ = {};
@@ -195,6 +204,13 @@ void Leader::step() {
   decided_at_ = now;
   if (recovery_) {
     if (const std::optional<State> state = recovery_->decide()) raft_.propose(as_change(*state));
+    return;
+  }
+  // Voters that were refused for their settings can outlive all the nodes that had the cluster's.
+  if (map().settings != context_.settings && is_deserted(map())) {
+    spdlog::warn("council: no node with the cluster's settings is left, so it starts anew with this node's");
+    started_anew_ = true;
+    raft_.propose(as_change(empty_cluster(context_, map().version + 1)));
     return;
   }
   if (now >= seating_at_) {

@@ -66,6 +66,7 @@ class Leader {
   LinkDisputes link_disputes_;
   Publisher publisher_;
   std::optional<Recovery> recovery_;
+  bool started_anew_ = false;
 
   MapVersion seen_version_;
   Time stirred_at_;  // by anything but a renewal

@@ -859,6 +859,28 @@ TEST_P(Council, RefusalsSayWhy) {
   EXPECT_THAT(cluster.agent(4).refusal, HasSubstr("pid ranges"));
 }
 
+// All restart until an odd machine leads. Two are enough to hold shards.
+TEST_P(Council, OddSettingsEndWithTheNodesThatHadThem) {
+  for (const auto& [odd, return_corrected] : {std::pair(1, true), {1, false}, {2, true}}) {
+    TestCluster& cluster = make({.nodes = 5, .voters = 5, .check_maps = false});
+    const Settings usual = cluster.machines[4].settings;
+    for (int machine = 0; machine < odd; ++machine) ++cluster.machines[machine].settings.pids_per_node;
+    cluster.start_all();
+    for (cluster.run(10s); cluster.agent(4).refusal.empty(); cluster.run(10s)) {
+      for (int machine = 0; machine < 5; ++machine) cluster.crash(machine);
+      cluster.start_all();
+    }
+    for (int machine = 0; machine < odd; ++machine) {
+      cluster.crash(machine);
+      cluster.machines[machine].settings = usual;
+      if (return_corrected) cluster.start(machine);
+    }
+    // A lone member that is silent is most of the cluster, and is kept for a minute.
+    ASSERT_TRUE(cluster.settles(return_corrected ? 10s : 70s)) << odd << " odd, return " << return_corrected;
+    EXPECT_EQ(cluster.agent(4).map().settings, usual);
+  }
+}
+
 TEST_P(Council, ANodeWithAnotherPagePolicyIsRefused) {
   const std::vector<std::pair<PagePolicy, std::string>> others{
       {{.strict_saves = false}, "(pages.strict_saves)"},

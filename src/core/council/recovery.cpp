@@ -22,6 +22,15 @@ constexpr size_t kMaxNames = 8;
 
 }  // namespace
 
+State empty_cluster(Context& context, MapVersion version) {
+  State state;
+  state.map.cluster = context.random() | 1;
+  state.map.version = version;
+  state.map.settings = context.settings;
+  state.map.shards.resize(context.settings.shard_count());
+  return state;
+}
+
 // The log may be from before the cluster's last restart, and a lone node may be too. A restart carries the
 // map's version on, unless it began with blank logs.
 ClusterId Recovery::living_cluster() const {
@@ -190,12 +199,7 @@ std::optional<State> Recovery::reboot(const ClusterMap& map, bool waited) {
     KS_PROBE("council: whole cluster rebooted");
     spdlog::info("council: the whole cluster has restarted, and starts with no objects");
   }
-  State state;
-  state.map.cluster = context_.random() | 1;
-  state.map.version = std::max(map.version, ledger_.map().version) + 1;
-  state.map.settings = context_.settings;
-  state.map.shards.resize(context_.settings.shard_count());
-  return state;
+  return empty_cluster(context_, std::max(map.version, ledger_.map().version) + 1);
 }
 
 }  // namespace keyspan::council

@@ -7,6 +7,9 @@
 
 namespace keyspan::council {
 
+// A new cluster, with this agent's settings.
+State empty_cluster(Context& context, MapVersion version);
+
 // What a council does first when it has been founded or recovered: learn whether the cluster lives on.
 //
 // If any member survives, and most are accounted for, the cluster resumes from the newest map that the log or
