@@ -12,4 +12,5 @@ passes the shim, as a static program's does, ends as woken if its word has chang
 
 **Cost.** While pages keep leaving, a node with hundreds of attached threads spends up to a quarter of its agent's time on searches, as one with sleepers already did. A time-out may [wait for its page](time-out-needs-its-page.md).
 
-**Left.** [Condition variables](timed-wait-misses-signal.md). Of read-write locks only writers were seen to miss. The model tester `b5-clients` found the first fix passed by in programs built on glibc 2.30 to 2.33, whose versions the wrappers now have too.
+**Later.** [Condition variables](timed-wait-misses-signal.md) needed another fix. Of read-write locks only writers were seen to miss. The model tester `b5-clients` found the first fix passed by in programs built on glibc 2.30 to 2.33, whose versions the wrappers now have too.
+The `-older` case of that test imports those versions, and fails without them.

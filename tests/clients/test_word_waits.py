@@ -58,9 +58,9 @@ int main(void) {
     assert cluster.run(0, [tmp_path / "user"], check=False).returncode >= 18
 
 
-def missed_rounds(cluster, linking, kind, slowness=1):
+def missed_rounds(cluster, linking, kind):
     program = DYNAMIC.with_name("timed-waiter")
-    arguments = [cluster.run(0, [program, "make"]).stdout.strip(), int(time.time() * 1000) + 500 * slowness, kind, slowness]
+    arguments = [cluster.run(0, [program, "make"]).stdout.strip(), int(time.time() * 1000) + 500, kind]
     with cluster.start(1, [program, "free", *arguments], stdout=subprocess.PIPE) as freer:
         timed_out = cluster.run(2, [f"{program}{linking}", "wait", *arguments]).stdout.split()
         freed = freer.stdout.read().split()
@@ -69,16 +69,16 @@ def missed_rounds(cluster, linking, kind, slowness=1):
     return set(timed_out) & set(freed)
 
 
-@pytest.mark.parametrize("linking, kind", [("", "lock"), ("-static", "lock"), ("", "rwlock"), ("-static", "condition")])
+@pytest.mark.parametrize(
+    "linking, kind", [("", "lock"), ("-static", "lock"), ("-older", "lock"), ("", "rwlock"), ("", "condition"), ("-static", "condition")]
+)
 def test_no_wait_times_out_on_a_lock_that_another_node_freed_in_time(cluster, linking, kind):
     assert missed_rounds(cluster, linking, kind) == set()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: timed-wait-misses-signal")
-def test_no_wait_times_out_on_a_condition_that_another_node_signalled_in_time(cluster):
-    """Goes ever slower, since on a slow machine no signal may be in time."""
-    for slowness in [1, 1, 2, 4, 8, 16, 32, 64]:
-        assert missed_rounds(cluster, "", "condition", slowness) == set()
+@pytest.mark.parametrize("how, waiters, woken", [("silent", 3, 0), ("signal", 3, 1), ("late-signal", 1, 1), ("late-broadcast", 3, 3)])
+def test_a_condition_ends_as_many_timed_waits_as_it_signalled(cluster, how, waiters, woken):
+    assert cluster.run(0, [DYNAMIC.with_name("late-waker"), how, waiters]).stdout.split() == [str(woken)] * 3
 
 
 @pytest.mark.parametrize("jail", ["chroot", "filter"])

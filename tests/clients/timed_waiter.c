@@ -1,4 +1,4 @@
-// timed-waiter make, or timed-waiter wait|free SEGMENT START_MS lock|rwlock|condition SLOWNESS: in each round
+// timed-waiter make, or timed-waiter wait|free SEGMENT START_MS lock|rwlock|condition: in each round
 // a lock is freed just before the deadline of its waiter. Prints the rounds that timed out, or those that
 // were freed in time.
 
@@ -10,6 +10,14 @@
 #include <sys/shm.h>
 #include <time.h>
 #include <unistd.h>
+
+#ifdef WITH_OLDER_VERSIONS  // as if built on glibc 2.30 to 2.33
+#define OLDER(name, version) __asm__(".symver " #name ", " #name "@GLIBC_" version)
+OLDER(sem_timedwait, "2.2.5");
+OLDER(sem_clockwait, "2.30");
+OLDER(pthread_mutex_timedlock, "2.2.5");
+OLDER(pthread_mutex_clocklock, "2.30");
+#endif
 
 enum { kRounds = 48, kRoundUs = 15000 };
 
@@ -23,7 +31,6 @@ struct Locks {
 };
 
 static enum { kLock, kRwlock, kCondition } kind;
-static long slowness;  // multiplies all times
 
 static struct timespec at(long microseconds) {
   return (struct timespec){microseconds / 1000000, microseconds % 1000000 * 1000};
@@ -87,7 +94,7 @@ static int signal_waiter(struct Locks* locks) {
 
 static int times_out(struct Locks* locks, int round, long microseconds) {
   const struct timespec deadline = at(microseconds);
-  sleep_until(microseconds - 10000 * slowness);
+  sleep_until(microseconds - 10000);
   if (kind == kRwlock) return rwlock_times_out(&locks->rwlock, round, &deadline);
   if (kind == kCondition) return condition_times_out(locks, &deadline);
   if (round % 4 == 0) return sem_timedwait(&locks->semaphore, &deadline);
@@ -97,7 +104,7 @@ static int times_out(struct Locks* locks, int round, long microseconds) {
 }
 
 static int frees_in_time(struct Locks* locks, int round, long deadline) {
-  sleep_until(deadline - (1000 + 150L * round) * slowness);
+  sleep_until(deadline - (1000 + 150L * round));
   if (kind == kLock) round % 2 == 0 ? sem_post(&locks->semaphore) : pthread_mutex_unlock(&locks->mutex);
   if (kind == kRwlock) pthread_rwlock_unlock(&locks->rwlock);
   if (kind == kCondition && !signal_waiter(locks)) return 0;
@@ -107,11 +114,10 @@ static int frees_in_time(struct Locks* locks, int round, long deadline) {
 }
 
 int main(int argc, char** argv) {
-  if (argc != 6) return make();
+  if (argc != 5) return make();
   struct Locks* locks = shmat((int)strtol(argv[2], NULL, 10), NULL, 0);
   const int waits = strcmp(argv[1], "wait") == 0;
   kind = strcmp(argv[4], "lock") == 0 ? kLock : strcmp(argv[4], "rwlock") == 0 ? kRwlock : kCondition;
-  slowness = strtol(argv[5], NULL, 10);
   int is_skipped[kRounds] = {0};  // its waiter came first
   for (int round = 0; kind == kRwlock && !waits && round < kRounds; ++round)
     is_skipped[round] = pthread_rwlock_trywrlock(&locks[round].rwlock);
@@ -119,7 +125,7 @@ int main(int argc, char** argv) {
   for (int i = 0; waits && i < 200; ++i)
     pthread_create(&thread, NULL, idle, NULL);  // they slow the agent's search
   for (int round = 0; round < kRounds; ++round) {
-    const long deadline = strtol(argv[3], NULL, 10) * 1000 + slowness * round * kRoundUs;
+    const long deadline = strtol(argv[3], NULL, 10) * 1000 + (long)round * kRoundUs;
     if (is_skipped[round]) continue;
     if ((waits ? times_out : frees_in_time)(&locks[round], round, deadline)) printf("%d\n", round);
   }

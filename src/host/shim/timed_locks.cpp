@@ -1,9 +1,10 @@
-// A wake-up from another node takes time, so a wait can time out although the lock was freed before its
-// deadline. libc does not look at the lock again then, so these do.
+// A wake-up from another node takes time, so a wait can time out although the lock was freed, or the
+// condition signalled, before its deadline. libc does not look again then, so these do.
 
 #include <pthread.h>
 #include <semaphore.h>
 
+#include "shim/conditions.h"
 #include "shim/kernel.h"
 #include "shim/next.h"
 #include "shim/own_memory.h"
@@ -24,6 +25,8 @@ KS_NEXT(pthread_rwlock_tryrdlock, int(pthread_rwlock_t*))
 KS_NEXT(pthread_rwlock_timedwrlock, int(pthread_rwlock_t*, const timespec*))
 KS_NEXT(pthread_rwlock_clockwrlock, int(pthread_rwlock_t*, clockid_t, const timespec*))
 KS_NEXT(pthread_rwlock_trywrlock, int(pthread_rwlock_t*))
+KS_NEXT(pthread_cond_timedwait, TimedWait)
+KS_NEXT(pthread_cond_clockwait, int(pthread_cond_t*, pthread_mutex_t*, clockid_t, const timespec*))
 
 // A try on a page that was lost during the wait would give SIGBUS.
 template <class Lock>
@@ -40,6 +43,16 @@ int reviewed(sem_t* semaphore, int result) {
 template <class Lock>
 int reviewed(Lock* lock, int error, Next<int(Lock*)>& try_lock) {
   return error == ETIMEDOUT && deserves_try(lock) && try_lock.get()(lock) == 0 ? 0 : error;
+}
+
+template <class Wait>
+int reviewed_wait(const pthread_cond_t* condition, Wait wait) {
+  if (!touches_segment(reinterpret_cast<uintptr_t>(condition), 1)) return wait();
+  const uint64_t place = next_place(condition);
+  const int error = wait();
+  const bool was_missed = error == ETIMEDOUT && deserves_try(condition) &&
+                          is_signalled(condition, place, next_pthread_cond_timedwait.get());
+  return was_missed ? 0 : error;
 }
 
 }  // namespace
@@ -71,5 +84,15 @@ KS_TIMED_LOCK(pthread_rwlock_t*, pthread_rwlock_timedrdlock, pthread_rwlock_cloc
               pthread_rwlock_tryrdlock)
 KS_TIMED_LOCK(pthread_rwlock_t*, pthread_rwlock_timedwrlock, pthread_rwlock_clockwrlock,
               pthread_rwlock_trywrlock)
+
+KS_REPLACE_FOR_LIBC(int, pthread_cond_timedwait, "2.3.2", pthread_cond_t* condition, pthread_mutex_t* mutex,
+                    const timespec* deadline) {
+  return reviewed_wait(condition, [&] { return next_pthread_cond_timedwait.get()(condition, mutex, deadline); });
+}
+
+KS_REPLACE_SINCE(pthread_cond_clockwait, "2.30", pthread_cond_t* condition, pthread_mutex_t* mutex,
+                 clockid_t clock, const timespec* deadline) {
+  return reviewed_wait(condition, [&] { return next_pthread_cond_clockwait.get()(condition, mutex, clock, deadline); });
+}
 
 }  // namespace keyspan::shim
