@@ -21,6 +21,12 @@ They share their page tables, so the woken one does not fault and cannot be held
 `test_a_mutex_reaches_sleepers` in `memory.turns`. A contended lock whose page other nodes use can be idle for a tenth of the time. A page with an idle sleeper is fetched about twice as often while others write it, and a node that
 upgrades read copies now searches for sleepers, as one that loses pages does.
 
-## The waits vary with the machine
-The tester's case fails if one wait is over 2 s. It passed in two runs of the whole table of cases and failed in a third, with 2.3 s. In the minutes after that, cf09cf4, 20b88a1 and the newest build all gave longest waits of 1 to 8 s, though every
-worker had turns. Our guess is that a host which wakes idle cores slowly makes the other node miss the 2 ms. Nothing was built for it. It is the mild end of `one-thread-keeps-a-mutex`.
+## The pause was too short
+The tester's case fails if one wait is over 2 s, and later did so now and then, with 1 to 8 s. A trace of both agents showed why. The 2 ms counted from the unlocker's fault, and it took 1 to 2 ms just to get the page.
+The other node then needs a round trip to see the free word, a wake-up, and another round trip to take it: 3 to 4 ms in all on a busy host. The lock crossed only by luck.
+
+The pause now begins at the first write fault that finds the word changed, and holds the unlocker too. One pause in four lasts 8 ms or more, and one in 16 lasts 32 ms. Each is followed by nine times as long a rest.
+
+In three runs of the case the longest waits were 0.4 to 1.0 s, against 1.4 and 3.1 s in two before. `LockTurns` in `unit.pager` has the rules. A test of crossings over links of 1.5 ms was dropped, since only its time told the builds apart: 6 s against 40 s.
+
+A write to such a page can now wait 32 ms. A barrier, a condition variable and a mutex among 12 processes on 4 nodes took as long as before. Nodes that are over about 8 ms apart still get the lock only by luck.

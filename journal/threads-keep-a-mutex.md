@@ -14,7 +14,7 @@ Some pauses last 8 or 32 ms, for slow links. It takes no tracing and no signal, 
 
 **Cost.** Up to 4% of the agent's time, and of such a page's, while nodes contend for it. The agent now calls `perf_event_open`.
 
-**What is left.** The agent needs a core beside the thread's to catch a spin lock. And a thread can push its lock out of the agent's 16 words, if in each turn it faults at a dozen places elsewhere and then stores beside the lock before it unlocks.
+**What is left.** The agent needs a watchpoint to catch a spin lock, but [no longer a second core](one-thread-keeps-a-mutex.md#on-one-core). And a thread can push its lock out of the agent's 16 words, if in each turn it faults at a dozen places elsewhere and then stores beside the lock before it unlocks.
 
 | Idea | Why not |
 |---|---|

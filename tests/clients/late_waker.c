@@ -1,6 +1,6 @@
-// late-waker silent|signal|late-signal|late-broadcast WAITERS: prints how many timed waits on a condition in a
-// segment did not time out, in each of three rounds. A late signal changes the condition but wakes nobody, like
-// another node's whose wake-up is still on its way.
+// late-waker silent|signal|late-signal|late-broadcast WAITERS: prints how many timed waits on a condition in
+// a segment did not time out, in each of three rounds. A late signal changes the condition but wakes nobody,
+// like another node's whose wake-up is still on its way.
 
 #include <pthread.h>
 #include <stdio.h>

@@ -1,6 +1,7 @@
 """A lock that one node keeps busy still reaches the others."""
 
-import subprocess
+import os
+import random
 
 import pytest
 from localcluster import BIN, LocalCluster
@@ -30,14 +31,22 @@ def test_a_spin_lock_behind_a_global_pointer_passes_in_order(cluster):
     take_turns(cluster, "global", range(4))
 
 
-@pytest.mark.parametrize("lock", ["spin", "ring"])
-def test_a_spin_lock_reaches_spinners_though_its_page_moves(tmp_path, lock):
+@pytest.fixture
+def cores(request):
+    """Confines what the test starts to that many cores, if the parameter is a number."""
+    allowed = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, random.sample(list(allowed), request.param or len(allowed)))
+    yield
+    os.sched_setaffinity(0, allowed)
+
+
+@pytest.mark.parametrize("lock, cores", [("spin", None), ("ring", None), ("spin", 1)], indirect=["cores"])
+def test_a_spin_lock_reaches_spinners_though_its_page_moves(tmp_path, lock, cores):
     (tmp_path / "config.toml").write_text("[pages]\npin = false\n")
     with LocalCluster(3, ["--config", tmp_path / "config.toml"]) as cluster:
         take_turns(cluster, lock, [0, 1])
 
 
-@pytest.mark.xfail(raises=subprocess.TimeoutExpired, reason="known issue: one-thread-keeps-a-mutex")
 def test_a_mutex_that_a_worker_takes_again_at_once_reaches_another_node():
     with LocalCluster(3) as cluster:
-        take_turns(cluster, "eager", [0, 1], patience=10)
+        take_turns(cluster, "eager", [0, 1], patience=60)  # by chance alone it takes minutes

@@ -82,11 +82,13 @@ void FutexWatch::on_lost(pages::SegmentId segment, pages::PageIndex page) {
   pages_.erase(found);
 }
 
-bool FutexWatch::is_watched(pages::SegmentId segment, uint64_t offset) const {
+std::optional<HeldLock> FutexWatch::lock_at(pages::SegmentId segment, uint64_t offset) const {
   const auto page = pages_.find({segment, offset / kPageSize});
-  return page != pages_.end() && std::ranges::any_of(page->second.words, [&](const auto& entry) {
-           return offset - entry.first.first < kLockSize;
-         });
+  if (page == pages_.end()) return std::nullopt;
+  for (const auto& [word, search] : page->second.words) {
+    if (offset - word.first < kLockSize) return HeldLock{word.first, word.second};
+  }
+  return std::nullopt;
 }
 
 void FutexWatch::wake(const Wake& wake, std::function<void(int64_t)> done) {

@@ -8,6 +8,7 @@
 #include <random>
 #include <vector>
 
+#include "pager/lock_turns.h"
 #include "pager/residents.h"
 #include "pager/threads.h"
 
@@ -36,8 +37,8 @@ class FutexWatch {
   // Some of the space's mappings have gone or moved, and its layout does not show that yet.
   void on_shift(Space& space);
 
-  // Whether the last search found a thread of this node asleep on a word of the lock at that offset.
-  bool is_watched(pages::SegmentId segment, uint64_t offset) const;
+  // The lock at that offset, if the last search found a thread of this node asleep on it.
+  std::optional<HeldLock> lock_at(pages::SegmentId segment, uint64_t offset) const;
 
   void search_soon() { next_search_ = std::min(next_search_, earliest_search_); }
 

@@ -50,7 +50,7 @@ void NodeMemory::on_trap(Space& space, const Mapping& mapping, const Trap& trap)
   }
 
   execs_.cancel(trap.thread);
-  if (fault.access == Access::Write && waits_its_turn(fault, trap.address)) return;
+  if (fault.access == Access::Write && waits_its_turn(fault)) return;
   Thread& thread = threads_[trap.thread];
   // A signal makes a waiting thread fault again, without pause if it is inside a system call.
   if (thread.waiting && thread.waiting->cookie == fault.cookie && thread.waiting->segment == fault.segment &&
@@ -62,6 +62,7 @@ void NodeMemory::on_trap(Space& space, const Mapping& mapping, const Trap& trap)
   fault.may_exec_remotely = thread.since >= thread.remote_execs_from && fault.access == trap.access;
   if (!mapping.read_only && is_update(thread, fault, space, trap.address)) fault.access = Access::Write;
   if (fault.access == Access::Write) unlocks_.on_write_fault(trap.thread, trap.address);
+  thread.lock = lock_to_free(fault, trap.address);
   thread.last_access = fault.access;
   thread.waiting = fault;
   thread.attachment = segments_.attachment(fault.segment);
@@ -76,14 +77,23 @@ void NodeMemory::on_trap(Space& space, const Mapping& mapping, const Trap& trap)
   wiring_.cache->fault(fault);
 }
 
-bool NodeMemory::waits_its_turn(const Fault& fault, uint64_t address) {
-  const std::optional<Access> right = wiring_.cache->right(fault.segment, fault.page);
-  if (right == Access::Read) futexes_.search_soon();
-  const bool may_unlock = right != Access::Write &&
-                          futexes_.is_watched(fault.segment, fault.page * kPageSize + address % kPageSize);
-  const std::optional<Time> until = lock_turns_.delay(fault, may_unlock, wiring_.now());
+bool NodeMemory::waits_its_turn(const Fault& fault) {
+  if (wiring_.cache->right(fault.segment, fault.page) == Access::Read) futexes_.search_soon();
+  const auto word_at = [&](uint64_t offset) {
+    uint32_t value = 0;
+    segments_.file(fault.segment).read(offset, sizeof(value), &value);
+    return value;
+  };
+  const std::optional<Time> until = lock_turns_.delay(fault, word_at, wiring_.now());
   if (until) delayed_.emplace(*until, fault.cookie);
   return until.has_value();
+}
+
+// Other nodes can be waiting for a lock only if its page must come from elsewhere.
+std::optional<HeldLock> NodeMemory::lock_to_free(const Fault& fault, uint64_t address) const {
+  if (fault.access != Access::Write || wiring_.cache->right(fault.segment, fault.page) == Access::Write)
+    return std::nullopt;
+  return futexes_.lock_at(fault.segment, fault.page * kPageSize + address % kPageSize);
 }
 
 // Fetching a page to read it and again to write it takes two waits. Once a thread has done that, the code is
@@ -153,12 +163,15 @@ void NodeMemory::finish(const Fault& fault, const Site& site) {
 }
 
 void NodeMemory::finish_write(const Fault& fault, const Site& site) {
+  if (const auto thread = threads_.find(fault.thread);
+      thread != threads_.end() && thread->second.lock && thread->second.recent[0] == fault.cookie)
+    lock_turns_.expect_unlock(fault, *thread->second.lock, wiring_.now());
   const std::optional<uint64_t> word = unlocks_.choose(fault, *site.mapping);
   const pid_t host = word ? own_thread(*site.space, fault.thread) : 0;
   if (!word || host == 0) return finish(fault, site);
   if (const auto pause =
           unlocks_.watch(*site.space, *site.mapping, host, *word, [&] { finish(fault, site); }))
-    lock_turns_.pause(fault, wiring_.now() + *pause);
+    lock_turns_.pause(fault, *pause, wiring_.now());
 }
 
 std::optional<programs::Wait> NodeMemory::wait_of(uint32_t id, const Thread& thread) {
@@ -230,6 +243,7 @@ pages::Busy NodeMemory::secure(const pages::Leaving& leaving) {
            io_holds_.stale_copies().is_done(filling.look);
   });
   if (leaving.reason == pages::Leaving::Reason::Recalled) unlocks_.on_recall(leaving);
+  lock_turns_.on_leaving(leaving);
   const pages::Busy busy = io_holds_.secure(leaving);
   const pages::PageSet secured = (leaving.written | leaving.dropped) - busy.pages;
   const auto extent = pages::ExtentId::of(leaving.segment, leaving.first);

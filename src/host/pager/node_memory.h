@@ -77,6 +77,7 @@ class NodeMemory final : public pages::Memory {
     uint64_t attachment = 0;        // Segments::attachment at that time
     std::optional<uint64_t> turns;  // when it was last resumed, if it was repeating
     Time remote_execs_from;         // until then its faults need their pages
+    std::optional<HeldLock> lock;   // which the fault may be about to free
   };
 
   // Where a fault happened. `mapping` is null if the page is no longer mapped there.
@@ -86,7 +87,8 @@ class NodeMemory final : public pages::Memory {
     uint64_t address = 0;
   };
 
-  bool waits_its_turn(const pages::Fault& fault, uint64_t address);
+  bool waits_its_turn(const pages::Fault& fault);
+  std::optional<HeldLock> lock_to_free(const pages::Fault& fault, uint64_t address) const;
   bool is_update(const Thread& thread, const pages::Fault& fault, Space& space, uint64_t address);
   std::vector<x86::Span> foresee_stores(Space& space, uint32_t thread, uint64_t address, bool far);
   pid_t own_thread(const Space& space, uint32_t thread) const;  // its host id, or 0

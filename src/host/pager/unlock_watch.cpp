@@ -3,6 +3,7 @@
 #include <linux/hw_breakpoint.h>
 #include <linux/perf_event.h>
 #include <sys/ioctl.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 
 #include <bit>
@@ -28,6 +29,21 @@ constexpr int kRestAtZero = 32 * kRest;
 // A waiter needs two round trips, so one pause in 8 is 4 times as long, and one in 64 is 16 times.
 Duration pause_for(uint32_t catches) {
   return kShortestPause * (1 << 2 * std::min(std::countr_zero(catches) / 3, 2));
+}
+
+// glibc's mutex names its owner two words after the lock, and an unlock clears that first.
+uint64_t lock_of(uint64_t word, bool is_owner) {
+  constexpr uint64_t kOwnerOffset = 8;
+  return is_owner && word % kPageSize >= kOwnerOffset ? word - kOwnerOffset : word;
+}
+
+// For less time than a watchpoint keeps its thread.
+void doze() {
+  const timespec length{.tv_nsec = 30'000};
+  const int slack = prctl(PR_GET_TIMERSLACK);
+  prctl(PR_SET_TIMERSLACK, 1UL);
+  nanosleep(&length, nullptr);
+  prctl(PR_SET_TIMERSLACK, static_cast<unsigned long>(slack));
 }
 
 // Waits for an exec of the thread's process. Empty if the processor has no watchpoint to spare.
@@ -89,7 +105,7 @@ std::optional<uint64_t> UnlockWatch::choose(const pages::Fault& fault, const Map
     const uint32_t value = value_at(mapping, word.address);
     word.since = std::exchange(word.value, value) == value ? std::min(word.since, now) : now;
     if (now - word.since >= kStuck && (value != 0 || now >= next_watch_at_zero_))
-      stuck.push_back(word.address);
+      stuck.push_back(lock_of(word.address, value == fault.thread));
   }
   if (stuck.empty() || now < next_watch_) return std::nullopt;
   return stuck[random_() % stuck.size()];
@@ -103,11 +119,14 @@ std::optional<Duration> UnlockWatch::watch(Space& space, const Mapping& mapping,
   resume();
   const Time end = wiring_.now() + kLongestWatch;
   rest(end, kLongestWatch, held);
+  const bool dozes = std::exchange(dozes_, !dozes_);
   while (value_at(mapping, address) == held) {
     if (wiring_.now() >= end) return std::nullopt;
+    if (dozes) doze();
   }
   space.protect(mapping.segment, {mapping.page_at(address), 1});
   if (value_at(mapping, address) == held) return std::nullopt;
+  dozes_ = dozes;
   const Duration pause = pause_for(++catches_);
   rest(wiring_.now(), pause, held);
   return pause;

@@ -58,6 +58,7 @@ class UnlockWatch {
   absl::flat_hash_map<std::pair<pages::SegmentId, pages::PageIndex>, pages::PageSet> recalled_;  // lately
   Time next_watch_;
   Time next_watch_at_zero_;
+  bool dozes_ = false;  // between looks, which a thread on the agent's own core needs; a miss changes it
   uint32_t catches_ = 0;
   std::minstd_rand random_;
 };

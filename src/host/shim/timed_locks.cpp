@@ -87,12 +87,14 @@ KS_TIMED_LOCK(pthread_rwlock_t*, pthread_rwlock_timedwrlock, pthread_rwlock_cloc
 
 KS_REPLACE_FOR_LIBC(int, pthread_cond_timedwait, "2.3.2", pthread_cond_t* condition, pthread_mutex_t* mutex,
                     const timespec* deadline) {
-  return reviewed_wait(condition, [&] { return next_pthread_cond_timedwait.get()(condition, mutex, deadline); });
+  return reviewed_wait(condition,
+                       [&] { return next_pthread_cond_timedwait.get()(condition, mutex, deadline); });
 }
 
 KS_REPLACE_SINCE(pthread_cond_clockwait, "2.30", pthread_cond_t* condition, pthread_mutex_t* mutex,
                  clockid_t clock, const timespec* deadline) {
-  return reviewed_wait(condition, [&] { return next_pthread_cond_clockwait.get()(condition, mutex, clock, deadline); });
+  return reviewed_wait(condition,
+                       [&] { return next_pthread_cond_clockwait.get()(condition, mutex, clock, deadline); });
 }
 
 }  // namespace keyspan::shim
