@@ -1,7 +1,8 @@
 // Takes turns at a lock, and sleeps while it holds it. Ends once the lock has passed between nodes often
-// enough. Usage: memory_taker set-up, or memory_taker mutex|spin|ring|global|threads|eager NODE
+// enough. Usage: memory_taker set-up, or memory_taker mutex|spin|ring|global|threads|semaphore|eager NODE
 
 #include <pthread.h>
+#include <semaphore.h>
 #include <sys/shm.h>
 #include <unistd.h>
 
@@ -19,6 +20,7 @@ struct Shared {
   pthread_mutex_t mutex;
   std::atomic<int> spin;
   std::array<volatile size_t, 64> ring;
+  sem_t semaphore;
   alignas(4096) int last_node;
   int crossings;
   int turns;
@@ -45,6 +47,14 @@ void use_mutex(Shared& shared, int node) {
     pthread_mutex_lock(&shared.mutex);
     again = take_turn(shared, node, 25'000);
     pthread_mutex_unlock(&shared.mutex);
+  }
+}
+
+void use_semaphore(Shared& shared, int node) {
+  for (bool again = true; again; usleep(2000)) {
+    sem_wait(&shared.semaphore);
+    again = take_turn(shared, node, 25'000);
+    sem_post(&shared.semaphore);
   }
 }
 
@@ -95,6 +105,7 @@ int main(int /*count*/, char** arguments) {
     pthread_mutexattr_t attributes;
     pthread_mutexattr_init(&attributes);
     pthread_mutexattr_setpshared(&attributes, PTHREAD_PROCESS_SHARED);
+    sem_init(&shared->semaphore, 1, 1);
     return pthread_mutex_init(&shared->mutex, &attributes);
   }
   const int node = std::stoi(arguments[2]);
@@ -108,12 +119,13 @@ int main(int /*count*/, char** arguments) {
     return 0;
   }
   std::array<std::jthread, 3> others;
-  if (mode == "threads") {
-    for (std::jthread& other : others) other = std::jthread(use_mutex, std::ref(*shared), node);
+  const auto use_lock = mode == "semaphore" ? use_semaphore : use_mutex;
+  if (mode == "threads" || mode == "semaphore") {
+    for (std::jthread& other : others) other = std::jthread(use_lock, std::ref(*shared), node);
   }
   if (mode == "spin" || mode == "ring") {
     use_spin_lock(*shared, node, mode == "ring");
   } else {
-    use_mutex(*shared, node);
+    use_lock(*shared, node);
   }
 }

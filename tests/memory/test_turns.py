@@ -23,6 +23,10 @@ def test_a_mutex_reaches_sleepers_past_a_processs_threads(cluster):
     take_turns(cluster, "threads", [0, 1], patience=45)  # by chance alone it takes over 70 s
 
 
+def test_a_semaphore_reaches_sleepers_past_a_processs_threads(cluster):
+    take_turns(cluster, "semaphore", [0, 1], patience=60)
+
+
 def test_a_spin_lock_that_is_taken_again_at_once_reaches_spinners(cluster):
     take_turns(cluster, "spin", [0, 1])
 

@@ -90,6 +90,11 @@ uint32_t UnlockWatch::value_at(const Mapping& mapping, uint64_t address) {
   return value;
 }
 
+// glibc's semaphore is held at 0 too, but counts its waiters in the other half of an aligned pair of words.
+bool UnlockWatch::looks_free(const Mapping& mapping, uint64_t address) {
+  return value_at(mapping, address) == 0 && value_at(mapping, address | sizeof(Word::value)) == 0;
+}
+
 std::optional<uint64_t> UnlockWatch::choose(const pages::Fault& fault, const Mapping& mapping) {
   const auto recalled =
       recalled_.find({fault.segment, pages::ExtentId::of(fault.segment, fault.page).first_page()});
@@ -104,7 +109,7 @@ std::optional<uint64_t> UnlockWatch::choose(const pages::Fault& fault, const Map
   for (Word& word : std::ranges::stable_partition(words->second, is_elsewhere)) {
     const uint32_t value = value_at(mapping, word.address);
     word.since = std::exchange(word.value, value) == value ? std::min(word.since, now) : now;
-    if (now - word.since >= kStuck && (value != 0 || now >= next_watch_at_zero_))
+    if (now - word.since >= kStuck && (now >= next_watch_at_zero_ || !looks_free(mapping, word.address)))
       stuck.push_back(lock_of(word.address, value == fault.thread));
   }
   if (stuck.empty() || now < next_watch_) return std::nullopt;
@@ -116,9 +121,10 @@ std::optional<Duration> UnlockWatch::watch(Space& space, const Mapping& mapping,
   const std::optional<os::Fd> watchpoint =
       space.userfault().bounded()(std::bind_front(set_watchpoint, host_thread, address, linger_));
   const uint32_t held = value_at(mapping, address);
+  const bool at_zero = looks_free(mapping, address);
   resume();
   const Time end = wiring_.now() + kLongestWatch;
-  rest(end, kLongestWatch, held);
+  rest(end, kLongestWatch, at_zero);
   const bool dozes = std::exchange(dozes_, !dozes_);
   while (value_at(mapping, address) == held) {
     if (wiring_.now() >= end) return std::nullopt;
@@ -128,13 +134,13 @@ std::optional<Duration> UnlockWatch::watch(Space& space, const Mapping& mapping,
   if (value_at(mapping, address) == held) return std::nullopt;
   dozes_ = dozes;
   const Duration pause = pause_for(++catches_);
-  rest(wiring_.now(), pause, held);
+  rest(wiring_.now(), pause, at_zero);
   return pause;
 }
 
-void UnlockWatch::rest(Time from, Duration spent, uint32_t value) {
+void UnlockWatch::rest(Time from, Duration spent, bool at_zero) {
   next_watch_ = from + kRest * spent;
-  if (value == 0) next_watch_at_zero_ = from + kRestAtZero * spent;
+  if (at_zero) next_watch_at_zero_ = from + kRestAtZero * spent;
 }
 
 }  // namespace keyspan::pager

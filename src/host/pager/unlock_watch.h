@@ -47,7 +47,8 @@ class UnlockWatch {
   };
 
   uint32_t value_at(const Mapping& mapping, uint64_t address);
-  void rest(Time from, Duration spent, uint32_t value);
+  bool looks_free(const Mapping& mapping, uint64_t address);
+  void rest(Time from, Duration spent, bool at_zero);
 
   Wiring& wiring_;
   Segments& segments_;
