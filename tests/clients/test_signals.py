@@ -67,8 +67,28 @@ int main(void) {
     cluster.run(0, [tmp_path / "user"])
 
 
+def test_a_static_programs_handler_may_ask_for_its_parent(cluster, tmp_path):
+    source = """#include <signal.h>
+#include <sys/sem.h>
+#include <unistd.h>
+volatile int parent, is_wrong;
+void check(int signal) { is_wrong |= getppid() != parent; }
+int main(void) {
+  int ends[2];
+  parent = getppid();
+  pipe(ends);
+  semget(IPC_PRIVATE, 1, 0600);  // the tracer now follows reads of pipes
+  sigaction(SIGALRM, &(struct sigaction){.sa_handler = check}, 0);
+  ualarm(20000, 20000);
+  for (int round = 0; round < 10; ++round) check(read(ends[0], &(char){0}, 1));
+  return is_wrong;
+}"""
+    run_checked(["gcc", "-static", "-x", "c", "-", "-o", tmp_path / "user"], input=source)
+    cluster.run(0, [tmp_path / "user"])
+
+
 SLEEPER = BIN.parent / "tests/clients/sleeper"
-CASES = ["ignored", "ftok", "profile", "continue", "order", "jump", "inline", "late", "system", "once"]
+CASES = ["ignored", "ftok", "profile", "clock", "alarm", "other", "continue", "order", "jump", "late", "system", "once"]
 
 
 @pytest.mark.parametrize("case", [*CASES, "fickle", "raw", "first-thread"])

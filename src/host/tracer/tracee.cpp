@@ -227,7 +227,8 @@ void Tracee::on_exit(long result) {
   } else if (std::exchange(visit_after_, false) && has_news(thread_, call_, result)) {
     visit(Visit::Moment::After, result);
   } else if (call_.number == SYS_getppid && result >= 0) {
-    parent_is_outside_ = result == 0;  // a later parent is on the same side
+    // A later parent is on the same side, and a later result may be the tracer's own.
+    if (!parent_is_outside_) parent_is_outside_ = result == 0;
     if (result == 0) set(with_result(registers(), outside_parent()));
   }
   if (result == os::kRestartIfAsked) awaits_entry_ = true;  // so that let_through_ still speaks of this call
