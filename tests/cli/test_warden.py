@@ -190,30 +190,45 @@ def test_a_local_peer_that_leaves_during_a_freeze_raises_no_sigpipe(node, call, 
     assert int(read_line(runner.stdout)) > 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: sendfile-sigpipe-at-thaw")
-def test_a_local_peer_that_leaves_at_the_thaw_raises_no_sigpipe(node, tmp_path):
-    """A race, so ten pairs run it until one loses."""
-    source = """#include <sys/mman.h>
+@pytest.mark.parametrize("options, rounds", [
+    ([], 2),
+    (["-static"], 2),
+    pytest.param(["-DTCP"], 20, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: tcp-write-loses-count")),
+], ids=["local", "traced", "tcp"])
+def test_a_peer_that_leaves_at_the_thaw_leaves_the_sender_its_count(node, tmp_path, options, rounds):
+    """A race, so many pairs run it."""
+    source = """#include <netinet/in.h>
+#include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 int main(void) {
-  int file = memfd_create("zeros", 0), killed = 0, ends[2];
+  int file = memfd_create("zeros", 0), failed = 0, ends[2];
   ftruncate(file, 1 << 24);
-  for (int i = 0; i < 10; ++i) {
+  for (int i = 0; i < 20; ++i) {
+#ifdef TCP
+    struct sockaddr_in place = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    const int door = socket(AF_INET, SOCK_STREAM, 0);
+    bind(door, (void*)&place, sizeof place), listen(door, 1), getsockname(door, (void*)&place, &(socklen_t){sizeof place});
+    connect(ends[0] = socket(AF_INET, SOCK_STREAM, 0), (void*)&place, sizeof place);
+    ends[1] = accept(door, 0, 0);
+    static char zeros[1 << 26];
+    if (fork() == 0) _exit(close(ends[1]) || write(ends[0], zeros, sizeof zeros) <= 0);
+#else
     socketpair(AF_UNIX, SOCK_STREAM, 0, ends);
     if (fork() == 0) _exit(close(ends[1]) || sendfile(ends[0], file, &(off_t){0}, 1 << 24) <= 0);
+#endif
     recv(ends[1], &(char){0}, 1, MSG_PEEK);
     if (fork() == 0) _exit(read(0, &(char){0}, 1));
     close(ends[1]);
   }
   write(1, "ready\\n", 6);
-  for (int status = 0; wait(&status) > 0;) killed += WIFSIGNALED(status);
-  return killed;
+  for (int status = 0; wait(&status) > 0;) failed += status != 0;
+  return failed;
 }"""
-    run_checked(["gcc", "-D_GNU_SOURCE", "-x", "c", "-", "-o", tmp_path / "pairs"], input=source)
-    for _ in range(20):
+    run_checked(["gcc", "-D_GNU_SOURCE", *options, "-x", "c", "-", "-o", tmp_path / "pairs"], input=source)
+    for _ in range(rounds):
         runner = node.start(0, [tmp_path / "pairs"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         read_line(runner.stdout)
         node.tell("withhold-lease")

@@ -384,7 +384,9 @@ void Tracee::resume_transfer() {
 }
 
 void Tracee::end_transfer() {
-  if (transfer_) std::exchange(transfer_, std::nullopt)->finish();
+  if (!transfer_) return;
+  has_false_sigpipe_ = transfer_->has_false_sigpipe();
+  std::exchange(transfer_, std::nullopt)->finish();
 }
 
 // A stop's EINTR is Linux's own, even if it was hidden before the signal showed.
@@ -431,6 +433,7 @@ bool Tracee::pass_signal_back(int signal, Tracee& first) const {
 
 // A traced thread is woken even by a signal that it ignores. A stop's EINTR is Linux's own, and stays.
 int Tracee::on_signal(int signal) {
+  if (std::exchange(has_false_sigpipe_, false) && signal == SIGPIPE) return 0;
   if (signal == kCarrier && carried_) {
     const Carried carried = *std::exchange(carried_, std::nullopt);
     set_signal_mask(carried.signal_mask);

@@ -132,6 +132,7 @@ class Tracee {
   std::optional<Wait> wait_;
   std::optional<Wait> ended_wait_;
   std::optional<warden::Transfer> transfer_;  // while it makes calls for the rest of one
+  bool has_false_sigpipe_ = false;            // from such a call
   std::map<int, siginfo_t> passed_back_;      // as they were first sent
   bool took_signal_ = false;                  // in its last call
 };

@@ -24,6 +24,17 @@ namespace {
 constexpr int kAttached = SIGUSR1;
 constexpr int kCallStop = SIGTRAP | 0x80;
 
+// Returns the signal to deliver, if the thread takes another first.
+int take_sigpipe(pid_t thread) {
+  for (int status = 0;;) {
+    ptrace(PTRACE_SYSCALL, thread, 0, 0);
+    if (waitpid(thread, &status, __WALL) != thread || !WIFSTOPPED(status)) return 0;
+    const int signal = WSTOPSIG(status);
+    if (status >> 16 == 0) return signal == SIGPIPE || signal == kCallStop ? 0 : signal;
+    if (signal != SIGTRAP) return 0;  // stopped, and not only frozen
+  }
+}
+
 // Has the thread make calls until the transfer is whole, or ends as it would have without a freeze.
 void see_through(pid_t thread, Transfer transfer) {
   int signal = 0;
@@ -46,6 +57,7 @@ void see_through(pid_t thread, Transfer transfer) {
     }
   }
   transfer.finish();
+  if (transfer.has_false_sigpipe()) signal = take_sigpipe(thread);
   ptrace(PTRACE_DETACH, thread, 0, signal);
 }
 

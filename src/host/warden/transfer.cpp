@@ -261,6 +261,7 @@ bool Transfer::go_on_after(long result) {
   // A reset can still come just before a send. It matters more than the count, but Linux's sendfile drops it.
   was_reset_ = result == -ECONNRESET && stream_ && !stream_->is_local && !receives() &&
                first_.orig_rax != SYS_sendfile;
+  was_shut_ = result == -EPIPE && stream_ && stream_->is_local;
   if (result > 0 && first_.orig_rax == SYS_sendmmsg && next_call().value_or(first_).orig_rax == SYS_sendto) {
     add_to(thread_, last_message() + offsetof(mmsghdr, msg_len), result);
   } else if (result > 0) {
@@ -274,6 +275,13 @@ void Transfer::finish() const {
   registers.rax = was_reset_ ? -ECONNRESET : done_;
   registers.orig_rax = -1;
   ptrace(PTRACE_SETREGS, thread_, 0, &registers);
+}
+
+// The peer can leave after has_error_for_program has looked, and not every call takes MSG_NOSIGNAL.
+bool Transfer::has_false_sigpipe() const {
+  return was_shut_ &&
+         ((status_field(thread_, "SigPnd:", 16) & ~status_field(thread_, "SigBlk:", 16)) >> (SIGPIPE - 1) &
+          1) != 0;
 }
 
 }  // namespace keyspan::warden

@@ -38,6 +38,9 @@ class Transfer {
   // Sets the thread up to return from the first call, with all that has been done.
   void finish() const;
 
+  // Whether the thread is about to take a SIGPIPE that the first call would not have raised. Drop it.
+  bool has_false_sigpipe() const;
+
  private:
   struct Stream {
     bool is_local;     // AF_UNIX, which drops an error after some bytes, and times each piece that it sends
@@ -68,6 +71,7 @@ class Transfer {
   bool is_sandboxed_ = false;  // by a filter besides Keyspan's, which may forbid poll, so its calls block
   bool is_waiting_ = false;
   bool was_reset_ = false;
+  bool was_shut_ = false;
 };
 
 }  // namespace keyspan::warden
