@@ -18,9 +18,4 @@ The model tester `t-clients` later found that it missed `pwritev2` and `sendmmsg
 
 Traced programs had [the same bug](freeze-cuts-traced-write.md).
 
-## Still open: freeze-restarts-time-out
-
-`epoll_wait`, `sigtimedwait` and a socket call with a time-out start it again after a freeze, so they end late, never early. The kernel keeps no deadline for them, and the warden cannot see when the call began. The shim could note that
-for libc's calls, but the warden must then tell those from others, and `epoll_wait` has no argument to carry a mark. Making it `epoll_pwait2` would trip programs' own seccomp filters, so that was not built. `test_a_freeze_does_not_start_a_time_out_again` is expected to fail.
-
-`/proc/PID/sched` shows when a thread last ran, but the freeze wakes the thread and overwrites that. Reading it first would delay the freeze by a file for each thread, and the fence does not wait.
+A freeze also [started time-outs again](freeze-restarts-time-out.md).

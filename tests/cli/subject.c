@@ -96,13 +96,24 @@ static int sleep_in(const char* call) {
 }
 
 // Waits for nothing, and prints how many milliseconds that took.
-static int time_out(int milliseconds) {
+static int time_out(const char* call, int milliseconds) {
   struct timespec start;
   struct timespec end;
   struct epoll_event event;
+  const struct timespec span = {milliseconds / 1000, milliseconds % 1000 * 1000000L};
+  setsockopt(STDIN_FILENO, SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){span.tv_sec, span.tv_nsec / 1000},
+             sizeof(struct timeval));
+  sigset_t none;
+  sigemptyset(&none);
+  const int epoll = epoll_create1(0);
   say("ready");
   clock_gettime(CLOCK_MONOTONIC, &start);
-  if (epoll_wait(epoll_create1(0), &event, 1, milliseconds) != 0) return 1;
+  if (strcmp(call, "epoll_wait") == 0 && epoll_wait(epoll, &event, 1, milliseconds) != 0) return 1;
+  if (strcmp(call, "epoll_pwait") == 0 && epoll_pwait(epoll, &event, 1, milliseconds, &none) != 0) return 1;
+  if (strcmp(call, "epoll_pwait2") == 0 && epoll_pwait2(epoll, &event, 1, &span, &none) != 0) return 1;
+  if (strcmp(call, "sigtimedwait") == 0 && (sigtimedwait(&none, NULL, &span) >= 0 || errno != EAGAIN))
+    return 1;
+  if (strcmp(call, "recv") == 0 && (recv(STDIN_FILENO, &event, 1, 0) >= 0 || errno != EAGAIN)) return 1;
   clock_gettime(CLOCK_MONOTONIC, &end);
   printf("%ld\n", (end.tv_sec - start.tv_sec) * 1000 + (end.tv_nsec - start.tv_nsec) / 1000000);
   return 0;
@@ -253,6 +264,7 @@ static int semaphore(const char* action) {
 
 int main(int argc, char** argv) {
   if (argc == 2 && strcmp(argv[1], "raw-semget") == 0) return raw_semget();
+  if (argc == 4 && strcmp(argv[1], "time-out") == 0) return time_out(argv[2], atoi(argv[3]));
   if (argc != 3) return 2;
   if (strcmp(argv[1], "spin") == 0) return spin(argv[2], "x");
   if (strcmp(argv[1], "spin-without-main-thread") == 0) return spin_without_main_thread(argv[2]);
@@ -267,7 +279,6 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "transfer-in-sandbox") == 0) return forbid_poll_and_sendto() || transfer(argv[2]);
   if (strcmp(argv[1], "transfer-twice-in-sandbox") == 0)
     return forbid_poll_and_sendto() || transfer_twice(argv[2]);
-  if (strcmp(argv[1], "time-out") == 0) return time_out(atoi(argv[2]));
   if (strcmp(argv[1], "take-pids") == 0) return take_pids(atoi(argv[2]));
   if (strcmp(argv[1], "semaphore") == 0) return semaphore(argv[2]);
   return 2;

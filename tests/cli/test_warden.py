@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 import pytest
-from localcluster import LocalCluster, run_checked
+from localcluster import BIN, LocalCluster, run_checked
 from support import *
 
 # How late the fence's timer and the kill may be. The council's margin is no shorter.
@@ -289,9 +289,58 @@ def test_an_ignored_signal_does_not_cut_a_traced_programs_transfer(node):
     assert first + receive(ours, 1 << 20) == MEGABYTE
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: freeze-restarts-time-out")
+TIME_OUT = ["env", f"LD_PRELOAD={BIN.parent}/lib/libkeyspan.so", SUBJECT, "time-out"]  # a lone node's shim is empty
+
+# Each call's number, the place of its time-out, and whether that is in milliseconds.
+TIMED_WAITS = {"epoll_wait": (232, 4, True), "epoll_pwait": (281, 4, True), "epoll_pwait2": (441, 4, False), "sigtimedwait": (128, 3, False)}
+
+
+def time_out_of(runner, call):
+    """In seconds, as the kernel was given it, once the program sleeps in the call."""
+    number, place, in_milliseconds = TIMED_WAITS[call]
+    folder = Path(f"/proc/{program_of(runner)}")
+    words = lambda: (folder / "syscall").read_text().split()
+    eventually(lambda: state(program_of(runner)) == "S" and "freezer" not in (folder / "wchan").read_text() and words()[0] == str(number))
+    if in_milliseconds:
+        return int(words()[place], 16) / 1000
+    with open(folder / "mem", "rb") as memory:
+        seconds, nanoseconds = struct.unpack("qq", os.pread(memory.fileno(), 16, int(words()[place], 16)))
+    return seconds + nanoseconds / 1e9
+
+
 def test_a_freeze_does_not_start_a_time_out_again(node):
-    runner = node.start(0, [SUBJECT, "time-out", 6000], stdout=subprocess.PIPE)
+    started = time.monotonic()
+    runners = {call: node.start(0, [*TIME_OUT, call, 3600_000], stdout=subprocess.PIPE) for call in TIMED_WAITS}
+    assert {read_line(runner.stdout) for runner in runners.values()} == {"ready"}
+    assert [time_out_of(runner, call) for call, runner in runners.items()] == [3600] * len(runners)
+    asleep = time.monotonic()
+    for _ in range(2):
+        node.tell("withhold-lease")
+        node.expect("frozen")
+        least = time.monotonic() - asleep
+        node.tell("renew-lease")
+        node.expect("thawed")
+        for call, runner in runners.items():
+            assert least - 0.001 <= 3600 - time_out_of(runner, call) <= time.monotonic() - started, call
+
+
+def test_nor_does_it_end_one_early(node):
+    """The shorter ones run out during the freeze."""
+    spans = [round(node.LEASE * part * 1000) for part in (1, 1.5)]
+    runners = [(span, node.start(0, [*TIME_OUT, call, span], stdout=subprocess.PIPE)) for call in TIMED_WAITS for span in spans]
+    assert {read_line(runner.stdout) for _, runner in runners} == {"ready"}
+    node.tell("withhold-lease")
+    node.expect("frozen")
+    time.sleep(node.LEASE / 4)
+    node.tell("renew-lease")
+    for span, runner in runners:
+        assert int(read_line(runner.stdout)) >= span
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: freeze-restarts-time-out")
+def test_a_freeze_does_not_start_a_sockets_time_out_again(node):
+    ours, theirs = socket.socketpair()
+    runner = node.start(0, [*TIME_OUT, "recv", 6000], stdin=theirs, stdout=subprocess.PIPE)
     assert read_line(runner.stdout) == "ready"
     freeze_and_thaw(node)
     assert int(read_line(runner.stdout)) < 6000 + 1000 * node.LEASE / 2

@@ -15,12 +15,6 @@ using programs::Progress;
 constexpr timespec kLongestSleep{1, 0};
 constexpr timespec kNoWait{0, 0};
 
-int64_t nanoseconds() {
-  timespec now{};
-  clock_gettime(CLOCK_MONOTONIC, &now);
-  return now.tv_sec * 1'000'000'000 + now.tv_nsec;
-}
-
 bool is_wake_signal(const siginfo_t& info) {
   return info.si_signo == kWakeSignal && info.si_code == SI_QUEUE &&
          info.si_value.sival_int == programs::kWakeValue;
@@ -64,8 +58,8 @@ void Exchange::ring() {
 bool Exchange::poll_briefly() {
   const auto allowed = [&] { return seat_.bell->polling.load(std::memory_order_relaxed) != 0; };
   if (!allowed() || !seat_.polls.take_chance()) return false;
-  for (const int64_t end = nanoseconds() + programs::kPollNanoseconds; nanoseconds() < end;
-       raw(SYS_sched_yield)) {
+  for (const int64_t end = monotonic_nanoseconds() + programs::kPollNanoseconds;
+       monotonic_nanoseconds() < end; raw(SYS_sched_yield)) {
     if (slot_.progress.load(std::memory_order_acquire) != Progress::Polling) {
       seat_.polls.on_hit();
       return true;

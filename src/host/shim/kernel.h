@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <csignal>
 #include <cstdint>
+#include <ctime>
 
 #include "warden/entry_protocol.h"
 
@@ -64,6 +65,12 @@ inline long to_libc(long result) {
   if (!failed(result)) return result;
   errno = static_cast<int>(-result);
   return -1;
+}
+
+inline int64_t monotonic_nanoseconds() {
+  timespec now{};
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  return now.tv_sec * 1'000'000'000 + now.tv_nsec;
 }
 
 // The kernel's signal set.

@@ -13,6 +13,7 @@
 
 #include "os/event_loop.h"
 #include "os/ptrace.h"
+#include "shim/timed_waits.h"
 #include "warden/entry_protocol.h"
 #include "warden/lines.h"
 #include "warden/processes.h"
@@ -90,6 +91,24 @@ void start_finisher(pid_t thread) {
   _exit(0);
 }
 
+// For a call that is about to start again. See shim/timed_waits.h.
+void leave_time_out_to_shim(pid_t thread) {
+  user_regs_struct registers{};
+  ptrace(PTRACE_GETREGS, thread, 0, &registers);
+  const uint64_t call = registers.orig_rax;
+  const bool in_milliseconds = call == SYS_epoll_wait || call == SYS_epoll_pwait;
+  const bool for_signal = call == SYS_rt_sigtimedwait;
+  if (!in_milliseconds && !for_signal && call != SYS_epoll_pwait2) return;
+  for (uint64_t mark = registers.rsp; mark < registers.rsp + shim::kWaitMarkReach; mark += sizeof(time_t)) {
+    if (ptrace(PTRACE_PEEKDATA, thread, mark, 0) !=
+        shim::wait_mark(mark, for_signal ? registers.rdi : registers.rsi))
+      continue;
+    (for_signal ? registers.rdx : registers.r10) = in_milliseconds ? 0 : mark;
+    if (ptrace(PTRACE_POKEDATA, thread, mark, 0L) == 0) ptrace(PTRACE_SETREGS, thread, 0, &registers);
+    return;
+  }
+}
+
 // Keyspan's tracers, which hide the freeze from their own threads if they learn of it before the thaw.
 class Tracers {
  public:
@@ -141,7 +160,7 @@ void hide_freeze(const Control& control) {
     if (!WIFSTOPPED(status)) continue;
     const bool for_signal = status >> 16 == 0;
     const bool only_frozen = !for_signal && WSTOPSIG(status) == SIGTRAP;  // SIGSTOP's own EINTR stays
-    if (only_frozen) os::restart_interrupted_call(thread);
+    if (only_frozen && os::restart_interrupted_call(thread)) leave_time_out_to_shim(thread);
     const bool cut_short = only_frozen && Transfer::cut_short(thread);
     ptrace(PTRACE_DETACH, thread, 0, for_signal ? WSTOPSIG(status) : 0);
     if (cut_short) start_finisher(thread);
