@@ -8,4 +8,4 @@ Known since [the fix for dynamic programs](rm-leaves-named-semaphore.md). After 
 
 **Tests.** `test_so_does_a_removal_that_passes_no_wrapper` and `test_a_static_removal_frees_a_musl_semaphores_name`.
 
-**Cost.** A static program waits for the tracer at each removal, which takes 17 µs in place of 1.2, and for round trips at one of a missing file in `/dev/shm`.
+**Cost.** A static program waits for the tracer at each removal, which takes 17 µs in place of 1.2, and for round trips at one of a missing `sem.*` file in `/dev/shm`.

@@ -23,23 +23,43 @@ print(libc.unlink(ctypes.c_long(-1)))"""
     assert cluster.run(0, ["/usr/bin/python3", "-c", script], check=False).stdout == "-1\n"
 
 
-@pytest.mark.parametrize("linking", ["-pie", "-static"])
-def test_a_program_whose_filter_allows_little_else_can_unlink_in_shared_memory(cluster, key, tmp_path, linking):
+def status_in_a_tight_sandbox(cluster, tmp_path, linking, allowed, call, path):
+    """Of a program that makes `call` on a new file, when its filter allows little else."""
     source = """#include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
-#define ALLOW(name) BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_##name, 0, 1), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)
+#define ALLOW(name) BPF_JUMP(BPF_JMP | BPF_JEQ, name, 0, 1), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)
 int main(int count, char** words) {
-  struct sock_filter rules[] = {BPF_STMT(BPF_LD | BPF_ABS, 0), ALLOW(unlink), ALLOW(exit_group), BPF_STMT(BPF_RET, SECCOMP_RET_KILL_PROCESS)};
-  _exit(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){6, rules}) != 0 || unlink(words[1]) != 0);
+  const char* path = words[1];
+  struct sock_filter rules[] = {BPF_STMT(BPF_LD | BPF_ABS, 0), ALLOW(ALLOWED), ALLOW(SYS_exit_group), BPF_STMT(BPF_RET, SECCOMP_RET_KILL_PROCESS)};
+  _exit(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){6, rules}) != 0 || !(CALL));
 }"""
-    run_checked(["gcc", linking, "-x", "c", "-", "-o", tmp_path / "user"], input=source)
-    cluster.run(0, ["sh", "-c", 'touch $1 && exec $0 $1', tmp_path / "user", f"/dev/shm/test-{key}"])
+    run_checked(["gcc", linking, f"-DALLOWED=SYS_{allowed}", f"-DCALL={call}", "-x", "c", "-", "-o", tmp_path / "user"], input=source)
+    return cluster.run(0, ["sh", "-c", 'touch $1 && exec $0 $1', tmp_path / "user", path], check=False).returncode
 
 
-def test_a_second_thread_can_exec_under_a_filter_that_forbids_sockets(cluster, tmp_path):
+KILLED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: sandbox-forbids-shims-calls")
+
+
+@pytest.mark.parametrize("linking, prefix", [("-pie", ""), ("-static", ""), ("-static", "sem."), pytest.param("-pie", "sem.", marks=KILLED)])
+def test_a_program_whose_filter_allows_little_else_can_unlink_in_shared_memory(cluster, key, tmp_path, linking, prefix):
+    assert status_in_a_tight_sandbox(cluster, tmp_path, linking, "unlink", "unlink(path) == 0", f"/dev/shm/{prefix}test-{key}") == 0
+
+
+@pytest.mark.parametrize("allowed, call", [
+    ("execve", "execl(path, path, NULL) < 0"),
+    pytest.param("newfstatat", "stat(path, &(struct stat){0}) == 0", marks=KILLED),
+], ids=["exec", "stat"])
+def test_so_can_a_static_one_make_other_calls(cluster, tmp_path, allowed, call):
+    assert status_in_a_tight_sandbox(cluster, tmp_path, "-static", allowed, call, tmp_path / "file") == 0
+
+
+@pytest.mark.parametrize("linking", ["-pie", "-static"])
+@pytest.mark.parametrize("first", ["0", "getpgrp() < 0"], ids=["fresh", "visited"])
+def test_a_second_thread_can_exec_under_a_filter_that_forbids_sockets(cluster, tmp_path, linking, first):
     source = """#include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <pthread.h>
@@ -51,7 +71,7 @@ int main(int count, char** words) {
   struct sock_filter rules[] = {BPF_STMT(BPF_LD | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_socket, 0, 1),
                                 BPF_STMT(BPF_RET, SECCOMP_RET_KILL_PROCESS), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)};
   pthread_t thread;
-  return prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, rules}) || pthread_create(&thread, 0, run, "/bin/true") || pause();
+  return FIRST || prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, rules}) || pthread_create(&thread, 0, run, "/bin/true") || pause();
 }"""
-    run_checked(["gcc", "-x", "c", "-", "-o", tmp_path / "user"], input=source)
+    run_checked(["gcc", linking, f"-DFIRST={first}", "-x", "c", "-", "-o", tmp_path / "user"], input=source)
     cluster.run(0, [tmp_path / "user"])

@@ -1,6 +1,7 @@
 """sem_open across nodes, and locks in /dev/shm, which each node has for itself."""
 
 import os
+import select
 import shutil
 import subprocess
 from pathlib import Path
@@ -481,3 +482,24 @@ def test_a_semaphore_outlives_the_node_that_made_it(name):
         cluster.drill("crash", 0)
         assert maker.wait(60) != 0
         assert answers(cluster, 2, f"open:{name}:-", "post", "value") == ["0", "0", "4"]
+
+
+def test_a_static_programs_shm_unlink_of_an_absent_name_asks_no_agent(name, tmp_path):
+    source = """#include <errno.h>
+#include <sys/mman.h>
+#include <unistd.h>
+int main(int count, char** words) {
+  if (write(1, "ready\\n", 6) != 6 || read(0, &count, 1) != 1) return 2;
+  return shm_unlink(words[1]) == 0 || errno != ENOENT || write(1, "absent\\n", 7) != 7;
+}"""
+    run_checked(["gcc", "-static", "-x", "c", "-", "-o", tmp_path / "user"], input=source)
+    (tmp_path / "settings.toml").write_text("lease_ms = 60000\n")
+    with LocalCluster(nodes=1, up_options=["--config", tmp_path / "settings.toml"]) as alone:
+        user = alone.start(0, [tmp_path / "user", name], **PIPES)
+        user.stdout.readline()
+        alone.drill("pause", 0)
+        try:
+            print(file=user.stdin, flush=True)
+            assert select.select([user.stdout], [], [], 30)[0] and user.stdout.readline() == "absent\n"
+        finally:
+            alone.drill("resume", 0)

@@ -52,6 +52,7 @@ bool is_bad_list(char* const* words) {
 }
 
 bool may_have_own_filter() { return may_have_filter; }
+void note_own_filter() { may_have_filter = true; }
 
 // The last of these comes before most filters, even those that an inline instruction installs.
 void note_possible_filter(long number, long operation) {

@@ -11,6 +11,7 @@ bool is_bad_string(const char* text);
 bool is_bad_list(char* const* words);
 
 bool may_have_own_filter();
+void note_own_filter();
 
 // Call before a prctl or seccomp call, with its first argument.
 void note_possible_filter(long number, long operation);

@@ -9,6 +9,7 @@
 
 #include "shim/absence.h"
 #include "shim/agent.h"
+#include "shim/bad_pointers.h"
 #include "shim/calls.h"
 #include "shim/descriptors.h"
 #include "shim/exchange.h"
@@ -62,6 +63,7 @@ std::optional<long> before(Visit& visit) {
       return unshare_from_others(a);
     case SYS_execve:
     case SYS_execveat:
+      if (visit.has_own_filter) note_own_filter();
       announce_exec(true);
       return std::nullopt;
     case SYS_clone:
@@ -78,7 +80,7 @@ std::optional<long> before(Visit& visit) {
       return semaphore_file_call(call);
     case SYS_unlink:
     case SYS_unlinkat:
-      return review_removal(call, call.number == SYS_unlink);
+      return review_removal(call, visit.may_be_musls);
     case SYS_flock:
     case SYS_fcntl:
       return !may_refuse_file_locks() || allows_file_lock(call) ? std::nullopt : std::optional(-ENOLCK);

@@ -19,11 +19,13 @@ struct Visit {
 
   programs::SystemCall call;
   Moment moment = Moment::Before;
-  long result = 0;           // after the call: the kernel's
-  uint64_t signal_mask = 0;  // the program's
-  bool for_ftok = false;     // a stat that the program's own libc makes for that
-  bool has_yielded = false;  // the call is made again, after it gave programs::kHandleFirst
-  siginfo_t signal{};        // a real-time signal that the shim took, and the tracer must deliver
+  long result = 0;              // after the call: the kernel's
+  uint64_t signal_mask = 0;     // the program's
+  bool for_ftok = false;        // a stat that the program's own libc makes for that
+  bool has_yielded = false;     // the call is made again, after it gave programs::kHandleFirst
+  bool may_be_musls = false;    // see review_removal
+  bool has_own_filter = false;  // known only at an exec
+  siginfo_t signal{};           // a real-time signal that the shim took, and the tracer must deliver
 };
 
 // Linux has never implemented this call. Its arguments are whether the shim has a result, the result, the

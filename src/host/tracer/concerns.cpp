@@ -166,6 +166,8 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
                         may_hide_robust_mutexes(thread, call.arguments[0], *space)};
     case SYS_execve:
     case SYS_execveat:
+      // A program that the shim has never run in has nothing to announce, and its filter may forbid a visit.
+      if (space != nullptr && space->entry() == 0 && warden::has_own_filter(thread)) return {};
       return {.before = true, .after = true};
     case SYS_wait4:
     case SYS_waitid:

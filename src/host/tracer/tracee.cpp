@@ -253,6 +253,8 @@ void Tracee::visit(Visit::Moment moment, long result) {
   const uint64_t address = stack_ - sizeof(StackTop);
   StackTop top{.visit = {call_, moment, result, saved.signal_mask}};
   top.visit.has_yielded = saved.registers.orig_rax >> kYieldedShift == kYielded;
+  top.visit.has_own_filter = is_exec(call_.number) && warden::has_own_filter(thread_);
+  top.visit.may_be_musls = call_.number == SYS_unlink && has_loader(thread_);
   top.visit.for_ftok =
       is_stat(call_.number) && space_->has_ftok() && is_called_by_ftok(thread_, saved.registers);
   top.thread.pointer = address + offsetof(StackTop, thread.pointer);
