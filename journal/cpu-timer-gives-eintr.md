@@ -1,9 +1,12 @@
-# A POSIX timer of processor time can end a lone thread's sleep
+# A POSIX timer of processor time ended a lone thread's sleep
 
 Found by the model tester `b4-clients`: with `timer_create(CLOCK_PROCESS_CPUTIME_ID)`, 4 to 14 of 20,000 blocking `semop` calls gave EINTR, and none on Linux.
 
 **Cause.** As in [gprof-gives-eintr](gprof-gives-eintr.md), the timer counts the time that the shim spends in the call. But this signal does not tell its timer's clock.
 
-**Still open, and not tried.** Holding back a wall clock's signal by mistake would hang a program that relies on it. Only `/proc/self/timers` tells the two apart, which a process without descriptors or `/proc` cannot read.
+**Fix.** A lone thread asks the tracer, [by an `rt_sigaction`](first-inline-call-eintr.md), whose time the timer counts. The tracer reads `/proc/PID/timers`, so the program needs no descriptor and no `/proc`.
+A signal for its own time is kept until the call ends. It is no longer left pending, since it would then hide an `alarm` with the same number.
 
-**Test.** `test_a_timer_on_a_processor_clock_ends_no_sleep`, an expected failure.
+**Tests.** The case `clock` of `clients.signals`. `alarm` and `other` show that a wall clock's timer, or another process's, still ends the sleep.
+
+**Cost.** A round trip to the tracer for each POSIX timer's signal that meets a lone thread in a call. A seventh timer that expires in one call still ends its sleep.

@@ -8,4 +8,4 @@ Found by the model tester `t3-clients`: once in 1,000 blocking calls of a progra
 
 **Test.** The case `profile` of `clients.signals`, for dynamic and static programs.
 
-**Cost, and what is left.** That one tick's handler runs late. Among threads such a signal still ends a sleep, as it can on Linux, but more often. So does [one from `timer_create`](cpu-timer-gives-eintr.md).
+**Cost, and what is left.** That one tick's handler runs late. Among threads such a signal still ends a sleep, as it can on Linux, but more often. Timers from `timer_create` were [fixed later](cpu-timer-gives-eintr.md).

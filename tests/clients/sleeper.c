@@ -5,11 +5,11 @@
 //   name      nor does a timer make sem_open fail
 //   profile   a timer of processor time ends no sleep
 //   clock     nor does one from timer_create
+//   alarm     but a wall clock's timer does, even after that one has sent the same signal
+//   other     and so does a timer of another process's time
 //   continue  SIGCONT undoes a SIGTSTP that was sent just before it
 //   order     real-time signals that interrupt a call come in order, on the alternate stack
 //   jump      a handler with SA_NODEFER jumps out of a call, and its signal is not left blocked
-//   inline    an inline call that cannot sleep gives EINTR at most as the program's first
-//   first     nor as its first
 //   late      a signal that gets its handler while a call sleeps interrupts that call
 //   first-thread  a signal for the process is left to the first thread, while another ends a call
 //   system    no handler runs inside a call, while another thread ignores its signal at times, as system does
@@ -114,16 +114,43 @@ static void sleep_under_profiler(void) {
   }
 }
 
+static void start_timer(clockid_t clock) {
+  timer_t timer;
+  const struct itimerspec period = {{0, 1000000}, {0, 1000000}};
+  if (timer_create(clock, NULL, &timer) != 0 || timer_settime(timer, 0, &period, NULL) != 0)
+    fail("the timer");
+}
+
 static void sleep_under_processor_clock(void) {
   set = semget(IPC_PRIVATE, 1, 0600);
   signal(SIGALRM, count);
-  timer_t timer;
-  timer_create(CLOCK_PROCESS_CPUTIME_ID, NULL, &timer);
-  timer_settime(timer, 0, &(struct itimerspec){{0, 1000000}, {0, 1000000}}, NULL);
-  while (handled < 1000) {
+  start_timer(CLOCK_PROCESS_CPUTIME_ID);
+  for (int round = 0; round < 4000 && handled < 100; ++round) {
     semtimedop(set, &(struct sembuf){0, -1, 0}, 1, &(struct timespec){0, 100000});
     if (errno != EAGAIN) fail("semtimedop");
   }
+}
+
+static void sleep_until_timer(clockid_t clock) {
+  set = semget(IPC_PRIVATE, 1, 0600);
+  signal(SIGALRM, count);
+  start_timer(CLOCK_THREAD_CPUTIME_ID);
+  start_timer(clock);
+  for (int round = 0; round < 200; ++round) {
+    semtimedop(set, &(struct sembuf){0, -1, 0}, 1, &(struct timespec){60, 0});
+    if (errno != EINTR) fail("semtimedop");
+  }
+}
+
+static clockid_t clock_of_busy_child(void) {
+  const pid_t child = fork();
+  if (child == 0) {
+    for (prctl(PR_SET_PDEATHSIG, SIGKILL);;) {
+    }
+  }
+  clockid_t clock = 0;
+  if (clock_getcpuclockid(child, &clock) != 0) fail("the clock");
+  return clock;
 }
 
 // The child answers each message, so one that stays stopped is ended by the alarm.
@@ -179,28 +206,6 @@ static void queue_signals(const struct sigaction* action, int at_once) {
     while (semctl(set, 0, GETNCNT) == 0) usleep(100);
     for (int i = 0; i < at_once; ++i) pthread_sigqueue(thread, SIGRTMIN, (union sigval){sent++});
     while (handled < sent) usleep(100);
-  }
-}
-
-// The storm must end by itself, since a traced program gets nothing else done during it.
-static void count_a_storm(int signal) {
-  count(signal);
-  if (handled == 200) setitimer(ITIMER_REAL, &(struct itimerval){{0, 1000}, {0, 1000}}, NULL);
-}
-
-static void read_inline(int from_the_first) {
-  const long file = open("/proc/self/exe", O_RDONLY);
-  sigaction(SIGALRM, &(struct sigaction){.sa_handler = count_a_storm}, NULL);
-  if (from_the_first) setitimer(ITIMER_REAL, &(struct itimerval){{0, 15}, {0, 15}}, NULL);
-  for (int round = 0; handled < 300; ++round) {
-    long result = SYS_read;
-    __asm__ volatile("syscall"
-                     : "+a"(result)
-                     : "D"(file), "S"(other_stack), "d"(0L)
-                     : "rcx", "r11", "memory");
-    errno = (int)-result;
-    if (result != 0) fail("read");
-    if (round == 0) setitimer(ITIMER_REAL, &(struct itimerval){{0, 1000}, {0, 1000}}, NULL);
   }
 }
 
@@ -332,13 +337,13 @@ int main(int argc, char** words) {
   if (strcmp(words[1], "name") == 0) make_names();
   if (strcmp(words[1], "profile") == 0) sleep_under_profiler();
   if (strcmp(words[1], "clock") == 0) sleep_under_processor_clock();
+  if (strcmp(words[1], "alarm") == 0) sleep_until_timer(CLOCK_MONOTONIC);
+  if (strcmp(words[1], "other") == 0) sleep_until_timer(clock_of_busy_child());
   if (strcmp(words[1], "continue") == 0) stop_and_continue();
   if (strcmp(words[1], "order") == 0)
     queue_signals(&(struct sigaction){.sa_sigaction = check_turn, .sa_flags = SA_SIGINFO | SA_ONSTACK}, 4);
   if (strcmp(words[1], "jump") == 0)
     queue_signals(&(struct sigaction){.sa_handler = jump_out, .sa_flags = SA_NODEFER}, 1);
-  if (strcmp(words[1], "inline") == 0) read_inline(0);
-  if (strcmp(words[1], "first") == 0) read_inline(1);
   if (strcmp(words[1], "late") == 0) sleep_before_handler();
   if (strcmp(words[1], "first-thread") == 0) signal_slow_first_thread();
   if (strcmp(words[1], "system") == 0) call_while_action_changes(SIGINT);

@@ -104,9 +104,17 @@ def test_signals_act_as_on_linux(cluster, case, linking):
     assert (done.returncode, done.stdout, done.stderr) == (0, "", "")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: cpu-timer-gives-eintr")
-def test_a_timer_on_a_processor_clock_ends_no_sleep(cluster):
-    assert "Interrupted" not in cluster.run(0, [SLEEPER, "clock"], check=False).stdout
+@pytest.mark.parametrize("linking", ["", "-static"])
+@pytest.mark.parametrize("how", ["sigaction", "siginterrupt", "syscall", "inline"])
+def test_an_inline_call_that_cannot_sleep_gives_no_eintr(cluster, how, linking):
+    """Not even the first, so several programs try."""
+    script = f"for i in $(seq 8); do {SLEEPER.with_name('inline-reader')}{linking} {how} || echo failed & done; wait"
+    assert cluster.run(0, ["sh", "-c", script]).stdout == ""
+
+
+def test_a_handler_leaves_a_program_without_inline_calls_untraced(cluster):
+    script = "$SIG{USR1} = sub {}; open $status, '/proc/self/status'; print grep /TracerPid/, <$status>"
+    assert cluster.run(0, ["perl", "-e", script]).stdout.split() == ["TracerPid:", "0"]
 
 
 def test_a_handler_makes_no_contended_sem_open_fail(cluster):

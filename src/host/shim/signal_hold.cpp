@@ -2,12 +2,15 @@
 
 #include <ucontext.h>
 
+#include <algorithm>
 #include <cstring>
 #include <memory>
+#include <span>
 #include <utility>
 
 #include "programs/slot.h"
 #include "shim/process.h"
+#include "shim/questions.h"
 
 // Calls a handler on the stack that ends at `top`, or on this one if that is 0.
 extern "C" [[gnu::visibility("hidden")]] void keyspan_call_handler(int signal, siginfo_t* info, void* context,
@@ -51,13 +54,27 @@ long SignalHold::take(siginfo_t& info, const timespec& timeout, SignalSet also) 
 
 // On Linux a lone thread uses no processor time while it sleeps, so these never end its sleep.
 bool SignalHold::is_for_own_time(const siginfo_t& info) {
-  return (signal_bit(info.si_signo) & kForProcessorTime) != 0 && info.si_code == SI_KERNEL &&
-         is_single_threaded();
+  if (info.si_code == SI_KERNEL)
+    return (signal_bit(info.si_signo) & kForProcessorTime) != 0 && is_single_threaded();
+  if (info.si_code != SI_TIMER || !is_single_threaded()) return false;
+  const long process = ask_tracer(Question::WhoseTime, info.si_timerid);
+  return process == 0 || (process > 0 && process == raw(SYS_getpid));
 }
 
-void SignalHold::postpone(const siginfo_t& info) {
-  postponed_ |= signal_bit(info.si_signo);
-  put_back(info);
+// Left pending, it would hide another signal of its number, which must end the sleep. False if there is no
+// room.
+bool SignalHold::postpone(const siginfo_t& info) {
+  const auto is_same = [&](const Tick& tick) {
+    return tick.signal == info.si_signo && tick.code == info.si_code && tick.timer == info.si_timerid;
+  };
+  const std::span held(ticks_.data(), postponed_);
+  if (const auto earlier = std::ranges::find_if(held, is_same); earlier != held.end()) {
+    if (info.si_code == SI_TIMER) earlier->overruns += 1 + info.si_overrun;
+    return true;
+  }
+  if (postponed_ == ticks_.size()) return false;
+  ticks_[postponed_++] = {info.si_signo, info.si_code, info.si_timerid, info.si_overrun, info.si_value};
+  return true;
 }
 
 // Leaves out what is being kept, and what would stop the program. That is unblocked, and left to the kernel:
@@ -67,7 +84,7 @@ SignalSet SignalHold::prepare_to_take() {
   if ((stops_ & ~stops) != 0) change_mask(SIG_BLOCK, stops_ & ~stops);  // another thread has set a handler
   if ((stops & ~stops_) != 0) change_mask(SIG_UNBLOCK, stops);
   stops_ = stops;
-  return ~(program_mask_ | kept_ | deferred_ | postponed_ | stops_);
+  return ~(program_mask_ | kept_ | deferred_ | stops_);
 }
 
 void SignalHold::act(const siginfo_t& info, const SignalAction& action) {
@@ -102,13 +119,24 @@ void SignalHold::act_by_default() {
 void SignalHold::yield_to_handlers() {
   has_yielded_ = true;
   hand_over();
-  kept_ = deferred_ = postponed_ = stops_ = 0;
+  kept_ = deferred_ = stops_ = 0;
   real_time_action_ = {};
   std::destroy_at(&blocked_);
   std::construct_at(&blocked_);
 }
 
+[[gnu::noinline]] void SignalHold::put_back_ticks() {
+  for (const Tick& tick : std::span(ticks_.data(), std::exchange(postponed_, 0))) {
+    siginfo_t info{.si_signo = tick.signal, .si_code = tick.code};
+    info.si_timerid = tick.timer;
+    info.si_overrun = tick.overruns;
+    info.si_value = tick.value;
+    put_back(info);
+  }
+}
+
 void SignalHold::hand_over() {
+  if (postponed_ != 0) put_back_ticks();
   if ((kept_ & signal_bit(kWakeSignal)) != 0) put_back(setuid_);
   if (real_time_action_.has_handler()) run_handler();
 }

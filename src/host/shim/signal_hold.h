@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "programs/slot.h"
 #include "shim/signals_blocked.h"
 
@@ -42,7 +44,7 @@ class SignalHold {
   void accept(const siginfo_t& info, Interrupt interrupt) {
     const SignalAction action = SignalAction::of(info.si_signo);
     if (action.ignores(info.si_signo)) return;
-    if (action.has_handler() && is_for_own_time(info)) return postpone(info);
+    if (action.has_handler() && is_for_own_time(info) && postpone(info)) return;
     interrupt(!action.is_default());
     act(info, action);
   }
@@ -51,8 +53,18 @@ class SignalHold {
   void act_by_default();
 
  private:
+  // What a timer's siginfo_t holds.
+  struct Tick {
+    int signal;
+    int code;
+    int timer;
+    int overruns;
+    sigval value;
+  };
+
   static bool is_for_own_time(const siginfo_t& info);
-  void postpone(const siginfo_t& info);
+  bool postpone(const siginfo_t& info);
+  void put_back_ticks();
   SignalSet prepare_to_take();
   void act(const siginfo_t& info, const SignalAction& action);
   void yield_to_handlers();
@@ -64,12 +76,13 @@ class SignalHold {
   siginfo_t* for_tracer_ = nullptr;
   bool has_yielded_ = false;
   SignalSet kept_ = 0;
-  SignalSet deferred_ = 0;   // for act_by_default
-  SignalSet postponed_ = 0;  // pending until the call ends by itself
-  SignalSet stops_ = 0;      // unblocked
-  siginfo_t setuid_;         // glibc's own use of the wake signal, if kept; it sends one at a time
-  siginfo_t real_time_;      // for run_handler
+  SignalSet deferred_ = 0;  // for act_by_default
+  SignalSet stops_ = 0;     // unblocked
+  siginfo_t setuid_;        // glibc's own use of the wake signal, if kept; it sends one at a time
+  siginfo_t real_time_;     // for run_handler
   SignalAction real_time_action_;
+  size_t postponed_ = 0;
+  std::array<Tick, 6> ticks_;  // so many of these wait until the call ends
 };
 
 }  // namespace keyspan::shim

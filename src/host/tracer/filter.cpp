@@ -83,7 +83,7 @@ std::vector<sock_filter> filter() {
 
   const std::pair<std::span<const Route>, Builder::Label> tables[] = {
       {routes_from_executables(), if_in_executable}, {routes_from_anywhere(), unless_marked}};
-  std::vector<int> calls{SYS_futex, SYS_read};  // the commonest are tested first
+  std::vector<int> calls{SYS_futex, SYS_read, SYS_rt_sigaction};  // the commonest are tested first
   for (const auto& [routes, target] : tables) {
     for (const Route& route : routes) {
       if (std::ranges::count(calls, route.call) == 0) calls.push_back(route.call);

@@ -13,6 +13,7 @@
 #include "shim/foreign_code.h"
 #include "shim/futexes.h"
 #include "shim/groups.h"
+#include "shim/questions.h"
 #include "shim/segment.h"
 #include "shim/segment_locks.h"
 #include "warden/entry_protocol.h"
@@ -50,6 +51,7 @@ constexpr Route kFromAnywhere[] = {
     {shim::kInspectCall},
     {shim::kFollowCall},
     {shim::kOutsideIdCall},
+    {SYS_rt_sigaction, {{3, kAll, shim::kQuestionSize}}},
 };
 
 constexpr Route kFromExecutables[] = {
