@@ -1,6 +1,6 @@
-// restarter [failing]: in each of many children, a second thread calls exec about when the first makes the
-// process's first System V call. Prints a line for each new program that fails. With `failing`, a third
-// thread keeps making execs that fail.
+// restarter [failing | first]: in each of many children, a second thread calls exec about when the first
+// makes the process's first System V call. Prints a line for each new program that fails. With `failing`, a
+// third thread keeps making execs that fail, and with `first` the first thread does.
 
 #include <pthread.h>
 #include <stdio.h>
@@ -38,7 +38,10 @@ int main(int count, char** words) {
   for (int round = 0; round < 300; ++round) {
     delay = count > 1 ? 500 + 5 * round : round;
     if (fork() == 0) {
+      if (count > 1 && strcmp(words[1], "first") == 0)
+        semctl(set, 0, GETVAL);  // so that its execs are announced
       if (pthread_create(&(pthread_t){0}, NULL, restart, NULL) != 0) abort();
+      if (count > 1 && strcmp(words[1], "first") == 0) fail_to_restart(NULL);
       if (count > 1) sleep_beside_failures(set);
       for (;;) semop(set, (struct sembuf[]){{0, 1, 0}, {0, -1, 0}}, 2);
     }

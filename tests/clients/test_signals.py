@@ -41,8 +41,9 @@ def test_a_second_threads_exec_beside_a_first_call_gets_no_wake_signal(cluster):
     assert cluster.run(0, [BIN.parent / "tests/clients/restarter-static"]).stdout == ""
 
 
-def test_an_exec_that_fails_leaves_another_threads_guarded(cluster):
-    racers = [cluster.start(0, [BIN.parent / "tests/clients/restarter", "failing"], stdout=subprocess.PIPE) for _ in range(4)]
+@pytest.mark.parametrize("who", ["failing", "first"])
+def test_an_exec_that_fails_leaves_another_threads_guarded(cluster, who):
+    racers = [cluster.start(0, [BIN.parent / "tests/clients/restarter", who], stdout=subprocess.PIPE) for _ in range(4)]
     assert [(racer.stdout.read(), racer.wait()) for racer in racers] == [("", 0)] * 4
 
 

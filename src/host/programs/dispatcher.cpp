@@ -455,8 +455,8 @@ void Dispatcher::forget_call(Thread& thread) {
 
 // The wake signal would kill a new program that has taken over the thread's id.
 bool Dispatcher::may_signal(const Thread& thread) const {
-  return !thread.call->replaced && (thread.host_tid != thread.process.host_pid ||
-                                    thread.call->op == Op::Exec || !lives_.is_executing(thread.process));
+  return !thread.call->replaced &&
+         (thread.host_tid != thread.process.host_pid || !lives_.is_later_thread_executing(thread.process));
 }
 
 void Dispatcher::finish(Thread& thread, int64_t value, const Bytes& data) {

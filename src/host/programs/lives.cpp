@@ -182,9 +182,12 @@ void Lives::set_executing(const Process& process, pid_t host_tid, bool executing
   }
 }
 
-bool Lives::is_executing(const Process& process) const {
-  const auto first = executing_.lower_bound({process.id, 0});
-  return first != executing_.end() && first->first.first == process.id;
+bool Lives::is_later_thread_executing(const Process& process) const {
+  for (auto it = executing_.lower_bound({process.id, 0});
+       it != executing_.end() && it->first.first == process.id; ++it) {
+    if (it->first.second != process.host_pid) return true;
+  }
+  return false;
 }
 
 void Lives::forget_execs(ProcessId id) {

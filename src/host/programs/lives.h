@@ -63,7 +63,7 @@ class Lives {
   // What the shim announces. None of it can harm another process.
   void set_image(Process& process, uint64_t image);
   void set_executing(const Process& process, pid_t host_tid, bool executing);
-  bool is_executing(const Process& process) const;
+  bool is_later_thread_executing(const Process& process) const;
   bool any_executing() const { return !executing_.empty(); }
   void adopt_children(Process& parent, pid_t host_tid);
   void leave_undo_list(Process& process);
