@@ -128,11 +128,11 @@ BUGS = {
     "lost-page-reads-stale": Bug("src/core/pages/directory/extent_record.cpp", "loan.lost = true;", "loan.pages = {};"),
     "remote-exec-leaves-copies": Bug(
         "src/core/pages/directory/extent_record.cpp",
-        "if (waiter.purpose == Purpose::ExecToRead) return lent();",
-        "if (waiter.exec) return lent();",
+        "if (waiter.purpose == Purpose::ExecToRead) return lent() | summoned();",
+        "if (waiter.exec) return lent() | summoned();",
     ),
     "remote-exec-ignores-a-writer": Bug(
-        "src/core/pages/directory/extent_record.cpp", "Purpose::ExecToRead) return lent();", "Purpose::ExecToRead) return {};"
+        "src/core/pages/directory/extent_record.cpp", "Purpose::ExecToRead) return lent() |", "Purpose::ExecToRead) return"
     ),
     "push-ignores-a-writer": Bug(
         "src/core/pages/directory/extent_record.cpp", "due - claimed - lent() - lost()", "due - claimed - lost()"

@@ -2,11 +2,17 @@
 
 import errno
 import mmap
+import os
+import select
+import signal
+from pathlib import Path
 
 import pytest
-from puppet import Puppet
+from localcluster import BIN, LocalCluster, eventually
+from puppet import Puppet, host_pid
 
 MADV_GUARD_INSTALL = 102
+SYS_RECVMSG = 47
 
 
 def test_process_madvise_removes_pages_on_every_node(cluster):
@@ -19,6 +25,25 @@ def test_process_madvise_removes_pages_on_every_node(cluster):
     assert removed == 2 * 4096
     for puppet in (writer, remover):
         assert [puppet.ask("load", page) for page in range(100, 104)] == [0, 101, 0, 103]
+
+
+def test_a_process_that_died_as_it_removed_a_page_wipes_no_later_store(tmp_path):
+    (tmp_path / "config.toml").write_text("lease_ms = 300000\n")
+    with LocalCluster(5, ["--config", tmp_path / "config.toml"]) as cluster:
+        writer, remover, neighbour = Puppet(cluster, 0), Puppet(cluster, 4), Puppet(cluster, 4)
+        assert remover.ask("remove", 100) == 0
+        pid = host_pid(remover.process, BIN / "memory_puppet")
+        with open(os.pidfd_open(pid)) as pidfd:
+            cluster.drill("cut", 4)
+            remover.tell("remove", 100)
+            eventually(lambda: Path(f"/proc/{pid}/syscall").read_text().startswith(f"{SYS_RECVMSG} "))
+            cluster.ask_agent(4, "activity")  # by then it has read the request
+            os.kill(pid, signal.SIGKILL)
+            assert select.select([pidfd], [], [], 60)[0]
+        assert writer.ask("store", 100, 42) == 42
+        cluster.drill("heal")
+        assert neighbour.ask("load", 100) == 42  # its request follows the removal
+        assert writer.ask("load", 100) == 42
 
 
 @pytest.mark.parametrize("call", ["advise", "advise-process"])

@@ -246,7 +246,7 @@ TEST_F(PageFailures, ZeroingReachesCopiesWritersAndLostPagesAndNothingElse) {
   EXPECT_EQ(cluster.load(1, segment, 300), 9);
   cluster.store(2, segment, 400, 9);
   cluster.expel(2);
-  cluster.await([&](auto done) { cluster.nodes[1].cache.zero(segment, {100, 800}, std::move(done)); });
+  cluster.zero(1, segment, {100, 800});
   cluster.admit(2);
   for (size_t node = 0; node < 3; ++node) {
     for (PageIndex page = 0; page < 1000; ++page) {

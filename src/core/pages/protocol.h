@@ -132,13 +132,24 @@ struct HandBack {
   KS_FIELDS(extent, incarnation, last_grant, changed, data, destroyed)
 };
 
-// Zeroes the shard's part of a range. Answered by Done.
+// Zeroes the shard's part of a range. Answered by Done. It may come after its thread's death has been seen,
+// so each page waits for a Summons and its Presence.
 struct Clear {
   Token token = 0;
   SegmentId segment = 0;
   PageRange range;
 
   KS_FIELDS(token, segment, range)
+};
+
+// Answers a Summons. Without its thread, the rest of the Clear in this extent is dropped.
+struct Presence {
+  ExtentId extent;
+  Token token = 0;
+  PageSet pages;
+  bool alive = false;
+
+  KS_FIELDS(extent, token, pages, alive)
 };
 
 // Zeroes the segment's lost pages, which their holder can then no longer hand back. Answered by Findings,
@@ -189,7 +200,7 @@ struct Count {
 };
 
 using Command = std::variant<Request, Withdraw, Return, HandBack, Clear, Free, Inspect, Find, RemoteExec,
-                             Unpark, Forewarn, Unwanted, Count, Insist, ClearLost>;
+                             Unpark, Forewarn, Unwanted, Count, Insist, ClearLost, Presence>;
 
 // What has happened to granted pages.
 struct Provenance {
@@ -247,6 +258,15 @@ struct Recall {
   KS_FIELDS(extent, save, drop)
 };
 
+// Nobody has these pages of a Clear, or can use them before its node has said whether its thread lives.
+struct Summons {
+  ExtentId extent;
+  Token token = 0;
+  PageSet pages;
+
+  KS_FIELDS(extent, token, pages)
+};
+
 // Answers the oldest Return or HandBack that is waiting for it.
 struct Saved {
   KS_NO_FIELDS
@@ -266,7 +286,7 @@ struct Findings {
   KS_FIELDS(token, report)
 };
 
-using Notice = std::variant<Grant, Refusal, Recall, Saved, Done, Findings, RemoteExecResult>;
+using Notice = std::variant<Grant, Refusal, Recall, Saved, Done, Findings, RemoteExecResult, Summons>;
 
 Bytes encode_command(const Command& command);
 Bytes encode_notice(const Notice& notice);

@@ -174,6 +174,12 @@ class TestCluster : public Clock {
     KS_CHECK(run_until([&] { return done; }));
   }
 
+  void zero(size_t index, SegmentId segment, PageRange range) {
+    bool whole = false;
+    nodes[index].cache.zero(segment, range, [] { return true; }, [&](bool all) { whole = all; });
+    KS_CHECK(run_until([&] { return whole; }));
+  }
+
   void save(size_t index, uint32_t thread = 1) {
     call(index, {.thread = thread, .process = thread, .key = 1, .releases = true});
   }

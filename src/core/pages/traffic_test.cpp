@@ -400,7 +400,7 @@ TEST(PageCache, ASparseTerabyteCostsOnlyWhatIsTouched) {
   EXPECT_EQ(cluster.load(1, segment, pages - 1), 1);
   EXPECT_EQ(cluster.load(1, segment, pages / 2), 0);
   EXPECT_LT(cluster.snapshot_bytes(), 2 * kPageSize);
-  cluster.await([&](auto done) { cluster.nodes[1].cache.zero(segment, {0, pages}, std::move(done)); });
+  cluster.zero(1, segment, {0, pages});
   EXPECT_EQ(cluster.load(0, segment, pages - 1), 0);
 }
 

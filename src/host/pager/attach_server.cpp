@@ -49,6 +49,7 @@ void AttachServer::accept_one() {
   Connection& connection = connections_[id];
   connection.socket = std::move(socket);
   connection.uid = peer.uid;
+  connection.host_pid = peer.pid;
   try {
     connection.watch =
         wiring_.loop.watch(connection.socket.get(), EPOLLIN, [this, id](uint32_t) { receive(id); });
@@ -199,7 +200,10 @@ void AttachServer::zero(ConnectionId id, Space& space, const Request& request) {
     segments_.release(segment);
     reply(id, result);
   };
-  if (request.verb == Verb::Zero) return wiring_.cache->zero(segment, range, [finish] { finish(0); });
+  if (request.verb == Verb::Zero) {
+    return wiring_.cache->zero(segment, range, std::bind_front(&AttachServer::is_alive, this, id),
+                               [finish](bool whole) { finish(whole ? 0 : -EAGAIN); });
+  }
   wiring_.cache->clear_lost(
       segment, [this, finish, uid, segment, shmid = segments_.shmid(segment)](const pages::Report& report) {
         if (report.lost_pages != 0 || report.cleared_shards != 0) {
@@ -208,6 +212,13 @@ void AttachServer::zero(ConnectionId id, Space& space, const Request& request) {
         }
         wiring_.route_revival(segment, std::bind_front(finish, report.lost_shards == 0 ? 0 : -EIO));
       });
+}
+
+// The space shows an exec. Another process may share it, and so keep it after an exit.
+bool AttachServer::is_alive(ConnectionId id) {
+  const auto connection = connections_.find(id);
+  Space* space = connection != connections_.end() ? spaces_.find(connection->second.space) : nullptr;
+  return space != nullptr && space->alive() && !programs::proc::has_ended(connection->second.host_pid);
 }
 
 void AttachServer::view(ConnectionId id, Space& space, uint64_t address) try {

@@ -41,6 +41,7 @@ class AttachServer final : private sysv::Waiter {
     os::ForeignFd socket;
     os::EventLoop::Watch watch;
     uint32_t uid = 0;
+    pid_t host_pid = 0;
     SpaceId space = 0;
     bool busy = false;  // a request is unanswered
     std::optional<Promise> promise;
@@ -62,6 +63,7 @@ class AttachServer final : private sysv::Waiter {
   void attach(ConnectionId id, const Request& request);
   void mapped(ConnectionId id, Space& space, uint64_t address);
   void zero(ConnectionId id, Space& space, const Request& request);
+  bool is_alive(ConnectionId id);
   void view(ConnectionId id, Space& space, uint64_t address);
   void wake(ConnectionId id, Space& space, const Request& request);
   void break_promise(Connection& connection);

@@ -11,6 +11,11 @@
 namespace keyspan::pages {
 
 struct Cache::Parts {
+  struct Zeroing {
+    std::function<bool()> is_alive;
+    bool whole = true;
+  };
+
   Settings settings;
   CacheOptions options;
   const Clock& clock;
@@ -31,6 +36,7 @@ struct Cache::Parts {
   Fetcher fetcher{options,  clock,   memory,       holdings,   holds,    outbox, saver,
                   requests, sharing, working_sets, prefetcher, releaser, stats};
   RemoteExecutor executor{settings, options, clock, memory, holdings, holds, outbox, stats};
+  std::map<Token, Zeroing> zeroings{};
 
   // A holding lasts as long as any of its requests is open.
   Holding& asking(const ExtentId& extent) {
@@ -70,6 +76,13 @@ struct Cache::Parts {
     holdings.tidy(holding);
   }
 
+  void on_summons(ShardId shard, const Summons& summons) {
+    const auto found = zeroings.find(summons.token);
+    const bool alive = found != zeroings.end() && found->second.whole && found->second.is_alive();
+    if (found != zeroings.end()) found->second.whole = alive;
+    outbox.send(shard, Presence{summons.extent, summons.token, summons.pages, alive});
+  }
+
   template <class Fanout>
   void run_fanout(const std::vector<ShardId>& shards, Fanout command, Time deadline,
                   std::function<void(Report)> done) {
@@ -106,6 +119,7 @@ void Cache::end() {
   parts_->releaser.clear();
   parts_->prefetcher.clear();
   parts_->fanouts.clear();
+  parts_->zeroings.clear();
   parts_->freer.clear();
   parts_->executor.clear();
 }
@@ -150,9 +164,14 @@ std::optional<Access> Cache::right(SegmentId segment, PageIndex page) const {
   return holding->writable.has(place_of(page)) ? Access::Write : Access::Read;
 }
 
-void Cache::zero(SegmentId segment, PageRange range, std::function<void()> done) {
+void Cache::zero(SegmentId segment, PageRange range, std::function<bool()> is_alive,
+                 std::function<void(bool)> done) {
+  const Token token = parts_->fanouts.next_token();
+  parts_->zeroings[token] = {std::move(is_alive)};
   parts_->run_fanout(shards_of(parts_->settings, segment, range), Clear{0, segment, range}, kNever,
-                     [done = std::move(done)](const Report&) { done(); });
+                     [this, token, done = std::move(done)](const Report&) {
+                       done(parts_->zeroings.extract(token).mapped().whole);
+                     });
 }
 
 void Cache::clear_lost(SegmentId segment, std::function<void(Report)> done) {
@@ -294,6 +313,7 @@ void Cache::on_notice(ShardId shard, const Bytes& bytes) {
                    parts.saver.on_recall(*holding, recall);
                  },
                  [&](const RemoteExecResult& result) { parts.executor.on_result(result); },
+                 [&](const Summons& summons) { parts.on_summons(shard, summons); },
                  [&](const Saved&) { parts.outbox.on_saved(shard); },
                  [&](const Done& done) { parts.fanouts.on_answer(shard, done.token, done.more, {}); },
                  [&](const Findings& found) { parts.fanouts.on_answer(shard, found.token, 0, found.report); },

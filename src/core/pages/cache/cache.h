@@ -76,8 +76,11 @@ class Cache final : public ShardClient {
   // What a fault on the page would be given at once.
   std::optional<Access> right(SegmentId segment, PageIndex page) const;
 
-  // Makes pages of an attached segment read as zeros on every node, lost ones included.
-  void zero(SegmentId segment, PageRange range, std::function<void()> done);
+  // Makes pages of an attached segment read as zeros on every node, lost ones included. A page is zeroed
+  // only if `is_alive` holds while nobody can use it, so never after its thread's death has been seen. `done`
+  // learns whether all were.
+  void zero(SegmentId segment, PageRange range, std::function<bool()> is_alive,
+            std::function<void(bool whole)> done);
 
   // Zeroes only an attached segment's lost pages. Report::lost_shards counts the shards that could not, being
   // lost still.

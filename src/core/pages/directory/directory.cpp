@@ -203,6 +203,13 @@ class Directory final : public Machine {
     }
   }
 
+  void run(const Origin& from, const Presence& presence, Step& step) {
+    auto extent = state_.extents.find(presence.extent);
+    if (extent == state_.extents.end()) return;
+    extent->second.on_presence(from, presence, context_of(presence.extent, step));
+    advance(extent, step);
+  }
+
   void run(const Origin& from, const ClearLost& clear, Step& step) {
     const SegmentId segment = clear.segment.id;
     Findings findings{clear.token};

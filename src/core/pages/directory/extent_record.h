@@ -53,6 +53,7 @@ class ExtentRecord {
   void take_back(const Origin& from, const Return& returned);
   void hand_back(NodeId from, const HandBack& handed);
   void clear(const Origin& from, Token token, const PageSet& pages);
+  void on_presence(const Origin& from, const Presence& presence, const StepContext& context);
 
   // Zeroes the lost pages, and counts them.
   unsigned clear_lost();
@@ -104,8 +105,9 @@ class ExtentRecord {
     std::optional<RemoteExec> exec;
     PageSet proven;  // see Request
     Lock lock;
+    PageSet summoned;  // those of a Clear's pages that wait for a Presence
 
-    KS_FIELDS(origin, purpose, pages, token, remote_ok, exec, proven, lock)
+    KS_FIELDS(origin, purpose, pages, token, remote_ok, exec, proven, lock, summoned)
   };
 
   using Holders = absl::btree_map<Origin, PageSet>;
@@ -114,9 +116,11 @@ class ExtentRecord {
   PageSet lent() const;
   PageSet lent_to_bystanders(const PageSet& needed) const;
   PageSet lost() const;
+  PageSet summoned() const;
   PageSet copies_beside(const Origin& origin) const;
   PageSet obstacles(const Waiter& waiter) const;
   std::array<char, kPageSize> contents(unsigned place) const;
+  static void summon(Waiter& waiter, const PageSet& pages, const StepContext& context);
   void serve(const Waiter& waiter, const PageSet& pages, const StepContext& context);
   Grant make_grant(const Origin& to, const PageSet& pages, Access access, const StepContext& context);
   void serve_ahead(const PageSet& claimed, const StepContext& context);
