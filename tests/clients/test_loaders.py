@@ -140,3 +140,17 @@ int main(void) {
 }"""
     run_checked(["gcc", "-w", "-fno-builtin", "-rdynamic", "-x", "c", "-", "-o", tmp_path / "user"], input=source)
     cluster.run(0, [tmp_path / "user"])
+
+
+@pytest.mark.parametrize("stub, call", [
+    ("stat(char* path, void* file) { return __xstat(1, path, file); }", 'stat("/", file) | __xstat(1, "/", file)'),
+    ("lstat(char* path, void* file) { return __lxstat64(1, path, file); }", 'lstat("/", file) | lstat64("/", file)'),
+    ("fstat(int descriptor, void* file) { return __fxstat(1, descriptor, file); }", "fstat(1, file)"),
+    ("fstatat(int folder, char* path, void* file, int flags) { return __fxstatat(1, folder, path, file, flags); }", 'fstatat(0, "/", file, 0)'),
+    ("stat(char* path, void* file) { return stat64(path, file); }", 'stat("/", file)'),
+], ids=["stat", "lstat", "fstat", "fstatat", "twin"])
+def test_a_library_may_export_an_old_stub_of_stat(cluster, tmp_path, stub, call):
+    library = f"int {stub} int use(void) {{ long file[32]; return {call}; }}"
+    run_checked(["gcc", "-w", "-shared", "-fPIC", "-x", "c", "-", "-o", tmp_path / "library.so"], input=library)
+    run_checked(["gcc", "-x", "c", "-", "-x", "none", tmp_path / "library.so", "-o", tmp_path / "user"], input="int use(void); int main(void) { return use(); }")
+    cluster.run(0, [tmp_path / "user"])

@@ -14,8 +14,11 @@ namespace keyspan::shim {
 template <class Function>
 class Next {
  public:
-  constexpr explicit Next(const char* name, Function* substitute = nullptr)
-      : name_(name), substitute_(substitute) {}
+  // The shim's wrappers of `aliases` call this function too. A library that imports one of them may define it
+  // as a stub that calls them back, so the substitute is used in place of such a library's.
+  constexpr explicit Next(const char* name, Function* substitute = nullptr,
+                          std::span<const char* const> aliases = {})
+      : name_(name), substitute_(substitute), aliases_(aliases) {}
 
   // Without a substitute, a missing function fails with ENOSYS until a library brings it.
   Function* get() {
@@ -37,7 +40,8 @@ class Next {
   [[gnu::noinline]] Function* find() {
     auto* function =
         reinterpret_cast<Function*>(LoadedObject::find(name_, LoadedObject::Among::ThoseAfterTheShim));
-    if (function == nullptr) function = substitute_;
+    if (function == nullptr || (!aliases_.empty() && LoadedObject::around(function).imports_any(aliases_)))
+      function = substitute_;
     function_.store(function, std::memory_order_relaxed);
     return function != nullptr ? function
                                : reinterpret_cast<Function*>(reinterpret_cast<uintptr_t>(&missing));
@@ -45,6 +49,7 @@ class Next {
 
   const char* name_;
   Function* substitute_;
+  std::span<const char* const> aliases_;
   std::atomic<Function*> function_ = nullptr;
 };
 
@@ -53,8 +58,9 @@ class Next {
 // Defines next_NAME, of the given function type: call it as next_NAME.get()(...). Its constructor must come
 // before that of libc_symbols.cpp, after which the search would find the shim itself.
 #define KS_NEXT(name, ...) KS_NEXT_OR(name, nullptr, __VA_ARGS__)
-#define KS_NEXT_OR(name, substitute, ...)                                      \
-  constinit ::keyspan::shim::Next<__VA_ARGS__> next_##name(#name, substitute); \
+#define KS_NEXT_OR(name, substitute, ...) KS_NEXT_OF_ALIASES(name, substitute, {}, __VA_ARGS__)
+#define KS_NEXT_OF_ALIASES(name, substitute, aliases, ...)                              \
+  constinit ::keyspan::shim::Next<__VA_ARGS__> next_##name(#name, substitute, aliases); \
   __attribute__((constructor(101))) void find_next_##name() { next_##name.get(); }
 
 // Defines a function under libc's name, whatever libc's headers declare for it.

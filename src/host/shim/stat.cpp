@@ -23,10 +23,15 @@ int by_kernel(Arguments... arguments) {
   return to_libc(marked(Number, arguments...));
 }
 
-KS_NEXT_OR(stat, by_kernel<SYS_stat>, int(const char*, struct stat*))
-KS_NEXT_OR(lstat, by_kernel<SYS_lstat>, int(const char*, struct stat*))
-KS_NEXT_OR(fstat, by_kernel<SYS_fstat>, int(int, struct stat*))
-KS_NEXT_OR(fstatat, by_kernel<SYS_newfstatat>, int(int, const char*, struct stat*, int))
+constexpr const char* kLikeStat[] = {"stat64", "__xstat", "__xstat64"};
+constexpr const char* kLikeLstat[] = {"lstat64", "__lxstat", "__lxstat64"};
+constexpr const char* kLikeFstat[] = {"fstat64", "__fxstat", "__fxstat64"};
+constexpr const char* kLikeFstatat[] = {"fstatat64", "__fxstatat", "__fxstatat64"};
+
+KS_NEXT_OF_ALIASES(stat, by_kernel<SYS_stat>, kLikeStat, int(const char*, struct stat*))
+KS_NEXT_OF_ALIASES(lstat, by_kernel<SYS_lstat>, kLikeLstat, int(const char*, struct stat*))
+KS_NEXT_OF_ALIASES(fstat, by_kernel<SYS_fstat>, kLikeFstat, int(int, struct stat*))
+KS_NEXT_OF_ALIASES(fstatat, by_kernel<SYS_newfstatat>, kLikeFstatat, int(int, const char*, struct stat*, int))
 KS_NEXT(statx, int(int, const char*, int, unsigned, struct statx*))
 KS_NEXT(nftw, int(const char*, Visitor*, int, int))
 KS_NEXT(ftw, int(const char*, PlainVisitor*, int))
