@@ -11,9 +11,10 @@ namespace {
 struct Question {
   uint64_t number = 0;
   Incarnation incarnation = kNoIncarnation;  // a later one may give the pid to another process
+  Incarnation sender = kNoIncarnation;       // that of the node that asks
   programs::Signal signal;
 
-  KS_FIELDS(number, incarnation, signal)
+  KS_FIELDS(number, incarnation, sender, signal)
 };
 
 struct Answer {
@@ -41,7 +42,8 @@ bool RemoteKill::ask_owner(const programs::Signal& signal, const std::function<v
   for (const auto& [id, member] : node_.map().members) {
     if (member.incarnation == kNoIncarnation || !member.pids.contains(signal.leader())) continue;
     unanswered_[++last_number_] = {{member.incarnation, id}, signal.target, done};
-    send_note(node_, id, Subject::Kill, encode(Note(Question{last_number_, member.incarnation, signal})));
+    send_note(node_, id, Subject::Kill,
+              encode(Note(Question{last_number_, member.incarnation, own_incarnation(), signal})));
     return true;
   }
   return false;
@@ -61,10 +63,10 @@ void RemoteKill::on_note(NodeId from, const Bytes& note) {
                                                       std::optional<ProcessSnapshot> process = {}) {
     send_note(node_, from, Subject::Kill, encode(Note(Answer{number, error, std::move(process)})));
   };
-  const Member* self = node_.map().find(node_.id());
-  if (!server_ || self == nullptr || self->incarnation != question.incarnation) return reply(ESRCH);
+  if (!serves(question.incarnation)) return reply(ESRCH);
   if (question.signal.finds_node) return reply(0);
-  if (!question.signal.mirror) return server_->deliver(question.signal, reply);
+  if (!question.signal.mirror)
+    return deliver({question.sender, from}, question.incarnation, question.signal, reply);
   mirror_.take(warden_->node_proc(), question.signal.target,
                [this, reply](int error, ProcessSnapshot process) {
                  if (!server_) return reply(ESRCH);
@@ -74,6 +76,24 @@ void RemoteKill::on_note(NodeId from, const Bytes& note) {
                    server_->when_settled([reply, process = std::move(reviewed)] { reply(0, process); });
                  });
                });
+}
+
+Incarnation RemoteKill::own_incarnation() const {
+  const Member* self = node_.map().find(node_.id());
+  return self != nullptr ? self->incarnation : kNoIncarnation;
+}
+
+bool RemoteKill::serves(Incarnation incarnation) const { return server_ && own_incarnation() == incarnation; }
+
+// A link outlives an expulsion, so the sender may long have been declared dead.
+void RemoteKill::deliver(const Origin& sender, Incarnation receiver, const programs::Signal& signal,
+                         const std::function<void(int)>& done) {
+  if (sender.incarnation == kNoIncarnation) return done(ESRCH);
+  if (node_.map().standing(sender) == Standing::Trusted) return server_->deliver(signal, done);
+  node_.council().when_map_is_current([=, this] {
+    if (!serves(receiver) || node_.map().standing(sender) == Standing::Expelled) return done(ESRCH);
+    server_->deliver(signal, done);
+  });
 }
 
 void RemoteKill::review_states(ProcessSnapshot process, const std::function<void(ProcessSnapshot)>& done) {

@@ -36,6 +36,10 @@ class RemoteKill {
   };
 
   bool ask_owner(const programs::Signal& signal, const std::function<void(int)>& done);
+  Incarnation own_incarnation() const;
+  bool serves(Incarnation incarnation) const;
+  void deliver(const Origin& sender, Incarnation receiver, const programs::Signal& signal,
+               const std::function<void(int)>& done);
   void review_states(ProcessSnapshot process,
                      const std::function<void(ProcessSnapshot)>& done);  // see shim/states.h
 

@@ -324,8 +324,16 @@ Signal Dispatcher::signal_of(const Thread& thread, const Frame& frame) {
 void Dispatcher::send_signal(Thread& thread, const Frame& frame) {
   if (!route_signal_) return finish(thread, -ESRCH);
   const Signal signal = signal_of(thread, frame);
+  std::function<void(int)> done = finish_later(thread);
+  if (signal.number != 0) {  // nobody is to see the sender's end first
+    caller_.begin_work(thread.process.undo);
+    done = [self = std::weak_ptr(self_), list = thread.process.undo, done](int error) {
+      done(error);
+      if (const auto dispatcher = self.lock()) (*dispatcher)->caller_.end_work(list);
+    };
+  }
   // A signal can carry news of a death, like any call.
-  caller_.when_settled([route = route_signal_, signal, done = finish_later(thread)] { route(signal, done); });
+  caller_.when_settled([route = route_signal_, signal, done] { route(signal, done); });
 }
 
 std::function<void(int)> Dispatcher::finish_later(const Thread& thread, int64_t success) {
