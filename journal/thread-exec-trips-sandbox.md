@@ -13,4 +13,5 @@ A static program was still killed. Now the tracer tells its shim of the filter, 
 ## Still open: sandbox-forbids-shims-calls
 
 A filter that allows only the program's own calls kills it where the shim needs others: at any visit in a static program, as for `stat`, and at a dynamic program's [removal of a semaphore's file](static-sandbox-unlink-killed.md).
+So the tester's static case still fails, after the exec: the new program's first `printf` makes a `stat`, which enrols it.
 Leaving those out would give wrong keys, or leave the semaphore, under every filter that does allow them. Both have expected failures in `clients.bad_pointers`.
