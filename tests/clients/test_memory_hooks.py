@@ -38,9 +38,11 @@ def test_so_does_one_that_a_library_aims_at_the_next_function(cluster):
     assert cluster.run(0, [PATCHER.with_name("patcher-in-library"), "next"]).stdout == ""
 
 
-@pytest.mark.parametrize("set_up", [OPEN_MPI, UCX], ids=["open-mpi", "ucx"])
-def test_a_real_library_hears_free_and_munmap(cluster, tmp_path, set_up):
-    run_checked(["gcc", "-w", "-D_GNU_SOURCE", "-x", "c", "-", "-o", tmp_path / "user"], input=WATCHER.replace("SET_UP", set_up))
+@pytest.mark.parametrize("set_up, linked", [(OPEN_MPI, []), (UCX, []), (UCX, ["-l:libucp.so.0"])], ids=["open-mpi", "ucx", "ucx-linked"])
+def test_a_real_library_hears_free_and_munmap(cluster, tmp_path, set_up, linked):
+    """A library that is linked patches in its constructor, before the shim's has run."""
+    build = ["gcc", "-w", "-D_GNU_SOURCE", "-x", "c", "-", "-x", "none", "-o", tmp_path / "user", "-Wl,--no-as-needed", *linked]
+    run_checked(build, input=WATCHER.replace("SET_UP", set_up))
     run_checked([tmp_path / "user"])
     cluster.run(0, [tmp_path / "user"])
 

@@ -6,11 +6,9 @@
 #include <string_view>
 
 #include "shim/descriptors.h"
+#include "shim/own_code.h"
 #include "shim/process_lock.h"
 #include "shim/signals_blocked.h"
-
-// The bounds of the shim's code, from the linker.
-extern "C" [[gnu::visibility("hidden")]] const char __ehdr_start[], __etext[];
 
 namespace keyspan::shim {
 namespace {
@@ -61,8 +59,7 @@ bool first_thread_sleeps_in_program() {
   if (last == std::string_view::npos) return false;
   uintptr_t address = 0;
   for (const char* next = text + last + 1; *next >= '0'; ++next) address = with_digit(address, *next);
-  return address < reinterpret_cast<uintptr_t>(__ehdr_start) ||
-         address >= reinterpret_cast<uintptr_t>(__etext);
+  return !touches_own_code(address, 1);
 }
 
 // Most signals for the process go to its first thread, unless that blocks them or has ended. Empty while its

@@ -8,6 +8,7 @@
 #include "shim/agent.h"
 #include "shim/kernel.h"
 #include "shim/loaded_object.h"
+#include "shim/own_code.h"
 
 namespace keyspan::shim {
 namespace {
@@ -20,6 +21,7 @@ struct Pair {
 };
 
 constinit Pair pairs[4];
+constinit std::atomic<bool> is_patched = false;  // perhaps by a constructor that ran before the shim's
 
 Pair& pair_of(Hookable function) { return pairs[static_cast<size_t>(function)]; }
 
@@ -38,16 +40,6 @@ Pair& find_pair(Hookable function, const char* name) {
   return pair;
 }
 
-// Before libc's table is pointed at the shim. Until now, allocators' calls have gone straight to the kernel.
-__attribute__((constructor(101))) void find_pairs() {
-  find_pair(Hookable::Unmap, "munmap");
-  find_pair(Hookable::Remap, "mremap");
-  find_pair(Hookable::Advise, "madvise");
-  Pair& maps = find_pair(Hookable::Map, "mmap");
-  maps.landing = reinterpret_cast<void*>(&map_for_libc);
-  maps.successor = maps.libcs;  // a library's mmap may call mmap64, which would call it back
-}
-
 struct [[gnu::packed]] Jump {
   uint8_t code[6] = {0xff, 0x25};  // jmp *0(%rip)
   void* target;
@@ -62,15 +54,31 @@ void write_jump(void* from, void* to) {
   marked(SYS_mprotect, page, size, PROT_READ | PROT_EXEC);
 }
 
+void turn_round() {
+  for (Pair& pair : pairs) {
+    if (pair.successor.exchange(nullptr) != nullptr) write_jump(pair.libcs, pair.landing);
+  }
+}
+
+// Before libc's table is pointed at the shim. Until now, allocators' calls have gone straight to the kernel.
+__attribute__((constructor(101))) void find_pairs() {
+  find_pair(Hookable::Unmap, "munmap");
+  find_pair(Hookable::Remap, "mremap");
+  find_pair(Hookable::Advise, "madvise");
+  Pair& maps = find_pair(Hookable::Map, "mmap");
+  maps.landing = reinterpret_cast<void*>(&map_for_libc);
+  maps.successor = maps.libcs;  // a library's mmap may call mmap64, which would call it back
+  if (is_patched) turn_round();
+}
+
 }  // namespace
 
 void* successor_of(Hookable function) { return pair_of(function).successor; }
 
 void expect_patches(uintptr_t start, size_t length) {
-  for (Pair& pair : pairs) {
-    if (reinterpret_cast<uintptr_t>(pair.own) - start < length && pair.successor.exchange(nullptr) != nullptr)
-      write_jump(pair.libcs, pair.landing);
-  }
+  if (!touches_own_code(start, length)) return;
+  is_patched = true;
+  turn_round();
 }
 
 }  // namespace keyspan::shim
