@@ -9,3 +9,6 @@
 **Test.** `Withdrawal.ADeadProcessHoldsUpItsUndoOnlyWithACallThatChangesSomething`. **Cost.** None.
 
 **What is left** is `dead-caller-holds-undo`: a call that may change something, such as a `semop` or `msgsnd`, at a silent home. Its expected failure is `test_a_death_in_a_call_at_a_silent_home_holds_up_no_other_set`.
+
+**Why it stays.** A call that left during the cut may yet land, and its node cannot call it back. If the undo passed it, the lock's next holder could see the call take effect after its caller's death. Only a `semop` that its node knew to be asleep
+could be left behind, as a receive is. Homes do not report that, and it would cost a packet for every sleep. It was not built.

@@ -6,16 +6,20 @@
 
 **Cause.** A pinned page may still change, so it cannot be saved, and the pin may never end, so the release cannot wait.
 
-**Partly fixed.** `io_submit` through libc, as libaio makes it, or in a static program, [saves the node's pages first](direct-writes-stop-releases.md). So what was written before the request is safe. What is left is a store to a page during its transfer,
-and requests that the shim does not see. For a read or a device the page really is being written.
+**Partly fixed.** `io_submit` [saves the node's pages first](direct-writes-stop-releases.md), so what was written before the request is safe. A dynamic program's inline `io_submit`, as old versions of libaio make it, was missed at first.
+It now visits the shim, unless the thread has its own seccomp filter or a debugger. What is left is a store to a page during its transfer. For a read or a device the page really is being written.
 
-**Tests.** `test_a_page_is_saved_before_an_asynchronous_write_takes_it` in `tests/clients/test_pins.py`. `test_a_release_waits_for_an_asynchronous_transfer_out_of_a_written_page` is expected to fail.
+**Cost.** A program that makes an inline `io_submit` with a segment attached is traced from then on, and a static one stops at each.
+
+**Tests.** `test_a_page_is_saved_before_an_asynchronous_write_takes_it` in `tests/clients/test_pins.py`, whose dynamic inline case failed before. `test_a_release_waits_for_an_asynchronous_transfer_out_of_a_written_page` is expected to fail.
 
 **An attempt that failed.** A pin that is already there at the first store to a saved page was taken while nobody could write the page, so it is outgoing. We counted such pins at that fault, and had releases wait without limit while the count stayed the same.
 The expected failure then passed. But a program that submits a read into the page before its write ends, and releases before the read can end, hung its node's releases, which it does not today: the count is 1 before and after.
 A device that has registered a page only to read it would do the same. We undid it.
 
 **For reads, no fix is possible.** The read may end only after the release, so the release cannot wait. If the node then crashes, the others cannot know whether the data arrived and was acted on, so they cannot serve a saved copy.
+Take two runs in which the release returns and the node then crashes. In one a device wrote the page just before the crash, and the program saw its transfer end and said so in a file. In the other nothing happened. The device's write takes no fault and
+sends no packet, so the survivors are in the same state in both. The copy is stale in the first, so they must refuse it in both. The same holds for memory that a device has registered for writing.
 
 **Why the rest stays.** A release beside a pin can wait, save or pass.
 
@@ -27,3 +31,6 @@ A device that has registered a page only to read it would do the same. We undid 
 | Save a snapshot, and serve it only if it is provably right | It is right if no pin on the page can write. That is known only while no process can write the page either, and a page that was written since it was pinned has had a writable mapping, through which a pin needs no fault. One pin can also end and another begin between two counts. |
 | Give the store a fresh copy of a page that was pinned while it was protected | Right for a transfer, but a device that has registered the page to read would go on reading the old one. |
 | Have `io_submit` write from a copy | The request's own address comes back in its event, so the shim must change the program's request for the call, and another thread can reap it before it is put back. |
+| Save a snapshot, and unmap the page so that the next access asks for it again | The end of a read is news of its data, and comes with no access to the page. |
+| Hold a store back until its page's outgoing pins end | Exact for a transfer, but a store to memory that a device has registered to read would never end. |
+| Follow each write to its event in the context's ring | It could be exact for kernel AIO, and was not built. The shim would keep a table of writes and scan the ring at every `io_submit`, before it wraps, and the agent would read both. An entry that outlived its write would stop a node for ever beside registered memory. |

@@ -165,19 +165,20 @@ def test_writes_that_never_end_hold_up_no_release(hold, action, route, program):
         assert line_of(holder.stdout) == "0\n"
 
 
+@pytest.mark.parametrize("route", ["libaio_write", "aio_write"])
 @both_programs
-def test_a_page_is_saved_before_an_asynchronous_write_takes_it(cluster, hold, program):
+def test_a_page_is_saved_before_an_asynchronous_write_takes_it(cluster, hold, program, route):
     before = pages_saved(cluster)
-    hold("dirty", "libaio_write", program)
+    hold("dirty", route, program)
     assert pages_saved(cluster) > before
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: release-passes-slow-aio")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: release-passes-slow-aio")
 def test_a_release_waits_for_an_asynchronous_transfer_out_of_a_written_page(cluster, hold):
     holder, _ = hold("sending", "aio_write")
     before = pages_saved(cluster)
     print(file=holder.stdin, flush=True)
-    returned = select.select([holder.stdout], [], [], 3)[0]
+    returned = select.select([holder.stdout], [], [], 60)[0]
     assert not returned or pages_saved(cluster) > before
 
 
