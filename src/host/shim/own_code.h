@@ -3,15 +3,8 @@
 #include <cstddef>
 #include <cstdint>
 
-// The bounds of the shim's code, from the linker.
-extern "C" [[gnu::visibility("hidden")]] constinit const char __ehdr_start[];
-extern "C" [[gnu::visibility("hidden")]] constinit const char __etext[];
-
 namespace keyspan::shim {
 
-inline bool touches_own_code(uintptr_t start, size_t length) {
-  return start < reinterpret_cast<uintptr_t>(__etext) &&
-         start + length > reinterpret_cast<uintptr_t>(__ehdr_start);
-}
+bool touches_own_code(uintptr_t start, size_t length);
 
 }  // namespace keyspan::shim
