@@ -1,6 +1,6 @@
 # Six differences for which we found no safe fix
 
-Each has a test that is expected to fail. These are arguments: nothing here was built.
+Each has a test that is expected to fail. These are arguments, except where a trial is named.
 
 ## one-parent-for-all-jobs
 The tracer could give each outside parent an id, as it does process groups. But ranks that `mpirun` or `srun` starts have one parent on one machine, and a different daemon
@@ -18,9 +18,15 @@ down. That is a new feature with its own failures. A lookup by pid works.
 A seccomp filter sees only a call's number, arguments and address. Reporting every shared `FUTEX_WAKE` would include libc's, in every program, and would expose them to
 [EINTR](inline-calls-keep-eintr.md). Finding the instruction first is impossible for code that is written through `/proc/self/mem`.
 
+A trial stopped every program at every call from its first `shmat` on, which is the one way left to see such a wake and correct its count. The test passed. But a process has one tracer, so plain `perl` under `strace` ended at its `shmat` with status 125,
+as any program with a segment would under a debugger. That breaks 0.4.0's documented use for a wake that needs both a hidden instruction and an unchanged word, so it was undone.
+
 ## robust-mutex-stays-held
 The kernel marks a dead owner's lock while the thread exits, when it no longer waits for a page. The tracer could walk the list at an exit stop, but would need the dying process to fetch the page for
 it, and a crashed machine has no such stop. Refusing is no better: a libc may register a list for every thread, as glibc does, so programs that never make such a mutex would be refused. They get a warning.
+
+A trial had the tracer mark the locks at an exit stop, with `process_vm_writev`. That worked after an exit and after SIGKILL. But on a node that was cut off, the killed process stayed in its stop until the cut healed, with the tracer blocked in that write.
+After a crash the lock stayed held: the list that names it was in the dead machine's private memory, so no fix is possible there. The write is also no compare-and-swap, and can erase a waiter's bit. It was undone, since a SIGKILL that waits for the network is worse.
 
 ## inexact-statistics
 `shm_rss` counts [pages that were granted ahead](segment-statistics.md). Only a fault at each first touch could tell them apart, which is to give up reading and writing ahead.

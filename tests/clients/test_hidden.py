@@ -22,7 +22,7 @@ def test_a_hidden_split_is_counted(cluster, key, where, call, node):
     assert caller.end() == observer.end() == (0, "")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: hidden-wake")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: hidden-wake")
 def test_a_hidden_wake_reaches_another_node(cluster, key):
     caller, sleeper = hider(cluster, key, "operand"), Inliner(cluster, 1, key, commands=["attach"])
     sleeper.send("sleep")

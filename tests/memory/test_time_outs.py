@@ -1,7 +1,6 @@
 """A timed lock whose deadline passes while another node keeps its page. The waiter's node cannot tell these cases apart."""
 
 import errno
-import itertools
 import subprocess
 import sys
 import time
@@ -30,7 +29,7 @@ os._exit(result)"""
 
 def wait_past_a_store(cluster, holder, value):
     """Returns the waiter at its deadline. The holder has stored the value in time, and keeps the page."""
-    for doublings in itertools.count():
+    for doublings in range(7):
         waiter = cluster.start(0, [sys.executable, "-c", WAITER, 2**doublings], stdout=subprocess.PIPE)
         deadline = int(waiter.stdout.readline())
         assert [holder.ask("lend", 0), holder.ask("store", 0, value)] == [1, value]
@@ -39,6 +38,7 @@ def wait_past_a_store(cluster, holder, value):
             return waiter
         holder.ask("take-back", 0)
         waiter.wait()
+    raise TimeoutError("no store came before its deadline")
 
 
 def test_a_lock_that_was_freed_in_time_is_taken(cluster):
