@@ -59,3 +59,15 @@ def test_a_program_starts_beside_its_suites_old_libraries(node, suites_environme
 def test_so_do_the_other_commands(suites_environment, command):
     program, *arguments = command.split()
     run_checked([BIN / program, *arguments], env=suites_environment)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: newer-preload-stops-run")
+def test_a_preloaded_tool_may_need_its_suites_newer_runtime(node, tmp_path):
+    runtime, tool = tmp_path / "libstdc++.so.6", tmp_path / "tool.so"
+    (tmp_path / "versions").write_text("GLIBCXX_9.9 { newer; };")
+    build = ["gcc", "-shared", "-fPIC", "-x", "c", "-", "-x", "none", "-o"]
+    run_checked([*build, runtime, f"-Wl,-soname,{runtime.name},--version-script,{tmp_path}/versions"], input="int newer;")
+    run_checked([*build, tool, runtime], input="extern int newer; int use(void) { return newer; }")
+    environment = os.environ | {"LD_LIBRARY_PATH": str(tmp_path), "LD_PRELOAD": str(tool)}
+    run_checked(["true"], env=environment)
+    assert node.run(0, ["true"], env=environment, check=False).returncode == 0

@@ -47,9 +47,33 @@ def test_a_real_library_hears_free_and_munmap(cluster, tmp_path, set_up, linked)
     cluster.run(0, [tmp_path / "user"])
 
 
-def test_a_librarys_own_munmap_runs(cluster, tmp_path):
-    library = "int munmap(void* start, unsigned long size) { return 7; }"
+def test_a_thread_that_is_in_munmap_survives_the_patching(cluster, tmp_path):
+    source = """#include <dlfcn.h>
+#include <pthread.h>
+#include <stdlib.h>
+volatile int rounds;
+void* churn(void* unused) {
+  for (;; ++rounds) {
+    char* volatile block = malloc(64 << 20);
+    for (int at = 0; at < 1 << 20; at += 4096) block[at] = 1;
+    free(block);
+  }
+}
+int main(void) {
+  pthread_t thread;
+  for (int i = 0; i < 3; ++i) pthread_create(&thread, 0, churn, 0);
+  while (rounds < 3) {}
+  if (!dlopen("libucs.so.0", RTLD_NOW)) return 2;
+  for (const int patched = rounds; rounds < patched + 10;) {}
+  _Exit(0);
+}"""
+    run_checked(["gcc", "-x", "c", "-", "-o", tmp_path / "user"], input=source)
+    cluster.run(0, ["sh", "-c", 'for i in $(seq 20); do "$0" || exit; done', tmp_path / "user"])
+
+
+def test_a_librarys_own_mmap_and_munmap_run_both_or_neither(cluster, tmp_path):
+    library = "int balance; long mmap(void) { return ++balance; } int munmap(void) { return --balance; } int count(void) { return balance; }"
     run_checked(["gcc", "-shared", "-fPIC", "-x", "c", "-", "-o", tmp_path / "library.so"], input=library)
-    program = "int munmap(void*, unsigned long); int main(void) { return munmap(0, 0); }"
+    program = "#include <sys/mman.h>\nint count(void); int main(void) { munmap(mmap(0, 1, 0, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 1); return count(); }"
     run_checked(["gcc", "-x", "c", "-", "-x", "none", tmp_path / "library.so", "-o", tmp_path / "user"], input=program)
-    assert cluster.run(0, [tmp_path / "user"], check=False).returncode == 7
+    cluster.run(0, [tmp_path / "user"])

@@ -4,6 +4,8 @@
 #include <sys/mman.h>
 
 #include <atomic>
+#include <bit>
+#include <utility>
 
 #include "shim/agent.h"
 #include "shim/kernel.h"
@@ -15,9 +17,8 @@ namespace {
 
 struct Pair {
   void* own = nullptr;
-  void* libcs = nullptr;
-  void* landing = nullptr;  // of libc's jump
-  std::atomic<void*> successor = nullptr;
+  void* landing = nullptr;                 // of libc's jump
+  std::atomic<void*> successor = nullptr;  // libc's, until it jumps
 };
 
 constinit Pair pairs[4];
@@ -32,31 +33,47 @@ void* map_for_libc(void* start, size_t length, int access, int flags, int fd, of
   return reinterpret_cast<void*>(to_libc(raw(SYS_mmap, start, length, access, flags, fd, offset)));
 }
 
-Pair& find_pair(Hookable function, const char* name) {
+void find_pair(Hookable function, const char* name, void* landing = nullptr) {
   Pair& pair = pair_of(function);
-  pair.own = pair.landing = LoadedObject::around(&find_pair).default_version_of(name);
-  pair.libcs = LoadedObject::around(&gnu_get_libc_version).default_version_of(name);
-  pair.successor = LoadedObject::find(name, LoadedObject::Among::ThoseAfterTheShim);
-  return pair;
+  pair.own = LoadedObject::around(&find_pair).default_version_of(name);
+  pair.landing = landing != nullptr ? landing : pair.own;
+  pair.successor = LoadedObject::around(&gnu_get_libc_version).default_version_of(name);
 }
 
-struct [[gnu::packed]] Jump {
+struct [[gnu::packed]] NearJump {
+  uint8_t code = 0xe9;
+  int32_t distance;
+  uint8_t kept[3];
+};
+
+struct [[gnu::packed]] FarJump {
   uint8_t code[6] = {0xff, 0x25};  // jmp *0(%rip)
   void* target;
 };
 
+// A near jump takes one store, and ends before the place where a thread in the system call will return.
 void write_jump(void* from, void* to) {
-  const uintptr_t page = reinterpret_cast<uintptr_t>(from) / kPageSize * kPageSize;
-  const size_t size = reinterpret_cast<uintptr_t>(from) + sizeof(Jump) - page;
+  const auto start = reinterpret_cast<uintptr_t>(from);
+  const uintptr_t page = start / kPageSize * kPageSize;
+  const size_t size = start + sizeof(FarJump) - page;
   if (marked(SYS_mprotect, page, size, PROT_READ | PROT_WRITE | PROT_EXEC) != 0)
     die("a library is hooking munmap or its kin, and libc's calls of them cannot be led to it");
-  *static_cast<Jump*>(from) = {.target = to};
+  const auto distance =
+      static_cast<int64_t>(reinterpret_cast<uintptr_t>(to) - start - offsetof(NearJump, kept));
+  if (std::in_range<int32_t>(distance)) {
+    const auto* old = static_cast<const NearJump*>(from);
+    const NearJump jump{.distance = static_cast<int32_t>(distance),
+                        .kept = {old->kept[0], old->kept[1], old->kept[2]}};
+    *static_cast<volatile uint64_t*>(from) = std::bit_cast<uint64_t>(jump);
+  } else {
+    *static_cast<FarJump*>(from) = {.target = to};
+  }
   marked(SYS_mprotect, page, size, PROT_READ | PROT_EXEC);
 }
 
 void turn_round() {
   for (Pair& pair : pairs) {
-    if (pair.successor.exchange(nullptr) != nullptr) write_jump(pair.libcs, pair.landing);
+    if (void* libcs = pair.successor.exchange(nullptr)) write_jump(libcs, pair.landing);
   }
 }
 
@@ -65,9 +82,7 @@ __attribute__((constructor(101))) void find_pairs() {
   find_pair(Hookable::Unmap, "munmap");
   find_pair(Hookable::Remap, "mremap");
   find_pair(Hookable::Advise, "madvise");
-  Pair& maps = find_pair(Hookable::Map, "mmap");
-  maps.landing = reinterpret_cast<void*>(&map_for_libc);
-  maps.successor = maps.libcs;  // a library's mmap may call mmap64, which would call it back
+  find_pair(Hookable::Map, "mmap", reinterpret_cast<void*>(&map_for_libc));
   if (is_patched) turn_round();
 }
 

@@ -2,8 +2,8 @@
 
 // MPI libraries hook munmap and its kin, to learn when memory that they have registered with a network card
 // goes away. They expect one function of each name, which the program and libc's malloc both call. Here there
-// are two, and a hook on either must hear the calls of both. So the shim's passes ordinary calls on, until
-// something sets out to patch it. From then on, libc's jumps to the shim's instead.
+// are two, and a hook on either must hear the calls of both. So the shim's passes ordinary calls to libc's,
+// until something sets out to patch it. From then on, libc's jumps to the shim's instead.
 
 #include <cstddef>
 #include <cstdint>
