@@ -24,9 +24,15 @@ The uneven bytes at rest [have been fixed](returned-rack-leaves-bytes-uneven.md)
 and that rack's loss would take them. That trades a refusal for lost data.
 
 **Why no placement fixes it.** With a copy in each rack, the lone machine holds everything, and the other rack alone held more than that. So a page beyond it must be refused, kept in one rack, or made to wait for the next machine.
-Only waiting breaks no promise. It needs a third answer to a request for room, beside yes and no, in the page directory and in every call that allocates, and a limit for a rack that never returns. That was not built.
+Only waiting breaks no promise. It needs a third answer to a request for room, beside yes and no, in the page directory and in every call that allocates, and a limit for a rack that never returns. That was built later, for pages: see below.
 Giving copies back only under pressure would also need such a wait, since a fill outruns the council.
 
 **Nor can the room be had back.** With four machines in one rack and two in the other, a repair after the loss of the four puts everything on each of the two. So keeping that room allows one machine's worth,
 where the four alone allowed one and a half. Between the two figures a page is either refused, which kills a job because machines came back, or admitted without that room. No node can tell a rack that is starting
 from one that stays small, but by waiting. A repair without room only waits and loses nothing, so the 30 minutes stay.
+
+**A third attempt, kept: a new page waits for the next machine.** No third answer was needed, since the refused node can ask again, as it does for a lost page. If the map shows that a holder of the shard is crowded,
+the fault is repeated ten times a second for up to `pages.lost_wait_ms`. Each admission starts that time anew. So a rack whose machines return within 30 s of each other, or of the refusal, only delays the job:
+12 runs of 12, with gaps of 0 to 3 s. The test is `test_a_job_that_fills_the_first_machine_of_a_rack_waits_for_the_next`. The cost is that a job which overfills very unequal racks gets its SIGBUS 30 s later, once for each admission.
+
+**Still open.** If no machine follows in that time, the page gives SIGBUS, which the expected failure shows. A creation, `msgsnd` or first `SEM_UNDO` does not wait, and gives ENOMEM.

@@ -6,6 +6,8 @@
 // once and in order, through any failover. A notice arrives only after the step that made it is on every
 // copy. Sessions with different shards are not ordered against each other.
 
+#include <optional>
+
 #include "base/bytes.h"
 #include "base/time.h"
 #include "model/ids.h"
@@ -117,6 +119,10 @@ class ShardPort {
 
   // False if an expelled origin's node is known to have lost its memory.
   virtual bool may_return(const Origin& /*expelled*/) const { return false; }
+
+  // Set if another machine would give the shard more room, since a holder has far more than its part of the
+  // shards. It is the latest admission, which tells one such wait from the next.
+  virtual std::optional<Incarnation> awaits_machine(ShardId /*shard*/) const { return std::nullopt; }
 };
 
 // A node's side of its sessions with one kind of shard.

@@ -21,10 +21,6 @@ constexpr int64_t kSmallShare = 64;
 // Shards differ in size, so a repair loads some nodes more than others.
 constexpr double kEvenness = 15.0 / 16;
 
-// A node is crowded with this many times the seats that a failure could bring it. The first machine of a
-// returning domain is offered a copy of every shard.
-constexpr double kCrowded = 1.1;
-
 // How long a domain may take to start or stop, a machine at a time.
 constexpr Duration kDomainStart = 30min;
 

@@ -29,6 +29,10 @@ struct MemoryReading {
 // See journal/memory-budget.md.
 class Budget {
  public:
+  // A node is crowded with this many times the seats that a failure could bring it. The first machine of a
+  // returning domain is offered a copy of every shard.
+  static constexpr double kCrowded = 1.1;
+
   void on_reading(const MemoryReading& reading);
   void on_map(const ClusterMap& map, NodeId self);
 

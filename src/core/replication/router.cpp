@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "replication/budget.h"
 
 namespace keyspan::replication {
 namespace {
@@ -88,6 +89,17 @@ bool Router::is_headed_here(ShardId shard) const {
 bool Router::may_return(const Origin& expelled) const {
   const Member* member = map_.find(expelled.node);
   return !map_.knows(expelled) || (member != nullptr && !member->forgotten);
+}
+
+std::optional<Incarnation> Router::awaits_machine(ShardId shard) const {
+  const auto is_crowded = [&, others = map_.staying_without(kNoNode) - 1](NodeId node) {
+    const auto seats = std::ranges::count_if(
+        map_.shards, [&](const Placement& each) { return std::ranges::count(each.chain, node) > 0; });
+    const double all_seats = map_.settings.shard_count() * map_.settings.copies;
+    return static_cast<double>(seats - kHeadsWithoutExchange) * others > Budget::kCrowded * all_seats;
+  };
+  if (std::ranges::none_of(map_.shards[shard].chain, is_crowded)) return std::nullopt;
+  return map_.last_incarnation;
 }
 
 void Router::hurry(ShardId shard) {

@@ -26,6 +26,7 @@ class Router final : public ShardPort {
   void deposit(ShardId shard, Bytes command) override;
   bool is_headed_here(ShardId shard) const override;
   bool may_return(const Origin& expelled) const override;
+  std::optional<Incarnation> awaits_machine(ShardId shard) const override;
   void on_delivery(Delivery delivery);
   void on_preview(const Preview& preview);
   void on_receipt(Receipt receipt);

@@ -308,12 +308,14 @@ void Fetcher::on_unmapped(uint32_t process, SegmentId segment) {
 
 void Fetcher::fail_for_memory(Holding& holding, const PageSet& pages) {
   saver_.drop_at_once(holding, pages);
+  const std::optional<Incarnation> awaited = outbox_.awaits_machine(holding.shard);
   std::erase_if(holding.faults, [&](const Fault& fault) {
     const unsigned place = place_of(fault.page);
     if (!pages.has(place) || (fault.access == Access::Read && holding.asked_to_write.has(place)))
       return false;
-    if (fault.thread != 0) ++stats_.refused_faults;
     forget_fault(fault);
+    if (awaited && lost_waits_.add(fault, {*awaited, kNoNode}, clock_.now())) return true;
+    if (fault.thread != 0) ++stats_.refused_faults;
     memory_.fail_for_memory(fault);
     return true;
   });

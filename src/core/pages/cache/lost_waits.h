@@ -9,7 +9,8 @@
 
 namespace keyspan::pages {
 
-// Faults on pages whose holder has been expelled, and may yet return with them.
+// Faults on pages whose holder has been expelled, and may yet return with them. Also those on new pages for
+// which the next machine to join would bring room: their holder is no node, and the latest incarnation.
 //
 // They wait here and ask again now and then, so a shard needs no timer, and no request stays open that a
 // release would have to wait for.

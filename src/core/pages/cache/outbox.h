@@ -32,6 +32,7 @@ class Outbox {
 
   void send(ShardId shard, const Command& command);
   bool may_return(const Origin& expelled) const { return port_->may_return(expelled); }
+  std::optional<Incarnation> awaits_machine(ShardId shard) const { return port_->awaits_machine(shard); }
 
   // For a command that shows others a write.
   void send_after_deaths(ShardId shard, const Command& command);
