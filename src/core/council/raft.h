@@ -142,6 +142,7 @@ class Raft {
   Time election_at_;
   Time other_leader_until_ = kLongAgo;
   Time survivor_until_ = kLongAgo;
+  Time rival_until_ = kLongAgo;
   Time forced_until_ = kLongAgo;
   std::vector<Address> members_;  // as of the last force()
   Word word_ = Word::None;        // likewise

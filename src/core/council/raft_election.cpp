@@ -14,11 +14,15 @@ namespace {
 constexpr Duration kLeaderLoyalty = kElectionTimeout - kBeat;
 constexpr Duration kOtherLeaderMemory = 800ms;
 constexpr Duration kSurvivorMemory = 3s;
+constexpr Duration kRivalMemory = 3s;
 
 constexpr Duration kForceWindow = 3s;
 
 constexpr Duration kHeadStart = 2 * kElectionTimeout;
 constexpr Duration kAsideTime = 60s;
+
+// Two lineages of one count are two clusters, and only an operator may choose between them.
+bool are_rivals(const Lineage& one, const Lineage& other) { return one.count == other.count && one != other; }
 
 }  // namespace
 
@@ -103,9 +107,8 @@ void Raft::canvass(bool trial) {
 
 bool Raft::may_lead(const Position& candidate, bool forced) const {
   if (log_.blank()) return candidate.lineage.count > 0 || forced || context_.now() >= survivor_until_;
-  // Two lineages of one count are two clusters, and only an operator may choose between them.
-  const bool rivals = candidate.lineage.count == log_.lineage().count && candidate.lineage != log_.lineage();
-  return candidate >= log_.position(log_.last()) && (!rivals || forced);
+  return candidate >= log_.position(log_.last()) &&
+         (!are_rivals(candidate.lineage, log_.lineage()) || forced);
 }
 
 bool Raft::should_stand_instead(const VoteRequest& request) const {
@@ -114,6 +117,7 @@ bool Raft::should_stand_instead(const VoteRequest& request) const {
 
 void Raft::receive(const Address& from, const VoteRequest& request) {
   const Time now = context_.now();
+  if (are_rivals(request.last.lineage, log_.lineage())) rival_until_ = now + kRivalMemory;
   const bool led =
       role_ == Role::Leader || now < leader_heard_at_ + kLeaderLoyalty || now < other_leader_until_;
   const bool free_to_vote =
@@ -232,6 +236,11 @@ std::string Raft::describe_obstacle() const {
   if (log_.blank() ? blank == election_.replies.size() && context_.now() < survivor_until_
                    : !refused && !logs_suffice()) {
     return "half or more of the council's voters have lost their logs; force a recovery";
+  }
+  if (context_.now() < rival_until_) {
+    return "the voters' logs are of different clusters, such as two trials; force a recovery if no other "
+           "node "
+           "runs";
   }
   return "the council is electing a leader";
 }

@@ -1,0 +1,99 @@
+"""The machines that `council` lists are tried alone, replaced and stopped."""
+
+import signal
+
+import pytest
+from localcluster import ask_agent, stop
+from support import *
+from test_leaving import agent_pid, with_hosts
+
+
+class Agents:
+    """Agents that are started by hand, each known by the last byte of its address."""
+
+    def __init__(self, network, folder):
+        self._network, self._folder, self.running = network, folder, {}
+
+    def start(self, byte, council, boot=()):
+        home = self._folder / str(byte)
+        options = ["--council", council, "--listen", f"127.1.0.{byte}", "--name", f"host{byte}", "--key", self._network.directory / "cluster.key"]
+        options += ["--data", home / "data", "--run-dir", home / "run", "--first-start"]
+        self.running[byte] = subprocess.Popen([*in_network(self._network), *boot, BIN / "keyspand", *options])
+
+    def keyspan(self, byte, command, *arguments, **options):
+        return keyspan(command, "--run-dir", self._folder / f"{byte}/run", *arguments, **options)
+
+    def status(self, byte):
+        """As the agent gives it, or empty until it answers."""
+        with contextlib.suppress(OSError):
+            return ask_agent(self._folder / f"{byte}/run", "status")
+        return {}
+
+    def await_service(self, *last_bytes):
+        eventually(lambda: all(self.status(byte).get("serving") for byte in last_bytes))
+
+
+@pytest.fixture
+def agents(folder):
+    with LocalCluster(1) as network:
+        started = Agents(network, folder)
+        yield started
+        for agent in started.running.values():
+            agent.kill()
+            agent.wait()
+
+
+def test_two_trials_in_one_council_say_what_they_wait_for(agents, folder):
+    for byte in (150, 151):
+        agents.start(byte, f"127.1.0.{byte}")
+        agents.await_service(byte)
+        eventually((folder / f"{byte}/data/council.log").exists)
+        stop(agents.running[byte])
+    for byte in (150, 151, 152):
+        agents.start(byte, "127.1.0.150,127.1.0.151,127.1.0.152")
+    eventually(lambda: "different clusters" in agents.status(150).get("waiting_for", ""))
+    eventually(lambda: agents.keyspan(150, "recover", "force-council", check=False).returncode == 0)
+    agents.await_service(150, 151, 152)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: replaced-council-host-unknown")
+def test_listed_names_that_have_new_addresses_keep_the_council_going(agents, folder):
+    boot = with_hosts(folder, "127.1.0.150 first\n127.1.0.151 second\n127.1.0.152 third\n")
+    for byte in range(150, 155):
+        agents.start(byte, "first,second,third", boot)
+    agents.await_service(*range(150, 155))
+    for byte in (150, 151):
+        agents.keyspan(byte, "drain", timeout=2 * PATIENCE)
+
+    def nodes():
+        return {each["name"]: each for each in agents.status(153)["nodes"]}
+
+    eventually(lambda: all(each["voter"] for each in nodes().values()))
+    (folder / "hosts").write_text("127.1.0.160 first\n127.1.0.161 second\n127.1.0.152 third\n")
+    for byte in (160, 161):
+        agents.start(byte, "first,second,third", boot)
+    agents.await_service(160, 161)
+    assert comes_true(lambda: all(nodes().get(name, {}).get("voter") for name in ("host160", "host161")), 5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: last-listed-stop-freezes")
+def test_two_listed_machines_return_after_the_third_was_forgotten():
+    with LocalCluster(6) as cluster:
+
+        def status():
+            return cluster.ask_agent(1, "status")
+
+        cluster.drill("crash", 0)
+        eventually(lambda: status()["nodes"][0]["state"] == "expelled")
+        cluster.keyspan("recover", "--node", 1, "forget", "node0")
+        eventually(lambda: len(status()["nodes"]) == 5)
+        for node in (1, 2):
+            agent = agent_pid(cluster, node)
+            cluster.keyspan("drain", "--node", node, "--shards-only", timeout=2 * PATIENCE)
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(agent, signal.SIGTERM)
+            eventually(lambda: is_dead(agent))
+        for node in (1, 2):
+            cluster.drill("restart", node)
+        eventually(lambda: status()["serving"] or "waits for 127.1.0.100:7460;" in status()["waiting_for"])
+        assert comes_true(lambda: status()["serving"], 2)
