@@ -61,6 +61,24 @@ long fill(long first, long count) {
   return count;
 }
 
+// A thread stores -1 to each page while a flag on its stack is clear. Sets that flag after the first store.
+long cancel_a_fill(long first, long count) {
+  static std::atomic<std::atomic<int>*> flag;
+  std::thread([=] {
+    std::atomic<int> cancelled = 0;
+    flag = &cancelled;
+    char* next = base + first * kPage;
+    asm volatile("1: movl $-1, (%0); add $4096, %0; cmpl $0, %2; jne 2f; cmp %1, %0; jb 1b; 2:"
+                 : "+r"(next)
+                 : "r"(next + count * kPage), "m"(cancelled)
+                 : "cc", "memory");
+    for (;;) pause();
+  }).detach();
+  while (word(first) != -1) usleep(1000);
+  *flag = 1;
+  return 0;
+}
+
 long in_child(const std::function<long()>& action) {
   if (fork() == 0) {
     std::signal(SIGBUS, SIG_DFL);
@@ -242,6 +260,7 @@ const std::map<std::string, std::function<long(long page, long value)>> kCommand
        return value;
      }},
     {"fill", fill},
+    {"cancel-a-fill", cancel_a_fill},
     {"churn-run",
      [](long first, long count) {
        fill(first, count);

@@ -44,6 +44,17 @@ def test_a_release_saves_another_processs_pages_and_a_crash_then_loses_none(wait
     assert [reader.ask("load", page) for page in pages] == pages
 
 
+def test_a_crash_loses_no_page_that_a_loop_with_a_flag_on_its_stack_left_alone(waiting):
+    owner, writer = Puppet(waiting, 0), Puppet(waiting, NODE)
+    assert owner.ask("fill", 0, PAGES) == PAGES
+    assert owner.ask("msgsnd", 0, 1) == 0
+    assert owner.ask("lend", 1) == owner.ask("store", 1, 1) == 1  # the loop gets no further
+    assert writer.ask("cancel-a-fill", 0, PAGES) == 0
+    waiting.drill("crash", NODE)
+    spared = list(range(2, PAGES))
+    assert [owner.ask("load", page) for page in spared] == spared
+
+
 def test_a_release_outwaits_any_reference_to_a_written_page(waiting):
     writer, teller = Puppet(waiting, NODE), Puppet(waiting, NODE)
     assert writer.ask("lend", 5) == 1

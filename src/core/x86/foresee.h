@@ -16,7 +16,7 @@ struct Span {
 
 // Pages that a thread is bound to write, unless a signal stops it, in order. Runs its code ahead from
 // `registers` up to the first call, return or branch on unknown data. Of memory it knows only `stack`, which
-// no other thread is taken to change. A counted loop costs three laps, however long it is.
+// nobody else may be able to change. A counted loop costs three laps, however long it is.
 std::vector<Span> foresee_stores(const Code& code, const Registers& registers, const Code& stack,
                                  size_t most_steps = kUsualSteps);
 

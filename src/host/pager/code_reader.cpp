@@ -29,6 +29,11 @@ bool is_writable(ProcessMappings& mappings, uint64_t address) {
   return mappings.at(address).value_or(KernelMapping{}).writable != 0;
 }
 
+bool is_private(ProcessMappings& mappings, uint64_t address) {
+  const std::optional<KernelMapping> mapping = mappings.at(address);
+  return mapping && mapping->shared == 0;
+}
+
 }  // namespace
 
 bool CodeReader::maps_page(SpaceId space, HostThread host, uint64_t address, const FileId& file,
@@ -79,7 +84,9 @@ std::vector<x86::Span> CodeReader::foresee_stores(Space& space, HostThread host,
                    thread->rip + (far ? kBytesOfALoop : kBytesAfter)};
   const std::string code = read_code(space, files, around, thread->rip);
   const uint64_t top = registers.general[x86::kRsp] - kRedZone;
-  const std::string stack = far ? read_memory(space, files, {top, top + kFrame}) : "";
+  // Whoever else can write the stack can end a loop by a flag there.
+  const bool knows_stack = far && thread->users == 1 && is_private(files.mappings, top + kRedZone);
+  const std::string stack = knows_stack ? read_memory(space, files, {top, top + kFrame}) : "";
   std::vector<x86::Span> spans = x86::foresee_stores({around.start, code}, registers, {top, stack},
                                                      far ? x86::kUsualSteps : kStepsToAnUpdate);
   if (spans.empty()) return spans;
