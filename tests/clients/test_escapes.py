@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
-from localcluster import BIN, LocalCluster
+from localcluster import BIN, LocalCluster, run_checked
 from support import program_of
 
 DYNAMIC, STATIC = (BIN.parent / "tests/clients" / name for name in ["escapee", "escapee-static"])
@@ -32,6 +32,26 @@ def test_a_set_user_id_program_acts_as_its_owner(cluster, key):
         pytest.skip("the temporary folder is mounted nosuid")
     made = cluster.run(0, ["setpriv", "--reuid=61002", program, "semget", key]).stdout.strip()
     assert "cuid=61001" in cluster.run(1, ["ipcs", "-s", "-i", made]).stdout
+
+
+@pytest.mark.parametrize("user, variables, is_preloaded", [(61002, 0, True), (61002, 20000, False), (0, 0, False), (-1, 0, False)],
+                         ids=["dropped", "huge", "root", "kept"])
+def test_what_a_set_user_id_program_starts_has_the_shim_once_it_drops_its_rights(cluster, user, variables, is_preloaded):
+    source = """#include <stdlib.h>
+#include <unistd.h>
+int main(int count, char** words) {
+  static char* environment[VARIABLES + 2] = {"KEPT=1"};
+  for (int i = 1; i <= VARIABLES; ++i) environment[i] = "MORE=1";
+  if (getuid() != 61002 || (USER >= 0 && setuid(USER) != 0) || execve("/missing", words, environment) == 0) return 2;
+  return execve("/usr/bin/env", (char*[]){"env", NULL}, environment);
+}"""
+    program = cluster.directory.parent / "starter"
+    if os.statvfs(program.parent).f_flag & os.ST_NOSUID:
+        pytest.skip("the temporary folder is mounted nosuid")
+    run_checked(["gcc", f"-DUSER={user}", f"-DVARIABLES={variables}", "-x", "c", "-", "-o", program], input=source)
+    os.chmod(program, 0o4755)
+    seen = cluster.run(0, ["setpriv", "--reuid=61002", program]).stdout.split()
+    assert seen == ["KEPT=1"] + ["MORE=1"] * variables + ["LD_PRELOAD=/run/keyspan/libkeyspan.so"] * is_preloaded
 
 
 def test_programs_that_need_no_tracer_have_none(cluster):

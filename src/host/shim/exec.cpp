@@ -6,16 +6,19 @@
 #include <spawn.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdarg>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <string_view>
 
 #include "shim/bad_pointers.h"
 #include "shim/descriptors.h"
 #include "shim/kernel.h"
 #include "shim/next.h"
 #include "shim/process.h"
+#include "shim/visit.h"
 #include "warden/entry_protocol.h"
 
 namespace keyspan::shim {
@@ -34,6 +37,14 @@ KS_NEXT(popen, FILE*(const char*, const char*))
 constexpr char kPreload[] = "LD_PRELOAD=";
 constexpr size_t kPreloadSize = sizeof(kPreload) - 1;
 
+// These two do without strncmp and strstr, which the resident shim lacks.
+bool sets_preloads(const char* variable) { return std::string_view(variable).starts_with(kPreload); }
+
+bool has_shim(const char* preloads) {
+  return preloads != nullptr &&
+         !std::ranges::search(std::string_view(preloads), std::string_view(warden::kShimPath)).empty();
+}
+
 // Calls `use` with an environment that preloads the shim. On the stack, because this may follow vfork.
 template <class Use>
 auto with_shim(Words environment, Use use) {
@@ -41,10 +52,9 @@ auto with_shim(Words environment, Use use) {
   size_t count = 0;
   const char* others = nullptr;  // the loader heeds the last
   for (; environment != nullptr && environment[count] != nullptr; ++count) {
-    if (std::strncmp(environment[count], kPreload, kPreloadSize) == 0)
-      others = environment[count] + kPreloadSize;
+    if (sets_preloads(environment[count])) others = environment[count] + kPreloadSize;
   }
-  if (others != nullptr && std::strstr(others, warden::kShimPath) != nullptr) return use(environment);
+  if (has_shim(others)) return use(environment);
 
   const size_t others_size = others == nullptr ? 0 : std::strlen(others);
   char* preload = static_cast<char*>(alloca(sizeof(kPreload) + others_size + sizeof(warden::kShimPath)));
@@ -55,7 +65,7 @@ auto with_shim(Words environment, Use use) {
   char** copy = static_cast<char**>(alloca((count + 2) * sizeof(char*)));
   char** next = copy;
   for (size_t i = 0; i < count; ++i) {
-    if (std::strncmp(environment[i], kPreload, kPreloadSize) != 0) *next++ = environment[i];
+    if (!sets_preloads(environment[i])) *next++ = environment[i];
   }
   *next++ = preload;
   *next = nullptr;
@@ -65,10 +75,7 @@ auto with_shim(Words environment, Use use) {
 // Calls `use` with a command line whose programs get the shim. libc gives the shell `environ` as it is.
 template <class Use>
 auto with_shim_exported(const char* command, Use use) {
-  const char* preloaded = getenv("LD_PRELOAD");
-  if ((preloaded != nullptr && std::strstr(preloaded, warden::kShimPath) != nullptr) ||
-      is_bad_string(command))
-    return use(command);
+  if (has_shim(getenv("LD_PRELOAD")) || is_bad_string(command)) return use(command);
   constexpr char kExport[] = "export LD_PRELOAD=\"${LD_PRELOAD:+$LD_PRELOAD:}\"";
   char* line =
       static_cast<char*>(alloca(sizeof(kExport) + sizeof(warden::kShimPath) + std::strlen(command) + 1));
@@ -115,6 +122,21 @@ long execute(int folder, const char* path, Words arguments, Words environment, i
     if (folder == AT_FDCWD && flags == 0) return raw(SYS_execve, path, arguments, full);
     return raw(SYS_execveat, folder, path, arguments, full, flags);
   });
+}
+
+// Only a process that has given up its owner's rights, and is not root, passes the shim on. The copy stays on
+// the visit's stack, so it must fit there.
+void leave_with_shim(const Visit& visit) {
+  constexpr size_t kRoom = 32 << 10;
+  const auto environment =
+      reinterpret_cast<Words>(visit.call.arguments[visit.call.number == SYS_execve ? 2 : 3]);
+  const long user = raw(SYS_geteuid);
+  if (user == 0 || user != raw(SYS_getuid) || raw(SYS_getegid) != raw(SYS_getgid) || is_bad_list(environment))
+    return;
+  size_t size = 0;
+  for (Words word = environment; word != nullptr && *word != nullptr; ++word)
+    size += sizeof(*word) + (sets_preloads(*word) ? std::strlen(*word) : 0);
+  if (size <= kRoom) with_shim(environment, [&](Words full) { leave(visit, std::nullopt, full); });
 }
 
 KS_EXPORT int execve(const char* path, Words arguments, Words environment) noexcept {

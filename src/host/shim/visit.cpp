@@ -65,6 +65,7 @@ std::optional<long> before(Visit& visit) {
     case SYS_execveat:
       if (visit.has_own_filter) note_own_filter();
       announce_exec(true);
+      if (visit.lost_preload && !visit.has_own_filter) leave_with_shim(visit);
       return std::nullopt;
     case SYS_clone:
     case SYS_clone3:
@@ -139,6 +140,11 @@ void after(const SystemCall& call, long result) {
 
 }  // namespace
 
+void leave(const Visit& visit, std::optional<long> result, char* const* environment) {
+  raw(kLeaveCall, result.has_value(), result.value_or(0), visit.signal.si_signo, guard_flag(), environment);
+  die("the tracer is gone");
+}
+
 extern "C" [[noreturn]] void keyspan_visit(Visit& visit) {
   // Any visit may wait for other nodes. A marshalled call sees to the program's signals itself.
   if (!programs::is_marshalled(visit.call.number)) unblock_unhandled(visit.signal_mask);
@@ -154,8 +160,7 @@ extern "C" [[noreturn]] void keyspan_visit(Visit& visit) {
   } else {
     after(visit.call, visit.result);
   }
-  raw(kLeaveCall, result.has_value(), result.value_or(0), visit.signal.si_signo, guard_flag());
-  die("the tracer is gone");
+  leave(visit, result);
 }
 
 }  // namespace keyspan::shim

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 #include "programs/marshal.h"
 
@@ -25,12 +26,13 @@ struct Visit {
   bool has_yielded = false;     // the call is made again, after it gave programs::kHandleFirst
   bool may_be_musls = false;    // see review_removal
   bool has_own_filter = false;  // known only at an exec
+  bool lost_preload = false;    // the same; the loader erases it from a set-user-ID program's environment
   siginfo_t signal{};           // a real-time signal that the shim took, and the tracer must deliver
 };
 
 // Linux has never implemented this call. Its arguments are whether the shim has a result, the result, the
-// number of Visit::signal, and the address of a byte that is 0 until the process attaches a segment. Without
-// a result, the program's call goes on to the kernel.
+// number of Visit::signal, the address of a byte that is 0 until the process attaches a segment, and another
+// environment for an exec, or 0. Without a result, the program's call goes on to the kernel.
 inline constexpr long kLeaveCall = SYS_tuxcall;
 
 // With this as its third argument, that call is a futex_waitv with no flags, and the visit goes on after it.
@@ -55,5 +57,11 @@ struct alignas(64) ResidentThread {
   uint64_t pointer;  // to itself
   std::byte after[256];
 };
+
+// Makes that call.
+[[noreturn]] void leave(const Visit& visit, std::optional<long> result, char* const* environment = nullptr);
+
+// Ends the visit before an exec, which then preloads the shim. Returns if that cannot or must not be.
+void leave_with_shim(const Visit& visit);
 
 }  // namespace keyspan::shim

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "os/event_loop.h"
+#include "os/proc.h"
 #include "os/ptrace.h"
 #include "programs/slot.h"
 #include "shim/futexes.h"
@@ -254,6 +255,7 @@ void Tracee::visit(Visit::Moment moment, long result) {
   StackTop top{.visit = {call_, moment, result, saved.signal_mask}};
   top.visit.has_yielded = saved.registers.orig_rax >> kYieldedShift == kYielded;
   top.visit.has_own_filter = is_exec(call_.number) && warden::has_own_filter(thread_);
+  top.visit.lost_preload = is_exec(call_.number) && os::auxiliary_value(thread_, AT_SECURE).value_or(0) != 0;
   top.visit.may_be_musls = call_.number == SYS_unlink && has_loader(thread_);
   top.visit.for_ftok =
       is_stat(call_.number) && space_->has_ftok() && is_called_by_ftok(thread_, saved.registers);
@@ -299,6 +301,7 @@ void Tracee::on_seccomp() {
   } else if (is_exec(call_.number)) {
     // A signal that came during the visit would end a wait in the filter, and so would one during the next.
     back.r9 = warden::mark_of(back.rip);
+    if (leaving.r8 != 0) (call_.number == SYS_execve ? back.rdx : back.r10) = leaving.r8;
   }
   set(back);
   space_->set_segment_flag(leaving.r10);
