@@ -1,5 +1,6 @@
 """Programs that load libraries later than usual."""
 
+import errno
 import subprocess
 
 import pytest
@@ -71,6 +72,24 @@ def test_a_search_for_the_next_stat_reaches_the_shim(cluster, tmp_path):
     program = "int main(void) { Dl_info found; return !dladdr(dlsym(RTLD_NEXT, \"stat\"), &found) || puts(found.dli_fname) < 0; }"
     run_checked(["gcc", "-D_GNU_SOURCE", "-include", "dlfcn.h", "-include", "stdio.h", "-x", "c", "-", "-o", tmp_path / "user"], input=program)
     assert "keyspan" in cluster.run(0, [tmp_path / "user"]).stdout
+
+
+@pytest.mark.parametrize("call", ["posix_spawn", "posix_spawnp"])
+@pytest.mark.parametrize("linking", ["-pie", "-no-pie"])
+@pytest.mark.parametrize("version, status", [("2.2.5", 3), ("2.15", errno.ENOEXEC)])
+def test_only_an_old_programs_spawn_gives_a_plain_script_to_the_shell(cluster, tmp_path, call, linking, version, status):
+    source = f"""#include <spawn.h>
+#include <sys/wait.h>
+__asm__(".symver {call}, {call}@GLIBC_{version}");
+int main(int status, char** words) {{
+  const int error = {call}(0, words[1], 0, 0, words + 1, 0);
+  return error != 0 ? error : wait(&status) < 0 ? 1 : WEXITSTATUS(status);
+}}"""
+    run_checked(["gcc", linking, "-x", "c", "-", "-o", tmp_path / "user"], input=source)
+    (tmp_path / "script").write_text("exit 3")
+    (tmp_path / "script").chmod(0o755)
+    command = [tmp_path / "user", tmp_path / "script"]
+    assert run_checked(command, check=False).returncode == cluster.run(0, command, check=False).returncode == status
 
 
 def status_of_tracing_after_an_inline_open(cluster, tmp_path, prelude):

@@ -3,6 +3,7 @@
 
 #include <alloca.h>
 #include <fcntl.h>
+#include <gnu/libc-version.h>
 #include <spawn.h>
 #include <unistd.h>
 
@@ -101,6 +102,19 @@ int search_and_execute(const char* file, Words arguments, Words environment) {
   return announced(environment, [&](Words full) { return next_execvpe.get()(file, arguments, full); });
 }
 
+// Code that was linked before glibc 2.15 has a version that gives a script without "#!" to the shell.
+template <class... Arguments>
+int spawn(Spawn* next, const char* name, const void* caller, Words environment, Arguments... arguments) {
+  judge_standard_error();
+  return with_shim(environment, [&](Words full) {
+    const int error = next(arguments..., full);
+    if (error != ENOEXEC || !LoadedObject::around(caller).imports_at(name, "GLIBC_2.2.5")) return error;
+    auto* older =
+        reinterpret_cast<Spawn*>(LoadedObject::around(&gnu_get_libc_version).older_version_of(name));
+    return older != nullptr ? older(arguments..., full) : error;
+  });
+}
+
 // For execl and its kin. With `has_environment`, one follows the null that ends the arguments.
 int execute_list(int (*exec)(const char*, Words, Words), const char* path, const char* first, va_list rest,
                  bool has_environment) {
@@ -189,20 +203,14 @@ KS_EXPORT FILE* popen(const char* command, const char* mode) {
   return with_shim_exported(command, [&](const char* line) { return next_popen.get()(line, mode); });
 }
 
-KS_EXPORT int posix_spawn(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,
-                          const posix_spawnattr_t* attributes, Words arguments, Words environment) {
-  judge_standard_error();
-  return with_shim(environment, [&](Words full) {
-    return next_posix_spawn.get()(pid, path, actions, attributes, arguments, full);
-  });
-}
+#define KS_SPAWN(name)                                                                                   \
+  KS_EXPORT int name(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,            \
+                     const posix_spawnattr_t* attributes, Words arguments, Words environment) {          \
+    return spawn(next_##name.get(), #name, __builtin_return_address(0), environment, pid, path, actions, \
+                 attributes, arguments);                                                                 \
+  }
 
-KS_EXPORT int posix_spawnp(pid_t* pid, const char* file, const posix_spawn_file_actions_t* actions,
-                           const posix_spawnattr_t* attributes, Words arguments, Words environment) {
-  judge_standard_error();
-  return with_shim(environment, [&](Words full) {
-    return next_posix_spawnp.get()(pid, file, actions, attributes, arguments, full);
-  });
-}
+KS_SPAWN(posix_spawn)
+KS_SPAWN(posix_spawnp)
 
 }  // namespace keyspan::shim

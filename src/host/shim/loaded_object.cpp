@@ -31,6 +31,12 @@ bool holds(const dl_phdr_info& object, const void* code) {
   });
 }
 
+// An offset of 0 ends a list.
+template <class To>
+const To* follow(const void* from, uint32_t offset) {
+  return offset == 0 ? nullptr : reinterpret_cast<const To*>(static_cast<const char*>(from) + offset);
+}
+
 int protection_at(const dl_phdr_info& object, uintptr_t offset) {
   int protection = 0;
   for (const Elf64_Phdr& part : parts_of(object)) {
@@ -60,6 +66,8 @@ LoadedObject::LoadedObject(const dl_phdr_info& object) : base(object.dlpi_addr) 
     if (entry->d_tag > 0 && entry->d_tag < DT_NUM) values[entry->d_tag] = value;
     if (entry->d_tag == DT_GNU_HASH) table_ = reinterpret_cast<const Table*>(address(value));
     if (entry->d_tag == DT_VERSYM) versions_ = reinterpret_cast<const Elf64_Versym*>(address(value));
+    if (entry->d_tag == DT_VERNEED)
+      needs_ = reinterpret_cast<const Elf64_Verneed*>(base + value);  // never adjusted
   }
   const auto relocations = [&](size_t start, size_t size) {
     return std::span(reinterpret_cast<const Elf64_Rela*>(address(values[start])),
@@ -133,6 +141,31 @@ bool LoadedObject::imports_any(std::span<const char* const> wanted) const {
                wanted, [&](const char* name) { return std::strcmp(names + symbol.st_name, name) == 0; });
   };
   return std::ranges::any_of(calls_, names_it) || std::ranges::any_of(references_, names_it);
+}
+
+bool LoadedObject::imports_at(const char* name, const char* version) const {
+  for (const auto* library = needs_; library != nullptr;
+       library = follow<Elf64_Verneed>(library, library->vn_next)) {
+    for (const auto* need = follow<Elf64_Vernaux>(library, library->vn_aux); need != nullptr;
+         need = follow<Elf64_Vernaux>(need, need->vna_next)) {
+      if (versions_ == nullptr || std::strcmp(names + need->vna_name, version) != 0) continue;
+      const auto names_it = [&](const Elf64_Rela& relocation) {
+        const size_t index = ELF64_R_SYM(relocation.r_info);
+        return versions_[index] == need->vna_other && std::strcmp(names + symbols[index].st_name, name) == 0;
+      };
+      if (std::ranges::any_of(calls_, names_it) || std::ranges::any_of(references_, names_it)) return true;
+    }
+  }
+  return false;
+}
+
+void* LoadedObject::older_version_of(const char* name) const {
+  void* found = nullptr;
+  for_each_export(name, [&](const Elf64_Sym& symbol) {
+    if (versions_ != nullptr && (versions_[&symbol - symbols] & kNotDefault) != 0)
+      found = reinterpret_cast<void*>(base + symbol.st_value);
+  });
+  return found;
 }
 
 uint32_t LoadedObject::gnu_hash(const char* name) {

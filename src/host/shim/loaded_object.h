@@ -34,7 +34,9 @@ class LoadedObject {
 
   bool imports(const char* name) const { return imports_any({&name, 1}); }
   bool imports_any(std::span<const char* const> wanted) const;
+  bool imports_at(const char* name, const char* version) const;
   void* default_version_of(const char* name) const;
+  void* older_version_of(const char* name) const;
 
   // Needs a GNU hash table.
   template <class Visit>
@@ -83,6 +85,7 @@ class LoadedObject {
   const Table* table_ = nullptr;
   uint32_t old_table_size_ = 0;  // in symbols
   const Elf64_Versym* versions_ = nullptr;
+  const Elf64_Verneed* needs_ = nullptr;
   std::span<const Elf64_Rela> calls_;
   std::span<const Elf64_Rela> references_;
 };
