@@ -2,6 +2,7 @@
 // makes the process's first System V call. Prints a line for each new program that fails. With `failing`, a
 // third thread keeps making execs that fail, and with `first` the first thread does.
 
+#include <errno.h>
 #include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -16,6 +17,7 @@ static int delay;
 static void* restart(void* unused) {
   usleep(delay);
   execl(self, self, "restarted", NULL);
+  dprintf(1, "exec: %m\n");
   abort();
   return unused;
 }
@@ -26,7 +28,9 @@ static void* fail_to_restart(void* unused) {
 }
 
 static void sleep_beside_failures(int set) {
-  if (pthread_create(&(pthread_t){0}, NULL, fail_to_restart, NULL) != 0) abort();
+  int error = EAGAIN;  // which Linux gives while another thread is in an exec
+  while (error == EAGAIN) error = pthread_create(&(pthread_t){0}, NULL, fail_to_restart, NULL);
+  if (error != 0) abort();
   for (;;) semtimedop(set, &(struct sembuf){0, -1, 0}, 1, &(struct timespec){0, 1000000});
 }
 
