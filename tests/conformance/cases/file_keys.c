@@ -2,6 +2,8 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 
@@ -11,6 +13,17 @@ static void mount_private(void) {
   OK(unshare(CLONE_NEWNS));
   OK(mount(NULL, "/", NULL, MS_REC | MS_PRIVATE, NULL));
   OK(mount("none", "/mnt", "tmpfs", 0, NULL));
+}
+
+// The kernel's minor number for the newest mount.
+static int newest_minor(void) {
+  FILE* mounts = fopen("/proc/self/mountinfo", "r");
+  char line[4096];
+  long minor = -1;
+  while (mounts != NULL && fgets(line, sizeof line, mounts) != NULL)
+    minor = strtol(strchr(line, ':') + 1, NULL, 10);
+  if (mounts != NULL) (void)fclose(mounts);
+  return (int)minor;
 }
 
 static key_t by_formula(const char* path) {
@@ -29,6 +42,8 @@ CASE(ftok, is_the_formula) {
 
 CASE(ftok, one_path_on_private_file_systems) {
   mount_private();
+  // Linux too gives one key to file systems whose numbers are 256 apart.
+  while (OK(newest_minor()) % 4 != me) OK(mount("none", "/mnt", "tmpfs", 0, NULL));
   OK(close(OK(creat("/mnt/key", 0600))));
   meet();
   const key_t mine = OK(ftok("/mnt/key", 1)), own = by_formula("/mnt/key");
