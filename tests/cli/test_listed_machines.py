@@ -89,7 +89,8 @@ def test_two_listed_machines_return_after_the_third_was_forgotten():
         eventually(lambda: len(status()["nodes"]) == 5)
         for node in (1, 2):
             agent = agent_pid(cluster, node)
-            cluster.keyspan("drain", "--node", node, "--shards-only", timeout=2 * PATIENCE)
+            cluster.keyspan("drain", "--node", node, "--no-wait")
+            eventually(lambda: not any(each["copies"] for each in cluster.ask_agent(5, "status")["nodes"] if each["name"] == f"node{node}"))
             with contextlib.suppress(ProcessLookupError):
                 os.kill(agent, signal.SIGTERM)
             eventually(lambda: is_dead(agent))

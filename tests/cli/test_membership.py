@@ -2,6 +2,7 @@
 
 import json
 import socket
+from concurrent.futures import ThreadPoolExecutor
 
 from localcluster import LocalCluster
 from support import *
@@ -128,3 +129,17 @@ def test_most_nodes_can_stop_at_once_and_then_all_of_them():
             cluster.drill("restart", node)
         cluster.run(6, [*PERL, SEND])
         cluster.run(0, [*PERL, RECEIVE])
+
+
+def test_the_last_listed_machine_stays_for_the_stops_that_follow_its_own():
+    with LocalCluster(7) as cluster, ThreadPoolExecutor() as pool:
+        cluster.run(6, [*PERL, SEND])
+        for node in (0, 1):
+            stop_as_the_unit_does(cluster, [node])
+        last = pool.submit(stop_as_the_unit_does, cluster, [2])
+        eventually(lambda: not any(each["copies"] for each in cluster.ask_agent(6, "status")["nodes"] if each["name"] == "node2"))
+        assert not comes_true(last.done, 1)
+        stop_as_the_unit_does(cluster, [3, 4])
+        cluster.run(6, [*PERL, RECEIVE], timeout=PATIENCE)
+        cluster.drill("restart", 0)
+        last.result()

@@ -77,6 +77,17 @@ class Participant::Impl {
     return status;
   }
 
+  bool is_last_listed_voter() const {
+    const Voters voters = status().voters;
+    const auto is_successor = [&](const Voter& voter) {
+      const Member* member = tenant_.map().find(voter.node);
+      return voter.node != context_.self.node && context_.is_configured(voter.address) && member != nullptr &&
+             member->stays();
+    };
+    return context_.configured.size() > 1 && context_.is_configured(context_.self.address) &&
+           has_voter(voters, context_.self.node) && std::ranges::none_of(voters, is_successor);
+  }
+
   void force_recovery(bool even_in_a_minority) {
     const bool is_voter =
         has_voter(tenant_.voters(), context_.self.node) || context_.is_configured(context_.self.address);
@@ -263,6 +274,7 @@ void Participant::when_map_is_current(std::function<void()> done) {
   impl_->tenant().when_map_is_current(std::move(done));
 }
 Status Participant::status() const { return impl_->status(); }
+bool Participant::is_last_listed_voter() const { return impl_->is_last_listed_voter(); }
 void Participant::refuse_copy(ShardId shard, Epoch epoch) {
   impl_->tenant().request({.kind = Request::Kind::NoRoom, .shard = {shard, epoch}});
 }

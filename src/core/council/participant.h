@@ -84,6 +84,7 @@ class Participant {
   // The reference stays valid, and its contents change only just before on_map_changed().
   const ClusterMap& map() const;
   Status status() const;
+  bool is_last_listed_voter() const;  // of several: the council stops with this node
 
   // Calls `done`, later, once map() holds all that the council had decided by now, or the incarnation is
   // over.

@@ -73,6 +73,10 @@ Drains::Json Drains::progress(NodeId node, bool shards_only) {
   // A stop goes ahead even if it is refused, so it waits for room: the other nodes may be restarting too.
   const bool waits_for_room = shards_only && !stalled && map.members.size() > 1;
   if (!member.draining && !waits_for_room) require_room(node);
+  // Without a council no stop gets a turn, and those that give up together lose shards. So its last listed
+  // machine stays until another returns, or nothing has moved for a while.
+  const bool keeps_council = shards_only && node == agent_.node().id() && member.draining &&
+                             agent_.node().council().is_last_listed_voter() && !agent_.headway().stalled();
   return {{"id", node},
           {"name", member.name},
           {"is_self", node == agent_.node().id()},
@@ -80,6 +84,7 @@ Drains::Json Drains::progress(NodeId node, bool shards_only) {
           {"has_programs", member.incarnation != kNoIncarnation},
           {"copies", copies},
           {"copies_awaited", awaited},
+          {"keeps_council", keeps_council},
           {"stalled", stalled ? Json(obstacle) : Json()},
           {"drained", found->second.drained.has_value()}};
 }

@@ -35,6 +35,8 @@ Json begin(const Options& options, const std::filesystem::path& agent) {
 const char* awaited(const Json& drain) {
   if (!drain.at("accepted")) return "its turn, or for other nodes to take its shards";
   if (drain.at("copies") != 0) return "its shards to move";
+  if (drain.value("keeps_council", false))
+    return "other nodes' stops, or for another machine that `council` lists";
   return drain.at("has_programs") ? "its programs to end and their pages to be saved"
                                   : "the council to do without it";
 }
@@ -53,7 +55,8 @@ void drain(const Options& options) {
   std::string_view said;
   for (int turn = 1; !drain.at("drained"); ++turn) {
     if (drain.at("accepted") && options.no_wait) return;
-    if (drain.at("accepted") && options.shards_only && drain.at("copies_awaited") == 0) break;
+    const bool is_needed = drain.at("copies_awaited") != 0 || drain.value("keeps_council", false);
+    if (drain.at("accepted") && options.shards_only && !is_needed) break;
     if (!drain.at("stalled").is_null()) {
       throw std::runtime_error(
           fmt::format("{} has not drained, and holds copies of {} shards: {}; see `keyspan status`", name,

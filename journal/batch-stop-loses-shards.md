@@ -1,0 +1,14 @@
+# Stopping seven of ten machines lost shards, with no fault
+
+**Found by** the model tester `t4-ops`. The batch held all three listed machines, and the other three had ample room. Up to half of the objects gave EIO afterwards.
+
+**Cause.** The stop of the last listed machine went ahead once its own shards had moved, and the council ended with it. The stops behind it got no turn, gave up together, and took both copies of shards.
+
+**Fix.** That machine's `drain --shards-only` returns only when another listed machine has a seat, or nothing has moved for 30 s. It holds no shard meanwhile, and only votes. The order of turns is unchanged.
+
+**Test.** `test_the_last_listed_machine_stays_for_the_stops_that_follow_its_own` in tests/cli/test_membership.py.
+
+**Cost.** The last listed machine's stop takes up to 30 s longer.
+
+**What is left.** Stops that begin after it has gone, or that wait 30 s behind one that has no room, still find no council. They fail, say what they leave behind, and stop.
+Waiting longer would keep a whole cluster from being shut down.
