@@ -29,6 +29,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [accept-loss-does-nothing](accept-loss-does-nothing.md) | `accept-loss` reported success when nothing was lost yet |
 | [accept-loss-hides-lost-pages](accept-loss-hides-lost-pages.md) | After `accept-loss`, pages gave SIGBUS and nothing was listed as lost |
 | [accept-loss-leaks-pages](accept-loss-leaks-pages.md) | The pages of a segment whose record was lost were never freed |
+| [accept-loss-misses-later-loss](accept-loss-misses-later-loss.md) | `accept-loss` waited 90 s and failed after several `forget`s |
 | [accept-loss-returns-early](accept-loss-returns-early.md) | `accept-loss` returned before the shards had started again |
 | [agent-exits](agent-exits.md) | Shortages and signals could end the agent |
 | [alarm-jump-loses-message](alarm-jump-loses-message.md) | A call that an alarm had timed out took a later message or lock |
@@ -47,7 +48,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [council-name-tried-once](council-name-tried-once.md) | An agent never looked up a `council` name again |
 | [counters-starve-each-other](counters-starve-each-other.md) | With several creators at a limit, `semget` blocked for seconds |
 | [cpu-limit-kills-job](cpu-limit-kills-job.md) | ulimit -t killed a job whose processes were all far below it |
-| [cpu-timer-gives-eintr](cpu-timer-gives-eintr.md) | A POSIX timer of processor time can end a lone thread's sleep |
+| [cpu-timer-gives-eintr](cpu-timer-gives-eintr.md) | A POSIX timer of processor time ended a lone thread's sleep |
 | [crash-undo-order](crash-undo-order.md) | A crashed machine's undo came after that of a later exit |
 | [crossed-transfers-hang](crossed-transfers-hang.md) | Static programs' direct transfers waited for each other's pages for ever |
 | [crowd-taken-for-heavy](crowd-taken-for-heavy.md) | A crowded node got no aggregators |
@@ -66,7 +67,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [differences-that-stay](differences-that-stay.md) | Six differences for which we found no safe fix |
 | [direct-writes-stop-releases](direct-writes-stop-releases.md) | Direct writes that never paused held up a node's releases |
 | [doctor-misleads-users](doctor-misleads-users.md) | `doctor` gave a user false remedies |
-| [doctor-skips-folders](doctor-skips-folders.md) | `doctor` found nothing wrong with a bad `run_dir` |
+| [doctor-skips-folders](doctor-skips-folders.md) | `doctor` found nothing wrong with a bad `run_dir` or `data_dir` |
 | [double-sem-unlink](double-sem-unlink.md) | Two racing sem_unlink calls both succeeded |
 | [drain-dead-node](drain-dead-node.md) | A drain of a dead node never ended |
 | [drain-drops-hand-back](drain-drops-hand-back.md) | A node that was cut off during a drain left with its pages unsent |
@@ -82,18 +83,21 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [dup2-loses-file](dup2-loses-file.md) | dup2 beside another thread's call lost the descriptor |
 | [early-orphan-never-learns](early-orphan-never-learns.md) | A program whose launcher ended before `keyspan run` started never learns of it |
 | [early-tree-signal-lost](early-tree-signal-lost.md) | A signal for each process of a task that has only just started can be lost |
+| [early-wrapper-passes-shim](early-wrapper-passes-shim.md) | A preloaded wrapper that is called very early passes the shim by |
 | [eintr-without-handler](eintr-without-handler.md) | Calls gave EINTR in a program without handlers |
 | [epilog-removes-running-job](epilog-removes-running-job.md) | One node's epilog removed the objects of tasks that still ran |
 | [exec-deadlock](exec-deadlock.md) | `exec` in a threaded program hung its agent for ever |
 | [exec-killed-by-wake](exec-killed-by-wake.md) | Keyspan's wake signal killed a program that a second thread had just executed |
 | [exit-many-attachments](exit-many-attachments.md) | Workers with many attachments got their node expelled |
 | [exits-with-many-sets-expel](exits-with-many-sets-expel.md) | A job's normal end got its node expelled |
+| [expelled-nodes-signal-lands](expelled-nodes-signal-lands.md) | A signal arrived long after its sender had been declared dead |
 | [failed-exec-unguards-other](failed-exec-unguards-other.md) | One thread's failed `exec` let the wake signal kill another's new program |
 | [failed-remap-unmaps](failed-remap-unmaps.md) | A refused `SHM_REMAP` unmapped what was there |
 | [false-enospc](false-enospc.md) | ENOSPC came below the limit while others created and removed |
 | [fault-tests-missed-a-release](fault-tests-missed-a-release.md) | No fault test saw a release that did not wait |
 | [file-lock-refused-needlessly](file-lock-refused-needlessly.md) | Locks that guarded no segment were refused |
 | [file-lock-splits](file-lock-splits.md) | A lock in or on a local file was silently one for each machine |
+| [first-inline-call-eintr](first-inline-call-eintr.md) | A dynamic program's first inline system call could give EINTR |
 | [flock-misses-alarm](flock-misses-alarm.md) | An alarm did not end the wait for a file lock |
 | [force-council-does-nothing](force-council-does-nothing.md) | `force-council` silently failed if half of the other nodes had died with the voters |
 | [force-council-false-success](force-council-false-success.md) | `force-council` reported a leader, though none formed |
@@ -108,11 +112,13 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [freeze-cuts-traced-write](freeze-cuts-traced-write.md) | A freeze or an ignored signal ended a static program's `write` short |
 | [freeze-cuts-write](freeze-cuts-write.md) | A freeze ended a blocked `write` or `recv` short |
 | [freeze-drops-counted-sleeper](freeze-drops-counted-sleeper.md) | After an agent's stall, a counted sleeper missed its zero |
+| [freeze-restarts-time-out](freeze-restarts-time-out.md) | A freeze started a wait's time-out again |
 | [frozen-receiver](frozen-receiver.md) | A suspended job's sleepers took messages and locks |
 | [ftok-errno-514](ftok-errno-514.md) | ftok failed with errno 514 |
 | [full-mask-delays-signals](full-mask-delays-signals.md) | A waiting thread got each signal half a second late |
 | [full-mask-still-delays](full-mask-still-delays.md) | A waiting thread's signals are late beside a busy first thread that blocks them all |
 | [full-queue-eased](full-queue-eased.md) | A fault scenario was eased when a fix slowed a full queue |
+| [full-run-loses-hand-back](full-run-loses-hand-back.md) | A node whose `run_dir` was full lost the pages that it came back to hand over |
 | [futex-view-takes-address](futex-view-takes-address.md) | The shim's brief mappings took addresses that the program had freed |
 | [futex-wait-loses-page](futex-wait-loses-page.md) | A node that only waited on a futex took the page with it |
 | [futex-wait-misses-signal](futex-wait-misses-signal.md) | A futex wait slept on after a handler that should have ended it |
@@ -128,6 +134,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [heads-stay-beside-a-hog](heads-stay-beside-a-hog.md) | No head moved to a node on which a user was stopped for memory |
 | [held-call-follows-claim](held-call-follows-claim.md) | A slow agent carried out the call of a thread that a debugger held |
 | [hidepid-refuses-reply](hidepid-refuses-reply.md) | Under hidepid, a reply to another node's signal gave EPERM |
+| [hook-jump-kills-threads](hook-jump-kills-threads.md) | Loading UCX killed a thread that was in `free` |
 | [hop-counts-flake](hop-counts-flake.md) | Three scenarios that count hops failed for a few seeds in a thousand |
 | [hot-page-holds-sigterm](hot-page-holds-sigterm.md) | SIGTERM did not end a process at a hot page whose shard was cut off |
 | [hot-page-misses-outside-write](hot-page-misses-outside-write.md) | A thread at a hot page missed a write to its own memory |
@@ -147,8 +154,12 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [kill-eagain](kill-eagain.md) | kill gave EAGAIN while the target's node lost its programs |
 | [kill-hits-other-node](kill-hits-other-node.md) | A node that ran out of pids killed another node's processes |
 | [kill-own-group-misses](kill-own-group-misses.md) | A job script's `kill -- -$$` missed its workers |
+| [killed-receivers-stall-node](killed-receivers-stall-node.md) | A stream of killed receivers stalled their node's other calls |
+| [killed-signaller-holds-its-node](killed-signaller-holds-its-node.md) | A process that dies inside `kill` holds up its locks until the target's node answers |
+| [last-listed-stop-freezes](last-listed-stop-freezes.md) | After the last listed machine was restarted, the council waited for a forgotten one |
 | [late-control](late-control.md) | A creation, removal, setting or last pid took effect after its process's death was seen |
 | [late-hot-write](late-hot-write.md) | A write to a hot page landed after its process's death was seen |
+| [late-remove-wipes-pages](late-remove-wipes-pages.md) | A killed process's MADV_REMOVE wiped what the next holder of its lock wrote |
 | [late-request](late-request.md) | A request that came after its segment's free aborted the agent |
 | [late-semop](late-semop.md) | A semop or msgsnd took effect after its thread's death was seen |
 | [late-shmat](late-shmat.md) | A stopped thread's shmat raised shm_nattch after the stop was seen |
@@ -167,6 +178,9 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [metric-counts-no-access](metric-counts-no-access.md) | `lost_page_faults_total` rose with no access |
 | [mount-test-flake](mount-test-flake.md) | A test of mounts failed when another test ended |
 | [moved-process-unfenced](moved-process-unfenced.md) | A process that changed cgroup ran on after its undo was applied |
+| [mpi-misses-free](mpi-misses-free.md) | MPI libraries did not hear that `free` had unmapped a buffer |
+| [mpich-still-misses-free](mpich-still-misses-free.md) | A linked UCX still did not hear `free` |
+| [munmap-runs-without-its-mmap](munmap-runs-without-its-mmap.md) | A library's own `munmap` ran, and its `mmap` did not |
 | [musl-name-refused-on-own-node](musl-name-refused-on-own-node.md) | Two musl processes of one node were refused their own semaphore |
 | [musl-semaphore-splits](musl-semaphore-splits.md) | musl programs on three nodes each took one named semaphore |
 | [named-semaphore-splits](named-semaphore-splits.md) | Dynamic programs without the shim each took one named semaphore |
@@ -176,8 +190,12 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [nested-run-kills-server](nested-run-kills-server.md) | Ending a nested run as it started killed earlier runs' programs |
 | [new-advice](new-advice.md) | Newer advice removed nothing, or never returned |
 | [new-node-looks-dead](new-node-looks-dead.md) | A node that was cut off for a moment said that a live process did not exist |
+| [newer-preload-stops-run](newer-preload-stops-run.md) | `keyspan run` does not start beside a preloaded tool that needs a newer libstdc++ |
 | [no-descriptors-kills](no-descriptors-kills.md) | An agent that was short of descriptors killed programs, and one short of tasks ended |
-| [one-thread-keeps-a-mutex](one-thread-keeps-a-mutex.md) | A worker that retakes a mutex at once keeps it from other nodes |
+| [odd-settings-outlive-their-node](odd-settings-outlive-their-node.md) | One machine's wrong setting kept every node out, even after it was corrected |
+| [old-spawn-skips-shell](old-spawn-skips-shell.md) | An old program's `posix_spawn` of a script without `#!` gave ENOEXEC |
+| [old-stat-recurses](old-stat-recurses.md) | A library's old `stat` stub recursed until the stack ran out |
+| [one-thread-keeps-a-mutex](one-thread-keeps-a-mutex.md) | A worker that retook a mutex at once kept it from other nodes |
 | [orphan-never-learns](orphan-never-learns.md) | A first program never saw its launcher end |
 | [own-death-signal-never-comes](own-death-signal-never-comes.md) | A first program's own `PR_SET_PDEATHSIG` does not fire when its launcher ends |
 | [own-exit-late-call](own-exit-late-call.md) | A dead process's msgrcv took a message that was sent after its end |
@@ -187,8 +205,10 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [pid-1-not-listed](pid-1-not-listed.md) | `ps -p 1` found nothing |
 | [pids-come-back-soon](pids-come-back-soon.md) | A dead process's pid came back at the very next fork |
 | [pinned-read-only-attachment](pinned-read-only-attachment.md) | A process whose read-only attachment was pinned read old data |
+| [posix-queues-not-the-machines](posix-queues-not-the-machines.md) | POSIX queues had neither their machine's limits nor its names |
 | [private-enospc](private-enospc.md) | Objects without a key got ENOSPC far below the limit |
 | [private-ids-run-out](private-ids-run-out.md) | Private sets and queues made in turn ran out at half the stated number |
+| [private-mounts-collide](private-mounts-collide.md) | A test of `ftok` failed once on a machine with many mounts |
 | [private-table-thrashes](private-table-thrashes.md) | Random stores to a private table stay at a round trip each |
 | [privileged-programs-refused](privileged-programs-refused.md) | Privileged programs lost their real user and their capabilities |
 | [proc-descriptor-stale](proc-descriptor-stale.md) | An open /proc/PID of another node said "alive" for ever |
@@ -199,6 +219,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [rack-stop-sigbus](rack-stop-sigbus.md) | Stopping one rack gave SIGBUS to a job on the other |
 | [read-costs-memory](read-costs-memory.md) | Reading unwritten pages used up the owner's memory for good |
 | [read-only-readers-expel](read-only-readers-expel.md) | Idle read-only attachments got a healthy node expelled |
+| [rebind-takes-deep-bound-call](rebind-takes-deep-bound-call.md) | The shim took a deeply bound plug-in's call from its own library |
 | [reboot-all-when-full](reboot-all-when-full.md) | On a full cluster, one agent outlived a stop of all, and a reboot became a loss |
 | [reboot-all-window](reboot-all-window.md) | A machine that returned as the last ones stopped turned a reboot into a loss of every shard |
 | [reboot-reuses-ids](reboot-reuses-ids.md) | A reboot that a newcomer lived through gave out the old ids again |
@@ -210,10 +231,12 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [release-storm-expels](release-storm-expels.md) | Many releases at once got a node expelled |
 | [released-pages](released-pages.md) | A crash lost pages that a program had finished and announced |
 | [remote-cmdline-has-no-end](remote-cmdline-has-no-end.md) | Seeking the end of another node's `cmdline` gave EINVAL |
+| [remote-drain-waits](remote-drain-waits.md) | A drain from another node waited for ever on a stuck last save |
 | [remote-exe-has-wrong-inode](remote-exe-has-wrong-inode.md) | Another node's /proc/PID/exe had a made-up inode |
 | [remote-proc-offset-splits](remote-proc-offset-splits.md) | Commands did not share the offset of another node's /proc file |
 | [remove-large-segments](remove-large-segments.md) | Removing many large segments hung the cluster |
 | [removed-space-reopens](removed-space-reopens.md) | A removed space gave ENOENT and ENOSPC after `accept-loss` |
+| [replaced-council-host-unknown](replaced-council-host-unknown.md) | Listed machines that were replaced at new addresses no longer counted as listed |
 | [requeue-breaks-later-jobs](requeue-breaks-later-jobs.md) | Jobs that a requeued job submitted could not enter their space |
 | [restart-all-loses-shards](restart-all-loses-shards.md) | Restarting every machine at once lost some shards and kept the rest |
 | [restart-all-when-full](restart-all-when-full.md) | Restarting every machine at once lost nearly all shards, if the data did not fit on two |
@@ -238,8 +261,9 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [semaphore-file-is-dangling](semaphore-file-is-dangling.md) | `chmod` and `test -e` find no file for a named semaphore |
 | [send-with-room-gets-eintr](send-with-room-gets-eintr.md) | A msgsnd that always had room gave EINTR |
 | [sender-in-proc](sender-in-proc.md) | A process that signalled another node looked dead there |
-| [sendfile-sigpipe-at-thaw](sendfile-sigpipe-at-thaw.md) | A resumed `sendfile` dies of SIGPIPE if its peer leaves as the node thaws |
+| [sendfile-sigpipe-at-thaw](sendfile-sigpipe-at-thaw.md) | A resumed `sendfile` died of SIGPIPE if its peer left as the node thawed |
 | [setuid-enter-drops-setarch](setuid-enter-drops-setarch.md) | keyspan run turned address randomization back on |
+| [sg-loses-the-shim](sg-loses-the-shim.md) | The programs that `sg` or `newgrp` started had no shim |
 | [shim-takes-library-names](shim-takes-library-names.md) | The shim's new wrappers took names from a program's libraries |
 | [shm-lock-walks-all-slots](shm-lock-walks-all-slots.md) | An ordinary user's `SHM_LOCK` is slow |
 | [shmat-ignores-sigterm](shmat-ignores-sigterm.md) | SIGTERM did not end a shmat whose home was out of reach |
@@ -256,13 +280,16 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [spared-process-repeats-store](spared-process-repeats-store.md) | A process that was given up for dead survived, and repeated its store |
 | [spin-livelock](spin-livelock.md) | A spin lock never reached another node if its holder locked again at once |
 | [spin-lock-out-of-order](spin-lock-out-of-order.md) | A spin lock behind a global pointer no longer passed in order |
+| [stack-flag-fools-proof](stack-flag-fools-proof.md) | A stop flag on the stack was taken for a constant, so a crash lost pages that a loop never reached |
 | [stale-after-accept-loss](stale-after-accept-loss.md) | A node that was behind with the map read old data after a recovery |
 | [stale-call-follows-claim](stale-call-follows-claim.md) | A slow agent carried out a stopped thread's call |
 | [stale-id-starves-creation](stale-id-starves-creation.md) | Calls on a removed id kept a creation from ever running |
 | [static-fork-hangs](static-fork-hangs.md) | A static program's child never ran |
+| [static-getppid-turns-zero](static-getppid-turns-zero.md) | A static first program's `getppid` turned to 0 |
 | [static-orphan-wrong-state](static-orphan-wrong-state.md) | A static child whose parent was killed as it forked lost its segments |
 | [static-rm-leaves-semaphore](static-rm-leaves-semaphore.md) | A static program's removal of a named semaphore took only its link |
 | [static-sandbox-unlink-killed](static-sandbox-unlink-killed.md) | A program's own seccomp filter killed it at an `unlink` in `/dev/shm` |
+| [static-shm-unlink-waits](static-shm-unlink-waits.md) | A static program's `shm_unlink` of an absent name waited for the cluster |
 | [static-wait-ignores-sigterm](static-wait-ignores-sigterm.md) | SIGTERM did not end a static program that waited outside a System V call |
 | [stop-after-new-address](stop-after-new-address.md) | After a machine returned at a new address, its stop moved no shard |
 | [stop-fails-post](stop-fails-post.md) | A stop made a semop that cannot sleep fail with EINTR |
@@ -273,6 +300,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [stops-give-up-together](stops-give-up-together.md) | Stops that waited behind a stuck drain gave up together |
 | [stuck-probe](stuck-probe.md) | A finished result stayed unsaved beside a counter |
 | [stuck-program-holds-node](stuck-program-holds-node.md) | One program on a hung disk kept its node out of the cluster |
+| [suite-libraries-stop-run](suite-libraries-stop-run.md) | `keyspan run` did not start beside a suite's old libstdc++ |
 | [suspects-end-sets-last-pid](suspects-end-sets-last-pid.md) | A suspected node's late end replaced a later caller's pid |
 | [tail-of-remote-proc-torn](tail-of-remote-proc-torn.md) | `tail` printed a torn line of another node's /proc/PID/status |
 | [task-hook-too-late](task-hook-too-late.md) | A batch task's libraries started outside Keyspan |
@@ -283,10 +311,11 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [thawed-semop-sleeps-on](thawed-semop-sleeps-on.md) | A thawed semop went on sleeping, where Linux gives EINTR |
 | [thread-exec-trips-sandbox](thread-exec-trips-sandbox.md) | A program's own seccomp filter killed it at a second thread's `exec` |
 | [threads-keep-a-mutex](threads-keep-a-mutex.md) | A process that took a lock again with no fault kept it from other nodes |
+| [threads-keep-a-semaphore](threads-keep-a-semaphore.md) | A process's threads kept a POSIX semaphore from other nodes |
 | [three-copies-one-crash](three-copies-one-crash.md) | With three copies on three nodes, one crash stopped every call |
 | [time-out-needs-its-page](time-out-needs-its-page.md) | A timed lock died of SIGBUS when its holder's node had crashed |
 | [timed-wait-misses-post](timed-wait-misses-post.md) | `sem_timedwait` timed out although another node had posted in time |
-| [timed-wait-misses-signal](timed-wait-misses-signal.md) | `pthread_cond_timedwait` can time out although another node signalled in time |
+| [timed-wait-misses-signal](timed-wait-misses-signal.md) | `pthread_cond_timedwait` timed out although another node had signalled in time |
 | [timer-starves-direct-write](timer-starves-direct-write.md) | A timer kept a direct write from starting |
 | [torn-info](torn-info.md) | MSG_INFO gave a count that was never true (partly open) |
 | [traced-timeout-never-ends](traced-timeout-never-ends.md) | A traced program's time-outs started again at each ignored signal |
@@ -295,7 +324,9 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [tsan-program-dies-of-wake](tsan-program-dies-of-wake.md) | A ThreadSanitizer program that handled a signal was killed by the wake signal |
 | [two-drains-hang](two-drains-hang.md) | Two drains at once left too few nodes, and both hung |
 | [two-ends-order](two-ends-order.md) | Two ends on two nodes can be applied in the wrong order (open) |
+| [two-execs-killed-by-wake](two-execs-killed-by-wake.md) | The wake signal killed a new program while the first thread was in an `exec` too |
 | [two-mremaps](two-mremaps.md) | Two threads that moved attachments made the agent forget one |
+| [two-trials-never-elect](two-trials-never-elect.md) | Two trial machines in one council said for ever that it was electing a leader |
 | [undo-repairs-starves-layout](undo-repairs-starves-layout.md) | One node that stalled now and then kept every copy in one rack, and hung every drain |
 | [uneven-after-refusals](uneven-after-refusals.md) | After a short cut, a full cluster stayed full on some nodes and half empty on others |
 | [unkillable](unkillable.md) | SIGKILL did not end a process at a hot page |

@@ -12,4 +12,4 @@ And a signal counts as work of its process, as a call does, so the process's end
 
 **Tests.** The two in tests/cli/test_late_signals.py. Both failed before.
 
-**Cost.** A suspected node's signal takes a round trip to the council's leader. The parent of a process that dies inside `kill` waits until the target's node answers or is expelled.
+**Cost.** A suspected node's signal takes a round trip to the council's leader. The rest is [a delay](killed-signaller-holds-its-node.md), for a process that dies inside `kill`.

@@ -50,11 +50,11 @@ A row with several parts has the verdict of its worst. A name in `code` is one o
 | KB9 | `pgrep`, `ps -e`, pidfds and the like miss other nodes' processes | Not yet tried | `listings-miss-other-nodes`. [Designs were weighed](differences-that-stay.md) for this row and the next. |
 | KB10 | Keys from local files differ, and `getppid` is the same in every job | Not yet tried | `local-files-give-other-keys` and `one-parent-for-all-jobs`. The rules for real NFS and btrfs have still not been run. |
 | KB11 | A thread at a hot page misses a write to its private memory | Fixed | [hot-page-misses-outside-write](hot-page-misses-outside-write.md) |
-| KB12 | A hidden `FUTEX_WAKE` misses other nodes | Not yet tried | `hidden-wake`. The row's early wake-ups are allowed by futex(2), and POSIX leaves a copied mutex undefined. An unknown libc's robust mutex gets only a warning: `robust-mutex-stays-held`. |
+| KB12 | A hidden `FUTEX_WAKE` misses other nodes | Tried and failed | `hidden-wake` and `robust-mutex-stays-held`: [both fixes did more harm](differences-that-stay.md#hidden-wake). The row's early wake-ups are allowed by futex(2), and POSIX leaves a copied mutex undefined. |
 | KB13 | Two `sem_unlink` calls both succeeded | Fixed | [double-sem-unlink](double-sem-unlink.md). A name that stays local is [refused](../docs/compatibility.md#named-posix-semaphores) beside another node's segment. |
 | KB14 | An old id came back, and ids did not spell their slots | Fixed | [id-comes-back](id-comes-back.md) and [same-key-enospc](same-key-enospc.md). After a shard's loss, which is KA11, an old id is only unlikely. |
-| KB15 | A freeze starts a time-out again | Not yet tried | `freeze-restarts-time-out`. Short transfers are [fixed](freeze-cuts-write.md). |
-| KB16 | State S during a call, EINTR from a first inline call, and inexact statistics | Tried and failed | Earlier fixes for [the state](state-s.md) and [later calls](inline-calls-keep-eintr.md) left `state-s-in-a-call` and `first-inline-call-eintr`. A killed sleeper that takes nothing was, for all that anyone can see, killed earlier. Nothing was tried for `inexact-statistics`, or for a group number's collision, which comes once in 500 million and has no test. |
+| KB15 | A freeze starts a time-out again | Tried and failed | Fixed for [`epoll_wait` and `sigtimedwait`](freeze-restarts-time-out.md), and for [short transfers](freeze-cuts-write.md). The rest is `freeze-restarts-time-out`. |
+| KB16 | State S during a call, EINTR from a first inline call, and inexact statistics | Tried and failed | Fixes for [the state](state-s.md), [later calls](inline-calls-keep-eintr.md) and [an executable's first](first-inline-call-eintr.md) left `state-s-in-a-call` and `first-inline-call-eintr`. A killed sleeper that takes nothing was, for all that anyone can see, killed earlier. Nothing was tried for `inexact-statistics`, or for a group number's collision, which comes once in 500 million and has no test. |
 
 ## Crashes and hangs
 
@@ -110,14 +110,20 @@ No speed work was done for 0.5.0. Times have benchmarks and no tests, so the row
 | [A worker takes the first thread's signal](worker-steals-mains-signal.md) | `worker-steals-mains-signal` |
 | [A range of pids is small](pids-come-back-soon.md) | `pids-come-back-soon` |
 | [An `salloc` looks like another job's task](salloc-splits-job.md) | `nested-salloc-splits` |
+| [A time-out must see its lock](time-out-needs-its-page.md) | `time-out-needs-its-page` |
+| [A sandbox forbids the shim's calls](thread-exec-trips-sandbox.md) | `sandbox-forbids-shims-calls` |
+| [A reset cannot be put back](sendfile-sigpipe-at-thaw.md) | `tcp-write-loses-count` |
+| [The shim's constructor runs late](early-wrapper-passes-shim.md) | `early-wrapper-passes-shim` |
+| [`keyspan` keeps the system's libstdc++](newer-preload-stops-run.md) | `newer-preload-stops-run` |
+| [An undo waits for its process's signal](killed-signaller-holds-its-node.md) | `dead-caller-holds-undo` |
 
-These have no test. All but the first three are time alone.
+These have no test. All but the first four are time alone.
 
-- Under a program's own seccomp filter, a thread's [`exec`](thread-exec-trips-sandbox.md) or the [removal of a semaphore's file](static-sandbox-unlink-killed.md) can still kill it.
+- What `sudo` or a static program starts can [lack the shim](sg-loses-the-shim.md), and is then traced.
+- A late `clear-pages` could also clear a page that a second crash has lost meanwhile. That is by reading.
 - On one node, a timed `FUTEX_WAIT` whose word changed with no wake returns 0, which futex(2) allows, where Linux times out.
-- A busy lock [can stay on one node](threads-keep-a-mutex.md) that has one core or no watchpoints. That is by reasoning.
+- A busy lock [can stay on one node](threads-keep-a-mutex.md) that has no watchpoints, or is over 8 ms from the others. That is by reasoning.
 - The crash of a node with [millions of undo lists](exits-with-many-sets-expel.md) that hold adjustments stalls the others for seconds.
 - An ordinary user's [`SHM_LOCK`](shm-lock-walks-all-slots.md) takes up to a second.
-- A timed lock [times out late](time-out-needs-its-page.md) while its page is out of reach.
 - The watch for busy locks [slows healthy ones](free-mutex-caught-held.md) that are free at a value other than 0.
 - GETNCNT beside thousands of the widest sleepers [stalls an agent](call-backlog-expels.md) for 0.3 s.

@@ -53,7 +53,7 @@ traced, and `exec` starts afresh.
 | A library that is loaded with `dlmopen` | Message | It has a second libc. System V calls through that work, but its `ftok` gives a key that other nodes do not, and its robust mutexes are not refused. | The shim replaces the functions of one libc, also for `dlsym` on its handle and for `RTLD_DEEPBIND`. |
 | A static program loads a library other than glibc's own | Message | `ftok` and `stat` in the library give this machine's device numbers, until it makes a System V call itself. The next call with a key says so. | The filter reports only the executable's `stat`. |
 | A program that `cron`, `at`, systemd or another daemon outside `keyspan run` starts | Outside | Has the machine's own objects. Put `keyspan run` in its command line. | It is not on a node. |
-| `shm_open`, `mq_open` and shared mappings of files | Outside | Each machine has its own, as without Keyspan. See [named semaphores](#named-semaphores-and-locks-in-devshm). | They are not System V IPC. |
+| `shm_open`, `mq_open` and shared mappings of files | Outside | Each machine has its own, as without Keyspan, but [POSIX queues are apart](posix-queues-not-the-machines.md) from those outside it. See [named semaphores](#named-semaphores-and-locks-in-devshm). | They are not System V IPC. |
 | No agent, a pid outside the node's range, or a nested pid or IPC namespace; or a nested time namespace, on a node that has run a [key space](../docs/jobs.md) | Error | The first System V call or `ftok` prints the cause and exits with status 125 | The pid might not be unique in the cluster, and its key space is unknown. |
 | After `chroot` | Error | A thread that has already made a call goes on, with up to 100 ms added to each. For any other, and after a change of credentials, there is no agent, and `kill` to another node gives ESRCH and a message. | The agent is reached through `/run/keyspan`. Bind-mount it into the jail. |
 
@@ -80,7 +80,7 @@ process then stops at every call, so those calls have their usual effects. On a 
 | Memory that `mprotect` made executable and read-only | If it has the instruction's two bytes, unless a harmless number is loaded just before |
 | Other executable memory that is writable or shared, as Node.js makes, or a segment attached with `SHM_EXEC` | Yes |
 
-`TracerPid` in `/proc/PID/status` shows whether a process is traced.
+Seen from outside Keyspan, `TracerPid` in `/proc/PID/status` shows whether a process is traced.
 
 | Case | Kind | What happens | Why |
 |---|---|---|---|
