@@ -34,6 +34,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [agent-exits](agent-exits.md) | Shortages and signals could end the agent |
 | [alarm-jump-loses-message](alarm-jump-loses-message.md) | A call that an alarm had timed out took a later message or lock |
 | [alternating-tried-locks-silent](alternating-tried-locks-silent.md) | Two tried file locks that were used in turn earned no message |
+| [batch-stop-loses-shards](batch-stop-loses-shards.md) | Stopping seven of ten machines lost shards, with no fault |
 | [blocked-expels-node](blocked-expels-node.md) | One `keyspan blocked` got a node expelled |
 | [blocked-hides-own](blocked-hides-own.md) | `keyspan blocked` hid a user's own sleeping process |
 | [blocked-misreads-msgrcv](blocked-misreads-msgrcv.md) | `keyspan blocked` showed a MSG_EXCEPT receiver as waiting for the type that it refuses |

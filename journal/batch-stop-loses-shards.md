@@ -11,4 +11,4 @@
 **Cost.** The last listed machine's stop takes up to 30 s longer.
 
 **What is left.** Stops that begin after it has gone, or that wait 30 s behind one that has no room, still find no council. They fail, say what they leave behind, and stop.
-Waiting longer would keep a whole cluster from being shut down.
+Waiting longer would keep a whole cluster from being shut down, and no shard may move without a council. That is `late-stops-lose-shards`, and tests/cli/test_late_stops.py is expected to fail.

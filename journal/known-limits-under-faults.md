@@ -32,3 +32,15 @@
   of those. Above 32 nodes, both try the same 32 relays. The council's leader hands over if it would be the one expelled, or if it reaches few
   members and another voter reaches most.
 - **Voters that return together with old folders,** cut off from all that know better, resume from the old map if half of its members are with them.
+
+## Without strict saves
+
+A *private run* is 64 KB or more that one node keeps rewriting, and no other node reads. It stays unsaved from the third release in a row that finds it written. It is saved when another node wants it, when its
+writer detaches or exits, and within about six of its own periods after the rewriting stops. That wait is at least 10 ms for each MB of the node's private runs, and a run written twice waits as long
+if no release comes.
+
+The node also guesses, from what any of its processes has done, and gives unused rights back within 200 ms. Pages mapped beyond a run's end, usually an eighth of it at most, count as written. It takes:
+
+- ahead of a sweep, as many pages as the thread has written in a row, if they hold its own data or nobody's;
+- pages that a thread has written at this point of its loop the last few times;
+- another node's data, if nodes write it in turn: the pages of a lock that the thread holds or has found free the last four times, the rest of a buffer that it has begun to use, or a page that two slabs share.

@@ -110,6 +110,7 @@ No speed work was done for 0.5.0. Times have benchmarks and no tests, so the row
 | [A worker takes the first thread's signal](worker-steals-mains-signal.md) | `worker-steals-mains-signal` |
 | [A range of pids is small](pids-come-back-soon.md) | `pids-come-back-soon` |
 | [An `salloc` looks like another job's task](salloc-splits-job.md) | `nested-salloc-splits` |
+| [No shard moves without a council](batch-stop-loses-shards.md) | `late-stops-lose-shards` |
 | [A time-out must see its lock](time-out-needs-its-page.md) | `time-out-needs-its-page` |
 | [A sandbox forbids the shim's calls](thread-exec-trips-sandbox.md) | `sandbox-forbids-shims-calls` |
 | [A reset cannot be put back](sendfile-sigpipe-at-thaw.md) | `tcp-write-loses-count` |
