@@ -38,6 +38,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [blocked-expels-node](blocked-expels-node.md) | One `keyspan blocked` got a node expelled |
 | [blocked-hides-own](blocked-hides-own.md) | `keyspan blocked` hid a user's own sleeping process |
 | [blocked-misreads-msgrcv](blocked-misreads-msgrcv.md) | `keyspan blocked` showed a MSG_EXCEPT receiver as waiting for the type that it refuses |
+| [brief-handler-breaks-lsan](brief-handler-breaks-lsan.md) | LeakSanitizer fails in two more cases |
 | [call-backlog-expels](call-backlog-expels.md) | A backlog of costly calls got a healthy node expelled |
 | [capacity-after-restarts](capacity-after-restarts.md) | After a rolling restart, a segment that had fitted gave SIGBUS |
 | [claimed-name-dead-for-ever](claimed-name-dead-for-ever.md) | A semaphore's name was refused for ever after its node restarted |
@@ -269,6 +270,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [shm-lock-walks-all-slots](shm-lock-walks-all-slots.md) | An ordinary user's `SHM_LOCK` is slow |
 | [shmat-ignores-sigterm](shmat-ignores-sigterm.md) | SIGTERM did not end a shmat whose home was out of reach |
 | [shmat-uses-first-threads-capabilities](shmat-uses-first-threads-capabilities.md) | `shmat` was judged by the first thread's capabilities |
+| [sigaction-question-trips-filter](sigaction-question-trips-filter.md) | A sandboxed program died at its first `sigaction` |
 | [sigcont-lost](sigcont-lost.md) | SIGTSTP and then SIGCONT left a sleeper stopped |
 | [sigkill-misses-setuid-program](sigkill-misses-setuid-program.md) | kill -9 of keyspan run left a program that had changed its ids running |
 | [six-hearings](six-hearings.md) | A busy segment's status could miss an exit |

@@ -14,7 +14,7 @@ runs it. Of 583 Debian executables that was only `stress-ng`. Every `rt_sigactio
 
 ## Still open: first-inline-call-eintr
 
-The first call can still fail if it is an inline System V call, `kill` or `getppid` in a library, if generated code makes it, or if an inline instruction set the handler.
+The first call can still fail if it is an inline System V call, `kill` or `getppid` in a library, if generated code makes it, if an inline instruction set the handler, or [under the program's own filter](sigaction-question-trips-filter.md).
 Inspecting libraries too would read all their code whenever a program sets a handler. `test_a_librarys_first_inline_call_that_cannot_sleep_gives_no_eintr` is expected to fail.
 
 A handler's [guard](handler-runs-inside-call.md) cannot restart the call: EINTR has replaced its number by then, and a call that really slept looks the same.

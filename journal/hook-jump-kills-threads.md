@@ -1,6 +1,6 @@
 # Loading UCX killed a thread that was in `free`
 
-**Found by** the model tester `b6-first`, in [our own fix](mpi-misses-free.md): 27 runs of 60 died of SIGSEGV. It was never released.
+**Found by** the model tester `b6-first`, in [our own fix](mpi-misses-free.md): 27 runs of 60 died of SIGSEGV. `b6-shim` found a second way in, from a constructor's thread, and called it `linked-hook-crashes-start`. It was never released.
 
 **Cause.** We wrote a jump of 14 bytes over libc's `munmap`. A thread in that system call returns to its eighth byte, and ran the jump's address as code.
 

@@ -75,3 +75,20 @@ int main(int count, char** words) {
 }"""
     run_checked(["gcc", linking, f"-DFIRST={first}", "-x", "c", "-", "-o", tmp_path / "user"], input=source)
     cluster.run(0, [tmp_path / "user"])
+
+
+def test_a_filter_may_allow_handlers_for_one_signal_alone(cluster, tmp_path):
+    source = """#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <signal.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int main(void) {
+  struct sock_filter rules[] = {BPF_STMT(BPF_LD | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_rt_sigaction, 0, 3),
+                                BPF_STMT(BPF_LD | BPF_ABS, 16), BPF_JUMP(BPF_JMP | BPF_JEQ, SIGALRM, 1, 0),
+                                BPF_STMT(BPF_RET, SECCOMP_RET_KILL_PROCESS), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)};
+  return prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){6, rules}) || sigaction(SIGALRM, &(struct sigaction){.sa_handler = _exit}, 0);
+}"""
+    run_checked(["gcc", "-x", "c", "-", "-o", tmp_path / "user"], input=source)
+    cluster.run(0, [tmp_path / "user"])

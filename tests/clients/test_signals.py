@@ -114,8 +114,10 @@ def test_an_inline_call_that_cannot_sleep_gives_no_eintr(cluster, how, linking):
 
 
 def test_a_handler_leaves_a_program_without_inline_calls_untraced(cluster):
-    script = "$SIG{USR1} = sub {}; open $status, '/proc/self/status'; print grep /TracerPid/, <$status>"
-    assert cluster.run(0, ["perl", "-e", script]).stdout.split() == ["TracerPid:", "0"]
+    script = "$| = 1; $SIG{USR1} = sub {}; print qq(set\\n); <STDIN>"
+    with cluster.start(0, ["perl", "-e", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as runner:
+        runner.stdout.readline()
+        assert "TracerPid:\t0\n" in open(f"/proc/{program_of(runner)}/status").read()  # inside, it is always 0
 
 
 def test_a_handler_makes_no_contended_sem_open_fail(cluster):

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "shim/agent.h"
+#include "shim/bad_pointers.h"
 #include "shim/kernel.h"
 #include "shim/questions.h"
 #include "shim/segment_door.h"
@@ -74,7 +75,7 @@ void inspect_new_code(uintptr_t start, uint64_t length) {
 
 void protect_inline_calls() {
   static constinit std::atomic<bool> done = false;
-  if (done) return;
+  if (done || may_have_own_filter()) return;
   if (ask_tracer(Question::MayMakeReportedCalls, reinterpret_cast<uintptr_t>(&gnu_get_libc_version)) > 0)
     ask_tracer(Question::TraceMe);
   done = true;
