@@ -5,6 +5,14 @@ the seccomp filter. The tracer repairs that, but it did not attach for calls tha
 
 It now attaches at such a call if the process handles any signal but those of faults. Attaching always would take LeakSanitizer and debuggers from programs that need no repair.
 
-`test_an_inline_call_that_cannot_sleep_gives_no_eintr` shows it. Such programs are now traced, and the others cost a read in `/proc` for each reported call.
+The case `inline` of `clients.signals` shows it. Such programs are now traced, and the others cost a read in `/proc` for each reported call. The first call can still give EINTR.
 
-[A later fix](first-inline-call-eintr.md) covers an executable's first call too.
+## Still open: first-inline-call-eintr
+
+Linux lets a signal end the filter's wait until the tracer has received the call, and no flag changes that. So the thread must be traced before its first such call. Each way was ruled out by reasoning:
+
+| Way | Why not |
+|---|---|
+| Trace each executable that has such an instruction | Those with a static sanitizer have one, and would lose LeakSanitizer and debuggers. |
+| Ask the tracer when a handler without SA_RESTART is set | That is an unknown system call inside `sigaction`, for which a program's own seccomp filter may kill it. |
+| Let the handler's [guard](handler-runs-inside-call.md) restart the call | EINTR has replaced the call's number by then, and a call that really slept looks the same. |

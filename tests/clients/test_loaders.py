@@ -166,8 +166,8 @@ int main(void) {
     ("lstat(char* path, void* file) { return __lxstat64(1, path, file); }", 'lstat("/", file) | lstat64("/", file)'),
     ("fstat(int descriptor, void* file) { return __fxstat(1, descriptor, file); }", "fstat(1, file)"),
     ("fstatat(int folder, char* path, void* file, int flags) { return __fxstatat(1, folder, path, file, flags); }", 'fstatat(0, "/", file, 0)'),
-    ("stat(char* path, void* file) { return stat64(path, file); }", 'stat("/", file)'),
-], ids=["stat", "lstat", "fstat", "fstatat", "twin"])
+    ('stat(char* path, void* file) { return 0; }', 'stat("/absent", file) | stat64("/", file)'),
+], ids=["stat", "lstat", "fstat", "fstatat", "no-stub"])
 def test_a_library_may_export_an_old_stub_of_stat(cluster, tmp_path, stub, call):
     library = f"int {stub} int use(void) {{ long file[32]; return {call}; }}"
     run_checked(["gcc", "-w", "-shared", "-fPIC", "-x", "c", "-", "-o", tmp_path / "library.so"], input=library)

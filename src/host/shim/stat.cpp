@@ -23,10 +23,10 @@ int by_kernel(Arguments... arguments) {
   return to_libc(marked(Number, arguments...));
 }
 
-constexpr const char* kLikeStat[] = {"stat64", "__xstat", "__xstat64"};
-constexpr const char* kLikeLstat[] = {"lstat64", "__lxstat", "__lxstat64"};
-constexpr const char* kLikeFstat[] = {"fstat64", "__fxstat", "__fxstat64"};
-constexpr const char* kLikeFstatat[] = {"fstatat64", "__fxstatat", "__fxstatat64"};
+constexpr const char* kLikeStat[] = {"__xstat", "__xstat64"};
+constexpr const char* kLikeLstat[] = {"__lxstat", "__lxstat64"};
+constexpr const char* kLikeFstat[] = {"__fxstat", "__fxstat64"};
+constexpr const char* kLikeFstatat[] = {"__fxstatat", "__fxstatat64"};
 
 KS_NEXT_OF_ALIASES(stat, by_kernel<SYS_stat>, kLikeStat, int(const char*, struct stat*))
 KS_NEXT_OF_ALIASES(lstat, by_kernel<SYS_lstat>, kLikeLstat, int(const char*, struct stat*))
