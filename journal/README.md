@@ -38,7 +38,6 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [blocked-expels-node](blocked-expels-node.md) | One `keyspan blocked` got a node expelled |
 | [blocked-hides-own](blocked-hides-own.md) | `keyspan blocked` hid a user's own sleeping process |
 | [blocked-misreads-msgrcv](blocked-misreads-msgrcv.md) | `keyspan blocked` showed a MSG_EXCEPT receiver as waiting for the type that it refuses |
-| [brief-handler-breaks-lsan](brief-handler-breaks-lsan.md) | LeakSanitizer fails in two more cases |
 | [call-backlog-expels](call-backlog-expels.md) | A backlog of costly calls got a healthy node expelled |
 | [capacity-after-restarts](capacity-after-restarts.md) | After a rolling restart, a segment that had fitted gave SIGBUS |
 | [claimed-name-dead-for-ever](claimed-name-dead-for-ever.md) | A semaphore's name was refused for ever after its node restarted |
@@ -99,7 +98,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [fault-tests-missed-a-release](fault-tests-missed-a-release.md) | No fault test saw a release that did not wait |
 | [file-lock-refused-needlessly](file-lock-refused-needlessly.md) | Locks that guarded no segment were refused |
 | [file-lock-splits](file-lock-splits.md) | A lock in or on a local file was silently one for each machine |
-| [first-inline-call-eintr](first-inline-call-eintr.md) | A dynamic program's first inline system call could give EINTR |
+| [first-inline-call-eintr](first-inline-call-eintr.md) | A dynamic program's first inline system call can give EINTR |
 | [flock-misses-alarm](flock-misses-alarm.md) | An alarm did not end the wait for a file lock |
 | [force-council-does-nothing](force-council-does-nothing.md) | `force-council` silently failed if half of the other nodes had died with the voters |
 | [force-council-false-success](force-council-false-success.md) | `force-council` reported a leader, though none formed |
@@ -170,6 +169,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [late-zero](late-zero.md) | A wait for zero saw a zero that was gone before it began |
 | [leak-sanitizer-fails-at-times](leak-sanitizer-fails-at-times.md) | A program with Clang's AddressSanitizer failed now and then as it ended |
 | [leak-sanitizer-fails-with-handler](leak-sanitizer-fails-with-handler.md) | A program with Clang's AddressSanitizer and a signal handler fails as it ends |
+| [library-stat-passed-over](library-stat-passed-over.md) | A library's own `stat` was skipped if the library also used `stat64` |
 | [listing-stalls-agent](listing-stalls-agent.md) | Listing many objects froze or expelled the node |
 | [long-queue-cascade](long-queue-cascade.md) | Dropping a copy of a very long queue got the node suspected |
 | [long-queue-expels](long-queue-expels.md) | A node behind a lossless queue of 400 ms was expelled |
@@ -270,7 +270,6 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [shm-lock-walks-all-slots](shm-lock-walks-all-slots.md) | An ordinary user's `SHM_LOCK` is slow |
 | [shmat-ignores-sigterm](shmat-ignores-sigterm.md) | SIGTERM did not end a shmat whose home was out of reach |
 | [shmat-uses-first-threads-capabilities](shmat-uses-first-threads-capabilities.md) | `shmat` was judged by the first thread's capabilities |
-| [sigaction-question-trips-filter](sigaction-question-trips-filter.md) | A sandboxed program died at its first `sigaction` |
 | [sigcont-lost](sigcont-lost.md) | SIGTSTP and then SIGCONT left a sleeper stopped |
 | [sigkill-misses-setuid-program](sigkill-misses-setuid-program.md) | kill -9 of keyspan run left a program that had changed its ids running |
 | [six-hearings](six-hearings.md) | A busy segment's status could miss an exit |

@@ -9,7 +9,7 @@ The case `inline` of `clients.signals` shows it. Such programs are now traced, a
 
 ## Still open: first-inline-call-eintr
 
-Linux lets a signal end the filter's wait until the tracer has received the call, and no flag changes that. So the thread must be traced before its first such call. Each way was ruled out by reasoning:
+Linux lets a signal end the filter's wait until the tracer has received the call, and no flag changes that. So the thread must be traced before its first such call. Each way was ruled out by reasoning, and [a trial](first-inline-call-eintr.md) bore out the first two:
 
 | Way | Why not |
 |---|---|

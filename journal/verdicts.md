@@ -54,7 +54,7 @@ A row with several parts has the verdict of its worst. A name in `code` is one o
 | KB13 | Two `sem_unlink` calls both succeeded | Fixed | [double-sem-unlink](double-sem-unlink.md). A name that stays local is [refused](../docs/compatibility.md#named-posix-semaphores) beside another node's segment. |
 | KB14 | An old id came back, and ids did not spell their slots | Fixed | [id-comes-back](id-comes-back.md) and [same-key-enospc](same-key-enospc.md). After a shard's loss, which is KA11, an old id is only unlikely. |
 | KB15 | A freeze starts a time-out again | Tried and failed | Fixed for [`epoll_wait` and `sigtimedwait`](freeze-restarts-time-out.md), and for [short transfers](freeze-cuts-write.md). The rest is `freeze-restarts-time-out`. |
-| KB16 | State S during a call, EINTR from a first inline call, and inexact statistics | Tried and failed | Fixes for [the state](state-s.md), [later calls](inline-calls-keep-eintr.md) and [an executable's first](first-inline-call-eintr.md) left `state-s-in-a-call` and `first-inline-call-eintr`. A killed sleeper that takes nothing was, for all that anyone can see, killed earlier. Nothing was tried for `inexact-statistics`, or for a group number's collision, which comes once in 500 million and has no test. |
+| KB16 | State S during a call, EINTR from a first inline call, and inexact statistics | Tried and failed | Fixes for [the state](state-s.md) and [later calls](inline-calls-keep-eintr.md) left `state-s-in-a-call` and `first-inline-call-eintr`. [A fix for the second](first-inline-call-eintr.md) did more harm. A killed sleeper that takes nothing was, for all that anyone can see, killed earlier. Nothing was tried for `inexact-statistics`, or for a group number's collision, which comes once in 500 million and has no test. |
 
 ## Crashes and hangs
 

@@ -191,7 +191,7 @@ def test_a_local_peer_that_leaves_during_a_freeze_raises_no_sigpipe(node, call, 
 
 
 @pytest.mark.parametrize("options, rounds", [
-    ([], 2),
+    ([], 10),
     (["-static"], 2),
     pytest.param(["-DTCP"], 20, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: tcp-write-loses-count")),
 ], ids=["local", "traced", "tcp"])

@@ -33,8 +33,6 @@ file(CONFIGURE OUTPUT empty.c CONTENT "int unused;")
 client(patcher-in-library ${CMAKE_CURRENT_BINARY_DIR}/empty.c)  # its main is the library's
 target_link_libraries(patcher-in-library PRIVATE patcher_library)
 client(pinner pinner.c)
-client(inline-reader inline_reader.c)
-client(inline-reader-static inline_reader.c STATIC)
 client(orphaner-static orphaner.c STATIC)
 client(restarter restarter.c)
 client(restarter-static restarter.c STATIC)

@@ -5,11 +5,14 @@
 //   name      nor does a timer make sem_open fail
 //   profile   a timer of processor time ends no sleep
 //   clock     nor does one from timer_create
+//   long-clock  the same, for 1,000 ticks
 //   alarm     but a wall clock's timer does, even after that one has sent the same signal
 //   other     and so does a timer of another process's time
 //   continue  SIGCONT undoes a SIGTSTP that was sent just before it
 //   order     real-time signals that interrupt a call come in order, on the alternate stack
 //   jump      a handler with SA_NODEFER jumps out of a call, and its signal is not left blocked
+//   inline    an inline call that cannot sleep gives EINTR at most as the program's first
+//   first     nor as its first
 //   late      a signal that gets its handler while a call sleeps interrupts that call
 //   first-thread  a signal for the process is left to the first thread, while another ends a call
 //   system    no handler runs inside a call, while another thread ignores its signal at times, as system does
@@ -121,11 +124,11 @@ static void start_timer(clockid_t clock) {
     fail("the timer");
 }
 
-static void sleep_under_processor_clock(void) {
+static void sleep_under_processor_clock(long rounds, int ticks) {
   set = semget(IPC_PRIVATE, 1, 0600);
   signal(SIGALRM, count);
   start_timer(CLOCK_PROCESS_CPUTIME_ID);
-  for (int round = 0; round < 4000 && handled < 100; ++round) {
+  for (long round = 0; round < rounds && handled < ticks; ++round) {
     semtimedop(set, &(struct sembuf){0, -1, 0}, 1, &(struct timespec){0, 100000});
     if (errno != EAGAIN) fail("semtimedop");
   }
@@ -206,6 +209,28 @@ static void queue_signals(const struct sigaction* action, int at_once) {
     while (semctl(set, 0, GETNCNT) == 0) usleep(100);
     for (int i = 0; i < at_once; ++i) pthread_sigqueue(thread, SIGRTMIN, (union sigval){sent++});
     while (handled < sent) usleep(100);
+  }
+}
+
+// The storm must end by itself, since a traced program gets nothing else done during it.
+static void count_a_storm(int signal) {
+  count(signal);
+  if (handled == 200) setitimer(ITIMER_REAL, &(struct itimerval){{0, 1000}, {0, 1000}}, NULL);
+}
+
+static void read_inline(int from_the_first) {
+  const long file = open("/proc/self/exe", O_RDONLY);
+  sigaction(SIGALRM, &(struct sigaction){.sa_handler = count_a_storm}, NULL);
+  if (from_the_first) setitimer(ITIMER_REAL, &(struct itimerval){{0, 15}, {0, 15}}, NULL);
+  for (int round = 0; handled < 300; ++round) {
+    long result = SYS_read;
+    __asm__ volatile("syscall"
+                     : "+a"(result)
+                     : "D"(file), "S"(other_stack), "d"(0L)
+                     : "rcx", "r11", "memory");
+    errno = (int)-result;
+    if (result != 0) fail("read");
+    if (round == 0) setitimer(ITIMER_REAL, &(struct itimerval){{0, 1000}, {0, 1000}}, NULL);
   }
 }
 
@@ -336,7 +361,8 @@ int main(int argc, char** words) {
   if (strcmp(words[1], "ftok") == 0) make_keys();
   if (strcmp(words[1], "name") == 0) make_names();
   if (strcmp(words[1], "profile") == 0) sleep_under_profiler();
-  if (strcmp(words[1], "clock") == 0) sleep_under_processor_clock();
+  if (strcmp(words[1], "clock") == 0) sleep_under_processor_clock(4000, 100);
+  if (strcmp(words[1], "long-clock") == 0) sleep_under_processor_clock(1L << 40, 1000);
   if (strcmp(words[1], "alarm") == 0) sleep_until_timer(CLOCK_MONOTONIC);
   if (strcmp(words[1], "other") == 0) sleep_until_timer(clock_of_busy_child());
   if (strcmp(words[1], "continue") == 0) stop_and_continue();
@@ -344,6 +370,8 @@ int main(int argc, char** words) {
     queue_signals(&(struct sigaction){.sa_sigaction = check_turn, .sa_flags = SA_SIGINFO | SA_ONSTACK}, 4);
   if (strcmp(words[1], "jump") == 0)
     queue_signals(&(struct sigaction){.sa_handler = jump_out, .sa_flags = SA_NODEFER}, 1);
+  if (strcmp(words[1], "inline") == 0) read_inline(0);
+  if (strcmp(words[1], "first") == 0) read_inline(1);
   if (strcmp(words[1], "late") == 0) sleep_before_handler();
   if (strcmp(words[1], "first-thread") == 0) signal_slow_first_thread();
   if (strcmp(words[1], "system") == 0) call_while_action_changes(SIGINT);

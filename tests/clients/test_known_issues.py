@@ -37,19 +37,9 @@ def test_ftok_of_one_path_on_two_machines_own_disks_gives_one_key(cluster):
 
 
 @known("first-inline-call-eintr")
-def test_a_librarys_first_inline_call_that_cannot_sleep_gives_no_eintr(cluster, tmp_path):
-    library = 'long get(void) { long result = 64; __asm__ volatile("syscall" : "+a"(result) : "D"(1L), "S"(-1L) : "rcx", "r11"); return result; }'
-    program = """#include <errno.h>
-#include <signal.h>
-#include <unistd.h>
-long get(void);
-int handled;
-void count(int signal) { if (++handled == 200) ualarm(0, 0); }
-int main(void) { sigaction(SIGALRM, &(struct sigaction){.sa_handler = count}, 0); ualarm(15, 15); return get() == -EINTR; }"""
-    run_checked(["gcc", "-shared", "-fPIC", "-x", "c", "-", "-o", tmp_path / "library.so"], input=library)
-    run_checked(["gcc", "-x", "c", "-", "-x", "none", tmp_path / "library.so", "-o", tmp_path / "user"], input=program)
-    for _ in range(200):
-        assert cluster.run(0, [tmp_path / "user"], check=False).returncode == 0
+def test_a_first_inline_call_that_cannot_sleep_gives_no_eintr(cluster):
+    for _ in range(20):
+        assert "Interrupted" not in cluster.run(0, [CLIENTS / "sleeper", "first"], check=False).stdout
 
 
 @known("state-s-in-a-call")

@@ -89,7 +89,7 @@ int main(void) {
 
 
 SLEEPER = BIN.parent / "tests/clients/sleeper"
-CASES = ["ignored", "ftok", "profile", "clock", "alarm", "other", "continue", "order", "jump", "late", "system", "once"]
+CASES = ["ignored", "ftok", "profile", "clock", "alarm", "other", "continue", "order", "jump", "inline", "late", "system", "once"]
 
 
 @pytest.mark.parametrize("case", [*CASES, "fickle", "raw", "first-thread"])
@@ -105,17 +105,20 @@ def test_signals_act_as_on_linux(cluster, case, linking):
     assert (done.returncode, done.stdout, done.stderr) == (0, "", "")
 
 
-@pytest.mark.parametrize("linking", ["", "-static"])
-@pytest.mark.parametrize("how", ["sigaction", "siginterrupt", "syscall", "inline"])
-def test_an_inline_call_that_cannot_sleep_gives_no_eintr(cluster, how, linking):
-    """Not even the first, so several programs try."""
-    script = f"for i in $(seq 8); do {SLEEPER.with_name('inline-reader')}{linking} {how} || echo failed & done; wait"
-    assert cluster.run(0, ["sh", "-c", script]).stdout == ""
+def test_a_timer_on_a_processor_clock_ends_no_sleep(cluster):
+    assert cluster.run(0, [SLEEPER, "long-clock"], check=False).stdout == ""
 
 
-def test_a_handler_leaves_a_program_without_inline_calls_untraced(cluster):
-    script = "$| = 1; $SIG{USR1} = sub {}; print qq(set\\n); <STDIN>"
-    with cluster.start(0, ["perl", "-e", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as runner:
+def test_a_handler_and_an_unused_inline_call_leave_a_program_untraced(cluster, tmp_path):
+    source = """#include <signal.h>
+#include <unistd.h>
+int main(int count, char** words) {
+  sigaction(SIGINT, &(struct sigaction){.sa_handler = _exit}, 0);
+  if (count > 1) __asm__ volatile("syscall" : : "a"(count) : "rcx", "r11");
+  return write(1, "set\\n", 4) < 0 || read(0, &count, 1) < 0;
+}"""
+    run_checked(["gcc", "-x", "c", "-", "-o", tmp_path / "user"], input=source)
+    with cluster.start(0, [tmp_path / "user"], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as runner:
         runner.stdout.readline()
         assert "TracerPid:\t0\n" in open(f"/proc/{program_of(runner)}/status").read()  # inside, it is always 0
 

@@ -8,9 +8,7 @@
 #include <utility>
 
 #include "shim/agent.h"
-#include "shim/bad_pointers.h"
 #include "shim/kernel.h"
-#include "shim/questions.h"
 #include "shim/segment_door.h"
 #include "shim/signals_blocked.h"
 #include "tracer/routes.h"
@@ -71,14 +69,6 @@ void inspect_all_code() {
 
 void inspect_new_code(uintptr_t start, uint64_t length) {
   if (is_guarded() && !tracer::are_in_executable(start, start + length)) inspect(start, length);
-}
-
-void protect_inline_calls() {
-  static constinit std::atomic<bool> done = false;
-  if (done || may_have_own_filter()) return;
-  if (ask_tracer(Question::MayMakeReportedCalls, reinterpret_cast<uintptr_t>(&gnu_get_libc_version)) > 0)
-    ask_tracer(Question::TraceMe);
-  done = true;
 }
 
 // Java's compiler reserves its memory first, and makes it executable later.

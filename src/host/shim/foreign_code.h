@@ -24,9 +24,8 @@ inline constexpr uint64_t kAllMemory = UINT64_MAX;
 // The sixth argument of the first.
 enum class Sought : uint8_t {
   SegmentCalls,
-  Stats,          // in libraries, by a number that is in the code
-  PossibleStats,  // also by a number that is not
-  ReportedCalls   // in the executable
+  Stats,         // in libraries, by a number that is in the code
+  PossibleStats  // also by a number that is not
 };
 
 // Whether a library may have made a stat that nothing saw. False if none has been loaded since the last call.
@@ -36,10 +35,6 @@ void note_new_library();
 // These two end the process if it must be followed and cannot be. Call the first once the door is guarded.
 void inspect_all_code();
 void inspect_new_code(uintptr_t start, uint64_t length);
-
-// Call before setting a handler without SA_RESTART. It could end an inline call's wait in the filter with
-// EINTR, which the tracer can put right only if it has attached by then.
-void protect_inline_calls();
 
 // A hint for an mmap that has none. It puts code among the addresses whose calls the filter does report.
 uintptr_t place_for(uint64_t length, int access, int flags);

@@ -8,7 +8,6 @@
 #include <atomic>
 #include <utility>
 
-#include "shim/foreign_code.h"
 #include "shim/next.h"
 #include "shim/process.h"
 #include "shim/signals_blocked.h"
@@ -27,7 +26,6 @@ KS_NEXT(bsd_signal, Setter)
 KS_NEXT(sysv_signal, Setter)
 KS_NEXT(__sysv_signal, Setter)
 KS_NEXT(sigset, Setter)
-KS_NEXT(siginterrupt, int(int, int))
 
 // A guard stands for one handler for good, so one that libc has saved and puts back is still right.
 constexpr size_t kGuards = 64;
@@ -70,14 +68,12 @@ constexpr auto kAllGuards = []<size_t... Index>(std::index_sequence<Index...>) {
 
 Handler guard_at(size_t index) { return reinterpret_cast<Handler>(kAllGuards[index]); }
 
-bool is_asynchronous(int signal, Handler handler) {
+Handler with_guard(int signal, Handler handler) {
   const bool is_function =
       handler > reinterpret_cast<Handler>(SIG_HOLD) && handler != reinterpret_cast<Handler>(SIG_ERR);
-  return is_function && signal >= 1 && signal < NSIG && (signal_bit(signal) & kFaults) == 0;
-}
-
-Handler with_guard(int signal, Handler handler) {
-  if (!is_asynchronous(signal, handler) || !may_have_threads()) return handler;
+  if (!is_function || signal < 1 || signal >= NSIG || (signal_bit(signal) & kFaults) != 0 ||
+      !may_have_threads())
+    return handler;
   for (size_t index = 0; index < kGuards; ++index) {
     Handler held = 0;
     if (guarded[index].compare_exchange_strong(held, handler) || held == handler) return guard_at(index);
@@ -92,8 +88,7 @@ Handler without_guard(Handler handler) {
   return handler;
 }
 
-Handler set_with(Next<Setter>& setter, int signal, Handler handler, int flags) {
-  if ((flags & SA_RESTART) == 0 && is_asynchronous(signal, handler)) protect_inline_calls();
+Handler set_with(Next<Setter>& setter, int signal, Handler handler) {
   return without_guard(setter.get()(signal, with_guard(signal, handler)));
 }
 
@@ -101,9 +96,8 @@ int set_with(Next<ActionSetter>& setter, int signal, const struct sigaction* act
   struct sigaction copy{};
   if (action != nullptr) {
     copy = *action;
-    const auto handler = reinterpret_cast<Handler>(copy.sa_handler);
-    if ((copy.sa_flags & SA_RESTART) == 0 && is_asynchronous(signal, handler)) protect_inline_calls();
-    copy.sa_handler = reinterpret_cast<sighandler_t>(with_guard(signal, handler));
+    copy.sa_handler =
+        reinterpret_cast<sighandler_t>(with_guard(signal, reinterpret_cast<Handler>(copy.sa_handler)));
   }
   const int result = setter.get()(signal, action != nullptr ? &copy : nullptr, old);
   if (result == 0 && old != nullptr)
@@ -124,20 +118,15 @@ KS_REPLACE(int, __sigaction, int signal, const struct sigaction* action, struct 
   return set_with(next___sigaction, signal, action, old);
 }
 
-#define KS_SETTER(name, flags)                                               \
+#define KS_SETTER(name)                                                      \
   KS_REPLACE_FOR_LIBC(Handler, name, "2.2.5", int signal, Handler handler) { \
-    return set_with(next_##name, signal, handler, flags);                    \
+    return set_with(next_##name, signal, handler);                           \
   }
 
-KS_SETTER(signal, SA_RESTART)
-KS_SETTER(bsd_signal, SA_RESTART)
-KS_SETTER(sysv_signal, 0)
-KS_SETTER(__sysv_signal, 0)
-KS_SETTER(sigset, 0)
-
-KS_REPLACE_FOR_LIBC(int, siginterrupt, "2.2.5", int signal, int interrupts) {
-  if (interrupts != 0) protect_inline_calls();
-  return next_siginterrupt.get()(signal, interrupts);
-}
+KS_SETTER(signal)
+KS_SETTER(bsd_signal)
+KS_SETTER(sysv_signal)
+KS_SETTER(__sysv_signal)
+KS_SETTER(sigset)
 
 }  // namespace keyspan::shim

@@ -57,7 +57,7 @@ bool SignalHold::is_for_own_time(const siginfo_t& info) {
   if (info.si_code == SI_KERNEL)
     return (signal_bit(info.si_signo) & kForProcessorTime) != 0 && is_single_threaded();
   if (info.si_code != SI_TIMER || !is_single_threaded()) return false;
-  const long process = ask_tracer(Question::WhoseTime, info.si_timerid);
+  const long process = ask_whose_time(info.si_timerid);
   return process == 0 || (process > 0 && process == raw(SYS_getpid));
 }
 

@@ -8,7 +8,6 @@
 #include "shim/calls.h"
 #include "shim/descriptors.h"
 #include "shim/devices.h"
-#include "shim/foreign_code.h"
 #include "shim/forks.h"
 #include "shim/futexes.h"
 #include "shim/groups.h"
@@ -61,9 +60,6 @@ T* pointer(long word) {
       settle_wait(call, result);
       return true;
     }
-    case SYS_rt_sigaction:
-      if (b != 0) protect_inline_calls();
-      return false;
     case SYS_prctl:
     case SYS_seccomp:
       note_possible_filter(call.number, a);

@@ -29,19 +29,14 @@ constexpr int kStats[] = {SYS_stat, SYS_fstat, SYS_lstat, SYS_statx, SYS_newfsta
 bool may_matter(const Values& values, Sought sought = Sought::SegmentCalls) {
   const std::optional<uint32_t> number = values[kNumberRegister];
   if (!number) return sought != Sought::Stats;
-  if (sought == Sought::Stats || sought == Sought::PossibleStats)
-    return std::ranges::count(kStats, static_cast<int>(*number)) != 0;
+  if (sought != Sought::SegmentCalls) return std::ranges::count(kStats, static_cast<int>(*number)) != 0;
   const auto may_hold = [&](const Route::Test& test) {
     return (values[kArgumentRegisters[test.argument]].value_or(test.value) & test.mask) == test.value;
   };
-  const auto may_take = [&](const Route& route) {
-    return route.call == static_cast<int>(*number) && std::ranges::all_of(route.tests, may_hold);
-  };
-  if (sought == Sought::ReportedCalls)
-    return std::ranges::any_of(routes_from_executables(), may_take) ||
-           std::ranges::any_of(routes_from_anywhere(), may_take);
   return std::ranges::count(kUnrelated, static_cast<int>(*number)) == 0 &&
-         std::ranges::any_of(routes_from_executables(), may_take);
+         std::ranges::any_of(routes_from_executables(), [&](const Route& route) {
+           return route.call == static_cast<int>(*number) && std::ranges::all_of(route.tests, may_hold);
+         });
 }
 
 // The constant, if `mov $CONSTANT, %eax` is at that offset.
@@ -152,18 +147,13 @@ std::optional<size_t> find_call_in_function(std::string_view code, Sought sought
       found = offset;
     apply(instruction, values);
   });
-  return found || sought == Sought::Stats || sought == Sought::ReportedCalls
-             ? found
-             : find_call_after_data(code, end);
+  return found || sought == Sought::Stats ? found : find_call_after_data(code, end);
 }
 
 std::optional<size_t> find_call_in_bytes(std::string_view code, Sought sought) {
   for (size_t at = find_system_call_code(code, 0); at != code.npos;
        at = find_system_call_code(code, at + 1)) {
-    if (at < kMoveSize) return at;
-    const std::optional<uint32_t> number = number_moved_at(code, at - kMoveSize);
-    // Most large programs have those two bytes by chance, and should not be traced for that.
-    if ((number || sought != Sought::ReportedCalls) && may_matter({number}, sought)) return at;
+    if (at < kMoveSize || may_matter({number_moved_at(code, at - kMoveSize)}, sought)) return at;
   }
   return std::nullopt;
 }

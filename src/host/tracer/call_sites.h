@@ -2,7 +2,7 @@
 
 // Finds the `syscall` instructions that may disturb a segment: those whose call the filter would report only
 // from an executable. Each function gives the offset of the first. A false find costs only time.
-// They can look for the stat family instead, or for any call that the filter would report.
+// They can look for the stat family instead.
 
 #include <optional>
 #include <string_view>

@@ -122,10 +122,9 @@ long Inspector::verdict(const Request& request) try {
 
   for (size_t i = 0; i < all.size(); ++i) {
     const Mapping& code = all[i];
-    if (!code.executable || are_in_executable(code.start, code.end) != (sought == Sought::ReportedCalls) ||
-        code.name.starts_with("[v") || std::ranges::count(covered, code.file) != 0 ||
-        is_one_of(code, kSelfContained) || is_one_of(code, kRestOfLibc) ||
-        (length == shim::kAllMemory && is_stack(all, i))) {
+    if (!code.executable || are_in_executable(code.start, code.end) || code.name.starts_with("[v") ||
+        std::ranges::count(covered, code.file) != 0 || is_one_of(code, kSelfContained) ||
+        is_one_of(code, kRestOfLibc) || (length == shim::kAllMemory && is_stack(all, i))) {
       continue;
     }
     const uint64_t from = std::max<uint64_t>(code.start, start);

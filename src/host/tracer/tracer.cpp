@@ -23,7 +23,6 @@
 #include "os/spare_cores.h"
 #include "shim/foreign_code.h"
 #include "shim/process.h"
-#include "shim/questions.h"
 #include "tracer/concerns.h"
 #include "tracer/direct_io.h"
 #include "tracer/executable.h"
@@ -79,7 +78,6 @@ class Tracer {
   void on_32_bit_call(const seccomp_notif& notice) const;
   void on_start(pid_t thread, uint64_t address);
   std::optional<long> on_call(pid_t thread, const programs::SystemCall& call, uint64_t address);
-  void on_question(seccomp_notif notice);
   void inspect(const seccomp_notif& notice);
   long follow(pid_t thread, uint64_t address);
   Tracee* attach(pid_t thread, Clock::duration patience);
@@ -135,7 +133,8 @@ void Tracer::on_notification() {
   } else if (data.nr == shim::kInspectCall) {
     inspect(notice);
   } else if (data.nr == SYS_rt_sigaction) {
-    on_question(notice);
+    answer(notice,
+           timed_process(thread, static_cast<int>(data.args[1])).value_or(-EINVAL));  // see shim/questions.h
   } else if (data.nr == shim::kOutsideIdCall) {
     answer(notice, outside_id(thread, static_cast<shim::Circle>(data.args[0]), data.args[1]));
   } else if (data.nr == SYS_getppid && data.args[0] == shim::kAskForOutsideParent) {
@@ -216,25 +215,6 @@ std::optional<long> Tracer::on_call(pid_t thread, const programs::SystemCall& ca
     return tracee->on_notification(call, address);
   step(tracee->space());  // the filter would not report the calls that now matter
   return os::kRestartAlways;
-}
-
-void Tracer::on_question(seccomp_notif notice) {
-  const pid_t thread = notice.pid;
-  const uint64_t about = notice.data.args[1];
-  switch (static_cast<shim::Question>(notice.data.args[0])) {
-    case shim::Question::MayMakeReportedCalls:
-      if (tracees_.contains(thread)) return answer(notice, shim::kHarmless);
-      std::ranges::copy(std::array<uint64_t, 6>{0, shim::kAllMemory, about, 0, 0,
-                                                static_cast<uint64_t>(shim::Sought::ReportedCalls)},
-                        notice.data.args);
-      return inspect(notice);
-    case shim::Question::TraceMe:
-      attach(thread, 0s);
-      return answer(notice, 0);
-    case shim::Question::WhoseTime:
-      return answer(notice, timed_process(thread, static_cast<int>(about)).value_or(-EINVAL));
-  }
-  answer(notice, std::nullopt);
 }
 
 void Tracer::inspect(const seccomp_notif& notice) {
