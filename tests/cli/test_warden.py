@@ -239,9 +239,12 @@ int main(void) {
         assert runner.wait(PATIENCE) == 0
 
 
-def test_a_sendfile_that_goes_on_gives_its_count_after_a_reset(node):
+@pytest.mark.parametrize("more", [0, 300_000])
+def test_a_sendfile_that_goes_on_gives_its_count_after_a_reset(node, more):
     ours, runner = start_part(node, "sendfile", "subject", "transfer", tcp_pair)
     freeze_and_thaw(node)
+    receive(ours, more)
+    eventually(lambda: select.select([ours], [], [], 0)[0])
     pid = program_of(runner)
     eventually(lambda: "freezer" not in Path(f"/proc/{pid}/wchan").read_text() and state(pid) == "S")
     ours.close()  # with unread bytes

@@ -199,7 +199,7 @@ std::optional<Duration> Transfer::time_left() const {
   return began_ ? std::max(*began_ + stream_->timeout - os::SystemClock().now(), 0ns) : stream_->timeout;
 }
 
-// A receive first takes what has arrived. On a local socket that is shut, a new call could raise SIGPIPE.
+// A receive first takes what has arrived. On a socket that is shut, a new call could raise SIGPIPE.
 bool Transfer::has_error_for_program() const {
   if (!stream_) return false;
   const os::Fd socket = copy_file();
@@ -207,8 +207,9 @@ bool Transfer::has_error_for_program() const {
     return !receives() && send(socket.get(), "", 0, MSG_DONTWAIT | MSG_NOSIGNAL) < 0 && errno == EPIPE;
   pollfd state{socket.get()};
   int unread = 0;
-  return poll(&state, 1, 0) > 0 && state.revents == (POLLERR | POLLHUP) &&
-         (!receives() || ioctl(socket.get(), FIONREAD, &unread) != 0 || unread == 0);
+  if (poll(&state, 1, 0) <= 0) return false;
+  if (!receives()) return (state.revents & POLLHUP) != 0;  // sendfile may have dropped the error itself
+  return state.revents == (POLLERR | POLLHUP) && (ioctl(socket.get(), FIONREAD, &unread) != 0 || unread == 0);
 }
 
 bool Transfer::start(std::optional<user_regs_struct> call) const {
