@@ -60,6 +60,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [dead-rack-stops-go-together](dead-rack-stops-go-together.md) | With one rack off, restarting two machines of the other lost pages |
 | [dead-reader-blocks-healthy-sets](dead-reader-blocks-healthy-sets.md) | A process that was killed in a mere read held up its undo until a cut healed |
 | [dead-receivers-stall-home](dead-receivers-stall-home.md) | Many dead receivers of one queue could stall its home |
+| [dead-senders-signal-still-late](dead-senders-signal-still-late.md) | A signal can still arrive after a pipe has shown its sender's end |
 | [dead-sleeper-blocks-healthy-sets](dead-sleeper-blocks-healthy-sets.md) | A killed receiver held up its node's other processes until a cut healed |
 | [dead-writer-loses-page](dead-writer-loses-page.md) | A killed process's waiting store cost a saved page |
 | [detach-then-send](detach-then-send.md) | A private run was unsaved after `shmdt` and a later `msgsnd` |
@@ -156,6 +157,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [kill-hits-other-node](kill-hits-other-node.md) | A node that ran out of pids killed another node's processes |
 | [kill-own-group-misses](kill-own-group-misses.md) | A job script's `kill -- -$$` missed its workers |
 | [killed-receivers-stall-node](killed-receivers-stall-node.md) | A stream of killed receivers stalled their node's other calls |
+| [killed-remove-is-torn](killed-remove-is-torn.md) | A process that is killed in `MADV_REMOVE` leaves some pages zeroed and some not |
 | [killed-signaller-holds-its-node](killed-signaller-holds-its-node.md) | A process that dies inside `kill` holds up its locks until the target's node answers |
 | [last-listed-stop-freezes](last-listed-stop-freezes.md) | After the last listed machine was restarted, the council waited for a forgotten one |
 | [late-control](late-control.md) | A creation, removal, setting or last pid took effect after its process's death was seen |
@@ -263,6 +265,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [semaphore-file-is-dangling](semaphore-file-is-dangling.md) | `chmod` and `test -e` find no file for a named semaphore |
 | [send-with-room-gets-eintr](send-with-room-gets-eintr.md) | A msgsnd that always had room gave EINTR |
 | [sender-in-proc](sender-in-proc.md) | A process that signalled another node looked dead there |
+| [sendfile-sigpipe-after-reset](sendfile-sigpipe-after-reset.md) | A resumed `sendfile` died of SIGPIPE after a TCP reset |
 | [sendfile-sigpipe-at-thaw](sendfile-sigpipe-at-thaw.md) | A resumed `sendfile` died of SIGPIPE if its peer left as the node thawed |
 | [setuid-enter-drops-setarch](setuid-enter-drops-setarch.md) | keyspan run turned address randomization back on |
 | [sg-loses-the-shim](sg-loses-the-shim.md) | The programs that `sg` or `newgrp` started had no shim |

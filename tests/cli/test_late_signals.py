@@ -1,9 +1,10 @@
-"""No signal arrives after its sender's end has been seen."""
+"""A signal that a cut holds up must not arrive after its sender's end has been seen."""
 
 import os
 import select
 import signal
 
+import pytest
 from support import *
 
 # Counts signals. For each line of input, it prints the count.
@@ -35,9 +36,13 @@ def test_an_expelled_nodes_signal_is_dropped_at_the_heal(folder):
         assert tell(target) == "0"
 
 
-def test_the_end_of_a_sender_that_is_killed_in_a_short_cut_is_seen_after_its_signal(folder):
+@pytest.mark.parametrize("watch", [
+    '"$@"; echo ended',
+    pytest.param('"$@" | { cat; echo ended; }', marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: dead-senders-signal-still-late")),
+], ids=["wait", "pipe"])
+def test_the_end_of_a_sender_that_is_killed_in_a_short_cut_is_seen_after_its_signal(folder, watch):
     with configured(folder, 4, "lease_ms = 60000\n") as cluster:
-        target, target_pid, parent, _ = signal_across_a_cut(cluster, ["sh", "-c", '"$@"; echo ended', "sh"])
+        target, target_pid, parent, _ = signal_across_a_cut(cluster, ["sh", "-c", watch, "sh"])
         sender = child_named(program_of(parent), "perl")
         time.sleep(1)
         os.kill(sender, signal.SIGKILL)

@@ -53,3 +53,18 @@ def test_a_guard_region_is_refused(cluster, call):
     assert reader.ask("load", 100) == 5
     assert reader.ask(call, 100, MADV_GUARD_INSTALL) == -errno.EINVAL
     assert reader.ask("load", 100) == 5
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: killed-remove-is-torn")
+def test_a_removal_that_is_killed_zeroes_all_or_nothing(cluster):
+    """A race, so the kill comes later in each round, until it finds the removal complete."""
+    script = """$pages = 4096; $id = shmget 0, 4096 * $pages, 0600; $at = shmat $id, undef, 0; shmctl $id, 0, 0;
+        for ($delay = 0.001; $zeros != $pages; $delay *= 1.3) {
+            memwrite $at, "x", 4096 * $_, 1 for 0 .. $pages - 1;
+            shmdt shmat $id, undef, 0;  # a release
+            $child = fork or exit syscall 28, unpack("Q", $at), 4096 * $pages, 9;  # MADV_REMOVE
+            select undef, undef, undef, $delay; kill "KILL", $child; wait;
+            $zeros = grep { memread $at, $byte, 4096 * $_, 1; $byte ne "x" } 0 .. $pages - 1;
+            print $zeros and last if $zeros % $pages;
+        }"""
+    assert cluster.run(0, ["perl", "-MIPC::SysV=shmat,shmdt,memread,memwrite", "-e", script], timeout=600).stdout == ""
