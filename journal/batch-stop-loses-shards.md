@@ -12,3 +12,5 @@
 
 **What is left.** Stops that begin after it has gone, or that wait 30 s behind one that has no room, still find no council. They fail, say what they leave behind, and stop.
 Waiting longer would keep a whole cluster from being shut down, and no shard may move without a council. That is `late-stops-lose-shards`, and tests/cli/test_late_stops.py is expected to fail.
+
+The model tester `b6-ops` showed that a trial's council of one machine does not wait at all (`one-listed-batch-loses-shards`). It leaves the cluster as soon as it has drained. That was not tried, and is part of the same issue.

@@ -12,7 +12,7 @@ We had guessed that tracing a few more programs cost only time: of 583 Debian ex
 | `unused-inline-delays-time-out` | A child's exit made `epoll_wait(2000)` last 3.8 s, with no fault. A traced dynamic program counts such a time-out from its first interruption. |
 | `stress-ng-now-traced` | Its `ptrace` got EPERM, and a stream of signals cut its rounds from 150,000 to 20. Node.js waited 160 ms at its first `sigaction`. |
 | `brief-handler-breaks-lsan` | LeakSanitizer failed after a handler that was set only for a moment. |
-| `sigaction-question-trips-filter` | A seccomp filter that checked the arguments of `rt_sigaction` killed the program. |
+| `sigaction-question-trips-filter` | A seccomp filter that checked the arguments of `rt_sigaction` killed the program. Sparing programs that set a filter left those that inherit one, as `b6-ops` showed (`inherited-filter-trips-question`). |
 
 Those came every time, where the bug needs a signal in the moment of one call. `test_a_handler_and_an_unused_inline_call_leave_a_program_untraced` and `test_a_filter_may_allow_handlers_for_one_signal_alone` fail with the attempt.
 One of the attempt's own tests could not fail, since `TracerPid` is always 0 inside a node.
