@@ -322,6 +322,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [timed-wait-misses-post](timed-wait-misses-post.md) | `sem_timedwait` timed out although another node had posted in time |
 | [timed-wait-misses-signal](timed-wait-misses-signal.md) | `pthread_cond_timedwait` timed out although another node had signalled in time |
 | [timer-starves-direct-write](timer-starves-direct-write.md) | A timer kept a direct write from starting |
+| [timer-starves-io-submit](timer-starves-io-submit.md) | An inline `io_submit` all but never ended beside a fast timer |
 | [torn-info](torn-info.md) | MSG_INFO gave a count that was never true (partly open) |
 | [traced-timeout-never-ends](traced-timeout-never-ends.md) | A traced program's time-outs started again at each ignored signal |
 | [trylock-starves](trylock-starves.md) | A try-lock never returned while others' time-outs went off |

@@ -10,3 +10,5 @@ Found by the model tester `t4-clients`. Under `sg`, `ps -p` called another node'
 
 **Cost, and what is left.** One more read of `/proc` at a traced exec. A program is still traced in place of having the shim if it is started as root, as by `sudo`, under its starter's own seccomp filter,
 with more than 4,000 variables, or by a static program that drops the variable.
+
+The model tester `b6-later` showed that such a job now also has the shim's documented faults (`sg-job-gains-shim-faults`): a shared AddressSanitizer needs its option, and Valgrind or a `chroot` gets the loader's warning.

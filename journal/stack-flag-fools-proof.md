@@ -13,3 +13,5 @@
 **Cost.** In a threaded program, a loop that keeps its counter, bound or pointer on the stack now waits a round trip for each saved page that it overwrites. That is every unoptimised loop. Loops in registers, `memset` and `memcpy` are proven as before. It was not timed.
 
 **A wrong guess.** The first test let a second thread race the loop, and passed without the fix: the loop had always finished. A held page now stops it.
+
+The model tester `b6-later` timed that cost (`threaded-debug-loop-slow`): an unoptimised loop over 16 MB of another node's pages took 1.0 to 1.3 s beside an idle thread, against 0.05 s.
