@@ -1,10 +1,12 @@
 """The machines that `council` lists are tried alone, replaced and stopped."""
 
+import re
 import signal
 
 import pytest
 from localcluster import ask_agent, stop
 from support import *
+from test_doctor import doctor, settings
 from test_leaving import agent_pid, with_hosts
 
 
@@ -12,13 +14,13 @@ class Agents:
     """Agents that are started by hand, each known by the last byte of its address."""
 
     def __init__(self, network, folder):
-        self._network, self._folder, self.running = network, folder, {}
+        self.network, self._folder, self.running = network, folder, {}
 
     def start(self, byte, council, boot=()):
         home = self._folder / str(byte)
-        options = ["--council", council, "--listen", f"127.1.0.{byte}", "--name", f"host{byte}", "--key", self._network.directory / "cluster.key"]
+        options = ["--council", council, "--listen", f"127.1.0.{byte}", "--name", f"host{byte}", "--key", self.network.directory / "cluster.key"]
         options += ["--data", home / "data", "--run-dir", home / "run", "--first-start"]
-        self.running[byte] = subprocess.Popen([*in_network(self._network), *boot, BIN / "keyspand", *options])
+        self.running[byte] = subprocess.Popen([*in_network(self.network), *boot, BIN / "keyspand", *options])
 
     def keyspan(self, byte, command, *arguments, **options):
         return keyspan(command, "--run-dir", self._folder / f"{byte}/run", *arguments, **options)
@@ -54,6 +56,25 @@ def test_two_trials_in_one_council_say_what_they_wait_for(agents, folder):
     eventually(lambda: "different clusters" in agents.status(150).get("waiting_for", ""))
     eventually(lambda: agents.keyspan(150, "recover", "force-council", check=False).returncode == 0)
     agents.await_service(150, 151, 152)
+
+
+def test_doctor_names_the_agents_that_keep_an_old_address_of_a_listed_name(agents, folder):
+    boot = with_hosts(folder, "127.1.0.150 first\n127.1.0.151 second\n127.1.0.152 third\n")
+    config = settings(agents.network, folder, council=["first", "second", "third"], listen="127.1.0.151", run_dir=str(folder / "151/run"))
+
+    def finding():
+        return doctor(agents.network, config, *boot).get("council addresses", "")
+
+    for byte in (150, 151, 152):
+        agents.start(byte, "first,second,third", boot)
+    agents.await_service(150, 151, 152)
+    assert finding() == "ok: "
+    (folder / "hosts").write_text("127.1.0.151 second\n127.1.0.152 third\n")
+    assert finding() == "ok: ", "a name without an address has no new one"
+    (folder / "hosts").write_text("127.1.0.160 first\n127.1.0.151 second\n127.1.0.152 third\n")
+    agents.start(160, "first,second,third", boot)
+    agents.await_service(160)
+    eventually(lambda: re.match("problem: .*127.1.0.160.* the agents of host150, host151, host152 started with other", finding()))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: replaced-council-host-unknown")

@@ -20,6 +20,14 @@ nlohmann::json describe_calls(const programs::Server* server, std::optional<uint
   return calls;
 }
 
+nlohmann::json describe_council(const CouncilNames& names) {
+  nlohmann::json addresses = nlohmann::json::array();
+  for (const Address& address : names.known()) {
+    if (!address.is_nowhere()) addresses.push_back(to_string(address));
+  }
+  return addresses;
+}
+
 }  // namespace
 
 nlohmann::json activity(Agent& agent, uint32_t user) {
@@ -44,6 +52,7 @@ nlohmann::json activity(Agent& agent) {
   };
   return {
       {"calls", describe_calls(server, std::nullopt)},
+      {"council", describe_council(agent.council_names())},
       {"counters",
        {
            {"page_faults", pages.faults},

@@ -53,6 +53,7 @@ class Agent final : public os::Task, node::Host {
 
   node::Node& node() { return node_; }
   const transport::Transport& transport() const { return transport_; }
+  const CouncilNames& council_names() const { return council_names_; }
   const warden::Warden* warden() const { return warden_.get(); }
   RollCall& roll_call() { return roll_call_; }
   Headway& headway() { return headway_; }

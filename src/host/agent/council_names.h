@@ -13,6 +13,7 @@ class CouncilNames {
   CouncilNames(council::Participant& council, std::vector<Address> known, std::vector<UnknownName> unknown)
       : council_(council), known_(std::move(known)), unknown_(std::move(unknown)) {}
 
+  const std::vector<Address>& known() const { return known_; }
   const std::vector<UnknownName>& unknown() const { return unknown_; }
 
   void poll(Time now);

@@ -106,6 +106,34 @@ void check_members(const Json& status) {
   }
 }
 
+// An agent keeps the addresses that the `council` names had at its start. A list that is only shorter or
+// longer than this machine's has a name without an address.
+void check_council_addresses(const std::filesystem::path& run_dir, const std::vector<Address>& listed) {
+  constexpr size_t kMostNamed = 8;
+  std::set<std::string> present;
+  for (const Address& address : listed) present.insert(to_string(address));
+  const Json answers =
+      cli::ask_agent(run_dir, {{"command", "roll-call"}, {"patience_ms", kPatience / 1ms}}, 3 * kPatience);
+  std::vector<std::string> stale;
+  for (const auto& [name, answer] : answers.items()) {
+    const auto used = answer.value("council", present);
+    if (!std::ranges::includes(used, present) && !std::ranges::includes(present, used))
+      stale.push_back(cli::printable(name));
+  }
+  if (stale.empty()) return;
+  if (stale.size() > kMostNamed) {
+    const size_t others = stale.size() - kMostNamed;
+    stale.resize(kMostNamed);
+    stale.push_back(fmt::format("and {} more", others));
+  }
+  throw std::runtime_error(fmt::format(
+      "`council` here means {}, but the agents of {} started with other addresses, so fewer crashes can "
+      "freeze "
+      "the cluster; if a listed machine has a new address and nothing runs at the old one, restart those "
+      "agents one at a time; if the setting has changed, stop every agent and then start them",
+      fmt::join(present, ", "), fmt::join(stale, ", ")));
+}
+
 }  // namespace
 
 void examine_cluster(Report& report, const agent::Config& config, const node::Options& options) {
@@ -119,6 +147,8 @@ void examine_cluster(Report& report, const agent::Config& config, const node::Op
   report.check("agent", [&] { check_agent(status); });
   if (status) {
     report.check("members", [&] { check_members(*status); });
+    if (!status->at("nodes").empty())
+      report.check("council addresses", [&] { check_council_addresses(config.run_dir, options.council); });
     for (const Json& node : status->at("nodes")) peers.insert(transport::resolve(node.at("address")));
   } else {
     report.check("data_dir", [&] { check_data_dir(config.data_dir); });
