@@ -127,7 +127,8 @@ class Node final : public NetworkListener,
   }
   void count_resident(const std::vector<SegmentInfo>& segments,
                       const std::function<void(uint64_t)>& done) override {
-    cache_.count_resident(segments, done);
+    cache_.count_resident(segments, std::nullopt,
+                          [done](const pages::Report& report) { done(report.resident_pages); });
   }
 
   const NodeId id_;

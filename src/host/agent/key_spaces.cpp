@@ -15,6 +15,9 @@ namespace {
 using Json = KeySpaces::Json;
 using Verb = sysv::SpaceCall::Verb;
 
+// A shard whose repair finds no room is silent until a space is removed, and the list says which to remove.
+constexpr Duration kCountingPatience = 10s;
+
 std::string explain(const sysv::SpaceCall& call, int64_t error) {
   const std::string name = fmt::format("{:?}", call.name);
   switch (-error) {
@@ -55,6 +58,7 @@ struct Contents {
   std::array<uint64_t, 3> objects{};  // by kind
   uint64_t sleepers = 0;
   uint64_t bytes = 0;
+  uint32_t silent_shards = 0;  // whose pages `bytes` leaves out
   std::vector<SegmentInfo> segments;
 };
 
@@ -73,7 +77,8 @@ struct Report {
                       {"queues", held.objects[1]},
                       {"segments", held.objects[2]},
                       {"sleepers", held.sleepers},
-                      {"memory_bytes", held.bytes}});
+                      {"memory_bytes", held.bytes},
+                      {"silent_shards", held.silent_shards}});
     }
     reply({{"spaces", std::move(rows)}});
   }
@@ -102,8 +107,9 @@ void measure(pages::Cache& cache, const std::shared_ptr<Report>& report) {
     Contents& held = report->contents[space.id];
     if (held.segments.empty()) continue;
     ++report->awaited;
-    cache.count_resident(held.segments, [report, &held](uint64_t pages) {
-      held.bytes += pages * pages::kPageSize;
+    cache.count_resident(held.segments, kCountingPatience, [report, &held](const pages::Report& counted) {
+      held.bytes += counted.resident_pages * pages::kPageSize;
+      held.silent_shards = counted.silent_shards;
       report->finish_one();
     });
   }

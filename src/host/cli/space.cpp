@@ -62,17 +62,25 @@ std::string guests_text(const Json& space) {
   return fmt::format("{}", fmt::join(guests, ","));
 }
 
+bool is_partly_counted(const Json& space) { return space.value("silent_shards", 0) != 0; }
+
+std::string memory_text(const Json& space) {
+  return fmt::format("{:.1f}{}", space.at("memory_bytes").get<double>() / (1 << 20),
+                     is_partly_counted(space) ? "+" : "");
+}
+
 void list(const Options& options) {
   const Json spaces = options.ask({{"command", "list-spaces"}}).at("spaces");
   if (options.json) return fmt::print("{}\n", spaces.dump(2));
   Table table({"SPACE", "OWNER", "SETS", "QUEUES", "SEGMENTS", "SLEEPERS", "MEMORY MB", "ALLOWS"});
   for (const Json& space : spaces) {
-    table.add(
-        {printable(space.at("name")), user_text(space.at("owner")), printable(space.at("sets")),
-         printable(space.at("queues")), printable(space.at("segments")), printable(space.at("sleepers")),
-         fmt::format("{:.1f}", space.at("memory_bytes").get<double>() / (1 << 20)), guests_text(space)});
+    table.add({printable(space.at("name")), user_text(space.at("owner")), printable(space.at("sets")),
+               printable(space.at("queues")), printable(space.at("segments")),
+               printable(space.at("sleepers")), memory_text(space), guests_text(space)});
   }
   table.print();
+  if (std::ranges::any_of(spaces, is_partly_counted))
+    fmt::print("\n+ leaves out the pages of shards that did not answer in time; see `keyspan status`.\n");
 }
 
 void create(const Options& options) {

@@ -267,7 +267,8 @@ std::vector<SegmentId> Cache::attached_in(const std::vector<IdSpan>& spans) cons
   return found;
 }
 
-void Cache::count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done) {
+void Cache::count_resident(const std::vector<SegmentInfo>& segments, std::optional<Duration> patience,
+                           std::function<void(Report)> done) {
   std::map<ShardId, Count> counts;
   std::vector<ShardId> shards;
   for (const SegmentInfo& segment : segments) {
@@ -276,8 +277,8 @@ void Cache::count_resident(const std::vector<SegmentInfo>& segments, std::functi
       counts[shard].segments.push_back(segment.id);
     }
   }
-  const Token token = parts_->fanouts.start(
-      shards, kNever, [done = std::move(done)](const Report& report) { done(report.resident_pages); });
+  const Token token =
+      parts_->fanouts.start(shards, patience ? parts_->clock.now() + *patience : kNever, std::move(done));
   for (auto& [shard, count] : counts) {
     count.token = token;
     parts_->outbox.send(shard, std::move(count));

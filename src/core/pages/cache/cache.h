@@ -121,8 +121,10 @@ class Cache final : public ShardClient {
   void find_segments(std::vector<IdSpan> spans, std::function<void(std::vector<SegmentInfo>)> done);
   std::vector<SegmentId> attached_in(const std::vector<IdSpan>& spans) const;
 
-  // Counts the pages that any node has been given, and that have not been zeroed since.
-  void count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done);
+  // Counts the pages that any node has been given, and that have not been zeroed since. Without
+  // `patience`, it waits for every shard.
+  void count_resident(const std::vector<SegmentInfo>& segments, std::optional<Duration> patience,
+                      std::function<void(Report)> done);
 
   // Asks every page shard, and waits at most `patience` for them.
   void inspect(Duration patience, std::function<void(Report)> done);
