@@ -282,6 +282,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [slow-link-expels](slow-link-expels.md) | A node with a slow uplink was expelled as unreachable |
 | [slow-path-not-relayed](slow-path-not-relayed.md) | A node on a slow path was expelled, not relayed, when TCP to one peer was blocked |
 | [slow-tree-kill-comes-twice](slow-tree-kill-comes-twice.md) | A slow walk of the process tree signals the program twice |
+| [space-list-hangs-when-full](space-list-hangs-when-full.md) | `keyspan space list` gave no answer while a repair found no room |
 | [spared-process-repeats-store](spared-process-repeats-store.md) | A process that was given up for dead survived, and repeated its store |
 | [spin-livelock](spin-livelock.md) | A spin lock never reached another node if its holder locked again at once |
 | [spin-lock-out-of-order](spin-lock-out-of-order.md) | A spin lock behind a global pointer no longer passed in order |
@@ -322,7 +323,6 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [timed-wait-misses-post](timed-wait-misses-post.md) | `sem_timedwait` timed out although another node had posted in time |
 | [timed-wait-misses-signal](timed-wait-misses-signal.md) | `pthread_cond_timedwait` timed out although another node had signalled in time |
 | [timer-starves-direct-write](timer-starves-direct-write.md) | A timer kept a direct write from starting |
-| [timer-starves-io-submit](timer-starves-io-submit.md) | An inline `io_submit` all but never ended beside a fast timer |
 | [torn-info](torn-info.md) | MSG_INFO gave a count that was never true (partly open) |
 | [traced-timeout-never-ends](traced-timeout-never-ends.md) | A traced program's time-outs started again at each ignored signal |
 | [trylock-starves](trylock-starves.md) | A try-lock never returned while others' time-outs went off |

@@ -6,12 +6,13 @@
 
 **Cause.** A pinned page may still change, so it cannot be saved, and the pin may never end, so the release cannot wait.
 
-**Partly fixed.** `io_submit` [saves the node's pages first](direct-writes-stop-releases.md), so what was written before the request is safe. A dynamic program's inline `io_submit`, as old versions of libaio make it, was missed at first.
-It now visits the shim, unless the thread has its own seccomp filter or a debugger. What is left is a store to a page during its transfer. For a read or a device the page really is being written.
+**Partly fixed.** `io_submit` [saves the node's pages first](direct-writes-stop-releases.md), so what was written before the request is safe. What is left is a store to a page during its transfer, and a dynamic program's inline `io_submit`, as old versions of libaio make it. For a read or a device the page really is being written.
 
-**Cost.** A program that makes an inline `io_submit` with a segment attached is traced from then on, and a static one stops at each.
+**Tests.** `test_a_page_is_saved_before_an_asynchronous_write_takes_it` in `tests/clients/test_pins.py`. Its dynamic inline case is expected to fail, and so is `test_a_release_waits_for_an_asynchronous_transfer_out_of_a_written_page`.
 
-**Tests.** `test_a_page_is_saved_before_an_asynchronous_write_takes_it` in `tests/clients/test_pins.py`, whose dynamic inline case failed before. `test_a_release_waits_for_an_asynchronous_transfer_out_of_a_written_page` is expected to fail.
+**An attempt at the inline call, undone.** The filter reported it, and the tracer had the thread visit the shim first. The case passed. But the model tester `b6-later` showed harm with no fault, even in programs with no segment.
+Beside a timer of 1 ms the call restarted all but for ever (`timer-starves-io-submit`). Marking the call after its visit cured that, but not at 200 µs. Under `strace`, 2.5% of such calls gave EINTR (`straced-io-submit-eintr`). And each took 350 µs, against 3.
+A failed write with no fault is worse than a loud loss that needs a crash during a stalled transfer.
 
 **An attempt that failed.** A pin that is already there at the first store to a saved page was taken while nobody could write the page, so it is outgoing. We counted such pins at that fault, and had releases wait without limit while the count stayed the same.
 The expected failure then passed. But a program that submits a read into the page before its write ends, and releases before the read can end, hung its node's releases, which it does not today: the count is 1 before and after.

@@ -113,7 +113,6 @@ No speed work was done for 0.5.0. Times have benchmarks and no tests, so the row
 | [No shard moves without a council](batch-stop-loses-shards.md) | `late-stops-lose-shards` |
 | [A removal stops with its process](killed-remove-is-torn.md) | `killed-remove-is-torn` |
 | [A pipe shows an end at once](dead-senders-signal-still-late.md) | `dead-senders-signal-still-late` |
-| [An inline `io_submit` has its program traced](timer-starves-io-submit.md) | `timer-starves-io-submit` |
 | [A time-out must see its lock](time-out-needs-its-page.md) | `time-out-needs-its-page` |
 | [A sandbox forbids the shim's calls](thread-exec-trips-sandbox.md) | `sandbox-forbids-shims-calls` |
 | [A reset cannot be put back](sendfile-sigpipe-at-thaw.md) | `tcp-write-loses-count` |

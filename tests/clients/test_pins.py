@@ -5,7 +5,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from localcluster import eventually, run_checked, stop
+from localcluster import eventually, stop
 from test_escapes import DYNAMIC, PIPES, with_fuse
 
 PINNER = DYNAMIC.with_name("pinner")
@@ -165,8 +165,12 @@ def test_writes_that_never_end_hold_up_no_release(hold, action, route, program):
         assert line_of(holder.stdout) == "0\n"
 
 
-@pytest.mark.parametrize("route", ["libaio_write", "aio_write"])
-@both_programs
+@pytest.mark.parametrize("program, route", [
+    (PINNER, "libaio_write"),
+    pytest.param(PINNER, "aio_write", marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: release-passes-slow-aio")),
+    (PINNER.with_name("pinner-static"), "libaio_write"),
+    (PINNER.with_name("pinner-static"), "aio_write"),
+], ids=["dynamic", "dynamic-inline", "static", "static-inline"])
 def test_a_page_is_saved_before_an_asynchronous_write_takes_it(cluster, hold, program, route):
     before = pages_saved(cluster)
     hold("dirty", route, program)
@@ -188,31 +192,3 @@ def test_pins_that_always_overlap_do_not_starve_another_node(start, hold):
     for _ in range(5):
         assert start(1, "take").wait(60) == 0
     assert holder.poll() is None
-
-
-@pytest.mark.parametrize("linking", ["-static", pytest.param("-pie", marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: timer-starves-io-submit"))])
-def test_an_inline_io_submit_ends_though_a_timer_fires_at_every_visit(cluster, tmp_path, linking):
-    """It takes a few ticks for each call, and gives up after a thousand."""
-    source = """#include <linux/aio_abi.h>
-#include <signal.h>
-#include <sys/shm.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-volatile int ticks;
-void tick(int signal) { if (++ticks == 1000) _exit(3); ualarm(100, 0); }
-int main(void) {
-  const int segment = shmget(IPC_PRIVATE, 1, 0600);
-  aio_context_t context = 0;
-  if (shmat(segment, 0, 0) == (void*)-1 || shmctl(segment, IPC_RMID, 0) || syscall(SYS_io_setup, 1, &context)) return 2;
-  signal(SIGALRM, tick);
-  for (int call = 0; call < 20; ++call) {
-    long result = SYS_io_submit;
-    ticks = 0;
-    ualarm(100, 0);
-    __asm__ volatile("syscall" : "+a"(result) : "D"(context), "S"(0L), "d"(0L) : "rcx", "r11", "memory");
-    ualarm(0, 0);
-    if (result != 0) return 2;
-  }
-}"""
-    run_checked(["gcc", linking, "-x", "c", "-", "-o", tmp_path / "user"], input=source)
-    assert cluster.run(0, [tmp_path / "user"], check=False).returncode == 0

@@ -159,11 +159,6 @@ Concern concern_of(pid_t thread, const programs::SystemCall& call, const Space* 
     }
     case SYS_vmsplice:
       return {.before = may_have_segments(thread, space)};
-    case SYS_io_submit: {  // a filter may forbid a visit, but a static program makes one for any direct write
-      const bool visits_for_writes = space != nullptr && space->is_resident() && space->is_stepped();
-      return {.before =
-                  may_have_segments(thread, space) && (visits_for_writes || !warden::has_own_filter(thread))};
-    }
     case SYS_get_robust_list:
       return {.before = space != nullptr && space->is_resident()};
     case SYS_set_robust_list:

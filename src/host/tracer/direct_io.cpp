@@ -43,6 +43,8 @@ bool is_direct_transfer(pid_t thread, const programs::SystemCall& call, const Sp
     case SYS_preadv2:
       return space.is_resident() && space.may_have_segments(thread) &&
              os::is_direct(thread, static_cast<int>(call.arguments[0]));
+    case SYS_io_submit:
+      return space.is_resident() && space.may_have_segments(thread);
     default:
       return false;
   }

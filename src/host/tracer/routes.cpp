@@ -104,7 +104,6 @@ constexpr Route kFromExecutables[] = {
     {SYS_epoll_pwait2},
     {SYS_rt_sigtimedwait},
     {SYS_io_getevents},
-    {SYS_io_submit},
     {SYS_setsockopt, {{1, kAll, SOL_SOCKET}, {2, kAll, SO_RCVTIMEO}}},
     {SYS_setsockopt, {{1, kAll, SOL_SOCKET}, {2, kAll, SO_SNDTIMEO}}},
     {SYS_dup2},

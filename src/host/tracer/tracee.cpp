@@ -81,9 +81,6 @@ bool is_still_stopped(pid_t thread) {
   return ptrace(PTRACE_GETEVENTMSG, thread, 0, &message) == 0;
 }
 
-// Calls that the filter reports, and that the kernel makes after their visit.
-bool goes_on_marked(long number) { return is_exec(number) || number == SYS_io_submit; }
-
 }  // namespace
 
 Tracee::~Tracee() {
@@ -217,7 +214,7 @@ void Tracee::on_entry() {
 }
 
 void Tracee::on_exit(long result) {
-  const bool was_altered = shim::awaited_outside_group(call_) != 0 || goes_on_marked(call_.number);
+  const bool was_altered = shim::awaited_outside_group(call_) != 0 || is_exec(call_.number);
   if (was_altered && !before_step_) set(with_call(registers(), call_));
   if (before_step_) {
     user_regs_struct again = about_to_repeat(*before_step_);
@@ -301,11 +298,10 @@ void Tracee::on_seccomp() {
   if (has_result) {
     // The kernel acts on a restart code only at the exit of the call that gave it, which is past.
     back = os::is_restart(leaving.rsi) ? about_to_repeat(back) : with_result(back, leaving.rsi);
-  } else if (goes_on_marked(call_.number)) {
+  } else if (is_exec(call_.number)) {
     // A signal that came during the visit would end a wait in the filter, and so would one during the next.
     back.r9 = warden::mark_of(back.rip);
-    if (is_exec(call_.number) && leaving.r8 != 0)
-      (call_.number == SYS_execve ? back.rdx : back.r10) = leaving.r8;
+    if (leaving.r8 != 0) (call_.number == SYS_execve ? back.rdx : back.r10) = leaving.r8;
   }
   set(back);
   space_->set_segment_flag(leaving.r10);
