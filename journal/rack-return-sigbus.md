@@ -36,3 +36,6 @@ the fault is repeated ten times a second for up to `pages.lost_wait_ms`. Each ad
 12 runs of 12, with gaps of 0 to 3 s. The test is `test_a_job_that_fills_the_first_machine_of_a_rack_waits_for_the_next`. The cost is that a job which overfills very unequal racks gets its SIGBUS 30 s later, once for each admission.
 
 **Still open.** If no machine follows in that time, the page gives SIGBUS, which the expected failure shows. A creation, `msgsnd` or first `SEM_UNDO` does not wait, and gives ENOMEM.
+
+**What the wait broke.** The model tester `b6-later` showed that a runaway job now keeps its memory through those 30 s (`waiting-hog-kills-bystander`). Another user's job of 40 MB on its node stalled, and got SIGBUS with it, since a node's faults share one deadline.
+Before, the hog died at once and that job took 0.1 s. The wait stays: this needs a hog and a rack that stays partly back, and the old bug killed a job that fitted whenever a rack returned. It has no test of its own.
