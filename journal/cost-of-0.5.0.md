@@ -1,12 +1,39 @@
 # What the fixes of 0.5.0 cost
 
-0.4.0 (671d199) and 7bc0de6 took turns, three times each, on an idle machine with 32 AMD EPYC cores. Every program gave the right answer. SETTINGS was empty, or set `pages.strict_saves = false`.
+0.4.0 (671d199) and 2d46068 took turns, three times each, on an idle machine with 32 AMD EPYC cores. Every program gave the right answer. SETTINGS was empty, or set `pages.strict_saves = false`.
 
     bench/programs/run PROGRAM... --length 0.05 --seed 42 --repeats 1 --config SETTINGS
     bench/run imaging --on keyspan kernel --megabytes 256 --seed 42 --up-options "--config SETTINGS"
-    bench/run semop msgsnd handoff --on keyspan --seconds 1 --seed 42
+    bench/run semop msgsnd handoff --on keyspan --seconds 1 --seed 42 --up-options "--config SETTINGS"
 
-The programs' runs last 0.05 to 0.35 s on the kernel, so first steps weigh more than in the manual's other tables, and the ratios are noisy.
+The programs' runs last 0.05 to 0.35 s on the kernel, so first steps weigh more than in the manual's other tables, and the ratios are noisy. The host made the cores wait for 88 s in the third run of 2d46068, against 2 to 14 s in the others.
+Of the changes after 2d46068, two undo fixes, and the rest touch no path that these programs use.
+
+| Times the kernel | 0.4.0 | Default | Without strict saves |
+|---|---|---|---|
+| imaging | 1.03, 1.05, 1.09 | 1.36, 1.12, 1.31 | 1.26, 1.09, 1.19 |
+| stencil2d-zero | 6.3, 5.3, 4.6 | 104, 114, 120 | 4.9, 5.4, 5.7 |
+| stencil3d-zero | 12.0, 9.8, 9.3 | 457, 417, 483 | 9.7, 10.5, 10.0 |
+| stencil-fortran | 7.5, 10.6, 8.3 | 79, 98, 82 | 9.3, 9.8, 8.8 |
+| farm | 2.0, 2.1, 2.3 | 2.1, 2.1, 2.1 | 2.2, 2.1, 2.3 |
+| pipeline | 6.4, 6.3, 6.7 | 40, 41, 62 | 7.5, 7.6, 7.8 |
+| transpose | 3.8, 3.5, 3.9 | 16, 16, 22 | 4.1, 3.8, 4.1 |
+| inversion | 2.5, 1.7, 3.1 | 1.6, 1.9, 2.0 | 2.0, 2.1, 1.8 |
+| table | 3.2, 3.2, 2.5 | 2.4, 4.3, 2.6 | 4.0, 3.4, 3.0 |
+| ring | 1.5, 1.5, 1.6 | 1.5, 2.1, 2.1 | 2.7, 2.1, 2.2 |
+
+The kernel's own imaging time varied from 36 to 47 s. Keyspan's was 45, 49 and 47 s for 0.4.0; 52, 49 and 61 s by default; and 46, 46 and 47 s without strict saves.
+
+| p50, µs | 0.4.0 | Default | Without strict saves |
+|---|---|---|---|
+| `semop` | 51, 48, 47 | 53, 54, 53 | 54, 52, 51 |
+| `msgsnd` | 55, 48, 48 | 57, 55, 64 | 55, 58, 54 |
+| `msgrcv` | 51, 44, 45 | 78, 73, 82 | 76, 77, 74 |
+| a message to a blocked receiver | 432, 434, 434 | 430, 473, 528 | 393, 438, 432 |
+
+## The first fixes
+
+0.4.0 and 7bc0de6 took turns in the same way.
 
 | Times the kernel | 0.4.0 | Default | Without strict saves |
 |---|---|---|---|

@@ -17,3 +17,5 @@ This helps only where threads run at the shard. With `pages.pin = false`, or in 
 
 ## Test and cost
 `Parking.AWaiterSeesAnUnlockThatItsHolderTakesBackAtOnce` in `unit.pages`, and `memory.turns`. A thread that takes and frees another lock in a page that has waiters needs two executions, not one.
+
+The tester's script has a control with both ranks on one node, and that once gave a rank no turn in 5 s. The lock is unfair by itself: on the bare kernel a rank had no turn in 3 runs of 14.
