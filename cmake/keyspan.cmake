@@ -27,9 +27,10 @@ endfunction()
 
 find_program(BPF_COMPILER NAMES clang-19 clang REQUIRED)
 
-# keyspan_bpf(NAME [HEADER...]) compiles NAME.bpf.c of the current folder, for NAME.cpp to embed.
+# keyspan_bpf(PATH [HEADER...]) compiles PATH.bpf.c, for PATH.cpp to embed.
 function(keyspan_bpf name)
-  set(compiled ${CMAKE_CURRENT_BINARY_DIR}/${name}.bpf.o)
+  cmake_path(GET name FILENAME stem)
+  set(compiled ${CMAKE_CURRENT_BINARY_DIR}/${stem}.bpf.o)
   add_custom_command(OUTPUT ${compiled} DEPENDS ${name}.bpf.c ${ARGN}
     COMMAND ${BPF_COMPILER} -target bpf -O2 -g -Wall -Werror -I${PROJECT_SOURCE_DIR}/src/host
       -idirafter /usr/include/${CMAKE_LIBRARY_ARCHITECTURE} -c ${CMAKE_CURRENT_SOURCE_DIR}/${name}.bpf.c -o ${compiled})

@@ -35,33 +35,33 @@ BUGS = {
         "if (command.sequence <= session.applied) { machine_->apply(origin, command.body, step);",
     ),
     "undo-applied-twice": Bug(
-        "src/core/sysv/semaphores.cpp",
+        "src/core/sysv/objects/semaphores.cpp",
         "values_[number] + adjustment,",
         "values_[number] + adjustment * (undo.list ? 1 : 2),",
     ),
     "zero-offer-signs-unclaimed": Bug(
-        "src/core/sysv/semaphore_offers.cpp",
+        "src/core/sysv/objects/semaphore_offers.cpp",
         "semaphores_.reserve_signature(op.number, chosen.offer.id.number);",
         "semaphores_.sign(op.number, chosen.call.from, chosen.call.subject.pid);",
     ),
     "unequal-takes-are-peers": Bug(
-        "src/core/sysv/semaphore_offers.cpp",
+        "src/core/sysv/objects/semaphore_offers.cpp",
         "const bool peer = error == 0 && is_peer(ops, log);",
         "const bool peer = error == 0 && (is_peer(ops, log) || is_lone_take(ops));",
     ),
     "lapsed-peer-keeps-its-units": Bug(
-        "src/core/sysv/semaphore_offers.cpp",
+        "src/core/sysv/objects/semaphore_offers.cpp",
         "if (entry.error == 0) semaphores_.revert(loser.call);",
         "if (entry.error == 0 && entry.peer == 0) semaphores_.revert(loser.call);",
     ),
-    "convoy-loses-its-leader": Bug("src/core/sysv/semaphore_set.cpp", "line_up(*next, wait.blocked_at);", ""),
+    "convoy-loses-its-leader": Bug("src/core/sysv/objects/semaphore_set.cpp", "line_up(*next, wait.blocked_at);", ""),
     "no-fence": Bug(
-        "src/core/council/membership.cpp",
+        "src/core/council/membership/membership.cpp",
         "now < contact.leased_at + lease + lease_margin(lease)",
         "now < contact.leased_at + lease * 2 / 3",
     ),
     "no-claim": Bug(
-        "src/core/sysv/message_queue.cpp",
+        "src/core/sysv/objects/message_queue.cpp",
         "deliveries_.push_back(delivery);",
         "deliveries_.push_back(delivery); waiting.stage = Stage::Claimed; commit(context);",
     ),
@@ -81,7 +81,7 @@ BUGS = {
         "false",
     ),
     "assured-behind-another-offer": Bug(
-        "src/core/sysv/message_queue.cpp",
+        "src/core/sysv/objects/message_queue.cpp",
         "deliveries_.empty() && message &&",
         "message &&",
     ),
@@ -96,7 +96,7 @@ BUGS = {
         "leads &&",
     ),
     "head-moves-without-an-exchange": Bug(
-        "src/core/council/placement.cpp",
+        "src/core/council/placement/placement.cpp",
         "publish_move(map, spare, wanted.chain);",
         "",
     ),
@@ -106,19 +106,19 @@ BUGS = {
         "pages : pages;",
     ),
     "ids-cross-spaces": Bug(
-        "src/core/sysv/object_table.h",
+        "src/core/sysv/home/object_table.h",
         "entry->object.header.space == call.subject.credentials.space",
         "entry->object.header.id >= 0",
     ),
-    "removed-space-stays-open": Bug("src/core/sysv/table.cpp", "closed_.add(spaces);", ""),
-    "sweep-dies-with-keeper": Bug("src/core/sysv/table.cpp", "spaces_.sweeps().take_back(origin);", ""),
+    "removed-space-stays-open": Bug("src/core/sysv/home/table.cpp", "closed_.add(spaces);", ""),
+    "sweep-dies-with-keeper": Bug("src/core/sysv/home/table.cpp", "spaces_.sweeps().take_back(origin);", ""),
     "no-seal": Bug(
         "src/core/replication/shard_host.cpp",
         "shard.epoch == epoch && shard.sealed_for == 0",
         "shard.epoch == epoch",
     ),
     "new-leader-forgets-leases": Bug(
-        "src/core/council/roster.cpp",
+        "src/core/council/membership/roster.cpp",
         ".silent = member.suspected,\n                       .leased_at = now,",
         ".silent = member.suspected, .leased_at = kLongAgo,",
     ),
@@ -141,10 +141,10 @@ BUGS = {
         "src/core/pages/directory/extent_record.cpp", "gone - claimed - obstacles(waiter);", "gone - claimed - lent();"
     ),
     "small-records-stay-private": Bug(
-        "src/core/pages/cache/private_runs.cpp", "if (is_long(holding, first, end)) kept", "if (first < end) kept"
+        "src/core/pages/writeback/private_runs.cpp", "if (is_long(holding, first, end)) kept", "if (first < end) kept"
     ),
     "no-save-before-release": Bug(
-        "src/core/pages/cache/releaser.cpp", "if (!awaits_all && awaited.empty()) return Saving::None;", "return Saving::None;"
+        "src/core/pages/writeback/releaser.cpp", "if (!awaits_all && awaited.empty()) return Saving::None;", "return Saving::None;"
     ),
 }
 

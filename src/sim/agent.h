@@ -65,7 +65,7 @@ class Agent final : public Endpoint, Network, council::Storage, node::Host {
   void on_expelled(const std::string& reason) override;
   void on_refused(const std::string& reason) override;
   void on_removed(const std::string& reason, bool drained) override;
-  void on_note(NodeId /*from*/, const Bytes& /*note*/) override {}
+  void on_peer_message(NodeId /*from*/, const Bytes& /*note*/) override {}
 
   Simulation& sim_;
   Fabric& fabric_;

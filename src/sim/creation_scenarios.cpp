@@ -55,11 +55,11 @@ void limit_is_exact_across_a_failover(Simulation& sim) {
   s.expect(race_to_create(s, bystander(s), 80, [&] { s.faults.crash(victim); }) == 64);
 }
 
-void creations_outlive_the_census(Simulation& sim) {
+void creations_outlive_the_quota_server(Simulation& sim) {
   Stage s(sim, with_limit(64));
   const int creator = bystander(s);
   for (int machine : {s.head(), s.tail()}) sim.after(1s, s.faults.crash(machine));
-  s.await([&] { return s.cluster.map().shards[sysv::kCensusShard].lost; });
+  s.await([&] { return s.cluster.map().shards[sysv::kQuotaServerShard].lost; });
   sim.run_for(1s);
   s.expect(race_to_create(s, creator, 80, [] {}) == 64);
 }
@@ -70,7 +70,7 @@ std::vector<Scenario> creation_scenarios() {
   return {
       {"creation-takes-three-hops", creation_takes_three_hops},
       {"limit-is-exact-across-a-failover", limit_is_exact_across_a_failover},
-      {"creations-outlive-the-census", creations_outlive_the_census},
+      {"creations-outlive-the-census", creations_outlive_the_quota_server},
   };
 }
 

@@ -95,7 +95,7 @@ void firewall_between_two_nodes_is_bypassed(Simulation& sim) {
   sim.run_for(4s);
   s.expect(all_stay());
   fabric.cut({machine_of(caller)}, s.cluster.except({s.head()}),
-             {Topic::Council, Topic::Links, Topic::Parcels});
+             {Topic::Council, Topic::Links, Topic::DataPackets});
   sends_within(1s);
 }
 

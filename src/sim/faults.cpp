@@ -121,18 +121,19 @@ Action Faults::cut(const Group& from, const Group& to, bool both_ways) {
                at_risk_from_network(ends), sever(from, to, both_ways));
 }
 
-Action Faults::block_connections(int machine, bool parcels_too) {
+Action Faults::block_connections(int machine, bool data_packets_too) {
   Topics spared{Topic::Council, Topic::Links};
-  if (!parcels_too) spared.push_back(Topic::Parcels);
+  if (!data_packets_too) spared.push_back(Topic::DataPackets);
   Fabric& fabric = cluster_.fabric();
   const Fabric::Cut cut = fabric.cut(cluster_.except({machine}), {machine}, spared);
   // The council expels one node of each pair that cannot talk, and may pick either.
-  return begin(fmt::format("no connection {}reaches node{}", parcels_too ? "or parcel " : "", machine),
-               at_risk_from_network(cluster_.everyone()), [this, &fabric, cut] {
-                 fabric.heal(cut);
-                 cluster_.begin_trouble();
-                 sim_.after(kLongestRetry, [this] { cluster_.end_trouble(); });
-               });
+  return begin(
+      fmt::format("no connection {}reaches node{}", data_packets_too ? "or data packet " : "", machine),
+      at_risk_from_network(cluster_.everyone()), [this, &fabric, cut] {
+        fabric.heal(cut);
+        cluster_.begin_trouble();
+        sim_.after(kLongestRetry, [this] { cluster_.end_trouble(); });
+      });
 }
 
 Action Faults::blip(int machine) {

@@ -24,7 +24,7 @@ class Faults {
 
   Action isolate(const Group& group);
   Action cut(const Group& from, const Group& to, bool both_ways);
-  Action block_connections(int machine, bool parcels_too);  // as a firewall that passes only UDP would
+  Action block_connections(int machine, bool data_packets_too);  // as a firewall that passes only UDP would
 
   // These must get no one expelled.
   Action blip(int machine);  // a cut that the caller ends within a third of the lease

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "council/storage.h"
+#include "council/raft/storage.h"
 #include "sim/simulation.h"
 
 namespace keyspan::sim {

@@ -88,7 +88,7 @@ class KeyWorkload final : public Workload {
   };
 
   struct Space {
-    sysv::SpaceId id = sysv::kDefaultSpace;
+    sysv::KeySpaceId id = sysv::kDefaultSpace;
     std::string name;
     std::vector<Key> keys;
     bool at_risk = false;          // a removal of its name may have met it
@@ -108,7 +108,7 @@ class KeyWorkload final : public Workload {
     return names_.try_emplace(fmt::format("job{}.{}", number_, names_.size())).first->first;
   }
 
-  Space& space_of(sysv::SpaceId id, const std::string& name) {
+  Space& space_of(sysv::KeySpaceId id, const std::string& name) {
     Space& space = spaces_.try_emplace(id, Space{id, name, blank_keys_}).first->second;
     sim_.require(space.name == name, "keys: space {} has two names", id);
     return space;
@@ -237,7 +237,7 @@ class KeyWorkload final : public Workload {
 
   const int number_;
   std::vector<Key> blank_keys_;
-  std::map<sysv::SpaceId, Space> spaces_;
+  std::map<sysv::KeySpaceId, Space> spaces_;
   std::map<std::string, Name> names_;
   std::vector<std::string> names_in_use_;
 };

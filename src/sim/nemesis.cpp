@@ -200,8 +200,8 @@ void Nemesis::cut_at_random() {
 
 void Nemesis::block_connections() {
   const int machine = victim();
-  const bool parcels_too = random_.percent(50);
-  hold(faults_.block_connections(machine, parcels_too), random_.spread(500ms, 30s));
+  const bool data_packets_too = random_.percent(50);
+  hold(faults_.block_connections(machine, data_packets_too), random_.spread(500ms, 30s));
 }
 
 void Nemesis::blip() {

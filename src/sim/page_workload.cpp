@@ -9,7 +9,7 @@
 #include <ranges>
 
 #include "base/probe.h"
-#include "pages/test_journeys.h"
+#include "pages/testing/test_executions.h"
 #include "sim/workload.h"
 #include "sim/write_ahead.h"
 
@@ -166,8 +166,8 @@ class PageWorkload final : public Workload {
     const Access access = adds ? Access::Write : Access::Read;
     if (adds) ++counter.begun;
     begin_access(process, page, access);
-    pages::Journey journey = pages::fetch_and_add(kCounterOffset, adds ? 1 : 0);
-    const Process::Outcome outcome = co_await process.execute(segment, page, std::move(journey));
+    pages::RemoteExecution execution = pages::fetch_and_add(kCounterOffset, adds ? 1 : 0);
+    const Process::Outcome outcome = co_await process.execute(segment, page, std::move(execution));
     end_access(process, page, access, outcome.has_value());
     if (!outcome) co_return check_loss(process, page, began);
     const uint64_t found = outcome->general[0];

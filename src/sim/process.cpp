@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "base/probe.h"
-#include "pages/test_journeys.h"
+#include "pages/testing/test_executions.h"
 #include "sim/agent.h"
 #include "sim/calls.h"
 
@@ -95,14 +95,14 @@ Pending<char*> Process::touch(const SegmentInfo& segment, pages::PageIndex page,
 }
 
 Pending<Process::Outcome> Process::execute(const SegmentInfo& segment, pages::PageIndex page,
-                                           pages::Journey journey) {
-  const pages::Access access = x86::stores(journey.program) ? pages::Access::Write : pages::Access::Read;
-  journey_ = std::move(journey);
+                                           pages::RemoteExecution execution) {
+  const pages::Access access = x86::stores(execution.program) ? pages::Access::Write : pages::Access::Read;
+  execution_ = std::move(execution);
   return Pending<Outcome>(
       [this, fault = pages::Fault{segment.id, page, access, serial(), 0, true}](const auto& done) {
         step(0ns, [this, fault, done] {
           try_access(fault, [this, done](char* bytes) {
-            done(bytes != nullptr ? pages::run_here(journey_, bytes) : std::exchange(exec_result_, {}));
+            done(bytes != nullptr ? pages::run_here(execution_, bytes) : std::exchange(exec_result_, {}));
           });
         });
       });
@@ -114,7 +114,7 @@ void Process::begin_remote_exec(pages::Fault fault) {
     if (!alive()) return;
     pages::Cache& cache = programs_.agent().node().cache();
     fault.may_exec_remotely = !sim_.random().percent(3);
-    fault.may_exec_remotely ? cache.exec_remotely(fault, journey_) : cache.fault(fault);
+    fault.may_exec_remotely ? cache.exec_remotely(fault, execution_) : cache.fault(fault);
   });
 }
 

@@ -6,7 +6,7 @@
 #include "pages/memory.h"
 #include "sim/simulation.h"
 #include "sim/task.h"
-#include "sysv/caller.h"
+#include "sysv/client/caller.h"
 
 namespace keyspan::sim {
 
@@ -39,10 +39,11 @@ class Process final : sysv::Waiter {
   // An access that may run at a pinned page's shard. Ends with the registers after it, or with none for
   // SIGBUS.
   using Outcome = std::optional<x86::Registers>;
-  Pending<Outcome> execute(const SegmentInfo& segment, pages::PageIndex page, pages::Journey journey);
+  Pending<Outcome> execute(const SegmentInfo& segment, pages::PageIndex page,
+                           pages::RemoteExecution execution);
 
   // For its later calls. Unlike a real process, it may go from one to another.
-  void set_space(sysv::SpaceId space) { subject_.credentials.space = space; }
+  void set_space(sysv::KeySpaceId space) { subject_.credentials.space = space; }
 
   void kill();
 
@@ -95,7 +96,7 @@ class Process final : sysv::Waiter {
 
   std::vector<std::pair<int32_t, SegmentInfo>> attachments_;
   std::function<void(bool lost)> on_fault_end_;
-  pages::Journey journey_;
+  pages::RemoteExecution execution_;
   Outcome exec_result_;
   bool has_processor_ = false;
   bool woken_ = false;

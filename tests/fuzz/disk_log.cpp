@@ -2,7 +2,7 @@
 
 #include <fstream>
 
-#include "council/raft_log.h"
+#include "council/raft/raft_log.h"
 #include "disk/record_file.h"
 #include "input.h"
 

@@ -1,4 +1,4 @@
-// Frames, parcels and pings into a node's links, between its own sends and ticks.
+// Frames, data packets and pings into a node's links, between its own sends and ticks.
 
 #include "links/links.h"
 
@@ -47,7 +47,7 @@ void run(Input input) {
         links.on_datagram({1, peer}, Topic::Links, bytes);
         break;
       case 4:
-        links.on_datagram({1, peer}, Topic::Parcels, bytes);
+        links.on_datagram({1, peer}, Topic::DataPackets, bytes);
         break;
       default:
         links.on_frame({1, peer}, lane, bytes);

@@ -5,7 +5,7 @@
 #include <absl/strings/cord_buffer.h>
 
 #include "base/codec.h"
-#include "council/delta.h"
+#include "council/map/delta.h"
 #include "input.h"
 #include "pages/protocol.h"
 #include "replication/messages.h"

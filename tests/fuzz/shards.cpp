@@ -4,8 +4,8 @@
 #include "input.h"
 #include "pages/directory/directory.h"
 #include "pages/protocol.h"
+#include "sysv/home/table.h"
 #include "sysv/protocol.h"
-#include "sysv/table.h"
 
 namespace keyspan::fuzz {
 namespace {

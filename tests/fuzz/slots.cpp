@@ -7,8 +7,8 @@
 
 #include "input.h"
 #include "programs/request.h"
-#include "sysv/caller.h"
-#include "sysv/table.h"
+#include "sysv/client/caller.h"
+#include "sysv/home/table.h"
 
 namespace keyspan::fuzz {
 namespace {

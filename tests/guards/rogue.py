@@ -1,6 +1,6 @@
 """rogue.py UID: becomes that user, then evaluates one expression a line and prints each value.
 
-Its functions speak to the agent directly, as src/host/programs/slot.h and src/host/pager/protocol.h describe.
+Its functions speak to the agent directly, as src/host/abi/slot.h and src/host/abi/pager_protocol.h describe.
 """
 
 import contextlib

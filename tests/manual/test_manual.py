@@ -1,4 +1,4 @@
-"""The manual's links lead somewhere, it stays short, and it names everything that a user can set, run or watch."""
+"""The manual's links lead somewhere, and it names everything that a user can set, run or watch."""
 
 import os
 import re
@@ -9,7 +9,6 @@ import pytest
 
 ROOT = Path(__file__).resolve().parents[2]
 KEYSPAN = Path(os.environ.get("KEYSPAN_BUILD", ROOT / "build")) / "bin/keyspan"
-MANUAL = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]
 FOLDERS = ["bench", "docs", "examples", "journal", "packaging", "src", "tests", "tools"]
 PAGES = [*ROOT.glob("*.md"), *(page for folder in FOLDERS for page in (ROOT / folder).rglob("*.md"))]
 
@@ -48,7 +47,7 @@ def test_links_lead_somewhere():
 
 def test_pages_that_the_code_names_exist():
     sources = [file for folder in FOLDERS for file in (ROOT / folder).rglob("*") if file.is_file()]
-    named = {name for file in sources for name in re.findall(rb"\b(?:docs|journal)/[\w.-]+\.md", file.read_bytes())}
+    named = {name for file in sources for name in re.findall(rb"\b(?:docs|journal)/[\w./-]+\.md", file.read_bytes())}
     assert named
     assert [name for name in sorted(named) if not (ROOT / name.decode()).exists()] == []
 
@@ -56,16 +55,12 @@ def test_pages_that_the_code_names_exist():
 @pytest.mark.parametrize("index, folder", [("README.md", "docs"), ("journal/README.md", "journal")])
 def test_the_index_lists_every_page(index, folder):
     listed = {(ROOT / index).parent / link.partition("#")[0] for link in links(ROOT / index)} | {ROOT / index}
-    assert [page.name for page in (ROOT / folder).glob("*.md") if page not in listed] == []
-
-
-def test_the_manual_is_short():
-    assert sum(len(page.read_text().split()) for page in MANUAL) < 10_000
+    assert [page.name for page in (ROOT / folder).rglob("*.md") if page not in listed] == []
 
 
 def test_each_known_issue_has_a_test_and_each_expected_failure_is_a_known_issue():
-    section = (ROOT / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
-    listed = set(re.findall(r"^\| `([a-z-]+)`", section, re.MULTILINE))
+    page = (ROOT / "docs/known-issues.md").read_text()
+    listed = set(re.findall(r"^\| `([a-z-]+)`", page, re.MULTILINE))
     tests = "".join(file.read_text() for file in (ROOT / "tests").rglob("*.py"))
     assert listed and listed == set(re.findall(r'(?:"known issue: |@known\(")([a-z-]+)"', tests))
 

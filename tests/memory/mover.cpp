@@ -15,7 +15,7 @@
 #include <thread>
 #include <vector>
 
-#include "shim/kernel.h"
+#include "shim/runtime/kernel.h"
 
 namespace {
 

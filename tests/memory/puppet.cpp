@@ -28,7 +28,7 @@
 #include <thread>
 #include <utility>
 
-#include "shim/kernel.h"
+#include "shim/runtime/kernel.h"
 
 namespace {
 

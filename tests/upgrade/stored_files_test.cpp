@@ -10,7 +10,7 @@
 
 #include "agent/config.h"
 #include "base/codec.h"
-#include "council/ledger.h"
+#include "council/map/ledger.h"
 #include "disk/record_file.h"
 #include "transport/cluster_key.h"
 

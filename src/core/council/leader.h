@@ -6,13 +6,13 @@
 #include <deque>
 #include <optional>
 
-#include "council/link_disputes.h"
-#include "council/membership.h"
-#include "council/placement.h"
-#include "council/publisher.h"
-#include "council/recovery.h"
-#include "council/roster.h"
-#include "council/seating.h"
+#include "council/map/publisher.h"
+#include "council/membership/link_disputes.h"
+#include "council/membership/membership.h"
+#include "council/membership/recovery.h"
+#include "council/membership/roster.h"
+#include "council/membership/seating.h"
+#include "council/placement/placement.h"
 
 namespace keyspan::council {
 

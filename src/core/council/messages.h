@@ -7,7 +7,7 @@
 #include <variant>
 #include <vector>
 
-#include "council/raft_messages.h"
+#include "council/raft/raft_messages.h"
 #include "model/cluster_map.h"
 #include "model/network.h"
 
@@ -15,7 +15,7 @@ namespace keyspan::council {
 
 // A moment in one leader's tenure. A node that echoes it proves that it hears the leader, and that it was
 // alive after that moment.
-struct Stamp {
+struct LeaderStamp {
   uint64_t tenure = 0;
   Time at;
 
@@ -36,7 +36,7 @@ struct Hello {
   ClusterId cluster = 0;  // 0 until it has a map
   MapVersion version = 0;
   Time sent;  // on the node's clock
-  Stamp echo;
+  LeaderStamp echo;
   Incarnation renew = kNoIncarnation;
   Incarnation ended = kNoIncarnation;  // the last one whose programs are all gone
   bool vacant = false;                 // it runs no programs, and wants an incarnation
@@ -65,7 +65,7 @@ struct Answer {
   Kind kind = Kind::Plain;
   NodeId to = kNoNode;  // none: whoever is at the address
   Term term = 0;
-  Stamp stamp;
+  LeaderStamp stamp;
   ClusterId cluster = 0;
   MapVersion version = 0;
   uint32_t nodes = 0;  // members and applicants
@@ -80,7 +80,7 @@ struct Answer {
 struct Renewal {
   NodeId node = kNoNode;
   MapVersion version = 0;
-  Time echo;  // Stamp::at
+  Time echo;  // LeaderStamp::at
   Grant wanted;
   bool witness = false;
 

@@ -6,9 +6,9 @@
 #include "base/check.h"
 #include "base/overloaded.h"
 #include "council/leader.h"
-#include "council/lease_relay.h"
-#include "council/sounder.h"
-#include "council/tenant.h"
+#include "council/leases/lease_client.h"
+#include "council/leases/lease_relay.h"
+#include "council/membership/reachability_probe.h"
 
 namespace keyspan::council {
 namespace {
@@ -35,8 +35,8 @@ class Participant::Impl {
                  Post(identity.address, clock, network),
                  std::mt19937_64(seed)},
         raft_(context_, storage),
-        tenant_(context_, listener),
-        lease_relay_(context_, tenant_.map()) {
+        lease_client_(context_, listener),
+        lease_relay_(context_, lease_client_.map()) {
     KS_CHECK(!context_.configured.empty() && settings.copies > 0 && settings.pids_per_node > 0);
     context_.post.set_carriers(std::bind_front(&Impl::next_carrier, this));
   }
@@ -55,14 +55,15 @@ class Participant::Impl {
   }
 
   Time next_deadline() const {
-    Time next = std::min({raft_.next_deadline(), tenant_.next_deadline(), lease_relay_.next_deadline()});
+    Time next =
+        std::min({raft_.next_deadline(), lease_client_.next_deadline(), lease_relay_.next_deadline()});
     if (leader_) next = std::min(next, leader_->next_deadline());
     if (forces_left_ > 0) next = std::min(next, force_at_);
     return context_.clock.to_real(context_.post.has_local() ? context_.now() : next);
   }
 
   Status status() const {
-    Status status{tenant_.leader(), tenant_.voters(), tenant_.obstacle()};
+    Status status{lease_client_.leader(), lease_client_.voters(), lease_client_.obstacle()};
     // A voter's log is ahead of the leader's answers. That of a former voter is behind them.
     if (has_voter(status.voters, context_.self.node) && has_voter(raft_.log().voters(), context_.self.node)) {
       status.voters = raft_.log().voters();
@@ -71,7 +72,8 @@ class Participant::Impl {
     status.waiting_for = raft_.obstacle();
     if (status.waiting_for.empty()) {
       std::vector<std::string> addresses;
-      for (const Address& address : tenant_.council_addresses()) addresses.push_back(to_string(address));
+      for (const Address& address : lease_client_.council_addresses())
+        addresses.push_back(to_string(address));
       status.waiting_for = fmt::format("no council answers at {}", fmt::join(addresses, ", "));
     }
     return status;
@@ -80,7 +82,7 @@ class Participant::Impl {
   bool is_last_listed_voter() const {
     const Voters voters = status().voters;
     const auto is_successor = [&](const Voter& voter) {
-      const Member* member = tenant_.map().find(voter.node);
+      const Member* member = lease_client_.map().find(voter.node);
       return voter.node != context_.self.node && context_.is_configured(voter.address) && member != nullptr &&
              member->stays();
     };
@@ -89,8 +91,8 @@ class Participant::Impl {
   }
 
   void force_recovery(bool even_in_a_minority) {
-    const bool is_voter =
-        has_voter(tenant_.voters(), context_.self.node) || context_.is_configured(context_.self.address);
+    const bool is_voter = has_voter(lease_client_.voters(), context_.self.node) ||
+                          context_.is_configured(context_.self.address);
     word_ = even_in_a_minority || is_voter ? Word::OfAnyNode : Word::OfTheCouncil;
     forces_left_ = kForceRepeats;
   }
@@ -101,7 +103,7 @@ class Participant::Impl {
     *place = address;
   }
 
-  Tenant& tenant() { return tenant_; }
+  LeaseClient& lease_client() { return lease_client_; }
 
  private:
   void route(const Address& from, Message message) {
@@ -116,7 +118,7 @@ class Participant::Impl {
                    [&](const Hello& hello) { on_hello(from, hello); },
                    [&](const Answer& answer) {
                      note_leader(answer);
-                     tenant_.receive(from, answer);
+                     lease_client_.receive(from, answer);
                    },
                    [&](const RelayedRenewal& relayed) { lease_relay_.receive(relayed); },
                    [&](const Renewals& renewals) {
@@ -125,18 +127,20 @@ class Participant::Impl {
                    [&](const Grants& grants) { lease_relay_.receive(from, grants); },
                    [&](const RelayedAnswer& receipt) {
                      note_leader(receipt.answer);
-                     tenant_.receive(receipt);
+                     lease_client_.receive(receipt);
                    },
-                   [&](const Redirect& redirect) { tenant_.receive(redirect); },
-                   [&](const Beat& beat) { tenant_.receive(beat); },
-                   [&](const MapNews& news) { tenant_.receive(news); },
+                   [&](const Redirect& redirect) { lease_client_.receive(redirect); },
+                   [&](const Beat& beat) { lease_client_.receive(beat); },
+                   [&](const MapNews& news) { lease_client_.receive(news); },
                    [&](const Requests& requests) { on_requests(from, requests); },
                    [&](SurvivingMap& survivor) {
                      if (leader_) leader_->receive(std::move(survivor));
                    },
                    [&](const Force& force) { leader_ ? leader_->force() : force_election(force.word); },
-                   [&](const Sounding& sounding) { sounder_.receive(from, sounding, tenant_.map()); },
-                   [&](const Knock& knock) { sounder_.receive(from, knock); },
+                   [&](const Sounding& sounding) {
+                     reachability_probe_.receive(from, sounding, lease_client_.map());
+                   },
+                   [&](const Knock& knock) { reachability_probe_.receive(from, knock); },
                    [&](const Reach& reach) {
                      if (leader_) leader_->receive(reach);
                    },
@@ -147,7 +151,7 @@ class Participant::Impl {
 
   void force_election(Word word) {
     std::vector<Address> addresses;
-    for (const auto& [node, member] : tenant_.map().members) {
+    for (const auto& [node, member] : lease_client_.map().members) {
       if (member.incarnation != kNoIncarnation) addresses.push_back(member.address);
     }
     raft_.force(std::move(addresses), word);
@@ -156,8 +160,8 @@ class Participant::Impl {
   // Each unsuspected member in turn.
   std::optional<Address> next_carrier(const Address& to) {
     for (int tries = 0; tries < 3; ++tries) {
-      carrier_ = watcher_of(tenant_.map(), carrier_);
-      const Member* member = tenant_.map().find(carrier_);
+      carrier_ = watcher_of(lease_client_.map(), carrier_);
+      const Member* member = lease_client_.map().find(carrier_);
       if (member != nullptr && member->address != to && carrier_ != context_.self.node)
         return member->address;
     }
@@ -171,18 +175,18 @@ class Participant::Impl {
   void on_hello(const Address& from, const Hello& hello) {
     if (leader_) return leader_->receive(from, hello);
     if (hello.cluster != 0) raft_.note_survivor();
-    const std::optional<Address> leader = tenant_.leader();
+    const std::optional<Address> leader = lease_client_.leader();
     if (!leader || leader == context_.self.address || leader == from) return;
     context_.post.send(from, Redirect{*leader, context_.post.detour(*leader)});
     if (!hello.stranded || from == context_.self.address || context_.now() < relay_at_) return;
     context_.post.relay(from, *leader, hello);
     // When a whole crowd goes unanswered, the leader needs fewer messages, not another path.
-    if (tenant_.is_in_crowd()) relay_at_ = context_.now() + kRelayGap;
+    if (lease_client_.is_in_crowd()) relay_at_ = context_.now() + kRelayGap;
   }
 
   void on_requests(const Address& from, const Requests& requests) {
     if (leader_) return leader_->receive(requests);
-    const std::optional<Address> leader = tenant_.leader();
+    const std::optional<Address> leader = lease_client_.leader();
     const Address& self = context_.self.address;
     if (leader && leader != self && leader != from && from != self)
       context_.post.relay(from, *leader, requests);
@@ -199,7 +203,7 @@ class Participant::Impl {
   void step() {
     const uint64_t round = raft_.next_round();
     step_raft();
-    if (raft_.next_round() != round) tenant_.beat_now();  // a leader's two rhythms share their wake-ups
+    if (raft_.next_round() != round) lease_client_.beat_now();  // a leader's two rhythms share their wake-ups
     if (leader_) {
       const Index before = raft_.log().last();
       leader_->step();
@@ -207,7 +211,7 @@ class Participant::Impl {
       // Without a working disk, a lone voter commits at once.
       if (leader_ && raft_.log().last() != before && raft_.idle()) leader_->step();
     }
-    tenant_.step();
+    lease_client_.step();
     lease_relay_.step();
     if (forces_left_ > 0 && context_.now() >= force_at_) send_force();
     if (context_.now() >= detours_at_) offer_detours();
@@ -217,9 +221,9 @@ class Participant::Impl {
   void offer_detours() {
     detours_at_ = context_.now() + kElectionTimeout;
     const Voters& voters = raft_.log().voters();
-    if (tenant_.leader() || !has_voter(voters, context_.self.node)) return;
-    go_between_ = watcher_of(tenant_.map(), go_between_);
-    const Member* via = tenant_.map().find(go_between_);
+    if (lease_client_.leader() || !has_voter(voters, context_.self.node)) return;
+    go_between_ = watcher_of(lease_client_.map(), go_between_);
+    const Member* via = lease_client_.map().find(go_between_);
     if (via == nullptr) return;
     for (const Voter& voter : voters) context_.post.offer_detour(voter.address, via->address);
   }
@@ -234,7 +238,7 @@ class Participant::Impl {
   void send_force() {
     --forces_left_;
     force_at_ = context_.now() + kBeat;
-    std::vector<Address> addresses = tenant_.council_addresses();
+    std::vector<Address> addresses = lease_client_.council_addresses();
     addresses.push_back(context_.self.address);
     for (const Voter& voter : raft_.log().voters()) addresses.push_back(voter.address);
     for (const Address& address : addresses) context_.post.send(address, Force{word_});
@@ -244,8 +248,8 @@ class Participant::Impl {
   Raft raft_;
   Ledger ledger_;
   std::optional<Leader> leader_;
-  Tenant tenant_;
-  Sounder sounder_{context_};
+  LeaseClient lease_client_;
+  ReachabilityProbe reachability_probe_{context_};
   LeaseRelay lease_relay_;
   Word word_ = Word::None;
   int forces_left_ = 0;
@@ -269,49 +273,51 @@ void Participant::on_frame(const Address& from, const Bytes& frame) { impl_->rec
 void Participant::on_datagram(const Address& from, const Bytes& datagram) { impl_->receive(from, datagram); }
 Time Participant::next_deadline() const { return impl_->next_deadline(); }
 void Participant::tick() { impl_->tick(); }
-const ClusterMap& Participant::map() const { return impl_->tenant().map(); }
+const ClusterMap& Participant::map() const { return impl_->lease_client().map(); }
 void Participant::when_map_is_current(std::function<void()> done) {
-  impl_->tenant().when_map_is_current(std::move(done));
+  impl_->lease_client().when_map_is_current(std::move(done));
 }
 Status Participant::status() const { return impl_->status(); }
 bool Participant::is_last_listed_voter() const { return impl_->is_last_listed_voter(); }
 void Participant::refuse_copy(ShardId shard, Epoch epoch) {
-  impl_->tenant().request({.kind = Request::Kind::NoRoom, .shard = {shard, epoch}});
+  impl_->lease_client().request({.kind = Request::Kind::NoRoom, .shard = {shard, epoch}});
 }
 
 void Participant::ask_for_head(ShardId shard, Epoch epoch, std::optional<ShardId> spare) {
-  impl_->tenant().request(
+  impl_->lease_client().request(
       {.kind = Request::Kind::Head, .shard = {shard, epoch}, .spare = spare.value_or(shard)});
 }
 
-void Participant::programs_gone(bool has_unsaved_pages) { impl_->tenant().programs_gone(has_unsaved_pages); }
-void Participant::note_stop() { impl_->tenant().note_stop(); }
-void Participant::note_shard_answer() { impl_->tenant().note_shard_answer(); }
+void Participant::programs_gone(bool has_unsaved_pages) {
+  impl_->lease_client().programs_gone(has_unsaved_pages);
+}
+void Participant::note_stop() { impl_->lease_client().note_stop(); }
+void Participant::note_shard_answer() { impl_->lease_client().note_shard_answer(); }
 void Participant::force_recovery(bool even_in_a_minority) { impl_->force_recovery(even_in_a_minority); }
 
 void Participant::activate(ShardId shard, Epoch epoch) {
-  impl_->tenant().request({.kind = Request::Kind::Activate, .shard = {shard, epoch}});
+  impl_->lease_client().request({.kind = Request::Kind::Activate, .shard = {shard, epoch}});
 }
 
 void Participant::report_unreachable(NodeId peer) {
-  impl_->tenant().request({.kind = Request::Kind::Unreachable, .node = peer});
+  impl_->lease_client().request({.kind = Request::Kind::Unreachable, .node = peer});
 }
 
 void Participant::drain(NodeId node) {
-  impl_->tenant().request({.kind = Request::Kind::Drain, .node = node});
+  impl_->lease_client().request({.kind = Request::Kind::Drain, .node = node});
 }
 
 void Participant::drain_in_turn(NodeId node) {
-  impl_->tenant().request({.kind = Request::Kind::Stop, .node = node});
+  impl_->lease_client().request({.kind = Request::Kind::Stop, .node = node});
 }
 
 void Participant::stop_asking_to_drain(NodeId node) {
   for (const Request::Kind kind : {Request::Kind::Drain, Request::Kind::Stop})
-    impl_->tenant().withdraw({.kind = kind, .node = node});
+    impl_->lease_client().withdraw({.kind = kind, .node = node});
 }
 
 void Participant::forget(NodeId node) {
-  impl_->tenant().request({.kind = Request::Kind::Forget, .node = node});
+  impl_->lease_client().request({.kind = Request::Kind::Forget, .node = node});
 }
 
 std::vector<ShardId> Participant::accept_loss() {
@@ -319,7 +325,7 @@ std::vector<ShardId> Participant::accept_loss() {
   for (size_t shard = 0; shard < map().shards.size(); ++shard) {
     const Placement& placement = map().shards[shard];
     if (!placement.lost) continue;
-    impl_->tenant().request(
+    impl_->lease_client().request(
         {.kind = Request::Kind::AcceptLoss, .shard = {static_cast<ShardId>(shard), placement.epoch}});
     lost.push_back(shard);
   }

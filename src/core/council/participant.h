@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "council/storage.h"
+#include "council/raft/storage.h"
 #include "model/cluster_map.h"
 #include "model/network.h"
 

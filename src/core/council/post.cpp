@@ -4,7 +4,7 @@
 
 #include "base/codec.h"
 #include "base/probe.h"
-#include "council/tree.h"
+#include "council/leases/tree.h"
 
 namespace keyspan::council {
 namespace {

@@ -28,21 +28,21 @@ Peer* Aggregation::aggregator_for(const Peer& peer, Time now) {
   return aggregator;
 }
 
-void Aggregation::bundle(Parcel parcel) {
-  if (std::exchange(parcel.aggregated, true) || parcel.piece.bytes.size() > Flight::kPiece) return;
-  Peer* found = peers_.find(parcel.to);
+void Aggregation::bundle(DataPacket data_packet) {
+  if (std::exchange(data_packet.aggregated, true) || data_packet.piece.bytes.size() > Flight::kPiece) return;
+  Peer* found = peers_.find(data_packet.to);
   if (found == nullptr) return;
-  KS_PROBE("links: a parcel went through an aggregator");
+  KS_PROBE("links: a data packet went through an aggregator");
   Peer& peer = *found;
-  const size_t size = encode(parcel, Format::Compact).size();
+  const size_t size = encode(data_packet, Format::Compact).size();
   if (peer.bundled + size > kBundleRoom) send_bundle(peer);
   if (peer.bundle.empty()) {
     peer.bundle_until = clock_.now() + kBundleFor;
     bundles_.emplace(peer.bundle_until, peer.id);
   }
-  ++parcels_bundled_;
+  ++data_packets_bundled_;
   peer.bundled += size;
-  peer.bundle.push_back(std::move(parcel));
+  peer.bundle.push_back(std::move(data_packet));
 }
 
 void Aggregation::send_due_bundles(Time now) {
@@ -55,7 +55,7 @@ void Aggregation::send_due_bundles(Time now) {
 void Aggregation::send_bundle(Peer& peer) {
   const Address* address = peers_.address_of(peer.id);
   if (address != nullptr && !peer.bundle.empty())
-    network_.send_datagram(*address, Topic::Parcels, encode(peer.bundle, Format::Compact));
+    network_.send_datagram(*address, Topic::DataPackets, encode(peer.bundle, Format::Compact));
   peer.bundle.clear();
   peer.bundled = 0;
 }

@@ -4,8 +4,8 @@
 
 namespace keyspan::links {
 
-// Picks the aggregator through which parcels go to a crowded peer, and acts as one for others. Streams still
-// run from end to end, so an aggregator that fails only loses parcels.
+// Picks the aggregator through which data packets go to a crowded peer, and acts as one for others. Streams
+// still run from end to end, so an aggregator that fails only loses data packets.
 class Aggregation {
  public:
   Aggregation(NodeId self, const ClusterMap& map, const Clock& clock, Network& network, Peers& peers)
@@ -16,9 +16,9 @@ class Aggregation {
   // Null unless the peer has named one whose path works.
   Peer* aggregator_for(const Peer& peer, Time now);
 
-  // Takes a parcel for another node.
-  void bundle(Parcel parcel);
-  uint64_t parcels_bundled() const { return parcels_bundled_; }
+  // Takes a data packet for another node.
+  void bundle(DataPacket data_packet);
+  uint64_t data_packets_bundled() const { return data_packets_bundled_; }
   Time next_bundle() const { return first_time(bundles_); }
   void send_due_bundles(Time now);
 
@@ -31,7 +31,7 @@ class Aggregation {
   Network& network_;
   Peers& peers_;
   Agenda<NodeId> bundles_;
-  uint64_t parcels_bundled_ = 0;
+  uint64_t data_packets_bundled_ = 0;
 };
 
 }  // namespace keyspan::links

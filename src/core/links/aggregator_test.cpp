@@ -18,7 +18,7 @@ class AggregatorTest : public testing::Test, public TestEnd::Wire {
   static constexpr uint32_t kNodes = 100;
   static constexpr Duration kStep = 100us;
 
-  struct Letter {
+  struct Envelope {
     int64_t number = 0;
     Time sent;
     std::string text;
@@ -31,9 +31,9 @@ class AggregatorTest : public testing::Test, public TestEnd::Wire {
 
     void on_unreachable(NodeId) override { ADD_FAILURE(); }
     void on_message(NodeId from, Bytes message) override {
-      const Letter letter = decode<Letter>(message).value();
-      EXPECT_EQ(letter.number, ++test.ends_.at(from).delivered);
-      test.slowest_ = std::max(test.slowest_, test.now_ - letter.sent);
+      const Envelope envelope = decode<Envelope>(message).value();
+      EXPECT_EQ(envelope.number, ++test.ends_.at(from).delivered);
+      test.slowest_ = std::max(test.slowest_, test.now_ - envelope.sent);
     }
 
     AggregatorTest& test;
@@ -51,7 +51,7 @@ class AggregatorTest : public testing::Test, public TestEnd::Wire {
   Time now() const override { return now_; }
 
   bool passes(uint32_t to, Topic topic, const Bytes&) override {
-    if (topic == Topic::Parcels && to != kHot) aggregators_.insert(to);
+    if (topic == Topic::DataPackets && to != kHot) aggregators_.insert(to);
     return true;
   }
 
@@ -74,7 +74,7 @@ class AggregatorTest : public testing::Test, public TestEnd::Wire {
         End& caller = ends_.at(2 + random_() % (kNodes - 1));
         if (caller.id == dead_) continue;
         const std::string text(random_() % 2 == 0 ? 120 : 380, '.');
-        caller.links.send(kHot, Lane::Calls, encode(Letter{++caller.sent, now_, text}));
+        caller.links.send(kHot, Lane::Calls, encode(Envelope{++caller.sent, now_, text}));
       }
       for (auto& [id, end] : ends_) {
         if (end.links.next_deadline() <= now_) end.links.tick();
@@ -99,11 +99,11 @@ class AggregatorTest : public testing::Test, public TestEnd::Wire {
   std::set<uint32_t> aggregators_;
 };
 
-TEST(Parcel, HasTheStatedOverhead) {
+TEST(DataPacket, HasTheStatedOverhead) {
   constexpr uint64_t kMost = UINT64_MAX;
   const Piece piece{kMost, Bytes(std::string(Flight::kPiece, '.'))};
-  const Parcel parcel{kMost, kMost, Lane::Repair, kMost, true, true, {kMost, true}, piece};
-  EXPECT_EQ(encode(parcel, Format::Compact).size(), Parcel::kOverhead + Flight::kPiece);
+  const DataPacket data_packet{kMost, kMost, Lane::Repair, kMost, true, true, {kMost, true}, piece};
+  EXPECT_EQ(encode(data_packet, Format::Compact).size(), DataPacket::kOverhead + Flight::kPiece);
 }
 
 TEST(Crowding, TakesHeavyCallersForNoCrowdWhereverInAWindowTheyBegin) {
@@ -112,10 +112,10 @@ TEST(Crowding, TakesHeavyCallersForNoCrowdWhereverInAWindowTheyBegin) {
     crowding.allow(true);
     std::array<Crowding::Share, 30> callers;
     const Time start(100s);
-    crowding.on_parcel(start);
+    crowding.on_data_packet(start);
     for (Time now = start + idle; now < start + 1s; now += 1ms) {
       for (uint32_t id = 1; Crowding::Share & caller : callers) {
-        crowding.on_parcel(now);
+        crowding.on_data_packet(now);
         crowding.on_calls(caller);
         crowding.on_heard(id++, caller, {}, now);
       }
@@ -132,10 +132,10 @@ TEST(Crowding, ABurstDoesNotHideACrowdForGood) {
     crowding.allow(true);
     std::array<Crowding::Share, 22> callers;
     Time now(100s);
-    const auto is_crowded_after = [&](Duration time, int parcels_a_second) {
-      for (const Time end = now + time; now < end; now += Duration(1s) / parcels_a_second) {
+    const auto is_crowded_after = [&](Duration time, int data_packets_a_second) {
+      for (const Time end = now + time; now < end; now += Duration(1s) / data_packets_a_second) {
         for (uint32_t id = 1; Crowding::Share & caller : callers) {
-          crowding.on_parcel(now);
+          crowding.on_data_packet(now);
           crowding.on_calls(caller);
           crowding.on_heard(id++, caller, {}, now);
         }

@@ -11,21 +11,21 @@ namespace {
 constexpr Duration kWindow = 250ms;
 constexpr Duration kForgetAfter = 1s;
 
-// Parcels a second. A small virtual machine is saturated at about 20,000, both ways together.
+// Data packets a second. A small virtual machine is saturated at about 20,000, both ways together.
 constexpr int kCrowdedAbove = 8000;
 constexpr int kCalmBelow = 5000;
 constexpr int kBusyAbove = 9000;
 constexpr int kHeavyAbove = 900;
 
-// Each change of path reorders a few parcels, so it must be rare.
+// Each change of path reorders a few data packets, so it must be rare.
 constexpr Duration kHeavyFor = 1s;
 
 }  // namespace
 
-void Crowding::on_parcel(Time now) {
+void Crowding::on_data_packet(Time now) {
   if (const Duration span = now - window_; span >= kWindow) {
     const auto rate = [&](int count) { return count * Duration(1s) / span; };
-    busy_ = rate(parcels_) > kBusyAbove;
+    busy_ = rate(data_packets_) > kBusyAbove;
     // In the window in which they begin, heavy callers look like a crowd.
     const bool was_high =
         std::exchange(is_high_, rate(from_crowd_) > (crowded_ ? kCalmBelow : kCrowdedAbove));
@@ -34,18 +34,18 @@ void Crowding::on_parcel(Time now) {
       if (!crowded_ || now - aggregator.heard_at > kForgetAfter) aggregator = {};
     }
     window_ = now;
-    parcels_ = from_crowd_ = 0;
+    data_packets_ = from_crowd_ = 0;
   }
-  ++parcels_;
+  ++data_packets_;
 }
 
 void Crowding::on_calls(Share& peer) {
   if (peer.window != window_) peer = {window_, 0, window_ < peer.heavy_until, peer.heavy_until};
-  ++peer.parcels;
+  ++peer.data_packets;
   if (!peer.heavy) ++from_crowd_;
-  if (peer.parcels * (1s / kWindow) <= kHeavyAbove) return;
+  if (peer.data_packets * (1s / kWindow) <= kHeavyAbove) return;
   peer.heavy_until = window_ + kHeavyFor;
-  if (!std::exchange(peer.heavy, true)) from_crowd_ -= peer.parcels;
+  if (!std::exchange(peer.heavy, true)) from_crowd_ -= peer.data_packets;
 }
 
 void Crowding::on_heard(NodeId id, const Share& peer, const Advice& advice, Time now) {

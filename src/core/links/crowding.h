@@ -9,21 +9,21 @@ namespace keyspan::links {
 
 // What a node says of its load, beside each acknowledgement.
 struct Advice {
-  NodeId aggregator = kNoNode;  // send parcels of calls to me through this node
+  NodeId aggregator = kNoNode;  // send data packets of calls to me through this node
   bool busy = false;            // do not make me an aggregator
 
   KS_FIELDS(aggregator, busy)
 };
 
 // A hot object's head gets a small packet from every caller, and packets are what limits it. This notices
-// such a crowd, and picks a few calm peers as aggregators, each of which bundles many callers' parcels into
-// one datagram.
+// such a crowd, and picks a few calm peers as aggregators, each of which bundles many callers' data packets
+// into one datagram.
 class Crowding {
  public:
   // Kept for each peer.
   struct Share {
     Time window;
-    int parcels = 0;
+    int data_packets = 0;
     bool heavy = false;  // it gathers its own, and an aggregator would save little
     Time heavy_until;
   };
@@ -31,13 +31,13 @@ class Crowding {
   // An aggregator costs a hop and a wait, which is too much on a fast network.
   void allow(bool allowed) { allowed_ = allowed; }
 
-  // For each of this node's own parcels, either way.
-  void on_parcel(Time now);
+  // For each of this node's own data packets, either way.
+  void on_data_packet(Time now);
 
-  // For each parcel of calls from `peer`.
+  // For each data packet of calls from `peer`.
   void on_calls(Share& peer);
 
-  // The peer's own parcel came by the direct path.
+  // The peer's own data packet came by the direct path.
   void on_heard(NodeId id, const Share& peer, const Advice& advice, Time now);
 
   Advice advice(NodeId id, const Share& peer, Time now) const;
@@ -50,8 +50,8 @@ class Crowding {
 
   bool allowed_ = false;
   Time window_;  // when the present one began
-  int parcels_ = 0;
-  int from_crowd_ = 0;  // parcels of calls from peers that are not heavy
+  int data_packets_ = 0;
+  int from_crowd_ = 0;  // data packets of calls from peers that are not heavy
   bool busy_ = false;
   bool is_high_ = false;  // from_crowd_, in the last window
   bool crowded_ = false;

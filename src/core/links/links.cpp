@@ -8,19 +8,19 @@
 namespace keyspan::links {
 namespace {
 
-// Most acknowledgements find a piece to ride on before these times. While parcels keep coming, each one
+// Most acknowledgements find a piece to ride on before these times. While data packets keep coming, each one
 // shows whether the last was lost, so they need a receipt only when they pause.
 constexpr Duration kReportFrameAfter = 250ms;
-constexpr Duration kReportPauseOf = 120ms;      // to beat their time-out
-constexpr Duration kReportParcelAfter = 380ms;  // to beat a probe
+constexpr Duration kReportPauseOf = 120ms;          // to beat their time-out
+constexpr Duration kReportDataPacketAfter = 380ms;  // to beat a probe
 constexpr Offset kReportFramesAbove = OutStream::kWindow / 8;
-constexpr Offset kReportParcelsAbove = Flight::kWindow / 4;
+constexpr Offset kReportDataPacketsAbove = Flight::kWindow / 4;
 constexpr Duration kReportGapEvery = 10ms;
 constexpr Duration kMeasureEvery = 100ms;
 constexpr Duration kSlowNetwork = 500us;  // a round trip
 constexpr int kUngathered = 3;  // a burst this long leaves at once: a lock's claim, release and next take
 
-static_assert(Parcel::kOverhead + Flight::kPiece <= kBundleRoom);
+static_assert(DataPacket::kOverhead + Flight::kPiece <= kBundleRoom);
 
 // A busy shard's head would send its tail a packet for every call, and packets are what limits both. Where
 // the round trip is long, a small part of it spent on gathering them is cheap.
@@ -112,8 +112,8 @@ void Links::transmit(Peer& peer, Lane lane, Time now) {
   while (std::optional<Piece> piece = channel.out.take(Flight::kPiece)) {
     channel.flight.on_sent({piece->offset, piece->offset + piece->bytes.size()}, now,
                            peers_.paced(Flight::kTimeOut));
-    send_parcel(peer, lane, std::move(*piece), false, aggregator);
-    // On so busy a stream, more will soon come to fill the last parcel.
+    send_data_packet(peer, lane, std::move(*piece), false, aggregator);
+    // On so busy a stream, more will soon come to fill the last data packet.
     if (gathered && channel.out.unsent() < Flight::kPiece && gather(peer, lane, now)) {
       channel.dirty = true;
       break;
@@ -139,7 +139,7 @@ void Links::send_frames(Peer& peer, Lane lane, const Address& hop) {
   }
 }
 
-// Null unless the peer has named one that parcels can reach.
+// Null unless the peer has named one that data packets can reach.
 const Address* Links::aggregator_address(const Peer& peer, Time now) {
   Peer* aggregator = aggregation_.aggregator_for(peer, now);
   if (aggregator == nullptr) return nullptr;
@@ -149,48 +149,49 @@ const Address* Links::aggregator_address(const Peer& peer, Time now) {
 }
 
 // What is sent again takes the direct path.
-void Links::send_parcel(Peer& peer, Lane lane, Piece piece, bool wants_receipt, const Address* aggregator) {
+void Links::send_data_packet(Peer& peer, Lane lane, Piece piece, bool wants_receipt,
+                             const Address* aggregator) {
   const Address* address = aggregator != nullptr ? aggregator : peers_.address_of(peer.id);
   if (address == nullptr) return;
   const Time now = clock_.now();
-  crowding_.on_parcel(now);
+  crowding_.on_data_packet(now);
   Bundle alone;
   alone.push_back({self_, peer.id, lane, peer.channels[index(lane)].report(), wants_receipt, false,
                    crowding_.advice(peer.id, peer.share, now), std::move(piece)});
-  network_.send_datagram(*address, Topic::Parcels, encode(alone, Format::Compact));
+  network_.send_datagram(*address, Topic::DataPackets, encode(alone, Format::Compact));
 }
 
-// As large as a parcel can be. No call waits for it.
+// As large as a data packet can be. No call waits for it.
 void Links::send_padding(Peer& peer, Time now) {
   peer.pad_at = now + Peer::kPadEvery;
   const Address* address = peers_.address_of(peer.id);
   if (address == nullptr) return;
   const auto padded = [&](size_t size) {
     Bundle alone;
-    alone.push_back({.from = self_, .to = peer.id, .lane = Parcel::kPadding});
+    alone.push_back({.from = self_, .to = peer.id, .lane = DataPacket::kPadding});
     alone.front().piece.bytes = std::string(size, 0);
     return encode(alone, Format::Compact);
   };
   const size_t overhead = padded(Flight::kPiece).size() - Flight::kPiece;
-  network_.send_datagram(*address, Topic::Parcels, padded(kMaxParcel - overhead));
+  network_.send_datagram(*address, Topic::DataPackets, padded(kMaxDataPacket - overhead));
 }
 
-// The receipt for the last parcel tells of the next gap.
+// The receipt for the last data packet tells of the next gap.
 void Links::send_again(Peer& peer, Lane lane, Span span) {
   while (span.begin < span.end) {
     const Span next{span.begin, std::min(span.end, span.begin + Flight::kPiece)};
-    send_parcel(peer, lane, peer.channels[index(lane)].out.again(next), next.end == span.end, nullptr);
+    send_data_packet(peer, lane, peer.channels[index(lane)].out.again(next), next.end == span.end, nullptr);
     span.begin = next.end;
   }
 }
 
-// A question and its answer give both ends the key for parcels. Once the path is probed, the probes ask.
+// A question and its answer give both ends the key for data packets. Once the path is probed, the probes ask.
 void Links::introduce(Peer& peer, Time now) {
   if (peer.unanswered_since != kNever) return;
   if (now >= peer.introduce_again_at) {
     peer.introduce_again_at = now + peers_.paced(Flight::kTimeOut);
     peers_.send_ping({self_, peer.id, kNoNode, Ping::Kind::Question, now});
-    scouts_.expect_reply(peer, now);
+    path_probes_.expect_reply(peer, now);
   }
   peers_.set_alarm(peer, peer.introduce_again_at);
 }
@@ -229,9 +230,9 @@ void Links::on_frame(const Address& /*from*/, Lane lane, Bytes bytes) {
 }
 
 void Links::on_datagram(const Address& from, Topic topic, const Bytes& datagram) {
-  if (topic == Topic::Parcels) {
-    if (std::optional<Bundle> parcels = decode<Bundle>(datagram, Format::Compact)) {
-      for (Parcel& parcel : *parcels) on_parcel(std::move(parcel));
+  if (topic == Topic::DataPackets) {
+    if (std::optional<Bundle> data_packets = decode<Bundle>(datagram, Format::Compact)) {
+      for (DataPacket& data_packet : *data_packets) on_data_packet(std::move(data_packet));
     }
   } else if (const std::optional<Ping> ping = decode<Ping>(datagram)) {
     on_ping(from, *ping);
@@ -261,28 +262,30 @@ void Links::on_ping(const Address& from, const Ping& ping) {
   if (ping.kind != Ping::Kind::Question && ping.kind != Ping::Kind::Answer) return;
   if (ping.relay == kNoNode) on_met(*peer, ping);
   if (ping.kind == Ping::Kind::Answer) {
-    scouts_.note_answer(*peer, ping);
+    path_probes_.note_answer(*peer, ping);
     paths_.on_answer(*peer, ping);
   }
 }
 
-void Links::on_parcel(Parcel parcel) {
-  if (parcel.to != self_) return aggregation_.bundle(std::move(parcel));
-  if (parcel.lane == Parcel::kPadding)
-    return peers_.send_ping({self_, parcel.from, kNoNode, Ping::Kind::Padded});
-  if (std::ranges::count(kLanes, parcel.lane) == 0) return;
-  Peer* peer = peers_.find_or_add(parcel.from);
+void Links::on_data_packet(DataPacket data_packet) {
+  if (data_packet.to != self_) return aggregation_.bundle(std::move(data_packet));
+  if (data_packet.lane == DataPacket::kPadding)
+    return peers_.send_ping({self_, data_packet.from, kNoNode, Ping::Kind::Padded});
+  if (std::ranges::count(kLanes, data_packet.lane) == 0) return;
+  Peer* peer = peers_.find_or_add(data_packet.from);
   if (peer == nullptr) return;
   const Time now = clock_.now();
-  crowding_.on_parcel(now);
-  if (parcel.lane == Lane::Calls) crowding_.on_calls(peer->share);
-  if (!parcel.aggregated) crowding_.on_heard(peer->id, peer->share, parcel.advice, now);
-  aggregation_.take_advice(*peer, parcel.advice);
+  crowding_.on_data_packet(now);
+  if (data_packet.lane == Lane::Calls) crowding_.on_calls(peer->share);
+  if (!data_packet.aggregated) crowding_.on_heard(peer->id, peer->share, data_packet.advice, now);
+  aggregation_.take_advice(*peer, data_packet.advice);
 
-  Channel& channel = peer->channels[index(parcel.lane)];
-  if (parcel.wants_receipt) owe_receipt(*peer);
-  if (!accept(*peer, parcel.lane, parcel.received, std::move(parcel.piece), kReportParcelsAbove)) return;
-  channel.report_by = std::min(channel.report_by, now + peers_.paced(kReportParcelAfter));
+  Channel& channel = peer->channels[index(data_packet.lane)];
+  if (data_packet.wants_receipt) owe_receipt(*peer);
+  if (!accept(*peer, data_packet.lane, data_packet.received, std::move(data_packet.piece),
+              kReportDataPacketsAbove))
+    return;
+  channel.report_by = std::min(channel.report_by, now + peers_.paced(kReportDataPacketAfter));
   channel.paused_at = now + peers_.paced(kReportPauseOf);
   peers_.set_alarm(*peer, channel.report_time());
 }
@@ -391,11 +394,11 @@ void Links::on_alarm(Peer& peer, Time now) {
     if (channel.flight.time_out() <= now) {
       if (lane == Lane::Calls) peer.shun_aggregator(now);
       send_again(peer, lane, channel.flight.on_time_out(now));
-      scouts_.expect_reply(peer, now);
+      path_probes_.expect_reply(peer, now);
     }
     if (channel.report_time() <= now) send_receipt(peer);
   }
-  if (peer.search && peer.search->next <= now) scouts_.scout(peer, now);
+  if (peer.search && peer.search->next <= now) path_probes_.path_probe(peer, now);
   if (peer.search) peers_.set_alarm(peer, peer.search->next);
   for (const Channel& channel : peer.channels)
     peers_.set_alarm(peer, std::min(channel.flight.time_out(), channel.report_time()));

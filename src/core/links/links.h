@@ -5,18 +5,18 @@
 #include <vector>
 
 #include "links/aggregation.h"
+#include "links/path_probes.h"
 #include "links/paths.h"
 #include "links/peers.h"
-#include "links/scouts.h"
 
 namespace keyspan::links {
 
 // Carries messages between two nodes once and in order on each lane, for as long as both are in the
 // cluster map: across broken connections, outages, and cuts that only a third node can bridge.
 //
-// Each lane is a numbered stream of bytes. Small pieces of it go as parcels, in datagrams, which cost no
+// Each lane is a numbered stream of bytes. Small pieces of it go as data packets, in datagrams, which cost no
 // handshake and no acknowledgement of their own. The others go as frames, on the lane's connection.
-// This class runs the streams. Paths, Scouts and Aggregation choose the way that they take.
+// This class runs the streams. Paths, PathProbes and Aggregation choose the way that they take.
 class Links final : public NetworkListener {
  public:
   class Listener {
@@ -46,8 +46,8 @@ class Links final : public NetworkListener {
   Time next_deadline() const;
   void tick();
 
-  // Other nodes' parcels that this one has passed on as an aggregator.
-  uint64_t parcels_aggregated() const { return aggregation_.parcels_bundled(); }
+  // Other nodes' data packets that this one has passed on as an aggregator.
+  uint64_t data_packets_aggregated() const { return aggregation_.data_packets_bundled(); }
 
  private:
   bool gather(Peer& peer, Lane lane, Time now);
@@ -55,13 +55,13 @@ class Links final : public NetworkListener {
   void transmit(Peer& peer, Lane lane, Time now);
   void send_frames(Peer& peer, Lane lane, const Address& hop);
   const Address* aggregator_address(const Peer& peer, Time now);
-  void send_parcel(Peer& peer, Lane lane, Piece piece, bool wants_receipt, const Address* aggregator);
+  void send_data_packet(Peer& peer, Lane lane, Piece piece, bool wants_receipt, const Address* aggregator);
   void send_padding(Peer& peer, Time now);
   void send_again(Peer& peer, Lane lane, Span span);
   void introduce(Peer& peer, Time now);
   void on_met(Peer& peer, const Ping& ping);
   void on_ping(const Address& from, const Ping& ping);
-  void on_parcel(Parcel parcel);
+  void on_data_packet(DataPacket data_packet);
   bool accept(Peer& peer, Lane lane, Offset received, Piece piece, Offset report_above);
   void note_gap(Peer& peer, Channel& channel);
   void acknowledge(Peer& peer, Lane lane, Offset received);
@@ -80,7 +80,7 @@ class Links final : public NetworkListener {
 
   Peers peers_{self_, map_, network_};
   Paths paths_;
-  Scouts scouts_{self_, map_, clock_, peers_, paths_, random_};
+  PathProbes path_probes_{self_, map_, clock_, peers_, paths_, random_};
   Aggregation aggregation_{self_, map_, clock_, network_, peers_};
   Crowding crowding_;
 

@@ -86,7 +86,7 @@ class LinksTest : public testing::Test, public TestEnd::Wire {
   bool shuffles_ = false;
 };
 
-TEST_F(LinksTest, SendsABatchAsOneParcelThenGoesQuiet) {
+TEST_F(LinksTest, SendsABatchAsOneDataPacketThenGoesQuiet) {
   meet();
   for (int i = 0; i < 50; ++i) send(10);
   run(2s);
@@ -150,7 +150,7 @@ TEST_F(LinksTest, LetsAShortBurstLeaveAtOnce) {
   EXPECT_EQ(packets_, 3);
 }
 
-TEST_F(LinksTest, GathersABusyStreamIntoFullParcelsOnASlowNetwork) {
+TEST_F(LinksTest, GathersABusyStreamIntoFullDataPacketsOnASlowNetwork) {
   meet();
   drops_ = [](Topic topic, const Bytes& ping) {
     return topic == Topic::Links && decode<Ping>(ping)->kind == Ping::Kind::Question;
@@ -174,9 +174,9 @@ TEST_F(LinksTest, AsksAgainWhenAnIntroductionIsLost) {
   EXPECT_EQ(frames_, 0);
 }
 
-TEST_F(LinksTest, SendsALostLastParcelAgainWithinTcpsTime) {
+TEST_F(LinksTest, SendsALostLastDataPacketAgainWithinTcpsTime) {
   meet();
-  drop_next(Topic::Parcels);
+  drop_next(Topic::DataPackets);
   send(10);
   run(200ms);
   EXPECT_TRUE(all_arrived());
@@ -185,7 +185,7 @@ TEST_F(LinksTest, SendsALostLastParcelAgainWithinTcpsTime) {
 
 TEST_F(LinksTest, FillsAGapInOneRoundTrip) {
   meet();
-  drop_next(Topic::Parcels, 2);
+  drop_next(Topic::DataPackets, 2);
   send(3 * Flight::kPiece);
   run(40ms);
   EXPECT_TRUE(all_arrived());
@@ -194,7 +194,7 @@ TEST_F(LinksTest, FillsAGapInOneRoundTrip) {
 
 TEST_F(LinksTest, FillsAGapThatFramesFollow) {
   meet();
-  drop_next(Topic::Parcels);
+  drop_next(Topic::DataPackets);
   send(10);
   run(10ms);
   send(100'000);
@@ -203,16 +203,16 @@ TEST_F(LinksTest, FillsAGapThatFramesFollow) {
   EXPECT_EQ(frames_, 1);
 }
 
-TEST_F(LinksTest, MovesToTheConnectionWhileManyParcelsAreLost) {
+TEST_F(LinksTest, MovesToTheConnectionWhileManyDataPacketsAreLost) {
   meet();
-  int parcels = 0;
-  drops_ = [&](Topic topic, const Bytes&) { return topic == Topic::Parcels && ++parcels % 3 == 0; };
+  int data_packets = 0;
+  drops_ = [&](Topic topic, const Bytes&) { return topic == Topic::DataPackets && ++data_packets % 3 == 0; };
   for (int i = 0; i < 500; ++i) {
     send(10);
     run(10ms);
   }
   EXPECT_GT(frames_, 250);
-  drop_next(Topic::Parcels, 0);
+  drop_next(Topic::DataPackets, 0);
   run(2s);
   frames_ = 0;
   send(10);
@@ -229,7 +229,7 @@ TEST_F(LinksTest, OpensTheConnectionBeforeLossesMoveAStreamToIt) {
   };
   for (int losses = 1; losses <= 3; ++losses) {
     EXPECT_EQ(frames_, 0) << "a rare loss is worth no handshake";
-    drop_next(Topic::Parcels);
+    drop_next(Topic::DataPackets);
     send(2 * Flight::kPiece);
     run(40ms);
     EXPECT_TRUE(all_arrived());
@@ -237,12 +237,12 @@ TEST_F(LinksTest, OpensTheConnectionBeforeLossesMoveAStreamToIt) {
   EXPECT_EQ(frames_, 1);
 }
 
-TEST_F(LinksTest, SendsNoMoreThanAWindowOfParcelsToASilentPeer) {
+TEST_F(LinksTest, SendsNoMoreThanAWindowOfDataPacketsToASilentPeer) {
   meet();
   cuts_ = {{2, 1}, {2, 3}};
   size_t bytes = 0;
   drops_ = [&](Topic topic, const Bytes& datagram) {
-    if (topic == Topic::Parcels) bytes += datagram.size();
+    if (topic == Topic::DataPackets) bytes += datagram.size();
     return false;
   };
   for (int i = 0; i < 100; ++i) {
@@ -252,7 +252,7 @@ TEST_F(LinksTest, SendsNoMoreThanAWindowOfParcelsToASilentPeer) {
   EXPECT_LT(bytes, Flight::kWindow + 2 * Flight::kBurst);
 }
 
-TEST_F(LinksTest, GivesUpParcelsOnAPathThatPassesOnlySmallDatagrams) {
+TEST_F(LinksTest, GivesUpDataPacketsOnAPathThatPassesOnlySmallDatagrams) {
   drops_ = [](Topic, const Bytes& datagram) { return datagram.size() > 1000; };
   send(1200);
   run(2500ms);
@@ -274,12 +274,12 @@ TEST_F(LinksTest, TriesSuchAPathWithPaddingAndNeverWithACall) {
     }
   };
   call_for(200s);
-  drops_ = [](Topic, const Bytes& datagram) { return datagram.size() == kMaxParcel; };
+  drops_ = [](Topic, const Bytes& datagram) { return datagram.size() == kMaxDataPacket; };
   call_for(70s);
   frames_ = 0;
   call_for(1s);
-  EXPECT_EQ(frames_, 1) << "the largest parcels still do not pass";
-  drop_next(Topic::Parcels, 0);
+  EXPECT_EQ(frames_, 1) << "the largest data packets still do not pass";
+  drop_next(Topic::DataPackets, 0);
   call_for(70s);
   frames_ = 0;
   call_for(5s);

@@ -32,9 +32,9 @@ struct Frame {
 };
 
 // A piece of a stream, in a datagram.
-struct Parcel {
+struct DataPacket {
   static constexpr size_t kOverhead = 56;          // at most, beside the piece's bytes
-  static constexpr Lane kPadding = Lane::Council;  // no stream's: such a parcel only tests the path
+  static constexpr Lane kPadding = Lane::Council;  // no stream's: such a data packet only tests the path
 
   NodeId from = kNoNode;
   NodeId to = kNoNode;
@@ -48,13 +48,13 @@ struct Parcel {
   KS_FIELDS(from, to, lane, received, wants_receipt, aggregated, advice, piece.offset, piece.bytes)
 };
 
-// One datagram. Only an aggregator's has more than one parcel.
-using Bundle = absl::InlinedVector<Parcel, 1>;
-inline constexpr size_t kBundleRoom = kMaxParcel - 1;  // after their count
+// One datagram. Only an aggregator's has more than one data packet.
+using Bundle = absl::InlinedVector<DataPacket, 1>;
+inline constexpr size_t kBundleRoom = kMaxDataPacket - 1;  // after their count
 
 // Tests a path, and acknowledges without TCP. The answer takes the same path back.
 struct Ping {
-  // The last two are the receipts for an empty frame, and for a parcel of padding.
+  // The last two are the receipts for an empty frame, and for a data packet of padding.
   enum class Kind : uint8_t { Question, Answer, Receipt, Connected, Padded };
 
   NodeId from = kNoNode;

@@ -32,7 +32,7 @@ struct Channel {
   Offset framed = 0;        // the end of the last piece that a connection took
   Offset reported = 0;      // what the peer was last told of `in`
   Time report_by = kNever;  // when to tell it even if there is nothing to send
-  Time paused_at = kNever;  // or then, if no other parcel has come
+  Time paused_at = kNever;  // or then, if no other data packet has come
   Offset gap = 0;           // the last one reported
   Time gap_reported_at;
   Time moved_at;         // when `out` last began to wait, made progress or was rewound
@@ -70,7 +70,7 @@ struct Peer {
   NodeId id = kNoNode;
   NodeId relay = kNoNode;
   Time alarm = kNever;
-  bool met = false;  // parcels can pass
+  bool met = false;  // data packets can pass
   bool owed_receipt = false;
   bool watched = false;
   Crowding::Share share;
@@ -78,12 +78,12 @@ struct Peer {
   Time aggregator_until;
   std::array<Channel, kLaneCount> channels;
   Time aggregator_shunned_until;
-  Bundle bundle;  // of other nodes' parcels for it
+  Bundle bundle;  // of other nodes' data packets for it
   size_t bundled = 0;
   Time bundle_until;
   std::optional<Address> address;  // once a frame was sent there
   Time introduce_again_at;
-  // While pings pass but parcels do not, perhaps for their size: when to try a parcel of padding.
+  // While pings pass but data packets do not, perhaps for their size: when to try a data packet of padding.
   Time pad_at = kNever;
   std::optional<Search> search;
   Time pinged_at;

@@ -10,7 +10,7 @@
 namespace keyspan::links {
 
 // Keeps each shard's messages between two nodes in order when they take different lanes. So a small message
-// overtakes the bulk of every shard but its own. See journal/misses-and-bulk.md.
+// overtakes the bulk of every shard but its own. See journal/decisions/misses-and-bulk.md.
 template <class Message>
 class Resequencer {
  public:

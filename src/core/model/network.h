@@ -10,18 +10,18 @@ namespace keyspan {
 enum class Lane : uint8_t { Council, Calls, Pages, Repair, Bulk };
 inline constexpr size_t kLaneCount = 5;
 
-// Whom a datagram is for. Parcels carry programs' data. They are sealed with a key that only their two agents
-// have, so they get through only once each agent has had a datagram of another topic from the other.
+// Whom a datagram is for. Data packets carry programs' data. They are sealed with a key that only their two
+// agents have, so they get through only once each agent has had a datagram of another topic from the other.
 // An echo is `keyspan doctor`'s test of a path, which the transport answers by itself.
-enum class Topic : uint8_t { Council, Links, Parcels, Echo, EchoReply };
+enum class Topic : uint8_t { Council, Links, DataPackets, Echo, EchoReply };
 
 inline constexpr size_t kMaxFrame = size_t{4} << 20;
 inline constexpr size_t kMaxDatagram = 1200;
-inline constexpr size_t kMaxParcel = 1400;
-inline constexpr size_t kMaxEcho = 1368;  // sealed, it is as large as the largest parcel
+inline constexpr size_t kMaxDataPacket = 1400;
+inline constexpr size_t kMaxEcho = 1368;  // sealed, it is as large as the largest data packet
 
 constexpr size_t max_size(Topic topic) {
-  return topic == Topic::Parcels ? kMaxParcel : topic >= Topic::Echo ? kMaxEcho : kMaxDatagram;
+  return topic == Topic::DataPackets ? kMaxDataPacket : topic >= Topic::Echo ? kMaxEcho : kMaxDatagram;
 }
 
 // For a frame that tests a connection. It fills several packets, even jumbo ones.
@@ -39,7 +39,7 @@ class Network {
   virtual void disconnect(const Address& to, Lane lane) = 0;
 
   // May be lost, repeated, delayed or reordered, but never queues behind frames, nor any other behind
-  // parcels.
+  // data packets.
   virtual void send_datagram(const Address& to, Topic topic, const Bytes& datagram) = 0;
 };
 

@@ -11,7 +11,7 @@ struct PagePolicy {
   // Every release saves all the node's pages, and no guess takes the right to write a page that holds data.
   // Without it a release saves its own process's pages but for private runs, and nodes take write rights from
   // habit, which makes stencils tens of times faster. Turn it off for jobs that restart from a checkpoint
-  // after any crash. See journal/released-pages.md.
+  // after any crash. See journal/bugs/released-pages.md.
   bool strict_saves = true;
 
   // Written pages are saved before a release takes effect.
@@ -19,12 +19,12 @@ struct PagePolicy {
 
   // Sends every release together with its pages, which saves up to one and a half round trips. Off, since a
   // crash in that moment can deliver a message and lose the pages that it speaks of. Turn it on for jobs with
-  // short steps that restart after any crash. See journal/saving-before-release.md.
+  // short steps that restart after any crash. See journal/decisions/saving-before-release.md.
   bool save_alongside = false;
 
   // Lets guesses take write rights to any page, which saves a round trip for each. Off, since a node's crash
   // then loses data that it never touched. Turn it on for jobs that pass long runs of pages between writers
-  // and restart after any crash. See journal/guesses-and-other-nodes-data.md.
+  // and restart after any crash. See journal/decisions/guesses-and-other-nodes-data.md.
   bool risky_write_ahead = false;
 
   bool operator==(const PagePolicy&) const = default;

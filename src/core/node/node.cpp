@@ -7,7 +7,7 @@
 #include "base/overloaded.h"
 #include "base/probe.h"
 #include "pages/directory/directory.h"
-#include "sysv/table.h"
+#include "sysv/home/table.h"
 
 namespace keyspan::node {
 namespace {
@@ -123,60 +123,62 @@ void Node::send(NodeId to, Lane lane, replication::Message message) {
   post(to, lane, {std::move(message), hint});
 }
 
-void Node::send_note(NodeId to, Bytes note) { post(to, Lane::Calls, {std::move(note)}); }
+void Node::send_peer_message(NodeId to, Bytes peer_message) {
+  post(to, Lane::Calls, {std::move(peer_message)});
+}
 
-void Node::post(NodeId to, Lane lane, Letter letter) {
+void Node::post(NodeId to, Lane lane, Envelope envelope) {
   if (to == id_) {
-    to_self_.emplace_back(id_, std::move(letter));
+    to_self_.emplace_back(id_, std::move(envelope));
     return;
   }
   if (lane == Lane::Pages) {
     poll_policy_.on_page_sent(clock_.now());
-    letter.number = page_order_.number_next(to, shard_of(std::get<replication::Message>(letter.body)));
+    envelope.number = page_order_.number_next(to, shard_of(std::get<replication::Message>(envelope.body)));
   }
-  const Bytes bytes = encode(letter, Format::Compact);
+  const Bytes bytes = encode(envelope, Format::Compact);
   if (lane == Lane::Pages && (bytes.size() > kLargestMiss || KS_BAD_LUCK("node: a small message is bulk")))
     lane = Lane::Bulk;
   links_.send(to, lane, bytes);
 }
 
 void Node::on_message(NodeId from, Bytes message) {
-  std::optional<Letter> letter = decode<Letter>(message, Format::Compact);
-  if (!letter) return;
-  const auto* body = std::get_if<replication::Message>(&letter->body);
-  if (body == nullptr || letter->number == 0) {
+  std::optional<Envelope> envelope = decode<Envelope>(message, Format::Compact);
+  if (!envelope) return;
+  const auto* body = std::get_if<replication::Message>(&envelope->body);
+  if (body == nullptr || envelope->number == 0) {
     const Time now = clock_.now();
     turn_ends_ = std::min(turn_ends_, now + kTurn);
     if (backlog_.empty() && now < turn_ends_ && !KS_BAD_LUCK("node: a turn has no time left"))
-      return open(from, std::move(*letter));
-    backlog_.emplace_back(from, std::move(*letter));
+      return open(from, std::move(*envelope));
+    backlog_.emplace_back(from, std::move(*envelope));
     return;
   }
   const ShardId shard = shard_of(*body);
-  const uint64_t number = letter->number;
-  page_order_.accept(from, shard, number, std::move(*letter),
-                     [&](Letter next) { open(from, std::move(next)); });
+  const uint64_t number = envelope->number;
+  page_order_.accept(from, shard, number, std::move(*envelope),
+                     [&](Envelope next) { open(from, std::move(next)); });
 }
 
 // Opens at least one, and none that are added meanwhile.
-void Node::open_until(Time until, Letters& letters) {
-  for (size_t left = letters.size(); left > 0 && !letters.empty(); --left) {
-    auto [from, letter] = std::move(letters.front());
-    letters.pop_front();
-    open(from, std::move(letter));
-    if (clock_.now() >= until || KS_BAD_LUCK("node: letters are left for the next turn")) return;
+void Node::open_until(Time until, Envelopes& envelopes) {
+  for (size_t left = envelopes.size(); left > 0 && !envelopes.empty(); --left) {
+    auto [from, envelope] = std::move(envelopes.front());
+    envelopes.pop_front();
+    open(from, std::move(envelope));
+    if (clock_.now() >= until || KS_BAD_LUCK("node: envelopes are left for the next turn")) return;
   }
 }
 
-void Node::open(NodeId from, Letter letter) {
+void Node::open(NodeId from, Envelope envelope) {
   const Time now = clock_.now();
-  auto* message = std::get_if<replication::Message>(&letter.body);
-  if (message == nullptr) return host_.on_note(from, std::get<Bytes>(letter.body));
+  auto* message = std::get_if<replication::Message>(&envelope.body);
+  if (message == nullptr) return host_.on_peer_message(from, std::get<Bytes>(envelope.body));
   if (from != id_ && map().settings.holds_pages(shard_of(*message))) poll_policy_.on_page_received(now);
   // A claim's own node waits on, for the result.
-  if (from != id_ || letter.hint != PollHint::Claim ||
+  if (from != id_ || envelope.hint != PollHint::Claim ||
       std::holds_alternative<replication::Delivery>(*message)) {
-    poll_policy_.note(letter.hint, now);
+    poll_policy_.note(envelope.hint, now);
   }
   if (auto* delivery = std::get_if<replication::Delivery>(message)) {
     poll_policy_.on_answer(now);
@@ -188,7 +190,7 @@ void Node::open(NodeId from, Letter letter) {
     council_.note_shard_answer();
     return router_.on_receipt(std::move(*receipt));
   }
-  const PollPolicy::Cause cause(poll_policy_, letter.hint);
+  const PollPolicy::Cause cause(poll_policy_, envelope.hint);
   if (const auto* preview = std::get_if<replication::Preview>(message)) {
     council_.note_shard_answer();
     router_.on_preview(*preview);

@@ -12,7 +12,7 @@
 #include "pages/cache/cache.h"
 #include "replication/router.h"
 #include "replication/shard_host.h"
-#include "sysv/caller.h"
+#include "sysv/client/caller.h"
 
 namespace keyspan::node {
 
@@ -45,13 +45,13 @@ class Host {
   // This node can never serve again.
   virtual void on_removed(const std::string& reason, bool drained) = 0;
 
-  // From Node::send_note.
-  virtual void on_note(NodeId from, const Bytes& note) = 0;
+  // From Node::send_peer_message.
+  virtual void on_peer_message(NodeId from, const Bytes& peer_message) = 0;
 };
 
 // What one node sends another.
-struct Letter {
-  std::variant<replication::Message, Bytes> body;  // Bytes: a note
+struct Envelope {
+  std::variant<replication::Message, Bytes> body;  // Bytes: a peer message
   PollHint hint = PollHint::Calm;
   uint64_t number = 0;  // of a page shard's message, for links::Resequencer
 
@@ -79,7 +79,7 @@ class Node final : public NetworkListener,
   void programs_gone();
 
   // Takes a message from this host to another's, once and in order, unless that node leaves the map.
-  void send_note(NodeId to, Bytes note);
+  void send_peer_message(NodeId to, Bytes peer_message);
 
   // Call it often while memory use changes. Without it, the node's memory has no limit.
   void on_memory_reading(const replication::MemoryReading& reading);
@@ -99,11 +99,11 @@ class Node final : public NetworkListener,
   void on_connection_lost(const Address& peer, Lane lane) override;
 
  private:
-  using Letters = std::deque<std::pair<NodeId, Letter>>;  // with their senders
+  using Envelopes = std::deque<std::pair<NodeId, Envelope>>;  // with their senders
 
-  void post(NodeId to, Lane lane, Letter letter);
-  void open_until(Time until, Letters& letters);
-  void open(NodeId from, Letter letter);
+  void post(NodeId to, Lane lane, Envelope envelope);
+  void open_until(Time until, Envelopes& envelopes);
+  void open(NodeId from, Envelope envelope);
 
   void on_map_changed(const MapChange& change) override;
   void on_admitted(const Origin& origin, PidRange pids, Time deadline) override;
@@ -140,10 +140,10 @@ class Node final : public NetworkListener,
   replication::Router router_;
   pages::Cache cache_;
   std::optional<sysv::Caller> caller_;
-  Letters to_self_;
-  Letters backlog_;          // from others, which came when a turn had no time left
-  Time turn_ends_ = kNever;  // for letters that are opened as they come
-  links::Resequencer<Letter> page_order_;
+  Envelopes to_self_;
+  Envelopes backlog_;        // from others, which came when a turn had no time left
+  Time turn_ends_ = kNever;  // for envelopes that are opened as they come
+  links::Resequencer<Envelope> page_order_;
   PollPolicy poll_policy_;
 };
 

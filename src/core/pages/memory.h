@@ -51,7 +51,7 @@ struct Fault {
 };
 
 // A thread on its way to a pinned page: its next instructions run at the page's shard, all in one step.
-struct Journey {
+struct RemoteExecution {
   x86::Program program;
   x86::Registers registers;
   uint64_t page_address = 0;  // in its process
@@ -63,8 +63,8 @@ struct Journey {
   KS_FIELDS(program, registers, page_address, variables)
 };
 
-// A journey runs within this time of Cache::exec_remotely, or never, whatever the network does.
-inline constexpr Duration kLongestJourney = 500ms;
+// A remote execution runs within this time of Cache::exec_remotely, or never, whatever the network does.
+inline constexpr Duration kLongestExecution = 500ms;
 
 // Filled pages of one extent, which the cache is about to give up.
 struct Leaving {

@@ -19,7 +19,7 @@ bool valid(const Command& command) {
       Overloaded{
           [](const Request& c) { return valid(c.extent) && valid(c.access) && c.needed.covers(c.remote_ok); },
           [](const RemoteExec& c) {
-            return c.page < kMaxPages && x86::well_formed(c.journey.program, c.journey.registers);
+            return c.page < kMaxPages && x86::well_formed(c.execution.program, c.execution.registers);
           },
           [](const Return& c) {
             return valid(c.extent) && c.rights.covers(c.changed) && valid(c.data, c.changed);

@@ -60,12 +60,12 @@ struct RemoteExec {
   Token token = 0;
   SegmentId segment = 0;
   PageIndex page = 0;
-  Journey journey;
+  RemoteExecution execution;
   bool may_park = false;                  // if it spins, it is answered once it can go on, or after an Unpark
   std::optional<WallTime> waiting_since;  // from the last answer, to keep the thread's place in line
-  Moment heard;  // the shard's latest that the sender knows of. It is declined kLongestJourney after that
+  Moment heard;  // the shard's latest that the sender knows of. It is declined kLongestExecution after that
 
-  KS_FIELDS(token, segment, page, journey, may_park, waiting_since, heard)
+  KS_FIELDS(token, segment, page, execution, may_park, waiting_since, heard)
 };
 
 // A parked thread takes no signal, so its node sends Unpark after this long.

@@ -1,6 +1,6 @@
 #include "pages/report.h"
 
-#include "pages/test_cluster.h"
+#include "pages/testing/test_cluster.h"
 
 namespace keyspan::pages {
 namespace {

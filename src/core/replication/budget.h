@@ -26,7 +26,7 @@ struct MemoryReading {
 };
 
 // Divides one agent's memory among buffers, shard copies and the page cache, and says who must stop growing.
-// See journal/memory-budget.md.
+// See journal/decisions/memory-budget.md.
 class Budget {
  public:
   // A node is crowded with this many times the seats that a failure could bring it. The first machine of a

@@ -32,7 +32,8 @@ struct Command {
 
 // A command that its origin has left with the members behind the head. Each keeps it until the head's step
 // for it comes by, and a new head applies those that remain. So once the head has applied it and all the
-// others have it, it is as safe as if it had passed down the chain. See journal/claims-to-the-whole-chain.md.
+// others have it, it is as safe as if it had passed down the chain. See
+// journal/decisions/claims-to-the-whole-chain.md.
 struct Deposit {
   Sequence sequence = 0;
   Sequence after = 0;  // a member gives its receipt once it has made this many notices for the origin

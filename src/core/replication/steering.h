@@ -13,7 +13,7 @@ namespace keyspan::replication {
 // Draws the head of an object shard to a node that makes much of its calls, which saves each of them a hop.
 //
 // The head counts calls and invites such a node. That one picks a shard that it heads and hardly uses, and
-// asks the council to exchange the two chains. See journal/moving-heads.md.
+// asks the council to exchange the two chains. See journal/decisions/moving-heads.md.
 class Steering {
  public:
   // Larger ones stay, since calls stall while their shard is copied.

@@ -5,7 +5,7 @@
 namespace keyspan::sysv {
 
 // Jobs that have the same keys get different homes.
-ShardId shard_of_key(const Settings& settings, Kind kind, int32_t key, SpaceId space) {
+ShardId shard_of_key(const Settings& settings, Kind kind, int32_t key, KeySpaceId space) {
   return XXH3_64bits_withSeed(&key, sizeof(key), space << 2 | static_cast<uint64_t>(kind)) %
          settings.object_shards;
 }

@@ -12,7 +12,7 @@ inline constexpr uint32_t kSlotCount = 1U << kSlotBits;
 inline constexpr uint32_t kSequenceCount = 1U << (31 - kSlotBits);
 
 // The shard that keeps the cluster-wide totals. While it is lost, the next one that is not stands in.
-inline constexpr ShardId kCensusShard = 0;
+inline constexpr ShardId kQuotaServerShard = 0;
 
 inline constexpr ShardId kDeviceNumbersShard = 0;
 inline constexpr ShardId kSpacesShard = 0;
@@ -30,6 +30,6 @@ inline uint64_t storage_id(ShardId shard, Epoch birth, uint64_t count) {
   return uint64_t{shard} << 54 | uint64_t{birth % (1U << 20)} << 34 | count;
 }
 
-ShardId shard_of_key(const Settings& settings, Kind kind, int32_t key, SpaceId space = kDefaultSpace);
+ShardId shard_of_key(const Settings& settings, Kind kind, int32_t key, KeySpaceId space = kDefaultSpace);
 
 }  // namespace keyspan::sysv

@@ -12,8 +12,8 @@
 #include "base/bytes.h"
 #include "base/fields.h"
 #include "model/ids.h"
-#include "sysv/sighting.h"
-#include "sysv/space.h"
+#include "sysv/files/sighting.h"
+#include "sysv/keyspaces/space.h"
 
 namespace keyspan::sysv {
 
@@ -30,8 +30,8 @@ struct Credentials {
   bool cap_ipc_lock = false;
   bool cap_sys_admin = false;
   bool cap_sys_resource = false;
-  bool may_lock_memory = true;    // RLIMIT_MEMLOCK is not zero
-  SpaceId space = kDefaultSpace;  // no object of another exists for this caller
+  bool may_lock_memory = true;       // RLIMIT_MEMLOCK is not zero
+  KeySpaceId space = kDefaultSpace;  // no object of another exists for this caller
 
   auto operator<=>(const Credentials&) const = default;
 

@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "sysv/call.h"
-#include "sysv/listing.h"
+#include "sysv/listing/listing.h"
 
 namespace keyspan::sysv {
 
@@ -36,22 +36,22 @@ struct Tally {
   ShardId shard = 0;
   Epoch birth = 0;
   Ticket version = 0;           // no creation has a later ticket
-  std::vector<Ticket> pending;  // creations that wait for the census, ascending
+  std::vector<Ticket> pending;  // creations that wait for the quota server, ascending
   Usage usage;
   Usage made;           // since its birth, whether removed or not; wraps round
-  Usage allowance;      // up to which it creates without asking
+  Usage quota;          // up to which it creates without asking
   Ticket recalled = 0;  // it takes no loan with an earlier ticket
   uint32_t highest_slot = 0;
   uint64_t messages = 0;  // these three only in answer to a Survey
   uint64_t message_bytes = 0;
   std::vector<SegmentInfo> segments;  // that have ever been attached
 
-  KS_FIELDS(shard, birth, version, pending, usage, made, allowance, recalled, highest_slot, messages,
+  KS_FIELDS(shard, birth, version, pending, usage, made, quota, recalled, highest_slot, messages,
             message_bytes, segments)
 };
 
-// The census's word on a creation.
-struct Permit {
+// The quota server's word on a creation.
+struct QuotaPermit {
   Ticket ticket = 0;
   int32_t error = 0;
   Usage loan;
@@ -86,7 +86,7 @@ struct Invoke {
   Subject subject;
   Request request;
   int32_t interrupted = 0;  // if nonzero, the error that takes the place of sleep
-  std::optional<Permit> permit;
+  std::optional<QuotaPermit> permit;
 
   KS_FIELDS(id, subject, request, interrupted, permit)
 };
@@ -121,7 +121,7 @@ struct EndUndo {
   KS_FIELDS(call, list, pid)
 };
 
-// To the census. The first tally is that of the new object's home; after a recount the others follow.
+// To the quota server. The first tally is that of the new object's home; after a recount the others follow.
 struct Admit {
   CallId call = 0;
   Kind kind = Kind::Set;
@@ -129,7 +129,7 @@ struct Admit {
   uint64_t units = 0;
   std::vector<Tally> tallies;
   bool recounted = false;
-  SpaceId space = kDefaultSpace;
+  KeySpaceId space = kDefaultSpace;
   Usage lasting;  // what this recount and the one before have both found
 
   KS_FIELDS(call, kind, ticket, units, tallies, recounted, space, lasting)
@@ -141,8 +141,8 @@ struct Survey {
   CallId call = 0;
   Kind kind = Kind::Set;
   bool lists_segments = false;
-  bool recalls = false;  // the shard's allowance
-  SpaceId space = kDefaultSpace;
+  bool recalls = false;  // the shard's quota
+  KeySpaceId space = kDefaultSpace;
   Hold hold = Hold::None;
 
   KS_FIELDS(call, kind, lists_segments, recalls, space, hold)
@@ -163,7 +163,7 @@ struct Freed {
 };
 
 struct Swept {
-  SpaceId space = 0;
+  KeySpaceId space = 0;
 
   KS_FIELDS(space)
 };
@@ -273,8 +273,8 @@ struct Caution {
   KS_FIELDS(cause, pid, kind, object)
 };
 
-// The call would create an object beyond the home's allowance. It is to ask the census, then come back with
-// a Permit.
+// The call would create an object beyond the home's quota. It is to ask the quota server, then come back with
+// a QuotaPermit.
 struct NeedPermit {
   Ticket ticket = 0;
   uint64_t units = 0;
@@ -302,7 +302,7 @@ struct Free {
 
 // To a keeper: close these spaces and remove their objects, then say Swept.
 struct Sweep {
-  SpaceId space = 0;  // the one that was removed just now
+  KeySpaceId space = 0;  // the one that was removed just now
   SpaceRange closes;
 
   uint64_t id() const { return space; }

@@ -12,7 +12,7 @@
 #include "base/overloaded.h"
 #include "sysv/address.h"
 #include "sysv/named_semaphore.h"
-#include "sysv/semaphores.h"
+#include "sysv/objects/semaphores.h"
 
 namespace keyspan::sysv {
 namespace {

@@ -83,7 +83,7 @@ Json status(Agent& agent) {
       {"waiting_for", agent.refusal().empty() ? council.waiting_for : agent.refusal()},
       {"agent_pid", getpid()},
       {"warden_pid", warden != nullptr ? Json(warden->warden_pid()) : Json()},
-      {"parcels_aggregated", agent.node().links().parcels_aggregated()},
+      {"parcels_aggregated", agent.node().links().data_packets_aggregated()},
       {"leader", council.leader ? Json(to_string(*council.leader)) : Json()},
       {"nodes", describe_nodes(map, council)},
   };

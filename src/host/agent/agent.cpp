@@ -6,7 +6,7 @@
 #include <fstream>
 
 #include "admin/client.h"
-#include "agent/notes.h"
+#include "agent/peer_messages.h"
 #include "os/foreign.h"
 
 namespace keyspan::agent {
@@ -37,7 +37,7 @@ Agent::Agent(os::EventLoop& loop, const Config& config, const node::Options& opt
       disk_(loop, config.data_dir),
       pager_(loop, run_dir_),
       node_(options, loop.clock(), transport_, disk_, pager_.memory(), *this),
-      roll_call_(node_, loop.clock(), std::bind_front(&Diagnosis::answer, &diagnosis_)),
+      broadcast_(node_, loop.clock(), std::bind_front(&Diagnosis::answer, &diagnosis_)),
       memory_watch_(loop, node_, config.memory),
       council_names_(node_.council(), options.council, std::move(unknown)) {
   if (!council_names_.unknown().empty()) join_by_ = loop.clock().now() + kJoiningPatience;
@@ -83,7 +83,7 @@ bool Agent::poll() {
   if (now >= serve_at_) try_to_serve();
   if (now >= check_leaving_at_) check_leaving(now);
   if (now >= leave_at_) loop_.stop();
-  roll_call_.tick();
+  broadcast_.tick();
   orphans_.poll(now);
   memory_watch_.poll(now);
   debris_.free_a_piece();
@@ -94,7 +94,7 @@ bool Agent::poll() {
 
 Time Agent::prepare_to_sleep() {
   if (incarnation_is_over_ || !debris_.empty()) return Time::min();
-  return std::min({node_.next_deadline(), transport_.next_deadline(), roll_call_.next_deadline(),
+  return std::min({node_.next_deadline(), transport_.next_deadline(), broadcast_.next_deadline(),
                    orphans_.next_deadline(), council_names_.next_deadline(), check_leaving_at_, leave_at_,
                    join_by_, serve_at_});
 }
@@ -146,7 +146,7 @@ void Agent::serve(PidRange pids) {
       .find_space = std::bind_front(&KeySpaces::enter, key_spaces_.get()),
   };
   warden_ = std::make_unique<warden::Warden>(loop_, run_dir_, pids, settings, lease_end_, std::move(hooks));
-  const auto space_of = [this](pid_t thread) -> absl::StatusOr<sysv::SpaceId> {
+  const auto space_of = [this](pid_t thread) -> absl::StatusOr<sysv::KeySpaceId> {
     const absl::StatusOr<warden::KeySpace> space = warden_->space_tags().space_of(thread);
     if (!space.ok()) return space.status();
     return space->id;
@@ -160,8 +160,9 @@ void Agent::serve(PidRange pids) {
   server_->set_device_finder(std::bind_front(&devices::Translator::translate, devices_.get()));
   server_->set_signal_router(std::bind_front(&RemoteKill::send, &remote_kill_));
   pager_.begin(*server_, *node_.caller());
-  profiler_ = std::make_unique<profile::Profiler>(
-      loop_, *server_, pager_, [this](sysv::SpaceId space) { return warden_->space_tags().name_of(space); });
+  profiler_ = std::make_unique<profile::Profiler>(loop_, *server_, pager_, [this](sysv::KeySpaceId space) {
+    return warden_->space_tags().name_of(space);
+  });
 }
 
 void Agent::stop_serving() {
@@ -176,7 +177,7 @@ void Agent::stop_serving() {
 void Agent::on_map_changed() {
   drains_.on_map_changed();
   orphans_.on_map_changed();
-  roll_call_.on_map_changed();
+  broadcast_.on_map_changed();
   remote_kill_.on_map_changed();
   remote_wake_.on_map_changed();
   follow_drain();
@@ -208,16 +209,16 @@ void Agent::on_removed(const std::string& reason, bool drained) {
   check_leaving_at_ = Time::min();
 }
 
-void Agent::on_note(NodeId from, const Bytes& note) {
-  if (note.empty()) return;
-  const Bytes body = note.Subcord(1, note.size());
-  switch (static_cast<Subject>(note[0])) {
+void Agent::on_peer_message(NodeId from, const Bytes& peer_message) {
+  if (peer_message.empty()) return;
+  const Bytes body = peer_message.Subcord(1, peer_message.size());
+  switch (static_cast<Subject>(peer_message[0])) {
     case Subject::Kill:
-      return remote_kill_.on_note(from, body);
+      return remote_kill_.on_peer_message(from, body);
     case Subject::Wake:
-      return remote_wake_.on_note(from, body);
-    case Subject::RollCall:
-      return roll_call_.on_note(from, body);
+      return remote_wake_.on_peer_message(from, body);
+    case Subject::Broadcast:
+      return broadcast_.on_peer_message(from, body);
   }
 }
 
@@ -227,8 +228,8 @@ void Agent::kill_programs(const std::string& why) {
 }
 
 void Agent::revive_everywhere(pages::SegmentId segment, std::function<void()> done) {
-  roll_call_.ask({{"command", "revive"}, {"user", 0}, {"segment", segment}}, kRevivalPatience,
-                 [this, ended = incarnations_ended_, done = std::move(done)](const RollCall::Json&) {
+  broadcast_.ask({{"command", "revive"}, {"user", 0}, {"segment", segment}}, kRevivalPatience,
+                 [this, ended = incarnations_ended_, done = std::move(done)](const Broadcast::Json&) {
                    if (ended == incarnations_ended_) done();
                  });
 }

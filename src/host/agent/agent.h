@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "agent/broadcast.h"
 #include "agent/config.h"
 #include "agent/council_names.h"
 #include "agent/diagnosis.h"
@@ -14,7 +15,6 @@
 #include "agent/orphans.h"
 #include "agent/remote_kill.h"
 #include "agent/remote_wake.h"
-#include "agent/roll_call.h"
 #include "base/debris.h"
 #include "devices/translator.h"
 #include "disk/record_file.h"
@@ -55,7 +55,7 @@ class Agent final : public os::Task, node::Host {
   const transport::Transport& transport() const { return transport_; }
   const CouncilNames& council_names() const { return council_names_; }
   const warden::Warden* warden() const { return warden_.get(); }
-  RollCall& roll_call() { return roll_call_; }
+  Broadcast& broadcast() { return broadcast_; }
   Headway& headway() { return headway_; }
   Orphans& orphans() { return orphans_; }
   pager::Pager& pager() { return pager_; }
@@ -75,7 +75,7 @@ class Agent final : public os::Task, node::Host {
   void on_expelled(const std::string& reason) override;
   void on_refused(const std::string& reason) override;
   void on_removed(const std::string& reason, bool drained) override;
-  void on_note(NodeId from, const Bytes& note) override;
+  void on_peer_message(NodeId from, const Bytes& peer_message) override;
 
   void try_to_serve();
   void serve(PidRange pids);
@@ -101,10 +101,10 @@ class Agent final : public os::Task, node::Host {
   RemoteKill remote_kill_{node_, proc_mirror_, server_, warden_};
   RemoteWake remote_wake_{node_, pager_};
   Diagnosis diagnosis_{*this};
-  RollCall roll_call_;
-  Headway headway_{node_, loop_.clock(), roll_call_};
+  Broadcast broadcast_;
+  Headway headway_{node_, loop_.clock(), broadcast_};
   Drains drains_{*this, loop_.clock()};
-  Orphans orphans_{node_, roll_call_};
+  Orphans orphans_{node_, broadcast_};
   MemoryWatch memory_watch_;
   CouncilNames council_names_;
 

@@ -15,7 +15,7 @@ namespace {
 using Json = Diagnosis::Json;
 
 constexpr int kPagePatienceMs = 300;  // unless the asker names another
-constexpr int kRollCallPatienceMs = 2000;
+constexpr int kBroadcastPatienceMs = 2000;
 constexpr int kMostPatienceMs = 60'000;
 
 sysv::Scope::View view_named(const std::string& name) {
@@ -69,11 +69,11 @@ bool Diagnosis::serve(const Json& request, uint32_t user, Reply reply) {
   } else if (command == "pages") {
     list_pages(user, patience(kPagePatienceMs), reply);
   } else if (command == "roll-call" || command == "callers") {
-    agent_.roll_call().ask({{"command", command}, {"user", user}}, patience(kRollCallPatienceMs), reply);
+    agent_.broadcast().ask({{"command", command}, {"user", user}}, patience(kBroadcastPatienceMs), reply);
   } else if (command == "profile") {
     const int window = std::clamp<int>(request.at("window_ms"), 1, profile::kLongestWindow / 1ms);
     ask_every_node({{"command", command}, {"user", user}, {"window_ms", window}},
-                   window * 1ms + patience(kRollCallPatienceMs), reply);
+                   window * 1ms + patience(kBroadcastPatienceMs), reply);
   } else {
     return false;
   }
@@ -125,7 +125,7 @@ void Diagnosis::list_pages(uint32_t user, Duration patience, const Reply& reply)
 
 // A node that gives no answer gets null.
 void Diagnosis::ask_every_node(const Json& question, Duration patience, const Reply& reply) {
-  agent_.roll_call().ask(question, patience, [&node = agent_.node(), reply](Json answers) {
+  agent_.broadcast().ask(question, patience, [&node = agent_.node(), reply](Json answers) {
     for (const auto& [id, member] : node.map().members) answers.emplace(member.name, nullptr);
     reply(answers);
   });

@@ -105,7 +105,7 @@ const char* Drains::last_obstacle(NodeId node, Drain& drain) {
       const Json steps = answers.empty() ? Json() : answers.front();
       if (std::exchange(asked.last_steps, steps) != steps && !steps.is_null()) agent_.headway().note();
     };
-    agent_.roll_call().ask({{"command", "last-steps"}, {"user", 0}}, Headway::kAnswerPatience, take, node);
+    agent_.broadcast().ask({{"command", "last-steps"}, {"user", 0}}, Headway::kAnswerPatience, take, node);
   }
   if (drain.last_steps.is_null()) return kNoAnswer;
   if (drain.last_steps.value("has_programs", false)) return nullptr;

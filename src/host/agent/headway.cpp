@@ -45,14 +45,14 @@ bool Headway::stalled() {
     note();
   if (now >= std::max(ask_at_, moved_at_ + kAskAfter)) {
     ask_at_ = now + kAskAfter;
-    roll_call_.ask({{"command", "headway"}, {"user", 0}}, kAnswerPatience,
+    broadcast_.ask({{"command", "headway"}, {"user", 0}}, kAnswerPatience,
                    std::bind_front(&Headway::on_answers, this));
   }
   return now - moved_at_ > kPatience;
 }
 
-void Headway::on_answers(const RollCall::Json& answers) {
-  for (const RollCall::Json& answer : answers) {
+void Headway::on_answers(const Broadcast::Json& answers) {
+  for (const Broadcast::Json& answer : answers) {
     const uint64_t pieces = answer.value("pieces_copied", uint64_t{0});
     const auto last = pieces_.try_emplace(answer.value("id", kNoNode), pieces).first;
     if (pieces <= last->second) continue;

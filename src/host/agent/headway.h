@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "agent/roll_call.h"
+#include "agent/broadcast.h"
 
 namespace keyspan::agent {
 
@@ -14,8 +14,8 @@ class Headway {
   static constexpr std::chrono::seconds kAnswerPatience{
       10};  // an answer may share a full link with the copies
 
-  Headway(const node::Node& node, const Clock& clock, RollCall& roll_call)
-      : node_(node), clock_(clock), roll_call_(roll_call) {}
+  Headway(const node::Node& node, const Clock& clock, Broadcast& broadcast)
+      : node_(node), clock_(clock), broadcast_(broadcast) {}
 
   // Work has begun or advanced in a way that only the caller knows.
   void note() { moved_at_ = clock_.now(); }
@@ -24,11 +24,11 @@ class Headway {
   bool stalled();
 
  private:
-  void on_answers(const RollCall::Json& answers);
+  void on_answers(const Broadcast::Json& answers);
 
   const node::Node& node_;
   const Clock& clock_;
-  RollCall& roll_call_;
+  Broadcast& broadcast_;
   Time moved_at_;
   Time watched_until_;
   Time ask_at_;

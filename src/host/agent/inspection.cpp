@@ -66,7 +66,7 @@ Json describe(const sysv::ObjectStatus& object, const ClusterMap& map) {
 
 }  // namespace
 
-Json describe(const sysv::Listing& listing, const std::map<sysv::SpaceId, std::string>& spaces,
+Json describe(const sysv::Listing& listing, const std::map<sysv::KeySpaceId, std::string>& spaces,
               const ClusterMap& map) {
   Json objects = Json::array();
   for (const sysv::ObjectStatus& object : listing.objects) {

@@ -4,10 +4,10 @@
 
 #include <cstring>
 
+#include "abi/entry_protocol.h"
 #include "base/codec.h"
 #include "pages/layout.h"
 #include "programs/credentials.h"
-#include "warden/entry_protocol.h"
 
 namespace keyspan::agent {
 namespace {
@@ -86,7 +86,7 @@ struct Report {
   admin::Server::Reply reply;
   std::shared_ptr<bool> turn;
   std::vector<sysv::SpaceRecord> spaces;
-  std::map<sysv::SpaceId, Contents> contents;
+  std::map<sysv::KeySpaceId, Contents> contents;
   size_t awaited = 1;
 };
 
@@ -119,7 +119,7 @@ void measure(pages::Cache& cache, const std::shared_ptr<Report>& report) {
 }  // namespace
 
 void KeySpaces::enter(pid_t runner, const std::string& name,
-                      std::function<void(absl::StatusOr<sysv::SpaceId>)> done) {
+                      std::function<void(absl::StatusOr<sysv::KeySpaceId>)> done) {
   const std::optional<programs::proc::Status> status = programs::proc::status(runner);
   if (!status) return done(absl::NotFoundError("the process has ended"));
   const sysv::SpaceCall call{Verb::Enter, name};
@@ -127,7 +127,7 @@ void KeySpaces::enter(pid_t runner, const std::string& name,
   ask({status->real_uid, status->effective_gid, status->groups}, call,
       [call, done = std::move(done)](const sysv::Result& result) {
         if (result.value < 0) return done(absl::FailedPreconditionError(explain(call, result.value)));
-        done(static_cast<sysv::SpaceId>(result.value));
+        done(static_cast<sysv::KeySpaceId>(result.value));
       });
 }
 

@@ -17,12 +17,13 @@ namespace keyspan::agent {
 class KeySpaces final : sysv::Waiter {
  public:
   using Json = admin::Server::Json;
-  using Names = std::map<sysv::SpaceId, std::string>;
+  using Names = std::map<sysv::KeySpaceId, std::string>;
 
   explicit KeySpaces(node::Node& node) : node_(node) {}
 
   // For the user who started this `keyspan run`. An error's message is for that user.
-  void enter(pid_t runner, const std::string& name, std::function<void(absl::StatusOr<sysv::SpaceId>)> done);
+  void enter(pid_t runner, const std::string& name,
+             std::function<void(absl::StatusOr<sysv::KeySpaceId>)> done);
 
   // A request of `keyspan space`. Throws if it is malformed.
   void serve(const Json& request, const programs::Peer& peer, const admin::Server::Reply& reply);

@@ -40,7 +40,7 @@ void Orphans::poll(Time now) {
   if (!is_in_charge() || !round_.expired()) return;
   const auto round = std::make_shared<Round>(Round{last_loss_, orphaned_ids(node_.map())});
   round_ = round;
-  roll_call_.ask({{"command", "orphans"}, {"user", 0}}, kBetweenLooks,
+  broadcast_.ask({{"command", "orphans"}, {"user", 0}}, kBetweenLooks,
                  std::bind_front(&Orphans::on_answers, this, round));
 }
 

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "agent/roll_call.h"
+#include "agent/broadcast.h"
 
 namespace keyspan::agent {
 
@@ -12,9 +12,9 @@ namespace keyspan::agent {
 // One agent does this for the cluster. Any other can take over, since it is safe to repeat.
 class Orphans {
  public:
-  using Json = RollCall::Json;
+  using Json = Broadcast::Json;
 
-  Orphans(node::Node& node, RollCall& roll_call) : node_(node), roll_call_(roll_call) {}
+  Orphans(node::Node& node, Broadcast& broadcast) : node_(node), broadcast_(broadcast) {}
 
   void on_map_changed();
   void poll(Time now);
@@ -35,7 +35,7 @@ class Orphans {
   void on_answers(const std::shared_ptr<Round>& round, const Json& answers);
 
   node::Node& node_;
-  RollCall& roll_call_;
+  Broadcast& broadcast_;
   MapVersion last_loss_ = 0;
   Time look_at_ = kNever;
   std::weak_ptr<Round> round_;

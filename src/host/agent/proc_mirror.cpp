@@ -8,7 +8,7 @@
 #include <climits>
 #include <memory>
 
-#include "warden/entry_protocol.h"
+#include "abi/entry_protocol.h"
 
 namespace keyspan::agent {
 namespace {

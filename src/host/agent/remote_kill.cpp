@@ -1,9 +1,9 @@
 #include "agent/remote_kill.h"
 
-#include "agent/notes.h"
+#include "abi/entry_protocol.h"
+#include "abi/state_file.h"
+#include "agent/peer_messages.h"
 #include "base/codec.h"
-#include "programs/state_file.h"
-#include "warden/entry_protocol.h"
 
 namespace keyspan::agent {
 namespace {
@@ -25,7 +25,7 @@ struct Answer {
   KS_FIELDS(number, error, process)
 };
 
-using Note = std::variant<Question, Answer>;
+using PeerMessage = std::variant<Question, Answer>;
 
 }  // namespace
 
@@ -42,15 +42,16 @@ bool RemoteKill::ask_owner(const programs::Signal& signal, const std::function<v
   for (const auto& [id, member] : node_.map().members) {
     if (member.incarnation == kNoIncarnation || !member.pids.contains(signal.leader())) continue;
     unanswered_[++last_number_] = {{member.incarnation, id}, signal.target, done};
-    send_note(node_, id, Subject::Kill,
-              encode(Note(Question{last_number_, member.incarnation, own_incarnation(), signal})));
+    send_peer_message(
+        node_, id, Subject::Kill,
+        encode(PeerMessage(Question{last_number_, member.incarnation, own_incarnation(), signal})));
     return true;
   }
   return false;
 }
 
-void RemoteKill::on_note(NodeId from, const Bytes& note) {
-  const std::optional<Note> decoded = decode<Note>(note);
+void RemoteKill::on_peer_message(NodeId from, const Bytes& peer_message) {
+  const std::optional<PeerMessage> decoded = decode<PeerMessage>(peer_message);
   if (!decoded) return;
   if (const auto* answer = std::get_if<Answer>(&*decoded)) {
     auto entry = unanswered_.extract(answer->number);
@@ -61,7 +62,8 @@ void RemoteKill::on_note(NodeId from, const Bytes& note) {
   const auto& question = std::get<Question>(*decoded);
   auto reply = [this, from, number = question.number](int error,
                                                       std::optional<ProcessSnapshot> process = {}) {
-    send_note(node_, from, Subject::Kill, encode(Note(Answer{number, error, std::move(process)})));
+    send_peer_message(node_, from, Subject::Kill,
+                      encode(PeerMessage(Answer{number, error, std::move(process)})));
   };
   if (!serves(question.incarnation)) return reply(ESRCH);
   if (question.signal.finds_node) return reply(0);

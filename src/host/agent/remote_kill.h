@@ -23,7 +23,7 @@ class RemoteKill {
   // A programs::SignalRouter.
   void send(const programs::Signal& signal, std::function<void(int error)> done);
 
-  void on_note(NodeId from, const Bytes& note);
+  void on_peer_message(NodeId from, const Bytes& peer_message);
 
   // Ends the signals for nodes that have been expelled: their processes are gone.
   void on_map_changed();
@@ -41,7 +41,7 @@ class RemoteKill {
   void deliver(const Origin& sender, Incarnation receiver, const programs::Signal& signal,
                const std::function<void(int)>& done);
   void review_states(ProcessSnapshot process,
-                     const std::function<void(ProcessSnapshot)>& done);  // see shim/states.h
+                     const std::function<void(ProcessSnapshot)>& done);  // see shim/proc/states.h
 
   node::Node& node_;
   ProcMirror& mirror_;

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "agent/notes.h"
+#include "agent/peer_messages.h"
 #include "base/codec.h"
 
 namespace keyspan::agent {
@@ -23,7 +23,7 @@ struct Answer {
   KS_FIELDS(number, count)
 };
 
-using Note = std::variant<Question, Answer>;
+using PeerMessage = std::variant<Question, Answer>;
 
 }  // namespace
 
@@ -36,19 +36,19 @@ void RemoteWake::send(const pager::Wake& wake, const std::vector<Origin>& nodes,
   for (const Origin& other : nodes) {
     if (other.node == node_.id() || node_.map().standing(other) == Standing::Expelled) continue;
     search.unanswered[other.node] = other;
-    send_note(node_, other.node, Subject::Wake, encode(Note(question)));
+    send_peer_message(node_, other.node, Subject::Wake, encode(PeerMessage(question)));
   }
   advance(question.number);
 }
 
-void RemoteWake::on_note(NodeId from, const Bytes& note) {
-  const std::optional<Note> decoded = decode<Note>(note);
+void RemoteWake::on_peer_message(NodeId from, const Bytes& peer_message) {
+  const std::optional<PeerMessage> decoded = decode<PeerMessage>(peer_message);
   if (!decoded) return;
   if (const auto* answer = std::get_if<Answer>(&*decoded))
     return on_answer(answer->number, from, answer->count);
   const auto& question = std::get<Question>(*decoded);
   pager_.wake(question.wake, [this, from, number = question.number](int64_t count) {
-    send_note(node_, from, Subject::Wake, encode(Note(Answer{number, count})));
+    send_peer_message(node_, from, Subject::Wake, encode(PeerMessage(Answer{number, count})));
   });
 }
 
@@ -78,7 +78,8 @@ void RemoteWake::advance(uint64_t number) {
   if (search.wake.count > 0 && !search.with_sleepers.empty()) {
     search.waking = search.with_sleepers.front();
     search.with_sleepers.erase(search.with_sleepers.begin());
-    send_note(node_, search.waking->node, Subject::Wake, encode(Note(Question{number, search.wake})));
+    send_peer_message(node_, search.waking->node, Subject::Wake,
+                      encode(PeerMessage(Question{number, search.wake})));
     return advance(number);
   }
   if (search.wake.count > 0 && !std::ranges::all_of(search.unanswered | std::views::values, is_suspected))

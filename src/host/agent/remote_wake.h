@@ -20,7 +20,7 @@ class RemoteWake {
   // A pager::WakeRouter.
   void send(const pager::Wake& wake, const std::vector<Origin>& nodes, std::function<void(int64_t)> done);
 
-  void on_note(NodeId from, const Bytes& note);
+  void on_peer_message(NodeId from, const Bytes& peer_message);
 
   // Stops waiting for nodes that have been suspected or expelled.
   void on_map_changed();

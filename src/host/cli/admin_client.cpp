@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include "sysv/listing.h"
+#include "sysv/listing/listing.h"
 
 namespace keyspan::cli {
 

@@ -12,13 +12,13 @@
 #include <numeric>
 #include <thread>
 
+#include "abi/entry_protocol.h"
 #include "cli/admin_client.h"
 #include "cli/files.h"
 #include "cli/keeper.h"
 #include "cli/local_network.h"
 #include "os/pidfd.h"
-#include "warden/entry_protocol.h"
-#include "warden/groups.h"
+#include "warden/cgroups.h"
 
 namespace keyspan::cli {
 namespace {

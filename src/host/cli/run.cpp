@@ -11,12 +11,12 @@
 #include <csignal>
 #include <functional>
 
+#include "abi/entry_protocol.h"
 #include "cli/commands.h"
 #include "cli/enter/enter.h"
 #include "cli/files.h"
 #include "cli/target.h"
-#include "sysv/space.h"
-#include "warden/entry_protocol.h"
+#include "sysv/keyspaces/space.h"
 
 namespace keyspan::cli {
 namespace {

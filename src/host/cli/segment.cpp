@@ -8,11 +8,11 @@
 
 #include <span>
 
+#include "abi/pager_protocol.h"
 #include "cli/commands.h"
 #include "cli/files.h"
 #include "cli/target.h"
 #include "os/fd.h"
-#include "pager/protocol.h"
 
 namespace keyspan::cli {
 namespace {

@@ -14,10 +14,10 @@
 #include <fstream>
 #include <set>
 
-#include "devices/path_hash.h"
+#include "abi/entry_protocol.h"
+#include "abi/path_hash.h"
 #include "os/proc.h"
-#include "sysv/device_numbers.h"
-#include "warden/entry_protocol.h"
+#include "sysv/files/device_numbers.h"
 
 namespace keyspan::devices {
 namespace {

@@ -9,7 +9,7 @@
 #include <string_view>
 #include <vector>
 
-#include "devices/table.h"
+#include "abi/device_table.h"
 #include "sysv/call.h"
 
 namespace keyspan::devices {

@@ -6,7 +6,7 @@
 
 #include <set>
 
-#include "sysv/device_numbers.h"
+#include "sysv/files/device_numbers.h"
 
 namespace keyspan::devices {
 namespace {

@@ -9,7 +9,7 @@
 #include <algorithm>
 
 #include "os/foreign.h"
-#include "sysv/device_numbers.h"
+#include "sysv/files/device_numbers.h"
 
 namespace keyspan::devices {
 

@@ -10,7 +10,7 @@
 
 #include "devices/mounts.h"
 #include "os/workers.h"
-#include "sysv/caller.h"
+#include "sysv/client/caller.h"
 
 namespace keyspan::devices {
 

@@ -5,7 +5,7 @@
 #include <future>
 #include <memory>
 
-#include "council/storage.h"
+#include "council/raft/storage.h"
 #include "os/event_loop.h"
 
 namespace keyspan::disk {

@@ -1,10 +1,10 @@
 #include "pager/pager.h"
 
 #include "base/check.h"
-#include "pager/attach_server.h"
-#include "pager/janitor.h"
-#include "pager/lock_watch.h"
-#include "pager/node_memory.h"
+#include "pager/address_spaces/attach_server.h"
+#include "pager/faults/node_memory.h"
+#include "pager/storage/janitor.h"
+#include "pager/storage/lock_watch.h"
 
 namespace keyspan::pager {
 namespace {

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "os/event_loop.h"
-#include "pager/wake.h"
+#include "pager/futex/wake.h"
 #include "pages/memory.h"
 #include "programs/waits.h"
 

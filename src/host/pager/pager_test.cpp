@@ -8,7 +8,7 @@
 namespace keyspan::pager {
 namespace {
 
-// Other nodes' notes arrive whether or not this one has been admitted.
+// Other nodes' peer messages arrive whether or not this one has been admitted.
 TEST(Pager, WakesNobodyBetweenIncarnations) {
   const std::filesystem::path folder = testing::TempDir() + "keyspan-pager-" + std::to_string(getpid());
   std::filesystem::create_directory(folder);

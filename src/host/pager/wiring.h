@@ -4,7 +4,7 @@
 #include "pager/pager.h"
 #include "pages/cache/cache.h"
 #include "programs/server.h"
-#include "sysv/caller.h"
+#include "sysv/client/caller.h"
 
 namespace keyspan::pager {
 

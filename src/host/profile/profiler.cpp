@@ -3,7 +3,7 @@
 namespace keyspan::profile {
 
 Profiler::Profiler(os::EventLoop& loop, programs::Server& server, pager::Pager& pager,
-                   std::function<std::string(sysv::SpaceId)> space_name)
+                   std::function<std::string(sysv::KeySpaceId)> space_name)
     : loop_(loop),
       server_(server),
       pager_(pager),

@@ -17,7 +17,7 @@ class Profiler final : programs::WaitObserver, os::Task {
   static constexpr long kMostPerUser = 4;
 
   Profiler(os::EventLoop& loop, programs::Server& server, pager::Pager& pager,
-           std::function<std::string(sysv::SpaceId)> space_name);
+           std::function<std::string(sysv::KeySpaceId)> space_name);
 
   // Open recordings get no answer.
   ~Profiler() override { observe(false); }

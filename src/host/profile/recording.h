@@ -12,7 +12,7 @@ namespace keyspan::profile {
 // What a recording asks about the node's programs.
 struct Directory {
   std::function<pid_t(int32_t tid)> host_thread;  // or 0
-  std::function<std::string(sysv::SpaceId)> space_name;
+  std::function<std::string(sysv::KeySpaceId)> space_name;
 };
 
 // A process's name, as ps shows it. Never waits for the process.

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
+#include "abi/image_secret.h"
 #include "os/proc.h"
-#include "programs/image_secret.h"
 
 namespace keyspan::programs {
 namespace {
@@ -46,7 +46,7 @@ bool Peer::matches(const proc::Status& status) const {
 pid_t matching_thread(const Peer& peer) {
   const auto matches = [&](pid_t tid) {
     const std::optional<proc::Status> status = proc::status(tid);
-    return status && peer.matches(*status) && Stamp(tid).holds();
+    return status && peer.matches(*status) && CredentialStamp(tid).holds();
   };
   const std::vector<pid_t> threads = os::threads_of(peer.ids.pid);
   const auto found = std::ranges::find_if(threads, matches);

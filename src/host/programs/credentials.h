@@ -25,7 +25,7 @@ struct Rights {
   uint32_t real_uid = 0;
   bool cap_kill = false;
   bool has_user_namespace = false;  // of its own
-  Stamp stamp;                      // for a slot: they count only while this holds
+  CredentialStamp stamp;            // for a slot: they count only while this holds
 };
 
 // A living thread of the peer's process that matches it, or 0.

@@ -51,7 +51,7 @@ Dispatcher::Dispatcher(os::EventLoop& loop, sysv::Caller& caller, Lives& lives, 
 Thread* Dispatcher::seat(Process& process, pid_t host_tid, int32_t tid, Rights rights, Intent intent) {
   dismiss({process.id, host_tid});
   for (int i = 0; i < 4; ++i) sweep_one();  // faster than threads can come and go
-  Thread* thread = roster_.add(process, host_tid, tid, std::move(rights), limits_.capacity);
+  Thread* thread = thread_table_.add(process, host_tid, tid, std::move(rights), limits_.capacity);
   if (thread == nullptr) return nullptr;
   thread->slot->announce(intent);
   precedence_.note(*thread, clock_.now());
@@ -59,7 +59,7 @@ Thread* Dispatcher::seat(Process& process, pid_t host_tid, int32_t tid, Rights r
 }
 
 void Dispatcher::dismiss(const Key& key) {
-  Thread* thread = roster_.find(key);
+  Thread* thread = thread_table_.find(key);
   if (thread == nullptr) return;
   const sysv::CallId call = thread->call ? thread->call->id : 0;
   forget_call(*thread);
@@ -68,16 +68,16 @@ void Dispatcher::dismiss(const Key& key) {
   }
   precedence_.end(*thread);
   truces_.end(thread->truce);
-  roster_.remove(key);
+  thread_table_.remove(key);
   if (call != 0) caller_.withdraw(call);
 }
 
 void Dispatcher::dismiss_all(ProcessId process) {
-  for (const Key& key : roster_.threads_of(process)) dismiss(key);
+  for (const Key& key : thread_table_.threads_of(process)) dismiss(key);
 }
 
 Thread* Dispatcher::sweep_one() {
-  Thread* thread = roster_.next();
+  Thread* thread = thread_table_.next();
   if (thread == nullptr || exists(*thread)) return thread;
   dismiss({thread->process.id, thread->host_tid});
   return nullptr;
@@ -85,7 +85,7 @@ Thread* Dispatcher::sweep_one() {
 
 void Dispatcher::sweep(size_t count) {
   give_up_sleep_checks();
-  for (count = std::min(count, roster_.size()); count > 0; --count) {
+  for (count = std::min(count, thread_table_.size()); count > 0; --count) {
     if (Thread* thread = sweep_one()) look_for_stop(*thread);
   }
 }
@@ -340,7 +340,7 @@ std::function<void(int)> Dispatcher::finish_later(const Thread& thread, int64_t 
   return [self = std::weak_ptr(self_), key = Key{thread.process.id, thread.host_tid},
           serial = thread.call->serial, success](int error) {
     const auto dispatcher = self.lock();
-    Thread* waiting = dispatcher ? (*dispatcher)->roster_.find(key) : nullptr;
+    Thread* waiting = dispatcher ? (*dispatcher)->thread_table_.find(key) : nullptr;
     if (waiting != nullptr && waiting->call && waiting->call->serial == serial)
       (*dispatcher)->finish(*waiting, error != 0 ? -error : success);
   };
@@ -399,8 +399,8 @@ void Dispatcher::notice_stop(int32_t pid, std::function<void()> done) {
   const auto status = process != nullptr ? proc::status(process->host_pid) : std::nullopt;
   if (!status) return;
   const bool pending = (status->pending_signals >> (SIGSTOP - 1) & 1) != 0;
-  for (const Key& key : roster_.threads_of(process->id)) {
-    Thread& thread = *roster_.find(key);
+  for (const Key& key : thread_table_.threads_of(process->id)) {
+    Thread& thread = *thread_table_.find(key);
     if (!thread.call || thread.call->id == 0 || thread.call->stop) continue;
     // A traced thread's stop shows as a stop for its tracer.
     if (!pending && !status->stopped && condition_of(thread) <= proc::Condition::Hidden) continue;

@@ -2,7 +2,7 @@
 
 #include "programs/lookout.h"
 #include "programs/precedence.h"
-#include "programs/roster.h"
+#include "programs/thread_table.h"
 #include "programs/truces.h"
 
 namespace keyspan::programs {
@@ -51,7 +51,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   void on_exit(ProcessId process) override { dismiss_all(process); }
 
  private:
-  using Key = Roster::Key;
+  using Key = ThreadTable::Key;
 
   // What a slot held when its mark was taken.
   struct Submission {
@@ -118,7 +118,7 @@ class Dispatcher final : public ProcessObserver, private sysv::Waiter {
   SignalRouter route_signal_;
   DeviceFinder find_device_;
 
-  Roster roster_{switchboard_};
+  ThreadTable thread_table_{switchboard_};
   absl::flat_hash_map<sysv::CallId, Thread*> calls_;
   absl::btree_set<std::pair<Time, sysv::CallId>> deadlines_;
   std::vector<Thread*> marked_;    // scratch for poll()

@@ -36,7 +36,7 @@ void Dispatcher::check_sleep(int32_t tid, std::function<void(bool)> done) {
     if (!proc::sleeps_by_itself(node_proc_, tid) || looks == kMostLooks) return done(false);
     if (!greet_newcomers_()) break;
   }
-  Thread* thread = roster_.find(tid);
+  Thread* thread = thread_table_.find(tid);
   if (thread == nullptr || !thread->call) return done(thread == nullptr || !is_calling(*thread));
   const sysv::CallId call = thread->call->id;
   if (call == 0 || !may_block(*thread->slot, thread->call->op, limits_)) return done(false);

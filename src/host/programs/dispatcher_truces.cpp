@@ -23,8 +23,8 @@ Truces::Id Dispatcher::call_truce(const Signal& signal, const Thread* sender, st
   std::vector<ProcessId> processes;
   std::vector<sysv::CallId> calls;
   const auto include = [&](const Process& process) {
-    for (const Key& key : roster_.threads_of(process.id)) {
-      Thread& thread = *roster_.find(key);
+    for (const Key& key : thread_table_.threads_of(process.id)) {
+      Thread& thread = *thread_table_.find(key);
       if (&thread == sender || (!may_send(signal, thread) && process.pid != signal.sender)) continue;
       if (processes.empty() || processes.back() != process.id) processes.push_back(process.id);
       if (thread.call && thread.call->id != 0) calls.push_back(thread.call->id);
@@ -32,7 +32,7 @@ Truces::Id Dispatcher::call_truce(const Signal& signal, const Thread* sender, st
   };
   if (const Process* one = lives_.find_by_pid(signal.target)) include(*one);
   if (signal.target <= 0) {
-    for (const Process* process : roster_.processes()) {
+    for (const Process* process : thread_table_.processes()) {
       if (is_in_group(signal, *process, sender)) include(*process);
     }
   }
@@ -53,7 +53,7 @@ void Dispatcher::call_truce_for(Thread& thread, int32_t target) {
 void Dispatcher::follow_truces() {
   if (!truces_.tick()) return;
   for (const Key& key : std::exchange(barred_, {})) {
-    Thread* thread = roster_.find(key);
+    Thread* thread = thread_table_.find(key);
     if (thread == nullptr || !thread->call || !thread->call->barred) continue;
     truces_.bars(key.first, key.second) ? barred_.push_back(key) : finish(*thread, kResubmit);
   }

@@ -7,10 +7,10 @@
 #include <functional>
 #include <span>
 
+#include "abi/slot.h"
 #include "os/descriptors.h"
 #include "os/event_loop.h"
 #include "os/foreign.h"
-#include "programs/slot.h"
 
 namespace keyspan::programs {
 

@@ -2,8 +2,8 @@
 
 #include <sys/sem.h>
 
+#include "abi/slot.h"
 #include "os/fd.h"
-#include "programs/slot.h"
 
 namespace keyspan::programs {
 

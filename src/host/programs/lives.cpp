@@ -45,7 +45,7 @@ absl::StatusOr<Process*> Lives::follow(pid_t host_tid, const proc::Status& statu
   if (process == nullptr) {
     if (!os::has_descriptors_for(os::DescriptorUse::Program, status.effective_uid))
       return absl::UnavailableError(kOutOfDescriptors);
-    const absl::StatusOr<sysv::SpaceId> space = space_of_(host_tid);
+    const absl::StatusOr<sysv::KeySpaceId> space = space_of_(host_tid);
     if (!space.ok()) return space.status();
     return &add(host_tid, status, *space, std::move(pidfd));
   }
@@ -53,7 +53,7 @@ absl::StatusOr<Process*> Lives::follow(pid_t host_tid, const proc::Status& statu
   return process;
 }
 
-Process& Lives::add(pid_t host_tid, const proc::Status& status, sysv::SpaceId space, os::Fd pidfd) {
+Process& Lives::add(pid_t host_tid, const proc::Status& status, sysv::KeySpaceId space, os::Fd pidfd) {
   const ProcessId id = ++last_id_;
   os::EventLoop::Watch watch = loop_.watch(pidfd.get(), EPOLLIN, [this, id](uint32_t) { report_exit(id); });
   epoll_event exit{.events = EPOLLIN | EPOLLONESHOT, .data = {.u64 = id}};

@@ -24,7 +24,7 @@ struct Process {
   pid_t host_pid = 0;
   pid_t host_parent = 0;  // when it was first followed
   int32_t pid = 0;
-  sysv::SpaceId space = sysv::kDefaultSpace;
+  sysv::KeySpaceId space = sysv::kDefaultSpace;
   sysv::UndoList undo = 0;
   bool may_share_undo = false;  // with a child
   uint64_t image = 0;           // Hello::image, once one has come
@@ -69,7 +69,7 @@ class Lives {
   void leave_undo_list(Process& process);
 
  private:
-  Process& add(pid_t host_tid, const proc::Status& status, sysv::SpaceId space, os::Fd pidfd);
+  Process& add(pid_t host_tid, const proc::Status& status, sysv::KeySpaceId space, os::Fd pidfd);
   void report_exits_in_order();
   void examine(ProcessId id);
   void report_exec(Process& process, pid_t host_tid);

@@ -1,4 +1,4 @@
-#include "programs/marshal.h"
+#include "abi/marshal.h"
 
 #include <gtest/gtest.h>
 

@@ -15,8 +15,8 @@
 #include <csignal>
 #include <cstring>
 
+#include "abi/slot.h"
 #include "os/proc.h"
-#include "programs/slot.h"
 
 namespace keyspan::programs::proc {
 namespace {

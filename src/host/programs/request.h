@@ -3,8 +3,8 @@
 #include <optional>
 #include <span>
 
+#include "abi/slot.h"
 #include "model/settings.h"
-#include "programs/slot.h"
 #include "sysv/call.h"
 
 namespace keyspan::programs {

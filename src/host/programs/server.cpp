@@ -54,7 +54,7 @@ class Server::Parts final : public os::Task {
         thread_ids(os::Fd(os::must(fcntl(namespaces.pid, F_DUPFD_CLOEXEC, 0), "keep the pid namespace"))),
         ipc_namespace_(proc::namespace_of(gettid(), "ipc")),
         door_(loop, run_dir / kSocketName, [this](int socket, const Hello& hello) { greet(socket, hello); }) {
-    Stamp::load();
+    CredentialStamp::load();
     lives.add_observer(dispatcher);
     loop.add(*this);
   }
@@ -101,11 +101,11 @@ void Server::Parts::greet(int socket, const Hello& hello) {
   std::optional<Peer> peer = peer_of(socket);
   if (!peer) return;
   pid_t host_tid = peer->ids.pid;
-  Stamp stamp(host_tid);  // first, so that a change meanwhile voids the slot
+  CredentialStamp stamp(host_tid);  // first, so that a change meanwhile voids the slot
   std::optional<proc::Status> status = proc::status(host_tid);
   if (status && status->tid != hello.tid) {  // not the process's first thread
     host_tid = thread_ids.find(hello.tid);
-    stamp = Stamp(host_tid);
+    stamp = CredentialStamp(host_tid);
     status = proc::status(host_tid);
   }
   if (!status || status->host_pid != peer->ids.pid) return Door::refuse(socket, EPERM, kOutsideNamespace);
@@ -157,7 +157,7 @@ absl::StatusOr<Identity> Server::identify_peer(int socket, uint64_t image, pid_t
   if (!status) return ended();
   if (const pid_t caller = tid > 0 && tid != status->tid ? host_thread(tid) : 0) {
     std::optional<proc::Status> own = proc::status(caller);
-    if (own && own->host_pid == peer->ids.pid && Stamp(caller).holds())
+    if (own && own->host_pid == peer->ids.pid && CredentialStamp(caller).holds())
       std::tie(host_tid, status) = std::pair(caller, std::move(own));
   }
   if (!peer->matches(*status)) {  // threads can differ

@@ -7,17 +7,17 @@
 #include <functional>
 #include <memory>
 
-#include "devices/table.h"
+#include "abi/device_table.h"
 #include "model/cluster_map.h"
 #include "os/event_loop.h"
 #include "programs/call_stats.h"
 #include "programs/waits.h"
-#include "sysv/caller.h"
+#include "sysv/client/caller.h"
 
 namespace keyspan::programs {
 
 // A thread's key space. NotFound if it has ended; any other error's message is for its user.
-using SpaceFinder = std::function<absl::StatusOr<sysv::SpaceId>(pid_t host_tid)>;
+using SpaceFinder = std::function<absl::StatusOr<sysv::KeySpaceId>(pid_t host_tid)>;
 
 // Descriptors of the node's namespaces, borrowed for the server's life.
 struct Namespaces {

@@ -15,10 +15,10 @@
 #include <cstring>
 #include <random>
 
+#include "abi/slot.h"
 #include "os/packet.h"
 #include "os/unix_socket.h"
-#include "programs/slot.h"
-#include "sysv/table.h"
+#include "sysv/home/table.h"
 
 namespace keyspan::programs {
 namespace {

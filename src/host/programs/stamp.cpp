@@ -23,12 +23,13 @@ uint64_t digest_of(pid_t host_tid) {
 
 }  // namespace
 
-void Stamp::load() {
-  if (!Stamp(gettid()).holds()) throw std::runtime_error("cannot read a thread's credentials through BPF");
+void CredentialStamp::load() {
+  if (!CredentialStamp(gettid()).holds())
+    throw std::runtime_error("cannot read a thread's credentials through BPF");
 }
 
-Stamp::Stamp(pid_t host_tid) : host_tid_(host_tid), digest_(digest_of(host_tid)) {}
+CredentialStamp::CredentialStamp(pid_t host_tid) : host_tid_(host_tid), digest_(digest_of(host_tid)) {}
 
-bool Stamp::holds() const { return digest_ != 0 && digest_of(host_tid_) == digest_; }
+bool CredentialStamp::holds() const { return digest_ != 0 && digest_of(host_tid_) == digest_; }
 
 }  // namespace keyspan::programs

@@ -8,13 +8,13 @@ namespace keyspan::programs {
 
 // A digest of a thread's identity and of all that its Rights depend on, as the kernel had them at one moment.
 // It is cheap enough to check at every call, which /proc is not. For one thread of the agent.
-class Stamp {
+class CredentialStamp {
  public:
   // Loads the BPF program. Throws, with a remedy, if it cannot.
   static void load();
 
-  Stamp() = default;
-  explicit Stamp(pid_t host_tid);
+  CredentialStamp() = default;
+  explicit CredentialStamp(pid_t host_tid);
 
   // False once the thread has other credentials, or has begun to exit.
   bool holds() const;

@@ -5,10 +5,10 @@
 #include <filesystem>
 #include <optional>
 
+#include "abi/slot.h"
 #include "os/event_loop.h"
 #include "os/foreign.h"
 #include "programs/shared_memory.h"
-#include "programs/slot.h"
 
 namespace keyspan::programs {
 

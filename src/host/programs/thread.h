@@ -44,7 +44,7 @@ struct Thread {
   proc::ThreadProbe probe;
   Switchboard::Line line;
   sysv::Subject subject;
-  Stamp stamp;  // of the credentials that the slot was given for
+  CredentialStamp stamp;  // of the credentials that the slot was given for
   uint32_t real_uid = 0;
   bool cap_kill = false;
   bool has_user_namespace = false;

@@ -57,7 +57,7 @@ void Dispatcher::observe_waits(WaitObserver* observer) {
 
 void Dispatcher::visit_threads(WaitVisitor visit) const {
   const absl::flat_hash_set<sysv::CallId> saving = caller_.calls_awaiting_saves();
-  for (const auto& [key, thread] : roster_.threads()) {
+  for (const auto& [key, thread] : thread_table_.threads()) {
     if (thread->uses_objects) visit(wait_of(*thread, thread->call && saving.contains(thread->call->id)));
   }
 }

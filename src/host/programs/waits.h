@@ -5,9 +5,9 @@
 #include <absl/functional/function_ref.h>
 #include <sys/types.h>
 
+#include "abi/slot.h"
 #include "base/time.h"
-#include "programs/slot.h"
-#include "sysv/space.h"
+#include "sysv/keyspaces/space.h"
 
 namespace keyspan::programs {
 
@@ -28,7 +28,7 @@ struct Wait {
   int32_t pid = 0;  // as the program sees them
   int32_t tid = 0;
   pid_t host_pid = 0;
-  sysv::SpaceId space = sysv::kDefaultSpace;
+  sysv::KeySpaceId space = sysv::kDefaultSpace;
   Cause cause = Cause::None;
   Time since;
   int32_t object = -1;

@@ -1,6 +1,6 @@
 # The shim is loaded into every program, so it needs nothing but libc, as of glibc 2.12: it is linked as C.
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-list(FILTER sources EXCLUDE REGEX "_test\\.cpp$")
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+list(FILTER sources EXCLUDE REGEX "_test\\.cpp$|/shim/(preloaded|resident)/")
 add_library(keyspan_shim SHARED ${sources} preloaded/libc.cpp)
 target_include_directories(keyspan_shim PRIVATE ${KEYSPAN_HEADERS})
 # Unoptimised, the standard headers leave calls into libstdc++.
@@ -26,5 +26,5 @@ target_link_options(resident_shim PRIVATE -fno-sanitize=all -fuse-ld=bfd -nostdl
 set_target_properties(resident_shim PROPERTIES LINKER_LANGUAGE C CXX_VISIBILITY_PRESET hidden
   LINK_DEPENDS ${layout} RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR} EXPORT_COMPILE_COMMANDS OFF)
 # With builtins, these functions would be compiled into calls to themselves.
-set_source_files_properties(strings.cpp PROPERTIES COMPILE_OPTIONS -fno-builtin)
-set_source_files_properties(semaphore_segment.cpp PROPERTIES COMPILE_OPTIONS -mcx16)
+set_source_files_properties(runtime/strings.cpp PROPERTIES COMPILE_OPTIONS -fno-builtin)
+set_source_files_properties(locks/semaphore_segment.cpp PROPERTIES COMPILE_OPTIONS -mcx16)

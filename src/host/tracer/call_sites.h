@@ -7,7 +7,7 @@
 #include <optional>
 #include <string_view>
 
-#include "shim/foreign_code.h"
+#include "shim/memory/foreign_code.h"
 
 namespace keyspan::tracer {
 

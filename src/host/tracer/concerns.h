@@ -1,10 +1,11 @@
 #pragma once
 
-// Which of a traced thread's system calls the shim must hear of. See shim/visit.cpp for what it does then.
+// Which of a traced thread's system calls the shim must hear of. See shim/runtime/visit.cpp for what it does
+// then.
 
 #include <sys/types.h>
 
-#include "programs/marshal.h"
+#include "abi/marshal.h"
 #include "tracer/space.h"
 
 namespace keyspan::tracer {

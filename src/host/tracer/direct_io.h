@@ -3,7 +3,7 @@
 // The filter cannot see whether a descriptor is open for direct I/O. So a program without the preloaded shim
 // stops at every call once it has both a segment and such a file, and its transfers visit the shim.
 
-#include "programs/marshal.h"
+#include "abi/marshal.h"
 #include "tracer/space.h"
 
 namespace keyspan::tracer {

@@ -4,7 +4,7 @@
 #include <array>
 #include <cstring>
 
-#include "shim/segment_locks.h"
+#include "shim/locks/segment_locks.h"
 #include "tracer/concerns.h"
 
 namespace keyspan::tracer {

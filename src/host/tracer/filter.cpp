@@ -6,9 +6,9 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "shim/visit.h"
+#include "abi/entry_protocol.h"
+#include "abi/visit.h"
 #include "tracer/routes.h"
-#include "warden/entry_protocol.h"
 
 namespace keyspan::tracer {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "shim/groups.h"
+#include "shim/process/groups.h"
 
 namespace keyspan::tracer {
 

@@ -11,7 +11,7 @@
 #include <thread>
 
 #include "os/proc.h"
-#include "shim/foreign_code.h"
+#include "shim/memory/foreign_code.h"
 #include "tracer/call_sites.h"
 #include "tracer/library.h"
 #include "tracer/routes.h"

@@ -8,13 +8,13 @@
 #include <tuple>
 
 #include "os/fd.h"
-#include "shim/foreign_code.h"
+#include "shim/memory/foreign_code.h"
 #include "tracer/process.h"
 
 namespace keyspan::tracer {
 
-// Answers shim::kInspectCall; see shim/foreign_code.h. It has a thread of its own, because reading a library
-// may wait for a FUSE server that is waiting for the tracer. That thread never ends.
+// Answers shim::kInspectCall; see shim/memory/foreign_code.h. It has a thread of its own, because reading a
+// library may wait for a FUSE server that is waiting for the tracer. That thread never ends.
 class Inspector {
  public:
   struct Request {

@@ -3,7 +3,7 @@
 #include <cerrno>
 
 #include "os/pidfd.h"
-#include "shim/process.h"
+#include "shim/process/process.h"
 
 namespace keyspan::tracer {
 namespace {

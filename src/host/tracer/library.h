@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "shim/foreign_code.h"
+#include "shim/memory/foreign_code.h"
 #include "tracer/process.h"
 
 namespace keyspan::tracer {

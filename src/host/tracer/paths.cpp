@@ -9,12 +9,12 @@
 #include <array>
 #include <filesystem>
 
+#include "abi/entry_protocol.h"
+#include "abi/relay_mark.h"
 #include "os/proc.h"
-#include "programs/relay_mark.h"
-#include "shim/absence.h"
-#include "shim/named_semaphores.h"
+#include "shim/locks/named_semaphores.h"
+#include "shim/proc/absence.h"
 #include "tracer/process.h"
-#include "warden/entry_protocol.h"
 
 namespace keyspan::tracer {
 namespace {

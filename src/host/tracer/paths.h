@@ -2,7 +2,7 @@
 
 #include <sys/types.h>
 
-#include "programs/marshal.h"
+#include "abi/marshal.h"
 
 namespace keyspan::tracer {
 

@@ -14,13 +14,13 @@
 #include <cstring>
 #include <fstream>
 
+#include "abi/entry_protocol.h"
+#include "abi/pager_protocol.h"
+#include "abi/state_file.h"
 #include "os/pidfd.h"
 #include "os/proc.h"
 #include "os/standard_error.h"
 #include "os/thread_ids.h"
-#include "pager/protocol.h"
-#include "programs/state_file.h"
-#include "warden/entry_protocol.h"
 
 namespace keyspan::tracer {
 namespace {

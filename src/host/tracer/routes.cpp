@@ -10,13 +10,13 @@
 
 #include <algorithm>
 
-#include "shim/foreign_code.h"
-#include "shim/futexes.h"
-#include "shim/groups.h"
-#include "shim/questions.h"
-#include "shim/segment.h"
-#include "shim/segment_locks.h"
-#include "warden/entry_protocol.h"
+#include "abi/entry_protocol.h"
+#include "shim/locks/futexes.h"
+#include "shim/locks/segment_locks.h"
+#include "shim/memory/foreign_code.h"
+#include "shim/memory/segment.h"
+#include "shim/process/groups.h"
+#include "shim/runtime/questions.h"
 
 namespace keyspan::tracer {
 namespace {

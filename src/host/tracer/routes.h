@@ -7,24 +7,10 @@
 #include <cstdint>
 #include <span>
 
-#include "programs/marshal.h"
+#include "abi/executable_addresses.h"
+#include "abi/marshal.h"
 
 namespace keyspan::tracer {
-
-// The upper halves of those addresses. A position-independent program without a loader is elsewhere, among
-// the libraries.
-inline constexpr uint32_t kFixedExecutables = 0;
-inline constexpr uint32_t kFirstMovableExecutable = 0x5555;
-inline constexpr uint32_t kLastMovableExecutable = 0x66ff;
-
-constexpr bool is_in_executable(uint64_t address) {
-  const uint32_t half = address >> 32;
-  return half == kFixedExecutables || (half >= kFirstMovableExecutable && half <= kLastMovableExecutable);
-}
-
-constexpr bool are_in_executable(uint64_t start, uint64_t end) {
-  return is_in_executable(start) && is_in_executable(end) && (start >> 32 == 0) == (end >> 32 == 0);
-}
 
 struct Route {
   // Holds if the argument's bits in `mask` are `value`.

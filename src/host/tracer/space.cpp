@@ -3,9 +3,9 @@
 #include <sys/mman.h>
 #include <sys/uio.h>
 
+#include "abi/visit.h"
 #include "os/proc.h"
-#include "shim/own_area.h"
-#include "shim/visit.h"
+#include "shim/runtime/own_area.h"
 
 asm(".pushsection .rodata\n"
     ".balign 16\n"

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "programs/marshal.h"
+#include "abi/marshal.h"
 #include "tracer/executable.h"
 #include "tracer/process.h"
 #include "tracer/shortcuts.h"

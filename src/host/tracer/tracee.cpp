@@ -10,16 +10,16 @@
 #include <csignal>
 #include <utility>
 
+#include "abi/entry_protocol.h"
+#include "abi/slot.h"
 #include "os/event_loop.h"
 #include "os/proc.h"
 #include "os/ptrace.h"
-#include "programs/slot.h"
-#include "shim/futexes.h"
+#include "shim/locks/futexes.h"
 #include "tracer/groups.h"
 #include "tracer/launcher.h"
 #include "tracer/own_libc.h"
 #include "tracer/routes.h"
-#include "warden/entry_protocol.h"
 
 namespace keyspan::tracer {
 namespace {

@@ -6,7 +6,7 @@
 #include <memory>
 #include <utility>
 
-#include "shim/visit.h"
+#include "abi/visit.h"
 #include "tracer/concerns.h"
 #include "tracer/space.h"
 #include "tracer/waits.h"

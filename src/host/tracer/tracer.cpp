@@ -17,12 +17,13 @@
 #include <set>
 #include <thread>
 
+#include "abi/entry_protocol.h"
 #include "os/event_loop.h"
 #include "os/proc.h"
 #include "os/ptrace.h"
 #include "os/spare_cores.h"
-#include "shim/foreign_code.h"
-#include "shim/process.h"
+#include "shim/memory/foreign_code.h"
+#include "shim/process/process.h"
 #include "tracer/concerns.h"
 #include "tracer/direct_io.h"
 #include "tracer/executable.h"
@@ -32,7 +33,6 @@
 #include "tracer/plugins.h"
 #include "tracer/routes.h"
 #include "tracer/tracee.h"
-#include "warden/entry_protocol.h"
 
 namespace keyspan::tracer {
 namespace {
@@ -133,8 +133,8 @@ void Tracer::on_notification() {
   } else if (data.nr == shim::kInspectCall) {
     inspect(notice);
   } else if (data.nr == SYS_rt_sigaction) {
-    answer(notice,
-           timed_process(thread, static_cast<int>(data.args[1])).value_or(-EINVAL));  // see shim/questions.h
+    answer(notice, timed_process(thread, static_cast<int>(data.args[1]))
+                       .value_or(-EINVAL));  // see shim/runtime/questions.h
   } else if (data.nr == shim::kOutsideIdCall) {
     answer(notice, outside_id(thread, static_cast<shim::Circle>(data.args[0]), data.args[1]));
   } else if (data.nr == SYS_getppid && data.args[0] == shim::kAskForOutsideParent) {

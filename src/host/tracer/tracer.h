@@ -2,7 +2,7 @@
 
 // Serves the programs whose System V calls do not come through the preloaded shim: static ones, those whose
 // loader ignores LD_PRELOAD, and inline system calls. It traces them, and steers each such call into the
-// shim's own code; see shim/visit.h. Other programs are never traced.
+// shim's own code; see abi/visit.h. Other programs are never traced.
 
 #include <functional>
 

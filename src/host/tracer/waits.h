@@ -5,8 +5,8 @@
 
 #include <optional>
 
+#include "abi/marshal.h"
 #include "base/time.h"
-#include "programs/marshal.h"
 
 namespace keyspan::tracer {
 

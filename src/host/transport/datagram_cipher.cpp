@@ -8,13 +8,13 @@
 namespace keyspan::transport {
 namespace {
 
-// In all but a parcel, the sender's public key follows.
+// In all but a data packet, the sender's public key follows.
 struct [[gnu::packed]] Header {
   Topic topic;
   uint64_t counter;
   RollingKey::Tag tag;
 };
-static_assert(kMaxParcel + sizeof(Header) == DatagramCipher::kLargest);
+static_assert(kMaxDataPacket + sizeof(Header) == DatagramCipher::kLargest);
 
 Header& header_of(std::span<char> sealed) { return *reinterpret_cast<Header*>(sealed.data()); }
 
@@ -47,7 +47,7 @@ DatagramCipher::DatagramCipher(const ClusterKey& key, const Address& self)
     : key_(key), self_(self), private_key_(EVP_PKEY_Q_keygen(nullptr, nullptr, "X25519")) {
   size_t size = public_key_.size();
   KS_CHECK(private_key_ && EVP_PKEY_get_raw_public_key(private_key_.get(), public_key_.data(), &size) == 1);
-  static_assert(kMaxEcho + sizeof(PublicKey) == kMaxParcel);
+  static_assert(kMaxEcho + sizeof(PublicKey) == kMaxDataPacket);
   sealer_ = make_cipher("datagram", {public_key_});
 }
 
@@ -58,11 +58,11 @@ DatagramCipher::Cipher DatagramCipher::make_cipher(std::string_view purpose,
   return RollingKey(key_.derive(label));
 }
 
-DatagramCipher::Peer* DatagramCipher::parcel_peer(const Address& address) {
+DatagramCipher::Peer* DatagramCipher::data_packet_peer(const Address& address) {
   const auto found = peers_.find(address);
   if (found == peers_.end()) return nullptr;
   Peer& peer = found->second;
-  if (peer.parcel_sealer) return &peer;
+  if (peer.data_packet_sealer) return &peer;
 
   const Key theirs(
       EVP_PKEY_new_raw_public_key(EVP_PKEY_X25519, nullptr, peer.public_key.data(), peer.public_key.size()));
@@ -72,8 +72,8 @@ DatagramCipher::Peer* DatagramCipher::parcel_peer(const Address& address) {
   KS_CHECK(EVP_PKEY_derive_init(exchange.get()) == 1 &&
            EVP_PKEY_derive_set_peer_ex(exchange.get(), theirs.get(), 0) == 1 &&
            EVP_PKEY_derive(exchange.get(), shared.data(), &size) == 1);
-  peer.parcel_sealer = make_cipher("parcel", {shared, public_key_, peer.public_key});
-  peer.parcel_opener = make_cipher("parcel", {shared, peer.public_key, public_key_});
+  peer.data_packet_sealer = make_cipher("parcel", {shared, public_key_, peer.public_key});
+  peer.data_packet_opener = make_cipher("parcel", {shared, peer.public_key, public_key_});
   return &peer;
 }
 
@@ -84,11 +84,11 @@ size_t DatagramCipher::seal(const Address& to, Topic topic, const Bytes& plainte
   header.topic = topic;
   RollingKey* key = &*sealer_;
   size_t start = sizeof(Header);
-  if (topic == Topic::Parcels) {
-    Peer* peer = parcel_peer(to);
+  if (topic == Topic::DataPackets) {
+    Peer* peer = data_packet_peer(to);
     if (peer == nullptr) return 0;
-    key = &*peer->parcel_sealer;
-    header.counter = ++peer->counters.parcels_sealed;
+    key = &*peer->data_packet_sealer;
+    header.counter = ++peer->counters.data_packets_sealed;
   } else {
     header.counter = ++sealed_;
     std::memcpy(out.data() + start, public_key_.data(), public_key_.size());
@@ -101,23 +101,23 @@ size_t DatagramCipher::seal(const Address& to, Topic topic, const Bytes& plainte
   return start + plaintext.size();
 }
 
-std::optional<DatagramCipher::Opened> DatagramCipher::open_parcel(const Address& from,
-                                                                  std::span<char> sealed) {
+std::optional<DatagramCipher::Opened> DatagramCipher::open_data_packet(const Address& from,
+                                                                       std::span<char> sealed) {
   Header& header = header_of(sealed);
   const std::span<char> text = sealed.subspan(sizeof(Header));
-  Peer* peer = parcel_peer(from);
-  if (peer == nullptr || !peer->counters.parcels.admits(header.counter) ||
-      !unseal(*peer->parcel_opener, header, from, self_, text)) {
+  Peer* peer = data_packet_peer(from);
+  if (peer == nullptr || !peer->counters.data_packets.admits(header.counter) ||
+      !unseal(*peer->data_packet_opener, header, from, self_, text)) {
     return std::nullopt;
   }
-  peer->counters.parcels.add(header.counter);
-  return Opened{Topic::Parcels, {text.data(), text.size()}};
+  peer->counters.data_packets.add(header.counter);
+  return Opened{Topic::DataPackets, {text.data(), text.size()}};
 }
 
 std::optional<DatagramCipher::Opened> DatagramCipher::open(const Address& from, std::span<char> sealed) {
   if (sealed.size() < sizeof(Header)) return std::nullopt;
   Header& header = header_of(sealed);
-  if (header.topic == Topic::Parcels) return open_parcel(from, sealed);
+  if (header.topic == Topic::DataPackets) return open_data_packet(from, sealed);
 
   Peer restarted;
   PublicKey& public_key = restarted.public_key;

@@ -16,12 +16,13 @@ namespace keyspan::transport {
 
 // Seals datagrams with AES-256-GCM. Their topic, both addresses and the protocol version are authenticated.
 //
-// Each agent process draws an X25519 key. Datagrams other than parcels carry its public half, and are sealed
-// with a key made from that and the cluster key, so they need no handshake. Parcels are sealed with a key
-// that also takes both agents' private halves, so the cluster key alone never opens a recorded one.
+// Each agent process draws an X25519 key. Datagrams other than data packets carry its public half, and are
+// sealed with a key made from that and the cluster key, so they need no handshake. Data packets are sealed
+// with a key that also takes both agents' private halves, so the cluster key alone never opens a recorded
+// one.
 class DatagramCipher {
  public:
-  static constexpr size_t kLargest = kMaxParcel + 25;
+  static constexpr size_t kLargest = kMaxDataPacket + 25;
 
   struct Opened {
     Topic topic;
@@ -30,7 +31,8 @@ class DatagramCipher {
 
   DatagramCipher(const ClusterKey& key, const Address& self);
 
-  // Returns the size in `out`, whose first byte is the topic. 0 for a parcel to an agent that is not known.
+  // Returns the size in `out`, whose first byte is the topic. 0 for a data packet to an agent that is not
+  // known.
   size_t seal(const Address& to, Topic topic, const Bytes& plaintext, std::span<char, kLargest> out);
 
   // In place. Empty if it is forged, meant for another address, or may have been opened before.
@@ -61,8 +63,8 @@ class DatagramCipher {
 
   // Counters are nonces, so they must never start again under the same keys.
   struct Counters {
-    uint64_t parcels_sealed = 0;
-    Window parcels;
+    uint64_t data_packets_sealed = 0;
+    Window data_packets;
     Window others;
   };
 
@@ -70,13 +72,13 @@ class DatagramCipher {
     PublicKey public_key{};
     Counters counters;
     Cipher opener;
-    Cipher parcel_sealer;  // this and the next are made on first use
-    Cipher parcel_opener;
+    Cipher data_packet_sealer;  // this and the next are made on first use
+    Cipher data_packet_opener;
   };
 
   Cipher make_cipher(std::string_view purpose, std::initializer_list<PublicKey> parts) const;
-  Peer* parcel_peer(const Address& address);
-  std::optional<Opened> open_parcel(const Address& from, std::span<char> sealed);
+  Peer* data_packet_peer(const Address& address);
+  std::optional<Opened> open_data_packet(const Address& from, std::span<char> sealed);
 
   ClusterKey key_;
   Address self_;

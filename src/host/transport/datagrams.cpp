@@ -7,16 +7,17 @@
 namespace keyspan::transport {
 namespace {
 
-constexpr int kControlBuffer = 8 << 20;  // a round of renewals from every node, several times over
-constexpr int kParcelBuffer = 32 << 20;  // about 25 full parcels from each of 1,000 nodes
+constexpr int kControlBuffer = 8 << 20;      // a round of renewals from every node, several times over
+constexpr int kDataPacketBuffer = 32 << 20;  // about 25 full data packets from each of 1,000 nodes
 constexpr int kControlReadsPerTurn = 16;
-constexpr int kParcelReadsPerTurn = 4;
+constexpr int kDataPacketReadsPerTurn = 4;
 
-// Has the kernel give parcels to the second socket that was bound to this address, and the rest to the first.
+// Has the kernel give data packets to the second socket that was bound to this address, and the rest to the
+// first.
 void steer_by_topic(const os::Fd& socket) {
   sock_filter code[]{
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<uint32_t>(Topic::Parcels), 0, 1),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<uint32_t>(Topic::DataPackets), 0, 1),
       BPF_STMT(BPF_RET | BPF_K, 1),
       BPF_STMT(BPF_RET | BPF_K, 0),
   };
@@ -43,16 +44,17 @@ Datagrams::Datagrams(os::EventLoop& loop, const Address& self, const ClusterKey&
     : cipher_(key, self),
       handlers_(std::move(handlers)),
       control_(self, kControlBuffer),
-      parcels_(self, kParcelBuffer) {
+      data_packets_(self, kDataPacketBuffer) {
   steer_by_topic(control_.fd);
   control_.watch = loop.watch(control_.fd.get(), EPOLLIN, [this](uint32_t) { receive_control(); });
-  parcels_.watch = loop.watch(parcels_.fd.get(), EPOLLIN, [this](uint32_t) { receive_parcels(); });
+  data_packets_.watch =
+      loop.watch(data_packets_.fd.get(), EPOLLIN, [this](uint32_t) { receive_data_packets(); });
 }
 
 void Datagrams::send(const Address& to, Topic topic, const Bytes& datagram) {
   out_->addresses[queued_] = to_sockaddr(to);
   out_->parts[queued_].iov_len = cipher_.seal(to, topic, datagram, out_->buffers[queued_]);
-  if (topic != Topic::Parcels) {
+  if (topic != Topic::DataPackets) {
     sendmsg(control_.fd.get(), &out_->messages[queued_].msg_hdr, 0);
   } else if (out_->parts[queued_].iov_len > 0) {
     if (++queued_ == Batch::kSize) flush();
@@ -62,7 +64,7 @@ void Datagrams::send(const Address& to, Topic topic, const Bytes& datagram) {
 bool Datagrams::flush() {
   // One that the kernel refuses counts as lost.
   for (size_t sent = 0; sent < queued_;)
-    sent += std::max(1, sendmmsg(parcels_.fd.get(), &out_->messages[sent], queued_ - sent, 0));
+    sent += std::max(1, sendmmsg(data_packets_.fd.get(), &out_->messages[sent], queued_ - sent, 0));
   return std::exchange(queued_, 0) > 0;
 }
 
@@ -90,10 +92,11 @@ void Datagrams::receive_control() {
 }
 
 // One that does not open is no sign of a stranger: it may be meant for an earlier agent at this address.
-void Datagrams::receive_parcels() {
-  Batch& batch = *parcels_.in;
-  for (int reads = 0, count = Batch::kSize; reads < kParcelReadsPerTurn && count == Batch::kSize; ++reads) {
-    count = recvmmsg(parcels_.fd.get(), batch.messages.data(), Batch::kSize, 0, nullptr);
+void Datagrams::receive_data_packets() {
+  Batch& batch = *data_packets_.in;
+  for (int reads = 0, count = Batch::kSize; reads < kDataPacketReadsPerTurn && count == Batch::kSize;
+       ++reads) {
+    count = recvmmsg(data_packets_.fd.get(), batch.messages.data(), Batch::kSize, 0, nullptr);
     bool caught_up = false;
     for (int i = 0; i < count; ++i) {
       const Address from = from_sockaddr(batch.addresses[i]);

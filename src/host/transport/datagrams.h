@@ -11,8 +11,8 @@
 
 namespace keyspan::transport {
 
-// Sealed datagrams, in batches. Parcels have a socket of their own on the same port, so that a lease never
-// waits behind calls.
+// Sealed datagrams, in batches. Data packets have a socket of their own on the same port, so that a lease
+// never waits behind calls.
 class Datagrams {
  public:
   struct Handlers {
@@ -23,7 +23,7 @@ class Datagrams {
   // Throws if it cannot listen on `self`.
   Datagrams(os::EventLoop& loop, const Address& self, const ClusterKey& key, Handlers handlers);
 
-  // A parcel may wait for flush(). Any other leaves at once.
+  // A data packet may wait for flush(). Any other leaves at once.
   void send(const Address& to, Topic topic, const Bytes& datagram);
 
   // True if there was anything to send.
@@ -53,13 +53,13 @@ class Datagrams {
   };
 
   void receive_control();
-  void receive_parcels();
+  void receive_data_packets();
   bool deliver(const Address& from, std::span<char> sealed);
 
   DatagramCipher cipher_;
   const Handlers handlers_;
   Socket control_;
-  Socket parcels_;
+  Socket data_packets_;
   std::unique_ptr<Batch> out_ = std::make_unique<Batch>();
   size_t queued_ = 0;
 };

@@ -10,7 +10,7 @@ struct gcm_key_data;
 namespace keyspan::transport {
 
 // AES-256-GCM for numbered datagrams, with a new key for each run of numbers. One key is good for about 2^28
-// full parcels, which a busy pair of agents sends within an hour.
+// full data packets, which a busy pair of agents sends within an hour.
 //
 // It calls libipsec-mb directly: for a datagram, OpenSSL's layers cost several times as much as the cipher.
 class RollingKey {

@@ -62,7 +62,7 @@ Transport::Transport(os::EventLoop& loop, const Address& self, const ClusterKey&
       datagrams_(loop, self, key,
                  {.on_datagram =
                       [this](const Address& from, Topic topic, const Bytes& datagram) {
-                        if (topic == Topic::Parcels) counters_.bytes_received += datagram.size();
+                        if (topic == Topic::DataPackets) counters_.bytes_received += datagram.size();
                         listener_->on_datagram(from, topic, datagram);
                       },
                   .on_stranger =
@@ -315,7 +315,7 @@ Time Transport::next_deadline() const {
 }
 
 void Transport::send_datagram(const Address& to, Topic topic, const Bytes& datagram) {
-  if (topic == Topic::Parcels) {
+  if (topic == Topic::DataPackets) {
     ++counters_.frames_sent;
     counters_.bytes_sent += datagram.size();
   }

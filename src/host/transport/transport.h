@@ -28,7 +28,7 @@ class Transport final : public Network {
 
   struct Counters {
     size_t connections = 0;
-    uint64_t frames_sent = 0;  // parcels too, here and in the bytes
+    uint64_t frames_sent = 0;  // data packets too, here and in the bytes
     uint64_t bytes_sent = 0;
     uint64_t bytes_received = 0;
     uint64_t refused = 0;  // connections and datagrams without the key, or of another protocol version

@@ -120,24 +120,24 @@ TEST(Transport, GivesNothingToAPeerWithAnotherKey) {
 }
 
 // More than one batch, and more than a turn reads.
-TEST(Transport, CarriesParcelsOnceBothEndsHaveHeardFromEachOther) {
+TEST(Transport, CarriesDataPacketsOnceBothEndsHaveHeardFromEachOther) {
   os::EventLoop loop;
   End a(loop, kKey);
   End b(loop, kKey);
-  a.transport.send_datagram(b.address, Topic::Parcels, Bytes("too soon"));
+  a.transport.send_datagram(b.address, Topic::DataPackets, Bytes("too soon"));
   b.transport.send_datagram(a.address, Topic::Links, Bytes("question"));
   std::vector<std::string> sent;
   ASSERT_TRUE(run(loop, a, b, [&] {
     if (!a.datagrams.empty() && sent.empty()) {
       a.transport.send_datagram(b.address, Topic::Links, Bytes(sent.emplace_back("answer")));
-      for (size_t size = 0; size <= kMaxParcel; ++size)
-        a.transport.send_datagram(b.address, Topic::Parcels, Bytes(sent.emplace_back(size, 'p')));
+      for (size_t size = 0; size <= kMaxDataPacket; ++size)
+        a.transport.send_datagram(b.address, Topic::DataPackets, Bytes(sent.emplace_back(size, 'p')));
       a.transport.flush();
       a.transport.send_datagram(b.address, Topic::Council, Bytes("lease"));
     }
     return b.datagrams.size() > sent.size();
   }));
-  EXPECT_EQ(b.datagrams[1], "lease") << "it overtakes the parcels";
+  EXPECT_EQ(b.datagrams[1], "lease") << "it overtakes the data packets";
   std::erase(b.datagrams, "lease");
   EXPECT_TRUE(b.datagrams == sent);
   EXPECT_EQ(b.transport.counters().connections, 0U);
@@ -176,7 +176,7 @@ class DatagramCipherTest : public testing::TestWithParam<Topic> {
   DatagramCipher b_{kKey, kB};
 };
 
-INSTANTIATE_TEST_SUITE_P(Topics, DatagramCipherTest, testing::Values(Topic::Council, Topic::Parcels));
+INSTANTIATE_TEST_SUITE_P(Topics, DatagramCipherTest, testing::Values(Topic::Council, Topic::DataPackets));
 
 TEST_P(DatagramCipherTest, RefusesChangedRepeatedAndMisdirectedDatagrams) {
   const std::string sealed = seal(a_, kB, GetParam(), "lease");
@@ -292,16 +292,16 @@ TEST(Tls, TakesANewKeyAfterEachRunOfRecords) {
   EXPECT_EQ(updates, kUpdates);
 }
 
-TEST(DatagramCipher, TheClusterKeyDoesNotOpenARecordedParcel) {
+TEST(DatagramCipher, TheClusterKeyDoesNotOpenARecordedDataPacket) {
   DatagramCipher a(kKey, kA);
   DatagramCipher b(kKey, kB);
   DatagramCipher later(kKey, kB);
   ASSERT_TRUE(open(a, kB, seal(b, kA, Topic::Links, "question")));
   const std::string answer = seal(a, kB, Topic::Links, "answer");
-  const std::string parcel = seal(a, kB, Topic::Parcels, "data");
+  const std::string data_packet = seal(a, kB, Topic::DataPackets, "data");
   ASSERT_TRUE(open(b, kA, answer) && open(later, kA, answer));
-  EXPECT_EQ(open(b, kA, parcel), "data");
-  EXPECT_FALSE(open(later, kA, parcel));
+  EXPECT_EQ(open(b, kA, data_packet), "data");
+  EXPECT_FALSE(open(later, kA, data_packet));
 }
 
 TEST(Resolve, TakesAnOptionalPortAndRefusesABadOne) {

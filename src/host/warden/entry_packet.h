@@ -9,8 +9,8 @@
 #include <optional>
 #include <string>
 
+#include "abi/entry_protocol.h"
 #include "os/packet.h"
-#include "warden/entry_protocol.h"
 
 namespace keyspan::warden {
 

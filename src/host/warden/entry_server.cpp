@@ -24,7 +24,7 @@ constexpr char kStraysKilled[] =
 
 }  // namespace
 
-EntryServer::EntryServer(os::EventLoop& loop, const fs::path& run_dir, Control& control, Groups& groups,
+EntryServer::EntryServer(os::EventLoop& loop, const fs::path& run_dir, Control& control, Cgroups& groups,
                          SpaceTags& tags, FindSpace find_space, Settle settle)
     : loop_(loop),
       control_(control),
@@ -103,11 +103,12 @@ void EntryServer::on_knock(const std::shared_ptr<Runner>& runner, const std::str
   if (is_named) {
     return refuse(*runner, fmt::format("a program cannot leave its space, {:?}, for {:?}", own->name, name));
   }
-  find_space_(
-      runner->pid, name, [this, name, weak = std::weak_ptr(runner)](const absl::StatusOr<sysv::SpaceId>& id) {
-        if (const std::shared_ptr<Runner> waiting = weak.lock())
-          id.ok() ? admit(*waiting, {*id, name}) : refuse(*waiting, std::string(id.status().message()));
-      });
+  find_space_(runner->pid, name,
+              [this, name, weak = std::weak_ptr(runner)](const absl::StatusOr<sysv::KeySpaceId>& id) {
+                if (const std::shared_ptr<Runner> waiting = weak.lock())
+                  id.ok() ? admit(*waiting, {*id, name})
+                          : refuse(*waiting, std::string(id.status().message()));
+              });
 }
 
 void EntryServer::admit(Runner& runner, const KeySpace& space) {

@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "os/event_loop.h"
-#include "warden/groups.h"
+#include "warden/cgroups.h"
 #include "warden/warden.h"
 
 namespace keyspan::warden {
@@ -18,7 +18,7 @@ class EntryServer {
   using Settle = std::function<void(std::function<void()> done)>;
   using FindSpace = decltype(Hooks::find_space);
 
-  EntryServer(os::EventLoop& loop, const std::filesystem::path& run_dir, Control& control, Groups& groups,
+  EntryServer(os::EventLoop& loop, const std::filesystem::path& run_dir, Control& control, Cgroups& groups,
               SpaceTags& tags, FindSpace find_space, Settle settle);
   ~EntryServer();
 
@@ -37,7 +37,7 @@ class EntryServer {
     pid_t pid = 0;
     bool knocked = false;
     std::shared_ptr<const SpaceTags::Tag> tag;
-    Groups::Hold group;
+    Cgroups::Hold group;
     os::Fd lifeline;  // until it is sent
     uint32_t strays_before = 0;
     bool welcomed = false;
@@ -61,7 +61,7 @@ class EntryServer {
 
   os::EventLoop& loop_;
   Control& control_;
-  Groups& groups_;
+  Cgroups& groups_;
   SpaceTags& tags_;
   FindSpace find_space_;
   Settle settle_;

@@ -11,10 +11,10 @@
 #include <span>
 #include <utility>
 
+#include "abi/entry_protocol.h"
 #include "os/event_loop.h"
 #include "os/ptrace.h"
-#include "shim/timed_waits.h"
-#include "warden/entry_protocol.h"
+#include "shim/signals/timed_waits.h"
 #include "warden/lines.h"
 #include "warden/processes.h"
 #include "warden/transfer.h"
@@ -91,7 +91,7 @@ void start_finisher(pid_t thread) {
   _exit(0);
 }
 
-// For a call that is about to start again. See shim/timed_waits.h.
+// For a call that is about to start again. See shim/signals/timed_waits.h.
 void leave_time_out_to_shim(pid_t thread) {
   user_regs_struct registers{};
   ptrace(PTRACE_GETREGS, thread, 0, &registers);

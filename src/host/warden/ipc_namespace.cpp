@@ -9,8 +9,8 @@
 #include <fstream>
 #include <map>
 
+#include "abi/entry_protocol.h"
 #include "os/fd.h"
-#include "warden/entry_protocol.h"
 
 namespace keyspan::warden {
 namespace {

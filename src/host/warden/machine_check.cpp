@@ -11,7 +11,7 @@
 #include <cstring>
 #include <fstream>
 
-#include "warden/groups.h"
+#include "warden/cgroups.h"
 #include "warden/warden.h"
 
 namespace keyspan::warden {

@@ -58,7 +58,7 @@ absl::StatusOr<KeySpace> SpaceTags::space_of(pid_t thread) const {
       "`keyspan run`, and leave it in that time namespace and cgroup");
 }
 
-std::string SpaceTags::name_of(sysv::SpaceId space) const {
+std::string SpaceTags::name_of(sysv::KeySpaceId space) const {
   if (space == sysv::kDefaultSpace) return std::string(sysv::kDefaultSpaceName);
   for (const auto& [inode, kept] : tags_) {
     if (const auto tag = kept.lock(); tag && tag->space.id == space) return tag->space.name;

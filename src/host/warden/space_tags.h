@@ -8,18 +8,18 @@
 #include <string>
 
 #include "os/fd.h"
-#include "sysv/space.h"
+#include "sysv/keyspaces/space.h"
 
 namespace keyspan::warden {
 
 struct KeySpace {
-  sysv::SpaceId id = sysv::kDefaultSpace;
+  sysv::KeySpaceId id = sysv::kDefaultSpace;
   std::string name;  // empty for the default
 };
 
 // Lets the kernel remember which key space a process is in. Each named space has a time namespace on this
 // node, with the machine's own clocks. Children inherit it, and only root can join one. Whoever makes another
-// is in no space at all. See journal/key-spaces.md for why it is this kind of namespace.
+// is in no space at all. See journal/decisions/key-spaces.md for why it is this kind of namespace.
 class SpaceTags {
  public:
   struct Tag {
@@ -35,7 +35,7 @@ class SpaceTags {
   absl::StatusOr<KeySpace> space_of(pid_t thread) const;
 
   // Empty if no process of this node is in it.
-  std::string name_of(sysv::SpaceId space) const;
+  std::string name_of(sysv::KeySpaceId space) const;
 
  private:
   std::map<ino_t, std::weak_ptr<const Tag>> tags_;  // empty until the first is made, and never again

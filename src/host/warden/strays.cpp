@@ -2,8 +2,8 @@
 
 #include <cstdlib>
 
+#include "abi/relay_mark.h"
 #include "os/pidfd.h"
-#include "programs/relay_mark.h"
 #include "warden/lines.h"
 #include "warden/processes.h"
 

@@ -12,8 +12,8 @@
 
 #include "base/check.h"
 #include "os/pidfd.h"
+#include "warden/cgroups.h"
 #include "warden/entry_server.h"
-#include "warden/groups.h"
 #include "warden/ipc_namespace.h"
 #include "warden/moves.h"
 #include "warden/process_record.h"
@@ -26,7 +26,7 @@ namespace fs = std::filesystem;
 
 // How long init gets to end by itself before the cgroups are asked whether the programs are gone.
 constexpr time_t kKillingSeconds = 1;
-constexpr int kLastCensus = 3;
+constexpr int kLastQuotaServer = 3;
 
 struct Unmap {
   void operator()(Control* control) const { munmap(control, sizeof(Control)); }
@@ -162,18 +162,18 @@ class Warden::Impl {
 
     // Init ends only when every program has been reaped, which a stopped `keyspan run` does not do.
     const itimerspec each_period{.it_interval = {kKillingSeconds, 0}, .it_value = {kKillingSeconds, 0}};
-    timerfd_settime(census_timer_.get(), 0, &each_period, nullptr);
-    census_watch_ = loop_.watch(census_timer_.get(), EPOLLIN, [this](uint32_t) {
-      drain(census_timer_);
-      take_census();
+    timerfd_settime(quota_server_timer_.get(), 0, &each_period, nullptr);
+    quota_server_watch_ = loop_.watch(quota_server_timer_.get(), EPOLLIN, [this](uint32_t) {
+      drain(quota_server_timer_);
+      take_quota_server();
     });
   }
 
   // A thread that waits for a hung disk outlives its SIGKILL, but runs none of its program's code again.
-  void take_census() {
+  void take_quota_server() {
     os::send_signal(control_->init, SIGKILL);
     if (groups_.any_populated()) {
-      if (!groups_.kill_all() || ++censuses_ < kLastCensus) return;
+      if (!groups_.kill_all() || ++quota_servers_ < kLastQuotaServer) return;
       spdlog::warn("some killed programs are stuck in the kernel, and the node goes on without their end");
     }
     report_gone();
@@ -201,7 +201,7 @@ class Warden::Impl {
 
   void report_gone() {
     init_watch_ = {};
-    census_watch_ = {};
+    quota_server_watch_ = {};
     freeze_watch_ = {};
     guards_->programs_gone = true;
     hooks_.on_programs_gone(*why_killed_);
@@ -232,21 +232,21 @@ class Warden::Impl {
   Time thaw_by_ = kNever;
   std::unique_ptr<Control, Unmap> control_ = map_control();
   SpaceTags space_tags_;
-  Groups groups_;  // outlives the guards, which use its descriptors
+  Cgroups groups_;  // outlives the guards, which use its descriptors
   std::optional<Guards> guards_;
   std::optional<EntryServer> entry_;
   os::Fd pid_namespace_;
   os::Fd ipc_namespace_;
-  os::Fd census_timer_{
+  os::Fd quota_server_timer_{
       os::must(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK), "cannot make a timer")};
   std::optional<std::string> why_killed_;
-  int censuses_ = 0;
+  int quota_servers_ = 0;
   bool reported_frozen_ = false;
   uint32_t reported_strays_ = 0;
   os::EventLoop::Watch freeze_watch_;
   os::EventLoop::Watch warden_watch_;
   os::EventLoop::Watch init_watch_;
-  os::EventLoop::Watch census_watch_;
+  os::EventLoop::Watch quota_server_watch_;
 };
 
 Warden::Warden(os::EventLoop& loop, const fs::path& run_dir, PidRange pids, const Settings& settings,

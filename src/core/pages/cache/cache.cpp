@@ -6,7 +6,7 @@
 #include "pages/cache/fanouts.h"
 #include "pages/cache/fetcher.h"
 #include "pages/cache/freer.h"
-#include "pages/cache/remote_executor.h"
+#include "pages/hot/remote_executor.h"
 
 namespace keyspan::pages {
 
@@ -26,7 +26,7 @@ struct Cache::Parts {
   Outbox outbox{settings, memory};
   Freer freer{settings, clock, fanouts, outbox};
   Holdings holdings{settings, memory, stats};
-  Holds holds{options.hold, memory};
+  DwellTimes holds{options.hold, memory};
   Sharing sharing{};
   WorkingSets working_sets{!settings.pages.strict_saves};  // forecasts are chiefly of write rights
   Saver saver{settings.pages, options, clock, memory, holdings, holds, outbox, sharing, stats};
@@ -141,8 +141,8 @@ void Cache::fault(Fault fault) {
   if (!parts_->executor.divert(fault)) parts_->fetcher.fault(fault);
 }
 
-void Cache::exec_remotely(const Fault& fault, Journey journey) {
-  parts_->executor.send(fault, std::move(journey));
+void Cache::exec_remotely(const Fault& fault, RemoteExecution execution) {
+  parts_->executor.send(fault, std::move(execution));
 }
 
 void Cache::cancel_remote_exec(uint32_t thread) { parts_->executor.cancel(thread); }

@@ -60,7 +60,7 @@ class Cache final : public ShardClient {
 
   // Follows Memory::begin_remote_exec, and is answered by Memory::end_remote_exec. Until then the thread must
   // not run, and its process's undo must not be applied.
-  void exec_remotely(const Fault& fault, Journey journey);
+  void exec_remotely(const Fault& fault, RemoteExecution execution);
 
   // The thread has been killed. If its remote execution still waits, for a lock or for the page, it is
   // declined.

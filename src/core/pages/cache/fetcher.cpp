@@ -26,7 +26,7 @@ constexpr uint64_t kFurthestProof = 256 * uint64_t{kExtentPages};
 }  // namespace
 
 Fetcher::Fetcher(const CacheOptions& options, const Clock& clock, Memory& memory, Holdings& holdings,
-                 Holds& holds, Outbox& outbox, Saver& saver, Requests& requests, Sharing& sharing,
+                 DwellTimes& holds, Outbox& outbox, Saver& saver, Requests& requests, Sharing& sharing,
                  WorkingSets& working_sets, Prefetcher& prefetcher, Releaser& releaser, CacheStats& stats)
     : options_(options),
       clock_(clock),

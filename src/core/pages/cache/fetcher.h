@@ -4,19 +4,19 @@
 #include <map>
 
 #include "pages/cache/lost_waits.h"
-#include "pages/cache/prefetcher.h"
-#include "pages/cache/saver.h"
-#include "pages/policy/random_reads.h"
-#include "pages/policy/scan.h"
+#include "pages/prefetch/prefetcher.h"
+#include "pages/prefetch/random_reads.h"
+#include "pages/prefetch/scan.h"
+#include "pages/writeback/saver.h"
 
 namespace keyspan::pages {
 
 // The half of a cache that gets pages: it answers faults, and asks ahead of the threads that scan.
 class Fetcher {
  public:
-  Fetcher(const CacheOptions& options, const Clock& clock, Memory& memory, Holdings& holdings, Holds& holds,
-          Outbox& outbox, Saver& saver, Requests& requests, Sharing& sharing, WorkingSets& working_sets,
-          Prefetcher& prefetcher, Releaser& releaser, CacheStats& stats);
+  Fetcher(const CacheOptions& options, const Clock& clock, Memory& memory, Holdings& holdings,
+          DwellTimes& holds, Outbox& outbox, Saver& saver, Requests& requests, Sharing& sharing,
+          WorkingSets& working_sets, Prefetcher& prefetcher, Releaser& releaser, CacheStats& stats);
 
   void fault(const Fault& fault);
 
@@ -92,7 +92,7 @@ class Fetcher {
   const Clock& clock_;
   Memory& memory_;
   Holdings& holdings_;
-  Holds& holds_;
+  DwellTimes& holds_;
   Outbox& outbox_;
   Saver& saver_;
   Requests& requests_;

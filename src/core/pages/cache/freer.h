@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "pages/cache/fanouts.h"
-#include "pages/cache/outbox.h"
+#include "pages/writeback/outbox.h"
 
 namespace keyspan::pages {
 

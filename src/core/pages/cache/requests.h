@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "pages/cache/outbox.h"
-#include "pages/policy/sharing.h"
+#include "pages/prefetch/sharing.h"
+#include "pages/writeback/outbox.h"
 
 namespace keyspan::pages {
 

@@ -6,7 +6,7 @@
 #include "base/codec.h"
 #include "base/probe.h"
 #include "pages/directory/extent_record.h"
-#include "pages/policy/heat.h"
+#include "pages/hot/heat.h"
 
 namespace keyspan::pages {
 namespace {

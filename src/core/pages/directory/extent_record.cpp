@@ -141,7 +141,7 @@ void ExtentRecord::insist(const Origin& from, const PageSet& pages) {
 }
 
 void ExtentRecord::exec(const Origin& from, RemoteExec exec) {
-  const Purpose purpose = x86::stores(exec.journey.program) ? Purpose::ExecToWrite : Purpose::ExecToRead;
+  const Purpose purpose = x86::stores(exec.execution.program) ? Purpose::ExecToWrite : Purpose::ExecToRead;
   const PageSet page = PageSet::of(place_of(exec.page));
   queue_.push_back({.origin = from, .purpose = purpose, .pages = page, .exec = std::move(exec)});
 }
@@ -150,8 +150,9 @@ void ExtentRecord::unpark(const Origin& from, Token token, Step& step) {
   for (Waiter& waiter : queue_) {
     if (waiter.origin == from && waiter.exec && waiter.exec->token == token) waiter.exec->may_park = false;
   }
-  visitors_.dismiss(
-      [&](const Visitors::Visitor& one) { return one.origin == from && one.exec.token == token; }, step);
+  remote_threads_.dismiss(
+      [&](const RemoteThreads::RemoteThread& one) { return one.origin == from && one.exec.token == token; },
+      step);
 }
 
 void ExtentRecord::turn_away(const PageSet& pinned, const StepContext& context) {
@@ -166,7 +167,8 @@ void ExtentRecord::turn_away(const PageSet& pinned, const StepContext& context) 
 }
 
 void ExtentRecord::decline_remote_execs(const Origin& from, const StepContext& context) {
-  visitors_.dismiss([&](const Visitors::Visitor& one) { return one.origin == from; }, context.step);
+  remote_threads_.dismiss([&](const RemoteThreads::RemoteThread& one) { return one.origin == from; },
+                          context.step);
   for (Waiter& waiter : queue_) {
     if (waiter.origin != from || !waiter.exec) continue;
     context.tell(from, RemoteExecResult{waiter.exec->token});
@@ -273,7 +275,7 @@ void ExtentRecord::expel(const Origin& origin) {
   copies_.erase(origin);
   asked_to_drop_.erase(origin);
   history_.expel(origin);
-  visitors_.expel(origin);
+  remote_threads_.expel(origin);
   for (std::vector<Waiter>* line : {&queue_, &patient_})
     std::erase_if(*line, [&](const Waiter& waiter) { return waiter.origin == origin; });
   for (Loan& loan : loans_) {
@@ -285,7 +287,7 @@ void ExtentRecord::expel(const Origin& origin) {
 }
 
 void ExtentRecord::dismiss_waiters(const StepContext& context) {
-  visitors_.dismiss([](const Visitors::Visitor&) { return true; }, context.step);
+  remote_threads_.dismiss([](const RemoteThreads::RemoteThread&) { return true; }, context.step);
   std::ranges::move(std::exchange(patient_, {}), std::back_inserter(queue_));
   for (const Waiter& waiter : queue_) {
     if (waiter.purpose == Purpose::Clear) {
@@ -412,8 +414,9 @@ Grant ExtentRecord::make_grant(const Origin& to, const PageSet& pages, Access ac
     grant.number = ++context.last_grant;
     loans_.push_back({to, grant.number, pages});
     // Parked threads would not see its changes.
-    visitors_.dismiss([&](const Visitors::Visitor& one) { return pages.has(place_of(one.exec.page)); },
-                      context.step);
+    remote_threads_.dismiss(
+        [&](const RemoteThreads::RemoteThread& one) { return pages.has(place_of(one.exec.page)); },
+        context.step);
   }
   return grant;
 }
@@ -431,8 +434,8 @@ void ExtentRecord::serve_remote_execs(const PageSet& page, const StepContext& co
   for (Waiter& waiter : queue_) {
     if (!waiter.exec || waiter.pages != page || obstacles(waiter).has(place)) continue;
     waiter.pages = {};
-    const std::optional<NodeId> writer = visitors_.run({waiter.origin, *waiter.exec, context.step.moment},
-                                                       bytes, {context.step, context.heat});
+    const std::optional<NodeId> writer = remote_threads_.run(
+        {waiter.origin, *waiter.exec, context.step.moment}, bytes, {context.step, context.heat});
     if (writer) history_.on_write(page, *writer);
   }
   history_.unsubscribe_all(page);

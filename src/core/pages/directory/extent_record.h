@@ -6,7 +6,7 @@
 
 #include "model/machine.h"
 #include "pages/directory/history.h"
-#include "pages/directory/visitors.h"
+#include "pages/hot/remote_threads.h"
 #include "pages/protocol.h"
 
 namespace keyspan::pages {
@@ -68,7 +68,7 @@ class ExtentRecord {
   // Whether the record says no more than a missing one would, but for resident().
   bool blank() const {
     return saved_.pages.none() && history_.blank() && patient_.empty() && copies_.empty() && loans_.empty() &&
-           queue_.empty() && visitors_.empty();
+           queue_.empty() && remote_threads_.empty();
   }
 
   // Pages that some node has been given since they were last cleared. One of zeros counts, as on Linux.
@@ -81,7 +81,7 @@ class ExtentRecord {
   void add_to(Report& report, const ExtentId& extent) const;
 
   KS_FIELDS(creator_, charged_, touched_, grants_, saved_, garbage_, copies_, loans_, queue_, asked_to_save_,
-            asked_to_drop_, visitors_, history_, patient_)
+            asked_to_drop_, remote_threads_, history_, patient_)
 
  private:
   // Pages out for writing under one grant.
@@ -145,7 +145,7 @@ class ExtentRecord {
   std::vector<Waiter> patient_;
   PageSet asked_to_save_;
   Holders asked_to_drop_;
-  Visitors visitors_;
+  RemoteThreads remote_threads_;
   History history_;
 };
 

@@ -15,7 +15,7 @@
 #include "cli/doctor/doctor.h"
 #include "cli/files.h"
 #include "os/proc.h"
-#include "pager/page_refs.h"
+#include "pager/io_holds/page_refs.h"
 #include "warden/warden.h"
 
 namespace keyspan::doctor {

@@ -37,7 +37,7 @@ struct Admission {
   os::Fd agent;           // the connection to entry.sock
   os::Fd init;            // a pidfd, which stands for the node's namespaces
   os::Fd cgroup;          // a child of the caller's
-  os::Fd lifeline;        // for the tracer alone: see warden::Groups
+  os::Fd lifeline;        // for the tracer alone: see warden::Cgroups
   os::Fd time_namespace;  // in a named key space: see warden::SpaceTags
   std::string space;
   std::string shim;

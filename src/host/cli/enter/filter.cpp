@@ -101,7 +101,7 @@ void become_tracer() {
   if (getuid() != 0 || os::receive_packet(STDIN_FILENO, &byte, 1, given) <= 0)
     throw std::runtime_error("only the agent starts a tracer");
   const auto& [cgroup, events, lifeline] = given;
-  // It belongs to the job, as the runner does; see warden::Groups.
+  // It belongs to the job, as the runner does; see warden::Cgroups.
   os::must(write(open_in(cgroup, "../cgroup.procs", O_WRONLY).get(), "0", 1), "cannot join the job's cgroup");
   become_helper(warden::kTracerName, STDIN_FILENO, {events.get(), lifeline.get()},
                 [&given](int socket) { trace(socket, given[1], given[2]); });

@@ -10,10 +10,10 @@
 #include <cstring>
 #include <vector>
 
+#include "abi/entry_protocol.h"
 #include "cli/enter/enter.h"
 #include "os/pidfd.h"
 #include "os/standard_error.h"
-#include "warden/entry_protocol.h"
 #include "warden/ipc_namespace.h"
 
 namespace keyspan::enter {

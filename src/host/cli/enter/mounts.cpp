@@ -8,8 +8,8 @@
 #include <filesystem>
 #include <memory>
 
+#include "abi/entry_protocol.h"
 #include "cli/enter/enter.h"
-#include "warden/entry_protocol.h"
 
 namespace keyspan::enter {
 namespace {

@@ -5,8 +5,8 @@
 #include <gnu/libc-version.h>
 #include <pthread.h>
 
-#include "shim/kernel.h"
-#include "shim/next.h"
+#include "shim/runtime/kernel.h"
+#include "shim/runtime/next.h"
 
 #define KS_HIDDEN(result, name, ...)                                                          \
   extern "C" __attribute__((visibility("hidden"))) result own_##name(__VA_ARGS__) asm(#name); \

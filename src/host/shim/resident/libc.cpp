@@ -7,9 +7,9 @@
 #include <cstring>
 #include <ctime>
 
-#include "shim/descriptors.h"
-#include "shim/kernel.h"
-#include "shim/signals_blocked.h"
+#include "shim/runtime/descriptors.h"
+#include "shim/runtime/kernel.h"
+#include "shim/signals/signals_blocked.h"
 
 extern "C" {
 

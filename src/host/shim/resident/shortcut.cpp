@@ -1,8 +1,8 @@
 // Where a patched call site enters the resident shim; see tracer/shortcuts.h. It keeps what a system call
 // keeps: every register but rax, rcx and r11.
 
-#include "shim/calls.h"
-#include "shim/visit.h"
+#include "abi/visit.h"
+#include "shim/ipc/calls.h"
 
 asm(R"(
   .pushsection .text.keyspan_shortcut, "ax"

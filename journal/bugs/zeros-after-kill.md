@@ -1,0 +1,32 @@
+# Programs read zeros when the agent, the warden and the anchor were killed together
+
+**Found by** the model tester `leads`, in 0.4.0, from a remark in [freeze and fence](../decisions/freeze-and-fence.md).
+
+**How it showed.** Programs that waited for a page printed zeros in 4 of 8 such kills, with init scheduled late.
+
+**Cause.** Absent pages read as zeros once the last descriptor of a userfaultfd closes. Four processes share the table that holds them. Init got SIGKILL when the warden died, and the kernel closes a dying init's
+descriptors before it kills the namespace. So init was never a holder at the moment that mattered. All four also had one cgroup and one command line, so `systemctl kill` or `pkill -f` took them all.
+
+**Fix.**
+
+- Init is no longer killed by the warden or the agent. It watches both, and is told when the programs must end. It sends them SIGKILL itself, and only then exits. SIGKILL for init follows a second later, in case.
+- Its parent-death signal is SIGCONT, so that the fence works on a stopped init too, and its pages are locked.
+- Init and the anchor live in the cgroup `keyspan-guards`, outside the agent's service, and the anchor has no command line.
+
+**Test.** `test_programs_that_wait_for_a_page_die_without_reading_zeros` in `tests/cli/test_drill.py`, with the victims chosen by role, by cgroup and by command line. `test_a_stopped_warden_means_the_fence[warden init]` guards the new fence.
+
+**Cost.** The fence now needs a few instructions of init's, where it needed only init's exit. An init that a debugger holds delays it by a second if the agent runs, and for as long as it is held if the agent and the warden are stopped too.
+An empty cgroup stays on the machine.
+
+## What is still open: all-holders-killed
+
+SIGKILL to all four by pid opens the gap again. The same test shows it, as an expected failure, though the race is lost in only about five runs of six. Closing it takes a holder that SIGKILL cannot end before the programs, and none was found:
+
+| Holder | Why not |
+|---|---|
+| a process stopped at PTRACE_EVENT_EXIT | its tracer's exit releases it just before the namespace is killed; two that trace each other never end |
+| an AIO poll on the descriptor, in the program's own address space | the right lifetime, but a fork does not inherit it, and every exit would wait for an RCU grace period |
+| the descriptor in flight on a socket | that socket needs a holder in turn |
+| an io_uring that has the descriptor registered, and is mapped in each program | the best lead. In a small program outside Keyspan, a read of an absent page then went on waiting after the last close, where it had given zero. It was not built into the agent: every program would get a mapping, the ring would have to be closed to its user, and many sites turn io_uring off |
+
+Any holder that is a process, or is kept by one, can be killed with the rest. So a cure must lie in the programs' own address spaces or descriptor tables.

@@ -1,34 +1,0 @@
-# Six differences for which we found no safe fix
-
-Each has a test that is expected to fail. These are arguments, except where a trial is named.
-
-## one-parent-for-all-jobs
-The tracer could give each outside parent an id, as it does process groups. But ranks that `mpirun` or `srun` starts have one parent on one machine, and a different daemon
-on each machine of a cluster. A key from `getppid` joins them today, and such ids would silently part them. Nothing on a node says which launchers stand for one parent. Key spaces already keep jobs apart.
-
-## local-files-give-other-keys
-`ftok` could go by a local file's path alone. Then per-machine services that each make a key from their own `/tmp` file would share objects, though 0.4.0 promises that they do not. A program's own
-formula on `st_ino` would still differ, and no longer agree with `ftok`. Two machines' files are two files, and no rule serves both uses.
-
-## listings-miss-other-nodes
-A full listing makes `pkill NAME` and `killall` in any node's clean-up script reach every machine, which no 0.4.0 site expects. Each `ps` would also fetch every process of the cluster, and wait for any node that is
-down. That is a new feature with its own failures. A lookup by pid works.
-
-## hidden-wake
-A seccomp filter sees only a call's number, arguments and address. Reporting every shared `FUTEX_WAKE` would include libc's, in every program, and would expose them to
-[EINTR](inline-calls-keep-eintr.md). Finding the instruction first is impossible for code that is written through `/proc/self/mem`.
-
-A trial stopped every program at every call from its first `shmat` on, which is the one way left to see such a wake and correct its count. The test passed. But a process has one tracer, so plain `perl` under `strace` ended at its `shmat` with status 125,
-as any program with a segment would under a debugger. That breaks 0.4.0's documented use for a wake that needs both a hidden instruction and an unchanged word, so it was undone.
-
-## robust-mutex-stays-held
-The kernel marks a dead owner's lock while the thread exits, when it no longer waits for a page. The tracer could walk the list at an exit stop, but would need the dying process to fetch the page for
-it, and a crashed machine has no such stop. Refusing is no better: a libc may register a list for every thread, as glibc does, so programs that never make such a mutex would be refused. They get a warning.
-
-A trial had the tracer mark the locks at an exit stop, with `process_vm_writev`. That worked after an exit and after SIGKILL. But on a node that was cut off, the killed process stayed in its stop until the cut healed, with the tracer blocked in that write.
-After a crash the lock stayed held: the list that names it was in the dead machine's private memory, so no fix is possible there. The write is also no compare-and-swap, and can erase a waiter's bit. It was undone, since a SIGKILL that waits for the network is worse.
-
-## inexact-statistics
-`shm_rss` counts [pages that were granted ahead](segment-statistics.md). Only a fault at each first touch could tell them apart, which is to give up reading and writing ahead.
-
-For `shm_lpid`, the agent follows address spaces, and learns only that one has ended. Which of several processes left it last is decided inside the kernel's exit, which reports no order.

@@ -1,0 +1,144 @@
+#include "pages/hot/remote_executor.h"
+
+#include "base/check.h"
+#include "base/probe.h"
+
+namespace keyspan::pages {
+namespace {
+
+constexpr Duration kMemory = 1s;
+
+}  // namespace
+
+RemoteExecutor::RemoteExecutor(const Settings& settings, const CacheOptions& options, const Clock& clock,
+                               Memory& memory, Holdings& holdings, DwellTimes& holds, Outbox& outbox,
+                               CacheStats& stats)
+    : settings_(settings),
+      options_(options),
+      clock_(clock),
+      memory_(memory),
+      holdings_(holdings),
+      holds_(holds),
+      outbox_(outbox),
+      stats_(stats) {}
+
+bool RemoteExecutor::divert(Fault& fault) {
+  fault.may_exec_remotely &= options_.pin;
+  if (pinned_.empty() || !fault.may_exec_remotely) return false;
+  const Time now = clock_.now();
+  sweep(now);
+  if (!pinned_.contains({fault.segment, fault.page})) return false;
+  const Holding* holding = holdings_.find(ExtentId::of(fault.segment, fault.page));
+  if (holding != nullptr && holding->allowing(fault.access).has(place_of(fault.page))) return false;
+
+  if (pace_of(fault).on_fault(fault, now)) {
+    KS_PROBE("pages: a burst takes a pinned page");
+    fault.may_exec_remotely = false;
+    fault.in_burst = true;
+    return false;
+  }
+  ++stats_.faults;
+  memory_.begin_remote_exec(fault);
+  return true;
+}
+
+Pace& RemoteExecutor::pace_of(const Fault& fault) {
+  Pace& pace = paces_.try_emplace(fault.thread, fault.segment, fault.page).first->second;
+  if (!pace.follows(fault)) pace = Pace(fault.segment, fault.page);
+  return pace;
+}
+
+void RemoteExecutor::on_grant(const Holding& holding) {
+  for (const Fault& fault : holding.faults) {
+    if (fault.in_burst) pace_of(fault).on_fetched(clock_.now());
+  }
+}
+
+void RemoteExecutor::sweep(Time now) {
+  if (now < next_sweep_) return;
+  next_sweep_ = now + kMemory;
+  absl::erase_if(pinned_, [&](const auto& entry) { return now > entry.second + kMemory; });
+  absl::erase_if(paces_, [&](const auto& entry) { return now > entry.second.last_seen() + kMemory; });
+}
+
+void RemoteExecutor::on_pinned(Holding& holding, const PageSet& pages, const Moment& moment) {
+  if (pages.none()) return;
+  heard_[holding.shard] = moment;
+  const Time now = clock_.now();
+  std::erase_if(holding.faults, [&](const Fault& fault) {
+    if (!fault.may_exec_remotely || !pages.has(place_of(fault.page))) return false;
+    pinned_[{fault.segment, fault.page}] = now;
+    paces_.erase(fault.thread);
+    holds_.answered(fault, now);
+    holds_.passes().on_mapped(fault, {}, fault.access, now);
+    memory_.begin_remote_exec(fault);
+    return true;
+  });
+}
+
+ShardId RemoteExecutor::home_of(const Fault& fault) const {
+  return shard_of(settings_, ExtentId::of(fault.segment, fault.page));
+}
+
+void RemoteExecutor::send(const Fault& fault, RemoteExecution execution) {
+  KS_CHECK(x86::well_formed(execution.program, execution.registers));
+  ++stats_.remote_execs;
+  open_[++last_token_] = fault;
+  const bool may_park = x86::has_loop(execution.program);
+  if (may_park) parkable_[last_token_] = clock_.now() + kLongestPark;
+  const bool stores = x86::stores(execution.program);
+  const RemoteExec exec{last_token_,           fault.segment, fault.page,
+                        std::move(execution),  may_park,      pace_of(fault).waiting_since(),
+                        heard_[home_of(fault)]};
+  stores ? outbox_.send_after_deaths(home_of(fault), exec) : outbox_.send(home_of(fault), exec);
+}
+
+void RemoteExecutor::end_parking(Token token) {
+  const Fault& fault = open_.at(token);
+  if (parkable_.erase(token) > 0)
+    outbox_.send(home_of(fault), Unpark{ExtentId::of(fault.segment, fault.page), token});
+}
+
+void RemoteExecutor::cancel(uint32_t thread) {
+  for (const auto& [token, fault] : open_) {
+    if (fault.thread == thread)
+      outbox_.send(home_of(fault), Unpark{ExtentId::of(fault.segment, fault.page), token, true});
+  }
+}
+
+void RemoteExecutor::tick() {
+  while (next_deadline() <= clock_.now()) end_parking(parkable_.begin()->first);
+}
+
+void RemoteExecutor::on_result(const RemoteExecResult& result) {
+  const Fault fault = open_.at(result.token);
+  const PageKey page(fault.segment, fault.page);
+  if (result.registers) {
+    pinned_[page] = clock_.now();
+    heard_[home_of(fault)] = result.moment;
+    pace_of(fault).on_result(result, clock_.now());
+  } else {
+    pinned_.erase(page);
+  }
+  open_.erase(result.token);
+  parkable_.erase(result.token);
+  memory_.end_remote_exec(fault, result.registers);
+}
+
+void RemoteExecutor::on_shard_lost(ShardId shard) {
+  std::vector<Token> tokens;
+  for (const auto& [token, fault] : open_) {
+    if (home_of(fault) == shard) tokens.push_back(token);
+  }
+  for (Token token : tokens) on_result({token});
+}
+
+void RemoteExecutor::clear() {
+  pinned_.clear();
+  paces_.clear();
+  heard_.clear();
+  open_.clear();
+  parkable_.clear();
+}
+
+}  // namespace keyspan::pages

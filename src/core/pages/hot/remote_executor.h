@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "pages/hot/dwell_times.h"
+#include "pages/hot/pace.h"
+#include "pages/writeback/outbox.h"
+
+namespace keyspan::pages {
+
+// The part of a cache that sends threads to pinned pages. What it knows of pins is only a hint: a shard
+// declines a remote execution to a page that is no longer pinned, and answers a request for one that has
+// become so.
+class RemoteExecutor {
+ public:
+  RemoteExecutor(const Settings& settings, const CacheOptions& options, const Clock& clock, Memory& memory,
+                 Holdings& holdings, DwellTimes& holds, Outbox& outbox, CacheStats& stats);
+
+  // Whether a remote execution begins. If not, `fault` says whether one may once the shard has been asked.
+  bool divert(Fault& fault);
+
+  // The shard will not send these pages. The faults that may execute remotely do so.
+  void on_pinned(Holding& holding, const PageSet& pages, const Moment& moment);
+  void on_grant(const Holding& holding);
+
+  void send(const Fault& fault, RemoteExecution execution);
+
+  // Has the thread's remote execution declined, unless it has run.
+  void cancel(uint32_t thread);
+  void on_result(const RemoteExecResult& result);
+  void on_shard_lost(ShardId shard);
+  void clear();
+
+  void tick();
+  Time next_deadline() const { return parkable_.empty() ? kNever : parkable_.begin()->second; }
+
+ private:
+  using PageKey = std::pair<SegmentId, PageIndex>;
+
+  ShardId home_of(const Fault& fault) const;
+  Pace& pace_of(const Fault& fault);
+  void end_parking(Token token);
+  void sweep(Time now);
+
+  const Settings& settings_;
+  const CacheOptions& options_;
+  const Clock& clock_;
+  Memory& memory_;
+  Holdings& holdings_;
+  DwellTimes& holds_;
+  Outbox& outbox_;
+  CacheStats& stats_;
+  absl::btree_map<PageKey, Time> pinned_;  // when a shard last confirmed it
+  absl::btree_map<uint32_t, Pace> paces_;  // by thread
+  absl::btree_map<ShardId, Moment> heard_;
+  absl::btree_map<Token, Fault> open_;
+  absl::btree_map<Token, Time> parkable_;  // of those, and until when
+  Token last_token_ = 0;
+  Time next_sweep_;
+};
+
+}  // namespace keyspan::pages

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <map>
+
+#include "pages/cache/requests.h"
+#include "pages/writeback/releaser.h"
+
+namespace keyspan::pages {
+
+// Asks for each thread's working set at the right moment. A node that dies loses every page that it may
+// write, so write rights are asked for just in time, and given back if they are not used soon. A process with
+// private runs is *exposed* in any case, and asks as early as it can.
+class Prefetcher {
+ public:
+  Prefetcher(const Clock& clock, WorkingSets& working_sets, Requests& requests, Releaser& releaser)
+      : clock_(clock), working_sets_(working_sets), requests_(requests), releaser_(releaser) {}
+
+  // The call may sleep for long, so little is asked for now.
+  void begin_call(const SyncCall& call, const WorkingSets::Outlook& outlook, bool exposed);
+
+  // The thread is alive, and its call is about to succeed.
+  void wake(uint32_t thread);
+  void end_call(uint32_t thread, bool succeeded);
+
+  // Adds to the open requests, which the caller sends.
+  void on_fault(const Fault& fault, bool missed, const Forecast& forecast);
+
+  // Whether it is time to ask for the forecast's write rights.
+  bool writes_soon(uint32_t thread, const Forecast& forecast);
+
+  Duration usual_wait() const { return wait_; }
+  void on_miss_answered(Duration waited);
+  void forget_thread(uint32_t thread);
+  void clear();
+
+  Time next_deadline() const { return std::min(next_timer(), next_lapse_); }
+  void tick();
+
+ private:
+  enum Timer : uint8_t { AskToWrite, AskLate, GiveUp, kTimers };
+
+  struct Thread {
+    bool exposed = false;
+    bool only_releases = false;  // its call does, and so must leave what it has released safe
+    bool slept = false;
+    Footprint writes;  // to ask for at AskToWrite
+    Footprint late;
+    std::array<Time, kTimers> due{kNever, kNever, kNever};
+  };
+
+  Duration lead() const { return 2 * wait_; }
+  Time next_timer() const { return timers_.empty() ? kNever : std::get<Time>(*timers_.begin()); }
+  void ask(uint32_t thread, const Footprint& pages, Requests::Basis basis, uint64_t most = UINT64_MAX);
+  void plan(uint32_t thread, const Forecast& forecast);
+  void give_up_after(uint32_t thread, Duration delay);
+  void set_timer(uint32_t thread, Timer timer, Time due);
+  void cancel_timers(uint32_t thread);
+  void withdraw_lapsed(Time now);
+
+  const Clock& clock_;
+  WorkingSets& working_sets_;
+  Requests& requests_;
+  Releaser& releaser_;
+  std::map<uint32_t, Thread> threads_;
+  absl::btree_set<std::tuple<Time, uint32_t, Timer>> timers_;
+
+  // When each extent's patient requests lapse, whatever their thread does. Nothing else need ever answer
+  // them.
+  std::map<ExtentId, Time> lapses_;
+  Time next_lapse_ = kNever;
+
+  Duration wait_ = 200us;  // for a page, as a rule
+};
+
+}  // namespace keyspan::pages

@@ -1,0 +1,185 @@
+#include "pages/prefetch/sharing.h"
+
+#include "base/probe.h"
+
+namespace keyspan::pages {
+namespace {
+
+constexpr uint8_t kVersionsToPush = 2;
+constexpr uint8_t kMostWrites = 4;
+constexpr uint8_t kMostMistakes = 7;
+constexpr unsigned kMostToDropOnAHunch = 128;  // more are dearer to fetch again than to recall
+constexpr Duration kLongestPatience = 30s;
+
+}  // namespace
+
+const Sharing::Extent& Sharing::in(const ExtentId& extent) const {
+  static const Extent unknown;
+  const auto found = extents_.find(extent);
+  return found == extents_.end() ? unknown : found->second;
+}
+
+void Sharing::on_grant(const Grant& grant, Time now) {
+  const bool writes = grant.access == Access::Write;
+  if (!writes && !extents_.contains(grant.extent)) return;
+  Extent& extent = extents_[grant.extent];
+  const Provenance& past = grant.provenance;
+  (grant.fresh - past.unchanged).for_each([&](unsigned place) {
+    uint8_t& versions = extent.pages[place].versions;
+    versions = past.next.has(place) ? std::min<uint8_t>(versions + 1, kVersionsToPush) : 0;
+  });
+  extent.refetched -= grant.pages;
+  if (!writes) extent.refetched |= past.unchanged & extent.let_go;
+  extent.let_go -= grant.pages;
+  if (!writes) return;
+
+  extent.alone = (extent.alone | grant.pages) - past.shared;
+  past.shared.for_each([&](unsigned place) {
+    Page& page = extent.pages[place];
+    page.releases = page.writes == kMostWrites && page.releases == kPrivateAfter ? kPrivateAfter - 1 : 0;
+  });
+  if ((grant.pages & extent.alone).any() && std::exchange(extent.saved, false))
+    extent.lap = now - std::min(now, std::exchange(extent.taken_at, now));
+  extent.foreign = (extent.foreign - grant.pages) | past.foreign;
+  (past.foreign & extent.migratory).for_each([&](unsigned place) {
+    Dropping& dropping = extent.pages[place].after(Access::Write);
+    if (dropping.mistakes == 0) dropping.after = 0;
+  });
+}
+
+void Sharing::on_use(const ExtentId& id, const PageSet& pages, Access access) {
+  const auto found = extents_.find(id);
+  if (found == extents_.end()) return;
+  Extent& extent = found->second;
+  extent.used |= pages;
+  if (access == Access::Write) extent.migratory |= pages & extent.foreign;
+  if (access == Access::Read) {
+    (pages & extent.refetched).for_each([&](unsigned place) {
+      KS_PROBE("pages: a page was dropped too soon");
+      Dropping& dropping = extent.pages[place].after(extent.pages[place].last_use);
+      dropping.after = kStays;
+      dropping.doubt = (1U << dropping.mistakes) - 1;
+      dropping.mistakes = std::min<uint8_t>(dropping.mistakes + 1, kMostMistakes);
+    });
+  }
+  extent.refetched -= pages;
+  pages.for_each([&](unsigned place) { extent.pages[place].last_use = access; });
+}
+
+// The recall shows how long after its use the page could have gone, unless it is being written: two nodes
+// then use it at once.
+void Sharing::on_recall(const ExtentId& id, const PageSet& dropped, const PageSet& writable,
+                        const WorkingSets& working_sets) {
+  if (dropped.none()) return;
+  Extent& extent = extents_[id];
+  const bool few = dropped.count() <= kMostToDropOnAHunch;
+  std::array<PageSet, WorkingSets::kAges> within;
+  for (unsigned age = 0; age < within.size(); ++age) within[age] = working_sets.used_lately(id, age + 1);
+  ((dropped - writable) & extent.used).for_each([&](unsigned place) {
+    Page& page = extent.pages[place];
+    Dropping& dropping = page.after(page.last_use);
+    if (dropping.doubt > 0) return void(--dropping.doubt);
+    const auto age = std::ranges::find_if(within, [&](const PageSet& pages) { return pages.has(place); });
+    if (age != within.end()) {
+      dropping.after = std::min<uint8_t>(dropping.after, age - within.begin());
+    } else if (extent.migratory.has(place) || (page.versions > 0 && few)) {
+      dropping.after = 0;
+    }
+  });
+  extent.moving |= dropped;
+}
+
+void Sharing::on_let_go(const ExtentId& id, const PageSet& pages) {
+  Extent& extent = extents_[id];
+  extent.moving |= pages;
+  extent.let_go |= pages;
+}
+
+PageSet Sharing::on_return(const Return& returned, bool recalled) {
+  const auto found = extents_.find(returned.extent);
+  if (found == extents_.end()) return {};
+  Extent& extent = found->second;
+  on_rewritten(returned.extent, returned.changed & extent.alone);
+  extent.saved |= (returned.changed & extent.alone).any();
+  // A page that was long private, and has been looked at once, is soon private again.
+  (returned.changed - extent.alone).for_each([&](unsigned place) {
+    uint8_t& writes = extent.pages[place].writes;
+    writes = writes == kMostWrites ? kPrivateAfter : 1;
+  });
+  if (!recalled) extent.migratory -= returned.rights - returned.changed;
+  extent.foreign -= returned.rights;
+
+  PageSet consumed;
+  returned.dropped.for_each([&](unsigned place) {
+    uint8_t& versions = extent.pages[place].versions;
+    if (!extent.used.has(place)) versions = 0;
+    if (versions == kVersionsToPush) consumed |= PageSet::of(place);
+  });
+  extent.used -= returned.dropped;
+  return consumed;
+}
+
+void Sharing::on_rewritten(const ExtentId& id, const PageSet& pages) {
+  if (pages.none()) return;
+  Extent& extent = extents_[id];
+  extent.alone |= pages;
+  extent.moving -= pages;
+  pages.for_each([&](unsigned place) {
+    uint8_t& writes = extent.pages[place].writes;
+    writes = std::min<uint8_t>(writes + 1, kMostWrites);
+  });
+}
+
+void Sharing::doubt_writes(const ExtentId& id, const PageSet& pages) {
+  pages.for_each([&](unsigned place) {
+    Page& page = extents_[id].pages[place];
+    page.writes = page.releases = 0;
+  });
+}
+
+void Sharing::on_release(const ExtentId& id, const PageSet& pages) {
+  pages.for_each([&](unsigned place) {
+    uint8_t& releases = extents_[id].pages[place].releases;
+    releases = std::min<uint8_t>(releases + 1, kPrivateAfter);
+  });
+}
+
+PageSet Sharing::often_released(const ExtentId& id, const PageSet& pages) const {
+  const Extent& extent = in(id);
+  return pages.where([&](unsigned place) { return extent.pages[place].releases == kPrivateAfter; });
+}
+
+PageSet Sharing::rewritten(const ExtentId& id, const PageSet& pages, unsigned times) const {
+  const Extent& extent = in(id);
+  return (pages & extent.alone).where([&](unsigned place) { return extent.pages[place].writes >= times; });
+}
+
+PageSet Sharing::due_to_go(const ExtentId& id, const PageSet& pages, unsigned age) const {
+  const Extent& extent = in(id);
+  const PageSet shared = pages - rewritten(id, pages, kPrivateAfter);
+  return (shared & extent.used).where([&](unsigned place) { return extent.pages[place].now().after == age; });
+}
+
+// Under a lock, one handover is evidence enough.
+PageSet Sharing::due_at_unlock(const ExtentId& id, const Footprint::Part& used) const {
+  const Extent& extent = in(id);
+  const PageSet handed = used.written & extent.foreign;
+  return due_to_go(id, used.used, 0) |
+         handed.where([&](unsigned place) { return extent.pages[place].now().mistakes == 0; });
+}
+
+Duration Sharing::patience(const ExtentId& id) const {
+  const Extent& extent = in(id);
+  return std::min(std::max(extent.patience, 2 * extent.lap), kLongestPatience);
+}
+
+void Sharing::on_patience_ended(const ExtentId& id, Duration waited, Time now) {
+  extents_[id].patience = 2 * waited;
+  extents_[id].patience_ended_at = now;
+}
+
+void Sharing::forget(SegmentId segment) {
+  extents_.erase(extents_.lower_bound({segment, 0}), extents_.upper_bound({segment, UINT64_MAX}));
+}
+
+}  // namespace keyspan::pages

@@ -1,0 +1,73 @@
+#include "pages/testing/test_cluster.h"
+
+namespace keyspan::pages {
+namespace {
+
+constexpr uint64_t kExtent = kExtentPages;
+
+TEST(Rationing, OnlyNewPagesAreRefused) {
+  TestCluster cluster(2);
+  const SegmentId segment = cluster.add_segment(8 * kExtent);
+  cluster.store(0, segment, 0, 1);
+  cluster.store(0, segment, 100, 0);
+  cluster.save(0);
+  cluster.store(0, segment, 300, 3);  // not yet saved
+
+  cluster.rationing.everyone = true;
+  EXPECT_EQ(cluster.load(1, segment, 300), 3U);
+  cluster.store(1, segment, 0, 4);
+  cluster.store(1, segment, 100, 5);
+  EXPECT_EQ(cluster.load(0, segment, 100), 5U);
+  EXPECT_EQ(cluster.load(1, segment, 200), 0U);
+  EXPECT_EQ(cluster.access(1, segment, 200, Access::Write), nullptr);
+  EXPECT_EQ(cluster.load(1, segment, 200), 0U);
+  EXPECT_EQ(cluster.access(1, segment, 5 * kExtent, Access::Write), nullptr);
+
+  cluster.rationing = {};
+  cluster.store(1, segment, 200, 6);
+  EXPECT_EQ(cluster.load(0, segment, 200), 6U);
+}
+
+TEST(Rationing, ReadingIsFreeAndLeavesLittleBehind) {
+  constexpr uint64_t kExtents = 20'000;
+  TestCluster cluster(1);
+  const SegmentId segment = cluster.add_segment(kExtents * kExtent);
+  cluster.rationing.everyone = true;
+  for (uint64_t extent = 0; extent < kExtents; extent += 2)
+    ASSERT_EQ(cluster.load(0, segment, extent * kExtent), 0U);
+  EXPECT_EQ(cluster.charged, 0);
+  cluster.nodes[0].cache.detach(segment);
+  cluster.run_for(1s);
+  EXPECT_LT(cluster.snapshot_bytes(), 4096U * cluster.settings.page_shards);
+}
+
+TEST(Rationing, UnusedGuessesAndFreedPagesAreRefunded) {
+  constexpr int64_t kWritten = 3 * kExtent;
+  constexpr int64_t kBytes = kWritten * kPageSize;
+  TestCluster cluster(1);
+  const SegmentId segment = cluster.add_segment(64 * kExtent);
+  for (PageIndex page = 0; page < kWritten; ++page) cluster.store(0, segment, page, 1);
+  EXPECT_GT(cluster.charged, kBytes);
+  cluster.save(0);
+  EXPECT_NEAR(cluster.charged, kBytes, 0.02 * kBytes);
+
+  cluster.nodes[0].cache.detach(segment);
+  cluster.run_for(1s);
+  cluster.await(
+      [&](auto done) { cluster.nodes[0].cache.free_segment(cluster.segments[0], std::move(done)); });
+  EXPECT_EQ(cluster.charged, 0);
+}
+
+TEST(Rationing, AnOverfullCacheSavesPagesThatAreStillBeingWritten) {
+  constexpr uint64_t kCapacity = 2 * kExtent;
+  TestCluster cluster(1, {.quiet = 1h});
+  const SegmentId segment = cluster.add_segment(8 * kExtent);
+  for (PageIndex page = 0; page < 8 * kExtent; ++page) cluster.store(0, segment, page, page + 1);
+  Cache& cache = cluster.nodes[0].cache;
+  cache.limit_capacity(kCapacity * kPageSize);
+  EXPECT_TRUE(cluster.run_until([&] { return cache.stats().resident_pages <= kCapacity; }));
+  for (PageIndex page = 0; page < 8 * kExtent; ++page) ASSERT_EQ(cluster.load(0, segment, page), page + 1);
+}
+
+}  // namespace
+}  // namespace keyspan::pages

@@ -1,0 +1,198 @@
+#include "pages/writeback/releaser.h"
+
+#include "base/probe.h"
+
+namespace keyspan::pages {
+namespace {
+
+constexpr size_t kMostDisowned = 256;  // extents
+
+}  // namespace
+
+void Releaser::on_writable(const Fault& fault, const ExtentId& extent, const PageSet& pages) {
+  processes_[fault.process].written.add(extent, pages, Access::Write);
+  process_of_[fault.thread] = fault.process;
+}
+
+void Releaser::discount_guesses(uint32_t thread) {
+  for (const auto& [segment, range] : working_sets_.trail(thread).unreached()) {
+    const ExtentId extent = ExtentId::of(segment, range.first);
+    const Holding* holding = holdings_.find(extent);
+    const Holding* next = holdings_.find(ExtentId::of(segment, range.end()));
+    // It would have gone on into an open page without a fault.
+    if (holding != nullptr && (next == nullptr || !next->open.has(place_of(range.end()))))
+      sharing_.doubt_writes(extent, extent.clip(range) - holding->kept);
+  }
+}
+
+// Returns what the process had written.
+Footprint Releaser::flush_writes(Process& process, const Lock& lock) {
+  Footprint written = std::exchange(process.written, {});
+  for (const auto& [extent, part] : written.parts()) {
+    if (Holding* holding = holdings_.find(extent)) {
+      const PageSet open = part.written & holding->open;
+      const PageSet kept =
+          saver_.keep_private(*holding, sharing_.often_released(extent, open), Sharing::kPrivateAfter);
+      process.kept.add(extent, kept, Access::Write);
+      if (open != kept) saver_.flush_promptly(*holding, open - kept, lock);
+    }
+    // Some may be on their way already.
+    process.unsaved[extent] = outbox_.mark();
+  }
+  return written;
+}
+
+void Releaser::release_writes(Process& process, const Lock& lock) {
+  const Footprint written = flush_writes(process, lock);
+  for (const auto& [extent, part] : written.parts()) {
+    if (holdings_.attached(extent.segment) != nullptr) sharing_.on_release(extent, part.written);
+  }
+}
+
+void Releaser::forget_saved(Outbox::Marks& marks) const {
+  absl::erase_if(marks, [&](const auto& mark) { return outbox_.is_saved(mark.first, mark.second); });
+}
+
+void Releaser::flush_everything() {
+  disowned_.clear();
+  processes_.clear();
+  requests_.forget_proofs();  // one may name pages that its thread has since written under another's right
+  saver_.flush_all();
+}
+
+bool Releaser::has_many_disowned() {
+  forget_saved(disowned_);
+  if (disowned_.size() > kMostDisowned) {
+    disowned_.clear();
+    many_disowned_ = outbox_.mark();
+  }
+  if (many_disowned_ && outbox_.is_all_saved(*many_disowned_)) many_disowned_.reset();
+  return many_disowned_.has_value();
+}
+
+void Releaser::release(std::function<void()> done) {
+  if (policy_.strict_saves) flush_everything();
+  if (policy_.strict_saves || has_many_disowned()) return outbox_.when_all_saved(std::move(done));
+  outbox_.when_saved(disowned_, std::move(done));
+}
+
+void Releaser::flush_caller(const SyncCall& call, const Lock& lock, Outbox::Marks& awaited) {
+  give_back_unused(call.thread, awaited);
+  const auto host = process_of_.find(call.thread);
+  for (const uint32_t id : {call.process, host == process_of_.end() ? call.process : host->second}) {
+    const auto process = processes_.find(id);
+    if (process == processes_.end()) continue;
+    release_writes(process->second, lock);
+    forget_saved(process->second.unsaved);
+    for (const auto& [extent, mark] : process->second.unsaved)
+      awaited[extent] = std::max(awaited[extent], mark);
+  }
+  forget_saved(awaited);
+}
+
+Saving Releaser::release(const SyncCall& call, const Lock& lock, std::function<void()> done) {
+  if (policy_.strict_saves) flush_everything();
+  const bool awaits_all = policy_.strict_saves ? !outbox_.all_saved() : has_many_disowned();
+  Outbox::Marks awaited = disowned_;
+  if (!policy_.strict_saves) flush_caller(call, lock, awaited);
+  if (!awaits_all && awaited.empty()) return Saving::None;
+  awaits_all ? outbox_.when_all_saved(std::move(done)) : outbox_.when_saved(awaited, std::move(done));
+  // A crash would give this lock back too, so nobody can tell that the call overtook the process's pages.
+  const bool unlocks = !policy_.strict_saves && lock != Lock() && call.undone;
+  return unlocks || policy_.save_alongside ? Saving::Alongside : Saving::First;
+}
+
+void Releaser::start_saving(uint32_t id, const Footprint& needed) {
+  const auto process = processes_.find(id);
+  if (process == processes_.end() || process->second.written.empty()) return;
+  Footprint staying = process->second.written & needed;
+  process->second.written = process->second.written - staying;
+  release_writes(process->second, {});
+  process->second.written = staying.written();
+}
+
+void Releaser::give_back_unused(uint32_t thread) { give_back_unused(thread, disowned_); }
+
+void Releaser::give_back_unused(uint32_t thread, Outbox::Marks& unsaved) {
+  const Footprint asked = requests_.take_writes_asked(thread);
+  for (const auto& [extent, part] : asked.parts()) {
+    const Holding* holding = holdings_.find(extent);
+    if (holding == nullptr) continue;
+    const PageSet unused =
+        part.written & (holding->writable | holding->asked_to_write) & (PageSet::all() - holding->open);
+    if (unused.none()) continue;
+    saver_.withdraw(*holding, unused);
+    saver_.let_go(*holding, unused & sharing_.foreign(extent));
+    unsaved[extent] = outbox_.mark();
+  }
+}
+
+void Releaser::withdraw_patient(const ExtentId& extent) {
+  const Holding* holding = holdings_.find(extent);
+  if (holding != nullptr && holding->asked_patiently.any())
+    saver_.withdraw(*holding, holding->asked_patiently);
+}
+
+void Releaser::let_go(uint32_t thread, const WorkingSets::Ending& ending) {
+  for (const auto& [extent, part] : ending.critical.parts())
+    let_go(extent, sharing_.due_at_unlock(extent, part) - working_sets_.used_lately(extent, 0));
+  for (unsigned age = 0; ending.worked && age < WorkingSets::kAges; ++age) {
+    for (const auto& [extent, part] : working_sets_.past(thread)[age].parts()) {
+      const PageSet due = sharing_.due_to_go(extent, part.used, age);
+      if (due.any()) let_go(extent, due - working_sets_.used_lately(extent, age));
+    }
+  }
+}
+
+void Releaser::let_go(const ExtentId& extent, const PageSet& pages) {
+  const Holding* holding = holdings_.find(extent);
+  if (holding != nullptr) sharing_.on_let_go(extent, saver_.let_go(*holding, pages));
+}
+
+void Releaser::disown(uint32_t id) {
+  const auto process = processes_.find(id);
+  if (process == processes_.end()) return;
+  flush_writes(process->second, {});
+  for (const auto& [extent, mark] : process->second.unsaved)
+    disowned_[extent] = std::max(disowned_[extent], mark);
+}
+
+void Releaser::leave(uint32_t id, SegmentId segment) {
+  disown(id);
+  const auto process = processes_.find(id);
+  if (process == processes_.end()) return;
+  Footprint others;
+  for (const auto& [extent, part] : process->second.kept.parts()) {
+    const Holding* holding = holdings_.find(extent);
+    if (holding == nullptr || (part.written & holding->kept).none()) continue;
+    if (extent.segment != segment) {
+      others.add(extent, part.written, Access::Write);
+    } else {
+      KS_PROBE("pages: a private run is saved as its writer leaves");
+      saver_.flush(*holding, part.written & holding->kept);
+      disowned_[extent] = outbox_.mark();
+    }
+  }
+  process->second.kept = std::move(others);
+  if (process->second.kept.empty()) processes_.erase(process);
+}
+
+bool Releaser::is_exposed(uint32_t id) {
+  const auto process = processes_.find(id);
+  if (process == processes_.end()) return false;
+  const bool exposed = std::ranges::any_of(process->second.kept.parts(), [&](const auto& entry) {
+    const Holding* holding = holdings_.find(entry.first);
+    return holding != nullptr && (holding->kept & entry.second.written).any();
+  });
+  if (!exposed) process->second.kept = {};
+  return exposed;
+}
+
+void Releaser::clear() {
+  processes_.clear();
+  process_of_.clear();
+  many_disowned_.reset();
+  disowned_.clear();
+}
+
+}  // namespace keyspan::pages

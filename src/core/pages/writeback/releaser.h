@@ -1,0 +1,90 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "pages/cache/requests.h"
+#include "pages/writeback/saver.h"
+
+namespace keyspan::pages {
+
+// What is given back when a process synchronizes. With strict saves that is every write right of the node.
+// Otherwise it is the pages that the process has written, except private runs, and the rights that it has not
+// used. Either way, so are the copies that another node is about to need.
+class Releaser {
+ public:
+  Releaser(const PagePolicy& policy, Holdings& holdings, Saver& saver, Outbox& outbox, Requests& requests,
+           Sharing& sharing, WorkingSets& working_sets)
+      : policy_(policy),
+        holdings_(holdings),
+        saver_(saver),
+        outbox_(outbox),
+        requests_(requests),
+        sharing_(sharing),
+        working_sets_(working_sets) {}
+
+  // The faulting process can now write these pages.
+  void on_writable(const Fault& fault, const ExtentId& extent, const PageSet& pages);
+
+  // Call as the thread's interval ends. Pages that a wrong guess mapped must not pass for a private run, or
+  // a result that is later written there would stay unsaved.
+  void discount_guesses(uint32_t thread);
+
+  // Unless the result is None, `done` runs once the pages are saved. `lock` is what the call gives back.
+  Saving release(const SyncCall& call, const Lock& lock, std::function<void()> done);
+
+  // The same for what every release waits for, whoever makes it. `done` always runs.
+  void release(std::function<void()> done);
+
+  // Starts what the next release would wait for, but for the pages that are about to be used again.
+  void start_saving(uint32_t process, const Footprint& needed);
+
+  // Drops the pages that the ending has finished with. Written ones go only with a release.
+  void let_go(uint32_t thread, const WorkingSets::Ending& ending);
+  void give_back_unused(uint32_t thread);
+  void withdraw_patient(const ExtentId& extent);
+
+  // Another process may now write what this one can, as after a fork, and every release waits for those
+  // pages.
+  void disown(uint32_t process);
+
+  // The process no longer maps the segment, so every release waits for its private runs there too.
+  void leave(uint32_t process, SegmentId segment);
+
+  // Whether the process has private runs, which a crash would lose.
+  bool is_exposed(uint32_t process);
+
+  void forget_thread(uint32_t thread) { process_of_.erase(thread); }
+  void clear();
+
+ private:
+  struct Process {
+    Footprint written;  // since its last release
+    Footprint kept;     // private runs, as of that
+    Outbox::Marks unsaved;
+  };
+
+  void flush_everything();
+  bool has_many_disowned();
+  void flush_caller(const SyncCall& call, const Lock& lock, Outbox::Marks& awaited);
+  void forget_saved(Outbox::Marks& marks) const;
+  Footprint flush_writes(Process& process, const Lock& lock);
+  void release_writes(Process& process, const Lock& lock);
+  void give_back_unused(uint32_t thread, Outbox::Marks& unsaved);
+  void let_go(const ExtentId& extent, const PageSet& pages);
+
+  const PagePolicy& policy_;
+  Holdings& holdings_;
+  Saver& saver_;
+  Outbox& outbox_;
+  Requests& requests_;
+  Sharing& sharing_;
+  WorkingSets& working_sets_;
+  std::map<uint32_t, Process> processes_;
+  std::map<uint32_t, uint32_t>
+      process_of_;  // a thread that writes the memory of another process than its own
+  Outbox::Marks disowned_;
+  std::optional<Outbox::Ticket> many_disowned_;  // stands for too many marks to go through at each release
+};
+
+}  // namespace keyspan::pages

@@ -1,0 +1,299 @@
+#include "pages/writeback/saver.h"
+
+#include "base/probe.h"
+
+namespace keyspan::pages {
+namespace {
+
+// Each kind of work stops after about this much in one tick, so that faults and calls get their turn.
+constexpr uint64_t kPagesPerTick = 2 * uint64_t{kExtentPages};
+
+constexpr int kHoldsUntilUse = 5;
+constexpr unsigned kProbesPerTick = 4;
+constexpr unsigned kMostPromptPages = 128;
+constexpr Duration kEvictionRetry = 10ms;
+
+}  // namespace
+
+Saver::Saver(const PagePolicy& policy, const CacheOptions& options, const Clock& clock, Memory& memory,
+             Holdings& holdings, DwellTimes& holds, Outbox& outbox, Sharing& sharing, CacheStats& stats)
+    : options_(options),
+      clock_(clock),
+      holdings_(holdings),
+      holds_(holds),
+      outbox_(outbox),
+      sharing_(sharing),
+      stats_(stats),
+      quiet_(options.quiet, memory),
+      private_runs_(policy, options, memory, holdings, sharing) {}
+
+void Saver::on_answer(const Holding& holding, const PageSet& pages) {
+  const Time now = clock_.now();
+  if (holding.writable != holding.kept) quiet_.watch(holding.id, now);
+  if (holding.held.any() && holdings_.attached(holding.id.segment) == nullptr) flush(holding);
+  if (auto write_back = write_backs_.find(holding.id); write_back != write_backs_.end()) {
+    flush(holding, write_back->second.withdrawn & pages);
+    write_back->second.withdrawn -= pages;
+    settle_accounts(holding);
+  }
+}
+
+void Saver::on_recall(Holding& holding, const Recall& recall) {
+  const PageSet save = recall.save & holding.writable;
+  const PageSet drop = recall.drop & holding.held;
+  if (save != recall.save || drop != recall.drop) KS_PROBE("pages: recall crossed a return");
+  if ((save | drop).none()) return;
+  stats_.pages_recalled += (save | drop).count();
+  const Time now = clock_.now();
+  PendingRecall& pending_recall =
+      pending_recalls_.try_emplace(holding.id, PendingRecall{.since = now}).first->second;
+  pending_recall.save |= save;
+  // One wrong guess to write has been found out, so the rest go back too, before each is recalled in turn.
+  const PageSet unused = holding.writable - holding.open - holding.foreseen;
+  if (((save | drop) & unused).any()) pending_recall.save |= unused;
+  pending_recall.drop |= drop;
+  pay(holding, now);
+}
+
+void Saver::pay(Holding& holding, Time now) {
+  PendingRecall& pending_recall = pending_recalls_.at(holding.id);
+  DwellTimes::Verdict verdict;
+  if (now < pending_recall.since + options_.hold + DwellTimes::kLongest) {
+    verdict = holds_.against_recall(holding.id, pending_recall.save | pending_recall.drop, now);
+    const DwellTimes::Verdict ends =
+        shared_ends_.against_recall(holding.id, pending_recall.save | pending_recall.drop, now);
+    verdict = {verdict.kept | ends.kept, std::min(verdict.retry, ends.retry)};
+  }
+  // A thread is about to use these, and would only fetch them back.
+  const PageSet awaited = (pending_recall.save | pending_recall.drop) & (holding.foreseen - holding.open);
+  if (awaited.any() && now < pending_recall.since + kHoldsUntilUse * options_.hold) {
+    KS_PROBE("pages: a recall waits for a page's expected use");
+    verdict.kept |= awaited;
+    verdict.retry = std::min(verdict.retry, now + options_.hold / 2);
+  }
+  pending_recalls_due_ = std::min(pending_recalls_due_, verdict.retry);
+  const Busy busy = give_back(holding, pending_recall.save - verdict.kept, pending_recall.drop - verdict.kept,
+                              Leaving::Reason::Recalled);
+  if (busy.pages.any()) pending_recalls_due_ = std::min(pending_recalls_due_, now + busy.retry);
+}
+
+void Saver::flush(const Holding& holding, const PageSet& pages) {
+  const Time now = clock_.now();
+  auto [write_back, added] = write_backs_.try_emplace(holding.id);
+  if (added) write_back->second = {.ticket = outbox_.open_ticket(holding.id), .since = now};
+  write_back->second.save |= pages;
+  write_backs_due_ = std::min(write_backs_due_, now);
+}
+
+void Saver::flush_promptly(const Holding& holding, const PageSet& pages, const Lock& lock) {
+  const bool alone = !write_backs_.contains(holding.id);
+  flush(holding, pages);
+  write_backs_.at(holding.id).released = true;
+  write_backs_.at(holding.id).lock = alone ? lock : Lock();
+  if (pages.count() <= kMostPromptPages) prompt_.push_back(holding.id);
+}
+
+void Saver::withdraw(const Holding& holding, const PageSet& pages) {
+  flush(holding, pages & holding.writable);
+  PageSet& withdrawn = write_backs_.at(holding.id).withdrawn;
+  // A reader asks again.
+  const PageSet guesses = (pages & holding.asked_to_write) - withdrawn - holding.faulted_to_write();
+  if (guesses.any()) outbox_.send(holding.shard, Withdraw{holding.id, guesses});
+  withdrawn |= guesses;
+  settle_accounts(holding);
+}
+
+// The others are still in the write-backs that the last call began.
+void Saver::flush_all() {
+  for (const ExtentId& extent : holdings_.take_new_risks()) withdraw(*holdings_.find(extent), PageSet::all());
+}
+
+PageSet Saver::let_go(const Holding& holding, const PageSet& wanted) {
+  const auto write_back = write_backs_.find(holding.id);
+  const PageSet staying =
+      holding.writable - (write_back == write_backs_.end() ? PageSet() : write_back->second.save);
+  const PageSet pages = (wanted & holding.held) - staying - holding.asked();
+  if (pages.none()) return pages;
+  KS_PROBE("pages: a page is dropped after its use");
+  flush(holding, {});
+  write_backs_.at(holding.id).drop |= pages;
+  return pages;
+}
+
+void Saver::drop_at_once(Holding& holding, const PageSet& pages) {
+  give_back(holding, {}, pages & holding.held, Leaving::Reason::Final);
+}
+
+void Saver::write_behind(Holding& holding) {
+  keep_private(holding, holding.open, 1);
+  const PageSet finished = holding.writable - holding.kept - sharing_.rewritten(holding.id, holding.open, 1);
+  if (finished.any()) flush(holding, finished);
+}
+
+PageSet Saver::keep_private(Holding& holding, const PageSet& pages, unsigned times) {
+  const PageSet kept = private_runs_.keep(holding, pages, times, clock_.now());
+  quiet_.gave_up(holding);
+  return kept;
+}
+
+// Returns the work done, in pages.
+uint64_t Saver::do_write_back(Holding& holding, Time now) {
+  const WriteBack& write_back = write_backs_.at(holding.id);
+  PageSet drop;
+  DwellTimes::Verdict verdict;
+  if (holdings_.attached(holding.id.segment) == nullptr) {
+    drop = holding.held - holding.asked();
+  } else if (now < write_back.since + DwellTimes::kLongest) {
+    verdict = holds_.against_saving(holding.id, write_back.save | write_back.drop, now);
+  }
+  write_backs_due_ = std::min(write_backs_due_, verdict.retry);
+  const PageSet save = write_back.save - verdict.kept;
+  drop |= write_back.drop - verdict.kept - (holding.writable - save) - holding.asked();
+  const ExtentId id = holding.id;
+  const bool finished = (verdict.kept | write_back.withdrawn).none();
+  const Busy busy = give_back(holding, save, drop);
+  // The quiet watch comes back to the lasting ones.
+  if (busy.pages != busy.lasting) {
+    write_backs_due_ = std::min(write_backs_due_, now + busy.retry);
+  } else if (finished) {
+    end_write_back(id);
+  }
+  return (save | drop).count();
+}
+
+void Saver::end_write_back(const ExtentId& extent) {
+  holdings_.recheck(extent);
+  if (auto write_back = write_backs_.extract(extent))
+    outbox_.close_ticket(extent, write_back.mapped().ticket);
+}
+
+Busy Saver::give_back(Holding& holding, const PageSet& save, const PageSet& drop, Leaving::Reason reason) {
+  const Busy busy = holdings_.secure(holding, save, drop, reason);
+  if (busy.pages.any()) KS_PROBE("pages: a page is busy with I/O");
+  Departure departure = holdings_.give_up(holding, save - busy.pages, drop - busy.pages);
+  Return& returned = departure.returned;
+  auto write_back = write_backs_.find(holding.id);
+  if (write_back != write_backs_.end() && write_back->second.save.covers(returned.changed)) {
+    returned.lock = write_back->second.lock;
+    returned.released = write_back->second.released;
+  }
+  returned.subscribed = sharing_.on_return(returned, reason == Leaving::Reason::Recalled);
+  if ((returned.rights | returned.dropped).any()) {
+    // Whoever waits for a write-back also waits for its pages when they leave for another reason.
+    outbox_.give_back(
+        holding.shard, std::move(departure),
+        write_back == write_backs_.end() ? outbox_.present_ticket() : write_back->second.ticket);
+  }
+  settle_accounts(holding);
+  holdings_.tidy(holding);
+  return busy;
+}
+
+void Saver::abandon(Holding& holding) {
+  holdings_.secure(holding, {}, holding.held, Leaving::Reason::Final);
+  if (const auto work = holdings_.give_up(holding, {}, holding.held).work) work->finish();
+  settle_accounts(holding);
+}
+
+Departure Saver::salvage(Holding& holding) {
+  Departure departure = holdings_.salvage(holding);
+  settle_accounts(holding);
+  return departure;
+}
+
+// Strikes what the holding no longer has from every list.
+void Saver::settle_accounts(const Holding& holding) {
+  quiet_.gave_up(holding);
+  private_runs_.gave_up(holding);
+  if (auto pending_recall = pending_recalls_.find(holding.id); pending_recall != pending_recalls_.end()) {
+    pending_recall->second.save &= holding.writable;
+    pending_recall->second.drop &= holding.held;
+    if ((pending_recall->second.save | pending_recall->second.drop).none())
+      pending_recalls_.erase(pending_recall);
+  }
+  if (auto write_back = write_backs_.find(holding.id); write_back != write_backs_.end()) {
+    write_back->second.save &= holding.writable;
+    write_back->second.drop &= holding.held;
+    write_back->second.withdrawn &= holding.asked_to_write;
+    if ((holding.held | write_back->second.withdrawn).none()) end_write_back(holding.id);
+  }
+}
+
+Time Saver::next_deadline() const {
+  return std::min({pending_recalls_due_, write_backs_due_, quiet_.next_deadline(),
+                   private_runs_.next_deadline(), overfull() ? eviction_due_ : kNever});
+}
+
+void Saver::tick() {
+  const Time now = clock_.now();
+  if (now >= pending_recalls_due_) {
+    pending_recalls_due_ = kNever;
+    for (auto next = pending_recalls_.begin(); next != pending_recalls_.end();)
+      pay(*holdings_.find((next++)->first), now);
+  }
+  check_quiet(now);
+  if (now >= write_backs_due_) do_write_backs(now);
+  if (now >= eviction_due_) evict(now);
+}
+
+void Saver::check_quiet(Time now) {
+  // Comparing a page costs a fraction of saving it.
+  for (uint64_t work = 0; work < 4 * kPagesPerTick && quiet_.next_deadline() <= now;) {
+    Holding& holding = *holdings_.find(quiet_.next_extent());
+    keep_private(holding, holding.open, 1);
+    if (holding.writable == holding.kept) continue;
+    work += (holding.open - holding.kept).count() + 1;
+    const QuietWatch::Verdict verdict = quiet_.check(holding, now);
+    sharing_.on_rewritten(holding.id, verdict.rewritten);
+    if (verdict.quiet.any()) flush(holding, verdict.quiet);
+  }
+  for (unsigned probes = 0; probes < kProbesPerTick && private_runs_.next_deadline() <= now; ++probes) {
+    const Holding& holding = *holdings_.find(private_runs_.next_extent());
+    if (private_runs_.check(holding, now)) flush(holding, holding.kept);
+  }
+}
+
+void Saver::do_write_backs(Time now) {
+  write_backs_due_ = kNever;
+  uint64_t work = 0;
+  for (const ExtentId& extent : std::exchange(prompt_, {})) {
+    if (write_backs_.contains(extent)) work += do_write_back(*holdings_.find(extent), now);
+  }
+  for (size_t left = write_backs_.size(); left > 0; --left) {
+    if (work >= kPagesPerTick) {
+      write_backs_due_ = now;
+      return;
+    }
+    auto write_back = write_backs_.upper_bound(last_write_back_);
+    last_write_back_ = (write_back == write_backs_.end() ? write_backs_.begin() : write_back)->first;
+    work += do_write_back(*holdings_.find(last_write_back_), now);
+  }
+}
+
+void Saver::evict(Time now) {
+  for (uint64_t work = 0; work < 4 * kPagesPerTick && overfull();) {
+    Holding& holding = holdings_.oldest();
+    holdings_.touch(holding);
+    const bool saves = holding.open.any() && !write_backs_.contains(holding.id) &&
+                       outbox_.unsaved_bytes() < options_.bytes_in_flight;
+    if (saves) {
+      flush(holding, holding.open);
+      let_go(holding, holding.open);
+      stats_.pages_evicted += holding.open.count();
+      work += uint64_t{4} * holding.open.count();  // no more than the next tick saves
+    }
+    PageSet drop = holding.held - holding.writable - holding.asked();
+    drop -= holds_.against_recall(holding.id, drop, now).kept;
+    work += drop.count() + 1;
+    drop -= give_back(holding, {}, drop).pages;
+    stats_.pages_evicted += drop.count();
+    fruitless_evictions_ = saves || drop.any() ? 0 : fruitless_evictions_ + 1;
+    if (fruitless_evictions_ >= holdings_.size()) {
+      fruitless_evictions_ = 0;
+      eviction_due_ = now + kEvictionRetry;
+      return;
+    }
+  }
+}
+
+}  // namespace keyspan::pages

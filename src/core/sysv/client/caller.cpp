@@ -1,0 +1,554 @@
+#include "sysv/client/caller.h"
+
+#include <sys/sem.h>
+#include <sys/shm.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/check.h"
+#include "base/overloaded.h"
+#include "base/probe.h"
+#include "sysv/address.h"
+#include "sysv/keyspaces/space_sweep.h"
+#include "sysv/quota/quota_server.h"
+#include "sysv/rules.h"
+
+namespace keyspan::sysv {
+namespace {
+
+bool may_sleep(const Request& request) {
+  return std::holds_alternative<Operate>(request) || std::holds_alternative<Send>(request) ||
+         std::holds_alternative<Receive>(request);
+}
+
+// Whether nobody but its caller can tell when it took effect.
+bool is_inert(const Invoke& invoke) {
+  return invoke.subject.tid != 0 && !needs_live_thread(invoke) &&
+         (only_reads(invoke.request) || std::holds_alternative<Get>(invoke.request));
+}
+
+}  // namespace
+
+Caller::Caller(const Settings& settings, const Origin& self, ShardPort& port, PageHooks& pages)
+    : settings_(settings),
+      port_(port),
+      pages_(pages),
+      private_homes_(port, settings.object_shards,
+                     shard_of_key(settings, Kind::Set, static_cast<int32_t>(self.incarnation))),
+      gatherer_(port, settings.object_shards) {}
+
+// ---- A call's way out ----
+
+CallId Caller::call(const Subject& subject, Request request, Waiter& waiter) {
+  const CallId id = ++last_id_;
+  const Target target = target_of(request);
+  Pending& pending = calls_[id];
+  pending.waiter = &waiter;
+  pending.kind = target.kind;
+  pending.object = target.id;
+  pending.may_sleep = may_sleep(request);
+  pending.receives = std::holds_alternative<Receive>(request);
+  pending.counts_pages = std::holds_alternative<CountResident>(request);
+
+  Invoke invoke{id, subject, std::move(request), 0, std::nullopt};
+  pending.inert = is_inert(invoke);
+  if (std::holds_alternative<CountMappings>(invoke.request)) {
+    pending.end = id;
+    ends_.open_count(id, shard_of_id(settings_, target.id));
+    send(std::move(invoke));
+    return id;
+  }
+
+  pending.list = subject.undo;
+  ListUse& list = lists_[subject.undo];
+  ++list.calls;
+  if (uses_undo(invoke.request)) list.shards.insert(shard_of_id(settings_, target.id));
+  EndBarrier::Concern concern;
+  if (!std::holds_alternative<Get>(invoke.request)) concern.shard = shard_of_id(settings_, target.id);
+  if (ends_.is_clear(concern)) {
+    start(std::move(invoke));
+  } else {
+    KS_PROBE("sysv: a call waits for a death to be committed");
+    ends_.hold(id, concern, [this, invoke = std::move(invoke)]() mutable {
+      check_after_wait(invoke);
+      start(std::move(invoke));
+    });
+  }
+  return id;
+}
+
+void Caller::start(Invoke invoke) {
+  const SaveQueue::Place place = SaveQueue::place_of(invoke);
+  Saving saving = Saving::None;
+  if (!calls_.at(invoke.id).list || lists_.at(invoke.subject.undo).end) return send(std::move(invoke));
+  if (const std::optional<SyncCall> call = as_sync_call(invoke.subject, invoke.request)) {
+    calls_.at(invoke.id).thread = call->thread;
+    saving = pages_.begin_call(*call, while_alive([this, place] { on_saved(place); }));
+  }
+  if (saving == Saving::Alongside) save_queue_.hold_result(invoke);
+  if (saving != Saving::First && !save_queue_.is_in_the_way_of(invoke)) return send(std::move(invoke));
+  save_queue_.park(std::move(invoke), saving == Saving::First);
+}
+
+void Caller::on_saved(SaveQueue::Place place) {
+  for (Invoke& ready : save_queue_.on_saved(place)) {
+    if (on_save_end_) on_save_end_(ready.id);
+    check_after_wait(ready);
+    send(std::move(ready));
+  }
+  if (const std::function<void()> give_result = save_queue_.take_result(place.call)) {
+    if (on_save_end_) on_save_end_(place.call);
+    give_result();
+  }
+}
+
+void Caller::send(Invoke invoke) {
+  if (const auto* control = std::get_if<Control>(&invoke.request);
+      control != nullptr && asks_for_info(*control)) {
+    return answer_info(invoke.id, *control, invoke.subject.credentials.space);
+  }
+  if (std::optional<Invoke> driver = get_coalescer_.join(std::move(invoke))) send_home(std::move(*driver));
+}
+
+void Caller::answer_info(CallId call, const Control& control, KeySpaceId space) {
+  const auto [topic, is_new] = info_calls_.try_emplace({control.kind, control.command == SHM_INFO, space});
+  topic->second.emplace_back(call, control);
+  if (is_new) survey_for_info(topic->first);
+}
+
+// The homes name the segments, since the pages of a removed one are freed only later.
+void Caller::survey_for_info(const InfoTopic& topic) {
+  const auto calls = std::exchange(info_calls_.at(topic), {});
+  if (calls.empty()) return static_cast<void>(info_calls_.erase(topic));
+  const auto [kind, lists_segments, space] = topic;
+  gatherer_.survey_one_moment(
+      {++last_id_, kind, lists_segments, false, space}, [this, topic, calls](std::vector<Tally> tallies) {
+        std::vector<SegmentInfo> segments;
+        for (const Tally& tally : tallies) std::ranges::copy(tally.segments, std::back_inserter(segments));
+        count_resident(segments, [this, topic, calls, tallies = std::move(tallies)](uint64_t pages) {
+          for (const auto& [call, control] : calls)
+            finish(call, info(control, settings_.limits, tallies, pages));
+          survey_for_info(topic);
+        });
+      });
+}
+
+void Caller::count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done) {
+  if (segments.empty()) return done(0);
+  pages_.count_resident(segments, [alive = std::weak_ptr(alive_), done = std::move(done)](uint64_t pages) {
+    if (!alive.expired()) done(pages);
+  });
+}
+
+void Caller::send_home(Invoke invoke) {
+  Pending& pending = calls_.at(invoke.id);
+  const ShardId home = home_of(invoke);
+  if (const auto* control = std::get_if<Control>(&invoke.request);
+      control != nullptr && control->command == IPC_RMID && control->kind != Kind::Segment)
+    private_homes_.on_removal(home);  // a segment outlives its removal
+  invoke.interrupted = pending.withdrawn ? kAbandoned : pending.interrupted;
+  if (may_create(invoke.request)) pending.creation = std::make_unique<Creation>(Creation{invoke, home, {}});
+  submit(pending, home, std::move(invoke));
+}
+
+ShardId Caller::home_of(const Invoke& invoke) {
+  const auto* get = std::get_if<Get>(&invoke.request);
+  if (get == nullptr) return shard_of_id(settings_, target_of(invoke.request).id);
+  if (get->key == IPC_PRIVATE) return private_homes_.choose();
+  return shard_of_key(settings_, get->kind, get->key, invoke.subject.credentials.space);
+}
+
+void Caller::submit(Pending& pending, ShardId shard, const Command& command) {
+  pending.shard = shard;
+  port_.submit(shard, encode_command(command));
+}
+
+void Caller::update(CallId call, const Pending& pending, Update::Verb verb) {
+  Bytes command =
+      encode_command(Update{pending.kind, pending.object, call, verb, pending.interrupted, pending.offer});
+  verb == Update::Verb::Claim&& pending.assured ? port_.deposit(*pending.shard, std::move(command))
+                                                : port_.submit(*pending.shard, std::move(command));
+}
+
+bool Caller::has_left(CallId call) const {
+  const auto found = calls_.find(call);
+  return found != calls_.end() && found->second.shard;
+}
+
+void Caller::withdraw(CallId call) {
+  const auto found = calls_.find(call);
+  if (found == calls_.end() || std::exchange(found->second.withdrawn, true)) return;
+  if (found->second.shard) update(call, found->second, Update::Verb::Withdraw);
+}
+
+void Caller::catch_up(CallId call, std::function<void()> done) {
+  const auto found = calls_.find(call);
+  if (found == calls_.end()) return done();
+  Pending& pending = found->second;
+  if (!pending.shard || !pending.may_sleep) return pending.followers.push_back(std::move(done));
+  const CallId id = ++last_id_;
+  gatherer_.gather(
+      id, Ping{id}, {*pending.shard},
+      [this, call, offer = pending.offer, summons = pending.summons, done = std::move(done)](const auto&) {
+        const auto open = calls_.find(call);
+        if (open == calls_.end() || open->second.offer != offer || open->second.summons != summons)
+          return catch_up(call, done);
+        open->second.claiming ? open->second.followers.push_back(done) : done();
+      });
+}
+
+void Caller::interrupt(CallId call, int error) {
+  auto found = calls_.find(call);
+  if (found == calls_.end() || !found->second.may_sleep || found->second.interrupted != 0) return;
+  found->second.interrupted = error;
+  if (found->second.shard) update(call, found->second, Update::Verb::Interrupt);
+}
+
+void Caller::confirm_attach(int32_t segment, CallId attach) {
+  port_.submit(shard_of_id(settings_, segment), encode_command(AttachNews{segment, attach, 0}));
+}
+
+void Caller::set_frozen(bool frozen) {
+  frozen_ = frozen;
+  if (frozen) return;
+  for (const auto& [kind, object] : std::exchange(declined_, {}))
+    port_.submit(shard_of_id(settings_, object),
+                 encode_command(Update{kind, object, 0, Update::Verb::Resume}));
+  for (CallId call : std::exchange(deferred_, {})) {
+    if (const auto open = calls_.find(call); open != calls_.end() && !open->second.withdrawn) claim(call);
+  }
+}
+
+// ---- Notices ----
+
+void Caller::on_notice(ShardId shard, const Bytes& notice) {
+  std::optional<Notice> decoded = decode_notice(notice);
+  KS_CHECK(decoded);
+  const CallId call = decoded->call;
+  if (const auto* free = std::get_if<Free>(&decoded->body)) {
+    auto confirm_freed = [this, shard, id = free->segment.id] {
+      port_.submit(shard, encode_command(Freed{id}));
+    };
+    return pages_.free_segment(free->segment, while_alive(confirm_freed));
+  }
+  if (const auto* sweep = std::get_if<Sweep>(&decoded->body)) {
+    return sweep_spaces(sweep->closes, settings_, gatherer_, last_id_, [this, shard, space = sweep->space] {
+      port_.submit(shard, encode_command(Swept{space}));
+    });
+  }
+  if (std::holds_alternative<Remind>(decoded->body))
+    return remind_of_removals(shard, port_, gatherer_, ++last_id_);
+  if (const auto* ask = std::get_if<AskAttachers>(&decoded->body))
+    return port_.submit(shard, encode_command(AttachNews{ask->segment, 0, ask->question}));
+  if (const auto* question = std::get_if<Question>(&decoded->body)) return on_question(shard, *question);
+  if (const auto* caution = std::get_if<Caution>(&decoded->body)) {
+    if (lookout_ != nullptr) lookout_->on_caution(*caution);
+    return;
+  }
+  if (!calls_.contains(call)) return gatherer_.hear(shard, call, std::move(decoded->body));
+  std::visit(Overloaded{
+                 [&](Done& done) { on_done(call, std::move(done)); },
+                 [&](Offer& offer) { on_offer(call, offer); },
+                 [&](Summons& summons) { on_summons(call, summons.id); },
+                 [&](Removed&) { finish(call, {-EIDRM, {}, {}}); },
+                 [&](NeedPermit& need) { on_permit_needed(call, std::move(need)); },
+                 [&](Verdict& verdict) { on_verdict(call, verdict); },
+                 [](auto&) {},
+             },
+             decoded->body);
+}
+
+void Caller::on_done(CallId call, Done done) {
+  if (Pending& pending = calls_.at(call); pending.counts_pages && done.segment) {
+    pending.shard.reset();
+    return count_resident({*done.segment}, [this, call](uint64_t pages) {
+      finish(call, {static_cast<int64_t>(pages), {}, {}});
+    });
+  }
+  // On Linux a stopped thread is not asleep, so it does not see the removal until it calls again.
+  if (done.value == -EIDRM && !frozen_ && !calls_.at(call).waiter->is_running(call))
+    done.value = -kNeverSlept;
+  Result result{done.value, std::move(done.data), done.segment.value_or(SegmentInfo{})};
+  result.created = done.created;
+  finish(call, std::move(result));
+}
+
+void Caller::on_offer(CallId call, const Offer& offer) {
+  if (calls_.at(call).withdrawn || std::exchange(calls_.at(call).offer, offer.id) == offer.id) return;
+  calls_.at(call).assured = offer.assured;
+  if (!frozen_) {
+    if (claim(call) && offer.firm) finish(call, {});
+  } else if (offer.counted) {
+    deferred_.insert(call);
+  } else {
+    declined_.emplace(calls_.at(call).kind, calls_.at(call).object);
+    update(call, calls_.at(call), Update::Verb::Decline);
+  }
+}
+
+// A frozen node answers too, since the call was made before the freeze.
+void Caller::on_summons(CallId call, const OfferId& summons) {
+  if (!calls_.at(call).shard || std::exchange(calls_.at(call).summons, summons) == summons) return;
+  // A creation's withdrawal may have missed it.
+  if (calls_.at(call).withdrawn) return update(call, calls_.at(call), Update::Verb::Withdraw);
+  if (!calls_.at(call).waiter->can_claim(call)) return withdraw(call);
+  const Pending& pending = calls_.at(call);
+  port_.submit(*pending.shard,
+               encode_command(Update{pending.kind, pending.object, call, Update::Verb::Present, 0, summons}));
+}
+
+// A home trusts that a call's thread lived when the call left its node.
+void Caller::check_after_wait(const Invoke& invoke) {
+  const Pending& pending = calls_.at(invoke.id);
+  if (needs_live_thread(invoke) && !pending.withdrawn && !pending.waiter->can_claim(invoke.id))
+    withdraw(invoke.id);
+}
+
+bool Caller::claim(CallId call) {
+  if (!calls_.at(call).waiter->can_claim(call)) {
+    withdraw(call);
+    return false;
+  }
+  update(call, calls_.at(call), Update::Verb::Claim);
+  Pending& pending = calls_.at(call);
+  pending.claiming = true;
+  if (pending.thread) pages_.wake(*pending.thread);
+  return true;
+}
+
+void Caller::on_question(ShardId shard, const Question& question) {
+  const std::function<void()> answer = [this, shard, question] {
+    port_.submit(shard, encode_command(Answer{question.matter, question.number}));
+  };
+  // A withdrawal or a detach is submitted at once, but an undo only when its process's calls have ended.
+  const std::function<void()> looked =
+      question.matter != Matter::Undo ? answer : [this, shard, answer] { after_ends({shard}, answer); };
+  if (lookout_ == nullptr) return looked();
+  std::vector<CallId> sleepers;
+  if (question.matter == Matter::Sleepers) {
+    sleepers = calls_where([&](const Pending& pending) {
+      return pending.shard == shard && pending.kind == Kind::Set && pending.may_sleep;
+    });
+  }
+  lookout_->look(question.matter, std::move(sleepers), while_alive(looked));
+}
+
+void Caller::on_shard_lost(ShardId shard) {
+  const std::vector<CallId> waiting =
+      calls_where([&](const Pending& pending) { return pending.shard == shard; });
+  const std::vector<CallId> gatherings = gatherer_.open();
+
+  for (CallId call : waiting) {
+    KS_PROBE("sysv: a call's shard is lost");
+    Pending& pending = calls_.at(call);
+    if (pending.creation == nullptr || !go_round(pending, shard)) finish(call, {-EIO, {}, {}});
+  }
+  for (CallId id : gatherings) gatherer_.hear(shard, id, std::nullopt);
+}
+
+std::vector<CallId> Caller::calls_where(const std::function<bool(const Pending&)>& wanted) const {
+  std::vector<CallId> found;
+  for (const auto& [call, pending] : calls_) {
+    if (wanted(pending)) found.push_back(call);
+  }
+  std::ranges::sort(found);
+  return found;
+}
+
+void Caller::finish(CallId call, Result result) {
+  const Pending pending = std::move(calls_.extract(call).mapped());
+  GetCoalescer::Arrival arrival = get_coalescer_.arrive(call);
+  if (arrival.next) {
+    check_after_wait(*arrival.next);
+    send_home(std::move(*arrival.next));
+  }
+  for (Invoke& rider : arrival.riders) {
+    if (result.value != -kNeverSlept || calls_.at(rider.id).withdrawn) {
+      finish(rider.id, result);
+    } else {
+      check_after_wait(rider);
+      send(std::move(rider));
+    }
+  }
+  if (pending.list) {
+    end_work(*pending.list);
+  } else if (!pending.inert) {
+    ends_.confirm(pending.end);
+  }
+  result.restarts = result.value == -kNeverSlept;
+  if (result.restarts) result.value = -EINTR;
+  auto give_result = [this, call, waiter = pending.waiter, thread = pending.thread,
+                      followers = pending.followers, result = std::move(result)]() mutable {
+    const bool succeeded = result.value >= 0;
+    if (thread) pages_.end_call(*thread, succeeded);
+    waiter->on_result(call, std::move(result));
+    for (const std::function<void()>& follower : followers) follower();
+  };
+  save_queue_.holds_result(call) ? save_queue_.keep_result(call, std::move(give_result)) : give_result();
+}
+
+// ---- Creation ----
+
+void Caller::on_permit_needed(CallId call, NeedPermit need) {
+  Pending& pending = calls_.at(call);
+  pending.creation->admit = {call, pending.kind, need.ticket, need.units, {std::move(need.tally)}, false};
+  pending.creation->admit.space = pending.creation->invoke.subject.credentials.space;
+  submit(pending, pending.creation->quota_server, pending.creation->admit);
+}
+
+void Caller::on_verdict(CallId call, const Verdict& verdict) {
+  Pending& pending = calls_.at(call);
+  if (verdict.outcome != Verdict::Outcome::Recount)
+    return return_with_permit(pending, verdict.outcome == Verdict::Outcome::Granted ? 0 : ENOSPC,
+                              verdict.loan);
+  pending.shard.reset();
+  const Survey recall{
+      .call = ++last_id_, .kind = pending.kind, .recalls = true, .space = pending.creation->admit.space};
+  gatherer_.survey(recall, [this, call](const std::vector<Tally>& tallies) {
+    Pending& recounted = calls_.at(call);
+    Admit admit = recounted.creation->admit;
+    admit.tallies.insert(admit.tallies.end(), tallies.begin(), tallies.end());
+    admit.recounted = true;
+    admit.lasting = lasting_usage(std::exchange(recounted.creation->recount, tallies), tallies);
+    submit(recounted, recounted.creation->quota_server, std::move(admit));
+  });
+}
+
+void Caller::return_with_permit(Pending& pending, int error, const Usage& loan) {
+  Creation& creation = *pending.creation;
+  creation.invoke.permit = {creation.admit.ticket, error, loan};
+  resubmit_creation(pending);
+}
+
+void Caller::resubmit_creation(Pending& pending) {
+  Creation& creation = *pending.creation;
+  pending.shard.reset();
+  check_after_wait(creation.invoke);
+  if (pending.withdrawn) abandon_creation(creation.invoke);
+  submit(pending, creation.home, creation.invoke);
+}
+
+// The next shard stands in for a lost quota server, or for the lost home of an object that has no key. False
+// if there is no way round.
+bool Caller::go_round(Pending& pending, ShardId lost) {
+  Creation& creation = *pending.creation;
+  if (lost != creation.home) {
+    if (++creation.quota_server == settings_.object_shards) {
+      return_with_permit(pending, EIO);  // the home holds the key for it
+    } else {
+      submit(pending, creation.quota_server, creation.admit);
+    }
+    return true;
+  }
+  const bool has_key = std::get<Get>(creation.invoke.request).key != IPC_PRIVATE;
+  if (has_key || ++creation.homes_lost == settings_.object_shards) return false;
+  creation.home = (lost + 1) % settings_.object_shards;
+  creation.quota_server = kQuotaServerShard;
+  creation.invoke.permit.reset();
+  resubmit_creation(pending);
+  return true;
+}
+
+// ---- The ends of processes ----
+
+void Caller::end_undo_list(UndoList list, int32_t pid) {
+  for (const std::function<void()>& give_result : save_queue_.take_results_of(list)) give_result();
+  auto found = lists_.find(list);
+  if (found == lists_.end() || found->second.end) return;
+  if (found->second.calls > 0) leave_harmless_calls(list);
+  found->second.end = {++last_id_, list, pid};
+  const std::vector<CallId> calls =
+      found->second.calls == 0 ? std::vector<CallId>()
+                               : calls_where([&](const Pending& pending) { return pending.list == list; });
+  EndBarrier::Shards homes = found->second.shards;
+  for (CallId call : calls) {
+    if (const std::optional<ShardId> shard = calls_.at(call).shard) homes.insert(*shard);
+  }
+  ends_.open_undo(last_id_, pid, std::move(homes));
+  if (found->second.calls == 0) return apply_undo(list);
+
+  // The whole node waits for this end, so its calls must not wait for the offers made to others.
+  for (CallId call : calls) withdraw(call);
+
+  // A save waits for this end, so the end cannot wait for a save.
+  for (Invoke& invoke : save_queue_.take_calls_of(list)) send(std::move(invoke));
+}
+
+// The undo need not wait for their homes. A receive that has not claimed never will.
+void Caller::leave_harmless_calls(UndoList list) {
+  const auto is_harmless = [&](const Pending& pending) {
+    return pending.list == list &&
+           (pending.inert || (pending.receives && pending.shard && !pending.claiming));
+  };
+  for (const CallId call : calls_where(is_harmless)) {
+    withdraw(call);
+    Pending& pending = calls_.at(call);
+    pending.list.reset();
+    --lists_.at(list).calls;
+    if (pending.inert) continue;
+    pending.end = ++last_id_;
+    ends_.open_count(pending.end, *pending.shard);
+  }
+}
+
+void Caller::end_work(UndoList list) {
+  const auto use = lists_.find(list);
+  if (--use->second.calls > 0) return;
+  if (use->second.end) return apply_undo(list);
+  if (use->second.shards.empty()) lists_.erase(use);
+}
+
+void Caller::apply_undo(UndoList list) {
+  ListUse use = std::move(lists_.extract(list).mapped());
+  const EndUndo end = *use.end;
+  if (use.shards.empty()) return ends_.confirm(end.call);
+  undo_queue_.push({end, std::move(use.shards)});
+  send_undos();
+}
+
+void Caller::send_undos() {
+  while (std::optional<UndoQueue::Entry> next = undo_queue_.pop()) {
+    const CallId end = next->end.call;
+    gatherer_.gather(end, next->end, std::move(next->homes), [this, end](const auto&) {
+      undo_queue_.confirm(end);
+      ends_.confirm(end);
+      send_undos();
+    });
+    ends_.on_sent(end);
+  }
+}
+
+void Caller::age() {
+  gatherer_.age();
+  undo_queue_.age();
+  send_undos();
+  ends_.age();
+}
+
+void Caller::after_ends(EndBarrier::Concern concern, std::function<void()> done) {
+  if (ends_.is_clear(concern)) return done();
+  ends_.hold(++last_id_, concern, std::move(done));
+}
+
+std::function<void()> Caller::while_alive(std::function<void()> action) const {
+  return [alive = std::weak_ptr(alive_), action = std::move(action)] {
+    if (!alive.expired()) action();
+  };
+}
+
+void Caller::inspect(std::function<void(Listing)> done, const Scope& scope,
+                     const std::vector<ShardId>& shards) {
+  gatherer_.inspect({++last_id_, {}, scope}, shards, std::move(done));
+}
+
+void Caller::inspect_in_parts(const Scope& scope, std::function<void(const Listing&)> take,
+                              std::function<void()> done) {
+  const auto take_part = [take = std::move(take)](const Listing& part, const std::function<void()>& next) {
+    take(part);
+    next();
+  };
+  gatherer_.inspect_in_parts({++last_id_, {}, scope}, take_part, std::move(done));
+}
+
+}  // namespace keyspan::sysv

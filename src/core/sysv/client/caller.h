@@ -1,0 +1,239 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <memory>
+
+#include "model/machine.h"
+#include "model/sync_call.h"
+#include "sysv/address.h"
+#include "sysv/call.h"
+#include "sysv/client/end_barrier.h"
+#include "sysv/client/get_coalescer.h"
+#include "sysv/client/private_homes.h"
+#include "sysv/client/save_queue.h"
+#include "sysv/client/undo_queue.h"
+#include "sysv/listing/gatherer.h"
+#include "sysv/listing/listing.h"
+#include "sysv/protocol.h"
+
+namespace keyspan::sysv {
+
+// Whoever waits for calls on this node. It must outlive them. Its methods may start other calls.
+class Waiter {
+ public:
+  virtual ~Waiter() = default;
+
+  // Exactly once for each call, and never before Caller::call returns.
+  virtual void on_result(CallId call, Result result) = 0;
+
+  // The call is about to take effect: is its thread alive and not stopped at this moment? If not, the call
+  // is withdrawn and ends with -EINTR.
+  virtual bool can_claim(CallId call) = 0;
+
+  // The same for a result that takes nothing, and so need not give way to a signal's handler.
+  virtual bool is_running(CallId call) { return can_claim(call); }
+};
+
+// What watches the node's processes, for the homes.
+class Lookout {
+ public:
+  virtual ~Lookout() = default;
+
+  // Reports every end that anyone could have seen, and withdraws those of `sleepers` whose threads have ended
+  // or stopped. Then calls `done`.
+  virtual void look(Matter matter, std::vector<CallId> sleepers, std::function<void()> done) = 0;
+
+  virtual void on_caution(const Caution& /*caution*/) {}
+};
+
+// What calls need of the page layer.
+class PageHooks {
+ public:
+  virtual ~PageHooks() = default;
+
+  // Unless the result is None, calls `saved`, later, once the writes that the call releases are saved. That
+  // may wait for Caller::when_settled.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): overriders keep it
+  virtual Saving begin_call(const SyncCall& /*call*/, std::function<void()> /*saved*/) {
+    return Saving::None;
+  }
+
+  // The thread is alive, and its sleeping call is about to succeed.
+  virtual void wake(uint32_t /*thread*/) {}
+  virtual void end_call(uint32_t /*thread*/, bool /*succeeded*/) {}
+
+  // Frees a destroyed segment's pages everywhere, then calls `done`. Safe to repeat.
+  virtual void free_segment(const SegmentInfo& segment, std::function<void()> done) = 0;
+
+  // Counts the segments' pages that are in memory.
+  virtual void count_resident(const std::vector<SegmentInfo>& /*segments*/,
+                              const std::function<void(uint64_t)>& done) {
+    done(0);
+  }
+};
+
+// One incarnation's side of System V: takes its programs' calls to their homes and sees them through.
+class Caller final : public ShardClient {
+ public:
+  Caller(const Settings& settings, const Origin& self, ShardPort& port, PageHooks& pages);
+
+  CallId call(const Subject& subject, Request request, Waiter& waiter);
+
+  // Asks the home to end the call with -error if it is asleep, or would go to sleep. The home decides: the
+  // result may still be the call's own. For signals, time-outs and dead threads. Ignored once it has ended.
+  void interrupt(CallId call, int error);
+
+  // False while the call waits on this node, for a save or for an end. It has not begun to sleep then.
+  bool has_left(CallId call) const;
+
+  // The thread has stopped or is gone. Ends the call with -EINTR unless it has taken effect, and waits for
+  // nobody.
+  void withdraw(CallId call);
+
+  // Calls `done` once the call has taken all that its home has offered so far, or has ended. In a rare race
+  // that is never, so set a limit.
+  void catch_up(CallId call, std::function<void()> done);
+
+  // Without one, a home's questions are answered from what has been reported.
+  void set_lookout(Lookout* lookout) { lookout_ = lookout; }
+
+  // The program has mapped what an Attach with `may_fail` gave it. Nothing need wait for this.
+  void confirm_attach(int32_t segment, CallId attach);
+
+  // The list's last user has ended, and its calls have been interrupted. Applies the adjustments once
+  // those calls are settled.
+  void end_undo_list(UndoList list, int32_t pid);
+
+  // A user of the list has something under way, such as a store at a page's shard, that its undo must follow.
+  void begin_work(UndoList list) { ++lists_[list].calls; }
+  void end_work(UndoList list);
+
+  // False from end_undo_list or a CountMappings call until the homes have confirmed it, or it is overdue.
+  // Calls made in the meantime wait here; see EndBarrier.
+  bool settled() const { return ends_.is_clear({}); }
+
+  // Calls `done` once all that is unsettled now has been settled, at once if settled(). Later ends do not
+  // hold it up, so settled() may be false again by then.
+  void when_settled(std::function<void()> done) { after_ends({}, std::move(done)); }
+
+  // The same for whoever has seen this process end. It also waits for the calls that were under way.
+  void when_reaped(int32_t pid, std::function<void()> done) { after_ends({.pid = pid}, std::move(done)); }
+
+  // Call at intervals. An end holds up bystanders for at most two; see also Gatherer::age.
+  void age();
+
+  // While the node's programs are frozen it claims nothing, and its sleepers keep their places.
+  void set_frozen(bool frozen);
+
+  // For a profile. The observer, if any, hears of each call as its wait for a save ends.
+  void observe_saves(std::function<void(CallId)> observer) { on_save_end_ = std::move(observer); }
+  absl::flat_hash_set<CallId> calls_awaiting_saves() const { return save_queue_.calls(); }
+
+  // Lists every object in the cluster. Costs one command to each object shard.
+  void inspect(std::function<void(Listing)> done, const Scope& scope = {},
+               const std::vector<ShardId>& shards = {});
+  void inspect_in_parts(const Scope& scope, std::function<void(const Listing&)> take,
+                        std::function<void()> done);
+
+  void on_notice(ShardId shard, const Bytes& notice) override;
+  void on_preview(ShardId shard, const Bytes& notice) override { on_notice(shard, notice); }
+  void on_shard_lost(ShardId shard) override;
+
+ private:
+  using InfoTopic = std::tuple<Kind, bool, KeySpaceId>;  // the flag is Survey::lists_segments
+
+  // A creation on its way, perhaps through the quota server.
+  struct Creation {
+    Invoke invoke;
+    ShardId home = 0;
+    Admit admit;
+    ShardId quota_server = kQuotaServerShard;
+    uint32_t homes_lost = 0;
+    std::vector<Tally> recount;  // the last
+  };
+
+  struct Pending {
+    Waiter* waiter = nullptr;
+    std::optional<UndoList> list;  // whose undo must follow it
+    CallId end = 0;                // or else the barrier waits for it, under this number, unless it is inert
+    Kind kind = Kind::Set;
+    int32_t object = 0;
+    std::optional<ShardId> shard;  // the one that owes it a notice
+    int interrupted = 0;
+    OfferId offer;                   // the last one answered
+    bool assured = false;            // that offer is
+    OfferId summons;                 // the last one answered
+    std::optional<uint32_t> thread;  // if the page layer follows the call
+    bool may_sleep = false;
+    bool receives = false;
+    bool inert = false;  // a read or a look-up
+    bool withdrawn = false;
+    bool claiming = false;                         // a claim will end it, unless an earlier offer lapses
+    std::vector<std::function<void()>> followers;  // of catch_up
+    bool counts_pages = false;
+    std::unique_ptr<Creation> creation;  // for a Get that may create
+  };
+
+  struct ListUse {
+    uint32_t calls = 0;
+    absl::btree_set<ShardId> shards;  // where it may have adjustments
+    std::optional<EndUndo> end;
+  };
+
+  void start(Invoke invoke);
+  void send(Invoke invoke);
+  void answer_info(CallId call, const Control& control, KeySpaceId space);
+  void survey_for_info(const InfoTopic& topic);
+  void count_resident(const std::vector<SegmentInfo>& segments, std::function<void(uint64_t)> done);
+  void send_home(Invoke invoke);
+  ShardId home_of(const Invoke& invoke);
+  void submit(Pending& pending, ShardId shard, const Command& command);
+  void update(CallId call, const Pending& pending, Update::Verb verb);
+  std::vector<CallId> calls_where(const std::function<bool(const Pending&)>& wanted) const;
+  void finish(CallId call, Result result);
+  void on_saved(SaveQueue::Place place);
+
+  void on_done(CallId call, Done done);
+  void on_offer(CallId call, const Offer& offer);
+  void on_summons(CallId call, const OfferId& summons);
+  void check_after_wait(const Invoke& invoke);
+  bool claim(CallId call);  // its last offer; false if it is withdrawn instead
+  void on_question(ShardId shard, const Question& question);
+  void on_permit_needed(CallId call, NeedPermit need);
+  void on_verdict(CallId call, const Verdict& verdict);
+  void return_with_permit(Pending& pending, int error, const Usage& loan = {});
+  void resubmit_creation(Pending& pending);
+  bool go_round(Pending& pending, ShardId lost);
+
+  void leave_harmless_calls(UndoList list);
+  void apply_undo(UndoList list);
+  void send_undos();
+  void after_ends(EndBarrier::Concern concern, std::function<void()> done);
+  std::function<void()> while_alive(std::function<void()> action) const;
+
+  Settings settings_;
+  ShardPort& port_;
+  PageHooks& pages_;
+  Lookout* lookout_ = nullptr;
+  CallId last_id_ = 0;  // also numbers gatherings, ends and what waits for them
+  PrivateHomes private_homes_;
+  bool frozen_ = false;
+  absl::flat_hash_map<CallId, Pending> calls_;
+  absl::flat_hash_map<UndoList, ListUse> lists_;
+  SaveQueue save_queue_;
+  std::function<void(CallId)> on_save_end_;
+  GetCoalescer get_coalescer_;
+  absl::btree_set<std::pair<Kind, int32_t>> declined_;  // objects
+  absl::btree_set<CallId> deferred_;                    // counted sleepers, whose offers wait for the thaw
+  EndBarrier ends_;
+  UndoQueue undo_queue_;
+  Gatherer gatherer_;
+  // A topic is here while its survey is out, with the calls that have come since. They share the next.
+  std::map<InfoTopic, std::vector<std::pair<CallId, Control>>> info_calls_;
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // the page layer outlives a Caller
+};
+
+}  // namespace keyspan::sysv

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <algorithm>
+#include <list>
+
+#include "sysv/home/inquiry.h"
+#include "sysv/home/roll_call.h"
+#include "sysv/objects/semaphore_set.h"
+#include "sysv/rules.h"
+
+namespace keyspan::sysv {
+
+// An object, and the backlog of what must not run yet because it could observe the fate of an open offer.
+template <class Object>
+struct ObjectEntry {
+  static constexpr bool kIsSet = Object::kKind == Kind::Set;
+
+  using Task = std::variant<Call, Undo>;
+
+  Demand without_expelled(Demand demand) const {
+    for (const Task& task : backlog) {
+      const auto* undo = std::get_if<Undo>(&task);
+      if (undo == nullptr || undo->list) break;
+      std::erase(demand.witnesses, Witness{undo->origin, Matter::Undo});
+    }
+    return demand;
+  }
+
+  // An undo goes before the calls that wait, since they may have heard of that end. An expelled node's goes
+  // first of all.
+  void enqueue(const Undo& undo) {
+    if (!object.has_list(undo)) return;
+    backlog.emplace(std::next(backlog.begin(), undo.list ? undos_waiting : 0), undo);
+    ++undos_waiting;
+  }
+
+  bool holds_up(const Call& call, const StepContext& context) {
+    if constexpr (kIsSet) return object.holds_up(call, context);
+    return false;
+  }
+
+  Bearing bearing_of(const Call& call, const StepContext& context) const {
+    if (std::holds_alternative<Control>(call.request))
+      return needs_live_thread(call) ? Bearing::Govern : Bearing::Look;
+    if constexpr (Object::kKind != Kind::Segment) return object.bearing_of(call, context);
+    return std::holds_alternative<Attach>(call.request) ? Bearing::Change : Bearing::None;
+  }
+
+  bool awaits_room(const Call& call) const {
+    if constexpr (Object::kKind == Kind::Queue) return object.awaits_room(call);
+    return false;
+  }
+
+  // A queue gains sleepers while offers are open, so nothing passes its backlog. A set's group does not, so a
+  // call that waits for one group gets its turn. One that needs several might never find them all closed, so
+  // behind it no call may go to sleep. An undo has been confirmed already, so nothing may pass it.
+  bool may_pass_backlog(const Call& call) const {
+    if (!object.has_offers()) return undos_waiting == 0;
+    if constexpr (kIsSet) {
+      const auto needs_several_groups = [&](const Task& task) {
+        return object.needs_several_groups(std::get<Call>(task));
+      };
+      return undos_waiting == 0 &&
+             (object.commutes(call) ||
+              (object.stands_apart(call) && std::ranges::none_of(backlog, needs_several_groups)));
+    } else {
+      return backlog.empty() && object.commutes(call);
+    }
+  }
+
+  bool may_run(const Call& call, bool may_sleep) const {
+    if (!object.has_offers() || object.commutes(call)) return true;
+    if constexpr (kIsSet) return may_sleep && object.stands_apart(call);
+    return false;
+  }
+
+  void release_interrupted(const StepContext& context) {
+    if constexpr (Object::kKind != Kind::Segment) {
+      if (undos_waiting == 0 && !removed) object.release_interrupted(context);
+    }
+  }
+
+  // An estimate that every build shares, which sizeof is not.
+  void charge(const StepContext& context) {
+    int64_t bytes = 1024;
+    if constexpr (Object::kKind != Kind::Segment) bytes += object.footprint();
+    context.step.settle(object.header.cuid, charged, removed ? 0 : bytes);
+    if constexpr (kIsSet) {
+      for (const auto& [user, lists] : object.semaphores().openers()) lists_charged.try_emplace(user);
+      for (auto& [user, paid] : lists_charged)
+        context.step.settle(user, paid, removed ? 0 : object.semaphores().list_bytes(user));
+      absl::erase_if(lists_charged, [](const auto& entry) { return entry.second == 0; });
+    }
+  }
+
+  int64_t footprint() const {
+    int64_t bytes = charged;
+    for (const auto& [user, paid] : lists_charged) bytes += paid;
+    return bytes;
+  }
+
+  Object object;
+  int64_t charged = 0;  // to its creator
+  absl::btree_map<Uid, int64_t> lists_charged;
+  std::list<Task> backlog;  // empty unless some node's word is awaited
+  uint32_t undos_waiting = 0;
+  RunOrder order;
+  RollCall roll_call;
+  bool removed = false;  // only within a step
+
+  KS_FIELDS(object, charged, lists_charged, backlog, undos_waiting, order, roll_call)
+};
+
+}  // namespace keyspan::sysv

@@ -1,0 +1,587 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <map>
+
+#include "base/probe.h"
+#include "sysv/address.h"
+#include "sysv/home/inquiry.h"
+#include "sysv/home/object_entry.h"
+#include "sysv/home/registry.h"
+#include "sysv/home/slots.h"
+#include "sysv/keyspaces/closed_spaces.h"
+#include "sysv/listing/standstill.h"
+#include "sysv/named_semaphore.h"
+#include "sysv/objects/message_queue.h"
+#include "sysv/objects/object_stat.h"
+#include "sysv/objects/permissions.h"
+#include "sysv/objects/segment.h"
+#include "sysv/objects/semaphore_set.h"
+#include "sysv/rules.h"
+
+namespace keyspan::sysv {
+
+// One shard's objects of one kind: finds a command's object, and runs the command there once the object's
+// backlog and the inquiry let it.
+template <class Object>
+class ObjectTable {
+ public:
+  using Factory = std::function<Object(const Call&, const StepContext&)>;
+  using Undertaker = std::function<void(const Object&, const StepContext&)>;
+
+  ObjectTable(const Birth& birth, const ClosedSpaces& closed, Factory make, Undertaker bury = {})
+      : make_(std::move(make)),
+        bury_(std::move(bury)),
+        closed_(closed),
+        blank_(birth, limit_of(Object::kKind, birth.settings.limits)),
+        slots_(birth) {}
+
+  void call(Call call, const StepContext& context) {
+    call.entered = call.arrived = inquiry_.stamp();
+    if (const auto known = present_at_.find(call.from); known != present_at_.end())
+      call.alive_at = known->second;
+    if (std::holds_alternative<Get>(call.request)) return get(std::move(call), context);
+    Entry* entry = find(call);
+    if (entry == nullptr) return miss(std::move(call), context);
+    ++entry->object.header.calls;
+    admit(*entry, std::move(call), context);
+  }
+
+  void update(const Origin& from, const Update& update, const StepContext& context) {
+    if (update.verb == Update::Verb::Withdraw && standstill_.withdraw(from, update.call, context)) return;
+    if (update_creation(from, update, context)) return;
+    const bool ends = update.verb == Update::Verb::Interrupt || update.verb == Update::Verb::Withdraw;
+    if (Call* held = ends ? inquiry_.find(from, update.call) : nullptr) {
+      if (inquiry_.end_early(*held, update, context)) inquiry_.erase(*held);
+      return;
+    }
+    Entry* entry = find(update.object, false);
+    if (entry == nullptr) return;
+    if (update.verb == Update::Verb::Present) {
+      present_at_[from] = std::max(present_at_[from], entry->roll_call.on_present(from, update));
+      return call_roll(update.object, context);
+    }
+    if constexpr (!kIsSegment) {
+      if (update.verb == Update::Verb::Claim)
+        present_at_[from] = std::max(present_at_[from], entry->object.arrival_before(from, update));
+    }
+    if (ends && entry->roll_call.end_early(from, update, inquiry_, context)) {
+      drain(*entry, context);
+      return call_roll(update.object, context);
+    }
+    if (ends) {
+      const auto task = std::ranges::find_if(entry->backlog, [&](const Task& waiting) {
+        const auto* call = std::get_if<Call>(&waiting);
+        return call != nullptr && call->from == from && call->id == update.call;
+      });
+      if (task != entry->backlog.end() && inquiry_.end_early(std::get<Call>(*task), update, context))
+        entry->backlog.erase(task);
+    }
+    if constexpr (kIsSet) {
+      if (update.verb == Update::Verb::Interrupt) {
+        const Inquiry::HeldCommand interrupt{from, update, inquiry_.stamp()};
+        if (inquiry_.hold_command(interrupt, entry->without_expelled(entry->object.demand(from, update)),
+                                  context) ||
+            inquiry_.bar_interrupt(interrupt, context)) {
+          return;
+        }
+      }
+      if (update.verb == Update::Verb::Withdraw) {
+        const Ticket arrived = inquiry_.stamp();
+        entry->roll_call.note(Bearing::Look, from, arrived);  // its EINTR shows that it was still blocked
+        ask_after(*entry, entry->object.note_withdrawal(from, update.call, arrived), arrived, context);
+      }
+    }
+    pass_on(*entry, from, update, context);
+    call_roll(update.object, context);
+  }
+
+  // Confirmed at once, even if a set must put it off: no later call can pass it there.
+  void undo(const Origin& from, const EndUndo& end, const StepContext& context) {
+    const Undo undo = stamped({from, end.list, end.pid});
+    for_each([&](Entry& entry) {
+      ask_after(entry, entry.object.demand_after(undo), undo.arrived, context);
+      entry.enqueue(undo);
+      drain(entry, context);
+    });
+    confirm({from, end.call, 0, true}, context);
+  }
+
+  void hear(const Origin& from, const Answer& answer, const StepContext& context) {
+    inquiry_.on_answer(from, answer, context);
+    for (const int32_t id : std::exchange(postponed_, {})) {
+      if (Entry* entry = find(id, false)) drain(*entry, context);
+    }
+    resume(context);
+  }
+
+  void survey(const Origin& from, const Survey& survey, const StepContext& context) {
+    if (survey.hold != Survey::Hold::None) {
+      if (survey.hold != Survey::Hold::Drop) context.tell(from, survey.call, tally(survey));
+      return go_on(standstill_.on_survey(from, survey, context), context);
+    }
+    if (Registry* registry = survey.recalls ? registry_of(survey.space) : nullptr) registry->recall_quota();
+    if (!survey.recalls) note_listing(from);
+    Demand demand;
+    if constexpr (kIsSegment) {
+      for (const auto& [id, entry] : entries_) {
+        if (entry.object.header.space == survey.space && (entry.object.header.mode & SHM_DEST) != 0)
+          std::ranges::copy(entry.object.sharers(), std::back_inserter(demand.witnesses));
+      }
+    }
+    if (!inquiry_.hold_command({from, survey, inquiry_.stamp()}, std::move(demand), context))
+      context.tell(from, survey.call, tally(survey));
+  }
+
+  void set_standing(const Origin& origin, Standing standing, const StepContext& context) {
+    const bool expelled = standing == Standing::Expelled;
+    std::vector<Call> rivals;
+    for (auto& [space, registry] : registries_)
+      std::ranges::move(registry.set_standing(origin, standing), std::back_inserter(rivals));
+    if (expelled) vacancies_.expel(origin);
+    for_each([&](Entry& entry) {
+      if constexpr (kIsSegment) {
+        if (expelled) entry.object.drop_mappings(origin, context);
+      } else {
+        std::erase_if(entry.backlog, [&](const Task& task) {
+          return expelled && std::holds_alternative<Call>(task) && std::get<Call>(task).from == origin;
+        });
+        entry.object.set_standing(origin, standing, context);
+      }
+      if constexpr (kIsSet) {
+        if (expelled) entry.enqueue(stamped({origin, std::nullopt, 0}));
+      }
+      if (expelled) entry.roll_call.expel(origin);
+      drain(entry, context);
+    });
+    if (expelled) {
+      inquiry_.expel(origin);
+      present_at_.erase(origin);
+    }
+    for (Call& rival : rivals) get(std::move(rival), context);
+    resume(context);
+    go_on(standstill_.set_standing(origin, standing), context);
+  }
+
+  void hear(const Origin& from, const AttachNews& news, const StepContext& context) {
+    if (Entry* entry = find(news.segment, false)) entry->object.hear(from, news, context);
+  }
+
+  Tally tally(const Survey& survey) const {
+    const auto registry = registries_.find(survey.space);
+    if (registry == registries_.end()) return blank_.tally();
+    Tally tally = registry->second.tally();
+    if constexpr (Object::kKind == Kind::Queue) {
+      for (const auto& [id, entry] : entries_) {
+        if (entry.object.header.space != survey.space) continue;
+        tally.messages += entry.object.totals().messages;
+        tally.message_bytes += entry.object.totals().bytes;
+      }
+    } else if constexpr (kIsSegment) {
+      for (const auto& [id, entry] : entries_) {
+        if (survey.lists_segments && entry.object.header.space == survey.space &&
+            (entry.object.header.mode & kNamedSemaphore) == 0 && entry.object.may_have_pages())
+          tally.segments.push_back(entry.object.info());
+      }
+    }
+    return tally;
+  }
+
+  // They have been added to the closed spaces. Their objects stay until each is removed.
+  void close(const SpaceRange& spaces, const StepContext& context) {
+    for (auto at = registries_.lower_bound(spaces.first); at != registries_.end() && at->first <= spaces.last;
+         at = registries_.erase(at)) {
+      at->second.dismiss_rivals(context);
+    }
+  }
+
+  bool stops_listings(const StepContext& context) const {
+    return vacancies_.stops_listings(context) || std::ranges::any_of(entries_, [&](const auto& each) {
+             return each.second.roll_call.stops_listings(context);
+           });
+  }
+
+  void note_listing(const Origin& from) {
+    const Ticket arrived = inquiry_.stamp();
+    vacancies_.note(Bearing::List, from, arrived);
+    for (auto& [id, entry] : entries_) entry.roll_call.note(Bearing::List, from, arrived);
+  }
+
+  void list(Lister& lister) const {
+    for (const auto& [id, entry] : entries_) {
+      if (lister.is_crowded()) return;
+      bool has_sleepers = false;
+      if constexpr (!kIsSegment) has_sleepers = entry.object.has_sleepers();
+      if (lister.may_want(entry.object.header, Object::kKind, has_sleepers))
+        lister.add(entry.object.status(), entry.footprint());
+    }
+  }
+
+  KS_FIELDS(registries_, slots_, entries_, inquiry_, postponed_, present_at_, standstill_, vacancies_)
+
+ private:
+  static constexpr bool kIsSet = Object::kKind == Kind::Set;
+  static constexpr bool kIsSegment = Object::kKind == Kind::Segment;
+
+  using Entry = ObjectEntry<Object>;
+  using Task = typename Entry::Task;
+
+  // Null if the space is closed.
+  Registry* registry_of(KeySpaceId space) {
+    return closed_.contains(space) ? nullptr : &registries_.try_emplace(space, blank_).first->second;
+  }
+
+  Registry::Objects objects(const StepContext& context) {
+    return {[this](int32_t id) {
+              const Object& object = entries_.at(id).object;
+              return std::pair(&object.header, object.size());
+            },
+            [this, &context](Header header, const Call& call) {
+              const std::optional<int32_t> id = slots_.take(header.space);
+              if (!id) return -ENOSPC;
+              header.id = *id;
+              Entry& entry = entries_[header.id];
+              entry.object = make_(call, context);
+              entry.object.header = header;
+              entry.charge(context);
+              return *id;
+            },
+            [this](int32_t id) { return slots_.slot(id); }};
+  }
+
+  Entry* find(int32_t id, bool by_slot) {
+    const auto found = entries_.find(by_slot ? slots_.occupant(id).value_or(id) : id);
+    return found != entries_.end() ? &found->second : nullptr;
+  }
+
+  Entry* find(const Call& call) {
+    const auto* control = std::get_if<Control>(&call.request);
+    Entry* entry =
+        find(target_of(call.request).id, control != nullptr && stat_by_slot(*control) != StatBySlot::No);
+    if (entry == nullptr || entry->object.header.space == call.subject.credentials.space) return entry;
+    // These two are a node's own, about a segment that it maps.
+    return std::holds_alternative<CountMappings>(call.request) ||
+                   std::holds_alternative<FindSharers>(call.request)
+               ? entry
+               : nullptr;
+  }
+
+  void get(Call&& call, const StepContext& context) {
+    Registry* registry = registry_of(call.subject.credentials.space);
+    if (registry == nullptr) return context.reply(call, -EIDRM);
+    if (standstill_.hold(call)) return;
+    const std::optional<int32_t> id = registry->id_of(std::get<Get>(call.request).key);
+    const bool creates = needs_live_thread(call) && !(call.permit && call.permit->error != 0);
+    const Bearing bearing = id ? Bearing::Pass : creates ? Bearing::Govern : Bearing::Look;
+    RollCall& line = id ? entries_.at(*id).roll_call : vacancies_;
+    if (line.hold_call(call, bearing, inquiry_.stamp(), context)) return;
+    line.note(bearing, call.from, call.arrived);
+    for (Call& rival : registry->get(std::move(call), objects(context), context))
+      get(std::move(rival), context);
+  }
+
+  // A late creation could take the id or the slot that it finds empty, so it is a look-up too.
+  void miss(Call&& call, const StepContext& context) {
+    const Bearing bearing = call.subject.tid == 0 ? Bearing::None : Bearing::Look;  // an agent's own
+    if (vacancies_.hold_call(call, bearing, inquiry_.stamp(), context)) return;
+    vacancies_.note(bearing, call.from, call.arrived);
+    context.reply(call, -EINVAL);
+  }
+
+  // False if it is about no call in the line of vacancies.
+  bool update_creation(const Origin& from, const Update& update, const StepContext& context) {
+    if (update.verb == Update::Verb::Present) {
+      const Ticket stamp = vacancies_.on_present(from, update);
+      if (stamp == 0) return false;
+      present_at_[from] = std::max(present_at_[from], stamp);
+    } else if (update.verb == Update::Verb::Interrupt) {
+      return vacancies_.end_early(from, update, inquiry_, context);
+    } else {
+      std::optional<Call> call =
+          update.verb == Update::Verb::Withdraw ? vacancies_.take(from, update.call) : std::nullopt;
+      if (!call) return false;
+      if (std::holds_alternative<Get>(call->request)) {
+        abandon_creation(*call);
+        get(std::move(*call), context);
+      } else {
+        context.reply(*call, -kNeverSlept);
+      }
+    }
+    call_creators(context);
+    return true;
+  }
+
+  void call_creators(const StepContext& context) {
+    const auto is_held_up = [&](const Call& call) { return standstill_.would_hold(call); };
+    while (std::optional<RollCall::Place> next = vacancies_.release(is_held_up, context))
+      readmit(std::get<Call>(std::move(next->held)), context);
+  }
+
+  void admit(Entry& entry, Call&& call, const StepContext& context) {
+    if (!entry.holds_up(call, context) && entry.may_pass_backlog(call)) {
+      run(entry, std::move(call), context);
+    } else {
+      KS_PROBE("sysv: a call waits behind an offer");
+      entry.backlog.emplace_back(std::move(call));
+    }
+    if (kIsSet && entry.object.has_offers()) return entry.release_interrupted(context);  // it closed none
+    drain(entry, context);
+  }
+
+  // Lets through what need not wait for a summons any longer. That may remove the object.
+  void call_roll(int32_t id, const StepContext& context) {
+    while (Entry* entry = find(id, false)) {
+      // Out of the line it would be overtaken, and summoned again.
+      const auto is_held_up = [&](const Call& call) {
+        return entry->awaits_room(call) || standstill_.would_hold(call);
+      };
+      std::optional<RollCall::Place> next = entry->roll_call.release(is_held_up, context);
+      if (!next) return;
+      if (auto* call = std::get_if<Call>(&next->held)) {
+        readmit(std::move(*call), context);
+      } else {
+        const auto& [from, command, entered] = std::get<Inquiry::HeldCommand>(next->held);
+        const Update& interrupt = std::get<Update>(command);
+        entry->roll_call.note(Bearing::Look, from, entered);
+        // A sender may have been woken meanwhile.
+        if (!entry->roll_call.end_early(from, interrupt, inquiry_, context))
+          apply(*entry, from, interrupt, context);
+      }
+    }
+  }
+
+  // A sleeper that an interrupt ends has seen that nothing came.
+  void pass_on(Entry& entry, const Origin& from, const Update& update, const StepContext& context) {
+    if (update.verb == Update::Verb::Interrupt) {
+      const Ticket stamp = inquiry_.stamp();
+      if (entry.roll_call.hold_interrupt(from, update, stamp, context)) return;
+      entry.roll_call.note(Bearing::Look, from, stamp);
+    }
+    apply(entry, from, update, context);
+  }
+
+  void apply(Entry& entry, const Origin& from, const Update& update, const StepContext& context) {
+    if constexpr (kIsSet) {
+      if (update.verb == Update::Verb::Interrupt || update.verb == Update::Verb::Withdraw)
+        entry.order.note(inquiry_.stamp(), true);
+      const size_t doubts = entry.object.doubts();
+      entry.object.update(from, update, context);
+      if (update.verb == Update::Verb::Claim && entry.object.doubts() == doubts) return pay(entry, context);
+    } else if constexpr (!kIsSegment) {
+      entry.object.update(from, update, context);
+    }
+    drain(entry, context);
+  }
+
+  Undo stamped(Undo undo) {
+    undo.arrived = inquiry_.stamp();
+    undo.vouched = inquiry_.vouched({undo.origin, Matter::Undo});
+    return undo;
+  }
+
+  void confirm(const SemaphoreSet::Owed& owed, const StepContext& context) {
+    for (auto at = entries_.begin(); owed.for_end && at != entries_.end(); ++at) {
+      if (at->second.object.awaits_counted_sleeper()) return at->second.object.owe(owed);
+    }
+    context.tell(owed.to, owed.call, Done{owed.value, {}, std::nullopt});
+  }
+
+  void pay(Entry& entry, const StepContext& context) {
+    for (const SemaphoreSet::Owed& owed : entry.object.take_due()) confirm(owed, context);
+  }
+
+  // Nothing waits for these answers. They show that a later end really is later.
+  void ask_after(Entry& entry, Demand demand, Ticket arrived, const StepContext& context) {
+    demand = entry.without_expelled(std::move(demand));
+    if (inquiry_.narrow(demand, arrived, context))
+      entry.object.spend(inquiry_.ask(demand, arrived, context), context);
+  }
+
+  void readmit(Call&& call, const StepContext& context) {
+    if (std::holds_alternative<Get>(call.request)) return get(std::move(call), context);
+    Entry* entry = find(call);
+    entry != nullptr ? admit(*entry, std::move(call), context) : miss(std::move(call), context);
+  }
+
+  void go_on(std::list<Call> held, const StepContext& context) {
+    for (Call& waited : held) readmit(std::move(waited), context);
+    call_creators(context);
+    for_each([&](Entry& entry) { call_roll(entry.object.header.id, context); });
+  }
+
+  void resume(const StepContext& context) {
+    for (Inquiry::Held& held : inquiry_.release(context)) {
+      if (auto* call = std::get_if<Call>(&held)) {
+        readmit(std::move(*call), context);
+        continue;
+      }
+      const auto& waiting = std::get<Inquiry::HeldCommand>(held);
+      const auto& [from, command, entered] = waiting;
+      if (const auto* survey = std::get_if<Survey>(&command)) {
+        context.tell(from, survey->call, tally(*survey));
+      } else if (Entry* entry = find(std::get<Update>(command).object, false)) {
+        if (!inquiry_.bar_interrupt(waiting, context))
+          pass_on(*entry, from, std::get<Update>(command), context);
+      }
+    }
+  }
+
+  // `visit` may remove the entry.
+  void for_each(const std::function<void(Entry&)>& visit) {
+    for (auto at = entries_.begin(); at != entries_.end();) visit((at++)->second);
+  }
+
+  // True if the undo must wait for witnesses.
+  bool postpone(const Entry& entry, const Undo& undo, const StepContext& context) {
+    Demand demand = entry.object.demand(undo);
+    if (!inquiry_.narrow(demand, undo.arrived, context)) return false;
+    KS_PROBE("sysv: an undo waits for witnesses");
+    inquiry_.ask(demand, undo.arrived, context);
+    postponed_.insert(entry.object.header.id);
+    return true;
+  }
+
+  void run_backlog(Entry& entry, const StepContext& context) {
+    Object& object = entry.object;
+    bool may_sleep = true;
+    entry.release_interrupted(context);
+    for (auto task = entry.backlog.begin(); task != entry.backlog.end() && !entry.removed;) {
+      auto* call = std::get_if<Call>(&*task);
+      if (call != nullptr && entry.holds_up(*call, context)) {
+        ++task;
+        continue;
+      }
+      if (call != nullptr && entry.may_run(*call, may_sleep)) {
+        run(entry, std::move(*call), context);
+      } else if constexpr (!kIsSet) {
+        return;
+      } else if (call == nullptr) {
+        const Undo& undo = std::get<Undo>(*task);
+        if (!object.commutes(undo) || postpone(entry, undo, context)) return;
+        entry.order.note(undo.arrived, true);
+        if (!object.semaphores().adjusted(undo).empty())
+          entry.roll_call.note(Bearing::Change, undo.origin, undo.arrived);
+        object.apply_one(undo, context);
+        if (object.has_list(undo)) continue;
+        --entry.undos_waiting;
+      } else {
+        may_sleep &= !object.needs_several_groups(*call);
+        ++task;
+        continue;
+      }
+      task = entry.backlog.erase(task);
+      entry.release_interrupted(context);
+    }
+  }
+
+  void wake_senders(Entry& entry, const StepContext& context) {
+    if constexpr (Object::kKind == Kind::Queue) {
+      if (entry.removed) return;
+      for (Call& sender : entry.object.wake_senders(entry.roll_call, context))
+        entry.roll_call.summon(std::move(sender), Bearing::Fill, inquiry_.stamp(), context);
+    }
+  }
+
+  // Runs what has waited, as far as it can, then deletes the entry if the object is gone.
+  void drain(Entry& entry, const StepContext& context) {
+    Object& object = entry.object;
+    wake_senders(entry, context);  // before an interrupted one fails
+    run_backlog(entry, context);
+    wake_senders(entry, context);
+    if constexpr (kIsSet) pay(entry, context);
+    if constexpr (kIsSegment) entry.removed = object.abandoned();
+    entry.charge(context);
+    if (!entry.removed) return;
+    for (const Task& task : entry.backlog) {
+      if (const auto* late = std::get_if<Call>(&task)) context.reply(*late, removal_error(*late));
+    }
+    std::vector<Call> gets = entry.roll_call.dismiss(context);
+    if (bury_) bury_(object, context);
+    if (Registry* registry = registry_of(object.header.space))
+      registry->free_slot(slots_.slot(object.header.id),
+                          cost_of(Object::kKind, object.size(), object.header.mode));
+    slots_.give_back(object.header.id, object.header.space);
+    entries_.erase(int32_t{object.header.id});
+    for (Call& call : gets) get(std::move(call), context);
+  }
+
+  void run(Entry& entry, Call&& call, const StepContext& context) {
+    if (standstill_.hold(call)) return;
+    const Bearing bearing = entry.bearing_of(call, context);
+    const Ticket stamp = inquiry_.stamp();
+    if constexpr (!kIsSegment) entry.object.note_arrival(stamp);
+    if constexpr (Object::kKind == Kind::Queue) {
+      if (const bool sends = bearing == Bearing::Add || bearing == Bearing::Fill;
+          sends && entry.roll_call.must_wait(call, bearing, context)) {
+        if (entry.object.would_lose_room(call, entry.roll_call, context)) {
+          entry.roll_call.note(Bearing::Pass, call.from, call.arrived);
+          return entry.object.block(std::move(call), context);
+        }
+        entry.object.note_room(call);
+      }
+    }
+    if (entry.roll_call.hold_call(call, bearing, stamp, context)) return;
+    if (inquiry_.hold_call(entry.object, entry.order, call, context)) return;
+    entry.roll_call.note(bearing, call.from, call.arrived);
+    entry.order.note(call.arrived, !only_reads(call.request));
+    if constexpr (kIsSegment)
+      ask_after(entry, entry.object.note_use(call, inquiry_, context), call.arrived, context);
+    if (const auto* control = std::get_if<Control>(&call.request)) {
+      const uint32_t mode = entry.object.header.mode;
+      const bool is_named = (mode & kNamedSemaphore) != 0;
+      if (is_named && stat_by_slot(*control) != StatBySlot::No) return context.reply(call, -EINVAL);
+      if (control->command == IPC_STAT || stat_by_slot(*control) != StatBySlot::No) {
+        return answer_stat(entry.object, call, stat_by_slot(*control), context);
+      }
+      const bool unlinks = is_named && control->command == kUnlinkSemaphore && (mode & SHM_DEST) == 0;
+      if (control->command == IPC_SET || control->command == IPC_RMID || unlinks) {
+        const int error = administer(entry, *control, call.subject.credentials, context);
+        // It stands behind no creation, so it must not count if it can be repeated.
+        if (entry.removed || (entry.object.header.mode & ~mode & SHM_DEST) != 0)
+          vacancies_.note(Bearing::Look, call.from, call.arrived);
+        return context.reply(call, -error);
+      }
+    }
+    entry.object.run(std::move(call), context);
+    entry.charge(context);
+  }
+
+  int administer(Entry& entry, const Control& control, const Credentials& who, const StepContext& context) {
+    Object& object = entry.object;
+    if (!owns(object.header, who) && !who.cap_sys_admin) return EPERM;
+    if (control.command == IPC_SET) {
+      typename Object::Description wanted{};
+      if (control.input.size() != sizeof(wanted)) return EFAULT;
+      copy_out(control.input, &wanted);
+      return object.reconfigure(wanted, who, context);
+    }
+    if (Registry* registry = registry_of(object.header.space)) registry->free_key(object.header.key);
+    object.header.key = IPC_PRIVATE;
+    if constexpr (kIsSegment) {
+      object.header.mode |= SHM_DEST;
+    } else {
+      object.dismiss_sleepers(context);
+      entry.removed = true;
+    }
+    return 0;
+  }
+
+  Factory make_;
+  Undertaker bury_;
+  const ClosedSpaces& closed_;
+  const Registry blank_;  // what each space starts with
+  std::map<KeySpaceId, Registry> registries_;
+  Slots slots_;
+  std::map<int32_t, Entry> entries_;  // by id
+  Inquiry inquiry_;
+  absl::btree_set<int32_t> postponed_;  // objects with an undo that waits for an answer
+  // The last summons or offer that each node has answered. It sent its later calls after that, for live
+  // threads.
+  absl::btree_map<Origin, Ticket> present_at_;
+  Standstill standstill_;
+  RollCall vacancies_;  // for all the keys, ids and slots that have no object
+};
+
+}  // namespace keyspan::sysv

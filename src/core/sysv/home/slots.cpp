@@ -1,0 +1,81 @@
+#include "sysv/home/slots.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "sysv/address.h"
+
+namespace keyspan::sysv {
+namespace {
+
+constexpr uint32_t kMostShards = 1024;
+constexpr uint32_t kSeriesCount = kSlotCount / kMostShards;
+
+// Lower numbers are slots. The only ids among them, those of sequence 0, equal their slots.
+constexpr int32_t kLowestId = (kSeriesCount + Slots::kCapacity) * kMostShards;
+constexpr uint32_t kLowestSequence = kLowestId >> kSlotBits;
+constexpr uint64_t kSeriesLength = kSequenceCount - kLowestSequence;
+
+// kSeriesLength over the golden ratio, so that the births of a shard start their ids far apart.
+constexpr uint64_t kRebirthStride = 37'971;
+
+}  // namespace
+
+// Nobody knows which ids a lost shard gave out, but they were likeliest of the first series.
+Slots::Slots(const Birth& birth) : shard_(birth.shard), shard_count_(birth.settings.object_shards) {
+  if (birth.is_first()) return;
+  first_series_ = kSeriesCount / 4 + birth.epoch % (kSeriesCount / 4);
+  offset_ = 1 + birth.epoch * kRebirthStride % kSeriesLength;
+}
+
+// A quarter is kept for the default space.
+std::optional<int32_t> Slots::take(KeySpaceId space) {
+  const bool named = space != kDefaultSpace;
+  if (ids_.size() == kCapacity || (named && taken_by_named_ == kCapacity / 4 * 3)) return std::nullopt;
+  int32_t id = next_id();
+  while (slots_.contains(id)) id = next_id();
+  const uint32_t slot = ids_.contains(slot_of(id)) ? take_spare() : slot_of(id);
+  slots_[id] = slot;
+  ids_[slot] = id;
+  taken_by_named_ += named ? 1 : 0;
+  return id;
+}
+
+void Slots::give_back(int32_t id, KeySpaceId space) {
+  const uint32_t slot = slots_.extract(id).mapped();
+  ids_.erase(slot);
+  if (slot != slot_of(id)) free_spares_.insert(slot);
+  taken_by_named_ -= space != kDefaultSpace ? 1 : 0;
+}
+
+std::optional<int32_t> Slots::occupant(int32_t slot_or_id) const {
+  if (slots_.contains(slot_or_id)) return slot_or_id;
+  const auto found = ids_.find(slot_or_id < kLowestId ? slot_or_id : slot_of(slot_or_id));
+  return found == ids_.end() ? std::nullopt : std::optional(found->second);
+}
+
+// Of the series that have rested, the first whose slot is free keeps a walk over the slots short.
+int32_t Slots::next_id() {
+  const auto drawbacks = [this](uint32_t slot) {
+    const auto begun = series_.find(slot);
+    return std::pair(std::max(issued_, begun == series_.end() ? 0 : begun->second.rests_until),
+                     ids_.contains(slot));
+  };
+  const auto in_turn = [this](uint32_t turn) { return nth_slot((first_series_ + turn) % kSeriesCount); };
+  const uint32_t slot =
+      std::ranges::min(std::views::iota(0U, kSeriesCount) | std::views::transform(in_turn), {}, drawbacks);
+
+  Series& series = series_[slot];
+  const uint64_t step = offset_ + series.used;
+  const uint64_t sequence = step == 0 ? 0 : kLowestSequence + step % kSeriesLength;
+  ++issued_;
+  if (++series.used % kSeriesLength == 0) series.rests_until = issued_ + (kSeriesCount - 1) * kSeriesLength;
+  return static_cast<int32_t>(sequence << kSlotBits | slot);
+}
+
+uint32_t Slots::take_spare() {
+  if (free_spares_.empty()) return nth_slot(kSeriesCount + spares_++);
+  return free_spares_.extract(free_spares_.begin()).value();
+}
+
+}  // namespace keyspan::sysv

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <optional>
+
+#include "model/machine.h"
+#include "sysv/keyspaces/space.h"
+
+namespace keyspan::sysv {
+
+// Gives out one shard's ids for one kind of object, and the slots by which the *_STAT commands walk over
+// them. All spaces draw on them, so an id names one object in the whole cluster.
+//
+// An id can spell only a few of the shard's slots. Each of those has a series of ids, which is used to its
+// end and then rests while the others are. If the slot that an id spells is taken, the object gets a spare
+// one, so neither the number of objects nor the time before an id comes back depends on what else is here.
+class Slots {
+ public:
+  static constexpr uint32_t kCapacity = 1U << 17;
+
+  explicit Slots(const Birth& birth);
+
+  // Returns an id, unless the shard is full.
+  std::optional<int32_t> take(KeySpaceId space);
+  void give_back(int32_t id, KeySpaceId space);
+
+  uint32_t slot(int32_t id) const { return slots_.at(id); }
+
+  // The id that a *_STAT command means, which like Linux's takes an id for a slot too.
+  std::optional<int32_t> occupant(int32_t slot_or_id) const;
+
+  KS_FIELDS(series_, slots_, ids_, free_spares_, spares_, taken_by_named_, issued_)
+
+ private:
+  struct Series {
+    uint64_t used = 0;
+    uint64_t rests_until = 0;  // a value of issued_
+
+    KS_FIELDS(used, rests_until)
+  };
+
+  uint32_t nth_slot(uint32_t index) const { return index * shard_count_ + shard_; }
+  int32_t next_id();
+  uint32_t take_spare();
+
+  ShardId shard_;
+  uint32_t shard_count_;
+  uint32_t first_series_ = 0;
+  uint64_t offset_ = 0;                       // at which each series begins
+  absl::btree_map<uint32_t, Series> series_;  // by slot, once begun
+  absl::btree_map<int32_t, uint32_t> slots_;  // by id
+  absl::btree_map<uint32_t, int32_t> ids_;    // by slot
+  absl::btree_set<uint32_t> free_spares_;
+  uint32_t spares_ = 0;  // that have ever been used
+  uint32_t taken_by_named_ = 0;
+  uint64_t issued_ = 0;
+};
+
+}  // namespace keyspan::sysv

@@ -1,0 +1,242 @@
+#include "sysv/home/table.h"
+
+#include <map>
+
+#include "base/codec.h"
+#include "sysv/files/device_numbers.h"
+#include "sysv/files/file_keys.h"
+#include "sysv/home/object_table.h"
+#include "sysv/keyspaces/space_directory.h"
+#include "sysv/quota/quota_server.h"
+
+namespace keyspan::sysv {
+namespace {
+
+uint64_t size_asked(const Call& call) { return std::get<Get>(call.request).size; }
+
+QuotaServer make_quota_server(Kind kind, const Birth& birth) {
+  return {limit_of(kind, birth.settings.limits), birth.settings.object_shards,
+          birth.lost_at != 0 || birth.shard != kQuotaServerShard};
+}
+
+bool is_listing(const Command& command) {
+  if (const auto* survey = std::get_if<Survey>(&command))
+    return !survey->recalls && survey->hold != Survey::Hold::End;
+  return std::holds_alternative<Inspect>(command);
+}
+
+class Table final : public Machine {
+ public:
+  explicit Table(const Birth& birth)
+      : birth_(birth),
+        sets_(birth, closed_,
+              [](const Call& call, const StepContext&) { return SemaphoreSet(size_asked(call)); }),
+        queues_(birth, closed_,
+                [](const Call&, const StepContext& context) { return MessageQueue(context.limits.msgmnb); }),
+        segments_(
+            birth, closed_,
+            [this](const Call& call, const StepContext& context) { return make_segment(call, context); },
+            [this](const Segment& segment, const StepContext&) { frees_.add({segment.info()}); }),
+        spaces_(birth) {
+    device_numbers_ = DeviceNumbers(birth.lost_at != 0);
+    if (birth.lost_at != 0) reminders_.add({});
+  }
+
+  void apply(const Origin& from, const Bytes& command, Step& step) override {
+    std::optional<Command> decoded = decode_command(command);
+    if (!decoded) return;
+    const StepContext context{step, birth_.settings.limits, suspects_};
+    if (is_listing(*decoded)) {
+      listings_.emplace_back(from, std::move(*decoded));
+    } else {
+      dispatch(from, *decoded, context);
+    }
+    answer_listings(context);
+    assign_jobs(context);
+  }
+
+  void set_standing(const Origin& origin, Standing standing, Step& step) override {
+    if (standing == Standing::Suspected) {
+      suspects_.insert(origin);
+    } else {
+      suspects_.erase(origin);
+    }
+    const StepContext context{step, birth_.settings.limits, suspects_};
+    sets_.set_standing(origin, standing, context);
+    queues_.set_standing(origin, standing, context);
+    segments_.set_standing(origin, standing, context);
+    for (auto& [name, quota_server] : quota_servers_) quota_server.set_standing(origin, standing, context);
+    if (standing == Standing::Expelled) {
+      frees_.take_back(origin);
+      reminders_.take_back(origin);
+      std::erase_if(unsure_, [&](const Call& call) { return call.from == origin; });
+      std::erase_if(listings_, [&](const auto& listing) { return listing.first == origin; });
+      spaces_.sweeps().take_back(origin);
+    }
+    answer_listings(context);
+    if (standing != Standing::Expelled || step.keeper != origin) assign_jobs(context);
+  }
+
+  void encode_state(Encoder& out) const override { out(*this); }
+  void decode_state(Decoder& in) override { in(*this); }
+
+  KS_FIELDS(suspects_, closed_, sets_, queues_, segments_, quota_servers_, segments_made_, spaces_, frees_,
+            reminders_, unsure_, listings_, file_keys_, device_numbers_)
+
+ private:
+  template <class Use>
+  void with_object_table(Kind kind, const Use& use) {
+    switch (kind) {
+      case Kind::Set:
+        return use(sets_);
+      case Kind::Queue:
+        return use(queues_);
+      case Kind::Segment:
+        return use(segments_);
+    }
+  }
+
+  void dispatch(const Origin& from, Command& command, const StepContext& context) {
+    std::visit([&](auto& body) { handle(from, std::move(body), context); }, command);
+  }
+
+  void answer_listings(const StepContext& context) {
+    if (listings_.empty() || sets_.stops_listings(context) || queues_.stops_listings(context) ||
+        segments_.stops_listings(context))
+      return;
+    for (auto& [from, command] : std::exchange(listings_, {})) dispatch(from, command, context);
+  }
+
+  void handle(const Origin& from, Invoke&& invoke, const StepContext& context) {
+    Call call{std::move(invoke), from};
+    if (call.interrupted == kAbandoned) return context.reply(call, -kNeverSlept);
+    if (const int error = argument_error(call.request, context.limits)) return context.reply(call, -error);
+    if (std::holds_alternative<SpaceCall>(call.request)) return spaces_.call(call, context);
+    if (const auto* mounted = std::get_if<FileSystem>(&call.request))
+      return context.reply(call, device_numbers_.resolve(*mounted));
+    if (const auto* file = std::get_if<Sighting>(&call.request)) {
+      const int bits = file_keys_.resolve(from.node, *file);
+      return context.reply(call, bits >= 0 && birth_.lost_at != 0 ? bits + Sighting::kRecordLost : bits);
+    }
+    if (!reminders_.empty() && std::holds_alternative<Get>(call.request) &&
+        call.subject.credentials.space != kDefaultSpace)
+      return unsure_.push_back(std::move(call));
+    with_object_table(target_of(call.request).kind,
+                      [&](auto& object_table) { object_table.call(std::move(call), context); });
+  }
+
+  void handle(const Origin& from, const Update& update, const StepContext& context) {
+    with_object_table(update.kind, [&](auto& object_table) { object_table.update(from, update, context); });
+  }
+
+  void handle(const Origin& from, const EndUndo& end, const StepContext& context) {
+    sets_.undo(from, end, context);
+  }
+
+  void handle(const Origin& from, const Answer& answer, const StepContext& context) {
+    answer.matter == Matter::Mappings ? segments_.hear(from, answer, context)
+                                      : sets_.hear(from, answer, context);
+  }
+
+  void handle(const Origin& from, const Ping& ping, const StepContext& context) {
+    context.tell(from, ping.call, Done{});
+  }
+
+  void handle(const Origin& from, const Admit& admit, const StepContext& context) {
+    if (!is_valid(admit.kind) || admit.tallies.empty()) return;
+    if (closed_.contains(admit.space))
+      return context.tell(from, admit.call, Verdict{Verdict::Outcome::Refused});
+    QuotaServer& quota_server =
+        quota_servers_.try_emplace({admit.space, admit.kind}, make_quota_server(admit.kind, birth_))
+            .first->second;
+    quota_server.admit(from, admit, context);
+  }
+
+  void handle(const Origin& from, const Survey& survey, const StepContext& context) {
+    with_object_table(survey.kind, [&](auto& object_table) { object_table.survey(from, survey, context); });
+  }
+
+  void handle(const Origin& from, const Inspect& inspect, const StepContext& context) {
+    const SpaceRange spaces = inspect.closes.value_or(SpaceRange{kDefaultSpace, UINT64_MAX});
+    if (inspect.closes) {
+      if (spaces.first == kDefaultSpace || spaces.first > spaces.last) return;
+      close(spaces, context);
+    }
+    for (const Kind kind : {Kind::Set, Kind::Queue, Kind::Segment})
+      with_object_table(kind, [&](auto& object_table) { object_table.note_listing(from); });
+    Lister lister(inspect.scope, spaces);
+    sets_.list(lister);
+    queues_.list(lister);
+    segments_.list(lister);
+    if (lister.is_crowded()) return context.tell(from, inspect.call, Crowded{birth_.shard});
+    context.tell(from, inspect.call, lister.take());
+  }
+
+  void close(const SpaceRange& spaces, const StepContext& context) {
+    closed_.add(spaces);
+    sets_.close(spaces, context);
+    queues_.close(spaces, context);
+    segments_.close(spaces, context);
+    for (const auto& [name, quota_server] : quota_servers_) {
+      if (spaces.contains(name.first)) quota_server.dismiss(context);
+    }
+    std::erase_if(quota_servers_,
+                  [&](const auto& quota_server) { return spaces.contains(quota_server.first.first); });
+  }
+
+  void handle(const Origin& from, const Swept& swept, const StepContext& context) {
+    spaces_.on_swept(from, swept, context);
+  }
+
+  void handle(const Origin& from, const AskRemoved& ask, const StepContext& context) {
+    context.tell(from, ask.call, spaces_.removed());
+  }
+
+  void handle(const Origin& from, const Reminder& reminder, const StepContext& context) {
+    if (!reminders_.finish(from, Remind::id())) return;
+    for (const SpaceRange& spaces : reminder.removed) close(spaces, context);
+    for (Call& call : std::exchange(unsure_, {})) handle(Origin(call.from), std::move(call), context);
+  }
+
+  void handle(const Origin& from, const AttachNews& news, const StepContext& context) {
+    segments_.hear(from, news, context);
+  }
+
+  void handle(const Origin& from, const Freed& freed, const StepContext&) {
+    frees_.finish(from, freed.segment);
+  }
+
+  Segment make_segment(const Call& call, const StepContext& context) {
+    const uint64_t id = storage_id(birth_.shard, birth_.epoch, ++segments_made_);
+    return Segment({id, size_asked(call), context.step.map_version, call.subject.credentials.uid},
+                   call.subject.pid);
+  }
+
+  void assign_jobs(const StepContext& context) {
+    frees_.assign(context);
+    reminders_.assign(context);
+    spaces_.sweeps().assign(context);
+  }
+
+  Birth birth_;
+  absl::btree_set<Origin> suspects_;
+  ClosedSpaces closed_;
+  ObjectTable<SemaphoreSet> sets_;
+  ObjectTable<MessageQueue> queues_;
+  ObjectTable<Segment> segments_;
+  std::map<std::pair<KeySpaceId, Kind>, QuotaServer> quota_servers_;  // see kQuotaServerShard
+  uint64_t segments_made_ = 0;
+  FileKeys file_keys_;
+  DeviceNumbers device_numbers_;
+  SpaceDirectory spaces_;
+  KeeperJobs<Free> frees_;  // of destroyed segments' pages
+  KeeperJobs<Remind> reminders_;
+  std::vector<Call> unsure_;  // look-ups in spaces that the reminder may show to be removed
+  std::vector<std::pair<Origin, Command>> listings_;  // see RollCall::stops_listings
+};
+
+}  // namespace
+
+std::unique_ptr<Machine> make_table(const Birth& birth) { return std::make_unique<Table>(birth); }
+
+}  // namespace keyspan::sysv

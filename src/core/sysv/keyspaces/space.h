@@ -1,0 +1,79 @@
+#pragma once
+
+// A key space is to the cluster what an IPC namespace is to a machine. See journal/decisions/key-spaces.md.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/fields.h"
+
+namespace keyspan::sysv {
+
+// Counted up and never reused, so a name that is removed and made again is another space.
+using KeySpaceId = uint64_t;
+
+// It always exists, has no owner, and lets anyone in.
+inline constexpr KeySpaceId kDefaultSpace = 0;
+inline constexpr std::string_view kDefaultSpaceName = "default";
+
+inline constexpr size_t kMaxSpaceName = 64;
+inline constexpr size_t kMaxSpaceGuests = 64;  // users, and as many groups
+inline constexpr size_t kMaxSpacesPerUser = 256;
+inline constexpr size_t kMaxUsersSpaces = 16384;  // in all. Root's count against neither limit
+
+// Letters, digits and "_.:-", from a letter or a digit.
+bool is_space_name(std::string_view name);
+std::string bad_name_text(std::string_view name);
+
+// Only root makes such a space, and never by entering it. So no user can take a scheduler's name first, and a
+// late task cannot bring its job's space back.
+inline bool is_reserved_name(std::string_view name) { return name.find(':') != std::string_view::npos; }
+
+// Who may enter, besides the owner and root.
+struct Guests {
+  std::vector<uint32_t> users;
+  std::vector<uint32_t> groups;
+
+  KS_FIELDS(users, groups)
+};
+
+struct SpaceRecord {
+  KeySpaceId id = kDefaultSpace;
+  std::string name;
+  uint32_t owner = 0;
+  uint32_t creator = 0;
+  Guests guests;
+
+  KS_FIELDS(id, name, owner, creator, guests)
+};
+
+// A request to the SpaceDirectory.
+struct SpaceCall {
+  enum class Verb : uint8_t {
+    Enter,   // gives the id, and first makes the space for the caller if there is none
+    Create,  // gives the id, also of a space that `owner` has already
+    Allow,   // replaces the guests
+    Remove,  // gives the id, once the objects are removed
+    List,    // the data is an encoded std::vector<SpaceRecord>, of those that the caller may enter
+  };
+
+  Verb verb = Verb::List;
+  std::string name;
+  uint32_t owner = 0;
+  Guests guests;
+
+  KS_FIELDS(verb, name, owner, guests)
+};
+
+// Both ends are in it.
+struct SpaceRange {
+  KeySpaceId first = 0;
+  KeySpaceId last = 0;
+
+  bool contains(KeySpaceId space) const { return first <= space && space <= last; }
+  KS_FIELDS(first, last)
+};
+
+}  // namespace keyspan::sysv

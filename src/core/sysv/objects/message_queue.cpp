@@ -1,0 +1,418 @@
+#include "sysv/objects/message_queue.h"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/probe.h"
+#include "sysv/objects/permissions.h"
+
+namespace keyspan::sysv {
+namespace {
+
+constexpr int64_t kBytesPerMessage = 160;  // beside its text
+
+// An assured message crosses the network twice.
+constexpr size_t kLargestAssured = 1024;
+
+const Send& send_of(const Call& call) { return std::get<Send>(call.request); }
+const Receive& receive_of(const Call& call) { return std::get<Receive>(call.request); }
+bool is_send(const Call& call) { return std::holds_alternative<Send>(call.request); }
+
+// What a send gives in place of sleep, or 0.
+int impatience(const Call& call) {
+  return (send_of(call).flags & IPC_NOWAIT) != 0 ? EAGAIN : call.interrupted;
+}
+
+bool too_big(const Bytes& text, const Receive& receive) {
+  return std::cmp_greater(text.size(), receive.capacity) && (receive.flags & MSG_NOERROR) == 0;
+}
+
+int64_t highest_type(const Receive& receive) {
+  return receive.type < 0 && receive.type != INT64_MIN ? -receive.type : INT64_MAX;
+}
+
+Bytes with_type(int64_t type, Bytes text) {
+  Bytes data = bytes_of(type);
+  data.Append(std::move(text));
+  return data;
+}
+
+}  // namespace
+
+// ---- Calls ----
+
+bool MessageQueue::commutes(const Call& call) const {
+  if (!leaving().empty()) return false;  // or a busy queue could put off an interrupt for ever
+  if (const auto* receive = std::get_if<Receive>(&call.request)) return (receive->flags & MSG_COPY) == 0;
+  if (!is_send(call)) return false;
+  if (impatience(call) == 0) return true;  // it can wait for room
+  return !awaits_room(call);
+}
+
+bool MessageQueue::awaits_room(const Call& call) const {
+  if (!is_send(call)) return false;
+  const Load after = held_ + Load::of(send_of(call).text);
+  return !fits(after) && fits(after - offered_);
+}
+
+// A receive that waits for the oldest message of its types gets the same one, whatever is sent late.
+Bearing MessageQueue::bearing_of(const Call& call, const StepContext& context) const {
+  if (!permits(header, call.subject.credentials, is_send(call) ? kWrite : kRead)) return Bearing::Look;
+  if (const auto* receive = std::get_if<Receive>(&call.request)) {
+    const bool waits = (receive->flags & IPC_NOWAIT) == 0 && call.interrupted == 0;
+    if (!waits || receive->type < 0) return Bearing::Look;
+    return fits(held_ + Load{1, context.limits.msgmax}) ? Bearing::Pass : Bearing::Vacate;
+  }
+  const Load after = held_ + Load::of(send_of(call).text);
+  if (!fits(after)) return impatience(call) == 0 ? Bearing::Pass : Bearing::Look;
+  return fits(after - offered_ + (ever_offered_ - call.ever_offered)) ? Bearing::Add : Bearing::Fill;
+}
+
+void MessageQueue::run(Call call, const StepContext& context) {
+  if (std::holds_alternative<Control>(call.request)) return context.reply(call, -EINVAL);
+  if (!permits(header, call.subject.credentials, is_send(call) ? kWrite : kRead))
+    return context.reply(call, -EACCES);
+  if (is_send(call)) return send(std::move(call), context);
+  if ((receive_of(call).flags & MSG_COPY) != 0) return copy(call, context);
+  receive(std::move(call), context);
+}
+
+void MessageQueue::describe(msqid_ds& out) const {
+  sysv::describe(header, out.msg_perm);
+  out.msg_stime = sent_.time;
+  out.msg_rtime = received_.time;
+  out.msg_ctime = header.ctime;
+  out.__msg_cbytes = held_.bytes;
+  out.msg_qnum = held_.messages;
+  out.msg_qbytes = capacity_;
+  out.msg_lspid = sent_.pid;
+  out.msg_lrpid = received_.pid;
+}
+
+int MessageQueue::reconfigure(const msqid_ds& wanted, const Credentials& who, const StepContext& context) {
+  const auto capacity = static_cast<int32_t>(wanted.msg_qbytes);  // Linux passes it through an int
+  if (static_cast<uint32_t>(capacity) > context.limits.msgmnb && !who.cap_sys_resource) return EPERM;
+  if (!set_permissions(header, wanted.msg_perm, context.now())) return EINVAL;
+  capacity_ = static_cast<uint64_t>(int64_t{capacity});
+
+  for (const auto& [type, receiver] : std::vector(receivers_.begin(), receivers_.end())) {
+    if (!permits(header, sleeper(receiver).call.subject.credentials, kRead))
+      finish(receiver, -EACCES, {}, context);
+  }
+  return 0;
+}
+
+int64_t MessageQueue::footprint() const {
+  return static_cast<int64_t>(held_.bytes + held_.messages * kBytesPerMessage);
+}
+
+QueueStatus MessageQueue::totals() const {
+  const Load load = held_ - offered_;
+  return {load.bytes, load.messages, capacity_, sent_.pid, received_.pid, sent_.time, received_.time};
+}
+
+ObjectStatus MessageQueue::status() const {
+  ObjectStatus status{header, totals(), {}};
+  for (const auto& [ticket, blocked] : sleepers()) {
+    status.sleepers.push_back(
+        is_send(blocked.call)
+            ? status_of(blocked, Awaited::Room, send_of(blocked.call).type, received_.pid)
+            : status_of(blocked, Awaited::Message, receive_of(blocked.call).type, sent_.pid));
+    status.sleepers.back().except = !is_send(blocked.call) && receive_of(blocked.call).type > 0 &&
+                                    (receive_of(blocked.call).flags & MSG_EXCEPT) != 0;
+  }
+  return status;
+}
+
+// It may pass blocked senders, as on Linux.
+void MessageQueue::send(Call call, const StepContext& context) {
+  if (!call.woken && !context.step.admits(header.cuid)) return context.reply(call, -ENOMEM);
+  const Load load = Load::of(send_of(call).text);
+  if (fits(held_ + load)) {
+    store(call, context);
+    return context.reply(call, 0);
+  }
+  if (const int error = impatience(call)) return context.reply(call, -int64_t{error});
+  block(std::move(call), context);
+}
+
+void MessageQueue::block(Call call, const StepContext& context) {
+  const size_t size = send_of(call).text.size();
+  const Ticket sender = add_sleeper(std::move(call), context);
+  senders_.insert(sender);
+  sender_sizes_.emplace(size, sender);
+}
+
+// The thread may have died since it called, and the message may have been sent since then. So even one that
+// is there already is only offered.
+void MessageQueue::receive(Call call, const StepContext& context) {
+  const Receive& receive = receive_of(call);
+  if ((receive.flags & IPC_NOWAIT) != 0 && !free_.select(receive) && !in_doubt_.select(receive))
+    return context.reply(call, -ENOMSG);
+  const Ticket receiver = add_sleeper(std::move(call), context);
+  line_up_receiver(receiver);
+  match(receiver, context);
+  end_if_interrupted(receiver, context);
+}
+
+void MessageQueue::copy(const Call& call, const StepContext& context) const {
+  const Receive& receive = receive_of(call);
+  if (receive.type < 0 || std::cmp_greater_equal(receive.type, messages_.size()))
+    return context.reply(call, -ENOMSG);
+  const Message& message = std::next(messages_.begin(), receive.type)->second;
+  if (too_big(message.text, receive)) return context.reply(call, -E2BIG);
+  if (std::cmp_greater(message.text.size(), receive.capacity)) return context.reply(call, -EINVAL);
+  context.reply(call, static_cast<int64_t>(message.text.size()), with_type(message.type, message.text));
+}
+
+void MessageQueue::store(const Call& call, const StepContext& context) {
+  const Send& send = send_of(call);
+  const Ticket message = next_ticket();
+  messages_.emplace_hint(messages_.end(), message, Message{send.type, send.text});
+  free_.insert(send.type, message);
+  held_ = held_ + Load::of(send.text);
+  sent_ = {call.subject.pid, context.now(), message};
+  while (const std::optional<Ticket> receiver = first_receiver(send.type, context)) {
+    if (deliver(*receiver, message, context)) return;
+  }
+  // It may stay for long, and a slice would keep alive all that arrived with it.
+  if (send.text.EstimatedMemoryUsage() > send.text.size() + send.text.size() / 8 + kBytesPerMessage)
+    messages_.at(message).text = Bytes(std::string(send.text));
+}
+
+// Removes a message that is in no index, and gives msgrcv's result.
+std::pair<int64_t, Bytes> MessageQueue::take(Ticket message, const Receive& receive, const LastUse& stamp) {
+  Message taken = std::move(messages_.extract(message).mapped());
+  held_ = held_ - Load::of(taken.text);
+  if (stamp.order > received_.order) received_ = stamp;
+  const int64_t size = std::min(static_cast<int64_t>(taken.text.size()), receive.capacity);
+  taken.text.RemoveSuffix(taken.text.size() - size);
+  return {size, with_type(taken.type, std::move(taken.text))};
+}
+
+// ---- Receivers ----
+
+std::pair<int64_t, Ticket> MessageQueue::place_of(Ticket receiver) {
+  const Receive& receive = receive_of(sleeper(receiver).call);
+  return {receive.type > 0 && (receive.flags & MSG_EXCEPT) == 0 ? receive.type : 0, receiver};
+}
+
+void MessageQueue::line_up_receiver(Ticket receiver) {
+  const std::pair<int64_t, Ticket> place = place_of(receiver);
+  receivers_.insert(place);
+  if (place.first == 0) reaches_.emplace(highest_type(receive_of(sleeper(receiver).call)), receiver);
+}
+
+void MessageQueue::step_out(Ticket receiver) {
+  receivers_.erase(place_of(receiver));
+  reaches_.erase({highest_type(receive_of(sleeper(receiver).call)), receiver});
+}
+
+std::optional<Ticket> MessageQueue::first_receiver(int64_t type, const StepContext& context) {
+  std::optional<Ticket> first;
+  for (int64_t line : {type, int64_t{0}}) {
+    if (line == 0 && (reaches_.empty() || reaches_.rbegin()->first < type)) break;
+    for (auto at = receivers_.lower_bound({line, 0}); at != receivers_.end() && at->first == line; ++at) {
+      if (first && *first < at->second) break;
+      const Sleeper& waiting = sleeper(at->second);
+      if (!available(waiting, context)) {
+        KS_PROBE("sysv: a message passes a receiver over");
+      } else if (matches(receive_of(waiting.call), type)) {
+        first = at->second;
+      }
+    }
+  }
+  return first;
+}
+
+void MessageQueue::nominate(int64_t type, Candidates& candidates, const StepContext& context) {
+  if (type == 0 || !free_.select(Receive{.type = type})) return;
+  if (const std::optional<Ticket> receiver = first_receiver(type, context))
+    candidates.emplace(*receiver, type);
+}
+
+// An older receiver has first choice of every message, so serving them oldest first replays history.
+void MessageQueue::serve(Candidates& candidates, const StepContext& context) {
+  while (!candidates.empty()) {
+    const auto [receiver, type] = *candidates.begin();
+    candidates.erase(candidates.begin());
+    if (type == 0 || receivers_.contains(place_of(receiver))) match(receiver, context);
+    nominate(type, candidates, context);
+  }
+  commit(context);
+}
+
+// Finds a receiver what it would have got had it been served on time. One whose offer was cancelled
+// keeps its claim if there is something else for it that is older than the offer.
+void MessageQueue::match(Ticket receiver, const StepContext& context) {
+  Sleeper& waiting = sleeper(receiver);
+  if (!waiting.has_offer() && !available(waiting, context)) return;
+  const Receive& receive = receive_of(waiting.call);
+  const std::optional<Ticket> message = free_.select(receive, std::max(receiver, last_return_));
+  if (message || (receive.flags & IPC_NOWAIT) != 0) {
+    deliver(receiver, message, context);
+  } else {
+    waiting.stage = Stage::Asleep;
+    line_up_receiver(receiver);
+  }
+}
+
+// Opens an offer. True if it takes the message.
+bool MessageQueue::deliver(Ticket receiver, std::optional<Ticket> message, const StepContext& context) {
+  Sleeper& waiting = sleeper(receiver);
+  const bool fresh = receiver == last_ticket();  // nothing has happened since it called
+  Delivery delivery{next_ticket(), receiver, 0, 0, ENOMSG, fresh};
+  if (message) {
+    const Message& offered = messages_.at(*message);
+    delivery.message = *message;
+    delivery.type = offered.type;
+    delivery.error = too_big(offered.text, receive_of(waiting.call)) ? E2BIG : 0;
+    in_doubt_.insert(offered.type, delivery.number);
+    if (delivery.error == 0) {
+      free_.erase(offered.type, *message);
+      offered_ = offered_ + Load::of(offered.text);
+      ever_offered_ = ever_offered_ + Load::of(offered.text);
+    }
+  }
+  step_out(receiver);
+  const bool assured =
+      deliveries_.empty() && message && messages_.at(*message).text.size() <= kLargestAssured;
+  if (!waiting.has_offer() || delivery.message > waiting.offer.id.number)
+    make_offer(waiting, assured ? Firmness::Assured : Firmness::Open, context);
+  deliveries_.push_back(delivery);
+  return delivery.error == 0;
+}
+
+void MessageQueue::close(const Delivery& delivery) {
+  if (delivery.message != 0) in_doubt_.erase(delivery.type, delivery.number);
+  if (delivery.error == 0) offered_ = offered_ - Load::of(messages_.at(delivery.message).text);
+}
+
+void MessageQueue::commit(const std::deque<Delivery>::const_iterator& claimed, const StepContext& context) {
+  const Delivery delivery = *claimed;
+  deliveries_.erase(claimed);
+  close(delivery);
+  if (delivery.error != 0) return finish(delivery.receiver, -delivery.error, {}, context);
+  const Call& call = sleeper(delivery.receiver).call;
+  const bool handed_over = delivery.receiver < delivery.message;  // then Linux records the thread's id
+  const LastUse stamp{handed_over ? call.subject.tid : call.subject.pid, context.now(), delivery.number};
+  auto [size, data] = take(delivery.message, receive_of(call), stamp);
+  finish(delivery.receiver, size, std::move(data), context);
+}
+
+void MessageQueue::commit(const StepContext& context) {
+  while (!deliveries_.empty() && sleeper(deliveries_.front().receiver).stage == Stage::Claimed)
+    commit(deliveries_.begin(), context);
+}
+
+// ---- Senders ----
+
+Load MessageQueue::load_after(const RollCall& line, const StepContext& context) const {
+  Load load = held_ - offered_;
+  line.visit_calls(context, [&](const Call& call) {
+    if (!is_send(call)) return;
+    if (const Load after = load + Load::of(send_of(call).text); fits(after)) load = after;
+  });
+  return load;
+}
+
+bool MessageQueue::would_lose_room(const Call& send, const RollCall& line, const StepContext& context) const {
+  return impatience(send) == 0 && (send.woken || context.step.admits(header.cuid)) &&
+         !fits(load_after(line, context) + Load::of(send_of(send).text));
+}
+
+// Offered messages count as gone, so that the senders' summonses overlap the receivers' claims.
+std::vector<Call> MessageQueue::wake_senders(const RollCall& line, const StepContext& context) {
+  std::vector<Call> woken;
+  Load expected = held_ - offered_;
+  const auto has_room = [&] {
+    return !senders_.empty() && fits(expected + Load{1, sender_sizes_.begin()->first});
+  };
+  if (!has_room()) return woken;
+  const auto wake = [&](Ticket sender) {
+    woken.push_back(remove_sleeper(sender).call);
+    woken.back().woken = true;
+    note_room(woken.back());
+  };
+  // Those in line may yet be withdrawn, so they must not be the reason why it fails.
+  for (const Ticket ticket : leaving()) {
+    if (senders_.contains(ticket) && available(sleeper(ticket), context) &&
+        fits(expected + Load::of(send_of(sleeper(ticket).call).text)))
+      wake(ticket);
+  }
+  expected = load_after(line, context);
+  for (auto at = senders_.begin(); at != senders_.end() && has_room();) {
+    const Ticket sender = *at;
+    const Load load = Load::of(send_of(sleeper(sender).call).text);
+    if (available(sleeper(sender), context) && fits(expected + load)) {
+      expected = expected + load;
+      wake(sender);
+    }
+    at = senders_.upper_bound(sender);
+  }
+  return woken;
+}
+
+// ---- Offers ----
+
+// Whether no earlier offer's lapse could give its receiver another message.
+bool MessageQueue::stands_apart(const Delivery& delivery) const {
+  const std::optional<Ticket> rival = in_doubt_.select(receive_of(sleepers().at(delivery.receiver).call), 0);
+  return delivery.fresh && rival.value_or(delivery.number) >= delivery.number;
+}
+
+void MessageQueue::on_claim(Ticket ticket, const StepContext& context) {
+  const auto own = std::ranges::find(deliveries_, ticket, &Delivery::receiver);
+  const int64_t type = own->type;
+  if (stands_apart(*own)) commit(own, context);
+  // Later claims of its type may have waited only for this one.
+  while (const std::optional<Ticket> oldest = type == 0 ? std::nullopt : in_doubt_.select({.type = type})) {
+    const auto next = std::ranges::lower_bound(deliveries_, *oldest, {}, &Delivery::number);
+    if (sleeper(next->receiver).stage != Stage::Claimed || !stands_apart(*next)) break;
+    commit(next, context);
+  }
+  commit(context);
+}
+
+void MessageQueue::on_lapse(const StepContext& context) {
+  std::vector<Ticket> cancelled;
+  absl::btree_set<int64_t> types;
+  Candidates candidates;
+  auto lapsed = [&](const Delivery& delivery) { return !sleeper(delivery.receiver).has_offer(); };
+  const size_t kept = std::ranges::find_if(deliveries_, lapsed) - deliveries_.begin();
+  for (; deliveries_.size() > kept; deliveries_.pop_back()) {
+    const Delivery& delivery = deliveries_.back();
+    if (!lapsed(delivery)) KS_PROBE("sysv: a lapse cancels a later message offer");
+    close(delivery);
+    if (delivery.error == 0) free_.insert(delivery.type, delivery.message);
+    // The others could not be nominated, and each nomination would have to step over them.
+    if (lapsed(delivery)) line_up_receiver(delivery.receiver);
+    cancelled.push_back(delivery.receiver);
+    candidates.emplace(delivery.receiver, 0);
+    types.insert(delivery.type);
+  }
+
+  for (const int64_t type : types) nominate(type, candidates, context);
+  serve(candidates, context);
+  for (Ticket ticket : cancelled) end_if_interrupted(ticket, context);
+}
+
+// Calls have seen the messages that passed a receiver by, so it must seem to have called only now.
+void MessageQueue::on_return(const StepContext& context) {
+  last_return_ = next_ticket();
+  Candidates candidates;
+  for (const auto& [type, receiver] : receivers_) candidates.emplace(receiver, 0);
+  serve(candidates, context);
+}
+
+void MessageQueue::on_leave(Ticket ticket) {
+  const Call& call = sleeper(ticket).call;
+  if (is_send(call)) {
+    senders_.erase(ticket);
+    sender_sizes_.erase({send_of(call).text.size(), ticket});
+  } else {
+    step_out(ticket);
+  }
+}
+
+}  // namespace keyspan::sysv

@@ -1,0 +1,156 @@
+#include "sysv/objects/segment.h"
+
+#include <cerrno>
+
+#include "base/codec.h"
+#include "sysv/objects/permissions.h"
+#include "sysv/rules.h"
+
+namespace keyspan::sysv {
+
+std::vector<Witness> Segment::sharers() const {
+  std::vector<Witness> witnesses;
+  witnesses.reserve(mappings_.size());
+  for (const auto& [origin, number] : mappings_) witnesses.push_back({origin, Matter::Mappings});
+  return witnesses;
+}
+
+Demand Segment::demand(const Call& call, const Inquiry& inquiry, const StepContext& context) const {
+  const auto* control = std::get_if<Control>(&call.request);
+  if (control != nullptr && (control->command == IPC_STAT || stat_by_slot(*control) != StatBySlot::No))
+    return {sharers()};
+  const bool attaches = std::holds_alternative<Attach>(call.request);
+  if (control == nullptr && !attaches) return {};
+  Demand demand = attaches ? other_sharers(call.from, context) : Demand{{}, Demand::Force::Loose};
+  if ((header.mode & SHM_DEST) == 0) return demand;
+
+  // A removed segment exists while anyone maps it, so one witness is enough.
+  std::optional<Witness> chosen;
+  for (const Witness& sharer : sharers()) {
+    if (inquiry.vouched(sharer) >= call.arrived) return demand;
+    if (!context.suspects.contains(sharer.origin) && (!chosen || sharer.origin == call.from)) chosen = sharer;
+  }
+  if (!chosen) return {sharers()};
+  demand.witnesses.push_back(*chosen);
+  return demand;
+}
+
+Demand Segment::other_sharers(const Origin& origin, const StepContext& context) const {
+  if (second_ == context.now() && questions_ >= kSpareQuestionsPerSecond) return {{}, Demand::Force::Loose};
+  Demand demand{sharers(), Demand::Force::Once};
+  std::erase(demand.witnesses, Witness{origin, Matter::Mappings});
+  return demand;
+}
+
+void Segment::spend(uint32_t questions, const StepContext& context) {
+  questions_ = (std::exchange(second_, context.now()) == context.now() ? questions_ : 0) + questions;
+}
+
+Demand Segment::note_use(const Call& call, const Inquiry& inquiry, const StepContext& context) {
+  const auto* count = std::get_if<CountMappings>(&call.request);
+  if (count != nullptr ? count->failed != 0 || count->change == 0
+                       : !std::holds_alternative<Attach>(call.request))
+    return {};
+  if (count != nullptr && count->change > 0) forked_at_ = call.arrived;
+  if (count != nullptr && count->ended) {
+    // A node orders its own calls and ends.
+    const bool in_doubt = signer_ == call.from ? doubted_ == status_.lpid
+                                               : signed_at_ > inquiry.vouched({call.from, Matter::Mappings});
+    doubted_ = in_doubt ? call.subject.pid : 0;
+    told_ = 0;
+  } else if (doubted_ == call.subject.pid) {
+    doubted_ = 0;
+  }
+  signer_ = call.from;
+  signed_at_ = std::max(signed_at_, call.arrived);
+  return other_sharers(call.from, context);
+}
+
+void Segment::answer(const Call& stat, int64_t value, const shmid_ds& description,
+                     const StepContext& context) {
+  const int32_t pid = stat.subject.pid;
+  if (doubted_ != 0 && doubted_ == status_.lpid && std::exchange(told_, pid) != pid)
+    context.tell(stat.from, 0, Caution{Caution::Cause::LastPid, pid, kKind, header.id});
+  times_.answer(stat, header.id, value, description, context);
+}
+
+void Segment::run(const Call& call, const StepContext& context) {
+  const Subject& subject = call.subject;
+  if (const auto* attach = std::get_if<Attach>(&call.request)) {
+    const uint32_t wanted = kRead | ((attach->flags & SHM_RDONLY) != 0 ? 0 : kWrite) |
+                            ((attach->flags & SHM_EXEC) != 0 ? kExecute : 0);
+    if (!permits(header, subject.credentials, wanted)) return context.reply(call, -EACCES);
+    add(call.from, 1);
+    times_.open(call, context);
+    if (!attach->may_fail) times_.succeed(call.from, call.id, status_, context);
+    context.tell(call.from, call.id, Done{static_cast<uint32_t>(header.key), {}, info()});
+  } else if (const auto* mappings = std::get_if<CountMappings>(&call.request)) {
+    if (mappings->failed != 0) {
+      times_.fail(call.from, mappings->failed, context);
+      add(call.from, -1);
+    } else {
+      count(call.from, mappings->change, subject.pid, context);
+    }
+    context.reply(call, 0);
+  } else if (std::holds_alternative<CountResident>(call.request)) {
+    context.tell(call.from, call.id, Done{0, {}, may_have_pages() ? std::optional(info()) : std::nullopt});
+  } else if (std::holds_alternative<FindSharers>(call.request)) {
+    std::vector<Origin> sharers;
+    sharers.reserve(mappings_.size());
+    for (const auto& [origin, number] : mappings_) sharers.push_back(origin);
+    context.reply(call, 0, encode(sharers));
+  } else {
+    context.reply(call, -lock(std::get<Control>(call.request), subject.credentials));
+  }
+}
+
+void Segment::hear(const Origin& from, const AttachNews& news, const StepContext& context) {
+  if (news.succeeded != 0) return times_.succeed(from, news.succeeded, status_, context);
+  times_.on_answer(from, news.question, context);
+}
+
+void Segment::drop_mappings(const Origin& origin, const StepContext& context) {
+  times_.expel(origin, status_, context);
+  auto found = mappings_.find(origin);
+  if (found != mappings_.end()) count(origin, -found->second, status_.lpid, context);
+}
+
+void Segment::describe(shmid_ds& out) const {
+  sysv::describe(header, out.shm_perm);
+  out.shm_segsz = size();
+  out.shm_atime = status_.atime;
+  out.shm_dtime = status_.dtime;
+  out.shm_ctime = header.ctime;
+  out.shm_cpid = status_.cpid;
+  out.shm_lpid = status_.lpid;
+  out.shm_nattch = status_.mappings;
+}
+
+int Segment::reconfigure(const shmid_ds& wanted, const Credentials&, const StepContext& context) {
+  return set_permissions(header, wanted.shm_perm, context.now()) ? 0 : EINVAL;
+}
+
+void Segment::count(const Origin& origin, int64_t change, int32_t pid, const StepContext& context) {
+  if (change == 0) return;
+  (change > 0 ? status_.atime : status_.dtime) = context.now();
+  times_.note_use(pid, status_);
+  add(origin, change);
+}
+
+void Segment::add(const Origin& origin, int64_t change) {
+  int64_t& own = mappings_[origin];
+  change = std::max(change, -own);  // an origin cannot take away another's
+  own += change;
+  status_.mappings += change;
+  if (own == 0) mappings_.erase(origin);
+}
+
+int Segment::lock(const Control& control, const Credentials& who) {
+  const bool locking = control.command == SHM_LOCK;
+  if (!locking && control.command != SHM_UNLOCK) return EINVAL;
+  if (!who.cap_ipc_lock && (!owns(header, who) || (locking && !who.may_lock_memory))) return EPERM;
+  header.mode = locking ? header.mode | SHM_LOCKED : header.mode & ~SHM_LOCKED;
+  return 0;
+}
+
+}  // namespace keyspan::sysv

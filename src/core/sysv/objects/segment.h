@@ -1,0 +1,78 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <sys/shm.h>
+
+#include "sysv/home/inquiry.h"
+#include "sysv/objects/attach_times.h"
+
+namespace keyspan::sysv {
+
+// The record of a shared memory segment. Its pages are elsewhere.
+class Segment {
+ public:
+  using Description = shmid_ds;
+  static constexpr Kind kKind = Kind::Segment;
+
+  Segment() = default;
+  Segment(const SegmentInfo& info, int32_t creator) : status_{.info = info, .cpid = creator} {}
+
+  uint64_t size() const { return status_.info.size; }
+  const SegmentInfo& info() const { return status_.info; }
+  bool has_offers() const { return false; }
+  bool commutes(const Call&) const { return true; }
+
+  // Removed, and no longer mapped.
+  bool abandoned() const { return (header.mode & SHM_DEST) != 0 && mappings_.empty(); }
+
+  bool may_have_pages() const { return status_.atime != 0 || !mappings_.empty(); }
+
+  // Who must say that its mappings remain before the call can be answered, or the segment be counted.
+  Demand demand(const Call& call, const Inquiry& inquiry, const StepContext& context) const;
+  std::vector<Witness> sharers() const;
+
+  // Whether it waits behind another's hearing. Forks cannot, and may keep that from ever ending.
+  bool can_be_barred(const Call& call) const {
+    return std::holds_alternative<Attach>(call.request) && forked_at_ < call.entered;
+  }
+
+  // For each call as it runs. Gives those whose ends, if they have happened, should have set shm_lpid first.
+  Demand note_use(const Call& call, const Inquiry& inquiry, const StepContext& context);
+  void spend(uint32_t questions, const StepContext& context);
+
+  void run(const Call& call, const StepContext& context);
+  void hear(const Origin& from, const AttachNews& news, const StepContext& context);
+  void drop_mappings(const Origin& origin, const StepContext& context);
+
+  void describe(shmid_ds& out) const;
+  void answer(const Call& stat, int64_t value, const shmid_ds& description, const StepContext& context);
+  int reconfigure(const shmid_ds& wanted, const Credentials& who, const StepContext& context);
+  ObjectStatus status() const { return {header, status_, {}}; }
+
+  Header header;
+
+  KS_FIELDS(header, status_, mappings_, times_, signer_, signed_at_, forked_at_, doubted_, told_, second_,
+            questions_)
+
+ private:
+  // For the order of shm_lpid alone. Past that, an IPC_STAT that could be wrong says so.
+  static constexpr uint32_t kSpareQuestionsPerSecond = 8192;
+
+  Demand other_sharers(const Origin& origin, const StepContext& context) const;
+  void add(const Origin& origin, int64_t change);
+  void count(const Origin& origin, int64_t change, int32_t pid, const StepContext& context);
+  int lock(const Control& control, const Credentials& who);
+
+  SegmentStatus status_;
+  absl::btree_map<Origin, int64_t> mappings_;  // all positive
+  AttachTimes times_;
+  Origin signer_;  // of shm_lpid
+  Ticket signed_at_ = 0;
+  Ticket forked_at_ = 0;
+  int32_t doubted_ = 0;  // a process that may have ended before the use that it replaced in shm_lpid
+  int32_t told_ = 0;     // the last that was cautioned about it
+  int64_t second_ = 0;
+  uint32_t questions_ = 0;  // spent in it
+};
+
+}  // namespace keyspan::sysv

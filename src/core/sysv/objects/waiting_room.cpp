@@ -1,0 +1,204 @@
+#include "sysv/objects/waiting_room.h"
+
+#include <cerrno>
+
+#include "base/probe.h"
+
+namespace keyspan::sysv {
+
+void WaitingRoom::update(const Origin& from, const Update& update, const StepContext& context) {
+  if (update.verb == Update::Verb::Resume) return resume(from, context);
+  auto found = tickets_.find({from, update.call});
+  if (found == tickets_.end()) return;
+  const Ticket ticket = found->second;
+  Sleeper& asked = sleeper(ticket);
+  const bool current = asked.stage == Stage::Offered && asked.offer.id == update.offer;
+
+  switch (update.verb) {
+    case Update::Verb::Interrupt:
+      if (asked.call.interrupted == 0) asked.call.interrupted = update.error;
+      if (asked.has_offer()) KS_PROBE("sysv: an interrupt crosses an offer");
+      return end_if_interrupted(ticket, context);
+    case Update::Verb::Claim:
+      if (!current) {
+        KS_PROBE("sysv: a claim comes too late");
+        return;
+      }
+      asked.stage = Stage::Claimed;
+      return on_claim(ticket, context);
+    case Update::Verb::Decline:
+      if (!current) return;
+      KS_PROBE("sysv: a frozen node declines");
+      asked.stage = Stage::Paused;
+      if (!asked.offer.firm) pause(from);
+      return on_lapse(context);
+    case Update::Verb::Withdraw:
+      KS_PROBE("sysv: a dead or stopped sleeper is withdrawn");
+      asked.call.interrupted = is_blocked_in_semop(asked, context) ? EINTR : kNeverSlept;
+      if (set_back(asked, Stage::Gone)) return on_lapse(context);
+      return end_if_interrupted(ticket, context);
+    case Update::Verb::Resume:
+    case Update::Verb::Present:
+      return;
+  }
+}
+
+std::vector<Ticket> WaitingRoom::tickets_of(const Origin& origin) const {
+  std::vector<Ticket> tickets;
+  for (auto at = tickets_.lower_bound({origin, 0}); at != tickets_.end() && at->first.first == origin; ++at)
+    tickets.push_back(at->second);
+  return tickets;
+}
+
+// The node's other sleepers would decline too, each after a new round of offers.
+void WaitingRoom::pause(const Origin& origin) {
+  for (Ticket ticket : tickets_of(origin)) {
+    Sleeper& frozen = sleeper(ticket);
+    if (!frozen.counted &&
+        (frozen.stage == Stage::Asleep || (frozen.stage == Stage::Offered && !frozen.offer.firm)))
+      frozen.stage = Stage::Paused;
+  }
+}
+
+void WaitingRoom::resume(const Origin& origin, const StepContext& context) {
+  std::vector<Ticket> thawed = tickets_of(origin);
+  std::erase_if(thawed, [&](Ticket ticket) { return sleeper(ticket).stage != Stage::Paused; });
+  for (Ticket ticket : thawed) sleeper(ticket).stage = Stage::Asleep;
+  if (!thawed.empty()) on_return(context);
+  for (Ticket ticket : thawed) end_if_interrupted(ticket, context);
+}
+
+const WaitingRoom::Sleeper* WaitingRoom::find_sleeper(const Origin& from, CallId call) const {
+  const auto found = tickets_.find({from, call});
+  return found == tickets_.end() ? nullptr : &sleepers_.at(found->second);
+}
+
+Ticket WaitingRoom::arrival_before(const Origin& from, const Update& claim) const {
+  const Sleeper* claimant = find_sleeper(from, claim.call);
+  return claimant != nullptr && claimant->offer.id == claim.offer ? claimant->offered_after : 0;
+}
+
+void WaitingRoom::set_standing(const Origin& origin, Standing standing, const StepContext& context) {
+  const std::vector<Ticket> affected = tickets_of(origin);
+  if (affected.empty()) return;
+  if (standing == Standing::Trusted) {
+    on_return(context);
+    for (Ticket ticket : affected) end_if_interrupted(ticket, context);
+    return;
+  }
+
+  bool lapsed = false;
+  for (Ticket ticket : affected) {
+    Sleeper& silent = sleeper(ticket);
+    if (standing == Standing::Expelled) {
+      if (silent.has_offer() && silent.offer.firm) KS_PROBE("sysv: a firm offer outlives its node");
+      silent.call.interrupted = EINTR;
+      lapsed |= set_back(silent, Stage::Gone);
+    } else if (silent.stage == Stage::Offered && !silent.offer.firm && !silent.counted) {
+      lapsed |= set_back(silent, Stage::Asleep);
+    }
+  }
+  if (lapsed) {
+    KS_PROBE("sysv: a silent node's offer lapses");
+    on_lapse(context);
+  }
+  for (Ticket ticket : affected) end_if_interrupted(ticket, context);
+}
+
+void WaitingRoom::release_interrupted(const StepContext& context) {
+  for (Ticket ticket : std::exchange(leaving_, {})) {
+    auto found = sleepers_.find(ticket);
+    if (found == sleepers_.end()) continue;
+    const Sleeper& interrupted = found->second;
+    if (!available(interrupted, context)) continue;  // it is looked at again when that changes
+    if (in_doubt(interrupted.call)) {
+      leaving_.insert(ticket);
+      continue;
+    }
+    finish(ticket, -int64_t{interrupted.call.interrupted}, {}, context);
+  }
+}
+
+void WaitingRoom::dismiss_sleepers(const StepContext& context) const {
+  for (const auto& [ticket, dismissed] : sleepers_) {
+    if (dismissed.counted) {
+      context.tell(dismissed.call.from, dismissed.call.id, Removed{});
+    } else {
+      context.reply(dismissed.call, -EIDRM);
+    }
+  }
+}
+
+bool WaitingRoom::available(const Sleeper& sleeper, const StepContext& context) {
+  return sleeper.stage == Stage::Asleep && (sleeper.counted || !context.suspects.contains(sleeper.call.from));
+}
+
+// One that has an offer, or may be owed one, is like a thread that stopped just before its call.
+bool WaitingRoom::is_blocked_in_semop(const Sleeper& sleeper, const StepContext& context) const {
+  return sleeper.counted || (std::holds_alternative<Operate>(sleeper.call.request) &&
+                             available(sleeper, context) && !in_doubt(sleeper.call));
+}
+
+SleeperStatus WaitingRoom::status_of(const Sleeper& sleeper, Awaited awaited, int64_t which,
+                                     int32_t last_pid) {
+  const Call& call = sleeper.call;
+  return {call.from,
+          call.subject.pid,
+          call.subject.tid,
+          awaited,
+          which,
+          last_pid,
+          sleeper.since,
+          sleeper.has_offer(),
+          call.subject.credentials.uid};
+}
+
+Ticket WaitingRoom::add_sleeper(Call call, const StepContext& context) {
+  const Ticket ticket = next_ticket();
+  tickets_[{call.from, call.id}] = ticket;
+  sleepers_.emplace_hint(sleepers_.end(), ticket, Sleeper{std::move(call), context.now(), Stage::Asleep, {}});
+  return ticket;
+}
+
+void WaitingRoom::make_offer(Sleeper& sleeper, Firmness firmness, const StepContext& context) {
+  const bool firm = firmness == Firmness::Firm;
+  sleeper.stage = Stage::Offered;
+  sleeper.offered_after = last_arrival_;
+  sleeper.offer = {
+      {context.step.map_version, next_ticket()}, firm, sleeper.counted, firmness == Firmness::Assured};
+  if (firm) return context.tell(sleeper.call.from, sleeper.call.id, sleeper.offer);
+  context.step.notify_early(sleeper.call.from, encode_notice({sleeper.call.id, sleeper.offer}));
+}
+
+WaitingRoom::Sleeper WaitingRoom::remove_sleeper(Ticket ticket) {
+  on_leave(ticket);
+  Sleeper leaving = std::move(sleepers_.extract(ticket).mapped());
+  tickets_.erase({leaving.call.from, leaving.call.id});
+  return leaving;
+}
+
+void WaitingRoom::finish(Ticket ticket, int64_t value, Bytes data, const StepContext& context) {
+  const Sleeper leaving = remove_sleeper(ticket);
+  const bool has_result = leaving.stage == Stage::Claimed && leaving.offer.firm;
+  StepContext answering = context;
+  answering.assured = leaving.stage == Stage::Claimed && leaving.offer.assured;
+  if (!has_result) answer(leaving.call, value, std::move(data), answering);
+}
+
+void WaitingRoom::end_if_interrupted(Ticket ticket, const StepContext& context) {
+  auto found = sleepers_.find(ticket);
+  if (found == sleepers_.end() || found->second.has_offer() || found->second.call.interrupted == 0) return;
+  if (available(found->second, context)) {
+    leaving_.insert(ticket);
+  } else if (found->second.stage == Stage::Gone) {
+    finish(ticket, -int64_t{found->second.call.interrupted}, {}, context);
+  }
+}
+
+bool WaitingRoom::set_back(Sleeper& sleeper, Stage stage) {
+  const bool had_offer = sleeper.has_offer();
+  sleeper.stage = stage;
+  return had_offer;
+}
+
+}  // namespace keyspan::sysv

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+
+#include "sysv/objects/step_context.h"
+
+namespace keyspan::sysv {
+
+// What sets and queues share: their blocked calls, and the conversation with each one's node.
+//
+// A home cannot tell whether a blocked thread still lives. So it only offers to finish the call, and works on
+// from the assumption that the node will claim it. If the offer lapses instead, whatever was decided after it
+// is decided again.
+class WaitingRoom {
+ public:
+  void update(const Origin& from, const Update& update, const StepContext& context);
+  void set_standing(const Origin& origin, Standing standing, const StepContext& context);
+
+  // Ends the interrupted calls that are not in doubt. Requires that no undo waits, since that too may yet
+  // turn out to have granted one before its signal.
+  void release_interrupted(const StepContext& context);
+
+  // The object is being removed, and has no offer open that others must wait for.
+  void dismiss_sleepers(const StepContext& context) const;
+  bool has_sleepers() const { return !sleepers_.empty(); }
+
+  // Offers from now on follow this arrival. A claim gives back the one that its offer followed, or 0.
+  void note_arrival(Ticket arrived) { last_arrival_ = arrived; }
+  Ticket arrival_before(const Origin& from, const Update& claim) const;
+
+  KS_FIELDS(sleepers_, tickets_, leaving_, last_ticket_, last_arrival_)
+
+ protected:
+  // A paused sleeper's node is frozen. One that is gone has been withdrawn, or its node expelled.
+  enum class Stage : uint8_t { Asleep, Paused, Offered, Claimed, Gone };
+
+  // See Offer. Only one that no other's lapse can cancel may be more than open.
+  enum class Firmness : uint8_t { Open, Assured, Firm };
+
+  struct Sleeper {
+    Call call;
+    int64_t since = 0;
+    Stage stage = Stage::Asleep;
+    Offer offer;
+    // By GETNCNT or GETZCNT. Until then no call can tell that it has begun, so it may be passed over while
+    // its node is frozen or suspected. From then on it may not.
+    bool counted = false;
+    Ticket offered_after = 0;  // an arrival
+
+    bool has_offer() const { return stage == Stage::Offered || stage == Stage::Claimed; }
+    KS_FIELDS(call, since, stage, offer, counted, offered_after)
+  };
+
+  ~WaitingRoom() = default;
+
+  // Whether the open offers bear on a sleeper's call.
+  virtual bool in_doubt(const Call& call) const = 0;
+
+  // Some sleeper's offer has been claimed.
+  virtual void on_claim(Ticket ticket, const StepContext& context) = 0;
+
+  // Some sleepers have lost their offers. Ends with end_if_interrupted for each that has no new one.
+  virtual void on_lapse(const StepContext& context) = 0;
+
+  // Some sleepers that were passed over can take offers again.
+  virtual void on_return(const StepContext& context) = 0;
+
+  // Gives a sleeper, which has been removed, its result.
+  virtual void answer(const Call& call, int64_t value, Bytes data, const StepContext& context) {
+    context.reply(call, value, std::move(data));
+  }
+
+  // The sleeper is about to be removed.
+  virtual void on_leave(Ticket ticket) = 0;
+
+  Ticket next_ticket() { return ++last_ticket_; }
+  Ticket last_ticket() const { return last_ticket_; }
+  Sleeper& sleeper(Ticket ticket) { return sleepers_.at(ticket); }
+  const std::map<Ticket, Sleeper>& sleepers() const { return sleepers_; }
+  const Sleeper* find_sleeper(const Origin& from, CallId call) const;
+  const absl::btree_set<Ticket>& leaving() const { return leaving_; }  // some may have left
+  static bool available(const Sleeper& sleeper, const StepContext& context);
+  static SleeperStatus status_of(const Sleeper& sleeper, Awaited awaited, int64_t which, int32_t last_pid);
+
+  Ticket add_sleeper(Call call, const StepContext& context);
+  Sleeper remove_sleeper(Ticket ticket);
+  void make_offer(Sleeper& sleeper, Firmness firmness, const StepContext& context);
+  void finish(Ticket ticket, int64_t value, Bytes data, const StepContext& context);
+
+  // At once if it is gone, and otherwise at release_interrupted. One that is being passed over stays until
+  // it can take offers again, since what it waits for may be there.
+  void end_if_interrupted(Ticket ticket, const StepContext& context);
+
+ private:
+  // Takes away the sleeper's offer, if it has one, and says whether it did.
+  static bool set_back(Sleeper& sleeper, Stage stage);
+
+  std::vector<Ticket> tickets_of(const Origin& origin) const;
+  void pause(const Origin& origin);
+  void resume(const Origin& origin, const StepContext& context);
+  bool is_blocked_in_semop(const Sleeper& sleeper, const StepContext& context) const;
+
+  std::map<Ticket, Sleeper> sleepers_;
+  absl::btree_map<std::pair<Origin, CallId>, Ticket> tickets_;
+  absl::btree_set<Ticket> leaving_;  // interrupted
+  Ticket last_ticket_ = 0;
+  Ticket last_arrival_ = 0;
+};
+
+}  // namespace keyspan::sysv

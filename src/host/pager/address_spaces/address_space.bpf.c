@@ -1,0 +1,147 @@
+// Runs in the kernel, when the agent asks, and only reads. It looks at a program's address space without
+// waiting for its lock, which no system call can do. See address_space.h.
+
+#include <linux/bpf.h>
+// Those below need the one above.
+#include <bpf/bpf_core_read.h>
+#include <bpf/bpf_helpers.h>
+
+#include "pager/address_spaces/address_space_call.h"
+
+// The kernel lets no other program read its memory.
+char terms[] SEC("license") = "Dual MIT/GPL";
+
+// The fields that are used. The kernel finds them by name as it loads the program.
+#pragma clang attribute push(__attribute__((preserve_access_index)), apply_to = record)
+typedef struct {
+  int counter;
+} atomic_t;
+typedef struct {
+  long long counter;
+} atomic64_t;
+struct list_head {
+  struct list_head* next;
+};
+struct wait_queue_head {
+  struct list_head head;
+};
+struct rw_semaphore {
+  atomic64_t count;
+};
+struct mm_struct {
+  atomic_t mm_users;
+  atomic64_t pgtables_bytes;
+  int map_count;
+  struct rw_semaphore mmap_lock;
+};
+struct userfaultfd_ctx {
+  struct wait_queue_head fault_wqh;
+  atomic_t mmap_changing;
+  struct mm_struct* mm;
+};
+struct super_block {
+  unsigned s_dev;
+};
+struct inode {
+  struct super_block* i_sb;
+  unsigned long i_ino;
+};
+struct file {
+  struct inode* f_inode;
+  void* private_data;
+};
+struct fdtable {
+  struct file** fd;
+};
+struct files_struct {
+  struct fdtable* fdt;
+};
+struct pt_regs {
+  unsigned long ax, cx, dx, bx, sp, bp, si, di, r8, r9, r10, r11, r12, r13, r14, r15, flags, ip, orig_ax;
+};
+struct task_struct {
+  unsigned __state;
+  unsigned long nvcsw;
+  struct mm_struct* mm;
+  struct files_struct* files;
+};
+struct vm_area_struct {
+  unsigned long vm_start;
+  unsigned long vm_end;
+  unsigned long vm_flags;
+  unsigned long vm_pgoff;
+  struct file* vm_file;
+};
+struct bpf_iter__task {
+  struct task_struct* task;
+};
+#pragma clang attribute pop
+
+enum { kReaderShift = 8, kReadable = 1, kWritable = 2, kMayShare = 0x80, kBusy = 16 };
+
+struct AddressSpaceCall call SEC(".data.call");
+
+SEC("raw_tp/none") int read_state(void* unused) {
+  const struct task_struct* task = (const struct task_struct*)bpf_get_current_task();
+  const struct file* file = NULL;
+  call.error =
+      bpf_probe_read_kernel(&file, sizeof(file), BPF_CORE_READ(task, files, fdt, fd) + call.userfault);
+  const struct userfaultfd_ctx* guard = BPF_CORE_READ(file, private_data);
+  const struct mm_struct* memory = BPF_CORE_READ(guard, mm);
+  const __u64 lock = BPF_CORE_READ(memory, mmap_lock.count.counter);
+  call.state = (struct SpaceState){
+      .memory = (__u64)memory,
+      .table_bytes = BPF_CORE_READ(memory, pgtables_bytes.counter),
+      .mappings = BPF_CORE_READ(memory, map_count),
+      .users = BPF_CORE_READ(memory, mm_users.counter),
+      .read = lock >> kReaderShift != 0,
+      .locked = lock % (1 << kReaderShift) != 0,
+      .changing = BPF_CORE_READ(guard, mmap_changing.counter) != 0,
+      .in_fault = BPF_CORE_READ(guard, fault_wqh.head.next) != &guard->fault_wqh.head,
+  };
+  return 0;
+}
+
+static long describe(struct task_struct* task, struct vm_area_struct* area, void* unused) {
+  const struct inode* inode = BPF_CORE_READ(area, vm_file, f_inode);
+  call.mapping = (struct KernelMapping){
+      .start = BPF_CORE_READ(area, vm_start),
+      .end = BPF_CORE_READ(area, vm_end),
+      .first = BPF_CORE_READ(area, vm_pgoff),
+      .inode = BPF_CORE_READ(inode, i_ino),
+      .device = BPF_CORE_READ(inode, i_sb, s_dev),
+      .readable = (BPF_CORE_READ(area, vm_flags) & kReadable) != 0,
+      .writable = (BPF_CORE_READ(area, vm_flags) & kWritable) != 0,
+      .shared = (BPF_CORE_READ(area, vm_flags) & kMayShare) != 0,
+  };
+  return 0;
+}
+
+// Goes through a process's threads up to the first that lives. Returning 1 makes the next read start there.
+SEC("iter/task") int find_mapping(struct bpf_iter__task* context) {
+  struct task_struct* task = context->task;
+  if (task == NULL || BPF_CORE_READ(task, mm) == NULL) return 0;
+  call.memory = (__u64)BPF_CORE_READ(task, mm);
+  call.error = bpf_find_vma(task, call.address, describe, NULL, 0);
+  return 1;
+}
+
+SEC("iter/task") int read_thread(struct bpf_iter__task* context) {
+  struct task_struct* task = context->task;
+  if (task == NULL) return 0;
+  const unsigned long sleeps = BPF_CORE_READ(task, nvcsw);
+  const int asleep = BPF_CORE_READ(task, __state) != 0;
+  const struct pt_regs* saved = (const struct pt_regs*)bpf_task_pt_regs(task);
+  call.thread = (struct SleepingThread){
+      .general = {saved->ax, saved->cx, saved->dx, saved->bx, saved->sp, saved->bp, saved->si, saved->di,
+                  saved->r8, saved->r9, saved->r10, saved->r11, saved->r12, saved->r13, saved->r14,
+                  saved->r15},
+      .flags = saved->flags,
+      .rip = saved->ip,
+      .users = BPF_CORE_READ(task, mm, mm_users.counter),
+  };
+  // It may have been about to sleep at first, but cannot have woken and slept again as well.
+  const int still = asleep && BPF_CORE_READ(task, __state) != 0 && BPF_CORE_READ(task, nvcsw) - sleeps <= 1;
+  call.error = still && (long)saved->orig_ax < 0 ? 0 : -kBusy;
+  return 1;
+}

@@ -1,0 +1,283 @@
+#include "pager/address_spaces/attach_server.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <sys/shm.h>
+#include <sys/socket.h>
+
+#include <cstring>
+
+#include "base/codec.h"
+#include "os/descriptors.h"
+#include "os/disposal.h"
+#include "os/packet.h"
+#include "os/unix_socket.h"
+#include "pages/layout.h"
+#include "programs/proc.h"
+
+namespace keyspan::pager {
+
+using pages::kPageSize;
+
+AttachServer::AttachServer(Wiring& wiring, Segments& segments, Spaces& spaces,
+                           const std::filesystem::path& run_dir)
+    : wiring_(wiring),
+      segments_(segments),
+      spaces_(spaces),
+      device_(os::must(open("/dev/userfaultfd", O_RDWR | O_CLOEXEC), "open /dev/userfaultfd")),
+      listener_(os::listen_unix(run_dir / kSocketName, SOCK_SEQPACKET, 0666)),
+      listening_(wiring.loop.watch(listener_.get(), EPOLLIN, [this](uint32_t) { accept_one(); })),
+      max_connections_(std::min<size_t>(os::descriptor_limit() / 8, 4096)) {}
+
+void AttachServer::accept_one() {
+  os::ForeignFd socket(os::Fd(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)));
+  if (!socket) {
+    if (errno == EMFILE || errno == ENFILE) listening_.set_events(0);
+    return;
+  }
+  ucred peer{};
+  socklen_t size = sizeof(peer);
+  os::must(getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size), "identify a connection");
+
+  // No user can crowd the others out. The shim takes a hang-up before any answer to mean "try again".
+  const auto user = per_user_.find(peer.uid);
+  const size_t open = user == per_user_.end() ? 0 : user->second;
+  if (wiring_.server == nullptr || connections_.size() + open >= max_connections_) return;
+  ++per_user_[peer.uid];
+  const ConnectionId id = ++last_connection_;
+  Connection& connection = connections_[id];
+  connection.socket = std::move(socket);
+  connection.uid = peer.uid;
+  connection.host_pid = peer.pid;
+  try {
+    connection.watch =
+        wiring_.loop.watch(connection.socket.get(), EPOLLIN, [this, id](uint32_t) { receive(id); });
+  } catch (const std::system_error&) {
+    close(id);
+  }
+}
+
+void AttachServer::receive(ConnectionId id) {
+  Connection& connection = connections_.at(id);
+  Request request{};
+  os::Fd descriptor;
+  const int socket = connection.socket.get();
+  long size = os::receive_plain(socket, &request, sizeof(request));
+  if (size == -EBADMSG && enclosures_.is_harmless(socket))
+    size = os::receive_packet(socket, &request, sizeof(request), {&descriptor, 1});
+  if (size == -EAGAIN) return;
+  if (size != sizeof(request) || std::exchange(connection.busy, true)) {
+    close(id);
+  } else {
+    handle(id, request, descriptor);
+  }
+  if (descriptor) os::dispose_of(std::move(descriptor));
+}
+
+void AttachServer::handle(ConnectionId id, const Request& request, os::Fd& descriptor) {
+  if (request.verb == Verb::Device) {
+    if (identify(id, request)) reply(id, 0, device_.get());
+    return;
+  }
+  if (request.verb == Verb::Guard) {
+    if (!is_userfault(descriptor)) return reply(id, -EBADF);
+    const std::optional<programs::Identity> who = identify(id, request);
+    if (who) reply(id, -spaces_.add(*who, Userfault(std::move(descriptor)), request.address));
+    return;
+  }
+
+  Connection& connection = connections_.at(id);
+  Space* space = spaces_.find(request.token);
+  if (space == nullptr) return close(id);
+  connection.space = space->id();
+  if (request.verb == Verb::Attach && !connection.promise) {
+    const int error = space->check_room((request.flags & SHM_REMAP) != 0 ? request.address : 0);
+    return error != 0 ? reply(id, -error) : attach(id, request);
+  }
+  if (request.verb == Verb::Mapped && connection.promise) return mapped(id, *space, request.address);
+  if (request.verb == Verb::Zero || request.verb == Verb::ClearLost) return zero(id, *space, request);
+  if (request.verb == Verb::View) return view(id, *space, request.address);
+  if (request.verb == Verb::Wake) return wake(id, *space, request);
+  if (request.verb != Verb::Cancel) return close(id);
+  break_promise(connection);
+  wiring_.server->when_settled([this, id] { reply(id, 0); });
+}
+
+// Refuses the request if it returns nothing. The server may notice ends here, which can close any connection.
+std::optional<programs::Identity> AttachServer::identify(ConnectionId id, const Request& request) {
+  absl::StatusOr<programs::Identity> who =
+      wiring_.server->identify_peer(connections_.at(id).socket.get(), request.image, request.tid);
+  if (absl::IsUnavailable(who.status())) {
+    reply(id, -ENOMEM);
+  } else if (absl::IsAborted(who.status())) {
+    reply(id, -ESTALE);
+  } else if (!who.ok()) {
+    reply(id, -EPERM, -1, std::string(who.status().message()));
+  }
+  if (!who.ok() || !connections_.contains(id)) return std::nullopt;
+  return *std::move(who);
+}
+
+void AttachServer::attach(ConnectionId id, const Request& request) {
+  const std::optional<programs::Identity> who = identify(id, request);
+  if (!who) return;
+  if (programs::proc::is_halted(who->host_pid, who->host_tid)) return reply(id, -EAGAIN);
+  const sysv::Subject& subject = who->subject;
+  wiring_.server->notice_deaths();  // the last detach of a removed segment may be among them
+  const sysv::CallId call =
+      wiring_.caller->call(subject, sysv::Attach{request.id, request.flags, true}, *this);
+  calls_[call] = {id,           request.id, subject.pid, (request.flags & SHM_RDONLY) != 0, who->host_pid,
+                  who->host_tid};
+}
+
+bool AttachServer::can_claim(sysv::CallId call) {
+  const auto found = calls_.find(call);
+  return found != calls_.end() && !programs::proc::is_halted(found->second.host_pid, found->second.host_tid);
+}
+
+void AttachServer::on_result(sysv::CallId call_id, sysv::Result result) {
+  if (const auto waking = wakes_.extract(call_id)) {
+    const auto& [connection, wake] = waking.mapped();
+    return wiring_.route_wake(wake, decode<std::vector<Origin>>(result.data).value_or(std::vector<Origin>()),
+                              [this, connection](int64_t woken) { reply(connection, woken); });
+  }
+  const auto node = calls_.extract(call_id);
+  if (node.empty()) return;
+  const Call& call = node.mapped();
+  if (result.value < 0) return reply(call.connection, result.restarts ? -EAGAIN : result.value);
+
+  const auto connection = connections_.find(call.connection);
+  const uint64_t pages = pages::page_count(result.segment);
+  if (connection != connections_.end() && pages < (uint64_t{1} << kAddressBits) / kPageSize) {
+    try {
+      const os::Fd memfd =
+          segments_.hold(result.segment, call.shmid, result.value, !call.read_only, connection->second.uid);
+      connection->second.promise = {call.shmid,
+                                    call_id,
+                                    {.end = pages * kPageSize,
+                                     .segment = result.segment.id,
+                                     .segment_pages = pages,
+                                     .read_only = call.read_only}};
+      return reply(call.connection, pages * kPageSize, memfd.get());
+    } catch (const std::system_error& error) {
+      os::warn_sparingly(
+          fmt::format("process {} cannot attach segment {}: {}", call.pid, call.shmid, error.what()));
+    }
+  }
+  segments_.take_back(call.shmid, call_id);
+  reply(call.connection, -ENOMEM);
+}
+
+void AttachServer::mapped(ConnectionId id, Space& space, uint64_t address) {
+  Connection& connection = connections_.at(id);
+  Mapping mapping = connection.promise->mapping;
+  mapping.start += address;
+  mapping.end += address;
+  if (const int error = spaces_.attach(space, mapping)) return reply(id, -error);
+  wiring_.caller->confirm_attach(connection.promise->shmid, connection.promise->call);
+  connection.promise.reset();
+  segments_.release(mapping.segment);
+  wiring_.server->when_settled([this, id] { reply(id, 0); });  // SHM_REMAP may have detached something
+}
+
+void AttachServer::zero(ConnectionId id, Space& space, const Request& request) {
+  const Mapping* mapping = space.layout().find(request.address);
+  if (mapping == nullptr) return reply(id, 0);  // past the segment's end
+  if (mapping->read_only) return reply(id, -EACCES);
+  const pages::PageRange range =
+      overlap({mapping->page_at(request.address), request.length / kPageSize}, {0, mapping->segment_pages});
+  if (range.count == 0) return reply(id, 0);
+  // Each may go to every page shard, and outlives its connection.
+  const uint32_t uid = connections_.at(id).uid;
+  if (zeroing_.count(uid) >= kMaxZeroingPerUser) return reply(id, -EAGAIN);
+  zeroing_.insert(uid);
+  const pages::SegmentId segment = mapping->segment;
+  segments_.hold(segment);
+  const auto finish = [this, id, uid, segment](int result) {
+    zeroing_.extract(uid);
+    if (!segments_.in_use(segment)) return;
+    segments_.release(segment);
+    reply(id, result);
+  };
+  if (request.verb == Verb::Zero) {
+    return wiring_.cache->zero(segment, range, std::bind_front(&AttachServer::is_alive, this, id),
+                               [finish](bool whole) { finish(whole ? 0 : -EAGAIN); });
+  }
+  wiring_.cache->clear_lost(
+      segment, [this, finish, uid, segment, shmid = segments_.shmid(segment)](const pages::Report& report) {
+        if (report.lost_pages != 0 || report.cleared_shards != 0) {
+          spdlog::warn("user {} cleared {} lost pages of segment {}, and its pages at {} lost shards", uid,
+                       report.lost_pages, shmid, report.cleared_shards);
+        }
+        wiring_.route_revival(segment, std::bind_front(finish, report.lost_shards == 0 ? 0 : -EIO));
+      });
+}
+
+// The space shows an exec. Another process may share it, and so keep it after an exit.
+bool AttachServer::is_alive(ConnectionId id) {
+  const auto connection = connections_.find(id);
+  Space* space = connection != connections_.end() ? spaces_.find(connection->second.space) : nullptr;
+  return space != nullptr && space->alive() && !programs::proc::has_ended(connection->second.host_pid);
+}
+
+void AttachServer::view(ConnectionId id, Space& space, uint64_t address) try {
+  const Mapping* mapping = space.layout().find(address);
+  if (mapping == nullptr) return reply(id, -EFAULT);
+  const os::Fd memfd = segments_.file(mapping->segment).open(false);
+  reply(id, mapping->page_at(address) * kPageSize, memfd.get());
+} catch (const std::system_error&) {
+  reply(id, -ENOMEM);
+}
+
+void AttachServer::wake(ConnectionId id, Space& space, const Request& request) {
+  const Mapping* mapping = space.layout().find(request.address);
+  if (mapping == nullptr || request.length == 0 || request.length > INT32_MAX) return reply(id, 0);
+  if (wakes_.size() >= max_connections_) return reply(id, -EAGAIN);  // each outlives its connection
+  const Wake wake{mapping->segment,
+                  mapping->page_at(request.address) * kPageSize + request.address % kPageSize,
+                  static_cast<int32_t>(request.length), static_cast<uint32_t>(request.flags)};
+  wakes_[wiring_.caller->call({}, sysv::FindSharers{segments_.shmid(mapping->segment)}, *this)] = {id, wake};
+}
+
+void AttachServer::break_promise(Connection& connection) {
+  const std::optional<Promise> promise = std::exchange(connection.promise, std::nullopt);
+  if (!promise) return;
+  segments_.release(promise->mapping.segment);
+  segments_.take_back(promise->shmid, promise->call);
+}
+
+void AttachServer::reply(ConnectionId id, int64_t value, int descriptor, std::string_view reason) {
+  const auto connection = connections_.find(id);
+  if (connection == connections_.end()) return;
+  connection->second.busy = false;
+  Reply reply{.value = value};
+  reason.copy(reply.reason, sizeof(reply.reason) - 1);
+  const std::span descriptors(&descriptor, descriptor < 0 ? 0 : 1);
+  if (!os::send_packet(connection->second.socket.get(), &reply, sizeof(reply), descriptors)) close(id);
+}
+
+void AttachServer::close(ConnectionId id) {
+  Connection& connection = connections_.at(id);
+  break_promise(connection);
+  if (--per_user_[connection.uid] == 0) per_user_.erase(connection.uid);
+  connections_.erase(id);
+}
+
+void AttachServer::on_gone(AddressSpaceId space) {
+  std::vector<ConnectionId> orphans;
+  for (const auto& [id, connection] : connections_) {
+    if (connection.space == space) orphans.push_back(id);
+  }
+  for (ConnectionId id : orphans) close(id);
+}
+
+void AttachServer::end() {
+  connections_.clear();
+  per_user_.clear();
+  calls_.clear();
+  wakes_.clear();
+  zeroing_.clear();
+}
+
+}  // namespace keyspan::pager

@@ -1,0 +1,136 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
+#include <absl/status/statusor.h>
+
+#include <array>
+#include <functional>
+
+#include "pager/storage/segments.h"
+
+namespace keyspan::pager {
+
+// Follows every guarded address space through fork, exec and exit, and keeps shm_nattch in step with them.
+//
+// A fork event gives the child's userfaultfd before the child has a pid, so a space starts with no known
+// process, and learns it from its first fault or from its parent. Nothing here makes the cache call
+// Memory, except on_trap.
+class Spaces final : public programs::ProcessObserver {
+ public:
+  // What is known of a space's process. Until it is identified only `pid` is set, and is the parent's.
+  struct Owner {
+    programs::ProcessId process = 0;
+    pid_t host_pid = 0;
+    int32_t pid = 0;
+    int pidfd = -1;  // the server's
+    sysv::UndoList undo = 0;
+  };
+
+  Spaces(Wiring& wiring, Segments& segments);
+  ~Spaces() override;
+
+  // A fault inside a segment mapping.
+  std::function<void(Space&, const Mapping&, const Trap&)> on_trap;
+  std::function<void(Space&)> on_shift;  // just before it follows its events
+  std::function<void(AddressSpaceId)> on_gone;
+
+  // Takes charge of a process's address space. Returns 0 or an errno.
+  int add(const programs::Identity& who, Userfault userfault, uint64_t door);
+
+  // Guards a mapping that the home has counted already. Returns 0 or an errno.
+  int attach(Space& space, const Mapping& mapping);
+
+  Space* find(AddressSpaceId id);
+  Space* find(const Token& token);
+  const Owner& owner(AddressSpaceId id) const { return entries_.at(id).owner; }
+  uint32_t user(AddressSpaceId id) const { return entries_.at(id).maker.uid; }
+  sysv::KeySpaceId key_space(AddressSpaceId id) const { return entries_.at(id).key_space; }
+  std::vector<AddressSpaceId> ids() const;
+  bool empty() const { return entries_.empty(); }
+
+  // The agent's id for a thread of the node's programs, or 0.
+  pid_t host_thread(uint32_t thread) const;
+
+  // Logs a line, and writes it to the process's standard error. Only the first few of each process.
+  void complain(AddressSpaceId id, const std::string& text);
+
+  // Settles the spaces that can be, and listens again to those whose late calls have returned.
+  void poll();
+  Time next_deadline() const;
+
+  // Finds the ends that nobody reported, and retries what had to wait.
+  void sweep();
+
+  // The incarnation's programs are dead.
+  void end();
+
+  void on_exec(programs::ProcessId process) override;
+  void on_exit(programs::ProcessId process) override;
+  void on_notice() override;
+  void on_noticed() override { segments_.send_sums(); }
+  bool on_recount() override;
+
+ private:
+  // Who asked for a guard. The children of its space count against the same user.
+  struct Maker {
+    uint32_t uid = 0;
+    programs::ProcessId process = 0;
+  };
+
+  struct Entry {
+    std::unique_ptr<Space> space;
+    std::optional<os::EventLoop::Watch> watch;
+    Owner owner;
+    std::optional<int32_t> guest;  // another process that shares the memory, and is making a call
+    Maker maker;
+    sysv::KeySpaceId key_space = sysv::kDefaultSpace;  // the owner's
+    std::array<uint64_t, kBells> rings{};              // since the wait for each bell began
+    bool muted = false;
+    bool surveyed = false;  // since its events were last read
+    int complaints = 0;
+
+    // Since the space last settled.
+    std::vector<AddressSpaceId> children;
+    absl::flat_hash_set<uint64_t> put_off;  // the pages at which threads have faulted
+  };
+
+  AddressSpaceId next_id();
+  Entry& insert(std::unique_ptr<Space> space, const Owner& owner, Maker maker);
+  bool has_room(const Maker& maker);
+  void survey_once(Entry& entry);
+  void listen(Entry& entry);
+  void bind(Entry& entry, const programs::Identity& who);
+  void unbind(Entry& entry);
+  void identify(AddressSpaceId id, pid_t host_thread);
+  void read_events(AddressSpaceId id);
+  void apply(Entry& entry, const uffd_msg& event);
+  void settle(Entry& entry);
+  void settle_all();
+  void hand_down(const Entry& parent, std::span<const Move> moves);
+  void serve(AddressSpaceId id, const Trap& trap);
+  void ring(AddressSpaceId id, Bell bell, uint32_t thread);
+  void note_caller(Entry& entry, uint32_t thread);
+  void identify_child(const Owner& parent, uint32_t thread);
+  void answer_when_settled(AddressSpaceId id, Bell bell);
+  void publish(Entry& entry, bool ended = false);
+  void remove_if_dead(AddressSpaceId id);
+
+  Wiring& wiring_;
+  Segments& segments_;
+  size_t max_spaces_;
+  uint64_t last_id_ = 0;
+  Time turn_;        // the last in which events were read,
+  Time turn_began_;  // and when that began
+  std::vector<AddressSpaceId> unrecounted_;
+  absl::node_hash_map<AddressSpaceId, Entry> entries_;
+  absl::flat_hash_map<programs::ProcessId, AddressSpaceId> by_process_;
+  absl::flat_hash_map<uint32_t, size_t> per_user_;
+  absl::flat_hash_set<AddressSpaceId> late_;  // their events are left unread, since none could be answered
+  absl::flat_hash_set<AddressSpaceId> unsettled_;  // with events, children or faults that wait for settle()
+  absl::flat_hash_set<AddressSpaceId> unwatched_;  // the server would not report their ends in time
+};
+
+// The agent's limit on open descriptors.
+}  // namespace keyspan::pager

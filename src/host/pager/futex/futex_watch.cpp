@@ -1,0 +1,270 @@
+#include "pager/futex/futex_watch.h"
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+
+#include "pager/futex/search_pace.h"
+
+namespace keyspan::pager {
+namespace {
+
+using pages::kPageSize;
+
+constexpr Duration kSlice = 100us;  // of searching, in one turn of the loop
+
+constexpr Duration kFutexMemory = 5s;  // how long a sleeper counts as a sign of more
+
+constexpr Duration kFirstPatience = 50us;
+constexpr Duration kLongestPatience = 10ms;
+
+// A busy lock is free only just after the write that took its page away. See LockTurns.
+constexpr unsigned kFetchesPerPrompt = 2;
+constexpr uint64_t kLockSize = 16;  // an unlock may first write the owner, which follows the word
+
+bool waits_on_shared_futex(const Activity& activity) {
+  // A timed wait that was stopped and continued shows as restart_syscall, with its arguments as they were.
+  if (activity.call != SYS_futex && activity.call != SYS_restart_syscall) return false;
+  const uint32_t operation = activity.arguments[1] & ~FUTEX_CLOCK_REALTIME;
+  return (operation == FUTEX_WAIT || operation == FUTEX_WAIT_BITSET) && activity.arguments[0] % 4 == 0;
+}
+
+}  // namespace
+
+void FutexWatch::on_dropped(pages::SegmentId segment, pages::PageRange range) {
+  if (!segments_.in_use(segment)) return;
+  dropped_ = true;
+  retry_ = {};
+  next_search_ = earliest_search_;
+  const PageKey end{segment, range.end()};
+  for (auto it = pages_.lower_bound({segment, range.first}); it != pages_.end() && it->first < end; ++it) {
+    Page& page = it->second;
+    if (!start_fetching(segment, page)) continue;
+    const bool prompt = random_() % kFetchesPerPrompt == 0;
+    fetches_.emplace(wiring_.now() + (prompt ? Duration() : page.patience), it->first);
+    page.patience = std::clamp(page.patience * 2, kFirstPatience, kLongestPatience);
+  }
+}
+
+void FutexWatch::on_readable(pages::SegmentId segment, pages::PageIndex page) {
+  const auto found = pages_.find({segment, page});
+  if (found == pages_.end()) return;
+  Page& watched = found->second;
+  watched.fetching = 0;
+  const SegmentFile& file = segments_.file(segment);
+  for (auto& [wake, done] : std::exchange(watched.wakes, {})) {
+    if (const std::optional<int64_t> woken = file.wake_futex(wake.offset, wake.count, wake.bits)) {
+      done(*woken);
+    } else {
+      watched.wakes.emplace_back(wake, std::move(done));
+    }
+  }
+  if (!watched.wakes.empty() && segments_.in_use(segment) && start_fetching(segment, watched))
+    fetches_.emplace(wiring_.now() + kLongestPatience, found->first);
+  const size_t woken = absl::erase_if(watched.words, [&](const auto& entry) {
+    const auto [offset, expected] = entry.first;
+    uint32_t value = 0;
+    file.read(offset, sizeof(value), &value);
+    if (value != expected) file.wake_futex(offset);
+    return value != expected;
+  });
+  if (woken > 0) watched.patience = {};
+  if (watched.words.empty() && watched.wakes.empty()) pages_.erase(found);
+}
+
+// The sleepers wake, look at their words, and get SIGBUS.
+void FutexWatch::on_lost(pages::SegmentId segment, pages::PageIndex page) {
+  const auto found = pages_.find({segment, page});
+  if (found == pages_.end()) return;
+  for (const auto& [word, search] : found->second.words) segments_.file(segment).wake_futex(word.first);
+  give_up_wakes(found->second);
+  pages_.erase(found);
+}
+
+std::optional<HeldLock> FutexWatch::lock_at(pages::SegmentId segment, uint64_t offset) const {
+  const auto page = pages_.find({segment, offset / kPageSize});
+  if (page == pages_.end()) return std::nullopt;
+  for (const auto& [word, search] : page->second.words) {
+    if (offset - word.first < kLockSize) return HeldLock{word.first, word.second};
+  }
+  return std::nullopt;
+}
+
+void FutexWatch::wake(const Wake& wake, std::function<void(int64_t)> done) {
+  if (!segments_.in_use(wake.segment)) return done(0);
+  if (wake.count <= 0) {
+    next_questions_.emplace(Place{wake.segment, wake.offset}, std::move(done));
+    return;
+  }
+  const PageKey key{wake.segment, wake.offset / kPageSize};
+  Page& page = pages_[key];
+  page.wakes.emplace_back(wake, std::move(done));
+  if (start_fetching(key.first, page)) fetch(key);
+}
+
+void FutexWatch::report_sleeper(const Place& place) {
+  while (const auto question = questions_.extract(place)) question.mapped()(1);
+}
+
+void FutexWatch::report_none(Questions& questions) {
+  for (const auto& [place, done] : std::exchange(questions, {})) done(0);
+}
+
+// The words that a thread may be asleep on. A stray could have woken, and slept again at the same address.
+absl::InlinedVector<FutexWatch::Place, 2> FutexWatch::places_of(Space& space, pid_t thread,
+                                                                const Activity& activity) const {
+  absl::InlinedVector<Place, 2> places;
+  if (!waits_on_shared_futex(activity)) return places;
+  const uint64_t address = activity.arguments[0];
+  if (const auto stray = strays_.find(thread); stray != strays_.end() && stray->second.address == address)
+    places.push_back(stray->second.place);
+  if (const Mapping* mapping = space.layout().find(address))
+    places.push_back({mapping->segment, mapping->page_at(address) * kPageSize + address % kPageSize});
+  return places;
+}
+
+void FutexWatch::on_shift(Space& space) {
+  if (space.userfault().state().users < 2) return;
+  for (const pid_t thread : residents_.threads_in(space.id())) {
+    const Activity activity = activity_of(space, thread);
+    const auto places = places_of(space, thread, activity);
+    const uint64_t address = activity.arguments[0];
+    if (places.empty() || !space.is_shifting(address)) continue;
+    segments_.hold(places.front().segment);
+    if (const auto old = strays_.extract(thread)) segments_.release(old.mapped().place.segment);
+    strays_[thread] = {space.id(), address, places.front()};
+  }
+}
+
+bool FutexWatch::is_asleep(pid_t thread, const Stray& stray) {
+  Space* space = spaces_.find(stray.space);
+  if (space == nullptr) return false;
+  const Activity activity = activity_of(*space, thread);
+  return space->userfault().is_late() ||
+         (waits_on_shared_futex(activity) && activity.arguments[0] == stray.address);
+}
+
+void FutexWatch::give_up_wakes(Page& page) {
+  for (const auto& [wake, done] : std::exchange(page.wakes, {})) done(0);
+}
+
+// The cache forgets the faults that wait when a segment is detached.
+void FutexWatch::sweep() {
+  absl::erase_if(strays_, [&](const auto& entry) {
+    if (is_asleep(entry.first, entry.second)) return false;
+    segments_.release(entry.second.place.segment);
+    return true;
+  });
+  for (auto it = pages_.begin(); it != pages_.end();) {
+    const pages::SegmentId segment = it->first.first;
+    const bool in_use = segments_.in_use(segment);
+    if (!in_use || it->second.fetching != segments_.attachment(segment)) give_up_wakes(it->second);
+    it = in_use ? std::next(it) : pages_.erase(it);
+  }
+}
+
+bool FutexWatch::poll() {
+  if (next_deadline() == kNever) return false;
+  const Time now = wiring_.now();
+  if (now < next_deadline()) return false;
+  while (!fetches_.empty() && fetches_.begin()->first <= now)
+    fetch(fetches_.extract(fetches_.begin()).mapped());
+  if (!searching_ && (now >= next_search_ || !next_questions_.empty())) {
+    questions_ = std::exchange(next_questions_, {});
+    ++search_;
+    searching_ = true;
+    dropped_ = false;
+    spaces_left_ = spaces_.ids();
+    residents_.refresh();
+    cost_ = std::min(wiring_.now() - now, 2 * kSlice);
+  }
+  if (searching_) search_some();
+  return true;
+}
+
+Time FutexWatch::next_deadline() const {
+  if (searching_ || !next_questions_.empty()) return Time();
+  return std::min(next_search_, fetches_.empty() ? kNever : fetches_.begin()->first);
+}
+
+void FutexWatch::search_some() {
+  const Time start = wiring_.now();
+  while (wiring_.now() - start < kSlice && !(threads_left_.empty() && spaces_left_.empty())) {
+    if (!threads_left_.empty()) {
+      const auto [id, thread] = threads_left_.back();
+      threads_left_.pop_back();
+      examine(id, thread);
+      continue;
+    }
+    const AddressSpaceId id = spaces_left_.back();
+    for (const pid_t thread : residents_.threads_in(id)) threads_left_.emplace_back(id, thread);
+    spaces_left_.pop_back();
+  }
+  // If the agent was preempted meanwhile, that is no cost of the search.
+  cost_ += std::min(wiring_.now() - start, 2 * kSlice);
+  if (threads_left_.empty() && spaces_left_.empty()) finish_search();
+}
+
+void FutexWatch::examine(AddressSpaceId id, pid_t thread) {
+  Space* space = spaces_.find(id);
+  if (space == nullptr) return;
+  const Activity activity = activity_of(*space, thread);
+  for (const auto& [segment, offset] : places_of(*space, thread, activity)) {
+    last_found_ = wiring_.now();
+    report_sleeper({segment, offset});
+    const PageKey key{segment, offset / kPageSize};
+    Page& page = pages_[key];
+    const bool is_new = page.words.insert_or_assign({offset, activity.arguments[2]}, search_).second;
+    if ((is_new || !wiring_.cache->right(segment, key.second)) && start_fetching(segment, page)) fetch(key);
+  }
+}
+
+void FutexWatch::finish_search() {
+  searching_ = false;
+  for (const auto& [thread, stray] : strays_) report_sleeper(stray.place);
+  report_none(questions_);
+  for (auto it = pages_.begin(); it != pages_.end();) {
+    absl::erase_if(it->second.words, [&](const auto& entry) { return entry.second != search_; });
+    it = it->second.words.empty() && it->second.wakes.empty() ? pages_.erase(it) : std::next(it);
+  }
+  const Time now = wiring_.now();
+  const SearchPace pace(cost_, now - last_found_ < kFutexMemory);
+  earliest_search_ = now + pace.rest;
+  retry_ = dropped_ ? pace.rest : std::clamp(retry_ * 2, pace.rest, pace.longest_retry);
+  next_search_ = spaces_.empty() ? kNever : now + retry_;
+}
+
+// False if the page is on its way already.
+bool FutexWatch::start_fetching(pages::SegmentId segment, Page& page) {
+  const uint64_t attachment = segments_.attachment(segment);
+  return std::exchange(page.fetching, attachment) != attachment;
+}
+
+void FutexWatch::fetch(const PageKey& key) {
+  if (!pages_.contains(key)) return;
+  if (!segments_.in_use(key.first)) {
+    give_up_wakes(pages_.at(key));
+    pages_.erase(key);
+  } else if (wiring_.cache->right(key.first, key.second)) {
+    on_readable(key.first, key.second);
+  } else {
+    wiring_.cache->fault({.segment = key.first, .page = key.second});
+  }
+}
+
+void FutexWatch::end() {
+  for (auto& [key, page] : pages_) give_up_wakes(page);
+  report_none(questions_);
+  report_none(next_questions_);
+  pages_.clear();
+  fetches_.clear();
+  strays_.clear();
+  spaces_left_.clear();
+  threads_left_.clear();
+  residents_.end();
+  searching_ = false;
+  next_search_ = kNever;
+}
+
+}  // namespace keyspan::pager

@@ -1,0 +1,291 @@
+#include "pager/io_holds/io_holds.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <sys/syscall.h>
+
+#include <bit>
+#include <ranges>
+
+#include "os/proc.h"
+#include "pager/address_spaces/threads.h"
+
+namespace keyspan::pager {
+namespace {
+
+using pages::kExtentPages;
+using pages::Leaving;
+using pages::PageRange;
+using pages::PageSet;
+using pages::SegmentId;
+
+// A release waits for every reference to a page, but cannot outwait a pin that lasts as long as the program
+// likes: that of registered memory, or of a transfer into the page. Such a page is still being written.
+constexpr Duration kLongestBriefPin = 1s;
+constexpr Duration kBetweenLooksForSenders = 50ms;
+
+constexpr Duration kRetryForLook = 2ms;
+constexpr Duration kBetweenDrains = 1ms;
+constexpr Duration kFirstHoldBack = 250ms;
+constexpr Duration kFirstReport = 2s;
+constexpr Duration kBetweenReports = 1min;
+
+Duration retry_after(Duration waited) { return std::clamp<Duration>(waited / 8, 50us, 20ms); }
+
+template <class Visit>
+void for_each_page(const PageSet& pages, Visit visit) {
+  for (unsigned place = pages.next(0); place < kExtentPages; place = pages.next(place + 1)) visit(place);
+}
+
+}  // namespace
+
+IoHolds::IoHolds(Wiring& wiring, Segments& segments, Spaces& spaces)
+    : wiring_(wiring), segments_(segments), spaces_(spaces) {
+  check_page_refs();
+}
+
+auto IoHolds::waits_in(SegmentId segment, PageRange range) const {
+  return std::ranges::subrange(waits_.lower_bound({segment, range.first}),
+                               waits_.lower_bound({segment, range.end()}));
+}
+
+// Transfers that overlap could keep a page held for ever, so writes to a recalled page wait. But the
+// program may have to write before it lets go. So they wait and go on in turns, each as long as all before
+// it.
+bool IoHolds::is_held_back(const Wait& wait, Time now) {
+  return wait.recalled <= now && std::bit_width<uint64_t>((now - wait.recalled) / kFirstHoldBack) % 2 == 0;
+}
+
+bool IoHolds::holds_back(SegmentId segment, PageRange range, pages::Access access) const {
+  if (stashes_.contains(segment) && segments_.file(segment).stashed(range)) return true;
+  if (waits_.empty() || access == pages::Access::Read) return false;
+  const Time now = wiring_.now();
+  return std::ranges::any_of(waits_in(segment, range),
+                             [&](const auto& entry) { return is_held_back(entry.second, now); });
+}
+
+pages::Busy IoHolds::secure(const Leaving& leaving) {
+  const PageRange extent{leaving.first, kExtentPages};
+  if (leaving.reason == Leaving::Reason::Final) {
+    protect(leaving, leaving.written);
+    segments_.file(leaving.segment).put_back(extent);
+    folios_ = {};
+    return note(leaving, {});
+  }
+
+  if (stale_copies_.is_looking_at(leaving))
+    return {.pages = leaving.written | leaving.dropped, .retry = kRetryForLook};
+
+  // Protecting a page that stays would only cost its writer a fault.
+  PageSet known;
+  for (const auto& [key, wait] : waits_in(leaving.segment, extent)) {
+    if (!is_held_back(wait, wiring_.now())) known |= PageSet::of(key.second - leaving.first);
+  }
+  PageSet unprotected = find_after_drain(leaving, known & leaving.written).busy;
+  unprotected |= protect(leaving, leaving.written - unprotected);
+  Found found = find_after_drain(leaving, leaving.written | leaving.dropped);
+  // Only once a large folio has left the file, and so every mapping, is its count exact.
+  PageSet large;
+  for_each_page(leaving.written - found.busy - unprotected, [&](unsigned place) {
+    if (folios_[place].large != 0) large |= PageSet::of(place);
+  });
+  if (large.any()) {
+    unprotected |= unmap(leaving, large);
+    found = find_after_drain(leaving, leaving.written | leaving.dropped);
+  }
+  found.busy |= unprotected;
+  pages::Busy busy = note(leaving, found);
+  const PageSet unseen =
+      stale_copies_.before_leaving(leaving, (leaving.written | leaving.dropped) - found.busy);
+  if (unseen.any()) {
+    busy.pages |= unseen;
+    busy.retry = kRetryForLook;
+  }
+  return busy;
+}
+
+// Returns the pages that some process can still write.
+PageSet IoHolds::protect(const Leaving& leaving, const PageSet& pages) {
+  const SegmentId segment = leaving.segment;
+  PageSet refused;
+  pages.for_each_run([&](unsigned first, unsigned end) {
+    for (Space* space : segments_.users(segment)) {
+      const PageRange range = space->protect(segment, {leaving.first + first, end - first});
+      if (range.count != 0)
+        refused |= PageSet::span(range.first - leaving.first, range.end() - leaving.first);
+    }
+  });
+  if (refused.none()) return {};
+
+  // The kernel refuses during a fork, munmap or mremap, for as long as the program likes. A busy page would
+  // only be stashed.
+  const PageSet busy = find_after_drain(leaving, refused).busy;
+  return busy | unmap(leaving, refused - busy);
+}
+
+// Returns the pages that are still mapped.
+PageSet IoHolds::unmap(const Leaving& leaving, const PageSet& pages) {
+  const SegmentId segment = leaving.segment;
+  SegmentFile& file = segments_.file(segment);
+  PageSet refused = pages;
+  pages.for_each_run([&](unsigned first, unsigned end) {
+    const PageRange range{leaving.first + first, end - first};
+    if (!file.unmap(range)) return;
+    for (Space* space : segments_.users(segment)) space->on_dropped(segment, range);
+    refused -= PageSet::span(first, end);
+  });
+  if (file.has_stash()) stashes_.try_emplace(segment, wiring_.now());
+  return refused;
+}
+
+// A read copy cannot change, so it matters only that no device goes on reading it once it is stale. Those
+// that keep a page for long all use pin_user_pages.
+IoHolds::Found IoHolds::find(const Leaving& leaving, const PageSet& pages) {
+  Found found;
+  if (pages.none()) return found;
+  const SegmentFile& file = segments_.file(leaving.segment);
+  const unsigned first = pages.next(0);
+  unsigned end = first;
+  pages.for_each_run([&](unsigned, unsigned run_end) { end = run_end; });
+  const std::span<const PageRefs> counts = file.refs({leaving.first + first, end - first});
+  for (unsigned place = first; place < end; ++place) {
+    const PageRefs& refs = folios_[place] = counts[place - first];
+    if (refs.held_for_io != 0) found.held_for_io |= PageSet::of(place);
+    if (refs.held_for_io != 0 || (refs.extra > 0 && leaving.written.has(place)) ||
+        (file.has_stash() && file.stashed({leaving.first + place, 1})))
+      found.busy |= PageSet::of(place);
+  }
+  for (const Space* space : segments_.users(leaving.segment)) {
+    const PageRange late = space->late_pages(leaving.segment, {leaving.first, kExtentPages});
+    if (late.count != 0) found.busy |= PageSet::span(late.first - leaving.first, late.end() - leaving.first);
+  }
+  return {found.busy & pages, found.held_for_io & pages};
+}
+
+IoHolds::Found IoHolds::find_after_drain(const Leaving& leaving, const PageSet& pages) {
+  const Found found = find(leaving, pages);
+  if (found.busy == found.held_for_io) return found;
+  drain_this_core();
+  return find(leaving, found.busy);
+}
+
+pages::Busy IoHolds::note(const Leaving& leaving, const Found& found) {
+  if (waits_.empty() && found.busy.none()) return {};
+  for_each_page((leaving.written | leaving.dropped) - found.busy,
+                [&](unsigned place) { waits_.erase({leaving.segment, leaving.first + place}); });
+
+  const Time now = wiring_.now();
+  pages::Busy busy{.pages = found.busy, .retry = Duration::max()};
+  for_each_page(found.busy, [&](unsigned place) {
+    const PageKey key{leaving.segment, leaving.first + place};
+    Wait& wait = waits_.try_emplace(key, Wait{now}).first->second;
+    if (leaving.reason == Leaving::Reason::Recalled) wait.recalled = std::min(wait.recalled, now);
+    const bool held_for_io = found.held_for_io.has(place);
+    wait.lasting = held_for_io && (wait.lasting || is_lasting(key, wait));
+    if (wait.lasting) busy.lasting |= PageSet::of(place);
+    const Duration waited = now - (wait.recalled == kNever ? wait.since : wait.recalled);
+    busy.retry = std::min(busy.retry, retry_after(waited));
+    if (!held_for_io) start_drain(waited);
+  });
+  return busy;
+}
+
+// A pin does not say which way its data goes, but a thread that waits for a write of its own does.
+bool IoHolds::is_lasting(const PageKey& key, Wait& wait) {
+  const Time now = wiring_.now();
+  if (now - wait.since < kBetweenLooksForSenders) return false;
+  Senders& senders = senders_[key.first];
+  if (now >= senders.next_look) senders = {pages_being_sent(key.first), now + kBetweenLooksForSenders};
+  const auto has_page = [&](PageRange range) { return key.second - range.first < range.count; };
+  if (std::ranges::any_of(senders.pages, has_page)) wait.sent = now;
+  return now - std::max(wait.since, wait.sent) >= kLongestBriefPin;
+}
+
+// A list of buffers is not read, and so stands for every page.
+std::vector<PageRange> IoHolds::pages_being_sent(SegmentId segment) {
+  std::vector<PageRange> sent;
+  for (Space* space : segments_.users(segment)) {
+    for (const pid_t thread : os::threads_of(spaces_.owner(space->id()).host_pid)) {
+      const Activity activity = activity_of(*space, thread);
+      const bool listed =
+          activity.call == SYS_writev || activity.call == SYS_pwritev || activity.call == SYS_pwritev2;
+      if (!listed && activity.call != SYS_write && activity.call != SYS_pwrite64) continue;
+      const auto descriptor = static_cast<int>(activity.arguments[0]);
+      if (!is_storage(thread, descriptor)) continue;
+      if (listed && os::is_direct(thread, descriptor)) return {{0, UINT64_MAX}};
+      if (listed) continue;
+      const uint64_t start = activity.arguments[1];
+      space->layout().for_each(segment, [&](const Mapping& mapping) {
+        const uint64_t from = std::max(start, mapping.start);
+        const uint64_t to = std::min(start + activity.arguments[2], mapping.end);
+        if (from < to)
+          sent.push_back({mapping.page_at(from), mapping.page_at(to - 1) + 1 - mapping.page_at(from)});
+      });
+    }
+  }
+  return sent;
+}
+
+// A drain disturbs every core, so a reference that outlasts one is given ever longer to go by itself.
+void IoHolds::start_drain(Duration waited) {
+  if (last_drain_ > wiring_.now() - std::max(kBetweenDrains, waited / 2)) return;
+  last_drain_ = kNever;
+  drainer_.run(drain_every_core, [this] { last_drain_ = wiring_.now(); });
+}
+
+void IoHolds::on_dropped(SegmentId segment, PageRange range, const Folios& folios) {
+  stale_copies_.on_punched(segment, range.first,
+                           std::span(folios).subspan(range.first % kExtentPages, range.count));
+}
+
+void IoHolds::forget(SegmentId segment) {
+  stashes_.erase(segment);
+  senders_.erase(segment);
+  waits_.erase(waits_.lower_bound({segment, 0}), waits_.upper_bound({segment, UINT64_MAX}));
+}
+
+void IoHolds::poll() {
+  if (stashes_.empty() || wiring_.now() < next_put_back_) return;
+  const Time now = wiring_.now();
+  next_put_back_ = kNever;
+  absl::erase_if(stashes_, [&](const auto& entry) {
+    SegmentFile& file = segments_.file(entry.first);
+    file.put_back();
+    if (file.has_stash()) start_drain(now - entry.second);
+    next_put_back_ = std::min(next_put_back_, now + retry_after(now - entry.second));
+    return !file.has_stash();
+  });
+}
+
+void IoHolds::sweep() {
+  stale_copies_.sweep();
+  const Time now = wiring_.now();
+  absl::erase_if(reported_, [&](const auto& entry) { return entry.second < now - kBetweenReports; });
+  for (const auto& [key, wait] : waits_) {
+    if (reported_.contains(key.first)) continue;
+    if (wait.recalled < now - kFirstReport) {
+      report(key.first, fmt::format("another machine waits for page {}, which is pinned", key.second));
+    } else if (wait.recalled == kNever && wait.since < now - kFirstReport && !wait.lasting) {
+      report(key.first, fmt::format("releases wait for page {}, which is pinned", key.second));
+    }
+  }
+  for (const auto& [segment, since] : stashes_) {
+    if (since < now - kFirstReport && !reported_.contains(segment))
+      report(segment, "programs wait for a page that is pinned");
+  }
+}
+
+// The kernel does not say whose I/O hold it is.
+void IoHolds::report(SegmentId segment, const std::string& what) {
+  reported_[segment] = wiring_.now();
+  const std::string name =
+      segments_.in_use(segment) ? fmt::format("segment {}", segments_.shmid(segment)) : "a detached segment";
+  const std::string text = fmt::format(
+      "shared memory, {}: {} on this machine by unfinished direct I/O, a zero-copy send or a driver. "
+      "Memory that stays registered with a device cannot be shared between machines.",
+      name, what);
+  spdlog::warn("{}", text);
+  for (const Space* space : segments_.users(segment)) spaces_.complain(space->id(), text);
+}
+
+}  // namespace keyspan::pager

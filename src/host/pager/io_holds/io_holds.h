@@ -1,0 +1,94 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+
+#include "pager/faults/stale_copies.h"
+
+namespace keyspan::pager {
+
+// Keeps pages on this node while the kernel holds them for I/O; see page_refs.h.
+//
+// A page is write-protected first and its references are counted afterwards. Holding for writing needs a
+// writable mapping, so a page with none at that moment cannot change again.
+class IoHolds {
+ public:
+  // Throws if this kernel's I/O holds cannot be seen.
+  IoHolds(Wiring& wiring, Segments& segments, Spaces& spaces);
+
+  // pages::Memory::secure.
+  pages::Busy secure(const pages::Leaving& leaving);
+
+  // Whether one of the pages must not be mapped with this access yet: it is stashed, or new I/O holds would
+  // keep it from a node that is waiting. That can change with secure(), poll() and time.
+  bool holds_back(pages::SegmentId segment, pages::PageRange range, pages::Access access) const;
+
+  // The pages as secure() last saw them, by their place in the extent.
+  using Folios = std::array<PageRefs, pages::kExtentPages>;
+  const Folios& folios() const { return folios_; }
+
+  // Pages that secure() let go have been punched.
+  void on_dropped(pages::SegmentId segment, pages::PageRange range, const Folios& folios);
+
+  StaleCopies& stale_copies() { return stale_copies_; }
+  const StaleCopies& stale_copies() const { return stale_copies_; }
+
+  void forget(pages::SegmentId segment);
+
+  // Puts stashed pages back.
+  void poll();
+  Time next_deadline() const { return stashes_.empty() ? kNever : next_put_back_; }
+
+  // Tells of pages that have been waited for too long.
+  void sweep();
+
+ private:
+  using PageKey = std::pair<pages::SegmentId, pages::PageIndex>;
+
+  // A page that was busy when it was last asked for.
+  struct Wait {
+    Time since;
+    Time recalled = kNever;
+    Time sent;  // when a thread was last seen to be writing it out
+    bool lasting = false;
+  };
+
+  // What threads were last seen to be writing from a segment to storage.
+  struct Senders {
+    std::vector<pages::PageRange> pages;
+    Time next_look;
+  };
+
+  struct Found {
+    pages::PageSet busy;
+    pages::PageSet held_for_io;  // those of them that are certain to be in I/O
+  };
+
+  static bool is_held_back(const Wait& wait, Time now);
+  auto waits_in(pages::SegmentId segment, pages::PageRange range) const;
+  Found find(const pages::Leaving& leaving, const pages::PageSet& pages);
+  Found find_after_drain(const pages::Leaving& leaving, const pages::PageSet& pages);
+  pages::PageSet protect(const pages::Leaving& leaving, const pages::PageSet& pages);
+  pages::PageSet unmap(const pages::Leaving& leaving, const pages::PageSet& pages);
+  pages::Busy note(const pages::Leaving& leaving, const Found& found);
+  bool is_lasting(const PageKey& key, Wait& wait);
+  std::vector<pages::PageRange> pages_being_sent(pages::SegmentId segment);
+  void start_drain(Duration waited);
+  void report(pages::SegmentId segment, const std::string& what);
+
+  Wiring& wiring_;
+  Segments& segments_;
+  Spaces& spaces_;
+  StaleCopies stale_copies_{wiring_, segments_, spaces_};
+  Folios folios_{};
+  absl::btree_map<PageKey, Wait> waits_;
+  absl::btree_map<pages::SegmentId, Time> stashes_;  // since when each file has had one
+  Time next_put_back_;
+  absl::btree_map<pages::SegmentId, Senders> senders_;
+  absl::btree_map<pages::SegmentId, Time> reported_;  // lately
+  os::Workers drainer_{wiring_.loop, 1};
+  Time last_drain_;  // when it ended; kNever during one
+};
+
+}  // namespace keyspan::pager

@@ -1,0 +1,175 @@
+#include "pager/remote_exec/code_reader.h"
+
+#include <array>
+#include <csignal>
+
+#include "os/proc.h"
+
+namespace keyspan::pager {
+namespace {
+
+using pages::kPageSize;
+
+constexpr size_t kMaxThreads = 256;
+constexpr size_t kMaxKnown = 4096;
+
+// Of code around the faulting instruction.
+constexpr uint64_t kBytesBefore = 192;
+constexpr uint64_t kBytesAfter = 320;
+constexpr uint64_t kBytesOfALoop = 1536;  // each way
+
+// Of the stack, around its pointer.
+constexpr uint64_t kRedZone = 128;
+constexpr uint64_t kFrame = 2048;
+
+constexpr size_t kStepsToAnUpdate = 48;
+constexpr size_t kMaxPresent = 64;
+
+bool is_writable(ProcessMappings& mappings, uint64_t address) {
+  return mappings.at(address).value_or(KernelMapping{}).writable != 0;
+}
+
+bool is_private(ProcessMappings& mappings, uint64_t address) {
+  const std::optional<KernelMapping> mapping = mappings.at(address);
+  return mapping && mapping->shared == 0;
+}
+
+}  // namespace
+
+bool CodeReader::maps_page(AddressSpaceId space, HostThread host, uint64_t address, const FileId& file,
+                           pages::PageIndex page) {
+  return tgkill(host.process, host.thread, 0) == 0 &&
+         files_of(space, host).mappings.shows(address, file, page).value_or(false);
+}
+
+// Unlike process_vm_readv, a read of this file never waits for a userfaultfd. But a page may have to come
+// from a file system. The result is cut short where the memory cannot be read.
+std::string CodeReader::read_memory(Space& space, Files& files, x86::Span span) {
+  const auto read = [thread = files.thread, memory = files.memory, span] {
+    if (!*memory) *memory = os::open_proc(thread, "mem");
+    std::string bytes(span.end - span.start, 0);
+    bytes.resize(std::max<ssize_t>(
+        0, pread(memory->get(), bytes.data(), bytes.size(), static_cast<off_t>(span.start))));
+    return bytes;
+  };
+  const std::array pages = {span.start / kPageSize, (span.end - 1) / kPageSize};
+  if (files.present.contains(pages[0]) && files.present.contains(pages[1]))
+    return space.userfault().attempt(read).value_or("");
+  std::string bytes = space.userfault().bounded()(read).value_or("");
+  if (files.present.size() >= kMaxPresent) files.present.clear();
+  if (!bytes.empty()) files.present.insert({pages[0], (span.start + bytes.size() - 1) / kPageSize});
+  return bytes;
+}
+
+// Narrows `span` to what is known to be executable: the page at `rip`, and others of the same mapping.
+std::string CodeReader::read_code(Space& space, Files& files, x86::Span& span, uint64_t rip) {
+  const uint64_t page = rip / kPageSize * kPageSize;
+  KernelMapping code{.start = page, .end = page + kPageSize};
+  if (span.start < code.start || span.end > code.end) {
+    if (const auto found = files.mappings.at(rip); found && found->end != 0) code = *found;
+  }
+  span = {std::clamp<uint64_t>(span.start, code.start, rip),
+          std::clamp<uint64_t>(span.end, rip + 1, code.end)};
+  files.present.insert(rip / kPageSize);
+  return read_memory(space, files, span);
+}
+
+std::vector<x86::Span> CodeReader::foresee_stores(Space& space, HostThread host, uint64_t address, bool far) {
+  Files& files = files_of(space.id(), host);
+  const std::optional<SleepingThread> thread = files.registers.read();
+  if (!thread) return {};
+  x86::Registers registers{.flags = thread->flags, .rip = thread->rip};
+  std::ranges::copy(thread->general, registers.general.begin());
+  x86::Span around{thread->rip - (far ? kBytesOfALoop : 0),
+                   thread->rip + (far ? kBytesOfALoop : kBytesAfter)};
+  const std::string code = read_code(space, files, around, thread->rip);
+  const uint64_t top = registers.general[x86::kRsp] - kRedZone;
+  // Whoever else can write the stack can end a loop by a flag there.
+  const bool knows_stack = far && thread->users == 1 && is_private(files.mappings, top + kRedZone);
+  const std::string stack = knows_stack ? read_memory(space, files, {top, top + kFrame}) : "";
+  std::vector<x86::Span> spans = x86::foresee_stores({around.start, code}, registers, {top, stack},
+                                                     far ? x86::kUsualSteps : kStepsToAnUpdate);
+  if (spans.empty()) return spans;
+
+  const KernelMapping mapping = files.mappings.at(address).value_or(KernelMapping{});
+  for (x86::Span& span : spans)
+    span = {std::max<uint64_t>(span.start, mapping.start), std::min<uint64_t>(span.end, mapping.end)};
+  std::erase_if(spans, [&](x86::Span span) { return span.start >= span.end || mapping.writable == 0; });
+  return spans;
+}
+
+std::optional<CodeReader::Reading> CodeReader::read(Space& space, HostThread host, const Mapping& mapping,
+                                                    uint64_t address) {
+  Files& files = files_of(space.id(), host);
+  const std::optional<SleepingThread> thread = files.registers.read();
+  if (!thread || thread->users != 1) return std::nullopt;
+  const uint64_t rip = thread->rip;
+  x86::Span around{rip - kBytesBefore, rip + kBytesAfter};
+  const std::string bytes = read_code(space, files, around, rip);
+  const x86::Code code{around.start, bytes};
+  auto translation = translate(code, rip, !mapping.read_only);
+  if (x86::stores(translation->program) && !is_writable(files.mappings, address))
+    translation = translate(code, rip, false);
+  if (translation->program.empty()) return std::nullopt;
+  return Reading{rip, std::move(translation)};
+}
+
+// Another process or a device can write any memory that the thread can. A private mapping of a file shows
+// others' changes to it, as a read-only attachment does, so of those only static data will do.
+void CodeReader::add_own_words(Space& space, HostThread host, const Reading& reading,
+                               pages::RemoteExecution& execution) {
+  Files& files = files_of(space.id(), host);
+  const bool may_wait = x86::has_loop(execution.program);
+  KernelMapping mapping{};
+  for (const uint8_t number : reading.translation->fixed_loads) {
+    const x86::Instruction& load = reading.translation->program[number];
+    const uint64_t place = x86::address_of(load, execution.registers);
+    const uint64_t end = place + load.memory()->size;
+    if (place - execution.page_address < kPageSize) continue;
+    if (place < mapping.start || place >= mapping.end)
+      mapping = files.mappings.at(place).value_or(KernelMapping{});
+    const bool is_static =
+        load.base == x86::kNone && load.index == x86::kNone && space.layout().find(place) == nullptr;
+    const bool is_own = mapping.shared == 0 && (mapping.inode == 0 || is_static);
+    if (end > mapping.end || mapping.readable == 0 || !is_own || (mapping.writable != 0 && !may_wait))
+      continue;
+    auto& words = mapping.writable != 0 ? execution.variables : execution.registers.constants;
+    if (words.size() == x86::kMaxConstants ||
+        std::ranges::find(words, place, &x86::Constant::address) != words.end())
+      continue;
+    const std::string bytes = read_memory(space, files, {place, end});
+    words.push_back({place, {bytes.begin(), bytes.end()}});
+  }
+}
+
+CodeReader::Files& CodeReader::files_of(AddressSpaceId space, HostThread host) {
+  const pid_t thread = host.thread;
+  if (threads_.size() >= kMaxThreads && !threads_.contains({space, thread})) threads_.erase(threads_.begin());
+  Files& files = threads_[{space, thread}];
+  if (files.thread == 0) {
+    files = {thread, std::make_shared<os::Fd>(), {}, ThreadRegisters(thread), ProcessMappings(host.process)};
+  }
+  files.used = true;
+  return files;
+}
+
+std::shared_ptr<const x86::Translation> CodeReader::translate(const x86::Code& code, uint64_t rip,
+                                                              bool may_store) {
+  if (known_.size() >= kMaxKnown) known_.clear();
+  Known& known = known_[{rip, may_store}];
+  if (known.code != code.bytes) {
+    known = {std::string(code.bytes),
+             std::make_shared<x86::Translation>(x86::translate(code, rip, may_store))};
+  }
+  return known.translation;
+}
+
+void CodeReader::sweep() {
+  absl::erase_if(threads_, [](const auto& entry) { return !entry.second.used; });
+  for (auto& [key, files] : threads_) {
+    files.used = false;
+    files.present.clear();
+  }
+}
+
+}  // namespace keyspan::pager

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <memory>
+#include <string>
+
+#include "base/time.h"
+#include "os/fd.h"
+#include "pager/address_spaces/space.h"
+#include "pager/storage/segment_file.h"
+#include "x86/foresee.h"
+
+namespace keyspan::pager {
+
+// By the ids of the agent's pid namespace.
+struct HostThread {
+  pid_t process = 0;
+  pid_t thread = 0;
+};
+
+// Finds out what a faulting thread is about to do, without disturbing it.
+class CodeReader {
+ public:
+  struct Reading {
+    uint64_t rip = 0;
+    std::shared_ptr<const x86::Translation> translation;
+  };
+
+  // Empty unless the thread sleeps at an instruction that can be translated, not in a system call, and has
+  // its memory to itself. The translation stores only if the program may write the page at `address`.
+  std::optional<Reading> read(Space& space, HostThread host, const Mapping& mapping, uint64_t address);
+
+  // Adds the constants and variables to the remote execution of a thread that has been stopped since
+  // `reading`.
+  void add_own_words(Space& space, HostThread host, const Reading& reading,
+                     pages::RemoteExecution& execution);
+
+  // Whether the memory that the thread has now is known to show that page of the file at `address`.
+  bool maps_page(AddressSpaceId space, HostThread host, uint64_t address, const FileId& file,
+                 pages::PageIndex page);
+
+  // What a sleeping thread is bound to write in the mapping that holds `address`. It looks `far` ahead, or
+  // only as far as the store of an `a[i] += x`.
+  std::vector<x86::Span> foresee_stores(Space& space, HostThread host, uint64_t address, bool far);
+
+  // Closes the files of threads that have not been read since the last sweep.
+  void sweep();
+  void end() { threads_.clear(); }
+
+ private:
+  struct Files {
+    pid_t thread = 0;
+    std::shared_ptr<os::Fd> memory;         // with a read that is late
+    absl::flat_hash_set<uint64_t> present;  // pages that have been read since the last sweep
+    ThreadRegisters registers;
+    ProcessMappings mappings;
+    bool used = false;
+  };
+
+  struct Known {
+    std::string code;
+    std::shared_ptr<const x86::Translation> translation;
+  };
+
+  static std::string read_memory(Space& space, Files& files, x86::Span span);
+  static std::string read_code(Space& space, Files& files, x86::Span& span, uint64_t rip);
+  Files& files_of(AddressSpaceId space, HostThread host);
+  std::shared_ptr<const x86::Translation> translate(const x86::Code& code, uint64_t rip, bool may_store);
+
+  absl::flat_hash_map<std::pair<AddressSpaceId, pid_t>, Files> threads_;
+  absl::flat_hash_map<std::pair<uint64_t, bool>, Known> known_;  // by rip, and whether it may store
+};
+
+}  // namespace keyspan::pager

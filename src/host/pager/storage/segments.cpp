@@ -1,0 +1,112 @@
+#include "pager/storage/segments.h"
+
+#include <fmt/format.h>
+
+#include "os/foreign.h"
+#include "pages/layout.h"
+
+namespace keyspan::pager {
+
+os::Fd Segments::hold(const SegmentInfo& info, int32_t shmid, uint32_t key, bool writable, uid_t user) {
+  if (!files_.contains(info.id)) {
+    if (!os::has_descriptors_for(os::DescriptorUse::Segment, user))
+      throw std::system_error(EMFILE, std::generic_category(), "keep another segment's memfd");
+    files_.emplace(info.id, SegmentFile(key, pages::page_count(info), &filler_, &emptiers_));
+    charges_[info.id] = {user, 1};
+  }
+  const auto [use, first] = uses_.try_emplace(info.id, Use{.shmid = shmid, .attachment = ++attachments_});
+  if (first) wiring_.cache->attach(info);
+  maybe_unused_.push_back(info.id);  // in case opening fails
+  os::Fd memfd = file(info.id).open(writable);
+  hold(info.id);
+  return memfd;
+}
+
+void Segments::forget(pages::SegmentId segment) {
+  if (const auto file = files_.extract(segment)) file.mapped().close(closer_);
+  charges_.erase(segment);
+}
+
+void Segments::discard(pages::SegmentId segment, pages::PageIndex page) {
+  os::warn_sparingly(
+      fmt::format("a hardware error has destroyed this machine's copy of page {} of {}", page,
+                  in_use(segment) ? fmt::format("segment {}", shmid(segment)) : "a detached segment"));
+  wiring_.cache->discard(segment, page);
+}
+
+void Segments::sweep() {
+  std::vector<std::pair<pages::SegmentId, pages::PageIndex>> destroyed;
+  for (auto& [segment, file] : files_) {
+    file.await_overdue();
+    for (const pages::PageIndex page : file.destroyed()) destroyed.emplace_back(segment, page);
+  }
+  for (const auto& [segment, page] : destroyed) discard(segment, page);
+}
+
+void Segments::release(pages::SegmentId segment) {
+  --uses_.at(segment).holds;
+  maybe_unused_.push_back(segment);
+}
+
+void Segments::set_user(pages::SegmentId segment, Space& space, bool uses) {
+  auto& users = uses_.at(segment).users;
+  if (uses) {
+    users.insert(&space);
+  } else if (users.erase(&space) > 0) {
+    maybe_unused_.push_back(segment);
+  }
+}
+
+const absl::flat_hash_set<Space*>& Segments::users(pages::SegmentId segment) const {
+  static const absl::flat_hash_set<Space*> nobody;
+  const auto use = uses_.find(segment);
+  return use == uses_.end() ? nobody : use->second.users;
+}
+
+void Segments::count(int32_t shmid, int32_t change, int32_t pid, bool ended) {
+  send_sum(shmid);
+  wiring_.caller->call({.pid = pid}, sysv::CountMappings{shmid, change, 0, ended}, *this);
+}
+
+// The sign says which of the segment's times is set.
+void Segments::add_to_sum(int32_t shmid, int32_t change, int32_t pid, bool ended) {
+  const auto earlier = sums_.find(shmid);
+  if (earlier != sums_.end() &&
+      (earlier->second.ended != ended || (earlier->second.change > 0) != (change > 0)))
+    send_sum(shmid);
+  Sum& sum = sums_[shmid];
+  sum = {sum.change + change, pid, ended};
+}
+
+void Segments::send_sum(int32_t shmid) {
+  if (const auto sum = sums_.extract(shmid))
+    count(shmid, sum.mapped().change, sum.mapped().pid, sum.mapped().ended);
+}
+
+void Segments::send_sums() {
+  for (const auto& [shmid, sum] : std::exchange(sums_, {})) count(shmid, sum.change, sum.pid, sum.ended);
+}
+
+void Segments::take_back(int32_t shmid, sysv::CallId attach) {
+  send_sum(shmid);
+  wiring_.caller->call({}, sysv::CountMappings{shmid, -1, attach}, *this);
+}
+
+bool Segments::detach_unused() {
+  const std::vector<pages::SegmentId> candidates = std::exchange(maybe_unused_, {});
+  for (pages::SegmentId segment : candidates) {
+    const auto use = uses_.find(segment);
+    if (use == uses_.end() || use->second.holds > 0 || !use->second.users.empty()) continue;
+    uses_.erase(use);
+    wiring_.cache->detach(segment);
+  }
+  return !candidates.empty();
+}
+
+void Segments::end() {
+  uses_.clear();
+  sums_.clear();
+  maybe_unused_.clear();
+}
+
+}  // namespace keyspan::pager

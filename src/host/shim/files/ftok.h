@@ -1,0 +1,29 @@
+#pragma once
+
+// Keys from files: ftok, and a watch on the programs that do its work themselves.
+
+#include <sys/stat.h>
+
+#include "shim/files/devices.h"
+#include "shim/signals/signal_hold.h"
+
+namespace keyspan::shim {
+
+// stat, with the 8 bits of device number that the cluster has for the file; see sysv/files/file_keys.h.
+// Returns 0 or -errno.
+long stat_for_ftok(const char* path, struct stat& file);
+
+// Remembers a file that the program may make a key from.
+void note_stat(const FileName& name, const struct statx& file, const devices::Place& place);
+
+// Before semget, msgget or shmget: warns if the key seems to come from a file that ftok would treat
+// otherwise.
+void review_key(key_t key, SignalHold& signals);
+
+// After one that found no object: warns if another node may have made another key from the same file.
+void review_unknown_key(key_t key, bool is_inline);
+
+// For a key that the shim has made, and this thread is about to use.
+void exempt_from_review(key_t key);
+
+}  // namespace keyspan::shim

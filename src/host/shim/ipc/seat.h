@@ -1,0 +1,65 @@
+#pragma once
+
+// Each calling thread's slot. Use these only while signals are blocked.
+
+#include "abi/slot.h"
+#include "base/back_off.h"
+
+namespace keyspan::shim {
+
+struct Seat {
+  std::atomic<int32_t> tid;  // 0 if free; negative while its slot is being cleared away
+  int32_t pid;
+  uint64_t credentials;  // a digest of those that the slot was given for
+  programs::Slot* slot;  // null until the agent has given one
+  programs::Bell* bell;
+  uint32_t index;  // in the bell
+  programs::CallLimits limits;
+  uint32_t first_pid;  // the node's range
+  uint32_t pid_count;
+  uint16_t exit_semaphore;
+  BackOff polls;
+};
+
+// A System V call cannot do without the agent. kill and wait can, for instance after chroot.
+enum class Need : uint8_t { Essential, Optional };
+
+// The calling thread's seat, with a slot that carries its present credentials. Null if resources are short.
+// If the agent is absent or refuses, an essential need ends the process, and an optional one quietly gets
+// null. If it must wait for a slot, it announces `intent` first.
+Seat* take_seat(Need need, programs::Intent intent = {});
+
+// For a change of credentials that only the agent has seen. The new slot takes the old one's address and
+// call. If there is none to be had, the seat is as it was.
+bool renew_slot(Seat& seat);
+
+// Whether no agent will serve this thread, as in a nested namespace or a jail. A shortage is no such case.
+bool is_beyond_cluster();
+
+// True without an agent, too.
+bool is_of_this_node(pid_t pid);
+
+// While it lives, later calls on the object wait. For a call that does not go through the slot.
+class Announcement {
+ public:
+  explicit Announcement(int32_t id);
+  Announcement(const Announcement&) = delete;
+  ~Announcement();
+
+  // False if resources are short.
+  explicit operator bool() const { return seat_ != nullptr; }
+
+ private:
+  Seat* seat_ = nullptr;
+};
+
+// Whether any thread of this process has a seat.
+bool is_enrolled();
+
+// Has the kernel tell the agent when the calling thread's undo list ends. See programs/exit_bell.h.
+void arm_exit_bell(const Seat& seat);
+
+// As in programs::Hello.
+uint64_t own_image();
+
+}  // namespace keyspan::shim

@@ -1,0 +1,76 @@
+// shmat and shmdt.
+
+#include "shim/memory/segment.h"
+
+#include <sys/shm.h>
+
+#include <atomic>
+
+#include "abi/attach_steps.h"
+#include "shim/ipc/seat.h"
+#include "shim/locks/local_locks.h"
+#include "shim/memory/foreign_code.h"
+#include "shim/memory/segment_door.h"
+#include "shim/memory/segment_link.h"
+
+namespace keyspan::shim {
+namespace {
+
+// Bounds shmdt's search for the pieces of an attachment.
+constinit std::atomic<uint64_t> longest = 0;
+
+}  // namespace
+
+long map_segment(int id, const void* address, int flags) {
+  const auto wanted = reinterpret_cast<uintptr_t>(address);
+  if (const long error = pager::check_attach(id, wanted, flags)) return error;
+  PagerLink link;
+  const Announcement announcement(id);
+  if (!announcement || link.guard() != 0) return -ENOMEM;
+  inspect_all_code();
+  const pager::Attached attached = pager::attach(link, id, wanted, flags);
+  if (failed(attached.address)) return attached.address;
+  forget_listing();
+  if ((flags & SHM_EXEC) != 0) inspect_new_code(attached.address, attached.length);
+  for (uint64_t seen = longest;
+       attached.length > seen && !longest.compare_exchange_weak(seen, attached.length);) {
+  }
+  return attached.address;
+}
+
+long attach_segment(int id, const void* address, int flags) {
+  const long result = map_segment(id, address, flags);
+  if (!failed(result)) note_segment(id);
+  return result;
+}
+
+// As in Linux, a piece belongs to the attachment if its offset is its distance from `address`.
+long detach_segment(const void* address) {
+  const auto base = reinterpret_cast<uintptr_t>(address);
+  if (base % kPageSize != 0) return -EINVAL;
+  const SignalsBlocked blocked{SignalsBlocked::OnlyHandled()};
+  // Others can see the detach as soon as the mapping goes, so the pages are saved first.
+  ring(pager::Bell::Release);
+  forget_listing();
+  std::optional<uint64_t> segment;
+  for (uintptr_t next = base; next - base < longest;) {
+    const std::optional<Piece> piece = first_piece(next, longest - (next - base));
+    if (!piece) break;
+    next = piece->end;
+    if (piece->start - base != piece->page * kPageSize || piece->segment != segment.value_or(piece->segment))
+      continue;
+    segment = piece->segment;
+    raw(SYS_munmap, piece->start, piece->end - piece->start);
+  }
+  if (!segment) return -EINVAL;
+  ring(pager::Bell::Release);  // the first answer may have been to another thread's earlier ring
+  return 0;
+}
+
+KS_EXPORT void* shmat(int id, const void* address, int flags) noexcept {
+  return reinterpret_cast<void*>(to_libc(attach_segment(id, address, flags)));
+}
+
+KS_EXPORT int shmdt(const void* address) noexcept { return to_libc(detach_segment(address)); }
+
+}  // namespace keyspan::shim

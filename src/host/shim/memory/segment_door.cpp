@@ -1,0 +1,89 @@
+#include "shim/memory/segment_door.h"
+
+#include <atomic>
+
+#include "shim/runtime/agent.h"
+#include "shim/signals/signals_blocked.h"
+
+namespace keyspan::shim {
+namespace {
+
+using pager::kBells;
+using pager::Listing;
+
+constexpr int kDontNeedLocked = 24;  // MADV_DONTNEED that works after mlockall
+
+// The door replaces these pages, so it takes no address that the program might want for a segment.
+volatile Listing door[kBells + pager::kListingPages];
+
+constinit std::atomic<bool> guarded = false;
+
+void discard(uint64_t first) {
+  raw(SYS_madvise, &door[first], pager::kDoorSize - first * sizeof(Listing), kDontNeedLocked);
+}
+
+// Reads one version of the listing. Another thread may have any page of it filled anew at any moment.
+class Snapshot {
+ public:
+  uint64_t size() const { return size_; }
+  bool torn() const { return torn_; }
+
+  Piece at(uint64_t index) {
+    const volatile Listing& page = door[kBells + index / Listing::kPieces];
+    const volatile Piece& piece = page.pieces[index % Listing::kPieces];
+    torn_ |= page.version != version_;
+    const Piece copy{piece.start, piece.end, piece.segment, piece.page, piece.read_only};
+    torn_ |= page.version != version_;
+    return copy;
+  }
+
+ private:
+  uint64_t version_ = door[kBells].version;
+  uint64_t size_ = door[kBells].total;
+  bool torn_ = door[kBells].version != version_;
+};
+
+}  // namespace
+
+uintptr_t door_address() { return reinterpret_cast<uintptr_t>(door); }
+bool is_guarded() { return guarded; }
+void set_guarded() { guarded = true; }
+const void* guard_flag() { return &guarded; }
+
+pager::Token token() { return {door[kBells].token.space, door[kBells].token.secret}; }
+
+void ring(pager::Bell bell) {
+  if (!guarded) return;
+  // After each handler the thread would ring again, and the pager would start afresh.
+  const SignalsBlocked blocked{SignalsBlocked::OnlyHandled()};
+  discard(0);
+  [[maybe_unused]] const uint64_t answer = door[static_cast<size_t>(bell)].version;
+  if (bell == pager::Bell::Recount) forget_listing();  // another thread may have read it before the recount
+}
+
+void forget_listing() {
+  if (guarded) discard(kBells);
+}
+
+std::optional<Piece> first_piece(uintptr_t start, uint64_t length) {
+  if (!guarded || length == 0) return std::nullopt;
+  for (;; forget_listing()) {
+    Snapshot listing;
+    if (listing.size() > pager::kMaxPieces)
+      die("munmap has cut this process's attachments into too many pieces");
+    std::optional<Piece> found;
+    for (uint64_t low = 0, high = listing.size(); low < high;) {
+      const uint64_t middle = (low + high) / 2;
+      if (const Piece piece = listing.at(middle); piece.end > start) {
+        found = piece;
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    if (listing.torn()) continue;
+    return found && (found->start <= start || found->start - start < length) ? found : std::nullopt;
+  }
+}
+
+}  // namespace keyspan::shim

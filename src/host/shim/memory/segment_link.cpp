@@ -1,0 +1,64 @@
+#include "shim/memory/segment_link.h"
+
+#include "abi/attach_steps.h"
+#include "shim/ipc/seat.h"
+#include "shim/memory/segment_door.h"
+#include "shim/runtime/agent.h"
+#include "shim/runtime/process_lock.h"
+
+namespace keyspan::shim {
+namespace {
+
+constinit ProcessLock guarding;
+
+}  // namespace
+
+long PagerLink::guard() {
+  if (const long error = enroll()) return error;
+  if (is_guarded()) return 0;
+  const ProcessLock::Held held(guarding);
+  const long error = is_guarded() ? 0 : pager::guard_space(*this, door_address());
+  if (error == 0) set_guarded();
+  return error;
+}
+
+bool PagerLink::can_connect() {
+  if (!borrowed_) borrowed_.emplace();
+  if (socket_ < 0) socket_ = try_to_connect(pager::kSocketName);
+  return socket_ >= 0;
+}
+
+long PagerLink::ask(pager::Request request, int send, int* received) {
+  if (is_guarded()) request.token = token();
+  request.tid = static_cast<int32_t>(raw(SYS_gettid));
+  request.image = own_image();
+  if (!borrowed_) borrowed_.emplace();
+  const std::span descriptors(received, received == nullptr ? 0 : 1);
+  for (;; pause_briefly()) {
+    if (socket_ < 0) socket_ = connect_to_agent(pager::kSocketName);
+    if (socket_ < 0) return -ENOMEM;
+
+    pager::Reply reply{};
+    long size = send_packet(socket_, &request, sizeof(request), send);
+    if (size > 0) size = receive_packet(socket_, &reply, sizeof(reply), descriptors);
+    if (size != sizeof(reply)) {
+      if (answered_) die("the agent hung up during a shared memory call; see its log");
+      hang_up();  // it has too many connections
+      continue;
+    }
+    answered_ = reply.value != -ESTALE;
+    if (!answered_) {  // the credentials have changed since it connected, as by another thread's setuid
+      hang_up();
+      continue;
+    }
+    if (reply.reason[0] != '\0') die(reply.reason);
+    if (reply.value != -EAGAIN) return reply.value;
+  }
+}
+
+void PagerLink::hang_up() {
+  if (socket_ >= 0) raw(SYS_close, socket_);
+  socket_ = -1;
+}
+
+}  // namespace keyspan::shim

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+
+#include "abi/pager_protocol.h"
+#include "shim/runtime/descriptors.h"
+#include "shim/signals/signals_blocked.h"
+
+namespace keyspan::shim {
+
+// A connection to the pager for the length of one call, with handlers held back. It is the Target of
+// abi/attach_steps.h.
+class PagerLink {
+ public:
+  PagerLink() = default;
+  PagerLink(const PagerLink&) = delete;
+  ~PagerLink() { hang_up(); }
+
+  // Puts the address space under guard, unless it is. Returns 0 or -errno.
+  long guard();
+
+  // For a request that can be done without, since ask() ends a program that cannot reach the agent.
+  bool can_connect();
+
+  long ask(pager::Request request, int send = -1, int* received = nullptr);
+
+  template <class... Arguments>
+  long call(long number, Arguments... arguments) {
+    return raw(number, arguments...);
+  }
+
+ private:
+  void hang_up();
+
+  SignalsBlocked blocked_{SignalsBlocked::OnlyHandled()};
+  std::optional<DescriptorsBorrowed> borrowed_;  // from the first request on
+  int socket_ = -1;
+  bool answered_ = false;
+};
+
+}  // namespace keyspan::shim

@@ -1,0 +1,73 @@
+// The end of a pipe tells its reader that the writer may have ended, and a state in /proc may need review.
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "shim/proc/states.h"
+#include "shim/process/process.h"
+#include "shim/runtime/kernel.h"
+#include "shim/runtime/next.h"
+
+extern "C" [[noreturn]] void __chk_fail();
+
+namespace keyspan::shim {
+namespace {
+
+KS_NEXT(read, ssize_t(int, void*, size_t))
+KS_NEXT(pread, ssize_t(int, void*, size_t, off_t))
+
+KS_NEXT(sendfile, ssize_t(int, int, off_t*, size_t))
+KS_NEXT(splice, ssize_t(int, off_t*, int, off_t*, size_t, unsigned))
+KS_NEXT(lseek, off_t(int, off_t, int))
+KS_NEXT(fdopen, FILE*(int, const char*))
+
+__attribute__((constructor)) void start() { look_for_held_copies(); }
+
+bool is_pipe(int fd) {
+  struct stat status{};
+  return raw(SYS_fstat, fd, &status) == 0 && (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode));
+}
+
+}  // namespace
+
+KS_EXPORT ssize_t read(int fd, void* buffer, size_t size) {
+  const ssize_t count = next_read.get()(fd, buffer, size);
+  if (count == 0 && size != 0 && is_pipe(fd)) settle();
+  if (count <= 0) return count;
+  return to_libc(review_read(fd, std::span(static_cast<char*>(buffer), size), count, Reading::AtPosition));
+}
+
+KS_TWINS(ssize_t, pread, pread64, int fd, void* buffer, size_t size, off_t offset) {
+  const ssize_t count = next_pread.get()(fd, buffer, size, offset);
+  if (count <= 0 || offset != 0) return count;
+  return to_libc(review_read(fd, std::span(static_cast<char*>(buffer), size), count, Reading::AtStart));
+}
+
+// Linux refuses these two for a process's files, and programs then read.
+KS_TWINS(ssize_t, sendfile, sendfile64, int to, int from, off_t* offset, size_t size) {
+  return is_held_copy(from) ? to_libc(-EINVAL) : next_sendfile.get()(to, from, offset, size);
+}
+
+KS_REPLACE_FOR_LIBC(ssize_t, splice, "2.5", int from, off_t* from_offset, int to, off_t* to_offset,
+                    size_t size, unsigned flags) {
+  return is_held_copy(from) ? to_libc(-EINVAL)
+                            : next_splice.get()(from, from_offset, to, to_offset, size, flags);
+}
+
+KS_TWINS(off_t, lseek, lseek64, int fd, off_t offset, int whence) {
+  const std::optional<long> result = whence == SEEK_END ? seek_end_of_copy(fd, offset) : std::nullopt;
+  return result ? to_libc(*result) : next_lseek.get()(fd, offset, whence);
+}
+
+KS_REPLACE(FILE*, fdopen, int fd, const char* mode) {
+  const bool is_reviewed =
+      mode[0] == 'r' && is_held_copy(fd) && suits_state_stream(mode, __builtin_return_address(0));
+  return is_reviewed ? state_stream(fd) : next_fdopen.get()(fd, mode);
+}
+
+KS_EXPORT ssize_t __read_chk(int fd, void* buffer, size_t size, size_t capacity) {
+  if (size > capacity) __chk_fail();
+  return shim::read(fd, buffer, size);
+}
+
+}  // namespace keyspan::shim

@@ -1,0 +1,30 @@
+#pragma once
+
+// A thread shows state S in /proc whenever it waits for Keyspan, where on Linux it would be running. Programs
+// take S to mean that its call has blocked. So after reading an S they ask the agent, and get R unless it is
+// so.
+
+#include <cstdio>
+#include <span>
+
+#include "shim/proc/held_copies.h"
+
+namespace keyspan::shim {
+
+// Call it when `count` bytes have just been read from any descriptor. Returns the read's true result, or
+// -errno. It leaves errno alone.
+long review_read(int descriptor, std::span<char> buffer, long count, Reading reading);
+
+// The same for text from a descriptor that has been renewed already.
+void review_state(int descriptor, std::span<char> text);
+
+// Whether the next two can stand in for libc's stream, which `caller` is opening. Theirs only reads bytes.
+bool suits_state_stream(const char* mode, const void* caller);
+
+// fopen, for reading such a file. libc's own streams read where the shim cannot see.
+FILE* open_state_file(const char* path, const char* mode);
+
+// The same for an open descriptor, which stays open if this fails.
+FILE* state_stream(int descriptor);
+
+}  // namespace keyspan::shim

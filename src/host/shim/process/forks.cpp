@@ -1,0 +1,91 @@
+// libc's ways to make a thread or copy a process. Only fork itself runs the handlers of pthread_atfork.
+
+#include "shim/process/forks.h"
+
+#include <pthread.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <cstdarg>
+
+#include "shim/memory/segment_door.h"
+#include "shim/process/process.h"
+#include "shim/runtime/agent.h"
+#include "shim/runtime/next.h"
+#include "shim/runtime/own_memory.h"
+
+namespace keyspan::shim {
+namespace {
+
+using Body = int(void*);
+
+KS_NEXT(pthread_create, int(pthread_t*, const pthread_attr_t*, void* (*)(void*), void*))
+KS_NEXT(_Fork, pid_t())
+KS_NEXT(clone, int(Body*, void*, int, void*, ...))
+
+__attribute__((constructor)) void watch_forks() {
+  pthread_atfork(nullptr, [] { ring(pager::Bell::Forked); }, [] { note_fork(0); });
+}
+
+struct Start {
+  Body* body;
+  void* argument;
+};
+
+// The child finds `start` in its copy of the parent's stack.
+int start_child(void* start) {
+  note_fork(0);
+  return static_cast<Start*>(start)->body(static_cast<Start*>(start)->argument);
+}
+
+// An exiting thread does not wait for a page, so the word would keep its value and the joiner would sleep on.
+bool allows_exit_word(uintptr_t word) {
+  if (!touches_segment(word, 1)) return true;
+  warn("a thread with its stack in shared memory is refused: it could not be joined. Use private memory.");
+  return false;
+}
+
+}  // namespace
+
+bool allows_clone(const programs::SystemCall& call) {
+  if (!announces_exit(clone_flags(call))) return true;
+  uint64_t word = call.arguments[3];
+  constexpr size_t kChildTid = 16;  // in clone3's arguments
+  if (call.number == SYS_clone3) OwnMemory().read(call.arguments[0] + kChildTid, &word, sizeof(word));
+  return allows_exit_word(word);
+}
+
+long note_fork(long result) {
+  if (result >= 0) ring(result > 0 ? pager::Bell::Forked : pager::Bell::Settle);
+  return result;
+}
+
+// glibc keeps the word at the top of the stack.
+KS_EXPORT int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*body)(void*),
+                             void* argument) noexcept {
+  void* stack = nullptr;
+  size_t size = 0;
+  if (attributes != nullptr) pthread_attr_getstack(attributes, &stack, &size);
+  const uintptr_t top = reinterpret_cast<uintptr_t>(stack) + size;
+  if (top != 0 && !allows_exit_word(top - 1)) return EINVAL;
+  return next_pthread_create.get()(thread, attributes, body, argument);
+}
+
+KS_EXPORT pid_t _Fork() noexcept { return note_fork(next__Fork.get()()); }
+
+KS_REPLACE_FOR_LIBC(int, clone, "2.2.5", Body* body, void* stack, int flags, void* argument, ...) {
+  va_list rest;
+  va_start(rest, argument);
+  void* parent_tid = va_arg(rest, void*);  // harmless to read when they were not passed
+  void* storage = va_arg(rest, void*);
+  void* child_tid = va_arg(rest, void*);
+  va_end(rest);
+  if (announces_exit(flags) && !allows_exit_word(reinterpret_cast<uintptr_t>(child_tid)))
+    return to_libc(-EINVAL);
+  if ((flags & CLONE_VM) != 0 || body == nullptr)
+    return next_clone.get()(body, stack, flags, argument, parent_tid, storage, child_tid);
+  Start start{body, argument};
+  return note_fork(next_clone.get()(start_child, stack, flags, &start, parent_tid, storage, child_tid));
+}
+
+}  // namespace keyspan::shim

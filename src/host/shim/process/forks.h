@@ -1,0 +1,21 @@
+#pragma once
+
+#include <sched.h>
+
+#include "abi/marshal.h"
+
+namespace keyspan::shim {
+
+// Whether the kernel will clear a word of the parent's memory when the child ends, as for pthread_join.
+constexpr bool announces_exit(uint64_t flags) {
+  return (flags & (CLONE_VM | CLONE_CHILD_CLEARTID)) == (CLONE_VM | CLONE_CHILD_CLEARTID);
+}
+
+// False, with a message, for a clone or clone3 whose word is in a segment.
+bool allows_clone(const programs::SystemCall& call);
+
+// Call in both processes with the result of a fork, which it returns. Whichever of the two goes on first, the
+// child's attachments are counted by then. The child's call also tells the pager who it is.
+long note_fork(long result);
+
+}  // namespace keyspan::shim

@@ -1,0 +1,127 @@
+#include "shim/process/groups.h"
+
+#include <sys/ioctl.h>
+
+#include "shim/process/process.h"
+#include "shim/runtime/kernel.h"
+#include "shim/runtime/next.h"
+#include "shim/runtime/own_memory.h"
+#include "shim/signals/signals_blocked.h"
+
+namespace keyspan::shim {
+namespace {
+
+KS_NEXT(ioctl, int(int, unsigned long, void*))
+
+long outside_id(Circle circle, pid_t pid) {
+  const SignalsBlocked blocked;  // a handler would interrupt the wait in the filter
+  return persist(kOutsideIdCall, circle, pid);
+}
+
+long id_of(Circle circle, pid_t pid) {
+  const long result = marked(circle == Circle::Group ? SYS_getpgid : SYS_getsid, pid);
+  // Programs take ESRCH to mean that a process is dead. POSIX has EPERM for one in another session.
+  if (result == -ESRCH && pid > 0 && send_signal(pid, 0) != -ESRCH) return -EPERM;
+  return result == 0 ? outside_id(circle, pid) : result;
+}
+
+// The kernel cannot be told of an outside group, so a process can only stay in one.
+long join_group(pid_t pid, pid_t group) {
+  return is_outside_id(group) && marked(SYS_getpgid, pid) == 0 && outside_id(Circle::Group, pid) == group
+             ? 0
+             : marked(SYS_setpgid, pid, group);
+}
+
+// Any other terminal that answers is the caller's own.
+bool is_master(int terminal) {
+  int number = 0;
+  return marked(SYS_ioctl, terminal, TIOCGPTN, &number) == 0;
+}
+
+long ask_terminal(int terminal, uint32_t request, pid_t* id) {
+  const long result = marked(SYS_ioctl, terminal, request, id);
+  if (result != 0 || *id != 0 || is_master(terminal)) return result;
+  const long outside = outside_id(request == TIOCGSID ? Circle::Session : Circle::Foreground, 0);
+  if (failed(outside)) return outside;
+  *id = outside;
+  return 0;
+}
+
+// Likewise, a terminal can only stay with an outside group.
+std::optional<long> give_terminal(int terminal, uintptr_t address) {
+  pid_t group = 0;
+  if (!OwnMemory().read(address, &group, sizeof(group)) || !is_outside_id(group)) return std::nullopt;
+  pid_t foreground = 0;
+  if (const long error = ask_terminal(terminal, TIOCGPGRP, &foreground); error != 0) return error;
+  return foreground == group ? 0 : -EPERM;
+}
+
+std::optional<long> terminal_call(int terminal, uint32_t request, long address) {
+  if (request == TIOCSPGRP) return give_terminal(terminal, address);
+  if (request != TIOCGPGRP && request != TIOCGSID) return std::nullopt;
+  return ask_terminal(terminal, request, reinterpret_cast<pid_t*>(address));
+}
+
+pid_t terminal_id(int terminal, uint32_t request) {
+  pid_t id = 0;
+  const long error = ask_terminal(terminal, request, &id);
+  return to_libc(error != 0 ? error : id);
+}
+
+int control(int descriptor, unsigned long request, void* argument) {
+  const std::optional<long> result = terminal_call(descriptor, request, reinterpret_cast<long>(argument));
+  return result ? to_libc(*result) : next_ioctl.get()(descriptor, request, argument);
+}
+
+}  // namespace
+
+bool is_own_outside(Circle circle, pid_t id) { return is_outside_id(id) && id_of(circle, 0) == id; }
+
+std::optional<pid_t> outside_group_led_by(pid_t pid) {
+  const long id = marked(SYS_getpgid, pid) == 0 ? outside_id(Circle::LedGroup, pid) : -ESRCH;
+  return failed(id) ? std::nullopt : std::optional<pid_t>(id);
+}
+
+programs::SystemCall wait_for_kernel(const programs::SystemCall& call) {
+  return is_own_outside(Circle::Group, awaited_outside_group(call)) ? awaiting_own_group(call) : call;
+}
+
+std::optional<long> group_call(const programs::SystemCall& call) {
+  const auto& [a, b, c, d, e, f] = call.arguments;
+  switch (call.number) {
+    case SYS_getpgrp:
+      return id_of(Circle::Group, 0);
+    case SYS_getpgid:
+      return id_of(Circle::Group, a);
+    case SYS_getsid:
+      return id_of(Circle::Session, a);
+    case SYS_setpgid:
+      return join_group(a, b);
+    case SYS_ioctl:
+      return terminal_call(a, b, c);
+    default:
+      return std::nullopt;
+  }
+}
+
+KS_EXPORT pid_t getpgrp() noexcept { return to_libc(id_of(Circle::Group, 0)); }
+
+KS_EXPORT pid_t getpgid(pid_t pid) noexcept { return to_libc(id_of(Circle::Group, pid)); }
+
+KS_EXPORT pid_t getsid(pid_t pid) noexcept { return to_libc(id_of(Circle::Session, pid)); }
+
+KS_EXPORT int setpgid(pid_t pid, pid_t group) noexcept { return to_libc(join_group(pid, group)); }
+
+KS_EXPORT pid_t tcgetpgrp(int terminal) noexcept { return terminal_id(terminal, TIOCGPGRP); }
+
+KS_EXPORT pid_t tcgetsid(int terminal) noexcept { return terminal_id(terminal, TIOCGSID); }
+
+KS_EXPORT int tcsetpgrp(int terminal, pid_t group) noexcept { return control(terminal, TIOCSPGRP, &group); }
+
+KS_EXPORT int replace_ioctl(int descriptor, unsigned long request, void* argument) asm("ioctl");
+
+int replace_ioctl(int descriptor, unsigned long request, void* argument) {
+  return control(descriptor, request, argument);
+}
+
+}  // namespace keyspan::shim

@@ -1,0 +1,254 @@
+// Signals to other nodes, and the sharing of undo lists.
+
+#include "shim/process/process.h"
+
+#include <cxxabi.h>
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+
+#include "abi/relay_mark.h"
+#include "shim/ipc/exchange.h"
+#include "shim/loader/loaded_object.h"
+#include "shim/process/groups.h"
+#include "shim/runtime/agent.h"
+#include "shim/runtime/bad_pointers.h"
+#include "shim/runtime/descriptors.h"
+#include "shim/runtime/next.h"
+#include "shim/runtime/numbered_path.h"
+#include "shim/runtime/own_memory.h"
+#include "shim/signals/signals_blocked.h"
+
+namespace keyspan::shim {
+namespace {
+
+using programs::Op;
+
+// EAGAIN from a kill means that an agent has too many under way.
+long ask_to_kill(pid_t pid, int signal) {
+  constexpr timespec kPause{.tv_nsec = 1'000'000};
+  for (;; raw(SYS_nanosleep, &kPause, nullptr)) {
+    if (const long result = tell_agent({.op = Op::Kill, .id = pid, .number = signal}); result != -EAGAIN)
+      return result;
+  }
+}
+
+enum class Route { Here, Elsewhere, Refused };
+
+// For a process, or the negated id of a group. A node with more processes and threads than its range holds
+// gives out pids beyond it, which another node may give out too.
+Route route_of(pid_t pid, int signal) {
+  if (pid == INT32_MIN || !is_elsewhere(pid < 0 ? -pid : pid)) return Route::Here;
+  const bool is_here_too = pid < 0 ? marked(SYS_kill, pid, 0) != -ESRCH
+                                   : marked(SYS_tgkill, pid, pid, 0) != -ESRCH && has_own_task(pid);
+  if (!is_here_too) return Route::Elsewhere;
+  if (signal == 0 || ask_to_kill(pid, 0) == -ESRCH) return Route::Here;
+  warn(
+      "a signal is refused: this node has run out of pids, and shares the target's with another. Run fewer "
+      "processes and threads here, or raise pids_per_node");
+  return Route::Refused;
+}
+
+// Without the agent, "no such process" may be about one that lives on another node.
+long doubt_absence(long result) {
+  static constinit std::atomic<bool> told = false;
+  if (result != -ESRCH) return result;
+  const SignalsBlocked blocked;
+  if (take_seat(Need::Optional) == nullptr && !told.exchange(true)) {
+    warn(
+        "kill looked only at this node's processes, because it cannot reach the agent. That takes three free "
+        "descriptors, and after chroot ",
+        warden::kNodeDirectory);
+  }
+  return result;
+}
+
+// Lets the target's calls catch up before the signal ends or stops it.
+long kill_here(pid_t pid, int signal) {
+  const bool called = programs::calls_for_truce(signal) && tell_agent({.op = Op::Signalling, .id = pid}) > 0;
+  const long result = marked(SYS_kill, pid, signal);
+  if (called) tell_agent({.op = Op::Signalled});
+  return result;
+}
+
+bool has_launcher_ended() { return persist(SYS_getppid, kAskForOutsideParent) == kAdopter; }
+
+// 0 without /proc. The folder has two links of its own, and one for each thread.
+uint64_t count_threads() {
+  struct stat threads{};
+  return marked(SYS_newfstatat, AT_FDCWD, "/proc/self/task", &threads, 0) == 0 ? threads.st_nlink - 2 : 0;
+}
+
+constinit const char* single_threaded = nullptr;  // libc's flag, from glibc 2.32 on
+
+// An exit ends the other threads too. With no library named, this runs after every destructor.
+__attribute__((constructor)) void watch_exit() {
+  single_threaded =
+      static_cast<const char*>(LoadedObject::find("__libc_single_threaded", LoadedObject::Among::All));
+  const auto call_truce = [](void*) {
+    if (is_enrolled() && !is_single_threaded())
+      tell_agent({.op = Op::Signalling, .id = static_cast<int32_t>(raw(SYS_getpid))});
+  };
+  abi::__cxa_atexit(call_truce, nullptr, nullptr);
+}
+
+}  // namespace
+
+bool may_have_threads() { return single_threaded == nullptr || *single_threaded == 0; }
+
+// unshare(CLONE_THREAD) would tell sooner, but a program's own seccomp filter may kill it for that call.
+bool is_single_threaded() { return !may_have_threads() || count_threads() == 1; }
+
+bool is_elsewhere(pid_t pid) { return pid > 1 && pid != raw(SYS_getpid) && !is_of_this_node(pid); }
+
+bool has_own_task(pid_t pid) {
+  const SignalsBlocked blocked;
+  const DescriptorsBorrowed borrowed;
+  char stat[768];  // enough for the fields that tell
+  long size = marked(SYS_open, NumberedPath("/proc/", pid, "/stat").text, O_RDONLY | O_CLOEXEC);
+  if (const long file = size; !failed(file)) {
+    size = raw(SYS_pread64, file, stat, sizeof(stat), 0);
+    raw(SYS_close, file);
+  }
+  // hidepid gives EPERM or ENOENT for a relay, and for a task that is not this user's to signal.
+  if (failed(size)) return size != -ENOENT && size != -ESRCH && size != -EPERM;
+  return !programs::is_relay({stat, static_cast<size_t>(size)});
+}
+
+long send_signal(pid_t pid, int signal) {
+  if (pid == kOutsideParent) {
+    if (has_launcher_ended()) return -ESRCH;
+    if (signal != 0) warn("this program's parent is outside the cluster, and cannot be sent a signal");
+    return signal == 0 ? 0 : -EPERM;
+  }
+  if (is_own_outside(Circle::Group, -static_cast<uint32_t>(pid))) return send_signal(0, signal);
+  if (is_outside_id(pid) || is_outside_id(-static_cast<uint32_t>(pid))) {
+    if (signal == 0 && (is_own_outside(Circle::Group, pid) || is_own_outside(Circle::Session, pid))) return 0;
+    warn("kill is refused: a group that began outside Keyspan can be signalled only as a whole, by a member");
+    return -EPERM;
+  }
+  if (pid == -1 && signal != 0) {
+    warn("kill(-1) is refused: it would reach only this node's processes");
+    return -EPERM;
+  }
+  // A process group is on the node whose range has its id.
+  if (const Route route = route_of(pid, signal); route != Route::Here)
+    return route == Route::Refused ? -EPERM : ask_to_kill(pid, signal);
+  const long result = doubt_absence(kill_here(pid, signal));
+  if (result == -ESRCH && pid < -1 && pid != INT32_MIN) {
+    if (const std::optional<pid_t> group = outside_group_led_by(-pid)) return send_signal(-*group, signal);
+  }
+  if (result == 0 && signal == SIGSTOP && pid > 1) tell_agent({.op = Op::Stopped, .id = pid});
+  return result;
+}
+
+bool lives_elsewhere(pid_t pid) {
+  if (!is_elsewhere(pid)) return false;
+  const long result = ask_to_kill(pid, 0);
+  return result == 0 || result == -EPERM;
+}
+
+bool has_node(pid_t pid) { return tell_agent({.op = Op::FindNode, .id = pid}) != -ESRCH; }
+
+long mirror_process(pid_t pid) {
+  return is_elsewhere(pid) ? tell_agent({.op = Op::Mirror, .id = pid}) : -ESRCH;
+}
+
+pid_t pid_named(std::string_view name) {
+  pid_t pid = 0;
+  for (const char digit : name) {
+    if (digit < '0' || digit > '9') return 0;
+    pid = pid * 10 + (digit - '0');
+    if (pid == 0 || pid >= kOutsideParent) return 0;  // the kernel takes no leading zero
+  }
+  return pid;
+}
+
+long queue_signal(pid_t pid, int signal, const siginfo_t* info) {
+  const Route route = pid > 0 ? route_of(pid, signal) : Route::Here;
+  if (route == Route::Refused) return -EPERM;
+  if (route == Route::Here) return doubt_absence(marked(SYS_rt_sigqueueinfo, pid, signal, info));
+  siginfo_t copy;
+  if (!OwnMemory().read(reinterpret_cast<uintptr_t>(info), &copy, sizeof(copy))) return -EFAULT;
+  if (copy.si_code != SI_QUEUE) return -EPERM;
+  const auto value = reinterpret_cast<int64_t>(copy.si_value.sival_ptr);
+  return tell_agent({.op = Op::Sigqueue, .id = pid, .number = signal, .value = value});
+}
+
+pid_t parent() {
+  const pid_t pid = marked(SYS_getppid);
+  if (pid != 0) return pid;
+  return has_launcher_ended() ? kAdopter : kOutsideParent;
+}
+
+long unshare_from_others(int flags) {
+  if ((flags & (CLONE_SYSVSEM | CLONE_NEWIPC)) == 0) return raw(SYS_unshare, flags);
+  if ((flags & CLONE_NEWIPC) == 0 && count_threads() > 1) {
+    warn("unshare(CLONE_SYSVSEM) is refused: one thread of several cannot have a SEM_UNDO list of its own");
+    return -EINVAL;
+  }
+  const long result = marked(SYS_unshare, flags);
+  if (result == 0 && is_enrolled()) {
+    tell_agent({.op = Op::Unshare});
+    const SignalsBlocked blocked;
+    Seat* seat = take_seat(Need::Optional);
+    if (seat != nullptr) arm_exit_bell(*seat);
+    // The agent must look at the thread again, and will refuse it.
+    if (seat != nullptr && (flags & CLONE_NEWIPC) != 0) seat->slot->closed.store(1);
+  }
+  return result;
+}
+
+// A later thread's exec takes over the id of the first, which may enrol at any moment until then. But a
+// program's own filter may kill it for enrolling.
+void announce_exec(bool starting) {
+  if (is_enrolled() || (!may_have_own_filter() && raw(SYS_gettid) != raw(SYS_getpid)))
+    tell_agent({.op = Op::Exec, .number = starting});
+}
+
+uint64_t clone_flags(const programs::SystemCall& call) {
+  uint64_t flags = call.number == SYS_clone ? call.arguments[0] : 0;
+  if (call.number == SYS_clone3) OwnMemory().read(call.arguments[0], &flags, sizeof(flags));
+  return flags;
+}
+
+void announce_clone(unsigned long flags) {
+  if ((flags & (CLONE_SYSVSEM | CLONE_THREAD)) == CLONE_SYSVSEM) tell_agent({.op = Op::Clone});
+}
+
+void settle(pid_t child, bool stopped) {
+  tell_agent({.op = stopped ? Op::Stopped : Op::Reaped, .id = child});
+}
+
+void settle_wait(const programs::SystemCall& call, long result) {
+  if (call.number == SYS_wait4 && result > 0) {
+    int status = 0;
+    OwnMemory().read(call.arguments[1], &status, sizeof(status));
+    settle(result, WIFSTOPPED(status));
+  } else if (call.number == SYS_waitid && result == 0) {
+    siginfo_t info{};
+    OwnMemory().read(call.arguments[2], &info, sizeof(info));
+    settle(info.si_pid, info.si_code == CLD_STOPPED);
+  }
+}
+
+KS_REPLACE_FOR_LIBC(int, kill, "2.2.5", pid_t pid, int signal) { return to_libc(send_signal(pid, signal)); }
+
+KS_EXPORT int killpg(pid_t group, int signal) noexcept {
+  return to_libc(group < 0 ? -EINVAL : send_signal(-group, signal));
+}
+
+KS_EXPORT pid_t getppid() noexcept { return parent(); }
+
+KS_EXPORT int sigqueue(pid_t pid, int signal, const sigval value) noexcept {
+  siginfo_t info{.si_signo = signal, .si_code = SI_QUEUE};
+  info.si_pid = raw(SYS_getpid);
+  info.si_uid = raw(SYS_getuid);
+  info.si_value = value;
+  return to_libc(queue_signal(pid, signal, &info));
+}
+
+KS_EXPORT int unshare(int flags) noexcept { return to_libc(unshare_from_others(flags)); }
+
+}  // namespace keyspan::shim

@@ -1,0 +1,133 @@
+#include "shim/runtime/descriptors.h"
+
+#include <pty.h>
+#include <unistd.h>
+
+#include <cstdio>
+
+#include "os/standard_error.h"
+#include "shim/process/process.h"
+#include "shim/runtime/next.h"
+#include "shim/runtime/process_lock.h"
+#include "shim/runtime/wiped_on_fork.h"
+#include "shim/signals/signals_blocked.h"
+
+namespace keyspan::shim {
+
+struct Gate {
+  static constexpr int kShut = -1;  // during a dup2
+
+  std::atomic<int> borrowers;
+  std::atomic<bool> wanted;  // by a dup2 that waits
+};
+
+namespace {
+
+KS_NEXT(dup, int(int))
+KS_NEXT(dup2, int(int, int))
+KS_NEXT(dup3, int(int, int, int))
+KS_NEXT(freopen, FILE*(const char*, const char*, FILE*))
+KS_NEXT(login_tty, int(int))
+KS_NEXT(forkpty, int(int*, char*, const termios*, const winsize*))
+
+// A borrower gives way for so many pauses only: dup2 may be waiting for this very thread, or for a far node.
+constexpr int kCourtesy = 50;
+
+constinit WipedOnFork<Gate> the_gate;
+
+Gate* gate_among_threads() { return is_single_threaded() ? nullptr : the_gate.get(); }
+
+void note_choice(long descriptor) {
+  if (descriptor == STDERR_FILENO) os::mark_standard_error(STDERR_FILENO, raw<int, int, long>);
+}
+
+template <class Duplicate>
+long in_turn(int target, Duplicate duplicate) {
+  Gate* gate =
+      raw(SYS_fcntl, target, F_GETFD) == 0 ? nullptr : gate_among_threads();  // the shim's close on exec
+  if (gate == nullptr) return duplicate();
+  for (;; pause_briefly()) {
+    const SignalsBlocked blocked;
+    gate->wanted = true;
+    if (int none = 0; !gate->borrowers.compare_exchange_strong(none, Gate::kShut)) continue;
+    const long result = duplicate();
+    gate->wanted = false;
+    gate->borrowers = 0;
+    return result;
+  }
+}
+
+template <class Duplicate>
+long choose(int source, int target, Duplicate duplicate) {
+  if (target == STDERR_FILENO && source != target) judge_standard_error();
+  const long result = in_turn(target, duplicate);
+  note_choice(result);
+  return result;
+}
+
+}  // namespace
+
+DescriptorsBorrowed::DescriptorsBorrowed() : gate_(gate_among_threads()) {
+  if (gate_ == nullptr) return;
+  for (int pauses = 0; gate_->wanted; pause_briefly()) {
+    if (++pauses < kCourtesy) continue;
+    gate_->wanted = false;
+    break;
+  }
+  for (;;) {
+    int count = gate_->borrowers;
+    if (count == Gate::kShut) {
+      pause_briefly();
+    } else if (gate_->borrowers.compare_exchange_weak(count, count + 1)) {
+      return;
+    }
+  }
+}
+
+DescriptorsBorrowed::~DescriptorsBorrowed() {
+  if (gate_ != nullptr) --gate_->borrowers;
+}
+
+void judge_standard_error() { os::rule_out_standard_error(STDERR_FILENO, raw<int, int, long>); }
+
+long duplicate(const programs::SystemCall& call) {
+  const long* argument = call.arguments;
+  return choose(static_cast<int>(argument[0]), static_cast<int>(argument[1]),
+                [&] { return marked(call.number, argument[0], argument[1], argument[2]); });
+}
+
+// Old programs, csh among them, close descriptor 2 and then copy standard output there.
+KS_REPLACE_FOR_LIBC(int, dup, "2.2.5", int from) {
+  if (from == STDERR_FILENO) judge_standard_error();  // it may be put back with dup2
+  const int copy = next_dup.get()(from);
+  if (from == STDOUT_FILENO) note_choice(copy);
+  return copy;
+}
+
+KS_EXPORT int dup2(int from, int to) noexcept {
+  return choose(from, to, [&] { return next_dup2.get()(from, to); });
+}
+
+KS_EXPORT int dup3(int from, int to, int flags) noexcept {
+  return choose(from, to, [&] { return next_dup3.get()(from, to, flags); });
+}
+
+KS_TWINS(FILE*, freopen, freopen64, const char* path, const char* mode, FILE* stream) {
+  FILE* reopened = next_freopen.get()(path, mode, stream);
+  if (reopened == stderr) note_choice(fileno(reopened));
+  return reopened;
+}
+
+KS_REPLACE(int, login_tty, int terminal) {
+  const int result = next_login_tty.get()(terminal);
+  if (result == 0) note_choice(STDERR_FILENO);
+  return result;
+}
+
+KS_REPLACE(int, forkpty, int* master, char* name, const termios* modes, const winsize* size) {
+  const int child = next_forkpty.get()(master, name, modes, size);
+  if (child == 0) note_choice(STDERR_FILENO);
+  return child;
+}
+
+}  // namespace keyspan::shim

@@ -1,0 +1,28 @@
+#pragma once
+
+// The shim's descriptors are in the program's table, under numbers that the program takes to be free. So
+// dup2 waits until the shim has closed them, and the shim opens none during a dup2.
+
+#include "abi/marshal.h"
+
+namespace keyspan::shim {
+
+// Must outlive any descriptor that the shim opens for itself. No handler may run meanwhile.
+class DescriptorsBorrowed {
+ public:
+  DescriptorsBorrowed();
+  DescriptorsBorrowed(const DescriptorsBorrowed&) = delete;
+  ~DescriptorsBorrowed();
+
+ private:
+  struct Gate* gate_;
+};
+
+// Call before starting a program, which must not take a file that is at descriptor 2 by chance for a chosen
+// one.
+void judge_standard_error();
+
+// dup2 or dup3. Returns its value or -errno.
+long duplicate(const programs::SystemCall& call);
+
+}  // namespace keyspan::shim
