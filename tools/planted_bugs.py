@@ -8,7 +8,9 @@ command runs in the copy, with KEYSPAN_BUILD set to the copy's build folder:
 """
 
 import argparse
+import functools
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -23,138 +25,127 @@ SIMULATOR = ["sh", "-c", f"{SIMULATE} --seeds 1..2000 && {SIMULATE} --scenario a
 
 @dataclass(frozen=True)
 class Bug:
-    file: str
-    right: str  # occurs exactly once in the file
+    right: str  # occurs exactly once in src/core, however it is spaced or wrapped
     wrong: str
 
 
 BUGS = {
     "no-stored-result": Bug(
-        "src/core/replication/replica.cpp",
         "if (command.sequence <= session.applied) {",
         "if (command.sequence <= session.applied) { machine_->apply(origin, command.body, step);",
     ),
     "undo-applied-twice": Bug(
-        "src/core/sysv/objects/semaphores.cpp",
         "values_[number] + adjustment,",
         "values_[number] + adjustment * (undo.list ? 1 : 2),",
     ),
     "zero-offer-signs-unclaimed": Bug(
-        "src/core/sysv/objects/semaphore_offers.cpp",
         "semaphores_.reserve_signature(op.number, chosen.offer.id.number);",
         "semaphores_.sign(op.number, chosen.call.from, chosen.call.subject.pid);",
     ),
     "unequal-takes-are-peers": Bug(
-        "src/core/sysv/objects/semaphore_offers.cpp",
         "const bool peer = error == 0 && is_peer(ops, log);",
         "const bool peer = error == 0 && (is_peer(ops, log) || is_lone_take(ops));",
     ),
     "lapsed-peer-keeps-its-units": Bug(
-        "src/core/sysv/objects/semaphore_offers.cpp",
         "if (entry.error == 0) semaphores_.revert(loser.call);",
         "if (entry.error == 0 && entry.peer == 0) semaphores_.revert(loser.call);",
     ),
-    "convoy-loses-its-leader": Bug("src/core/sysv/objects/semaphore_set.cpp", "line_up(*next, wait.blocked_at);", ""),
+    "convoy-loses-its-leader": Bug("line_up(*next, wait.blocked_at);", ""),
     "no-fence": Bug(
-        "src/core/council/membership/membership.cpp",
         "now < contact.leased_at + lease + lease_margin(lease)",
         "now < contact.leased_at + lease * 2 / 3",
     ),
     "no-claim": Bug(
-        "src/core/sysv/objects/message_queue.cpp",
         "deliveries_.push_back(delivery);",
         "deliveries_.push_back(delivery); waiting.stage = Stage::Claimed; commit(context);",
     ),
     "deposits-not-applied": Bug(
-        "src/core/replication/replica.cpp",
         "machine_->apply(origin, deposit.body, step);",
         "(void)step;",
     ),
     "answer-without-the-tails-receipt": Bug(
-        "src/core/replication/router.cpp",
         "if (--found->receipts_missing > 0) return;",
         "if (!receipt.answer) return;",
     ),
     "receipt-before-the-offer": Bug(
-        "src/core/replication/replica.cpp",
         "notices_made(kept->origin) < kept->deposit.after",
         "false",
     ),
     "assured-behind-another-offer": Bug(
-        "src/core/sysv/objects/message_queue.cpp",
         "deliveries_.empty() && message &&",
         "message &&",
     ),
     "head-goes-to-an-equal": Bug(
-        "src/core/replication/steering.cpp",
         "std::max<int64_t>(seen.scores[self_], 0)",
         "0",
     ),
     "head-goes-to-a-burst": Bug(
-        "src/core/replication/steering.cpp",
         "leads && node == seen.favourite &&",
         "leads &&",
     ),
     "head-moves-without-an-exchange": Bug(
-        "src/core/council/placement/placement.cpp",
         "publish_move(map, spare, wanted.chain);",
         "",
     ),
     "skipped-invalidation": Bug(
-        "src/core/pages/directory/extent_record.cpp",
         "pages : pages | copies_beside(waiter.origin);",
         "pages : pages;",
     ),
     "ids-cross-spaces": Bug(
-        "src/core/sysv/home/object_table.h",
         "entry->object.header.space == call.subject.credentials.space",
         "entry->object.header.id >= 0",
     ),
-    "removed-space-stays-open": Bug("src/core/sysv/home/table.cpp", "closed_.add(spaces);", ""),
-    "sweep-dies-with-keeper": Bug("src/core/sysv/home/table.cpp", "spaces_.sweeps().take_back(origin);", ""),
+    "removed-space-stays-open": Bug("closed_.add(spaces);", ""),
+    "sweep-dies-with-keeper": Bug("spaces_.sweeps().take_back(origin);", ""),
     "no-seal": Bug(
-        "src/core/replication/shard_host.cpp",
         "shard.epoch == epoch && shard.sealed_for == 0",
         "shard.epoch == epoch",
     ),
     "new-leader-forgets-leases": Bug(
-        "src/core/council/membership/roster.cpp",
         ".silent = member.suspected,\n                       .leased_at = now,",
         ".silent = member.suspected, .leased_at = kLongAgo,",
     ),
     "guess-takes-others-data": Bug(
-        "src/core/pages/directory/history.cpp", "if (writer != node) pages", "if (writer != node && false) pages"
+        "if (writer != node) pages", "if (writer != node && false) pages"
     ),
-    "lost-page-reads-stale": Bug("src/core/pages/directory/extent_record.cpp", "loan.lost = true;", "loan.pages = {};"),
+    "lost-page-reads-stale": Bug("loan.lost = true;", "loan.pages = {};"),
     "remote-exec-leaves-copies": Bug(
-        "src/core/pages/directory/extent_record.cpp",
         "if (waiter.purpose == Purpose::ExecToRead) return lent() | summoned();",
         "if (waiter.exec) return lent() | summoned();",
     ),
     "remote-exec-ignores-a-writer": Bug(
-        "src/core/pages/directory/extent_record.cpp", "Purpose::ExecToRead) return lent() |", "Purpose::ExecToRead) return"
+        "Purpose::ExecToRead) return lent() |", "Purpose::ExecToRead) return"
     ),
     "push-ignores-a-writer": Bug(
-        "src/core/pages/directory/extent_record.cpp", "due - claimed - lent() - lost()", "due - claimed - lost()"
+        "due - claimed - lent() - lost()", "due - claimed - lost()"
     ),
     "patient-grant-leaves-copies": Bug(
-        "src/core/pages/directory/extent_record.cpp", "gone - claimed - obstacles(waiter);", "gone - claimed - lent();"
+        "gone - claimed - obstacles(waiter);", "gone - claimed - lent();"
     ),
     "small-records-stay-private": Bug(
-        "src/core/pages/writeback/private_runs.cpp", "if (is_long(holding, first, end)) kept", "if (first < end) kept"
+        "if (is_long(holding, first, end)) kept", "if (first < end) kept"
     ),
     "no-save-before-release": Bug(
-        "src/core/pages/writeback/releaser.cpp", "if (!awaits_all && awaited.empty()) return Saving::None;", "return Saving::None;"
+        "if (!awaits_all && awaited.empty()) return Saving::None;", "return Saving::None;"
     ),
 }
 
 
-def planted(name: str) -> str:
+@functools.cache
+def core_sources() -> dict[Path, str]:
+    files = [file for pattern in ("*.cpp", "*.h") for file in (ROOT / "src/core").rglob(pattern)]
+    return {file.relative_to(ROOT): file.read_text() for file in files if not file.stem.endswith("_test")}
+
+
+def planted(name: str) -> tuple[Path, str]:
+    """The file that the bug belongs in, and its text with the bug."""
     bug = BUGS[name]
-    source = (ROOT / bug.file).read_text()
-    if source.count(bug.right) != 1:
-        sys.exit(f"{name} no longer fits {bug.file}; update it in {__file__}")
-    return source.replace(bug.right, bug.wrong)
+    pattern = re.compile(r"\s*".join(map(re.escape, re.findall(r"\w+|\S", bug.right))))
+    places = [(file, match) for file, text in core_sources().items() for match in pattern.finditer(text)]
+    if len(places) != 1:
+        sys.exit(f"{name} fits {len(places)} places in src/core; update it in {__file__}")
+    file, match = places[0]
+    return file, match.string[: match.start()] + bug.wrong + match.string[match.end() :]
 
 
 def copy_tree(copy: Path) -> None:
@@ -202,8 +193,8 @@ def main() -> int:
         if not passed:
             sys.exit(f"the checker fails with no bug planted: {line}")
         missed = 0
-        for name, source in sources.items():
-            file = copy / BUGS[name].file
+        for name, (path, source) in sources.items():
+            file = copy / path
             original = file.read_text()
             file.write_text(source)
             passed, line = judge(copy, options)
