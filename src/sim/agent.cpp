@@ -45,6 +45,7 @@ void Agent::wake_at(Instant when) {
   sim_.at(when, [this] {
     if (sim_.now() != next_turn_) return;
     next_turn_ = kEndOfTime;
+    if (sim_.now() < busy_until_) return wake_at(busy_until_);  // it was set in the middle of a turn
     if (alive() && !stalled_) take_turn();
   });
 }
@@ -127,16 +128,28 @@ void Agent::shake_hands() {
 
 bool Agent::has_room_for_datagram() const { return inbox_.size() < kSocketBuffer; }
 
-void Agent::send(const Address& to, Lane lane, Bytes frame) {
-  busy_until_ += hardware_.packet_cost;
-  fabric_.send(machine(), machine_at(to), lane, std::move(frame));
+// Nothing leaves before the processor has done all the work ahead of it.
+void Agent::after_work(Duration cost, Action output) {
+  busy_until_ += cost;
+  if (hardware_.packet_cost == 0ns) return output();
+  sim_.at(busy_until_, [this, output = std::move(output)] {
+    if (alive()) output();
+  });
 }
 
-void Agent::disconnect(const Address& to, Lane lane) { fabric_.disconnect(machine(), machine_at(to), lane); }
+void Agent::send(const Address& to, Lane lane, Bytes frame) {
+  after_work(hardware_.packet_cost, [this, to, lane, frame = std::move(frame)] {
+    fabric_.send(machine(), machine_at(to), lane, frame);
+  });
+}
+
+void Agent::disconnect(const Address& to, Lane lane) {
+  after_work(0ns, [=, this] { fabric_.disconnect(machine(), machine_at(to), lane); });
+}
 
 void Agent::send_datagram(const Address& to, Topic topic, const Bytes& datagram) {
-  busy_until_ += hardware_.packet_cost;
-  fabric_.send_datagram(machine(), machine_at(to), topic, datagram);
+  after_work(hardware_.packet_cost,
+             [=, this] { fabric_.send_datagram(machine(), machine_at(to), topic, datagram); });
 }
 
 void Agent::write(Mode mode, std::vector<Bytes> records, std::function<void(bool)> done) {

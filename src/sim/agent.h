@@ -46,6 +46,7 @@ class Agent final : public Endpoint, Network, council::Storage, node::Host {
  private:
   void wake_at(Instant when);
   void take_turn();
+  void after_work(Duration cost, Action output);
   void follow_drain();
 
   void receive(std::function<void(NetworkListener&)> input) override;

@@ -31,7 +31,8 @@ void Cluster::boot(Duration spread) {
 void Cluster::start(int machine) {
   if (agent(machine) != nullptr) return;
   node::Options options{
-      .identity = {sim_.random().next() | 1, address_of(machine), fmt::format("node{}", machine),
+      .identity = {std::max<NodeId>(sim_.random().next(), kNoNode + 1), address_of(machine),
+                   fmt::format("node{}", machine),
                    blueprint_.domains > 0 ? fmt::format("rack{}", machine % blueprint_.domains) : "",
                    map().version == 0},
       .settings = blueprint_.settings,
