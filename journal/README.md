@@ -111,6 +111,7 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [forked-child-loses-pages](bugs/forked-child-loses-pages.md) | A forked child's memory was booked to another process |
 | [free-mutex-caught-held](bugs/free-mutex-caught-held.md) | The watch for busy locks slowed down healthy ones |
 | [freeze-cuts-batches](bugs/freeze-cuts-batches.md) | A freeze ended a wait for several events or messages early |
+| [freeze-cuts-segment-transfer](bugs/freeze-cuts-segment-transfer.md) | After a freeze, a transfer on a segment returned short, and an expulsion leaked a descriptor |
 | [freeze-cuts-traced-write](bugs/freeze-cuts-traced-write.md) | A freeze or an ignored signal ended a static program's `write` short |
 | [freeze-cuts-write](bugs/freeze-cuts-write.md) | A freeze ended a blocked `write` or `recv` short |
 | [freeze-drops-counted-sleeper](bugs/freeze-drops-counted-sleeper.md) | After an agent's stall, a counted sleeper missed its zero |

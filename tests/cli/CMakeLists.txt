@@ -15,6 +15,12 @@ target_link_options(subject32 PRIVATE -m32 -nostdlib -static -fno-sanitize=all)
 set_target_properties(lone_warden subject subject-static subject32 PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${home}/bin)
 add_dependencies(lone_warden empty_shim subject subject-static subject32)
 
+foreach(program late_page late_page-static)
+  add_executable(${program} late_page.c)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${home}/bin)
+endforeach()
+target_link_options(late_page-static PRIVATE -static)
+
 add_executable(counters counters.c)
 target_compile_options(counters PRIVATE -g -fno-sanitize=all)
 target_link_options(counters PRIVATE -fno-sanitize=all)

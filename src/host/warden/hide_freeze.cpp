@@ -1,18 +1,26 @@
 // The freezer wakes sleeping threads as a signal would. Most calls then restart unseen, but a few, such as
 // epoll_wait and sigtimedwait, fail with EINTR, and a transfer returns the part that it has done. A frozen
 // thread has not seen its result yet, so it can be changed.
+//
+// One process, the sweeper, deals with the threads that need only a moment. Every other thread gets a process
+// of its own, a finisher, which keeps it under ptrace beyond the thaw. So none returns to its program
+// unexamined.
 
 #include <fmt/format.h>
+#include <poll.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/wait.h>
 
+#include <bitset>
 #include <charconv>
 #include <span>
 #include <utility>
 
 #include "abi/entry_protocol.h"
 #include "os/event_loop.h"
+#include "os/pidfd.h"
 #include "os/ptrace.h"
 #include "shim/signals/timed_waits.h"
 #include "warden/lines.h"
@@ -22,8 +30,57 @@
 namespace keyspan::warden {
 namespace {
 
-constexpr int kAttached = SIGUSR1;
 constexpr int kCallStop = SIGTRAP | 0x80;
+
+// A sweeper that finishes no thread in this time is stuck, as on one that waits for a page inside a call.
+constexpr auto kSweeperPatience = 20ms;
+
+// For finishers to attach, which an exec can hold up, and for tracers, which their users can stop.
+constexpr auto kAttachPatience = 250ms;
+
+// The threads that have not been dealt with, by id. The sweeper shares it.
+class Threads {
+ public:
+  void add(pid_t thread) { bits_[thread] = true; }
+  void remove(pid_t thread) { bits_[thread] = false; }
+  size_t size() const { return bits_.count(); }
+
+  void for_each(auto visit) const {
+    for (size_t id = bits_._Find_first(); id < bits_.size(); id = bits_._Find_next(id))
+      visit(static_cast<pid_t>(id));
+  }
+
+ private:
+  std::bitset<size_t{1} << 22> bits_;  // the kernel's PID_MAX_LIMIT
+};
+
+// Starts child processes, and tells when each has ended or closed its descriptors.
+class Children {
+ public:
+  Children() {
+    std::array<int, 2> ends{};
+    if (pipe(ends.data()) != 0) _exit(1);
+    watched_ = os::Fd(ends[0]);
+    inherited_ = os::Fd(ends[1]);
+  }
+
+  pid_t start(auto work) const {
+    const pid_t child = syscall(SYS_clone, 0, 0, 0, 0, 0);
+    if (child != 0) return child;
+    work();
+    _exit(0);
+  }
+
+  bool await(std::chrono::milliseconds patience) {
+    inherited_ = {};
+    pollfd hang_up{watched_.get()};
+    return poll(&hang_up, 1, patience.count()) == 1;
+  }
+
+ private:
+  os::Fd watched_;
+  os::Fd inherited_;
+};
 
 // Returns the signal to deliver, if the thread takes another first.
 int take_sigpipe(pid_t thread) {
@@ -62,35 +119,6 @@ void see_through(pid_t thread, Transfer transfer) {
   ptrace(PTRACE_DETACH, thread, 0, signal);
 }
 
-// The rest may take any time, so it gets a process of its own, which outlasts the freeze.
-void start_finisher(pid_t thread) {
-  const pid_t hider = getpid();
-  const long finisher = syscall(SYS_clone, kAttached, 0, 0, 0, 0);  // its early end raises that too
-  if (finisher != 0) {
-    sigset_t attached;
-    sigemptyset(&attached);
-    sigaddset(&attached, kAttached);
-    if (finisher > 0) sigwaitinfo(&attached, nullptr);
-    return;
-  }
-  close_range(0, ~0U, 0);
-  prctl(PR_SET_NAME, "keyspan-finish");
-  int status = 0;
-  // If this process is killed, the thread must not go on with the registers of another call.
-  if (ptrace(PTRACE_SEIZE, thread, 0, PTRACE_O_TRACESYSGOOD | PTRACE_O_EXITKILL) != 0) _exit(1);
-  ptrace(PTRACE_INTERRUPT, thread, 0, 0);
-  if (waitpid(thread, &status, __WALL) != thread || !WIFSTOPPED(status)) _exit(1);
-  const bool for_signal = status >> 16 == 0;
-  const std::optional<Transfer> transfer = for_signal ? std::nullopt : Transfer::cut_short(thread);
-  if (!transfer || WSTOPSIG(status) != SIGTRAP) {
-    ptrace(PTRACE_DETACH, thread, 0, for_signal ? WSTOPSIG(status) : 0);
-    _exit(0);
-  }
-  if (getppid() == hider) kill(hider, kAttached);
-  see_through(thread, *transfer);
-  _exit(0);
-}
-
 // For a call that is about to start again. See shim/signals/timed_waits.h.
 void leave_time_out_to_shim(pid_t thread) {
   user_regs_struct registers{};
@@ -114,13 +142,16 @@ class Tracers {
  public:
   void alert_tracer_of(pid_t thread) {
     const auto tracer = static_cast<pid_t>(status_field(thread, "TracerPid:", 10));
-    if (std::ranges::count(alerted(), tracer) != 0 || !is_ours(tracer)) return;
+    if (tracer == 0 || std::ranges::count(alerted(), tracer) != 0 || !is_ours(tracer)) return;
     if (kill(tracer, kFreezeSignal) == 0 && count_ < alerted_.size()) alerted_[count_++] = tracer;
   }
 
   void await_all() const {
+    const os::SystemClock clock;
+    const Time limit = clock.now() + kAttachPatience;
     for (const pid_t tracer : alerted()) {
-      while ((status_field(tracer, "ShdPnd:", 16) >> (kFreezeSignal - 1) & 1) != 0) usleep(200);
+      while ((status_field(tracer, "ShdPnd:", 16) >> (kFreezeSignal - 1) & 1) != 0 && clock.now() < limit)
+        usleep(200);
     }
   }
 
@@ -139,32 +170,85 @@ class Tracers {
   size_t count_ = 0;
 };
 
+// For a thread's first stop. Lets it go, unless it has a transfer to finish.
+std::optional<Transfer> examine(pid_t thread, int status) {
+  if (!WIFSTOPPED(status)) return std::nullopt;
+  const bool for_signal = status >> 16 == 0;
+  if (!for_signal && WSTOPSIG(status) == SIGTRAP) {  // SIGSTOP's own EINTR stays
+    if (os::restart_interrupted_call(thread)) leave_time_out_to_shim(thread);
+    if (std::optional<Transfer> transfer = Transfer::cut_short(thread)) return transfer;
+  }
+  ptrace(PTRACE_DETACH, thread, 0, for_signal ? WSTOPSIG(status) : 0);
+  return std::nullopt;
+}
+
+bool seize(pid_t thread) {
+  return ptrace(PTRACE_SEIZE, thread, 0, 0) == 0 && ptrace(PTRACE_INTERRUPT, thread, 0, 0) == 0;
+}
+
+// The sweeper's end releases the threads that it still holds.
+void sweep(Threads& threads) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  size_t held = 0;
+  threads.for_each([&](pid_t thread) {
+    if (!seize(thread)) return threads.remove(thread);
+    ++held;
+  });
+  int status = 0;
+  for (pid_t thread = 0; held > 0 && (thread = waitpid(-1, &status, __WALL)) > 0; --held) {
+    if (!examine(thread, status)) threads.remove(thread);
+  }
+}
+
+void run_sweeper(Threads& threads) {
+  Children children;
+  size_t left = threads.size();
+  const pid_t sweeper = children.start([&] { sweep(threads); });
+  if (sweeper < 0) return;
+  // It finishes none until it has seized all.
+  children.await(ceil<std::chrono::milliseconds>(left * 50us));
+  while (!children.await(kSweeperPatience) && threads.size() < left) left = threads.size();
+  // Its end has a limit too: a frozen FUSE server that has taken its request holds it until the thaw.
+  const os::Fd process(os::open_pidfd(sweeper));
+  kill(sweeper, SIGKILL);
+  os::has_ended(process.get(), kAttachPatience);
+}
+
+void finish(pid_t thread) {
+  prctl(PR_SET_NAME, "keyspan-finish");
+  if (!seize(thread)) return;
+  close_range(0, ~0U, 0);
+  int status = 0;
+  thread = waitpid(-1, &status, __WALL);  // an exec may change its id
+  if (thread < 0) return;
+  const std::optional<Transfer> transfer = examine(thread, status);
+  // If this process is killed, the thread must not go on with the registers of another call.
+  if (transfer && ptrace(PTRACE_SETOPTIONS, thread, 0, PTRACE_O_TRACESYSGOOD | PTRACE_O_EXITKILL) == 0)
+    see_through(thread, *transfer);
+}
+
 }  // namespace
 
 void hide_freeze(const Control& control) {
-  Tracers tracers;
-  size_t held = 0;
+  void* shared = mmap(nullptr, sizeof(Threads), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (shared == MAP_FAILED) return;
+  Threads& threads = *new (shared) Threads;
   for (const GroupSlot& group : control.groups) {
     if (group.freeze_file < 0) continue;
     for_each_line(group.directory, "cgroup.threads", [&](std::string_view line) {
       pid_t thread = 0;
       std::from_chars(line.begin(), line.end(), thread);
-      if (ptrace(PTRACE_SEIZE, thread, 0, 0) != 0) return tracers.alert_tracer_of(thread);
-      ptrace(PTRACE_INTERRUPT, thread, 0, 0);
-      ++held;
+      threads.add(thread);
     });
   }
-  int status = 0;
-  // Without __WALL this sees every traced thread, but no finisher.
-  for (pid_t thread = 0; held > 0 && (thread = waitpid(-1, &status, 0)) > 0; --held) {
-    if (!WIFSTOPPED(status)) continue;
-    const bool for_signal = status >> 16 == 0;
-    const bool only_frozen = !for_signal && WSTOPSIG(status) == SIGTRAP;  // SIGSTOP's own EINTR stays
-    if (only_frozen && os::restart_interrupted_call(thread)) leave_time_out_to_shim(thread);
-    const bool cut_short = only_frozen && Transfer::cut_short(thread);
-    ptrace(PTRACE_DETACH, thread, 0, for_signal ? WSTOPSIG(status) : 0);
-    if (cut_short) start_finisher(thread);
-  }
+  if (close_range(0, ~0U, CLOSE_RANGE_UNSHARE) != 0) return;
+
+  Tracers tracers;
+  threads.for_each([&](pid_t thread) { tracers.alert_tracer_of(thread); });
+  run_sweeper(threads);
+  Children finishers;
+  threads.for_each([&](pid_t thread) { finishers.start([=] { finish(thread); }); });
+  finishers.await(kAttachPatience);
   tracers.await_all();
 }
 

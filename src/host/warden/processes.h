@@ -26,8 +26,8 @@ void take_name(const char* name);
 [[noreturn]] void run_warden(Control& control);
 [[noreturn]] void run_init(Control& control);
 
-// Makes the calls that a freeze interrupted start again at the thaw. Meant for a process of its own: it may
-// wait for ever on a thread that is stuck in the kernel, and its death releases every thread that it holds.
+// Makes the calls that a freeze interrupted go on after the thaw, which must wait until this has returned. No
+// program can hold it up for long. It closes its descriptors, so it needs a process of its own.
 void hide_freeze(const Control& control);
 
 // Kills the programs that have left the node's cgroups, since a freeze misses them. Returns how many of

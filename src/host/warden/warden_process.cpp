@@ -21,8 +21,8 @@
 namespace keyspan::warden {
 namespace {
 
-// A thaw waits this long for hide_freeze().
-constexpr auto kHidingPatience = 250ms;
+// A thaw that waits for hide_freeze() looks this often.
+constexpr auto kHiderPoll = 1ms;
 
 // Init's end is held up by a stopped `keyspan run`, long after every program has had its SIGKILL.
 constexpr auto kKillingPatience = 1000ms;
@@ -78,6 +78,7 @@ class LeaseKeeper {
       if (!control_.frozen) freeze();
       return 1h;
     }
+    if (is_hiding()) return kHiderPoll;
     set_fence(lease_end);
     if (control_.frozen) thaw();
     return lease_end - control_.freeze_ahead - clock_.now();
@@ -116,23 +117,20 @@ class LeaseKeeper {
     set_groups('1');
     end_strays();
 
-    hider_ = -1;
-    if (clone_sharing_descriptors(0, hider_) == 0) {
+    hider_ = syscall(SYS_clone, CLONE_FILES, 0, 0, 0, 0);
+    if (hider_ == 0) {
       prctl(PR_SET_PDEATHSIG, SIGKILL);
       hide_freeze(control_);
       _exit(0);
     }
   }
 
+  bool is_hiding() {
+    if (hider_ > 0 && waitpid(hider_, nullptr, WNOHANG | __WALL) != 0) hider_ = -1;
+    return hider_ > 0;
+  }
+
   void thaw() {
-    if (hider_ >= 0) {
-      const os::Fd hider(hider_);
-      if (!os::has_ended(hider.get(), std::min(kHidingPatience,
-                                               ceil<std::chrono::milliseconds>(control_.freeze_ahead / 2)))) {
-        os::send_signal(hider.get(), SIGKILL);
-      }
-      reap(hider.get(), 0);
-    }
     set_groups('0');
     control_.frozen = false;
     eventfd_write(control_.wake_agent, 1);
@@ -141,7 +139,7 @@ class LeaseKeeper {
   Control& control_;
   os::SystemClock clock_;
   timer_t fence_{};
-  int hider_ = -1;  // a pidfd
+  pid_t hider_ = -1;
 };
 
 }  // namespace
