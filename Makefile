@@ -3,6 +3,7 @@
 # make deb         builds the Debian package, in build/
 # make install     installs under PREFIX (/usr/local), with settings in /etc/keyspan
 # make everything  also builds the tests and benchmarks
+# make check       runs the quickest broad tests, in about two minutes
 # make test        runs the tests (TESTS=REGEX picks some)
 # make sanitize    runs tests and fuzzers under ASan, UBSan and TSan (make fuzz: the part that CI runs)
 # make lint        checks format, clang-tidy, Python types and shell scripts
@@ -22,7 +23,7 @@ PROGRAMS := keyspan keyspand keyspan_shim imaging
 export KEYSPAN_BUILD := $(abspath $(BUILD))
 CONFIGURE := cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 
-.PHONY: programs demo deb install everything test sanitize fuzz lint deps clean
+.PHONY: programs demo deb install everything check test sanitize fuzz lint deps clean
 .NOTPARALLEL:
 
 programs:
@@ -45,6 +46,9 @@ everything:
 	$(call need,build deb test)
 	$(CONFIGURE)
 	cmake --build $(BUILD) -j $(JOBS)
+
+check: TESTS = ^(unit|sim|conformance|differential|history|upgrade|manual)
+check: test
 
 test: everything
 	ctest --test-dir $(BUILD) -j $(CORES) --output-on-failure --no-tests=error $(if $(TESTS),-R '$(TESTS)')

@@ -1,28 +1,159 @@
 # Journal
 
-One file for each design decision: the problem, what was tried, the numbers, and the wrong guesses. Figures here
+The journal records [decisions](#decisions), [measurements](#measurements) and [bugs](#bugs): the problem, what was tried, the numbers, and the wrong guesses. Figures here
 are those of the day; the current ones are in [docs/performance.md](../docs/performance.md).
 
 The first complete version is tagged `baseline`: commit 9f4b502f68d7e8c9f08e8486dcdb248189035f3e.
 
-| Topic | Entries |
-|---|---|
-| Replication | [sessions](decisions/sessions.md), [repair order](decisions/repair-order.md), [placement](decisions/placement.md), [moving large shards](decisions/moving-large-shards.md), [memory budget](decisions/memory-budget.md), [moving heads](decisions/moving-heads.md) |
-| The council | [failure detection](decisions/failure-detection.md), [council recovery](decisions/council-recovery.md), [lease relays (stewards)](decisions/stewards.md), [link disputes (quarrels)](decisions/quarrels.md), [swapping voters](decisions/swapping-voters.md), [known limits under faults](decisions/known-limits-under-faults.md) |
-| The network | [transport](decisions/transport.md), [parcels](decisions/parcels.md), [aggregators (funnels)](decisions/funnels.md), [strain](decisions/strain.md), [a thousand peers](decisions/a-thousand-peers.md), [missing paths](decisions/missing-paths.md), [doctor and narrow paths](decisions/doctor-and-narrow-paths.md) |
-| Calls | [handing over to sleepers](decisions/handing-over-to-sleepers.md), [ids and limits](decisions/ids-and-limits.md), [creation allowances](decisions/creation-allowances.md), [key spaces](decisions/key-spaces.md), [sleeping in a call](decisions/sleeping-in-a-call.md), [crowds](decisions/crowds.md), [segment statistics](decisions/segment-statistics.md), [named semaphores](decisions/named-semaphores.md), [claims to the whole chain](decisions/claims-to-the-whole-chain.md), [unlock permits](decisions/unlock-permits.md), [barriers and long lines](decisions/barriers-and-long-lines.md) |
-| Processes | [seeing a process end](decisions/seeing-a-process-end.md), [ordering ends](decisions/ordering-ends.md), [overdue ends](decisions/overdue-ends.md), [state S](decisions/state-s.md), [thread ids](decisions/thread-ids.md), [other nodes in /proc](decisions/other-nodes-in-proc.md), [ending a job](decisions/ending-a-job.md) |
-| Catching calls | [tracing static programs](decisions/tracing-static-programs.md), [inline calls](decisions/inline-calls.md), [hidden calls](decisions/hidden-calls.md), [old libcs](decisions/old-libcs.md), [ftok](decisions/ftok.md), [device numbers](decisions/device-numbers.md), [why each difference from Linux remains](decisions/why-each-difference.md) |
-| Pages | [page directory](decisions/page-directory.md), [reading and writing ahead](decisions/reading-and-writing-ahead.md), [saving quiet pages](decisions/saving-quiet-pages.md), [saving before release](decisions/saving-before-release.md), [tiles under a lock](decisions/tiles-under-a-lock.md), [bounding write ahead](decisions/bounding-write-ahead.md), [guesses and other nodes' data](decisions/guesses-and-other-nodes-data.md), [waiting for lost pages](decisions/waiting-for-lost-pages.md), [private runs](decisions/private-runs.md), [working sets](decisions/working-sets.md), [proving a loop's writes](decisions/proving-a-loops-writes.md), [random reads](decisions/random-reads.md) |
-| The pager | [pages pinned for I/O](decisions/pages-pinned-for-io.md), [following address spaces](decisions/following-address-spaces.md), [protecting during fork](decisions/protecting-during-fork.md), [programs that keep their lock](decisions/programs-that-keep-their-lock.md), [futexes across nodes](decisions/futexes-across-nodes.md), [freeing large segments](decisions/freeing-large-segments.md), [hardware errors](decisions/hardware-errors.md) |
-| Hot pages | [the rules of 0.3.0](decisions/hot-page-rules.md), [pinning](decisions/pinning-hot-pages.md), [lodging](decisions/lodging-pinned-pages.md), [turns for bursts](decisions/turns-for-bursts.md), [under a lock](decisions/hot-pages-under-a-lock.md), [progress for spinners and readers](decisions/progress-on-hot-pages.md) |
-| A node | [freeze and fence](decisions/freeze-and-fence.md), [pid ranges](decisions/pid-ranges.md), [entering a node](decisions/entering-a-node.md), [guarding the agent](decisions/guarding-the-agent.md), [ssh logins](decisions/ssh-logins.md), [packaging](decisions/packaging.md), [profiling a job](decisions/profiling-a-job.md) |
-| Speed | [benchmark method](measurements/benchmark-method.md), [polling and previews](decisions/polling-and-previews.md), [cost of a call](measurements/cost-of-a-call.md), [packets](decisions/packets.md), [waking cold cores](decisions/waking-cold-cores.md), [open storm](measurements/open-storm.md), [page bandwidth](measurements/page-bandwidth.md), [time to an image](measurements/time-to-an-image.md), [failover times](measurements/failover-times.md), [scale](measurements/scale.md), [150 machines at 0.4.0](measurements/150-machines-at-0.4.0.md), [the figures of 0.3.0](measurements/figures-of-0.3.0.md), [of 0.4.0](measurements/figures-of-0.4.0.md), [moving a page](measurements/moving-a-page.md), [misses and bulk](decisions/misses-and-bulk.md), [roofline of a call](measurements/roofline-of-a-call.md), [calls in round trips](measurements/calls-in-round-trips.md) |
-| Evidence | [imaging job](decisions/imaging-job.md), [judging against the kernel](decisions/judging-against-the-kernel.md), [simulator](decisions/simulator.md), [history checker](decisions/history-checker.md), [hunting unlisted differences](measurements/hunting-unlisted-differences.md), [final check](measurements/final-check.md), [verdicts on 0.4.0's known bugs](bugs/verdicts.md), [weak tests](bugs/weak-tests.md) |
+Entries keep the words of their day. A *tenant* is now a lease client, a *sounder* a reachability probe, a *scout* a path probe, a *parcel* a data packet, a *letter* an envelope,
+the *census* the quota server, an *allowance* a quota, and a *journey* a remote execution.
+
+## Decisions
+
+### Replication
+
+- [Sessions instead of call ids](decisions/sessions.md)
+- [Repairing page shards without stalling misses](decisions/repair-order.md)
+- [Placing 3,072 shards](decisions/placement.md)
+- [Moving a large shard](decisions/moving-large-shards.md)
+- [One memory budget for each agent](decisions/memory-budget.md)
+- [Moving a head to its caller](decisions/moving-heads.md)
+
+### The council
+
+- [Suspecting in 250 ms without loading the leader](decisions/failure-detection.md)
+- [Founding and recovering the council](decisions/council-recovery.md)
+- [Stewards: taking the renewals off the leader](decisions/stewards.md)
+- [Whom to expel when two nodes cannot talk](decisions/quarrels.md)
+- [Swapping a dead voter](decisions/swapping-voters.md)
+- [Known limits under faults](decisions/known-limits-under-faults.md)
+
+### The network
+
+- [TLS for streams, sealed datagrams for leases](decisions/transport.md)
+- [Parcels: calls in datagrams](decisions/parcels.md)
+- [Funnels: bundling a crowd's packets](decisions/funnels.md)
+- [A thousand nodes on a slow network](decisions/strain.md)
+- [When every node talks to a thousand others](decisions/a-thousand-peers.md)
+- [Ten machines that could not reach everyone](decisions/missing-paths.md)
+- [What `doctor` passed, and paths that drop large packets](decisions/doctor-and-narrow-paths.md)
+
+### Calls
+
+- [Handing over to a sleeper](decisions/handing-over-to-sleepers.md)
+- [Ids and cluster-wide limits](decisions/ids-and-limits.md)
+- [Creation allowances](decisions/creation-allowances.md)
+- [Key spaces](decisions/key-spaces.md)
+- [How a thread sleeps in a call](decisions/sleeping-in-a-call.md)
+- [A crowd at one object](decisions/crowds.md)
+- [A segment's statistics](decisions/segment-statistics.md)
+- [Named POSIX semaphores](decisions/named-semaphores.md)
+- [A claim goes to the whole chain](decisions/claims-to-the-whole-chain.md)
+- [Unlocking without waiting](decisions/unlock-permits.md)
+- [Barriers, and long lines at a lock](decisions/barriers-and-long-lines.md)
+
+### Processes
+
+- [Seeing a process end](decisions/seeing-a-process-end.md)
+- [Ordering deaths and stops against calls](decisions/ordering-ends.md)
+- [An end whose home is silent](decisions/overdue-ends.md)
+- [What state S promises](decisions/state-s.md)
+- [Thread ids without the pid-namespace ioctl](decisions/thread-ids.md)
+- [Another node's process in /proc](decisions/other-nodes-in-proc.md)
+- [Ending a job whose programs are in a child cgroup](decisions/ending-a-job.md)
+
+### Catching calls
+
+- [Serving static programs and inline calls](decisions/tracing-static-programs.md)
+- [Inline calls in libraries and generated code](decisions/inline-calls.md)
+- [Calls and functions that the tracer cannot find](decisions/hidden-calls.md)
+- [Programs that bring their own libc](decisions/old-libcs.md)
+- [One key for one file](decisions/ftok.md)
+- [One device number for one file system](decisions/device-numbers.md)
+- [Why each difference from Linux remains](decisions/why-each-difference.md)
+
+### Pages
+
+- [The page protocol: sets of pages over ordered sessions](decisions/page-directory.md)
+- [Reading and writing ahead](decisions/reading-and-writing-ahead.md)
+- [Saving quiet pages without slowing steady writers](decisions/saving-quiet-pages.md)
+- [Saving pages before a release](decisions/saving-before-release.md)
+- [Tiles under a lock](decisions/tiles-under-a-lock.md)
+- [Holding write-ahead to the manual](decisions/bounding-write-ahead.md)
+- [A guess never costs another node's data](decisions/guesses-and-other-nodes-data.md)
+- [Waiting for lost pages, and giving them up](decisions/waiting-for-lost-pages.md)
+- [Private runs](decisions/private-runs.md)
+- [Working sets](decisions/working-sets.md)
+- [Proving what a loop will write](decisions/proving-a-loops-writes.md)
+- [Reading a model at random](decisions/random-reads.md)
+
+### The pager
+
+- [Pages that the kernel has pinned for I/O](decisions/pages-pinned-for-io.md)
+- [Following address spaces](decisions/following-address-spaces.md)
+- [Taking a page from a process that is inside fork](decisions/protecting-during-fork.md)
+- [Programs that keep their address space locked](decisions/programs-that-keep-their-lock.md)
+- [Futexes across nodes](decisions/futexes-across-nodes.md)
+- [Freeing a large segment without stopping the loop](decisions/freeing-large-segments.md)
+- [A hardware error in a page of a segment](decisions/hardware-errors.md)
+
+### Hot pages
+
+- [How hot pages were served in 0.3.0](decisions/hot-page-rules.md)
+- [Pinning hot pages](decisions/pinning-hot-pages.md)
+- [What a visit costs, and lodging pages at other shards](decisions/lodging-pinned-pages.md)
+- [Turns for threads that run flat out](decisions/turns-for-bursts.md)
+- [Hot pages under a lock](decisions/hot-pages-under-a-lock.md)
+- [Progress on hot pages, with fewer mechanisms](decisions/progress-on-hot-pages.md)
+
+### A node
+
+- [Freezing and fencing a node's programs](decisions/freeze-and-fence.md)
+- [Keeping pids inside a node's range](decisions/pid-ranges.md)
+- [Entering a node](decisions/entering-a-node.md)
+- [Guarding the agent against its own users](decisions/guarding-the-agent.md)
+- [Bringing ssh logins into Keyspan](decisions/ssh-logins.md)
+- [Packaging and stopping](decisions/packaging.md)
+- [Profiling a job](decisions/profiling-a-job.md)
+
+### Speed
+
+- [Fast calls: polling and previews](decisions/polling-and-previews.md)
+- [Packets are what a hot object costs](decisions/packets.md)
+- [What is left of a call is waking cores](decisions/waking-cold-cores.md)
+- [Keeping misses ahead of bulk](decisions/misses-and-bulk.md)
+
+### Evidence
+
+- [An imaging job whose image is evidence](decisions/imaging-job.md)
+- [Judging against the kernel](decisions/judging-against-the-kernel.md)
+- [A seeded simulator of whole clusters](decisions/simulator.md)
+- [Checking real histories without a search](decisions/history-checker.md)
+- [Folders and words](decisions/folders-and-words.md)
+
+## Measurements
+
+- [150 machines at 0.4.0](measurements/150-machines-at-0.4.0.md)
+- [One harness for Keyspan and the peer](measurements/benchmark-method.md)
+- [Calls in round trips](measurements/calls-in-round-trips.md)
+- [What the fixes of 0.5.0 cost](measurements/cost-of-0.5.0.md)
+- [What a call costs, and what did not make it cheaper](measurements/cost-of-a-call.md)
+- [Measuring a failover](measurements/failover-times.md)
+- [The figures of 0.3.0](measurements/figures-of-0.3.0.md)
+- [The figures of 0.4.0](measurements/figures-of-0.4.0.md)
+- [The final check](measurements/final-check.md)
+- [Hunting unlisted differences](measurements/hunting-unlisted-differences.md)
+- [What it costs to move a page](measurements/moving-a-page.md)
+- [The open storm](measurements/open-storm.md)
+- [Page bandwidth on one machine](measurements/page-bandwidth.md)
+- [he roofline of a call](measurements/roofline-of-a-call.md)
+- [What each size showed](measurements/scale.md)
+- [Time to an image on one machine](measurements/time-to-an-image.md)
 
 ## Bugs
 
 One file for each bug found since 0.4.0: who found it, its cause, the fix, its test and its cost. All testers are models.
+There are also [verdicts on 0.4.0's known bugs](bugs/verdicts.md), and an account of [weak tests](bugs/weak-tests.md).
 
 | Bug | What went wrong |
 |---|---|
@@ -45,7 +176,6 @@ One file for each bug found since 0.4.0: who found it, its cause, the fix, its t
 | [clang-tsan-call-hangs](bugs/clang-tsan-call-hangs.md) | A threaded program with Clang's ThreadSanitizer hung in a call |
 | [clang-tsan-dies](bugs/clang-tsan-dies.md) | A program with its own ThreadSanitizer died before main |
 | [clear-pages-still-sigbus](bugs/clear-pages-still-sigbus.md) | Cleared pages went on giving SIGBUS for minutes |
-| [cost-of-0.5.0](measurements/cost-of-0.5.0.md) | What the fixes of 0.5.0 cost |
 | [council-name-tried-once](bugs/council-name-tried-once.md) | An agent never looked up a `council` name again |
 | [counters-starve-each-other](bugs/counters-starve-each-other.md) | With several creators at a limit, `semget` blocked for seconds |
 | [cpu-limit-kills-job](bugs/cpu-limit-kills-job.md) | ulimit -t killed a job whose processes were all far below it |

@@ -1,5 +1,7 @@
 # Unlocking without waiting
 
+Unlock permits have since been [deleted](../bugs/cut-off-unlock.md).
+
 ## Problem
 An uncontended SEM_UNDO lock and its unlock took 3 round trips (*r*), and half of that bought nothing. A call waits so that
 its effect survives its machine's crash, but a crash gives a SEM_UNDO lock back anyway.
